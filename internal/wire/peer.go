@@ -5,15 +5,10 @@ import (
 	"example.com/lodestone/internal/quorum"
 )
 
-// Limits of peer messages.
-const (
-	// MaxCheckedTickets is the most tickets in one TicketCheck.
-	MaxCheckedTickets = 1024
-	// BlockSize is the number of coins that one Compare covers.
-	BlockSize = 4096
-)
+// MaxCheckedTickets is the most tickets in one TicketCheck.
+const MaxCheckedTickets = 1024
 
-// PeerMessage is a pointer to one of the message types of this file.
+// PeerMessage is a pointer to one of the message types that servers exchange.
 type PeerMessage interface {
 	getKind() uint8
 	code(*codec)
@@ -153,50 +148,6 @@ type Endorsement struct {
 type Certify struct {
 	Proposals    []Proposal
 	Endorsements []Endorsement
-}
-
-// CompareMode says which coins of a block a CompareReply lists, besides those that are not idle.
-type CompareMode uint8
-
-// The compare modes, from cheapest to most expensive.
-const (
-	// CompareDigest lists no other coin.
-	CompareDigest CompareMode = iota
-	// CompareSketch lists the coins whose generation does not match Compare.Sketch.
-	CompareSketch
-	// CompareFull lists every coin of the receiver's block and of Compare.Sketch.
-	CompareFull
-)
-
-// Compare asks for the reports of one block, as differences from the asker's records.
-type Compare struct {
-	Exchange
-	Block uint32
-	Mode  CompareMode
-	// Sketch holds four bits of each generation of the asker's block.
-	Sketch []byte
-}
-
-// BlockEntry is the report of the coin at Offset in a block.
-type BlockEntry struct {
-	Offset uint16
-	Report quorum.Report
-}
-
-// CompareReply answers Compare. Digest covers all of the sender's records in the block.
-type CompareReply struct {
-	Exchange
-	Mode    CompareMode
-	Serving bool
-	Digest  [16]byte
-	Entries []BlockEntry
-}
-
-// FractureList names the coins of one block that do not pass on the sender after its catch-up.
-type FractureList struct {
-	Incarnation uint64
-	Block       uint32
-	Offsets     []uint16
 }
 
 // Relayed is a wallet's frame on a peer link. Group names the wallet's packet at the relay.

@@ -108,11 +108,8 @@ func (*TicketCheckReply) getKind() uint8 { return kindTicketCheckReply }
 func (*Propose) getKind() uint8          { return kindPropose }
 func (*Endorse) getKind() uint8          { return kindEndorse }
 func (*Certify) getKind() uint8          { return kindCertify }
-func (*Compare) getKind() uint8          { return kindCompare }
-func (*CompareReply) getKind() uint8     { return kindCompareReply }
 func (*Relayed) getKind() uint8          { return kindRelayed }
 func (*Ping) getKind() uint8             { return kindPing }
-func (*FractureList) getKind() uint8     { return kindFractureList }
 
 func (e *Exchange) code(c *codec) {
 	codeFixed(c, &e.ID, 8)
@@ -227,35 +224,6 @@ func (m *Certify) code(c *codec) {
 		c.codeIndexes(&endorsement.Omitted, len(m.Proposals))
 		c.codeBytes(endorsement.MAC[:])
 	}
-}
-
-func (m *Compare) code(c *codec) {
-	m.Exchange.code(c)
-	codeVarint(c, &m.Block)
-	codeVarint(c, &m.Mode)
-	c.codeRest(&m.Sketch)
-	c.require(m.Block <= math.MaxUint32/BlockSize && m.Mode <= CompareFull && len(m.Sketch) <= BlockSize/2)
-}
-
-func (m *CompareReply) code(c *codec) {
-	m.Exchange.code(c)
-	codeVarint(c, &m.Mode)
-	c.require(m.Mode <= CompareFull)
-	c.codeFlags(&m.Serving)
-	c.codeBytes(m.Digest[:])
-	codeLength(c, &m.Entries, BlockSize)
-	var next uint64
-	for index := range m.Entries {
-		codeAscending(c, &m.Entries[index].Offset, &next)
-		c.codeReport(&m.Entries[index].Report)
-	}
-	c.require(next <= BlockSize)
-}
-
-func (m *FractureList) code(c *codec) {
-	codeFixed(c, &m.Incarnation, 8)
-	codeVarint(c, &m.Block)
-	c.codeIndexes(&m.Offsets, BlockSize)
 }
 
 func (m *Relayed) code(c *codec) {
