@@ -6,11 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime/debug"
 	"slices"
 	"time"
 
 	"example.com/lodestone/internal/bench/control"
-	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/server"
 )
 
@@ -47,10 +47,11 @@ func (o Options) GetDataDirectory() string { return filepath.Join(o.getRoleDirec
 type supervisor struct {
 	Options
 	plan             *control.Plan
-	fleetID          coin.FleetID
 	runtimeDirectory string
 	logFile          *os.File
 	fail             func(error)
+	// exchange is nil outside of seeding.
+	exchange *tagExchange
 
 	// current is nil while the server is down. processes holds those of this repetition.
 	current   *process
@@ -68,11 +69,8 @@ type supervisor struct {
 func RunRole(ctx context.Context, address string, options Options) error {
 	role := control.Role{Kind: control.KindServer, Index: options.Index}
 	return control.RunRole(ctx, address, role, func(_ context.Context, plan *control.Plan, fail func(error)) (control.Worker, error) {
-		description, err := plan.GetFleet()
-		if err != nil {
-			return nil, err
-		}
-		s := &supervisor{Options: options, plan: plan, fleetID: description.ID, fail: fail, isActive: make([]bool, len(plan.Workload.Faults))}
+		var err error
+		s := &supervisor{Options: options, plan: plan, fail: fail, isActive: make([]bool, len(plan.Workload.Faults))}
 		if s.runtimeDirectory, err = os.MkdirTemp(memoryDirectory, "lodestone-bench-"); err != nil {
 			return nil, err
 		}
@@ -84,8 +82,9 @@ func RunRole(ctx context.Context, address string, options Options) error {
 func (s *supervisor) RunPhase(ctx context.Context, phase control.Phase, start time.Time) (*control.Result, error) {
 	switch phase.Name {
 	case control.PhaseSeed:
-		return nil, s.seed()
+		return nil, s.seed(ctx)
 	case control.PhaseServe:
+		s.endSeeding()
 		if err := s.applyFaults(); err != nil {
 			return nil, err
 		}
@@ -103,23 +102,39 @@ func (s *supervisor) RunPhase(ctx context.Context, phase control.Phase, start ti
 }
 
 func (s *supervisor) Close() {
+	s.endSeeding()
 	s.killProcess()
 	_ = s.logFile.Close()
 	_ = os.RemoveAll(s.runtimeDirectory)
 	_ = os.RemoveAll(s.getRoleDirectory())
 }
 
-func (s *supervisor) seed() error {
+// seed writes the data directory. The role's share of the tags stays available
+// to the other roles until endSeeding, even if its own data came from the cache.
+func (s *supervisor) seed(ctx context.Context) (err error) {
 	if s.IsSeeded {
 		return nil
 	}
 	if err := os.RemoveAll(s.getRoleDirectory()); err != nil {
 		return err
 	}
-	if s.SeedCacheDirectory != "" {
-		return seedFromCache(&s.plan.Workload, s.fleetID, s.Options)
+	if s.exchange, err = startTagExchange(s.plan, s.Index, s.ListenHost); err != nil {
+		return err
 	}
-	return Seed(&s.plan.Workload, s.fleetID, map[int]string{s.Index: s.GetDataDirectory()})
+	write := func(directory string) error { return s.exchange.writeStore(ctx, directory) }
+	if s.SeedCacheDirectory == "" {
+		return write(s.GetDataDirectory())
+	}
+	return copyFromCache(filepath.Join(s.SeedCacheDirectory, s.exchange.computeKey(s.Index)), s.GetDataDirectory(), write)
+}
+
+// endSeeding frees the status port and the memory of the tags for the server.
+func (s *supervisor) endSeeding() {
+	if s.exchange != nil {
+		s.exchange.close()
+		s.exchange = nil
+		debug.FreeOSMemory()
+	}
 }
 
 func (s *supervisor) waitUntilServing(ctx context.Context) error {
