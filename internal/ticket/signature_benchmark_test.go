@@ -20,7 +20,7 @@ func hashClaims(index int) Digest {
 }
 
 // The issuer signs, the target verifies, and the issuer verifies again, as servers do.
-func BenchmarkPairwiseHMAC(b *testing.B) {
+func BenchmarkPairwiseMAC(b *testing.B) {
 	key := goldenContent.newKey()
 	for index := 0; b.Loop(); index++ {
 		mac := key.SignTicket(9, 120, hashClaims(index))

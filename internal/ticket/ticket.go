@@ -1,7 +1,8 @@
 // Package ticket signs and checks what one server states to another through a
 // third party: repair tickets, carried by wallets, and endorsements of votes,
-// carried by a coordinator. Both are HMAC-SHA256 under a key that the issuer
-// draws for each process and receiver, so the key binds issuer, process and target.
+// carried by a coordinator. Both are MACs under a key that the issuer draws for
+// each process and receiver, so the key binds issuer, process and target. Tickets
+// use SipHash-2-4, since a target verifies 14 for each fix; endorsements use HMAC-SHA256.
 package ticket
 
 import (
@@ -11,6 +12,8 @@ import (
 	"hash"
 	"sync"
 	"time"
+
+	"github.com/dchest/siphash"
 
 	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/quorum"
@@ -25,34 +28,44 @@ const (
 )
 
 const (
-	labelTicket = iota + 1
+	labelTicketKey = iota + 1
 	labelEndorsement
 )
 
 // Digest identifies the content of a ticket or endorsement.
 type Digest [sha256.Size]byte
 
-// MAC is a truncated HMAC. Only the two key holders can test a guess.
+// MAC is a 64-bit tag. Only the two key holders can test a guess.
 type MAC = [8]byte
 
 // Key signs and verifies for one issuer process and one receiver. It is safe for concurrent use.
 type Key struct {
-	secret [32]byte
+	secret    [32]byte
+	ticketKey [2]uint64
 
+	// mutex guards hmac and scratch.
 	mutex   sync.Mutex
 	hmac    hash.Hash
-	scratch [1 + 8 + 4 + sha256.Size]byte
+	scratch [1 + statementSize]byte
 }
 
 // NewKey returns the Key with the given secret.
-func NewKey(secret [32]byte) *Key { return &Key{secret: secret} }
+func NewKey(secret [32]byte) *Key {
+	k := &Key{secret: secret, hmac: hmac.New(sha256.New, secret[:])}
+	k.hmac.Write([]byte{labelTicketKey})
+	derived := k.hmac.Sum(nil)
+	k.ticketKey = [2]uint64{binary.LittleEndian.Uint64(derived), binary.LittleEndian.Uint64(derived[8:])}
+	return k
+}
 
 // GetSecret returns the secret that the issuer sends to the receiver.
 func (k *Key) GetSecret() [32]byte { return k.secret }
 
 // SignTicket returns the MAC of a ticket over claims, a result of Claims.Sum.
-func (k *Key) SignTicket(epoch wire.Epoch, expiry uint32, claims Digest) MAC {
-	return k.sign(labelTicket, epoch, expiry, claims)
+func (k *Key) SignTicket(epoch wire.Epoch, expiry uint32, claims Digest) (mac MAC) {
+	var buffer [statementSize]byte
+	binary.LittleEndian.PutUint64(mac[:], siphash.Hash(k.ticketKey[0], k.ticketKey[1], appendStatement(buffer[:0], epoch, expiry, claims)))
+	return mac
 }
 
 // VerifyTicket reports whether mac is SignTicket of the other arguments. It does not check the expiry.
@@ -63,7 +76,11 @@ func (k *Key) VerifyTicket(epoch wire.Epoch, expiry uint32, claims Digest, mac M
 
 // SignEndorsement returns the MAC of an endorsement, a result of HashEndorsement.
 func (k *Key) SignEndorsement(epoch wire.Epoch, endorsement Digest) MAC {
-	return k.sign(labelEndorsement, epoch, 0, endorsement)
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.hmac.Reset()
+	k.hmac.Write(appendStatement(append(k.scratch[:0], labelEndorsement), epoch, 0, endorsement))
+	return MAC(k.hmac.Sum(k.scratch[:0]))
 }
 
 // VerifyEndorsement reports whether mac is SignEndorsement of the other arguments.
@@ -72,17 +89,12 @@ func (k *Key) VerifyEndorsement(epoch wire.Epoch, endorsement Digest, mac MAC) b
 	return hmac.Equal(expected[:], mac[:])
 }
 
-func (k *Key) sign(label byte, epoch wire.Epoch, expiry uint32, digest Digest) MAC {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if k.hmac == nil {
-		k.hmac = hmac.New(sha256.New, k.secret[:])
-	}
-	message := binary.LittleEndian.AppendUint64(append(k.scratch[:0], label), uint64(epoch))
-	message = append(binary.LittleEndian.AppendUint32(message, expiry), digest[:]...)
-	k.hmac.Reset()
-	k.hmac.Write(message)
-	return MAC(k.hmac.Sum(k.scratch[:0]))
+const statementSize = 8 + 4 + sha256.Size
+
+// appendStatement appends the statementSize bytes that a MAC covers to buffer.
+func appendStatement(buffer []byte, epoch wire.Epoch, expiry uint32, digest Digest) []byte {
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(epoch))
+	return append(binary.LittleEndian.AppendUint32(buffer, expiry), digest[:]...)
 }
 
 // Claims is the encoded list of coins, generations and tags that a ticket covers.

@@ -32,14 +32,14 @@ func (c content) signTicket() MAC {
 	return c.newKey().SignTicket(c.epoch, c.expiry, c.getClaims().Sum())
 }
 
-// The vector comes from a second implementation.
-func TestTicketMatchesGoldenVector(t *testing.T) {
-	key := goldenContent.newKey()
+// The vectors come from OpenSSL's SipHash and Python's hmac.
+func TestMACsMatchGoldenVectors(t *testing.T) {
+	key, digest := goldenContent.newKey(), goldenContent.getClaims().Sum()
 	// The second iteration reuses the key's HMAC state.
 	for range 2 {
-		mac := key.SignTicket(goldenContent.epoch, goldenContent.expiry, goldenContent.getClaims().Sum())
-		if actual, expected := hex.EncodeToString(mac[:]), "88bba6100666d875"; actual != expected {
-			t.Errorf("MAC = %s, expected %s", actual, expected)
+		ticket, endorsement := key.SignTicket(goldenContent.epoch, goldenContent.expiry, digest), key.SignEndorsement(goldenContent.epoch, digest)
+		if actual, expected := hex.EncodeToString(append(ticket[:], endorsement[:]...)), "19d27f867df5de3b3f3d612916bcf58a"; actual != expected {
+			t.Errorf("ticket and endorsement MACs = %s, expected %s", actual, expected)
 		}
 	}
 }

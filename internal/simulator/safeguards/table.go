@@ -45,7 +45,7 @@ var safeguards = []safeguard{
 	remove("Query replies are of the current epoch", queryFile, "isCurrent := q.request.Epoch == n.epoch", "isCurrent := true").
 		and(queryFile, "reply.Epoch == n.epoch &&", "").
 		exposedBy("no_epoch_in_queries"),
-	remove("Endorsements are bound to the epoch", "ticket/ticket.go", "k.sign(labelEndorsement, epoch,", "k.sign(labelEndorsement, 0,").
+	remove("Endorsements are bound to the epoch", "ticket/ticket.go", "labelEndorsement), epoch,", "labelEndorsement), 0,").
 		exposedBy("no_epoch_in_endorsements"),
 	remove("A certificate needs a quorum", reportFile, "r.Supports(record, round) }) >= n.Quorum()", "r.Supports(record, round) }) >= n.Quorum()-1"),
 	remove("A certificate has votes of one round", reportFile, "r.Record == record || r.Round == round && r.IsVoteFor(record)", "r.Record == record || r.IsVoteFor(record)"),
