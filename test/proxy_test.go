@@ -135,7 +135,7 @@ func (p *proxy) handlePacket(receiver int, listener *transport.Listener, packet 
 func (p *proxy) openRequest(header channel.Header, envelope wire.Envelope) (channel.Session, wire.Request) {
 	session, plaintext, err := channel.OpenPublicKeyRequest(envelope.Frame, p.identities[envelope.Server].GetChannelKey())
 	for version := (coin.Version{Coin: header.KeyCoin}); err != nil && version.Generation <= maxProxyGeneration; version = version.Next() {
-		session, plaintext, err = channel.OpenKeyedRequest(envelope.Frame, p.seed.DeriveNumber(version, envelope.Server))
+		session, plaintext, err = channel.OpenKeyedRequest(nil, envelope.Frame, p.seed.DeriveNumber(version, envelope.Server))
 	}
 	request, _ := wire.ParseRequest(plaintext)
 	return session, request

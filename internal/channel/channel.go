@@ -92,13 +92,13 @@ func NewKeyedSession(keyCoin coin.ID, number coin.AuthenticityNumber, nonce Nonc
 	return Session{nonce, number.DeriveReplyKey()}, frame
 }
 
-// OpenKeyedRequest opens frame with number, or returns ErrUnauthenticated.
-func OpenKeyedRequest(frame []byte, number coin.AuthenticityNumber) (Session, []byte, error) {
+// OpenKeyedRequest opens frame with number and appends its plaintext to buffer, or returns ErrUnauthenticated.
+func OpenKeyedRequest(buffer, frame []byte, number coin.AuthenticityNumber) (Session, []byte, error) {
 	header, ok := ParseHeader(frame)
 	if !ok || !header.IsKeyed {
 		return Session{}, nil, ErrUnauthenticated
 	}
-	plaintext, err := newAEAD(number.DeriveRequestKey()).Open(nil, frame[1:nonceEnd], frame[keyedHeaderSize:], frame[:keyedHeaderSize])
+	plaintext, err := newAEAD(number.DeriveRequestKey()).Open(buffer, frame[1:nonceEnd], frame[keyedHeaderSize:], frame[:keyedHeaderSize])
 	if err != nil {
 		return Session{}, nil, ErrUnauthenticated
 	}

@@ -34,7 +34,7 @@ func newTestChannels(t testing.TB, keyByte byte) map[string]testChannel {
 			func(nonce Nonce, plaintext []byte) (Session, []byte) {
 				return NewKeyedSession(keyCoin, number, nonce, plaintext)
 			},
-			func(frame []byte) (Session, []byte, error) { return OpenKeyedRequest(frame, number) },
+			func(frame []byte) (Session, []byte, error) { return OpenKeyedRequest(nil, frame, number) },
 		},
 		"public key": {
 			func(nonce Nonce, plaintext []byte) (Session, []byte) {

@@ -3,37 +3,24 @@ package server
 import (
 	"time"
 
-	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/quorum"
 	"example.com/lodestone/internal/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
-// pendingFix is a fix whose tickets are being checked with their issuers.
-type pendingFix struct {
-	call *call
-	// waiting holds the issuers that have not answered, and approvedCount counts those that said yes.
-	waiting       quorum.Set
-	approvedCount uint8
-	// isDecided means that no further verdict is recorded.
-	isDecided bool
-	verdicts  [coin.MaxServers]wire.Verdict
-	askedAt   time.Duration
-}
-
 // verifyTickets keeps, for each issuer, the first ticket whose MAC covers this
 // server, the epoch, and the presented coins and tags. It runs without the lock.
-func (n *Node) verifyTickets(c *call) {
+func (n *Node) verifyTickets(t *turn, c *call) {
 	if len(c.request.Tickets) == 0 {
 		return
 	}
 	var issuers quorum.Set
-	completeDigest := c.hashClaims(nil)
+	completeDigest := c.hashClaims(t, nil)
 	c.tickets = c.request.Tickets[:0]
 	for _, presented := range c.request.Tickets {
 		digest := completeDigest
 		if len(presented.Omitted) > 0 {
-			digest = c.hashClaims(presented.Omitted)
+			digest = c.hashClaims(t, presented.Omitted)
 		}
 		key := n.peers.verifyingKeys[presented.Issuer].Load()
 		if key != nil && !issuers.Has(presented.Issuer) && key.VerifyTicket(c.epoch, presented.Expiry, digest, presented.MAC) {
@@ -54,21 +41,10 @@ func (c *call) visitCovered(omitted []uint16, visit func(index int)) {
 	}
 }
 
-// getClaimedRecord returns the record that the fix c presents for its coin index.
-func (c *call) getClaimedRecord(index int) quorum.Record {
-	return quorum.Record{Generation: c.request.Coins[index].Generation, Tag: *c.roots[index]}
-}
-
-func (c *call) hashClaims(omitted []uint16) ticket.Digest {
-	claims := make(ticket.Claims, 0, 256)
-	c.visitCovered(omitted, func(index int) { claims = claims.Add(c.request.Coins[index].Coin, c.getClaimedRecord(index)) })
-	return claims.Sum()
-}
-
-func (c *call) listCoveredCoins(omitted []uint16) []coin.ID {
-	ids := make([]coin.ID, 0, len(c.request.Coins)-len(omitted))
-	c.visitCovered(omitted, func(index int) { ids = append(ids, c.request.Coins[index].Coin) })
-	return ids
+func (c *call) hashClaims(t *turn, omitted []uint16) ticket.Digest {
+	t.claims = t.claims[:0]
+	c.visitCovered(omitted, func(index int) { t.claims = t.claims.Add(c.request.Coins[index].Coin, c.getClaimedRecord(index)) })
+	return t.claims.Sum()
 }
 
 // serveFix refuses c at once if it has too few valid tickets, and queues it for a batch otherwise.
@@ -81,10 +57,11 @@ func (n *Node) serveFix(t *turn, c *call) {
 	n.fixes.pendingCount++
 	n.pacer.requestCount++
 	if len(c.tickets) < n.config.Size.Quorum() {
-		n.finishFix(t, &pendingFix{call: c})
-		return
+		n.finishFix(t, new(c.buildPendingFix(c.appendClaimedCoins(nil))))
+	} else {
+		n.queueFix(t, c)
 	}
-	n.fixes.queued = append(n.fixes.queued, c)
+	recycleCall(c)
 }
 
 // approvalTally is the state of a fix's tickets at one moment.
@@ -98,21 +75,16 @@ type approvalTally struct {
 // they returned, measured from when they were asked, and of the current epoch.
 func (n *Node) tallyApprovals(t *turn, fix *pendingFix) approvalTally {
 	tally := approvalTally{shortestLifetime: ticket.TTL}
-	c := fix.call
-	if len(c.tickets) < n.config.Size.Quorum() {
-		return tally
-	}
-	for index := range c.tickets {
-		issuer := c.tickets[index].Issuer
+	for issuer := range fix.issuers.Members() {
 		lifetime := fix.askedAt + ticket.GetLifetime(fix.verdicts[issuer]) - t.now
 		switch {
 		case fix.waiting.Has(issuer):
-		case fix.verdicts[issuer] == wire.VerdictRefused || c.epoch != n.epoch:
+		case fix.verdicts[issuer] == wire.VerdictRefused || fix.epoch != n.epoch:
 			tally.refusedCount++
 		case lifetime <= 0:
 			tally.expiredCount++
 		default:
-			tally.add(issuer, c.tickets[index].Omitted, len(c.request.Coins))
+			fix.addCoverage(&tally.coverage, issuer)
 			tally.shortestLifetime = min(tally.shortestLifetime, lifetime)
 		}
 	}
@@ -121,7 +93,8 @@ func (n *Node) tallyApprovals(t *turn, fix *pendingFix) approvalTally {
 
 // finishFix applies the fix to each coin that a quorum has approved, and replies.
 func (n *Node) finishFix(t *turn, fix *pendingFix) {
-	c, tally := fix.call, n.tallyApprovals(t, fix)
+	c, tally := newCall(), n.tallyApprovals(t, fix)
+	c.route, c.session, c.request.Op = fix.route, fix.session, wire.OpFix
 	refusal := wire.ResultTooFewTickets
 	switch {
 	case tally.expiredCount > 0:
@@ -131,15 +104,15 @@ func (n *Node) finishFix(t *turn, fix *pendingFix) {
 	case fix.waiting != 0:
 		refusal = wire.ResultIssuerTimeout
 	}
-	c.reply.Results = make([]wire.Result, len(c.request.Coins))
-	for index, version := range c.request.Coins {
-		result := refusal
+	c.reply.Results = make([]wire.Result, len(fix.coins))
+	for index := range fix.coins {
+		claimed, result := &fix.coins[index], refusal
 		if tally.hasQuorum(n.config.Size, index) {
-			previous := n.store.Get(version.Coin)
+			previous := n.store.Get(claimed.id)
 			state := previous
-			result = state.ApplyFix(c.getClaimedRecord(index), c.request.Proofs[index].Number)
+			result = state.ApplyFix(claimed.record, claimed.number)
 			if state.Report != previous.Report {
-				n.putCoin(t, version.Coin, &state)
+				n.putCoin(t, claimed.id, &state)
 			}
 		}
 		c.reply.Results[index] = result
@@ -152,7 +125,7 @@ func (n *Node) finishFix(t *turn, fix *pendingFix) {
 		}
 	}
 	n.counters.TicketsExpired += uint64(tally.expiredCount)
-	delete(n.admission.slots, c.getSlotKey(0))
+	delete(n.admission.slots, fix.slotKey)
 	n.fixes.pendingCount--
 	n.reply(t, c)
 }

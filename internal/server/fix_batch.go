@@ -18,86 +18,86 @@ const (
 	maxBatchCoins = 16 * wire.MaxRequestCoins
 )
 
-// fixBatch checks the tickets of many fixes, with one
-// request per issuer. It is built, and counts verdicts, outside the Node's lock.
+// fixBatch checks the tickets of many fixes, with one request per issuer. It is
+// built under the Node's lock and counts verdicts under its own.
 type fixBatch struct {
 	exchange wire.Exchange
 	sentAt   time.Duration
 	// issuers holds, for each fix, the servers that are asked about it.
 	issuers []quorum.Set
+	// coins is the storage of the fixes' coins.
+	coins []claimedCoin
+	// checks is nil once the batch has been sent.
+	checks *[coin.MaxServers]wire.TicketCheck
 
 	mutex sync.Mutex
 	fixes []pendingFix
 	// waiting holds the issuers that have not answered.
 	waiting quorum.Set
-	// checks is nil once the batch has been sent.
-	checks *[coin.MaxServers]wire.TicketCheck
 }
 
 type fixTable struct {
-	// pendingCount counts the unanswered fixes, including the queued ones, which are in no batch yet.
+	// pendingCount counts the unanswered fixes, including those of unsent.
 	pendingCount int
-	queued       []*call
+	// unsent is the batch that gathers fixes, or nil.
+	unsent *fixBatch
+	// lastBatchSize predicts the size of the next batch.
+	lastBatchSize int
 	// sent holds the IDs of batches, oldest first.
 	sent fifo.Queue[uint64]
 }
 
-// takeQueuedFixes returns the queued fixes if they are due. Under load they wait
-// for a full batch or the next tick, since each batch costs 24 messages each way.
-func (n *Node) takeQueuedFixes(isTick bool) []*call {
-	queued := n.fixes.queued
-	if len(queued) == 0 || !isTick && len(queued) < fullBatchSize && n.fixes.pendingCount > len(queued) {
-		return nil
+func newFixBatch(capacity int) *fixBatch {
+	b := &fixBatch{
+		issuers: make([]quorum.Set, 0, capacity), coins: make([]claimedCoin, 0, 2*capacity),
+		checks: new([coin.MaxServers]wire.TicketCheck), fixes: make([]pendingFix, 0, capacity),
 	}
-	n.fixes.queued = nil
-	return queued
-}
-
-// checkFixes asks the issuers about the tickets of calls. It runs without the Node's lock.
-func (n *Node) checkFixes(calls []*call) {
-	for len(calls) > 0 {
-		count, coinCount := 0, 0
-		for ; count < min(len(calls), wire.MaxCheckedTickets) && coinCount < maxBatchCoins; count++ {
-			coinCount += len(calls[count].request.Coins)
-		}
-		batch := newFixBatch(calls[:count])
-		calls = calls[count:]
-		t := n.beginTurn()
-		n.sendFixBatch(t, batch)
-		n.endTurn(t)
-	}
-}
-
-func newFixBatch(calls []*call) *fixBatch {
-	b := &fixBatch{fixes: make([]pendingFix, len(calls)), issuers: make([]quorum.Set, len(calls)), checks: new([coin.MaxServers]wire.TicketCheck)}
-	var ticketCounts [coin.MaxServers]int
-	for _, c := range calls {
-		for index := range c.tickets {
-			ticketCounts[c.tickets[index].Issuer]++
-		}
-	}
-	for issuer, count := range ticketCounts {
-		b.checks[issuer].Tickets = make([]wire.CheckedTicket, 0, count)
-	}
-	for index, c := range calls {
-		allCoins := c.listCoveredCoins(nil)
-		for _, presented := range c.tickets {
-			ids := allCoins
-			if len(presented.Omitted) > 0 {
-				ids = c.listCoveredCoins(presented.Omitted)
-			}
-			check := &b.checks[presented.Issuer]
-			check.Tickets = append(check.Tickets, wire.CheckedTicket{Expiry: presented.Expiry, MAC: presented.MAC, Coins: ids})
-			b.issuers[index] = b.issuers[index].With(presented.Issuer)
-		}
-		b.fixes[index] = pendingFix{call: c, waiting: b.issuers[index]}
-		b.waiting |= b.issuers[index]
+	// A wallet asks 14 of 24 issuers, for about two coins.
+	for issuer := range b.checks {
+		b.checks[issuer] = wire.TicketCheck{Tickets: make([]wire.CheckedTicket, 0, capacity*2/3), Coins: make([]coin.ID, 0, capacity*4/3)}
 	}
 	return b
 }
 
-// sendFixBatch asks each issuer whether it still stands by its tickets of b.
-func (n *Node) sendFixBatch(t *turn, b *fixBatch) {
+// queueFix copies the fix c into the unsent batch, and sends that if it is full.
+func (n *Node) queueFix(t *turn, c *call) {
+	if n.fixes.unsent == nil {
+		n.fixes.unsent = newFixBatch(min(n.fixes.lastBatchSize*3/2, fullBatchSize))
+	}
+	b := n.fixes.unsent
+	firstCoin := len(b.coins)
+	b.coins = c.appendClaimedCoins(b.coins)
+	fix := c.buildPendingFix(b.coins[firstCoin:])
+	for index := range c.tickets {
+		presented := &c.tickets[index]
+		check := &b.checks[presented.Issuer]
+		check.Tickets = append(check.Tickets, wire.CheckedTicket{
+			Expiry: presented.Expiry, CoinCount: uint32(len(fix.coins) - len(presented.Omitted)), MAC: presented.MAC,
+		})
+		c.visitCovered(presented.Omitted, func(index int) { check.Coins = append(check.Coins, fix.coins[index].id) })
+		fix.addTicket(presented)
+	}
+	b.fixes, b.issuers, b.waiting = append(b.fixes, fix), append(b.issuers, fix.issuers), b.waiting|fix.issuers
+	if len(b.fixes) >= fullBatchSize || len(b.coins) >= maxBatchCoins {
+		n.sendFixes(t)
+	}
+}
+
+// sendFixesIfIdle sends the unsent batch unless other fixes are in flight. Under load,
+// fixes wait for a full batch or the next tick, since each batch costs 24 messages each way.
+func (n *Node) sendFixesIfIdle(t *turn) {
+	if b := n.fixes.unsent; b != nil && len(b.fixes) == n.fixes.pendingCount {
+		n.sendFixes(t)
+	}
+}
+
+// sendFixes asks each issuer whether it still stands by its tickets of the unsent batch.
+func (n *Node) sendFixes(t *turn) {
+	b := n.fixes.unsent
+	if b == nil {
+		return
+	}
+	n.fixes.unsent, n.fixes.lastBatchSize = nil, len(b.fixes)
 	b.exchange, b.sentAt = n.newExchange(), t.now
 	for issuer := range b.waiting.Members() {
 		b.checks[issuer].Exchange = b.exchange
@@ -145,24 +145,6 @@ func (n *Node) countVerdicts(decided []*pendingFix, from coin.ServerIndex, reply
 	return decided
 }
 
-// addVerdict reports whether every issuer has answered, or a quorum has approved every coin.
-func (f *pendingFix) addVerdict(size quorum.Size, issuer coin.ServerIndex, verdict wire.Verdict) bool {
-	f.waiting, f.verdicts[issuer] = f.waiting.Without(issuer), verdict
-	if verdict > wire.VerdictExpired {
-		f.approvedCount++
-	}
-	if f.waiting == 0 || int(f.approvedCount) < size.Quorum() {
-		return f.waiting == 0
-	}
-	var approved coverage
-	for index := range f.call.tickets {
-		if presented := &f.call.tickets[index]; f.verdicts[presented.Issuer] > wire.VerdictExpired {
-			approved.add(presented.Issuer, presented.Omitted, len(f.call.request.Coins))
-		}
-	}
-	return approved.isComplete(size)
-}
-
 func (b *fixBatch) decide(fix *pendingFix) *pendingFix {
 	fix.isDecided, fix.askedAt = true, b.sentAt
 	return fix
@@ -172,8 +154,8 @@ func (b *fixBatch) decide(fix *pendingFix) *pendingFix {
 func (n *Node) finishFixes(t *turn, decided []*pendingFix) {
 	t.ids = t.ids[:0]
 	for _, fix := range decided {
-		for _, version := range fix.call.request.Coins {
-			t.ids = append(t.ids, version.Coin)
+		for index := range fix.coins {
+			t.ids = append(t.ids, fix.coins[index].id)
 		}
 	}
 	n.store.Prefetch(t.ids)

@@ -37,14 +37,15 @@ type call struct {
 	session     channel.Session
 	isOpen      bool
 	isMalformed bool
+	parser      wire.RequestParser
 	request     wire.Request
 	reply       wire.Reply
 	replyNonce  channel.Nonce
 
-	// ballots, roots and tickets are the request's hashes and signatures,
-	// evaluated outside the lock. A root is nil for a proof without a path.
+	// ballots, roots and tickets are the request's hashes and valid signatures,
+	// evaluated outside the lock. A root is unset for a proof without a path.
 	ballots []replica.Ballot
-	roots   []*coin.Tag
+	roots   []coin.Tag
 	tickets []wire.Ticket
 	// hasQueried means that the peers' reports have been applied for this call.
 	hasQueried bool
@@ -52,14 +53,14 @@ type call struct {
 
 var callPool = sync.Pool{New: func() any { return new(call) }}
 
-// newCall returns a zero call. endTurn recycles it once its reply is sealed.
+// newCall returns an empty call. endTurn recycles it once its reply is sealed.
 func newCall() *call {
 	c, _ := callPool.Get().(*call)
 	return c
 }
 
 func recycleCall(c *call) {
-	*c = call{}
+	*c = call{parser: c.parser, ballots: c.ballots[:0], roots: c.roots[:0]}
 	callPool.Put(c)
 }
 
@@ -163,10 +164,13 @@ func (n *Node) openAndDispatch(calls []*call) {
 	if len(calls) == 0 {
 		return
 	}
+	t := newTurn()
+	t.ids = t.ids[:0]
 	for _, c := range calls {
-		n.openCall(c)
+		n.openCall(t, c)
 	}
-	t := n.beginTurn()
+	n.lockTurn(t)
+	n.store.Prefetch(t.ids)
 	isOverloaded := n.outbox.heldCount.Load() > maxHeldOutputs || n.outbox.heldBytes.Load() > maxHeldBytes
 	for _, c := range calls {
 		switch {
@@ -184,26 +188,27 @@ func (n *Node) openAndDispatch(calls []*call) {
 			n.dispatch(t, c)
 		}
 	}
-	fixes := n.takeQueuedFixes(false)
+	n.sendFixesIfIdle(t)
 	n.endTurn(t)
-	n.checkFixes(fixes)
 }
 
-// openCall decrypts and parses c and does its hashing. It runs without the lock.
-func (n *Node) openCall(c *call) {
+// openCall decrypts and parses c, does its hashing, and adds the coins that its
+// dispatch reads in full to t.ids. It runs without the lock.
+func (n *Node) openCall(t *turn, c *call) {
 	var plaintext []byte
 	err := channel.ErrUnauthenticated
 	if !c.header.IsKeyed {
 		c.session, plaintext, err = channel.OpenPublicKeyRequest(c.frame, n.config.ChannelKey)
 	}
 	for index := 0; index < c.keyCount && err != nil; index++ {
-		c.session, plaintext, err = channel.OpenKeyedRequest(c.frame, c.keys[index])
+		c.session, plaintext, err = channel.OpenKeyedRequest(t.plaintext[:0], c.frame, c.keys[index])
 	}
 	c.frame, c.isOpen = nil, err == nil
 	if !c.isOpen {
 		return
 	}
-	c.request, err = wire.ParseRequest(plaintext)
+	t.plaintext = plaintext
+	c.request, err = c.parser.Parse(plaintext)
 	c.isMalformed = err != nil || c.request.Op == wire.OpTicket && !n.others.Has(c.request.Target) ||
 		c.request.Op.NeedsStream(c.header.IsKeyed) && c.route.endpoint.Stream == 0
 	if c.isMalformed {
@@ -211,7 +216,12 @@ func (n *Node) openCall(c *call) {
 	}
 	n.evaluateBallots(c)
 	n.evaluateProofs(c)
-	n.verifyTickets(c)
+	n.verifyTickets(t, c)
+	if op := c.request.Op; op == wire.OpTicket || op == wire.OpVote || op == wire.OpCheck {
+		for _, version := range c.request.Coins {
+			t.ids = append(t.ids, version.Coin)
+		}
+	}
 }
 
 // dispatch serves c, now or after a query of the peers.

@@ -117,9 +117,9 @@ func (n *Node) Tick() {
 		n.tickLookups(t)
 	}
 	n.tickHeartbeats(t)
-	now, fixes := t.now, n.takeQueuedFixes(true)
+	n.sendFixes(t)
+	now := t.now
 	n.endTurn(t)
-	n.checkFixes(fixes)
 	n.outbox.expireGroups(now)
 	n.relayWindow.decay(now)
 }

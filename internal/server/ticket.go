@@ -8,13 +8,10 @@ import (
 
 // evaluateProofs computes the root of each proof that has a path. It runs without the lock.
 func (n *Node) evaluateProofs(c *call) {
-	if len(c.request.Proofs) == 0 {
-		return
-	}
-	c.roots = make([]*coin.Tag, len(c.request.Proofs))
+	c.roots = append(c.roots, make([]coin.Tag, len(c.request.Proofs))...)
 	for index, proof := range c.request.Proofs {
 		if proof.Path != nil {
-			c.roots[index] = new(proof.Path.ComputeRoot(c.request.Coins[index], n.config.Self, proof.Number.DeriveToken()))
+			c.roots[index] = proof.Path.ComputeRoot(c.request.Coins[index], n.config.Self, proof.Number.DeriveToken())
 		}
 	}
 }
@@ -26,7 +23,11 @@ func (n *Node) serveTicket(t *turn, c *call) {
 	var unresolved []coin.ID
 	for index, version := range c.request.Coins {
 		state := n.store.Get(version.Coin)
-		result := state.AuthorizeTicket(version.Generation, c.request.Proofs[index].Number, c.roots[index])
+		var root *coin.Tag
+		if c.request.Proofs[index].Path != nil {
+			root = &c.roots[index]
+		}
+		result := state.AuthorizeTicket(version.Generation, c.request.Proofs[index].Number, root)
 		c.reply.Results[index] = result
 		switch result {
 		case wire.ResultPass:
@@ -53,13 +54,10 @@ func (n *Node) answerTicketCheck(t *turn, target coin.ServerIndex, check *wire.T
 		return
 	}
 	reply := &wire.TicketCheckReply{Exchange: n.answerExchange(check.Exchange), Verdicts: make([]wire.Verdict, len(check.Tickets))}
-	t.ids = t.ids[:0]
-	for _, checked := range check.Tickets {
-		t.ids = append(t.ids, checked.Coins...)
-	}
-	n.store.Prefetch(t.ids)
-	for index := range check.Tickets {
-		reply.Verdicts[index] = n.judgeTicket(t, target, &check.Tickets[index])
+	ids := check.Coins
+	n.store.Prefetch(ids)
+	for index, checked := range check.Tickets {
+		reply.Verdicts[index], ids = n.judgeTicket(t, target, checked, ids[:checked.CoinCount]), ids[checked.CoinCount:]
 	}
 	n.counters.TicketsChecked += uint64(len(check.Tickets))
 	t.sendTo(target, reply, sendGated)
@@ -67,9 +65,9 @@ func (n *Node) answerTicketCheck(t *turn, target coin.ServerIndex, check *wire.T
 
 // judgeTicket says yes only if the ticket is this process's own for target, is
 // unexpired, and would be issued again now.
-func (n *Node) judgeTicket(t *turn, target coin.ServerIndex, checked *wire.CheckedTicket) wire.Verdict {
+func (n *Node) judgeTicket(t *turn, target coin.ServerIndex, checked wire.CheckedTicket, ids []coin.ID) wire.Verdict {
 	t.claims = t.claims[:0]
-	for _, id := range checked.Coins {
+	for _, id := range ids {
 		state := n.store.Get(id)
 		if !state.CanIssueTicket() {
 			return wire.VerdictRefused

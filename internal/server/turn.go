@@ -48,10 +48,20 @@ type peerSend struct {
 var turnPool = sync.Pool{New: func() any { return new(turn) }}
 
 func (n *Node) beginTurn() *turn {
+	t := newTurn()
+	n.lockTurn(t)
+	return t
+}
+
+// newTurn returns a turn of which only the scratch space may be used until lockTurn.
+func newTurn() *turn {
 	t, _ := turnPool.Get().(*turn)
+	return t
+}
+
+func (n *Node) lockTurn(t *turn) {
 	n.mutex.Lock()
 	t.now, t.startPosition = n.config.Host.Now(), n.store.Position()
-	return t
 }
 
 // send queues message, which must not change afterwards, for each of peers.

@@ -12,10 +12,7 @@ import (
 // evaluateBallots computes the tag of each ballot from its AN, so that no AN
 // is stored under a tag that it does not belong to. It runs without the lock.
 func (n *Node) evaluateBallots(c *call) {
-	if len(c.request.Ballots) == 0 {
-		return
-	}
-	c.ballots = make([]replica.Ballot, len(c.request.Ballots))
+	c.ballots = append(c.ballots, make([]replica.Ballot, len(c.request.Ballots))...)
 	for index := range c.ballots {
 		version, received, ballot := c.request.Coins[index], &c.request.Ballots[index], &c.ballots[index]
 		*ballot = replica.Ballot{

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 
+	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/quorum"
 )
 
@@ -13,6 +14,8 @@ type codec struct {
 	data     []byte
 	decoding bool
 	failed   bool
+	// paths is the storage of the decoded paths that pointers refer to.
+	paths []coin.Path
 }
 
 type unsigned interface {
@@ -122,10 +125,10 @@ func codeLength[T any](c *codec, field *[]T, limit int) {
 	allocate(c, field, int(length))
 }
 
-// allocate gives a slice its known length while decoding.
+// allocate gives a slice its known length while decoding, within its capacity if that suffices.
 func allocate[T any](c *codec, field *[]T, length int) {
 	if c.decoding && !c.failed && length > 0 {
-		*field = make([]T, length)
+		*field = append((*field)[:0], make([]T, length)...)
 	}
 }
 

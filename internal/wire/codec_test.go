@@ -85,7 +85,7 @@ var peerFormat = format{
 		&SetReply{Exchange: exchange, Process: 1, Serving: true, Set: exampleSet},
 		&Query{Exchange: exchange, Coins: []coin.ID{0, 1, math.MaxUint32}},
 		&QueryReply{Exchange: exchange, Reports: exampleReports},
-		&TicketCheck{Exchange: exchange, Tickets: []CheckedTicket{{Expiry: 120, MAC: [8]byte{1}, Coins: []coin.ID{5, 9}}}},
+		&TicketCheck{Exchange: exchange, Tickets: []CheckedTicket{{Expiry: 120, CoinCount: 2, MAC: [8]byte{1}}}, Coins: []coin.ID{5, 9}},
 		&TicketCheckReply{Exchange: exchange, Verdicts: []Verdict{VerdictRefused, VerdictExpired, 121}},
 		&Propose{Exchange: exchange, Proposals: proposals},
 		&Endorse{Exchange: exchange, Omitted: []uint16{1}, MACs: [25][8]byte{24: {1}}},

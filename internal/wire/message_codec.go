@@ -15,10 +15,23 @@ func (r *Request) Append(buffer []byte) []byte {
 }
 
 // ParseRequest decodes a Request that shares no memory with data, or returns ErrMalformed.
-func ParseRequest(data []byte) (Request, error) {
-	var request Request
-	decoder := codec{data: data, decoding: true}
+func ParseRequest(data []byte) (Request, error) { return new(RequestParser).Parse(data) }
+
+// RequestParser decodes requests into storage that it reuses.
+type RequestParser struct {
+	coins   []coin.Version
+	ballots []Ballot
+	proofs  []Proof
+	tickets []Ticket
+	paths   []coin.Path
+}
+
+// Parse is ParseRequest with a result that is valid until the next call.
+func (p *RequestParser) Parse(data []byte) (Request, error) {
+	request := Request{Coins: p.coins, Ballots: p.ballots, Proofs: p.proofs, Tickets: p.tickets}
+	decoder := codec{data: data, decoding: true, paths: p.paths}
 	request.code(&decoder)
+	*p = RequestParser{request.Coins[:0], request.Ballots[:0], request.Proofs[:0], request.Tickets[:0], decoder.paths[:0]}
 	return request, decoder.finish()
 }
 
@@ -56,6 +69,18 @@ func (c *codec) codePath(path *coin.Path) {
 	for level := range path {
 		c.codeBytes(path[level][:])
 	}
+}
+
+func (c *codec) codeOptionalPath(path **coin.Path) {
+	present := *path != nil
+	if c.codeFlags(&present); !present {
+		return
+	}
+	if c.decoding {
+		c.paths = append(c.paths, coin.Path{})
+		*path = &c.paths[len(c.paths)-1]
+	}
+	c.codePath(*path)
 }
 
 func (r *Request) code(c *codec) {
@@ -118,9 +143,7 @@ func (r *Request) codeBallots(c *codec) {
 			continue
 		}
 		c.codeBytes(ballot.Token[:])
-		if codePresence(c, &ballot.TokenPath) {
-			c.codePath(ballot.TokenPath)
-		}
+		c.codeOptionalPath(&ballot.TokenPath)
 	}
 }
 
@@ -129,9 +152,7 @@ func (r *Request) codeProofs(c *codec) {
 	for index := range r.Proofs {
 		proof := &r.Proofs[index]
 		c.codeBytes(proof.Number[:])
-		if codePresence(c, &proof.Path) {
-			c.codePath(proof.Path)
-		}
+		c.codeOptionalPath(&proof.Path)
 		c.require(proof.Path != nil || r.Op != OpFix)
 	}
 }

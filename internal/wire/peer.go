@@ -90,15 +90,17 @@ type QueryReply struct {
 
 // CheckedTicket is a ticket as its target returns it to its issuer.
 type CheckedTicket struct {
-	Expiry uint32
-	MAC    [8]byte
-	Coins  []coin.ID
+	Expiry    uint32
+	CoinCount uint32
+	MAC       [8]byte
 }
 
 // TicketCheck asks an issuer whether it would issue Tickets again now.
 type TicketCheck struct {
 	Exchange
 	Tickets []CheckedTicket
+	// Coins holds the CoinCount ascending coins of each ticket in turn.
+	Coins []coin.ID
 }
 
 // Verdict is an issuer's answer for one ticket. A value above VerdictExpired is

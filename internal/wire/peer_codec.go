@@ -174,11 +174,26 @@ func (m *QueryReply) code(c *codec) {
 func (m *TicketCheck) code(c *codec) {
 	m.Exchange.code(c)
 	codeLength(c, &m.Tickets, MaxCheckedTickets)
+	if c.decoding {
+		m.Coins = slices.Grow(m.Coins, 2*len(m.Tickets))
+	}
+	coinIndex := 0
 	for index := range m.Tickets {
 		ticket := &m.Tickets[index]
 		codeVarint(c, &ticket.Expiry)
 		c.codeBytes(ticket.MAC[:])
-		codeAscendingSlice(c, &ticket.Coins, MaxRequestCoins)
+		codeVarint(c, &ticket.CoinCount)
+		if c.require(int64(ticket.CoinCount) <= int64(min(MaxRequestCoins, len(c.data)))); c.failed {
+			return
+		}
+		var next uint64
+		for range ticket.CoinCount {
+			if c.decoding {
+				m.Coins = append(m.Coins, 0)
+			}
+			codeAscending(c, &m.Coins[coinIndex], &next)
+			coinIndex++
+		}
 	}
 }
 
