@@ -1,0 +1,52 @@
+package server
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/vfs"
+)
+
+var catchUpCoinCount = flag.Int("catch-up-coins", 1_000_000, "number of coins in BenchmarkCatchUp")
+
+// BenchmarkCatchUp runs 25 Nodes on one goroutine, and reports the time that the
+// target and the mean peer spend in their handlers. The peers share one store.
+func BenchmarkCatchUp(b *testing.B) {
+	current := openBuiltStore(b, vfs.OS, b.TempDir(), *catchUpCoinCount, computeCurrentState)
+	for _, disk := range []struct {
+		name      string
+		coinCount int
+	}{{"Restored", *catchUpCoinCount}, {"Empty", 0}} {
+		b.Run(disk.name, func(b *testing.B) {
+			for range b.N {
+				b.StopTimer()
+				f := newCatchUpFleet(b, coin.MaxServers, func(coin.ServerIndex) *store.Store {
+					current.PutMeta(nil) // The previous peer's lineage.
+					return current
+				})
+				f.startNode(0, openBuiltStore(b, vfs.OS, b.TempDir(), disk.coinCount, computeStaleState))
+				b.StartTimer()
+				f.runUntilServing(time.Hour)
+				reportCatchUpCost(b, f)
+			}
+		})
+	}
+}
+
+func reportCatchUpCost(b *testing.B, f *catchUpFleet) {
+	b.Helper()
+	var peerTime time.Duration
+	for _, peer := range f.hosts[1:] {
+		peerTime += time.Duration(peer.busyTime.Load())
+	}
+	target := f.hosts[0]
+	b.ReportMetric(time.Duration(target.busyTime.Load()).Seconds(), "target-s")
+	b.ReportMetric(peerTime.Seconds()/float64(len(f.hosts)-1), "peer-s")
+	b.ReportMetric(float64(target.sentBytes.Load())/1e6, "sent-MB")
+	b.ReportMetric(float64(target.receivedBytes.Load())/1e6, "received-MB")
+	b.ReportMetric(float64(target.messageCount.Load()), "messages")
+	b.ReportMetric(float64(f.now/TickInterval), "steps")
+}
