@@ -73,12 +73,23 @@ func (l *Lineage) Merge(incarnations []wire.Incarnation) bool {
 
 // ComputeEpoch returns the digest of the set.
 func (l *Lineage) ComputeEpoch() wire.Epoch {
-	encoded := make([]byte, 0, 9*len(l.Set))
+	digest := l.hashSet("")
+	return wire.Epoch(binary.LittleEndian.Uint64(digest[:]))
+}
+
+// ComputeDigestKey returns the secret key of this epoch's block digests. It derives
+// from the random IDs of the set, which no server shows to a wallet.
+func (l *Lineage) ComputeDigestKey() [16]byte {
+	digest := l.hashSet("lodestone block digest key")
+	return [16]byte(digest[:])
+}
+
+func (l *Lineage) hashSet(label string) [sha256.Size]byte {
+	encoded := append(make([]byte, 0, len(label)+9*len(l.Set)), label...)
 	for _, incarnation := range l.Set {
 		encoded = binary.LittleEndian.AppendUint64(append(encoded, byte(incarnation.Server)), incarnation.ID)
 	}
-	digest := sha256.Sum256(encoded)
-	return wire.Epoch(binary.LittleEndian.Uint64(digest[:]))
+	return sha256.Sum256(encoded)
 }
 
 // IsAbandoned reports whether the set shows that server self recovered after

@@ -1,7 +1,8 @@
 package server
 
 import (
-	"crypto/sha256"
+	"crypto/aes"
+	"crypto/cipher"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -15,155 +16,119 @@ import (
 // The store and the wire must agree on the block size.
 var _ [store.BlockSize]struct{} = [wire.BlockSize]struct{}{}
 
-// blockRecords is a copy of the records of one block. Coins past its end are unminted.
-type blockRecords struct {
-	generations []coin.Generation
-	tags        []coin.Tag
+// blockDigest identifies the records of a block within one epoch.
+type blockDigest = [16]byte
+
+// blockHasher computes digests with AES-GMAC. Wallets choose tags, but see neither
+// the key nor any digest, so they cannot construct a collision. It is safe for concurrent use.
+type blockHasher struct{ mac cipher.AEAD }
+
+func newBlockHasher(key [16]byte) blockHasher {
+	// Neither call fails for a key of 16 bytes.
+	block, _ := aes.NewCipher(key[:])
+	mac, _ := cipher.NewGCM(block)
+	return blockHasher{mac}
 }
 
-var blockPool = sync.Pool{New: func() any { return new(blockRecords) }}
-
-func newBlockRecords() *blockRecords {
-	b, _ := blockPool.Get().(*blockRecords)
-	b.generations, b.tags = b.generations[:0], b.tags[:0]
-	return b
+// computeDigest covers records up to the last minted coin. The MAC of the
+// generations is the nonce of the MAC of the tags.
+func (h blockHasher) computeDigest(records *store.Records) blockDigest {
+	minted := records.Trim()
+	generations, tags := minted.ViewBytes()
+	var buffers [3]blockDigest
+	nonce := h.mac.Seal(buffers[1][:0], buffers[0][:h.mac.NonceSize()], nil, generations)
+	return blockDigest(h.mac.Seal(buffers[2][:0], nonce[:h.mac.NonceSize()], nil, tags))
 }
 
-// copyBlock returns the records of block that this server may report.
-func (n *Node) copyBlock(block int) *blockRecords {
-	b := newBlockRecords()
-	if !n.isDiscarded(block) {
-		b.generations, b.tags = n.store.CopyBlock(block, b.generations, b.tags)
+var recordsPool = sync.Pool{New: func() any { return new(store.Records) }}
+
+// copyRecords returns a copy of source, which the caller returns to recordsPool.
+func copyRecords(source *store.Records) *store.Records {
+	copied, _ := recordsPool.Get().(*store.Records)
+	copied.Generations = append(copied.Generations[:0], source.Generations...)
+	copied.Tags = append(copied.Tags[:0], source.Tags...)
+	return copied
+}
+
+// isChangedBy reports whether report lists a coin with another record than base has.
+func isChangedBy(base *store.Records, report *wire.BlockReport) bool {
+	return slices.ContainsFunc(report.Idle, func(e wire.BlockRecord) bool { return e.Record != base.GetRecord(e.Offset) }) ||
+		slices.ContainsFunc(report.Active, func(e wire.BlockEntry) bool { return e.Report.Record != base.GetRecord(e.Offset) })
+}
+
+// applyReport returns a copy of base with the records that report lists. The caller returns it to recordsPool.
+func applyReport(base *store.Records, report *wire.BlockReport) *store.Records {
+	patched, length := copyRecords(base), 0
+	if count := len(report.Idle); count > 0 {
+		length = int(report.Idle[count-1].Offset) + 1
 	}
-	return b
-}
-
-func (b *blockRecords) getRecord(offset int) quorum.Record {
-	if offset >= len(b.generations) {
-		return quorum.Record{}
+	if count := len(report.Active); count > 0 {
+		length = max(length, int(report.Active[count-1].Offset)+1)
 	}
-	return quorum.Record{Generation: b.generations[offset], Tag: b.tags[offset]}
-}
-
-// isChangedBy reports whether an entry has another record than b.
-func (b *blockRecords) isChangedBy(entries []wire.BlockEntry) bool {
-	return slices.ContainsFunc(entries, func(e wire.BlockEntry) bool { return e.Report.Record != b.getRecord(int(e.Offset)) })
-}
-
-// applyEntries returns a copy of b with the records of entries.
-func (b *blockRecords) applyEntries(entries []wire.BlockEntry) *blockRecords {
-	patched := newBlockRecords()
-	patched.generations, patched.tags = append(patched.generations, b.generations...), append(patched.tags, b.tags...)
-	for _, entry := range entries {
-		for len(patched.generations) <= int(entry.Offset) {
-			patched.generations, patched.tags = append(patched.generations, 0), append(patched.tags, coin.Tag{})
-		}
-		patched.generations[entry.Offset], patched.tags[entry.Offset] = entry.Report.Record.Generation, entry.Report.Record.Tag
+	missingCount := max(length-len(patched.Generations), 0)
+	patched.Generations = append(patched.Generations, make([]coin.Generation, missingCount)...)
+	patched.Tags = append(patched.Tags, make([]coin.Tag, missingCount)...)
+	setRecord := func(offset uint16, record *quorum.Record) {
+		patched.Generations[offset], patched.Tags[offset] = record.Generation, record.Tag
+	}
+	for index := range report.Idle {
+		setRecord(report.Idle[index].Offset, &report.Idle[index].Record)
+	}
+	for index := range report.Active {
+		setRecord(report.Active[index].Offset, &report.Active[index].Report.Record)
 	}
 	return patched
 }
 
-// computeDigest hashes the records up to the last minted coin.
-func (b *blockRecords) computeDigest() [16]byte {
-	length := len(b.generations)
-	for length > 0 && b.generations[length-1] == 0 {
-		length--
+// computeSketchWord packs the low four bits of the first eight generations. Missing ones are 0.
+func computeSketchWord(generations []coin.Generation) uint32 {
+	if len(generations) < wire.SketchWordCoins {
+		var padded [wire.SketchWordCoins]coin.Generation
+		copy(padded[:], generations)
+		generations = padded[:]
 	}
-	const recordSize, chunkLength = 4 + len(coin.Tag{}), 128
-	var encoded [chunkLength * recordSize]byte
-	hash := sha256.New()
-	for start := 0; start < length; start += chunkLength {
-		generations := b.generations[start:min(start+chunkLength, length)]
-		for index, generation := range generations {
-			record := (*[recordSize]byte)(encoded[index*recordSize:])
-			binary.LittleEndian.PutUint32(record[:], uint32(generation))
-			*(*coin.Tag)(record[4:]) = b.tags[start+index]
-		}
-		hash.Write(encoded[:len(generations)*recordSize])
-	}
-	return [16]byte(hash.Sum(encoded[:0]))
+	g := (*[wire.SketchWordCoins]coin.Generation)(generations)
+	// Each byte holds two coins, so one mask serves four generations.
+	even := g[0]&0xff | g[2]&0xff<<8 | g[4]&0xff<<16 | g[6]<<24
+	odd := g[1]&0xff | g[3]&0xff<<8 | g[5]&0xff<<16 | g[7]<<24
+	return uint32(even&0x0f0f0f0f | odd&0x0f0f0f0f<<4)
 }
 
-// getSketchValue reduces a generation to four bits. Only generation 0 gives 0.
-func getSketchValue(generation coin.Generation) byte {
-	if generation == 0 {
-		return 0
-	}
-	return byte(1 + generation%15)
-}
-
-func (b *blockRecords) buildSketch() []byte {
-	sketch := make([]byte, (len(b.generations)+1)/2)
-	for offset, generation := range b.generations {
-		sketch[offset/2] |= getSketchValue(generation) << (offset % 2 * 4)
+func buildSketch(generations []coin.Generation) []byte {
+	sketch := make([]byte, (len(generations)+wire.SketchWordCoins-1)/wire.SketchWordCoins*wire.SketchWordSize)
+	for word := range len(sketch) / wire.SketchWordSize {
+		binary.LittleEndian.PutUint32(sketch[word*wire.SketchWordSize:], computeSketchWord(generations[word*wire.SketchWordCoins:]))
 	}
 	return sketch
 }
 
-// listEntries returns, ascending, the entries that request asks for and all of active.
-func (b *blockRecords) listEntries(request *wire.Compare, active []wire.BlockEntry) []wire.BlockEntry {
-	var entries []wire.BlockEntry
-	for offset := range max(len(b.generations), 2*len(request.Sketch)) {
-		if len(active) > 0 && int(active[0].Offset) == offset {
-			entries, active = append(entries, active[0]), active[1:]
-			continue
+// listIdleRecords returns, ascending, the records that mode and sketch select, without the coins of active.
+func listIdleRecords(records *store.Records, mode wire.CompareMode, sketch []byte, active []wire.BlockEntry) []wire.BlockRecord {
+	var selected offsetSet
+	length, sketchedCount := len(records.Generations), len(sketch)/wire.SketchWordSize*wire.SketchWordCoins
+	for first := 0; first < sketchedCount; first += wire.SketchWordCoins {
+		difference := computeSketchWord(records.Generations[min(first, length):]) ^
+			binary.LittleEndian.Uint32(sketch[first/wire.SketchWordCoins*wire.SketchWordSize:])
+		if mode == wire.CompareFull {
+			difference = ^uint32(0)
 		}
-		var own, sketched byte
-		if offset < len(b.generations) {
-			own = getSketchValue(b.generations[offset])
-		}
-		if offset/2 < len(request.Sketch) {
-			sketched = request.Sketch[offset/2] >> (offset % 2 * 4) & 0xf
-		}
-		if own != sketched || request.Mode == wire.CompareFull {
-			entries = append(entries, wire.BlockEntry{Offset: uint16(offset), Report: quorum.Report{Record: b.getRecord(offset)}})
+		for offset := uint16(first); difference != 0; offset, difference = offset+1, difference>>4 {
+			if difference&0xf != 0 {
+				selected.add(offset)
+			}
 		}
 	}
-	return append(entries, active...)
-}
-
-// cachedDigest is the digest of a block at one store revision.
-type cachedDigest struct {
-	revision uint64
-	digest   [16]byte
-}
-
-// answerCompare reports one block to a recovering peer. It copies the block
-// under the lock and hashes it outside.
-func (n *Node) answerCompare(from coin.ServerIndex, request *wire.Compare) {
-	block := int(request.Block)
-	n.mutex.Lock()
-	if n.phase == PhaseIncarnation {
-		n.mutex.Unlock()
-		return
-	}
-	reply := &wire.CompareReply{Exchange: n.answerExchange(request.Exchange), Mode: request.Mode, Serving: n.phase == PhaseServing}
-	isTrusted, revision := !n.isDiscarded(block), n.store.GetBlockRevision(block)
-	if isTrusted {
-		for _, id := range n.store.AppendActive(block, nil) {
-			reply.Entries = append(reply.Entries, wire.BlockEntry{Offset: uint16(id % store.BlockSize), Report: n.getReport(id)})
+	for offset := sketchedCount; offset < length; offset++ {
+		if records.Generations[offset] != 0 {
+			selected.add(uint16(offset))
 		}
 	}
-	cached, isCached := n.blockDigests[block]
-	isCached = isCached && isTrusted && cached.revision == revision
-	var records *blockRecords
-	if !isCached || request.Mode != wire.CompareDigest {
-		records = n.copyBlock(block)
-		defer blockPool.Put(records)
+	for index := range active {
+		selected.remove(active[index].Offset)
 	}
-	n.mutex.Unlock()
-
-	if reply.Digest = cached.digest; !isCached {
-		reply.Digest = records.computeDigest()
+	idle := make([]wire.BlockRecord, 0, selected.countMembers())
+	for offset := range selected.listMembers() {
+		idle = append(idle, wire.BlockRecord{Offset: offset, Record: records.GetRecord(offset)})
 	}
-	if request.Mode != wire.CompareDigest {
-		reply.Entries = records.listEntries(request, reply.Entries)
-	}
-
-	t := n.beginTurn()
-	if isTrusted {
-		n.blockDigests[block] = cachedDigest{revision, reply.Digest}
-	}
-	t.sendTo(from, reply, sendGated)
-	n.endTurn(t)
+	return idle
 }

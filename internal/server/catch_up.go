@@ -4,40 +4,41 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/quorum"
-	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )
 
 const (
-	// minComparisonTimeout doubles with each attempt at a block, up to maxComparisonTimeout.
+	// minComparisonTimeout doubles with each attempt at a range, up to maxComparisonTimeout.
 	minComparisonTimeout = 2 * time.Second
 	maxComparisonTimeout = 8 * time.Second
-	// The blocks in flight are sized to hold about maxEntriesInFlight differing coins.
-	maxEntriesInFlight = 1 << 18
-	minComparisons     = 32
-	maxComparisons     = 1024
+	// The window of ranges in flight grows by windowIncrement with each one that finishes
+	// within targetComparisonTime, and shrinks by one with each slower one.
+	minWindow, initialWindow, maxWindow = 2, 32, 256
+	windowIncrement                     = 4
+	targetComparisonTime                = minComparisonTimeout / 4
+	// maxListedInFlight limits the window where many coins differ.
+	maxListedInFlight = 1 << 20
 	// maxBufferedBytes stops new comparisons while the log lags.
 	maxBufferedBytes = 32 << 20
-	// blockEntrySize is the typical encoded size of a wire.BlockEntry.
-	blockEntrySize = 19
 )
 
 // catchUp is the second and third step of recovery: comparing every block with
-// a recovery quorum and applying the recovery rules to each coin.
+// a recovery quorum and applying the recovery rules to each coin. Nothing else
+// changes a coin meanwhile.
 type catchUp struct {
 	startedAt time.Duration
 	// finished has an element for each block of this server or a peer.
 	finished      []bool
 	finishedCount int
 	nextBlock     int
-	// comparisons holds the blocks in flight, ascending.
-	comparisons []*comparison
-	// exchangeIDs holds the ID of each element of comparisons, so that a search reads contiguous memory.
-	exchangeIDs []uint64
-	// meanEntryCount is a moving average of the differing coins in a block.
-	meanEntryCount float64
+	// comparisons holds the latest attempt at each range in flight.
+	comparisons []*rangeComparison
+	// exchanges holds the exchange of each element of comparisons, so that a search reads contiguous memory.
+	exchanges []wire.Exchange
+	window    int
+	// meanListedCount is a moving average of the differing coins in a range.
+	meanListedCount float64
 }
 
 // isDiscarded reports whether the stored state of block is untrusted and not yet replaced.
@@ -75,120 +76,56 @@ func (n *Node) tickCatchUp(t *turn) {
 		return
 	}
 	for index, old := range c.comparisons {
+		if c.isRangeFinished(old.blockRange) {
+			continue // The handler that finished it is about to end it.
+		}
 		timeout := min(minComparisonTimeout<<min(old.attempt, 8), maxComparisonTimeout)
 		if old.exchange.Epoch != n.epoch {
-			c.comparisons[index] = n.startComparison(t, old.block, old.attempt, peers)
+			c.comparisons[index] = n.startComparison(t, old.blockRange, old.attempt, peers)
 		} else if t.now-old.startedAt > timeout || !peers.Has(old.source) {
-			c.comparisons[index] = n.startComparison(t, old.block, old.attempt+1, peers)
+			c.comparisons[index] = n.startComparison(t, old.blockRange, old.attempt+1, peers)
 		}
-		c.exchangeIDs[index] = c.comparisons[index].exchange.ID
+		c.exchanges[index] = c.comparisons[index].exchange
 	}
 	n.startNewComparisons(t, peers)
 }
 
+func (c *catchUp) isRangeFinished(blocks *blockRange) bool {
+	return !slices.Contains(c.finished[blocks.firstBlock:blocks.endBlock], false)
+}
+
 func (n *Node) startNewComparisons(t *turn, peers quorum.Set) {
 	c := &n.catchUp
-	window := min(max(int(maxEntriesInFlight/(1+c.meanEntryCount)), minComparisons), maxComparisons, minComparisons+2*c.finishedCount)
-	for c.nextBlock < len(c.finished) && len(c.comparisons) < window && n.store.BufferedBytes() < maxBufferedBytes {
-		started := n.startComparison(t, c.nextBlock, 0, peers)
-		c.comparisons, c.exchangeIDs = append(c.comparisons, started), append(c.exchangeIDs, started.exchange.ID)
-		c.nextBlock++
+	for c.nextBlock < len(c.finished) && len(c.comparisons) < c.window && n.store.BufferedBytes() < maxBufferedBytes {
+		listedCount := c.meanListedCount
+		if n.store.GetBlockRevision(c.nextBlock) == 0 {
+			listedCount = wire.MaxComparedBlocks * wire.BlockSize
+		}
+		if float64(len(c.comparisons))*listedCount >= maxListedInFlight {
+			return
+		}
+		blocks := &blockRange{firstBlock: c.nextBlock, endBlock: min(c.nextBlock+wire.MaxComparedBlocks, len(c.finished))}
+		started := n.startComparison(t, blocks, 0, peers)
+		c.comparisons, c.exchanges = append(c.comparisons, started), append(c.exchanges, started.exchange)
+		c.nextBlock = blocks.endBlock
 	}
 }
 
-// startComparison asks one of peers, the source, for its differences from the
-// own block, and others only for their digests.
-func (n *Node) startComparison(t *turn, block, attempt int, peers quorum.Set) *comparison {
-	serving := peers & n.peers.serving
-	if attempt == 0 && serving.Len() >= n.config.Size.Quorum() {
-		peers = serving.Select(n.config.Size.Quorum()+1, block)
-	}
-	sources := peers
-	if peers&serving != 0 {
-		sources &= serving
-	}
-	c := &comparison{
-		block: block, attempt: attempt, exchange: n.newExchange(), startedAt: t.now, informed: serving,
-		source: sources.Select(1, int(n.random.Uint64()>>33)).First(),
-	}
-	// Discarded records serve as the baseline too: only peers' digests make them count.
-	c.baseline = newBlockRecords()
-	c.baseline.generations, c.baseline.tags = n.store.CopyBlock(block, c.baseline.generations, c.baseline.tags)
-	t.sendTo(c.source, c.buildRequest(wire.CompareSketch), sendBulk)
-	t.send(peers.Without(c.source), c.buildRequest(wire.CompareDigest), sendBulk)
-	return c
-}
-
-func (n *Node) findComparison(id uint64) int {
-	return slices.Index(n.catchUp.exchangeIDs, id)
-}
-
-// handleCompareReply verifies reply outside the Node's lock, and finishes its
-// block once a recovery quorum is verified.
-func (n *Node) handleCompareReply(from coin.ServerIndex, reply *wire.CompareReply) {
-	n.mutex.Lock()
-	var c *comparison
-	if index := n.findComparison(reply.ID); index >= 0 && n.catchUp.comparisons[index].exchange.Epoch == reply.Epoch {
-		c = n.catchUp.comparisons[index]
-	}
-	n.counters.CatchUpBytes += uint64(len(reply.Digest) + len(reply.Entries)*blockEntrySize)
-	n.mutex.Unlock()
-	if c == nil {
+// endComparisonIfFinished replaces ended with new ranges if all its blocks are finished.
+func (n *Node) endComparisonIfFinished(t *turn, ended *rangeComparison) {
+	c := &n.catchUp
+	index := slices.Index(c.exchanges, ended.exchange)
+	if index < 0 || !c.isRangeFinished(ended.blockRange) {
 		return
 	}
-	requests, isComplete := c.addReply(n.config.Size, from, reply)
-	if len(requests) == 0 && !isComplete {
-		return
+	c.comparisons, c.exchanges = slices.Delete(c.comparisons, index, index+1), slices.Delete(c.exchanges, index, index+1)
+	c.meanListedCount += (float64(ended.listedCount) - c.meanListedCount) / 4
+	if ended.attempt == 0 && t.now-ended.startedAt <= targetComparisonTime {
+		c.window = min(c.window+windowIncrement, maxWindow)
+	} else {
+		c.window = max(c.window-1, minWindow)
 	}
-	t := n.beginTurn()
-	defer n.endTurn(t)
-	t.messages = append(t.messages, requests...)
-	if index := n.findComparison(reply.ID); isComplete && index >= 0 && c.exchange.Epoch == n.epoch {
-		n.catchUp.comparisons = slices.Delete(n.catchUp.comparisons, index, index+1)
-		n.catchUp.exchangeIDs = slices.Delete(n.catchUp.exchangeIDs, index, index+1)
-		n.finishBlock(t, c)
-		if peers := n.findComparablePeers(); peers != 0 {
-			n.startNewComparisons(t, peers)
-		}
+	if peers := n.findComparablePeers(); peers != 0 {
+		n.startNewComparisons(t, peers)
 	}
-}
-
-// finishBlock applies the recovery rules to each coin of the block that differs
-// from a peer or is not idle somewhere. Every other coin has the same idle
-// record here and in the whole recovery quorum, which clears it.
-func (n *Node) finishBlock(t *turn, c *comparison) {
-	firstID := coin.ID(c.block * store.BlockSize)
-	isDiscarded := n.isDiscarded(c.block)
-	offsets := c.listReportedOffsets()
-	for _, id := range n.store.AppendActive(c.block, nil) {
-		offsets = append(offsets, uint16(id-firstID))
-	}
-	if isDiscarded {
-		for offset := range c.baseline.generations {
-			offsets = append(offsets, uint16(offset))
-		}
-	}
-	slices.Sort(offsets)
-	t.ids = t.ids[:0]
-	for _, offset := range slices.Compact(offsets) {
-		t.ids = append(t.ids, firstID+coin.ID(offset))
-	}
-	n.store.Prefetch(t.ids)
-	for _, id := range t.ids {
-		stored := n.store.Get(id)
-		state := stored
-		state.CatchUp(n.config.Size, c.takeReports(t.reports[:0], uint16(id-firstID)), isDiscarded)
-		if state.Report != stored.Report {
-			n.store.Put(id, state)
-		}
-		if state.Record.Generation > stored.Record.Generation {
-			n.counters.CoinsAdopted++
-		}
-	}
-	n.sendFractureList(t, c.block, c.informed)
-	catchUp := &n.catchUp
-	catchUp.finished[c.block] = true
-	catchUp.finishedCount++
-	catchUp.meanEntryCount += (float64(len(c.sourceOffsets)) - catchUp.meanEntryCount) / 8
-	blockPool.Put(c.baseline)
 }

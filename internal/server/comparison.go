@@ -2,127 +2,137 @@ package server
 
 import (
 	"slices"
-	"sync"
-	"time"
 
 	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )
 
-// comparison learns the exact reports of a recovery quorum on one block while
-// transferring little. A peer's reply is verified when the baseline with the
-// reply's entries applied has the reply's digest; otherwise the peer is asked
-// again in a more detailed mode. The baseline starts as the own records and
-// becomes the source's once those are verified.
-type comparison struct {
-	block     int
-	attempt   int
-	exchange  wire.Exchange
-	startedAt time.Duration
-	source    coin.ServerIndex
-	// informed holds the peers that knew the incarnation at startedAt.
-	informed quorum.Set
-
-	// mutex guards the fields below until isComplete; the Node's lock does afterwards.
-	mutex          sync.Mutex
-	baseline       *blockRecords
-	baselineDigest [16]byte
-	// sourceOffsets holds the offsets that the source listed.
-	sourceOffsets []uint16
-	replies       [coin.MaxServers]*wire.CompareReply
-	// unverified holds the peers whose reply waits for the source's.
-	unverified, verified, reliable quorum.Set
-	isComplete                     bool
+// blockComparison learns the exact reports of a recovery quorum on one block while
+// transferring little. One peer, the source, lists its differences from the own
+// records, which gives the baseline; the other peers list theirs from the baseline.
+// A report is verified when the records that it describes have its digest.
+// Otherwise its peer is asked again in a more detailed mode.
+type blockComparison struct {
+	block int
+	// own is a view of the store, which changes this block only when its comparison finishes.
+	// Discarded records serve here too: only peers' digests make them count.
+	own store.Records
+	// baseline is nil until the source is verified, and again once isFinished.
+	baseline *store.Records
+	reports  [coin.MaxServers]*wire.BlockReport
+	modes    [coin.MaxServers]wire.CompareMode
+	// serving holds the peers that were serving when they sent their report.
+	unverified, verified, serving quorum.Set
+	isFinished                    bool
 }
 
-func (c *comparison) buildRequest(mode wire.CompareMode) *wire.Compare {
-	request := &wire.Compare{Exchange: c.exchange, Block: uint32(c.block), Mode: mode}
-	if mode != wire.CompareDigest {
-		request.Sketch = c.baseline.buildSketch()
+func (b *blockComparison) addReport(from coin.ServerIndex, reply *wire.CompareReply, report *wire.BlockReport) {
+	if b.isFinished || b.verified.Has(from) {
+		return
 	}
-	return request
-}
-
-// addReply returns the further requests to send, and true for the one reply that completes a recovery quorum.
-func (c *comparison) addReply(size quorum.Size, from coin.ServerIndex, reply *wire.CompareReply) ([]peerSend, bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isComplete || c.verified.Has(from) {
-		return nil, false
-	}
-	c.replies[from], c.unverified = reply, c.unverified.With(from)
-	var requests []peerSend
-	if from == c.source {
-		requests = c.verifyReply(from, requests)
-	}
-	if c.verified.Has(c.source) {
-		for peer := range c.unverified.Members() {
-			requests = c.verifyReply(peer, requests)
-		}
-	}
-	if c.isComplete = size.IsRecoveryQuorum(c.reliable.Len(), c.verified.Len()); c.isComplete {
-		return nil, true
-	}
-	return requests, false
-}
-
-func (c *comparison) verifyReply(peer coin.ServerIndex, requests []peerSend) []peerSend {
-	reply := c.replies[peer]
-	c.unverified = c.unverified.Without(peer)
-	digest := c.baselineDigest
-	if peer == c.source || c.baseline.isChangedBy(reply.Entries) {
-		patched := c.baseline.applyEntries(reply.Entries)
-		if digest = patched.computeDigest(); peer == c.source && digest == reply.Digest {
-			patched, c.baseline, c.baselineDigest = c.baseline, patched, digest
-		}
-		blockPool.Put(patched)
-	}
-	if digest != reply.Digest {
-		if reply.Mode == wire.CompareFull {
-			return requests
-		}
-		return append(requests, peerSend{quorum.Set(0).With(peer), c.buildRequest(reply.Mode + 1), sendBulk})
-	}
-	if peer == c.source {
-		c.sourceOffsets = make([]uint16, len(reply.Entries))
-		for index := range reply.Entries {
-			c.sourceOffsets[index] = reply.Entries[index].Offset
-		}
-	}
-	// An idle entry with the baseline's record says nothing more, and would be read under the Node's lock.
-	reply.Entries = slices.DeleteFunc(reply.Entries, func(entry wire.BlockEntry) bool {
-		return entry.Report.IsIdle() && entry.Report.Record == c.baseline.getRecord(int(entry.Offset))
-	})
-	c.verified = c.verified.With(peer)
+	b.reports[from], b.modes[from] = report, reply.Mode
+	b.unverified, b.serving = b.unverified.With(from), b.serving.Without(from)
 	if reply.Serving {
-		c.reliable = c.reliable.With(peer)
+		b.serving = b.serving.With(from)
 	}
-	return requests
 }
 
-// listReportedOffsets returns, unordered, the offset of every entry of a verified reply.
-func (c *comparison) listReportedOffsets() []uint16 {
-	offsets := slices.Clone(c.sourceOffsets)
-	for peer := range c.verified.Without(c.source).Members() {
-		for _, entry := range c.replies[peer].Entries {
-			offsets = append(offsets, entry.Offset)
+// verifyReports checks the reports that can be checked, and returns the peers whose digest did not match.
+func (b *blockComparison) verifyReports(hasher blockHasher, source coin.ServerIndex) (mismatched quorum.Set) {
+	if b.unverified.Has(source) {
+		b.unverified = b.unverified.Without(source)
+		patched := applyReport(&b.own, b.reports[source])
+		if hasher.computeDigest(patched) != b.reports[source].Digest {
+			recordsPool.Put(patched)
+			return mismatched.With(source)
+		}
+		b.baseline, b.verified = patched, b.verified.With(source)
+	}
+	if b.baseline == nil {
+		return 0
+	}
+	for peer := range b.unverified.Members() {
+		report, digest := b.reports[peer], b.reports[source].Digest
+		if isChangedBy(b.baseline, report) {
+			patched := applyReport(b.baseline, report)
+			digest = hasher.computeDigest(patched)
+			recordsPool.Put(patched)
+		}
+		if digest == report.Digest {
+			b.verified = b.verified.With(peer)
+		} else {
+			mismatched = mismatched.With(peer)
 		}
 	}
-	return offsets
+	b.unverified = 0
+	return mismatched
 }
 
-// takeReports appends each verified peer's report on offset to reports. Calls
-// must cover listReportedOffsets in ascending order.
-func (c *comparison) takeReports(reports []quorum.Report, offset uint16) []quorum.Report {
-	baseline := quorum.Report{Record: c.baseline.getRecord(int(offset))}
-	for peer := range c.verified.Members() {
-		reply, report := c.replies[peer], baseline
-		if len(reply.Entries) > 0 && reply.Entries[0].Offset == offset {
-			report, reply.Entries = reply.Entries[0].Report, reply.Entries[1:]
+func (b *blockComparison) hasRecoveryQuorum(size quorum.Size) bool {
+	return size.IsRecoveryQuorum((b.verified & b.serving).Len(), b.verified.Len())
+}
+
+// buildSketch returns the request that makes a peer list its differences from the baseline, or
+// from the own records while there is none.
+func (b *blockComparison) buildSketch() wire.BlockSketch {
+	base := b.baseline
+	if base == nil {
+		base = &b.own
+	}
+	return wire.BlockSketch{Block: uint32(b.block), Sketch: buildSketch(base.Generations)}
+}
+
+// classifyCoins appends to newer the ascending offsets at which the source has a newer
+// idle record than this server. It adds to irregular each offset at which verified peers
+// disagree or are not idle, or the source has another record that is not newer.
+func (b *blockComparison) classifyCoins(source coin.ServerIndex, newer []uint16, irregular *offsetSet) []uint16 {
+	for peer := range b.verified.Members() {
+		report := b.reports[peer]
+		for index := range report.Active {
+			irregular.add(report.Active[index].Offset)
 		}
-		report.Fenced = report.Fenced || !reply.Serving
+		for index := range report.Idle {
+			switch listed := &report.Idle[index]; {
+			case peer != source:
+				if listed.Record != b.baseline.GetRecord(listed.Offset) {
+					irregular.add(listed.Offset)
+				}
+			case int(listed.Offset) < len(b.own.Generations) && listed.Record.Generation <= b.own.Generations[listed.Offset]:
+				if listed.Record != b.own.GetRecord(listed.Offset) {
+					irregular.add(listed.Offset)
+				}
+			case listed.Record.Generation > 0:
+				newer = append(newer, listed.Offset)
+			}
+		}
+	}
+	return newer
+}
+
+// takeReports appends each verified peer's report on offset to reports. Calls must ascend by offset.
+func (b *blockComparison) takeReports(reports []quorum.Report, offset uint16) []quorum.Report {
+	baseline := quorum.Report{Record: b.baseline.GetRecord(offset)}
+	for peer := range b.verified.Members() {
+		listed, report := b.reports[peer], baseline
+		listed.Idle = skipUntil(listed.Idle, func(e wire.BlockRecord) bool { return e.Offset >= offset })
+		listed.Active = skipUntil(listed.Active, func(e wire.BlockEntry) bool { return e.Offset >= offset })
+		if len(listed.Active) > 0 && listed.Active[0].Offset == offset {
+			report = listed.Active[0].Report
+		} else if len(listed.Idle) > 0 && listed.Idle[0].Offset == offset {
+			report.Record = listed.Idle[0].Record
+		}
+		report.Fenced = report.Fenced || !b.serving.Has(peer)
 		reports = append(reports, report)
 	}
 	return reports
+}
+
+// skipUntil returns values from the first element that satisfies predicate.
+func skipUntil[T any](values []T, predicate func(T) bool) []T {
+	if index := slices.IndexFunc(values, predicate); index >= 0 {
+		return values[index:]
+	}
+	return nil
 }

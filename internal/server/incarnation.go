@@ -108,7 +108,7 @@ func (n *Node) takeIncarnation(t *turn) {
 		n.counters.DiscardedAtStart = 1
 	}
 	n.phase = PhaseCatchUp
-	n.catchUp = catchUp{startedAt: t.now}
+	n.catchUp = catchUp{startedAt: t.now, window: initialWindow}
 	n.config.Logger.Info("took a new incarnation", "discarded", n.lineage.Discarded, "uptime", t.now-n.startedAt)
 }
 

@@ -21,15 +21,12 @@ const (
 	slotsPerNotice = 2
 )
 
-// blockBitmap has one bit for each coin of a block.
-type blockBitmap [store.BlockSize / 64]uint64
-
 // fractureList is what one recovering peer has listed as not passing.
 type fractureList struct {
 	incarnation uint64
 	// startedAt is when this server learned of the incarnation, before any of the listed blocks was compared.
 	startedAt time.Duration
-	blocks    map[uint32]*blockBitmap
+	blocks    map[uint32]*offsetSet
 	slots     tokenBucket
 }
 
@@ -60,27 +57,39 @@ func (n *Node) startFractureLists(t *turn, previous []wire.Incarnation) {
 			previous = previous[1:]
 			continue
 		}
-		n.lookups.lists[incarnation.Server] = &fractureList{incarnation: incarnation.ID, startedAt: t.now, blocks: map[uint32]*blockBitmap{}}
+		n.lookups.lists[incarnation.Server] = &fractureList{incarnation: incarnation.ID, startedAt: t.now, blocks: map[uint32]*offsetSet{}}
 		if n.lookups.changedAt == nil {
 			n.lookups.changedAt = map[coin.ID]time.Duration{}
 		}
 	}
 }
 
-// sendFractureList lists block for peers, which knew this incarnation before the block was compared.
-func (n *Node) sendFractureList(t *turn, block int, peers quorum.Set) {
-	if offsets := n.store.AppendNotPassing(block, nil); len(offsets) <= maxListedCoins {
-		t.send(peers, &wire.FractureList{Incarnation: n.lineage.Current, Block: uint32(block), Offsets: offsets}, sendGated)
+// sendFractureList lists blocks for peers, which knew this incarnation before the blocks were
+// compared. One of them, preferably forwarder, sends it to the others, which spares this server's link.
+func (n *Node) sendFractureList(t *turn, forwarder coin.ServerIndex, peers quorum.Set, blocks []wire.BlockOffsets) {
+	if len(blocks) == 0 || peers == 0 {
+		return
 	}
+	if !peers.Has(forwarder) {
+		forwarder = peers.First()
+	}
+	t.sendTo(forwarder, &wire.FractureList{
+		Target: n.config.Self, Incarnation: n.lineage.Current, ForwardTo: peers.Without(forwarder), Blocks: blocks,
+	}, sendGated)
 }
 
-func (n *Node) handleFractureList(from coin.ServerIndex, message *wire.FractureList) {
-	if list := n.lookups.lists[from]; list != nil && list.incarnation == message.Incarnation {
-		bitmap := new(blockBitmap)
-		for _, offset := range message.Offsets {
-			bitmap[offset/64] |= 1 << (offset % 64)
+func (n *Node) handleFractureList(t *turn, message *wire.FractureList) {
+	if peers := message.ForwardTo & n.others; peers != 0 {
+		t.send(peers, &wire.FractureList{Target: message.Target, Incarnation: message.Incarnation, Blocks: message.Blocks}, sendBulk)
+	}
+	if list := n.lookups.lists[message.Target]; list != nil && list.incarnation == message.Incarnation {
+		bitmaps := make([]offsetSet, len(message.Blocks))
+		for index, block := range message.Blocks {
+			for _, offset := range block.Offsets {
+				bitmaps[index].add(offset)
+			}
+			list.blocks[block.Block] = &bitmaps[index]
 		}
-		list.blocks[message.Block] = bitmap
 	}
 }
 
@@ -121,7 +130,7 @@ func (n *Node) lookUpCoin(list *fractureList, version coin.Version) wire.Result 
 	if changedAt, isChanged := n.lookups.changedAt[version.Coin]; bitmap == nil || generation < version.Generation || isChanged && changedAt >= list.startedAt {
 		return wire.ResultOlder
 	}
-	if offset := version.Coin % store.BlockSize; bitmap[offset/64]>>(offset%64)&1 == 1 {
+	if bitmap.has(uint16(version.Coin % store.BlockSize)) {
 		return wire.ResultNoNumber
 	}
 	return wire.ResultPass

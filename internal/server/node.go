@@ -48,7 +48,7 @@ type Node struct {
 	scanBudget      tokenBucket
 	setRead         setRead
 	catchUp         catchUp
-	blockDigests    map[int]cachedDigest
+	digestCache     *digestCache
 	queries         queryTable
 	certifier       certifier
 	admission       admission
@@ -70,7 +70,6 @@ func NewNode(config Config) (*Node, error) {
 		startedAt:       config.Host.Now(),
 		others:          config.Size.All().Without(config.Self),
 		random:          rand.NewChaCha8(config.RandomSeed),
-		blockDigests:    map[int]cachedDigest{},
 		publicKeyBudget: tokenBucket{tokens: publicKeyBurst},
 		scanBudget:      tokenBucket{tokens: scanBurst},
 	}

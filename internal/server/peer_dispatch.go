@@ -84,6 +84,6 @@ func (n *Node) handlePeerMessage(t *turn, from coin.ServerIndex, message wire.Pe
 	case *wire.Certify:
 		n.handleCertify(t, message)
 	case *wire.FractureList:
-		n.handleFractureList(from, message)
+		n.handleFractureList(t, message)
 	}
 }

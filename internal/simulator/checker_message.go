@@ -74,8 +74,13 @@ func (c *checker) observePeerMessage(p *process, data []byte) {
 		c.checkQueryReply(p, durable, message)
 	case *wire.CompareReply:
 		c.checkSetIsSynced(server, durable, message.Epoch, nil)
-		for _, entry := range message.Entries {
-			c.checkReportIsSynced(server, durable, coin.ID(entry.Offset), &entry.Report)
+		for _, block := range message.Blocks {
+			for _, idle := range block.Idle {
+				c.checkReportIsSynced(server, durable, coin.ID(idle.Offset), &quorum.Report{Record: idle.Record})
+			}
+			for _, active := range block.Active {
+				c.checkReportIsSynced(server, durable, coin.ID(active.Offset), &active.Report)
+			}
 		}
 	case *wire.Query:
 		c.queries[message.ID] = message.Coins

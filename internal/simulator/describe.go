@@ -87,7 +87,7 @@ func describePeerMessage(data []byte) string {
 	case *wire.Query:
 		return fmt.Sprintf("%s %v", description, message.Coins)
 	case *wire.CompareReply:
-		return fmt.Sprintf("%s epoch %04x mode %d entries %d", description, uint16(message.Epoch), message.Mode, len(message.Entries))
+		return fmt.Sprintf("%s epoch %04x mode %d blocks %d", description, uint16(message.Epoch), message.Mode, len(message.Blocks))
 	default:
 		return description
 	}

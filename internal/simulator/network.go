@@ -30,10 +30,13 @@ const (
 	kindPropose
 	kindEndorse
 	kindCertify
-	kindCompare
-	kindCompareReply
+	_
+	_
 	kindRelayed
 	kindPing
+	_
+	kindCompare
+	kindCompareReply
 	kindFractureList
 	kindWalletRequest
 	kindWalletReply
@@ -46,7 +49,7 @@ const (
 var _ [kindWalletRequest]struct{} = [1 << wire.PeerKindCount]struct{}{}
 
 var kindNames = [...]string{"heartbeat", "set_read", "set_reply", "query", "query_reply", "ticket_check", "ticket_check_reply",
-	"propose", "endorse", "certify", "compare", "compare_reply", "relayed", "ping", "fracture_list", "wallet_request", "wallet_reply"}
+	"propose", "endorse", "certify", "", "", "relayed", "ping", "", "compare", "compare_reply", "fracture_list", "wallet_request", "wallet_reply"}
 
 // String returns the names of the kinds in s.
 func (s KindSet) String() string {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/quorum"
@@ -65,6 +66,18 @@ func appendCoinEntry(buffer []byte, id coin.ID, previous, state *replica.State) 
 		flags |= entryIsFenced
 	}
 	buffer[start] = flags
+	return buffer
+}
+
+// appendAdoptionEntry appends the entry that makes id idle at a record, without an AN.
+func appendAdoptionEntry(buffer []byte, id coin.ID, generation coin.Generation, tag *coin.Tag) []byte {
+	const size = entryHeaderSize + 4 + len(tag)
+	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
+	entry := (*[size]byte)(buffer[len(buffer)-size:])
+	entry[0] = entrySetsRecord | entryClearsNumber
+	binary.LittleEndian.PutUint32(entry[1:], uint32(id))
+	binary.LittleEndian.PutUint32(entry[entryHeaderSize:], uint32(generation))
+	*(*coin.Tag)(entry[entryHeaderSize+4:]) = *tag
 	return buffer
 }
 

@@ -124,20 +124,6 @@ func (s *Store) BlockCount() int {
 	return (count-1)*segmentBlockCount + len(s.table.segments[count-1].blocks)
 }
 
-// CopyBlock appends the records of block index, up to its last coin with a
-// generation above 0, to generations and tags.
-func (s *Store) CopyBlock(index int, generations []coin.Generation, tags []coin.Tag) ([]coin.Generation, []coin.Tag) {
-	source := s.table.findBlock(index)
-	if source == nil {
-		return generations, tags
-	}
-	length := len(source.generations)
-	for length > 0 && source.generations[length-1] == 0 {
-		length--
-	}
-	return append(generations, source.generations[:length]...), append(tags, source.tags[:length]...)
-}
-
 // GetBlockRevision returns a value that changes whenever a generation or tag in
 // block index changes. It is 0 only if every record of the block is zero. Values
 // of different processes are not comparable.

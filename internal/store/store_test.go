@@ -38,15 +38,16 @@ func TestBlockAccessors(t *testing.T) {
 	}
 	requireNoError(t, errors.Join(s.Checkpoint(t.Context()), s.Close()))
 	for _, s := range []*Store{s, mustOpen(t, options)} {
-		generations, tags := s.CopyBlock(1, []coin.Generation{7}, nil)
-		if !slices.Equal(generations, []coin.Generation{7, 0, 0, 1}) || !slices.Equal(tags, []coin.Tag{{}, {}, minted.Record.Tag}) {
+		view := s.ViewBlock(1)
+		generations, tags := view.Generations, view.Tags
+		if !slices.Equal(generations, []coin.Generation{0, 0, 1}) || !slices.Equal(tags, []coin.Tag{{}, {}, minted.Record.Tag}) {
 			t.Errorf("generations %v and tags %v, expected the records up to offset 2", generations, tags)
 		}
 		if active := s.AppendActive(1, nil); !slices.Equal(active, []coin.ID{BlockSize + 70, BlockSize + 500}) || s.BlockCount() != 2 {
 			t.Errorf("active coins %v in %d blocks, expected offsets 70 and 500, and 2 blocks", active, s.BlockCount())
 		}
 		for _, index := range []int{-1, 0, 2, 1 << 30} {
-			if generations, _ := s.CopyBlock(index, nil, nil); len(generations) > 0 || len(s.AppendActive(index, nil)) > 0 {
+			if len(s.ViewBlock(index).Generations) > 0 || len(s.AppendActive(index, nil)) > 0 {
 				t.Errorf("unwritten block %d is not empty", index)
 			}
 		}
@@ -202,5 +203,41 @@ func TestBuildManyAndLongLog(t *testing.T) {
 				t.Fatalf("counts %+v, expected %+v with %d coins", s.GetCounts(), expectedCounts, coinCount)
 			}
 		}
+	}
+}
+
+func TestAdoptRecordsEqualsPut(t *testing.T) {
+	adoptingOptions := newOptions(memfs.New())
+	adopting, putting := mustOpen(t, adoptingOptions), mustOpen(t, newOptions(memfs.New()))
+	for id := coin.ID(BlockSize); id < BlockSize+100; id++ {
+		state := computeMintedState(id)
+		state.HasNumber = id%2 == 0
+		adopting.Put(id, state)
+		putting.Put(id, state)
+	}
+	requireNoError(t, adopting.Checkpoint(t.Context()))
+	offsets, revision := []uint16{0, 1, 64, 200, BlockSize - 1}, adopting.GetBlockRevision(1)
+	source := Records{make([]coin.Generation, BlockSize), make([]coin.Tag, BlockSize)}
+	for _, offset := range offsets {
+		source.Generations[offset], source.Tags[offset] = 5, coin.Tag{byte(offset), 1}
+		var state replica.State
+		state.Record = source.GetRecord(offset)
+		putting.Put(BlockSize+coin.ID(offset), state)
+	}
+	if adopting.AdoptRecords(1, offsets, &source); adopting.GetBlockRevision(1) == revision {
+		t.Error("the revision did not change")
+	}
+	// The table is checked in memory, after a replay, and after a checkpoint.
+	for reopenCount := range 3 {
+		for id := range coin.ID(3 * BlockSize) {
+			if adopting.Get(id) != putting.Get(id) || adopting.GetCounts() != putting.GetCounts() {
+				t.Fatalf("after %d restarts, coin %d or the counts %+v differ from those of Put", reopenCount, id, adopting.GetCounts())
+			}
+		}
+		if reopenCount == 1 {
+			requireNoError(t, adopting.Checkpoint(t.Context()))
+		}
+		requireNoError(t, adopting.Close())
+		adopting = mustOpen(t, adoptingOptions)
 	}
 }

@@ -108,13 +108,19 @@ func (s *segment) get(id coin.ID) (state replica.State) {
 	return state
 }
 
-func (s *segment) set(id coin.ID, state *replica.State, allocator *arena) {
+// findOrAddBlock returns the block of id, long enough to hold id.
+func (s *segment) findOrAddBlock(id coin.ID, allocator *arena) *block {
 	blockIndex, offset := int(id%segmentSize/BlockSize), int(id%BlockSize)
 	s.blocks = extendTo(s.blocks, blockIndex+1)
 	target := &s.blocks[blockIndex]
 	if offset >= len(target.generations) {
 		target.grow(offset+1, allocator)
 	}
+	return target
+}
+
+func (s *segment) set(id coin.ID, state *replica.State, allocator *arena) {
+	target, offset := s.findOrAddBlock(id, allocator), int(id%BlockSize)
 	if target.generations[offset] != state.Record.Generation || target.tags[offset] != state.Record.Tag {
 		target.generations[offset], target.tags[offset] = state.Record.Generation, state.Record.Tag
 		target.revision++

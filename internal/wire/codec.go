@@ -151,13 +151,17 @@ func codePresence[T any](c *codec, field **T) bool {
 	return present
 }
 
+func (c *codec) codeRecord(record *quorum.Record) {
+	codeVarint(c, &record.Generation)
+	if record.Generation != 0 {
+		c.codeBytes(record.Tag[:])
+	}
+}
+
 func (c *codec) codeReport(report *quorum.Report) {
 	hasRound := report.Round != 0
 	c.codeFlags(&report.HasVote, &report.HasNumber, &report.Fenced, &hasRound)
-	codeVarint(c, &report.Record.Generation)
-	if report.Record.Generation != 0 {
-		c.codeBytes(report.Record.Tag[:])
-	}
+	c.codeRecord(&report.Record)
 	if hasRound {
 		codeVarint(c, &report.Round)
 	}

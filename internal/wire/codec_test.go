@@ -90,8 +90,12 @@ var peerFormat = format{
 		&Propose{Exchange: exchange, Proposals: proposals},
 		&Endorse{Exchange: exchange, Omitted: []uint16{1}, MACs: [25][8]byte{24: {1}}},
 		&Certify{Proposals: proposals, Endorsements: []Endorsement{{Issuer: 24, Omitted: []uint16{1}, MAC: [8]byte{2}}}},
-		&Compare{Exchange: exchange, Block: 3, Mode: CompareSketch, Sketch: []byte{0x21}},
-		&CompareReply{Exchange: exchange, Mode: CompareFull, Serving: true, Digest: [16]byte{1}, Entries: []BlockEntry{{Offset: BlockSize - 1, Report: exampleReports[2]}}},
+		&Compare{Exchange: exchange, Mode: CompareSketch, Blocks: []BlockSketch{{Block: 3, Sketch: []byte{0x21, 0, 0, 0}}, {Block: 5}}},
+		&CompareReply{Exchange: exchange, Mode: CompareFull, Serving: true, Blocks: []BlockReport{{
+			Block: 3, Digest: [16]byte{1}, Idle: []BlockRecord{{Offset: 1}, {Offset: 7, Record: exampleReports[2].Record}},
+			Active: []BlockEntry{{Offset: BlockSize - 1, Report: exampleReports[2]}},
+		}}},
+		&FractureList{Target: 24, Incarnation: 1, ForwardTo: 6, Blocks: []BlockOffsets{{Block: 3, Offsets: []uint16{0, BlockSize - 1}}}},
 		&Relayed{Group: 1, Client: 2, IsReply: true, Frame: []byte{3}},
 	},
 	encode: func(message any) []byte { return EncodePeerMessage(message.(PeerMessage)) },
@@ -133,7 +137,7 @@ func TestTruncatedAndExtendedMessagesAreMalformed(t *testing.T) {
 			data := f.encode(message)
 			variants := [][]byte{append(slices.Clone(data), 0)}
 			switch message.(type) {
-			case *Compare, *Relayed:
+			case *Relayed:
 				// The last field extends to the end of the message, and has one byte in the examples.
 				data, variants = data[:len(data)-1], nil
 			}
@@ -178,8 +182,10 @@ func TestMessagesOutsideLimitsAreMalformed(t *testing.T) {
 		"unknown result":            {replyFormat, Reply{Op: OpFix, Results: []Result{ResultCount}}},
 		"too many results":          {replyFormat, Reply{Op: OpFix, Results: make([]Result, MaxRequestCoins+1)}},
 		"incarnation of server 25":  {peerFormat, &SetReply{Set: []Incarnation{{Server: 25}}}},
-		"block past the last coin":  {peerFormat, &Compare{Block: 1 << 32 / BlockSize}},
-		"offset past the block":     {peerFormat, &CompareReply{Entries: []BlockEntry{{Offset: BlockSize}}}},
+		"block past the last coin":  {peerFormat, &Compare{Blocks: []BlockSketch{{Block: 1 << 32 / BlockSize}}}},
+		"partial sketch word":       {peerFormat, &Compare{Blocks: []BlockSketch{{Sketch: []byte{1}}}}},
+		"too many blocks":           {peerFormat, &Compare{Blocks: make([]BlockSketch, MaxComparedBlocks+1)}},
+		"offset past the block":     {peerFormat, &CompareReply{Blocks: []BlockReport{{Idle: []BlockRecord{{Offset: BlockSize}}}}}},
 		"omitted proposal too high": {peerFormat, &Certify{Proposals: proposals, Endorsements: []Endorsement{{Omitted: []uint16{2}}}}},
 	} {
 		if _, err := test.format.parse(test.format.encode(test.message)); !errors.Is(err, ErrMalformed) {

@@ -3,32 +3,50 @@ package wire
 import (
 	"math"
 
+	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/quorum"
 )
 
-// BlockSize is the number of coins that one Compare covers.
-const BlockSize = 4096
+const (
+	// BlockSize is the number of coins that one digest covers.
+	BlockSize = 4096
+	// MaxComparedBlocks is the most blocks in one Compare, CompareReply or FractureList.
+	MaxComparedBlocks = 16
+	// SketchWordSize is the number of bytes of a sketch that cover SketchWordCoins coins.
+	SketchWordSize, SketchWordCoins = 4, 8
+)
 
-// CompareMode says which coins of a block a CompareReply lists, besides those that are not idle.
+// CompareMode says which idle coins of a block a CompareReply lists.
 type CompareMode uint8
 
 // The compare modes, from cheapest to most expensive.
 const (
-	// CompareDigest lists no other coin.
+	// CompareDigest lists none.
 	CompareDigest CompareMode = iota
-	// CompareSketch lists the coins whose generation does not match Compare.Sketch.
+	// CompareSketch lists the coins whose generation does not match the sketch, and the minted coins past its end.
 	CompareSketch
-	// CompareFull lists every coin of the receiver's block and of Compare.Sketch.
+	// CompareFull lists every coin of the receiver's block and of the sketch.
 	CompareFull
 )
 
-// Compare asks for the reports of one block, as differences from the asker's records.
+// BlockSketch names one block of a Compare.
+type BlockSketch struct {
+	Block uint32
+	// Sketch holds the low four bits of each generation of the asker's block, in whole words.
+	Sketch []byte
+}
+
+// Compare asks for the reports of Blocks, as differences from the asker's records.
 type Compare struct {
 	Exchange
-	Block uint32
-	Mode  CompareMode
-	// Sketch holds four bits of each generation of the asker's block.
-	Sketch []byte
+	Mode   CompareMode
+	Blocks []BlockSketch
+}
+
+// BlockRecord is the record of the idle coin at Offset in a block.
+type BlockRecord struct {
+	Offset uint16
+	Record quorum.Record
 }
 
 // BlockEntry is the report of the coin at Offset in a block.
@@ -37,51 +55,101 @@ type BlockEntry struct {
 	Report quorum.Report
 }
 
-// CompareReply answers Compare. Digest covers all of the sender's records in the block.
+// BlockReport is one server's state of one block. Both lists are ascending.
+type BlockReport struct {
+	Block uint32
+	// Digest covers all records of the block.
+	Digest [16]byte
+	// Idle holds the coins that the CompareMode selects, and Active every coin that is not idle.
+	Idle   []BlockRecord
+	Active []BlockEntry
+}
+
+// CompareReply answers Compare.
 type CompareReply struct {
 	Exchange
 	Mode    CompareMode
 	Serving bool
-	Digest  [16]byte
-	Entries []BlockEntry
+	Blocks  []BlockReport
 }
 
-// FractureList names the coins of one block that do not pass on the sender after its catch-up.
+// BlockOffsets names coins of one block, ascending.
+type BlockOffsets struct {
+	Block   uint32
+	Offsets []uint16
+}
+
+// FractureList names, for each of Blocks, the coins that do not pass on Target after its catch-up.
 type FractureList struct {
+	Target      coin.ServerIndex
 	Incarnation uint64
-	Block       uint32
-	Offsets     []uint16
+	// ForwardTo holds the peers to which the receiver sends the list on.
+	ForwardTo quorum.Set
+	Blocks    []BlockOffsets
 }
 
 func (*Compare) getKind() uint8      { return kindCompare }
 func (*CompareReply) getKind() uint8 { return kindCompareReply }
 func (*FractureList) getKind() uint8 { return kindFractureList }
 
+func (c *codec) codeBlockIndex(block *uint32) {
+	codeVarint(c, block)
+	c.require(*block <= math.MaxUint32/BlockSize)
+}
+
+func (c *codec) codeCompareMode(mode *CompareMode) {
+	codeVarint(c, mode)
+	c.require(*mode <= CompareFull)
+}
+
 func (m *Compare) code(c *codec) {
 	m.Exchange.code(c)
-	codeVarint(c, &m.Block)
-	codeVarint(c, &m.Mode)
-	c.codeRest(&m.Sketch)
-	c.require(m.Block <= math.MaxUint32/BlockSize && m.Mode <= CompareFull && len(m.Sketch) <= BlockSize/2)
+	c.codeCompareMode(&m.Mode)
+	codeLength(c, &m.Blocks, MaxComparedBlocks)
+	for index := range m.Blocks {
+		block := &m.Blocks[index]
+		c.codeBlockIndex(&block.Block)
+		codeLength(c, &block.Sketch, BlockSize/SketchWordCoins*SketchWordSize)
+		c.codeBytes(block.Sketch)
+		c.require(len(block.Sketch)%SketchWordSize == 0)
+	}
 }
 
 func (m *CompareReply) code(c *codec) {
 	m.Exchange.code(c)
-	codeVarint(c, &m.Mode)
-	c.require(m.Mode <= CompareFull)
+	c.codeCompareMode(&m.Mode)
 	c.codeFlags(&m.Serving)
-	c.codeBytes(m.Digest[:])
-	codeLength(c, &m.Entries, BlockSize)
-	var next uint64
-	for index := range m.Entries {
-		codeAscending(c, &m.Entries[index].Offset, &next)
-		c.codeReport(&m.Entries[index].Report)
+	codeLength(c, &m.Blocks, MaxComparedBlocks)
+	for index := range m.Blocks {
+		m.Blocks[index].code(c)
 	}
-	c.require(next <= BlockSize)
+}
+
+func (r *BlockReport) code(c *codec) {
+	c.codeBlockIndex(&r.Block)
+	c.codeBytes(r.Digest[:])
+	var nextIdle, nextActive uint64
+	codeLength(c, &r.Idle, BlockSize)
+	for index := range r.Idle {
+		idle := &r.Idle[index]
+		codeAscending(c, &idle.Offset, &nextIdle)
+		c.codeRecord(&idle.Record)
+	}
+	codeLength(c, &r.Active, BlockSize)
+	for index := range r.Active {
+		codeAscending(c, &r.Active[index].Offset, &nextActive)
+		c.codeReport(&r.Active[index].Report)
+	}
+	c.require(max(nextIdle, nextActive) <= BlockSize)
 }
 
 func (m *FractureList) code(c *codec) {
+	c.codeServer(&m.Target)
 	codeFixed(c, &m.Incarnation, 8)
-	codeVarint(c, &m.Block)
-	c.codeIndexes(&m.Offsets, BlockSize)
+	codeVarint(c, &m.ForwardTo)
+	codeLength(c, &m.Blocks, MaxComparedBlocks)
+	for index := range m.Blocks {
+		c.codeBlockIndex(&m.Blocks[index].Block)
+		c.codeIndexes(&m.Blocks[index].Offsets, BlockSize)
+	}
 }

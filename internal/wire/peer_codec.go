@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// The first byte of a peer message.
+// The first byte of a peer message. A blank number is retired: an earlier release gave it another format.
 const (
 	kindHeartbeat = iota + 1
 	kindSetRead
@@ -18,10 +18,13 @@ const (
 	kindPropose
 	kindEndorse
 	kindCertify
-	kindCompare
-	kindCompareReply
+	_
+	_
 	kindRelayed
 	kindPing
+	_
+	kindCompare
+	kindCompareReply
 	kindFractureList
 )
 
@@ -58,10 +61,9 @@ func EncodePeerMessage(message PeerMessage) []byte {
 // encoderPool keeps grown buffers, so that a message costs one allocation of its own size.
 var encoderPool = sync.Pool{New: func() any { return new(codec) }}
 
-// ParsePeerMessage decodes data or returns ErrMalformed. Only Relayed.Frame and
-// Compare.Sketch alias data.
+// ParsePeerMessage decodes data or returns ErrMalformed. Only Relayed.Frame aliases data.
 func ParsePeerMessage(data []byte) (PeerMessage, error) {
-	if len(data) == 0 || data[0] == 0 || int(data[0]) > PeerKindCount {
+	if len(data) == 0 || int(data[0]) > PeerKindCount || peerMessageConstructors[data[0]] == nil {
 		return nil, ErrMalformed
 	}
 	message := peerMessageConstructors[data[0]]()

@@ -130,12 +130,12 @@ var safeguards = []safeguard{
 		exposedBy("serving_before_id_stored"),
 	remove("Discarded state is not reported", nodeFile, "if !n.isDiscarded(int(id / store.BlockSize)) {", "if true {").
 		exposedBy("discarded_bytes_reported"),
-	remove("Discarded state is not compared", "server/block.go", "if !n.isDiscarded(block) {", "if true {").
-		and("server/block.go", "isTrusted, revision := !n.isDiscarded(block),", "isTrusted, revision := true,"),
+	remove("Discarded state is not compared", "server/compare_answer.go", "if !n.isDiscarded(block) {", "if true {"),
 	remove("Discarded state is replaced", recoveryFile, "if isDiscarded {", "if false {"),
 	remove("No coin report before the new incarnation", queryFile, "if n.phase == PhaseIncarnation {", "if false {").
 		exposedBy("reports_before_incarnation"),
-	remove("Comparisons are of the current epoch", "server/catch_up.go", " && n.catchUp.comparisons[index].exchange.Epoch == reply.Epoch", "").
+	remove("Comparisons are of the current epoch", "server/range_comparison.go", "n.findComparison(reply.Exchange)", "n.findComparison(wire.Exchange{ID: reply.ID, Epoch: n.epoch})").
+		and(lineageFile, "return [16]byte(digest[:])", "return [16]byte{digest[0] & 0}").
 		and("server/catch_up.go", " && heartbeat.Epoch == n.epoch", ""),
 	remove("The set is read from a recovery quorum", incarnationFile, "case n.config.Size.IsRecoveryQuorum(read.reliable.Len(), stableCount):", "case stableCount >= 0:"),
 	remove("Unreliable set replies are read twice", incarnationFile, "read.reliable.Len(), stableCount)", "read.reliable.Len(), max(stableCount, read.answered.Len()))"),

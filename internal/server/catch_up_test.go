@@ -1,0 +1,203 @@
+package server
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/replica"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/vfs/memfs"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// catchUpTestSize has a quorum of 3, so the first attempt at a range asks all four peers.
+	catchUpTestSize quorum.Size = 5
+	// catchUpTestCoins spans three ranges, and ends inside a sketch word.
+	catchUpTestCoins = (2*wire.MaxComparedBlocks+1)*store.BlockSize + 301
+)
+
+// startCatchUp starts the target on targetCoinCount coins of getTargetState. The
+// peers take no background step on their coins, because no query reaches them.
+func startCatchUp(t *testing.T, targetCoinCount int, getTargetState func(coin.ID) replica.State, getPeerState func(coin.ServerIndex, coin.ID) replica.State) *catchUpFleet {
+	t.Helper()
+	f := newCatchUpFleet(t, catchUpTestSize, func(server coin.ServerIndex) *store.Store {
+		return openBuiltStore(t, memfs.New(), "/", catchUpTestCoins, func(id coin.ID) replica.State { return getPeerState(server, id) })
+	})
+	f.isDropped = func(_, _ coin.ServerIndex, data []byte) bool { return parseAs[*wire.Query](data) != nil }
+	f.startNode(0, openBuiltStore(t, memfs.New(), "/", targetCoinCount, getTargetState))
+	return f
+}
+
+func parseAs[Message wire.PeerMessage](data []byte) Message {
+	parsed, _ := wire.ParsePeerMessage(data)
+	message, _ := parsed.(Message)
+	return message
+}
+
+func getCurrentPeerState(_ coin.ServerIndex, id coin.ID) replica.State {
+	return computeCurrentState(id)
+}
+
+// requireRecoveryRules compares each coin of the target with what replica.State.CatchUp makes of
+// getStoredState and the reports of all peers but silent.
+func requireRecoveryRules(t *testing.T, f *catchUpFleet, getStoredState func(coin.ID) replica.State, silent quorum.Set, isDiscarded bool) {
+	t.Helper()
+	var expectedCounts store.Counts
+	for id := range coin.ID(catchUpTestCoins + 2*store.BlockSize) {
+		var reports []quorum.Report
+		for peer := range (f.size.All().Without(0) &^ silent).Members() {
+			reports = append(reports, f.hosts[peer].node.store.Get(id).Report)
+		}
+		expected := getStoredState(id)
+		expected.CatchUp(f.size, reports, isDiscarded)
+		if actual := f.hosts[0].node.store.Get(id); actual != expected {
+			t.Fatalf("coin %d is %+v, expected %+v from %+v", id, actual.Report, expected.Report, reports)
+		}
+		if expected.Record.Generation > 0 {
+			expectedCounts.Coins++
+			if !expected.HasNumber {
+				expectedCounts.WithoutNumber++
+			}
+		}
+	}
+	if counts := f.hosts[0].node.store.GetCounts(); counts.Coins != expectedCounts.Coins || counts.WithoutNumber != expectedCounts.WithoutNumber {
+		t.Errorf("counts are %+v, expected %+v", counts, expectedCounts)
+	}
+}
+
+func limitCoins(coinCount int, getState func(coin.ID) replica.State) func(coin.ID) replica.State {
+	return func(id coin.ID) replica.State {
+		if int(id) >= coinCount {
+			return replica.State{}
+		}
+		return getState(id)
+	}
+}
+
+func TestCatchUpAdoptsEveryNewerRecord(t *testing.T) {
+	for name, coinCount := range map[string]int{"restored": catchUpTestCoins, "short disk": 5*store.BlockSize + 13, "empty disk": 0} {
+		t.Run(name, func(t *testing.T) {
+			f := startCatchUp(t, coinCount, computeStaleState, getCurrentPeerState)
+			f.isConcurrent = true
+			f.runUntilServing(time.Second)
+			requireRecoveryRules(t, f, limitCoins(coinCount, computeStaleState), 0, false)
+		})
+	}
+}
+
+// drawIrregularState returns computeCurrentState for most coins. The others, in every third block, get a
+// pseudorandom state that depends on server, including records that a sketch cannot tell apart.
+func drawIrregularState(server coin.ServerIndex, id coin.ID) replica.State {
+	state := computeCurrentState(id)
+	if id%97 != 0 || id/store.BlockSize%3 != 0 {
+		return state
+	}
+	next := computeIdleState(id, state.Record.Generation+1)
+	switch rand.NewPCG(uint64(server), uint64(id)).Uint64() % 16 {
+	case 0:
+		return replica.State{}
+	case 1, 2, 3, 4:
+		return next
+	case 5:
+		return computeIdleState(id, state.Record.Generation+16)
+	case 6:
+		state.Record.Tag[15]++
+	case 7, 8, 9:
+		state.HasVote, state.Vote, state.VoteNumber = true, next.Record.Tag, next.Number
+	case 10:
+		state.Round = 2
+	case 11:
+		state.Fenced = true
+	}
+	return state
+}
+
+// With one peer silent, every block needs the exact reports of the other three.
+func TestCatchUpFollowsRecoveryRulesWhenDigestsMismatch(t *testing.T) {
+	const silentPeer = 4
+	getTargetState := limitCoins(catchUpTestCoins+store.BlockSize, func(id coin.ID) replica.State {
+		if id%97 == 0 {
+			return drawIrregularState(0, id)
+		}
+		return computeStaleState(id)
+	})
+	for name, isDiscarded := range map[string]bool{"trusted disk": false, "discarded disk": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startCatchUp(t, catchUpTestCoins+store.BlockSize, getTargetState, drawIrregularState)
+			f.hosts[0].node.lineage.Discarded = isDiscarded
+			var requestCounts [wire.CompareFull + 1]int
+			f.isDropped = func(_, to coin.ServerIndex, data []byte) bool {
+				request := parseAs[*wire.Compare](data)
+				if request != nil {
+					requestCounts[request.Mode]++
+				}
+				return request != nil && to == silentPeer || parseAs[*wire.Query](data) != nil
+			}
+			f.runUntilServing(time.Minute)
+			requireRecoveryRules(t, f, getTargetState, quorum.Set(0).With(silentPeer), isDiscarded)
+			if requestCounts[wire.CompareFull] == 0 {
+				t.Errorf("requests by mode are %v, expected a full comparison", requestCounts)
+			}
+		})
+	}
+}
+
+func TestCatchUpSurvivesLostMessagesAndANewEpoch(t *testing.T) {
+	f := startCatchUp(t, catchUpTestCoins, computeStaleState, getCurrentPeerState)
+	random := rand.New(rand.NewPCG(1, 2))
+	f.isDropped = func(_, _ coin.ServerIndex, data []byte) bool {
+		return parseAs[*wire.CompareReply](data) != nil && random.IntN(2) == 0
+	}
+	f.runSteps(20)
+	if status := f.hosts[0].node.GetStatus(); status.Phase != PhaseCatchUp {
+		t.Fatalf("the target is in phase %v, expected lost replies to keep it in catch-up", status.Phase)
+	}
+	f.isConcurrent = true
+	f.startNode(1, f.hosts[1].node.store)
+	f.runUntilServing(10 * time.Minute)
+	requireRecoveryRules(t, f, limitCoins(catchUpTestCoins, computeStaleState), 0, false)
+}
+
+func TestEveryPeerLearnsTheFracturedCoins(t *testing.T) {
+	f := startCatchUp(t, catchUpTestCoins, computeStaleState, getCurrentPeerState)
+	f.runUntilServing(time.Second)
+	f.runSteps(3)
+	for _, peer := range f.hosts[1:] {
+		for id := range coin.ID(catchUpTestCoins) {
+			current, expected := computeCurrentState(id), wire.ResultPass
+			if current != computeStaleState(id) {
+				expected = wire.ResultNoNumber
+			}
+			version := coin.Version{Coin: id, Generation: current.Record.Generation}
+			if result := peer.node.lookUpCoin(peer.node.lookups.lists[0], version); result != expected {
+				t.Fatalf("server %d looks up coin %d as %v, expected %v", peer.self, id, result, expected)
+			}
+		}
+	}
+}
+
+func TestDigestCoversKeyAndEveryRecord(t *testing.T) {
+	records := store.Records{Generations: []coin.Generation{1, 0, 2}, Tags: []coin.Tag{{1}, {}, {2}}}
+	hasher := newBlockHasher([16]byte{1})
+	digest := hasher.computeDigest(&records)
+	if newBlockHasher([16]byte{2}).computeDigest(&records) == digest {
+		t.Error("another key gives the same digest")
+	}
+	generations, tags := records.ViewBytes()
+	for _, array := range [][]byte{generations, tags} {
+		for index := range array {
+			if array[index]++; hasher.computeDigest(&records) == digest {
+				t.Errorf("byte %d of %d does not change the digest", index, len(array))
+			}
+			array[index]--
+		}
+	}
+	records.Generations, records.Tags = append(records.Generations, 0), append(records.Tags, coin.Tag{})
+	if hasher.computeDigest(&records) != digest {
+		t.Error("an unminted coin at the end changes the digest")
+	}
+}

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/quorum"
+)
+
+// Records holds the records of one block, in arrays of equal length. Coins past their end are unminted.
+type Records struct {
+	Generations []coin.Generation
+	Tags        []coin.Tag
+}
+
+// GetRecord returns the record at offset.
+func (r *Records) GetRecord(offset uint16) quorum.Record {
+	if int(offset) >= len(r.Generations) {
+		return quorum.Record{}
+	}
+	return quorum.Record{Generation: r.Generations[offset], Tag: r.Tags[offset]}
+}
+
+// Trim returns r up to its last minted coin.
+func (r *Records) Trim() Records {
+	length := len(r.Generations)
+	for length > 0 && r.Generations[length-1] == 0 {
+		length--
+	}
+	return Records{r.Generations[:length], r.Tags[:length]}
+}
+
+// ViewBytes returns the memory of both arrays, without a copy.
+func (r *Records) ViewBytes() (generations, tags []byte) {
+	return viewBytes(r.Generations), viewBytes(r.Tags)
+}
+
+// ViewBlock returns the records of block index, up to its last minted coin, without
+// a copy. The caller holds [Store.Mutex] for the call, and must not modify the
+// result. It may read the result without the lock until the block next changes.
+func (s *Store) ViewBlock(index int) Records {
+	source := s.table.findBlock(index)
+	if source == nil {
+		return Records{}
+	}
+	return (&Records{source.generations, source.tags}).Trim()
+}
+
+// AdoptRecords gives the coins at the ascending offsets of block index their
+// records in source, without an AN. Each coin must be idle, and older than its new
+// record. It is a faster Put for that case; the caller holds [Store.Mutex].
+func (s *Store) AdoptRecords(index int, offsets []uint16, source *Records) {
+	if len(offsets) == 0 {
+		return
+	}
+	firstID := coin.ID(index * BlockSize)
+	owner := s.table.findOrAddSegment(firstID)
+	target := owner.findOrAddBlock(firstID+coin.ID(offsets[len(offsets)-1]), &s.table.arena)
+	// This loop is separate so that its cache misses overlap.
+	for _, offset := range offsets {
+		s.prefetchSum += int(target.numbers[offset][0])
+	}
+	buffer := s.buffer
+	for _, offset := range offsets {
+		flags, mask := target.getFlags(int(offset))
+		if target.generations[offset] == 0 {
+			s.counts.Coins++
+			s.counts.WithoutNumber++
+		} else if flags.hasNumber&mask != 0 {
+			s.counts.WithoutNumber++
+		}
+		flags.hasNumber &^= mask
+		generation, tag := source.Generations[offset], &source.Tags[offset]
+		target.generations[offset], target.tags[offset], target.numbers[offset] = generation, *tag, coin.AuthenticityNumber{}
+		buffer = appendAdoptionEntry(buffer, firstID+coin.ID(offset), generation, tag)
+	}
+	target.revision++
+	owner.isDirty = true
+	s.extendBuffer(buffer)
+}
