@@ -34,8 +34,9 @@ type background struct {
 	cookies [coin.MaxServers]uint32
 	// replied and announced hold each server's highest incarnation count in its own replies, and in notices.
 	replied, announced [coin.MaxServers]uint32
-	// unchecked holds the servers on which every coin must be checked.
-	unchecked quorum.Set
+	// unchecked holds the servers on which every coin must be checked, and
+	// deferred those whose check waits for a notice. They are disjoint.
+	unchecked, deferred quorum.Set
 
 	repairers map[coin.ServerIndex]*repairer
 	// retryBudgetAt is the time at which the retry budget is full again.
@@ -57,6 +58,8 @@ type repairer struct {
 	isSweeping   bool
 	isParked     bool
 	failureCount int
+	// wasDeferred means that the server's peers probably recovered with it, and cannot answer a lookup.
+	wasDeferred bool
 }
 
 // Start begins background work: finishing stored intents, repairing suspect
@@ -138,11 +141,14 @@ func (c *Client) scheduleSweep(server coin.ServerIndex, r *repairer, delay time.
 	if r.isParked = !c.background.serving.Has(server); r.isParked {
 		delay = parkedDelay
 	}
-	r.timer = c.startTimer(c.addJitter(delay), func() { c.runSweep(server, r) })
+	r.timer = c.startTimer(c.addJitter(delay), func() {
+		c.deferChecks()
+		c.runSweep(server, r)
+	})
 }
 
 // repairNow sweeps server at once, unless a sweep is running.
-func (c *Client) repairNow(server coin.ServerIndex) {
+func (c *Client) repairNow(server coin.ServerIndex, wasDeferred bool) {
 	b := &c.background
 	r := b.repairers[server]
 	if !b.isStarted || r != nil && r.isSweeping {
@@ -151,7 +157,7 @@ func (c *Client) repairNow(server coin.ServerIndex) {
 	if r != nil {
 		r.timer.stop()
 	}
-	r = &repairer{}
+	r = &repairer{wasDeferred: wasDeferred}
 	putInMap(&b.repairers, server, r)
 	c.runSweep(server, r)
 }
@@ -177,7 +183,7 @@ func (c *Client) runSweep(server coin.ServerIndex, r *repairer) {
 	versions := c.ledger.listVersions(ids)
 	r.isSweeping = true
 	s := &sweep{client: c, target: server, coins: versions, isRetry: r.failureCount > 1}
-	s.usesLookup = isFull && r.failureCount == 0 && max(b.announced[server], b.replied[server]) > c.ledger.checked[server]
+	s.usesLookup = isFull && r.failureCount == 0 && !r.wasDeferred && b.getKnownIncarnations(server) > c.ledger.checked[server]
 	s.isStopped = func() bool { return b.repairers[server] != r }
 	s.onDone = func() {
 		if s.isStopped() {

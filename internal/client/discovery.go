@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -18,7 +19,7 @@ const (
 func (c *Client) poll() {
 	b := &c.background
 	if c.now() >= b.auditAt {
-		b.auditAt, b.unchecked = c.now()+c.addJitter(auditInterval), c.size.All()
+		b.auditAt, b.unchecked, b.deferred = c.now()+c.addJitter(auditInterval), c.size.All(), 0
 		for server := range b.unchecked.Members() {
 			c.scheduleRepair(server, wire.PollInterval)
 		}
@@ -45,12 +46,15 @@ func (c *Client) poll() {
 		request.Target = other.server
 	}
 	for known := range c.size.All().Members() {
-		request.KnownIncarnations += max(c.ledger.checked[known], b.announced[known], b.replied[known])
+		request.KnownIncarnations += max(c.ledger.checked[known], b.getKnownIncarnations(known))
 	}
+	// A notice that starts work counts against the server's notice rate.
+	startsWork := b.deferred != 0
 	for _, r := range b.repairers {
-		if r.isParked {
-			request.KnownIncarnations = 0
-		}
+		startsWork = startsWork || r.isParked
+	}
+	if startsWork {
+		request.KnownIncarnations = 0
 	}
 	isRenewed := false
 	*current = c.newCall(server, request, func(_ *call, reply *wire.Reply) {
@@ -93,23 +97,34 @@ func (c *Client) applyNotice(notice *wire.Notice) {
 		return
 	}
 	b.serving = notice.Serving & c.size.All()
+	var due quorum.Set
 	for server := range b.serving.Members() {
 		b.cookies[server] = notice.Cookies[server]
 		if count := notice.Incarnations[server]; count > max(c.ledger.checked[server], b.announced[server]) {
-			b.announced[server], b.unchecked = count, b.unchecked.With(server)
-			c.repairNow(server)
-		} else if r := b.repairers[server]; r != nil && r.isParked {
-			c.repairNow(server)
+			if !b.isDeferredAt(server, count) {
+				b.markUnchecked(server)
+				due = due.With(server)
+			}
+			b.announced[server] = count
 		}
+		if r := b.repairers[server]; r != nil && r.isParked {
+			due = due.With(server)
+		}
+	}
+	c.deferChecks()
+	released := c.releaseDeferredChecks()
+	for server := range (due | released).Members() {
+		c.repairNow(server, released.Has(server))
 	}
 }
 
 // noteIncarnations handles the incarnation count in a reply of server, which is therefore serving.
 func (c *Client) noteIncarnations(server coin.ServerIndex, count uint32) {
 	b := &c.background
+	isNew := count > c.ledger.checked[server] && !b.unchecked.Has(server) && !b.isDeferredAt(server, count)
 	b.serving, b.replied[server] = b.serving.With(server), max(b.replied[server], count)
-	if count > c.ledger.checked[server] && !b.unchecked.Has(server) {
-		b.unchecked = b.unchecked.With(server)
+	if isNew {
+		b.markUnchecked(server)
 		c.scheduleRepair(server, confirmDelay)
 	}
 }

@@ -47,6 +47,9 @@ func (c *Client) noteKeyMiss(server coin.ServerIndex, keyCoin coin.Version) {
 	if entries := c.ledger.appendSuspectChange(nil, keyCoin, server, true); entries != nil {
 		c.keys.misses[server] = min(c.keys.misses[server]+1, maxKeyMisses)
 		c.commit(entries, nil)
+		if c.background.deferred.Has(server) {
+			c.background.markUnchecked(server)
+		}
 		c.scheduleRepair(server, 0)
 	}
 }

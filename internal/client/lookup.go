@@ -19,7 +19,7 @@ func (j *repairJob) lookUp() {
 	e := &exchange{client: c, maxSendCount: 1, onReply: func(_ *call, reply *wire.Reply) { answer = reply }}
 	e.onEnd = func() {
 		e.close()
-		if answer == nil || answer.TargetIncarnations < max(c.background.announced[s.target], c.background.replied[s.target], 1) {
+		if answer == nil || answer.TargetIncarnations < max(c.background.getKnownIncarnations(s.target), 1) {
 			j.admit(true)
 		} else {
 			j.applyLookups(answer)

@@ -1,0 +1,178 @@
+package client
+
+import (
+	"slices"
+	"sort"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	fakeRoundTrip = 100 * time.Millisecond
+	// fakeTarget is the only server of a fakeFleet that has fractured coins.
+	fakeTarget coin.ServerIndex = 7
+)
+
+// fakeEvent is a callback at a virtual time. It implements Timer.
+type fakeEvent struct {
+	at       time.Duration
+	callback func()
+}
+
+func (e *fakeEvent) Stop() bool {
+	e.callback = func() {}
+	return true
+}
+
+// fakeFleet is the Host of one Client, with a virtual clock and 25 scripted
+// servers. It checks which requests a wallet sends and when; the simulator checks their content.
+type fakeFleet struct {
+	t      *testing.T
+	client *Client
+	now    time.Duration
+	events []*fakeEvent
+
+	incarnations [coin.MaxServers]uint32
+	// fractured holds the coins that lack their AN on fakeTarget.
+	fractured map[coin.ID]bool
+	// editReply, which may be nil, may change a reply, and drops it by returning false.
+	editReply func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool
+	// requestCounts counts the transmissions by operation and server.
+	requestCounts [wire.OpCount][coin.MaxServers]int
+}
+
+// startFakeFleet returns a fleet whose wallet owns coins 0 to coinCount-1, has
+// checked them everywhere, and has just subscribed. Coin 0 is its key coin.
+func startFakeFleet(t *testing.T, coinCount int) *fakeFleet {
+	t.Helper()
+	f := &fakeFleet{t: t, fractured: map[coin.ID]bool{}}
+	var entries []Entry
+	for id := range coin.ID(coinCount) {
+		entries = append(entries, Entry{Kind: EntrySaved, Version: coin.Version{Coin: id, Generation: 1}})
+	}
+	for server := range coin.ServerIndex(coin.MaxServers) {
+		f.incarnations[server] = 1
+		entries = append(entries, Entry{Kind: EntryChecked, Server: server, Incarnations: 1})
+	}
+	f.client = New(Config{Fleet: &Fleet{Size: coin.MaxServers}, Host: f}, slices.Values(entries))
+	f.client.Start(true)
+	f.runFor(time.Second)
+	return f
+}
+
+func (f *fakeFleet) Now() time.Duration { return f.now }
+
+func (f *fakeFleet) AfterFunc(delay time.Duration, callback func()) Timer {
+	event := &fakeEvent{f.now + delay, callback}
+	f.events = slices.Insert(f.events, sort.Search(len(f.events), func(index int) bool { return f.events[index].at > event.at }), event)
+	return event
+}
+
+func (f *fakeFleet) Append(_ []Entry, done func(error)) {
+	if done != nil {
+		f.AfterFunc(0, func() { done(nil) })
+	}
+}
+
+func (f *fakeFleet) Send(_ coin.ServerIndex, packet []byte, _ bool) {
+	for envelope := range wire.ParseEnvelopes(packet) {
+		header, _ := channel.ParseHeader(envelope.Frame)
+		number := f.client.config.Seed.DeriveNumber(coin.Version{Coin: header.KeyCoin, Generation: 1}, envelope.Server)
+		session, plaintext, err := channel.OpenKeyedRequest(envelope.Frame, number)
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		request, err := wire.ParseRequest(plaintext)
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		f.requestCounts[request.Op][envelope.Server]++
+		reply := f.buildReply(envelope.Server, &request)
+		if f.editReply != nil && !f.editReply(envelope.Server, &request, reply) {
+			continue
+		}
+		envelope.Frame = session.SealReply(channel.Nonce{}, reply.Append(nil))
+		f.AfterFunc(fakeRoundTrip, func() {
+			for _, version := range request.Coins {
+				if request.Op == wire.OpFix {
+					delete(f.fractured, version.Coin)
+				}
+			}
+			f.client.HandleEnvelope(envelope)
+		})
+	}
+}
+
+func (f *fakeFleet) buildNotice() *wire.Notice {
+	return &wire.Notice{Serving: f.client.size.All(), Incarnations: f.incarnations}
+}
+
+func (f *fakeFleet) buildReply(server coin.ServerIndex, request *wire.Request) *wire.Reply {
+	reply := &wire.Reply{
+		Op: request.Op, Incarnations: f.incarnations[server], HasSlot: true, Notice: f.buildNotice(),
+		TargetIncarnations: f.incarnations[request.Target], Results: make([]wire.Result, len(request.Coins)),
+	}
+	for index, version := range request.Coins {
+		switch {
+		case request.Op == wire.OpVote:
+			ballot := &request.Ballots[index]
+			tag := ballot.Path.ComputeRoot(version.Next(), server, ballot.Number.DeriveToken())
+			reply.Reports = append(reply.Reports, quorum.Report{Record: quorum.Record{Generation: version.Generation}, HasNumber: true, HasVote: true, Vote: tag})
+		case f.fractured[version.Coin] && (request.Op == wire.OpAdmit && server == fakeTarget || request.Op == wire.OpLookup && request.Target == fakeTarget):
+			reply.Results[index] = wire.ResultNoNumber
+		default:
+		}
+	}
+	reply.Lookups = reply.Results
+	return reply
+}
+
+func (f *fakeFleet) runFor(duration time.Duration) {
+	deadline := f.now + duration
+	for len(f.events) > 0 && f.events[0].at <= deadline {
+		next := f.events[0]
+		f.events, f.now = f.events[1:], next.at
+		next.callback()
+	}
+	f.now = deadline
+}
+
+// receiveCoin starts a payment of generation 1 of coin id to the wallet.
+func (f *fakeFleet) receiveCoin(id coin.ID) {
+	offer := Offer{Version: coin.Version{Coin: id, Generation: 1}, Tokens: make([]coin.SpendToken, coin.MaxServers)}
+	f.client.Receive([]Offer{offer}, 0, 0, func([]TransferResult, error) {})
+}
+
+// recoverTarget gives fakeTarget a new incarnation that lacks the ANs of coins 1 to lastID.
+func (f *fakeFleet) recoverTarget(lastID coin.ID) {
+	f.incarnations[fakeTarget]++
+	for id := range lastID {
+		f.fractured[id+1] = true
+	}
+}
+
+// requireRequestCount fails unless all servers together have received expected requests of op.
+func (f *fakeFleet) requireRequestCount(op wire.Op, expected int) {
+	f.t.Helper()
+	total := 0
+	for _, count := range f.requestCounts[op] {
+		total += count
+	}
+	if total != expected {
+		f.t.Fatalf("at %v, the wallet has sent %d %v requests, expected %d", f.now, total, op, expected)
+	}
+}
+
+// requireHealedAfter runs for duration, and fails if a coin is then fractured or suspect.
+func (f *fakeFleet) requireHealedAfter(duration time.Duration) {
+	f.t.Helper()
+	f.runFor(duration)
+	if suspectCount := f.client.GetBalance().Suspect; len(f.fractured) > 0 || suspectCount > 0 {
+		f.t.Fatalf("after %v, %d coins are fractured and %d suspect, expected none", duration, len(f.fractured), suspectCount)
+	}
+}
