@@ -9,6 +9,68 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
+// Verdicts are matched to fixes by position, so one wallet's tickets must not affect another's result.
+func TestEachFixOfABatchGetsItsOwnResult(t *testing.T) {
+	const walletCount = 2*fullBatchSize + 7
+	const pass, refused, tooFew = wire.ResultPass, wire.ResultTicketRefused, wire.ResultTooFewTickets
+	cases := []struct {
+		issuerCount int
+		// Votes for the second coin reach this many issuers before and after they issue their tickets.
+		earlyVoteCount, lateVoteCount int
+		forgedCount                   int
+		expected                      []wire.Result
+	}{
+		{14, 0, 0, 0, []wire.Result{pass, pass}},
+		{12, 0, 0, 0, []wire.Result{tooFew, tooFew}},
+		{14, 1, 0, 0, []wire.Result{pass, pass}},
+		{14, 2, 0, 0, []wire.Result{pass, tooFew}},
+		{14, 0, 1, 0, []wire.Result{pass, pass}},
+		{14, 0, 2, 0, []wire.Result{refused, refused}},
+		{14, 0, 0, 1, []wire.Result{pass, pass}},
+		{14, 0, 0, 2, []wire.Result{tooFew, tooFew}},
+	}
+	f := newRepairFleet(t, 1+2*walletCount)
+	listCoins := func(wallet int) []coin.ID { return []coin.ID{coin.ID(1 + 2*wallet), coin.ID(2 + 2*wallet)} }
+	castVotes := func(wallet, voteCount int) {
+		for issuer := range chooseIssuers(voteCount, wallet).Members() {
+			f.castVote(issuer, listCoins(wallet)[1])
+		}
+	}
+	var tickets [walletCount][]*wire.Reply
+	for wallet := range tickets {
+		c := cases[wallet%len(cases)]
+		castVotes(wallet, c.earlyVoteCount)
+		tickets[wallet] = f.requestTickets(listCoins(wallet), chooseIssuers(c.issuerCount, wallet))
+	}
+	f.awaitReplies()
+	var replies [walletCount]*wire.Reply
+	for wallet := range replies {
+		c := cases[wallet%len(cases)]
+		castVotes(wallet, c.lateVoteCount)
+		for _, forged := range tickets[wallet][:c.forgedCount] {
+			forged.Ticket.MAC[0]++
+		}
+		replies[wallet] = f.requestFix(listCoins(wallet), tickets[wallet])
+	}
+	f.awaitReplies()
+
+	target := f.members[repairTarget].node
+	for wallet, reply := range replies {
+		c := cases[wallet%len(cases)]
+		if !slices.Equal(reply.Results, c.expected) {
+			t.Fatalf("wallet %d, %+v: results = %v", wallet, c, reply.Results)
+		}
+		for index, id := range listCoins(wallet) {
+			if state := target.store.Get(id); state.Number.Equal(f.deriveNumber(id, repairTarget)) != (c.expected[index] == pass) {
+				t.Fatalf("wallet %d, %+v: the stored AN of coin %d contradicts the result", wallet, c, id)
+			}
+		}
+	}
+	if pendingCount := target.GetStatus().PendingFixes; pendingCount != 0 {
+		t.Errorf("%d fixes are pending, expected 0", pendingCount)
+	}
+}
+
 // BenchmarkRepair reports the time that the target, and each peer, spends on
 // one wallet's relayed repair of two coins. It leaves out sockets and disks.
 func BenchmarkRepair(b *testing.B) {

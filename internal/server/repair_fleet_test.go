@@ -1,6 +1,8 @@
 package server
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -24,6 +26,7 @@ const (
 type repairFleet struct {
 	tb      testing.TB
 	seed    coin.Seed
+	records []quorum.Record
 	now     time.Duration
 	members [coin.MaxServers]repairMember
 	// replies maps each unanswered request to where its reply goes.
@@ -64,27 +67,49 @@ func (m *repairMember) measureCall(call func()) {
 
 func newRepairFleet(tb testing.TB, coinCount int) *repairFleet {
 	f := &repairFleet{tb: tb, seed: coin.Seed{1}, now: time.Second, replies: map[uint32]*expectedReply{}}
-	records := make([]quorum.Record, coinCount)
-	for id := range records {
-		records[id] = quorum.Record{Generation: 1, Tag: f.buildTree(coin.ID(id)).Tag()}
+	for id := range coin.ID(coinCount) {
+		f.records = append(f.records, quorum.Record{Generation: 1, Tag: f.buildTree(id).Tag()})
 	}
 	for server := range coin.ServerIndex(coin.MaxServers) {
-		coins, err := store.Open(store.Options{FS: memfs.New(), DataDirectory: "/data", RuntimeDirectory: "/run", Server: server})
-		f.requireNoError(err)
-		tb.Cleanup(func() { _ = coins.Close() })
-		for id, record := range records {
-			hasNumber := server != repairTarget || coin.ID(id) == repairKeyCoin
-			coins.Put(coin.ID(id), replica.State{Report: quorum.Report{Record: record, HasNumber: hasNumber}, Number: f.deriveNumber(coin.ID(id), server)})
-		}
-		m := &f.members[server]
-		m.fleet = f
-		m.node, err = NewNode(Config{Self: server, Size: coin.MaxServers, Store: coins, Host: m, RandomSeed: [32]byte{byte(server)}})
-		f.requireNoError(err)
+		f.startMember(server)
 	}
-	f.runUntil(func() bool {
-		return !slices.ContainsFunc(f.members[:], func(m repairMember) bool { return m.node.GetStatus().ServingPeers.Len() < coin.MaxServers-1 })
-	})
+	f.awaitServing()
 	return f
+}
+
+// startMember starts a new process of server on a new disk.
+func (f *repairFleet) startMember(server coin.ServerIndex) {
+	coins, err := store.Open(store.Options{FS: memfs.New(), DataDirectory: "/data", RuntimeDirectory: "/run", Server: server})
+	f.requireNoError(err)
+	f.tb.Cleanup(func() { _ = coins.Close() })
+	for id, record := range f.records {
+		hasNumber := server != repairTarget || coin.ID(id) == repairKeyCoin
+		coins.Put(coin.ID(id), replica.State{Report: quorum.Report{Record: record, HasNumber: hasNumber}, Number: f.deriveNumber(coin.ID(id), server)})
+	}
+	m := &f.members[server]
+	m.fleet = f
+	m.node, err = NewNode(Config{Self: server, Size: coin.MaxServers, Store: coins, Host: m, RandomSeed: sha256.Sum256(fmt.Append(nil, server, f.now))})
+	f.requireNoError(err)
+}
+
+// awaitServing runs until every server sees all its peers serving in one epoch.
+func (f *repairFleet) awaitServing() {
+	f.runUntil(func() bool {
+		return !slices.ContainsFunc(f.members[:], func(m repairMember) bool {
+			status := m.node.GetStatus()
+			return status.ServingPeers.Len() < coin.MaxServers-1 || status.Epoch != f.members[0].node.epoch
+		})
+	})
+}
+
+// castVote gives server a vote for the next owner of coin id.
+func (f *repairFleet) castVote(server coin.ServerIndex, id coin.ID) {
+	n := f.members[server].node
+	t := n.beginTurn()
+	defer n.endTurn(t)
+	state := n.store.Get(id)
+	state.HasVote = true
+	n.putCoin(t, id, &state)
 }
 
 func (f *repairFleet) requireNoError(err error) {
