@@ -29,3 +29,24 @@ Wrong guesses:
 - A wallet had one subscription for its first 25 s, so one in 25 missed the recovery of that server until its next poll. With 200 wallets, most coins healed in 0.2 s and the last in 11 s. It now takes both at the start.
 - The first `races` run left 5 coins unhealed on the wiped server. That run had no record. The symptom matches a bug that the simulator found at the same time, in which a sweep skipped the coins saved while it ran. No run since that fix has shown it.
 - After the reboot of all 25 servers in `races`, the subscriptions are gone until each wallet's next poll. The wipe 10 s later therefore heals in about 23 s, although the median wallet knows after 0.2 s.
+
+## Coins that only the audit saw passing
+
+One `storm-full-mobile` run reported a heal of 316 s because of 74 such coins. It kept no record, so its cause is not known for certain. Two exist:
+
+- An issuer that had not confirmed its vote refused a ticket, and the checker took that for a loss. That was fixed after the run.
+- A server stores an AN, its acknowledgement is lost, and it then recovers with the coin intact. A peer's `lookup` says that the coin passes, so the wallet never asks the server again.
+
+Three scaled-down runs with only the restore showed neither, even without the first fix (30,000 and 60,000 wallets, up to 2% loss). With 10,000 wallets, 3% loss, two slow disks and the reboot of one more server, the second appeared. One run each, at the same time on 8 cores:
+
+| Checker | `healed_unobserved` | `heal_seconds` |
+|---|---|---|
+| Without the first fix | 14 | 133 |
+| With it | 3 | 147 |
+| **With probes** | 0 | 40 |
+
+Trusting the lookup was rejected, because it is the product's own inference. A probe reads the server's record and is timed at its reply, so it errs late, by up to 0.75 s, and covers causes that are not listed here.
+
+## Seeding on many machines
+
+A tag costs about 80 hashes and an AN one. When every role computed all tags, 60 million coins took 220 s on four-core VMs. The roles now exchange shares: 900,000 coins on 25 roles that shared 8 cores took 3.8 s instead of 35.4 s, with identical files.

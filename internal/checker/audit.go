@@ -138,7 +138,7 @@ func (c *Checker) auditBatch(ctx context.Context, ask Ask, batch []auditedCoin, 
 		}
 		c.updateCoin(audited.index, func(state *coinState) {
 			state.missing = 0
-			c.closeFracture(state, HealedUnobserved)
+			c.closeFracture(audited.index, state, HealedUnobserved)
 		})
 		return true
 	})

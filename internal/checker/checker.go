@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/internal/coin"
@@ -123,6 +124,7 @@ type Checker struct {
 func New(config Config) *Checker {
 	c := &Checker{config: config, findings: Findings{}}
 	c.coins = make([]coinState, config.Coins.GetFirstCoinIndex(config.WalletCount))
+	c.faultFractures = make([]atomic.Uint64, (len(c.coins)+63)/64)
 	c.presence = make([]presence, config.WalletCount)
 	for wallet := range config.WalletCount {
 		for index, end := config.Coins.GetFirstCoinIndex(wallet), config.Coins.GetFirstCoinIndex(wallet+1); index < end; index++ {

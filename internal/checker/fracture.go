@@ -70,6 +70,10 @@ type tracker struct {
 	presence  []presence
 	snapshots atomic.Pointer[[]*Snapshot]
 	lossCount atomic.Uint32
+	// faultFractures has a bit for each coin that is fractured by a fault.
+	// lastHealedAt is the time.Duration at which such a coin last healed.
+	faultFractures []atomic.Uint64
+	lastHealedAt   atomic.Int64
 
 	otherFractureCount, lateFixCount atomic.Int64
 
@@ -84,25 +88,30 @@ func (c *Checker) SetOnline(wallet int, isOnline bool) {
 	}
 }
 
-func (c *Checker) openFracture(state *coinState, isByFault, isPresumed bool) {
+func (c *Checker) openFracture(index int, state *coinState, isByFault, isPresumed bool) {
 	if !state.isFractured {
 		state.isFractured, state.isByFault, state.isPresumed, state.isFixSent, state.wokenAt = true, false, isPresumed, false, 0
 		c.presence[state.owner].fracturedCount.Add(1)
 	}
-	state.isByFault = state.isByFault || isByFault
+	if isByFault {
+		state.isByFault = true
+		c.faultFractures[index/64].Or(1 << (index % 64))
+	}
 }
 
 // closeFracture ends the fracture, if any. cause is 0 if the coin was not fractured after all.
-func (c *Checker) closeFracture(state *coinState, cause Cause) {
+func (c *Checker) closeFracture(index int, state *coinState, cause Cause) {
 	if !state.isFractured {
 		return
 	}
 	state.isFractured = false
+	c.faultFractures[index/64].And(^(1 << (index % 64)))
 	c.presence[state.owner].fracturedCount.Add(-1)
 	switch {
 	case cause == 0:
 	case state.isByFault:
 		state.healing = Healing{c.config.Now(), c.getWokenAt(state, state.owner), cause}
+		c.lastHealedAt.Store(int64(state.healing.At))
 	default:
 		c.otherFractureCount.Add(1)
 	}
@@ -130,7 +139,7 @@ func (c *Checker) markTransferred(index int, state *coinState, previousOwner uin
 	state.missing, state.missingSince = allServers&^acknowledged, now
 	state.isPresumed, state.isFixSent = false, false
 	if state.missing == 0 {
-		c.closeFracture(state, HealedByTransfer)
+		c.closeFracture(index, state, HealedByTransfer)
 		return
 	}
 	c.deliveriesMutex.Lock()
@@ -147,7 +156,7 @@ func (c *Checker) markPassing(e exchange, index int, state *coinState) {
 	c.markStored(index, server)
 	state.acknowledgedAt = e.receivedAt
 	if e.op == wire.OpFix {
-		c.openFracture(state, c.isOutageSince(server, state.missingSince-c.config.DeliveryTimeout), false)
+		c.openFracture(index, state, c.isOutageSince(server, state.missingSince-c.config.DeliveryTimeout), false)
 		state.isFixSent = true
 	}
 	if state.missing &^= server; state.missing != 0 {
@@ -155,16 +164,16 @@ func (c *Checker) markPassing(e exchange, index int, state *coinState) {
 	}
 	switch {
 	case state.isFixSent:
-		c.closeFracture(state, HealedByFix)
+		c.closeFracture(index, state, HealedByFix)
 	case state.isPresumed:
-		c.closeFracture(state, 0)
+		c.closeFracture(index, state, 0)
 	default:
-		c.closeFracture(state, HealedByTransfer)
+		c.closeFracture(index, state, HealedByTransfer)
 	}
 }
 
 // markFailing takes a reply showing that the server lacks the current AN.
-func (c *Checker) markFailing(e exchange, state *coinState) {
+func (c *Checker) markFailing(e exchange, index int, state *coinState) {
 	server := newServerSet(e.server)
 	switch {
 	case state.missing&server != 0:
@@ -172,7 +181,7 @@ func (c *Checker) markFailing(e exchange, state *coinState) {
 	case e.isCurrent && e.sentAt > max(state.missingSince, state.acknowledgedAt):
 		// The server had the AN and lost it, which only a fault explains.
 		state.missing |= server
-		c.openFracture(state, true, false)
+		c.openFracture(index, state, true, false)
 	}
 }
 
@@ -195,7 +204,7 @@ func (c *Checker) CountFractured() (online, offline, deliveryCount int) {
 	for _, d := range due {
 		c.updateCoin(d.index, func(state *coinState) {
 			if state.missing != 0 && state.missingSince <= d.savedAt {
-				c.openFracture(state, c.isOutageSince(state.missing, d.savedAt-c.config.DeliveryTimeout), false)
+				c.openFracture(d.index, state, c.isOutageSince(state.missing, d.savedAt-c.config.DeliveryTimeout), false)
 			}
 		})
 	}

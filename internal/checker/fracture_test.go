@@ -1,12 +1,14 @@
 package checker_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/lodestone/internal/checker"
 	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -111,4 +113,30 @@ func TestReorderedReplyDoesNotUndoAFix(t *testing.T) {
 	f.wallets[1].ObserveReply(target, request, &wire.Reply{Results: []wire.Result{wire.ResultNoNumber}}, sentAt)
 	f.vote(1, 23, 24, nil)
 	f.expectFractured(0, 0)
+}
+
+func TestProbeHealsOnlyACoinThatTheServerShowsPassing(t *testing.T) {
+	f := newFixture(t)
+	f.BeginOutage(1 << target)
+	f.transfer(1, 24) // The acknowledgement of the last server is lost.
+	f.advanceClock(2 * time.Second)
+	f.expectFractured(1, 0)
+	f.EndOutage(1 << target)
+	probe := func(report quorum.Report, maxCoinCount, expectedCount int) {
+		t.Helper()
+		f.Probe(t.Context(), func(_ context.Context, server coin.ServerIndex, request *wire.Request) *wire.Reply {
+			if server != target || !slices.Equal(request.Coins, []coin.Version{{Coin: firstVersion.Coin}}) {
+				t.Errorf("server %d is asked about %v, expected server %d and generation 0 of one coin", server, request.Coins, target)
+			}
+			return &wire.Reply{Incarnations: f.incarnations, Reports: []quorum.Report{report}}
+		}, maxCoinCount)
+		f.expectFractured(expectedCount, 0)
+	}
+	saved := buildRecord(1, firstVersion.Next())
+	probe(quorum.Report{Record: saved}, 1, 1)
+	probe(quorum.Report{Record: saved, HasNumber: true, Fenced: true}, 1, 1)
+	probe(quorum.Report{Record: buildRecord(2, firstVersion.Next()), HasNumber: true}, 1, 1)
+	probe(quorum.Report{Record: saved, HasNumber: true}, 0, 1)
+	probe(quorum.Report{Record: saved, HasNumber: true}, 1, 0)
+	f.expectCauses(checker.HealedByTransfer)
 }

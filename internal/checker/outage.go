@@ -110,7 +110,7 @@ func (c *Checker) LoseData(servers ServerSet, snapshot *Snapshot) {
 			if lost != 0 {
 				state.missing |= lost
 				state.missingSince = now
-				c.openFracture(state, true, true)
+				c.openFracture(index, state, true, true)
 			}
 		})
 	}

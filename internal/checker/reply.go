@@ -53,7 +53,7 @@ func (c *Checker) observeReport(e exchange, id coin.ID, r report) {
 			holdsRecord && r.hasNumber:
 			c.markPassing(e, index, state)
 		case holdsRecord && !r.hasVote:
-			c.markFailing(e, state)
+			c.markFailing(e, index, state)
 		}
 	})
 }
@@ -74,7 +74,7 @@ func (c *Checker) observeResult(e exchange, version coin.Version, result wire.Re
 		case version.Generation != state.generation:
 		case result == wire.ResultOlder && e.op == wire.OpTicket: // The issuer may hold the AN in an unconfirmed vote.
 		case result != wire.ResultPass:
-			c.markFailing(e, state)
+			c.markFailing(e, index, state)
 		case e.op != wire.OpTicket: // A server without the AN also issues tickets.
 			c.markPassing(e, index, state)
 		}

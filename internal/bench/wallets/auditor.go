@@ -25,6 +25,11 @@ const (
 	auditTimeout      = 5 * time.Second
 	servingTimeout    = 10 * time.Minute
 	servingRetryDelay = 200 * time.Millisecond
+
+	probeInterval = 250 * time.Millisecond
+	// maxProbedCoins bounds the coins that all shards together probe at once.
+	maxProbedCoins         = 4096
+	minProbedCoinsPerShard = 8
 )
 
 // auditor asks servers over TCP connections of its own, outside the workload's network conditions.
@@ -67,6 +72,21 @@ func (a *auditor) ask(ctx context.Context, server coin.ServerIndex, request *wir
 	}
 	a.failedAt[server].Store(int64(a.shard.getTime()))
 	return nil
+}
+
+// askOnce is a checker.Ask that neither retries nor writes to the record.
+func (a *auditor) askOnce(ctx context.Context, server coin.ServerIndex, request *wire.Request) *wire.Reply {
+	if reply, err := a.exchange(ctx, server, request, true, time.Second); err == nil && reply.Status == wire.StatusOK {
+		return reply
+	}
+	return nil
+}
+
+// probeFractures runs checker.Checker.Probe until ctx ends.
+func (a *auditor) probeFractures(ctx context.Context) {
+	for control.SleepUntil(ctx, time.Now().Add(probeInterval)) == nil {
+		a.shard.checker.Probe(ctx, a.askOnce, max(maxProbedCoins/a.shard.plan.ShardCount, minProbedCoinsPerShard))
+	}
 }
 
 func (a *auditor) exchange(ctx context.Context, server coin.ServerIndex, request *wire.Request, useKeyCoin bool, timeout time.Duration) (*wire.Reply, error) {

@@ -77,6 +77,7 @@ func (s *shard) beginMeasurement(start time.Time) *measurement {
 			m.fracturedOnline, m.fracturedOffline = append(m.fracturedOnline, online), append(m.fracturedOffline, offline)
 		}
 	})
+	sampling.Go(func() { s.auditor.probeFractures(ctx) })
 	s.measurement.Store(m)
 	return m
 }
