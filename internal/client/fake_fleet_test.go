@@ -83,7 +83,7 @@ func (f *fakeFleet) Send(_ coin.ServerIndex, packet []byte, _ bool) {
 	for envelope := range wire.ParseEnvelopes(packet) {
 		header, _ := channel.ParseHeader(envelope.Frame)
 		number := f.client.config.Seed.DeriveNumber(coin.Version{Coin: header.KeyCoin, Generation: 1}, envelope.Server)
-		session, plaintext, err := channel.OpenKeyedRequest(envelope.Frame, number)
+		session, plaintext, err := channel.OpenKeyedRequest(nil, envelope.Frame, number)
 		if err != nil {
 			f.t.Fatal(err)
 		}
