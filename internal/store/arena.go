@@ -2,12 +2,16 @@ package store
 
 import (
 	"sync"
+	"unsafe"
 
 	"example.com/lodestone/internal/coin"
 )
 
-// chunkBlockCount makes a chunk 18 MiB, a whole number of 2 MiB huge pages.
-const chunkBlockCount = 128
+const (
+	// chunkSize is a whole number of 2 MiB huge pages.
+	chunkSize       = 32 << 20
+	chunkBlockCount = chunkSize / unsafe.Sizeof(blockArrays{})
+)
 
 // heapBlockCount is the number of blocks that a table allocates one at a time, so that a small table stays small.
 const heapBlockCount = 32
@@ -17,6 +21,7 @@ type blockArrays struct {
 	generations [BlockSize]coin.Generation
 	tags        [BlockSize]coin.Tag
 	numbers     [BlockSize]coin.AuthenticityNumber
+	flags       [BlockSize / wordBits]flagWords
 }
 
 // arena allocates the arrays of full blocks. They are valid while the arena is

@@ -11,10 +11,9 @@ import (
 // allocateChunk maps memory outside the Go heap, where it does not raise the
 // garbage collector's heap target and can use huge pages.
 func (a *arena) allocateChunk() []blockArrays {
-	const size = chunkBlockCount * int(unsafe.Sizeof(blockArrays{}))
-	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	memory, err := unix.Mmap(-1, 0, chunkSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
-		panic(fmt.Errorf("out of memory: map %d bytes for the coin table: %w", size, err))
+		panic(fmt.Errorf("out of memory: map %d bytes for the coin table: %w", chunkSize, err))
 	}
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // A kernel without huge pages is only slower.
 	runtime.AddCleanup(a, func(memory []byte) { _ = unix.Munmap(memory) }, memory)

@@ -115,6 +115,23 @@ func BenchmarkTable(b *testing.B) {
 			s.Get(coin.ID(random.IntN(*benchmarkCoinCount)))
 		}
 	})
+	// Each ID depends on the previous result, so the cache misses of consecutive calls do not overlap.
+	b.Run("GetLatency", func(b *testing.B) {
+		for generation := 0; b.Loop(); {
+			generation = int(s.Get(coin.ID((random.IntN(*benchmarkCoinCount) + generation) % *benchmarkCoinCount)).Record.Generation)
+		}
+	})
+	b.Run("PrefetchAndGet16", func(b *testing.B) {
+		for ids := make([]coin.ID, 16); b.Loop(); {
+			for index := range ids {
+				ids[index] = coin.ID(random.IntN(*benchmarkCoinCount))
+			}
+			s.Prefetch(ids)
+			for _, id := range ids {
+				s.Get(id)
+			}
+		}
+	})
 	b.Run("GetSummary", func(b *testing.B) {
 		for b.Loop() {
 			s.GetSummary(coin.ID(random.IntN(*benchmarkCoinCount)))

@@ -3,13 +3,12 @@ package store
 import (
 	"errors"
 	"fmt"
+
+	"example.com/lodestone/internal/wal"
 )
 
 // ErrClosed is the result of an operation on a closed store.
 var ErrClosed = errors.New("store is closed")
-
-// maxSpareBufferSize limits the memory that one large batch leaves allocated.
-const maxSpareBufferSize = 16 << 20
 
 // Flush updates the witness, then writes and syncs every buffered entry as one
 // atomic batch. It returns the Position up to which the log is durable.
@@ -48,7 +47,7 @@ func (s *Store) flushLocked() (meta []byte, err error) {
 		return nil, s.flushErr
 	}
 	s.durable = end
-	if cap(entries) <= maxSpareBufferSize {
+	if wal.IsWorthReusing(entries) {
 		s.spareBuffer = entries
 	}
 	return meta, nil

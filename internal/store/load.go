@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,22 +21,61 @@ type loadedSegment struct {
 	damage error
 }
 
+// segmentLoad is the reading of a manifest's segment files. It owns the table until it is done.
+type segmentLoad struct {
+	done chan struct{}
+	// The fields below are valid once done is closed.
+	results []loadedSegment
+	err     error
+	// unreachedMarks holds the marks of results at which no batch has ended yet.
+	unreachedMarks map[logMark]bool
+}
+
+// startSegmentLoad loads the segments in the background, or at once if the store may start no goroutine.
+func (s *Store) startSegmentLoad(current *manifest) *segmentLoad {
+	load := &segmentLoad{done: make(chan struct{}), unreachedMarks: map[logMark]bool{}}
+	run := func() {
+		defer close(load.done)
+		load.results, load.err = s.loadSegments(current)
+		for _, result := range load.results {
+			if result.end.position > current.start.position {
+				load.unreachedMarks[result.end] = true
+			}
+		}
+	}
+	if s.options.Parallelism > 1 {
+		go run()
+	} else {
+		run()
+	}
+	return load
+}
+
+func (l *segmentLoad) isDone() bool {
+	select {
+	case <-l.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (l *segmentLoad) wait() error {
+	<-l.done
+	return l.err
+}
+
 // load fills the table from the segment files of current and the logs up to
 // s.logSequence. The result is the state at the end of the valid log prefix,
 // without the segments that are damaged or that do not belong to that prefix.
 // s.damage names what was dropped.
 func (s *Store) load(current *manifest, readLog logReader) error {
-	loaded, err := s.loadSegments(current)
-	if err != nil {
-		return err
+	segments := s.startSegmentLoad(current)
+	if segments.isDone() && segments.err != nil {
+		return segments.err
 	}
 	s.meta, s.durable, s.checkpointPosition = current.meta, current.start, current.start.position
-	replay := replayer{store: s}
-	for _, result := range loaded {
-		if result.end.position > current.start.position {
-			replay.expectMark(result.end)
-		}
-	}
+	replay := replayer{store: s, segments: segments}
 	for sequence := current.firstLogSequence; sequence <= max(s.logSequence, current.firstLogSequence); sequence++ {
 		err := readLog(s.options.getLogPath(sequence), replay.visitRecord)
 		if isDamage(err) {
@@ -43,12 +83,14 @@ func (s *Store) load(current *manifest, readLog logReader) error {
 			break
 		}
 		if err != nil {
-			return err
+			return cmp.Or(segments.wait(), err)
 		}
 	}
-	replay.applyPendingEntries()
+	if err := replay.applyPendingEntries(); err != nil {
+		return err
+	}
 	s.position = s.durable.position
-	s.dropDamagedSegments(current, loaded, replay.unreachedMarks)
+	s.dropDamagedSegments(current, segments.results, segments.unreachedMarks)
 	s.computeCounts()
 	return nil
 }
@@ -70,13 +112,14 @@ func (s *Store) loadSegments(current *manifest) ([]loadedSegment, error) {
 	}
 	loaded := make([]loadedSegment, len(current.segments))
 	buffers := make([][]byte, max(s.options.Parallelism, 1))
+	s.table.loaderArenas = make([]arena, len(buffers))
 	return loaded, runParallel(len(buffers), len(loaded), func(worker, index int) (err error) {
 		reference := current.segments[index]
 		path := s.options.getSegmentPath(reference.index)
 		var parsed *segment
 		var end logMark
 		if buffers[worker], err = vfs.ReadFileInto(s.options.FS, path, buffers[worker]); err == nil {
-			parsed, end, err = parseSegmentFile(buffers[worker], reference.index, &s.table.arena)
+			parsed, end, err = parseSegmentFile(buffers[worker], reference.index, &s.table.loaderArenas[worker])
 		}
 		// An unfinished checkpoint leaves files that are newer than the manifest's. Replay verifies those.
 		if err == nil && end.position <= current.start.position && parsed.fileChecksum != reference.checksum {

@@ -15,7 +15,7 @@ import (
 //
 // Damage is not an error: Open durably drops what is damaged, and reports it in
 // GetDamage. An error that wraps [vfs.ErrLocked], [ErrWrongIdentity] or
-// [ErrUnsupportedVersion] leaves the data unchanged.
+// [ErrUnsupportedVersion] leaves every stored change in place.
 func Open(options Options) (*Store, error) {
 	lock, err := lockDirectory(options.FS, options.DataDirectory)
 	if err != nil {

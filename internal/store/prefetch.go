@@ -1,46 +1,48 @@
 package store
 
-import "example.com/lodestone/internal/coin"
+import (
+	"runtime"
 
-// prefetchWidth is how many coins' cache misses are started together.
-const prefetchWidth = 32
+	"example.com/lodestone/internal/coin"
+)
+
+// Go has no prefetch instruction, so these functions load one value of each cache line. No branch depends
+// on a value, so the misses of several coins overlap. KeepAlive stops the compiler from removing the loads.
 
 // PrefetchSummaries brings what GetSummary reads for versions into the cache.
-// A lookup is three dependent cache misses; this overlaps those of many coins.
 func (s *Store) PrefetchSummaries(versions []coin.Version) {
-	s.prefetch(len(versions), func(index int) coin.ID { return versions[index].Coin }, false)
+	var sum uint64
+	for _, version := range versions {
+		if found := s.table.findSegment(version.Coin).findCell(version.Coin); found.generation != nil {
+			sum += found.loadSummaryLines()
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // Prefetch brings what Get reads for ids into the cache.
 func (s *Store) Prefetch(ids []coin.ID) {
-	s.prefetch(len(ids), func(index int) coin.ID { return ids[index] }, true)
+	var sum uint64
+	for _, id := range ids {
+		sum += s.table.findSegment(id).findCell(id).loadAllLines()
+	}
+	runtime.KeepAlive(sum)
 }
 
-func (s *Store) prefetch(count int, getID func(index int) coin.ID, includesSecrets bool) {
-	var blocks [prefetchWidth]*block
-	var offsets [prefetchWidth]int
-	sum := 0
-	for start := 0; start < count; start += prefetchWidth {
-		width := min(prefetchWidth, count-start)
-		for index := range width {
-			id := getID(start + index)
-			blocks[index], offsets[index] = s.table.findBlock(int(id/BlockSize)), int(id%BlockSize)
-		}
-		for _, owner := range blocks[:width] {
-			if owner != nil {
-				sum += len(owner.generations) + len(owner.numbers)
-			}
-		}
-		for index, owner := range blocks[:width] {
-			offset := offsets[index]
-			if owner == nil || offset >= len(owner.generations) {
-				continue
-			}
-			sum += int(owner.generations[offset]) + int(owner.flags[offset/wordBits].hasNumber)
-			if includesSecrets {
-				sum += int(owner.tags[offset][0]) + int(owner.numbers[offset][0])
-			}
-		}
+// prefetchEntries brings the coins of complete coin entries into the cache.
+func (s *segment) prefetchEntries(entries []byte) {
+	var sum uint64
+	for ; len(entries) > 0; entries = entries[coinEntrySizes[entries[0]]:] {
+		sum += s.findCell(parseEntryID(entries)).loadAllLines()
 	}
-	s.prefetchSum = sum
+	runtime.KeepAlive(sum)
+}
+
+func (c cell) loadSummaryLines() uint64 { return uint64(*c.generation) + c.flags.hasNumber }
+
+func (c cell) loadAllLines() uint64 {
+	if c.generation == nil {
+		return 0
+	}
+	return c.loadSummaryLines() + uint64(c.tag[0]) + uint64(c.number[0])
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"runtime"
+
 	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/quorum"
 )
@@ -55,12 +57,14 @@ func (s *Store) AdoptRecords(index int, offsets []uint16, source *Records) {
 	owner := s.table.findOrAddSegment(firstID)
 	target := owner.findOrAddBlock(firstID+coin.ID(offsets[len(offsets)-1]), &s.table.arena)
 	// This loop is separate so that its cache misses overlap.
+	var sum byte
 	for _, offset := range offsets {
-		s.prefetchSum += int(target.numbers[offset][0])
+		sum += target.numbers[offset][0]
 	}
+	runtime.KeepAlive(sum)
 	buffer := s.buffer
 	for _, offset := range offsets {
-		flags, mask := target.getFlags(int(offset))
+		flags, mask := &target.flags[offset/wordBits], getFlagMask(coin.ID(offset))
 		if target.generations[offset] == 0 {
 			s.counts.Coins++
 			s.counts.WithoutNumber++

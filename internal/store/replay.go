@@ -3,27 +3,32 @@ package store
 import (
 	"fmt"
 	"slices"
+
+	"example.com/lodestone/internal/coin"
 )
 
-// maxPendingBytes is the size of the entries that a replayer groups by segment before it applies them.
-const maxPendingBytes = 16 << 20
+const (
+	// A replayer groups entries by segment, and applies them once it has minPendingBytes and the
+	// segments are loaded. At maxPendingBytes, more than a log normally has, it waits for them.
+	minPendingBytes = 16 << 20
+	maxPendingBytes = 2 * maxDefaultCheckpointLogBytes
+	// entryChunkSize is the size of the entries whose cache misses are started together.
+	entryChunkSize = 4 << 10
+)
 
 // replayer applies log batches to a store. A batch is two records: the mark at
-// which it starts, and its entries.
+// which it starts, and its entries. It reads the log while the segments load.
 type replayer struct {
 	store        *Store
+	segments     *segmentLoad
 	hasStartMark bool // the next record holds entries
-	// unreachedMarks holds the marks given to expectMark at which no batch has ended.
-	unreachedMarks map[logMark]bool
-	pendingEntries [][]byte // by segment index
-	pendingBytes   int
-}
 
-func (r *replayer) expectMark(mark logMark) {
-	if r.unreachedMarks == nil {
-		r.unreachedMarks = map[logMark]bool{}
-	}
-	r.unreachedMarks[mark] = true
+	// pendingChunks holds the entries that are not applied yet, by segment index.
+	pendingChunks [][][]byte
+	// pendingMarks holds the mark at the end of each of their batches.
+	pendingMarks []logMark
+	pendingBytes int
+	unusedChunks [][]byte
 }
 
 func (r *replayer) visitRecord(record []byte) error {
@@ -48,36 +53,69 @@ func (r *replayer) addBatch(entries []byte) error {
 	}
 	for rest := entries; len(rest) > 0; {
 		entry := rest[:parseEntrySize(rest)]
-		rest = rest[len(entry):]
-		if entry[0] == entryIsMeta {
+		if rest = rest[len(entry):]; entry[0] == entryIsMeta {
 			s.meta = slices.Clone(entry[entryHeaderSize:])
-			continue
+		} else {
+			r.addCoinEntry(entry)
 		}
-		id := parseEntryID(entry)
-		s.table.findOrAddSegment(id)
-		r.pendingEntries = extendTo(r.pendingEntries, len(s.table.segments))
-		r.pendingEntries[id/segmentSize] = append(r.pendingEntries[id/segmentSize], entry...)
 	}
 	s.durable = s.durable.advance(entries)
-	delete(r.unreachedMarks, s.durable)
-	if r.pendingBytes += len(entries); r.pendingBytes >= maxPendingBytes {
-		r.applyPendingEntries()
+	r.pendingMarks = append(r.pendingMarks, s.durable)
+	r.pendingBytes += len(entries) + logMarkSize
+	if r.pendingBytes >= maxPendingBytes || r.pendingBytes >= minPendingBytes && r.segments.isDone() {
+		return r.applyPendingEntries()
 	}
 	return nil
 }
 
-func (r *replayer) applyPendingEntries() {
+func (r *replayer) addCoinEntry(entry []byte) {
+	index := int(parseEntryID(entry) / segmentSize)
+	r.pendingChunks = extendTo(r.pendingChunks, index+1)
+	chunks := r.pendingChunks[index]
+	if len(chunks) == 0 || len(chunks[len(chunks)-1])+len(entry) > entryChunkSize {
+		chunks = append(chunks, r.takeChunk())
+		r.pendingChunks[index] = chunks
+	}
+	chunks[len(chunks)-1] = append(chunks[len(chunks)-1], entry...)
+}
+
+func (r *replayer) takeChunk() []byte {
+	last := len(r.unusedChunks) - 1
+	if last < 0 {
+		return make([]byte, 0, entryChunkSize)
+	}
+	chunk := r.unusedChunks[last]
+	r.unusedChunks = r.unusedChunks[:last]
+	return chunk[:0]
+}
+
+// applyPendingEntries waits for the segments, and returns the error that stopped their load.
+func (r *replayer) applyPendingEntries() error {
+	if err := r.segments.wait(); err != nil {
+		return err
+	}
 	target := &r.store.table
-	_ = runParallel(r.store.options.Parallelism, len(r.pendingEntries), func(_, index int) error {
-		entries := r.pendingEntries[index]
-		// A log in ID order would otherwise leave a large buffer at every segment.
-		if r.pendingEntries[index] = entries[:0]; len(entries) == 0 {
-			r.pendingEntries[index] = nil
+	for index, chunks := range r.pendingChunks {
+		if len(chunks) > 0 {
+			target.findOrAddSegment(coin.ID(index) * segmentSize)
 		}
-		for len(entries) > 0 {
-			entries = target.segments[index].applyCoinEntry(entries, &target.arena)
+	}
+	_ = runParallel(r.store.options.Parallelism, len(r.pendingChunks), func(_, index int) error {
+		for _, entries := range r.pendingChunks[index] {
+			owner := target.segments[index]
+			owner.prefetchEntries(entries)
+			for len(entries) > 0 {
+				entries = owner.applyCoinEntry(entries, &target.arena)
+			}
 		}
 		return nil
 	})
-	r.pendingBytes = 0
+	for index, chunks := range r.pendingChunks {
+		r.unusedChunks, r.pendingChunks[index] = append(r.unusedChunks, chunks...), chunks[:0]
+	}
+	for _, mark := range r.pendingMarks {
+		delete(r.segments.unreachedMarks, mark)
+	}
+	r.pendingMarks, r.pendingBytes = r.pendingMarks[:0], 0
+	return nil
 }

@@ -61,7 +61,8 @@ func parseSegmentFile(content []byte, index int, allocator *arena) (*segment, lo
 	}
 	parsed := &segment{blocks: make([]block, body.readCount(segmentBlockCount)), fileChecksum: getEnvelopeChecksum(content)}
 	for blockIndex := range parsed.blocks {
-		parsed.blocks[blockIndex].parseArrays(&body, allocator)
+		parsed.growBlock(blockIndex, body.readCount(BlockSize), allocator)
+		parsed.blocks[blockIndex].parseArrays(&body)
 		for range body.readCount(BlockSize) {
 			if parseEntrySize(body.rest) == 0 || body.rest[0] == entryIsMeta ||
 				int(parseEntryID(body.rest)/BlockSize) != index*segmentBlockCount+blockIndex {
@@ -76,8 +77,7 @@ func parseSegmentFile(content []byte, index int, allocator *arena) (*segment, lo
 	return parsed, end, body.finish()
 }
 
-func (b *block) parseArrays(body *decoder, allocator *arena) {
-	b.grow(body.readCount(BlockSize), allocator)
+func (b *block) parseArrays(body *decoder) {
 	b.revision = 1
 	var anyHasNumber uint64
 	for wordIndex := range b.flags {

@@ -65,11 +65,9 @@ type Store struct {
 	witness     witnessFile
 	flushErr    error
 
-	mutex  sync.Mutex // guards the remaining fields
-	table  table
-	counts Counts
-	// prefetchSum keeps the compiler from removing the loads of a prefetch.
-	prefetchSum        int
+	mutex              sync.Mutex // guards the remaining fields
+	table              table
+	counts             Counts
 	meta               []byte
 	buffer             []byte // entries that no Flush has taken yet
 	position           uint64
@@ -81,12 +79,7 @@ type Store struct {
 func (s *Store) Mutex() *sync.Mutex { return &s.mutex }
 
 // Get returns the state of id, which is the zero State for an unknown coin.
-func (s *Store) Get(id coin.ID) replica.State {
-	if owner := s.table.findSegment(id); owner != nil {
-		return owner.get(id)
-	}
-	return replica.State{}
-}
+func (s *Store) Get(id coin.ID) replica.State { return s.table.findSegment(id).get(id) }
 
 // Put replaces the state of id. The change is durable once Flush has returned at
 // least the Position that follows this call.
@@ -107,12 +100,11 @@ func (s *Store) extendBuffer(extended []byte) {
 // GetSummary returns part of what Get returns, with fewer cache misses. isIdle
 // means that the coin has no vote, is in round 0 and is not fenced.
 func (s *Store) GetSummary(id coin.ID) (generation coin.Generation, hasNumber, isIdle bool) {
-	owner, offset := s.table.findBlock(int(id/BlockSize)), int(id%BlockSize)
-	if owner == nil || offset >= len(owner.generations) {
+	source, mask := s.table.findSegment(id).findCell(id), getFlagMask(id)
+	if source.generation == nil {
 		return 0, false, true
 	}
-	flags, mask := owner.getFlags(offset)
-	return owner.generations[offset], flags.hasNumber&mask != 0, (flags.isFenced|flags.isVoting)&mask == 0
+	return *source.generation, source.flags.hasNumber&mask != 0, (source.flags.isFenced|source.flags.isVoting)&mask == 0
 }
 
 // BlockCount returns the index of the highest block ever written, plus 1.

@@ -187,7 +187,7 @@ func TestBuildManyAndLongLog(t *testing.T) {
 		t.Errorf("Build over a store returned %v, expected ErrExist", err)
 	}
 	for server := range options {
-		// The passes log more than maxPendingBytes, so replay applies them in several steps.
+		// The passes log more than minPendingBytes, so replay applies them in several steps.
 		const passCount = 4
 		s := mustOpen(t, options[server])
 		for pass := range passCount {

@@ -24,10 +24,16 @@ const (
 type table struct {
 	segments []*segment
 	arena    arena
+	// loaderArenas has an arena for each goroutine that loaded segments. In a shared one, they
+	// would fault on the same huge page at once, and the kernel would zero a page for each.
+	loaderArenas []arena
 }
 
 // segment is the unit of checkpoints: one file.
 type segment struct {
+	// arrays holds the memory of each block that has outgrown smallBlockLimit. It lets a
+	// lookup skip the block's header, which would be one more dependent cache miss.
+	arrays [segmentBlockCount]*blockArrays
 	blocks []block
 	// votings has the coins whose isVoting flag is set, by offset in the segment.
 	votings map[uint16]voting
@@ -51,6 +57,16 @@ type flagWords struct {
 	hasNumber, isFenced uint64
 	// isVoting means that the coin has a vote or a round above 0.
 	isVoting uint64
+	// The padding keeps the words within one cache line.
+	_ uint64
+}
+
+// cell points to the fields of one coin. All are nil if the table has no memory for the coin.
+type cell struct {
+	generation *coin.Generation
+	flags      *flagWords
+	tag        *coin.Tag
+	number     *coin.AuthenticityNumber
 }
 
 type voting struct {
@@ -92,16 +108,34 @@ func (t *table) removeSegment(index int) {
 	}
 }
 
-func (s *segment) get(id coin.ID) (state replica.State) {
+// findCell returns the cell of id. s may be nil.
+func (s *segment) findCell(id coin.ID) cell {
+	if s == nil {
+		return cell{}
+	}
 	blockIndex, offset := int(id%segmentSize/BlockSize), int(id%BlockSize)
+	if arrays := s.arrays[blockIndex]; arrays != nil {
+		return cell{&arrays.generations[offset], &arrays.flags[offset/wordBits], &arrays.tags[offset], &arrays.numbers[offset]}
+	}
 	if blockIndex >= len(s.blocks) || offset >= len(s.blocks[blockIndex].generations) {
+		return cell{}
+	}
+	small := &s.blocks[blockIndex]
+	return cell{&small.generations[offset], &small.flags[offset/wordBits], &small.tags[offset], &small.numbers[offset]}
+}
+
+// getFlagMask returns the bit of id in its flagWords.
+func getFlagMask(id coin.ID) uint64 { return 1 << (id % wordBits) }
+
+// get returns the state of id. s may be nil.
+func (s *segment) get(id coin.ID) (state replica.State) {
+	source, mask := s.findCell(id), getFlagMask(id)
+	if source.generation == nil {
 		return state
 	}
-	source := &s.blocks[blockIndex]
-	flags, mask := source.getFlags(offset)
-	state.Record = quorum.Record{Generation: source.generations[offset], Tag: source.tags[offset]}
-	state.Number, state.HasNumber, state.Fenced = source.numbers[offset], flags.hasNumber&mask != 0, flags.isFenced&mask != 0
-	if flags.isVoting&mask != 0 {
+	state.Record.Generation, state.Record.Tag, state.Number = *source.generation, *source.tag, *source.number
+	state.HasNumber, state.Fenced = source.flags.hasNumber&mask != 0, source.flags.isFenced&mask != 0
+	if source.flags.isVoting&mask != 0 {
 		found := s.votings[uint16(id)]
 		state.Round, state.HasVote, state.Vote, state.VoteNumber = found.round, found.hasVote, found.tag, found.number
 	}
@@ -112,24 +146,28 @@ func (s *segment) get(id coin.ID) (state replica.State) {
 func (s *segment) findOrAddBlock(id coin.ID, allocator *arena) *block {
 	blockIndex, offset := int(id%segmentSize/BlockSize), int(id%BlockSize)
 	s.blocks = extendTo(s.blocks, blockIndex+1)
-	target := &s.blocks[blockIndex]
-	if offset >= len(target.generations) {
-		target.grow(offset+1, allocator)
+	if offset >= len(s.blocks[blockIndex].generations) {
+		s.growBlock(blockIndex, offset+1, allocator)
 	}
-	return target
+	return &s.blocks[blockIndex]
 }
 
 func (s *segment) set(id coin.ID, state *replica.State, allocator *arena) {
-	target, offset := s.findOrAddBlock(id, allocator), int(id%BlockSize)
-	if target.generations[offset] != state.Record.Generation || target.tags[offset] != state.Record.Tag {
-		target.generations[offset], target.tags[offset] = state.Record.Generation, state.Record.Tag
-		target.revision++
+	target := s.findCell(id)
+	// A minted coin is within its block's length.
+	if target.generation == nil || *target.generation == 0 {
+		s.findOrAddBlock(id, allocator)
+		target = s.findCell(id)
 	}
-	target.numbers[offset] = coin.AuthenticityNumber{}
+	if *target.generation != state.Record.Generation || *target.tag != state.Record.Tag {
+		*target.generation, *target.tag = state.Record.Generation, state.Record.Tag
+		s.blocks[id%segmentSize/BlockSize].revision++
+	}
+	*target.number = coin.AuthenticityNumber{}
 	if state.HasNumber {
-		target.numbers[offset] = state.Number
+		*target.number = state.Number
 	}
-	flags, mask := target.getFlags(offset)
+	flags, mask := target.flags, getFlagMask(id)
 	isVoting := state.HasVote || state.Round != 0
 	if isVoting {
 		s.setVoting(uint16(id), state)
@@ -175,24 +213,24 @@ func (s *segment) computeCounts() (counts Counts) {
 	return counts
 }
 
-// grow extends the block to length coins, which is more than it has.
-func (b *block) grow(length int, allocator *arena) {
+// growBlock extends block index to length coins, which is more than it has.
+func (s *segment) growBlock(index, length int, allocator *arena) {
+	b, wordCount := &s.blocks[index], (length+wordBits-1)/wordBits
 	if length <= smallBlockLimit {
 		b.generations, b.tags, b.numbers = extendTo(b.generations, length), extendTo(b.tags, length), extendTo(b.numbers, length)
-	} else {
-		if cap(b.generations) < BlockSize {
-			arrays := allocator.allocate()
-			b.generations = append(arrays.generations[:0], b.generations...)
-			b.tags = append(arrays.tags[:0], b.tags...)
-			b.numbers = append(arrays.numbers[:0], b.numbers...)
-		}
-		b.generations, b.tags, b.numbers = b.generations[:length], b.tags[:length], b.numbers[:length]
+		b.flags = extendTo(b.flags, wordCount)
+		return
 	}
-	b.flags = extendTo(b.flags, (length+wordBits-1)/wordBits)
-}
-
-func (b *block) getFlags(offset int) (flags *flagWords, mask uint64) {
-	return &b.flags[uint(offset)/wordBits], 1 << (uint(offset) % wordBits)
+	arrays := s.arrays[index]
+	if arrays == nil {
+		arrays = allocator.allocate()
+		s.arrays[index] = arrays
+		copy(arrays.generations[:], b.generations)
+		copy(arrays.tags[:], b.tags)
+		copy(arrays.numbers[:], b.numbers)
+		copy(arrays.flags[:], b.flags)
+	}
+	b.generations, b.tags, b.numbers, b.flags = arrays.generations[:length], arrays.tags[:length], arrays.numbers[:length], arrays.flags[:wordCount]
 }
 
 func (c *Counts) addState(state *replica.State, weight int) {

@@ -106,10 +106,16 @@ func (l *Log) Append(records ...[]byte) error {
 	}
 	l.fileSize = max(l.fileSize, l.size+int64(len(frame)))
 	l.size += frameSize
-	if cap(frame) <= maxRetainedBufferSize {
+	if l.buffer = nil; IsWorthReusing(frame) {
 		l.buffer = frame
 	}
 	return nil
+}
+
+// IsWorthReusing reports whether the buffer of one batch should serve the next. A
+// large buffer is kept only while batches fill a quarter of it.
+func IsWorthReusing(buffer []byte) bool {
+	return cap(buffer) <= max(maxRetainedBufferSize, 4*len(buffer))
 }
 
 // computePaddingSize returns the number of zeros to write after the next frame.
