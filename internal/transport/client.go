@@ -31,6 +31,9 @@ type ClientOptions struct {
 	// gateway's datagrams but delays each by up to 1 ms, which gains a single
 	// wallet nothing, so it is off (journal/transport.md).
 	MergePackets bool
+	// IsBatched lets datagrams wait up to 1 ms, in each direction, to share a system
+	// call and a thread's wake-up. It suits the background work of many wallets.
+	IsBatched bool
 }
 
 // Client carries the packets of any number of wallets to and from one fleet.
@@ -41,6 +44,8 @@ type Client struct {
 	servers []remoteServer
 	shards  []*clientShard
 	path    pathSelector
+	// backloggedCount counts the receivers that are handling at least minBacklog datagrams.
+	backloggedCount atomic.Int32
 
 	// draining ends when Close starts, and aborted when Close stops waiting for queued packets.
 	draining, aborted    context.Context
@@ -112,10 +117,21 @@ func (c *Client) resolveServer(server *remoteServer) {
 
 func (c *Client) handleDatagrams(packets []wire.Packet) {
 	c.path.recordDatagramReply()
+	isBacklogged := len(packets) >= minBacklog
+	if isBacklogged {
+		c.backloggedCount.Add(1)
+		defer c.backloggedCount.Add(-1)
+	}
 	for _, packet := range packets {
 		c.handlePacket(packet.Data)
 	}
+	if c.options.IsBatched && !isBacklogged {
+		time.Sleep(batchDelay)
+	}
 }
+
+// IsBacklogged reports whether the handler is working through a queue of received datagrams.
+func (c *Client) IsBacklogged() bool { return c.backloggedCount.Load() > 0 }
 
 func (c *Client) handlePacket(packet []byte) {
 	for envelope := range wire.ParseEnvelopes(packet) {

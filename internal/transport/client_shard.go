@@ -14,8 +14,10 @@ const (
 	datagramQueueLimit = 8192
 	// clientQueueLimit bounds the queued bytes of one of a Client's TCP connections.
 	clientQueueLimit = 16 << 20
-	// mergeDelay is how long a packet waits for others under ClientOptions.MergePackets.
-	mergeDelay = time.Millisecond
+	// batchDelay is how long a packet waits for others under ClientOptions.MergePackets or IsBatched.
+	batchDelay = time.Millisecond
+	// minBacklog is the number of datagrams in one read that shows a queue in the socket.
+	minBacklog = 32
 )
 
 // clientShard is one UDP socket of a Client with its TCP connections.
@@ -87,8 +89,8 @@ func (s *clientShard) sendDatagrams() {
 	for isActive := true; isActive; {
 		select {
 		case <-s.wakeup:
-			if s.client.options.MergePackets {
-				time.Sleep(mergeDelay)
+			if s.client.options.MergePackets || s.client.options.IsBatched {
+				time.Sleep(batchDelay)
 			}
 		case <-s.client.draining.Done():
 			isActive = false

@@ -8,14 +8,15 @@ import (
 	"time"
 )
 
-// resolution is about how late a Go timer fires. Rounding times down to it offsets that.
-const resolution = time.Millisecond
+// lineResolution is about how late a Go timer fires. Rounding times down to it offsets that.
+const lineResolution = time.Millisecond
 
 // Line delivers items after their delays, give or take a millisecond. Items with
 // equal delays stay in order. It is safe for concurrent use.
 type Line[T any] struct {
-	origin time.Time
-	timer  *time.Timer
+	origin     time.Time
+	timer      *time.Timer
+	resolution time.Duration
 
 	mutex   sync.Mutex
 	buckets map[int64][]T
@@ -25,7 +26,11 @@ type Line[T any] struct {
 
 // NewLine returns a Line that calls deliver, from one goroutine, until ctx ends.
 func NewLine[T any](ctx context.Context, deliver func(T)) *Line[T] {
-	line := &Line[T]{origin: time.Now(), timer: time.NewTimer(0), buckets: map[int64][]T{}, firstTick: math.MaxInt64}
+	return newLine(ctx, lineResolution, deliver)
+}
+
+func newLine[T any](ctx context.Context, resolution time.Duration, deliver func(T)) *Line[T] {
+	line := &Line[T]{resolution: resolution, origin: time.Now(), timer: time.NewTimer(0), buckets: map[int64][]T{}, firstTick: math.MaxInt64}
 	go func() {
 		for {
 			select {
@@ -45,7 +50,7 @@ func NewLine[T any](ctx context.Context, deliver func(T)) *Line[T] {
 func (l *Line[T]) Add(delay time.Duration, item T) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	tick := int64((time.Since(l.origin) + delay) / resolution)
+	tick := int64((time.Since(l.origin) + delay) / l.resolution)
 	l.buckets[tick] = append(l.buckets[tick], item)
 	if tick < l.firstTick {
 		l.setFirstTick(tick)
@@ -54,7 +59,7 @@ func (l *Line[T]) Add(delay time.Duration, item T) {
 
 func (l *Line[T]) setFirstTick(tick int64) {
 	l.firstTick = tick
-	l.timer.Reset(time.Duration(tick)*resolution - time.Since(l.origin))
+	l.timer.Reset(time.Duration(tick)*l.resolution - time.Since(l.origin))
 }
 
 // takeFirstBucket returns the earliest items if they are due.
@@ -62,7 +67,7 @@ func (l *Line[T]) takeFirstBucket() (items []T) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	tick := l.firstTick
-	if tick <= int64(time.Since(l.origin)/resolution) {
+	if tick <= int64(time.Since(l.origin)/l.resolution) {
 		items = l.buckets[tick]
 		delete(l.buckets, tick)
 	}

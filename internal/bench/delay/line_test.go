@@ -26,3 +26,18 @@ func TestLineDeliversEachItemAfterItsDelay(t *testing.T) {
 		}
 	})
 }
+
+func TestTimerFiresAfterItsDelayUnlessStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 103 * time.Millisecond
+		start, timers, firings := time.Now(), NewTimers(t.Context()), make(chan time.Duration)
+		stopped := timers.AfterFunc(delay/2, func() { t.Error("a stopped timer fired") })
+		fired := timers.AfterFunc(delay, func() { firings <- time.Since(start) })
+		if !stopped.Stop() {
+			t.Error("Stop of a pending timer returned false")
+		}
+		if at := <-firings; at < delay || at > delay+timerResolution || fired.Stop() {
+			t.Errorf("the timer fired after %v, expected once after %v", at, delay)
+		}
+	})
+}

@@ -61,7 +61,7 @@ func (s *shard) beginMeasurement(start time.Time) *measurement {
 	}
 	m := &measurement{
 		start: start.Sub(s.origin), quietEnd: start.Sub(s.origin) + quietDuration.Duration(),
-		cpuTime: control.GetUsage().CPUTime, traffic: s.network.transport.GetStats(), expected: map[coin.Version]expectedVote{},
+		cpuTime: control.GetUsage().CPUTime, traffic: s.network.getStats(), expected: map[coin.Version]expectedVote{},
 	}
 	for _, fault := range s.workload.Faults {
 		if fault.LosesData() {
@@ -84,7 +84,7 @@ func (s *shard) beginMeasurement(start time.Time) *measurement {
 
 // endTimedLoad fixes the figures that cover the timed load only.
 func (s *shard) endTimedLoad(m *measurement) {
-	traffic := s.network.transport.GetStats()
+	traffic := s.network.getStats()
 	m.cpuTime = control.GetUsage().CPUTime - m.cpuTime
 	m.counts = control.Counts{
 		Requests:       m.requestCount.Load(),

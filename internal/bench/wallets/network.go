@@ -9,7 +9,6 @@ import (
 	"example.com/lodestone/internal/bench/delay"
 	"example.com/lodestone/internal/bench/workload"
 	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/transport"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -17,14 +16,15 @@ type request struct {
 	server    coin.ServerIndex
 	packet    []byte
 	useStream bool
+	class     trafficClass
 }
 
 // network is the shard's transport behind the workload's loss, delay and
 // duplication. Those depend on the timing of a run, so they are not seeded.
 type network struct {
 	workload.Network
-	shard     *shard
-	transport *transport.Client
+	shard *shard
+	*sockets
 	// The lines are empty without a delay. A wallet's ID selects its line.
 	requestLines []*delay.Line[request]
 	replyLines   []*delay.Line[wire.Envelope]
@@ -32,14 +32,13 @@ type network struct {
 
 func newNetwork(s *shard, addresses []string) (n *network, err error) {
 	n = &network{Network: s.workload.Network, shard: s}
-	socketCount := runtime.GOMAXPROCS(0)
 	if n.GetMaxRoundTrip() > 0 {
-		for range socketCount {
+		for range runtime.GOMAXPROCS(0) {
 			n.requestLines = append(n.requestLines, delay.NewLine(s.ctx, n.transmit))
 			n.replyLines = append(n.replyLines, delay.NewLine(s.ctx, n.deliver))
 		}
 	}
-	n.transport, err = transport.NewClient(addresses, transport.ClientOptions{SocketCount: socketCount, MergePackets: s.plan.IsGateway}, n.receive)
+	n.sockets, err = openSockets(s, addresses, n.receive)
 	return n, err
 }
 
@@ -72,7 +71,7 @@ func (n *network) send(clientID uint32, r request) {
 	}
 }
 
-func (n *network) transmit(r request) { n.transport.Send(r.server, r.packet, r.useStream) }
+func (n *network) transmit(r request) { n.transports[r.class].Send(r.server, r.packet, r.useStream) }
 
 func (n *network) receive(envelope wire.Envelope) {
 	for range n.drawCopyCount(n.ReplyLoss) {

@@ -11,6 +11,7 @@ import (
 )
 
 func (w *wallet) ObserveRequest(server coin.ServerIndex, request *wire.Request) {
+	w.trafficClass = getTrafficClass(request.Op)
 	w.record.ObserveRequest(server, request)
 	w.shard.recorder.writeRequest(w, server, request)
 	if w.isSilent.Load() {

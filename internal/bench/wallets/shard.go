@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/bench/control"
+	"example.com/lodestone/internal/bench/delay"
 	"example.com/lodestone/internal/bench/workload"
 	"example.com/lodestone/internal/checker"
 	"example.com/lodestone/internal/client"
@@ -63,6 +64,7 @@ type shard struct {
 	recorder *recorder
 	auditor  *auditor
 	ledger   *ledger
+	timers   *delay.Timers
 	tasks    chan func()
 
 	wallets []wallet
@@ -112,6 +114,7 @@ func (s *shard) open() error {
 		DeliveryTimeout: deliveryTimeout + s.workload.Network.GetMaxRoundTrip(),
 	})
 	s.ledger = newLedger(s)
+	s.timers = delay.NewTimers(s.ctx)
 	s.tasks = make(chan func(), taskQueueSize)
 	for range workersPerThread * runtime.GOMAXPROCS(0) {
 		go s.runTasks()
@@ -156,7 +159,7 @@ func (s *shard) RunPhase(ctx context.Context, phase control.Phase, start time.Ti
 }
 
 func (s *shard) Close() {
-	_ = s.network.transport.Close()
+	s.network.close()
 	_ = s.auditor.transport.Close()
 	_ = s.recorder.flush(true) // This keeps the record of an aborted run.
 	_ = os.Remove(s.log.path)

@@ -12,6 +12,9 @@ import (
 	"example.com/lodestone/internal/coin"
 )
 
+// minCoarseDelay is the shortest timer that may fire a few milliseconds late.
+const minCoarseDelay = 100 * time.Millisecond
+
 // wallet is one simulated wallet, across its crashes. It is the client.Host and
 // the client.Observer of its Client.
 type wallet struct {
@@ -28,8 +31,9 @@ type wallet struct {
 
 	isSubscribed atomic.Bool
 	isGateway    bool
-	// The Client's lock guards record.
-	record checker.Wallet
+	// The Client's lock guards record and trafficClass, which is that of the request being sent.
+	record       checker.Wallet
+	trafficClass trafficClass
 
 	mutex sync.Mutex
 	// isEnabled is set by the staggered first start.
@@ -137,12 +141,15 @@ func (w *wallet) callWhenRunning(use func(*client.Client)) {
 func (w *wallet) Now() time.Duration { return w.shard.getTime() }
 
 func (w *wallet) AfterFunc(delay time.Duration, callback func()) client.Timer {
-	return time.AfterFunc(delay, callback)
+	if delay < minCoarseDelay {
+		return time.AfterFunc(delay, callback)
+	}
+	return w.shard.timers.AfterFunc(delay, callback)
 }
 
 func (w *wallet) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	if !w.isSilent.Load() {
-		w.shard.network.send(w.clientID, request{server, packet, useStream})
+		w.shard.network.send(w.clientID, request{server, packet, useStream, w.trafficClass})
 	}
 }
 
