@@ -6,6 +6,7 @@ import (
 	"math"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -123,6 +124,7 @@ func (s *shard) runLoad(ctx context.Context, repetition int, start time.Time) er
 	if err := control.SleepUntil(ctx, start); err != nil {
 		return err
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(loadCollectorPercent))
 	m := s.beginMeasurement(start)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.runFaults(ctx, repetition, start) })

@@ -32,7 +32,9 @@ const (
 	// workersPerThread keeps tasks that wait for a merchant's lock from holding up other wallets.
 	workersPerThread = 16
 	// garbageCollectorPercent trades memory for fewer collections, whose CPU time would add to the measured latency.
+	// A storm allocates about 5.5 times the live heap, so loadCollectorPercent keeps it free of them.
 	garbageCollectorPercent = 400
+	loadCollectorPercent    = 800
 )
 
 // Options describes the local side of one wallet role.
