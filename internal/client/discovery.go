@@ -125,6 +125,11 @@ func (c *Client) noteIncarnations(server coin.ServerIndex, count uint32) {
 	b.serving, b.replied[server] = b.serving.With(server), max(b.replied[server], count)
 	if isNew {
 		b.markUnchecked(server)
+		// A repair that was parked while server was down must not make this wallet wait for a notice.
+		if r := b.repairers[server]; r != nil && !r.isSweeping {
+			r.timer.stop()
+			delete(b.repairers, server)
+		}
 		c.scheduleRepair(server, confirmDelay)
 	}
 }

@@ -26,9 +26,8 @@ type repairJob struct {
 	sweep     *sweep
 	coinCount int
 	// coins shrinks to the fractured ones once the target has answered.
-	coins []coin.Version
-	// trees has one element per coin if the issuers need Merkle paths too, and is nil otherwise.
-	trees []coin.Tree
+	coins     []coin.Version
+	startedAt time.Duration
 }
 
 func (j *repairJob) finish(fixed []coin.Version) {
@@ -37,6 +36,7 @@ func (j *repairJob) finish(fixed []coin.Version) {
 		s.onProgress(j.coinCount, fixed)
 	}
 	s.batches.finish()
+	s.batches.resize(s.client.now() - j.startedAt)
 	s.advance()
 }
 
@@ -89,29 +89,6 @@ func (j *repairJob) admit(isFirst bool) {
 	})
 }
 
-// buildTree sets tree to the Merkle tree of the coin at index.
-func (j *repairJob) buildTree(tree *coin.Tree, index int) {
-	c := j.sweep.client
-	tree.Build(j.coins[index], c.config.Seed.DeriveTokens(j.coins[index], int(c.size)))
-}
-
-// buildProofs returns the AN of each coin on server, with its Merkle path if withPaths.
-func (j *repairJob) buildProofs(server coin.ServerIndex, withPaths bool) []wire.Proof {
-	c := j.sweep.client
-	proofs := make([]wire.Proof, len(j.coins))
-	c.forEach(len(j.coins), func(index int) {
-		proofs[index].Number = c.config.Seed.DeriveNumber(j.coins[index], server)
-		if j.trees != nil && withPaths {
-			proofs[index].Path = new(j.trees[index].Path(server))
-		} else if withPaths {
-			var tree coin.Tree
-			j.buildTree(&tree, index)
-			proofs[index].Path = new(tree.Path(server))
-		}
-	})
-	return proofs
-}
-
 // chooseIssuers returns a quorum and spareTickets of the servers where all coins
 // probably pass, or false if there are fewer.
 func (j *repairJob) chooseIssuers() (quorum.Set, bool) {
@@ -155,14 +132,22 @@ func (t *ticketSet) countCovered(size quorum.Size, coinCount int) (issuers quoru
 // Merkle paths that a server without the AN needs.
 func (j *repairJob) collectTickets(askAll bool) {
 	s, c := j.sweep, j.sweep.client
+	issuers, hasEnough := j.chooseIssuers()
+	withPaths := quorum.Set(0).With(s.target)
+	if askAll = askAll || !hasEnough; askAll {
+		issuers, withPaths = c.size.All().Without(s.target), c.size.All()
+	}
+	c.deriveProofs(j.coins, issuers.With(s.target), withPaths, func(proofs *proofSet) { j.requestTickets(issuers, proofs, askAll) })
+}
+
+func (j *repairJob) requestTickets(issuers quorum.Set, proofs *proofSet, askAll bool) {
+	s, c := j.sweep, j.sweep.client
 	var set ticketSet
 	e := &exchange{client: c, maxSendCount: 2}
-	issuers, hasEnough := j.chooseIssuers()
-	if askAll = askAll || !hasEnough; askAll {
-		issuers, e.maxSendCount = c.size.All().Without(s.target), defaultSendCount
-		j.trees = make([]coin.Tree, len(j.coins))
-		c.forEach(len(j.coins), func(index int) { j.buildTree(&j.trees[index], index) })
+	if askAll {
+		e.maxSendCount = defaultSendCount
 	}
+	targetProofs := proofs[s.target]
 	e.onReply = func(k *call, reply *wire.Reply) {
 		set.answered, set.replies[k.server], set.epochs[k.server] = set.answered.With(k.server), reply, reply.Epoch
 		if set.answered.Len() < c.size.Quorum() || e.missingCount == 0 {
@@ -188,11 +173,11 @@ func (j *repairJob) collectTickets(askAll bool) {
 			c.observeExpiredTickets(issuers.Len())
 			j.finish(nil)
 		default:
-			j.fix(set.listTickets(issuers), sendBefore)
+			j.fix(targetProofs, set.listTickets(issuers), sendBefore)
 		}
 	}
 	for issuer := range issuers.Members() {
-		e.add(issuer, &wire.Request{Op: wire.OpTicket, Target: s.target, Coins: j.coins, Proofs: j.buildProofs(issuer, askAll)})
+		e.add(issuer, &wire.Request{Op: wire.OpTicket, Target: s.target, Coins: j.coins, Proofs: proofs[issuer]})
 	}
 	e.start(s.choosePath())
 }
@@ -219,10 +204,9 @@ func (t *ticketSet) listTickets(issuers quorum.Set) []wire.Ticket {
 }
 
 // fix presents tickets to the target. They are sent in this one exchange only, and never after sendBefore.
-func (j *repairJob) fix(tickets []wire.Ticket, sendBefore time.Duration) {
+func (j *repairJob) fix(proofs []wire.Proof, tickets []wire.Ticket, sendBefore time.Duration) {
 	s, c := j.sweep, j.sweep.client
-	request := &wire.Request{Op: wire.OpFix, Coins: j.coins, Proofs: j.buildProofs(s.target, true), Tickets: tickets}
-	j.trees = nil
+	request := &wire.Request{Op: wire.OpFix, Coins: j.coins, Proofs: proofs, Tickets: tickets}
 	j.askTarget(request, sendBefore, func(reply *wire.Reply) {
 		if reply == nil {
 			s.isUnreachable = true

@@ -45,7 +45,7 @@ func (s *sweep) start() {
 func (s *sweep) advance() {
 	for s.batches.canStart(len(s.coins)) && !s.isUnreachable && !s.isStopped() {
 		start, end := s.batches.start(len(s.coins))
-		job := &repairJob{sweep: s, coins: s.coins[start:end], coinCount: end - start}
+		job := &repairJob{sweep: s, coins: s.coins[start:end], coinCount: end - start, startedAt: s.client.now()}
 		if s.usesLookup {
 			job.lookUp()
 		} else {

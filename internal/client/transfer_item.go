@@ -47,12 +47,7 @@ type transferItem struct {
 
 func (c *Client) initializeItem(item *transferItem, pending *intent) {
 	created := pending.entry.Version.Next()
-	var tokens [coin.MaxServers]coin.SpendToken
-	for server := range c.size.All().Members() {
-		item.numbers[server] = c.config.Seed.DeriveNumber(created, server)
-		tokens[server] = item.numbers[server].DeriveToken()
-	}
-	item.tree.Build(created, tokens[:c.size])
+	c.deriveTree(created, &item.numbers, &item.tree)
 	item.intent, item.tokens = pending, c.getTokens(&pending.entry)
 	item.record = quorum.Record{Generation: created.Generation, Tag: item.tree.Tag()}
 }

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+// proofSet holds, for some servers, one proof for each coin of a repairJob.
+type proofSet [coin.MaxServers][]wire.Proof
+
+// deriveProofs passes to then the proofs of versions for servers, with Merkle paths
+// for withPaths. A full batch takes about 10 ms, so many coins are derived
+// outside the lock, where they do not delay payments.
+func (c *Client) deriveProofs(versions []coin.Version, servers, withPaths quorum.Set, then func(*proofSet)) {
+	if len(versions) < minParallelCount {
+		then(c.buildProofs(versions, servers, withPaths))
+		return
+	}
+	c.config.Host.AfterFunc(0, func() {
+		proofs := c.buildProofs(versions, servers, withPaths)
+		c.mutex.Lock()
+		defer c.unlock()
+		if c.closeError == nil {
+			then(proofs)
+		}
+	})
+}
+
+// buildProofs reads only the Client's configuration, and needs no lock.
+func (c *Client) buildProofs(versions []coin.Version, servers, withPaths quorum.Set) *proofSet {
+	proofs := new(proofSet)
+	for server := range servers.Members() {
+		proofs[server] = make([]wire.Proof, len(versions))
+	}
+	c.forEach(len(versions), func(index int) {
+		var numbers [coin.MaxServers]coin.AuthenticityNumber
+		var tree coin.Tree
+		c.deriveTree(versions[index], &numbers, &tree)
+		for server := range servers.Members() {
+			proof := &proofs[server][index]
+			if proof.Number = numbers[server]; withPaths.Has(server) {
+				proof.Path = new(tree.Path(server))
+			}
+		}
+	})
+	return proofs
+}
+
+// deriveTree sets numbers to the ANs of version, and tree to its Merkle tree.
+func (c *Client) deriveTree(version coin.Version, numbers *[coin.MaxServers]coin.AuthenticityNumber, tree *coin.Tree) {
+	var tokens [coin.MaxServers]coin.SpendToken
+	for server := range c.size.All().Members() {
+		numbers[server] = c.config.Seed.DeriveNumber(version, server)
+		tokens[server] = numbers[server].DeriveToken()
+	}
+	tree.Build(version, tokens[:c.size])
+}
