@@ -38,6 +38,9 @@ type background struct {
 	// deferred those whose check waits for a notice. They are disjoint.
 	unchecked, deferred quorum.Set
 
+	// deliveries holds the incarnation count at which an unchecked server stored an AN.
+	deliveries map[delivery]uint32
+
 	repairers map[coin.ServerIndex]*repairer
 	// retryBudgetAt is the time at which the retry budget is full again.
 	retryBudgetAt time.Duration
@@ -50,6 +53,9 @@ type background struct {
 	pollTimer     *timer
 	pollCount     int
 	pollFailures  int
+	// earlyPollCount counts the early polls since a server was last checked.
+	earlyPollTimer *timer
+	earlyPollCount int
 }
 
 // repairer runs one sweep at a time on one server, while that server has work.
@@ -112,6 +118,7 @@ func (c *Client) stopBackground() {
 	b.isStarted = false
 	b.claimTimer.stop()
 	b.pollTimer.stop()
+	b.earlyPollTimer.stop()
 	for index := range b.subscriptions {
 		c.closeCall(b.subscriptions[index])
 		b.subscriptions[index] = nil
@@ -140,6 +147,9 @@ func (c *Client) scheduleRepair(server coin.ServerIndex, delay time.Duration) {
 func (c *Client) scheduleSweep(server coin.ServerIndex, r *repairer, delay time.Duration) {
 	if r.isParked = !c.background.serving.Has(server); r.isParked {
 		delay = parkedDelay
+		if c.background.unchecked.Has(server) {
+			c.scheduleEarlyPoll()
+		}
 	}
 	r.timer = c.startTimer(c.addJitter(delay), func() {
 		c.deferChecks()
@@ -176,13 +186,14 @@ func (c *Client) listSuspectCoins(server coin.ServerIndex) []coin.ID {
 func (c *Client) runSweep(server coin.ServerIndex, r *repairer) {
 	b := &c.background
 	isFull, announcedBefore, savedBefore := b.unchecked.Has(server), b.announced[server], c.ledger.savedCount
-	ids := c.listSuspectCoins(server)
+	var versions []coin.Version
 	if isFull {
-		ids = listKeys(c.ledger.holdings)
+		versions = c.ledger.listHeldVersions()
+	} else {
+		versions = c.ledger.listVersions(c.listSuspectCoins(server))
 	}
-	versions := c.ledger.listVersions(ids)
 	r.isSweeping = true
-	s := &sweep{client: c, target: server, coins: versions, isRetry: r.failureCount > 1}
+	s := &sweep{client: c, target: server, coins: versions, isRetry: r.failureCount > 1, usesRelay: b.serving.Has(server)}
 	s.usesLookup = isFull && r.failureCount == 0 && !r.wasDeferred && b.getKnownIncarnations(server) > c.ledger.checked[server]
 	s.isStopped = func() bool { return b.repairers[server] != r }
 	s.onDone = func() {
@@ -195,7 +206,7 @@ func (c *Client) runSweep(server coin.ServerIndex, r *repairer) {
 				s.minIncarnations = b.replied[server]
 			}
 			if c.ledger.savedCount != savedBefore {
-				c.suspectUnswept(server, versions)
+				c.suspectUnswept(server, versions, s.minIncarnations)
 			}
 			c.markChecked(server, s.minIncarnations, announcedBefore)
 		}
@@ -206,12 +217,15 @@ func (c *Client) runSweep(server coin.ServerIndex, r *repairer) {
 }
 
 // suspectUnswept makes server a suspect of every held coin that is not among the
-// ascending swept ones. Such a coin was saved during the sweep, possibly before
-// the recovery at which the sweep ended.
-func (c *Client) suspectUnswept(server coin.ServerIndex, swept []coin.Version) {
+// ascending swept ones, unless server stored its AN at incarnations. Such a coin was
+// saved during the sweep, possibly before the recovery at which the sweep ended.
+func (c *Client) suspectUnswept(server coin.ServerIndex, swept []coin.Version, incarnations uint32) {
 	var entries []Entry
-	for _, version := range c.ledger.listVersions(listKeys(c.ledger.holdings)) {
-		if _, isSwept := slices.BinarySearchFunc(swept, version, compareVersions); !isSwept {
+	for _, version := range c.ledger.listHeldVersions() {
+		for len(swept) > 0 && swept[0].Coin < version.Coin {
+			swept = swept[1:]
+		}
+		if isSwept := len(swept) > 0 && swept[0] == version; !isSwept && !c.background.isDeliveredAt(version, server, incarnations) {
 			entries = c.ledger.appendSuspectChange(entries, version, server, true)
 		}
 	}
@@ -224,6 +238,9 @@ func (c *Client) markChecked(server coin.ServerIndex, incarnations, announcedBef
 	c.commit([]Entry{{Kind: EntryChecked, Server: server, Incarnations: incarnations}}, nil)
 	if incarnations >= b.replied[server] && b.announced[server] <= max(incarnations, announcedBefore) {
 		b.unchecked, b.announced[server] = b.unchecked.Without(server), 0
+	}
+	if b.unchecked == 0 {
+		b.deliveries, b.earlyPollCount = nil, 0
 	}
 }
 

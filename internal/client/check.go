@@ -122,7 +122,7 @@ func (c *Client) storeStatuses(statuses []CoinStatus, then func()) {
 // selectHeldCoins returns the held versions of ids, or of all coins if ids is nil.
 func (c *Client) selectHeldCoins(ids []coin.ID) ([]coin.Version, error) {
 	if ids == nil {
-		return c.ledger.listVersions(listKeys(c.ledger.holdings)), nil
+		return c.ledger.listHeldVersions(), nil
 	}
 	for _, id := range ids {
 		if _, ok := c.ledger.holdings[id]; !ok {

@@ -13,6 +13,9 @@ const (
 	maxPollJitter = 2 * time.Second
 	// minPollTimeout doubles with each unanswered poll in a row, up to wire.PollInterval.
 	minPollTimeout = 500 * time.Millisecond
+	// The first early poll follows after minEarlyPollDelay, and the second after four times that.
+	minEarlyPollDelay = 1500 * time.Millisecond
+	maxEarlyPollCount = 2
 )
 
 // poll renews the older subscription, at another server if the last poll failed.
@@ -80,6 +83,21 @@ func (c *Client) poll() {
 	})
 }
 
+// scheduleEarlyPoll asks for the next notice soon, because the check of a recovered
+// server waits for one. A short overload then costs seconds instead of a poll interval.
+// The reply is paced like any news, and maxEarlyPollCount bounds the servers' subscriptions.
+func (c *Client) scheduleEarlyPoll() {
+	b := &c.background
+	if !b.pollTimer.isPending() || b.earlyPollTimer.isPending() || b.earlyPollCount >= maxEarlyPollCount {
+		return
+	}
+	b.earlyPollTimer = c.startTimer(c.computeBackoff(minEarlyPollDelay, wire.PollInterval, 2*b.earlyPollCount), func() {
+		b.pollTimer.stop()
+		c.poll()
+	})
+	b.earlyPollCount++
+}
+
 // HandleNotice applies a notice that another Client of the same host received.
 func (c *Client) HandleNotice(notice *wire.Notice) {
 	c.mutex.Lock()
@@ -97,6 +115,11 @@ func (c *Client) applyNotice(notice *wire.Notice) {
 		return
 	}
 	b.serving = notice.Serving & c.size.All()
+	for server := range (c.size.All() &^ b.serving &^ b.deferred).Members() {
+		if r := b.repairers[server]; notice.Incarnations[server] > c.ledger.checked[server] && (r == nil || r.isParked) {
+			c.scheduleEarlyPoll()
+		}
+	}
 	var due quorum.Set
 	for server := range b.serving.Members() {
 		b.cookies[server] = notice.Cookies[server]

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"time"
 
 	"example.com/lodestone/internal/coin"
@@ -17,6 +18,8 @@ const (
 	relayTimeout = time.Second
 	// defaultSendCount is how often an exchange transmits a request. The last time is over TCP.
 	defaultSendCount = 4
+	// relayedSendsPerDoubling is how many transmissions through relays share one timeout.
+	relayedSendsPerDoubling = 4
 )
 
 // exchange sends requests to some servers and retransmits the unanswered ones.
@@ -40,6 +43,7 @@ type exchange struct {
 	retryTimer   *timer
 	graceTimer   *timer
 	graceEndsAt  time.Duration
+	isPersistent bool
 	isClosed     bool
 }
 
@@ -51,12 +55,16 @@ func (e *exchange) add(server coin.ServerIndex, request *wire.Request) {
 }
 
 // start transmits the requests, of which there must be at least one. A relayed
-// exchange retransmits once, later, and through a relay again: a fallback to
-// direct packets would add load exactly when a server is overloaded.
+// exchange retransmits later, and through a relay again: a fallback to direct
+// packets would add load exactly when a server is overloaded. It does so once, or
+// until sendBefore if that is set, since relays drop what the server cannot take.
 func (e *exchange) start(via path) {
 	e.startedAt = e.client.now()
 	if via.useRelay {
 		e.timeout, e.maxSendCount = e.timeout+relayTimeout, 2
+		if e.isPersistent = e.sendBefore != 0 && !e.calls[0].needsStream(); e.isPersistent {
+			e.maxSendCount = math.MaxInt
+		}
 	}
 	if e.maxSendCount == 0 {
 		e.maxSendCount = defaultSendCount
@@ -67,14 +75,17 @@ func (e *exchange) start(via path) {
 func (e *exchange) transmit(via path) {
 	c := e.client
 	c.transmit(e.calls, via)
-	e.sendCount++
-	e.retryTimer = c.startTimer(c.computeBackoff(e.timeout, time.Minute, e.sendCount-1), func() {
+	doublingCount := e.sendCount
+	if e.sendCount++; e.isPersistent {
+		doublingCount /= relayedSendsPerDoubling
+	}
+	e.retryTimer = c.startTimer(c.computeBackoff(e.timeout, time.Minute, doublingCount), func() {
 		if e.sendCount >= e.maxSendCount || e.sendBefore != 0 && c.now() >= e.sendBefore {
 			e.end()
 			return
 		}
 		if via.useRelay {
-			e.transmit(c.chooseRelay(via.excluded.With(via.relay)))
+			e.transmit(c.chooseOtherRelay(via))
 			return
 		}
 		// A wallet that has never had a reply may be behind a firewall that blocks UDP.
@@ -133,6 +144,14 @@ func (c *Client) chooseRelay(excluded quorum.Set) path {
 		return path{}
 	}
 	return path{useRelay: true, relay: c.chooseServers(candidates, 1).First(), excluded: excluded}
+}
+
+// chooseOtherRelay returns a path like via through another relay, or via if there is none.
+func (c *Client) chooseOtherRelay(via path) path {
+	if other := c.chooseRelay(via.excluded.With(via.relay)); other.useRelay {
+		via.relay = other.relay
+	}
+	return via
 }
 
 // chooseServers returns up to count servers of candidates, starting at a random one.

@@ -240,6 +240,21 @@ func (l *ledger) listVersions(ids []coin.ID) []coin.Version {
 	return versions
 }
 
+// listHeldVersions returns every held version, ascending. It sorts integers and looks
+// nothing up, since a merchant's payments wait while its coins are listed.
+func (l *ledger) listHeldVersions() []coin.Version {
+	keys := make([]uint64, 0, len(l.holdings))
+	for id, held := range l.holdings {
+		keys = append(keys, uint64(id)<<32|uint64(held.generation))
+	}
+	slices.Sort(keys)
+	versions := make([]coin.Version, len(keys))
+	for index, key := range keys {
+		versions[index] = coin.Version{Coin: coin.ID(key >> 32), Generation: coin.Generation(key)}
+	}
+	return versions
+}
+
 func listKeys[V any](m map[coin.ID]V) []coin.ID {
 	return slices.AppendSeq(make([]coin.ID, 0, len(m)), maps.Keys(m))
 }

@@ -26,8 +26,9 @@ type repairJob struct {
 	sweep     *sweep
 	coinCount int
 	// coins shrinks to the fractured ones once the target has answered.
-	coins     []coin.Version
-	startedAt time.Duration
+	coins       []coin.Version
+	startedAt   time.Duration
+	lookupCount int
 }
 
 func (j *repairJob) finish(fixed []coin.Version) {

@@ -13,8 +13,11 @@ type sweep struct {
 	target coin.ServerIndex
 	// coins is ascending.
 	coins []coin.Version
-	// isInteractive sends directly, and treats a sent coin like any other.
+	// isInteractive gives up sooner on a silent target, and treats a sent coin like any other.
 	isInteractive bool
+	// usesRelay is false for a target that did not serve at the start, whose frames a relay
+	// would drop. It stays true if the target becomes congested, to keep direct packets away.
+	usesRelay bool
 	// usesLookup asks a peer of the target first which coins are fractured there.
 	usesLookup bool
 	// isRetry asks every issuer at once.
@@ -57,9 +60,9 @@ func (s *sweep) advance() {
 	}
 }
 
-// choosePath returns the path of one step. A relay would drop frames for a server that it does not see serving.
+// choosePath returns the path of one step.
 func (s *sweep) choosePath() path {
-	if s.isInteractive || !s.client.background.serving.Has(s.target) {
+	if !s.usesRelay {
 		return path{}
 	}
 	return s.client.chooseRelay(s.client.background.unchecked.With(s.target))

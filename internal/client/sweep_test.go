@@ -1,10 +1,12 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -47,4 +49,107 @@ func TestReplyOfRecoveredServerResumesParkedRepair(t *testing.T) {
 	f.recoverTarget(5)
 	f.receiveCoin(101)
 	f.requireHealedAfter(2 * time.Second)
+}
+
+// startStorm returns a fleet whose wallet has just been told that 5 of its 10 coins may be fractured.
+func startStorm(t *testing.T, editReply func(*fakeFleet, *wire.Request, *wire.Reply) bool) *fakeFleet {
+	t.Helper()
+	f := startFakeFleet(t, 10)
+	f.recoverTarget(5)
+	f.editReply = func(_ coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+		return editReply(f, request, reply)
+	}
+	notice := &wire.Reply{Op: wire.OpPoll, Notice: f.buildNotice()}
+	editReply(f, &wire.Request{Op: wire.OpPoll}, notice)
+	f.client.HandleNotice(notice.Notice)
+	return f
+}
+
+func TestDroppedFixIsRetransmittedWithItsTickets(t *testing.T) {
+	f := startStorm(t, func(f *fakeFleet, request *wire.Request, _ *wire.Reply) bool {
+		return request.Op != wire.OpFix || f.requestCounts[wire.OpFix][fakeTarget] > 4
+	})
+	f.requireHealedAfter(10 * time.Second)
+	f.requireRequestCount(wire.OpTicket, f.client.size.Quorum()+spareTickets)
+	f.requireRequestCount(wire.OpAdmit, 0)
+}
+
+func TestFixIsNotRetransmittedAfterItsTicketsExpire(t *testing.T) {
+	var ticketedAt, maxAge time.Duration
+	f := startStorm(t, func(f *fakeFleet, request *wire.Request, _ *wire.Reply) bool {
+		if request.Op == wire.OpTicket {
+			ticketedAt = f.now
+		} else if request.Op == wire.OpFix {
+			maxAge = max(maxAge, f.now-ticketedAt)
+		}
+		return request.Op != wire.OpFix
+	})
+	f.runFor(2 * ticket.TTL)
+	if maxAge < ticket.TTL/2 || maxAge > ticket.TTL-ticketSendMargin {
+		t.Errorf("the oldest tickets of a fix were %v old, expected %v to %v", maxAge, ticket.TTL/2, ticket.TTL-ticketSendMargin)
+	}
+}
+
+func TestLostOrRefusedLookupIsRepeatedWithoutAnAdmit(t *testing.T) {
+	lookupCount := 0
+	f := startStorm(t, func(_ *fakeFleet, request *wire.Request, reply *wire.Reply) bool {
+		if request.Op != wire.OpLookup {
+			return true
+		}
+		lookupCount++
+		reply.HasSlot = lookupCount > 2
+		return lookupCount > 1
+	})
+	f.requireHealedAfter(5 * time.Second)
+	f.requireRequestCount(wire.OpAdmit, 0)
+}
+
+// The fleet accepts only keyed requests, so this also shows that such a lookup leaves the key coin.
+func TestCoinsThatAPeerCannotJudgeAreAdmitted(t *testing.T) {
+	f := startStorm(t, func(_ *fakeFleet, _ *wire.Request, reply *wire.Reply) bool {
+		reply.Lookups = slices.Repeat([]wire.Result{wire.ResultOlder}, len(reply.Lookups))
+		return true
+	})
+	f.requireHealedAfter(time.Second)
+	f.requireRequestCount(wire.OpAdmit, 1)
+}
+
+func TestCoinsReceivedAroundARecoveryNeedNoAdmit(t *testing.T) {
+	const missedCoin, deliveredCoin, unsweptCoin = 100, 101, 102
+	f := startFakeFleet(t, 10)
+	f.editReply = func(server coin.ServerIndex, _ *wire.Request, _ *wire.Reply) bool { return server != fakeTarget }
+	f.receiveCoin(missedCoin)
+	f.runFor(5 * time.Second)
+	f.recoverTarget(5)
+	f.fractured[missedCoin] = true
+	f.editReply = func(_ coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+		for index, version := range request.Coins {
+			if request.Op == wire.OpLookup && version.Coin >= missedCoin {
+				reply.Lookups[index] = wire.ResultOlder
+			}
+		}
+		return true
+	}
+	f.receiveCoin(deliveredCoin)
+	f.runFor(4*fakeRoundTrip + 1)
+	f.receiveCoin(unsweptCoin)
+	f.requireHealedAfter(2 * time.Second)
+	f.requireRequestCount(wire.OpAdmit, 0)
+}
+
+func TestNoticeThatOmitsTheRecoveredServerIsRequestedAgain(t *testing.T) {
+	startCongested := func(duration time.Duration) *fakeFleet {
+		return startStorm(t, func(f *fakeFleet, _ *wire.Request, reply *wire.Reply) bool {
+			if f.now < duration {
+				reply.Notice.Serving = reply.Notice.Serving.Without(fakeTarget)
+			}
+			return true
+		})
+	}
+	startCongested(2 * time.Second).requireHealedAfter(3 * time.Second)
+
+	f := startCongested(time.Hour)
+	f.runFor(2 * wire.PollInterval)
+	const subscriptionCount, regularCount = 2, 1
+	f.requireRequestCount(wire.OpPoll, subscriptionCount+maxEarlyPollCount+regularCount)
 }

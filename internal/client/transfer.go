@@ -155,6 +155,9 @@ func (t *transfer) handleReply(pass *exchange, k *call, reply *wire.Reply) {
 		}
 		item := &t.items[itemIndex]
 		item.addReport(k.server, reply, reply.Reports[index])
+		if item.hasDelivered(k.server) {
+			c.noteDelivery(version.Next(), k.server, reply.Incarnations)
+		}
 		if item.outcome != OutcomePending {
 			continue
 		}

@@ -67,17 +67,44 @@ func TestRelayWindowShrinksOnDelayAndForgetsLostFrames(t *testing.T) {
 		}
 		return count
 	}
-	w.adjust(3, true)
-	if count := countAcquired(); count != maxRelayedFrames/2 {
-		t.Errorf("%d frames were relayed after one delayed ping, expected %d", count, maxRelayedFrames/2)
+	w.adjust(3, 2*droppingDelay)
+	if count := countAcquired(); count != idleRelayedFrames/2 {
+		t.Errorf("%d frames were relayed after one delayed ping, expected %d", count, idleRelayedFrames/2)
 	}
 	w.release(3, 10)
 	if count := countAcquired(); count != 10 {
 		t.Errorf("%d frames were relayed after 10 replies, expected 10", count)
 	}
 	w.decay(0)
-	if count := countAcquired(); count != maxRelayedFrames/4 {
-		t.Errorf("%d frames were relayed after a decay, expected %d", count, maxRelayedFrames/4)
+	if count := countAcquired(); count != idleRelayedFrames/4 {
+		t.Errorf("%d frames were relayed after a decay, expected %d", count, idleRelayedFrames/4)
+	}
+}
+
+func TestRelayWindowGrowsOnlyWhileUsedOnAShortLink(t *testing.T) {
+	var w relayWindow
+	for _, step := range []struct {
+		frameCount    int
+		excess        time.Duration
+		expectedLimit int32
+	}{
+		{0, 0, idleRelayedFrames},
+		{1 << 20, growthDelay, idleRelayedFrames},
+		{1 << 20, 0, idleRelayedFrames << maxRelayShift},
+		{1 << 20, 2 * droppingDelay, idleRelayedFrames >> -minRelayShift},
+		{200, 0, 1024},
+		{0, 0, idleRelayedFrames},
+	} {
+		for range 20 {
+			for count := 0; count < step.frameCount && w.acquire(3); {
+				count++
+			}
+			w.release(3, step.frameCount)
+			w.adjust(3, step.excess)
+		}
+		if limit := w.getLimit(3); limit != step.expectedLimit {
+			t.Errorf("%+v: the limit settled at %d", step, limit)
+		}
 	}
 }
 

@@ -8,19 +8,26 @@ import (
 )
 
 const (
-	// The limit of unanswered frames for one peer halves with each delayed
-	// ping, down to maxRelayedFrames >> maxRelayShift, and doubles with any other.
-	maxRelayedFrames = 4096
-	maxRelayShift    = 8
+	// The limit of unanswered frames for one peer is idleRelayedFrames shifted left
+	// by minRelayShift to maxRelayShift: 16 to 4,096.
+	idleRelayedFrames = 64
+	minRelayShift     = -2
+	maxRelayShift     = 6
+	// growthDelay is the excess of a link's round trip below which its limit may grow.
+	growthDelay = 2 * queuedDelay
 	// relayDecayInterval is the time after which half of the unanswered frames count as lost.
 	relayDecayInterval = time.Second
 )
 
 // relayWindow bounds the wallet frames in flight to each peer. A relay drops the
 // rest, so that an overloaded peer's link stays short for heartbeats and ticket
-// checks. It is safe for concurrent use.
+// checks, and no frame waits there until its wallet retransmits. The limit stays
+// near what was recently used, since a peer's capacity beyond that is unknown.
+// It is safe for concurrent use.
 type relayWindow struct {
-	inFlight   [coin.MaxServers]atomic.Int32
+	inFlight [coin.MaxServers]atomic.Int32
+	// peaks holds the highest inFlight since the last adjustment.
+	peaks      [coin.MaxServers]atomic.Int32
 	shifts     [coin.MaxServers]atomic.Int32
 	decayAt    atomic.Int64
 	totalCount atomic.Uint64
@@ -28,21 +35,32 @@ type relayWindow struct {
 
 // acquire reports whether a frame may be sent to peer, and counts it if so.
 func (w *relayWindow) acquire(peer coin.ServerIndex) bool {
-	if w.inFlight[peer].Load() >= maxRelayedFrames>>w.shifts[peer].Load() {
+	if w.inFlight[peer].Load() >= w.getLimit(peer) {
 		return false
 	}
-	w.inFlight[peer].Add(1)
+	if count := w.inFlight[peer].Add(1); count > w.peaks[peer].Load() {
+		w.peaks[peer].Store(count)
+	}
 	w.totalCount.Add(1)
 	return true
 }
 
-// adjust follows one measurement of peer's link.
-func (w *relayWindow) adjust(peer coin.ServerIndex, isDelayed bool) {
-	shift := w.shifts[peer].Load() - 1
-	if isDelayed {
-		shift += 2
+func (w *relayWindow) getLimit(peer coin.ServerIndex) int32 {
+	return idleRelayedFrames >> -minRelayShift << (w.shifts[peer].Load() - minRelayShift)
+}
+
+// adjust follows one measurement of the excess round trip of peer's link. The limit halves if the
+// link is delayed or under a sixteenth was used, and doubles if the link is short and over a quarter was used.
+func (w *relayWindow) adjust(peer coin.ServerIndex, excess time.Duration) {
+	shift, limit, peak := w.shifts[peer].Load(), w.getLimit(peer), w.peaks[peer].Swap(w.inFlight[peer].Load())
+	switch {
+	case excess > droppingDelay || shift > 0 && peak < limit/16:
+		shift--
+	case excess < growthDelay && (shift < 0 || peak > limit/4):
+		shift++
+	default:
 	}
-	w.shifts[peer].Store(min(max(shift, 0), maxRelayShift))
+	w.shifts[peer].Store(min(max(shift, minRelayShift), maxRelayShift))
 }
 
 // release counts replyCount replies of peer.
