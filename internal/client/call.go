@@ -158,11 +158,7 @@ func (c *Client) HandleEnvelope(envelope wire.Envelope) {
 	}
 	original := k.original
 	if !original.isAnswered && k.sendCount == 1 {
-		sample := max(c.now()-k.sentAt, 1)
-		if c.roundTrip == 0 {
-			c.roundTrip = sample
-		}
-		c.roundTrip += (sample - c.roundTrip) / 8
+		c.addRoundTrip(max(c.now()-k.sentAt, 1))
 	}
 	original.isAnswered = true
 	if k.request.Op != wire.OpPoll {

@@ -47,7 +47,9 @@ type Client struct {
 	calls map[channel.RequestID]*call
 	// roundTrip is a moving average of reply latency. It is 0 before the first reply.
 	roundTrip time.Duration
-	keys      keyTable
+	// roundTripAt is the time of its latest sample.
+	roundTripAt time.Duration
+	keys        keyTable
 
 	// deliveringCount is the number of running transfers; idleWaiters wait for it to reach 0.
 	deliveringCount int

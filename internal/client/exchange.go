@@ -20,6 +20,9 @@ const (
 	defaultSendCount = 4
 	// relayedSendsPerDoubling is how many transmissions through relays share one timeout.
 	relayedSendsPerDoubling = 4
+	// roundTripTTL is the age after which a shorter sample replaces the round trip. An idle
+	// wallet has one sample per poll, and would otherwise remember an overload for minutes.
+	roundTripTTL = 5 * time.Second
 )
 
 // exchange sends requests to some servers and retransmits the unanswered ones.
@@ -135,6 +138,14 @@ func (e *exchange) close() {
 	for _, k := range e.calls {
 		e.client.closeCall(k)
 	}
+}
+
+// addRoundTrip adds sample to the moving average of reply latency.
+func (c *Client) addRoundTrip(sample time.Duration) {
+	if c.roundTrip == 0 || sample < c.roundTrip && c.now()-c.roundTripAt > roundTripTTL {
+		c.roundTrip = sample
+	}
+	c.roundTrip, c.roundTripAt = c.roundTrip+(sample-c.roundTrip)/8, c.now()
 }
 
 // chooseRelay returns the path through a random serving server outside excluded, if relays are enabled.

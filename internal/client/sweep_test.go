@@ -153,3 +153,17 @@ func TestNoticeThatOmitsTheRecoveredServerIsRequestedAgain(t *testing.T) {
 	const subscriptionCount, regularCount = 2, 1
 	f.requireRequestCount(wire.OpPoll, subscriptionCount+maxEarlyPollCount+regularCount)
 }
+
+func TestEarlierOverloadDoesNotDelayARetransmission(t *testing.T) {
+	f := startFakeFleet(t, 10)
+	for range coin.MaxServers {
+		f.client.addRoundTrip(5 * time.Second)
+	}
+	f.runFor(wire.PollInterval)
+	f.recoverTarget(5)
+	f.editReply = func(_ coin.ServerIndex, request *wire.Request, _ *wire.Reply) bool {
+		return request.Op != wire.OpFix || f.requestCounts[wire.OpFix][fakeTarget] > 1
+	}
+	f.client.HandleNotice(f.buildNotice())
+	f.requireHealedAfter(2500 * time.Millisecond)
+}
