@@ -63,6 +63,49 @@ collector no reason to let the heap grow by another 2 GB. The target of 1.5 s wi
 Moving the flag bitmaps into the huge pages gained nothing: a random `GetSummary` took 0.23 to 0.27 µs, against 0.18 to
 0.25 µs before. In ID order it takes 5 to 7 ns, so a scan should go in order.
 
+### Overlapping the log with the segments
+
+A VM's profile showed 0.5 s of serial log reading after the segments, and 1.7 s of CPU in the replay's cache misses. Seconds
+to open 60 million coins from the page cache, three alternating runs of three starts (`BenchmarkOpen`):
+
+| | Empty log | 384 MiB log |
+|---|---|---|
+| 31ffa28 | 1.22, 0.63, 1.00 | 1.54, 2.09, 1.44 |
+| Log read during the load; 4 KiB of entries prefetched at a time | 0.83, 1.24, 0.77 | 1.53, 1.32, 1.23 |
+| The same, and an arena for each loader (kept) | 0.56, 0.47, 0.75 | 1.34, 1.37, 1.13 |
+
+With one arena, all loaders took blocks from the same huge page and faulted on it together. Entries that wait for the
+segments raised the peak memory by at most 0.24 GB.
+
+### A cold page cache
+
+On the VMs the segments were mostly not cached, and the first touch of a page is slow. The page cache doubles the pages that a start
+touches. Nine alternating runs here, each 8 s after dropping the files from the cache:
+
+| Read | Median, s | Range, s |
+|---|---|---|
+| Buffered | 1.81 | 1.04 to 3.26 |
+| Buffered, then `POSIX_FADV_DONTNEED` (kept) | 1.96 | 1.02 to 2.44 |
+| `O_DIRECT` | 2.09 | 1.13 to 2.96 |
+
+The expected gain did not show on this machine, whose other work frees memory all the time. The advice is kept because it halves
+the memory that a start touches; a VM's profile had 3.6 s of CPU in `pread`. Twelve loaders instead of four took 0.75 to
+1.08 s against 0.93 to 1.22 s when memory had just been freed, which is too close to justify more goroutines than cores.
+Reading straight into the table was not built: the copy is small next to the page faults, which would remain.
+
+## Lookups
+
+A lookup went through the segment, the block's header and then four arrays. Now the flags lie with the arrays, and the
+segment points to them directly. Nanoseconds at 60 million coins, two alternating runs (`BenchmarkTable`):
+
+| | Before | After |
+|---|---|---|
+| `Get` that depends on the previous one | 451, 511 | 365, 435 |
+| `Prefetch` and `Get` of 16 coins | 3,226, 2,406 | 1,972, 2,004 |
+| `GetSummary` | 258, 139 | 112, 111 |
+| Independent `Get` | 343, 349 | 320, 351 |
+| Vote and confirmation | 1,037, 1,220 | 1,185, 963 |
+
 ## Checkpoints
 
 Two complete copies of the table do not fit in 4 GB, so a checkpoint replaces one segment at a time, and the disk

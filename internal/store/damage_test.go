@@ -99,6 +99,10 @@ func TestDamageIsReportedAndDroppedDurably(t *testing.T) {
 					t.Fatalf("the witness passed after a crash at operation %d of the repair", operationNumber)
 				}
 			}
+			// With several goroutines, the log is read while the segments load.
+			concurrent := newOptions(f.fs.Clone(true))
+			concurrent.Parallelism = 4
+			expected.requireEqual(t, mustOpen(t, concurrent))
 			s := f.restart(t)
 			if !errors.Is(s.GetDamage(), ErrDamaged) || s.GetIntactIncarnation() != 0 {
 				t.Fatalf("damage %v and incarnation %d, expected ErrDamaged and 0", s.GetDamage(), s.GetIntactIncarnation())
