@@ -12,6 +12,9 @@ const (
 	// minComparisonTimeout doubles with each attempt at a range, up to maxComparisonTimeout.
 	minComparisonTimeout = 2 * time.Second
 	maxComparisonTimeout = 8 * time.Second
+	// maxEpochWait is how long the first comparisons wait for every serving peer to learn the incarnation.
+	// A peer that learns it later gets no fracture list for their blocks, and sends wallets to this server.
+	maxEpochWait = 200 * time.Millisecond
 	// The window of ranges in flight grows by windowIncrement with each one that finishes
 	// within targetComparisonTime, and shrinks by one with each slower one.
 	minWindow, initialWindow, maxWindow = 2, 32, 256
@@ -65,6 +68,9 @@ func (n *Node) tickCatchUp(t *turn) {
 		return
 	}
 	c := &n.catchUp
+	if c.finished == nil && n.peers.serving&^peers != 0 && t.now-c.startedAt < maxEpochWait {
+		return
+	}
 	blockCount := max(len(c.finished), n.store.BlockCount())
 	for peer := range peers.Members() {
 		blockCount = max(blockCount, int(n.peers.heartbeats[peer].BlockCount))
