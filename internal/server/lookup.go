@@ -105,7 +105,7 @@ func (n *Node) serveLookup(t *turn, c *call) {
 	target := c.request.Target
 	heartbeat, list := &n.peers.heartbeats[target], n.lookups.lists[target]
 	c.reply.Lookups = slices.Repeat([]wire.Result{wire.ResultOlder}, len(c.request.Coins))
-	if list != nil && n.peers.serving.Has(target) && heartbeat.Own.Incarnation == list.incarnation {
+	if list != nil && heartbeat.Serving && heartbeat.Own.Incarnation == list.incarnation {
 		c.reply.TargetIncarnations = heartbeat.Incarnations
 		n.store.PrefetchSummaries(c.request.Coins)
 		for index, version := range c.request.Coins {
@@ -113,7 +113,9 @@ func (n *Node) serveLookup(t *turn, c *call) {
 		}
 		rate := slotsPerNotice * float64(heartbeat.NoticeRate)
 		list.slots.refill(t.now, rate, rate/4)
-		c.reply.HasSlot = slices.Contains(c.reply.Lookups, wire.ResultNoNumber) && !n.linkDelays.congested.Has(target) && list.slots.take()
+		// An overloaded target misses heartbeats. Its list still holds, and keeps wallets from asking it.
+		isAvailable := (n.peers.serving &^ n.linkDelays.congested).Has(target)
+		c.reply.HasSlot = slices.Contains(c.reply.Lookups, wire.ResultNoNumber) && isAvailable && list.slots.take()
 		if c.reply.HasSlot {
 			n.counters.SlotsGranted++
 		}

@@ -52,17 +52,21 @@ func (n *Node) noteServingPeer(t *turn, peer coin.ServerIndex, heartbeat *wire.H
 	// The newest subscriber is notified first, since its own next poll is the
 	// furthest away. An older one has renewed at its other server, and is notified
 	// last as a guard against loss, unless that server has lost its subscriptions.
-	notices.unnotified = notices.unnotified[:0]
-	var orphans []uint64
+	// A subscriber whose other server has lost them gets its guard from this server.
+	var guards, subscribers, orphans []uint64
 	for index := range notices.subscribers.Len() {
 		s, sequence := notices.subscribers.At(index), notices.expiredCount+uint64(index)
-		if t.now-s.polledAt > wire.PollInterval && notices.recovered.Has(s.otherServer) {
+		isOrphan := notices.recovered.Has(s.otherServer)
+		if isOrphan {
+			guards = append(guards, sequence)
+		}
+		if isOrphan && t.now-s.polledAt > wire.PollInterval {
 			orphans = append(orphans, sequence)
 		} else {
-			notices.unnotified = append(notices.unnotified, sequence)
+			subscribers = append(subscribers, sequence)
 		}
 	}
-	notices.unnotified = append(notices.unnotified, orphans...)
+	notices.unnotified = slices.Concat(guards, subscribers, orphans)
 	n.updateNoticeRate(t)
 }
 
