@@ -3,48 +3,53 @@ package server
 import (
 	"time"
 
+	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/quorum"
 	"example.com/lodestone/internal/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
-// verifyTickets keeps, for each issuer, the first ticket whose MAC covers this
-// server, the epoch, and the presented coins and tags. It runs without the lock.
-func (n *Node) verifyTickets(t *turn, c *call) {
-	if len(c.request.Tickets) == 0 {
-		return
-	}
-	var issuers quorum.Set
-	completeDigest := c.hashClaims(t, nil)
-	c.tickets = c.request.Tickets[:0]
-	for _, presented := range c.request.Tickets {
-		digest := completeDigest
-		if len(presented.Omitted) > 0 {
-			digest = c.hashClaims(t, presented.Omitted)
+// verdictTally is the issuers' answers on one fix.
+type verdictTally struct {
+	waiting, approved quorum.Set
+	// shortest is the approval with the least remaining lifetime.
+	shortest     wire.Verdict
+	expiredCount uint8
+	hasRefusal   bool
+}
+
+func (v *verdictTally) add(issuer coin.ServerIndex, verdict wire.Verdict) {
+	v.waiting = v.waiting.Without(issuer)
+	switch verdict {
+	case wire.VerdictRefused:
+		v.hasRefusal = true
+	case wire.VerdictExpired:
+		v.expiredCount++
+	default:
+		if v.approved == 0 || verdict < v.shortest {
+			v.shortest = verdict
 		}
-		key := n.peers.verifyingKeys[presented.Issuer].Load()
-		if key != nil && !issuers.Has(presented.Issuer) && key.VerifyTicket(c.epoch, presented.Expiry, digest, presented.MAC) {
-			issuers = issuers.With(presented.Issuer)
-			c.tickets = append(c.tickets, presented)
-		}
+		v.approved = v.approved.With(issuer)
 	}
 }
 
-// visitCovered calls visit with the index of each coin of c that is not omitted.
-func (c *call) visitCovered(omitted []uint16, visit func(index int)) {
-	for index := range c.request.Coins {
-		if len(omitted) > 0 && int(omitted[0]) == index {
-			omitted = omitted[1:]
-		} else {
-			visit(index)
-		}
-	}
+// isFinal reports whether every issuer has answered, or a quorum has approved every coin of fix.
+func (v *verdictTally) isFinal(size quorum.Size, fix *pendingFix) bool {
+	return v.waiting == 0 || v.approved.Len() >= size.Quorum() && fix.computeCoverage(v.approved).isComplete(size)
 }
 
-func (c *call) hashClaims(t *turn, omitted []uint16) ticket.Digest {
-	t.claims = t.claims[:0]
-	c.visitCovered(omitted, func(index int) { t.claims = t.claims.Add(c.request.Coins[index].Coin, c.getClaimedRecord(index)) })
-	return t.claims.Sum()
+// decidedFix is a fix that waits for no further verdict, with its reply prepared outside the lock.
+type decidedFix struct {
+	*pendingFix
+	tally   verdictTally
+	askedAt time.Duration
+	call    *call
+}
+
+func decideFix(fix *pendingFix, tally verdictTally, askedAt time.Duration) decidedFix {
+	c := newCall()
+	c.route, c.session, c.request.Op, c.reply.Results = fix.route, fix.session, wire.OpFix, make([]wire.Result, len(fix.coins))
+	return decidedFix{fix, tally, askedAt, c}
 }
 
 // serveFix refuses c at once if it has too few valid tickets, and queues it for a batch otherwise.
@@ -53,61 +58,58 @@ func (n *Node) serveFix(t *turn, c *call) {
 		n.refuse(t, c, wire.StatusBusy)
 		return
 	}
-	n.counters.TicketsInvalid += uint64(len(c.request.Tickets) - len(c.tickets))
+	n.counters.TicketsInvalid += uint64(len(c.request.Tickets) - len(c.fix.tickets))
 	n.fixes.pendingCount++
 	n.pacer.requestCount++
-	if len(c.tickets) < n.config.Size.Quorum() {
-		n.finishFix(t, new(c.buildPendingFix(c.appendClaimedCoins(nil))))
+	if len(c.fix.tickets) < n.config.Size.Quorum() {
+		n.finishFix(t, new(decideFix(c.fix, verdictTally{}, t.now)))
 	} else {
-		n.queueFix(t, c)
+		n.fixes.queued = append(n.fixes.queued, c.fix)
 	}
-	recycleCall(c)
+	t.finished = append(t.finished, c)
 }
 
-// approvalTally is the state of a fix's tickets at one moment.
-type approvalTally struct {
-	coverage
-	expiredCount, refusedCount int
-	shortestLifetime           time.Duration
-}
-
-// tallyApprovals counts the issuers whose yes is still inside the lifetime that
-// they returned, measured from when they were asked, and of the current epoch.
-func (n *Node) tallyApprovals(t *turn, fix *pendingFix) approvalTally {
-	tally := approvalTally{shortestLifetime: ticket.TTL}
-	for issuer := range fix.issuers.Members() {
-		lifetime := fix.askedAt + ticket.GetLifetime(fix.verdicts[issuer]) - t.now
-		switch {
-		case fix.waiting.Has(issuer):
-		case fix.verdicts[issuer] == wire.VerdictRefused || fix.epoch != n.epoch:
-			tally.refusedCount++
-		case lifetime <= 0:
-			tally.expiredCount++
-		default:
-			fix.addCoverage(&tally.coverage, issuer)
-			tally.shortestLifetime = min(tally.shortestLifetime, lifetime)
+// finishFixes applies and answers decided fixes.
+func (n *Node) finishFixes(t *turn, decided []decidedFix) {
+	t.ids = t.ids[:0]
+	for index := range decided {
+		decided[index].visitCovered(nil, func(claimed *claimedCoin) { t.ids = append(t.ids, claimed.id) })
+	}
+	n.store.Prefetch(t.ids)
+	for index := range decided {
+		if n.phase == PhaseServing {
+			n.finishFix(t, &decided[index])
+		} else {
+			n.fixes.pendingCount--
 		}
 	}
-	return tally
 }
 
-// finishFix applies the fix to each coin that a quorum has approved, and replies.
-func (n *Node) finishFix(t *turn, fix *pendingFix) {
-	c, tally := newCall(), n.tallyApprovals(t, fix)
-	c.route, c.session, c.request.Op = fix.route, fix.session, wire.OpFix
+// finishFix applies the fix to each coin that a quorum has approved, and replies. The approvals count
+// only in the current epoch, and inside the shortest lifetime that they returned, measured from when they were asked.
+func (n *Node) finishFix(t *turn, fix *decidedFix) {
+	tally := &fix.tally
+	lifetime := fix.askedAt + ticket.GetLifetime(tally.shortest) - t.now
+	switch {
+	case tally.approved == 0:
+	case fix.epoch != n.epoch:
+		tally.approved, tally.hasRefusal = 0, true
+	case lifetime <= 0:
+		tally.approved, tally.expiredCount = 0, tally.expiredCount+uint8(tally.approved.Len())
+	}
 	refusal := wire.ResultTooFewTickets
 	switch {
 	case tally.expiredCount > 0:
 		refusal = wire.ResultTicketExpired
-	case tally.refusedCount > 0:
+	case tally.hasRefusal:
 		refusal = wire.ResultTicketRefused
-	case fix.waiting != 0:
+	case tally.waiting != 0:
 		refusal = wire.ResultIssuerTimeout
 	}
-	c.reply.Results = make([]wire.Result, len(fix.coins))
+	covered := fix.computeCoverage(tally.approved)
 	for index := range fix.coins {
 		claimed, result := &fix.coins[index], refusal
-		if tally.hasQuorum(n.config.Size, index) {
+		if covered.hasQuorum(n.config.Size, index) {
 			previous := n.store.Get(claimed.id)
 			state := previous
 			result = state.ApplyFix(claimed.record, claimed.number)
@@ -115,17 +117,17 @@ func (n *Node) finishFix(t *turn, fix *pendingFix) {
 				n.putCoin(t, claimed.id, &state)
 			}
 		}
-		c.reply.Results[index] = result
+		fix.call.reply.Results[index] = result
 		n.counters.FixResults[result]++
 	}
-	if tally.issuers.Len() >= n.config.Size.Quorum() {
+	if tally.approved.Len() >= n.config.Size.Quorum() {
 		n.admission.completionCount++
 		if observe := n.config.Observer.TicketAge; observe != nil {
-			observe(ticket.TTL - tally.shortestLifetime)
+			observe(ticket.TTL - lifetime)
 		}
 	}
 	n.counters.TicketsExpired += uint64(tally.expiredCount)
 	delete(n.admission.slots, fix.slotKey)
 	n.fixes.pendingCount--
-	n.reply(t, c)
+	n.reply(t, fix.call)
 }

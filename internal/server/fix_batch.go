@@ -18,94 +18,89 @@ const (
 	maxBatchCoins = 16 * wire.MaxRequestCoins
 )
 
-// fixBatch checks the tickets of many fixes, with one request per issuer. It is
-// built under the Node's lock and counts verdicts under its own.
+// fixBatch checks the tickets of many fixes, with one
+// request per issuer. It is built, and counts verdicts, outside the Node's lock.
 type fixBatch struct {
 	exchange wire.Exchange
 	sentAt   time.Duration
-	// issuers holds, for each fix, the servers that are asked about it.
-	issuers []quorum.Set
-	// coins is the storage of the fixes' coins.
-	coins []claimedCoin
-	// checks is nil once the batch has been sent.
-	checks *[coin.MaxServers]wire.TicketCheck
+	fixes    []*pendingFix
 
 	mutex sync.Mutex
-	fixes []pendingFix
+	// entries has one element per fix.
+	entries []batchEntry
 	// waiting holds the issuers that have not answered.
 	waiting quorum.Set
 }
 
+type batchEntry struct {
+	issuers quorum.Set
+	// tally does not change once isDecided.
+	tally     verdictTally
+	isDecided bool
+}
+
 type fixTable struct {
-	// pendingCount counts the unanswered fixes, including those of unsent.
+	// pendingCount counts the unanswered fixes, including the queued ones, which are in no batch yet.
 	pendingCount int
-	// unsent is the batch that gathers fixes, or nil.
-	unsent *fixBatch
-	// lastBatchSize predicts the size of the next batch.
-	lastBatchSize int
+	queued       []*pendingFix
 	// sent holds the IDs of batches, oldest first.
 	sent fifo.Queue[uint64]
 }
 
-func newFixBatch(capacity int) *fixBatch {
-	b := &fixBatch{
-		issuers: make([]quorum.Set, 0, capacity), coins: make([]claimedCoin, 0, 2*capacity),
-		checks: new([coin.MaxServers]wire.TicketCheck), fixes: make([]pendingFix, 0, capacity),
+// ticketChecks holds the request of one batch for each issuer.
+type ticketChecks [coin.MaxServers]wire.TicketCheck
+
+var ticketChecksPool = sync.Pool{New: func() any { return new(ticketChecks) }}
+
+// takeQueuedFixes returns the queued fixes if they are due. Under load they wait
+// for a full batch or the next tick, since each batch costs 24 messages each way.
+func (n *Node) takeQueuedFixes(isTick bool) []*pendingFix {
+	queued := n.fixes.queued
+	if len(queued) == 0 || !isTick && len(queued) < fullBatchSize && n.fixes.pendingCount > len(queued) {
+		return nil
 	}
-	// A wallet asks 14 of 24 issuers, for about two coins.
-	for issuer := range b.checks {
-		b.checks[issuer] = wire.TicketCheck{Tickets: make([]wire.CheckedTicket, 0, capacity*2/3), Coins: make([]coin.ID, 0, capacity*4/3)}
+	n.fixes.queued = make([]*pendingFix, 0, len(queued))
+	return queued
+}
+
+// checkFixes asks each issuer whether it still stands by its tickets of fixes. It runs without the Node's lock.
+func (n *Node) checkFixes(fixes []*pendingFix) {
+	for len(fixes) > 0 {
+		checks, _ := ticketChecksPool.Get().(*ticketChecks)
+		b := checks.buildBatch(fixes)
+		fixes = fixes[len(b.fixes):]
+		t := n.beginTurn()
+		b.exchange, b.sentAt = n.newExchange(), t.now
+		for issuer := range b.waiting.Members() {
+			checks[issuer].Exchange = b.exchange
+			t.sendTo(issuer, &checks[issuer], sendBulk)
+		}
+		n.fixBatches.Store(b.exchange.ID, b)
+		n.fixes.sent.Push(b.exchange.ID)
+		n.endTurn(t)
+		ticketChecksPool.Put(checks)
 	}
+}
+
+// buildBatch returns a batch of as many of fixes as fit, and sets checks to their tickets.
+func (checks *ticketChecks) buildBatch(fixes []*pendingFix) *fixBatch {
+	for issuer := range checks {
+		checks[issuer].Tickets, checks[issuer].Coins = checks[issuer].Tickets[:0], checks[issuer].Coins[:0]
+	}
+	b := &fixBatch{entries: make([]batchEntry, 0, min(len(fixes), wire.MaxCheckedTickets))}
+	for coinCount := 0; len(b.entries) < cap(b.entries) && coinCount < maxBatchCoins; {
+		fix, issuers := fixes[len(b.entries)], quorum.Set(0)
+		for _, valid := range fix.tickets {
+			check, omitted := &checks[valid.issuer], fix.getOmitted(valid.issuer)
+			check.Tickets = append(check.Tickets, wire.CheckedTicket{Expiry: valid.expiry, CoinCount: uint32(len(fix.coins) - len(omitted)), MAC: valid.mac})
+			fix.visitCovered(omitted, func(claimed *claimedCoin) { check.Coins = append(check.Coins, claimed.id) })
+			issuers = issuers.With(valid.issuer)
+		}
+		b.entries, b.waiting = append(b.entries, batchEntry{issuers: issuers, tally: verdictTally{waiting: issuers}}), b.waiting|issuers
+		coinCount += len(fix.coins)
+	}
+	b.fixes = fixes[:len(b.entries)]
 	return b
-}
-
-// queueFix copies the fix c into the unsent batch, and sends that if it is full.
-func (n *Node) queueFix(t *turn, c *call) {
-	if n.fixes.unsent == nil {
-		n.fixes.unsent = newFixBatch(min(n.fixes.lastBatchSize*3/2, fullBatchSize))
-	}
-	b := n.fixes.unsent
-	firstCoin := len(b.coins)
-	b.coins = c.appendClaimedCoins(b.coins)
-	fix := c.buildPendingFix(b.coins[firstCoin:])
-	for index := range c.tickets {
-		presented := &c.tickets[index]
-		check := &b.checks[presented.Issuer]
-		check.Tickets = append(check.Tickets, wire.CheckedTicket{
-			Expiry: presented.Expiry, CoinCount: uint32(len(fix.coins) - len(presented.Omitted)), MAC: presented.MAC,
-		})
-		c.visitCovered(presented.Omitted, func(index int) { check.Coins = append(check.Coins, fix.coins[index].id) })
-		fix.addTicket(presented)
-	}
-	b.fixes, b.issuers, b.waiting = append(b.fixes, fix), append(b.issuers, fix.issuers), b.waiting|fix.issuers
-	if len(b.fixes) >= fullBatchSize || len(b.coins) >= maxBatchCoins {
-		n.sendFixes(t)
-	}
-}
-
-// sendFixesIfIdle sends the unsent batch unless other fixes are in flight. Under load,
-// fixes wait for a full batch or the next tick, since each batch costs 24 messages each way.
-func (n *Node) sendFixesIfIdle(t *turn) {
-	if b := n.fixes.unsent; b != nil && len(b.fixes) == n.fixes.pendingCount {
-		n.sendFixes(t)
-	}
-}
-
-// sendFixes asks each issuer whether it still stands by its tickets of the unsent batch.
-func (n *Node) sendFixes(t *turn) {
-	b := n.fixes.unsent
-	if b == nil {
-		return
-	}
-	n.fixes.unsent, n.fixes.lastBatchSize = nil, len(b.fixes)
-	b.exchange, b.sentAt = n.newExchange(), t.now
-	for issuer := range b.waiting.Members() {
-		b.checks[issuer].Exchange = b.exchange
-		t.sendTo(issuer, &b.checks[issuer], sendBulk)
-	}
-	b.checks = nil
-	n.fixBatches.Store(b.exchange.ID, b)
-	n.fixes.sent.Push(b.exchange.ID)
 }
 
 func (n *Node) findFixBatch(id uint64) *fixBatch {
@@ -115,7 +110,7 @@ func (n *Node) findFixBatch(id uint64) *fixBatch {
 }
 
 // countVerdicts records reply and appends the fixes that it decides to decided. It runs without the Node's lock.
-func (n *Node) countVerdicts(decided []*pendingFix, from coin.ServerIndex, reply *wire.TicketCheckReply) []*pendingFix {
+func (n *Node) countVerdicts(decided []decidedFix, from coin.ServerIndex, reply *wire.TicketCheckReply) []decidedFix {
 	b := n.findFixBatch(reply.ID)
 	if b == nil {
 		return decided
@@ -130,42 +125,28 @@ func (n *Node) countVerdicts(decided []*pendingFix, from coin.ServerIndex, reply
 	}
 	n.observeLatency(from, n.config.Host.Now()-b.sentAt)
 	verdicts := reply.Verdicts
-	for index, issuers := range b.issuers {
-		if !issuers.Has(from) {
+	for index := range b.entries {
+		entry := &b.entries[index]
+		if !entry.issuers.Has(from) {
 			continue
 		}
 		verdict := wire.VerdictRefused
 		if len(verdicts) > 0 && reply.Epoch == b.exchange.Epoch {
 			verdict, verdicts = verdicts[0], verdicts[1:]
 		}
-		if fix := &b.fixes[index]; !fix.isDecided && fix.addVerdict(n.config.Size, from, verdict) {
-			decided = append(decided, b.decide(fix))
+		if entry.isDecided {
+			continue
+		}
+		if entry.tally.add(from, verdict); entry.tally.isFinal(n.config.Size, b.fixes[index]) {
+			decided = append(decided, b.decide(index))
 		}
 	}
 	return decided
 }
 
-func (b *fixBatch) decide(fix *pendingFix) *pendingFix {
-	fix.isDecided, fix.askedAt = true, b.sentAt
-	return fix
-}
-
-// finishFixes applies and answers decided fixes.
-func (n *Node) finishFixes(t *turn, decided []*pendingFix) {
-	t.ids = t.ids[:0]
-	for _, fix := range decided {
-		for index := range fix.coins {
-			t.ids = append(t.ids, fix.coins[index].id)
-		}
-	}
-	n.store.Prefetch(t.ids)
-	for _, fix := range decided {
-		if n.phase == PhaseServing {
-			n.finishFix(t, fix)
-		} else {
-			n.fixes.pendingCount--
-		}
-	}
+func (b *fixBatch) decide(index int) decidedFix {
+	b.entries[index].isDecided = true
+	return decideFix(b.fixes[index], b.entries[index].tally, b.sentAt)
 }
 
 // tickFixes ends the batches whose issuers have not all answered in time.
@@ -179,11 +160,11 @@ func (n *Node) tickFixes(t *turn) {
 			return
 		}
 		n.fixBatches.Delete(b.exchange.ID)
-		var decided []*pendingFix
+		var decided []decidedFix
 		b.mutex.Lock()
-		for index := range b.fixes {
-			if fix := &b.fixes[index]; !fix.isDecided {
-				decided = append(decided, b.decide(fix))
+		for index := range b.entries {
+			if !b.entries[index].isDecided {
+				decided = append(decided, b.decide(index))
 			}
 		}
 		b.mutex.Unlock()

@@ -37,16 +37,17 @@ type call struct {
 	session     channel.Session
 	isOpen      bool
 	isMalformed bool
-	parser      wire.RequestParser
-	request     wire.Request
-	reply       wire.Reply
-	replyNonce  channel.Nonce
+	// request aliases parser. Of a fix, only its Op and lengths are valid after openCall.
+	request    wire.Request
+	parser     wire.RequestParser
+	reply      wire.Reply
+	replyNonce channel.Nonce
 
-	// ballots, roots and tickets are the request's hashes and valid signatures,
+	// ballots, roots and fix are the request's hashes and signatures,
 	// evaluated outside the lock. A root is unset for a proof without a path.
 	ballots []replica.Ballot
 	roots   []coin.Tag
-	tickets []wire.Ticket
+	fix     *pendingFix
 	// hasQueried means that the peers' reports have been applied for this call.
 	hasQueried bool
 }
@@ -188,8 +189,9 @@ func (n *Node) openAndDispatch(calls []*call) {
 			n.dispatch(t, c)
 		}
 	}
-	n.sendFixesIfIdle(t)
+	fixes := n.takeQueuedFixes(false)
 	n.endTurn(t)
+	n.checkFixes(fixes)
 }
 
 // openCall decrypts and parses c, does its hashing, and adds the coins that its
@@ -208,15 +210,20 @@ func (n *Node) openCall(t *turn, c *call) {
 		return
 	}
 	t.plaintext = plaintext
-	c.request, err = c.parser.Parse(plaintext)
+	c.request, err = t.parser.Parse(plaintext)
 	c.isMalformed = err != nil || c.request.Op == wire.OpTicket && !n.others.Has(c.request.Target) ||
 		c.request.Op.NeedsStream(c.header.IsKeyed) && c.route.endpoint.Stream == 0
 	if c.isMalformed {
 		return
 	}
+	if c.request.Op == wire.OpFix {
+		c.fix = n.buildPendingFix(t, c)
+		return
+	}
+	// Any other request is read again, so c keeps its storage.
+	c.parser, t.parser = t.parser, c.parser
 	n.evaluateBallots(c)
 	n.evaluateProofs(c)
-	n.verifyTickets(t, c)
 	if op := c.request.Op; op == wire.OpTicket || op == wire.OpVote || op == wire.OpCheck {
 		for _, version := range c.request.Coins {
 			t.ids = append(t.ids, version.Coin)

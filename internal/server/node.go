@@ -116,9 +116,9 @@ func (n *Node) Tick() {
 		n.tickLookups(t)
 	}
 	n.tickHeartbeats(t)
-	n.sendFixes(t)
-	now := t.now
+	now, fixes := t.now, n.takeQueuedFixes(true)
 	n.endTurn(t)
+	n.checkFixes(fixes)
 	n.outbox.expireGroups(now)
 	n.relayWindow.decay(now)
 }

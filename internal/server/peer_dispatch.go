@@ -14,7 +14,7 @@ func (n *Node) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) {
 	calls := make([]*call, 0, maxPacketFrames)
 	relayedReplies := make([]output, 0, maxPacketFrames)
 	var parsed []wire.PeerMessage
-	var decided []*pendingFix
+	var decided []decidedFix
 	malformedCount := 0
 	for _, data := range messages {
 		if relayed, isRelayed := wire.ParseRelayed(data); isRelayed {

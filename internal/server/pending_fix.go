@@ -1,11 +1,10 @@
 package server
 
 import (
-	"time"
-
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -16,45 +15,56 @@ type claimedCoin struct {
 	number coin.AuthenticityNumber
 }
 
-// pendingFix is a fix whose tickets are being checked with their issuers. It
-// holds a compact copy of its call, so that thousands of them stay in the cache.
-type pendingFix struct {
-	// issuers holds the servers with a valid ticket, and waiting those of them that have not answered.
-	issuers, waiting quorum.Set
-	approvedCount    uint8
-	// isDecided means that no further verdict is recorded.
-	isDecided bool
-	verdicts  [coin.MaxServers]wire.Verdict
-	// omitted holds each ticket's Omitted. It is nil if every ticket covers every coin.
-	omitted *[coin.MaxServers][]uint16
-	askedAt time.Duration
+// validTicket is a ticket whose MAC the target has verified.
+type validTicket struct {
+	issuer coin.ServerIndex
+	expiry uint32
+	mac    ticket.MAC
+}
 
+// pendingFix is a compact, immutable copy of a fix request. Thousands of them
+// wait for their issuers at once, and cache misses are most of their cost.
+type pendingFix struct {
 	coins   []claimedCoin
+	tickets []validTicket
+	// omitted holds each issuer's wire.Ticket.Omitted. It is nil if every ticket covers every coin.
+	omitted *[coin.MaxServers][]uint16
+	// epoch is the epoch under which the tickets were verified.
 	epoch   wire.Epoch
 	slotKey coin.ID
 	session channel.Session
 	route   route
 }
 
-// getClaimedRecord returns the record that the fix c presents for its coin index.
-func (c *call) getClaimedRecord(index int) quorum.Record {
-	return quorum.Record{Generation: c.request.Coins[index].Generation, Tag: c.roots[index]}
-}
-
-func (c *call) appendClaimedCoins(coins []claimedCoin) []claimedCoin {
-	for index, version := range c.request.Coins {
-		coins = append(coins, claimedCoin{version.Coin, c.getClaimedRecord(index), c.request.Proofs[index].Number})
+// buildPendingFix hashes the proofs of the fix c. For each issuer, it keeps the first ticket whose
+// MAC covers this server, the epoch, and the presented coins and tags. It runs without the lock.
+func (n *Node) buildPendingFix(t *turn, c *call) *pendingFix {
+	fix := &pendingFix{
+		coins: make([]claimedCoin, len(c.request.Coins)), tickets: make([]validTicket, 0, len(c.request.Tickets)),
+		epoch: c.epoch, slotKey: c.getSlotKey(0), session: c.session, route: c.route,
 	}
-	return coins
-}
-
-// buildPendingFix returns the fix c, whose claimed coins are coins, without its tickets.
-func (c *call) buildPendingFix(coins []claimedCoin) pendingFix {
-	return pendingFix{coins: coins, epoch: c.epoch, slotKey: c.getSlotKey(0), session: c.session, route: c.route}
+	for index, version := range c.request.Coins {
+		record := quorum.Record{Generation: version.Generation, Tag: n.computeProofRoot(c, index)}
+		fix.coins[index] = claimedCoin{version.Coin, record, c.request.Proofs[index].Number}
+	}
+	var issuers quorum.Set
+	completeDigest := fix.hashClaims(t, nil)
+	for index := range c.request.Tickets {
+		presented, digest := &c.request.Tickets[index], completeDigest
+		if len(presented.Omitted) > 0 {
+			digest = fix.hashClaims(t, presented.Omitted)
+		}
+		key := n.peers.verifyingKeys[presented.Issuer].Load()
+		if key != nil && !issuers.Has(presented.Issuer) && key.VerifyTicket(c.epoch, presented.Expiry, digest, presented.MAC) {
+			issuers = issuers.With(presented.Issuer)
+			fix.addTicket(presented)
+		}
+	}
+	return fix
 }
 
 func (f *pendingFix) addTicket(presented *wire.Ticket) {
-	f.issuers, f.waiting = f.issuers.With(presented.Issuer), f.waiting.With(presented.Issuer)
+	f.tickets = append(f.tickets, validTicket{presented.Issuer, presented.Expiry, presented.MAC})
 	if len(presented.Omitted) == 0 {
 		return
 	}
@@ -64,29 +74,37 @@ func (f *pendingFix) addTicket(presented *wire.Ticket) {
 	f.omitted[presented.Issuer] = presented.Omitted
 }
 
-// addCoverage counts the ticket of issuer in approved.
-func (f *pendingFix) addCoverage(approved *coverage, issuer coin.ServerIndex) {
-	var omitted []uint16
-	if f.omitted != nil {
-		omitted = f.omitted[issuer]
+func (f *pendingFix) getOmitted(issuer coin.ServerIndex) []uint16 {
+	if f.omitted == nil {
+		return nil
 	}
-	approved.add(issuer, omitted, len(f.coins))
+	return f.omitted[issuer]
 }
 
-// addVerdict reports whether every issuer has answered, or a quorum has approved every coin.
-func (f *pendingFix) addVerdict(size quorum.Size, from coin.ServerIndex, verdict wire.Verdict) bool {
-	f.waiting, f.verdicts[from] = f.waiting.Without(from), verdict
-	if verdict > wire.VerdictExpired {
-		f.approvedCount++
-	}
-	if f.waiting == 0 || int(f.approvedCount) < size.Quorum() {
-		return f.waiting == 0
-	}
-	var approved coverage
-	for issuer := range f.issuers.Members() {
-		if f.verdicts[issuer] > wire.VerdictExpired {
-			f.addCoverage(&approved, issuer)
+// visitCovered calls visit with each coin whose index is not in omitted.
+func (f *pendingFix) visitCovered(omitted []uint16, visit func(claimed *claimedCoin)) {
+	for index := range f.coins {
+		if len(omitted) > 0 && int(omitted[0]) == index {
+			omitted = omitted[1:]
+		} else {
+			visit(&f.coins[index])
 		}
 	}
-	return approved.isComplete(size)
+}
+
+func (f *pendingFix) hashClaims(t *turn, omitted []uint16) ticket.Digest {
+	t.claims = t.claims[:0]
+	f.visitCovered(omitted, func(claimed *claimedCoin) { t.claims = t.claims.Add(claimed.id, claimed.record) })
+	return t.claims.Sum()
+}
+
+// computeCoverage counts the tickets of issuers for each coin.
+func (f *pendingFix) computeCoverage(issuers quorum.Set) (covered coverage) {
+	if f.omitted == nil {
+		return coverage{issuers: issuers}
+	}
+	for issuer := range issuers.Members() {
+		covered.add(issuer, f.omitted[issuer], len(f.coins))
+	}
+	return covered
 }

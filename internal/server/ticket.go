@@ -11,9 +11,15 @@ func (n *Node) evaluateProofs(c *call) {
 	c.roots = append(c.roots, make([]coin.Tag, len(c.request.Proofs))...)
 	for index, proof := range c.request.Proofs {
 		if proof.Path != nil {
-			c.roots[index] = proof.Path.ComputeRoot(c.request.Coins[index], n.config.Self, proof.Number.DeriveToken())
+			c.roots[index] = n.computeProofRoot(c, index)
 		}
 	}
+}
+
+// computeProofRoot returns the tag that the proof at index of c produces. The proof must have a path.
+func (n *Node) computeProofRoot(c *call, index int) coin.Tag {
+	proof := &c.request.Proofs[index]
+	return proof.Path.ComputeRoot(c.request.Coins[index], n.config.Self, proof.Number.DeriveToken())
 }
 
 // serveTicket issues one ticket over the coins of c that this server vouches for. It stores nothing.

@@ -17,9 +17,12 @@ type turn struct {
 	startPosition uint64
 	replies       []*call
 	messages      []peerSend
+	// finished holds the calls that need no reply of their own.
+	finished []*call
 
 	// Scratch space.
 	plaintext []byte
+	parser    wire.RequestParser
 	claims    ticket.Claims
 	ids       []coin.ID
 	reports   [coin.MaxServers]quorum.Report
@@ -64,12 +67,12 @@ func (n *Node) lockTurn(t *turn) {
 	t.now, t.startPosition = n.config.Host.Now(), n.store.Position()
 }
 
-// send queues message, which must not change afterwards, for each of peers.
+// send queues message, which must not change until endTurn, for each of peers.
 func (t *turn) send(peers quorum.Set, message wire.PeerMessage, mode sendMode) {
 	t.messages = append(t.messages, peerSend{peers, message, mode})
 }
 
-// sendTo queues message, which must not change afterwards, for one peer.
+// sendTo queues message, which must not change until endTurn, for one peer.
 func (t *turn) sendTo(peer coin.ServerIndex, message wire.PeerMessage, mode sendMode) {
 	t.send(quorum.Set(0).With(peer), message, mode)
 }
@@ -114,9 +117,12 @@ func (n *Node) endTurn(t *turn) {
 		t.addOutput(c.reply.Status == wire.StatusOK, output{route: c.route, server: n.config.Self, data: frame})
 		recycleCall(c)
 	}
+	for _, c := range t.finished {
+		recycleCall(c)
+	}
 	n.outbox.submit(position, t.gated, t.immediate)
 
-	t.replies, t.messages = truncate(t.replies), truncate(t.messages)
+	t.replies, t.finished, t.messages = truncate(t.replies), truncate(t.finished), truncate(t.messages)
 	t.gated, t.immediate = truncate(t.gated), truncate(t.immediate)
 	turnPool.Put(t)
 }

@@ -28,6 +28,7 @@ const (
 	lineageFile     = "replica/incarnation.go"
 	nodeFile        = "server/node.go"
 	fixFile         = "server/fix.go"
+	pendingFixFile  = "server/pending_fix.go"
 	lookupFile      = "server/lookup.go"
 	ticketFile      = "server/ticket.go"
 	queryFile       = "server/query.go"
@@ -90,15 +91,15 @@ var safeguards = []safeguard{
 		"	}\n	s.installRecord(record)\n	s.HasNumber"),
 	remove("A fix keeps the fence", repairFile, "s.HasNumber, s.Number = true, number", "s.HasNumber, s.Number, s.Fenced = true, number, false").
 		exposedBy("fix_clears_fence"),
-	remove("A fix needs a quorum of issuers", fixFile, "if tally.hasQuorum(n.config.Size, index) {", "if tally.hasQuorum(n.config.Size-2, index) {").
-		and(fixFile, "if len(c.tickets) < n.config.Size.Quorum() {\n		n.finishFix", "if len(c.tickets) == 0 {\n		n.finishFix"),
-	remove("Issuers are distinct", fixFile, "!issuers.Has(presented.Issuer) && ", "").
-		and(fixFile, "if tally.hasQuorum(n.config.Size, index) {", "if tally.issuers != 0 {"),
-	remove("The target verifies the tickets", fixFile, "key.VerifyTicket(c.epoch, presented.Expiry, digest, presented.MAC)", "len(digest) > 0"),
+	remove("A fix needs a quorum of issuers", fixFile, "if covered.hasQuorum(n.config.Size, index) {", "if covered.hasQuorum(n.config.Size-2, index) {").
+		and(fixFile, "if len(c.fix.tickets) < n.config.Size.Quorum() {", "if len(c.fix.tickets) == 0 {"),
+	remove("Issuers are distinct", pendingFixFile, "!issuers.Has(presented.Issuer) && ", "").
+		and(fixFile, "if covered.hasQuorum(n.config.Size, index) {", "if covered.issuers != 0 {"),
+	remove("The target verifies the tickets", pendingFixFile, "key.VerifyTicket(c.epoch, presented.Expiry, digest, presented.MAC)", "len(digest) > 0"),
 	remove("Tickets expire", "ticket/ticket.go", "time.Duration(expiry)*TimeUnit - uptime", "TTL"),
-	remove("An approval expires", fixFile, "fix.askedAt + ticket.GetLifetime(fix.verdicts[issuer]) - t.now", "ticket.GetLifetime(fix.verdicts[issuer])"),
+	remove("An approval expires", fixFile, "fix.askedAt + ticket.GetLifetime(tally.shortest) - t.now", "ticket.GetLifetime(tally.shortest)"),
 	remove("A restart voids tickets", nodeFile, "n.fillRandom(secret[:])", "secret[0], secret[1] = byte(config.Self), byte(peer)"),
-	remove("An approval is of the current epoch", fixFile, " || fix.epoch != n.epoch", ""),
+	remove("An approval is of the current epoch", fixFile, "case fix.epoch != n.epoch:", "case false:"),
 
 	// Fences and adoption.
 	remove("A fenced server does not vote", transferFile, "if s.Fenced || s.HasVote ||", "if s.HasVote ||"),
