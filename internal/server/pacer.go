@@ -7,10 +7,10 @@ const (
 	minPacedRequests = 100
 
 	// Notices a second that each peer may give about this server's recovery. The
-	// maximum tells 2 million wallets in about 13 s (journal/overload-control.md).
+	// maximum tells 2 million wallets in about 20 s; a higher one slows payments (journal/storm-target.md).
 	minNoticeRate     = 100
-	initialNoticeRate = 1300
-	maxNoticeRate     = 6500
+	initialNoticeRate = 2400
+	maxNoticeRate     = 3900
 	noticeRateStep    = 150
 	decreaseFactor    = 0.9
 )
