@@ -118,7 +118,7 @@ func (s *Store) loadSegments(current *manifest) ([]loadedSegment, error) {
 		path := s.options.getSegmentPath(reference.index)
 		var parsed *segment
 		var end logMark
-		if buffers[worker], err = vfs.ReadFileOnce(s.options.FS, path, buffers[worker]); err == nil {
+		if buffers[worker], err = vfs.ReadFileInto(s.options.FS, path, buffers[worker]); err == nil {
 			parsed, end, err = parseSegmentFile(buffers[worker], reference.index, &s.table.loaderArenas[worker])
 		}
 		// An unfinished checkpoint leaves files that are newer than the manifest's. Replay verifies those.

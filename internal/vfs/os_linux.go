@@ -4,12 +4,7 @@ import (
 	"errors"
 	"os"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 )
-
-// DropCache ignores an error, which only leaves the pages cached.
-func (f osFile) DropCache() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
 
 // Sync uses fdatasync, which needs no journal commit if only timestamps changed.
 func (f osFile) Sync() error {

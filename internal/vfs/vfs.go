@@ -56,33 +56,17 @@ type File interface {
 	Truncate(size int64) error
 	// Sync makes the content and length of the file durable.
 	Sync() error
-	// DropCache advises the operating system that the content will not be read again soon.
-	DropCache()
 }
 
 // ReadFile returns the content of path.
-func ReadFile(fs FS, path string) ([]byte, error) {
+func ReadFile(fs FS, path string) ([]byte, error) { return ReadFileInto(fs, path, nil) }
+
+// ReadFileInto is [ReadFile], but reuses buffer if its capacity is sufficient.
+func ReadFileInto(fs FS, path string, buffer []byte) ([]byte, error) {
 	file, err := fs.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	content, err := readContent(file, nil)
-	return content, errors.Join(err, file.Close())
-}
-
-// ReadFileOnce is [ReadFile] for a large file that is not read again. It reuses buffer if
-// its capacity is sufficient, and frees the file's page cache for the next allocation.
-func ReadFileOnce(fs FS, path string, buffer []byte) ([]byte, error) {
-	file, err := fs.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	content, err := readContent(file, buffer)
-	file.DropCache()
-	return content, errors.Join(err, file.Close())
-}
-
-func readContent(file File, buffer []byte) ([]byte, error) {
 	size, err := file.Size()
 	if int64(cap(buffer)) < size {
 		buffer = make([]byte, size)
@@ -90,7 +74,7 @@ func readContent(file File, buffer []byte) ([]byte, error) {
 	if err == nil && size > 0 {
 		_, err = file.ReadAt(buffer[:size], 0)
 	}
-	return buffer[:size], err
+	return buffer[:size], errors.Join(err, file.Close())
 }
 
 // WriteFile durably and atomically creates or replaces path. After an error or

@@ -100,8 +100,6 @@ func (f *file) Truncate(size int64) error {
 	return f.mutate(OperationTruncate, func() { f.node.change(contentChange{offset: int(size), isTruncation: true}) })
 }
 
-func (*file) DropCache() {}
-
 func (f *file) Sync() error {
 	return f.mutate(OperationSync, func() {
 		for _, change := range f.node.pendingChanges {
