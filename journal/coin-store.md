@@ -85,11 +85,11 @@ touches. Nine alternating runs here, each 8 s after dropping the files from the 
 | Read | Median, s | Range, s |
 |---|---|---|
 | Buffered | 1.81 | 1.04 to 3.26 |
-| Buffered, then `POSIX_FADV_DONTNEED` (kept) | 1.96 | 1.02 to 2.44 |
+| Buffered, then `POSIX_FADV_DONTNEED` (d1c72eb, reverted) | 1.96 | 1.02 to 2.44 |
 | `O_DIRECT` | 2.09 | 1.13 to 2.96 |
 
-The expected gain did not show on this machine, whose other work frees memory all the time. The advice is kept because it halves
-the memory that a start touches; a VM's profile had 3.6 s of CPU in `pread`. Twelve loaders instead of four took 0.75 to
+The expected gain did not show on this machine, whose other work frees memory all the time. On a VM it lost: five starts
+with the advice loaded in 2.4 to 3.4 s, and three without it in 1.9, 2.0 and 4.0 s, because the advice itself empties the cache for the next start. Twelve loaders instead of four took 0.75 to
 1.08 s against 0.93 to 1.22 s when memory had just been freed, which is too close to justify more goroutines than cores.
 Reading straight into the table was not built: the copy is small next to the page faults, which would remain.
 
