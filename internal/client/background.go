@@ -89,7 +89,7 @@ func (c *Client) Start(discover bool) {
 	}
 	c.scheduleClaimCheck(0)
 	if discover {
-		c.poll()
+		b.pollTimer = c.startTimer(c.drawSubscriptionDelay(), c.poll)
 	}
 }
 

@@ -11,12 +11,23 @@ import (
 const (
 	// maxPollJitter shortens each interval at random, so that wallets that started together drift apart.
 	maxPollJitter = 2 * time.Second
+	// maxSubscriptionDelay spreads each of a wallet's first two polls, so that many
+	// wallets that start at once do not flood the servers.
+	maxSubscriptionDelay = 8 * time.Second
 	// minPollTimeout doubles with each unanswered poll in a row, up to wire.PollInterval.
 	minPollTimeout = 500 * time.Millisecond
 	// The first early poll follows after minEarlyPollDelay, and the second after four times that.
 	minEarlyPollDelay = 1500 * time.Millisecond
 	maxEarlyPollCount = 2
 )
+
+// drawSubscriptionDelay returns the delay of a new subscription. A gateway has none, since it polls for many wallets.
+func (c *Client) drawSubscriptionDelay() time.Duration {
+	if c.config.IsGateway {
+		return 0
+	}
+	return time.Duration(c.random.Uint64() % uint64(maxSubscriptionDelay))
+}
 
 // poll renews the older subscription, at another server if the last poll failed.
 func (c *Client) poll() {
@@ -70,7 +81,7 @@ func (c *Client) poll() {
 			b.pollTimer.stop()
 			delay := wire.PollInterval - time.Duration(c.random.Uint64()%uint64(maxPollJitter))
 			if other == nil {
-				delay = 0 // A lone subscription misses the recovery of its own server.
+				delay = c.drawSubscriptionDelay() // A lone subscription misses the recovery of its own server.
 			}
 			b.pollTimer = c.startTimer(delay, c.poll)
 		}

@@ -61,7 +61,9 @@ func startFakeFleet(t *testing.T, coinCount int) *fakeFleet {
 	}
 	f.client = New(Config{Fleet: &Fleet{Size: coin.MaxServers}, Host: f}, slices.Values(entries))
 	f.client.Start(true)
-	f.runFor(time.Second)
+	for f.client.background.pollCount < len(f.client.background.subscriptions) {
+		f.runFor(fakeRoundTrip)
+	}
 	return f
 }
 

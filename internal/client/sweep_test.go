@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -77,10 +78,12 @@ func TestDroppedFixIsRetransmittedWithItsTickets(t *testing.T) {
 func TestFixIsNotRetransmittedAfterItsTicketsExpire(t *testing.T) {
 	var ticketedAt, maxAge time.Duration
 	f := startStorm(t, func(f *fakeFleet, request *wire.Request, _ *wire.Reply) bool {
-		if request.Op == wire.OpTicket {
+		switch request.Op {
+		case wire.OpTicket:
 			ticketedAt = f.now
-		} else if request.Op == wire.OpFix {
+		case wire.OpFix:
 			maxAge = max(maxAge, f.now-ticketedAt)
+		default:
 		}
 		return request.Op != wire.OpFix
 	})
@@ -139,14 +142,15 @@ func TestCoinsReceivedAroundARecoveryNeedNoAdmit(t *testing.T) {
 
 func TestNoticeThatOmitsTheRecoveredServerIsRequestedAgain(t *testing.T) {
 	startCongested := func(duration time.Duration) *fakeFleet {
+		var endsAt time.Duration
 		return startStorm(t, func(f *fakeFleet, _ *wire.Request, reply *wire.Reply) bool {
-			if f.now < duration {
+			if endsAt = cmp.Or(endsAt, f.now+duration); f.now < endsAt {
 				reply.Notice.Serving = reply.Notice.Serving.Without(fakeTarget)
 			}
 			return true
 		})
 	}
-	startCongested(2 * time.Second).requireHealedAfter(3 * time.Second)
+	startCongested(time.Second).requireHealedAfter(3 * time.Second)
 
 	f := startCongested(time.Hour)
 	f.runFor(2 * wire.PollInterval)
