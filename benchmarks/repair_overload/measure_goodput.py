@@ -3,10 +3,12 @@
 
 Server 7 is restored while the wallets are offline. It is then pinned to one core,
 at a lower priority than a busy loop on that core, so that the target and not the
-machine limits the repair. The wallets wake evenly over WAKE_SECONDS, which sets the
-offered load. Goodput is the rate at which the first 90% of the fractured coins heal.
+machine limits the repair. The other processes leave that core, so that the target's
+share does not fall as their load rises. The wallets wake evenly over WAKE_SECONDS, which
+sets the offered load. Goodput is the rate at which the first 90% of the fractured coins heal.
+A higher NICENESS, 12 by default, gives the target less of its core.
 
-Usage: measure_goodput.py LODESTONE_BENCH_BINARY WAKE_SECONDS
+Usage: measure_goodput.py LODESTONE_BENCH_BINARY WAKE_SECONDS [NICENESS]
 """
 
 import json
@@ -22,7 +24,7 @@ THROTTLE_AT_S = 5
 WAKE_AT_S = 6
 WAKE_STEP_COUNT = 40
 MIN_REPAIR_SECONDS = 15
-TARGET_NICENESS = 12
+DEFAULT_NICENESS = 12
 
 
 def build_workload(wake_seconds):
@@ -37,31 +39,39 @@ def build_workload(wake_seconds):
     }
 
 
-def throttle_target(bench_pid):
+def list_threads(pid):
+    return map(int, os.listdir(f"/proc/{pid}/task"))
+
+
+def throttle_target(bench_pid, niceness):
     """Pin the newest child of bench_pid, which is the restored server, and return the busy loop."""
     target_pid = int(subprocess.check_output(["pgrep", "--newest", "--parent", str(bench_pid)]))
     cores = {max(os.sched_getaffinity(0))}
-    for thread_id in map(int, os.listdir(f"/proc/{target_pid}/task")):
+    for pid in [bench_pid, *map(int, subprocess.check_output(["pgrep", "--parent", str(bench_pid)]).split())]:
+        for thread_id in list_threads(pid):
+            os.sched_setaffinity(thread_id, os.sched_getaffinity(0) - cores)
+    for thread_id in list_threads(target_pid):
         os.sched_setaffinity(thread_id, cores)
-        os.setpriority(os.PRIO_PROCESS, thread_id, TARGET_NICENESS)
+        os.setpriority(os.PRIO_PROCESS, thread_id, niceness)
     busy_loop = subprocess.Popen(["timeout", "600", "sh", "-c", "while :; do :; done"],
                                  preexec_fn=lambda: os.sched_setaffinity(0, cores))
     return busy_loop
 
 
-def run_workload(binary, workload):
+def run_workload(binary, workload, niceness):
     """Return the report of workload. Raise an error unless every check holds."""
     with tempfile.TemporaryDirectory() as directory:
         workload_path, report_path = pathlib.Path(directory, "workload.json"), pathlib.Path(directory, "report.json")
         workload_path.write_text(json.dumps(workload))
-        command = [binary, "run", "--workload", workload_path, "--report", report_path, "--dir", directory, "--shards", "4"]
+        command = [binary, "run", "--workload", workload_path, "--report", report_path, "--dir", directory, "--shards", "4",
+                   "--disable-poll-spread"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as bench:
             output = []
             for line in bench.stdout:
                 output.append(line)
                 if "phase ready took" in line:
                     time.sleep(THROTTLE_AT_S)
-                    busy_loop = throttle_target(bench.pid)
+                    busy_loop = throttle_target(bench.pid, niceness)
                     output.extend(bench.stdout)
                     busy_loop.terminate()
         if bench.returncode != 0:
@@ -71,7 +81,7 @@ def run_workload(binary, workload):
 
 def compute_goodput(series):
     """Return the fractured coins at WAKE_AT_S, and the coins a second until 90% of them have healed."""
-    counts = [point["fractured_online"] + point["fractured_offline"] for point in series[WAKE_AT_S - 1:]] + [0]
+    counts = [point["fractured_online"] + point["fractured_offline"] for point in series[WAKE_AT_S:]] + [0]
     remaining_count = counts[0] / 10
     index = next(index for index, count in enumerate(counts) if count <= remaining_count)
     seconds = index - (remaining_count - counts[index]) / (counts[index - 1] - counts[index])
@@ -79,10 +89,11 @@ def compute_goodput(series):
 
 
 def main():
-    if len(sys.argv) != 3:
+    if len(sys.argv) not in (3, 4):
         sys.exit(__doc__)
     wake_seconds = float(sys.argv[2])
-    report = run_workload(sys.argv[1], build_workload(wake_seconds))
+    niceness = int(sys.argv[3]) if len(sys.argv) == 4 else DEFAULT_NICENESS
+    report = run_workload(sys.argv[1], build_workload(wake_seconds), niceness)
     coin_count, goodput = compute_goodput(report["series"])
     print(f"offered {coin_count / wake_seconds:.0f} coins/s, goodput {goodput:.0f} coins/s, "
           f"slowest wallet {report['woken_heal_seconds']:.1f} s, "

@@ -54,6 +54,8 @@ type Config struct {
 	// saves one hop and multiplies a repair's datagrams by three, so it is off;
 	// turn it on where the host merges many wallets' packets (journal/fan-out.md).
 	DisableRelay bool
+	// DisablePollSpread sends the first two polls at once. A benchmark sets it to overload a server.
+	DisablePollSpread bool
 	// ForEach, if not nil, calls task for each index below count, in parallel, and
 	// waits for them. The Client uses it to derive the secrets of many coins.
 	ForEach func(count int, task func(index int))

@@ -23,7 +23,7 @@ const (
 
 // drawSubscriptionDelay returns the delay of a new subscription. A gateway has none, since it polls for many wallets.
 func (c *Client) drawSubscriptionDelay() time.Duration {
-	if c.config.IsGateway {
+	if c.config.IsGateway || c.config.DisablePollSpread {
 		return 0
 	}
 	return time.Duration(c.random.Uint64() % uint64(maxSubscriptionDelay))

@@ -25,7 +25,7 @@ type Plan struct {
 	ShardCount   int
 	RepeatCount  int
 
-	IsGateway, DisableRelay bool
+	IsGateway, DisableRelay, DisablePollSpread bool
 	// PreludeWindow is the number of prelude payments in progress, over all shards.
 	PreludeWindow int
 	// HealTimeout bounds each wait of the final checks.

@@ -72,13 +72,14 @@ type Report struct {
 	StreamReplies      int64   `json:"stream_replies"`
 	Requests           int64   `json:"requests"`
 
-	WalletTransport string             `json:"wallet_transport"`
-	DisableRelay    bool               `json:"disable_relay"`
-	Shards          int                `json:"shards"`
-	PlainServers    []int              `json:"plain_servers,omitempty"`
-	Hardware        string             `json:"hardware"`
-	Overrides       map[string]float64 `json:"overridden_file_values,omitempty"`
-	Workload        workload.Workload  `json:"workload"`
+	WalletTransport   string             `json:"wallet_transport"`
+	DisableRelay      bool               `json:"disable_relay"`
+	DisablePollSpread bool               `json:"disable_poll_spread"`
+	Shards            int                `json:"shards"`
+	PlainServers      []int              `json:"plain_servers,omitempty"`
+	Hardware          string             `json:"hardware"`
+	Overrides         map[string]float64 `json:"overridden_file_values,omitempty"`
+	Workload          workload.Workload  `json:"workload"`
 
 	Servers []Server `json:"servers"`
 	Series  []Second `json:"series"`
@@ -116,7 +117,8 @@ type Second struct {
 func Build(plan *control.Plan, repetition int, results []*control.Result) *Report {
 	r := &Report{
 		Version: formatVersion, Name: plan.Workload.Name, Repetition: repetition, Findings: checker.Findings{},
-		WalletTransport: "independent", DisableRelay: plan.DisableRelay, Shards: plan.ShardCount, PlainServers: plan.PlainServers,
+		WalletTransport: "independent", DisableRelay: plan.DisableRelay, DisablePollSpread: plan.DisablePollSpread,
+		Shards: plan.ShardCount, PlainServers: plan.PlainServers,
 		Overrides: plan.Overrides, Workload: plan.Workload,
 	}
 	if plan.IsGateway {

@@ -70,7 +70,8 @@ func (w *wallet) openClient(entries iter.Seq[client.Entry]) *client.Client {
 	s := w.shard
 	config := client.Config{
 		Fleet: s.fleet, Seed: s.getSeed(int(w.index)), Host: w, ID: w.clientID,
-		DisableRelay: s.plan.DisableRelay || s.plan.IsGateway, IsGateway: w.isGateway, Observer: w,
+		DisableRelay: s.plan.DisableRelay || s.plan.IsGateway, DisablePollSpread: s.plan.DisablePollSpread,
+		IsGateway: w.isGateway, Observer: w,
 	}
 	_, _ = rand.Read(config.RandomSeed[:]) // crypto/rand.Read never returns an error.
 	opened := client.New(config, entries)
