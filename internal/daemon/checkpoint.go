@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/wire"
 )
 
 const (
@@ -13,7 +15,31 @@ const (
 	// grow alike, so that they do not slow a quorum at once.
 	maxCheckpointJitter  = 10 * time.Second
 	checkpointRetryDelay = 10 * time.Second
+	// stormRequestRate is the number of ticket and fix requests a second from which checkpoints pause.
+	stormRequestRate    = 2000
+	stormSampleInterval = 500 * time.Millisecond
 )
+
+// stormDetector tells from a server's statuses whether it is recovering, or serving a repair storm.
+type stormDetector struct {
+	sampledAt    time.Duration
+	requestCount uint64
+	isStorm      bool
+}
+
+func (d *stormDetector) update(status *server.Status, now time.Duration) bool {
+	if elapsed := now - d.sampledAt; elapsed >= stormSampleInterval {
+		requestCount := status.Counters.Requests[wire.OpTicket] + status.Counters.Requests[wire.OpFix]
+		*d = stormDetector{now, requestCount, float64(requestCount-d.requestCount) >= stormRequestRate*elapsed.Seconds()}
+	}
+	return d.isStorm || status.Phase != server.PhaseServing
+}
+
+// isInRepairStorm is store.Options.IsBusy. A checkpoint rewrites the whole table,
+// which would slow both the repairs and the payments beside them.
+func (p *process) isInRepairStorm() bool {
+	return p.storm.update(new(p.running.Load().node.GetStatus()), readBootClock())
+}
 
 // runCheckpoints writes a checkpoint, if one is due, after each signal on
 // requests. A failure is not fatal: the log still holds every change.

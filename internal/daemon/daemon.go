@@ -65,6 +65,7 @@ type process struct {
 	metrics   *monitor.Metrics
 	// running is nil while the store loads.
 	running atomic.Pointer[runningNode]
+	storm   stormDetector
 }
 
 // Run serves until ctx ends, then syncs, closes everything and returns nil. It
@@ -125,7 +126,7 @@ func (p *process) openStore() (*store.Store, error) {
 		"data_directory", p.DataDirectory, "runtime_directory", p.RuntimeDirectory)
 	coins, err := store.Open(store.Options{
 		FS: p.FS, DataDirectory: p.DataDirectory, RuntimeDirectory: p.RuntimeDirectory, BootID: bootID,
-		Fleet: p.Fleet.ID, Server: p.self, Parallelism: runtime.GOMAXPROCS(0),
+		Fleet: p.Fleet.ID, Server: p.self, Parallelism: runtime.GOMAXPROCS(0), IsBusy: p.isInRepairStorm,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the data directory: %w", err)

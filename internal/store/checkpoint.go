@@ -14,8 +14,11 @@ const (
 	minDefaultCheckpointLogBytes = 8 << 20
 	maxDefaultCheckpointLogBytes = 256 << 20
 	bytesPerCoin                 = 36
-	// checkpointBytesPerSecond limits a checkpoint's writes while the log is below 1.5 times its limit.
+	// checkpointBytesPerSecond limits a checkpoint's writes while the log is below twice its limit.
 	checkpointBytesPerSecond = 64 << 20
+	busyPollInterval         = 100 * time.Millisecond
+	// maxCheckpointPause bounds one checkpoint's pauses, since a snapshot waits for its end.
+	maxCheckpointPause = time.Minute
 )
 
 // NeedsCheckpoint reports whether the log has reached Options.CheckpointLogBytes.
@@ -59,6 +62,7 @@ func (s *Store) writeCheckpoint(ctx context.Context, next *manifest, isRateLimit
 	segments := slices.Clone(s.table.segments)
 	s.mutex.Unlock()
 	var buffer []byte
+	var pause time.Duration
 	for index, source := range segments {
 		if source == nil {
 			continue
@@ -70,8 +74,8 @@ func (s *Store) writeCheckpoint(ctx context.Context, next *manifest, isRateLimit
 			return err
 		}
 		next.segments = append(next.segments, segmentReference{index: index, checksum: source.fileChecksum})
-		if size, limit := s.getLogSize(); isRateLimited && size < limit+limit/2 {
-			time.Sleep(time.Duration(len(buffer)) * time.Second / checkpointBytesPerSecond)
+		if isRateLimited {
+			s.throttleCheckpoint(ctx, len(buffer), &pause)
 		}
 	}
 	if err := next.write(s.options.FS, s.options.DataDirectory); err != nil {
@@ -85,6 +89,20 @@ func (s *Store) writeCheckpoint(ctx context.Context, next *manifest, isRateLimit
 		return err
 	}
 	return removeUnusedFiles(s.options.FS, s.options.DataDirectory, names, next)
+}
+
+// throttleCheckpoint sleeps after a write of byteCount bytes, and then while Options.IsBusy,
+// which it adds to pause. It returns at once if the log has reached twice its limit.
+func (s *Store) throttleCheckpoint(ctx context.Context, byteCount int, pause *time.Duration) {
+	for delay := time.Duration(byteCount) * time.Second / checkpointBytesPerSecond; ctx.Err() == nil; delay = busyPollInterval {
+		if size, limit := s.getLogSize(); size >= 2*limit {
+			return
+		}
+		if time.Sleep(delay); *pause >= maxCheckpointPause || s.options.IsBusy == nil || !s.options.IsBusy() {
+			return
+		}
+		*pause += busyPollInterval
+	}
 }
 
 // rotateLog flushes, switches to a new log file, and returns a manifest, without

@@ -35,6 +35,9 @@ type Options struct {
 	// Parallelism is the number of goroutines that load or build a table. If at
 	// most 1, the store starts no goroutine and reads no clock.
 	Parallelism int
+	// IsBusy, if not nil, pauses a checkpoint for up to a minute while it returns true
+	// and the log is below twice its limit. It runs without a lock, and only if Parallelism is above 1.
+	IsBusy func() bool
 }
 
 // Counts summarizes the table.

@@ -1,0 +1,32 @@
+package daemon
+
+import (
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/server"
+	"example.com/lodestone/internal/wire"
+)
+
+func TestStormIsARecoveryOrAHighRepairRate(t *testing.T) {
+	var detector stormDetector
+	var status server.Status
+	for second, step := range []struct {
+		phase        server.Phase
+		op           wire.Op
+		requestCount uint64
+		isStorm      bool
+	}{
+		{server.PhaseCatchUp, wire.OpVote, 0, true},
+		{server.PhaseServing, wire.OpFix, stormRequestRate, true},
+		{server.PhaseServing, wire.OpVote, 10 * stormRequestRate, false},
+		{server.PhaseServing, wire.OpTicket, stormRequestRate, true},
+		{server.PhaseServing, wire.OpTicket, stormRequestRate - 1, false},
+	} {
+		status.Phase = step.phase
+		status.Counters.Requests[step.op] += step.requestCount
+		if isStorm := detector.update(&status, time.Duration(second+1)*time.Second); isStorm != step.isStorm {
+			t.Errorf("%+v: update returned %t", step, isStorm)
+		}
+	}
+}

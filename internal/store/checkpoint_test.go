@@ -1,0 +1,39 @@
+package store
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/lodestone/internal/vfs/memfs"
+)
+
+// The clock of synctest is simulated.
+func TestCheckpointPausesWhileBusyWithinBounds(t *testing.T) {
+	for name, c := range map[string]struct {
+		logLimit                    int64
+		busyDuration, expectedPause time.Duration
+	}{
+		"not busy":               {1 << 20, 0, 0},
+		"busy for a while":       {1 << 20, 20 * time.Second, 20 * time.Second},
+		"always busy":            {1 << 20, time.Hour, maxCheckpointPause},
+		"log at twice its limit": {1, time.Hour, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				options, start := newOptions(memfs.New()), time.Now()
+				options.Parallelism, options.CheckpointLogBytes = 2, c.logLimit
+				options.IsBusy = func() bool { return time.Since(start) < c.busyDuration }
+				s := mustOpen(t, options)
+				defer s.Close()
+				for _, id := range testIDs {
+					transferCoin(s, id)
+				}
+				requireNoError(t, s.Checkpoint(t.Context()))
+				if pause := time.Since(start).Round(time.Second); pause != c.expectedPause {
+					t.Errorf("the checkpoint paused for %v, expected %v", pause, c.expectedPause)
+				}
+			})
+		})
+	}
+}
