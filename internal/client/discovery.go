@@ -16,9 +16,9 @@ const (
 	maxSubscriptionDelay = 8 * time.Second
 	// minPollTimeout doubles with each unanswered poll in a row, up to wire.PollInterval.
 	minPollTimeout = 500 * time.Millisecond
-	// The first early poll follows after minEarlyPollDelay, and the second after four times that.
+	// The first early poll follows after minEarlyPollDelay, which doubles for each further one.
 	minEarlyPollDelay = 1500 * time.Millisecond
-	maxEarlyPollCount = 2
+	maxEarlyPollCount = 3
 )
 
 // drawSubscriptionDelay returns the delay of a new subscription. A gateway has none, since it polls for many wallets.
@@ -102,7 +102,7 @@ func (c *Client) scheduleEarlyPoll() {
 	if !b.pollTimer.isPending() || b.earlyPollTimer.isPending() || b.earlyPollCount >= maxEarlyPollCount {
 		return
 	}
-	b.earlyPollTimer = c.startTimer(c.computeBackoff(minEarlyPollDelay, wire.PollInterval, 2*b.earlyPollCount), func() {
+	b.earlyPollTimer = c.startTimer(c.computeBackoff(minEarlyPollDelay, wire.PollInterval, b.earlyPollCount), func() {
 		b.pollTimer.stop()
 		c.poll()
 	})

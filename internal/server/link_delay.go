@@ -68,5 +68,5 @@ func (n *Node) handlePing(t *turn, from coin.ServerIndex, ping *wire.Ping) {
 	}
 	excess := d.addRoundTrip(from, max(t.now-sentAt, 1), t.now)
 	n.pacer.addSample(excess > queuedDelay)
-	n.relayWindow.adjust(from, excess)
+	n.relayWindow.adjust(from, t.now-sentAt, excess, t.now)
 }

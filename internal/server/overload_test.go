@@ -67,7 +67,7 @@ func TestRelayWindowShrinksOnDelayAndForgetsLostFrames(t *testing.T) {
 		}
 		return count
 	}
-	w.adjust(3, 2*droppingDelay)
+	w.adjust(3, 2*droppingDelay, 2*droppingDelay, 0)
 	if count := countAcquired(); count != idleRelayedFrames/2 {
 		t.Errorf("%d frames were relayed after one delayed ping, expected %d", count, idleRelayedFrames/2)
 	}
@@ -81,26 +81,31 @@ func TestRelayWindowShrinksOnDelayAndForgetsLostFrames(t *testing.T) {
 	}
 }
 
-func TestRelayWindowGrowsOnlyWhileUsedOnAShortLink(t *testing.T) {
+func TestRelayWindowGrowsOnlyWhileUsedAndAnsweredInTime(t *testing.T) {
 	var w relayWindow
+	var now time.Duration
 	for _, step := range []struct {
-		frameCount    int
-		excess        time.Duration
-		expectedLimit int32
+		frameCount int
+		// interval is the time in which the frames are answered.
+		minRoundTrip, excess, interval time.Duration
+		expectedLimit                  int32
 	}{
-		{0, 0, idleRelayedFrames},
-		{1 << 20, growthDelay, idleRelayedFrames},
-		{1 << 20, 0, idleRelayedFrames << maxRelayShift},
-		{1 << 20, 2 * droppingDelay, idleRelayedFrames >> -minRelayShift},
-		{200, 0, 1024},
-		{0, 0, idleRelayedFrames},
+		{0, 0, 0, growthLatency, idleRelayedFrames},
+		{1 << 20, 0, growthDelay, growthLatency, idleRelayedFrames},
+		{1 << 20, 0, 0, 2 * growthLatency, idleRelayedFrames},
+		{1 << 20, growthLatency, 0, 2 * growthLatency, idleRelayedFrames << maxRelayShift},
+		{1 << 20, 0, 2 * droppingDelay, growthLatency, idleRelayedFrames >> -minRelayShift},
+		{200, 0, 0, growthLatency, 1024},
+		{0, 0, 0, growthLatency, idleRelayedFrames},
 	} {
 		for range 20 {
-			for count := 0; count < step.frameCount && w.acquire(3); {
+			count := 0
+			for count < step.frameCount && w.acquire(3) {
 				count++
 			}
-			w.release(3, step.frameCount)
-			w.adjust(3, step.excess)
+			w.release(3, count)
+			now += step.interval
+			w.adjust(3, step.minRoundTrip+step.excess, step.excess, now)
 		}
 		if limit := w.getLimit(3); limit != step.expectedLimit {
 			t.Errorf("%+v: the limit settled at %d", step, limit)

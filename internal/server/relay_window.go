@@ -15,6 +15,9 @@ const (
 	maxRelayShift     = 6
 	// growthDelay is the excess of a link's round trip below which its limit may grow.
 	growthDelay = 2 * queuedDelay
+	// growthLatency is the most that a reply may take, beyond two round trips, for the limit to
+	// grow. A ping does not wait in the queues that a frame passes inside the peer.
+	growthLatency = 500 * time.Millisecond
 	// relayDecayInterval is the time after which half of the unanswered frames count as lost.
 	relayDecayInterval = time.Second
 )
@@ -26,11 +29,12 @@ const (
 // It is safe for concurrent use.
 type relayWindow struct {
 	inFlight [coin.MaxServers]atomic.Int32
-	// peaks holds the highest inFlight since the last adjustment.
-	peaks      [coin.MaxServers]atomic.Int32
-	shifts     [coin.MaxServers]atomic.Int32
-	decayAt    atomic.Int64
-	totalCount atomic.Uint64
+	// peaks holds the highest inFlight, and replyCounts the replies, since the adjustment at adjustedAt.
+	peaks, replyCounts [coin.MaxServers]atomic.Int32
+	adjustedAt         [coin.MaxServers]atomic.Int64
+	shifts             [coin.MaxServers]atomic.Int32
+	decayAt            atomic.Int64
+	totalCount         atomic.Uint64
 }
 
 // acquire reports whether a frame may be sent to peer, and counts it if so.
@@ -49,14 +53,18 @@ func (w *relayWindow) getLimit(peer coin.ServerIndex) int32 {
 	return idleRelayedFrames >> -minRelayShift << (w.shifts[peer].Load() - minRelayShift)
 }
 
-// adjust follows one measurement of the excess round trip of peer's link. The limit halves if the
-// link is delayed or under a sixteenth was used, and doubles if the link is short and over a quarter was used.
-func (w *relayWindow) adjust(peer coin.ServerIndex, excess time.Duration) {
+// adjust follows one measurement of the round trip of peer's link, and of its excess over the
+// minimum. The limit halves if the link is delayed or under a sixteenth was used. It doubles
+// if the link is short, over a quarter was used, and the replies kept up.
+func (w *relayWindow) adjust(peer coin.ServerIndex, roundTrip, excess, now time.Duration) {
 	shift, limit, peak := w.shifts[peer].Load(), w.getLimit(peer), w.peaks[peer].Swap(w.inFlight[peer].Load())
+	elapsed, replyCount := now-time.Duration(w.adjustedAt[peer].Swap(int64(now))), w.replyCounts[peer].Swap(0)
+	// By Little's law, a reply takes at most peak * elapsed / replyCount.
+	keptUp := float64(peak)*elapsed.Seconds() <= float64(replyCount)*(growthLatency+2*(roundTrip-excess)).Seconds()
 	switch {
 	case excess > droppingDelay || shift > 0 && peak < limit/16:
 		shift--
-	case excess < growthDelay && (shift < 0 || peak > limit/4):
+	case excess < growthDelay && (shift < 0 || peak > limit/4 && keptUp):
 		shift++
 	default:
 	}
@@ -65,6 +73,7 @@ func (w *relayWindow) adjust(peer coin.ServerIndex, excess time.Duration) {
 
 // release counts replyCount replies of peer.
 func (w *relayWindow) release(peer coin.ServerIndex, replyCount int) {
+	w.replyCounts[peer].Add(int32(replyCount))
 	if w.inFlight[peer].Add(-int32(replyCount)) < 0 {
 		w.inFlight[peer].Store(0)
 	}
