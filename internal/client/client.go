@@ -54,6 +54,7 @@ type Client struct {
 	// deliveringCount is the number of running transfers; idleWaiters wait for it to reach 0.
 	deliveringCount int
 	idleWaiters     []*operation
+	transfers       transferQueue
 
 	background background
 }

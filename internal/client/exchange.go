@@ -146,6 +146,7 @@ func (c *Client) addRoundTrip(sample time.Duration) {
 		c.roundTrip = sample
 	}
 	c.roundTrip, c.roundTripAt = c.roundTrip+(sample-c.roundTrip)/8, c.now()
+	c.transfers.noteRoundTrip(sample)
 }
 
 // chooseRelay returns the path through a random serving server outside excluded, if relays are enabled.

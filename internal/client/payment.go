@@ -226,7 +226,7 @@ func (c *Client) driveIntents(o *transferOperation, entries []Entry) {
 		newEntries, isListed[entry.Version] = append(newEntries, entry), true
 	}
 	var transfers []*transfer
-	start := func() { startTransfers(transfers) }
+	start := func() { c.transfers.submit(transfers) }
 	if len(newEntries) > 0 {
 		c.commit(newEntries, start)
 	}

@@ -40,6 +40,8 @@ type transfer struct {
 	// has answered, or when a later pass ends. Without the wait for all servers, the
 	// backlog of the slowest would grow until its ballots are dropped.
 	successor *transfer
+	// isInWindow means that the transferQueue counts this transfer as active.
+	isInWindow bool
 
 	undecidedCount int
 	passCount      int
@@ -174,6 +176,7 @@ func (t *transfer) handleReply(pass *exchange, k *call, reply *wire.Reply) {
 		})
 		if t.undecidedCount == 0 {
 			t.deliverToSlowServers()
+			c.transfers.release(t)
 		}
 	}
 	if t.undecidedCount == 0 && c.background.serving&^t.answered == 0 {
@@ -223,6 +226,7 @@ func (t *transfer) findSuspects(item *transferItem) quorum.Set {
 
 func (t *transfer) endPass() {
 	c := t.client
+	c.transfers.release(t)
 	if t.passCount >= 2 {
 		t.startSuccessor()
 	}
@@ -263,6 +267,7 @@ func (t *transfer) finish() {
 		c.scheduleRepair(server, confirmDelay)
 	}
 	t.startSuccessor()
+	c.transfers.release(t)
 	c.deliveringCount--
 	c.notifyIdleWaiters()
 }
