@@ -102,7 +102,7 @@ func (n *Node) HandlePackets(packets []wire.Packet) {
 			relayed = append(relayed, output{route: route{kind: routePeer, peer: envelope.Server}, data: message})
 		}
 	}
-	n.serveCalls(calls, (*Node).lockForWallets)
+	n.serveCalls(calls)
 	n.outbox.deliver(relayed)
 }
 
@@ -117,7 +117,7 @@ func appendCall(calls []*call, origin route, frame []byte) []*call {
 }
 
 // serveCalls serves the keyed calls, then as many public-key calls as the rate limit admits.
-func (n *Node) serveCalls(calls []*call, lock func(*Node)) {
+func (n *Node) serveCalls(calls []*call) {
 	if len(calls) == 0 {
 		return
 	}
@@ -127,7 +127,7 @@ func (n *Node) serveCalls(calls []*call, lock func(*Node)) {
 	for _, c := range calls {
 		keyCoins = append(keyCoins, c.header.KeyCoin)
 	}
-	lock(n)
+	n.mutex.Lock()
 	n.store.Prefetch(keyCoins)
 	for _, c := range calls {
 		c.epoch = n.epoch
@@ -145,8 +145,8 @@ func (n *Node) serveCalls(calls []*call, lock func(*Node)) {
 		}
 	}
 	n.mutex.Unlock()
-	n.openAndDispatch(keyedCalls, lock)
-	n.openAndDispatch(publicKeyCalls, lock)
+	n.openAndDispatch(keyedCalls)
+	n.openAndDispatch(publicKeyCalls)
 }
 
 func (n *Node) findKeys(c *call) {
@@ -161,7 +161,7 @@ func (n *Node) findKeys(c *call) {
 	}
 }
 
-func (n *Node) openAndDispatch(calls []*call, lock func(*Node)) {
+func (n *Node) openAndDispatch(calls []*call) {
 	if len(calls) == 0 {
 		return
 	}
@@ -170,7 +170,7 @@ func (n *Node) openAndDispatch(calls []*call, lock func(*Node)) {
 	for _, c := range calls {
 		n.openCall(t, c)
 	}
-	n.lockTurn(t, lock)
+	n.lockTurn(t)
 	n.store.Prefetch(t.ids)
 	isOverloaded := n.outbox.heldCount.Load() > maxHeldOutputs || n.outbox.heldBytes.Load() > maxHeldBytes
 	for _, c := range calls {

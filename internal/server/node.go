@@ -32,9 +32,6 @@ type Node struct {
 	// fixBatches maps the exchange ID of each unanswered batch to its *fixBatch.
 	fixBatches sync.Map
 
-	// backgroundMutex orders the waiters of lockForBackground.
-	backgroundMutex sync.Mutex
-
 	// mutex is the store's. It guards the store and every field below.
 	mutex    *sync.Mutex
 	random   *rand.ChaCha8

@@ -58,7 +58,7 @@ func (n *Node) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) {
 			n.handleCompareReply(from, message)
 		}
 	}
-	n.serveCalls(calls, (*Node).lockForBackground)
+	n.serveCalls(calls)
 }
 
 func (n *Node) handlePeerMessage(t *turn, from coin.ServerIndex, message wire.PeerMessage) {

@@ -52,19 +52,8 @@ var turnPool = sync.Pool{New: func() any { return new(turn) }}
 
 func (n *Node) beginTurn() *turn {
 	t := newTurn()
-	n.lockTurn(t, (*Node).lockForBackground)
+	n.lockTurn(t)
 	return t
-}
-
-// lockForWallets locks the Node for packets from wallets, which carry the payments.
-func (n *Node) lockForWallets() { n.mutex.Lock() }
-
-// lockForBackground locks the Node for any other work. Only one such caller at a time waits
-// for the lock itself, so that a payment or a commit never queues behind all 24 peer links.
-func (n *Node) lockForBackground() {
-	n.backgroundMutex.Lock()
-	defer n.backgroundMutex.Unlock()
-	n.mutex.Lock()
 }
 
 // newTurn returns a turn of which only the scratch space may be used until lockTurn.
@@ -73,8 +62,8 @@ func newTurn() *turn {
 	return t
 }
 
-func (n *Node) lockTurn(t *turn, lock func(*Node)) {
-	lock(n)
+func (n *Node) lockTurn(t *turn) {
+	n.mutex.Lock()
 	t.now, t.startPosition = n.config.Host.Now(), n.store.Position()
 }
 
