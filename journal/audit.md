@@ -115,3 +115,64 @@ were added. Each workload ran once. Reading those changes found no defect in the
   `minimal-quorum` (90 s; 99% in 14 s), a restore left the coin intact and the checker ignores lookups; that remains.
 - **`findSavedSuccessor`** is as strict as the promises require. It returns the earliest save of any later generation, which
   rejects at least the fixes that a save of the next generation would. A wallet may drop a coin only after such a save.
+
+## Changes since release 31ffa28
+
+A third model, which wrote none of the code, read the product's and the checker's changes up to 71d02c9. No promise was
+violated in the reading or in any record.
+
+| Subject | Finding |
+|---|---|
+| GMAC | The zero nonce is reused, which would reveal the hash key to someone who sees two digests; only peers do, and they hold the key. None of 27 incarnation IDs appeared in the logs or status routes of a fleet after two wipes. The public epoch is a hash of the same IDs, so a guess can be tested offline, at 2^64 for each unknown ID. |
+| SipHash | The tag is still 64 bits. Its key derives from the pairwise secret under a label that endorsements do not use. |
+| Views of the table | Only the holder of a range's mutex changes its blocks, and every other writer requires the serving phase or a query, which recovery drops. |
+| Reused buffers | A pending fix copies its coins and proofs. The omitted indexes, which it keeps, are allocated for each request. |
+| Checks | The probe applies the rule for wallets' replies, and the final audit is unchanged. The simulator's mutation "Issuers are distinct" now also drops the quorum of approvals, so it is easier to detect than before. |
+
+**One defect, a delay.** `races` healed in 128 s at d92d0cf, with 99% in 16 s. Two wallets had checked server 9 between the
+fleet's reboot and its wipe. It then had one unchecked recovery, like the rebooted servers, and waited among their deferred
+checks, three to a poll. A first patch broke the tie by the total count of recoveries, which would send all wallets of an old fleet to the same servers.
+The second ranks first a server that recovered again after a recent check. `races` healed in 38 s at c06f478, in 59 s at 71d02c9, and in 28 s
+with that patch, one run each.
+
+### Records
+
+Each workload ran once at each commit, on 8 cores; the table has the runs at d92d0cf. The five older workloads also passed at c06f478,
+and `smoke`, `races` and `minimal-quorum` at 71d02c9.
+`interrupted-catch-up` has seven ranges and overlapping recoveries. The last row is a smaller workload of that kind, with every process
+built with `-race`, which reported nothing.
+
+| Workload | Saves | Contested | Accepted fixes | Rollback checks | Across a recovery | Coins audited | Violations |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `overlapping-faults` | 9,607 | 434 | 35,221 | 1,995,913 | 519,658 | 4,000 | 0 |
+| `minimal-quorum` | 7,215 | 571 | 43,712 | 2,063,418 | 168,598 | 6,000 | 0 |
+| `interrupted-catch-up` | 36,985 | 319 | 83,672 | 14,889,330 | 329,329 | 400,000 | 0 |
+| `smoke` | 4,226 | 1 | 1,983 | 1,033,011 | 2,139 | 30,000 | 0 |
+| `races` | 35,212 | 306 | 70,613 | 6,264,322 | 1,135,782 | 40,000 | 0 |
+| `backlog` | 95,351 | 0 | 67,677 | 22,235,918 | 102,752 | 600,000 | 0 |
+| Restores under `-race` | 3,237 | 31 | 3,580 | 5,502,658 | 18,040 | 200,000 | 0 |
+
+### Upgrade
+
+Real processes on loopback, from 31ffa28 to c06f478. Payments succeeded at each of the 25 clean restarts, between wallets of both
+releases. Plain and encrypted wallets, pending intents, backups, payments and snapshots of the release opened whole. A store of
+1.5 million coin IDs in random states had the same content after each change of release, in both directions. A running wallet of either
+release healed a restored server of the other.
+
+| Upgraded servers | Repair or recovery of an old server | Of a new server | After a total power loss |
+|---|---|---|---|
+| 1 to 6 | works | waits | the old ones serve |
+| 7 to 11 | works | waits | none serves |
+| 12, 13 | waits | waits | none serves |
+| 14 to 18 | waits | works | none serves |
+| 19 to 24 | waits | works | the new ones serve |
+
+Reboot, restore and wipe each ran at 0, 1, 11 to 14, 24 and 25, and the power loss at 6, 7, 12, 18 and 19. A waiting server stays in `catch_up`, and
+serves once 13 peers run its release; changing its own binary is one way to get there. Every wallet healed after the upgrade.
+A server that is upgraded by a reboot waits too, so an upgrade that requires 25 serving servers before each step cannot continue.
+
+Comparisons that go to the other release time out. With 6 million coins, on the clock of an in-process fleet, catch-up took 0.09 s with
+24 answering peers, 2 s with 23, 6 s with 22, 22 s with 18 and 145 s with 13.
+
+Five fleets at once overloaded the cores, and their first mint timed out. Some repairs that should have worked then reported
+fractured coins. One such case, reproduced, was also fractured on a server of the other release; repeated on a healthy mint, every repair followed the table.
