@@ -16,6 +16,8 @@ const (
 	baseActiveBatches = 4
 	maxExtraBatches   = 28
 	maxBatchDuration  = time.Second
+	// maxExtraBatchesWhileReceiving leaves the Client's lock mostly free for payments.
+	maxExtraBatchesWhileReceiving = 3
 )
 
 // batchWindow splits a list of coins into batches: a small one alone, then full ones in parallel.
@@ -45,10 +47,14 @@ func (w *batchWindow) start(coinCount int) (start, end int) {
 func (w *batchWindow) finish() { w.activeCount, w.hasFinished = w.activeCount-1, true }
 
 // resize grows or shrinks the window by one, after a batch that took duration.
-func (w *batchWindow) resize(duration time.Duration) {
+// isReceiving means that the wallet saved a coin meanwhile.
+func (w *batchWindow) resize(duration time.Duration, isReceiving bool) {
 	if duration < maxBatchDuration {
 		w.extraCount = min(w.extraCount+1, maxExtraBatches)
 	} else {
 		w.extraCount = max(w.extraCount-1, 0)
+	}
+	if isReceiving {
+		w.extraCount = min(w.extraCount, maxExtraBatchesWhileReceiving)
 	}
 }

@@ -29,6 +29,8 @@ type repairJob struct {
 	coins       []coin.Version
 	startedAt   time.Duration
 	lookupCount int
+	// savedBefore is ledger.savedCount at startedAt.
+	savedBefore uint32
 }
 
 func (j *repairJob) finish(fixed []coin.Version) {
@@ -37,7 +39,7 @@ func (j *repairJob) finish(fixed []coin.Version) {
 		s.onProgress(j.coinCount, fixed)
 	}
 	s.batches.finish()
-	s.batches.resize(s.client.now() - j.startedAt)
+	s.batches.resize(s.client.now()-j.startedAt, s.client.ledger.savedCount != j.savedBefore)
 	s.advance()
 }
 

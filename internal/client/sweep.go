@@ -48,7 +48,7 @@ func (s *sweep) start() {
 func (s *sweep) advance() {
 	for s.batches.canStart(len(s.coins)) && !s.isUnreachable && !s.isStopped() {
 		start, end := s.batches.start(len(s.coins))
-		job := &repairJob{sweep: s, coins: s.coins[start:end], coinCount: end - start, startedAt: s.client.now()}
+		job := &repairJob{sweep: s, coins: s.coins[start:end], coinCount: end - start, startedAt: s.client.now(), savedBefore: s.client.ledger.savedCount}
 		if s.usesLookup {
 			job.lookUp()
 		} else {

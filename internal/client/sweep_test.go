@@ -20,14 +20,19 @@ func TestLargeWalletWidensItsWindow(t *testing.T) {
 	f.requireHealedAfter(2 * time.Second)
 }
 
-func TestSlowBatchesShrinkTheWindowToItsBase(t *testing.T) {
+func TestSlowBatchesAndPaymentsShrinkTheWindow(t *testing.T) {
 	w := batchWindow{hasFinished: true}
 	for _, step := range []struct {
 		duration      time.Duration
+		isReceiving   bool
 		expectedCount int
-	}{{maxBatchDuration / 2, baseActiveBatches + maxExtraBatches}, {maxBatchDuration, baseActiveBatches}} {
+	}{
+		{maxBatchDuration / 2, false, baseActiveBatches + maxExtraBatches},
+		{maxBatchDuration / 2, true, baseActiveBatches + maxExtraBatchesWhileReceiving},
+		{maxBatchDuration, false, baseActiveBatches},
+	} {
 		for range 2 * maxExtraBatches {
-			w.resize(step.duration)
+			w.resize(step.duration, step.isReceiving)
 		}
 		for w.activeCount = 0; w.canStart(1 << 20); {
 			w.start(1 << 20)
