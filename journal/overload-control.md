@@ -62,3 +62,26 @@ above the target's capacity, and the initial rate is now 1,300.
 Polling every 10 s costs each server 8,000 requests/s, which doubles its quiet packet load. One poll per 25 s, alternating
 between two servers, costs 3,300 and keeps a NAT mapping open. With one subscription, the 4% of wallets that
 subscribed at the restored server itself missed the push and added a 10 s tail to `storm-tenth`.
+
+A million wallets that woke at once sent two polls each immediately, which raised the payments' p99 to 4.2 times quiet. Each of the first two polls now waits up to 8 s.
+
+## Goodput at ten times the capacity
+
+Runs of `benchmarks/repair_overload/measure_goodput.py` with `WAKE_SECONDS` 0.5, on 8 cores of a busy machine. The repair needs about 28,000 fixes.
+
+The guess was that the target granted too many slots. The queue was in the relays' windows: 24 of 4,096 frames hold every wallet's
+fix, so fixes timed out inside the target, and came again as duplicates and admits.
+
+| Step | Fixes and admits at the target | Outcome |
+|---|---|---|
+| Before | 48,000 and 21,000 | 5% of the tickets expired. |
+| A fix is retransmitted until its tickets expire; nothing else | 32,000 to 54,000, and 1,100 to 44,000 | No ticket expired, but one run of three healed almost nothing for over 10 s. |
+| Windows start at 64 and grow while pings are fast; lookups as in [wallet-repair.md](wallet-repair.md#admits) | 28,000 to 34,000, and 1,100 | The admits that are left are the audit's. |
+| The same, with a slower target (`NICENESS` 17) | 45,000, 48,000, 47,000, 37,000 fixes | 7,000, 5,800, 4,600, 5,700 coins/s |
+| Windows grow only while replies keep up; a third early poll (f1d1c11, `NICENESS` 17) | 29,000, 30,000, 37,000 fixes | 5,600, 6,700, 5,800 coins/s, against 6,500 at an offered 8,100 |
+
+A ping does not wait in the queues inside a slow target: windows reached 2,048 frames while no reply came.
+
+The script had two faults. It counted one second before the first wallet woke. And the throttled target shared its core with the wallets and its peers,
+so that it got almost no CPU while they were busy: one pair of runs gave 9,300 coins/s with the shared core, and 16,300 without.
+Earlier goodput figures are not comparable with later ones.
