@@ -37,6 +37,9 @@ type background struct {
 	// unchecked holds the servers on which every coin must be checked, and
 	// deferred those whose check waits for a notice. They are disjoint.
 	unchecked, deferred quorum.Set
+	// recentlyChecked holds the servers of the latest series of checks, which ended at lastCheckAt.
+	recentlyChecked quorum.Set
+	lastCheckAt     time.Duration
 
 	// deliveries holds the incarnation count at which an unchecked server stored an AN.
 	deliveries map[delivery]uint32
@@ -236,6 +239,7 @@ func (c *Client) suspectUnswept(server coin.ServerIndex, swept []coin.Version, i
 func (c *Client) markChecked(server coin.ServerIndex, incarnations, announcedBefore uint32) {
 	b := &c.background
 	c.commit([]Entry{{Kind: EntryChecked, Server: server, Incarnations: incarnations}}, nil)
+	b.recentlyChecked, b.lastCheckAt = b.getRecentlyChecked(c.now()).With(server), c.now()
 	if incarnations >= b.replied[server] && b.announced[server] <= max(incarnations, announcedBefore) {
 		b.unchecked, b.announced[server] = b.unchecked.Without(server), 0
 	}

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"time"
+
 	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/quorum"
 )
@@ -8,6 +10,17 @@ import (
 // checksPerNotice is how many deferred servers one notice releases. With one poll
 // per wire.PollInterval, 25 servers are checked in under four minutes.
 const checksPerNotice = 3
+
+// recentCheckTTL is how long background.recentlyChecked lasts after its latest addition.
+const recentCheckTTL = 5 * time.Minute
+
+// getRecentlyChecked returns the servers that were checked shortly before now.
+func (b *background) getRecentlyChecked(now time.Duration) quorum.Set {
+	if now-b.lastCheckAt > recentCheckTTL {
+		return 0
+	}
+	return b.recentlyChecked
+}
 
 // deferChecks moves the unchecked servers to background.deferred if they are more
 // than can have lost state, as after a total power loss or in an audit. Few of these
@@ -27,7 +40,8 @@ func (c *Client) deferChecks() {
 }
 
 // releaseDeferredChecks marks up to checksPerNotice deferred, serving servers as
-// unchecked and returns them. It prefers those with the most unchecked recoveries.
+// unchecked and returns them. It prefers those with the most unchecked recoveries, and
+// counts one more for a server that has recovered again since a recent check.
 func (c *Client) releaseDeferredChecks() (released quorum.Set) {
 	b := &c.background
 	for b.deferred&b.serving != 0 && released.Len() < checksPerNotice {
@@ -35,6 +49,9 @@ func (c *Client) releaseDeferredChecks() (released quorum.Set) {
 		var highestCount int64
 		for server := range (b.deferred & b.serving).Members() {
 			count := int64(b.getKnownIncarnations(server)) - int64(c.ledger.checked[server])
+			if count > 0 && b.getRecentlyChecked(c.now()).Has(server) {
+				count++
+			}
 			if count > highestCount || preferred == 0 {
 				preferred, highestCount = 0, count
 			}

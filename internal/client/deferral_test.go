@@ -50,3 +50,18 @@ func TestServerWithMostRecoveriesIsCheckedFirst(t *testing.T) {
 	f.requireHealedAfter(time.Second)
 	f.requireRequestCount(wire.OpAdmit, checksPerNotice)
 }
+
+func TestServerThatRecoversAgainAfterItsCheckIsCheckedFirst(t *testing.T) {
+	f := startFakeFleet(t, 10)
+	f.incarnations[fakeTarget]++
+	f.client.HandleNotice(f.buildNotice())
+	for server := range f.client.size.All().Without(fakeTarget).Members() {
+		f.incarnations[server]++
+	}
+	// The check of fakeTarget ends while the wallet learns that all others have recovered too.
+	f.client.noteIncarnations(0, f.incarnations[0])
+	f.runFor(5 * time.Second)
+	f.recoverTarget(5)
+	f.client.HandleNotice(f.buildNotice())
+	f.requireHealedAfter(time.Second)
+}
