@@ -33,7 +33,7 @@ Each row but the last holds more than one change, so the gains are not separated
 
 ## From 44 s to 26 s
 
-These runs were on another set of VMs, with 20 wallet VMs and, in the last two rows, 28. The load was cut to 70 or 75 s, except in the last row.
+These runs were on another set of VMs, with 20 wallet VMs and, from 7a75565 on, 28. The load was cut to 70 or 75 s until c06f478.
 
 | Commit | Change | Notice rate: start, limit; queue threshold | Serving, s | Heal, s | p99 ratio | Admits |
 |---|---|---|---|---|---|---|
@@ -42,7 +42,9 @@ These runs were on another set of VMs, with 20 wallet VMs and, in the last two r
 | 6d16914, two runs | | 3,300, 3,900; 150 ms | 4.8, 6.3 | 43.6, 50.3 | 2.0, 1.9 | 351,000, 574,000 |
 | a12370f | Threading switched every 0.7 s, as an experiment | 3,600, 6,000; 300 ms | 4.6 | 73.8 | 1.7 | 817,000 |
 | 7a75565 | Less work under the lock; no admits from overload | 2,400, 3,900; 80 ms | 5.3 | 27.5 | 1.3 | 59,000 |
-| c06f478 | Page cache kept after loading | the same | 4.5 | 25.9 | 1.8 | |
+| c06f478, three runs | Page cache kept after loading | the same | 4.5, 4.3, 4.9 | 25.9, 28.7, 28.4 | 1.84, 2.07, 1.78 | |
+| 437464e | Wallets' packets take the lock first; checkpoints pause | the same | 4.8 | 48.7 | 1.5 | |
+| 858172a, three runs | The lock's priority removed | the same | 3.6, 4.3, 4.5 | 25.3, 26.5, 26.3 | 1.76, 2.03, 1.68 | |
 
 All passed their checks. In the second row, payments were already slow 6 s before the fault, while no server was saturated; the cause was not found.
 
@@ -51,6 +53,8 @@ All passed their checks. In the second row, payments were already slow 6 s befor
   each as costly as a fix. Wallets now repeat the lookup instead ([overload-control.md](overload-control.md)).
 - **The rate limit is for the payments.** The first row's samples had a p99 of 32 to 48 ms at about 3,000 notices a second, and 62 to 101 ms above
   4,500. At 3,900 the target is rarely the limit, so the heal takes the serving time plus 21 s. A 10 s heal needs faster peers too, not only a faster target.
+- **A checkpoint fell into the third run of c06f478.** The target wrote 80 MB/s throughout its storm, and answered 98.6% of payments in time.
+  Checkpoints now pause; the third run of 858172a had 99.8%.
 - **The slowest wallet VM sets the p99.** In one run, the shards' own quiet p99 ranged from 10 to 51 ms, and followed the CPU time that their hosts withheld.
 
 ### What a VM's time goes to
@@ -89,6 +93,9 @@ switched between variants every 1.5 s. The fixes were repeats and wrote nothing.
 **It was the lock after all.** The runtime's mutex metric showed 12 goroutines waiting at any time, though only a third of the CPU time was spent under the
 lock. One always-busy thread got about half a core, because the tunnel's threads have priority and the guest keeps about one core idle at any load. A lock
 holder is therefore off its core half of the time. Building the checks and the replies outside the lock gained about 20%, and 7 goroutines still wait.
+
+**Priority for payments failed.** With at most one peer link waiting for the lock (861da6c), the target answered every payment in time, and the closed loop fell
+from 64,000–75,000 fixes a second to 32,000–43,000. With three or six waiting it was 46,000–60,000. Each handoff then waits for a sleeping thread, while the lock is free.
 
 Huge pages gained 5 to 12%, and were not kept: Go offers no way to ask for them, other than advising memory that it later reuses. An operator gets them with
 transparent huge pages set to `always`. The larger reads gained up to 20% before the lock change and nothing after it.
