@@ -50,3 +50,22 @@ Trusting the lookup was rejected, because it is the product's own inference. A p
 ## Seeding on many machines
 
 A tag costs about 80 hashes and an AN one. When every role computed all tags, 60 million coins took 220 s on four-core VMs. The roles now exchange shares: 900,000 coins on 25 roles that shared 8 cores took 3.8 s instead of 35.4 s, with identical files.
+
+## A saturated shard
+
+**Wrong guess: that garbage collection and allocation inflate the storm's p99.** The profile of a real shard shows no collection, 7% allocation, 30% system calls and 25% scheduler. Votes waited in the same sockets as thousands of other wallets' repairs.
+
+One shard of 100,000 wallets ran on 4 cores and the servers on 28, with 120,000 stale changes and 200 payments a second. Three alternating runs for each pair of rows; in the second pair the host withheld 9 to 22% of the CPU time.
+
+| Variant | Storm p99, ms | Heal of all, s | Heal of 99%, s | Wallet CPU, s |
+|---|---|---|---|---|
+| Shared sockets | 1,454, 963, 654 | 25, 24, 25 | 11, 5, 5 | 29, 26, 26 |
+| Own sockets for payments, batched others, grouped timers | 36, 46, 37 | 25, 24, 24 | 14, 11, 9 | 26, 24, 23 |
+| Shared sockets | 4,574, 3,055, 1,024 | 25, 25, 13 | 15, 14, 5 | 32, 30, 23 |
+| **The second row, and notices wait while repairs queue** (38b1fa4) | 125, 152, 82 | 10, 10, 10 | 10, 10, 10 | 29, 29, 32 |
+
+In two smaller runs each, grouped timers alone left p99 near 1 s, and separate sockets brought it to 40 and 107 ms. Timers and batching together save about a tenth of the CPU time.
+
+In the last row the replies to polls waited too, so wallets repeated their polls, about 17,000 of them over TCP. Those replies now skip the queue; one smaller run then had none over TCP.
+
+By extrapolation from a shard of 40,000 wallets, a full storm allocates 5.5 times the live heap, and one collection takes about 2 s. The timed load therefore allows 8 times. Its effect on latency was not measured.

@@ -11,7 +11,9 @@ import (
 )
 
 func (w *wallet) ObserveRequest(server coin.ServerIndex, request *wire.Request) {
-	w.trafficClass = getTrafficClass(request.Op)
+	if w.trafficClass = getTrafficClass(request.Op); w.trafficClass == classDiscovery {
+		w.isPolling.Store(true)
+	}
 	w.record.ObserveRequest(server, request)
 	w.shard.recorder.writeRequest(w, server, request)
 	if w.isSilent.Load() {

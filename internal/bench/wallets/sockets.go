@@ -42,14 +42,21 @@ type sockets struct {
 
 // openSockets returns sockets that call receive with each envelope, from several goroutines.
 func openSockets(s *shard, addresses []string, receive func(wire.Envelope)) (*sockets, error) {
-	// A wallet has two subscriptions, each with a reply and a pushed notice.
+	// A wallet has two subscriptions, and this holds two pushed notices for each.
 	opened := &sockets{notices: make(chan wire.Envelope, 4*len(s.wallets))}
 	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	for class, socketCount := range [classCount]int{classPayment: coreCount, classRepair: coreCount - 1, classDiscovery: 1} {
 		options := transport.ClientOptions{SocketCount: socketCount, MergePackets: s.plan.IsGateway, IsBatched: trafficClass(class) != classPayment}
 		handle := receive
 		if trafficClass(class) == classDiscovery {
-			handle = opened.queueNotice
+			handle = func(envelope wire.Envelope) {
+				// The reply to a poll does not wait, or the wallet would repeat the poll.
+				if w := s.findWallet(envelope.Client); w != nil && w.isPolling.Swap(false) {
+					receive(envelope)
+				} else {
+					opened.queueNotice(envelope)
+				}
+			}
 		}
 		var err error
 		if opened.transports[class], err = transport.NewClient(addresses, options, handle); err != nil {

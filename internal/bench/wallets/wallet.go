@@ -29,8 +29,9 @@ type wallet struct {
 	// noticedAt is the time.Duration at which the wallet learnt of the awaited recovery.
 	noticedAt atomic.Int64
 
-	isSubscribed atomic.Bool
-	isGateway    bool
+	// isPolling means that the wallet has had no frame since its last poll.
+	isPolling, isSubscribed atomic.Bool
+	isGateway               bool
 	// The Client's lock guards record and trafficClass, which is that of the request being sent.
 	record       checker.Wallet
 	trafficClass trafficClass
