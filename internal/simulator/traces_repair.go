@@ -1,6 +1,13 @@
 package simulator
 
-import "time"
+import (
+	"time"
+
+	"example.com/lodestone/internal/coin"
+)
+
+// sweepDelay is enough for a wallet to start a sweep after a reply with a new incarnation count.
+const sweepDelay = 350 * time.Millisecond
 
 // newRepairTrace returns a trace of 5 servers in which S4 has lost its AN.
 func newRepairTrace(name string, steps ...Step) Schedule {
@@ -53,6 +60,12 @@ func buildRepairTraces() []Schedule {
 			hold(kindTicketCheckReply, allOf5, s4), presentTickets(s4), wait(2*time.Second),
 			release(kindTicketCheckReply, s4), awaitFixResult("ticket_expired")),
 
+		newRepairTrace("longest_approval_counted",
+			// Only the ticket of S0 expires while the approvals are delayed.
+			collectTickets(s0, s4), wait(ticketLifetime-time.Second), collectTickets(s1|s2, s4), wait(settleTime),
+			hold(kindTicketCheckReply, allOf5, s4), presentTickets(s4), wait(2*time.Second),
+			release(kindTicketCheckReply, s4), awaitFixResult("ticket_expired")),
+
 		newRepairTrace("ticket_outlives_issuer_process",
 			// A restart resets the issuer's uptime, which would extend the ticket.
 			collectTickets(allOf5, s4), wait(5*time.Second),
@@ -71,13 +84,15 @@ func buildRepairTraces() []Schedule {
 			presentTickets(s4).spending(2).forged(forgeryForeignNumber), awaitFixResult("too_few_tickets")),
 
 		newTrace("coin_saved_during_sweep_skipped", 5,
-			// A's check of all its coins on the rebooted S4 is delayed. Its lookup times out, so it asks S4.
-			operate(actionStartWallet, walletA), wait(settleTime), hold(kindWalletRequest|kindRelayed, allOf5, s4),
-			drop(kindWalletRequest, allOf5, allOf5&^s4), crash(crashPower, s4), start(s4), wait(recoveryTime+1500*time.Millisecond),
-			// Meanwhile A receives a coin and S4 is restored, so the check ends at a later incarnation.
-			healNetwork(), leakTokens(walletA), awaitStates("P1>A P1>A P1>A P1>A P1>A"), hold(kindWalletRequest|kindRelayed, allOf5, s4), wait(settleTime),
-			restore(s4, 0), start(s4), awaitStates("A2 A2 A2 A2 A2?"),
-			healNetwork(), awaitStates("A2 A2 A2 A2 A2")),
+			// A learns of S4's reboot from a reply, and the lookup that starts its sweep of S4 is delayed.
+			crash(crashPower, s4), start(s4), wait(recoveryTime),
+			operate(actionStartWallet, walletA), operate(actionCheck, walletA).onCoin(firstKeyCoin+coin.ID(walletA)), awaitOutcome(walletA, "healthy"),
+			hold(kindWalletRequest, allOf5, allOf5), wait(sweepDelay), healNetwork(),
+			// Meanwhile A receives a coin, whose AN S4 stores and then loses in a restore.
+			leakTokens(walletA), awaitOutcome(walletA, "saved"), awaitStates("A2 A2 A2 A2 A2"),
+			restore(s4, 0), start(s4), awaitStates("A2 A2 A2 A2 A2?"), wait(settleTime),
+			// The sweep ends at the later incarnation, so no second sweep follows.
+			release(kindWalletRequest, allOf5), awaitStates("A2 A2 A2 A2 A2")),
 
 		newTrace("fenced_server_issues_tickets", 9,
 			// A is saved on the fast path, and two of its voters are restored.

@@ -28,6 +28,7 @@ const (
 	lineageFile     = "replica/incarnation.go"
 	nodeFile        = "server/node.go"
 	fixFile         = "server/fix.go"
+	fixBatchFile    = "server/fix_batch.go"
 	pendingFixFile  = "server/pending_fix.go"
 	lookupFile      = "server/lookup.go"
 	ticketFile      = "server/ticket.go"
@@ -69,11 +70,14 @@ var safeguards = []safeguard{
 		and(ticketFile, "case wire.ResultOlder, wire.ResultFenced:", "case wire.ResultFenced:").
 		exposedBy("lagging_servers_not_confirmed"),
 	remove("A wallet syncs its intent first", "client/payment.go", "if len(newEntries) == 0 {\n		start()", "if start(); true {\n		transfers = nil"),
-	remove("A sweep covers coins saved meanwhile", "client/background.go", "c.ledger.savedCount != savedBefore", "c.ledger.savedCount < savedBefore"),
+	remove("A sweep covers coins saved meanwhile", "client/background.go", "c.ledger.savedCount != savedBefore", "c.ledger.savedCount < savedBefore").
+		exposedBy("coin_saved_during_sweep_skipped"),
+	remove("A delivered AN counts only at its incarnation", "client/lookup.go", "ok && count >= incarnations", "ok && count > 0").
+		exposedBy("coin_saved_during_sweep_skipped"),
 	remove("A wallet follows a round back", "client/transfer_item.go", "Round: item.findCurrentRound()", "Round: item.round"),
 
 	// Repair.
-	remove("The issuers are asked", "server/fix_batch.go", "verdict, verdicts = verdicts[0], verdicts[1:]", "verdict, verdicts = max(verdicts[0], wire.VerdictExpired+100), verdicts[1:]").
+	remove("The issuers are asked", fixBatchFile, "verdict, verdicts = verdicts[0], verdicts[1:]", "verdict, verdicts = max(verdicts[0], wire.VerdictExpired+100), verdicts[1:]").
 		exposedBy("no_issuer_check"),
 	remove("No approval despite a vote", repairFile, "s.Record.Generation > 0 && !s.HasVote && ", "s.Record.Generation > 0 && ").
 		exposedBy("issuer_approves_despite_vote"),
@@ -85,6 +89,8 @@ var safeguards = []safeguard{
 	remove("A ticket needs the AN", repairFile, "s.HasNumber && s.Number.Equal(number) ||", "s.HasNumber ||"),
 	remove("A lookup reports listed coins", lookupFile, "return wire.ResultNoNumber", "return wire.ResultPass"),
 	remove("A lookup leaves changed coins to the target", lookupFile, "isChanged && changedAt >= list.startedAt", "isChanged && changedAt < 0"),
+	remove("A lookup needs the block's list", lookupFile, "bitmap == nil || generation", "generation").
+		and(lookupFile, "if bitmap.has(", "if bitmap != nil && bitmap.has("),
 	remove("A fix checks the generation", repairFile, "case s.Record.Generation < record.Generation:\n		s.installRecord", "case s.Record != record:\n		s.installRecord").
 		exposedBy("no_generation_check"),
 	remove("A fix waits for the target's own vote", repairFile, "	case s.HasVote:\n		return wire.ResultTransferPending\n	}\n	s.HasNumber",
@@ -94,10 +100,17 @@ var safeguards = []safeguard{
 	remove("A fix needs a quorum of issuers", fixFile, "if covered.hasQuorum(n.config.Size, index) {", "if covered.hasQuorum(n.config.Size-2, index) {").
 		and(fixFile, "if len(c.fix.tickets) < n.config.Size.Quorum() {", "if len(c.fix.tickets) == 0 {"),
 	remove("Issuers are distinct", pendingFixFile, "!issuers.Has(presented.Issuer) && ", "").
-		and(fixFile, "if covered.hasQuorum(n.config.Size, index) {", "if covered.issuers != 0 {"),
+		// Each issuer is still asked once, and its approval counts once for each copy of its ticket.
+		and(fixBatchFile, "			check, omitted := ", "			if issuers.Has(valid.issuer) {\n				continue\n			}\n			check, omitted := ").
+		and(fixFile, "	covered := fix.computeCoverage(tally.approved)\n", "	covered, ticketCount := fix.computeCoverage(tally.approved), 0\n"+
+			"	for _, valid := range fix.tickets {\n		if tally.approved.Has(valid.issuer) {\n			ticketCount++\n		}\n	}\n").
+		and(fixFile, "covered.hasQuorum(n.config.Size, index)", "covered.hasQuorum(n.config.Size, index) || fix.omitted == nil && ticketCount >= n.config.Size.Quorum()").
+		exposedBy("invalid_tickets_counted"),
 	remove("The target verifies the tickets", pendingFixFile, "key.VerifyTicket(c.epoch, presented.Expiry, digest, presented.MAC)", "len(digest) > 0"),
 	remove("Tickets expire", "ticket/ticket.go", "time.Duration(expiry)*TimeUnit - uptime", "TTL"),
 	remove("An approval expires", fixFile, "fix.askedAt + ticket.GetLifetime(tally.shortest) - t.now", "ticket.GetLifetime(tally.shortest)"),
+	remove("The shortest approval counts", fixFile, "verdict < v.shortest", "verdict > v.shortest").
+		exposedBy("longest_approval_counted"),
 	remove("A restart voids tickets", nodeFile, "n.fillRandom(secret[:])", "secret[0], secret[1] = byte(config.Self), byte(peer)"),
 	remove("An approval is of the current epoch", fixFile, "case fix.epoch != n.epoch:", "case false:"),
 
