@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"example.com/lodestone/internal/wal"
@@ -52,6 +53,9 @@ func (s *Store) open() error {
 	if err := s.load(current, s.openLog); err != nil {
 		return err
 	}
+	if err := s.syncLoadedFiles(names); err != nil {
+		return err
+	}
 	if s.damage != nil {
 		s.logSequence = max(s.logSequence, current.firstLogSequence)
 		return s.startHistory()
@@ -60,6 +64,25 @@ func (s *Store) open() error {
 		return err
 	}
 	return removeUnusedFiles(options.FS, options.DataDirectory, names, current)
+}
+
+// syncLoadedFiles makes the manifest and the segments among names durable; opening a
+// log has synced it. A directory that was copied by other means may exist only in the page cache.
+func (s *Store) syncLoadedFiles(names []string) error {
+	err := runParallel(max(s.options.Parallelism, 1), len(names), func(_, index int) error {
+		if _, isSegment := parseFileName(names[index], segmentPrefix); !isSegment && names[index] != manifestName {
+			return nil
+		}
+		file, err := s.options.FS.OpenReadWrite(filepath.Join(s.options.DataDirectory, names[index]))
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	})
+	if err != nil {
+		return err
+	}
+	return s.options.FS.SyncDirectory(s.options.DataDirectory)
 }
 
 // openEmpty initializes a directory that has no valid manifest, and removes its data files.
