@@ -176,3 +176,35 @@ Comparisons that go to the other release time out. With 6 million coins, on the 
 
 Five fleets at once overloaded the cores, and their first mint timed out. Some repairs that should have worked then reported
 fractured coins. One such case, reproduced, was also fractured on a server of the other release; repeated on a healthy mint, every repair followed the table.
+
+## Repeat after the last fix
+
+A fourth model, which wrote none of the code, read `internal/client/transfer_queue.go` and the product's changes from 71d02c9 to 587bf26.
+It found no violation of a promise. `go test -race` passed on `internal/{client,server,store,daemon}`, and a search of 1,000,000 schedules
+had no failure, both before and after 587bf26.
+
+Each workload ran once, on 8 cores beside the search. All but the last row precede 587bf26, which only adds syncs to a server's start.
+
+| Workload | Commit | Saves | Contested | Accepted fixes | Rollback checks | Across a recovery | Coins audited | Violations |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `overlapping-faults` | f077bc2 | 8,913 | 430 | 35,499 | 2,001,666 | 527,162 | 4,000 | 0 |
+| `minimal-quorum` | f077bc2 | 7,081 | 457 | 43,716 | 2,351,121 | 189,470 | 6,000 | 0 |
+| `interrupted-catch-up` | f077bc2 | 36,196 | 339 | 76,767 | 14,774,655 | 308,184 | 400,000 | 0 |
+| `races` | f077bc2 | 35,012 | 307 | 67,816 | 5,792,559 | 1,021,031 | 40,000 | 0 |
+| `backlog` | f077bc2 | 95,351 | 0 | 65,949 | 22,351,985 | 110,451 | 600,000 | 0 |
+| `smoke` | f077bc2 | 4,465 | 13 | 2,025 | 1,047,211 | 2,116 | 30,000 | 0 |
+| `smoke` | 4818118 | 4,406 | 1 | 2,018 | 1,046,785 | 1,980 | 30,000 | 0 |
+
+`races` healed in 34 s, with 99% in 16 s.
+
+**A gap in the tests.** The simulator's default run never merged two payments, and no test gave merged payments different outcomes.
+`shared_transfer_test.go` in `internal/client` and `internal/simulator` now do both. Each of the three client tests fails under a
+mutation of `transfer.go` that the package's other tests miss.
+
+Left as it is, all reasoned from the code:
+
+- A server ignores the ballots after a bad mint signature, and in a shared transfer those may belong to another payment.
+  No payer can cause this: only `Wallet.Mint` supplies signatures, after it has checked the key.
+- A transfer schedules the repair of its saved coins when it ends, so one undecided payment can delay that for the others in it.
+  Their outcomes are not delayed.
+- A start syncs a copied data directory, but not its entry in the parent directory. Losing that entry is a wipe.
