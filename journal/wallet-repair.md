@@ -51,3 +51,45 @@ The guess was that coins changed after the recovery caused most admits. They wer
 With 100,000 wallets on the same network, the last coin healed after 16.6 and 14.4 s, and 99% after 8.4 and 6.9 s. Traces showed retransmissions
 after 4 to 9 s: an idle wallet has one round-trip sample per poll, so its average still held the prelude's overload. With stale
 averages replaced, the last coin healed after 9.8 s. A payment's ballot that is lost twice still waits for the next poll.
+
+## Payments in an outage while a server lacks its ANs
+
+On VMs (e7e4623, 4,000 changes/s, wallet machines at 98% CPU, one server replaced by an empty one 100 s earlier), payments took up to 28 s around
+a 10 s partition of 12 servers, and 40 to 60 s around a power cut of all 25. The runs below reproduce both at a small scale; the VM run itself was not traced. No code was changed.
+
+Workload: `external-faults` with 10,000 wallets, 300,000 coins, 300 changes/s for 22 s, payee Zipf 1.1 and no double spends, with `--record`.
+The `wipe` is of server 3 at 2 s. At 6 s, servers 13 to 24 are partitioned for 10 s, or all 25 reboot for 6 s. Other programs shared the 8 cores
+(load average 39 to 121 on 32), so runs of one binary differ ninefold. Every run passed its checks, and no payment failed.
+
+| Worst p99 of 10 s, in s | Partition | Wipe, then partition | Reboot | Wipe, then reboot |
+|---|---|---|---|---|
+| 31ffa28 | 0.35 | 11.0, 21.1 | 12.6 | 61.1 |
+| 4818118 | 0.48 | 4.4, 1.0, 2.5, 8.7* | 12.6 | 17.7 |
+| 4818118 without the payment window | | 0.4, 0.7, 8.9* | | |
+| 4818118 with a runtime timer for each of the benchmark's timers | | 5.5, 8.1 | | |
+
+The two runs marked * were simultaneous.
+
+**The partition's delay comes from the wipe, and the release has it too.** The payment window was suspected. The simultaneous pair shows that the delay
+occurs without it; these runs are too noisy to exclude a smaller effect. The records show:
+
+- With 13 servers there is no fast quorum. Each payment waits for a grace period of twice its first pass, then needs a second pass, and a third if the wiped server had to be sent a token path.
+  Meanwhile, repairs load the wallets and cannot finish, since only 12 issuers are reachable.
+- The benchmark runs a shard's timers of 100 ms or more, those of repairs included, on one goroutine. Second passes started up to 1.5, 2.5, 3.8, 7.4 and 8.4 s late in five runs with it, and at most 0.7 s
+  late with runtime timers. That moved the queue without lowering p99: the first 13 replies then took up to 3 s.
+- A coin whose latest record the wiped server lacks has only 12 holders in reach, and waits for the end of the partition. One such payment was traced, on 31ffa28.
+
+**The power cut's delay is retransmission backoff.** A pass waits 1, 2, 4 and 8 times its timeout, each with up to 50% jitter, and the timeout includes twice the average round trip.
+The slowest payments of 4818118 sent nothing for 7 to 8 s after the reboot alone and for 12 s after the wipe and reboot, and were then saved at once. On 31ffa28, with its wallets overloaded, such gaps reached 33 s.
+New payments start a new pass, so they recover first. Fenced coins were suspected, but no reply to a vote showed a fence in any of the four runs.
+Public-key requests were not needed for a quorum, since the 24 other servers had their ANs.
+
+The client tests' scripted fleet isolates the backoff. One payment starts 0.05 to 17 s before the end of a silent outage, in 340 runs per cell:
+
+| Average round trip before the outage | 5 ms | 100 ms | 500 ms | 1 s | 2 s |
+|---|---|---|---|---|---|
+| Longest delay after the outage, 31ffa28, s | 5.9 | 8.3 | 17.9 | 14.1 | 26.3 |
+| The same, 4818118 | 6.0 | 7.9 | 17.5 | 14.1 | 26.0 |
+| The same, with a vote's timeout doubling only up to 4 s | 5.5 | 6.0 | 6.0 | 6.0 | 6.7 |
+
+The longest payment took 42 s without that limit and 23 s with it. The limit was not adopted: it retransmits more to an overloaded fleet, and its effect on `throughput` is not measured.
