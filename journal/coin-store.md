@@ -132,3 +132,10 @@ before and after the repair cannot be combined.
 
 Starting empty after any damage is simpler, but one flipped bit would fracture 60 million coins. Dropping one segment
 fractures 65,536.
+
+## Syncing what a start loads
+
+In a run on real machines, a server was restored from a `cp -r`, served for 100 s, and lost power. It came back with a damaged manifest and dropped all
+6 million ANs. The store synced everything that it wrote, and its log at each start, but `cp` had synced nothing. Every earlier test restored
+from files that were already durable. A start now syncs the manifest, the segments and the directory (587bf26); `TestUnsyncedCopySurvivesPowerLossOnceOpened`
+fails without that. Syncing in the background would cost no start time, but would confirm changes on top of a table that a crash can still take.
