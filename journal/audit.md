@@ -208,3 +208,5 @@ Left as it is, all reasoned from the code:
 - A transfer schedules the repair of its saved coins when it ends, so one undecided payment can delay that for the others in it.
   Their outcomes are not delayed.
 - A start syncs a copied data directory, but not its entry in the parent directory. Losing that entry is a wipe.
+
+After the last product change (587bf26), `races`, `backlog` and the three workloads in `cmd/lodestone-audit/testdata` were recorded once more. The checker found no violation.
