@@ -66,10 +66,10 @@ func (s *Store) open() error {
 	return removeUnusedFiles(options.FS, options.DataDirectory, names, current)
 }
 
-// syncLoadedFiles makes the manifest and the segments among names durable; opening a
-// log has synced it. A directory that was copied by other means may exist only in the page cache.
+// syncLoadedFiles makes the manifest and the segments among names durable; opening a log has synced
+// it and the directory. A directory that was copied by other means may exist only in the page cache.
 func (s *Store) syncLoadedFiles(names []string) error {
-	err := runParallel(max(s.options.Parallelism, 1), len(names), func(_, index int) error {
+	return runParallel(max(s.options.Parallelism, 1), len(names), func(_, index int) error {
 		if _, isSegment := parseFileName(names[index], segmentPrefix); !isSegment && names[index] != manifestName {
 			return nil
 		}
@@ -79,10 +79,6 @@ func (s *Store) syncLoadedFiles(names []string) error {
 		}
 		return errors.Join(file.Sync(), file.Close())
 	})
-	if err != nil {
-		return err
-	}
-	return s.options.FS.SyncDirectory(s.options.DataDirectory)
 }
 
 // openEmpty initializes a directory that has no valid manifest, and removes its data files.
