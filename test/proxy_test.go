@@ -137,7 +137,7 @@ func (p *proxy) openRequest(header channel.Header, envelope wire.Envelope) (chan
 	for version := (coin.Version{Coin: header.KeyCoin}); err != nil && version.Generation <= maxProxyGeneration; version = version.Next() {
 		session, plaintext, err = channel.OpenKeyedRequest(nil, envelope.Frame, p.seed.DeriveNumber(version, envelope.Server))
 	}
-	request, _ := wire.ParseRequest(plaintext)
+	request, _ := new(wire.RequestParser).Parse(plaintext)
 	return session, request
 }
 

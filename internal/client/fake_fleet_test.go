@@ -89,7 +89,7 @@ func (f *fakeFleet) Send(_ coin.ServerIndex, packet []byte, _ bool) {
 		if err != nil {
 			f.t.Fatal(err)
 		}
-		request, err := wire.ParseRequest(plaintext)
+		request, err := new(wire.RequestParser).Parse(plaintext)
 		if err != nil {
 			f.t.Fatal(err)
 		}

@@ -55,7 +55,7 @@ var requestFormat = format{
 		Request{Op: OpScan, ScanStart: 16384},
 	},
 	encode: func(message any) []byte { return new(message.(Request)).Append(nil) },
-	parse:  func(data []byte) (any, error) { return ParseRequest(data) },
+	parse:  func(data []byte) (any, error) { return new(RequestParser).Parse(data) },
 }
 
 var replyFormat = format{

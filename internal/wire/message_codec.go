@@ -14,9 +14,6 @@ func (r *Request) Append(buffer []byte) []byte {
 	return encoder.data
 }
 
-// ParseRequest decodes a Request that shares no memory with data, or returns ErrMalformed.
-func ParseRequest(data []byte) (Request, error) { return new(RequestParser).Parse(data) }
-
 // RequestParser decodes requests into storage that it reuses.
 type RequestParser struct {
 	coins   []coin.Version
@@ -26,7 +23,7 @@ type RequestParser struct {
 	paths   []coin.Path
 }
 
-// Parse is ParseRequest with a result that is valid until the next call.
+// Parse decodes a Request that shares no memory with data and is valid until the next call, or returns ErrMalformed.
 func (p *RequestParser) Parse(data []byte) (Request, error) {
 	request := Request{Coins: p.coins, Ballots: p.ballots, Proofs: p.proofs, Tickets: p.tickets}
 	decoder := codec{data: data, decoding: true, paths: p.paths}
