@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,13 +18,18 @@ const (
 	// minProposalAge gives the same ballot time to reach the other servers.
 	minProposalAge  = 10 * time.Millisecond
 	proposalTimeout = time.Second
+	// coordinatorCount servers propose. Each waits backupDelay longer than the one ranked before it.
+	coordinatorCount = 3
+	backupDelay      = 250 * time.Millisecond
 )
 
-// certifier confirms votes in batches. Each coin has a coordinator, which
-// proposes its own vote, collects a quorum of endorsements and sends them to
-// every server. Each server verifies them itself, so the coordinator is not
-// trusted. A vote that this misses is confirmed by a background query.
+// certifier confirms votes in batches. A coordinator proposes its own votes,
+// collects a quorum of endorsements and sends them to every server. Each server
+// verifies them itself, so the coordinator is not trusted. Backup coordinators
+// propose the votes that remain, and a background query confirms what they miss.
 type certifier struct {
+	// rank is 0 for the coordinator, and below coordinatorCount for a backup.
+	rank        int
 	votes       fifo.Queue[coordinatedVote]
 	nextBatchAt time.Duration
 	inFlight    []*proposalBatch
@@ -43,9 +49,20 @@ type proposalBatch struct {
 }
 
 func (n *Node) proposeIfCoordinator(t *turn, id coin.ID) {
-	if n.peers.serving.With(n.config.Self).Select(1, int(id)).Has(n.config.Self) {
+	if n.certifier.rank < coordinatorCount {
 		n.certifier.votes.Push(coordinatedVote{id, t.now})
 	}
+}
+
+// computeCoordinatorRank returns the number of serving peers that rank before this
+// server. Fewer recoveries rank first, so that a restored server spends its time on repairs.
+func (n *Node) computeCoordinatorRank() (rank int) {
+	for peer := range n.peers.serving.Members() {
+		if cmp.Or(cmp.Compare(n.peers.heartbeats[peer].Incarnations, n.countIncarnations()), cmp.Compare(peer, n.config.Self)) < 0 {
+			rank++
+		}
+	}
+	return rank
 }
 
 func (n *Node) tickCertifier(t *turn) {
@@ -53,14 +70,24 @@ func (n *Node) tickCertifier(t *turn) {
 	for len(c.inFlight) > 0 && t.now-c.inFlight[0].sentAt > proposalTimeout {
 		n.sendCertify(t, c.inFlight[0])
 	}
+	c.rank = n.computeCoordinatorRank()
 	if t.now < c.nextBatchAt && c.votes.Len() < wire.MaxRequestCoins {
 		return
 	}
+	minAge := minProposalAge + time.Duration(min(c.rank, coordinatorCount-1))*backupDelay
 	var ids []coin.ID
-	for len(ids) < wire.MaxRequestCoins && c.votes.Len() > 0 && t.now-c.votes.At(0).votedAt >= minProposalAge {
+	for c.votes.Len() > 0 && t.now-c.votes.At(0).votedAt >= minAge {
 		ids = append(ids, c.votes.Pop().id)
 	}
+	for batchIDs := range slices.Chunk(ids, wire.MaxRequestCoins) {
+		n.proposeVotes(t, batchIDs)
+	}
+}
+
+// proposeVotes starts a batch for those of ids that still have a vote.
+func (n *Node) proposeVotes(t *turn, ids []coin.ID) {
 	slices.Sort(ids)
+	n.store.Prefetch(ids)
 	var proposals []wire.Proposal
 	for _, id := range slices.Compact(ids) {
 		if state := n.store.Get(id); state.HasVote {
@@ -72,8 +99,8 @@ func (n *Node) tickCertifier(t *turn) {
 	}
 	batch := &proposalBatch{request: wire.Propose{Exchange: n.newExchange(), Proposals: proposals}, sentAt: t.now}
 	batch.addEndorsement(n.config.Self, n.buildEndorsement(&batch.request))
-	c.inFlight, c.nextBatchAt = append(c.inFlight, batch), t.now+proposalInterval
-	t.send(n.peers.serving, &batch.request, sendGated)
+	n.certifier.inFlight, n.certifier.nextBatchAt = append(n.certifier.inFlight, batch), t.now+proposalInterval
+	t.send(n.peers.serving, &batch.request, sendGated|sendUrgent)
 }
 
 func (b *proposalBatch) addEndorsement(issuer coin.ServerIndex, endorsement *wire.Endorse) {
@@ -83,6 +110,11 @@ func (b *proposalBatch) addEndorsement(issuer coin.ServerIndex, endorsement *wir
 
 // findUnsupported returns the indexes of the proposals that this server does not attest.
 func (n *Node) findUnsupported(proposals []wire.Proposal) []uint16 {
+	ids := make([]coin.ID, len(proposals))
+	for index := range proposals {
+		ids[index] = proposals[index].Coin
+	}
+	n.store.Prefetch(ids)
 	var indexes []uint16
 	for index, proposal := range proposals {
 		if report := n.getReport(proposal.Coin); !report.Supports(proposal.Record, proposal.Round) {
@@ -103,7 +135,7 @@ func (n *Node) buildEndorsement(request *wire.Propose) *wire.Endorse {
 
 func (n *Node) answerPropose(t *turn, from coin.ServerIndex, request *wire.Propose) {
 	if n.phase == PhaseServing {
-		t.sendTo(from, n.buildEndorsement(request), sendGated)
+		t.sendTo(from, n.buildEndorsement(request), sendGated|sendUrgent)
 	}
 }
 
@@ -138,7 +170,7 @@ func (n *Node) sendCertify(t *turn, batch *proposalBatch) {
 		if receiver == n.config.Self {
 			n.handleCertify(t, certify)
 		} else {
-			t.sendTo(receiver, certify, sendGated)
+			t.sendTo(receiver, certify, sendGated|sendUrgent)
 		}
 	}
 }

@@ -110,6 +110,7 @@ func (f *repairFleet) castVote(server coin.ServerIndex, id coin.ID) {
 	state := n.store.Get(id)
 	state.HasVote = true
 	n.putCoin(t, id, &state)
+	n.noteVote(t, id, &state)
 }
 
 func (f *repairFleet) requireNoError(err error) {

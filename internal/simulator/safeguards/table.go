@@ -162,7 +162,7 @@ var safeguards = []safeguard{
 		exposedBy("heartbeat_shows_unsynced_id"),
 	remove("Set replies wait for the sync", incarnationFile, "}, sendGated|sendUrgent)", "}, sendUrgent)"),
 	remove("Query replies wait for the sync", queryFile, "reply, sendGated|sendUrgent", "reply, sendUrgent"),
-	remove("Endorsements wait for the sync", "server/certify.go", "n.buildEndorsement(request), sendGated", "n.buildEndorsement(request), sendBulk"),
+	remove("Endorsements wait for the sync", "server/certify.go", "n.buildEndorsement(request), sendGated|", "n.buildEndorsement(request), "),
 	remove("Replies wait for the sync", "server/turn.go", "c.reply.Status == wire.StatusOK", "false"),
 	remove("The log is synced", "wal/wal.go", "err = l.file.Sync()", ""),
 }
