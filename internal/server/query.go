@@ -113,6 +113,7 @@ func (n *Node) answerQuery(t *turn, from coin.ServerIndex, request *wire.Query) 
 		return
 	}
 	reply := &wire.QueryReply{Exchange: n.answerExchange(request.Exchange), Reports: make([]quorum.Report, len(request.Coins))}
+	n.store.Prefetch(request.Coins)
 	for index, id := range request.Coins {
 		reply.Reports[index] = n.getReport(id)
 	}

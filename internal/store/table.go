@@ -35,8 +35,8 @@ type segment struct {
 	// lookup skip the block's header, which would be one more dependent cache miss.
 	arrays [segmentBlockCount]*blockArrays
 	blocks []block
-	// votings has the coins whose isVoting flag is set, by offset in the segment.
-	votings map[uint16]voting
+	// votings has the coins whose isVoting flag is set. Go's maps have a fast path for 4-byte keys.
+	votings map[coin.ID]voting
 	// isDirty means that the segment changed after its file was encoded.
 	isDirty bool
 	// fileChecksum identifies the file. A segment without a file is dirty. Store.checkpointMutex guards it.
@@ -136,7 +136,7 @@ func (s *segment) get(id coin.ID) (state replica.State) {
 	state.Record.Generation, state.Record.Tag, state.Number = *source.generation, *source.tag, *source.number
 	state.HasNumber, state.Fenced = source.flags.hasNumber&mask != 0, source.flags.isFenced&mask != 0
 	if source.flags.isVoting&mask != 0 {
-		found := s.votings[uint16(id)]
+		found := s.votings[id]
 		state.Round, state.HasVote, state.Vote, state.VoteNumber = found.round, found.hasVote, found.tag, found.number
 	}
 	return state
@@ -170,9 +170,9 @@ func (s *segment) set(id coin.ID, state *replica.State, allocator *arena) {
 	flags, mask := target.flags, getFlagMask(id)
 	isVoting := state.HasVote || state.Round != 0
 	if isVoting {
-		s.setVoting(uint16(id), state)
+		s.setVoting(id, state)
 	} else if flags.isVoting&mask != 0 {
-		delete(s.votings, uint16(id))
+		delete(s.votings, id)
 	}
 	setBit(&flags.hasNumber, mask, state.HasNumber)
 	setBit(&flags.isFenced, mask, state.Fenced)
@@ -180,15 +180,15 @@ func (s *segment) set(id coin.ID, state *replica.State, allocator *arena) {
 	s.isDirty = true
 }
 
-func (s *segment) setVoting(offset uint16, state *replica.State) {
+func (s *segment) setVoting(id coin.ID, state *replica.State) {
 	if s.votings == nil {
-		s.votings = map[uint16]voting{}
+		s.votings = map[coin.ID]voting{}
 	}
 	value := voting{round: state.Round}
 	if state.HasVote {
 		value.hasVote, value.tag, value.number = true, state.Vote, state.VoteNumber
 	}
-	s.votings[offset] = value
+	s.votings[id] = value
 }
 
 func (s *segment) computeCounts() (counts Counts) {
