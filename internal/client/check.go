@@ -72,11 +72,17 @@ func (k *check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 			return
 		}
 		c.forEach(len(statuses), func(index int) {
-			coinSet := set
+			coinSet, status, needsTag := set, &statuses[index], false
 			for server := range set.answered.Members() {
 				coinSet.reports[server] = replies[server].Reports[index]
+				needsTag = needsTag || coinSet.reports[server].Record.Generation <= status.Generation
 			}
-			statuses[index].classify(c.size, &coinSet, k.getTag(start+index), c.findOwnSuccessor(statuses[index].Version))
+			// The tag costs 100 hashes, and cannot match a report of a later generation.
+			var tag coin.Tag
+			if needsTag {
+				tag = k.getTag(start + index)
+			}
+			status.classify(c.size, &coinSet, tag, c.findOwnSuccessor(status.Version))
 		})
 		k.servers &= set.answered
 		k.batches.finish()
