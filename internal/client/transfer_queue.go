@@ -30,8 +30,14 @@ func (q *transferQueue) noteRoundTrip(sample time.Duration) {
 	q.minRoundTrip = min(cmp.Or(q.minRoundTrip, sample), sample)
 }
 
+// getWindow returns the limit for starting the oldest waiting transfer. One that
+// can absorb no further payment gains nothing by waiting, and has a larger limit.
 func (q *transferQueue) getWindow() int {
-	return min(minPaymentWindow+int(q.minRoundTrip/slotInterval), maxPaymentWindow)
+	window := min(minPaymentWindow+int(q.minRoundTrip/slotInterval), maxPaymentWindow)
+	if q.waiting.Len() > 1 {
+		return max(window, transferWindow)
+	}
+	return window
 }
 
 // submit starts or queues the transfers of one operation, whose intents are

@@ -38,6 +38,15 @@ func TestPaymentsBeyondTheWindowShareTransfers(t *testing.T) {
 	f.requireRequestCount(wire.OpVote, (fakeWindow+2)*coin.MaxServers)
 }
 
+func TestFullTransfersExceedTheWindowOfANearbyWallet(t *testing.T) {
+	const fullCount = transferWindow - minPaymentWindow
+	f := startFakeFleet(t, 1)
+	f.client.transfers.noteRoundTrip(time.Millisecond)
+	f.receiveBurst(minPaymentWindow + (fullCount+2)*maxTransferCoins)
+	f.runFor(fakeRoundTrip)
+	f.requireOwnedCount(1 + minPaymentWindow + fullCount*maxTransferCoins)
+}
+
 func TestUndecidedPaymentsLeaveTheWindow(t *testing.T) {
 	f := startFakeFleet(t, 1)
 	f.editReply = func(_ coin.ServerIndex, request *wire.Request, _ *wire.Reply) bool {
