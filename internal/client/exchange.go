@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -12,8 +13,9 @@ import (
 const (
 	// The first retransmission timeout is minTimeout, plus twice the round trip,
 	// plus timeoutPerCoin for each coin of the largest request. It then doubles.
-	minTimeout     = 200 * time.Millisecond
-	timeoutPerCoin = time.Millisecond
+	minTimeout        = 200 * time.Millisecond
+	timeoutPerCoin    = time.Millisecond
+	defaultMaxTimeout = time.Minute
 	// relayTimeout is added for relayed requests, which wait on two peer links.
 	relayTimeout = time.Second
 	// defaultSendCount is how often an exchange transmits a request. The last time is over TCP.
@@ -35,6 +37,8 @@ type exchange struct {
 	onEnd func()
 	// maxSendCount is defaultSendCount if zero.
 	maxSendCount int
+	// maxTimeout ends the doubling of the timeout, but never lowers it. It is defaultMaxTimeout if zero.
+	maxTimeout time.Duration
 	// sendBefore, if not zero, is the time after which nothing is retransmitted.
 	sendBefore time.Duration
 
@@ -69,9 +73,8 @@ func (e *exchange) start(via path) {
 			e.maxSendCount = math.MaxInt
 		}
 	}
-	if e.maxSendCount == 0 {
-		e.maxSendCount = defaultSendCount
-	}
+	e.maxSendCount = cmp.Or(e.maxSendCount, defaultSendCount)
+	e.maxTimeout = min(max(cmp.Or(e.maxTimeout, defaultMaxTimeout), e.timeout), defaultMaxTimeout)
 	e.transmit(via)
 }
 
@@ -82,7 +85,7 @@ func (e *exchange) transmit(via path) {
 	if e.sendCount++; e.isPersistent {
 		doublingCount /= relayedSendsPerDoubling
 	}
-	e.retryTimer = c.startTimer(c.computeBackoff(e.timeout, time.Minute, doublingCount), func() {
+	e.retryTimer = c.startTimer(c.computeBackoff(e.timeout, e.maxTimeout, doublingCount), func() {
 		if e.sendCount >= e.maxSendCount || e.sendBefore != 0 && c.now() >= e.sendBefore {
 			e.end()
 			return

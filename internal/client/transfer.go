@@ -21,6 +21,8 @@ const (
 	// firstPassTimeout is added to the first pass's timeout. A lost ballot rarely
 	// delays a save, and an early retransmission doubles the load of a busy fleet.
 	firstPassTimeout = 300 * time.Millisecond
+	// maxBallotTimeout limits the doubling of a pass's timeout, so that payments resume soon after an outage.
+	maxBallotTimeout = 4 * time.Second
 	minPassDelay     = 10 * time.Millisecond
 	maxPassDelay     = 4 * time.Second
 	// confirmDelay lets the servers confirm a transfer before its repair starts.
@@ -92,7 +94,7 @@ func (t *transfer) runPass() {
 	t.previousPass.close()
 	t.isFinalPass = t.undecidedCount == 0
 	resolve := !t.isFinalPass && t.passAnswered.Len() >= c.size.Quorum()
-	pass := &exchange{client: c, onEnd: t.endPass}
+	pass := &exchange{client: c, onEnd: t.endPass, maxTimeout: maxBallotTimeout}
 	pass.onReply = func(k *call, reply *wire.Reply) { t.handleReply(pass, k, reply) }
 	if t.isFinalPass {
 		pass.maxSendCount = 1
@@ -160,7 +162,8 @@ func (t *transfer) handleReply(pass *exchange, k *call, reply *wire.Reply) {
 		if item.hasDelivered(k.server) {
 			c.noteDelivery(version.Next(), k.server, reply.Incarnations)
 		}
-		if item.outcome != OutcomePending {
+		// A vote for the item can decide it only as part of a fast quorum.
+		if item.outcome != OutcomePending || item.answered.Len() < c.size.FastQuorum() && reply.Reports[index].IsVoteFor(item.record) {
 			continue
 		}
 		if item.outcome = item.decide(c.size); item.outcome != OutcomePending {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/quorum"
@@ -25,5 +26,21 @@ func TestVoteFromBeforeAnAnnouncedRecoveryStaysSuspect(t *testing.T) {
 	c.background.announced[recovered] = 2
 	if suspects := driver.findSuspects(&item); suspects != quorum.Set(0).With(recovered) {
 		t.Errorf("suspects are %05b, expected only server %d", suspects, recovered)
+	}
+}
+
+func TestPaymentResumesSoonAfterAnOutage(t *testing.T) {
+	// A pass can end with its longest timeout and the next start after the longest backoff, each with 50% jitter.
+	const maxDelay = (maxBallotTimeout+maxPassDelay)*3/2 + fakeRoundTrip
+	for outage := time.Second; outage < time.Minute; outage += time.Second {
+		f := startFakeFleet(t, 1)
+		f.client.roundTrip = 1500 * time.Millisecond
+		f.editReply = func(coin.ServerIndex, *wire.Request, *wire.Reply) bool { return false }
+		f.receiveCoin(firstReceivedCoin)
+		f.runFor(outage)
+		f.requireOwnedCount(1)
+		f.editReply = nil
+		f.runFor(maxDelay)
+		f.requireOwnedCount(2)
 	}
 }
