@@ -60,7 +60,6 @@ func (p *process) runLoops(ctx context.Context, running *runningNode) error {
 			return fmt.Errorf("commit to %s: %w", p.DataDirectory, err)
 		}
 		p.metrics.SyncDuration.Observe(time.Since(start).Seconds())
-		time.Sleep(2*time.Millisecond - time.Since(start))
 	}
 	return nil
 }
