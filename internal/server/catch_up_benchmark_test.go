@@ -36,17 +36,17 @@ func BenchmarkCatchUp(b *testing.B) {
 	}
 }
 
-func reportCatchUpCost(b *testing.B, f *catchUpFleet) {
+func reportCatchUpCost(b *testing.B, f *testFleet) {
 	b.Helper()
 	var peerTime time.Duration
 	for _, peer := range f.hosts[1:] {
-		peerTime += time.Duration(peer.busyTime.Load())
+		peerTime += peer.getBusyTime()
 	}
 	target := f.hosts[0]
-	b.ReportMetric(time.Duration(target.busyTime.Load()).Seconds(), "target-s")
+	b.ReportMetric(target.getBusyTime().Seconds(), "target-s")
 	b.ReportMetric(peerTime.Seconds()/float64(len(f.hosts)-1), "peer-s")
-	b.ReportMetric(float64(target.sentBytes.Load())/1e6, "sent-MB")
-	b.ReportMetric(float64(target.receivedBytes.Load())/1e6, "received-MB")
-	b.ReportMetric(float64(target.messageCount.Load()), "messages")
+	b.ReportMetric(float64(target.sentBytes)/1e6, "sent-MB")
+	b.ReportMetric(float64(target.receivedBytes)/1e6, "received-MB")
+	b.ReportMetric(float64(target.messageCount), "messages")
 	b.ReportMetric(float64(f.now/TickInterval), "steps")
 }

@@ -22,7 +22,7 @@ const (
 
 // startCatchUp starts the target on targetCoinCount coins of getTargetState. The
 // peers take no background step on their coins, because no query reaches them.
-func startCatchUp(t *testing.T, targetCoinCount int, getTargetState func(coin.ID) replica.State, getPeerState func(coin.ServerIndex, coin.ID) replica.State) *catchUpFleet {
+func startCatchUp(t *testing.T, targetCoinCount int, getTargetState func(coin.ID) replica.State, getPeerState func(coin.ServerIndex, coin.ID) replica.State) *testFleet {
 	t.Helper()
 	f := newCatchUpFleet(t, catchUpTestSize, func(server coin.ServerIndex) *store.Store {
 		return openBuiltStore(t, memfs.New(), "/", catchUpTestCoins, func(id coin.ID) replica.State { return getPeerState(server, id) })
@@ -44,7 +44,7 @@ func getCurrentPeerState(_ coin.ServerIndex, id coin.ID) replica.State {
 
 // requireRecoveryRules compares each coin of the target with what replica.State.CatchUp makes of
 // getStoredState and the reports of all peers but silent.
-func requireRecoveryRules(t *testing.T, f *catchUpFleet, getStoredState func(coin.ID) replica.State, silent quorum.Set, isDiscarded bool) {
+func requireRecoveryRules(t *testing.T, f *testFleet, getStoredState func(coin.ID) replica.State, silent quorum.Set, isDiscarded bool) {
 	t.Helper()
 	var expectedCounts store.Counts
 	for id := range coin.ID(catchUpTestCoins + 2*store.BlockSize) {

@@ -24,7 +24,7 @@ func (f *repairFleet) requireBatchConfirmation(silent quorum.Set, coinCount int,
 		}
 	}
 	for server := range running.Members() {
-		if counters := f.members[server].node.GetStatus().Counters; counters.Confirms != uint64(coinCount) || counters.Queries != 0 {
+		if counters := f.hosts[server].node.GetStatus().Counters; counters.Confirms != uint64(coinCount) || counters.Queries != 0 {
 			f.tb.Errorf("server %d confirmed %d votes with %d queries, expected %d with none", server, counters.Confirms, counters.Queries, coinCount)
 		}
 	}
@@ -46,7 +46,7 @@ func TestRecoveredServerIsNotACoordinator(t *testing.T) {
 	f := newRepairFleet(t, 3)
 	f.startMember(0)
 	f.awaitServing()
-	if rank := f.members[0].node.computeCoordinatorRank(); rank != coin.MaxServers-1 {
+	if rank := f.hosts[0].node.computeCoordinatorRank(); rank != coin.MaxServers-1 {
 		t.Errorf("the recovered server has rank %d, expected %d", rank, coin.MaxServers-1)
 	}
 	f.requireBatchConfirmation(quorum.Set(0).With(0), 3, 2*proposalInterval)

@@ -54,7 +54,7 @@ func TestEachFixOfABatchGetsItsOwnResult(t *testing.T) {
 	}
 	f.awaitReplies()
 
-	target := f.members[repairTarget].node
+	target := f.hosts[repairTarget].node
 	for wallet, reply := range replies {
 		c := cases[wallet%len(cases)]
 		if !slices.Equal(reply.Results, c.expected) {
@@ -76,8 +76,8 @@ func TestEachFixOfABatchGetsItsOwnResult(t *testing.T) {
 func BenchmarkRepair(b *testing.B) {
 	const coinCount, walletCount = 1 << 18, 1000
 	f, ids := newRepairFleet(b, coinCount), rand.New(rand.NewPCG(1, 1)).Perm(coinCount-1)
-	for server := range f.members {
-		f.members[server].busyTime = 0
+	for _, host := range f.hosts {
+		host.busyNanoseconds.Store(0)
 	}
 	repairCount := 0
 	for b.Loop() {
@@ -95,9 +95,9 @@ func BenchmarkRepair(b *testing.B) {
 		f.awaitReplies()
 		repairCount += walletCount
 	}
-	if passCount := f.members[repairTarget].node.GetStatus().Counters.FixResults[wire.ResultPass]; passCount != uint64(2*repairCount) {
+	if passCount := f.hosts[repairTarget].node.GetStatus().Counters.FixResults[wire.ResultPass]; passCount != uint64(2*repairCount) {
 		b.Fatalf("%d coins were fixed, expected %d", passCount, 2*repairCount)
 	}
-	b.ReportMetric(float64(f.members[repairTarget].busyTime)/float64(repairCount), "target-ns/repair")
-	b.ReportMetric(float64(f.members[1].busyTime)/float64(repairCount), "peer-ns/repair")
+	b.ReportMetric(float64(f.hosts[repairTarget].getBusyTime())/float64(repairCount), "target-ns/repair")
+	b.ReportMetric(float64(f.hosts[1].getBusyTime())/float64(repairCount), "peer-ns/repair")
 }

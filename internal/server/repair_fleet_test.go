@@ -11,8 +11,6 @@ import (
 	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/quorum"
 	"example.com/lodestone/internal/replica"
-	"example.com/lodestone/internal/store"
-	"example.com/lodestone/internal/vfs/memfs"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -22,13 +20,11 @@ const (
 	repairKeyCoin coin.ID          = 0
 )
 
-// repairFleet is 25 serving Nodes with one wallet's coins, on a lossless network and a manual clock.
+// repairFleet is a testFleet of 25 serving Nodes, and one wallet that owns all their coins.
 type repairFleet struct {
-	tb      testing.TB
+	*testFleet
 	seed    coin.Seed
 	records []quorum.Record
-	now     time.Duration
-	members [coin.MaxServers]repairMember
 	// replies maps each unanswered request to where its reply goes.
 	replies  map[uint32]*expectedReply
 	lastID   uint32
@@ -40,33 +36,9 @@ type expectedReply struct {
 	reply   *wire.Reply
 }
 
-// repairMember is one Node and its Host.
-type repairMember struct {
-	fleet *repairFleet
-	node  *Node
-	// outgoing holds the undelivered messages for each peer, and packets those for the wallet.
-	outgoing [coin.MaxServers][][]byte
-	packets  []wire.Packet
-	// busyTime is the real time spent in the Node.
-	busyTime time.Duration
-}
-
-func (m *repairMember) Now() time.Duration                { return m.fleet.now }
-func (m *repairMember) RequestFlush()                     {}
-func (m *repairMember) SendPackets(packets []wire.Packet) { m.packets = append(m.packets, packets...) }
-
-func (m *repairMember) SendPeer(peer coin.ServerIndex, message []byte, _ bool) {
-	m.outgoing[peer] = append(m.outgoing[peer], message)
-}
-
-func (m *repairMember) measureCall(call func()) {
-	start := time.Now()
-	call()
-	m.busyTime += time.Since(start)
-}
-
 func newRepairFleet(tb testing.TB, coinCount int) *repairFleet {
-	f := &repairFleet{tb: tb, seed: coin.Seed{1}, now: time.Second, replies: map[uint32]*expectedReply{}}
+	f := &repairFleet{testFleet: newTestFleet(tb, coin.MaxServers), seed: coin.Seed{1}, replies: map[uint32]*expectedReply{}}
+	f.now = time.Second
 	for id := range coin.ID(coinCount) {
 		f.records = append(f.records, quorum.Record{Generation: 1, Tag: f.buildTree(id).Tag()})
 	}
@@ -79,45 +51,33 @@ func newRepairFleet(tb testing.TB, coinCount int) *repairFleet {
 
 // startMember starts a new process of server on a new disk.
 func (f *repairFleet) startMember(server coin.ServerIndex) {
-	coins, err := store.Open(store.Options{FS: memfs.New(), DataDirectory: "/data", RuntimeDirectory: "/run", Server: server})
-	f.requireNoError(err)
-	f.tb.Cleanup(func() { _ = coins.Close() })
+	coins := f.openEmptyStore(server)
 	for id, record := range f.records {
 		hasNumber := server != repairTarget || coin.ID(id) == repairKeyCoin
 		coins.Put(coin.ID(id), replica.State{Report: quorum.Report{Record: record, HasNumber: hasNumber}, Number: f.deriveNumber(coin.ID(id), server)})
 	}
-	m := &f.members[server]
-	m.fleet = f
-	m.node, err = NewNode(Config{Self: server, Size: coin.MaxServers, Store: coins, Host: m, RandomSeed: sha256.Sum256(fmt.Append(nil, server, f.now))})
-	f.requireNoError(err)
+	f.startProcess(Config{Self: server, Store: coins, RandomSeed: sha256.Sum256(fmt.Append(nil, server, f.now))})
 }
 
 // awaitServing runs until every server sees all its peers serving in one epoch.
 func (f *repairFleet) awaitServing() {
 	f.runUntil(func() bool {
-		return !slices.ContainsFunc(f.members[:], func(m repairMember) bool {
-			status := m.node.GetStatus()
-			return status.ServingPeers.Len() < coin.MaxServers-1 || status.Epoch != f.members[0].node.epoch
+		return !slices.ContainsFunc(f.hosts, func(host *testHost) bool {
+			status := host.node.GetStatus()
+			return status.ServingPeers.Len() < coin.MaxServers-1 || status.Epoch != f.hosts[0].node.epoch
 		})
 	})
 }
 
 // castVote gives server a vote for the next owner of coin id.
 func (f *repairFleet) castVote(server coin.ServerIndex, id coin.ID) {
-	n := f.members[server].node
+	n := f.hosts[server].node
 	t := n.beginTurn()
 	defer n.endTurn(t)
 	state := n.store.Get(id)
 	state.HasVote = true
 	n.putCoin(t, id, &state)
 	n.noteVote(t, id, &state)
-}
-
-func (f *repairFleet) requireNoError(err error) {
-	f.tb.Helper()
-	if err != nil {
-		f.tb.Fatal(err)
-	}
 }
 
 func (f *repairFleet) deriveNumber(id coin.ID, server coin.ServerIndex) coin.AuthenticityNumber {
@@ -136,30 +96,15 @@ func (f *repairFleet) runUntil(isDone func() bool) {
 		if f.now > deadline {
 			f.tb.Fatalf("%d requests are unanswered after a minute", len(f.replies))
 		}
-		for server := range f.members {
+		for server := range f.hosts {
 			f.runMember(coin.ServerIndex(server))
 		}
 	}
 }
 
+// runMember runs server on the wallet's queued requests, and passes its replies to the wallet.
 func (f *repairFleet) runMember(server coin.ServerIndex) {
-	m := &f.members[server]
-	m.measureCall(func() {
-		for packets := range slices.Chunk(f.requests[server], 16) {
-			m.node.HandlePackets(packets)
-		}
-		for from := range f.members {
-			if messages := f.members[from].outgoing[server]; len(messages) > 0 {
-				f.members[from].outgoing[server] = nil
-				m.node.HandlePeerMessages(coin.ServerIndex(from), messages)
-			}
-		}
-		m.node.Tick()
-	})
-	_, err := m.node.store.Flush()
-	f.requireNoError(err)
-	m.measureCall(func() { f.requireNoError(m.node.Flush()) })
-	for _, packet := range m.packets {
+	for _, packet := range f.runServer(server, f.requests[server]) {
 		for envelope := range wire.ParseEnvelopes(packet.Data) {
 			expected := f.replies[envelope.Client]
 			delete(f.replies, envelope.Client)
@@ -169,7 +114,7 @@ func (f *repairFleet) runMember(server coin.ServerIndex) {
 			f.requireNoError(err)
 		}
 	}
-	f.requests[server], m.packets = nil, nil
+	f.requests[server] = nil
 }
 
 // appendRequest appends request for server to packet. awaitReplies fills the returned Reply.

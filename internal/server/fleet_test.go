@@ -1,0 +1,177 @@
+package server
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/vfs/memfs"
+	"example.com/lodestone/internal/wire"
+)
+
+// testFleet connects Nodes in memory on a manual clock. runSteps runs them all
+// with a message delay of one tick, and runServer runs one without a delay.
+type testFleet struct {
+	tb    testing.TB
+	size  quorum.Size
+	now   time.Duration
+	hosts []*testHost
+	// isConcurrent makes runSteps deliver each link's messages on a goroutine of its own.
+	isConcurrent bool
+	// isDropped, if not nil, selects the peer messages that are lost.
+	isDropped func(from, to coin.ServerIndex, message []byte) bool
+
+	// mutex serializes the sends of concurrent deliveries.
+	mutex sync.Mutex
+}
+
+// messageQueues holds one Node's undelivered peer messages, indexed by sender.
+type messageQueues [coin.MaxServers][][]byte
+
+// testHost is the Host of one Node, and counts its peer traffic and the time spent in its calls.
+type testHost struct {
+	fleet *testFleet
+	self  coin.ServerIndex
+	// node is nil until startProcess.
+	node   *Node
+	queues messageQueues
+	// packets holds the undelivered packets for wallets.
+	packets []wire.Packet
+
+	sentBytes, receivedBytes, messageCount int
+	busyNanoseconds                        atomic.Int64
+}
+
+func (h *testHost) Now() time.Duration { return h.fleet.now }
+
+func (*testHost) RequestFlush() {}
+
+func (h *testHost) SendPackets(packets []wire.Packet) {
+	h.fleet.mutex.Lock()
+	defer h.fleet.mutex.Unlock()
+	h.packets = append(h.packets, packets...)
+}
+
+func (h *testHost) SendPeer(peer coin.ServerIndex, message []byte, _ bool) {
+	f, receiver := h.fleet, h.fleet.hosts[peer]
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isDropped != nil && f.isDropped(h.self, peer, message) {
+		return
+	}
+	receiver.queues[h.self] = append(receiver.queues[h.self], message)
+	h.sentBytes += len(message)
+	h.messageCount++
+	receiver.receivedBytes += len(message)
+	receiver.messageCount++
+}
+
+func (h *testHost) measureCall(call func()) {
+	start := time.Now()
+	call()
+	h.busyNanoseconds.Add(int64(time.Since(start)))
+}
+
+// getBusyTime returns the real time spent in measureCall.
+func (h *testHost) getBusyTime() time.Duration { return time.Duration(h.busyNanoseconds.Load()) }
+
+// takeQueues removes and returns the undelivered messages. No Node may run concurrently.
+func (h *testHost) takeQueues() (queues messageQueues) {
+	queues, h.queues = h.queues, queues
+	return queues
+}
+
+// newTestFleet returns size hosts without Nodes.
+func newTestFleet(tb testing.TB, size quorum.Size) *testFleet {
+	f := &testFleet{tb: tb, size: size}
+	for server := range size.All().Members() {
+		f.hosts = append(f.hosts, &testHost{fleet: f, self: server})
+	}
+	return f
+}
+
+func (f *testFleet) requireNoError(err error) {
+	f.tb.Helper()
+	if err != nil {
+		f.tb.Fatal(err)
+	}
+}
+
+// openEmptyStore returns a store for server on a new disk in memory.
+func (f *testFleet) openEmptyStore(server coin.ServerIndex) *store.Store {
+	coins, err := store.Open(store.Options{FS: memfs.New(), DataDirectory: "/data", RuntimeDirectory: "/run", Server: server})
+	f.requireNoError(err)
+	f.tb.Cleanup(func() { _ = coins.Close() })
+	return coins
+}
+
+// startProcess starts a Node with the fleet's Size and Host, which replaces any earlier one of config.Self.
+func (f *testFleet) startProcess(config Config) *Node {
+	config.Size, config.Host = f.size, f.hosts[config.Self]
+	node, err := NewNode(config)
+	f.requireNoError(err)
+	f.hosts[config.Self].node = node
+	return node
+}
+
+// runSteps runs a fleet without wallets. Each step advances the clock by one tick, delivers the
+// messages of the previous step, then ticks and flushes every Node. The flushes are not measured.
+func (f *testFleet) runSteps(stepCount int) {
+	for range stepCount {
+		f.now += TickInterval
+		var queues [coin.MaxServers]messageQueues
+		for _, host := range f.hosts {
+			if queues[host.self] = host.takeQueues(); len(host.packets) > 0 {
+				f.tb.Fatalf("server %d sent %d packets to wallets, expected 0", host.self, len(host.packets))
+			}
+		}
+		var deliveries sync.WaitGroup
+		for _, host := range f.hosts {
+			for from, messages := range queues[host.self] {
+				deliver := func() { host.measureCall(func() { host.node.HandlePeerMessages(coin.ServerIndex(from), messages) }) }
+				if len(messages) > 0 && f.isConcurrent {
+					deliveries.Go(deliver)
+				} else if len(messages) > 0 {
+					deliver()
+				}
+			}
+		}
+		for _, host := range f.hosts {
+			if host.node != nil {
+				host.measureCall(host.node.Tick)
+				if err := host.node.Flush(); err != nil {
+					f.tb.Error(err)
+				}
+			}
+		}
+		deliveries.Wait()
+	}
+}
+
+// runServer delivers requests and all queued messages to server, ticks and flushes it, and returns
+// its packets for wallets. It measures all but the store's flush, and does not advance the clock.
+func (f *testFleet) runServer(server coin.ServerIndex, requests []wire.Packet) (replies []wire.Packet) {
+	host := f.hosts[server]
+	queues := host.takeQueues()
+	host.measureCall(func() {
+		for packets := range slices.Chunk(requests, 16) {
+			host.node.HandlePackets(packets)
+		}
+		for from, messages := range queues {
+			if len(messages) > 0 {
+				host.node.HandlePeerMessages(coin.ServerIndex(from), messages)
+			}
+		}
+		host.node.Tick()
+	})
+	_, err := host.node.store.Flush()
+	f.requireNoError(err)
+	host.measureCall(func() { f.requireNoError(host.node.Flush()) })
+	replies, host.packets = host.packets, nil
+	return replies
+}
