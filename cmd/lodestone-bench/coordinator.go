@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,6 +91,10 @@ func (f *planFlags) coordinate(ctx context.Context, command *cobra.Command, list
 		_, _ = fmt.Fprint(command.OutOrStdout(), built.Summarize())
 		return built.Save(path)
 	})
+	if err != nil {
+		// After a signal, a role's failure can reach the coordinator before the cancellation does.
+		err = cmp.Or(context.Cause(command.Context()), err)
+	}
 	return errors.Join(err, verdict)
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"compress/gzip"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"example.com/lodestone/internal/bench/report"
+	"example.com/lodestone/internal/cli"
 )
 
 // mainVariable makes the test binary, and the processes that it starts, run main.
@@ -90,5 +92,20 @@ func TestRunRefusesAnUnknownField(t *testing.T) {
 	}
 	if output, err := runCommand(t, "run", "--workload", path, "--report", path+".report"); err == nil || !strings.Contains(output, `unknown field "walets"`) {
 		t.Errorf("error is %v with output %q, expected the unknown field", err, output)
+	}
+}
+
+func TestRunInterruptedWhileSeedingRemovesTheData(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	directory, root := t.TempDir(), newRootCommand()
+	var output strings.Builder
+	root.SetErr(&output)
+	code := cli.Execute(ctx, root, []string{"run", "--workload", "testdata/every-fault.json", "--report", filepath.Join(directory, "report.json"), "--dir", directory})
+	if code != cli.ExitInterrupted || !strings.Contains(output.String(), "seeded") {
+		t.Fatalf("exit code is %d, expected %d after seeding:\n%s", code, cli.ExitInterrupted, &output)
+	}
+	if paths, err := filepath.Glob(filepath.Join(directory, "*", "*")); err != nil || len(paths) > 0 {
+		t.Errorf("the run left %v with error %v, expected no data", paths, err)
 	}
 }

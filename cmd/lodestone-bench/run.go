@@ -89,6 +89,12 @@ func (r *localRun) execute(command *cobra.Command) (err error) {
 	if err := os.MkdirAll(r.outputDirectory, 0o750); err != nil {
 		return err
 	}
+	// A role removes its data only if it has joined the coordinator.
+	defer func() {
+		for index := range fleet.ServerCount {
+			err = errors.Join(err, r.getServerOptions(index).RemoveData())
+		}
+	}()
 	startedAt := time.Now()
 	if err := r.seedServers(); err != nil {
 		return err
@@ -149,7 +155,8 @@ func (r *localRun) runShardProcess(ctx context.Context, command *cobra.Command, 
 	process := exec.CommandContext(ctx, executable, "wallets", "--coordinator", address, "--index", strconv.Itoa(index),
 		"--dir", r.directory, "--output-dir", r.outputDirectory, "--record", r.recordDirectory)
 	process.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", r.shardThreadCount))
-	process.Stderr, process.SysProcAttr = command.ErrOrStderr(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// Setpgid excludes the terminal's SIGINT, after which the SIGTERM of Cancel would end the process before its cleanup.
+	process.Stderr, process.SysProcAttr = command.ErrOrStderr(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	process.Cancel, process.WaitDelay = func() error { return process.Process.Signal(syscall.SIGTERM) }, 10*time.Second
 	if err := process.Run(); err != nil {
 		return fmt.Errorf("wallets-%d: %w", index, err)

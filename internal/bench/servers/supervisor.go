@@ -43,6 +43,9 @@ func (o Options) getRoleDirectory() string {
 // GetDataDirectory returns the server's data directory.
 func (o Options) GetDataDirectory() string { return filepath.Join(o.getRoleDirectory(), "data") }
 
+// RemoveData removes the server's data directory and snapshots, if there are any.
+func (o Options) RemoveData() error { return os.RemoveAll(o.getRoleDirectory()) }
+
 // supervisor is the control.Worker of a server role.
 type supervisor struct {
 	Options
@@ -106,7 +109,7 @@ func (s *supervisor) Close() {
 	s.killProcess()
 	_ = s.logFile.Close()
 	_ = os.RemoveAll(s.runtimeDirectory)
-	_ = os.RemoveAll(s.getRoleDirectory())
+	_ = s.RemoveData()
 }
 
 // seed writes the data directory. The role's share of the tags stays available
@@ -115,7 +118,7 @@ func (s *supervisor) seed(ctx context.Context) (err error) {
 	if s.IsSeeded {
 		return nil
 	}
-	if err := os.RemoveAll(s.getRoleDirectory()); err != nil {
+	if err := s.RemoveData(); err != nil {
 		return err
 	}
 	if s.exchange, err = startTagExchange(s.plan, s.Index, s.ListenHost); err != nil {

@@ -83,7 +83,9 @@ func (s *shard) runPrelude(ctx context.Context, changes int) error {
 		p.finish = func() { <-slots }
 		s.startPayment(p)
 	}
-	if count := waitUntilZero(ctx, s.plan.HealTimeout, func() int { return len(slots) }); count > 0 {
+	if count, err := waitUntilZero(ctx, s.plan.HealTimeout, func() int { return len(slots) }); err != nil {
+		return err
+	} else if count > 0 {
 		return fmt.Errorf("%d payments have no outcome after %v", count, s.plan.HealTimeout)
 	}
 	s.preludeEnd = time.Now()
@@ -92,10 +94,14 @@ func (s *shard) runPrelude(ctx context.Context, changes int) error {
 
 // prepareLoad waits until the wallets are subscribed and their coins have reached all servers.
 func (s *shard) prepareLoad(ctx context.Context) error {
-	if count := waitUntilZero(ctx, s.plan.HealTimeout, s.countUnsubscribed); count > 0 {
+	if count, err := waitUntilZero(ctx, s.plan.HealTimeout, s.countUnsubscribed); err != nil {
+		return err
+	} else if count > 0 {
 		return fmt.Errorf("%d wallets are not subscribed after %v", count, s.plan.HealTimeout)
 	}
-	s.waitForRepairs(ctx, "before the load")
+	if err := s.waitForRepairs(ctx, "before the load"); err != nil {
+		return err
+	}
 	if err := control.SleepUntil(ctx, s.preludeEnd.Add(settleDuration)); err != nil {
 		return err
 	}

@@ -150,7 +150,7 @@ func (s *shard) RunPhase(ctx context.Context, phase control.Phase, start time.Ti
 	case control.PhaseLoad:
 		return nil, s.runLoad(ctx, phase.Repetition, start)
 	case control.PhaseHeal:
-		s.waitUntilHealed(ctx)
+		return nil, s.waitUntilHealed(ctx)
 	case control.PhaseAudit:
 		s.runAudit(ctx)
 	case control.PhaseReport:
@@ -203,8 +203,8 @@ func (s *shard) forEachWallet(visit func(index int, w *wallet)) {
 }
 
 // waitUntilZero polls getCount. It returns the count once that is 0, or has not
-// reached a new minimum for stallTimeout, or ctx has ended.
-func waitUntilZero(ctx context.Context, stallTimeout time.Duration, getCount func() int) int {
+// reached a new minimum for stallTimeout. If ctx ends first, it returns 0 and the cause.
+func waitUntilZero(ctx context.Context, stallTimeout time.Duration, getCount func() int) (int, error) {
 	count := getCount()
 	for lowest, loweredAt := count, time.Now(); count > 0 && time.Since(loweredAt) < stallTimeout && ctx.Err() == nil; {
 		time.Sleep(pollInterval)
@@ -212,5 +212,8 @@ func waitUntilZero(ctx context.Context, stallTimeout time.Duration, getCount fun
 			lowest, loweredAt = count, time.Now()
 		}
 	}
-	return count
+	if err := context.Cause(ctx); err != nil {
+		return 0, err
+	}
+	return count, nil
 }
