@@ -1,12 +1,10 @@
 package main
 
 import (
-	"bytes"
-	"encoding/hex"
-	"encoding/json"
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 )
 
 // The protocol's constants, restated from docs/protocol.md.
@@ -40,18 +38,11 @@ func (s *serverSet) setMember(server int, isMember bool) {
 // ownerTag is the public name of one generation's owner. The zero ownerTag means none.
 type ownerTag [16]byte
 
-func (t *ownerTag) UnmarshalText(text []byte) error {
-	if len(text) != hex.EncodedLen(len(t)) {
-		return fmt.Errorf("tag has %d characters, expected %d", len(text), hex.EncodedLen(len(t)))
-	}
-	_, err := hex.Decode(t[:], text)
-	return err
-}
-
 // coinVersion is a coin ID and a generation.
 type coinVersion [2]uint32
 
 // event is one line of a record. docs/benchmark.md defines the fields.
+// The JSON tags outside Details let the tests compare decodeEvent with encoding/json.
 type event struct {
 	Time         microseconds `json:"t"`
 	SentAt       microseconds `json:"sent_t"`
@@ -63,7 +54,7 @@ type event struct {
 	Epoch        string
 	Incarnations uint32
 	Coins        []coinVersion
-	Ballots      []struct{ Tag ownerTag }
+	Ballots      []ballot
 	Tickets      []ticketName
 	Reports      []coinReport
 	Results      []string
@@ -74,6 +65,8 @@ type event struct {
 		Workload struct{ Faults []fault }
 	}
 }
+
+type ballot struct{ Tag ownerTag }
 
 type ticketName struct {
 	Issuer int
@@ -91,14 +84,14 @@ type coinReport struct {
 
 // isIgnoredRequest reports whether line is a request other than a fix. Those are
 // half of a record, and each reply repeats its request.
-func isIgnoredRequest(line []byte) bool {
-	return bytes.Contains(line, []byte(`"type":"request"`)) && !bytes.Contains(line, []byte(`"fix"`))
+func isIgnoredRequest(line string) bool {
+	return strings.Contains(line, `"type":"request"`) && !strings.Contains(line, `fix"`)
 }
 
 // parseEvent decodes line and validates every index and length that the rules rely on.
-func parseEvent(line []byte) (*event, error) {
-	e := new(event)
-	if err := json.Unmarshal(line, e); err != nil {
+func parseEvent(line string) (*event, error) {
+	e, err := decodeEvent(line)
+	if err != nil {
 		return nil, err
 	}
 	servers := []int{e.Server, e.Target}

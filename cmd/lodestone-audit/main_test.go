@@ -41,6 +41,7 @@ func TestExitCodes(t *testing.T) {
 		{"unknown type", appendLine(`{"type":"refund"}`), exitIncomplete, "unknown event type"},
 		{"unknown coin", appendLine(`{"type":"save","coins":[[6,2]]}`), exitIncomplete, "coin 6"},
 		{"unknown server", appendLine(`{"type":"reply","server":25}`), exitIncomplete, "expected 0 to 24"},
+		{"unknown field", appendLine(`{"type":"save","coin":5}`), exitIncomplete, "expected a field of an event"},
 		{"missing result", appendLine(`{"type":"reply","op":"fix","status":"ok","coins":[[5,2]]}`), exitIncomplete, "0 results"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -67,14 +68,14 @@ func FuzzApplyEvent(f *testing.F) {
 	b.addPayment()
 	b.addFixReply(2, b.addTickets(0, 13, 2))
 	b.addAudit(1, 2, payeeTag)
-	lines := slices.Collect(bytes.Lines(b.text.Bytes()))
-	for _, line := range lines {
+	lines := b.text.String()
+	for line := range strings.Lines(lines) {
 		f.Add(line)
 	}
 	events := parseBatch(lines, 1, nil).events
-	f.Fuzz(func(t *testing.T, line []byte) {
+	f.Fuzz(func(t *testing.T, line string) {
 		a := newAuditor()
-		for _, e := range slices.Concat(events, parseBatch([][]byte{line}, 1, nil).events) {
+		for _, e := range slices.Concat(events, parseBatch(line, 1, nil).events) {
 			_ = a.applyEvent(e)
 		}
 		_ = a.finishRecord()

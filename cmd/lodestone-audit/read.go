@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"strings"
 )
 
 // batchBytes is the amount of text that one goroutine parses at a time.
@@ -63,38 +64,42 @@ func splitBatches(reader *bufio.Reader, batches chan<- chan batch, stop <-chan s
 		if readErr != nil {
 			return
 		}
-		firstLineNumber += len(lines)
+		firstLineNumber += strings.Count(lines, "\n")
 	}
 }
 
-func readLines(reader *bufio.Reader) (lines [][]byte, err error) {
-	for byteCount := 0; byteCount < batchBytes; {
-		line, err := reader.ReadBytes('\n')
-		if errors.Is(err, io.EOF) && len(line) > 0 {
-			return append(lines, line), err
-		}
-		if err != nil {
-			return lines, err
-		}
-		lines, byteCount = append(lines, line), byteCount+len(line)
+// readLines returns about batchBytes of whole lines. The last line of a file needs no line feed.
+func readLines(reader *bufio.Reader) (string, error) {
+	var text strings.Builder
+	text.Grow(batchBytes + batchBytes/2)
+	_, err := io.CopyN(&text, reader, batchBytes)
+	if err == nil {
+		var rest string
+		rest, err = reader.ReadString('\n')
+		text.WriteString(rest)
 	}
-	return lines, nil
+	if err != nil && !errors.Is(err, io.EOF) {
+		return text.String()[:strings.LastIndexByte(text.String(), '\n')+1], err
+	}
+	return text.String(), err
 }
 
-func parseBatch(lines [][]byte, firstLineNumber int, readErr error) (parsed batch) {
-	for index, line := range lines {
+func parseBatch(lines string, firstLineNumber int, readErr error) (parsed batch) {
+	lineNumber := firstLineNumber - 1
+	for line := range strings.Lines(lines) {
+		lineNumber++
 		if isIgnoredRequest(line) {
 			continue
 		}
 		e, err := parseEvent(line)
 		if err != nil {
-			parsed.err = fmt.Errorf("line %d: %w", firstLineNumber+index, err)
+			parsed.err = fmt.Errorf("line %d: %w", lineNumber, err)
 			return parsed
 		}
 		parsed.events = append(parsed.events, e)
 	}
 	if readErr != nil && !errors.Is(readErr, io.EOF) {
-		parsed.err = fmt.Errorf("line %d: %w", firstLineNumber+len(lines), readErr)
+		parsed.err = fmt.Errorf("line %d: %w", lineNumber+1, readErr)
 	}
 	return parsed
 }
