@@ -17,6 +17,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 )
 
@@ -25,6 +26,9 @@ const (
 	exitViolation
 	exitIncomplete
 )
+
+// coresPerFile is how many cores one file keeps busy: to decompress, to parse and to apply the rules.
+const coresPerFile = 3
 
 func main() {
 	os.Exit(runCommand(os.Args[1:], os.Stdout, os.Stderr))
@@ -37,22 +41,17 @@ func runCommand(arguments []string, stdout, stderr io.Writer) int {
 		return exitIncomplete
 	}
 	hasViolation, isIncomplete := false, false
-	for _, path := range paths {
-		a := newAuditor()
-		err := readRecord(path, a.applyEvent)
-		if err == nil {
-			err = a.finishRecord()
-		}
-		verdict := "PASSED"
-		if err != nil {
+	for index, future := range startAudits(paths) {
+		path, result, verdict := paths[index], <-future, "PASSED"
+		if result.err != nil {
 			verdict, isIncomplete = "INCOMPLETE", true
-			fmt.Fprintf(stderr, "%s: %v\n", path, err)
+			fmt.Fprintf(stderr, "%s: %v\n", path, result.err)
 		}
-		if a.countViolations() > 0 {
+		if result.countViolations() > 0 {
 			verdict, hasViolation = "FAILED", true
 		}
-		a.writeTable(stdout)
-		fmt.Fprintf(stdout, "%s %s: %d violations\n", verdict, path, a.countViolations())
+		result.writeTable(stdout)
+		fmt.Fprintf(stdout, "%s %s: %d violations\n", verdict, path, result.countViolations())
 	}
 	switch {
 	case hasViolation:
@@ -62,6 +61,40 @@ func runCommand(arguments []string, stdout, stderr io.Writer) int {
 	default:
 		return exitPassed
 	}
+}
+
+// auditResult holds the findings of one file, up to err if it is incomplete.
+type auditResult struct {
+	findings
+	err error
+}
+
+// startAudits returns the future result of each path. It starts them in order, and
+// no more at once than the cores can run, since each holds the state of its coins.
+func startAudits(paths []string) []chan auditResult {
+	futures, indexes := make([]chan auditResult, len(paths)), make(chan int, len(paths))
+	for index := range paths {
+		futures[index] = make(chan auditResult, 1)
+		indexes <- index
+	}
+	close(indexes)
+	for range (runtime.GOMAXPROCS(0) + coresPerFile - 1) / coresPerFile {
+		go func() {
+			for index := range indexes {
+				futures[index] <- auditFile(paths[index])
+			}
+		}()
+	}
+	return futures
+}
+
+func auditFile(path string) auditResult {
+	a := newAuditor()
+	err := readRecord(path, a.applyEvent)
+	if err == nil {
+		err = a.finishRecord()
+	}
+	return auditResult{a.findings, err}
 }
 
 // listRecords replaces each directory among arguments with the record files in it.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"io"
 	"path/filepath"
+	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -51,6 +53,26 @@ func TestExitCodes(t *testing.T) {
 				t.Errorf("exit code is %d, expected %d with %q:\n%s", code, c.expectedCode, c.expectedOutput, &output)
 			}
 		})
+	}
+}
+
+func TestFilesAreJudgedAloneAndReportedInOrder(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * coresPerFile))
+	paths := []string{
+		writeRecordFile(t, compressText(buildCompleteRecord(serverCount))),
+		writeRecordFile(t, compressText(nil)),
+		writeRecordFile(t, compressText(buildCompleteRecord(24))),
+		writeRecordFile(t, compressText(buildCompleteRecord(serverCount))),
+	}
+	var output bytes.Buffer
+	code := runCommand(paths, &output, io.Discard)
+	verdicts := regexp.MustCompile(`(?m)^\w+ .*: \d+ violations$`).FindAllString(output.String(), -1)
+	expected := []string{
+		"PASSED " + paths[0] + ": 0 violations", "INCOMPLETE " + paths[1] + ": 0 violations",
+		"FAILED " + paths[2] + ": 1 violations", "PASSED " + paths[3] + ": 0 violations",
+	}
+	if code != exitViolation || !slices.Equal(verdicts, expected) {
+		t.Errorf("exit code is %d with %q, expected %d with %q", code, verdicts, exitViolation, expected)
 	}
 }
 
