@@ -35,6 +35,8 @@ type exchange struct {
 	// onEnd runs once, when every call is answered, the last timeout or a grace
 	// period has passed, or end is called. It does not run after close.
 	onEnd func()
+	// endsAtTimeout, if not nil, runs at each timeout, and returns true to end instead of retransmitting.
+	endsAtTimeout func() bool
 	// maxSendCount is defaultSendCount if zero.
 	maxSendCount int
 	// maxTimeout ends the doubling of the timeout, but never lowers it. It is defaultMaxTimeout if zero.
@@ -44,6 +46,8 @@ type exchange struct {
 
 	calls        []*call
 	missingCount int
+	// replied holds the servers that have sent a reply of any status.
+	replied      quorum.Set
 	startedAt    time.Duration
 	timeout      time.Duration
 	sendCount    int
@@ -86,7 +90,7 @@ func (e *exchange) transmit(via path) {
 		doublingCount /= relayedSendsPerDoubling
 	}
 	e.retryTimer = c.startTimer(c.computeBackoff(e.timeout, e.maxTimeout, doublingCount), func() {
-		if e.sendCount >= e.maxSendCount || e.sendBefore != 0 && c.now() >= e.sendBefore {
+		if e.sendCount >= e.maxSendCount || e.sendBefore != 0 && c.now() >= e.sendBefore || e.endsAtTimeout != nil && e.endsAtTimeout() {
 			e.end()
 			return
 		}
@@ -101,6 +105,7 @@ func (e *exchange) transmit(via path) {
 
 func (e *exchange) handleReply(k *call, reply *wire.Reply) {
 	e.missingCount--
+	e.replied = e.replied.With(k.server)
 	if reply.Status == wire.StatusOK {
 		e.onReply(k, reply)
 	}

@@ -107,6 +107,11 @@ func (t *transfer) runPass() {
 	for server := range servers.Members() {
 		t.addRequests(pass, server, resolve)
 	}
+	// A retransmission reaches only the silent servers of this pass. Without a quorum,
+	// the next pass must ask those that were recovering or left out.
+	pass.endsAtTimeout = func() bool {
+		return t.undecidedCount > 0 && t.passAnswered.Len() < c.size.Quorum() && (servers != c.size.All() || pass.replied.Len() >= c.size.Quorum())
+	}
 	if t.passCount == 0 {
 		pass.timeout += firstPassTimeout
 	}
@@ -162,8 +167,7 @@ func (t *transfer) handleReply(pass *exchange, k *call, reply *wire.Reply) {
 		if item.hasDelivered(k.server) {
 			c.noteDelivery(version.Next(), k.server, reply.Incarnations)
 		}
-		// A vote for the item can decide it only as part of a fast quorum.
-		if item.outcome != OutcomePending || item.answered.Len() < c.size.FastQuorum() && reply.Reports[index].IsVoteFor(item.record) {
+		if item.outcome != OutcomePending {
 			continue
 		}
 		if item.outcome = item.decide(c.size); item.outcome != OutcomePending {

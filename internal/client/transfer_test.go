@@ -44,3 +44,31 @@ func TestPaymentResumesSoonAfterAnOutage(t *testing.T) {
 		f.requireOwnedCount(2)
 	}
 }
+
+func TestSilentServerDoesNotDelayAPaymentAfterARecovery(t *testing.T) {
+	f := startFakeFleet(t, 1)
+	servingAt := f.now + fakeRoundTrip
+	f.editReply = func(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply) bool {
+		if f.now < servingAt {
+			*reply = wire.Reply{Op: reply.Op, Status: wire.StatusRecovering}
+		}
+		return server != fakeTarget
+	}
+	f.receiveCoin(firstReceivedCoin)
+	f.runFor(1500 * time.Millisecond)
+	f.requireOwnedCount(2)
+}
+
+func TestSilentServerOfTheSecondPassDoesNotDelayAPayment(t *testing.T) {
+	f := startFakeFleet(t, 1)
+	partitionEndsAt := f.now + fakeRoundTrip
+	f.editReply = func(server coin.ServerIndex, _ *wire.Request, _ *wire.Reply) bool {
+		if f.now < partitionEndsAt {
+			return int(server) < f.client.size.Quorum()
+		}
+		return server != fakeTarget
+	}
+	f.receiveCoin(firstReceivedCoin)
+	f.runFor(1500 * time.Millisecond)
+	f.requireOwnedCount(2)
+}
