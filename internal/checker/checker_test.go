@@ -140,3 +140,14 @@ func TestHoldingsMustMatchTheRecord(t *testing.T) {
 	f.CheckHoldings(getHoldings)
 	f.expectRules(checker.RuleCoinLost, checker.RuleUnrecordedHolding)
 }
+
+func TestRetriedFixIsDatedByItsOwnTickets(t *testing.T) {
+	f := newFixture(t)
+	f.fix(0, firstVersion, f.collectTickets(0, firstVersion, target), wire.ResultIssuerTimeout)
+	f.advanceClock(time.Minute)
+	f.fix(0, firstVersion, f.collectTickets(0, firstVersion, target), wire.ResultPass)
+	f.expectRules()
+	if count := f.TakeFractures().LateFixCount; count != 0 {
+		t.Errorf("LateFixCount = %d, expected 0", count)
+	}
+}

@@ -111,7 +111,9 @@ func (w *Wallet) observeFixReply(e exchange, request *wire.Request, reply *wire.
 		}
 		forbiddenBy, oldestTicketAt := RuleFixWithoutTickets, e.receivedAt
 		for _, fix := range w.fixes {
-			if fixPosition, isFound := findVersion(fix.request.Coins, version); isFound && fix.target == e.server && forbiddenBy != "" {
+			// An allowed fix is dated by its own tickets, not by those of an earlier attempt.
+			fixPosition, isFound := findVersion(fix.request.Coins, version)
+			if isFound && fix.target == e.server && (forbiddenBy != "" || fix.request == request && fix.forbiddenBy[fixPosition] == "") {
 				forbiddenBy, oldestTicketAt = fix.forbiddenBy[fixPosition], fix.oldestTicketAt
 			}
 		}

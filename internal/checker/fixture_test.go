@@ -95,7 +95,7 @@ func (f *fixture) transfer(wallet int, serverCount coin.ServerIndex) {
 
 func (f *fixture) collectTickets(wallet int, version coin.Version, ticketTarget coin.ServerIndex) (tickets []wire.Ticket) {
 	for issuer := range coin.ServerIndex(13) {
-		tickets = append(tickets, wire.Ticket{Issuer: issuer, MAC: [8]byte{byte(issuer), byte(version.Coin)}})
+		tickets = append(tickets, wire.Ticket{Issuer: issuer, MAC: [8]byte{byte(issuer), byte(version.Coin), byte(f.advanceClock(0) / time.Minute)}})
 		f.exchange(wallet, issuer, &wire.Request{Op: wire.OpTicket, Target: ticketTarget, Coins: []coin.Version{version}},
 			wire.Reply{Results: []wire.Result{wire.ResultPass}, Ticket: tickets[issuer]})
 	}
