@@ -42,6 +42,8 @@ type fakeFleet struct {
 	fractured map[coin.ID]bool
 	// editReply, which may be nil, may change a reply, and drops it by returning false.
 	editReply func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool
+	// datagramsBlocked holds the servers that only TCP reaches.
+	datagramsBlocked quorum.Set
 	// requestCounts counts the transmissions by operation and server.
 	requestCounts [wire.OpCount][coin.MaxServers]int
 }
@@ -81,7 +83,10 @@ func (f *fakeFleet) Append(_ []Entry, done func(error)) {
 	}
 }
 
-func (f *fakeFleet) Send(_ coin.ServerIndex, packet []byte, _ bool) {
+func (f *fakeFleet) Send(server coin.ServerIndex, packet []byte, useStream bool) {
+	if !useStream && f.datagramsBlocked.Has(server) {
+		return
+	}
 	for envelope := range wire.ParseEnvelopes(packet) {
 		header, _ := channel.ParseHeader(envelope.Frame)
 		number := f.client.config.Seed.DeriveNumber(coin.Version{Coin: header.KeyCoin, Generation: 1}, envelope.Server)

@@ -47,6 +47,9 @@ type transfer struct {
 
 	undecidedCount int
 	passCount      int
+	// earlyEndCount counts the passes that ended in place of a retransmission. As many
+	// transmissions as an exchange makes before it uses TCP move the next pass to TCP.
+	earlyEndCount int
 	// pass is the current exchange; previousPass still accepts late replies.
 	pass, previousPass *exchange
 	// passAnswered holds the servers that answered the current pass before the last outcome, and answered those that ever did.
@@ -110,7 +113,12 @@ func (t *transfer) runPass() {
 	// A retransmission reaches only the silent servers of this pass. Without a quorum,
 	// the next pass must ask those that were recovering or left out.
 	pass.endsAtTimeout = func() bool {
-		return t.undecidedCount > 0 && t.passAnswered.Len() < c.size.Quorum() && (servers != c.size.All() || pass.replied.Len() >= c.size.Quorum())
+		hasOthersToAsk := servers != c.size.All() || pass.replied.Len() >= c.size.Quorum()
+		if t.undecidedCount == 0 || t.passAnswered.Len() >= c.size.Quorum() || !hasOthersToAsk {
+			return false
+		}
+		t.earlyEndCount++
+		return true
 	}
 	if t.passCount == 0 {
 		pass.timeout += firstPassTimeout
@@ -121,7 +129,7 @@ func (t *transfer) runPass() {
 		t.finish()
 		return
 	}
-	pass.start(path{})
+	pass.start(path{useStream: t.earlyEndCount%defaultSendCount == defaultSendCount-1})
 }
 
 // addRequests adds the ballots for server to pass, split into datagrams if they are few.

@@ -72,3 +72,17 @@ func TestSilentServerOfTheSecondPassDoesNotDelayAPayment(t *testing.T) {
 	f.runFor(1500 * time.Millisecond)
 	f.requireOwnedCount(2)
 }
+
+func TestPassesThatEndEarlyStillTryTCP(t *testing.T) {
+	f := startFakeFleet(t, 1)
+	f.datagramsBlocked = f.client.size.All().Select(f.client.size.Quorum()-1, f.client.size.Quorum())
+	f.editReply = func(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply) bool {
+		if server == 0 {
+			*reply = wire.Reply{Op: reply.Op, Status: wire.StatusRecovering}
+		}
+		return true
+	}
+	f.receiveCoin(firstReceivedCoin)
+	f.runFor(5 * time.Second)
+	f.requireOwnedCount(2)
+}
