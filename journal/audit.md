@@ -210,3 +210,86 @@ Left as it is, all reasoned from the code:
 - A start syncs a copied data directory, but not its entry in the parent directory. Losing that entry is a wipe.
 
 After the last product change (587bf26), `races`, `backlog` and the three workloads in `cmd/lodestone-audit/testdata` were recorded once more. The checker found no violation.
+
+## Changes since release 0c35e4b
+
+A fifth model, which wrote none of the product, read its changes up to e300608. It found no wrong result and no unbounded queue.
+
+| Subject | Finding |
+|---|---|
+| Skipped tag | A report of a later generation is classified alike under any tag. |
+| Skipped `decide` | It could delay the rejection of an invalid offer by one pass (reasoned). 2ef3023 removed it. |
+| Payment window | Still bounded: 8 transfers, or the window if that is larger. |
+| Coordinators | Their queues hold about half a second of votes, and batches expire after a second. Without any coordinator, votes wait a second for the background query. |
+| Ballot timeout | The limit of 4 s left a delay. A pass with fewer than 13 `ok` replies sent all four transmissions to one silent server while the other 24 served; five traced payments of `fault-sequence` all did. On the scripted fleet, that delayed a save by 9, 15 and 18 s at round trips of 0.1, 0.5 and 1.5 s; with 2ef3023, by 0.3, 1.1 and 3.1 s. |
+| Early end of a pass (2ef3023) | Such a pass never reaches its TCP retransmission. On the scripted fleet with one server recovering, 12 serving, and 12 that only TCP reaches, a payment took 5 s before that commit, and was not saved in 10 minutes with it. With e300608 it takes 2 s. |
+| `late_fix_replies` | It was 835,683 where `fixes_of_unproven_age` was 0, because it dated a retry by the first attempt's tickets. 1440a7a fixed that. |
+
+### Mixed releases
+
+Real processes on loopback, 0c35e4b and 22ab41f, with either on servers 0 to 2 and the other on the rest. Wallets of both releases minted, paid each other,
+were refused a claimed payment, and repaired a restored server of each release.
+
+**A fleet is slow while its three first-ranked servers run the old release.** Each proposes a 25th of the votes, and no new server proposes any. One run
+each of `peak` with 5,000 wallets, 300,000 coins, 1,500 changes/s for 20 s and 30% respends, on 10 cores; all passed their checks.
+
+| Servers 0 to 2 | The others | p50, ms | p99, ms | Queries |
+|---|---|--:|--:|--:|
+| old | old | 15 | 48 | 3,606 |
+| new | old | 14 | 48 | 2,951 |
+| old | new | 51 | 147 | 49,813 |
+| new | new | 7 | 23 | 2,457 |
+
+### The checker's speed
+
+The records of the VM run were not examined. On local ones, nothing was superlinear: a wipe makes every coin a fixed one, so the final audit
+alone has 300 million answers among 6 million coins. `encoding/json` took 53% of the CPU time, and files were judged in turn, each limited by one goroutine that
+applies the rules. The VM run's failed audit also repeated its questions, which these runs do not reproduce.
+
+| Checker | A wipe among 1.5 million coins, 2 files, 12 cores | `fault-sequence`, 8 files |
+|---|---|---|
+| 22ab41f | 43 s, 282 CPU seconds | 334 s, 2,392 CPU seconds, 20 cores |
+| With a decoder for the record's subset of JSON | 41 s, 149 | |
+| And several files at once | 24 and 27 s, 159 and 176 | 103 s, 1,310, 20 cores shared with other programs; [28 and 2 cores](../docs/promises.md#the-record-checker) |
+| And `GOGC=300`; not adopted, for 75% more memory | 24 and 23 s, 128 and 132 | |
+
+No rule changed. The old and the new checker gave identical output on these two records and on the seven small ones of 22ab41f. A fuzz test compares the decoder with `encoding/json`.
+
+### Records
+
+    lodestone-bench run --workload W --report R --record DIR && lodestone-audit DIR
+
+The seven small workloads ran once each at 22ab41f, 1440a7a and e300608, on 9 to 13 cores, some shared with a search.
+Every run passed the benchmark's checks and the checker, and no payment failed.
+
+| Workload | Commit | Saves | Contested | Accepted fixes | Rollback checks | Across a recovery | Coins audited | Violations |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `smoke` | e300608 | 4,424 | 12 | 2,031 | 1,043,447 | 2,032 | 30,000 | 0 |
+| `races` | e300608 | 35,354 | 320 | 66,138 | 5,587,164 | 875,197 | 40,000 | 0 |
+| `backlog` | e300608 | 95,351 | 0 | 70,142 | 22,290,003 | 97,108 | 600,000 | 0 |
+| `minimal-quorum` | e300608 | 8,352 | 417 | 43,487 | 2,399,855 | 194,622 | 6,000 | 0 |
+| `overlapping-faults` | e300608 | 8,940 | 379 | 35,768 | 1,849,012 | 469,797 | 4,000 | 0 |
+| `interrupted-catch-up` | e300608 | 36,353 | 412 | 84,305 | 14,468,928 | 317,387 | 400,000 | 0 |
+| `coordinator-faults` | e300608 | 28,909 | 1,370 | 36,212 | 3,627,379 | 144,765 | 30,000 | 0 |
+| `fault-sequence` | b5107fa | 1,156,140 | 902 | 6,623,568 | 643,814,230 | 43,693,718 | 6,000,000 | 0 |
+| `fault-sequence` | 1440a7a | 1,153,994 | 875 | 6,646,902 | 642,338,274 | 43,243,705 | 6,000,000 | 0 |
+
+`fault-sequence` ran with `--shards 8` on 28 cores, which it nearly saturated, after a 90 s run with the wipe alone had shown that they sustain this size.
+It did not run at e300608. The format cannot express a full disk or a one-way partition, and a `reboot` drops only unsynced file contents.
+The product at b5107fa is that of 22ab41f. Both runs saved all 422,168 payments and healed 246 to 247 s after the restore; the wipe's repair overlaps every fault.
+
+| From, s | Fault | Worst p99 of a second at b5107fa, s | At 1440a7a |
+|---|---|--:|--:|
+| 3 | Wipe of one server | 0.21 | 0.29 |
+| 62 | Reboot of one | 0.17 | 0.18 |
+| 78 | Reboot of six | 0.90 | 0.72 |
+| 100 | Restore, and a pause of 40 s from 2 s later | 0.09 | 0.21 |
+| 108 | Meanwhile, 400 ms per sync on one disk | 0.29 | 0.19 |
+| 120 | Meanwhile, two clocks stepped by an hour in opposite directions and back | 0.12 | 0.19 |
+| 142 | End of the pause | 0.35 | 0.20 |
+| 152 | 12 servers partitioned for 10 s; the wiped one is among the other 13 | 23.8 | 18.0 |
+| 200 | Reboot of all 25 for 3 s; the three sampled servers served 3 to 5 s later | 32.3 | 18.1 |
+| 240 | Kill and restart of each server in turn | 0.49 | 0.27 |
+
+The gaps between retransmissions in the traced payments of b5107fa, up to 12 s, exceed the product's limit and coincide across wallets, so the
+benchmark's timers were probably late too. The 18 s at 1440a7a were not traced.
