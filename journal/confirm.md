@@ -7,7 +7,7 @@ A payment is saved at 19 votes, but each server still needs a certificate of 13 
 | The wallet carries the certificate in a second round | Not built. It doubles a payment's 50 datagrams. An attestation that any server can verify is a vector of 25 MACs, 200 bytes, so 13 of them exceed a datagram unless the wallet splits them by receiver. A wallet that quits after the save also leaves the vote, so the servers need their own way anyway. |
 | Piggybacked on the coin's next request | Not built. A coin with a vote issues no tickets, so every coin at rest would be unrepairable. |
 | Queries only | Each server asks all 24 peers about each of its votes, 50 ms after it: 600 reports per coin. |
-| **Batches** | One coordinator per coin proposes, collects and forwards: 72 messages per batch. Queries remain for what this misses. |
+| **Batches** | A coordinator, at first one per coin, proposes, collects and forwards: 72 messages per batch. Queries remain for what this misses. |
 
 `experiments.patch` applies to commit a4701d7 and selects the variants of this page by `EXP=query`, `lazy` and `coord`.
 The workload is `peak` with 32,000 wallets and 2 million coins, for 8 s, with `--shards 8`, on a 32-core AMD EPYC VM.
@@ -34,3 +34,24 @@ aimed at that. They ran on b86f0aa, twice each, while the host withheld up to 40
 
 `lazy` showed no gain; probably the votes keep the log syncing anyway. `coord` may save a fifth, but these runs do not
 prove it, and one dead coordinator would send a quarter of all coins to the query path. It deserves a quiet measurement.
+
+## One coordinator
+
+With a coordinator per coin, each of 25 servers started a batch every 50 ms: 36,000 messages a second at any load, on all 600 links. Commit 91ff217
+has one coordinator, and so 1,440. They no longer linger. No server handles more confirmation messages than before.
+
+| Measure, 32 cores | 0c35e4b | With one coordinator |
+|---|---|---|
+| Busy cores at 4,000 changes/s; this change alone, without backups, switched within one run | 13.7, 14.2, 17.4 | 12.1, 13.2, 15.9 |
+| Server CPU of `peak`, s; 22ab41f | 345, 344; 254 while the host withheld CPU time | 289, 295, 296 |
+| Server CPU of `storm-tenth`, s; 1440a7a | 497, 484, 468 | 385, 383, 438 |
+| Heal of `storm-tenth`, s | 4.1, 4.1, 8.6 | 4.1, 4.0, 6.6 |
+
+The last two rows' third runs both lost CPU time to the host. The last three rows include the small changes of [payment-rate.md](payment-rate.md#a-second-attempt). The heal is paced by notices, and did not change.
+
+- **The cost of a failure** was the reason not to adopt it earlier: until heartbeats stop, every vote would take the query path, at 600 reports. Two backups now propose what remains
+  after 250 and 500 ms. Killing the coordinator at peak left p99 at 11.7 ms, against a quiet 14.3 ms.
+- **A restored server should not coordinate,** so fewer recoveries rank first. A server with fewer recoveries than its peers even after its restore still does.
+- **A mixed fleet is slow if the first three run the old code,** since each proposes only a 25th of the coins. At 1,500 changes/s on 10 cores, one run each, p99 was 147 ms with 49,813 queries, against 48 ms
+  with those three upgraded first and 23 ms with all upgraded. The changelog gives the order.
+- **Keeping a certificate for a ballot that arrives after it** was considered. At 36,000 changes/s that concerned 0.1% of votes, so it was not built.

@@ -59,7 +59,7 @@ One thread per server cuts the servers' CPU time from 170 s to 121 s when 25 sha
 
 None was kept. Only the removal of all three wallet syncs reaches half of etcd's p99, and each keeps a promise. Without the payer's, a crash lets an honest wallet hand out a coin twice. Without the intent's, a payee can own a coin that it does not know. Without the credit's, it can report one payment twice. The relay saves 42% of the wallets' datagrams and no server CPU time. One coordinator saves a fifth of that time; its cost when that server dies was not measured.
 
-## Result
+## First result
 
 Commit 71d02c9 and etcd 3.7.4 ran `peak` itself in turn, three times. A rate is sustained if p99 stays under 1 s for 15 s. The runs at 4,000/s had default flags.
 
@@ -77,3 +77,64 @@ Commit 71d02c9 and etcd 3.7.4 ran `peak` itself in turn, three times. A rate is 
 | p99 one step higher, ms | 1,971, not finished, 2,487 | 4,739, 2,268, 1,679 |
 
 The medians are 1.8 times etcd's rate and 0.85 times its p99, so both targets are missed. The p99 ranges overlap. With `GOMAXPROCS=8`, etcd did not sustain 24,000/s either (one run).
+
+## A second attempt
+
+These ran `peak` itself. At 4,000/s the variants were switched every 4 s within one run, and a figure is the median of three seconds.
+
+### The shared disk sets the latency
+
+| Writers of 400 bytes | `pwrite` and `fdatasync`: p50, ms | `O_DSYNC` | `O_DIRECT` | Both |
+|---|---|---|---|---|
+| 1 | 0.13 | 0.13 | 0.14 | 0.12 |
+| 8 | 0.42 | 0.38 | 0.44 | 0.43 |
+| 33 | 1.01 | 1.08 | 1.08 | 1.14 |
+
+The disk takes about 30,000 syncs a second, however they are made, and 25 servers that commit back to back keep it near that. So servers were made to commit less often.
+
+| p99 at 4,000/s, ms | Shared disk | Shared disk, another run | Data in memory |
+|---|---|---|---|
+| No pause | 12.6, 13.0, 14.2 | 12.1, 11.1, 20.3, 21.9 | 3.4, 5.3, 5.1 |
+| 1 ms after each commit | 9.7, 11.3, 10.2 | | |
+| 2 ms after each commit | 9.2, 12.3, 9.5 | 9.7, 9.1, 21.0, 32.7 | 5.4, 7.4, 6.4 |
+| Twice the commit's duration after it | 9.3, 11.1, 11.8 | | |
+| A commit at most every 2 ms (f132e2a) | | 8.3, 11.6, 21.8, 24.7 | 7.9, 6.7, 6.3 |
+| At most every 3 ms | | 9.3, 10.8, 32.1, 23.9 | 8.0, 7.2, 7.5 |
+
+The host withheld CPU time in the second half of the other run. **Rejected:** a pause would bring this benchmark to about 0.6 times etcd's p99, but a deployed server has a disk of its own,
+where it only adds 1.5 to 2.5 ms to the median. A payment window of 6, a linger of 60 or 100 ms, and syncing only for a waiting message gained nothing.
+
+### Saturation
+
+Overload always began 5 s into the load, when the payers start to check for claims. Those checks are about two fifths of all requests.
+
+| Change | p99, s; one run per figure | Kept |
+|---|---|---|
+| Full transfers exceed the window, up to 8 | at 40,000/s, 2.9 to 2.2; at 48,000/s, 9.2 to 3.8 and 6.6 to 3.9 | 50f7959 |
+| A transfer's secrets are derived outside the wallet's lock | at 40,000/s, 2.2 to 2.2; at 48,000/s, 8.4 to 9.2 and 7.2 to 6.6 | no |
+| The benchmark touches its wallets' heap before the load | at 40,000/s, 1.9 to 0.7 | no: it changes the benchmark, not the product |
+| 12 threads for each wallet process | at 36,000/s, 4.7 to 4.2 | no |
+| No tag for a coin that all reports have passed; prefetched proposals and queries; 4-byte keys for votes | not measured alone; each was 1 to 5% of a profile | 5ada778, 1488ce3 |
+| No decision on a vote below a fast quorum | not measured alone | no: it could delay the rejection of an invalid offer |
+
+**Wrong guess: that queries started the collapse.** They were up to a seventh of the servers' time, but counters showed them for about 1% of votes. The largest merchant's lock was
+the serial section: 219 s of waiting in 4 s, against 3 s in a process without a large merchant. Page faults on the benchmark's growing heap were 17% of the wallets' time.
+
+| In turn on one host | 0c35e4b | 22ab41f | etcd |
+|---|---|---|---|
+| Sustained changes/s | 32,000, 44,000, 44,000 | 44,000, 48,000, 48,000 | 20,000, 20,000, 20,000 |
+| p99 at 44,000/s, ms | not run, 608, 316 | 139, 137, 126 | |
+| p99 at 4,000/s, ms | 1,674, 28.9, 13.8 | 13.0, 13.3, 14.6 | 16.9, 14.1, 17.5 |
+
+The host withheld 3,200 CPU seconds in the first run of 0c35e4b. Its other two runs already had 2.2 times etcd's rate, so the host, more than these changes, explains the rise from 1.8.
+
+### On other hosts
+
+At 1440a7a, 44,000/s had a p99 of 4.0, 16.4 and 1.6 s, the first with little CPU time withheld. A regression was suspected, so both ends ran in turn on a third host:
+
+| p99 at 44,000/s, ms | | | | |
+|---|---|---|---|---|
+| 22ab41f | 12,651 | 1,244 | 92 | 132 |
+| e300608 | 1,693 | 1,840 | 129 | 114 |
+
+They moved together. etcd did not run on those two hosts.

@@ -92,4 +92,19 @@ The client tests' scripted fleet isolates the backoff. One payment starts 0.05 t
 | The same, 4818118 | 6.0 | 7.9 | 17.5 | 14.1 | 26.0 |
 | The same, with a vote's timeout doubling only up to 4 s | 5.5 | 6.0 | 6.0 | 6.0 | 6.7 |
 
-The longest payment took 42 s without that limit and 23 s with it. The limit was not adopted: it retransmits more to an overloaded fleet, and its effect on `throughput` is not measured.
+The longest payment took 42 s without that limit and 23 s with it. The limit was not adopted at first, since it retransmits more to an overloaded fleet.
+
+## Shorter retries
+
+The limit of 4 s was adopted in 4c26a21, with one change: it never lowers the first timeout, which includes twice the round trip. An overloaded wallet therefore still waits longer than its replies take.
+
+**Wrong guess: that the backoff was the whole delay.** With the limit, a recorded fault sequence ([audit.md](audit.md)) still had payments of 24 s in the partition and 32 s in the reboot. In five traced payments, a pass had fewer
+than 13 useful replies, because the servers were recovering or had been left out. It then retransmitted four times to its one silent server, while the other 24 served.
+
+| Scripted fleet with one silent server | Delay after the others serve, s, at round trips of 0.1, 0.5 and 1.5 s | Fault sequence: partition, reboot, s |
+|---|---|---|
+| 22ab41f | 8.9, 14.6, 18.4 | 23.8, 32.3 |
+| Such a pass ends at its first timeout (2ef3023) | 0.3, 1.1, 3.1 | 18.0, 18.1 |
+
+That change lost the fallback to TCP, which is a pass's fourth transmission: with one server recovering and UDP blocked to 12, a payment never ended. Since e300608 the pass after three such ends starts over TCP, and that
+payment takes 1.9 s. The remaining 18 s include the outages themselves, and are not traced.
