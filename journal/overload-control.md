@@ -85,3 +85,13 @@ A ping does not wait in the queues inside a slow target: windows reached 2,048 f
 The script had two faults. It counted one second before the first wallet woke. And the throttled target shared its core with the wallets and its peers,
 so that it got almost no CPU while they were busy: one pair of runs gave 9,300 coins/s with the shared core, and 16,300 without.
 Earlier goodput figures are not comparable with later ones.
+
+## Goodput at f1d1c11
+
+`measure_goodput.py` on 8 cores of a busy machine; no ticket expired.
+
+| `WAKE_SECONDS` | `NICENESS` | Offered over capacity | Goodput, coins/s | Share of the peak |
+|---|---|---|---|---|
+| 4 | 12 | 0.9 | 11,400, 11,200, 11,500 | |
+| 0.8 | 12 | 5 | 13,100, 12,500, 15,200 | The median is the peak. |
+| 0.5 | 12 | 7 | 12,400, 12,400, 14,700 | 95%, 95%, 112% |

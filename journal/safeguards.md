@@ -5,7 +5,7 @@ safeguard at a time by editing the source in a build overlay, so the product has
 tests and seeds 0 to 1,999, the same as CI. The edits are in `internal/simulator/safeguards/table.go`.
 
 Of 73 removals, 72 are noticed: 57 as a broken invariant, 6 as a failure to converge, and 9 only because a scenario did not
-reach the state that it expects. Five of the 72 are noticed by a generated seed alone.
+reach the state that it expects. Five of the 72 are noticed by a generated seed alone. All 73 ran again at 1440a7a, and the same one went unnoticed.
 
 The last column gives each row's commit. All 70 removals of commit ff79a72 ran there. At e7e4623 the control and 11 removals
 ran: the three new ones, the three whose entry or trace changed, and the five that depend on a seed. That commit adds a trace,
