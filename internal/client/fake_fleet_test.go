@@ -149,10 +149,14 @@ func (f *fakeFleet) runFor(duration time.Duration) {
 	f.now = deadline
 }
 
+// buildOffers returns a payment of one coin, with spend tokens that a fakeFleet does not check.
+func buildOffers(id coin.ID, generation coin.Generation) []Offer {
+	return []Offer{{Version: coin.Version{Coin: id, Generation: generation}, Tokens: make([]coin.SpendToken, coin.MaxServers)}}
+}
+
 // receiveCoin starts a payment of generation 1 of coin id to the wallet.
 func (f *fakeFleet) receiveCoin(id coin.ID) {
-	offer := Offer{Version: coin.Version{Coin: id, Generation: 1}, Tokens: make([]coin.SpendToken, coin.MaxServers)}
-	f.client.Receive([]Offer{offer}, 0, 0, func([]TransferResult, error) {})
+	f.client.Receive(buildOffers(id, 1), 0, 0, func([]TransferResult, error) {})
 }
 
 // recoverTarget gives fakeTarget a new incarnation that lacks the ANs of coins 1 to lastID.

@@ -12,8 +12,7 @@ import (
 
 // receiveInto starts a payment of coin id, and stores its outcome in outcomes when the operation ends.
 func (f *fakeFleet) receiveInto(outcomes map[coin.ID]Outcome, id coin.ID, timeout time.Duration) {
-	offer := Offer{Version: coin.Version{Coin: id, Generation: 1}, Tokens: make([]coin.SpendToken, coin.MaxServers)}
-	f.client.Receive([]Offer{offer}, 0, timeout, func(results []TransferResult, err error) {
+	f.client.Receive(buildOffers(id, 1), 0, timeout, func(results []TransferResult, err error) {
 		if err != nil || len(results) != 1 {
 			f.t.Fatalf("Receive of coin %d returned %v, %v, expected one result", id, results, err)
 		}

@@ -62,7 +62,7 @@ func TestTwoGenerationsOfOneCoinDoNotShareATransfer(t *testing.T) {
 	f := startFakeFleet(t, 1)
 	f.receiveBurst(fakeWindow)
 	f.receiveCoin(1)
-	f.client.Receive([]Offer{{Version: coin.Version{Coin: 1, Generation: 3}, Tokens: make([]coin.SpendToken, coin.MaxServers)}}, 0, 0, func([]TransferResult, error) {})
+	f.client.Receive(buildOffers(1, 3), 0, 0, func([]TransferResult, error) {})
 	f.runFor(2 * fakeRoundTrip)
 	f.requireRequestCount(wire.OpVote, (fakeWindow+2)*coin.MaxServers)
 }
