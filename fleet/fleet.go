@@ -16,8 +16,8 @@ import (
 
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // ServerCount is the number of servers in every fleet.

@@ -15,8 +15,8 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/channel"
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 	"example.com/lodestone/wallet"
 )

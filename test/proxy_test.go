@@ -9,7 +9,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/channel"
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/serverdir"
 	"example.com/lodestone/internal/transport"
 	"example.com/lodestone/internal/wire"

@@ -12,8 +12,9 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/channel"
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/transport"
 	"example.com/lodestone/internal/wire"
 )
@@ -170,7 +171,7 @@ func (f *testFleet) collectTickets(issuers []int, target int, o ownership) []wir
 	var tickets []wire.Ticket
 	for _, issuer := range issuers {
 		reply := f.requestTicket(issuer, target, o)
-		if reply.Results[0] != wire.ResultPass {
+		if reply.Results[0] != replica.ResultPass {
 			f.t.Fatalf("ticket request to server %d: result = %s, expected pass", issuer, reply.Results[0])
 		}
 		tickets = append(tickets, reply.Ticket)
@@ -183,16 +184,16 @@ func buildFix(target int, o ownership, tickets []wire.Ticket) wire.Request {
 }
 
 // checkFix sends a fix and checks its result, and that only a successful one changes the target.
-func (f *testFleet) checkFix(name string, target int, o ownership, tickets []wire.Ticket, expected wire.Result) {
+func (f *testFleet) checkFix(name string, target int, o ownership, tickets []wire.Ticket, expected replica.Result) {
 	f.t.Helper()
 	before := f.getReport(target, o.Coin)
 	if actual := f.sendRequest(target, buildFix(target, o, tickets)).Results[0]; actual != expected {
 		f.t.Fatalf("fix with %s: result = %s, expected %s", name, actual, expected)
 	}
-	if after := f.getReport(target, o.Coin); expected != wire.ResultPass && after != before {
+	if after := f.getReport(target, o.Coin); expected != replica.ResultPass && after != before {
 		f.t.Fatalf("the refused fix with %s changed the target from %+v to %+v", name, before, after)
 	}
-	if isPassing := f.isPassing(target, o); isPassing != (expected == wire.ResultPass) {
+	if isPassing := f.isPassing(target, o); isPassing != (expected == replica.ResultPass) {
 		f.t.Fatalf("after the fix with %s: passes on the target = %t", name, isPassing)
 	}
 }

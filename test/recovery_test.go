@@ -10,7 +10,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
-	"example.com/lodestone/internal/wire"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/wallet"
 )
 
@@ -69,7 +69,7 @@ func TestRepairAfterRollback(t *testing.T) {
 			}
 
 			payee.repairCoins()
-			if fixCount := f.getStatus(target).Counters.FixResults[wire.ResultPass]; fixCount < coinCount {
+			if fixCount := f.getStatus(target).Counters.FixResults[replica.ResultPass]; fixCount < coinCount {
 				t.Errorf("the target applied %d fixes, expected at least %d", fixCount, coinCount)
 			}
 			payer.cancelPayments(coinCount, wallet.OutcomeTaken)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"testing"
 
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/wire"
 	"example.com/lodestone/wallet"
@@ -92,7 +93,7 @@ func TestCoinSpentDuringItsRepair(t *testing.T) {
 	heldFix := f.waitForMessage(payerProxy, "fix request", isFixRequest)
 
 	payee.receiveWithoutServer(payeeProxy, payment, target)
-	f.checkFix("the held tickets", target, spent[0], heldFix.request.Tickets, wire.ResultTicketRefused)
+	f.checkFix("the held tickets", target, spent[0], heldFix.request.Tickets, replica.ResultTicketRefused)
 	payerProxy.setFilter(nil)
 	requireNoError(t, <-repairResult)
 	if report.Fixed != 0 || report.Claimed != 1 {
@@ -114,9 +115,9 @@ func TestPausedIssuersDoNotDelayAFix(t *testing.T) {
 	// SIGSTOP takes effect some time after it is sent.
 	f.waitForStatus(target, "no heartbeat from servers 0 to 10", func(s server.Status) bool { return s.LivePeers&(1<<11-1) == 0 })
 
-	timeoutCountBefore := f.getStatus(target).Counters.FixResults[wire.ResultIssuerTimeout]
+	timeoutCountBefore := f.getStatus(target).Counters.FixResults[replica.ResultIssuerTimeout]
 	hasTimeout := func(s server.Status) bool {
-		return s.Counters.FixResults[wire.ResultIssuerTimeout] > timeoutCountBefore
+		return s.Counters.FixResults[replica.ResultIssuerTimeout] > timeoutCountBefore
 	}
 	_, frame := f.sealRequest(target, buildFix(target, coins[0], insufficientTickets))
 	connection := f.dialServer(target)
@@ -125,7 +126,7 @@ func TestPausedIssuersDoNotDelayAFix(t *testing.T) {
 	requireNoError(t, err)
 	f.waitForStatus(target, "a pending fix", func(s server.Status) bool { return s.PendingFixes > 0 })
 
-	f.checkFix("11 of 24 issuers paused", target, coins[1], allTickets, wire.ResultPass)
+	f.checkFix("11 of 24 issuers paused", target, coins[1], allTickets, replica.ResultPass)
 	if hasTimeout(f.getStatus(target)) {
 		t.Error("the fix completed only after the timeout of the paused issuers")
 	}

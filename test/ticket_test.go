@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -25,12 +26,12 @@ func TestExpiredTicketsAreRefused(t *testing.T) {
 	issued := time.Now()
 
 	time.Sleep(15 * time.Second)
-	f.checkFix("tickets of 15 s", fixTarget, coins[1], controlTickets, wire.ResultPass)
+	f.checkFix("tickets of 15 s", fixTarget, coins[1], controlTickets, replica.ResultPass)
 	time.Sleep(time.Until(issued.Add(30 * time.Second)))
-	f.checkFix("13 expired tickets", fixTarget, coins[0], oldTickets, wire.ResultTicketExpired)
+	f.checkFix("13 expired tickets", fixTarget, coins[0], oldTickets, replica.ResultTicketExpired)
 	newTickets := f.collectTickets(ticketIssuers, fixTarget, coins[0])
-	f.checkFix("12 new tickets and an expired one", fixTarget, coins[0], slices.Concat(newTickets[:12], oldTickets[12:]), wire.ResultTicketExpired)
-	f.checkFix("13 new tickets", fixTarget, coins[0], newTickets, wire.ResultPass)
+	f.checkFix("12 new tickets and an expired one", fixTarget, coins[0], slices.Concat(newTickets[:12], oldTickets[12:]), replica.ResultTicketExpired)
+	f.checkFix("13 new tickets", fixTarget, coins[0], newTickets, replica.ResultPass)
 }
 
 // Each set differs from a valid one in a single ticket, or in the claimed owner.
@@ -56,17 +57,17 @@ func TestInvalidTicketsAreRefused(t *testing.T) {
 		"another coin's ticket":    f.collectTickets([]int{12}, fixTarget, coins[1]),
 		"another target's ticket":  f.collectTickets([]int{12}, fixTarget-1, owned),
 	} {
-		f.checkFix("12 tickets and "+name, fixTarget, owned, slices.Concat(valid[:12], additional), wire.ResultTooFewTickets)
+		f.checkFix("12 tickets and "+name, fixTarget, owned, slices.Concat(valid[:12], additional), replica.ResultTooFewTickets)
 	}
 	stranger := ownership{owned.Version, &coin.Seed{1}}
-	f.checkFix("a stranger's AN", fixTarget, stranger, valid, wire.ResultTooFewTickets)
-	f.checkFix("a later generation", fixTarget, ownership{owned.Next(), owned.seed}, valid, wire.ResultTooFewTickets)
-	if result := f.requestTicket(0, fixTarget, stranger).Results[0]; result != wire.ResultBadProof {
+	f.checkFix("a stranger's AN", fixTarget, stranger, valid, replica.ResultTooFewTickets)
+	f.checkFix("a later generation", fixTarget, ownership{owned.Next(), owned.seed}, valid, replica.ResultTooFewTickets)
+	if result := f.requestTicket(0, fixTarget, stranger).Results[0]; result != replica.ResultBadProof {
 		t.Errorf("a stranger's ticket request: result = %s, expected bad_proof", result)
 	}
 
-	f.checkFix("13 valid tickets", fixTarget, owned, valid, wire.ResultPass)
-	f.checkFix("the same tickets again", fixTarget, owned, valid, wire.ResultPass)
+	f.checkFix("13 valid tickets", fixTarget, owned, valid, replica.ResultPass)
+	f.checkFix("the same tickets again", fixTarget, owned, valid, replica.ResultPass)
 }
 
 func TestPreviousOwnersTicketsAreRefused(t *testing.T) {
@@ -77,13 +78,13 @@ func TestPreviousOwnersTicketsAreRefused(t *testing.T) {
 	payee, p := f.newProxiedWallet()
 	payee.receiveWithoutServer(p, payer.sendCoins(1), fixTarget)
 
-	f.checkFix("the previous owner's tickets", fixTarget, spent, tickets, wire.ResultTicketRefused)
-	f.checkFix("those tickets and the new owner's AN", fixTarget, payee.listOwnedCoins()[0], tickets, wire.ResultTooFewTickets)
-	if result := f.requestTicket(0, fixTarget, spent).Results[0]; result != wire.ResultSuperseded {
+	f.checkFix("the previous owner's tickets", fixTarget, spent, tickets, replica.ResultTicketRefused)
+	f.checkFix("those tickets and the new owner's AN", fixTarget, payee.listOwnedCoins()[0], tickets, replica.ResultTooFewTickets)
+	if result := f.requestTicket(0, fixTarget, spent).Results[0]; result != replica.ResultSuperseded {
 		t.Errorf("the previous owner's ticket request: result = %s, expected superseded", result)
 	}
 	payee.repairCoins()
-	f.checkFix("the previous owner's tickets after the repair", fixTarget, spent, tickets, wire.ResultTicketRefused)
+	f.checkFix("the previous owner's tickets after the repair", fixTarget, spent, tickets, replica.ResultTicketRefused)
 }
 
 func TestRestartOrRecoveryVoidsTickets(t *testing.T) {
@@ -94,13 +95,13 @@ func TestRestartOrRecoveryVoidsTickets(t *testing.T) {
 	tickets := f.collectTickets(ticketIssuers, fixTarget, owned)
 	f.killServers(0)
 	f.startServers()
-	f.checkFix("a restarted issuer's ticket", fixTarget, owned, tickets, wire.ResultTooFewTickets)
+	f.checkFix("a restarted issuer's ticket", fixTarget, owned, tickets, replica.ResultTooFewTickets)
 
 	// Server 20 is neither an issuer nor the target; its recovery only changes the epoch.
 	tickets = f.collectTickets(ticketIssuers, fixTarget, owned)
 	f.killServers(20)
 	prepareWipe(f, 20)()
 	f.startServers()
-	f.checkFix("tickets of an earlier epoch", fixTarget, owned, tickets, wire.ResultTooFewTickets)
-	f.checkFix("new tickets", fixTarget, owned, f.collectTickets(ticketIssuers, fixTarget, owned), wire.ResultPass)
+	f.checkFix("tickets of an earlier epoch", fixTarget, owned, tickets, replica.ResultTooFewTickets)
+	f.checkFix("new tickets", fixTarget, owned, f.collectTickets(ticketIssuers, fixTarget, owned), replica.ResultPass)
 }

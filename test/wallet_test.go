@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestone/fleet"
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/wallet"
 )

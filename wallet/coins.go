@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // CoinID identifies a coin within one fleet. Every coin is worth 1.
@@ -89,7 +89,7 @@ func (w *Wallet) Coins(query CoinQuery) (CoinPage, error) {
 	}
 	holdings, next := w.client.ListHoldings(coin.ID(query.From), query.Limit, states...)
 	for _, holding := range holdings {
-		page.Coins = append(page.Coins, Coin{CoinID(holding.Coin), uint32(holding.Generation), coinStates[holding.State], listServers(holding.Suspects)})
+		page.Coins = append(page.Coins, Coin{CoinID(holding.Coin), uint32(holding.Generation), coinStates[holding.State], listServers(holding.UnconfirmedServers)})
 	}
 	page.Next = CoinID(next)
 	return page, nil

@@ -9,7 +9,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/transport"
 	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/internal/wire"

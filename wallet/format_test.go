@@ -12,7 +12,7 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/armor"
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 func readGoldenFile(t testing.TB, name string) []byte {

@@ -10,7 +10,7 @@ import (
 	"math"
 
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/walletstore"
 )

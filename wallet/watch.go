@@ -11,7 +11,7 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/armor"
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 const (

@@ -13,10 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/lodestone/internal/bench/control"
-	"example.com/lodestone/internal/bench/report"
-	"example.com/lodestone/internal/bench/workload"
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/verify/bench/control"
+	"example.com/lodestone/internal/verify/bench/report"
+	"example.com/lodestone/internal/verify/bench/workload"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/lodestone/internal/bench/report"
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/verify/bench/report"
 )
 
 // mainVariable makes the test binary, and the processes that it starts, run main.

@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/fleet"
-	"example.com/lodestone/internal/bench/servers"
-	"example.com/lodestone/internal/bench/wallets"
-	"example.com/lodestone/internal/bench/workload"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/daemon"
+	"example.com/lodestone/internal/verify/bench/servers"
+	"example.com/lodestone/internal/verify/bench/wallets"
+	"example.com/lodestone/internal/verify/bench/workload"
 )
 
 // newRoleCommand returns a command with the flags of every role. It creates both directories before run.

@@ -18,9 +18,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/fleet"
-	"example.com/lodestone/internal/bench/servers"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/localfleet"
+	"example.com/lodestone/internal/verify/bench/servers"
 )
 
 const (

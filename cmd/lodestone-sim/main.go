@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/internal/cli"
-	"example.com/lodestone/internal/simulator"
+	"example.com/lodestone/internal/verify/simulator"
 )
 
 // heapLimit is the heap size at which the garbage collector runs. A schedule
@@ -103,5 +103,5 @@ func findSchedule(name string) (*simulator.Schedule, error) {
 	if index := slices.IndexFunc(traces, func(trace simulator.Schedule) bool { return trace.Name == name }); index >= 0 {
 		return &traces[index], nil
 	}
-	return nil, fmt.Errorf("%.40q is neither a seed nor the name of a trace; internal/simulator/traces*.go holds the traces", name)
+	return nil, fmt.Errorf("%.40q is neither a seed nor the name of a trace; internal/verify/simulator/traces*.go holds the traces", name)
 }

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 const (
@@ -84,8 +84,8 @@ func (c *Client) Start(discover bool) {
 	b.isStarted, b.auditAt = true, c.now()+c.addJitter(auditInterval)
 	startTransfers(c.planTransfers(slices.DeleteFunc(c.ledger.listIntents(), func(pending *intent) bool { return pending.transfer != nil })))
 	targets := b.unchecked
-	for _, suspects := range c.ledger.suspects {
-		targets |= suspects
+	for _, unconfirmedServers := range c.ledger.unconfirmedServers {
+		targets |= unconfirmedServers
 	}
 	for server := range (targets & c.size.All()).Members() {
 		c.scheduleRepair(server, confirmDelay)
@@ -178,8 +178,8 @@ func (c *Client) repairNow(server coin.ServerIndex, wasDeferred bool) {
 // listSuspectCoins returns the coins that have server as a suspect.
 func (c *Client) listSuspectCoins(server coin.ServerIndex) []coin.ID {
 	var ids []coin.ID
-	for id, suspects := range c.ledger.suspects {
-		if suspects.Has(server) {
+	for id, unconfirmedServers := range c.ledger.unconfirmedServers {
+		if unconfirmedServers.Has(server) {
 			ids = append(ids, id)
 		}
 	}
@@ -229,7 +229,7 @@ func (c *Client) suspectUnswept(server coin.ServerIndex, swept []coin.Version, i
 			swept = swept[1:]
 		}
 		if isSwept := len(swept) > 0 && swept[0] == version; !isSwept && !c.background.isDeliveredAt(version, server, incarnations) {
-			entries = c.ledger.appendSuspectChange(entries, version, server, true)
+			entries = c.ledger.appendUnconfirmedChange(entries, version, server, true)
 		}
 	}
 	c.commit(entries, nil)
@@ -256,7 +256,7 @@ func (c *Client) continueRepair(server coin.ServerIndex, r *repairer, last *swee
 		delete(b.repairers, server)
 		return
 	}
-	if !b.unchecked.Has(server) && !slices.ContainsFunc(last.coins, func(v coin.Version) bool { return c.ledger.suspects[v.Coin].Has(server) }) {
+	if !b.unchecked.Has(server) && !slices.ContainsFunc(last.coins, func(v coin.Version) bool { return c.ledger.unconfirmedServers[v.Coin].Has(server) }) {
 		r.failureCount = 0
 		c.scheduleSweep(server, r, confirmDelay)
 		return

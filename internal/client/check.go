@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -112,11 +112,11 @@ func (c *Client) storeStatuses(statuses []CoinStatus, then func()) {
 		if _, isHeld := c.ledger.find(status.Version); !isHeld || status.Health == HealthPending {
 			continue
 		}
-		previous := c.ledger.suspects[status.Coin]
+		previous := c.ledger.unconfirmedServers[status.Coin]
 		if status.Health == HealthSpent {
 			entries = append(entries, Entry{Kind: EntrySpent, Version: status.Version})
-		} else if suspects := previous | status.findFailingServers(); suspects != previous {
-			entries, failing = append(entries, Entry{Kind: EntrySuspects, Version: status.Version, Suspects: suspects}), failing|suspects
+		} else if unconfirmedServers := previous | status.findFailingServers(); unconfirmedServers != previous {
+			entries, failing = append(entries, Entry{Kind: EntryUnconfirmed, Version: status.Version, UnconfirmedServers: unconfirmedServers}), failing|unconfirmedServers
 		}
 	}
 	c.commit(entries, then)

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/channel"
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // Errors of operations.

@@ -1,8 +1,8 @@
 package client
 
 import (
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // EntryKind is the type of an Entry. The values are part of the wallet's stored format.
@@ -14,7 +14,7 @@ const (
 	// EntryIntent starts a transfer of Version to this wallet. It has Tokens, or
 	// MintSignature for generation 0, or neither for a self-transfer.
 	EntryIntent EntryKind = iota + 1
-	// EntrySaved makes Version owned, with Suspects, and ends the intent that created it, if any.
+	// EntrySaved makes Version owned, with UnconfirmedServers, and ends the intent that created it, if any.
 	EntrySaved
 	// EntryRejected ends the intent for Version without a coin.
 	EntryRejected
@@ -22,8 +22,8 @@ const (
 	EntrySent
 	// EntrySpent records that a quorum holds a later owner than Version.
 	EntrySpent
-	// EntrySuspects replaces the Suspects of Version.
-	EntrySuspects
+	// EntryUnconfirmed replaces the UnconfirmedServers of Version.
+	EntryUnconfirmed
 	// EntryChecked records that every coin was checked on Server at its Incarnations count.
 	EntryChecked
 )
@@ -33,8 +33,8 @@ const (
 type Entry struct {
 	Kind    EntryKind
 	Version coin.Version
-	// Suspects holds the servers on which the coin is not known to pass.
-	Suspects quorum.Set
+	// UnconfirmedServers holds the servers on which the coin is not known to pass.
+	UnconfirmedServers quorum.Set
 	// Reference is the caller's label for the operation. EntrySaved and
 	// EntryRejected repeat the Reference of their intent.
 	Reference     uint64

@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -180,7 +180,7 @@ func (c *Client) chooseServers(candidates quorum.Set, count int) quorum.Set {
 }
 
 // findLargestEpoch returns the largest subset of servers that share an element of epochs.
-func findLargestEpoch(servers quorum.Set, epochs *[coin.MaxServers]wire.Epoch) quorum.Set {
+func findLargestEpoch(servers quorum.Set, epochs *[coin.MaxServers]quorum.Epoch) quorum.Set {
 	var largest quorum.Set
 	for servers.Len() > largest.Len() {
 		var same quorum.Set

@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/channel"
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -122,7 +123,7 @@ func (f *fakeFleet) buildNotice() *wire.Notice {
 func (f *fakeFleet) buildReply(server coin.ServerIndex, request *wire.Request) *wire.Reply {
 	reply := &wire.Reply{
 		Op: request.Op, Incarnations: f.incarnations[server], HasSlot: true, Notice: f.buildNotice(),
-		TargetIncarnations: f.incarnations[request.Target], Results: make([]wire.Result, len(request.Coins)),
+		TargetIncarnations: f.incarnations[request.Target], Results: make([]replica.Result, len(request.Coins)),
 	}
 	for index, version := range request.Coins {
 		switch {
@@ -131,7 +132,7 @@ func (f *fakeFleet) buildReply(server coin.ServerIndex, request *wire.Request) *
 			tag := ballot.Path.ComputeRoot(version.Next(), server, ballot.Number.DeriveToken())
 			reply.Reports = append(reply.Reports, quorum.Report{Record: quorum.Record{Generation: version.Generation}, HasNumber: true, HasVote: true, Vote: tag})
 		case f.fractured[version.Coin] && (request.Op == wire.OpAdmit && server == fakeTarget || request.Op == wire.OpLookup && request.Target == fakeTarget):
-			reply.Results[index] = wire.ResultNoNumber
+			reply.Results[index] = replica.ResultNoNumber
 		default:
 		}
 	}

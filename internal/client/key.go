@@ -1,6 +1,6 @@
 package client
 
-import "example.com/lodestone/internal/coin"
+import "example.com/lodestone/internal/protocol/coin"
 
 const (
 	// maxKeyMisses is the number of unknown-key hints after which requests to a server use its public key.
@@ -31,7 +31,7 @@ func (c *Client) chooseKeyCoin(server coin.ServerIndex) (coin.Version, bool) {
 		return coin.Version{Coin: id, Generation: l.holdings[id].generation}, true
 	}
 	for _, id := range l.order[:min(len(l.order), maxKeyCandidates)] {
-		if held, ok := l.holdings[id]; ok && held.getState() == StateOwned && !l.suspects[id].Has(server) {
+		if held, ok := l.holdings[id]; ok && held.getState() == StateOwned && !l.unconfirmedServers[id].Has(server) {
 			return coin.Version{Coin: id, Generation: held.generation}, true
 		}
 	}
@@ -44,7 +44,7 @@ func (c *Client) noteKeyMiss(server coin.ServerIndex, keyCoin coin.Version) {
 	if id, ok := c.keys.preferred[server]; ok && id == keyCoin.Coin {
 		delete(c.keys.preferred, server)
 	}
-	if entries := c.ledger.appendSuspectChange(nil, keyCoin, server, true); entries != nil {
+	if entries := c.ledger.appendUnconfirmedChange(nil, keyCoin, server, true); entries != nil {
 		c.keys.misses[server] = min(c.keys.misses[server]+1, maxKeyMisses)
 		c.commit(entries, nil)
 		if c.background.deferred.Has(server) {

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // HoldingState says what a wallet may do with a coin.
@@ -30,8 +30,8 @@ type Holding struct {
 	State HoldingState
 	// IsCancelling means that the coin is in StateRotating and was sent.
 	IsCancelling bool
-	// Suspects holds the servers on which the coin is known or feared not to pass.
-	Suspects quorum.Set
+	// UnconfirmedServers holds the servers on which the coin is known or feared not to pass.
+	UnconfirmedServers quorum.Set
 }
 
 // Balance counts a wallet's coins by state. Suspect counts the coins with any suspect server.
@@ -65,9 +65,9 @@ type intent struct {
 // ledger is a wallet's durable state. Only apply changes it. Every map but
 // holdings is nil until it is needed, since most wallets need none.
 type ledger struct {
-	holdings map[coin.ID]holding
-	suspects map[coin.ID]quorum.Set
-	intents  map[coin.Version]*intent
+	holdings           map[coin.ID]holding
+	unconfirmedServers map[coin.ID]quorum.Set
+	intents            map[coin.Version]*intent
 	// retired holds the versions that were credited and are no longer held.
 	retired map[coin.Version]struct{}
 	// sent indexes the holdings in StateSent.
@@ -111,9 +111,9 @@ func (l *ledger) apply(entry *Entry) {
 	case EntrySpent:
 		l.retire(version)
 		return
-	case EntrySuspects:
+	case EntryUnconfirmed:
 		if isHeld {
-			l.setSuspects(version.Coin, entry.Suspects)
+			l.setUnconfirmedServers(version.Coin, entry.UnconfirmedServers)
 		}
 		return
 	case EntryChecked:
@@ -140,7 +140,7 @@ func (l *ledger) applySaved(entry *Entry) {
 	}
 	l.indexCoin(version.Coin)
 	l.putHolding(version.Coin, holding{generation: version.Generation, isRotating: l.intents[version] != nil})
-	l.setSuspects(version.Coin, entry.Suspects)
+	l.setUnconfirmedServers(version.Coin, entry.UnconfirmedServers)
 	l.savedCount++
 }
 
@@ -202,29 +202,29 @@ func (l *ledger) listOwnedByAge() []coin.ID {
 func (l *ledger) retire(version coin.Version) {
 	if _, isHeld := l.find(version); isHeld {
 		l.removeHolding(version.Coin)
-		delete(l.suspects, version.Coin)
+		delete(l.unconfirmedServers, version.Coin)
 	}
 	putInMap(&l.retired, version, struct{}{})
 }
 
-func (l *ledger) setSuspects(id coin.ID, suspects quorum.Set) {
-	if suspects == 0 {
-		delete(l.suspects, id)
+func (l *ledger) setUnconfirmedServers(id coin.ID, unconfirmedServers quorum.Set) {
+	if unconfirmedServers == 0 {
+		delete(l.unconfirmedServers, id)
 	} else {
-		putInMap(&l.suspects, id, suspects)
+		putInMap(&l.unconfirmedServers, id, unconfirmedServers)
 	}
 }
 
-// appendSuspectChange appends the entry that makes server a suspect of version or clears it, if that is a change.
-func (l *ledger) appendSuspectChange(entries []Entry, version coin.Version, server coin.ServerIndex, isSuspect bool) []Entry {
-	suspects := l.suspects[version.Coin]
-	if suspects.Has(server) == isSuspect {
+// appendUnconfirmedChange appends the entry that makes server a suspect of version or clears it, if that is a change.
+func (l *ledger) appendUnconfirmedChange(entries []Entry, version coin.Version, server coin.ServerIndex, isSuspect bool) []Entry {
+	unconfirmedServers := l.unconfirmedServers[version.Coin]
+	if unconfirmedServers.Has(server) == isSuspect {
 		return entries
 	}
 	if _, isHeld := l.find(version); !isHeld {
 		return entries
 	}
-	return append(entries, Entry{Kind: EntrySuspects, Version: version, Suspects: suspects ^ quorum.Set(0).With(server)})
+	return append(entries, Entry{Kind: EntryUnconfirmed, Version: version, UnconfirmedServers: unconfirmedServers ^ quorum.Set(0).With(server)})
 }
 
 // listVersions returns, ascending and without repeats, the held versions of the
@@ -266,7 +266,7 @@ func (l *ledger) listIntents() []*intent {
 
 func (l *ledger) describe(version coin.Version) Holding {
 	held := l.holdings[version.Coin]
-	return Holding{Version: version, State: held.getState(), IsCancelling: held.isRotating && held.isSent, Suspects: l.suspects[version.Coin]}
+	return Holding{Version: version, State: held.getState(), IsCancelling: held.isRotating && held.isSent, UnconfirmedServers: l.unconfirmedServers[version.Coin]}
 }
 
 // GetHoldings returns every held and incoming coin, ascending.
@@ -307,7 +307,7 @@ func (c *Client) GetBalance() Balance {
 func (l *ledger) getBalance() Balance {
 	return Balance{
 		Owned: len(l.holdings) - len(l.sent) - l.rotatingCount, Sent: len(l.sent),
-		Incoming: len(l.intents) - l.rotatingCount, Rotating: l.rotatingCount, Suspect: len(l.suspects),
+		Incoming: len(l.intents) - l.rotatingCount, Rotating: l.rotatingCount, Suspect: len(l.unconfirmedServers),
 	}
 }
 
@@ -324,7 +324,7 @@ func (c *Client) GetEntries() []Entry {
 	slices.Sort(notOwned)
 	for _, id := range append(l.listOwnedByAge(), notOwned...) {
 		version := coin.Version{Coin: id, Generation: l.holdings[id].generation}
-		entries = append(entries, Entry{Kind: EntrySaved, Version: version, Suspects: l.suspects[id]})
+		entries = append(entries, Entry{Kind: EntrySaved, Version: version, UnconfirmedServers: l.unconfirmedServers[id]})
 		if l.holdings[id].isSent {
 			entries = append(entries, Entry{Kind: EntrySent, Version: version})
 		}

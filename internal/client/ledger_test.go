@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // drawEntry returns an entry that a Client in the state of l could commit.
@@ -19,7 +19,7 @@ func drawEntry(random *rand.Rand, l *ledger) Entry {
 		if l.isCredited(spent.Next()) || random.IntN(4) == 0 {
 			return Entry{Kind: EntryRejected, Version: spent}
 		}
-		return Entry{Kind: EntrySaved, Version: spent.Next(), Suspects: quorum.Set(random.IntN(4))}
+		return Entry{Kind: EntrySaved, Version: spent.Next(), UnconfirmedServers: quorum.Set(random.IntN(4))}
 	}
 	switch random.IntN(6) {
 	case 0:
@@ -27,7 +27,7 @@ func drawEntry(random *rand.Rand, l *ledger) Entry {
 	case 1:
 		return Entry{Kind: EntrySpent, Version: version}
 	case 2:
-		return Entry{Kind: EntrySuspects, Version: version, Suspects: quorum.Set(random.IntN(4))}
+		return Entry{Kind: EntryUnconfirmed, Version: version, UnconfirmedServers: quorum.Set(random.IntN(4))}
 	case 3:
 		return Entry{Kind: EntryIntent, Version: version}
 	default:
@@ -50,7 +50,7 @@ func TestGetEntriesRestoresStateAndBalanceMatchesHoldings(t *testing.T) {
 			for _, held := range original.GetHoldings() {
 				counts[held.State]++
 			}
-			expected := Balance{counts[StateOwned], counts[StateSent], counts[StateIncoming], counts[StateRotating], len(original.ledger.suspects)}
+			expected := Balance{counts[StateOwned], counts[StateSent], counts[StateIncoming], counts[StateRotating], len(original.ledger.unconfirmedServers)}
 			if balance := original.GetBalance(); balance != expected || len(original.ledger.listOwnedByAge()) != expected.Owned {
 				t.Fatalf("seed %d, step %d: balance %+v with order %v, expected %+v", seed, step, balance, original.ledger.order, expected)
 			}

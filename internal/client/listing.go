@@ -3,7 +3,7 @@ package client
 import (
 	"slices"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // coinIndex orders the held coins by ID, so that a page does not sort the whole

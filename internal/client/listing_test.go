@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 func TestPagesMatchGetHoldings(t *testing.T) {

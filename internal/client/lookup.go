@@ -3,7 +3,8 @@ package client
 import (
 	"time"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -70,25 +71,25 @@ func (j *repairJob) applyLookups(reply *wire.Reply) {
 	announced := &c.background.announced[s.target]
 	*announced = max(*announced, reply.TargetIncarnations)
 	s.minIncarnations = min(s.minIncarnations, reply.TargetIncarnations)
-	answered := &wire.Reply{Incarnations: reply.TargetIncarnations, Results: make([]wire.Result, 0, len(j.coins))}
+	answered := &wire.Reply{Incarnations: reply.TargetIncarnations, Results: make([]replica.Result, 0, len(j.coins))}
 	answeredCoins := make([]coin.Version, 0, len(j.coins))
 	var failing []coin.Version
 	hasListedCoin, hasUnknownCoin := false, false
 	for index, version := range j.coins {
-		result, isSuspect := reply.Lookups[index], c.ledger.suspects[version.Coin].Has(s.target)
-		if result == wire.ResultOlder && !isSuspect && c.background.isDeliveredAt(version, s.target, reply.TargetIncarnations) {
-			result = wire.ResultPass
+		result, isSuspect := reply.Lookups[index], c.ledger.unconfirmedServers[version.Coin].Has(s.target)
+		if result == replica.ResultOlder && !isSuspect && c.background.isDeliveredAt(version, s.target, reply.TargetIncarnations) {
+			result = replica.ResultPass
 		}
 		// A coin that only the target can judge stays as it is, so that it may still be the key coin.
-		if result != wire.ResultOlder {
+		if result != replica.ResultOlder {
 			answeredCoins, answered.Results = append(answeredCoins, version), append(answered.Results, result)
 		}
 		if result.IsFractured() {
 			failing = append(failing, version)
 		}
-		hasListedCoin = hasListedCoin || result == wire.ResultNoNumber
+		hasListedCoin = hasListedCoin || result == replica.ResultNoNumber
 		// An owned coin that is already suspect is probably fractured, and a fix of one that passes changes nothing.
-		hasUnknownCoin = hasUnknownCoin || result == wire.ResultOlder && (!isSuspect || !c.ledger.isOwned(version.Coin))
+		hasUnknownCoin = hasUnknownCoin || result == replica.ResultOlder && (!isSuspect || !c.ledger.isOwned(version.Coin))
 	}
 	s.storeResults(answeredCoins, answered)
 	switch j.coins = failing; {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 const (

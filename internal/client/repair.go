@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 const (
@@ -80,7 +80,7 @@ func (r *repairOperation) runRound(versions []coin.Version, targets quorum.Set, 
 			if !needsCheck {
 				versions = slices.DeleteFunc(slices.Clone(versions), func(v coin.Version) bool {
 					_, isHeld := c.ledger.find(v)
-					return isHeld && c.ledger.suspects[v.Coin] == 0
+					return isHeld && c.ledger.unconfirmedServers[v.Coin] == 0
 				})
 			}
 			c.newCheck(versions, r.isStopped, r.endRound).advance()

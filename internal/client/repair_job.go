@@ -4,9 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
-	"example.com/lodestone/internal/ticket"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -98,7 +99,7 @@ func (j *repairJob) chooseIssuers() (quorum.Set, bool) {
 	c := j.sweep.client
 	candidates := c.background.serving.Without(j.sweep.target)
 	for _, version := range j.coins {
-		candidates &^= c.ledger.suspects[version.Coin]
+		candidates &^= c.ledger.unconfirmedServers[version.Coin]
 	}
 	count := c.size.Quorum() + spareTickets
 	if (candidates &^ c.background.unchecked).Len() >= count {
@@ -111,7 +112,7 @@ func (j *repairJob) chooseIssuers() (quorum.Set, bool) {
 type ticketSet struct {
 	answered quorum.Set
 	replies  [coin.MaxServers]*wire.Reply
-	epochs   [coin.MaxServers]wire.Epoch
+	epochs   [coin.MaxServers]quorum.Epoch
 }
 
 // countCovered returns the issuers of the largest epoch, and how many of coinCount coins a quorum of them covers.
@@ -120,7 +121,7 @@ func (t *ticketSet) countCovered(size quorum.Size, coinCount int) (issuers quoru
 	for index := range coinCount {
 		ticketCount := 0
 		for issuer := range issuers.Members() {
-			if t.replies[issuer].Results[index] == wire.ResultPass {
+			if t.replies[issuer].Results[index] == replica.ResultPass {
 				ticketCount++
 			}
 		}
@@ -188,7 +189,7 @@ func (j *repairJob) requestTickets(issuers quorum.Set, proofs *proofSet, askAll 
 func (j *repairJob) noteDoubtfulCoins(set *ticketSet) {
 	for index, version := range j.coins {
 		for issuer := range set.answered.Members() {
-			if set.replies[issuer].Results[index] == wire.ResultSuperseded {
+			if set.replies[issuer].Results[index] == replica.ResultSuperseded {
 				j.sweep.doubtful = append(j.sweep.doubtful, version.Coin)
 				break
 			}
@@ -199,7 +200,7 @@ func (j *repairJob) noteDoubtfulCoins(set *ticketSet) {
 func (t *ticketSet) listTickets(issuers quorum.Set) []wire.Ticket {
 	tickets := make([]wire.Ticket, 0, issuers.Len())
 	for issuer := range issuers.Members() {
-		if reply := t.replies[issuer]; slices.Contains(reply.Results, wire.ResultPass) {
+		if reply := t.replies[issuer]; slices.Contains(reply.Results, replica.ResultPass) {
 			tickets = append(tickets, wire.Ticket{Issuer: issuer, Expiry: reply.Ticket.Expiry, MAC: reply.Ticket.MAC, Omitted: wire.FindFailures(reply.Results)})
 		}
 	}
@@ -220,7 +221,7 @@ func (j *repairJob) fix(proofs []wire.Proof, tickets []wire.Ticket, sendBefore t
 		s.storeResults(j.coins, reply)
 		var fixed []coin.Version
 		for index, version := range j.coins {
-			if reply.Results[index] == wire.ResultPass {
+			if reply.Results[index] == replica.ResultPass {
 				fixed = append(fixed, version)
 			}
 		}

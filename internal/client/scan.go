@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -131,17 +131,17 @@ func (s *scan) storeOwnedCoins(statuses []CoinStatus) {
 		return
 	}
 	var entries []Entry
-	var allSuspects quorum.Set
+	var allUnconfirmed quorum.Set
 	isComplete := true
 	for _, status := range statuses {
 		holderCount := 0
-		var suspects quorum.Set
+		var unconfirmedServers quorum.Set
 		for server, state := range status.Servers[:c.size] {
 			if state == ServerPass || state == ServerNoNumber || state == ServerVoted {
 				holderCount++
 			}
 			if state != ServerPass {
-				suspects = suspects.With(coin.ServerIndex(server))
+				unconfirmedServers = unconfirmedServers.With(coin.ServerIndex(server))
 			}
 		}
 		_, hasIntent := c.ledger.intents[coin.Version{Coin: status.Coin, Generation: status.Generation - 1}]
@@ -150,15 +150,15 @@ func (s *scan) storeOwnedCoins(statuses []CoinStatus) {
 			isComplete = false
 		case status.Health == HealthSpent || holderCount < c.size.Quorum() || hasIntent || c.ledger.isCredited(status.Version):
 		default:
-			entries = append(entries, Entry{Kind: EntrySaved, Version: status.Version, Suspects: suspects})
-			s.found, allSuspects = append(s.found, status.Version), allSuspects|suspects
+			entries = append(entries, Entry{Kind: EntrySaved, Version: status.Version, UnconfirmedServers: unconfirmedServers})
+			s.found, allUnconfirmed = append(s.found, status.Version), allUnconfirmed|unconfirmedServers
 		}
 	}
 	c.commit(entries, func() {
 		s.isComplete = isComplete
 		s.end(nil)
 	})
-	for server := range allSuspects.Members() {
+	for server := range allUnconfirmed.Members() {
 		c.scheduleRepair(server, 0)
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 

@@ -3,7 +3,8 @@ package client
 import (
 	"math"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -68,28 +69,28 @@ func (s *sweep) choosePath() path {
 	return s.client.chooseRelay(s.client.background.unchecked.With(s.target))
 }
 
-// storeResults updates the suspects of coins from the target's reply.
+// storeResults updates the unconfirmedServers of coins from the target's reply.
 func (s *sweep) storeResults(coins []coin.Version, reply *wire.Reply) {
 	c := s.client
 	isLatest := c.isLatestIncarnation(s.target, reply.Incarnations)
 	var entries []Entry
 	for index, version := range coins {
 		result := reply.Results[index]
-		isSuspect := result != wire.ResultPass
-		s.hasIssuerTimeout = s.hasIssuerTimeout || result == wire.ResultIssuerTimeout
+		isSuspect := result != replica.ResultPass
+		s.hasIssuerTimeout = s.hasIssuerTimeout || result == replica.ResultIssuerTimeout
 		switch {
 		case !isSuspect && !isLatest:
 			continue
 		case !isSuspect:
 			c.notePassingCoin(s.target, version.Coin)
-		case result != wire.ResultSuperseded && result != wire.ResultTransferPending:
+		case result != replica.ResultSuperseded && result != replica.ResultTransferPending:
 		case c.ledger.holdings[version.Coin].isSent && !s.isInteractive:
 			// The payee is claiming the coin, which the claim check will confirm.
 			isSuspect = false
 		default:
 			s.doubtful = append(s.doubtful, version.Coin)
 		}
-		entries = c.ledger.appendSuspectChange(entries, version, s.target, isSuspect)
+		entries = c.ledger.appendUnconfirmedChange(entries, version, s.target, isSuspect)
 	}
 	c.commit(entries, nil)
 }

@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/ticket"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -115,7 +116,7 @@ func TestLostOrRefusedLookupIsRepeatedWithoutAnAdmit(t *testing.T) {
 // The fleet accepts only keyed requests, so this also shows that such a lookup leaves the key coin.
 func TestCoinsThatAPeerCannotJudgeAreAdmitted(t *testing.T) {
 	f := startStorm(t, func(_ *fakeFleet, _ *wire.Request, reply *wire.Reply) bool {
-		reply.Lookups = slices.Repeat([]wire.Result{wire.ResultOlder}, len(reply.Lookups))
+		reply.Lookups = slices.Repeat([]replica.Result{replica.ResultOlder}, len(reply.Lookups))
 		return true
 	})
 	f.requireHealedAfter(time.Second)
@@ -133,7 +134,7 @@ func TestCoinsReceivedAroundARecoveryNeedNoAdmit(t *testing.T) {
 	f.editReply = func(_ coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
 		for index, version := range request.Coins {
 			if request.Op == wire.OpLookup && version.Coin >= missedCoin {
-				reply.Lookups[index] = wire.ResultOlder
+				reply.Lookups[index] = replica.ResultOlder
 			}
 		}
 		return true

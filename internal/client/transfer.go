@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -218,7 +218,7 @@ func (t *transfer) appendOutcome(entries []Entry, item *transferItem) []Entry {
 			item.outcome = OutcomeAlreadyReceived
 			return append(entries, Entry{Kind: EntryRejected, Version: spent, Reference: reference})
 		}
-		return append(entries, Entry{Kind: EntrySaved, Version: spent.Next(), Reference: reference, Suspects: t.findSuspects(item)})
+		return append(entries, Entry{Kind: EntrySaved, Version: spent.Next(), Reference: reference, UnconfirmedServers: t.findUnconfirmedServers(item)})
 	}
 	entries = append(entries, Entry{Kind: EntryRejected, Version: spent, Reference: reference})
 	if _, isHeld := t.client.ledger.find(spent); isHeld && item.outcome == OutcomeTaken {
@@ -227,16 +227,16 @@ func (t *transfer) appendOutcome(entries []Entry, item *transferItem) []Entry {
 	return entries
 }
 
-// findSuspects returns the servers that have not stored the new AN since their latest known recovery.
-func (t *transfer) findSuspects(item *transferItem) quorum.Set {
-	var suspects quorum.Set
+// findUnconfirmedServers returns the servers that have not stored the new AN since their latest known recovery.
+func (t *transfer) findUnconfirmedServers(item *transferItem) quorum.Set {
+	var unconfirmedServers quorum.Set
 	for server := range t.client.size.All().Members() {
 		count := item.incarnations[server]
 		if !item.hasDelivered(server) || !t.client.isLatestIncarnation(server, count) || count < t.client.background.announced[server] {
-			suspects = suspects.With(server)
+			unconfirmedServers = unconfirmedServers.With(server)
 		}
 	}
-	return suspects
+	return unconfirmedServers
 }
 
 func (t *transfer) endPass() {
@@ -264,21 +264,21 @@ func (t *transfer) finish() {
 		pending.transfer = nil
 	}
 	var entries []Entry
-	var allSuspects quorum.Set
+	var allUnconfirmed quorum.Set
 	for index := range t.items {
 		if item := &t.items[index]; item.outcome == OutcomeSaved {
 			created := item.intent.entry.Version.Next()
-			suspects := c.ledger.suspects[created.Coin] & t.findSuspects(item)
-			if allSuspects |= suspects; suspects != c.ledger.suspects[created.Coin] {
-				entries = append(entries, Entry{Kind: EntrySuspects, Version: created, Suspects: suspects})
+			unconfirmedServers := c.ledger.unconfirmedServers[created.Coin] & t.findUnconfirmedServers(item)
+			if allUnconfirmed |= unconfirmedServers; unconfirmedServers != c.ledger.unconfirmedServers[created.Coin] {
+				entries = append(entries, Entry{Kind: EntryUnconfirmed, Version: created, UnconfirmedServers: unconfirmedServers})
 			}
 		}
 	}
 	c.commit(entries, nil)
 	t.items, t.pass, t.previousPass = nil, nil, nil
 	// The repair of a server that stayed silent is parked, since it may be overloaded.
-	c.background.serving &^= allSuspects &^ t.answered
-	for server := range allSuspects.Members() {
+	c.background.serving &^= allUnconfirmed &^ t.answered
+	for server := range allUnconfirmed.Members() {
 		c.scheduleRepair(server, confirmDelay)
 	}
 	t.startSuccessor()

@@ -1,8 +1,8 @@
 package client
 
 import (
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -10,10 +10,10 @@ import (
 type reportSet struct {
 	answered quorum.Set
 	reports  [coin.MaxServers]quorum.Report
-	epochs   [coin.MaxServers]wire.Epoch
+	epochs   [coin.MaxServers]quorum.Epoch
 }
 
-func (s *reportSet) add(server coin.ServerIndex, epoch wire.Epoch, report quorum.Report) {
+func (s *reportSet) add(server coin.ServerIndex, epoch quorum.Epoch, report quorum.Report) {
 	s.answered, s.reports[server], s.epochs[server] = s.answered.With(server), report, epoch
 }
 

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -20,12 +20,12 @@ func TestVoteFromBeforeAnAnnouncedRecoveryStaysSuspect(t *testing.T) {
 		item.addReport(server, &wire.Reply{Incarnations: 1}, vote)
 	}
 	driver := &transfer{client: c}
-	if suspects := driver.findSuspects(&item); suspects != 0 {
-		t.Fatalf("suspects are %05b after five votes, expected none", suspects)
+	if unconfirmedServers := driver.findUnconfirmedServers(&item); unconfirmedServers != 0 {
+		t.Fatalf("unconfirmedServers are %05b after five votes, expected none", unconfirmedServers)
 	}
 	c.background.announced[recovered] = 2
-	if suspects := driver.findSuspects(&item); suspects != quorum.Set(0).With(recovered) {
-		t.Errorf("suspects are %05b, expected only server %d", suspects, recovered)
+	if unconfirmedServers := driver.findUnconfirmedServers(&item); unconfirmedServers != quorum.Set(0).With(recovered) {
+		t.Errorf("unconfirmedServers are %05b, expected only server %d", unconfirmedServers, recovered)
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"example.com/lodestone/fleet"
-	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/monitor"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/transport"

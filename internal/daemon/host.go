@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/transport"

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"example.com/lodestone/fleet"
-	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/daemon"
 	"example.com/lodestone/internal/monitor"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/serverdir"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/vfs"

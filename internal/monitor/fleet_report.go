@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"example.com/lodestone/fleet"
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // ServerSummary is one row of a FleetReport.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 const (

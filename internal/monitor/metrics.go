@@ -7,7 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/wire"
 )
@@ -126,7 +127,7 @@ func collectCounters(output chan<- prometheus.Metric, report *Report) {
 		requests[operation.String()] = totals.Requests[operation]
 	}
 	for result, count := range totals.FixResults {
-		fixResults[wire.Result(result).String()] = count
+		fixResults[replica.Result(result).String()] = count
 	}
 	collect("requests", "Authenticated wallet requests.", "operation", requests)
 	collect("fixes", "Coins in fix requests; every result but pass is a refusal.", "result", fixResults)

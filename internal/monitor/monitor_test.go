@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"example.com/lodestone/fleet"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/store"
-	"example.com/lodestone/internal/wire"
 )
 
 const testFleetID = "07000000000000000000000000000000"
@@ -67,7 +67,7 @@ func TestRoutes(t *testing.T) {
 
 func TestMetricsMatchReportAlertsAndManual(t *testing.T) {
 	report, metrics := Report{State: StateServing, Node: server.Status{Coins: store.Counts{WithoutNumber: 42, Fenced: 3}}}, NewMetrics()
-	report.Node.Counters.FixResults[wire.ResultTicketExpired] = 5
+	report.Node.Counters.FixResults[replica.ResultTicketExpired] = 5
 	metrics.NewObserver().PeerLatency(4, time.Second)
 	metrics.NewObserver().TicketAge(2 * time.Second)
 	_, body := sendRequest(t, startStatusListeners(t, metrics, returnReport(report)), "GET", "/metrics")

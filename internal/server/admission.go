@@ -3,9 +3,9 @@ package server
 import (
 	"time"
 
-	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/fifo"
-	"example.com/lodestone/internal/wire"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 )
 
 const (
@@ -65,7 +65,7 @@ func (c *call) getSlotKey(index int) coin.ID {
 
 // serveAdmit classifies each coin of c and grants a slot if one is fractured.
 func (n *Node) serveAdmit(t *turn, c *call) {
-	c.reply.Results = make([]wire.Result, len(c.request.Coins))
+	c.reply.Results = make([]replica.Result, len(c.request.Coins))
 	n.store.PrefetchSummaries(c.request.Coins)
 	firstFractured := -1
 	var unresolved []coin.ID
@@ -79,7 +79,7 @@ func (n *Node) serveAdmit(t *turn, c *call) {
 		if result.IsFractured() && firstFractured < 0 {
 			firstFractured = index
 		}
-		if result == wire.ResultFenced || result == wire.ResultOlder && state.HasVote {
+		if result == replica.ResultFenced || result == replica.ResultOlder && state.HasVote {
 			unresolved = append(unresolved, version.Coin)
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/vfs"
 )

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
-	"example.com/lodestone/internal/replica"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/vfs/memfs"
 	"example.com/lodestone/internal/wire"
@@ -168,9 +168,9 @@ func TestEveryPeerLearnsTheFracturedCoins(t *testing.T) {
 	f.runSteps(3)
 	for _, peer := range f.hosts[1:] {
 		for id := range coin.ID(catchUpTestCoins) {
-			current, expected := computeCurrentState(id), wire.ResultPass
+			current, expected := computeCurrentState(id), replica.ResultPass
 			if current != computeStaleState(id) {
-				expected = wire.ResultNoNumber
+				expected = replica.ResultNoNumber
 			}
 			version := coin.Version{Coin: id, Generation: current.Record.Generation}
 			if result := peer.node.lookUpCoin(peer.node.lookups.lists[0], version); result != expected {

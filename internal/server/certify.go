@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/fifo"
-	"example.com/lodestone/internal/quorum"
-	"example.com/lodestone/internal/ticket"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -100,7 +100,7 @@ func (n *Node) proposeVotes(t *turn, ids []coin.ID) {
 	batch := &proposalBatch{request: wire.Propose{Exchange: n.newExchange(), Proposals: proposals}, sentAt: t.now}
 	batch.addEndorsement(n.config.Self, n.buildEndorsement(&batch.request))
 	n.certifier.inFlight, n.certifier.nextBatchAt = append(n.certifier.inFlight, batch), t.now+proposalInterval
-	t.send(n.peers.serving, &batch.request, sendGated|sendUrgent)
+	t.send(n.peers.serving, &batch.request, sendAfterSync|sendUrgent)
 }
 
 func (b *proposalBatch) addEndorsement(issuer coin.ServerIndex, endorsement *wire.Endorse) {
@@ -135,7 +135,7 @@ func (n *Node) buildEndorsement(request *wire.Propose) *wire.Endorse {
 
 func (n *Node) answerPropose(t *turn, from coin.ServerIndex, request *wire.Propose) {
 	if n.phase == PhaseServing {
-		t.sendTo(from, n.buildEndorsement(request), sendGated|sendUrgent)
+		t.sendTo(from, n.buildEndorsement(request), sendAfterSync|sendUrgent)
 	}
 }
 
@@ -170,7 +170,7 @@ func (n *Node) sendCertify(t *turn, batch *proposalBatch) {
 		if receiver == n.config.Self {
 			n.handleCertify(t, certify)
 		} else {
-			t.sendTo(receiver, certify, sendGated|sendUrgent)
+			t.sendTo(receiver, certify, sendAfterSync|sendUrgent)
 		}
 	}
 }

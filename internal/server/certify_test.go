@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // requireBatchConfirmation gives every server outside silent a vote for each of coinCount

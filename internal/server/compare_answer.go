@@ -1,7 +1,8 @@
 package server
 
 import (
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )
@@ -9,7 +10,7 @@ import (
 // digestCache holds the hasher of one epoch and the digests that it has computed,
 // so that a block is hashed once for all peers that recover together.
 type digestCache struct {
-	epoch   wire.Epoch
+	epoch   quorum.Epoch
 	hasher  blockHasher
 	digests map[uint32]cachedDigest
 }
@@ -50,7 +51,7 @@ func (n *Node) answerCompare(from coin.ServerIndex, request *wire.Compare) {
 	defer n.endTurn(t)
 	// Otherwise the reply's header does not describe every block; the peer asks again.
 	if n.process == process && n.epoch == reply.Epoch {
-		t.sendTo(from, reply, sendGated)
+		t.sendTo(from, reply, sendAfterSync)
 	}
 }
 

@@ -3,8 +3,8 @@ package server
 import (
 	"slices"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )

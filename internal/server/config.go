@@ -11,8 +11,8 @@ import (
 	"log/slog"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )

@@ -3,9 +3,10 @@ package server
 import (
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
-	"example.com/lodestone/internal/ticket"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -48,7 +49,7 @@ type decidedFix struct {
 
 func decideFix(fix *pendingFix, tally verdictTally, askedAt time.Duration) decidedFix {
 	c := newCall()
-	c.route, c.session, c.request.Op, c.reply.Results = fix.route, fix.session, wire.OpFix, make([]wire.Result, len(fix.coins))
+	c.route, c.session, c.request.Op, c.reply.Results = fix.route, fix.session, wire.OpFix, make([]replica.Result, len(fix.coins))
 	return decidedFix{fix, tally, askedAt, c}
 }
 
@@ -97,14 +98,14 @@ func (n *Node) finishFix(t *turn, fix *decidedFix) {
 	case lifetime <= 0:
 		tally.approved, tally.expiredCount = 0, tally.expiredCount+uint8(tally.approved.Len())
 	}
-	refusal := wire.ResultTooFewTickets
+	refusal := replica.ResultTooFewTickets
 	switch {
 	case tally.expiredCount > 0:
-		refusal = wire.ResultTicketExpired
+		refusal = replica.ResultTicketExpired
 	case tally.hasRefusal:
-		refusal = wire.ResultTicketRefused
+		refusal = replica.ResultTicketRefused
 	case tally.waiting != 0:
-		refusal = wire.ResultIssuerTimeout
+		refusal = replica.ResultIssuerTimeout
 	}
 	covered := fix.computeCoverage(tally.approved)
 	for index := range fix.coins {

@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/fifo"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 

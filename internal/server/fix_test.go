@@ -5,29 +5,30 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
 )
 
 // Verdicts are matched to fixes by position, so one wallet's tickets must not affect another's result.
 func TestEachFixOfABatchGetsItsOwnResult(t *testing.T) {
 	const walletCount = 2*fullBatchSize + 7
-	const pass, refused, tooFew = wire.ResultPass, wire.ResultTicketRefused, wire.ResultTooFewTickets
+	const pass, refused, tooFew = replica.ResultPass, replica.ResultTicketRefused, replica.ResultTooFewTickets
 	cases := []struct {
 		issuerCount int
 		// Votes for the second coin reach this many issuers before and after they issue their tickets.
 		earlyVoteCount, lateVoteCount int
 		forgedCount                   int
-		expected                      []wire.Result
+		expected                      []replica.Result
 	}{
-		{14, 0, 0, 0, []wire.Result{pass, pass}},
-		{12, 0, 0, 0, []wire.Result{tooFew, tooFew}},
-		{14, 1, 0, 0, []wire.Result{pass, pass}},
-		{14, 2, 0, 0, []wire.Result{pass, tooFew}},
-		{14, 0, 1, 0, []wire.Result{pass, pass}},
-		{14, 0, 2, 0, []wire.Result{refused, refused}},
-		{14, 0, 0, 1, []wire.Result{pass, pass}},
-		{14, 0, 0, 2, []wire.Result{tooFew, tooFew}},
+		{14, 0, 0, 0, []replica.Result{pass, pass}},
+		{12, 0, 0, 0, []replica.Result{tooFew, tooFew}},
+		{14, 1, 0, 0, []replica.Result{pass, pass}},
+		{14, 2, 0, 0, []replica.Result{pass, tooFew}},
+		{14, 0, 1, 0, []replica.Result{pass, pass}},
+		{14, 0, 2, 0, []replica.Result{refused, refused}},
+		{14, 0, 0, 1, []replica.Result{pass, pass}},
+		{14, 0, 0, 2, []replica.Result{tooFew, tooFew}},
 	}
 	f := newRepairFleet(t, 1+2*walletCount)
 	listCoins := func(wallet int) []coin.ID { return []coin.ID{coin.ID(1 + 2*wallet), coin.ID(2 + 2*wallet)} }
@@ -95,7 +96,7 @@ func BenchmarkRepair(b *testing.B) {
 		f.awaitReplies()
 		repairCount += walletCount
 	}
-	if passCount := f.hosts[repairTarget].node.GetStatus().Counters.FixResults[wire.ResultPass]; passCount != uint64(2*repairCount) {
+	if passCount := f.hosts[repairTarget].node.GetStatus().Counters.FixResults[replica.ResultPass]; passCount != uint64(2*repairCount) {
 		b.Fatalf("%d coins were fixed, expected %d", passCount, 2*repairCount)
 	}
 	b.ReportMetric(float64(f.hosts[repairTarget].getBusyTime())/float64(repairCount), "target-ns/repair")

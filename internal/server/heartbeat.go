@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
-	"example.com/lodestone/internal/ticket"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -53,7 +53,7 @@ func (n *Node) sendDueHeartbeats(t *turn) {
 		if n.peers.heartbeats[peer].Epoch != n.epoch {
 			heartbeat.Set = n.lineage.Set
 		}
-		t.sendTo(peer, heartbeat, sendGated|sendUrgent)
+		t.sendTo(peer, heartbeat, sendAfterSync|sendUrgent)
 		t.sendTo(peer, n.linkDelays.buildPing(peer, t.now), sendUrgent)
 	}
 	n.peers.heartbeatsDue = 0

@@ -4,9 +4,9 @@ import (
 	"sync"
 
 	"example.com/lodestone/internal/channel"
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
-	"example.com/lodestone/internal/replica"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -32,7 +32,7 @@ type call struct {
 	keys     [2]coin.AuthenticityNumber
 	keyCount int
 	// epoch is the epoch under which tickets were verified.
-	epoch wire.Epoch
+	epoch quorum.Epoch
 
 	session     channel.Session
 	isOpen      bool

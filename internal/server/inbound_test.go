@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/channel"
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
 )
 

@@ -3,8 +3,9 @@ package server
 import (
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -72,7 +73,7 @@ func (n *Node) tickSetRead(t *turn) {
 func (n *Node) answerSetRead(t *turn, from coin.ServerIndex, request *wire.SetRead) {
 	t.sendTo(from, &wire.SetReply{
 		Exchange: n.answerExchange(request.Exchange), Process: n.process, Serving: n.phase == PhaseServing, Set: n.lineage.Set,
-	}, sendGated|sendUrgent)
+	}, sendAfterSync|sendUrgent)
 }
 
 func (n *Node) handleSetReply(t *turn, from coin.ServerIndex, reply *wire.SetReply) {
@@ -114,7 +115,7 @@ func (n *Node) takeIncarnation(t *turn) {
 
 // mergeIncarnations adds a peer's set to the own. A server whose disk this shows
 // to be abandoned stops serving.
-func (n *Node) mergeIncarnations(t *turn, set []wire.Incarnation) {
+func (n *Node) mergeIncarnations(t *turn, set []replica.Incarnation) {
 	previous := n.lineage.Set
 	if !n.lineage.Merge(set) {
 		return

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
-	"example.com/lodestone/internal/replica"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )
@@ -51,7 +51,7 @@ func (n *Node) putCoin(t *turn, id coin.ID, state *replica.State) {
 }
 
 // startFractureLists expects a list from the peer of each incarnation that is not in the previous set.
-func (n *Node) startFractureLists(t *turn, previous []wire.Incarnation) {
+func (n *Node) startFractureLists(t *turn, previous []replica.Incarnation) {
 	for _, incarnation := range n.lineage.Set {
 		if len(previous) > 0 && previous[0].Server == incarnation.Server && previous[0].ID == incarnation.ID {
 			previous = previous[1:]
@@ -75,7 +75,7 @@ func (n *Node) sendFractureList(t *turn, forwarder coin.ServerIndex, peers quoru
 	}
 	t.sendTo(forwarder, &wire.FractureList{
 		Target: n.config.Self, Incarnation: n.lineage.Current, ForwardTo: peers.Without(forwarder), Blocks: blocks,
-	}, sendGated)
+	}, sendAfterSync)
 }
 
 func (n *Node) handleFractureList(t *turn, message *wire.FractureList) {
@@ -104,7 +104,7 @@ func (n *Node) tickLookups(t *turn) {
 func (n *Node) serveLookup(t *turn, c *call) {
 	target := c.request.Target
 	heartbeat, list := &n.peers.heartbeats[target], n.lookups.lists[target]
-	c.reply.Lookups = slices.Repeat([]wire.Result{wire.ResultOlder}, len(c.request.Coins))
+	c.reply.Lookups = slices.Repeat([]replica.Result{replica.ResultOlder}, len(c.request.Coins))
 	if list != nil && heartbeat.Serving && heartbeat.Own.Incarnation == list.incarnation {
 		c.reply.TargetIncarnations = heartbeat.Incarnations
 		n.store.PrefetchSummaries(c.request.Coins)
@@ -115,7 +115,7 @@ func (n *Node) serveLookup(t *turn, c *call) {
 		list.slots.refill(t.now, rate, rate/4)
 		// An overloaded target misses heartbeats. Its list still holds, and keeps wallets from asking it.
 		isAvailable := (n.peers.serving &^ n.linkDelays.congested).Has(target)
-		c.reply.HasSlot = slices.Contains(c.reply.Lookups, wire.ResultNoNumber) && isAvailable && list.slots.take()
+		c.reply.HasSlot = slices.Contains(c.reply.Lookups, replica.ResultNoNumber) && isAvailable && list.slots.take()
 		if c.reply.HasSlot {
 			n.counters.SlotsGranted++
 		}
@@ -123,17 +123,17 @@ func (n *Node) serveLookup(t *turn, c *call) {
 	n.reply(t, c)
 }
 
-func (n *Node) lookUpCoin(list *fractureList, version coin.Version) wire.Result {
+func (n *Node) lookUpCoin(list *fractureList, version coin.Version) replica.Result {
 	generation, _, _ := n.store.GetSummary(version.Coin)
 	if generation > version.Generation {
-		return wire.ResultSuperseded
+		return replica.ResultSuperseded
 	}
 	bitmap := list.blocks[uint32(version.Coin/store.BlockSize)]
 	if changedAt, isChanged := n.lookups.changedAt[version.Coin]; bitmap == nil || generation < version.Generation || isChanged && changedAt >= list.startedAt {
-		return wire.ResultOlder
+		return replica.ResultOlder
 	}
 	if bitmap.has(uint16(version.Coin % store.BlockSize)) {
-		return wire.ResultNoNumber
+		return replica.ResultNoNumber
 	}
-	return wire.ResultPass
+	return replica.ResultPass
 }

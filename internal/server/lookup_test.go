@@ -4,7 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -23,14 +24,14 @@ func TestPeerAnswersLookupsOnlyForCoinsThatItCanJudge(t *testing.T) {
 		return reply
 	}
 
-	expected := []wire.Result{wire.ResultPass, wire.ResultNoNumber, wire.ResultOlder, wire.ResultSuperseded, wire.ResultOlder}
+	expected := []replica.Result{replica.ResultPass, replica.ResultNoNumber, replica.ResultOlder, replica.ResultSuperseded, replica.ResultOlder}
 	if reply := lookUpCoins(); !slices.Equal(reply.Lookups, expected) || !reply.HasSlot {
 		t.Errorf("lookups = %v with slot %t, expected %v with a slot", reply.Lookups, reply.HasSlot, expected)
 	}
 	f.now += fractureListTTL
 	resumedAt := f.now
 	f.runUntil(func() bool { return f.now > resumedAt+2*defaultHeartbeatInterval })
-	expected = slices.Repeat([]wire.Result{wire.ResultOlder}, len(expected))
+	expected = slices.Repeat([]replica.Result{replica.ResultOlder}, len(expected))
 	if reply := lookUpCoins(); !slices.Equal(reply.Lookups, expected) || reply.HasSlot {
 		t.Errorf("after the list expired, lookups = %v with slot %t, expected %v without a slot", reply.Lookups, reply.HasSlot, expected)
 	}

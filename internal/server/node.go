@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
-	"example.com/lodestone/internal/replica"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/store"
-	"example.com/lodestone/internal/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -39,7 +39,7 @@ type Node struct {
 	nextID   uint64
 	phase    Phase
 	lineage  replica.Lineage
-	epoch    wire.Epoch
+	epoch    quorum.Epoch
 	counters Counters
 
 	peers           peerTable

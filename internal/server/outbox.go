@@ -4,7 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
 )
 

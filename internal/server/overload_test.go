@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 func TestSlotsAreBoundedAndRefusalsAreSpreadOut(t *testing.T) {

@@ -2,9 +2,9 @@ package server
 
 import (
 	"example.com/lodestone/internal/channel"
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
-	"example.com/lodestone/internal/ticket"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -30,7 +30,7 @@ type pendingFix struct {
 	// omitted holds each issuer's wire.Ticket.Omitted. It is nil if every ticket covers every coin.
 	omitted *[coin.MaxServers][]uint16
 	// epoch is the epoch under which the tickets were verified.
-	epoch   wire.Epoch
+	epoch   quorum.Epoch
 	slotKey coin.ID
 	session channel.Session
 	route   route

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/coin"
 	"example.com/lodestone/internal/fifo"
-	"example.com/lodestone/internal/quorum"
-	"example.com/lodestone/internal/replica"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -117,7 +117,7 @@ func (n *Node) answerQuery(t *turn, from coin.ServerIndex, request *wire.Query) 
 	for index, id := range request.Coins {
 		reply.Reports[index] = n.getReport(id)
 	}
-	t.sendTo(from, reply, sendGated|sendUrgent)
+	t.sendTo(from, reply, sendAfterSync|sendUrgent)
 }
 
 func (n *Node) handleQueryReply(t *turn, from coin.ServerIndex, reply *wire.QueryReply) {

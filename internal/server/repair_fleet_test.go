@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/channel"
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
-	"example.com/lodestone/internal/replica"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
 )
 

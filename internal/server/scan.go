@@ -1,7 +1,7 @@
 package server
 
 import (
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )

@@ -1,8 +1,9 @@
 package server
 
 import (
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )
@@ -27,8 +28,8 @@ func (p Phase) String() string { return [...]string{"incarnation", "catch_up", "
 type Counters struct {
 	// Requests counts authenticated requests, indexed by wire.Op.
 	Requests [wire.OpCount]uint64
-	// FixResults counts the coins of OpFix requests, indexed by wire.Result.
-	FixResults [wire.ResultCount]uint64
+	// FixResults counts the coins of OpFix requests, indexed by replica.Result.
+	FixResults [replica.ResultCount]uint64
 
 	Votes, Confirms, Queries, RoundAdvances      uint64
 	TicketsIssued, TicketsChecked                uint64
@@ -44,7 +45,7 @@ type Counters struct {
 type Status struct {
 	Server       coin.ServerIndex
 	Phase        Phase
-	Epoch        wire.Epoch
+	Epoch        quorum.Epoch
 	Incarnations uint32
 	// ComparedBlocks of TotalBlocks is the progress of PhaseCatchUp.
 	ComparedBlocks, TotalBlocks int

@@ -1,8 +1,9 @@
 package server
 
 import (
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/ticket"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func (n *Node) computeProofRoot(c *call, index int) coin.Tag {
 
 // serveTicket issues one ticket over the coins of c that this server vouches for. It stores nothing.
 func (n *Node) serveTicket(t *turn, c *call) {
-	c.reply.Results = make([]wire.Result, len(c.request.Coins))
+	c.reply.Results = make([]replica.Result, len(c.request.Coins))
 	t.claims = t.claims[:0]
 	var unresolved []coin.ID
 	for index, version := range c.request.Coins {
@@ -36,9 +37,9 @@ func (n *Node) serveTicket(t *turn, c *call) {
 		result := state.AuthorizeTicket(version.Generation, c.request.Proofs[index].Number, root)
 		c.reply.Results[index] = result
 		switch result {
-		case wire.ResultPass:
+		case replica.ResultPass:
 			t.claims = t.claims.Add(version.Coin, state.Record)
-		case wire.ResultOlder, wire.ResultFenced:
+		case replica.ResultOlder, replica.ResultFenced:
 			unresolved = append(unresolved, version.Coin)
 		default:
 		}
@@ -63,15 +64,15 @@ func (n *Node) answerTicketCheck(t *turn, target coin.ServerIndex, check *wire.T
 	ids := check.Coins
 	n.store.Prefetch(ids)
 	for index, checked := range check.Tickets {
-		reply.Verdicts[index], ids = n.judgeTicket(t, target, checked, ids[:checked.CoinCount]), ids[checked.CoinCount:]
+		reply.Verdicts[index], ids = n.validateTicket(t, target, checked, ids[:checked.CoinCount]), ids[checked.CoinCount:]
 	}
 	n.counters.TicketsChecked += uint64(len(check.Tickets))
-	t.sendTo(target, reply, sendGated)
+	t.sendTo(target, reply, sendAfterSync)
 }
 
-// judgeTicket says yes only if the ticket is this process's own for target, is
+// validateTicket says yes only if the ticket is this process's own for target, is
 // unexpired, and would be issued again now.
-func (n *Node) judgeTicket(t *turn, target coin.ServerIndex, checked wire.CheckedTicket, ids []coin.ID) wire.Verdict {
+func (n *Node) validateTicket(t *turn, target coin.ServerIndex, checked wire.CheckedTicket, ids []coin.ID) wire.Verdict {
 	t.claims = t.claims[:0]
 	for _, id := range ids {
 		state := n.store.Get(id)
@@ -83,5 +84,5 @@ func (n *Node) judgeTicket(t *turn, target coin.ServerIndex, checked wire.Checke
 	if n.phase != PhaseServing || !n.signingKeys[target].VerifyTicket(n.epoch, checked.Expiry, t.claims.Sum(), checked.MAC) {
 		return wire.VerdictRefused
 	}
-	return ticket.JudgeExpiry(checked.Expiry, t.now-n.startedAt)
+	return ticket.ComputeVerdict(checked.Expiry, t.now-n.startedAt)
 }

@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
-	"example.com/lodestone/internal/ticket"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -34,8 +34,8 @@ type turn struct {
 type sendMode uint8
 
 const (
-	// sendGated waits until every earlier change is synced. It is for messages that show state.
-	sendGated sendMode = 1 << iota
+	// sendAfterSync waits until every earlier change is synced. It is for messages that show state.
+	sendAfterSync sendMode = 1 << iota
 	// sendUrgent does not wait to share a write.
 	sendUrgent
 	// sendBulk is for requests that show no state and may wait to share a write.
@@ -106,7 +106,7 @@ func (n *Node) endTurn(t *turn) {
 	for _, send := range t.messages {
 		encoded := wire.EncodePeerMessage(send.message)
 		for peer := range send.peers.Members() {
-			t.addOutput(send.mode&sendGated != 0, output{
+			t.addOutput(send.mode&sendAfterSync != 0, output{
 				route: route{kind: routePeer, peer: peer}, data: encoded, urgent: send.mode&sendUrgent != 0,
 			})
 		}

@@ -3,9 +3,9 @@ package server
 import (
 	"crypto/ed25519"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
-	"example.com/lodestone/internal/replica"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"unsafe"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 const (

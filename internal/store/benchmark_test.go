@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/replica"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/vfs/memfs"
 )

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/replica"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wal"
 )
 

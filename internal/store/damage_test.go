@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/vfs/memfs"
 )

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
-	"example.com/lodestone/internal/replica"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 )
 
 // A log entry is a flags byte, a coin ID and the fields that the flags select.

@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/replica"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/vfs"
 )
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/wal"
 )

@@ -3,7 +3,7 @@ package store
 import (
 	"runtime"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // Go has no prefetch instruction, so these functions load one value of each cache line. No branch depends

@@ -3,8 +3,8 @@ package store
 import (
 	"runtime"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // Records holds the records of one block, in arrays of equal length. Coins past their end are unminted.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/vfs"
 )
 

@@ -13,8 +13,8 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/replica"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/wal"
 )

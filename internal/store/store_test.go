@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/replica"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/vfs/memfs"
 )
 

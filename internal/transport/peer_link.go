@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
 )
 

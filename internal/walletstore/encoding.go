@@ -5,7 +5,7 @@ import (
 	"errors"
 	"math"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // ErrCorrupt reports stored bytes that this package did not write.

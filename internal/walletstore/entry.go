@@ -4,13 +4,13 @@ import (
 	"encoding/binary"
 
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // Flags of an encoded entry, one for each optional field.
 const (
-	flagSuspects = 1 << iota
+	flagUnconfirmedServers = 1 << iota
 	flagReference
 	flagTokens
 	flagMintSignature
@@ -23,9 +23,9 @@ const (
 func AppendEntry(buffer []byte, entry *client.Entry) []byte {
 	flagsIndex := len(buffer) + 1
 	buffer = appendVersion(append(buffer, byte(entry.Kind), 0), entry.Version)
-	if entry.Suspects != 0 {
-		buffer[flagsIndex] |= flagSuspects
-		buffer = binary.AppendUvarint(buffer, uint64(entry.Suspects))
+	if entry.UnconfirmedServers != 0 {
+		buffer[flagsIndex] |= flagUnconfirmedServers
+		buffer = binary.AppendUvarint(buffer, uint64(entry.UnconfirmedServers))
 	}
 	if entry.Reference != 0 {
 		buffer[flagsIndex] |= flagReference
@@ -62,8 +62,8 @@ func (d *decoder) readEntry() client.Entry {
 	flags := d.readByte()
 	d.require(entry.Kind >= client.EntryIntent && entry.Kind <= client.EntryChecked && flags < flagLimit)
 	entry.Version = d.readVersion()
-	if flags&flagSuspects != 0 {
-		entry.Suspects = quorum.Set(d.readUint32())
+	if flags&flagUnconfirmedServers != 0 {
+		entry.UnconfirmedServers = quorum.Set(d.readUint32())
 	}
 	if flags&flagReference != 0 {
 		entry.Reference = d.readUint64()

@@ -12,7 +12,7 @@ import (
 
 	"example.com/lodestone/internal/armor"
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/vfs"
 )
 
@@ -23,7 +23,7 @@ var goldenEntries = []struct {
 	{client.Entry{Kind: client.EntryIntent, Version: buildVersion(300, 2), Reference: 7, Tokens: []coin.SpendToken{{0xAB}}},
 		"0106ac020207" + "01ab" + strings.Repeat("00", 15)},
 	{client.Entry{Kind: client.EntryIntent, Version: buildVersion(1, 0), MintSignature: &[64]byte{0xCD}}, "01080100cd" + strings.Repeat("00", 63)},
-	{client.Entry{Kind: client.EntrySaved, Version: buildVersion(300, 3), Suspects: 1 << 24}, "0201ac020380808008"},
+	{client.Entry{Kind: client.EntrySaved, Version: buildVersion(300, 3), UnconfirmedServers: 1 << 24}, "0201ac020380808008"},
 	{client.Entry{Kind: client.EntrySent, Version: buildVersion(1<<32-1, 1), Reference: 8}, "0402ffffffff0f0108"},
 	{client.Entry{Kind: client.EntryChecked, Server: 24, Incarnations: 3}, "071000001803"},
 }

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // OperationKind is the type of an Operation. The values are part of the stored format.

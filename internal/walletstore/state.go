@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // state is what the store derives from its records: the history, and the size of the open intents.

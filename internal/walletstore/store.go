@@ -21,7 +21,7 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/wal"
 )

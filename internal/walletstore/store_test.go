@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/vfs/memfs"
 )
@@ -30,16 +30,16 @@ func buildSaved(id coin.ID) client.Entry {
 	return client.Entry{Kind: client.EntrySaved, Version: buildVersion(id, 1)}
 }
 
-// buildConfig returns a Config whose compaction drops the EntrySuspects entries.
+// buildConfig returns a Config whose compaction drops the EntryUnconfirmed entries.
 func buildConfig(fileSystem vfs.FS) Config {
 	return Config{FS: fileSystem, Directory: "/wallet", Reduce: func(_ coin.Seed, entries iter.Seq[client.Entry]) []client.Entry {
-		return slices.DeleteFunc(slices.Collect(entries), func(entry client.Entry) bool { return entry.Kind == client.EntrySuspects })
+		return slices.DeleteFunc(slices.Collect(entries), func(entry client.Entry) bool { return entry.Kind == client.EntryUnconfirmed })
 	}}
 }
 
 // buildPadding returns enough obsolete entries to cause a compaction.
 func buildPadding() []client.Entry {
-	return slices.Repeat([]client.Entry{{Kind: client.EntrySuspects}}, minCompactionGain/4)
+	return slices.Repeat([]client.Entry{{Kind: client.EntryUnconfirmed}}, minCompactionGain/4)
 }
 
 func createStore(t *testing.T, config Config) *Store {

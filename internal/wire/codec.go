@@ -3,8 +3,8 @@ package wire
 import (
 	"encoding/binary"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // codec encodes or decodes, so that one function defines both directions of a

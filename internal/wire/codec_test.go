@@ -12,8 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 )
 
 var updateGolden = flag.Bool("update", false, "rewrite the golden files in testdata")
@@ -30,11 +31,11 @@ var (
 	exampleCoins   = []coin.Version{{Coin: 0, Generation: 1}, {Coin: 1, Generation: 300}, {Coin: math.MaxUint32, Generation: 2}}
 	exampleRecord  = quorum.Record{Generation: 2, Tag: coin.Tag{3}}
 	exampleReports = []quorum.Report{{}, {Record: exampleRecord, HasNumber: true}, {Record: exampleRecord, Round: 4, Vote: coin.Tag{5}, HasVote: true, Fenced: true}}
-	exampleResults = []Result{ResultPass, ResultOlder, ResultPass, ResultIssuerTimeout}
+	exampleResults = []replica.Result{replica.ResultPass, replica.ResultOlder, replica.ResultPass, replica.ResultIssuerTimeout}
 	examplePath    = coin.Path{{1}, {2}, {3}, {4}, {5}}
 	exampleProof   = Proof{Number: coin.AuthenticityNumber{6}, Path: &examplePath}
 	exampleTicket  = Ticket{Issuer: 24, Expiry: 70000, MAC: [8]byte{7}}
-	exampleSet     = []Incarnation{{Server: 0, ID: 1}, {Server: 24, ID: math.MaxUint64, Predecessors: []uint64{2, 3}}}
+	exampleSet     = []replica.Incarnation{{Server: 0, ID: 1}, {Server: 24, ID: math.MaxUint64, Predecessors: []uint64{2, 3}}}
 	exchange       = Exchange{ID: 8, Epoch: 9}
 	proposals      = []Proposal{{Coin: 4, Record: exampleRecord}, {Coin: 900, Record: exampleRecord, Round: 1}}
 )
@@ -69,7 +70,7 @@ var replyFormat = format{
 		Reply{Op: OpAdmit, Results: exampleResults, HasSlot: true},
 		Reply{Op: OpAdmit, Results: exampleResults, Cookie: 5, RetryAfter: 1500 * time.Millisecond},
 		Reply{Op: OpTicket, Results: exampleResults, Ticket: exampleTicket},
-		Reply{Op: OpFix, Results: make([]Result, MaxRequestCoins)},
+		Reply{Op: OpFix, Results: make([]replica.Result, MaxRequestCoins)},
 		Reply{Op: OpScan, ScanLimit: 1 << 32, ScanEntries: []ScanEntry{{exampleCoins[0], [4]byte{1}, true}, {exampleCoins[2], [4]byte{2}, false}}},
 	},
 	encode: func(message any) []byte { return new(message.(Reply)).Append(nil) },
@@ -179,9 +180,9 @@ func TestMessagesOutsideLimitsAreMalformed(t *testing.T) {
 		"26 tickets":                {requestFormat, makeFix(exampleProof, make([]Ticket, 26)...)},
 		"omitted index too high":    {requestFormat, makeFix(exampleProof, Ticket{Omitted: []uint16{1}})},
 		"unknown status":            {replyFormat, Reply{Op: OpCheck, Status: statusLimit}},
-		"unknown result":            {replyFormat, Reply{Op: OpFix, Results: []Result{ResultCount}}},
-		"too many results":          {replyFormat, Reply{Op: OpFix, Results: make([]Result, MaxRequestCoins+1)}},
-		"incarnation of server 25":  {peerFormat, &SetReply{Set: []Incarnation{{Server: 25}}}},
+		"unknown result":            {replyFormat, Reply{Op: OpFix, Results: []replica.Result{replica.ResultCount}}},
+		"too many results":          {replyFormat, Reply{Op: OpFix, Results: make([]replica.Result, MaxRequestCoins+1)}},
+		"incarnation of server 25":  {peerFormat, &SetReply{Set: []replica.Incarnation{{Server: 25}}}},
 		"block past the last coin":  {peerFormat, &Compare{Blocks: []BlockSketch{{Block: 1 << 32 / BlockSize}}}},
 		"partial sketch word":       {peerFormat, &Compare{Blocks: []BlockSketch{{Sketch: []byte{1}}}}},
 		"too many blocks":           {peerFormat, &Compare{Blocks: make([]BlockSketch, MaxComparedBlocks+1)}},
@@ -199,7 +200,7 @@ func TestEveryOperationAndResultHasADistinctName(t *testing.T) {
 	for op := range OpCount {
 		names = append(names, op.String())
 	}
-	for result := range ResultCount {
+	for result := range replica.ResultCount {
 		names = append(names, result.String())
 	}
 	if distinct := slices.Compact(slices.Sorted(slices.Values(names))); len(distinct) != len(names) {

@@ -3,8 +3,9 @@ package wire
 import (
 	"time"
 
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 )
 
 // Limits of wallet messages.
@@ -19,9 +20,6 @@ const (
 	// SubscriptionTTL is how long a server may push further replies to an OpPoll.
 	SubscriptionTTL = 55 * time.Second
 )
-
-// Epoch is the digest of the fleet's incarnation set.
-type Epoch uint64
 
 // Op is the operation of a wallet request.
 type Op uint8
@@ -130,57 +128,17 @@ const (
 	statusLimit
 )
 
-// Result is the outcome of OpAdmit, OpTicket or OpFix for one coin.
-type Result uint8
-
-// The results.
-const (
-	// ResultPass means that the coin passes: it already did, or the fix was applied.
-	ResultPass Result = iota
-	// ResultOlder means that the server holds an older record.
-	ResultOlder
-	// ResultNoNumber means that the server holds the record without its AN.
-	ResultNoNumber
-	// ResultTransferPending means that the server has a vote for the next generation.
-	ResultTransferPending
-	// ResultSuperseded means that the server holds a newer record, or another tag.
-	ResultSuperseded
-	// ResultFenced means that the server has not finished recovering the coin.
-	ResultFenced
-	// ResultBadProof means that the AN does not belong to the record.
-	ResultBadProof
-	// ResultTooFewTickets means that valid tickets of fewer than a quorum of distinct issuers cover the coin.
-	ResultTooFewTickets
-	// ResultTicketExpired means that the quorum was missed and at least one ticket had expired.
-	ResultTicketExpired
-	// ResultTicketRefused means that the quorum was missed and at least one issuer no longer stands by its ticket.
-	ResultTicketRefused
-	// ResultIssuerTimeout means that the quorum was missed because issuers did not answer.
-	ResultIssuerTimeout
-	// ResultCount is the number of results.
-	ResultCount
-)
-
-// String returns the snake-case name of r.
-func (r Result) String() string {
-	return [...]string{"pass", "older", "no_number", "transfer_pending", "superseded", "fenced", "bad_proof",
-		"too_few_tickets", "ticket_expired", "ticket_refused", "issuer_timeout"}[r]
-}
-
-// IsFractured reports whether a fix would repair a coin with result r.
-func (r Result) IsFractured() bool { return r == ResultOlder || r == ResultNoNumber }
-
 // Reply is a server's answer to a Request.
 type Reply struct {
 	Op     Op
 	Status Status
-	Epoch  Epoch
+	Epoch  quorum.Epoch
 	// Incarnations is the number of incarnations that the server has taken.
 	Incarnations uint32
 	// Reports has one element per coin for OpCheck and OpVote.
 	Reports []quorum.Report
 	// Results has one element per coin for OpAdmit, OpTicket and OpFix.
-	Results []Result
+	Results []replica.Result
 	// Ticket belongs to OpTicket and is valid if a result is ResultPass. Its Omitted is implied by Results.
 	Ticket Ticket
 	// HasSlot, Cookie and RetryAfter belong to OpAdmit. Without a slot for its
@@ -191,7 +149,7 @@ type Reply struct {
 	// Lookups has one element per coin for OpLookup: ResultPass, ResultNoNumber,
 	// ResultSuperseded, or ResultOlder if only the target can tell. It describes the
 	// target at TargetIncarnations, and HasSlot applies.
-	Lookups            []Result
+	Lookups            []replica.Result
 	TargetIncarnations uint32
 	// Notice belongs to OpPoll.
 	Notice *Notice

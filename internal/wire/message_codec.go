@@ -4,7 +4,8 @@ import (
 	"math"
 	"time"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 )
 
 // Append appends the encoding of r to buffer. r must satisfy the comments on its fields.
@@ -222,7 +223,7 @@ func (c *codec) codeNotice(notice *Notice) {
 }
 
 // codeResults codes the number of results, then only those that are not ResultPass.
-func (c *codec) codeResults(results *[]Result) {
+func (c *codec) codeResults(results *[]replica.Result) {
 	resultCount := uint16(len(*results))
 	codeVarint(c, &resultCount)
 	c.require(resultCount <= MaxRequestCoins)
@@ -234,15 +235,15 @@ func (c *codec) codeResults(results *[]Result) {
 			return
 		}
 		codeVarint(c, &(*results)[index])
-		c.require((*results)[index] < ResultCount)
+		c.require((*results)[index] < replica.ResultCount)
 	}
 }
 
 // FindFailures returns the ascending indexes of the results that are not ResultPass.
-func FindFailures(results []Result) []uint16 {
+func FindFailures(results []replica.Result) []uint16 {
 	var failures []uint16
 	for index, result := range results {
-		if result != ResultPass {
+		if result != replica.ResultPass {
 			failures = append(failures, uint16(index))
 		}
 	}

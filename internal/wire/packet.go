@@ -8,7 +8,7 @@ import (
 	"iter"
 	"net/netip"
 
-	"example.com/lodestone/internal/coin"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // Protocol constants.

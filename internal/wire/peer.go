@@ -1,8 +1,9 @@
 package wire
 
 import (
-	"example.com/lodestone/internal/coin"
-	"example.com/lodestone/internal/quorum"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 )
 
 // MaxCheckedTickets is the most tickets in one TicketCheck.
@@ -18,16 +19,7 @@ type PeerMessage interface {
 type Exchange struct {
 	// ID is chosen by the asker, from a random start in each process.
 	ID    uint64
-	Epoch Epoch
-}
-
-// Incarnation is one entry of the incarnation set.
-type Incarnation struct {
-	Server coin.ServerIndex
-	ID     uint64
-	// Predecessors, with their own predecessors and so on, are the IDs of Server
-	// that it knew of when it took ID.
-	Predecessors []uint64
+	Epoch quorum.Epoch
 }
 
 // LogPosition is a point in one incarnation's log.
@@ -39,7 +31,7 @@ type LogPosition struct {
 // Heartbeat announces the sender's state to one peer.
 type Heartbeat struct {
 	Process uint64
-	Epoch   Epoch
+	Epoch   quorum.Epoch
 	// HasIncarnation means that the sender has finished the first step of recovery.
 	HasIncarnation bool
 	Serving        bool
@@ -54,7 +46,7 @@ type Heartbeat struct {
 	// NoticeRate is how many wallets a second the receiver may notify of the sender's recovery.
 	NoticeRate uint32
 	// Set is the incarnation set. It is empty if the receiver is known to share Epoch.
-	Set []Incarnation
+	Set []replica.Incarnation
 }
 
 // Ping measures the round trip of a peer link. Times are in microseconds on the
@@ -73,7 +65,7 @@ type SetReply struct {
 	Exchange
 	Process uint64
 	Serving bool
-	Set     []Incarnation
+	Set     []replica.Incarnation
 }
 
 // Query asks for a report on each of the ascending Coins.

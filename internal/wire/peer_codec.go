@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"example.com/lodestone/internal/protocol/replica"
 )
 
 // The first byte of a peer message. A blank number is retired: an earlier release gave it another format.
@@ -123,7 +125,7 @@ func (p *LogPosition) code(c *codec) {
 	codeVarint(c, &p.Position)
 }
 
-func (c *codec) codeSet(set *[]Incarnation) {
+func (c *codec) codeSet(set *[]replica.Incarnation) {
 	codeLength(c, set, math.MaxInt32)
 	for index := range *set {
 		incarnation := &(*set)[index]

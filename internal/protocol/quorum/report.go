@@ -1,0 +1,122 @@
+package quorum
+
+import "example.com/lodestone/internal/protocol/coin"
+
+// Epoch is the digest of the fleet's incarnation set.
+type Epoch uint64
+
+// Round numbers the voting attempts for one generation of a coin, starting at 0.
+type Round uint32
+
+// Record names the owner of one generation. The zero Record is an unminted coin.
+type Record struct {
+	Generation coin.Generation
+	Tag        coin.Tag
+}
+
+// Report is the public part of one server's state for one coin. A report that
+// is not Fenced is an attestation.
+//
+// The functions of this package take at most one report per server, all of one epoch.
+type Report struct {
+	Record Record
+	// Round and Vote concern generation Record.Generation+1.
+	Round     Round
+	Vote      coin.Tag
+	HasVote   bool
+	HasNumber bool
+	Fenced    bool
+}
+
+// GetVotedRecord returns the record that r's vote proposes. r.HasVote must be true.
+func (r *Report) GetVotedRecord() Record {
+	return Record{Generation: r.Record.Generation + 1, Tag: r.Vote}
+}
+
+// IsVoteFor reports whether r holds a vote for record, in any round.
+func (r *Report) IsVoteFor(record Record) bool {
+	return r.HasVote && r.GetVotedRecord() == record
+}
+
+// IsIdle reports whether r shows a final record and no voting activity or fence.
+func (r *Report) IsIdle() bool { return !r.HasVote && r.Round == 0 && !r.Fenced }
+
+// Count returns the number of reports that satisfy predicate.
+func Count(reports []Report, predicate func(*Report) bool) int {
+	count := 0
+	for index := range reports {
+		if predicate(&reports[index]) {
+			count++
+		}
+	}
+	return count
+}
+
+func countAttestedRecords(reports []Report, record Record) int {
+	return Count(reports, func(r *Report) bool { return !r.Fenced && r.Record == record })
+}
+
+func countAttestedVotes(reports []Report, record Record, round Round) int {
+	return Count(reports, func(r *Report) bool { return !r.Fenced && r.Round == round && r.IsVoteFor(record) })
+}
+
+// Supports reports whether r counts toward a certificate for record whose votes are from round.
+func (r *Report) Supports(record Record, round Round) bool {
+	return !r.Fenced && (r.Record == record || r.Round == round && r.IsVoteFor(record))
+}
+
+// FindCertificate returns the newest record above generation after for which a
+// quorum attests that record, or a vote for it in one round.
+func (n Size) FindCertificate(reports []Report, after coin.Generation) (Record, bool) {
+	newest := Record{Generation: after}
+	consider := func(record Record, round Round) {
+		if record.Generation > newest.Generation &&
+			Count(reports, func(r *Report) bool { return r.Supports(record, round) }) >= n.Quorum() {
+			newest = record
+		}
+	}
+	for index := range reports {
+		report := &reports[index]
+		consider(report.Record, 0)
+		if report.HasVote {
+			consider(report.GetVotedRecord(), report.Round)
+		}
+	}
+	return newest, newest.Generation > after
+}
+
+// IsSaved reports whether record survives RollbackBound rollbacks: a quorum
+// attests it, or a fast quorum attests a vote for it in one round.
+func (n Size) IsSaved(reports []Report, record Record) bool {
+	if len(reports) < n.Quorum() {
+		return false
+	}
+	if countAttestedRecords(reports, record) >= n.Quorum() {
+		return true
+	}
+	if len(reports) < n.FastQuorum() {
+		return false
+	}
+	for index := range reports {
+		report := &reports[index]
+		if report.IsVoteFor(record) && countAttestedVotes(reports, record, report.Round) >= n.FastQuorum() {
+			return true
+		}
+	}
+	return false
+}
+
+// IsRoundDead reports whether no tag can reach a quorum in round of the
+// generation after record, even with every server that has no attested vote in it.
+func (n Size) IsRoundDead(reports []Report, record Record, round Round) bool {
+	voteCount, leadingCount := 0, 0
+	for index := range reports {
+		report := &reports[index]
+		if report.Fenced || !report.HasVote || report.Record != record || report.Round != round {
+			continue
+		}
+		voteCount++
+		leadingCount = max(leadingCount, countAttestedVotes(reports, report.GetVotedRecord(), round))
+	}
+	return leadingCount+int(n)-voteCount < n.Quorum()
+}

@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"testing"
+
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+func TestResolveFencedCoin(t *testing.T) {
+	older, idle, newer := makePassing(firstRecord), makePassing(secondRecord), makePassing(thirdRecord)
+	fenced, voted, adopted := idle.withFence(), idle.withVote(thirdRecord), makeAdopted(thirdRecord)
+	type groups = [][]quorum.Report
+	checkResolveCases(t, map[string]resolveCase{
+		"clear on 13 reliable reports":    {fenced, groups{idle.repeatReport(13), voted.repeatReport(5)}, idle},
+		"12 reliable of 17 reports":       {fenced, groups{idle.repeatReport(12), fenced.repeatReport(5)}, fenced},
+		"clear on 18 fenced reports":      {fenced, groups{fenced.repeatReport(18)}, idle},
+		"clear keeps round and vote":      {voted.withRound(1).withFence(), groups{idle.repeatReport(13)}, voted.withRound(1)},
+		"older votes are ignored":         {fenced, groups{older.withRound(2).withVote(secondRecord).repeatReport(13)}, idle},
+		"a round above 0 is not clean":    {fenced, groups{idle.repeatReport(12), idle.withRound(1).repeatReport(11)}, fenced},
+		"adopt from 7 holders":            {fenced, groups{newer.repeatReport(7), idle.repeatReport(6)}, adopted},
+		"6 holders are not adopted":       {fenced, groups{newer.repeatReport(6), idle.repeatReport(12)}, fenced},
+		"adopt from a holder and 6 votes": {fenced, groups{newer.repeatReport(1), voted.withRound(1).repeatReport(6)}, adopted.withFence()},
+		"adopt from 13 votes":             {fenced, groups{voted.repeatReport(13)}, adopted},
+		"13 votes of two rounds":          {fenced, groups{voted.repeatReport(12), voted.withRound(1).repeatReport(1)}, fenced},
+		"adoption keeps a voted AN":       {voted.withFence(), groups{newer.repeatReport(13)}, newer},
+		"adopt the newest record":         {older.withFence(), groups{newer.repeatReport(7), idle.repeatReport(7)}, adopted},
+		"adoption does not clear the fence": {older.withFence(),
+			groups{voted.repeatReport(12), idle.repeatReport(11)}, makeAdopted(secondRecord).withFence()},
+		"rejoin keeps the own vote": {voted.withFence(), groups{voted.repeatReport(12), idle.repeatReport(12)}, voted},
+		"rejoin takes the highest round": {voted.withFence(),
+			groups{idle.withRound(1).repeatReport(23), idle.withRound(2).repeatReport(1)}, idle.withRound(2)},
+		"no rejoin below a newer record": {fenced,
+			groups{idle.withVote(rivalRecord).repeatReport(12), idle.repeatReport(11), newer.repeatReport(1)}, fenced},
+	})
+}

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// Classify compares s with a wallet's claim to own generation. It does not authenticate the claim.
+func (s *State) Classify(generation coin.Generation) Result {
+	switch {
+	case s.Fenced:
+		return ResultFenced
+	case s.Record.Generation < generation:
+		return ResultOlder
+	case s.Record.Generation > generation:
+		return ResultSuperseded
+	case s.HasVote:
+		return ResultTransferPending
+	case !s.HasNumber:
+		return ResultNoNumber
+	default:
+		return ResultPass
+	}
+}
+
+// CanIssueTicket reports whether s may vouch for its record: it is minted, has
+// no vote for the next generation and is not fenced.
+func (s *State) CanIssueTicket() bool { return s.Record.Generation > 0 && !s.HasVote && !s.Fenced }
+
+// AuthorizeTicket returns ResultPass if s may issue a ticket for generation to
+// the holder of number. root is what number's Merkle path produces, or nil
+// without a path; a server without an AN requires it.
+func (s *State) AuthorizeTicket(generation coin.Generation, number coin.AuthenticityNumber, root *coin.Tag) Result {
+	result := s.Classify(generation)
+	if result != ResultPass && (result != ResultNoNumber || root == nil) {
+		return result
+	}
+	if s.CanIssueTicket() && (s.HasNumber && s.Number.Equal(number) || !s.HasNumber && *root == s.Record.Tag) {
+		return ResultPass
+	}
+	return ResultBadProof
+}
+
+// ApplyFix installs record and number, which the caller has checked against
+// record.Tag and for which a quorum of issuers has just said yes. It changes
+// nothing if it returns ResultTransferPending or ResultSuperseded. It never
+// clears the fence: ResultFenced means installed but not yet passing.
+func (s *State) ApplyFix(record quorum.Record, number coin.AuthenticityNumber) Result {
+	switch {
+	case s.Record.Generation < record.Generation:
+		s.installRecord(record)
+	case s.Record != record:
+		return ResultSuperseded
+	case s.HasVote:
+		return ResultTransferPending
+	}
+	s.HasNumber, s.Number = true, number
+	return s.Classify(record.Generation)
+}

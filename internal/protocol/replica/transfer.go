@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// Ballot is a vote request with its Merkle paths and signature already evaluated.
+type Ballot struct {
+	// Generation is the generation being spent.
+	Generation coin.Generation
+	Round      quorum.Round
+	// Tag is the root that Number's path produces for the next generation.
+	Tag    coin.Tag
+	Number coin.AuthenticityNumber
+	Token  coin.SpendToken
+	// TokenRoot is the root that Token's path produces, or nil without a path.
+	TokenRoot *coin.Tag
+	// HasMintSignature means that the mint key signed Tag for this coin.
+	HasMintSignature bool
+}
+
+// CastVote votes for ballot.Tag if the ballot spends s's record in its current
+// round, is authorized, and s has no vote and no fence. It reports whether s changed.
+func (s *State) CastVote(ballot *Ballot) bool {
+	if s.Fenced || s.HasVote || s.Record.Generation != ballot.Generation || s.Round != ballot.Round || !s.isAuthorized(ballot) {
+		return false
+	}
+	s.HasVote, s.Vote, s.VoteNumber = true, ballot.Tag, ballot.Number
+	return true
+}
+
+func (s *State) isAuthorized(ballot *Ballot) bool {
+	switch {
+	case s.Record.Generation == 0:
+		return ballot.HasMintSignature
+	case s.HasNumber:
+		return s.Number.DeriveToken().Equal(ballot.Token)
+	default:
+		return ballot.TokenRoot != nil && *ballot.TokenRoot == s.Record.Tag
+	}
+}
+
+// Confirm makes record, for which the caller holds a certificate of the current
+// epoch, final if it is newer and s is not fenced. It reports whether s changed.
+func (s *State) Confirm(record quorum.Record) bool {
+	if s.Fenced || record.Generation <= s.Record.Generation {
+		return false
+	}
+	s.installRecord(record)
+	return true
+}
+
+// installRecord replaces the record, keeps the AN of a vote for it, and clears round and vote.
+func (s *State) installRecord(record quorum.Record) {
+	next := State{Report: quorum.Report{Record: record, Fenced: s.Fenced}}
+	if s.IsVoteFor(record) {
+		next.HasNumber, next.Number = true, s.VoteNumber
+	}
+	*s = next
+}
+
+// Resolve applies what peers' reports of the current epoch prove: a
+// certificate, a higher round or a dead round for an unfenced coin, and Recover
+// for a fenced one. peerReports has at most one report per peer, and spare
+// capacity that Resolve may overwrite.
+func (s *State) Resolve(size quorum.Size, peerReports []quorum.Report) {
+	if s.Fenced {
+		s.Recover(size, peerReports)
+		return
+	}
+	reports := append(peerReports, s.Report) //nolint:gocritic // The spare capacity is the caller's scratch space.
+	if record, ok := size.FindCertificate(reports, s.Record.Generation); ok {
+		s.Confirm(record)
+		reports[len(reports)-1] = s.Report
+	}
+	round := s.Round
+	for index := range reports {
+		if report := &reports[index]; !report.Fenced && report.Record == s.Record {
+			round = max(round, report.Round)
+		}
+	}
+	if size.IsRoundDead(reports, s.Record, round) {
+		round++
+	}
+	s.advanceRound(round)
+}
+
+// advanceRound moves s to round and drops its vote, if round is higher than its own.
+func (s *State) advanceRound(round quorum.Round) {
+	if round > s.Round {
+		s.Round = round
+		s.HasVote, s.Vote, s.VoteNumber = false, coin.Tag{}, coin.AuthenticityNumber{}
+	}
+}

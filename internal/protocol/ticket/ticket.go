@@ -1,0 +1,140 @@
+// Package ticket signs and checks what one server states to another through a
+// third party: repair tickets, carried by wallets, and endorsements of votes,
+// carried by a coordinator. Both are MACs under a key that the issuer draws for
+// each process and receiver, so the key binds issuer, process and target. Tickets
+// use SipHash-2-4, since a target verifies 14 for each fix; endorsements use HMAC-SHA256.
+package ticket
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"sync"
+	"time"
+
+	"github.com/dchest/siphash"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// TTL is the longest that a ticket is valid.
+	TTL = 30 * time.Second
+	// TimeUnit is the resolution of expiries and lifetimes. Both are rounded down.
+	TimeUnit = 250 * time.Millisecond
+)
+
+const (
+	labelTicketKey = iota + 1
+	labelEndorsement
+)
+
+// Digest identifies the content of a ticket or endorsement.
+type Digest [sha256.Size]byte
+
+// MAC is a 64-bit tag. Only the two key holders can test a guess.
+type MAC = [8]byte
+
+// Key signs and verifies for one issuer process and one receiver. It is safe for concurrent use.
+type Key struct {
+	secret    [32]byte
+	ticketKey [2]uint64
+
+	// mutex guards hmac and scratch.
+	mutex   sync.Mutex
+	hmac    hash.Hash
+	scratch [1 + statementSize]byte
+}
+
+// NewKey returns the Key with the given secret.
+func NewKey(secret [32]byte) *Key {
+	k := &Key{secret: secret, hmac: hmac.New(sha256.New, secret[:])}
+	k.hmac.Write([]byte{labelTicketKey})
+	derived := k.hmac.Sum(nil)
+	k.ticketKey = [2]uint64{binary.LittleEndian.Uint64(derived), binary.LittleEndian.Uint64(derived[8:])}
+	return k
+}
+
+// GetSecret returns the secret that the issuer sends to the receiver.
+func (k *Key) GetSecret() [32]byte { return k.secret }
+
+// SignTicket returns the MAC of a ticket over claims, a result of Claims.Sum.
+func (k *Key) SignTicket(epoch quorum.Epoch, expiry uint32, claims Digest) (mac MAC) {
+	var buffer [statementSize]byte
+	binary.LittleEndian.PutUint64(mac[:], siphash.Hash(k.ticketKey[0], k.ticketKey[1], appendStatement(buffer[:0], epoch, expiry, claims)))
+	return mac
+}
+
+// VerifyTicket reports whether mac is SignTicket of the other arguments. It does not check the expiry.
+func (k *Key) VerifyTicket(epoch quorum.Epoch, expiry uint32, claims Digest, mac MAC) bool {
+	expected := k.SignTicket(epoch, expiry, claims)
+	return hmac.Equal(expected[:], mac[:])
+}
+
+// SignEndorsement returns the MAC of an endorsement, a result of HashEndorsement.
+func (k *Key) SignEndorsement(epoch quorum.Epoch, endorsement Digest) MAC {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.hmac.Reset()
+	k.hmac.Write(appendStatement(append(k.scratch[:0], labelEndorsement), epoch, 0, endorsement))
+	return MAC(k.hmac.Sum(k.scratch[:0]))
+}
+
+// VerifyEndorsement reports whether mac is SignEndorsement of the other arguments.
+func (k *Key) VerifyEndorsement(epoch quorum.Epoch, endorsement Digest, mac MAC) bool {
+	expected := k.SignEndorsement(epoch, endorsement)
+	return hmac.Equal(expected[:], mac[:])
+}
+
+const statementSize = 8 + 4 + sha256.Size
+
+// appendStatement appends the statementSize bytes that a MAC covers to buffer.
+func appendStatement(buffer []byte, epoch quorum.Epoch, expiry uint32, digest Digest) []byte {
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(epoch))
+	return append(binary.LittleEndian.AppendUint32(buffer, expiry), digest[:]...)
+}
+
+// Claims is the encoded list of coins, generations and tags that a ticket covers.
+type Claims []byte
+
+// Add returns c with the record of coin id appended.
+func (c Claims) Add(id coin.ID, record quorum.Record) Claims {
+	c = binary.LittleEndian.AppendUint32(c, uint32(id))
+	c = binary.LittleEndian.AppendUint32(c, uint32(record.Generation))
+	return append(c, record.Tag[:]...)
+}
+
+// Sum returns the digest of c.
+func (c Claims) Sum() Digest { return sha256.Sum256(c) }
+
+// HashProposals returns the digest of proposals.
+func HashProposals(proposals []wire.Proposal) Digest {
+	return sha256.Sum256(wire.AppendProposals(make([]byte, 0, 2+24*len(proposals)), proposals))
+}
+
+// HashEndorsement returns the digest of an endorsement of all proposals but the omitted indexes.
+func HashEndorsement(proposals Digest, omitted []uint16) Digest {
+	message := append(make([]byte, 0, 64), proposals[:]...)
+	for _, index := range omitted {
+		message = binary.LittleEndian.AppendUint16(message, index)
+	}
+	return sha256.Sum256(message)
+}
+
+// ComputeExpiry returns the expiry of a ticket issued at uptime, the boot-clock
+// time since the issuer's process started.
+func ComputeExpiry(uptime time.Duration) uint32 { return uint32((uptime + TTL) / TimeUnit) }
+
+// ComputeVerdict returns the verdict at uptime on an otherwise valid ticket.
+func ComputeVerdict(expiry uint32, uptime time.Duration) wire.Verdict {
+	remaining := time.Duration(expiry)*TimeUnit - uptime
+	return wire.VerdictExpired + wire.Verdict(min(max(remaining, 0), TTL)/TimeUnit)
+}
+
+// GetLifetime returns the remaining lifetime that verdict grants, which is 0 for a no.
+func GetLifetime(verdict wire.Verdict) time.Duration {
+	return min(time.Duration(max(verdict, wire.VerdictExpired)-wire.VerdictExpired)*TimeUnit, TTL)
+}

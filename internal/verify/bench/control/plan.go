@@ -1,0 +1,146 @@
+// Package control connects the roles of a run to its coordinator. The
+// coordinator hands out one Plan, releases barriers and collects results; it
+// sends no commands. The connection is neither encrypted nor authenticated.
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/verify/bench/workload"
+)
+
+// Plan is the configuration that all roles of a run share.
+type Plan struct {
+	Workload workload.Workload
+	// Overrides holds the workload fields that flags replaced, with the file's values.
+	Overrides map[string]float64
+	// ServerHosts and BasePort are the arguments of Workload.DeriveFleet.
+	ServerHosts []string
+	BasePort    int
+	// PlainServers run without a server role, and so without the workload's faults.
+	PlainServers []int
+	ShardCount   int
+	RepeatCount  int
+
+	IsGateway, DisableRelay, DisablePollSpread bool
+	// PreludeWindow is the number of prelude payments in progress, over all shards.
+	PreludeWindow int
+	// HealTimeout bounds each wait of the final checks.
+	HealTimeout time.Duration
+
+	// ProfiledServers and ProfiledShards write a CPU profile from the first fault for ProfileDuration.
+	ProfiledServers, ProfiledShards []int
+	ProfileDuration                 time.Duration
+}
+
+// GetFleet returns the fleet of p.
+func (p *Plan) GetFleet() (*fleet.Fleet, error) {
+	return p.Workload.DeriveFleet(p.ServerHosts, p.BasePort)
+}
+
+// GetProfileWindow returns the times between which CPU profiles are taken.
+func (p *Plan) GetProfileWindow() (start, end time.Duration) {
+	firstFault, _ := p.Workload.GetFirstFaultTime()
+	return firstFault.Duration(), min(firstFault.Duration()+p.ProfileDuration, p.Workload.Duration.Duration())
+}
+
+// GetRoles returns the roles that must join.
+func (p *Plan) GetRoles() []Role {
+	var roles []Role
+	for index := range fleet.ServerCount {
+		if !slices.Contains(p.PlainServers, index) {
+			roles = append(roles, Role{KindServer, index})
+		}
+	}
+	for index := range p.ShardCount {
+		roles = append(roles, Role{KindWallets, index})
+	}
+	return roles
+}
+
+// Validate returns an error if p cannot run.
+func (p *Plan) Validate() error {
+	if err := p.Workload.Validate(); err != nil {
+		return err
+	}
+	if p.ShardCount < 1 || p.ShardCount > p.Workload.Wallets/2 {
+		return fmt.Errorf("%d shards, expected 1 to %d, half the wallets", p.ShardCount, p.Workload.Wallets/2)
+	}
+	if p.RepeatCount < 1 || p.PreludeWindow < 1 {
+		return fmt.Errorf("repeat count %d and prelude window %d, expected at least 1 each", p.RepeatCount, p.PreludeWindow)
+	}
+	for index, fault := range p.Workload.Faults {
+		for _, server := range fault.Servers {
+			if slices.Contains(p.PlainServers, server) {
+				return fmt.Errorf("faults[%d] names server %d, which is a plain server", index, server)
+			}
+		}
+	}
+	_, err := p.GetFleet()
+	return err
+}
+
+// Kind is the type of a Role.
+type Kind string
+
+// The kinds.
+const (
+	KindServer  Kind = "server"
+	KindWallets Kind = "wallets"
+)
+
+// Role names one supervised server or one wallet shard.
+type Role struct {
+	Kind  Kind
+	Index int
+}
+
+func (r Role) String() string { return fmt.Sprintf("%s-%d", r.Kind, r.Index) }
+
+// Phase is one step of a run. Every role finishes it before any starts the next.
+type Phase struct {
+	Name PhaseName
+	// Repetition counts from 1, and is 0 before the first.
+	Repetition int
+	// Segment belongs to PhaseSnapshot and PhasePrelude.
+	Segment workload.PreludeSegment
+}
+
+// PhaseName is the type of a Phase.
+type PhaseName string
+
+// The phases, in order.
+const (
+	// PhaseSeed writes the data directories.
+	PhaseSeed PhaseName = "seed"
+	// PhaseServe starts the servers and opens the wallets.
+	PhaseServe    PhaseName = "serve"
+	PhaseSnapshot PhaseName = "snapshot"
+	PhasePrelude  PhaseName = "prelude"
+	// PhaseReady waits until every wallet is subscribed.
+	PhaseReady PhaseName = "ready"
+	// PhaseLoad is the timed load and the faults. All roles start it at the same time.
+	PhaseLoad PhaseName = "load"
+	// PhaseHeal waits for payments and repairs, and wakes the offline wallets.
+	PhaseHeal  PhaseName = "heal"
+	PhaseAudit PhaseName = "audit"
+	// PhaseReport yields each role's Result.
+	PhaseReport PhaseName = "report"
+)
+
+// GetPhases returns the phases of p in order.
+func (p *Plan) GetPhases() []Phase {
+	phases := []Phase{{Name: PhaseSeed}, {Name: PhaseServe}}
+	for repetition := 1; repetition <= p.RepeatCount; repetition++ {
+		for _, segment := range p.Workload.GetPrelude() {
+			phases = append(phases, Phase{PhaseSnapshot, repetition, segment}, Phase{PhasePrelude, repetition, segment})
+		}
+		for _, name := range []PhaseName{PhaseReady, PhaseLoad, PhaseHeal, PhaseAudit, PhaseReport} {
+			phases = append(phases, Phase{Name: name, Repetition: repetition})
+		}
+	}
+	return phases
+}

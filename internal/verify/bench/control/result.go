@@ -1,0 +1,70 @@
+package control
+
+import (
+	"time"
+
+	"example.com/lodestone/internal/server"
+	"example.com/lodestone/internal/verify/checker"
+)
+
+// SampleInterval is the time between two elements of a ShardResult series.
+const SampleInterval = 100 * time.Millisecond
+
+// Result is what one role measured in one repetition. Every time counts from the start of the load.
+type Result struct {
+	Role    Role
+	Machine Machine
+	// CPUTime covers the timed load; PeakRSSBytes covers the life of the processes.
+	CPUTime      time.Duration
+	PeakRSSBytes int64
+	Server       *ServerResult
+	Shard        *ShardResult
+}
+
+// ServerResult is the part of a Result that only a server has.
+type ServerResult struct {
+	Starts    []ProcessStart
+	DiskBytes int64
+	// Counters is the sum over the server's processes since the start of the load. No check uses it.
+	Counters server.Counters
+}
+
+// ProcessStart is one restart of a server.
+type ProcessStart struct {
+	// ServingAt is 0 if the process never served.
+	At, ServingAt time.Duration
+	// IsAfterDataLoss marks the first start after a restore or a wipe.
+	IsAfterDataLoss bool
+}
+
+// Payment is one payment of the timed load.
+type Payment struct {
+	// PresentedAt is when the payee got the offers, and SavedAt when it had saved all. Each is 0 if that never happened.
+	Arrival, PresentedAt, SavedAt time.Duration
+	CoinCount                     int
+	// IsContested marks a payment with a simultaneous rival, which may fail.
+	IsContested bool
+	// AnsweredBy holds the restored or wiped servers that answered for every coin in time.
+	AnsweredBy checker.ServerSet
+}
+
+// Counts are totals from the wallets' record.
+type Counts struct {
+	Requests, QuietPolls          int64
+	Datagrams, StreamMessages     int64
+	TicketsIssued, TicketsExpired int64
+	SlotsGranted                  int64
+	SkippedPayments, LateRivals   int64
+}
+
+// ShardResult is the part of a Result that only a wallet shard has.
+type ShardResult struct {
+	Findings  checker.Findings
+	Fractures checker.Fractures
+	Payments  []Payment
+	// NoticeTimes holds, per online wallet, when it learnt of the last recovery after a loss of data.
+	NoticeTimes []time.Duration
+	// FracturedOnline and FracturedOffline count fractured coins every SampleInterval.
+	FracturedOnline, FracturedOffline []int
+	Counts                            Counts
+}

@@ -1,0 +1,208 @@
+package report
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/bench/control"
+	"example.com/lodestone/internal/verify/bench/workload"
+	"example.com/lodestone/internal/verify/checker"
+)
+
+const (
+	// never is the duration of what did not happen. It is reported as the largest float, since JSON has no infinity.
+	never       = time.Duration(math.MaxInt64)
+	stormWindow = 10 * time.Second
+)
+
+// timeline is the events of all roles. Times count from the start of the load.
+type timeline struct {
+	starts      map[int][]control.ProcessStart
+	payments    []control.Payment
+	healings    []checker.Healing
+	noticeTimes []time.Duration
+	quietPolls  int64
+	// healedAt is when the last fractured coin of an online wallet healed.
+	healedAt time.Duration
+}
+
+func (t *timeline) addShard(shard *control.ShardResult) {
+	t.payments = append(t.payments, shard.Payments...)
+	t.healings = append(t.healings, shard.Fractures.Healings...)
+	t.noticeTimes = append(t.noticeTimes, shard.NoticeTimes...)
+	t.quietPolls += shard.Counts.QuietPolls
+}
+
+// getQuantile sorts durations and returns the nearest-rank quantile in unit, or nil if there are none.
+func getQuantile(durations []time.Duration, quantile float64, unit time.Duration) *float64 {
+	if len(durations) == 0 {
+		return nil
+	}
+	slices.Sort(durations)
+	value := durations[max(int(math.Ceil(quantile*float64(len(durations))))-1, 0)]
+	if value == never {
+		return new(math.MaxFloat64)
+	}
+	return new(float64(value.Round(time.Microsecond)) / float64(unit))
+}
+
+// findLastRestore returns the last start after a loss of data, with the time at which that server next served.
+func (t *timeline) findLastRestore() (last control.ProcessStart, isFound bool) {
+	for _, starts := range t.starts {
+		for index, start := range starts {
+			if start.IsAfterDataLoss && (!isFound || start.At > last.At) {
+				last, isFound = start, true
+				last.ServingAt = getServingTime(starts[index:])
+			}
+		}
+	}
+	return last, isFound
+}
+
+func getServingTime(starts []control.ProcessStart) time.Duration {
+	for _, start := range starts {
+		if start.ServingAt != 0 {
+			return start.ServingAt
+		}
+	}
+	return never
+}
+
+func subtract(end, start time.Duration) time.Duration {
+	if end == never {
+		return never
+	}
+	return end - start
+}
+
+func (r *Report) measureHealing(t *timeline) {
+	restore, hasRestore := t.findLastRestore()
+	var online, woken []time.Duration
+	r.FracturedCoins = len(t.healings)
+	for _, healing := range t.healings {
+		switch healing.Cause {
+		case checker.HealedByFix:
+			r.HealedByFix++
+		case checker.HealedByTransfer:
+			r.HealedByTransfer++
+		case checker.HealedUnobserved:
+			r.HealedUnobserved++
+		case checker.NotHealed:
+			healing.At = never
+		}
+		if healing.WokenAt > restore.At {
+			woken = append(woken, subtract(healing.At, healing.WokenAt))
+		} else if healing.At > restore.At {
+			online = append(online, subtract(healing.At, restore.At))
+			t.healedAt = max(t.healedAt, healing.At)
+		}
+	}
+	r.WokenHealSeconds, r.WokenHealP99Seconds = getQuantile(woken, 1, time.Second), getQuantile(woken, 0.99, time.Second)
+	if !hasRestore {
+		return
+	}
+	if len(online) == 0 {
+		online = []time.Duration{0}
+	}
+	r.HealSeconds, r.HealP99Seconds = getQuantile(online, 1, time.Second), getQuantile(online, 0.99, time.Second)
+	r.ServingSeconds = getQuantile([]time.Duration{subtract(restore.ServingAt, restore.At)}, 1, time.Second)
+	for index := range t.noticeTimes {
+		t.noticeTimes[index] -= restore.At
+	}
+	r.NoticeP50Seconds, r.NoticeP99Seconds = getQuantile(t.noticeTimes, 0.5, time.Second), getQuantile(t.noticeTimes, 0.99, time.Second)
+}
+
+func (r *Report) measurePayments(t *timeline) {
+	duration := r.Workload.Duration.Duration()
+	r.Series = make([]Second, max(int(math.Ceil(duration.Seconds())), int(time.Duration(len(r.fracturedOnline))*control.SampleInterval/time.Second)))
+	transferCount := 0
+	for _, payment := range t.payments {
+		// Each coin of a contested payment changes owner once, whoever wins it.
+		if payment.SavedAt != 0 && payment.SavedAt <= duration || payment.IsContested {
+			transferCount += payment.CoinCount
+		}
+		if second := int(payment.SavedAt / time.Second); payment.SavedAt != 0 && second < len(r.Series) {
+			r.Series[second].Transfers += payment.CoinCount
+		}
+		if payment.IsContested {
+			r.ContestedPayments++
+		} else if payment.SavedAt == 0 {
+			r.FailedTransfers++
+		}
+	}
+	r.Payments, r.TransfersPerSecond = len(t.payments), float64(transferCount)/duration.Seconds()
+	t.payments = slices.DeleteFunc(t.payments, func(payment control.Payment) bool { return payment.IsContested })
+	slices.SortFunc(t.payments, func(a, b control.Payment) int { return int(a.Arrival - b.Arrival) })
+
+	for index := range r.Series {
+		second, at := &r.Series[index], time.Duration(index)*time.Second
+		latencies := t.getLatencies(at, at+time.Second)
+		second.At, second.P50, second.P99 = index, getQuantile(latencies, 0.5, time.Millisecond), getQuantile(latencies, 0.99, time.Millisecond)
+		if sample := int(at / control.SampleInterval); sample < len(r.fracturedOnline) {
+			second.FracturedOnline, second.FracturedOffline = r.fracturedOnline[sample], r.fracturedOffline[sample]
+		}
+	}
+	quietEnd := duration
+	if firstFault, hasFault := r.Workload.GetFirstFaultTime(); hasFault {
+		quietEnd = min(firstFault.Duration(), duration)
+	}
+	quiet := t.getLatencies(0, quietEnd)
+	r.QuietP50, r.QuietP99 = getQuantile(quiet, 0.5, time.Millisecond), getQuantile(quiet, 0.99, time.Millisecond)
+	if quietEnd > 0 {
+		r.DiscoveryRate = new(float64(t.quietPolls) / quietEnd.Seconds() / coin.MaxServers)
+	}
+	for from := quietEnd; from == quietEnd || from+stormWindow-time.Second < duration; from += time.Second {
+		if p99 := getQuantile(t.getLatencies(from, from+stormWindow), 0.99, time.Millisecond); p99 != nil && (r.StormP99 == nil || *p99 > *r.StormP99) {
+			r.StormP99 = p99
+		}
+	}
+	r.RestoredServerShare, r.RestoredServerShareInRepair = t.measureShare(never, r.Workload.Faults), t.measureShare(t.healedAt, r.Workload.Faults)
+}
+
+// getLatencies returns the latencies of the payments that arrived in [from, to).
+func (t *timeline) getLatencies(from, to time.Duration) (latencies []time.Duration) {
+	first, _ := slices.BinarySearchFunc(t.payments, from, func(p control.Payment, at time.Duration) int { return int(p.Arrival - at) })
+	for _, payment := range t.payments[first:] {
+		switch {
+		case payment.Arrival >= to:
+			return latencies
+		case payment.SavedAt == 0:
+			latencies = append(latencies, never)
+		default:
+			latencies = append(latencies, payment.SavedAt-payment.Arrival)
+		}
+	}
+	return latencies
+}
+
+// measureShare returns the share of payments before end that a server answered in
+// time, from when it serves after a loss of data until its process is next killed.
+func (t *timeline) measureShare(end time.Duration, faults []workload.Fault) *float64 {
+	answeredCount, totalCount := 0, 0
+	for server, starts := range t.starts {
+		hasLostData := false
+		for _, start := range starts {
+			if hasLostData = hasLostData || start.IsAfterDataLoss; !hasLostData || start.ServingAt == 0 {
+				continue
+			}
+			until := end
+			for _, fault := range faults {
+				if fault.KillsServers() && slices.Contains(fault.Servers, server) && fault.At.Duration() > start.At {
+					until = min(until, fault.At.Duration())
+				}
+			}
+			for _, payment := range t.payments {
+				if payment.PresentedAt >= start.ServingAt && payment.PresentedAt < until {
+					totalCount++
+					answeredCount += int(payment.AnsweredBy >> server & 1)
+				}
+			}
+		}
+	}
+	if totalCount == 0 {
+		return nil
+	}
+	return new(float64(answeredCount) / float64(totalCount))
+}

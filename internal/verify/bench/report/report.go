@@ -1,0 +1,233 @@
+// Package report merges the results of all roles into one report, as JSON, as an
+// HTML page and as a text summary. docs/benchmark.md defines every field.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"example.com/lodestone/internal/server"
+	"example.com/lodestone/internal/verify/bench/control"
+	"example.com/lodestone/internal/verify/bench/workload"
+	"example.com/lodestone/internal/verify/checker"
+)
+
+const formatVersion = 1
+
+// Report is the outcome of one repetition. A figure is nil if the run has nothing to measure it on.
+type Report struct {
+	Version    int    `json:"version"`
+	Name       string `json:"name"`
+	Repetition int    `json:"repetition"`
+	Passed     bool   `json:"passed"`
+
+	Violations    int              `json:"violations"`
+	CoinsLost     int              `json:"coins_lost"`
+	CoinsUnhealed int              `json:"coins_unhealed"`
+	Findings      checker.Findings `json:"findings"`
+
+	FracturedCoins      int      `json:"fractured_coins"`
+	HealSeconds         *float64 `json:"heal_seconds"`
+	HealP99Seconds      *float64 `json:"heal_p99_seconds"`
+	HealedByFix         int      `json:"healed_by_fix"`
+	HealedByTransfer    int      `json:"healed_by_transfer"`
+	HealedUnobserved    int      `json:"healed_unobserved"`
+	OtherFractures      int      `json:"other_fractures"`
+	WokenHealSeconds    *float64 `json:"woken_heal_seconds"`
+	WokenHealP99Seconds *float64 `json:"woken_heal_p99_seconds"`
+	ServingSeconds      *float64 `json:"serving_seconds"`
+	NoticeP50Seconds    *float64 `json:"notice_p50_seconds"`
+	NoticeP99Seconds    *float64 `json:"notice_p99_seconds"`
+
+	TransfersPerSecond          float64  `json:"transfers_per_s"`
+	FailedTransfers             int      `json:"failed_transfers"`
+	Payments                    int      `json:"payments"`
+	SkippedPayments             int64    `json:"skipped_payments"`
+	ContestedPayments           int      `json:"contested_payments"`
+	LateRivals                  int64    `json:"late_rivals"`
+	QuietP50                    *float64 `json:"quiet_p50_ms"`
+	QuietP99                    *float64 `json:"quiet_p99_ms"`
+	StormP99                    *float64 `json:"storm_p99_ms"`
+	RestoredServerShare         *float64 `json:"restored_server_share"`
+	RestoredServerShareInRepair *float64 `json:"restored_server_share_during_heal"`
+
+	TicketsIssued           int64    `json:"tickets_issued"`
+	TicketsExpired          int64    `json:"tickets_expired"`
+	TicketsExpiredAtServers int64    `json:"tickets_expired_at_servers"`
+	LateFixReplies          int      `json:"late_fix_replies"`
+	SlotsGranted            int64    `json:"slots_granted"`
+	DiscoveryRate           *float64 `json:"discovery_requests_per_s_per_server"`
+
+	ServerCPUSeconds   float64 `json:"server_cpu_seconds"`
+	WalletCPUSeconds   float64 `json:"wallet_cpu_seconds"`
+	ServerPeakRSSBytes int64   `json:"server_peak_rss_bytes"`
+	WalletPeakRSSBytes int64   `json:"wallet_peak_rss_bytes"`
+	ServerDiskBytes    int64   `json:"server_disk_bytes"`
+	Datagrams          int64   `json:"datagrams"`
+	StreamReplies      int64   `json:"stream_replies"`
+	Requests           int64   `json:"requests"`
+
+	WalletTransport   string             `json:"wallet_transport"`
+	DisableRelay      bool               `json:"disable_relay"`
+	DisablePollSpread bool               `json:"disable_poll_spread"`
+	Shards            int                `json:"shards"`
+	PlainServers      []int              `json:"plain_servers,omitempty"`
+	Hardware          string             `json:"hardware"`
+	Overrides         map[string]float64 `json:"overridden_file_values,omitempty"`
+	Workload          workload.Workload  `json:"workload"`
+
+	Servers []Server `json:"servers"`
+	Series  []Second `json:"series"`
+
+	// fracturedOnline and fracturedOffline have one element per control.SampleInterval.
+	fracturedOnline, fracturedOffline []int
+}
+
+// Server holds the figures of one supervised server.
+type Server struct {
+	Index        int             `json:"index"`
+	CPUSeconds   float64         `json:"cpu_seconds"`
+	PeakRSSBytes int64           `json:"peak_rss_bytes"`
+	Starts       []Start         `json:"starts,omitempty"`
+	Counters     server.Counters `json:"counters"`
+}
+
+// Start is one restart of a server. ServingSeconds is nil if the process never served.
+type Start struct {
+	At             float64  `json:"at_s"`
+	ServingSeconds *float64 `json:"serving_seconds"`
+}
+
+// Second holds the figures of one second of the run.
+type Second struct {
+	At               int      `json:"at_s"`
+	Transfers        int      `json:"transfers"`
+	P50              *float64 `json:"p50_ms"`
+	P99              *float64 `json:"p99_ms"`
+	FracturedOnline  int      `json:"fractured_online"`
+	FracturedOffline int      `json:"fractured_offline"`
+}
+
+// Build merges the results of one repetition of plan.
+func Build(plan *control.Plan, repetition int, results []*control.Result) *Report {
+	r := &Report{
+		Version: formatVersion, Name: plan.Workload.Name, Repetition: repetition, Findings: checker.Findings{},
+		WalletTransport: "independent", DisableRelay: plan.DisableRelay, DisablePollSpread: plan.DisablePollSpread,
+		Shards: plan.ShardCount, PlainServers: plan.PlainServers,
+		Overrides: plan.Overrides, Workload: plan.Workload,
+	}
+	if plan.IsGateway {
+		r.WalletTransport = "gateway"
+	}
+	results = slices.SortedFunc(slices.Values(results), func(a, b *control.Result) int { return a.Role.Index - b.Role.Index })
+	r.Hardware = describeHardware(results)
+	merged := timeline{starts: map[int][]control.ProcessStart{}}
+	for _, result := range results {
+		if result.Server != nil {
+			r.addServer(result)
+			merged.starts[result.Role.Index] = result.Server.Starts
+		} else {
+			r.addShard(result)
+			merged.addShard(result.Shard)
+		}
+	}
+	for rule, finding := range r.Findings {
+		switch rule {
+		case checker.RuleCoinLost:
+			r.CoinsLost = finding.Count
+		case checker.RuleCoinUnhealed:
+			r.CoinsUnhealed = finding.Count
+		default:
+			r.Violations += finding.Count
+		}
+	}
+	r.Passed = len(r.Findings) == 0
+	r.measureHealing(&merged)
+	r.measurePayments(&merged)
+	return r
+}
+
+func (r *Report) addServer(result *control.Result) {
+	r.ServerCPUSeconds += result.CPUTime.Seconds()
+	r.ServerPeakRSSBytes = max(r.ServerPeakRSSBytes, result.PeakRSSBytes)
+	r.ServerDiskBytes = max(r.ServerDiskBytes, result.Server.DiskBytes)
+	r.TicketsExpiredAtServers += int64(result.Server.Counters.TicketsExpired)
+	r.TicketsExpired += int64(result.Server.Counters.TicketsExpired)
+	figures := Server{result.Role.Index, result.CPUTime.Seconds(), result.PeakRSSBytes, nil, result.Server.Counters}
+	for _, processStart := range result.Server.Starts {
+		start := Start{At: processStart.At.Seconds()}
+		if processStart.ServingAt != 0 {
+			start.ServingSeconds = new((processStart.ServingAt - processStart.At).Seconds())
+		}
+		figures.Starts = append(figures.Starts, start)
+	}
+	r.Servers = append(r.Servers, figures)
+}
+
+func (r *Report) addShard(result *control.Result) {
+	counts := result.Shard.Counts
+	r.Findings.Merge(result.Shard.Findings)
+	r.WalletCPUSeconds += result.CPUTime.Seconds()
+	r.WalletPeakRSSBytes = max(r.WalletPeakRSSBytes, result.PeakRSSBytes)
+	r.OtherFractures += result.Shard.Fractures.OtherCount
+	r.LateFixReplies += result.Shard.Fractures.LateFixCount
+	r.SkippedPayments += counts.SkippedPayments
+	r.LateRivals += counts.LateRivals
+	r.TicketsIssued += counts.TicketsIssued
+	r.TicketsExpired += counts.TicketsExpired
+	r.SlotsGranted += counts.SlotsGranted
+	r.Datagrams += counts.Datagrams
+	r.StreamReplies += counts.StreamMessages
+	r.Requests += counts.Requests
+	r.fracturedOnline = addSeries(r.fracturedOnline, result.Shard.FracturedOnline)
+	r.fracturedOffline = addSeries(r.fracturedOffline, result.Shard.FracturedOffline)
+}
+
+func addSeries(total, term []int) []int {
+	total = append(total, make([]int, max(len(term)-len(total), 0))...)
+	for index, value := range term {
+		total[index] += value
+	}
+	return total
+}
+
+// describeHardware counts the machines by their roles and hardware.
+func describeHardware(results []*control.Result) string {
+	kinds := map[control.Machine][]string{}
+	for _, result := range results {
+		kinds[result.Machine] = append(kinds[result.Machine], string(result.Role.Kind))
+	}
+	machineCounts := map[string]int{}
+	for machine, roleKinds := range kinds {
+		slices.Sort(roleKinds)
+		machineCounts[fmt.Sprintf("%d cores of %s, %.0f GiB (%s)", machine.CoreCount, machine.CPUModel,
+			float64(machine.MemoryBytes)/(1<<30), strings.Join(slices.Compact(roleKinds), " and "))]++
+	}
+	var groups []string
+	for description, count := range machineCounts {
+		groups = append(groups, fmt.Sprintf("%d x %s", count, description))
+	}
+	slices.Sort(groups)
+	return strings.Join(append(groups, runtime.Version()), "; ")
+}
+
+// Save writes r as JSON to path, and as HTML beside it.
+func (r *Report) Save(path string) error {
+	text, err := json.MarshalIndent(r, "", " ")
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(path, append(text, '\n'), 0o644); err != nil {
+		return err
+	}
+	page, err := r.renderPage()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(strings.TrimSuffix(path, filepath.Ext(path))+".html", page, 0o644)
+}

@@ -1,0 +1,67 @@
+package report
+
+import (
+	"math"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/verify/bench/control"
+	"example.com/lodestone/internal/verify/bench/workload"
+	"example.com/lodestone/internal/verify/checker"
+)
+
+// buildExample reports a restore of server 7 at 10 s, which serves at 12 s. A
+// payment arrives every 100 ms and takes 5 ms, or 50 ms after the restore.
+func buildExample(change func(*control.ShardResult)) *Report {
+	plan := &control.Plan{Workload: workload.Workload{Duration: 30, Faults: []workload.Fault{{At: 10, Kind: workload.RestoreSnapshot, Servers: []int{7}}}}}
+	shard := &control.ShardResult{}
+	for arrival := time.Millisecond; arrival < 30*time.Second; arrival += 100 * time.Millisecond {
+		payment := control.Payment{Arrival: arrival, PresentedAt: arrival, SavedAt: arrival + 5*time.Millisecond, CoinCount: 2}
+		if arrival > 10*time.Second {
+			payment.SavedAt = arrival + 50*time.Millisecond
+		}
+		if arrival > 21*time.Second {
+			payment.AnsweredBy = 1 << 7
+		}
+		shard.Payments = append(shard.Payments, payment)
+	}
+	for index := range 100 {
+		shard.Fractures.Healings = append(shard.Fractures.Healings, checker.Healing{At: 13*time.Second + time.Duration(index/99)*time.Second, Cause: checker.HealedByFix})
+	}
+	shard.Fractures.Healings = append(shard.Fractures.Healings, checker.Healing{At: 27 * time.Second, WokenAt: 25 * time.Second, Cause: checker.HealedByTransfer})
+	change(shard)
+	server := &control.ServerResult{Starts: []control.ProcessStart{{At: 10 * time.Second, ServingAt: 12 * time.Second, IsAfterDataLoss: true}}}
+	return Build(plan, 1, []*control.Result{{Role: control.Role{Kind: control.KindServer, Index: 7}, Server: server}, {Shard: shard}})
+}
+
+func TestFigures(t *testing.T) {
+	r := buildExample(func(*control.ShardResult) {})
+	for name, values := range map[string][2]float64{
+		"heal_seconds": {*r.HealSeconds, 4}, "heal_p99_seconds": {*r.HealP99Seconds, 3}, "woken_heal_seconds": {*r.WokenHealSeconds, 2},
+		"serving_seconds": {*r.ServingSeconds, 2}, "quiet_p99_ms": {*r.QuietP99, 5}, "storm_p99_ms": {*r.StormP99, 50},
+		"restored_server_share": {*r.RestoredServerShare, 0.5}, "restored_server_share_during_heal": {*r.RestoredServerShareInRepair, 0},
+		"transfers_per_s": {r.TransfersPerSecond, 20}, "fractured_coins": {float64(r.FracturedCoins), 101},
+	} {
+		if values[0] != values[1] {
+			t.Errorf("%s is %v, expected %v", name, values[0], values[1])
+		}
+	}
+	if !r.Passed {
+		t.Error("a report without findings did not pass")
+	}
+}
+
+func TestFailuresAreInfinitelySlow(t *testing.T) {
+	r := buildExample(func(shard *control.ShardResult) {
+		shard.Payments[298].SavedAt, shard.Payments[299].SavedAt = 0, 0
+		shard.Fractures.Healings[0].Cause = checker.NotHealed
+		shard.Findings = checker.Findings{checker.RuleCoinUnhealed: {Count: 1, Examples: []string{"example"}}}
+	})
+	if r.Passed || r.CoinsUnhealed != 1 || r.FailedTransfers != 2 || *r.StormP99 != math.MaxFloat64 || *r.HealSeconds != math.MaxFloat64 {
+		t.Errorf("report hides a failure:\n%s", r.Summarize())
+	}
+	if err := r.Save(filepath.Join(t.TempDir(), "report.json")); err != nil {
+		t.Error(err)
+	}
+}

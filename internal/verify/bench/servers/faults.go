@@ -1,0 +1,93 @@
+package servers
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/verify/bench/workload"
+)
+
+// runEvent carries out event if it concerns this server. applyFaults must follow.
+func (s *supervisor) runEvent(event workload.Event) error {
+	fault := s.plan.Workload.Faults[event.FaultIndex]
+	if event.Step == workload.StepSnapshot {
+		return s.takeSnapshot(event.FaultIndex)
+	}
+	if !slices.Contains(fault.Servers, s.Index) {
+		return nil
+	}
+	s.isActive[event.FaultIndex] = event.Step == workload.StepBegin
+	if event.Step == workload.StepEnd || !fault.KillsServers() {
+		return nil
+	}
+	s.killProcess()
+	s.hasLostData = s.hasLostData || fault.LosesData()
+	switch fault.Kind {
+	case workload.Reboot:
+		return os.RemoveAll(s.runtimeDirectory)
+	case workload.Wipe:
+		return os.RemoveAll(s.GetDataDirectory())
+	case workload.RestoreSnapshot:
+		return errors.Join(os.RemoveAll(s.GetDataDirectory()), os.Rename(s.getSnapshotDirectory(event.FaultIndex), s.GetDataDirectory()))
+	default:
+		return nil
+	}
+}
+
+// applyFaults brings the process to the state that the active faults prescribe.
+func (s *supervisor) applyFaults() (err error) {
+	next, isPaused := conditions{ProfilePath: s.profilePath}, false
+	for index, fault := range s.plan.Workload.Faults {
+		if !s.isActive[index] {
+			continue
+		}
+		if fault.KillsServers() {
+			return nil
+		}
+		isPaused = isPaused || fault.Kind == workload.Pause
+		next.SyncDelay += fault.Delay.Duration()
+		next.ClockSkew += fault.Skew.Duration()
+		if fault.Kind == workload.Partition {
+			next.IsPartitioned = true
+			next.UnreachablePeers |= ^quorum.Set(fault.GetServerMask())
+		}
+	}
+	if s.current == nil {
+		config := childConfig{*s.plan, s.Index, s.GetDataDirectory(), s.runtimeDirectory, s.ListenHost, next}
+		if s.current, err = startProcess(config, s.ThreadCount, s.logFile, s.fail); err != nil {
+			return err
+		}
+		s.current.isAfterDataLoss, s.hasLostData = s.hasLostData, false
+		s.processes = append(s.processes, s.current)
+	}
+	return errors.Join(s.current.setConditions(next), s.current.setPaused(isPaused))
+}
+
+func (s *supervisor) killProcess() {
+	if s.current != nil {
+		s.current.kill()
+		s.current = nil
+	}
+}
+
+func (s *supervisor) getSnapshotDirectory(faultIndex int) string {
+	return filepath.Join(s.getRoleDirectory(), fmt.Sprint("snapshot-", faultIndex))
+}
+
+// takeSnapshot copies the data directory for a fault, with the server frozen, as a disk snapshot would.
+func (s *supervisor) takeSnapshot(faultIndex int) (err error) {
+	if !slices.Contains(s.plan.Workload.Faults[faultIndex].Servers, s.Index) {
+		return nil
+	}
+	if p := s.current; p != nil && !p.isPaused {
+		if err := p.setPaused(true); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, p.setPaused(false)) }()
+	}
+	return copyDataDirectory(s.GetDataDirectory(), s.getSnapshotDirectory(faultIndex))
+}

@@ -1,0 +1,68 @@
+package servers
+
+import (
+	"context"
+	"time"
+
+	"example.com/lodestone/internal/daemon"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/server"
+	"example.com/lodestone/internal/verify/bench/delay"
+	"example.com/lodestone/internal/wire"
+)
+
+// faultyHost delays a server's peer messages, and drops what it sends across a partition.
+type faultyHost struct {
+	server.Host
+	getConditions func() *conditions
+	peerDelay     time.Duration
+	line          *delay.Line[peerMessage]
+}
+
+type peerMessage struct {
+	peer     coin.ServerIndex
+	data     []byte
+	isUrgent bool
+}
+
+func newFaultyHost(ctx context.Context, host server.Host, getConditions func() *conditions, peerDelay time.Duration) server.Host {
+	h := &faultyHost{Host: host, getConditions: getConditions, peerDelay: peerDelay}
+	if peerDelay > 0 {
+		h.line = delay.NewLine(ctx, func(message peerMessage) { host.SendPeer(message.peer, message.data, message.isUrgent) })
+	}
+	return h
+}
+
+func (h *faultyHost) SendPackets(packets []wire.Packet) {
+	if !h.getConditions().IsPartitioned {
+		h.Host.SendPackets(packets)
+	}
+}
+
+func (h *faultyHost) SendPeer(peer coin.ServerIndex, message []byte, urgent bool) {
+	switch {
+	case h.getConditions().UnreachablePeers.Has(peer):
+	case h.line != nil:
+		h.line.Add(h.peerDelay, peerMessage{peer, append([]byte(nil), message...), urgent})
+	default:
+		h.Host.SendPeer(peer, message, urgent)
+	}
+}
+
+// faultyHandler drops what a server receives across a partition.
+type faultyHandler struct {
+	daemon.Handler
+	getConditions func() *conditions
+}
+
+func (h faultyHandler) HandlePackets(packets []wire.Packet) {
+	if !h.getConditions().IsPartitioned {
+		h.Handler.HandlePackets(packets)
+	}
+}
+
+func (h faultyHandler) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) {
+	if !h.getConditions().UnreachablePeers.Has(from) {
+		h.Handler.HandlePeerMessages(from, messages)
+	}
+}

@@ -1,0 +1,116 @@
+package wallets
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/bench/control"
+	"example.com/lodestone/internal/verify/bench/workload"
+	"example.com/lodestone/internal/verify/checker"
+)
+
+// runFaults applies the wallet faults. It reports the server faults to the
+// checker, which needs them to tell what fractured, and to no wallet.
+func (s *shard) runFaults(ctx context.Context, repetition int, start time.Time) error {
+	random := s.workload.NewRandom(fmt.Sprint("faults ", repetition), s.Index)
+	selectWallets := func(fraction float64, isSilent bool) (selected []*wallet) {
+		for index := range s.wallets {
+			if w := &s.wallets[index]; w.isSilent.Load() == isSilent {
+				selected = append(selected, w)
+			}
+		}
+		random.Shuffle(len(selected), func(i, j int) { selected[i], selected[j] = selected[j], selected[i] })
+		return selected[:int(fraction*float64(len(selected))+0.5)]
+	}
+	affected := make([][]*wallet, len(s.workload.Faults))
+	for _, event := range s.workload.GetEvents() {
+		if err := control.SleepUntil(ctx, start.Add(event.At)); err != nil {
+			return err
+		}
+		index, isBegin := event.FaultIndex, event.Step == workload.StepBegin
+		switch fault := s.workload.Faults[index]; {
+		case event.Step == workload.StepSnapshot:
+			s.snapshots[index] = s.checker.BeginSnapshot()
+		case fault.Kind == workload.KillWallets && isBegin:
+			affected[index] = selectWallets(fault.Fraction, false)
+			s.crashWallets(affected[index])
+		case fault.Kind == workload.KillWallets:
+			if err := s.restartWallets(affected[index]); err != nil {
+				return err
+			}
+		case fault.Kind == workload.WalletsOnline && isBegin:
+			affected[index] = selectWallets(fault.Fraction, true)
+			changeWakeCounts(affected[index], 1)
+		case fault.Kind == workload.WalletsOnline:
+			changeWakeCounts(affected[index], -1)
+		case fault.Kind == workload.ClockSkew, fault.Kind == workload.SlowDisk:
+		case isBegin:
+			s.beginServerFault(index, fault)
+		default:
+			s.checker.EndOutage(checker.ServerSet(fault.GetServerMask()))
+		}
+	}
+	return nil
+}
+
+func (s *shard) beginServerFault(index int, fault workload.Fault) {
+	servers := checker.ServerSet(fault.GetServerMask())
+	s.checker.BeginOutage(servers)
+	if !fault.LosesData() {
+		return
+	}
+	server := coin.ServerIndex(fault.Servers[0])
+	isFirstLoss := s.measurement.Load().awaitedRecovery.Swap(&recovery{server, s.checker.GetIncarnations(server), s.getTime()}) == nil
+	s.checker.LoseData(servers, s.snapshots[index])
+	delete(s.snapshots, index)
+	for index := range s.wallets {
+		if w := &s.wallets[index]; isFirstLoss && s.members.GoesOffline[s.members.FirstWallet+index] {
+			w.update(func() { w.isOffline = true })
+		}
+	}
+}
+
+func changeWakeCounts(wallets []*wallet, change int32) {
+	for _, w := range wallets {
+		w.update(func() { w.wakeCount += change })
+	}
+}
+
+func (s *shard) crashWallets(wallets []*wallet) {
+	for _, w := range wallets {
+		w.update(func() {
+			w.crashCount++
+			if running := w.client.Swap(nil); running != nil {
+				running.Close()
+				s.log.dropUnsynced(w.clientID)
+			}
+		})
+	}
+}
+
+// restartWallets reopens wallets from the synced part of the log.
+func (s *shard) restartWallets(wallets []*wallet) error {
+	entries := make(map[uint32][]client.Entry, len(wallets))
+	for _, w := range wallets {
+		entries[w.clientID] = nil
+	}
+	if err := s.log.readEntries(entries); err != nil {
+		return err
+	}
+	for _, w := range wallets {
+		var waiting []func(*client.Client)
+		w.update(func() {
+			if w.crashCount--; w.crashCount == 0 {
+				w.openClient(w.getEntries(entries[w.clientID]))
+				waiting, w.waiting = w.waiting, nil
+			}
+		})
+		for _, use := range waiting {
+			s.submit(func() { w.callWhenRunning(use) })
+		}
+	}
+	return nil
+}

@@ -1,0 +1,50 @@
+package wallets
+
+import (
+	"context"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/verify/checker"
+)
+
+// waitUntilHealed lets payments, rivals and repairs finish, first with the
+// offline wallets silent and then with them woken. The audit judges what is left.
+func (s *shard) waitUntilHealed(ctx context.Context) error {
+	getActiveCount := func() int { return int(s.lateRivalCount.Load() + s.activeCount.Load()) }
+	if count, err := waitUntilZero(ctx, s.plan.HealTimeout+maxLateRivalDelay, getActiveCount); err != nil {
+		return err
+	} else if count > 0 {
+		s.Logger.Printf("%d parties of payments are still waiting for an outcome", count)
+	}
+	if err := s.waitForRepairs(ctx, "after the load"); err != nil || s.workload.OfflineWalletFraction == 0 {
+		return err
+	}
+	s.forEachWallet(func(_ int, w *wallet) { w.update(func() { w.isOffline, w.wakeCount = false, 0 }) })
+	return s.waitForRepairs(ctx, "after waking the offline wallets")
+}
+
+// waitForRepairs waits until the record shows every coin of an online wallet passing, or stops improving.
+// Its only error is the cause of ctx.
+func (s *shard) waitForRepairs(ctx context.Context, when string) error {
+	count, err := waitUntilZero(ctx, s.plan.HealTimeout, func() int {
+		online, _, deliveryCount := s.checker.CountFractured()
+		return online + deliveryCount
+	})
+	if count > 0 {
+		s.Logger.Printf("the record shows %d fractured coins %s, and no progress for %v: %s", count, when, s.plan.HealTimeout, s.checker.DescribeFractures())
+	}
+	return err
+}
+
+func (s *shard) runAudit(ctx context.Context) {
+	s.measurement.Load().stopSampling()
+	s.checker.Audit(ctx, s.auditor.ask, s.plan.HealTimeout)
+	s.checker.CheckHoldings(func(index int) (holdings []checker.Holding) {
+		for _, holding := range s.wallets[index].client.Load().GetHoldings() {
+			if holding.State != client.StateIncoming {
+				holdings = append(holdings, checker.Holding{Version: holding.Version, IsSpendable: holding.State == client.StateOwned})
+			}
+		}
+		return holdings
+	})
+}

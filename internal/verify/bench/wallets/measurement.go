@@ -1,0 +1,163 @@
+package wallets
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/transport"
+	"example.com/lodestone/internal/verify/bench/control"
+	"example.com/lodestone/internal/verify/checker"
+	"example.com/lodestone/internal/wire"
+)
+
+// answerTimeout is how long a restored server has to answer a payment, without the network's delay.
+const answerTimeout = 100 * time.Millisecond
+
+// recovery is the return of a server that lost data.
+type recovery struct {
+	server           coin.ServerIndex
+	lostIncarnations uint32
+	lostAt           time.Duration
+}
+
+// measurement collects the figures of one repetition. Times are shard times.
+type measurement struct {
+	start, quietEnd time.Duration
+	// restoredServers are restored or wiped in this workload.
+	restoredServers checker.ServerSet
+	awaitedRecovery atomic.Pointer[recovery]
+
+	requestCount, quietPollCount, slotCount         atomic.Int64
+	ticketCount, expiredTicketCount, lateRivalCount atomic.Int64
+
+	// Only the arrivals write these.
+	payments     []*payment
+	skippedCount int64
+	cpuTime      time.Duration
+	traffic      transport.Stats
+	counts       control.Counts
+
+	stopSampling                      func()
+	fracturedOnline, fracturedOffline []int
+
+	mutex    sync.Mutex
+	expected map[coin.Version]expectedVote
+}
+
+// expectedVote is one coin of a payment, for which the restored servers should vote.
+type expectedVote struct {
+	payment  *payment
+	position int
+}
+
+func (s *shard) beginMeasurement(start time.Time) *measurement {
+	quietDuration, hasFault := s.workload.GetFirstFaultTime()
+	if !hasFault {
+		quietDuration = s.workload.Duration
+	}
+	m := &measurement{
+		start: start.Sub(s.origin), quietEnd: start.Sub(s.origin) + quietDuration.Duration(),
+		cpuTime: control.GetUsage().CPUTime, traffic: s.network.getStats(), expected: map[coin.Version]expectedVote{},
+	}
+	for _, fault := range s.workload.Faults {
+		if fault.LosesData() {
+			m.restoredServers |= checker.ServerSet(fault.GetServerMask())
+		}
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	var sampling sync.WaitGroup
+	m.stopSampling = func() { cancel(); sampling.Wait() }
+	sampling.Go(func() {
+		for next := start; control.SleepUntil(ctx, next) == nil; next = next.Add(control.SampleInterval) {
+			online, offline, _ := s.checker.CountFractured()
+			m.fracturedOnline, m.fracturedOffline = append(m.fracturedOnline, online), append(m.fracturedOffline, offline)
+		}
+	})
+	sampling.Go(func() { s.auditor.probeFractures(ctx) })
+	s.measurement.Store(m)
+	return m
+}
+
+// endTimedLoad fixes the figures that cover the timed load only.
+func (s *shard) endTimedLoad(m *measurement) {
+	traffic := s.network.getStats()
+	m.cpuTime = control.GetUsage().CPUTime - m.cpuTime
+	m.counts = control.Counts{
+		Requests:       m.requestCount.Load(),
+		Datagrams:      int64(traffic.DatagramsSent + traffic.DatagramsReceived - m.traffic.DatagramsSent - m.traffic.DatagramsReceived),
+		StreamMessages: int64(traffic.MessagesReceived - m.traffic.MessagesReceived),
+	}
+}
+
+func (m *measurement) expectVotes(p *payment, offers []client.Offer) {
+	if m.restoredServers == 0 {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	p.answeredBy = make([]checker.ServerSet, len(offers))
+	for position := range offers {
+		m.expected[offers[position].Version] = expectedVote{p, position}
+	}
+}
+
+func (m *measurement) observeVoteReply(w *wallet, server coin.ServerIndex, request *wire.Request) {
+	if m.restoredServers&(1<<server) == 0 {
+		return
+	}
+	earliest := w.Now() - answerTimeout - w.shard.workload.Network.GetMaxRoundTrip()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, version := range request.Coins {
+		if vote, isExpected := m.expected[version]; isExpected && vote.payment.payee == w && vote.payment.presentedAt.Load() >= int64(earliest) {
+			vote.payment.answeredBy[vote.position] |= 1 << server
+		}
+	}
+}
+
+// toRunTime converts a shard time to a time since the start of the load, and keeps 0 for "never".
+func (m *measurement) toRunTime(shardTime time.Duration) time.Duration {
+	if shardTime == 0 {
+		return 0
+	}
+	return shardTime - m.start
+}
+
+func (s *shard) buildResult() *control.Result {
+	m := s.measurement.Swap(&measurement{})
+	result := &control.ShardResult{
+		Findings: s.checker.TakeFindings(), Fractures: s.checker.TakeFractures(),
+		FracturedOnline: m.fracturedOnline, FracturedOffline: m.fracturedOffline, Counts: m.counts,
+	}
+	counts := &result.Counts
+	counts.QuietPolls, counts.SlotsGranted, counts.SkippedPayments = m.quietPollCount.Load(), m.slotCount.Load(), m.skippedCount
+	counts.TicketsIssued, counts.TicketsExpired, counts.LateRivals = m.ticketCount.Load(), m.expiredTicketCount.Load(), m.lateRivalCount.Load()
+	for index := range result.Fractures.Healings {
+		healing := &result.Fractures.Healings[index]
+		healing.At, healing.WokenAt = m.toRunTime(healing.At), m.toRunTime(healing.WokenAt)
+	}
+	if awaited := m.awaitedRecovery.Load(); awaited != nil {
+		for index := range s.wallets {
+			if at := time.Duration(s.wallets[index].noticedAt.Load()); at > awaited.lostAt && !s.members.GoesOffline[s.members.FirstWallet+index] {
+				result.NoticeTimes = append(result.NoticeTimes, m.toRunTime(at))
+			}
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, p := range m.payments {
+		sample := control.Payment{
+			Arrival: m.toRunTime(p.arrival), PresentedAt: m.toRunTime(time.Duration(p.presentedAt.Load())),
+			SavedAt: m.toRunTime(time.Duration(p.savedAt.Load())), CoinCount: len(p.coins), IsContested: p.rival != nil, AnsweredBy: m.restoredServers,
+		}
+		for _, servers := range p.answeredBy {
+			sample.AnsweredBy &= servers
+		}
+		result.Payments = append(result.Payments, sample)
+	}
+	return &control.Result{CPUTime: m.cpuTime, PeakRSSBytes: control.GetUsage().PeakRSSBytes, Shard: result}
+}

@@ -1,0 +1,93 @@
+package wallets
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/bench/delay"
+	"example.com/lodestone/internal/verify/bench/workload"
+	"example.com/lodestone/internal/wire"
+)
+
+type request struct {
+	server    coin.ServerIndex
+	packet    []byte
+	useStream bool
+	class     trafficClass
+}
+
+// network is the shard's transport behind the workload's loss, delay and
+// duplication. Those depend on the timing of a run, so they are not seeded.
+type network struct {
+	workload.Network
+	shard *shard
+	*sockets
+	// The lines are empty without a delay. A wallet's ID selects its line.
+	requestLines []*delay.Line[request]
+	replyLines   []*delay.Line[wire.Envelope]
+}
+
+func newNetwork(s *shard, addresses []string) (n *network, err error) {
+	n = &network{Network: s.workload.Network, shard: s}
+	if n.GetMaxRoundTrip() > 0 {
+		for range runtime.GOMAXPROCS(0) {
+			n.requestLines = append(n.requestLines, delay.NewLine(s.ctx, n.transmit))
+			n.replyLines = append(n.replyLines, delay.NewLine(s.ctx, n.deliver))
+		}
+	}
+	n.sockets, err = openSockets(s, addresses, n.receive)
+	return n, err
+}
+
+// drawCopyCount returns how often one message arrives.
+func (n *network) drawCopyCount(loss float64) int {
+	switch {
+	case loss > 0 && rand.Float64() < loss:
+		return 0
+	case n.Duplicate > 0 && rand.Float64() < n.Duplicate:
+		return 2
+	}
+	return 1
+}
+
+func (n *network) drawDelay() time.Duration {
+	return (n.RoundTrip/2 + n.Jitter*workload.Milliseconds(rand.Float64())).Duration()
+}
+
+func (n *network) send(clientID uint32, r request) {
+	for remaining := n.drawCopyCount(n.RequestLoss); remaining > 0; remaining-- {
+		message := r
+		if remaining > 1 {
+			message.packet = bytes.Clone(r.packet)
+		}
+		if len(n.requestLines) == 0 {
+			n.transmit(message)
+		} else {
+			n.requestLines[int(clientID)%len(n.requestLines)].Add(n.drawDelay(), message)
+		}
+	}
+}
+
+func (n *network) transmit(r request) { n.transports[r.class].Send(r.server, r.packet, r.useStream) }
+
+func (n *network) receive(envelope wire.Envelope) {
+	for range n.drawCopyCount(n.ReplyLoss) {
+		if len(n.replyLines) == 0 {
+			n.deliver(envelope)
+			continue
+		}
+		envelope.Frame = bytes.Clone(envelope.Frame)
+		n.replyLines[int(envelope.Client)%len(n.replyLines)].Add(n.drawDelay(), envelope)
+	}
+}
+
+func (n *network) deliver(envelope wire.Envelope) {
+	if w := n.shard.findWallet(envelope.Client); w != nil && !w.isSilent.Load() {
+		if running := w.client.Load(); running != nil {
+			running.HandleEnvelope(envelope)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package wallets
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/fifo"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/wire"
+)
+
+func (w *wallet) ObserveRequest(server coin.ServerIndex, request *wire.Request) {
+	if w.trafficClass = getTrafficClass(request.Op); w.trafficClass == classDiscovery {
+		w.isPolling.Store(true)
+	}
+	w.record.ObserveRequest(server, request)
+	w.shard.recorder.writeRequest(w, server, request)
+	if w.isSilent.Load() {
+		return
+	}
+	m := w.shard.measurement.Load()
+	m.requestCount.Add(1)
+	if request.Op == wire.OpPoll && w.Now() < m.quietEnd {
+		m.quietPollCount.Add(1)
+	}
+}
+
+func (w *wallet) ObserveReply(server coin.ServerIndex, request *wire.Request, reply *wire.Reply, sentAt time.Duration) {
+	w.record.ObserveReply(server, request, reply, sentAt)
+	w.shard.recorder.writeReply(w, server, request, reply, sentAt)
+	if reply.Status != wire.StatusOK {
+		return
+	}
+	m := w.shard.measurement.Load()
+	w.noteIncarnations(server, reply.Incarnations)
+	switch request.Op {
+	case wire.OpPoll:
+		w.observeNotice(reply.Notice)
+	case wire.OpVote:
+		m.observeVoteReply(w, server, request)
+	case wire.OpAdmit, wire.OpLookup:
+		if reply.HasSlot {
+			m.slotCount.Add(1)
+		}
+	case wire.OpTicket:
+		if slices.Contains(reply.Results, replica.ResultPass) {
+			m.ticketCount.Add(1)
+		}
+	default:
+	}
+}
+
+func (w *wallet) ObserveRepair(server coin.ServerIndex, coins []coin.Version) {
+	w.shard.recorder.writeRepair(w, server, coins)
+}
+
+func (w *wallet) ObserveExpiredTickets(ticketCount int) {
+	w.shard.measurement.Load().expiredTicketCount.Add(int64(ticketCount))
+}
+
+func (w *wallet) observeNotice(notice *wire.Notice) {
+	s := w.shard
+	w.isSubscribed.Store(true)
+	if notice == nil {
+		return
+	}
+	w.noteNotice(notice)
+	if w.isGateway {
+		s.lastNotice.Store(notice)
+		go s.distributeNotice()
+	}
+}
+
+const (
+	gatewayRepairWindow  = 512
+	gatewayRepairTimeout = 100 * time.Millisecond
+)
+
+// distributeNotice passes the gateway's latest notice to its wallets, with at
+// most gatewayRepairWindow of them repairing at once.
+func (s *shard) distributeNotice() {
+	s.noticeMutex.Lock()
+	defer s.noticeMutex.Unlock()
+	var repairing fifo.Queue[*client.Client]
+	for index := range s.wallets {
+		hosted, notice := &s.wallets[index], s.lastNotice.Load()
+		running := hosted.client.Load()
+		if running == nil || hosted.isSilent.Load() {
+			continue
+		}
+		hosted.noteNotice(notice)
+		running.HandleNotice(notice)
+		if repairing.Push(running); repairing.Len() < gatewayRepairWindow {
+			continue
+		}
+		oldest := repairing.Pop()
+		for deadline := time.Now().Add(gatewayRepairTimeout); oldest.IsRepairing() && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+func (w *wallet) noteNotice(notice *wire.Notice) {
+	if awaited := w.shard.measurement.Load().awaitedRecovery.Load(); awaited != nil {
+		w.noteIncarnations(awaited.server, notice.Incarnations[awaited.server])
+	}
+}
+
+// noteIncarnations records the first sign of the awaited recovery.
+func (w *wallet) noteIncarnations(server coin.ServerIndex, incarnations uint32) {
+	awaited := w.shard.measurement.Load().awaitedRecovery.Load()
+	if awaited != nil && awaited.server == server && incarnations > awaited.lostIncarnations && w.noticedAt.Load() < int64(awaited.lostAt) {
+		w.noticedAt.Store(int64(w.Now()))
+	}
+}

@@ -1,0 +1,219 @@
+// Package wallets runs one shard of a benchmark's simulated wallets. Each wallet
+// is a client.Client, the engine of the wallet library; the wallets of a shard
+// share their sockets and one group-committed log.
+package wallets
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/bench/control"
+	"example.com/lodestone/internal/verify/bench/delay"
+	"example.com/lodestone/internal/verify/bench/workload"
+	"example.com/lodestone/internal/verify/checker"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// deliveryTimeout is checker.Config.DeliveryTimeout without the network's delay.
+	deliveryTimeout = time.Second
+	pollInterval    = 20 * time.Millisecond
+	taskQueueSize   = 1 << 16
+	// workersPerThread keeps tasks that wait for a merchant's lock from holding up other wallets.
+	workersPerThread = 16
+	// garbageCollectorPercent trades memory for fewer collections, whose CPU time would add to the measured latency.
+	// A storm allocates about 5.5 times the live heap, so loadCollectorPercent keeps it free of them.
+	garbageCollectorPercent = 400
+	loadCollectorPercent    = 800
+)
+
+// Options describes the local side of one wallet role.
+type Options struct {
+	Index int
+	// Directory receives the wallets' log, which the role removes at its end.
+	Directory string
+	// OutputDirectory receives CPU profiles.
+	OutputDirectory string
+	// RecordDirectory receives the record, unless it is empty.
+	RecordDirectory string
+	Logger          *log.Logger
+}
+
+// shard is the control.Worker of a wallet role.
+type shard struct {
+	Options
+	ctx                context.Context
+	fail               func(error)
+	plan               *control.Plan
+	workload           *workload.Workload
+	members            workload.Shard
+	fleet              *client.Fleet
+	origin, preludeEnd time.Time
+
+	network  *network
+	log      *entryLog
+	checker  *checker.Checker
+	recorder *recorder
+	auditor  *auditor
+	ledger   *ledger
+	timers   *delay.Timers
+	tasks    chan func()
+
+	wallets []wallet
+	// initialIncarnations is each server's count when the wallets were first opened.
+	initialIncarnations [coin.MaxServers]uint32
+	// extraWallets maps the client IDs above the wallets' to copies and the gateway.
+	extraWallets sync.Map
+	lastClientID atomic.Uint32
+	lastNotice   atomic.Pointer[wire.Notice]
+	noticeMutex  sync.Mutex
+
+	startedCount, activeCount, lateRivalCount atomic.Int64
+	lastReference                             atomic.Uint64
+	snapshots                                 map[int]*checker.Snapshot
+	// measurement is replaced at the start of each timed load.
+	measurement atomic.Pointer[measurement]
+}
+
+// RunRole runs one wallet role for the coordinator at address.
+func RunRole(ctx context.Context, address string, options Options) error {
+	// With one thread, each sync of the log would hold up the replies.
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 2))
+	debug.SetGCPercent(garbageCollectorPercent)
+	debug.SetMemoryLimit(control.DescribeMachine().MemoryBytes * 3 / 4)
+	role := control.Role{Kind: control.KindWallets, Index: options.Index}
+	return control.RunRole(ctx, address, role, func(ctx context.Context, plan *control.Plan, fail func(error)) (control.Worker, error) {
+		s := &shard{Options: options, ctx: ctx, fail: fail, plan: plan, workload: &plan.Workload, origin: time.Now()}
+		return s, s.open()
+	})
+}
+
+func (s *shard) open() error {
+	description, err := s.plan.GetFleet()
+	if err != nil {
+		return err
+	}
+	if s.fleet, err = description.BuildClientFleet(); err != nil {
+		return err
+	}
+	s.members = workload.NewPopulation(s.workload).GetShard(s.Index, s.plan.ShardCount)
+	s.wallets = make([]wallet, s.members.WalletCount)
+	s.lastClientID.Store(uint32(len(s.wallets)))
+	s.snapshots = map[int]*checker.Snapshot{}
+	s.measurement.Store(&measurement{})
+	s.checker = checker.New(checker.Config{
+		Coins: &s.members, WalletCount: len(s.wallets), GetSeed: s.getSeed, Now: s.getTime,
+		DeliveryTimeout: deliveryTimeout + s.workload.Network.GetMaxRoundTrip(),
+	})
+	s.ledger = newLedger(s)
+	s.timers = delay.NewTimers(s.ctx)
+	s.tasks = make(chan func(), taskQueueSize)
+	for range workersPerThread * runtime.GOMAXPROCS(0) {
+		go s.runTasks()
+	}
+	if s.RecordDirectory != "" {
+		if s.recorder, err = newRecorder(s); err != nil {
+			return err
+		}
+	}
+	if s.log, err = createEntryLog(s, filepath.Join(s.Directory, fmt.Sprintf("wallets-%d.log", s.Index))); err != nil {
+		return err
+	}
+	if s.auditor, err = newAuditor(s, description.GetAddresses()); err != nil {
+		return err
+	}
+	s.network, err = newNetwork(s, description.GetAddresses())
+	return err
+}
+
+func (s *shard) RunPhase(ctx context.Context, phase control.Phase, start time.Time) (*control.Result, error) {
+	s.recorder.writePhase(phase, start)
+	switch phase.Name {
+	case control.PhaseServe:
+		return nil, s.openWallets(ctx)
+	case control.PhaseSnapshot:
+		s.snapshots[phase.Segment.FaultIndex] = s.checker.BeginSnapshot()
+	case control.PhasePrelude:
+		return nil, s.runPrelude(ctx, phase.Segment.Changes)
+	case control.PhaseReady:
+		return nil, s.prepareLoad(ctx)
+	case control.PhaseLoad:
+		return nil, s.runLoad(ctx, phase.Repetition, start)
+	case control.PhaseHeal:
+		return nil, s.waitUntilHealed(ctx)
+	case control.PhaseAudit:
+		s.runAudit(ctx)
+	case control.PhaseReport:
+		return s.buildResult(), s.recorder.flush(phase.Repetition == s.plan.RepeatCount)
+	default:
+	}
+	return nil, context.Cause(ctx)
+}
+
+func (s *shard) Close() {
+	s.network.close()
+	_ = s.auditor.transport.Close()
+	_ = s.recorder.flush(true) // This keeps the record of an aborted run.
+	_ = os.Remove(s.log.path)
+}
+
+func (s *shard) getTime() time.Duration { return time.Since(s.origin) }
+
+func (s *shard) getSeed(wallet int) coin.Seed {
+	return s.workload.DeriveWalletSeed(s.members.FirstWallet + wallet)
+}
+
+// submit runs task on another goroutine and never blocks.
+func (s *shard) submit(task func()) {
+	select {
+	case s.tasks <- task:
+	default:
+		go task()
+	}
+}
+
+func (s *shard) runTasks() {
+	for task := range s.tasks {
+		task()
+	}
+}
+
+// forEachWallet calls visit for all wallets, on all cores.
+func (s *shard) forEachWallet(visit func(index int, w *wallet)) {
+	var group sync.WaitGroup
+	workerCount := runtime.GOMAXPROCS(0)
+	for worker := range workerCount {
+		group.Go(func() {
+			for index := len(s.wallets) * worker / workerCount; index < len(s.wallets)*(worker+1)/workerCount; index++ {
+				visit(index, &s.wallets[index])
+			}
+		})
+	}
+	group.Wait()
+}
+
+// waitUntilZero polls getCount. It returns the count once that is 0, or has not
+// reached a new minimum for stallTimeout. If ctx ends first, it returns 0 and the cause.
+func waitUntilZero(ctx context.Context, stallTimeout time.Duration, getCount func() int) (int, error) {
+	count := getCount()
+	for lowest, loweredAt := count, time.Now(); count > 0 && time.Since(loweredAt) < stallTimeout && ctx.Err() == nil; {
+		time.Sleep(pollInterval)
+		if count = getCount(); count < lowest {
+			lowest, loweredAt = count, time.Now()
+		}
+	}
+	if err := context.Cause(ctx); err != nil {
+		return 0, err
+	}
+	return count, nil
+}

@@ -1,0 +1,170 @@
+package wallets
+
+import (
+	"crypto/rand"
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/checker"
+)
+
+// minCoarseDelay is the shortest timer that may fire a few milliseconds late.
+const minCoarseDelay = 100 * time.Millisecond
+
+// wallet is one simulated wallet, across its crashes. It is the client.Host and
+// the client.Observer of its Client.
+type wallet struct {
+	shard *shard
+	// index selects the seed. clientID differs from it for a copy and for the gateway.
+	index, clientID uint32
+	// client is nil while the wallet is crashed.
+	client   atomic.Pointer[client.Client]
+	isSilent atomic.Bool
+	// isAvailable means that the wallet may be drawn for a payment.
+	isAvailable atomic.Bool
+	// noticedAt is the time.Duration at which the wallet learnt of the awaited recovery.
+	noticedAt atomic.Int64
+
+	// isPolling means that the wallet has had no frame since its last poll.
+	isPolling, isSubscribed atomic.Bool
+	isGateway               bool
+	// The Client's lock guards record and trafficClass, which is that of the request being sent.
+	record       checker.Wallet
+	trafficClass trafficClass
+
+	mutex sync.Mutex
+	// isEnabled is set by the staggered first start.
+	isEnabled, isStarted, isOffline bool
+	// An offline wallet goes silent once paymentCount is 0.
+	paymentCount, crashCount, wakeCount int32
+	// waiting holds the calls that wait for a restart.
+	waiting []func(*client.Client)
+}
+
+func (w *wallet) initialize(s *shard, index int, clientID uint32) {
+	w.shard, w.index, w.clientID, w.record = s, uint32(index), clientID, s.checker.NewWallet(index)
+}
+
+// newExtraWallet returns a wallet with the seed of wallet index and an ID of its own.
+func (s *shard) newExtraWallet(index int) *wallet {
+	w := &wallet{}
+	w.initialize(s, index, s.lastClientID.Add(1))
+	s.extraWallets.Store(w.clientID, w)
+	return w
+}
+
+func (s *shard) findWallet(clientID uint32) *wallet {
+	if int(clientID) < len(s.wallets) {
+		return &s.wallets[clientID]
+	}
+	stored, _ := s.extraWallets.Load(clientID)
+	w, _ := stored.(*wallet)
+	return w
+}
+
+// openClient gives w a Client that has replayed entries.
+func (w *wallet) openClient(entries iter.Seq[client.Entry]) *client.Client {
+	s := w.shard
+	config := client.Config{
+		Fleet: s.fleet, Seed: s.getSeed(int(w.index)), Host: w, ID: w.clientID,
+		DisableRelay: s.plan.DisableRelay || s.plan.IsGateway, DisablePollSpread: s.plan.DisablePollSpread,
+		IsGateway: w.isGateway, Observer: w,
+	}
+	_, _ = rand.Read(config.RandomSeed[:]) // crypto/rand.Read never returns an error.
+	opened := client.New(config, entries)
+	w.client.Store(opened)
+	return opened
+}
+
+// getEntries yields the state in which w was seeded, and then logged.
+func (w *wallet) getEntries(logged []client.Entry) iter.Seq[client.Entry] {
+	s := w.shard
+	return func(yield func(client.Entry) bool) {
+		for index := s.members.GetFirstCoinIndex(int(w.index)); index < s.members.GetFirstCoinIndex(int(w.index)+1); index++ {
+			if !yield(client.Entry{Kind: client.EntrySaved, Version: coin.Version{Coin: s.members.GetCoinID(index), Generation: 1}}) {
+				return
+			}
+		}
+		for server, incarnations := range s.initialIncarnations {
+			if !yield(client.Entry{Kind: client.EntryChecked, Server: coin.ServerIndex(server), Incarnations: incarnations}) {
+				return
+			}
+		}
+		for _, entry := range logged {
+			if !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+// update calls change under the wallet's lock, and then starts or stops its background work to match.
+func (w *wallet) update(change func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	change()
+	s, running := w.shard, w.client.Load()
+	isAsleep := w.isOffline && w.wakeCount == 0
+	isSilent := isAsleep && w.paymentCount == 0
+	w.isAvailable.Store(!isAsleep && running != nil)
+	if w.isSilent.Swap(isSilent) != isSilent {
+		s.checker.SetOnline(int(w.index), !isSilent)
+	}
+	wasStarted := w.isStarted
+	w.isStarted = running != nil && w.isEnabled && !isSilent
+	switch {
+	case w.isStarted && !wasStarted:
+		running.Start(!s.plan.IsGateway)
+		if notice := s.lastNotice.Load(); notice != nil {
+			running.HandleNotice(notice)
+		}
+	case wasStarted && !w.isStarted && running != nil:
+		running.Stop()
+	}
+}
+
+// callWhenRunning calls use now, or after the restart of a crashed wallet.
+func (w *wallet) callWhenRunning(use func(*client.Client)) {
+	w.mutex.Lock()
+	running := w.client.Load()
+	if running == nil {
+		w.waiting = append(w.waiting, use)
+	}
+	w.mutex.Unlock()
+	if running != nil {
+		use(running)
+	}
+}
+
+func (w *wallet) Now() time.Duration { return w.shard.getTime() }
+
+func (w *wallet) AfterFunc(delay time.Duration, callback func()) client.Timer {
+	if delay < minCoarseDelay {
+		return time.AfterFunc(delay, callback)
+	}
+	return w.shard.timers.AfterFunc(delay, callback)
+}
+
+func (w *wallet) Send(server coin.ServerIndex, packet []byte, useStream bool) {
+	if !w.isSilent.Load() {
+		w.shard.network.send(w.clientID, request{server, packet, useStream, w.trafficClass})
+	}
+}
+
+func (w *wallet) Append(entries []client.Entry, done func(error)) {
+	for index := range entries {
+		switch entry := &entries[index]; entry.Kind {
+		case client.EntrySaved:
+			w.record.ObserveSave(entry.Version)
+			w.shard.recorder.writeSave(w, entry.Version)
+		case client.EntryRejected:
+			w.record.ObserveRejection(entry.Version)
+		default:
+		}
+	}
+	w.shard.log.append(w.clientID, entries, done)
+}

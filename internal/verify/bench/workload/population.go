@@ -1,0 +1,149 @@
+package workload
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+// DeriveSecret returns the secret that label and index name in this workload.
+// Anyone who has the workload file can derive it.
+func (w *Workload) DeriveSecret(label string, index int) [32]byte {
+	var buffer [55]byte
+	input := binary.LittleEndian.AppendUint64(buffer[:0], uint64(w.Seed))
+	input = binary.LittleEndian.AppendUint64(input, uint64(index))
+	return sha256.Sum256(append(input, label...))
+}
+
+// DeriveWalletSeed returns the seed of the wallet at index.
+func (w *Workload) DeriveWalletSeed(index int) coin.Seed { return w.DeriveSecret("wallet", index) }
+
+// NewRandom returns the random stream that label and index name in this workload.
+func (w *Workload) NewRandom(label string, index int) *rand.Rand {
+	return rand.New(rand.NewChaCha8(w.DeriveSecret(label, index)))
+}
+
+// Population is the wallets of a workload and their initial coins.
+//
+// Each coin has an ordinal, and each wallet starts with a contiguous range of
+// ordinals. A coin's ID is its ordinal times a constant, modulo the coin count,
+// which spreads every wallet's coins over the whole ID range.
+type Population struct {
+	// PayerWeights and PayeeWeights are indexed by wallet. Each sums to 1.
+	PayerWeights, PayeeWeights []float64
+	// GoesOffline marks the wallets that go silent at the first restore or wipe.
+	GoesOffline []bool
+	// FirstOrdinals[i] is the first ordinal of wallet i. The last element is the coin count.
+	FirstOrdinals []uint32
+
+	coinCount, multiplier, inverse uint64
+}
+
+// NewPopulation derives the population of w.
+func NewPopulation(w *Workload) *Population {
+	payeeRanking := w.NewRandom("payee ranking", 0).Perm(w.Wallets)
+	p := &Population{
+		PayerWeights:  computeZipfWeights(w.NewRandom("payer ranking", 0).Perm(w.Wallets), w.PayerZipf),
+		PayeeWeights:  computeZipfWeights(payeeRanking, w.PayeeZipf),
+		GoesOffline:   make([]bool, w.Wallets),
+		FirstOrdinals: make([]uint32, w.Wallets+1),
+		coinCount:     uint64(w.Coins),
+	}
+
+	// The top 1% of payees stay online.
+	candidates := payeeRanking[(w.Wallets+99)/100:]
+	w.NewRandom("offline", 0).Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	for _, wallet := range candidates[:min(len(candidates), int(w.OfflineWalletFraction*float64(w.Wallets)))] {
+		p.GoesOffline[wallet] = true
+	}
+
+	fundedCount := int(w.PayerFunding * float64(w.Coins))
+	cumulativeWeight := 0.0
+	for wallet, weight := range p.PayerWeights {
+		cumulativeWeight += weight
+		funded := min(int(cumulativeWeight*float64(fundedCount)), fundedCount)
+		p.FirstOrdinals[wallet+1] = uint32((w.Coins-fundedCount)*(wallet+1)/w.Wallets + funded)
+	}
+	p.FirstOrdinals[w.Wallets] = uint32(w.Coins)
+
+	// Multiples of the golden ratio are evenly spread modulo 1.
+	inverse := new(big.Int)
+	p.multiplier = uint64(float64(w.Coins)/math.Phi) + 1
+	for inverse.ModInverse(big.NewInt(int64(p.multiplier)), big.NewInt(int64(w.Coins))) == nil {
+		p.multiplier++
+	}
+	p.inverse = inverse.Uint64()
+	return p
+}
+
+func computeZipfWeights(ranking []int, exponent float64) []float64 {
+	weights := make([]float64, len(ranking))
+	total := 0.0
+	for rank, wallet := range ranking {
+		weights[wallet] = math.Pow(float64(rank+1), -exponent)
+		total += weights[wallet]
+	}
+	for wallet := range weights {
+		weights[wallet] /= total
+	}
+	return weights
+}
+
+// GetCoin returns the coin that has ordinal.
+func (p *Population) GetCoin(ordinal uint32) coin.ID {
+	return coin.ID(uint64(ordinal) * p.multiplier % p.coinCount)
+}
+
+// GetOrdinal is the inverse of GetCoin.
+func (p *Population) GetOrdinal(id coin.ID) uint32 {
+	return uint32(uint64(id) * p.inverse % p.coinCount)
+}
+
+// GetInitialOwner returns the index of the wallet that holds id at generation 1.
+func (p *Population) GetInitialOwner(id coin.ID) int {
+	next, _ := slices.BinarySearch(p.FirstOrdinals, p.GetOrdinal(id)+1)
+	return next - 1
+}
+
+// Shard is a contiguous range of wallets, which pay only each other.
+type Shard struct {
+	*Population
+	FirstWallet, WalletCount int
+	// RateShare is the shard's share of the global payee weight, and so of all arrivals.
+	RateShare float64
+}
+
+// GetShard returns shard index of count.
+func (p *Population) GetShard(index, count int) Shard {
+	walletCount := len(p.PayeeWeights)
+	first, end := walletCount*index/count, walletCount*(index+1)/count
+	shard := Shard{Population: p, FirstWallet: first, WalletCount: end - first}
+	for _, weight := range p.PayeeWeights[first:end] {
+		shard.RateShare += weight
+	}
+	return shard
+}
+
+// GetFirstCoinIndex returns the index of the first initial coin of the shard's
+// wallet. wallet counts from 0, and may be WalletCount.
+func (s *Shard) GetFirstCoinIndex(wallet int) int {
+	return int(s.FirstOrdinals[s.FirstWallet+wallet] - s.FirstOrdinals[s.FirstWallet])
+}
+
+// GetCoinCount returns the number of coins in s.
+func (s *Shard) GetCoinCount() int { return s.GetFirstCoinIndex(s.WalletCount) }
+
+// GetCoinIndex returns the dense index of id among the shard's coins.
+func (s *Shard) GetCoinIndex(id coin.ID) int {
+	return int(s.GetOrdinal(id)) - int(s.FirstOrdinals[s.FirstWallet])
+}
+
+// GetCoinID is the inverse of GetCoinIndex.
+func (s *Shard) GetCoinID(index int) coin.ID {
+	return s.GetCoin(s.FirstOrdinals[s.FirstWallet] + uint32(index))
+}

@@ -1,0 +1,208 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/wire"
+)
+
+// ticketLifetime is the promised limit on a ticket's age, in true time.
+const ticketLifetime = 30 * time.Second
+
+// replyID is the start of a reply frame: its kind, request ID and most of its fresh nonce.
+type replyID [16]byte
+
+// replyOrigin is the moment at which a server sent a reply.
+type replyOrigin struct {
+	sentAt     time.Duration
+	syncedView *serverView
+}
+
+type ticketID struct {
+	issuer coin.ServerIndex
+	mac    [8]byte
+}
+
+type issuedTicket struct {
+	issuedAt time.Duration
+	wallet   WalletIndex
+	target   coin.ServerIndex
+	versions []coin.Version
+}
+
+type fixRequest struct {
+	sentAt  time.Duration
+	target  coin.ServerIndex
+	request *wire.Request
+}
+
+// observeReplyFrame notes what was durable when p sent frame, which only its wallet can read.
+func (c *checker) observeReplyFrame(p *process, frame []byte) {
+	if len(frame) >= channel.ReplyOverhead {
+		c.replyOrigins[replyID(frame)] = replyOrigin{c.world.queue.now, p.syncedView}
+	}
+}
+
+// beginReply runs just before a wallet receives frame.
+func (c *checker) beginReply(frame []byte) {
+	if len(frame) >= channel.ReplyOverhead {
+		c.currentReply = c.replyOrigins[replyID(frame)]
+	}
+}
+
+// observePeerMessage requires that a peer message shows nothing that is unsynced or discarded.
+func (c *checker) observePeerMessage(p *process, data []byte) {
+	server, durable := p.machine.index, p.syncedView
+	message, err := wire.ParsePeerMessage(data)
+	if err != nil {
+		c.world.fail(ErrSafety, "S%d sent a peer message of kind %v that does not parse: %v", server, getKind(data), err)
+	}
+	switch message := message.(type) {
+	case *wire.Heartbeat:
+		c.checkSetIsSynced(server, durable, message.Epoch, message.Set)
+		if message.Own.Position > p.syncedView.position || message.Serving && !p.syncedView.isServing {
+			c.world.fail(ErrSafety, "a heartbeat of S%d shows an unsynced log position or phase", server)
+		}
+	case *wire.SetReply:
+		c.checkSetIsSynced(server, durable, message.Epoch, message.Set)
+	case *wire.QueryReply:
+		c.checkQueryReply(p, durable, message)
+	case *wire.CompareReply:
+		c.checkSetIsSynced(server, durable, message.Epoch, nil)
+		for _, block := range message.Blocks {
+			for _, idle := range block.Idle {
+				c.checkReportIsSynced(server, durable, coin.ID(idle.Offset), &quorum.Report{Record: idle.Record})
+			}
+			for _, active := range block.Active {
+				c.checkReportIsSynced(server, durable, coin.ID(active.Offset), &active.Report)
+			}
+		}
+	case *wire.Query:
+		c.queries[message.ID] = message.Coins
+	case *wire.Propose:
+		c.proposals[message.ID] = message.Proposals
+		c.checkEndorsement(p, durable, &wire.Endorse{Exchange: message.Exchange})
+	case *wire.Endorse:
+		c.checkEndorsement(p, durable, message)
+	case *wire.Relayed:
+		if message.IsReply {
+			c.world.coverage[pathRelayedReply]++
+			c.observeReplyFrame(p, message.Frame)
+		}
+	}
+}
+
+func (c *checker) checkQueryReply(p *process, durable *serverView, reply *wire.QueryReply) {
+	c.checkSetIsSynced(p.machine.index, durable, reply.Epoch, nil)
+	for index := range reply.Reports {
+		c.checkReportIsSynced(p.machine.index, durable, c.queries[reply.ID][index], &reply.Reports[index])
+	}
+}
+
+func (c *checker) checkEndorsement(p *process, durable *serverView, endorse *wire.Endorse) {
+	c.checkSetIsSynced(p.machine.index, durable, endorse.Epoch, nil)
+	for index, proposal := range c.proposals[endorse.ID] {
+		if !slices.Contains(endorse.Omitted, uint16(index)) {
+			vote := quorum.Report{Record: quorum.Record{Generation: proposal.Record.Generation - 1}, Round: proposal.Round, HasVote: true}
+			c.checkReportIsSynced(p.machine.index, durable, proposal.Coin, &vote)
+		}
+	}
+}
+
+func (c *checker) checkSetIsSynced(server coin.ServerIndex, durable *serverView, epoch quorum.Epoch, set []replica.Incarnation) {
+	if len(set) > len(durable.lineage.Set) || !slices.Contains(durable.epochs, epoch) {
+		c.world.fail(ErrSafety, "a message of S%d shows an unsynced incarnation set", server)
+	}
+}
+
+func (c *checker) checkReportIsSynced(server coin.ServerIndex, durable *serverView, id coin.ID, report *quorum.Report) {
+	var synced replica.State
+	if int(id) < maxCoinCount && !durable.isDiscarded {
+		synced = durable.states[id]
+	}
+	if compareProgress(report, &synced.Report) > 0 {
+		c.world.fail(ErrSafety, "a message of S%d shows %s for coin %d, but its synced and trusted state is %s",
+			server, c.describeState(id, &replica.State{Report: *report}), id, c.describeState(id, &synced))
+	}
+}
+
+// observeRequest records a wallet's request.
+func (c *checker) observeRequest(wallet WalletIndex, server coin.ServerIndex, request *wire.Request) {
+	if c.world.log != nil {
+		c.world.logf("%v > S%d %s", wallet, server, describeRequest(request))
+	}
+	if request.Op == wire.OpFix {
+		c.fixRequests = append(c.fixRequests, fixRequest{c.world.queue.now, server, request})
+	}
+}
+
+// observeReply requires that a reply shows nothing unsynced, and records its ticket.
+func (c *checker) observeReply(wallet WalletIndex, server coin.ServerIndex, request *wire.Request, reply *wire.Reply) {
+	if c.world.log != nil {
+		c.world.logf("%v < S%d %s", wallet, server, c.describeReply(request, reply))
+	}
+	if reply.Status != wire.StatusOK {
+		return
+	}
+	durable := c.currentReply.syncedView
+	c.checkSetIsSynced(server, durable, reply.Epoch, nil)
+	if !durable.isServing {
+		c.world.fail(ErrSafety, "S%d answered a wallet before it had synced the incarnation under which it serves", server)
+	}
+	for index := range reply.Reports {
+		c.checkReportIsSynced(server, durable, request.Coins[index].Coin, &reply.Reports[index])
+	}
+	var passing []coin.Version
+	for index, result := range reply.Results {
+		if request.Op == wire.OpFix && result != replica.ResultPass {
+			c.world.coverage[pathFixRefused]++
+		}
+		if version := request.Coins[index]; result == replica.ResultPass {
+			passing = append(passing, version)
+			c.checkPassIsSynced(server, durable, request.Op, version)
+		}
+	}
+	if request.Op == wire.OpTicket && len(passing) > 0 {
+		c.tickets[ticketID{server, reply.Ticket.MAC}] = issuedTicket{c.currentReply.sentAt, wallet, request.Target, passing}
+	}
+}
+
+func (c *checker) checkPassIsSynced(server coin.ServerIndex, durable *serverView, op wire.Op, version coin.Version) {
+	synced := &durable.states[version.Coin]
+	if synced.Record.Generation < version.Generation || synced.Fenced ||
+		synced.Record.Generation == version.Generation && !synced.HasNumber && op != wire.OpTicket {
+		c.world.fail(ErrSafety, "S%d answered %v for %v with a pass, but its synced state is %s", server, op, version, c.describeState(version.Coin, synced))
+	}
+}
+
+// checkFix requires a fix request that was sent before a later generation was
+// saved, with a quorum of distinct issuers' tickets that are still within their lifetime.
+func (c *checker) checkFix(target coin.ServerIndex, owner *ownership) {
+	w := c.world
+	w.coverage[pathFix]++
+	successor, isSpent := c.findSavedSuccessor(owner.version)
+	bestCount := 0
+	for _, fix := range c.fixRequests {
+		if fix.target != target || !slices.Contains(fix.request.Coins, owner.version) || isSpent && fix.sentAt > successor.at {
+			continue
+		}
+		var issuers quorum.Set
+		for _, presented := range fix.request.Tickets {
+			issued, ok := c.tickets[ticketID{presented.Issuer, presented.MAC}]
+			if ok && issued.wallet == owner.wallet && issued.target == target && slices.Contains(issued.versions, owner.version) &&
+				w.queue.now-issued.issuedAt <= ticketLifetime {
+				issuers = issuers.With(presented.Issuer)
+			}
+		}
+		bestCount = max(bestCount, countServers(issuers))
+	}
+	if expected := getQuorum(w.layout.Size); bestCount < expected {
+		w.fail(ErrSafety, "S%d applied a fix of %v with %d issuers' unexpired tickets for the current owner, expected at least %d",
+			target, owner.version, bestCount, expected)
+	}
+}

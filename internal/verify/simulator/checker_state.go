@@ -1,0 +1,252 @@
+package simulator
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server"
+)
+
+// serverView is one server's state at one log position.
+type serverView struct {
+	position uint64
+	states   [maxCoinCount]replica.State
+	meta     []byte
+	lineage  replica.Lineage
+	epoch    quorum.Epoch
+	// epochs holds every epoch of the process so far.
+	epochs    []quorum.Epoch
+	isServing bool
+	// isDiscarded means that the disk is discarded and catch-up has not replaced its coins yet.
+	isDiscarded bool
+}
+
+// readView reads the store of p. previous saves parsing unchanged metadata.
+func (p *process) readView(previous *serverView) *serverView {
+	w := p.machine.world
+	view := &serverView{position: p.store.Position(), meta: p.store.GetMeta(), lineage: previous.lineage}
+	for id := range w.layout.getCoinCount() {
+		view.states[id] = p.store.Get(id)
+	}
+	if !bytes.Equal(view.meta, previous.meta) {
+		var err error
+		if view.lineage, err = replica.ParseLineage(view.meta); err != nil {
+			w.fail(ErrSafety, "S%d stores unreadable metadata: %v", p.machine.index, err)
+		}
+	}
+	return view
+}
+
+// compareProgress orders the reports of one server by generation, round and presence of a vote.
+func compareProgress(a, b *quorum.Report) int {
+	getVoteCount := func(report *quorum.Report) int {
+		if report.HasVote {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(a.Record.Generation, b.Record.Generation), cmp.Compare(a.Round, b.Round), getVoteCount(a)-getVoteCount(b))
+}
+
+// checkProgress requires that a disk that is not discarded never returns to an
+// earlier owner or round, and never drops or changes a vote within a round.
+func (c *checker) checkProgress(server coin.ServerIndex, id coin.ID, before, after *replica.State) {
+	order := compareProgress(&after.Report, &before.Report)
+	if order < 0 || order == 0 && after.Vote != before.Vote ||
+		after.Record.Generation == before.Record.Generation && after.Record != before.Record {
+		c.world.fail(ErrSafety, "S%d went back from %s to %s on coin %d", server, c.describeState(id, before), c.describeState(id, after), id)
+	}
+}
+
+// observeLoad checks that a new process has loaded everything that was synced.
+func (c *checker) observeLoad(p *process) {
+	m := p.machine
+	p.view = p.readView(&serverView{})
+	if !m.history.lineage.Discarded && !p.view.lineage.Discarded {
+		for id := range c.world.layout.getCoinCount() {
+			c.checkProgress(m.index, id, &m.history.states[id], &p.view.states[id])
+		}
+	}
+	p.syncedView = p.view
+	m.updateHistory(p.view)
+}
+
+func (m *machine) updateHistory(view *serverView) {
+	h := &m.history
+	h.lineage, h.states = view.lineage, view.states
+	h.addCoveredID(view.lineage.Current)
+	if view.lineage.Discarded {
+		h.addCoveredID(m.lastServedID)
+	}
+}
+
+func (h *diskHistory) addCoveredID(id uint64) {
+	if !slices.Contains(h.coveredIDs, id) {
+		h.coveredIDs = append(slices.Clip(h.coveredIDs), id)
+	}
+}
+
+// observeProcess checks what the last call into p has changed.
+func (c *checker) observeProcess(p *process) {
+	before := p.view
+	isUnchanged := p.store.Position() == before.position
+	if isUnchanged && before.isServing {
+		return
+	}
+	status := p.node.GetStatus()
+	isCompared := status.ComparedBlocks > 0
+	hasReplacedCoins := isCompared && before.isDiscarded
+	if isUnchanged && status.Epoch == before.epoch && status.Phase != server.PhaseServing && !hasReplacedCoins {
+		return
+	}
+	after := p.readView(before)
+	after.epoch, after.isServing = status.Epoch, status.Phase == server.PhaseServing
+	if after.epochs = before.epochs; after.epoch != before.epoch {
+		after.epochs = append(after.epochs, after.epoch)
+	}
+	after.isDiscarded = after.lineage.Discarded && !isCompared
+	p.view, p.unsyncedViews = after, append(p.unsyncedViews, after)
+	c.world.mixDigest(int(p.machine.index), int(after.position), int(after.epoch))
+	if after.lineage.Current != before.lineage.Current || after.isServing && !before.isServing {
+		c.checkDiscardDecision(p.machine, after)
+	}
+	for id := range c.world.layout.getCoinCount() {
+		if before.isDiscarded && !after.isDiscarded && after.states[id].HasVote {
+			c.world.fail(ErrSafety, "S%d kept a vote on coin %d from a discarded disk", p.machine.index, id)
+		}
+		if after.states[id] != before.states[id] {
+			c.checkTransition(p.machine.index, id, before, after)
+		}
+	}
+	if after.position == p.syncedView.position {
+		c.observeSync(p, after.position)
+	}
+}
+
+// checkDiscardDecision runs when a server takes an incarnation or begins to serve.
+func (c *checker) checkDiscardDecision(m *machine, view *serverView) {
+	w := c.world
+	w.logf("S%d has incarnation %04x, serving %t, discarded %t", m.index, uint16(view.lineage.Current), view.isServing, view.lineage.Discarded)
+	if view.lineage.Discarded && !m.wasRolledBack {
+		w.fail(ErrSafety, "S%d discarded an intact disk", m.index)
+	}
+	isAbandoned := m.lastServedID != 0 && !slices.Contains(m.history.coveredIDs, m.lastServedID)
+	if isAbandoned && !view.lineage.Discarded {
+		w.fail(ErrSafety, "S%d trusts a disk that is older than an incarnation under which it has served", m.index)
+	}
+	if !view.isServing {
+		w.coverage[pathIncarnation]++
+	}
+	if view.lineage.Discarded && view.lineage.LastServed != 0 {
+		w.coverage[pathDiscard]++
+	}
+}
+
+func (c *checker) checkTransition(server coin.ServerIndex, id coin.ID, beforeView, afterView *serverView) {
+	w, before, after := c.world, &beforeView.states[id], &afterView.states[id]
+	if w.log != nil {
+		w.logf("S%d coin %d: %s becomes %s", server, id, c.describeState(id, before), c.describeState(id, after))
+	}
+	if !beforeView.isDiscarded {
+		c.checkProgress(server, id, before, after)
+	}
+	isSameRecord := after.Record == before.Record
+	if after.HasVote && (!before.HasVote || !isSameRecord || after.Round != before.Round) {
+		if after.Fenced || !afterView.isServing {
+			w.fail(ErrSafety, "S%d voted on coin %d during its recovery", server, id)
+		}
+		c.observeVote(server, id, after)
+	}
+	if after.Round > 0 && (!isSameRecord || after.Round > before.Round) {
+		w.coverage[pathRoundAdvance]++
+	}
+	if !isSameRecord && after.Record.Generation > 0 {
+		c.observeRecord(server, id, after.Record)
+		if before.Fenced || !beforeView.isServing {
+			w.coverage[pathAdoption]++
+		}
+	}
+	if before.Fenced && !after.Fenced && beforeView.isServing {
+		w.coverage[pathFenceClearedWhileServing]++
+	}
+	if after.HasNumber && (!isSameRecord || !before.HasNumber || after.Number != before.Number) {
+		c.observeNumber(server, id, before, after)
+	}
+}
+
+// observeVote requires that the holder of the record's spend tokens asked for the vote, with the right AN.
+func (c *checker) observeVote(server coin.ServerIndex, id coin.ID, state *replica.State) {
+	history, voted := &c.coins[id], getVotedRecord(&state.Report)
+	addToTally(&history.voters, tallyKey{record: voted, round: state.Round}, server)
+	if c.strayTags[state.Vote] {
+		return
+	}
+	payee, spent := c.findOwner(id, voted), handover{spent: coin.Version{Coin: id, Generation: state.Record.Generation}}
+	if payee == nil || state.VoteNumber != payee.numbers[server] {
+		c.world.fail(ErrSafety, "S%d stores a vote on coin %d with an AN that does not belong to the tag", server, id)
+		return
+	}
+	history.latestVoted, spent.payee = payee, payee.wallet
+	payer := c.findOwner(id, state.Record)
+	if payer != nil {
+		spent.payer = payer.wallet
+	}
+	if !c.authorized[spent] && (payer == nil || payer.wallet != payee.wallet) {
+		c.world.fail(ErrSafety, "S%d voted %s on coin %d without the owner's spend token", server, c.describeState(id, state), id)
+	}
+}
+
+// observeRecord requires that a quorum has voted for a new record in one round.
+func (c *checker) observeRecord(server coin.ServerIndex, id coin.ID, record quorum.Record) {
+	history, owner := &c.coins[id], c.findOwner(id, record)
+	wasElected := slices.ContainsFunc(history.voters, func(t tally) bool {
+		return t.record == record && countServers(t.servers.With(server)) >= getQuorum(c.world.layout.Size)
+	})
+	if owner == nil || !wasElected {
+		c.world.fail(ErrSafety, "S%d stores %s for coin %d, for which no quorum voted in one round", server, c.describeRecord(id, record), id)
+		return
+	}
+	history.owners[record.Generation] = owner
+	if history.latest == nil || record.Generation >= history.latest.version.Generation {
+		history.latest = owner
+	}
+}
+
+// observeNumber requires that a new AN belongs to the record, and comes from a vote or a valid fix.
+func (c *checker) observeNumber(server coin.ServerIndex, id coin.ID, before, after *replica.State) {
+	owner := c.findOwner(id, after.Record)
+	if owner == nil || after.Number != owner.numbers[server] {
+		c.world.fail(ErrSafety, "S%d stores an AN for coin %d that does not belong to its record", server, id)
+	} else if !before.HasVote || getVotedRecord(&before.Report) != after.Record {
+		c.checkFix(server, owner)
+	}
+}
+
+// observeSync records that the log is durable up to position.
+func (c *checker) observeSync(p *process, position uint64) {
+	for ; len(p.unsyncedViews) > 0 && p.unsyncedViews[0].position <= position; p.unsyncedViews = p.unsyncedViews[1:] {
+		c.observeSyncedView(p, p.unsyncedViews[0])
+	}
+}
+
+func (c *checker) observeSyncedView(p *process, view *serverView) {
+	m := p.machine
+	p.syncedView = view
+	c.world.syncCount++
+	m.updateHistory(view)
+	if !view.isServing {
+		return
+	}
+	m.lastServedID, m.wasRolledBack = view.lineage.Current, false
+	for id := range c.world.layout.getCoinCount() {
+		if report := &view.states[id].Report; !report.Fenced {
+			m.isLost[id] = false
+			c.observeAttestation(m.index, id, view.epoch, report)
+			c.checkSavedRecordsSurvive(id)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+const (
+	// convergenceTimeout allows for the longest backoffs and a few discovery polls.
+	convergenceTimeout  = 5 * time.Minute
+	convergenceInterval = 200 * time.Millisecond
+	// manualRepairInterval is longer than a repair without faults takes.
+	manualRepairInterval = 2 * time.Second
+)
+
+// converge ends all faults, and requires that every coin then passes on every
+// server and has exactly one owner.
+func (w *world) converge() {
+	if w.err != nil {
+		return
+	}
+	w.logf("== faults end")
+	w.network.reset()
+	w.network.release(allKinds, w.layout.Size.All())
+	for _, m := range w.machines {
+		m.flushDelay = 0
+		m.fs.CrashAt(0)
+		m.start()
+	}
+	for _, a := range w.wallets {
+		a.appendsUntilCrash = 0
+		a.start()
+	}
+	var problem string
+	for elapsed := time.Duration(0); elapsed < convergenceTimeout && w.err == nil; elapsed += convergenceInterval {
+		w.runFor(convergenceInterval)
+		problem = ""
+		for id := range w.layout.getCoinCount() {
+			if coinProblem := w.findProblem(id); coinProblem != "" {
+				problem = fmt.Sprintf("coin %d %s", id, coinProblem)
+				if w.needsManualRepair[id] && elapsed%manualRepairInterval == 0 {
+					w.repairManually(id)
+				}
+			}
+		}
+		if problem == "" {
+			return
+		}
+	}
+	w.fail(ErrLiveness, "%v after the faults ended, %s; servers: %s", convergenceTimeout, problem, w.describeAllCoins())
+}
+
+// findProblem says why id has not converged, or returns "".
+func (w *world) findProblem(id coin.ID) string {
+	var owner *ownership
+	if first := w.machines[0].history.states[id].Record; first.Generation > 0 {
+		owner = w.checker.findOwner(id, first)
+	}
+	for _, m := range w.machines {
+		if !m.isServing() || m.process.view != m.process.syncedView {
+			return "has a server that is not serving"
+		}
+		// The mint key cannot cancel a mint that its wallet has abandoned.
+		state := &m.history.states[id]
+		if state.Fenced || owner == nil && (state.Record.Generation > 0 || state.HasVote && !w.needsManualRepair[id]) ||
+			owner != nil && (state.Record != owner.getRecord() || !state.HasNumber || state.HasVote) {
+			return "does not pass on every server"
+		}
+	}
+	if saved := w.checker.coins[id].saved; len(saved) > 0 && (owner == nil || saved[len(saved)-1].record.Generation > owner.version.Generation) {
+		return "has lost a saved transfer"
+	}
+	for _, a := range w.wallets {
+		if a.hasIncoming(id) {
+			return "is still incoming for " + a.index.String()
+		}
+		holding, isHeld := a.run.client.GetHolding(id)
+		isOwner := owner != nil && owner.wallet == a.index
+		isSettled := holding.State == client.StateOwned || holding.State == client.StateSent
+		if isOwner && (!isHeld || holding.Version != owner.version || !isSettled) {
+			return "is not held by its owner " + a.index.String()
+		}
+		if !isOwner && isHeld && holding.State != client.StateSent {
+			return "is also held by " + a.index.String()
+		}
+	}
+	return ""
+}
+
+// repairManually does what the runbook tells the owner of a coin to do after an
+// abandoned transfer or the restore of a wallet backup: scan, cancel, repair.
+func (w *world) repairManually(id coin.ID) {
+	var newest quorum.Record
+	hasVote := false
+	for _, m := range w.machines {
+		state := &m.history.states[id]
+		if hasVote = hasVote || state.HasVote; state.Record.Generation > newest.Generation {
+			newest = state.Record
+		}
+	}
+	latest := w.checker.findOwner(id, newest)
+	for _, a := range w.wallets {
+		holding, isHeld := a.run.client.GetHolding(id)
+		switch {
+		case latest != nil && latest.wallet == a.index && (!isHeld || holding.Generation < latest.version.Generation):
+			a.scan()
+		case isHeld && hasVote && holding.State != client.StateRotating:
+			a.rotate([]coin.ID{id})
+		case isHeld:
+			a.repair([]coin.ID{id})
+		}
+	}
+}
+
+func (w *world) describeAllCoins() string {
+	var description string
+	for id := range w.layout.getCoinCount() {
+		description += fmt.Sprintf("\n  coin %d: %s", id, w.describeFleet(id))
+		for _, a := range w.wallets {
+			if holding, isHeld := a.run.client.GetHolding(id); isHeld {
+				description += fmt.Sprintf("; %v holds %+v", a.index, holding)
+			}
+		}
+	}
+	return description
+}
+
+func (a *wallet) hasIncoming(id coin.ID) bool {
+	return a.run.client.GetBalance().Incoming > 0 && slices.ContainsFunc(a.run.client.GetHoldings(), func(holding client.Holding) bool {
+		return holding.Coin == id && holding.State == client.StateIncoming
+	})
+}

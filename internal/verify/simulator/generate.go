@@ -1,0 +1,234 @@
+package simulator
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// GenerateSchedule returns the schedule of seed. Of each 200 consecutive seeds,
+// 66 mutate a trace and the others are random: 2 with 25 servers, 18 with 9 and 114 with 5.
+func GenerateSchedule(seed uint64) *Schedule {
+	g := generator{random: rand.New(rand.NewPCG(seed, 2))}
+	switch remainder := seed % 200; {
+	case remainder%3 == 2:
+		return g.mutateTrace(seed)
+	case remainder == 0 || remainder == 100:
+		g.size = 25
+	case remainder > 172:
+		g.size = 9
+	default:
+		g.size = 5
+	}
+	schedule := &Schedule{
+		Name: "random", Seed: seed, IgnoresExpectations: true,
+		Layout: Layout{Size: g.size, WalletCount: 2 + g.random.IntN(3), HasKeyCoins: g.random.IntN(10) > 0},
+	}
+	g.chooseWeights()
+	for range 4 + g.random.IntN(20) {
+		schedule.Steps = append(append(schedule.Steps, g.drawSteps()...), g.drawWait())
+	}
+	return schedule
+}
+
+// generator draws steps. Each schedule uses a random subset of the moves, so
+// that the remaining ones combine more often.
+type generator struct {
+	random *rand.Rand
+	size   quorum.Size
+	// weightedMoves holds each enabled move as many times as its weight.
+	weightedMoves []func(*generator) []Step
+}
+
+var moves = []struct {
+	weight int
+	draw   func(*generator) []Step
+}{
+	{4, (*generator).drawPayment}, {2, (*generator).drawDoubleSpend}, {2, (*generator).drawWalletOperation}, {2, (*generator).drawWalletFault},
+	{3, (*generator).drawVote}, {2, (*generator).drawSplitVote}, {2, (*generator).drawResolve}, {2, (*generator).drawRepairAttack},
+	{3, (*generator).drawLinkRule}, {2, (*generator).drawPartition}, {1, (*generator).drawDegradation}, {3, (*generator).drawHeal},
+	{3, (*generator).drawCrash}, {2, (*generator).drawArmedCrash}, {1, (*generator).drawFleetReboot}, {1, (*generator).drawTimingFault},
+	{2, (*generator).drawSnapshot}, {4, (*generator).drawRollback},
+}
+
+func (g *generator) chooseWeights() {
+	for index, move := range moves {
+		if index == 0 || g.random.IntN(3) > 0 {
+			g.weightedMoves = append(g.weightedMoves, slices.Repeat([]func(*generator) []Step{move.draw}, move.weight)...)
+		}
+	}
+}
+
+func (g *generator) drawSteps() []Step { return choose(g, g.weightedMoves...)(g) }
+
+func choose[T any](g *generator, values ...T) T { return values[g.random.IntN(len(values))] }
+
+// drawWait is mostly shorter than a round trip or a recovery, and rarely longer than a ticket's lifetime.
+func (g *generator) drawWait() Step {
+	if g.random.IntN(400) == 0 {
+		return wait(ticketLifetime - time.Second + g.drawDuration(2*time.Second))
+	}
+	return wait(g.drawDuration(choose(g, 0, time.Millisecond, 4*time.Millisecond, 20*time.Millisecond, 200*time.Millisecond, time.Second)))
+}
+
+func (g *generator) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(g.random.Int64N(int64(limit/time.Microsecond)+1)) * time.Microsecond
+}
+
+func (g *generator) drawServers(count int) (servers quorum.Set) {
+	for servers.Len() < count {
+		servers = servers.With(coin.ServerIndex(g.random.IntN(int(g.size))))
+	}
+	return servers
+}
+
+// drawSubset prefers the sizes at the protocol's thresholds.
+func (g *generator) drawSubset() quorum.Set {
+	majority := getQuorum(g.size)
+	return g.drawServers(choose(g, 1, 1, getRollbackBound(g.size), majority-1, majority, getFastQuorum(g.size), 1+g.random.IntN(int(g.size))))
+}
+
+func (g *generator) drawFaultyServers() quorum.Set {
+	return g.drawServers(choose(g, 1, getRollbackBound(g.size)))
+}
+
+func (g *generator) drawWallet() WalletIndex { return WalletIndex(g.random.IntN(maxWalletCount)) }
+func (g *generator) drawCoin() coin.ID       { return choose[coin.ID](g, 0, 0, 0, 0, 0, 0, 1, unmintedCoin) }
+
+func (g *generator) drawGeneration() int {
+	return choose(g, latestGeneration, latestGeneration, latestGeneration, previousGeneration, votedGeneration)
+}
+
+func (g *generator) drawForgery() Forgery {
+	return choose(g, forgeryNone, forgeryNone, Forgery(g.random.IntN(int(forgeryCount))))
+}
+
+func (g *generator) drawKinds() KindSet {
+	const confirmKinds = kindPropose | kindCertify | kindQuery
+	return choose(g, allKinds, allKinds&^walletKinds, confirmKinds, 1<<g.random.IntN(len(kindNames)), KindSet(g.random.Uint32())&allKinds)
+}
+
+func (g *generator) drawPayment() []Step {
+	return []Step{{Action: actionPay, Wallet: currentOwner, Payee: g.drawWallet(), Coin: g.drawCoin(), Count: choose(g, 0, 0, 0, 2)}}
+}
+
+func (g *generator) drawDoubleSpend() (steps []Step) {
+	id, generation, payee := g.drawCoin(), g.drawGeneration(), g.drawWallet()
+	for index := range WalletIndex(choose(g, 1, 2, 3)) {
+		steps = append(steps, Step{Action: actionLeakTokens, Payee: (payee + index) % maxWalletCount, Coin: id, Generation: generation})
+	}
+	return steps
+}
+
+func (g *generator) drawWalletOperation() []Step {
+	action := choose(g, actionReceiveAgain, actionMint, actionRotate, actionRotate, actionCheck, actionRepair, actionScan)
+	return []Step{{Action: action, Wallet: choose(g, currentOwner, g.drawWallet()), Coin: g.drawCoin()}}
+}
+
+func (g *generator) drawWalletFault() []Step {
+	wallet := g.drawWallet()
+	return choose(g,
+		[]Step{{Action: actionCrashWallet, Wallet: wallet, Count: g.random.IntN(4)}},
+		[]Step{{Action: actionCrashWallet, Wallet: wallet}, {Action: actionStartWallet, Wallet: wallet}},
+		[]Step{{Action: actionStartWallet, Wallet: wallet}},
+		[]Step{{Action: choose(g, actionBackUpWallet, actionOpenBackup), Wallet: wallet}})
+}
+
+func (g *generator) drawVote() []Step {
+	return []Step{{
+		Action: actionVote, Servers: g.drawSubset(), Wallet: g.drawWallet(), Coin: g.drawCoin(),
+		Generation: g.drawGeneration(), Round: choose[quorum.Round](g, 0, 0, 0, 1, 1, 2), Forgery: g.drawForgery(),
+	}}
+}
+
+func (g *generator) drawSplitVote() []Step {
+	steps, payee, round := make([]Step, choose(g, 2, 3, 3)), g.drawWallet(), choose[quorum.Round](g, 0, 0, 1)
+	for index := range steps {
+		steps[index] = Step{Action: actionVote, Wallet: (payee + WalletIndex(index)) % maxWalletCount, Round: round}
+	}
+	for rank, server := range g.random.Perm(int(g.size))[g.random.IntN(2):] {
+		steps[rank%len(steps)].Servers |= 1 << server
+	}
+	return steps
+}
+
+func (g *generator) drawResolve() []Step {
+	return []Step{{Action: actionResolve, Servers: g.drawSubset(), Coin: g.drawCoin()}}
+}
+
+func (g *generator) drawRepairAttack() []Step {
+	collect := Step{Action: actionCollectTickets, Servers: g.drawFaultyServers(), Peers: choose(g, g.size.All(), g.drawSubset()), Coin: g.drawCoin()}
+	present := Step{Action: actionFix, Servers: collect.Servers, Coin: collect.Coin, Generation: g.drawGeneration(), Forgery: g.drawForgery()}
+	return choose(g,
+		[]Step{{Action: actionReplay, Servers: g.size.All()}},
+		[]Step{collect, wait(5 * time.Millisecond), present},
+		slices.Concat([]Step{collect, wait(5 * time.Millisecond)}, g.drawSteps(), []Step{g.drawWait(), present}))
+}
+
+func (g *generator) drawLinkRule() []Step {
+	return []Step{{
+		Action: choose(g, actionDrop, actionDrop, actionDelay, actionHold), Kinds: g.drawKinds(), Duration: g.drawWait().Duration,
+		Servers: choose(g, g.size.All(), g.drawSubset()), Peers: choose(g, g.size.All(), g.drawSubset()),
+	}}
+}
+
+func (g *generator) drawPartition() []Step {
+	side := g.drawSubset()
+	steps := []Step{drop(allKinds&^walletKinds, side, g.size.All()&^side), drop(allKinds&^walletKinds, g.size.All()&^side, side), drop(walletKinds, side, side)}
+	return steps[:1+g.random.IntN(len(steps))]
+}
+
+func (g *generator) drawDegradation() []Step {
+	return []Step{choose(g,
+		Step{Action: actionDegradeNetwork, Count: choose(g, 0, 5, 30), Duration: choose(g, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond)},
+		Step{Action: actionDropReply, Count: 1 + g.random.IntN(int(g.size))})}
+}
+
+func (g *generator) drawHeal() []Step {
+	return choose(g,
+		[]Step{healNetwork()},
+		[]Step{release(g.drawKinds(), g.size.All())},
+		[]Step{start(g.size.All())},
+		[]Step{healNetwork(), start(g.size.All()), wait(time.Second)})
+}
+
+func (g *generator) drawCrashKind() CrashKind { return choose(g, crashProcess, crashDisk, crashPower) }
+
+// addStart follows step with a start of its servers, three times out of four.
+func (g *generator) addStart(step Step) []Step {
+	return []Step{step, start(step.Servers)}[:choose(g, 1, 2, 2, 2)]
+}
+
+func (g *generator) drawCrash() []Step {
+	return g.addStart(Step{Action: actionCrash, Servers: choose(g, g.drawFaultyServers(), g.drawSubset()), Crash: g.drawCrashKind()})
+}
+
+func (g *generator) drawArmedCrash() []Step {
+	servers := choose(g, g.drawFaultyServers(), g.drawSubset())
+	arm := Step{Action: actionArmCrash, Servers: servers, Crash: g.drawCrashKind(), Count: 1 + g.random.IntN(choose(g, 4, 24))}
+	return slices.Concat([]Step{arm}, g.drawSteps(), []Step{g.drawWait(), start(servers)})
+}
+
+func (g *generator) drawFleetReboot() []Step {
+	return []Step{crash(crashPower, g.size.All()), start(choose(g, g.size.All(), g.drawServers(getFastQuorum(g.size))))}
+}
+
+func (g *generator) drawTimingFault() []Step {
+	servers := g.drawSubset()
+	return []Step{choose(g,
+		Step{Action: actionPause, Servers: servers},
+		Step{Action: actionSlowDisk, Servers: servers, Duration: choose(g, 5*time.Millisecond, 200*time.Millisecond)},
+		Step{Action: actionStepClock, Servers: servers, Duration: g.drawDuration(time.Minute)})}
+}
+
+func (g *generator) drawSnapshot() []Step {
+	return []Step{{Action: actionSnapshot, Servers: choose(g, g.size.All(), g.drawSubset()), Count: 1 + g.random.IntN(snapshotSlotCount-1)}}
+}
+
+func (g *generator) drawRollback() []Step {
+	action := choose(g, actionWipe, actionRestore, actionRestore)
+	return g.addStart(Step{Action: action, Servers: g.drawFaultyServers(), Count: g.random.IntN(snapshotSlotCount)})
+}

@@ -1,0 +1,189 @@
+package simulator
+
+import (
+	"crypto/ed25519"
+	"strconv"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/vfs/memfs"
+)
+
+const (
+	dataDirectory    = "/data"
+	runtimeDirectory = "/run"
+	// checkpointLogBytes is small enough that a few changes start a checkpoint.
+	checkpointLogBytes = 4096
+	snapshotSlotCount  = 3
+)
+
+// CrashKind says what a server loses when its process ends.
+type CrashKind uint8
+
+// The crash kinds. Each loses what the one before it does.
+const (
+	// crashProcess loses memory.
+	crashProcess CrashKind = iota
+	// crashDisk also drops or tears unsynced writes.
+	crashDisk
+	// crashPower also loses the witness and restarts the boot clock.
+	crashPower
+	crashKindCount
+)
+
+// diskHistory is what the checks know about a disk. It is copied with the disk.
+type diskHistory struct {
+	// lineage and states are the last synced values.
+	lineage replica.Lineage
+	states  [maxCoinCount]replica.State
+	// coveredIDs holds the incarnations that this disk has lived through, or because of which it was discarded.
+	coveredIDs []uint64
+}
+
+type snapshot struct {
+	fs      *memfs.FS
+	history diskHistory
+}
+
+// machine is one server's disk, clock and process.
+type machine struct {
+	world *world
+	index coin.ServerIndex
+	fs    *memfs.FS
+	// process is nil while the server is down.
+	process   *process
+	bootCount int
+	// clockOffset is the boot clock minus the true time.
+	clockOffset time.Duration
+	// flushDelay is the longest wait between RequestFlush and Flush.
+	flushDelay time.Duration
+	// armedCrash is the kind of the crash that fs.CrashAt has scheduled.
+	armedCrash CrashKind
+	snapshots  [snapshotSlotCount]*snapshot
+
+	history diskHistory
+	// lastServedID is the last incarnation under which the server served, from any disk.
+	lastServedID uint64
+	// writtenPosition is where the server's last write to a log ended, on any disk.
+	writtenPosition uint64
+	// wasRolledBack means that the disk was replaced after the server last began to serve.
+	wasRolledBack bool
+	// isLost marks the coins that count toward the rollback bound.
+	isLost [maxCoinCount]bool
+}
+
+func (m *machine) getStoreOptions() store.Options {
+	return store.Options{
+		FS: m.fs, DataDirectory: dataDirectory, RuntimeDirectory: runtimeDirectory, BootID: strconv.Itoa(m.bootCount),
+		Fleet: fleetID, Server: m.index, CheckpointLogBytes: checkpointLogBytes,
+	}
+}
+
+func (m *machine) isServing() bool { return m.process != nil && m.process.view.isServing }
+
+// start starts a process, or resumes the one that exists.
+func (m *machine) start() {
+	if m.process != nil {
+		m.process.resume()
+		return
+	}
+	w := m.world
+	w.logf("S%d starts", m.index)
+	opened, err := store.Open(m.getStoreOptions())
+	if err != nil {
+		m.handleDiskError(err)
+		return
+	}
+	if damage := opened.GetDamage(); damage != nil && !m.wasRolledBack {
+		w.fail(ErrSafety, "S%d found damage on a disk that only crashed: %v", m.index, damage)
+	}
+	p := &process{machine: m, store: opened}
+	m.process = p
+	w.checker.observeLoad(p)
+	m.fs.SetHook(p.observeDiskOperation)
+	privateKeys, _ := getChannelKeys()
+	p.node, err = server.NewNode(server.Config{
+		Self: m.index, Size: w.layout.Size, Fleet: fleetID, MintKey: mintKey.Public().(ed25519.PublicKey),
+		ChannelKey: privateKeys[m.index], Store: opened, Host: p, RandomSeed: w.drawSeed(), HeartbeatInterval: heartbeatInterval,
+	})
+	if err != nil {
+		m.process = nil
+		w.fail(ErrSafety, "S%d cannot start: %v", m.index, err)
+		return
+	}
+	w.checker.observeProcess(p)
+	if p.view.isServing && p.view.position < m.writtenPosition {
+		w.fail(ErrSafety, "S%d serves without recovery from log position %d, but has written up to %d", m.index, p.view.position, m.writtenPosition)
+	}
+	p.resume()
+	w.queue.schedule(w.drawDuration(time.Millisecond), p.tick)
+}
+
+// crash ends the process, if there is one, and applies kind to the machine.
+func (m *machine) crash(kind CrashKind) {
+	w := m.world
+	w.logf("S%d crashes (kind %d)", m.index, kind)
+	w.syncCount++
+	m.process = nil
+	m.fs.SetHook(nil)
+	if kind == crashProcess {
+		m.fs.Kill()
+		return
+	}
+	m.fs.Crash(w.random)
+	if kind == crashPower {
+		m.bootCount++
+		m.clockOffset = w.drawDuration(time.Minute) - w.queue.now
+	}
+}
+
+// handleDiskError ends a process that reached an armed crash. The server stays down.
+func (m *machine) handleDiskError(err error) {
+	if !m.fs.IsCrashed() {
+		m.world.fail(ErrSafety, "S%d failed without an injected fault: %v", m.index, err)
+	}
+	m.world.coverage[pathCrashInDiskOperation]++
+	m.crash(m.armedCrash)
+}
+
+func (m *machine) takeSnapshot() *snapshot { return &snapshot{m.fs.Clone(true), m.history} }
+
+// rollBack crashes the server and replaces its data directory with source, or
+// erases it if source is nil. It does nothing if that would exceed the rollback bound.
+func (m *machine) rollBack(source *snapshot) {
+	w := m.world
+	for id := range w.layout.getCoinCount() {
+		lostCount := 1
+		for _, other := range w.machines {
+			if other != m && other.isLost[id] {
+				lostCount++
+			}
+		}
+		if lostCount > getRollbackBound(w.layout.Size) {
+			w.failExpectation("a rollback of S%d would make %d servers count as having lost coin %d", m.index, lostCount, id)
+			return
+		}
+	}
+	m.crash(crashProcess)
+	w.coverage[pathRollback]++
+	m.wasRolledBack, m.history = true, diskHistory{}
+	for id := range m.isLost {
+		m.isLost[id] = true
+	}
+	if source == nil {
+		m.fs.RemoveAll(dataDirectory)
+		return
+	}
+	m.fs.ReplaceDirectory(dataDirectory, source.fs)
+	m.history = source.history
+}
+
+// receive hands a message to the process. A paused process gets it on resuming.
+func (m *machine) receive(handle func(*process)) {
+	if p := m.process; p != nil {
+		p.call(handle)
+	}
+}

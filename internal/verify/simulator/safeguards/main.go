@@ -1,0 +1,149 @@
+// Command safeguards removes each safeguard of the protocol in turn, with a
+// build overlay, and prints a Markdown table of the simulator checks that notice.
+// It fails if a removal goes unnoticed that is not listed as redundant.
+//
+// Run it from the repository root:
+//
+//	go run ./internal/verify/simulator/safeguards [-seeds N] [name pattern]
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// safeguard is a set of edits that together remove one protection.
+type safeguard struct {
+	name  string
+	edits []edit
+	// trace, if not empty, is the trace that was written for this mistake and must fail.
+	trace string
+	// isRedundant means that other safeguards cover it; journal/safeguards.md says which.
+	isRedundant bool
+}
+
+// edit replaces the one occurrence of original in the file at path, relative to internal/.
+type edit struct{ path, original, replacement string }
+
+var (
+	failedTestPattern = regexp.MustCompile(`--- FAIL: (\S+) .*\n\s+\S+\.go:\d+: (?:seed \d+: )?(.*)`)
+	failedSeedPattern = regexp.MustCompile(`(?m)^seed (\d+): (.*)`)
+	timePattern       = regexp.MustCompile(` at [0-9.]+[a-zµ0-9.]*s:`)
+)
+
+func main() {
+	seedCount := flag.Int("seeds", 2000, "number of generated schedules to try for each safeguard")
+	flag.Parse()
+	if err := run(flag.Arg(0), *seedCount); err != nil {
+		fmt.Fprintln(os.Stderr, "safeguards:", err)
+		os.Exit(1)
+	}
+}
+
+func run(namePattern string, seedCount int) error {
+	filter, err := regexp.Compile(namePattern)
+	if err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp("", "safeguards")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	fmt.Println("| Safeguard removed | Scenario tests that fail | First finding | First failing seed |\n|---|---|---|---|")
+	var failures []error
+	for _, s := range safeguards {
+		if !filter.MatchString(s.name) {
+			continue
+		}
+		if err := s.report(directory, seedCount); err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", s.name, err))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// report prints the table row of s.
+func (s *safeguard) report(directory string, seedCount int) error {
+	overlay, err := s.writeOverlay(directory)
+	if err != nil {
+		return err
+	}
+	program := filepath.Join(directory, "lodestone-sim")
+	if output, err := exec.Command("go", "build", overlay, "-o", program, "./cmd/lodestone-sim").CombinedOutput(); err != nil {
+		return fmt.Errorf("build without the safeguard: %w\n%s", err, output)
+	}
+	// Both commands exit with 1 when they notice the removal, so only their output matters.
+	testOutput, _ := exec.Command("go", "test", overlay, "-vet=off", "-skip", "TestGenerated|TestSeed", "./internal/verify/simulator").CombinedOutput()
+	searchOutput, _ := exec.Command(program, "search", "--count", strconv.Itoa(seedCount), "--max-failures", "1").CombinedOutput()
+
+	failedTests, failedSeed := failedTestPattern.FindAllStringSubmatch(string(testOutput), -1), failedSeedPattern.FindStringSubmatch(string(searchOutput))
+	tests, finding, seed := "none", "", "none"
+	if failedSeed != nil {
+		seed, finding = failedSeed[1], failedSeed[2]
+	}
+	if len(failedTests) > 0 {
+		best := failedTests[0]
+		for _, failed := range failedTests {
+			if s.rankFailure(failed) > s.rankFailure(best) {
+				best = failed
+			}
+		}
+		tests = fmt.Sprintf("%d: `%s`", len(failedTests), strings.TrimPrefix(best[1], "TestTraces/"))
+		if finding == "" || strings.Contains(best[2], "violation") {
+			finding = best[2]
+		}
+	}
+	finding, _, _ = strings.Cut(timePattern.ReplaceAllString(finding, ":"), ";")
+	fmt.Printf("| %s | %s | %s | %s |\n", s.name, tests, finding, seed)
+	if !strings.Contains(tests, s.trace) {
+		return fmt.Errorf("trace %s passes without the safeguard, expected it to fail", s.trace)
+	}
+	if isNoticed := finding != ""; isNoticed == s.isRedundant {
+		return fmt.Errorf("a check noticed the removal: %t, expected %t", isNoticed, !isNoticed)
+	}
+	return nil
+}
+
+// rankFailure prefers the safeguard's own trace, then a broken invariant to an
+// unmet expectation, then a trace to another test.
+func (s *safeguard) rankFailure(match []string) string {
+	return fmt.Sprint(match[1] == "TestTraces/"+s.trace, strings.Contains(match[2], "violation"), strings.HasPrefix(match[1], "TestTraces/"), match[1])
+}
+
+// writeOverlay writes the edited files to directory and returns the flag that selects them.
+func (s *safeguard) writeOverlay(directory string) (string, error) {
+	replaced := map[string]string{}
+	for index, e := range s.edits {
+		path := filepath.Join("internal", e.path)
+		source := path
+		if earlier, ok := replaced[path]; ok {
+			source = earlier
+		}
+		content, err := os.ReadFile(source)
+		if err != nil {
+			return "", err
+		}
+		if count := strings.Count(string(content), e.original); count != 1 {
+			return "", fmt.Errorf("%s contains %q %d times, expected once; update the edit in table.go", path, e.original, count)
+		}
+		replaced[path] = filepath.Join(directory, fmt.Sprintf("edit%d.go", index))
+		if err := os.WriteFile(replaced[path], []byte(strings.Replace(string(content), e.original, e.replacement, 1)), 0o600); err != nil {
+			return "", err
+		}
+	}
+	encoded, err := json.Marshal(map[string]any{"Replace": replaced})
+	if err != nil {
+		return "", err
+	}
+	overlayPath := filepath.Join(directory, "overlay.json")
+	return "-overlay=" + overlayPath, os.WriteFile(overlayPath, encoded, 0o600)
+}

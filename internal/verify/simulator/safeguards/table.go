@@ -1,0 +1,168 @@
+package main
+
+func remove(name, path, original, replacement string) safeguard {
+	return safeguard{name: name, edits: []edit{{path, original, replacement}}}
+}
+
+// and adds an edit, for a safeguard that several lines enforce.
+func (s safeguard) and(path, original, replacement string) safeguard {
+	s.edits = append(s.edits, edit{path, original, replacement})
+	return s
+}
+
+func (s safeguard) exposedBy(trace string) safeguard {
+	s.trace = trace
+	return s
+}
+
+func (s safeguard) markRedundant() safeguard {
+	s.isRedundant = true
+	return s
+}
+
+const (
+	reportFile      = "protocol/quorum/report.go"
+	transferFile    = "protocol/replica/transfer.go"
+	repairFile      = "protocol/replica/repair.go"
+	recoveryFile    = "protocol/replica/recovery.go"
+	lineageFile     = "protocol/replica/incarnation.go"
+	nodeFile        = "server/node.go"
+	fixFile         = "server/fix.go"
+	fixBatchFile    = "server/fix_batch.go"
+	pendingFixFile  = "server/pending_fix.go"
+	lookupFile      = "server/lookup.go"
+	ticketFile      = "server/ticket.go"
+	queryFile       = "server/query.go"
+	incarnationFile = "server/incarnation.go"
+)
+
+var safeguards = []safeguard{
+	{name: "None (control)", isRedundant: true},
+
+	// Transfer.
+	remove("Saved needs a fast quorum of votes", reportFile, "len(reports) < n.FastQuorum()", "false").
+		and(reportFile, ">= n.FastQuorum()", ">= n.Quorum()").
+		exposedBy("saved_at_bare_quorum"),
+	remove("A wallet counts replies of one epoch", "client/transfer_item.go", "findLargestEpoch(s.answered, &s.epochs)", "s.answered"),
+	remove("Query replies are of the current epoch", queryFile, "isCurrent := q.request.Epoch == n.epoch", "isCurrent := true").
+		and(queryFile, "reply.Epoch == n.epoch &&", "").
+		exposedBy("no_epoch_in_queries"),
+	remove("Endorsements are bound to the epoch", "protocol/ticket/ticket.go", "labelEndorsement), epoch,", "labelEndorsement), 0,").
+		exposedBy("no_epoch_in_endorsements"),
+	remove("A certificate needs a quorum", reportFile, "r.Supports(record, round) }) >= n.Quorum()", "r.Supports(record, round) }) >= n.Quorum()-1"),
+	remove("A certificate has votes of one round", reportFile, "r.Record == record || r.Round == round && r.IsVoteFor(record)", "r.Record == record || r.IsVoteFor(record)"),
+	remove("A dead round ends", transferFile, "size.IsRoundDead(reports, s.Record, round)", "false").
+		exposedBy("no_rounds"),
+	remove("A round is dead only with the missing votes counted", reportFile, "leadingCount+int(n)-voteCount < n.Quorum()", "voteCount >= n.Quorum() && leadingCount < n.Quorum()").
+		exposedBy("round_advanced_while_undecided"),
+	remove("A dead-round proof is for the current generation", reportFile, "report.Record != record || report.Round != round", "report.Round != round"),
+	remove("The request's round is not obeyed", transferFile, "	if s.Fenced || s.HasVote ||", "	s.advanceRound(ballot.Round)\n	if s.Fenced || s.HasVote ||").
+		exposedBy("request_round_obeyed"),
+	remove("One vote per round", transferFile, "s.Fenced || s.HasVote ||", "s.Fenced ||"),
+	remove("A vote needs the record that it spends", transferFile, "s.Record.Generation != ballot.Generation || ", "").
+		and(transferFile, "	switch {\n	case s.Record.Generation == 0:", "	if s.HasVote = false; ballot.Generation > s.Record.Generation && ballot.TokenRoot != nil {\n"+
+			"		s.installRecord(quorum.Record{Generation: ballot.Generation, Tag: *ballot.TokenRoot})\n	}\n	switch {\n	case s.Record.Generation == 0:"),
+	remove("A vote needs the spend token", transferFile, "s.Number.DeriveToken().Equal(ballot.Token)", "true"),
+	remove("A vote without an AN needs the token's path", transferFile, " && *ballot.TokenRoot == s.Record.Tag", ""),
+	remove("A mint needs the signature", transferFile, "return ballot.HasMintSignature", "return true"),
+	remove("Confirm keeps only the AN of a vote for the record", transferFile, "if s.IsVoteFor(record) {", "if s.HasVote {"),
+	remove("Lagging servers are confirmed", "server/vote.go", "state.Fenced || state.Record.Generation < version.Generation", "state.Fenced").
+		and(ticketFile, "case replica.ResultOlder, replica.ResultFenced:", "case replica.ResultFenced:").
+		exposedBy("lagging_servers_not_confirmed"),
+	remove("A wallet syncs its intent first", "client/payment.go", "if len(newEntries) == 0 {\n		start()", "if start(); true {\n		transfers = nil"),
+	remove("A sweep covers coins saved meanwhile", "client/background.go", "c.ledger.savedCount != savedBefore", "c.ledger.savedCount < savedBefore").
+		exposedBy("coin_saved_during_sweep_skipped"),
+	remove("A delivered AN counts only at its incarnation", "client/lookup.go", "ok && count >= incarnations", "ok && count > 0").
+		exposedBy("coin_saved_during_sweep_skipped"),
+	remove("A wallet follows a round back", "client/transfer_item.go", "Round: item.findCurrentRound()", "Round: item.round"),
+
+	// Repair.
+	remove("The issuers are asked", fixBatchFile, "verdict, verdicts = verdicts[0], verdicts[1:]", "verdict, verdicts = max(verdicts[0], wire.VerdictExpired+100), verdicts[1:]").
+		exposedBy("no_issuer_check"),
+	remove("No approval despite a vote", repairFile, "s.Record.Generation > 0 && !s.HasVote && ", "s.Record.Generation > 0 && ").
+		exposedBy("issuer_approves_despite_vote"),
+	remove("No ticket despite a vote", repairFile, "s.Record.Generation > 0 && !s.HasVote && ", "s.Record.Generation > 0 && ").
+		and(repairFile, "	result := s.Classify(generation)\n", "	unvoted := *s\n	unvoted.HasVote = false\n	result := unvoted.Classify(generation)\n").
+		exposedBy("ticket_despite_vote"),
+	remove("No ticket from a fenced server", repairFile, " && !s.HasVote && !s.Fenced", " && !s.HasVote").
+		and(repairFile, "	result := s.Classify(generation)\n", "	unfenced := *s\n	unfenced.Fenced = false\n	result := unfenced.Classify(generation)\n"),
+	remove("A ticket needs the AN", repairFile, "s.HasNumber && s.Number.Equal(number) ||", "s.HasNumber ||"),
+	remove("A lookup reports listed coins", lookupFile, "return replica.ResultNoNumber", "return replica.ResultPass"),
+	remove("A lookup leaves changed coins to the target", lookupFile, "isChanged && changedAt >= list.startedAt", "isChanged && changedAt < 0"),
+	remove("A lookup needs the block's list", lookupFile, "bitmap == nil || generation", "generation").
+		and(lookupFile, "if bitmap.has(", "if bitmap != nil && bitmap.has("),
+	remove("A fix checks the generation", repairFile, "case s.Record.Generation < record.Generation:\n		s.installRecord", "case s.Record != record:\n		s.installRecord").
+		exposedBy("no_generation_check"),
+	remove("A fix waits for the target's own vote", repairFile, "	case s.HasVote:\n		return replica.ResultTransferPending\n	}\n	s.HasNumber",
+		"	}\n	s.installRecord(record)\n	s.HasNumber"),
+	remove("A fix keeps the fence", repairFile, "s.HasNumber, s.Number = true, number", "s.HasNumber, s.Number, s.Fenced = true, number, false").
+		exposedBy("fix_clears_fence"),
+	remove("A fix needs a quorum of issuers", fixFile, "if covered.hasQuorum(n.config.Size, index) {", "if covered.hasQuorum(n.config.Size-2, index) {").
+		and(fixFile, "if len(c.fix.tickets) < n.config.Size.Quorum() {", "if len(c.fix.tickets) == 0 {"),
+	remove("Issuers are distinct", pendingFixFile, "!issuers.Has(presented.Issuer) && ", "").
+		// Each issuer is still asked once, and its approval counts once for each copy of its ticket.
+		and(fixBatchFile, "			check, omitted := ", "			if issuers.Has(valid.issuer) {\n				continue\n			}\n			check, omitted := ").
+		and(fixFile, "	covered := fix.computeCoverage(tally.approved)\n", "	covered, ticketCount := fix.computeCoverage(tally.approved), 0\n"+
+			"	for _, valid := range fix.tickets {\n		if tally.approved.Has(valid.issuer) {\n			ticketCount++\n		}\n	}\n").
+		and(fixFile, "covered.hasQuorum(n.config.Size, index)", "covered.hasQuorum(n.config.Size, index) || fix.omitted == nil && ticketCount >= n.config.Size.Quorum()").
+		exposedBy("invalid_tickets_counted"),
+	remove("The target verifies the tickets", pendingFixFile, "key.VerifyTicket(c.epoch, presented.Expiry, digest, presented.MAC)", "len(digest) > 0"),
+	remove("Tickets expire", "protocol/ticket/ticket.go", "time.Duration(expiry)*TimeUnit - uptime", "TTL"),
+	remove("An approval expires", fixFile, "fix.askedAt + ticket.GetLifetime(tally.shortest) - t.now", "ticket.GetLifetime(tally.shortest)"),
+	remove("The shortest approval counts", fixFile, "verdict < v.shortest", "verdict > v.shortest").
+		exposedBy("longest_approval_counted"),
+	remove("A restart voids tickets", nodeFile, "n.fillRandom(secret[:])", "secret[0], secret[1] = byte(config.Self), byte(peer)"),
+	remove("An approval is of the current epoch", fixFile, "case fix.epoch != n.epoch:", "case false:"),
+
+	// Fences and adoption.
+	remove("A fenced server does not vote", transferFile, "if s.Fenced || s.HasVote ||", "if s.HasVote ||"),
+	remove("A fenced report is no attestation", reportFile, "return !r.Fenced && (r.Record == record ||", "return (r.Record == record ||"),
+	remove("The fence is durable", "store/entry.go", "flags |= entryIsFenced", "").
+		exposedBy("fence_not_durable"),
+	remove("Recovery keeps its own vote", recoveryFile, "		s.advanceRound(highestRound)\n", "		s.advanceRound(highestRound)\n		s.installRecord(s.Record)\n").
+		exposedBy("recovery_drops_own_vote"),
+	remove("Rule A adopts only a newer record", recoveryFile, "if newest != s.Record {", "if true {").
+		exposedBy("rule_a_readopts_own_generation"),
+	remove("Rule A needs the adoption threshold", recoveryFile, ">= size.AdoptionThreshold()", ">= 1"),
+	remove("Rule A needs a quorum of votes", recoveryFile, "votedInRound) >= size.Quorum()", "votedInRound) >= size.AdoptionThreshold()"),
+	remove("Adoption keeps the fence", recoveryFile, "	s.adoptRecord(size, peerReports)\n",
+		"	before := s.Record\n	if s.adoptRecord(size, peerReports); s.Record != before {\n		s.Fenced = false\n		return\n	}\n").
+		exposedBy("adoption_clears_fence"),
+	remove("Rule B needs reports without a vote", recoveryFile, "(report.HasVote || report.Round > 0)", "report.Round > 0"),
+	remove("Rule B needs reports in round 0", recoveryFile, "(report.HasVote || report.Round > 0)", "report.HasVote"),
+	remove("Rule B counts fenced reports as unreliable", recoveryFile, "if !report.Fenced {", "if true {"),
+	remove("Rule C needs every peer", recoveryFile, "len(peerReports) == int(size)-1", "len(peerReports) >= size.Quorum()"),
+	remove("Rule C needs no newer record", recoveryFile, " && newerCount == 0", "").markRedundant(),
+	remove("Rule C takes the highest round", recoveryFile, "s.advanceRound(highestRound)", ""),
+
+	// Incarnations, witness and syncs.
+	remove("An abandoned disk is discarded", lineageFile, "l.Discarded || l.IsAbandoned(self)", "l.Discarded").
+		exposedBy("abandoned_timeline_trusted"),
+	remove("Only a successor of the last served ID discards", lineageFile, "; l.LastServed == 0 {", "; true {").
+		exposedBy("unknown_own_id_discards_disk"),
+	remove("The served ID is stored first", nodeFile, "		n.store.PutMeta(n.lineage.Encode())\n", "").
+		exposedBy("serving_before_id_stored"),
+	remove("Discarded state is not reported", nodeFile, "if !n.isDiscarded(int(id / store.BlockSize)) {", "if true {").
+		exposedBy("discarded_bytes_reported"),
+	remove("Discarded state is not compared", "server/compare_answer.go", "if !n.isDiscarded(block) {", "if true {"),
+	remove("Discarded state is replaced", recoveryFile, "if isDiscarded {", "if false {"),
+	remove("No coin report before the new incarnation", queryFile, "if n.phase == PhaseIncarnation {", "if false {").
+		exposedBy("reports_before_incarnation"),
+	remove("Comparisons are of the current epoch", "server/range_comparison.go", "n.findComparison(reply.Exchange)", "n.findComparison(wire.Exchange{ID: reply.ID, Epoch: n.epoch})").
+		and(lineageFile, "return [16]byte(digest[:])", "return [16]byte{digest[0] & 0}").
+		and("server/catch_up.go", " && heartbeat.Epoch == n.epoch", ""),
+	remove("The set is read from a recovery quorum", incarnationFile, "case n.config.Size.IsRecoveryQuorum(read.reliable.Len(), stableCount):", "case stableCount >= 0:"),
+	remove("Unreliable set replies are read twice", incarnationFile, "read.reliable.Len(), stableCount)", "read.reliable.Len(), max(stableCount, read.answered.Len()))"),
+	remove("The witness is checked", nodeFile, "intact := n.store.GetIntactIncarnation();", "intact := lineage.Current;"),
+	remove("The witness is advanced before the write", "store/flush.go", "err = s.witness.update(incarnation, end); err == nil && len(entries) > 0", "len(entries) > 0").
+		and("store/flush.go", "	if err != nil {\n		s.flushErr =", "	if err == nil {\n		err = s.witness.update(incarnation, end)\n	}\n	if err != nil {\n		s.flushErr =").
+		exposedBy("witness_advanced_after_write"),
+	remove("A later position in a heartbeat starts recovery", "server/heartbeat.go", "heartbeat.Seen.Position > n.store.Position()", "false"),
+	remove("Heartbeats wait for the sync", "server/heartbeat.go", "heartbeat, sendAfterSync|sendUrgent", "heartbeat, sendUrgent").
+		exposedBy("heartbeat_shows_unsynced_id"),
+	remove("Set replies wait for the sync", incarnationFile, "}, sendAfterSync|sendUrgent)", "}, sendUrgent)"),
+	remove("Query replies wait for the sync", queryFile, "reply, sendAfterSync|sendUrgent", "reply, sendUrgent"),
+	remove("Endorsements wait for the sync", "server/certify.go", "n.buildEndorsement(request), sendAfterSync|", "n.buildEndorsement(request), "),
+	remove("Replies wait for the sync", "server/turn.go", "c.reply.Status == wire.StatusOK", "false"),
+	remove("The log is synced", "wal/wal.go", "err = l.file.Sync()", ""),
+}

@@ -1,0 +1,144 @@
+package simulator
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// Action is what a Step does.
+type Action uint8
+
+// The actions, with the fields of Step that each one reads.
+const (
+	// actionWait runs the simulation for Duration. Only it and the expectations let time pass.
+	actionWait Action = iota
+	// actionAwaitStates runs until the servers' states for Coin are Expected.
+	actionAwaitStates
+	// actionExpectStates runs for Duration, then compares the servers' states for Coin with Expected.
+	actionExpectStates
+	// actionAwaitOutcome runs until Wallet's last operation has ended, and compares its outcome with Expected.
+	actionAwaitOutcome
+	// actionAwaitFixResult runs until the attacker's last fix is answered, and compares its result with Expected.
+	actionAwaitFixResult
+
+	// actionDrop, actionDelay (by Duration) and actionHold affect the messages of Kinds from Servers to Peers.
+	actionDrop
+	actionDelay
+	actionHold
+	// actionRelease delivers the held messages of Kinds to Peers.
+	actionRelease
+	// actionDegradeNetwork loses and duplicates Count percent of all messages, and sets the jitter to Duration.
+	actionDegradeNetwork
+	// actionDropReply drops the Count-th packet to a wallet from now.
+	actionDropReply
+	// actionHealNetwork ends all network faults.
+	actionHealNetwork
+
+	// actionCrash crashes Servers, as Crash says.
+	actionCrash
+	// actionArmCrash crashes Servers during their Count-th disk operation from now.
+	actionArmCrash
+	// actionStart starts or resumes Servers.
+	actionStart
+	actionPause
+	// actionSnapshot copies the disks of Servers into slot Count, and actionRestore
+	// crashes Servers and copies them back. Slot 0 starts as the initial disk.
+	actionSnapshot
+	actionRestore
+	actionWipe
+	// actionSlowDisk delays the flushes of Servers by up to Duration.
+	actionSlowDisk
+	// actionStepClock advances the boot clocks of Servers by Duration.
+	actionStepClock
+
+	// actionPay makes Wallet pay Coin to Payee. With a Count of 2 it pays coins 0 and 1.
+	actionPay
+	// actionLeakTokens gives Payee the tokens of Coin's Generation without their owner's client knowing.
+	actionLeakTokens
+	// actionReceiveAgain presents Wallet's last payment to it again.
+	actionReceiveAgain
+	actionMint
+	actionRotate
+	actionCheck
+	actionRepair
+	actionScan
+	// actionCrashWallet crashes Wallet now, or during its Count-th append from now.
+	actionCrashWallet
+	actionStartWallet
+	actionBackUpWallet
+	actionOpenBackup
+
+	// actionVote asks Servers to vote in Round for Wallet as the owner after Coin's Generation.
+	actionVote
+	// actionResolve asks Servers to query their peers about Coin.
+	actionResolve
+	// actionCollectTickets asks Peers for tickets for Servers, as the owner of Coin's Generation.
+	actionCollectTickets
+	// actionFix presents those tickets to Servers.
+	actionFix
+	// actionReplay sends the attacker's packets for Servers again.
+	actionReplay
+	actionCount
+)
+
+var actionNames = [actionCount]string{
+	"wait", "await_states", "expect_states", "await_outcome", "await_fix_result",
+	"drop", "delay", "hold", "release", "degrade_network", "drop_reply", "heal_network",
+	"crash", "arm_crash", "start", "pause", "snapshot", "restore", "wipe", "slow_disk", "step_clock",
+	"pay", "leak_tokens", "receive_again", "mint", "rotate", "check", "repair", "scan",
+	"crash_wallet", "start_wallet", "back_up_wallet", "open_backup",
+	"vote", "resolve", "collect_tickets", "fix", "replay",
+}
+
+// Values of Step.Generation that depend on the state of the simulation.
+const (
+	// latestGeneration is that of the newest record on any server.
+	latestGeneration = -iota
+	previousGeneration
+	// votedGeneration is the one that the latest vote proposes, which may not be final.
+	votedGeneration
+)
+
+// Step is one action of a Schedule. Every step is valid in every state: one that
+// does not apply has no effect.
+type Step struct {
+	Action         Action
+	Servers, Peers quorum.Set
+	Kinds          KindSet
+	Crash          CrashKind
+	Wallet, Payee  WalletIndex
+	Coin           coin.ID
+	Generation     int
+	Round          quorum.Round
+	Forgery        Forgery
+	Count          int
+	Duration       time.Duration
+	Expected       string
+}
+
+// String returns the action and the fields that it may read.
+func (s *Step) String() string {
+	text := actionNames[s.Action]
+	add := func(isSet bool, name string, value any) {
+		if isSet {
+			text += fmt.Sprintf(" %s=%v", name, value)
+		}
+	}
+	add(s.Servers != 0, "servers", describeSet(s.Servers))
+	add(s.Peers != 0, "peers", describeSet(s.Peers))
+	add(s.Kinds != 0, "kinds", s.Kinds)
+	add(s.Action == actionCrash || s.Action == actionArmCrash, "crash", s.Crash)
+	add(s.Action >= actionPay || s.Action == actionAwaitOutcome, "wallet", s.Wallet)
+	add(s.Action == actionPay || s.Action == actionLeakTokens, "payee", s.Payee)
+	add(s.Coin != 0, "coin", s.Coin)
+	add(s.Generation != 0, "generation", s.Generation)
+	add(s.Round != 0, "round", s.Round)
+	add(s.Forgery != 0, "forgery", s.Forgery)
+	add(s.Count != 0, "count", s.Count)
+	add(s.Duration != 0, "duration", s.Duration)
+	add(s.Expected != "", "expected", fmt.Sprintf("%q", s.Expected))
+	return text
+}
