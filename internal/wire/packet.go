@@ -33,6 +33,9 @@ var ErrMalformed = errors.New("malformed message")
 // Endpoint is where a wallet's packet came from and where its reply goes.
 type Endpoint struct {
 	Address netip.AddrPort
+	// LocalAddress is the IP address that a datagram was sent to, and so the source
+	// of its reply. It is zero unless the server is bound to a wildcard address.
+	LocalAddress netip.Addr
 	// Stream identifies a TCP connection. It is 0 for UDP.
 	Stream uint64
 }
