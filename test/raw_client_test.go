@@ -38,7 +38,7 @@ func (o ownership) buildTree() *coin.Tree {
 }
 
 func (o ownership) getRecord() quorum.Record {
-	return quorum.Record{Generation: o.Generation, Tag: o.buildTree().Tag()}
+	return quorum.Record{Generation: o.Generation, Tag: coin.BuildTag(o.buildTree().Root(), coin.Memo{})}
 }
 
 func (o ownership) buildProofs(server int) []wire.Proof {

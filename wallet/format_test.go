@@ -82,7 +82,7 @@ func TestSizeLimitAdmitsLargestWrappedPayment(t *testing.T) {
 
 func TestWatchOnlyExportMatchesGoldenVector(t *testing.T) {
 	servers, claims, err := parseWatchOnly(readGoldenFile(t, "watch-only.txt"), nil)
-	expected := []client.Claim{{Version: coin.Version{Coin: 258, Generation: 3}, Tag: coin.Tag([]byte("sixteen byte tag"))}}
+	expected := []client.Claim{{Version: coin.Version{Coin: 258, Generation: 3}, Root: coin.Root([]byte("sixteen byte tag"))}}
 	if err != nil || !slices.Equal(claims, expected) || servers.Servers[0].Address != "server0.example:7400" {
 		t.Errorf("claims %v with error %v, expected %v and the fleet of server0.example", claims, err, expected)
 	}

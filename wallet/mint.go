@@ -51,7 +51,7 @@ func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult,
 		}
 		return w.receiveOffers(ctx, c, buildInParallel(request.Count, func(index int) client.Offer {
 			version := coin.Version{Coin: firstID + coin.ID(index)}
-			signature := ed25519.Sign(key, coin.BuildMintMessage(w.fleet.ID, version.Coin, w.deriveTag(version.Next())))
+			signature := ed25519.Sign(key, coin.BuildMintMessage(w.fleet.ID, version.Coin, w.deriveRoot(version.Next())))
 			return client.Offer{Version: version, MintSignature: (*[ed25519.SignatureSize]byte)(signature)}
 		}))
 	})

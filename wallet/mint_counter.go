@@ -80,7 +80,7 @@ func readMintCounter(path string) (counter mintCounter, err error) {
 }
 
 func (w *Wallet) formatFirstTag(id coin.ID) string {
-	tag := w.deriveTag(coin.Version{Coin: id, Generation: 1})
+	tag := w.deriveRoot(coin.Version{Coin: id, Generation: 1})
 	return hex.EncodeToString(tag[:])
 }
 

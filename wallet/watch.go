@@ -17,7 +17,7 @@ import (
 const (
 	watchOnlyKind       = "watch-only-export"
 	watchOnlyHeaderSize = fleetIDSize + 4
-	claimSize           = versionSize + len(coin.Tag{})
+	claimSize           = versionSize + len(coin.Root{})
 )
 
 // ExportWatchOnly returns text with the fleet file and the public record of each
@@ -26,11 +26,11 @@ const (
 // [ErrTooLarge], from 2 million coins.
 func (w *Wallet) ExportWatchOnly() ([]byte, error) {
 	holdings := slices.DeleteFunc(w.client.GetHoldings(), func(holding client.Holding) bool { return holding.State != client.StateOwned })
-	tags := buildInParallel(len(holdings), func(index int) coin.Tag { return w.deriveTag(holdings[index].Version) })
+	roots := buildInParallel(len(holdings), func(index int) coin.Root { return w.deriveRoot(holdings[index].Version) })
 	fleetFile := w.fleet.Encode()
 	body := append(binary.BigEndian.AppendUint32(slices.Clone(w.fleet.ID[:]), uint32(len(fleetFile))), fleetFile...)
 	for index, holding := range holdings {
-		body = append(appendVersion(body, holding.Version), tags[index][:]...)
+		body = append(appendVersion(body, holding.Version), roots[index][:]...)
 	}
 	text := append(armor.Encode(watchOnlyKind, body), '\n')
 	if len(text) > MaxTextSize {
@@ -39,8 +39,8 @@ func (w *Wallet) ExportWatchOnly() ([]byte, error) {
 	return text, nil
 }
 
-func (w *Wallet) deriveTag(version coin.Version) coin.Tag {
-	return coin.ComputeTag(version, w.store.Seed.DeriveTokens(version, fleet.ServerCount))
+func (w *Wallet) deriveRoot(version coin.Version) coin.Root {
+	return coin.ComputeRoot(version, w.store.Seed.DeriveTokens(version, fleet.ServerCount))
 }
 
 // CheckWatchOnly is [Wallet.Check] for the coins in a result of
@@ -79,7 +79,7 @@ func parseWatchOnly(text []byte, override *fleet.Fleet) (servers *fleet.Fleet, c
 		return nil, nil, fmt.Errorf("%w: the watch-only export has %d bytes, which is not a whole number of coins", ErrMalformed, len(body))
 	}
 	for data := range slices.Chunk(body[claimsOffset:], claimSize) {
-		claims = append(claims, client.Claim{Version: parseVersion(data), Tag: coin.Tag(data[versionSize:])})
+		claims = append(claims, client.Claim{Version: parseVersion(data), Root: coin.Root(data[versionSize:])})
 	}
 	if err := checkVersions(watchOnlyKind, len(claims), func(index int) coin.Version { return claims[index].Version }); err != nil {
 		return nil, nil, err

@@ -140,7 +140,7 @@ func (d *decoder) readReport() (report coinReport) {
 
 func (d *decoder) readTag() (tag ownerTag) {
 	if text := d.readString(); len(text) != hex.EncodedLen(len(tag)) {
-		d.setError("a tag of 32 characters before it")
+		d.setError("a tag of 48 characters before it")
 	} else if _, err := hex.Decode(tag[:], []byte(text)); err != nil {
 		d.setError("a hexadecimal tag before it")
 	}

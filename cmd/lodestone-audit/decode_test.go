@@ -47,7 +47,7 @@ func TestDecodeEventRefusesInvalidValues(t *testing.T) {
 	for _, line := range []string{
 		`{"t":-1}`, `{"t":01}`, `{"t":1.5}`, `{"t":9223372036854775808}`, `{"t":18446744073709551617}`, `{"wallet":4294967296}`,
 		`{"t":1,}`, `{"t":1}{}`, `{"op":"fi\u0078"}`, `{"coins":[[5]]}`, `{"coins":[[5,1,1]]}`, `{"coins":[],"coins":[]}`, `{"coins":null}`,
-		`{"ballots":[{"tag":"22"}]}`, `{"ballots":[{"tag":"` + strings.Repeat("g", 32) + `"}]}`, `{"ballots":[{"vote":1}]}`,
+		`{"ballots":[{"tag":"22"}]}`, `{"ballots":[{"tag":"` + strings.Repeat("g", 48) + `"}]}`, `{"ballots":[{"vote":1}]}`,
 		`{"tickets":[{"server":1}]}`, `{"reports":[{"Fenced":true}]}`, `{"reports":[{"fenced":1}]}`, `{"details":{"version":"1"}}`,
 	} {
 		if _, err := decodeEvent(line); err == nil {

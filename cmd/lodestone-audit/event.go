@@ -36,7 +36,7 @@ func (s *serverSet) setMember(server int, isMember bool) {
 }
 
 // ownerTag is the public name of one generation's owner. The zero ownerTag means none.
-type ownerTag [16]byte
+type ownerTag [24]byte
 
 // coinVersion is a coin ID and a generation.
 type coinVersion [2]uint32

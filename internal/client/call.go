@@ -13,7 +13,7 @@ import (
 
 // The most reports, and the most results, that surely fit a reply datagram. A server drops a larger reply.
 const (
-	maxDatagramReports = 26
+	maxDatagramReports = 18
 	maxDatagramResults = 512
 )
 

@@ -33,7 +33,7 @@ func (c *Client) newCheck(versions []coin.Version, isStopped func() bool, onDone
 		k.statuses[index].Version = version
 	}
 	k.getTag = func(index int) coin.Tag {
-		return coin.ComputeTag(versions[index], c.config.Seed.DeriveTokens(versions[index], int(c.size)))
+		return coin.BuildTag(coin.ComputeRoot(versions[index], c.config.Seed.DeriveTokens(versions[index], int(c.size))), coin.Memo{})
 	}
 	return k
 }
@@ -100,7 +100,7 @@ func (c *Client) findOwnSuccessor(version coin.Version) *quorum.Record {
 	if c.ledger.intents[version] == nil && !c.ledger.isCredited(next) {
 		return nil
 	}
-	return &quorum.Record{Generation: next.Generation, Tag: coin.ComputeTag(next, c.config.Seed.DeriveTokens(next, int(c.size)))}
+	return &quorum.Record{Generation: next.Generation, Tag: coin.BuildTag(coin.ComputeRoot(next, c.config.Seed.DeriveTokens(next, int(c.size))), coin.Memo{})}
 }
 
 // storeStatuses stores the spent coins and the failing servers that statuses show, then runs then.
@@ -166,7 +166,7 @@ func (c *Client) Watch(claims []Claim, timeout time.Duration, done func([]CoinSt
 		versions[index] = claim.Version
 	}
 	o, k := c.startCheckOperation(versions, timeout, done)
-	k.getTag = func(index int) coin.Tag { return claims[index].Tag }
+	k.getTag = func(index int) coin.Tag { return coin.BuildTag(claims[index].Root, coin.Memo{}) }
 	k.onDone = func([]CoinStatus) { o.end(nil) }
 	k.advance()
 	return o.cancel

@@ -51,7 +51,7 @@ func (s ServerState) String() string {
 // Claim is the public description of an owned coin.
 type Claim struct {
 	coin.Version
-	Tag coin.Tag
+	Root coin.Root
 }
 
 // CoinStatus is the result of checking one coin.

@@ -129,7 +129,7 @@ func (f *fakeFleet) buildReply(server coin.ServerIndex, request *wire.Request) *
 		switch {
 		case request.Op == wire.OpVote:
 			ballot := &request.Ballots[index]
-			tag := ballot.Path.ComputeRoot(version.Next(), server, ballot.Number.DeriveToken())
+			tag := coin.BuildTag(ballot.Path.ComputeRoot(version.Next(), server, ballot.Number.DeriveToken()), ballot.Memo)
 			reply.Reports = append(reply.Reports, quorum.Report{Record: quorum.Record{Generation: version.Generation}, HasNumber: true, HasVote: true, Vote: tag})
 		case f.fractured[version.Coin] && (request.Op == wire.OpAdmit && server == fakeTarget || request.Op == wire.OpLookup && request.Target == fakeTarget):
 			reply.Results[index] = replica.ResultNoNumber

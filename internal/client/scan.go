@@ -119,7 +119,7 @@ func (c *Client) matchesSeed(server coin.ServerIndex, entry *wire.ScanEntry) boo
 	if entry.HasNumber {
 		hash = coin.HashLeaf(entry.Version, server, c.config.Seed.DeriveNumber(entry.Version, server).DeriveToken())
 	} else {
-		hash = coin.ComputeTag(entry.Version, c.config.Seed.DeriveTokens(entry.Version, int(c.size)))
+		hash = coin.ComputeRoot(entry.Version, c.config.Seed.DeriveTokens(entry.Version, int(c.size)))
 	}
 	return [4]byte(hash[:]) == entry.Fingerprint
 }

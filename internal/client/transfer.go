@@ -11,7 +11,7 @@ import (
 
 const (
 	// Ballots that fit one datagram, without and with a token path or mint signature.
-	datagramBallots      = 9
+	datagramBallots      = 8
 	datagramLargeBallots = 5
 	// maxDatagramsPerServer is how many datagrams a pass sends to one server before it uses TCP.
 	maxDatagramsPerServer = 4

@@ -49,7 +49,7 @@ func (c *Client) initializeItem(item *transferItem, pending *intent) {
 	created := pending.entry.Version.Next()
 	c.deriveTree(created, &item.numbers, &item.tree)
 	item.intent, item.tokens = pending, c.getTokens(&pending.entry)
-	item.record = quorum.Record{Generation: created.Generation, Tag: item.tree.Tag()}
+	item.record = quorum.Record{Generation: created.Generation, Tag: coin.BuildTag(item.tree.Root(), coin.Memo{})}
 }
 
 func (item *transferItem) getSpentTree() *coin.Tree {
@@ -167,7 +167,7 @@ func (item *transferItem) refutesOffer(report *quorum.Report) bool {
 	if generation == 0 {
 		return report.Record.Generation == 0 && report.IsIdle()
 	}
-	return refutesRecord(report, quorum.Record{Generation: generation, Tag: item.getSpentTree().Tag()})
+	return refutesRecord(report, quorum.Record{Generation: generation, Tag: coin.BuildTag(item.getSpentTree().Root(), coin.Memo{})})
 }
 
 // refutesRecord reports whether report neither holds, votes for nor is past record.

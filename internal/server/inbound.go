@@ -46,7 +46,7 @@ type call struct {
 	// ballots, roots and fix are the request's hashes and signatures,
 	// evaluated outside the lock. A root is unset for a proof without a path.
 	ballots []replica.Ballot
-	roots   []coin.Tag
+	roots   []coin.Root
 	fix     *pendingFix
 	// hasQueried means that the peers' reports have been applied for this call.
 	hasQueried bool

@@ -44,7 +44,7 @@ func (n *Node) buildPendingFix(t *turn, c *call) *pendingFix {
 		epoch: c.epoch, slotKey: c.getSlotKey(0), session: c.session, route: c.route,
 	}
 	for index, version := range c.request.Coins {
-		record := quorum.Record{Generation: version.Generation, Tag: n.computeProofRoot(c, index)}
+		record := quorum.Record{Generation: version.Generation, Tag: coin.BuildTag(n.computeProofRoot(c, index), c.request.Proofs[index].Memo)}
 		fix.coins[index] = claimedCoin{version.Coin, record, c.request.Proofs[index].Number}
 	}
 	var issuers quorum.Set

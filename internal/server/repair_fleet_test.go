@@ -40,7 +40,7 @@ func newRepairFleet(tb testing.TB, coinCount int) *repairFleet {
 	f := &repairFleet{testFleet: newTestFleet(tb, coin.MaxServers), seed: coin.Seed{1}, replies: map[uint32]*expectedReply{}}
 	f.now = time.Second
 	for id := range coin.ID(coinCount) {
-		f.records = append(f.records, quorum.Record{Generation: 1, Tag: f.buildTree(id).Tag()})
+		f.records = append(f.records, quorum.Record{Generation: 1, Tag: coin.BuildTag(f.buildTree(id).Root(), coin.Memo{})})
 	}
 	for server := range coin.ServerIndex(coin.MaxServers) {
 		f.startMember(server)

@@ -33,7 +33,7 @@ func (n *Node) serveScan(t *turn, c *call) {
 			continue
 		}
 		version := coin.Version{Coin: coin.ID(id), Generation: state.Record.Generation}
-		hash := [16]byte(state.Record.Tag)
+		hash := [16]byte(state.Record.Tag.GetRoot())
 		if state.HasNumber {
 			hash = coin.HashLeaf(version, n.config.Self, state.Number.DeriveToken())
 		}

@@ -9,7 +9,7 @@ import (
 
 // evaluateProofs computes the root of each proof that has a path. It runs without the lock.
 func (n *Node) evaluateProofs(c *call) {
-	c.roots = append(c.roots, make([]coin.Tag, len(c.request.Proofs))...)
+	c.roots = append(c.roots, make([]coin.Root, len(c.request.Proofs))...)
 	for index, proof := range c.request.Proofs {
 		if proof.Path != nil {
 			c.roots[index] = n.computeProofRoot(c, index)
@@ -17,8 +17,8 @@ func (n *Node) evaluateProofs(c *call) {
 	}
 }
 
-// computeProofRoot returns the tag that the proof at index of c produces. The proof must have a path.
-func (n *Node) computeProofRoot(c *call, index int) coin.Tag {
+// computeProofRoot returns the root that the proof at index of c produces. The proof must have a path.
+func (n *Node) computeProofRoot(c *call, index int) coin.Root {
 	proof := &c.request.Proofs[index]
 	return proof.Path.ComputeRoot(c.request.Coins[index], n.config.Self, proof.Number.DeriveToken())
 }
@@ -30,7 +30,7 @@ func (n *Node) serveTicket(t *turn, c *call) {
 	var unresolved []coin.ID
 	for index, version := range c.request.Coins {
 		state := n.store.Get(version.Coin)
-		var root *coin.Tag
+		var root *coin.Root
 		if c.request.Proofs[index].Path != nil {
 			root = &c.roots[index]
 		}

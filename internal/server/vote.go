@@ -17,7 +17,7 @@ func (n *Node) evaluateBallots(c *call) {
 		version, received, ballot := c.request.Coins[index], &c.request.Ballots[index], &c.ballots[index]
 		*ballot = replica.Ballot{
 			Generation: version.Generation, Round: received.Round, Number: received.Number, Token: received.Token,
-			Tag: received.Path.ComputeRoot(version.Next(), n.config.Self, received.Number.DeriveToken()),
+			Tag: coin.BuildTag(received.Path.ComputeRoot(version.Next(), n.config.Self, received.Number.DeriveToken()), received.Memo),
 		}
 		if received.TokenPath != nil {
 			ballot.TokenRoot = new(received.TokenPath.ComputeRoot(version, n.config.Self, received.Token))
@@ -25,7 +25,7 @@ func (n *Node) evaluateBallots(c *call) {
 		if received.MintSignature == nil {
 			continue
 		}
-		message := coin.BuildMintMessage(n.config.Fleet, version.Coin, ballot.Tag)
+		message := coin.BuildMintMessage(n.config.Fleet, version.Coin, ballot.Tag.GetRoot())
 		if ballot.HasMintSignature = ed25519.Verify(n.config.MintKey, message, received.MintSignature[:]); !ballot.HasMintSignature {
 			// One bad signature voids the rest, so that a frame cannot buy more than one failed verification.
 			return

@@ -19,7 +19,7 @@ var (
 // In every format version, a manifest, segment or witness file is an envelope: an
 // 8-byte magic string, the version, a body, and the CRC-32C of all that.
 const (
-	formatVersion = 1
+	formatVersion = 2
 	checksumSize  = 4
 	logMarkSize   = 12
 )

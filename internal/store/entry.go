@@ -28,7 +28,7 @@ const (
 
 // coinEntrySizes maps the flags byte of a coin entry to the entry's size.
 var coinEntrySizes = func() (sizes [entryIsMeta]uint8) {
-	fieldSizes := map[int]uint8{entrySetsRecord: 20, entrySetsNumber: 16, entryHasRound: 4, entryHasVote: 32}
+	fieldSizes := map[int]uint8{entrySetsRecord: 28, entrySetsNumber: 16, entryHasRound: 4, entryHasVote: 40}
 	for flags := range sizes {
 		sizes[flags] = entryHeaderSize
 		for flag, size := range fieldSizes {
@@ -110,7 +110,7 @@ func (s *segment) applyCoinEntry(entries []byte, allocator *arena) []byte {
 	state := s.get(id)
 	if flags&entrySetsRecord != 0 {
 		state.Record = quorum.Record{Generation: coin.Generation(binary.LittleEndian.Uint32(rest)), Tag: coin.Tag(rest[4:])}
-		rest = rest[20:]
+		rest = rest[28:]
 	}
 	if flags&entrySetsNumber != 0 {
 		state.HasNumber, state.Number, rest = true, coin.AuthenticityNumber(rest), rest[16:]
@@ -123,7 +123,7 @@ func (s *segment) applyCoinEntry(entries []byte, allocator *arena) []byte {
 		state.Round, rest = quorum.Round(binary.LittleEndian.Uint32(rest)), rest[4:]
 	}
 	if state.HasVote {
-		state.Vote, state.VoteNumber, rest = coin.Tag(rest), coin.AuthenticityNumber(rest[16:]), rest[32:]
+		state.Vote, state.VoteNumber, rest = coin.Tag(rest), coin.AuthenticityNumber(rest[24:]), rest[40:]
 	}
 	s.set(id, &state, allocator)
 	return rest

@@ -43,6 +43,11 @@ func mustFlush(t testing.TB, s *Store) {
 
 func newRandom(seed int) *rand.Rand { return rand.New(rand.NewPCG(uint64(seed), 0)) }
 
+func generateTag(random *rand.Rand) coin.Tag {
+	memo := generateBytes(random)
+	return coin.BuildTag(generateBytes(random), coin.Memo(memo[:]))
+}
+
 func generateBytes(random *rand.Rand) (value [16]byte) {
 	binary.LittleEndian.PutUint64(value[:], random.Uint64())
 	binary.LittleEndian.PutUint64(value[8:], random.Uint64())
@@ -56,7 +61,7 @@ func mutateState(state replica.State, random *rand.Rand) replica.State {
 		return replica.State{}
 	case 1, 2, 3, 4:
 		state.Record.Generation++
-		state.Record.Tag = generateBytes(random)
+		state.Record.Tag = generateTag(random)
 	}
 	switch random.IntN(4) {
 	case 0:
@@ -66,7 +71,7 @@ func mutateState(state replica.State, random *rand.Rand) replica.State {
 	}
 	state.HasVote, state.Vote, state.VoteNumber = false, coin.Tag{}, coin.AuthenticityNumber{}
 	if random.IntN(3) == 0 {
-		state.HasVote, state.Vote, state.VoteNumber = true, generateBytes(random), generateBytes(random)
+		state.HasVote, state.Vote, state.VoteNumber = true, generateTag(random), generateBytes(random)
 	}
 	if state.Round++; random.IntN(3) > 0 {
 		state.Round = 0

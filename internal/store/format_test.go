@@ -16,7 +16,7 @@ import (
 
 var updateGolden = flag.Bool("update", false, "rewrite the golden file")
 
-const goldenPath = "testdata/version1.golden"
+const goldenPath = "testdata/version2.golden"
 
 // dumpDirectory returns one line per file: its path and its content in hexadecimal.
 func dumpDirectory(t testing.TB, fileSystem vfs.FS, directory string) (dump []byte) {

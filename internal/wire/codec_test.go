@@ -29,8 +29,8 @@ type format struct {
 
 var (
 	exampleCoins   = []coin.Version{{Coin: 0, Generation: 1}, {Coin: 1, Generation: 300}, {Coin: math.MaxUint32, Generation: 2}}
-	exampleRecord  = quorum.Record{Generation: 2, Tag: coin.Tag{3}}
-	exampleReports = []quorum.Report{{}, {Record: exampleRecord, HasNumber: true}, {Record: exampleRecord, Round: 4, Vote: coin.Tag{5}, HasVote: true, Fenced: true}}
+	exampleRecord  = quorum.Record{Generation: 2, Tag: coin.Tag{3, 23: 1}}
+	exampleReports = []quorum.Report{{}, {Record: exampleRecord, HasNumber: true}, {Record: exampleRecord, Round: 4, Vote: coin.Tag{5, 23: 2}, HasVote: true, Fenced: true}}
 	exampleResults = []replica.Result{replica.ResultPass, replica.ResultOlder, replica.ResultPass, replica.ResultIssuerTimeout}
 	examplePath    = coin.Path{{1}, {2}, {3}, {4}, {5}}
 	exampleProof   = Proof{Number: coin.AuthenticityNumber{6}, Path: &examplePath}
@@ -47,12 +47,12 @@ var requestFormat = format{
 		Request{Op: OpCheck, Resolve: true, Coins: exampleCoins},
 		Request{Op: OpVote, Coins: []coin.Version{{Coin: 3}, {Coin: 4, Generation: 1}, {Coin: 9, Generation: 2}}, Ballots: []Ballot{
 			{Number: coin.AuthenticityNumber{1}, Path: examplePath, MintSignature: &[64]byte{2}},
-			{Number: coin.AuthenticityNumber{3}, Path: examplePath, Token: coin.SpendToken{4}},
+			{Number: coin.AuthenticityNumber{3}, Path: examplePath, Memo: coin.Memo{7}, Token: coin.SpendToken{4}},
 			{Round: 2, Number: coin.AuthenticityNumber{5}, Token: coin.SpendToken{6}, TokenPath: &examplePath},
 		}},
 		Request{Op: OpAdmit, Cookie: 0xdeadbeef, Coins: exampleCoins},
 		Request{Op: OpTicket, Target: 24, Coins: exampleCoins[:2], Proofs: []Proof{{Number: coin.AuthenticityNumber{1}}, exampleProof}},
-		Request{Op: OpFix, Coins: exampleCoins[:2], Proofs: []Proof{exampleProof, exampleProof}, Tickets: []Ticket{exampleTicket, {Issuer: 1, Omitted: []uint16{1}}}},
+		Request{Op: OpFix, Coins: exampleCoins[:2], Proofs: []Proof{exampleProof, {Path: &examplePath, Memo: coin.Memo{8}}}, Tickets: []Ticket{exampleTicket, {Issuer: 1, Omitted: []uint16{1}}}},
 		Request{Op: OpScan, ScanStart: 16384},
 	},
 	encode: func(message any) []byte { return new(message.(Request)).Append(nil) },

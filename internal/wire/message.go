@@ -84,11 +84,12 @@ type Request struct {
 	ScanStart coin.ID
 }
 
-// Ballot asks a server to vote for the tag that Number and Path produce.
+// Ballot asks a server to vote for the tag of Memo and the root that Number and Path produce.
 type Ballot struct {
 	Round  quorum.Round
 	Number coin.AuthenticityNumber
 	Path   coin.Path
+	Memo   coin.Memo
 	// Token authorizes the vote. It is unused for generation 0.
 	Token coin.SpendToken
 	// TokenPath proves Token to a server that holds the record without an AN. It may be nil.
@@ -102,6 +103,8 @@ type Proof struct {
 	Number coin.AuthenticityNumber
 	// Path is required by OpFix, and by OpTicket on a server without an AN. It may be nil for OpTicket.
 	Path *coin.Path
+	// Memo is the memo of the record that OpFix installs. OpTicket does not encode it.
+	Memo coin.Memo
 }
 
 // Ticket is one issuer's statement that coins pass on it. The MAC also covers

@@ -134,6 +134,7 @@ func (r *Request) codeBallots(c *codec) {
 		codeVarint(c, &ballot.Round)
 		c.codeBytes(ballot.Number[:])
 		c.codePath(&ballot.Path)
+		c.codeBytes(ballot.Memo[:])
 		if r.Coins[index].Generation == 0 {
 			if codePresence(c, &ballot.MintSignature) {
 				c.codeBytes(ballot.MintSignature[:])
@@ -151,7 +152,10 @@ func (r *Request) codeProofs(c *codec) {
 		proof := &r.Proofs[index]
 		c.codeBytes(proof.Number[:])
 		c.codeOptionalPath(&proof.Path)
-		c.require(proof.Path != nil || r.Op != OpFix)
+		if r.Op == OpFix {
+			c.require(proof.Path != nil)
+			c.codeBytes(proof.Memo[:])
+		}
 	}
 }
 

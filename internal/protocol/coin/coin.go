@@ -119,9 +119,9 @@ func hashVersion(label byte, version Version, index byte, first, second *[16]byt
 	return [16]byte(sum[:16])
 }
 
-// BuildMintMessage returns the bytes that the mint key signs to give id its generation-1 tag.
-func BuildMintMessage(fleet FleetID, id ID, tag Tag) []byte {
+// BuildMintMessage returns the bytes that the mint key signs to give id its generation-1 root.
+func BuildMintMessage(fleet FleetID, id ID, root Root) []byte {
 	message := append([]byte("lodestone mint v1"), fleet[:]...)
 	message = binary.LittleEndian.AppendUint32(message, uint32(id))
-	return append(message, tag[:]...)
+	return append(message, root[:]...)
 }

@@ -22,7 +22,7 @@ func TestDerivationMatchesGoldenVectors(t *testing.T) {
 	seed := newTestSeed()
 	number := seed.DeriveNumber(testVersion, 24)
 	token, requestKey, replyKey := number.DeriveToken(), number.DeriveRequestKey(), number.DeriveReplyKey()
-	tag := ComputeTag(testVersion, seed.DeriveTokens(testVersion, MaxServers))
+	tag := ComputeRoot(testVersion, seed.DeriveTokens(testVersion, MaxServers))
 	for name, vector := range map[string]struct {
 		actual   []byte
 		expected string
@@ -32,7 +32,7 @@ func TestDerivationMatchesGoldenVectors(t *testing.T) {
 		"request key":         {requestKey[:], "6a25789794db466d814da4b3b351afa43b7310b8b067a06c2f2909c4c90aae9b"},
 		"reply key":           {replyKey[:], "9c14649a3e470fc4d65f7aba1f6f73c84aeea531a24f90862f386bda442c5d88"},
 		"tag":                 {tag[:], "32a6d1d1cfdb08d5b2a5365adc4be8f5"},
-		"mint message": {BuildMintMessage(FleetID{1}, 0x0302, Tag{4}), hex.EncodeToString([]byte("lodestone mint v1")) +
+		"mint message": {BuildMintMessage(FleetID{1}, 0x0302, Root{4}), hex.EncodeToString([]byte("lodestone mint v1")) +
 			"01000000000000000000000000000000" + "02030000" + "04000000000000000000000000000000"},
 	} {
 		if actual := hex.EncodeToString(vector.actual); actual != vector.expected {

@@ -5,10 +5,29 @@ const TreeDepth = 5
 
 const leafCapacity = 1 << TreeDepth
 
-// Tag is the Merkle root over the spend tokens of one coin version. It is not secret.
-type Tag [16]byte
+// Root is the Merkle root over the spend tokens of one coin version. It is not secret.
+type Root [16]byte
 
-// Path holds the sibling hashes from one server's leaf to the tag.
+// Memo is chosen by the wallet that votes for a Root. Servers only store and compare it.
+type Memo [8]byte
+
+// Tag is a Root followed by a Memo. Records, votes and tickets compare the whole
+// Tag; path checks and mint signatures use the Root alone. It is not secret.
+type Tag [len(Root{}) + len(Memo{})]byte
+
+// BuildTag returns the tag of root and memo.
+func BuildTag(root Root, memo Memo) (tag Tag) {
+	*(*Root)(tag[:]), *(*Memo)(tag[len(root):]) = root, memo
+	return tag
+}
+
+// GetRoot returns the Merkle root of t.
+func (t Tag) GetRoot() Root { return Root(t[:]) }
+
+// GetMemo returns the memo of t.
+func (t Tag) GetMemo() Memo { return Memo(t[len(Root{}):]) }
+
+// Path holds the sibling hashes from one server's leaf to the root.
 type Path [TreeDepth][16]byte
 
 // Tree is the Merkle tree of one coin version in heap order: the children of
@@ -31,8 +50,8 @@ func (t *Tree) Build(version Version, tokens []SpendToken) {
 	}
 }
 
-// Tag returns the root of t.
-func (t *Tree) Tag() Tag { return t.nodes[1] }
+// Root returns the root of t.
+func (t *Tree) Root() Root { return t.nodes[1] }
 
 // Path returns the Merkle path of server's leaf.
 func (t *Tree) Path(server ServerIndex) Path {
@@ -45,11 +64,11 @@ func (t *Tree) Path(server ServerIndex) Path {
 	return path
 }
 
-// ComputeTag returns the tag of tokens, which are indexed by server.
-func ComputeTag(version Version, tokens []SpendToken) Tag {
+// ComputeRoot returns the root of tokens, which are indexed by server.
+func ComputeRoot(version Version, tokens []SpendToken) Root {
 	var tree Tree
 	tree.Build(version, tokens)
-	return tree.Tag()
+	return tree.Root()
 }
 
 // HashLeaf returns the leaf of server's token. A leaf is not secret.
@@ -57,8 +76,8 @@ func HashLeaf(version Version, server ServerIndex, token SpendToken) [16]byte {
 	return hashVersion(labelLeaf, version, byte(server), (*[16]byte)(&token), &[16]byte{})
 }
 
-// ComputeRoot returns the tag under which token is server's leaf, given its path p.
-func (p *Path) ComputeRoot(version Version, server ServerIndex, token SpendToken) Tag {
+// ComputeRoot returns the root under which token is server's leaf, given its path p.
+func (p *Path) ComputeRoot(version Version, server ServerIndex, token SpendToken) Root {
 	node := HashLeaf(version, server, token)
 	index := leafCapacity + int(server)
 	for level := range p {

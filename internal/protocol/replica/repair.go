@@ -30,12 +30,12 @@ func (s *State) CanIssueTicket() bool { return s.Record.Generation > 0 && !s.Has
 // AuthorizeTicket returns ResultPass if s may issue a ticket for generation to
 // the holder of number. root is what number's Merkle path produces, or nil
 // without a path; a server without an AN requires it.
-func (s *State) AuthorizeTicket(generation coin.Generation, number coin.AuthenticityNumber, root *coin.Tag) Result {
+func (s *State) AuthorizeTicket(generation coin.Generation, number coin.AuthenticityNumber, root *coin.Root) Result {
 	result := s.Classify(generation)
 	if result != ResultPass && (result != ResultNoNumber || root == nil) {
 		return result
 	}
-	if s.CanIssueTicket() && (s.HasNumber && s.Number.Equal(number) || !s.HasNumber && *root == s.Record.Tag) {
+	if s.CanIssueTicket() && (s.HasNumber && s.Number.Equal(number) || !s.HasNumber && *root == s.Record.Tag.GetRoot()) {
 		return ResultPass
 	}
 	return ResultBadProof

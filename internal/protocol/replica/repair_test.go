@@ -38,25 +38,25 @@ func TestAuthorizeTicket(t *testing.T) {
 	for name, test := range map[string]struct {
 		state    State
 		number   coin.AuthenticityNumber
-		root     *coin.Tag
+		root     *coin.Root
 		expected Result
 	}{
 		"valid AN":            {passing, number, nil, ResultPass},
 		"invalid AN":          {passing, getNumber(firstRecord), nil, ResultBadProof},
-		"no AN, valid path":   {adopted, number, &secondRecord.Tag, ResultPass},
-		"no AN, invalid path": {adopted, coin.AuthenticityNumber{}, &firstRecord.Tag, ResultBadProof},
+		"no AN, valid path":   {adopted, number, new(secondRecord.Tag.GetRoot()), ResultPass},
+		"no AN, invalid path": {adopted, coin.AuthenticityNumber{}, new(firstRecord.Tag.GetRoot()), ResultBadProof},
 		"no AN, no path":      {adopted, coin.AuthenticityNumber{}, nil, ResultNoNumber},
 		"vote":                {passing.withVote(thirdRecord), number, nil, ResultTransferPending},
-		"vote, no AN":         {adopted.withVote(thirdRecord), number, &secondRecord.Tag, ResultTransferPending},
+		"vote, no AN":         {adopted.withVote(thirdRecord), number, new(secondRecord.Tag.GetRoot()), ResultTransferPending},
 		"fence":               {passing.withFence(), number, nil, ResultFenced},
-		"older record":        {makePassing(firstRecord), number, &secondRecord.Tag, ResultOlder},
-		"newer record":        {makePassing(thirdRecord), number, &secondRecord.Tag, ResultSuperseded},
+		"older record":        {makePassing(firstRecord), number, new(secondRecord.Tag.GetRoot()), ResultOlder},
+		"newer record":        {makePassing(thirdRecord), number, new(secondRecord.Tag.GetRoot()), ResultSuperseded},
 	} {
 		if actual := test.state.AuthorizeTicket(2, test.number, test.root); actual != test.expected {
 			t.Errorf("%s: result = %s, expected %s", name, actual, test.expected)
 		}
 	}
-	if new(State).AuthorizeTicket(0, coin.AuthenticityNumber{}, &coin.Tag{}) == ResultPass {
+	if new(State).AuthorizeTicket(0, coin.AuthenticityNumber{}, &coin.Root{}) == ResultPass {
 		t.Error("an unminted coin got a ticket")
 	}
 }

@@ -10,13 +10,13 @@ type Ballot struct {
 	// Generation is the generation being spent.
 	Generation coin.Generation
 	Round      quorum.Round
-	// Tag is the root that Number's path produces for the next generation.
+	// Tag is the root that Number's path produces for the next generation, with the wallet's memo.
 	Tag    coin.Tag
 	Number coin.AuthenticityNumber
 	Token  coin.SpendToken
 	// TokenRoot is the root that Token's path produces, or nil without a path.
-	TokenRoot *coin.Tag
-	// HasMintSignature means that the mint key signed Tag for this coin.
+	TokenRoot *coin.Root
+	// HasMintSignature means that the mint key signed the root of Tag for this coin.
 	HasMintSignature bool
 }
 
@@ -37,7 +37,7 @@ func (s *State) isAuthorized(ballot *Ballot) bool {
 	case s.HasNumber:
 		return s.Number.DeriveToken().Equal(ballot.Token)
 	default:
-		return ballot.TokenRoot != nil && *ballot.TokenRoot == s.Record.Tag
+		return ballot.TokenRoot != nil && *ballot.TokenRoot == s.Record.Tag.GetRoot()
 	}
 }
 

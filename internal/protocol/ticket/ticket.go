@@ -112,7 +112,7 @@ func (c Claims) Sum() Digest { return sha256.Sum256(c) }
 
 // HashProposals returns the digest of proposals.
 func HashProposals(proposals []wire.Proposal) Digest {
-	return sha256.Sum256(wire.AppendProposals(make([]byte, 0, 2+24*len(proposals)), proposals))
+	return sha256.Sum256(wire.AppendProposals(make([]byte, 0, 2+32*len(proposals)), proposals))
 }
 
 // HashEndorsement returns the digest of an endorsement of all proposals but the omitted indexes.

@@ -38,7 +38,7 @@ func TestMACsMatchGoldenVectors(t *testing.T) {
 	// The second iteration reuses the key's HMAC state.
 	for range 2 {
 		ticket, endorsement := key.SignTicket(goldenContent.epoch, goldenContent.expiry, digest), key.SignEndorsement(goldenContent.epoch, digest)
-		if actual, expected := hex.EncodeToString(append(ticket[:], endorsement[:]...)), "19d27f867df5de3b3f3d612916bcf58a"; actual != expected {
+		if actual, expected := hex.EncodeToString(append(ticket[:], endorsement[:]...)), "41f1ebc9fc9b54388faa8bc6292731f1"; actual != expected {
 			t.Errorf("ticket and endorsement MACs = %s, expected %s", actual, expected)
 		}
 	}

@@ -163,7 +163,7 @@ func (c *Checker) deriveSecrets(batch []auditedCoin) (secrets batchSecrets) {
 			number := seed.DeriveNumber(audited.Version, server)
 			secrets.proofs[server][position].Number, tokens[server] = number, number.DeriveToken()
 		}
-		secrets.tags = append(secrets.tags, coin.ComputeTag(audited.Version, tokens))
+		secrets.tags = append(secrets.tags, coin.BuildTag(coin.ComputeRoot(audited.Version, tokens), coin.Memo{}))
 	}
 	return secrets
 }

@@ -72,7 +72,7 @@ func buildTree(wallet int, version coin.Version) (tree coin.Tree) {
 
 func buildRecord(wallet int, version coin.Version) quorum.Record {
 	tree := buildTree(wallet, version)
-	return quorum.Record{Generation: version.Generation, Tag: tree.Tag()}
+	return quorum.Record{Generation: version.Generation, Tag: coin.BuildTag(tree.Root(), coin.Memo{})}
 }
 
 // vote has servers from to to-1 vote for wallet as the next owner of firstVersion. change may alter each reply.
@@ -80,7 +80,7 @@ func (f *fixture) vote(wallet int, from, to coin.ServerIndex, change func(*wire.
 	tree, seed := buildTree(wallet, firstVersion.Next()), getSeed(wallet)
 	for server := from; server < to; server++ {
 		ballot := wire.Ballot{Number: seed.DeriveNumber(firstVersion.Next(), server), Path: tree.Path(server)}
-		reply := wire.Reply{Reports: []quorum.Report{{Record: buildRecord(0, firstVersion), Vote: tree.Tag(), HasVote: true, HasNumber: true}}}
+		reply := wire.Reply{Reports: []quorum.Report{{Record: buildRecord(0, firstVersion), Vote: coin.BuildTag(tree.Root(), coin.Memo{}), HasVote: true, HasNumber: true}}}
 		if change != nil {
 			change(&reply)
 		}

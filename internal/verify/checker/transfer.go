@@ -29,7 +29,7 @@ type tally struct {
 // GetBallotTag returns the tag for which the OpVote request asks server to vote at position.
 func GetBallotTag(server coin.ServerIndex, request *wire.Request, position int) coin.Tag {
 	ballot := &request.Ballots[position]
-	return ballot.Path.ComputeRoot(request.Coins[position].Next(), server, ballot.Number.DeriveToken())
+	return coin.BuildTag(ballot.Path.ComputeRoot(request.Coins[position].Next(), server, ballot.Number.DeriveToken()), ballot.Memo)
 }
 
 func (w *Wallet) observeBallots(server coin.ServerIndex, request *wire.Request) {

@@ -118,7 +118,7 @@ func (a *attacker) getPath(step *Step, owner *ownership, server coin.ServerIndex
 		return owner.tree.Path(server)
 	}
 	path := deriveOwnership(a.world.layout.Size, (owner.wallet+1)%maxWalletCount, owner.version).tree.Path(server)
-	a.world.checker.strayTags[path.ComputeRoot(owner.version, server, owner.tokens[server])] = true
+	a.world.checker.strayTags[coin.BuildTag(path.ComputeRoot(owner.version, server, owner.tokens[server]), coin.Memo{})] = true
 	return path
 }
 

@@ -91,7 +91,7 @@ func (c *checker) initialize() {
 }
 
 func (o *ownership) getRecord() quorum.Record {
-	return quorum.Record{Generation: o.version.Generation, Tag: o.tree.Tag()}
+	return quorum.Record{Generation: o.version.Generation, Tag: coin.BuildTag(o.tree.Root(), coin.Memo{})}
 }
 
 func getVotedRecord(report *quorum.Report) quorum.Record {
@@ -102,7 +102,7 @@ func getVotedRecord(report *quorum.Report) quorum.Record {
 func (c *checker) findOwner(id coin.ID, record quorum.Record) *ownership {
 	for wallet := range WalletIndex(maxWalletCount) {
 		owner := deriveOwnership(c.world.layout.Size, wallet, coin.Version{Coin: id, Generation: record.Generation})
-		if owner.tree.Tag() == record.Tag {
+		if owner.tree.Root() == record.Tag.GetRoot() {
 			return owner
 		}
 	}

@@ -89,7 +89,7 @@ func deriveOwnership(size quorum.Size, wallet WalletIndex, version coin.Version)
 
 // signMint returns the mint signature that gives o its coin.
 func (o *ownership) signMint() *[64]byte {
-	return (*[64]byte)(ed25519.Sign(mintKey, coin.BuildMintMessage(fleetID, o.version.Coin, o.tree.Tag())))
+	return (*[64]byte)(ed25519.Sign(mintKey, coin.BuildMintMessage(fleetID, o.version.Coin, o.tree.Root())))
 }
 
 // fleetImage holds each server's disk and witness after the fleet's first start.
@@ -129,7 +129,7 @@ func buildFleetImage(layout Layout) (fleetImage, error) {
 func (m *machine) getFirstState(id coin.ID) (state replica.State) {
 	if wallet, isMinted := getFirstOwner(id); isMinted {
 		owner := deriveOwnership(m.world.layout.Size, wallet, coin.Version{Coin: id, Generation: 1})
-		state.Record = quorum.Record{Generation: 1, Tag: owner.tree.Tag()}
+		state.Record = quorum.Record{Generation: 1, Tag: coin.BuildTag(owner.tree.Root(), coin.Memo{})}
 		state.HasNumber, state.Number = true, owner.numbers[m.index]
 	}
 	return state

@@ -48,7 +48,7 @@ func (s *seeder) computeTag(id coin.ID) coin.Tag {
 	for server := range coin.ServerIndex(coin.MaxServers) {
 		tokens[server] = seed.DeriveNumber(version, server).DeriveToken()
 	}
-	return coin.ComputeTag(version, tokens[:])
+	return coin.BuildTag(coin.ComputeRoot(version, tokens[:]), coin.Memo{})
 }
 
 // writeStores is [Seed] with the tags from getTag, which is called concurrently.

@@ -61,9 +61,9 @@ var safeguards = []safeguard{
 	remove("One vote per round", transferFile, "s.Fenced || s.HasVote ||", "s.Fenced ||"),
 	remove("A vote needs the record that it spends", transferFile, "s.Record.Generation != ballot.Generation || ", "").
 		and(transferFile, "	switch {\n	case s.Record.Generation == 0:", "	if s.HasVote = false; ballot.Generation > s.Record.Generation && ballot.TokenRoot != nil {\n"+
-			"		s.installRecord(quorum.Record{Generation: ballot.Generation, Tag: *ballot.TokenRoot})\n	}\n	switch {\n	case s.Record.Generation == 0:"),
+			"		s.installRecord(quorum.Record{Generation: ballot.Generation, Tag: coin.BuildTag(*ballot.TokenRoot, coin.Memo{})})\n	}\n	switch {\n	case s.Record.Generation == 0:"),
 	remove("A vote needs the spend token", transferFile, "s.Number.DeriveToken().Equal(ballot.Token)", "true"),
-	remove("A vote without an AN needs the token's path", transferFile, " && *ballot.TokenRoot == s.Record.Tag", ""),
+	remove("A vote without an AN needs the token's path", transferFile, " && *ballot.TokenRoot == s.Record.Tag.GetRoot()", ""),
 	remove("A mint needs the signature", transferFile, "return ballot.HasMintSignature", "return true"),
 	remove("Confirm keeps only the AN of a vote for the record", transferFile, "if s.IsVoteFor(record) {", "if s.HasVote {"),
 	remove("Lagging servers are confirmed", "server/vote.go", "state.Fenced || state.Record.Generation < version.Generation", "state.Fenced").
