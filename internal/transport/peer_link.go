@@ -43,9 +43,10 @@ type peerLink struct {
 	// connected wakes serveConnections, and disconnected wakes dialConnections.
 	connected, disconnected chan struct{}
 
-	// mutex orders the changes of current and isUnreachable.
-	mutex   sync.Mutex
-	current atomic.Pointer[peerConnection]
+	// mutex orders the changes of current and isUnreachable, and guards processes.
+	mutex     sync.Mutex
+	current   atomic.Pointer[peerConnection]
+	processes processHistory
 }
 
 func newPeerLink(peers *Peers, peer coin.ServerIndex) *peerLink {
@@ -102,6 +103,7 @@ func (l *peerLink) replaceConnection(connection *peerConnection) bool {
 		_ = previous.raw.Close()
 	}
 	l.current.Store(connection)
+	l.processes.addConnection(connection.secure)
 	l.isUnreachable.Store(false)
 	signal(l.connected)
 	return true
@@ -165,7 +167,7 @@ func (l *peerLink) dialConnections() {
 	p := l.peers
 	for delay := (backoff{}); ; {
 		if l.current.Load() == nil {
-			if connection, err := dialStream(p.ctx, p.config.Addresses[l.peer]); err == nil {
+			if connection, err := dialStream(p.ctx, (*p.addresses.Load())[l.peer]); err == nil {
 				p.establishLink(connection, tls.Client)
 			}
 		}

@@ -54,6 +54,7 @@ type Peers struct {
 	tlsConfig *tls.Config
 	listener  net.Listener
 	links     []*peerLink
+	addresses atomic.Pointer[[]string]
 	handle    func(from coin.ServerIndex, messages [][]byte)
 
 	ctx         context.Context
@@ -72,6 +73,7 @@ func ListenPeers(address string, config PeerConfig) (*Peers, error) {
 	config.KeepaliveInterval = cmp.Or(config.KeepaliveInterval, defaultKeepaliveInterval)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	p := &Peers{config: config}
+	p.SetAddresses(config.Addresses)
 	var err error
 	if p.tlsConfig, err = newPeerTLSConfig(&p.config); err != nil {
 		return nil, err
@@ -120,6 +122,10 @@ func (p *Peers) Start(handle func(from coin.ServerIndex, messages [][]byte)) {
 		}
 	})
 }
+
+// SetAddresses replaces PeerConfig.Addresses for every later dial, and retains
+// addresses. Established connections stay.
+func (p *Peers) SetAddresses(addresses []string) { p.addresses.Store(&addresses) }
 
 // Send copies message into the queue for peer and never blocks. It drops the
 // message if the queue is full or the peer is unreachable.
