@@ -35,7 +35,8 @@ func parseFileName(name, prefix string) (number uint64, isMatch bool) {
 
 // isDataFile reports whether name is a manifest, log or segment, or a temporary file for one.
 func isDataFile(name string) bool {
-	name = strings.TrimSuffix(name, vfs.TemporarySuffix)
+	// Directories of earlier releases may hold temporary files that end in ".tmp".
+	name = strings.TrimSuffix(strings.TrimSuffix(name, vfs.TemporarySuffix), ".tmp")
 	_, isLog := parseFileName(name, logPrefix)
 	_, isSegment := parseFileName(name, segmentPrefix)
 	return isLog || isSegment || name == manifestName

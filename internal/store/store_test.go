@@ -14,6 +14,7 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/vfs/memfs"
 )
 
@@ -87,7 +88,7 @@ func TestCheckpointRewritesOnlyChangedSegmentsAndRemovesLogs(t *testing.T) {
 		t.Error("NeedsCheckpoint is true below the limit")
 	}
 	requireNoError(t, s.Checkpoint(t.Context()))
-	if paths := listDataFiles(t, f.fs, "/data"); len(paths) != 5 || !slices.Equal(createdPaths, []string{"segment-00000001.tmp"}) {
+	if paths := listDataFiles(t, f.fs, "/data"); len(paths) != 5 || !slices.Equal(createdPaths, []string{"segment-00000001" + vfs.TemporarySuffix}) {
 		t.Errorf("rewrote %q and left %q, expected segment 1, and one log, the manifest and 3 segments", createdPaths, paths)
 	}
 }

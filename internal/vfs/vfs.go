@@ -12,7 +12,8 @@ import (
 var ErrLocked = errors.New("locked by another process")
 
 // TemporarySuffix ends the name of a file that [ReplaceFile] has not renamed yet.
-const TemporarySuffix = ".tmp"
+// ReplaceFile overwrites such a file, so no user or other program may choose this suffix.
+const TemporarySuffix = ".lodestone-tmp"
 
 // FS is a file system. An error for a missing path matches fs.ErrNotExist.
 // Create, Rename and Remove survive a power loss only after SyncDirectory.
