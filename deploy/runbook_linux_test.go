@@ -17,6 +17,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/localfleet"
+	"example.com/lodestone/internal/testenv"
 )
 
 const (
@@ -200,10 +201,7 @@ func TestAlertRules(t *testing.T) {
 			t.Errorf("the runbook has no response to %s", match[1])
 		}
 	}
-	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("promtool, from the prometheus package, is not installed")
-	}
-	if output, err := exec.Command("promtool", "test", "rules", "testdata/alerts_test.yml").CombinedOutput(); err != nil {
+	if output, err := exec.Command(testenv.RequireProgram(t, "promtool"), "test", "rules", "testdata/alerts_test.yml").CombinedOutput(); err != nil {
 		t.Errorf("promtool: %v\n%s", err, output)
 	}
 }

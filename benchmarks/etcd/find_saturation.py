@@ -19,7 +19,7 @@ DURATION_SECONDS = 15
 MAX_P99_MS = 1000
 
 
-def is_sustained(system, command, rate):
+def is_sustained(system: str, command: list[str], rate: int) -> bool:
     """Runs rate changes a second once, and prints the result."""
     command = [*command, "--workload", "workloads/peak.json"]
     with tempfile.TemporaryDirectory() as directory:
@@ -39,7 +39,7 @@ def is_sustained(system, command, rate):
     return p99 is not None and p99 < MAX_P99_MS and report.get("skipped_payments", 0) == 0
 
 
-def main():
+def main() -> None:
     if len(sys.argv) < 4 or sys.argv[2] not in ("lodestone", "etcd"):
         sys.exit(__doc__)
     rate, system, command = int(sys.argv[1]), sys.argv[2], sys.argv[3:]

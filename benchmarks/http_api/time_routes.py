@@ -15,6 +15,7 @@ import sys
 import tempfile
 import time
 import uuid
+from typing import Any
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).parents[2] / "internal/walletapi/testdata"))
@@ -24,10 +25,10 @@ COIN_COUNTS = 30, 100_000
 RUN_COUNT = 5
 
 
-def time_routes(payer, payee, coin_count, durations):
+def time_routes(payer: Daemon, payee: Daemon, coin_count: int, durations: dict[str, dict[int, list[float]]]) -> None:
     """Times each route once, and leaves payer with coin_count healthy coins again."""
 
-    def call(label, daemon, path, body=None, **expected):
+    def call(label: str | None, daemon: Daemon, path: str, body: object = None, **expected: object) -> dict[str, Any]:
         method, encoded = ("GET", None) if body is None else ("POST", json.dumps(body))
         start_time = time.perf_counter()
         with daemon.open_response(method, path, encoded, {"Idempotency-Key": str(uuid.uuid4())}) as response:
@@ -39,7 +40,7 @@ def time_routes(payer, payee, coin_count, durations):
         assert all(result[field] == value for field, value in expected.items()), (label, content[:300])
         return result
 
-    def wait_until_healthy(daemon):
+    def wait_until_healthy(daemon: Daemon) -> None:
         while call(None, daemon, "/v1/repair", {})["unhealthy"]:
             pass
 
@@ -68,14 +69,14 @@ def time_routes(payer, payee, coin_count, durations):
         wait_until_healthy(payer)
 
 
-def format_durations(durations):
+def format_durations(durations: list[float]) -> str:
     return " / ".join(f"{value:,.0f}" if value >= 10 else f"{value:.1f}" for value in (statistics.median(durations), max(durations)))
 
 
-def main():
+def main() -> None:
     directory = tempfile.mkdtemp()
     fleet, daemons = f"{directory}/fleet", []
-    durations = collections.defaultdict(lambda: collections.defaultdict(list))
+    durations: dict[str, dict[int, list[float]]] = collections.defaultdict(lambda: collections.defaultdict(list))
     try:
         run_lodestone("fleet", "up", "--dir", fleet)
         for coin_count in COIN_COUNTS:
@@ -83,7 +84,7 @@ def main():
                 create_wallet(f"{directory}/{name}-{coin_count}", fleet, count)
                 daemons.append(Daemon(f"{directory}/{name}-{coin_count}"))
             for _ in range(RUN_COUNT):
-                time_routes(*daemons[-2:], coin_count, durations)
+                time_routes(daemons[-2], daemons[-1], coin_count, durations)
     finally:
         for daemon in daemons:
             daemon.kill()

@@ -18,6 +18,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from typing import Any
 
 RESTORE_AT_S = 1
 THROTTLE_AT_S = 5
@@ -27,7 +28,7 @@ MIN_REPAIR_SECONDS = 15
 DEFAULT_NICENESS = 12
 
 
-def build_workload(wake_seconds):
+def build_workload(wake_seconds: float) -> dict[str, Any]:
     faults = [{"at_s": RESTORE_AT_S, "kind": "restore_snapshot", "servers": [7], "stale_changes": 50000}]
     for step in range(WAKE_STEP_COUNT):
         at_s = WAKE_AT_S + wake_seconds * step / WAKE_STEP_COUNT
@@ -39,11 +40,11 @@ def build_workload(wake_seconds):
     }
 
 
-def list_threads(pid):
-    return map(int, os.listdir(f"/proc/{pid}/task"))
+def list_threads(pid: int) -> list[int]:
+    return [int(name) for name in os.listdir(f"/proc/{pid}/task")]
 
 
-def throttle_target(bench_pid, niceness):
+def throttle_target(bench_pid: int, niceness: int) -> subprocess.Popen[bytes]:
     """Pin the newest child of bench_pid, which is the restored server, and return the busy loop."""
     target_pid = int(subprocess.check_output(["pgrep", "--newest", "--parent", str(bench_pid)]))
     cores = {max(os.sched_getaffinity(0))}
@@ -53,19 +54,18 @@ def throttle_target(bench_pid, niceness):
     for thread_id in list_threads(target_pid):
         os.sched_setaffinity(thread_id, cores)
         os.setpriority(os.PRIO_PROCESS, thread_id, niceness)
-    busy_loop = subprocess.Popen(["timeout", "600", "sh", "-c", "while :; do :; done"],
-                                 preexec_fn=lambda: os.sched_setaffinity(0, cores))
-    return busy_loop
+    return subprocess.Popen(["taskset", "--cpu-list", str(max(cores)), "timeout", "600", "sh", "-c", "while :; do :; done"])
 
 
-def run_workload(binary, workload, niceness):
+def run_workload(binary: str, workload: dict[str, Any], niceness: int) -> dict[str, Any]:
     """Return the report of workload. Raise an error unless every check holds."""
     with tempfile.TemporaryDirectory() as directory:
         workload_path, report_path = pathlib.Path(directory, "workload.json"), pathlib.Path(directory, "report.json")
         workload_path.write_text(json.dumps(workload))
-        command = [binary, "run", "--workload", workload_path, "--report", report_path, "--dir", directory, "--shards", "4",
+        command = [binary, "run", "--workload", str(workload_path), "--report", str(report_path), "--dir", directory, "--shards", "4",
                    "--disable-poll-spread"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as bench:
+            assert bench.stdout is not None
             output = []
             for line in bench.stdout:
                 output.append(line)
@@ -79,7 +79,7 @@ def run_workload(binary, workload, niceness):
         return json.loads(report_path.read_text())
 
 
-def compute_goodput(series):
+def compute_goodput(series: list[dict[str, int]]) -> tuple[int, float]:
     """Return the fractured coins at WAKE_AT_S, and the coins a second until 90% of them have healed."""
     counts = [point["fractured_online"] + point["fractured_offline"] for point in series[WAKE_AT_S:]] + [0]
     remaining_count = counts[0] / 10
@@ -88,7 +88,7 @@ def compute_goodput(series):
     return counts[0], (counts[0] - remaining_count) / seconds
 
 
-def main():
+def main() -> None:
     if len(sys.argv) not in (3, 4):
         sys.exit(__doc__)
     wake_seconds = float(sys.argv[2])

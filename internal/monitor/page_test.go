@@ -10,13 +10,11 @@ import (
 
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/testenv"
 )
 
 func TestPageInBrowser(t *testing.T) {
-	browser, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not installed")
-	}
+	browser := testenv.RequireProgram(t, "chromium")
 	description := startStatusListeners(t, NewMetrics(),
 		returnReport(Report{Fleet: testFleetID, State: StateServing, Node: server.Status{Coins: store.Counts{WithoutNumber: 12345}}}),
 		returnReport(Report{Fleet: testFleetID, Server: 1, State: StateCatchUp, Node: server.Status{ComparedBlocks: 1, TotalBlocks: 4}}),

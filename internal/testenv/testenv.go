@@ -1,0 +1,28 @@
+// Package testenv gives tests what they need from the machine: installed
+// programs and private network namespaces. A test skips if the machine lacks
+// one, unless $CI is set: then it fails.
+package testenv
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+)
+
+// RequireProgram returns the path of the program name.
+func RequireProgram(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil {
+		skipUnlessCI(t, err)
+	}
+	return path
+}
+
+func skipUnlessCI(t testing.TB, cause error) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatalf("CI is set, so this test cannot be skipped: %v", cause)
+	}
+	t.Skip(cause)
+}
