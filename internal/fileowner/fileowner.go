@@ -1,0 +1,93 @@
+// Package fileowner lets a command that root runs work on a service user's
+// directory without leaving files that this user cannot open.
+package fileowner
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"example.com/lodestone/internal/vfs"
+)
+
+// Owner is the user for whom a command works.
+type Owner struct{ UserID, GroupID int }
+
+// Find returns the user of this process, unless that is root. For root, it
+// returns the owner of directory or, if that is missing, of its nearest ancestor.
+func Find(directory string) Owner {
+	if os.Geteuid() != 0 {
+		return Owner{os.Geteuid(), os.Getegid()}
+	}
+	directory, _ = filepath.Abs(directory) // After an error, Stat fails too.
+	info, err := os.Stat(directory)
+	if parent := filepath.Dir(directory); errors.Is(err, fs.ErrNotExist) && parent != directory {
+		return Find(parent)
+	}
+	if err != nil {
+		return Owner{} // The command's own access to directory reports the error.
+	}
+	return getOwner(info)
+}
+
+func (o Owner) isCurrentUser() bool { return o.UserID == os.Geteuid() }
+
+// Assign makes o the owner of path. It does not follow a symbolic link.
+func (o Owner) Assign(path string) error {
+	if o.isCurrentUser() {
+		return nil
+	}
+	return os.Lchown(filepath.Clean(path), o.UserID, o.GroupID)
+}
+
+// NewFS returns vfs.OS, except that o owns directory, once MkdirAll has been
+// called for it, and every file that is created or locked in it.
+func (o Owner) NewFS(directory string) vfs.FS { return ownedFS{vfs.OS, o, filepath.Clean(directory)} }
+
+type ownedFS struct {
+	vfs.FS
+	owner     Owner
+	directory string
+}
+
+func (f ownedFS) MkdirAll(directory string) error {
+	if err := f.FS.MkdirAll(directory); err != nil || filepath.Clean(directory) != f.directory {
+		return err
+	}
+	if err := f.owner.Assign(directory); err != nil {
+		return err
+	}
+	if actual := Find(directory); actual.UserID != f.owner.UserID {
+		return fmt.Errorf("%s links to a directory of user %d, expected user %d; change its owner", directory, actual.UserID, f.owner.UserID)
+	}
+	return nil
+}
+
+func (f ownedFS) Create(path string) (vfs.File, error) {
+	file, err := f.FS.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	return file, f.assignOrClose(path, file)
+}
+
+func (f ownedFS) Lock(path string) (io.Closer, error) {
+	lock, err := f.FS.Lock(path)
+	if err != nil {
+		return nil, err
+	}
+	return lock, f.assignOrClose(path, lock)
+}
+
+func (f ownedFS) assignOrClose(path string, file io.Closer) error {
+	if filepath.Dir(path) != f.directory {
+		return nil
+	}
+	if err := f.owner.Assign(path); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return nil
+}
