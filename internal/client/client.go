@@ -163,7 +163,11 @@ func (t *timer) stop() {
 // lock once they are synced. A storage failure closes the Client.
 func (c *Client) commit(entries []Entry, then func()) {
 	for index := range entries {
-		c.ledger.apply(&entries[index])
+		entry := &entries[index]
+		if entry.Kind == EntrySaved || entry.Kind == EntrySpent {
+			entry.HeldGeneration = c.ledger.holdings[entry.Version.Coin].generation
+		}
+		c.ledger.apply(entry)
 	}
 	switch {
 	case len(entries) == 0 && then != nil:

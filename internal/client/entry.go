@@ -33,6 +33,9 @@ const (
 type Entry struct {
 	Kind    EntryKind
 	Version coin.Version
+	// HeldGeneration is the generation of the coin that the wallet held before an EntrySaved
+	// or EntrySpent, or 0. The Host derives the history's balance changes from it. It is not stored.
+	HeldGeneration coin.Generation
 	// UnconfirmedServers holds the servers on which the coin is not known to pass.
 	UnconfirmedServers quorum.Set
 	// Reference is the caller's label for the operation. EntrySaved and

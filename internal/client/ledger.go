@@ -9,6 +9,10 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
+// maxRetiredCount bounds ledger.retired. An offer of an older version goes to the
+// servers, which hold a later record or another memo, so it is not saved again.
+const maxRetiredCount = 64
+
 // HoldingState says what a wallet may do with a coin.
 type HoldingState uint8
 
@@ -68,8 +72,8 @@ type ledger struct {
 	holdings           map[coin.ID]holding
 	unconfirmedServers map[coin.ID]quorum.Set
 	intents            map[coin.Version]*intent
-	// retired holds the versions that were credited and are no longer held.
-	retired map[coin.Version]struct{}
+	// retired holds the latest maxRetiredCount versions that were credited and are no longer held.
+	retired []coin.Version
 	// sent indexes the holdings in StateSent.
 	sent map[coin.ID]struct{}
 	// order lists the owned coins from oldest to newest, among stale and repeated IDs.
@@ -155,11 +159,10 @@ func (l *ledger) isOwned(id coin.ID) bool {
 	return ok && held.getState() == StateOwned
 }
 
-// isCredited reports whether version was ever saved by this wallet.
+// isCredited reports whether version is held or was recently retired.
 func (l *ledger) isCredited(version coin.Version) bool {
 	_, isHeld := l.find(version)
-	_, isRetired := l.retired[version]
-	return isHeld || isRetired
+	return isHeld || slices.Contains(l.retired, version)
 }
 
 func (l *ledger) removeHolding(id coin.ID) {
@@ -204,7 +207,10 @@ func (l *ledger) retire(version coin.Version) {
 		l.removeHolding(version.Coin)
 		delete(l.unconfirmedServers, version.Coin)
 	}
-	putInMap(&l.retired, version, struct{}{})
+	if len(l.retired) == maxRetiredCount {
+		l.retired = slices.Delete(l.retired, 0, 1)
+	}
+	l.retired = append(l.retired, version)
 }
 
 func (l *ledger) setUnconfirmedServers(id coin.ID, unconfirmedServers quorum.Set) {
@@ -317,7 +323,7 @@ func (c *Client) GetEntries() []Entry {
 	defer c.unlock()
 	l := &c.ledger
 	entries := make([]Entry, 0, len(l.retired)+len(l.holdings)+len(l.sent)+len(l.intents)+int(c.size))
-	for _, version := range slices.SortedFunc(maps.Keys(l.retired), compareVersions) {
+	for _, version := range l.retired {
 		entries = append(entries, Entry{Kind: EntrySpent, Version: version})
 	}
 	notOwned := slices.DeleteFunc(listKeys(l.holdings), l.isOwned)

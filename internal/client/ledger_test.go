@@ -57,3 +57,14 @@ func TestGetEntriesRestoresStateAndBalanceMatchesHoldings(t *testing.T) {
 		}
 	}
 }
+
+func TestGetEntriesDoesNotGrowWithSpentCoins(t *testing.T) {
+	c := New(Config{Fleet: &Fleet{Size: 5}}, nil)
+	for id := range coin.ID(10 * maxRetiredCount) {
+		c.ledger.apply(&Entry{Kind: EntrySaved, Version: coin.Version{Coin: id, Generation: 1}})
+		c.ledger.apply(&Entry{Kind: EntrySpent, Version: coin.Version{Coin: id, Generation: 1}})
+	}
+	if entryCount := len(c.GetEntries()); entryCount != maxRetiredCount {
+		t.Errorf("%d entries, expected %d", entryCount, maxRetiredCount)
+	}
+}
