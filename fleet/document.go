@@ -5,11 +5,13 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"regexp"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"example.com/lodestone/internal/textinput"
 )
 
 // MaxFileSize is the largest fleet, server or key file, in bytes.
@@ -58,22 +60,33 @@ func encodeDocument(document any) []byte {
 }
 
 var (
-	// ignoredPattern matches comments, Markdown fences, white space and the byte order mark. No value contains any of them.
-	ignoredPattern   = regexp.MustCompile(`#.*|\x60{3}\w*|[\s\p{Z}\x{FEFF}]+`)
+	// firstLinePattern matches the start of a line that holds a statement, quoted or not.
+	firstLinePattern = regexp.MustCompile(`(?m)(?:^|\r)[>\s\p{Z}\p{Cf}]*(?:\[\[servers|[a-z_]+[\s\p{Z}]*=)`)
+	// ignoredPattern matches comments, Markdown fences, mail quoting, white space and invisible characters. No value contains any of them.
+	ignoredPattern   = regexp.MustCompile(`#[^\r\n]*|\x60{3}\w*|[>\s\p{Z}\p{Cf}]+`)
 	statementPattern = regexp.MustCompile(`\[\[servers\]\]|[a-z_]+=(?:'[^']*'|"[^"]*"|\d+)`)
+	// closingPattern matches prose after the last statement.
+	closingPattern   = regexp.MustCompile(`\n[^=\[\n]*\z`)
+	straightenQuotes = strings.NewReplacer("‘", "'", "’", "'", "“", `"`, "”", `"`).Replace
 )
 
-// decodeDocument decodes text into document, whose header must name format. It
-// first rebuilds one statement per line, which undoes line wrapping. Its errors
-// never quote a value other than the header, because text may hold private keys.
+// extractStatements returns the statements of text, one to a line. That undoes line
+// wrapping and quoting, and drops the prose before the first and after the last.
+func extractStatements(text []byte) []byte {
+	if location := firstLinePattern.FindIndex(text); location != nil {
+		text = text[location[0]:]
+	}
+	text = ignoredPattern.ReplaceAll([]byte(straightenQuotes(string(text))), nil)
+	return closingPattern.ReplaceAll(statementPattern.ReplaceAll(text, []byte("$0\n")), nil)
+}
+
+// decodeDocument decodes text into document, whose header must name format. Its
+// errors never quote a value other than the header, because text may hold private keys.
 func decodeDocument(text []byte, format string, document any) error {
 	if len(text) > MaxFileSize {
 		return fmt.Errorf("%w: more than %d bytes, expected a %s file", ErrInvalid, MaxFileSize, format)
 	}
-	if bytes.HasPrefix(text, []byte{0xFF, 0xFE}) || bytes.HasPrefix(text, []byte{0xFE, 0xFF}) {
-		return fmt.Errorf("%w: the text is UTF-16, expected UTF-8; save it as UTF-8", ErrInvalid)
-	}
-	text = statementPattern.ReplaceAll(ignoredPattern.ReplaceAll(text, nil), []byte("$0\n"))
+	text = extractStatements(textinput.Decode(text))
 	var actual struct{ Format, Version any }
 	if err := toml.Unmarshal(text, &actual); err != nil {
 		return fmt.Errorf("%w: not TOML; the file is truncated or altered, or is not a %s file", ErrInvalid, format)
@@ -97,12 +110,8 @@ func decodeDocument(text []byte, format string, document any) error {
 }
 
 func loadFile[Value any](path string, parse func(text []byte) (Value, error)) (value Value, err error) {
-	file, err := os.Open(path)
+	text, err := textinput.ReadFile(path, MaxFileSize)
 	if err != nil {
-		return value, err
-	}
-	text, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
-	if err = errors.Join(err, file.Close()); err != nil {
 		return value, err
 	}
 	if value, err = parse(text); err != nil {

@@ -16,8 +16,8 @@ type fleetDocument struct {
 // Load reads the fleet file at path. See [Parse].
 func Load(path string) (*Fleet, error) { return loadFile(path, Parse) }
 
-// Parse decodes a fleet file of at most MaxFileSize bytes. A byte order mark,
-// CRLF line ends, extra spaces and wrapped lines do not change the result. For
+// Parse decodes a fleet file of at most MaxFileSize bytes. UTF-16, line ends, extra spaces,
+// wrapped lines, mail quoting and surrounding prose do not change the result. For
 // a truncated or altered file it returns an error that wraps [ErrInvalid] and
 // names the cause.
 func Parse(text []byte) (*Fleet, error) {

@@ -78,6 +78,10 @@ func TestParseIgnoresPasteArtifacts(t *testing.T) {
 		"wrapped lines":     regexp.MustCompile(`.{17}`).ReplaceAllString(text, "$0\n"),
 		"Markdown fence":    "```toml\n" + text + "```\n",
 		"comment":           "# Production fleet; don't edit the keys.\n" + text,
+		"UTF-16":            "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00",
+		"CR":                strings.ReplaceAll("# Comment\n"+text, "\n", "\r"),
+		"curly quotes":      regexp.MustCompile(`'(.*)'`).ReplaceAllString(text, "‘$1’"),
+		"quoted mail":       "Hi, here's the file:\n\n> " + strings.ReplaceAll(text, "\n", "\n> ") + "\nThanks,\nOperations\n",
 		"no final line end": strings.TrimSpace(text),
 	} {
 		if parsed, err := fleet.Parse([]byte(variant)); err != nil || !reflect.DeepEqual(parsed, expected) {
@@ -110,7 +114,7 @@ func TestParseNamesAlteration(t *testing.T) {
 		{"lodestone-fleet", "lodestone-server", "format is"},
 		{"server3.example:7400", "server3.example", "server 3: invalid description: address"},
 		{"peer_address", "pear_address", "unknown field"},
-		{"format", "\xff\xfeformat", "UTF-16"},
+		{text, text + "address = server:7400", "not TOML"},
 		{"format", strings.Repeat(" ", fleet.MaxFileSize), "more than"},
 	} {
 		_, err := fleet.Parse([]byte(strings.Replace(text, test.old, test.replacement, 1)))

@@ -11,6 +11,7 @@ import (
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/textinput"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/walletstore"
 )
@@ -73,7 +74,7 @@ func readMintCounter(path string) (counter mintCounter, err error) {
 	} else if err != nil {
 		return counter, err
 	}
-	if json.Unmarshal(text, &counter) != nil || counter.Version != mintCounterVersion {
+	if json.Unmarshal(textinput.Decode(text), &counter) != nil || counter.Version != mintCounterVersion {
 		return counter, fmt.Errorf("%w: %s is not a mint counter of version %d", ErrMalformed, path, mintCounterVersion)
 	}
 	return counter, nil

@@ -34,8 +34,8 @@ type Payment struct {
 	body []byte
 }
 
-// ParsePayment decodes the result of [Payment.Encode]. Wrapped lines, CRLF, a byte
-// order mark and surrounding spaces do not change the result. An error wraps
+// ParsePayment decodes the result of [Payment.Encode]. Wrapped lines, UTF-16, mail
+// quoting and surrounding text do not change the result. An error wraps
 // [ErrMalformed] or [ErrTooLarge] and names the cause.
 func ParsePayment(text []byte) (*Payment, error) {
 	body, err := armor.Decode(paymentKind, text)

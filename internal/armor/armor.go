@@ -9,13 +9,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"regexp"
 	"unicode"
 	"unicode/utf8"
 
-	textunicode "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"example.com/lodestone/internal/textinput"
 )
 
 // MaxTextSize is the largest input of [Decode] in bytes, white space included.
@@ -25,8 +23,6 @@ const (
 	formatVersion = "1"
 	lengthSize    = 4
 	checksumSize  = 8
-
-	prefixExpression = `lodestone-([a-z-]{1,24})-(\d{1,4}):`
 )
 
 var (
@@ -38,7 +34,7 @@ var (
 
 var (
 	encoding      = base64.RawURLEncoding.Strict()
-	prefixPattern = regexp.MustCompile("^" + prefixExpression)
+	prefixPattern = regexp.MustCompile(`lodestone-([a-z-]{1,24})-(\d{1,4}):`)
 )
 
 func buildPrefix(kind string) string { return "lodestone-" + kind + "-" + formatVersion + ":" }
@@ -58,58 +54,75 @@ func Encode(kind string, body []byte) []byte {
 }
 
 // ContainsPrefix reports whether text contains the start of a result of [Encode] of any kind.
-func ContainsPrefix(text string) bool {
-	return regexp.MustCompile(prefixExpression).MatchString(text)
-}
+func ContainsPrefix(text string) bool { return prefixPattern.MatchString(text) }
 
-// ReadText reads input to its end, or until [Decode] is certain to return [ErrTooLarge].
-func ReadText(input io.Reader) ([]byte, error) {
-	return io.ReadAll(io.LimitReader(input, MaxTextSize+1))
-}
-
-// Decode returns the body of text, which must be of kind. White space, invisible
-// format characters and a UTF-8 or UTF-16 byte order mark do not change the
-// result. An error wraps [ErrMalformed] or [ErrTooLarge] and never quotes the body.
+// Decode returns the body of the one string of kind in text. It ignores the text around
+// that string, copies of it, and white space, invisible format characters, mail quoting
+// and quoted-printable line breaks within it. An error wraps [ErrMalformed] or
+// [ErrTooLarge] and never quotes the body.
 func Decode(kind string, text []byte) ([]byte, error) {
 	if len(text) > MaxTextSize {
 		return nil, fmt.Errorf("%w: more than %d bytes, the limit for a %s", ErrTooLarge, MaxTextSize, kind)
 	}
-	body, err := decodeBody(kind, text)
+	body, err := findBody(kind, removeIgnored(textinput.Decode(text)))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return body, nil
 }
 
-func decodeBody(kind string, text []byte) ([]byte, error) {
-	text, _, err := transform.Bytes(textunicode.BOMOverride(transform.Nop), text)
+func findBody(kind string, text []byte) (body []byte, err error) {
+	prefix := []byte(buildPrefix(kind))
+	_, rest, hasMore := bytes.Cut(text, prefix)
+	if !hasMore {
+		return nil, describeMissingPrefix(kind, text)
+	}
+	for isFirst := true; hasMore; isFirst = false {
+		var candidate []byte
+		candidate, rest, hasMore = bytes.Cut(rest, prefix)
+		if candidate, err = decodeBody(kind, candidate); isFirst && !hasMore {
+			return candidate, err
+		} else if err != nil || !isFirst && !bytes.Equal(candidate, body) {
+			// Choosing one would silently drop the others.
+			return nil, fmt.Errorf("the text holds more than one %s, and they differ; pass one at a time", kind)
+		}
+		body = candidate
+	}
+	return body, nil
+}
+
+// decodeBody decodes the start of encoded, the text after a prefix.
+func decodeBody(kind string, encoded []byte) ([]byte, error) {
+	const lengthCharacterCount = 8
+	header, err := decodeCharacters(kind, encoded, lengthCharacterCount)
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := removePrefix(kind, removeIgnored(text))
-	if err != nil {
-		return nil, err
-	}
-	data, err := encoding.AppendDecode(nil, encoded)
-	if offset, isCorrupt := errors.AsType[base64.CorruptInputError](err); isCorrupt && !isBase64(encoded[offset]) {
-		return nil, fmt.Errorf("character %d after the prefix is not base64url; the %s is altered, or followed by other text", int64(offset)+1, kind)
-	}
-	if len(data) < lengthSize {
-		return nil, fmt.Errorf("the %s is truncated: %d characters after the prefix; copy all of it", kind, len(encoded))
-	}
-	end := lengthSize + int64(binary.BigEndian.Uint32(data))
-	expectedSize := ((end+checksumSize)*8 + 5) / 6
-	switch size := int64(len(encoded)); {
-	case expectedSize > MaxTextSize:
+	end := lengthSize + int64(binary.BigEndian.Uint32(header))
+	characterCount := ((end+checksumSize)*8 + 5) / 6
+	if characterCount > MaxTextSize {
 		return nil, fmt.Errorf("the %s is altered: its length field exceeds the limit; copy it again", kind)
-	case size < expectedSize:
-		return nil, fmt.Errorf("the %s is truncated: %d characters after the prefix, expected %d; copy all of it", kind, size, expectedSize)
-	case size > expectedSize:
-		return nil, fmt.Errorf("%d characters after the prefix, expected %d; the %s is altered, or followed by other text", size, expectedSize, kind)
-	case err != nil || !bytes.Equal(data[end:], computeChecksum(kind, data[:end])):
-		return nil, fmt.Errorf("the %s is altered: its checksum does not match; copy it again", kind)
+	}
+	data, err := decodeCharacters(kind, encoded, int(characterCount))
+	if err != nil {
+		return nil, err
+	}
+	if int64(len(data)) < end || !bytes.Equal(data[end:], computeChecksum(kind, data[:end])) {
+		return nil, fmt.Errorf("the %s is altered, or truncated and followed by other text: its checksum does not match; copy it again", kind)
 	}
 	return data[lengthSize:end], nil
+}
+
+// decodeCharacters decodes the first count characters of encoded. Its result is short if the last one has excess bits.
+func decodeCharacters(kind string, encoded []byte, count int) ([]byte, error) {
+	data, err := encoding.AppendDecode(nil, encoded[:min(count, len(encoded))])
+	if offset, isCorrupt := errors.AsType[base64.CorruptInputError](err); isCorrupt && !isBase64(encoded[offset]) {
+		return nil, fmt.Errorf("the %s is altered or truncated at character %d after the prefix, which is not base64url; copy it again", kind, int64(offset)+1)
+	}
+	if len(encoded) < count {
+		return nil, fmt.Errorf("the %s is truncated: %d characters after the prefix, expected at least %d; copy all of it", kind, len(encoded), count)
+	}
+	return data, nil
 }
 
 func isBase64(character byte) bool {
@@ -117,15 +130,16 @@ func isBase64(character byte) bool {
 	return err == nil
 }
 
+// removeIgnored compacts text in place.
 func removeIgnored(text []byte) []byte {
-	kept := make([]byte, 0, len(text))
+	kept := text[:0]
 	for len(text) > 0 {
 		end := 0
-		for end < len(text) && text[end] > ' ' && text[end] < utf8.RuneSelf {
+		for end < len(text) && text[end] > ' ' && text[end] < utf8.RuneSelf && text[end] != '>' && text[end] != '=' {
 			end++
 		}
 		character, size := utf8.DecodeRune(text[end:])
-		if !unicode.IsSpace(character) && !unicode.Is(unicode.Cf, character) {
+		if character != '>' && character != '=' && !unicode.IsSpace(character) && !unicode.Is(unicode.Cf, character) {
 			end, size = end+size, 0
 		}
 		kept, text = append(kept, text[:end]...), text[end+size:]
@@ -133,17 +147,15 @@ func removeIgnored(text []byte) []byte {
 	return kept
 }
 
-func removePrefix(kind string, text []byte) ([]byte, error) {
+func describeMissingPrefix(kind string, text []byte) error {
 	match := prefixPattern.FindSubmatch(text)
 	switch {
 	case len(text) == 0:
-		return nil, fmt.Errorf("the text is empty, expected a %s", kind)
+		return fmt.Errorf("the text is empty, expected a %s", kind)
 	case match == nil:
-		return nil, fmt.Errorf("the text does not start with %q; it is truncated, preceded by other text, or not a %s", buildPrefix(kind), kind)
+		return fmt.Errorf("the text does not contain %q; it is truncated, or not a %s", buildPrefix(kind), kind)
 	case string(match[1]) != kind:
-		return nil, fmt.Errorf("the text is a %s, expected a %s", match[1], kind)
-	case string(match[2]) != formatVersion:
-		return nil, fmt.Errorf("%s format version is %s, expected %s; upgrade lodestone", kind, match[2], formatVersion)
+		return fmt.Errorf("the text is a %s, expected a %s", match[1], kind)
 	}
-	return text[len(match[0]):], nil
+	return fmt.Errorf("%s format version is %s, expected %s; upgrade lodestone", kind, match[2], formatVersion)
 }

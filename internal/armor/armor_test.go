@@ -34,6 +34,14 @@ func TestDecodeIgnoresPasteArtifacts(t *testing.T) {
 		"UTF-16":            utf16Text,
 		"surrounding space": " \t\u00a0\n" + sampleText + " \r\n\r\n",
 		"wrapped with CRLF": regexp.MustCompile(`.{7}`).ReplaceAllString(sampleText, "$0\r\n  "),
+		"greeting":          "Hi,\n\nhere is lodestone-payment.txt: " + sampleText + "\nThanks\n-- \nAccounts",
+		"code fence":        "```text\n" + sampleText + "\n```\n",
+		"quoted twice":      regexp.MustCompile(`.{1,30}`).ReplaceAllString(sampleText, "> > $0\r\n"),
+		"quoted-printable":  regexp.MustCompile(`.{30}`).ReplaceAllString(sampleText, "$0=\r\n"),
+		"heading of send":   "Payment 3 of 1 coin:\n" + sampleText + "\n",
+		"JSON of send":      `{"id":3,"coin_count":1,"payment":"` + sampleText + `"}`,
+		"reply with a copy": sampleText + "\n\nYou wrote:\n> " + sampleText,
+		"another kind":      string(armor.Encode("backup", nil)) + "\n" + sampleText,
 		"invisible breaks":  regexp.MustCompile(`.{9}`).ReplaceAllString(sampleText, "$0\u200b\u00ad"),
 	} {
 		if body, err := armor.Decode("payment", []byte(text)); err != nil || string(body) != sampleBody {
@@ -81,8 +89,10 @@ func TestDecodeNamesOtherCauses(t *testing.T) {
 	requireError(t, string(armor.Encode("backup", []byte(sampleBody))), armor.ErrMalformed, "is a backup, expected a payment")
 	requireError(t, strings.Replace(string(armor.Encode("backup", nil)), "backup", "payment", 1), armor.ErrMalformed, "checksum")
 	requireError(t, strings.Replace(sampleText, "-1:", "-2:", 1), armor.ErrMalformed, "version is 2")
-	requireError(t, sampleText+"\n"+sampleText, armor.ErrMalformed, "followed by other text")
-	requireError(t, sampleText+"\nThanks", armor.ErrMalformed, "followed by other text")
+	requireError(t, sampleText+"\n"+string(armor.Encode("payment", []byte("another body"))), armor.ErrMalformed, "more than one payment")
+	requireError(t, sampleText+"\n"+sampleText[:40], armor.ErrMalformed, "more than one payment")
+	requireError(t, sampleText[:len(sampleText)-3]+"\nThanks", armor.ErrMalformed, "truncated and followed by other text")
+	requireError(t, "```\n"+sampleText[:40]+"\n```", armor.ErrMalformed, "truncated at character 21")
 	requireError(t, sampleText+strings.Repeat(" ", armor.MaxTextSize), armor.ErrTooLarge, "more than 67108864 bytes")
 }
 

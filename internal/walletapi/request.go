@@ -14,9 +14,7 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
+	"example.com/lodestone/internal/textinput"
 	"example.com/lodestone/wallet"
 )
 
@@ -112,7 +110,7 @@ func readJSON(request *http.Request, maxSize int64, target any) error {
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(removeByteOrderMark(bytes.NewReader(body)))
+	decoder := json.NewDecoder(textinput.NewReader(bytes.NewReader(body)))
 	decoder.DisallowUnknownFields()
 	err = decoder.Decode(target)
 	if typeErr, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && typeErr.Field != "" {
@@ -126,11 +124,6 @@ func readJSON(request *http.Request, maxSize int64, target any) error {
 		return buildRequestError("the body continues after its JSON object")
 	}
 	return nil
-}
-
-// removeByteOrderMark returns input as UTF-8 without a mark, if it starts with a UTF-8 or UTF-16 one.
-func removeByteOrderMark(input io.Reader) io.Reader {
-	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 }
 
 // coinList is a JSON array of coin IDs. It refuses an empty array, which package wallet

@@ -4,13 +4,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"regexp"
 	"runtime"
 	"strings"
 
+	"example.com/lodestone/internal/textinput"
 	"example.com/lodestone/internal/vfs"
 )
 
@@ -37,7 +37,7 @@ func LoadOrCreateToken(path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	content, err := io.ReadAll(io.LimitReader(removeByteOrderMark(file), maxTokenFileSize))
+	content, err := textinput.Read(file, maxTokenFileSize)
 	if err != nil {
 		return "", err
 	}

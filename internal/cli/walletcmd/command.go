@@ -4,7 +4,6 @@ package walletcmd
 import (
 	"context"
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -42,22 +41,6 @@ func addSection(group *cobra.Command, title string, commands ...*cobra.Command) 
 		command.GroupID = title
 		group.AddCommand(command)
 	}
-}
-
-func addCoinsFlag(command *cobra.Command, usage string) {
-	command.Flags().UintSlice(coinsFlag, nil, usage)
-	command.Flag(coinsFlag).DefValue = ""
-}
-
-func getCoins(command *cobra.Command) (ids []wallet.CoinID, err error) {
-	values, _ := command.Flags().GetUintSlice(coinsFlag)
-	for _, value := range values {
-		if uint64(value) > math.MaxUint32 {
-			return nil, buildUsageError("coin ID is %d, expected at most %d", value, uint32(math.MaxUint32))
-		}
-		ids = append(ids, wallet.CoinID(value))
-	}
-	return ids, nil
 }
 
 func addIdempotencyKeyFlag(command *cobra.Command) {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestone/internal/armor"
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/textinput"
 	"example.com/lodestone/wallet"
 )
 
@@ -29,7 +30,7 @@ func readInput(command *cobra.Command, path string) ([]byte, error) {
 	} else if cli.IsTerminal(input) {
 		command.PrintErrln("Paste the text, then press Enter and Ctrl-D:")
 	}
-	return cli.ReadInterruptibly(command.Context(), func() ([]byte, error) { return armor.ReadText(input) })
+	return cli.ReadInterruptibly(command.Context(), func() ([]byte, error) { return textinput.Read(input, wallet.MaxTextSize) })
 }
 
 func readPayment(command *cobra.Command, path string) (*wallet.Payment, error) {

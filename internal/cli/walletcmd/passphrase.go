@@ -4,16 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/textinput"
 	"example.com/lodestone/wallet"
 )
 
@@ -76,12 +74,7 @@ func getSuppliedPassphrase(command *cobra.Command) (string, error) {
 }
 
 func readPassphraseFile(path string) (string, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxPassphraseFileSize+1))
+	text, err := textinput.ReadFile(path, maxPassphraseFileSize)
 	if err != nil {
 		return "", err
 	}

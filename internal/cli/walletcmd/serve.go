@@ -13,11 +13,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/textinput"
 	"example.com/lodestone/internal/walletapi"
 	"example.com/lodestone/wallet"
 )
 
-const tokenFileName = "api.token"
+const (
+	tokenFileName  = "api.token"
+	maxPEMFileSize = 1 << 20
+)
 
 type serveFlags struct {
 	address, tokenPath, certificatePath, keyPath string
@@ -62,7 +66,7 @@ func (f *serveFlags) loadTLS() error {
 		return buildUsageError("--listen is %.64q, expected host:port", f.address)
 	}
 	if f.certificatePath != "" {
-		certificate, err := tls.LoadX509KeyPair(f.certificatePath, f.keyPath)
+		certificate, err := loadCertificate(f.certificatePath, f.keyPath)
 		if err != nil {
 			return cli.WithExitCode(cli.ExitInvalidInput, fmt.Errorf("load --tls-cert and --tls-key: %w", err))
 		}
@@ -71,6 +75,15 @@ func (f *serveFlags) loadTLS() error {
 		return buildUsageError("--listen is %.64q, which is not loopback; pass --tls-cert and --tls-key, because the token and payments are secrets", f.address)
 	}
 	return nil
+}
+
+func loadCertificate(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificate, certificateErr := textinput.ReadFile(certificatePath, maxPEMFileSize)
+	key, keyErr := textinput.ReadFile(keyPath, maxPEMFileSize)
+	if err := cmp.Or(certificateErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
 }
 
 func (f *serveFlags) serveWallet(command *cobra.Command, w *wallet.Wallet) error {

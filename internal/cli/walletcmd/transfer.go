@@ -5,16 +5,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/wallet"
 )
-
-// maxListedRanges is the most ID ranges that a line of text output lists.
-const maxListedRanges = 6
 
 func newReceiveCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -167,27 +163,4 @@ func writeTransfer(text *bytes.Buffer, verb string, result wallet.TransferResult
 			fmt.Fprintf(text, "  %s: %s\n", row.label, formatRanges(ids[row.outcome]))
 		}
 	}
-}
-
-// formatRanges formats ascending ids as in "coins 0-9, 12 and 40 more".
-func formatRanges(ids []wallet.CoinID) string {
-	var ranges []string
-	listedCount := 0
-	for listedCount < len(ids) && len(ranges) < maxListedRanges {
-		first := ids[listedCount]
-		for listedCount++; listedCount < len(ids) && ids[listedCount] == ids[listedCount-1]+1; {
-			listedCount++
-		}
-		if last := ids[listedCount-1]; last == first {
-			ranges = append(ranges, fmt.Sprint(first))
-		} else {
-			ranges = append(ranges, fmt.Sprintf("%d-%d", first, last))
-		}
-	}
-	if len(ids) == 1 {
-		return "coin " + ranges[0]
-	} else if listedCount < len(ids) {
-		return fmt.Sprintf("coins %s and %d more", strings.Join(ranges, ", "), len(ids)-listedCount)
-	}
-	return "coins " + strings.Join(ranges, ", ")
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestone/internal/textinput"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -91,7 +92,7 @@ func Parse(text []byte) (*Workload, error) {
 	if len(text) > maxFileSize {
 		return nil, fmt.Errorf("file is larger than %d bytes", maxFileSize)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\uFEFF"))))
+	decoder := json.NewDecoder(textinput.NewReader(bytes.NewReader(text)))
 	decoder.DisallowUnknownFields()
 	var workload Workload
 	if err := decoder.Decode(&workload); err != nil {
