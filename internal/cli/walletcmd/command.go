@@ -59,6 +59,14 @@ func releaseOwnKey(command *cobra.Command, w *wallet.Wallet, key string) error {
 	return w.ReleaseIdempotencyKey(context.WithoutCancel(command.Context()), key)
 }
 
+// reportOwnRepeat tells the user that key, if it has ownKeyPrefix, belongs to an earlier run.
+// A run that was killed after its output looks the same as one that was killed before it.
+func reportOwnRepeat(command *cobra.Command, key string) {
+	if strings.HasPrefix(key, ownKeyPrefix) && !cli.IsJSON(command) {
+		command.PrintErrf("This is the result of an interrupted command with the same arguments, not a new %s; for that, run the command again.\n", command.Name())
+	}
+}
+
 func addTimeoutFlag(command *cobra.Command) {
 	command.Flags().Duration(timeoutFlag, 0, fmt.Sprintf("longest wait for the servers, such as 30s (default %v plus 1ms for each coin)", wallet.DefaultTimeout))
 }

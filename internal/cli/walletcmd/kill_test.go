@@ -1,11 +1,14 @@
 package walletcmd_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,59 +16,104 @@ import (
 	"example.com/lodestone/wallet"
 )
 
-// TestKilledCommandsNeitherLoseNorDoubleCoins kills each command after a growing
-// share of its last duration, and runs it again unless it had printed its result.
+// killingWriter is a standard output whose first write kills the process.
+type killingWriter struct{ isAfterOutput bool }
+
+func (w killingWriter) Write(data []byte) (int, error) {
+	if w.isAfterOutput {
+		_, _ = os.Stdout.Write(data)
+	}
+	self, _ := os.FindProcess(os.Getpid())
+	_ = self.Kill()
+	select {}
+}
+
+// killedCommand runs one command of each round, and counts what its kills interrupted.
+type killedCommand struct {
+	t         *testing.T
+	directory string
+	duration  time.Duration
+	// earlyKillCount and lateKillCount count the kills without output before and after the change was stored.
+	earlyKillCount, lateKillCount int
+}
+
+// runUntil returns the standard output of a command that succeeds, or that is killed after timeout.
+func (c *killedCommand) runUntil(timeout time.Duration, arguments ...string) (output []byte, isKilled bool) {
+	var stdout, stderr bytes.Buffer
+	command := exec.CommandContext(c.t.Context(), "lodestone", append(arguments, "--json")...)
+	command.Dir, command.Stdout, command.Stderr = c.directory, &stdout, &stderr
+	if err := command.Start(); err != nil {
+		c.t.Fatal(err)
+	}
+	defer time.AfterFunc(timeout, func() { _ = command.Process.Kill() }).Stop()
+	if err := command.Wait(); err != nil && command.ProcessState.Exited() {
+		c.t.Fatalf("%v: %v: %s", arguments, err, &stderr)
+	}
+	return stdout.Bytes(), !command.ProcessState.Exited()
+}
+
+func (c *killedCommand) runToEnd(arguments ...string) []byte {
+	output, isKilled := c.runUntil(time.Minute, arguments...)
+	if isKilled {
+		c.t.Fatalf("%v did not finish", arguments)
+	}
+	return output
+}
+
+// runWithKill kills the command after share of its last duration, and continues as docs/cli.md says.
+func (c *killedCommand) runWithKill(share float64, walletName string, arguments ...string) {
+	arguments = append(arguments, "--dir", walletName)
+	output, isKilled := c.runUntil(time.Duration(share*float64(c.duration)), arguments...)
+	if isKilled && len(output) > 0 {
+		c.runToEnd("wallet", "resume", "--dir", walletName)
+	} else if isKilled {
+		startTime := time.Now()
+		if bytes.Contains(c.runToEnd(arguments...), []byte(`"is_repeat":true`)) {
+			c.lateKillCount++
+		} else {
+			c.earlyKillCount, c.duration = c.earlyKillCount+1, time.Since(startTime)
+		}
+	}
+}
+
+func (c *killedCommand) lacksKills() bool { return c.earlyKillCount == 0 || c.lateKillCount == 0 }
+
+// TestKilledCommandsNeitherLoseNorDoubleCoins runs until each command was killed both
+// before and after it stored its change. testdata/killed.txtar has the kills around the output.
 func TestKilledCommandsNeitherLoseNorDoubleCoins(t *testing.T) {
-	const roundCount = 20
+	const stepCount, maxRoundCount = 20, 400
 	directory := t.TempDir()
 	servers, err := localfleet.Create(filepath.Join(directory, "fleet"), localfleet.Options{Binary: "lodestone"})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer servers.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if err := errors.Join(servers.Start(), servers.WaitUntilServing(ctx)); err != nil {
 		t.Fatal(err)
 	}
-	runUntil := func(ctx context.Context, arguments ...string) ([]byte, error) {
-		command := exec.CommandContext(ctx, "lodestone", arguments...)
-		command.Dir = directory
-		return command.CombinedOutput()
-	}
+	mint, send, receive := &killedCommand{t: t, directory: directory}, &killedCommand{t: t, directory: directory}, &killedCommand{t: t, directory: directory}
 	for _, name := range []string{"payer", "payee"} {
-		if output, err := runUntil(ctx, "wallet", "init", "--dir", name, "--fleet", servers.GetFleetPath()); err != nil {
-			t.Fatalf("%v: %s", err, output)
-		}
+		mint.runToEnd("wallet", "init", "--dir", name, "--fleet", servers.GetFleetPath())
 	}
-	var durations [3]time.Duration
-	for round := range roundCount {
-		file := fmt.Sprintf("payment-%d", round)
-		for index, arguments := range [][]string{
-			{"mint", "3", "--dir", "payer", "--key", servers.GetMintKeyPath(), "--yes"},
-			{"wallet", "send", "2", "--dir", "payer", "--out", file, "--yes"},
-			{"wallet", "receive", file, "--dir", "payee", "--idempotency-key", file},
-		} {
-			killContext, cancel := context.WithTimeout(ctx, durations[index]*time.Duration(round)/roundCount)
-			output, _ := runUntil(killContext, arguments...)
-			cancel()
-			if len(output) > 0 {
-				continue
-			}
-			startTime := time.Now()
-			if output, err := runUntil(ctx, arguments...); err != nil {
-				t.Fatalf("second run of %v: %v: %s", arguments, err, output)
-			}
-			durations[index] = time.Since(startTime)
+	roundCount := 0
+	for ; roundCount < stepCount || slices.ContainsFunc([]*killedCommand{mint, send, receive}, (*killedCommand).lacksKills); roundCount++ {
+		if roundCount == maxRoundCount {
+			t.Fatalf("a command lacks an early or a late kill: mint %+v, send %+v, receive %+v", mint, send, receive)
 		}
+		share, file := float64(roundCount%stepCount)/stepCount, fmt.Sprintf("payment-%d", roundCount)
+		mint.runWithKill(share, "payer", "mint", "3", "--key", servers.GetMintKeyPath(), "--yes")
+		send.runWithKill(share, "payer", "wallet", "send", "2", "--out", file, "--yes")
+		receive.runWithKill(share, "payee", "wallet", "receive", file, "--idempotency-key", file)
 	}
 	for name, expectedCount := range map[string]int{"payer": roundCount, "payee": 2 * roundCount} {
-		w, err := wallet.Open(ctx, filepath.Join(directory, name), wallet.Options{})
+		w, err := wallet.Open(t.Context(), filepath.Join(directory, name), wallet.Options{})
 		if err != nil {
 			t.Fatal(err)
 		}
 		page, err := w.Coins(wallet.CoinQuery{State: wallet.StateOwned})
-		if err = errors.Join(err, w.Close()); err != nil || len(page.Coins) != expectedCount || page.Coins[expectedCount-1].ID >= 3*roundCount {
+		if err = errors.Join(err, w.Close()); err != nil || len(page.Coins) != expectedCount || int(page.Coins[expectedCount-1].ID) >= 3*roundCount {
 			t.Errorf("%s owns %v with error %v, expected %d coins with IDs below %d", name, page.Coins, err, expectedCount, 3*roundCount)
 		}
 	}

@@ -42,10 +42,10 @@ func runMint(command *cobra.Command, arguments []string, w *wallet.Wallet) error
 		return err
 	}
 	key := cmp.Or(getString(command, idempotencyKeyFlag), fmt.Sprintf("%smint-%d", ownKeyPrefix, count))
-	if _, isRepeat := w.FindOperation(key); !isRepeat {
-		if err := cli.Confirm(command, fmt.Sprintf("Create %s? A coin cannot be destroyed.", formatCoinCount(count))); err != nil {
-			return err
-		}
+	if _, isRepeat := w.FindOperation(key); isRepeat {
+		reportOwnRepeat(command, key)
+	} else if err := cli.Confirm(command, fmt.Sprintf("Create %s? A coin cannot be destroyed.", formatCoinCount(count))); err != nil {
+		return err
 	}
 	err = runTransfer(command, "Minted", w.Mint, wallet.MintRequest{KeyPath: getString(command, keyFlag), Count: count, IdempotencyKey: key})
 	if err == nil || errors.Is(err, wallet.ErrSpent) || errors.Is(err, wallet.ErrUnknownCoin) || errors.Is(err, wallet.ErrAlreadyReceived) {

@@ -26,7 +26,13 @@ func buildRoot() *cobra.Command {
 
 func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){
-		"lodestone": func() { os.Exit(int(cli.Execute(context.Background(), buildRoot(), os.Args[1:]))) },
+		"lodestone": func() {
+			root := buildRoot()
+			if point := os.Getenv("KILL_POINT"); point != "" {
+				root.SetOut(killingWriter{isAfterOutput: point == "after-output"})
+			}
+			os.Exit(int(cli.Execute(context.Background(), root, os.Args[1:])))
+		},
 	})
 }
 

@@ -62,10 +62,10 @@ func runSend(command *cobra.Command, arguments []string, w *wallet.Wallet) (err 
 			return err
 		}
 	}
-	if _, isRepeat := w.FindOperation(request.IdempotencyKey); !isRepeat {
-		if err := confirmSend(command, request, path); err != nil {
-			return err
-		}
+	if _, isRepeat := w.FindOperation(request.IdempotencyKey); isRepeat {
+		reportOwnRepeat(command, request.IdempotencyKey)
+	} else if err := confirmSend(command, request, path); err != nil {
+		return err
 	}
 	sent, err := w.Send(command.Context(), request)
 	if err != nil {
@@ -87,8 +87,8 @@ func prepareSendKey(command *cobra.Command, w *wallet.Wallet, request wallet.Sen
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %v %s", request.Count, request.Coins, path))
 	key = fmt.Sprintf("%ssend-%x", ownKeyPrefix, digest[:8])
-	if earlier, _ := w.FindOperation(key); earlier.Saved > 0 {
-		err = releaseOwnKey(command, w, key) // The user has cancelled that payment.
+	if earlier, _ := w.FindOperation(key); earlier.Saved > 0 || earlier.Taken > 0 {
+		err = releaseOwnKey(command, w, key) // That payment was cancelled, or it was delivered and claimed.
 	}
 	return key, err
 }
