@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -73,11 +74,12 @@ var walletOperations = map[string]func(fault Step) []Step{
 	},
 }
 
-// forEachOccurrence runs each operation with the fault of newFault(1), newFault(2)
-// and so on, until a run no longer reaches faultPath.
-func forEachOccurrence(t *testing.T, faultPath path, expectsOutcome bool, newFault func(occurrence int) Step) {
+// forEachOccurrence runs each of operations with the fault of newFault(1), newFault(2)
+// and so on, until a run no longer reaches faultPath. The first run must reach it.
+func forEachOccurrence(t *testing.T, operations []string, faultPath path, expectsOutcome bool, newFault func(occurrence int) Step) {
 	t.Helper()
-	for name, buildSteps := range walletOperations {
+	for _, name := range operations {
+		buildSteps := walletOperations[name]
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			baseline := requireSuccess(t, newSituation(5, append([]Step{wait(settleTime)}, buildSteps(wait(0))...)...))
@@ -85,6 +87,9 @@ func forEachOccurrence(t *testing.T, faultPath path, expectsOutcome bool, newFau
 				schedule := newSituation(5, append([]Step{wait(settleTime)}, buildSteps(newFault(occurrence))...)...)
 				schedule.IgnoresExpectations = !expectsOutcome
 				if requireSuccess(t, schedule).Coverage[faultPath] == baseline.Coverage[faultPath] {
+					if occurrence == 1 {
+						t.Fatalf("no fault was injected, expected %q", pathNames[faultPath])
+					}
 					t.Logf("the fault occurred at %d points", occurrence-1)
 					return
 				}
@@ -94,13 +99,17 @@ func forEachOccurrence(t *testing.T, faultPath path, expectsOutcome bool, newFau
 }
 
 func TestEachReplyOfEachOperationIsDropped(t *testing.T) {
-	forEachOccurrence(t, pathReplyDropped, true, func(occurrence int) Step { return Step{Action: actionDropReply, Count: occurrence} })
+	operations := slices.Sorted(maps.Keys(walletOperations))
+	forEachOccurrence(t, operations, pathReplyDropped, true, func(occurrence int) Step { return Step{Action: actionDropReply, Count: occurrence} })
 }
 
 func TestWalletCrashesAtEachAppend(t *testing.T) {
-	for _, wallet := range []WalletIndex{walletP, walletA} {
+	for wallet, operations := range map[WalletIndex][]string{
+		walletP: {"pay", "pay_on_bare_quorum", "rotate", "repair"},
+		walletA: {"pay", "pay_on_bare_quorum", "mint", "scan"},
+	} {
 		t.Run(wallet.String(), func(t *testing.T) {
-			forEachOccurrence(t, pathWalletCrash, false, func(occurrence int) Step {
+			forEachOccurrence(t, operations, pathWalletCrash, false, func(occurrence int) Step {
 				return Step{Action: actionCrashWallet, Wallet: wallet, Count: occurrence}
 			})
 		})
@@ -108,13 +117,17 @@ func TestWalletCrashesAtEachAppend(t *testing.T) {
 }
 
 func TestServersCrashAtEachDiskOperation(t *testing.T) {
+	operations := []string{"pay", "pay_on_bare_quorum", "mint", "rotate", "repair"}
 	for kind := range crashKindCount {
 		t.Run(fmt.Sprint("kind_", kind), func(t *testing.T) {
-			forEachOccurrence(t, pathCrashInDiskOperation, false, func(occurrence int) Step { return armCrash(kind, allOf5, occurrence) })
+			forEachOccurrence(t, operations, pathCrashInDiskOperation, false, func(occurrence int) Step { return armCrash(kind, allOf5, occurrence) })
 			for occurrence, hasCrashed := 1, true; hasCrashed; occurrence++ {
 				hasCrashed = requireSuccess(t, newSituation(5,
 					pay(walletP, walletA), wait(recoveryTime), wipe(s4), armCrash(kind, s4, occurrence), start(s4), wait(time.Second),
 				)).Coverage[pathCrashInDiskOperation] > 0
+				if occurrence == 1 && !hasCrashed {
+					t.Fatal("no crash was injected during the recovery")
+				}
 			}
 		})
 	}
