@@ -32,7 +32,7 @@ type Node struct {
 	// fixBatches maps the exchange ID of each unanswered batch to its *fixBatch.
 	fixBatches sync.Map
 
-	// mutex is the store's. It guards the store and every field below.
+	// mutex serializes the store's writers, and guards every field below.
 	mutex    *sync.Mutex
 	random   *rand.ChaCha8
 	process  uint64
@@ -66,7 +66,7 @@ func NewNode(config Config) (*Node, error) {
 	n := &Node{
 		config:          config,
 		store:           config.Store,
-		mutex:           config.Store.Mutex(),
+		mutex:           new(sync.Mutex),
 		startedAt:       config.Host.Now(),
 		others:          config.Size.All().Without(config.Self),
 		random:          rand.NewChaCha8(config.RandomSeed),

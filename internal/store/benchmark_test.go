@@ -46,8 +46,6 @@ func buildBenchmarkStore(b *testing.B) Options {
 
 // transferCoin makes the two Puts of an ownership change: the vote and the confirmation.
 func transferCoin(s *Store, id coin.ID) {
-	s.Mutex().Lock()
-	defer s.Mutex().Unlock()
 	state := s.Get(id)
 	state.HasVote = true
 	s.Put(id, state)
@@ -237,13 +235,11 @@ func BenchmarkCatchUp(b *testing.B) {
 		s := mustOpen(b, newOSOptions(b))
 		stop, start := runCheckpoints(b, s), time.Now()
 		for first := 0; first < *benchmarkCoinCount; first += BlockSize {
-			s.Mutex().Lock()
 			for id := first; id < min(first+BlockSize, *benchmarkCoinCount); id++ {
 				state := computeMintedState(coin.ID(id))
 				state.HasNumber = false
 				s.Put(coin.ID(id), state)
 			}
-			s.Mutex().Unlock()
 			if delay := time.Duration(first)*time.Second/1_500_000 - time.Since(start); delay > 0 || s.BufferedBytes() > 1<<20 {
 				mustFlush(b, s)
 				time.Sleep(delay)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/lodestone/internal/wal"
@@ -13,7 +12,7 @@ import (
 const (
 	minDefaultCheckpointLogBytes = 8 << 20
 	maxDefaultCheckpointLogBytes = 256 << 20
-	bytesPerCoin                 = 36
+	bytesPerCoin                 = 44
 	// checkpointBytesPerSecond limits a checkpoint's writes while the log is below twice its limit.
 	checkpointBytesPerSecond = 64 << 20
 	busyPollInterval         = 100 * time.Millisecond
@@ -34,7 +33,7 @@ func (s *Store) getLogSize() (size, limit int64) {
 	if limit <= 0 {
 		limit = min(max(int64(s.counts.Coins)*bytesPerCoin, minDefaultCheckpointLogBytes), maxDefaultCheckpointLogBytes)
 	}
-	return int64(s.position - s.checkpointPosition), limit
+	return int64(s.Position() - s.checkpointPosition), limit
 }
 
 // Checkpoint starts a new log file, rewrites the changed segment files one at a
@@ -58,12 +57,9 @@ func (s *Store) Checkpoint(ctx context.Context) error {
 
 // writeCheckpoint saves the dirty segments, then next, the result of rotateLog.
 func (s *Store) writeCheckpoint(ctx context.Context, next *manifest, isRateLimited bool) (err error) {
-	s.mutex.Lock()
-	segments := slices.Clone(s.table.segments)
-	s.mutex.Unlock()
 	var buffer []byte
 	var pause time.Duration
-	for index, source := range segments {
+	for index, source := range s.table.getSegments() {
 		if source == nil {
 			continue
 		}
@@ -118,39 +114,39 @@ func (s *Store) rotateLog() (*manifest, error) {
 	s.logSequence++
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
-	meta, err := s.flushLocked()
+	meta, stamp, err := s.flushLocked()
 	if s.log != nil {
 		err = errors.Join(err, s.log.Close())
 	}
 	s.log = nextLog
-	return &manifest{fleet: s.options.Fleet, server: s.options.Server, start: s.durable, firstLogSequence: s.logSequence, meta: meta}, err
+	return &manifest{fleet: s.options.Fleet, server: s.options.Server, start: s.durable, firstLogSequence: s.logSequence, meta: meta, stamp: stamp}, err
 }
 
 // saveSegment rewrites the file of source if it is dirty, and returns what it
-// wrote, in buffer. It holds the mutex for one block at a time, so the blocks are
+// wrote, in buffer. It holds the segment's mutex for one block at a time, so the blocks are
 // from different positions; replay makes them consistent.
 func (s *Store) saveSegment(index int, source *segment, buffer []byte) ([]byte, error) {
-	s.mutex.Lock()
+	source.mutex.Lock()
 	wasDirty, blockCount := source.isDirty, len(source.blocks)
 	source.isDirty = false
-	s.mutex.Unlock()
+	source.mutex.Unlock()
 	if !wasDirty {
 		return buffer[:0], nil
 	}
 	content := beginSegmentFile(buffer, index, blockCount)
 	for blockIndex := range blockCount {
-		s.mutex.Lock()
+		source.mutex.Lock()
 		content = source.appendBlock(content, index, blockIndex)
-		s.mutex.Unlock()
+		source.mutex.Unlock()
 	}
 	end, err := s.flush()
 	if err == nil {
 		content, err = writeSegmentFile(&s.options, index, content, end)
 	}
 	if err != nil {
-		s.mutex.Lock()
+		source.mutex.Lock()
 		source.isDirty = true
-		s.mutex.Unlock()
+		source.mutex.Unlock()
 		return nil, err
 	}
 	source.fileChecksum = getEnvelopeChecksum(content)

@@ -44,7 +44,7 @@ func requireEarlierState(t *testing.T, s *Store, batches history) {
 	t.Helper()
 	expected := batches.find(t, s.Position())
 	if s.GetDamage() != nil {
-		expected = expected.withoutSegments(func(index int) bool { return s.table.findSegment(coin.ID(index)*segmentSize) == nil })
+		expected = expected.dropDamage(func(index int) bool { return s.table.findSegment(coin.ID(index)*segmentSize) == nil })
 	}
 	expected.requireEqual(t, s)
 }
@@ -86,7 +86,7 @@ func TestDamageIsReportedAndDroppedDurably(t *testing.T) {
 			f := newServedStore(t)
 			test.damage(t, f)
 			requireNoError(t, f.fs.SyncDirectory("/data"))
-			expected := f.batches[test.batchCount].withoutSegments(func(index int) bool { return slices.Contains(test.droppedSegments, index) })
+			expected := f.batches[test.batchCount].dropDamage(func(index int) bool { return slices.Contains(test.droppedSegments, index) })
 			for operationNumber := 1; ; operationNumber++ {
 				fileSystem := f.fs.Clone(true)
 				fileSystem.CrashAt(operationNumber)

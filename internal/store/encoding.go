@@ -45,25 +45,32 @@ func parseEnvelope(content []byte, magic string) (decoder, error) {
 		crc32.Checksum(content[:bodyEnd], castagnoli) != getEnvelopeChecksum(content) {
 		return decoder{}, fmt.Errorf("%w: checksum mismatch", ErrDamaged)
 	}
-	if version := binary.LittleEndian.Uint32(content[len(magic):]); version != formatVersion {
-		return decoder{}, fmt.Errorf("%w %d, expected %d; upgrade this program", ErrUnsupportedVersion, version, formatVersion)
+	version := binary.LittleEndian.Uint32(content[len(magic):])
+	if version == 0 || version > formatVersion {
+		return decoder{}, fmt.Errorf("%w %d, expected 1 to %d; upgrade this program", ErrUnsupportedVersion, version, formatVersion)
 	}
-	return decoder{rest: content[bodyStart:bodyEnd]}, nil
+	return decoder{rest: content[bodyStart:bodyEnd], version: version}, nil
 }
 
 // decoder reads little-endian fields. Past the end of its input it yields zeros and is invalid.
 type decoder struct {
 	rest      []byte
 	isInvalid bool
+	// version is the format version of an envelope's body.
+	version uint32
 }
 
-func (d *decoder) readInto(target []byte) {
-	if len(target) > len(d.rest) {
+// readBytes returns the next size bytes without a copy, or nil past the end.
+func (d *decoder) readBytes(size int) (field []byte) {
+	if size > len(d.rest) {
 		d.isInvalid = true
-		return
+		return nil
 	}
-	d.rest = d.rest[copy(target, d.rest):]
+	field, d.rest = d.rest[:size], d.rest[size:]
+	return field
 }
+
+func (d *decoder) readInto(target []byte) { copy(target, d.readBytes(len(target))) }
 
 func (d *decoder) readUint(size int) uint64 {
 	var field [8]byte

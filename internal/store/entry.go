@@ -22,23 +22,31 @@ const (
 	entryIsFenced
 	// entryIsMeta is the whole flags byte of an entry that has a length and metadata instead.
 	entryIsMeta
+	// entryIsStamp is the whole flags byte of an entry that has a stamp instead of a coin ID.
+	entryIsStamp
 
 	entryHeaderSize = 5
+	tagSize         = len(coin.Tag{})
+	numberSize      = len(coin.AuthenticityNumber{})
 )
 
-// coinEntrySizes maps the flags byte of a coin entry to the entry's size.
-var coinEntrySizes = func() (sizes [entryIsMeta]uint8) {
-	fieldSizes := map[int]uint8{entrySetsRecord: 28, entrySetsNumber: 16, entryHasRound: 4, entryHasVote: 40}
+// entrySizes maps the flags byte of a coin entry to the entry's size.
+type entrySizes [entryIsMeta]uint8
+
+var coinEntrySizes = computeEntrySizes(tagSize)
+
+func computeEntrySizes(tagSize int) (sizes entrySizes) {
+	fieldSizes := map[int]int{entrySetsRecord: 4 + tagSize, entrySetsNumber: numberSize, entryHasRound: 4, entryHasVote: tagSize + numberSize}
 	for flags := range sizes {
 		sizes[flags] = entryHeaderSize
 		for flag, size := range fieldSizes {
 			if flags&flag != 0 {
-				sizes[flags] += size
+				sizes[flags] += uint8(size)
 			}
 		}
 	}
 	return sizes
-}()
+}
 
 func appendCoinEntry(buffer []byte, id coin.ID, previous, state *replica.State) []byte {
 	start, flags := len(buffer), byte(0)
@@ -85,21 +93,40 @@ func appendMetaEntry(buffer, meta []byte) []byte {
 	return append(binary.LittleEndian.AppendUint32(append(buffer, entryIsMeta), uint32(len(meta))), meta...)
 }
 
+func appendStampEntry(buffer []byte, stamp uint32) []byte {
+	return binary.LittleEndian.AppendUint32(append(buffer, entryIsStamp), stamp)
+}
+
 // parseEntrySize returns the size of the entry that starts data, or 0 if it is invalid or incomplete.
-func parseEntrySize(data []byte) int {
-	if len(data) < entryHeaderSize || data[0] > entryIsMeta {
+func (sizes *entrySizes) parseEntrySize(data []byte) int {
+	if len(data) < entryHeaderSize {
 		return 0
 	}
 	var size uint64
-	if data[0] == entryIsMeta {
+	switch flags := data[0]; {
+	case flags < entryIsMeta:
+		size = uint64(sizes[flags])
+	case flags == entryIsMeta:
 		size = entryHeaderSize + uint64(binary.LittleEndian.Uint32(data[1:]))
-	} else {
-		size = uint64(coinEntrySizes[data[0]])
+	case flags == entryIsStamp:
+		size = entryHeaderSize
 	}
 	if size > uint64(len(data)) {
 		return 0
 	}
 	return int(size)
+}
+
+// readEntry returns the next entry in the current format, or nil if it is invalid or incomplete.
+func (d *decoder) readEntry() []byte {
+	if d.version == 1 {
+		return d.appendVersion1Entry(nil)
+	}
+	if size := coinEntrySizes.parseEntrySize(d.rest); size > 0 {
+		return d.readBytes(size)
+	}
+	d.isInvalid = true
+	return nil
 }
 
 func parseEntryID(entry []byte) coin.ID { return coin.ID(binary.LittleEndian.Uint32(entry[1:])) }
@@ -110,10 +137,10 @@ func (s *segment) applyCoinEntry(entries []byte, allocator *arena) []byte {
 	state := s.get(id)
 	if flags&entrySetsRecord != 0 {
 		state.Record = quorum.Record{Generation: coin.Generation(binary.LittleEndian.Uint32(rest)), Tag: coin.Tag(rest[4:])}
-		rest = rest[28:]
+		rest = rest[4+tagSize:]
 	}
 	if flags&entrySetsNumber != 0 {
-		state.HasNumber, state.Number, rest = true, coin.AuthenticityNumber(rest), rest[16:]
+		state.HasNumber, state.Number, rest = true, coin.AuthenticityNumber(rest), rest[numberSize:]
 	}
 	if flags&entryClearsNumber != 0 {
 		state.HasNumber = false
@@ -123,7 +150,7 @@ func (s *segment) applyCoinEntry(entries []byte, allocator *arena) []byte {
 		state.Round, rest = quorum.Round(binary.LittleEndian.Uint32(rest)), rest[4:]
 	}
 	if state.HasVote {
-		state.Vote, state.VoteNumber, rest = coin.Tag(rest), coin.AuthenticityNumber(rest[24:]), rest[40:]
+		state.Vote, state.VoteNumber, rest = coin.Tag(rest), coin.AuthenticityNumber(rest[tagSize:]), rest[tagSize+numberSize:]
 	}
 	s.set(id, &state, allocator)
 	return rest

@@ -86,13 +86,15 @@ type stateMap map[coin.ID]replica.State
 type model struct {
 	states   stateMap
 	meta     []byte
+	stamp    uint32
 	position uint64
 }
 
-// applyRandomBatch makes random changes to s, and returns m with the same changes.
+// applyRandomBatch makes random changes to s, and returns m with the same changes. It
+// keeps flushes out meanwhile, so that every durable position is the end of a batch.
 func (m model) applyRandomBatch(s *Store, random *rand.Rand) model {
-	s.Mutex().Lock()
-	defer s.Mutex().Unlock()
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
 	states := stateMap{}
 	maps.Copy(states, m.states)
 	for range 1 + random.IntN(20) {
@@ -105,20 +107,24 @@ func (m model) applyRandomBatch(s *Store, random *rand.Rand) model {
 		m.meta = meta[:1+random.IntN(len(meta))]
 		s.PutMeta(m.meta)
 	}
-	return model{states: states, meta: m.meta, position: s.Position()}
+	if random.IntN(4) > 0 {
+		m.stamp++
+		s.PutStamp(m.stamp)
+	}
+	return model{states: states, meta: m.meta, stamp: m.stamp, position: s.Position()}
 }
 
-// withoutSegments returns m without the coins of the segments for which isDropped is true.
-func (m model) withoutSegments(isDropped func(index int) bool) model {
-	m.states = maps.Clone(m.states)
+// dropDamage returns m with stamp 0, and without the coins of the segments for which isDropped is true.
+func (m model) dropDamage(isDropped func(index int) bool) model {
+	m.states, m.stamp = maps.Clone(m.states), 0
 	maps.DeleteFunc(m.states, func(id coin.ID, _ replica.State) bool { return isDropped(int(id / segmentSize)) })
 	return m
 }
 
 func (m model) requireEqual(t testing.TB, s *Store) {
 	t.Helper()
-	if s.Position() != m.position || !bytes.Equal(s.GetMeta(), m.meta) {
-		t.Fatalf("position %d and meta %x, expected %d and %x", s.Position(), s.GetMeta(), m.position, m.meta)
+	if s.Position() != m.position || !bytes.Equal(s.GetMeta(), m.meta) || s.GetStamp() != m.stamp {
+		t.Fatalf("position %d, meta %x and stamp %d, expected %d, %x and %d", s.Position(), s.GetMeta(), s.GetStamp(), m.position, m.meta, m.stamp)
 	}
 	var counts Counts
 	increment := func(count *int, condition bool) {

@@ -23,34 +23,34 @@ func (s *Store) Flush() (durablePosition uint64, err error) {
 func (s *Store) flush() (logMark, error) {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
-	_, err := s.flushLocked()
+	_, _, err := s.flushLocked()
 	return s.durable, err
 }
 
-// flushLocked flushes, and returns the metadata as of the end of the batch.
-func (s *Store) flushLocked() (meta []byte, err error) {
+// flushLocked flushes, and returns the metadata and the stamp as of the end of the batch.
+func (s *Store) flushLocked() (meta []byte, stamp uint32, err error) {
 	if s.flushErr != nil {
-		return nil, s.flushErr
+		return nil, 0, s.flushErr
 	}
 	s.mutex.Lock()
-	entries, incarnation, meta := s.buffer, s.witnessIncarnation, s.meta
+	entries, incarnation, meta, stamp := s.buffer, s.witnessIncarnation, s.meta, s.stamp
 	s.buffer, s.spareBuffer = s.spareBuffer[:0], nil
 	s.mutex.Unlock()
 
 	end := s.durable.advance(entries)
 	if err = s.witness.update(incarnation, end); err == nil && len(entries) > 0 {
-		var start [logMarkSize]byte
-		err = s.log.Append(s.durable.appendTo(start[:0]), entries)
+		var start [logMarkSize + 1]byte
+		err = s.log.Append(append(s.durable.appendTo(start[:0]), formatVersion), entries)
 	}
 	if err != nil {
 		s.flushErr = fmt.Errorf("flush store %s: %w", s.options.DataDirectory, err)
-		return nil, s.flushErr
+		return nil, 0, s.flushErr
 	}
 	s.durable = end
 	if wal.IsWorthReusing(entries) {
 		s.spareBuffer = entries
 	}
-	return meta, nil
+	return meta, stamp, nil
 }
 
 // Close waits for a running Checkpoint or Snapshot, flushes if entries are
@@ -63,12 +63,9 @@ func (s *Store) Close() error {
 	if errors.Is(s.flushErr, ErrClosed) {
 		return nil
 	}
-	s.mutex.Lock()
-	hasEntries := len(s.buffer) > 0
-	s.mutex.Unlock()
 	var err error
-	if hasEntries {
-		_, err = s.flushLocked()
+	if s.BufferedBytes() > 0 {
+		_, _, err = s.flushLocked()
 	}
 	s.flushErr = ErrClosed
 	return errors.Join(err, s.closeFiles())

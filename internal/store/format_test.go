@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/vfs/memfs"
 )
@@ -44,17 +45,19 @@ func TestGoldenFormat(t *testing.T) {
 	s := mustOpen(t, newOptions(fileSystem))
 	s.SetWitness(testIncarnation)
 	voted := computeMintedState(1)
-	voted.Round, voted.HasVote, voted.Vote[0], voted.VoteNumber[0], voted.Fenced = 2, true, 0xAA, 0xBB, true
+	voted.Round, voted.HasVote, voted.Vote, voted.VoteNumber[0], voted.Fenced = 2, true, coin.Tag{0xAA, 23: 0xCC}, 0xBB, true
 	withoutNumber := computeMintedState(BlockSize)
 	withoutNumber.HasNumber, withoutNumber.Number = false, [16]byte{}
 	s.Put(0, computeMintedState(7))
 	s.Put(1, voted)
 	s.Put(BlockSize, withoutNumber)
 	s.PutMeta([]byte("old"))
+	s.PutStamp(5)
 	requireNoError(t, s.Checkpoint(t.Context()))
 	s.Put(0, withoutNumber)
 	s.Put(segmentSize, voted)
 	s.PutMeta([]byte("new"))
+	s.PutStamp(6)
 	mustFlush(t, s)
 
 	actual := append(dumpDirectory(t, fileSystem, "/data"), dumpDirectory(t, fileSystem, "/run")...)
@@ -71,6 +74,7 @@ func TestGoldenFormat(t *testing.T) {
 	model{
 		states:   stateMap{0: withoutNumber, 1: voted, BlockSize: withoutNumber, segmentSize: voted},
 		meta:     []byte("new"),
+		stamp:    6,
 		position: s.Position(),
 	}.requireEqual(t, loaded)
 }

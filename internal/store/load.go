@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
-	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/wal"
 )
@@ -74,7 +74,7 @@ func (s *Store) load(current *manifest, readLog logReader) error {
 	if segments.isDone() && segments.err != nil {
 		return segments.err
 	}
-	s.meta, s.durable, s.checkpointPosition = current.meta, current.start, current.start.position
+	s.meta, s.stamp, s.durable, s.checkpointPosition = current.meta, current.stamp, current.start, current.start.position
 	replay := replayer{store: s, segments: segments}
 	for sequence := current.firstLogSequence; sequence <= max(s.logSequence, current.firstLogSequence); sequence++ {
 		err := readLog(s.options.getLogPath(sequence), replay.visitRecord)
@@ -89,7 +89,7 @@ func (s *Store) load(current *manifest, readLog logReader) error {
 	if err := replay.applyPendingEntries(); err != nil {
 		return err
 	}
-	s.position = s.durable.position
+	s.position.Store(s.durable.position)
 	s.dropDamagedSegments(current, segments.results, segments.unreachedMarks)
 	s.computeCounts()
 	return nil
@@ -107,9 +107,11 @@ func markDamaged(err error) error {
 }
 
 func (s *Store) loadSegments(current *manifest) ([]loadedSegment, error) {
+	var segments []*segment
 	for _, reference := range current.segments {
-		s.table.findOrAddSegment(coin.ID(reference.index) * segmentSize)
+		segments = append(extendTo(segments, reference.index), new(segment))
 	}
+	defer s.table.setSegments(segments)
 	loaded := make([]loadedSegment, len(current.segments))
 	buffers := make([][]byte, max(s.options.Parallelism, 1))
 	s.table.loaderArenas = make([]arena, len(buffers))
@@ -127,7 +129,7 @@ func (s *Store) loadSegments(current *manifest) ([]loadedSegment, error) {
 		}
 		switch {
 		case err == nil:
-			s.table.segments[reference.index], loaded[index].end = parsed, end
+			segments[reference.index], loaded[index].end = parsed, end
 		case isDamage(err):
 			loaded[index].damage = fmt.Errorf("%s: %w", path, markDamaged(err))
 		default:
@@ -139,7 +141,7 @@ func (s *Store) loadSegments(current *manifest) ([]loadedSegment, error) {
 
 func (s *Store) dropDamagedSegments(current *manifest, loaded []loadedSegment, unreachedMarks map[logMark]bool) {
 	var firstDamage error
-	droppedCount := 0
+	segments, droppedCount := slices.Clone(s.table.getSegments()), 0
 	for index, result := range loaded {
 		segmentIndex := current.segments[index].index
 		if unreachedMarks[result.end] {
@@ -147,13 +149,14 @@ func (s *Store) dropDamagedSegments(current *manifest, loaded []loadedSegment, u
 				s.options.getSegmentPath(segmentIndex), ErrDamaged, result.end.position)
 		}
 		if result.damage != nil {
-			s.table.removeSegment(segmentIndex)
+			segments[segmentIndex] = nil
 			if droppedCount++; firstDamage == nil {
 				firstDamage = result.damage
 			}
 		}
 	}
 	if firstDamage != nil {
+		s.table.setSegments(segments)
 		s.damage = errors.Join(s.damage, fmt.Errorf("%w; dropped %d of %d segments of %d coins each",
 			firstDamage, droppedCount, len(loaded), segmentSize))
 	}
@@ -161,8 +164,8 @@ func (s *Store) dropDamagedSegments(current *manifest, loaded []loadedSegment, u
 
 func (s *Store) computeCounts() {
 	workerCounts := make([]Counts, max(s.options.Parallelism, 1))
-	_ = runParallel(len(workerCounts), len(s.table.segments), func(worker, index int) error {
-		if source := s.table.segments[index]; source != nil {
+	_ = runParallel(len(workerCounts), len(s.table.getSegments()), func(worker, index int) error {
+		if source := s.table.getSegments()[index]; source != nil {
 			workerCounts[worker].add(source.computeCounts())
 		}
 		return nil

@@ -21,7 +21,10 @@ type manifest struct {
 	start            logMark
 	firstLogSequence uint64
 	meta             []byte             // as of start
+	stamp            uint32             // as of start
 	segments         []segmentReference // in ascending order of index
+	// version is the format version that was parsed. encode writes formatVersion.
+	version uint32
 }
 
 type segmentReference struct {
@@ -33,6 +36,7 @@ func (m *manifest) encode() []byte {
 	content := append(beginEnvelope(make([]byte, 0, 64), manifestMagic), m.fleet[:]...)
 	content = m.start.appendTo(append(content, byte(m.server)))
 	content = binary.LittleEndian.AppendUint64(content, m.firstLogSequence)
+	content = binary.LittleEndian.AppendUint32(content, m.stamp)
 	content = append(binary.LittleEndian.AppendUint32(content, uint32(len(m.meta))), m.meta...)
 	content = binary.LittleEndian.AppendUint32(content, uint32(len(m.segments)))
 	for _, reference := range m.segments {
@@ -47,11 +51,14 @@ func parseManifest(content []byte) (*manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed := &manifest{}
+	parsed := &manifest{version: body.version}
 	body.readInto(parsed.fleet[:])
 	parsed.server = coin.ServerIndex(body.readUint(1))
 	parsed.start = body.readLogMark()
 	parsed.firstLogSequence = body.readUint(8)
+	if body.version > 1 {
+		parsed.stamp = uint32(body.readUint(4))
+	}
 	parsed.meta = extendTo(parsed.meta, body.readCount(len(content)))
 	body.readInto(parsed.meta)
 	previousIndex := -1

@@ -63,6 +63,12 @@ func (s *Store) open() error {
 	if s.intactIncarnation, err = s.witness.readIncarnation(s.durable); err != nil {
 		return err
 	}
+	if current.version < formatVersion {
+		// An older program must refuse the directory before the log has a batch that it would drop as damaged.
+		if err := current.write(options.FS, options.DataDirectory); err != nil {
+			return err
+		}
+	}
 	return removeUnusedFiles(options.FS, options.DataDirectory, names, current)
 }
 
@@ -100,10 +106,11 @@ func (s *Store) openEmpty(names []string, manifestErr error) error {
 	return s.startHistory()
 }
 
-// startHistory makes the table in memory the content of the directory, and removes
+// startHistory makes the table in memory the content of the directory, with stamp 0, and removes
 // the witness. It changes the log checksum, so that no file written before is
 // ever combined with a file written afterwards.
 func (s *Store) startHistory() error {
+	s.stamp = 0
 	next, err := s.rotateLog()
 	if err != nil {
 		return err

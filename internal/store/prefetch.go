@@ -8,12 +8,13 @@ import (
 
 // Go has no prefetch instruction, so these functions load one value of each cache line. No branch depends
 // on a value, so the misses of several coins overlap. KeepAlive stops the compiler from removing the loads.
+// The values are discarded, so the loads take no lock and are hidden from the race detector.
 
 // PrefetchSummaries brings what GetSummary reads for versions into the cache.
 func (s *Store) PrefetchSummaries(versions []coin.Version) {
 	var sum uint64
 	for _, version := range versions {
-		if found := s.table.findSegment(version.Coin).findCell(version.Coin); found.generation != nil {
+		if found := s.table.findSegment(version.Coin).findLargeCell(version.Coin); found.generation != nil {
 			sum += found.loadSummaryLines()
 		}
 	}
@@ -24,7 +25,7 @@ func (s *Store) PrefetchSummaries(versions []coin.Version) {
 func (s *Store) Prefetch(ids []coin.ID) {
 	var sum uint64
 	for _, id := range ids {
-		sum += s.table.findSegment(id).findCell(id).loadAllLines()
+		sum += s.table.findSegment(id).findLargeCell(id).loadAllLines()
 	}
 	runtime.KeepAlive(sum)
 }
@@ -33,16 +34,18 @@ func (s *Store) Prefetch(ids []coin.ID) {
 func (s *segment) prefetchEntries(entries []byte) {
 	var sum uint64
 	for ; len(entries) > 0; entries = entries[coinEntrySizes[entries[0]]:] {
-		sum += s.findCell(parseEntryID(entries)).loadAllLines()
+		sum += s.findLargeCell(parseEntryID(entries)).loadAllLines()
 	}
 	runtime.KeepAlive(sum)
 }
 
+//go:norace
 func (c cell) loadSummaryLines() uint64 { return uint64(*c.generation) + c.flags.hasNumber }
 
+//go:norace
 func (c cell) loadAllLines() uint64 {
 	if c.generation == nil {
 		return 0
 	}
-	return c.loadSummaryLines() + uint64(c.tag[0]) + uint64(c.number[0])
+	return c.loadSummaryLines() + uint64(c.tag[0]) + uint64(c.tag[len(c.tag)-1]) + uint64(c.number[0])
 }

@@ -35,26 +35,23 @@ func (r *Records) ViewBytes() (generations, tags []byte) {
 	return viewBytes(r.Generations), viewBytes(r.Tags)
 }
 
-// ViewBlock returns the records of block index, up to its last minted coin, without
-// a copy. The caller holds [Store.Mutex] for the call, and must not modify the
-// result. It may read the result without the lock until the block next changes.
-func (s *Store) ViewBlock(index int) Records {
-	source := s.table.findBlock(index)
-	if source == nil {
-		return Records{}
-	}
-	return (&Records{source.generations, source.tags}).Trim()
+// ViewBlock returns the records of block index, up to its last minted coin, without a copy.
+// The caller must not modify the result, and may read it only while no write changes the block.
+func (s *Store) ViewBlock(index int) (view Records) {
+	s.table.visitBlock(index, func(source *block) { view = (&Records{source.generations, source.tags}).Trim() })
+	return view
 }
 
 // AdoptRecords gives the coins at the ascending offsets of block index their
 // records in source, without an AN. Each coin must be idle, and older than its new
-// record. It is a faster Put for that case; the caller holds [Store.Mutex].
+// record. It is a faster Put for that case.
 func (s *Store) AdoptRecords(index int, offsets []uint16, source *Records) {
 	if len(offsets) == 0 {
 		return
 	}
 	firstID := coin.ID(index * BlockSize)
-	owner := s.table.findOrAddSegment(firstID)
+	owner := s.lockForWrite(firstID)
+	defer s.unlockAfterWrite(owner)
 	target := owner.findOrAddBlock(firstID+coin.ID(offsets[len(offsets)-1]), &s.table.arena)
 	// This loop is separate so that its cache misses overlap.
 	var sum byte

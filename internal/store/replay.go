@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -17,11 +18,13 @@ const (
 )
 
 // replayer applies log batches to a store. A batch is two records: the mark at
-// which it starts, and its entries. It reads the log while the segments load.
+// which it starts with its format version, and its entries. It reads the log while the segments load.
 type replayer struct {
 	store        *Store
 	segments     *segmentLoad
 	hasStartMark bool // the next record holds entries
+	batchVersion uint64
+	converted    []byte
 
 	// pendingChunks holds the entries that are not applied yet, by segment index.
 	pendingChunks [][][]byte
@@ -36,30 +39,53 @@ func (r *replayer) visitRecord(record []byte) error {
 		return r.addBatch(record)
 	}
 	fields := decoder{rest: record}
-	if start := fields.readLogMark(); fields.finish() != nil || start != r.store.durable {
+	start := fields.readLogMark()
+	if r.batchVersion = 1; len(fields.rest) > 0 {
+		r.batchVersion = fields.readUint(1)
+	}
+	if r.batchVersion > formatVersion {
+		return fmt.Errorf("%w %d of a batch, expected 1 to %d; upgrade this program", ErrUnsupportedVersion, r.batchVersion, formatVersion)
+	}
+	if fields.finish() != nil || start != r.store.durable {
 		return fmt.Errorf("%w: a batch at position %d does not continue the log", ErrDamaged, start.position)
 	}
 	return nil
 }
 
-func (r *replayer) addBatch(entries []byte) error {
-	s := r.store
-	for rest := entries; len(rest) > 0; {
-		size := parseEntrySize(rest)
+// checkEntries returns the entries of record in the current format, and whether all are valid.
+func (r *replayer) checkEntries(record []byte) (entries []byte, isValid bool) {
+	if r.batchVersion == 1 {
+		r.converted, isValid = convertVersion1Entries(r.converted, record)
+		return r.converted, isValid
+	}
+	for rest := record; len(rest) > 0; {
+		size := coinEntrySizes.parseEntrySize(rest)
 		if size == 0 {
-			return fmt.Errorf("%w: invalid entry in the batch at position %d", ErrDamaged, s.durable.position)
+			return nil, false
 		}
 		rest = rest[size:]
 	}
+	return record, true
+}
+
+func (r *replayer) addBatch(record []byte) error {
+	s := r.store
+	entries, isValid := r.checkEntries(record)
+	if !isValid {
+		return fmt.Errorf("%w: invalid entry in the batch at position %d", ErrDamaged, s.durable.position)
+	}
 	for rest := entries; len(rest) > 0; {
-		entry := rest[:parseEntrySize(rest)]
-		if rest = rest[len(entry):]; entry[0] == entryIsMeta {
+		entry := rest[:coinEntrySizes.parseEntrySize(rest)]
+		switch rest = rest[len(entry):]; entry[0] {
+		case entryIsMeta:
 			s.meta = slices.Clone(entry[entryHeaderSize:])
-		} else {
+		case entryIsStamp:
+			s.stamp = binary.LittleEndian.Uint32(entry[1:])
+		default:
 			r.addCoinEntry(entry)
 		}
 	}
-	s.durable = s.durable.advance(entries)
+	s.durable = s.durable.advance(record)
 	r.pendingMarks = append(r.pendingMarks, s.durable)
 	r.pendingBytes += len(entries) + logMarkSize
 	if r.pendingBytes >= maxPendingBytes || r.pendingBytes >= minPendingBytes && r.segments.isDone() {
@@ -102,7 +128,7 @@ func (r *replayer) applyPendingEntries() error {
 	}
 	_ = runParallel(r.store.options.Parallelism, len(r.pendingChunks), func(_, index int) error {
 		for _, entries := range r.pendingChunks[index] {
-			owner := target.segments[index]
+			owner := target.getSegments()[index]
 			owner.prefetchEntries(entries)
 			for len(entries) > 0 {
 				entries = owner.applyCoinEntry(entries, &target.arena)

@@ -64,12 +64,12 @@ func parseSegmentFile(content []byte, index int, allocator *arena) (*segment, lo
 		parsed.growBlock(blockIndex, body.readCount(BlockSize), allocator)
 		parsed.blocks[blockIndex].parseArrays(&body)
 		for range body.readCount(BlockSize) {
-			if parseEntrySize(body.rest) == 0 || body.rest[0] == entryIsMeta ||
-				int(parseEntryID(body.rest)/BlockSize) != index*segmentBlockCount+blockIndex {
+			entry := body.readEntry()
+			if entry == nil || entry[0] >= entryIsMeta || int(parseEntryID(entry)/BlockSize) != index*segmentBlockCount+blockIndex {
 				body.isInvalid = true
 				break
 			}
-			body.rest = parsed.applyCoinEntry(body.rest, allocator)
+			parsed.applyCoinEntry(entry, allocator)
 		}
 	}
 	parsed.isDirty = false
@@ -85,7 +85,11 @@ func (b *block) parseArrays(body *decoder) {
 		anyHasNumber |= b.flags[wordIndex].hasNumber
 	}
 	body.readInto(viewBytes(b.generations))
-	body.readInto(viewBytes(b.tags))
+	if body.version == 1 {
+		body.readVersion1Tags(b.tags)
+	} else {
+		body.readInto(viewBytes(b.tags))
+	}
 	if anyHasNumber != 0 {
 		body.readInto(viewBytes(b.numbers))
 	}

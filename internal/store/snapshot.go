@@ -36,7 +36,7 @@ func (s *Store) snapshotLocked(destination string) error {
 		return err
 	}
 	s.flushMutex.Lock()
-	_, err := s.flushLocked()
+	_, _, err := s.flushLocked()
 	sizeLimits := map[string]int64{formatFileName(logPrefix, s.logSequence): s.log.Size()}
 	s.flushMutex.Unlock()
 	if err != nil {

@@ -3,8 +3,10 @@
 // witness, which tells whether the disk lost anything. Start with [Open];
 // docs/storage.md describes the files.
 //
-// The methods in this file do no I/O, and their caller holds [Store.Mutex]. All
-// other methods lock it themselves, and their caller must not hold it.
+// Every method is safe for concurrent use. A read locks only the coin's segment, and
+// no method holds that lock, or the writers' lock, during I/O. The caller keeps other
+// writers of a coin out between a Get and the Put that depends on it. A Flush may end
+// its batch after any write, so a crash keeps a prefix of the writes.
 package store
 
 import (
@@ -12,6 +14,9 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/cpu"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
@@ -57,7 +62,7 @@ type Store struct {
 	damage            error
 	intactIncarnation uint64
 
-	// The locks are acquired in this order: checkpointMutex, flushMutex, mutex.
+	// The locks are acquired in this order: checkpointMutex, flushMutex, mutex, a segment's mutex.
 	checkpointMutex sync.Mutex // guards logSequence and the set of files
 	logSequence     uint64     // of the newest log file
 
@@ -68,42 +73,71 @@ type Store struct {
 	witness     witnessFile
 	flushErr    error
 
-	mutex              sync.Mutex // guards the remaining fields
-	table              table
+	mutex              sync.Mutex // serializes writes, and guards the next six fields
 	counts             Counts
 	meta               []byte
+	stamp              uint32
 	buffer             []byte // entries that no Flush has taken yet
-	position           uint64
 	checkpointPosition uint64 // where replay would start
 	witnessIncarnation uint64
+	// position advances before the write's segment is unlocked.
+	position atomic.Uint64
+
+	// The padding keeps what every read loads out of the cache lines that every write changes.
+	_     cpu.CacheLinePad
+	table table
 }
 
-// Mutex returns the lock that the caller holds around the methods that do no I/O.
-func (s *Store) Mutex() *sync.Mutex { return &s.mutex }
-
 // Get returns the state of id, which is the zero State for an unknown coin.
-func (s *Store) Get(id coin.ID) replica.State { return s.table.findSegment(id).get(id) }
+func (s *Store) Get(id coin.ID) (state replica.State) {
+	if owner := s.table.findSegment(id); owner != nil {
+		owner.mutex.Lock()
+		state = owner.get(id)
+		owner.mutex.Unlock()
+	}
+	return state
+}
 
 // Put replaces the state of id. The change is durable once Flush has returned at
-// least the Position that follows this call.
+// least the Position that follows this call, or that follows a read of the change.
 func (s *Store) Put(id coin.ID, state replica.State) {
-	owner := s.table.findOrAddSegment(id)
+	owner := s.lockForWrite(id)
 	previous := owner.get(id)
 	owner.set(id, &state, &s.table.arena)
 	s.counts.addState(&previous, -1)
 	s.counts.addState(&state, 1)
 	s.extendBuffer(appendCoinEntry(s.buffer, id, &previous, &state))
+	s.unlockAfterWrite(owner)
+}
+
+// lockForWrite locks s.mutex and the segment of id, which it returns.
+func (s *Store) lockForWrite(id coin.ID) *segment {
+	s.mutex.Lock()
+	owner := s.table.findOrAddSegment(id)
+	owner.mutex.Lock()
+	return owner
+}
+
+func (s *Store) unlockAfterWrite(owner *segment) {
+	owner.mutex.Unlock()
+	s.mutex.Unlock()
 }
 
 func (s *Store) extendBuffer(extended []byte) {
-	s.position += uint64(len(extended) - len(s.buffer))
+	s.position.Add(uint64(len(extended) - len(s.buffer)))
 	s.buffer = extended
 }
 
 // GetSummary returns part of what Get returns, with fewer cache misses. isIdle
 // means that the coin has no vote, is in round 0 and is not fenced.
 func (s *Store) GetSummary(id coin.ID) (generation coin.Generation, hasNumber, isIdle bool) {
-	source, mask := s.table.findSegment(id).findCell(id), getFlagMask(id)
+	owner := s.table.findSegment(id)
+	if owner == nil {
+		return 0, false, true
+	}
+	owner.mutex.Lock()
+	defer owner.mutex.Unlock()
+	source, mask := owner.findCell(id), getFlagMask(id)
 	if source.generation == nil {
 		return 0, false, true
 	}
@@ -112,73 +146,106 @@ func (s *Store) GetSummary(id coin.ID) (generation coin.Generation, hasNumber, i
 
 // BlockCount returns the index of the highest block ever written, plus 1.
 func (s *Store) BlockCount() int {
-	count := len(s.table.segments)
-	if count == 0 {
+	segments := s.table.getSegments()
+	if len(segments) == 0 {
 		return 0
 	}
-	return (count-1)*segmentBlockCount + len(s.table.segments[count-1].blocks)
+	last := segments[len(segments)-1]
+	last.mutex.Lock()
+	defer last.mutex.Unlock()
+	return (len(segments)-1)*segmentBlockCount + len(last.blocks)
 }
 
 // GetBlockRevision returns a value that changes whenever a generation or tag in
 // block index changes. It is 0 only if every record of the block is zero. Values
 // of different processes are not comparable.
-func (s *Store) GetBlockRevision(index int) uint64 {
-	if source := s.table.findBlock(index); source != nil {
-		return source.revision
-	}
-	return 0
+func (s *Store) GetBlockRevision(index int) (revision uint64) {
+	s.table.visitBlock(index, func(source *block) { revision = source.revision })
+	return revision
 }
 
 // AppendActive appends to ids, in ascending order, the coins of block index that are not idle.
 func (s *Store) AppendActive(index int, ids []coin.ID) []coin.ID {
-	if source := s.table.findBlock(index); source != nil {
+	s.table.visitBlock(index, func(source *block) {
 		for wordIndex, flags := range source.flags {
 			ids = appendSetBits(ids, coin.ID(index*BlockSize+wordIndex*wordBits), flags.isFenced|flags.isVoting)
 		}
-	}
+	})
 	return ids
 }
 
 // AppendNotPassing appends, ascending, the offsets of block index's coins that are minted without an AN, or not idle.
 func (s *Store) AppendNotPassing(index int, offsets []uint16) []uint16 {
-	source := s.table.findBlock(index)
-	if source == nil {
-		return offsets
-	}
-	for wordIndex, flags := range source.flags {
-		isActive := flags.isFenced | flags.isVoting
-		for word := ^flags.hasNumber | isActive; word != 0; word &= word - 1 {
-			bit := bits.TrailingZeros64(word)
-			if offset := wordIndex*wordBits + bit; offset < len(source.generations) && (source.generations[offset] > 0 || isActive>>bit&1 == 1) {
-				offsets = append(offsets, uint16(offset))
+	s.table.visitBlock(index, func(source *block) {
+		for wordIndex, flags := range source.flags {
+			isActive := flags.isFenced | flags.isVoting
+			for word := ^flags.hasNumber | isActive; word != 0; word &= word - 1 {
+				bit := bits.TrailingZeros64(word)
+				if offset := wordIndex*wordBits + bit; offset < len(source.generations) && (source.generations[offset] > 0 || isActive>>bit&1 == 1) {
+					offsets = append(offsets, uint16(offset))
+				}
 			}
 		}
-	}
+	})
 	return offsets
 }
 
 // GetCounts returns the current counts.
-func (s *Store) GetCounts() Counts { return s.counts }
+func (s *Store) GetCounts() Counts {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.counts
+}
 
 // GetMeta returns the value of the last PutMeta. The caller must not modify it.
-func (s *Store) GetMeta() []byte { return s.meta }
+func (s *Store) GetMeta() []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.meta
+}
 
 // PutMeta replaces the server's metadata with a copy of meta, atomically and in order with the Puts.
 func (s *Store) PutMeta(meta []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.meta = slices.Clone(meta)
 	s.extendBuffer(appendMetaEntry(s.buffer, meta))
 }
 
-// Position returns the length in bytes of all log entries ever made, buffered
-// ones included. It continues across restarts.
-func (s *Store) Position() uint64 { return s.position }
+// GetStamp returns the value of the last PutStamp. After Open, every write made before that
+// PutStamp is present. The value is 0 without a PutStamp, and once Open has dropped damaged data.
+func (s *Store) GetStamp() uint32 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.stamp
+}
+
+// PutStamp replaces the stamp, in order with the Puts.
+func (s *Store) PutStamp(stamp uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stamp = stamp
+	s.extendBuffer(appendStampEntry(s.buffer, stamp))
+}
+
+// Position returns the length in bytes of all log entries ever made, buffered ones included.
+// It covers every change that an earlier read has returned, and continues across restarts.
+func (s *Store) Position() uint64 { return s.position.Load() }
 
 // BufferedBytes returns the size of the entries that no Flush has taken yet.
-func (s *Store) BufferedBytes() int { return len(s.buffer) }
+func (s *Store) BufferedBytes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.buffer)
+}
 
 // SetWitness sets the incarnation that each later Flush writes to the witness
 // before it writes to the log. With 0, the initial value, Flush removes the witness.
-func (s *Store) SetWitness(incarnation uint64) { s.witnessIncarnation = incarnation }
+func (s *Store) SetWitness(incarnation uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.witnessIncarnation = incarnation
+}
 
 // GetIntactIncarnation returns the incarnation that Open found in the witness, if
 // the witness is from this boot, the log ends exactly where the witness says, and

@@ -2,6 +2,9 @@ package store
 
 import (
 	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
@@ -20,9 +23,11 @@ const (
 	smallBlockLimit = 256
 )
 
-// table holds every coin. An element of segments is nil until it is written; the last one is not nil.
+// table holds every coin.
 type table struct {
-	segments []*segment
+	// segments points to an immutable slice, which the writer replaces. An element
+	// is nil until it is written; the last one is not nil.
+	segments atomic.Pointer[[]*segment]
 	arena    arena
 	// loaderArenas has an arena for each goroutine that loaded segments. In a shared one, they
 	// would fault on the same huge page at once, and the kernel would zero a page for each.
@@ -31,9 +36,11 @@ type table struct {
 
 // segment is the unit of checkpoints: one file.
 type segment struct {
-	// arrays holds the memory of each block that has outgrown smallBlockLimit. It lets a
-	// lookup skip the block's header, which would be one more dependent cache miss.
-	arrays [segmentBlockCount]*blockArrays
+	// arrays holds the memory of each block that has outgrown smallBlockLimit. It lets a lookup skip
+	// the block's header, which would be one more dependent cache miss, and a prefetch skip the mutex.
+	arrays [segmentBlockCount]atomic.Pointer[blockArrays]
+	// mutex guards the coins and the next three fields, once Open has returned.
+	mutex  sync.Mutex
 	blocks []block
 	// votings has the coins whose isVoting flag is set. Go's maps have a fast path for 4-byte keys.
 	votings map[coin.ID]voting
@@ -76,49 +83,68 @@ type voting struct {
 	number  coin.AuthenticityNumber
 }
 
-func (t *table) findSegment(id coin.ID) *segment {
-	if index := int(id / segmentSize); index < len(t.segments) {
-		return t.segments[index]
+func (t *table) getSegments() []*segment {
+	if segments := t.segments.Load(); segments != nil {
+		return *segments
 	}
 	return nil
 }
 
-func (t *table) findOrAddSegment(id coin.ID) *segment {
-	index := int(id / segmentSize)
-	t.segments = extendTo(t.segments, index+1)
-	if t.segments[index] == nil {
-		t.segments[index] = &segment{}
+// setSegments takes ownership of segments.
+func (t *table) setSegments(segments []*segment) {
+	for len(segments) > 0 && segments[len(segments)-1] == nil {
+		segments = segments[:len(segments)-1]
 	}
-	return t.segments[index]
+	t.segments.Store(&segments)
 }
 
-func (t *table) findBlock(index int) *block {
-	if segmentIndex := uint(index) / segmentBlockCount; segmentIndex < uint(len(t.segments)) {
-		if owner := t.segments[segmentIndex]; owner != nil && index%segmentBlockCount < len(owner.blocks) {
-			return &owner.blocks[index%segmentBlockCount]
+func (t *table) findSegment(id coin.ID) *segment {
+	if segments, index := t.getSegments(), int(id/segmentSize); index < len(segments) {
+		return segments[index]
+	}
+	return nil
+}
+
+// findOrAddSegment must not run concurrently with itself.
+func (t *table) findOrAddSegment(id coin.ID) *segment {
+	found := t.findSegment(id)
+	if found == nil {
+		segments := extendTo(slices.Clone(t.getSegments()), int(id/segmentSize)+1)
+		found = &segment{isDirty: true}
+		segments[id/segmentSize] = found
+		t.setSegments(segments)
+	}
+	return found
+}
+
+// visitBlock calls visit with block index, if it exists, under the mutex of its segment.
+func (t *table) visitBlock(index int, visit func(source *block)) {
+	segments, segmentIndex := t.getSegments(), uint(index)/segmentBlockCount
+	if segmentIndex >= uint(len(segments)) || segments[segmentIndex] == nil {
+		return
+	}
+	owner := segments[segmentIndex]
+	owner.mutex.Lock()
+	defer owner.mutex.Unlock()
+	if index%segmentBlockCount < len(owner.blocks) {
+		visit(&owner.blocks[index%segmentBlockCount])
+	}
+}
+
+// findLargeCell is findCell for a block that has outgrown smallBlockLimit, and needs no lock. s may be nil.
+func (s *segment) findLargeCell(id coin.ID) cell {
+	if s != nil {
+		if arrays, offset := s.arrays[id%segmentSize/BlockSize].Load(), id%BlockSize; arrays != nil {
+			return cell{&arrays.generations[offset], &arrays.flags[offset/wordBits], &arrays.tags[offset], &arrays.numbers[offset]}
 		}
 	}
-	return nil
+	return cell{}
 }
 
-func (t *table) removeSegment(index int) {
-	t.segments[index] = nil
-	for len(t.segments) > 0 && t.segments[len(t.segments)-1] == nil {
-		t.segments = t.segments[:len(t.segments)-1]
-	}
-}
-
-// findCell returns the cell of id. s may be nil.
 func (s *segment) findCell(id coin.ID) cell {
-	if s == nil {
-		return cell{}
-	}
-	blockIndex, offset := int(id%segmentSize/BlockSize), int(id%BlockSize)
-	if arrays := s.arrays[blockIndex]; arrays != nil {
-		return cell{&arrays.generations[offset], &arrays.flags[offset/wordBits], &arrays.tags[offset], &arrays.numbers[offset]}
-	}
-	if blockIndex >= len(s.blocks) || offset >= len(s.blocks[blockIndex].generations) {
-		return cell{}
+	found, blockIndex, offset := s.findLargeCell(id), int(id%segmentSize/BlockSize), int(id%BlockSize)
+	if found.generation != nil || blockIndex >= len(s.blocks) || offset >= len(s.blocks[blockIndex].generations) {
+		return found
 	}
 	small := &s.blocks[blockIndex]
 	return cell{&small.generations[offset], &small.flags[offset/wordBits], &small.tags[offset], &small.numbers[offset]}
@@ -127,7 +153,6 @@ func (s *segment) findCell(id coin.ID) cell {
 // getFlagMask returns the bit of id in its flagWords.
 func getFlagMask(id coin.ID) uint64 { return 1 << (id % wordBits) }
 
-// get returns the state of id. s may be nil.
 func (s *segment) get(id coin.ID) (state replica.State) {
 	source, mask := s.findCell(id), getFlagMask(id)
 	if source.generation == nil {
@@ -221,10 +246,10 @@ func (s *segment) growBlock(index, length int, allocator *arena) {
 		b.flags = extendTo(b.flags, wordCount)
 		return
 	}
-	arrays := s.arrays[index]
+	arrays := s.arrays[index].Load()
 	if arrays == nil {
 		arrays = allocator.allocate()
-		s.arrays[index] = arrays
+		s.arrays[index].Store(arrays)
 		copy(arrays.generations[:], b.generations)
 		copy(arrays.tags[:], b.tags)
 		copy(arrays.numbers[:], b.numbers)
