@@ -24,8 +24,7 @@ import (
 )
 
 const (
-	loopbackHost    = "127.0.0.1"
-	walletsPerShard = 25000
+	loopbackHost = "127.0.0.1"
 	// defaultThreadCount is the GOMAXPROCS of each process. With one thread per core in
 	// each of 25 processes, the schedulers would spend much of the machine spinning.
 	defaultThreadCount = 4
@@ -51,7 +50,7 @@ func newRunCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&run.directory, "dir", "", "`directory` for data and logs (default: the temporary directory)")
 	flags.StringVar(&run.outputDirectory, "output-dir", "", "`directory` that keeps logs and CPU profiles (default: they are kept under --dir if the run fails or profiles)")
-	flags.IntVar(&run.plan.ShardCount, "shards", 0, "wallet processes (default: one per 25,000 wallets, at most one per 4 cores)")
+	flags.IntVar(&run.plan.ShardCount, "shards", 0, "wallet processes (default: enough for the workload, at most one per 4 cores)")
 	flags.IntVar(&run.serverThreadCount, "server-threads", min(defaultThreadCount, runtime.NumCPU()), "GOMAXPROCS of each server process")
 	flags.IntVar(&run.shardThreadCount, "shard-threads", min(defaultThreadCount, runtime.NumCPU()), "GOMAXPROCS of each wallet process")
 	registerRecordDirectory(command, &run.recordDirectory)
@@ -63,7 +62,7 @@ func (r *localRun) execute(command *cobra.Command) (err error) {
 		return err
 	}
 	r.plan.ServerHosts = []string{loopbackHost}
-	r.plan.ShardCount = cmp.Or(r.plan.ShardCount, max(min(r.plan.Workload.Wallets/walletsPerShard, runtime.NumCPU()/defaultThreadCount), 1))
+	r.plan.ShardCount = cmp.Or(r.plan.ShardCount, r.plan.Workload.ChooseShardCount(runtime.NumCPU()/defaultThreadCount))
 	if r.plan.BasePort, err = localfleet.ReservePorts(); err != nil {
 		return err
 	}

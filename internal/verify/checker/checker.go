@@ -124,7 +124,7 @@ type Checker struct {
 func New(config Config) *Checker {
 	c := &Checker{config: config, findings: Findings{}}
 	c.coins = make([]coinState, config.Coins.GetFirstCoinIndex(config.WalletCount))
-	c.faultFractures = make([]atomic.Uint64, (len(c.coins)+63)/64)
+	c.fracturedBits = make([]atomic.Uint64, (len(c.coins)+63)/64)
 	c.presence = make([]presence, config.WalletCount)
 	for wallet := range config.WalletCount {
 		for index, end := config.Coins.GetFirstCoinIndex(wallet), config.Coins.GetFirstCoinIndex(wallet+1); index < end; index++ {

@@ -70,12 +70,14 @@ type tracker struct {
 	presence  []presence
 	snapshots atomic.Pointer[[]*Snapshot]
 	lossCount atomic.Uint32
-	// faultFractures has a bit for each coin that is fractured by a fault.
-	// lastHealedAt is the time.Duration at which such a coin last healed.
-	faultFractures []atomic.Uint64
-	lastHealedAt   atomic.Int64
+	// fracturedBits has a bit for each fractured coin. Probe continues at the word probeCursor.
+	fracturedBits []atomic.Uint64
+	probeCursor   int
 
-	otherFractureCount, lateFixCount atomic.Int64
+	lateFixCount atomic.Int64
+
+	otherMutex     sync.Mutex
+	otherDurations []time.Duration
 
 	deliveriesMutex sync.Mutex
 	deliveries      []delivery
@@ -92,11 +94,9 @@ func (c *Checker) openFracture(index int, state *coinState, isByFault, isPresume
 	if !state.isFractured {
 		state.isFractured, state.isByFault, state.isPresumed, state.isFixSent, state.wokenAt = true, false, isPresumed, false, 0
 		c.presence[state.owner].fracturedCount.Add(1)
+		c.fracturedBits[index/64].Or(1 << (index % 64))
 	}
-	if isByFault {
-		state.isByFault = true
-		c.faultFractures[index/64].Or(1 << (index % 64))
-	}
+	state.isByFault = state.isByFault || isByFault
 }
 
 // closeFracture ends the fracture, if any. cause is 0 if the coin was not fractured after all.
@@ -105,15 +105,16 @@ func (c *Checker) closeFracture(index int, state *coinState, cause Cause) {
 		return
 	}
 	state.isFractured = false
-	c.faultFractures[index/64].And(^(1 << (index % 64)))
+	c.fracturedBits[index/64].And(^(1 << (index % 64)))
 	c.presence[state.owner].fracturedCount.Add(-1)
 	switch {
 	case cause == 0:
 	case state.isByFault:
 		state.healing = Healing{c.config.Now(), c.getWokenAt(state, state.owner), cause}
-		c.lastHealedAt.Store(int64(state.healing.At))
 	default:
-		c.otherFractureCount.Add(1)
+		c.otherMutex.Lock()
+		defer c.otherMutex.Unlock()
+		c.otherDurations = append(c.otherDurations, c.config.Now()-max(state.missingSince, c.getWokenAt(state, state.owner)))
 	}
 }
 
@@ -222,8 +223,9 @@ func (c *Checker) CountFractured() (online, offline, deliveryCount int) {
 type Fractures struct {
 	// Healings has one element for each coin that a fault fractured.
 	Healings []Healing
-	// OtherCount counts the fractures that no fault explains: lost or slow messages caused them.
-	OtherCount int
+	// OtherDurations has, for each fracture that no fault explains, the time from the
+	// last save, or the owner's waking, to its end. Lost or slow messages cause them.
+	OtherDurations []time.Duration
 	// LateFixCount counts the fixes that were sent with unexpired tickets and
 	// acknowledged after those expired. The record cannot show when they were applied.
 	LateFixCount int
@@ -231,7 +233,10 @@ type Fractures struct {
 
 // TakeFractures returns the fractures since its last call, and forgets when wallets were woken.
 func (c *Checker) TakeFractures() Fractures {
-	fractures := Fractures{OtherCount: int(c.otherFractureCount.Swap(0)), LateFixCount: int(c.lateFixCount.Swap(0))}
+	c.otherMutex.Lock()
+	fractures := Fractures{OtherDurations: c.otherDurations, LateFixCount: int(c.lateFixCount.Swap(0))}
+	c.otherDurations = nil
+	c.otherMutex.Unlock()
 	for index := range c.coins {
 		c.updateCoin(index, func(state *coinState) {
 			if state.isFractured && state.isByFault {

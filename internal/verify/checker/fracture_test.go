@@ -73,8 +73,8 @@ func TestMissedTransferIsByAFaultOnlyDuringAnOutage(t *testing.T) {
 		f.audit(func(coin.ServerIndex, *wire.Request, *wire.Reply) {})
 		if hasOutage {
 			f.expectCauses(checker.HealedUnobserved)
-		} else if fractures := f.expectCauses(); fractures.OtherCount != 1 {
-			t.Errorf("OtherCount is %d, expected 1", fractures.OtherCount)
+		} else if fractures := f.expectCauses(); len(fractures.OtherDurations) != 1 || fractures.OtherDurations[0].Round(time.Second) != 2*time.Second {
+			t.Errorf("OtherDurations is %v, expected 2 s", fractures.OtherDurations)
 		}
 	}
 }

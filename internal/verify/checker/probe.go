@@ -6,27 +6,18 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
 )
 
-// probeDelay is how long no coin must have healed before Probe asks the servers.
-const probeDelay = 500 * time.Millisecond
-
-// Probe asks the servers about the last coins of online wallets that a fault
-// fractured, since a coin can pass without a reply to its wallet that shows it:
-// an acknowledgement is lost, and a peer's lookup then ends the wallet's repair.
-// A reply counts like one to a wallet, at the time at which it arrives.
-//
-// Probe does nothing while coins are healing or more than maxCoinCount are
-// left, so that it adds no load to a storm.
+// Probe asks the servers about up to maxCoinCount fractured coins of online
+// wallets, since a coin can pass without a reply that shows it: the
+// acknowledgement of its vote or fix was lost. A reply counts like one to a
+// wallet, at the time at which it arrives. Successive calls, which must not be
+// concurrent, go through all fractured coins.
 func (c *Checker) Probe(ctx context.Context, ask Ask, maxCoinCount int) {
-	if c.config.Now() < time.Duration(c.lastHealedAt.Load())+probeDelay {
-		return
-	}
-	coins := c.listFaultFractures(min(maxCoinCount, wire.MaxRequestCoins))
+	coins := c.listNextFractures(min(maxCoinCount, wire.MaxRequestCoins))
 	var group sync.WaitGroup
 	for server := range coin.ServerIndex(serverCount) {
 		// Generation 0 is not ahead of any server, which therefore only reads its state.
@@ -60,19 +51,21 @@ type fracturedCoin struct {
 	missing ServerSet
 }
 
-// listFaultFractures returns, ascending, the coins of online wallets that a fault
-// fractured, or nil if there are more than maxCount.
-func (c *Checker) listFaultFractures(maxCount int) (coins []fracturedCoin) {
-	for wordIndex := range c.faultFractures {
-		for word := c.faultFractures[wordIndex].Load(); word != 0; word &= word - 1 {
-			index := wordIndex*64 + bits.TrailingZeros64(word)
+// listNextFractures returns, ascending, up to maxCount fractured coins of online
+// wallets from probeCursor on, and advances probeCursor.
+func (c *Checker) listNextFractures(maxCount int) (coins []fracturedCoin) {
+	for range c.fracturedBits {
+		word := c.fracturedBits[c.probeCursor].Load()
+		if len(coins) > 0 && len(coins)+bits.OnesCount64(word) > maxCount {
+			break
+		}
+		for ; word != 0 && len(coins) < maxCount; word &= word - 1 {
+			index := c.probeCursor*64 + bits.TrailingZeros64(word)
 			if state := c.getCoin(index); !c.presence[state.owner].isOffline.Load() {
 				coins = append(coins, fracturedCoin{c.config.Coins.GetCoinID(index), state.missing})
 			}
-			if len(coins) > maxCount {
-				return nil
-			}
 		}
+		c.probeCursor = (c.probeCursor + 1) % len(c.fracturedBits)
 	}
 	slices.SortFunc(coins, func(a, b fracturedCoin) int { return cmp.Compare(a.id, b.id) })
 	return coins

@@ -64,7 +64,21 @@ type ShardResult struct {
 	Payments  []Payment
 	// NoticeTimes holds, per online wallet, when it learnt of the last recovery after a loss of data.
 	NoticeTimes []time.Duration
-	// FracturedOnline and FracturedOffline count fractured coins every SampleInterval.
-	FracturedOnline, FracturedOffline []int
-	Counts                            Counts
+	// FinalWakeAt is when the final checks woke the offline wallets, or 0.
+	FinalWakeAt time.Duration
+	// Samples has one element per SampleInterval.
+	Samples []Sample
+	Counts  Counts
+}
+
+// Sample is the state of a wallet shard at one time.
+type Sample struct {
+	// FracturedOnline and FracturedOffline count the fractured coins of online and of offline wallets.
+	FracturedOnline, FracturedOffline int
+	// RepairRequests counts the requests since the start of the load, other than votes, polls and checks of sent coins.
+	RepairRequests int64
+	// CPUShare is the share of its threads' time that the shard used since the previous Sample.
+	CPUShare float64
+	// Lag is the longest that a message or a timer was overdue since the previous Sample.
+	Lag time.Duration
 }

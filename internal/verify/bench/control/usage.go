@@ -18,14 +18,19 @@ type Usage struct {
 
 // GetUsage returns the usage of the calling process.
 func GetUsage() Usage {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	// Rusage.Maxrss would include the parent's memory at the time of the fork.
 	status, _ := os.ReadFile("/proc/self/status")
 	_, peak, _ := strings.Cut(string(status), "VmHWM:")
 	var peakKibibytes int64
 	_, _ = fmt.Sscan(peak, &peakKibibytes)
-	return Usage{time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), peakKibibytes << 10}
+	return Usage{GetCPUTime(), peakKibibytes << 10}
+}
+
+// GetCPUTime returns the user and system time of the calling process.
+func GetCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // StartProfile writes a CPU profile of the calling process to path until stop is called.

@@ -22,6 +22,7 @@ type Line[T any] struct {
 	buckets map[int64][]T
 	// firstTick is the lowest key of buckets, or math.MaxInt64.
 	firstTick int64
+	maxLag    time.Duration
 }
 
 // NewLine returns a Line that calls deliver, from one goroutine, until ctx ends.
@@ -62,13 +63,30 @@ func (l *Line[T]) setFirstTick(tick int64) {
 	l.timer.Reset(time.Duration(tick)*l.resolution - time.Since(l.origin))
 }
 
+// getLag returns how long the earliest items are overdue.
+func (l *Line[T]) getLag() time.Duration {
+	if len(l.buckets) == 0 {
+		return 0
+	}
+	return time.Since(l.origin) - time.Duration(l.firstTick)*l.resolution
+}
+
+// TakeMaxLag returns the longest that an item was overdue since its last call.
+func (l *Line[T]) TakeMaxLag() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	lag := max(l.maxLag, l.getLag())
+	l.maxLag = 0
+	return lag
+}
+
 // takeFirstBucket returns the earliest items if they are due.
 func (l *Line[T]) takeFirstBucket() (items []T) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	tick := l.firstTick
 	if tick <= int64(time.Since(l.origin)/l.resolution) {
-		items = l.buckets[tick]
+		items, l.maxLag = l.buckets[tick], max(l.maxLag, l.getLag())
 		delete(l.buckets, tick)
 	}
 	if l.firstTick = math.MaxInt64; len(l.buckets) > 0 {

@@ -35,6 +35,9 @@ func (t *Timers) AfterFunc(delay time.Duration, callback func()) *Timer {
 	return timer
 }
 
+// TakeMaxLag returns the longest that a callback was overdue since its last call.
+func (t *Timers) TakeMaxLag() time.Duration { return t.line.TakeMaxLag() }
+
 // Stop cancels the call, and reports whether it was still pending.
 func (t *Timer) Stop() bool { return t.takeCallback() != nil }
 

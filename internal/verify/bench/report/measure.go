@@ -19,11 +19,14 @@ const (
 
 // timeline is the events of all roles. Times count from the start of the load.
 type timeline struct {
-	starts      map[int][]control.ProcessStart
-	payments    []control.Payment
-	healings    []checker.Healing
-	noticeTimes []time.Duration
-	quietPolls  int64
+	starts         map[int][]control.ProcessStart
+	payments       []control.Payment
+	healings       []checker.Healing
+	noticeTimes    []time.Duration
+	quietPolls     int64
+	otherFractures []time.Duration
+	// settledAt is when the last fractured coin healed that did not wait for the final checks to wake its owner.
+	settledAt time.Duration
 	// healedAt is when the last fractured coin of an online wallet healed.
 	healedAt time.Duration
 }
@@ -33,6 +36,15 @@ func (t *timeline) addShard(shard *control.ShardResult) {
 	t.healings = append(t.healings, shard.Fractures.Healings...)
 	t.noticeTimes = append(t.noticeTimes, shard.NoticeTimes...)
 	t.quietPolls += shard.Counts.QuietPolls
+	t.otherFractures = append(t.otherFractures, shard.Fractures.OtherDurations...)
+	for _, healing := range shard.Fractures.Healings {
+		if healing.Cause == checker.NotHealed {
+			healing.At = never
+		}
+		if shard.FinalWakeAt == 0 || healing.WokenAt < shard.FinalWakeAt {
+			t.settledAt = max(t.settledAt, healing.At)
+		}
+	}
 }
 
 // getQuantile sorts durations and returns the nearest-rank quantile in unit, or nil if there are none.
@@ -41,7 +53,10 @@ func getQuantile(durations []time.Duration, quantile float64, unit time.Duration
 		return nil
 	}
 	slices.Sort(durations)
-	value := durations[max(int(math.Ceil(quantile*float64(len(durations))))-1, 0)]
+	return toFigure(durations[max(int(math.Ceil(quantile*float64(len(durations))))-1, 0)], unit)
+}
+
+func toFigure(value, unit time.Duration) *float64 {
 	if value == never {
 		return new(math.MaxFloat64)
 	}
@@ -80,7 +95,8 @@ func subtract(end, start time.Duration) time.Duration {
 func (r *Report) measureHealing(t *timeline) {
 	restore, hasRestore := t.findLastRestore()
 	var online, woken []time.Duration
-	r.FracturedCoins = len(t.healings)
+	r.FracturedCoins, r.OtherFractures = len(t.healings), len(t.otherFractures)
+	r.OtherFractureSeconds, r.OtherFractureP99Seconds = getQuantile(t.otherFractures, 1, time.Second), getQuantile(t.otherFractures, 0.99, time.Second)
 	for _, healing := range t.healings {
 		switch healing.Cause {
 		case checker.HealedByFix:
@@ -107,7 +123,7 @@ func (r *Report) measureHealing(t *timeline) {
 		online = []time.Duration{0}
 	}
 	r.HealSeconds, r.HealP99Seconds = getQuantile(online, 1, time.Second), getQuantile(online, 0.99, time.Second)
-	r.ServingSeconds = getQuantile([]time.Duration{subtract(restore.ServingAt, restore.At)}, 1, time.Second)
+	r.ServingSeconds = toFigure(subtract(restore.ServingAt, restore.At), time.Second)
 	for index := range t.noticeTimes {
 		t.noticeTimes[index] -= restore.At
 	}
@@ -116,7 +132,7 @@ func (r *Report) measureHealing(t *timeline) {
 
 func (r *Report) measurePayments(t *timeline) {
 	duration := r.Workload.Duration.Duration()
-	r.Series = make([]Second, max(int(math.Ceil(duration.Seconds())), int(time.Duration(len(r.fracturedOnline))*control.SampleInterval/time.Second)))
+	r.Series = make([]Second, max(int(math.Ceil(duration.Seconds())), int(time.Duration(len(r.samples))*control.SampleInterval/time.Second)))
 	transferCount := 0
 	for _, payment := range t.payments {
 		// Each coin of a contested payment changes owner once, whoever wins it.
@@ -140,8 +156,8 @@ func (r *Report) measurePayments(t *timeline) {
 		second, at := &r.Series[index], time.Duration(index)*time.Second
 		latencies := t.getLatencies(at, at+time.Second)
 		second.At, second.P50, second.P99 = index, getQuantile(latencies, 0.5, time.Millisecond), getQuantile(latencies, 0.99, time.Millisecond)
-		if sample := int(at / control.SampleInterval); sample < len(r.fracturedOnline) {
-			second.FracturedOnline, second.FracturedOffline = r.fracturedOnline[sample], r.fracturedOffline[sample]
+		if sample := int(at / control.SampleInterval); sample < len(r.samples) {
+			second.FracturedOnline, second.FracturedOffline = r.samples[sample].FracturedOnline, r.samples[sample].FracturedOffline
 		}
 	}
 	quietEnd := duration
@@ -153,12 +169,19 @@ func (r *Report) measurePayments(t *timeline) {
 	if quietEnd > 0 {
 		r.DiscoveryRate = new(float64(t.quietPolls) / quietEnd.Seconds() / coin.MaxServers)
 	}
-	for from := quietEnd; from == quietEnd || from+stormWindow-time.Second < duration; from += time.Second {
-		if p99 := getQuantile(t.getLatencies(from, from+stormWindow), 0.99, time.Millisecond); p99 != nil && (r.StormP99 == nil || *p99 > *r.StormP99) {
-			r.StormP99 = p99
+	r.StormP99 = t.findWorstP99(quietEnd, duration)
+	r.RestoredServerShare, r.RestoredServerShareInRepair = t.measureShare(never, r.Workload.Faults), t.measureShare(t.healedAt, r.Workload.Faults)
+}
+
+// findWorstP99 returns the highest p99, in milliseconds, of the windows that start at
+// start and then every second while they fit before end. It is nil if they have no payment.
+func (t *timeline) findWorstP99(start, end time.Duration) (worst *float64) {
+	for from := start; from == start || from+stormWindow-time.Second < end; from += time.Second {
+		if p99 := getQuantile(t.getLatencies(from, from+stormWindow), 0.99, time.Millisecond); p99 != nil && (worst == nil || *p99 > *worst) {
+			worst = p99
 		}
 	}
-	r.RestoredServerShare, r.RestoredServerShareInRepair = t.measureShare(never, r.Workload.Faults), t.measureShare(t.healedAt, r.Workload.Faults)
+	return worst
 }
 
 // getLatencies returns the latencies of the payments that arrived in [from, to).

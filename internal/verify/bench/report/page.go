@@ -78,7 +78,11 @@ func (r *Report) newChart(title string) chart {
 
 func (r *Report) buildFractureChart() chart {
 	c := r.newChart("Fractured coins")
-	highest := float64(slices.Max(slices.Concat(r.fracturedOnline, r.fracturedOffline, []int{1})))
+	var online, offline []int
+	for _, sample := range r.samples {
+		online, offline = append(online, sample.FracturedOnline), append(offline, sample.FracturedOffline)
+	}
+	highest := float64(slices.Max(slices.Concat(online, offline, []int{1})))
 	step := getTickStep(highest)
 	limit := math.Ceil(highest/step) * step
 	for count := 0.0; count <= limit; count += step {
@@ -91,9 +95,9 @@ func (r *Report) buildFractureChart() chart {
 		}
 		c.Lines = append(c.Lines, line{label, color, points.String()})
 	}
-	addLine("online wallets", "#0b62a4", r.fracturedOnline)
+	addLine("online wallets", "#0b62a4", online)
 	if r.Workload.OfflineWalletFraction > 0 {
-		addLine("offline wallets", "#888888", r.fracturedOffline)
+		addLine("offline wallets", "#888888", offline)
 	}
 	return c
 }

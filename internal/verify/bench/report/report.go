@@ -31,18 +31,23 @@ type Report struct {
 	CoinsUnhealed int              `json:"coins_unhealed"`
 	Findings      checker.Findings `json:"findings"`
 
-	FracturedCoins      int      `json:"fractured_coins"`
-	HealSeconds         *float64 `json:"heal_seconds"`
-	HealP99Seconds      *float64 `json:"heal_p99_seconds"`
-	HealedByFix         int      `json:"healed_by_fix"`
-	HealedByTransfer    int      `json:"healed_by_transfer"`
-	HealedUnobserved    int      `json:"healed_unobserved"`
-	OtherFractures      int      `json:"other_fractures"`
-	WokenHealSeconds    *float64 `json:"woken_heal_seconds"`
-	WokenHealP99Seconds *float64 `json:"woken_heal_p99_seconds"`
-	ServingSeconds      *float64 `json:"serving_seconds"`
-	NoticeP50Seconds    *float64 `json:"notice_p50_seconds"`
-	NoticeP99Seconds    *float64 `json:"notice_p99_seconds"`
+	FracturedCoins          int      `json:"fractured_coins"`
+	HealSeconds             *float64 `json:"heal_seconds"`
+	HealP99Seconds          *float64 `json:"heal_p99_seconds"`
+	SettleSeconds           *float64 `json:"settle_seconds"`
+	SettleTargetSeconds     *float64 `json:"settle_target_seconds"`
+	IsSettleTargetMet       *bool    `json:"settle_target_met"`
+	HealedByFix             int      `json:"healed_by_fix"`
+	HealedByTransfer        int      `json:"healed_by_transfer"`
+	HealedUnobserved        int      `json:"healed_unobserved"`
+	OtherFractures          int      `json:"other_fractures"`
+	OtherFractureSeconds    *float64 `json:"other_fracture_seconds"`
+	OtherFractureP99Seconds *float64 `json:"other_fracture_p99_seconds"`
+	WokenHealSeconds        *float64 `json:"woken_heal_seconds"`
+	WokenHealP99Seconds     *float64 `json:"woken_heal_p99_seconds"`
+	ServingSeconds          *float64 `json:"serving_seconds"`
+	NoticeP50Seconds        *float64 `json:"notice_p50_seconds"`
+	NoticeP99Seconds        *float64 `json:"notice_p99_seconds"`
 
 	TransfersPerSecond          float64  `json:"transfers_per_s"`
 	FailedTransfers             int      `json:"failed_transfers"`
@@ -53,9 +58,12 @@ type Report struct {
 	QuietP50                    *float64 `json:"quiet_p50_ms"`
 	QuietP99                    *float64 `json:"quiet_p99_ms"`
 	StormP99                    *float64 `json:"storm_p99_ms"`
+	SettleP99                   *float64 `json:"settle_p99_ms"`
+	StalledPaymentSeconds       *float64 `json:"stalled_payment_seconds"`
 	RestoredServerShare         *float64 `json:"restored_server_share"`
 	RestoredServerShareInRepair *float64 `json:"restored_server_share_during_heal"`
 
+	RepairRequests          *int64   `json:"repair_requests"`
 	TicketsIssued           int64    `json:"tickets_issued"`
 	TicketsExpired          int64    `json:"tickets_expired"`
 	TicketsExpiredAtServers int64    `json:"tickets_expired_at_servers"`
@@ -72,6 +80,11 @@ type Report struct {
 	StreamReplies      int64   `json:"stream_replies"`
 	Requests           int64   `json:"requests"`
 
+	WalletsWereLimit       bool    `json:"wallets_were_limit"`
+	WalletSaturatedSeconds float64 `json:"wallet_saturated_seconds"`
+	WalletPeakCPUShare     float64 `json:"wallet_peak_cpu_share"`
+	WalletPeakLag          float64 `json:"wallet_peak_lag_ms"`
+
 	WalletTransport   string             `json:"wallet_transport"`
 	DisableRelay      bool               `json:"disable_relay"`
 	DisablePollSpread bool               `json:"disable_poll_spread"`
@@ -84,8 +97,8 @@ type Report struct {
 	Servers []Server `json:"servers"`
 	Series  []Second `json:"series"`
 
-	// fracturedOnline and fracturedOffline have one element per control.SampleInterval.
-	fracturedOnline, fracturedOffline []int
+	// samples holds the shards' sums of counts, and their maxima of CPUShare and Lag.
+	samples []control.Sample
 }
 
 // Server holds the figures of one supervised server.
@@ -149,6 +162,8 @@ func Build(plan *control.Plan, repetition int, results []*control.Result) *Repor
 	r.Passed = len(r.Findings) == 0
 	r.measureHealing(&merged)
 	r.measurePayments(&merged)
+	r.measureSettling(&merged)
+	r.measureSaturation()
 	return r
 }
 
@@ -174,7 +189,6 @@ func (r *Report) addShard(result *control.Result) {
 	r.Findings.Merge(result.Shard.Findings)
 	r.WalletCPUSeconds += result.CPUTime.Seconds()
 	r.WalletPeakRSSBytes = max(r.WalletPeakRSSBytes, result.PeakRSSBytes)
-	r.OtherFractures += result.Shard.Fractures.OtherCount
 	r.LateFixReplies += result.Shard.Fractures.LateFixCount
 	r.SkippedPayments += counts.SkippedPayments
 	r.LateRivals += counts.LateRivals
@@ -184,16 +198,26 @@ func (r *Report) addShard(result *control.Result) {
 	r.Datagrams += counts.Datagrams
 	r.StreamReplies += counts.StreamMessages
 	r.Requests += counts.Requests
-	r.fracturedOnline = addSeries(r.fracturedOnline, result.Shard.FracturedOnline)
-	r.fracturedOffline = addSeries(r.fracturedOffline, result.Shard.FracturedOffline)
+	r.addSamples(result.Shard.Samples)
 }
 
-func addSeries(total, term []int) []int {
-	total = append(total, make([]int, max(len(term)-len(total), 0))...)
-	for index, value := range term {
-		total[index] += value
+// addSamples merges the samples of one shard, whose count of requests stays at its last value.
+func (r *Report) addSamples(samples []control.Sample) {
+	extend := func(series []control.Sample, length int) []control.Sample {
+		var last control.Sample
+		if len(series) > 0 {
+			last.RepairRequests = series[len(series)-1].RepairRequests
+		}
+		return slices.Concat(series, slices.Repeat([]control.Sample{last}, max(length-len(series), 0)))
 	}
-	return total
+	r.samples = extend(r.samples, len(samples))
+	for index, sample := range extend(samples, len(r.samples)) {
+		total := &r.samples[index]
+		total.FracturedOnline += sample.FracturedOnline
+		total.FracturedOffline += sample.FracturedOffline
+		total.RepairRequests += sample.RepairRequests
+		total.CPUShare, total.Lag = max(total.CPUShare, sample.CPUShare), max(total.Lag, sample.Lag)
+	}
 }
 
 // describeHardware counts the machines by their roles and hardware.

@@ -3,6 +3,7 @@ package report
 import (
 	"math"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,6 +31,9 @@ func buildExample(change func(*control.ShardResult)) *Report {
 		shard.Fractures.Healings = append(shard.Fractures.Healings, checker.Healing{At: 13*time.Second + time.Duration(index/99)*time.Second, Cause: checker.HealedByFix})
 	}
 	shard.Fractures.Healings = append(shard.Fractures.Healings, checker.Healing{At: 27 * time.Second, WokenAt: 25 * time.Second, Cause: checker.HealedByTransfer})
+	for index := range 300 {
+		shard.Samples = append(shard.Samples, control.Sample{RepairRequests: int64(10 * index)})
+	}
 	change(shard)
 	server := &control.ServerResult{Starts: []control.ProcessStart{{At: 10 * time.Second, ServingAt: 12 * time.Second, IsAfterDataLoss: true}}}
 	return Build(plan, 1, []*control.Result{{Role: control.Role{Kind: control.KindServer, Index: 7}, Server: server}, {Shard: shard}})
@@ -58,10 +62,45 @@ func TestFailuresAreInfinitelySlow(t *testing.T) {
 		shard.Fractures.Healings[0].Cause = checker.NotHealed
 		shard.Findings = checker.Findings{checker.RuleCoinUnhealed: {Count: 1, Examples: []string{"example"}}}
 	})
-	if r.Passed || r.CoinsUnhealed != 1 || r.FailedTransfers != 2 || *r.StormP99 != math.MaxFloat64 || *r.HealSeconds != math.MaxFloat64 {
+	if r.Passed || r.CoinsUnhealed != 1 || r.FailedTransfers != 2 || *r.StormP99 != math.MaxFloat64 || *r.HealSeconds != math.MaxFloat64 || *r.SettleSeconds != math.MaxFloat64 {
 		t.Errorf("report hides a failure:\n%s", r.Summarize())
 	}
 	if err := r.Save(filepath.Join(t.TempDir(), "report.json")); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestSettlingFigures(t *testing.T) {
+	r := buildExample(func(shard *control.ShardResult) {
+		shard.FinalWakeAt = 25 * time.Second
+		shard.Payments[99].SavedAt = 11500 * time.Millisecond
+		for index := 100; index < 120; index++ { // These arrive within 2 s of the restore.
+			shard.Payments[index].SavedAt += 3 * time.Second
+		}
+	})
+	for name, values := range map[string][2]float64{
+		"settle_seconds": {*r.SettleSeconds, 4}, "settle_target_seconds": {*r.SettleTargetSeconds, 4}, "settle_p99_ms": {*r.SettleP99, 50},
+		"stalled_payment_seconds": {*r.StalledPaymentSeconds, 1.5}, "repair_requests": {float64(*r.RepairRequests), 410},
+	} {
+		if values[0] != values[1] {
+			t.Errorf("%s is %v, expected %v", name, values[0], values[1])
+		}
+	}
+	if !*r.IsSettleTargetMet || r.WalletsWereLimit {
+		t.Errorf("expected a met target and no saturation:\n%s", r.Summarize())
+	}
+	if r = buildExample(func(*control.ShardResult) {}); *r.SettleSeconds != 17 || *r.IsSettleTargetMet {
+		t.Errorf("expected the coin of a wallet that woke during the load to settle after 17 s:\n%s", r.Summarize())
+	}
+}
+
+func TestSaturatedShardIsFlagged(t *testing.T) {
+	for _, sample := range []control.Sample{{CPUShare: 0.95}, {Lag: 60 * time.Millisecond}} {
+		r := buildExample(func(shard *control.ShardResult) {
+			copy(shard.Samples[100:], slices.Repeat([]control.Sample{sample}, 5))
+		})
+		if !r.WalletsWereLimit || r.WalletSaturatedSeconds != 0.5 {
+			t.Errorf("five samples of %+v are not flagged:\n%s", sample, r.Summarize())
+		}
 	}
 }

@@ -19,6 +19,24 @@ func formatFigure(value *float64, digitCount int) string {
 	return strconv.FormatFloat(*value, 'f', digitCount, 64)
 }
 
+func (r *Report) describeSettling() string {
+	text := "no fault to settle"
+	if r.SettleSeconds != nil {
+		text = fmt.Sprintf("settled in %s s", formatFigure(r.SettleSeconds, 2))
+		if r.IsSettleTargetMet != nil {
+			text += fmt.Sprintf(" (target %s s %s)", formatFigure(r.SettleTargetSeconds, 1), map[bool]string{true: "met", false: "MISSED"}[*r.IsSettleTargetMet])
+		}
+		text += fmt.Sprintf(", payments stalled %s s, then p99 %s ms", formatFigure(r.StalledPaymentSeconds, 2), formatFigure(r.SettleP99, 1))
+	}
+	if r.RepairRequests != nil {
+		text += fmt.Sprintf(", %d repair requests", *r.RepairRequests)
+	}
+	if r.WalletsWereLimit {
+		text += "; THE WALLET PROCESSES WERE THE LIMIT"
+	}
+	return text
+}
+
 // Summarize returns the main figures of r as one screen of text.
 func (r *Report) Summarize() string {
 	var text strings.Builder
@@ -26,8 +44,9 @@ func (r *Report) Summarize() string {
 		fmt.Fprintf(&text, "%-10s %s\n", label, fmt.Sprintf(format, arguments...))
 	}
 	verdict := map[bool]string{true: "PASSED", false: "FAILED"}[r.Passed]
-	addLine(verdict, "%s, run %d, %s wallets: %d violations, %d coins lost, %d unhealed", r.Name, r.Repetition, r.WalletTransport, r.Violations, r.CoinsLost, r.CoinsUnhealed)
-	addLine("fractured", "%d coins; healed by fix %d, by transfer %d, unobserved %d; other fractures %d", r.FracturedCoins, r.HealedByFix, r.HealedByTransfer, r.HealedUnobserved, r.OtherFractures)
+	addLine(verdict, "%s, run %d, %s wallets: %d violations, %d coins lost, %d unhealed; %s", r.Name, r.Repetition, r.WalletTransport, r.Violations, r.CoinsLost, r.CoinsUnhealed, r.describeSettling())
+	addLine("fractured", "%d coins; healed by fix %d, by transfer %d, unobserved %d; %d other fractures, healed in at most %s s",
+		r.FracturedCoins, r.HealedByFix, r.HealedByTransfer, r.HealedUnobserved, r.OtherFractures, formatFigure(r.OtherFractureSeconds, 2))
 	addLine("heal", "all %s s, 99%% %s s; woken wallets all %s s, 99%% %s s",
 		formatFigure(r.HealSeconds, 2), formatFigure(r.HealP99Seconds, 2), formatFigure(r.WokenHealSeconds, 2), formatFigure(r.WokenHealP99Seconds, 2))
 	addLine("recovery", "serving after %s s; wallets knew after %s s (median), %s s (p99)",
@@ -39,6 +58,7 @@ func (r *Report) Summarize() string {
 	addLine("repair", "%d slots, %d tickets issued, %d expired; discovery %s requests/s per server", r.SlotsGranted, r.TicketsIssued, r.TicketsExpired, formatFigure(r.DiscoveryRate, 0))
 	addLine("cost", "CPU %.0f s servers, %.0f s wallets; %d requests, %d datagrams, %d stream replies", r.ServerCPUSeconds, r.WalletCPUSeconds, r.Requests, r.Datagrams, r.StreamReplies)
 	addLine("size", "server memory %d MB, disk %d MB; shard memory %d MB", r.ServerPeakRSSBytes/1e6, r.ServerDiskBytes/1e6, r.WalletPeakRSSBytes/1e6)
+	addLine("wallets", "%d shards, saturated for %.1f s; peak CPU share %.2f, peak lag %.0f ms", r.Shards, r.WalletSaturatedSeconds, r.WalletPeakCPUShare, r.WalletPeakLag)
 	addLine("hardware", "%s", r.Hardware)
 	for _, rule := range slices.Sorted(maps.Keys(r.Findings)) {
 		addLine("violation", "%d x %s, such as: %s", r.Findings[rule].Count, rule, r.Findings[rule].Examples[0])

@@ -26,10 +26,10 @@ const (
 	servingTimeout    = 10 * time.Minute
 	servingRetryDelay = 200 * time.Millisecond
 
-	probeInterval = 250 * time.Millisecond
-	// maxProbedCoins bounds the coins that all shards together probe at once.
-	maxProbedCoins         = 4096
-	minProbedCoinsPerShard = 8
+	// All shards together send a server at most 1,000 probes and probedCoinsPerSecond coins a second.
+	probeIntervalPerShard  = time.Millisecond
+	probedCoinsPerSecond   = 40000
+	minProbedCoinsPerShard = 64
 )
 
 // auditor asks servers over TCP connections of its own, outside the workload's network conditions.
@@ -76,16 +76,23 @@ func (a *auditor) ask(ctx context.Context, server coin.ServerIndex, request *wir
 
 // askOnce is a checker.Ask that neither retries nor writes to the record.
 func (a *auditor) askOnce(ctx context.Context, server coin.ServerIndex, request *wire.Request) *wire.Reply {
-	if reply, err := a.exchange(ctx, server, request, true, time.Second); err == nil && reply.Status == wire.StatusOK {
-		return reply
+	reply, err := a.exchange(ctx, server, request, true, time.Second)
+	if errors.Is(err, channel.ErrUnknownKey) {
+		reply, err = a.exchange(ctx, server, request, false, time.Second)
 	}
-	return nil
+	if err != nil || reply.Status != wire.StatusOK {
+		return nil
+	}
+	return reply
 }
 
 // probeFractures runs checker.Checker.Probe until ctx ends.
 func (a *auditor) probeFractures(ctx context.Context) {
-	for control.SleepUntil(ctx, time.Now().Add(probeInterval)) == nil {
-		a.shard.checker.Probe(ctx, a.askOnce, max(maxProbedCoins/a.shard.plan.ShardCount, minProbedCoinsPerShard))
+	shardCount := a.shard.plan.ShardCount
+	interval := max(control.SampleInterval, time.Duration(shardCount)*probeIntervalPerShard)
+	coinCount := max(int(probedCoinsPerSecond*interval.Seconds())/shardCount, minProbedCoinsPerShard)
+	for control.SleepUntil(ctx, time.Now().Add(interval)) == nil {
+		a.shard.checker.Probe(ctx, a.askOnce, coinCount)
 	}
 }
 

@@ -19,6 +19,7 @@ func (s *shard) waitUntilHealed(ctx context.Context) error {
 	if err := s.waitForRepairs(ctx, "after the load"); err != nil || s.workload.OfflineWalletFraction == 0 {
 		return err
 	}
+	s.measurement.Load().finalWakeAt = s.getTime()
 	s.forEachWallet(func(_ int, w *wallet) { w.update(func() { w.isOffline, w.wakeCount = false, 0 }) })
 	return s.waitForRepairs(ctx, "after waking the offline wallets")
 }

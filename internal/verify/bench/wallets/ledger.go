@@ -110,6 +110,16 @@ func (l *ledger) credit(w *wallet, versions []coin.Version) {
 	}
 }
 
+// ownsAny reports whether w may spend one of versions.
+func (l *ledger) ownsAny(w *wallet, versions []coin.Version) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(versions, func(version coin.Version) bool {
+		held := l.coins[l.shard.members.GetCoinIndex(version.Coin)]
+		return held.owner == w.index && held.generation == version.Generation
+	})
+}
+
 // drawPayment returns a payment and takes its coins from the payer, or nil if no wallets can make one.
 func (l *ledger) drawPayment() *payment {
 	l.mutex.Lock()

@@ -41,6 +41,7 @@ func (s *shard) openWallets(ctx context.Context) (err error) {
 		w.initialize(s, index, uint32(index))
 		w.update(func() { w.openClient(w.getEntries(nil)) })
 	})
+	go s.auditor.probeFractures(s.ctx)
 	if s.plan.IsGateway {
 		gateway := s.newExtraWallet(0)
 		gateway.isGateway = true

@@ -2,6 +2,7 @@ package wallets
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,7 @@ type measurement struct {
 
 	requestCount, quietPollCount, slotCount         atomic.Int64
 	ticketCount, expiredTicketCount, lateRivalCount atomic.Int64
+	repairRequestCount                              atomic.Int64
 
 	// Only the arrivals write these.
 	payments     []*payment
@@ -41,8 +43,9 @@ type measurement struct {
 	traffic      transport.Stats
 	counts       control.Counts
 
-	stopSampling                      func()
-	fracturedOnline, fracturedOffline []int
+	stopSampling func()
+	samples      []control.Sample
+	finalWakeAt  time.Duration
 
 	mutex    sync.Mutex
 	expected map[coin.Version]expectedVote
@@ -61,7 +64,7 @@ func (s *shard) beginMeasurement(start time.Time) *measurement {
 	}
 	m := &measurement{
 		start: start.Sub(s.origin), quietEnd: start.Sub(s.origin) + quietDuration.Duration(),
-		cpuTime: control.GetUsage().CPUTime, traffic: s.network.getStats(), expected: map[coin.Version]expectedVote{},
+		cpuTime: control.GetCPUTime(), traffic: s.network.getStats(), expected: map[coin.Version]expectedVote{},
 	}
 	for _, fault := range s.workload.Faults {
 		if fault.LosesData() {
@@ -71,21 +74,31 @@ func (s *shard) beginMeasurement(start time.Time) *measurement {
 	ctx, cancel := context.WithCancel(s.ctx)
 	var sampling sync.WaitGroup
 	m.stopSampling = func() { cancel(); sampling.Wait() }
-	sampling.Go(func() {
-		for next := start; control.SleepUntil(ctx, next) == nil; next = next.Add(control.SampleInterval) {
-			online, offline, _ := s.checker.CountFractured()
-			m.fracturedOnline, m.fracturedOffline = append(m.fracturedOnline, online), append(m.fracturedOffline, offline)
-		}
-	})
-	sampling.Go(func() { s.auditor.probeFractures(ctx) })
+	sampling.Go(func() { s.takeSamples(ctx, m, start) })
 	s.measurement.Store(m)
 	return m
+}
+
+// takeSamples adds to m.samples until ctx ends. Its own delay counts as lag.
+func (s *shard) takeSamples(ctx context.Context, m *measurement, start time.Time) {
+	threadCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+	_, _ = s.network.takeMaxLag(), s.timers.TakeMaxLag() // This discards the lag of the prelude.
+	previousAt, previousCPUTime := start.Add(-control.SampleInterval), control.GetCPUTime()
+	for next := start; control.SleepUntil(ctx, next) == nil; next = next.Add(control.SampleInterval) {
+		now, cpuTime := time.Now(), control.GetCPUTime()
+		sample := control.Sample{
+			RepairRequests: m.repairRequestCount.Load(), Lag: max(now.Sub(next), s.network.takeMaxLag(), s.timers.TakeMaxLag()),
+			CPUShare: float64(cpuTime-previousCPUTime) / float64(max(now.Sub(previousAt), control.SampleInterval)) / float64(threadCount),
+		}
+		sample.FracturedOnline, sample.FracturedOffline, _ = s.checker.CountFractured()
+		m.samples, previousAt, previousCPUTime = append(m.samples, sample), now, cpuTime
+	}
 }
 
 // endTimedLoad fixes the figures that cover the timed load only.
 func (s *shard) endTimedLoad(m *measurement) {
 	traffic := s.network.getStats()
-	m.cpuTime = control.GetUsage().CPUTime - m.cpuTime
+	m.cpuTime = control.GetCPUTime() - m.cpuTime
 	m.counts = control.Counts{
 		Requests:       m.requestCount.Load(),
 		Datagrams:      int64(traffic.DatagramsSent + traffic.DatagramsReceived - m.traffic.DatagramsSent - m.traffic.DatagramsReceived),
@@ -131,7 +144,7 @@ func (s *shard) buildResult() *control.Result {
 	m := s.measurement.Swap(&measurement{})
 	result := &control.ShardResult{
 		Findings: s.checker.TakeFindings(), Fractures: s.checker.TakeFractures(),
-		FracturedOnline: m.fracturedOnline, FracturedOffline: m.fracturedOffline, Counts: m.counts,
+		FinalWakeAt: m.toRunTime(m.finalWakeAt), Samples: m.samples, Counts: m.counts,
 	}
 	counts := &result.Counts
 	counts.QuietPolls, counts.SlotsGranted, counts.SkippedPayments = m.quietPollCount.Load(), m.slotCount.Load(), m.skippedCount

@@ -42,6 +42,14 @@ func newNetwork(s *shard, addresses []string) (n *network, err error) {
 	return n, err
 }
 
+// takeMaxLag returns the longest that a message was overdue since its last call.
+func (n *network) takeMaxLag() (lag time.Duration) {
+	for index := range n.requestLines {
+		lag = max(lag, n.requestLines[index].TakeMaxLag(), n.replyLines[index].TakeMaxLag())
+	}
+	return lag
+}
+
 // drawCopyCount returns how often one message arrives.
 func (n *network) drawCopyCount(loss float64) int {
 	switch {

@@ -22,8 +22,12 @@ func (w *wallet) ObserveRequest(server coin.ServerIndex, request *wire.Request) 
 	}
 	m := w.shard.measurement.Load()
 	m.requestCount.Add(1)
-	if request.Op == wire.OpPoll && w.Now() < m.quietEnd {
+	switch {
+	case request.Op == wire.OpPoll && w.Now() < m.quietEnd:
 		m.quietPollCount.Add(1)
+	case request.Op == wire.OpPoll, request.Op == wire.OpVote:
+	case request.Op != wire.OpCheck || w.shard.ledger.ownsAny(w, request.Coins):
+		m.repairRequestCount.Add(1)
 	}
 }
 

@@ -129,3 +129,21 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestShardCountAndSettleTargetOfShippedWorkloads(t *testing.T) {
+	for name, expected := range map[string]struct {
+		shardCount int
+		target     time.Duration
+	}{
+		"smoke": {1, 4 * time.Second}, "settle-lossy": {6, 6 * time.Second}, "settle-wake": {6, 15 * time.Second},
+		"settle-partition": {5, 5200 * time.Millisecond}, "settle-merchant": {5, 5200 * time.Millisecond}, "wipe-tenth": {8, 4 * time.Second},
+	} {
+		w, err := Load("../../../../workloads/" + name + ".json")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if shardCount, target := w.ChooseShardCount(8), w.GetSettleTarget(); shardCount != expected.shardCount || target != expected.target {
+			t.Errorf("%s has %d shards and a target of %v, expected %+v", name, shardCount, target, expected)
+		}
+	}
+}
