@@ -14,6 +14,8 @@ import (
 // ReceiveRequest is the argument of [Wallet.Receive].
 type ReceiveRequest struct {
 	Payment *Payment
+	// RequiredCount is optional; see [Payment.CheckAmount].
+	RequiredCount int
 	// IdempotencyKey is optional; see [MaxIdempotencyKeySize].
 	IdempotencyKey string
 }
@@ -25,6 +27,9 @@ type ReceiveRequest struct {
 func (w *Wallet) Receive(ctx context.Context, request ReceiveRequest) (TransferResult, error) {
 	if request.Payment == nil || request.Payment.body == nil {
 		return TransferResult{}, fmt.Errorf("receive: %w: no payment", ErrInvalidRequest)
+	}
+	if err := request.Payment.CheckAmount(request.RequiredCount); err != nil {
+		return TransferResult{}, fmt.Errorf("receive: %w", err)
 	}
 	return runChange(ctx, w, walletstore.KindReceive, request.IdempotencyKey, request.Payment.body, func(c change) (TransferResult, error) {
 		if err := checkFleetID("the payment", request.Payment.FleetID(), w.fleet.ID); err != nil {

@@ -120,15 +120,21 @@ func (w *Wallet) connect(fleetPath string, entries iter.Seq[client.Entry]) (err 
 	return nil
 }
 
-// Close ends running calls with [ErrClosed] and releases the directory. It first
-// waits for slow servers to get transfers that are already saved: up to 250 ms,
-// or 2.25 s after one of 100,000 coins.
+// WaitIdle waits for slow servers to get transfers that are already saved: up to 250 ms,
+// or 2.25 s after one of 100,000 coins. Until the next transfer, another call returns at once.
+func (w *Wallet) WaitIdle() {
+	if coinCount := w.lastTransferSize.Swap(-1); coinCount >= 0 {
+		idle := make(chan struct{})
+		w.client.WaitIdle(minIdleTimeout+time.Duration(coinCount)*idleTimeoutPerCoin, func() { close(idle) })
+		<-idle
+	}
+}
+
+// Close calls [Wallet.WaitIdle], ends running calls with [ErrClosed] and releases the directory.
 func (w *Wallet) Close() error {
 	err := ErrClosed
 	w.closeOnce.Do(func() {
-		idle := make(chan struct{})
-		w.client.WaitIdle(minIdleTimeout+time.Duration(w.lastTransferSize.Load())*idleTimeoutPerCoin, func() { close(idle) })
-		<-idle
+		w.WaitIdle()
 		close(w.closed)
 		err = w.connection.close()
 		w.repairs.flush()

@@ -33,6 +33,8 @@ const (
 	ExitInsufficientCoins ExitCode = 10
 	// ExitAlreadyReceived means that a payment was credited earlier.
 	ExitAlreadyReceived ExitCode = 11
+	// ExitWrongAmount means that a payment does not have the required number of coins.
+	ExitWrongAmount ExitCode = 12
 	// ExitInterrupted means that SIGINT or SIGTERM ended the command.
 	ExitInterrupted ExitCode = 130
 )

@@ -27,7 +27,7 @@ func NewCommand() *cobra.Command {
 	group := cli.NewGroupCommand("wallet", "Hold, pay and repair coins")
 	group.Example = "  lodestone wallet init --fleet fleet.toml\n  lodestone wallet receive payment.txt\n  lodestone wallet balance"
 	addWalletFlags(group)
-	addSection(group, "Payments:", newSendCommand(), newReceiveCommand(), newCancelCommand(), newResendCommand(), newResumeCommand())
+	addSection(group, "Payments:", newSendCommand(), newReceiveCommand(), newPreviewCommand(), newCancelCommand(), newResendCommand(), newResumeCommand())
 	addSection(group, "Contents:", newBalanceCommand(), newListCommand(), newHistoryCommand())
 	addSection(group, "Health:", newCheckCommand(), newRepairCommand(), newRotateCommand())
 	addSection(group, "Setup and backup:", newInitCommand(), newPassphraseCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand())

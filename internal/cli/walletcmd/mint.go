@@ -2,6 +2,7 @@ package walletcmd
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -47,7 +48,12 @@ func runMint(command *cobra.Command, arguments []string, w *wallet.Wallet) error
 	} else if err := cli.Confirm(command, fmt.Sprintf("Create %s? A coin cannot be destroyed.", formatCoinCount(count))); err != nil {
 		return err
 	}
-	err = runTransfer(command, "Minted", w.Mint, wallet.MintRequest{KeyPath: getString(command, keyFlag), Count: count, IdempotencyKey: key})
+	mint := func(ctx context.Context, request wallet.MintRequest) (wallet.TransferResult, error) {
+		// A rerun after the key's release mints again, so no wait may follow the release.
+		defer w.WaitIdle()
+		return w.Mint(ctx, request)
+	}
+	err = runTransfer(command, "Minted", mint, wallet.MintRequest{KeyPath: getString(command, keyFlag), Count: count, IdempotencyKey: key})
 	if err == nil || errors.Is(err, wallet.ErrSpent) || errors.Is(err, wallet.ErrUnknownCoin) || errors.Is(err, wallet.ErrAlreadyReceived) {
 		return cmp.Or(releaseOwnKey(command, w, key), err)
 	}

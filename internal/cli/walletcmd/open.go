@@ -42,6 +42,7 @@ var exitCodes = []struct {
 	{wallet.ErrInsufficientCoins, cli.ExitInsufficientCoins},
 	{wallet.ErrNotOwned, cli.ExitInsufficientCoins},
 	{wallet.ErrAlreadyReceived, cli.ExitAlreadyReceived},
+	{wallet.ErrWrongAmount, cli.ExitWrongAmount},
 }
 
 // runFunc is the type of cobra.Command.RunE.

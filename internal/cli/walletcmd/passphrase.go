@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -78,11 +79,14 @@ func readPassphraseFile(path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	passphrase := strings.TrimRight(string(text), "\r\n")
-	if passphrase == "" || len(text) > maxPassphraseFileSize || strings.ContainsAny(passphrase, "\r\n") {
+	lines := strings.FieldsFunc(string(text), func(character rune) bool { return character == '\r' || character == '\n' })
+	if len(lines) > 1 {
+		lines = slices.DeleteFunc(lines, func(line string) bool { return strings.TrimSpace(line) == "" })
+	}
+	if len(lines) != 1 || len(text) > maxPassphraseFileSize {
 		return "", fmt.Errorf("%w: %s must hold one line of 1 to %d bytes", wallet.ErrPassphraseRequired, path, maxPassphraseFileSize)
 	}
-	return passphrase, nil
+	return lines[0], nil
 }
 
 // runWithPassphrase calls run with the supplied passphrase and, if it requires
@@ -92,7 +96,9 @@ func runWithPassphrase(command *cobra.Command, run func(passphrase string) error
 	if err != nil {
 		return "", err
 	}
-	if err = run(passphrase); !errors.Is(err, wallet.ErrPassphraseRequired) {
+	if err = run(passphrase); errors.Is(err, wallet.ErrWrongPassphrase) && strings.TrimSpace(passphrase) != passphrase {
+		return "", fmt.Errorf("%w; the supplied one starts or ends with white space, which is part of it", err)
+	} else if !errors.Is(err, wallet.ErrPassphraseRequired) {
 		return passphrase, err
 	}
 	if passphrase, err = promptPassphrase(command, "Passphrase: ", passphraseFileFlag); err != nil {

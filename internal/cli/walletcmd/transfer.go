@@ -12,31 +12,6 @@ import (
 	"example.com/lodestone/wallet"
 )
 
-func newReceiveCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "receive {FILE | -}",
-		Short: "Take ownership of a payment",
-		Long: `Take ownership of the coins of a payment, from a file or standard input. The exit
-code is 0 only if every coin is saved as new money.`,
-		Example: "  lodestone wallet receive payment.txt\n  pbpaste | lodestone wallet receive -",
-		Args:    cobra.ExactArgs(1),
-		RunE: mapErrors(func(command *cobra.Command, arguments []string) error {
-			// Reading first leaves the wallet unlocked while the user pastes.
-			payment, err := readPayment(command, arguments[0])
-			if err != nil {
-				return err
-			}
-			return useWallet(command, func(w *wallet.Wallet, _ string) error {
-				request := wallet.ReceiveRequest{Payment: payment, IdempotencyKey: getString(command, idempotencyKeyFlag)}
-				return runTransfer(command, "Received", w.Receive, request)
-			})
-		}),
-	}
-	addIdempotencyKeyFlag(command)
-	addTimeoutFlag(command)
-	return command
-}
-
 func newCancelCommand() *cobra.Command {
 	var request wallet.CancelRequest
 	command := &cobra.Command{

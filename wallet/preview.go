@@ -1,0 +1,94 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+// ErrWrongAmount means that a payment does not have the required number of coins. The call changed nothing.
+var ErrWrongAmount = errors.New("wrong amount")
+
+// CheckAmount returns an error that wraps [ErrWrongAmount] unless p has exactly
+// requiredCount coins, or requiredCount is 0. A negative one is [ErrInvalidRequest].
+func (p *Payment) CheckAmount(requiredCount int) error {
+	if requiredCount < 0 {
+		return fmt.Errorf("%w: the required count is %d, expected at least 1", ErrInvalidRequest, requiredCount)
+	} else if requiredCount != 0 && requiredCount != p.CoinCount() {
+		return fmt.Errorf("%w: the payment's coin count is %d, expected %d; no coin was taken", ErrWrongAmount, p.CoinCount(), requiredCount)
+	}
+	return nil
+}
+
+// PaymentPreview is a result of [Wallet.PreviewPayment]. The other counts add up to CoinCount.
+type PaymentPreview struct {
+	CoinCount int `json:"coin_count"`
+	// Claimable counts the coins that a quorum shows unspent, with the payment's spend tokens.
+	Claimable int `json:"claimable"`
+	// AlreadyReceived counts the coins that this wallet credited earlier.
+	AlreadyReceived int `json:"already_received"`
+	// Pending counts the coins whose transfer someone, perhaps this wallet, has started.
+	Pending int `json:"pending"`
+	// Taken counts the coins that have a new owner.
+	Taken int `json:"taken"`
+	// Invalid counts the coins whose spend tokens match no record.
+	Invalid int `json:"invalid"`
+	// NoQuorum counts the coins about which too few servers answered.
+	NoQuorum int `json:"no_quorum"`
+}
+
+// Err returns nil if every coin is claimable. Otherwise it wraps the first that applies
+// of [ErrSpent], [ErrUnknownCoin], [ErrAlreadyReceived], [ErrNoQuorum] and [ErrPending].
+func (p PaymentPreview) Err() error {
+	for _, item := range []struct {
+		count       int
+		cause       error
+		description string
+	}{
+		{p.Taken, ErrSpent, "have a new owner"},
+		{p.Invalid, ErrUnknownCoin, "have spend tokens that match no record"},
+		{p.AlreadyReceived, ErrAlreadyReceived, "were credited earlier and are not new money"},
+		{p.NoQuorum, ErrNoQuorum, "were not confirmed by 13 servers in time; try again later"},
+		{p.Pending, ErrPending, "have a transfer in progress"},
+	} {
+		if item.count > 0 {
+			return fmt.Errorf("%w: %d of %d coins %s", item.cause, item.count, p.CoinCount, item.description)
+		}
+	}
+	return nil
+}
+
+// PreviewPayment asks the servers whether payment could be received now. It changes
+// nothing and reveals no spend token. It reserves nothing either: the payer can still
+// cancel, so only [Wallet.Receive] pays. The error to expect is [ErrOtherFleet].
+func (w *Wallet) PreviewPayment(ctx context.Context, payment *Payment) (PaymentPreview, error) {
+	if payment == nil || payment.body == nil {
+		return PaymentPreview{}, fmt.Errorf("preview: %w: no payment", ErrInvalidRequest)
+	}
+	if err := checkFleetID("the payment", payment.FleetID(), w.Fleet().ID); err != nil {
+		return PaymentPreview{}, fmt.Errorf("preview: %w", err)
+	}
+	offers := payment.buildOffers()
+	statuses, err := watchClaims(ctx, w.client, buildInParallel(len(offers), func(index int) client.Claim {
+		return client.Claim{Version: offers[index].Version, Root: coin.ComputeRoot(offers[index].Version, offers[index].Tokens)}
+	}))
+	if err != nil {
+		return PaymentPreview{}, fmt.Errorf("preview: %w", err)
+	}
+	preview := PaymentPreview{CoinCount: len(statuses)}
+	counts := [...]*int{
+		client.HealthHealthy: &preview.Claimable, client.HealthFractured: &preview.Claimable, client.HealthPending: &preview.Pending,
+		client.HealthSpent: &preview.Taken, client.HealthUnknownCoin: &preview.Invalid, client.HealthNoQuorum: &preview.NoQuorum,
+	}
+	for _, status := range statuses {
+		if holding, isHeld := w.client.GetHolding(status.Coin); isHeld && holding.Version == status.Next() {
+			preview.AlreadyReceived++
+		} else {
+			*counts[status.Health]++
+		}
+	}
+	return preview, nil
+}
