@@ -22,7 +22,7 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := cli.NewGroupCommand("lodestone-bench", "Run workloads with faults on a Lodestone fleet, and check the record",
-		newRunCommand(), newCoordinatorCommand(), newServerCommand(), newWalletsCommand(), newPlainServerCommand(), newChildCommand())
+		newRunCommand(), newGenerateCommand(), newCoordinatorCommand(), newServerCommand(), newWalletsCommand(), newPlainServerCommand(), newChildCommand())
 	root.Example = "  lodestone-bench run --workload workloads/smoke.json --report reports/smoke.json"
 	root.SilenceErrors, root.SilenceUsage = true, true
 	return root
