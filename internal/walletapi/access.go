@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
-	"net/http"
 	"net/netip"
 	"net/url"
 	"slices"
@@ -17,19 +16,38 @@ func IsLoopback(host string) bool {
 	return strings.EqualFold(host, "localhost") || err == nil && address.IsLoopback()
 }
 
+// access names the tokens that a route accepts. Options.Token is accepted by all.
+type access int
+
+const (
+	accessDaemon access = iota
+	accessMetrics
+	// accessPublic needs no token and no known Host, because a probe has neither.
+	accessPublic
+)
+
 // checkAccess requires a known Host, which stops a web page that rebinds its
-// DNS name to this machine, and then the bearer token.
-func (s *service) checkAccess(request *http.Request) error {
-	host := (&url.URL{Host: request.Host}).Hostname()
-	isAllowed := slices.ContainsFunc(s.options.AllowedHosts, func(allowed string) bool { return strings.EqualFold(allowed, host) })
+// DNS name to this machine, and then a bearer token that required accepts.
+func (c *call) checkAccess(required access) error {
+	if required == accessPublic {
+		return nil
+	}
+	host := (&url.URL{Host: c.request.Host}).Hostname()
+	isAllowed := slices.ContainsFunc(c.options.AllowedHosts, func(allowed string) bool { return strings.EqualFold(allowed, host) })
 	if !isAllowed && !IsLoopback(host) {
 		return fmt.Errorf("%w: the Host header is %.64q, expected localhost, a loopback address or a name given to --allow-host", errForbiddenHost, host)
 	}
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	// Digests have one length, so the comparison does not reveal that of the token.
-	actual, expected := sha256.Sum256([]byte(strings.TrimSpace(token))), sha256.Sum256([]byte(s.options.Token))
-	if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare(actual[:], expected[:]) != 1 {
-		return fmt.Errorf("%w: expected the header 'Authorization: Bearer TOKEN' with the content of the token file", errUnauthorized)
+	scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
+	token = strings.TrimSpace(token)
+	if strings.EqualFold(scheme, "Bearer") && token != "" &&
+		(isSameSecret(token, c.options.Token) || required == accessMetrics && isSameSecret(token, c.options.MetricsToken)) {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%w: expected the header 'Authorization: Bearer TOKEN' with a token for this route", errUnauthorized)
+}
+
+// isSameSecret compares digests, which have one length, so that its time reveals nothing about expected.
+func isSameSecret(actual, expected string) bool {
+	actualDigest, expectedDigest := sha256.Sum256([]byte(actual)), sha256.Sum256([]byte(expected))
+	return subtle.ConstantTimeCompare(actualDigest[:], expectedDigest[:]) == 1
 }

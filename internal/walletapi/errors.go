@@ -43,9 +43,11 @@ var errorKinds = []errorKind{
 	{wallet.ErrSpent, http.StatusConflict, "spent"},
 	{wallet.ErrUnknownCoin, http.StatusConflict, "unknown_coin"},
 	{wallet.ErrAlreadyReceived, http.StatusConflict, "already_received"},
+	{wallet.ErrWrongAmount, http.StatusConflict, "wrong_amount"},
 	{wallet.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"},
 	{wallet.ErrNoQuorum, http.StatusServiceUnavailable, "no_quorum"},
 	{context.DeadlineExceeded, http.StatusServiceUnavailable, "timeout"},
+	{errBusy, http.StatusServiceUnavailable, "busy"},
 	{errShuttingDown, http.StatusServiceUnavailable, "shutting_down"},
 }
 

@@ -14,13 +14,13 @@ const keepAliveInterval = 15 * time.Second
 
 // streamEvents writes the wallet's events as server-sent events, starting with
 // the current balance, until the client disconnects or the shutdown begins.
-func (s *service) streamEvents(response http.ResponseWriter, request *http.Request) error {
-	events := s.wallet.Subscribe(request.Context())
+func (c *call) streamEvents() error {
+	events := c.wallet.Subscribe(c.request.Context())
 	keepAlive := time.NewTicker(keepAliveInterval)
 	defer keepAlive.Stop()
-	response.Header().Set("Content-Type", "text/event-stream")
-	message := formatEvent(wallet.Event{Kind: wallet.EventChange, Balance: new(s.wallet.Balance())})
-	for writeMessage(response, message) {
+	c.response.Header().Set("Content-Type", "text/event-stream")
+	message := formatEvent(wallet.Event{Kind: wallet.EventChange, Balance: new(c.wallet.Balance())})
+	for writeMessage(c.response, message) {
 		select {
 		case event, isOpen := <-events:
 			if !isOpen {
@@ -29,7 +29,7 @@ func (s *service) streamEvents(response http.ResponseWriter, request *http.Reque
 			message = formatEvent(event)
 		case <-keepAlive.C:
 			message = ": keep-alive\n\n"
-		case <-s.stopping:
+		case <-c.stopping:
 			return nil
 		}
 	}

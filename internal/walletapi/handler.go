@@ -1,57 +1,103 @@
 package walletapi
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"example.com/lodestone/wallet"
 )
 
-// service holds what the routes share.
+// service holds what all requests share.
 type service struct {
-	wallet  *wallet.Wallet
 	options Options
+	// wallet is the daemon's only wallet.
+	wallet  *wallet.Wallet
+	memory  memoryBudget
+	metrics *metrics
 	// stopping is closed when the shutdown begins.
 	stopping <-chan struct{}
 }
 
-// serveFunc answers a request with the status 200, or returns an error before it writes anything.
-type serveFunc func(response http.ResponseWriter, request *http.Request) error
+func newService(options Options) *service {
+	return &service{options: options, memory: memoryBudget{semaphore.NewWeighted(maxReservedSize), maxQueueTime}, metrics: newMetrics()}
+}
 
-func newHandler(s *service) http.Handler {
-	mux := http.NewServeMux()
-	for _, route := range s.listRoutes() {
-		mux.Handle(route.path, s.buildEndpoint(route.serveChecked))
+// call is one request and its response.
+type call struct {
+	*service
+	response     http.ResponseWriter
+	request      *http.Request
+	reservedSize int64
+}
+
+// serveFunc answers a call with the status 200, or returns an error before it writes anything.
+type serveFunc func(*call) error
+
+func (s *service) buildHandler(routes []route) http.Handler {
+	routesByPath := map[string][]route{"/": nil}
+	for _, route := range routes {
+		routesByPath[route.path] = append(routesByPath[route.path], route)
 	}
-	mux.Handle("/", s.buildEndpoint(func(http.ResponseWriter, *http.Request) error {
-		return fmt.Errorf("%w: no such route; GET %s lists the routes", wallet.ErrNotFound, descriptionPath)
-	}))
+	mux := http.NewServeMux()
+	for path, routes := range routesByPath {
+		mux.HandleFunc(path, func(response http.ResponseWriter, request *http.Request) {
+			(&call{service: s, response: response, request: request}).serve(routes)
+		})
+	}
 	return mux
 }
 
-// buildEndpoint adds access control, error responses and logging to serve.
-func (s *service) buildEndpoint(serve serveFunc) http.HandlerFunc {
-	return func(response http.ResponseWriter, request *http.Request) {
-		startTime := time.Now()
-		response.Header().Set("Cache-Control", "no-store")
-		response.Header().Set("X-Content-Type-Options", "nosniff")
-		err := s.checkAccess(request)
-		if err == nil {
-			err = serve(response, request)
+// serve answers c with one of routes, which share a path, or with an error, and records the result.
+func (c *call) serve(routes []route) {
+	startTime := time.Now()
+	defer c.releaseMemory()
+	c.response.Header().Set("Cache-Control", "no-store")
+	c.response.Header().Set("X-Content-Type-Options", "nosniff")
+	level, code, attributes := slog.LevelInfo, "ok", []any{"route", c.request.Pattern, "status", http.StatusOK}
+	if err := c.dispatch(routes); err != nil {
+		kind := writeError(c.response, err)
+		code, attributes = kind.code, []any{"route", c.request.Pattern, "status", kind.status, "code", kind.code}
+		if kind.status == http.StatusInternalServerError {
+			level, attributes = slog.LevelError, append(attributes, "error", err)
 		}
-		level, attributes := slog.LevelInfo, []any{"route", request.Pattern, "status", http.StatusOK}
-		if err != nil {
-			kind := writeError(response, err)
-			attributes = []any{"route", request.Pattern, "status", kind.status, "code", kind.code}
-			if kind.status == http.StatusInternalServerError {
-				level, attributes = slog.LevelError, append(attributes, "error", err)
-			}
-		}
-		s.options.Logger.Log(request.Context(), level, "request", append(attributes, "duration", time.Since(startTime))...)
+	} else if routes[0].access == accessPublic || routes[0].access == accessMetrics {
+		level = slog.LevelDebug
 	}
+	c.metrics.observeRequest(c.request.Pattern, code, time.Since(startTime))
+	c.options.Logger.Log(c.request.Context(), level, "request", append(attributes, "duration", time.Since(startTime))...)
+}
+
+// dispatch checks the access, method, query and idempotency key, before any of the body is read.
+func (c *call) dispatch(routes []route) error {
+	if len(routes) == 0 {
+		return cmp.Or(c.checkAccess(accessDaemon), fmt.Errorf("%w: no such route; GET %s lists the routes", wallet.ErrNotFound, descriptionPath))
+	}
+	index := slices.IndexFunc(routes, func(r route) bool { return r.method == c.request.Method })
+	if err := c.checkAccess(routes[max(index, 0)].access); err != nil {
+		return err
+	} else if index < 0 {
+		for _, route := range routes {
+			c.response.Header().Add("Allow", route.method)
+		}
+		return fmt.Errorf("%w: the method is %.16q, expected %s", errMethodNotAllowed, c.request.Method, strings.Join(c.response.Header()["Allow"], " or "))
+	}
+	route := routes[index]
+	err := checkQuery(c.request.URL.RawQuery, route.queryParameters)
+	if route.requiresKey {
+		err = cmp.Or(err, checkIdempotencyKey(c.request.Header.Values(keyHeader)))
+	}
+	if err != nil {
+		return err
+	}
+	return route.serve(c)
 }
 
 // writeJSON ignores a failed write: the client is gone, and its retry gets the same result.

@@ -5,7 +5,7 @@ info:
   description: |
     The API of `lodestone wallet serve`. Every coin is worth 1. Responses may gain
     fields; a request with an unknown field or query parameter is refused.
-    A request body has at most 2 MiB, or 64 MiB for /v1/receive.
+    A request body has at most 2 MiB, or 64 MiB for /v1/receive and /v1/preview.
 servers:
   - url: http://127.0.0.1:7480
 security:
@@ -84,18 +84,29 @@ paths:
         "200": {$ref: "#/components/responses/Payment"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/preview:
+    post:
+      operationId: previewPayment
+      summary: Get a payment's amount and state without taking or reserving it
+      parameters:
+        - $ref: "#/components/parameters/RequiredCount"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody: {$ref: "#/components/requestBodies/Payment"}
+      responses:
+        "200":
+          description: The state of the payment's coins, claimable or not.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PaymentPreview"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/receive:
     post:
       operationId: receivePayment
       summary: Take ownership of a payment's coins
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RequiredCount"
         - $ref: "#/components/parameters/Timeout"
-      requestBody:
-        required: true
-        content:
-          application/json: {schema: {$ref: "#/components/schemas/ReceiveRequest"}}
-          text/plain: {schema: {type: string, description: The content of a payment file.}}
+      requestBody: {$ref: "#/components/requestBodies/Payment"}
       responses:
         "200": {$ref: "#/components/responses/Transfer"}
         default: {$ref: "#/components/responses/Error"}
@@ -175,8 +186,32 @@ paths:
           content: {application/yaml: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Test whether the daemon serves
+      description: It asks no server.
+      security: []
+      responses:
+        "200":
+          description: The daemon serves.
+          content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get the Prometheus metrics
+      security: [{metricsToken: []}, {bearerToken: []}]
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
 components:
   securitySchemes:
+    metricsToken: {type: http, scheme: bearer, description: The content of metrics.token in the wallet directory.}
     bearerToken: {type: http, scheme: bearer, description: The content of api.token in the wallet directory.}
 
   parameters:
@@ -191,12 +226,22 @@ components:
       in: query
       description: The longest wait for the servers. The default is 10 s plus 1 ms for each coin.
       schema: {type: integer, minimum: 1, maximum: 600000}
+    RequiredCount:
+      name: required_count
+      in: query
+      description: A payment with any other number of coins is refused with `wrong_amount`, and no coin is taken.
+      schema: {type: integer, minimum: 1, maximum: 100000}
     Limit:
       {name: limit, in: query, description: The page size., schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
     OperationID:
       {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/OperationID"}}
 
   requestBodies:
+    Payment:
+      required: true
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/ReceiveRequest"}}
+        text/plain: {schema: {type: string, description: The content of a payment file.}}
     CoinSelection:
       description: Without `coins`, or without a body, every coin is selected.
       content:
@@ -239,7 +284,7 @@ components:
       type: object
       required: [payment]
       properties:
-        payment: {type: string, description: White space is ignored.}
+        payment: {type: string, description: "White space, quoting and surrounding text are ignored."}
     CancelRequest:
       type: object
       description: Exactly one of the fields.
@@ -308,6 +353,18 @@ components:
         coin_count: {$ref: "#/components/schemas/Count"}
         is_repeat: {type: boolean, description: An earlier request made this payment.}
         payment: {type: string, pattern: "^lodestone-payment-"}
+    PaymentPreview:
+      type: object
+      description: The other counts add up to `coin_count`. The payer can still cancel a claimable coin.
+      required: [coin_count, claimable, already_received, pending, taken, invalid, no_quorum]
+      properties:
+        coin_count: {$ref: "#/components/schemas/Count"}
+        claimable: {$ref: "#/components/schemas/Count"}
+        already_received: {$ref: "#/components/schemas/Count"}
+        pending: {$ref: "#/components/schemas/Count"}
+        taken: {$ref: "#/components/schemas/Count"}
+        invalid: {$ref: "#/components/schemas/Count"}
+        no_quorum: {$ref: "#/components/schemas/Count"}
     CoinOutcome:
       type: object
       required: [id, outcome]
@@ -409,10 +466,12 @@ components:
             - spent
             - unknown_coin
             - already_received
+            - wrong_amount
             - too_large
             - storage_failed
             - internal
             - no_quorum
             - timeout
+            - busy
             - shutting_down
         result: {$ref: "#/components/schemas/TransferResult"}

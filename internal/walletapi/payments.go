@@ -1,9 +1,9 @@
 package walletapi
 
 import (
+	"errors"
 	"fmt"
 	"mime"
-	"net/http"
 
 	"example.com/lodestone/wallet"
 )
@@ -31,32 +31,38 @@ func encodePayment(sent wallet.SendResult, err error) (PaymentResult, error) {
 	return result, nil
 }
 
-func (s *service) sendCoins(request *http.Request) (PaymentResult, error) {
+func (c *call) sendCoins() (PaymentResult, error) {
 	var body struct {
 		Count int      `json:"count"`
 		Coins coinList `json:"coins"`
 	}
-	if err := readJSON(request, maxBodySize, &body); err != nil {
+	if err := c.readJSON(maxBodySize, &body); err != nil {
 		return PaymentResult{}, err
 	}
-	return encodePayment(s.wallet.Send(request.Context(),
-		wallet.SendRequest{Count: body.Count, Coins: body.Coins, IdempotencyKey: request.Header.Get(keyHeader)}))
+	if err := c.reservePayment(max(body.Count, len(body.Coins))); err != nil {
+		return PaymentResult{}, err
+	}
+	return encodePayment(c.wallet.Send(c.request.Context(),
+		wallet.SendRequest{Count: body.Count, Coins: body.Coins, IdempotencyKey: c.getKey()}))
 }
 
-func (s *service) getPayment(request *http.Request) (PaymentResult, error) {
-	id, err := getOperationID(request)
+func (c *call) getPayment() (PaymentResult, error) {
+	operation, err := c.getOperation()
+	if err == nil {
+		err = c.reservePayment(operation.CoinCount)
+	}
 	if err != nil {
 		return PaymentResult{}, err
 	}
-	payment, err := s.wallet.Payment(id)
-	return encodePayment(wallet.SendResult{ID: id, Payment: payment, IsRepeat: true}, err)
+	payment, err := c.wallet.Payment(operation.ID)
+	return encodePayment(wallet.SendResult{ID: operation.ID, Payment: payment, IsRepeat: true}, err)
 }
 
 // serveTransfer answers with the status 200 only if every coin is saved, so that
 // an application that reads nothing else never takes a spent payment for money.
-func serveTransfer(transfer func(*http.Request) (wallet.TransferResult, error)) serveFunc {
-	return serveJSON(func(request *http.Request) (wallet.TransferResult, error) {
-		result, err := transfer(request)
+func serveTransfer(transfer func(*call) (wallet.TransferResult, error)) serveFunc {
+	return serveJSON(func(c *call) (wallet.TransferResult, error) {
+		result, err := transfer(c)
 		if err == nil && result.Err() != nil {
 			err = incompleteTransferError{result.Err(), result}
 		}
@@ -64,10 +70,23 @@ func serveTransfer(transfer func(*http.Request) (wallet.TransferResult, error)) 
 	})
 }
 
-// readPayment parses a text/plain body, or else the field payment of a JSON body.
-func readPayment(request *http.Request) (*wallet.Payment, error) {
-	if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType == "text/plain" {
-		text, err := readBody(request, wallet.MaxTextSize)
+// readPayment returns the request's payment if it has the amount of required_count.
+func (c *call) readPayment() (*wallet.Payment, error) {
+	requiredCount, err := c.getQueryInteger(requiredCountParameter, 0, 1, wallet.MaxPaymentCoins)
+	if err != nil {
+		return nil, err
+	}
+	payment, err := c.parsePayment()
+	if err != nil {
+		return nil, err
+	}
+	return payment, payment.CheckAmount(int(requiredCount))
+}
+
+// parsePayment parses a text/plain body, or else the field payment of a JSON body.
+func (c *call) parsePayment() (*wallet.Payment, error) {
+	if mediaType, _, _ := mime.ParseMediaType(c.request.Header.Get("Content-Type")); mediaType == "text/plain" {
+		text, err := c.readBody(wallet.MaxTextSize)
 		if err != nil {
 			return nil, err
 		}
@@ -76,29 +95,39 @@ func readPayment(request *http.Request) (*wallet.Payment, error) {
 	var body struct {
 		Payment string `json:"payment"`
 	}
-	if err := readJSON(request, wallet.MaxTextSize, &body); err != nil {
+	if err := c.readJSON(wallet.MaxTextSize, &body); errors.Is(err, wallet.ErrInvalidRequest) {
 		return nil, fmt.Errorf(`%w; send {"payment": TEXT}, or the text alone with Content-Type: text/plain`, err)
+	} else if err != nil {
+		return nil, err
 	}
 	return wallet.ParsePayment([]byte(body.Payment))
 }
 
-func (s *service) receivePayment(request *http.Request) (wallet.TransferResult, error) {
-	payment, err := readPayment(request)
+func (c *call) previewPayment() (wallet.PaymentPreview, error) {
+	payment, err := c.readPayment()
+	if err != nil {
+		return wallet.PaymentPreview{}, err
+	}
+	return callWithTimeout(c, c.wallet.PreviewPayment, payment)
+}
+
+func (c *call) receivePayment() (wallet.TransferResult, error) {
+	payment, err := c.readPayment()
 	if err != nil {
 		return wallet.TransferResult{}, err
 	}
-	return callWithTimeout(request, s.wallet.Receive, wallet.ReceiveRequest{Payment: payment, IdempotencyKey: request.Header.Get(keyHeader)})
+	return callWithTimeout(c, c.wallet.Receive, wallet.ReceiveRequest{Payment: payment, IdempotencyKey: c.getKey()})
 }
 
-func (s *service) cancelPayment(request *http.Request) (wallet.TransferResult, error) {
+func (c *call) cancelPayment() (wallet.TransferResult, error) {
 	var body struct {
 		PaymentID wallet.OperationID `json:"payment_id"`
 		Coins     coinList           `json:"coins"`
 		All       bool               `json:"all"`
 	}
-	if err := readJSON(request, maxBodySize, &body); err != nil {
+	if err := c.readJSON(maxBodySize, &body); err != nil {
 		return wallet.TransferResult{}, err
 	}
-	return callWithTimeout(request, s.wallet.Cancel,
-		wallet.CancelRequest{PaymentID: body.PaymentID, Coins: body.Coins, All: body.All, IdempotencyKey: request.Header.Get(keyHeader)})
+	return callWithTimeout(c, c.wallet.Cancel,
+		wallet.CancelRequest{PaymentID: body.PaymentID, Coins: body.Coins, All: body.All, IdempotencyKey: c.getKey()})
 }

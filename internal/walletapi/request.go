@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	keyHeader        = "Idempotency-Key"
-	timeoutParameter = "timeout_ms"
+	keyHeader              = "Idempotency-Key"
+	timeoutParameter       = "timeout_ms"
+	requiredCountParameter = "required_count"
 
 	// maxBodySize holds wallet.MaxPaymentCoins IDs, one to an indented line.
 	maxBodySize     = 2 << 20
@@ -45,6 +46,8 @@ func checkIdempotencyKey(keys []string) error {
 	return nil
 }
 
+func (c *call) getKey() string { return c.request.Header.Get(keyHeader) }
+
 // checkQuery returns an error unless each parameter of rawQuery is one of names and occurs once.
 func checkQuery(rawQuery string, names []string) error {
 	query, err := url.ParseQuery(rawQuery)
@@ -67,17 +70,17 @@ func parseInteger(name, text string, minimum, maximum uint64) (uint64, error) {
 	return value, nil
 }
 
-func getQueryInteger(request *http.Request, name string, defaultValue, minimum, maximum uint64) (uint64, error) {
-	if query := request.URL.Query(); query.Has(name) {
+func (c *call) getQueryInteger(name string, defaultValue, minimum, maximum uint64) (uint64, error) {
+	if query := c.request.URL.Query(); query.Has(name) {
 		return parseInteger(name, query.Get(name), minimum, maximum)
 	}
 	return defaultValue, nil
 }
 
-// callWithTimeout calls call with argument under the request's context and its timeout_ms.
-func callWithTimeout[Argument, Result any](request *http.Request, call func(context.Context, Argument) (Result, error), argument Argument) (Result, error) {
-	ctx := request.Context()
-	milliseconds, err := getQueryInteger(request, timeoutParameter, 0, 1, uint64(maxTimeout.Milliseconds()))
+// callWithTimeout calls run with argument under the request's context and its timeout_ms.
+func callWithTimeout[Argument, Result any](c *call, run func(context.Context, Argument) (Result, error), argument Argument) (Result, error) {
+	ctx := c.request.Context()
+	milliseconds, err := c.getQueryInteger(timeoutParameter, 0, 1, uint64(maxTimeout.Milliseconds()))
 	if err != nil {
 		return *new(Result), err
 	}
@@ -86,27 +89,41 @@ func callWithTimeout[Argument, Result any](request *http.Request, call func(cont
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(milliseconds)*time.Millisecond)
 		defer cancel()
 	}
-	return call(ctx, argument)
+	return run(ctx, argument)
 }
 
-// readBody returns a body of at most maxSize bytes. It refuses a larger Content-Length without reading.
-func readBody(request *http.Request, maxSize int64) ([]byte, error) {
-	var body bytes.Buffer
-	if request.ContentLength <= maxSize {
-		body.Grow(int(request.ContentLength) + bytes.MinRead)
-		if _, err := body.ReadFrom(io.LimitReader(request.Body, maxSize+1)); err != nil {
-			return nil, buildRequestError("read the body: %v", err)
-		}
+// readBody returns a body of at most maxSize bytes. It refuses a larger Content-Length
+// without reading, and reserves memory before it reads more than maxUnreservedSize.
+func (c *call) readBody(maxSize int64) ([]byte, error) {
+	errTooLarge := fmt.Errorf("%w: the body has more than %d bytes, the limit of this route", wallet.ErrTooLarge, maxSize)
+	size := c.request.ContentLength
+	if size > maxSize {
+		return nil, errTooLarge
 	}
-	if max(request.ContentLength, int64(body.Len())) > maxSize {
-		return nil, fmt.Errorf("%w: the body has more than %d bytes, the limit of this route", wallet.ErrTooLarge, maxSize)
+	var body bytes.Buffer
+	_, err := body.ReadFrom(io.LimitReader(c.request.Body, maxUnreservedSize+1))
+	if err == nil && body.Len() > maxUnreservedSize {
+		if size < 0 {
+			size = maxSize
+		}
+		if err := c.reserveMemory(size); err != nil {
+			return nil, err
+		}
+		_ = http.NewResponseController(c.response).SetReadDeadline(time.Now().Add(transferTimeout)) // It fails only on a closed connection.
+		body.Grow(int(size) + bytes.MinRead)
+		_, err = body.ReadFrom(io.LimitReader(c.request.Body, maxSize+1-int64(body.Len())))
+	}
+	if err != nil {
+		return nil, buildRequestError("read the body: %v", err)
+	} else if int64(body.Len()) > maxSize {
+		return nil, errTooLarge
 	}
 	return body.Bytes(), nil
 }
 
 // readJSON decodes the request's body into the struct at target. An empty body equals {}.
-func readJSON(request *http.Request, maxSize int64, target any) error {
-	body, err := readBody(request, maxSize)
+func (c *call) readJSON(maxSize int64, target any) error {
+	body, err := c.readBody(maxSize)
 	if err != nil {
 		return err
 	}

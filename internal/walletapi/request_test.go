@@ -14,8 +14,11 @@ func FuzzReadCoins(f *testing.F) {
 	for _, seed := range []string{"", "{}", `{"coins":[1,2]}`, `{"coins":[null]}`, `{"coins":[]}`, "\ufeff{\"coins\":null} x"} {
 		f.Add([]byte(seed))
 	}
+	s := newService(Options{})
 	f.Fuzz(func(t *testing.T, body []byte) {
-		ids, err := readCoins(httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body)))
+		c := &call{service: s, response: httptest.NewRecorder(), request: httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body))}
+		defer c.releaseMemory()
+		ids, err := c.readCoins()
 		if err != nil && (!errors.Is(err, wallet.ErrInvalidRequest) || len(err.Error()) > 400) {
 			t.Fatalf("error is %q, expected a short ErrInvalidRequest", err)
 		}

@@ -1,9 +1,7 @@
 package walletapi
 
 import (
-	"cmp"
 	_ "embed"
-	"fmt"
 	"net/http"
 )
 
@@ -12,62 +10,57 @@ const descriptionPath = "/openapi.yaml"
 //go:embed openapi.yaml
 var description []byte
 
-// route is one operation of openapi.yaml. No two routes share a path.
+// route is one operation of openapi.yaml.
 type route struct {
 	method, path    string
+	access          access
 	queryParameters []string
 	requiresKey     bool
 	serve           serveFunc
 }
 
-func (s *service) listRoutes() []route {
+// listWalletRoutes returns the routes that act on one wallet.
+func listWalletRoutes() []route {
 	timeout := []string{timeoutParameter}
 	return []route{
-		{http.MethodGet, "/v1/balance", nil, false, serveJSON(s.getBalance)},
-		{http.MethodGet, "/v1/coins", []string{"from", "limit", "state"}, false, serveJSON(s.listCoins)},
-		{http.MethodGet, "/v1/history", []string{"before", "limit"}, false, serveJSON(s.listHistory)},
-		{http.MethodGet, "/v1/history/{id}", nil, false, serveJSON(s.getOperation)},
-		{http.MethodGet, "/v1/payments/{id}", nil, false, serveJSON(s.getPayment)},
-		{http.MethodPost, "/v1/send", nil, true, serveJSON(s.sendCoins)},
-		{http.MethodPost, "/v1/receive", timeout, true, serveTransfer(s.receivePayment)},
-		{http.MethodPost, "/v1/cancel", timeout, true, serveTransfer(s.cancelPayment)},
-		{http.MethodPost, "/v1/rotate", timeout, true, serveTransfer(s.rotateCoins)},
-		{http.MethodPost, "/v1/check", timeout, false, serveJSON(s.checkCoins)},
-		{http.MethodPost, "/v1/repair", timeout, false, serveJSON(s.repairCoins)},
-		{http.MethodGet, "/v1/events", nil, false, s.streamEvents},
-		{http.MethodGet, descriptionPath, nil, false, serveDescription},
+		{http.MethodGet, "/v1/balance", accessDaemon, nil, false, serveJSON((*call).getBalance)},
+		{http.MethodGet, "/v1/coins", accessDaemon, []string{"from", "limit", "state"}, false, serveJSON((*call).listCoins)},
+		{http.MethodGet, "/v1/history", accessDaemon, []string{"before", "limit"}, false, serveJSON((*call).listHistory)},
+		{http.MethodGet, "/v1/history/{id}", accessDaemon, nil, false, serveJSON((*call).getOperation)},
+		{http.MethodGet, "/v1/payments/{id}", accessDaemon, nil, false, serveJSON((*call).getPayment)},
+		{http.MethodPost, "/v1/send", accessDaemon, nil, true, serveJSON((*call).sendCoins)},
+		{http.MethodPost, "/v1/preview", accessDaemon, []string{requiredCountParameter, timeoutParameter}, false, serveJSON((*call).previewPayment)},
+		{http.MethodPost, "/v1/receive", accessDaemon, []string{requiredCountParameter, timeoutParameter}, true, serveTransfer((*call).receivePayment)},
+		{http.MethodPost, "/v1/cancel", accessDaemon, timeout, true, serveTransfer((*call).cancelPayment)},
+		{http.MethodPost, "/v1/rotate", accessDaemon, timeout, true, serveTransfer((*call).rotateCoins)},
+		{http.MethodPost, "/v1/check", accessDaemon, timeout, false, serveJSON((*call).checkCoins)},
+		{http.MethodPost, "/v1/repair", accessDaemon, timeout, false, serveJSON((*call).repairCoins)},
+		{http.MethodGet, "/v1/events", accessDaemon, nil, false, (*call).streamEvents},
+		{http.MethodGet, descriptionPath, accessDaemon, nil, false, (*call).serveDescription},
 	}
 }
 
-// serveChecked checks the method, query and idempotency key, before any of the body is read.
-func (r route) serveChecked(response http.ResponseWriter, request *http.Request) error {
-	if request.Method != r.method {
-		response.Header().Set("Allow", r.method)
-		return fmt.Errorf("%w: the method is %.16q, expected %s", errMethodNotAllowed, request.Method, r.method)
+// listMonitoringRoutes returns the routes that describe the process.
+func listMonitoringRoutes() []route {
+	return []route{
+		{http.MethodGet, "/healthz", accessPublic, nil, false, serveJSON((*call).getHealth)},
+		{http.MethodGet, "/metrics", accessMetrics, nil, false, (*call).serveMetrics},
 	}
-	err := checkQuery(request.URL.RawQuery, r.queryParameters)
-	if r.requiresKey {
-		err = cmp.Or(err, checkIdempotencyKey(request.Header.Values(keyHeader)))
-	}
-	if err != nil {
-		return err
-	}
-	return r.serve(response, request)
 }
 
-func serveJSON[Result any](getResult func(*http.Request) (Result, error)) serveFunc {
-	return func(response http.ResponseWriter, request *http.Request) error {
-		result, err := getResult(request)
+func serveJSON[Result any](getResult func(*call) (Result, error)) serveFunc {
+	return func(c *call) error {
+		result, err := getResult(c)
 		if err == nil {
-			writeJSON(response, http.StatusOK, result)
+			writeJSON(c.response, http.StatusOK, result)
 		}
 		return err
 	}
 }
 
-func serveDescription(response http.ResponseWriter, _ *http.Request) error {
-	setWriteDeadline(response)
-	response.Header().Set("Content-Type", "application/yaml")
-	_, _ = response.Write(description)
+func (c *call) serveDescription() error {
+	setWriteDeadline(c.response)
+	c.response.Header().Set("Content-Type", "application/yaml")
+	_, _ = c.response.Write(description)
 	return nil
 }

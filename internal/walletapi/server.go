@@ -27,8 +27,10 @@ const (
 
 // Options configures [Serve].
 type Options struct {
-	// Token is the bearer token of every request; see [LoadOrCreateToken].
+	// Token is the bearer token that every route accepts; see [LoadOrCreateToken].
 	Token string
+	// MetricsToken is a bearer token that only /metrics accepts. It may be empty.
+	MetricsToken string
 	// AllowedHosts lists the Host names to accept besides localhost and loopback addresses.
 	AllowedHosts []string
 	// TLS is nil for plain HTTP.
@@ -44,11 +46,20 @@ type Options struct {
 // up to options.ShutdownTimeout for running requests. Those that remain fail with
 // the code shutting_down, and their transfers stay stored. Serve does not close w.
 func Serve(ctx context.Context, listener net.Listener, w *wallet.Wallet, options Options) error {
+	s := newService(options)
+	s.wallet = w
+	s.metrics.addBalance(w)
+	return s.run(ctx, listener, append(listWalletRoutes(), listMonitoringRoutes()...))
+}
+
+func (s *service) run(ctx context.Context, listener net.Listener, routes []route) error {
+	options := s.options
 	group, ctx := errgroup.WithContext(ctx)
+	s.stopping = ctx.Done()
 	workContext, abortWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer abortWork()
 	server := &http.Server{
-		Handler:           newHandler(&service{wallet: w, options: options, stopping: ctx.Done()}),
+		Handler:           s.buildHandler(routes),
 		BaseContext:       func(net.Listener) context.Context { return workContext },
 		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
 		MaxHeaderBytes:    maxHeaderSize,
@@ -58,7 +69,7 @@ func Serve(ctx context.Context, listener net.Listener, w *wallet.Wallet, options
 	if options.TLS != nil {
 		listener = tls.NewListener(listener, options.TLS)
 	}
-	group.Go(func() error { return w.Run(workContext) })
+	group.Go(func() error { return s.wallet.Run(workContext) })
 	group.Go(func() error {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			return err

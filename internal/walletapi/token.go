@@ -41,9 +41,10 @@ func LoadOrCreateToken(path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	// Windows has access control lists instead of permission bits.
-	if mode := info.Mode().Perm(); mode&0o077 != 0 && runtime.GOOS != "windows" {
-		return "", fmt.Errorf("%w: %s has mode %04o, expected 0600; delete it to get a new token, or run chmod 600 on it", ErrInvalidToken, path, mode)
+	// A mounted secret or volume grants its access to a group. Windows has access control lists instead of permission bits.
+	if mode := info.Mode().Perm(); mode&0o007 != 0 && runtime.GOOS != "windows" {
+		return "", fmt.Errorf("%w: %s has mode %04o, expected no access for other users; "+
+			"delete it to get a new token, run chmod 600 on it, or mount it with mode 0440", ErrInvalidToken, path, mode)
 	}
 	token := strings.TrimSpace(string(content))
 	if !tokenPattern.MatchString(token) {

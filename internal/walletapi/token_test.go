@@ -27,3 +27,13 @@ func TestTokenFileContents(t *testing.T) {
 		}
 	}
 }
+
+func TestTokenFileMayBeAMountedSecret(t *testing.T) {
+	for mode, expectedError := range map[os.FileMode]error{0o400: nil, 0o440: nil, 0o660: nil, 0o444: walletapi.ErrInvalidToken} {
+		path := filepath.Join(t.TempDir(), "token")
+		requireNoError(t, errors.Join(os.WriteFile(path+".data", []byte("0123456789abcdefghijkl"), 0o600), os.Chmod(path+".data", mode), os.Symlink(path+".data", path)))
+		if _, err := walletapi.LoadOrCreateToken(path); !errors.Is(err, expectedError) {
+			t.Errorf("mode %04o gives error %v, expected %v", mode, err, expectedError)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/walletapi"
 	"example.com/lodestone/wallet"
 )
 
@@ -36,6 +37,7 @@ var exitCodes = []struct {
 	{wallet.ErrTooLarge, cli.ExitInvalidInput},
 	{wallet.ErrOtherFleet, cli.ExitInvalidInput},
 	{fleet.ErrInvalid, cli.ExitInvalidInput},
+	{walletapi.ErrInvalidToken, cli.ExitInvalidInput},
 	{wallet.ErrLocked, cli.ExitLocked},
 	{wallet.ErrPassphraseRequired, cli.ExitPassphrase},
 	{wallet.ErrWrongPassphrase, cli.ExitPassphrase},

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -19,13 +18,14 @@ import (
 )
 
 const (
-	tokenFileName  = "api.token"
-	maxPEMFileSize = 1 << 20
+	tokenFileName        = "api.token"
+	metricsTokenFileName = "metrics.token"
+	maxPEMFileSize       = 1 << 20
 )
 
 type serveFlags struct {
-	address, tokenPath, certificatePath, keyPath string
-	options                                      walletapi.Options
+	address, tokenPath, metricsTokenPath, certificatePath, keyPath string
+	options                                                        walletapi.Options
 }
 
 func newServeCommand() *cobra.Command {
@@ -51,6 +51,7 @@ the token file. GET /openapi.yaml describes the routes.`,
 	}
 	command.Flags().StringVar(&flags.address, "listen", "127.0.0.1:7480", "`host:port` to listen on; port 0 takes a free one; a host other than loopback requires TLS")
 	command.Flags().StringVar(&flags.tokenPath, "token-file", "", "`file` with the bearer token, created if missing (default DIR/"+tokenFileName+")")
+	command.Flags().StringVar(&flags.metricsTokenPath, "metrics-token-file", "", "`file` with a bearer token for /metrics alone, created if missing (default DIR/"+metricsTokenFileName+")")
 	command.Flags().StringSliceVar(&flags.options.AllowedHosts, "allow-host", nil, "host `names`, without a port, that clients may use besides loopback")
 	command.Flags().StringVar(&flags.certificatePath, "tls-cert", "", "PEM `file` with the TLS certificate chain")
 	command.Flags().StringVar(&flags.keyPath, "tls-key", "", "PEM `file` with the TLS private key")
@@ -92,9 +93,10 @@ func (f *serveFlags) serveWallet(command *cobra.Command, w *wallet.Wallet) error
 		return err
 	}
 	tokenPath := cmp.Or(f.tokenPath, filepath.Join(directory, tokenFileName))
-	if f.options.Token, err = walletapi.LoadOrCreateToken(tokenPath); errors.Is(err, walletapi.ErrInvalidToken) {
-		return cli.WithExitCode(cli.ExitInvalidInput, err)
-	} else if err != nil {
+	if f.options.Token, err = walletapi.LoadOrCreateToken(tokenPath); err != nil {
+		return err
+	}
+	if f.options.MetricsToken, err = walletapi.LoadOrCreateToken(cmp.Or(f.metricsTokenPath, filepath.Join(directory, metricsTokenFileName))); err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", f.address)

@@ -48,6 +48,7 @@ class Daemon:
             started = json.loads(output.readline())
         self.address = urllib.parse.urlsplit(started["url"]).netloc
         self.token = pathlib.Path(started["token_file"]).read_text().strip()
+        self.metrics_token = pathlib.Path(self.directory, "metrics.token").read_text().strip()
 
     def kill(self):
         self.process.kill()

@@ -2,8 +2,10 @@
 
 import concurrent.futures
 import contextlib
+import http.client
 import json
 import os
+import re
 import resource
 import shutil
 import stat
@@ -64,6 +66,10 @@ class ApiTest(unittest.TestCase):
 
     def get_balance(self, daemon):
         return self.require_success(daemon.get("/v1/balance"))
+
+    def get_metrics(self, daemon):
+        text = self.require_success(daemon.request("GET", "/metrics", headers={"Authorization": f"Bearer {daemon.metrics_token}"}))
+        return {name: float(value) for name, value in re.findall(r"^lodestone_wallet_(\S+) (\S+)$", text, re.MULTILINE)}
 
     def send_coins(self, daemon, count):
         return {"payment": self.require_success(daemon.post("/v1/send", {"count": count}))["payment"]}
@@ -185,6 +191,39 @@ class ApiTest(unittest.TestCase):
             self.require_error(daemon.request("POST", path, headers={"Content-Length": str(limit + 1), "Idempotency-Key": "k"}), 413, "too_large")
         with daemon.open_response("POST", "/v1/check", iter([b" " * (2 * MEBIBYTE + 1)])) as response:
             self.assertEqual(response.status, 413)
+
+    def test_large_bodies_wait_for_memory(self):
+        payer, payee = self.start_daemon(1), self.start_daemon()
+        headers = {"Content-Length": str(64 * MEBIBYTE), "Authorization": f"Bearer {payee.token}"}
+        with contextlib.ExitStack() as connections:
+            for _ in range(3):
+                connection = connections.enter_context(contextlib.closing(http.client.HTTPConnection(payee.address)))
+                connection.request("POST", "/v1/preview", b" " * (65 << 10), headers)
+            self.wait_until(lambda: (metrics := self.get_metrics(payee))["queued_requests"] == 1 and metrics["reserved_bytes"] == 128 * MEBIBYTE)
+            self.require_success(payee.post("/v1/receive", self.send_coins(payer, 1)))
+        self.wait_until(lambda: (metrics := self.get_metrics(payee))["queued_requests"] == metrics["reserved_bytes"] == 0)
+
+    def test_monitoring(self):
+        daemon = self.start_daemon(3)
+        self.send_coins(daemon, 1)
+        self.require_error(daemon.post("/v1/send", {"count": 3}), 409, "insufficient_coins")
+        self.assertEqual(daemon.request("GET", "/healthz", headers={"Authorization": None, "Host": "10.0.0.7"}), (200, {"status": "ok"}))
+        metrics = self.get_metrics(daemon)
+        expected = {'coins{state="owned"}': 2, 'coins{state="sent"}': 1, 'requests_total{code="ok",route="/v1/send"}': 1,
+                    'requests_total{code="insufficient_coins",route="/v1/send"}': 1}
+        self.assertEqual({name: metrics[name] for name in expected}, expected)
+        self.require_error(daemon.request("GET", "/metrics", headers={"Authorization": None}), 401, "unauthorized")
+        self.require_error(daemon.request("GET", "/v1/balance", headers={"Authorization": f"Bearer {daemon.metrics_token}"}), 401, "unauthorized")
+
+    def test_preview_and_required_count(self):
+        payer, payee = self.start_daemon(2), self.start_daemon()
+        payment = self.send_coins(payer, 2)
+        for route in "preview", "receive":
+            self.require_error(payee.post(f"/v1/{route}?required_count=3", payment, "order-1"), 409, "wrong_amount", "is 2, expected 3")
+            self.require_error(payee.post(f"/v1/{route}?required_count=0", payment), 400, "invalid_request")
+        self.assertEqual(self.require_success(payee.post("/v1/preview", payment))["claimable"], 2)
+        self.assertEqual(self.require_success(payee.post("/v1/receive?required_count=2", payment, "order-1"))["saved"], 2)
+        self.assertEqual(self.require_success(payee.post("/v1/preview", payment))["already_received"], 2)
 
     def test_access_control(self):
         daemon = self.start_daemon(0, "--allow-host", "wallet.test")

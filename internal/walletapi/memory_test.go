@@ -1,0 +1,45 @@
+package walletapi
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/lodestone/wallet"
+)
+
+func TestLargeBodyIsNotReadWhileTheBudgetIsUsed(t *testing.T) {
+	s := newService(Options{})
+	s.memory.maxQueueTime = time.Millisecond
+	readBody := func(size int, isChunked bool) (c *call, readSize int, err error) {
+		body := strings.NewReader(strings.Repeat(" ", size))
+		c = &call{service: s, response: httptest.NewRecorder(), request: httptest.NewRequest(http.MethodPost, "/", body)}
+		if isChunked {
+			c.request.ContentLength = -1
+		}
+		_, err = c.readBody(wallet.MaxTextSize)
+		return c, size - body.Len(), err
+	}
+	// A large body of unknown length counts as the largest.
+	first, _, firstErr := readBody(1<<20, true)
+	if _, _, secondErr := readBody(1<<20, true); firstErr != nil || secondErr != nil {
+		t.Fatalf("errors of the first two bodies are %v and %v, expected none", firstErr, secondErr)
+	}
+	for _, isChunked := range []bool{false, true} {
+		if _, readSize, err := readBody(1<<20, isChunked); !errors.Is(err, errBusy) || readSize > maxUnreservedSize+1 {
+			t.Errorf("chunked %v: read %d bytes of a third body with error %v, expected errBusy", isChunked, readSize, err)
+		}
+		if c, _, err := readBody(maxUnreservedSize, isChunked); err != nil {
+			t.Errorf("chunked %v: error of a small body is %v, expected none", isChunked, err)
+		} else if err := c.reservePayment(1000); !errors.Is(err, errBusy) {
+			t.Errorf("error of a large payment is %v, expected errBusy", err)
+		}
+	}
+	first.releaseMemory()
+	if _, _, err := readBody(1<<20, false); err != nil {
+		t.Errorf("error after a release is %v, expected none", err)
+	}
+}
