@@ -43,9 +43,11 @@ func (p *process) waitForExit(t *testing.T, expected ...cli.ExitCode) cli.ExitCo
 	return code
 }
 
-func (p *process) killProcess() {
+// killProcess reports whether the kill, and not the command's own exit, ended the process.
+func (p *process) killProcess() (isInterrupted bool) {
 	_ = p.Process.Kill() // It fails only if the command has exited.
 	_ = p.Wait()
+	return !p.ProcessState.Exited()
 }
 
 // runCommand runs lodestone, checks its exit code and returns its output.
@@ -135,7 +137,9 @@ func TestReceiveKilledAfterItsVotesIsRunAgain(t *testing.T) {
 	p.setFilter(func(m message) bool { return !m.isReply })
 	killed := f.startCommand(arguments...)
 	f.waitForMessage(p, "vote", func(m message) bool { return m.reply.Op == wire.OpVote })
-	killed.killProcess()
+	if !killed.killProcess() {
+		t.Fatalf("receive exited before the kill; output:\n%s", &killed.output)
+	}
 	p.setFilter(nil)
 	payee.reopenWallet()
 	if balance := payee.Balance(); balance.Incoming != 3 {
@@ -151,38 +155,60 @@ func TestReceiveKilledAfterItsVotesIsRunAgain(t *testing.T) {
 	}
 }
 
-// The kills are spread over the duration of an uninterrupted command. The result must not depend on where they fall.
+func (w *testWallet) getLogSize() int64 {
+	w.f.t.Helper()
+	info, err := os.Stat(filepath.Join(w.directory, "wallet.log"))
+	requireNoError(w.f.t, err)
+	return info.Size()
+}
+
+// Every other kill follows the command's first write to the wallet's log, and the rest are spread over
+// the duration of an uninterrupted command. The result must not depend on where they fall.
 func TestCommandsKilledAtAnyTimeAreRunAgain(t *testing.T) {
-	const paymentCount = 12
+	const minPaymentCount, coinCount = 16, 64
 	f := acquireFleet(t)
 	payer, payee := f.newWallet(), f.newWallet()
-	payer.mintCoins(paymentCount + 1)
+	payer.mintCoins(coinCount)
 	payer.closeWallet()
 	payee.closeWallet()
 	outputDirectory := t.TempDir()
 	var durations [2]time.Duration
-	for index := range paymentCount {
-		key := fmt.Sprint("payment-", index)
+	// interruptedCounts counts the kills of send and of receive between a log write and the exit.
+	var interruptedCounts [2]int
+	paymentCount := 0
+	for ; paymentCount < minPaymentCount || slices.Contains(interruptedCounts[:], 0); paymentCount++ {
+		if paymentCount == coinCount-1 {
+			t.Fatalf("%v kills interrupted send and receive after a log write, expected at least 1 each", interruptedCounts)
+		}
+		key := fmt.Sprint("payment-", paymentCount)
 		path := filepath.Join(outputDirectory, key)
 		for step, arguments := range [][]string{
 			payer.buildArguments("send", "1", "--yes", "--out", path, "--idempotency-key", key),
 			payee.buildArguments("receive", path, "--timeout", longTimeout.String(), "--idempotency-key", key),
 		} {
-			if index > 0 {
-				killed := f.startCommand(arguments...)
-				time.Sleep(durations[step] * time.Duration(index) / (paymentCount - 2))
-				killed.killProcess()
+			if w := []*testWallet{payer, payee}[step]; paymentCount > 0 {
+				sizeBefore, killed := w.getLogSize(), f.startCommand(arguments...)
+				if paymentCount%2 == 0 {
+					time.Sleep(durations[step] * time.Duration(paymentCount%minPaymentCount) / (minPaymentCount - 2))
+				}
+				for start := time.Now(); paymentCount%2 == 1 && w.getLogSize() == sizeBefore && time.Since(start) < longTimeout; {
+					time.Sleep(50 * time.Microsecond)
+				}
+				if killed.killProcess() && w.getLogSize() != sizeBefore {
+					interruptedCounts[step]++
+				}
 			}
 			start := time.Now()
 			f.runCommand(cli.ExitOK, arguments...)
-			if index == 0 {
+			if paymentCount == 0 {
 				durations[step] = time.Since(start)
 			}
 		}
 	}
+	t.Logf("%v kills interrupted send and receive after a log write", interruptedCounts)
 	payer.reopenWallet()
 	payee.reopenWallet()
-	if owned := [2]int{len(payer.repairCoins()), len(payee.repairCoins())}; owned != [2]int{1, paymentCount} {
-		t.Errorf("payer and payee own %v coins, expected [1 %d]", owned, paymentCount)
+	if owned := [2]int{len(payer.repairCoins()), len(payee.repairCoins())}; owned != [2]int{coinCount - paymentCount, paymentCount} {
+		t.Errorf("payer and payee own %v coins, expected [%d %d]", owned, coinCount-paymentCount, paymentCount)
 	}
 }

@@ -90,9 +90,18 @@ func (f *testFleet) startServers(servers ...int) {
 	requireNoError(f.t, f.WaitUntilServing(f.newContext(longTimeout), servers...))
 }
 
+// killServers kills servers, or all 25, and checks that they have stopped answering.
 func (f *testFleet) killServers(servers ...int) {
 	f.t.Helper()
 	requireNoError(f.t, f.Kill(servers...))
+	if len(servers) == 0 {
+		servers = listServersExcept()
+	}
+	for _, index := range servers {
+		if _, err := f.FetchReport(f.t.Context(), index); err == nil {
+			f.t.Fatalf("server %d answers after it was killed", index)
+		}
+	}
 }
 
 // waitForStatus returns the first status of server index that satisfies predicate.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"testing"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/channel"
@@ -44,23 +45,29 @@ type proxiedRequest struct {
 type proxy struct {
 	// description is the fleet with the proxy's addresses.
 	description *fleet.Fleet
+	t           *testing.T
 	identities  []*fleet.Identity
 	upstream    *transport.Client
 
-	mutex    sync.Mutex
-	seed     coin.Seed
-	filter   func(message) bool
-	requests map[channel.RequestID]proxiedRequest
-	messages []message
+	mutex  sync.Mutex
+	seed   coin.Seed
+	filter func(message) bool
+	// isDropExpected is set from setFilter until that filter drops a frame.
+	isDropExpected bool
+	requests       map[channel.RequestID]proxiedRequest
+	messages       []message
 }
 
 func (f *testFleet) startProxy() *proxy {
 	f.t.Helper()
-	p := &proxy{requests: map[channel.RequestID]proxiedRequest{}}
+	p := &proxy{t: f.t, requests: map[channel.RequestID]proxiedRequest{}}
 	var err error
 	p.upstream, err = transport.NewClient(f.Description.GetAddresses(), transport.ClientOptions{}, p.handleReply)
 	requireNoError(f.t, err)
-	f.t.Cleanup(func() { p.upstream.Close() })
+	f.t.Cleanup(func() {
+		p.upstream.Close()
+		p.setFilter(nil)
+	})
 
 	servers := slices.Clone(f.Description.Servers)
 	for index := range servers {
@@ -88,11 +95,16 @@ func (f *testFleet) startProxy() *proxy {
 	return p
 }
 
-// setFilter replaces the filter; nil forwards everything. Calls of a filter never overlap, and must not block.
+// setFilter replaces the filter; nil forwards everything. Calls of a filter never overlap, and
+// must not block. The test fails if a filter has dropped nothing when it is replaced or the test ends.
 func (p *proxy) setFilter(filter func(message) bool) {
+	p.t.Helper()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.filter = filter
+	if p.isDropExpected {
+		p.t.Error("the proxy's filter dropped no frame, so its fault did not happen")
+	}
+	p.filter, p.isDropExpected = filter, filter != nil
 }
 
 // blockServers drops every frame to or from servers, also through a relay.
@@ -109,7 +121,9 @@ func (p *proxy) findMessages(predicate func(message) bool) []message {
 
 func (p *proxy) recordAndFilter(m message) bool {
 	p.messages = append(p.messages, m)
-	return p.filter == nil || p.filter(m)
+	isForwarded := p.filter == nil || p.filter(m)
+	p.isDropExpected = p.isDropExpected && isForwarded
+	return isForwarded
 }
 
 func (p *proxy) handlePacket(receiver int, listener *transport.Listener, packet wire.Packet) {

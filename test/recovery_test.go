@@ -102,6 +102,7 @@ func TestAllServersKilledAndRestarted(t *testing.T) {
 			payer, payee := f.newWallet(), f.newWallet()
 			payer.mintCoins(6)
 			payee.receivePayment(payer.sendCoins(3), wallet.OutcomeSaved)
+			epochBefore := f.getStatus(0).Epoch
 			f.killServers()
 			if isReboot {
 				for server := range fleet.ServerCount {
@@ -109,6 +110,9 @@ func TestAllServersKilledAndRestarted(t *testing.T) {
 				}
 			}
 			f.startServers()
+			if hasRecovered := f.getStatus(0).Epoch != epochBefore; hasRecovered != isReboot {
+				t.Fatalf("the epoch changed = %t, expected %t", hasRecovered, isReboot)
+			}
 
 			// An intact disk loses no AN, so these coins need no repair.
 			f.waitUntilPassing(listServersExcept(), payer.listOwnedCoins()...)
