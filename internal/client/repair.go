@@ -111,7 +111,7 @@ func (r *repairOperation) endRound(statuses []CoinStatus) {
 		failing := status.findFailingServers()
 		switch {
 		case status.Health == HealthHealthy:
-		case status.Health == HealthFractured && failing != 0:
+		case (status.Health == HealthFractured || status.Health == HealthPending) && failing != 0:
 			r.open, versions, targets = append(r.open, status), append(versions, status.Version), targets|failing
 		default:
 			r.settled = append(r.settled, status)

@@ -12,9 +12,9 @@ const (
 	// minComparisonTimeout doubles with each attempt at a range, up to maxComparisonTimeout.
 	minComparisonTimeout = 2 * time.Second
 	maxComparisonTimeout = 8 * time.Second
-	// maxEpochWait is how long the first comparisons wait for every serving peer to learn the incarnation.
-	// A peer that learns it later gets no fracture list for their blocks, and sends wallets to this server.
-	maxEpochWait = 200 * time.Millisecond
+	// stragglerTimeout is how long catch-up waits, once it has a recovery quorum, for a
+	// reachable peer to learn the epoch or to answer. That peer may alone hold a newer record.
+	stragglerTimeout = time.Second
 	// The window of ranges in flight grows by windowIncrement with each one that finishes
 	// within targetComparisonTime, and shrinks by one with each slower one.
 	minWindow, initialWindow, maxWindow = 2, 32, 256
@@ -42,6 +42,10 @@ type catchUp struct {
 	window    int
 	// meanListedCount is a moving average of the differing coins in a range.
 	meanListedCount float64
+	// stragglers holds the peers that exceeded stragglerTimeout. Nothing waits for one until it answers in time.
+	stragglers quorum.Set
+	// epochWaitEndsAt is 0 unless catch-up is waiting for a reachable peer to learn the epoch.
+	epochWaitEndsAt time.Duration
 }
 
 // isDiscarded reports whether the stored state of block is untrusted and not yet replaced.
@@ -60,17 +64,34 @@ func (n *Node) findComparablePeers() quorum.Set {
 	return peers
 }
 
+// choosePeers returns the peers to compare with, or 0 while they are no recovery
+// quorum or a reachable peer may still join them.
+func (n *Node) choosePeers(now time.Duration) quorum.Set {
+	c, peers := &n.catchUp, n.findComparablePeers()
+	missing := n.findReachablePeers() &^ peers &^ c.stragglers
+	switch {
+	case !n.config.Size.IsRecoveryQuorum((peers & n.peers.serving).Len(), peers.Len()):
+		peers = 0
+	case missing == 0:
+	case c.epochWaitEndsAt == 0:
+		c.epochWaitEndsAt = now + stragglerTimeout
+		return 0
+	case now < c.epochWaitEndsAt:
+		return 0
+	default:
+		c.stragglers |= missing
+	}
+	c.epochWaitEndsAt = 0
+	return peers
+}
+
 func (n *Node) tickCatchUp(t *turn) {
-	// A heartbeat of the current epoch reports every coin past its BlockCount as
-	// unminted, so a recovery quorum of them clears the coins that nobody stores.
-	peers := n.findComparablePeers()
-	if !n.config.Size.IsRecoveryQuorum((peers & n.peers.serving).Len(), peers.Len()) {
+	c, peers := &n.catchUp, n.choosePeers(t.now)
+	if peers == 0 {
 		return
 	}
-	c := &n.catchUp
-	if c.finished == nil && n.peers.serving&^peers != 0 && t.now-c.startedAt < maxEpochWait {
-		return
-	}
+	// A heartbeat of the current epoch reports every coin past its BlockCount or in its EmptyRanges
+	// as unminted, so a recovery quorum of them clears the coins that nobody stores.
 	blockCount := max(len(c.finished), n.store.BlockCount())
 	for peer := range peers.Members() {
 		blockCount = max(blockCount, int(n.peers.heartbeats[peer].BlockCount))
@@ -86,7 +107,11 @@ func (n *Node) tickCatchUp(t *turn) {
 			continue // The handler that finished it is about to end it.
 		}
 		timeout := min(minComparisonTimeout<<min(old.attempt, 8), maxComparisonTimeout)
-		if old.exchange.Epoch != n.epoch {
+		hasStragglers := old.missing != 0 && t.now-old.quorumAt > stragglerTimeout
+		if hasStragglers {
+			c.stragglers |= old.missing
+		}
+		if old.exchange.Epoch != n.epoch || hasStragglers {
 			c.comparisons[index] = n.startComparison(t, old.blockRange, old.attempt, peers)
 		} else if t.now-old.startedAt > timeout || !peers.Has(old.source) {
 			c.comparisons[index] = n.startComparison(t, old.blockRange, old.attempt+1, peers)
@@ -103,6 +128,14 @@ func (c *catchUp) isRangeFinished(blocks *blockRange) bool {
 func (n *Node) startNewComparisons(t *turn, peers quorum.Set) {
 	c := &n.catchUp
 	for c.nextBlock < len(c.finished) && len(c.comparisons) < c.window && n.store.BufferedBytes() < maxBufferedBytes {
+		endBlock := min((c.nextBlock/wire.MaxComparedBlocks+1)*wire.MaxComparedBlocks, len(c.finished))
+		if n.isRangeEmpty(c.nextBlock/wire.MaxComparedBlocks, peers) {
+			for ; c.nextBlock < endBlock; c.nextBlock++ {
+				c.finished[c.nextBlock] = true
+				c.finishedCount++
+			}
+			continue
+		}
 		listedCount := c.meanListedCount
 		if n.store.GetBlockRevision(c.nextBlock) == 0 {
 			listedCount = wire.MaxComparedBlocks * wire.BlockSize
@@ -110,11 +143,22 @@ func (n *Node) startNewComparisons(t *turn, peers quorum.Set) {
 		if float64(len(c.comparisons))*listedCount >= maxListedInFlight {
 			return
 		}
-		blocks := &blockRange{firstBlock: c.nextBlock, endBlock: min(c.nextBlock+wire.MaxComparedBlocks, len(c.finished))}
+		blocks := &blockRange{firstBlock: c.nextBlock, endBlock: endBlock}
 		started := n.startComparison(t, blocks, 0, peers)
 		c.comparisons, c.exchanges = append(c.comparisons, started), append(c.exchanges, started.exchange)
 		c.nextBlock = blocks.endBlock
 	}
+}
+
+// isRangeEmpty reports whether neither this server nor any of peers stores a coin in range index.
+func (n *Node) isRangeEmpty(index int, peers quorum.Set) bool {
+	for peer := range peers.Members() {
+		heartbeat := &n.peers.heartbeats[peer]
+		if index*wire.MaxComparedBlocks < int(heartbeat.BlockCount) && !rangeSet(heartbeat.EmptyRanges).has(index) {
+			return false
+		}
+	}
+	return !n.store.HasBlocks(index*wire.MaxComparedBlocks, (index+1)*wire.MaxComparedBlocks)
 }
 
 // endComparisonIfFinished replaces ended with new ranges if all its blocks are finished.
@@ -131,7 +175,7 @@ func (n *Node) endComparisonIfFinished(t *turn, ended *rangeComparison) {
 	} else {
 		c.window = max(c.window-1, minWindow)
 	}
-	if peers := n.findComparablePeers(); peers != 0 {
+	if peers := n.choosePeers(t.now); peers != 0 {
 		n.startNewComparisons(t, peers)
 	}
 }

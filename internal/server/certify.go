@@ -16,7 +16,8 @@ const (
 	// proposalInterval is the time between a coordinator's batches.
 	proposalInterval = 50 * time.Millisecond
 	// minProposalAge gives the same ballot time to reach the other servers.
-	minProposalAge  = 10 * time.Millisecond
+	minProposalAge = 10 * time.Millisecond
+	// proposalTimeout is how long a batch waits for a quorum of replies.
 	proposalTimeout = time.Second
 	// coordinatorCount servers propose. Each waits backupDelay longer than the one ranked before it.
 	coordinatorCount = 3
@@ -67,8 +68,12 @@ func (n *Node) computeCoordinatorRank() (rank int) {
 
 func (n *Node) tickCertifier(t *turn) {
 	c := &n.certifier
-	for len(c.inFlight) > 0 && t.now-c.inFlight[0].sentAt > proposalTimeout {
-		n.sendCertify(t, c.inFlight[0])
+	for _, batch := range slices.Clone(c.inFlight) {
+		missing, elapsed := n.peers.serving&^batch.answered, t.now-batch.sentAt
+		isOverdue := batch.coverage.issuers.Len() >= n.config.Size.Quorum() && elapsed > n.roundTrips.computeReplyTimeout(missing)
+		if missing == 0 || isOverdue || elapsed > proposalTimeout {
+			n.sendCertify(t, batch)
+		}
 	}
 	c.rank = n.computeCoordinatorRank()
 	if t.now < c.nextBatchAt && c.votes.Len() < wire.MaxRequestCoins {
@@ -189,7 +194,7 @@ func (n *Node) handleCertify(t *turn, certify *wire.Certify) {
 		}
 	}
 	for index, proposal := range certify.Proposals {
-		// A server without a vote keeps its record, so that a late ballot can still bring it the AN.
+		// A server without a vote keeps its record, so that a late ballot can still bring it the AN. Otherwise antiEntropy finds it.
 		state := n.store.Get(proposal.Coin)
 		if state.HasVote && attested.hasQuorum(n.config.Size, index) && state.Confirm(proposal.Record) {
 			n.putCoin(t, proposal.Coin, &state)

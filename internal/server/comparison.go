@@ -25,7 +25,9 @@ type blockComparison struct {
 	modes    [coin.MaxServers]wire.CompareMode
 	// serving holds the peers that were serving when they sent their report.
 	unverified, verified, serving quorum.Set
-	isFinished                    bool
+	// awaited holds the peers that must be verified, because they may hold a newer record.
+	awaited    quorum.Set
+	isFinished bool
 }
 
 func (b *blockComparison) addReport(from coin.ServerIndex, reply *wire.CompareReply, report *wire.BlockReport) {
@@ -39,8 +41,8 @@ func (b *blockComparison) addReport(from coin.ServerIndex, reply *wire.CompareRe
 	}
 }
 
-// verifyReports checks the reports that can be checked, and returns the peers whose digest did not match.
-func (b *blockComparison) verifyReports(hasher blockHasher, source coin.ServerIndex) (mismatched quorum.Set) {
+// verifyReports checks the reports that can be checked, and returns the peers to ask again in more detail.
+func (b *blockComparison) verifyReports(size quorum.Size, hasher blockHasher, source coin.ServerIndex) (mismatched quorum.Set) {
 	if b.unverified.Has(source) {
 		b.unverified = b.unverified.Without(source)
 		patched := applyReport(&b.own, b.reports[source])
@@ -62,11 +64,16 @@ func (b *blockComparison) verifyReports(hasher blockHasher, source coin.ServerIn
 		}
 		if digest == report.Digest {
 			b.verified = b.verified.With(peer)
-		} else {
-			mismatched = mismatched.With(peer)
+			continue
+		}
+		mismatched = mismatched.With(peer)
+		if report.Digest == hasher.computeDigest(&store.Records{}) {
+			b.awaited = b.awaited.Without(peer) // It holds no record, so it holds no newer one.
 		}
 	}
-	b.unverified = 0
+	if b.unverified = 0; b.hasRecoveryQuorum(size) {
+		return mismatched & b.awaited
+	}
 	return mismatched
 }
 
@@ -86,8 +93,18 @@ func (b *blockComparison) buildSketch() wire.BlockSketch {
 
 // classifyCoins appends to newer the ascending offsets at which the source has a newer
 // idle record than this server. It adds to irregular each offset at which verified peers
-// disagree or are not idle, or the source has another record that is not newer.
-func (b *blockComparison) classifyCoins(source coin.ServerIndex, newer []uint16, irregular *offsetSet) []uint16 {
+// disagree or are not idle, or the source has another record that is not newer. A peer's
+// older record is no disagreement if enough peers to adopt the baseline list none.
+func (b *blockComparison) classifyCoins(size quorum.Size, source coin.ServerIndex, newer []uint16, irregular *offsetSet) []uint16 {
+	isOlder := func(listed wire.BlockRecord) bool {
+		return listed.Record.Generation < b.baseline.GetRecord(listed.Offset).Generation
+	}
+	currentCount := 1
+	for peer := range b.verified.Without(source).Members() {
+		if !slices.ContainsFunc(b.reports[peer].Idle, isOlder) {
+			currentCount++
+		}
+	}
 	for peer := range b.verified.Members() {
 		report := b.reports[peer]
 		for index := range report.Active {
@@ -96,7 +113,7 @@ func (b *blockComparison) classifyCoins(source coin.ServerIndex, newer []uint16,
 		for index := range report.Idle {
 			switch listed := &report.Idle[index]; {
 			case peer != source:
-				if listed.Record != b.baseline.GetRecord(listed.Offset) {
+				if listed.Record != b.baseline.GetRecord(listed.Offset) && (currentCount < size.AdoptionThreshold() || !isOlder(*listed)) {
 					irregular.add(listed.Offset)
 				}
 			case int(listed.Offset) < len(b.own.Generations) && listed.Record.Generation <= b.own.Generations[listed.Offset]:

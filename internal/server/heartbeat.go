@@ -39,6 +39,7 @@ func (n *Node) tickHeartbeats(t *turn) {
 }
 
 func (n *Node) sendDueHeartbeats(t *turn) {
+	var emptyRanges rangeSet
 	for peer := range n.peers.heartbeatsDue.Members() {
 		heartbeat := &wire.Heartbeat{
 			Process: n.process, Epoch: n.epoch,
@@ -46,6 +47,13 @@ func (n *Node) sendDueHeartbeats(t *turn) {
 			MACKey: n.signingKeys[peer].GetSecret(), Seen: n.peers.seen[peer],
 			Incarnations: n.countIncarnations(), Cookie: n.admission.cookies[0],
 			BlockCount: uint32(n.store.BlockCount()), NoticeRate: uint32(n.pacer.noticeRate),
+		}
+		heartbeat.Live = n.peers.live
+		if known := &n.peers.heartbeats[peer]; n.peers.live.Has(peer) && (!known.Serving || known.Epoch != n.epoch) {
+			if emptyRanges == nil {
+				emptyRanges = findEmptyRanges(n.store)
+			}
+			heartbeat.EmptyRanges = emptyRanges
 		}
 		if heartbeat.Serving {
 			heartbeat.Own = wire.LogPosition{Incarnation: n.lineage.Current, Position: n.store.Position()}

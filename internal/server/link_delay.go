@@ -67,6 +67,7 @@ func (n *Node) handlePing(t *turn, from coin.ServerIndex, ping *wire.Ping) {
 		return
 	}
 	excess := d.addRoundTrip(from, max(t.now-sentAt, 1), t.now)
+	n.roundTrips.addSample(from, t.now-sentAt)
 	n.pacer.addSample(excess > queuedDelay)
 	n.relayWindow.adjust(from, t.now-sentAt, excess, t.now)
 }

@@ -14,6 +14,7 @@ func TestPeerAnswersLookupsOnlyForCoinsThatItCanJudge(t *testing.T) {
 	f := newRepairFleet(t, 5)
 	f.startMember(repairTarget)
 	f.awaitServing()
+	f.runUntil(func() bool { return len(f.hosts[peer].node.lookups.lists[repairTarget].blocks) > 0 })
 	f.castVote(peer, changedCoin)
 	lookUpCoins := func() *wire.Reply {
 		packet, reply := f.appendRequest(nil, peer, &wire.Request{Op: wire.OpLookup, Target: repairTarget, Coins: []coin.Version{

@@ -50,6 +50,9 @@ type Node struct {
 	catchUp         catchUp
 	digestCache     *digestCache
 	queries         queryTable
+	roundTrips      roundTripTable
+	antiEntropy     antiEntropy
+	conflicts       conflictTable
 	certifier       certifier
 	admission       admission
 	pacer           pacer
@@ -109,6 +112,7 @@ func (n *Node) Tick() {
 	case PhaseServing:
 		n.tickCertifier(t)
 		n.tickQueries(t)
+		n.tickAntiEntropy(t)
 		n.tickFixes(t)
 		n.tickAdmission(t)
 		n.pacer.tick(t.now, n.config.HeartbeatInterval)
@@ -153,7 +157,9 @@ func (n *Node) GetStatus() Status {
 
 // resetExchanges forgets every unanswered query and proposal. The wallets that waited for one retry.
 func (n *Node) resetExchanges(t *turn) {
-	n.queries = queryTable{}
+	n.queries = queryTable{stalls: stallTable{}}
+	n.antiEntropy = antiEntropy{checksums: checksumCache{}}
+	n.conflicts = conflictTable{open: map[coin.ID]openConflict{}}
 	n.certifier = certifier{}
 	n.lookups = lookupTable{}
 	n.admission = newAdmission(t.now, uint32(n.random.Uint64()))

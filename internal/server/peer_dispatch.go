@@ -83,6 +83,12 @@ func (n *Node) handlePeerMessage(t *turn, from coin.ServerIndex, message wire.Pe
 		n.handleEndorse(t, from, message)
 	case *wire.Certify:
 		n.handleCertify(t, message)
+	case *wire.Diff:
+		n.answerDiff(t, from, message)
+	case *wire.DiffReply:
+		n.handleDiffReply(t, message)
+	case *wire.Abstain:
+		n.handleAbstain(t, message)
 	case *wire.FractureList:
 		n.handleFractureList(t, message)
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
@@ -12,19 +11,15 @@ import (
 )
 
 const (
+	// queryTimeout is how long a query accepts late replies. Nothing but a fence waits for them.
 	queryTimeout = 2 * time.Second
 	// maxEagerQueries is the number of queries in flight above which new coins
 	// wait for the next tick and share a query.
 	maxEagerQueries = 4
+	// maxBackgroundQueries is the most queries in flight that no wallet waits for.
+	maxBackgroundQueries = 2
 	// maxQueryCoins bounds the coins of the calls that wait; beyond it, calls are answered from local state.
 	maxQueryCoins = 32 * wire.MaxRequestCoins
-
-	// A coin with a vote or a fence is queried in the background after
-	// minQueryDelay << level, and again at the next level while it stays so.
-	minQueryDelay       = 125 * time.Millisecond
-	queryLevelCount     = 7
-	voteQueryLevel      = 3
-	maxFencedQueryLevel = 4
 )
 
 // query collects all peers' reports on some coins and applies what they prove.
@@ -32,33 +27,37 @@ type query struct {
 	request wire.Query
 	sentAt  time.Duration
 	// open holds the indexes of the coins that the query has not changed yet.
-	open     []int
-	before   []quorum.Report
-	answered quorum.Set
-	reports  [coin.MaxServers][]quorum.Report
-	waiters  []*call
-}
-
-type scheduledQuery struct {
-	version coin.Version
-	round   quorum.Round
-	dueAt   time.Duration
+	open   []int
+	before []quorum.Report
+	// current is the subset of answered whose reports are of the request's epoch.
+	answered, current quorum.Set
+	reports           [coin.MaxServers][]quorum.Report
+	waiters           []*call
+	charge            queryCharge
+	// isForCheck means that a waiter is a check that asks to resolve votes.
+	isForCheck, isBackground bool
+	// isOverdue means that the query has released its waiters, and no longer counts as in flight.
+	isOverdue bool
 }
 
 type queryTable struct {
 	// next gathers coins and waiters until it is sent.
-	next      *query
-	inFlight  []*query
-	coinCount int
-	// background is the one query in flight that no wallet waits for.
-	background *query
-	scheduled  [queryLevelCount]fifo.Queue[scheduledQuery]
+	next *query
+	// sent holds the unfinished queries. inFlightCount of them are not overdue, and backgroundCount of those have no waiter.
+	sent                           []*query
+	inFlightCount, backgroundCount int
+	coinCount                      int
+	budget                         queryBudget
+	schedule                       querySchedule
+	stalls                         stallTable
+	// servingPeers is the set of serving peers at the last tick.
+	servingPeers quorum.Set
 }
 
 // queryBeforeReply defers c until the peers have been queried about ids, then
 // dispatches it again. It returns false if c is to be answered now.
 func (n *Node) queryBeforeReply(t *turn, c *call, ids []coin.ID) bool {
-	if len(ids) == 0 || c.hasQueried || n.queries.coinCount > maxQueryCoins || n.peers.live.Len()+1 < n.config.Size.Quorum() {
+	if len(ids) == 0 || c.hasQueried || n.queries.coinCount > maxQueryCoins || !n.hasLiveQuorum() || !n.queries.budget.hasRoom(len(ids), t.now) {
 		return false
 	}
 	c.hasQueried = true
@@ -71,8 +70,12 @@ func (n *Node) queryBeforeReply(t *turn, c *call, ids []coin.ID) bool {
 	}
 	next := n.queries.next
 	next.request.Coins, next.waiters = append(next.request.Coins, ids...), append(next.waiters, c)
+	next.isForCheck = next.isForCheck || c.request.Op == wire.OpCheck && c.request.Resolve
+	n.queries.budget.draw(&next.charge, len(ids))
 	return true
 }
+
+func (n *Node) hasLiveQuorum() bool { return n.peers.live.Len()+1 >= n.config.Size.Quorum() }
 
 // countCoins returns how many coins a dispatch of c reads.
 func (c *call) countCoins() int {
@@ -84,7 +87,7 @@ func (c *call) countCoins() int {
 
 // sendQuery sends the gathered coins at the end of a turn, unless many queries are in flight.
 func (n *Node) sendQuery(t *turn) {
-	if len(n.queries.inFlight) < maxEagerQueries {
+	if n.queries.inFlightCount < maxEagerQueries {
 		n.startNextQuery(t)
 	}
 }
@@ -103,7 +106,8 @@ func (n *Node) startQuery(t *turn, q *query) {
 	for index, id := range q.request.Coins {
 		q.open, q.before = append(q.open, index), append(q.before, n.store.Get(id).Report)
 	}
-	n.queries.inFlight = append(n.queries.inFlight, q)
+	n.queries.sent = append(n.queries.sent, q)
+	n.queries.inFlightCount++
 	n.counters.Queries++
 	t.send(n.others, &q.request, sendUrgent)
 }
@@ -121,112 +125,133 @@ func (n *Node) answerQuery(t *turn, from coin.ServerIndex, request *wire.Query) 
 }
 
 func (n *Node) handleQueryReply(t *turn, from coin.ServerIndex, reply *wire.QueryReply) {
-	position := slices.IndexFunc(n.queries.inFlight, func(q *query) bool { return q.request.ID == reply.ID })
-	if position < 0 {
+	position := slices.IndexFunc(n.queries.sent, func(q *query) bool { return q.request.ID == reply.ID })
+	if position < 0 || len(reply.Reports) != len(n.queries.sent[position].request.Coins) {
 		return
 	}
-	q := n.queries.inFlight[position]
+	q := n.queries.sent[position]
 	n.observeLatency(from, t.now-q.sentAt)
-	q.answered = q.answered.With(from)
-	isCurrent := q.request.Epoch == n.epoch
-	if isCurrent && reply.Epoch == n.epoch && len(reply.Reports) == len(q.request.Coins) {
-		q.reports[from] = reply.Reports
-		if q.answered.Len()+1 >= n.config.Size.Quorum() {
-			q.open = slices.DeleteFunc(q.open, func(index int) bool { return n.resolveCoin(t, q, index) })
-		}
+	q.answered, q.current, q.reports[from] = q.answered.With(from), q.current.Without(from), reply.Reports
+	if reply.Epoch == q.request.Epoch {
+		q.current = q.current.With(from)
+		n.resolveOpenCoins(t, q, false)
 	}
-	if !isCurrent || len(q.open) == 0 || n.peers.live&^q.answered == 0 {
+	if !n.isQueryCurrent(q) || len(q.open) == 0 || n.findReachablePeers()&^q.answered == 0 {
 		n.finishQuery(t, q)
 	}
+}
+
+func (n *Node) isQueryCurrent(q *query) bool { return q.request.Epoch == n.epoch }
+
+// appendReports appends the reports of the request's epoch on coin index.
+func (q *query) appendReports(reports []quorum.Report, index int) []quorum.Report {
+	for peer := range q.current.Members() {
+		reports = append(reports, q.reports[peer][index])
+	}
+	return reports
+}
+
+// hasNewerRecord reports whether any peer, in any epoch, shows a record after generation for coin index.
+func (q *query) hasNewerRecord(index int, generation coin.Generation) bool {
+	for peer := range q.answered.Members() {
+		if q.reports[peer][index].Record.Generation > generation {
+			return true
+		}
+	}
+	return false
+}
+
+// resolveOpenCoins applies the reports of q. A fenced coin waits until isComplete,
+// when every reachable peer has answered or timed out, since any of them may hold a newer record.
+func (n *Node) resolveOpenCoins(t *turn, q *query, isComplete bool) {
+	if !n.isQueryCurrent(q) || q.current.Len()+1 < n.config.Size.Quorum() {
+		return
+	}
+	q.open = slices.DeleteFunc(q.open, func(index int) bool { return q.before[index].Fenced == isComplete && n.resolveCoin(t, q, index) })
 }
 
 // resolveCoin applies the reports on coin index of q. It returns true if the
 // coin is unfenced and has a new record or round since q was sent.
 func (n *Node) resolveCoin(t *turn, q *query, index int) bool {
-	reports := t.reports[:0]
-	for peer := range q.answered.Members() {
-		if q.reports[peer] != nil {
-			reports = append(reports, q.reports[peer][index])
-		}
-	}
 	id := q.request.Coins[index]
 	previous := n.store.Get(id)
 	state := previous
-	state.Resolve(n.config.Size, reports)
+	n.noteConflict(id, state.Resolve(n.config.Size, q.appendReports(t.reports[:0], index)), q.sentAt, t.now)
+	if previous.Fenced && q.hasNewerRecord(index, state.Record.Generation) {
+		state.Fenced = true
+	}
 	if state.Report != previous.Report {
 		n.putCoin(t, id, &state)
-		if state.Record != previous.Record {
-			n.counters.Confirms++
-		} else if state.Round != previous.Round {
-			n.counters.RoundAdvances++
-		}
+		n.countResolution(&previous, &state)
 	}
 	before := &q.before[index]
 	return !state.Fenced && (state.Record != before.Record || state.Round != before.Round || before.Fenced && !state.HasVote)
 }
 
+func (n *Node) countResolution(previous, state *replica.State) {
+	switch {
+	case state.Record != previous.Record && !state.HasNumber && !previous.Fenced:
+		n.counters.MissedRecords++
+	case state.Record != previous.Record:
+		n.counters.Confirms++
+	case state.Round != previous.Round:
+		n.counters.RoundAdvances++
+	}
+}
+
 func (n *Node) finishQuery(t *turn, q *query) {
-	n.queries.inFlight = slices.DeleteFunc(n.queries.inFlight, func(other *query) bool { return other == q })
-	if n.queries.background == q {
-		n.queries.background = nil
+	n.queries.sent = slices.DeleteFunc(n.queries.sent, func(other *query) bool { return other == q })
+	n.resolveOpenCoins(t, q, true)
+	if n.isQueryCurrent(q) {
+		n.endAbandonedRounds(t, q)
+	}
+	n.queries.budget.refund(q.charge, len(q.request.Coins)-len(q.open))
+	n.releaseWaiters(t, q)
+}
+
+// releaseWaiters dispatches the calls that wait for q, and makes room for another query.
+func (n *Node) releaseWaiters(t *turn, q *query) {
+	if q.isOverdue {
+		return
+	}
+	q.isOverdue = true
+	if n.queries.inFlightCount--; q.isBackground {
+		n.queries.backgroundCount--
 	}
 	for _, c := range q.waiters {
 		n.queries.coinCount -= c.countCoins()
 		n.dispatch(t, c)
 	}
+	q.waiters = nil
 }
 
 func (n *Node) tickQueries(t *turn) {
-	for len(n.queries.inFlight) > 0 && t.now-n.queries.inFlight[0].sentAt > queryTimeout {
-		n.finishQuery(t, n.queries.inFlight[0])
-	}
-	n.startNextQuery(t)
-	if n.queries.background != nil {
-		return
-	}
-	if ids := n.takeDueCoins(t); len(ids) > 0 && n.peers.live.Len()+1 >= n.config.Size.Quorum() {
-		n.queries.background = &query{request: wire.Query{Coins: ids}}
-		n.startQuery(t, n.queries.background)
-	}
-}
-
-// takeDueCoins returns the scheduled coins that still have their vote or a
-// fence, and schedules each of them again.
-func (n *Node) takeDueCoins(t *turn) []coin.ID {
-	var ids []coin.ID
-	for level := range n.queries.scheduled {
-		queue := &n.queries.scheduled[level]
-		for len(ids) < wire.MaxRequestCoins && queue.Len() > 0 && queue.At(0).dueAt <= t.now {
-			due := queue.Pop()
-			version := due.version
-			if _, _, isIdle := n.store.GetSummary(version.Coin); isIdle {
-				continue
-			}
-			if state := n.store.Get(version.Coin); state.Fenced || state.HasVote && state.Record.Generation == version.Generation && state.Round == due.round {
-				ids = append(ids, version.Coin)
-				n.scheduleQuery(t, version.Coin, &state, level+1)
-			}
+	table := &n.queries
+	for _, q := range slices.Clone(table.sent) {
+		missing := n.findReachablePeers() &^ q.answered
+		if elapsed := t.now - q.sentAt; missing == 0 || elapsed > queryTimeout {
+			n.finishQuery(t, q)
+		} else if elapsed > n.roundTrips.computeReplyTimeout(missing) {
+			n.releaseWaiters(t, q)
 		}
 	}
-	return ids
+	n.startNextQuery(t)
+	// A peer that has returned may be the one that a vote or a fence was waiting for.
+	if n.peers.serving&^table.servingPeers != 0 {
+		table.schedule.resetAt = t.now
+	}
+	table.servingPeers = n.peers.serving
+	for table.backgroundCount < maxBackgroundQueries && n.hasLiveQuorum() {
+		ids := n.antiEntropy.appendMissedCoins(table.schedule.takeDueCoins(n.store, t.now, n.forgetResolvedCoin), n.store, t.now)
+		if len(ids) == 0 {
+			return
+		}
+		table.backgroundCount++
+		n.startQuery(t, &query{request: wire.Query{Coins: ids}, isBackground: true})
+	}
 }
 
-func (n *Node) scheduleQuery(t *turn, id coin.ID, state *replica.State, level int) {
-	level = min(level, queryLevelCount-1)
-	if state.Fenced {
-		level = min(level, maxFencedQueryLevel)
-	}
-	n.queries.scheduled[level].Push(scheduledQuery{coin.Version{Coin: id, Generation: state.Record.Generation}, state.Round, t.now + minQueryDelay<<level})
-}
-
-// scheduleActiveCoins schedules every stored vote and fence when the server begins to serve.
-func (n *Node) scheduleActiveCoins(t *turn) {
-	var ids []coin.ID
-	for block := range n.store.BlockCount() {
-		ids = n.store.AppendActive(block, ids)
-	}
-	for _, id := range ids {
-		state := n.store.Get(id)
-		n.scheduleQuery(t, id, &state, 0)
-	}
+func (n *Node) forgetResolvedCoin(id coin.ID) {
+	delete(n.queries.stalls, id)
+	delete(n.conflicts.open, id)
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +33,13 @@ type rangeComparison struct {
 	source    coin.ServerIndex
 	// informed holds the peers that knew the incarnation at startedAt.
 	informed quorum.Set
+	// awaited holds the peers without whose report no block finishes.
+	awaited quorum.Set
+
+	// The Node's lock guards quorumAt, when the source and a recovery quorum had
+	// answered, and missing, the awaited peers that a block has lacked since then.
+	quorumAt time.Duration
+	missing  quorum.Set
 
 	// The range's mutex guards the fields below.
 	blocks []blockComparison
@@ -42,25 +50,20 @@ type rangeComparison struct {
 }
 
 // startComparison asks one of peers, the source, for its differences from the
-// own blocks, and others only for their digests.
+// own blocks, and the others only for their digests.
 func (n *Node) startComparison(t *turn, blocks *blockRange, attempt int, peers quorum.Set) *rangeComparison {
 	serving := peers & n.peers.serving
-	if attempt == 0 && serving.Len() >= n.config.Size.Quorum() {
-		peers = serving.Select(n.config.Size.Quorum()+1, blocks.firstBlock/wire.MaxComparedBlocks)
-	}
-	sources := peers
-	if peers&serving != 0 {
-		sources &= serving
-	}
+	awaited := peers &^ n.catchUp.stragglers
+	sources := cmp.Or(serving&awaited, serving, peers)
 	c := &rangeComparison{
 		blockRange: blocks, attempt: attempt, exchange: n.newExchange(), hasher: n.getDigestCache().hasher,
-		startedAt: t.now, informed: serving, source: sources.Select(1, int(n.random.Uint64()>>33)).First(),
+		startedAt: t.now, informed: serving, awaited: awaited, source: sources.Select(1, int(n.random.Uint64()>>33)).First(),
 		blocks: make([]blockComparison, 0, blocks.endBlock-blocks.firstBlock),
 	}
 	sketches, digests := &wire.Compare{Exchange: c.exchange, Mode: wire.CompareSketch}, &wire.Compare{Exchange: c.exchange}
 	for block := blocks.firstBlock; block < blocks.endBlock; block++ {
 		if !n.catchUp.finished[block] {
-			c.blocks = append(c.blocks, blockComparison{block: block, own: n.store.ViewBlock(block)})
+			c.blocks = append(c.blocks, blockComparison{block: block, own: n.store.ViewBlock(block), awaited: awaited})
 			sketches.Blocks = append(sketches.Blocks, c.blocks[len(c.blocks)-1].buildSketch())
 			digests.Blocks = append(digests.Blocks, wire.BlockSketch{Block: uint32(block)})
 		}
@@ -84,13 +87,14 @@ func (n *Node) isComparisonCurrent(c *rangeComparison) bool {
 	return n.findComparison(c.exchange) >= 0
 }
 
-// handleCompareReply collects reply. Once the source and a recovery quorum have answered,
-// it verifies each block outside the Node's lock, and applies it while it is in the CPU cache.
+// handleCompareReply collects reply. Once the source, a recovery quorum and the awaited peers
+// have answered, it verifies each block outside the Node's lock, and applies it while it is in the CPU cache.
 func (n *Node) handleCompareReply(from coin.ServerIndex, reply *wire.CompareReply) {
 	var c *rangeComparison
 	n.mutex.Lock()
 	if index := n.findComparison(reply.Exchange); index >= 0 {
 		c = n.catchUp.comparisons[index]
+		n.catchUp.stragglers = n.catchUp.stragglers.Without(from)
 	}
 	for index := range reply.Blocks {
 		report := &reply.Blocks[index]
@@ -109,21 +113,28 @@ func (n *Node) handleCompareReply(from coin.ServerIndex, reply *wire.CompareRepl
 	}
 	var retries retryRequests
 	var fractures []wire.BlockOffsets
-	for index := range c.blocks {
-		b := &c.blocks[index]
-		if b.unverified == 0 {
-			continue
+	missing := c.awaited &^ c.answered
+	if missing == 0 {
+		for index := range c.blocks {
+			b := &c.blocks[index]
+			if b.unverified != 0 {
+				retries.addBlock(b, b.verifyReports(n.config.Size, c.hasher, c.source))
+			}
+			if b.hasRecoveryQuorum(n.config.Size) && b.awaited&^b.verified == 0 {
+				fractures = n.finishBlock(c, b, fractures)
+			} else if b.hasRecoveryQuorum(n.config.Size) {
+				missing |= b.awaited &^ b.verified
+			}
 		}
-		if mismatched := b.verifyReports(c.hasher, c.source); b.hasRecoveryQuorum(n.config.Size) {
-			fractures = n.finishBlock(c, b, fractures)
-		} else {
-			retries.addBlock(b, mismatched)
-		}
+		n.config.Host.RequestFlush()
 	}
-	n.config.Host.RequestFlush()
 
 	t := n.beginTurn()
 	defer n.endTurn(t)
+	if missing&^c.missing != 0 {
+		c.quorumAt = t.now
+	}
+	c.missing = missing
 	retries.send(t, c.exchange)
 	n.sendFractureList(t, c.source, c.informed, fractures)
 	n.endComparisonIfFinished(t, c)
@@ -175,12 +186,12 @@ func (r *retryRequests) send(t *turn, exchange wire.Exchange) {
 // finishBlock applies the recovery rules to b, unless c has ended, and appends the
 // block's coins that do not pass to fractures. It acquires the Node's lock.
 //
-// For a coin that is idle here and has one idle record in the whole recovery quorum,
+// For a coin that is idle everywhere, and whose newest record enough peers hold to adopt it,
 // the rules reduce to two cases: an equal record stays as it is, and a newer one is
 // adopted without an AN. Every other coin goes through replica.State.CatchUp.
 func (n *Node) finishBlock(c *rangeComparison, b *blockComparison, fractures []wire.BlockOffsets) []wire.BlockOffsets {
 	var irregular offsetSet
-	newer := b.classifyCoins(c.source, make([]uint16, 0, len(b.reports[c.source].Idle)), &irregular)
+	newer := b.classifyCoins(n.config.Size, c.source, make([]uint16, 0, len(b.reports[c.source].Idle)), &irregular)
 	firstID := coin.ID(b.block * store.BlockSize)
 
 	n.mutex.Lock()
@@ -195,11 +206,13 @@ func (n *Node) finishBlock(c *rangeComparison, b *blockComparison, fractures []w
 	n.store.AdoptRecords(b.block, newer, b.baseline)
 	n.counters.CoinsAdopted += uint64(len(newer))
 	var reports [coin.MaxServers]quorum.Report
+	now := n.config.Host.Now()
 	for offset := range irregular.listMembers() {
 		id := firstID + coin.ID(offset)
 		stored := n.store.Get(id)
 		state := stored
-		state.CatchUp(n.config.Size, b.takeReports(reports[:0], offset), n.isDiscarded(b.block))
+		conflict := state.CatchUp(n.config.Size, b.takeReports(reports[:0], offset), n.isDiscarded(b.block))
+		n.noteConflict(id, conflict, c.startedAt, now)
 		if state.Report != stored.Report {
 			n.store.Put(id, state)
 		}

@@ -39,6 +39,13 @@ type Counters struct {
 	RateLimitedFrames, BusyReplies               uint64
 	RelayedFrames, NoticesPushed                 uint64
 	CoinsAdopted, CatchUpBytes, DiscardedAtStart uint64
+
+	// RollbackConflicts counts the coins for which recovery found that more servers had lost state than the bound allows.
+	RollbackConflicts uint64
+	// MissedRecords counts the records that the server learned from its peers while serving, without their ANs.
+	MissedRecords uint64
+	// Abstentions counts the votes that the server cast to end an abandoned round.
+	Abstentions uint64
 }
 
 // Status is a Node's state at one moment. It holds no secret.

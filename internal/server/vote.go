@@ -63,6 +63,6 @@ func (n *Node) serveVote(t *turn, c *call) {
 
 func (n *Node) noteVote(t *turn, id coin.ID, state *replica.State) {
 	n.counters.Votes++
-	n.scheduleQuery(t, id, state, voteQueryLevel)
+	n.queries.schedule.add(id, state, voteQueryLevel, t.now)
 	n.proposeIfCoordinator(t, id)
 }

@@ -81,7 +81,7 @@ var peerFormat = format{
 	name: "peer_messages",
 	examples: []any{
 		&Heartbeat{Process: 1, Epoch: 2, HasIncarnation: true, Serving: true, MACKey: [32]byte{3}, Own: LogPosition{4, 5}, Seen: LogPosition{6, 7},
-			Incarnations: 8, Cookie: 9, BlockCount: 10, NoticeRate: 11, Set: exampleSet},
+			Incarnations: 8, Cookie: 9, BlockCount: 10, EmptyRanges: []byte{6}, Live: 12, NoticeRate: 11, Set: exampleSet},
 		&SetRead{Exchange: exchange},
 		&SetReply{Exchange: exchange, Process: 1, Serving: true, Set: exampleSet},
 		&Query{Exchange: exchange, Coins: []coin.ID{0, 1, math.MaxUint32}},
@@ -98,6 +98,9 @@ var peerFormat = format{
 		}}},
 		&FractureList{Target: 24, Incarnation: 1, ForwardTo: 6, Blocks: []BlockOffsets{{Block: 3, Offsets: []uint16{0, BlockSize - 1}}}},
 		&Relayed{Group: 1, Client: 2, IsReply: true, Frame: []byte{3}},
+		&Diff{Exchange: exchange, FirstBlock: 2, EndBlock: BlockLimit, Checksums: []BlockChecksum{{Block: 3, Checksum: 4}}},
+		&DiffReply{Exchange: exchange, NextBlock: 5, Blocks: []BlockGenerations{{Block: 3, Generations: []coin.Generation{0, 200}}}},
+		&Abstain{Exchange: exchange, Rounds: proposals},
 	},
 	encode: func(message any) []byte { return EncodePeerMessage(message.(PeerMessage)) },
 	parse:  func(data []byte) (any, error) { return ParsePeerMessage(data) },

@@ -43,6 +43,11 @@ type Heartbeat struct {
 	Cookie       uint32
 	// BlockCount is one more than the sender's highest non-empty block.
 	BlockCount uint32
+	// EmptyRanges has bit i%8 of byte i/8 set only if the sender stores nothing in the
+	// MaxComparedBlocks blocks of range i. It is empty unless the receiver may be catching up.
+	EmptyRanges []byte
+	// Live holds the servers whose heartbeats reach the sender.
+	Live quorum.Set
 	// NoticeRate is how many wallets a second the receiver may notify of the sender's recovery.
 	NoticeRate uint32
 	// Set is the incarnation set. It is empty if the receiver is known to share Epoch.

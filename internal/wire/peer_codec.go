@@ -28,6 +28,9 @@ const (
 	kindCompare
 	kindCompareReply
 	kindFractureList
+	kindDiff
+	kindDiffReply
+	kindAbstain
 )
 
 // PeerKindCount is the number of peer message kinds, and the highest first byte of a peer message.
@@ -49,6 +52,9 @@ var peerMessageConstructors = [...]func() PeerMessage{
 	kindRelayed:          func() PeerMessage { return new(Relayed) },
 	kindPing:             func() PeerMessage { return new(Ping) },
 	kindFractureList:     func() PeerMessage { return new(FractureList) },
+	kindDiff:             func() PeerMessage { return new(Diff) },
+	kindDiffReply:        func() PeerMessage { return new(DiffReply) },
+	kindAbstain:          func() PeerMessage { return new(Abstain) },
 }
 
 // EncodePeerMessage returns the encoding of message.
@@ -148,7 +154,10 @@ func (m *Heartbeat) code(c *codec) {
 	codeVarint(c, &m.Incarnations)
 	codeFixed(c, &m.Cookie, 4)
 	codeVarint(c, &m.BlockCount)
-	c.require(m.BlockCount <= (math.MaxUint32+1)/BlockSize)
+	c.require(m.BlockCount <= BlockLimit)
+	codeLength(c, &m.EmptyRanges, BlockLimit/MaxComparedBlocks/8)
+	c.codeBytes(m.EmptyRanges)
+	codeVarint(c, &m.Live)
 	codeVarint(c, &m.NoticeRate)
 	c.codeSet(&m.Set)
 }

@@ -109,7 +109,20 @@ func (n Size) IsSaved(reports []Report, record Record) bool {
 // IsRoundDead reports whether no tag can reach a quorum in round of the
 // generation after record, even with every server that has no attested vote in it.
 func (n Size) IsRoundDead(reports []Report, record Record, round Round) bool {
-	voteCount, leadingCount := 0, 0
+	voteCount, leadingCount := countRoundVotes(reports, record, round)
+	return leadingCount+int(n)-voteCount < n.Quorum()
+}
+
+// CanAbstentionsEndRound reports whether round of the generation after record would be dead
+// once every server has abstained that attests record and has neither voted in that round nor left it.
+func (n Size) CanAbstentionsEndRound(reports []Report, record Record, round Round) bool {
+	_, leadingCount := countRoundVotes(reports, record, round)
+	memberCount := Count(reports, func(r *Report) bool { return !r.Fenced && r.Record == record && r.Round <= round })
+	return max(leadingCount, 1)+int(n)-memberCount < n.Quorum()
+}
+
+// countRoundVotes counts the attested votes in round of the generation after record: all, and those for the leading tag.
+func countRoundVotes(reports []Report, record Record, round Round) (voteCount, leadingCount int) {
 	for index := range reports {
 		report := &reports[index]
 		if report.Fenced || !report.HasVote || report.Record != record || report.Round != round {
@@ -118,5 +131,5 @@ func (n Size) IsRoundDead(reports []Report, record Record, round Round) bool {
 		voteCount++
 		leadingCount = max(leadingCount, countAttestedVotes(reports, report.GetVotedRecord(), round))
 	}
-	return leadingCount+int(n)-voteCount < n.Quorum()
+	return voteCount, leadingCount
 }

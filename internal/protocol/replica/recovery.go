@@ -2,26 +2,45 @@ package replica
 
 import "example.com/lodestone/internal/protocol/quorum"
 
+// Conflict says whether peers' reports show that more servers lost a coin's state than the rollback bound allows.
+type Conflict uint8
+
+// The conflicts.
+const (
+	ConflictNone Conflict = iota
+	// ConflictOpen means that the coin stays fenced only for a newer record that too few peers back.
+	ConflictOpen
+	// ConflictAdopted means that such a record was adopted.
+	ConflictAdopted
+)
+
 // CatchUp fences the stored state s and applies Recover. If isDiscarded, s is
-// first replaced by an unminted coin, and keeps its AN only if Recover adopts
-// the same record again.
-func (s *State) CatchUp(size quorum.Size, peerReports []quorum.Report, isDiscarded bool) {
+// first replaced by an unminted coin, and keeps the AN of its record or its vote
+// only if Recover adopts that record.
+func (s *State) CatchUp(size quorum.Size, peerReports []quorum.Report, isDiscarded bool) Conflict {
 	stored := *s
 	if isDiscarded {
 		*s = State{}
 	}
 	s.Fenced = true
-	s.Recover(size, peerReports)
+	conflict := s.Recover(size, peerReports)
 	if s.Record == stored.Record {
 		s.HasNumber, s.Number = stored.HasNumber, stored.Number
+	} else if stored.IsVoteFor(s.Record) {
+		s.HasNumber, s.Number = true, stored.VoteNumber
 	}
+	return conflict
 }
 
 // Recover applies the recovery rules to a fenced coin: adopt a newer record,
-// then clear the fence or rejoin. peerReports has at most one report per peer,
+// then, unless a peer shows a newer one, clear the fence or rejoin. peerReports has at most one report per peer,
 // all of the current epoch; a report from a peer that is not serving is Fenced.
-func (s *State) Recover(size quorum.Size, peerReports []quorum.Report) {
+func (s *State) Recover(size quorum.Size, peerReports []quorum.Report) (conflict Conflict) {
 	s.adoptRecord(size, peerReports)
+	hasAllReports := len(peerReports) == int(size)-1
+	if hasAllReports && s.adoptSurvivingRecord(size, peerReports) {
+		conflict = ConflictAdopted
+	}
 
 	var cleanCount, reliableCleanCount, newerCount int
 	highestRound := s.Round
@@ -39,24 +58,58 @@ func (s *State) Recover(size quorum.Size, peerReports []quorum.Report) {
 			}
 		}
 	}
+	hasCleanQuorum := size.IsRecoveryQuorum(reliableCleanCount, cleanCount)
 	switch {
-	case size.IsRecoveryQuorum(reliableCleanCount, cleanCount):
+	case !hasCleanQuorum && !hasAllReports:
+	case newerCount > 0:
+		return max(conflict, ConflictOpen)
+	case hasCleanQuorum:
 		s.Fenced = false
-	case len(peerReports) == int(size)-1 && newerCount == 0:
+	default:
 		s.advanceRound(highestRound)
 		s.Fenced = false
 	}
+	return conflict
+}
+
+// adoptSurvivingRecord installs the newest record that a peer holds and that may have been saved
+// before more than RollbackBound servers lost it: its supporters and the fenced servers are a
+// quorum. Of two rivals it takes the one with more supporters. It reports whether s changed.
+func (s *State) adoptSurvivingRecord(size quorum.Size, peerReports []quorum.Report) bool {
+	newest, newestCount := s.Record, 0
+	for index := range peerReports {
+		record := peerReports[index].Record
+		if record.Generation <= s.Record.Generation || record.Generation < newest.Generation {
+			continue
+		}
+		isSupporter := func(r *quorum.Report) bool {
+			return r.Record == record || r.IsVoteFor(record) || r.Record.Generation > record.Generation
+		}
+		supporterCount := quorum.Count(peerReports, isSupporter)
+		possibleCount := 1 + quorum.Count(peerReports, func(r *quorum.Report) bool { return r.Fenced || isSupporter(r) })
+		if possibleCount >= size.Quorum() && (record.Generation > newest.Generation || supporterCount > newestCount) {
+			newest, newestCount = record, supporterCount
+		}
+	}
+	if newestCount > 0 {
+		s.installRecord(newest)
+	}
+	return newestCount > 0
 }
 
 // adoptRecord installs the newest record that a quorum of peers voted for in
-// one round, or that one peer holds and AdoptionThreshold peers hold or voted for.
+// one round, or that one peer holds and AdoptionThreshold servers hold or voted for.
 func (s *State) adoptRecord(size quorum.Size, peerReports []quorum.Report) {
 	newest := s.Record
 	for index := range peerReports {
 		report := &peerReports[index]
 		if record := report.Record; record.Generation > newest.Generation {
 			holdsOrVoted := func(r *quorum.Report) bool { return r.Record == record || r.IsVoteFor(record) }
-			if quorum.Count(peerReports, holdsOrVoted) >= size.AdoptionThreshold() {
+			supporterCount := quorum.Count(peerReports, holdsOrVoted)
+			if s.IsVoteFor(record) {
+				supporterCount++
+			}
+			if supporterCount >= size.AdoptionThreshold() {
 				newest = record
 			}
 		}

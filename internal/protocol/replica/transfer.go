@@ -41,6 +41,24 @@ func (s *State) isAuthorized(ballot *Ballot) bool {
 	}
 }
 
+// Abstain moves s to round, which a peer attests for record in the current epoch, and votes
+// there for the abstention tag of server. It changes nothing, and returns false, if s is
+// fenced, holds another record, or has voted in round or left it. number must be random,
+// because a vote's AN opens frames.
+func (s *State) Abstain(server coin.ServerIndex, record quorum.Record, round quorum.Round, number coin.AuthenticityNumber) bool {
+	if s.Fenced || s.Record != record || s.Round > round || s.Round == round && s.HasVote {
+		return false
+	}
+	s.Round, s.HasVote, s.Vote, s.VoteNumber = round, true, GetAbstentionTag(server), number
+	return true
+}
+
+// GetAbstentionTag returns the tag for which server alone votes. It can never
+// be certified, and nobody knows a Merkle path that produces its root.
+func GetAbstentionTag(server coin.ServerIndex) coin.Tag {
+	return coin.Tag{'a', 'b', 's', 't', 'a', 'i', 'n', byte(server)}
+}
+
 // Confirm makes record, for which the caller holds a certificate of the current
 // epoch, final if it is newer and s is not fenced. It reports whether s changed.
 func (s *State) Confirm(record quorum.Record) bool {
@@ -64,10 +82,9 @@ func (s *State) installRecord(record quorum.Record) {
 // certificate, a higher round or a dead round for an unfenced coin, and Recover
 // for a fenced one. peerReports has at most one report per peer, and spare
 // capacity that Resolve may overwrite.
-func (s *State) Resolve(size quorum.Size, peerReports []quorum.Report) {
+func (s *State) Resolve(size quorum.Size, peerReports []quorum.Report) Conflict {
 	if s.Fenced {
-		s.Recover(size, peerReports)
-		return
+		return s.Recover(size, peerReports)
 	}
 	reports := append(peerReports, s.Report) //nolint:gocritic // The spare capacity is the caller's scratch space.
 	if record, ok := size.FindCertificate(reports, s.Record.Generation); ok {
@@ -84,6 +101,7 @@ func (s *State) Resolve(size quorum.Size, peerReports []quorum.Report) {
 		round++
 	}
 	s.advanceRound(round)
+	return ConflictNone
 }
 
 // advanceRound moves s to round and drops its vote, if round is higher than its own.

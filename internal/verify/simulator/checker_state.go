@@ -155,6 +155,10 @@ func (c *checker) checkTransition(server coin.ServerIndex, id coin.ID, beforeVie
 		c.checkProgress(server, id, before, after)
 	}
 	isSameRecord := after.Record == before.Record
+	hadNumber := isSameRecord && before.HasNumber || before.HasVote && getVotedRecord(&before.Report) == after.Record
+	if hadNumber && !after.HasNumber {
+		w.fail(ErrSafety, "S%d dropped its AN for %s of coin %d", server, c.describeRecord(id, after.Record), id)
+	}
 	if after.HasVote && (!before.HasVote || !isSameRecord || after.Round != before.Round) {
 		if after.Fenced || !afterView.isServing {
 			w.fail(ErrSafety, "S%d voted on coin %d during its recovery", server, id)
@@ -168,6 +172,8 @@ func (c *checker) checkTransition(server coin.ServerIndex, id coin.ID, beforeVie
 		c.observeRecord(server, id, after.Record)
 		if before.Fenced || !beforeView.isServing {
 			w.coverage[pathAdoption]++
+		} else if !after.HasNumber {
+			w.coverage[pathMissedRecord]++
 		}
 	}
 	if before.Fenced && !after.Fenced && beforeView.isServing {
@@ -182,6 +188,13 @@ func (c *checker) checkTransition(server coin.ServerIndex, id coin.ID, beforeVie
 func (c *checker) observeVote(server coin.ServerIndex, id coin.ID, state *replica.State) {
 	history, voted := &c.coins[id], getVotedRecord(&state.Report)
 	addToTally(&history.voters, tallyKey{record: voted, round: state.Round}, server)
+	if isAbstention(state.Vote) {
+		c.world.coverage[pathAbstention]++
+		if state.VoteNumber == (coin.AuthenticityNumber{}) {
+			c.world.fail(ErrSafety, "S%d abstains on coin %d with an AN that anyone can guess", server, id)
+		}
+		return
+	}
 	if c.strayTags[state.Vote] {
 		return
 	}
@@ -199,6 +212,8 @@ func (c *checker) observeVote(server coin.ServerIndex, id coin.ID, state *replic
 		c.world.fail(ErrSafety, "S%d voted %s on coin %d without the owner's spend token", server, c.describeState(id, state), id)
 	}
 }
+
+func isAbstention(tag coin.Tag) bool { return bytes.HasPrefix(tag[:], []byte("abstain")) }
 
 // observeRecord requires that a quorum has voted for a new record in one round.
 func (c *checker) observeRecord(server coin.ServerIndex, id coin.ID, record quorum.Record) {

@@ -32,6 +32,9 @@ func (w *world) converge() {
 		m.fs.CrashAt(0)
 		m.start()
 	}
+	if w.drawPercent(50) {
+		w.awaitServerAgreement()
+	}
 	for _, a := range w.wallets {
 		a.appendsUntilCrash = 0
 		a.start()
@@ -49,10 +52,44 @@ func (w *world) converge() {
 			}
 		}
 		if problem == "" {
+			w.checkNoConflictWasReported()
 			return
 		}
 	}
 	w.fail(ErrLiveness, "%v after the faults ended, %s; servers: %s", convergenceTimeout, problem, w.describeAllCoins())
+}
+
+// awaitServerAgreement requires that the servers, without the wallets that are
+// down, come to hold the same record of each coin, with no vote and no fence.
+func (w *world) awaitServerAgreement() {
+	for elapsed := time.Duration(0); w.err == nil; elapsed += convergenceInterval {
+		if !slices.ContainsFunc(w.machines, (*machine).hasDisagreement) {
+			return
+		}
+		if elapsed >= convergenceTimeout {
+			w.fail(ErrLiveness, "%v after the faults ended, the servers disagree: %s", convergenceTimeout, w.describeAllCoins())
+		}
+		w.runFor(convergenceInterval)
+	}
+}
+
+// hasDisagreement reports whether m is not serving, or has a vote, a fence or another record than the first server.
+func (m *machine) hasDisagreement() bool {
+	for id, state := range m.history.states {
+		if state.HasVote || state.Fenced || state.Record != m.world.machines[0].history.states[id].Record {
+			return true
+		}
+	}
+	return !m.isServing()
+}
+
+// checkNoConflictWasReported requires that no running server has raised the alert that is meant for rollbacks beyond the bound.
+func (w *world) checkNoConflictWasReported() {
+	for _, m := range w.machines {
+		if count := m.process.node.GetStatus().Counters.RollbackConflicts; count > 0 && !w.exceedsRollbackBound {
+			w.fail(ErrSafety, "S%d reports %d rollback conflicts within the bound", m.index, count)
+		}
+	}
 }
 
 // findProblem says why id has not converged, or returns "".
@@ -65,9 +102,8 @@ func (w *world) findProblem(id coin.ID) string {
 		if !m.isServing() || m.process.view != m.process.syncedView {
 			return "has a server that is not serving"
 		}
-		// The mint key cannot cancel a mint that its wallet has abandoned.
 		state := &m.history.states[id]
-		if state.Fenced || owner == nil && (state.Record.Generation > 0 || state.HasVote && !w.needsManualRepair[id]) ||
+		if state.Fenced || owner == nil && (state.Record.Generation > 0 || state.HasVote) ||
 			owner != nil && (state.Record != owner.getRecord() || !state.HasNumber || state.HasVote) {
 			return "does not pass on every server"
 		}
@@ -92,14 +128,12 @@ func (w *world) findProblem(id coin.ID) string {
 	return ""
 }
 
-// repairManually does what the runbook tells the owner of a coin to do after an
-// abandoned transfer or the restore of a wallet backup: scan, cancel, repair.
+// repairManually does what the runbook tells a wallet to do after a transfer
+// behind its back or the restore of a backup: scan, then repair.
 func (w *world) repairManually(id coin.ID) {
 	var newest quorum.Record
-	hasVote := false
 	for _, m := range w.machines {
-		state := &m.history.states[id]
-		if hasVote = hasVote || state.HasVote; state.Record.Generation > newest.Generation {
+		if state := &m.history.states[id]; state.Record.Generation > newest.Generation {
 			newest = state.Record
 		}
 	}
@@ -109,8 +143,6 @@ func (w *world) repairManually(id coin.ID) {
 		switch {
 		case latest != nil && latest.wallet == a.index && (!isHeld || holding.Generation < latest.version.Generation):
 			a.scan()
-		case isHeld && hasVote && holding.State != client.StateRotating:
-			a.rotate([]coin.ID{id})
 		case isHeld:
 			a.repair([]coin.ID{id})
 		}
@@ -122,6 +154,9 @@ func (w *world) describeAllCoins() string {
 	for id := range w.layout.getCoinCount() {
 		description += fmt.Sprintf("\n  coin %d: %s", id, w.describeFleet(id))
 		for _, a := range w.wallets {
+			if a.run == nil {
+				continue
+			}
 			if holding, isHeld := a.run.client.GetHolding(id); isHeld {
 				description += fmt.Sprintf("; %v holds %+v", a.index, holding)
 			}

@@ -16,6 +16,8 @@ const (
 	pathDiscard
 	pathAdoption
 	pathFenceClearedWhileServing
+	pathMissedRecord
+	pathAbstention
 	pathFix
 	pathFixRefused
 	pathTicketExpired
@@ -29,7 +31,8 @@ const (
 
 var pathNames = [pathCount]string{
 	"transfer saved", "round advanced", "disk restored or wiped", "incarnation taken", "disk that had served discarded",
-	"record adopted", "fence cleared while serving", "fix applied", "fix refused", "tickets expired in a wallet",
+	"record adopted", "fence cleared while serving", "missed record learned", "abstention cast",
+	"fix applied", "fix refused", "tickets expired in a wallet",
 	"reply relayed", "chosen reply dropped", "checkpoint", "crash in a disk operation", "wallet crashed",
 }
 

@@ -23,7 +23,7 @@ func (c *checker) describeRecord(id coin.ID, record quorum.Record) string {
 }
 
 // describeState returns the record, then "?" if its AN is missing, "/1" for
-// round 1, ">A" for a vote for A, and "!" if the coin is fenced.
+// round 1, ">A" for a vote for A, ">-" for an abstention, and "!" if the coin is fenced.
 func (c *checker) describeState(id coin.ID, state *replica.State) string {
 	description := c.describeRecord(id, state.Record)
 	if !state.HasNumber && state.Record.Generation > 0 {
@@ -32,7 +32,9 @@ func (c *checker) describeState(id coin.ID, state *replica.State) string {
 	if state.Round > 0 {
 		description += fmt.Sprintf("/%d", state.Round)
 	}
-	if state.HasVote {
+	if isAbstention(state.Vote) {
+		description += ">-"
+	} else if state.HasVote {
 		description += ">" + c.describeRecord(id, getVotedRecord(&state.Report))[:1]
 	}
 	if state.Fenced {

@@ -38,6 +38,9 @@ const (
 	kindCompare
 	kindCompareReply
 	kindFractureList
+	kindDiff
+	kindDiffReply
+	kindAbstain
 	kindWalletRequest
 	kindWalletReply
 
@@ -49,7 +52,8 @@ const (
 var _ [kindWalletRequest]struct{} = [1 << wire.PeerKindCount]struct{}{}
 
 var kindNames = [...]string{"heartbeat", "set_read", "set_reply", "query", "query_reply", "ticket_check", "ticket_check_reply",
-	"propose", "endorse", "certify", "", "", "relayed", "ping", "", "compare", "compare_reply", "fracture_list", "wallet_request", "wallet_reply"}
+	"propose", "endorse", "certify", "", "", "relayed", "ping", "", "compare", "compare_reply", "fracture_list",
+	"diff", "diff_reply", "abstain", "wallet_request", "wallet_reply"}
 
 // String returns the names of the kinds in s.
 func (s KindSet) String() string {

@@ -135,7 +135,7 @@ func (s Step) onCoin(id coin.ID) Step {
 // newTrace returns a schedule that starts with every wallet stopped and no
 // attestation passing between servers, so that only its steps change coin 0.
 func newTrace(name string, size quorum.Size, steps ...Step) Schedule {
-	prelude := []Step{drop(kindPropose|kindQuery, size.All(), size.All())}
+	prelude := []Step{drop(kindPropose|kindQuery|kindDiff|kindAbstain, size.All(), size.All())}
 	for wallet := range WalletIndex(maxWalletCount) {
 		prelude = append(prelude, operate(actionCrashWallet, wallet))
 	}

@@ -73,7 +73,7 @@ func buildTransferTraces() []Schedule {
 			release(kindQueryReply, s0), expectStatesAfter(settleTime, "A2>B A2>B A2>B A2>B A2")),
 
 		newTrace("dead_round_counts_old_generation", 5,
-			vote(walletA, 0, s0|s1|s2), vote(walletB, 0, s3|s4), wait(settleTime), allowQueries(allOf5), resolve(s0|s1|s2),
+			vote(walletA, 0, s0|s1|s2), vote(walletB, 0, s3|s4), wait(settleTime), allowQueries(s0|s1|s2), resolve(s0|s1|s2),
 			awaitStates("A2 A2 A2 P1>B P1>B"),
 			// The votes of S3 and S4 are for generation 2, so both may still vote for B in round 0 of generation 3.
 			vote(walletB, 0, s0|s1).spending(2), vote(walletC, 0, s2).spending(2), wait(settleTime),

@@ -28,7 +28,7 @@ func buildFenceTraces() []Schedule {
 		newTrace("fix_clears_fence", 9,
 			vote(walletA, 0, s0|s1|s2), vote(walletB, 0, s3|s4|s5), vote(walletC, 0, s6|s7), wait(settleTime),
 			allowQueries(s3), resolve(s3), wait(settleTime), allowQueries(s4|s5|s6), resolve(s4|s5|s6), wait(settleTime), dropQueries(allOf9),
-			restore(s7, 0), start(s7), awaitStates("P1>A P1>A P1>A P1/1 P1/1 P1/1 P1/1 P1! P1"), wait(settleTime),
+			drop(kindCompare, s7, s8), restore(s7, 0), start(s7), awaitStates("P1>A P1>A P1>A P1/1 P1/1 P1/1 P1/1 P1! P1"), wait(settleTime),
 			collectTickets(allOf9, s7), wait(settleTime), presentTickets(s7), awaitFixResult("fenced"),
 			// S7's vote would complete a certificate for A in the dead round 0.
 			vote(walletA, 0, s7|s8), wait(settleTime), allowQueries(s0|s1), resolve(s0), wait(settleTime), resolve(s1), wait(settleTime),

@@ -1,0 +1,82 @@
+package server
+
+import (
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// A check ends round 0 once it has been stalled for minStallTime. That time grows fourfold
+	// with each of the first stallGrowthRounds rounds, so that a slow payee outlasts it.
+	minStallTime      = 250 * time.Millisecond
+	stallGrowthRounds = 4
+	// minUncheckedStallTime is the least time after which the servers end a round by themselves.
+	minUncheckedStallTime = 10 * time.Second
+)
+
+// stallTable holds the own votes that a query could not resolve, although enough servers answered to end their round.
+type stallTable map[coin.ID]stall
+
+type stall struct {
+	generation coin.Generation
+	round      quorum.Round
+	since      time.Duration
+}
+
+// isAbandoned records that the vote of state is stalled at now, and reports whether it has been so for long enough.
+func (s stallTable) isAbandoned(id coin.ID, state *replica.State, now time.Duration, isChecked bool) bool {
+	known, ok := s[id]
+	if !ok || known.generation != state.Record.Generation || known.round != state.Round {
+		s[id] = stall{state.Record.Generation, state.Round, now}
+		return false
+	}
+	limit := minStallTime << (2 * min(state.Round, stallGrowthRounds))
+	if !isChecked {
+		limit = max(limit, minUncheckedStallTime)
+	}
+	return now-known.since >= limit
+}
+
+// endAbandonedRounds asks the peers to abstain on each open coin of q whose vote is abandoned.
+// It asks only if their abstentions suffice, since fewer would block the round without ending it.
+func (n *Node) endAbandonedRounds(t *turn, q *query) {
+	var rounds []wire.Proposal
+	for _, index := range q.open {
+		id := q.request.Coins[index]
+		state := n.store.Get(id)
+		if !state.HasVote || state.Fenced {
+			continue
+		}
+		reports := append(q.appendReports(t.reports[:0], index), state.Report)
+		if n.config.Size.CanAbstentionsEndRound(reports, state.Record, state.Round) && n.queries.stalls.isAbandoned(id, &state, t.now, q.isForCheck) {
+			rounds = append(rounds, wire.Proposal{Coin: id, Record: state.Record, Round: state.Round})
+			n.queries.schedule.addOnce(id, &state, t.now)
+		}
+	}
+	if len(rounds) > 0 {
+		t.send(n.others, &wire.Abstain{Exchange: n.newExchange(), Rounds: rounds}, sendAfterSync|sendUrgent)
+	}
+}
+
+// handleAbstain abstains where it can, and schedules the queries that then find each round dead.
+func (n *Node) handleAbstain(t *turn, request *wire.Abstain) {
+	if n.phase != PhaseServing || request.Epoch != n.epoch {
+		return
+	}
+	for _, round := range request.Rounds {
+		state := n.store.Get(round.Coin)
+		var number coin.AuthenticityNumber
+		n.fillRandom(number[:])
+		if state.Abstain(n.config.Self, round.Record, round.Round, number) {
+			n.putCoin(t, round.Coin, &state)
+			n.counters.Abstentions++
+			n.queries.schedule.add(round.Coin, &state, 0, t.now)
+		} else if state.HasVote {
+			n.queries.schedule.addOnce(round.Coin, &state, t.now)
+		}
+	}
+}

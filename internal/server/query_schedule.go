@@ -1,0 +1,98 @@
+package server
+
+import (
+	"time"
+
+	"example.com/lodestone/internal/fifo"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/wire"
+)
+
+// A coin with a vote or a fence is queried in the background after
+// minQueryDelay << level, and again at the next level while it stays so.
+const (
+	minQueryDelay       = 125 * time.Millisecond
+	queryLevelCount     = 7
+	voteQueryLevel      = 3
+	maxFencedQueryLevel = 4
+)
+
+// querySchedule holds the votes and fences that wait for a background query.
+type querySchedule struct {
+	levels [queryLevelCount]fifo.Queue[scheduledQuery]
+	// resetAt makes every earlier entry due, and restarts its backoff.
+	resetAt time.Duration
+}
+
+type scheduledQuery struct {
+	version    coin.Version
+	round      quorum.Round
+	isRepeated bool
+	addedAt    time.Duration
+}
+
+// add schedules queries of id from level on, for as long as it has the vote of state or a fence.
+func (s *querySchedule) add(id coin.ID, state *replica.State, level int, now time.Duration) {
+	level = min(level, queryLevelCount-1)
+	if state.Fenced {
+		level = min(level, maxFencedQueryLevel)
+	}
+	s.levels[level].Push(scheduledQuery{coin.Version{Coin: id, Generation: state.Record.Generation}, state.Round, true, now})
+}
+
+// addOnce schedules one early query of id, which is already scheduled.
+func (s *querySchedule) addOnce(id coin.ID, state *replica.State, now time.Duration) {
+	s.levels[0].Push(scheduledQuery{coin.Version{Coin: id, Generation: state.Record.Generation}, state.Round, false, now})
+}
+
+// takeDueCoins returns up to one query's worth of due coins that still have their vote or
+// a fence in coins, and schedules them again. It passes the other due coins to onResolved.
+func (s *querySchedule) takeDueCoins(coins *store.Store, now time.Duration, onResolved func(coin.ID)) []coin.ID {
+	var ids []coin.ID
+	for level := range s.levels {
+		queue := &s.levels[level]
+		for len(ids) < wire.MaxRequestCoins && queue.Len() > 0 {
+			nextLevel := level + 1
+			if addedAt := queue.At(0).addedAt; addedAt < s.resetAt {
+				nextLevel = 0
+			} else if now < addedAt+minQueryDelay<<level {
+				break
+			}
+			due := queue.Pop()
+			id := due.version.Coin
+			state, isUnresolved := due.readState(coins)
+			if !isUnresolved {
+				onResolved(id)
+				continue
+			}
+			if ids = append(ids, id); due.isRepeated {
+				s.add(id, &state, nextLevel, now)
+			}
+		}
+	}
+	return ids
+}
+
+// readState returns the state of the coin if it still has the scheduled vote, or a fence.
+func (q *scheduledQuery) readState(coins *store.Store) (state replica.State, isUnresolved bool) {
+	if _, _, isIdle := coins.GetSummary(q.version.Coin); isIdle {
+		return state, false
+	}
+	state = coins.Get(q.version.Coin)
+	return state, state.Fenced || state.HasVote && state.Record.Generation == q.version.Generation && state.Round == q.round
+}
+
+// scheduleActiveCoins schedules every stored vote and fence when the server begins to serve.
+func (n *Node) scheduleActiveCoins(t *turn) {
+	var ids []coin.ID
+	for block := n.store.FindNextBlock(0); block < wire.BlockLimit; block = n.store.FindNextBlock(block + 1) {
+		ids = n.store.AppendActive(block, ids)
+	}
+	for _, id := range ids {
+		state := n.store.Get(id)
+		n.queries.schedule.add(id, &state, 0, t.now)
+	}
+}

@@ -1,0 +1,27 @@
+package store
+
+// blockLimit is the number of blocks that cover every coin ID.
+const blockLimit = maxSegmentCount * segmentBlockCount
+
+// FindNextBlock returns the lowest block from first on that was ever written, or 2^32 / BlockSize if there is none.
+func (s *Store) FindNextBlock(first int) int { return s.table.findWrittenBlock(first, blockLimit) }
+
+// HasBlocks reports whether a block from first to before end was ever written.
+func (s *Store) HasBlocks(first, end int) bool { return s.table.findWrittenBlock(first, end) < end }
+
+// findWrittenBlock returns the lowest written block from first to before end, or end.
+func (t *table) findWrittenBlock(first, end int) int {
+	segments := t.getSegments()
+	for index := first; index < min(end, len(segments)*segmentBlockCount); index++ {
+		if segments[index/segmentBlockCount] == nil {
+			index |= segmentBlockCount - 1
+			continue
+		}
+		isWritten := false
+		t.visitBlock(index, func(source *block) { isWritten = len(source.generations) > 0 })
+		if isWritten {
+			return index
+		}
+	}
+	return end
+}
