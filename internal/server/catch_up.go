@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
@@ -50,7 +51,16 @@ type catchUp struct {
 
 // isDiscarded reports whether the stored state of block is untrusted and not yet replaced.
 func (n *Node) isDiscarded(block int) bool {
-	return n.lineage.Discarded && (block >= len(n.catchUp.finished) || !n.catchUp.finished[block])
+	return n.lineage.Discarded && !n.catchUp.isFinished(block)
+}
+
+func (c *catchUp) isFinished(block int) bool { return block < len(c.finished) && c.finished[block] }
+
+// IsCompared reports whether the latest catch-up has applied the recovery rules to coin id.
+func (n *Node) IsCompared(id coin.ID) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.catchUp.isFinished(int(id / wire.BlockSize))
 }
 
 // findComparablePeers returns the live peers that have an incarnation and share the epoch.

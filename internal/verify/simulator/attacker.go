@@ -60,7 +60,7 @@ type ticketKey struct {
 
 // findOwner returns the owner of the generation that step names, or nil for generation 0.
 func (a *attacker) findOwner(step *Step) *ownership {
-	history := &a.world.checker.coins[step.Coin]
+	history := &a.world.checker.coins[getCoinIndex(step.Coin)]
 	switch {
 	case step.Generation == votedGeneration && history.latestVoted != nil:
 		return history.latestVoted
@@ -78,7 +78,7 @@ func (a *attacker) findOwner(step *Step) *ownership {
 // vote asks step.Servers to vote for step.Wallet as the next owner.
 func (a *attacker) vote(step *Step) {
 	w := a.world
-	w.needsManualRepair[step.Coin] = true
+	w.needsManualRepair[getCoinIndex(step.Coin)] = true
 	payer, spent := a.findOwner(step), coin.Version{Coin: step.Coin}
 	if payer != nil {
 		spent = payer.version
@@ -170,7 +170,7 @@ func (a *attacker) selectTickets(forgery Forgery, key ticketKey) []wire.Ticket {
 		key.target = a.getNextServer(key.target)
 	}
 	if forgery == forgeryOtherCoin {
-		key.version.Coin ^= 1
+		key.version.Coin = 1 - min(key.version.Coin, 1)
 	}
 	tickets := slices.Clone(a.tickets[key])
 	if forgery == forgeryDuplicateTickets && len(tickets) > 0 {
@@ -204,11 +204,11 @@ func (a *attacker) send(wallet WalletIndex, server coin.ServerIndex, request *wi
 	a.world.network.sendRequest(attackerPort, server, packet, true)
 }
 
-// seal uses the AN of the highest coin that server holds one for, and HPKE if there is none.
+// seal uses the AN of the last coin that server holds one for, and HPKE if there is none.
 func (a *attacker) seal(server coin.ServerIndex, nonce channel.Nonce, plaintext []byte) (channel.Session, []byte) {
-	for id, state := range slices.Backward(a.world.machines[server].history.states[:]) {
+	for index, state := range slices.Backward(a.world.machines[server].history.states[:]) {
 		if state.HasNumber {
-			return channel.NewKeyedSession(coin.ID(id), state.Number, nonce, plaintext)
+			return channel.NewKeyedSession(coinIDs[index], state.Number, nonce, plaintext)
 		}
 	}
 	_, publicKeys := getChannelKeys()

@@ -78,8 +78,8 @@ func (c *checker) initialize() {
 	c.replyOrigins, c.tickets = map[replyID]replyOrigin{}, map[ticketID]issuedTicket{}
 	c.queries, c.proposals = map[uint64][]coin.ID{}, map[uint64][]wire.Proposal{}
 	size := c.world.layout.Size
-	for id := range c.world.layout.getCoinCount() {
-		history := &c.coins[id]
+	for _, id := range c.world.layout.getCoins() {
+		history := &c.coins[getCoinIndex(id)]
 		history.owners = map[coin.Generation]*ownership{}
 		if wallet, isMinted := getFirstOwner(id); isMinted {
 			history.latest = deriveOwnership(size, wallet, coin.Version{Coin: id, Generation: 1})
@@ -132,14 +132,14 @@ func addToTally(tallies *[]tally, key tallyKey, server coin.ServerIndex) quorum.
 
 // observeAttestation records that server can attest report during epoch.
 func (c *checker) observeAttestation(server coin.ServerIndex, id coin.ID, epoch quorum.Epoch, report *quorum.Report) {
-	size, history := c.world.layout.Size, &c.coins[id]
+	size, history := c.world.layout.Size, &c.coins[getCoinIndex(id)]
 	if saved, ok := history.findSaved(report.Record.Generation); ok && saved.record != report.Record {
 		c.world.fail(ErrSafety, "S%d attests %s for coin %d, but %s was saved",
 			server, c.describeRecord(id, report.Record), id, c.describeRecord(id, saved.record))
 	}
 	for _, other := range c.world.machines {
-		rival := &other.history.states[id]
-		if !other.isLost[id] && rival.Record.Generation == report.Record.Generation && rival.Record != report.Record {
+		rival := &other.history.states[getCoinIndex(id)]
+		if !other.isLost[getCoinIndex(id)] && rival.Record.Generation == report.Record.Generation && rival.Record != report.Record {
 			c.failConflict(id, "two servers hold the final records", rival.Record, report.Record)
 		}
 	}
@@ -152,7 +152,7 @@ func (c *checker) observeAttestation(server coin.ServerIndex, id coin.ID, epoch 
 }
 
 func (c *checker) addAttestation(server coin.ServerIndex, id coin.ID, key tallyKey, savedThreshold int) {
-	history := &c.coins[id]
+	history := &c.coins[getCoinIndex(id)]
 	servers := addToTally(&history.attestations, key, server)
 	if servers == 0 {
 		return
@@ -188,12 +188,12 @@ func (c *checker) failConflict(id coin.ID, description string, first, second quo
 // isCertified reports whether a quorum has attested record, or a vote for it in one round, during epoch.
 func (c *checker) isCertified(id coin.ID, record quorum.Record, epoch quorum.Epoch) bool {
 	var holders quorum.Set
-	for _, t := range c.coins[id].attestations {
+	for _, t := range c.coins[getCoinIndex(id)].attestations {
 		if t.tallyKey == (tallyKey{record: record, epoch: epoch}) {
 			holders = t.servers
 		}
 	}
-	return slices.ContainsFunc(c.coins[id].attestations, func(t tally) bool {
+	return slices.ContainsFunc(c.coins[getCoinIndex(id)].attestations, func(t tally) bool {
 		return t.record == record && t.epoch == epoch && countServers(t.servers|holders) >= getQuorum(c.world.layout.Size)
 	})
 }
@@ -209,7 +209,7 @@ func (h *coinHistory) findSaved(generation coin.Generation) (savedRecord, bool) 
 
 // findSavedSuccessor returns the first save of any generation after version.
 func (c *checker) findSavedSuccessor(version coin.Version) (savedRecord, bool) {
-	for _, saved := range c.coins[version.Coin].saved {
+	for _, saved := range c.coins[getCoinIndex(version.Coin)].saved {
 		if saved.record.Generation > version.Generation {
 			return saved, true
 		}
@@ -220,11 +220,11 @@ func (c *checker) findSavedSuccessor(version coin.Version) (savedRecord, bool) {
 // checkSavedRecordsSurvive requires that, for each saved record, a quorum holds
 // it, a vote for it or a later record, or still counts as rolled back.
 func (c *checker) checkSavedRecordsSurvive(id coin.ID) {
-	for _, saved := range c.coins[id].saved {
+	for _, saved := range c.coins[getCoinIndex(id)].saved {
 		holderCount := 0
 		for _, m := range c.world.machines {
-			report := &m.history.states[id].Report
-			if m.isLost[id] || report.Record == saved.record || report.Record.Generation > saved.record.Generation ||
+			report := &m.history.states[getCoinIndex(id)].Report
+			if m.isLost[getCoinIndex(id)] || report.Record == saved.record || report.Record.Generation > saved.record.Generation ||
 				report.HasVote && getVotedRecord(report) == saved.record {
 				holderCount++
 			}
@@ -239,7 +239,7 @@ func (c *checker) checkSavedRecordsSurvive(id coin.ID) {
 // checkSavedFor requires that version has been saved under wallet's tag.
 func (c *checker) checkSavedFor(wallet WalletIndex, version coin.Version) {
 	expected := deriveOwnership(c.world.layout.Size, wallet, version).getRecord()
-	if saved, _ := c.coins[version.Coin].findSaved(version.Generation); saved.record != expected {
+	if saved, _ := c.coins[getCoinIndex(version.Coin)].findSaved(version.Generation); saved.record != expected {
 		c.world.fail(ErrSafety, "%v counts generation %d of coin %d as saved, but too few servers have attested it in one epoch",
 			wallet, version.Generation, version.Coin)
 	}

@@ -75,11 +75,12 @@ func (c *checker) observePeerMessage(p *process, data []byte) {
 	case *wire.CompareReply:
 		c.checkSetIsSynced(server, durable, message.Epoch, nil)
 		for _, block := range message.Blocks {
+			firstID := coin.ID(block.Block * wire.BlockSize)
 			for _, idle := range block.Idle {
-				c.checkReportIsSynced(server, durable, coin.ID(idle.Offset), &quorum.Report{Record: idle.Record})
+				c.checkReportIsSynced(server, durable, firstID+coin.ID(idle.Offset), &quorum.Report{Record: idle.Record})
 			}
 			for _, active := range block.Active {
-				c.checkReportIsSynced(server, durable, coin.ID(active.Offset), &active.Report)
+				c.checkReportIsSynced(server, durable, firstID+coin.ID(active.Offset), &active.Report)
 			}
 		}
 	case *wire.Query:
@@ -122,8 +123,8 @@ func (c *checker) checkSetIsSynced(server coin.ServerIndex, durable *serverView,
 
 func (c *checker) checkReportIsSynced(server coin.ServerIndex, durable *serverView, id coin.ID, report *quorum.Report) {
 	var synced replica.State
-	if int(id) < maxCoinCount && !durable.isDiscarded {
-		synced = durable.states[id]
+	if slices.Contains(coinIDs[:], id) && !durable.isDiscarded[getCoinIndex(id)] {
+		synced = durable.states[getCoinIndex(id)]
 	}
 	if compareProgress(report, &synced.Report) > 0 {
 		c.world.fail(ErrSafety, "a message of S%d shows %s for coin %d, but its synced and trusted state is %s",
@@ -173,7 +174,7 @@ func (c *checker) observeReply(wallet WalletIndex, server coin.ServerIndex, requ
 }
 
 func (c *checker) checkPassIsSynced(server coin.ServerIndex, durable *serverView, op wire.Op, version coin.Version) {
-	synced := &durable.states[version.Coin]
+	synced := &durable.states[getCoinIndex(version.Coin)]
 	if synced.Record.Generation < version.Generation || synced.Fenced ||
 		synced.Record.Generation == version.Generation && !synced.HasNumber && op != wire.OpTicket {
 		c.world.fail(ErrSafety, "S%d answered %v for %v with a pass, but its synced state is %s", server, op, version, c.describeState(version.Coin, synced))

@@ -21,16 +21,16 @@ type serverView struct {
 	// epochs holds every epoch of the process so far.
 	epochs    []quorum.Epoch
 	isServing bool
-	// isDiscarded means that the disk is discarded and catch-up has not replaced its coins yet.
-	isDiscarded bool
+	// isDiscarded marks the coins of a discarded disk that catch-up has not replaced yet.
+	isDiscarded [maxCoinCount]bool
 }
 
 // readView reads the store of p. previous saves parsing unchanged metadata.
 func (p *process) readView(previous *serverView) *serverView {
 	w := p.machine.world
 	view := &serverView{position: p.store.Position(), meta: p.store.GetMeta(), lineage: previous.lineage}
-	for id := range w.layout.getCoinCount() {
-		view.states[id] = p.store.Get(id)
+	for _, id := range w.layout.getCoins() {
+		view.states[getCoinIndex(id)] = p.store.Get(id)
 	}
 	if !bytes.Equal(view.meta, previous.meta) {
 		var err error
@@ -67,8 +67,8 @@ func (c *checker) observeLoad(p *process) {
 	m := p.machine
 	p.view = p.readView(&serverView{})
 	if !m.history.lineage.Discarded && !p.view.lineage.Discarded {
-		for id := range c.world.layout.getCoinCount() {
-			c.checkProgress(m.index, id, &m.history.states[id], &p.view.states[id])
+		for _, id := range c.world.layout.getCoins() {
+			c.checkProgress(m.index, id, &m.history.states[getCoinIndex(id)], &p.view.states[getCoinIndex(id)])
 		}
 	}
 	p.syncedView = p.view
@@ -98,8 +98,7 @@ func (c *checker) observeProcess(p *process) {
 		return
 	}
 	status := p.node.GetStatus()
-	isCompared := status.ComparedBlocks > 0
-	hasReplacedCoins := isCompared && before.isDiscarded
+	hasReplacedCoins := before.lineage.Discarded && before.isDiscarded != p.findUncomparedCoins()
 	if isUnchanged && status.Epoch == before.epoch && status.Phase != server.PhaseServing && !hasReplacedCoins {
 		return
 	}
@@ -108,23 +107,32 @@ func (c *checker) observeProcess(p *process) {
 	if after.epochs = before.epochs; after.epoch != before.epoch {
 		after.epochs = append(after.epochs, after.epoch)
 	}
-	after.isDiscarded = after.lineage.Discarded && !isCompared
+	if after.lineage.Discarded {
+		after.isDiscarded = p.findUncomparedCoins()
+	}
 	p.view, p.unsyncedViews = after, append(p.unsyncedViews, after)
 	c.world.mixDigest(int(p.machine.index), int(after.position), int(after.epoch))
 	if after.lineage.Current != before.lineage.Current || after.isServing && !before.isServing {
 		c.checkDiscardDecision(p.machine, after)
 	}
-	for id := range c.world.layout.getCoinCount() {
-		if before.isDiscarded && !after.isDiscarded && after.states[id].HasVote {
+	for _, id := range c.world.layout.getCoins() {
+		if before.isDiscarded[getCoinIndex(id)] && !after.isDiscarded[getCoinIndex(id)] && after.states[getCoinIndex(id)].HasVote {
 			c.world.fail(ErrSafety, "S%d kept a vote on coin %d from a discarded disk", p.machine.index, id)
 		}
-		if after.states[id] != before.states[id] {
+		if after.states[getCoinIndex(id)] != before.states[getCoinIndex(id)] {
 			c.checkTransition(p.machine.index, id, before, after)
 		}
 	}
 	if after.position == p.syncedView.position {
 		c.observeSync(p, after.position)
 	}
+}
+
+func (p *process) findUncomparedCoins() (isUncompared [maxCoinCount]bool) {
+	for index, id := range coinIDs {
+		isUncompared[index] = !p.node.IsCompared(id)
+	}
+	return isUncompared
 }
 
 // checkDiscardDecision runs when a server takes an incarnation or begins to serve.
@@ -147,11 +155,11 @@ func (c *checker) checkDiscardDecision(m *machine, view *serverView) {
 }
 
 func (c *checker) checkTransition(server coin.ServerIndex, id coin.ID, beforeView, afterView *serverView) {
-	w, before, after := c.world, &beforeView.states[id], &afterView.states[id]
+	w, before, after := c.world, &beforeView.states[getCoinIndex(id)], &afterView.states[getCoinIndex(id)]
 	if w.log != nil {
 		w.logf("S%d coin %d: %s becomes %s", server, id, c.describeState(id, before), c.describeState(id, after))
 	}
-	if !beforeView.isDiscarded {
+	if !beforeView.isDiscarded[getCoinIndex(id)] {
 		c.checkProgress(server, id, before, after)
 	}
 	isSameRecord := after.Record == before.Record
@@ -186,7 +194,7 @@ func (c *checker) checkTransition(server coin.ServerIndex, id coin.ID, beforeVie
 
 // observeVote requires that the holder of the record's spend tokens asked for the vote, with the right AN.
 func (c *checker) observeVote(server coin.ServerIndex, id coin.ID, state *replica.State) {
-	history, voted := &c.coins[id], getVotedRecord(&state.Report)
+	history, voted := &c.coins[getCoinIndex(id)], getVotedRecord(&state.Report)
 	addToTally(&history.voters, tallyKey{record: voted, round: state.Round}, server)
 	if isAbstention(state.Vote) {
 		c.world.coverage[pathAbstention]++
@@ -217,7 +225,7 @@ func isAbstention(tag coin.Tag) bool { return bytes.HasPrefix(tag[:], []byte("ab
 
 // observeRecord requires that a quorum has voted for a new record in one round.
 func (c *checker) observeRecord(server coin.ServerIndex, id coin.ID, record quorum.Record) {
-	history, owner := &c.coins[id], c.findOwner(id, record)
+	history, owner := &c.coins[getCoinIndex(id)], c.findOwner(id, record)
 	wasElected := slices.ContainsFunc(history.voters, func(t tally) bool {
 		return t.record == record && countServers(t.servers.With(server)) >= getQuorum(c.world.layout.Size)
 	})
@@ -257,9 +265,9 @@ func (c *checker) observeSyncedView(p *process, view *serverView) {
 		return
 	}
 	m.lastServedID, m.wasRolledBack = view.lineage.Current, false
-	for id := range c.world.layout.getCoinCount() {
-		if report := &view.states[id].Report; !report.Fenced {
-			m.isLost[id] = false
+	for _, id := range c.world.layout.getCoins() {
+		if report := &view.states[getCoinIndex(id)].Report; !report.Fenced {
+			m.isLost[getCoinIndex(id)] = false
 			c.observeAttestation(m.index, id, view.epoch, report)
 			c.checkSavedRecordsSurvive(id)
 		}

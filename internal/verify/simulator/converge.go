@@ -43,10 +43,10 @@ func (w *world) converge() {
 	for elapsed := time.Duration(0); elapsed < convergenceTimeout && w.err == nil; elapsed += convergenceInterval {
 		w.runFor(convergenceInterval)
 		problem = ""
-		for id := range w.layout.getCoinCount() {
+		for _, id := range w.layout.getCoins() {
 			if coinProblem := w.findProblem(id); coinProblem != "" {
 				problem = fmt.Sprintf("coin %d %s", id, coinProblem)
-				if w.needsManualRepair[id] && elapsed%manualRepairInterval == 0 {
+				if w.needsManualRepair[getCoinIndex(id)] && elapsed%manualRepairInterval == 0 {
 					w.repairManually(id)
 				}
 			}
@@ -75,8 +75,8 @@ func (w *world) awaitServerAgreement() {
 
 // hasDisagreement reports whether m is not serving, or has a vote, a fence or another record than the first server.
 func (m *machine) hasDisagreement() bool {
-	for id, state := range m.history.states {
-		if state.HasVote || state.Fenced || state.Record != m.world.machines[0].history.states[id].Record {
+	for index, state := range m.history.states {
+		if state.HasVote || state.Fenced || state.Record != m.world.machines[0].history.states[index].Record {
 			return true
 		}
 	}
@@ -95,20 +95,20 @@ func (w *world) checkNoConflictWasReported() {
 // findProblem says why id has not converged, or returns "".
 func (w *world) findProblem(id coin.ID) string {
 	var owner *ownership
-	if first := w.machines[0].history.states[id].Record; first.Generation > 0 {
+	if first := w.machines[0].history.states[getCoinIndex(id)].Record; first.Generation > 0 {
 		owner = w.checker.findOwner(id, first)
 	}
 	for _, m := range w.machines {
 		if !m.isServing() || m.process.view != m.process.syncedView {
 			return "has a server that is not serving"
 		}
-		state := &m.history.states[id]
+		state := &m.history.states[getCoinIndex(id)]
 		if state.Fenced || owner == nil && (state.Record.Generation > 0 || state.HasVote) ||
 			owner != nil && (state.Record != owner.getRecord() || !state.HasNumber || state.HasVote) {
 			return "does not pass on every server"
 		}
 	}
-	if saved := w.checker.coins[id].saved; len(saved) > 0 && (owner == nil || saved[len(saved)-1].record.Generation > owner.version.Generation) {
+	if saved := w.checker.coins[getCoinIndex(id)].saved; len(saved) > 0 && (owner == nil || saved[len(saved)-1].record.Generation > owner.version.Generation) {
 		return "has lost a saved transfer"
 	}
 	for _, a := range w.wallets {
@@ -133,7 +133,7 @@ func (w *world) findProblem(id coin.ID) string {
 func (w *world) repairManually(id coin.ID) {
 	var newest quorum.Record
 	for _, m := range w.machines {
-		if state := &m.history.states[id]; state.Record.Generation > newest.Generation {
+		if state := &m.history.states[getCoinIndex(id)]; state.Record.Generation > newest.Generation {
 			newest = state.Record
 		}
 	}
@@ -151,7 +151,7 @@ func (w *world) repairManually(id coin.ID) {
 
 func (w *world) describeAllCoins() string {
 	var description string
-	for id := range w.layout.getCoinCount() {
+	for _, id := range w.layout.getCoins() {
 		description += fmt.Sprintf("\n  coin %d: %s", id, w.describeFleet(id))
 		for _, a := range w.wallets {
 			if a.run == nil {

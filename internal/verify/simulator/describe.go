@@ -53,7 +53,7 @@ func (w *world) describeFleet(id coin.ID) string {
 		case !m.process.syncedView.isServing:
 			return "recovering"
 		default:
-			return w.checker.describeState(id, &m.process.syncedView.states[id])
+			return w.checker.describeState(id, &m.process.syncedView.states[getCoinIndex(id)])
 		}
 	})
 }

@@ -30,7 +30,7 @@ func (w *world) execute(step *Step) {
 		w.executeAttack(step)
 	case step.Action >= actionPay:
 		index := step.Wallet
-		if latest := w.checker.coins[step.Coin].latest; index == currentOwner && latest != nil {
+		if latest := w.checker.coins[getCoinIndex(step.Coin)].latest; index == currentOwner && latest != nil {
 			index = latest.wallet
 		}
 		w.getWallet(index).execute(step)
@@ -137,7 +137,7 @@ func (a *wallet) execute(step *Step) {
 		a.send(ids, w.getWallet(step.Payee))
 	case actionLeakTokens:
 		if payer := w.attacker.findOwner(step); payer != nil {
-			w.needsManualRepair[step.Coin] = true
+			w.needsManualRepair[getCoinIndex(step.Coin)] = true
 			w.getWallet(step.Payee).receive(payer.wallet, []client.Offer{{Version: payer.version, Tokens: slices.Clone(payer.tokens)}})
 		}
 	case actionReceiveAgain:

@@ -1,8 +1,10 @@
 package simulator
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/hpke"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,14 +16,28 @@ import (
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/vfs/memfs"
+	"example.com/lodestone/internal/wire"
 )
 
-// The coins of every layout. Wallet i's key coin, if it has one, is firstKeyCoin+i.
 const (
-	unmintedCoin coin.ID = 2
-	firstKeyCoin coin.ID = 3
-	maxCoinCount         = int(firstKeyCoin) + maxWalletCount
+	// rangeSize is the number of coin IDs in a segment of the store, and in a range of catch-up.
+	rangeSize = wire.MaxComparedBlocks * wire.BlockSize
+	// unmintedCoin is alone in its range, which is empty until the coin gets a vote.
+	unmintedCoin coin.ID = 2*rangeSize + 2
+	// firstKeyCoinIndex is the index of wallet P's key coin. Those of the other wallets follow.
+	firstKeyCoinIndex = 3
+	maxCoinCount      = firstKeyCoinIndex + maxWalletCount
+	// coinIndexModulus is such that an ID modulo it is the ID's index in coinIDs.
+	coinIndexModulus = 8
 )
+
+// coinIDs holds the coins of the largest layout, which lie in five blocks of four ranges.
+var coinIDs = [maxCoinCount]coin.ID{0, 1, unmintedCoin, rangeSize + 3, wire.BlockSize + 4, 5, 3*rangeSize + 6}
+
+// getCoinIndex returns the index of id, which must be in coinIDs.
+func getCoinIndex(id coin.ID) int { return int(id % coinIndexModulus) }
+
+func getKeyCoin(wallet WalletIndex) coin.ID { return coinIDs[firstKeyCoinIndex+wallet] }
 
 var (
 	fleetID = coin.FleetID{'s', 'i', 'm'}
@@ -39,17 +55,17 @@ var getChannelKeys = sync.OnceValues(func() (privateKeys []hpke.PrivateKey, publ
 	return privateKeys, publicKeys
 })
 
-func (l Layout) getCoinCount() coin.ID {
+func (l Layout) getCoins() []coin.ID {
 	if l.HasKeyCoins {
-		return firstKeyCoin + coin.ID(l.WalletCount)
+		return coinIDs[:firstKeyCoinIndex+l.WalletCount]
 	}
-	return firstKeyCoin
+	return coinIDs[:firstKeyCoinIndex]
 }
 
 // getFirstOwner returns the wallet that owns generation 1 of id at the start, or false if id is unminted.
 func getFirstOwner(id coin.ID) (WalletIndex, bool) {
-	if id >= firstKeyCoin {
-		return WalletIndex(id - firstKeyCoin), true
+	if index := getCoinIndex(id); index >= firstKeyCoinIndex {
+		return WalletIndex(index - firstKeyCoinIndex), true
 	}
 	return walletP, id != unmintedCoin
 }
@@ -107,7 +123,7 @@ func buildFleetImage(layout Layout) (fleetImage, error) {
 	w := newWorld(layout, 0, nil)
 	for _, m := range w.machines {
 		m.fs = memfs.New()
-		if err := store.Build(m.getStoreOptions(), int(layout.getCoinCount()), m.getFirstState); err != nil {
+		if err := m.buildFirstDisk(); err != nil {
 			return nil, fmt.Errorf("build the disk of server %d: %w", m.index, err)
 		}
 		m.start()
@@ -126,11 +142,21 @@ func buildFleetImage(layout Layout) (fleetImage, error) {
 	return image, w.err
 }
 
-func (m *machine) getFirstState(id coin.ID) (state replica.State) {
-	if wallet, isMinted := getFirstOwner(id); isMinted {
+func (m *machine) buildFirstDisk() error {
+	coins, err := store.Open(m.getStoreOptions())
+	if err != nil {
+		return err
+	}
+	for _, id := range m.world.layout.getCoins() {
+		wallet, isMinted := getFirstOwner(id)
+		if !isMinted {
+			continue
+		}
+		var state replica.State
 		owner := deriveOwnership(m.world.layout.Size, wallet, coin.Version{Coin: id, Generation: 1})
 		state.Record = quorum.Record{Generation: 1, Tag: coin.BuildTag(owner.tree.Root(), coin.Memo{})}
 		state.HasNumber, state.Number = true, owner.numbers[m.index]
+		coins.Put(id, state)
 	}
-	return state
+	return errors.Join(coins.Checkpoint(context.Background()), coins.Close())
 }

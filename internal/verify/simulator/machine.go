@@ -155,10 +155,10 @@ func (m *machine) takeSnapshot() *snapshot { return &snapshot{m.fs.Clone(true), 
 // erases it if source is nil. It does nothing if that would exceed the rollback bound.
 func (m *machine) rollBack(source *snapshot) {
 	w := m.world
-	for id := range w.layout.getCoinCount() {
+	for _, id := range w.layout.getCoins() {
 		lostCount := 1
 		for _, other := range w.machines {
-			if other != m && other.isLost[id] {
+			if other != m && other.isLost[getCoinIndex(id)] {
 				lostCount++
 			}
 		}
@@ -170,8 +170,8 @@ func (m *machine) rollBack(source *snapshot) {
 	m.crash(crashProcess)
 	w.coverage[pathRollback]++
 	m.wasRolledBack, m.history = true, diskHistory{}
-	for id := range m.isLost {
-		m.isLost[id] = true
+	for index := range m.isLost {
+		m.isLost[index] = true
 	}
 	if source == nil {
 		m.fs.RemoveAll(dataDirectory)

@@ -13,7 +13,7 @@ import (
 func buildBurst(payees ...WalletIndex) []Step {
 	var steps []Step
 	for _, payee := range payees {
-		for _, id := range []coin.ID{firstKeyCoin + coin.ID(walletC), firstKeyCoin + coin.ID(walletP), 1, 0} {
+		for _, id := range []coin.ID{getKeyCoin(walletC), getKeyCoin(walletP), 1, 0} {
 			steps = append(steps, leakTokens(payee).onCoin(id))
 		}
 	}

@@ -23,7 +23,7 @@ func repeatState(state string, count int) string {
 }
 
 func TestWalletPaysAgainAtOnceAfterTimeout(t *testing.T) {
-	const keyCoinOfA = firstKeyCoin + 1
+	keyCoinOfA := getKeyCoin(walletA)
 	requireSuccess(t, newSituation(25,
 		drop(kindWalletReply, allOf25, allOf25), pay(walletP, walletA), awaitOutcome(walletA, "pending"), healNetwork(),
 		pay(walletP, walletB).onCoin(1), pay(walletA, walletC).onCoin(keyCoinOfA), wait(settleTime),
@@ -169,7 +169,7 @@ func TestPaymentPresentedAgainIsNotNewMoney(t *testing.T) {
 func TestPowerIsCutToAllServersUnderLoad(t *testing.T) {
 	for _, milliseconds := range []int{2, 3, 4, 5, 6, 40} {
 		requireSuccess(t, newSituation(25,
-			pay(walletP, walletA), pay(walletA, walletB).onCoin(firstKeyCoin+1), wait(time.Millisecond), pay(walletP, walletC).onCoin(1),
+			pay(walletP, walletA), pay(walletA, walletB).onCoin(getKeyCoin(walletA)), wait(time.Millisecond), pay(walletP, walletC).onCoin(1),
 			wait(time.Duration(milliseconds)*time.Millisecond), crash(crashPower, allOf25), start(allOf25),
 			awaitStates(repeatState("A2", 25)), awaitStates(repeatState("C2", 25)).onCoin(1)))
 	}

@@ -2,8 +2,6 @@ package simulator
 
 import (
 	"time"
-
-	"example.com/lodestone/internal/protocol/coin"
 )
 
 // sweepDelay is enough for a wallet to start a sweep after a reply with a new incarnation count.
@@ -86,7 +84,7 @@ func buildRepairTraces() []Schedule {
 		newTrace("coin_saved_during_sweep_skipped", 5,
 			// A learns of S4's reboot from a reply, and the lookup that starts its sweep of S4 is delayed.
 			crash(crashPower, s4), start(s4), wait(recoveryTime),
-			operate(actionStartWallet, walletA), operate(actionCheck, walletA).onCoin(firstKeyCoin+coin.ID(walletA)), awaitOutcome(walletA, "healthy"),
+			operate(actionStartWallet, walletA), operate(actionCheck, walletA).onCoin(getKeyCoin(walletA)), awaitOutcome(walletA, "healthy"),
 			hold(kindWalletRequest, allOf5, allOf5), wait(sweepDelay), healNetwork(),
 			// Meanwhile A receives a coin, whose AN S4 stores and then loses in a restore.
 			leakTokens(walletA), awaitOutcome(walletA, "saved"), awaitStates("A2 A2 A2 A2 A2"),

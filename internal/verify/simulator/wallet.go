@@ -64,7 +64,7 @@ type walletRun struct {
 
 func newWallet(w *world, index WalletIndex) *wallet {
 	var entries []client.Entry
-	for id := range w.layout.getCoinCount() {
+	for _, id := range w.layout.getCoins() {
 		if owner, isMinted := getFirstOwner(id); isMinted && owner == index {
 			entries = append(entries, client.Entry{Kind: client.EntrySaved, Version: coin.Version{Coin: id, Generation: 1}})
 		}
@@ -107,8 +107,8 @@ func (a *wallet) openBackup() {
 	a.crash()
 	a.batches, a.syncedCount = slices.Clip(a.backup), len(a.backup)
 	clear(a.credited)
-	for id := range a.world.needsManualRepair {
-		a.world.needsManualRepair[id] = true
+	for index := range a.world.needsManualRepair {
+		a.world.needsManualRepair[index] = true
 	}
 	a.start()
 }
