@@ -49,8 +49,9 @@ def time_routes(payer: Daemon, payee: Daemon, coin_count: int, durations: dict[s
     first_id = call("Coins, first page of 100 after all coins changed", payer, "/v1/coins")["coins"][0]["id"]
     call("Coins, another page", payer, f"/v1/coins?from={first_id + coin_count // 2}")
     call("Coins, a state without coins", payer, "/v1/coins?state=sent", coins=[])
-    call("History, first page", payer, "/v1/history")
-    call("History, the operation that minted all", payer, "/v1/history/1", coin_count=coin_count)
+    history = call("History, first page", payer, "/v1/history?limit=1000")["operations"]
+    mint_id = next(operation["id"] for operation in history if operation["kind"] == "mint")
+    call("History, the operation that minted all", payer, f"/v1/history/{mint_id}", coin_count=coin_count)
     call("Events, first event", payer, "/v1/events")
     call("Description", payer, "/openapi.yaml")
     for scope, count, selection in ("1 coin", 1, {"coins": [first_id]}), ("all coins", coin_count, {}):

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -55,7 +56,7 @@ func TestScripts(t *testing.T) {
 			return err
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"exits": requireExitCode, "servers": controlServers, "repair-until-healthy": repairUntilHealthy,
+			"exits": requireExitCode, "save-id": saveID, "servers": controlServers, "repair-until-healthy": repairUntilHealthy,
 		},
 	})
 }
@@ -74,6 +75,11 @@ func requireExitCode(script *testscript.TestScript, _ bool, arguments []string) 
 	if exitCode := runLodestone(script, arguments[1:]...); strconv.Itoa(exitCode) != arguments[0] {
 		script.Fatalf("exit code is %d, expected %s", exitCode, arguments[0])
 	}
+}
+
+// saveID implements "save-id VARIABLE", which stores the first number of the last command's output.
+func saveID(script *testscript.TestScript, _ bool, arguments []string) {
+	script.Setenv(arguments[0], regexp.MustCompile(`\d+`).FindString(script.ReadFile("stdout")))
 }
 
 // repairUntilHealthy implements "repair-until-healthy DIRECTORY". A transfer is saved before the slowest servers have it.

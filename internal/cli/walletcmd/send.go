@@ -143,7 +143,7 @@ func newResendCommand() *cobra.Command {
 		Use:               "resend ID",
 		Short:             "Write an earlier payment again",
 		Long:              "Write the payment with the ID that 'send' or 'history' shows. It is the same payment, so it pays once.",
-		Example:           "  lodestone wallet resend 4 --out payment.txt",
+		Example:           "  lodestone wallet resend 1799424000123456 --out payment.txt",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: runWithWallet(func(command *cobra.Command, arguments []string, w *wallet.Wallet) error {

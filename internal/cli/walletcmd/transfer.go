@@ -18,7 +18,7 @@ func newCancelCommand() *cobra.Command {
 		Use:     "cancel {FILE | --payment ID | --coins ID,... | --all}",
 		Short:   "Take back an unclaimed payment",
 		Long:    "Take back sent coins that the payee has not claimed. Their payment becomes worthless.",
-		Example: "  lodestone wallet cancel payment.txt\n  lodestone wallet cancel --payment 4 --yes",
+		Example: "  lodestone wallet cancel payment.txt\n  lodestone wallet cancel --payment 1799424000123456 --yes",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: runWithWallet(func(command *cobra.Command, arguments []string, w *wallet.Wallet) (err error) {
 			request.IdempotencyKey = getString(command, idempotencyKeyFlag)

@@ -294,11 +294,16 @@ class ApiTest(unittest.TestCase):
     @unittest.skipUnless(hasattr(resource, "prlimit"), "prlimit requires Linux")
     def test_failed_write_stops_the_daemon(self):
         daemon = self.start_daemon(1000)
-        self.wait_until(lambda: daemon.post("/v1/repair")[1]["healthy"] == 1000 and self.get_balance(daemon)["suspect"] == 0)
-        # The margin holds the records of background work, but not those of this send.
-        size_limit = os.path.getsize(f"{daemon.directory}/wallet.log") + 3000
-        resource.prlimit(daemon.process.pid, resource.RLIMIT_FSIZE, (size_limit, size_limit))
-        self.require_error(daemon.post("/v1/send", {"count": 1000}, "order-1"), 500, "storage_failed")
+
+        def generate_body():
+            """Makes every write fail once the request is running, so that no background write stops the daemon first."""
+            yield b" " * MEBIBYTE
+            self.wait_until(lambda: self.get_metrics(daemon)["reserved_bytes"] > 0)
+            resource.prlimit(daemon.process.pid, resource.RLIMIT_FSIZE, (1, 1))
+            yield b'{"count": 1000}'
+
+        with daemon.open_response("POST", "/v1/send", generate_body(), {"Idempotency-Key": "order-1"}) as response:
+            self.require_error((response.status, json.load(response)), 500, "storage_failed")
         self.assertEqual(daemon.process.wait(TIMEOUT_SECONDS), 1)
         daemon.start()
         self.assertEqual(self.require_success(daemon.post("/v1/send", {"count": 1000}, "order-1"))["coin_count"], 1000)
