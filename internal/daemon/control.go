@@ -1,7 +1,9 @@
 package daemon
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,117 +12,135 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
+	"time"
 
 	"example.com/lodestone/internal/vfs"
 )
 
 // The control socket is a Unix socket in the runtime directory, so only the
-// server's own user on its own machine can request a snapshot.
+// server's own user and root, on its own machine, can request a snapshot.
 const (
 	controlSocketName = "control"
-	processIDName     = "pid"
 	processLockName   = "process.lock"
 	maxControlBody    = 8 << 10
+	// controlCheckInterval is how often a server checks that its runtime directory still exists.
+	controlCheckInterval = time.Second
 )
 
-// ErrNotRunning means that no server process uses a runtime directory.
-var ErrNotRunning = errors.New("the server is not running")
-
-// controlServer holds the lock of the runtime directory and serves its control socket.
+// controlServer holds the lock of the runtime directory and serves its control socket, if it has one.
 type controlServer struct{ lock, service io.Closer }
 
-func (p *process) startControlServer() (io.Closer, error) {
-	if err := os.MkdirAll(p.RuntimeDirectory, 0o700); err != nil {
-		return nil, fmt.Errorf("runtime directory: %w", err)
+func (c *controlServer) Close() {
+	if c.service != nil {
+		_ = c.service.Close()
 	}
-	lock, err := vfs.OS.Lock(filepath.Join(p.RuntimeDirectory, processLockName))
-	if err != nil {
-		return nil, fmt.Errorf("start server %d: %w", p.self, err)
+	if c.lock != nil {
+		_ = c.lock.Close()
+	}
+	*c = controlServer{}
+}
+
+// startControlServer replaces p.control, and creates the runtime directory if it is missing.
+func (p *process) startControlServer() (err error) {
+	p.control.Close()
+	if p.hasDefaultRuntimeDirectory {
+		if err := claimDefaultRuntimeDirectory(p.Fleet.ID, p.self, p.RuntimeDirectory); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(p.RuntimeDirectory, 0o700); err != nil {
+		return fmt.Errorf("runtime directory: %w", err)
+	}
+	if p.control.lock, err = vfs.OS.Lock(filepath.Join(p.RuntimeDirectory, processLockName)); err != nil {
+		return fmt.Errorf("start server %d: %w", p.self, err)
 	}
 	socketPath := filepath.Join(p.RuntimeDirectory, controlSocketName)
 	_ = os.Remove(socketPath) // Left by a killed process. If it stays, Listen fails.
-	if err := os.WriteFile(filepath.Join(p.RuntimeDirectory, processIDName), []byte(strconv.Itoa(os.Getpid())), 0o600); err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
 	listener, err := net.Listen("unix", socketPath)
 	if err != nil {
 		p.Logger.Warn("no control socket, so no snapshots; its path may be too long", "error", err)
-		return lock, nil
+		return nil
 	}
 	if err := os.Chmod(socketPath, 0o600); err != nil {
-		return nil, errors.Join(err, listener.Close(), lock.Close())
+		return errors.Join(err, listener.Close())
 	}
 	routes := http.NewServeMux()
 	routes.HandleFunc("POST /snapshot", p.handleSnapshot)
-	return controlServer{lock, serveHTTP(&http.Server{Handler: routes}, listener)}, nil
+	p.control.service = serveHTTP(&http.Server{Handler: routes}, listener)
+	return nil
 }
 
-func (c controlServer) Close() error { return errors.Join(c.service.Close(), c.lock.Close()) }
+// maintainControlServer restarts the control server whenever its files have been removed, until ctx ends.
+func (p *process) maintainControlServer(ctx context.Context) {
+	for ticks := time.Tick(controlCheckInterval); waitForValue(ctx, ticks); {
+		name := processLockName
+		if p.control.service != nil {
+			name = controlSocketName
+		}
+		if _, err := os.Lstat(filepath.Join(p.RuntimeDirectory, name)); errors.Is(err, fs.ErrNotExist) {
+			p.Logger.Warn("the runtime directory was cleared, so the next start will be a recovery", "runtime_directory", p.RuntimeDirectory)
+			if err := p.startControlServer(); err != nil {
+				p.Logger.Error("cannot recreate the control socket", "error", err)
+			}
+		}
+	}
+}
 
-func (p *process) handleSnapshot(response http.ResponseWriter, request *http.Request) {
-	destination, err := io.ReadAll(http.MaxBytesReader(response, request.Body, maxControlBody))
-	if running := p.running.Load(); running == nil {
-		err = errors.New("the server is still loading its data directory; try again")
-	} else if err == nil {
-		err = running.store.Snapshot(string(destination))
+func (p *process) handleSnapshot(response http.ResponseWriter, httpRequest *http.Request) {
+	var request SnapshotRequest
+	var path string
+	err := json.NewDecoder(http.MaxBytesReader(response, httpRequest.Body, maxControlBody)).Decode(&request)
+	if err == nil {
+		path, err = p.writeSnapshot(request)
 	}
 	if err != nil {
+		p.metrics.SnapshotFailures.Inc()
+		p.Logger.Error("snapshot failed", "error", err)
 		http.Error(response, err.Error(), http.StatusConflict)
 		return
 	}
-	p.Logger.Info("snapshot written", "destination", string(destination))
+	p.Logger.Info("snapshot written", "destination", path)
+	_, _ = io.WriteString(response, path)
 }
 
+// dialControlSocket waits for a server that is starting, or is about to recreate its socket.
 func dialControlSocket(ctx context.Context, runtimeDirectory string) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "unix", filepath.Join(runtimeDirectory, controlSocketName))
-	if err != nil && !errors.Is(err, fs.ErrPermission) {
-		return nil, fmt.Errorf("%w: %w", ErrNotRunning, err)
+	for deadline := time.Now().Add(3 * controlCheckInterval); ; {
+		connection, err := new(net.Dialer).DialContext(ctx, "unix", filepath.Join(runtimeDirectory, controlSocketName))
+		if err == nil {
+			return connection, nil
+		}
+		if time.Now().After(deadline) || !waitForValue(ctx, time.After(controlCheckInterval/10)) {
+			return nil, fmt.Errorf("%w; expected the server's user or root, and the server's --runtime-dir", err)
+		}
 	}
-	return connection, err
 }
 
-// FindProcess returns the ID of the server process, paused or not, that uses
-// runtimeDirectory. If there is none, the error wraps [ErrNotRunning].
-func FindProcess(ctx context.Context, runtimeDirectory string) (int, error) {
-	connection, err := dialControlSocket(ctx, runtimeDirectory)
-	if err != nil {
-		return 0, err
+// RequestSnapshot makes the server that uses runtimeDirectory write a snapshot,
+// and returns its absolute path. A nil error means that the snapshot is durable.
+func RequestSnapshot(ctx context.Context, runtimeDirectory string, request SnapshotRequest) (path string, err error) {
+	if request.Destination, err = filepath.Abs(request.Destination); err != nil {
+		return "", err
 	}
-	defer connection.Close()
-	text, err := os.ReadFile(filepath.Join(runtimeDirectory, processIDName))
+	body, _ := json.Marshal(request) // It holds a string and an integer.
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://control/snapshot", bytes.NewReader(body))
 	if err != nil {
-		return 0, err
-	}
-	return strconv.Atoi(string(text))
-}
-
-// RequestSnapshot makes the server that uses runtimeDirectory write a snapshot
-// to the directory destination, which must be missing or empty. A nil error
-// means that the snapshot is durable. It may return [ErrNotRunning].
-func RequestSnapshot(ctx context.Context, runtimeDirectory, destination string) error {
-	destination, err := filepath.Abs(destination)
-	if err != nil {
-		return err
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://control/snapshot", strings.NewReader(destination))
-	if err != nil {
-		return err
+		return "", err
 	}
 	response, err := (&http.Transport{
 		DisableKeepAlives: true,
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			return dialControlSocket(ctx, runtimeDirectory)
 		},
-	}).RoundTrip(request)
+	}).RoundTrip(httpRequest)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer response.Body.Close()
 	message, err := io.ReadAll(io.LimitReader(response.Body, maxControlBody))
 	if response.StatusCode != http.StatusOK {
-		return errors.New(strings.TrimSpace(string(message)))
+		return "", errors.New(strings.TrimSpace(string(message)))
 	}
-	return err
+	return string(message), err
 }

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,8 @@ type Handler interface {
 type Options struct {
 	Fleet    *fleet.Fleet
 	Identity *fleet.Identity
+	// FleetPath, if not empty, is the file of Fleet. The server follows changes of its addresses.
+	FleetPath string
 	// DataDirectory holds the coin table.
 	DataDirectory string
 	// RuntimeDirectory holds the witness and the control socket; if empty, it is
@@ -66,6 +69,13 @@ type process struct {
 	// running is nil while the store loads.
 	running atomic.Pointer[runningNode]
 	storm   stormDetector
+	// currentFleet is Fleet with the latest addresses of FleetPath.
+	currentFleet atomic.Pointer[fleet.Fleet]
+	selfCheck    atomic.Pointer[monitor.Probe]
+
+	hasDefaultRuntimeDirectory bool
+	control                    controlServer
+	snapshotMutex              sync.Mutex
 }
 
 // Run serves until ctx ends, then syncs, closes everything and returns nil. It
@@ -78,28 +88,37 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	p := &process{Options: options, self: self, startedAt: readBootClock(), metrics: monitor.NewMetrics()}
-	p.Logger = cmp.Or(p.Logger, slog.New(slog.DiscardHandler)).With("server", self)
+	p.Logger = limitLogger(cmp.Or(p.Logger, slog.New(slog.DiscardHandler))).With("server", self)
 	p.FS = cmp.Or(p.FS, vfs.OS)
 	if p.WallClock == nil {
 		p.WallClock = time.Now
 	}
-	if p.RuntimeDirectory == "" {
-		if p.RuntimeDirectory, err = claimDefaultRuntimeDirectory(p.Fleet.ID, self, p.DataDirectory); err != nil {
-			return err
-		}
+	if p.hasDefaultRuntimeDirectory = p.RuntimeDirectory == ""; p.hasDefaultRuntimeDirectory {
+		p.RuntimeDirectory = GetDefaultRuntimeDirectory(p.Fleet.ID, self, p.DataDirectory)
 	}
+	p.currentFleet.Store(p.Fleet)
+	p.selfCheck.Store(new(monitor.Probe))
 	tuneGarbageCollector()
+	return explainStartError(p.run(ctx))
+}
 
-	control, err := p.startControlServer()
-	if err != nil {
+func (p *process) run(ctx context.Context) error {
+	if err := p.startControlServer(); err != nil {
+		p.control.Close()
 		return err
 	}
-	defer control.Close() // Last, because FindProcess reports the process while this is open.
-	statusListener, err := net.Listen("tcp", p.getListenAddress(p.Fleet.Servers[self].StatusAddress))
+	releaseProcessFile, err := lockProcessFile(p.DataDirectory)
+	if err != nil {
+		p.control.Close()
+		return fmt.Errorf("start server %d: %w", p.self, err)
+	}
+	defer releaseProcessFile() // Last, because FindProcess reports the process until then.
+	defer p.control.Close()
+	statusListener, err := net.Listen("tcp", p.getListenAddress(ctx, p.Fleet.Servers[p.self].StatusAddress))
 	if err != nil {
 		return fmt.Errorf("status address: %w", err)
 	}
-	defer serveStatus(statusListener, monitor.NewHandler(p.Fleet, p.metrics, p.buildReport)).Close()
+	defer serveStatus(statusListener, monitor.NewHandler(p.buildMonitorSource())).Close()
 
 	coins, err := p.openStore()
 	if err != nil {
@@ -112,9 +131,13 @@ func Run(ctx context.Context, options Options) error {
 	return nil
 }
 
-func (p *process) getListenAddress(address string) string {
-	host, port, _ := net.SplitHostPort(address) // fleet.New has validated it.
-	return net.JoinHostPort(cmp.Or(p.ListenHost, host), port)
+// applyFleet makes the running server use the addresses of replacement.
+func (p *process) applyFleet(replacement *fleet.Fleet) {
+	previous := p.currentFleet.Swap(replacement)
+	p.running.Load().peers.SetAddresses(p.buildPeerConfig().Addresses)
+	if addresses := replacement.Servers[p.self].Addresses; addresses != previous.Servers[p.self].Addresses && addresses != p.Fleet.Servers[p.self].Addresses {
+		p.Logger.Warn("this server's own addresses changed in the fleet file; restart it to bind them", "address", addresses.Address)
+	}
 }
 
 func (p *process) openStore() (*store.Store, error) {
@@ -142,11 +165,11 @@ func (p *process) openStore() (*store.Store, error) {
 func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 	running := &runningNode{store: coins, flushRequests: make(chan struct{}, 1), activity: make(chan struct{}, 1)}
 	addresses := p.Fleet.Servers[p.self].Addresses
-	if running.wallets, err = transport.Listen(p.getListenAddress(addresses.Address), transport.ListenerOptions{}); err != nil {
+	if running.wallets, err = transport.Listen(p.getListenAddress(ctx, addresses.Address), transport.ListenerOptions{}); err != nil {
 		return fmt.Errorf("wallet address: %w", err)
 	}
 	defer func() { err = errors.Join(err, running.wallets.Close()) }()
-	if running.peers, err = transport.ListenPeers(p.getListenAddress(addresses.PeerAddress), p.buildPeerConfig()); err != nil {
+	if running.peers, err = transport.ListenPeers(p.getListenAddress(ctx, addresses.PeerAddress), p.buildPeerConfig()); err != nil {
 		return fmt.Errorf("peer address: %w", err)
 	}
 	defer func() { err = errors.Join(err, running.peers.Close()) }()
@@ -179,7 +202,7 @@ func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 
 func (p *process) buildPeerConfig() transport.PeerConfig {
 	config := transport.PeerConfig{Self: p.self, Fleet: p.Fleet.ID, SigningKey: p.Identity.SigningKey, Linger: p.PeerLinger, Logger: p.Logger}
-	for _, peer := range p.Fleet.Servers {
+	for _, peer := range p.currentFleet.Load().Servers {
 		config.Addresses, config.Keys = append(config.Addresses, peer.PeerAddress), append(config.Keys, peer.IdentityKey)
 	}
 	return config

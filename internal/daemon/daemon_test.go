@@ -80,7 +80,7 @@ func TestWitnessDecidesRecovery(t *testing.T) {
 	waitForState(t, options[0], monitor.StateServing)
 	moved := options[0]
 	moved.DataDirectory = filepath.Join(t.TempDir(), "data")
-	if err := daemon.RequestSnapshot(t.Context(), getRuntimeDirectory(options[0]), moved.DataDirectory); err != nil {
+	if _, err := daemon.RequestSnapshot(t.Context(), getRuntimeDirectory(options[0]), daemon.SnapshotRequest{Destination: moved.DataDirectory}); err != nil {
 		t.Fatal(err)
 	}
 	for _, step := range []struct {
@@ -120,13 +120,13 @@ func TestSecondProcessIsRefused(t *testing.T) {
 			t.Errorf("second Run on %s returned %v, expected vfs.ErrLocked", second.DataDirectory, err)
 		}
 	}
-	if actual, err := daemon.FindProcess(t.Context(), getRuntimeDirectory(options)); err != nil || actual != os.Getpid() {
+	if actual, err := daemon.FindProcess(options.DataDirectory); err != nil || actual != os.Getpid() {
 		t.Errorf("process %d with error %v, expected %d", actual, err, os.Getpid())
 	}
 	if err := stop(); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := daemon.FindProcess(t.Context(), getRuntimeDirectory(options)); !errors.Is(err, daemon.ErrNotRunning) {
+	if _, err := daemon.FindProcess(options.DataDirectory); !errors.Is(err, daemon.ErrNotRunning) {
 		t.Errorf("after the stop: error %v, expected ErrNotRunning", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/lodestone/internal/fleetwatch"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/store"
@@ -43,7 +44,7 @@ func (r *runningNode) RequestFlush() {
 	signal(r.activity)
 }
 
-// runLoops ticks, commits and checkpoints until ctx ends or a commit fails.
+// runLoops runs the commits and every periodic task until ctx ends or a commit fails.
 // The requests that arrive during one sync share the next.
 func (p *process) runLoops(ctx context.Context, running *runningNode) error {
 	var loops sync.WaitGroup
@@ -53,6 +54,11 @@ func (p *process) runLoops(ctx context.Context, running *runningNode) error {
 	checkpointRequests := make(chan struct{}, 1)
 	loops.Go(func() { running.runTicks(ctx, checkpointRequests) })
 	loops.Go(func() { p.runCheckpoints(ctx, running.store, checkpointRequests) })
+	loops.Go(func() { p.maintainControlServer(ctx) })
+	loops.Go(func() { p.runSelfChecks(ctx) })
+	if p.FleetPath != "" {
+		loops.Go(func() { fleetwatch.Run(ctx, p.FleetPath, p.Fleet, p.Logger, p.applyFleet) })
+	}
 	for isActive := true; isActive; {
 		isActive = waitForValue(ctx, running.flushRequests)
 		start := time.Now()

@@ -50,10 +50,15 @@ func (s *httpService) Close() error {
 	return s.Server.Close()
 }
 
+func (p *process) buildMonitorSource() monitor.Source {
+	return monitor.Source{Metrics: p.metrics, GetFleet: p.currentFleet.Load, GetReport: p.buildReport}
+}
+
 func (p *process) buildReport() *monitor.Report {
 	report := &monitor.Report{
 		Fleet: fmt.Sprintf("%x", p.Fleet.ID), Server: int(p.self), Version: getVersion(), State: monitor.StateLoading,
 		Time: p.WallClock(), UptimeSeconds: (readBootClock() - p.startedAt).Seconds(), ProcessID: os.Getpid(),
+		SnapshotAgeSeconds: p.readSnapshotAge(),
 	}
 	report.CPUSeconds, report.PeakRSSBytes = readResourceUsage()
 	if running := p.running.Load(); running != nil {
@@ -62,6 +67,11 @@ func (p *process) buildReport() *monitor.Report {
 		report.WalletTraffic, report.WalletStreams = running.wallets.GetStats(), running.wallets.GetStreamCount()
 		report.PeerTraffic, report.PeerQueueBytes = running.peers.GetStats(), running.peers.GetQueuedBytes()
 		report.ConnectedPeers = running.peers.GetConnectedPeers().Len()
+		probe := p.selfCheck.Load()
+		report.AddressError, report.DuplicateHosts = probe.AddressError, running.peers.GetDuplicateHosts()
+		if len(probe.DuplicateHosts) > 0 {
+			report.DuplicateHosts[int(p.self)] = probe.DuplicateHosts
+		}
 	}
 	return report
 }

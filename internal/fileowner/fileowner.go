@@ -13,7 +13,7 @@ import (
 	"example.com/lodestone/internal/vfs"
 )
 
-// Owner is the user for whom a command works.
+// Owner is the user for whom a command works. The zero value is root.
 type Owner struct{ UserID, GroupID int }
 
 // Find returns the user of this process, unless that is root. For root, it

@@ -13,6 +13,9 @@ import (
 
 func getOwner(info fs.FileInfo) Owner {
 	status, _ := info.Sys().(*syscall.Stat_t)
+	if status.Uid == 0 {
+		return Owner{}
+	}
 	return Owner{int(status.Uid), int(status.Gid)}
 }
 

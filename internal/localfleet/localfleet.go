@@ -191,7 +191,8 @@ func (f *Fleet) checkServing(ctx context.Context, servers []int) error {
 
 // Snapshot makes the running server write a snapshot to the new directory destination.
 func (f *Fleet) Snapshot(ctx context.Context, server int, destination string) error {
-	return daemon.RequestSnapshot(ctx, f.GetRuntimeDirectory(server), destination)
+	_, err := daemon.RequestSnapshot(ctx, f.GetRuntimeDirectory(server), daemon.SnapshotRequest{Destination: destination})
+	return err
 }
 
 // Restore replaces the data of server, which must be down, with snapshotDirectory.

@@ -2,7 +2,6 @@ package localfleet
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/daemon"
+	"example.com/lodestone/internal/fileowner"
 )
 
 // stopTimeout is how long Stop waits for a graceful exit before it kills.
@@ -31,13 +31,22 @@ func (c *child) isRunning() bool {
 	}
 }
 
-// GetProcessID returns the process ID of server, or 0 if it is not running.
+// GetProcessID returns the process ID of server, or 0 if it is not running or this user cannot tell.
 func (f *Fleet) GetProcessID(server int) int {
-	if started := f.children[server]; started != nil && started.isRunning() {
-		return started.process.Pid
-	}
-	processID, _ := daemon.FindProcess(context.Background(), f.GetRuntimeDirectory(server))
+	processID, _ := f.findProcess(server)
 	return processID
+}
+
+// findProcess returns 0 and a nil error if server is not running.
+func (f *Fleet) findProcess(server int) (int, error) {
+	if started := f.children[server]; started != nil && started.isRunning() {
+		return started.process.Pid, nil
+	}
+	processID, err := daemon.FindProcess(f.GetDataDirectory(server))
+	if errors.Is(err, daemon.ErrNotRunning) {
+		return 0, nil
+	}
+	return processID, err
 }
 
 // Start starts those of servers that are not running. It does not wait for them to serve.
@@ -59,6 +68,9 @@ func (f *Fleet) startServer(server int) error {
 		return err
 	}
 	defer logFile.Close()
+	if err := fileowner.Find(f.GetServerDirectory(server)).Assign(f.GetLogPath(server)); err != nil {
+		return err
+	}
 	command := exec.Command(f.options.Binary, "server", "run", "--dir", f.GetServerDirectory(server), "--fleet", f.GetFleetPath())
 	// 25 runtimes that each assume the whole machine waste it on spinning threads. A later entry overrides this one.
 	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.GOMAXPROCS(0)/8))}, os.Environ()...)
@@ -87,9 +99,9 @@ func (f *Fleet) checkExit(server int) error {
 }
 
 func (f *Fleet) signalServer(server int, signal os.Signal) error {
-	processID := f.GetProcessID(server)
+	processID, err := f.findProcess(server)
 	if processID == 0 {
-		return nil
+		return err
 	}
 	process, err := os.FindProcess(processID)
 	if err == nil {

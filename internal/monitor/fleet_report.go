@@ -2,9 +2,7 @@ package monitor
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -56,7 +54,7 @@ func FetchFleetReport(ctx context.Context, description *fleet.Fleet, timeout tim
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	report := &FleetReport{
-		Fleet: fmt.Sprintf("%x", description.ID), Time: time.Now(), Quorum: description.Size().Quorum(),
+		Fleet: formatFleetID(description), Time: time.Now(), Quorum: description.Size().Quorum(),
 		Servers: make([]ServerSummary, len(description.Servers)),
 	}
 	var requests sync.WaitGroup
@@ -78,13 +76,9 @@ func FetchFleetReport(ctx context.Context, description *fleet.Fleet, timeout tim
 func fetchSummary(ctx context.Context, fleetID string, index int, server fleet.Server) ServerSummary {
 	summary := ServerSummary{Server: index, Address: server.Address, State: StateUnreachable}
 	report, err := FetchReport(ctx, server.StatusAddress)
-	switch networkError, isNetworkError := errors.AsType[*net.OpError](err); {
-	case errors.Is(err, context.DeadlineExceeded):
-		summary.Error = "timeout"
-	case isNetworkError:
-		summary.Error = networkError.Err.Error()
+	switch {
 	case err != nil:
-		summary.Error = err.Error()
+		summary.Error = describeNetworkError(err)
 	case report.Fleet != fleetID || report.Server != index:
 		summary.Error = fmt.Sprintf("answered as server %d of fleet %.32q", report.Server, report.Fleet)
 	case !slices.Contains([]State{StateLoading, StateIncarnation, StateCatchUp, StateServing}, report.State):

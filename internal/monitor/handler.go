@@ -25,22 +25,30 @@ const (
 //go:embed page
 var embeddedFiles embed.FS
 
+// Source is the server that a handler describes. Its functions must be safe for concurrent use.
+type Source struct {
+	Metrics   *Metrics
+	GetFleet  func() *fleet.Fleet
+	GetReport func() *Report
+}
+
 // NewHandler returns the routes of a server's status listener. All are GET;
 // docs/operations.md lists them.
-func NewHandler(description *fleet.Fleet, metrics *Metrics, getReport func() *Report) http.Handler {
+func NewHandler(source Source) http.Handler {
 	pageFiles, _ := fs.Sub(embeddedFiles, "page") // The name is a valid path.
 	routes := http.NewServeMux()
 	routes.Handle("GET /", http.FileServerFS(pageFiles))
-	routes.Handle("GET /fleet.json", &fleetHandler{description: description})
-	routes.Handle("GET /metrics", promhttp.HandlerFor(metrics.newRegistry(getReport), promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	routes.Handle("GET /fleet.json", &fleetHandler{source: source})
+	routes.Handle("GET "+probePath, &probeHandler{source: source})
+	routes.Handle("GET /metrics", promhttp.HandlerFor(source.Metrics.newRegistry(source.GetReport), promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	routes.HandleFunc("GET "+statusPath, func(response http.ResponseWriter, _ *http.Request) {
-		writeJSON(response, encodeJSON(getReport()))
+		writeJSON(response, encodeJSON(source.GetReport()))
 	})
 	routes.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) {
-		_, _ = fmt.Fprintln(response, getReport().State)
+		_, _ = fmt.Fprintln(response, source.GetReport().State)
 	})
 	routes.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
-		state := getReport().State
+		state := source.GetReport().State
 		if state != StateServing {
 			response.WriteHeader(http.StatusServiceUnavailable)
 		}
@@ -66,7 +74,7 @@ func writeJSON(response http.ResponseWriter, encoded []byte) {
 
 // fleetHandler samples the fleet only while a page asks, so an idle server sends no status request.
 type fleetHandler struct {
-	description *fleet.Fleet
+	source Source
 
 	mutex     sync.Mutex
 	history   History
@@ -82,7 +90,7 @@ func (h *fleetHandler) sampleFleet(ctx context.Context) []byte {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if time.Since(h.sampledAt) >= pageSampleInterval {
-		report := FetchFleetReport(ctx, h.description, pageFetchTimeout)
+		report := FetchFleetReport(ctx, h.source.GetFleet(), pageFetchTimeout)
 		h.history.Add(report)
 		h.sampledAt = time.Now()
 		h.encoded = encodeJSON(struct {

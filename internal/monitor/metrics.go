@@ -21,6 +21,8 @@ type Metrics struct {
 	SyncDuration prometheus.Histogram
 	// CheckpointFailures counts checkpoints that returned an error.
 	CheckpointFailures prometheus.Counter
+	// SnapshotFailures counts snapshot requests that returned an error.
+	SnapshotFailures prometheus.Counter
 	// StoreDamaged is 1 if this process dropped damaged data when it started.
 	StoreDamaged prometheus.Gauge
 
@@ -37,6 +39,9 @@ func NewMetrics() *Metrics {
 		}),
 		CheckpointFailures: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: metricPrefix + "checkpoint_failures_total", Help: "Checkpoints that failed and will be retried.",
+		}),
+		SnapshotFailures: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "snapshot_failures_total", Help: "Snapshot requests that failed.",
 		}),
 		StoreDamaged: prometheus.NewGauge(prometheus.GaugeOpts{
 			Name: metricPrefix + "store_damaged", Help: "1 if this process dropped damaged data at start.",
@@ -68,7 +73,7 @@ func (m *Metrics) NewObserver() server.Observer {
 func (m *Metrics) newRegistry(getReport func() *Report) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
-		m.SyncDuration, m.CheckpointFailures, m.StoreDamaged, m.ticketAge, m.peerLatency,
+		m.SyncDuration, m.CheckpointFailures, m.SnapshotFailures, m.StoreDamaged, m.ticketAge, m.peerLatency,
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
 			report := getReport()
@@ -108,6 +113,11 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 	collect("subscribers", "Wallets subscribed to notices.", float64(node.Subscribers))
 	collect("wallet_streams", "Open TCP connections of wallets.", float64(report.WalletStreams))
 	collect("peer_queue_bytes", "Bytes that the peer links have yet to write.", float64(report.PeerQueueBytes))
+	collect("address_unreachable", "1 if peers cannot connect to this server's published addresses.", float64(min(len(report.AddressError), 1)))
+	collect("duplicate_identities", "Servers, this one included, whose identity several running processes use.", float64(len(report.DuplicateHosts)))
+	if report.SnapshotAgeSeconds != nil {
+		collect("snapshot_age_seconds", "Time since the last snapshot of the data directory.", *report.SnapshotAgeSeconds)
+	}
 	collectMetric(output, prometheus.GaugeValue, "peers", "Other servers, by what is known of them.", "condition", map[string]int{
 		"connected": report.ConnectedPeers, "live": node.LivePeers.Len(), "serving": node.ServingPeers.Len(),
 	})

@@ -26,7 +26,7 @@ func startStatusListeners(t *testing.T, metrics *Metrics, getReports ...func() *
 	t.Helper()
 	description := &fleet.Fleet{ID: fleet.ID{7}, Servers: make([]fleet.Server, len(getReports))}
 	for index, getReport := range getReports {
-		listener := httptest.NewUnstartedServer(NewHandler(description, metrics, getReport))
+		listener := httptest.NewUnstartedServer(NewHandler(Source{Metrics: metrics, GetFleet: func() *fleet.Fleet { return description }, GetReport: getReport}))
 		defer listener.Start() // Once description is complete.
 		t.Cleanup(listener.Close)
 		description.Servers[index].StatusAddress = listener.Listener.Addr().String()
@@ -67,6 +67,7 @@ func TestRoutes(t *testing.T) {
 
 func TestMetricsMatchReportAlertsAndManual(t *testing.T) {
 	report, metrics := Report{State: StateServing, Node: server.Status{Coins: store.Counts{WithoutNumber: 42, Fenced: 3}}}, NewMetrics()
+	report.SnapshotAgeSeconds = new(7.0)
 	report.Node.Counters.FixResults[replica.ResultTicketExpired] = 5
 	metrics.NewObserver().PeerLatency(4, time.Second)
 	metrics.NewObserver().TicketAge(2 * time.Second)

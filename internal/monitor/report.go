@@ -6,12 +6,15 @@ package monitor
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"time"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/transport"
 )
@@ -50,6 +53,12 @@ type Report struct {
 	ConnectedPeers int       `json:"connected_peers"`
 	WalletStreams  int       `json:"wallet_streams"`
 	PeerQueueBytes int64     `json:"peer_queue_bytes"`
+	// SnapshotAgeSeconds is nil if no snapshot of the data directory was ever written.
+	SnapshotAgeSeconds *float64 `json:"snapshot_age_seconds,omitempty"`
+	// AddressError says why peers cannot connect to the server's published addresses.
+	AddressError string `json:"address_error,omitempty"`
+	// DuplicateHosts maps each server whose identity several processes use, this one included, to their IP addresses.
+	DuplicateHosts map[int][]string `json:"duplicate_hosts,omitempty"`
 
 	WalletTraffic transport.Stats `json:"wallet_traffic"`
 	PeerTraffic   transport.Stats `json:"peer_traffic"`
@@ -65,21 +74,54 @@ var statusClient = &http.Client{
 
 // FetchReport returns the report of the server whose status listener is at address.
 func FetchReport(ctx context.Context, address string) (*Report, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, (&url.URL{Scheme: "http", Host: address, Path: statusPath}).String(), nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := statusClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("status listener %s answered HTTP %d, expected 200", address, response.StatusCode)
-	}
 	report := new(Report)
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxReportSize)).Decode(report); err != nil {
-		return nil, fmt.Errorf("decode the report of %s: %w", address, err)
+	if err := fetchJSON(ctx, address, statusPath, report); err != nil {
+		return nil, err
 	}
 	return report, nil
 }
+
+func fetchJSON(ctx context.Context, address, path string, value any) error {
+	return fetchResource(ctx, address, path, "", func(response *http.Response) error {
+		return json.NewDecoder(io.LimitReader(response.Body, maxReportSize)).Decode(value)
+	})
+}
+
+// fetchResource calls decode with the response for path, unless knownETag is not empty and still current.
+func fetchResource(ctx context.Context, address, path, knownETag string, decode func(*http.Response) error) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, (&url.URL{Scheme: "http", Host: address}).String()+path, nil)
+	if err != nil {
+		return err
+	}
+	if knownETag != "" {
+		request.Header.Set("If-None-Match", knownETag)
+	}
+	response, err := statusClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusNotModified && knownETag != "" {
+		return nil
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("status listener %s answered HTTP %d, expected 200", address, response.StatusCode)
+	}
+	if err := decode(response); err != nil {
+		return fmt.Errorf("decode %s of %s: %w", path, address, err)
+	}
+	return nil
+}
+
+// describeNetworkError returns the cause of err without the address.
+func describeNetworkError(err error) string {
+	if timeout, isNetworkError := errors.AsType[net.Error](err); isNetworkError && timeout.Timeout() {
+		return "timeout"
+	}
+	if operation, isOperationError := errors.AsType[*net.OpError](err); isOperationError {
+		return operation.Err.Error()
+	}
+	return err.Error()
+}
+
+func formatFleetID(description *fleet.Fleet) string { return fmt.Sprintf("%x", description.ID) }

@@ -11,6 +11,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/fileowner"
 	"example.com/lodestone/internal/serverdir"
 )
 
@@ -37,7 +38,12 @@ Exit codes: 0 created; 1 an identity exists or cannot be written; 2 usage.`,
 			} else if err != nil {
 				return err
 			}
-			return PrintKeyFiles(command, filepath.Join(paths.directory, serverdir.IdentityFileName), filepath.Join(paths.directory, serverdir.PublicFileName))
+			privatePath, publicPath := filepath.Join(paths.directory, serverdir.IdentityFileName), filepath.Join(paths.directory, serverdir.PublicFileName)
+			owner := fileowner.Find(paths.directory)
+			if err := errors.Join(owner.Assign(privatePath), owner.Assign(publicPath)); err != nil {
+				return err
+			}
+			return PrintKeyFiles(command, privatePath, publicPath)
 		},
 	}
 	paths.addDirectoryFlag(command)

@@ -5,6 +5,7 @@ import (
 
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/daemon"
+	"example.com/lodestone/internal/fileowner"
 )
 
 func newRunCommand() *cobra.Command {
@@ -16,6 +17,7 @@ func newRunCommand() *cobra.Command {
 		Short: "Serve wallets and peers until SIGINT or SIGTERM",
 		Long: `Run the server whose identity is in DIR, at its addresses in the fleet file.
 If its data may be stale or is missing, it first catches up from its peers.
+It follows a replaced fleet file. Started by root, it runs as the owner of its data.
 Logs go to standard error as key=value lines, or as JSON lines with --json.
 
 Exit codes: 0 stopped by a signal; 1 a sync failed or a port is in use; 2 usage;
@@ -23,8 +25,11 @@ Exit codes: 0 stopped by a signal; 1 a sync failed or a port is in use; 2 usage;
 		Example: "  lodestone server run --dir /var/lib/lodestone --listen-host 0.0.0.0",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			options, err := paths.loadOptions()
+			options, _, err := paths.loadOptions()
 			if err != nil {
+				return err
+			}
+			if err := fileowner.Find(options.DataDirectory).Assume(); err != nil {
 				return err
 			}
 			options.ListenHost, options.Logger = listenHost, cli.NewLogger(command, isVerbose)

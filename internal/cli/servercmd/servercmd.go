@@ -11,6 +11,7 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/daemon"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/serverdir"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/vfs"
@@ -51,11 +52,11 @@ func (p *pathFlags) addDataFlags(command *cobra.Command) {
 	p.addDirectoryFlag(command)
 	command.Flags().StringVar(&p.dataDirectory, "data-dir", "", "data `directory` (default DIR/data)")
 	_ = command.MarkFlagDirname("data-dir")
+	command.Flags().StringVar(&p.fleetFile, "fleet", "", "fleet `file` (default DIR/fleet.toml)")
 }
 
 func (p *pathFlags) addAllFlags(command *cobra.Command) {
 	p.addDataFlags(command)
-	command.Flags().StringVar(&p.fleetFile, "fleet", "", "fleet `file` (default DIR/fleet.toml)")
 	command.Flags().StringVar(&p.runtimeDirectory, "runtime-dir", "",
 		"`directory` that neither a restore nor a reboot preserves; use the same for every start (default under /dev/shm)")
 }
@@ -64,11 +65,16 @@ func (p *pathFlags) getDataDirectory() string {
 	return cmp.Or(p.dataDirectory, filepath.Join(p.directory, serverdir.DataDirectoryName))
 }
 
-func (p *pathFlags) loadOptions() (options daemon.Options, err error) {
-	options = daemon.Options{DataDirectory: p.getDataDirectory(), RuntimeDirectory: p.runtimeDirectory}
-	if options.Identity, err = fleet.LoadIdentity(filepath.Join(p.directory, serverdir.IdentityFileName)); err != nil {
-		return options, ClassifyError(err)
+// loadOptions also returns the index of the server in its fleet.
+func (p *pathFlags) loadOptions() (options daemon.Options, self coin.ServerIndex, err error) {
+	options = daemon.Options{
+		FleetPath: cmp.Or(p.fleetFile, filepath.Join(p.directory, serverdir.FleetFileName)), DataDirectory: p.getDataDirectory(), RuntimeDirectory: p.runtimeDirectory,
 	}
-	options.Fleet, err = fleet.Load(cmp.Or(p.fleetFile, filepath.Join(p.directory, serverdir.FleetFileName)))
-	return options, ClassifyError(err)
+	if options.Identity, err = fleet.LoadIdentity(filepath.Join(p.directory, serverdir.IdentityFileName)); err != nil {
+		return options, 0, ClassifyError(err)
+	}
+	if options.Fleet, err = fleet.Load(options.FleetPath); err == nil {
+		self, err = options.Fleet.FindServer(options.Identity)
+	}
+	return options, self, ClassifyError(err)
 }

@@ -1,0 +1,52 @@
+package daemon
+
+import (
+	"context"
+	"time"
+
+	"example.com/lodestone/internal/monitor"
+)
+
+const (
+	// selfCheckInterval is the time between checks while the server has a problem or its state changes.
+	selfCheckInterval = 2 * time.Second
+	// steadySelfCheckInterval applies otherwise.
+	steadySelfCheckInterval = time.Minute
+)
+
+// selfCheckTrigger is the part of a report whose change makes a check due.
+type selfCheckTrigger struct {
+	state          monitor.State
+	incarnations   uint32
+	connectedPeers int
+}
+
+// runSelfChecks asks peers how they see this server, stores the answer in
+// p.selfCheck, and logs each problem when it begins and ends. It returns when ctx ends.
+func (p *process) runSelfChecks(ctx context.Context) {
+	var checkedAt time.Time
+	var checkedTrigger selfCheckTrigger
+	var isUnreachable bool
+	var duplicates map[int][]string
+	for ticks := time.Tick(selfCheckInterval); waitForValue(ctx, ticks); {
+		report := p.buildReport()
+		trigger := selfCheckTrigger{report.State, report.Node.Incarnations, report.ConnectedPeers}
+		hasProblem := isUnreachable || len(duplicates) > 0
+		if report.State != monitor.StateLoading && (hasProblem || trigger != checkedTrigger || time.Since(checkedAt) >= steadySelfCheckInterval) {
+			p.selfCheck.Store(monitor.RequestProbes(ctx, p.currentFleet.Load(), int(p.self)))
+			checkedAt, checkedTrigger, report = time.Now(), trigger, p.buildReport()
+		}
+
+		if report.AddressError != "" && !isUnreachable {
+			p.Logger.Error("this server is unreachable at its published address; check the fleet file, DNS, the firewall and --listen-host", "error", report.AddressError)
+		} else if report.AddressError == "" && isUnreachable && ctx.Err() == nil {
+			p.Logger.Info("no peer reports this server as unreachable any more")
+		}
+		for server, hosts := range report.DuplicateHosts {
+			if duplicates[server] == nil {
+				p.Logger.Error("several processes run with one server's identity; stop all but one", "duplicate_server", server, "hosts", hosts)
+			}
+		}
+		isUnreachable, duplicates = report.AddressError != "", report.DuplicateHosts
+	}
+}

@@ -1,0 +1,60 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"example.com/lodestone/internal/serverdir"
+	"example.com/lodestone/internal/vfs"
+)
+
+// snapshotMarkerName is an empty file in the data directory. Its modification time is that of the last snapshot.
+const snapshotMarkerName = "last-snapshot"
+
+// SnapshotRequest says where a server writes a snapshot.
+type SnapshotRequest struct {
+	// Destination must be missing or empty, unless KeepCount is above 0.
+	Destination string `json:"destination"`
+	// KeepCount above 0 makes Destination a serverdir.SnapshotSeries that keeps that many snapshots.
+	KeepCount int `json:"keep_count"`
+}
+
+// writeSnapshot returns the path of the new snapshot.
+func (p *process) writeSnapshot(request SnapshotRequest) (path string, err error) {
+	running := p.running.Load()
+	if running == nil {
+		return "", errors.New("the server is still loading its data directory; try again")
+	}
+	p.snapshotMutex.Lock()
+	defer p.snapshotMutex.Unlock()
+	if request.KeepCount > 0 {
+		series := serverdir.SnapshotSeries{Directory: request.Destination, Fleet: p.Fleet.ID, Server: p.self}
+		path, err = series.Add(time.Now(), request.KeepCount, running.store.Snapshot)
+	} else {
+		path, err = request.Destination, running.store.Snapshot(request.Destination)
+	}
+	switch {
+	case slices.ContainsFunc([]error{fs.ErrPermission, syscall.EROFS}, func(cause error) bool { return errors.Is(err, cause) }):
+		return "", fmt.Errorf("%w; the server, as user %d, writes the snapshot, and under systemd only to the unit's ReadWritePaths", err, os.Geteuid())
+	case errors.Is(err, fs.ErrExist) && request.KeepCount == 0:
+		return "", fmt.Errorf("%w; pass --keep to store several snapshots in one directory", err)
+	case err != nil:
+		return "", err
+	}
+	return path, vfs.WriteFile(vfs.OS, filepath.Join(p.DataDirectory, snapshotMarkerName), nil)
+}
+
+// readSnapshotAge returns the seconds since the last snapshot, or nil if there was none.
+func (p *process) readSnapshotAge() *float64 {
+	info, err := os.Stat(filepath.Join(p.DataDirectory, snapshotMarkerName))
+	if err != nil {
+		return nil
+	}
+	return new(max(time.Since(info.ModTime()), 0).Seconds())
+}

@@ -1,0 +1,103 @@
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"example.com/lodestone/fleet"
+)
+
+const (
+	probePath    = "/probe.json"
+	probeTimeout = 3 * time.Second
+	// probeLifetime is how long a probe's result is reused, however many ask.
+	probeLifetime = time.Second
+	// probingPeerCount is how many peers a server asks at once.
+	probingPeerCount = 3
+)
+
+// Probe is how one server sees another. A server cannot test its own address:
+// its firewall and its hosts file treat it differently from other machines.
+type Probe struct {
+	// Fleet and Observer identify the server that made the probe.
+	Fleet    string `json:"fleet"`
+	Observer int    `json:"observer"`
+	// AddressError says why a TCP connection to the wallet or peer address failed.
+	AddressError string `json:"address_error,omitempty"`
+	// DuplicateHosts holds the IP addresses of the processes with the server's identity, if there are several.
+	DuplicateHosts []string `json:"duplicate_hosts,omitempty"`
+}
+
+// probeHandler connects only to addresses of its own fleet file.
+type probeHandler struct {
+	source  Source
+	results [fleet.ServerCount]cachedResponse[[]byte]
+}
+
+func (h *probeHandler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	servers := h.source.GetFleet().Servers
+	index, err := strconv.Atoi(request.URL.Query().Get("server"))
+	if err != nil || index < 0 || index >= len(servers) {
+		http.Error(response, fmt.Sprintf("invalid parameter server, expected 0 to %d", len(servers)-1), http.StatusBadRequest)
+		return
+	}
+	writeJSON(response, h.results[index].get(func() ([]byte, time.Duration) {
+		report := h.source.GetReport()
+		probe := Probe{Fleet: report.Fleet, Observer: report.Server, DuplicateHosts: report.DuplicateHosts[index]}
+		for _, address := range []string{servers[index].Address, servers[index].PeerAddress} {
+			connection, err := net.DialTimeout("tcp", address, probeTimeout)
+			if err != nil {
+				probe.AddressError = fmt.Sprintf("server %d cannot connect to %s: %s", report.Server, address, describeNetworkError(err))
+				break
+			}
+			_ = connection.Close()
+		}
+		return encodeJSON(probe), probeLifetime
+	}))
+}
+
+// RequestProbes asks random peers to probe server self, and combines their answers.
+// AddressError is set only if none of those that answered could connect.
+func RequestProbes(ctx context.Context, description *fleet.Fleet, self int) *Probe {
+	ctx, cancel := context.WithTimeout(ctx, 3*probeTimeout)
+	defer cancel()
+	peers := slices.DeleteFunc(rand.Perm(len(description.Servers)), func(peer int) bool { return peer == self })
+	for group := range slices.Chunk(peers, probingPeerCount) {
+		probes := make([]*Probe, len(group))
+		var requests sync.WaitGroup
+		for index, peer := range group {
+			requests.Go(func() {
+				probe := new(Probe)
+				err := fetchJSON(ctx, description.Servers[peer].StatusAddress, fmt.Sprintf("%s?server=%d", probePath, self), probe)
+				if err == nil && probe.Observer == peer && probe.Fleet == formatFleetID(description) {
+					probes[index] = probe
+				}
+			})
+		}
+		requests.Wait()
+		if probes = slices.DeleteFunc(probes, func(probe *Probe) bool { return probe == nil }); len(probes) > 0 {
+			return combineProbes(probes)
+		}
+	}
+	return new(Probe)
+}
+
+func combineProbes(probes []*Probe) *Probe {
+	combined := probes[0]
+	for _, probe := range probes[1:] {
+		if probe.AddressError == "" {
+			combined.AddressError = ""
+		}
+		if len(probe.DuplicateHosts) > 0 {
+			combined.DuplicateHosts = probe.DuplicateHosts
+		}
+	}
+	return combined
+}

@@ -1,0 +1,68 @@
+package serverdir
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/vfs"
+)
+
+const (
+	snapshotTimeLayout = "20060102T150405.000Z"
+	// partialName takes the place of the time in the name of a snapshot that is being written.
+	partialName = "partial"
+)
+
+// SnapshotSeries is the snapshots of one server in one directory. Each is named
+// by fleet, server and time, so servers may share Directory with each other and
+// with other files.
+type SnapshotSeries struct {
+	Directory string
+	Fleet     coin.FleetID
+	Server    coin.ServerIndex
+}
+
+func (s SnapshotSeries) getPrefix() string { return fmt.Sprintf("%x-%02d-", s.Fleet[:4], s.Server) }
+
+// List returns the paths of the complete snapshots, oldest first.
+func (s SnapshotSeries) List() (paths []string, err error) {
+	names, err := vfs.OS.List(s.Directory)
+	for _, name := range names {
+		if suffix, hasPrefix := strings.CutPrefix(name, s.getPrefix()); hasPrefix {
+			if _, err := time.Parse(snapshotTimeLayout, suffix); err == nil {
+				paths = append(paths, filepath.Join(s.Directory, name))
+			}
+		}
+	}
+	return paths, err
+}
+
+// Add calls write with a missing directory, adds that to the series, and returns
+// its path. Only then does it remove the oldest other snapshots, so that keepCount
+// remain. Calls for one server must not overlap.
+func (s SnapshotSeries) Add(now time.Time, keepCount int, write func(directory string) error) (string, error) {
+	path := filepath.Join(s.Directory, s.getPrefix()+now.UTC().Format(snapshotTimeLayout))
+	partialPath := filepath.Join(s.Directory, s.getPrefix()+partialName)
+	if err := os.RemoveAll(partialPath); err != nil {
+		return "", err
+	}
+	if err := write(partialPath); err != nil {
+		return "", errors.Join(err, os.RemoveAll(partialPath))
+	}
+	if err := errors.Join(os.Rename(partialPath, path), vfs.OS.SyncDirectory(s.Directory)); err != nil {
+		return "", err
+	}
+	others, err := s.List()
+	others = slices.DeleteFunc(others, func(other string) bool { return other == path })
+	for _, expired := range others[:max(len(others)+1-keepCount, 0)] {
+		// After a crash, a half-removed snapshot is thus not in the series.
+		err = errors.Join(err, os.Rename(expired, partialPath), os.RemoveAll(partialPath))
+	}
+	return path, err
+}
