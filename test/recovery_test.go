@@ -22,7 +22,7 @@ func prepareSnapshotRestore(f *testFleet, server int) func() {
 	snapshotDirectory := filepath.Join(f.t.TempDir(), "snapshot")
 	f.runCommand(cli.ExitOK, "server", "snapshot", "--dir", f.GetServerDirectory(server), snapshotDirectory)
 	return func() {
-		f.runCommand(cli.ExitOK, "server", "restore", "--dir", f.GetServerDirectory(server), "--yes", snapshotDirectory)
+		f.runCommand(cli.ExitOK, "server", "restore", "--dir", f.GetServerDirectory(server), "--yes", "--ignore-rollback-bound", snapshotDirectory)
 	}
 }
 
