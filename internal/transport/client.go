@@ -16,8 +16,8 @@ import (
 const (
 	// closeTimeout bounds how long Client.Close tries to deliver queued packets.
 	closeTimeout = 500 * time.Millisecond
-	// resolveInterval is how long a Client keeps the IP address of a host name.
-	resolveInterval = time.Minute
+	// saturationMemory is how long the network link counts as saturated after a slow packet last advanced.
+	saturationMemory = 3 * time.Second
 )
 
 // ClientOptions configures a Client. The zero value suits one wallet.
@@ -39,11 +39,17 @@ type ClientOptions struct {
 // Client carries the packets of any number of wallets to and from one fleet.
 type Client struct {
 	counters
-	options ClientOptions
-	handle  func(wire.Envelope)
-	servers []remoteServer
-	shards  []*clientShard
-	path    pathSelector
+	options  ClientOptions
+	handle   func(wire.Envelope)
+	servers  []remoteServer
+	shards   []*clientShard
+	resolver resolver
+	evidence datagramEvidence
+	// serversByAddress maps the source of a datagram to its server. indexMutex orders its replacements.
+	serversByAddress atomic.Pointer[map[netip.AddrPort]*remoteServer]
+	indexMutex       sync.Mutex
+	// slowProgressAt is the monotonicTime at which a stream last advanced in a packet that took over receiptInterval.
+	slowProgressAt atomic.Int64
 	// backloggedCount counts the receivers that are handling at least minBacklog datagrams.
 	backloggedCount atomic.Int32
 
@@ -55,68 +61,81 @@ type Client struct {
 }
 
 type remoteServer struct {
-	address string
-	// resolved is nil until the first lookup ends, and invalid if no lookup has succeeded.
-	resolved atomic.Pointer[netip.AddrPort]
+	host *hostAddress
+	path pathSelector
+	// failure is nil if the server has answered since the last one.
+	failure atomic.Pointer[sendFailure]
 }
 
 // NewClient opens the sockets for the servers at addresses, each host:port. It
-// resolves host names in the background and dials TCP on first use. It calls
+// resolves a host name, and dials TCP, on first use. It calls
 // handle for each received envelope, from several goroutines; handle must not
 // retain the Frame or call Close.
 func NewClient(addresses []string, options ClientOptions, handle func(wire.Envelope)) (*Client, error) {
 	c := &Client{options: options, handle: handle, servers: make([]remoteServer, len(addresses))}
-	c.path.start = time.Now()
 	c.aborted, c.abort = context.WithCancel(context.Background())
 	c.draining, c.startDraining = context.WithCancel(c.aborted)
+	c.resolver.ctx, c.resolver.lookUp, c.resolver.onLookup = c.draining, lookUpHost, c.indexAddresses
 	network := "udp4"
 	for index, address := range addresses {
-		c.servers[index].address = address
-		literal, err := netip.ParseAddrPort(address)
-		if err == nil {
-			c.servers[index].resolved.Store(&literal)
-		}
-		if !literal.Addr().Is4() {
+		server := &c.servers[index]
+		server.host, server.path.evidence = c.resolver.newHostAddress(address), &c.evidence
+		if literals := server.host.listAddresses(); len(literals) == 0 || !literals[0].Addr().Is4() {
 			network = "udp"
 		}
 	}
+	c.indexAddresses()
 	for range max(options.SocketCount, 1) {
 		socket, err := listenUDP(network, nil, &c.counters)
 		if err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
+		socket.onSendError = c.recordDatagramError
 		shard := newClientShard(c, socket)
 		c.shards = append(c.shards, shard)
 		c.senders.Go(shard.sendDatagrams)
 		c.receivers.Go(func() { socket.receive(1, c.handleDatagrams) })
 	}
-	for index := range c.servers {
-		if c.servers[index].resolved.Load() == nil {
-			go c.resolveServer(&c.servers[index])
-		}
-	}
 	return c, nil
 }
 
-// resolveServer keeps server.resolved current until the Client is closed.
-func (c *Client) resolveServer(server *remoteServer) {
-	for isActive := true; isActive; {
-		delay := resolveInterval
-		if address, err := net.ResolveUDPAddr("udp", server.address); err == nil {
-			server.resolved.Store(new(netip.AddrPortFrom(address.AddrPort().Addr().Unmap(), address.AddrPort().Port())))
-		} else {
-			server.resolved.CompareAndSwap(nil, new(netip.AddrPort))
-			delay = maxBackoff
+// indexAddresses rebuilds serversByAddress, and releases the datagrams that wait for a lookup.
+func (c *Client) indexAddresses() {
+	c.indexMutex.Lock()
+	defer c.indexMutex.Unlock()
+	index := map[netip.AddrPort]*remoteServer{}
+	for serverIndex := range c.servers {
+		for _, address := range c.servers[serverIndex].host.listAddresses() {
+			index[address] = &c.servers[serverIndex]
 		}
-		for _, shard := range c.shards {
-			signal(shard.wakeup)
-		}
-		isActive = sleepContext(c.draining, delay)
+	}
+	c.serversByAddress.Store(&index)
+	for _, shard := range c.shards {
+		signal(shard.wakeup)
+	}
+}
+
+// recordDatagramError ignores the errors of all but a server's preferred address,
+// since a wallet may have no route to the other address family.
+func (c *Client) recordDatagramError(address netip.AddrPort, err error) {
+	if server := (*c.serversByAddress.Load())[address]; server != nil && server.host.listAddresses()[0] == address {
+		server.recordError(&net.OpError{Op: "write", Net: "udp", Addr: net.UDPAddrFromAddrPort(address), Err: err})
 	}
 }
 
 func (c *Client) handleDatagrams(packets []wire.Packet) {
-	c.path.recordDatagramReply()
+	serversByAddress := *c.serversByAddress.Load()
+	for index := range packets {
+		source := packets[index].Endpoint.Address
+		if index > 0 && source == packets[index-1].Endpoint.Address {
+			continue
+		}
+		if server := serversByAddress[source]; server != nil {
+			server.path.recordDatagramReply()
+			server.host.preferAddress(source)
+			server.clearError()
+		}
+	}
 	isBacklogged := len(packets) >= minBacklog
 	if isBacklogged {
 		c.backloggedCount.Add(1)
@@ -139,9 +158,15 @@ func (c *Client) handlePacket(packet []byte) {
 	}
 }
 
+// isLinkSaturated reports whether the network is now limiting a stream's rate.
+func (c *Client) isLinkSaturated() bool {
+	progressAt := monotonicTime(c.slowProgressAt.Load())
+	return progressAt != 0 && readClock()-progressAt < saturationMemory
+}
+
 // Send queues packet for server and never blocks. The Client owns packet
 // afterwards. It uses TCP if useStream is set, if packet exceeds
-// wire.MaxDatagramSize, or while UDP appears to be blocked.
+// wire.MaxDatagramSize, or while server does not answer datagrams.
 func (c *Client) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	if len(packet) <= wire.PacketHeaderSize || len(packet) > wire.MaxPacketSize {
 		c.dropped.Add(1)
@@ -152,15 +177,18 @@ func (c *Client) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 		shard = c.shards[envelope.Client%uint32(len(c.shards))]
 		break
 	}
-	useDatagram := !useStream && len(packet) <= wire.MaxDatagramSize
-	if useStream = !useDatagram; useDatagram {
-		useDatagram, useStream = c.path.selectPaths()
+	selected := route{useStream: true}
+	if !useStream && !isLargePacket(packet) {
+		selected = c.servers[server].path.selectRoute()
 	}
-	if useStream {
+	if selected.useStream {
 		shard.enqueueStreamPacket(server, packet)
 	}
-	if useDatagram {
+	if selected.useDatagram {
 		shard.enqueueDatagram(server, packet)
+	}
+	if selected.usePing {
+		shard.enqueueDatagram(server, buildPing(len(packet)))
 	}
 }
 

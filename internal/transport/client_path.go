@@ -1,51 +1,127 @@
 package transport
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// datagramSilence is how long datagrams must stay unanswered before a reply
-	// over TCP shows that UDP is blocked.
-	datagramSilence = 300 * time.Millisecond
-	// probeInterval is how often a Client on TCP also sends a packet over UDP.
-	probeInterval = time.Second
+	// retransmissionAge is how long a server must have been silent for a packet to count as a retransmission.
+	retransmissionAge = 150 * time.Millisecond
+	// Once UDP has worked, TCP is tried after fallbackDatagramCount unanswered datagrams and fallbackSilence.
+	fallbackDatagramCount = 3
+	fallbackSilence       = time.Second
+	// refreshSilence is how long a server must have been silent before its name is looked up again.
+	refreshSilence = 3 * time.Second
+	// maxStreamTrials bounds the packets for a silent server that are copied to TCP in one trialInterval.
+	maxStreamTrials = 16
+	trialInterval   = time.Second
+	// A server that is reached over TCP is pinged at intervals that double from minPingInterval to maxPingInterval.
+	minPingInterval = 250 * time.Millisecond
+	maxPingInterval = time.Minute
 )
 
-// pathSelector moves a Client to TCP when only TCP gets replies, and back at
-// the first reply over UDP. Its times are durations since start.
-type pathSelector struct {
-	start time.Time
-	// unansweredSince is when the first datagram since the last UDP reply was sent, or 0.
-	unansweredSince atomic.Int64
-	lastProbe       atomic.Int64
-	prefersStream   atomic.Bool
+// datagramEvidence is what a Client last learned about UDP, from any server.
+type datagramEvidence struct{ atomic.Int32 }
+
+const (
+	datagramsUntested int32 = iota
+	datagramsWork
+	datagramsBlocked
+)
+
+// route says how one packet that fits a datagram travels.
+type route struct {
+	useDatagram, useStream bool
+	// usePing asks for a ping datagram of the packet's size.
+	usePing bool
 }
 
-func (p *pathSelector) getTime() int64 { return int64(time.Since(p.start)) + 1 }
+// pathSelector chooses between UDP and TCP for one server. It copies packets to
+// TCP while datagrams stay unanswered, moves to TCP when only that gets a reply,
+// and moves back at the first datagram from the server.
+type pathSelector struct {
+	evidence *datagramEvidence
+	// silentSince is the monotonicTime of the first datagram since the server's last one, or 0.
+	silentSince atomic.Int64
 
-// selectPaths returns the paths for a packet that fits a datagram.
-func (p *pathSelector) selectPaths() (useDatagram, useStream bool) {
-	if !p.prefersStream.Load() {
-		if p.unansweredSince.Load() == 0 {
-			p.unansweredSince.Store(p.getTime())
+	mutex           sync.Mutex
+	unansweredCount int
+	// trialCount counts the packets copied to TCP since trialsStartedAt. It is 0 if none was since silentSince.
+	trialCount      int
+	trialsStartedAt monotonicTime
+	prefersStream   bool
+	pingInterval    time.Duration
+	pingDueAt       monotonicTime
+}
+
+func (p *pathSelector) selectRoute() route {
+	now := readClock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.prefersStream {
+		usePing := now >= p.pingDueAt
+		if usePing {
+			p.pingInterval = min(max(2*p.pingInterval, minPingInterval), maxPingInterval)
+			p.pingDueAt = now + p.pingInterval
 		}
-		return true, false
+		return route{useStream: true, usePing: usePing}
 	}
-	now, lastProbe := p.getTime(), p.lastProbe.Load()
-	return (lastProbe == 0 || now-lastProbe >= int64(probeInterval)) && p.lastProbe.CompareAndSwap(lastProbe, now), true
+	p.silentSince.CompareAndSwap(0, int64(now))
+	silence := now - monotonicTime(p.silentSince.Load())
+	p.unansweredCount++
+	switch p.evidence.Load() {
+	case datagramsUntested:
+		return route{useDatagram: true, useStream: silence >= retransmissionAge && p.startTrial(now)}
+	case datagramsWork:
+		return route{useDatagram: true, useStream: p.unansweredCount > fallbackDatagramCount && silence >= fallbackSilence && p.startTrial(now)}
+	default:
+		return route{useDatagram: true, useStream: p.startTrial(now)}
+	}
+}
+
+// startTrial reports whether another packet may be copied to TCP.
+func (p *pathSelector) startTrial(now monotonicTime) bool {
+	if p.trialCount == 0 || now-p.trialsStartedAt >= trialInterval {
+		p.trialCount, p.trialsStartedAt = 0, now
+	}
+	p.trialCount++
+	return p.trialCount <= maxStreamTrials
+}
+
+// getSilence returns how long datagrams have been unanswered, or 0 while TCP is preferred.
+func (p *pathSelector) getSilence() time.Duration {
+	since := monotonicTime(p.silentSince.Load())
+	if since == 0 {
+		return 0
+	}
+	return readClock() - since
 }
 
 func (p *pathSelector) recordDatagramReply() {
-	p.unansweredSince.Store(0)
-	if p.prefersStream.Load() {
-		p.prefersStream.Store(false)
+	if p.evidence.Load() != datagramsWork {
+		p.evidence.Store(datagramsWork)
 	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.silentSince.Store(0)
+	p.unansweredCount, p.trialCount, p.prefersStream = 0, 0, false
 }
 
 func (p *pathSelector) recordStreamReply() {
-	if since := p.unansweredSince.Load(); since != 0 && p.getTime()-since >= int64(datagramSilence) {
-		p.prefersStream.Store(true)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.trialCount > 0 {
+		p.evidence.Store(datagramsBlocked)
+		p.silentSince.Store(0)
+		p.unansweredCount, p.trialCount, p.prefersStream, p.pingInterval, p.pingDueAt = 0, 0, true, 0, 0
 	}
+}
+
+// recordStreamFailure returns to sending on both paths.
+func (p *pathSelector) recordStreamFailure() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.prefersStream = false
 }

@@ -12,8 +12,6 @@ import (
 const (
 	// datagramQueueLimit bounds the datagrams that one socket queues for one server.
 	datagramQueueLimit = 8192
-	// clientQueueLimit bounds the queued bytes of one of a Client's TCP connections.
-	clientQueueLimit = 16 << 20
 	// batchDelay is how long a packet waits for others under ClientOptions.MergePackets or IsBatched.
 	batchDelay = time.Millisecond
 	// minBacklog is the number of datagrams in one read that shows a queue in the socket.
@@ -29,14 +27,14 @@ type clientShard struct {
 	mutex sync.Mutex
 	// datagrams and streams are indexed by server. A stream is nil until its first packet.
 	datagrams [][][]byte
-	streams   []*writeQueue
+	streams   []*clientStream
 	isClosed  bool
 }
 
 func newClientShard(client *Client, socket *udpSocket) *clientShard {
 	return &clientShard{
 		client: client, socket: socket, wakeup: make(chan struct{}, 1),
-		datagrams: make([][][]byte, len(client.servers)), streams: make([]*writeQueue, len(client.servers)),
+		datagrams: make([][][]byte, len(client.servers)), streams: make([]*clientStream, len(client.servers)),
 	}
 }
 
@@ -53,7 +51,8 @@ func (s *clientShard) enqueueDatagram(server coin.ServerIndex, packet []byte) {
 	switch last := len(queue) - 1; {
 	case s.isClosed || len(queue) >= datagramQueueLimit:
 		s.client.dropped.Add(1)
-	case s.client.options.MergePackets && last >= 0 && len(queue[last])+len(packet)-wire.PacketHeaderSize <= wire.MaxDatagramSize:
+	case s.client.options.MergePackets && last >= 0 && packet[0] == wire.Version && queue[last][0] == wire.Version &&
+		len(queue[last])+len(packet)-wire.PacketHeaderSize <= wire.MaxDatagramSize:
 		queue[last] = append(slices.Grow(queue[last], wire.MaxDatagramSize-len(queue[last])), packet[wire.PacketHeaderSize:]...)
 	default:
 		s.datagrams[server] = append(queue, slices.Clip(packet))
@@ -63,20 +62,30 @@ func (s *clientShard) enqueueDatagram(server coin.ServerIndex, packet []byte) {
 
 // takeDatagrams moves the queued datagrams to batch, grouped by server so that
 // each server is woken once. Those for a host name in its first lookup stay queued.
+// A silent server gets each datagram at all its addresses.
 func (s *clientShard) takeDatagrams(batch []wire.Packet) []wire.Packet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for server, queue := range s.datagrams {
-		address := s.client.servers[server].resolved.Load()
-		if address == nil {
+		if len(queue) == 0 {
 			continue
 		}
-		if address.IsValid() {
-			for _, packet := range queue {
-				batch = append(batch, wire.Packet{Endpoint: wire.Endpoint{Address: *address}, Data: packet})
-			}
-		} else {
+		remote := &s.client.servers[server]
+		silence := remote.path.getSilence()
+		addresses, lookupDone, err := remote.host.getAddresses(silence >= refreshSilence)
+		switch {
+		case lookupDone != nil:
+			continue
+		case len(addresses) == 0:
+			remote.recordError(err)
 			s.client.dropped.Add(uint64(len(queue)))
+		case silence < retransmissionAge:
+			addresses = addresses[:1]
+		}
+		for _, address := range addresses {
+			for _, packet := range queue {
+				batch = append(batch, wire.Packet{Endpoint: wire.Endpoint{Address: address}, Data: packet})
+			}
 		}
 		clear(queue)
 		s.datagrams[server] = queue[:0]
@@ -107,14 +116,10 @@ func (s *clientShard) enqueueStreamPacket(server coin.ServerIndex, packet []byte
 	if s.isClosed {
 		return
 	}
-	queue := s.streams[server]
-	if queue == nil {
-		queue = newWriteQueue(clientQueueLimit, &s.client.queuedStreamBytes)
-		s.streams[server] = queue
-		s.client.senders.Go(func() { s.client.maintainStream(s.client.servers[server].address, queue) })
+	if s.streams[server] == nil {
+		c := s.client
+		s.streams[server] = &clientStream{client: c, server: &c.servers[server], queue: newWriteQueue(clientQueueLimit, &c.queuedStreamBytes)}
+		c.senders.Go(s.streams[server].maintainConnection)
 	}
-	if queue.push(packet) == 0 {
-		s.client.dropped.Add(1)
-	}
-	signal(queue.wakeup)
+	s.streams[server].enqueuePacket(packet)
 }

@@ -2,9 +2,10 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net"
-	"os"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -127,30 +128,6 @@ func TestCloseFlushesQueuedPackets(t *testing.T) {
 	waitUntil(t, "200 packets arrive", func() bool { return receivedCount.Load() == 200 })
 }
 
-func TestClientUsesStreamWhileDatagramsAreBlocked(t *testing.T) {
-	var allowsDatagrams atomic.Bool
-	listener := startListener(t, "127.0.0.1:0", ListenerOptions{}, func(listener *Listener, packets []wire.Packet) {
-		if packets[0].Endpoint.Stream != 0 || allowsDatagrams.Load() {
-			listener.SendPackets(packets)
-		}
-	})
-	client, replies := startClient(t, listener.GetAddress(), ClientOptions{})
-	client.Send(0, buildPacket(1, 10), false)
-	time.Sleep(datagramSilence)
-	client.Send(0, buildPacket(1, 10), true)
-	receiveValue(t, replies)
-	client.Send(0, buildPacket(2, 10), false)
-	if reply := receiveValue(t, replies); reply.Client != 2 {
-		t.Fatalf("reply to client %d, expected 2", reply.Client)
-	}
-	allowsDatagrams.Store(true)
-	waitUntil(t, "the client returns to UDP", func() bool {
-		client.Send(0, buildPacket(3, 10), false)
-		receiveValue(t, replies)
-		return !client.path.prefersStream.Load()
-	})
-}
-
 func TestClientRedialsAfterIdleTimeout(t *testing.T) {
 	listener := startEchoListener(t, ListenerOptions{IdleTimeout: 200 * time.Millisecond})
 	client, replies := startClient(t, listener.GetAddress(), ClientOptions{})
@@ -166,42 +143,53 @@ func TestClientRedialsAfterIdleTimeout(t *testing.T) {
 	}
 }
 
-func TestListenerBoundsStreams(t *testing.T) {
-	listener := startEchoListener(t, ListenerOptions{MaxStreams: 3})
-	for range 10 {
-		connection := dialTestStream(t, listener.GetAddress())
-		_, _ = connection.Write(appendMessage(nil, []byte("request")))
-		if _, err := connection.Read(make([]byte, 20)); err != nil {
-			t.Fatalf("the newest connection got no reply: %v", err)
-		}
-	}
-	if actual := listener.GetStreamCount(); actual != 3 {
-		t.Errorf("%d streams, expected 3", actual)
+func TestClientRefusesOversizedPacket(t *testing.T) {
+	client, _ := startClient(t, startEchoListener(t, ListenerOptions{}).GetAddress(), ClientOptions{})
+	client.Send(0, buildPacket(0, wire.MaxPacketSize), true)
+	if actual := client.GetStats().Dropped; actual != 1 {
+		t.Errorf("%d packets dropped, expected 1", actual)
 	}
 }
 
-func TestListenerClosesStreamWithOversizedPacket(t *testing.T) {
-	connection := dialTestStream(t, startEchoListener(t, ListenerOptions{}).GetAddress())
-	_, _ = connection.Write(appendMessage(nil, make([]byte, wire.MaxPacketSize+1))[:prefixSize])
-	if _, err := connection.Read(make([]byte, 1)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Errorf("read error %v, expected a closed connection", err)
+// Nothing leaves the queues while the server's name is being looked up.
+func TestClientBoundsItsQueues(t *testing.T) {
+	for name, test := range map[string]struct{ frameSize, queuedCount int }{
+		"8,192 datagrams":    {100, 8192},
+		"16 MiB on a stream": {128<<10 - 13, 128},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client, _ := startClient(t, "server.test:1", ClientOptions{})
+			client.resolver.lookUp = func(ctx context.Context, _ string) ([]netip.Addr, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			packet := buildPacket(0, test.frameSize)
+			for range test.queuedCount + 10 {
+				client.Send(0, packet, false)
+			}
+			if actual := client.GetStats().Dropped; actual != 10 {
+				t.Errorf("%d packets dropped, expected 10", actual)
+			}
+		})
 	}
 }
 
-func TestListenerDropsRepliesToStalledStream(t *testing.T) {
-	endpoints := make(chan wire.Endpoint, 1)
-	listener := startListener(t, "127.0.0.1:0", ListenerOptions{}, func(_ *Listener, packets []wire.Packet) {
-		endpoints <- packets[0].Endpoint
-	})
-	connection := dialTestStream(t, listener.GetAddress())
-	_, _ = connection.Write(appendMessage(nil, []byte("request")))
-	reply := []wire.Packet{{Endpoint: receiveValue(t, endpoints), Data: make([]byte, wire.MaxPacketSize)}}
-	for range 400 {
-		listener.SendPackets(reply)
+func TestClientReportsRefusalUntilServerAnswers(t *testing.T) {
+	listener := startEchoListener(t, ListenerOptions{})
+	_ = listener.Close()
+	client, replies := startClient(t, listener.GetAddress(), ClientOptions{})
+	client.Send(0, buildPacket(1, 10), true)
+	waitUntil(t, "the refusal is reported", func() bool { return errors.Is(client.GetServerError(0, time.Time{}), syscall.ECONNREFUSED) })
+	if _, err := client.GetLocalError(time.Time{}); err != nil {
+		t.Errorf("local error %v, expected none for a refusal", err)
 	}
-	if dropped, queued := listener.GetStats().Dropped, listener.queuedBytes.Load(); dropped == 0 || queued > 2*streamQueueLimit {
-		t.Errorf("%d packets dropped and %d bytes queued, expected drops and at most %d bytes", dropped, queued, 2*streamQueueLimit)
+	if err := client.GetServerError(0, time.Now().Add(time.Millisecond)); err != nil {
+		t.Errorf("error %v after the refusal, expected none", err)
 	}
-	_ = connection.Close()
-	waitUntil(t, "the queue is released", func() bool { return listener.queuedBytes.Load() == 0 })
+	startListener(t, listener.GetAddress(), ListenerOptions{}, (*Listener).SendPackets)
+	client.Send(0, buildPacket(1, 10), false)
+	receiveValue(t, replies)
+	if err := client.GetServerError(0, time.Time{}); err != nil {
+		t.Errorf("error %v after a reply, expected none", err)
+	}
 }

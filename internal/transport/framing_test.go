@@ -10,7 +10,7 @@ import (
 // FuzzReadMessages checks that the messages do not depend on how reads split
 // the stream, and that they are the stream's own.
 func FuzzReadMessages(f *testing.F) {
-	const maxSize = 3 * initialReadSize
+	const maxSize = 3 * idleReadSize
 	f.Add(appendMessage(appendMessage(appendMessage(nil, []byte("first")), nil), make([]byte, maxSize)))
 	f.Add(appendMessage(appendMessage(nil, []byte("first")), make([]byte, maxSize+1)))
 	f.Add([]byte{0xFF, 0xFF, 0xFF, 0xFF})
@@ -24,7 +24,7 @@ func FuzzReadMessages(f *testing.F) {
 		}
 		for _, wrap := range []func(io.Reader) io.Reader{iotest.OneByteReader, iotest.HalfReader, iotest.DataErrReader} {
 			var actual []byte
-			err := new(counters).readMessages(wrap(bytes.NewReader(stream)), maxSize, func(messages [][]byte) {
+			err := new(counters).readMessages(wrap(bytes.NewReader(stream)), idleReadSize, maxSize, func(messages [][]byte, _ int) {
 				for _, message := range messages {
 					actual = appendMessage(actual, message)
 				}

@@ -2,186 +2,140 @@ package transport
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"net"
-	"net/netip"
 	"runtime"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/internal/wire"
 )
 
 const (
-	defaultMaxStreams  = 4096
-	defaultIdleTimeout = time.Minute
-	maxReaders         = 4
-	// streamQueueLimit bounds the queued bytes of one wallet connection.
-	streamQueueLimit = 4 << 20
-	// totalStreamQueueLimit bounds the unsent bytes of all wallet connections of a Listener.
-	totalStreamQueueLimit = 128 << 20
-	streamWriteTimeout    = 10 * time.Second
+	defaultMaxStreams = 32768
+	// reservedDescriptors is how many file descriptors wallet connections leave to the store and the peer links.
+	reservedDescriptors = 1024
+	defaultIdleTimeout  = 90 * time.Second
+	maxReaders          = 4
 )
 
 // ListenerOptions configures a Listener. The zero value selects every default.
 type ListenerOptions struct {
-	// ReaderCount is the most goroutines that handle datagrams at once:
-	// GOMAXPROCS by default, up to 4.
+	// ReaderCount is the most goroutines that handle one socket's datagrams at
+	// once: GOMAXPROCS by default, up to 4.
 	ReaderCount int
-	// MaxStreams bounds the TCP connections: 4,096 by default. At the bound, a
-	// new connection replaces a random one.
+	// MaxStreams bounds the TCP connections: by default 32,768, or fewer if the
+	// process lacks the file descriptors. At the bound, a new connection evicts another.
 	MaxStreams int
-	// IdleTimeout closes a TCP connection that delivers no packet: 1 minute by default.
+	// IdleTimeout closes a TCP connection that delivers no byte: 90 s by default.
 	IdleTimeout time.Duration
 }
 
-// Listener is a server's UDP socket and TCP listener for wallets.
+// Listener is a server's UDP sockets and TCP listeners for wallets.
 type Listener struct {
 	counters
-	options     ListenerOptions
-	socket      *udpSocket
-	listener    net.Listener
-	goroutines  sync.WaitGroup
-	queuedBytes atomic.Int64
-
-	mutex        sync.RWMutex
-	streams      map[uint64]*walletStream
-	lastStreamID uint64
-	isClosed     bool
+	options ListenerOptions
+	// sockets and listeners have one element for each bound address.
+	sockets    []*udpSocket
+	listeners  []net.Listener
+	streams    streamTable
+	goroutines sync.WaitGroup
 }
 
-type walletStream struct {
-	connection net.Conn
-	queue      *writeQueue
-}
-
-// Listen binds address for UDP and TCP. Packets wait in the kernel until Start.
+// Listen binds address for UDP and TCP: for a host name, each of its addresses
+// that this machine has. Packets wait in the kernel until Start.
 func Listen(address string, options ListenerOptions) (*Listener, error) {
+	descriptorLimit := getDescriptorLimit()
 	options.ReaderCount = cmp.Or(options.ReaderCount, min(runtime.GOMAXPROCS(0), maxReaders))
-	options.MaxStreams = cmp.Or(options.MaxStreams, defaultMaxStreams)
+	options.MaxStreams = cmp.Or(options.MaxStreams, min(defaultMaxStreams, max(descriptorLimit-reservedDescriptors, descriptorLimit/2)))
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
-	l := &Listener{options: options, streams: map[uint64]*walletStream{}}
+	l := &Listener{options: options}
+	l.streams.initialize(options.MaxStreams, &l.counters)
 	var err error
-	if l.listener, err = net.Listen("tcp", address); err != nil {
+	if l.listeners, err = listenStreams(address); err != nil {
 		return nil, err
 	}
-	if l.socket, err = listenUDP("udp", net.UDPAddrFromAddrPort(getAddrPort(l.listener.Addr())), &l.counters); err != nil {
-		return nil, errors.Join(err, l.listener.Close())
+	for _, listener := range l.listeners {
+		local := getAddrPort(listener.Addr())
+		socket, err := listenUDP("udp", net.UDPAddrFromAddrPort(local), &l.counters)
+		if err == nil {
+			l.sockets = append(l.sockets, socket)
+			if local.Addr().IsUnspecified() {
+				err = socket.reportLocalAddresses()
+			} else if len(l.listeners) > 1 {
+				socket.localAddress = local.Addr()
+			}
+		}
+		if err != nil {
+			return nil, errors.Join(err, l.Close())
+		}
 	}
 	return l, nil
 }
 
-func getAddrPort(address net.Addr) netip.AddrPort {
-	tcpAddress, _ := address.(*net.TCPAddr)
-	addrPort := tcpAddress.AddrPort()
-	return netip.AddrPortFrom(addrPort.Addr().Unmap(), addrPort.Port())
-}
-
-// GetAddress returns the bound address.
-func (l *Listener) GetAddress() string { return l.listener.Addr().String() }
+// GetAddress returns the first bound address.
+func (l *Listener) GetAddress() string { return l.listeners[0].Addr().String() }
 
 // Start calls handle with each batch of packets, from several goroutines, until
 // Close. handle must not retain the slice or any Data.
 func (l *Listener) Start(handle func([]wire.Packet)) {
-	l.goroutines.Go(func() { l.socket.receive(l.options.ReaderCount, handle) })
-	l.goroutines.Go(func() {
-		acceptConnections(l.listener, func(connection net.Conn) { l.addStream(connection, handle) })
-	})
-}
-
-// addStream registers and serves connection. Closing a connection waits only for its system calls, never for handle.
-func (l *Listener) addStream(connection net.Conn, handle func([]wire.Packet)) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.isClosed {
-		_ = connection.Close()
-		return
-	}
-	for id, evicted := range l.streams {
-		if len(l.streams) < l.options.MaxStreams {
-			break
-		}
-		_ = evicted.connection.Close()
-		delete(l.streams, id)
-	}
-	l.lastStreamID++
-	endpoint := wire.Endpoint{Address: getAddrPort(connection.RemoteAddr()), Stream: l.lastStreamID}
-	stream := &walletStream{connection, newWriteQueue(streamQueueLimit, &l.queuedBytes)}
-	l.streams[endpoint.Stream] = stream
-	l.goroutines.Go(func() {
-		l.serveStream(stream, endpoint, handle)
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		delete(l.streams, endpoint.Stream)
-		stream.queue.discard()
-	})
-}
-
-func (l *Listener) serveStream(stream *walletStream, endpoint wire.Endpoint, handle func([]wire.Packet)) {
-	connection := stream.connection
-	write := writerFunc(func(batch []byte) error {
-		_ = connection.SetWriteDeadline(time.Now().Add(streamWriteTimeout))
-		_, err := connection.Write(batch)
-		return err
-	})
-	l.runStream(context.Background(), connection, stream.queue, write, func() {
-		var packets []wire.Packet
-		_ = connection.SetReadDeadline(time.Now().Add(l.options.IdleTimeout))
-		_ = l.readMessages(connection, wire.MaxPacketSize, func(messages [][]byte) {
-			if len(messages) == 0 {
-				return
-			}
-			for _, message := range messages {
-				packets = append(packets, wire.Packet{Endpoint: endpoint, Data: message})
-			}
-			handle(packets)
-			clear(packets)
-			packets = packets[:0]
-			_ = connection.SetReadDeadline(time.Now().Add(l.options.IdleTimeout))
+	for _, socket := range l.sockets {
+		l.goroutines.Go(func() {
+			socket.receive(l.options.ReaderCount, func(packets []wire.Packet) {
+				if packets = answerPings(socket, packets); len(packets) > 0 {
+					handle(packets)
+				}
+			})
 		})
+	}
+	for _, listener := range l.listeners {
+		l.goroutines.Go(func() {
+			acceptConnections(listener, func(connection net.Conn) {
+				if stream := l.streams.addStream(connection); stream != nil {
+					l.goroutines.Go(func() { stream.readPackets(l.options.IdleTimeout, handle) })
+				}
+			})
+		})
+	}
+}
+
+// answerPings returns the packets that are not pings.
+func answerPings(socket *udpSocket, packets []wire.Packet) []wire.Packet {
+	return slices.DeleteFunc(packets, func(packet wire.Packet) bool {
+		isPing := isControlPacket(packet.Data, kindPing)
+		if isPing {
+			socket.send([]wire.Packet{{Endpoint: packet.Endpoint, Data: pongPacket}})
+		}
+		return isPing
 	})
 }
 
 // SendPackets sends packets without blocking and retains nothing. Datagrams go
 // out on the calling goroutine. It is safe for concurrent use.
 func (l *Listener) SendPackets(packets []wire.Packet) {
-	l.socket.send(packets)
-	for _, packet := range packets {
-		if packet.Endpoint.Stream != 0 && !l.enqueuePacket(packet) {
-			l.dropped.Add(1)
+	for _, socket := range l.sockets {
+		socket.send(packets)
+	}
+	for index := range packets {
+		if packet := &packets[index]; packet.Endpoint.Stream != 0 {
+			if stream := l.streams.findStream(packet.Endpoint.Stream); stream == nil || !stream.enqueuePacket(packet.Data) {
+				l.dropped.Add(1)
+			}
 		}
 	}
 }
 
-func (l *Listener) enqueuePacket(packet wire.Packet) bool {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	stream := l.streams[packet.Endpoint.Stream]
-	if stream == nil || len(packet.Data) > wire.MaxPacketSize || l.queuedBytes.Load() > totalStreamQueueLimit || stream.queue.push(packet.Data) == 0 {
-		return false
-	}
-	signal(stream.queue.wakeup)
-	return true
-}
-
 // GetStreamCount returns the number of open TCP connections.
-func (l *Listener) GetStreamCount() int {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	return len(l.streams)
-}
+func (l *Listener) GetStreamCount() int { return l.streams.countStreams() }
 
 // Close closes every socket and waits until no call of the handler is running.
 func (l *Listener) Close() error {
-	err := errors.Join(l.socket.Close(), l.listener.Close())
-	l.mutex.Lock()
-	l.isClosed = true
-	for _, stream := range l.streams {
-		_ = stream.connection.Close()
+	err := closeListeners(l.listeners)
+	for _, socket := range l.sockets {
+		err = errors.Join(err, socket.Close())
 	}
-	l.mutex.Unlock()
+	l.streams.closeAll()
 	l.goroutines.Wait()
 	return err
 }

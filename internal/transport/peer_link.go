@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	dialTimeout      = 2 * time.Second
 	handshakeTimeout = 5 * time.Second
 	// settleTime is how long a new connection cannot be replaced, so that both
 	// ends keep the same one when they dial at once.
@@ -34,9 +35,10 @@ type peerConnection struct {
 
 // peerLink is the queue and the current connection for one peer.
 type peerLink struct {
-	peers *Peers
-	peer  coin.ServerIndex
-	queue *writeQueue
+	peers   *Peers
+	peer    coin.ServerIndex
+	queue   *writeQueue
+	address atomic.Pointer[hostAddress]
 	// isUnreachable is set from a failed dial or a lost connection until the
 	// next connection, so that a returning peer receives no stale backlog.
 	isUnreachable atomic.Bool
@@ -152,7 +154,7 @@ func (l *peerLink) serveConnection(connection *peerConnection) (readError error)
 		return connection.raw.writeBatch(connection.secure, batch)
 	})
 	p.runStream(p.ctx, connection.raw, l.queue, write, func() {
-		readError = p.readMessages(connection.secure, wire.MaxPeerMessageSize, func(messages [][]byte) {
+		readError = p.readMessages(connection.secure, retainedBufferSize, wire.MaxPeerMessageSize, func(messages [][]byte, _ int) {
 			connection.silentIntervals.Store(0)
 			if len(messages) > 0 {
 				p.handle(l.peer, messages)
@@ -167,7 +169,7 @@ func (l *peerLink) dialConnections() {
 	p := l.peers
 	for delay := (backoff{}); ; {
 		if l.current.Load() == nil {
-			if connection, err := dialStream(p.ctx, (*p.addresses.Load())[l.peer]); err == nil {
+			if connection, err := l.address.Load().dialStream(p.ctx, dialTimeout); err == nil {
 				p.establishLink(connection, tls.Client)
 			}
 		}

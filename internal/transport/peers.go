@@ -52,9 +52,9 @@ type Peers struct {
 	counters
 	config    PeerConfig
 	tlsConfig *tls.Config
-	listener  net.Listener
+	listeners []net.Listener
 	links     []*peerLink
-	addresses atomic.Pointer[[]string]
+	resolver  resolver
 	handle    func(from coin.ServerIndex, messages [][]byte)
 
 	ctx         context.Context
@@ -73,18 +73,19 @@ func ListenPeers(address string, config PeerConfig) (*Peers, error) {
 	config.KeepaliveInterval = cmp.Or(config.KeepaliveInterval, defaultKeepaliveInterval)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	p := &Peers{config: config}
-	p.SetAddresses(config.Addresses)
 	var err error
 	if p.tlsConfig, err = newPeerTLSConfig(&p.config); err != nil {
 		return nil, err
 	}
-	if p.listener, err = net.Listen("tcp", address); err != nil {
+	if p.listeners, err = listenStreams(address); err != nil {
 		return nil, err
 	}
 	for peer := range config.Addresses {
 		p.links = append(p.links, newPeerLink(p, coin.ServerIndex(peer)))
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.resolver.ctx, p.resolver.lookUp = p.ctx, lookUpHost
+	p.SetAddresses(config.Addresses)
 	p.lingerTimer = time.AfterFunc(time.Hour, p.wakeLingeringLinks)
 	p.lingerTimer.Stop()
 	return p, nil
@@ -101,19 +102,21 @@ func (p *Peers) Start(handle func(from coin.ServerIndex, messages [][]byte)) {
 		}
 	}
 	handshakes := make(chan struct{}, maxHandshakes)
-	p.goroutines.Go(func() {
-		acceptConnections(p.listener, func(connection net.Conn) {
-			select {
-			case handshakes <- struct{}{}:
-				p.goroutines.Go(func() {
-					p.establishLink(connection, tls.Server)
-					<-handshakes
-				})
-			default:
-				_ = connection.Close()
-			}
+	for _, listener := range p.listeners {
+		p.goroutines.Go(func() {
+			acceptConnections(listener, func(connection net.Conn) {
+				select {
+				case handshakes <- struct{}{}:
+					p.goroutines.Go(func() {
+						p.establishLink(connection, tls.Server)
+						<-handshakes
+					})
+				default:
+					_ = connection.Close()
+				}
+			})
 		})
-	})
+	}
 	p.goroutines.Go(func() {
 		for sleepContext(p.ctx, p.config.KeepaliveInterval) {
 			for _, link := range p.links {
@@ -123,9 +126,14 @@ func (p *Peers) Start(handle func(from coin.ServerIndex, messages [][]byte)) {
 	})
 }
 
-// SetAddresses replaces PeerConfig.Addresses for every later dial, and retains
-// addresses. Established connections stay.
-func (p *Peers) SetAddresses(addresses []string) { p.addresses.Store(&addresses) }
+// SetAddresses replaces PeerConfig.Addresses for every later dial. Established connections stay.
+func (p *Peers) SetAddresses(addresses []string) {
+	for peer, link := range p.links {
+		if current := link.address.Load(); current == nil || current.text != addresses[peer] {
+			link.address.Store(p.resolver.newHostAddress(addresses[peer]))
+		}
+	}
+}
 
 // Send copies message into the queue for peer and never blocks. It drops the
 // message if the queue is full or the peer is unreachable.
@@ -166,7 +174,7 @@ func (p *Peers) GetQueuedBytes() int64 { return p.queuedBytes.Load() }
 // Close closes every link and waits until no call of the handler is running.
 func (p *Peers) Close() error {
 	p.cancel()
-	err := p.listener.Close()
+	err := closeListeners(p.listeners)
 	p.goroutines.Wait()
 	return err
 }

@@ -33,7 +33,7 @@ func listenTestPeer(t testing.TB, config PeerConfig) testPeer {
 	if err != nil {
 		t.Fatal(err)
 	}
-	config.Addresses[config.Self] = peers.listener.Addr().String()
+	config.Addresses[config.Self] = peers.listeners[0].Addr().String()
 	t.Cleanup(func() { _ = peers.Close() })
 	return testPeer{peers, make(chan peerMessage, 1<<14)}
 }
@@ -46,6 +46,9 @@ func listenTestPeers(t testing.TB, count int, config PeerConfig) []testPeer {
 		config.Self, config.SigningKey = coin.ServerIndex(index), buildSigningKey(index)
 		config.Keys[index] = ed25519.PublicKey(config.SigningKey[ed25519.SeedSize:])
 		peers[index] = listenTestPeer(t, config)
+	}
+	for _, peer := range peers {
+		peer.SetAddresses(config.Addresses)
 	}
 	return peers
 }
@@ -150,14 +153,28 @@ func TestStalledPeerBlocksNothingAndIsDisconnected(t *testing.T) {
 	for range 100 {
 		peers[0].Send(2, message, true)
 	}
-	if dropped, queued := peers[0].GetStats().Dropped, peers[0].GetQueuedBytes(); dropped == 0 || queued > 2*peerQueueLimit {
-		t.Errorf("%d messages dropped and %d bytes queued, expected drops and at most %d bytes", dropped, queued, 2*peerQueueLimit)
+	if dropped, queued := peers[0].GetStats().Dropped, peers[0].GetQueuedBytes(); dropped == 0 || queued > 48<<20 {
+		t.Errorf("%d messages dropped and %d bytes queued, expected drops and at most 48 MiB", dropped, queued)
 	}
 	waitUntil(t, "server 1 receives a message", func() bool {
 		peers[0].Send(1, []byte("message"), true)
 		return len(peers[1].messages) > 0
 	})
 	waitUntil(t, "the silent link closes", func() bool { return !peers[0].GetConnectedPeers().Has(2) })
+}
+
+func TestPeersBoundUnauthenticatedConnections(t *testing.T) {
+	peers := listenTestPeers(t, 2, PeerConfig{})
+	peers[0].start()
+	for range 256 {
+		dialTestStream(t, peers[0].config.Addresses[0])
+	}
+	if err := tls.Client(dialTestStream(t, peers[0].config.Addresses[0]), peers[1].tlsConfig).Handshake(); err == nil {
+		t.Error("a handshake succeeded beside 256 unfinished ones, expected a closed connection")
+	}
+	// The link still forms, because server 0 dials too.
+	peers[1].start()
+	waitForLinks(t, peers)
 }
 
 func TestPeersRefuseOtherKeysAndFleets(t *testing.T) {

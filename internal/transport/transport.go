@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	dialTimeout = 2 * time.Second
-	minBackoff  = 20 * time.Millisecond
-	maxBackoff  = time.Second
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = time.Second
 )
 
 // Stats holds the totals of one Listener, Client or Peers.
@@ -32,20 +31,30 @@ type Stats struct {
 	// Dropped counts outgoing packets and messages that a full queue, a closed
 	// connection or the operating system refused.
 	Dropped uint64 `json:"dropped"`
+	// EvictedStreams counts the wallet connections that were closed for lack of a slot or of memory.
+	EvictedStreams uint64 `json:"evicted_streams"`
 }
 
 type counters struct {
 	datagramsSent, datagramsReceived, datagramBatches        atomic.Uint64
 	streamWrites, streamBytesSent, messagesReceived, dropped atomic.Uint64
+	evictedStreams                                           atomic.Uint64
 }
 
 // GetStats returns the totals so far.
 func (c *counters) GetStats() Stats {
 	return Stats{
 		c.datagramsSent.Load(), c.datagramsReceived.Load(), c.datagramBatches.Load(),
-		c.streamWrites.Load(), c.streamBytesSent.Load(), c.messagesReceived.Load(), c.dropped.Load(),
+		c.streamWrites.Load(), c.streamBytesSent.Load(), c.messagesReceived.Load(), c.dropped.Load(), c.evictedStreams.Load(),
 	}
 }
+
+// monotonicTime is a time since clockOrigin. It is never 0.
+type monotonicTime = time.Duration
+
+var clockOrigin = time.Now().Add(-time.Nanosecond)
+
+func readClock() monotonicTime { return time.Since(clockOrigin) }
 
 // backoff is a jittered exponential delay. Its zero value starts at minBackoff.
 type backoff struct{ delay time.Duration }
@@ -87,8 +96,4 @@ func acceptConnections(listener net.Listener, handle func(net.Conn)) {
 			time.Sleep(minBackoff) // The process is out of file descriptors or memory.
 		}
 	}
-}
-
-func dialStream(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -29,11 +30,31 @@ func receiveValue[Value any](t testing.TB, values <-chan Value) (value Value) {
 
 func dialTestStream(t testing.TB, address string) net.Conn {
 	t.Helper()
-	connection, err := dialStream(t.Context(), address)
+	return dialTestStreamFrom(t, nil, address)
+}
+
+// dialTestStreamFrom connects from source, or from any address if source is nil.
+func dialTestStreamFrom(t testing.TB, source net.IP, address string) net.Conn {
+	t.Helper()
+	dialer := net.Dialer{Timeout: testTimeout}
+	if source != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: source}
+	}
+	connection, err := dialer.DialContext(t.Context(), "tcp", address)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = connection.Close() })
 	_ = connection.SetDeadline(time.Now().Add(testTimeout))
 	return connection
+}
+
+// requireEcho sends a request on connection and reads its echo.
+func requireEcho(t testing.TB, connection net.Conn) {
+	t.Helper()
+	request := appendMessage(nil, []byte("request"))
+	_, _ = connection.Write(request)
+	if _, err := io.ReadFull(connection, request); err != nil {
+		t.Fatalf("no reply to %s: %v", connection.LocalAddr(), err)
+	}
 }

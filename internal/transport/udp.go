@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"net/netip"
 
 	"example.com/lodestone/internal/wire"
 )
@@ -18,6 +19,24 @@ type udpSocket struct {
 	*net.UDPConn
 	counters *counters
 	isIPv4   bool
+	// localAddress is set if the socket is one of several of a Listener.
+	localAddress netip.Addr
+	// isWildcard makes control messages carry each datagram's Endpoint.LocalAddress.
+	isWildcard bool
+	// onSendError, if not nil, receives the error of each datagram that the kernel refuses.
+	onSendError func(destination netip.AddrPort, err error)
+}
+
+// isSenderOf reports whether a packet for endpoint leaves through s.
+func (s *udpSocket) isSenderOf(endpoint *wire.Endpoint) bool {
+	return endpoint.Stream == 0 && (!s.localAddress.IsValid() || endpoint.LocalAddress == s.localAddress)
+}
+
+func (s *udpSocket) recordSendError(destination netip.AddrPort, err error) {
+	s.counters.dropped.Add(1)
+	if s.onSendError != nil {
+		s.onSendError(destination, err)
+	}
 }
 
 func listenUDP(network string, address *net.UDPAddr, counters *counters) (*udpSocket, error) {
@@ -29,5 +48,5 @@ func listenUDP(network string, address *net.UDPAddr, counters *counters) (*udpSo
 	_ = connection.SetReadBuffer(socketBufferSize)
 	_ = connection.SetWriteBuffer(socketBufferSize)
 	local, _ := connection.LocalAddr().(*net.UDPAddr)
-	return &udpSocket{connection, counters, local.IP.To4() != nil}, nil
+	return &udpSocket{UDPConn: connection, counters: counters, isIPv4: local.IP.To4() != nil}, nil
 }

@@ -27,6 +27,23 @@ type datagramBatch struct {
 	vectors [batchSize]unix.Iovec
 	// addresses holds a struct sockaddr_in or sockaddr_in6 each.
 	addresses [batchSize][unix.SizeofSockaddrInet6]byte
+	controls  [batchSize]packetInfoMessage
+}
+
+// packetInfoMessage is a control message that holds a struct in_pktinfo or in6_pktinfo.
+type packetInfoMessage struct {
+	header unix.Cmsghdr
+	data   [unix.SizeofInet6Pktinfo]byte
+}
+
+// reportLocalAddresses makes a socket with a wildcard address fill in Endpoint.LocalAddress.
+// A dual-stack socket reports IPv4 addresses in their mapped form.
+func (s *udpSocket) reportLocalAddresses() error {
+	s.isWildcard = true
+	if s.isIPv4 {
+		return setSocketOption(s, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+	}
+	return setSocketOption(s, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
 }
 
 // Offsets in struct sockaddr_in and sockaddr_in6.
@@ -34,6 +51,8 @@ const (
 	portOffset = 2
 	ipv4Offset = 4
 	ipv6Offset = 8
+	// specificDestinationOffset is that of ipi_spec_dst in struct in_pktinfo.
+	specificDestinationOffset = 4
 )
 
 func newDatagramBatch() *datagramBatch {
@@ -41,6 +60,7 @@ func newDatagramBatch() *datagramBatch {
 	for index := range batch.headers {
 		batch.headers[index].header = unix.Msghdr{
 			Name: &batch.addresses[index][0], Namelen: unix.SizeofSockaddrInet6, Iov: &batch.vectors[index], Iovlen: 1,
+			Control: (*byte)(unsafe.Pointer(&batch.controls[index])),
 		}
 	}
 	return batch
@@ -74,6 +94,36 @@ func (b *datagramBatch) setAddress(index int, address netip.AddrPort, isIPv4Sock
 	copy(raw[ipv6Offset:], ip[:])
 }
 
+// takeLocalAddress returns the destination of a received datagram, and resets its control message.
+func (b *datagramBatch) takeLocalAddress(index int) (address netip.Addr) {
+	switch control := &b.controls[index]; {
+	case b.headers[index].header.Controllen == 0:
+	case control.header.Level == unix.IPPROTO_IP:
+		address = netip.AddrFrom4([4]byte(control.data[specificDestinationOffset:]))
+	default:
+		address = netip.AddrFrom16([16]byte(control.data[:])).Unmap()
+	}
+	b.headers[index].header.SetControllen(int(unsafe.Sizeof(b.controls[index])))
+	return address
+}
+
+// setLocalAddress makes address the source of a datagram. The kernel chooses one if address is zero.
+func (b *datagramBatch) setLocalAddress(index int, address netip.Addr, isIPv4Socket bool) {
+	size := 0
+	if control, ip := &b.controls[index], address.As16(); address.IsValid() {
+		clear(control.data[:])
+		if isIPv4Socket {
+			control.header.Level, control.header.Type, size = unix.IPPROTO_IP, unix.IP_PKTINFO, unix.CmsgLen(unix.SizeofInet4Pktinfo)
+			copy(control.data[specificDestinationOffset:], ip[12:])
+		} else {
+			control.header.Level, control.header.Type, size = unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.CmsgLen(unix.SizeofInet6Pktinfo)
+			copy(control.data[:], ip[:])
+		}
+		control.header.SetLen(size)
+	}
+	b.headers[index].header.SetControllen(size)
+}
+
 // transfer runs recvmmsg or sendmmsg on the headers from start to end and
 // returns how many it transferred. The call cannot block, so it is a raw system
 // call, which skips the runtime's bookkeeping (journal/transport.md).
@@ -97,6 +147,7 @@ func newDatagramReader() *datagramReader {
 	reader := &datagramReader{batch: newDatagramBatch()}
 	for index := range reader.buffers {
 		reader.batch.setBuffer(index, reader.buffers[index][:])
+		reader.batch.takeLocalAddress(index)
 	}
 	return reader
 }
@@ -113,10 +164,12 @@ func (s *udpSocket) receiveBatch(reader *datagramReader, descriptor uintptr, bac
 	}
 	packets := reader.packets[:0]
 	for index := range count {
+		endpoint := wire.Endpoint{Address: reader.batch.getAddress(index), LocalAddress: s.localAddress}
+		if s.isWildcard {
+			endpoint.LocalAddress = reader.batch.takeLocalAddress(index)
+		}
 		if size := reader.batch.headers[index].size; size <= wire.MaxDatagramSize {
-			packets = append(packets, wire.Packet{
-				Endpoint: wire.Endpoint{Address: reader.batch.getAddress(index)}, Data: reader.buffers[index][:size:size],
-			})
+			packets = append(packets, wire.Packet{Endpoint: endpoint, Data: reader.buffers[index][:size:size]})
 		}
 	}
 	s.counters.datagramsReceived.Add(uint64(count))
@@ -166,7 +219,7 @@ func (s *udpSocket) receive(readerCount int, handle func([]wire.Packet)) {
 
 var sendBatchPool = sync.Pool{New: func() any { return newDatagramBatch() }}
 
-// send sends each packet whose Endpoint.Stream is 0 as one datagram. It drops
+// send sends each packet that leaves through s as one datagram. It drops
 // those that the kernel refuses, and is safe for concurrent use.
 func (s *udpSocket) send(packets []wire.Packet) {
 	raw, err := s.SyscallConn()
@@ -178,10 +231,16 @@ func (s *udpSocket) send(packets []wire.Packet) {
 	// Control fails only on a closed socket.
 	_ = raw.Control(func(descriptor uintptr) {
 		count := 0
-		for _, packet := range packets {
-			if packet.Endpoint.Stream != 0 {
+		for index := range packets {
+			packet := &packets[index]
+			if !s.isSenderOf(&packet.Endpoint) {
 				continue
 			}
+			var source netip.Addr
+			if s.isWildcard {
+				source = packet.Endpoint.LocalAddress
+			}
+			batch.setLocalAddress(count, source, s.isIPv4)
 			batch.setAddress(count, packet.Endpoint.Address, s.isIPv4)
 			batch.setBuffer(count, packet.Data)
 			if count++; count == batchSize {
@@ -195,10 +254,10 @@ func (s *udpSocket) send(packets []wire.Packet) {
 
 func (s *udpSocket) sendBatch(batch *datagramBatch, descriptor uintptr, count int) {
 	for start := 0; start < count; {
-		sentCount, _ := batch.transfer(unix.SYS_SENDMMSG, descriptor, start, count)
+		sentCount, errno := batch.transfer(unix.SYS_SENDMMSG, descriptor, start, count)
 		s.counters.datagramsSent.Add(uint64(sentCount))
 		if sentCount == 0 {
-			s.counters.dropped.Add(1)
+			s.recordSendError(batch.getAddress(start), errno)
 		}
 		start += max(sentCount, 1)
 	}

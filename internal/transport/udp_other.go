@@ -5,10 +5,12 @@ package transport
 import (
 	"errors"
 	"net"
-	"net/netip"
 
 	"example.com/lodestone/internal/wire"
 )
+
+// reportLocalAddresses does nothing, so the kernel chooses the source address of each reply.
+func (s *udpSocket) reportLocalAddresses() error { return nil }
 
 // receive calls handle for each datagram until the socket is closed.
 func (s *udpSocket) receive(_ int, handle func([]wire.Packet)) {
@@ -21,20 +23,20 @@ func (s *udpSocket) receive(_ int, handle func([]wire.Packet)) {
 		if err == nil && size <= wire.MaxDatagramSize {
 			s.counters.datagramsReceived.Add(1)
 			s.counters.datagramBatches.Add(1)
-			packets[0].Endpoint.Address, packets[0].Data = netip.AddrPortFrom(source.Addr().Unmap(), source.Port()), buffer[:size]
+			packets[0] = wire.Packet{Endpoint: wire.Endpoint{Address: unmapAddress(source), LocalAddress: s.localAddress}, Data: buffer[:size]}
 			handle(packets)
 		}
 	}
 }
 
-// send sends each packet whose Endpoint.Stream is 0 as one datagram.
+// send sends each packet that leaves through s as one datagram.
 func (s *udpSocket) send(packets []wire.Packet) {
 	for _, packet := range packets {
-		if packet.Endpoint.Stream != 0 {
+		if !s.isSenderOf(&packet.Endpoint) {
 			continue
 		}
 		if _, err := s.WriteToUDPAddrPort(packet.Data, packet.Endpoint.Address); err != nil {
-			s.counters.dropped.Add(1)
+			s.recordSendError(packet.Endpoint.Address, err)
 		} else {
 			s.counters.datagramsSent.Add(1)
 		}

@@ -34,7 +34,7 @@ var ErrMalformed = errors.New("malformed message")
 type Endpoint struct {
 	Address netip.AddrPort
 	// LocalAddress is the IP address that a datagram was sent to, and so the source
-	// of its reply. It is zero unless the server is bound to a wildcard address.
+	// of its reply. It is zero if the server is bound to one specific address.
 	LocalAddress netip.Addr
 	// Stream identifies a TCP connection. It is 0 for UDP.
 	Stream uint64

@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+// localErrors are the failures of this machine or its network connection.
+var localErrors = []error{
+	syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENETDOWN, syscall.ENETUNREACH,
+	syscall.EADDRNOTAVAIL, syscall.EAFNOSUPPORT, syscall.EACCES, syscall.EPERM,
+}
+
+// sendFailure is why a packet for one server was not sent.
+type sendFailure struct {
+	err  error
+	time time.Time
+}
+
+func (s *remoteServer) recordError(err error) { s.failure.Store(&sendFailure{err, time.Now()}) }
+
+func (s *remoteServer) clearError() {
+	if s.failure.Load() != nil {
+		s.failure.Store(nil)
+	}
+}
+
+// GetServerError returns the latest error of a lookup, dial or send for server.
+// It returns nil if there was none after since, or if the server has answered after it.
+func (c *Client) GetServerError(server coin.ServerIndex, since time.Time) error {
+	if failure := c.servers[server].failure.Load(); failure != nil && !failure.time.Before(since) {
+		return failure.err
+	}
+	return nil
+}
+
+// GetLocalError returns a GetServerError that no server caused, and the number
+// of servers that have one: a failed DNS lookup, a missing route, a firewall's
+// refusal, or exhausted file descriptors.
+func (c *Client) GetLocalError(since time.Time) (serverCount int, localError error) {
+	for server := range c.servers {
+		err := c.GetServerError(coin.ServerIndex(server), since)
+		_, isDNSError := errors.AsType[*net.DNSError](err)
+		if isDNSError || slices.ContainsFunc(localErrors, func(target error) bool { return errors.Is(err, target) }) {
+			serverCount, localError = serverCount+1, err
+		}
+	}
+	return serverCount, localError
+}

@@ -1,0 +1,45 @@
+package transport
+
+import (
+	"encoding/binary"
+
+	"example.com/lodestone/internal/wire"
+)
+
+// A control packet starts with controlMarker in place of the wire version, and
+// never reaches a handler. Its second byte is its kind.
+const (
+	controlMarker = 0
+	// A server answers a ping datagram, which may be padded, with a pong.
+	kindPing = 1
+	kindPong = 2
+	// A receipt has the number of large packets that the server has read from a stream, as a uvarint.
+	kindReceipt = 3
+
+	controlHeaderSize = 2
+)
+
+var pongPacket = []byte{controlMarker, kindPong}
+
+func isControlPacket(packet []byte, kind byte) bool {
+	return len(packet) >= controlHeaderSize && packet[0] == controlMarker && packet[1] == kind
+}
+
+// isLargePacket reports whether receipts count packet.
+func isLargePacket(packet []byte) bool { return len(packet) > wire.MaxDatagramSize }
+
+func buildPing(size int) []byte {
+	return append([]byte{controlMarker, kindPing}, make([]byte, max(size-controlHeaderSize, 0))...)
+}
+
+func buildReceipt(largePacketCount uint64) []byte {
+	return binary.AppendUvarint([]byte{controlMarker, kindReceipt}, largePacketCount)
+}
+
+func parseReceipt(packet []byte) (largePacketCount uint64, ok bool) {
+	if !isControlPacket(packet, kindReceipt) {
+		return 0, false
+	}
+	largePacketCount, size := binary.Uvarint(packet[controlHeaderSize:])
+	return largePacketCount, size > 0
+}
