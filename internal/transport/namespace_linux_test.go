@@ -50,22 +50,22 @@ func TestWalletWithOneAddressFamilyReachesDualStackServer(t *testing.T) {
 		testenv.RequireProgram(t, "nft")
 		replaceFile(t, "/etc/hosts", "192.0.2.1 server.test\n2001:db8::1 server.test\n")
 		testenv.RunShell(t, "ip address add 192.0.2.1/32 dev lo; ip address add 2001:db8::1/128 dev lo nodad")
-		listener := startListener(t, "server.test:7000", ListenerOptions{}, (*Listener).SendPackets)
+		startListener(t, "server.test:7000", ListenerOptions{}, (*Listener).SendPackets)
 		const dropFamily = "nft 'flush ruleset; add table inet t; add chain inet t c { type filter hook input priority 0; }; add rule inet t c meta nfproto %s drop'"
 		for _, script := range []string{
 			fmt.Sprintf(dropFamily, "ipv4"), fmt.Sprintf(dropFamily, "ipv6"),
-			"nft flush ruleset; ip address del 192.0.2.1/32 dev lo",
+			"nft flush chain inet t c; ip address del 192.0.2.1/32 dev lo",
 		} {
 			testenv.RunShell(t, script)
-			for _, useStream := range []bool{false, true} {
+			for _, useStream := range []bool{true, false} {
+				if !useStream {
+					testenv.RunShell(t, "nft add rule inet t c meta l4proto tcp drop")
+				}
 				client, replies := startClient(t, "server.test:7000", ClientOptions{})
 				exchangePacket(t, client, replies, 1, useStream)
 				// The client now knows the working address, so one transmission is enough.
 				client.Send(0, buildPacket(2, 10), false)
 				waitUntil(t, "packet 2 is answered", func() bool { return receiveValue(t, replies).Client == 2 })
-				if client.GetStats().DatagramsReceived == 0 && !useStream {
-					t.Errorf("after %q: no datagram arrived; the server has %+v", script, listener.GetStats())
-				}
 			}
 		}
 	})
