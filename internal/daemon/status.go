@@ -51,7 +51,14 @@ func (s *httpService) Close() error {
 }
 
 func (p *process) buildMonitorSource() monitor.Source {
-	return monitor.Source{Metrics: p.metrics, GetFleet: p.currentFleet.Load, GetReport: p.buildReport}
+	return monitor.Source{Metrics: p.metrics, GetFleet: p.currentFleet.Load, GetReport: p.buildReport, GetCoinScanner: p.getCoinScanner}
+}
+
+func (p *process) getCoinScanner() monitor.CoinScanner {
+	if running := p.running.Load(); running != nil {
+		return running.store
+	}
+	return nil
 }
 
 func (p *process) buildReport() *monitor.Report {

@@ -8,15 +8,15 @@ import (
 	"time"
 
 	"example.com/lodestone/fleet"
-	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 )
 
 // ServerSummary is one row of a FleetReport.
 type ServerSummary struct {
-	Server  int    `json:"server"`
-	Address string `json:"address"`
-	State   State  `json:"state"`
+	Server        int    `json:"server"`
+	Address       string `json:"address"`
+	StatusAddress string `json:"status_address"`
+	State         State  `json:"state"`
 	// Error says why State is StateUnreachable.
 	Error   string `json:"error,omitempty"`
 	Version string `json:"version"`
@@ -24,11 +24,20 @@ type ServerSummary struct {
 	// CatchUpProgress runs from 0 to 1 in StateCatchUp.
 	CatchUpProgress float64 `json:"catch_up_progress"`
 	Coins           int     `json:"coins"`
-	// FracturedCoins are those whose record the server holds without an AN.
+	// FracturedCoins are those whose record the server holds without an AN. In
+	// StateUnreachable, it and FencedCoins are the last values that a Sampler saw.
 	FracturedCoins int     `json:"fractured_coins"`
 	FencedCoins    int     `json:"fenced_coins"`
 	LivePeers      int     `json:"live_peers"`
 	UptimeSeconds  float64 `json:"uptime_seconds"`
+	// RollbackConflicts counts the coins for which this process found that too many servers had lost state.
+	RollbackConflicts uint64 `json:"rollback_conflicts,omitempty"`
+	// AddressError says why peers cannot connect to the server's published addresses.
+	AddressError string `json:"address_error,omitempty"`
+	// DuplicateHosts holds the IP addresses of the processes with the server's identity, if any server sees several.
+	DuplicateHosts []string `json:"duplicate_hosts,omitempty"`
+
+	acceptedFixes uint64
 }
 
 // FleetReport is the state of every server at one moment.
@@ -37,60 +46,68 @@ type FleetReport struct {
 	Time         time.Time `json:"time"`
 	ServingCount int       `json:"serving_count"`
 	Quorum       int       `json:"quorum"`
-	// FracturedCoins and FencedCoins are sums over the reachable servers.
+	// IsComplete means that every server's coins were counted. Otherwise the counts of coins are lower bounds.
+	IsComplete bool `json:"is_complete"`
+	// FracturedCoins and FencedCoins count a coin once, on however many servers it is fractured or fenced.
 	FracturedCoins int `json:"fractured_coins"`
 	FencedCoins    int `json:"fenced_coins"`
-	// HealRate, in coins a second, and SecondsLeft are set by a History while FracturedCoins falls.
-	HealRate    float64         `json:"heal_rate,omitempty"`
-	SecondsLeft float64         `json:"seconds_left,omitempty"`
-	Servers     []ServerSummary `json:"servers"`
-
-	serving quorum.Set
+	// SafeANCount is the number of ANs with which a coin keeps a quorum through the most rollbacks that a fleet allows.
+	SafeANCount int `json:"safe_an_count"`
+	// AtRiskCoins have fewer than SafeANCount ANs. AtRiskCoinIDs holds the lowest 100 of them.
+	AtRiskCoins   int      `json:"at_risk_coins"`
+	AtRiskCoinIDs []uint32 `json:"at_risk_coin_ids,omitempty"`
+	// FewestANs is the lowest number of servers that are not known to lack a coin's AN.
+	FewestANs int `json:"fewest_ans"`
+	// HealRate, in ANs a second, and SecondsLeft cover the serving servers. They are 0 unless wallets are repairing.
+	HealRate    float64 `json:"heal_rate,omitempty"`
+	SecondsLeft float64 `json:"seconds_left,omitempty"`
+	// Problems is empty in a healthy fleet. The critical ones come first.
+	Problems []Problem       `json:"problems"`
+	Servers  []ServerSummary `json:"servers"`
 }
 
-// FetchFleetReport asks every server of description at once. A server that has
+// FetchSummaries asks every server of description at once. A server that has
 // not answered within timeout is StateUnreachable.
-func FetchFleetReport(ctx context.Context, description *fleet.Fleet, timeout time.Duration) *FleetReport {
+func FetchSummaries(ctx context.Context, description *fleet.Fleet, timeout time.Duration) []ServerSummary {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	report := &FleetReport{
-		Fleet: formatFleetID(description), Time: time.Now(), Quorum: description.Size().Quorum(),
-		Servers: make([]ServerSummary, len(description.Servers)),
-	}
+	summaries, duplicates := make([]ServerSummary, len(description.Servers)), make([]map[int][]string, len(description.Servers))
 	var requests sync.WaitGroup
 	for index, server := range description.Servers {
-		requests.Go(func() { report.Servers[index] = fetchSummary(ctx, report.Fleet, index, server) })
+		summaries[index] = ServerSummary{Server: index, Address: server.Address, StatusAddress: server.StatusAddress, State: StateUnreachable}
+		requests.Go(func() { duplicates[index] = summaries[index].fetch(ctx, formatFleetID(description)) })
 	}
 	requests.Wait()
-	for index, summary := range report.Servers {
-		report.FracturedCoins += summary.FracturedCoins
-		report.FencedCoins += summary.FencedCoins
-		if summary.State == StateServing {
-			report.serving = report.serving.With(coin.ServerIndex(index))
+	for _, observed := range duplicates {
+		for index := range summaries {
+			if hosts := observed[index]; len(hosts) > 0 {
+				summaries[index].DuplicateHosts = hosts
+			}
 		}
 	}
-	report.ServingCount = report.serving.Len()
-	return report
+	return summaries
 }
 
-func fetchSummary(ctx context.Context, fleetID string, index int, server fleet.Server) ServerSummary {
-	summary := ServerSummary{Server: index, Address: server.Address, State: StateUnreachable}
-	report, err := FetchReport(ctx, server.StatusAddress)
+// fetch fills s from its server's report, and returns that report's DuplicateHosts.
+func (s *ServerSummary) fetch(ctx context.Context, fleetID string) map[int][]string {
+	report, err := FetchReport(ctx, s.StatusAddress)
 	switch {
 	case err != nil:
-		summary.Error = describeNetworkError(err)
-	case report.Fleet != fleetID || report.Server != index:
-		summary.Error = fmt.Sprintf("answered as server %d of fleet %.32q", report.Server, report.Fleet)
+		s.Error = describeNetworkError(err)
+	case report.Fleet != fleetID || report.Server != s.Server:
+		s.Error = fmt.Sprintf("answered as server %d of fleet %.32q", report.Server, report.Fleet)
 	case !slices.Contains([]State{StateLoading, StateIncarnation, StateCatchUp, StateServing}, report.State):
-		summary.Error = fmt.Sprintf("unknown state %.32q", report.State)
+		s.Error = fmt.Sprintf("unknown state %.32q", report.State)
 	default:
 		node := &report.Node
-		summary.State, summary.Version, summary.UptimeSeconds = report.State, report.Version, report.UptimeSeconds
-		summary.Epoch, summary.LivePeers = fmt.Sprintf("%016x", node.Epoch), node.LivePeers.Len()
-		summary.Coins, summary.FracturedCoins, summary.FencedCoins = node.Coins.Coins, node.Coins.WithoutNumber, node.Coins.Fenced
-		summary.CatchUpProgress = report.getCatchUpProgress()
+		s.State, s.Version, s.UptimeSeconds, s.AddressError = report.State, report.Version, report.UptimeSeconds, report.AddressError
+		s.Epoch, s.LivePeers = fmt.Sprintf("%016x", node.Epoch), node.LivePeers.Len()
+		s.Coins, s.FracturedCoins, s.FencedCoins = node.Coins.Coins, node.Coins.WithoutNumber, node.Coins.Fenced
+		s.CatchUpProgress, s.acceptedFixes = report.getCatchUpProgress(), node.Counters.FixResults[replica.ResultPass]
+		s.RollbackConflicts = node.Counters.RollbackConflicts
+		return report.DuplicateHosts
 	}
-	return summary
+	return nil
 }
 
 func (r *Report) getCatchUpProgress() float64 {

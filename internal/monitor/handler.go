@@ -1,25 +1,16 @@
 package monitor
 
 import (
-	"context"
 	"embed"
 	"encoding/json"
 	"fmt"
 	"io/fs"
 	"net/http"
-	"sync"
-	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"example.com/lodestone/fleet"
-)
-
-const (
-	// pageSampleInterval is the least time between two rounds of requests to
-	// the fleet, however many pages are open.
-	pageSampleInterval = 400 * time.Millisecond
-	pageFetchTimeout   = time.Second
 )
 
 //go:embed page
@@ -30,6 +21,8 @@ type Source struct {
 	Metrics   *Metrics
 	GetFleet  func() *fleet.Fleet
 	GetReport func() *Report
+	// GetCoinScanner returns nil in StateLoading.
+	GetCoinScanner func() CoinScanner
 }
 
 // NewHandler returns the routes of a server's status listener. All are GET;
@@ -38,7 +31,11 @@ func NewHandler(source Source) http.Handler {
 	pageFiles, _ := fs.Sub(embeddedFiles, "page") // The name is a valid path.
 	routes := http.NewServeMux()
 	routes.Handle("GET /", http.FileServerFS(pageFiles))
-	routes.Handle("GET /fleet.json", &fleetHandler{source: source})
+	fleetView, fleetRegistry := &fleetHandler{source: source, timeout: fleetFetchTimeout}, prometheus.NewRegistry()
+	fleetRegistry.MustRegister(fleetView)
+	routes.Handle("GET /fleet.json", fleetView)
+	routes.Handle("GET /metrics/fleet", promhttp.HandlerFor(fleetRegistry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	routes.Handle("GET "+coinListsPath, &coinListsHandler{source: source})
 	routes.Handle("GET "+probePath, &probeHandler{source: source})
 	routes.Handle("GET /metrics", promhttp.HandlerFor(source.Metrics.newRegistry(source.GetReport), promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	routes.HandleFunc("GET "+statusPath, func(response http.ResponseWriter, _ *http.Request) {
@@ -70,33 +67,4 @@ func encodeJSON(value any) []byte {
 func writeJSON(response http.ResponseWriter, encoded []byte) {
 	response.Header().Set("Content-Type", "application/json")
 	_, _ = response.Write(encoded)
-}
-
-// fleetHandler samples the fleet only while a page asks, so an idle server sends no status request.
-type fleetHandler struct {
-	source Source
-
-	mutex     sync.Mutex
-	history   History
-	encoded   []byte
-	sampledAt time.Time
-}
-
-func (h *fleetHandler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	writeJSON(response, h.sampleFleet(context.WithoutCancel(request.Context())))
-}
-
-func (h *fleetHandler) sampleFleet(ctx context.Context) []byte {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if time.Since(h.sampledAt) >= pageSampleInterval {
-		report := FetchFleetReport(ctx, h.source.GetFleet(), pageFetchTimeout)
-		h.history.Add(report)
-		h.sampledAt = time.Now()
-		h.encoded = encodeJSON(struct {
-			*FleetReport
-			History History `json:"history"`
-		}{report, h.history})
-	}
-	return h.encoded
 }

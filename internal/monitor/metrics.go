@@ -151,8 +151,9 @@ func collectCounters(output chan<- prometheus.Metric, report *Report) {
 	collect("events", "Protocol steps.", "event", values{
 		"vote": totals.Votes, "confirm": totals.Confirms, "query": totals.Queries, "round_advance": totals.RoundAdvances,
 		"slot_granted": totals.SlotsGranted, "frame_relayed": totals.RelayedFrames, "notice_pushed": totals.NoticesPushed,
-		"coin_adopted": totals.CoinsAdopted,
+		"coin_adopted": totals.CoinsAdopted, "missed_record": totals.MissedRecords, "abstention": totals.Abstentions,
 	})
+	collect("rollback_conflicts", "Coins for which recovery found that more servers had lost state than the bound allows.", "", values{"": totals.RollbackConflicts})
 	collect("catch_up_bytes", "Bytes exchanged by catch-up.", "", values{"": totals.CatchUpBytes})
 	collect("datagrams", "UDP datagrams.", "direction", values{
 		"sent": report.WalletTraffic.DatagramsSent, "received": report.WalletTraffic.DatagramsReceived,

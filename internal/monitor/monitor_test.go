@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"example.com/lodestone/fleet"
-	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/store"
@@ -72,6 +71,8 @@ func TestMetricsMatchReportAlertsAndManual(t *testing.T) {
 	metrics.NewObserver().PeerLatency(4, time.Second)
 	metrics.NewObserver().TicketAge(2 * time.Second)
 	_, body := sendRequest(t, startStatusListeners(t, metrics, returnReport(report)), "GET", "/metrics")
+	_, fleetBody := sendRequest(t, startStatusListeners(t, metrics, returnReport(report)), "GET", "/metrics/fleet")
+	body += fleetBody
 	for _, expected := range []string{
 		"fractured_coins 42", "fenced_coins 3", `fixes_total{result="ticket_expired"} 5`, `state{state="serving"} 1`,
 		`state{state="loading"} 0`, `peer_latency_seconds_sum{peer="4"} 1`, "ticket_age_seconds_sum 2",
@@ -108,7 +109,7 @@ func TestFleetReportCountsOnlyExpectedServers(t *testing.T) {
 	silent := httptest.NewUnstartedServer(nil)
 	defer silent.Close()
 	description.Servers = append(description.Servers, fleet.Server{Addresses: fleet.Addresses{StatusAddress: silent.Listener.Addr().String()}})
-	report := FetchFleetReport(t.Context(), description, 2*time.Second)
+	report := new(Sampler).Sample(t.Context(), description, 2*time.Second)
 	if report.ServingCount != 1 || report.FracturedCoins != 9 || report.Servers[1].CatchUpProgress != 0.25 {
 		t.Errorf("report %+v, expected 1 serving, 9 fractured and server 1 at 0.25", report)
 	}
@@ -125,7 +126,7 @@ func TestPagesShareFleetSamples(t *testing.T) {
 		sampleCount.Add(1)
 		return &Report{Fleet: testFleetID, State: StateServing}
 	})
-	sampleCount.Store(0) // Registering the metrics reads one report.
+	sampleCount.Store(0) // Registering the metrics reads one report, and each sample two.
 	start := time.Now()
 	var page struct{ History History }
 	for range 50 {
@@ -133,26 +134,32 @@ func TestPagesShareFleetSamples(t *testing.T) {
 			t.Fatalf("invalid JSON: %s", body)
 		}
 	}
-	if actual, limit := sampleCount.Load(), int64(time.Since(start)/pageSampleInterval)+1; actual > limit || len(page.History) == 0 {
-		t.Errorf("%d samples and %d history entries, expected from 1 to %d", actual, len(page.History), limit)
+	if actual, limit := sampleCount.Load(), int64(time.Since(start)/fleetSampleInterval)+1; actual > 2*limit || len(page.History) == 0 {
+		t.Errorf("%d reports and %d history entries, expected from 1 to %d", actual, len(page.History), 2*limit)
 	}
 }
 
-func TestHistoryEstimatesTimeLeft(t *testing.T) {
+func TestHistoryEstimatesTimeLeftOnlyDuringRepairs(t *testing.T) {
 	var history History
 	for _, step := range []struct {
-		second, fracturedCoins            int64
-		serving                           quorum.Set
-		expectedRate, expectedSecondsLeft float64
+		second, fracturedCoins, acceptedFixes int
+		state                                 State
+		expectedRate, expectedSecondsLeft     float64
 	}{
-		{0, 1000, 3, 0, 0}, {1, 900, 3, 100, 9}, {2, 600, 3, 200, 3},
-		{3, 50, 1, 0, 0}, // A server went down with its fractured coins.
-		{4, 600, 3, 0, 0}, {10, 600, 3, 0, 0}, {16, 300, 3, 50, 6}, {17, 0, 3, 0, 0}, {1000, 0, 3, 0, 0},
+		{0, 1000, 0, StateServing, 0, 0}, {1, 900, 100, StateServing, 100, 9}, {2, 600, 400, StateServing, 200, 3},
+		{3, 600, 400, StateServing, 0, 0},   // The wallets have stopped repairing.
+		{4, 500, 400, StateServing, 0, 0},   // Transfers lowered the count.
+		{5, 500, 0, StateUnreachable, 0, 0}, // The server went down with its fractured coins.
+		{6, 450, 450, StateServing, 0, 0},
+		{100, 400, 500, StateServing, 0, 0}, // Nothing was sampled meanwhile.
+		{102, 300, 600, StateServing, 50, 6}, {103, 0, 900, StateServing, 0, 0}, {1000, 0, 900, StateServing, 0, 0},
 	} {
-		report := &FleetReport{Time: time.Unix(step.second, 0), FracturedCoins: int(step.fracturedCoins), serving: step.serving}
-		history.Add(report)
-		if report.HealRate != step.expectedRate || report.SecondsLeft != step.expectedSecondsLeft {
-			t.Errorf("%+v: rate %v with %v s left", step, report.HealRate, report.SecondsLeft)
+		report := &FleetReport{Time: time.Unix(int64(step.second), 0), Servers: []ServerSummary{
+			{State: step.state, FracturedCoins: step.fracturedCoins, acceptedFixes: uint64(step.acceptedFixes)},
+		}}
+		history.add(report)
+		if report.HealRate != step.expectedRate || report.SecondsLeft != step.expectedSecondsLeft || history[len(history)-1].FollowsGap != (step.second == 100) {
+			t.Errorf("%+v: rate %v with %v s left, and sample %+v", step, report.HealRate, report.SecondsLeft, history[len(history)-1])
 		}
 	}
 	if len(history) != 1 {

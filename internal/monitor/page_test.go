@@ -2,41 +2,138 @@ package monitor
 
 import (
 	"context"
+	"flag"
+	"math"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"example.com/lodestone/internal/server"
-	"example.com/lodestone/internal/store"
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/testenv"
 )
 
-func TestPageInBrowser(t *testing.T) {
-	browser := testenv.RequireProgram(t, "chromium")
-	description := startStatusListeners(t, NewMetrics(),
-		returnReport(Report{Fleet: testFleetID, State: StateServing, Node: server.Status{Coins: store.Counts{WithoutNumber: 12345}}}),
-		returnReport(Report{Fleet: testFleetID, Server: 1, State: StateCatchUp, Node: server.Status{ComparedBlocks: 1, TotalBlocks: 4}}),
-		returnReport(Report{Fleet: "<i>markup</i>"}),
-	)
+var screenshotDirectory = flag.String("screenshots", "", "directory for a screenshot of each page in TestPageInBrowser")
+
+// renderPage returns the document at address after 10 s of the browser's virtual time.
+func renderPage(t *testing.T, address string) string {
 	arguments := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
 		"--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=" + t.TempDir(),
-		"--virtual-time-budget=2000", "--dump-dom", "http://" + description.Servers[0].StatusAddress,
+		"--virtual-time-budget=10000", "--window-size=1080,900", "--dump-dom", address,
+	}
+	if *screenshotDirectory != "" {
+		arguments = append(arguments, "--screenshot="+filepath.Join(*screenshotDirectory, filepath.Base(t.Name())+".png"))
 	}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	document, err := exec.CommandContext(ctx, browser, arguments...).Output()
+	document, err := exec.CommandContext(ctx, testenv.RequireProgram(t, "chromium"), arguments...).Output()
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, expected := range []string{"1 of 3", "No quorum", "12,345 fractured", "25% compared", "&lt;i&gt;markup", `<polyline class="line"`} {
-		if !strings.Contains(string(document), expected) {
-			t.Errorf("the page does not contain %q:\n%s", expected, document)
+	return string(document)
+}
+
+// pageTest is a fleet, and the server whose page is open.
+type pageTest struct {
+	*testFleet
+	view *fleetHandler
+	// answerCount is how many more polls the server answers.
+	answerCount atomic.Int64
+}
+
+func (p *pageTest) startPageServer(t *testing.T) string {
+	routes := http.NewServeMux()
+	routes.Handle("/", p.servers[0].Config.Handler)
+	routes.HandleFunc("/fleet.json", func(response http.ResponseWriter, request *http.Request) {
+		if p.answerCount.Add(-1) < 0 {
+			panic(http.ErrAbortHandler)
 		}
+		p.view.ServeHTTP(response, request)
+	})
+	listener := httptest.NewServer(routes)
+	t.Cleanup(listener.Close)
+	return listener.URL
+}
+
+// addSamples adds a sample of the present state to the page's history, for each second from oldest to newest seconds ago.
+func (p *pageTest) addSamples(t *testing.T, oldest, newest int) {
+	history := p.view.sampler.History
+	p.view.sampler.History = nil
+	report := p.view.sampler.Sample(t.Context(), p.description, testTimeout)
+	for age := oldest; age >= newest; age-- {
+		report.Time = time.Now().Add(-time.Duration(age) * time.Second)
+		history.add(report)
+	}
+	p.view.sampler.History = history
+}
+
+func TestPageInBrowser(t *testing.T) {
+	testenv.RequireProgram(t, "chromium")
+	fractured, passing := buildState(false, false), buildState(true, false)
+	for _, test := range []struct {
+		name    string
+		prepare func(*testing.T, *pageTest)
+		// expected holds regular expressions. The document must not match one that starts with "!".
+		expected []string
+	}{
+		{"healthy", func(*testing.T, *pageTest) {}, []string{`"good">Healthy`, `"serving">25 of 25`, `id="stale" class="bad" hidden`}},
+		{"fenced", func(_ *testing.T, p *pageTest) { putCoins(p.servers[3:5], 0, 3, buildState(true, true)) },
+			[]string{"!Healthy", `"warning">Fenced coins`, `"fenced">3<`, "3 fenced"}},
+		{"at_risk", func(_ *testing.T, p *pageTest) {
+			putCoins(p.servers[1:3], 0, 2000, fractured)
+			putCoins(p.servers[1:11], 0, 40, fractured)
+		}, []string{`"fractured">2,000<`, `"at-risk">40<`, `"bad">Coins at risk.*the fewest is 15`, `"rate">–`, `"time-left">–`}},
+		{"no_spare_server", func(_ *testing.T, p *pageTest) {
+			p.servers[13].update(func() {
+				p.servers[13].report.State, p.servers[13].report.Node.ComparedBlocks, p.servers[13].report.Node.TotalBlocks = StateCatchUp, 1, 4
+			})
+			p.servers[14].update(func() { p.servers[14].report.Fleet = "<i>markup</i>" })
+			for _, stopped := range p.servers[15:] {
+				stopped.Close()
+			}
+		}, []string{`"bad">No spare server`, "13 of 25", "25% compared", "<small>[^<]*&lt;i&gt;markup"}},
+		{"holder_stopped", func(t *testing.T, p *pageTest) {
+			putCoins(p.servers[7:8], 0, 2000, fractured)
+			p.addSamples(t, 20, 10)
+			p.servers[7].Close()
+			p.addSamples(t, 9, 1)
+		}, []string{`"warning">Degraded`, `"fractured">≥ 2,000<`, "last seen with 2,000 fractured", `class="lower-bound"`}},
+		{"gap", func(t *testing.T, p *pageTest) {
+			putCoins(p.servers[7:8], 0, 2000, fractured)
+			p.addSamples(t, 90, 60)
+			putCoins(p.servers[7:8], 0, 1500, passing)
+			p.servers[7].update(func() { p.servers[7].report.Node.Counters.FixResults[replica.ResultPass] = 1500 })
+		}, []string{`class="line".*class="line"`, `"rate">–`, `!class="forecast"`}},
+		{"stale", func(t *testing.T, p *pageTest) {
+			putCoins(p.servers[7:8], 0, 2000, fractured)
+			p.addSamples(t, 20, 1)
+			p.answerCount.Store(1)
+		}, []string{`id="stale" class="bad">`, `are (9|10|11) s old`, `href="http://127.0.0.1:\d+/">Open server 1<`, "!Open server 0", `"fractured">2,000<`}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			p := &pageTest{testFleet: startTestFleet(t)}
+			p.view = &fleetHandler{timeout: testTimeout, source: Source{GetFleet: func() *fleet.Fleet { return p.description }, GetReport: p.servers[0].getReport}}
+			p.answerCount.Store(math.MaxInt64)
+			putCoins(p.servers, 0, 5000, passing)
+			test.prepare(t, p)
+			document := renderPage(t, p.startPageServer(t))
+			for _, expected := range test.expected {
+				pattern, isForbidden := strings.CutPrefix(expected, "!")
+				if regexp.MustCompile(pattern).MatchString(document) == isForbidden {
+					t.Errorf("the page does not satisfy %q:\n%s", expected, document)
+				}
+			}
+		})
 	}
 }

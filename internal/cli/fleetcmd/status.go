@@ -29,11 +29,14 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show every server's state and its fractured coins",
-		Long: `Ask the status address of each server in the fleet file. With --watch, repeat
-every second until interrupted, and estimate the time until all coins are healed.
+		Long: `Ask the status address of each server in the fleet file. The totals count a coin
+once, on however many servers it is fractured. Coins with fewer than 19 ANs are
+at risk; --json lists the first 100. With --watch, repeat every second until
+interrupted, and estimate the time until all coins are healed.
 
-Exit codes: 0 all 25 serve, or --watch was interrupted; 5 from 13 to 24 serve;
-3 fewer than 13 serve; 1 no fleet file; 2 usage; 7 invalid fleet file.`,
+Exit codes: 0 all 25 serve, or --watch was interrupted; 5 from 13 to 24 serve, or
+one is duplicated or unreachable at its address; 3 fewer than 13 serve;
+1 no fleet file; 2 usage; 7 invalid fleet file.`,
 		Example: "  lodestone fleet status\n  lodestone fleet status --fleet /var/lib/lodestone/fleet.toml --watch",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -44,7 +47,7 @@ Exit codes: 0 all 25 serve, or --watch was interrupted; 5 from 13 to 24 serve;
 			if isWatching {
 				return watchFleet(command, description, timeout)
 			}
-			report := monitor.FetchFleetReport(command.Context(), description, timeout)
+			report := new(monitor.Sampler).Sample(command.Context(), description, timeout)
 			if err := command.Context().Err(); err != nil {
 				return err
 			}
@@ -65,18 +68,22 @@ func checkHealth(report *monitor.FleetReport) error {
 	case report.ServingCount < len(report.Servers):
 		return cli.WithExitCode(cli.ExitDegraded, fmt.Errorf("degraded: %d servers serve, expected %d", report.ServingCount, len(report.Servers)))
 	}
+	for _, server := range report.Servers {
+		if server.AddressError != "" || len(server.DuplicateHosts) > 0 {
+			return cli.WithExitCode(cli.ExitDegraded, fmt.Errorf("degraded: server %d is duplicated or unreachable at its published address", server.Server))
+		}
+	}
 	return nil
 }
 
 func watchFleet(command *cobra.Command, description *fleet.Fleet, timeout time.Duration) error {
 	ctx := command.Context()
-	var history monitor.History
+	var sampler monitor.Sampler
 	for ticks := time.Tick(watchInterval); ; {
-		report := monitor.FetchFleetReport(ctx, description, timeout)
+		report := sampler.Sample(ctx, description, timeout)
 		if ctx.Err() != nil {
 			return nil
 		}
-		history.Add(report)
 		err := cli.PrintResult(command, report, func(text *bytes.Buffer) {
 			if cli.IsTerminal(command.OutOrStdout()) {
 				text.WriteString(clearScreen)
@@ -110,7 +117,14 @@ func writeReport(text *bytes.Buffer, report *monitor.FleetReport) {
 			server.Coins, server.FracturedCoins, server.FencedCoins, server.LivePeers, roundSeconds(server.UptimeSeconds))
 	}
 	_ = table.Flush() // A bytes.Buffer accepts every write.
-	fmt.Fprintf(text, "%d of %d serving; %d fractured, %d fenced", report.ServingCount, len(report.Servers), report.FracturedCoins, report.FencedCoins)
+	for _, problem := range report.Problems {
+		fmt.Fprintln(text, problem.Text)
+	}
+	bound := ""
+	if !report.IsComplete {
+		bound = "at least "
+	}
+	fmt.Fprintf(text, "%d of %d serving; %s%d fractured, %d fenced", report.ServingCount, len(report.Servers), bound, report.FracturedCoins, report.FencedCoins)
 	if report.HealRate > 0 {
 		fmt.Fprintf(text, "; healing %.0f/s, %v left", report.HealRate, roundSeconds(report.SecondsLeft))
 	}

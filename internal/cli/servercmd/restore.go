@@ -90,7 +90,7 @@ another server, or invalid fleet file or identity; 8 the server is running.`,
 // exceed the rollback bound. An unreachable server counts, because it may be in a restore too.
 func checkRollbackBound(ctx context.Context, description *fleet.Fleet, self coin.ServerIndex) error {
 	var causes []string
-	for _, server := range monitor.FetchFleetReport(ctx, description, statusTimeout).Servers {
+	for _, server := range monitor.FetchSummaries(ctx, description, statusTimeout) {
 		switch {
 		case server.Server == int(self):
 		case server.State != monitor.StateServing:

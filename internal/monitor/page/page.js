@@ -1,8 +1,9 @@
-// Polls fleet.json and draws it. Server data reaches the page only through textContent.
+// Polls fleet.json and draws it. Server data reaches the page only as text, and as the host of a link.
 import { drawPlot, formatCount, formatDuration } from "./plot.js";
 
 const POLL_INTERVAL_MS = 500;
 const FETCH_TIMEOUT_MS = 5000;
+const OTHER_PAGE_COUNT = 3;
 const STATE_NAMES = { incarnation: "contacting peers", catch_up: "catching up" };
 
 function setText(id, text) {
@@ -11,22 +12,30 @@ function setText(id, text) {
   return element;
 }
 
-function getVerdict(report) {
-  const missingCount = report.servers.length - report.serving_count;
-  if (report.serving_count < report.quorum) return ["bad", `No quorum: payments need ${report.quorum} servers`];
-  if (missingCount > 0) return ["warning", `Degraded: ${missingCount} not serving`];
-  if (report.fractured_coins > 0) return ["warning", "All serving; fractured coins await their wallets"];
-  return ["good", "Healthy"];
+// Replaces the children of an element only if their text changes, so that a selection or a click survives a poll.
+function setChildren(id, children) {
+  const element = document.getElementById(id);
+  if (element.textContent !== children.map((child) => child.textContent).join("")) element.replaceChildren(...children);
+}
+
+function createElement(name, properties) {
+  return Object.assign(document.createElement(name), properties);
+}
+
+function getPageURL(server) {
+  return `http://${server.status_address}/`;
 }
 
 function describeServer(server) {
-  if (server.state === "unreachable") return ["bad", server.error];
+  const counts = [];
+  if (server.fractured_coins > 0) counts.push(`${formatCount(server.fractured_coins)} fractured`);
+  if (server.fenced_coins > 0) counts.push(`${formatCount(server.fenced_coins)} fenced`);
+  if (server.duplicate_hosts) return ["bad", "several processes"];
+  if (server.state === "unreachable") return ["bad", counts.length > 0 ? `last seen with ${counts.join(", ")}` : server.error];
+  if (server.address_error) return ["bad", "address unreachable"];
   if (server.state === "catch_up") return ["warning", `${Math.floor(100 * server.catch_up_progress)}% compared`];
   if (server.state !== "serving") return ["warning", `${server.live_peers} live peers`];
-  const problems = [];
-  if (server.fractured_coins > 0) problems.push(`${formatCount(server.fractured_coins)} fractured`);
-  if (server.fenced_coins > 0) problems.push(`${formatCount(server.fenced_coins)} fenced`);
-  return problems.length > 0 ? ["warning", problems.join(", ")] : ["good", `${formatCount(server.coins)} coins`];
+  return counts.length > 0 ? ["warning", counts.join(", ")] : ["good", `${formatCount(server.coins)} coins`];
 }
 
 function drawServer(server) {
@@ -35,35 +44,50 @@ function drawServer(server) {
     list.appendChild(document.getElementById("server").content.firstElementChild.cloneNode(true));
   const [level, detail] = describeServer(server);
   item.className = level;
-  item.title = `${server.address} ${server.version}`;
-  item.querySelector("b").textContent = server.server;
+  item.title = `${server.address} ${server.error ?? server.version}`;
+  Object.assign(item.querySelector("a"), { textContent: server.server, href: getPageURL(server) });
   item.querySelector("span").textContent = STATE_NAMES[server.state] ?? server.state;
   item.querySelector("small").textContent = detail;
   Object.assign(item.querySelector("progress"), { hidden: server.state !== "catch_up", value: server.catch_up_progress });
 }
 
 function drawReport(report) {
-  const [level, verdict] = getVerdict(report);
-  setText("verdict", verdict).className = level;
+  const formatCoins = (count) => (report.is_complete ? "" : "≥ ") + formatCount(count);
+  const problems = report.problems.map(({ is_critical, text }) => ({ className: is_critical ? "bad" : "warning", textContent: text }));
+  if (problems.length === 0) problems.push({ className: "good", textContent: "Healthy" });
+  setChildren("problems", problems.map((properties) => createElement("li", properties)));
   setText("fleet", report.fleet);
   setText("serving", `${report.serving_count} of ${report.servers.length}`);
-  setText("fractured", formatCount(report.fractured_coins));
+  setText("fractured", formatCoins(report.fractured_coins));
+  setText("at-risk-label", `At risk: under ${report.safe_an_count} ANs`);
+  setText("at-risk", formatCoins(report.at_risk_coins));
+  setText("fenced", formatCoins(report.fenced_coins));
   setText("rate", report.heal_rate ? formatCount(report.heal_rate) : "–");
   setText("time-left", report.seconds_left ? formatDuration(report.seconds_left) : "–");
   report.servers.forEach(drawServer);
-  drawPlot(document.getElementById("plot"), report);
+  drawPlot(document.getElementById("plot"), report, "now");
 }
 
-async function pollFleet() {
-  try {
-    const response = await fetch("fleet.json", { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
-    drawReport(await response.json());
-    document.body.className = "";
-  } catch {
-    setText("verdict", "This server does not answer; open another server's page").className = "bad";
-    document.body.className = "stale";
-  }
-  setTimeout(pollFleet, POLL_INTERVAL_MS);
+// Keeps the last report visible without the parts that claim to be current.
+function drawStaleView({ report, receivedAt }) {
+  setText("stale-age", `The figures below are ${formatDuration((Date.now() - receivedAt) / 1000)} old.`);
+  const others = report.servers.filter((server) => server.state === "serving" && server.server !== report.observer).slice(0, OTHER_PAGE_COUNT);
+  setChildren("other-pages", others.map((server) => createElement("a", { textContent: `Open server ${server.server}`, href: getPageURL(server) })));
+  setText("rate", "–");
+  setText("time-left", "–");
+  drawPlot(document.getElementById("plot"), { ...report, seconds_left: 0 }, "last");
 }
 
-pollFleet();
+async function pollFleet(latest) {
+  const report = await fetch("fleet.json", { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) })
+    .then((response) => response.json())
+    .catch(() => null);
+  if (report) latest = { report, receivedAt: Date.now() };
+  setTimeout(pollFleet, POLL_INTERVAL_MS, latest);
+  document.body.className = report ? "" : "stale";
+  document.getElementById("stale").hidden = report !== null;
+  if (report) drawReport(report);
+  else if (latest) drawStaleView(latest);
+}
+
+pollFleet(null);

@@ -17,10 +17,22 @@ function getTickStep(minimum) {
   return magnitude * [1, 2, 5, 10].find((factor) => factor * magnitude >= minimum);
 }
 
-export function drawPlot(svg, report) {
-  const samples = report.history.map((sample) => [(Date.parse(sample.time) - Date.parse(report.time)) / 1000, sample.fractured_coins]);
+// Splits the history into runs of [seconds, count] points that may be joined: not across a gap, nor from a count to a lower bound.
+function splitHistory(report) {
+  const runs = [];
+  for (const sample of report.history) {
+    const isLowerBound = sample.is_lower_bound ?? false;
+    if (sample.follows_gap || runs.at(-1)?.isLowerBound !== isLowerBound) runs.push({ isLowerBound, points: [] });
+    runs.at(-1).points.push([(Date.parse(sample.time) - Date.parse(report.time)) / 1000, sample.fractured_coins]);
+  }
+  return runs;
+}
+
+export function drawPlot(svg, report, presentLabel) {
+  const runs = splitHistory(report);
+  const samples = runs.flatMap((run) => run.points);
   const pastSeconds = Math.max(MIN_SPAN_SECONDS, -samples[0][0]);
-  const futureSeconds = Math.min(report.seconds_left ?? 0, pastSeconds);
+  const futureSeconds = report.is_complete ? Math.min(report.seconds_left ?? 0, pastSeconds) : 0;
   const maxCount = Math.max(4, ...samples.map(([, count]) => count));
   const countStep = getTickStep(maxCount / 4);
   const topCount = Math.ceil(maxCount / countStep) * countStep;
@@ -43,12 +55,15 @@ export function drawPlot(svg, report) {
   }
   const timeStep = getTickStep((pastSeconds + futureSeconds) * 70 / (right - MARGIN.left));
   for (let seconds = -Math.floor(pastSeconds / timeStep) * timeStep; seconds <= futureSeconds; seconds += timeStep) {
-    const label = seconds === 0 ? "now" : `${seconds > 0 ? "+" : "−"}${Math.abs(seconds)} s`;
+    const label = seconds === 0 ? presentLabel : `${seconds > 0 ? "+" : "−"}${Math.abs(seconds)} s`;
     addElement("text", { x: getX(seconds), y: bottom + 16, "text-anchor": "middle" }, label);
   }
-  addPolyline("area", [[samples[0][0], 0], ...samples, [0, 0]]);
-  addPolyline("line", samples);
+  for (const { isLowerBound, points } of runs) {
+    if (!isLowerBound) addPolyline("area", [[points[0][0], 0], ...points, [points.at(-1)[0], 0]]);
+    // The repeated first point makes a run of one sample visible.
+    addPolyline(isLowerBound ? "lower-bound" : "line", [points[0], ...points]);
+  }
   if (futureSeconds > 0) {
-    addPolyline("forecast", [[0, report.fractured_coins], [futureSeconds, report.fractured_coins - report.heal_rate * futureSeconds]]);
+    addPolyline("forecast", [[0, report.fractured_coins], [futureSeconds, report.fractured_coins * (1 - futureSeconds / report.seconds_left)]]);
   }
 }

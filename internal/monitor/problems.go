@@ -1,0 +1,63 @@
+package monitor
+
+import (
+	"slices"
+	"strings"
+
+	"golang.org/x/text/language"
+	"golang.org/x/text/message"
+)
+
+// Problem is one way in which a fleet is not healthy.
+type Problem struct {
+	// IsCritical means that an operator must act now.
+	IsCritical bool   `json:"is_critical"`
+	Text       string `json:"text"`
+}
+
+// listProblems returns the problems of report, the critical ones first.
+func listProblems(report *FleetReport) []Problem {
+	critical, others, printer := []Problem{}, []Problem{}, message.NewPrinter(language.English)
+	addCritical := func(format string, values ...any) {
+		critical = append(critical, Problem{true, printer.Sprintf(format, values...)})
+	}
+	addWarning := func(format string, values ...any) {
+		others = append(others, Problem{false, printer.Sprintf(format, values...)})
+	}
+	switch spareCount := report.ServingCount - report.Quorum; {
+	case spareCount < 0:
+		addCritical("No quorum: payments need %d servers", report.Quorum)
+	case report.ServingCount == len(report.Servers):
+	case spareCount == 0:
+		addCritical("No spare server: payments stop if one more fails")
+	case report.ServingCount < report.SafeANCount:
+		addCritical("Many servers down: payments stop if %d more fail; restore no server", spareCount+1)
+	default:
+		addWarning("Degraded: %d not serving, so the counts of coins are lower bounds", len(report.Servers)-report.ServingCount)
+	}
+	for _, server := range report.Servers {
+		// %q keeps a server's text from reaching a terminal as control characters.
+		if len(server.DuplicateHosts) > 0 {
+			addCritical("Several processes run with the identity of server %d, at %.200q: stop all but one", server.Server, strings.Join(server.DuplicateHosts, ", "))
+		}
+		if server.AddressError != "" {
+			addCritical("Server %d is unreachable at its published address: %.400q", server.Server, server.AddressError)
+		}
+	}
+	if slices.ContainsFunc(report.Servers, func(server ServerSummary) bool { return server.RollbackConflicts > 0 && server.FencedCoins > 0 }) {
+		addCritical("Rollback bound exceeded: start all servers, and restore none")
+	}
+	if report.AtRiskCoins > 0 {
+		addCritical("Coins at risk, with fewer than %d ANs: %d; the fewest is %d, and a repair needs %d", report.SafeANCount, report.AtRiskCoins, report.FewestANs, report.Quorum)
+	}
+	if report.FencedCoins > 0 {
+		addWarning("Fenced coins, which recovery has not cleared: %d", report.FencedCoins)
+	}
+	if report.FracturedCoins > 0 {
+		addWarning("Fractured coins, which only their wallets can repair: %d", report.FracturedCoins)
+	}
+	if !report.IsComplete && report.ServingCount == len(report.Servers) {
+		addWarning("A server's list of coins did not arrive, so the counts of coins are lower bounds")
+	}
+	return append(critical, others...)
+}

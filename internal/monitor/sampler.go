@@ -1,0 +1,128 @@
+package monitor
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"example.com/lodestone/fleet"
+)
+
+// maxListedCoins bounds FleetReport.AtRiskCoinIDs.
+const maxListedCoins = 100
+
+// Sampler produces successive reports of one fleet. Its zero value is ready for
+// use. It is not safe for concurrent use.
+type Sampler struct {
+	History History
+	// servers holds what each server reported when it last served. The coins of a
+	// server that has stopped serving are thus still counted: nobody can repair them.
+	servers [fleet.ServerCount]serverCoins
+}
+
+type serverCoins struct {
+	fracturedCount, fencedCount int
+	// lists is zero if it was not needed or could not be fetched.
+	lists coinLists
+}
+
+// Sample returns the current report of the fleet. It waits up to timeout for the
+// servers' reports, and then up to twice as long for their lists of coins.
+func (s *Sampler) Sample(ctx context.Context, description *fleet.Fleet, timeout time.Duration) *FleetReport {
+	report := &FleetReport{
+		Fleet: formatFleetID(description), Time: time.Now(), Quorum: description.Size().Quorum(), SafeANCount: description.Size().FastQuorum(),
+		Servers: FetchSummaries(ctx, description, timeout),
+	}
+	for index, summary := range report.Servers {
+		if summary.State == StateServing {
+			report.ServingCount++
+			s.servers[index].fracturedCount, s.servers[index].fencedCount = summary.FracturedCoins, summary.FencedCoins
+		}
+	}
+	hasAllLists := s.updateLists(ctx, report.Servers, 2*timeout)
+	report.IsComplete = hasAllLists && report.ServingCount == len(report.Servers)
+	s.countCoins(report)
+	s.History.add(report)
+	report.Problems = listProblems(report)
+	return report
+}
+
+func (c serverCoins) isHealed() bool { return c.fracturedCount == 0 && c.fencedCount == 0 }
+
+// updateLists fetches the lists of the serving servers, and reports whether all that are needed arrived.
+// None is needed while only one server has such coins, as after a restore.
+func (s *Sampler) updateLists(ctx context.Context, summaries []ServerSummary, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	canOverlap := len(slices.DeleteFunc(slices.Clone(s.servers[:]), serverCoins.isHealed)) > 1
+	failures := make([]error, len(summaries))
+	var requests sync.WaitGroup
+	for index, summary := range summaries {
+		switch server := &s.servers[index]; {
+		case summary.State != StateServing:
+		case server.isHealed() || !canOverlap:
+			server.lists = coinLists{}
+		default:
+			requests.Go(func() { server.lists, failures[index] = fetchCoinLists(ctx, summary.StatusAddress, server.lists) })
+		}
+	}
+	requests.Wait()
+	return errors.Join(failures...) == nil
+}
+
+func (s *Sampler) countCoins(report *FleetReport) {
+	var fractured, fenced distinctCounter
+	for index := range report.Servers {
+		summary, server := &report.Servers[index], s.servers[index]
+		if summary.State == StateUnreachable {
+			summary.FracturedCoins, summary.FencedCoins = server.fracturedCount, server.fencedCount
+		}
+		fractured.add(server.fracturedCount, server.lists.fractured)
+		fenced.add(server.fencedCount, server.lists.fenced)
+		fractured.add(summary.FracturedCoins, nil) // A server in catch-up has found at least these.
+	}
+	report.FracturedCoins, report.FencedCoins = fractured.getCount(), fenced.getCount()
+	report.FewestANs = len(report.Servers) - max(len(fractured.levels), min(report.FracturedCoins, 1))
+	if safeLossCount := len(report.Servers) - report.SafeANCount; len(fractured.levels) > safeLossCount {
+		atRisk := fractured.levels[safeLossCount]
+		report.AtRiskCoins, report.AtRiskCoinIDs = int(atRisk.GetCardinality()), make([]uint32, maxListedCoins)
+		report.AtRiskCoinIDs = report.AtRiskCoinIDs[:atRisk.ManyIterator().NextMany(report.AtRiskCoinIDs)]
+	}
+}
+
+// distinctCounter counts the coins in several servers' sets, each coin once.
+type distinctCounter struct {
+	// levels[i] holds the coins that are in more than i lists. None is empty.
+	levels       []*roaring.Bitmap
+	largestCount int
+	// change is the sum of each set's current count minus the length of its list, which may be some seconds older.
+	change int
+}
+
+// add adds a set of count coins. Without its list, a set only gives a lower bound.
+func (c *distinctCounter) add(count int, list *roaring.Bitmap) {
+	c.largestCount = max(c.largestCount, count)
+	if list == nil || count == 0 {
+		return
+	}
+	c.change += count - int(list.GetCardinality())
+	for level, carry := 0, list; !carry.IsEmpty(); level++ {
+		if level == len(c.levels) {
+			c.levels = append(c.levels, roaring.New())
+		}
+		next := roaring.And(c.levels[level], carry)
+		c.levels[level].Or(carry)
+		carry = next
+	}
+}
+
+func (c *distinctCounter) getCount() int {
+	if len(c.levels) == 0 {
+		return c.largestCount
+	}
+	return max(int(c.levels[0].GetCardinality())+c.change, c.largestCount)
+}
