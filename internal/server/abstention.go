@@ -27,6 +27,8 @@ type stall struct {
 	since      time.Duration
 }
 
+func (s stallTable) remove(id coin.ID) { delete(s, id) }
+
 // isAbandoned records that the vote of state is stalled at now, and reports whether it has been so for long enough.
 func (s stallTable) isAbandoned(id coin.ID, state *replica.State, now time.Duration, isChecked bool) bool {
 	known, ok := s[id]

@@ -139,6 +139,7 @@ func (n *Node) handleDiffReply(t *turn, reply *wire.DiffReply) {
 		return
 	}
 	a.isWaiting, a.nextBlock, a.nextPassAt = false, 0, t.now+diffPassInterval
+	n.conflicts.removeReplaced(n.store)
 }
 
 // appendMissedCoins appends the due coins that coins still lacks, until ids fills a query.

@@ -159,7 +159,7 @@ func (n *Node) GetStatus() Status {
 func (n *Node) resetExchanges(t *turn) {
 	n.queries = queryTable{stalls: stallTable{}}
 	n.antiEntropy = antiEntropy{checksums: checksumCache{}}
-	n.conflicts = conflictTable{open: map[coin.ID]openConflict{}}
+	n.conflicts = conflictTable{open: map[coin.Version]openConflict{}}
 	n.certifier = certifier{}
 	n.lookups = lookupTable{}
 	n.admission = newAdmission(t.now, uint32(n.random.Uint64()))

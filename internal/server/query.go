@@ -176,7 +176,8 @@ func (n *Node) resolveCoin(t *turn, q *query, index int) bool {
 	id := q.request.Coins[index]
 	previous := n.store.Get(id)
 	state := previous
-	n.noteConflict(id, state.Resolve(n.config.Size, q.appendReports(t.reports[:0], index)), q.sentAt, t.now)
+	conflict := state.Resolve(n.config.Size, q.appendReports(t.reports[:0], index))
+	n.noteConflict(coin.Version{Coin: id, Generation: previous.Record.Generation}, conflict, q.sentAt, t.now)
 	if previous.Fenced && q.hasNewerRecord(index, state.Record.Generation) {
 		state.Fenced = true
 	}
@@ -242,16 +243,11 @@ func (n *Node) tickQueries(t *turn) {
 	}
 	table.servingPeers = n.peers.serving
 	for table.backgroundCount < maxBackgroundQueries && n.hasLiveQuorum() {
-		ids := n.antiEntropy.appendMissedCoins(table.schedule.takeDueCoins(n.store, t.now, n.forgetResolvedCoin), n.store, t.now)
+		ids := n.antiEntropy.appendMissedCoins(table.schedule.takeDueCoins(n.store, t.now, table.stalls.remove), n.store, t.now)
 		if len(ids) == 0 {
 			return
 		}
 		table.backgroundCount++
 		n.startQuery(t, &query{request: wire.Query{Coins: ids}, isBackground: true})
 	}
-}
-
-func (n *Node) forgetResolvedCoin(id coin.ID) {
-	delete(n.queries.stalls, id)
-	delete(n.conflicts.open, id)
 }

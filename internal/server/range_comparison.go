@@ -212,7 +212,7 @@ func (n *Node) finishBlock(c *rangeComparison, b *blockComparison, fractures []w
 		stored := n.store.Get(id)
 		state := stored
 		conflict := state.CatchUp(n.config.Size, b.takeReports(reports[:0], offset), n.isDiscarded(b.block))
-		n.noteConflict(id, conflict, c.startedAt, now)
+		n.noteConflict(coin.Version{Coin: id, Generation: stored.Record.Generation}, conflict, c.startedAt, now)
 		if state.Report != stored.Report {
 			n.store.Put(id, state)
 		}

@@ -40,7 +40,7 @@ type Counters struct {
 	RelayedFrames, NoticesPushed                 uint64
 	CoinsAdopted, CatchUpBytes, DiscardedAtStart uint64
 
-	// RollbackConflicts counts the coins for which recovery found that more servers had lost state than the bound allows.
+	// RollbackConflicts counts the coins whose newest record more servers have lost than the rollback bound allows.
 	RollbackConflicts uint64
 	// MissedRecords counts the records that the server learned from its peers while serving, without their ANs.
 	MissedRecords uint64

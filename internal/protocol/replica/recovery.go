@@ -8,7 +8,7 @@ type Conflict uint8
 // The conflicts.
 const (
 	ConflictNone Conflict = iota
-	// ConflictOpen means that the coin stays fenced only for a newer record that too few peers back.
+	// ConflictOpen means that a peer holds a newer record that too few servers back. A fenced coin stays fenced.
 	ConflictOpen
 	// ConflictAdopted means that such a record was adopted.
 	ConflictAdopted

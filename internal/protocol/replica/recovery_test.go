@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/lodestone/internal/protocol/quorum"
@@ -11,19 +12,20 @@ func TestResolveFencedCoin(t *testing.T) {
 	fenced, voted, adopted := idle.withFence(), idle.withVote(thirdRecord), makeAdopted(thirdRecord)
 	type groups = [][]quorum.Report
 	checkResolveCases(t, map[string]resolveCase{
-		"clear on 13 reliable reports":    {fenced, groups{idle.repeatReport(13), voted.repeatReport(5)}, idle},
-		"12 reliable of 17 reports":       {fenced, groups{idle.repeatReport(12), fenced.repeatReport(5)}, fenced},
-		"clear on 18 fenced reports":      {fenced, groups{fenced.repeatReport(18)}, idle},
-		"clear keeps round and vote":      {voted.withRound(1).withFence(), groups{idle.repeatReport(13)}, voted.withRound(1)},
-		"older votes are ignored":         {fenced, groups{older.withRound(2).withVote(secondRecord).repeatReport(13)}, idle},
-		"a round above 0 is not clean":    {fenced, groups{idle.repeatReport(12), idle.withRound(1).repeatReport(11)}, fenced},
-		"adopt from 7 holders":            {fenced, groups{newer.repeatReport(7), idle.repeatReport(6)}, adopted},
-		"6 holders are not adopted":       {fenced, groups{newer.repeatReport(6), idle.repeatReport(12)}, fenced},
-		"adopt from a holder and 6 votes": {fenced, groups{newer.repeatReport(1), voted.withRound(1).repeatReport(6)}, adopted.withFence()},
-		"adopt from 13 votes":             {fenced, groups{voted.repeatReport(13)}, adopted},
-		"13 votes of two rounds":          {fenced, groups{voted.repeatReport(12), voted.withRound(1).repeatReport(1)}, fenced},
-		"adoption keeps a voted AN":       {voted.withFence(), groups{newer.repeatReport(13)}, newer},
-		"adopt the newest record":         {older.withFence(), groups{newer.repeatReport(7), idle.repeatReport(7)}, adopted},
+		"clear on 13 reliable reports":          {fenced, groups{idle.repeatReport(13), voted.repeatReport(5)}, idle},
+		"12 reliable of 17 reports":             {fenced, groups{idle.repeatReport(12), fenced.repeatReport(5)}, fenced},
+		"clear on 18 fenced reports":            {fenced, groups{fenced.repeatReport(18)}, idle},
+		"clear keeps round and vote":            {voted.withRound(1).withFence(), groups{idle.repeatReport(13)}, voted.withRound(1)},
+		"older votes are ignored":               {fenced, groups{older.withRound(2).withVote(secondRecord).repeatReport(13)}, idle},
+		"a round above 0 is not clean":          {fenced, groups{idle.repeatReport(12), idle.withRound(1).repeatReport(11)}, fenced},
+		"adopt from 7 holders":                  {fenced, groups{newer.repeatReport(7), idle.repeatReport(6)}, adopted},
+		"6 holders are not adopted":             {fenced, groups{newer.repeatReport(6), idle.repeatReport(12)}, fenced},
+		"adopt from a holder and 6 votes":       {fenced, groups{newer.repeatReport(1), voted.withRound(1).repeatReport(6)}, adopted.withFence()},
+		"adopt from 6 holders and the own vote": {voted.withFence(), groups{newer.repeatReport(6), idle.repeatReport(7)}, newer},
+		"adopt from 13 votes":                   {fenced, groups{voted.repeatReport(13)}, adopted},
+		"13 votes of two rounds":                {fenced, groups{voted.repeatReport(12), voted.withRound(1).repeatReport(1)}, fenced},
+		"adoption keeps a voted AN":             {voted.withFence(), groups{newer.repeatReport(13)}, newer},
+		"adopt the newest record":               {older.withFence(), groups{newer.repeatReport(7), idle.repeatReport(7)}, adopted},
 		"adoption does not clear the fence": {older.withFence(),
 			groups{voted.repeatReport(12), idle.repeatReport(11)}, makeAdopted(secondRecord).withFence()},
 		"rejoin keeps the own vote": {voted.withFence(), groups{voted.repeatReport(12), idle.repeatReport(12)}, voted},
@@ -32,4 +34,39 @@ func TestResolveFencedCoin(t *testing.T) {
 		"no rejoin below a newer record": {fenced,
 			groups{idle.withVote(rivalRecord).repeatReport(12), idle.repeatReport(11), newer.repeatReport(1)}, fenced},
 	})
+}
+
+func TestRecoverBeyondTheRollbackBound(t *testing.T) {
+	idle, newer, rival := makePassing(secondRecord), makePassing(thirdRecord), makePassing(rivalRecord)
+	fenced, adopted := idle.withFence(), makeAdopted(thirdRecord)
+	type groups = [][]quorum.Report
+	for name, test := range map[string]struct {
+		reports  groups
+		expected State
+		conflict Conflict
+	}{
+		"one newer record outweighs 13 clean reports": {groups{idle.repeatReport(13), newer.repeatReport(1)}, fenced, ConflictOpen},
+		"too few reports are no conflict":             {groups{idle.repeatReport(12), newer.repeatReport(1)}, fenced, ConflictNone},
+		"6 holders and 7 fenced servers":              {groups{newer.repeatReport(6), fenced.repeatReport(6), idle.repeatReport(12)}, adopted, ConflictAdopted},
+		"6 holders and 6 fenced servers":              {groups{newer.repeatReport(6), fenced.repeatReport(5), idle.repeatReport(13)}, fenced, ConflictOpen},
+		"one peer is missing":                         {groups{newer.repeatReport(5), fenced.repeatReport(18)}, fenced, ConflictOpen},
+		"the rival has fewer holders":                 {groups{rival.repeatReport(2), newer.repeatReport(3), fenced.repeatReport(19)}, adopted, ConflictAdopted},
+		"7 holders are within the bound":              {groups{newer.repeatReport(7), idle.repeatReport(17)}, adopted, ConflictNone},
+	} {
+		state := fenced
+		if conflict := state.Recover(fleetSize, slices.Concat(test.reports...)); conflict != test.conflict {
+			t.Errorf("%s: conflict = %d, expected %d", name, conflict, test.conflict)
+		}
+		checkState(t, name, state, test.expected)
+	}
+}
+
+func TestDiscardedVoteKeepsItsNumberOnlyForItsRecord(t *testing.T) {
+	for record, expected := range map[quorum.Record]State{
+		thirdRecord: makePassing(thirdRecord), rivalRecord: makeAdopted(rivalRecord), secondRecord: makePassing(secondRecord),
+	} {
+		state := makePassing(secondRecord).withVote(thirdRecord)
+		state.CatchUp(fleetSize, makePassing(record).repeatReport(13), true)
+		checkState(t, "discarded disk", state, expected)
+	}
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 )
@@ -101,6 +103,10 @@ func (s *State) Resolve(size quorum.Size, peerReports []quorum.Report) Conflict 
 		round++
 	}
 	s.advanceRound(round)
+	hasNewerRecord := slices.ContainsFunc(reports, func(r quorum.Report) bool { return r.Record.Generation > s.Record.Generation })
+	if hasNewerRecord && quorum.Count(reports, func(r *quorum.Report) bool { return r.Record == s.Record && r.IsIdle() }) >= size.Quorum() {
+		return ConflictOpen
+	}
 	return ConflictNone
 }
 

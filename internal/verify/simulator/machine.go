@@ -152,7 +152,8 @@ func (m *machine) handleDiskError(err error) {
 func (m *machine) takeSnapshot() *snapshot { return &snapshot{m.fs.Clone(true), m.history} }
 
 // rollBack crashes the server and replaces its data directory with source, or
-// erases it if source is nil. It does nothing if that would exceed the rollback bound.
+// erases it if source is nil. It does nothing if that would exceed the rollback bound,
+// unless the world allows it.
 func (m *machine) rollBack(source *snapshot) {
 	w := m.world
 	for _, id := range w.layout.getCoins() {
@@ -162,7 +163,7 @@ func (m *machine) rollBack(source *snapshot) {
 				lostCount++
 			}
 		}
-		if lostCount > getRollbackBound(w.layout.Size) {
+		if lostCount > getRollbackBound(w.layout.Size) && !w.exceedsRollbackBound {
 			w.failExpectation("a rollback of S%d would make %d servers count as having lost coin %d", m.index, lostCount, id)
 			return
 		}

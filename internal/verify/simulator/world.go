@@ -26,7 +26,7 @@ type world struct {
 	// deadline is the time up to which the current step runs events.
 	deadline            time.Duration
 	ignoresExpectations bool
-	// exceedsRollbackBound means that a step has rolled back more servers than the promises allow.
+	// exceedsRollbackBound lets steps roll back more servers than the promises allow.
 	exceedsRollbackBound bool
 	// needsManualRepair marks the coins that were changed in a way that background repair does not cover.
 	needsManualRepair [maxCoinCount]bool

@@ -34,6 +34,9 @@ const (
 	ticketFile      = "server/ticket.go"
 	queryFile       = "server/query.go"
 	incarnationFile = "server/incarnation.go"
+	catchUpFile     = "server/catch_up.go"
+	abstentionFile  = "server/abstention.go"
+	antiEntropyFile = "server/anti_entropy.go"
 )
 
 var safeguards = []safeguard{
@@ -44,8 +47,8 @@ var safeguards = []safeguard{
 		and(reportFile, ">= n.FastQuorum()", ">= n.Quorum()").
 		exposedBy("saved_at_bare_quorum"),
 	remove("A wallet counts replies of one epoch", "client/transfer_item.go", "findLargestEpoch(s.answered, &s.epochs)", "s.answered"),
-	remove("Query replies are of the current epoch", queryFile, "isCurrent := q.request.Epoch == n.epoch", "isCurrent := true").
-		and(queryFile, "reply.Epoch == n.epoch &&", "").
+	remove("Query replies are of the current epoch", queryFile, "return q.request.Epoch == n.epoch", "return true").
+		and(queryFile, "reply.Epoch == q.request.Epoch", "true").
 		exposedBy("no_epoch_in_queries"),
 	remove("Endorsements are bound to the epoch", "protocol/ticket/ticket.go", "labelEndorsement), epoch,", "labelEndorsement), 0,").
 		exposedBy("no_epoch_in_endorsements"),
@@ -126,14 +129,48 @@ var safeguards = []safeguard{
 	remove("Rule A needs the adoption threshold", recoveryFile, ">= size.AdoptionThreshold()", ">= 1"),
 	remove("Rule A needs a quorum of votes", recoveryFile, "votedInRound) >= size.Quorum()", "votedInRound) >= size.AdoptionThreshold()"),
 	remove("Adoption keeps the fence", recoveryFile, "	s.adoptRecord(size, peerReports)\n",
-		"	before := s.Record\n	if s.adoptRecord(size, peerReports); s.Record != before {\n		s.Fenced = false\n		return\n	}\n").
+		"	before := s.Record\n	if s.adoptRecord(size, peerReports); s.Record != before {\n		s.Fenced = false\n		return conflict\n	}\n").
 		exposedBy("adoption_clears_fence"),
 	remove("Rule B needs reports without a vote", recoveryFile, "(report.HasVote || report.Round > 0)", "report.Round > 0"),
 	remove("Rule B needs reports in round 0", recoveryFile, "(report.HasVote || report.Round > 0)", "report.HasVote"),
 	remove("Rule B counts fenced reports as unreliable", recoveryFile, "if !report.Fenced {", "if true {"),
 	remove("Rule C needs every peer", recoveryFile, "len(peerReports) == int(size)-1", "len(peerReports) >= size.Quorum()"),
-	remove("Rule C needs no newer record", recoveryFile, " && newerCount == 0", "").markRedundant(),
 	remove("Rule C takes the highest round", recoveryFile, "s.advanceRound(highestRound)", ""),
+
+	// More rollbacks than the bound.
+	remove("No fence clears below a newer record", recoveryFile, "case newerCount > 0:", "case newerCount < 0:"),
+	remove("Catch-up waits for every reachable peer", "server/range_comparison.go", "awaited := peers &^ n.catchUp.stragglers", "awaited := quorum.Set(0)"),
+	remove("A fence waits for every reachable peer", queryFile, "q.before[index].Fenced == isComplete && ", ""),
+	remove("A peer's peers count as reachable", "server/reachability.go", "reachable |= n.peers.heartbeats[peer].Live", "reachable = reachable.With(peer)"),
+	remove("A surviving record is adopted", recoveryFile, "hasAllReports && s.adoptSurvivingRecord", "false && s.adoptSurvivingRecord"),
+	remove("The own vote counts toward adoption", recoveryFile, "supporterCount++", "supporterCount += 0"),
+	remove("Catch-up skips only empty ranges", catchUpFile, "!rangeSet(heartbeat.EmptyRanges).has(index)", "index == 0"),
+
+	// Missed records and abandoned votes.
+	remove("A serving server catches up", antiEntropyFile, "generation < missed.Generation", "generation < missed.Generation && false").
+		exposedBy("missed_record_never_learned"),
+	remove("Catching up waits for late ballots", antiEntropyFile, "t.now + lateBallotDelay", "t.now").
+		exposedBy("late_ballot_refused"),
+	remove("A discarded vote keeps its AN", recoveryFile, "else if stored.IsVoteFor(s.Record)", "else if false").
+		exposedBy("discarded_vote_loses_number"),
+	remove("A returning peer restarts the queries", queryFile, "table.schedule.resetAt = t.now", "").
+		exposedBy("votes_wait_for_backoff"),
+	remove("Servers end an abandoned round", abstentionFile, "if len(rounds) > 0 {", "if false {").
+		exposedBy("abandoned_votes_stay"),
+	remove("Each round may stall longer", abstentionFile, "minStallTime << (2 * min(state.Round, stallGrowthRounds))", "minStallTime").
+		exposedBy("check_ends_any_round_at_once"),
+	remove("Abstentions must suffice", reportFile, "max(leadingCount, 1)+int(n)-memberCount < n.Quorum()", "leadingCount+memberCount > 0").
+		exposedBy("abstention_blocks_round"),
+	remove("Abstentions have distinct tags", transferFile, "byte(server)}", "byte(server) & 0}"),
+	remove("An abstention replaces no vote", transferFile, " || s.Round == round && s.HasVote", "").
+		exposedBy("abstention_replaces_vote"),
+	remove("An abstention is for the attested record", transferFile, "s.Record != record || s.Round > round", "s.Round > round").
+		exposedBy("abstention_in_later_generation"),
+	remove("A request to abstain is of the current epoch", abstentionFile, " || request.Epoch != n.epoch", "").
+		exposedBy("abstention_from_old_epoch"),
+	remove("A fenced server does not abstain", transferFile, "s.Fenced || s.Record != record", "s.Record != record").
+		exposedBy("fenced_server_abstains"),
+	remove("An abstention has a random AN", abstentionFile, "n.fillRandom(number[:])", ""),
 
 	// Incarnations, witness and syncs.
 	remove("An abandoned disk is discarded", lineageFile, "l.Discarded || l.IsAbandoned(self)", "l.Discarded").

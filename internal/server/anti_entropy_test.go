@@ -1,0 +1,93 @@
+package server
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/vfs"
+	"example.com/lodestone/internal/wire"
+)
+
+// runFor runs the fleet for duration on its clock.
+func (f *testFleet) runFor(duration time.Duration) { f.runSteps(int(duration / TickInterval)) }
+
+// startServingTarget starts the target on coins, as after a restart that lost nothing.
+func (f *testFleet) startServingTarget(coins *store.Store) *Node {
+	target := f.startNode(0, coins)
+	turn := target.beginTurn()
+	defer target.endTurn(turn)
+	target.takeIncarnation(turn)
+	target.beginServing(turn)
+	return target
+}
+
+func TestServingServerLearnsEveryMissedRecord(t *testing.T) {
+	// The blocks fill several requests and replies. Some generations differ by 16, which a sketch would miss.
+	missed := map[coin.ID]replica.State{math.MaxUint32: computeIdleState(math.MaxUint32, 1)}
+	f := newCatchUpFleet(t, catchUpTestSize, func(server coin.ServerIndex) *store.Store {
+		return newTestFleet(t, 0).openEmptyStore(server)
+	})
+	own := f.openEmptyStore(0)
+	for block := range coin.ID(3 * wire.MaxDiffChecksums) {
+		id := 3*block*store.BlockSize + block%50
+		own.Put(id, computeIdleState(id, 1))
+		if block%4 == 0 {
+			missed[id] = computeIdleState(id, 2+coin.Generation(block%20/16*15))
+		}
+		for _, peer := range f.hosts[1:] {
+			peer.node.store.Put(id, computeIdleState(id, 1))
+		}
+	}
+	for _, peer := range f.hosts[1:] {
+		for id, state := range missed {
+			peer.node.store.Put(id, state)
+		}
+	}
+	target := f.startServingTarget(own)
+
+	if f.runFor(lateBallotDelay); target.GetStatus().Coins.WithoutNumber != 0 {
+		t.Fatalf("the target adopted records within %v, expected it to wait for late ballots", lateBallotDelay)
+	}
+	f.runFor(time.Second)
+	for id, state := range missed {
+		if actual := own.Get(id); actual.Record != state.Record || actual.HasNumber {
+			t.Fatalf("coin %d is %+v, expected record %+v without an AN", id, actual.Report, state.Record)
+		}
+	}
+	status := target.GetStatus()
+	if status.Coins.WithoutNumber != len(missed) || status.Counters.MissedRecords != uint64(len(missed)) {
+		t.Errorf("the target counts %d fractured coins and %d missed records, expected %d", status.Coins.WithoutNumber, status.Counters.MissedRecords, len(missed))
+	}
+	if f.runFor(10 * time.Second); target.GetStatus().Counters.Queries != status.Counters.Queries {
+		t.Error("the target kept querying after it had caught up")
+	}
+}
+
+// BenchmarkAntiEntropy reports what one of 25 servers spends in a second while 4,000 random coins
+// change, without the changes themselves. The servers share one store, so each sees the others' changes at once.
+func BenchmarkAntiEntropy(b *testing.B) {
+	const changesPerTick = 4000 * int(TickInterval) / int(time.Second)
+	coins := openBuiltStore(b, vfs.OS, b.TempDir(), *catchUpCoinCount, computeStaleState)
+	f := newCatchUpFleet(b, coin.MaxServers, func(coin.ServerIndex) *store.Store {
+		coins.PutMeta(nil) // The previous peer's lineage.
+		return coins
+	})
+	coins.PutMeta(nil)
+	f.startServingTarget(coins)
+	f.runFor(3 * time.Second)
+	host, seconds := f.hosts[0], 0.0
+	timeBefore, bytesBefore := host.getBusyTime(), host.sentBytes
+	for id := coin.ID(0); b.Loop(); seconds += TickInterval.Seconds() {
+		for range changesPerTick {
+			id = coin.ID((uint64(id)*2654435761 + 12345) % uint64(*catchUpCoinCount))
+			coins.Put(id, computeIdleState(id, coins.Get(id).Record.Generation+1))
+		}
+		f.runSteps(1)
+	}
+	b.ReportMetric((host.getBusyTime()-timeBefore).Seconds()/seconds, "cores")
+	b.ReportMetric(float64(host.sentBytes-bytesBefore)/1e3/seconds, "sent-kB/s")
+}
