@@ -124,7 +124,7 @@ func (p *process) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(p.runNode(ctx, coins), coins.Close()); err != nil {
+	if err := cmp.Or(p.runStore(ctx, coins), coins.Close()); err != nil {
 		return err
 	}
 	p.Logger.Info("stopped")
@@ -141,28 +141,40 @@ func (p *process) applyFleet(replacement *fleet.Fleet) {
 }
 
 func (p *process) openStore() (*store.Store, error) {
-	bootID, err := readBootID()
+	witnessScope, err := p.readWitnessScope()
 	if err != nil {
 		return nil, err
 	}
 	p.Logger.Info("loading", "version", getVersion(), "fleet", fmt.Sprintf("%x", p.Fleet.ID),
 		"data_directory", p.DataDirectory, "runtime_directory", p.RuntimeDirectory)
 	coins, err := store.Open(store.Options{
-		FS: p.FS, DataDirectory: p.DataDirectory, RuntimeDirectory: p.RuntimeDirectory, BootID: bootID,
-		Fleet: p.Fleet.ID, Server: p.self, Parallelism: runtime.GOMAXPROCS(0), IsBusy: p.isInRepairStorm,
+		FS: p.FS, DataDirectory: p.DataDirectory, RuntimeDirectory: p.RuntimeDirectory, BootID: witnessScope,
+		Fleet: p.Fleet.ID, Server: p.self, Parallelism: runtime.GOMAXPROCS(0), IsBusy: p.isInRepairStorm, LoadsInBackground: true,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the data directory: %w", err)
 	}
-	if damage := coins.GetDamage(); damage != nil {
-		p.metrics.StoreDamaged.Set(1)
-		p.Logger.Warn("dropped damaged data; recovering it from peers", "error", damage)
-	}
 	return coins, nil
+}
+
+// runStore is runNode. If the background load of coins finds damage, a new Node starts on what remains.
+func (p *process) runStore(ctx context.Context, coins *store.Store) error {
+	if err := p.runNode(ctx, coins); !errors.Is(err, store.ErrDamaged) {
+		return err
+	}
+	p.running.Store(nil)
+	if err := coins.DropDamage(); err != nil {
+		return fmt.Errorf("drop the damaged data of %s: %w", p.DataDirectory, err)
+	}
+	return p.runNode(ctx, coins)
 }
 
 // runNode connects a Node on coins to the network and runs it until ctx ends or a sync fails.
 func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
+	if damage := coins.GetDamage(); damage != nil {
+		p.metrics.StoreDamaged.Set(1)
+		p.Logger.Warn("dropped damaged data; recovering it from peers", "error", damage)
+	}
 	running := &runningNode{store: coins, flushRequests: make(chan struct{}, 1), activity: make(chan struct{}, 1)}
 	addresses := p.Fleet.Servers[p.self].Addresses
 	if running.wallets, err = transport.Listen(p.getListenAddress(ctx, addresses.Address), transport.ListenerOptions{}); err != nil {
@@ -192,11 +204,14 @@ func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 	p.running.Store(running)
 	running.peers.Start(handler.HandlePeerMessages)
 	running.wallets.Start(func(packets []wire.Packet) {
-		handler.HandlePackets(packets)
-		signal(running.activity)
+		// Wallets would read random segments, and so delay the catch-up, which follows the load in order.
+		if coins.WaitLoaded() == nil {
+			handler.HandlePackets(packets)
+			signal(running.activity)
+		}
 	})
 	p.Logger.Info("listening", "address", addresses.Address, "status_page", "http://"+addresses.StatusAddress,
-		"state", running.node.GetStatus().Phase.String(), "load_seconds", (readBootClock() - p.startedAt).Seconds())
+		"state", running.node.GetStatus().Phase.String())
 	return p.runLoops(ctx, running)
 }
 

@@ -55,6 +55,12 @@ func (p *process) runLoops(ctx context.Context, running *runningNode) error {
 	loops.Go(func() { running.runTicks(ctx, checkpointRequests) })
 	loops.Go(func() { p.runCheckpoints(ctx, running.store, checkpointRequests) })
 	loops.Go(func() { p.maintainControlServer(ctx) })
+	loops.Go(func() {
+		if running.store.WaitLoaded() == nil {
+			p.Logger.Info("loaded", "load_seconds", (readBootClock() - p.startedAt).Seconds())
+		}
+		signal(running.flushRequests) // The commit returns the error of a failed load.
+	})
 	loops.Go(func() { p.runSelfChecks(ctx) })
 	if p.FleetPath != "" {
 		loops.Go(func() { fleetwatch.Run(ctx, p.FleetPath, p.Fleet, p.Logger, p.applyFleet) })

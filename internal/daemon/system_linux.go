@@ -33,8 +33,8 @@ func checkPrivateDirectory(path string) error {
 	if err := unix.Lstat(path, &status); err != nil {
 		return fmt.Errorf("runtime directory %s: %w", path, err)
 	}
-	if int(status.Uid) != os.Getuid() || status.Mode&(unix.S_IFMT|0o077) != unix.S_IFDIR {
-		return fmt.Errorf("runtime directory %s has owner %d and mode %o, expected a directory with owner %d and mode 700; remove it",
+	if int(status.Uid) != os.Getuid() || status.Mode&(unix.S_IFMT|0o022) != unix.S_IFDIR {
+		return fmt.Errorf("runtime directory %s has owner %d and mode %o, expected a directory with owner %d and mode 755; remove it",
 			path, status.Uid, status.Mode&0o777, os.Getuid())
 	}
 	return nil

@@ -197,7 +197,7 @@ func (f *Fleet) Snapshot(ctx context.Context, server int, destination string) er
 
 // Restore replaces the data of server, which must be down, with snapshotDirectory.
 func (f *Fleet) Restore(server int, snapshotDirectory string) error {
-	return store.Restore(vfs.OS, snapshotDirectory, f.GetDataDirectory(server))
+	return store.Restore(store.Options{FS: vfs.OS, DataDirectory: f.GetDataDirectory(server), Fleet: f.Description.ID, Server: coin.ServerIndex(server)}, snapshotDirectory)
 }
 
 // Close kills every server and removes the runtime directories. It leaves Directory.

@@ -49,3 +49,8 @@ func (a *arena) allocate() *blockArrays {
 	a.unused = a.unused[1:]
 	return arrays
 }
+
+// allocateBytes returns the memory of one allocation, for another use than a block.
+func (a *arena) allocateBytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(a.allocate())), unsafe.Sizeof(blockArrays{}))
+}

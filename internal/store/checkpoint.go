@@ -126,7 +126,7 @@ func (s *Store) rotateLog() (*manifest, error) {
 // wrote, in buffer. It holds the segment's mutex for one block at a time, so the blocks are
 // from different positions; replay makes them consistent.
 func (s *Store) saveSegment(index int, source *segment, buffer []byte) ([]byte, error) {
-	source.mutex.Lock()
+	source.lock()
 	wasDirty, blockCount := source.isDirty, len(source.blocks)
 	source.isDirty = false
 	source.mutex.Unlock()
@@ -135,7 +135,7 @@ func (s *Store) saveSegment(index int, source *segment, buffer []byte) ([]byte, 
 	}
 	content := beginSegmentFile(buffer, index, blockCount)
 	for blockIndex := range blockCount {
-		source.mutex.Lock()
+		source.lock()
 		content = source.appendBlock(content, index, blockIndex)
 		source.mutex.Unlock()
 	}
@@ -144,7 +144,7 @@ func (s *Store) saveSegment(index int, source *segment, buffer []byte) ([]byte, 
 		content, err = writeSegmentFile(&s.options, index, content, end)
 	}
 	if err != nil {
-		source.mutex.Lock()
+		source.lock()
 		source.isDirty = true
 		source.mutex.Unlock()
 		return nil, err

@@ -62,11 +62,11 @@ func lockDirectory(fileSystem vfs.FS, directory string) (io.Closer, error) {
 	return lock, err
 }
 
-// checkEmpty returns an error if directory has an entry other than the lock file.
+// checkEmpty returns an error if directory has an entry other than the lock file, and the lost+found of a mount point.
 func checkEmpty(fileSystem vfs.FS, directory string) error {
 	names, err := fileSystem.List(directory)
 	for _, name := range names {
-		if name != lockName {
+		if name != lockName && name != "lost+found" {
 			return fmt.Errorf("%w: directory %s contains %s, expected an empty directory", fs.ErrExist, directory, name)
 		}
 	}

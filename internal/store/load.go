@@ -2,10 +2,12 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/wal"
@@ -14,84 +16,223 @@ import (
 // logReader calls visit with each record of the log file at path.
 type logReader func(path string, visit func(record []byte) error) error
 
-// loadedSegment is the outcome of reading one segment file of the manifest.
-type loadedSegment struct {
-	// end is the mark that replay must pass, if it is after the manifest's start.
-	end    logMark
-	damage error
+// loader fills a store's table. It first reads the log and groups its entries by segment. Each
+// segment then loads by itself: in ascending order, or earlier if an access needs it.
+type loader struct {
+	store    *Store
+	manifest *manifest
+	// isReadOnly means that the files are not synced.
+	isReadOnly bool
+	// isBackground means that Open has returned.
+	isBackground bool
+	// loads has an element for each element of the table's segments.
+	loads []*segmentLoad
+	// batchEnds holds the mark at the end of each batch, ascending.
+	batchEnds []logMark
+	logDamage error
+	// entryMemory holds the entries of loads.
+	entryMemory chunkAllocator
+	fileBuffers sync.Pool
 }
 
-// segmentLoad is the reading of a manifest's segment files. It owns the table until it is done.
+// segmentLoad is what one segment still needs from the disk.
 type segmentLoad struct {
-	done chan struct{}
-	// The fields below are valid once done is closed.
-	results []loadedSegment
-	err     error
-	// unreachedMarks holds the marks of results at which no batch has ended yet.
-	unreachedMarks map[logMark]bool
+	loader *loader
+	index  int
+	target *segment
+	// reference is nil if the segment has no file, or once the file has been read.
+	reference *segmentReference
+	// entryChunks holds the log entries that are not applied yet.
+	entryChunks [][]byte
+	// fileEnd is the mark that covers every change in the file.
+	fileEnd logMark
+	once    sync.Once
+	// err means that the segment is left empty.
+	err error
 }
 
-// startSegmentLoad loads the segments in the background, or at once if the store may start no goroutine.
-func (s *Store) startSegmentLoad(current *manifest) *segmentLoad {
-	load := &segmentLoad{done: make(chan struct{}), unreachedMarks: map[logMark]bool{}}
-	run := func() {
-		defer close(load.done)
-		load.results, load.err = s.loadSegments(current)
-		for _, result := range load.results {
-			if result.end.position > current.start.position {
-				load.unreachedMarks[result.end] = true
-			}
-		}
+func newLoader(s *Store, current *manifest) *loader {
+	l := &loader{store: s, manifest: current}
+	l.fileBuffers.New = func() any { return new([]byte) }
+	for index := range current.segments {
+		l.findOrAddLoad(current.segments[index].index).reference = &current.segments[index]
 	}
-	if s.options.Parallelism > 1 {
-		go run()
-	} else {
-		run()
-	}
-	return load
+	return l
 }
 
-func (l *segmentLoad) isDone() bool {
-	select {
-	case <-l.done:
-		return true
-	default:
-		return false
+func (l *loader) findOrAddLoad(index int) *segmentLoad {
+	if index >= len(l.loads) || l.loads[index] == nil {
+		l.loads = extendTo(l.loads, index+1)
+		load := &segmentLoad{loader: l, index: index, target: new(segment)}
+		load.target.load.Store(load)
+		l.loads[index] = load
 	}
+	return l.loads[index]
 }
 
-func (l *segmentLoad) wait() error {
-	<-l.done
-	return l.err
-}
-
-// load fills the table from the segment files of current and the logs up to
-// s.logSequence. The result is the state at the end of the valid log prefix,
-// without the segments that are damaged or that do not belong to that prefix.
-// s.damage names what was dropped.
-func (s *Store) load(current *manifest, readLog logReader) error {
-	segments := s.startSegmentLoad(current)
-	if segments.isDone() && segments.err != nil {
-		return segments.err
-	}
+// readLogs reads the logs up to Store.logSequence, or up to their first damage, and
+// leaves the store at that position with a table of segments that are not loaded.
+func (l *loader) readLogs(readLog logReader) error {
+	s, current := l.store, l.manifest
 	s.meta, s.stamp, s.durable, s.checkpointPosition = current.meta, current.stamp, current.start, current.start.position
-	replay := replayer{store: s, segments: segments}
-	for sequence := current.firstLogSequence; sequence <= max(s.logSequence, current.firstLogSequence); sequence++ {
-		err := readLog(s.options.getLogPath(sequence), replay.visitRecord)
-		if isDamage(err) {
-			s.damage = fmt.Errorf("%w; dropped the log after position %d", markDamaged(err), s.durable.position)
-			break
+	s.table.loaderArenas = make([]arena, max(s.options.Parallelism, 1))
+	s.logSequence = max(s.logSequence, current.firstLogSequence)
+	replay := replayer{loader: l, stopReadAhead: l.startReadAhead()}
+	defer replay.stopReadAhead()
+	for sequence := current.firstLogSequence; sequence <= s.logSequence && l.logDamage == nil; sequence++ {
+		if err := readLog(s.options.getLogPath(sequence), replay.visitRecord); isDamage(err) {
+			l.logDamage = fmt.Errorf("%w; dropped the log after position %d", markDamaged(err), s.durable.position)
+		} else if err != nil {
+			return err
 		}
-		if err != nil {
-			return cmp.Or(segments.wait(), err)
-		}
-	}
-	if err := replay.applyPendingEntries(); err != nil {
-		return err
 	}
 	s.position.Store(s.durable.position)
-	s.dropDamagedSegments(current, segments.results, segments.unreachedMarks)
-	s.computeCounts()
+	segments := make([]*segment, len(l.loads))
+	for index, load := range l.loads {
+		if load != nil {
+			segments[index] = load.target
+		}
+	}
+	s.table.setSegments(segments)
+	return nil
+}
+
+// startReadAhead reads segment files on all workers but one, so that the disk is not idle while
+// the log is parsed. The result stops them and waits; it may be called more than once.
+func (l *loader) startReadAhead() (stop func()) {
+	arenas, loads := l.store.table.loaderArenas[1:], slices.Clone(l.loads)
+	if len(arenas) == 0 {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() {
+		_ = runParallel(len(arenas), len(loads), func(worker, index int) error {
+			if load := loads[index]; load != nil {
+				load.readFileOnce(&arenas[worker])
+			}
+			return ctx.Err()
+		})
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+// forEachLoad calls task in parallel for each segment, in ascending order.
+func (l *loader) forEachLoad(task func(load *segmentLoad, allocator *arena)) {
+	arenas := l.store.table.loaderArenas
+	_ = runParallel(len(arenas), len(l.loads), func(worker, index int) error {
+		if load := l.loads[index]; load != nil {
+			task(load, &arenas[worker])
+		}
+		return nil
+	})
+}
+
+// loadSegments loads every segment. It returns the indexes of the damaged ones, and either
+// the first error that is not damage, or a description of the damage of log and segments.
+func (l *loader) loadSegments() (damagedIndexes []int, err error) {
+	l.forEachLoad((*segmentLoad).finish)
+	for index, load := range l.loads {
+		if load == nil || load.err == nil {
+			continue
+		}
+		if !errors.Is(load.err, ErrDamaged) {
+			return nil, load.err
+		}
+		damagedIndexes = append(damagedIndexes, index)
+	}
+	if len(damagedIndexes) > 0 {
+		err = fmt.Errorf("%w; dropped %d of %d segments of %d coins each",
+			l.loads[damagedIndexes[0]].err, len(damagedIndexes), len(l.manifest.segments), segmentSize)
+	}
+	return damagedIndexes, errors.Join(l.logDamage, err)
+}
+
+// hasBatchEnd reports whether a batch of the log ends at mark.
+func (l *loader) hasBatchEnd(mark logMark) bool {
+	index, isFound := slices.BinarySearchFunc(l.batchEnds, mark.position, func(end logMark, position uint64) int {
+		return cmp.Compare(end.position, position)
+	})
+	return isFound && l.batchEnds[index] == mark
+}
+
+// finish returns once the segment is loaded, verified and durable, or else empty with s.err set.
+// Its caller holds no lock of the store.
+func (s *segmentLoad) finish(allocator *arena) {
+	s.once.Do(func() {
+		l := s.loader
+		s.applyEntries(allocator)
+		// An unfinished checkpoint leaves files that are newer than the manifest's.
+		if s.err == nil && s.fileEnd.position > l.manifest.start.position && !l.hasBatchEnd(s.fileEnd) {
+			s.err = fmt.Errorf("%s: %w: the log does not contain its position %d", l.store.options.getSegmentPath(s.index), ErrDamaged, s.fileEnd.position)
+		}
+		if s.err != nil {
+			s.target.clear()
+		}
+		if s.err != nil && l.isBackground {
+			l.store.suspendFlushes(s.err)
+		}
+		counts := s.target.computeCounts()
+		l.store.mutex.Lock()
+		l.store.counts.add(counts, 1)
+		l.store.mutex.Unlock()
+		s.target.load.Store(nil)
+	})
+}
+
+func (s *segmentLoad) readFileOnce(allocator *arena) {
+	if s.reference == nil {
+		return
+	}
+	path := s.loader.store.options.getSegmentPath(s.index)
+	if err := s.readFile(path, allocator); isDamage(err) {
+		s.err = fmt.Errorf("%s: %w", path, markDamaged(err))
+	} else if err != nil {
+		s.err = fmt.Errorf("%s: %w", path, err)
+	}
+	s.reference = nil
+}
+
+// applyEntries applies the pending entries, if possible while the segment is in the CPU cache from its read.
+func (s *segmentLoad) applyEntries(allocator *arena) {
+	s.readFileOnce(allocator)
+	for _, entries := range s.entryChunks {
+		s.target.prefetchEntries(entries)
+		for len(entries) > 0 {
+			entries = s.target.applyCoinEntry(entries, allocator)
+		}
+	}
+	s.entryChunks = nil
+}
+
+// readFile also syncs the file: a directory that was copied by other means may exist only in the page cache.
+func (s *segmentLoad) readFile(path string, allocator *arena) error {
+	l := s.loader
+	open := l.store.options.FS.OpenReadWrite
+	if l.isReadOnly {
+		open = l.store.options.FS.Open
+	}
+	file, err := open(path)
+	if err != nil {
+		return err
+	}
+	content, _ := l.fileBuffers.Get().(*[]byte)
+	defer l.fileBuffers.Put(content)
+	if *content, err = vfs.ReadAll(file, *content); err == nil && !l.isReadOnly {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if s.fileEnd, err = s.target.parseFile(*content, s.index, allocator); err != nil {
+		return err
+	}
+	if s.fileEnd.position <= l.manifest.start.position && s.target.fileChecksum != s.reference.checksum {
+		return fmt.Errorf("%w: not the file that the manifest names", ErrDamaged)
+	}
 	return nil
 }
 
@@ -104,73 +245,4 @@ func markDamaged(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
-}
-
-func (s *Store) loadSegments(current *manifest) ([]loadedSegment, error) {
-	var segments []*segment
-	for _, reference := range current.segments {
-		segments = append(extendTo(segments, reference.index), new(segment))
-	}
-	defer s.table.setSegments(segments)
-	loaded := make([]loadedSegment, len(current.segments))
-	buffers := make([][]byte, max(s.options.Parallelism, 1))
-	s.table.loaderArenas = make([]arena, len(buffers))
-	return loaded, runParallel(len(buffers), len(loaded), func(worker, index int) (err error) {
-		reference := current.segments[index]
-		path := s.options.getSegmentPath(reference.index)
-		var parsed *segment
-		var end logMark
-		if buffers[worker], err = vfs.ReadFileInto(s.options.FS, path, buffers[worker]); err == nil {
-			parsed, end, err = parseSegmentFile(buffers[worker], reference.index, &s.table.loaderArenas[worker])
-		}
-		// An unfinished checkpoint leaves files that are newer than the manifest's. Replay verifies those.
-		if err == nil && end.position <= current.start.position && parsed.fileChecksum != reference.checksum {
-			err = fmt.Errorf("%w: not the file that the manifest names", ErrDamaged)
-		}
-		switch {
-		case err == nil:
-			segments[reference.index], loaded[index].end = parsed, end
-		case isDamage(err):
-			loaded[index].damage = fmt.Errorf("%s: %w", path, markDamaged(err))
-		default:
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		return nil
-	})
-}
-
-func (s *Store) dropDamagedSegments(current *manifest, loaded []loadedSegment, unreachedMarks map[logMark]bool) {
-	var firstDamage error
-	segments, droppedCount := slices.Clone(s.table.getSegments()), 0
-	for index, result := range loaded {
-		segmentIndex := current.segments[index].index
-		if unreachedMarks[result.end] {
-			result.damage = fmt.Errorf("%s: %w: the log does not contain its position %d",
-				s.options.getSegmentPath(segmentIndex), ErrDamaged, result.end.position)
-		}
-		if result.damage != nil {
-			segments[segmentIndex] = nil
-			if droppedCount++; firstDamage == nil {
-				firstDamage = result.damage
-			}
-		}
-	}
-	if firstDamage != nil {
-		s.table.setSegments(segments)
-		s.damage = errors.Join(s.damage, fmt.Errorf("%w; dropped %d of %d segments of %d coins each",
-			firstDamage, droppedCount, len(loaded), segmentSize))
-	}
-}
-
-func (s *Store) computeCounts() {
-	workerCounts := make([]Counts, max(s.options.Parallelism, 1))
-	_ = runParallel(len(workerCounts), len(s.table.getSegments()), func(worker, index int) error {
-		if source := s.table.getSegments()[index]; source != nil {
-			workerCounts[worker].add(source.computeCounts())
-		}
-		return nil
-	})
-	for _, counts := range workerCounts {
-		s.counts.add(counts)
-	}
 }

@@ -10,12 +10,16 @@ func (s *Store) FindNextBlock(first int) int { return s.table.findWrittenBlock(f
 func (s *Store) HasBlocks(first, end int) bool { return s.table.findWrittenBlock(first, end) < end }
 
 // findWrittenBlock returns the lowest written block from first to before end, or end.
+// Every block of a segment that is not loaded yet counts as written.
 func (t *table) findWrittenBlock(first, end int) int {
 	segments := t.getSegments()
 	for index := first; index < min(end, len(segments)*segmentBlockCount); index++ {
 		if segments[index/segmentBlockCount] == nil {
 			index |= segmentBlockCount - 1
 			continue
+		}
+		if segments[index/segmentBlockCount].isLoading() {
+			return index
 		}
 		isWritten := false
 		t.visitBlock(index, func(source *block) { isWritten = len(source.generations) > 0 })

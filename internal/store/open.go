@@ -8,11 +8,12 @@ import (
 	"path/filepath"
 	"slices"
 
+	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/wal"
 )
 
 // Open locks, and if necessary creates, the data directory and loads the table.
-// Everything that it loads is durable when it returns.
+// Everything that a read returns from the files is durable.
 //
 // Damage is not an error: Open durably drops what is damaged, and reports it in
 // GetDamage. An error that wraps [vfs.ErrLocked], [ErrWrongIdentity] or
@@ -22,7 +23,7 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	s := &Store{options: options, directoryLock: lock}
+	s := &Store{options: options, directoryLock: lock, loaded: loadResult{done: make(chan struct{})}}
 	s.witness.options = &s.options
 	if err := s.open(); err != nil {
 		return nil, fmt.Errorf("open store %s: %w", options.DataDirectory, errors.Join(err, s.closeFiles()))
@@ -50,41 +51,46 @@ func (s *Store) open() error {
 	if err := current.checkIdentity(options.Fleet, options.Server); err != nil {
 		return err
 	}
-	if err := s.load(current, s.openLog); err != nil {
-		return err
-	}
-	if err := s.syncLoadedFiles(names); err != nil {
-		return err
-	}
-	if s.damage != nil {
-		s.logSequence = max(s.logSequence, current.firstLogSequence)
-		return s.startHistory()
-	}
-	if s.intactIncarnation, err = s.witness.readIncarnation(s.durable); err != nil {
-		return err
-	}
-	if current.version < formatVersion {
-		// An older program must refuse the directory before the log has a batch that it would drop as damaged.
-		if err := current.write(options.FS, options.DataDirectory); err != nil {
-			return err
-		}
-	}
-	return removeUnusedFiles(options.FS, options.DataDirectory, names, current)
+	return s.openExisting(names, current)
 }
 
-// syncLoadedFiles makes the manifest and the segments among names durable; opening a log has synced
-// it and the directory. A directory that was copied by other means may exist only in the page cache.
-func (s *Store) syncLoadedFiles(names []string) error {
-	return runParallel(max(s.options.Parallelism, 1), len(names), func(_, index int) error {
-		if _, isSegment := parseFileName(names[index], segmentPrefix); !isSegment && names[index] != manifestName {
-			return nil
+func (s *Store) openExisting(names []string, current *manifest) error {
+	options, l := &s.options, newLoader(s, current)
+	if err := l.readLogs(s.openLog); err != nil {
+		return err
+	}
+	incarnation, err := s.witness.readIncarnation(s.durable)
+	if err != nil {
+		return err
+	}
+	isBackground := options.LoadsInBackground && incarnation == 0 && l.logDamage == nil
+	if !isBackground {
+		if s.finishLoad(l); s.loaded.err != nil {
+			return s.DropDamage()
 		}
-		file, err := s.options.FS.OpenReadWrite(filepath.Join(s.options.DataDirectory, names[index]))
-		if err != nil {
-			return err
-		}
-		return errors.Join(file.Sync(), file.Close())
-	})
+	}
+	// The manifest of a copied directory may not be durable yet. And a version-1 program
+	// must refuse the directory before the log has a batch that it would drop as damaged.
+	if current.version < formatVersion {
+		err = current.write(options.FS, options.DataDirectory)
+	} else {
+		err = syncFile(options.FS, filepath.Join(options.DataDirectory, manifestName))
+	}
+	if err == nil {
+		err = removeUnusedFiles(options.FS, options.DataDirectory, names, current)
+	}
+	if s.intactIncarnation = incarnation; err == nil && isBackground {
+		s.loadInBackground(l)
+	}
+	return err
+}
+
+func syncFile(fileSystem vfs.FS, path string) error {
+	file, err := fileSystem.OpenReadWrite(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // openEmpty initializes a directory that has no valid manifest, and removes its data files.
@@ -103,6 +109,7 @@ func (s *Store) openEmpty(names []string, manifestErr error) error {
 		s.damage = fmt.Errorf("%w: %s has no %s; dropped all data", ErrDamaged, s.options.DataDirectory, manifestName)
 	}
 	s.durable = computeInitialMark(&s.options)
+	close(s.loaded.done)
 	return s.startHistory()
 }
 

@@ -50,8 +50,8 @@ func (s *Store) AdoptRecords(index int, offsets []uint16, source *Records) {
 		return
 	}
 	firstID := coin.ID(index * BlockSize)
-	owner := s.lockForWrite(firstID)
-	defer s.unlockAfterWrite(owner)
+	owner := s.lockSegment(firstID)
+	defer owner.mutex.Unlock()
 	target := owner.findOrAddBlock(firstID+coin.ID(offsets[len(offsets)-1]), &s.table.arena)
 	// This loop is separate so that its cache misses overlap.
 	var sum byte
@@ -59,6 +59,8 @@ func (s *Store) AdoptRecords(index int, offsets []uint16, source *Records) {
 		sum += target.numbers[offset][0]
 	}
 	runtime.KeepAlive(sum)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	buffer := s.buffer
 	for _, offset := range offsets {
 		flags, mask := &target.flags[offset/wordBits], getFlagMask(coin.ID(offset))

@@ -1,37 +1,24 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
-
-	"example.com/lodestone/internal/protocol/coin"
 )
 
-const (
-	// A replayer groups entries by segment, and applies them once it has minPendingBytes and the
-	// segments are loaded. At maxPendingBytes, more than a log normally has, it waits for them.
-	minPendingBytes = 16 << 20
-	maxPendingBytes = 2 * maxDefaultCheckpointLogBytes
-	// entryChunkSize is the size of the entries whose cache misses are started together.
-	entryChunkSize = 4 << 10
-)
+// maxPendingBytes limits the memory of entries that wait for their segments. It is more than a log normally has.
+const maxPendingBytes = 2 * maxDefaultCheckpointLogBytes
 
-// replayer applies log batches to a store. A batch is two records: the mark at
-// which it starts with its format version, and its entries. It reads the log while the segments load.
+// replayer passes the entries of log batches to a loader. A batch is two
+// records: the mark at which it starts with its format version, and its entries.
 type replayer struct {
-	store        *Store
-	segments     *segmentLoad
-	hasStartMark bool // the next record holds entries
-	batchVersion uint64
-	converted    []byte
-
-	// pendingChunks holds the entries that are not applied yet, by segment index.
-	pendingChunks [][][]byte
-	// pendingMarks holds the mark at the end of each of their batches.
-	pendingMarks []logMark
-	pendingBytes int
-	unusedChunks [][]byte
+	*loader
+	stopReadAhead func()
+	hasStartMark  bool // the next record holds entries
+	batchVersion  uint64
+	converted     []byte
+	pendingBytes  int
 }
 
 func (r *replayer) visitRecord(record []byte) error {
@@ -86,62 +73,59 @@ func (r *replayer) addBatch(record []byte) error {
 		}
 	}
 	s.durable = s.durable.advance(record)
-	r.pendingMarks = append(r.pendingMarks, s.durable)
-	r.pendingBytes += len(entries) + logMarkSize
-	if r.pendingBytes >= maxPendingBytes || r.pendingBytes >= minPendingBytes && r.segments.isDone() {
-		return r.applyPendingEntries()
+	r.batchEnds = append(r.batchEnds, s.durable)
+	if r.pendingBytes += len(entries); r.pendingBytes >= cmp.Or(s.options.pendingBytesLimit, maxPendingBytes) {
+		r.stopReadAhead()
+		r.forEachLoad((*segmentLoad).applyEntries)
+		r.entryMemory.reset()
+		r.pendingBytes = 0
 	}
 	return nil
 }
 
 func (r *replayer) addCoinEntry(entry []byte) {
-	index := int(parseEntryID(entry) / segmentSize)
-	r.pendingChunks = extendTo(r.pendingChunks, index+1)
-	chunks := r.pendingChunks[index]
-	if len(chunks) == 0 || len(chunks[len(chunks)-1])+len(entry) > entryChunkSize {
-		chunks = append(chunks, r.takeChunk())
-		r.pendingChunks[index] = chunks
+	load := r.findOrAddLoad(int(parseEntryID(entry) / segmentSize))
+	last := len(load.entryChunks) - 1
+	if last < 0 || len(load.entryChunks[last])+len(entry) > entryChunkSize {
+		load.entryChunks, last = append(load.entryChunks, r.entryMemory.allocate()), last+1
 	}
-	chunks[len(chunks)-1] = append(chunks[len(chunks)-1], entry...)
+	load.entryChunks[last] = append(load.entryChunks[last], entry...)
 }
 
-func (r *replayer) takeChunk() []byte {
-	last := len(r.unusedChunks) - 1
-	if last < 0 {
-		return make([]byte, 0, entryChunkSize)
-	}
-	chunk := r.unusedChunks[last]
-	r.unusedChunks = r.unusedChunks[:last]
-	return chunk[:0]
+const (
+	// entryChunkSize is the size of the entries whose cache misses are started together.
+	entryChunkSize = 4 << 10
+	heapChunkCount = 256
+)
+
+// chunkAllocator allocates empty chunks of capacity entryChunkSize. They are valid while it is reachable.
+type chunkAllocator struct {
+	chunks    [][]byte
+	usedCount int
+	memory    *arena
 }
 
-// applyPendingEntries waits for the segments, and returns the error that stopped their load.
-func (r *replayer) applyPendingEntries() error {
-	if err := r.segments.wait(); err != nil {
-		return err
+func (a *chunkAllocator) allocate() []byte {
+	if a.usedCount == len(a.chunks) {
+		a.grow()
 	}
-	target := &r.store.table
-	for index, chunks := range r.pendingChunks {
-		if len(chunks) > 0 {
-			target.findOrAddSegment(coin.ID(index) * segmentSize)
-		}
-	}
-	_ = runParallel(r.store.options.Parallelism, len(r.pendingChunks), func(_, index int) error {
-		for _, entries := range r.pendingChunks[index] {
-			owner := target.getSegments()[index]
-			owner.prefetchEntries(entries)
-			for len(entries) > 0 {
-				entries = owner.applyCoinEntry(entries, &target.arena)
-			}
-		}
-		return nil
-	})
-	for index, chunks := range r.pendingChunks {
-		r.unusedChunks, r.pendingChunks[index] = append(r.unusedChunks, chunks...), chunks[:0]
-	}
-	for _, mark := range r.pendingMarks {
-		delete(r.segments.unreachedMarks, mark)
-	}
-	r.pendingMarks, r.pendingBytes = r.pendingMarks[:0], 0
-	return nil
+	a.usedCount++
+	return a.chunks[a.usedCount-1]
 }
+
+// grow adds chunks. Beyond a small log they are in huge pages, which take fewer faults.
+func (a *chunkAllocator) grow() {
+	if len(a.chunks) < heapChunkCount {
+		a.chunks = append(a.chunks, make([]byte, 0, entryChunkSize))
+		return
+	}
+	if a.memory == nil {
+		a.memory = new(arena)
+	}
+	for memory := a.memory.allocateBytes(); len(memory) >= entryChunkSize; memory = memory[entryChunkSize:] {
+		a.chunks = append(a.chunks, memory[:0:entryChunkSize])
+	}
+}
+
+// reset makes every chunk available again.
+func (a *chunkAllocator) reset() { a.usedCount = 0 }

@@ -50,31 +50,31 @@ func writeSegmentFile(options *Options, index int, content []byte, end logMark) 
 	})
 }
 
-// parseSegmentFile returns the segment in content, and the mark that covers every change in it.
-func parseSegmentFile(content []byte, index int, allocator *arena) (*segment, logMark, error) {
+// parseFile fills s, which is empty, from content, and returns the mark that covers every change in it.
+func (s *segment) parseFile(content []byte, index int, allocator *arena) (logMark, error) {
 	body, err := parseEnvelope(content, segmentMagic)
 	if err != nil {
-		return nil, logMark{}, err
+		return logMark{}, err
 	}
 	if body.readUint(4) != uint64(index) {
 		body.isInvalid = true
 	}
-	parsed := &segment{blocks: make([]block, body.readCount(segmentBlockCount)), fileChecksum: getEnvelopeChecksum(content)}
-	for blockIndex := range parsed.blocks {
-		parsed.growBlock(blockIndex, body.readCount(BlockSize), allocator)
-		parsed.blocks[blockIndex].parseArrays(&body)
+	s.blocks, s.fileChecksum = make([]block, body.readCount(segmentBlockCount)), getEnvelopeChecksum(content)
+	for blockIndex := range s.blocks {
+		s.growBlock(blockIndex, body.readCount(BlockSize), allocator)
+		s.blocks[blockIndex].parseArrays(&body)
 		for range body.readCount(BlockSize) {
 			entry := body.readEntry()
 			if entry == nil || entry[0] >= entryIsMeta || int(parseEntryID(entry)/BlockSize) != index*segmentBlockCount+blockIndex {
 				body.isInvalid = true
 				break
 			}
-			parsed.applyCoinEntry(entry, allocator)
+			s.applyCoinEntry(entry, allocator)
 		}
 	}
-	parsed.isDirty = false
+	s.isDirty = false
 	end := body.readLogMark()
-	return parsed, end, body.finish()
+	return end, body.finish()
 }
 
 func (b *block) parseArrays(body *decoder) {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"example.com/lodestone/internal/vfs"
@@ -29,12 +31,12 @@ func TestRestoreIsSafeToCrashAndRepeat(t *testing.T) {
 	for operationNumber, isFinished := 1, false; !isFinished; operationNumber++ {
 		fileSystem := f.fs.Clone(true)
 		fileSystem.CrashAt(operationNumber)
-		isFinished = Restore(fileSystem, "/snapshot", "/data") == nil
+		isFinished = Restore(newOptions(fileSystem), "/snapshot") == nil
 		fileSystem.Crash(newRandom(operationNumber))
 		interrupted := mustOpen(t, newOptions(fileSystem.Clone(true)))
 		f.batches.find(t, interrupted.Position()).requireEqual(t, interrupted)
 		if !isFinished {
-			requireNoError(t, Restore(fileSystem, "/snapshot", "/data"))
+			requireNoError(t, Restore(newOptions(fileSystem), "/snapshot"))
 		}
 		s := mustOpen(t, newOptions(fileSystem))
 		if expected.requireEqual(t, s); s.GetDamage() != nil || s.GetIntactIncarnation() != 0 {
@@ -63,19 +65,112 @@ func TestRefusedRestoreChangesNothing(t *testing.T) {
 			f.options.DataDirectory, f.options.Server = "/other", 9
 			requireNoError(t, f.restart(t).Close())
 		}, ErrWrongIdentity},
+		"other server onto an empty disk": {"/other", func(t *testing.T, f *servedStore) {
+			f.options.DataDirectory, f.options.Server = "/other", 9
+			requireNoError(t, errors.Join(f.restart(t).Close(), removeStore(f.fs, "/data")))
+		}, ErrWrongIdentity},
+		"other fleet onto an empty disk": {"/other", func(t *testing.T, f *servedStore) {
+			f.options.DataDirectory, f.options.Fleet[0] = "/other", 9
+			requireNoError(t, errors.Join(f.restart(t).Close(), removeStore(f.fs, "/data")))
+		}, ErrWrongIdentity},
+		"onto another server's data": {"/snapshot", func(t *testing.T, f *servedStore) {
+			requireNoError(t, removeStore(f.fs, "/data"))
+			f.options.Server = 9
+			requireNoError(t, f.restart(t).Close())
+		}, ErrWrongIdentity},
+		"full disk": {"/snapshot", func(t *testing.T, f *servedStore) {
+			requireNoError(t, f.fs.Remove("/data/segment-00000000"))
+			setAvailableBytes(t, f.fs, 0)
+		}, ErrNoSpace},
 	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
 			f, _ := newStoreWithSnapshot(t)
 			test.change(t, f)
 			before := dumpDirectory(t, f.fs, "/data")
-			if err := Restore(f.fs, test.source, "/data"); !errors.Is(err, test.expected) {
+			if err := Restore(newOptions(f.fs), test.source); !errors.Is(err, test.expected) {
 				t.Fatalf("error %v, expected %v", err, test.expected)
 			}
 			if !bytes.Equal(dumpDirectory(t, f.fs, "/data"), before) {
 				t.Fatal("the refused Restore changed the data directory")
 			}
 		})
+	}
+}
+
+func setAvailableBytes(t *testing.T, fileSystem *memfs.FS, byteCount int64) {
+	t.Helper()
+	space, err := fileSystem.GetSpace("/")
+	requireNoError(t, err)
+	fileSystem.Capacity += byteCount - space.AvailableBytes
+}
+
+// mountedFS reports the space of another file system for the directory /snapshot.
+type mountedFS struct {
+	vfs.FS
+	space vfs.Space
+}
+
+func (m mountedFS) GetSpace(directory string) (vfs.Space, error) {
+	if directory == "/snapshot" {
+		return m.space, nil
+	}
+	return m.FS.GetSpace(directory)
+}
+
+func TestSnapshotLeavesSpaceForTheRunningServer(t *testing.T) {
+	const copyBytes, growthBytes = 1 << 20, 2*minDefaultCheckpointLogBytes + segmentSize*bytesPerCoin
+	for name, test := range map[string]struct {
+		availableBytes int64
+		isOtherDisk    bool
+		expected       error
+	}{
+		"space for the copy only":    {copyBytes, false, ErrNoSpace},
+		"space for the copy and log": {copyBytes + growthBytes, false, nil},
+		"other disk, too small":      {100, true, ErrNoSpace},
+		"other disk, for the copy":   {copyBytes, true, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newServedStore(t)
+			if test.isOtherDisk {
+				f.options.FS = mountedFS{f.fs, vfs.Space{TotalBytes: copyBytes, AvailableBytes: test.availableBytes}}
+				f.restart(t)
+			}
+			setAvailableBytes(t, f.fs, test.availableBytes)
+			writeCount := 0
+			f.fs.SetHook(func(operation memfs.Operation, path string) error {
+				if operation == memfs.OperationWrite && filepath.Dir(path) == "/snapshot" {
+					writeCount++
+				}
+				return nil
+			})
+			if err := f.store.Snapshot("/snapshot"); !errors.Is(err, test.expected) || (writeCount == 0) != (err != nil) {
+				t.Fatalf("error %v after %d writes, expected %v, and writes only without an error", err, writeCount, test.expected)
+			}
+		})
+	}
+}
+
+func TestFailedSnapshotLeavesNoFile(t *testing.T) {
+	for operationNumber := 1; ; operationNumber++ {
+		f, operationCount := newServedStore(t), 0
+		f.fs.SetHook(func(_ memfs.Operation, path string) error {
+			if strings.HasPrefix(path, "/snapshot") {
+				if operationCount++; operationCount == operationNumber {
+					return syscall.ENOSPC
+				}
+			}
+			return nil
+		})
+		err := f.store.Snapshot("/snapshot")
+		if operationCount < operationNumber && operationNumber > 1 {
+			requireNoError(t, err)
+			return
+		}
+		if paths := listDataFiles(t, f.fs, "/snapshot"); !errors.Is(err, syscall.ENOSPC) || len(paths) > 0 {
+			t.Fatalf("operation %d: error %v and files %q, expected ENOSPC and no file", operationNumber, err, paths)
+		}
+		requireNoError(t, f.store.Snapshot("/snapshot"))
 	}
 }
 
@@ -94,7 +189,7 @@ func TestInterruptedSnapshotIsRefusedOrComplete(t *testing.T) {
 			t.Fatal(err)
 		}
 		f.fs.Crash(newRandom(operationNumber))
-		if err := Restore(f.fs, "/snapshot", "/data"); err != nil && (isFinished || !errors.Is(err, ErrDamaged)) {
+		if err := Restore(f.options, "/snapshot"); err != nil && (isFinished || !errors.Is(err, ErrDamaged)) {
 			t.Fatalf("operation %d: %v", operationNumber, err)
 		}
 		f.batches.getLast().requireEqual(t, f.restart(t))

@@ -4,7 +4,7 @@
 // docs/storage.md describes the files.
 //
 // Every method is safe for concurrent use. A read locks only the coin's segment, and
-// no method holds that lock, or the writers' lock, during I/O. The caller keeps other
+// no method holds that lock during I/O. The caller keeps other
 // writers of a coin out between a Get and the Put that depends on it. A Flush may end
 // its batch after any write, so a crash keeps a prefix of the writes.
 package store
@@ -30,7 +30,7 @@ type Options struct {
 	DataDirectory string
 	// RuntimeDirectory holds the witness. A restore of DataDirectory must not change it.
 	RuntimeDirectory string
-	// BootID differs after each reboot of the machine.
+	// BootID differs after each reboot of the machine, and after any other event that invalidates the witness.
 	BootID string
 	Fleet  coin.FleetID
 	Server coin.ServerIndex
@@ -43,6 +43,13 @@ type Options struct {
 	// IsBusy, if not nil, pauses a checkpoint for up to a minute while it returns true
 	// and the log is below twice its limit. It runs without a lock, and only if Parallelism is above 1.
 	IsBusy func() bool
+	// LoadsInBackground lets Open return once it has read the log, unless the witness passes. An access
+	// to a segment that is not loaded yet loads it first. Until WaitLoaded returns nil, GetCounts
+	// is partial, and GetStamp and GetDamage do not account for damaged segments.
+	LoadsInBackground bool
+
+	// pendingBytesLimit replaces maxPendingBytes in tests.
+	pendingBytesLimit int
 }
 
 // Counts summarizes the table.
@@ -61,8 +68,9 @@ type Store struct {
 	directoryLock     io.Closer
 	damage            error
 	intactIncarnation uint64
+	loaded            loadResult
 
-	// The locks are acquired in this order: checkpointMutex, flushMutex, mutex, a segment's mutex.
+	// The locks are acquired in this order: checkpointMutex, flushMutex, a segment's mutex, mutex.
 	checkpointMutex sync.Mutex // guards logSequence and the set of files
 	logSequence     uint64     // of the newest log file
 
@@ -73,7 +81,7 @@ type Store struct {
 	witness     witnessFile
 	flushErr    error
 
-	mutex              sync.Mutex // serializes writes, and guards the next six fields
+	mutex              sync.Mutex // guards the next six fields, and additions to table.segments
 	counts             Counts
 	meta               []byte
 	stamp              uint32
@@ -91,7 +99,7 @@ type Store struct {
 // Get returns the state of id, which is the zero State for an unknown coin.
 func (s *Store) Get(id coin.ID) (state replica.State) {
 	if owner := s.table.findSegment(id); owner != nil {
-		owner.mutex.Lock()
+		owner.lock()
 		state = owner.get(id)
 		owner.mutex.Unlock()
 	}
@@ -101,26 +109,27 @@ func (s *Store) Get(id coin.ID) (state replica.State) {
 // Put replaces the state of id. The change is durable once Flush has returned at
 // least the Position that follows this call, or that follows a read of the change.
 func (s *Store) Put(id coin.ID, state replica.State) {
-	owner := s.lockForWrite(id)
+	owner := s.lockSegment(id)
 	previous := owner.get(id)
 	owner.set(id, &state, &s.table.arena)
+	s.mutex.Lock()
 	s.counts.addState(&previous, -1)
 	s.counts.addState(&state, 1)
 	s.extendBuffer(appendCoinEntry(s.buffer, id, &previous, &state))
-	s.unlockAfterWrite(owner)
-}
-
-// lockForWrite locks s.mutex and the segment of id, which it returns.
-func (s *Store) lockForWrite(id coin.ID) *segment {
-	s.mutex.Lock()
-	owner := s.table.findOrAddSegment(id)
-	owner.mutex.Lock()
-	return owner
-}
-
-func (s *Store) unlockAfterWrite(owner *segment) {
-	owner.mutex.Unlock()
 	s.mutex.Unlock()
+	owner.mutex.Unlock()
+}
+
+// lockSegment locks and returns the segment of id, which it adds if necessary.
+func (s *Store) lockSegment(id coin.ID) *segment {
+	owner := s.table.findSegment(id)
+	if owner == nil {
+		s.mutex.Lock()
+		owner = s.table.findOrAddSegment(id)
+		s.mutex.Unlock()
+	}
+	owner.lock()
+	return owner
 }
 
 func (s *Store) extendBuffer(extended []byte) {
@@ -135,7 +144,7 @@ func (s *Store) GetSummary(id coin.ID) (generation coin.Generation, hasNumber, i
 	if owner == nil {
 		return 0, false, true
 	}
-	owner.mutex.Lock()
+	owner.lock()
 	defer owner.mutex.Unlock()
 	source, mask := owner.findCell(id), getFlagMask(id)
 	if source.generation == nil {
@@ -145,13 +154,17 @@ func (s *Store) GetSummary(id coin.ID) (generation coin.Generation, hasNumber, i
 }
 
 // BlockCount returns the index of the highest block ever written, plus 1.
+// During a background load it may return more.
 func (s *Store) BlockCount() int {
 	segments := s.table.getSegments()
 	if len(segments) == 0 {
 		return 0
 	}
 	last := segments[len(segments)-1]
-	last.mutex.Lock()
+	if last.isLoading() {
+		return len(segments) * segmentBlockCount
+	}
+	last.lock()
 	defer last.mutex.Unlock()
 	return (len(segments)-1)*segmentBlockCount + len(last.blocks)
 }

@@ -165,7 +165,7 @@ func TestConcurrentFlushCheckpointAndSnapshot(t *testing.T) {
 		t.Errorf("incarnation %d, expected %d", s.GetIntactIncarnation(), testIncarnation)
 	}
 	for index := range snapshotCount {
-		requireNoError(t, errors.Join(s.Close(), Restore(options.FS, filepath.Join(root, strconv.Itoa(index)), options.DataDirectory)))
+		requireNoError(t, errors.Join(s.Close(), Restore(options, filepath.Join(root, strconv.Itoa(index)))))
 		s = mustOpen(t, options)
 		batches.find(t, s.Position()).requireEqual(t, s)
 	}
@@ -188,7 +188,8 @@ func TestBuildManyAndLongLog(t *testing.T) {
 		t.Errorf("Build over a store returned %v, expected ErrExist", err)
 	}
 	for server := range options {
-		// The passes log more than minPendingBytes, so replay applies them in several steps.
+		// Replay applies the passes in several steps.
+		options[server].pendingBytesLimit = 4 << 20
 		const passCount = 4
 		s := mustOpen(t, options[server])
 		for pass := range passCount {

@@ -39,7 +39,9 @@ type segment struct {
 	// arrays holds the memory of each block that has outgrown smallBlockLimit. It lets a lookup skip
 	// the block's header, which would be one more dependent cache miss, and a prefetch skip the mutex.
 	arrays [segmentBlockCount]atomic.Pointer[blockArrays]
-	// mutex guards the coins and the next three fields, once Open has returned.
+	// load is nil once the segment is loaded. Until then it owns the fields below.
+	load atomic.Pointer[segmentLoad]
+	// mutex guards the coins and the next three fields. lock acquires it.
 	mutex  sync.Mutex
 	blocks []block
 	// votings has the coins whose isVoting flag is set. Go's maps have a fast path for 4-byte keys.
@@ -124,11 +126,29 @@ func (t *table) visitBlock(index int, visit func(source *block)) {
 		return
 	}
 	owner := segments[segmentIndex]
-	owner.mutex.Lock()
+	owner.lock()
 	defer owner.mutex.Unlock()
 	if index%segmentBlockCount < len(owner.blocks) {
 		visit(&owner.blocks[index%segmentBlockCount])
 	}
+}
+
+// lock loads s if necessary, and locks s.mutex.
+func (s *segment) lock() {
+	if load := s.load.Load(); load != nil {
+		load.finish(&load.loader.store.table.arena)
+	}
+	s.mutex.Lock()
+}
+
+func (s *segment) isLoading() bool { return s.load.Load() != nil }
+
+// clear removes every coin.
+func (s *segment) clear() {
+	for index := range s.arrays {
+		s.arrays[index].Store(nil)
+	}
+	s.blocks, s.votings = nil, nil
 }
 
 // findLargeCell is findCell for a block that has outgrown smallBlockLimit, and needs no lock. s may be nil.
@@ -273,11 +293,11 @@ func (c *Counts) addState(state *replica.State, weight int) {
 	}
 }
 
-func (c *Counts) add(other Counts) {
-	c.Coins += other.Coins
-	c.WithoutNumber += other.WithoutNumber
-	c.Fenced += other.Fenced
-	c.Votes += other.Votes
+func (c *Counts) add(other Counts, weight int) {
+	c.Coins += weight * other.Coins
+	c.WithoutNumber += weight * other.WithoutNumber
+	c.Fenced += weight * other.Fenced
+	c.Votes += weight * other.Votes
 }
 
 // extendTo appends zero values to values until it has at least length elements.

@@ -17,3 +17,12 @@ func (f osFile) Sync() error {
 	}
 	return nil
 }
+
+func (osFS) GetSpace(directory string) (Space, error) {
+	var status syscall.Statfs_t
+	if err := syscall.Statfs(directory, &status); err != nil {
+		return Space{}, &os.PathError{Op: "statfs", Path: directory, Err: err}
+	}
+	blockSize := uint64(status.Frsize)
+	return Space{TotalBytes: int64(status.Blocks * blockSize), AvailableBytes: int64(status.Bavail * blockSize)}, nil
+}

@@ -40,10 +40,15 @@ type FS interface {
 	MkdirAll(directory string) error
 	// SyncDirectory makes the entries of directory durable.
 	SyncDirectory(directory string) error
+	// GetSpace describes the file system that holds directory.
+	GetSpace(directory string) (Space, error)
 	// Lock creates path if it is missing and locks it until Close or the death
 	// of the process. It does not wait: its error then wraps [ErrLocked].
 	Lock(path string) (io.Closer, error)
 }
+
+// Space is the size of a file system, and how much of it an unprivileged process can still use.
+type Space struct{ TotalBytes, AvailableBytes int64 }
 
 // File is an open file. It has no cursor; io.NewOffsetWriter and
 // io.NewSectionReader provide one.
@@ -60,14 +65,17 @@ type File interface {
 }
 
 // ReadFile returns the content of path.
-func ReadFile(fs FS, path string) ([]byte, error) { return ReadFileInto(fs, path, nil) }
-
-// ReadFileInto is [ReadFile], but reuses buffer if its capacity is sufficient.
-func ReadFileInto(fs FS, path string, buffer []byte) ([]byte, error) {
+func ReadFile(fs FS, path string) ([]byte, error) {
 	file, err := fs.Open(path)
 	if err != nil {
 		return nil, err
 	}
+	content, err := ReadAll(file, nil)
+	return content, errors.Join(err, file.Close())
+}
+
+// ReadAll returns the content of file, in buffer if its capacity is sufficient.
+func ReadAll(file File, buffer []byte) ([]byte, error) {
 	size, err := file.Size()
 	if int64(cap(buffer)) < size {
 		buffer = make([]byte, size)
@@ -75,7 +83,7 @@ func ReadFileInto(fs FS, path string, buffer []byte) ([]byte, error) {
 	if err == nil && size > 0 {
 		_, err = file.ReadAt(buffer[:size], 0)
 	}
-	return buffer[:size], errors.Join(err, file.Close())
+	return buffer[:size], err
 }
 
 // WriteFile durably and atomically creates or replaces path. After an error or

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"runtime"
 	"strings"
 	"time"
 
@@ -72,7 +73,8 @@ another server, or invalid fleet file or identity; 8 the server is running.`,
 			}
 			// A data directory of root's, such as a new mount point, goes to the owner of the server directory.
 			owner := cmp.Or(fileowner.Find(dataDirectory), fileowner.Find(paths.directory))
-			if err := store.Restore(owner.NewFS(dataDirectory), snapshot, dataDirectory); err != nil {
+			target := store.Options{FS: owner.NewFS(dataDirectory), DataDirectory: dataDirectory, Fleet: options.Fleet.ID, Server: self, Parallelism: runtime.GOMAXPROCS(0)}
+			if err := store.Restore(target, snapshot); err != nil {
 				return ClassifyError(err)
 			}
 			return cli.PrintResult(command, map[string]string{"snapshot": snapshot, "data_directory": dataDirectory}, func(text *bytes.Buffer) {

@@ -14,6 +14,9 @@ import (
 
 // FS is an in-memory file system. It is safe for concurrent use.
 type FS struct {
+	// Capacity is the size that GetSpace reports. New sets it to 1 TiB.
+	Capacity int64
+
 	mutex          sync.Mutex
 	files          map[string]*inode // as a running process sees them
 	durableFiles   map[string]*inode // as of the last SyncDirectory
@@ -43,7 +46,7 @@ var _ vfs.FS = (*FS)(nil)
 
 // New returns a file system that has only the directories "/" and ".".
 func New() *FS {
-	return &FS{files: map[string]*inode{}, durableFiles: map[string]*inode{}}
+	return &FS{Capacity: 1 << 40, files: map[string]*inode{}, durableFiles: map[string]*inode{}}
 }
 
 func (m *FS) changeDirectory(change directoryChange) {
@@ -218,4 +221,15 @@ func (m *FS) Lock(path string) (io.Closer, error) {
 	}
 	m.locks = append(m.locks, path)
 	return &file{fs: m, node: node, path: path, processNumber: m.processNumber, holdsLock: true}, nil
+}
+
+// GetSpace reports a file system of Capacity bytes. Writes beyond it do not fail.
+func (m *FS) GetSpace(directory string) (vfs.Space, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	space := vfs.Space{TotalBytes: m.Capacity, AvailableBytes: m.Capacity}
+	for _, node := range m.files {
+		space.AvailableBytes -= int64(len(node.content))
+	}
+	return space, m.checkDirectory(filepath.Clean(directory))
 }

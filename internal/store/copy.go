@@ -1,0 +1,133 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"example.com/lodestone/internal/vfs"
+)
+
+// ErrNoSpace means that a file system has too little free space for a snapshot or a restore.
+var ErrNoSpace = errors.New("not enough free disk space")
+
+const copyBufferSize = 1 << 20
+
+// copyPlan is a copy of a store's files.
+type copyPlan struct {
+	fileSystem vfs.FS
+	source     string
+	manifest   *manifest
+	// sizes holds the number of bytes to copy from each file but the manifest, by name.
+	sizes map[string]int64
+	// reservedBytes is the space that the copy must leave free.
+	reservedBytes int64
+}
+
+func planCopy(fileSystem vfs.FS, source string) (*copyPlan, error) {
+	current, err := readManifest(fileSystem, source)
+	if err != nil {
+		return nil, err
+	}
+	sizes, err := listFileSizes(fileSystem, source, func(name string) bool { return name != manifestName && current.refersTo(name) })
+	return &copyPlan{fileSystem: fileSystem, source: source, manifest: current, sizes: sizes}, err
+}
+
+func listFileSizes(fileSystem vfs.FS, directory string, isSelected func(name string) bool) (map[string]int64, error) {
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	sizes := map[string]int64{}
+	for _, name := range names {
+		if !isSelected(name) {
+			continue
+		}
+		file, err := fileSystem.Open(filepath.Join(directory, name))
+		if err != nil {
+			return nil, err
+		}
+		sizes[name], err = file.Size()
+		if err = errors.Join(err, file.Close()); err != nil {
+			return nil, err
+		}
+	}
+	return sizes, nil
+}
+
+func sumSizes(sizes map[string]int64) (sum int64) {
+	for _, size := range sizes {
+		sum += size
+	}
+	return sum
+}
+
+// checkSpace returns ErrNoSpace unless destination has space for byteCount bytes beside p.reservedBytes.
+func (p *copyPlan) checkSpace(destination string, byteCount int64) error {
+	space, err := p.fileSystem.GetSpace(destination)
+	if err != nil || space.AvailableBytes >= byteCount+p.reservedBytes {
+		return err
+	}
+	roundUp := func(byteCount int64) int64 { return (byteCount + 999_999) / 1e6 }
+	expected := fmt.Sprintf("%d MB for the copy", roundUp(byteCount))
+	if p.reservedBytes > 0 {
+		expected += fmt.Sprintf(" and %d MB for the running server", roundUp(p.reservedBytes))
+	}
+	return fmt.Errorf("%w: %s has %d MB available, expected %s; free space or use another disk", ErrNoSpace, destination, space.AvailableBytes/1e6, expected)
+}
+
+// run copies the files to destination, which has no store, and then the manifest. After an error it removes them.
+func (p *copyPlan) run(destination string) error {
+	err := p.copyFiles(destination)
+	if err != nil {
+		err = errors.Join(err, removeStore(p.fileSystem, destination))
+	}
+	return err
+}
+
+func (p *copyPlan) copyFiles(destination string) error {
+	buffer, remainingBytes := make([]byte, copyBufferSize), sumSizes(p.sizes)
+	for _, name := range slices.Sorted(maps.Keys(p.sizes)) {
+		// Other programs may fill the disk during the copy.
+		if err := p.checkSpace(destination, remainingBytes); err != nil {
+			return err
+		}
+		if err := p.copyFile(name, destination, buffer); err != nil {
+			return err
+		}
+		remainingBytes -= p.sizes[name]
+	}
+	return p.manifest.write(p.fileSystem, destination)
+}
+
+func (p *copyPlan) copyFile(name, destination string, buffer []byte) error {
+	source, err := p.fileSystem.Open(filepath.Join(p.source, name))
+	if err != nil {
+		return err
+	}
+	err = vfs.ReplaceFile(p.fileSystem, filepath.Join(destination, name), func(file vfs.File) error {
+		_, err := io.CopyBuffer(io.NewOffsetWriter(file, 0), io.NewSectionReader(source, 0, p.sizes[name]), buffer)
+		return err
+	})
+	return errors.Join(err, source.Close())
+}
+
+// removeStore durably removes the store in directory, the manifest first.
+func removeStore(fileSystem vfs.FS, directory string) error {
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return err
+	}
+	for _, group := range [][]string{{manifestName}, names} {
+		if err := removeUnusedFiles(fileSystem, directory, group, nil); err != nil {
+			return err
+		}
+		if err := fileSystem.SyncDirectory(directory); err != nil {
+			return err
+		}
+	}
+	return nil
+}

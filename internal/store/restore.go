@@ -1,0 +1,99 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"example.com/lodestone/internal/wal"
+)
+
+// Restore replaces the store in options.DataDirectory with the one in snapshotDirectory.
+// It changes nothing if a server uses either directory ([vfs.ErrLocked]), if the snapshot
+// is incomplete or corrupt ([ErrDamaged]), if either store is not that of options.Fleet and
+// options.Server ([ErrWrongIdentity]), or if the snapshot does not fit in the free space and
+// that of the old store ([ErrNoSpace]). After any other error or a crash, the directory
+// holds the old store, the snapshot or no store; call it again.
+func Restore(options Options, snapshotDirectory string) error {
+	if err := restore(&options, snapshotDirectory); err != nil {
+		return fmt.Errorf("restore %s from %s: %w", options.DataDirectory, snapshotDirectory, err)
+	}
+	return nil
+}
+
+func restore(options *Options, snapshotDirectory string) (err error) {
+	fileSystem, dataDirectory := options.FS, options.DataDirectory
+	if filepath.Clean(snapshotDirectory) == filepath.Clean(dataDirectory) {
+		return fmt.Errorf("%w: the snapshot directory is the data directory", fs.ErrInvalid)
+	}
+	lock, err := lockDirectory(fileSystem, dataDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	snapshotNames, err := fileSystem.List(snapshotDirectory)
+	if err != nil {
+		return err
+	}
+	// A directory with a lock file may be in use, or be dataDirectory under another name.
+	if slices.Contains(snapshotNames, lockName) {
+		snapshotLock, lockErr := lockDirectory(fileSystem, snapshotDirectory)
+		if lockErr != nil {
+			return lockErr
+		}
+		defer func() { err = errors.Join(err, snapshotLock.Close()) }()
+	}
+	plan, err := planRestore(options, snapshotDirectory)
+	if err != nil {
+		return err
+	}
+	if err := verifySnapshot(plan, options.Parallelism, findLastLogSequence(snapshotNames)); err != nil {
+		return err
+	}
+	if err := removeStore(fileSystem, dataDirectory); err != nil {
+		return err
+	}
+	return plan.run(dataDirectory)
+}
+
+// planRestore checks the identity of both stores, and the free space.
+func planRestore(options *Options, snapshotDirectory string) (*copyPlan, error) {
+	plan, err := planCopy(options.FS, snapshotDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %s has no %s, expected a complete snapshot", ErrDamaged, snapshotDirectory, manifestName)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := plan.manifest.checkIdentity(options.Fleet, options.Server); err != nil {
+		return nil, fmt.Errorf("the snapshot is a %w", err)
+	}
+	if current, err := readManifest(options.FS, options.DataDirectory); err == nil {
+		if err := current.checkIdentity(options.Fleet, options.Server); err != nil {
+			return nil, fmt.Errorf("the data directory holds a %w; move it away if it is not in use", err)
+		}
+	} else if !isDamage(err) {
+		return nil, err
+	}
+	replacedSizes, err := listFileSizes(options.FS, options.DataDirectory, isDataFile)
+	if err != nil {
+		return nil, err
+	}
+	return plan, plan.checkSpace(options.DataDirectory, sumSizes(plan.sizes)-sumSizes(replacedSizes))
+}
+
+// verifySnapshot loads the source of plan without changing it.
+func verifySnapshot(plan *copyPlan, parallelism int, logSequence uint64) error {
+	loaded := &Store{options: Options{FS: plan.fileSystem, DataDirectory: plan.source, Parallelism: parallelism}, logSequence: logSequence}
+	l := newLoader(loaded, plan.manifest)
+	l.isReadOnly = true
+	if err := l.readLogs(func(path string, visit func([]byte) error) error { return wal.Read(plan.fileSystem, path, visit) }); err != nil {
+		return err
+	}
+	if _, err := l.loadSegments(); err != nil {
+		return fmt.Errorf("nothing restored, because loading the snapshot would give: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package vfs
+
+import "math"
+
+// GetSpace reports no limit: other systems run servers for development only.
+func (osFS) GetSpace(string) (Space, error) { return Space{math.MaxInt64, math.MaxInt64}, nil }
