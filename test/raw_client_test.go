@@ -25,6 +25,8 @@ const retransmissionInterval = 500 * time.Millisecond
 type ownership struct {
 	coin.Version
 	seed *coin.Seed
+	// memo is needed only for a fix.
+	memo coin.Memo
 }
 
 func (o ownership) getNumber(server int) coin.AuthenticityNumber {
@@ -37,12 +39,12 @@ func (o ownership) buildTree() *coin.Tree {
 	return &tree
 }
 
-func (o ownership) getRecord() quorum.Record {
-	return quorum.Record{Generation: o.Generation, Tag: coin.BuildTag(o.buildTree().Root(), coin.Memo{})}
+func (o ownership) owns(record quorum.Record) bool {
+	return record.Generation == o.Generation && record.Tag.GetRoot() == o.buildTree().Root()
 }
 
 func (o ownership) buildProofs(server int) []wire.Proof {
-	return []wire.Proof{{Number: o.getNumber(server), Path: new(o.buildTree().Path(coin.ServerIndex(server)))}}
+	return []wire.Proof{{Number: o.getNumber(server), Path: new(o.buildTree().Path(coin.ServerIndex(server))), Memo: o.memo}}
 }
 
 func drawNonce() (nonce channel.Nonce) {
@@ -130,7 +132,7 @@ func (f *testFleet) isPassing(server int, o ownership) bool {
 	}
 	requireNoError(f.t, err)
 	report := reply.Reports[0]
-	return report.Record == o.getRecord() && report.HasNumber && !report.HasVote && !report.Fenced
+	return o.owns(report.Record) && report.HasNumber && !report.HasVote && !report.Fenced
 }
 
 // waitUntilPassing waits until each of coins passes on each of servers. It repairs nothing.

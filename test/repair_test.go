@@ -79,7 +79,7 @@ func TestCoinSpentDuringItsRepair(t *testing.T) {
 	f := acquireFleet(t)
 	payer, payerProxy := f.fractureCoins(target, 1)
 	payee, payeeProxy := f.newProxiedWallet()
-	spent := payer.listOwnedCoins()
+	spent := payer.listCoinsWithMemos()
 	payment := payer.sendCoins(1)
 
 	payerProxy.setFilter(func(m message) bool { return !isFixRequest(m) })
@@ -108,7 +108,7 @@ func TestPausedIssuersDoNotDelayAFix(t *testing.T) {
 	const target = 24
 	f := acquireFleet(t)
 	w, _ := f.fractureCoins(target, 2)
-	coins := w.listOwnedCoins()
+	coins := w.listCoinsWithMemos()
 	insufficientTickets := f.collectTickets(listServers(10, 23), target, coins[0])
 	allTickets := f.collectTickets(listServersExcept(target), target, coins[1])
 	requireNoError(t, f.Pause(listServers(0, 11)...))

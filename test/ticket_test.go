@@ -20,7 +20,7 @@ var ticketIssuers = listServers(0, 13)
 func TestExpiredTicketsAreRefused(t *testing.T) {
 	f := acquireFleet(t)
 	w, _ := f.fractureCoins(fixTarget, 2)
-	coins := w.listOwnedCoins()
+	coins := w.listCoinsWithMemos()
 	oldTickets := f.collectTickets(ticketIssuers, fixTarget, coins[0])
 	controlTickets := f.collectTickets(ticketIssuers, fixTarget, coins[1])
 	issued := time.Now()
@@ -38,7 +38,7 @@ func TestExpiredTicketsAreRefused(t *testing.T) {
 func TestInvalidTicketsAreRefused(t *testing.T) {
 	f := acquireFleet(t)
 	w, _ := f.fractureCoins(fixTarget, 2)
-	coins := w.listOwnedCoins()
+	coins := w.listCoinsWithMemos()
 	owned := coins[0]
 	valid := f.collectTickets(ticketIssuers, fixTarget, owned)
 	changeLast := func(change func(*wire.Ticket)) []wire.Ticket {
@@ -59,9 +59,10 @@ func TestInvalidTicketsAreRefused(t *testing.T) {
 	} {
 		f.checkFix("12 tickets and "+name, fixTarget, owned, slices.Concat(valid[:12], additional), replica.ResultTooFewTickets)
 	}
-	stranger := ownership{owned.Version, &coin.Seed{1}}
+	stranger := ownership{owned.Version, &coin.Seed{1}, owned.memo}
 	f.checkFix("a stranger's AN", fixTarget, stranger, valid, replica.ResultTooFewTickets)
-	f.checkFix("a later generation", fixTarget, ownership{owned.Next(), owned.seed}, valid, replica.ResultTooFewTickets)
+	f.checkFix("a later generation", fixTarget, ownership{owned.Next(), owned.seed, owned.memo}, valid, replica.ResultTooFewTickets)
+	f.checkFix("another memo", fixTarget, ownership{owned.Version, owned.seed, coin.Memo{}}, valid, replica.ResultTooFewTickets)
 	if result := f.requestTicket(0, fixTarget, stranger).Results[0]; result != replica.ResultBadProof {
 		t.Errorf("a stranger's ticket request: result = %s, expected bad_proof", result)
 	}
@@ -73,13 +74,13 @@ func TestInvalidTicketsAreRefused(t *testing.T) {
 func TestPreviousOwnersTicketsAreRefused(t *testing.T) {
 	f := acquireFleet(t)
 	payer, _ := f.fractureCoins(fixTarget, 1)
-	spent := payer.listOwnedCoins()[0]
+	spent := payer.listCoinsWithMemos()[0]
 	tickets := f.collectTickets(listServersExcept(fixTarget), fixTarget, spent)
 	payee, p := f.newProxiedWallet()
 	payee.receiveWithoutServer(p, payer.sendCoins(1), fixTarget)
 
 	f.checkFix("the previous owner's tickets", fixTarget, spent, tickets, replica.ResultTicketRefused)
-	f.checkFix("those tickets and the new owner's AN", fixTarget, payee.listOwnedCoins()[0], tickets, replica.ResultTooFewTickets)
+	f.checkFix("those tickets and the new owner's AN", fixTarget, payee.listCoinsWithMemos()[0], tickets, replica.ResultTooFewTickets)
 	if result := f.requestTicket(0, fixTarget, spent).Results[0]; result != replica.ResultSuperseded {
 		t.Errorf("the previous owner's ticket request: result = %s, expected superseded", result)
 	}
@@ -90,7 +91,7 @@ func TestPreviousOwnersTicketsAreRefused(t *testing.T) {
 func TestRestartOrRecoveryVoidsTickets(t *testing.T) {
 	f := acquireFleet(t)
 	w, _ := f.fractureCoins(fixTarget, 1)
-	owned := w.listOwnedCoins()[0]
+	owned := w.listCoinsWithMemos()[0]
 
 	tickets := f.collectTickets(ticketIssuers, fixTarget, owned)
 	f.killServers(0)

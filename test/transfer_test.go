@@ -104,7 +104,7 @@ func TestCheckDoesNotReportAPendingCancelAsClaimed(t *testing.T) {
 	p.setFilter(func(m message) bool { return !m.isReply })
 	result, err := payer.Cancel(f.newContext(refusalTimeout), wallet.CancelRequest{All: true})
 	payer.checkTransfer(result, err, 1, wallet.OutcomePending)
-	f.waitUntilPassing(listServersExcept(), ownership{sent.Next(), sent.seed})
+	f.waitUntilPassing(listServersExcept(), ownership{Version: sent.Next(), seed: sent.seed})
 	payer.reopenWallet()
 	p.setFilter(nil)
 

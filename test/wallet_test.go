@@ -75,7 +75,19 @@ func (w *testWallet) listOwnedCoins() []ownership {
 	requireNoError(w.f.t, err)
 	var coins []ownership
 	for _, owned := range page.Coins {
-		coins = append(coins, ownership{coin.Version{Coin: coin.ID(owned.ID), Generation: coin.Generation(owned.Generation)}, &w.seed})
+		version := coin.Version{Coin: coin.ID(owned.ID), Generation: coin.Generation(owned.Generation)}
+		coins = append(coins, ownership{Version: version, seed: &w.seed})
+	}
+	return coins
+}
+
+// listCoinsWithMemos is listOwnedCoins with the memos that server 0 reports.
+func (w *testWallet) listCoinsWithMemos() []ownership {
+	w.f.t.Helper()
+	coins := w.listOwnedCoins()
+	w.f.waitUntilPassing([]int{0}, coins...)
+	for index := range coins {
+		coins[index].memo = w.f.getReport(0, coins[index].Coin).Record.Tag.GetMemo()
 	}
 	return coins
 }

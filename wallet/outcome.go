@@ -15,7 +15,7 @@ type Outcome string
 const (
 	// OutcomeSaved means that the wallet owns the coin, and that this survives the rollback of 6 servers.
 	OutcomeSaved Outcome = "saved"
-	// OutcomeAlreadyReceived means that an earlier call credited the coin. It is not new money.
+	// OutcomeAlreadyReceived means that an earlier call, or a copy of the wallet, credited the coin. It is not new money.
 	OutcomeAlreadyReceived Outcome = "already_received"
 	// OutcomePending means that too few servers answered. The transfer is stored;
 	// [Wallet.Run], [Wallet.Resume] or the same request finishes it.

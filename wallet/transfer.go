@@ -22,7 +22,8 @@ type ReceiveRequest struct {
 
 // Receive takes ownership of a payment's coins. Only those with [OutcomeSaved]
 // are new money, so check the result's Err before delivering goods. Each coin of
-// a payment is credited once, however often it is presented. The errors to expect are
+// a payment is credited once, however often it is presented, and to one copy of the
+// wallet, unless it was copied while this receive was pending. The errors to expect are
 // [ErrOtherFleet], and [ErrPending] while a different payment of one of the coins is pending.
 func (w *Wallet) Receive(ctx context.Context, request ReceiveRequest) (TransferResult, error) {
 	if request.Payment == nil || request.Payment.body == nil {
@@ -58,9 +59,12 @@ func (w *Wallet) receiveOffers(ctx context.Context, c change, offers []client.Of
 			return TransferResult{}, err
 		}
 		w.withholdKeyedCredits(c, presented)
+		if c.earlier != nil {
+			statuses = getStatuses(w.store.FindOperation(c.earlier.Reference))
+		}
 		for _, item := range presented {
 			// Background work may have finished the earlier call's transfer meanwhile.
-			if status, isEarlier := statuses[item.Version]; isEarlier && status == walletstore.StatusOpen && item.Outcome == client.OutcomeAlreadyReceived {
+			if statuses[item.Version] == walletstore.StatusSaved && item.Outcome == client.OutcomeAlreadyReceived {
 				item.Outcome = client.OutcomeSaved
 			}
 			results = append(results, item)
@@ -228,6 +232,7 @@ func (w *Wallet) repeatSelfTransfer(ctx context.Context, c change) (TransferResu
 	for _, item := range w.store.FindOperation(c.earlier.Reference).Coins {
 		results = append(results, client.TransferResult{Version: item.Version, Outcome: [...]client.Outcome{
 			walletstore.StatusOpen: client.OutcomePending, walletstore.StatusSaved: client.OutcomeSaved, walletstore.StatusGone: client.OutcomeTaken,
+			walletstore.StatusAdopted: client.OutcomeAlreadyReceived,
 		}[item.Status]})
 	}
 	return w.finishTransfer(c, results)

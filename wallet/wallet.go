@@ -66,7 +66,7 @@ type Wallet struct {
 // Create makes an empty wallet for servers in directory, which it creates if
 // needed, and opens it. It sends nothing. It returns [ErrExists] if directory holds a wallet.
 func Create(ctx context.Context, directory string, servers *fleet.Fleet, options Options) (*Wallet, error) {
-	backup := walletstore.Backup{FleetID: servers.ID, Seed: generateSecret(), FleetFile: servers.Encode()}
+	backup := walletstore.Backup{FleetID: servers.ID, Seed: generateSecret(), HasLabels: true, FleetFile: servers.Encode()}
 	if err := walletstore.Create(ctx, buildStoreConfig(directory, options), &backup); err != nil {
 		return nil, fmt.Errorf("create wallet: %w", err)
 	}

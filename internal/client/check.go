@@ -14,8 +14,8 @@ import (
 type check struct {
 	client   *Client
 	statuses []CoinStatus
-	// getTag returns the expected tag of statuses[index].
-	getTag func(index int) coin.Tag
+	// getRoot returns the expected root of statuses[index].
+	getRoot func(index int) coin.Root
 	// servers shrinks as servers fail to answer, so that each costs one timeout.
 	servers quorum.Set
 	via     path
@@ -26,14 +26,14 @@ type check struct {
 	batches batchWindow
 }
 
-// newCheck returns a check of versions against the tags that the seed derives.
+// newCheck returns a check of versions against the roots that the seed derives.
 func (c *Client) newCheck(versions []coin.Version, isStopped func() bool, onDone func([]CoinStatus)) *check {
 	k := &check{client: c, statuses: make([]CoinStatus, len(versions)), servers: c.size.All(), isStopped: isStopped, onDone: onDone}
 	for index, version := range versions {
 		k.statuses[index].Version = version
 	}
-	k.getTag = func(index int) coin.Tag {
-		return coin.BuildTag(coin.ComputeRoot(versions[index], c.config.Seed.DeriveTokens(versions[index], int(c.size))), coin.Memo{})
+	k.getRoot = func(index int) coin.Root {
+		return coin.ComputeRoot(versions[index], c.config.Seed.DeriveTokens(versions[index], int(c.size)))
 	}
 	return k
 }
@@ -72,17 +72,17 @@ func (k *check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 			return
 		}
 		c.forEach(len(statuses), func(index int) {
-			coinSet, status, needsTag := set, &statuses[index], false
+			coinSet, status, needsRoot := set, &statuses[index], false
 			for server := range set.answered.Members() {
 				coinSet.reports[server] = replies[server].Reports[index]
-				needsTag = needsTag || coinSet.reports[server].Record.Generation <= status.Generation
+				needsRoot = needsRoot || coinSet.reports[server].Record.Generation <= status.Generation
 			}
-			// The tag costs 100 hashes, and cannot match a report of a later generation.
-			var tag coin.Tag
-			if needsTag {
-				tag = k.getTag(start + index)
+			// The root costs 100 hashes, and cannot match a report of a later generation.
+			var root coin.Root
+			if needsRoot {
+				root = k.getRoot(start + index)
 			}
-			status.classify(c.size, &coinSet, tag, c.findOwnSuccessor(status.Version))
+			status.classify(c.size, &coinSet, root, c.findOwnSuccessor(status.Version))
 		})
 		k.servers &= set.answered
 		k.batches.finish()
@@ -94,13 +94,13 @@ func (k *check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 	e.start(k.via)
 }
 
-// findOwnSuccessor returns the record that this wallet's transfer of version creates, or nil if it has made none.
-func (c *Client) findOwnSuccessor(version coin.Version) *quorum.Record {
+// findOwnSuccessor returns the root that this wallet's transfer of version creates, or nil if it has made none.
+func (c *Client) findOwnSuccessor(version coin.Version) *coin.Root {
 	next := version.Next()
 	if c.ledger.intents[version] == nil && !c.ledger.isCredited(next) {
 		return nil
 	}
-	return &quorum.Record{Generation: next.Generation, Tag: coin.BuildTag(coin.ComputeRoot(next, c.config.Seed.DeriveTokens(next, int(c.size))), coin.Memo{})}
+	return new(coin.ComputeRoot(next, c.config.Seed.DeriveTokens(next, int(c.size))))
 }
 
 // storeStatuses stores the spent coins and the failing servers that statuses show, then runs then.
@@ -166,7 +166,7 @@ func (c *Client) Watch(claims []Claim, timeout time.Duration, done func([]CoinSt
 		versions[index] = claim.Version
 	}
 	o, k := c.startCheckOperation(versions, timeout, done)
-	k.getTag = func(index int) coin.Tag { return coin.BuildTag(claims[index].Root, coin.Memo{}) }
+	k.getRoot = func(index int) coin.Root { return claims[index].Root }
 	k.onDone = func([]CoinStatus) { o.end(nil) }
 	k.advance()
 	return o.cancel

@@ -164,7 +164,7 @@ func (t *timer) stop() {
 func (c *Client) commit(entries []Entry, then func()) {
 	for index := range entries {
 		entry := &entries[index]
-		if entry.Kind == EntrySaved || entry.Kind == EntrySpent {
+		if entry.Kind == EntrySaved || entry.Kind == EntryAdopted || entry.Kind == EntrySpent {
 			entry.HeldGeneration = c.ledger.holdings[entry.Version.Coin].generation
 		}
 		c.ledger.apply(entry)

@@ -59,6 +59,10 @@ type CoinStatus struct {
 	coin.Version
 	Health  Health
 	Servers [coin.MaxServers]ServerState
+	// memo is the memo under which the servers show the coin's root.
+	memo coin.Memo
+	// isSaved means that the attestations show this version as saved.
+	isSaved bool
 }
 
 func classifyReport(report *quorum.Report, record quorum.Record) ServerState {
@@ -78,9 +82,11 @@ func classifyReport(report *quorum.Report, record quorum.Record) ServerState {
 	}
 }
 
-// classify sets s from the reports in set. ownSuccessor, which may be nil, does not count as a later owner.
-func (s *CoinStatus) classify(size quorum.Size, set *reportSet, tag coin.Tag, ownSuccessor *quorum.Record) {
-	record := quorum.Record{Generation: s.Generation, Tag: tag}
+// classify sets s from the reports in set, which supply the memo of root. The
+// root ownSuccessor, which may be nil, does not count as a later owner.
+func (s *CoinStatus) classify(size quorum.Size, set *reportSet, root coin.Root, ownSuccessor *coin.Root) {
+	record := findRecord(set.reports[:size], s.Generation, root)
+	s.memo = record.Tag.GetMemo()
 	passCount := 0
 	for server := range set.answered.Members() {
 		if s.Servers[server] = classifyReport(&set.reports[server], record); s.Servers[server] == ServerPass {
@@ -88,7 +94,7 @@ func (s *CoinStatus) classify(size quorum.Size, set *reportSet, tag coin.Tag, ow
 		}
 	}
 	if passCount == int(size) {
-		s.Health = HealthHealthy
+		s.Health, s.isSaved = HealthHealthy, true
 		return
 	}
 	var buffer [coin.MaxServers]quorum.Report
@@ -96,6 +102,7 @@ func (s *CoinStatus) classify(size quorum.Size, set *reportSet, tag coin.Tag, ow
 	hasSuccessor := func(r *quorum.Report) bool {
 		return r.Record.Generation > record.Generation || r.Record == record && r.HasVote
 	}
+	s.isSaved = size.IsSaved(reports, record)
 	switch {
 	case len(reports) < size.Quorum():
 		s.Health = HealthNoQuorum
@@ -105,20 +112,24 @@ func (s *CoinStatus) classify(size quorum.Size, set *reportSet, tag coin.Tag, ow
 		s.Health = HealthUnknownCoin
 	case quorum.Count(reports, hasSuccessor) > 0:
 		s.Health = HealthPending
-	case size.IsSaved(reports, record):
+	case s.isSaved:
 		s.Health = HealthFractured
 	default:
 		s.Health = HealthNoQuorum
 	}
 }
 
-// findFailingServers returns the servers that answered and on which the coin does not pass.
-func (s *CoinStatus) findFailingServers() quorum.Set {
-	var failing quorum.Set
-	for server, state := range s.Servers {
-		if state != ServerUnreachable && state != ServerPass {
-			failing = failing.With(coin.ServerIndex(server))
+// findServers returns the servers in state.
+func (s *CoinStatus) findServers(state ServerState) (servers quorum.Set) {
+	for server := range s.Servers {
+		if s.Servers[server] == state {
+			servers = servers.With(coin.ServerIndex(server))
 		}
 	}
-	return failing
+	return servers
+}
+
+// findFailingServers returns the servers that answered and on which the coin does not pass.
+func (s *CoinStatus) findFailingServers() quorum.Set {
+	return quorum.Size(coin.MaxServers).All() &^ s.findServers(ServerUnreachable) &^ s.findServers(ServerPass)
 }

@@ -9,12 +9,12 @@ import (
 type EntryKind uint8
 
 // The entry kinds. For a transfer, Entry.Version is the version being spent in
-// EntryIntent and EntryRejected, and the version created in EntrySaved.
+// EntryIntent and EntryRejected, and the version created in EntrySaved and EntryAdopted.
 const (
 	// EntryIntent starts a transfer of Version to this wallet. It has Tokens, or
-	// MintSignature for generation 0, or neither for a self-transfer.
+	// MintSignature for generation 0, or neither for a self-transfer. Its ballots carry Memo.
 	EntryIntent EntryKind = iota + 1
-	// EntrySaved makes Version owned, with UnconfirmedServers, and ends the intent that created it, if any.
+	// EntrySaved makes Version owned, with Memo and UnconfirmedServers, and ends the intent that created it, if any.
 	EntrySaved
 	// EntryRejected ends the intent for Version without a coin.
 	EntryRejected
@@ -26,6 +26,16 @@ const (
 	EntryUnconfirmed
 	// EntryChecked records that every coin was checked on Server at its Incarnations count.
 	EntryChecked
+	// EntryAdopted is EntrySaved for a version that another copy of the wallet saved. It is not new money.
+	EntryAdopted
+	// EntryRecreated starts the restore of a wallet that was just created from a backup.
+	EntryRecreated
+	// EntryRestoring records an unfinished restore, which has covered the coin IDs below Version.Coin.
+	EntryRestoring
+	// EntryRestored ends the restore.
+	EntryRestored
+	// EntryKindLimit is one more than the highest kind.
+	EntryKindLimit
 )
 
 // Entry is one change to a wallet's durable state. Replaying all entries in
@@ -33,16 +43,20 @@ const (
 type Entry struct {
 	Kind    EntryKind
 	Version coin.Version
-	// HeldGeneration is the generation of the coin that the wallet held before an EntrySaved
-	// or EntrySpent, or 0. The Host derives the history's balance changes from it. It is not stored.
+	Memo    coin.Memo
+	// HeldGeneration is the generation of the coin that the wallet held before an EntrySaved,
+	// EntryAdopted or EntrySpent, or 0. The Host derives the history's balance changes from it. It is not stored.
 	HeldGeneration coin.Generation
 	// UnconfirmedServers holds the servers on which the coin is not known to pass.
 	UnconfirmedServers quorum.Set
-	// Reference is the caller's label for the operation. EntrySaved and
-	// EntryRejected repeat the Reference of their intent.
+	// Reference is the caller's label for the operation. EntrySaved, EntryAdopted
+	// and EntryRejected repeat the Reference of their intent.
 	Reference     uint64
 	Tokens        []coin.SpendToken
 	MintSignature *[64]byte
 	Server        coin.ServerIndex
 	Incarnations  uint32
+	// Stamp is the servers' logical time of the coin's votes, and RepairStamp that of its repair on RepairedServers.
+	Stamp, RepairStamp uint32
+	RepairedServers    quorum.Set
 }

@@ -43,6 +43,7 @@ type Balance struct{ Owned, Sent, Incoming, Rotating, Suspect int }
 
 type holding struct {
 	generation coin.Generation
+	memo       coin.Memo
 	isSent     bool
 	isRotating bool
 }
@@ -84,6 +85,7 @@ type ledger struct {
 	savedCount uint32
 	// checked holds each server's incarnation count at which all coins were last checked there.
 	checked [coin.MaxServers]uint32
+	restore restoreProgress
 }
 
 func putInMap[K comparable, V any](m *map[K]V, key K, value V) {
@@ -109,7 +111,10 @@ func (l *ledger) apply(entry *Entry) {
 		held.isRotating = false
 	case EntrySent:
 		held.isSent = true
-	case EntrySaved:
+	case EntryRecreated, EntryRestoring, EntryRestored:
+		l.applyRestoreEntry(entry)
+		return
+	case EntrySaved, EntryAdopted:
 		l.applySaved(entry)
 		return
 	case EntrySpent:
@@ -143,7 +148,7 @@ func (l *ledger) applySaved(entry *Entry) {
 		l.retire(coin.Version{Coin: version.Coin, Generation: held.generation})
 	}
 	l.indexCoin(version.Coin)
-	l.putHolding(version.Coin, holding{generation: version.Generation, isRotating: l.intents[version] != nil})
+	l.putHolding(version.Coin, holding{generation: version.Generation, memo: entry.Memo, isRotating: l.intents[version] != nil})
 	l.setUnconfirmedServers(version.Coin, entry.UnconfirmedServers)
 	l.savedCount++
 }
@@ -330,7 +335,7 @@ func (c *Client) GetEntries() []Entry {
 	slices.Sort(notOwned)
 	for _, id := range append(l.listOwnedByAge(), notOwned...) {
 		version := coin.Version{Coin: id, Generation: l.holdings[id].generation}
-		entries = append(entries, Entry{Kind: EntrySaved, Version: version, UnconfirmedServers: l.unconfirmedServers[id]})
+		entries = append(entries, Entry{Kind: EntrySaved, Version: version, Memo: l.holdings[id].memo, UnconfirmedServers: l.unconfirmedServers[id]})
 		if l.holdings[id].isSent {
 			entries = append(entries, Entry{Kind: EntrySent, Version: version})
 		}
@@ -338,6 +343,7 @@ func (c *Client) GetEntries() []Entry {
 	for _, pending := range l.listIntents() {
 		entries = append(entries, pending.entry)
 	}
+	entries = l.restore.appendEntries(entries)
 	for server := range c.size.All().Members() {
 		if l.checked[server] > 0 {
 			entries = append(entries, Entry{Kind: EntryChecked, Server: server, Incarnations: l.checked[server]})

@@ -32,9 +32,10 @@ const (
 	// OutcomePending means that the intent is stored but undecided. A started
 	// Client keeps trying; Resume or the same call again does too.
 	OutcomePending Outcome = iota
-	// OutcomeSaved means that the coin is now owned. It is reported once per version.
+	// OutcomeSaved means that the coin is now owned. It is reported once per version
+	// among all copies of a wallet, except those that share its stored intent.
 	OutcomeSaved
-	// OutcomeAlreadyReceived means that this wallet credited the coin earlier.
+	// OutcomeAlreadyReceived means that this wallet, or a copy of it, credited the coin earlier.
 	OutcomeAlreadyReceived
 	// OutcomeTaken means that a quorum shows another owner.
 	OutcomeTaken
@@ -228,6 +229,7 @@ func (c *Client) driveIntents(o *transferOperation, entries []Entry) {
 	var transfers []*transfer
 	start := func() { c.transfers.submit(transfers) }
 	if len(newEntries) > 0 {
+		c.assignMemos(newEntries)
 		c.commit(newEntries, start)
 	}
 
@@ -251,6 +253,14 @@ func (c *Client) driveIntents(o *transferOperation, entries []Entry) {
 	}
 	if o.pendingCount == 0 {
 		o.end(nil)
+	}
+}
+
+// assignMemos gives each intent a memo with the seed's label and a new random nonce.
+func (c *Client) assignMemos(intents []Entry) {
+	labeler := coin.NewLabeler(c.config.Seed.DeriveFindKey())
+	for index := range intents {
+		intents[index].Memo = labeler.BuildMemo(intents[index].Version.Coin, c.random.Uint64())
 	}
 }
 

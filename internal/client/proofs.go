@@ -13,12 +13,16 @@ type proofSet [coin.MaxServers][]wire.Proof
 // for withPaths. A full batch takes about 10 ms, so many coins are derived
 // outside the lock, where they do not delay payments.
 func (c *Client) deriveProofs(versions []coin.Version, servers, withPaths quorum.Set, then func(*proofSet)) {
+	memos := make([]coin.Memo, len(versions))
+	for index, version := range versions {
+		memos[index] = c.ledger.holdings[version.Coin].memo
+	}
 	if len(versions) < minParallelCount {
-		then(c.buildProofs(versions, servers, withPaths))
+		then(c.buildProofs(versions, memos, servers, withPaths))
 		return
 	}
 	c.config.Host.AfterFunc(0, func() {
-		proofs := c.buildProofs(versions, servers, withPaths)
+		proofs := c.buildProofs(versions, memos, servers, withPaths)
 		c.mutex.Lock()
 		defer c.unlock()
 		if c.closeError == nil {
@@ -28,7 +32,7 @@ func (c *Client) deriveProofs(versions []coin.Version, servers, withPaths quorum
 }
 
 // buildProofs reads only the Client's configuration, and needs no lock.
-func (c *Client) buildProofs(versions []coin.Version, servers, withPaths quorum.Set) *proofSet {
+func (c *Client) buildProofs(versions []coin.Version, memos []coin.Memo, servers, withPaths quorum.Set) *proofSet {
 	proofs := new(proofSet)
 	for server := range servers.Members() {
 		proofs[server] = make([]wire.Proof, len(versions))
@@ -39,7 +43,7 @@ func (c *Client) buildProofs(versions []coin.Version, servers, withPaths quorum.
 		c.deriveTree(versions[index], &numbers, &tree)
 		for server := range servers.Members() {
 			proof := &proofs[server][index]
-			if proof.Number = numbers[server]; withPaths.Has(server) {
+			if proof.Number, proof.Memo = numbers[server], memos[index]; withPaths.Has(server) {
 				proof.Path = new(tree.Path(server))
 			}
 		}

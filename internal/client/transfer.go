@@ -186,7 +186,7 @@ func (t *transfer) handleReply(pass *exchange, k *call, reply *wire.Reply) {
 		t.undecidedCount -= len(decided)
 		c.commit(entries, func() {
 			for _, item := range decided {
-				reportOutcome(item.intent, item.outcome)
+				reportOutcome(item.intent, item.getReportedOutcome())
 			}
 		})
 		if t.undecidedCount == 0 {
@@ -218,7 +218,11 @@ func (t *transfer) appendOutcome(entries []Entry, item *transferItem) []Entry {
 			item.outcome = OutcomeAlreadyReceived
 			return append(entries, Entry{Kind: EntryRejected, Version: spent, Reference: reference})
 		}
-		return append(entries, Entry{Kind: EntrySaved, Version: spent.Next(), Reference: reference, UnconfirmedServers: t.findUnconfirmedServers(item)})
+		saved := Entry{Kind: EntrySaved, Version: spent.Next(), Memo: item.record.Tag.GetMemo(), Reference: reference, UnconfirmedServers: t.findUnconfirmedServers(item)}
+		if item.isAdopted() {
+			saved.Kind = EntryAdopted
+		}
+		return append(entries, saved)
 	}
 	entries = append(entries, Entry{Kind: EntryRejected, Version: spent, Reference: reference})
 	if _, isHeld := t.client.ledger.find(spent); isHeld && item.outcome == OutcomeTaken {

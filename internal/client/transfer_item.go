@@ -31,7 +31,8 @@ func (s *reportSet) appendAttestations(reports []quorum.Report) []quorum.Report 
 type transferItem struct {
 	intent *intent
 	tokens []coin.SpendToken
-	// record is the record that the transfer creates, with its ANs and tree.
+	// record is the record that the transfer creates, with its ANs and tree. Once a copy of
+	// the wallet has won, it has that copy's memo.
 	record  quorum.Record
 	numbers [coin.MaxServers]coin.AuthenticityNumber
 	tree    coin.Tree
@@ -49,7 +50,7 @@ func (c *Client) initializeItem(item *transferItem, pending *intent) {
 	created := pending.entry.Version.Next()
 	c.deriveTree(created, &item.numbers, &item.tree)
 	item.intent, item.tokens = pending, c.getTokens(&pending.entry)
-	item.record = quorum.Record{Generation: created.Generation, Tag: coin.BuildTag(item.tree.Root(), coin.Memo{})}
+	item.record = quorum.Record{Generation: created.Generation, Tag: coin.BuildTag(item.tree.Root(), pending.entry.Memo)}
 }
 
 func (item *transferItem) getSpentTree() *coin.Tree {
@@ -63,7 +64,7 @@ func (item *transferItem) getSpentTree() *coin.Tree {
 // buildBallot returns the ballot for server, with the token's path if the
 // server's last report shows that it may lack the AN.
 func (item *transferItem) buildBallot(server coin.ServerIndex) wire.Ballot {
-	ballot := wire.Ballot{Round: item.findCurrentRound(), Number: item.numbers[server], Path: item.tree.Path(server)}
+	ballot := wire.Ballot{Round: item.findCurrentRound(), Number: item.numbers[server], Path: item.tree.Path(server), Memo: item.record.Tag.GetMemo()}
 	spent := item.intent.entry.Version
 	if spent.Generation == 0 {
 		ballot.MintSignature = item.intent.entry.MintSignature
@@ -122,20 +123,23 @@ func (item *transferItem) needsBallot(server coin.ServerIndex) bool {
 }
 
 // decide returns the outcome that the reports prove. Every outcome but
-// OutcomePending rests on a quorum of attestations of one epoch.
+// OutcomePending rests on a quorum of attestations of one epoch. OutcomeSaved
+// means that item.record is saved, under this intent's memo or a copy's.
 func (item *transferItem) decide(size quorum.Size) Outcome {
 	if item.answered.Len() < size.Quorum() {
 		return OutcomePending
 	}
 	var buffer [coin.MaxServers]quorum.Report
 	reports := item.appendAttestations(buffer[:0])
-	if size.IsSaved(reports, item.record) {
+	root := item.record.Tag.GetRoot()
+	if record := findRecord(reports, item.record.Generation, root); size.IsSaved(reports, record) {
+		item.record = record
 		return OutcomeSaved
 	}
 	if quorum.Count(reports, func(r *quorum.Report) bool { return r.Record != item.record && !r.IsVoteFor(item.record) }) < size.Quorum() {
 		return OutcomePending
 	}
-	if isSuperseded(size, reports, item.record.Generation-1, &item.record) {
+	if isSuperseded(size, reports, item.record.Generation-1, &root) {
 		return OutcomeTaken
 	}
 	if quorum.Count(reports, item.refutesOffer) >= size.Quorum() {
@@ -144,11 +148,47 @@ func (item *transferItem) decide(size quorum.Size) Outcome {
 	return OutcomePending
 }
 
+// isAdopted reports whether item.record has the memo of another copy of the wallet.
+func (item *transferItem) isAdopted() bool {
+	return item.record.Tag.GetMemo() != item.intent.entry.Memo
+}
+
+// getReportedOutcome returns the outcome for the caller, to whom a copy's transfer is not new money.
+func (item *transferItem) getReportedOutcome() Outcome {
+	if item.outcome == OutcomeSaved && item.isAdopted() {
+		return OutcomeAlreadyReceived
+	}
+	return item.outcome
+}
+
+func hasRoot(record quorum.Record, generation coin.Generation, root coin.Root) bool {
+	return record.Generation == generation && record.Tag.GetRoot() == root
+}
+
+// findRecord returns the record of generation and root with the only memo that the
+// unfenced reports can show as saved: a final record's, or else the one with most votes.
+func findRecord(reports []quorum.Report, generation coin.Generation, root coin.Root) quorum.Record {
+	best, bestCount := quorum.Record{Generation: generation, Tag: coin.BuildTag(root, coin.Memo{})}, 0
+	for index := range reports {
+		report := &reports[index]
+		switch voted := report.GetVotedRecord(); {
+		case report.Fenced:
+		case hasRoot(report.Record, generation, root):
+			return report.Record
+		case report.HasVote && hasRoot(voted, generation, root) && (bestCount == 0 || voted != best):
+			if count := quorum.Count(reports, func(r *quorum.Report) bool { return !r.Fenced && r.IsVoteFor(voted) }); count > bestCount {
+				best, bestCount = voted, count
+			}
+		}
+	}
+	return best
+}
+
 // isSuperseded reports whether the attestations show that a transfer of
-// generation was saved, other than the one that creates own, which may be nil.
-func isSuperseded(size quorum.Size, reports []quorum.Report, generation coin.Generation, own *quorum.Record) bool {
+// generation was saved, other than one to ownRoot, which may be nil.
+func isSuperseded(size quorum.Size, reports []quorum.Report, generation coin.Generation, ownRoot *coin.Root) bool {
 	isRival := func(record quorum.Record) bool {
-		return record.Generation > generation && (own == nil || record != *own)
+		return record.Generation > generation && (ownRoot == nil || !hasRoot(record, generation+1, *ownRoot))
 	}
 	if quorum.Count(reports, func(r *quorum.Report) bool { return isRival(r.Record) }) >= size.Quorum() {
 		return true
@@ -167,7 +207,8 @@ func (item *transferItem) refutesOffer(report *quorum.Report) bool {
 	if generation == 0 {
 		return report.Record.Generation == 0 && report.IsIdle()
 	}
-	return refutesRecord(report, quorum.Record{Generation: generation, Tag: coin.BuildTag(item.getSpentTree().Root(), coin.Memo{})})
+	// A payment does not state the memo, so each report is compared under its own.
+	return refutesRecord(report, findRecord([]quorum.Report{*report}, generation, item.getSpentTree().Root()))
 }
 
 // refutesRecord reports whether report neither holds, votes for nor is past record.

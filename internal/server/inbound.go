@@ -223,6 +223,7 @@ func (n *Node) openCall(t *turn, c *call) {
 	// Any other request is read again, so c keeps its storage.
 	c.parser, t.parser = t.parser, c.parser
 	n.evaluateBallots(c)
+	n.evaluateScan(c)
 	n.evaluateProofs(c)
 	if op := c.request.Op; op == wire.OpTicket || op == wire.OpVote || op == wire.OpCheck {
 		for _, version := range c.request.Coins {

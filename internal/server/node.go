@@ -29,6 +29,7 @@ type Node struct {
 	signingKeys [coin.MaxServers]*ticket.Key
 	outbox      outbox
 	relayWindow relayWindow
+	scanBudget  scanBudget
 	// fixBatches maps the exchange ID of each unanswered batch to its *fixBatch.
 	fixBatches sync.Map
 
@@ -45,7 +46,6 @@ type Node struct {
 	peers           peerTable
 	linkDelays      linkDelays
 	publicKeyBudget tokenBucket
-	scanBudget      tokenBucket
 	setRead         setRead
 	catchUp         catchUp
 	digestCache     *digestCache
@@ -74,7 +74,6 @@ func NewNode(config Config) (*Node, error) {
 		others:          config.Size.All().Without(config.Self),
 		random:          rand.NewChaCha8(config.RandomSeed),
 		publicKeyBudget: tokenBucket{tokens: publicKeyBurst},
-		scanBudget:      tokenBucket{tokens: scanBurst},
 	}
 	lineage, err := replica.ParseLineage(n.store.GetMeta())
 	if err != nil {

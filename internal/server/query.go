@@ -61,7 +61,7 @@ func (n *Node) queryBeforeReply(t *turn, c *call, ids []coin.ID) bool {
 		return false
 	}
 	c.hasQueried = true
-	n.queries.coinCount += c.countCoins()
+	n.queries.coinCount += len(c.request.Coins)
 	if next := n.queries.next; next != nil && len(next.request.Coins)+len(ids) > wire.MaxRequestCoins {
 		n.startNextQuery(t)
 	}
@@ -76,14 +76,6 @@ func (n *Node) queryBeforeReply(t *turn, c *call, ids []coin.ID) bool {
 }
 
 func (n *Node) hasLiveQuorum() bool { return n.peers.live.Len()+1 >= n.config.Size.Quorum() }
-
-// countCoins returns how many coins a dispatch of c reads.
-func (c *call) countCoins() int {
-	if c.request.Op == wire.OpScan {
-		return wire.MaxScanCoins
-	}
-	return len(c.request.Coins)
-}
 
 // sendQuery sends the gathered coins at the end of a turn, unless many queries are in flight.
 func (n *Node) sendQuery(t *turn) {
@@ -220,7 +212,7 @@ func (n *Node) releaseWaiters(t *turn, q *query) {
 		n.queries.backgroundCount--
 	}
 	for _, c := range q.waiters {
-		n.queries.coinCount -= c.countCoins()
+		n.queries.coinCount -= len(c.request.Coins)
 		n.dispatch(t, c)
 	}
 	q.waiters = nil

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 
 	"filippo.io/age"
 	"golang.org/x/text/unicode/norm"
 
 	"example.com/lodestone/internal/armor"
+	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 )
 
@@ -21,6 +23,13 @@ const (
 	maxScryptWorkFactor = 20
 )
 
+// Flags of a backup.
+const (
+	backupIsEncrypted = 1 << iota
+	backupHasLabels
+	backupFlagLimit
+)
+
 var (
 	// ErrPassphraseRequired means that the data is encrypted and the passphrase is empty.
 	ErrPassphraseRequired = errors.New("passphrase required")
@@ -29,10 +38,12 @@ var (
 )
 
 // Backup is everything that recreates a wallet. A wallet's key file is a Backup
-// with only FleetID and Seed.
+// with only FleetID, Seed and HasLabels.
 type Backup struct {
 	FleetID coin.FleetID
 	Seed    coin.Seed
+	// HasLabels means that no coin of Seed has the zero memo, so that a restore can skip those.
+	HasLabels bool
 	// FleetFile is the text of the fleet file. It may be empty.
 	FleetFile []byte
 	// Records is a result of [Store.Export]. It may be empty.
@@ -43,11 +54,15 @@ type Backup struct {
 func (b *Backup) Encode(passphrase string) ([]byte, error) {
 	plaintext := append(appendBytes(bytes.Clone(b.Seed[:]), b.FleetFile), b.Records...)
 	body := bytes.NewBuffer(bytes.Clone(b.FleetID[:]))
+	var flags byte
+	if b.HasLabels {
+		flags = backupHasLabels
+	}
 	if passphrase == "" {
-		body.WriteByte(0)
+		body.WriteByte(flags)
 		body.Write(plaintext)
 	} else {
-		body.WriteByte(1)
+		body.WriteByte(flags | backupIsEncrypted)
 		if err := encrypt(body, plaintext, passphrase); err != nil {
 			return nil, err
 		}
@@ -57,6 +72,16 @@ func (b *Backup) Encode(passphrase string) ([]byte, error) {
 		return nil, fmt.Errorf("%w: the backup has %d bytes, expected at most %d; back up the seed only", armor.ErrTooLarge, len(text), armor.MaxTextSize)
 	}
 	return text, nil
+}
+
+// ListEntries yields the entries of b.Records.
+func (b *Backup) ListEntries() iter.Seq[client.Entry] { return listEntries([][]byte{b.Records}) }
+
+// AddEntries appends entries to b.Records.
+func (b *Backup) AddEntries(entries []client.Entry) {
+	for index := range entries {
+		b.Records = AppendEntry(append(b.Records, recordEntry), &entries[index])
+	}
 }
 
 // ParseBackup decodes a result of [Backup.Encode]. It ignores passphrase unless
@@ -70,9 +95,9 @@ func ParseBackup(text []byte, passphrase string) (*Backup, error) {
 	var backup Backup
 	input := decoder{data: body}
 	input.readFull(backup.FleetID[:])
-	isEncrypted := input.readByte()
-	input.require(isEncrypted <= 1)
-	if isEncrypted == 1 {
+	flags := input.readByte()
+	input.require(flags < backupFlagLimit)
+	if backup.HasLabels = flags&backupHasLabels != 0; flags&backupIsEncrypted != 0 {
 		if input.data, err = decrypt(input.data, passphrase); err != nil {
 			return nil, err
 		}

@@ -8,43 +8,68 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
-// Flags of an encoded entry, one for each optional field.
+// Flags of an encoded entry, one for each optional field. They are encoded as a varint.
 const (
 	flagUnconfirmedServers = 1 << iota
 	flagReference
 	flagTokens
 	flagMintSignature
 	flagServer
+	flagMemo
+	flagStamp
+	flagRepair
 	flagLimit
 )
+
+// computeFlags returns the flags of the fields of entry that are not zero.
+func computeFlags(entry *client.Entry) (flags uint64) {
+	set := func(flag uint64, isPresent bool) {
+		if isPresent {
+			flags |= flag
+		}
+	}
+	set(flagUnconfirmedServers, entry.UnconfirmedServers != 0)
+	set(flagReference, entry.Reference != 0)
+	set(flagTokens, len(entry.Tokens) > 0)
+	set(flagMintSignature, entry.MintSignature != nil)
+	set(flagServer, entry.Server != 0 || entry.Incarnations != 0)
+	set(flagMemo, entry.Memo != coin.Memo{})
+	set(flagStamp, entry.Stamp != 0)
+	set(flagRepair, entry.RepairStamp != 0 || entry.RepairedServers != 0)
+	return flags
+}
 
 // AppendEntry appends the encoding of entry to buffer. The encoding is
 // self-delimiting, and contains the entry's spend tokens in clear.
 func AppendEntry(buffer []byte, entry *client.Entry) []byte {
-	flagsIndex := len(buffer) + 1
-	buffer = appendVersion(append(buffer, byte(entry.Kind), 0), entry.Version)
-	if entry.UnconfirmedServers != 0 {
-		buffer[flagsIndex] |= flagUnconfirmedServers
+	flags := computeFlags(entry)
+	buffer = appendVersion(binary.AppendUvarint(append(buffer, byte(entry.Kind)), flags), entry.Version)
+	if flags&flagUnconfirmedServers != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(entry.UnconfirmedServers))
 	}
-	if entry.Reference != 0 {
-		buffer[flagsIndex] |= flagReference
+	if flags&flagReference != 0 {
 		buffer = binary.AppendUvarint(buffer, entry.Reference)
 	}
-	if len(entry.Tokens) > 0 {
-		buffer[flagsIndex] |= flagTokens
+	if flags&flagTokens != 0 {
 		buffer = append(buffer, byte(len(entry.Tokens)))
 		for index := range entry.Tokens {
 			buffer = append(buffer, entry.Tokens[index][:]...)
 		}
 	}
-	if entry.MintSignature != nil {
-		buffer[flagsIndex] |= flagMintSignature
+	if flags&flagMintSignature != 0 {
 		buffer = append(buffer, entry.MintSignature[:]...)
 	}
-	if entry.Server != 0 || entry.Incarnations != 0 {
-		buffer[flagsIndex] |= flagServer
+	if flags&flagServer != 0 {
 		buffer = binary.AppendUvarint(append(buffer, byte(entry.Server)), uint64(entry.Incarnations))
+	}
+	if flags&flagMemo != 0 {
+		buffer = append(buffer, entry.Memo[:]...)
+	}
+	if flags&flagStamp != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(entry.Stamp))
+	}
+	if flags&flagRepair != 0 {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(entry.RepairStamp)), uint64(entry.RepairedServers))
 	}
 	return buffer
 }
@@ -59,8 +84,8 @@ func ParseEntry(data []byte) (entry client.Entry, rest []byte, err error) {
 
 func (d *decoder) readEntry() client.Entry {
 	entry := client.Entry{Kind: client.EntryKind(d.readByte())}
-	flags := d.readByte()
-	d.require(entry.Kind >= client.EntryIntent && entry.Kind <= client.EntryChecked && flags < flagLimit)
+	flags := d.readUint64()
+	d.require(entry.Kind >= client.EntryIntent && entry.Kind < client.EntryKindLimit && flags < flagLimit)
 	entry.Version = d.readVersion()
 	if flags&flagUnconfirmedServers != 0 {
 		entry.UnconfirmedServers = quorum.Set(d.readUint32())
@@ -83,6 +108,15 @@ func (d *decoder) readEntry() client.Entry {
 		entry.Server = coin.ServerIndex(d.readByte())
 		entry.Incarnations = d.readUint32()
 		d.require(entry.Server < coin.MaxServers)
+	}
+	if flags&flagMemo != 0 {
+		d.readFull(entry.Memo[:])
+	}
+	if flags&flagStamp != 0 {
+		entry.Stamp = d.readUint32()
+	}
+	if flags&flagRepair != 0 {
+		entry.RepairStamp, entry.RepairedServers = d.readUint32(), quorum.Set(d.readUint32())
 	}
 	return entry
 }

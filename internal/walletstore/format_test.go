@@ -26,6 +26,8 @@ var goldenEntries = []struct {
 	{client.Entry{Kind: client.EntrySaved, Version: buildVersion(300, 3), UnconfirmedServers: 1 << 24}, "0201ac020380808008"},
 	{client.Entry{Kind: client.EntrySent, Version: buildVersion(1<<32-1, 1), Reference: 8}, "0402ffffffff0f0108"},
 	{client.Entry{Kind: client.EntryChecked, Server: 24, Incarnations: 3}, "071000001803"},
+	{client.Entry{Kind: client.EntryAdopted, Version: buildVersion(1, 2), Memo: coin.Memo{0xEF, 7: 1}, Stamp: 300, RepairStamp: 301, RepairedServers: 5},
+		"08e0010102" + "ef00000000000001" + "ac02" + "ad0205"},
 }
 
 func TestEntriesMatchGoldenVectors(t *testing.T) {

@@ -34,6 +34,8 @@ const (
 	StatusSaved
 	// StatusGone means that this wallet did not get the coin: for KindSend, that it was claimed.
 	StatusGone
+	// StatusAdopted means that another copy of this wallet got the coin, which this one now holds too.
+	StatusAdopted
 	statusLimit
 )
 

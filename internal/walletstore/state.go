@@ -100,13 +100,17 @@ func (s *state) applyEntry(entry *client.Entry, size int) {
 			s.intentSizes[version] = size
 			s.intentSize += size
 		}
-	case client.EntrySaved:
+	case client.EntrySaved, client.EntryAdopted:
 		s.closeIntent(coin.Version{Coin: version.Coin, Generation: version.Generation - 1})
-		s.resolveCoin(version.Coin, func(_ OperationKind, spent coin.Version) CoinStatus {
-			if spent.Next() == version {
+		s.resolveCoin(version.Coin, func(kind OperationKind, spent coin.Version) CoinStatus {
+			switch {
+			case spent.Next() != version:
+				return selectGone(spent.Generation < version.Generation)
+			case entry.Kind == client.EntryAdopted && kind != KindSend:
+				return StatusAdopted
+			default:
 				return StatusSaved
 			}
-			return selectGone(spent.Generation < version.Generation)
 		})
 	case client.EntryRejected:
 		s.closeIntent(version)

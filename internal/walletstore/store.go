@@ -66,9 +66,10 @@ func (c *Config) getPath(name string) string { return filepath.Join(c.Directory,
 
 // Store is an open wallet directory. It is safe for concurrent use.
 type Store struct {
-	// FleetID and Seed come from the key file and do not change.
-	FleetID coin.FleetID
-	Seed    coin.Seed
+	// FleetID, Seed and HasLabels come from the key file and do not change.
+	FleetID   coin.FleetID
+	Seed      coin.Seed
+	HasLabels bool
 
 	config Config
 	lock   io.Closer
@@ -144,7 +145,7 @@ func Create(ctx context.Context, config Config, backup *Backup) (err error) {
 	if err := errors.Join(log.Close(), vfs.WriteFile(config.FS, config.getPath(FleetFileName), backup.FleetFile)); err != nil {
 		return err
 	}
-	return writeKeyFile(&config, &Backup{FleetID: backup.FleetID, Seed: backup.Seed}, config.Passphrase)
+	return writeKeyFile(&config, &Backup{FleetID: backup.FleetID, Seed: backup.Seed, HasLabels: backup.HasLabels}, config.Passphrase)
 }
 
 func writeKeyFile(config *Config, key *Backup, passphrase string) error {
@@ -171,7 +172,7 @@ func Open(ctx context.Context, config Config) (*Store, iter.Seq[client.Entry], e
 		return nil, nil, fmt.Errorf("read %s: %w", keyPath, err)
 	}
 	s := &Store{
-		FleetID: key.FleetID, Seed: key.Seed, config: config, aead: newAEAD(&key.Seed), state: newState(),
+		FleetID: key.FleetID, Seed: key.Seed, HasLabels: key.HasLabels, config: config, aead: newAEAD(&key.Seed), state: newState(),
 		unstoredOperations: map[uint64]*Operation{},
 		wakeup:             make(chan struct{}, 1), stopped: make(chan struct{}), failed: make(chan struct{}),
 	}
@@ -204,7 +205,7 @@ func Open(ctx context.Context, config Config) (*Store, iter.Seq[client.Entry], e
 // with an unencrypted one if passphrase is empty.
 func (s *Store) SetPassphrase(passphrase string) error {
 	return s.runAfterSync(func() error {
-		return writeKeyFile(&s.config, &Backup{FleetID: s.FleetID, Seed: s.Seed}, passphrase)
+		return writeKeyFile(&s.config, &Backup{FleetID: s.FleetID, Seed: s.Seed, HasLabels: s.HasLabels}, passphrase)
 	})
 }
 

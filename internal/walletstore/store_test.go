@@ -229,7 +229,7 @@ func TestHistoryFollowsEntriesAcrossCompaction(t *testing.T) {
 	}
 	for _, operation := range live {
 		statuses := []CoinStatus{operation.Coins[0].Status, operation.Coins[1].Status, operation.Coins[2].Status}
-		if !slices.Equal(statuses, []CoinStatus{StatusSaved, StatusGone, StatusOpen}) || operation.StatusCounts != [...]int{1, 1, 1} {
+		if !slices.Equal(statuses, []CoinStatus{StatusSaved, StatusGone, StatusOpen}) || operation.StatusCounts != [statusLimit]int{1, 1, 1} {
 			t.Errorf("operation is %+v, expected one saved, one gone and one open coin", operation)
 		}
 	}

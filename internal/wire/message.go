@@ -12,8 +12,6 @@ import (
 const (
 	// MaxRequestCoins is the most coins that one request may name.
 	MaxRequestCoins = 1024
-	// MaxScanCoins is the size of the ID range that one OpScan request covers.
-	MaxScanCoins = 4096
 	// PollInterval is the longest time between a wallet's polls, which alternate
 	// between two servers. It is below the 30 s after which many NATs drop a UDP mapping.
 	PollInterval = 25 * time.Second
@@ -38,7 +36,7 @@ const (
 	OpTicket
 	// OpFix installs each coin's AN on the strength of tickets and returns a Result for each coin.
 	OpFix
-	// OpScan returns a ScanEntry for each minted coin of an ID range.
+	// OpScan returns the records and votes of an ID range that may belong to one seed.
 	OpScan
 	// OpLookup asks a peer of Target which coins Target listed as fractured when
 	// it recovered, and for a repair slot. It spares Target the OpAdmit.
@@ -80,8 +78,8 @@ type Request struct {
 	// KnownIncarnations is the sum of the servers' incarnation counts that an OpPoll
 	// wallet knows, or 0 if it waits for a notice to resume a repair.
 	KnownIncarnations uint32
-	// ScanStart is the first ID of the OpScan range.
-	ScanStart coin.ID
+	// Scan belongs to OpScan.
+	Scan *ScanRequest
 }
 
 // Ballot asks a server to vote for the tag of Memo and the root that Number and Path produce.
@@ -156,9 +154,8 @@ type Reply struct {
 	TargetIncarnations uint32
 	// Notice belongs to OpPoll.
 	Notice *Notice
-	// ScanEntries and ScanLimit belong to OpScan. No coin has an ID of ScanLimit or above.
-	ScanEntries []ScanEntry
-	ScanLimit   uint64
+	// Scan belongs to OpScan.
+	Scan *ScanReply
 }
 
 // Notice is one server's view of the fleet. A wallet uses it only to decide what to check.
@@ -173,11 +170,3 @@ type Notice struct {
 
 // IsWithheld reports whether n leaves out the news, and asks the wallet to start no repair.
 func (n *Notice) IsWithheld() bool { return n.Incarnations == [coin.MaxServers]uint32{} }
-
-// ScanEntry lets a wallet test whether its seed owns a coin.
-type ScanEntry struct {
-	coin.Version
-	// Fingerprint is the first bytes of the server's Merkle leaf if HasNumber, and of the tag otherwise.
-	Fingerprint [4]byte
-	HasNumber   bool
-}

@@ -111,7 +111,10 @@ func (r *Request) code(c *codec) {
 			c.codeTicket(&r.Tickets[index], len(r.Coins))
 		}
 	case OpScan:
-		codeVarint(c, &r.ScanStart)
+		if c.decoding {
+			r.Scan = new(ScanRequest)
+		}
+		r.Scan.code(c)
 	default:
 	}
 }
@@ -213,7 +216,10 @@ func (r *Reply) code(c *codec) {
 		c.codeFlags(&r.HasSlot)
 		codeVarint(c, &r.TargetIncarnations)
 	case OpScan:
-		r.codeScan(c)
+		if c.decoding {
+			r.Scan = new(ScanReply)
+		}
+		r.Scan.code(c)
 	default:
 	}
 }
@@ -264,17 +270,5 @@ func (r *Reply) codeSlot(c *codec) {
 	codeVarint(c, &milliseconds)
 	if c.decoding {
 		r.RetryAfter = time.Duration(milliseconds) * time.Millisecond
-	}
-}
-
-func (r *Reply) codeScan(c *codec) {
-	codeVarint(c, &r.ScanLimit)
-	codeLength(c, &r.ScanEntries, MaxScanCoins)
-	var next uint64
-	for index := range r.ScanEntries {
-		entry := &r.ScanEntries[index]
-		c.codeVersion(&entry.Version, &next)
-		c.codeBytes(entry.Fingerprint[:])
-		c.codeFlags(&entry.HasNumber)
 	}
 }

@@ -53,6 +53,7 @@ const (
 	labelReplyKey
 	labelLeaf
 	labelNode
+	labelFindKey
 )
 
 // DeriveNumber returns the AN of version on server.

@@ -40,7 +40,7 @@ func (c *Checker) GetKeyCoin(index int, server coin.ServerIndex) (coin.ID, coin.
 // until timeout has passed. Then a coin that fewer than 13 servers hold is lost,
 // and one that does not pass on all 25 is unhealed.
 //
-// A coin that any vote or fix named is compared by tag and tested with its
+// A coin that any vote or fix named is compared by root and tested with its
 // owner's AN. For the others, each server states whether generation 1 passes.
 func (c *Checker) Audit(ctx context.Context, ask Ask, timeout time.Duration) {
 	pending := make([]auditedCoin, len(c.coins))
@@ -148,7 +148,7 @@ func (c *Checker) auditBatch(ctx context.Context, ask Ask, batch []auditedCoin, 
 type answer struct{ isHeld, isPassing bool }
 
 type batchSecrets struct {
-	tags   []coin.Tag
+	roots  []coin.Root
 	proofs [serverCount][]wire.Proof
 }
 
@@ -163,7 +163,7 @@ func (c *Checker) deriveSecrets(batch []auditedCoin) (secrets batchSecrets) {
 			number := seed.DeriveNumber(audited.Version, server)
 			secrets.proofs[server][position].Number, tokens[server] = number, number.DeriveToken()
 		}
-		secrets.tags = append(secrets.tags, coin.BuildTag(coin.ComputeRoot(audited.Version, tokens), coin.Memo{}))
+		secrets.roots = append(secrets.roots, coin.ComputeRoot(audited.Version, tokens))
 	}
 	return secrets
 }
@@ -199,7 +199,7 @@ func (c *Checker) askWithSecrets(ctx context.Context, ask Ask, server coin.Serve
 				c.checkProgress(e, version.Coin, state, r.generation, r.generation)
 			})
 		}
-		isHeld := r.generation == version.Generation && r.tag == secrets.tags[position]
+		isHeld := r.generation == version.Generation && r.tag.GetRoot() == secrets.roots[position]
 		answers[position] = answer{isHeld, isHeld && r.hasNumber && !r.hasVote && !r.isFenced && hasResults && ticket.Results[position] == replica.ResultPass}
 	}
 	return answers

@@ -95,7 +95,7 @@ func (a *attacker) vote(step *Step) {
 		w.checker.authorize(spent, payer.wallet, step.Wallet)
 	}
 	for server := range step.Servers.Members() {
-		ballot := wire.Ballot{Round: step.Round, Number: payee.numbers[server], Path: a.getPath(step, payee, server), MintSignature: signature}
+		ballot := wire.Ballot{Round: step.Round, Number: payee.numbers[server], Path: a.getPath(step, payee, server), Memo: payee.buildAttackerMemo(), MintSignature: signature}
 		if spent.Generation > 0 {
 			tokenServer := server
 			if step.Forgery == forgeryOtherServer {
@@ -118,7 +118,7 @@ func (a *attacker) getPath(step *Step, owner *ownership, server coin.ServerIndex
 		return owner.tree.Path(server)
 	}
 	path := deriveOwnership(a.world.layout.Size, (owner.wallet+1)%maxWalletCount, owner.version).tree.Path(server)
-	a.world.checker.strayTags[coin.BuildTag(path.ComputeRoot(owner.version, server, owner.tokens[server]), coin.Memo{})] = true
+	a.world.checker.strayRoots[path.ComputeRoot(owner.version, server, owner.tokens[server])] = true
 	return path
 }
 
@@ -129,9 +129,27 @@ func (a *attacker) resolve(step *Step) {
 	}
 }
 
+// buildAttackerMemo returns the memo of the attacker's votes for o.
+func (o *ownership) buildAttackerMemo() coin.Memo {
+	seed := o.wallet.getSeed()
+	return coin.NewLabeler(seed.DeriveFindKey()).BuildMemo(o.version.Coin, 1)
+}
+
+// findMemo returns the memo under which the most servers have voted for owner.
+func (a *attacker) findMemo(owner *ownership) (memo coin.Memo) {
+	bestCount := 0
+	for _, voters := range a.world.checker.coins[getCoinIndex(owner.version.Coin)].voters {
+		if count := countServers(voters.servers); owner.owns(voters.record) && count > bestCount {
+			memo, bestCount = voters.record.Tag.GetMemo(), count
+		}
+	}
+	return memo
+}
+
 func (a *attacker) buildProof(step *Step, op wire.Op, owner *ownership, server coin.ServerIndex) *wire.Request {
 	path := a.getPath(step, owner, server)
-	return &wire.Request{Op: op, Coins: []coin.Version{owner.version}, Proofs: []wire.Proof{{Number: owner.numbers[server], Path: &path}}}
+	proof := wire.Proof{Number: owner.numbers[server], Path: &path, Memo: a.findMemo(owner)}
+	return &wire.Request{Op: op, Coins: []coin.Version{owner.version}, Proofs: []wire.Proof{proof}}
 }
 
 // collectTickets asks step.Peers for tickets for each of step.Servers.

@@ -24,8 +24,8 @@ type checker struct {
 	coins [maxCoinCount]coinHistory
 	// authorized holds every handover of spend tokens or of a mint signature.
 	authorized map[handover]bool
-	// strayTags holds the tags that the attacker built from mismatched secrets. No wallet owns them.
-	strayTags map[coin.Tag]bool
+	// strayRoots holds the roots that the attacker built from mismatched secrets. No wallet owns them.
+	strayRoots map[coin.Root]bool
 
 	// replyOrigins describes each reply frame as its server sent it, and currentReply the one being delivered.
 	replyOrigins map[replyID]replyOrigin
@@ -74,7 +74,7 @@ type savedRecord struct {
 }
 
 func (c *checker) initialize() {
-	c.authorized, c.strayTags = map[handover]bool{}, map[coin.Tag]bool{}
+	c.authorized, c.strayRoots = map[handover]bool{}, map[coin.Root]bool{}
 	c.replyOrigins, c.tickets = map[replyID]replyOrigin{}, map[ticketID]issuedTicket{}
 	c.queries, c.proposals = map[uint64][]coin.ID{}, map[uint64][]wire.Proposal{}
 	size := c.world.layout.Size
@@ -84,14 +84,15 @@ func (c *checker) initialize() {
 		if wallet, isMinted := getFirstOwner(id); isMinted {
 			history.latest = deriveOwnership(size, wallet, coin.Version{Coin: id, Generation: 1})
 			history.owners[1] = history.latest
-			record := history.latest.getRecord()
+			record := quorum.Record{Generation: 1, Tag: coin.BuildTag(history.latest.tree.Root(), coin.Memo{})}
 			history.voters, history.saved = []tally{{tallyKey{record: record}, size.All()}}, []savedRecord{{record: record}}
 		}
 	}
 }
 
-func (o *ownership) getRecord() quorum.Record {
-	return quorum.Record{Generation: o.version.Generation, Tag: coin.BuildTag(o.tree.Root(), coin.Memo{})}
+// owns reports whether record has o's generation and root, with any memo.
+func (o *ownership) owns(record quorum.Record) bool {
+	return record.Generation == o.version.Generation && record.Tag.GetRoot() == o.tree.Root()
 }
 
 func getVotedRecord(report *quorum.Report) quorum.Record {
@@ -207,6 +208,11 @@ func (h *coinHistory) findSaved(generation coin.Generation) (savedRecord, bool) 
 	return savedRecord{}, false
 }
 
+func (c *checker) findSavedMemo(version coin.Version) coin.Memo {
+	saved, _ := c.coins[getCoinIndex(version.Coin)].findSaved(version.Generation)
+	return saved.record.Tag.GetMemo()
+}
+
 // findSavedSuccessor returns the first save of any generation after version.
 func (c *checker) findSavedSuccessor(version coin.Version) (savedRecord, bool) {
 	for _, saved := range c.coins[getCoinIndex(version.Coin)].saved {
@@ -236,10 +242,10 @@ func (c *checker) checkSavedRecordsSurvive(id coin.ID) {
 	}
 }
 
-// checkSavedFor requires that version has been saved under wallet's tag.
+// checkSavedFor requires that version has been saved under wallet's root.
 func (c *checker) checkSavedFor(wallet WalletIndex, version coin.Version) {
-	expected := deriveOwnership(c.world.layout.Size, wallet, version).getRecord()
-	if saved, _ := c.coins[getCoinIndex(version.Coin)].findSaved(version.Generation); saved.record != expected {
+	expected := deriveOwnership(c.world.layout.Size, wallet, version)
+	if saved, _ := c.coins[getCoinIndex(version.Coin)].findSaved(version.Generation); !expected.owns(saved.record) {
 		c.world.fail(ErrSafety, "%v counts generation %d of coin %d as saved, but too few servers have attested it in one epoch",
 			wallet, version.Generation, version.Coin)
 	}
@@ -251,8 +257,11 @@ func (c *checker) observeEntries(wallet WalletIndex, entries []client.Entry) {
 		if c.world.log != nil {
 			c.world.logf("%v appends entry kind %d %v suspects %b", wallet, entry.Kind, entry.Version, entry.UnconfirmedServers)
 		}
-		if entry.Kind == client.EntrySaved {
+		if entry.Kind == client.EntrySaved || entry.Kind == client.EntryAdopted {
 			c.checkSavedFor(wallet, entry.Version)
+			if memo := c.findSavedMemo(entry.Version); entry.Memo != memo {
+				c.world.fail(ErrSafety, "%v stores %v with memo %x, but it was saved with memo %x", wallet, entry.Version, entry.Memo, memo)
+			}
 		}
 		if _, isSpent := c.findSavedSuccessor(entry.Version); entry.Kind == client.EntrySpent && !isSpent {
 			c.world.fail(ErrSafety, "%v drops %v, but no later generation was saved", wallet, entry.Version)

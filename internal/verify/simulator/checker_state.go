@@ -203,7 +203,7 @@ func (c *checker) observeVote(server coin.ServerIndex, id coin.ID, state *replic
 		}
 		return
 	}
-	if c.strayTags[state.Vote] {
+	if c.strayRoots[state.Vote.GetRoot()] {
 		return
 	}
 	payee, spent := c.findOwner(id, voted), handover{spent: coin.Version{Coin: id, Generation: state.Record.Generation}}

@@ -104,7 +104,7 @@ func (w *world) findProblem(id coin.ID) string {
 		}
 		state := &m.history.states[getCoinIndex(id)]
 		if state.Fenced || owner == nil && (state.Record.Generation > 0 || state.HasVote) ||
-			owner != nil && (state.Record != owner.getRecord() || !state.HasNumber || state.HasVote) {
+			owner != nil && (!owner.owns(state.Record) || !state.HasNumber || state.HasVote) {
 			return "does not pass on every server"
 		}
 	}

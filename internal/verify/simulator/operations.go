@@ -96,7 +96,7 @@ func (a *wallet) repair(ids []coin.ID) {
 
 func (a *wallet) scan() {
 	a.beginOperation(func(c *client.Client, finish func(string, error) bool) {
-		c.Scan(operationTimeout, func(int, int) {}, func(found []coin.Version, err error) {
+		c.Scan(a.hasUnlabeledCoins(), operationTimeout, func(int, int) {}, func(found []coin.Version, err error) {
 			finish(fmt.Sprintf("%d found", len(found)), err)
 		})
 	})

@@ -113,6 +113,9 @@ func (a *wallet) openBackup() {
 	a.start()
 }
 
+// hasUnlabeledCoins reports whether a owned a coin at the start. Those coins have the zero memo.
+func (a *wallet) hasUnlabeledCoins() bool { return a.index == walletP || a.world.layout.HasKeyCoins }
+
 func (a *wallet) handleEnvelope(envelope wire.Envelope) {
 	if a.run != nil {
 		a.run.client.HandleEnvelope(envelope)

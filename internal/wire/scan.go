@@ -1,0 +1,69 @@
+package wire
+
+import "example.com/lodestone/internal/protocol/coin"
+
+const (
+	// MaxScanCoins is the size of the largest ID range that one OpScan request may name.
+	MaxScanCoins = 1 << 22
+	// MaxScanEntries is the most records, and the most votes, in one ScanReply.
+	MaxScanEntries = 8192
+)
+
+// ScanRequest selects records and votes among the Count coin IDs from Start on.
+type ScanRequest struct {
+	Start coin.ID
+	// Count is from 1 to MaxScanCoins.
+	Count uint32
+	// Key selects the memos that have its label for their coin.
+	Key coin.FindKey
+	// IncludesUnlabeled also selects the zero memo.
+	IncludesUnlabeled bool
+}
+
+// ScanReply lists what a ScanRequest selects, on fenced coins too.
+type ScanReply struct {
+	// Count is the number of IDs that the reply covers. It is below the request's if the reply is full.
+	Count uint32
+	// Limit is above the ID of every coin that the server stores.
+	Limit uint64
+	// HasFence means that a covered coin is fenced, so the server may lack a saved transfer of it.
+	HasFence bool
+	// Records and Votes are each strictly ascending by coin ID. A vote has the version that it proposes.
+	Records, Votes []ScanEntry
+}
+
+// ScanEntry lets a wallet test whether a record or a vote has its seed's root.
+type ScanEntry struct {
+	coin.Version
+	// Fingerprint is the first bytes of the server's Merkle leaf if HasNumber, and of the root otherwise.
+	Fingerprint [4]byte
+	HasNumber   bool
+}
+
+func (r *ScanRequest) code(c *codec) {
+	codeVarint(c, &r.Start)
+	codeVarint(c, &r.Count)
+	c.require(r.Count >= 1 && r.Count <= MaxScanCoins && uint64(r.Start)+uint64(r.Count) <= 1<<32)
+	c.codeBytes(r.Key[:])
+	c.codeFlags(&r.IncludesUnlabeled)
+}
+
+func (r *ScanReply) code(c *codec) {
+	codeVarint(c, &r.Count)
+	codeVarint(c, &r.Limit)
+	c.require(r.Count >= 1 && r.Limit <= 1<<32)
+	c.codeFlags(&r.HasFence)
+	c.codeScanEntries(&r.Records)
+	c.codeScanEntries(&r.Votes)
+}
+
+func (c *codec) codeScanEntries(entries *[]ScanEntry) {
+	codeLength(c, entries, MaxScanEntries)
+	var next uint64
+	for index := range *entries {
+		entry := &(*entries)[index]
+		c.codeVersion(&entry.Version, &next)
+		c.codeBytes(entry.Fingerprint[:])
+		c.codeFlags(&entry.HasNumber)
+	}
+}

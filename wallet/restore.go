@@ -1,0 +1,109 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/walletstore"
+)
+
+// scanCoinCount is the number of coins for which a scan of the fleet gets time by default: 5 minutes.
+const scanCoinCount = 290_000
+
+// RestoreOptions configures [Restore].
+type RestoreOptions struct {
+	// Passphrase decrypts the backup if it is encrypted, and encrypts the new wallet unless it is empty.
+	Passphrase string
+	// Fleet replaces the fleet file in the backup. A seed-only backup requires it.
+	Fleet *fleet.Fleet
+	// OnProgress may be nil. It runs on other goroutines and must not block.
+	OnProgress func(Progress)
+}
+
+// RestoreReport is a result of [Restore].
+type RestoreReport struct {
+	// Found counts the coins that the backup did not list.
+	Found int `json:"found"`
+	// Removed counts the coins of the backup that have a new owner.
+	Removed int     `json:"removed"`
+	Balance Balance `json:"balance"`
+}
+
+// Restore creates a wallet in directory from the text of a backup or of a
+// wallet.key file, finds on the servers the coins received since, and removes the
+// coins spent since. It starts no transfer, so it never takes back a payment.
+// A coin sent after the backup and still unclaimed appears as owned, though, and
+// spending it voids that payment.
+//
+// After [ErrNoQuorum] or a crash, call Restore again: if directory holds the same
+// wallet, it keeps that wallet's state and only searches. If it holds another
+// wallet the error is [ErrExists]. Without a deadline the search may take 5 minutes.
+func Restore(ctx context.Context, directory string, text []byte, options RestoreOptions) (report RestoreReport, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("restore: %w", err)
+		}
+	}()
+	backup, err := walletstore.ParseBackup(text, options.Passphrase)
+	if err != nil {
+		return report, err
+	}
+	servers, err := selectFleet("the backup", backup.FleetID, backup.FleetFile, options.Fleet)
+	if err != nil {
+		return report, err
+	}
+	backup.FleetFile = servers.Encode()
+	source := client.New(client.Config{Fleet: &client.Fleet{Size: fleet.ServerCount}, Seed: backup.Seed, RandomSeed: generateSecret()}, backup.ListEntries())
+	backup.AddEntries(source.BuildRecreationEntries())
+	openOptions := Options{Passphrase: options.Passphrase}
+	if err := walletstore.Create(ctx, buildStoreConfig(directory, openOptions), backup); err != nil && !errors.Is(err, ErrExists) {
+		return report, err
+	}
+	w, err := Open(ctx, directory, openOptions)
+	if err != nil {
+		return report, err
+	}
+	defer func() { err = errors.Join(err, w.Close()) }()
+	if w.store.Seed != backup.Seed || w.fleet.ID != backup.FleetID {
+		return report, fmt.Errorf("%w in %s, and it is not the wallet of the backup; use another directory", ErrExists, directory)
+	}
+	return w.findCoins(ctx, options.OnProgress)
+}
+
+// selectFleet returns override, or else the fleet in fleetFile, if it has the ID that the input called name states.
+func selectFleet(name string, id fleet.ID, fleetFile []byte, override *fleet.Fleet) (servers *fleet.Fleet, err error) {
+	if servers = override; servers == nil {
+		if len(fleetFile) == 0 {
+			return nil, fmt.Errorf("%w: %s has no fleet file; supply the one of fleet %x", ErrInvalidRequest, name, id)
+		}
+		if servers, err = fleet.Parse(fleetFile); err != nil {
+			return nil, fmt.Errorf("%w: the fleet file in %s: %w", ErrMalformed, name, err)
+		}
+	}
+	return servers, checkFleetID(name, id, servers.ID)
+}
+
+func (w *Wallet) findCoins(ctx context.Context, onProgress func(Progress)) (report RestoreReport, err error) {
+	checked, err := w.Check(ctx, CheckRequest{})
+	if err != nil {
+		return report, err
+	}
+	var found []coin.Version
+	if err = ErrNoQuorum; checked.NoQuorum == 0 {
+		found, err = awaitResult(ctx, scanCoinCount, func(timeout time.Duration, done func([]coin.Version, error)) client.Cancel {
+			return w.client.Scan(!w.store.HasLabels, timeout, func(done, total int) { reportProgress(onProgress, done, total) }, done)
+		})
+	}
+	if len(found) > 0 {
+		w.recordOperation(walletstore.KindRestore, found, 0)
+	}
+	if errors.Is(err, ErrNoQuorum) {
+		err = fmt.Errorf("%w: fewer than 13 servers were reachable, so the wallet may lack coins; restore again later into the same directory", ErrNoQuorum)
+	}
+	return RestoreReport{Found: len(found), Removed: checked.Spent + checked.Claimed, Balance: w.Balance()}, err
+}
