@@ -40,10 +40,16 @@ type Balance struct {
 	Rotating int `json:"rotating"`
 	// Suspect counts the coins, in any state, that are not known to pass on every server.
 	Suspect int `json:"suspect"`
+	// RestoreUnfinished means that the counts may be wrong; see [ErrRestoreUnfinished].
+	RestoreUnfinished bool `json:"restore_unfinished,omitempty"`
 }
 
 // Balance returns the wallet's own count. It asks no server.
-func (w *Wallet) Balance() Balance { return Balance(w.client.GetBalance()) }
+func (w *Wallet) Balance() Balance {
+	isRestoring := w.client.IsRestoring() // Read first, so that counts without the flag are complete.
+	counts := w.client.GetBalance()
+	return Balance{counts.Owned, counts.Sent, counts.Incoming, counts.Rotating, counts.Suspect, isRestoring}
+}
 
 // Coin is one coin as the wallet last knew it.
 type Coin struct {

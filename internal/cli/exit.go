@@ -35,6 +35,8 @@ const (
 	ExitAlreadyReceived ExitCode = 11
 	// ExitWrongAmount means that a payment does not have the required number of coins.
 	ExitWrongAmount ExitCode = 12
+	// ExitRestoreUnfinished means that the result may lack coins, because a restore was interrupted.
+	ExitRestoreUnfinished ExitCode = 13
 	// ExitInterrupted means that SIGINT or SIGTERM ended the command.
 	ExitInterrupted ExitCode = 130
 )

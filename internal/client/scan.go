@@ -99,7 +99,8 @@ func (s *scan) findFirstUncovered() uint64 {
 // storeProgress stores how far the scan is complete. The coins that it found there precede it in the log.
 func (s *scan) storeProgress() {
 	c, firstUncovered := s.client, s.findFirstUncovered()
-	if firstUncovered < s.limit && coin.ID(firstUncovered) > c.ledger.restore.nextID {
+	// A concurrent scan may have finished the restore.
+	if c.ledger.restore.isUnfinished && firstUncovered < s.limit && coin.ID(firstUncovered) > c.ledger.restore.nextID {
 		c.commit([]Entry{buildRestoringEntry(coin.ID(firstUncovered))}, nil)
 	}
 	if doneCount, totalCount := int(min(firstUncovered, s.limit)), int(s.limit); s.progress != nil {

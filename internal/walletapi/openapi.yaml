@@ -303,6 +303,7 @@ components:
         incoming: {$ref: "#/components/schemas/Count"}
         rotating: {$ref: "#/components/schemas/Count"}
         suspect: {$ref: "#/components/schemas/Count"}
+        restore_unfinished: {type: boolean, description: "Present while a restore is unfinished, so that the counts may be wrong. The daemon continues it."}
     Coin:
       type: object
       required: [id, generation, state]

@@ -45,6 +45,7 @@ var exitCodes = []struct {
 	{wallet.ErrNotOwned, cli.ExitInsufficientCoins},
 	{wallet.ErrAlreadyReceived, cli.ExitAlreadyReceived},
 	{wallet.ErrWrongAmount, cli.ExitWrongAmount},
+	{wallet.ErrRestoreUnfinished, cli.ExitRestoreUnfinished},
 }
 
 // runFunc is the type of cobra.Command.RunE.
@@ -89,7 +90,7 @@ func useWallet(command *cobra.Command, use func(w *wallet.Wallet, passphrase str
 	} else if err != nil {
 		return err
 	}
-	err = use(w, passphrase)
+	err = reportUnfinishedRestore(command, w, use(w, passphrase))
 	return cmp.Or(err, w.Close())
 }
 

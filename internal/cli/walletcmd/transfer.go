@@ -88,14 +88,14 @@ seed: if the seed or a backup has leaked, send the coins to a new wallet instead
 func newResumeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "resume",
-		Short:   "Finish pending transfers",
-		Long:    "Finish every receive, cancel, rotate and mint that was interrupted or lacked a quorum. It needs no payment file.",
+		Short:   "Finish pending transfers and an interrupted restore",
+		Long:    "Finish every receive, cancel, rotate, mint and restore that was interrupted or lacked a quorum. It needs no payment file.",
 		Example: "  lodestone wallet resume",
 		Args:    cobra.NoArgs,
 		RunE: runWithWallet(func(command *cobra.Command, _ []string, w *wallet.Wallet) error {
 			resume := func(ctx context.Context, w *wallet.Wallet) (wallet.TransferResult, error) { return w.Resume(ctx) }
 			err := runTransfer(command, "Saved", resume, w)
-			return cmp.Or(releaseFinishedMints(command, w), err)
+			return cmp.Or(releaseFinishedMints(command, w), resumeRestore(command, w), err)
 		}),
 	}
 	addTimeoutFlag(command)

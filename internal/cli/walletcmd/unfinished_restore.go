@@ -1,0 +1,45 @@
+package walletcmd
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"example.com/lodestone/wallet"
+)
+
+// contentCommands describe the whole wallet, so they fail while a restore is unfinished. Any
+// other command only warns, because its exit code says whether it made its change.
+var contentCommands = []string{"balance", "list", "history", "check", "repair", "export-watch-only"}
+
+// reportUnfinishedRestore returns the error of a command that ended with err, and tells the user if w's restore is unfinished.
+func reportUnfinishedRestore(command *cobra.Command, w *wallet.Wallet, err error) error {
+	unfinished := w.RestoreErr()
+	if unfinished == nil {
+		return err
+	}
+	unfinished = fmt.Errorf("%w; finish it with 'lodestone wallet resume'", unfinished)
+	if err == nil && slices.Contains(contentCommands, command.Name()) {
+		return unfinished
+	}
+	command.PrintErrf("lodestone: warning: %v\n", unfinished)
+	return err
+}
+
+// resumeRestore finishes w's restore, if it has an unfinished one.
+func resumeRestore(command *cobra.Command, w *wallet.Wallet) error {
+	if w.RestoreErr() == nil {
+		return nil
+	}
+	bar := newProgressBar(command, "Searching")
+	report, err := callWithTimeout(command, func(ctx context.Context, w *wallet.Wallet) (wallet.RestoreReport, error) {
+		return w.ResumeRestore(ctx, bar.update)
+	}, w)
+	bar.close()
+	if err == nil {
+		command.PrintErrf("Finished the restore: %s added from the servers, %d removed as spent.\n", formatCoinCount(report.Found), report.Removed)
+	}
+	return err
+}

@@ -1,0 +1,46 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// restoreRetryInterval is the time between the attempts of Run to finish a restore.
+const restoreRetryInterval = 5 * time.Second
+
+// ErrRestoreUnfinished means that a [Restore] was interrupted, so the wallet may lack
+// coins or list spent ones. [Wallet.ResumeRestore], [Wallet.Run] and Restore finish it.
+var ErrRestoreUnfinished = errors.New("the restore is unfinished")
+
+// RestoreErr returns an error that wraps [ErrRestoreUnfinished] if a restore is unfinished, and otherwise nil.
+func (w *Wallet) RestoreErr() error {
+	if !w.client.IsRestoring() {
+		return nil
+	}
+	return fmt.Errorf("%w, so the wallet may lack coins or list spent ones", ErrRestoreUnfinished)
+}
+
+// ResumeRestore continues an unfinished [Restore] from its stored progress, and does nothing
+// if there is none. onProgress is as in [RestoreOptions]. The error to expect is [ErrNoQuorum].
+func (w *Wallet) ResumeRestore(ctx context.Context, onProgress func(Progress)) (RestoreReport, error) {
+	if !w.client.IsRestoring() {
+		return RestoreReport{Balance: w.Balance()}, nil
+	}
+	return w.findCoins(ctx, onProgress)
+}
+
+// continueRestore repeats ResumeRestore until it succeeds, the wallet fails or ctx ends.
+func (w *Wallet) continueRestore(ctx context.Context) {
+	for {
+		if _, err := w.ResumeRestore(ctx, nil); !errors.Is(err, ErrNoQuorum) {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(restoreRetryInterval):
+		}
+	}
+}
