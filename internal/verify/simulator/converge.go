@@ -25,6 +25,9 @@ func (w *world) converge() {
 		return
 	}
 	w.logf("== faults end")
+	for _, a := range w.wallets {
+		a.stopCopy()
+	}
 	w.network.reset()
 	w.network.release(allKinds, w.layout.Size.All())
 	for _, m := range w.machines {

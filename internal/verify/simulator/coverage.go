@@ -26,6 +26,7 @@ const (
 	pathCheckpoint
 	pathCrashInDiskOperation
 	pathWalletCrash
+	pathSavedByCopy
 	pathCount
 )
 
@@ -33,7 +34,7 @@ var pathNames = [pathCount]string{
 	"transfer saved", "round advanced", "disk restored or wiped", "incarnation taken", "disk that had served discarded",
 	"record adopted", "fence cleared while serving", "missed record learned", "abstention cast",
 	"fix applied", "fix refused", "tickets expired in a wallet",
-	"reply relayed", "chosen reply dropped", "checkpoint", "crash in a disk operation", "wallet crashed",
+	"reply relayed", "chosen reply dropped", "checkpoint", "crash in a disk operation", "wallet crashed", "transfer saved by a copy of the wallet",
 }
 
 // Coverage counts how often one schedule reached each rare path, or how many schedules of a search did.

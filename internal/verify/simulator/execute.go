@@ -72,6 +72,9 @@ func (w *world) executeWait(step *Step) {
 		actual = w.describeFleet(step.Coin)
 	case actionAwaitOutcome:
 		a := w.getWallet(step.Wallet)
+		if step.Count == 1 && a.copy != nil {
+			a = a.copy
+		}
 		w.runUntil(timeout, func() bool { return a.outcome != "" })
 		actual = a.outcome
 	case actionAwaitFixResult:
@@ -152,6 +155,10 @@ func (a *wallet) execute(step *Step) {
 		a.repair(ids)
 	case actionScan:
 		a.scan()
+	case actionReceiveInCopy:
+		a.startCopy().receiveLastOffer()
+	case actionRotateInCopy:
+		a.startCopy().rotate(ids)
 	default:
 		a.executeFault(step)
 	}

@@ -51,7 +51,7 @@ var moves = []struct {
 	{3, (*generator).drawVote}, {2, (*generator).drawSplitVote}, {2, (*generator).drawResolve}, {2, (*generator).drawRepairAttack},
 	{3, (*generator).drawLinkRule}, {2, (*generator).drawPartition}, {1, (*generator).drawDegradation}, {3, (*generator).drawHeal},
 	{3, (*generator).drawCrash}, {2, (*generator).drawArmedCrash}, {1, (*generator).drawFleetReboot}, {1, (*generator).drawTimingFault},
-	{2, (*generator).drawSnapshot}, {4, (*generator).drawRollback},
+	{2, (*generator).drawSnapshot}, {4, (*generator).drawRollback}, {2, (*generator).drawCopyOperation},
 }
 
 func (g *generator) chooseWeights() {
@@ -126,6 +126,16 @@ func (g *generator) drawDoubleSpend() (steps []Step) {
 func (g *generator) drawWalletOperation() []Step {
 	action := choose(g, actionReceiveAgain, actionMint, actionRotate, actionRotate, actionCheck, actionRepair, actionScan)
 	return []Step{{Action: action, Wallet: choose(g, currentOwner, g.drawWallet()), Coin: g.drawCoin()}}
+}
+
+// drawCopyOperation makes a wallet and its copy race for one transfer, or scans in a wallet that has lost its coins.
+func (g *generator) drawCopyOperation() []Step {
+	wallet, id := g.drawWallet(), g.drawCoin()
+	return choose(g,
+		[]Step{{Action: actionPay, Wallet: currentOwner, Payee: wallet, Coin: id}, g.drawWait(), operate(actionReceiveInCopy, wallet)},
+		[]Step{{Action: actionLeakTokens, Payee: wallet, Coin: id}, operate(actionReceiveInCopy, wallet)},
+		[]Step{{Action: actionRotate, Wallet: wallet, Coin: id}, {Action: actionRotateInCopy, Wallet: wallet, Coin: id}},
+		[]Step{{Action: actionOpenBackup, Wallet: currentOwner, Coin: id}, {Action: actionScan, Wallet: currentOwner, Coin: id}})
 }
 
 func (g *generator) drawWalletFault() []Step {

@@ -184,7 +184,7 @@ func (n *network) sendReply(from coin.ServerIndex, packet wire.Packet) {
 			if port == attackerPort {
 				w.attacker.handleEnvelope(envelope)
 			} else {
-				w.wallets[port-firstWalletPort].handleEnvelope(envelope)
+				w.findWallet(port).handleEnvelope(envelope)
 			}
 		}
 	})

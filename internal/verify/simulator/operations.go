@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -96,8 +97,16 @@ func (a *wallet) repair(ids []coin.ID) {
 
 func (a *wallet) scan() {
 	a.beginOperation(func(c *client.Client, finish func(string, error) bool) {
+		var expected []coin.Version
+		if !c.IsRestoring() {
+			expected = a.world.checker.listSavedVersions(a.index)
+		}
 		c.Scan(a.hasUnlabeledCoins(), operationTimeout, func(int, int) {}, func(found []coin.Version, err error) {
-			finish(fmt.Sprintf("%d found", len(found)), err)
+			if errors.Is(err, client.ErrNoQuorum) {
+				finish("no quorum", nil)
+			} else if finish(fmt.Sprintf("%d found", len(found)), err) {
+				a.world.checker.checkScanIsComplete(a, expected)
+			}
 		})
 	})
 }

@@ -20,6 +20,7 @@ const (
 	// actionExpectStates runs for Duration, then compares the servers' states for Coin with Expected.
 	actionExpectStates
 	// actionAwaitOutcome runs until Wallet's last operation has ended, and compares its outcome with Expected.
+	// With a Count of 1 it concerns the copy of Wallet.
 	actionAwaitOutcome
 	// actionAwaitFixResult runs until the attacker's last fix is answered, and compares its result with Expected.
 	actionAwaitFixResult
@@ -65,6 +66,9 @@ const (
 	actionCheck
 	actionRepair
 	actionScan
+	// actionReceiveInCopy and actionRotateInCopy run in a copy of Wallet, restored from its backup.
+	actionReceiveInCopy
+	actionRotateInCopy
 	// actionCrashWallet crashes Wallet now, or during its Count-th append from now.
 	actionCrashWallet
 	actionStartWallet
@@ -88,7 +92,7 @@ var actionNames = [actionCount]string{
 	"wait", "await_states", "expect_states", "await_outcome", "await_fix_result",
 	"drop", "delay", "hold", "release", "degrade_network", "drop_reply", "heal_network",
 	"crash", "arm_crash", "start", "pause", "snapshot", "restore", "wipe", "slow_disk", "step_clock",
-	"pay", "leak_tokens", "receive_again", "mint", "rotate", "check", "repair", "scan",
+	"pay", "leak_tokens", "receive_again", "mint", "rotate", "check", "repair", "scan", "receive_in_copy", "rotate_in_copy",
 	"crash_wallet", "start_wallet", "back_up_wallet", "open_backup",
 	"vote", "resolve", "collect_tickets", "fix", "replay",
 }

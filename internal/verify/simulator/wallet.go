@@ -46,8 +46,13 @@ type wallet struct {
 	backup [][]client.Entry
 	// appendsUntilCrash counts down the calls of Append; the wallet crashes during the one that reaches 0.
 	appendsUntilCrash int
-	// credited holds the versions whose transfer was reported as OutcomeSaved.
+	// credited holds the versions whose transfer was reported as OutcomeSaved, and savers who stored it.
+	// A wallet shares both with its copy.
 	credited map[coin.Version]bool
+	savers   map[coin.Version]*wallet
+	// copy is nil until a step uses it.
+	copy   *wallet
+	isCopy bool
 	// lastOffer is the last payment that the wallet was given.
 	lastOffer []client.Offer
 	// outcome describes the result of the last operation that a step started.
@@ -73,7 +78,7 @@ func newWallet(w *world, index WalletIndex) *wallet {
 		entries = append(entries, client.Entry{Kind: client.EntryChecked, Server: server, Incarnations: 1})
 	}
 	batches := [][]client.Entry{entries}
-	return &wallet{world: w, index: index, batches: batches, syncedCount: 1, backup: batches, credited: map[coin.Version]bool{}}
+	return &wallet{world: w, index: index, batches: batches, syncedCount: 1, backup: batches, credited: map[coin.Version]bool{}, savers: map[coin.Version]*wallet{}}
 }
 
 // start starts a client with background repair and discovery, unless one is running.
@@ -106,10 +111,8 @@ func (a *wallet) crash() {
 func (a *wallet) openBackup() {
 	a.crash()
 	a.batches, a.syncedCount = slices.Clip(a.backup), len(a.backup)
-	clear(a.credited)
-	for index := range a.world.needsManualRepair {
-		a.world.needsManualRepair[index] = true
-	}
+	a.forgetPendingCredits()
+	a.world.requireManualRepair()
 	a.start()
 }
 
@@ -140,7 +143,7 @@ func (r *walletRun) AfterFunc(delay time.Duration, callback func()) client.Timer
 // Send implements client.Host.
 func (r *walletRun) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	if r.isRunning() {
-		r.wallet.world.network.sendRequest(firstWalletPort+uint16(r.wallet.index), server, packet, useStream)
+		r.wallet.world.network.sendRequest(r.wallet.getPort(), server, packet, useStream)
 	}
 }
 
@@ -151,6 +154,7 @@ func (r *walletRun) Append(entries []client.Entry, done func(error)) {
 		return
 	}
 	w.checker.observeEntries(a.index, entries)
+	w.checker.checkSingleSaver(a, entries)
 	a.batches = append(a.batches, entries)
 	if a.appendsUntilCrash--; a.appendsUntilCrash == 0 {
 		a.crash()

@@ -77,6 +77,16 @@ var safeguards = []safeguard{
 		exposedBy("coin_saved_during_sweep_skipped"),
 	remove("A delivered AN counts only at its incarnation", "client/lookup.go", "ok && count >= incarnations", "ok && count > 0").
 		exposedBy("coin_saved_during_sweep_skipped"),
+	remove("Each intent has a nonce of its own", "client/payment.go", "Version.Coin, c.random.Uint64())", "Version.Coin, 1)").
+		exposedBy("copy_saves_again"),
+	remove("Only the winning memo is saved", "client/transfer_item.go", "item.record.Tag.GetMemo() != item.intent.entry.Memo", "false").
+		exposedBy("copy_saves_again"),
+	remove("A restored intent gets a new memo", "client/restore_progress.go", "range c.ledger.listIntents()", "range c.ledger.listIntents()[:0]").
+		exposedBy("restored_intent_saves_again"),
+	remove("A scan lists votes", "server/scan.go", "state.HasVote && s.isSelected", "false && s.isSelected").
+		exposedBy("scan_hides_votes"),
+	remove("A scan does not count a server with a fence", "client/scan_page.go", "!reply.Scan.HasFence", "true").
+		exposedBy("scan_hides_fences"),
 	remove("A wallet follows a round back", "client/transfer_item.go", "Round: item.findCurrentRound()", "Round: item.round"),
 
 	// Repair.
