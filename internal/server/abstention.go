@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
 )
@@ -19,28 +18,23 @@ const (
 )
 
 // stallTable holds the own votes that a query could not resolve, although enough servers answered to end their round.
-type stallTable map[coin.ID]stall
+// Each value is the time at which that was first seen.
+type stallTable map[votingRound]time.Duration
 
-type stall struct {
-	generation coin.Generation
-	round      quorum.Round
-	since      time.Duration
-}
-
-func (s stallTable) remove(id coin.ID) { delete(s, id) }
+func (s stallTable) remove(round votingRound) { delete(s, round) }
 
 // isAbandoned records that the vote of state is stalled at now, and reports whether it has been so for long enough.
 func (s stallTable) isAbandoned(id coin.ID, state *replica.State, now time.Duration, isChecked bool) bool {
-	known, ok := s[id]
-	if !ok || known.generation != state.Record.Generation || known.round != state.Round {
-		s[id] = stall{state.Record.Generation, state.Round, now}
+	since, isKnown := s[getVotingRound(id, state)]
+	if !isKnown {
+		s[getVotingRound(id, state)] = now
 		return false
 	}
 	limit := minStallTime << (2 * min(state.Round, stallGrowthRounds))
 	if !isChecked {
 		limit = max(limit, minUncheckedStallTime)
 	}
-	return now-known.since >= limit
+	return now-since >= limit
 }
 
 // endAbandonedRounds asks the peers to abstain on each open coin of q whose vote is abandoned.

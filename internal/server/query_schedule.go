@@ -27,9 +27,18 @@ type querySchedule struct {
 	resetAt time.Duration
 }
 
+// votingRound names one round of the transfer that spends version.
+type votingRound struct {
+	version coin.Version
+	round   quorum.Round
+}
+
+func getVotingRound(id coin.ID, state *replica.State) votingRound {
+	return votingRound{coin.Version{Coin: id, Generation: state.Record.Generation}, state.Round}
+}
+
 type scheduledQuery struct {
-	version    coin.Version
-	round      quorum.Round
+	votingRound
 	isRepeated bool
 	addedAt    time.Duration
 }
@@ -40,17 +49,17 @@ func (s *querySchedule) add(id coin.ID, state *replica.State, level int, now tim
 	if state.Fenced {
 		level = min(level, maxFencedQueryLevel)
 	}
-	s.levels[level].Push(scheduledQuery{coin.Version{Coin: id, Generation: state.Record.Generation}, state.Round, true, now})
+	s.levels[level].Push(scheduledQuery{getVotingRound(id, state), true, now})
 }
 
 // addOnce schedules one early query of id, which is already scheduled.
 func (s *querySchedule) addOnce(id coin.ID, state *replica.State, now time.Duration) {
-	s.levels[0].Push(scheduledQuery{coin.Version{Coin: id, Generation: state.Record.Generation}, state.Round, false, now})
+	s.levels[0].Push(scheduledQuery{getVotingRound(id, state), false, now})
 }
 
 // takeDueCoins returns up to one query's worth of due coins that still have their vote or
-// a fence in coins, and schedules them again. It passes the other due coins to onResolved.
-func (s *querySchedule) takeDueCoins(coins *store.Store, now time.Duration, onResolved func(coin.ID)) []coin.ID {
+// a fence in coins, and schedules them again. It passes the rounds of the others to onResolved.
+func (s *querySchedule) takeDueCoins(coins *store.Store, now time.Duration, onResolved func(votingRound)) []coin.ID {
 	var ids []coin.ID
 	for level := range s.levels {
 		queue := &s.levels[level]
@@ -65,7 +74,7 @@ func (s *querySchedule) takeDueCoins(coins *store.Store, now time.Duration, onRe
 			id := due.version.Coin
 			state, isUnresolved := due.readState(coins)
 			if !isUnresolved {
-				onResolved(id)
+				onResolved(due.votingRound)
 				continue
 			}
 			if ids = append(ids, id); due.isRepeated {

@@ -11,15 +11,15 @@ import (
 // selectServers returns the servers from first to before end.
 func selectServers(first, end int) quorum.Set { return 1<<end - 1<<first }
 
-// runBeyondBound saves coin 0 for A on holders, whose peers are down meanwhile. It then runs
-// faults without the rollback bound, and offers the same payment to B. A's record must prevail.
+// runBeyondBound saves coin 0 for A on holders, whose peers are down meanwhile. It then runs faults without
+// the rollback bound, and offers the same payment to B before it starts all servers. A's record must prevail.
 func runBeyondBound(t *testing.T, holders quorum.Set, faults ...Step) {
 	t.Helper()
 	w := startWorld(t, newSituation(25,
 		crash(crashProcess, allOf25&^holders), pay(walletP, walletA), awaitOutcome(walletA, "saved"), wait(time.Second),
 		operate(actionCrashWallet, walletA)))
 	w.exceedsRollbackBound = true
-	w.executeAll(slices.Concat(faults, []Step{start(allOf25), leakTokens(walletB), wait(10 * time.Second)}))
+	w.executeAll(append(faults, wait(5*time.Second), leakTokens(walletB), wait(5*time.Second)))
 	if w.converge(); w.err != nil {
 		t.Fatal(w.err)
 	}
@@ -32,30 +32,33 @@ func runBeyondBound(t *testing.T, holders quorum.Set, faults ...Step) {
 }
 
 func TestNewerRecordSurvivesTooManyRollbacks(t *testing.T) {
-	survivors, restored := selectServers(0, 6), selectServers(6, 25)
-	delayFromSurvivors := func(kinds KindSet, to quorum.Set) Step {
-		return Step{Action: actionDelay, Kinds: kinds, Servers: survivors, Peers: to, Duration: 600 * time.Millisecond}
-	}
-	// The 12 servers that missed the payment are back before the restored holders start.
-	lostHolders := selectServers(6, 13)
-	restoreAmongStalePeers := []Step{restore(lostHolders, 0), start(selectServers(13, 25)), wait(time.Second)}
-	cases := map[string]struct {
-		holders quorum.Set
-		faults  []Step
-	}{
-		"7 of 13 holders restored":  {selectServers(0, 13), restoreAmongStalePeers},
-		"8 of 13 holders wiped":     {selectServers(0, 13), []Step{wipe(selectServers(5, 13))}},
-		"19 of 25 holders restored": {allOf25, []Step{restore(restored, 0)}},
-		"survivors compare slowly":  {allOf25, []Step{delayFromSurvivors(kindCompareReply, allOf25), restore(restored, 0)}},
-		"survivors are known only through peers": {selectServers(0, 13),
-			slices.Concat(restoreAmongStalePeers, []Step{delayFromSurvivors(allKinds&^walletKinds, lostHolders)})},
-		"survivors answer queries slowly": {allOf25, []Step{
-			drop(kindCompare, allOf25, selectServers(1, 6)), delayFromSurvivors(kindQueryReply, allOf25), restore(restored, 0)}},
-	}
-	for name, c := range cases {
+	for name, c := range map[string]struct{ holders, restored quorum.Set }{
+		"7 of 13": {selectServers(0, 13), selectServers(6, 13)}, "8 of 13": {selectServers(0, 13), selectServers(5, 13)},
+		"19 of 25": {allOf25, selectServers(6, 25)}, "24 of 25": {allOf25, selectServers(1, 25)},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runBeyondBound(t, c.holders, c.faults...)
+			runBeyondBound(t, c.holders, restore(c.restored, 0), start(allOf25))
+		})
+	}
+}
+
+// In each case 7 of 13 holders are restored, and 18 peers without the record answer them first.
+func TestRecoveryWaitsForTheLastHolders(t *testing.T) {
+	survivors, restored := selectServers(0, 6), selectServers(6, 13)
+	delay := func(kinds KindSet) Step {
+		return Step{Action: actionDelay, Kinds: kinds, Servers: survivors, Peers: restored, Duration: 600 * time.Millisecond}
+	}
+	for name, faults := range map[string][]Step{
+		"one holder is down":              {crash(crashProcess, s0)},
+		"holders compare slowly":          {delay(kindCompareReply)},
+		"holders are known only to peers": {delay(allKinds &^ walletKinds)},
+		"holders answer queries slowly":   {drop(kindCompare, restored, s0), delay(kindQueryReply)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runBeyondBound(t, survivors|restored, slices.Concat(
+				[]Step{restore(restored, 0), start(selectServers(13, 25)), wait(time.Second)}, faults, []Step{start(restored)})...)
 		})
 	}
 }
