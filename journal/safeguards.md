@@ -89,7 +89,9 @@ tests and names one; the finding is that test's, or the seed's where only the se
 | Replies wait for the sync | 96: `witness_advanced_after_write` | a message of S1 shows P1>A for coin 0, but its synced and trusted state is P1 | 0 | ff79a72 |
 | The log is synced | 102: `witness_advanced_after_write` | a message of S0 shows an unsynced incarnation set | 0 | ff79a72 |
 
-## The one that nothing notices
+## The one that nothing noticed
+
+The condition below is now part of "No fence clears below a newer record", which a scenario notices ([rollback-bound.md](rollback-bound.md)).
 
 "Rule C needs no newer record" is redundant within the rollback bound. Rule C applies only when all 24 peers have reported. A
 record that a peer reports had a certificate, and at most 6 of its 13 supporters can have lost it, so rule A has already adopted
