@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/sha256"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -49,6 +50,54 @@ func BenchmarkDatagramEcho(b *testing.B) {
 			stats := listener.GetStats()
 			b.ReportMetric(float64(readCPUTime()-start)/float64(b.N), "cpu-ns/op")
 			b.ReportMetric(float64(stats.DatagramsReceived)/float64(stats.DatagramBatches), "datagrams/batch")
+		})
+	}
+}
+
+// BenchmarkDatagramSend sends batches of 150-byte replies from a Listener to
+// a socket that nobody reads, so that the CPU time is the sender's alone.
+func BenchmarkDatagramSend(b *testing.B) {
+	for _, packetCount := range []int{1, 16} {
+		b.Run(fmt.Sprint("batch=", packetCount), func(b *testing.B) {
+			sink, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_DGRAM, 0)
+			if err != nil || syscall.Bind(sink, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}) != nil {
+				b.Fatalf("open the sink: %v", err)
+			}
+			defer syscall.Close(sink)
+			bound, _ := syscall.Getsockname(sink)
+			address, _ := bound.(*syscall.SockaddrInet4)
+			endpoint := wire.Endpoint{Address: netip.AddrPortFrom(netip.AddrFrom4(address.Addr), uint16(address.Port))}
+			packets := slices.Repeat([]wire.Packet{{Endpoint: endpoint, Data: make([]byte, 150)}}, packetCount)
+			listener, start := startEchoListener(b, ListenerOptions{}), readCPUTime()
+			for b.Loop() {
+				listener.SendPackets(packets)
+			}
+			b.ReportMetric(float64(readCPUTime()-start)/float64(b.N*packetCount), "cpu-ns/datagram")
+		})
+	}
+}
+
+// BenchmarkPeerThroughput keeps 8 messages in flight on one link. Its CPU time covers both ends.
+func BenchmarkPeerThroughput(b *testing.B) {
+	for _, size := range []int{4 << 10, 32 << 10, 300 << 10} {
+		b.Run(fmt.Sprint("size=", size), func(b *testing.B) {
+			window, peers := make(chan struct{}, 8), listenTestPeers(b, 2, PeerConfig{})
+			for _, peer := range peers {
+				peer.Start(func(_ coin.ServerIndex, messages [][]byte) {
+					for range messages {
+						<-window
+					}
+				})
+			}
+			waitForLinks(b, peers)
+			time.Sleep(settleTime)
+			message, start := make([]byte, size), readCPUTime()
+			b.ReportAllocs()
+			for b.Loop() {
+				window <- struct{}{}
+				peers[0].Send(1, message, true)
+			}
+			b.ReportMetric(float64(readCPUTime()-start)/float64(b.N*size>>10), "cpu-ns/KiB")
 		})
 	}
 }
