@@ -24,14 +24,3 @@ func limitUnsentBytes(connection net.Conn) {
 		_ = setSocketOption(socket, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsentLimit)
 	}
 }
-
-func setSocketOption(socket syscall.Conn, level, option, value int) error {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return err
-	}
-	if controlError := raw.Control(func(descriptor uintptr) { err = unix.SetsockoptInt(int(descriptor), level, option, value) }); controlError != nil {
-		return controlError
-	}
-	return err
-}

@@ -16,7 +16,7 @@ const (
 
 // udpSocket sends and receives datagrams in batches.
 type udpSocket struct {
-	*net.UDPConn
+	systemSocket
 	counters *counters
 	isIPv4   bool
 	// localAddress is set if the socket is one of several of a Listener.
@@ -48,5 +48,9 @@ func listenUDP(network string, address *net.UDPAddr, counters *counters) (*udpSo
 	_ = connection.SetReadBuffer(socketBufferSize)
 	_ = connection.SetWriteBuffer(socketBufferSize)
 	local, _ := connection.LocalAddr().(*net.UDPAddr)
-	return &udpSocket{UDPConn: connection, counters: counters, isIPv4: local.IP.To4() != nil}, nil
+	socket := &udpSocket{counters: counters, isIPv4: local.IP.To4() != nil}
+	if socket.systemSocket, err = adoptSocket(connection); err != nil {
+		return nil, err
+	}
+	return socket, nil
 }

@@ -41,9 +41,9 @@ type packetInfoMessage struct {
 func (s *udpSocket) reportLocalAddresses() error {
 	s.isWildcard = true
 	if s.isIPv4 {
-		return setSocketOption(s, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+		return setSocketOption(s.file, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
 	}
-	return setSocketOption(s, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
+	return setSocketOption(s.file, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
 }
 
 // Offsets in struct sockaddr_in and sockaddr_in6.
@@ -182,10 +182,6 @@ func (s *udpSocket) receiveBatch(reader *datagramReader, descriptor uintptr, bac
 // One goroutine waits for the socket. The other readerCount-1 run only while
 // batches are full, so a lightly loaded socket wakes one thread per batch.
 func (s *udpSocket) receive(readerCount int, handle func([]wire.Packet)) {
-	raw, err := s.SyscallConn()
-	if err != nil {
-		return
-	}
 	backlog, closed := make(chan struct{}, 1), make(chan struct{})
 	var extraReaders sync.WaitGroup
 	for range readerCount - 1 {
@@ -199,7 +195,7 @@ func (s *udpSocket) receive(readerCount int, handle func([]wire.Packet)) {
 					return
 				}
 				for hasMore = true; hasMore; {
-					if raw.Control(receiveOnce) != nil {
+					if s.raw.Control(receiveOnce) != nil {
 						return
 					}
 				}
@@ -208,10 +204,11 @@ func (s *udpSocket) receive(readerCount int, handle func([]wire.Packet)) {
 	}
 	// A partial batch emptied the socket, so the callback waits for the next
 	// edge-triggered event without a system call that returns EAGAIN.
-	reader := newDatagramReader()
-	receiveOrWait := func(descriptor uintptr) bool { return s.receiveBatch(reader, descriptor, backlog, handle) }
-	for err == nil {
-		err = raw.Read(receiveOrWait)
+	reader, hasMore := newDatagramReader(), false
+	receiveOnce := func(descriptor uintptr) { hasMore = s.receiveBatch(reader, descriptor, backlog, handle) }
+	receiveOrWait := func(uintptr) bool { return s.raw.Control(receiveOnce) != nil || hasMore }
+	for err := error(nil); err == nil; {
+		err = s.rawPoller.Read(receiveOrWait)
 	}
 	close(closed)
 	extraReaders.Wait()
@@ -222,14 +219,10 @@ var sendBatchPool = sync.Pool{New: func() any { return newDatagramBatch() }}
 // send sends each packet that leaves through s as one datagram. It drops
 // those that the kernel refuses, and is safe for concurrent use.
 func (s *udpSocket) send(packets []wire.Packet) {
-	raw, err := s.SyscallConn()
-	if err != nil {
-		return
-	}
 	batch, _ := sendBatchPool.Get().(*datagramBatch)
 	defer sendBatchPool.Put(batch)
 	// Control fails only on a closed socket.
-	_ = raw.Control(func(descriptor uintptr) {
+	_ = s.raw.Control(func(descriptor uintptr) {
 		count := 0
 		for index := range packets {
 			packet := &packets[index]

@@ -9,6 +9,10 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
+type systemSocket struct{ *net.UDPConn }
+
+func adoptSocket(connection *net.UDPConn) (systemSocket, error) { return systemSocket{connection}, nil }
+
 // reportLocalAddresses does nothing, so the kernel chooses the source address of each reply.
 func (s *udpSocket) reportLocalAddresses() error { return nil }
 
