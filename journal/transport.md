@@ -57,6 +57,34 @@ one timer, so one wake-up serves 24 writes.
 These rows were measured with raw `read` and `write` calls under TLS (commit 266be41). Ordinary calls gave 19–24 µs
 without linger and 9.7–10.0 µs at 4 ms, which is no worse, so the raw calls were removed.
 
+## Cheaper sends and large peer messages
+
+In `storm-tenth`, `sendmmsg` was 15% of a relay's profile and peer-link writes 10%. All rows below are three alternating
+runs with `GOMAXPROCS=4`, at load averages of 40 to 180.
+
+`perf` showed that 42% of a send went to waking threads. Go registers every socket for writability, and the kernel
+signals that after each datagram. The socket now sits in an epoll instance of its own, for input only, and Go polls that.
+
+| Variant | Sends in batches of 16 (`BenchmarkDatagramSend`), CPU µs each | Echo of 24,000 Poisson arrivals a second with 12 KiB hashed for each, server CPU µs each |
+|---|---|---|
+| Go's poller | 8.8–9.3 | 20.9–21.8 |
+| **Own epoll instance** | 4.7–4.9 | 21.2–21.9 |
+| + no events while the handler runs | | 21.2–21.9 |
+| + a 200 µs sleep after each batch of two or more | | 20.0–21.3; at 2,000 a second, 63–75 against 42–44 |
+
+The gain exists only when another goroutine than the socket's reader sends, as for relayed replies: in the echo no thread
+is asleep in the poller during the send. **It was not visible in a whole fleet** at 2,000 payments a second (server CPU 40
+against 40 s and 64 against 62 s; a third pair was disturbed), where replies are too sparse to share a call. The last two
+variants were ten-line experiments and were not committed. Batches of 12 in place of 2 saved nearly nothing, which repeats the first finding above.
+
+| Peer link (`BenchmarkPeerThroughput`), CPU µs per KiB at both ends | 32 KiB messages | 300 KiB messages |
+|---|---|---|
+| A writer drops its large buffer after any small batch | 2.8–3.5 | 3.0–3.1 |
+| It keeps it for a second | 1.9–2.4 | 2.2–2.4 |
+| **+ system calls of up to 256 KiB, not 64** | 1.6–2.0 | 2.1 |
+
+The first row allocated about as many bytes as it sent. AES-GCM is a third of what remains.
+
 ## Reconnection
 
 Either end of a link dials, so a restarted server does not wait for its peers' backoff, and a server that has moved

@@ -50,6 +50,9 @@ func (c *PeerConfig) findPeer(state tls.ConnectionState) int {
 	return index
 }
 
+// systemCallSize is the most bytes in one read or write of a peer link.
+const systemCallSize = 256 << 10
+
 // bufferedConnection lies under a tls.Conn, so that several TLS records share one system call.
 type bufferedConnection struct {
 	net.Conn
@@ -64,8 +67,8 @@ type bufferedConnection struct {
 func newBufferedConnection(connection net.Conn) *bufferedConnection {
 	return &bufferedConnection{
 		Conn:   connection,
-		reader: bufio.NewReaderSize(connection, retainedBufferSize),
-		writer: bufio.NewWriterSize(connection, retainedBufferSize),
+		reader: bufio.NewReaderSize(connection, systemCallSize),
+		writer: bufio.NewWriterSize(connection, systemCallSize),
 	}
 }
 

@@ -5,7 +5,11 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 )
+
+// largeBufferLifetime is how long a writer keeps buffers above retainedBufferSize after its last large batch.
+const largeBufferLifetime = time.Second
 
 // writeQueue holds the framed messages that wait for one stream's writer.
 type writeQueue struct {
@@ -57,8 +61,11 @@ func (q *writeQueue) discard() { q.totalBytes.Add(-int64(len(q.swap(nil)))) }
 // woken, and a last time when ctx ends. It returns the first write error.
 func (c *counters) writeBatches(ctx context.Context, queue *writeQueue, writer io.Writer) error {
 	var batch []byte
+	var usedAt monotonicTime
 	for isActive := true; ; {
-		if cap(batch) > max(retainedBufferSize, 4*len(batch)) {
+		if len(batch) > retainedBufferSize {
+			usedAt = readClock()
+		} else if cap(batch) > retainedBufferSize && readClock()-usedAt > largeBufferLifetime {
 			batch = nil
 		}
 		if batch = queue.swap(batch); len(batch) > 0 {
