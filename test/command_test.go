@@ -155,14 +155,15 @@ func TestReceiveKilledAfterItsVotesIsRunAgain(t *testing.T) {
 	}
 }
 
-func (w *testWallet) getLogSize() int64 {
+// readCommitMarker returns the start of the wallet's database, which every commit changes.
+func (w *testWallet) readCommitMarker() string {
 	w.f.t.Helper()
-	info, err := os.Stat(filepath.Join(w.directory, "wallet.log"))
+	content, err := os.ReadFile(filepath.Join(w.directory, "wallet.db"))
 	requireNoError(w.f.t, err)
-	return info.Size()
+	return string(content[:2*os.Getpagesize()])
 }
 
-// Every other kill follows the command's first write to the wallet's log, and the rest are spread over
+// Every other kill follows the command's first commit, and the rest are spread over
 // the duration of an uninterrupted command. The result must not depend on where they fall.
 func TestCommandsKilledAtAnyTimeAreRunAgain(t *testing.T) {
 	const minPaymentCount, coinCount = 16, 64
@@ -173,12 +174,12 @@ func TestCommandsKilledAtAnyTimeAreRunAgain(t *testing.T) {
 	payee.closeWallet()
 	outputDirectory := t.TempDir()
 	var durations [2]time.Duration
-	// interruptedCounts counts the kills of send and of receive between a log write and the exit.
+	// interruptedCounts counts the kills of send and of receive between a commit and the exit.
 	var interruptedCounts [2]int
 	paymentCount := 0
 	for ; paymentCount < minPaymentCount || slices.Contains(interruptedCounts[:], 0); paymentCount++ {
 		if paymentCount == coinCount-1 {
-			t.Fatalf("%v kills interrupted send and receive after a log write, expected at least 1 each", interruptedCounts)
+			t.Fatalf("%v kills interrupted send and receive after a commit, expected at least 1 each", interruptedCounts)
 		}
 		key := fmt.Sprint("payment-", paymentCount)
 		path := filepath.Join(outputDirectory, key)
@@ -187,14 +188,14 @@ func TestCommandsKilledAtAnyTimeAreRunAgain(t *testing.T) {
 			payee.buildArguments("receive", path, "--timeout", longTimeout.String(), "--idempotency-key", key),
 		} {
 			if w := []*testWallet{payer, payee}[step]; paymentCount > 0 {
-				sizeBefore, killed := w.getLogSize(), f.startCommand(arguments...)
+				markerBefore, killed := w.readCommitMarker(), f.startCommand(arguments...)
 				if paymentCount%2 == 0 {
 					time.Sleep(durations[step] * time.Duration(paymentCount%minPaymentCount) / (minPaymentCount - 2))
 				}
-				for start := time.Now(); paymentCount%2 == 1 && w.getLogSize() == sizeBefore && time.Since(start) < longTimeout; {
+				for start := time.Now(); paymentCount%2 == 1 && w.readCommitMarker() == markerBefore && time.Since(start) < longTimeout; {
 					time.Sleep(50 * time.Microsecond)
 				}
-				if killed.killProcess() && w.getLogSize() != sizeBefore {
+				if killed.killProcess() && w.readCommitMarker() != markerBefore {
 					interruptedCounts[step]++
 				}
 			}
@@ -205,7 +206,7 @@ func TestCommandsKilledAtAnyTimeAreRunAgain(t *testing.T) {
 			}
 		}
 	}
-	t.Logf("%v kills interrupted send and receive after a log write", interruptedCounts)
+	t.Logf("%v kills interrupted send and receive after a commit", interruptedCounts)
 	payer.reopenWallet()
 	payee.reopenWallet()
 	if owned := [2]int{len(payer.repairCoins()), len(payee.repairCoins())}; owned != [2]int{coinCount - paymentCount, paymentCount} {

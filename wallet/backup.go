@@ -1,7 +1,10 @@
 package wallet
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"io"
 
 	"example.com/lodestone/internal/walletstore"
 )
@@ -14,15 +17,39 @@ type BackupOptions struct {
 	SeedOnly bool
 }
 
-// Backup returns text from which [Restore] recreates the wallet. It stays usable
-// for coins that the wallet receives later, because their secrets derive from the seed.
-func (w *Wallet) Backup(options BackupOptions) (text []byte, err error) {
-	backup := walletstore.Backup{FleetID: w.fleet.ID, Seed: w.store.Seed, HasLabels: w.store.HasLabels}
-	if !options.SeedOnly {
-		backup.FleetFile = w.fleet.Encode()
-		if backup.Records, err = w.store.Export(); err != nil {
-			return nil, fmt.Errorf("back up wallet: %w", err)
-		}
+// WriteBackup writes text from which [RestoreFrom] recreates the wallet. It stays usable for
+// coins that the wallet receives later, because their secrets derive from the seed. It shows one
+// instant, takes little memory whatever the history's size, and delays no other call, even if
+// output is slow. After an error, discard what it wrote.
+func (w *Wallet) WriteBackup(ctx context.Context, output io.Writer, options BackupOptions) error {
+	return w.host.writeBackup(w.store.Export(ctx), output, options)
+}
+
+// Backup returns what [Wallet.WriteBackup] writes.
+func (w *Wallet) Backup(options BackupOptions) ([]byte, error) {
+	var text bytes.Buffer
+	if err := w.WriteBackup(context.Background(), &text, options); err != nil {
+		return nil, err
 	}
-	return backup.Encode(options.Passphrase)
+	return text.Bytes(), nil
+}
+
+// WriteBackup is [Wallet.WriteBackup] for the host and all its wallets, each at an instant of its own.
+// [RestoreHost] reads it.
+func (h *Host) WriteBackup(ctx context.Context, output io.Writer, options BackupOptions) error {
+	var stores []*walletstore.Store
+	for _, w := range *h.wallets.Load() {
+		stores = append(stores, w.store)
+	}
+	return h.writeBackup(h.database.Export(ctx, stores), output, options)
+}
+
+func (h *Host) writeBackup(backup *walletstore.Backup, output io.Writer, options BackupOptions) error {
+	if backup.FleetFile = h.Fleet().Encode(); options.SeedOnly {
+		backup = &walletstore.Backup{Key: backup.Key}
+	}
+	if err := backup.Write(output, options.Passphrase); err != nil {
+		return fmt.Errorf("back up wallet: %w", err)
+	}
+	return nil
 }

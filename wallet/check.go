@@ -20,19 +20,25 @@ type CheckReport struct {
 	HealthCounts
 	// Coins is ascending by ID.
 	Coins []CoinStatus `json:"coins"`
+	cause string
 }
+
+// Err is [HealthCounts.Err], with the cause of [ErrNoQuorum].
+func (r CheckReport) Err() error { return r.buildError(r.cause) }
 
 // Check asks all 25 servers about coins and changes nothing on them. It removes
 // from the wallet the coins that a quorum shows with a new owner. The error to expect is [ErrNotOwned].
 func (w *Wallet) Check(ctx context.Context, request CheckRequest) (report CheckReport, err error) {
 	isSent := w.getSentCoins(request.Coins)
+	diagnosis := w.startDiagnosis(ctx, w.countCoins())
 	statuses, err := awaitResult(ctx, w.countCoins(), func(timeout time.Duration, done func([]client.CoinStatus, error)) client.Cancel {
 		return w.client.Check(convertIDs(request.Coins), timeout, done)
 	})
-	if err = w.syncAfter(err); err != nil {
-		return report, fmt.Errorf("check: %w", err)
-	}
 	report.Coins, report.HealthCounts = convertStatuses(statuses, isSent)
+	report.cause = diagnosis.finish(report.NoQuorum > 0)
+	if err = w.syncAfter(err); err != nil {
+		return CheckReport{}, fmt.Errorf("check: %w", err)
+	}
 	return report, nil
 }
 

@@ -23,7 +23,7 @@ var (
 	ErrPassphraseRequired = walletstore.ErrPassphraseRequired
 	// ErrWrongPassphrase means that the passphrase does not decrypt the wallet or backup.
 	ErrWrongPassphrase = walletstore.ErrWrongPassphrase
-	// ErrCorrupt means that the wallet's log is damaged. Use [Restore] with a new directory.
+	// ErrCorrupt means that the wallet's database is truncated, damaged or missing. Use [Restore] with a new directory.
 	ErrCorrupt = walletstore.ErrCorrupt
 	// ErrStorage means that a write or sync failed, so the outcome of the call is
 	// unknown. Every later change fails; close the wallet and open it again.
@@ -54,7 +54,7 @@ var (
 
 // Errors that describe coins. The Err method of a result returns them.
 var (
-	// ErrNoQuorum means that fewer than 13 servers answered. Nothing is lost; retry later.
+	// ErrNoQuorum means that fewer than 13 servers gave one answer in time. The message says why. Nothing is lost; retry later.
 	ErrNoQuorum = client.ErrNoQuorum
 	// ErrSpent means that a quorum shows another owner. A retry does not help.
 	ErrSpent = errors.New("spent")

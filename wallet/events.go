@@ -47,7 +47,7 @@ func (w *Wallet) Subscribe(ctx context.Context) <-chan Event {
 	go func() {
 		select {
 		case <-ctx.Done():
-		case <-w.closed:
+		case <-w.host.closed:
 		}
 		w.events.remove(events)
 	}()

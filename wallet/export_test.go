@@ -7,3 +7,12 @@ func (w *Wallet) ReserveIDs(ctx context.Context, request MintRequest) (CoinID, e
 	firstID, err := w.reserveIDs(ctx, request.KeyPath+mintCounterSuffix, request.Count)
 	return CoinID(firstID), err
 }
+
+// CountStoredTokens returns the number of spend tokens in the stored entries.
+func (w *Wallet) CountStoredTokens() (count int) {
+	entries, _ := w.store.ReadEntries()
+	for _, entry := range entries {
+		count += len(entry.Tokens)
+	}
+	return count
+}

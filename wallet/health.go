@@ -81,14 +81,16 @@ type HealthCounts struct {
 
 // Err returns nil if every coin is healthy or claimed. Otherwise it wraps the first
 // that applies of [ErrSpent], [ErrUnknownCoin], [ErrNoQuorum], [ErrPending] and [ErrFractured].
-func (c HealthCounts) Err() error {
+func (c HealthCounts) Err() error { return c.buildError("") }
+
+func (c HealthCounts) buildError(cause string) error {
 	switch total := c.Healthy + c.Fractured + c.Pending + c.Claimed + c.Spent + c.NoQuorum + c.Unknown; {
 	case c.Spent > 0:
 		return fmt.Errorf("%w: %d of %d coins belong to someone else", ErrSpent, c.Spent, total)
 	case c.Unknown > 0:
 		return fmt.Errorf("%w: a quorum has no record of %d of %d coins", ErrUnknownCoin, c.Unknown, total)
 	case c.NoQuorum > 0:
-		return fmt.Errorf("%w: fewer than 13 servers were reachable for %d of %d coins; nothing is lost, try again later", ErrNoQuorum, c.NoQuorum, total)
+		return buildQuorumError(fmt.Sprintf("%d of %d coins are unconfirmed", c.NoQuorum, total), cause, "nothing is lost")
 	case c.Pending > 0:
 		return fmt.Errorf("%w: %d of %d coins have votes for a new owner; wait for the payee, "+
 			"or take them back with cancel (sent coins), rotate (owned coins) or resume (rotating coins)", ErrPending, c.Pending, total)

@@ -1,13 +1,15 @@
 package wallet
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"example.com/lodestone/internal/walletstore"
 )
 
-// OperationID identifies an operation within one wallet. It is never 0.
+// OperationID identifies an operation within one wallet. It is never 0 and is below 2^53. IDs ascend
+// in the order of the history, with gaps, and do not repeat after a restore or a rollback.
 type OperationID uint64
 
 // OperationKind is the type of an [Operation].
@@ -24,12 +26,14 @@ const (
 	KindRepair OperationKind = "repair"
 	// KindRestore holds the coins that [Restore] found on the servers.
 	KindRestore OperationKind = "restore"
+	// KindSpent holds coins that left without a payment of this wallet, because another copy of it spent them.
+	KindSpent OperationKind = "spent"
 )
 
 var operationKinds = [...]OperationKind{
 	walletstore.KindSend: KindSend, walletstore.KindReceive: KindReceive, walletstore.KindMint: KindMint,
 	walletstore.KindCancel: KindCancel, walletstore.KindRotate: KindRotate, walletstore.KindRepair: KindRepair,
-	walletstore.KindRestore: KindRestore,
+	walletstore.KindRestore: KindRestore, walletstore.KindSpent: KindSpent,
 }
 
 // MaxOperationCoins is the most coins that an [Operation] lists.
@@ -48,16 +52,27 @@ type Operation struct {
 	Saved int `json:"saved"`
 	// Taken counts the coins that this wallet did not get; for KindSend, those that were claimed.
 	Taken int `json:"taken"`
+	// AlreadyReceived counts the coins that another copy of this wallet got, and that this one now holds too.
+	AlreadyReceived int `json:"already_received,omitempty"`
+	// BalanceChange is the number of coins that the operation has added to the wallet so far; a send
+	// removes its coins when they are claimed. Over the history it adds up to Owned, Sent and Rotating of [Balance].
+	BalanceChange int `json:"balance_change"`
+	// ClaimTime is when the wallet last saw a coin of a KindSend claimed, or zero.
+	ClaimTime time.Time `json:"claim_time,omitzero"`
 	// Coins lists the first MaxOperationCoins coins.
 	Coins []CoinID `json:"coins"`
 	// Servers lists the servers that a KindRepair operation fixed.
 	Servers []int `json:"servers,omitempty"`
 }
 
-// HistoryQuery selects a page of the history. The zero value selects all of it.
+// HistoryQuery selects a page of the history. The zero value selects all of it, newest first.
 type HistoryQuery struct {
 	// Before is 0, or the Next of the previous page.
 	Before OperationID
+	// After selects the operations that follow one, oldest first. It excludes Before.
+	After OperationID
+	// IsAscending selects the oldest operation first. After implies it.
+	IsAscending bool
 	// Limit is the most operations to return, or 0 for no limit.
 	Limit int
 }
@@ -65,51 +80,59 @@ type HistoryQuery struct {
 // HistoryPage is a result of [Wallet.History].
 type HistoryPage struct {
 	Operations []Operation `json:"operations"`
-	// Next is the Before of the next page, or 0 after the last page.
+	// Next is the Before or After of the next page, or 0 after the last page.
 	Next OperationID `json:"next,omitempty"`
 }
 
-// History returns operations, newest first. It asks no server. The errors are
-// [ErrInvalidRequest], and [ErrNotFound] for an unknown query.Before.
+// History returns a page of operations. It asks no server. A reader that always passes the last
+// ID that it got as After misses no operation. The errors to expect are [ErrInvalidRequest],
+// and [ErrNotFound] for a Before or After that the history lacks, as after a restore.
 func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
 	page := HistoryPage{Operations: []Operation{}}
+	cursor, isAscending := max(query.Before, query.After), query.IsAscending || query.After != 0
+	if isAscending && query.Before != 0 {
+		return page, fmt.Errorf("%w: before is set in an ascending query, expected after", ErrInvalidRequest)
+	}
 	if err := checkLimit(query.Limit); err != nil {
 		return page, err
 	}
-	isKnown := w.store.VisitOperations(uint64(query.Before), func(operation *walletstore.Operation) bool {
+	if cursor != 0 {
+		if _, err := w.Operation(cursor); err != nil {
+			return page, err
+		}
+	}
+	for operation, err := range w.store.ListOperations(uint64(cursor), isAscending) {
+		if err != nil {
+			return page, err
+		}
 		if query.Limit > 0 && len(page.Operations) == query.Limit {
 			page.Next = page.Operations[query.Limit-1].ID
-			return false
+			break
 		}
 		page.Operations = append(page.Operations, convertOperation(operation))
-		return true
-	})
-	if !isKnown {
-		return page, buildNotFoundError(query.Before)
 	}
 	return page, nil
 }
 
-// Operation returns one item of the history. The only error is [ErrNotFound].
+// Operation returns one item of the history. The error to expect is [ErrNotFound].
 func (w *Wallet) Operation(id OperationID) (Operation, error) {
-	if operation := w.store.FindOperation(uint64(id)); operation != nil {
-		return convertOperation(operation), nil
+	operation, err := w.store.FindOperation(uint64(id))
+	if operation == nil {
+		return Operation{}, cmp.Or(err, fmt.Errorf("%w: the history has no operation with ID %d", ErrNotFound, id))
 	}
-	return Operation{}, buildNotFoundError(id)
-}
-
-func buildNotFoundError(id OperationID) error {
-	return fmt.Errorf("%w: the history has no operation with ID %d", ErrNotFound, id)
+	return convertOperation(operation), nil
 }
 
 func convertOperation(operation *walletstore.Operation) Operation {
 	converted := Operation{
-		ID: OperationID(operation.Reference), Kind: operationKinds[operation.Kind], Time: operation.Time,
+		ID: OperationID(operation.ID), Kind: operationKinds[operation.Kind], Time: operation.Time,
 		IdempotencyKey: operation.Key, CoinCount: len(operation.Coins), Servers: listServers(operation.Servers),
-		Pending: operation.StatusCounts[walletstore.StatusOpen],
-		Saved:   operation.StatusCounts[walletstore.StatusSaved],
-		Taken:   operation.StatusCounts[walletstore.StatusGone],
-		Coins:   make([]CoinID, min(len(operation.Coins), MaxOperationCoins)),
+		BalanceChange: operation.BalanceChange, ClaimTime: operation.ClaimTime,
+		AlreadyReceived: operation.StatusCounts[walletstore.StatusAdopted],
+		Pending:         operation.StatusCounts[walletstore.StatusOpen],
+		Saved:           operation.StatusCounts[walletstore.StatusSaved],
+		Taken:           operation.StatusCounts[walletstore.StatusGone],
+		Coins:           make([]CoinID, min(len(operation.Coins), MaxOperationCoins)),
 	}
 	for index := range converted.Coins {
 		converted.Coins[index] = CoinID(operation.Coins[index].Coin)

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -18,8 +19,11 @@ import (
 // Repeating the request, concurrently or after a crash, makes no second change:
 // it finishes the first one and returns its result with IsRepeat set. A different
 // request with that key fails with [ErrKeyReused]. A request that changed nothing
-// does not use up its key.
+// does not use up its key, and neither does a receive whose coins were all taken or invalid.
 const MaxIdempotencyKeySize = 255
+
+// TemporaryKeyPrefix starts the idempotency keys that [Wallet.ListTemporaryOperations] finds.
+const TemporaryKeyPrefix = walletstore.TemporaryKeyPrefix
 
 const requestDigestSize = 16
 
@@ -76,11 +80,10 @@ func runChange[Result any](ctx context.Context, w *Wallet, kind walletstore.Oper
 	var earlier *walletstore.Operation
 	if key != "" {
 		digest := sha256.Sum256(parameters)
-		if earlier = w.store.FindOperationByKey(key); earlier == nil {
+		if earlier, err = w.findEarlierOperation(kind, key, digest[:requestDigestSize]); err != nil {
+			return result, err
+		} else if earlier == nil {
 			operation.Key, operation.RequestDigest = key, digest[:requestDigestSize]
-		} else if earlier.Kind != kind || !bytes.Equal(earlier.RequestDigest, digest[:requestDigestSize]) {
-			return result, fmt.Errorf("%w: it belongs to operation %d, a %s with other parameters; use a new key",
-				ErrKeyReused, earlier.Reference, operationKinds[earlier.Kind])
 		}
 	}
 	reference := w.store.BeginOperation(operation)
@@ -88,12 +91,41 @@ func runChange[Result any](ctx context.Context, w *Wallet, kind walletstore.Oper
 	return run(change{reference, earlier})
 }
 
-// FindOperation returns the operation that holds the idempotency key, if there is one.
-func (w *Wallet) FindOperation(key string) (Operation, bool) {
-	if operation := w.store.FindOperationByKey(key); operation != nil {
-		return convertOperation(operation), true
+// findEarlierOperation returns the operation that a request with key repeats, or nil if key is free.
+func (w *Wallet) findEarlierOperation(kind walletstore.OperationKind, key string, digest []byte) (*walletstore.Operation, error) {
+	earlier, err := w.store.FindOperationByKey(key)
+	switch {
+	case earlier == nil, earlier.Kind == kind && bytes.Equal(earlier.RequestDigest, digest):
+		return earlier, err
+	case earlier.Kind == walletstore.KindReceive && earlier.StatusCounts[walletstore.StatusGone] == len(earlier.Coins):
+		return nil, nil
 	}
-	return Operation{}, false
+	return nil, fmt.Errorf("%w: it belongs to operation %d, a %s with other parameters; use a new key", ErrKeyReused, earlier.ID, operationKinds[earlier.Kind])
+}
+
+// OperationByKey returns the newest operation with the idempotency key. The error to expect is [ErrNotFound].
+func (w *Wallet) OperationByKey(key string) (Operation, error) {
+	operation, err := w.store.FindOperationByKey(key)
+	if operation == nil {
+		return Operation{}, cmp.Or(err, fmt.Errorf("%w: the history has no operation with that idempotency key", ErrNotFound))
+	}
+	return convertOperation(operation), nil
+}
+
+// FindOperation is [Wallet.OperationByKey] that reports false after any error.
+func (w *Wallet) FindOperation(key string) (Operation, bool) {
+	operation, err := w.OperationByKey(key)
+	return operation, err == nil
+}
+
+// ListTemporaryOperations returns, oldest first, the operations whose key starts with [TemporaryKeyPrefix]. A
+// program gives such a key to a request until it has delivered the result, and so finds those that a crash interrupted.
+func (w *Wallet) ListTemporaryOperations() (operations []Operation, err error) {
+	stored, err := w.store.ListTemporaryOperations()
+	for _, operation := range stored {
+		operations = append(operations, convertOperation(operation))
+	}
+	return operations, err
 }
 
 // ReleaseIdempotencyKey durably frees key, so that the next request with it is a new change.
@@ -103,8 +135,14 @@ func (w *Wallet) ReleaseIdempotencyKey(ctx context.Context, key string) error {
 		return err
 	}
 	defer release()
-	if operation := w.store.FindOperationByKey(key); operation != nil {
-		w.store.ReleaseKey(operation.Reference)
+	for {
+		if err := w.store.Sync(); err != nil {
+			return err
+		}
+		operation, err := w.store.FindOperationByKey(key)
+		if operation == nil {
+			return err
+		}
+		w.store.ReleaseKey(operation.ID)
 	}
-	return w.store.Sync()
 }

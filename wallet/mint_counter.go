@@ -48,7 +48,11 @@ func (w *Wallet) reserveIDs(ctx context.Context, path string, count int) (firstI
 		return 0, err
 	}
 	candidates := []uint64{counter.NextID}
-	if counter.LastTag == w.formatFirstTag(counter.LastID) && !w.hasMinted(counter.LastID) {
+	mints, err := w.store.FindOperationsByFirstCoin(walletstore.KindMint, coin.Version{Coin: counter.LastID})
+	if err != nil {
+		return 0, err
+	}
+	if counter.LastTag == w.formatFirstTag(counter.LastID) && len(mints) == 0 {
 		candidates = []uint64{uint64(counter.LastID), counter.NextID}
 	}
 	for _, candidate := range candidates {
@@ -85,18 +89,10 @@ func (w *Wallet) formatFirstTag(id coin.ID) string {
 	return hex.EncodeToString(tag[:])
 }
 
-// hasMinted reports whether the wallet's last mint started at firstID.
-func (w *Wallet) hasMinted(firstID coin.ID) (hasMinted bool) {
-	w.store.VisitOperations(0, func(operation *walletstore.Operation) bool {
-		isMint := operation.Kind == walletstore.KindMint && len(operation.Coins) > 0
-		hasMinted = isMint && operation.Coins[0].Coin == firstID
-		return !isMint
-	})
-	return hasMinted
-}
-
 // isUnusedID reports whether a quorum answers and no server has a record or vote for id.
 func (w *Wallet) isUnusedID(ctx context.Context, id coin.ID) (bool, error) {
+	diagnosis := w.startDiagnosis(ctx, 1)
+	defer diagnosis.finish(false)
 	statuses, err := watchClaims(ctx, w.client, []client.Claim{{Version: coin.Version{Coin: id, Generation: 1}}})
 	if err != nil {
 		return false, err
@@ -110,7 +106,7 @@ func (w *Wallet) isUnusedID(ctx context.Context, id coin.ID) (bool, error) {
 		}
 	}
 	if answerCount < w.fleet.Size().Quorum() {
-		return false, fmt.Errorf("%w: fewer than 13 servers were reachable (%d answered); nothing was minted, try again later", ErrNoQuorum, answerCount)
+		return false, buildQuorumError(fmt.Sprintf("coin ID %d is not confirmed to be unused", id), diagnosis.finish(true), "nothing was minted")
 	}
 	return true, nil
 }

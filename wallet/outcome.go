@@ -17,7 +17,7 @@ const (
 	OutcomeSaved Outcome = "saved"
 	// OutcomeAlreadyReceived means that an earlier call, or a copy of the wallet, credited the coin. It is not new money.
 	OutcomeAlreadyReceived Outcome = "already_received"
-	// OutcomePending means that too few servers answered. The transfer is stored;
+	// OutcomePending means that too few servers answered in time. The transfer is stored;
 	// [Wallet.Run], [Wallet.Resume] or the same request finishes it.
 	OutcomePending Outcome = "pending"
 	// OutcomeTaken means that someone else got the coin.
@@ -51,6 +51,7 @@ type TransferResult struct {
 	Invalid         int `json:"invalid"`
 	// Coins is ascending by ID.
 	Coins []CoinOutcome `json:"coins"`
+	cause string
 }
 
 func buildTransferResult(results []client.TransferResult) TransferResult {
@@ -72,8 +73,7 @@ func buildTransferResult(results []client.TransferResult) TransferResult {
 func (r TransferResult) Err() error {
 	switch total := len(r.Coins); {
 	case r.Pending > 0:
-		return fmt.Errorf("%w: %d of %d coins are pending because fewer than 13 servers were reachable or agreed; "+
-			"the transfer is stored, try again later", ErrNoQuorum, r.Pending, total)
+		return buildQuorumError(fmt.Sprintf("%d of %d coins are pending", r.Pending, total), r.cause, "the transfer is stored")
 	case r.Taken > 0:
 		return fmt.Errorf("%w: %d of %d coins were taken by someone else", ErrSpent, r.Taken, total)
 	case r.Invalid > 0:

@@ -38,6 +38,7 @@ type PaymentPreview struct {
 	Invalid int `json:"invalid"`
 	// NoQuorum counts the coins about which too few servers answered.
 	NoQuorum int `json:"no_quorum"`
+	cause    string
 }
 
 // Err returns nil if every coin is claimable. Otherwise it wraps the first that applies
@@ -51,7 +52,7 @@ func (p PaymentPreview) Err() error {
 		{p.Taken, ErrSpent, "have a new owner"},
 		{p.Invalid, ErrUnknownCoin, "have spend tokens that match no record"},
 		{p.AlreadyReceived, ErrAlreadyReceived, "were credited earlier and are not new money"},
-		{p.NoQuorum, ErrNoQuorum, "were not confirmed by 13 servers in time; try again later"},
+		{p.NoQuorum, ErrNoQuorum, "are unconfirmed" + formatCause(p.cause) + "; try again later"},
 		{p.Pending, ErrPending, "have a transfer in progress"},
 	} {
 		if item.count > 0 {
@@ -72,6 +73,12 @@ func (w *Wallet) PreviewPayment(ctx context.Context, payment *Payment) (PaymentP
 		return PaymentPreview{}, fmt.Errorf("preview: %w", err)
 	}
 	offers := payment.buildOffers()
+	isCredited, err := w.findCreditedOffers(offers)
+	if err != nil {
+		return PaymentPreview{}, fmt.Errorf("preview: %w", err)
+	}
+	diagnosis := w.startDiagnosis(ctx, len(offers))
+	defer diagnosis.finish(false)
 	statuses, err := watchClaims(ctx, w.client, buildInParallel(len(offers), func(index int) client.Claim {
 		return client.Claim{Version: offers[index].Version, Root: coin.ComputeRoot(offers[index].Version, offers[index].Tokens)}
 	}))
@@ -84,11 +91,12 @@ func (w *Wallet) PreviewPayment(ctx context.Context, payment *Payment) (PaymentP
 		client.HealthSpent: &preview.Taken, client.HealthUnknownCoin: &preview.Invalid, client.HealthNoQuorum: &preview.NoQuorum,
 	}
 	for _, status := range statuses {
-		if holding, isHeld := w.client.GetHolding(status.Coin); isHeld && holding.Version == status.Next() {
+		if holding, isHeld := w.client.GetHolding(status.Coin); isCredited[status.Version] || isHeld && holding.Version == status.Next() {
 			preview.AlreadyReceived++
 		} else {
 			*counts[status.Health]++
 		}
 	}
+	preview.cause = diagnosis.finish(preview.NoQuorum > 0)
 	return preview, nil
 }

@@ -2,6 +2,7 @@ package wallet_test
 
 import (
 	"context"
+	"encoding/json"
 	"testing"
 
 	"example.com/lodestone/internal/armor"
@@ -28,7 +29,7 @@ func TestPreviewReportsEachStateAndChangesNothing(t *testing.T) {
 		t.Helper()
 		preview := must(w.PreviewPayment(ctx, payment))
 		expected.CoinCount = 3
-		requireEqual(t, "preview", preview, expected)
+		requireEqual(t, "preview", string(must(json.Marshal(preview))), string(must(json.Marshal(expected))))
 		requireError(t, preview.Err(), expectedError)
 	}
 	requirePreview(t.Context(), rival, payment, wallet.PaymentPreview{Claimable: 3}, nil)

@@ -12,7 +12,6 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/walletstore"
-	"example.com/lodestone/internal/wire"
 )
 
 // repairRecordInterval is the time over which fixes merge into one item of the history.
@@ -34,7 +33,11 @@ type RepairReport struct {
 	Fixed int `json:"fixed"`
 	// Unhealthy lists the coins that do not pass on all 25 servers.
 	Unhealthy []CoinStatus `json:"unhealthy"`
+	cause     string
 }
+
+// Err is [HealthCounts.Err], with the cause of [ErrNoQuorum].
+func (r RepairReport) Err() error { return r.buildError(r.cause) }
 
 // Repair makes coins pass on every reachable server, by tickets from at least 13
 // on which they pass. It changes no owner, so it needs no idempotency key and
@@ -45,14 +48,16 @@ func (w *Wallet) Repair(ctx context.Context, request RepairRequest) (RepairRepor
 		w.events.publish(Event{Kind: EventProgress, Progress: &Progress{done, total}})
 		reportProgress(request.OnProgress, done, total)
 	}
+	diagnosis := w.startDiagnosis(ctx, w.countCoins())
 	repaired, err := awaitResult(ctx, w.countCoins(), func(timeout time.Duration, done func(client.RepairReport, error)) client.Cancel {
 		return w.client.Repair(convertIDs(request.Coins), timeout, publishProgress, done)
 	})
+	cause := diagnosis.finish(len(repaired.Unhealthy) > 0)
 	w.repairs.flush()
 	if err = w.syncAfter(err); err != nil {
 		return RepairReport{}, fmt.Errorf("repair: %w", err)
 	}
-	report := RepairReport{Fixed: repaired.FixedCount}
+	report := RepairReport{Fixed: repaired.FixedCount, cause: cause}
 	report.Unhealthy, report.HealthCounts = convertStatuses(repaired.Unhealthy, isSent)
 	report.Healthy += repaired.CoinCount - len(repaired.Unhealthy)
 	return report, nil
@@ -64,7 +69,7 @@ func reportProgress(onProgress func(Progress), done, total int) {
 	}
 }
 
-// repairRecorder turns fixes into history items and events. It implements client.Observer.
+// repairRecorder turns fixes into history items and events.
 type repairRecorder struct {
 	wallet  *Wallet
 	mutex   sync.Mutex
@@ -72,11 +77,17 @@ type repairRecorder struct {
 	servers quorum.Set
 }
 
-func (*repairRecorder) ObserveRequest(coin.ServerIndex, *wire.Request)                           {}
-func (*repairRecorder) ObserveReply(coin.ServerIndex, *wire.Request, *wire.Reply, time.Duration) {}
-func (*repairRecorder) ObserveExpiredTickets(int)                                                {}
+// walletObserver implements client.Observer.
+type walletObserver struct {
+	*answerLog
+	repairs *repairRecorder
+}
 
-func (r *repairRecorder) ObserveRepair(server coin.ServerIndex, coins []coin.Version) {
+func (o walletObserver) ObserveRepair(server coin.ServerIndex, coins []coin.Version) {
+	o.repairs.add(server, coins)
+}
+
+func (r *repairRecorder) add(server coin.ServerIndex, coins []coin.Version) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.coins) == 0 {
@@ -92,17 +103,11 @@ func (r *repairRecorder) flush() {
 		return
 	}
 	slices.SortFunc(r.coins, func(a, b coin.Version) int { return cmp.Compare(a.Coin, b.Coin) })
-	coins := slices.Compact(r.coins)
-	r.wallet.recordOperation(walletstore.KindRepair, coins, r.servers)
+	var coins []walletstore.OperationCoin
+	for _, version := range slices.Compact(r.coins) {
+		coins = append(coins, walletstore.OperationCoin{Version: version, Status: walletstore.StatusSaved})
+	}
+	r.wallet.store.AddOperation(walletstore.Operation{Kind: walletstore.KindRepair, Time: time.Now(), Servers: r.servers}, coins)
 	r.wallet.events.publish(Event{Kind: EventRepair, CoinCount: len(coins), Servers: listServers(r.servers)})
 	r.coins, r.servers = nil, 0
-}
-
-// recordOperation adds a finished operation to the history.
-func (w *Wallet) recordOperation(kind walletstore.OperationKind, coins []coin.Version, servers quorum.Set) {
-	operation := walletstore.Operation{Kind: kind, Time: time.Now(), Servers: servers}
-	for _, version := range coins {
-		operation.Coins = append(operation.Coins, walletstore.OperationCoin{Version: version, Status: walletstore.StatusSaved})
-	}
-	w.store.AddOperation(operation)
 }

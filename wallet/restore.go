@@ -1,9 +1,11 @@
 package wallet
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"example.com/lodestone/fleet"
@@ -43,23 +45,21 @@ type RestoreReport struct {
 // After [ErrNoQuorum] or a crash, call Restore again: if directory holds the same
 // wallet, it keeps that wallet's state and only searches. If it holds another
 // wallet the error is [ErrExists]. Without a deadline the search may take 5 minutes.
-func Restore(ctx context.Context, directory string, text []byte, options RestoreOptions) (report RestoreReport, err error) {
+func Restore(ctx context.Context, directory string, text []byte, options RestoreOptions) (RestoreReport, error) {
+	return RestoreFrom(ctx, directory, bytes.NewReader(text), options)
+}
+
+// RestoreFrom is [Restore] for a backup of any size.
+func RestoreFrom(ctx context.Context, directory string, input io.Reader, options RestoreOptions) (report RestoreReport, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("restore: %w", err)
 		}
 	}()
-	backup, err := walletstore.ParseBackup(text, options.Passphrase)
+	backup, err := readBackup(input, options)
 	if err != nil {
 		return report, err
 	}
-	servers, err := selectFleet("the backup", backup.FleetID, backup.FleetFile, options.Fleet)
-	if err != nil {
-		return report, err
-	}
-	backup.FleetFile = servers.Encode()
-	source := client.New(client.Config{Fleet: &client.Fleet{Size: fleet.ServerCount}, Seed: backup.Seed, RandomSeed: generateSecret()}, backup.ListEntries())
-	backup.AddEntries(source.BuildRecreationEntries())
 	openOptions := Options{Passphrase: options.Passphrase}
 	if err := walletstore.Create(ctx, buildStoreConfig(directory, openOptions), backup); err != nil && !errors.Is(err, ErrExists) {
 		return report, err
@@ -73,6 +73,20 @@ func Restore(ctx context.Context, directory string, text []byte, options Restore
 		return report, fmt.Errorf("%w in %s, and it is not the wallet of the backup; use another directory", ErrExists, directory)
 	}
 	return w.findCoins(ctx, options.OnProgress)
+}
+
+// readBackup returns the backup in input, prepared for walletstore.Create.
+func readBackup(input io.Reader, options RestoreOptions) (*walletstore.Backup, error) {
+	backup, err := walletstore.ReadBackup(input, options.Passphrase)
+	if err != nil {
+		return nil, err
+	}
+	servers, err := selectFleet("the backup", backup.FleetID, backup.FleetFile, options.Fleet)
+	if err != nil {
+		return nil, err
+	}
+	backup.FleetFile, backup.IsRestore = servers.Encode(), true
+	return backup, nil
 }
 
 // selectFleet returns override, or else the fleet in fleetFile, if it has the ID that the input called name states.
@@ -90,20 +104,22 @@ func selectFleet(name string, id fleet.ID, fleetFile []byte, override *fleet.Fle
 
 func (w *Wallet) findCoins(ctx context.Context, onProgress func(Progress)) (report RestoreReport, err error) {
 	checked, err := w.Check(ctx, CheckRequest{})
-	if err != nil {
-		return report, err
-	}
 	var found []coin.Version
-	if err = ErrNoQuorum; checked.NoQuorum == 0 {
+	cause := checked.cause
+	if err == nil && checked.NoQuorum > 0 {
+		err = ErrNoQuorum
+	} else if err == nil {
+		diagnosis := w.startDiagnosis(ctx, scanCoinCount)
 		found, err = awaitResult(ctx, scanCoinCount, func(timeout time.Duration, done func([]coin.Version, error)) client.Cancel {
 			return w.client.Scan(!w.store.HasLabels, timeout, func(done, total int) { reportProgress(onProgress, done, total) }, done)
 		})
+		cause = diagnosis.finish(errors.Is(err, ErrNoQuorum))
 	}
-	if len(found) > 0 {
-		w.recordOperation(walletstore.KindRestore, found, 0)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err, cause = ErrNoQuorum, "the timeout ended before the search began"
 	}
 	if errors.Is(err, ErrNoQuorum) {
-		err = fmt.Errorf("%w: fewer than 13 servers were reachable, so the wallet may lack coins; restore again later into the same directory", ErrNoQuorum)
+		err = fmt.Errorf("%w: the wallet may lack coins%s; restore again later into the same directory", ErrNoQuorum, formatCause(cause))
 	}
 	return RestoreReport{Found: len(found), Removed: checked.Spent + checked.Claimed, Balance: w.Balance()}, err
 }

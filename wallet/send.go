@@ -1,9 +1,9 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/lodestone/fleet"
@@ -38,7 +38,7 @@ func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, err
 	parameters := fmt.Append(nil, request.Count, ids)
 	return runChange(ctx, w, walletstore.KindSend, request.IdempotencyKey, parameters, func(c change) (SendResult, error) {
 		if c.earlier != nil {
-			return SendResult{OperationID(c.earlier.Reference), w.derivePayment(c.earlier), true}, nil
+			return SendResult{OperationID(c.earlier.ID), w.derivePayment(c.earlier), true}, nil
 		}
 		if request.Count != 0 && ids != nil {
 			return SendResult{}, fmt.Errorf("%w: both count and coins are set, expected one of them", ErrInvalidRequest)
@@ -61,7 +61,7 @@ func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, err
 		if err != nil {
 			return SendResult{}, err
 		}
-		return SendResult{ID: OperationID(c.reference), Payment: buildPayment(w.fleet.ID, offers)}, nil
+		return SendResult{ID: OperationID(w.store.GetOperationID(c.reference)), Payment: buildPayment(w.fleet.ID, offers)}, nil
 	})
 }
 
@@ -75,7 +75,7 @@ func (w *Wallet) checkSendable(ids []coin.ID, count int) (err error) {
 }
 
 // Payment returns the payment that [Wallet.Send] returned with id, even if it
-// was claimed or cancelled since. The only error is [ErrNotFound].
+// was claimed or cancelled since. The error to expect is [ErrNotFound].
 func (w *Wallet) Payment(id OperationID) (*Payment, error) {
 	operation, err := w.findSend(id)
 	if err != nil {
@@ -84,26 +84,21 @@ func (w *Wallet) Payment(id OperationID) (*Payment, error) {
 	return w.derivePayment(operation), nil
 }
 
-// FindPayment returns the ID that [Wallet.Send] returned with payment. The only error is [ErrNotFound].
-func (w *Wallet) FindPayment(payment *Payment) (id OperationID, err error) {
-	first := payment.getVersion(0)
-	w.store.VisitOperations(0, func(operation *walletstore.Operation) bool {
-		if operation.Kind == walletstore.KindSend && len(operation.Coins) == payment.CoinCount() &&
-			slices.ContainsFunc(operation.Coins, func(item walletstore.OperationCoin) bool { return item.Version == first }) {
-			id = OperationID(operation.Reference)
+// FindPayment returns the ID that [Wallet.Send] returned with payment. The error to expect is [ErrNotFound].
+func (w *Wallet) FindPayment(payment *Payment) (OperationID, error) {
+	operations, err := w.store.FindOperationsByFirstCoin(walletstore.KindSend, payment.getVersion(0))
+	for _, operation := range operations {
+		if len(operation.Coins) == payment.CoinCount() && payment.FleetID() == w.fleet.ID {
+			return OperationID(operation.ID), nil
 		}
-		return id == 0
-	})
-	if id == 0 || payment.FleetID() != w.fleet.ID {
-		return 0, fmt.Errorf("%w: the history of this wallet has no such payment", ErrNotFound)
 	}
-	return id, nil
+	return 0, cmp.Or(err, fmt.Errorf("%w: the history of this wallet has no such payment", ErrNotFound))
 }
 
 func (w *Wallet) findSend(id OperationID) (*walletstore.Operation, error) {
-	operation := w.store.FindOperation(uint64(id))
+	operation, err := w.store.FindOperation(uint64(id))
 	if operation == nil || operation.Kind != walletstore.KindSend {
-		return nil, fmt.Errorf("%w: the history has no send with ID %d", ErrNotFound, id)
+		return nil, cmp.Or(err, fmt.Errorf("%w: the history has no send with ID %d", ErrNotFound, id))
 	}
 	return operation, nil
 }

@@ -40,63 +40,98 @@ func (w *Wallet) Receive(ctx context.Context, request ReceiveRequest) (TransferR
 	})
 }
 
-// receiveOffers presents offers to the servers, except those that c.earlier saved.
+// receiveOffers presents offers to the servers, except those that the history shows credited.
 func (w *Wallet) receiveOffers(ctx context.Context, c change, offers []client.Offer) (TransferResult, error) {
+	isCredited, err := w.findCreditedOffers(offers)
+	if err != nil {
+		return TransferResult{}, err
+	}
 	var results []client.TransferResult
 	statuses := getStatuses(c.earlier)
 	offers = slices.DeleteFunc(offers, func(offer client.Offer) bool {
-		isSaved := statuses[offer.Version] == walletstore.StatusSaved
-		if isSaved {
-			results = append(results, client.TransferResult{Version: offer.Version, Outcome: client.OutcomeSaved})
+		isKnown := isCredited[offer.Version] || statuses[offer.Version] == walletstore.StatusSaved
+		if isKnown {
+			results = append(results, client.TransferResult{Version: offer.Version, Outcome: client.OutcomeAlreadyReceived})
 		}
-		return isSaved
+		return isKnown
 	})
+	var cause string
 	if len(offers) > 0 {
-		presented, err := awaitResult(ctx, len(offers), func(timeout time.Duration, done func([]client.TransferResult, error)) client.Cancel {
+		var presented []client.TransferResult
+		presented, cause, err = w.awaitTransfer(ctx, len(offers), func(timeout time.Duration, done func([]client.TransferResult, error)) client.Cancel {
 			return w.client.Receive(offers, c.reference, timeout, done)
 		})
-		if err = w.syncAfter(err); err != nil {
+		if err == nil {
+			err = w.withholdKeyedCredits(c, presented)
+		}
+		if err == nil && c.earlier != nil {
+			// Background work may have finished the earlier call's transfer meanwhile.
+			statuses, err = w.readStatuses(c.earlier.ID)
+		}
+		if err != nil {
 			return TransferResult{}, err
 		}
-		w.withholdKeyedCredits(c, presented)
-		if c.earlier != nil {
-			statuses = getStatuses(w.store.FindOperation(c.earlier.Reference))
-		}
-		for _, item := range presented {
-			// Background work may have finished the earlier call's transfer meanwhile.
-			if statuses[item.Version] == walletstore.StatusSaved && item.Outcome == client.OutcomeAlreadyReceived {
-				item.Outcome = client.OutcomeSaved
-			}
-			results = append(results, item)
+		results = append(results, presented...)
+	}
+	for index, item := range results {
+		if statuses[item.Version] == walletstore.StatusSaved && item.Outcome == client.OutcomeAlreadyReceived {
+			results[index].Outcome = client.OutcomeSaved
 		}
 	}
-	return w.finishTransfer(c, results)
+	return w.finishTransfer(c, results, cause), nil
+}
+
+// findCreditedOffers returns the versions that earlier receives of a payment with the first coin
+// of offers have credited. The servers refuse the other repeated coins, but may call them taken.
+func (w *Wallet) findCreditedOffers(offers []client.Offer) (map[coin.Version]bool, error) {
+	isCredited := map[coin.Version]bool{}
+	operations, err := w.store.FindOperationsByFirstCoin(walletstore.KindReceive, offers[0].Version)
+	for _, operation := range operations {
+		for _, item := range operation.Coins {
+			if item.Status == walletstore.StatusSaved || item.Status == walletstore.StatusAdopted {
+				isCredited[item.Version] = true
+			}
+		}
+	}
+	return isCredited, err
 }
 
 // withholdKeyedCredits replaces OutcomeSaved with OutcomeAlreadyReceived for each coin whose
 // pending transfer this call only joined, if an earlier call with an idempotency key started
 // it. A repeat of that call reports the coin as saved, so no other call may. The store must be synced.
-func (w *Wallet) withholdKeyedCredits(c change, results []client.TransferResult) {
-	started := getStatuses(w.store.FindOperation(c.reference))
+func (w *Wallet) withholdKeyedCredits(c change, results []client.TransferResult) error {
+	started, err := w.readStatuses(w.store.GetOperationID(c.reference))
 	joined := map[coin.Version]*client.TransferResult{}
 	for index, item := range results {
 		if _, isStarted := started[item.Version]; !isStarted && item.Outcome == client.OutcomeSaved {
 			joined[item.Version] = &results[index]
 		}
 	}
-	w.store.VisitOperations(0, func(operation *walletstore.Operation) bool {
-		isIncoming := operation.Kind == walletstore.KindReceive || operation.Kind == walletstore.KindCancel
-		for index := 0; isIncoming && len(joined) > 0 && index < len(operation.Coins); index++ {
-			item := operation.Coins[index]
+	if err != nil || len(joined) == 0 {
+		return err
+	}
+	for operation, err := range w.store.ListOperations(0, false) {
+		if err != nil || len(joined) == 0 {
+			return err
+		}
+		if operation.Kind == walletstore.KindSend || operation.Kind == walletstore.KindRepair || operation.Kind == walletstore.KindRestore {
+			continue
+		}
+		for _, item := range operation.Coins {
 			if result := joined[item.Version]; result != nil && item.Status == walletstore.StatusSaved {
-				if operation.Key != "" && (c.earlier == nil || operation.Reference != c.earlier.Reference) {
+				if operation.Key != "" && (c.earlier == nil || operation.ID != c.earlier.ID) {
 					result.Outcome = client.OutcomeAlreadyReceived
 				}
 				delete(joined, item.Version)
 			}
 		}
-		return len(joined) > 0
-	})
+	}
+	return nil
+}
+
+func (w *Wallet) readStatuses(id uint64) (map[coin.Version]walletstore.CoinStatus, error) {
+	operation, err := w.store.FindOperation(id)
+	return getStatuses(operation), err
 }
 
 func getStatuses(operation *walletstore.Operation) map[coin.Version]walletstore.CoinStatus {
@@ -110,19 +145,22 @@ func getStatuses(operation *walletstore.Operation) map[coin.Version]walletstore.
 	return statuses
 }
 
-// finishTransfer waits until the history shows results, and labels them with their operation.
-func (w *Wallet) finishTransfer(c change, results []client.TransferResult) (TransferResult, error) {
-	if err := w.store.Sync(); err != nil {
-		return TransferResult{}, err
-	}
+// awaitTransfer is awaitResult for a transfer. It waits until the history shows the results, and returns why some are pending.
+func (w *Wallet) awaitTransfer(ctx context.Context, coinCount int, start startFunc[[]client.TransferResult]) (results []client.TransferResult, cause string, err error) {
+	diagnosis := w.startDiagnosis(ctx, coinCount)
+	results, err = awaitResult(ctx, coinCount, start)
+	cause = diagnosis.finish(slices.ContainsFunc(results, func(result client.TransferResult) bool { return result.Outcome == client.OutcomePending }))
+	return results, cause, w.syncAfter(err)
+}
+
+// finishTransfer labels results with their operation.
+func (w *Wallet) finishTransfer(c change, results []client.TransferResult, cause string) TransferResult {
 	w.lastTransferSize.Store(int64(len(results)))
 	result := buildTransferResult(results)
-	if c.earlier != nil {
-		result.ID, result.IsRepeat = OperationID(c.earlier.Reference), true
-	} else if w.store.FindOperation(c.reference) != nil {
-		result.ID = OperationID(c.reference)
+	if result.ID, result.cause = OperationID(w.store.GetOperationID(c.reference)), cause; c.earlier != nil {
+		result.ID, result.IsRepeat = OperationID(c.earlier.ID), true
 	}
-	return result, nil
+	return result
 }
 
 // CancelRequest names sent coins by exactly one of PaymentID, Coins and All.
@@ -203,7 +241,7 @@ func (w *Wallet) transferToSelf(ctx context.Context, c change,
 	if c.earlier != nil {
 		return w.repeatSelfTransfer(ctx, c)
 	}
-	results, err := awaitResult(ctx, w.countCoins(), func(timeout time.Duration, done func([]client.TransferResult, error)) client.Cancel {
+	results, cause, err := w.awaitTransfer(ctx, w.countCoins(), func(timeout time.Duration, done func([]client.TransferResult, error)) client.Cancel {
 		w.selectionMutex.Lock()
 		defer w.selectionMutex.Unlock()
 		ids, settled, err := selectCoins()
@@ -218,34 +256,39 @@ func (w *Wallet) transferToSelf(ctx context.Context, c change,
 	if err != nil {
 		return TransferResult{}, err
 	}
-	return w.finishTransfer(c, results)
+	return w.finishTransfer(c, results, cause), nil
 }
 
 // repeatSelfTransfer finishes c.earlier and reports its coins.
 func (w *Wallet) repeatSelfTransfer(ctx context.Context, c change) (TransferResult, error) {
+	var cause string
 	if c.earlier.StatusCounts[walletstore.StatusOpen] > 0 {
-		if _, err := w.Resume(ctx); err != nil {
+		resumed, err := w.Resume(ctx)
+		if cause = resumed.cause; err == nil {
+			c.earlier, err = w.store.FindOperation(c.earlier.ID)
+		}
+		if err != nil {
 			return TransferResult{}, err
 		}
 	}
 	var results []client.TransferResult
-	for _, item := range w.store.FindOperation(c.earlier.Reference).Coins {
+	for _, item := range c.earlier.Coins {
 		results = append(results, client.TransferResult{Version: item.Version, Outcome: [...]client.Outcome{
 			walletstore.StatusOpen: client.OutcomePending, walletstore.StatusSaved: client.OutcomeSaved, walletstore.StatusGone: client.OutcomeTaken,
 			walletstore.StatusAdopted: client.OutcomeAlreadyReceived,
 		}[item.Status]})
 	}
-	return w.finishTransfer(c, results)
+	return w.finishTransfer(c, results, cause), nil
 }
 
 // Resume finishes every pending transfer. [Wallet.Run] does the same in the background.
 func (w *Wallet) Resume(ctx context.Context) (TransferResult, error) {
 	balance := w.Balance()
-	results, err := awaitResult(ctx, balance.Incoming+balance.Rotating, w.client.Resume)
+	results, cause, err := w.awaitTransfer(ctx, balance.Incoming+balance.Rotating, w.client.Resume)
 	if err != nil {
 		return TransferResult{}, fmt.Errorf("resume: %w", err)
 	}
-	return w.finishTransfer(change{}, results)
+	return w.finishTransfer(change{}, results, cause), nil
 }
 
 func (w *Wallet) countCoins() int {

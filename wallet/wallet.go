@@ -3,6 +3,7 @@
 // Start with [Create] or [Open]. [Wallet.Send] makes a [Payment], which the payer
 // hands to the payee by any private channel, and [Wallet.Receive] takes ownership
 // of its coins. [Wallet.Run] keeps the coins valid on all 25 servers.
+// A [Host] holds many wallets in one directory and process.
 //
 // A process may be killed at any point: every change is synced before a packet or
 // a payment shows it. A method that asks the servers ends at its context's
@@ -15,18 +16,16 @@ package wallet
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"iter"
-	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/vfs"
+	"example.com/lodestone/internal/walletnet"
 	"example.com/lodestone/internal/walletstore"
 )
 
@@ -37,37 +36,49 @@ const (
 	idleTimeoutPerCoin = 20 * time.Microsecond
 )
 
-// Options configures [Create] and [Open].
+// Options configures [Create], [Open], [CreateHost] and [OpenHost].
 type Options struct {
 	// Passphrase encrypts a new wallet, unless it is empty, and opens an encrypted one.
 	Passphrase string
 }
 
-// Wallet is an open wallet directory. It is safe for concurrent use, and only
-// one Wallet at a time, in any process, can have a directory open.
+// Wallet is an open wallet directory, or a wallet of a [Host]. It is safe for concurrent
+// use, and only one Wallet at a time, in any process, can have a directory open.
 type Wallet struct {
-	fleet      *fleet.Fleet
-	store      *walletstore.Store
-	connection *connection
-	client     *client.Client
-	events     eventBroadcaster
-	repairs    repairRecorder
-	keyLocks   keyLocks
+	host *Host
+	// fleet may have outdated addresses.
+	fleet    *fleet.Fleet
+	store    *walletstore.Store
+	client   *client.Client
+	events   eventBroadcaster
+	repairs  repairRecorder
+	keyLocks keyLocks
 
 	// selectionMutex makes choosing coins and starting their send or self-transfer one step.
 	selectionMutex   sync.Mutex
 	mintMutex        sync.Mutex
-	isRunning        atomic.Bool
 	lastTransferSize atomic.Int64
-	closeOnce        sync.Once
-	closed           chan struct{}
+}
+
+// clientHost implements client.Host.
+type clientHost struct {
+	*walletnet.Connection
+	*walletstore.Store
+}
+
+func newWallet(h *Host, clientID uint32, store *walletstore.Store, entries []client.Entry) *Wallet {
+	w := &Wallet{host: h, fleet: h.Fleet(), store: store}
+	w.repairs.wallet, store.OnCommit = w, w.publishChange
+	config := h.connection.BuildConfig(clientID, store.Seed)
+	config.Host, config.Observer, config.ForEach = clientHost{h.connection, store}, walletObserver{&h.answers, &w.repairs}, runInParallel
+	w.client = client.New(config, slices.Values(entries))
+	return w
 }
 
 // Create makes an empty wallet for servers in directory, which it creates if
 // needed, and opens it. It sends nothing. It returns [ErrExists] if directory holds a wallet.
 func Create(ctx context.Context, directory string, servers *fleet.Fleet, options Options) (*Wallet, error) {
-	backup := walletstore.Backup{FleetID: servers.ID, Seed: generateSecret(), HasLabels: true, FleetFile: servers.Encode()}
-	if err := walletstore.Create(ctx, buildStoreConfig(directory, options), &backup); err != nil {
+	if err := createDirectory(ctx, buildStoreConfig(directory, options), servers); err != nil {
 		return nil, fmt.Errorf("create wallet: %w", err)
 	}
 	return Open(ctx, directory, options)
@@ -86,87 +97,60 @@ func buildStoreConfig(directory string, options Options) walletstore.Config {
 // fleet.toml. It sends nothing. The errors to expect are [ErrNotExist],
 // [ErrLocked], [ErrPassphraseRequired], [ErrWrongPassphrase] and [ErrCorrupt].
 func Open(ctx context.Context, directory string, options Options) (*Wallet, error) {
-	w := &Wallet{closed: make(chan struct{})}
-	w.repairs.wallet = w
-	config := buildStoreConfig(directory, options)
-	config.OnCommit = w.publishChange
-	config.Reduce = func(seed coin.Seed, entries iter.Seq[client.Entry]) []client.Entry {
-		scratch := client.New(w.connection.buildConfig(seed, nil), entries)
-		defer scratch.Close()
-		return scratch.GetEntries()
-	}
-	store, entries, err := walletstore.Open(ctx, config)
+	h, err := openHost(ctx, buildStoreConfig(directory, options))
 	if err != nil {
 		return nil, fmt.Errorf("open wallet: %w", err)
 	}
-	w.store = store
-	if err := w.connect(filepath.Join(directory, walletstore.FleetFileName), entries); err != nil {
-		return nil, fmt.Errorf("open wallet: %w", errors.Join(err, store.Close()))
-	}
-	return w, nil
+	return h.walletsByID[0], nil
 }
 
-func (w *Wallet) connect(fleetPath string, entries iter.Seq[client.Entry]) (err error) {
-	if w.fleet, err = fleet.Load(fleetPath); err != nil {
-		return err
-	}
-	if err := checkFleetID(fleetPath, w.fleet.ID, w.store.FleetID); err != nil {
-		return err
-	}
-	if w.connection, err = openConnection(w.fleet, w.store); err != nil {
-		return err
-	}
-	w.client = w.connection.startClient(w.store.Seed, &w.repairs, entries)
-	return nil
-}
+// ID returns the ID of a wallet of a [Host], and otherwise "".
+func (w *Wallet) ID() string { return w.store.Name }
 
 // WaitIdle waits for slow servers to get transfers that are already saved: up to 250 ms,
 // or 2.25 s after one of 100,000 coins. Until the next transfer, another call returns at once.
 func (w *Wallet) WaitIdle() {
+	idle := make(chan struct{})
+	w.notifyIdle(func() { close(idle) })
+	<-idle
+}
+
+func (w *Wallet) notifyIdle(done func()) {
 	if coinCount := w.lastTransferSize.Swap(-1); coinCount >= 0 {
-		idle := make(chan struct{})
-		w.client.WaitIdle(minIdleTimeout+time.Duration(coinCount)*idleTimeoutPerCoin, func() { close(idle) })
-		<-idle
+		w.client.WaitIdle(minIdleTimeout+time.Duration(coinCount)*idleTimeoutPerCoin, done)
+	} else {
+		done()
 	}
+}
+
+// runOnOwnHost calls method, which affects every wallet of the host, unless w shares its host.
+func (w *Wallet) runOnOwnHost(name string, method func() error) error {
+	if w.ID() != "" {
+		return fmt.Errorf("%w: wallet %q belongs to a host; call Host.%s", ErrInvalidRequest, w.ID(), name)
+	}
+	return method()
 }
 
 // Close calls [Wallet.WaitIdle], ends running calls with [ErrClosed] and releases the directory.
-func (w *Wallet) Close() error {
-	err := ErrClosed
-	w.closeOnce.Do(func() {
-		w.WaitIdle()
-		close(w.closed)
-		err = w.connection.close()
-		w.repairs.flush()
-		err = errors.Join(w.store.Close(), err)
-	})
-	return err
-}
+// For a wallet of a [Host], it returns [ErrInvalidRequest], as do Run and SetPassphrase.
+func (w *Wallet) Close() error { return w.runOnOwnHost("Close", w.host.Close) }
 
 // Run does the wallet's background work until ctx ends, and then returns nil: it
-// finishes pending transfers, notices claims of sent coins, and finds and repairs
-// fractured coins. It returns early with [ErrClosed] or [ErrStorage], and with
-// [ErrInvalidRequest] if another call is running.
+// finishes pending transfers, notices claims of sent coins, finds and repairs
+// fractured coins, and follows a replaced fleet.toml. It returns early with [ErrClosed]
+// or [ErrStorage], and with [ErrInvalidRequest] if another call is running.
 func (w *Wallet) Run(ctx context.Context) error {
-	if !w.isRunning.CompareAndSwap(false, true) {
-		return fmt.Errorf("%w: Run is already running", ErrInvalidRequest)
-	}
-	defer w.isRunning.Store(false)
-	w.client.Start(true)
-	defer w.client.Stop()
-	select {
-	case <-ctx.Done():
-		return nil
-	case <-w.closed:
-		return ErrClosed
-	case <-w.store.Failed():
-		return w.store.Sync()
-	}
+	return w.runOnOwnHost("Run", func() error { return w.host.Run(ctx) })
 }
 
 // Fleet returns the wallet's fleet. The caller must not modify it.
-func (w *Wallet) Fleet() *fleet.Fleet { return w.fleet }
+func (w *Wallet) Fleet() *fleet.Fleet { return w.host.Fleet() }
+
+// Err returns [ErrClosed] after Close, [ErrStorage] after a failed commit, or nil. It does no I/O.
+func (w *Wallet) Err() error { return w.host.Err() }
 
 // SetPassphrase atomically encrypts the wallet under passphrase, or removes the
 // encryption if it is empty. Earlier backups keep their own passphrase.
-func (w *Wallet) SetPassphrase(passphrase string) error { return w.store.SetPassphrase(passphrase) }
+func (w *Wallet) SetPassphrase(passphrase string) error {
+	return w.runOnOwnHost("SetPassphrase", func() error { return w.host.SetPassphrase(passphrase) })
+}

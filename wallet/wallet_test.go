@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -194,10 +192,7 @@ func TestCompactionKeepsCoinsAndHistory(t *testing.T) {
 	request := wallet.ReceiveRequest{Payment: must(payer.Send(t.Context(), wallet.SendRequest{Count: 400})).Payment, IdempotencyKey: "key"}
 	first := must(payee.Receive(t.Context(), request))
 	payee.reopen(t)
-	const tokensSize = 400 * 25 * 16
-	if size := must(os.Stat(filepath.Join(payee.directory, "wallet.log"))).Size(); size > tokensSize/2 {
-		t.Errorf("the log has %d bytes, expected the %d bytes of tokens to be compacted away", size, tokensSize)
-	}
+	requireEqual(t, "stored token count", payee.CountStoredTokens(), 0)
 	requireEqual(t, "owned count", payee.Balance().Owned, 400)
 	requireEqual(t, "saved count in the history", must(payee.Operation(first.ID)).Saved, 400)
 	requireEqual(t, "saved count of the repeat", must(payee.Receive(t.Context(), request)).Saved, 400)

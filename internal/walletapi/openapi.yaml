@@ -326,16 +326,22 @@ components:
         `saved` counts the coins that the wallet got or repaired, `taken` those that it did not
         get, and `pending` the rest. For a send they count the coins that were taken back,
         claimed, and not known to be claimed. `servers` lists the servers that a repair fixed.
-      required: [id, kind, time, coin_count, pending, saved, taken, coins]
+        `already_received` counts the coins that another copy of the wallet got first, and kind `spent`
+        holds those that another copy spent. `claim_time` is when the wallet last saw a coin of a send
+        claimed. Over the history, `balance_change` adds up to the owned, sent and rotating coins.
+      required: [id, kind, time, coin_count, pending, saved, taken, balance_change, coins]
       properties:
         id: {$ref: "#/components/schemas/OperationID"}
-        kind: {type: string, enum: [send, receive, mint, cancel, rotate, repair, restore]}
+        kind: {type: string, enum: [send, receive, mint, cancel, rotate, repair, restore, spent]}
         time: {type: string, format: date-time}
         idempotency_key: {type: string}
         coin_count: {$ref: "#/components/schemas/Count"}
         pending: {$ref: "#/components/schemas/Count"}
         saved: {$ref: "#/components/schemas/Count"}
         taken: {$ref: "#/components/schemas/Count"}
+        already_received: {$ref: "#/components/schemas/Count"}
+        balance_change: {type: integer}
+        claim_time: {type: string, format: date-time}
         coins: {type: array, maxItems: 100, description: The first 100 coins., items: {$ref: "#/components/schemas/CoinID"}}
         servers: {$ref: "#/components/schemas/ServerList"}
     HistoryPage:

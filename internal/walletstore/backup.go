@@ -1,32 +1,36 @@
 package walletstore
 
 import (
+	"bufio"
 	"bytes"
+	"compress/gzip"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 
 	"filippo.io/age"
 	"golang.org/x/text/unicode/norm"
 
 	"example.com/lodestone/internal/armor"
-	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 )
 
 const (
-	backupKind = "backup"
 	// scryptWorkFactor is log2 of scrypt's N: 128 MiB of memory for each guess.
 	scryptWorkFactor = 17
 	// maxScryptWorkFactor bounds the memory that an untrusted backup can demand, at 1 GiB.
 	maxScryptWorkFactor = 20
+	// maxFieldSize bounds one record or fleet file. An operation on 5 million coins fits.
+	maxFieldSize = 64 << 20
 )
 
-// Flags of a backup.
+// The flags of a backup. The values are part of the stored format.
 const (
 	backupIsEncrypted = 1 << iota
 	backupHasLabels
+	backupHasStream
+	backupIsHost
 	backupFlagLimit
 )
 
@@ -35,96 +39,207 @@ var (
 	ErrPassphraseRequired = errors.New("passphrase required")
 	// ErrWrongPassphrase means that the passphrase does not decrypt the data.
 	ErrWrongPassphrase = errors.New("wrong passphrase")
+
+	errInvalidContent = fmt.Errorf("%w: the content of the backup is invalid, or some of its lines are missing", armor.ErrMalformed)
 )
 
-// Backup is everything that recreates a wallet. A wallet's key file is a Backup
-// with only FleetID, Seed and HasLabels.
-type Backup struct {
+// Key is the content of a key file.
+type Key struct {
 	FleetID coin.FleetID
 	Seed    coin.Seed
-	// HasLabels means that no coin of Seed has the zero memo, so that a restore can skip those.
+	// HasLabels means that every coin that Seed ever owned carries its label, so a restore needs no full scan.
 	HasLabels bool
+	// IsHost means that Seed owns no coins, but derives the seeds of a host's wallets.
+	IsHost bool
+}
+
+// Backup is everything that recreates a directory. Only one from [Store.Export], [Database.Export]
+// or [ReadBackup] has coins and a history. A key file is a Backup with only a Key.
+type Backup struct {
+	Key
 	// FleetFile is the text of the fleet file. It may be empty.
 	FleetFile []byte
-	// Records is a result of [Store.Export]. It may be empty.
-	Records []byte
+	// IsRestore makes [Create] give each wallet an unfinished restore. It is not encoded.
+	IsRestore bool
+
+	records records
 }
 
-// Encode returns b as a line of text, encrypted unless passphrase is empty.
-func (b *Backup) Encode(passphrase string) ([]byte, error) {
-	plaintext := append(appendBytes(bytes.Clone(b.Seed[:]), b.FleetFile), b.Records...)
-	body := bytes.NewBuffer(bytes.Clone(b.FleetID[:]))
-	var flags byte
-	if b.HasLabels {
-		flags = backupHasLabels
+// listRecords returns the content of b, which for a Key alone is one empty wallet, or a host without any.
+func (b *Backup) listRecords() records {
+	if b.records != nil {
+		return b.records
 	}
-	if passphrase == "" {
-		body.WriteByte(flags)
-		body.Write(plaintext)
-	} else {
-		body.WriteByte(flags | backupIsEncrypted)
-		if err := encrypt(body, plaintext, passphrase); err != nil {
-			return nil, err
+	return func(yield func(record, error) bool) {
+		if !b.IsHost {
+			yield(record{identity: &Identity{Seed: b.Seed, HasLabels: b.HasLabels}}, nil)
 		}
 	}
-	text := append(armor.Encode(backupKind, body.Bytes()), '\n')
-	if len(text) > armor.MaxTextSize {
-		return nil, fmt.Errorf("%w: the backup has %d bytes, expected at most %d; back up the seed only", armor.ErrTooLarge, len(text), armor.MaxTextSize)
-	}
-	return text, nil
 }
 
-// ListEntries yields the entries of b.Records.
-func (b *Backup) ListEntries() iter.Seq[client.Entry] { return listEntries([][]byte{b.Records}) }
-
-// AddEntries appends entries to b.Records.
-func (b *Backup) AddEntries(entries []client.Entry) {
-	for index := range entries {
-		b.Records = AppendEntry(append(b.Records, recordEntry), &entries[index])
+func (b *Backup) checkKind(isHostExpected bool) error {
+	if names := map[bool]string{false: "one wallet", true: "a host"}; b.IsHost != isHostExpected {
+		return fmt.Errorf("%w: the backup or key is of %s, expected %s", armor.ErrMalformed, names[b.IsHost], names[isHostExpected])
 	}
+	return nil
 }
 
-// ParseBackup decodes a result of [Backup.Encode]. It ignores passphrase unless
-// text is encrypted. Besides the errors of [armor.Decode] it returns
-// [ErrPassphraseRequired] or [ErrWrongPassphrase].
-func ParseBackup(text []byte, passphrase string) (*Backup, error) {
-	body, err := armor.Decode(backupKind, text)
-	if err != nil {
+// Encode returns what [Backup.Write] writes.
+func (b *Backup) Encode(passphrase string) ([]byte, error) {
+	var text bytes.Buffer
+	if err := b.Write(&text, passphrase); err != nil {
 		return nil, err
 	}
-	var backup Backup
-	input := decoder{data: body}
-	input.readFull(backup.FleetID[:])
-	flags := input.readByte()
-	input.require(flags < backupFlagLimit)
-	if backup.HasLabels = flags&backupHasLabels != 0; flags&backupIsEncrypted != 0 {
-		if input.data, err = decrypt(input.data, passphrase); err != nil {
-			return nil, err
-		}
-	}
-	input.readFull(backup.Seed[:])
-	backup.FleetFile, backup.Records = input.readBytes(), input.data
-	if input.err != nil || newState().replay(backup.Records) != nil {
-		return nil, fmt.Errorf("%w: the content of the backup is invalid", armor.ErrMalformed)
-	}
-	return &backup, nil
+	return text.Bytes(), nil
 }
 
-func encrypt(output io.Writer, plaintext []byte, passphrase string) error {
+// Write writes b to output as lines of text, encrypted unless passphrase is empty.
+// [Create] refuses the text that a failed call leaves.
+func (b *Backup) Write(output io.Writer, passphrase string) error {
+	flags := encodeFlag(passphrase != "", backupIsEncrypted) | encodeFlag(b.HasLabels, backupHasLabels) |
+		encodeFlag(b.records != nil, backupHasStream) | encodeFlag(b.IsHost, backupIsHost)
+	parts := &partWriter{output: output, part: append(bytes.Clone(b.FleetID[:]), flags)}
+	if passphrase == "" {
+		return writeAndClose(parts, b.writePlaintext)
+	}
 	recipient, err := age.NewScryptRecipient(norm.NFC.String(passphrase))
 	if err != nil {
 		return err
 	}
 	recipient.SetWorkFactor(scryptWorkFactor)
-	writer, err := age.Encrypt(output, recipient)
+	return writeAndClose(parts, func(output io.Writer) error {
+		encrypted, err := age.Encrypt(output, recipient)
+		if err != nil {
+			return err
+		}
+		return writeAndClose(encrypted, b.writePlaintext)
+	})
+}
+
+// writeAndClose closes output only after a complete write, since that marks its content as whole.
+func writeAndClose(output io.WriteCloser, write func(io.Writer) error) error {
+	if err := write(output); err != nil {
+		return err
+	}
+	return output.Close()
+}
+
+func (b *Backup) writePlaintext(output io.Writer) error {
+	if _, err := output.Write(appendBytes(bytes.Clone(b.Seed[:]), b.FleetFile)); err != nil || b.records == nil {
+		return err
+	}
+	compressed, err := gzip.NewWriterLevel(output, gzip.BestSpeed)
 	if err != nil {
 		return err
 	}
-	_, err = writer.Write(plaintext)
-	return errors.Join(err, writer.Close())
+	return writeAndClose(compressed, func(output io.Writer) error {
+		var encoded, field []byte
+		for item, err := range b.records {
+			if err == nil {
+				encoded = appendRecord(encoded[:0], item)
+				field = appendBytes(field[:0], encoded)
+				_, err = output.Write(field)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
-func decrypt(ciphertext []byte, passphrase string) ([]byte, error) {
+// ParseBackup is [ReadBackup] of text.
+func ParseBackup(text []byte, passphrase string) (*Backup, error) {
+	return ReadBackup(bytes.NewReader(text), passphrase)
+}
+
+// ReadBackup reads the start of a result of [Backup.Write], and leaves the rest of input to
+// [Create]. It ignores passphrase unless the backup is encrypted. Besides the errors of input
+// and of [armor.Decode] it returns [ErrPassphraseRequired] or [ErrWrongPassphrase].
+func ReadBackup(input io.Reader, passphrase string) (*Backup, error) {
+	parts := newPartReader(input)
+	backup, err := readBackup(parts, passphrase)
+	if err != nil && !errors.Is(err, ErrPassphraseRequired) && !errors.Is(err, ErrWrongPassphrase) {
+		return nil, parts.explainFailure()
+	}
+	return backup, err
+}
+
+func readBackup(parts *partReader, passphrase string) (*Backup, error) {
+	var start [len(coin.FleetID{}) + 1]byte
+	_, err := io.ReadFull(parts, start[:])
+	flags := start[len(start)-1]
+	if err != nil || flags >= backupFlagLimit {
+		return nil, errInvalidContent
+	}
+	var body io.Reader = parts
+	if flags&backupIsEncrypted != 0 {
+		if body, err = decrypt(parts, passphrase); err != nil {
+			return nil, err
+		}
+	}
+	backup := &Backup{Key: Key{FleetID: coin.FleetID(start[:]), HasLabels: flags&backupHasLabels != 0, IsHost: flags&backupIsHost != 0}}
+	plaintext := bufio.NewReader(body)
+	if _, err := io.ReadFull(plaintext, backup.Seed[:]); err != nil {
+		return nil, err
+	}
+	if backup.FleetFile, err = readField(plaintext); err != nil {
+		return nil, err
+	}
+	if flags&backupHasStream != 0 {
+		backup.records, err = readStream(plaintext, parts)
+		return backup, err
+	}
+	batch, err := io.ReadAll(io.LimitReader(plaintext, armor.MaxTextSize))
+	if state := newVersion1State(); err == nil && len(batch) > 0 {
+		err = state.replay(batch)
+		backup.records = state.listRecords(backup.Key)
+	}
+	return backup, err
+}
+
+// readField reads a length and that many bytes. It returns io.EOF only before the length.
+func readField(input *bufio.Reader) ([]byte, error) {
+	size, err := binary.ReadUvarint(input)
+	if err != nil {
+		return nil, err
+	}
+	if size > maxFieldSize {
+		return nil, errInvalidContent
+	}
+	field := make([]byte, size)
+	if _, err := io.ReadFull(input, field); err != nil {
+		return nil, errInvalidContent
+	}
+	return field, nil
+}
+
+// readStream returns the records in compressed, which comes from parts. They can be listed once.
+func readStream(compressed io.Reader, parts *partReader) (records, error) {
+	decompressed, err := gzip.NewReader(compressed)
+	if err != nil {
+		return nil, err
+	}
+	return func(yield func(record, error) bool) {
+		for fields := bufio.NewReader(decompressed); ; {
+			field, err := readField(fields)
+			if errors.Is(err, io.EOF) {
+				return
+			}
+			input := decoder{data: field}
+			item := input.readRecord()
+			if err != nil || input.err != nil || len(input.data) > 0 {
+				yield(record{}, parts.explainFailure())
+				return
+			}
+			if !yield(item, nil) {
+				return
+			}
+		}
+	}, nil
+}
+
+func decrypt(ciphertext io.Reader, passphrase string) (io.Reader, error) {
 	if passphrase == "" {
 		return nil, ErrPassphraseRequired
 	}
@@ -133,16 +248,9 @@ func decrypt(ciphertext []byte, passphrase string) ([]byte, error) {
 		return nil, err
 	}
 	identity.SetMaxWorkFactor(maxScryptWorkFactor)
-	var plaintext []byte
-	reader, err := age.Decrypt(bytes.NewReader(ciphertext), identity)
+	plaintext, err := age.Decrypt(ciphertext, identity)
 	if _, isMismatch := errors.AsType[*age.NoIdentityMatchError](err); isMismatch {
 		return nil, ErrWrongPassphrase
 	}
-	if err == nil {
-		plaintext, err = io.ReadAll(reader)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: the encrypted part of the backup is invalid", armor.ErrMalformed)
-	}
-	return plaintext, nil
+	return plaintext, err
 }

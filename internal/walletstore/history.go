@@ -1,83 +1,149 @@
 package walletstore
 
 import (
-	"encoding/binary"
+	"bytes"
+	"iter"
+	"math"
 	"slices"
+
+	"example.com/lodestone/internal/protocol/coin"
 )
 
-// BeginOperation gives operation a new reference and returns it. The operation
-// is stored atomically with the first entries that carry the reference, and
-// gets its coins from them. Call [Store.EndOperation] when no more can follow.
-func (s *Store) BeginOperation(operation Operation) uint64 {
-	s.queueMutex.Lock()
-	defer s.queueMutex.Unlock()
-	s.lastReference++
-	operation.Reference = s.lastReference
-	s.unstoredOperations[operation.Reference] = &operation
-	return operation.Reference
+// A listing reads chunks that grow from minChunkSize to maxChunkSize bytes. Each is a
+// transaction of its own, so that a slow reader neither blocks nor bloats the file.
+const (
+	minChunkSize = 4 << 10
+	maxChunkSize = 256 << 10
+)
+
+func (t transaction) readOperation(number walletNumber, id uint64) (operation *Operation, err error) {
+	err = t.readRow(buildRowKey(number, tableOperation, id), func(input *decoder) { operation = input.readOperation() })
+	return operation, err
 }
 
-// EndOperation discards the operation of reference if no entry has stored it.
-func (s *Store) EndOperation(reference uint64) {
-	s.queueMutex.Lock()
-	defer s.queueMutex.Unlock()
-	delete(s.unstoredOperations, reference)
-}
-
-// AddOperation queues operation, which has its coins and no entries, under a new reference.
-func (s *Store) AddOperation(operation Operation) {
-	s.enqueue(nil, func(records []byte) []byte {
-		s.lastReference++
-		operation.Reference = s.lastReference
-		return appendOperation(records, &operation)
-	})
-}
-
-// ReleaseKey queues the removal of the idempotency key from the operation of reference.
-func (s *Store) ReleaseKey(reference uint64) {
-	s.enqueue(nil, func(records []byte) []byte {
-		return binary.AppendUvarint(append(records, recordKeyRelease), reference)
-	})
-}
-
-// FindOperation returns a copy of the synced operation of reference, or nil.
-func (s *Store) FindOperation(reference uint64) *Operation {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	return cloneOperation(s.state.findOperation(reference))
-}
-
-// FindOperationByKey returns a copy of the synced operation with the idempotency key, or nil.
-func (s *Store) FindOperationByKey(key string) *Operation {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	return cloneOperation(s.state.operationsByKey[key])
-}
-
-func cloneOperation(operation *Operation) *Operation {
-	if operation == nil {
-		return nil
-	}
-	clone := *operation
-	clone.Coins = slices.Clone(operation.Coins)
-	return &clone
-}
-
-// VisitOperations calls visit with the synced operations stored before the one
-// of reference, or with all if reference is 0, newest first, until it returns
-// false. visit must not retain its argument or call the Store. The result is
-// false if reference is unknown.
-func (s *Store) VisitOperations(reference uint64, visit func(*Operation) bool) bool {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	end, exists := s.state.indexesByReference[reference]
-	if reference == 0 {
-		end, exists = len(s.state.operations), true
-	}
-	for _, operation := range slices.Backward(s.state.operations[:end]) {
-		if !visit(operation) {
-			break
+// findOperations returns the operations with term, oldest first.
+func (t transaction) findOperations(number walletNumber, term string) (operations []*Operation, err error) {
+	for _, id := range t.listIndexedIDs(number, term) {
+		operation, err := t.readOperation(number, id)
+		if err != nil {
+			return nil, err
+		}
+		if slices.Contains(operation.listTerms(), term) {
+			operations = append(operations, operation)
 		}
 	}
-	return exists
+	return operations, nil
+}
+
+func (t transaction) putOperationRow(number walletNumber, operation *Operation) error {
+	return t.putRow(buildRowKey(number, tableOperation, operation.ID), appendOperation(nil, operation))
+}
+
+// putOperation writes operation and brings its index rows up to date.
+func (t transaction) putOperation(number walletNumber, operation *trackedOperation) error {
+	terms := operation.listTerms()
+	for _, term := range slices.Concat(terms, operation.indexedTerms) {
+		var err error
+		if !slices.Contains(terms, term) {
+			err = t.bucket.Delete(t.keys.buildIndexKey(number, term, operation.ID))
+		} else if !slices.Contains(operation.indexedTerms, term) {
+			err = t.bucket.Put(t.keys.buildIndexKey(number, term, operation.ID), nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	operation.indexedTerms = terms
+	return t.putOperationRow(number, &operation.Operation)
+}
+
+// FindOperation returns the synced operation id, or nil. Like every read of the
+// history, it may return [ErrCorrupt] or [ErrClosed].
+func (s *Store) FindOperation(id uint64) (operation *Operation, err error) {
+	err = s.database.view(func(t transaction) (err error) {
+		if id <= s.syncedID.Load() && t.bucket.Get(buildRowKey(s.number, tableOperation, id)) != nil {
+			operation, err = t.readOperation(s.number, id)
+		}
+		return err
+	})
+	return operation, err
+}
+
+func (s *Store) findOperations(term string) (operations []*Operation, err error) {
+	err = s.database.view(func(t transaction) (err error) {
+		operations, err = t.findOperations(s.number, term)
+		return err
+	})
+	return slices.DeleteFunc(operations, func(operation *Operation) bool { return operation.ID > s.syncedID.Load() }), err
+}
+
+// FindOperationByKey returns the newest synced operation with the idempotency key, or nil.
+func (s *Store) FindOperationByKey(key string) (*Operation, error) {
+	operations, err := s.findOperations(buildKeyTerm(key))
+	if len(operations) == 0 {
+		return nil, err
+	}
+	return operations[len(operations)-1], nil
+}
+
+// FindOperationsByFirstCoin returns, oldest first, the synced operations of kind that
+// start with version. kind is KindSend, KindReceive or KindMint.
+func (s *Store) FindOperationsByFirstCoin(kind OperationKind, version coin.Version) ([]*Operation, error) {
+	return s.findOperations(buildFirstCoinTerm(kind, version))
+}
+
+// ListTemporaryOperations returns, oldest first, the synced operations whose key starts with [TemporaryKeyPrefix].
+func (s *Store) ListTemporaryOperations() ([]*Operation, error) {
+	return s.findOperations(termTemporaryKey)
+}
+
+// ListOperations yields the synced operations after the ID cursor, oldest first, if isAscending,
+// and otherwise those before it, newest first. A cursor of 0 selects all. It ends after an error.
+func (s *Store) ListOperations(cursor uint64, isAscending bool) iter.Seq2[*Operation, error] {
+	return func(yield func(*Operation, error) bool) {
+		cursor, lastID := cursor, s.syncedID.Load()
+		if !isAscending && (cursor == 0 || cursor > lastID) {
+			cursor = min(lastID, math.MaxUint64-1) + 1
+		}
+		for chunkSize := minChunkSize; ; chunkSize = min(2*chunkSize, maxChunkSize) {
+			var chunk []*Operation
+			err := s.database.view(func(t transaction) (err error) {
+				chunk, err = t.readOperations(s.number, cursor, isAscending, chunkSize)
+				return err
+			})
+			if err != nil {
+				yield(nil, err)
+			}
+			if err != nil || len(chunk) == 0 {
+				return
+			}
+			for _, operation := range chunk {
+				if cursor = operation.ID; cursor > lastID || !yield(operation, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// readOperations returns the operations that follow or precede the ID from, until it has read size bytes.
+func (t transaction) readOperations(number walletNumber, from uint64, isAscending bool, size int) (operations []*Operation, err error) {
+	start, cursor := buildRowKey(number, tableOperation, from), t.bucket.Cursor()
+	key, value := cursor.Seek(start)
+	advance := cursor.Next
+	switch {
+	case !isAscending && key == nil:
+		advance = cursor.Prev
+		key, value = cursor.Last()
+	case !isAscending:
+		advance = cursor.Prev
+		key, value = advance()
+	case bytes.Equal(key, start):
+		key, value = advance()
+	}
+	for ; size > 0 && err == nil && bytes.HasPrefix(key, start[:tablePrefixSize]); key, value = advance() {
+		size -= len(value)
+		err = t.decodeRow(key, value, func(input *decoder) { operations = append(operations, input.readOperation()) })
+	}
+	return operations, err
 }

@@ -6,48 +6,84 @@ import (
 	"example.com/lodestone/internal/client"
 )
 
-// The record types of a batch. The values are part of the stored format.
+// The record types of a backup. The values are part of the stored format.
 const (
 	recordEntry = iota + 1
+	recordVersion1Operation
+	recordVersion1KeyRelease
 	recordOperation
-	recordKeyRelease
+	recordWallet
 )
 
-// record is one decoded record. kind selects entry, operation or releasedReference.
+// record is one item of the content of a backup. One field is set. The entries
+// and operations of a wallet follow its identity, and its operations ascend by ID.
 type record struct {
-	kind              byte
-	size              int
-	entry             client.Entry
-	operation         *Operation
-	releasedReference uint64
+	identity  *Identity
+	entry     *client.Entry
+	operation *Operation
 }
 
-func (d *decoder) readRecord() record {
-	remainingSize := len(d.data)
-	item := record{kind: d.readByte()}
-	switch item.kind {
+// records is the content of a backup. It ends after an error.
+type records = iter.Seq2[record, error]
+
+func appendRecord(buffer []byte, item record) []byte {
+	switch {
+	case item.identity != nil:
+		return appendIdentity(append(buffer, recordWallet), item.identity)
+	case item.entry != nil:
+		return AppendEntry(append(buffer, recordEntry), item.entry)
+	default:
+		return appendOperation(append(buffer, recordOperation), item.operation)
+	}
+}
+
+func (d *decoder) readRecord() (item record) {
+	switch d.readByte() {
+	case recordWallet:
+		item.identity = new(d.readIdentity())
 	case recordEntry:
-		item.entry = d.readEntry()
+		item.entry = new(d.readEntry())
 	case recordOperation:
 		item.operation = d.readOperation()
-	case recordKeyRelease:
-		item.releasedReference = d.readUint64()
 	default:
 		d.require(false)
 	}
-	item.size = remainingSize - len(d.data)
 	return item
 }
 
-// listEntries yields the entries of batches, whose records must be valid.
-func listEntries(batches [][]byte) iter.Seq[client.Entry] {
-	return func(yield func(client.Entry) bool) {
-		for _, records := range batches {
-			for input := (decoder{data: records}); len(input.data) > 0; {
-				if item := input.readRecord(); item.kind == recordEntry && !yield(item.entry) {
-					return
-				}
-			}
+func appendIdentity(buffer []byte, identity *Identity) []byte {
+	buffer = append(appendBytes(buffer, []byte(identity.Name)), identity.Seed[:]...)
+	return append(buffer, encodeFlag(identity.HasLabels, 1))
+}
+
+func (d *decoder) readIdentity() Identity {
+	identity := Identity{Name: string(d.readBytes())}
+	d.readFull(identity.Seed[:])
+	identity.HasLabels = d.readByte() == 1
+	return identity
+}
+
+func encodeFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+// yieldWallet yields the records of one wallet, and reports whether the consumer expects more.
+func yieldWallet(yield func(record, error) bool, identity Identity, entries []client.Entry, operations iter.Seq2[*Operation, error]) bool {
+	if !yield(record{identity: &identity}, nil) {
+		return false
+	}
+	for index := range entries {
+		if !yield(record{entry: &entries[index]}, nil) {
+			return false
 		}
 	}
+	for operation, err := range operations {
+		if !yield(record{operation: operation}, err) || err != nil {
+			return false
+		}
+	}
+	return true
 }

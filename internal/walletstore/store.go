@@ -1,237 +1,276 @@
-// Package walletstore keeps one wallet's seed, entries and history in a
-// directory. Start with [Create] and [Open]. docs/formats.md has the layout.
 package walletstore
 
 import (
-	"context"
-	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/rand"
-	"crypto/sha256"
-	"errors"
-	"fmt"
-	"io"
-	"io/fs"
-	"iter"
-	"path/filepath"
-	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/crypto/chacha20poly1305"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/vfs"
-	"example.com/lodestone/internal/wal"
 )
 
-// The files of a wallet directory.
-const (
-	KeyFileName   = "wallet.key"
-	FleetFileName = "fleet.toml"
-	logFileName   = "wallet.log"
-	lockFileName  = "wallet.lock"
-)
-
-const (
-	lockTimeout       = 2 * time.Second
-	lockRetryInterval = 10 * time.Millisecond
-)
-
-var (
-	// ErrExists means that the directory already holds a wallet.
-	ErrExists = errors.New("wallet already exists")
-	// ErrNotExist means that the directory holds no wallet.
-	ErrNotExist = errors.New("no wallet")
-	// ErrStorage means that a write or sync failed. The Store accepts no more writes.
-	ErrStorage = errors.New("wallet storage failed")
-	// ErrClosed means that Close was called.
-	ErrClosed = errors.New("wallet is closed")
-)
-
-// Config describes a wallet directory.
-type Config struct {
-	FS        vfs.FS
-	Directory string
-	// Passphrase encrypts the key file in Create, unless it is empty, and decrypts it in Open.
-	Passphrase string
-	// Reduce returns the shortest entry list that restores the same state as entries.
-	Reduce func(seed coin.Seed, entries iter.Seq[client.Entry]) []client.Entry
-	// OnCommit may be nil. It runs after each sync and its callbacks, and must not block.
-	OnCommit func()
-}
-
-func (c *Config) getPath(name string) string { return filepath.Join(c.Directory, name) }
-
-// Store is an open wallet directory. It is safe for concurrent use.
-type Store struct {
-	// FleetID, Seed and HasLabels come from the key file and do not change.
-	FleetID   coin.FleetID
-	Seed      coin.Seed
+// Identity is what never changes about a wallet.
+type Identity struct {
+	// Name is empty, except in a host.
+	Name string
+	Seed coin.Seed
+	// HasLabels is [Key.HasLabels] for Seed.
 	HasLabels bool
-
-	config Config
-	lock   io.Closer
-	aead   cipher.AEAD
-	// log and baseSize belong to the writer goroutine. baseSize is the size of the
-	// records that the last compaction left, without intents.
-	log      *wal.Log
-	baseSize int
-
-	stateMutex sync.Mutex
-	state      *state
-
-	queueMutex         sync.Mutex
-	queuedRecords      []byte
-	queuedCallbacks    []func(error)
-	unstoredOperations map[uint64]*Operation
-	lastReference      uint64
-	isClosed           bool
-	err                error
-	wakeup, stopped    chan struct{}
-	failed             chan struct{}
 }
 
-// AcquireLock locks path. It waits up to 2 s for another holder, and then
-// returns an error that wraps [vfs.ErrLocked].
-func AcquireLock(ctx context.Context, fileSystem vfs.FS, path string) (io.Closer, error) {
-	for deadline := time.Now().Add(lockTimeout); ; {
-		lock, err := fileSystem.Lock(path)
-		if !errors.Is(err, vfs.ErrLocked) {
-			return lock, err
+// Store is one wallet of a Database. It is safe for concurrent use.
+type Store struct {
+	Identity
+	// OnCommit may be set before the first change. It runs after each commit and its callbacks, and must not block.
+	OnCommit func()
+
+	database *Database
+	number   walletNumber
+	// syncedID is the highest operation ID that is durable. bbolt shows a commit before its sync has returned.
+	syncedID atomic.Uint64
+
+	// The mutex of database guards these fields.
+	queue        queue
+	isCommitting bool
+	// started holds the operations between BeginOperation and EndOperation, by reference.
+	started       map[uint64]*startedOperation
+	lastReference uint64
+	// callbacks are due. While isCallingBack, a goroutine runs them in order.
+	callbacks     []func()
+	isCallingBack bool
+
+	// These fields belong to the writer.
+	header  header
+	tracker tracker
+	ids     idGenerator
+}
+
+// queue holds what waits for the next commit of a Store.
+type queue struct {
+	changes             []change
+	callbacks           []func(error)
+	isAwaited, isHinted bool
+}
+
+// change has one of its fields set.
+type change struct {
+	entries    []client.Entry
+	started    *startedOperation
+	releasedID uint64
+}
+
+// startedOperation is a new operation. It belongs to the writer once it is queued.
+type startedOperation struct {
+	trackedOperation
+	isQueued bool
+	storedID atomic.Uint64
+}
+
+func (s *Store) load(t transaction) (err error) {
+	if s.header, err = t.readHeader(s.number); err != nil {
+		return err
+	}
+	s.Identity, s.lastReference = s.header.Identity, s.header.lastID
+	s.syncedID.Store(s.header.lastID)
+	operations, err := t.findOperations(s.number, termOpen)
+	for _, operation := range operations {
+		s.tracker.trackCoins(&trackedOperation{Operation: *operation, indexedTerms: operation.listTerms()}, 0)
+	}
+	return err
+}
+
+// ReadEntries returns the committed entries, in order. The error to expect is [ErrCorrupt].
+func (s *Store) ReadEntries() (entries []client.Entry, err error) {
+	err = s.database.view(func(t transaction) error {
+		header, err := t.readHeader(s.number)
+		if err == nil {
+			entries, err = t.readEntries(s.number, &header)
 		}
-		if time.Now().After(deadline) {
-			return nil, fmt.Errorf("%w for more than %v; retry when that process has ended", err, lockTimeout)
+		return err
+	})
+	return entries, err
+}
+
+// Append implements client.Host.Append: it queues entries without blocking, and
+// calls done, unless that is nil, on another goroutine once they and everything
+// queued earlier in s are synced. Calls that wait together share one commit.
+//
+// After an error that wraps [ErrStorage], the next Open finds all of entries or
+// none, and every later call fails.
+func (s *Store) Append(entries []client.Entry, done func(error)) {
+	s.enqueue(done, func() {
+		var started *startedOperation
+		for index := range entries {
+			entry := &entries[index]
+			if entry.Kind != client.EntryIntent && entry.Kind != client.EntrySent {
+				continue
+			}
+			if next := s.started[entry.Reference]; next != nil && !next.isQueued {
+				started, next.isQueued = next, true
+				s.queue.changes = append(s.queue.changes, change{started: started})
+			} else if next == nil || next != started {
+				continue
+			}
+			started.addCoin(OperationCoin{Version: entry.Version})
 		}
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(lockRetryInterval):
-		}
+		s.queue.changes = append(s.queue.changes, change{entries: entries})
+	})
+}
+
+// Sync returns once everything queued earlier in s is synced. A callback of Append must not call it.
+func (s *Store) Sync() error {
+	d := s.database
+	d.mutex.Lock()
+	isSynced := !s.isCommitting && !s.queue.isAwaited && !s.queue.isHinted
+	d.mutex.Unlock()
+	if isSynced {
+		return d.Err()
+	}
+	result := make(chan error, 1)
+	s.enqueue(func(err error) { result <- err }, func() {})
+	return <-result
+}
+
+// BeginOperation returns a new reference. operation is stored atomically with the first call of
+// Append whose entries carry it, and gets its coins from them. Call [Store.EndOperation] afterwards.
+func (s *Store) BeginOperation(operation Operation) (reference uint64) {
+	s.database.mutex.Lock()
+	defer s.database.mutex.Unlock()
+	if s.started == nil {
+		s.started = map[uint64]*startedOperation{}
+	}
+	s.lastReference++
+	s.started[s.lastReference] = &startedOperation{trackedOperation: trackedOperation{Operation: operation}}
+	return s.lastReference
+}
+
+// GetOperationID returns the ID of the operation of reference after [Store.Sync], or 0 if no entry has stored it.
+func (s *Store) GetOperationID(reference uint64) uint64 {
+	s.database.mutex.Lock()
+	defer s.database.mutex.Unlock()
+	if started := s.started[reference]; started != nil {
+		return started.storedID.Load()
+	}
+	return 0
+}
+
+// EndOperation forgets reference.
+func (s *Store) EndOperation(reference uint64) {
+	s.database.mutex.Lock()
+	defer s.database.mutex.Unlock()
+	if delete(s.started, reference); len(s.started) == 0 {
+		s.started = nil
 	}
 }
 
-// Create durably writes the wallet of backup, or returns [ErrExists]. After an
-// error or a crash the directory holds the whole wallet or none.
-func Create(ctx context.Context, config Config, backup *Backup) (err error) {
-	if err := config.FS.MkdirAll(config.Directory); err != nil {
-		return err
+// AddOperation queues operation, with coins, none of which is open, and no entries.
+func (s *Store) AddOperation(operation Operation, coins []OperationCoin) {
+	started := &startedOperation{trackedOperation: trackedOperation{Operation: operation}}
+	for _, item := range coins {
+		started.addCoin(item)
 	}
-	lock, err := AcquireLock(ctx, config.FS, config.getPath(lockFileName))
-	if err != nil {
-		return err
+	s.enqueue(nil, func() { s.queue.changes = append(s.queue.changes, change{started: started}) })
+}
+
+// ReleaseKey queues the removal of the idempotency key from the stored operation id.
+func (s *Store) ReleaseKey(id uint64) {
+	s.enqueue(nil, func() { s.queue.changes = append(s.queue.changes, change{releasedID: id}) })
+}
+
+// enqueue calls addChanges with the mutex of the Database held.
+func (s *Store) enqueue(done func(error), addChanges func()) {
+	d := s.database
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isClosed {
+		if done != nil {
+			go done(ErrClosed)
+		}
+		return
 	}
-	defer func() { err = errors.Join(err, lock.Close()) }()
-	names, err := config.FS.List(config.Directory)
-	if err != nil {
-		return err
+	addChanges()
+	if done != nil {
+		s.queue.callbacks = append(s.queue.callbacks, done)
 	}
-	if slices.Contains(names, KeyFileName) {
-		return fmt.Errorf("%w in %s", ErrExists, config.Directory)
-	}
-	// These files are from an interrupted Create, or the user's own. Neither is overwritten.
-	for _, name := range []string{logFileName, FleetFileName} {
-		if slices.Contains(names, name) {
-			if err := config.FS.Rename(config.getPath(name), config.getPath(name+".old-"+rand.Text()[:8])); err != nil {
+	d.schedule(s, done != nil)
+}
+
+// write applies changes within t.
+func (s *Store) write(t transaction, changes []change) (err error) {
+	now := time.Now()
+	var entries []client.Entry
+	for _, item := range changes {
+		if item.started != nil {
+			s.tracker.markChanged(&item.started.trackedOperation)
+			s.tracker.trackCoins(&item.started.trackedOperation, 0)
+		}
+		if item.releasedID != 0 {
+			stored, err := t.readOperation(s.number, item.releasedID)
+			if err != nil {
 				return err
 			}
+			operation := s.tracker.findTracked(stored)
+			operation.Key, operation.RequestDigest = "", nil
+			s.tracker.markChanged(operation)
+		}
+		for index := range item.entries {
+			s.tracker.applyEntry(&item.entries[index], now)
+		}
+		entries = append(entries, item.entries...)
+	}
+	for _, operation := range s.tracker.takeChanged() {
+		if operation.ID == 0 {
+			operation.ID = s.ids.generateID(now, s.header.lastID)
+			s.header.lastID = operation.ID
+		}
+		if err := t.putOperation(s.number, operation); err != nil {
+			return err
 		}
 	}
-	log, err := wal.Create(config.FS, config.getPath(logFileName), seal(newAEAD(&backup.Seed), backup.Records))
+	if err = t.appendEntries(s.number, &s.header, entries); err == nil && s.header.needsCompaction(s.tracker.intentCount) {
+		err = t.compactLedger(s.number, &s.header)
+	}
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(log.Close(), vfs.WriteFile(config.FS, config.getPath(FleetFileName), backup.FleetFile)); err != nil {
-		return err
-	}
-	return writeKeyFile(&config, &Backup{FleetID: backup.FleetID, Seed: backup.Seed, HasLabels: backup.HasLabels}, config.Passphrase)
+	return t.putHeader(s.number, &s.header)
 }
 
-func writeKeyFile(config *Config, key *Backup, passphrase string) error {
-	text, err := key.Encode(passphrase)
-	if err != nil {
-		return err
+// complete publishes the commit of committed, which failed with err unless that is nil. It
+// runs the callbacks on another goroutine, so that one wallet's lock does not hold up the
+// others' commits. The caller is the writer and holds the mutex of the Database.
+func (s *Store) complete(committed queue, err error) {
+	s.isCommitting = false
+	for _, done := range committed.callbacks {
+		s.callbacks = append(s.callbacks, func() { done(err) })
 	}
-	return vfs.WriteFile(config.FS, config.getPath(KeyFileName), text)
-}
-
-// Open locks the directory and returns its Store and its entries, in order. The
-// errors to expect are [ErrNotExist], [vfs.ErrLocked], [ErrPassphraseRequired],
-// [ErrWrongPassphrase] and [ErrCorrupt]; none of them changes a file.
-func Open(ctx context.Context, config Config) (*Store, iter.Seq[client.Entry], error) {
-	keyPath := config.getPath(KeyFileName)
-	text, err := vfs.ReadFile(config.FS, keyPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, fmt.Errorf("%w in %s", ErrNotExist, config.Directory)
-	} else if err != nil {
-		return nil, nil, err
-	}
-	key, err := ParseBackup(text, config.Passphrase)
-	if err != nil {
-		return nil, nil, fmt.Errorf("read %s: %w", keyPath, err)
-	}
-	s := &Store{
-		FleetID: key.FleetID, Seed: key.Seed, HasLabels: key.HasLabels, config: config, aead: newAEAD(&key.Seed), state: newState(),
-		unstoredOperations: map[uint64]*Operation{},
-		wakeup:             make(chan struct{}, 1), stopped: make(chan struct{}), failed: make(chan struct{}),
-	}
-	if s.lock, err = AcquireLock(ctx, config.FS, config.getPath(lockFileName)); err != nil {
-		return nil, nil, err
-	}
-	var batches [][]byte
-	s.log, err = wal.Open(config.FS, config.getPath(logFileName), func(sealed []byte) error {
-		records, err := s.unseal(sealed)
-		if err == nil {
-			err = s.state.replay(records)
+	if err == nil && len(committed.changes) > 0 {
+		s.syncedID.Store(s.header.lastID)
+		for _, item := range committed.changes {
+			if item.started != nil {
+				item.started.storedID.Store(item.started.ID)
+			}
 		}
-		if batches = append(batches, records); len(batches) == 1 {
-			s.baseSize = s.state.size - s.state.intentSize
-		}
-		return err
-	})
-	if errors.Is(err, wal.ErrCorrupt) || errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w: %w; restore a backup, or %s, into a new directory", ErrCorrupt, err, keyPath)
-	}
-	if err != nil {
-		return nil, nil, errors.Join(err, s.lock.Close())
-	}
-	s.lastReference = s.state.lastReference
-	go s.runWriter()
-	return s, listEntries(batches), nil
-}
-
-// SetPassphrase atomically replaces the key file with one under passphrase, or
-// with an unencrypted one if passphrase is empty.
-func (s *Store) SetPassphrase(passphrase string) error {
-	return s.runAfterSync(func() error {
-		return writeKeyFile(&s.config, &Backup{FleetID: s.FleetID, Seed: s.Seed, HasLabels: s.HasLabels}, passphrase)
-	})
-}
-
-func newAEAD(seed *coin.Seed) cipher.AEAD {
-	key, err := hkdf.Key(sha256.New, seed[:], nil, "lodestone wallet log v1", chacha20poly1305.KeySize)
-	if err != nil {
-		panic(err) // The key size is valid.
-	}
-	aead, err := chacha20poly1305.NewX(key)
-	if err != nil {
-		panic(err) // The key size is valid.
-	}
-	return aead
-}
-
-func seal(aead cipher.AEAD, records []byte) []byte {
-	nonce := make([]byte, aead.NonceSize(), aead.NonceSize()+len(records)+aead.Overhead())
-	_, _ = rand.Read(nonce) // crypto/rand.Read never returns an error.
-	return aead.Seal(nonce, nonce, records, nil)
-}
-
-func (s *Store) unseal(sealed []byte) ([]byte, error) {
-	if nonceSize := s.aead.NonceSize(); len(sealed) >= nonceSize {
-		if records, err := s.aead.Open(nil, sealed[:nonceSize], sealed[nonceSize:], nil); err == nil {
-			return records, nil
+		if s.OnCommit != nil {
+			s.callbacks = append(s.callbacks, s.OnCommit)
 		}
 	}
-	return nil, fmt.Errorf("%w: the log was not written with the seed in %s", ErrCorrupt, KeyFileName)
+	if len(s.callbacks) > 0 && !s.isCallingBack {
+		s.isCallingBack = true
+		s.database.workers.Go(s.runCallbacks)
+	}
+}
+
+func (s *Store) runCallbacks() {
+	for {
+		s.database.mutex.Lock()
+		callbacks := s.callbacks
+		s.callbacks, s.isCallingBack = nil, len(callbacks) > 0
+		s.database.mutex.Unlock()
+		if len(callbacks) == 0 {
+			return
+		}
+		for _, callback := range callbacks {
+			callback()
+		}
+	}
 }

@@ -4,23 +4,24 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"iter"
 	"math/rand/v2"
+	"os"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"go.etcd.io/bbolt"
+
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/vfs"
-	"example.com/lodestone/internal/vfs/memfs"
 )
 
-var sampleBackup = Backup{FleetID: coin.FleetID{1}, Seed: coin.Seed([]byte("0123456789abcdef0123456789abcdef")), FleetFile: []byte("fleet")}
+var sampleBackup = Backup{Key: Key{FleetID: coin.FleetID{1}, Seed: coin.Seed([]byte("0123456789abcdef0123456789abcdef"))}, FleetFile: []byte("fleet")}
 
 func buildVersion(id coin.ID, generation coin.Generation) coin.Version {
 	return coin.Version{Coin: id, Generation: generation}
@@ -30,35 +31,41 @@ func buildSaved(id coin.ID) client.Entry {
 	return client.Entry{Kind: client.EntrySaved, Version: buildVersion(id, 1)}
 }
 
-// buildConfig returns a Config whose compaction drops the EntryUnconfirmed entries.
-func buildConfig(fileSystem vfs.FS) Config {
-	return Config{FS: fileSystem, Directory: "/wallet", Reduce: func(_ coin.Seed, entries iter.Seq[client.Entry]) []client.Entry {
-		return slices.DeleteFunc(slices.Collect(entries), func(entry client.Entry) bool { return entry.Kind == client.EntryUnconfirmed })
-	}}
-}
+func buildConfig(t testing.TB) Config { return Config{FS: vfs.OS, Directory: t.TempDir()} }
 
-// buildPadding returns enough obsolete entries to cause a compaction.
-func buildPadding() []client.Entry {
-	return slices.Repeat([]client.Entry{{Kind: client.EntryUnconfirmed}}, minCompactionGain/4)
-}
-
-func createStore(t *testing.T, config Config) *Store {
+func requireSuccess(t testing.TB, errs ...error) {
 	t.Helper()
-	if err := Create(t.Context(), config, &sampleBackup); err != nil {
+	if err := errors.Join(errs...); err != nil {
 		t.Fatal(err)
 	}
-	store, _ := openStore(t, config)
-	return store
 }
 
-func openStore(t *testing.T, config Config) (*Store, []client.Entry) {
+func createStore(t testing.TB, config Config) *Store {
 	t.Helper()
-	store, entries, err := Open(t.Context(), config)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = store.Close() })
-	return store, slices.Collect(entries)
+	requireSuccess(t, Create(t.Context(), config, &sampleBackup))
+	return openStore(t, config)
+}
+
+func openStores(t testing.TB, config Config) (*Database, []*Store) {
+	t.Helper()
+	database, err := Open(t.Context(), config)
+	requireSuccess(t, err)
+	t.Cleanup(func() { _ = database.Close() })
+	stores, err := database.LoadStores()
+	requireSuccess(t, err)
+	return database, stores
+}
+
+func openStore(t testing.TB, config Config) *Store {
+	t.Helper()
+	_, stores := openStores(t, config)
+	return stores[0]
+}
+
+func reopenStore(t testing.TB, store *Store) *Store {
+	t.Helper()
+	requireSuccess(t, store.database.Close())
+	return openStore(t, store.database.config)
 }
 
 func appendEntries(store *Store, entries ...client.Entry) error {
@@ -67,211 +74,354 @@ func appendEntries(store *Store, entries ...client.Entry) error {
 	return <-result
 }
 
-func requireSuccess(t *testing.T, errs ...error) {
+// storeOperation stores an operation of kind and key on versions, and returns its ID.
+func storeOperation(t testing.TB, store *Store, kind OperationKind, key string, versions ...coin.Version) uint64 {
 	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
+	reference := store.BeginOperation(Operation{Kind: kind, Key: key, Time: time.Now()})
+	defer store.EndOperation(reference)
+	var entries []client.Entry
+	for _, version := range versions {
+		entry := client.Entry{Kind: client.EntryIntent, Version: version, Reference: reference}
+		if kind == KindSend {
+			entry.Kind = client.EntrySent
+		}
+		entries = append(entries, entry)
 	}
+	requireSuccess(t, appendEntries(store, entries...))
+	return store.GetOperationID(reference)
 }
 
-func listOperations(store *Store) (operations []Operation) {
-	store.VisitOperations(0, func(operation *Operation) bool {
-		operations = append(operations, *cloneOperation(operation))
-		return true
-	})
+func readEntries(t testing.TB, store *Store) []client.Entry {
+	t.Helper()
+	entries, err := store.ReadEntries()
+	requireSuccess(t, err)
+	return entries
+}
+
+func listOperations(t testing.TB, store *Store) (operations []Operation) {
+	t.Helper()
+	for operation, err := range store.ListOperations(0, true) {
+		requireSuccess(t, err)
+		operations = append(operations, *operation)
+	}
 	return operations
 }
 
-// runSends creates a wallet and stores six keyed sends, with two compactions. It
-// returns the number of acknowledged sends, or -1 if Create failed.
-func runSends(t *testing.T, config Config) (acknowledgedCount int) {
-	if Create(t.Context(), config, &sampleBackup) != nil {
-		return -1
-	}
-	store, _, err := Open(t.Context(), config)
-	if err != nil {
-		return 0
-	}
-	defer store.Close()
-	for id := range coin.ID(6) {
-		reference := store.BeginOperation(Operation{Kind: KindSend, Key: fmt.Sprint(id)})
-		entries := []client.Entry{{Kind: client.EntrySent, Version: buildVersion(id, 1), Reference: reference}}
-		if id%3 == 1 {
-			entries = append(entries, buildPadding()...)
-		}
-		if appendEntries(store, entries...) != nil {
-			break
-		}
-		acknowledgedCount++
-	}
-	return acknowledgedCount
+func findByKey(t testing.TB, store *Store, key string) *Operation {
+	t.Helper()
+	operation, err := store.FindOperationByKey(key)
+	requireSuccess(t, err)
+	return operation
 }
 
-func TestCrashAtEveryWriteKeepsAcknowledgedSendsWithTheirKeys(t *testing.T) {
-	for operationNumber := 1; ; operationNumber++ {
-		for seed := range uint64(4) {
-			fileSystem := memfs.New()
-			config := buildConfig(fileSystem)
-			fileSystem.CrashAt(operationNumber)
-			acknowledgedCount := runSends(t, config)
-			if !fileSystem.IsCrashed() {
-				if acknowledgedCount != 6 || operationNumber < 30 {
-					t.Fatalf("%d sends in %d operations, expected 6 sends and two compactions", acknowledgedCount, operationNumber)
-				}
-				return
-			}
-			if seed == 0 {
-				fileSystem.Kill()
-			} else {
-				fileSystem.Crash(rand.New(rand.NewPCG(seed, uint64(operationNumber))))
-			}
-			if err := Create(t.Context(), config, &sampleBackup); !errors.Is(err, ErrExists) && (err != nil || acknowledgedCount >= 0) {
-				t.Fatalf("operation %d, seed %d: second Create returned %v", operationNumber, seed, err)
-			}
-			store, entries := openStore(t, config)
-			entries = config.Reduce(store.Seed, slices.Values(entries))
-			if len(entries) < acknowledgedCount || len(entries) > acknowledgedCount+1 || len(listOperations(store)) != len(entries) {
-				t.Fatalf("operation %d, seed %d: %d entries and %d operations after %d acknowledged sends",
-					operationNumber, seed, len(entries), len(listOperations(store)), acknowledgedCount)
-			}
-			for id, entry := range entries {
-				operation := store.FindOperationByKey(fmt.Sprint(id))
-				if operation == nil || !slices.Equal(operation.Coins, []OperationCoin{{Version: entry.Version}}) {
-					t.Fatalf("operation %d, seed %d: key %d has %+v, expected coin %d", operationNumber, seed, id, operation, id)
-				}
-			}
-			requireSuccess(t, appendEntries(store, buildSaved(9)), store.Close())
-		}
-	}
+func readFile(t testing.TB, path string) []byte {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	requireSuccess(t, err)
+	return content
 }
 
-func TestFailedSyncIsFatal(t *testing.T) {
-	fileSystem := memfs.New()
-	store := createStore(t, buildConfig(fileSystem))
-	fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
-		if operation == memfs.OperationSync {
-			return errors.New("injected failure")
-		}
-		return nil
-	})
-	firstErr := appendEntries(store, buildSaved(1))
-	fileSystem.SetHook(nil)
-	<-store.Failed()
-	for index, err := range []error{firstErr, appendEntries(store, buildSaved(2)), store.Sync(), store.SetPassphrase(""), store.Close()} {
+func getCommitCount(store *Store) (count int) {
+	_ = store.database.file.bolt.View(func(tx *bbolt.Tx) error { count = tx.ID(); return nil })
+	return count
+}
+
+func TestFailedCommitIsFatalAndAtomic(t *testing.T) {
+	store := createStore(t, buildConfig(t))
+	requireSuccess(t, appendEntries(store, buildSaved(1)))
+	database := store.database
+	database.file.bolt.MaxSize = 1
+	reference := store.BeginOperation(Operation{Kind: KindReceive, Key: "key"})
+	firstErr := appendEntries(store, slices.Repeat([]client.Entry{{Kind: client.EntryIntent, Reference: reference, Tokens: make([]coin.SpendToken, 25)}}, 1000)...)
+	database.file.bolt.MaxSize = 0
+	<-database.Failed()
+	for index, err := range []error{firstErr, appendEntries(store, buildSaved(2)), store.Sync(), database.SetPassphrase(""), database.Close()} {
 		if !errors.Is(err, ErrStorage) {
 			t.Errorf("call %d returned %v, expected ErrStorage", index, err)
 		}
 	}
-	if err := store.Sync(); !errors.Is(err, ErrClosed) {
-		t.Errorf("Sync after Close returned %v, expected ErrClosed", err)
+	if _, err := store.FindOperation(1); !errors.Is(err, ErrClosed) || !errors.Is(store.Sync(), ErrClosed) {
+		t.Errorf("a read after Close returned %v and Sync %v, expected ErrClosed", err, store.Sync())
+	}
+	if store = openStore(t, database.config); len(readEntries(t, store)) != 1 || findByKey(t, store, "key") != nil {
+		t.Errorf("entries are %+v, expected only coin 1 and no key", readEntries(t, store))
 	}
 }
 
-func TestWaitingAppendsShareOneSync(t *testing.T) {
-	fileSystem := memfs.New()
-	store := createStore(t, buildConfig(fileSystem))
-	var syncCount atomic.Int32
+func TestWaitingWalletsShareOneCommit(t *testing.T) {
+	config, backup := buildConfig(t), sampleBackup
+	config.IsHost, backup.IsHost = true, true
+	requireSuccess(t, Create(t.Context(), config, &backup))
+	database, _ := openStores(t, config)
+	blocker, err := database.file.bolt.Begin(true)
+	requireSuccess(t, err)
 	var appended sync.WaitGroup
-	queued := make(chan struct{})
-	fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
-		if operation == memfs.OperationSync {
-			<-queued
-			syncCount.Add(1)
-		}
-		return nil
-	})
+	var store *Store
 	for id := range coin.ID(100) {
 		appended.Add(1)
+		store = database.CreateStore(database.DeriveIdentity(fmt.Sprint(id)), nil)
 		store.Append([]client.Entry{buildSaved(id)}, func(error) { appended.Done() })
 	}
-	close(queued)
+	firstCount := getCommitCount(store)
+	requireSuccess(t, blocker.Rollback())
 	appended.Wait()
-	_, entries := openStore(t, buildConfig(fileSystem.Clone(false)))
-	if syncCount.Load() > 2 || len(entries) != 100 {
-		t.Errorf("%d syncs stored %d entries, expected at most 2 and 100", syncCount.Load(), len(entries))
+	if commitCount := getCommitCount(store) - firstCount; commitCount > 2 {
+		t.Errorf("%d commits, expected at most 2", commitCount)
+	}
+	requireSuccess(t, database.Close())
+	_, stores := openStores(t, config)
+	for id := range coin.ID(100) {
+		if entries := readEntries(t, stores[id]); stores[id].Identity != database.DeriveIdentity(fmt.Sprint(id)) || !reflect.DeepEqual(entries, []client.Entry{buildSaved(id)}) {
+			t.Fatalf("wallet %q has entries %+v, expected wallet %d with that coin", stores[id].Name, entries, id)
+		}
+	}
+}
+
+func TestHintsAreCommittedWithoutASync(t *testing.T) {
+	store := createStore(t, buildConfig(t))
+	committed := make(chan struct{})
+	store.OnCommit = func() { committed <- struct{}{} }
+	store.Append([]client.Entry{buildSaved(1)}, nil)
+	<-committed
+	store.OnCommit = nil
+	store.Append([]client.Entry{buildSaved(2)}, nil)
+	if entries := readEntries(t, reopenStore(t, store)); len(entries) != 2 {
+		t.Errorf("entries are %+v, expected one from the timer and one from Close", entries)
 	}
 }
 
 func TestSecondOpenWaitsForTheLock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := buildConfig(memfs.New())
+		config := buildConfig(t)
 		first := createStore(t, config)
 		startTime := time.Now()
-		if _, _, err := Open(t.Context(), config); !errors.Is(err, vfs.ErrLocked) || time.Since(startTime) < lockTimeout {
+		if _, err := Open(t.Context(), config); !errors.Is(err, vfs.ErrLocked) || time.Since(startTime) < lockTimeout {
 			t.Errorf("error %v after %v, expected ErrLocked after %v", err, time.Since(startTime), lockTimeout)
 		}
-		time.AfterFunc(lockTimeout/2, func() { _ = first.Close() })
+		time.AfterFunc(lockTimeout/2, func() { _ = first.database.Close() })
 		openStore(t, config)
 	})
 }
 
-func TestHistoryFollowsEntriesAcrossCompaction(t *testing.T) {
-	config := buildConfig(memfs.New())
-	store := createStore(t, config)
-	received := store.BeginOperation(Operation{Kind: KindReceive, Key: "released"})
-	sent := store.BeginOperation(Operation{Kind: KindSend, Key: "kept"})
-	store.EndOperation(store.BeginOperation(Operation{Kind: KindRotate, Key: "without entries"}))
-	for id := range coin.ID(3) {
-		requireSuccess(t, appendEntries(store,
-			client.Entry{Kind: client.EntryIntent, Version: buildVersion(id, 4), Reference: received},
-			client.Entry{Kind: client.EntrySent, Version: buildVersion(10+id, 4), Reference: sent}))
+func TestHistoryFollowsEntriesAcrossCompactionAndReopening(t *testing.T) {
+	store := createStore(t, buildConfig(t))
+	received := storeOperation(t, store, KindReceive, "released", buildVersion(0, 4), buildVersion(1, 4), buildVersion(2, 4))
+	sent := storeOperation(t, store, KindSend, "kept", buildVersion(10, 4), buildVersion(11, 4), buildVersion(12, 4))
+	if id := storeOperation(t, store, KindRotate, "without entries"); id != 0 {
+		t.Errorf("an operation without entries has ID %d, expected 0", id)
 	}
 	store.ReleaseKey(received)
-	requireSuccess(t, appendEntries(store, buildPadding()...), store.Sync(), appendEntries(store,
-		client.Entry{Kind: client.EntrySaved, Version: buildVersion(0, 5)}, client.Entry{Kind: client.EntryRejected, Version: buildVersion(1, 4)},
-		client.Entry{Kind: client.EntrySaved, Version: buildVersion(10, 5)}, client.Entry{Kind: client.EntrySpent, Version: buildVersion(11, 4)},
-	))
-	live := listOperations(store)
-	requireSuccess(t, store.Close())
-	store, entries := openStore(t, config)
-	if len(entries) != 10 || len(live) != 2 || !reflect.DeepEqual(listOperations(store), live) {
-		t.Fatalf("%d entries and history %+v, expected 10 entries and the 2 operations %+v", len(entries), listOperations(store), live)
+	requireSuccess(t, appendEntries(store, slices.Repeat([]client.Entry{{Kind: client.EntryUnconfirmed}}, 10_000)...))
+	if store = reopenStore(t, store); len(readEntries(t, store)) != 3 {
+		t.Fatalf("%d entries, expected the 3 intents after a compaction", len(readEntries(t, store)))
 	}
-	for _, operation := range live {
+	requireSuccess(t, appendEntries(store,
+		client.Entry{Kind: client.EntrySaved, Version: buildVersion(0, 5)}, client.Entry{Kind: client.EntryRejected, Version: buildVersion(1, 4)},
+		client.Entry{Kind: client.EntrySaved, Version: buildVersion(10, 5), HeldGeneration: 4}, client.Entry{Kind: client.EntrySpent, Version: buildVersion(11, 4), HeldGeneration: 4},
+	))
+	operations := listOperations(t, store)
+	if len(operations) != 2 || operations[0].ID != received || operations[1].ID != sent {
+		t.Fatalf("history is %+v, expected operations %d and %d", operations, received, sent)
+	}
+	for index, operation := range operations {
 		statuses := []CoinStatus{operation.Coins[0].Status, operation.Coins[1].Status, operation.Coins[2].Status}
-		if !slices.Equal(statuses, []CoinStatus{StatusSaved, StatusGone, StatusOpen}) || operation.StatusCounts != [statusLimit]int{1, 1, 1} {
-			t.Errorf("operation is %+v, expected one saved, one gone and one open coin", operation)
+		if !slices.Equal(statuses, []CoinStatus{StatusSaved, StatusGone, StatusOpen}) || operation.BalanceChange != 1-2*index || operation.ClaimTime.IsZero() != (index == 0) {
+			t.Errorf("operation is %+v, expected one saved, one gone and one open coin, and a claim time for the send", operation)
 		}
 	}
-	if store.FindOperationByKey("released") != nil || store.FindOperationByKey("kept") == nil || store.BeginOperation(Operation{}) <= sent {
-		t.Error("expected only the key \"kept\", and a reference above the stored ones")
+	if findByKey(t, store, "released") != nil || findByKey(t, store, "without entries") != nil || findByKey(t, store, "kept").ID != sent {
+		t.Error("expected only the key \"kept\"")
+	}
+}
+
+func TestReceiveOfACopysCoinIsAdopted(t *testing.T) {
+	store := createStore(t, buildConfig(t))
+	storeOperation(t, store, KindReceive, "key", buildVersion(1, 1))
+	requireSuccess(t, appendEntries(store, client.Entry{Kind: client.EntryAdopted, Version: buildVersion(1, 2)}))
+	if operation := findByKey(t, store, "key"); operation.StatusCounts != [statusLimit]int{StatusAdopted: 1} || operation.BalanceChange != 1 {
+		t.Errorf("operation is %+v, expected one adopted coin", operation)
+	}
+}
+
+// The reference is a Client that replays the same entries.
+func TestBalanceChangesAddUpToTheHeldCoins(t *testing.T) {
+	kindCounts := map[OperationKind]int{}
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var history tracker
+		var entries []client.Entry
+		for step := range 40 {
+			version := buildVersion(coin.ID(random.IntN(2)), coin.Generation(step+1+random.IntN(3)))
+			replayed := replayEntries(&sampleBackup.Seed, entries)
+			held, isHeld := replayed.GetHolding(version.Coin)
+			entry := client.Entry{Version: version, HeldGeneration: held.Generation}
+			entry.Kind = []client.EntryKind{client.EntryIntent, client.EntrySent, client.EntrySaved, client.EntryAdopted, client.EntrySpent}[random.IntN(5)]
+			switch {
+			case entry.Kind == client.EntrySent || entry.Kind == client.EntrySpent:
+				if entry.Version = held.Version; !isHeld {
+					continue
+				}
+			case entry.Kind != client.EntryIntent && slices.ContainsFunc(entries, func(earlier client.Entry) bool {
+				return earlier.Version == version && earlier.Kind != client.EntryIntent
+			}):
+				continue // A Client credits a version once.
+			}
+			if kind := map[client.EntryKind]OperationKind{client.EntryIntent: KindReceive, client.EntrySent: KindSend}[entry.Kind]; kind != 0 {
+				operation := &trackedOperation{Operation: Operation{Kind: kind, Coins: []OperationCoin{{Version: entry.Version}}}}
+				history.markChanged(operation)
+				history.trackCoins(operation, 0)
+			}
+			history.applyEntry(&entry, time.Now())
+			entries = append(entries, entry)
+			total, balance := 0, replayEntries(&sampleBackup.Seed, entries).GetBalance()
+			for _, operation := range history.changed {
+				if total += operation.BalanceChange; operation.BalanceChange != 0 {
+					kindCounts[operation.Kind]++
+				}
+			}
+			if total != balance.Owned+balance.Sent+balance.Rotating {
+				t.Fatalf("seed %d, step %d: the history adds up to %d, expected balance %+v", seed, step, total, balance)
+			}
+		}
+	}
+	if len(kindCounts) != 4 {
+		t.Errorf("balance changes by kind are %v, expected some of send, receive, restore and spent", kindCounts)
+	}
+}
+
+func TestIDsDoNotRepeatWhenTheClockIsBehindTheHistory(t *testing.T) {
+	now := time.UnixMicro(1e15)
+	if id := new(idGenerator).generateID(now, 7); id != 1e15 {
+		t.Errorf("ID is %d, expected the time in microseconds", id)
+	}
+	const lastID = 2e15
+	firstIDs := map[uint64]bool{}
+	for range 10 {
+		var generator idGenerator
+		first := generator.generateID(now, lastID)
+		if second := generator.generateID(now, first); first <= lastID || second <= first {
+			t.Fatalf("IDs are %d and %d, expected ascending ones above %d", first, second, uint64(lastID))
+		}
+		firstIDs[first] = true
+	}
+	if len(firstIDs) < 8 {
+		t.Errorf("10 runs from one state and time gave %d distinct IDs, expected at least 8", len(firstIDs))
 	}
 }
 
 func TestPassphraseEncryptsEverySecret(t *testing.T) {
-	fileSystem := memfs.New()
-	config := buildConfig(fileSystem)
+	config := buildConfig(t)
 	store := createStore(t, config)
 	token := coin.SpendToken([]byte("a secret token.."))
+	storeOperation(t, store, KindSend, "a private key", buildVersion(0x0A0B0C0D, 1))
 	requireSuccess(t, appendEntries(store, client.Entry{Kind: client.EntryIntent, Tokens: []coin.SpendToken{token}}),
-		store.SetPassphrase("caf\u00e9"), store.Close())
-	if log, err := vfs.ReadFile(fileSystem, config.getPath(logFileName)); err != nil || bytes.Contains(log, token[:]) {
-		t.Errorf("the log contains the token, or error %v", err)
+		store.database.SetPassphrase("caf\u00e9"), store.database.Close())
+	content := readFile(t, config.getPath(databaseFileName))
+	for _, secret := range [][]byte{token[:], store.Seed[:], []byte("a private key"), {0x0A, 0x0B, 0x0C, 0x0D}, appendVersion(nil, buildVersion(0x0A0B0C0D, 1))} {
+		if bytes.Contains(content, secret) {
+			t.Errorf("the database contains %q", secret)
+		}
 	}
 	for passphrase, expected := range map[string]error{"": ErrPassphraseRequired, "cafe": ErrWrongPassphrase} {
 		config.Passphrase = passphrase
-		if _, _, err := Open(t.Context(), config); !errors.Is(err, expected) {
+		if _, err := Open(t.Context(), config); !errors.Is(err, expected) {
 			t.Errorf("passphrase %q: error %v, expected %v", passphrase, err, expected)
 		}
 	}
 	config.Passphrase = "cafe\u0301"
-	if _, entries := openStore(t, config); len(entries) != 1 || entries[0].Tokens[0] != token {
-		t.Errorf("%d entries, expected the one with the token", len(entries))
+	if entries := readEntries(t, openStore(t, config)); len(entries) != 2 || entries[1].Tokens[0] != token {
+		t.Errorf("%d entries, expected the second with the token", len(entries))
 	}
 }
 
-func TestOpenRefusesDamagedLogAndLeavesIt(t *testing.T) {
-	fileSystem := memfs.New()
-	config := buildConfig(fileSystem)
-	store := createStore(t, config)
-	requireSuccess(t, appendEntries(store, buildSaved(1)), appendEntries(store, buildSaved(2)), store.Close())
-	log, err := vfs.ReadFile(fileSystem, config.getPath(logFileName))
-	log[40] ^= 1
-	requireSuccess(t, err, vfs.WriteFile(fileSystem, config.getPath(logFileName), log))
-	if _, _, err := Open(t.Context(), config); !errors.Is(err, ErrCorrupt) {
-		t.Errorf("error %v, expected ErrCorrupt", err)
+// readAll returns the entries and the number of operations of the wallet in config.
+func readAll(t *testing.T, config Config) (entries []client.Entry, operationCount int, err error) {
+	database, err := Open(t.Context(), config)
+	if err != nil {
+		return nil, 0, err
 	}
-	if after, _ := vfs.ReadFile(fileSystem, config.getPath(logFileName)); !bytes.Equal(after, log) {
-		t.Error("Open changed the damaged log")
+	defer database.Close()
+	stores, err := database.LoadStores()
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, err := range stores[0].ListOperations(0, true) {
+		if operationCount++; err != nil {
+			return nil, 0, err
+		}
+	}
+	entries, err = stores[0].ReadEntries()
+	return entries, operationCount, err
+}
+
+func TestDamagedDatabaseIsReadWholeOrRefusedAndKept(t *testing.T) {
+	config := buildConfig(t)
+	store := createStore(t, config)
+	for batch := range coin.ID(5) {
+		var entries []client.Entry
+		for id := range coin.ID(1000) {
+			entries = append(entries, buildSaved(1000*batch+id))
+		}
+		requireSuccess(t, appendEntries(store, entries...))
+	}
+	expected, path := readEntries(t, store), config.getPath(databaseFileName)
+	requireSuccess(t, store.database.Close())
+	original := readFile(t, path)
+	for name, damage := range map[string]func(offset int) []byte{
+		"truncated":    func(offset int) []byte { return original[:offset] },
+		"cut mid-page": func(offset int) []byte { return original[:offset+1808] },
+		"zeroed page": func(offset int) []byte {
+			return slices.Concat(original[:offset], make([]byte, 4096), original[offset+4096:])
+		},
+		"changed byte": func(offset int) []byte {
+			return slices.Concat(original[:offset+2000], []byte{^original[offset+2000]}, original[offset+2001:])
+		},
+	} {
+		refusedCount := 0
+		for offset := 0; offset < len(original); offset += 4096 {
+			damaged := damage(offset)
+			requireSuccess(t, os.Remove(path), os.WriteFile(path, damaged, 0o600))
+			entries, operationCount, err := readAll(t, config)
+			if err == nil && (!reflect.DeepEqual(entries, expected) || operationCount != 5) {
+				t.Fatalf("%s at %d: %d entries and %d operations without an error, expected %d and 5", name, offset, len(entries), operationCount, len(expected))
+			} else if err == nil {
+				continue
+			}
+			if refusedCount++; !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "restore a backup, or "+config.getKeyPath()) || !bytes.Equal(readFile(t, path), damaged) {
+				t.Fatalf("%s at %d: error %v, expected ErrCorrupt with the way back, and an unchanged file", name, offset, err)
+			}
+		}
+		if refusedCount < 5 {
+			t.Errorf("%s: %d files were refused, expected at least 5", name, refusedCount)
+		}
+	}
+	requireSuccess(t, os.Remove(path))
+	if _, _, err := readAll(t, config); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("missing file: error %v, expected ErrCorrupt", err)
+	}
+}
+
+func TestListingsCoverALongHistoryInBothDirections(t *testing.T) {
+	store := createStore(t, buildConfig(t))
+	for id := range coin.ID(500) {
+		store.AddOperation(Operation{Kind: KindRepair}, []OperationCoin{{buildVersion(id, 1), StatusSaved}})
+	}
+	requireSuccess(t, store.Sync())
+	operations := listOperations(t, store)
+	for _, test := range []struct {
+		cursor        uint64
+		isAscending   bool
+		first, length int
+	}{{0, true, 0, 500}, {0, false, 499, 500}, {operations[100].ID, true, 101, 399}, {operations[100].ID, false, 99, 100}, {operations[499].ID, true, 0, 0}, {operations[0].ID, false, 0, 0}} {
+		count := 0
+		for operation, err := range store.ListOperations(test.cursor, test.isAscending) {
+			expected := map[bool]int{true: test.first + count, false: test.first - count}[test.isAscending]
+			if count++; err != nil || int(operation.Coins[0].Coin) != expected {
+				t.Fatalf("%+v: operation %+v with error %v, expected coin %d", test, operation, err, expected)
+			}
+		}
+		if count != test.length {
+			t.Errorf("%+v: %d operations", test, count)
+		}
 	}
 }

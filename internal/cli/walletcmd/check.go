@@ -83,7 +83,7 @@ func writeHealthCounts(text *bytes.Buffer, counts wallet.HealthCounts) {
 	writeNonzero(text, counts.Claimed, "claimed by the payee")
 	writeNonzero(text, counts.Spent, "spent")
 	writeNonzero(text, counts.Unknown, "unknown to the fleet")
-	writeNonzero(text, counts.NoQuorum, "undetermined: fewer than 13 servers reachable")
+	writeNonzero(text, counts.NoQuorum, "undetermined: no quorum")
 }
 
 func newRepairCommand() *cobra.Command {

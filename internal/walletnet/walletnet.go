@@ -1,0 +1,95 @@
+// Package walletnet connects wallets to the real clock and to the sockets of one fleet.
+package walletnet
+
+import (
+	"crypto/rand"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/transport"
+	"example.com/lodestone/internal/wire"
+)
+
+// maxSocketCount bounds the UDP sockets of a shared Connection. With one TCP
+// connection from each to each server, they take 104 file descriptors.
+const maxSocketCount = 4
+
+// Connection implements client.Host, except for Append, for any number of wallets.
+type Connection struct {
+	fleet     *client.Fleet
+	isShared  bool
+	handle    func(wire.Envelope)
+	startTime time.Time
+	transport atomic.Pointer[transport.Client]
+
+	// mutex orders SetAddresses and Close.
+	mutex    sync.Mutex
+	isClosed bool
+}
+
+// Open returns a Connection to servers, which calls handle, from several goroutines, with each
+// envelope that it receives. If isShared, it merges the packets of its wallets into shared datagrams.
+func Open(servers *fleet.Fleet, isShared bool, handle func(wire.Envelope)) (c *Connection, err error) {
+	c = &Connection{isShared: isShared, handle: handle, startTime: time.Now()}
+	if c.fleet, err = servers.BuildClientFleet(); err != nil {
+		return nil, err
+	}
+	return c, c.SetAddresses(servers.GetAddresses())
+}
+
+// SetAddresses replaces the sockets with new ones for addresses. After an error the old ones stay in use.
+func (c *Connection) SetAddresses(addresses []string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return client.ErrClosed
+	}
+	var options transport.ClientOptions
+	if c.isShared {
+		options = transport.ClientOptions{SocketCount: min(runtime.GOMAXPROCS(0), maxSocketCount), MergePackets: true}
+	}
+	opened, err := transport.NewClient(addresses, options, c.handle)
+	if err != nil {
+		return err
+	}
+	if previous := c.transport.Swap(opened); previous != nil {
+		_ = previous.Close() // The protocol retransmits whatever it held.
+	}
+	return nil
+}
+
+// BuildConfig returns the configuration, without Host and Observer, of a new run of the wallet with id and seed.
+func (c *Connection) BuildConfig(id uint32, seed coin.Seed) client.Config {
+	config := client.Config{Fleet: c.fleet, Seed: seed, ID: id, DisableRelay: c.isShared}
+	_, _ = rand.Read(config.RandomSeed[:]) // crypto/rand.Read never returns an error.
+	return config
+}
+
+// GetTransport returns the current sockets.
+func (c *Connection) GetTransport() *transport.Client { return c.transport.Load() }
+
+// Now implements client.Host.
+func (c *Connection) Now() time.Duration { return time.Since(c.startTime) }
+
+// AfterFunc implements client.Host.
+func (c *Connection) AfterFunc(delay time.Duration, callback func()) client.Timer {
+	return time.AfterFunc(delay, callback)
+}
+
+// Send implements client.Host.
+func (c *Connection) Send(server coin.ServerIndex, packet []byte, useStream bool) {
+	c.GetTransport().Send(server, packet, useStream)
+}
+
+// Close closes the sockets. No call of the handler runs after it returns.
+func (c *Connection) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	return c.GetTransport().Close()
+}

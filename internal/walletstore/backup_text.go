@@ -1,0 +1,108 @@
+package walletstore
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"example.com/lodestone/internal/armor"
+	"example.com/lodestone/internal/textinput"
+)
+
+const (
+	backupKind = "backup"
+	// partSize is the number of bytes that one line of a backup carries.
+	partSize = 1 << 20
+)
+
+// partWriter writes bytes as lines of armored text.
+type partWriter struct {
+	output io.Writer
+	part   []byte
+}
+
+func (w *partWriter) Write(data []byte) (size int, err error) {
+	for w.part = append(w.part, data...); len(w.part) > partSize && err == nil; w.part = w.part[partSize:] {
+		err = w.writeLine(w.part[:partSize])
+	}
+	return len(data), err
+}
+
+// Close writes the last line.
+func (w *partWriter) Close() error { return w.writeLine(w.part) }
+
+func (w *partWriter) writeLine(part []byte) error {
+	_, err := w.output.Write(append(armor.Encode(backupKind, part), '\n'))
+	return err
+}
+
+// partReader reads the bytes that a partWriter wrote.
+type partReader struct {
+	lines *bufio.Scanner
+	// unread is the end of part, the last one decoded.
+	part, unread []byte
+	// err is io.EOF, or the cause that the decryption and decompression of its bytes may obscure.
+	err error
+}
+
+func newPartReader(input io.Reader) *partReader {
+	lines := bufio.NewScanner(textinput.NewReader(input))
+	lines.Buffer(nil, armor.MaxTextSize+1)
+	prefix, _, _ := bytes.Cut(armor.Encode(backupKind, nil), []byte(":"))
+	prefix = append(prefix, ':')
+	// A part ends at the next prefix, not at a line end, because an editor may have wrapped it.
+	searchedSize, hasPrefix := 0, false
+	lines.Split(func(text []byte, isAtEnd bool) (size int, part []byte, err error) {
+		for index := 0; index >= 0; {
+			if index = bytes.Index(text[searchedSize:], prefix); index >= 0 && hasPrefix {
+				size, searchedSize, hasPrefix = searchedSize+index, 0, false
+				return size, text[:size], nil
+			} else if index >= 0 {
+				searchedSize, hasPrefix = searchedSize+index+len(prefix), true
+			}
+		}
+		if searchedSize = max(searchedSize, len(text)-len(prefix)); isAtEnd {
+			return len(text), text, bufio.ErrFinalToken
+		}
+		return 0, nil, nil
+	})
+	return &partReader{lines: lines}
+}
+
+func (r *partReader) Read(buffer []byte) (int, error) {
+	for len(r.unread) == 0 && r.err == nil {
+		previous := r.part
+		// A reply to a mail repeats its text. Parts of one backup are compressed, and so never equal.
+		if r.part, r.err = r.readPart(); !bytes.Equal(r.part, previous) {
+			r.unread = r.part
+		}
+	}
+	if len(r.unread) == 0 {
+		return 0, r.err
+	}
+	size := copy(buffer, r.unread)
+	r.unread = r.unread[size:]
+	return size, nil
+}
+
+func (r *partReader) readPart() ([]byte, error) {
+	switch isPart, err := r.lines.Scan(), r.lines.Err(); {
+	case errors.Is(err, bufio.ErrTooLong):
+		return nil, fmt.Errorf("%w: more than %d bytes, the limit for one line of a backup", armor.ErrTooLarge, armor.MaxTextSize)
+	case err != nil:
+		return nil, err
+	case !isPart:
+		return nil, io.EOF
+	}
+	return armor.Decode(backupKind, r.lines.Bytes())
+}
+
+// explainFailure returns the cause of a failure to decode the bytes of r.
+func (r *partReader) explainFailure() error {
+	if r.err != nil && !errors.Is(r.err, io.EOF) {
+		return r.err
+	}
+	return errInvalidContent
+}

@@ -1,0 +1,223 @@
+package walletstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+const (
+	// hintDelay is how long changes that nobody waits for may stay in memory.
+	hintDelay = 50 * time.Millisecond
+	// maxHintStores is the most wallets whose hints join one commit. Each adds a
+	// page to it, so this bounds how long a repair storm delays a payment.
+	maxHintStores = 128
+)
+
+// Database is an open directory. The changes of all its wallets that wait
+// together share one commit. It is safe for concurrent use.
+type Database struct {
+	// Key comes from the key file and does not change.
+	Key
+
+	config Config
+	lock   io.Closer
+	file   *file
+	// workers counts the goroutines that commit or run callbacks. An idle Database has none.
+	workers sync.WaitGroup
+	failed  chan struct{}
+	// keyFileMutex keeps the directory locked while the key file is replaced.
+	keyFileMutex sync.Mutex
+
+	// mutex guards the fields below, and the queue of each Store.
+	mutex sync.Mutex
+	// awaited lists the stores with a queued callback, and hinted those with other queued changes.
+	awaited, hinted []*Store
+	// dueHintCount is the number of stores at the start of hinted that have waited for hintDelay.
+	dueHintCount        int
+	hintTimer           *time.Timer
+	storeCount          walletNumber
+	isWriting, isClosed bool
+	hasCommitted        bool
+	err                 error
+}
+
+// LoadStores returns the Store of each wallet. It must be called once, before [Database.CreateStore].
+func (d *Database) LoadStores() (stores []*Store, err error) {
+	err = d.view(func(t transaction) error {
+		if key, _ := t.bucket.Cursor().Last(); key != nil || !d.IsHost {
+			d.storeCount = parseWalletNumber(key) + 1
+		}
+		return nil
+	})
+	for number := walletNumber(0); number < d.storeCount && err == nil; number++ {
+		store := &Store{database: d, number: number}
+		stores, err = append(stores, store), d.view(store.load)
+	}
+	return stores, err
+}
+
+// CreateStore queues the creation of a wallet with entries in a host. It is durable after [Store.Sync].
+// The caller keeps names distinct.
+func (d *Database) CreateStore(identity Identity, entries []client.Entry) *Store {
+	store := &Store{Identity: identity, database: d, header: header{Identity: identity}}
+	store.enqueue(func(error) {}, func() {
+		store.number, store.queue.changes = d.storeCount, []change{{entries: entries}}
+		d.storeCount++
+	})
+	return store
+}
+
+// DeriveIdentity returns the identity of a new wallet of a host. The host's key and name recreate its seed.
+func (d *Database) DeriveIdentity(name string) Identity {
+	return Identity{Name: name, Seed: coin.Seed(deriveKey(&d.Seed, "lodestone hosted wallet "+name)), HasLabels: d.HasLabels}
+}
+
+// SetPassphrase atomically replaces the key file with one under passphrase, or
+// with an unencrypted one if passphrase is empty.
+func (d *Database) SetPassphrase(passphrase string) error {
+	d.keyFileMutex.Lock()
+	defer d.keyFileMutex.Unlock()
+	if err := d.Err(); err != nil {
+		return err
+	}
+	return writeKeyFile(&d.config, d.Key, passphrase)
+}
+
+// Failed returns a channel that is closed when a commit has failed. Err then returns the error.
+func (d *Database) Failed() <-chan struct{} { return d.failed }
+
+// Err returns [ErrClosed] after Close, an error that wraps [ErrStorage] after a failed commit, or nil.
+func (d *Database) Err() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isClosed {
+		return ErrClosed
+	}
+	return d.err
+}
+
+// Close syncs what is queued and releases the lock. It returns the error of any failed commit.
+func (d *Database) Close() error {
+	d.keyFileMutex.Lock()
+	defer d.keyFileMutex.Unlock()
+	d.mutex.Lock()
+	if d.isClosed {
+		d.mutex.Unlock()
+		return ErrClosed
+	}
+	d.isClosed = true
+	d.releaseHints()
+	d.mutex.Unlock()
+	d.workers.Wait()
+	err := d.err
+	if err == nil && d.hasCommitted {
+		// bbolt falls back to its older meta page if the newer one is damaged. This makes them equivalent.
+		err = d.file.update(func(transaction) error { return nil })
+	}
+	return errors.Join(err, d.file.bolt.Close(), d.lock.Close())
+}
+
+func (d *Database) view(read func(transaction) error) error {
+	return d.config.addRecoveryAdvice(d.file.view(read))
+}
+
+// schedule makes the writer commit the queue of store. The caller holds mutex.
+func (d *Database) schedule(store *Store, isAwaited bool) {
+	switch queue := &store.queue; {
+	case isAwaited && !queue.isAwaited:
+		queue.isAwaited, d.awaited = true, append(d.awaited, store)
+		d.startWriter()
+	case !queue.isAwaited && !queue.isHinted:
+		queue.isHinted, d.hinted = true, append(d.hinted, store)
+		if d.hintTimer == nil {
+			d.hintTimer = time.AfterFunc(hintDelay, func() {
+				d.mutex.Lock()
+				defer d.mutex.Unlock()
+				if !d.isClosed {
+					d.releaseHints()
+				}
+			})
+		}
+	}
+}
+
+// releaseHints makes every queued hint due. The caller holds mutex.
+func (d *Database) releaseHints() {
+	if d.hintTimer != nil {
+		d.hintTimer.Stop()
+	}
+	d.hintTimer, d.dueHintCount = nil, len(d.hinted)
+	d.startWriter()
+}
+
+func (d *Database) startWriter() {
+	if !d.isWriting {
+		d.isWriting = true
+		d.workers.Go(d.runWriter)
+	}
+}
+
+func (d *Database) runWriter() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for len(d.awaited) > 0 || d.dueHintCount > 0 {
+		batches := d.takeBatches()
+		if d.err == nil && len(batches) > 0 {
+			d.mutex.Unlock()
+			err := d.commit(batches)
+			d.mutex.Lock()
+			if err != nil {
+				d.err = describeFailure(d.config.addRecoveryAdvice(err))
+				close(d.failed)
+			}
+		}
+		for _, batch := range batches {
+			batch.store.complete(batch.queue, d.err)
+		}
+	}
+	d.isWriting = false
+}
+
+func describeFailure(err error) error {
+	if errors.Is(err, ErrCorrupt) {
+		return fmt.Errorf("%w: %w", ErrStorage, err)
+	}
+	return fmt.Errorf("%w: %w; free disk space or repair the disk, then open the wallet again", ErrStorage, err)
+}
+
+// batch is the part of one wallet in a commit.
+type batch struct {
+	store *Store
+	queue
+}
+
+// takeBatches empties the queues of the awaited stores, and of some whose hints are due.
+func (d *Database) takeBatches() (batches []batch) {
+	hintCount := min(d.dueHintCount, maxHintStores)
+	for _, store := range append(d.awaited, d.hinted[:hintCount]...) {
+		if store.queue.isAwaited || store.queue.isHinted {
+			batches, store.queue = append(batches, batch{store, store.queue}), queue{}
+			store.isCommitting = true
+		}
+	}
+	d.awaited, d.hinted, d.dueHintCount = nil, d.hinted[hintCount:], d.dueHintCount-hintCount
+	return batches
+}
+
+func (d *Database) commit(batches []batch) error {
+	d.hasCommitted = true
+	return d.file.update(func(t transaction) error {
+		for _, batch := range batches {
+			if err := batch.store.write(t, batch.changes); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,187 @@
+// Package walletstore keeps the seeds, entries and histories of one wallet, or
+// of the wallets of a host, in a directory. Start with [Create] and [Open].
+// docs/formats.md has the layout.
+package walletstore
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/vfs"
+)
+
+// The files of a directory.
+const (
+	KeyFileName      = "wallet.key"
+	HostKeyFileName  = "host.key"
+	FleetFileName    = "fleet.toml"
+	databaseFileName = "wallet.db"
+	lockFileName     = "wallet.lock"
+)
+
+const (
+	lockTimeout       = 2 * time.Second
+	lockRetryInterval = 10 * time.Millisecond
+)
+
+var (
+	// ErrExists means that the directory already holds a wallet or a host.
+	ErrExists = errors.New("wallet already exists")
+	// ErrNotExist means that the directory holds no wallet, or no host.
+	ErrNotExist = errors.New("no wallet")
+	// ErrStorage means that a write or sync failed. The Database accepts no more writes.
+	ErrStorage = errors.New("wallet storage failed")
+	// ErrClosed means that Close was called.
+	ErrClosed = errors.New("wallet is closed")
+)
+
+// Config describes a directory.
+type Config struct {
+	// FS must show the files of the operating system, since the database is mapped into memory.
+	FS        vfs.FS
+	Directory string
+	// Passphrase encrypts the key file in Create, unless it is empty, and decrypts it in Open.
+	Passphrase string
+	// IsHost selects a directory of many named wallets.
+	IsHost bool
+}
+
+func (c *Config) getPath(name string) string { return filepath.Join(c.Directory, name) }
+
+func (c *Config) getKeyPath() string {
+	if c.IsHost {
+		return c.getPath(HostKeyFileName)
+	}
+	return c.getPath(KeyFileName)
+}
+
+// AcquireLock locks path. It waits up to 2 s for another holder, and then
+// returns an error that wraps [vfs.ErrLocked].
+func AcquireLock(ctx context.Context, fileSystem vfs.FS, path string) (io.Closer, error) {
+	for deadline := time.Now().Add(lockTimeout); ; {
+		lock, err := fileSystem.Lock(path)
+		if !errors.Is(err, vfs.ErrLocked) {
+			return lock, err
+		}
+		if time.Now().After(deadline) {
+			return nil, fmt.Errorf("%w for more than %v; retry when that process has ended", err, lockTimeout)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(lockRetryInterval):
+		}
+	}
+}
+
+// Create durably writes the wallet or host of backup, or returns [ErrExists]. After
+// an error or a crash the directory holds all of it or none. It reads a backup
+// from [ReadBackup] to its end, and so also returns that function's errors.
+func Create(ctx context.Context, config Config, backup *Backup) (err error) {
+	if err := backup.checkKind(config.IsHost); err != nil {
+		return err
+	}
+	if err := config.FS.MkdirAll(config.Directory); err != nil {
+		return err
+	}
+	lock, err := AcquireLock(ctx, config.FS, config.getPath(lockFileName))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	names, err := config.FS.List(config.Directory)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(names, KeyFileName) || slices.Contains(names, HostKeyFileName) {
+		return fmt.Errorf("%w in %s", ErrExists, config.Directory)
+	}
+	if err := preserveFiles(&config, databaseFileName, logFileName, FleetFileName); err != nil {
+		return err
+	}
+	if err := importBackup(ctx, &config, backup); err != nil {
+		return err
+	}
+	if err := vfs.WriteFile(config.FS, config.getPath(FleetFileName), backup.FleetFile); err != nil {
+		return err
+	}
+	return writeKeyFile(&config, backup.Key, config.Passphrase)
+}
+
+// preserveFiles renames those of names that exist. They are from an interrupted
+// run, or the user's own, so none is overwritten.
+func preserveFiles(config *Config, names ...string) error {
+	for _, name := range names {
+		err := config.FS.Rename(config.getPath(name), config.getPath(name+".old-"+rand.Text()[:8]))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeKeyFile(config *Config, key Key, passphrase string) error {
+	text, err := (&Backup{Key: key}).Encode(passphrase)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFile(config.FS, config.getKeyPath(), text)
+}
+
+func readKeyFile(config *Config) (Key, error) {
+	text, err := vfs.ReadFile(config.FS, config.getKeyPath())
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && config.IsHost:
+		return Key{}, fmt.Errorf("%w host in %s", ErrNotExist, config.Directory)
+	case errors.Is(err, fs.ErrNotExist):
+		return Key{}, fmt.Errorf("%w in %s", ErrNotExist, config.Directory)
+	case err != nil:
+		return Key{}, err
+	}
+	backup, err := ParseBackup(text, config.Passphrase)
+	if err == nil {
+		err = backup.checkKind(config.IsHost)
+	}
+	if err != nil {
+		return Key{}, fmt.Errorf("read %s: %w", config.getKeyPath(), err)
+	}
+	return backup.Key, nil
+}
+
+// Open locks the directory, migrates one of version 1, and returns its Database. The
+// errors to expect are [ErrNotExist], [vfs.ErrLocked], [ErrPassphraseRequired],
+// [ErrWrongPassphrase] and [ErrCorrupt]; none of them changes a file.
+func Open(ctx context.Context, config Config) (*Database, error) {
+	key, err := readKeyFile(&config)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := AcquireLock(ctx, config.FS, config.getPath(lockFileName))
+	if err != nil {
+		return nil, err
+	}
+	d := &Database{Key: key, config: config, lock: lock, failed: make(chan struct{})}
+	if err = migrateLog(ctx, &config, key); err == nil {
+		d.file, err = openFile(config.getPath(databaseFileName), &key.Seed)
+	}
+	if err != nil {
+		return nil, errors.Join(config.addRecoveryAdvice(err), lock.Close())
+	}
+	return d, nil
+}
+
+// addRecoveryAdvice returns err, with the way back if it wraps ErrCorrupt.
+func (c *Config) addRecoveryAdvice(err error) error {
+	if !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	return fmt.Errorf("%w; the file was left as it is and the coins are not lost: restore a backup, or %s with %s, into a new directory",
+		err, c.getKeyPath(), c.getPath(FleetFileName))
+}

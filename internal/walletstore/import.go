@@ -1,0 +1,149 @@
+package walletstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"example.com/lodestone/internal/client"
+)
+
+const (
+	// importBatchSize is the number of records, or of index rows, in one transaction of an import.
+	importBatchSize = 4096
+	// maxSortedIndexKeys is the most index rows that an import sorts in memory. Each sorted run rewrites the index once.
+	maxSortedIndexKeys = 2 << 20
+	// importFileName is the database until it is complete.
+	importFileName = databaseFileName + ".partial"
+)
+
+// importBackup durably and atomically creates the database of config with the content of backup.
+func importBackup(ctx context.Context, config *Config, backup *Backup) error {
+	path := config.getPath(importFileName)
+	if err := config.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, err := createFile(path, &backup.Seed)
+	if err == nil {
+		err = (&importer{file: file, backup: backup, names: map[string]bool{}}).run(ctx)
+		err = errors.Join(err, file.bolt.Sync(), file.bolt.Close())
+	}
+	if err == nil {
+		err = config.FS.Rename(path, config.getPath(databaseFileName))
+	}
+	if err != nil {
+		_ = config.FS.Remove(path) // Frees space on a full disk; err already names the cause.
+		return err
+	}
+	return config.FS.SyncDirectory(config.Directory)
+}
+
+// importer writes the records of a backup to an empty file.
+type importer struct {
+	file   *file
+	backup *Backup
+	// names holds the wallets so far. The last of them has header, and entries that are not written yet.
+	names     map[string]bool
+	header    header
+	entries   []client.Entry
+	indexKeys [][indexKeySize]byte
+}
+
+func (i *importer) getNumber() walletNumber { return walletNumber(len(i.names) - 1) }
+
+func (i *importer) run(ctx context.Context) error {
+	var batch []record
+	for item, err := range i.backup.listRecords() {
+		if err == nil && len(batch) == importBatchSize {
+			err, batch = i.writeRecords(batch), batch[:0]
+			// A deadline is for the servers. It would keep a large wallet from ever being migrated.
+			if errors.Is(ctx.Err(), context.Canceled) {
+				return ctx.Err()
+			}
+		}
+		if err == nil && len(i.indexKeys) >= maxSortedIndexKeys {
+			err = i.writeIndex()
+		}
+		if err != nil {
+			return err
+		}
+		batch = append(batch, item)
+	}
+	if err := i.writeRecords(batch); err != nil {
+		return err
+	}
+	if len(i.names) == 0 && !i.backup.IsHost {
+		return errInvalidContent
+	}
+	return errors.Join(i.file.update(i.finishWallet), i.writeIndex())
+}
+
+func (i *importer) writeRecords(batch []record) error {
+	return i.file.update(func(t transaction) (err error) {
+		for index := 0; index < len(batch) && err == nil; index++ {
+			switch item := batch[index]; {
+			case item.identity != nil:
+				err = errors.Join(i.finishWallet(t), i.startWallet(item.identity))
+			case len(i.names) == 0:
+				err = errInvalidContent
+			case item.entry != nil:
+				i.entries = append(i.entries, *item.entry)
+			default:
+				err = i.writeOperation(t, item.operation)
+			}
+		}
+		return err
+	})
+}
+
+func (i *importer) startWallet(identity *Identity) error {
+	if i.names[identity.Name] || i.backup.IsHost == (identity.Name == "") || !i.backup.IsHost && identity.Seed != i.backup.Seed {
+		return fmt.Errorf("%w: wallet %.64q is repeated or misplaced", errInvalidContent, identity.Name)
+	}
+	i.names[identity.Name], i.header, i.entries = true, header{Identity: *identity}, nil
+	return nil
+}
+
+func (i *importer) finishWallet(t transaction) error {
+	if len(i.names) == 0 {
+		return nil
+	}
+	entries := i.entries
+	if i.backup.IsRestore {
+		entries = append(entries, replayEntries(&i.header.Seed, entries).BuildRecreationEntries()...)
+	}
+	i.header.baseSize = computeBaseSize(entries)
+	return errors.Join(t.appendEntries(i.getNumber(), &i.header, entries), t.putHeader(i.getNumber(), &i.header))
+}
+
+func (i *importer) writeOperation(t transaction, operation *Operation) error {
+	if operation.ID <= i.header.lastID {
+		return fmt.Errorf("%w: operation %d follows operation %d", errInvalidContent, operation.ID, i.header.lastID)
+	}
+	i.header.lastID = operation.ID
+	for _, term := range operation.listTerms() {
+		i.indexKeys = append(i.indexKeys, [indexKeySize]byte(t.keys.buildIndexKey(i.getNumber(), term, operation.ID)))
+	}
+	return t.putOperationRow(i.getNumber(), operation)
+}
+
+// writeIndex writes indexKeys in ascending order, so that a page of the index is written once for all of them.
+func (i *importer) writeIndex() error {
+	slices.SortFunc(i.indexKeys, func(a, b [indexKeySize]byte) int { return bytes.Compare(a[:], b[:]) })
+	for keys := range slices.Chunk(i.indexKeys, importBatchSize) {
+		err := i.file.update(func(t transaction) (err error) {
+			for index := 0; index < len(keys) && err == nil; index++ {
+				err = t.bucket.Put(keys[index][:], nil)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	i.indexKeys = i.indexKeys[:0]
+	return nil
+}

@@ -1,0 +1,133 @@
+package walletstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/wal"
+)
+
+// The log of a directory of version 1, before and after its migration.
+const (
+	logFileName         = "wallet.log"
+	migratedLogFileName = "wallet.log.v1"
+)
+
+// migrateLog converts the log of a directory of version 1, if there is one, and keeps it under
+// another name. The database is not used before that rename, so a crash only repeats the work.
+func migrateLog(ctx context.Context, config *Config, key Key) error {
+	path, aead := config.getPath(logFileName), deriveAEAD(&key.Seed, "lodestone wallet log v1")
+	state, batchCount := newVersion1State(), 0
+	err := wal.Read(config.FS, path, func(sealed []byte) error {
+		batch, isAuthentic := unseal(aead, sealed, nil)
+		if batchCount++; !isAuthentic {
+			return fmt.Errorf("%w: it was not written with the seed in %s", ErrCorrupt, KeyFileName)
+		}
+		return state.replay(batch)
+	})
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case errors.Is(err, wal.ErrCorrupt):
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case err != nil:
+		return err
+	case batchCount == 0: // The first batch is written before the log gets its name, so it is never torn.
+		return fmt.Errorf("%w: %s is truncated within its first batch", ErrCorrupt, path)
+	}
+	if err := preserveFiles(config, databaseFileName, migratedLogFileName); err != nil {
+		return err
+	}
+	if err := importBackup(ctx, config, &Backup{Key: key, records: state.listRecords(key)}); err != nil {
+		return fmt.Errorf("migrate %s: %w", path, err)
+	}
+	if err := config.FS.Rename(path, config.getPath(migratedLogFileName)); err != nil {
+		return err
+	}
+	return config.FS.SyncDirectory(config.Directory)
+}
+
+// version1State is the wallet that the records of a log or backup of version 1 describe.
+type version1State struct {
+	entries    []client.Entry
+	operations map[uint64]*trackedOperation
+	tracker    tracker
+}
+
+func newVersion1State() *version1State {
+	return &version1State{operations: map[uint64]*trackedOperation{}}
+}
+
+// replay applies the records of batch. The only error is ErrCorrupt.
+func (s *version1State) replay(batch []byte) error {
+	input := decoder{data: batch}
+	for len(input.data) > 0 {
+		switch input.readByte() {
+		case recordEntry:
+			s.applyEntry(input.readEntry())
+		case recordVersion1Operation:
+			operation := &trackedOperation{Operation: *input.readVersion1Operation()}
+			input.require(s.operations[operation.ID] == nil)
+			s.operations[operation.ID] = operation
+			s.tracker.trackCoins(operation, 0)
+		case recordVersion1KeyRelease:
+			if operation := s.operations[input.readUint64()]; operation != nil {
+				operation.Key, operation.RequestDigest = "", nil
+			}
+		default:
+			input.require(false)
+		}
+	}
+	return input.err
+}
+
+func (s *version1State) applyEntry(entry client.Entry) {
+	s.entries = append(s.entries, entry)
+	if operation := s.operations[entry.Reference]; operation != nil && (entry.Kind == client.EntryIntent || entry.Kind == client.EntrySent) {
+		operation.addCoin(OperationCoin{Version: entry.Version})
+		s.tracker.trackCoins(operation, len(operation.Coins)-1)
+	}
+	s.tracker.settleCoins(&entry, time.Time{})
+}
+
+// listRecords returns the wallet in the current format. Version 1 did not record the
+// coins that another copy spent, so one operation without coins accounts for them.
+func (s *version1State) listRecords(key Key) records {
+	replayed := replayEntries(&key.Seed, s.entries)
+	balance := replayed.GetBalance()
+	remainder := Operation{Kind: KindSpent, Time: time.Now(), BalanceChange: balance.Owned + balance.Sent + balance.Rotating}
+	var operations []*Operation
+	for _, id := range slices.Sorted(maps.Keys(s.operations)) {
+		operation := &s.operations[id].Operation
+		switch operation.Kind {
+		case KindSend:
+			operation.BalanceChange = -operation.StatusCounts[StatusGone]
+		case KindReceive, KindMint, KindRestore:
+			operation.BalanceChange = operation.StatusCounts[StatusSaved] + operation.StatusCounts[StatusAdopted]
+		default:
+		}
+		operations, remainder.ID = append(operations, operation), id
+		remainder.BalanceChange -= operation.BalanceChange
+	}
+	if remainder.BalanceChange > 0 {
+		remainder.Kind = KindRestore
+	}
+	if remainder.ID = new(idGenerator).generateID(remainder.Time, remainder.ID); remainder.BalanceChange != 0 {
+		operations = append(operations, &remainder)
+	}
+	return func(yield func(record, error) bool) {
+		yieldWallet(yield, Identity{Seed: key.Seed, HasLabels: key.HasLabels}, replayed.GetEntries(), func(yield func(*Operation, error) bool) {
+			for _, operation := range operations {
+				if !yield(operation, nil) {
+					return
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,136 @@
+package walletstore
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/vfs"
+)
+
+func copyFixture(t *testing.T, path, passphrase string) Config {
+	config := buildConfig(t)
+	config.Passphrase = passphrase
+	requireSuccess(t, os.CopyFS(config.Directory, os.DirFS(path)))
+	return config
+}
+
+// requireSampleWallet expects the content of testdata/version1 and version2: coins 1 and 2, the
+// send of coin 1 with key "order-1", a repair of coin 2, and the operation that accounts for both coins.
+func requireSampleWallet(t *testing.T, store *Store) {
+	t.Helper()
+	expectedEntries := []client.Entry{buildSaved(2), buildSaved(1), {Kind: client.EntrySent, Version: buildVersion(1, 1)}}
+	if entries := readEntries(t, store); store.database.Key != sampleBackup.Key || !reflect.DeepEqual(entries, expectedEntries) {
+		t.Errorf("entries are %+v, expected %+v and the sample key", entries, expectedEntries)
+	}
+	expected := []Operation{
+		{ID: 1, Kind: KindSend, Time: time.UnixMilli(1000).UTC(), Key: "order-1", RequestDigest: []byte{5},
+			Coins: []OperationCoin{{buildVersion(1, 1), StatusOpen}}, StatusCounts: [statusLimit]int{StatusOpen: 1}},
+		{ID: 2, Kind: KindRepair, Time: time.UnixMilli(2000).UTC(), Servers: 1 << 7,
+			Coins: []OperationCoin{{buildVersion(2, 1), StatusSaved}}, StatusCounts: [statusLimit]int{StatusSaved: 1}},
+	}
+	actual := listOperations(t, store)
+	if len(actual) != 3 || !reflect.DeepEqual(actual[:2], expected) || actual[2].BalanceChange != 2 || findByKey(t, store, "order-1").ID != 1 {
+		t.Errorf("history is %+v, expected %+v and a balance change of 2", actual, expected)
+	}
+}
+
+func TestOpenMigratesVersion1DirectoryAndKeepsItsLog(t *testing.T) {
+	config := copyFixture(t, "testdata/version1", "correct horse")
+	requireSampleWallet(t, openStore(t, config))
+	if !bytes.Equal(readFile(t, config.getPath(migratedLogFileName)), readFile(t, "testdata/version1/wallet.log")) {
+		t.Error("the kept log differs from the original")
+	}
+}
+
+func TestOpenReadsVersion2Directory(t *testing.T) {
+	requireSampleWallet(t, openStore(t, copyFixture(t, "testdata/version2", "")))
+}
+
+func TestCreateReadsVersion1Backup(t *testing.T) {
+	config := buildConfig(t)
+	requireSuccess(t, restoreText(t, config, readFile(t, "testdata/version1.backup")))
+	if entries := readEntries(t, openStore(t, config)); !reflect.DeepEqual(entries, []client.Entry{buildSaved(1)}) {
+		t.Errorf("entries are %+v, expected coin 1", entries)
+	}
+}
+
+// testdata/version1-truncated is a wallet of 5,000 coins whose log was cut to 10,000 bytes.
+func TestOpenRefusesTruncatedVersion1LogAndKeepsIt(t *testing.T) {
+	config := copyFixture(t, "testdata/version1-truncated", "")
+	if _, err := Open(t.Context(), config); !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "truncated") || !strings.Contains(err.Error(), "restore a backup") {
+		t.Errorf("error %v, expected ErrCorrupt with the cause and the way back", err)
+	}
+	if size := len(readFile(t, config.getPath(logFileName))); size != 10_000 {
+		t.Errorf("the log has %d bytes, expected 10000", size)
+	}
+}
+
+var errInterrupted = errors.New("interrupted")
+
+// interruptedFS fails every change of a directory after the first remainingCount, as if the process had died.
+type interruptedFS struct {
+	vfs.FS
+	remainingCount int
+}
+
+func (f *interruptedFS) runChange(change func() error) error {
+	if f.remainingCount--; f.remainingCount < 0 {
+		return errInterrupted
+	}
+	return change()
+}
+
+func (f *interruptedFS) Rename(oldPath, newPath string) error {
+	return f.runChange(func() error { return f.FS.Rename(oldPath, newPath) })
+}
+
+func (f *interruptedFS) Remove(path string) error {
+	return f.runChange(func() error { return f.FS.Remove(path) })
+}
+
+func (f *interruptedFS) SyncDirectory(path string) error {
+	return f.runChange(func() error { return f.FS.SyncDirectory(path) })
+}
+
+// interruptEachStep calls run with a file system that fails at its first change, then at its second,
+// and so on, and after each calls recoverFrom with an intact one.
+func interruptEachStep(t *testing.T, prepare func() Config, run func(Config) error, recoverFrom func(Config)) {
+	for stepCount := 0; ; stepCount++ {
+		config := prepare()
+		interrupted := config
+		interrupted.FS = &interruptedFS{vfs.OS, stepCount}
+		if err := run(interrupted); err == nil && stepCount >= 6 {
+			return
+		} else if !errors.Is(err, errInterrupted) {
+			t.Fatalf("step %d: error %v, expected an interruption", stepCount, err)
+		}
+		recoverFrom(config)
+	}
+}
+
+func TestInterruptedMigrationIsRepeated(t *testing.T) {
+	interruptEachStep(t, func() Config {
+		config := copyFixture(t, "testdata/version1", "")
+		requireSuccess(t, writeKeyFile(&config, sampleBackup.Key, ""))
+		return config
+	}, func(config Config) error {
+		_, _, err := readAll(t, config)
+		return err
+	}, func(config Config) { requireSampleWallet(t, openStore(t, config)) })
+}
+
+func TestInterruptedCreateLeavesTheWholeWalletOrNone(t *testing.T) {
+	text := readFile(t, "testdata/version2/wallet.backup")
+	interruptEachStep(t, func() Config { return buildConfig(t) }, func(config Config) error { return restoreText(t, config, text) }, func(config Config) {
+		if err := restoreText(t, config, text); !errors.Is(err, ErrExists) {
+			requireSuccess(t, err)
+		}
+		requireSampleWallet(t, openStore(t, config))
+	})
+}

@@ -1,0 +1,119 @@
+package wallet
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/walletnet"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// probeDuration is how long before its timeout a call asks every server for a sign of life.
+	probeDuration = 2 * time.Second
+	// minSilence is the shortest time without an answer that shows a server to be unreachable.
+	minSilence = 200 * time.Millisecond
+)
+
+// answerLog holds when each server last answered any wallet of a host. It implements client.Observer.
+type answerLog struct {
+	// The times are durations since processStartTime. serviceTimes counts only answers with wire.StatusOK.
+	answerTimes, serviceTimes [fleet.ServerCount]atomic.Int64
+}
+
+var processStartTime = time.Now()
+
+func (*answerLog) ObserveRequest(coin.ServerIndex, *wire.Request) {}
+func (*answerLog) ObserveRepair(coin.ServerIndex, []coin.Version) {}
+func (*answerLog) ObserveExpiredTickets(int)                      {}
+
+func (l *answerLog) ObserveReply(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply, _ time.Duration) {
+	now := int64(time.Since(processStartTime))
+	if l.answerTimes[server].Store(now); reply.Status == wire.StatusOK {
+		l.serviceTimes[server].Store(now)
+	}
+}
+
+func countSince(times *[fleet.ServerCount]atomic.Int64, since time.Time) (count int) {
+	for server := range times {
+		if times[server].Load() > int64(since.Sub(processStartTime)) {
+			count++
+		}
+	}
+	return count
+}
+
+// diagnosis finds out why one call has no quorum.
+type diagnosis struct {
+	connection *walletnet.Connection
+	answers    *answerLog
+	startTime  time.Time
+	timeout    time.Duration
+	probeTimer *time.Timer
+}
+
+func (w *Wallet) startDiagnosis(ctx context.Context, coinCount int) *diagnosis {
+	return startDiagnosis(computeTimeout(ctx, coinCount), w.client, w.host.connection, &w.host.answers)
+}
+
+// startDiagnosis precedes a call of prober with timeout. A call may be silent for long, or have had
+// its answers before an outage, so one that is about to time out is accompanied by a probe.
+func startDiagnosis(timeout time.Duration, prober *client.Client, connection *walletnet.Connection, answers *answerLog) *diagnosis {
+	d := &diagnosis{connection: connection, answers: answers, startTime: time.Now(), timeout: timeout}
+	if timeout > probeDuration {
+		d.probeTimer = time.AfterFunc(timeout-probeDuration, func() {
+			prober.Watch([]client.Claim{{Version: coin.Version{Generation: 1}}}, probeDuration, func([]client.CoinStatus, error) {})
+		})
+	}
+	return d
+}
+
+// finish ends d. If lacksQuorum, it returns the cause as a clause.
+func (d *diagnosis) finish(lacksQuorum bool) string {
+	if d.probeTimer != nil {
+		d.probeTimer.Stop()
+	}
+	if !lacksQuorum {
+		return ""
+	}
+	since, isTimeout := d.startTime, time.Since(d.startTime) >= d.timeout
+	if isTimeout {
+		since = since.Add(max(d.timeout-probeDuration, 0))
+	}
+	answerCount, serviceCount := countSince(&d.answers.answerTimes, since), countSince(&d.answers.serviceTimes, since)
+	quorumSize, timeout := quorum.Size(fleet.ServerCount).Quorum(), d.timeout.Round(time.Millisecond)
+	failedCount, localError := d.connection.GetTransport().GetLocalError(d.startTime)
+	switch {
+	case localError != nil && serviceCount < quorumSize && answerCount+failedCount >= quorumSize:
+		return fmt.Sprintf("this machine could not send to %d servers (%v)", failedCount, localError)
+	case answerCount < quorumSize && isTimeout && d.timeout < minSilence:
+		return fmt.Sprintf("the timeout of %v ended when %d of %d servers had answered", timeout, answerCount, fleet.ServerCount)
+	case answerCount < quorumSize:
+		return fmt.Sprintf("fewer than %d servers were reachable (%d of %d answered within %v)",
+			quorumSize, answerCount, fleet.ServerCount, time.Since(since).Round(time.Millisecond))
+	case serviceCount < quorumSize:
+		return fmt.Sprintf("%d of the %d servers that answered are still recovering", answerCount-serviceCount, answerCount)
+	case isTimeout:
+		return fmt.Sprintf("the timeout of %v ended while %d of %d servers were answering", timeout, answerCount, fleet.ServerCount)
+	default:
+		return fmt.Sprintf("%d of %d servers answered, but fewer than %d of them agreed", answerCount, fleet.ServerCount, quorumSize)
+	}
+}
+
+// formatCause returns the clause that continues a sentence with cause, which may be empty.
+func formatCause(cause string) string {
+	if cause == "" {
+		return ""
+	}
+	return " because " + cause
+}
+
+func buildQuorumError(subject, cause, consequence string) error {
+	return fmt.Errorf("%w: %s%s; %s, try again later", ErrNoQuorum, subject, formatCause(cause), consequence)
+}

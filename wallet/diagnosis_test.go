@@ -1,0 +1,69 @@
+//go:build unix
+
+package wallet_test
+
+import (
+	"context"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/lodestone/wallet"
+)
+
+const unreachableText = "fewer than 13 servers were reachable"
+
+func requireCause(t *testing.T, err error, expected string) {
+	t.Helper()
+	requireError(t, err, wallet.ErrNoQuorum)
+	if !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), unreachableText) != strings.HasPrefix(expected, unreachableText) {
+		t.Errorf("error is %q, expected the cause %q", err, expected)
+	}
+}
+
+func TestErrorsNameUnreachableServers(t *testing.T) {
+	w := createTestWallet(t, 1)
+	payment, export := sendCoins(t, createTestWallet(t, 1).Wallet, 1).Payment, must(w.ExportWatchOnly())
+	runWithoutQuorum(t, func(context.Context) {
+		for _, call := range []func(context.Context) error{
+			func(ctx context.Context) error { return must(w.Check(ctx, wallet.CheckRequest{})).Err() },
+			func(ctx context.Context) error { return must(w.Repair(ctx, wallet.RepairRequest{})).Err() },
+			func(ctx context.Context) error { return must(w.PreviewPayment(ctx, payment)).Err() },
+			func(ctx context.Context) error { return must(wallet.CheckWatchOnly(ctx, export, nil)).Err() },
+			func(ctx context.Context) error { return must(w.Rotate(ctx, wallet.RotateRequest{})).Err() },
+			func(ctx context.Context) error {
+				_, err := w.Mint(ctx, wallet.MintRequest{KeyPath: localFleet.GetMintKeyPath(), Count: 1})
+				return err
+			},
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+			requireCause(t, call(ctx), unreachableText)
+			cancel()
+		}
+	})
+}
+
+func TestErrorNamesATimeoutWhileServersAnswer(t *testing.T) {
+	w := createTestWallet(t, 0)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	must(w.Mint(ctx, wallet.MintRequest{KeyPath: localFleet.GetMintKeyPath(), Count: 4000}))
+	// No machine rotates 4,000 coins on 25 servers in 20 ms.
+	ctx, cancel = context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	requireCause(t, must(w.Rotate(ctx, wallet.RotateRequest{})).Err(), "the timeout of")
+}
+
+func TestErrorNamesExhaustedFileDescriptors(t *testing.T) {
+	// A payment of this size needs TCP connections.
+	payment, w := sendCoins(t, createTestWallet(t, 200).Wallet, 200).Payment, createTestWallet(t, 0)
+	w.reopen(t)
+	var limit syscall.Rlimit
+	requireError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit), nil)
+	requireError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 3, Max: limit.Max}), nil)
+	defer func() { requireError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit), nil) }()
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	requireCause(t, must(w.Receive(ctx, wallet.ReceiveRequest{Payment: payment})).Err(), "too many open files")
+}

@@ -1,0 +1,276 @@
+package wallet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/fleetwatch"
+	"example.com/lodestone/internal/walletnet"
+	"example.com/lodestone/internal/walletstore"
+	"example.com/lodestone/internal/wire"
+)
+
+var walletIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// Host is an open directory of many wallets, which share sockets, datagrams and
+// disk commits. Each has its own seed, coins and history. It is safe for concurrent
+// use, and only one Host at a time, in any process, can have a directory open.
+//
+// A [Wallet] from [Open] runs on a Host of its own.
+type Host struct {
+	fleetPath  string
+	fleet      atomic.Pointer[fleet.Fleet]
+	database   *walletstore.Database
+	connection *walletnet.Connection
+	answers    answerLog
+	// wallets is indexed by wire.Envelope.Client. Its elements never change.
+	wallets atomic.Pointer[[]*Wallet]
+	closed  chan struct{}
+
+	// mutex guards the fields below, and additions to wallets.
+	mutex               sync.RWMutex
+	walletsByID         []*Wallet
+	isRunning, isClosed bool
+}
+
+// CreateHost makes a host without wallets for servers in directory, which it creates if
+// needed, and opens it. It returns [ErrExists] if directory holds a host or a wallet.
+func CreateHost(ctx context.Context, directory string, servers *fleet.Fleet, options Options) (*Host, error) {
+	if err := createDirectory(ctx, buildHostConfig(directory, options), servers); err != nil {
+		return nil, fmt.Errorf("create host: %w", err)
+	}
+	return OpenHost(ctx, directory, options)
+}
+
+func buildHostConfig(directory string, options Options) walletstore.Config {
+	config := buildStoreConfig(directory, options)
+	config.IsHost = true
+	return config
+}
+
+func createDirectory(ctx context.Context, config walletstore.Config, servers *fleet.Fleet) error {
+	key := walletstore.Key{FleetID: servers.ID, Seed: generateSecret(), HasLabels: true, IsHost: config.IsHost}
+	return walletstore.Create(ctx, config, &walletstore.Backup{Key: key, FleetFile: servers.Encode()})
+}
+
+// OpenHost opens the host in directory with all its wallets. It sends nothing. The errors are those of [Open].
+func OpenHost(ctx context.Context, directory string, options Options) (*Host, error) {
+	h, err := openHost(ctx, buildHostConfig(directory, options))
+	if err != nil {
+		return nil, fmt.Errorf("open host: %w", err)
+	}
+	return h, nil
+}
+
+func openHost(ctx context.Context, config walletstore.Config) (h *Host, err error) {
+	h = &Host{fleetPath: filepath.Join(config.Directory, walletstore.FleetFileName), closed: make(chan struct{})}
+	h.wallets.Store(new([]*Wallet))
+	if h.database, err = walletstore.Open(ctx, config); err != nil {
+		return nil, err
+	}
+	if err := h.connect(); err != nil {
+		return nil, errors.Join(err, h.database.Close())
+	}
+	if err := h.loadWallets(); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	return h, nil
+}
+
+func (h *Host) connect() error {
+	servers, err := fleet.Load(h.fleetPath)
+	if err != nil {
+		return err
+	}
+	if err := checkFleetID(h.fleetPath, servers.ID, h.database.FleetID); err != nil {
+		return err
+	}
+	h.fleet.Store(servers)
+	h.connection, err = walletnet.Open(servers, h.database.IsHost, func(envelope wire.Envelope) {
+		if wallets := *h.wallets.Load(); int(envelope.Client) < len(wallets) {
+			wallets[envelope.Client].client.HandleEnvelope(envelope)
+		}
+	})
+	return err
+}
+
+func (h *Host) loadWallets() error {
+	stores, err := h.database.LoadStores()
+	if err != nil {
+		return err
+	}
+	wallets, errs := make([]*Wallet, len(stores)), make([]error, len(stores))
+	runInParallel(len(stores), func(index int) {
+		entries, err := stores[index].ReadEntries()
+		wallets[index], errs[index] = newWallet(h, uint32(index), stores[index], entries), err
+	})
+	h.wallets.Store(&wallets)
+	h.walletsByID = slices.SortedFunc(slices.Values(wallets), func(a, b *Wallet) int { return compareID(a, b.ID()) })
+	return cmp.Or(errs...)
+}
+
+func compareID(w *Wallet, id string) int { return strings.Compare(w.ID(), id) }
+
+// CreateWallet durably adds an empty wallet. id has 1 to 64 ASCII letters, digits, dots,
+// underscores and hyphens, and starts with a letter or digit. The wallet's seed derives from
+// the host's key and id. The errors to expect are [ErrExists] and [ErrInvalidRequest].
+func (h *Host) CreateWallet(ctx context.Context, id string) (*Wallet, error) {
+	return h.createWallet(ctx, id, nil)
+}
+
+func (h *Host) createWallet(ctx context.Context, id string, entries []client.Entry) (w *Wallet, err error) {
+	if !walletIDPattern.MatchString(id) {
+		err = fmt.Errorf("%w: the ID must match %s", ErrInvalidRequest, walletIDPattern)
+	} else if err = ctx.Err(); err == nil {
+		w, err = h.addWallet(id, entries)
+	}
+	if err == nil {
+		err = w.store.Sync()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create wallet %.64q: %w", id, err)
+	}
+	return w, nil
+}
+
+func (h *Host) addWallet(id string, entries []client.Entry) (*Wallet, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	index, exists := slices.BinarySearchFunc(h.walletsByID, id, compareID)
+	if h.isClosed {
+		return nil, ErrClosed
+	} else if exists {
+		return nil, ErrExists
+	}
+	wallets := *h.wallets.Load()
+	w := newWallet(h, uint32(len(wallets)), h.database.CreateStore(h.database.DeriveIdentity(id), entries), entries)
+	h.wallets.Store(new(append(wallets, w)))
+	h.walletsByID = slices.Insert(h.walletsByID, index, w)
+	if h.isRunning {
+		w.client.Start(true)
+	}
+	return w, nil
+}
+
+// Wallet returns the wallet with id. The only error is [ErrNotExist].
+func (h *Host) Wallet(id string) (*Wallet, error) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if index, exists := slices.BinarySearchFunc(h.walletsByID, id, compareID); exists {
+		return h.walletsByID[index], nil
+	}
+	return nil, fmt.Errorf("%w with ID %.64q in this host", ErrNotExist, id)
+}
+
+// ListWallets returns, ascending, the IDs that sort after after: at most limit of them, unless limit is 0.
+func (h *Host) ListWallets(after string, limit int) []string {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	ids := []string{}
+	start, _ := slices.BinarySearchFunc(h.walletsByID, after+"\x00", compareID)
+	for _, w := range h.walletsByID[start:] {
+		if ids = append(ids, w.ID()); len(ids) == limit {
+			break
+		}
+	}
+	return ids
+}
+
+// WalletCount returns the number of wallets.
+func (h *Host) WalletCount() int { return len(*h.wallets.Load()) }
+
+// Fleet returns the host's fleet. The caller must not modify it.
+func (h *Host) Fleet() *fleet.Fleet { return h.fleet.Load() }
+
+// Err returns [ErrClosed] after Close, [ErrStorage] after a failed commit, or nil. It does no I/O.
+func (h *Host) Err() error { return h.database.Err() }
+
+// SetPassphrase is [Wallet.SetPassphrase] for all wallets of the host.
+func (h *Host) SetPassphrase(passphrase string) error { return h.database.SetPassphrase(passphrase) }
+
+// Run is [Wallet.Run] for all wallets of the host, including those created meanwhile.
+func (h *Host) Run(ctx context.Context) error {
+	if !h.setRunning(true) {
+		return fmt.Errorf("%w: Run is already running", ErrInvalidRequest)
+	}
+	defer h.setRunning(false)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	workers.Go(func() { fleetwatch.Run(ctx, h.fleetPath, h.Fleet(), slog.Default(), h.replaceFleet) })
+	workers.Go(func() { h.continueRestores(ctx) })
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-h.closed:
+		return ErrClosed
+	case <-h.database.Failed():
+		return h.Err()
+	}
+}
+
+// setRunning starts or stops the background work of every wallet, and reports whether that was a change.
+func (h *Host) setRunning(isRunning bool) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.isRunning == isRunning {
+		return false
+	}
+	h.isRunning = isRunning
+	h.forEachWallet(func(w *Wallet) {
+		if isRunning {
+			w.client.Start(true)
+		} else {
+			w.client.Stop()
+		}
+	})
+	return true
+}
+
+func (h *Host) replaceFleet(servers *fleet.Fleet) {
+	if err := h.connection.SetAddresses(servers.GetAddresses()); err != nil {
+		slog.Warn("the new server addresses are not in use; open the wallet again", "error", err)
+		return
+	}
+	h.fleet.Store(servers)
+}
+
+func (h *Host) forEachWallet(visit func(*Wallet)) {
+	wallets := *h.wallets.Load()
+	runInParallel(len(wallets), func(index int) { visit(wallets[index]) })
+}
+
+// Close is [Wallet.Close] for all wallets of the host.
+func (h *Host) Close() error {
+	h.mutex.Lock()
+	wasClosed := h.isClosed
+	h.isClosed = true
+	h.mutex.Unlock()
+	if wasClosed {
+		return ErrClosed
+	}
+	var idle sync.WaitGroup
+	for _, w := range *h.wallets.Load() {
+		idle.Add(1)
+		w.notifyIdle(idle.Done)
+	}
+	idle.Wait()
+	close(h.closed)
+	h.forEachWallet(func(w *Wallet) {
+		w.client.Close()
+		w.repairs.flush()
+	})
+	return errors.Join(h.connection.Close(), h.database.Close())
+}
