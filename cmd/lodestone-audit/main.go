@@ -1,6 +1,5 @@
 // Lodestone-audit checks records written by lodestone-bench --record against the
-// promises in docs/promises.md. It shares no code with the product or with the
-// benchmark's own checker.
+// promises in docs/promises.md, with the rules that the benchmark applies live.
 //
 // Usage:
 //
@@ -19,6 +18,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+
+	"example.com/lodestone/internal/verify/checker"
 )
 
 const (
@@ -47,11 +48,11 @@ func runCommand(arguments []string, stdout, stderr io.Writer) int {
 			verdict, isIncomplete = "INCOMPLETE", true
 			fmt.Fprintf(stderr, "%s: %v\n", path, result.err)
 		}
-		if result.countViolations() > 0 {
+		if result.CountViolations() > 0 {
 			verdict, hasViolation = "FAILED", true
 		}
-		result.writeTable(stdout)
-		fmt.Fprintf(stdout, "%s %s: %d violations\n", verdict, path, result.countViolations())
+		result.WriteTable(stdout)
+		fmt.Fprintf(stdout, "%s %s: %d violations\n", verdict, path, result.CountViolations())
 	}
 	switch {
 	case hasViolation:
@@ -65,7 +66,7 @@ func runCommand(arguments []string, stdout, stderr io.Writer) int {
 
 // auditResult holds the findings of one file, up to err if it is incomplete.
 type auditResult struct {
-	findings
+	checker.Findings
 	err error
 }
 
@@ -81,20 +82,12 @@ func startAudits(paths []string) []chan auditResult {
 	for range (runtime.GOMAXPROCS(0) + coresPerFile - 1) / coresPerFile {
 		go func() {
 			for index := range indexes {
-				futures[index] <- auditFile(paths[index])
+				findings, err := checker.CheckRecord(paths[index])
+				futures[index] <- auditResult{findings, err}
 			}
 		}()
 	}
 	return futures
-}
-
-func auditFile(path string) auditResult {
-	a := newAuditor()
-	err := readRecord(path, a.applyEvent)
-	if err == nil {
-		err = a.finishRecord()
-	}
-	return auditResult{a.findings, err}
 }
 
 // listRecords replaces each directory among arguments with the record files in it.

@@ -2,77 +2,62 @@ package main
 
 import (
 	"bytes"
+	"compress/gzip"
+	"errors"
 	"io"
+	"os"
 	"path/filepath"
 	"regexp"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 )
 
-// buildCompleteRecord returns a record of several batches whose audit finds passingCount passing servers.
-func buildCompleteRecord(passingCount int) []byte {
-	b := newRecordBuilder()
-	b.addPayment()
-	for b.text.Len() < 3*batchBytes {
-		b.addFixReply(2, b.addTickets(0, 13, 2))
+// completePath is a record of version 1, written by the previous release, with one restore and its repair.
+const completePath = "testdata/version-1.jsonl.gz"
+
+// writeRecordFile returns the path of a file with the record at completePath if isComplete, followed by line.
+func writeRecordFile(t *testing.T, isComplete bool, line string) string {
+	t.Helper()
+	complete, err := os.ReadFile(completePath)
+	var content bytes.Buffer
+	if isComplete {
+		content.Write(complete)
 	}
-	b.addAudit(passingCount, 2, payeeTag)
-	return b.text.Bytes()
+	compressor := gzip.NewWriter(&content)
+	_, writeErr := io.WriteString(compressor, line)
+	path := filepath.Join(t.TempDir(), "wallets-0.jsonl.gz")
+	if err := errors.Join(err, writeErr, compressor.Close(), os.WriteFile(path, content.Bytes(), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return path
 }
 
 func TestExitCodes(t *testing.T) {
-	text := buildCompleteRecord(serverCount)
-	complete := compressText(text)
-	appendLine := func(line string) []byte { return slices.Concat(complete, compressText([]byte(line))) }
-	for _, c := range []struct {
-		name           string
-		content        []byte
-		expectedCode   int
-		expectedOutput string
-	}{
-		{"complete", complete, exitPassed, "PASSED"},
-		{"unhealed", compressText(buildCompleteRecord(24)), exitViolation, "FAILED"},
-		{"truncated", complete[:len(complete)-100], exitIncomplete, "unexpected EOF"},
-		{"no audit", compressText(newRecordBuilder().text.Bytes()), exitIncomplete, "expected a final audit"},
-		{"load after the audit", appendLine(`{"type":"phase","details":{"name":"load"}}`), exitIncomplete, "expected a final audit"},
-		{"empty", compressText(nil), exitIncomplete, "expected a final audit"},
-		{"not compressed", text, exitIncomplete, "invalid header"},
-		{"another version", compressText([]byte(`{"type":"header","details":{"version":2}}`)), exitIncomplete, "version is 2"},
-		{"unknown type", appendLine(`{"type":"refund"}`), exitIncomplete, "unknown event type"},
-		{"unknown coin", appendLine(`{"type":"save","coins":[[6,2]]}`), exitIncomplete, "coin 6"},
-		{"unknown server", appendLine(`{"type":"reply","server":25}`), exitIncomplete, "expected 0 to 24"},
-		{"unknown field", appendLine(`{"type":"save","coin":5}`), exitIncomplete, "expected a field of an event"},
-		{"missing result", appendLine(`{"type":"reply","op":"fix","status":"ok","coins":[[5,2]]}`), exitIncomplete, "0 results"},
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * coresPerFile))
+	empty, violating := writeRecordFile(t, false, ""), writeRecordFile(t, true, `{"type":"repair","coins":[[0,1]]}`)
+	verdicts := map[string]string{
+		completePath: "PASSED " + completePath + ": 0 violations", empty: "INCOMPLETE " + empty + ": 0 violations", violating: "FAILED " + violating + ": 1 violations",
+	}
+	for expectedCode, paths := range map[int][]string{
+		exitPassed: {completePath}, exitIncomplete: {completePath, empty}, exitViolation: {completePath, empty, violating, completePath},
 	} {
-		t.Run(c.name, func(t *testing.T) {
-			var output bytes.Buffer
-			code := runCommand([]string{filepath.Dir(writeRecordFile(t, c.content))}, &output, &output)
-			if code != c.expectedCode || !strings.Contains(output.String(), c.expectedOutput) {
-				t.Errorf("exit code is %d, expected %d with %q:\n%s", code, c.expectedCode, c.expectedOutput, &output)
-			}
-		})
+		var output bytes.Buffer
+		code := runCommand(paths, &output, io.Discard)
+		actual := regexp.MustCompile(`(?m)^\w+ .*: \d+ violations$`).FindAllString(output.String(), -1)
+		if code != expectedCode || !slices.EqualFunc(actual, paths, func(verdict, path string) bool { return verdict == verdicts[path] }) {
+			t.Errorf("exit code for %q is %d with %q, expected %d and one verdict for each, in order", paths, code, actual, expectedCode)
+		}
 	}
 }
 
-func TestFilesAreJudgedAloneAndReportedInOrder(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * coresPerFile))
-	paths := []string{
-		writeRecordFile(t, compressText(buildCompleteRecord(serverCount))),
-		writeRecordFile(t, compressText(nil)),
-		writeRecordFile(t, compressText(buildCompleteRecord(24))),
-		writeRecordFile(t, compressText(buildCompleteRecord(serverCount))),
-	}
+func TestRecordOfVersion1IsChecked(t *testing.T) {
 	var output bytes.Buffer
-	code := runCommand(paths, &output, io.Discard)
-	verdicts := regexp.MustCompile(`(?m)^\w+ .*: \d+ violations$`).FindAllString(output.String(), -1)
-	expected := []string{
-		"PASSED " + paths[0] + ": 0 violations", "INCOMPLETE " + paths[1] + ": 0 violations",
-		"FAILED " + paths[2] + ": 1 violations", "PASSED " + paths[3] + ": 0 violations",
-	}
-	if code != exitViolation || !slices.Equal(verdicts, expected) {
-		t.Errorf("exit code is %d with %q, expected %d with %q", code, verdicts, exitViolation, expected)
+	code := runCommand([]string{filepath.Dir(completePath)}, &output, &output)
+	for _, rule := range []string{"saved_without_quorum", "fix_without_13_tickets", "coin_unhealed"} {
+		if code != exitPassed || !regexp.MustCompile(rule+` +[1-9]\d* +0\n`).Match(output.Bytes()) {
+			t.Errorf("exit code is %d, expected %d with checks of %s:\n%s", code, exitPassed, rule, &output)
+		}
 	}
 }
 
@@ -82,29 +67,4 @@ func TestNoRecordIsAnError(t *testing.T) {
 			t.Errorf("exit code for %q is %d, expected %d", arguments, code, exitIncomplete)
 		}
 	}
-}
-
-// FuzzApplyEvent checks that no line makes a rule panic, or count more violations than checks.
-func FuzzApplyEvent(f *testing.F) {
-	b := newRecordBuilder()
-	b.addPayment()
-	b.addFixReply(2, b.addTickets(0, 13, 2))
-	b.addAudit(1, 2, payeeTag)
-	lines := b.text.String()
-	for line := range strings.Lines(lines) {
-		f.Add(line)
-	}
-	events := parseBatch(lines, 1, nil).events
-	f.Fuzz(func(t *testing.T, line string) {
-		a := newAuditor()
-		for _, e := range slices.Concat(events, parseBatch(line, 1, nil).events) {
-			_ = a.applyEvent(e)
-		}
-		_ = a.finishRecord()
-		for r, count := range a.violationCounts {
-			if count > a.checkCounts[r] {
-				t.Errorf("rule %s has %d violations in %d checks", ruleNames[r], count, a.checkCounts[r])
-			}
-		}
-	})
 }

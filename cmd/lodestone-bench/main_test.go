@@ -1,11 +1,9 @@
 package main
 
 import (
-	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +12,7 @@ import (
 
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/verify/bench/report"
+	"example.com/lodestone/internal/verify/checker"
 )
 
 // mainVariable makes the test binary, and the processes that it starts, run main.
@@ -58,31 +57,23 @@ func TestRunWithEveryFault(t *testing.T) {
 	if !strings.Contains(string(page), "restore_snapshot [7]") {
 		t.Error("the page does not mark the restore")
 	}
-	counts := countEvents(t, filepath.Join(directory, "wallets-1.jsonl.gz"))
-	for _, eventType := range []string{"header", "initial", "phase", "request", "reply", "save", "repair", "audit"} {
-		if counts[eventType] == 0 {
-			t.Errorf("the record has no %s event", eventType)
+	for _, name := range []string{"probes_with_12_issuers", "probes_with_a_withdrawn_ticket", "probes_with_an_earlier_owner", "probes_with_valid_tickets", "sync_without_system_call"} {
+		if r.CheckCounts[name] == 0 {
+			t.Errorf("the count of %s is 0", name)
 		}
 	}
-}
-
-func countEvents(t *testing.T, path string) map[string]int {
-	file, err := os.Open(path)
-	if err != nil {
-		t.Fatal(err)
+	replayed := checker.NewFindings()
+	for _, name := range []string{"wallets-0.jsonl.gz", "wallets-1.jsonl.gz"} {
+		findings, err := checker.CheckRecord(filepath.Join(directory, name))
+		if replayed.Merge(findings); err != nil || len(findings.Violations) > 0 {
+			t.Errorf("%s has the violations %v and the error %v", name, findings.Violations, err)
+		}
 	}
-	defer file.Close()
-	reader, err := gzip.NewReader(file)
-	counts := map[string]int{}
-	for decoder := json.NewDecoder(reader); err == nil; {
-		var event struct{ Type string }
-		err = decoder.Decode(&event)
-		counts[event.Type]++
+	for _, rule := range []checker.Rule{checker.RuleSaveWithoutQuorum, checker.RuleUnacknowledgedRepair, checker.RuleUnrecordedHolding, checker.RuleCoinUnhealed} {
+		if live := r.CheckCounts[rule.String()]; live == 0 || replayed.Counts[rule.String()] != live {
+			t.Errorf("rule %s was checked %d times live and %d times from the record, expected equal counts above 0", rule, live, replayed.Counts[rule.String()])
+		}
 	}
-	if !errors.Is(err, io.EOF) {
-		t.Fatal(err)
-	}
-	return counts
 }
 
 func TestRunRefusesAnUnknownField(t *testing.T) {

@@ -1,171 +1,230 @@
-// Package checker judges a run from the record of what wallets sent, received
-// and saved, and from a final audit of every server. It uses the product's coin
-// derivation and message types, and none of its decisions: every threshold here
-// is a second statement of the protocol.
-//
-// The record is streamed. A Checker keeps a fixed amount of state per coin, and
-// a Wallet keeps the evidence of its unfinished transfers and repairs.
+// Package checker judges a run from what its wallets sent, received and saved,
+// and from a final audit of every server. The benchmark feeds it live, and
+// lodestone-audit from a record. It imports only the standard library, so every
+// threshold here is a second statement of the protocol.
 package checker
 
 import (
+	"errors"
 	"fmt"
-	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"example.com/lodestone/internal/protocol/coin"
 )
 
-const (
-	serverCount    = 25
-	majority       = 13
-	fastMajority   = 19
-	ticketLifetime = 30 * time.Second
+const lockCount = 4096
 
-	allServers  = ServerSet(1<<serverCount - 1)
-	lockCount   = 4096
-	maxExamples = 5
-)
-
-// ServerSet has bit i for server i.
-type ServerSet uint32
-
-func newServerSet(server coin.ServerIndex) ServerSet { return 1 << server }
-
-func (s ServerSet) count() int { return bits.OnesCount32(uint32(s)) }
-
-// Rule names a kind of violation.
-type Rule string
-
-// The rules.
-const (
-	RuleDoubleSave         Rule = "generation_saved_twice"
-	RuleLateRival          Rule = "late_rival_succeeded"
-	RuleUnrecordedHolding  Rule = "holding_without_save"
-	RuleSaveWithoutQuorum  Rule = "saved_without_quorum"
-	RuleFixWithoutTickets  Rule = "fix_without_13_tickets"
-	RuleFixWithOldTickets  Rule = "fix_with_expired_tickets"
-	RuleFixForEarlierOwner Rule = "fix_for_earlier_owner"
-	RuleServerRegressed    Rule = "server_returned_to_earlier_owner"
-	RuleCoinLost           Rule = "coin_lost"
-	RuleCoinUnhealed       Rule = "coin_unhealed"
-)
-
-// Finding is the violations of one Rule.
-type Finding struct {
-	Count    int      `json:"count"`
-	Examples []string `json:"examples"`
-}
-
-// Findings holds the rules that were violated.
-type Findings map[Rule]Finding
-
-// Merge adds other to f.
-func (f Findings) Merge(other Findings) {
-	for rule, addition := range other {
-		finding := f[rule]
-		finding.Count += addition.Count
-		finding.Examples = append(finding.Examples, addition.Examples...)
-		finding.Examples = finding.Examples[:min(len(finding.Examples), maxExamples)]
-		f[rule] = finding
-	}
-}
-
-// Coins numbers the coins under test densely. Wallet w starts with the indexes
-// from GetFirstCoinIndex(w) to GetFirstCoinIndex(w+1), at generation 1.
-type Coins interface {
-	GetFirstCoinIndex(wallet int) int
-	GetCoinIndex(id coin.ID) int
-	GetCoinID(index int) coin.ID
-}
-
-// Config describes the wallets and coins of one Checker.
-type Config struct {
-	Coins       Coins
-	WalletCount int
-	// GetSeed returns the seed of a wallet, for the audit.
-	GetSeed func(wallet int) coin.Seed
-	// Now returns the monotonic time of the record.
-	Now func() time.Duration
-	// DeliveryTimeout is how long after a save a server may take to acknowledge
-	// the new AN before the coin counts as fractured.
-	DeliveryTimeout time.Duration
-}
-
-// coinState is what the record shows about one coin.
+// coinState is what the events have shown about one coin.
 type coinState struct {
-	generation coin.Generation
-	owner      uint32
-	// tagPrefix is the first bytes of the saved tag, and 0 for generation 1.
-	tagPrefix uint64
-	// showedCurrent and showedPrevious hold the servers that reported at least
-	// generation and generation-1. Neither has grown since showedAt.
-	showedCurrent, showedPrevious ServerSet
-	showedAt                      time.Duration
-	// isTouched means that a vote or a fix named the coin.
-	isTouched bool
-	fracture
+	id, initialGeneration uint32
+	// generation, owner and tag describe the latest save. The tag of an initial
+	// generation is zero until a server reports it.
+	generation uint32
+	owner      int32
+	tag        Tag
+	// isWritten means that a vote or a fix named the coin, so that a server's
+	// statement that it passes is insufficient without a test of its AN.
+	isWritten bool
+	final     finalAnswers
+	// history is nil until a reply to a vote, a save or a later generation needs it.
+	history *coinHistory
 }
 
-// Checker holds the record of one group of wallets that pay only each other.
-// Its methods are safe for concurrent use.
+type coinHistory struct {
+	// savedAt and previousSavedAt are the times of the latest two saves.
+	savedAt, previousSavedAt Microseconds
+	// claims holds the transfers that have replies and no save.
+	claims []*claim
+	marks  [ServerCount]serverMarks
+}
+
+func (s *coinState) getOrCreateHistory() *coinHistory {
+	if s.history == nil {
+		s.history = new(coinHistory)
+	}
+	return s.history
+}
+
+// Checker applies the rules to the events of one group of wallets that pay only
+// each other. Its memory grows with the coins and the recent tickets, not with the length of the run.
 type Checker struct {
-	config Config
-	coins  []coinState
-	locks  [lockCount]sync.Mutex
-	tracker
+	tally
+	// getCoinIndex returns an index outside coins for an unknown coin. indexes backs its default.
+	getCoinIndex func(id uint32) int
+	indexes      map[uint32]int
+	coins        []coinState
+	locks        [lockCount]sync.Mutex
+	tickets      ticketTable
+	fixes        fixTable
+	outages      atomic.Pointer[[]interval]
 
-	findingsMutex sync.Mutex
-	findings      Findings
+	version int
+	faults  []fault
+	phase   string
+	// hasUnauditedLoad means that the latest load has no final audit yet.
+	hasUnauditedLoad bool
 }
 
-// New returns a Checker for coins that pass on every server at generation 1.
-func New(config Config) *Checker {
-	c := &Checker{config: config, findings: Findings{}}
-	c.coins = make([]coinState, config.Coins.GetFirstCoinIndex(config.WalletCount))
-	c.fracturedBits = make([]atomic.Uint64, (len(c.coins)+63)/64)
-	c.presence = make([]presence, config.WalletCount)
-	for wallet := range config.WalletCount {
-		for index, end := config.Coins.GetFirstCoinIndex(wallet), config.Coins.GetFirstCoinIndex(wallet+1); index < end; index++ {
-			c.coins[index] = coinState{generation: 1, owner: uint32(wallet), showedCurrent: allServers}
+// New returns a Checker without coins. getCoinIndex, which saves a hash table and
+// may be nil, returns the position of a coin among those of the initial events.
+func New(getCoinIndex func(id uint32) int) *Checker {
+	c := &Checker{getCoinIndex: getCoinIndex, hasUnauditedLoad: true}
+	if getCoinIndex == nil {
+		c.indexes = map[uint32]int{}
+		c.getCoinIndex = func(id uint32) int { return c.indexes[id] - 1 }
+	}
+	c.outages.Store(new([]interval))
+	return c
+}
+
+// Apply checks e and retains nothing of it. Violations go to TakeFindings; an
+// error means that e cannot be part of a record. The header and the initial events
+// come first. Later calls may be concurrent, except those for two phase events.
+func (c *Checker) Apply(e *Event) error {
+	if err := e.validate(); err != nil {
+		return err
+	}
+	switch {
+	case c.version == 0:
+		return c.applyHeader(e)
+	case e.Type == "initial":
+		return c.addCoins(e)
+	case e.Type == "probe":
+		return c.checkProbe(e)
+	}
+	if index := slices.IndexFunc(e.Coins, func(version Version) bool { return !c.hasCoin(version[0]) }); index >= 0 {
+		return fmt.Errorf("coin %d has no initial event", e.Coins[index][0])
+	}
+	switch e.Type {
+	case "phase":
+		c.beginPhase(e)
+	case "request":
+		c.checkSentTickets(e)
+	case "reply", "inspection", "audit":
+		c.applyReply(e)
+	case "save":
+		c.forEachCoin(e, func(index int, state *coinState) { c.checkSave(e, e.Coins[index][1], state) })
+	case "late_rival":
+		c.checkLateRival(e)
+	case "repair":
+		c.checkRepair(e)
+	case "holdings":
+		c.forEachCoin(e, func(index int, state *coinState) { c.checkHolding(e, index, state) })
+	default:
+		return errors.New("unknown event type")
+	}
+	return nil
+}
+
+func (c *Checker) applyHeader(e *Event) (err error) {
+	if e.Type != "header" || e.Details.Version < 1 || e.Details.Version > RecordVersion {
+		return fmt.Errorf("version is %d, expected a header of version 1 to %d", e.Details.Version, RecordVersion)
+	}
+	c.version = e.Details.Version
+	c.faults, err = parseFaults(e.Details.Workload)
+	return err
+}
+
+func (c *Checker) addCoins(e *Event) error {
+	for _, version := range e.Coins {
+		id, generation := version[0], version[1]
+		if c.hasCoin(id) {
+			return fmt.Errorf("coin %d has a second initial event", id)
+		}
+		c.coins = append(c.coins, coinState{id: id, initialGeneration: generation, generation: generation, owner: int32(e.Wallet)})
+		if c.indexes != nil {
+			c.indexes[id] = len(c.coins)
 		}
 	}
-	return c
+	return nil
+}
+
+func (c *Checker) hasCoin(id uint32) bool {
+	index := c.getCoinIndex(id)
+	return index >= 0 && index < len(c.coins)
 }
 
 // updateCoin calls update under the lock of the coin at index.
 func (c *Checker) updateCoin(index int, update func(*coinState)) {
-	lock := c.getLock(index)
+	lock := &c.locks[index%lockCount]
 	lock.Lock()
 	update(&c.coins[index])
 	lock.Unlock()
 }
 
-func (c *Checker) getLock(index int) *sync.Mutex { return &c.locks[index%lockCount] }
-
-func (c *Checker) getCoin(index int) (copied coinState) {
-	c.updateCoin(index, func(state *coinState) { copied = *state })
-	return copied
-}
-
-// AddViolation records one violation of rule. The arguments must hold no secret.
-func (c *Checker) AddViolation(rule Rule, format string, arguments ...any) {
-	c.findingsMutex.Lock()
-	defer c.findingsMutex.Unlock()
-	finding := c.findings[rule]
-	finding.Count++
-	if len(finding.Examples) < maxExamples {
-		finding.Examples = append(finding.Examples, fmt.Sprintf(format, arguments...))
+// forEachCoin calls update with each index of e.Coins, under that coin's lock.
+func (c *Checker) forEachCoin(e *Event, update func(index int, state *coinState)) {
+	for index, version := range e.Coins {
+		c.updateCoin(c.getCoinIndex(version[0]), func(state *coinState) { update(index, state) })
 	}
-	c.findings[rule] = finding
 }
 
-// TakeFindings returns the violations since its last call.
-func (c *Checker) TakeFindings() Findings {
-	c.findingsMutex.Lock()
-	defer c.findingsMutex.Unlock()
-	findings := c.findings
-	c.findings = Findings{}
-	return findings
+// Coin is the last saved state of a coin.
+type Coin struct {
+	Generation uint32
+	Owner      int
+	// Tag is zero for an initial generation that no server has reported.
+	Tag Tag
+	// IsWritten means that the final audit must test the coin's AN on each server.
+	IsWritten bool
+	// IsHealed means that the final audit has shown the coin passing on every server.
+	IsHealed bool
+}
+
+// GetCoin returns the coin id, which must have had an initial event.
+func (c *Checker) GetCoin(id uint32) (result Coin) {
+	c.updateCoin(c.getCoinIndex(id), func(s *coinState) {
+		result = Coin{s.generation, int(s.owner), s.tag, s.isWritten, s.getPassingServers() == AllServers}
+	})
+	return result
+}
+
+func (c *Checker) beginPhase(e *Event) {
+	c.endPhase(e.Time)
+	switch c.phase = e.Details.Name; c.phase {
+	case "load":
+		c.outages.Store(new(findOutages(c.faults, e.Details.StartAt)))
+		c.hasUnauditedLoad = true
+	case "audit":
+		for index := range c.coins {
+			c.updateCoin(index, func(state *coinState) { state.final = finalAnswers{} })
+		}
+	}
+}
+
+func (c *Checker) endPhase(now Microseconds) {
+	if c.phase == "audit" {
+		for index := range c.coins {
+			c.updateCoin(index, func(state *coinState) { c.checkFinalAnswers(now, state) })
+		}
+		c.hasUnauditedLoad = false
+	}
+}
+
+func (c *Checker) applyReply(e *Event) {
+	if e.Status != "ok" {
+		return
+	}
+	if c.isWithinOutage(e.SentAt, e.Time) {
+		c.count(statisticOutageReplies)
+	}
+	c.forEachCoin(e, func(index int, state *coinState) {
+		if len(e.Reports) > 0 {
+			c.checkReport(e, &e.Reports[index], state)
+		} else if len(e.Results) > 0 {
+			c.checkResult(e, index, state)
+		}
+		if e.Type == "audit" {
+			state.addFinalAnswer(e, index)
+		} else if e.Type == "reply" && len(e.Reports) > 0 {
+			state.addEvidence(e, index)
+		}
+	})
+	switch {
+	case e.Type != "reply":
+	case e.Op == "ticket":
+		c.tickets.addTickets(e)
+	case e.Op == "fix":
+		c.checkFix(e)
+	}
 }

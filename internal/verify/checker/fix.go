@@ -1,136 +1,108 @@
 package checker
 
-import (
-	"slices"
-	"time"
+import "sync"
 
-	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/replica"
-	"example.com/lodestone/internal/wire"
-)
+// link is one running copy of a wallet, and a server.
+type link struct{ wallet, copyID, server int }
 
-// evidenceLifetime bounds the tickets and fixes that a Wallet remembers. A fix
-// with a ticket that is older has a ticket that the record does not show.
-const evidenceLifetime = 10 * time.Minute
-
-// issuedTicket is a ticket as the wallet received it. It was issued no later than receivedAt.
-type issuedTicket struct {
-	issuer, target coin.ServerIndex
-	mac            [8]byte
-	receivedAt     time.Duration
-	coins          []coin.Version
-	results        []replica.Result
+// fixTable holds the coins that passed in the latest fix reply on each link. It is safe for concurrent use.
+type fixTable struct {
+	mutex    sync.Mutex
+	accepted map[link][]Version
 }
 
-// sentFix is the first transmission of an OpFix request.
-type sentFix struct {
-	request *wire.Request
-	target  coin.ServerIndex
-	sentAt  time.Duration
-	// oldestTicketAt is when the wallet received the oldest ticket of the request.
-	oldestTicketAt time.Duration
-	// forbiddenBy holds, per coin, the rule that forbids the fix, or "".
-	forbiddenBy []Rule
+// swap replaces the coins of the link of e, and returns the previous ones.
+func (t *fixTable) swap(e *Event, coins []Version) []Version {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	key := link{e.Wallet, e.Copy, e.Server}
+	previous := t.accepted[key]
+	if t.accepted == nil {
+		t.accepted = map[link][]Version{}
+	}
+	if delete(t.accepted, key); len(coins) > 0 {
+		t.accepted[key] = coins
+	}
+	return previous
 }
 
-func findVersion(coins []coin.Version, version coin.Version) (int, bool) {
-	position, isFound := slices.BinarySearchFunc(coins, version.Coin, func(v coin.Version, id coin.ID) int { return int(v.Coin) - int(id) })
-	return position, isFound && coins[position] == version
-}
-
-func (w *Wallet) observeTicket(e exchange, request *wire.Request, reply *wire.Reply) {
-	if !slices.Contains(reply.Results, replica.ResultPass) {
-		return
+// checkSentTickets checks that request e carries no ticket that has certainly expired.
+func (c *Checker) checkSentTickets(e *Event) {
+	if e.Op == "fix" {
+		c.forEachCoin(e, func(_ int, state *coinState) { state.isWritten = true })
 	}
-	if w.tickets == nil {
-		w.tickets = make([]issuedTicket, 0, majority+3)
-	}
-	for len(w.tickets) > 0 && e.receivedAt-w.tickets[0].receivedAt > evidenceLifetime {
-		w.tickets = w.tickets[1:]
-	}
-	w.tickets = append(w.tickets, issuedTicket{e.server, request.Target, reply.Ticket.MAC, e.receivedAt, request.Coins, reply.Results})
-}
-
-// observeFixRequest decides, as of the earliest moment at which the target can
-// accept the fix, whether it may.
-func (w *Wallet) observeFixRequest(target coin.ServerIndex, request *wire.Request) {
-	c, now := w.checker, w.checker.config.Now()
-	w.fixes = slices.DeleteFunc(w.fixes, func(fix sentFix) bool { return now-fix.sentAt > evidenceLifetime })
-	if slices.ContainsFunc(w.fixes, func(fix sentFix) bool { return fix.request == request && fix.target == target }) {
-		return
-	}
-	fix := sentFix{request, target, now, now, make([]Rule, len(request.Coins))}
-	presented := make([]*issuedTicket, 0, serverCount)
-	for index := range w.tickets {
-		issued := &w.tickets[index]
-		if issued.target == target && slices.ContainsFunc(request.Tickets, func(t wire.Ticket) bool { return t.Issuer == issued.issuer && t.MAC == issued.mac }) {
-			presented = append(presented, issued)
-			fix.oldestTicketAt = min(fix.oldestTicketAt, issued.receivedAt)
+	for _, name := range e.Tickets {
+		if ticket, isFound := c.tickets.findTicket(name); c.isViolated(RuleExpiredTicketSent, isFound && e.Time <= ticket.receivedAt+ticketLifetime) {
+			c.addViolation(RuleExpiredTicketSent, e.Time, "wallet %d sent ticket %016x of issuer %d, which is expired or was never received", e.Wallet, name.ID, name.Issuer)
 		}
 	}
-	for position, version := range request.Coins {
-		fix.forbiddenBy[position] = checkTickets(presented, version, now)
-		c.updateCoin(c.config.Coins.GetCoinIndex(version.Coin), func(state *coinState) {
-			state.isTouched = true
-			if version.Generation == state.generation {
-				state.isFixSent = true
-			} else if version.Generation < state.generation {
-				fix.forbiddenBy[position] = RuleFixForEarlierOwner
-			}
-		})
-	}
-	w.fixes = append(w.fixes, fix)
 }
 
-func checkTickets(tickets []*issuedTicket, version coin.Version, now time.Duration) Rule {
-	var issuers, unexpiredIssuers ServerSet
-	for _, issued := range tickets {
-		if position, isFound := findVersion(issued.coins, version); isFound && issued.results[position] == replica.ResultPass {
-			issuers |= newServerSet(issued.issuer)
-			if now-issued.receivedAt <= ticketLifetime {
-				unexpiredIssuers |= newServerSet(issued.issuer)
-			}
+// isInstalled reports whether result means that a fix stored its AN, which a fenced server does too.
+func isInstalled(result string) bool { return result == "pass" || result == "fenced" }
+
+func (c *Checker) checkFix(e *Event) {
+	c.fixes.swap(e, listPassingCoins(e))
+	tickets := make([]issuedTicket, len(e.Tickets))
+	for index, name := range e.Tickets {
+		tickets[index], _ = c.tickets.findTicket(name)
+	}
+	c.forEachCoin(e, func(index int, state *coinState) {
+		if !isInstalled(e.Results[index]) {
+			c.count(statisticRefusedFixes)
+			return
+		}
+		state.isWritten = true
+		c.checkFixTickets(e, e.Coins[index], tickets)
+		c.checkOutage(e, state.id, e.SentAt)
+		// A transfer that was saved after the first transmission may be ordered after the fix.
+		generation := e.Coins[index][1]
+		isOwner := generation == state.generation && e.Wallet == int(state.owner) ||
+			generation < state.generation && generation >= state.getGenerationSavedBefore(e.SentAt)
+		if c.isViolated(RuleFixForEarlierOwner, isOwner) {
+			c.addViolation(RuleFixForEarlierOwner, e.Time, "server %d accepted wallet %d's fix of generation %d of coin %d, sent at t=%d; wallet %d had saved generation %d",
+				e.Server, e.Wallet, generation, state.id, e.SentAt, state.owner, state.generation)
+		}
+	})
+}
+
+// checkFixTickets checks the tickets of the accepted fix e for one coin. tickets
+// has one element per e.Tickets, which is zero if no wallet received that ticket.
+func (c *Checker) checkFixTickets(e *Event, version Version, tickets []issuedTicket) {
+	// The fix took effect between e.SentAt and e.Time, so a ticket is certainly
+	// expired, certainly unexpired, or neither.
+	var issuers, possiblyUnexpired, certainlyUnexpired ServerSet
+	for index, ticket := range tickets {
+		issuer := e.Tickets[index].Issuer
+		if ticket.coins == nil || issuer == e.Server || ticket.target != e.Server || ticket.epoch != e.Epoch || !containsVersion(*ticket.coins, version) {
+			continue
+		}
+		issuers.setMember(issuer, true)
+		if e.SentAt <= ticket.receivedAt+ticketLifetime {
+			possiblyUnexpired.setMember(issuer, true)
+		}
+		if e.Time <= ticket.requestedAt+ticketLifetime {
+			certainlyUnexpired.setMember(issuer, true)
 		}
 	}
 	switch {
-	case issuers.count() < majority:
-		return RuleFixWithoutTickets
-	case unexpiredIssuers.count() < majority:
-		return RuleFixWithOldTickets
+	case c.isViolated(RuleFixWithoutTickets, issuers.countMembers() >= quorumSize):
+		c.addViolation(RuleFixWithoutTickets, e.Time, "server %d accepted a fix of generation %d of coin %d with tickets of %d issuers for that version, target and epoch, expected %d",
+			e.Server, version[1], version[0], issuers.countMembers(), quorumSize)
+	case c.isViolated(RuleFixWithExpiredTickets, possiblyUnexpired.countMembers() >= quorumSize):
+		c.addViolation(RuleFixWithExpiredTickets, e.Time, "server %d accepted a fix of coin %d with %d unexpired tickets, expected %d",
+			e.Server, version[0], possiblyUnexpired.countMembers(), quorumSize)
+	case certainlyUnexpired.countMembers() < quorumSize:
+		c.count(statisticUnprovenFixes)
 	}
-	return ""
 }
 
-// observeFixReply accepts a passing coin if any fix for it was allowed, because
-// a repeated fix is a success.
-func (w *Wallet) observeFixReply(e exchange, request *wire.Request, reply *wire.Reply) {
-	isComplete := true
-	for position, version := range request.Coins {
-		if reply.Results[position] != replica.ResultPass {
-			isComplete = false
-			continue
+// checkRepair checks that a wallet reports as repaired only what the server acknowledged.
+func (c *Checker) checkRepair(e *Event) {
+	accepted := c.fixes.swap(e, nil)
+	for _, version := range e.Coins {
+		if c.isViolated(RuleUnacknowledgedRepair, containsVersion(accepted, version)) {
+			c.addViolation(RuleUnacknowledgedRepair, e.Time, "wallet %d reported coin %d as repaired on server %d without a passing fix reply", e.Wallet, version[0], e.Server)
 		}
-		forbiddenBy, oldestTicketAt := RuleFixWithoutTickets, e.receivedAt
-		for _, fix := range w.fixes {
-			// An allowed fix is dated by its own tickets, not by those of an earlier attempt.
-			fixPosition, isFound := findVersion(fix.request.Coins, version)
-			if isFound && fix.target == e.server && (forbiddenBy != "" || fix.request == request && fix.forbiddenBy[fixPosition] == "") {
-				forbiddenBy, oldestTicketAt = fix.forbiddenBy[fixPosition], fix.oldestTicketAt
-			}
-		}
-		if forbiddenBy != "" {
-			w.checker.AddViolation(forbiddenBy, "server %d accepted a fix with %d tickets for generation %d of coin %d from wallet %d",
-				e.server, len(request.Tickets), version.Generation, version.Coin, w.index)
-		} else if e.receivedAt-oldestTicketAt > ticketLifetime {
-			w.checker.lateFixCount.Add(1)
-		}
-	}
-	if !isComplete {
-		return
-	}
-	w.fixes = slices.DeleteFunc(w.fixes, func(fix sentFix) bool { return fix.request == request && fix.target == e.server })
-	w.tickets = slices.DeleteFunc(w.tickets, func(t issuedTicket) bool { return t.target == e.server && slices.Equal(t.coins, request.Coins) })
-	if len(w.fixes) == 0 && len(w.tickets) == 0 {
-		w.fixes, w.tickets = nil, nil
 	}
 }

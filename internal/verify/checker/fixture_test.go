@@ -1,137 +1,142 @@
-package checker_test
+package checker
 
 import (
-	"context"
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
 	"maps"
-	"slices"
-	"sync/atomic"
+	"os"
+	"path/filepath"
 	"testing"
-	"time"
-
-	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/protocol/replica"
-	"example.com/lodestone/internal/verify/checker"
-	"example.com/lodestone/internal/wire"
 )
 
 const (
-	walletCount = 3
-	target      = coin.ServerIndex(24)
+	testCoin      = 5
+	payer, payee  = 0, 1
+	rival         = 2
+	targetServer  = 24
+	initialTag    = "111111111111111111111111111111111111111111111111"
+	payeeTag      = "222222222222222222222222222222222222222222222222"
+	rivalTag      = "333333333333333333333333333333333333333333333333"
+	eventInterval = 10
 )
 
-// firstVersion is the initial coin of wallet 0.
-var firstVersion = coin.Version{Coin: 0, Generation: 1}
+type fields = map[string]any
 
-// singleCoins gives wallet i the coin i.
-type singleCoins struct{}
-
-func (singleCoins) GetFirstCoinIndex(wallet int) int { return wallet }
-func (singleCoins) GetCoinIndex(id coin.ID) int      { return int(id) }
-func (singleCoins) GetCoinID(index int) coin.ID      { return coin.ID(index) }
-
-type fixture struct {
-	*checker.Checker
-	t            *testing.T
-	now          atomic.Int64
-	incarnations uint32
-	wallets      [walletCount]checker.Wallet
+// recordBuilder writes the record of a shard with one coin, which payer owns at first.
+type recordBuilder struct {
+	text bytes.Buffer
+	now  Microseconds
 }
 
-func getSeed(wallet int) coin.Seed { return coin.Seed{byte(wallet + 1)} }
+func newRecordBuilder(faults ...fields) *recordBuilder {
+	b := new(recordBuilder)
+	b.addEvent(fields{"type": "header", "details": fields{"version": RecordVersion, "workload": fields{"faults": faults}}})
+	b.addEvent(fields{"type": "initial", "wallet": payer, "coins": listCoins(1)})
+	b.addPhase("load")
+	return b
+}
 
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, incarnations: 1}
-	f.Checker = checker.New(checker.Config{
-		Coins: singleCoins{}, WalletCount: walletCount, GetSeed: getSeed, DeliveryTimeout: time.Second,
-		Now: func() time.Duration { return f.advanceClock(time.Microsecond) },
-	})
-	for index := range f.wallets {
-		f.wallets[index] = f.NewWallet(index)
+func formatDigest(value Microseconds) string { return fmt.Sprintf("%016x", value) }
+
+func listCoins(generation int) [][2]int { return [][2]int{{testCoin, generation}} }
+
+// addEvent appends the union of parts, in which later ones override earlier ones.
+func (b *recordBuilder) addEvent(parts ...fields) {
+	b.now += eventInterval
+	merged := fields{"t": b.now}
+	for _, part := range parts {
+		maps.Copy(merged, part)
 	}
-	f.advanceClock(time.Minute)
-	return f
-}
-
-func (f *fixture) advanceClock(step time.Duration) time.Duration {
-	return time.Duration(f.now.Add(int64(step)))
-}
-
-func (f *fixture) exchange(wallet int, server coin.ServerIndex, request *wire.Request, reply wire.Reply) {
-	sentAt := f.advanceClock(time.Microsecond)
-	reply.Incarnations = f.incarnations
-	f.wallets[wallet].ObserveRequest(server, request)
-	f.wallets[wallet].ObserveReply(server, request, &reply, sentAt)
-}
-
-func buildTree(wallet int, version coin.Version) (tree coin.Tree) {
-	seed := getSeed(wallet)
-	tree.Build(version, seed.DeriveTokens(version, coin.MaxServers))
-	return tree
-}
-
-func buildRecord(wallet int, version coin.Version) quorum.Record {
-	tree := buildTree(wallet, version)
-	return quorum.Record{Generation: version.Generation, Tag: coin.BuildTag(tree.Root(), coin.Memo{})}
-}
-
-// vote has servers from to to-1 vote for wallet as the next owner of firstVersion. change may alter each reply.
-func (f *fixture) vote(wallet int, from, to coin.ServerIndex, change func(*wire.Reply)) {
-	tree, seed := buildTree(wallet, firstVersion.Next()), getSeed(wallet)
-	for server := from; server < to; server++ {
-		ballot := wire.Ballot{Number: seed.DeriveNumber(firstVersion.Next(), server), Path: tree.Path(server)}
-		reply := wire.Reply{Reports: []quorum.Report{{Record: buildRecord(0, firstVersion), Vote: coin.BuildTag(tree.Root(), coin.Memo{}), HasVote: true, HasNumber: true}}}
-		if change != nil {
-			change(&reply)
-		}
-		f.exchange(wallet, server, &wire.Request{Op: wire.OpVote, Coins: []coin.Version{firstVersion}, Ballots: []wire.Ballot{ballot}}, reply)
+	if err := json.NewEncoder(&b.text).Encode(merged); err != nil {
+		panic(err)
 	}
 }
 
-// transfer gives firstVersion to wallet with the votes of serverCount servers.
-func (f *fixture) transfer(wallet int, serverCount coin.ServerIndex) {
-	f.vote(wallet, 0, serverCount, nil)
-	f.wallets[wallet].ObserveSave(firstVersion.Next())
+func (b *recordBuilder) addPhase(name string) {
+	b.addEvent(fields{"type": "phase", "details": fields{"name": name, "start_t": b.now}})
 }
 
-func (f *fixture) collectTickets(wallet int, version coin.Version, ticketTarget coin.ServerIndex) (tickets []wire.Ticket) {
-	for issuer := range coin.ServerIndex(13) {
-		tickets = append(tickets, wire.Ticket{Issuer: issuer, MAC: [8]byte{byte(issuer), byte(version.Coin), byte(f.advanceClock(0) / time.Minute)}})
-		f.exchange(wallet, issuer, &wire.Request{Op: wire.OpTicket, Target: ticketTarget, Coins: []coin.Version{version}},
-			wire.Reply{Results: []replica.Result{replica.ResultPass}, Ticket: tickets[issuer]})
+func (b *recordBuilder) addReply(server int, op string, generation int, parts ...fields) {
+	b.addEvent(append([]fields{{
+		"type": "reply", "wallet": payee, "server": server, "op": op, "coins": listCoins(generation),
+		"sent_t": b.now + 1, "status": "ok", "epoch": formatDigest(1), "incarnations": 1,
+	}}, parts...)...)
+}
+
+func buildReport(generation int, tag string, parts ...fields) fields {
+	report := fields{"generation": generation, "tag": tag, "has_number": true}
+	for _, part := range parts {
+		maps.Copy(report, part)
 	}
-	return tickets
+	return fields{"reports": []fields{report}}
 }
 
-func (f *fixture) fix(wallet int, version coin.Version, tickets []wire.Ticket, result replica.Result) {
-	f.exchange(wallet, target, &wire.Request{Op: wire.OpFix, Coins: []coin.Version{version}, Tickets: tickets}, wire.Reply{Results: []replica.Result{result}})
+func buildResult(result string) fields { return fields{"results": []string{result}} }
+
+func buildVote(parts ...fields) fields {
+	return buildReport(1, initialTag, append(parts, fields{"vote": payeeTag})...)
 }
 
-func (f *fixture) admit(wallet int, version coin.Version, result replica.Result) {
-	f.exchange(wallet, target, &wire.Request{Op: wire.OpAdmit, Coins: []coin.Version{version}}, wire.Reply{Results: []replica.Result{result}})
-}
-
-// audit audits a fleet in which wallet 1 owns the transferred firstVersion. change may alter each reply.
-func (f *fixture) audit(change func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply)) {
-	f.Audit(f.t.Context(), func(_ context.Context, server coin.ServerIndex, request *wire.Request) *wire.Reply {
-		reply, seed := &wire.Reply{Results: make([]replica.Result, len(request.Coins))}, getSeed(1)
-		if request.Op == wire.OpCheck {
-			reply = &wire.Reply{Reports: []quorum.Report{{Record: buildRecord(1, firstVersion.Next()), HasNumber: true}}}
-		}
-		if request.Op == wire.OpTicket && request.Proofs[0].Number != seed.DeriveNumber(firstVersion.Next(), server) {
-			reply.Results[0] = replica.ResultBadProof
-		}
-		change(server, request, reply)
-		return reply
-	}, 0)
-}
-
-// expectRules asserts that exactly the expected rules were violated.
-func (f *fixture) expectRules(expected ...checker.Rule) {
-	f.t.Helper()
-	findings := f.TakeFindings()
-	expected = slices.DeleteFunc(expected, func(rule checker.Rule) bool { return rule == "" })
-	if !slices.Equal(slices.Sorted(maps.Keys(findings)), expected) {
-		f.t.Errorf("findings are %v, expected the rules %v", findings, expected)
+// addVoteReplies adds the replies of the servers from first to before end to payee's ballot.
+func (b *recordBuilder) addVoteReplies(first, end int, parts ...fields) {
+	for server := first; server < end; server++ {
+		b.addReply(server, "vote", 1, append([]fields{{"ballots": []fields{{"tag": payeeTag}}}}, parts...)...)
 	}
+}
+
+func (b *recordBuilder) addSave(wallet, generation int) {
+	b.addEvent(fields{"type": "save", "wallet": wallet, "coins": listCoins(generation)})
+}
+
+// addPayment has payee save generation 2 on 19 votes.
+func (b *recordBuilder) addPayment() {
+	b.addVoteReplies(0, fastQuorumSize, buildVote())
+	b.addSave(payee, 2)
+}
+
+// addTickets adds the tickets of the servers from first to before end, and returns their names.
+func (b *recordBuilder) addTickets(first, end, generation int, parts ...fields) (names []fields) {
+	for server := first; server < end; server++ {
+		names = append(names, fields{"issuer": server, "id": formatDigest(b.now)})
+		b.addReply(server, "ticket", generation, append([]fields{buildResult("pass"), {"target": targetServer, "tickets": names[len(names)-1:]}}, parts...)...)
+	}
+	return names
+}
+
+func (b *recordBuilder) addFixReply(generation int, tickets []fields, parts ...fields) {
+	b.addReply(targetServer, "fix", generation, append([]fields{buildResult("pass"), {"tickets": tickets}}, parts...)...)
+}
+
+func (b *recordBuilder) addHolding(wallet, generation int, state string) {
+	b.addEvent(fields{"type": "holdings", "wallet": wallet, "coins": listCoins(generation)}, buildResult(state))
+}
+
+// addAudit adds a final audit, after payee's payment, in which the first passingCount servers pass.
+func (b *recordBuilder) addAudit(passingCount, generation int, tag string) {
+	b.addPhase("audit")
+	b.addHolding(payee, 2, "spendable")
+	for server := range passingCount {
+		b.addReply(server, "check", generation, fields{"type": "audit"}, buildReport(generation, tag))
+		b.addReply(server, "ticket", generation, fields{"type": "audit"}, buildResult("pass"))
+	}
+}
+
+func compressText(text []byte) []byte {
+	var compressed bytes.Buffer
+	compressor := gzip.NewWriter(&compressed)
+	_, _ = compressor.Write(text) // A bytes.Buffer never fails.
+	_ = compressor.Close()
+	return compressed.Bytes()
+}
+
+// writeRecordFile returns the path of a new record file with content.
+func writeRecordFile(t *testing.T, content []byte) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "wallets-0.jsonl.gz")
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
 }

@@ -1,143 +1,77 @@
 package checker
 
 import (
-	"math"
+	"encoding/json"
+	"fmt"
 	"slices"
-	"sync/atomic"
-	"time"
-
-	"example.com/lodestone/internal/protocol/coin"
 )
 
-// restartTime is how long after a loss of data a reply may still come from the
-// killed process, given the error between the clocks of different machines.
-const restartTime = time.Second
+// faultStartMargin is how long after its scheduled time a fault is taken to be in effect.
+const faultStartMargin = second
 
-// serverHistory is what the fault schedule and the record show about one server.
-// Times are time.Duration values.
-type serverHistory struct {
-	// incarnations is the highest count in any reply; lostIncarnations is its value at lostAt.
-	incarnations, lostIncarnations atomic.Uint32
-	lostAt                         atomic.Int64
-	// lossNumber is the Checker's lossCount after the server's last loss of data.
-	lossNumber atomic.Uint32
-	// outageCount counts the faults in effect. The last one ended at outageEnd.
-	outageCount atomic.Int32
-	outageEnd   atomic.Int64
-	// resumedAt is when the first answered request after outageEnd was sent.
-	resumedAt atomic.Int64
+// fault is one entry of the workload's fault schedule.
+type fault struct {
+	Kind            string
+	Servers         []int
+	AtSeconds       float64 `json:"at_s"`
+	DurationSeconds float64 `json:"duration_s"`
 }
 
-// observeReply reports whether the reply is from after the server's last loss of data.
-func (s *serverHistory) observeReply(incarnations uint32, sentAt time.Duration) bool {
-	if incarnations > s.incarnations.Load() {
-		s.incarnations.Store(incarnations)
+func parseFaults(workload json.RawMessage) ([]fault, error) {
+	var parsed struct{ Faults []fault }
+	if err := json.Unmarshal(workload, &parsed); err != nil {
+		return nil, fmt.Errorf("workload: %w", err)
 	}
-	if s.resumedAt.Load() == math.MaxInt64 && s.outageCount.Load() == 0 && int64(sentAt) > s.outageEnd.Load() {
-		s.resumedAt.Store(int64(sentAt))
-	}
-	return incarnations > s.lostIncarnations.Load() || sentAt > time.Duration(s.lostAt.Load())+restartTime
-}
-
-func (c *Checker) forEachServer(servers ServerSet, visit func(*serverHistory)) {
-	for server := range coin.ServerIndex(serverCount) {
-		if servers&newServerSet(server) != 0 {
-			visit(&c.servers[server])
+	for _, f := range parsed.Faults {
+		if slices.ContainsFunc(f.Servers, isInvalidServer) {
+			return nil, fmt.Errorf("a fault has the servers %v, expected 0 to %d", f.Servers, ServerCount-1)
 		}
 	}
+	return parsed.Faults, nil
 }
 
-// BeginOutage records that a fault starts to keep servers from answering.
-func (c *Checker) BeginOutage(servers ServerSet) {
-	c.forEachServer(servers, func(s *serverHistory) {
-		s.outageCount.Add(1)
-		s.resumedAt.Store(math.MaxInt64)
-	})
-}
+type interval struct{ start, end Microseconds }
 
-// EndOutage ends one BeginOutage. The outage lasts until each server answers again.
-func (c *Checker) EndOutage(servers ServerSet) {
-	c.forEachServer(servers, func(s *serverHistory) {
-		s.outageEnd.Store(int64(c.config.Now()))
-		s.outageCount.Add(-1)
-	})
-}
-
-// isOutageSince reports whether one of servers had an outage at or after since.
-func (c *Checker) isOutageSince(servers ServerSet, since time.Duration) (isOutage bool) {
-	c.forEachServer(servers, func(s *serverHistory) { isOutage = isOutage || s.resumedAt.Load() > int64(since) })
-	return isOutage
-}
-
-// Snapshot records which coins some servers have stored since a copy of their disks.
-type Snapshot struct {
-	// changed is indexed by coin and guarded by that coin's lock.
-	changed []ServerSet
-}
-
-// BeginSnapshot records that a copy of some servers' disks is taken now. Calls
-// of BeginSnapshot and LoseData must not be concurrent with each other.
-func (c *Checker) BeginSnapshot() *Snapshot {
-	snapshot := &Snapshot{changed: make([]ServerSet, len(c.coins))}
-	snapshots := append(slices.Clone(c.getSnapshots()), snapshot)
-	c.snapshots.Store(&snapshots)
-	return snapshot
-}
-
-func (c *Checker) getSnapshots() []*Snapshot {
-	if snapshots := c.snapshots.Load(); snapshots != nil {
-		return *snapshots
-	}
-	return nil
-}
-
-// LoseData records that servers return to snapshot, or to an empty disk if it is nil.
-func (c *Checker) LoseData(servers ServerSet, snapshot *Snapshot) {
-	now := c.config.Now()
-	lossNumber := c.lossCount.Load() + 1
-	c.forEachServer(servers, func(s *serverHistory) {
-		s.lostAt.Store(int64(now))
-		s.lostIncarnations.Store(s.incarnations.Load())
-		s.lossNumber.Store(lossNumber)
-	})
-	c.lossCount.Store(lossNumber)
-	for index := range c.coins {
-		c.updateCoin(index, func(state *coinState) {
-			lost := servers
-			if snapshot != nil {
-				lost &= snapshot.changed[index]
-			}
-			if lost != 0 {
-				state.missing |= lost
-				state.missingSince = now
-				c.openFracture(index, state, true, true)
-			}
-		})
-	}
-	snapshots := slices.DeleteFunc(slices.Clone(c.getSnapshots()), func(other *Snapshot) bool { return other == snapshot })
-	c.snapshots.Store(&snapshots)
-}
-
-// dropLostAcknowledgements forgets the servers that lost data since they acknowledged t.
-func (c *Checker) dropLostAcknowledgements(t *transfer) {
-	losses := c.lossCount.Load()
-	if losses == t.losses {
-		return
-	}
-	for server := range coin.ServerIndex(serverCount) {
-		if c.servers[server].lossNumber.Load() > t.losses {
-			t.acknowledged &^= newServerSet(server)
+// findOutages returns the maximal intervals in which faults leave fewer than quorumSize servers reachable.
+func findOutages(faults []fault, loadStart Microseconds) (outages []interval) {
+	intervals := make([]interval, len(faults))
+	var boundaries []Microseconds
+	for index, f := range faults {
+		if slices.Contains([]string{"kill", "reboot", "wipe", "pause", "partition"}, f.Kind) {
+			start := loadStart + Microseconds(f.AtSeconds*float64(second))
+			intervals[index] = interval{start + faultStartMargin, start + Microseconds(f.DurationSeconds*float64(second))}
+			boundaries = append(boundaries, intervals[index].start, intervals[index].end)
 		}
 	}
-	t.losses = losses
+	slices.Sort(boundaries)
+	for index := 1; index < len(boundaries); index++ {
+		start, end := boundaries[index-1], boundaries[index]
+		var unreachable ServerSet
+		for faultIndex, active := range intervals {
+			if active.start <= start && start < active.end {
+				for _, server := range faults[faultIndex].Servers {
+					unreachable.setMember(server, true)
+				}
+			}
+		}
+		switch last := len(outages) - 1; {
+		case ServerCount-unreachable.countMembers() >= quorumSize:
+		case last >= 0 && outages[last].end == start:
+			outages[last].end = end
+		default:
+			outages = append(outages, interval{start, end})
+		}
+	}
+	return outages
 }
 
-// GetIncarnations returns the highest count of incarnations in any reply of server.
-func (c *Checker) GetIncarnations(server coin.ServerIndex) uint32 {
-	return c.servers[server].incarnations.Load()
+func (c *Checker) isWithinOutage(start, end Microseconds) bool {
+	return slices.ContainsFunc(*c.outages.Load(), func(outage interval) bool { return outage.start <= start && end < outage.end })
 }
 
-// SetIncarnations records the count of incarnations that server has before the first reply.
-func (c *Checker) SetIncarnations(server coin.ServerIndex, incarnations uint32) {
-	c.servers[server].incarnations.Store(incarnations)
+// checkOutage checks that the save or accepted fix e, first sent at sentAt, did not happen entirely within an outage.
+func (c *Checker) checkOutage(e *Event, id uint32, sentAt Microseconds) {
+	if len(*c.outages.Load()) > 0 && c.isViolated(RuleProgressDuringOutage, !c.isWithinOutage(sentAt, e.Time)) {
+		c.addViolation(RuleProgressDuringOutage, e.Time, "wallet %d saved or fixed coin %d, first sent at t=%d, with fewer than %d servers reachable", e.Wallet, id, sentAt, quorumSize)
+	}
 }

@@ -1,72 +1,54 @@
 package checker
 
-import (
-	"cmp"
-	"context"
-	"math/bits"
-	"slices"
-	"sync"
+import "fmt"
 
-	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/wire"
+// The values of Event.Op for a probe. All but ProbeSync are fixes of a coin whose AN the target has never received.
+const (
+	// ProbeFewTickets presents the tickets of 12 issuers.
+	ProbeFewTickets = "12_issuers"
+	// ProbeWithdrawnTicket presents 13 tickets, of which one issuer has since voted for the next owner.
+	ProbeWithdrawnTicket = "withdrawn_ticket"
+	// ProbeEarlierOwner presents the tickets of the previous owner.
+	ProbeEarlierOwner = "earlier_owner"
+	// ProbeExpiredTickets presents tickets that are older than 30 s.
+	ProbeExpiredTickets = "expired_tickets"
+	// ProbeValidTickets must be accepted. It shows that the other probes are refused for their tickets alone.
+	ProbeValidTickets = "valid_tickets"
+	// ProbeSync syncs a file for which the kernel refuses that. Its Status is "ok" if the sync succeeded.
+	ProbeSync = "sync"
 )
 
-// Probe asks the servers about up to maxCoinCount fractured coins of online
-// wallets, since a coin can pass without a reply that shows it: the
-// acknowledgement of its vote or fix was lost. A reply counts like one to a
-// wallet, at the time at which it arrives. Successive calls, which must not be
-// concurrent, go through all fractured coins.
-func (c *Checker) Probe(ctx context.Context, ask Ask, maxCoinCount int) {
-	coins := c.listNextFractures(min(maxCoinCount, wire.MaxRequestCoins))
-	var group sync.WaitGroup
-	for server := range coin.ServerIndex(serverCount) {
-		// Generation 0 is not ahead of any server, which therefore only reads its state.
-		request := &wire.Request{Op: wire.OpCheck}
-		for _, fractured := range coins {
-			if fractured.missing&newServerSet(server) != 0 {
-				request.Coins = append(request.Coins, coin.Version{Coin: fractured.id})
-			}
-		}
-		if len(request.Coins) > 0 && c.servers[server].outageCount.Load() == 0 {
-			group.Go(func() { c.probeServer(ctx, ask, server, request) })
-		}
-	}
-	group.Wait()
+var fixProbes = map[string]struct {
+	rule      Rule
+	statistic statistic
+}{
+	ProbeFewTickets:      {RuleFixWithoutTickets, statisticFewTicketProbes},
+	ProbeWithdrawnTicket: {RuleFixWithoutTickets, statisticWithdrawnTicketProbes},
+	ProbeEarlierOwner:    {RuleFixForEarlierOwner, statisticEarlierOwnerProbes},
+	ProbeExpiredTickets:  {RuleFixWithExpiredTickets, statisticExpiredTicketProbes},
+	ProbeValidTickets:    {RuleValidFixRefused, statisticValidProbes},
 }
 
-func (c *Checker) probeServer(ctx context.Context, ask Ask, server coin.ServerIndex, request *wire.Request) {
-	sentAt := c.config.Now()
-	reply := ask(ctx, server, request)
-	if reply == nil || len(reply.Reports) != len(request.Coins) {
-		return
-	}
-	e := c.newExchange(server, wire.OpCheck, reply, sentAt)
-	for position, version := range request.Coins {
-		c.observeReport(e, version.Coin, newReport(reply, position))
-	}
-}
-
-type fracturedCoin struct {
-	id      coin.ID
-	missing ServerSet
-}
-
-// listNextFractures returns, ascending, up to maxCount fractured coins of online
-// wallets from probeCursor on, and advances probeCursor.
-func (c *Checker) listNextFractures(maxCount int) (coins []fracturedCoin) {
-	for range c.fracturedBits {
-		word := c.fracturedBits[c.probeCursor].Load()
-		if len(coins) > 0 && len(coins)+bits.OnesCount64(word) > maxCount {
-			break
+// checkProbe takes the target's answers to a fix in Results, and its state afterwards in Reports.
+func (c *Checker) checkProbe(e *Event) error {
+	if e.Op == ProbeSync {
+		if c.isViolated(RuleIneffectiveSync, e.Status != "ok") {
+			c.addViolation(RuleIneffectiveSync, e.Time, "the product's sync of a device file succeeded, expected EINVAL from the kernel")
 		}
-		for ; word != 0 && len(coins) < maxCount; word &= word - 1 {
-			index := c.probeCursor*64 + bits.TrailingZeros64(word)
-			if state := c.getCoin(index); !c.presence[state.owner].isOffline.Load() {
-				coins = append(coins, fracturedCoin{c.config.Coins.GetCoinID(index), state.missing})
-			}
-		}
-		c.probeCursor = (c.probeCursor + 1) % len(c.fracturedBits)
+		return nil
 	}
-	slices.SortFunc(coins, func(a, b fracturedCoin) int { return cmp.Compare(a.id, b.id) })
-	return coins
+	probe, isKnown := fixProbes[e.Op]
+	if !isKnown {
+		return fmt.Errorf("unknown probe %q", e.Op)
+	}
+	for index, version := range e.Coins {
+		c.count(probe.statistic)
+		report, isValid := &e.Reports[index], e.Op == ProbeValidTickets
+		hasNumber := report.HasNumber && report.Generation == version[1]
+		if c.isViolated(probe.rule, isInstalled(e.Results[index]) == isValid && hasNumber == isValid) {
+			c.addViolation(probe.rule, e.Time, "server %d answered %s to the probe %s for generation %d of coin %d, and then held its AN: %t",
+				e.Server, e.Results[index], e.Op, version[1], version[0], hasNumber)
+		}
+	}
+	return nil
 }

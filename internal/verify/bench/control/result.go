@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/server"
+	"example.com/lodestone/internal/verify/bench/fracture"
 	"example.com/lodestone/internal/verify/checker"
 )
 
@@ -53,14 +54,13 @@ type Counts struct {
 	Requests, QuietPolls          int64
 	Datagrams, StreamMessages     int64
 	TicketsIssued, TicketsExpired int64
-	SlotsGranted                  int64
 	SkippedPayments, LateRivals   int64
 }
 
 // ShardResult is the part of a Result that only a wallet shard has.
 type ShardResult struct {
 	Findings  checker.Findings
-	Fractures checker.Fractures
+	Fractures fracture.Fractures
 	Payments  []Payment
 	// NoticeTimes holds, per online wallet, when it learnt of the last recovery after a loss of data.
 	NoticeTimes []time.Duration

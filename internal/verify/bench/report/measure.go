@@ -7,8 +7,8 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/verify/bench/control"
+	"example.com/lodestone/internal/verify/bench/fracture"
 	"example.com/lodestone/internal/verify/bench/workload"
-	"example.com/lodestone/internal/verify/checker"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 type timeline struct {
 	starts         map[int][]control.ProcessStart
 	payments       []control.Payment
-	healings       []checker.Healing
+	healings       []fracture.Healing
 	noticeTimes    []time.Duration
 	quietPolls     int64
 	otherFractures []time.Duration
@@ -38,7 +38,7 @@ func (t *timeline) addShard(shard *control.ShardResult) {
 	t.quietPolls += shard.Counts.QuietPolls
 	t.otherFractures = append(t.otherFractures, shard.Fractures.OtherDurations...)
 	for _, healing := range shard.Fractures.Healings {
-		if healing.Cause == checker.NotHealed {
+		if healing.Cause == fracture.NotHealed {
 			healing.At = never
 		}
 		if shard.FinalWakeAt == 0 || healing.WokenAt < shard.FinalWakeAt {
@@ -99,13 +99,13 @@ func (r *Report) measureHealing(t *timeline) {
 	r.OtherFractureSeconds, r.OtherFractureP99Seconds = getQuantile(t.otherFractures, 1, time.Second), getQuantile(t.otherFractures, 0.99, time.Second)
 	for _, healing := range t.healings {
 		switch healing.Cause {
-		case checker.HealedByFix:
+		case fracture.HealedByFix:
 			r.HealedByFix++
-		case checker.HealedByTransfer:
+		case fracture.HealedByTransfer:
 			r.HealedByTransfer++
-		case checker.HealedUnobserved:
+		case fracture.HealedUnobserved:
 			r.HealedUnobserved++
-		case checker.NotHealed:
+		case fracture.NotHealed:
 			healing.At = never
 		}
 		if healing.WokenAt > restore.At {

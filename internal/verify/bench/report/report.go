@@ -17,7 +17,7 @@ import (
 	"example.com/lodestone/internal/verify/checker"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 // Report is the outcome of one repetition. A figure is nil if the run has nothing to measure it on.
 type Report struct {
@@ -26,10 +26,11 @@ type Report struct {
 	Repetition int    `json:"repetition"`
 	Passed     bool   `json:"passed"`
 
-	Violations    int              `json:"violations"`
-	CoinsLost     int              `json:"coins_lost"`
-	CoinsUnhealed int              `json:"coins_unhealed"`
-	Findings      checker.Findings `json:"findings"`
+	Violations    int                        `json:"violations"`
+	CoinsLost     int                        `json:"coins_lost"`
+	CoinsUnhealed int                        `json:"coins_unhealed"`
+	Findings      map[string]checker.Finding `json:"findings"`
+	CheckCounts   map[string]int64           `json:"check_counts"`
 
 	FracturedCoins          int      `json:"fractured_coins"`
 	HealSeconds             *float64 `json:"heal_seconds"`
@@ -67,8 +68,6 @@ type Report struct {
 	TicketsIssued           int64    `json:"tickets_issued"`
 	TicketsExpired          int64    `json:"tickets_expired"`
 	TicketsExpiredAtServers int64    `json:"tickets_expired_at_servers"`
-	LateFixReplies          int      `json:"late_fix_replies"`
-	SlotsGranted            int64    `json:"slots_granted"`
 	DiscoveryRate           *float64 `json:"discovery_requests_per_s_per_server"`
 
 	ServerCPUSeconds   float64 `json:"server_cpu_seconds"`
@@ -129,7 +128,7 @@ type Second struct {
 // Build merges the results of one repetition of plan.
 func Build(plan *control.Plan, repetition int, results []*control.Result) *Report {
 	r := &Report{
-		Version: formatVersion, Name: plan.Workload.Name, Repetition: repetition, Findings: checker.Findings{},
+		Version: formatVersion, Name: plan.Workload.Name, Repetition: repetition,
 		WalletTransport: "independent", DisableRelay: plan.DisableRelay, DisablePollSpread: plan.DisablePollSpread,
 		Shards: plan.ShardCount, PlainServers: plan.PlainServers,
 		Overrides: plan.Overrides, Workload: plan.Workload,
@@ -140,6 +139,7 @@ func Build(plan *control.Plan, repetition int, results []*control.Result) *Repor
 	results = slices.SortedFunc(slices.Values(results), func(a, b *control.Result) int { return a.Role.Index - b.Role.Index })
 	r.Hardware = describeHardware(results)
 	merged := timeline{starts: map[int][]control.ProcessStart{}}
+	findings := checker.NewFindings()
 	for _, result := range results {
 		if result.Server != nil {
 			r.addServer(result)
@@ -147,18 +147,12 @@ func Build(plan *control.Plan, repetition int, results []*control.Result) *Repor
 		} else {
 			r.addShard(result)
 			merged.addShard(result.Shard)
+			findings.Merge(result.Shard.Findings)
 		}
 	}
-	for rule, finding := range r.Findings {
-		switch rule {
-		case checker.RuleCoinLost:
-			r.CoinsLost = finding.Count
-		case checker.RuleCoinUnhealed:
-			r.CoinsUnhealed = finding.Count
-		default:
-			r.Violations += finding.Count
-		}
-	}
+	r.Findings, r.CheckCounts = findings.Violations, findings.Counts
+	r.CoinsLost, r.CoinsUnhealed = r.Findings[checker.RuleCoinLost.String()].Count, r.Findings[checker.RuleCoinUnhealed.String()].Count
+	r.Violations = findings.CountViolations() - r.CoinsLost - r.CoinsUnhealed
 	r.Passed = len(r.Findings) == 0
 	r.measureHealing(&merged)
 	r.measurePayments(&merged)
@@ -186,15 +180,12 @@ func (r *Report) addServer(result *control.Result) {
 
 func (r *Report) addShard(result *control.Result) {
 	counts := result.Shard.Counts
-	r.Findings.Merge(result.Shard.Findings)
 	r.WalletCPUSeconds += result.CPUTime.Seconds()
 	r.WalletPeakRSSBytes = max(r.WalletPeakRSSBytes, result.PeakRSSBytes)
-	r.LateFixReplies += result.Shard.Fractures.LateFixCount
 	r.SkippedPayments += counts.SkippedPayments
 	r.LateRivals += counts.LateRivals
 	r.TicketsIssued += counts.TicketsIssued
 	r.TicketsExpired += counts.TicketsExpired
-	r.SlotsGranted += counts.SlotsGranted
 	r.Datagrams += counts.Datagrams
 	r.StreamReplies += counts.StreamMessages
 	r.Requests += counts.Requests

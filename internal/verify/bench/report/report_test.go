@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/verify/bench/control"
+	"example.com/lodestone/internal/verify/bench/fracture"
 	"example.com/lodestone/internal/verify/bench/workload"
 	"example.com/lodestone/internal/verify/checker"
 )
@@ -28,9 +29,9 @@ func buildExample(change func(*control.ShardResult)) *Report {
 		shard.Payments = append(shard.Payments, payment)
 	}
 	for index := range 100 {
-		shard.Fractures.Healings = append(shard.Fractures.Healings, checker.Healing{At: 13*time.Second + time.Duration(index/99)*time.Second, Cause: checker.HealedByFix})
+		shard.Fractures.Healings = append(shard.Fractures.Healings, fracture.Healing{At: 13*time.Second + time.Duration(index/99)*time.Second, Cause: fracture.HealedByFix})
 	}
-	shard.Fractures.Healings = append(shard.Fractures.Healings, checker.Healing{At: 27 * time.Second, WokenAt: 25 * time.Second, Cause: checker.HealedByTransfer})
+	shard.Fractures.Healings = append(shard.Fractures.Healings, fracture.Healing{At: 27 * time.Second, WokenAt: 25 * time.Second, Cause: fracture.HealedByTransfer})
 	for index := range 300 {
 		shard.Samples = append(shard.Samples, control.Sample{RepairRequests: int64(10 * index)})
 	}
@@ -59,8 +60,8 @@ func TestFigures(t *testing.T) {
 func TestFailuresAreInfinitelySlow(t *testing.T) {
 	r := buildExample(func(shard *control.ShardResult) {
 		shard.Payments[298].SavedAt, shard.Payments[299].SavedAt = 0, 0
-		shard.Fractures.Healings[0].Cause = checker.NotHealed
-		shard.Findings = checker.Findings{checker.RuleCoinUnhealed: {Count: 1, Examples: []string{"example"}}}
+		shard.Fractures.Healings[0].Cause = fracture.NotHealed
+		shard.Findings.Violations = map[string]checker.Finding{"coin_unhealed": {Count: 1, Examples: []string{"example"}}}
 	})
 	if r.Passed || r.CoinsUnhealed != 1 || r.FailedTransfers != 2 || *r.StormP99 != math.MaxFloat64 || *r.HealSeconds != math.MaxFloat64 || *r.SettleSeconds != math.MaxFloat64 {
 		t.Errorf("report hides a failure:\n%s", r.Summarize())

@@ -55,7 +55,10 @@ func (r *Report) Summarize() string {
 		r.TransfersPerSecond, r.Workload.TransfersPerSecond, r.Payments, r.FailedTransfers, r.SkippedPayments, r.ContestedPayments, r.LateRivals)
 	addLine("latency", "quiet p50 %s ms, p99 %s ms; storm p99 %s ms; restored server's share %s (%s during the heal)",
 		formatFigure(r.QuietP50, 1), formatFigure(r.QuietP99, 1), formatFigure(r.StormP99, 1), formatFigure(r.RestoredServerShare, 4), formatFigure(r.RestoredServerShareInRepair, 4))
-	addLine("repair", "%d slots, %d tickets issued, %d expired; discovery %s requests/s per server", r.SlotsGranted, r.TicketsIssued, r.TicketsExpired, formatFigure(r.DiscoveryRate, 0))
+	addLine("repair", "%d tickets issued, %d expired; discovery %s requests/s per server", r.TicketsIssued, r.TicketsExpired, formatFigure(r.DiscoveryRate, 0))
+	addLine("probes", "fixes with 12 issuers %d, a withdrawn ticket %d, an earlier owner %d, expired tickets %d, valid tickets %d",
+		r.CheckCounts["probes_with_12_issuers"], r.CheckCounts["probes_with_a_withdrawn_ticket"], r.CheckCounts["probes_with_an_earlier_owner"],
+		r.CheckCounts["probes_with_expired_tickets"], r.CheckCounts["probes_with_valid_tickets"])
 	addLine("cost", "CPU %.0f s servers, %.0f s wallets; %d requests, %d datagrams, %d stream replies", r.ServerCPUSeconds, r.WalletCPUSeconds, r.Requests, r.Datagrams, r.StreamReplies)
 	addLine("size", "server memory %d MB, disk %d MB; shard memory %d MB", r.ServerPeakRSSBytes/1e6, r.ServerDiskBytes/1e6, r.WalletPeakRSSBytes/1e6)
 	addLine("wallets", "%d shards, saturated for %.1f s; peak CPU share %.2f, peak lag %.0f ms", r.Shards, r.WalletSaturatedSeconds, r.WalletPeakCPUShare, r.WalletPeakLag)

@@ -13,7 +13,7 @@ import (
 )
 
 // runFaults applies the wallet faults. It reports the server faults to the
-// checker, which needs them to tell what fractured, and to no wallet.
+// tracker, which needs them to tell what fractured, and to no wallet.
 func (s *shard) runFaults(ctx context.Context, repetition int, start time.Time) error {
 	random := s.workload.NewRandom(fmt.Sprint("faults ", repetition), s.Index)
 	selectWallets := func(fraction float64, isSilent bool) (selected []*wallet) {
@@ -33,7 +33,7 @@ func (s *shard) runFaults(ctx context.Context, repetition int, start time.Time) 
 		index, isBegin := event.FaultIndex, event.Step == workload.StepBegin
 		switch fault := s.workload.Faults[index]; {
 		case event.Step == workload.StepSnapshot:
-			s.snapshots[index] = s.checker.BeginSnapshot()
+			s.snapshots[index] = s.tracker.BeginSnapshot()
 		case fault.Kind == workload.KillWallets && isBegin:
 			affected[index] = selectWallets(fault.Fraction, false)
 			s.crashWallets(affected[index])
@@ -50,7 +50,7 @@ func (s *shard) runFaults(ctx context.Context, repetition int, start time.Time) 
 		case isBegin:
 			s.beginServerFault(index, fault)
 		default:
-			s.checker.EndOutage(checker.ServerSet(fault.GetServerMask()))
+			s.tracker.EndOutage(checker.ServerSet(fault.GetServerMask()))
 		}
 	}
 	return nil
@@ -58,13 +58,13 @@ func (s *shard) runFaults(ctx context.Context, repetition int, start time.Time) 
 
 func (s *shard) beginServerFault(index int, fault workload.Fault) {
 	servers := checker.ServerSet(fault.GetServerMask())
-	s.checker.BeginOutage(servers)
+	s.tracker.BeginOutage(servers)
 	if !fault.LosesData() {
 		return
 	}
 	server := coin.ServerIndex(fault.Servers[0])
-	isFirstLoss := s.measurement.Load().awaitedRecovery.Swap(&recovery{server, s.checker.GetIncarnations(server), s.getTime()}) == nil
-	s.checker.LoseData(servers, s.snapshots[index])
+	isFirstLoss := s.measurement.Load().awaitedRecovery.Swap(&recovery{server, s.tracker.GetIncarnations(server), s.getTime()}) == nil
+	s.tracker.LoseData(servers, s.snapshots[index])
 	delete(s.snapshots, index)
 	for index := range s.wallets {
 		if w := &s.wallets[index]; isFirstLoss && s.members.GoesOffline[s.members.FirstWallet+index] {

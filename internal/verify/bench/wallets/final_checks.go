@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/verify/checker"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // waitUntilHealed lets payments, rivals and repairs finish, first with the
@@ -28,24 +28,32 @@ func (s *shard) waitUntilHealed(ctx context.Context) error {
 // Its only error is the cause of ctx.
 func (s *shard) waitForRepairs(ctx context.Context, when string) error {
 	count, err := waitUntilZero(ctx, s.plan.HealTimeout, func() int {
-		online, _, deliveryCount := s.checker.CountFractured()
+		online, _, deliveryCount := s.tracker.CountFractured()
 		return online + deliveryCount
 	})
 	if count > 0 {
-		s.Logger.Printf("the record shows %d fractured coins %s, and no progress for %v: %s", count, when, s.plan.HealTimeout, s.checker.DescribeFractures())
+		s.Logger.Printf("the record shows %d fractured coins %s, and no progress for %v: %s", count, when, s.plan.HealTimeout, s.tracker.DescribeFractures())
 	}
 	return err
 }
 
-func (s *shard) runAudit(ctx context.Context) {
+func (s *shard) runAudit(ctx context.Context) error {
 	s.measurement.Load().stopSampling()
-	s.checker.Audit(ctx, s.auditor.ask, s.plan.HealTimeout)
-	s.checker.CheckHoldings(func(index int) (holdings []checker.Holding) {
-		for _, holding := range s.wallets[index].client.Load().GetHoldings() {
-			if holding.State != client.StateIncoming {
-				holdings = append(holdings, checker.Holding{Version: holding.Version, IsSpendable: holding.State == client.StateOwned})
+	s.auditor.AuditCoins(ctx, s.plan.HealTimeout)
+	s.forEachWallet(func(_ int, w *wallet) {
+		var versions []coin.Version
+		e := w.newEvent("holdings", 0)
+		for _, holding := range w.client.Load().GetHoldings() {
+			if holding.State == client.StateOwned {
+				versions, e.Results = append(versions, holding.Version), append(e.Results, "spendable")
+			} else if holding.State != client.StateIncoming {
+				versions, e.Results = append(versions, holding.Version), append(e.Results, "held")
 			}
 		}
-		return holdings
+		s.recorder.ObserveCoins(e, versions...)
 	})
+	if s.Index == 0 {
+		s.auditor.ProbeOnce(ctx, s.plan.HealTimeout)
+	}
+	return context.Cause(ctx)
 }

@@ -31,17 +31,20 @@ const (
 
 // openWallets opens every wallet once all servers serve, and starts them in the background.
 func (s *shard) openWallets(ctx context.Context) (err error) {
-	if s.initialIncarnations, err = s.auditor.waitUntilServing(ctx); err != nil {
+	if s.initialIncarnations, err = s.auditor.WaitUntilServing(ctx); err != nil {
 		return err
 	}
 	for server, incarnations := range s.initialIncarnations {
-		s.checker.SetIncarnations(coin.ServerIndex(server), incarnations)
+		s.tracker.SetIncarnations(coin.ServerIndex(server), incarnations)
 	}
 	s.forEachWallet(func(index int, w *wallet) {
 		w.initialize(s, index, uint32(index))
 		w.update(func() { w.openClient(w.getEntries(nil)) })
 	})
-	go s.auditor.probeFractures(s.ctx)
+	go s.auditor.InspectFractures(s.ctx)
+	if s.Index == 0 {
+		go s.auditor.ProbeServers(s.ctx)
+	}
 	if s.plan.IsGateway {
 		gateway := s.newExtraWallet(0)
 		gateway.isGateway = true
@@ -106,7 +109,7 @@ func (s *shard) prepareLoad(ctx context.Context) error {
 	if err := control.SleepUntil(ctx, s.preludeEnd.Add(settleDuration)); err != nil {
 		return err
 	}
-	s.checker.TakeFractures()
+	s.tracker.TakeFractures()
 	runtime.GC()
 	return nil
 }

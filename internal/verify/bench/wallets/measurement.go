@@ -32,7 +32,7 @@ type measurement struct {
 	restoredServers checker.ServerSet
 	awaitedRecovery atomic.Pointer[recovery]
 
-	requestCount, quietPollCount, slotCount         atomic.Int64
+	requestCount, quietPollCount                    atomic.Int64
 	ticketCount, expiredTicketCount, lateRivalCount atomic.Int64
 	repairRequestCount                              atomic.Int64
 
@@ -90,7 +90,7 @@ func (s *shard) takeSamples(ctx context.Context, m *measurement, start time.Time
 			RepairRequests: m.repairRequestCount.Load(), Lag: max(now.Sub(next), s.network.takeMaxLag(), s.timers.TakeMaxLag()),
 			CPUShare: float64(cpuTime-previousCPUTime) / float64(max(now.Sub(previousAt), control.SampleInterval)) / float64(threadCount),
 		}
-		sample.FracturedOnline, sample.FracturedOffline, _ = s.checker.CountFractured()
+		sample.FracturedOnline, sample.FracturedOffline, _ = s.tracker.CountFractured()
 		m.samples, previousAt, previousCPUTime = append(m.samples, sample), now, cpuTime
 	}
 }
@@ -143,11 +143,11 @@ func (m *measurement) toRunTime(shardTime time.Duration) time.Duration {
 func (s *shard) buildResult() *control.Result {
 	m := s.measurement.Swap(&measurement{})
 	result := &control.ShardResult{
-		Findings: s.checker.TakeFindings(), Fractures: s.checker.TakeFractures(),
+		Findings: s.recorder.Checker.TakeFindings(), Fractures: s.tracker.TakeFractures(),
 		FinalWakeAt: m.toRunTime(m.finalWakeAt), Samples: m.samples, Counts: m.counts,
 	}
 	counts := &result.Counts
-	counts.QuietPolls, counts.SlotsGranted, counts.SkippedPayments = m.quietPollCount.Load(), m.slotCount.Load(), m.skippedCount
+	counts.QuietPolls, counts.SkippedPayments = m.quietPollCount.Load(), m.skippedCount
 	counts.TicketsIssued, counts.TicketsExpired, counts.LateRivals = m.ticketCount.Load(), m.expiredTicketCount.Load(), m.lateRivalCount.Load()
 	for index := range result.Fractures.Healings {
 		healing := &result.Fractures.Healings[index]

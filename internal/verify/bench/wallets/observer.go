@@ -15,8 +15,7 @@ func (w *wallet) ObserveRequest(server coin.ServerIndex, request *wire.Request) 
 	if w.trafficClass = getTrafficClass(request.Op); w.trafficClass == classDiscovery {
 		w.isPolling.Store(true)
 	}
-	w.record.ObserveRequest(server, request)
-	w.shard.recorder.writeRequest(w, server, request)
+	w.shard.recorder.ObserveRequest(w.newEvent("request", server), request)
 	if w.isSilent.Load() {
 		return
 	}
@@ -32,8 +31,7 @@ func (w *wallet) ObserveRequest(server coin.ServerIndex, request *wire.Request) 
 }
 
 func (w *wallet) ObserveReply(server coin.ServerIndex, request *wire.Request, reply *wire.Reply, sentAt time.Duration) {
-	w.record.ObserveReply(server, request, reply, sentAt)
-	w.shard.recorder.writeReply(w, server, request, reply, sentAt)
+	w.shard.recorder.ObserveReply(w.newEvent("reply", server), request, reply, sentAt)
 	if reply.Status != wire.StatusOK {
 		return
 	}
@@ -44,10 +42,6 @@ func (w *wallet) ObserveReply(server coin.ServerIndex, request *wire.Request, re
 		w.observeNotice(reply.Notice)
 	case wire.OpVote:
 		m.observeVoteReply(w, server, request)
-	case wire.OpAdmit, wire.OpLookup:
-		if reply.HasSlot {
-			m.slotCount.Add(1)
-		}
 	case wire.OpTicket:
 		if slices.Contains(reply.Results, replica.ResultPass) {
 			m.ticketCount.Add(1)
@@ -57,7 +51,7 @@ func (w *wallet) ObserveReply(server coin.ServerIndex, request *wire.Request, re
 }
 
 func (w *wallet) ObserveRepair(server coin.ServerIndex, coins []coin.Version) {
-	w.shard.recorder.writeRepair(w, server, coins)
+	w.shard.recorder.ObserveCoins(w.newEvent("repair", server), coins...)
 }
 
 func (w *wallet) ObserveExpiredTickets(ticketCount int) {

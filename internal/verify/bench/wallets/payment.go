@@ -91,7 +91,7 @@ func (s *shard) recoverOffers(p *payment, payer *client.Client) (offers []client
 	seed := s.getSeed(int(p.payer.index))
 	for _, id := range p.coins {
 		holding, isHeld := payer.GetHolding(id)
-		if !isHeld || holding.State != client.StateSent || !s.checker.IsSavedBy(int(p.payer.index), holding.Version) {
+		if !isHeld || holding.State != client.StateSent || !p.payer.isLastSaver(holding.Version) {
 			return nil
 		}
 		offers = append(offers, client.Offer{Version: holding.Version, Tokens: seed.DeriveTokens(holding.Version, coin.MaxServers)})
@@ -140,7 +140,7 @@ func (s *shard) receiveOffers(payee *wallet, offers []client.Offer, saved []coin
 					for _, result := range results {
 						switch result.Outcome {
 						case client.OutcomeSaved, client.OutcomeAlreadyReceived:
-							if result.Outcome == client.OutcomeSaved || s.checker.IsSavedBy(int(payee.index), result.Next()) {
+							if result.Outcome == client.OutcomeSaved || payee.isLastSaver(result.Next()) {
 								saved = append(saved, result.Next())
 							}
 						case client.OutcomePending:
@@ -189,8 +189,6 @@ func (s *shard) presentSpentOffers(p *payment, offers []client.Offer) {
 	s.measurement.Load().lateRivalCount.Add(1)
 	rival.beginActivity()
 	s.receiveOffers(rival, offers, nil, func(saved []coin.Version, _ time.Duration) {
-		for _, version := range saved {
-			s.checker.AddViolation(checker.RuleLateRival, "wallet %d saved generation %d of coin %d after wallet %d had", rival.index, version.Generation, version.Coin, p.payee.index)
-		}
+		s.recorder.ObserveCoins(rival.newEvent("late_rival", 0), saved...)
 	})
 }

@@ -17,18 +17,18 @@ import (
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/bench/audit"
 	"example.com/lodestone/internal/verify/bench/control"
 	"example.com/lodestone/internal/verify/bench/delay"
+	"example.com/lodestone/internal/verify/bench/fracture"
+	"example.com/lodestone/internal/verify/bench/record"
 	"example.com/lodestone/internal/verify/bench/workload"
-	"example.com/lodestone/internal/verify/checker"
 	"example.com/lodestone/internal/wire"
 )
 
 const (
-	// deliveryTimeout is checker.Config.DeliveryTimeout without the network's delay.
-	deliveryTimeout = time.Second
-	pollInterval    = 20 * time.Millisecond
-	taskQueueSize   = 1 << 16
+	pollInterval  = 20 * time.Millisecond
+	taskQueueSize = 1 << 16
 	// workersPerThread keeps tasks that wait for a merchant's lock from holding up other wallets.
 	workersPerThread = 16
 	// garbageCollectorPercent trades memory for fewer collections, whose CPU time would add to the measured latency.
@@ -62,9 +62,9 @@ type shard struct {
 
 	network  *network
 	log      *entryLog
-	checker  *checker.Checker
-	recorder *recorder
-	auditor  *auditor
+	recorder *record.Recorder
+	tracker  *fracture.Tracker
+	auditor  *audit.Auditor
 	ledger   *ledger
 	timers   *delay.Timers
 	tasks    chan func()
@@ -80,7 +80,7 @@ type shard struct {
 
 	startedCount, activeCount, lateRivalCount atomic.Int64
 	lastReference                             atomic.Uint64
-	snapshots                                 map[int]*checker.Snapshot
+	snapshots                                 map[int]*fracture.Snapshot
 	// measurement is replaced at the start of each timed load.
 	measurement atomic.Pointer[measurement]
 }
@@ -109,27 +109,24 @@ func (s *shard) open() error {
 	s.members = workload.NewPopulation(s.workload).GetShard(s.Index, s.plan.ShardCount)
 	s.wallets = make([]wallet, s.members.WalletCount)
 	s.lastClientID.Store(uint32(len(s.wallets)))
-	s.snapshots = map[int]*checker.Snapshot{}
+	s.snapshots = map[int]*fracture.Snapshot{}
 	s.measurement.Store(&measurement{})
-	s.checker = checker.New(checker.Config{
-		Coins: &s.members, WalletCount: len(s.wallets), GetSeed: s.getSeed, Now: s.getTime,
-		DeliveryTimeout: deliveryTimeout + s.workload.Network.GetMaxRoundTrip(),
-	})
 	s.ledger = newLedger(s)
 	s.timers = delay.NewTimers(s.ctx)
 	s.tasks = make(chan func(), taskQueueSize)
 	for range workersPerThread * runtime.GOMAXPROCS(0) {
 		go s.runTasks()
 	}
-	if s.RecordDirectory != "" {
-		if s.recorder, err = newRecorder(s); err != nil {
-			return err
-		}
+	if s.recorder, err = record.New(record.Options{
+		Plan: s.plan, ShardIndex: s.Index, Members: &s.members, Origin: s.origin, Directory: s.RecordDirectory, Fail: s.fail,
+	}); err != nil {
+		return err
 	}
+	s.tracker = s.recorder.Tracker
 	if s.log, err = createEntryLog(s, filepath.Join(s.Directory, fmt.Sprintf("wallets-%d.log", s.Index))); err != nil {
 		return err
 	}
-	if s.auditor, err = newAuditor(s, description.GetAddresses()); err != nil {
+	if s.auditor, err = audit.New(s.recorder, description); err != nil {
 		return err
 	}
 	s.network, err = newNetwork(s, description.GetAddresses())
@@ -137,12 +134,16 @@ func (s *shard) open() error {
 }
 
 func (s *shard) RunPhase(ctx context.Context, phase control.Phase, start time.Time) (*control.Result, error) {
-	s.recorder.writePhase(phase, start)
+	s.recorder.ObservePhase(phase, start)
+	return s.runPhase(ctx, phase, start)
+}
+
+func (s *shard) runPhase(ctx context.Context, phase control.Phase, start time.Time) (*control.Result, error) {
 	switch phase.Name {
 	case control.PhaseServe:
 		return nil, s.openWallets(ctx)
 	case control.PhaseSnapshot:
-		s.snapshots[phase.Segment.FaultIndex] = s.checker.BeginSnapshot()
+		s.snapshots[phase.Segment.FaultIndex] = s.tracker.BeginSnapshot()
 	case control.PhasePrelude:
 		return nil, s.runPrelude(ctx, phase.Segment.Changes)
 	case control.PhaseReady:
@@ -152,9 +153,9 @@ func (s *shard) RunPhase(ctx context.Context, phase control.Phase, start time.Ti
 	case control.PhaseHeal:
 		return nil, s.waitUntilHealed(ctx)
 	case control.PhaseAudit:
-		s.runAudit(ctx)
+		return nil, s.runAudit(ctx)
 	case control.PhaseReport:
-		return s.buildResult(), s.recorder.flush(phase.Repetition == s.plan.RepeatCount)
+		return s.buildResult(), s.recorder.Flush(phase.Repetition == s.plan.RepeatCount)
 	default:
 	}
 	return nil, context.Cause(ctx)
@@ -162,8 +163,8 @@ func (s *shard) RunPhase(ctx context.Context, phase control.Phase, start time.Ti
 
 func (s *shard) Close() {
 	s.network.close()
-	_ = s.auditor.transport.Close()
-	_ = s.recorder.flush(true) // This keeps the record of an aborted run.
+	_ = s.auditor.Close()
+	_ = s.recorder.Flush(true) // This keeps the record of an aborted run.
 	_ = os.Remove(s.log.path)
 }
 

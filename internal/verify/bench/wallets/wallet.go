@@ -32,8 +32,7 @@ type wallet struct {
 	// isPolling means that the wallet has had no frame since its last poll.
 	isPolling, isSubscribed atomic.Bool
 	isGateway               bool
-	// The Client's lock guards record and trafficClass, which is that of the request being sent.
-	record       checker.Wallet
+	// The Client's lock guards trafficClass, which is that of the request being sent.
 	trafficClass trafficClass
 
 	mutex sync.Mutex
@@ -46,7 +45,22 @@ type wallet struct {
 }
 
 func (w *wallet) initialize(s *shard, index int, clientID uint32) {
-	w.shard, w.index, w.clientID, w.record = s, uint32(index), clientID, s.checker.NewWallet(index)
+	w.shard, w.index, w.clientID = s, uint32(index), clientID
+}
+
+// newEvent returns an event of w.
+func (w *wallet) newEvent(eventType string, server coin.ServerIndex) checker.Event {
+	e := checker.Event{Type: eventType, Wallet: w.shard.members.FirstWallet + int(w.index), Server: int(server)}
+	if w.clientID != w.index {
+		e.Copy = int(w.clientID)
+	}
+	return e
+}
+
+// isLastSaver reports whether version is the last saved one of its coin, and w saved it.
+func (w *wallet) isLastSaver(version coin.Version) bool {
+	saved := w.shard.recorder.Checker.GetCoin(uint32(version.Coin))
+	return saved.Owner == w.shard.members.FirstWallet+int(w.index) && saved.Generation == uint32(version.Generation)
 }
 
 // newExtraWallet returns a wallet with the seed of wallet index and an ID of its own.
@@ -112,7 +126,7 @@ func (w *wallet) update(change func()) {
 	isSilent := isAsleep && w.paymentCount == 0
 	w.isAvailable.Store(!isAsleep && running != nil)
 	if w.isSilent.Swap(isSilent) != isSilent {
-		s.checker.SetOnline(int(w.index), !isSilent)
+		s.tracker.SetOnline(int(w.index), !isSilent)
 	}
 	wasStarted := w.isStarted
 	w.isStarted = running != nil && w.isEnabled && !isSilent
@@ -157,13 +171,8 @@ func (w *wallet) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 
 func (w *wallet) Append(entries []client.Entry, done func(error)) {
 	for index := range entries {
-		switch entry := &entries[index]; entry.Kind {
-		case client.EntrySaved:
-			w.record.ObserveSave(entry.Version)
-			w.shard.recorder.writeSave(w, entry.Version)
-		case client.EntryRejected:
-			w.record.ObserveRejection(entry.Version)
-		default:
+		if entry := &entries[index]; entry.Kind == client.EntrySaved {
+			w.shard.recorder.ObserveCoins(w.newEvent("save", 0), entry.Version)
 		}
 	}
 	w.shard.log.append(w.clientID, entries, done)

@@ -30,6 +30,11 @@ func (w *Workload) DeriveFleet(hosts []string, basePort int) (*fleet.Fleet, erro
 		}
 		servers[index] = w.DeriveIdentity(index).DescribeServer(fleet.Addresses{Address: getAddress(0), PeerAddress: getAddress(1), StatusAddress: getAddress(2)})
 	}
-	mintSeed := w.DeriveSecret("mint key", 0)
-	return fleet.New(fleet.GetPublicKey(ed25519.NewKeyFromSeed(mintSeed[:])), servers)
+	return fleet.New(fleet.GetPublicKey(w.DeriveMintKey()), servers)
+}
+
+// DeriveMintKey returns the mint key of the fleet.
+func (w *Workload) DeriveMintKey() ed25519.PrivateKey {
+	seed := w.DeriveSecret("mint key", 0)
+	return ed25519.NewKeyFromSeed(seed[:])
 }

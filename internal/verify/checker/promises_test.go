@@ -1,4 +1,4 @@
-package main
+package checker
 
 import (
 	"go/build"
@@ -9,8 +9,8 @@ import (
 	"testing"
 )
 
-func TestPromisesPageNamesExistingTestsAndEveryRule(t *testing.T) {
-	repository := os.DirFS("../..")
+func TestPromisesPageNamesExistingTests(t *testing.T) {
+	repository := os.DirFS("../../..")
 	page, err := fs.ReadFile(repository, "docs/promises.md")
 	if err != nil {
 		t.Fatal(err)
@@ -39,6 +39,13 @@ func TestPromisesPageNamesExistingTestsAndEveryRule(t *testing.T) {
 			t.Errorf("the page names %s, which does not exist", match[1])
 		}
 	}
+}
+
+func TestBenchmarkPageDefinesEveryRule(t *testing.T) {
+	page, err := os.ReadFile("../../../docs/benchmark.md")
+	if err != nil {
+		t.Fatal(err)
+	}
 	for _, name := range append(ruleNames[:], statisticNames[:]...) {
 		if !strings.Contains(string(page), "`"+name+"`") {
 			t.Errorf("the page does not define %s", name)
@@ -53,7 +60,7 @@ func TestOnlyTheStandardLibraryIsImported(t *testing.T) {
 	}
 	for _, path := range command.Imports {
 		if strings.Contains(path, ".") {
-			t.Errorf("the command imports %s, expected only the standard library", path)
+			t.Errorf("the package imports %s, expected only the standard library", path)
 		}
 	}
 }

@@ -1,8 +1,9 @@
-package main
+package checker
 
 import (
 	"bufio"
 	"compress/gzip"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,13 +17,29 @@ const batchBytes = 256 << 10
 
 // batch holds consecutive events, and the error that follows them, if any.
 type batch struct {
-	events []*event
+	events []*Event
 	err    error
+}
+
+// CheckRecord applies the rules to the record at path. If the record is unreadable or
+// ends before its final audit, it returns an error and the findings up to that point.
+func CheckRecord(path string) (Findings, error) {
+	c, now := New(nil), Microseconds(0)
+	err := readRecord(path, func(e *Event) error {
+		now = e.Time
+		return c.Apply(e)
+	})
+	if err == nil {
+		if c.endPhase(now); c.hasUnauditedLoad {
+			err = fmt.Errorf("the record ends in phase %q, expected a final audit after the load", c.phase)
+		}
+	}
+	return c.TakeFindings(), err
 }
 
 // readRecord calls apply with each event of the file at path, in order, until
 // the first error. It parses on all cores and holds a few batches in memory.
-func readRecord(path string, apply func(*event) error) error {
+func readRecord(path string, apply func(*Event) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -84,6 +101,12 @@ func readLines(reader *bufio.Reader) (string, error) {
 	return text.String(), err
 }
 
+// isIgnoredRequest reports whether line is a request other than a fix. Those are
+// half of a record, and each reply repeats its request.
+func isIgnoredRequest(line string) bool {
+	return strings.Contains(line, `"type":"request"`) && !strings.Contains(line, `fix"`)
+}
+
 func parseBatch(lines string, firstLineNumber int, readErr error) (parsed batch) {
 	lineNumber := firstLineNumber - 1
 	for line := range strings.Lines(lines) {
@@ -91,7 +114,12 @@ func parseBatch(lines string, firstLineNumber int, readErr error) (parsed batch)
 		if isIgnoredRequest(line) {
 			continue
 		}
-		e, err := parseEvent(line)
+		e, decoder := new(Event), json.NewDecoder(strings.NewReader(line))
+		decoder.DisallowUnknownFields()
+		err := decoder.Decode(e)
+		if err == nil && strings.TrimSpace(line[decoder.InputOffset():]) != "" {
+			err = errors.New("unexpected text after the JSON object")
+		}
 		if err != nil {
 			parsed.err = fmt.Errorf("line %d: %w", lineNumber, err)
 			return parsed

@@ -1,4 +1,4 @@
-package main
+package checker
 
 import "math"
 
@@ -6,7 +6,7 @@ import "math"
 type mark struct {
 	generation   uint32
 	incarnations uint32
-	at           microseconds
+	at           Microseconds
 }
 
 // serverMarks holds the lower bounds of one server's record of one coin.
@@ -19,11 +19,11 @@ type serverMarks struct {
 
 // getGenerationSavedBefore returns a generation that had been saved before at.
 // It is the newest one unless the coin has been saved twice since.
-func (s *coinState) getGenerationSavedBefore(at microseconds) uint32 {
+func (s *coinState) getGenerationSavedBefore(at Microseconds) uint32 {
 	switch {
-	case s.savedAt < at:
+	case s.history == nil || s.history.savedAt < at:
 		return s.generation
-	case s.previousSavedAt < at:
+	case s.history.previousSavedAt < at:
 		return s.generation - 1
 	default:
 		return s.initialGeneration
@@ -31,79 +31,69 @@ func (s *coinState) getGenerationSavedBefore(at microseconds) uint32 {
 }
 
 // raiseFloors binds servers, whose records were the proof of the latest save, to its generation.
-func (s *coinState) raiseFloors(servers serverSet, at microseconds) {
-	for server := range serverCount {
+func (s *coinState) raiseFloors(servers ServerSet, at Microseconds) {
+	for server := range ServerCount {
 		if servers&(1<<server) != 0 {
-			marks := s.getOrCreateMarks(server)
+			marks := &s.history.marks[server]
 			marks.floor = mark{s.generation, marks.latest.incarnations, at}
 		}
 	}
 }
 
-func (s *coinState) getOrCreateMarks(server int) *serverMarks {
-	if s.marks == nil {
-		s.marks = new([serverCount]serverMarks)
-	}
-	return &s.marks[server]
-}
-
-func (a *auditor) checkReport(e *event, index int) {
-	report, id := &e.Reports[index], e.Coins[index][0]
+func (c *Checker) checkReport(e *Event, report *Report, state *coinState) {
 	if report.IsFenced {
 		return
 	}
-	a.checkGeneration(e, id, report.Generation, report.Generation)
-	state := a.coins[id]
-	if report.Generation != state.generation || e.SentAt <= state.savedAt {
+	c.checkGeneration(e, state, report.Generation, report.Generation)
+	if report.Generation != state.generation || state.getGenerationSavedBefore(e.SentAt) != state.generation {
 		return
 	}
-	if state.tag == (ownerTag{}) {
+	if state.tag == (Tag{}) {
 		state.tag = report.Tag
-	} else if a.isViolated(ruleSavedTag, report.Tag == state.tag) {
-		a.addExample(ruleSavedTag, e.Time, "server %d has tag %x for generation %d of coin %d, expected %x", e.Server, report.Tag, report.Generation, id, state.tag)
+	} else if c.isViolated(RuleOtherTag, report.Tag == state.tag) {
+		c.addViolation(RuleOtherTag, e.Time, "server %d has tag %x for generation %d of coin %d, expected %x", e.Server, report.Tag, report.Generation, state.id, state.tag)
 	}
 }
 
 // checkResult derives the server's generation from a result that compares it with the request's.
-func (a *auditor) checkResult(e *event, index int) {
-	id, generation := e.Coins[index][0], e.Coins[index][1]
+func (c *Checker) checkResult(e *Event, index int, state *coinState) {
+	generation := e.Coins[index][1]
 	switch e.Results[index] {
 	case "pass", "no_number", "transfer_pending":
-		a.checkGeneration(e, id, generation, generation)
+		c.checkGeneration(e, state, generation, generation)
 	case "older":
-		a.checkGeneration(e, id, 0, generation-1)
+		c.checkGeneration(e, state, 0, generation-1)
 	case "superseded":
 		// A fix is also superseded by another tag of its own generation.
 		if e.Op != "fix" {
-			a.checkGeneration(e, id, generation+1, math.MaxUint32)
+			c.checkGeneration(e, state, generation+1, math.MaxUint32)
 		}
 	}
 }
 
 // checkGeneration checks that reply e, which shows an unfenced record between
 // the generations lowest and highest, is not behind a reply that preceded its request.
-func (a *auditor) checkGeneration(e *event, id, lowest, highest uint32) {
-	state := a.coins[id]
+func (c *Checker) checkGeneration(e *Event, state *coinState, lowest, highest uint32) {
 	expected := state.initialGeneration
-	if state.marks != nil {
-		marks := &state.marks[e.Server]
+	if state.history != nil {
+		marks := &state.history.marks[e.Server]
 		if marks.latest.at < e.SentAt && marks.latest.incarnations == e.Incarnations {
 			expected = max(expected, marks.latest.generation)
 		}
 		if marks.floor.at < e.SentAt && marks.floor.generation > 0 {
 			expected = max(expected, marks.floor.generation)
 			if marks.floor.incarnations != e.Incarnations {
-				a.statistics[statisticChecksAcrossRecovery]++
+				c.count(statisticChecksAcrossRecovery)
 			}
 		}
 	}
-	if a.isViolated(ruleNoRollback, highest >= expected) {
-		a.addExample(ruleNoRollback, e.Time, "server %d shows at most generation %d of coin %d in a %s reply, expected at least %d", e.Server, highest, id, e.Op, expected)
+	if c.isViolated(RuleServerRegressed, highest >= expected) {
+		c.addViolation(RuleServerRegressed, e.Time, "server %d shows at most generation %d of coin %d in a %s reply, expected at least %d", e.Server, highest, state.id, e.Op, expected)
 	}
 	if lowest <= state.initialGeneration {
 		return
 	}
-	marks := state.getOrCreateMarks(e.Server)
+	marks := &state.getOrCreateHistory().marks[e.Server]
 	if e.Incarnations > marks.latest.incarnations || e.Incarnations == marks.latest.incarnations && lowest > marks.latest.generation {
 		marks.latest = mark{lowest, e.Incarnations, e.Time}
 	}

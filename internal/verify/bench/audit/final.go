@@ -1,0 +1,117 @@
+package audit
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/checker"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	auditAttemptCount  = 4
+	auditTimeout       = 5 * time.Second
+	auditRetryInterval = 500 * time.Millisecond
+)
+
+// AuditCoins asks every server about every coin, and again about the failing ones until timeout has passed.
+func (a *Auditor) AuditCoins(ctx context.Context, timeout time.Duration) {
+	members := a.recorder.Members
+	pending := make([]coin.ID, members.GetCoinCount())
+	for index := range pending {
+		pending[index] = members.GetCoinID(index)
+	}
+	slices.Sort(pending)
+	pending = a.auditOnce(ctx, pending)
+	for deadline := time.Now().Add(timeout); len(pending) > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
+		time.Sleep(auditRetryInterval)
+		pending = a.auditOnce(ctx, pending)
+	}
+}
+
+// auditOnce audits ids, which are ascending, and returns those that do not pass on every server.
+func (a *Auditor) auditOnce(ctx context.Context, ids []coin.ID) []coin.ID {
+	versions := map[bool][]coin.Version{}
+	for _, id := range ids {
+		saved := a.recorder.Checker.GetCoin(uint32(id))
+		versions[saved.IsWritten] = append(versions[saved.IsWritten], coin.Version{Coin: id, Generation: coin.Generation(saved.Generation)})
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0) + 1)
+	for isWritten, listed := range versions {
+		for batch := range slices.Chunk(listed, wire.MaxRequestCoins) {
+			group.Go(func() error {
+				a.auditBatch(ctx, batch, isWritten)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // No task returns an error.
+	return slices.DeleteFunc(ids, func(id coin.ID) bool {
+		isHealed := a.recorder.Checker.GetCoin(uint32(id)).IsHealed
+		if isHealed {
+			a.recorder.Tracker.MarkAudited(a.recorder.Members.GetCoinIndex(id))
+		}
+		return isHealed
+	})
+}
+
+// auditBatch asks all servers for their reports on versions. If isWritten, it also tests the owners' ANs.
+func (a *Auditor) auditBatch(ctx context.Context, versions []coin.Version, isWritten bool) {
+	var roots []checker.Tag
+	var proofs [coin.MaxServers][]wire.Proof
+	if isWritten {
+		roots, proofs = a.deriveSecrets(versions)
+	}
+	var group sync.WaitGroup
+	for server := range coin.MaxServers {
+		group.Go(func() {
+			a.askWithRetries(ctx, checker.Event{Type: "audit", Server: server, Roots: roots}, &wire.Request{Op: wire.OpCheck, Coins: versions})
+			if isWritten {
+				// Without a Merkle path, a server issues a ticket only if the AN equals its own.
+				request := &wire.Request{Op: wire.OpTicket, Coins: versions, Proofs: proofs[server], Target: coin.ServerIndex((server + 1) % coin.MaxServers)}
+				a.askWithRetries(ctx, checker.Event{Type: "audit", Server: server}, request)
+			}
+		})
+	}
+	group.Wait()
+}
+
+func (a *Auditor) deriveSecrets(versions []coin.Version) (roots []checker.Tag, proofs [coin.MaxServers][]wire.Proof) {
+	for server := range proofs {
+		proofs[server] = make([]wire.Proof, len(versions))
+	}
+	tokens := make([]coin.SpendToken, coin.MaxServers)
+	for position, version := range versions {
+		seed := a.recorder.Plan.Workload.DeriveWalletSeed(a.recorder.Checker.GetCoin(uint32(version.Coin)).Owner)
+		for server := range coin.ServerIndex(coin.MaxServers) {
+			number := seed.DeriveNumber(version, server)
+			proofs[server][position].Number, tokens[server] = number, number.DeriveToken()
+		}
+		roots = append(roots, checker.Tag(coin.BuildTag(coin.ComputeRoot(version, tokens), coin.Memo{})))
+	}
+	return roots, proofs
+}
+
+// askWithRetries records the reply of base.Server to request. It skips a server that
+// has just failed, so that a dead server does not cost a timeout per request.
+func (a *Auditor) askWithRetries(ctx context.Context, base checker.Event, request *wire.Request) {
+	if failedAt := time.Duration(a.failedAt[base.Server].Load()); failedAt > 0 && a.recorder.GetTime() < failedAt+auditTimeout {
+		return
+	}
+	for attempt := 0; attempt < auditAttemptCount && ctx.Err() == nil; attempt++ {
+		sentAt := a.recorder.GetTime()
+		if reply := a.ask(ctx, coin.ServerIndex(base.Server), request, auditTimeout); reply != nil {
+			a.recorder.ObserveReply(base, request, reply, sentAt)
+			return
+		}
+		time.Sleep(servingRetryDelay)
+	}
+	a.failedAt[base.Server].Store(int64(a.recorder.GetTime()))
+}

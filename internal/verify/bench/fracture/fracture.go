@@ -1,0 +1,255 @@
+package fracture
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestone/internal/verify/checker"
+)
+
+// Cause is how a fractured coin came to pass on every server.
+type Cause uint8
+
+// The causes.
+const (
+	// NotHealed means that the coin is still fractured.
+	NotHealed Cause = iota + 1
+	// HealedByFix means that the last server accepted a fix.
+	HealedByFix
+	// HealedByTransfer means that the last server acknowledged a new owner's AN.
+	HealedByTransfer
+	// HealedUnobserved means that only the audit showed the coin passing.
+	HealedUnobserved
+)
+
+// coinState is what the record shows about the servers on which one coin passes.
+type coinState struct {
+	generation, owner uint32
+	// tagPrefix is the first bytes of the saved tag, and 0 for generation 1.
+	tagPrefix uint64
+	// missing holds the servers that have not acknowledged the current AN. It has
+	// not grown since missingSince, nor shrunk since acknowledgedAt.
+	missing                      checker.ServerSet
+	missingSince, acknowledgedAt time.Duration
+	// isFractured is false while missing holds only servers to which a new AN is on its way.
+	isFractured bool
+	// isByFault means that a fault explains the fracture.
+	isByFault bool
+	// isPresumed means that only the time of a snapshot shows the fracture, and no reply yet.
+	isPresumed bool
+	isFixSent  bool
+	// wokenAt is when an earlier owner of the fractured coin came back online, or 0.
+	wokenAt time.Duration
+	// healing is the end of the last fracture by a fault. Its Cause is 0 if there was none.
+	healing Healing
+}
+
+// Healing is the end of a fracture.
+type Healing struct {
+	At time.Duration
+	// WokenAt is when an owner of the fractured coin came back online, or 0 if none was offline.
+	WokenAt time.Duration
+	Cause   Cause
+}
+
+type presence struct {
+	isOffline atomic.Bool
+	wokenAt   atomic.Int64
+	// fracturedCount is the number of the wallet's coins that are fractured.
+	fracturedCount atomic.Int32
+}
+
+type delivery struct {
+	index   int
+	savedAt time.Duration
+}
+
+// SetOnline records that wallet goes silent or comes back.
+func (t *Tracker) SetOnline(wallet int, isOnline bool) {
+	if t.presence[wallet].isOffline.Swap(!isOnline) && isOnline {
+		t.presence[wallet].wokenAt.Store(int64(t.config.Now()))
+	}
+}
+
+func (t *Tracker) openFracture(index int, state *coinState, isByFault, isPresumed bool) {
+	if !state.isFractured {
+		state.isFractured, state.isByFault, state.isPresumed, state.isFixSent, state.wokenAt = true, false, isPresumed, false, 0
+		t.presence[state.owner].fracturedCount.Add(1)
+		t.fracturedBits[index/64].Or(1 << (index % 64))
+	}
+	state.isByFault = state.isByFault || isByFault
+}
+
+// closeFracture ends the fracture, if any. cause is 0 if the coin was not fractured after all.
+func (t *Tracker) closeFracture(index int, state *coinState, cause Cause) {
+	if !state.isFractured {
+		return
+	}
+	state.isFractured = false
+	t.fracturedBits[index/64].And(^(1 << (index % 64)))
+	t.presence[state.owner].fracturedCount.Add(-1)
+	switch {
+	case cause == 0:
+	case state.isByFault:
+		state.healing = Healing{t.config.Now(), t.getWokenAt(state, state.owner), cause}
+	default:
+		t.otherMutex.Lock()
+		defer t.otherMutex.Unlock()
+		t.otherDurations = append(t.otherDurations, t.config.Now()-max(state.missingSince, t.getWokenAt(state, state.owner)))
+	}
+}
+
+func (t *Tracker) getWokenAt(state *coinState, owner uint32) time.Duration {
+	return max(state.wokenAt, time.Duration(t.presence[owner].wokenAt.Load()))
+}
+
+func (t *Tracker) markStored(index int, servers checker.ServerSet) {
+	for _, snapshot := range t.getSnapshots() {
+		snapshot.changed[index] |= servers
+	}
+}
+
+// markTransferred takes a save, of which the servers in acknowledged have the AN.
+func (t *Tracker) markTransferred(index int, state *coinState, previousOwner uint32, acknowledged checker.ServerSet) {
+	now := t.config.Now()
+	t.markStored(index, checker.AllServers)
+	if state.isFractured {
+		state.wokenAt = t.getWokenAt(state, previousOwner)
+		t.presence[previousOwner].fracturedCount.Add(-1)
+		t.presence[state.owner].fracturedCount.Add(1)
+	}
+	state.missing, state.missingSince = checker.AllServers&^acknowledged, now
+	state.isPresumed, state.isFixSent = false, false
+	if state.missing == 0 {
+		t.closeFracture(index, state, HealedByTransfer)
+		return
+	}
+	t.deliveriesMutex.Lock()
+	t.deliveries = append(t.deliveries, delivery{index, now})
+	t.deliveriesMutex.Unlock()
+}
+
+// markPassing takes a reply showing that the server has the current AN.
+func (t *Tracker) markPassing(e reply, index int, state *coinState) {
+	server := checker.ServerSet(1) << e.Server
+	if state.missing&server == 0 || !e.isCurrent {
+		return
+	}
+	t.markStored(index, server)
+	state.acknowledgedAt = e.Time.Duration()
+	if e.Op == "fix" {
+		t.openFracture(index, state, t.isOutageSince(server, state.missingSince-t.config.DeliveryTimeout), false)
+		state.isFixSent = true
+	}
+	if state.missing &^= server; state.missing != 0 {
+		return
+	}
+	switch {
+	case state.isFixSent:
+		t.closeFracture(index, state, HealedByFix)
+	case state.isPresumed:
+		t.closeFracture(index, state, 0)
+	default:
+		t.closeFracture(index, state, HealedByTransfer)
+	}
+}
+
+// markFailing takes a reply showing that the server lacks the current AN.
+func (t *Tracker) markFailing(e reply, index int, state *coinState) {
+	server := checker.ServerSet(1) << e.Server
+	switch {
+	case state.missing&server != 0:
+		state.isPresumed = false
+	case e.isCurrent && e.SentAt.Duration() > max(state.missingSince, state.acknowledgedAt):
+		// The server had the AN and lost it, which only a fault explains.
+		state.missing |= server
+		t.openFracture(index, state, true, false)
+	}
+}
+
+// MarkAudited records that the final audit showed the coin at index passing on every server.
+func (t *Tracker) MarkAudited(index int) {
+	t.updateCoin(index, func(state *coinState) {
+		state.missing = 0
+		t.closeFracture(index, state, HealedUnobserved)
+	})
+}
+
+// CountFractured returns the number of fractured coins of online and of offline
+// wallets, and the number of saves that are still within DeliveryTimeout. It
+// first marks as fractured the coins whose DeliveryTimeout has passed, so call
+// it several times a second.
+func (t *Tracker) CountFractured() (online, offline, deliveryCount int) {
+	deadline := t.config.Now() - t.config.DeliveryTimeout
+	t.deliveriesMutex.Lock()
+	dueCount := 0
+	for dueCount < len(t.deliveries) && t.deliveries[dueCount].savedAt <= deadline {
+		dueCount++
+	}
+	due := t.deliveries[:dueCount]
+	t.deliveries = t.deliveries[dueCount:]
+	deliveryCount = len(t.deliveries)
+	t.deliveriesMutex.Unlock()
+
+	for _, d := range due {
+		t.updateCoin(d.index, func(state *coinState) {
+			if state.missing != 0 && state.missingSince <= d.savedAt {
+				t.openFracture(d.index, state, t.isOutageSince(state.missing, d.savedAt-t.config.DeliveryTimeout), false)
+			}
+		})
+	}
+	for wallet := range t.presence {
+		if p := &t.presence[wallet]; p.isOffline.Load() {
+			offline += int(p.fracturedCount.Load())
+		} else {
+			online += int(p.fracturedCount.Load())
+		}
+	}
+	return online, offline, deliveryCount
+}
+
+// Fractures summarizes the fractures of one run.
+type Fractures struct {
+	// Healings has one element for each coin that a fault fractured.
+	Healings []Healing
+	// OtherDurations has, for each fracture that no fault explains, the time from the
+	// last save, or the owner's waking, to its end. Lost or slow messages cause them.
+	OtherDurations []time.Duration
+}
+
+// TakeFractures returns the fractures since its last call, and forgets when wallets were woken.
+func (t *Tracker) TakeFractures() Fractures {
+	t.otherMutex.Lock()
+	fractures := Fractures{OtherDurations: t.otherDurations}
+	t.otherDurations = nil
+	t.otherMutex.Unlock()
+	for index := range t.coins {
+		t.updateCoin(index, func(state *coinState) {
+			if state.isFractured && state.isByFault {
+				state.healing = Healing{WokenAt: t.getWokenAt(state, state.owner), Cause: NotHealed}
+			}
+			if state.healing.Cause != 0 {
+				fractures.Healings = append(fractures.Healings, state.healing)
+			}
+			state.healing = Healing{}
+		})
+	}
+	for wallet := range t.presence {
+		t.presence[wallet].wokenAt.Store(0)
+	}
+	return fractures
+}
+
+// DescribeFractures describes the first few fractured coins.
+func (t *Tracker) DescribeFractures() string {
+	var descriptions []string
+	for index := 0; index < len(t.coins) && len(descriptions) < maxDescribedCount; index++ {
+		if state := t.getCoin(index); state.isFractured {
+			descriptions = append(descriptions, fmt.Sprintf("generation %d of coin %d in wallet %d, on the servers with mask %#x",
+				state.generation, t.config.Coins.GetCoinID(index), state.owner, uint32(state.missing)))
+		}
+	}
+	return strings.Join(descriptions, "; ")
+}

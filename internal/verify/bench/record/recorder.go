@@ -1,0 +1,105 @@
+// Package record turns what one shard's wallets send, receive and save into
+// checker events. It passes each to the rules and the fracture tracker, and
+// optionally writes it to a file.
+package record
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/bench/control"
+	"example.com/lodestone/internal/verify/bench/fracture"
+	"example.com/lodestone/internal/verify/bench/workload"
+	"example.com/lodestone/internal/verify/checker"
+)
+
+// deliveryTimeout is fracture.Config.DeliveryTimeout without the network's delay.
+const deliveryTimeout = time.Second
+
+// Options describes the shard of a Recorder.
+type Options struct {
+	Plan       *control.Plan
+	ShardIndex int
+	Members    *workload.Shard
+	// Origin is time 0 of the events.
+	Origin time.Time
+	// Directory receives the record, unless it is empty.
+	Directory string
+	// Fail is called with a malformed event or a failed write.
+	Fail func(error)
+}
+
+// Recorder is safe for concurrent use.
+type Recorder struct {
+	Options
+	Checker *checker.Checker
+	Tracker *fracture.Tracker
+	// file is nil without Options.Directory.
+	file *file
+}
+
+// New returns a Recorder that has observed the header and the initial coins.
+func New(options Options) (*Recorder, error) {
+	r, members := &Recorder{Options: options}, options.Members
+	r.Checker = checker.New(func(id uint32) int { return members.GetCoinIndex(coin.ID(id)) })
+	r.Tracker = fracture.New(fracture.Config{
+		Coins: members, WalletCount: members.WalletCount, Now: r.GetTime,
+		DeliveryTimeout: deliveryTimeout + r.Plan.Workload.Network.GetMaxRoundTrip(),
+	})
+	text, err := json.Marshal(&r.Plan.Workload)
+	if err == nil && r.Directory != "" {
+		r.file, err = createFile(r.Directory, r.ShardIndex)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.Observe(&checker.Event{Type: "header", Details: checker.Details{
+		Version: checker.RecordVersion, Workload: text, Shard: r.ShardIndex, ShardCount: r.Plan.ShardCount, UnixMicroseconds: r.Origin.UnixMicro(),
+	}})
+	for wallet := range members.WalletCount {
+		e := &checker.Event{Type: "initial", Wallet: members.FirstWallet + wallet}
+		for index := members.GetFirstCoinIndex(wallet); index < members.GetFirstCoinIndex(wallet+1); index++ {
+			e.Coins = append(e.Coins, checker.Version{uint32(members.GetCoinID(index)), 1})
+		}
+		r.Observe(e)
+	}
+	return r, nil
+}
+
+// GetTime returns the time since Origin.
+func (r *Recorder) GetTime() time.Duration { return time.Since(r.Origin) }
+
+// Observe sets the time of e and takes it. It retains nothing of e.
+func (r *Recorder) Observe(e *checker.Event) {
+	e.Time = checker.ToMicroseconds(r.GetTime())
+	// The line precedes the rules, whose state may cause another goroutine's next event.
+	if err := r.file.write(e); err != nil {
+		r.Fail(fmt.Errorf("write the record: %w", err))
+	}
+	if err := r.Checker.Apply(e); err != nil {
+		r.Fail(fmt.Errorf("%s event: %w", e.Type, err))
+		return
+	}
+	switch {
+	case e.Type == "save":
+		r.Tracker.ObserveSave(e.Wallet-r.Members.FirstWallet, e.Coins[0], r.Checker.GetCoin(e.Coins[0][0]).Tag)
+	case e.Type == "request" && e.Op == "fix":
+		r.Tracker.ObserveFixRequest(e)
+	case e.Status == "ok" && (e.Type == "reply" || e.Type == "inspection"):
+		r.Tracker.ObserveReply(e)
+	}
+}
+
+// ObservePhase takes the start of phase. loadStart is the time from which the faults of control.PhaseLoad count.
+func (r *Recorder) ObservePhase(phase control.Phase, loadStart time.Time) {
+	details := checker.Details{Name: string(phase.Name), Repetition: phase.Repetition}
+	if phase.Name == control.PhaseLoad {
+		details.StartAt = checker.ToMicroseconds(loadStart.Sub(r.Origin))
+	}
+	r.Observe(&checker.Event{Type: "phase", Details: details})
+}
+
+// Flush makes the file complete up to here. If isFinal, later events are not written.
+func (r *Recorder) Flush(isFinal bool) error { return r.file.flush(isFinal) }

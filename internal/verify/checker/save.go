@@ -1,0 +1,129 @@
+package checker
+
+import "slices"
+
+// claim is one wallet's attempt to own a generation, with the attestations that it has received.
+type claim struct {
+	wallet     int
+	generation uint32
+	tag        Tag
+	// firstSentAt is the earliest transmission of a request that was answered.
+	firstSentAt  Microseconds
+	attestations []attestationSet
+	// numberHolders holds the servers that showed the new AN, in a vote or a record.
+	numberHolders ServerSet
+}
+
+// attestationSet holds the servers that attested a claim in one epoch: as their record, or as their vote in one round.
+type attestationSet struct {
+	epoch    Digest
+	isRecord bool
+	round    uint32
+	servers  ServerSet
+}
+
+func (a attestationSet) isSufficient() bool {
+	return a.servers.countMembers() >= fastQuorumSize || a.isRecord && a.servers.countMembers() >= quorumSize
+}
+
+// addEvidence adds the report at index of e to the claims of its wallet. A reply to a vote starts a claim.
+func (s *coinState) addEvidence(e *Event, index int) {
+	if generation := e.Coins[index][1] + 1; e.Op == "vote" && generation > s.generation {
+		s.isWritten = true
+		c := s.getOrCreateHistory().getOrCreateClaim(e, generation, e.Ballots[index].Tag)
+		c.firstSentAt = min(c.firstSentAt, e.SentAt)
+	}
+	report := &e.Reports[index]
+	if s.history == nil || report.IsFenced {
+		return
+	}
+	for _, c := range s.history.claims {
+		switch {
+		case c.wallet != e.Wallet:
+		case report.Generation == c.generation && report.Tag == c.tag:
+			c.addAttestation(e.Server, attestationSet{epoch: e.Epoch, isRecord: true}, report.HasNumber)
+		case report.Generation+1 == c.generation && report.Vote == c.tag:
+			c.addAttestation(e.Server, attestationSet{epoch: e.Epoch, round: report.Round}, true)
+		}
+	}
+}
+
+func (h *coinHistory) getOrCreateClaim(e *Event, generation uint32, tag Tag) *claim {
+	for _, c := range h.claims {
+		if c.wallet == e.Wallet && c.generation == generation && c.tag == tag {
+			return c
+		}
+	}
+	c := &claim{wallet: e.Wallet, generation: generation, tag: tag, firstSentAt: e.SentAt}
+	h.claims = append(h.claims, c)
+	return c
+}
+
+// addAttestation adds server to the set with the epoch, kind and round of key.
+func (c *claim) addAttestation(server int, key attestationSet, hasNumber bool) {
+	index := slices.IndexFunc(c.attestations, func(a attestationSet) bool {
+		return a.epoch == key.epoch && a.isRecord == key.isRecord && a.round == key.round
+	})
+	if index < 0 {
+		index, c.attestations = len(c.attestations), append(c.attestations, key)
+	}
+	c.attestations[index].servers.setMember(server, true)
+	if hasNumber {
+		c.numberHolders.setMember(server, true)
+	}
+}
+
+// findProof returns the claim and the attestations that entitle wallet to save generation, or nil for both.
+func (h *coinHistory) findProof(wallet int, generation uint32) (*claim, *attestationSet) {
+	for _, c := range h.claims {
+		if index := slices.IndexFunc(c.attestations, attestationSet.isSufficient); index >= 0 && c.wallet == wallet && c.generation == generation {
+			return c, &c.attestations[index]
+		}
+	}
+	return nil, nil
+}
+
+func (c *Checker) checkSave(e *Event, generation uint32, state *coinState) {
+	isRepeated := generation == state.generation && e.Wallet == int(state.owner) &&
+		slices.ContainsFunc(c.faults, func(f fault) bool { return f.Kind == "kill_wallets" })
+	if c.isViolated(RuleDoubleSave, isRepeated || generation == state.generation+1) {
+		c.addViolation(RuleDoubleSave, e.Time, "wallet %d saved generation %d of coin %d after wallet %d saved generation %d",
+			e.Wallet, generation, state.id, state.owner, state.generation)
+	}
+	if isRepeated {
+		c.count(statisticRepeatedSaves)
+	}
+	if generation <= state.generation {
+		return
+	}
+	history := state.getOrCreateHistory()
+	state.generation, state.owner, state.tag, state.isWritten, state.final = generation, int32(e.Wallet), Tag{}, true, finalAnswers{}
+	history.previousSavedAt, history.savedAt = history.savedAt, e.Time
+	winner, proof := history.findProof(e.Wallet, generation)
+	if len(history.claims) > 1 {
+		c.count(statisticContestedSaves)
+	}
+	history.claims = nil
+	if c.isViolated(RuleSaveWithoutQuorum, proof != nil) {
+		c.addViolation(RuleSaveWithoutQuorum, e.Time, "wallet %d saved generation %d of coin %d without %d records or %d votes of one round in one epoch",
+			e.Wallet, generation, state.id, quorumSize, fastQuorumSize)
+		return
+	}
+	state.tag = winner.tag
+	c.checkOutage(e, state.id, winner.firstSentAt)
+	if proof.isRecord {
+		state.raiseFloors(proof.servers, e.Time)
+	} else {
+		c.count(statisticFastSaves)
+	}
+	if winner.numberHolders.countMembers() < quorumSize {
+		c.count(statisticSavesWithFewNumbers)
+	}
+}
+
+// checkLateRival takes the coins that a wallet reported as saved from offers that another wallet had already saved.
+func (c *Checker) checkLateRival(e *Event) {
+	if c.isViolated(RuleLateRival, len(e.Coins) == 0) {
+		c.addViolation(RuleLateRival, e.Time, "wallet %d saved %v, each a coin and a generation, after the honest payee had", e.Wallet, e.Coins)
+	}
+}
