@@ -32,6 +32,8 @@ type planFlags struct {
 	plan                                      control.Plan
 	workloadPath, reportPath, walletTransport string
 	transfersPerSecond, durationSeconds       float64
+	// finishedCount is the number of repetitions whose reports are written.
+	finishedCount int
 }
 
 func (f *planFlags) register(command *cobra.Command) {
@@ -43,6 +45,7 @@ func (f *planFlags) register(command *cobra.Command) {
 	flags.Float64Var(&f.durationSeconds, "duration-s", 0, "replace the workload's duration_s")
 	flags.BoolVar(&f.plan.DisableRelay, "disable-relay", false, "send repair requests directly to each server")
 	flags.BoolVar(&f.plan.DisablePollSpread, "disable-poll-spread", false, "let a wallet poll as soon as it wakes")
+	flags.BoolVar(&f.plan.IsRestoreWarm, "warm-restore", false, "leave a restored data directory in the page cache")
 	flags.IntVar(&f.plan.RepeatCount, "repeat", 1, "run prelude, load and checks this many times on the same fleet, with one numbered report each")
 	flags.IntVar(&f.plan.PreludeWindow, "prelude-window", 0, "prelude payments in progress (default 1024, plus 40 per millisecond of rtt_ms)")
 	flags.DurationVar(&f.plan.HealTimeout, "heal-timeout", time.Minute, "how long the final checks wait without progress")
@@ -52,7 +55,7 @@ func (f *planFlags) register(command *cobra.Command) {
 	requireFlags(command, "workload", "report")
 }
 
-// loadWorkload completes the plan from the workload file, and creates the report's directory.
+// loadWorkload completes the plan from the workload file.
 func (f *planFlags) loadWorkload(command *cobra.Command) error {
 	if f.walletTransport != "independent" && f.walletTransport != "gateway" {
 		return cli.WithExitCode(cli.ExitUsage, fmt.Errorf("--wallet-transport is %q, expected independent or gateway", f.walletTransport))
@@ -72,7 +75,36 @@ func (f *planFlags) loadWorkload(command *cobra.Command) error {
 		f.plan.PreludeWindow = basePreludeWindow + int(w.Network.RoundTrip*preludeWindowPerMillisecond)
 	}
 	f.plan.Workload, f.plan.IsGateway = *w, f.walletTransport == "gateway"
-	return os.MkdirAll(filepath.Dir(f.reportPath), 0o750)
+	return nil
+}
+
+func (f *planFlags) getReportPath(repetition int) string {
+	if extension := filepath.Ext(f.reportPath); f.plan.RepeatCount > 1 {
+		return fmt.Sprintf("%s-%d%s", strings.TrimSuffix(f.reportPath, extension), repetition, extension)
+	}
+	return f.reportPath
+}
+
+// execute loads the workload and calls run. From its start, however it ends, no report of an earlier run remains.
+func (f *planFlags) execute(command *cobra.Command, run func() error) error {
+	reportInfo, _ := os.Stat(f.reportPath)
+	if workloadInfo, _ := os.Stat(f.workloadPath); os.SameFile(reportInfo, workloadInfo) || filepath.Ext(f.reportPath) == ".html" {
+		return cli.WithExitCode(cli.ExitUsage, fmt.Errorf("--report is %s, expected a JSON file other than the workload", f.reportPath))
+	}
+	replaceReports := func(cause error) (err error) {
+		for repetition := f.finishedCount + 1; repetition <= max(f.plan.RepeatCount, 1) && err == nil; repetition++ {
+			err = report.SaveWithoutResults(f.getReportPath(repetition), f.plan.Workload.Name, cause)
+		}
+		return err
+	}
+	err := f.loadWorkload(command)
+	if err == nil {
+		if err := replaceReports(nil); err != nil {
+			return err
+		}
+		err = run()
+	}
+	return errors.Join(err, replaceReports(err))
 }
 
 var errChecksFailed = errors.New("the checks failed; the report lists the findings")
@@ -81,15 +113,16 @@ var errChecksFailed = errors.New("the checks failed; the report lists the findin
 func (f *planFlags) coordinate(ctx context.Context, command *cobra.Command, listener net.Listener) error {
 	var verdict error
 	err := control.Coordinate(ctx, listener, &f.plan, newLogger(command, ""), func(repetition int, results []*control.Result) error {
-		built, path := report.Build(&f.plan, repetition, results), f.reportPath
-		if extension := filepath.Ext(path); f.plan.RepeatCount > 1 {
-			path = fmt.Sprintf("%s-%d%s", strings.TrimSuffix(path, extension), repetition, extension)
-		}
+		built := report.Build(&f.plan, repetition, results)
 		if !built.Passed {
 			verdict = errChecksFailed
 		}
 		_, _ = fmt.Fprint(command.OutOrStdout(), built.Summarize())
-		return built.Save(path)
+		if err := built.Save(f.getReportPath(repetition)); err != nil {
+			return err
+		}
+		f.finishedCount = repetition
+		return nil
 	})
 	if err != nil {
 		// After a signal, a role's failure can reach the coordinator before the cancellation does.
@@ -113,17 +146,16 @@ func newCoordinatorCommand() *cobra.Command {
 		Example: "  lodestone-bench coordinator --workload workloads/storm-full.json --report storm.json \\\n    --listen 0.0.0.0:6999 --server-hosts $(seq -s, -f server%g 0 24) --shards 16",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := flags.loadWorkload(command); err != nil {
-				return err
-			}
-			if err := flags.plan.Validate(); err != nil {
-				return cli.WithExitCode(cli.ExitUsage, err)
-			}
-			listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(command.Context(), "tcp", address)
-			if err != nil {
-				return err
-			}
-			return flags.coordinate(command.Context(), command, listener)
+			return flags.execute(command, func() error {
+				if err := flags.plan.Validate(); err != nil {
+					return cli.WithExitCode(cli.ExitUsage, err)
+				}
+				listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(command.Context(), "tcp", address)
+				if err != nil {
+					return err
+				}
+				return flags.coordinate(command.Context(), command, listener)
+			})
 		},
 	}
 	flags.register(command)

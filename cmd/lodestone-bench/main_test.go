@@ -86,15 +86,37 @@ func TestRunRefusesAnUnknownField(t *testing.T) {
 	}
 }
 
-func TestRunInterruptedWhileSeedingRemovesTheData(t *testing.T) {
+func TestRunDoesNotOverwriteItsWorkload(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "workload.json")
+	if err := os.WriteFile(path, []byte("{}"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	output, err := runCommand(t, "run", "--workload", path, "--report", path)
+	if text, _ := os.ReadFile(path); err == nil || string(text) != "{}" {
+		t.Errorf("error is %v with output %q, and the workload is now %q", err, output, text)
+	}
+}
+
+func TestRunInterruptedWhileSeedingRemovesTheDataAndAnEarlierVerdict(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	directory, root := t.TempDir(), newRootCommand()
+	reportPaths := []string{filepath.Join(directory, "report.json"), filepath.Join(directory, "report.html")}
+	for _, path := range reportPaths {
+		if err := os.WriteFile(path, []byte(report.VerdictPassed), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
 	var output strings.Builder
 	root.SetErr(&output)
 	code := cli.Execute(ctx, root, []string{"run", "--workload", "testdata/every-fault.json", "--report", filepath.Join(directory, "report.json"), "--dir", directory})
 	if code != cli.ExitInterrupted || !strings.Contains(output.String(), "seeded") {
 		t.Fatalf("exit code is %d, expected %d after seeding:\n%s", code, cli.ExitInterrupted, &output)
+	}
+	for _, path := range reportPaths {
+		if text, err := os.ReadFile(path); strings.Contains(string(text), report.VerdictPassed) || !strings.Contains(string(text), report.VerdictAborted) {
+			t.Errorf("%s is %q with error %v, expected only the verdict %s", path, text, err, report.VerdictAborted)
+		}
 	}
 	if paths, err := filepath.Glob(filepath.Join(directory, "*", "*")); err != nil || len(paths) > 0 {
 		t.Errorf("the run left %v with error %v, expected no data", paths, err)

@@ -44,7 +44,9 @@ func newRunCommand() *cobra.Command {
 		Short:   "Run a workload on this machine; exit with 0 only if every check holds",
 		Example: "  lodestone-bench run --workload workloads/smoke.json --report reports/smoke.json",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return run.execute(command) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return run.execute(command, func() error { return run.seedAndRun(command) })
+		},
 	}
 	run.register(command)
 	flags := command.Flags()
@@ -57,10 +59,7 @@ func newRunCommand() *cobra.Command {
 	return command
 }
 
-func (r *localRun) execute(command *cobra.Command) (err error) {
-	if err := r.loadWorkload(command); err != nil {
-		return err
-	}
+func (r *localRun) seedAndRun(command *cobra.Command) (err error) {
 	r.plan.ServerHosts = []string{loopbackHost}
 	r.plan.ShardCount = cmp.Or(r.plan.ShardCount, r.plan.Workload.ChooseShardCount(runtime.NumCPU()/defaultThreadCount))
 	if r.plan.BasePort, err = localfleet.ReservePorts(); err != nil {

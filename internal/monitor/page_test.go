@@ -1,14 +1,9 @@
 package monitor
 
 import (
-	"context"
-	"flag"
 	"math"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"sync/atomic"
@@ -19,30 +14,6 @@ import (
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/testenv"
 )
-
-var screenshotDirectory = flag.String("screenshots", "", "directory for a screenshot of each page in TestPageInBrowser")
-
-// renderPage returns the document at address after 10 s of the browser's virtual time.
-func renderPage(t *testing.T, address string) string {
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=" + t.TempDir(),
-		"--virtual-time-budget=10000", "--window-size=1080,900", "--dump-dom", address,
-	}
-	if *screenshotDirectory != "" {
-		arguments = append(arguments, "--screenshot="+filepath.Join(*screenshotDirectory, filepath.Base(t.Name())+".png"))
-	}
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox")
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	document, err := exec.CommandContext(ctx, testenv.RequireProgram(t, "chromium"), arguments...).Output()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return string(document)
-}
 
 // pageTest is a fleet, and the server whose page is open.
 type pageTest struct {
@@ -127,7 +98,7 @@ func TestPageInBrowser(t *testing.T) {
 			p.answerCount.Store(math.MaxInt64)
 			putCoins(p.servers, 0, 5000, passing)
 			test.prepare(t, p)
-			document := renderPage(t, p.startPageServer(t))
+			document := testenv.RenderPage(t, p.startPageServer(t))
 			for _, expected := range test.expected {
 				pattern, isForbidden := strings.CutPrefix(expected, "!")
 				if regexp.MustCompile(pattern).MatchString(document) == isForbidden {

@@ -34,6 +34,8 @@ type ClientOptions struct {
 	// IsBatched lets datagrams wait up to 1 ms, in each direction, to share a system
 	// call and a thread's wake-up. It suits the background work of many wallets.
 	IsBatched bool
+	// IsStreamOnly sends every packet over TCP and opens no UDP socket.
+	IsStreamOnly bool
 }
 
 // Client carries the packets of any number of wallets to and from one fleet.
@@ -85,6 +87,10 @@ func NewClient(addresses []string, options ClientOptions, handle func(wire.Envel
 		}
 	}
 	c.indexAddresses()
+	if options.IsStreamOnly {
+		c.shards = []*clientShard{newClientShard(c, nil)}
+		return c, nil
+	}
 	for range max(options.SocketCount, 1) {
 		socket, err := listenUDP(network, nil, &c.counters)
 		if err != nil {
@@ -178,7 +184,7 @@ func (c *Client) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 		break
 	}
 	selected := route{useStream: true}
-	if !useStream && !isLargePacket(packet) {
+	if !useStream && !c.options.IsStreamOnly && !isLargePacket(packet) {
 		selected = c.servers[server].path.selectRoute()
 	}
 	if selected.useStream {
@@ -205,7 +211,9 @@ func (c *Client) Close() error {
 	c.abort()
 	var err error
 	for _, shard := range c.shards {
-		err = errors.Join(err, shard.socket.Close())
+		if shard.socket != nil {
+			err = errors.Join(err, shard.socket.Close())
+		}
 	}
 	c.receivers.Wait()
 	return err

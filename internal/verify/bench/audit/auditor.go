@@ -53,7 +53,7 @@ func New(recorder *record.Recorder, description *fleet.Fleet) (a *Auditor, err e
 	if a.fleet, err = description.BuildClientFleet(); err != nil {
 		return nil, err
 	}
-	a.transport, err = transport.NewClient(description.GetAddresses(), transport.ClientOptions{}, func(envelope wire.Envelope) {
+	a.transport, err = transport.NewClient(description.GetAddresses(), transport.ClientOptions{IsStreamOnly: true}, func(envelope wire.Envelope) {
 		if frames, isWaiting := a.waiting.LoadAndDelete(envelope.Client); isWaiting {
 			frames.(chan []byte) <- bytes.Clone(envelope.Frame)
 		}

@@ -26,6 +26,8 @@ type Plan struct {
 	RepeatCount  int
 
 	IsGateway, DisableRelay, DisablePollSpread bool
+	// IsRestoreWarm leaves a restored data directory in the page cache.
+	IsRestoreWarm bool
 	// PreludeWindow is the number of prelude payments in progress, over all shards.
 	PreludeWindow int
 	// HealTimeout bounds each wait of the final checks.

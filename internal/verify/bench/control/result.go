@@ -53,6 +53,7 @@ type Payment struct {
 type Counts struct {
 	Requests, QuietPolls          int64
 	Datagrams, StreamMessages     int64
+	Connections                   int64
 	TicketsIssued, TicketsExpired int64
 	SkippedPayments, LateRivals   int64
 }

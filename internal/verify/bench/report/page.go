@@ -24,6 +24,14 @@ var pageText string
 
 var pageTemplate = template.Must(template.New("page").Parse(pageText))
 
+// page is the input of page.html.
+type page struct {
+	Outcome
+	Headline, Summary string
+	Charts            []chart
+	Width, Height     int
+}
+
 type chart struct {
 	Title          string
 	Lines          []line
@@ -127,11 +135,15 @@ func (r *Report) buildLatencyChart() chart {
 	return c
 }
 
-func (r *Report) renderPage() ([]byte, error) {
-	var page bytes.Buffer
-	err := pageTemplate.Execute(&page, map[string]any{
-		"Name": r.Name, "Summary": r.Summarize(), "Width": plotWidth, "Height": plotHeight,
-		"Charts": []chart{r.buildFractureChart(), r.buildLatencyChart()},
-	})
-	return page.Bytes(), err
+func (r *Report) buildPage() page {
+	summary := r.Summarize()
+	firstLine, _, _ := strings.Cut(summary, "\n")
+	return page{Outcome: r.Outcome, Headline: strings.TrimSpace(strings.TrimPrefix(firstLine, r.Verdict)), Summary: summary, Charts: []chart{r.buildFractureChart(), r.buildLatencyChart()}}
+}
+
+func (p page) render() ([]byte, error) {
+	var html bytes.Buffer
+	p.Width, p.Height = plotWidth, plotHeight
+	err := pageTemplate.Execute(&html, p)
+	return html.Bytes(), err
 }

@@ -3,10 +3,7 @@
 package report
 
 import (
-	"encoding/json"
 	"fmt"
-	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -21,10 +18,8 @@ const formatVersion = 2
 
 // Report is the outcome of one repetition. A figure is nil if the run has nothing to measure it on.
 type Report struct {
-	Version    int    `json:"version"`
-	Name       string `json:"name"`
-	Repetition int    `json:"repetition"`
-	Passed     bool   `json:"passed"`
+	Outcome
+	Repetition int `json:"repetition"`
 
 	Violations    int                        `json:"violations"`
 	CoinsLost     int                        `json:"coins_lost"`
@@ -77,6 +72,7 @@ type Report struct {
 	ServerDiskBytes    int64   `json:"server_disk_bytes"`
 	Datagrams          int64   `json:"datagrams"`
 	StreamReplies      int64   `json:"stream_replies"`
+	WalletConnections  int64   `json:"wallet_connections"`
 	Requests           int64   `json:"requests"`
 
 	WalletsWereLimit       bool    `json:"wallets_were_limit"`
@@ -87,6 +83,7 @@ type Report struct {
 	WalletTransport   string             `json:"wallet_transport"`
 	DisableRelay      bool               `json:"disable_relay"`
 	DisablePollSpread bool               `json:"disable_poll_spread"`
+	IsRestoreWarm     bool               `json:"warm_restore"`
 	Shards            int                `json:"shards"`
 	PlainServers      []int              `json:"plain_servers,omitempty"`
 	Hardware          string             `json:"hardware"`
@@ -128,9 +125,8 @@ type Second struct {
 // Build merges the results of one repetition of plan.
 func Build(plan *control.Plan, repetition int, results []*control.Result) *Report {
 	r := &Report{
-		Version: formatVersion, Name: plan.Workload.Name, Repetition: repetition,
-		WalletTransport: "independent", DisableRelay: plan.DisableRelay, DisablePollSpread: plan.DisablePollSpread,
-		Shards: plan.ShardCount, PlainServers: plan.PlainServers,
+		Repetition: repetition, WalletTransport: "independent", DisableRelay: plan.DisableRelay, DisablePollSpread: plan.DisablePollSpread,
+		IsRestoreWarm: plan.IsRestoreWarm, Shards: plan.ShardCount, PlainServers: plan.PlainServers,
 		Overrides: plan.Overrides, Workload: plan.Workload,
 	}
 	if plan.IsGateway {
@@ -153,7 +149,9 @@ func Build(plan *control.Plan, repetition int, results []*control.Result) *Repor
 	r.Findings, r.CheckCounts = findings.Violations, findings.Counts
 	r.CoinsLost, r.CoinsUnhealed = r.Findings[checker.RuleCoinLost.String()].Count, r.Findings[checker.RuleCoinUnhealed.String()].Count
 	r.Violations = findings.CountViolations() - r.CoinsLost - r.CoinsUnhealed
-	r.Passed = len(r.Findings) == 0
+	if r.Outcome = newOutcome(plan.Workload.Name, VerdictPassed); len(r.Findings) > 0 {
+		r.Outcome = newOutcome(plan.Workload.Name, VerdictFailed)
+	}
 	r.measureHealing(&merged)
 	r.measurePayments(&merged)
 	r.measureSettling(&merged)
@@ -188,6 +186,7 @@ func (r *Report) addShard(result *control.Result) {
 	r.TicketsExpired += counts.TicketsExpired
 	r.Datagrams += counts.Datagrams
 	r.StreamReplies += counts.StreamMessages
+	r.WalletConnections += counts.Connections
 	r.Requests += counts.Requests
 	r.addSamples(result.Shard.Samples)
 }
@@ -229,20 +228,4 @@ func describeHardware(results []*control.Result) string {
 	}
 	slices.Sort(groups)
 	return strings.Join(append(groups, runtime.Version()), "; ")
-}
-
-// Save writes r as JSON to path, and as HTML beside it.
-func (r *Report) Save(path string) error {
-	text, err := json.MarshalIndent(r, "", " ")
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(path, append(text, '\n'), 0o644); err != nil {
-		return err
-	}
-	page, err := r.renderPage()
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(strings.TrimSuffix(path, filepath.Ext(path))+".html", page, 0o644)
 }

@@ -43,8 +43,7 @@ func (r *Report) Summarize() string {
 	addLine := func(label, format string, arguments ...any) {
 		fmt.Fprintf(&text, "%-10s %s\n", label, fmt.Sprintf(format, arguments...))
 	}
-	verdict := map[bool]string{true: "PASSED", false: "FAILED"}[r.Passed]
-	addLine(verdict, "%s, run %d, %s wallets: %d violations, %d coins lost, %d unhealed; %s", r.Name, r.Repetition, r.WalletTransport, r.Violations, r.CoinsLost, r.CoinsUnhealed, r.describeSettling())
+	addLine(r.Verdict, "%s, run %d, %s wallets: %d violations, %d coins lost, %d unhealed; %s", r.Name, r.Repetition, r.WalletTransport, r.Violations, r.CoinsLost, r.CoinsUnhealed, r.describeSettling())
 	addLine("fractured", "%d coins; healed by fix %d, by transfer %d, unobserved %d; %d other fractures, healed in at most %s s",
 		r.FracturedCoins, r.HealedByFix, r.HealedByTransfer, r.HealedUnobserved, r.OtherFractures, formatFigure(r.OtherFractureSeconds, 2))
 	addLine("heal", "all %s s, 99%% %s s; woken wallets all %s s, 99%% %s s",
@@ -59,7 +58,7 @@ func (r *Report) Summarize() string {
 	addLine("probes", "fixes with 12 issuers %d, a withdrawn ticket %d, an earlier owner %d, expired tickets %d, valid tickets %d",
 		r.CheckCounts["probes_with_12_issuers"], r.CheckCounts["probes_with_a_withdrawn_ticket"], r.CheckCounts["probes_with_an_earlier_owner"],
 		r.CheckCounts["probes_with_expired_tickets"], r.CheckCounts["probes_with_valid_tickets"])
-	addLine("cost", "CPU %.0f s servers, %.0f s wallets; %d requests, %d datagrams, %d stream replies", r.ServerCPUSeconds, r.WalletCPUSeconds, r.Requests, r.Datagrams, r.StreamReplies)
+	addLine("cost", "CPU %.0f s servers, %.0f s wallets; %d requests, %d datagrams, %d stream replies, %d connections", r.ServerCPUSeconds, r.WalletCPUSeconds, r.Requests, r.Datagrams, r.StreamReplies, r.WalletConnections)
 	addLine("size", "server memory %d MB, disk %d MB; shard memory %d MB", r.ServerPeakRSSBytes/1e6, r.ServerDiskBytes/1e6, r.WalletPeakRSSBytes/1e6)
 	addLine("wallets", "%d shards, saturated for %.1f s; peak CPU share %.2f, peak lag %.0f ms", r.Shards, r.WalletSaturatedSeconds, r.WalletPeakCPUShare, r.WalletPeakLag)
 	addLine("hardware", "%s", r.Hardware)

@@ -32,7 +32,7 @@ func (s *supervisor) runEvent(event workload.Event) error {
 	case workload.Wipe:
 		return os.RemoveAll(s.GetDataDirectory())
 	case workload.RestoreSnapshot:
-		return errors.Join(os.RemoveAll(s.GetDataDirectory()), os.Rename(s.getSnapshotDirectory(event.FaultIndex), s.GetDataDirectory()))
+		return errors.Join(s.detaching.Wait(), os.RemoveAll(s.GetDataDirectory()), os.Rename(s.getSnapshotDirectory(event.FaultIndex), s.GetDataDirectory()))
 	default:
 		return nil
 	}
@@ -79,6 +79,7 @@ func (s *supervisor) getSnapshotDirectory(faultIndex int) string {
 }
 
 // takeSnapshot copies the data directory for a fault, with the server frozen, as a disk snapshot would.
+// The slow part of the copy continues in s.detaching.
 func (s *supervisor) takeSnapshot(faultIndex int) (err error) {
 	if !slices.Contains(s.plan.Workload.Faults[faultIndex].Servers, s.Index) {
 		return nil
@@ -89,5 +90,10 @@ func (s *supervisor) takeSnapshot(faultIndex int) (err error) {
 		}
 		defer func() { err = errors.Join(err, p.setPaused(false)) }()
 	}
-	return copyDataDirectory(s.GetDataDirectory(), s.getSnapshotDirectory(faultIndex))
+	directory := s.getSnapshotDirectory(faultIndex)
+	if err := copyDataDirectory(s.GetDataDirectory(), directory); err != nil {
+		return err
+	}
+	s.detaching.Go(func() error { return detachSnapshot(directory, s.plan.IsRestoreWarm) })
+	return nil
 }

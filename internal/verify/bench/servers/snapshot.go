@@ -8,13 +8,15 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"example.com/lodestone/internal/vfs"
 )
 
 // immutableFilePrefix starts the names of the store's files that are never changed in place.
 const immutableFilePrefix = "segment-"
 
-// copyDataDirectory copies a data directory that no running process changes.
+// copyDataDirectory copies a data directory that no running process changes. It links the immutable files.
 func copyDataDirectory(source, destination string) error {
 	names, err := vfs.OS.List(source)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -33,6 +35,31 @@ func copyDataDirectory(source, destination string) error {
 		}
 	}
 	return nil
+}
+
+// detachSnapshot replaces each file of directory by a synced copy that shares no
+// pages with a running server. Unless isWarm, it then evicts that from the page cache.
+func detachSnapshot(directory string, isWarm bool) error {
+	names, err := vfs.OS.List(directory)
+	for _, name := range names {
+		path := filepath.Join(directory, name)
+		temporaryPath := directory + vfs.TemporarySuffix
+		if err := errors.Join(copyFile(path, temporaryPath), os.Rename(temporaryPath, path), syncFile(path, !isWarm)); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func syncFile(path string, isEvicted bool) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	if err = file.Sync(); err == nil && isEvicted {
+		err = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	}
+	return errors.Join(err, file.Close())
 }
 
 func copyFile(sourcePath, destinationPath string) error {

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/verify/bench/control"
 )
@@ -54,7 +56,8 @@ type supervisor struct {
 	logFile          *os.File
 	fail             func(error)
 	// exchange is nil outside of seeding.
-	exchange *tagExchange
+	exchange  *tagExchange
+	detaching errgroup.Group
 
 	// current is nil while the server is down. processes holds those of this repetition.
 	current   *process
@@ -94,6 +97,8 @@ func (s *supervisor) RunPhase(ctx context.Context, phase control.Phase, start ti
 		return nil, s.waitUntilServing(ctx)
 	case control.PhaseSnapshot:
 		return nil, s.takeSnapshot(phase.Segment.FaultIndex)
+	case control.PhaseReady:
+		return nil, s.detaching.Wait()
 	case control.PhaseLoad:
 		return nil, s.runLoad(ctx, phase.Repetition, start)
 	case control.PhaseReport:
@@ -107,6 +112,7 @@ func (s *supervisor) RunPhase(ctx context.Context, phase control.Phase, start ti
 func (s *supervisor) Close() {
 	s.endSeeding()
 	s.killProcess()
+	_ = s.detaching.Wait()
 	_ = s.logFile.Close()
 	_ = os.RemoveAll(s.runtimeDirectory)
 	_ = s.RemoveData()

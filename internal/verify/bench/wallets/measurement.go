@@ -9,7 +9,6 @@ import (
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/transport"
 	"example.com/lodestone/internal/verify/bench/control"
 	"example.com/lodestone/internal/verify/checker"
 	"example.com/lodestone/internal/wire"
@@ -40,7 +39,6 @@ type measurement struct {
 	payments     []*payment
 	skippedCount int64
 	cpuTime      time.Duration
-	traffic      transport.Stats
 	counts       control.Counts
 
 	stopSampling func()
@@ -64,7 +62,7 @@ func (s *shard) beginMeasurement(start time.Time) *measurement {
 	}
 	m := &measurement{
 		start: start.Sub(s.origin), quietEnd: start.Sub(s.origin) + quietDuration.Duration(),
-		cpuTime: control.GetCPUTime(), traffic: s.network.getStats(), expected: map[coin.Version]expectedVote{},
+		cpuTime: control.GetCPUTime(), counts: s.network.getCounts(), expected: map[coin.Version]expectedVote{},
 	}
 	for _, fault := range s.workload.Faults {
 		if fault.LosesData() {
@@ -97,12 +95,13 @@ func (s *shard) takeSamples(ctx context.Context, m *measurement, start time.Time
 
 // endTimedLoad fixes the figures that cover the timed load only.
 func (s *shard) endTimedLoad(m *measurement) {
-	traffic := s.network.getStats()
+	total := s.network.getCounts()
 	m.cpuTime = control.GetCPUTime() - m.cpuTime
 	m.counts = control.Counts{
 		Requests:       m.requestCount.Load(),
-		Datagrams:      int64(traffic.DatagramsSent + traffic.DatagramsReceived - m.traffic.DatagramsSent - m.traffic.DatagramsReceived),
-		StreamMessages: int64(traffic.MessagesReceived - m.traffic.MessagesReceived),
+		Datagrams:      total.Datagrams - m.counts.Datagrams,
+		StreamMessages: total.StreamMessages - m.counts.StreamMessages,
+		Connections:    total.Connections - m.counts.Connections,
 	}
 }
 

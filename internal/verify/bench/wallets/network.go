@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/bench/control"
 	"example.com/lodestone/internal/verify/bench/delay"
 	"example.com/lodestone/internal/verify/bench/workload"
 	"example.com/lodestone/internal/wire"
 )
 
 type request struct {
+	clientID  uint32
 	server    coin.ServerIndex
 	packet    []byte
 	useStream bool
@@ -25,6 +27,7 @@ type network struct {
 	workload.Network
 	shard *shard
 	*sockets
+	connections *connectionTable
 	// The lines are empty without a delay. A wallet's ID selects its line.
 	requestLines []*delay.Line[request]
 	replyLines   []*delay.Line[wire.Envelope]
@@ -38,7 +41,13 @@ func newNetwork(s *shard, addresses []string) (n *network, err error) {
 			n.replyLines = append(n.replyLines, delay.NewLine(s.ctx, n.deliver))
 		}
 	}
-	n.sockets, err = openSockets(s, addresses, n.receive)
+	capacity, err := getConnectionLimit()
+	if err == nil {
+		n.connections, err = newConnectionTable(addresses, capacity, n.receive)
+	}
+	if err == nil {
+		n.sockets, err = openSockets(s, addresses, n.receive)
+	}
 	return n, err
 }
 
@@ -65,7 +74,7 @@ func (n *network) drawDelay() time.Duration {
 	return (n.RoundTrip/2 + n.Jitter*workload.Milliseconds(rand.Float64())).Duration()
 }
 
-func (n *network) send(clientID uint32, r request) {
+func (n *network) send(r request) {
 	for remaining := n.drawCopyCount(n.RequestLoss); remaining > 0; remaining-- {
 		message := r
 		if remaining > 1 {
@@ -74,12 +83,27 @@ func (n *network) send(clientID uint32, r request) {
 		if len(n.requestLines) == 0 {
 			n.transmit(message)
 		} else {
-			n.requestLines[int(clientID)%len(n.requestLines)].Add(n.drawDelay(), message)
+			n.requestLines[int(r.clientID)%len(n.requestLines)].Add(n.drawDelay(), message)
 		}
 	}
 }
 
-func (n *network) transmit(r request) { n.transports[r.class].Send(r.server, r.packet, r.useStream) }
+func (n *network) transmit(r request) {
+	if n.shard.plan.IsGateway || !r.useStream && len(r.packet) <= wire.MaxDatagramSize {
+		n.transports[r.class].Send(r.server, r.packet, r.useStream)
+	} else if err := n.connections.send(connectionKey{r.clientID, r.server}, r.packet); err != nil {
+		n.shard.fail(err)
+	}
+}
+
+// getCounts returns the totals of datagrams, stream replies and connections.
+func (n *network) getCounts() control.Counts {
+	stats := n.getStats()
+	return control.Counts{
+		Datagrams: int64(stats.DatagramsSent + stats.DatagramsReceived), Connections: n.connections.createdCount.Load(),
+		StreamMessages: int64(stats.MessagesReceived) + n.connections.messageCount.Load(),
+	}
+}
 
 func (n *network) receive(envelope wire.Envelope) {
 	for range n.drawCopyCount(n.ReplyLoss) {

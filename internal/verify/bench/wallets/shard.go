@@ -1,6 +1,6 @@
 // Package wallets runs one shard of a benchmark's simulated wallets. Each wallet
 // is a client.Client, the engine of the wallet library; the wallets of a shard
-// share their sockets and one group-committed log.
+// share their UDP sockets and one group-committed log.
 package wallets
 
 import (
@@ -162,7 +162,8 @@ func (s *shard) runPhase(ctx context.Context, phase control.Phase, start time.Ti
 }
 
 func (s *shard) Close() {
-	s.network.close()
+	s.network.sockets.close()
+	s.network.connections.close()
 	_ = s.auditor.Close()
 	_ = s.recorder.Flush(true) // This keeps the record of an aborted run.
 	_ = os.Remove(s.log.path)

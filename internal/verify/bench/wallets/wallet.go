@@ -165,7 +165,7 @@ func (w *wallet) AfterFunc(delay time.Duration, callback func()) client.Timer {
 
 func (w *wallet) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	if !w.isSilent.Load() {
-		w.shard.network.send(w.clientID, request{server, packet, useStream, w.trafficClass})
+		w.shard.network.send(request{w.clientID, server, packet, useStream, w.trafficClass})
 	}
 }
 
