@@ -141,7 +141,7 @@ func (p *process) applyFleet(replacement *fleet.Fleet) {
 }
 
 func (p *process) openStore() (*store.Store, error) {
-	witnessScope, err := p.readWitnessScope()
+	witnessScope, err := p.claimWitnessScope()
 	if err != nil {
 		return nil, err
 	}

@@ -43,10 +43,6 @@ func claimDefaultRuntimeDirectory(fleetID coin.FleetID, self coin.ServerIndex, c
 	if err := checkPrivateDirectory(root); err != nil {
 		return err
 	}
-	// Other users list it in readWitnessScope. The directories in it are private.
-	if err := os.Chmod(root, 0o755); err != nil {
-		return fmt.Errorf("runtime directory: %w", err)
-	}
 	names, err := vfs.OS.List(root)
 	for _, name := range names {
 		if other := filepath.Join(root, name); other != claimed && strings.HasPrefix(name, getRuntimePrefix(fleetID, self)) {

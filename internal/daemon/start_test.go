@@ -46,19 +46,21 @@ func TestRunOfAnotherUserInvalidatesTheWitness(t *testing.T) {
 	requireNoError(t, stop())
 
 	ownDirectory := getRuntimeDirectory(options[0])
-	if info, err := os.Stat(filepath.Dir(ownDirectory)); err != nil || info.Mode().Perm() != 0o755 {
-		t.Fatalf("runtime root %v with error %v, expected one that other users can list", info, err)
-	}
-	otherRoot, err := os.MkdirTemp(filepath.Dir(filepath.Dir(ownDirectory)), "lodestone-")
-	requireNoError(t, err)
-	t.Cleanup(func() { _ = os.RemoveAll(otherRoot) })
+	root, name := filepath.Dir(ownDirectory), filepath.Base(ownDirectory)
 	other := options[0]
-	other.DataDirectory, other.RuntimeDirectory = filepath.Join(t.TempDir(), "data"), filepath.Join(otherRoot, filepath.Base(ownDirectory))
-	// The second run of the other user finds its runtime directory in place.
+	other.DataDirectory = filepath.Join(t.TempDir(), "data")
+	otherMarker := filepath.Join(filepath.Dir(root), "lodestone-other-"+name)
+	t.Cleanup(func() { _ = os.Remove(otherMarker) })
+	// The second run of the other user replaces the marker of the first.
 	for range 2 {
+		// As for another user, the run cannot reach this user's directory, and its marker has another name.
+		hiddenDirectory, runDirectory := filepath.Join(root, "hidden-"+name), getRuntimeDirectory(other)
+		requireNoError(t, os.Rename(ownDirectory, hiddenDirectory))
 		stop = startServer(t, other)
 		waitForState(t, other, monitor.StateServing)
 		requireNoError(t, stop())
+		requireNoError(t, os.Rename(root+"-"+filepath.Base(runDirectory), otherMarker))
+		requireNoError(t, os.Rename(hiddenDirectory, ownDirectory))
 
 		// Without peers, nothing but the witness decides the state.
 		stopPeers()

@@ -34,7 +34,7 @@ func checkPrivateDirectory(path string) error {
 		return fmt.Errorf("runtime directory %s: %w", path, err)
 	}
 	if int(status.Uid) != os.Getuid() || status.Mode&(unix.S_IFMT|0o022) != unix.S_IFDIR {
-		return fmt.Errorf("runtime directory %s has owner %d and mode %o, expected a directory with owner %d and mode 755; remove it",
+		return fmt.Errorf("runtime directory %s has owner %d and mode %o, expected a directory with owner %d and mode 700; remove it",
 			path, status.Uid, status.Mode&0o777, os.Getuid())
 	}
 	return nil

@@ -2,29 +2,50 @@ package daemon
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
-// readWitnessScope returns store.Options.BootID: a value that a witness must match to be valid.
-//
-// A process cannot remove the default runtime directories of other users, whose runs make its
-// witness stale. So the scope covers their modification times, which each start changes.
-func (p *process) readWitnessScope() (string, error) {
+// A run of the server by another user makes this user's witness stale, and neither user can read or
+// remove the other's runtime directory. So each start replaces a marker that all users can see: a
+// symbolic link to the default runtime directory ROOT/NAME, at ROOT-NAME.
+
+// claimWitnessScope records this start, and returns store.Options.BootID: a
+// value that changes at each reboot, and at each start of this server by another user.
+func (p *process) claimWitnessScope() (string, error) {
 	bootID, err := readBootID()
-	if err != nil || !p.hasDefaultRuntimeDirectory {
+	if err != nil || !p.hasDefaultRuntimeDirectory || runtime.GOOS != "linux" {
 		return bootID, err
 	}
-	paths, err := filepath.Glob(filepath.Join(getVolatileDirectory(), "lodestone-*", getRuntimePrefix(p.Fleet.ID, p.self)+"*"))
-	var otherRuns []byte
-	for _, path := range paths {
-		if info, err := os.Lstat(path); err == nil && path != p.RuntimeDirectory {
-			otherRuns = fmt.Appendf(otherRuns, "%q %d\n", path, info.ModTime().UnixNano())
+	root := filepath.Dir(p.RuntimeDirectory)
+	ownMarker := root + "-" + filepath.Base(p.RuntimeDirectory)
+	removeDanglingLinks(root + "-*")
+	_ = os.Remove(ownMarker) // If it stays, Symlink fails.
+	if err := os.Symlink(p.RuntimeDirectory, ownMarker); err != nil {
+		return "", fmt.Errorf("runtime directory: %w", err)
+	}
+	markers, err := filepath.Glob(filepath.Join(getVolatileDirectory(), "lodestone-*-"+getRuntimePrefix(p.Fleet.ID, p.self)+"*"))
+	var otherStarts []byte
+	for _, marker := range markers {
+		if info, err := os.Lstat(marker); err == nil && marker != ownMarker {
+			otherStarts = fmt.Appendf(otherStarts, "%q %d\n", marker, info.ModTime().UnixNano())
 		}
 	}
-	if len(otherRuns) == 0 {
+	if len(otherStarts) == 0 {
 		return bootID, err
 	}
-	return fmt.Sprintf("%s %x", bootID, sha256.Sum256(otherRuns)), err
+	return fmt.Sprintf("%s %x", bootID, sha256.Sum256(otherStarts)), err
+}
+
+func removeDanglingLinks(pattern string) {
+	paths, _ := filepath.Glob(pattern) // It fails only for an invalid pattern.
+	for _, path := range paths {
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			_ = os.Remove(path) // A remaining link changes no decision.
+		}
+	}
 }
