@@ -1,5 +1,6 @@
 # Prometheus alert rules for servers scraped under the job name "lodestone".
-# They work with one server as a target, or all 25. docs/runbook.md has the response to each.
+# They work with one server as a target, or all 25. LodestoneCoinsAtRisk needs a second job, which
+# scrapes /metrics/fleet from one or two servers. docs/runbook.md has the response to each alert.
 groups:
   - name: lodestone
     rules:
@@ -31,6 +32,29 @@ groups:
         expr: increase(lodestone_checkpoint_failures_total[10m]) > 0 or lodestone_store_damaged == 1
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} failed a checkpoint or found damaged data"}
+      - alert: LodestoneRollbackBoundExceeded
+        # Not increase(): the counter rises during recovery, which may end before the first scrape.
+        expr: lodestone_rollback_conflicts_total > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} found {{ $value }} coins that more than 6 servers had lost"}
+      - alert: LodestoneDuplicateIdentity
+        expr: max(lodestone_duplicate_identities) > 0
+        labels: {severity: page}
+        annotations: {summary: "Several processes run with one server's identity"}
+      - alert: LodestoneAddressUnreachable
+        expr: lodestone_address_unreachable == 1
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Peers cannot connect to {{ $labels.instance }} at its published address"}
+      - alert: LodestoneCoinsAtRisk
+        expr: max(lodestone_fleet_at_risk_coins) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} coins have fewer than 19 ANs"}
+      - alert: LodestoneSnapshotsFailing
+        expr: lodestone_snapshot_age_seconds > 24 * 3600 or increase(lodestone_snapshot_failures_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} failed a snapshot, or has written none for a day"}
       - alert: LodestoneCoinsFenced
         expr: lodestone_fenced_coins > 0
         for: 15m
@@ -54,7 +78,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Over 1% of commits on {{ $labels.instance }} take more than 100 ms"}
       - alert: LodestoneOverloaded
-        expr: rate(lodestone_refusals_total{reason="busy"}[5m]) > 1
+        expr: rate(lodestone_refusals_total{reason="busy"}[5m]) > 1 or ignoring (reason) rate(lodestone_evicted_streams_total[5m]) > 1
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} refuses requests because its queues are full"}

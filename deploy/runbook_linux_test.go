@@ -1,4 +1,3 @@
-// Package deploy_test runs docs/runbook.md and checks the files of this directory.
 package deploy_test
 
 import (
@@ -10,13 +9,16 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/localfleet"
+	"example.com/lodestone/internal/monitor"
 	"example.com/lodestone/internal/testenv"
 )
 
@@ -67,18 +69,22 @@ func (f *testFleet) getCommands(headings ...string) (script string) {
 // runScript runs script on the machine of server, with its paths and ports, and returns the standard output.
 func (f *testFleet) runScript(server int, script string) string {
 	f.t.Helper()
-	execStart := regexp.MustCompile(`(?m)^ExecStart=(.*)`).FindStringSubmatch(readFile(f.t, "lodestone.service"))[1]
+	machine := filepath.Join(f.root, fmt.Sprintf("machine-%02d", server))
 	script = strings.NewReplacer(
-		"/var/lib/lodestone", filepath.Join(f.root, fmt.Sprintf("server-%02d", server)), "/usr/local/bin", filepath.Join(f.root, "bin"),
+		"/var/lib/lodestone", filepath.Join(f.root, fmt.Sprintf("server-%02d", server)), "/var/backups/", machine+"/backups/",
+		"/usr/local/bin", machine+"/bin", "/etc/", machine+"/etc/",
 		"7400", strconv.Itoa(f.port), "7402", strconv.Itoa(f.port+2), "-o lodestone -g lodestone", "",
-	).Replace("exec_start='" + execStart + "'\n" + readFile(f.t, "testdata/stand-ins.sh") + script)
+	).Replace("units=/etc/systemd/system data=/var/lib/lodestone backups=/var/backups/ bin=/usr/local/bin\n" + script)
 	ctx, cancel := context.WithTimeout(context.Background(), scriptTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, "bash", "-euc", script)
+	command := exec.CommandContext(ctx, "bash", "-euc", readFile(f.t, "testdata/stand-ins.sh")+script)
 	var stderr strings.Builder
 	command.Dir, command.Stderr, command.WaitDelay = f.root, &stderr, time.Second
-	command.Env = append(os.Environ(), "PATH="+filepath.Join(f.root, "bin")+":"+os.Getenv("PATH"), "GOMAXPROCS=2", "no_proxy=*",
-		"server="+strconv.Itoa(server), "host="+f.hosts[server], "new_host=127.0.0.100")
+	command.Env = append(os.Environ(), "PATH="+f.root+":"+os.Getenv("PATH"), "GOMAXPROCS=2", "no_proxy=*",
+		"server="+strconv.Itoa(server), "host="+f.hosts[server])
+	if f.Fleet != nil {
+		command.Env = append(command.Env, "runtime_directory="+f.GetRuntimeDirectory(server))
+	}
 	output, err := command.Output()
 	if err != nil {
 		f.t.Fatalf("server %d: %v\n%s\n%s%s", server, err, script, output, stderr.String())
@@ -93,30 +99,42 @@ func (f *testFleet) runOnAllServers(script string) {
 	}
 }
 
-// setUpFleet follows "Set up a fleet", and mints 20 coins into the wallet payer.
+// runTwice runs the commands under headings twice in a row.
+func (f *testFleet) runTwice(server int, headings ...string) {
+	f.t.Helper()
+	for range 2 {
+		f.runScript(server, f.getCommands(headings...))
+	}
+}
+
+// runTwiceOnAllServers runs the commands under heading on every server and waits until all serve, twice in a row.
+func (f *testFleet) runTwiceOnAllServers(heading string) {
+	f.t.Helper()
+	for range 2 {
+		f.runOnAllServers(f.getCommands(heading))
+		f.runOnAllServers(f.getCommands(waitSection))
+	}
+}
+
+// setUpFleet follows "Install" and "Set up a fleet", and mints 20 coins into the wallet payer.
 func setUpFleet(t *testing.T) *testFleet {
 	f := &testFleet{t: t, root: t.TempDir(), runbook: readFile(t, "../docs/runbook.md")}
-	if output, err := exec.Command("go", "build", "-o", f.root, "../cmd/lodestone").CombinedOutput(); err != nil {
-		t.Fatalf("build: %v\n%s", err, output)
-	}
 	addresses, err := localfleet.FindFreeAddresses()
-	if err != nil {
-		t.Fatal(err)
-	}
+	requireNoError(t, err)
 	_, port, _ := net.SplitHostPort(addresses[0].Address)
 	f.port, _ = strconv.Atoi(port)
 	for server := range f.hosts {
 		f.hosts[server] = fmt.Sprintf("127.0.0.%d", server+1)
 	}
-	f.runScript(0, "mkdir bin public; cp lodestone bin/")
-	f.runOnAllServers(f.getCommands("Generate an identity") + `cp /var/lib/lodestone/server.toml public/$(printf %02d $server).toml`)
-	f.runScript(0, f.getCommands("Assemble the fleet file"))
-	if f.Fleet, err = localfleet.Open(f.root, localfleet.Options{}); err != nil {
-		t.Fatal(err)
-	}
+	requireNoError(t, os.Symlink(binaryPath, filepath.Join(f.root, "lodestone")))
+	requireNoError(t, os.CopyFS(filepath.Join(f.root, "deploy"), os.DirFS(".")))
+	f.runOnAllServers("mkdir -p public /usr/local/bin /etc/systemd/system /etc/sysctl.d\n" +
+		strings.Repeat(f.getCommands("Install", "Generate an identity"), 2) + `cp /var/lib/lodestone/server.toml public/$(printf %02d $server).toml`)
+	f.runTwice(0, "Assemble the fleet file")
+	f.Fleet, err = localfleet.Open(f.root, localfleet.Options{})
+	requireNoError(t, err)
 	t.Cleanup(func() { _ = f.Close() })
-	f.runOnAllServers(f.getCommands("Start"))
-	f.runOnAllServers(f.getCommands(waitSection))
+	f.runTwiceOnAllServers("Start")
 	f.runScript(0, "lodestone wallet init --dir payer --fleet fleet.toml; lodestone mint 20 --key mint/mint-key.toml --dir payer --yes")
 	f.repairCoins()
 	return f
@@ -128,70 +146,164 @@ func (f *testFleet) repairCoins() {
 	f.runScript(0, "lodestone wallet repair --dir payer; lodestone wallet check --dir payer")
 }
 
-func (f *testFleet) checkFracturedCoins(server, expected int) {
+// waitForReport returns the first output of 'fleet status' that satisfies isExpected.
+func (f *testFleet) waitForReport(description string, isExpected func(*monitor.FleetReport) bool) (report *monitor.FleetReport) {
 	f.t.Helper()
-	var report struct {
-		Servers []struct {
-			FracturedCoins int `json:"fractured_coins"`
-		}
-	}
-	if err := json.Unmarshal([]byte(f.runScript(server, "lodestone fleet status --dir /var/lib/lodestone --json")), &report); err != nil {
-		f.t.Fatal(err)
-	}
-	if actual := report.Servers[server].FracturedCoins; actual != expected {
-		f.t.Fatalf("server %d has %d fractured coins, expected %d", server, actual, expected)
-	}
+	waitUntil(f.t, description, func() bool {
+		report = new(monitor.FleetReport)
+		requireNoError(f.t, json.Unmarshal([]byte(f.runScript(0, "lodestone fleet status --dir /var/lib/lodestone --json || true")), report))
+		return isExpected(report)
+	})
+	return report
 }
 
-func (f *testFleet) fetchIncarnations(server int) uint32 {
+// waitForFracturedCoins waits until the fleet, and each of servers, has expected fractured coins.
+func (f *testFleet) waitForFracturedCoins(expected int, servers ...int) *monitor.FleetReport {
+	f.t.Helper()
+	return f.waitForReport(fmt.Sprintf("the fleet and servers %d have %d fractured coins", servers, expected), func(report *monitor.FleetReport) bool {
+		return report.IsComplete && report.FracturedCoins == expected &&
+			!slices.ContainsFunc(servers, func(server int) bool { return report.Servers[server].FracturedCoins != expected })
+	})
+}
+
+func (f *testFleet) fetchReport(server int) *monitor.Report {
 	f.t.Helper()
 	report, err := f.FetchReport(f.t.Context(), server)
-	if err != nil {
-		f.t.Fatal(err)
-	}
-	return report.Node.Incarnations
+	requireNoError(f.t, err)
+	return report
+}
+
+// cutPower kills every server and clears its runtime directory.
+func (f *testFleet) cutPower() {
+	requireNoError(f.t, f.Close())
+	f.runOnAllServers("flock unit-$server.lock true")
 }
 
 func TestRunbook(t *testing.T) {
 	f := setUpFleet(t)
+	for _, procedure := range []func(*testFleet){
+		testSnapshotAndRestore, testDiskReplacement, testRestartAfterPanic, testUpgrades, testPowerLoss, testFencedCoins, testMove,
+	} {
+		procedure(f)
+		f.repairCoins()
+		f.waitForFracturedCoins(0)
+	}
+}
 
-	t.Log("snapshot and restore")
-	f.runScript(3, f.getCommands("Take a snapshot")+"lodestone wallet rotate --dir payer")
-	f.runScript(3, f.getCommands("Restore a snapshot", waitSection))
-	f.checkFracturedCoins(3, 20)
+func testSnapshotAndRestore(f *testFleet) {
+	f.runTwice(3, "Take a snapshot")
+	f.runScript(3, "lodestone wallet rotate --dir payer")
+	f.runTwice(3, "Restore a snapshot", waitSection)
+	f.waitForFracturedCoins(20, 3)
+	if f.fetchReport(3).SnapshotAgeSeconds == nil || f.fetchReport(4).SnapshotAgeSeconds != nil {
+		f.t.Fatal("expected a snapshot age on server 3, after its restart too, and none on server 4")
+	}
 	f.repairCoins()
-	f.checkFracturedCoins(3, 0)
+	f.runScript(3, f.getCommands("Take a snapshot")+"test $(ls /var/backups/lodestone | wc -l) = 2\n"+f.getCommands("Restore a snapshot", waitSection))
+	f.waitForFracturedCoins(0) // Only the newest snapshot has the rotated coins.
+}
 
-	t.Log("disk replacement")
+func testDiskReplacement(f *testFleet) {
 	blocks := f.getBlocks("Replace a disk")
-	f.runScript(4, blocks[0]+"cp /var/lib/lodestone/identity.toml .; rm -r /var/lib/lodestone\n"+blocks[1]+f.getCommands(waitSection))
-	f.checkFracturedCoins(4, 20)
-	f.repairCoins()
+	replaceDisk := func(server int, beforeStart string) {
+		f.runScript(server, blocks[0]+"cp /var/lib/lodestone/identity.toml .; rm -r /var/lib/lodestone; mkdir -p /var/lib/lodestone/lost+found\n"+
+			strings.Replace(blocks[1], "systemctl start", beforeStart+"\nsystemctl start", 1)+f.getCommands(waitSection))
+	}
+	// An empty disk refuses another server's snapshot, and then takes its own.
+	f.runScript(4, f.getCommands("Take a snapshot"))
+	replaceDisk(4, `status=0; lodestone server restore --dir /var/lib/lodestone --yes "$(ls -d machine-03/backups/lodestone/* | tail -1)" || status=$?
+		test $status = 7
+		lodestone server restore --dir /var/lib/lodestone --yes /var/backups/lodestone`)
+	f.waitForFracturedCoins(0)
 
-	t.Log("upgrade")
-	for _, server := range []int{0, 24} {
-		processID, incarnations := f.GetProcessID(server), f.fetchIncarnations(server)
+	servers := []int{4, 4, 5, 6, 7, 8, 9, 10}
+	for _, server := range servers[:7] {
+		replaceDisk(server, "")
+	}
+	if report := f.waitForFracturedCoins(20, servers[:7]...); report.AtRiskCoins != 0 || report.FewestANs != 19 {
+		f.t.Fatalf("after 6 wipes, %d coins are at risk and the fewest ANs are %d, expected 0 and 19", report.AtRiskCoins, report.FewestANs)
+	}
+	replaceDisk(servers[7], "")
+	f.waitForFracturedCoins(20, servers...)
+	f.runScript(0, `until curl --silent "http://$host:7402/metrics/fleet" | grep -x 'lodestone_fleet_at_risk_coins 20'; do sleep 0.2; done`)
+}
+
+func testRestartAfterPanic(f *testFleet) {
+	// The Go runtime handles SIGQUIT like a panic: it prints the stacks and exits with 2.
+	requireNoError(f.t, syscall.Kill(f.fetchReport(2).ProcessID, syscall.SIGQUIT))
+	waitUntil(f.t, "the unit restarts the server", func() bool {
+		return strings.Contains(readFile(f.t, filepath.Join(f.root, "unit-2.log")), "restart after exit status 2\n")
+	})
+	f.runScript(2, f.getCommands(waitSection))
+}
+
+func testUpgrades(f *testFleet) {
+	for _, server := range []int{0, 24, 24} {
+		before := f.fetchReport(server)
 		f.runScript(server, f.getCommands("Upgrade one server at a time", waitSection))
-		if f.GetProcessID(server) == processID || f.fetchIncarnations(server) != incarnations {
-			t.Fatalf("server %d kept its process or recovered, expected a plain restart", server)
+		if after := f.fetchReport(server); after.ProcessID == before.ProcessID || after.Node.Incarnations != before.Node.Incarnations {
+			f.t.Fatalf("server %d kept its process or recovered, expected a plain restart", server)
 		}
 	}
+	f.runTwiceOnAllServers("Upgrade all servers together")
+}
 
-	t.Log("total power loss")
-	if err := f.Close(); err != nil {
-		t.Fatal(err)
-	}
-	f.runOnAllServers(f.getCommands("Restart after a total power loss"))
-	f.runOnAllServers(f.getCommands(waitSection))
+func testPowerLoss(f *testFleet) {
+	f.cutPower()
+	f.runTwiceOnAllServers("Restart after a total power loss")
 	f.runScript(0, "lodestone wallet check --dir payer")
+}
 
-	t.Log("move")
-	f.runScript(5, f.getCommands("Move a server to a new address", waitSection)+`
-		status=0; lodestone wallet check --dir payer --timeout 2s || status=$?; test $status = 5
-		cp /var/lib/lodestone/fleet.toml payer/fleet.toml
-		lodestone wallet rotate --dir payer`)
+// testFencedCoins rolls back 19 servers, and lets them recover while the other 6 are down.
+func testFencedCoins(f *testFleet) {
+	const rolledBackCount, section = 19, "Clear coins that stay fenced"
+	f.runOnAllServers(f.getCommands("Take a snapshot"))
+	f.runScript(0, "lodestone wallet rotate --dir payer")
 	f.repairCoins()
-	f.checkFracturedCoins(5, 0)
+	f.cutPower()
+	for server := range rolledBackCount {
+		f.runScript(server, `restore="lodestone server restore --dir /var/lib/lodestone --yes /var/backups/lodestone"
+			status=0; $restore || status=$?; test $status = 3
+			$restore --ignore-rollback-bound`)
+	}
+	for server := range fleet.ServerCount {
+		if server == rolledBackCount {
+			f.waitForReport("the rolled-back servers have cleared every coin", func(report *monitor.FleetReport) bool {
+				return report.ServingCount == rolledBackCount && report.FencedCoins == 0
+			})
+		}
+		f.runScript(server, "systemctl start lodestone")
+	}
+	f.runOnAllServers(f.getCommands(waitSection))
+	f.runTwice(0, section, waitSection)
+	f.waitForReport("server 0 reports its fenced coins as conflicts", func(report *monitor.FleetReport) bool {
+		return report.FencedCoins == 20 && report.Servers[0].RollbackConflicts == 20
+	})
+	f.runScript(0, `curl --silent "http://$host:7402/metrics" | grep -x 'lodestone_rollback_conflicts_total 20'`)
+	for server := 1; server < fleet.ServerCount; server++ {
+		f.runScript(server, f.getCommands(section, waitSection))
+		if server == 5 {
+			f.runScript(10, `systemctl stop lodestone
+				lodestone server restore --dir /var/lib/lodestone --yes /var/backups/lodestone 2>&1 | grep 'nothing restored.*5: 20 fenced coins'
+				systemctl start lodestone
+				`+f.getCommands(waitSection))
+		}
+	}
+	f.waitForReport("no coin is fenced", func(report *monitor.FleetReport) bool { return report.IsComplete && report.FencedCoins == 0 })
+}
+
+func testMove(f *testFleet) {
+	for _, newHost := range []string{"127.0.0.100", "127.0.0.101"} {
+		f.runScript(5, "new_host="+newHost+"\n"+f.getCommands("Move a server to a new address", waitSection)+`
+			status=0; lodestone wallet check --dir payer --timeout 2s || status=$?; test $status = 5
+			cp /var/lib/lodestone/fleet.toml .
+			cp fleet.toml payer/fleet.toml`)
+		f.hosts[5] = newHost
+		f.runOnAllServers(f.getCommands("Install a new fleet file"))
+		f.runScript(0, `until curl --silent "http://$host:7402/fleet.json" | grep '"problems":\[\].*"address":"`+newHost+`:'; do sleep 0.2; done
+			lodestone wallet rotate --dir payer`)
+		f.repairCoins()
+	}
 }
 
 func TestAlertRules(t *testing.T) {
@@ -203,5 +315,17 @@ func TestAlertRules(t *testing.T) {
 	}
 	if output, err := exec.Command(testenv.RequireProgram(t, "promtool"), "test", "rules", "testdata/alerts_test.yml").CombinedOutput(); err != nil {
 		t.Errorf("promtool: %v\n%s", err, output)
+	}
+}
+
+func TestUnitsAreValid(t *testing.T) {
+	analyzer, directory := testenv.RequireProgram(t, "systemd-analyze"), t.TempDir()
+	arguments := []string{"verify", "--recursive-errors=no", "--man=no"}
+	for _, name := range []string{"lodestone.service", "lodestone-snapshot.service", "lodestone-snapshot.timer"} {
+		arguments = append(arguments, filepath.Join(directory, name))
+		requireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(strings.ReplaceAll(readFile(t, name), "/usr/local/bin/lodestone", binaryPath)), 0o644))
+	}
+	if output, err := exec.Command(analyzer, arguments...).CombinedOutput(); err != nil || strings.Contains(string(output), "lodestone") {
+		t.Errorf("systemd-analyze: %v\n%s", err, output)
 	}
 }

@@ -13,6 +13,12 @@ tests:
       - {series: 'lodestone_fractured_coins{instance="a"}', values: 90000-1000x30}
       - {series: 'lodestone_fixes_total{instance="a", result="pass"}', values: 0+1000x30}
       - {series: 'lodestone_fixes_total{instance="a", result="ticket_expired"}', values: 0+5x30}
+      - {series: 'lodestone_rollback_conflicts_total{instance="a"}', values: 0x30}
+      - {series: 'lodestone_duplicate_identities{instance="a"}', values: 0x30}
+      - {series: 'lodestone_address_unreachable{instance="a"}', values: 0x30}
+      - {series: 'lodestone_fleet_at_risk_coins{instance="a"}', values: 0x30}
+      - {series: 'lodestone_snapshot_age_seconds{instance="a"}', values: 25000x30}
+      - {series: 'lodestone_snapshot_failures_total{instance="a"}', values: 1x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 30m, exp_samples: []}
   - name: 13 serving servers are a quorum without slack
@@ -32,6 +38,13 @@ tests:
       - {series: 'lodestone_state{instance="a", state="serving"}', values: 0x30}
       - {series: 'lodestone_peers{instance="a", condition="serving"}', values: 12x30}
       - {series: 'lodestone_checkpoint_failures_total{instance="a"}', values: 0+1x30}
+      - {series: 'lodestone_rollback_conflicts_total{instance="a"}', values: 3x30}
+      - {series: 'lodestone_duplicate_identities{instance="a"}', values: 1x30}
+      - {series: 'lodestone_address_unreachable{instance="a"}', values: 1x30}
+      - {series: 'lodestone_fleet_at_risk_coins{instance="a"}', values: 4x30}
+      - {series: 'lodestone_snapshot_age_seconds{instance="a"}', values: 90000x30}
+      - {series: 'lodestone_snapshot_failures_total{instance="c"}', values: 0x10 1x20}
+      - {series: 'lodestone_evicted_streams_total{instance="c"}', values: 0+600x30}
       - {series: 'lodestone_store_damaged{instance="c"}', values: 1x30}
       - {series: 'lodestone_fenced_coins{instance="a"}', values: 2x30}
       - {series: 'lodestone_fractured_coins{instance="a"}', values: 90000x30}
@@ -53,4 +66,9 @@ tests:
           - {labels: '{alertname="LodestoneRepairStalled"}', value: 1}
           - {labels: '{alertname="LodestoneTicketsExpiring"}', value: 1}
           - {labels: '{alertname="LodestoneSlowSync"}', value: 1}
-          - {labels: '{alertname="LodestoneOverloaded"}', value: 1}
+          - {labels: '{alertname="LodestoneOverloaded"}', value: 2}
+          - {labels: '{alertname="LodestoneRollbackBoundExceeded"}', value: 1}
+          - {labels: '{alertname="LodestoneDuplicateIdentity"}', value: 1}
+          - {labels: '{alertname="LodestoneAddressUnreachable"}', value: 1}
+          - {labels: '{alertname="LodestoneCoinsAtRisk"}', value: 1}
+          - {labels: '{alertname="LodestoneSnapshotsFailing"}', value: 2}

@@ -1,18 +1,39 @@
-# Stand-ins for the system commands of the runbook. $exec_start is the unit's
-# ExecStart, and $server the index of the server whose machine this is.
+# Stand-ins for the system commands of the runbook. $server is the index of the
+# server whose machine this is, and $units, $data, $backups and $bin are its directories.
 
-sudo() { shift 2; "$@"; }
+useradd() { :; }
+sysctl() { :; }
+sleep() { command sleep 0.1; }
 
+get_setting() { sed -n "s|/var/lib/lodestone|$data|; s|/var/backups/|$backups|; s|/usr/local/bin|$bin|; s/^$2=//p" "$units/$1"; }
+
+# Applies Restart=on-failure, except that SIGKILL stands for a power loss.
 # The timeout ends a server whose test was killed before its cleanup.
-start_unit() { setsid timeout 600 $exec_start >>"unit-$server.log" 2>&1 & }
+run_unit() {
+  until timeout 600 $(get_setting lodestone.service ExecStart); do
+    status=$?
+    if [[ " 124 137 $(get_setting lodestone.service RestartPreventExitStatus) " == *" $status "* || ! -d $units ]]; then
+      return
+    fi
+    echo "restart after exit status $status"
+    sleep "$(get_setting lodestone.service RestartSec)"
+  done
+}
 
-stop_unit() { lodestone fleet down --dir . --server "$server"; }
+# The lock makes the start of a running unit do nothing.
+start_unit() { { flock --nonblock 9 && run_unit; } 9>"unit-$server.lock" >>"unit-$server.log" 2>&1 & }
+
+stop_unit() { lodestone fleet down --dir . --server "$server" && flock "unit-$server.lock" true; }
 
 systemctl() {
-  case $1 in
-    start | enable) start_unit ;;
-    stop) stop_unit ;;
-    restart) stop_unit; start_unit ;;
+  case $* in
+    "start lodestone" | "enable --now lodestone") start_unit ;;
+    "stop lodestone") stop_unit ;;
+    "restart lodestone") stop_unit; start_unit ;;
+    reboot) stop_unit; rm -r "$runtime_directory"; start_unit ;;
+    "start lodestone-snapshot") $(get_setting lodestone-snapshot.service ExecStart) ;;
+    "enable --now lodestone-snapshot.timer") test -f "$units/lodestone-snapshot.timer" ;;
+    daemon-reload) ;;
     *) return 1 ;;
   esac
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"example.com/lodestone/internal/monitor"
+	"example.com/lodestone/internal/server"
 )
 
 const (
@@ -55,7 +56,7 @@ func (p *process) buildMonitorSource() monitor.Source {
 }
 
 func (p *process) getCoinScanner() monitor.CoinScanner {
-	if running := p.running.Load(); running != nil {
+	if running := p.running.Load(); running != nil && running.node.GetStatus().Phase == server.PhaseServing {
 		return running.store
 	}
 	return nil

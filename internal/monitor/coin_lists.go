@@ -20,8 +20,8 @@ const (
 	// coinLists, in order, each in the portable Roaring serialization.
 	coinListsPath    = "/coin-lists.v1"
 	maxCoinListsSize = 64 << 20
-	// scanCostFactor limits scans to a twentieth of one core.
-	scanCostFactor = 20
+	// costFactor limits scans, and comparisons of their results, to a twentieth of one core.
+	costFactor = 20
 	// coinListsByteRate limits how fast new lists are produced, and so what each reader downloads, in bytes a second.
 	coinListsByteRate = 1 << 20
 )
@@ -67,14 +67,14 @@ type encodedCoinLists struct {
 func (h *coinListsHandler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	scanner := h.source.GetCoinScanner()
 	if scanner == nil {
-		http.Error(response, string(StateLoading), http.StatusServiceUnavailable)
+		http.Error(response, "the server is not serving", http.StatusServiceUnavailable)
 		return
 	}
 	lists := h.lists.get(func() (encodedCoinLists, time.Duration) {
 		start := time.Now()
 		content := encodeCoinLists(scanner)
 		encoded := encodedCoinLists{content, fmt.Sprintf(`"%x"`, sha256.Sum256(content))}
-		return encoded, max(scanCostFactor*time.Since(start), time.Duration(len(content))*time.Second/coinListsByteRate)
+		return encoded, max(costFactor*time.Since(start), time.Duration(len(content))*time.Second/coinListsByteRate)
 	})
 	response.Header().Set("Content-Type", "application/octet-stream")
 	response.Header().Set("ETag", lists.eTag)

@@ -21,7 +21,7 @@ type Source struct {
 	Metrics   *Metrics
 	GetFleet  func() *fleet.Fleet
 	GetReport func() *Report
-	// GetCoinScanner returns nil in StateLoading.
+	// GetCoinScanner returns nil except in StateServing.
 	GetCoinScanner func() CoinScanner
 }
 

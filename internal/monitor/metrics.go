@@ -155,6 +155,7 @@ func collectCounters(output chan<- prometheus.Metric, report *Report) {
 	})
 	collect("rollback_conflicts", "Coins for which recovery found that more servers had lost state than the bound allows.", "", values{"": totals.RollbackConflicts})
 	collect("catch_up_bytes", "Bytes exchanged by catch-up.", "", values{"": totals.CatchUpBytes})
+	collect("evicted_streams", "Wallet TCP connections closed for lack of a slot or of memory.", "", values{"": report.WalletTraffic.EvictedStreams})
 	collect("datagrams", "UDP datagrams.", "direction", values{
 		"sent": report.WalletTraffic.DatagramsSent, "received": report.WalletTraffic.DatagramsReceived,
 	})

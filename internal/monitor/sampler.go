@@ -22,6 +22,8 @@ type Sampler struct {
 	// servers holds what each server reported when it last served. The coins of a
 	// server that has stopped serving are thus still counted: nobody can repair them.
 	servers [fleet.ServerCount]serverCoins
+	// countDuration is how long the last comparison of the lists took.
+	countDuration time.Duration
 }
 
 type serverCoins struct {
@@ -45,7 +47,9 @@ func (s *Sampler) Sample(ctx context.Context, description *fleet.Fleet, timeout 
 	}
 	hasAllLists := s.updateLists(ctx, report.Servers, 2*timeout)
 	report.IsComplete = hasAllLists && report.ServingCount == len(report.Servers)
+	start := time.Now()
 	s.countCoins(report)
+	s.countDuration = time.Since(start)
 	s.History.add(report)
 	report.Problems = listProblems(report)
 	return report

@@ -240,11 +240,7 @@ func (s *segment) computeCounts() (counts Counts) {
 	for blockIndex := range s.blocks {
 		source := &s.blocks[blockIndex]
 		for wordIndex, flags := range source.flags {
-			var isMinted uint64
-			first := wordIndex * wordBits
-			for bit, generation := range source.generations[first:min(first+wordBits, len(source.generations))] {
-				isMinted |= uint64(min(generation, 1)) << (bit % wordBits)
-			}
+			isMinted := source.computeMintedMask(wordIndex)
 			counts.Coins += bits.OnesCount64(isMinted)
 			counts.WithoutNumber += bits.OnesCount64(isMinted &^ flags.hasNumber)
 			counts.Fenced += bits.OnesCount64(flags.isFenced)

@@ -11,6 +11,8 @@ import (
 	"net"
 	"slices"
 	"sync"
+
+	"example.com/lodestone/internal/wire"
 )
 
 var errUnknownPeer = errors.New("the peer's key is not pinned in the fleet file")
@@ -27,7 +29,7 @@ func newPeerTLSConfig(config *PeerConfig) (*tls.Config, error) {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: config.SigningKey}},
-		NextProtos:                  []string{fmt.Sprintf("lodestone-peer-1/%x", config.Fleet)},
+		NextProtos:                  []string{fmt.Sprintf("lodestone-peer-%d/%x", wire.Version, config.Fleet)},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // VerifyConnection pins the key.
 		SessionTicketsDisabled:      true,

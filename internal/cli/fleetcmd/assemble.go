@@ -3,6 +3,7 @@ package fleetcmd
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -49,8 +50,9 @@ func newAssembleCommand() *cobra.Command {
 the server indexes. The same files in the same order give the same fleet ID,
 so every operator can check the result.
 
-Exit codes: 0 written; 1 the output exists or a file is unreadable; 2 usage;
-7 a file is invalid or private, or two servers share a key or an address.`,
+Exit codes: 0 written, or the output already has that content; 1 the output has
+other content, or a file is unreadable; 2 usage; 7 a file is invalid or private,
+or two servers share a key or an address.`,
 		Example: "  lodestone fleet assemble --mint-public mint/mint-public.toml --output fleet.toml public/*.toml",
 		Args:    cobra.ExactArgs(fleet.ServerCount),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -58,8 +60,10 @@ Exit codes: 0 written; 1 the output exists or a file is unreadable; 2 usage;
 			if err != nil {
 				return servercmd.ClassifyError(err)
 			}
-			if err := assembled.Save(outputPath); err != nil {
-				return err
+			if existing, _ := os.ReadFile(outputPath); !bytes.Equal(existing, assembled.Encode()) {
+				if err := assembled.Save(outputPath); err != nil {
+					return err
+				}
 			}
 			return cli.PrintResult(command, map[string]string{"fleet": fmt.Sprintf("%x", assembled.ID), "fleet_file": outputPath}, func(text *bytes.Buffer) {
 				fmt.Fprintf(text, "Wrote fleet %x to %s\n", assembled.ID, outputPath)

@@ -15,7 +15,11 @@ import (
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/cli/servercmd"
 	"example.com/lodestone/internal/localfleet"
+	"example.com/lodestone/internal/monitor"
 )
+
+// stopCheckTimeout is how long 'fleet down' waits for an answer from servers that should have stopped.
+const stopCheckTimeout = time.Second
 
 // selectionFlags selects servers of a local fleet.
 type selectionFlags struct {
@@ -116,6 +120,13 @@ Exit codes: 0 stopped, or not running; 1 no such fleet, or a server did not exit
 			initialCount := countRunningServers(local)
 			if err := local.Stop(selection.servers...); err != nil {
 				return err
+			}
+			for _, server := range monitor.FetchSummaries(command.Context(), local.Description, stopCheckTimeout) {
+				if server.State != monitor.StateUnreachable && (len(selection.servers) == 0 || slices.Contains(selection.servers, server.Server)) {
+					return fmt.Errorf("server %d still answers at %s, but no process is registered in %s; "+
+						"it runs from another directory or machine, or from an earlier release: stop it with the binary that started it",
+						server.Server, server.StatusAddress, local.GetDataDirectory(server.Server))
+				}
 			}
 			runningCount := countRunningServers(local)
 			return cli.PrintResult(command, map[string]int{"stopped_count": initialCount - runningCount, "running_count": runningCount}, func(text *bytes.Buffer) {
