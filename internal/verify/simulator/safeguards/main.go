@@ -8,7 +8,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -18,20 +17,19 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"example.com/lodestone/internal/verify/overlay"
 )
 
 // safeguard is a set of edits that together remove one protection.
 type safeguard struct {
 	name  string
-	edits []edit
+	edits []overlay.Edit
 	// trace, if not empty, is the trace that was written for this mistake and must fail.
 	trace string
 	// isRedundant means that other safeguards cover it; journal/safeguards.md says which.
 	isRedundant bool
 }
-
-// edit replaces the one occurrence of original in the file at path, relative to internal/.
-type edit struct{ path, original, replacement string }
 
 var (
 	failedTestPattern = regexp.MustCompile(`--- FAIL: (\S+) .*\n\s+\S+\.go:\d+: (?:seed \d+: )?(.*)`)
@@ -73,16 +71,16 @@ func run(namePattern string, seedCount int) error {
 
 // report prints the table row of s.
 func (s *safeguard) report(directory string, seedCount int) error {
-	overlay, err := s.writeOverlay(directory)
+	overlayFlag, err := overlay.Write(directory, s.edits)
 	if err != nil {
 		return err
 	}
 	program := filepath.Join(directory, "lodestone-sim")
-	if output, err := exec.Command("go", "build", overlay, "-o", program, "./cmd/lodestone-sim").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", overlayFlag, "-o", program, "./cmd/lodestone-sim").CombinedOutput(); err != nil {
 		return fmt.Errorf("build without the safeguard: %w\n%s", err, output)
 	}
 	// Both commands exit with 1 when they notice the removal, so only their output matters.
-	testOutput, _ := exec.Command("go", "test", overlay, "-vet=off", "-skip", "TestGenerated|TestSeed", "./internal/verify/simulator").CombinedOutput()
+	testOutput, _ := exec.Command("go", "test", overlayFlag, "-vet=off", "-skip", "TestGenerated|TestSeed", "./internal/verify/simulator").CombinedOutput()
 	searchOutput, _ := exec.Command(program, "search", "--count", strconv.Itoa(seedCount), "--max-failures", "1").CombinedOutput()
 
 	failedTests, failedSeed := failedTestPattern.FindAllStringSubmatch(string(testOutput), -1), failedSeedPattern.FindStringSubmatch(string(searchOutput))
@@ -117,33 +115,4 @@ func (s *safeguard) report(directory string, seedCount int) error {
 // unmet expectation, then a trace to another test.
 func (s *safeguard) rankFailure(match []string) string {
 	return fmt.Sprint(match[1] == "TestTraces/"+s.trace, strings.Contains(match[2], "violation"), strings.HasPrefix(match[1], "TestTraces/"), match[1])
-}
-
-// writeOverlay writes the edited files to directory and returns the flag that selects them.
-func (s *safeguard) writeOverlay(directory string) (string, error) {
-	replaced := map[string]string{}
-	for index, e := range s.edits {
-		path := filepath.Join("internal", e.path)
-		source := path
-		if earlier, ok := replaced[path]; ok {
-			source = earlier
-		}
-		content, err := os.ReadFile(source)
-		if err != nil {
-			return "", err
-		}
-		if count := strings.Count(string(content), e.original); count != 1 {
-			return "", fmt.Errorf("%s contains %q %d times, expected once; update the edit in table.go", path, e.original, count)
-		}
-		replaced[path] = filepath.Join(directory, fmt.Sprintf("edit%d.go", index))
-		if err := os.WriteFile(replaced[path], []byte(strings.Replace(string(content), e.original, e.replacement, 1)), 0o600); err != nil {
-			return "", err
-		}
-	}
-	encoded, err := json.Marshal(map[string]any{"Replace": replaced})
-	if err != nil {
-		return "", err
-	}
-	overlayPath := filepath.Join(directory, "overlay.json")
-	return "-overlay=" + overlayPath, os.WriteFile(overlayPath, encoded, 0o600)
 }

@@ -1,12 +1,14 @@
 package main
 
+import "example.com/lodestone/internal/verify/overlay"
+
 func remove(name, path, original, replacement string) safeguard {
-	return safeguard{name: name, edits: []edit{{path, original, replacement}}}
+	return safeguard{name: name, edits: []overlay.Edit{{Path: path, Original: original, Replacement: replacement}}}
 }
 
 // and adds an edit, for a safeguard that several lines enforce.
 func (s safeguard) and(path, original, replacement string) safeguard {
-	s.edits = append(s.edits, edit{path, original, replacement})
+	s.edits = append(s.edits, overlay.Edit{Path: path, Original: original, Replacement: replacement})
 	return s
 }
 
