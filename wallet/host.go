@@ -154,7 +154,8 @@ func (h *Host) addWallet(id string, entries []client.Entry) (*Wallet, error) {
 		return nil, ErrExists
 	}
 	wallets := *h.wallets.Load()
-	w := newWallet(h, uint32(len(wallets)), h.database.CreateStore(h.database.DeriveIdentity(id), entries), entries)
+	w := newWallet(h, uint32(len(wallets)), h.database.NewStore(h.database.DeriveIdentity(id)), entries)
+	w.store.Create(entries)
 	h.wallets.Store(new(append(wallets, w)))
 	h.walletsByID = slices.Insert(h.walletsByID, index, w)
 	if h.isRunning {

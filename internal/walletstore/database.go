@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 )
 
@@ -47,7 +46,7 @@ type Database struct {
 	err                 error
 }
 
-// LoadStores returns the Store of each wallet. It must be called once, before [Database.CreateStore].
+// LoadStores returns the Store of each wallet. It must be called once, before [Store.Create].
 func (d *Database) LoadStores() (stores []*Store, err error) {
 	err = d.view(func(t transaction) error {
 		if key, _ := t.bucket.Cursor().Last(); key != nil || !d.IsHost {
@@ -62,15 +61,10 @@ func (d *Database) LoadStores() (stores []*Store, err error) {
 	return stores, err
 }
 
-// CreateStore queues the creation of a wallet with entries in a host. It is durable after [Store.Sync].
-// The caller keeps names distinct.
-func (d *Database) CreateStore(identity Identity, entries []client.Entry) *Store {
-	store := &Store{Identity: identity, database: d, header: header{Identity: identity}}
-	store.enqueue(func(error) {}, func() {
-		store.number, store.queue.changes = d.storeCount, []change{{entries: entries}}
-		d.storeCount++
-	})
-	return store
+// NewStore returns the Store of a new wallet of a host. The caller keeps
+// names distinct, and calls [Store.Create] before any other method.
+func (d *Database) NewStore(identity Identity) *Store {
+	return &Store{Identity: identity, database: d, header: header{Identity: identity}}
 }
 
 // DeriveIdentity returns the identity of a new wallet of a host. The host's key and name recreate its seed.

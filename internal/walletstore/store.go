@@ -78,6 +78,15 @@ func (s *Store) load(t transaction) (err error) {
 	return err
 }
 
+// Create queues the creation of the wallet of [Database.NewStore], with entries. It is durable after [Store.Sync].
+func (s *Store) Create(entries []client.Entry) {
+	// The callback puts the wallet into the next commit, so that a crash leaves no gap in the numbers.
+	s.enqueue(func(error) {}, func() {
+		s.number, s.queue.changes = s.database.storeCount, []change{{entries: entries}}
+		s.database.storeCount++
+	})
+}
+
 // ReadEntries returns the committed entries, in order. The error to expect is [ErrCorrupt].
 func (s *Store) ReadEntries() (entries []client.Entry, err error) {
 	err = s.database.view(func(t transaction) error {

@@ -159,7 +159,8 @@ func TestWaitingWalletsShareOneCommit(t *testing.T) {
 	var store *Store
 	for id := range coin.ID(100) {
 		appended.Add(1)
-		store = database.CreateStore(database.DeriveIdentity(fmt.Sprint(id)), nil)
+		store = database.NewStore(database.DeriveIdentity(fmt.Sprint(id)))
+		store.Create(nil)
 		store.Append([]client.Entry{buildSaved(id)}, func(error) { appended.Done() })
 	}
 	firstCount := getCommitCount(store)
