@@ -35,7 +35,7 @@ func (f *testFleet) recordCoinHistory() ([]message, []ownership) {
 
 	isAny := func(message) bool { return true }
 	messages := slices.Concat(firstProxy.findMessages(isAny), secondProxy.findMessages(isAny))
-	for _, op := range []wire.Op{wire.OpVote, wire.OpAdmit, wire.OpTicket, wire.OpFix} {
+	for _, op := range []wire.Op{wire.OpVote, wire.OpPoll, wire.OpTicket, wire.OpFix} {
 		if !slices.ContainsFunc(messages, func(m message) bool { return m.reply.Op == op }) {
 			f.t.Fatalf("the recording has no %s exchange", op)
 		}
@@ -130,7 +130,7 @@ func TestUnauthenticatedPacketGetsNoLargerReply(t *testing.T) {
 	const server = 2
 	f := acquireFleet(t)
 	owned := f.newWallet().mintCoins(1)[0]
-	poll := wire.Request{Op: wire.OpPoll}
+	poll := wire.Request{Op: wire.OpPoll, Poll: &wire.Poll{}}
 	_, wrongKeyFrame := channel.NewKeyedSession(owned.Coin, coin.AuthenticityNumber{1}, drawNonce(), poll.Append(nil))
 	_, unknownCoinFrame := channel.NewKeyedSession(1<<31, coin.AuthenticityNumber{}, drawNonce(), poll.Append(nil))
 	_, otherServerFrame := f.sealRequest(server+1, poll)
@@ -160,7 +160,7 @@ func TestUnauthenticatedPacketGetsNoLargerReply(t *testing.T) {
 			if op == wire.OpFix {
 				proofs = slices.Repeat(owned.buildProofs(server), len(coins))
 			}
-			_, frame := f.sealRequest(server, wire.Request{Op: op, Coins: coins, Ballots: make([]wire.Ballot, len(coins)), Proofs: proofs, Scan: &wire.ScanRequest{Count: 1}})
+			_, frame := f.sealRequest(server, wire.Request{Op: op, Coins: coins, Ballots: make([]wire.Ballot, len(coins)), Proofs: proofs, Poll: &wire.Poll{}, Scan: &wire.ScanRequest{Count: 1}})
 			if packet := buildPacket(server, frame); len(packet) <= wire.MaxDatagramSize {
 				packets[fmt.Sprintf("public-key %s of %d coins", op, len(coins))] = packet
 			}

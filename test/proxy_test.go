@@ -165,7 +165,7 @@ func (p *proxy) handleReply(envelope wire.Envelope) {
 	}
 	reply := request.message
 	reply.isReply, reply.frame = true, slices.Clone(envelope.Frame)
-	if plaintext, err := request.session.OpenReply(envelope.Frame); err == nil {
+	if plaintext, err := request.session.OpenReply(nil, envelope.Frame); err == nil {
 		reply.reply, _ = wire.ParseReply(plaintext)
 	}
 	if p.recordAndFilter(reply) {

@@ -75,10 +75,10 @@ func (f *testFleet) exchangeFrame(server int, session channel.Session, frame []b
 	defer client.Close()
 	header, _ := channel.ParseHeader(frame)
 	for range cap(replyFrames) {
-		client.Send(0, buildPacket(server, frame), !header.IsKeyed)
+		client.Send(0, buildPacket(server, frame), header.Kind != channel.KindKeyed)
 		select {
 		case replyFrame := <-replyFrames:
-			plaintext, err := session.OpenReply(replyFrame)
+			plaintext, err := session.OpenReply(nil, replyFrame)
 			if err != nil {
 				return wire.Reply{}, err
 			}

@@ -124,7 +124,7 @@ func TestPausedIssuersDoNotDelayAFix(t *testing.T) {
 	defer connection.Close()
 	_, err := connection.Write(buildPacket(target, frame))
 	requireNoError(t, err)
-	f.waitForStatus(target, "a pending fix", func(s server.Status) bool { return s.PendingFixes > 0 })
+	f.waitForStatus(target, "a pending fix", func(s server.Status) bool { return s.PendingFixCoins > 0 })
 
 	f.checkFix("11 of 24 issuers paused", target, coins[1], allTickets, replica.ResultPass)
 	if hasTimeout(f.getStatus(target)) {

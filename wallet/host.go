@@ -159,7 +159,7 @@ func (h *Host) addWallet(id string, entries []client.Entry) (*Wallet, error) {
 	h.wallets.Store(new(append(wallets, w)))
 	h.walletsByID = slices.Insert(h.walletsByID, index, w)
 	if h.isRunning {
-		w.client.Start(true)
+		w.client.Start()
 	}
 	return w, nil
 }
@@ -232,7 +232,7 @@ func (h *Host) setRunning(isRunning bool) bool {
 	h.isRunning = isRunning
 	h.forEachWallet(func(w *Wallet) {
 		if isRunning {
-			w.client.Start(true)
+			w.client.Start()
 		} else {
 			w.client.Stop()
 		}

@@ -43,7 +43,6 @@ func (f *planFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.walletTransport, "wallet-transport", "independent", "independent or gateway")
 	flags.Float64Var(&f.transfersPerSecond, "transfers-per-s", 0, "replace the workload's transfers_per_s")
 	flags.Float64Var(&f.durationSeconds, "duration-s", 0, "replace the workload's duration_s")
-	flags.BoolVar(&f.plan.DisableRelay, "disable-relay", false, "send repair requests directly to each server")
 	flags.BoolVar(&f.plan.DisablePollSpread, "disable-poll-spread", false, "let a wallet poll as soon as it wakes")
 	flags.BoolVar(&f.plan.IsRestoreWarm, "warm-restore", false, "leave a restored data directory in the page cache")
 	flags.IntVar(&f.plan.RepeatCount, "repeat", 1, "run prelude, load and checks this many times on the same fleet, with one numbered report each")

@@ -1,11 +1,12 @@
 // Package channel seals wallet requests and server replies into frames. A
-// request is keyed by the AN of a key coin, or sealed to the server's public key
-// with HPKE. There is no handshake and no connection state.
+// request is keyed by the AN of a key coin or by the key shares that came with tickets,
+// or sealed to the server's public key with HPKE. There is no handshake and no connection state.
 //
 //	keyed request       1 | nonce (12) | key coin (4) | ChaCha20-Poly1305 ciphertext
 //	public-key request  2 | nonce (12) | encapsulated key (32) | HPKE ciphertext
 //	reply               3 | request ID (4) | fresh nonce (12) | ChaCha20-Poly1305 ciphertext
 //	unknown key         4 | request ID (4)
+//	ticket-keyed fix    5 | nonce (12) | coin (4) | generation (4) | issuers (4) | ChaCha20-Poly1305 ciphertext
 //
 // The request ID is the start of the request's nonce. A request's associated
 // data is its header; a reply's is the request's nonce.
@@ -19,16 +20,26 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// Kind is the first byte of a frame.
+type Kind uint8
+
+// The kinds of requests.
+const (
+	KindKeyed       Kind = 1
+	KindPublicKey   Kind = 2
+	KindTicketKeyed Kind = 5
 )
 
 const (
-	kindKeyedRequest = iota + 1
-	kindPublicKeyRequest
-	kindReply
-	kindUnknownKey
+	kindReply      = 3
+	kindUnknownKey = 4
 )
 
 const (
+	tagSize         = chacha20poly1305.Overhead
 	nonceEnd        = 1 + chacha20poly1305.NonceSize
 	keyedHeaderSize = nonceEnd + 4
 	requestIDEnd    = 1 + 4
@@ -65,42 +76,68 @@ type Session struct {
 // Header is the unauthenticated start of a request frame.
 type Header struct {
 	Nonce Nonce
-	// IsKeyed is false for a public-key request, which has no KeyCoin.
-	IsKeyed bool
+	Kind  Kind
+	// KeyCoin is the coin of the AN or of the key shares. A public-key request has none.
 	KeyCoin coin.ID
+	// Generation and Issuers name the key shares of KindTicketKeyed.
+	Generation coin.Generation
+	Issuers    quorum.Set
+}
+
+var headerSizes = [...]int{KindKeyed: keyedHeaderSize, KindPublicKey: publicKeyHeaderSize, KindTicketKeyed: ticketKeyedHeaderSize}
+
+// IsRequest reports whether frame has the kind and at least the size of a request.
+func IsRequest(frame []byte) bool {
+	return len(frame) > 0 && int(frame[0]) < len(headerSizes) && headerSizes[frame[0]] > 0 && len(frame) > headerSizes[frame[0]]+tagSize
 }
 
 // ParseHeader returns the header of a request frame, or false if frame is not one.
 func ParseHeader(frame []byte) (Header, bool) {
-	switch {
-	case len(frame) > keyedHeaderSize+chacha20poly1305.Overhead && frame[0] == kindKeyedRequest:
-		return Header{Nonce(frame[1:nonceEnd]), true, coin.ID(binary.LittleEndian.Uint32(frame[nonceEnd:]))}, true
-	case len(frame) > MaxRequestOverhead && frame[0] == kindPublicKeyRequest:
-		return Header{Nonce: Nonce(frame[1:nonceEnd])}, true
-	default:
+	if !IsRequest(frame) {
 		return Header{}, false
 	}
+	header := Header{Nonce: Nonce(frame[1:nonceEnd]), Kind: Kind(frame[0])}
+	if header.Kind != KindPublicKey {
+		header.KeyCoin = coin.ID(binary.LittleEndian.Uint32(frame[nonceEnd:]))
+	}
+	if header.Kind == KindTicketKeyed {
+		header.Generation = coin.Generation(binary.LittleEndian.Uint32(frame[keyedHeaderSize:]))
+		header.Issuers = quorum.Set(binary.LittleEndian.Uint32(frame[keyedHeaderSize+4:]))
+	}
+	return header, true
+}
+
+// sealRequest appends the encrypted plaintext to header, which holds the nonce and is the associated data.
+func sealRequest(header []byte, key [32]byte, plaintext []byte) []byte {
+	return newAEAD(key).Seal(header, header[1:nonceEnd], plaintext, header)
+}
+
+func openRequest(buffer, frame []byte, headerSize int, key [32]byte) ([]byte, error) {
+	plaintext, err := newAEAD(key).Open(buffer, frame[1:nonceEnd], frame[headerSize:], frame[:headerSize])
+	if err != nil {
+		return nil, ErrUnauthenticated
+	}
+	return plaintext, nil
 }
 
 // NewKeyedSession returns the request frame for plaintext under number, the
 // server's AN of keyCoin, and the Session that opens its replies.
 func NewKeyedSession(keyCoin coin.ID, number coin.AuthenticityNumber, nonce Nonce, plaintext []byte) (Session, []byte) {
 	frame := make([]byte, 0, keyedHeaderSize+len(plaintext)+chacha20poly1305.Overhead)
-	frame = append(append(frame, kindKeyedRequest), nonce[:]...)
+	frame = append(append(frame, byte(KindKeyed)), nonce[:]...)
 	frame = binary.LittleEndian.AppendUint32(frame, uint32(keyCoin))
-	frame = newAEAD(number.DeriveRequestKey()).Seal(frame, frame[1:nonceEnd], plaintext, frame)
-	return Session{nonce, number.DeriveReplyKey()}, frame
+	return Session{nonce, number.DeriveReplyKey()}, sealRequest(frame, number.DeriveRequestKey(), plaintext)
 }
 
 // OpenKeyedRequest opens frame with number and appends its plaintext to buffer, or returns ErrUnauthenticated.
 func OpenKeyedRequest(buffer, frame []byte, number coin.AuthenticityNumber) (Session, []byte, error) {
 	header, ok := ParseHeader(frame)
-	if !ok || !header.IsKeyed {
+	if !ok || header.Kind != KindKeyed {
 		return Session{}, nil, ErrUnauthenticated
 	}
-	plaintext, err := newAEAD(number.DeriveRequestKey()).Open(buffer, frame[1:nonceEnd], frame[keyedHeaderSize:], frame[:keyedHeaderSize])
+	plaintext, err := openRequest(buffer, frame, keyedHeaderSize, number.DeriveRequestKey())
 	if err != nil {
-		return Session{}, nil, ErrUnauthenticated
+		return Session{}, nil, err
 	}
 	return Session{header.Nonce, number.DeriveReplyKey()}, plaintext, nil
 }
@@ -127,9 +164,9 @@ func ParseRequestID(frame []byte) (RequestID, bool) {
 	return RequestID(binary.LittleEndian.Uint32(frame[1:])), true
 }
 
-// OpenReply returns the plaintext of frame. It returns ErrUnknownKey for a hint,
+// OpenReply appends the plaintext of frame to buffer. It returns ErrUnknownKey for a hint,
 // which anyone can forge, and ErrUnauthenticated for anything else.
-func (s *Session) OpenReply(frame []byte) ([]byte, error) {
+func (s *Session) OpenReply(buffer, frame []byte) ([]byte, error) {
 	if id, ok := ParseRequestID(frame); !ok || id != s.requestNonce.GetRequestID() {
 		return nil, ErrUnauthenticated
 	}
@@ -139,7 +176,7 @@ func (s *Session) OpenReply(frame []byte) ([]byte, error) {
 	if len(frame) < ReplyOverhead || frame[0] != kindReply {
 		return nil, ErrUnauthenticated
 	}
-	plaintext, err := newAEAD(s.replyKey).Open(nil, frame[requestIDEnd:replyHeaderSize], frame[replyHeaderSize:], s.requestNonce[:])
+	plaintext, err := newAEAD(s.replyKey).Open(buffer, frame[requestIDEnd:replyHeaderSize], frame[replyHeaderSize:], s.requestNonce[:])
 	if err != nil {
 		return nil, ErrUnauthenticated
 	}

@@ -83,7 +83,7 @@ func TestRequestAndReplyRoundTrip(t *testing.T) {
 			t.Fatalf("%s: request = %q, %v, expected %q and an unmodified frame", name, opened, err, plaintext)
 		}
 		reply := serverSession.SealReply(Nonce{3}, plaintext)
-		if opened, err := walletSession.OpenReply(reply); err != nil || !bytes.Equal(opened, plaintext) {
+		if opened, err := walletSession.OpenReply(nil, reply); err != nil || !bytes.Equal(opened, plaintext) {
 			t.Errorf("%s: reply = %q, %v, expected %q", name, opened, err, plaintext)
 		}
 		if bytes.Contains(request, plaintext) || bytes.Contains(reply, plaintext) {
@@ -115,7 +115,7 @@ func TestInvalidRepliesAreRefused(t *testing.T) {
 		otherSession, _ := channel.sealRequest(Nonce{0: 2, 11: 1}, []byte("request"))
 		reply, otherReply := session.SealReply(Nonce{3}, []byte("reply")), otherSession.SealReply(Nonce{3}, []byte("reply"))
 		for _, frame := range append(listCorruptions(reply), otherReply, request) {
-			if _, err := session.OpenReply(frame); !errors.Is(err, ErrUnauthenticated) {
+			if _, err := session.OpenReply(nil, frame); !errors.Is(err, ErrUnauthenticated) {
 				t.Errorf("%s: opening %x: error = %v, expected ErrUnauthenticated", name, frame, err)
 			}
 		}
@@ -125,13 +125,13 @@ func TestInvalidRepliesAreRefused(t *testing.T) {
 func TestUnknownKeyHintIsBoundToItsRequest(t *testing.T) {
 	session, request := newTestChannels(t, 1)["keyed"].sealRequest(Nonce{2}, []byte{0})
 	header, ok := ParseHeader(request)
-	if expected := (Header{Nonce: Nonce{2}, IsKeyed: true, KeyCoin: keyCoin}); !ok || header != expected {
+	if expected := (Header{Nonce: Nonce{2}, Kind: KindKeyed, KeyCoin: keyCoin}); !ok || header != expected {
 		t.Fatalf("header = %+v, %t, expected %+v", header, ok, expected)
 	}
-	if _, err := session.OpenReply(BuildUnknownKeyFrame(header)); !errors.Is(err, ErrUnknownKey) {
+	if _, err := session.OpenReply(nil, BuildUnknownKeyFrame(header)); !errors.Is(err, ErrUnknownKey) {
 		t.Errorf("own hint: error = %v, expected ErrUnknownKey", err)
 	}
-	if _, err := session.OpenReply(BuildUnknownKeyFrame(Header{Nonce: Nonce{3}})); !errors.Is(err, ErrUnauthenticated) {
+	if _, err := session.OpenReply(nil, BuildUnknownKeyFrame(Header{Nonce: Nonce{3}})); !errors.Is(err, ErrUnauthenticated) {
 		t.Errorf("other request's hint: error = %v, expected ErrUnauthenticated", err)
 	}
 }
@@ -154,7 +154,7 @@ func FuzzOpenFrame(f *testing.F) {
 				t.Errorf("%s: accepted the request %q, which was never sealed", name, plaintext)
 			}
 		}
-		if plaintext, err := session.OpenReply(frame); err == nil && string(plaintext) != "reply" {
+		if plaintext, err := session.OpenReply(nil, frame); err == nil && string(plaintext) != "reply" {
 			t.Errorf("accepted the reply %q, which was never sealed", plaintext)
 		}
 	})

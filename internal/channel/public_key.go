@@ -29,7 +29,7 @@ func NewPublicKeySession(key hpke.PublicKey, nonce Nonce, plaintext []byte) (Ses
 	if err != nil {
 		return Session{}, nil, fmt.Errorf("encapsulate to channel key: %w", err)
 	}
-	header := append(append([]byte{kindPublicKeyRequest}, nonce[:]...), encapsulatedKey...)
+	header := append(append([]byte{byte(KindPublicKey)}, nonce[:]...), encapsulatedKey...)
 	ciphertext, err := sender.Seal(header, plaintext)
 	if err != nil {
 		return Session{}, nil, fmt.Errorf("seal request: %w", err)
@@ -41,7 +41,7 @@ func NewPublicKeySession(key hpke.PublicKey, nonce Nonce, plaintext []byte) (Ses
 // OpenPublicKeyRequest opens frame with key, or returns ErrUnauthenticated.
 func OpenPublicKeyRequest(frame []byte, key hpke.PrivateKey) (Session, []byte, error) {
 	header, ok := ParseHeader(frame)
-	if !ok || header.IsKeyed {
+	if !ok || header.Kind != KindPublicKey {
 		return Session{}, nil, ErrUnauthenticated
 	}
 	// The clipped capacity keeps the library from appending into the ciphertext.

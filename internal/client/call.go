@@ -2,19 +2,13 @@ package client
 
 import (
 	"errors"
+	"io"
 	"sync"
 	"time"
 
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
-)
-
-// The most reports, and the most results, that surely fit a reply datagram. A server drops a larger reply.
-const (
-	maxDatagramReports = 18
-	maxDatagramResults = 512
 )
 
 // plaintextPool holds the buffers in which requests are encoded before they are sealed.
@@ -22,37 +16,80 @@ var plaintextPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // call is one sealed request to one server.
 type call struct {
-	server  coin.ServerIndex
+	server coin.ServerIndex
+	// request is an empty poll after releaseRequest.
 	request *wire.Request
 	// onReply runs for the first reply other than StatusBusy, and for every reply to a poll.
+	// Its reply is nil if the server cannot open a request under key shares.
 	onReply func(*call, *wire.Reply)
 
 	id      channel.RequestID
 	session channel.Session
 	frame   []byte
-	// keyCoin has generation 0 for a public-key request.
-	keyCoin    coin.Version
-	sentAt     time.Duration
-	sendCount  int
-	via        path
+	// keyCoin has generation 0 for a request under the public key or key shares.
+	keyCoin   coin.Version
+	hasShares bool
+
 	isAnswered bool
+	sendCount  uint8
+	sentAt     time.Duration
+	via        path
 	// replacement repeats the request under another key after a hint. The original
 	// stays open, since the hint may be forged.
 	replacement, original *call
 }
 
-// newCall seals request for server and registers it. The caller transmits and closes it.
-func (c *Client) newCall(server coin.ServerIndex, request *wire.Request, onReply func(*call, *wire.Reply)) *call {
+// callKey selects the key of a call: shares if it is not nil, else the AN number of keyCoin if its generation is not 0, else the server's public key.
+type callKey struct {
+	shares  *channel.Shares
+	keyCoin coin.Version
+	number  coin.AuthenticityNumber
+}
+
+// chooseKey returns the key of a coin that probably passes on server, or its public key.
+func (c *Client) chooseKey(server coin.ServerIndex) callKey {
+	if keyCoin, ok := c.chooseKeyCoin(server); ok {
+		return callKey{keyCoin: keyCoin, number: c.config.Seed.DeriveNumber(keyCoin, server)}
+	}
+	return callKey{}
+}
+
+// newCall seals request for server under key and registers it. The caller transmits and closes it.
+func (c *Client) newCall(server coin.ServerIndex, request *wire.Request, key *callKey, onReply func(*call, *wire.Reply)) *call {
 	k := &call{server: server, request: request, onReply: onReply}
 	k.original = k
-	c.sealCall(k, true)
+	c.sealCall(k, key)
 	return k
 }
 
-func (c *Client) sealCall(k *call, mayUseKeyCoin bool) {
+// nonceBuffer holds random bytes for the calls of one hold of a Client's lock. It is not
+// kept longer, so that a resumed memory image of an idle wallet repeats no nonce.
+type nonceBuffer struct {
+	storage [16 * len(channel.Nonce{})]byte
+	unused  []byte
+}
+
+var nonceBufferPool = sync.Pool{New: func() any { return new(nonceBuffer) }}
+
+// fillRandom fills buffer, which is no longer than a nonce, with secret random bytes.
+func (c *Client) fillRandom(buffer []byte) {
+	if c.nonces == nil {
+		c.nonces, _ = nonceBufferPool.Get().(*nonceBuffer)
+		c.nonces.unused = nil
+	}
+	if len(c.nonces.unused) < len(buffer) {
+		c.nonces.unused = c.nonces.storage[:]
+		if _, err := io.ReadFull(c.config.Random, c.nonces.unused); err != nil {
+			panic(err) // crypto/rand.Reader never fails.
+		}
+	}
+	c.nonces.unused = c.nonces.unused[copy(buffer, c.nonces.unused):]
+}
+
+func (c *Client) sealCall(k *call, key *callKey) {
 	var nonce channel.Nonce
 	for isUnique := false; !isUnique; isUnique = c.calls[k.id] == nil {
-		_, _ = c.random.Read(nonce[:])
+		c.fillRandom(nonce[:])
 		k.id = nonce.GetRequestID()
 	}
 	c.calls[k.id] = k
@@ -60,18 +97,19 @@ func (c *Client) sealCall(k *call, mayUseKeyCoin bool) {
 	defer plaintextPool.Put(buffer)
 	plaintext := k.request.Append((*buffer)[:0])
 	*buffer = plaintext
-	if keyCoin, ok := c.chooseKeyCoin(k.server); ok && mayUseKeyCoin {
-		k.keyCoin = keyCoin
-		k.session, k.frame = channel.NewKeyedSession(keyCoin.Coin, c.config.Seed.DeriveNumber(keyCoin, k.server), nonce, plaintext)
-		return
+	var err error
+	switch k.keyCoin, k.hasShares = key.keyCoin, key.shares != nil; {
+	case k.hasShares:
+		k.session, k.frame = channel.NewTicketKeyedSession(key.shares, nonce, plaintext)
+	case k.keyCoin.Generation != 0:
+		k.session, k.frame = channel.NewKeyedSession(k.keyCoin.Coin, key.number, nonce, plaintext)
+	default:
+		k.session, k.frame, err = channel.NewPublicKeySession(c.config.Fleet.ChannelKeys[k.server], nonce, plaintext)
 	}
-	session, frame, err := channel.NewPublicKeySession(c.config.Fleet.ChannelKeys[k.server], nonce, plaintext)
 	if err != nil {
 		// The pinned key is unusable, so the call times out like one to an unreachable server.
 		delete(c.calls, k.id)
-		return
 	}
-	k.session, k.frame = session, frame
 }
 
 // closeCall unregisters k, which may be nil, and its replacements.
@@ -83,56 +121,20 @@ func (c *Client) closeCall(k *call) {
 	}
 }
 
-// needsStream reports whether the request or its reply may not travel as a datagram.
-func (k *call) needsStream() bool {
-	return k.request.Op.NeedsStream(k.keyCoin.Generation != 0) || k.request.Op == wire.OpCheck && len(k.request.Coins) > maxDatagramReports ||
-		len(k.request.Coins) > maxDatagramResults || wire.PacketHeaderSize+wire.MaxEnvelopeOverhead+len(k.frame) > wire.MaxDatagramSize
-}
-
-// path says how calls travel. The zero path is one datagram to each server.
-type path struct {
-	useStream bool
-	useRelay  bool
-	relay     coin.ServerIndex
-	// excluded holds the servers that must not be the relay.
-	excluded quorum.Set
-}
-
-// transmit sends the newest frame of each unanswered call.
-func (c *Client) transmit(calls []*call, via path) {
-	var bundle []byte
-	now := c.now()
-	for _, k := range calls {
-		if k.original.isAnswered {
-			continue
-		}
-		for k.replacement != nil {
-			k = k.replacement
-		}
-		if k.sendCount++; k.sendCount == 1 {
-			k.sentAt = now
-		}
-		if c.config.Observer != nil {
-			c.config.Observer.ObserveRequest(k.server, k.request)
-		}
-		envelope := wire.Envelope{Client: c.config.ID, Server: k.server, Frame: k.frame}
-		envelopeSize := wire.MaxEnvelopeOverhead + len(k.frame)
-		k.via = via
-		if useStream := via.useStream || k.needsStream(); useStream || !via.useRelay {
-			c.config.Host.Send(k.server, wire.AppendEnvelope(make([]byte, 0, wire.PacketHeaderSize+envelopeSize), envelope), useStream)
-			continue
-		}
-		if len(bundle)+envelopeSize > wire.MaxDatagramSize {
-			c.config.Host.Send(via.relay, bundle, false)
-			bundle = nil
-		}
-		if bundle == nil {
-			bundle = make([]byte, 0, min(wire.PacketHeaderSize+len(calls)*envelopeSize, wire.MaxDatagramSize))
-		}
-		bundle = wire.AppendEnvelope(bundle, envelope)
+// getLatest returns the last replacement of k, or k.
+func (k *call) getLatest() *call {
+	for k.replacement != nil {
+		k = k.replacement
 	}
-	if bundle != nil {
-		c.config.Host.Send(via.relay, bundle, false)
+	return k
+}
+
+var emptyPoll = &wire.Request{Op: wire.OpPoll}
+
+// releaseRequest frees what a poll that stays open for pushed notices no longer needs. k is not sent again.
+func (k *call) releaseRequest() {
+	for k.isAnswered = true; k != nil; k = k.replacement {
+		k.request, k.frame = emptyPoll, nil
 	}
 }
 
@@ -145,20 +147,23 @@ func (c *Client) HandleEnvelope(envelope wire.Envelope) {
 	if !ok || k == nil || k.server != envelope.Server || c.closeError != nil {
 		return
 	}
-	plaintext, err := k.session.OpenReply(envelope.Frame)
+	buffer, _ := plaintextPool.Get().(*[]byte)
+	defer plaintextPool.Put(buffer)
+	plaintext, err := k.session.OpenReply((*buffer)[:0], envelope.Frame)
 	if errors.Is(err, channel.ErrUnknownKey) {
 		c.replaceKey(k)
 	}
 	if err != nil {
 		return
 	}
+	*buffer = plaintext
 	reply, err := wire.ParseReply(plaintext)
 	if err != nil || !isAnswerTo(&reply, k.request) || reply.Status == wire.StatusBusy {
 		return
 	}
 	original := k.original
-	if !original.isAnswered && k.sendCount == 1 {
-		c.addRoundTrip(max(c.now()-k.sentAt, 1))
+	if !original.isAnswered {
+		c.measureRoundTrip(k)
 	}
 	original.isAnswered = true
 	if k.request.Op != wire.OpPoll {
@@ -167,30 +172,39 @@ func (c *Client) HandleEnvelope(envelope wire.Envelope) {
 	if c.config.Observer != nil {
 		c.config.Observer.ObserveReply(k.server, k.request, &reply, original.sentAt)
 	}
-	if reply.Status == wire.StatusOK {
-		c.noteIncarnations(k.server, reply.Incarnations)
-	} else {
-		c.background.serving = c.background.serving.Without(k.server)
+	if c.serving = c.serving.Without(k.server); reply.Status == wire.StatusOK {
+		c.serving = c.serving.With(k.server)
 	}
 	original.onReply(original, &reply)
 }
 
-// replaceKey repeats k under the next key, once.
+// replaceKey repeats k under the next key, once. Key shares have no next key: an epoch or an issuer has changed, which voids the tickets too.
 func (c *Client) replaceKey(k *call) {
-	if k.replacement != nil || k.keyCoin.Generation == 0 || k.original.isAnswered {
+	if k.hasShares {
+		k.isAnswered = true
+		c.closeCall(k)
+		k.onReply(k, nil)
 		return
 	}
-	c.noteKeyMiss(k.server, k.keyCoin)
+	if k.replacement != nil || k.keyCoin.Generation == 0 {
+		return
+	}
 	keyCount := 0
 	for attempt := k.original; attempt != nil; attempt = attempt.replacement {
 		keyCount++
 	}
-	k.replacement = &call{server: k.server, request: k.request, original: k.original}
-	c.sealCall(k.replacement, keyCount < maxKeyMisses)
-	c.transmit([]*call{k.replacement}, k.via)
+	if c.noteKeyMiss(k.server, k.keyCoin); !k.original.isAnswered {
+		var key callKey
+		if keyCount < maxKeyMisses {
+			key = c.chooseKey(k.server)
+		}
+		k.replacement = &call{server: k.server, request: k.request, original: k.original}
+		c.sealCall(k.replacement, &key)
+		c.transmit([]*call{k.replacement}, k.via)
+	}
 }
 
 // isAnswerTo reports whether reply has the operation and the length that request calls for.
 func isAnswerTo(reply *wire.Reply, request *wire.Request) bool {
-	return reply.Op == request.Op && (reply.Status != wire.StatusOK || len(reply.Reports)+len(reply.Results)+len(reply.Lookups) == len(request.Coins))
+	return reply.Op == request.Op && (reply.Status != wire.StatusOK || len(reply.Reports)+len(reply.Results) == len(request.Coins))
 }

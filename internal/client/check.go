@@ -58,9 +58,10 @@ func (k *check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 	}
 	var set reportSet
 	var replies [coin.MaxServers]*wire.Reply
+	acknowledgements := new([coin.MaxServers]acknowledgement)
 	e := &exchange{client: c}
 	e.onReply = func(answered *call, reply *wire.Reply) {
-		replies[answered.server] = reply
+		replies[answered.server], acknowledgements[answered.server] = reply, getAcknowledgement(reply)
 		if set.add(answered.server, reply.Epoch, quorum.Report{}); set.answered.Len() == c.size.Quorum() {
 			e.endWithin(2*e.timeout + 2*e.getElapsed())
 		}
@@ -82,6 +83,7 @@ func (k *check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 			if needsRoot {
 				root = k.getRoot(start + index)
 			}
+			status.acknowledgements = acknowledgements
 			status.classify(c.size, &coinSet, root, c.findOwnSuccessor(status.Version))
 		})
 		k.servers &= set.answered
@@ -103,26 +105,36 @@ func (c *Client) findOwnSuccessor(version coin.Version) *coin.Root {
 	return new(coin.ComputeRoot(next, c.config.Seed.DeriveTokens(next, int(c.size))))
 }
 
-// storeStatuses stores the spent coins and the failing servers that statuses show, then runs then.
+// storeStatuses stores the spent coins that statuses show, and the servers on which the others pass or fail. It then runs then.
 func (c *Client) storeStatuses(statuses []CoinStatus, then func()) {
 	var entries []Entry
-	var failing quorum.Set
+	var targets quorum.Set
 	for index := range statuses {
 		status := &statuses[index]
-		if _, isHeld := c.ledger.find(status.Version); !isHeld || status.Health == HealthPending {
+		if _, isHeld := c.ledger.find(status.Version); !isHeld {
 			continue
 		}
-		previous := c.ledger.unconfirmedServers[status.Coin]
-		if status.Health == HealthSpent {
+		failing := status.findFailingServers()
+		switch status.Health {
+		case HealthSpent:
 			entries = append(entries, Entry{Kind: EntrySpent, Version: status.Version})
-		} else if unconfirmedServers := previous | status.findFailingServers(); unconfirmedServers != previous {
-			entries, failing = append(entries, Entry{Kind: EntryUnconfirmed, Version: status.Version, UnconfirmedServers: unconfirmedServers}), failing|unconfirmedServers
+			continue
+		case HealthPending:
+			// No fix helps until the votes are resolved.
+			failing = 0
+		default:
 		}
+		confirmed, stamp := status.findConfirmedServers(&c.ledger)
+		for server := range confirmed.Members() {
+			c.notePassingCoin(server, status.Coin)
+		}
+		entries, targets = c.ledger.appendConfirmation(entries, status.Version, confirmed, stamp, failing), targets|failing
+	}
+	if c.repairs.isRunning {
+		c.repairs.pending |= targets
 	}
 	c.commit(entries, then)
-	for server := range failing.Members() {
-		c.scheduleRepair(server, 0)
-	}
+	c.updateSubscriptions()
 }
 
 // selectHeldCoins returns the held versions of ids, or of all coins if ids is nil.

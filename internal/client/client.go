@@ -1,6 +1,9 @@
 package client
 
 import (
+	"cmp"
+	cryptorand "crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
@@ -40,31 +43,40 @@ type Client struct {
 	callbacks []func()
 	// closeError is nil until Close or a storage failure.
 	closeError error
-	random     rand.ChaCha8
+	jitter     rand.PCG
+	// nonces is nil while the lock is free.
+	nonces     *nonceBuffer
 	operations []*operation
 	ledger     ledger
 
-	calls map[channel.RequestID]*call
-	// roundTrip is a moving average of reply latency. It is 0 before the first reply.
-	roundTrip time.Duration
-	// roundTripAt is the time of its latest sample.
-	roundTripAt time.Duration
-	keys        keyTable
+	calls     map[channel.RequestID]*call
+	roundTrip roundTrip
+	// serving holds the servers that probably serve, by the latest notice and the replies since.
+	serving quorum.Set
+	keys    keyTable
 
 	// deliveringCount is the number of running transfers; idleWaiters wait for it to reach 0.
 	deliveringCount int
 	idleWaiters     []*operation
 	transfers       transferQueue
 
-	background background
+	// isStarted means that background work runs.
+	isStarted, isAuditing bool
+	subscriber            subscriber
+	repairs               repairScheduler
+	repairOperations      []*repairOperation
+	claims                claimChecker
 }
 
 // New returns a Client in the state that entries describe. It sends nothing.
 func New(config Config, entries iter.Seq[Entry]) *Client {
 	c := &Client{config: config, size: config.Fleet.Size, calls: map[channel.RequestID]*call{}}
-	c.random.Seed(config.RandomSeed)
+	c.config.Random = cmp.Or(config.Random, cryptorand.Reader)
+	c.mutex.Lock()
+	defer c.unlock()
+	c.jitter.Seed(c.drawSecret(), c.drawSecret())
 	c.ledger.holdings = map[coin.ID]holding{}
-	c.background.serving = c.size.All()
+	c.serving = c.size.All()
 	if entries != nil {
 		for entry := range entries {
 			c.ledger.apply(&entry)
@@ -95,6 +107,10 @@ func (c *Client) closeWithError(err error) {
 func (c *Client) unlock() {
 	callbacks := c.callbacks
 	c.callbacks = nil
+	if c.nonces != nil {
+		nonceBufferPool.Put(c.nonces)
+		c.nonces = nil
+	}
 	c.mutex.Unlock()
 	for _, callback := range callbacks {
 		callback()
@@ -116,12 +132,21 @@ func (c *Client) forEach(count int, task func(index int)) {
 
 func (c *Client) now() time.Duration { return c.config.Host.Now() }
 
-// getRandomInt returns a random integer below limit.
-func (c *Client) getRandomInt(limit int) int { return int(c.random.Uint64() % uint64(limit)) }
+// drawSecret returns 64 bits of Config.Random.
+func (c *Client) drawSecret() uint64 {
+	var secret [8]byte
+	c.fillRandom(secret[:])
+	return binary.LittleEndian.Uint64(secret[:])
+}
+
+// drawDuration returns a random duration up to limit.
+func (c *Client) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(c.jitter.Uint64() % uint64(limit+1))
+}
 
 // addJitter returns a random duration from delay to 1.5 times delay.
 func (c *Client) addJitter(delay time.Duration) time.Duration {
-	return delay + time.Duration(c.random.Uint64()%uint64(delay/2+1))
+	return delay + c.drawDuration(delay/2)
 }
 
 // computeBackoff returns the jittered delay before retry number retryCount, which starts at 0.

@@ -3,6 +3,7 @@ package client
 import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 )
 
 // Health is the state of a coin in the fleet.
@@ -63,6 +64,8 @@ type CoinStatus struct {
 	memo coin.Memo
 	// isSaved means that the attestations show this version as saved.
 	isSaved bool
+	// acknowledgements holds those of the servers' replies. It is nil if none replied.
+	acknowledgements *[coin.MaxServers]acknowledgement
 }
 
 func classifyReport(report *quorum.Report, record quorum.Record) ServerState {
@@ -132,4 +135,17 @@ func (s *CoinStatus) findServers(state ServerState) (servers quorum.Set) {
 // findFailingServers returns the servers that answered and on which the coin does not pass.
 func (s *CoinStatus) findFailingServers() quorum.Set {
 	return quorum.Size(coin.MaxServers).All() &^ s.findServers(ServerUnreachable) &^ s.findServers(ServerPass)
+}
+
+// findConfirmedServers returns the servers on which the coin passed after their latest handled recovery, and the newest stamp of any reply.
+func (s *CoinStatus) findConfirmedServers(l *ledger) (confirmed quorum.Set, stamp replica.Stamp) {
+	if s.acknowledgements == nil {
+		return 0, 0
+	}
+	for server, ack := range s.acknowledgements {
+		if stamp = max(stamp, ack.stamp); s.Servers[server] == ServerPass && l.isCurrent(coin.ServerIndex(server), ack) {
+			confirmed = confirmed.With(coin.ServerIndex(server))
+		}
+	}
+	return confirmed, stamp
 }

@@ -7,6 +7,7 @@ package client
 
 import (
 	"crypto/hpke"
+	"io"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -48,19 +49,14 @@ type Config struct {
 	Host  Host
 	// ID is the wire.Envelope.Client of this wallet's frames.
 	ID uint32
-	// RandomSeed seeds nonces and jitter. It must be secret and new for each Client.
-	RandomSeed [32]byte
-	// DisableRelay sends background repair traffic directly to each server. It
-	// saves one hop and multiplies a repair's datagrams by three, so it is off;
-	// turn it on where the host merges many wallets' packets (journal/fan-out.md).
-	DisableRelay bool
-	// DisablePollSpread sends the first two polls at once. A benchmark sets it to overload a server.
+	// Random supplies nonces and memos. If nil, it is crypto/rand.Reader, which
+	// unlike a seeded generator does not repeat in a resumed memory image.
+	Random io.Reader
+	// DisablePollSpread sends the first poll at once. A benchmark sets it to overload a server.
 	DisablePollSpread bool
 	// ForEach, if not nil, calls task for each index below count, in parallel, and
 	// waits for them. The Client uses it to derive the secrets of many coins.
 	ForEach func(count int, task func(index int))
-	// IsGateway makes a Client without coins discover too, on behalf of its host's other wallets.
-	IsGateway bool
 	// Observer may be nil.
 	Observer Observer
 }

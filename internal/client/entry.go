@@ -22,9 +22,9 @@ const (
 	EntrySent
 	// EntrySpent records that a quorum holds a later owner than Version.
 	EntrySpent
-	// EntryUnconfirmed replaces the UnconfirmedServers of Version.
+	// EntryUnconfirmed replaces the UnconfirmedServers of Version, and raises its stamps.
 	EntryUnconfirmed
-	// EntryChecked records that every coin was checked on Server at its Incarnations count.
+	// EntryChecked records that no recovery of Server up to its Incarnations count concerns a confirmed coin.
 	EntryChecked
 	// EntryAdopted is EntrySaved for a version that another copy of the wallet saved. It is not new money.
 	EntryAdopted
@@ -34,6 +34,10 @@ const (
 	EntryRestoring
 	// EntryRestored ends the restore.
 	EntryRestored
+	// EntryRecovery makes Server unconfirmed for each coin at or above the horizon Stamp, then acts as EntryChecked.
+	EntryRecovery
+	// EntryAuditDue sets the Stamp at which every coin is next checked on every server.
+	EntryAuditDue
 	// EntryKindLimit is one more than the highest kind.
 	EntryKindLimit
 )

@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -11,20 +10,17 @@ import (
 )
 
 const (
-	// The first retransmission timeout is minTimeout, plus twice the round trip,
-	// plus timeoutPerCoin for each coin of the largest request. It then doubles.
-	minTimeout        = 200 * time.Millisecond
+	// The first retransmission timeout is the round trip's, plus serverTimeout, plus
+	// timeoutPerCoin for each coin of the largest request. It then doubles.
+	serverTimeout     = 200 * time.Millisecond
 	timeoutPerCoin    = time.Millisecond
 	defaultMaxTimeout = time.Minute
-	// relayTimeout is added for relayed requests, which wait on two peer links.
+	// relayTimeout is added for a relayed request without a grant, which states the relay's delay.
 	relayTimeout = time.Second
-	// defaultSendCount is how often an exchange transmits a request. The last time is over TCP.
+	// defaultSendCount is how often an exchange transmits a request.
 	defaultSendCount = 4
-	// relayedSendsPerDoubling is how many transmissions through relays share one timeout.
-	relayedSendsPerDoubling = 4
-	// roundTripTTL is the age after which a shorter sample replaces the round trip. An idle
-	// wallet has one sample per poll, and would otherwise remember an overload for minutes.
-	roundTripTTL = 5 * time.Second
+	// minReorderWindow is the least that a reply may lag behind the others before it counts as lost.
+	minReorderWindow = 60 * time.Millisecond
 )
 
 // exchange sends requests to some servers and retransmits the unanswered ones.
@@ -35,6 +31,8 @@ type exchange struct {
 	// onEnd runs once, when every call is answered, the last timeout or a grace
 	// period has passed, or end is called. It does not run after close.
 	onEnd func()
+	// onRetry, if not nil, runs before each retransmission, and may add calls.
+	onRetry func()
 	// endsAtTimeout, if not nil, runs at each timeout, and returns true to end instead of retransmitting.
 	endsAtTimeout func() bool
 	// maxSendCount is defaultSendCount if zero.
@@ -43,74 +41,114 @@ type exchange struct {
 	maxTimeout time.Duration
 	// sendBefore, if not zero, is the time after which nothing is retransmitted.
 	sendBefore time.Duration
+	// fastRetransmitCount, if not zero, is the number of replies to the first transmission that show that the
+	// path is not queued. The missing ones then count as lost after a reorder window, as in RFC 9002, section 6.1.
+	fastRetransmitCount int
 
 	calls        []*call
 	missingCount int
 	// replied holds the servers that have sent a reply of any status.
-	replied      quorum.Set
-	startedAt    time.Duration
-	timeout      time.Duration
-	sendCount    int
-	retryTimer   *timer
-	graceTimer   *timer
-	graceEndsAt  time.Duration
-	isPersistent bool
-	isClosed     bool
+	replied     quorum.Set
+	via         path
+	startedAt   time.Duration
+	timeout     time.Duration
+	sendCount   int
+	retryTimer  *timer
+	retryAt     time.Duration
+	graceTimer  *timer
+	graceEndsAt time.Duration
+	isClosed    bool
+	// onCallReply is handleReply, bound once.
+	onCallReply func(*call, *wire.Reply)
 }
 
 // add seals request for server.
 func (e *exchange) add(server coin.ServerIndex, request *wire.Request) {
-	e.calls = append(e.calls, e.client.newCall(server, request, e.handleReply))
-	e.missingCount++
-	e.timeout = max(e.timeout, minTimeout+2*e.client.roundTrip+time.Duration(len(request.Coins))*timeoutPerCoin)
+	e.addKeyed(server, request, new(e.client.chooseKey(server)))
 }
 
-// start transmits the requests, of which there must be at least one. A relayed
-// exchange retransmits later, and through a relay again: a fallback to direct
-// packets would add load exactly when a server is overloaded. It does so once, or
-// until sendBefore if that is set, since relays drop what the server cannot take.
+func (e *exchange) addKeyed(server coin.ServerIndex, request *wire.Request, key *callKey) {
+	if e.onCallReply == nil {
+		e.onCallReply = e.handleReply
+	}
+	e.calls = append(e.calls, e.client.newCall(server, request, key, e.onCallReply))
+	if e.missingCount++; e.sendCount == 0 {
+		e.timeout = max(e.timeout, e.client.roundTrip.getTimeout()+serverTimeout+time.Duration(len(request.Coins))*timeoutPerCoin)
+	}
+}
+
+// start transmits the requests, of which there must be at least one. A relayed exchange is retransmitted
+// through a relay again: a fallback to direct packets would add load exactly when a server is overloaded.
 func (e *exchange) start(via path) {
-	e.startedAt = e.client.now()
-	if via.useRelay {
+	e.startedAt, e.via = e.client.now(), via
+	if via.useRelay && via.header.FixCount == 0 {
 		e.timeout, e.maxSendCount = e.timeout+relayTimeout, 2
-		if e.isPersistent = e.sendBefore != 0 && !e.calls[0].needsStream(); e.isPersistent {
-			e.maxSendCount = math.MaxInt
-		}
 	}
 	e.maxSendCount = cmp.Or(e.maxSendCount, defaultSendCount)
 	e.maxTimeout = min(max(cmp.Or(e.maxTimeout, defaultMaxTimeout), e.timeout), defaultMaxTimeout)
-	e.transmit(via)
+	e.transmit()
 }
 
-func (e *exchange) transmit(via path) {
-	c := e.client
+func (e *exchange) transmit() {
+	c, via := e.client, e.via
 	c.transmit(e.calls, via)
-	doublingCount := e.sendCount
-	if e.sendCount++; e.isPersistent {
-		doublingCount /= relayedSendsPerDoubling
+	// A grant has paid for the job, and a second copy spares it most further timeouts, as in RFC 9002, section 6.2.4.
+	if e.sendCount > 0 && via.header.Grant != 0 && !via.useStream {
+		c.transmit(e.calls, via)
 	}
-	e.retryTimer = c.startTimer(c.computeBackoff(e.timeout, e.maxTimeout, doublingCount), func() {
-		if e.sendCount >= e.maxSendCount || e.sendBefore != 0 && c.now() >= e.sendBefore || e.endsAtTimeout != nil && e.endsAtTimeout() {
-			e.end()
-			return
-		}
-		if via.useRelay {
-			e.transmit(c.chooseOtherRelay(via))
-			return
-		}
-		// A wallet that has never had a reply may be behind a firewall that blocks UDP.
-		e.transmit(path{useStream: e.sendCount+1 >= defaultSendCount || c.roundTrip == 0})
-	})
+	e.scheduleRetry(c.computeBackoff(e.timeout, e.maxTimeout, max(e.sendCount-e.countProbes(), 0)))
+	e.sendCount++
+}
+
+// countProbes returns how many retransmissions precede the first doubling of the timeout.
+func (e *exchange) countProbes() int {
+	if e.via.header.Grant != 0 {
+		return 1
+	}
+	return 0
+}
+
+func (e *exchange) scheduleRetry(delay time.Duration) {
+	e.retryTimer.stop()
+	e.retryTimer, e.retryAt = e.client.startTimer(delay, e.retry), e.client.now()+delay
+}
+
+func (e *exchange) retry() {
+	c := e.client
+	if e.sendCount >= e.maxSendCount || e.sendBefore != 0 && c.now() >= e.sendBefore || e.endsAtTimeout != nil && e.endsAtTimeout() {
+		e.end()
+		return
+	}
+	if e.onRetry != nil {
+		e.onRetry()
+	}
+	// A grant is tied to its relay.
+	if e.via.useRelay && e.via.header.FixCount == 0 {
+		e.via = cmp.Or(c.chooseRelay(quorum.Set(0).With(e.via.relay)), e.via)
+	}
+	e.transmit()
 }
 
 func (e *exchange) handleReply(k *call, reply *wire.Reply) {
 	e.missingCount--
 	e.replied = e.replied.With(k.server)
-	if reply.Status == wire.StatusOK {
+	if reply != nil && reply.Status == wire.StatusOK {
 		e.onReply(k, reply)
 	}
 	if e.missingCount == 0 {
 		e.end()
+	}
+	if len(e.calls)-e.missingCount == e.fastRetransmitCount && e.sendCount == 1 && e.retryTimer.isPending() && !k.getLatest().via.useStream {
+		if window := max(e.getElapsed()*3/4, minReorderWindow); e.client.now()+window < e.retryAt {
+			e.scheduleRetry(window)
+		}
+	}
+}
+
+// cancelFastRetransmit restores the full timeout of the first transmission.
+func (e *exchange) cancelFastRetransmit() {
+	if e.fastRetransmitCount = 0; e.sendCount == 1 && e.retryTimer.isPending() && e.retryAt < e.startedAt+e.timeout {
+		e.scheduleRetry(e.startedAt + e.timeout - e.client.now())
 	}
 }
 
@@ -136,6 +174,12 @@ func (e *exchange) end() {
 	}
 }
 
+// abandon stops retransmitting without running onEnd. Late replies reach onReply until close.
+func (e *exchange) abandon() {
+	e.onEnd = nil
+	e.end()
+}
+
 // close ignores all further replies. e may be nil.
 func (e *exchange) close() {
 	if e == nil || e.isClosed {
@@ -146,37 +190,6 @@ func (e *exchange) close() {
 	for _, k := range e.calls {
 		e.client.closeCall(k)
 	}
-}
-
-// addRoundTrip adds sample to the moving average of reply latency.
-func (c *Client) addRoundTrip(sample time.Duration) {
-	if c.roundTrip == 0 || sample < c.roundTrip && c.now()-c.roundTripAt > roundTripTTL {
-		c.roundTrip = sample
-	}
-	c.roundTrip, c.roundTripAt = c.roundTrip+(sample-c.roundTrip)/8, c.now()
-	c.transfers.noteRoundTrip(sample)
-}
-
-// chooseRelay returns the path through a random serving server outside excluded, if relays are enabled.
-func (c *Client) chooseRelay(excluded quorum.Set) path {
-	candidates := c.background.serving &^ excluded
-	if c.config.DisableRelay || candidates == 0 {
-		return path{}
-	}
-	return path{useRelay: true, relay: c.chooseServers(candidates, 1).First(), excluded: excluded}
-}
-
-// chooseOtherRelay returns a path like via through another relay, or via if there is none.
-func (c *Client) chooseOtherRelay(via path) path {
-	if other := c.chooseRelay(via.excluded.With(via.relay)); other.useRelay {
-		via.relay = other.relay
-	}
-	return via
-}
-
-// chooseServers returns up to count servers of candidates, starting at a random one.
-func (c *Client) chooseServers(candidates quorum.Set, count int) quorum.Set {
-	return candidates.Select(count, c.getRandomInt(1<<30))
 }
 
 // findLargestEpoch returns the largest subset of servers that share an element of epochs.

@@ -9,13 +9,12 @@ import (
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
 )
 
 const (
 	fakeRoundTrip = 100 * time.Millisecond
-	// fakeTarget is the only server of a fakeFleet that has fractured coins.
+	// fakeTarget is the server that tests silence.
 	fakeTarget coin.ServerIndex = 7
 )
 
@@ -38,33 +37,27 @@ type fakeFleet struct {
 	now    time.Duration
 	events []*fakeEvent
 
-	incarnations [coin.MaxServers]uint32
-	// fractured holds the coins that lack their AN on fakeTarget.
-	fractured map[coin.ID]bool
 	// editReply, which may be nil, may change a reply, and drops it by returning false.
 	editReply func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool
-	// datagramsBlocked holds the servers that only TCP reaches.
-	datagramsBlocked quorum.Set
 	// requestCounts counts the transmissions by operation and server.
 	requestCounts [wire.OpCount][coin.MaxServers]int
 }
 
-// startFakeFleet returns a fleet whose wallet owns coins 0 to coinCount-1, has
-// checked them everywhere, and has just subscribed. Coin 0 is its key coin.
+// startFakeFleet returns a fleet whose wallet owns coins 0 to coinCount-1, and
+// has just subscribed. Coin 0 is its key coin.
 func startFakeFleet(t *testing.T, coinCount int) *fakeFleet {
 	t.Helper()
-	f := &fakeFleet{t: t, fractured: map[coin.ID]bool{}}
+	f := &fakeFleet{t: t}
 	var entries []Entry
 	for id := range coin.ID(coinCount) {
 		entries = append(entries, Entry{Kind: EntrySaved, Version: coin.Version{Coin: id, Generation: 1}})
 	}
 	for server := range coin.ServerIndex(coin.MaxServers) {
-		f.incarnations[server] = 1
 		entries = append(entries, Entry{Kind: EntryChecked, Server: server, Incarnations: 1})
 	}
 	f.client = New(Config{Fleet: &Fleet{Size: coin.MaxServers}, Host: f}, slices.Values(entries))
-	f.client.Start(true)
-	for f.client.background.pollCount < len(f.client.background.subscriptions) {
+	f.client.Start()
+	for !f.client.subscriber.subscriptions[1].isConfirmed {
 		f.runFor(fakeRoundTrip)
 	}
 	return f
@@ -84,12 +77,12 @@ func (f *fakeFleet) Append(_ []Entry, done func(error)) {
 	}
 }
 
-func (f *fakeFleet) Send(server coin.ServerIndex, packet []byte, useStream bool) {
-	if !useStream && f.datagramsBlocked.Has(server) {
-		return
-	}
+func (f *fakeFleet) Send(_ coin.ServerIndex, packet []byte, _ bool) {
 	for envelope := range wire.ParseEnvelopes(packet) {
-		header, _ := channel.ParseHeader(envelope.Frame)
+		header, isRequest := channel.ParseHeader(envelope.Frame)
+		if !isRequest {
+			continue
+		}
 		number := f.client.config.Seed.DeriveNumber(coin.Version{Coin: header.KeyCoin, Generation: 1}, envelope.Server)
 		session, plaintext, err := channel.OpenKeyedRequest(nil, envelope.Frame, number)
 		if err != nil {
@@ -105,38 +98,17 @@ func (f *fakeFleet) Send(server coin.ServerIndex, packet []byte, useStream bool)
 			continue
 		}
 		envelope.Frame = session.SealReply(channel.Nonce{}, reply.Append(nil))
-		f.AfterFunc(fakeRoundTrip, func() {
-			for _, version := range request.Coins {
-				if request.Op == wire.OpFix {
-					delete(f.fractured, version.Coin)
-				}
-			}
-			f.client.HandleEnvelope(envelope)
-		})
+		f.AfterFunc(fakeRoundTrip, func() { f.client.HandleEnvelope(envelope) })
 	}
-}
-
-func (f *fakeFleet) buildNotice() *wire.Notice {
-	return &wire.Notice{Serving: f.client.size.All(), Incarnations: f.incarnations}
 }
 
 func (f *fakeFleet) buildReply(server coin.ServerIndex, request *wire.Request) *wire.Reply {
-	reply := &wire.Reply{
-		Op: request.Op, Incarnations: f.incarnations[server], HasSlot: true, Notice: f.buildNotice(),
-		TargetIncarnations: f.incarnations[request.Target], Results: make([]replica.Result, len(request.Coins)),
+	reply := &wire.Reply{Op: request.Op, Incarnations: 1, Notice: &wire.Notice{Serving: f.client.size.All(), IsSubscribed: true}}
+	for index, ballot := range request.Ballots {
+		version := request.Coins[index]
+		tag := coin.BuildTag(ballot.Path.ComputeRoot(version.Next(), server, ballot.Number.DeriveToken()), ballot.Memo)
+		reply.Reports = append(reply.Reports, quorum.Report{Record: quorum.Record{Generation: version.Generation}, HasNumber: true, HasVote: true, Vote: tag})
 	}
-	for index, version := range request.Coins {
-		switch {
-		case request.Op == wire.OpVote:
-			ballot := &request.Ballots[index]
-			tag := coin.BuildTag(ballot.Path.ComputeRoot(version.Next(), server, ballot.Number.DeriveToken()), ballot.Memo)
-			reply.Reports = append(reply.Reports, quorum.Report{Record: quorum.Record{Generation: version.Generation}, HasNumber: true, HasVote: true, Vote: tag})
-		case f.fractured[version.Coin] && (request.Op == wire.OpAdmit && server == fakeTarget || request.Op == wire.OpLookup && request.Target == fakeTarget):
-			reply.Results[index] = replica.ResultNoNumber
-		default:
-		}
-	}
-	reply.Lookups = reply.Results
 	return reply
 }
 
@@ -160,14 +132,6 @@ func (f *fakeFleet) receiveCoin(id coin.ID) {
 	f.client.Receive(buildOffers(id, 1), 0, 0, func([]TransferResult, error) {})
 }
 
-// recoverTarget gives fakeTarget a new incarnation that lacks the ANs of coins 1 to lastID.
-func (f *fakeFleet) recoverTarget(lastID coin.ID) {
-	f.incarnations[fakeTarget]++
-	for id := range lastID {
-		f.fractured[id+1] = true
-	}
-}
-
 // requireRequestCount fails unless all servers together have received expected requests of op.
 func (f *fakeFleet) requireRequestCount(op wire.Op, expected int) {
 	f.t.Helper()
@@ -177,14 +141,5 @@ func (f *fakeFleet) requireRequestCount(op wire.Op, expected int) {
 	}
 	if total != expected {
 		f.t.Fatalf("at %v, the wallet has sent %d %v requests, expected %d", f.now, total, op, expected)
-	}
-}
-
-// requireHealedAfter runs for duration, and fails if a coin is then fractured or suspect.
-func (f *fakeFleet) requireHealedAfter(duration time.Duration) {
-	f.t.Helper()
-	f.runFor(duration)
-	if suspectCount := f.client.GetBalance().Suspect; len(f.fractured) > 0 || suspectCount > 0 {
-		f.t.Fatalf("after %v, %d coins are fractured and %d suspect, expected none", duration, len(f.fractured), suspectCount)
 	}
 }

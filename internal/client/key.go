@@ -1,6 +1,9 @@
 package client
 
-import "example.com/lodestone/internal/protocol/coin"
+import (
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
 
 const (
 	// maxKeyMisses is the number of unknown-key hints after which requests to a server use its public key.
@@ -44,13 +47,10 @@ func (c *Client) noteKeyMiss(server coin.ServerIndex, keyCoin coin.Version) {
 	if id, ok := c.keys.preferred[server]; ok && id == keyCoin.Coin {
 		delete(c.keys.preferred, server)
 	}
-	if entries := c.ledger.appendUnconfirmedChange(nil, keyCoin, server, true); entries != nil {
+	if entries := c.ledger.appendConfirmation(nil, keyCoin, 0, 0, quorum.Set(0).With(server)); entries != nil {
 		c.keys.misses[server] = min(c.keys.misses[server]+1, maxKeyMisses)
 		c.commit(entries, nil)
-		if c.background.deferred.Has(server) {
-			c.background.markUnchecked(server)
-		}
-		c.scheduleRepair(server, 0)
+		c.scheduleRepair(quorum.Set(0).With(server))
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/wire"
 )
 
 // maxRetiredCount bounds ledger.retired. An offer of an older version goes to the
@@ -38,12 +40,13 @@ type Holding struct {
 	UnconfirmedServers quorum.Set
 }
 
-// Balance counts a wallet's coins by state. Suspect counts the coins with any suspect server.
+// Balance counts a wallet's coins by state. Suspect counts the coins with any unconfirmed server.
 type Balance struct{ Owned, Sent, Incoming, Rotating, Suspect int }
 
 type holding struct {
 	generation coin.Generation
 	memo       coin.Memo
+	stamps     wire.Stamps
 	isSent     bool
 	isRotating bool
 }
@@ -81,11 +84,12 @@ type ledger struct {
 	order         []coin.ID
 	rotatingCount int
 	index         *coinIndex
-	// savedCount grows with each coin that becomes held.
-	savedCount uint32
-	// checked holds each server's incarnation count at which all coins were last checked there.
-	checked [coin.MaxServers]uint32
-	restore restoreProgress
+	// handled holds each server's highest incarnation number whose horizon has been applied.
+	handled [coin.MaxServers]uint32
+	// newestStamps covers every coin that the wallet holds.
+	newestStamps wire.Stamps
+	auditStamp   replica.Stamp
+	restore      restoreProgress
 }
 
 func putInMap[K comparable, V any](m *map[K]V, key K, value V) {
@@ -93,6 +97,13 @@ func putInMap[K comparable, V any](m *map[K]V, key K, value V) {
 		*m = map[K]V{}
 	}
 	(*m)[key] = value
+}
+
+// deleteFromMap frees *m once it is empty, since a map keeps its memory.
+func deleteFromMap[K comparable, V any](m *map[K]V, key K) {
+	if delete(*m, key); len(*m) == 0 {
+		*m = nil
+	}
 }
 
 func compareVersions(a, b coin.Version) int {
@@ -123,10 +134,18 @@ func (l *ledger) apply(entry *Entry) {
 	case EntryUnconfirmed:
 		if isHeld {
 			l.setUnconfirmedServers(version.Coin, entry.UnconfirmedServers)
+			held.stamps, l.newestStamps = held.stamps.Merge(entry.getStamps()), l.newestStamps.Merge(entry.getStamps())
+			l.holdings[version.Coin] = held
 		}
 		return
-	case EntryChecked:
-		l.checked[entry.Server%coin.MaxServers] = entry.Incarnations
+	case EntryChecked, EntryRecovery:
+		if entry.Kind == EntryRecovery {
+			l.applyRecovery(entry.Server%coin.MaxServers, replica.Stamp(entry.Stamp))
+		}
+		l.handled[entry.Server%coin.MaxServers] = entry.Incarnations
+		return
+	case EntryAuditDue:
+		l.auditStamp = replica.Stamp(entry.Stamp)
 		return
 	}
 	if isHeld {
@@ -148,9 +167,9 @@ func (l *ledger) applySaved(entry *Entry) {
 		l.retire(coin.Version{Coin: version.Coin, Generation: held.generation})
 	}
 	l.indexCoin(version.Coin)
-	l.putHolding(version.Coin, holding{generation: version.Generation, memo: entry.Memo, isRotating: l.intents[version] != nil})
+	l.putHolding(version.Coin, holding{generation: version.Generation, memo: entry.Memo, stamps: entry.getStamps(), isRotating: l.intents[version] != nil})
 	l.setUnconfirmedServers(version.Coin, entry.UnconfirmedServers)
-	l.savedCount++
+	l.newestStamps = l.newestStamps.Merge(entry.getStamps())
 }
 
 // find returns the holding of exactly version.
@@ -220,22 +239,10 @@ func (l *ledger) retire(version coin.Version) {
 
 func (l *ledger) setUnconfirmedServers(id coin.ID, unconfirmedServers quorum.Set) {
 	if unconfirmedServers == 0 {
-		delete(l.unconfirmedServers, id)
+		deleteFromMap(&l.unconfirmedServers, id)
 	} else {
 		putInMap(&l.unconfirmedServers, id, unconfirmedServers)
 	}
-}
-
-// appendUnconfirmedChange appends the entry that makes server a suspect of version or clears it, if that is a change.
-func (l *ledger) appendUnconfirmedChange(entries []Entry, version coin.Version, server coin.ServerIndex, isSuspect bool) []Entry {
-	unconfirmedServers := l.unconfirmedServers[version.Coin]
-	if unconfirmedServers.Has(server) == isSuspect {
-		return entries
-	}
-	if _, isHeld := l.find(version); !isHeld {
-		return entries
-	}
-	return append(entries, Entry{Kind: EntryUnconfirmed, Version: version, UnconfirmedServers: unconfirmedServers ^ quorum.Set(0).With(server)})
 }
 
 // listVersions returns, ascending and without repeats, the held versions of the
@@ -336,6 +343,7 @@ func (c *Client) GetEntries() []Entry {
 	for _, id := range append(l.listOwnedByAge(), notOwned...) {
 		version := coin.Version{Coin: id, Generation: l.holdings[id].generation}
 		entries = append(entries, Entry{Kind: EntrySaved, Version: version, Memo: l.holdings[id].memo, UnconfirmedServers: l.unconfirmedServers[id]})
+		entries[len(entries)-1].setStamps(l.holdings[id].stamps)
 		if l.holdings[id].isSent {
 			entries = append(entries, Entry{Kind: EntrySent, Version: version})
 		}
@@ -344,9 +352,12 @@ func (c *Client) GetEntries() []Entry {
 		entries = append(entries, pending.entry)
 	}
 	entries = l.restore.appendEntries(entries)
+	if l.auditStamp != 0 {
+		entries = append(entries, Entry{Kind: EntryAuditDue, Stamp: uint32(l.auditStamp)})
+	}
 	for server := range c.size.All().Members() {
-		if l.checked[server] > 0 {
-			entries = append(entries, Entry{Kind: EntryChecked, Server: server, Incarnations: l.checked[server]})
+		if l.handled[server] > 0 {
+			entries = append(entries, Entry{Kind: EntryChecked, Server: server, Incarnations: l.handled[server]})
 		}
 	}
 	return entries

@@ -260,7 +260,7 @@ func (c *Client) driveIntents(o *transferOperation, entries []Entry) {
 func (c *Client) assignMemos(intents []Entry) {
 	labeler := coin.NewLabeler(c.config.Seed.DeriveFindKey())
 	for index := range intents {
-		intents[index].Memo = labeler.BuildMemo(intents[index].Version.Coin, c.random.Uint64())
+		intents[index].Memo = labeler.BuildMemo(intents[index].Version.Coin, c.drawSecret())
 	}
 }
 

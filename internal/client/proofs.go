@@ -6,7 +6,7 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// proofSet holds, for some servers, one proof for each coin of a repairJob.
+// proofSet holds, for some servers, one proof for each coin of a repairPart.
 type proofSet [coin.MaxServers][]wire.Proof
 
 // deriveProofs passes to then the proofs of versions for servers, with Merkle paths
@@ -34,8 +34,9 @@ func (c *Client) deriveProofs(versions []coin.Version, servers, withPaths quorum
 // buildProofs reads only the Client's configuration, and needs no lock.
 func (c *Client) buildProofs(versions []coin.Version, memos []coin.Memo, servers, withPaths quorum.Set) *proofSet {
 	proofs := new(proofSet)
+	storage := make([]wire.Proof, servers.Len()*len(versions))
 	for server := range servers.Members() {
-		proofs[server] = make([]wire.Proof, len(versions))
+		proofs[server], storage = storage[:len(versions)], storage[len(versions):]
 	}
 	c.forEach(len(versions), func(index int) {
 		var numbers [coin.MaxServers]coin.AuthenticityNumber
@@ -48,6 +49,15 @@ func (c *Client) buildProofs(versions []coin.Version, memos []coin.Memo, servers
 			}
 		}
 	})
+	return proofs
+}
+
+// deriveNumbers returns the proofs of versions for server, without paths.
+func (c *Client) deriveNumbers(versions []coin.Version, server coin.ServerIndex) []wire.Proof {
+	proofs := make([]wire.Proof, len(versions))
+	for index, version := range versions {
+		proofs[index].Number = c.config.Seed.DeriveNumber(version, server)
+	}
 	return proofs
 }
 

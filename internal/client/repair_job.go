@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
@@ -12,228 +13,218 @@ import (
 )
 
 const (
-	// spareTickets is how many issuers beyond a quorum the first attempt asks, so that one slow issuer delays nothing.
-	spareTickets = 1
-	// minSpareTicketWait is how long a job with enough tickets waits for the spare ones.
-	minSpareTicketWait = 10 * time.Millisecond
+	// A job of up to wire.FirstGrantCoins coins is split into fixes that each fit a datagram. A larger one uses TCP.
+	datagramPartCoins, streamPartCoins = 8, 512
 	// ticketSendMargin is how long before its expiry a ticket is last sent.
 	ticketSendMargin = 2 * time.Second
-	minAdmitDelay    = 20 * time.Millisecond
+	// repairSendCount is how often a request of a job is sent before the wallet asks for a new grant.
+	repairSendCount = 5
+	// jobTimeoutPerCoin allows for the time that the parts of a job wait for each other.
+	jobTimeoutPerCoin = 100 * time.Microsecond
 )
 
-// repairJob takes up to wire.MaxRequestCoins coins through the three steps of a
-// repair on one target: admit, ticket, fix. Whatever does not pass stays suspect.
+// repairJob repairs the coins of one grant, through the granting server as its relay.
 type repairJob struct {
-	sweep     *sweep
-	coinCount int
-	// coins shrinks to the fractured ones once the target has answered.
-	coins       []coin.Version
-	startedAt   time.Duration
-	lookupCount int
-	// savedBefore is ledger.savedCount at startedAt.
-	savedBefore uint32
+	client    *Client
+	grant     wire.Grant
+	relay     coin.ServerIndex
+	header    wire.BundleHeader
+	startedAt time.Duration
+	parts     []repairPart
+	// fixedPartCount of the finishedPartCount parts made a coin pass.
+	finishedPartCount, fixedPartCount int
+	// refused holds the coins that an issuer or the target refused.
+	refused []coin.ID
+	// hasTimeout means that some coins got no answer.
+	hasTimeout bool
+	isClosed   bool
 }
 
-func (j *repairJob) finish(fixed []coin.Version) {
-	s := j.sweep
-	if s.onProgress != nil {
-		s.onProgress(j.coinCount, fixed)
-	}
-	s.batches.finish()
-	s.batches.resize(s.client.now()-j.startedAt, s.client.ledger.savedCount != j.savedBefore)
-	s.advance()
+// repairPart collects one set of tickets for some coins, and presents it in one fix.
+type repairPart struct {
+	job *repairJob
+	// coins is ascending.
+	coins    []coin.Version
+	exchange *exchange
+	// spareIssuers holds the servers that have confirmed every coin and were not asked yet.
+	spareIssuers quorum.Set
+	tickets      ticketSet
 }
 
-// askTarget sends request to the target and passes its reply, or nil, to then.
-func (j *repairJob) askTarget(request *wire.Request, sendBefore time.Duration, then func(*wire.Reply)) {
-	var answer *wire.Reply
-	e := &exchange{client: j.sweep.client, sendBefore: sendBefore, onReply: func(_ *call, reply *wire.Reply) { answer = reply }}
-	if j.sweep.isInteractive && request.Op == wire.OpAdmit {
-		e.maxSendCount = 2
+func (j *repairJob) start(coins []coin.Version, hasMore bool) {
+	partSize := datagramPartCoins
+	if len(coins) > wire.FirstGrantCoins {
+		partSize = streamPartCoins
 	}
-	e.onEnd = func() {
-		e.close()
-		then(answer)
+	for partCoins := range slices.Chunk(coins, partSize) {
+		j.parts = append(j.parts, repairPart{job: j, coins: partCoins})
 	}
-	e.add(j.sweep.target, request)
-	e.start(j.sweep.choosePath())
+	j.header = wire.BundleHeader{Grant: j.grant.ID, FixCount: uint8(len(j.parts)), CoinCount: uint16(len(coins)), HasMore: hasMore}
+	j.startedAt = j.client.now()
+	for index := range j.parts {
+		j.parts[index].start()
+	}
 }
 
-// admit checks the coins on the target and waits for a slot if any is fractured.
-func (j *repairJob) admit(isFirst bool) {
-	s, c := j.sweep, j.sweep.client
-	cookie := c.background.cookies[s.target]
-	j.askTarget(&wire.Request{Op: wire.OpAdmit, Coins: j.coins, Cookie: cookie}, 0, func(reply *wire.Reply) {
-		if reply == nil {
-			s.isUnreachable = true
-			j.finish(nil)
-			return
-		}
-		s.minIncarnations = min(s.minIncarnations, reply.Incarnations)
-		s.storeResults(j.coins, reply)
-		var fractured []coin.Version
-		for index, version := range j.coins {
-			if _, isHeld := c.ledger.find(version); reply.Results[index].IsFractured() && isHeld {
-				fractured = append(fractured, version)
-			}
-		}
-		j.coins = fractured
-		switch {
-		case len(fractured) == 0 || s.isStopped():
-			j.finish(nil)
-		case reply.HasSlot:
-			j.collectTickets(s.isRetry)
-		case isFirst && reply.RetryAfter == 0:
-			c.background.cookies[s.target] = reply.Cookie
-			j.admit(false)
-		default:
-			c.background.cookies[s.target] = reply.Cookie
-			c.startTimer(c.addJitter(max(reply.RetryAfter, minAdmitDelay)), func() { j.admit(false) })
+// close abandons j, which may be nil.
+func (j *repairJob) close() {
+	if j == nil {
+		return
+	}
+	j.isClosed = true
+	for index := range j.parts {
+		j.parts[index].exchange.close()
+	}
+}
+
+// startExchange sends the calls of e through the relay. Its timeout follows the wallet's and the relay's measurements.
+func (p *repairPart) startExchange(e *exchange, isFix bool) {
+	j := p.job
+	via := path{useRelay: true, relay: j.relay, header: j.header, useStream: j.header.CoinCount > wire.FirstGrantCoins}
+	via.header.IsFix = isFix
+	e.timeout = j.client.roundTrip.getTimeout() + j.grant.RelayDelay + time.Duration(j.header.CoinCount)*jobTimeoutPerCoin
+	e.maxSendCount, p.exchange = repairSendCount, e
+	e.start(via)
+}
+
+func (p *repairPart) finish() {
+	j := p.job
+	if j.finishedPartCount++; j.finishedPartCount == len(j.parts) {
+		j.client.finishJob(j)
+	}
+}
+
+// start asks a quorum of the servers that have confirmed every coin, beginning with the relay. If there
+// are fewer, it asks every serving one, with the Merkle paths that a server without the AN needs.
+func (p *repairPart) start() {
+	j, c := p.job, p.job.client
+	target, quorumSize := j.grant.Target, c.size.Quorum()
+	serving := c.serving.Without(target)
+	confirmed := serving
+	for _, version := range p.coins {
+		confirmed &^= c.ledger.unconfirmedServers[version.Coin]
+	}
+	issuers, withPaths := confirmed&j.grant.Issuers, quorum.Set(0).With(target)
+	if issuers.Len() < quorumSize {
+		issuers = confirmed
+	}
+	if issuers = issuers.Select(quorumSize, (issuers & (1<<j.relay - 1)).Len()); issuers.Len() < quorumSize {
+		issuers, withPaths = serving, c.size.All()&^confirmed
+	}
+	p.spareIssuers = confirmed &^ issuers
+	c.deriveProofs(p.coins, issuers.With(target), withPaths, func(proofs *proofSet) {
+		if !j.isClosed {
+			p.requestTickets(issuers, proofs)
 		}
 	})
 }
 
-// chooseIssuers returns a quorum and spareTickets of the servers where all coins
-// probably pass, or false if there are fewer.
-func (j *repairJob) chooseIssuers() (quorum.Set, bool) {
-	c := j.sweep.client
-	candidates := c.background.serving.Without(j.sweep.target)
-	for _, version := range j.coins {
-		candidates &^= c.ledger.unconfirmedServers[version.Coin]
-	}
-	count := c.size.Quorum() + spareTickets
-	if (candidates &^ c.background.unchecked).Len() >= count {
-		candidates &^= c.background.unchecked
-	}
-	return c.chooseServers(candidates, count), candidates.Len() >= count
-}
-
-// ticketSet holds the issuers' replies to one round of ticket requests.
-type ticketSet struct {
-	answered quorum.Set
-	replies  [coin.MaxServers]*wire.Reply
-	epochs   [coin.MaxServers]quorum.Epoch
-}
-
-// countCovered returns the issuers of the largest epoch, and how many of coinCount coins a quorum of them covers.
-func (t *ticketSet) countCovered(size quorum.Size, coinCount int) (issuers quorum.Set, coveredCount int) {
-	issuers = findLargestEpoch(t.answered, &t.epochs)
-	for index := range coinCount {
-		ticketCount := 0
-		for issuer := range issuers.Members() {
-			if t.replies[issuer].Results[index] == replica.ResultPass {
-				ticketCount++
-			}
-		}
-		if ticketCount >= size.Quorum() {
-			coveredCount++
-		}
-	}
-	return issuers, coveredCount
-}
-
-// collectTickets asks a few issuers or, if askAll, every other server with the
-// Merkle paths that a server without the AN needs.
-func (j *repairJob) collectTickets(askAll bool) {
-	s, c := j.sweep, j.sweep.client
-	issuers, hasEnough := j.chooseIssuers()
-	withPaths := quorum.Set(0).With(s.target)
-	if askAll = askAll || !hasEnough; askAll {
-		issuers, withPaths = c.size.All().Without(s.target), c.size.All()
-	}
-	c.deriveProofs(j.coins, issuers.With(s.target), withPaths, func(proofs *proofSet) { j.requestTickets(issuers, proofs, askAll) })
-}
-
-func (j *repairJob) requestTickets(issuers quorum.Set, proofs *proofSet, askAll bool) {
-	s, c := j.sweep, j.sweep.client
-	var set ticketSet
-	e := &exchange{client: c, maxSendCount: 2}
-	if askAll {
-		e.maxSendCount = defaultSendCount
-	}
-	targetProofs := proofs[s.target]
-	e.onReply = func(k *call, reply *wire.Reply) {
-		set.answered, set.replies[k.server], set.epochs[k.server] = set.answered.With(k.server), reply, reply.Epoch
-		if set.answered.Len() < c.size.Quorum() || e.missingCount == 0 {
-			return
-		}
-		if _, coveredCount := set.countCovered(c.size, len(j.coins)); coveredCount == len(j.coins) {
-			e.endWithin(max(e.getElapsed()/2, minSpareTicketWait))
+func (p *repairPart) requestTickets(issuers quorum.Set, proofs *proofSet) {
+	c, target := p.job.client, p.job.grant.Target
+	e := &exchange{client: c, fastRetransmitCount: 1}
+	// The first coin is the key coin if it can be, which saves the issuer a cache miss.
+	addRequest := func(issuer coin.ServerIndex, proofs []wire.Proof) {
+		request := &wire.Request{Op: wire.OpTicket, Target: target, Coins: p.coins, Proofs: proofs}
+		if first := p.coins[0]; c.ledger.isOwned(first.Coin) && !c.ledger.unconfirmedServers[first.Coin].Has(issuer) {
+			e.addKeyed(issuer, request, &callKey{keyCoin: first, number: proofs[0].Number})
 		} else {
-			e.endWithin(2 * e.timeout)
+			e.add(issuer, request)
 		}
 	}
-	e.onEnd = func() {
-		e.close()
-		j.noteDoubtfulCoins(&set)
-		issuers, coveredCount := set.countCovered(c.size, len(j.coins))
-		switch sendBefore := e.startedAt + ticket.TTL - ticketSendMargin; {
-		case coveredCount < len(j.coins) && !askAll && !s.isStopped():
-			j.collectTickets(true)
-		case coveredCount == 0:
-			s.hasIssuerTimeout = s.hasIssuerTimeout || set.answered.Len() < c.size.Quorum()
-			j.finish(nil)
-		case c.now() >= sendBefore:
-			c.observeExpiredTickets(issuers.Len())
-			j.finish(nil)
-		default:
-			j.fix(targetProofs, set.listTickets(issuers), sendBefore)
+	e.onReply = func(k *call, reply *wire.Reply) {
+		if p.tickets.add(k.server, reply); p.tickets.answered.Len() >= c.size.Quorum() && p.tickets.findUncovered(c.size, p.coins) == nil {
+			e.end()
 		}
 	}
-	for issuer := range issuers.Members() {
-		e.add(issuer, &wire.Request{Op: wire.OpTicket, Target: s.target, Coins: j.coins, Proofs: proofs[issuer]})
-	}
-	e.start(s.choosePath())
-}
-
-func (j *repairJob) noteDoubtfulCoins(set *ticketSet) {
-	for index, version := range j.coins {
-		for issuer := range set.answered.Members() {
-			if set.replies[issuer].Results[index] == replica.ResultSuperseded {
-				j.sweep.doubtful = append(j.sweep.doubtful, version.Coin)
-				break
-			}
-		}
-	}
-}
-
-func (t *ticketSet) listTickets(issuers quorum.Set) []wire.Ticket {
-	tickets := make([]wire.Ticket, 0, issuers.Len())
-	for issuer := range issuers.Members() {
-		if reply := t.replies[issuer]; slices.Contains(reply.Results, replica.ResultPass) {
-			tickets = append(tickets, wire.Ticket{Issuer: issuer, Expiry: reply.Ticket.Expiry, MAC: reply.Ticket.MAC, Omitted: wire.FindFailures(reply.Results)})
-		}
-	}
-	return tickets
-}
-
-// fix presents tickets to the target. They are sent in this one exchange only, and never after sendBefore.
-func (j *repairJob) fix(proofs []wire.Proof, tickets []wire.Ticket, sendBefore time.Duration) {
-	s, c := j.sweep, j.sweep.client
-	request := &wire.Request{Op: wire.OpFix, Coins: j.coins, Proofs: proofs, Tickets: tickets}
-	j.askTarget(request, sendBefore, func(reply *wire.Reply) {
-		if reply == nil {
-			s.isUnreachable = true
-			c.observeExpiredTickets(len(tickets))
-			j.finish(nil)
+	// The tickets that arrived are kept. A late issuer may be slow or down, so another one is asked too.
+	e.onRetry = func() {
+		if p.tickets.answered == 0 {
 			return
 		}
-		s.storeResults(j.coins, reply)
-		var fixed []coin.Version
-		for index, version := range j.coins {
-			if reply.Results[index] == replica.ResultPass {
-				fixed = append(fixed, version)
-			}
+		added := c.chooseServers(p.spareIssuers, max(c.size.Quorum()-p.tickets.answered.Len(), 1))
+		p.spareIssuers &^= added
+		for issuer := range added.Members() {
+			addRequest(issuer, c.deriveNumbers(p.coins, issuer))
 		}
-		if c.config.Observer != nil && len(fixed) > 0 {
-			c.config.Observer.ObserveRepair(s.target, fixed)
-		}
-		j.finish(fixed)
-	})
+	}
+	targetProofs := proofs[target]
+	e.onEnd = func() {
+		e.close()
+		p.presentTickets(targetProofs, e.startedAt+ticket.TTL-ticketSendMargin)
+	}
+	for issuer := range issuers.Members() {
+		addRequest(issuer, proofs[issuer])
+	}
+	p.startExchange(e, false)
 }
 
-func (c *Client) observeExpiredTickets(ticketCount int) {
-	if c.config.Observer != nil {
-		c.config.Observer.ObserveExpiredTickets(ticketCount)
+// presentTickets sends the fix. The tickets are sent in this one exchange only, and never after sendBefore.
+func (p *repairPart) presentTickets(proofs []wire.Proof, sendBefore time.Duration) {
+	j, c := p.job, p.job.client
+	tickets, shares := p.tickets.listTickets(), channel.Shares{Target: j.grant.Target}
+	hasQuorum, hasKey := p.tickets.answered.Len() >= c.size.Quorum(), p.tickets.collectShares(&shares, c.size, p.coins)
+	uncovered := p.tickets.findUncovered(c.size, p.coins)
+	if p.tickets = (ticketSet{}); !hasQuorum || c.now() >= sendBefore {
+		p.discardTickets(len(tickets))
+		return
 	}
+	if len(uncovered) == len(p.coins) {
+		j.refused = append(j.refused, uncovered...)
+		p.finish()
+		return
+	}
+	var answer *wire.Reply
+	e := &exchange{client: c, sendBefore: sendBefore, onReply: func(_ *call, reply *wire.Reply) { answer = reply }}
+	e.onEnd = func() {
+		if e.close(); answer == nil {
+			p.discardTickets(len(tickets))
+		} else {
+			p.storeResults(answer)
+		}
+	}
+	// Issuers that disagree on the first passing coin give no common key; any other channel will do then.
+	if request := (&wire.Request{Op: wire.OpFix, Coins: p.coins, Proofs: proofs, Tickets: tickets}); hasKey {
+		e.addKeyed(j.grant.Target, request, &callKey{shares: &shares})
+	} else {
+		e.add(j.grant.Target, request)
+	}
+	p.startExchange(e, true)
+}
+
+// discardTickets ends a part that got no answer in time.
+func (p *repairPart) discardTickets(ticketCount int) {
+	if observer := p.job.client.config.Observer; observer != nil && ticketCount > 0 {
+		observer.ObserveExpiredTickets(ticketCount)
+	}
+	p.job.hasTimeout = true
+	p.finish()
+}
+
+func (p *repairPart) storeResults(reply *wire.Reply) {
+	j, c, target := p.job, p.job.client, p.job.grant.Target
+	ack := getAcknowledgement(reply)
+	if !c.ledger.isCurrent(target, ack) {
+		j.hasTimeout = true
+		p.finish()
+		return
+	}
+	c.skipHarmlessRecoveries(target, ack.incarnation)
+	entries, fixed := make([]Entry, 0, len(p.coins)), make([]coin.Version, 0, len(p.coins))
+	for index, version := range p.coins {
+		if reply.Results[index] != replica.ResultPass {
+			j.refused = append(j.refused, version.Coin)
+			continue
+		}
+		entries, fixed = c.ledger.appendConfirmation(entries, version, quorum.Set(0).With(target), ack.stamp, 0), append(fixed, version)
+		deleteFromMap(&c.repairs.refusalCounts, version.Coin)
+		c.notePassingCoin(target, version.Coin)
+	}
+	c.commit(entries, nil)
+	if len(fixed) > 0 {
+		if j.fixedPartCount++; c.config.Observer != nil {
+			c.config.Observer.ObserveRepair(target, fixed)
+		}
+		c.notifyRepairOperations(fixed)
+	}
+	p.finish()
 }

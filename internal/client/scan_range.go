@@ -111,8 +111,12 @@ func (r *scanRange) settleCandidates(statuses []CoinStatus) (undecided []coin.ID
 			continue
 		case status.Health == HealthUnknownCoin || hasIntent || status.Health == HealthSpent || c.ledger.isCredited(status.Version):
 		case status.isSaved:
-			unconfirmedServers := c.size.All() &^ status.findServers(ServerPass)
-			entries = append(entries, Entry{Kind: EntryAdopted, Version: status.Version, Memo: status.memo, UnconfirmedServers: unconfirmedServers})
+			for server := range status.findServers(ServerPass).Members() {
+				c.skipHarmlessRecoveries(server, status.acknowledgements[server].incarnation)
+			}
+			confirmed, stamp := status.findConfirmedServers(&c.ledger)
+			unconfirmedServers := c.size.All() &^ confirmed
+			entries = append(entries, Entry{Kind: EntryAdopted, Version: status.Version, Memo: status.memo, UnconfirmedServers: unconfirmedServers, Stamp: uint32(stamp)})
 			s.found, allUnconfirmed = append(s.found, status.Version), allUnconfirmed|unconfirmedServers
 		default:
 			undecided = append(undecided, status.Coin)
@@ -121,8 +125,6 @@ func (r *scanRange) settleCandidates(statuses []CoinStatus) (undecided []coin.ID
 		delete(r.candidates, status.Coin)
 	}
 	c.commit(entries, nil)
-	for server := range allUnconfirmed.Members() {
-		c.scheduleRepair(server, 0)
-	}
+	c.scheduleRepair(allUnconfirmed)
 	return undecided
 }

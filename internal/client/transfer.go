@@ -22,11 +22,12 @@ const (
 	// delays a save, and an early retransmission doubles the load of a busy fleet.
 	firstPassTimeout = 300 * time.Millisecond
 	// maxBallotTimeout limits the doubling of a pass's timeout, so that payments resume soon after an outage.
-	maxBallotTimeout = 4 * time.Second
+	maxBallotTimeout = 2 * time.Second
 	minPassDelay     = 10 * time.Millisecond
-	maxPassDelay     = 4 * time.Second
-	// confirmDelay lets the servers confirm a transfer before its repair starts.
-	confirmDelay = 200 * time.Millisecond
+	maxPassDelay     = time.Second
+	// A coin's repair waits until the servers have probably confirmed its transfer: confirmDelay plus confirmRoundTrips round trips after the save.
+	confirmDelay      = 100 * time.Millisecond
+	confirmRoundTrips = 2
 )
 
 // transfer drives some intents to their outcomes in passes. A pass sends each
@@ -47,14 +48,12 @@ type transfer struct {
 
 	undecidedCount int
 	passCount      int
-	// earlyEndCount counts the passes that ended in place of a retransmission. As many
-	// transmissions as an exchange makes before it uses TCP move the next pass to TCP.
-	earlyEndCount int
 	// pass is the current exchange; previousPass still accepts late replies.
 	pass, previousPass *exchange
 	// passAnswered holds the servers that answered the current pass before the last outcome, and answered those that ever did.
 	passAnswered, answered quorum.Set
-	isFinalPass            bool
+	isFinalPass, isStalled bool
+	decidedAt              time.Duration
 	backoffTimer           *timer
 }
 
@@ -72,7 +71,7 @@ func (t *transfer) start() {
 
 // isAbandoned reports whether neither an operation nor background work waits for t.
 func (t *transfer) isAbandoned() bool {
-	return !t.client.background.isStarted && !slices.ContainsFunc(t.intents, func(pending *intent) bool {
+	return !t.client.isStarted && !slices.ContainsFunc(t.intents, func(pending *intent) bool {
 		return slices.ContainsFunc(pending.waiters, func(w transferWaiter) bool { return !w.isEnded() })
 	})
 }
@@ -113,12 +112,11 @@ func (t *transfer) runPass() {
 	// A retransmission reaches only the silent servers of this pass. Without a quorum,
 	// the next pass must ask those that were recovering or left out.
 	pass.endsAtTimeout = func() bool {
-		hasOthersToAsk := servers != c.size.All() || pass.replied.Len() >= c.size.Quorum()
-		if t.undecidedCount == 0 || t.passAnswered.Len() >= c.size.Quorum() || !hasOthersToAsk {
-			return false
+		if t.undecidedCount > 0 && t.passAnswered.Len() < c.size.Quorum() {
+			t.markStalled()
 		}
-		t.earlyEndCount++
-		return true
+		hasOthersToAsk := servers != c.size.All() || pass.replied.Len() >= c.size.Quorum()
+		return t.undecidedCount > 0 && t.passAnswered.Len() < c.size.Quorum() && hasOthersToAsk
 	}
 	if t.passCount == 0 {
 		pass.timeout += firstPassTimeout
@@ -129,7 +127,10 @@ func (t *transfer) runPass() {
 		t.finish()
 		return
 	}
-	pass.start(path{useStream: t.earlyEndCount%defaultSendCount == defaultSendCount-1})
+	if !t.isFinalPass {
+		pass.fastRetransmitCount = max(len(pass.calls)/3, 1)
+	}
+	pass.start(path{})
 }
 
 // addRequests adds the ballots for server to pass, split into datagrams if they are few.
@@ -154,9 +155,15 @@ func (t *transfer) addRequests(pass *exchange, server coin.ServerIndex, resolve 
 	if len(ballots) > requestSize*maxDatagramsPerServer {
 		requestSize = len(ballots)
 	}
+	var handledSum uint32
+	if len(ballots) > 0 && t.client.findSubscription(server) != nil {
+		for _, number := range t.client.ledger.handled {
+			handledSum += number
+		}
+	}
 	for start := 0; start < len(ballots); start += requestSize {
 		end := min(start+requestSize, len(ballots))
-		pass.add(server, &wire.Request{Op: wire.OpVote, Resolve: resolve, Coins: versions[start:end], Ballots: ballots[start:end]})
+		pass.add(server, &wire.Request{Op: wire.OpVote, Resolve: resolve, HandledSum: handledSum, Coins: versions[start:end], Ballots: ballots[start:end]})
 	}
 }
 
@@ -165,6 +172,12 @@ func (t *transfer) handleReply(pass *exchange, k *call, reply *wire.Reply) {
 	var entries []Entry
 	var decided []*transferItem
 	t.answered = t.answered.With(k.server)
+	c.skipHarmlessRecoveries(k.server, reply.Incarnations)
+	if reply.CoveredStamp != 0 {
+		if s := c.findSubscription(k.server); s != nil {
+			s.coveredStamp = max(s.coveredStamp, reply.CoveredStamp)
+		}
+	}
 	itemIndex := 0
 	for index, version := range k.request.Coins {
 		for t.items[itemIndex].intent.entry.Version != version {
@@ -172,9 +185,6 @@ func (t *transfer) handleReply(pass *exchange, k *call, reply *wire.Reply) {
 		}
 		item := &t.items[itemIndex]
 		item.addReport(k.server, reply, reply.Reports[index])
-		if item.hasDelivered(k.server) {
-			c.noteDelivery(version.Next(), k.server, reply.Incarnations)
-		}
 		if item.outcome != OutcomePending {
 			continue
 		}
@@ -190,15 +200,19 @@ func (t *transfer) handleReply(pass *exchange, k *call, reply *wire.Reply) {
 			}
 		})
 		if t.undecidedCount == 0 {
+			t.decidedAt = c.now()
+			t.clearStalled()
 			t.deliverToSlowServers()
 			c.transfers.release(t)
 		}
 	}
-	if t.undecidedCount == 0 && c.background.serving&^t.answered == 0 {
+	if t.undecidedCount == 0 && c.serving&^t.answered == 0 {
 		t.startSuccessor()
 	}
 	if pass == t.pass && t.undecidedCount > 0 && !t.passAnswered.Has(k.server) {
 		if t.passAnswered = t.passAnswered.With(k.server); t.passAnswered.Len() == c.size.Quorum() {
+			t.clearStalled()
+			pass.cancelFastRetransmit()
 			pass.endWithin(max(2*pass.getElapsed(), minFastQuorumWait<<min(t.passCount-1, 7)))
 		}
 	}
@@ -207,7 +221,8 @@ func (t *transfer) handleReply(pass *exchange, k *call, reply *wire.Reply) {
 // deliverToSlowServers lets the current pass retransmit once more after the last outcome.
 func (t *transfer) deliverToSlowServers() {
 	t.pass.graceTimer.stop()
-	t.pass.maxSendCount = min(t.pass.maxSendCount, t.pass.sendCount+1)
+	t.pass.cancelFastRetransmit()
+	t.pass.maxSendCount, t.pass.maxTimeout = min(t.pass.maxSendCount, t.pass.sendCount+1), t.pass.timeout
 	t.skipBackoff()
 }
 
@@ -218,7 +233,9 @@ func (t *transfer) appendOutcome(entries []Entry, item *transferItem) []Entry {
 			item.outcome = OutcomeAlreadyReceived
 			return append(entries, Entry{Kind: EntryRejected, Version: spent, Reference: reference})
 		}
-		saved := Entry{Kind: EntrySaved, Version: spent.Next(), Memo: item.record.Tag.GetMemo(), Reference: reference, UnconfirmedServers: t.findUnconfirmedServers(item)}
+		saved := Entry{Kind: EntrySaved, Version: spent.Next(), Memo: item.record.Tag.GetMemo(), Reference: reference}
+		t.setConfirmation(&saved, item)
+		t.client.excludeCoin(spent.Coin)
 		if item.isAdopted() {
 			saved.Kind = EntryAdopted
 		}
@@ -231,16 +248,14 @@ func (t *transfer) appendOutcome(entries []Entry, item *transferItem) []Entry {
 	return entries
 }
 
-// findUnconfirmedServers returns the servers that have not stored the new AN since their latest known recovery.
-func (t *transfer) findUnconfirmedServers(item *transferItem) quorum.Set {
-	var unconfirmedServers quorum.Set
-	for server := range t.client.size.All().Members() {
-		count := item.incarnations[server]
-		if !item.hasDelivered(server) || !t.client.isLatestIncarnation(server, count) || count < t.client.background.announced[server] {
-			unconfirmedServers = unconfirmedServers.With(server)
+// setConfirmation gives entry the servers that have not stored the new AN since their latest handled recovery, and the others' newest stamp.
+func (t *transfer) setConfirmation(entry *Entry, item *transferItem) {
+	entry.UnconfirmedServers = t.client.size.All()
+	for server := range item.answered.Members() {
+		if ack := item.acknowledgements[server]; item.hasDelivered(server) && t.client.ledger.isCurrent(server, ack) {
+			entry.UnconfirmedServers, entry.Stamp = entry.UnconfirmedServers.Without(server), max(entry.Stamp, uint32(ack.stamp))
 		}
 	}
-	return unconfirmedServers
 }
 
 func (t *transfer) endPass() {
@@ -267,23 +282,28 @@ func (t *transfer) finish() {
 	for _, pending := range t.intents {
 		pending.transfer = nil
 	}
+	t.clearStalled()
 	var entries []Entry
+	var savedCoins []coin.ID
 	var allUnconfirmed quorum.Set
 	for index := range t.items {
 		if item := &t.items[index]; item.outcome == OutcomeSaved {
-			created := item.intent.entry.Version.Next()
-			unconfirmedServers := c.ledger.unconfirmedServers[created.Coin] & t.findUnconfirmedServers(item)
-			if allUnconfirmed |= unconfirmedServers; unconfirmedServers != c.ledger.unconfirmedServers[created.Coin] {
-				entries = append(entries, Entry{Kind: EntryUnconfirmed, Version: created, UnconfirmedServers: unconfirmedServers})
+			entry := Entry{Kind: EntryUnconfirmed, Version: item.intent.entry.Version.Next()}
+			t.setConfirmation(&entry, item)
+			previous := c.ledger.unconfirmedServers[entry.Version.Coin]
+			if entry.UnconfirmedServers &= previous; entry.UnconfirmedServers != previous {
+				entries = append(entries, entry)
 			}
+			savedCoins, allUnconfirmed = append(savedCoins, entry.Version.Coin), allUnconfirmed|entry.UnconfirmedServers
 		}
 	}
 	c.commit(entries, nil)
 	t.items, t.pass, t.previousPass = nil, nil, nil
-	// The repair of a server that stayed silent is parked, since it may be overloaded.
-	c.background.serving &^= allUnconfirmed &^ t.answered
-	for server := range allUnconfirmed.Members() {
-		c.scheduleRepair(server, confirmDelay)
+	c.serving &^= allUnconfirmed &^ t.answered
+	if delay := t.decidedAt + confirmDelay + confirmRoundTrips*c.roundTrip.estimator.GetSmoothed() - c.now(); allUnconfirmed != 0 && delay > 0 {
+		c.startTimer(delay, func() { c.includeCoins(savedCoins) })
+	} else {
+		c.includeCoins(savedCoins)
 	}
 	t.startSuccessor()
 	c.transfers.release(t)

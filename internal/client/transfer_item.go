@@ -42,8 +42,8 @@ type transferItem struct {
 	// round is the highest round that a server has ever attested.
 	round quorum.Round
 	reportSet
-	incarnations [coin.MaxServers]uint32
-	outcome      Outcome
+	acknowledgements [coin.MaxServers]acknowledgement
+	outcome          Outcome
 }
 
 func (c *Client) initializeItem(item *transferItem, pending *intent) {
@@ -99,7 +99,7 @@ func (item *transferItem) getAttestedRound(report *quorum.Report) quorum.Round {
 
 func (item *transferItem) addReport(server coin.ServerIndex, reply *wire.Reply, report quorum.Report) {
 	item.add(server, reply.Epoch, report)
-	item.incarnations[server] = reply.Incarnations
+	item.acknowledgements[server] = getAcknowledgement(reply)
 	item.round = max(item.round, item.getAttestedRound(&report))
 }
 

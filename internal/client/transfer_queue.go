@@ -24,6 +24,8 @@ type transferQueue struct {
 	waiting     fifo.Queue[*transfer]
 	// minRoundTrip is the lowest latency of any reply, or 0 before the first.
 	minRoundTrip time.Duration
+	// stalled holds the transfers that have timed out without a quorum of replies.
+	stalled []*transfer
 }
 
 func (q *transferQueue) noteRoundTrip(sample time.Duration) {
@@ -86,4 +88,31 @@ func (t *transfer) absorb(other *transfer) bool {
 		t.intents, pending.transfer = slices.Insert(t.intents, index, pending), t
 	}
 	return true
+}
+
+// markStalled makes the subscriptions report that t waits for a quorum.
+func (t *transfer) markStalled() {
+	if c := t.client; !t.isStalled {
+		t.isStalled, c.transfers.stalled = true, append(c.transfers.stalled, t)
+		c.updateSubscriptions()
+	}
+}
+
+func (t *transfer) clearStalled() {
+	if q := &t.client.transfers; t.isStalled {
+		t.isStalled, q.stalled = false, slices.DeleteFunc(q.stalled, func(other *transfer) bool { return other == t })
+	}
+}
+
+// resumeStalledTransfers starts the next pass of each stalled transfer now, because a quorum serves.
+func (c *Client) resumeStalledTransfers() {
+	stalled := c.transfers.stalled
+	c.transfers.stalled, c.subscriber.isStallReported = nil, false
+	for _, t := range stalled {
+		t.isStalled = false
+		t.backoffTimer.stop()
+		t.pass.abandon()
+		c.transfers.release(t)
+		t.runPass()
+	}
 }

@@ -6,11 +6,12 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/rtt"
 	"example.com/lodestone/internal/wire"
 )
 
-// A lookup tells a wallet of a recovery without any reply from the recovered server.
-func TestVoteFromBeforeAnAnnouncedRecoveryStaysSuspect(t *testing.T) {
+// A notice tells a wallet of a recovery without any reply from the recovered server.
+func TestVoteFromBeforeAHandledRecoveryConfirmsNothing(t *testing.T) {
 	const recovered = 3
 	c := New(Config{Fleet: &Fleet{Size: 5}}, nil)
 	var item transferItem
@@ -19,13 +20,13 @@ func TestVoteFromBeforeAnAnnouncedRecoveryStaysSuspect(t *testing.T) {
 	for server := range c.size.All().Members() {
 		item.addReport(server, &wire.Reply{Incarnations: 1}, vote)
 	}
-	driver := &transfer{client: c}
-	if unconfirmedServers := driver.findUnconfirmedServers(&item); unconfirmedServers != 0 {
-		t.Fatalf("unconfirmedServers are %05b after five votes, expected none", unconfirmedServers)
+	driver, entry := &transfer{client: c}, Entry{}
+	if driver.setConfirmation(&entry, &item); entry.UnconfirmedServers != 0 {
+		t.Fatalf("unconfirmedServers are %05b after five votes, expected none", entry.UnconfirmedServers)
 	}
-	c.background.announced[recovered] = 2
-	if unconfirmedServers := driver.findUnconfirmedServers(&item); unconfirmedServers != quorum.Set(0).With(recovered) {
-		t.Errorf("unconfirmedServers are %05b, expected only server %d", unconfirmedServers, recovered)
+	c.ledger.handled[recovered] = 2
+	if driver.setConfirmation(&entry, &item); entry.UnconfirmedServers != quorum.Set(0).With(recovered) {
+		t.Errorf("unconfirmedServers are %05b, expected only server %d", entry.UnconfirmedServers, recovered)
 	}
 }
 
@@ -34,7 +35,8 @@ func TestPaymentResumesSoonAfterAnOutage(t *testing.T) {
 	const maxDelay = (maxBallotTimeout+maxPassDelay)*3/2 + fakeRoundTrip
 	for outage := time.Second; outage < time.Minute; outage += time.Second {
 		f := startFakeFleet(t, 1)
-		f.client.roundTrip = 1500 * time.Millisecond
+		f.client.roundTrip.estimator = rtt.Estimator{}
+		f.client.roundTrip.addSample(750*time.Millisecond, f.now)
 		f.editReply = func(coin.ServerIndex, *wire.Request, *wire.Reply) bool { return false }
 		f.receiveCoin(firstReceivedCoin)
 		f.runFor(outage)
@@ -70,19 +72,5 @@ func TestSilentServerOfTheSecondPassDoesNotDelayAPayment(t *testing.T) {
 	}
 	f.receiveCoin(firstReceivedCoin)
 	f.runFor(1500 * time.Millisecond)
-	f.requireOwnedCount(2)
-}
-
-func TestPassesThatEndEarlyStillTryTCP(t *testing.T) {
-	f := startFakeFleet(t, 1)
-	f.datagramsBlocked = f.client.size.All().Select(f.client.size.Quorum()-1, f.client.size.Quorum())
-	f.editReply = func(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply) bool {
-		if server == 0 {
-			*reply = wire.Reply{Op: reply.Op, Status: wire.StatusRecovering}
-		}
-		return true
-	}
-	f.receiveCoin(firstReceivedCoin)
-	f.runFor(5 * time.Second)
 	f.requireOwnedCount(2)
 }

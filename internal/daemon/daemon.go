@@ -5,7 +5,6 @@ package daemon
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -190,7 +189,6 @@ func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 		Self: p.self, Size: p.Fleet.Size(), Fleet: p.Fleet.ID, MintKey: p.Fleet.MintKey, ChannelKey: p.Identity.GetChannelKey(),
 		Store: coins, Host: running, Logger: p.Logger, Observer: p.metrics.NewObserver(),
 	}
-	_, _ = rand.Read(config.RandomSeed[:]) // crypto/rand.Read never returns an error.
 	if p.WrapHost != nil {
 		config.Host = p.WrapHost(config.Host)
 	}

@@ -109,8 +109,8 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 	collect("fractured_coins", "Coins held without an authenticity number, which their wallets must repair.", float64(node.Coins.WithoutNumber))
 	collect("fenced_coins", "Coins that recovery has not cleared.", float64(node.Coins.Fenced))
 	collect("open_votes", "Coins with a vote for their next owner.", float64(node.Coins.Votes))
-	collect("repair_slots", "Repair slots in use.", float64(node.SlotsInUse))
-	collect("subscribers", "Wallets subscribed to notices.", float64(node.Subscribers))
+	collect("repair_credits", "Credits of the repairs that this server has granted and that are not complete.", float64(node.Grants.CreditsInUse))
+	collect("subscribers", "Wallets subscribed to notices.", float64(node.Grants.Subscribers))
 	collect("wallet_streams", "Open TCP connections of wallets.", float64(report.WalletStreams))
 	collect("peer_queue_bytes", "Bytes that the peer links have yet to write.", float64(report.PeerQueueBytes))
 	collect("address_unreachable", "1 if peers cannot connect to this server's published addresses.", float64(min(len(report.AddressError), 1)))
@@ -122,12 +122,12 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 		"connected": report.ConnectedPeers, "live": node.LivePeers.Len(), "serving": node.ServingPeers.Len(),
 	})
 	collectMetric(output, prometheus.GaugeValue, "queue_depth", "Items waiting in each queue.", "queue", map[string]int{
-		"unsynced_messages": node.UnsyncedMessages, "pending_fixes": node.PendingFixes, "query_coins": node.PendingQueryCoins,
+		"unsynced_messages": node.UnsyncedMessages, "pending_fixes": node.PendingFixCoins, "waiting_wallets": node.Grants.WaitingWallets, "query_coins": node.PendingQueryCoins,
 	})
 }
 
 func collectCounters(output chan<- prometheus.Metric, report *Report) {
-	totals := &report.Node.Counters
+	totals, grants := &report.Node.Counters, &report.Node.Grants
 	type values = map[string]uint64
 	collect := func(name, help, label string, values values) {
 		collectMetric(output, prometheus.CounterValue, name+"_total", help, label, values)
@@ -142,15 +142,16 @@ func collectCounters(output chan<- prometheus.Metric, report *Report) {
 	collect("requests", "Authenticated wallet requests.", "operation", requests)
 	collect("fixes", "Coins in fix requests; every result but pass is a refusal.", "result", fixResults)
 	collect("refusals", "Frames and messages that were not served.", "reason", values{
-		"unknown_key": totals.UnknownKeyFrames, "malformed": totals.MalformedMessages, "rate_limited": totals.RateLimitedFrames,
-		"busy": totals.BusyReplies, "no_repair_slot": totals.SlotsRefused,
+		"unknown_key": totals.UnknownKeyFrames, "malformed": totals.MalformedRequests + totals.MalformedPeerMessages, "rate_limited": totals.RateLimitedFrames,
+		"busy": totals.BusyReplies, "relay_overloaded": totals.DroppedFrames,
 	})
 	collect("tickets", "Repair tickets.", "event", values{
 		"issued": totals.TicketsIssued, "checked": totals.TicketsChecked, "expired": totals.TicketsExpired, "invalid": totals.TicketsInvalid,
 	})
 	collect("events", "Protocol steps.", "event", values{
 		"vote": totals.Votes, "confirm": totals.Confirms, "query": totals.Queries, "round_advance": totals.RoundAdvances,
-		"slot_granted": totals.SlotsGranted, "frame_relayed": totals.RelayedFrames, "notice_pushed": totals.NoticesPushed,
+		"grant_issued": grants.GrantsIssued, "grant_completed": grants.GrantsCompleted, "grant_lapsed": grants.GrantsLapsed,
+		"frame_relayed": totals.RelayedFrames, "notice_pushed": grants.NoticesPushed,
 		"coin_adopted": totals.CoinsAdopted, "missed_record": totals.MissedRecords, "abstention": totals.Abstentions,
 	})
 	collect("rollback_conflicts", "Coins for which recovery found that more servers had lost state than the bound allows.", "", values{"": totals.RollbackConflicts})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
 )
@@ -40,7 +41,7 @@ func (s stallTable) isAbandoned(id coin.ID, state *replica.State, now time.Durat
 // endAbandonedRounds asks the peers to abstain on each open coin of q whose vote is abandoned.
 // It asks only if their abstentions suffice, since fewer would block the round without ending it.
 func (n *Node) endAbandonedRounds(t *turn, q *query) {
-	var rounds []wire.Proposal
+	var rounds []quorum.Proposal
 	for _, index := range q.open {
 		id := q.request.Coins[index]
 		state := n.store.Get(id)
@@ -49,7 +50,7 @@ func (n *Node) endAbandonedRounds(t *turn, q *query) {
 		}
 		reports := append(q.appendReports(t.reports[:0], index), state.Report)
 		if n.config.Size.CanAbstentionsEndRound(reports, state.Record, state.Round) && n.queries.stalls.isAbandoned(id, &state, t.now, q.isForCheck) {
-			rounds = append(rounds, wire.Proposal{Coin: id, Record: state.Record, Round: state.Round})
+			rounds = append(rounds, quorum.Proposal{Coin: id, Record: state.Record, Round: state.Round})
 			n.queries.schedule.addOnce(id, &state, t.now)
 		}
 	}
@@ -66,9 +67,9 @@ func (n *Node) handleAbstain(t *turn, request *wire.Abstain) {
 	for _, round := range request.Rounds {
 		state := n.store.Get(round.Coin)
 		var number coin.AuthenticityNumber
-		n.fillRandom(number[:])
+		n.random.fill(number[:])
 		if state.Abstain(n.config.Self, round.Record, round.Round, number) {
-			n.putCoin(t, round.Coin, &state)
+			n.store.Put(round.Coin, state)
 			n.counters.Abstentions++
 			n.queries.schedule.add(round.Coin, &state, 0, t.now)
 		} else if state.HasVote {

@@ -33,8 +33,7 @@ func newCatchUpFleet(t testing.TB, size quorum.Size, getStore func(coin.ServerIn
 
 // startNode starts a new process of server on coins.
 func (f *testFleet) startNode(server coin.ServerIndex, coins *store.Store) *Node {
-	config := Config{Self: server, Store: coins, RandomSeed: [32]byte{byte(server)}}
-	binary.LittleEndian.PutUint64(config.RandomSeed[1:], uint64(f.now))
+	config := Config{Self: server, Store: coins}
 	return f.startProcess(config)
 }
 

@@ -162,24 +162,6 @@ func TestCatchUpSurvivesLostMessagesAndANewEpoch(t *testing.T) {
 	requireRecoveryRules(t, f, limitCoins(catchUpTestCoins, computeStaleState), 0, false)
 }
 
-func TestEveryPeerLearnsTheFracturedCoins(t *testing.T) {
-	f := startCatchUp(t, catchUpTestCoins, computeStaleState, getCurrentPeerState)
-	f.runUntilServing(time.Second)
-	f.runSteps(3)
-	for _, peer := range f.hosts[1:] {
-		for id := range coin.ID(catchUpTestCoins) {
-			current, expected := computeCurrentState(id), replica.ResultPass
-			if current != computeStaleState(id) {
-				expected = replica.ResultNoNumber
-			}
-			version := coin.Version{Coin: id, Generation: current.Record.Generation}
-			if result := peer.node.lookUpCoin(peer.node.lookups.lists[0], version); result != expected {
-				t.Fatalf("server %d looks up coin %d as %v, expected %v", peer.self, id, result, expected)
-			}
-		}
-	}
-}
-
 func TestDigestCoversKeyAndEveryRecord(t *testing.T) {
 	records := store.Records{Generations: []coin.Generation{1, 0, 2}, Tags: []coin.Tag{{1}, {}, {2}}}
 	hasher := newBlockHasher([16]byte{1})

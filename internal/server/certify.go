@@ -70,7 +70,7 @@ func (n *Node) tickCertifier(t *turn) {
 	c := &n.certifier
 	for _, batch := range slices.Clone(c.inFlight) {
 		missing, elapsed := n.peers.serving&^batch.answered, t.now-batch.sentAt
-		isOverdue := batch.coverage.issuers.Len() >= n.config.Size.Quorum() && elapsed > n.roundTrips.computeReplyTimeout(missing)
+		isOverdue := batch.coverage.issuers.Len() >= n.config.Size.Quorum() && elapsed > n.computeReplyTimeout(missing)
 		if missing == 0 || isOverdue || elapsed > proposalTimeout {
 			n.sendCertify(t, batch)
 		}
@@ -93,10 +93,10 @@ func (n *Node) tickCertifier(t *turn) {
 func (n *Node) proposeVotes(t *turn, ids []coin.ID) {
 	slices.Sort(ids)
 	n.store.Prefetch(ids)
-	var proposals []wire.Proposal
+	var proposals []quorum.Proposal
 	for _, id := range slices.Compact(ids) {
 		if state := n.store.Get(id); state.HasVote {
-			proposals = append(proposals, wire.Proposal{Coin: id, Record: state.GetVotedRecord(), Round: state.Round})
+			proposals = append(proposals, quorum.Proposal{Coin: id, Record: state.GetVotedRecord(), Round: state.Round})
 		}
 	}
 	if len(proposals) == 0 {
@@ -114,7 +114,7 @@ func (b *proposalBatch) addEndorsement(issuer coin.ServerIndex, endorsement *wir
 }
 
 // findUnsupported returns the indexes of the proposals that this server does not attest.
-func (n *Node) findUnsupported(proposals []wire.Proposal) []uint16 {
+func (n *Node) findUnsupported(proposals []quorum.Proposal) []uint16 {
 	ids := make([]coin.ID, len(proposals))
 	for index := range proposals {
 		ids[index] = proposals[index].Coin
@@ -188,7 +188,7 @@ func (n *Node) handleCertify(t *turn, certify *wire.Certify) {
 	attested.add(n.config.Self, n.findUnsupported(certify.Proposals), len(certify.Proposals))
 	digest := ticket.HashProposals(certify.Proposals)
 	for _, endorsement := range certify.Endorsements {
-		key := n.peers.verifyingKeys[endorsement.Issuer].Load()
+		key := n.peers.members.Keys[endorsement.Issuer]
 		if key != nil && key.VerifyEndorsement(n.epoch, ticket.HashEndorsement(digest, endorsement.Omitted), endorsement.MAC) {
 			attested.add(endorsement.Issuer, endorsement.Omitted, len(certify.Proposals))
 		}
@@ -197,7 +197,7 @@ func (n *Node) handleCertify(t *turn, certify *wire.Certify) {
 		// A server without a vote keeps its record, so that a late ballot can still bring it the AN. Otherwise antiEntropy finds it.
 		state := n.store.Get(proposal.Coin)
 		if state.HasVote && attested.hasQuorum(n.config.Size, index) && state.Confirm(proposal.Record) {
-			n.putCoin(t, proposal.Coin, &state)
+			n.store.Put(proposal.Coin, state)
 			n.counters.Confirms++
 		}
 	}

@@ -8,6 +8,7 @@ package server
 import (
 	"crypto/ed25519"
 	"crypto/hpke"
+	"io"
 	"log/slog"
 	"time"
 
@@ -47,8 +48,9 @@ type Config struct {
 	ChannelKey hpke.PrivateKey
 	Store      *store.Store
 	Host       Host
-	// RandomSeed seeds every nonce, key and ID. It must be secret and new for each process.
-	RandomSeed [32]byte
+	// Random supplies every nonce, key and ID. If nil, it is crypto/rand.Reader, which
+	// unlike a seeded generator does not repeat in a resumed memory image.
+	Random io.Reader
 	// HeartbeatInterval is 200 ms if zero.
 	HeartbeatInterval time.Duration
 	// Logger receives recovery events. It may be nil.

@@ -21,7 +21,7 @@ func startWithRevertedCoin(t *testing.T, log *bytes.Buffer) *testFleet {
 		return openBuiltStore(t, memfs.New(), "/", 1, func(id coin.ID) replica.State { return computeIdleState(id, 1+coin.Generation(server/19)) })
 	}
 	f := newCatchUpFleet(t, coin.MaxServers, openStore)
-	f.startProcess(Config{Store: openStore(0), RandomSeed: [32]byte{1, 1, 1}, Logger: slog.New(slog.NewTextHandler(log, nil))})
+	f.startProcess(Config{Store: openStore(0), Logger: slog.New(slog.NewTextHandler(log, nil))})
 	f.runFor(5 * time.Second)
 	return f
 }

@@ -1,134 +1,64 @@
 package server
 
 import (
-	"time"
+	"slices"
 
-	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
-	"example.com/lodestone/internal/protocol/ticket"
+	"example.com/lodestone/internal/server/repair"
 	"example.com/lodestone/internal/wire"
 )
 
-// verdictTally is the issuers' answers on one fix.
-type verdictTally struct {
-	waiting, approved quorum.Set
-	// shortest is the approval with the least remaining lifetime.
-	shortest     wire.Verdict
-	expiredCount uint8
-	hasRefusal   bool
-}
+// maxCoinsPerLock is the number of coins after which fixes release the Node's lock, so that payments run in between.
+const maxCoinsPerLock = 64
 
-func (v *verdictTally) add(issuer coin.ServerIndex, verdict wire.Verdict) {
-	v.waiting = v.waiting.Without(issuer)
-	switch verdict {
-	case wire.VerdictRefused:
-		v.hasRefusal = true
-	case wire.VerdictExpired:
-		v.expiredCount++
-	default:
-		if v.approved == 0 || verdict < v.shortest {
-			v.shortest = verdict
+// applyFixes installs and answers the decided fixes of b.
+func (n *Node) applyFixes(b *requestBatch) {
+	for fixes := b.decided; len(fixes) > 0; {
+		var coinCounts [maxCoinsPerLock]int
+		fixCount := 0
+		for b.ids = b.ids[:0]; fixCount < len(fixes) && len(b.ids) < maxCoinsPerLock; fixCount++ {
+			previousCount := len(b.ids)
+			b.ids = fixes[fixCount].AppendCoins(b.ids)
+			coinCounts[fixCount] = len(b.ids) - previousCount
 		}
-		v.approved = v.approved.With(issuer)
-	}
-}
-
-// isFinal reports whether every issuer has answered, or a quorum has approved every coin of fix.
-func (v *verdictTally) isFinal(size quorum.Size, fix *pendingFix) bool {
-	return v.waiting == 0 || v.approved.Len() >= size.Quorum() && fix.computeCoverage(v.approved).isComplete(size)
-}
-
-// decidedFix is a fix that waits for no further verdict, with its reply prepared outside the lock.
-type decidedFix struct {
-	*pendingFix
-	tally   verdictTally
-	askedAt time.Duration
-	call    *call
-}
-
-func decideFix(fix *pendingFix, tally verdictTally, askedAt time.Duration) decidedFix {
-	c := newCall()
-	c.route, c.session, c.request.Op, c.reply.Results = fix.route, fix.session, wire.OpFix, make([]replica.Result, len(fix.coins))
-	return decidedFix{fix, tally, askedAt, c}
-}
-
-// serveFix refuses c at once if it has too few valid tickets, and queues it for a batch otherwise.
-func (n *Node) serveFix(t *turn, c *call) {
-	if n.fixes.pendingCount >= maxPendingFixes {
-		n.refuse(t, c, wire.StatusBusy)
-		return
-	}
-	n.counters.TicketsInvalid += uint64(len(c.request.Tickets) - len(c.fix.tickets))
-	n.fixes.pendingCount++
-	n.pacer.requestCount++
-	if len(c.fix.tickets) < n.config.Size.Quorum() {
-		n.finishFix(t, new(decideFix(c.fix, verdictTally{}, t.now)))
-	} else {
-		n.fixes.queued = append(n.fixes.queued, c.fix)
-	}
-	t.finished = append(t.finished, c)
-}
-
-// finishFixes applies and answers decided fixes.
-func (n *Node) finishFixes(t *turn, decided []decidedFix) {
-	t.ids = t.ids[:0]
-	for index := range decided {
-		decided[index].visitCovered(nil, func(claimed *claimedCoin) { t.ids = append(t.ids, claimed.id) })
-	}
-	n.store.Prefetch(t.ids)
-	for index := range decided {
-		if n.phase == PhaseServing {
-			n.finishFix(t, &decided[index])
-		} else {
-			n.fixes.pendingCount--
-		}
-	}
-}
-
-// finishFix applies the fix to each coin that a quorum has approved, and replies. The approvals count
-// only in the current epoch, and inside the shortest lifetime that they returned, measured from when they were asked.
-func (n *Node) finishFix(t *turn, fix *decidedFix) {
-	tally := &fix.tally
-	lifetime := fix.askedAt + ticket.GetLifetime(tally.shortest) - t.now
-	switch {
-	case tally.approved == 0:
-	case fix.epoch != n.epoch:
-		tally.approved, tally.hasRefusal = 0, true
-	case lifetime <= 0:
-		tally.approved, tally.expiredCount = 0, tally.expiredCount+uint8(tally.approved.Len())
-	}
-	refusal := replica.ResultTooFewTickets
-	switch {
-	case tally.expiredCount > 0:
-		refusal = replica.ResultTicketExpired
-	case tally.hasRefusal:
-		refusal = replica.ResultTicketRefused
-	case tally.waiting != 0:
-		refusal = replica.ResultIssuerTimeout
-	}
-	covered := fix.computeCoverage(tally.approved)
-	for index := range fix.coins {
-		claimed, result := &fix.coins[index], refusal
-		if covered.hasQuorum(n.config.Size, index) {
-			previous := n.store.Get(claimed.id)
-			state := previous
-			result = state.ApplyFix(claimed.record, claimed.number)
-			if state.Report != previous.Report {
-				n.putCoin(t, claimed.id, &state)
+		n.store.Prefetch(b.ids)
+		if reply, isServing := n.installCoins(b, fixes[:fixCount]); isServing {
+			results := b.results
+			b.sealer.expectedCount = fixCount
+			for index, fix := range fixes[:fixCount] {
+				reply.Results, results = results[:coinCounts[index]], results[coinCounts[index]:]
+				b.sealer.addReply(&fix.Route, &fix.Session, &reply)
 			}
 		}
-		fix.call.reply.Results[index] = result
-		n.counters.FixResults[result]++
+		fixes = fixes[fixCount:]
 	}
-	if tally.approved.Len() >= n.config.Size.Quorum() {
-		n.admission.completionCount++
-		if observe := n.config.Observer.TicketAge; observe != nil {
-			observe(ticket.TTL - lifetime)
+	b.decided = truncate(b.decided)
+	n.sendOutput(b)
+}
+
+// installCoins applies fixes under the Node's lock, sets b.results to their results in turn, and returns the header of their replies.
+func (n *Node) installCoins(b *requestBatch, fixes []*repair.Fix) (reply wire.Reply, isServing bool) {
+	t := n.beginTurn()
+	defer n.endTurn(t)
+	if n.phase != PhaseServing {
+		return reply, false
+	}
+	b.results = b.results[:0]
+	for _, fix := range fixes {
+		var outcome repair.Outcome
+		b.results, outcome = fix.Apply(b.results, n.store, n.config.Size, n.epoch, t.now)
+		n.counters.TicketsExpired += uint64(outcome.ExpiredTicketCount)
+		if observe := n.config.Observer.TicketAge; observe != nil && outcome.TicketAge != 0 {
+			observe(outcome.TicketAge)
 		}
 	}
-	n.counters.TicketsExpired += uint64(tally.expiredCount)
-	delete(n.admission.slots, fix.slotKey)
-	n.fixes.pendingCount--
-	n.reply(t, fix.call)
+	for _, result := range b.results {
+		n.counters.FixResults[result]++
+	}
+	return n.buildReply(wire.OpFix, n.view.Load(), t.now), true
+}
+
+// isFixed reports whether reply answers a fix that made a coin pass.
+func isFixed(reply *wire.Reply) bool {
+	return reply.Op == wire.OpFix && slices.Contains(reply.Results, replica.ResultPass)
 }

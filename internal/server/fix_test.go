@@ -12,7 +12,7 @@ import (
 
 // Verdicts are matched to fixes by position, so one wallet's tickets must not affect another's result.
 func TestEachFixOfABatchGetsItsOwnResult(t *testing.T) {
-	const walletCount = 2*fullBatchSize + 7
+	const walletCount = 1031
 	const pass, refused, tooFew = replica.ResultPass, replica.ResultTicketRefused, replica.ResultTooFewTickets
 	cases := []struct {
 		issuerCount int
@@ -26,7 +26,7 @@ func TestEachFixOfABatchGetsItsOwnResult(t *testing.T) {
 		{14, 1, 0, 0, []replica.Result{pass, pass}},
 		{14, 2, 0, 0, []replica.Result{pass, tooFew}},
 		{14, 0, 1, 0, []replica.Result{pass, pass}},
-		{14, 0, 2, 0, []replica.Result{refused, refused}},
+		{14, 0, 2, 0, []replica.Result{pass, refused}},
 		{14, 0, 0, 1, []replica.Result{pass, pass}},
 		{14, 0, 0, 2, []replica.Result{tooFew, tooFew}},
 	}
@@ -67,8 +67,8 @@ func TestEachFixOfABatchGetsItsOwnResult(t *testing.T) {
 			}
 		}
 	}
-	if pendingCount := target.GetStatus().PendingFixes; pendingCount != 0 {
-		t.Errorf("%d fixes are pending, expected 0", pendingCount)
+	if pendingCount := target.GetStatus().PendingFixCoins; pendingCount != 0 {
+		t.Errorf("%d coins are pending, expected 0", pendingCount)
 	}
 }
 
@@ -87,7 +87,7 @@ func BenchmarkRepair(b *testing.B) {
 		for index := range coins {
 			first := 2 * (repairCount + index) % (len(ids) - 1)
 			coins[index] = slices.Sorted(slices.Values([]coin.ID{coin.ID(1 + ids[first]), coin.ID(1 + ids[first+1])}))
-			replies[index] = f.requestTickets(coins[index], chooseIssuers(14, index))
+			replies[index] = f.requestTickets(coins[index], chooseIssuers(13, index))
 		}
 		f.awaitReplies()
 		for index := range coins {

@@ -1,6 +1,10 @@
 package server
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -113,6 +117,7 @@ func (f *testFleet) openEmptyStore(server coin.ServerIndex) *store.Store {
 // startProcess starts a Node with the fleet's Size and Host, which replaces any earlier one of config.Self.
 func (f *testFleet) startProcess(config Config) *Node {
 	config.Size, config.Host = f.size, f.hosts[config.Self]
+	config.Random = &lockedReader{reader: rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, config.Self, f.now)))}
 	node, err := NewNode(config)
 	f.requireNoError(err)
 	f.hosts[config.Self].node = node
@@ -174,4 +179,16 @@ func (f *testFleet) runServer(server coin.ServerIndex, requests []wire.Packet) (
 	host.measureCall(func() { f.requireNoError(host.node.Flush()) })
 	replies, host.packets = host.packets, nil
 	return replies
+}
+
+// lockedReader makes a seeded generator safe for concurrent deliveries.
+type lockedReader struct {
+	mutex  sync.Mutex
+	reader io.Reader
+}
+
+func (r *lockedReader) Read(buffer []byte) (int, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.reader.Read(buffer)
 }

@@ -1,12 +1,12 @@
 package server
 
 import (
-	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/ticket"
+	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -26,16 +26,17 @@ type peerTable struct {
 	heartbeatsDue   quorum.Set
 	nextHeartbeatAt time.Duration
 
-	// sharedLive and verifyingKeys are read without the lock.
-	sharedLive    atomic.Uint32
-	verifyingKeys [coin.MaxServers]atomic.Pointer[ticket.Key]
+	// members is what the next View shows.
+	members membership.Members
 }
 
-func (n *Node) tickHeartbeats(t *turn) {
-	if t.now >= n.peers.nextHeartbeatAt {
-		n.peers.heartbeatsDue = n.others
-		n.peers.nextHeartbeatAt = t.now + n.config.HeartbeatInterval
+// tickHeartbeats reports whether heartbeats are due.
+func (n *Node) tickHeartbeats(t *turn) bool {
+	if t.now < n.peers.nextHeartbeatAt {
+		return false
 	}
+	n.peers.heartbeatsDue, n.peers.nextHeartbeatAt = n.others, t.now+n.config.HeartbeatInterval
+	return true
 }
 
 func (n *Node) sendDueHeartbeats(t *turn) {
@@ -45,8 +46,8 @@ func (n *Node) sendDueHeartbeats(t *turn) {
 			Process: n.process, Epoch: n.epoch,
 			HasIncarnation: n.phase != PhaseIncarnation, Serving: n.phase == PhaseServing,
 			MACKey: n.signingKeys[peer].GetSecret(), Seen: n.peers.seen[peer],
-			Incarnations: n.countIncarnations(), Cookie: n.admission.cookies[0],
-			BlockCount: uint32(n.store.BlockCount()), NoticeRate: uint32(n.pacer.noticeRate),
+			Incarnations: n.countIncarnations(), Clock: n.clock.GetTime(t.now),
+			BlockCount: uint32(n.store.BlockCount()),
 		}
 		heartbeat.Live = n.peers.live
 		if known := &n.peers.heartbeats[peer]; n.peers.live.Has(peer) && (!known.Serving || known.Epoch != n.epoch) {
@@ -62,7 +63,6 @@ func (n *Node) sendDueHeartbeats(t *turn) {
 			heartbeat.Set = n.lineage.Set
 		}
 		t.sendTo(peer, heartbeat, sendAfterSync|sendUrgent)
-		t.sendTo(peer, n.linkDelays.buildPing(peer, t.now), sendUrgent)
 	}
 	n.peers.heartbeatsDue = 0
 }
@@ -70,23 +70,26 @@ func (n *Node) sendDueHeartbeats(t *turn) {
 func (n *Node) handleHeartbeat(t *turn, from coin.ServerIndex, heartbeat *wire.Heartbeat) {
 	peers := &n.peers
 	if peers.heartbeats[from].Process != heartbeat.Process {
-		peers.verifyingKeys[from].Store(ticket.NewKey(heartbeat.MACKey))
+		peers.members.Processes[from], peers.members.Keys[from] = heartbeat.Process, ticket.NewKey(heartbeat.MACKey)
 		peers.heartbeatsDue = peers.heartbeatsDue.With(from)
 	}
 	peers.heartbeats[from], peers.heardAt[from] = *heartbeat, t.now
 	peers.heartbeats[from].Set = nil
 	peers.live = peers.live.With(from)
-	peers.sharedLive.Store(uint32(peers.live))
+	n.clock.Advance(heartbeat.Clock, t.now)
 	peers.serving = peers.serving.Without(from)
 	if heartbeat.Serving {
 		peers.serving = peers.serving.With(from)
 		if seen := &peers.seen[from]; seen.Incarnation != heartbeat.Own.Incarnation || seen.Position < heartbeat.Own.Position {
 			*seen = heartbeat.Own
 		}
-		n.noteServingPeer(t, from, heartbeat)
 	}
 
 	n.mergeIncarnations(t, heartbeat.Set)
+	if heartbeat.Serving {
+		peers.members.Incarnations[from] = max(peers.members.Incarnations[from], heartbeat.Incarnations)
+	}
+	n.publishView()
 	if n.phase == PhaseServing && heartbeat.Seen.Incarnation == n.lineage.Current && heartbeat.Seen.Position > n.store.Position() {
 		n.beginRecovery(t, "a peer has seen a later log position")
 	}
@@ -99,7 +102,7 @@ func (n *Node) updateLiveness(t *turn) {
 			peers.live, peers.serving = peers.live.Without(peer), peers.serving.Without(peer)
 		}
 	}
-	peers.sharedLive.Store(uint32(peers.live))
+	n.publishView()
 }
 
 // observeLatency reports the round trip of a request to peer.

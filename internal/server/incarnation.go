@@ -40,9 +40,10 @@ func (n *Node) beginRecovery(t *turn, reason string) {
 	n.phase = PhaseIncarnation
 	n.store.SetWitness(0)
 	n.config.Host.RequestFlush()
-	n.process = n.random.Uint64()
+	n.process = max(n.random.Uint64(), 1)
+	n.publishView()
 	n.catchUp = catchUp{}
-	n.resetExchanges(t)
+	n.resetExchanges()
 	n.peers.heartbeatsDue = n.others
 
 	n.setRead = setRead{}
@@ -103,7 +104,7 @@ func (n *Node) handleSetReply(t *turn, from coin.ServerIndex, reply *wire.SetRep
 }
 
 func (n *Node) takeIncarnation(t *turn) {
-	n.lineage.TakeIncarnation(n.config.Self, max(n.random.Uint64(), 1))
+	n.lineage.TakeIncarnation(n.config.Self, max(n.random.Uint64(), 1), n.getHorizon())
 	n.storeLineage()
 	if n.lineage.Discarded {
 		n.counters.DiscardedAtStart = 1
@@ -116,14 +117,10 @@ func (n *Node) takeIncarnation(t *turn) {
 // mergeIncarnations adds a peer's set to the own. A server whose disk this shows
 // to be abandoned stops serving.
 func (n *Node) mergeIncarnations(t *turn, set []replica.Incarnation) {
-	previous := n.lineage.Set
 	if !n.lineage.Merge(set) {
 		return
 	}
 	n.storeLineage()
-	if n.phase == PhaseServing {
-		n.startFractureLists(t, previous)
-	}
 	if n.phase == PhaseServing && n.lineage.IsAbandoned(n.config.Self) {
 		n.beginRecovery(t, "a peer knows a later incarnation of this server")
 	}
@@ -132,6 +129,7 @@ func (n *Node) mergeIncarnations(t *turn, set []replica.Incarnation) {
 func (n *Node) storeLineage() {
 	n.store.PutMeta(n.lineage.Encode())
 	n.epoch = n.lineage.ComputeEpoch()
+	n.publishView()
 	// The next tick tells the peers, so that a burst of merges costs one round of heartbeats.
 	n.peers.nextHeartbeatAt = 0
 }

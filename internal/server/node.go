@@ -2,16 +2,21 @@ package server
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/protocol/ticket"
+	"example.com/lodestone/internal/server/flowcontrol"
+	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/server/repair"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )
@@ -27,38 +32,40 @@ type Node struct {
 	others quorum.Set
 	// signingKeys holds this process's key for each peer.
 	signingKeys [coin.MaxServers]*ticket.Key
-	outbox      outbox
-	relayWindow relayWindow
-	scanBudget  scanBudget
-	// fixBatches maps the exchange ID of each unanswered batch to its *fixBatch.
-	fixBatches sync.Map
+	random      randomSource
+	clock       *membership.Clock
+	view        atomic.Pointer[membership.View]
+
+	// These components have their own locks, and none takes the Node's.
+	frontend   frontendState
+	outbox     outbox
+	relay      *relay.Relay
+	grants     *flowcontrol.Controller
+	issuer     repair.Issuer
+	target     *repair.Target
+	scanBudget scanBudget
 
 	// mutex serializes the store's writers, and guards every field below.
-	mutex    *sync.Mutex
-	random   *rand.ChaCha8
+	mutex    sync.Mutex
 	process  uint64
 	nextID   uint64
 	phase    Phase
 	lineage  replica.Lineage
 	epoch    quorum.Epoch
 	counters Counters
+	// storedStamp is the last logged stamp, and stampPosition the log position behind it.
+	storedStamp   replica.Stamp
+	stampPosition uint64
+	hasServed     bool
 
-	peers           peerTable
-	linkDelays      linkDelays
-	publicKeyBudget tokenBucket
-	setRead         setRead
-	catchUp         catchUp
-	digestCache     *digestCache
-	queries         queryTable
-	roundTrips      roundTripTable
-	antiEntropy     antiEntropy
-	conflicts       conflictTable
-	certifier       certifier
-	admission       admission
-	pacer           pacer
-	fixes           fixTable
-	notices         noticeTable
-	lookups         lookupTable
+	peers       peerTable
+	setRead     setRead
+	catchUp     catchUp
+	digestCache *digestCache
+	queries     queryTable
+	antiEntropy antiEntropy
+	conflicts   conflictTable
+	certifier   certifier
 }
 
 // NewNode returns the Node for config. It serves at once if the store's witness
@@ -67,30 +74,38 @@ func NewNode(config Config) (*Node, error) {
 	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	n := &Node{
-		config:          config,
-		store:           config.Store,
-		mutex:           new(sync.Mutex),
-		startedAt:       config.Host.Now(),
-		others:          config.Size.All().Without(config.Self),
-		random:          rand.NewChaCha8(config.RandomSeed),
-		publicKeyBudget: tokenBucket{tokens: publicKeyBurst},
+		config:    config,
+		store:     config.Store,
+		startedAt: config.Host.Now(),
+		others:    config.Size.All().Without(config.Self),
+		random:    randomSource{cmp.Or(config.Random, rand.Reader)},
 	}
 	lineage, err := replica.ParseLineage(n.store.GetMeta())
 	if err != nil {
 		return nil, fmt.Errorf("start server %d: %w", config.Self, err)
 	}
 	n.lineage, n.epoch = lineage, lineage.ComputeEpoch()
-	n.process, n.nextID = n.random.Uint64(), n.random.Uint64()
-	n.outbox.initialize(config.Host, n.store.Position(), uint32(n.random.Uint64()))
+	// A process of 0 stands for a server that does not serve.
+	n.process, n.nextID = max(n.random.Uint64(), 1), n.random.Uint64()
+	var secret [32]byte
 	for peer := range n.others.Members() {
-		var secret [32]byte
-		n.fillRandom(secret[:])
+		n.random.fill(secret[:])
 		n.signingKeys[peer] = ticket.NewKey(secret)
 	}
+	n.storedStamp = replica.Stamp(n.store.GetStamp())
+	n.clock = membership.NewClock(n.storedStamp, n.startedAt)
+	n.view.Store(&membership.View{})
+	n.random.fill(secret[:])
+	n.grants = flowcontrol.New(config.Self, config.Size, n.clock, secret, n.startedAt)
+	n.relay = relay.New(config.Self, config.Size, config.Host, n.grants, uint32(n.random.Uint64()))
+	n.issuer.Self, n.issuer.Store, n.issuer.Keys, n.issuer.StartedAt = config.Self, n.store, &n.signingKeys, n.startedAt
+	n.target = repair.NewTarget(config.Self, config.Size, config.Host, n.random.Uint64())
+	n.outbox.host, n.outbox.relay, n.outbox.durablePosition = config.Host, n.relay, n.store.Position()
+	n.frontend.publicKeyBudget.tokens = publicKeyBurst
 
 	t := n.beginTurn()
 	defer n.endTurn(t)
-	n.resetExchanges(t)
+	n.resetExchanges()
 	if intact := n.store.GetIntactIncarnation(); intact != 0 && intact == lineage.Current && intact == lineage.LastServed && !lineage.IsAbandoned(config.Self) {
 		n.beginServing(t)
 	} else {
@@ -112,18 +127,16 @@ func (n *Node) Tick() {
 		n.tickCertifier(t)
 		n.tickQueries(t)
 		n.tickAntiEntropy(t)
-		n.tickFixes(t)
-		n.tickAdmission(t)
-		n.pacer.tick(t.now, n.config.HeartbeatInterval)
-		n.tickNotices(t)
-		n.tickLookups(t)
+		n.storeStamp(t.now)
 	}
-	n.tickHeartbeats(t)
-	now, fixes := t.now, n.takeQueuedFixes(true)
+	isHeartbeatDue := n.tickHeartbeats(t)
 	n.endTurn(t)
-	n.checkFixes(fixes)
-	n.outbox.expireGroups(now)
-	n.relayWindow.decay(now)
+
+	b := n.newRequestBatch()
+	b.decided = n.target.Tick(b.decided, b.view.Live, b.now)
+	n.relay.Tick(isHeartbeatDue)
+	n.pushGrants(b)
+	n.finishRequestBatch(b)
 }
 
 // Flush syncs all changes, then sends the messages that waited for them. Only
@@ -140,29 +153,33 @@ func (n *Node) Flush() error {
 
 // GetStatus returns the current Status.
 func (n *Node) GetStatus() Status {
+	n.frontend.mutex.Lock()
+	frontendCounters := n.frontend.counters
+	n.frontend.mutex.Unlock()
+	grants := n.grants.GetCounts()
+	pendingFixCoins, invalidTicketCount := n.target.GetCounts()
+
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.counters.RelayedFrames = n.relayWindow.totalCount.Load()
+	n.counters.FrontendCounters, n.counters.TicketsInvalid, n.counters.TicketsChecked = frontendCounters, invalidTicketCount, n.issuer.GetCheckedCount()
+	n.counters.RelayedFrames, n.counters.DroppedFrames = n.relay.GetCounts()
 	return Status{
 		Server: n.config.Self, Phase: n.phase, Epoch: n.epoch, Incarnations: n.countIncarnations(),
 		ComparedBlocks: n.catchUp.finishedCount, TotalBlocks: len(n.catchUp.finished),
 		LivePeers: n.peers.live, ServingPeers: n.peers.serving,
 		Coins:            n.store.GetCounts(),
-		UnsyncedMessages: int(n.outbox.heldCount.Load()), PendingFixes: n.fixes.pendingCount,
-		PendingQueryCoins: n.queries.coinCount, SlotsInUse: len(n.admission.slots), Subscribers: n.notices.subscribers.Len(),
+		UnsyncedMessages: int(n.outbox.heldCount.Load()), PendingFixCoins: pendingFixCoins,
+		PendingQueryCoins: n.queries.coinCount, Grants: grants,
 		Counters: n.counters,
 	}
 }
 
 // resetExchanges forgets every unanswered query and proposal. The wallets that waited for one retry.
-func (n *Node) resetExchanges(t *turn) {
+func (n *Node) resetExchanges() {
 	n.queries = queryTable{stalls: stallTable{}}
 	n.antiEntropy = antiEntropy{checksums: checksumCache{}}
 	n.conflicts = conflictTable{open: map[coin.Version]openConflict{}}
 	n.certifier = certifier{}
-	n.lookups = lookupTable{}
-	n.admission = newAdmission(t.now, uint32(n.random.Uint64()))
-	n.pacer = pacer{noticeRate: initialNoticeRate}
 }
 
 // beginServing ends recovery, or starts a process whose disk is intact.
@@ -172,7 +189,9 @@ func (n *Node) beginServing(t *turn) {
 		n.store.PutMeta(n.lineage.Encode())
 	}
 	n.store.SetWitness(n.lineage.Current)
-	n.phase = PhaseServing
+	n.phase, n.hasServed = PhaseServing, true
+	n.storeStamp(t.now)
+	n.publishView()
 	n.peers.heartbeatsDue = n.others
 	n.scheduleActiveCoins(t)
 	n.config.Logger.Info("serving", "incarnations", n.countIncarnations(), "uptime", t.now-n.startedAt,
@@ -180,8 +199,6 @@ func (n *Node) beginServing(t *turn) {
 }
 
 func (n *Node) countIncarnations() uint32 { return uint32(len(n.lineage.Accounted)) }
-
-func (n *Node) fillRandom(buffer []byte) { _, _ = n.random.Read(buffer) }
 
 // newExchange returns the header of a new request to peers.
 func (n *Node) newExchange() wire.Exchange {

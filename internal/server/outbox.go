@@ -4,136 +4,157 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/wire"
 )
 
-type routeKind uint8
-
+// Requests are refused while more than maxHeldCount messages or maxHeldBytes wait for a sync.
 const (
-	// routePeer carries an encoded peer message to peer.
-	routePeer routeKind = iota
-	// routeDirect carries a frame to endpoint, alone in its packet.
-	routeDirect
-	// routeGroup adds a frame to a reply group of this server.
-	routeGroup
-	// routeRelay returns a frame to a reply group of peer.
-	routeRelay
+	maxHeldCount = 1 << 16
+	maxHeldBytes = 128 << 20
 )
 
-// route says where an output goes.
-type route struct {
-	kind     routeKind
-	peer     coin.ServerIndex
-	client   uint32
-	group    uint32
-	endpoint wire.Endpoint
+// replySealer encrypts replies, and sorts them by whether they must wait for a sync.
+type replySealer struct {
+	random randomSource
+	// expectedCount is how many nonces are read at once. unusedNonces is dropped when
+	// the sealer is idle, so that a resumed memory image of an idle server repeats none.
+	expectedCount int
+	unusedNonces  []byte
+	nonceStorage  [sliceSize * len(channel.Nonce{})]byte
+	plaintext     []byte
+
+	afterSync, immediate []relay.Reply
 }
 
-// output is a peer message, or a reply frame of server.
-type output struct {
-	route  route
-	server coin.ServerIndex
-	urgent bool
-	data   []byte
-	// position is the log position that must be durable first.
-	position uint64
-}
-
-// outbox holds each message that shows a change until that change is synced.
-type outbox struct {
-	host                 Host
-	heldCount, heldBytes atomic.Int64
-	groups               groupTable
-
-	mutex           sync.Mutex
-	durablePosition uint64
-	held            []output
-	// released is scratch space of release, which has one caller at a time.
-	released []output
-}
-
-func (b *outbox) initialize(host Host, durablePosition uint64, firstGroup uint32) {
-	b.host, b.durablePosition = host, durablePosition
-	b.groups.nextID, b.groups.groups = firstGroup, map[uint32]*replyGroup{}
-}
-
-// submit sends immediate now, and gated once position is durable. It retains neither slice.
-func (b *outbox) submit(position uint64, gated, immediate []output) {
-	if len(gated) > 0 {
-		b.mutex.Lock()
-		if position > b.durablePosition {
-			for _, o := range gated {
-				o.position = position
-				b.held = append(b.held, o)
-				b.heldBytes.Add(int64(len(o.data)))
-			}
-			b.heldCount.Store(int64(len(b.held)))
-			gated = nil
-		}
-		b.mutex.Unlock()
+func (s *replySealer) addReply(route *relay.Route, session *channel.Session, reply *wire.Reply) {
+	var nonce channel.Nonce
+	if len(s.unusedNonces) == 0 {
+		s.unusedNonces = s.nonceStorage[:min(max(s.expectedCount, 1), sliceSize)*len(nonce)]
+		s.random.fill(s.unusedNonces)
 	}
-	b.deliver(gated)
-	b.deliver(immediate)
+	s.unusedNonces = s.unusedNonces[copy(nonce[:], s.unusedNonces):]
+	s.plaintext = reply.Append(s.plaintext[:0])
+	sealed := relay.Reply{Route: *route, Frame: session.SealReply(nonce, s.plaintext), IsFixed: isFixed(reply)}
+	if reply.Status == wire.StatusOK {
+		s.afterSync = append(s.afterSync, sealed)
+	} else {
+		s.immediate = append(s.immediate, sealed)
+	}
 }
 
-// release sends everything that waited for a position up to durablePosition.
-func (b *outbox) release(durablePosition uint64) {
-	b.mutex.Lock()
-	b.durablePosition = durablePosition
+// peerOutput is an encoded message for peer.
+type peerOutput struct {
+	peer     coin.ServerIndex
+	isUrgent bool
+	data     []byte
+}
+
+// heldQueue holds outputs until their log positions are durable.
+type heldQueue[T any] struct {
+	outputs   []T
+	positions []uint64
+	// released is valid until the next call of release.
+	released []T
+}
+
+func (q *heldQueue[T]) add(outputs []T, position uint64) {
+	for _, output := range outputs {
+		q.outputs, q.positions = append(q.outputs, output), append(q.positions, position)
+	}
+}
+
+func (q *heldQueue[T]) release(durablePosition uint64) []T {
 	keptCount := 0
-	for _, o := range b.held {
-		if o.position <= durablePosition {
-			b.released = append(b.released, o)
-			b.heldBytes.Add(-int64(len(o.data)))
+	q.released = truncate(q.released)
+	for index, position := range q.positions {
+		if position <= durablePosition {
+			q.released = append(q.released, q.outputs[index])
 		} else {
-			b.held[keptCount] = o
+			q.outputs[keptCount], q.positions[keptCount] = q.outputs[index], position
 			keptCount++
 		}
 	}
-	clear(b.held[keptCount:])
-	b.held = b.held[:keptCount]
-	b.heldCount.Store(int64(keptCount))
+	clear(q.outputs[keptCount:])
+	q.outputs, q.positions = q.outputs[:keptCount], q.positions[:keptCount]
+	return q.released
+}
+
+// outbox holds each message that shows a change until that change is synced. It is safe for concurrent use.
+type outbox struct {
+	host                 Host
+	relay                *relay.Relay
+	heldCount, heldBytes atomic.Int64
+
+	mutex           sync.Mutex
+	durablePosition uint64
+	replies         heldQueue[relay.Reply]
+	messages        heldQueue[peerOutput]
+}
+
+func (b *outbox) isFull() bool {
+	return b.heldCount.Load() > maxHeldCount || b.heldBytes.Load() > maxHeldBytes
+}
+
+// submitReplies empties sealer. Its replies show nothing beyond the log position.
+func (b *outbox) submitReplies(position uint64, sealer *replySealer) {
+	if !b.hold(position, sealer.afterSync, nil) {
+		b.relay.SendReplies(sealer.afterSync)
+	}
+	b.relay.SendReplies(sealer.immediate)
+	sealer.afterSync, sealer.immediate = truncate(sealer.afterSync), truncate(sealer.immediate)
+}
+
+// submitMessages sends messages once position is durable. It does not retain the slice.
+func (b *outbox) submitMessages(position uint64, messages []peerOutput) {
+	if !b.hold(position, nil, messages) {
+		b.sendMessages(messages)
+	}
+}
+
+// hold keeps replies and messages, unless position is already durable.
+func (b *outbox) hold(position uint64, replies []relay.Reply, messages []peerOutput) bool {
+	if len(replies)+len(messages) == 0 {
+		return false
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if position <= b.durablePosition {
+		return false
+	}
+	b.replies.add(replies, position)
+	b.messages.add(messages, position)
+	b.countHeld(replies, messages, 1)
+	return true
+}
+
+func (b *outbox) countHeld(replies []relay.Reply, messages []peerOutput, sign int64) {
+	size := 0
+	for index := range replies {
+		size += len(replies[index].Frame)
+	}
+	for index := range messages {
+		size += len(messages[index].data)
+	}
+	b.heldCount.Add(sign * int64(len(replies)+len(messages)))
+	b.heldBytes.Add(sign * int64(size))
+}
+
+// release sends everything that waited for a position up to durablePosition. It has one caller at a time.
+func (b *outbox) release(durablePosition uint64) {
+	b.mutex.Lock()
+	b.durablePosition = durablePosition
+	replies, messages := b.replies.release(durablePosition), b.messages.release(durablePosition)
 	b.mutex.Unlock()
-
-	b.deliver(b.released)
-	b.released = truncate(b.released)
+	b.countHeld(replies, messages, -1)
+	b.relay.SendReplies(replies)
+	b.sendMessages(messages)
 }
 
-func (b *outbox) deliver(outputs []output) {
-	var packets []wire.Packet
-	for index := range outputs {
-		o := &outputs[index]
-		envelope := wire.Envelope{Client: o.route.client, Server: o.server, Frame: o.data}
-		switch o.route.kind {
-		case routePeer:
-			b.host.SendPeer(o.route.peer, o.data, o.urgent)
-		case routeRelay:
-			relayed := wire.Relayed{Group: o.route.group, Client: o.route.client, IsReply: true, Frame: o.data}
-			b.host.SendPeer(o.route.peer, wire.EncodeRelayed(relayed), false)
-		case routeDirect:
-			if fitsPacket(o.route.endpoint, wire.PacketHeaderSize, envelope) {
-				buffer := make([]byte, 0, wire.PacketHeaderSize+wire.MaxEnvelopeOverhead+len(o.data))
-				packets = append(packets, wire.Packet{Endpoint: o.route.endpoint, Data: wire.AppendEnvelope(buffer, envelope)})
-			}
-		case routeGroup:
-			packets = b.groups.addReply(packets, o.route.group, envelope, b.host)
-		}
+func (b *outbox) sendMessages(messages []peerOutput) {
+	for _, message := range messages {
+		b.host.SendPeer(message.peer, message.data, message.isUrgent)
 	}
-	b.sendPackets(packets)
-}
-
-func (b *outbox) sendPackets(packets []wire.Packet) {
-	if len(packets) > 0 {
-		b.host.SendPackets(packets)
-	}
-}
-
-// fitsPacket reports whether envelope fits a packet to endpoint that already has usedSize bytes.
-func fitsPacket(endpoint wire.Endpoint, usedSize int, envelope wire.Envelope) bool {
-	limit := wire.MaxDatagramSize
-	if endpoint.Stream != 0 {
-		limit = wire.MaxPacketSize
-	}
-	return usedSize+wire.MaxEnvelopeOverhead+len(envelope.Frame) <= limit
 }

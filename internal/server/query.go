@@ -174,7 +174,7 @@ func (n *Node) resolveCoin(t *turn, q *query, index int) bool {
 		state.Fenced = true
 	}
 	if state.Report != previous.Report {
-		n.putCoin(t, id, &state)
+		n.store.Put(id, state)
 		n.countResolution(&previous, &state)
 	}
 	before := &q.before[index]
@@ -224,7 +224,7 @@ func (n *Node) tickQueries(t *turn) {
 		missing := n.findReachablePeers() &^ q.answered
 		if elapsed := t.now - q.sentAt; missing == 0 || elapsed > queryTimeout {
 			n.finishQuery(t, q)
-		} else if elapsed > n.roundTrips.computeReplyTimeout(missing) {
+		} else if elapsed > n.computeReplyTimeout(missing) {
 			n.releaseWaiters(t, q)
 		}
 	}

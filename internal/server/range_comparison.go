@@ -31,8 +31,6 @@ type rangeComparison struct {
 	hasher    blockHasher
 	startedAt time.Duration
 	source    coin.ServerIndex
-	// informed holds the peers that knew the incarnation at startedAt.
-	informed quorum.Set
 	// awaited holds the peers without whose report no block finishes.
 	awaited quorum.Set
 
@@ -57,7 +55,7 @@ func (n *Node) startComparison(t *turn, blocks *blockRange, attempt int, peers q
 	sources := cmp.Or(serving&awaited, serving, peers)
 	c := &rangeComparison{
 		blockRange: blocks, attempt: attempt, exchange: n.newExchange(), hasher: n.getDigestCache().hasher,
-		startedAt: t.now, informed: serving, awaited: awaited, source: sources.Select(1, int(n.random.Uint64()>>33)).First(),
+		startedAt: t.now, awaited: awaited, source: sources.Select(1, int(n.random.Uint64()>>33)).First(),
 		blocks: make([]blockComparison, 0, blocks.endBlock-blocks.firstBlock),
 	}
 	sketches, digests := &wire.Compare{Exchange: c.exchange, Mode: wire.CompareSketch}, &wire.Compare{Exchange: c.exchange}
@@ -112,7 +110,6 @@ func (n *Node) handleCompareReply(from coin.ServerIndex, reply *wire.CompareRepl
 		return
 	}
 	var retries retryRequests
-	var fractures []wire.BlockOffsets
 	missing := c.awaited &^ c.answered
 	if missing == 0 {
 		for index := range c.blocks {
@@ -121,7 +118,7 @@ func (n *Node) handleCompareReply(from coin.ServerIndex, reply *wire.CompareRepl
 				retries.addBlock(b, b.verifyReports(n.config.Size, c.hasher, c.source))
 			}
 			if b.hasRecoveryQuorum(n.config.Size) && b.awaited&^b.verified == 0 {
-				fractures = n.finishBlock(c, b, fractures)
+				n.finishBlock(c, b)
 			} else if b.hasRecoveryQuorum(n.config.Size) {
 				missing |= b.awaited &^ b.verified
 			}
@@ -136,7 +133,6 @@ func (n *Node) handleCompareReply(from coin.ServerIndex, reply *wire.CompareRepl
 	}
 	c.missing = missing
 	retries.send(t, c.exchange)
-	n.sendFractureList(t, c.source, c.informed, fractures)
 	n.endComparisonIfFinished(t, c)
 }
 
@@ -183,13 +179,12 @@ func (r *retryRequests) send(t *turn, exchange wire.Exchange) {
 	}
 }
 
-// finishBlock applies the recovery rules to b, unless c has ended, and appends the
-// block's coins that do not pass to fractures. It acquires the Node's lock.
+// finishBlock applies the recovery rules to b, unless c has ended. It acquires the Node's lock.
 //
 // For a coin that is idle everywhere, and whose newest record enough peers hold to adopt it,
 // the rules reduce to two cases: an equal record stays as it is, and a newer one is
 // adopted without an AN. Every other coin goes through replica.State.CatchUp.
-func (n *Node) finishBlock(c *rangeComparison, b *blockComparison, fractures []wire.BlockOffsets) []wire.BlockOffsets {
+func (n *Node) finishBlock(c *rangeComparison, b *blockComparison) {
 	var irregular offsetSet
 	newer := b.classifyCoins(n.config.Size, c.source, make([]uint16, 0, len(b.reports[c.source].Idle)), &irregular)
 	firstID := coin.ID(b.block * store.BlockSize)
@@ -197,7 +192,7 @@ func (n *Node) finishBlock(c *rangeComparison, b *blockComparison, fractures []w
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.findComparison(c.exchange) < 0 {
-		return fractures
+		return
 	}
 	for _, id := range n.store.AppendActive(b.block, nil) {
 		irregular.add(uint16(id - firstID))
@@ -224,8 +219,4 @@ func (n *Node) finishBlock(c *rangeComparison, b *blockComparison, fractures []w
 	n.catchUp.finishedCount++
 	recordsPool.Put(b.baseline)
 	*b = blockComparison{block: b.block, isFinished: true}
-	if offsets := n.store.AppendNotPassing(b.block, newer[:0]); len(offsets) <= maxListedCoins {
-		fractures = append(fractures, wire.BlockOffsets{Block: uint32(b.block), Offsets: offsets})
-	}
-	return fractures
 }

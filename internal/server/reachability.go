@@ -3,7 +3,6 @@ package server
 import (
 	"time"
 
-	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
@@ -23,21 +22,12 @@ func (n *Node) findReachablePeers() quorum.Set {
 	return reachable & n.others
 }
 
-// roundTripTable holds the smoothed round trip of each peer link, or 0 before its first sample.
-type roundTripTable [coin.MaxServers]time.Duration
-
-func (r *roundTripTable) addSample(peer coin.ServerIndex, sample time.Duration) {
-	if r[peer] == 0 {
-		r[peer] = sample
-	}
-	r[peer] += (sample - r[peer]) / 4
-}
-
 // computeReplyTimeout returns the time after which the replies of all of peers are overdue.
-func (r *roundTripTable) computeReplyTimeout(peers quorum.Set) time.Duration {
+func (n *Node) computeReplyTimeout(peers quorum.Set) time.Duration {
 	var longest time.Duration
 	for peer := range peers.Members() {
-		longest = max(longest, r[peer])
+		delay := n.relay.GetDelay(peer)
+		longest = max(longest, delay.RoundTrip+delay.Queueing)
 	}
 	return minReplyTimeout + replyRoundTrips*longest
 }

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -56,7 +54,7 @@ func (f *repairFleet) startMember(server coin.ServerIndex) {
 		hasNumber := server != repairTarget || coin.ID(id) == repairKeyCoin
 		coins.Put(coin.ID(id), replica.State{Report: quorum.Report{Record: record, HasNumber: hasNumber}, Number: f.deriveNumber(coin.ID(id), server)})
 	}
-	f.startProcess(Config{Self: server, Store: coins, RandomSeed: sha256.Sum256(fmt.Append(nil, server, f.now))})
+	f.startProcess(Config{Self: server, Store: coins})
 }
 
 // awaitServing runs until every server sees all its peers serving in one epoch.
@@ -76,7 +74,7 @@ func (f *repairFleet) castVote(server coin.ServerIndex, id coin.ID) {
 	defer n.endTurn(t)
 	state := n.store.Get(id)
 	state.HasVote = true
-	n.putCoin(t, id, &state)
+	n.store.Put(id, state)
 	n.noteVote(t, id, &state)
 }
 
@@ -108,7 +106,7 @@ func (f *repairFleet) runMember(server coin.ServerIndex) {
 		for envelope := range wire.ParseEnvelopes(packet.Data) {
 			expected := f.replies[envelope.Client]
 			delete(f.replies, envelope.Client)
-			plaintext, err := expected.session.OpenReply(envelope.Frame)
+			plaintext, err := expected.session.OpenReply(nil, envelope.Frame)
 			f.requireNoError(err)
 			*expected.reply, err = wire.ParseReply(plaintext)
 			f.requireNoError(err)
@@ -128,7 +126,7 @@ func (f *repairFleet) appendRequest(packet []byte, server coin.ServerIndex, requ
 // relayPacket sends packet to the next peer of the target.
 func (f *repairFleet) relayPacket(packet []byte) {
 	relay := 1 + f.lastID*2654435761>>8%(coin.MaxServers-1)
-	f.requests[relay] = append(f.requests[relay], wire.Packet{Data: packet})
+	f.requests[relay] = append(f.requests[relay], wire.Packet{Endpoint: wire.Endpoint{Stream: 1}, Data: packet})
 }
 
 func (f *repairFleet) awaitReplies() { f.runUntil(func() bool { return len(f.replies) == 0 }) }

@@ -46,10 +46,9 @@ func (n *Node) evaluateScan(c *call) {
 	if c.request.Op != wire.OpScan || n.scanBudget.isExhausted(n.config.Host.Now()) {
 		return
 	}
-	n.mutex.Lock()
-	isServing, limit := n.phase == PhaseServing, uint64(n.store.BlockCount())*store.BlockSize
-	c.epoch = n.epoch
-	n.mutex.Unlock()
+	view := n.view.Load()
+	isServing, limit := view.Serving.Has(n.config.Self), uint64(n.store.BlockCount())*store.BlockSize
+	c.epoch = view.Epoch
 	if !isServing {
 		return
 	}

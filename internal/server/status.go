@@ -4,6 +4,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )
@@ -24,20 +25,38 @@ const (
 // String returns the snake-case name of p.
 func (p Phase) String() string { return [...]string{"incarnation", "catch_up", "serving"}[p] }
 
-// Counters are totals since the process started.
-type Counters struct {
+// FrontendCounters are the totals that need no lock of the Node.
+type FrontendCounters struct {
 	// Requests counts authenticated requests, indexed by wire.Op.
 	Requests [wire.OpCount]uint64
+
+	TicketsIssued, UnknownKeyFrames          uint64
+	MalformedRequests, MalformedPeerMessages uint64
+	RateLimitedFrames, BusyReplies           uint64
+}
+
+func (c *FrontendCounters) add(other *FrontendCounters) {
+	for op, count := range other.Requests {
+		c.Requests[op] += count
+	}
+	c.TicketsIssued += other.TicketsIssued
+	c.UnknownKeyFrames += other.UnknownKeyFrames
+	c.MalformedRequests += other.MalformedRequests
+	c.MalformedPeerMessages += other.MalformedPeerMessages
+	c.RateLimitedFrames += other.RateLimitedFrames
+	c.BusyReplies += other.BusyReplies
+}
+
+// Counters are totals since the process started.
+type Counters struct {
+	FrontendCounters
 	// FixResults counts the coins of OpFix requests, indexed by replica.Result.
 	FixResults [replica.ResultCount]uint64
 
 	Votes, Confirms, Queries, RoundAdvances      uint64
-	TicketsIssued, TicketsChecked                uint64
+	TicketsChecked                               uint64
 	TicketsExpired, TicketsInvalid               uint64
-	SlotsGranted, SlotsRefused                   uint64
-	UnknownKeyFrames, MalformedMessages          uint64
-	RateLimitedFrames, BusyReplies               uint64
-	RelayedFrames, NoticesPushed                 uint64
+	RelayedFrames, DroppedFrames                 uint64
 	CoinsAdopted, CatchUpBytes, DiscardedAtStart uint64
 
 	// RollbackConflicts counts the coins whose newest record more servers have lost than the rollback bound allows.
@@ -61,6 +80,7 @@ type Status struct {
 	// Coins.WithoutNumber counts the coins that the server knows to be fractured.
 	Coins store.Counts
 	// Queue depths.
-	UnsyncedMessages, PendingFixes, PendingQueryCoins, SlotsInUse, Subscribers int
-	Counters                                                                   Counters
+	UnsyncedMessages, PendingFixCoins, PendingQueryCoins int
+	Grants                                               flowcontrol.Counts
+	Counters                                             Counters
 }

@@ -6,7 +6,6 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -17,17 +16,11 @@ type turn struct {
 	startPosition uint64
 	replies       []*call
 	messages      []peerSend
-	// finished holds the calls that need no reply of their own.
-	finished []*call
 
 	// Scratch space.
-	plaintext []byte
-	parser    wire.RequestParser
-	claims    ticket.Claims
-	ids       []coin.ID
 	reports   [coin.MaxServers]quorum.Report
-	gated     []output
-	immediate []output
+	sealer    replySealer
+	afterSync []peerOutput
 }
 
 // sendMode says when a peer message may leave.
@@ -51,20 +44,10 @@ type peerSend struct {
 var turnPool = sync.Pool{New: func() any { return new(turn) }}
 
 func (n *Node) beginTurn() *turn {
-	t := newTurn()
-	n.lockTurn(t)
-	return t
-}
-
-// newTurn returns a turn of which only the scratch space may be used until lockTurn.
-func newTurn() *turn {
 	t, _ := turnPool.Get().(*turn)
-	return t
-}
-
-func (n *Node) lockTurn(t *turn) {
 	n.mutex.Lock()
 	t.now, t.startPosition = n.config.Host.Now(), n.store.Position()
+	return t
 }
 
 // send queues message, which must not change until endTurn, for each of peers.
@@ -79,15 +62,16 @@ func (t *turn) sendTo(peer coin.ServerIndex, message wire.PeerMessage, mode send
 
 // reply queues c.reply with the current epoch. c must not be used after the turn.
 func (n *Node) reply(t *turn, c *call) {
-	c.reply.Op, c.reply.Epoch, c.reply.Incarnations = c.request.Op, n.epoch, n.countIncarnations()
-	n.fillRandom(c.replyNonce[:])
+	c.reply.Op, c.reply.Epoch, c.reply.Incarnations, c.reply.Stamp = c.request.Op, n.epoch, n.countIncarnations(), n.clock.GetStamp(t.now)
 	t.replies = append(t.replies, c)
 }
 
 // refuse queues a reply without a body.
 func (n *Node) refuse(t *turn, c *call, status wire.Status) {
 	if status == wire.StatusBusy {
-		n.counters.BusyReplies++
+		n.frontend.mutex.Lock()
+		n.frontend.counters.BusyReplies++
+		n.frontend.mutex.Unlock()
 	}
 	c.reply.Status = status
 	n.reply(t, c)
@@ -106,33 +90,22 @@ func (n *Node) endTurn(t *turn) {
 	for _, send := range t.messages {
 		encoded := wire.EncodePeerMessage(send.message)
 		for peer := range send.peers.Members() {
-			t.addOutput(send.mode&sendAfterSync != 0, output{
-				route: route{kind: routePeer, peer: peer}, data: encoded, urgent: send.mode&sendUrgent != 0,
-			})
+			if isUrgent := send.mode&sendUrgent != 0; send.mode&sendAfterSync != 0 {
+				t.afterSync = append(t.afterSync, peerOutput{peer, isUrgent, encoded})
+			} else {
+				n.config.Host.SendPeer(peer, encoded, isUrgent)
+			}
 		}
 	}
+	t.sealer.random, t.sealer.expectedCount = n.random, len(t.replies)
 	for _, c := range t.replies {
-		t.plaintext = c.reply.Append(t.plaintext[:0])
-		frame := c.session.SealReply(c.replyNonce, t.plaintext)
-		t.addOutput(c.reply.Status == wire.StatusOK, output{route: c.route, server: n.config.Self, data: frame})
+		t.sealer.addReply(&c.route, &c.session, &c.reply)
 		recycleCall(c)
 	}
-	for _, c := range t.finished {
-		recycleCall(c)
-	}
-	n.outbox.submit(position, t.gated, t.immediate)
-
-	t.replies, t.finished, t.messages = truncate(t.replies), truncate(t.finished), truncate(t.messages)
-	t.gated, t.immediate = truncate(t.gated), truncate(t.immediate)
+	n.outbox.submitReplies(position, &t.sealer)
+	n.outbox.submitMessages(position, t.afterSync)
+	t.replies, t.messages, t.afterSync, t.sealer.unusedNonces = truncate(t.replies), truncate(t.messages), truncate(t.afterSync), nil
 	turnPool.Put(t)
-}
-
-func (t *turn) addOutput(isGated bool, o output) {
-	if isGated {
-		t.gated = append(t.gated, o)
-	} else {
-		t.immediate = append(t.immediate, o)
-	}
 }
 
 // truncate empties slice and drops its references.

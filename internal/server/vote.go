@@ -38,6 +38,8 @@ func (n *Node) evaluateBallots(c *call) {
 // ballots cast again before the reply.
 func (n *Node) serveVote(t *turn, c *call) {
 	c.reply.Reports = make([]quorum.Report, len(c.request.Coins))
+	// Without a fast quorum the votes alone cannot save a coin, so waiting for the wallet to ask would waste a round trip.
+	c.request.Resolve = c.request.Resolve || c.request.Op == wire.OpVote && n.peers.serving.Len()+1 < n.config.Size.FastQuorum()
 	var unresolved []coin.ID
 	for index, version := range c.request.Coins {
 		state := n.store.Get(version.Coin)
@@ -45,7 +47,7 @@ func (n *Node) serveVote(t *turn, c *call) {
 		if c.request.Op == wire.OpVote {
 			ballot := &c.ballots[index]
 			if state.CastVote(ballot) {
-				n.putCoin(t, version.Coin, &state)
+				n.store.Put(version.Coin, state)
 				n.noteVote(t, version.Coin, &state)
 			}
 			isCurrent := state.Record.Generation == version.Generation

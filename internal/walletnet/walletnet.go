@@ -2,7 +2,6 @@
 package walletnet
 
 import (
-	"crypto/rand"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -65,9 +64,7 @@ func (c *Connection) SetAddresses(addresses []string) error {
 
 // BuildConfig returns the configuration, without Host and Observer, of a new run of the wallet with id and seed.
 func (c *Connection) BuildConfig(id uint32, seed coin.Seed) client.Config {
-	config := client.Config{Fleet: c.fleet, Seed: seed, ID: id, DisableRelay: c.isShared}
-	_, _ = rand.Read(config.RandomSeed[:]) // crypto/rand.Read never returns an error.
-	return config
+	return client.Config{Fleet: c.fleet, Seed: seed, ID: id}
 }
 
 // GetTransport returns the current sockets.

@@ -1,7 +1,6 @@
 package walletstore
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"slices"
 
@@ -105,6 +104,5 @@ func computeBaseSize(entries []client.Entry) (size uint64) {
 // replayEntries returns a Client without a host, in the state that entries describe.
 func replayEntries(seed *coin.Seed, entries []client.Entry) *client.Client {
 	config := client.Config{Fleet: &client.Fleet{Size: coin.MaxServers}, Seed: *seed}
-	_, _ = rand.Read(config.RandomSeed[:]) // crypto/rand.Read never returns an error.
 	return client.New(config, slices.Values(entries))
 }

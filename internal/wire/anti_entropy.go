@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 const (
@@ -44,7 +45,7 @@ type DiffReply struct {
 // Round, and asks the receiver to abstain in that round. Rounds is ascending by coin.
 type Abstain struct {
 	Exchange
-	Rounds []Proposal
+	Rounds []quorum.Proposal
 }
 
 func (*Diff) getKind() uint8      { return kindDiff }

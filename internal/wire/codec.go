@@ -54,15 +54,6 @@ func (c *codec) codeBytes(field []byte) {
 	}
 }
 
-// codeRest codes the last field of a message. A decoded field aliases the input.
-func (c *codec) codeRest(field *[]byte) {
-	if c.decoding {
-		*field, c.data = c.data, nil
-	} else {
-		c.data = append(c.data, *field...)
-	}
-}
-
 // codeFlags codes up to eight booleans as one byte.
 func (c *codec) codeFlags(flags ...*bool) {
 	var packed [1]byte

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/protocol/ticket"
 )
 
 var updateGolden = flag.Bool("update", false, "rewrite the golden files in testdata")
@@ -35,22 +37,23 @@ var (
 	examplePath    = coin.Path{{1}, {2}, {3}, {4}, {5}}
 	exampleProof   = Proof{Number: coin.AuthenticityNumber{6}, Path: &examplePath}
 	exampleTicket  = Ticket{Issuer: 24, Expiry: 70000, MAC: [8]byte{7}}
-	exampleSet     = []replica.Incarnation{{Server: 0, ID: 1}, {Server: 24, ID: math.MaxUint64, Predecessors: []uint64{2, 3}}}
+	exampleSet     = []replica.Incarnation{{Server: 0, ID: 1}, {Server: 24, ID: math.MaxUint64, Predecessors: []uint64{2, 3}, Number: 3, Horizon: 900}}
 	exchange       = Exchange{ID: 8, Epoch: 9}
-	proposals      = []Proposal{{Coin: 4, Record: exampleRecord}, {Coin: 900, Record: exampleRecord, Round: 1}}
+	proposals      = []quorum.Proposal{{Coin: 4, Record: exampleRecord}, {Coin: 900, Record: exampleRecord, Round: 1}}
 )
 
 var requestFormat = format{
 	name: "requests",
 	examples: []any{
-		Request{Op: OpPoll},
+		Request{Op: OpPoll, Poll: &Poll{
+			Subscriber: 1, Sequence: 2, IsBackup: true, Primary: 24, IsLarge: true, Pending: 6, Handled: [25]uint32{24: 3}, Stamps: Stamps{Vote: 4, Repair: 500, Repaired: 8},
+		}},
 		Request{Op: OpCheck, Resolve: true, Coins: exampleCoins},
-		Request{Op: OpVote, Coins: []coin.Version{{Coin: 3}, {Coin: 4, Generation: 1}, {Coin: 9, Generation: 2}}, Ballots: []Ballot{
+		Request{Op: OpVote, HandledSum: 25, Coins: []coin.Version{{Coin: 3}, {Coin: 4, Generation: 1}, {Coin: 9, Generation: 2}}, Ballots: []Ballot{
 			{Number: coin.AuthenticityNumber{1}, Path: examplePath, MintSignature: &[64]byte{2}},
 			{Number: coin.AuthenticityNumber{3}, Path: examplePath, Memo: coin.Memo{7}, Token: coin.SpendToken{4}},
 			{Round: 2, Number: coin.AuthenticityNumber{5}, Token: coin.SpendToken{6}, TokenPath: &examplePath},
 		}},
-		Request{Op: OpAdmit, Cookie: 0xdeadbeef, Coins: exampleCoins},
 		Request{Op: OpTicket, Target: 24, Coins: exampleCoins[:2], Proofs: []Proof{{Number: coin.AuthenticityNumber{1}}, exampleProof}},
 		Request{Op: OpFix, Coins: exampleCoins[:2], Proofs: []Proof{exampleProof, {Path: &examplePath, Memo: coin.Memo{8}}}, Tickets: []Ticket{exampleTicket, {Issuer: 1, Omitted: []uint16{1}}}},
 		Request{Op: OpScan, Scan: &ScanRequest{Start: 16384, Count: MaxScanCoins, Key: coin.FindKey{7}, IncludesUnlabeled: true}},
@@ -64,12 +67,13 @@ var replyFormat = format{
 	examples: []any{
 		Reply{Op: OpVote, Status: StatusRecovering},
 		Reply{Op: OpFix, Status: StatusBusy},
-		Reply{Op: OpPoll, Epoch: 9, Incarnations: 2, Notice: &Notice{Serving: 1<<25 - 2, Incarnations: [25]uint32{24: 3}, Cookies: [25]uint32{1: 4}}},
+		Reply{Op: OpPoll, Epoch: 9, Incarnations: 2, Stamp: 700, Notice: &Notice{
+			Serving: 1<<25 - 2, IsSubscribed: true, Sequence: 2, Recoveries: []Recovery{{Server: 24, From: 1, To: 3, Horizon: 400}},
+			Grants: []Grant{{ID: 5, Target: 24, CoinLimit: MaxGrantCoins, Issuers: 6, RelayDelay: 80 * time.Millisecond}}, QueueDelay: 1500 * time.Millisecond,
+		}},
 		Reply{Op: OpCheck, Epoch: math.MaxUint64, Reports: exampleReports},
-		Reply{Op: OpVote, Reports: exampleReports[1:]},
-		Reply{Op: OpAdmit, Results: exampleResults, HasSlot: true},
-		Reply{Op: OpAdmit, Results: exampleResults, Cookie: 5, RetryAfter: 1500 * time.Millisecond},
-		Reply{Op: OpTicket, Results: exampleResults, Ticket: exampleTicket},
+		Reply{Op: OpVote, Reports: exampleReports[1:], CoveredStamp: 708},
+		Reply{Op: OpTicket, Results: exampleResults, Ticket: exampleTicket, Share: ticket.Share{1, 15: 2}},
 		Reply{Op: OpFix, Results: make([]replica.Result, MaxRequestCoins)},
 		Reply{Op: OpScan, Scan: &ScanReply{
 			Count: 4096, Limit: 1 << 32, HasFence: true,
@@ -84,13 +88,13 @@ var peerFormat = format{
 	name: "peer_messages",
 	examples: []any{
 		&Heartbeat{Process: 1, Epoch: 2, HasIncarnation: true, Serving: true, MACKey: [32]byte{3}, Own: LogPosition{4, 5}, Seen: LogPosition{6, 7},
-			Incarnations: 8, Cookie: 9, BlockCount: 10, EmptyRanges: []byte{6}, Live: 12, NoticeRate: 11, Set: exampleSet},
+			Incarnations: 8, Clock: 9 * time.Second, BlockCount: 10, EmptyRanges: []byte{6}, Live: 12, Set: exampleSet},
 		&SetRead{Exchange: exchange},
 		&SetReply{Exchange: exchange, Process: 1, Serving: true, Set: exampleSet},
 		&Query{Exchange: exchange, Coins: []coin.ID{0, 1, math.MaxUint32}},
 		&QueryReply{Exchange: exchange, Reports: exampleReports},
-		&TicketCheck{Exchange: exchange, Tickets: []CheckedTicket{{Expiry: 120, CoinCount: 2, MAC: [8]byte{1}}}, Coins: []coin.ID{5, 9}},
-		&TicketCheckReply{Exchange: exchange, Verdicts: []Verdict{VerdictRefused, VerdictExpired, 121}},
+		&TicketCheck{ID: 8, Coins: []coin.Version{exampleCoins[2], exampleCoins[0]}},
+		&TicketCheckReply{Exchange: exchange, Process: 1, Uptime: 121, Refused: []uint16{1}},
 		&Propose{Exchange: exchange, Proposals: proposals},
 		&Endorse{Exchange: exchange, Omitted: []uint16{1}, MACs: [25][8]byte{24: {1}}},
 		&Certify{Proposals: proposals, Endorsements: []Endorsement{{Issuer: 24, Omitted: []uint16{1}, MAC: [8]byte{2}}}},
@@ -99,8 +103,6 @@ var peerFormat = format{
 			Block: 3, Digest: [16]byte{1}, Idle: []BlockRecord{{Offset: 1}, {Offset: 7, Record: exampleReports[2].Record}},
 			Active: []BlockEntry{{Offset: BlockSize - 1, Report: exampleReports[2]}},
 		}}},
-		&FractureList{Target: 24, Incarnation: 1, ForwardTo: 6, Blocks: []BlockOffsets{{Block: 3, Offsets: []uint16{0, BlockSize - 1}}}},
-		&Relayed{Group: 1, Client: 2, IsReply: true, Frame: []byte{3}},
 		&Diff{Exchange: exchange, FirstBlock: 2, EndBlock: BlockLimit, Checksums: []BlockChecksum{{Block: 3, Checksum: 4}}},
 		&DiffReply{Exchange: exchange, NextBlock: 5, Blocks: []BlockGenerations{{Block: 3, Generations: []coin.Generation{0, 200}}}},
 		&Abstain{Exchange: exchange, Rounds: proposals},
@@ -143,10 +145,9 @@ func TestTruncatedAndExtendedMessagesAreMalformed(t *testing.T) {
 		for _, message := range f.examples {
 			data := f.encode(message)
 			variants := [][]byte{append(slices.Clone(data), 0)}
-			switch message.(type) {
-			case *Relayed:
-				// The last field extends to the end of the message, and has one byte in the examples.
-				data, variants = data[:len(data)-1], nil
+			if request, ok := message.(Request); ok && (request.Op == OpPoll || request.Op == OpCheck) {
+				// Padding of any length follows the last field, which is not 0 in the examples.
+				data, variants = bytes.TrimRight(data, "\x00"), nil
 			}
 			for length := range data {
 				variants = append(variants, data[:length])

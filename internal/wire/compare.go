@@ -3,14 +3,13 @@ package wire
 import (
 	"math"
 
-	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
 const (
 	// BlockSize is the number of coins that one digest covers.
 	BlockSize = 4096
-	// MaxComparedBlocks is the most blocks in one Compare, CompareReply or FractureList.
+	// MaxComparedBlocks is the most blocks in one Compare or CompareReply.
 	MaxComparedBlocks = 16
 	// SketchWordSize is the number of bytes of a sketch that cover SketchWordCoins coins.
 	SketchWordSize, SketchWordCoins = 4, 8
@@ -73,24 +72,8 @@ type CompareReply struct {
 	Blocks  []BlockReport
 }
 
-// BlockOffsets names coins of one block, ascending.
-type BlockOffsets struct {
-	Block   uint32
-	Offsets []uint16
-}
-
-// FractureList names, for each of Blocks, the coins that do not pass on Target after its catch-up.
-type FractureList struct {
-	Target      coin.ServerIndex
-	Incarnation uint64
-	// ForwardTo holds the peers to which the receiver sends the list on.
-	ForwardTo quorum.Set
-	Blocks    []BlockOffsets
-}
-
 func (*Compare) getKind() uint8      { return kindCompare }
 func (*CompareReply) getKind() uint8 { return kindCompareReply }
-func (*FractureList) getKind() uint8 { return kindFractureList }
 
 func (c *codec) codeBlockIndex(block *uint32) {
 	codeVarint(c, block)
@@ -141,15 +124,4 @@ func (r *BlockReport) code(c *codec) {
 		c.codeReport(&r.Active[index].Report)
 	}
 	c.require(max(nextIdle, nextActive) <= BlockSize)
-}
-
-func (m *FractureList) code(c *codec) {
-	c.codeServer(&m.Target)
-	codeFixed(c, &m.Incarnation, 8)
-	codeVarint(c, &m.ForwardTo)
-	codeLength(c, &m.Blocks, MaxComparedBlocks)
-	for index := range m.Blocks {
-		c.codeBlockIndex(&m.Blocks[index].Block)
-		c.codeIndexes(&m.Blocks[index].Offsets, BlockSize)
-	}
 }

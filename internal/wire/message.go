@@ -1,22 +1,18 @@
 package wire
 
 import (
-	"time"
-
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/protocol/ticket"
 )
 
 // Limits of wallet messages.
 const (
 	// MaxRequestCoins is the most coins that one request may name.
 	MaxRequestCoins = 1024
-	// PollInterval is the longest time between a wallet's polls, which alternate
-	// between two servers. It is below the 30 s after which many NATs drop a UDP mapping.
-	PollInterval = 25 * time.Second
-	// SubscriptionTTL is how long a server may push further replies to an OpPoll.
-	SubscriptionTTL = 55 * time.Second
+	// MaxDatagramReports is the most reports that surely fit a reply datagram. A server drops a larger reply.
+	MaxDatagramReports = 18
 )
 
 // Op is the operation of a wallet request.
@@ -24,38 +20,30 @@ type Op uint8
 
 // The operations.
 const (
-	// OpPoll subscribes to notices and returns the current Notice.
+	// OpPoll subscribes to grants and returns a Notice.
 	OpPoll Op = iota + 1
 	// OpCheck returns a Report for each coin.
 	OpCheck
 	// OpVote votes for each coin's next owner and returns a Report for each coin.
 	OpVote
-	// OpAdmit returns a Result for each coin and, if one is fractured, asks for a repair slot.
-	OpAdmit
 	// OpTicket returns a Result for each coin and a Ticket over those with ResultPass.
 	OpTicket
 	// OpFix installs each coin's AN on the strength of tickets and returns a Result for each coin.
 	OpFix
 	// OpScan returns the records and votes of an ID range that may belong to one seed.
 	OpScan
-	// OpLookup asks a peer of Target which coins Target listed as fractured when
-	// it recovered, and for a repair slot. It spares Target the OpAdmit.
-	OpLookup
 	// OpCount is one more than the highest operation.
 	OpCount
 )
 
 // String returns the lower-case name of o.
 func (o Op) String() string {
-	return [...]string{"none", "poll", "check", "vote", "admit", "ticket", "fix", "scan", "lookup"}[o]
+	return [...]string{"none", "poll", "check", "vote", "ticket", "fix", "scan"}[o]
 }
 
-// NeedsStream reports whether o is served over TCP only, because its reply can
-// be larger than its request and would let a forged source address amplify
-// traffic. isKeyed is false for a public-key request, which anyone can seal.
-func (o Op) NeedsStream(isKeyed bool) bool {
-	return o == OpScan || !isKeyed && (o == OpPoll || o == OpCheck || o == OpLookup)
-}
+// NeedsStream reports whether o is served over TCP only, because its reply can be much larger than its request
+// and would let a forged source address amplify traffic. isKeyed is false for a public-key request, which anyone can seal.
+func (o Op) NeedsStream(isKeyed bool) bool { return o == OpScan || o == OpCheck && !isKeyed }
 
 // Request is a wallet's message to one server.
 type Request struct {
@@ -69,15 +57,14 @@ type Request struct {
 	Ballots []Ballot
 	// Proofs has one element per coin for OpTicket and OpFix.
 	Proofs []Proof
-	// Target is the server that an OpTicket ticket or an OpLookup is for, or the other server that an OpPoll wallet subscribes at.
+	// Target is the server that an OpTicket ticket is for.
 	Target coin.ServerIndex
 	// Tickets belongs to OpFix.
 	Tickets []Ticket
-	// Cookie is the server's current cookie, for OpAdmit.
-	Cookie uint32
-	// KnownIncarnations is the sum of the servers' incarnation counts that an OpPoll
-	// wallet knows, or 0 if it waits for a notice to resume a repair.
-	KnownIncarnations uint32
+	// HandledSum, if not 0, asks the server of an OpVote to make the wallet's subscription cover the new coins. It is the sum of Poll.Handled.
+	HandledSum uint32
+	// Poll belongs to OpPoll.
+	Poll *Poll
 	// Scan belongs to OpScan.
 	Scan *ScanRequest
 }
@@ -136,37 +123,20 @@ type Reply struct {
 	Epoch  quorum.Epoch
 	// Incarnations is the number of incarnations that the server has taken.
 	Incarnations uint32
+	// Stamp is the server's, and no lower than that of any change that the reply shows.
+	Stamp replica.Stamp
 	// Reports has one element per coin for OpCheck and OpVote.
 	Reports []quorum.Report
-	// Results has one element per coin for OpAdmit, OpTicket and OpFix.
+	// Results has one element per coin for OpTicket and OpFix.
 	Results []replica.Result
 	// Ticket belongs to OpTicket and is valid if a result is ResultPass. Its Omitted is implied by Results.
 	Ticket Ticket
-	// HasSlot, Cookie and RetryAfter belong to OpAdmit. Without a slot for its
-	// fractured coins, the wallet asks again with Cookie after RetryAfter.
-	HasSlot    bool
-	Cookie     uint32
-	RetryAfter time.Duration
-	// Lookups has one element per coin for OpLookup: ResultPass, ResultNoNumber,
-	// ResultSuperseded, or ResultOlder if only the target can tell. It describes the
-	// target at TargetIncarnations, and HasSlot applies.
-	Lookups            []replica.Result
-	TargetIncarnations uint32
+	// Share comes with Ticket, and is for the first coin that it covers.
+	Share ticket.Share
+	// CoveredStamp answers Request.HandledSum with the vote stamp that the subscription now covers, or 0.
+	CoveredStamp replica.Stamp
 	// Notice belongs to OpPoll.
 	Notice *Notice
 	// Scan belongs to OpScan.
 	Scan *ScanReply
 }
-
-// Notice is one server's view of the fleet. A wallet uses it only to decide what to check.
-type Notice struct {
-	// Serving holds the servers that serve and whose link to the sender is not congested.
-	Serving quorum.Set
-	// Incarnations holds each server's Reply.Incarnations when it last served. It is
-	// all zeros while the news is withheld; a later notice then brings it.
-	Incarnations [coin.MaxServers]uint32
-	Cookies      [coin.MaxServers]uint32
-}
-
-// IsWithheld reports whether n leaves out the news, and asks the wallet to start no repair.
-func (n *Notice) IsWithheld() bool { return n.Incarnations == [coin.MaxServers]uint32{} }

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"math"
-	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
@@ -81,24 +80,39 @@ func (c *codec) codeOptionalPath(path **coin.Path) {
 	c.codePath(*path)
 }
 
+// maxReportSize is the largest encoding of a report.
+const maxReportSize = 1 + 5 + 5 + 2*len(coin.Tag{})
+
+// codePadding extends a message to size bytes. While encoding, it began at index start. Decoding skips the rest.
+func (c *codec) codePadding(start, size int) {
+	if c.decoding {
+		c.data = nil
+	} else {
+		c.data = append(c.data, make([]byte, max(start+size-len(c.data), 0))...)
+	}
+}
+
 func (r *Request) code(c *codec) {
+	start := len(c.data)
 	c.codeOp(&r.Op)
 	switch r.Op {
 	case OpPoll:
-		c.codeServer(&r.Target)
-		codeVarint(c, &r.KnownIncarnations)
-	case OpCheck, OpVote:
+		if c.decoding {
+			r.Poll = new(Poll)
+		}
+		r.Poll.code(c)
+		c.codePadding(start, MinPollSize)
+	case OpCheck:
 		c.codeFlags(&r.Resolve)
 		r.codeCoins(c)
-		if r.Op == OpVote {
-			r.codeBallots(c)
+		if len(r.Coins) <= MaxDatagramReports {
+			c.codePadding(start, len(r.Coins)*maxReportSize/MaxAmplification)
 		}
-	case OpAdmit:
-		codeFixed(c, &r.Cookie, 4)
+	case OpVote:
+		c.codeFlags(&r.Resolve)
+		codeVarint(c, &r.HandledSum)
 		r.codeCoins(c)
-	case OpLookup:
-		c.codeServer(&r.Target)
-		r.codeCoins(c)
+		r.codeBallots(c)
 	case OpTicket:
 		c.codeServer(&r.Target)
 		r.codeCoins(c)
@@ -195,40 +209,30 @@ func (r *Reply) code(c *codec) {
 	}
 	codeFixed(c, &r.Epoch, 8)
 	codeVarint(c, &r.Incarnations)
+	codeVarint(c, &r.Stamp)
 	switch r.Op {
 	case OpPoll:
 		if c.decoding {
 			r.Notice = new(Notice)
 		}
-		c.codeNotice(r.Notice)
-	case OpCheck, OpVote:
+		r.Notice.code(c)
+	case OpCheck:
 		c.codeReports(&r.Reports)
-	case OpAdmit:
-		c.codeResults(&r.Results)
-		r.codeSlot(c)
+	case OpVote:
+		c.codeReports(&r.Reports)
+		codeVarint(c, &r.CoveredStamp)
 	case OpTicket:
 		c.codeResults(&r.Results)
 		c.codeTicket(&r.Ticket, len(r.Results))
+		c.codeBytes(r.Share[:])
 	case OpFix:
 		c.codeResults(&r.Results)
-	case OpLookup:
-		c.codeResults(&r.Lookups)
-		c.codeFlags(&r.HasSlot)
-		codeVarint(c, &r.TargetIncarnations)
 	case OpScan:
 		if c.decoding {
 			r.Scan = new(ScanReply)
 		}
 		r.Scan.code(c)
 	default:
-	}
-}
-
-func (c *codec) codeNotice(notice *Notice) {
-	codeVarint(c, &notice.Serving)
-	for server := range coin.MaxServers {
-		codeVarint(c, &notice.Incarnations[server])
-		codeFixed(c, &notice.Cookies[server], 4)
 	}
 }
 
@@ -258,17 +262,4 @@ func FindFailures(results []replica.Result) []uint16 {
 		}
 	}
 	return failures
-}
-
-func (r *Reply) codeSlot(c *codec) {
-	c.codeFlags(&r.HasSlot)
-	if r.HasSlot {
-		return
-	}
-	codeFixed(c, &r.Cookie, 4)
-	milliseconds := uint32(r.RetryAfter.Milliseconds())
-	codeVarint(c, &milliseconds)
-	if c.decoding {
-		r.RetryAfter = time.Duration(milliseconds) * time.Millisecond
-	}
 }

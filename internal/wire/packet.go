@@ -25,6 +25,12 @@ const (
 	PacketHeaderSize = 1
 	// MaxEnvelopeOverhead is the most that an envelope adds to its frame, in bytes.
 	MaxEnvelopeOverhead = 8
+	// MinEnvelopeOverhead is what an envelope adds to a frame of under 128 bytes.
+	MinEnvelopeOverhead = envelopeHeaderSize + 1
+	// MaxAmplification is how many times the bytes of a request a server may send to an address that is not proven.
+	MaxAmplification = 3
+
+	envelopeHeaderSize = 5
 )
 
 // ErrMalformed reports bytes that are not a valid encoding.
@@ -75,17 +81,12 @@ func ParseEnvelopes(packet []byte) iter.Seq[Envelope] {
 		if len(packet) == 0 || packet[0] != Version {
 			return
 		}
-		for rest := packet[PacketHeaderSize:]; len(rest) > 5; {
-			frameSize, prefixSize := binary.Uvarint(rest[5:])
-			if prefixSize <= 0 || frameSize > uint64(len(rest)-5-prefixSize) {
+		for rest := packet[PacketHeaderSize:]; ; {
+			header, frame, next, ok := cutFrame(rest, envelopeHeaderSize)
+			if !ok || !yield(Envelope{binary.LittleEndian.Uint32(header), coin.ServerIndex(header[4]), frame}) {
 				return
 			}
-			end := 5 + prefixSize + int(frameSize)
-			envelope := Envelope{binary.LittleEndian.Uint32(rest), coin.ServerIndex(rest[4]), rest[5+prefixSize : end : end]}
-			if !yield(envelope) {
-				return
-			}
-			rest = rest[end:]
+			rest = next
 		}
 	}
 }

@@ -1,13 +1,15 @@
 package wire
 
 import (
+	"time"
+
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 )
 
-// MaxCheckedTickets is the most tickets in one TicketCheck.
-const MaxCheckedTickets = 1024
+// MaxCheckedCoins is the most coins in one TicketCheck.
+const MaxCheckedCoins = 16 * MaxRequestCoins
 
 // PeerMessage is a pointer to one of the message types that servers exchange.
 type PeerMessage interface {
@@ -40,7 +42,8 @@ type Heartbeat struct {
 	// Own is the sender's position; Seen is the receiver's latest position that the sender saw.
 	Own, Seen    LogPosition
 	Incarnations uint32
-	Cookie       uint32
+	// Clock is the sender's logical time, from which stamps derive.
+	Clock time.Duration
 	// BlockCount is one more than the sender's highest non-empty block.
 	BlockCount uint32
 	// EmptyRanges has bit i%8 of byte i/8 set only if the sender stores nothing in the
@@ -48,8 +51,6 @@ type Heartbeat struct {
 	EmptyRanges []byte
 	// Live holds the servers whose heartbeats reach the sender.
 	Live quorum.Set
-	// NoticeRate is how many wallets a second the receiver may notify of the sender's recovery.
-	NoticeRate uint32
 	// Set is the incarnation set. It is empty if the receiver is known to share Epoch.
 	Set []replica.Incarnation
 }
@@ -85,48 +86,27 @@ type QueryReply struct {
 	Reports []quorum.Report
 }
 
-// CheckedTicket is a ticket as its target returns it to its issuer.
-type CheckedTicket struct {
-	Expiry    uint32
-	CoinCount uint32
-	MAC       [8]byte
-}
-
-// TicketCheck asks an issuer whether it would issue Tickets again now.
+// TicketCheck asks an issuer whether it would issue tickets for Coins again now.
 type TicketCheck struct {
-	Exchange
-	Tickets []CheckedTicket
-	// Coins holds the CoinCount ascending coins of each ticket in turn.
-	Coins []coin.ID
+	ID    uint64
+	Coins []coin.Version
 }
-
-// Verdict is an issuer's answer for one ticket. A value above VerdictExpired is
-// a yes, and exceeds VerdictExpired by the remaining lifetime in ticket.TimeUnit.
-type Verdict uint8
-
-// The negative verdicts.
-const (
-	VerdictRefused Verdict = iota
-	VerdictExpired
-)
 
 // TicketCheckReply answers TicketCheck.
 type TicketCheckReply struct {
 	Exchange
-	Verdicts []Verdict
-}
-
-// Proposal names a record and the round of the votes for it.
-type Proposal struct {
-	Coin   coin.ID
-	Record quorum.Record
-	Round  quorum.Round
+	// Process is the issuer's Heartbeat.Process, or 0 if it does not serve.
+	Process uint64
+	// Uptime is the issuer's clock, in the unit of Ticket.Expiry.
+	Uptime uint32
+	// Refused lists, ascending, the indexes of the coins for which the answer is no.
+	Refused []uint16
 }
 
 // Propose asks for an endorsement of Proposals, which are ascending by coin.
 type Propose struct {
 	Exchange
-	Proposals []Proposal
+	Proposals []quorum.Proposal
 }
 
 // Endorse attests every proposal but the Omitted indexes, with one MAC per receiving server.
@@ -145,16 +125,6 @@ type Endorsement struct {
 
 // Certify is a certificate for each proposal that a quorum of Endorsements covers.
 type Certify struct {
-	Proposals    []Proposal
+	Proposals    []quorum.Proposal
 	Endorsements []Endorsement
-}
-
-// Relayed is a wallet's frame on a peer link. Group names the wallet's packet at the relay.
-type Relayed struct {
-	Group  uint32
-	Client uint32
-	// IsReply is false on the way to the frame's server and true on the way back.
-	IsReply bool
-	// Frame aliases the parsed message.
-	Frame []byte
 }

@@ -5,10 +5,11 @@ import (
 	"slices"
 	"sync"
 
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 )
 
-// The first byte of a peer message. A blank number is retired: an earlier release gave it another format.
+// The first byte of a peer message.
 const (
 	kindHeartbeat = iota + 1
 	kindSetRead
@@ -20,14 +21,10 @@ const (
 	kindPropose
 	kindEndorse
 	kindCertify
-	_
-	_
 	kindRelayed
 	kindPing
-	_
 	kindCompare
 	kindCompareReply
-	kindFractureList
 	kindDiff
 	kindDiffReply
 	kindAbstain
@@ -49,9 +46,7 @@ var peerMessageConstructors = [...]func() PeerMessage{
 	kindCertify:          func() PeerMessage { return new(Certify) },
 	kindCompare:          func() PeerMessage { return new(Compare) },
 	kindCompareReply:     func() PeerMessage { return new(CompareReply) },
-	kindRelayed:          func() PeerMessage { return new(Relayed) },
 	kindPing:             func() PeerMessage { return new(Ping) },
-	kindFractureList:     func() PeerMessage { return new(FractureList) },
 	kindDiff:             func() PeerMessage { return new(Diff) },
 	kindDiffReply:        func() PeerMessage { return new(DiffReply) },
 	kindAbstain:          func() PeerMessage { return new(Abstain) },
@@ -69,7 +64,7 @@ func EncodePeerMessage(message PeerMessage) []byte {
 // encoderPool keeps grown buffers, so that a message costs one allocation of its own size.
 var encoderPool = sync.Pool{New: func() any { return new(codec) }}
 
-// ParsePeerMessage decodes data or returns ErrMalformed. Only Relayed.Frame aliases data.
+// ParsePeerMessage decodes data or returns ErrMalformed. The result does not alias data.
 func ParsePeerMessage(data []byte) (PeerMessage, error) {
 	if len(data) == 0 || int(data[0]) > PeerKindCount || peerMessageConstructors[data[0]] == nil {
 		return nil, ErrMalformed
@@ -78,34 +73,6 @@ func ParsePeerMessage(data []byte) (PeerMessage, error) {
 	decoder := codec{data: data[1:], decoding: true}
 	message.code(&decoder)
 	return message, decoder.finish()
-}
-
-// relayedHeaderSize is the number of bytes before the frame of an encoded Relayed.
-const relayedHeaderSize = 10
-
-// EncodeRelayed is EncodePeerMessage for the most frequent message, with one allocation.
-func EncodeRelayed(message Relayed) []byte {
-	encoder := codec{data: append(make([]byte, 0, relayedHeaderSize+len(message.Frame)), kindRelayed)}
-	message.code(&encoder)
-	return encoder.data
-}
-
-// ParseRelayed is ParsePeerMessage for the most frequent message, without an
-// allocation. It returns false unless data is a valid Relayed.
-func ParseRelayed(data []byte) (message Relayed, ok bool) {
-	if len(data) == 0 || data[0] != kindRelayed {
-		return message, false
-	}
-	decoder := codec{data: data[1:], decoding: true}
-	message.code(&decoder)
-	return message, decoder.finish() == nil
-}
-
-// AppendProposals appends the encoding of proposals, which an endorsement covers, to buffer.
-func AppendProposals(buffer []byte, proposals []Proposal) []byte {
-	encoder := codec{data: buffer}
-	encoder.codeProposals(&proposals)
-	return encoder.data
 }
 
 func (*Heartbeat) getKind() uint8        { return kindHeartbeat }
@@ -118,7 +85,6 @@ func (*TicketCheckReply) getKind() uint8 { return kindTicketCheckReply }
 func (*Propose) getKind() uint8          { return kindPropose }
 func (*Endorse) getKind() uint8          { return kindEndorse }
 func (*Certify) getKind() uint8          { return kindCertify }
-func (*Relayed) getKind() uint8          { return kindRelayed }
 func (*Ping) getKind() uint8             { return kindPing }
 
 func (e *Exchange) code(c *codec) {
@@ -137,6 +103,8 @@ func (c *codec) codeSet(set *[]replica.Incarnation) {
 		incarnation := &(*set)[index]
 		c.codeServer(&incarnation.Server)
 		codeFixed(c, &incarnation.ID, 8)
+		codeVarint(c, &incarnation.Number)
+		codeVarint(c, &incarnation.Horizon)
 		codeLength(c, &incarnation.Predecessors, math.MaxInt32)
 		for predecessor := range incarnation.Predecessors {
 			codeFixed(c, &incarnation.Predecessors[predecessor], 8)
@@ -152,13 +120,12 @@ func (m *Heartbeat) code(c *codec) {
 	m.Own.code(c)
 	m.Seen.code(c)
 	codeVarint(c, &m.Incarnations)
-	codeFixed(c, &m.Cookie, 4)
+	c.codeMilliseconds(&m.Clock)
 	codeVarint(c, &m.BlockCount)
 	c.require(m.BlockCount <= BlockLimit)
 	codeLength(c, &m.EmptyRanges, BlockLimit/MaxComparedBlocks/8)
 	c.codeBytes(m.EmptyRanges)
 	codeVarint(c, &m.Live)
-	codeVarint(c, &m.NoticeRate)
 	c.codeSet(&m.Set)
 }
 
@@ -185,40 +152,22 @@ func (m *QueryReply) code(c *codec) {
 }
 
 func (m *TicketCheck) code(c *codec) {
-	m.Exchange.code(c)
-	codeLength(c, &m.Tickets, MaxCheckedTickets)
-	if c.decoding {
-		m.Coins = slices.Grow(m.Coins, 2*len(m.Tickets))
-	}
-	coinIndex := 0
-	for index := range m.Tickets {
-		ticket := &m.Tickets[index]
-		codeVarint(c, &ticket.Expiry)
-		c.codeBytes(ticket.MAC[:])
-		codeVarint(c, &ticket.CoinCount)
-		if c.require(int64(ticket.CoinCount) <= int64(min(MaxRequestCoins, len(c.data)))); c.failed {
-			return
-		}
-		var next uint64
-		for range ticket.CoinCount {
-			if c.decoding {
-				m.Coins = append(m.Coins, 0)
-			}
-			codeAscending(c, &m.Coins[coinIndex], &next)
-			coinIndex++
-		}
+	codeFixed(c, &m.ID, 8)
+	codeLength(c, &m.Coins, MaxCheckedCoins)
+	for index := range m.Coins {
+		codeVarint(c, &m.Coins[index].Coin)
+		codeVarint(c, &m.Coins[index].Generation)
 	}
 }
 
 func (m *TicketCheckReply) code(c *codec) {
 	m.Exchange.code(c)
-	codeLength(c, &m.Verdicts, MaxCheckedTickets)
-	for index := range m.Verdicts {
-		codeVarint(c, &m.Verdicts[index])
-	}
+	codeFixed(c, &m.Process, 8)
+	codeVarint(c, &m.Uptime)
+	c.codeIndexes(&m.Refused, MaxCheckedCoins)
 }
 
-func (c *codec) codeProposals(proposals *[]Proposal) {
+func (c *codec) codeProposals(proposals *[]quorum.Proposal) {
 	codeLength(c, proposals, MaxRequestCoins)
 	var next uint64
 	for index := range *proposals {
@@ -252,11 +201,4 @@ func (m *Certify) code(c *codec) {
 		c.codeIndexes(&endorsement.Omitted, len(m.Proposals))
 		c.codeBytes(endorsement.MAC[:])
 	}
-}
-
-func (m *Relayed) code(c *codec) {
-	codeFixed(c, &m.Group, 4)
-	codeFixed(c, &m.Client, 4)
-	c.codeFlags(&m.IsReply)
-	c.codeRest(&m.Frame)
 }

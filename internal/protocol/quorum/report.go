@@ -14,6 +14,13 @@ type Record struct {
 	Tag        coin.Tag
 }
 
+// Proposal names a record and the round of the votes for it.
+type Proposal struct {
+	Coin   coin.ID
+	Record Record
+	Round  Round
+}
+
 // Report is the public part of one server's state for one coin. A report that
 // is not Fenced is an attestation.
 //

@@ -12,8 +12,8 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
-// LineageVersion is the version of the stored form of a Lineage.
-const LineageVersion = 1
+// LineageVersion is the version of the stored form of a Lineage. Version 1 has no Number and no Horizon, which read as 0.
+const LineageVersion = 2
 
 // Incarnation is one entry of the incarnation set.
 type Incarnation struct {
@@ -22,6 +22,10 @@ type Incarnation struct {
 	// Predecessors, with their own predecessors and so on, are the IDs of Server
 	// that it knew of when it took ID.
 	Predecessors []uint64
+	// Number counts the IDs of Server that it knew of, this one included.
+	Number uint32 `json:",omitempty"`
+	// Horizon is the lowest stamp of an AN that Server may have lost before it took ID.
+	Horizon Stamp `json:",omitempty"`
 }
 
 // Lineage is what a server durably knows about incarnations: the fleet's
@@ -51,9 +55,10 @@ func ParseLineage(data []byte) (Lineage, error) {
 	if err := json.Unmarshal(data, &lineage); err != nil {
 		return Lineage{}, fmt.Errorf("parse incarnation lineage: %w", err)
 	}
-	if lineage.Version != LineageVersion {
+	if lineage.Version < 1 || lineage.Version > LineageVersion {
 		return Lineage{}, fmt.Errorf("incarnation lineage has version %d, expected %d; run a newer release", lineage.Version, LineageVersion)
 	}
+	lineage.Version = LineageVersion
 	return lineage, nil
 }
 
@@ -126,21 +131,24 @@ func (l *Lineage) IsAbandoned(self coin.ServerIndex) bool {
 
 // TakeIncarnation discards the disk if it is abandoned, accounts for all own
 // IDs and adds id, which is random and not 0. The set must include a recovery
-// quorum's, and the caller stores the result in one atomic write.
-func (l *Lineage) TakeIncarnation(self coin.ServerIndex, id uint64) {
+// quorum's, and the caller stores the result in one atomic write. horizon is the
+// disk's stamp. The disk also lacks what was stored under an ID that it never accounted for.
+func (l *Lineage) TakeIncarnation(self coin.ServerIndex, id uint64, horizon Stamp) {
 	l.Discarded = l.Discarded || l.IsAbandoned(self)
 	var known []uint64
 	hasSuccessor := map[uint64]bool{}
 	for _, incarnation := range l.Set {
 		if incarnation.Server == self {
-			known = append(known, incarnation.ID)
+			if known = append(known, incarnation.ID); !slices.Contains(l.Accounted, incarnation.ID) {
+				horizon = min(horizon, incarnation.Horizon)
+			}
 			for _, predecessor := range incarnation.Predecessors {
 				hasSuccessor[predecessor] = true
 			}
 		}
 	}
 	latest := slices.DeleteFunc(slices.Clone(known), func(knownID uint64) bool { return hasSuccessor[knownID] })
-	l.Merge([]Incarnation{{Server: self, ID: id, Predecessors: latest}})
+	l.Merge([]Incarnation{{Server: self, ID: id, Predecessors: latest, Number: uint32(len(known) + 1), Horizon: horizon}})
 	l.Accounted = append(slices.Clip(known), id)
 	l.Current = id
 	l.UnservedCount++

@@ -8,15 +8,17 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
-const goldenLineage = `{"version":1,"set":[{"Server":1,"ID":20,"Predecessors":null},{"Server":3,"ID":10,"Predecessors":null}],` +
+const version1Lineage = `{"version":1,"set":[{"Server":1,"ID":20,"Predecessors":null},{"Server":3,"ID":10,"Predecessors":null}],` +
 	`"accounted":[10],"current":10,"last_served":10,"unserved_count":0,"discarded":false}`
+
+const goldenLineage = `{"version":2,"set":[{"Server":1,"ID":20,"Predecessors":null},{"Server":3,"ID":10,"Predecessors":null,"Number":1}],"accounted":[10],"current":10,"last_served":10,"unserved_count":0,"discarded":false}`
 
 const self = 3
 
 // recoverDisk returns disk after it has merged knownSet and taken id.
 func recoverDisk(disk Lineage, knownSet []Incarnation, id uint64) Lineage {
 	disk.Merge(knownSet)
-	disk.TakeIncarnation(self, id)
+	disk.TakeIncarnation(self, id, 0)
 	return disk
 }
 
@@ -38,9 +40,20 @@ func TestLineageMatchesGoldenVector(t *testing.T) {
 	}
 }
 
+func TestVersion1LineageKeepsItsEpochAndHasNoHorizon(t *testing.T) {
+	lineage, err := ParseLineage([]byte(version1Lineage))
+	if err != nil || lineage.Version != LineageVersion || lineage.LastServed != 10 || lineage.ComputeEpoch() != 0x97f1467e31b06876 {
+		t.Fatalf("ParseLineage = %+v, %v", lineage, err)
+	}
+	lineage.TakeIncarnation(3, 11, 500)
+	if legacy, current := FindHorizon(lineage.Set, 3, 0, 2), FindHorizon(lineage.Set, 3, 1, 2); legacy != 0 || current != 500 {
+		t.Errorf("the horizons with and without the version-1 incarnation are %d and %d, expected 0 and 500", legacy, current)
+	}
+}
+
 func TestParseLineageRefusesNewerVersion(t *testing.T) {
-	if _, err := ParseLineage([]byte(`{"version":2}`)); err == nil || !strings.Contains(err.Error(), "version 2") {
-		t.Errorf("error = %v, expected one that names version 2", err)
+	if _, err := ParseLineage([]byte(`{"version":3}`)); err == nil || !strings.Contains(err.Error(), "version 3") {
+		t.Errorf("error = %v, expected one that names version 3", err)
 	}
 }
 

@@ -2,13 +2,15 @@
 // third party: repair tickets, carried by wallets, and endorsements of votes,
 // carried by a coordinator. Both are MACs under a key that the issuer draws for
 // each process and receiver, so the key binds issuer, process and target. Tickets
-// use SipHash-2-4, since a target verifies 14 for each fix; endorsements use HMAC-SHA256.
+// use SipHash-2-4, since a target verifies 13 for each fix, and so do key shares, under a separately
+// derived key; endorsements use HMAC-SHA256.
 package ticket
 
 import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"hash"
 	"sync"
 	"time"
@@ -17,7 +19,6 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/wire"
 )
 
 const (
@@ -30,6 +31,7 @@ const (
 const (
 	labelTicketKey = iota + 1
 	labelEndorsement
+	labelShareKey
 )
 
 // Digest identifies the content of a ticket or endorsement.
@@ -40,8 +42,8 @@ type MAC = [8]byte
 
 // Key signs and verifies for one issuer process and one receiver. It is safe for concurrent use.
 type Key struct {
-	secret    [32]byte
-	ticketKey [2]uint64
+	secret              [32]byte
+	ticketKey, shareKey [2]uint64
 
 	// mutex guards hmac and scratch.
 	mutex   sync.Mutex
@@ -52,10 +54,33 @@ type Key struct {
 // NewKey returns the Key with the given secret.
 func NewKey(secret [32]byte) *Key {
 	k := &Key{secret: secret, hmac: hmac.New(sha256.New, secret[:])}
-	k.hmac.Write([]byte{labelTicketKey})
-	derived := k.hmac.Sum(nil)
-	k.ticketKey = [2]uint64{binary.LittleEndian.Uint64(derived), binary.LittleEndian.Uint64(derived[8:])}
+	k.ticketKey, k.shareKey = k.deriveSubkey(labelTicketKey), k.deriveSubkey(labelShareKey)
 	return k
+}
+
+func (k *Key) deriveSubkey(label byte) [2]uint64 {
+	k.hmac.Reset()
+	k.hmac.Write([]byte{label})
+	derived := k.hmac.Sum(nil)
+	return [2]uint64{binary.LittleEndian.Uint64(derived), binary.LittleEndian.Uint64(derived[8:])}
+}
+
+// Share is one issuer's part of the key of a channel to the target. It is secret, and authorizes nothing.
+type Share [16]byte
+
+// Format prints a placeholder for every verb, so that the secret cannot reach a log.
+func (Share) Format(state fmt.State, verb rune) { coin.AuthenticityNumber{}.Format(state, verb) }
+
+// DeriveShare returns the share of the owner of version in epoch. The issuer reveals it only with a ticket for version.
+func (k *Key) DeriveShare(epoch quorum.Epoch, version coin.Version) (share Share) {
+	var input [16]byte
+	binary.LittleEndian.PutUint64(input[:], uint64(epoch))
+	binary.LittleEndian.PutUint32(input[8:], uint32(version.Coin))
+	binary.LittleEndian.PutUint32(input[12:], uint32(version.Generation))
+	low, high := siphash.Hash128(k.shareKey[0], k.shareKey[1], input[:])
+	binary.LittleEndian.PutUint64(share[:], low)
+	binary.LittleEndian.PutUint64(share[8:], high)
+	return share
 }
 
 // GetSecret returns the secret that the issuer sends to the receiver.
@@ -111,8 +136,12 @@ func (c Claims) Add(id coin.ID, record quorum.Record) Claims {
 func (c Claims) Sum() Digest { return sha256.Sum256(c) }
 
 // HashProposals returns the digest of proposals.
-func HashProposals(proposals []wire.Proposal) Digest {
-	return sha256.Sum256(wire.AppendProposals(make([]byte, 0, 2+32*len(proposals)), proposals))
+func HashProposals(proposals []quorum.Proposal) Digest {
+	claims := make(Claims, 0, len(proposals)*(12+len(coin.Tag{})))
+	for _, proposal := range proposals {
+		claims = binary.LittleEndian.AppendUint32(claims.Add(proposal.Coin, proposal.Record), uint32(proposal.Round))
+	}
+	return claims.Sum()
 }
 
 // HashEndorsement returns the digest of an endorsement of all proposals but the omitted indexes.
@@ -128,13 +157,10 @@ func HashEndorsement(proposals Digest, omitted []uint16) Digest {
 // time since the issuer's process started.
 func ComputeExpiry(uptime time.Duration) uint32 { return uint32((uptime + TTL) / TimeUnit) }
 
-// ComputeVerdict returns the verdict at uptime on an otherwise valid ticket.
-func ComputeVerdict(expiry uint32, uptime time.Duration) wire.Verdict {
-	remaining := time.Duration(expiry)*TimeUnit - uptime
-	return wire.VerdictExpired + wire.Verdict(min(max(remaining, 0), TTL)/TimeUnit)
-}
+// RoundUptime returns uptime in TimeUnit, rounded up.
+func RoundUptime(uptime time.Duration) uint32 { return uint32((uptime + TimeUnit - 1) / TimeUnit) }
 
-// GetLifetime returns the remaining lifetime that verdict grants, which is 0 for a no.
-func GetLifetime(verdict wire.Verdict) time.Duration {
-	return min(time.Duration(max(verdict, wire.VerdictExpired)-wire.VerdictExpired)*TimeUnit, TTL)
+// ComputeLifetime returns how long a ticket with expiry is still valid when its issuer's RoundUptime is uptime.
+func ComputeLifetime(expiry, uptime uint32) time.Duration {
+	return min((time.Duration(expiry)-time.Duration(uptime))*TimeUnit, TTL)
 }

@@ -2,12 +2,12 @@ package ticket
 
 import (
 	"encoding/hex"
+	"math"
 	"testing"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/wire"
 )
 
 // content is everything that a ticket over one coin is bound to.
@@ -63,7 +63,7 @@ func FuzzTicketVerifiesOnlyItsOwnContent(f *testing.F) {
 func TestEndorsementVerifiesOnlyItsOwnContent(t *testing.T) {
 	key := goldenContent.newKey()
 	hashProposal := func(round quorum.Round, omitted ...uint16) Digest {
-		return HashEndorsement(HashProposals([]wire.Proposal{{Coin: 1}, {Coin: 2, Round: round}}), omitted)
+		return HashEndorsement(HashProposals([]quorum.Proposal{{Coin: 1}, {Coin: 2, Round: round}}), omitted)
 	}
 	digest := hashProposal(0, 0)
 	mac := key.SignEndorsement(9, digest)
@@ -88,15 +88,13 @@ func TestLifetimeEndsAtMost30SecondsAfterIssue(t *testing.T) {
 	const limit = 30 * time.Second
 	for _, issued := range []time.Duration{0, 1, TimeUnit - 1, TimeUnit, 400*24*time.Hour + 7} {
 		for age := time.Duration(0); age < 2*limit; age += 37 * time.Millisecond {
-			lifetime := GetLifetime(ComputeVerdict(ComputeExpiry(issued), issued+age))
+			lifetime := max(ComputeLifetime(ComputeExpiry(issued), RoundUptime(issued+age)), 0)
 			if lifetime > max(limit-age, 0) || lifetime < limit-age-2*TimeUnit {
 				t.Fatalf("issued at %s, age %s: lifetime = %s", issued, age, lifetime)
 			}
 		}
 	}
-	for verdict, expected := range map[wire.Verdict]time.Duration{wire.VerdictRefused: 0, wire.VerdictExpired: 0, 255: limit} {
-		if actual := GetLifetime(verdict); actual != expected {
-			t.Errorf("GetLifetime(%d) = %s, expected %s", verdict, actual, expected)
-		}
+	if lifetime := ComputeLifetime(math.MaxUint32, 0); lifetime != limit {
+		t.Errorf("the lifetime of the highest expiry = %s, expected %s", lifetime, limit)
 	}
 }

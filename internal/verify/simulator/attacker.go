@@ -243,7 +243,7 @@ func (a *attacker) handleEnvelope(envelope wire.Envelope) {
 	if sent == nil {
 		return
 	}
-	plaintext, err := sent.session.OpenReply(envelope.Frame)
+	plaintext, err := sent.session.OpenReply(nil, envelope.Frame)
 	if err != nil {
 		return
 	}

@@ -34,7 +34,7 @@ type checker struct {
 	fixRequests  []fixRequest
 	// queries and proposals hold what each peer exchange asked, by its ID.
 	queries   map[uint64][]coin.ID
-	proposals map[uint64][]wire.Proposal
+	proposals map[uint64][]quorum.Proposal
 }
 
 type handover struct {
@@ -76,7 +76,7 @@ type savedRecord struct {
 func (c *checker) initialize() {
 	c.authorized, c.strayRoots = map[handover]bool{}, map[coin.Root]bool{}
 	c.replyOrigins, c.tickets = map[replyID]replyOrigin{}, map[ticketID]issuedTicket{}
-	c.queries, c.proposals = map[uint64][]coin.ID{}, map[uint64][]wire.Proposal{}
+	c.queries, c.proposals = map[uint64][]coin.ID{}, map[uint64][]quorum.Proposal{}
 	size := c.world.layout.Size
 	for _, id := range c.world.layout.getCoins() {
 		history := &c.coins[getCoinIndex(id)]

@@ -58,6 +58,15 @@ func (c *checker) beginReply(frame []byte) {
 // observePeerMessage requires that a peer message shows nothing that is unsynced or discarded.
 func (c *checker) observePeerMessage(p *process, data []byte) {
 	server, durable := p.machine.index, p.syncedView
+	if wire.IsRelayed(data) {
+		for relayed := range wire.ParseRelayed(data) {
+			if relayed.Kind != wire.RelayedRequest {
+				c.world.coverage[pathRelayedReply]++
+				c.observeReplyFrame(p, relayed.Frame)
+			}
+		}
+		return
+	}
 	message, err := wire.ParsePeerMessage(data)
 	if err != nil {
 		c.world.fail(ErrSafety, "S%d sent a peer message of kind %v that does not parse: %v", server, getKind(data), err)
@@ -90,11 +99,6 @@ func (c *checker) observePeerMessage(p *process, data []byte) {
 		c.checkEndorsement(p, durable, &wire.Endorse{Exchange: message.Exchange})
 	case *wire.Endorse:
 		c.checkEndorsement(p, durable, message)
-	case *wire.Relayed:
-		if message.IsReply {
-			c.world.coverage[pathRelayedReply]++
-			c.observeReplyFrame(p, message.Frame)
-		}
 	}
 }
 

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"crypto/ed25519"
+	"math/rand/v2"
 	"strconv"
 	"time"
 
@@ -107,7 +108,7 @@ func (m *machine) start() {
 	privateKeys, _ := getChannelKeys()
 	p.node, err = server.NewNode(server.Config{
 		Self: m.index, Size: w.layout.Size, Fleet: fleetID, MintKey: mintKey.Public().(ed25519.PublicKey),
-		ChannelKey: privateKeys[m.index], Store: opened, Host: p, RandomSeed: w.drawSeed(), HeartbeatInterval: heartbeatInterval,
+		ChannelKey: privateKeys[m.index], Store: opened, Host: p, Random: rand.NewChaCha8(w.drawSeed()), HeartbeatInterval: heartbeatInterval,
 	})
 	if err != nil {
 		m.process = nil

@@ -30,14 +30,10 @@ const (
 	kindPropose
 	kindEndorse
 	kindCertify
-	_
-	_
 	kindRelayed
 	kindPing
-	_
 	kindCompare
 	kindCompareReply
-	kindFractureList
 	kindDiff
 	kindDiffReply
 	kindAbstain
@@ -52,7 +48,7 @@ const (
 var _ [kindWalletRequest]struct{} = [1 << wire.PeerKindCount]struct{}{}
 
 var kindNames = [...]string{"heartbeat", "set_read", "set_reply", "query", "query_reply", "ticket_check", "ticket_check_reply",
-	"propose", "endorse", "certify", "", "", "relayed", "ping", "", "compare", "compare_reply", "fracture_list",
+	"propose", "endorse", "certify", "relayed", "ping", "compare", "compare_reply",
 	"diff", "diff_reply", "abstain", "wallet_request", "wallet_reply"}
 
 // String returns the names of the kinds in s.

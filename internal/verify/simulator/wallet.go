@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -91,12 +92,12 @@ func (a *wallet) start() {
 	a.run = &walletRun{wallet: a}
 	a.run.client = client.New(client.Config{
 		Fleet: &client.Fleet{Size: w.layout.Size, ChannelKeys: publicKeys[:w.layout.Size]},
-		Seed:  a.index.getSeed(), Host: a.run, Observer: a.run, RandomSeed: w.drawSeed(), DisableRelay: w.drawPercent(30),
+		Seed:  a.index.getSeed(), Host: a.run, Observer: a.run, Random: rand.NewChaCha8(w.drawSeed()),
 	}, slices.Values(slices.Concat(a.batches...)))
 	if shouldCompact := w.drawPercent(30); shouldCompact {
 		a.batches, a.syncedCount = [][]client.Entry{a.run.client.GetEntries()}, 1
 	}
-	a.run.client.Start(true)
+	a.run.client.Start()
 }
 
 // crash ends the client and loses a random suffix of the unsynced batches.

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"example.com/lodestone/internal/client"
@@ -45,7 +46,7 @@ func (a *wallet) stopCopy() {
 
 // openClient returns a client that only reads batches.
 func (a *wallet) openClient(batches [][]client.Entry) *client.Client {
-	config := client.Config{Fleet: &client.Fleet{Size: a.world.layout.Size}, Seed: a.index.getSeed(), RandomSeed: a.world.drawSeed()}
+	config := client.Config{Fleet: &client.Fleet{Size: a.world.layout.Size}, Seed: a.index.getSeed(), Random: rand.NewChaCha8(a.world.drawSeed())}
 	return client.New(config, slices.Values(slices.Concat(batches...)))
 }
 

@@ -108,7 +108,7 @@ func (a *Auditor) exchange(ctx context.Context, server coin.ServerIndex, request
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-	plaintext, err := session.OpenReply(frame)
+	plaintext, err := session.OpenReply(nil, frame)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +133,7 @@ func (a *Auditor) WaitUntilServing(ctx context.Context) (incarnations [coin.MaxS
 	for server := range coin.ServerIndex(coin.MaxServers) {
 		group.Go(func() error {
 			for {
-				if reply := a.ask(ctx, server, &wire.Request{Op: wire.OpPoll}, shortTimeout); reply != nil {
+				if reply := a.ask(ctx, server, &wire.Request{Op: wire.OpPoll, Poll: &wire.Poll{}}, shortTimeout); reply != nil {
 					incarnations[server] = reply.Incarnations
 					return nil
 				}

@@ -25,7 +25,7 @@ type Plan struct {
 	ShardCount   int
 	RepeatCount  int
 
-	IsGateway, DisableRelay, DisablePollSpread bool
+	IsGateway, DisablePollSpread bool
 	// IsRestoreWarm leaves a restored data directory in the page cache.
 	IsRestoreWarm bool
 	// PreludeWindow is the number of prelude payments in progress, over all shards.

@@ -81,7 +81,6 @@ type Report struct {
 	WalletPeakLag          float64 `json:"wallet_peak_lag_ms"`
 
 	WalletTransport   string             `json:"wallet_transport"`
-	DisableRelay      bool               `json:"disable_relay"`
 	DisablePollSpread bool               `json:"disable_poll_spread"`
 	IsRestoreWarm     bool               `json:"warm_restore"`
 	Shards            int                `json:"shards"`
@@ -125,7 +124,7 @@ type Second struct {
 // Build merges the results of one repetition of plan.
 func Build(plan *control.Plan, repetition int, results []*control.Result) *Report {
 	r := &Report{
-		Repetition: repetition, WalletTransport: "independent", DisableRelay: plan.DisableRelay, DisablePollSpread: plan.DisablePollSpread,
+		Repetition: repetition, WalletTransport: "independent", DisablePollSpread: plan.DisablePollSpread,
 		IsRestoreWarm: plan.IsRestoreWarm, Shards: plan.ShardCount, PlainServers: plan.PlainServers,
 		Overrides: plan.Overrides, Workload: plan.Workload,
 	}

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/verify/bench/control"
 )
@@ -44,11 +43,6 @@ func (s *shard) openWallets(ctx context.Context) (err error) {
 	go s.auditor.InspectFractures(s.ctx)
 	if s.Index == 0 {
 		go s.auditor.ProbeServers(s.ctx)
-	}
-	if s.plan.IsGateway {
-		gateway := s.newExtraWallet(0)
-		gateway.isGateway = true
-		gateway.openClient(slices.Values([]client.Entry{})).Start(true)
 	}
 	go func() {
 		start, duration := time.Now(), min(maxStartDuration, time.Duration(s.workload.Wallets)*startInterval)
@@ -121,7 +115,7 @@ func (s *shard) countUnsubscribed() (count int) {
 	}
 	for index := range s.wallets {
 		w := &s.wallets[index]
-		isSubscribed := w.isSubscribed.Load() || s.lastNotice.Load() != nil
+		isSubscribed := w.isSubscribed.Load()
 		if !isSubscribed && w.client.Load().GetBalance().Owned > 0 {
 			count++
 		}

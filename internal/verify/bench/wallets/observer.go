@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
@@ -59,50 +57,9 @@ func (w *wallet) ObserveExpiredTickets(ticketCount int) {
 }
 
 func (w *wallet) observeNotice(notice *wire.Notice) {
-	s := w.shard
 	w.isSubscribed.Store(true)
-	if notice == nil {
-		return
-	}
-	w.noteNotice(notice)
-	if w.isGateway {
-		s.lastNotice.Store(notice)
-		go s.distributeNotice()
-	}
-}
-
-const (
-	gatewayRepairWindow  = 512
-	gatewayRepairTimeout = 100 * time.Millisecond
-)
-
-// distributeNotice passes the gateway's latest notice to its wallets, with at
-// most gatewayRepairWindow of them repairing at once.
-func (s *shard) distributeNotice() {
-	s.noticeMutex.Lock()
-	defer s.noticeMutex.Unlock()
-	var repairing fifo.Queue[*client.Client]
-	for index := range s.wallets {
-		hosted, notice := &s.wallets[index], s.lastNotice.Load()
-		running := hosted.client.Load()
-		if running == nil || hosted.isSilent.Load() {
-			continue
-		}
-		hosted.noteNotice(notice)
-		running.HandleNotice(notice)
-		if repairing.Push(running); repairing.Len() < gatewayRepairWindow {
-			continue
-		}
-		oldest := repairing.Pop()
-		for deadline := time.Now().Add(gatewayRepairTimeout); oldest.IsRepairing() && time.Now().Before(deadline); {
-			time.Sleep(time.Millisecond)
-		}
-	}
-}
-
-func (w *wallet) noteNotice(notice *wire.Notice) {
-	if awaited := w.shard.measurement.Load().awaitedRecovery.Load(); awaited != nil {
-		w.noteIncarnations(awaited.server, notice.Incarnations[awaited.server])
+	for _, recovery := range notice.Recoveries {
+		w.noteIncarnations(recovery.Server, recovery.To)
 	}
 }
 

@@ -23,7 +23,6 @@ import (
 	"example.com/lodestone/internal/verify/bench/fracture"
 	"example.com/lodestone/internal/verify/bench/record"
 	"example.com/lodestone/internal/verify/bench/workload"
-	"example.com/lodestone/internal/wire"
 )
 
 const (
@@ -72,11 +71,9 @@ type shard struct {
 	wallets []wallet
 	// initialIncarnations is each server's count when the wallets were first opened.
 	initialIncarnations [coin.MaxServers]uint32
-	// extraWallets maps the client IDs above the wallets' to copies and the gateway.
+	// extraWallets maps the client IDs above the wallets' to copies.
 	extraWallets sync.Map
 	lastClientID atomic.Uint32
-	lastNotice   atomic.Pointer[wire.Notice]
-	noticeMutex  sync.Mutex
 
 	startedCount, activeCount, lateRivalCount atomic.Int64
 	lastReference                             atomic.Uint64

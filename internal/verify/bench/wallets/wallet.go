@@ -1,7 +1,6 @@
 package wallets
 
 import (
-	"crypto/rand"
 	"iter"
 	"sync"
 	"sync/atomic"
@@ -19,7 +18,7 @@ const minCoarseDelay = 100 * time.Millisecond
 // the client.Observer of its Client.
 type wallet struct {
 	shard *shard
-	// index selects the seed. clientID differs from it for a copy and for the gateway.
+	// index selects the seed. clientID differs from it for a copy.
 	index, clientID uint32
 	// client is nil while the wallet is crashed.
 	client   atomic.Pointer[client.Client]
@@ -31,7 +30,6 @@ type wallet struct {
 
 	// isPolling means that the wallet has had no frame since its last poll.
 	isPolling, isSubscribed atomic.Bool
-	isGateway               bool
 	// The Client's lock guards trafficClass, which is that of the request being sent.
 	trafficClass trafficClass
 
@@ -85,10 +83,9 @@ func (w *wallet) openClient(entries iter.Seq[client.Entry]) *client.Client {
 	s := w.shard
 	config := client.Config{
 		Fleet: s.fleet, Seed: s.getSeed(int(w.index)), Host: w, ID: w.clientID,
-		DisableRelay: s.plan.DisableRelay || s.plan.IsGateway, DisablePollSpread: s.plan.DisablePollSpread,
-		IsGateway: w.isGateway, Observer: w,
+		DisablePollSpread: s.plan.DisablePollSpread,
+		Observer:          w,
 	}
-	_, _ = rand.Read(config.RandomSeed[:]) // crypto/rand.Read never returns an error.
 	opened := client.New(config, entries)
 	w.client.Store(opened)
 	return opened
@@ -132,10 +129,7 @@ func (w *wallet) update(change func()) {
 	w.isStarted = running != nil && w.isEnabled && !isSilent
 	switch {
 	case w.isStarted && !wasStarted:
-		running.Start(!s.plan.IsGateway)
-		if notice := s.lastNotice.Load(); notice != nil {
-			running.HandleNotice(notice)
-		}
+		running.Start()
 	case wasStarted && !w.isStarted && running != nil:
 		running.Stop()
 	}

@@ -14,7 +14,7 @@ func TestPublicKeyRateLimitSparesKeyedFrames(t *testing.T) {
 	key, err := channel.NewPrivateKey([32]byte{1})
 	f.requireNoError(err)
 	node := f.startProcess(Config{ChannelKey: key, Store: f.openEmptyStore(0)})
-	plaintext := (&wire.Request{Op: wire.OpPoll}).Append(nil)
+	plaintext := (&wire.Request{Op: wire.OpPoll, Poll: &wire.Poll{}}).Append(nil)
 	_, publicKeyFrame, err := channel.NewPublicKeySession(key.PublicKey(), channel.Nonce{}, plaintext)
 	f.requireNoError(err)
 	_, keyedFrame := channel.NewKeyedSession(0, coin.AuthenticityNumber{}, channel.Nonce{}, plaintext)

@@ -1,0 +1,67 @@
+package channel
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/ticket"
+)
+
+const ticketKeyedHeaderSize = nonceEnd + 4 + 4 + 4
+
+// ticketKeyLabel starts the hash of the shares. No other hash input of the protocol has its first byte.
+const ticketKeyLabel = "Lodestone ticket key v2"
+
+// The directions of a ticket-keyed channel.
+const (
+	directionRequest = iota
+	directionReply
+)
+
+// Shares holds the key shares that Issuers gave the owner of Version for the server Target.
+type Shares struct {
+	Target  coin.ServerIndex
+	Version coin.Version
+	Issuers quorum.Set
+	// Values is indexed by issuer.
+	Values [coin.MaxServers]ticket.Share
+}
+
+// deriveKeys returns the key of each direction.
+func (s *Shares) deriveKeys() (requestKey, replyKey [32]byte) {
+	input := append(make([]byte, 0, len(ticketKeyLabel)+5+len(s.Values)*len(ticket.Share{})), ticketKeyLabel...)
+	input = binary.LittleEndian.AppendUint32(append(input, byte(s.Target)), uint32(s.Issuers))
+	for issuer := range s.Issuers.Members() {
+		input = append(input, s.Values[issuer][:]...)
+	}
+	secret := sha256.Sum256(input)
+	input = append(append(input[:0], secret[:]...), directionRequest)
+	requestKey = sha256.Sum256(input)
+	input[len(secret)] = directionReply
+	return requestKey, sha256.Sum256(input)
+}
+
+// NewTicketKeyedSession returns the request frame for plaintext under shares, and the Session that opens its replies.
+func NewTicketKeyedSession(shares *Shares, nonce Nonce, plaintext []byte) (Session, []byte) {
+	frame := make([]byte, 0, ticketKeyedHeaderSize+len(plaintext)+tagSize)
+	frame = append(append(frame, byte(KindTicketKeyed)), nonce[:]...)
+	frame = binary.LittleEndian.AppendUint32(frame, uint32(shares.Version.Coin))
+	frame = binary.LittleEndian.AppendUint32(frame, uint32(shares.Version.Generation))
+	frame = binary.LittleEndian.AppendUint32(frame, uint32(shares.Issuers))
+	requestKey, replyKey := shares.deriveKeys()
+	return Session{nonce, replyKey}, sealRequest(frame, requestKey, plaintext)
+}
+
+// OpenTicketKeyedRequest opens frame with the shares that its Header names, and appends
+// its plaintext to buffer, or returns ErrUnauthenticated.
+func OpenTicketKeyedRequest(buffer, frame []byte, shares *Shares) (Session, []byte, error) {
+	header, ok := ParseHeader(frame)
+	if !ok || header.Kind != KindTicketKeyed {
+		return Session{}, nil, ErrUnauthenticated
+	}
+	requestKey, replyKey := shares.deriveKeys()
+	plaintext, err := openRequest(buffer, frame, ticketKeyedHeaderSize, requestKey)
+	return Session{header.Nonce, replyKey}, plaintext, err
+}

@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+// StampUnit is the resolution of a Stamp, which lasts 34 years.
+const StampUnit = 250 * time.Millisecond
+
+// Stamp is a reading of the fleet's logical clock. It never decreases along the
+// history of one disk. Stamp 0 precedes every change that has a stamp.
+type Stamp uint32
+
+// FindHorizon returns the lowest horizon among the incarnations of server that
+// are numbered above from and up to to. An AN that server acknowledged under from
+// with a lower stamp survived them all. It is 0 if set lacks one of them.
+func FindHorizon(set []Incarnation, server coin.ServerIndex, from, to uint32) Stamp {
+	horizon, foundCount := Stamp(math.MaxUint32), uint32(0)
+	for index := range set {
+		if incarnation := &set[index]; incarnation.Server == server && incarnation.Number > from && incarnation.Number <= to {
+			horizon = min(horizon, incarnation.Horizon)
+			foundCount++
+		}
+	}
+	if foundCount < to-from {
+		return 0
+	}
+	return horizon
+}

@@ -1,0 +1,70 @@
+package flowcontrol
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/server/relay"
+)
+
+// The queueing delays at which a window stops growing. A longer path adds a share of its round trip.
+var (
+	// maxIssuerQueueing applies to the median link. It is low because every payment needs most servers.
+	maxIssuerQueueing = 3 * time.Millisecond
+	// maxTargetQueueing applies to the target, which a payment can do without.
+	maxTargetQueueing = 20 * time.Millisecond
+	// maxWalletQueueing applies to the queues that all grants and their answers pass.
+	maxWalletQueueing = 5 * time.Millisecond
+)
+
+const roundTripShare = 8
+
+// linkLoad summarizes the delays of the peer links.
+type linkLoad struct {
+	delays [coin.MaxServers]relay.LinkDelay
+	// median is that of the serving peers, for each field.
+	median relay.LinkDelay
+	// issuers holds the serving servers without the few that are much slower than the rest.
+	issuers quorum.Set
+}
+
+func summarizeLinks(delays [coin.MaxServers]relay.LinkDelay, serving quorum.Set, self coin.ServerIndex) linkLoad {
+	load := linkLoad{delays: delays, issuers: serving}
+	var roundTripStorage, queueingStorage [coin.MaxServers]time.Duration
+	roundTrips, queueings := roundTripStorage[:0], queueingStorage[:0]
+	for peer := range serving.Without(self).Members() {
+		roundTrips, queueings = append(roundTrips, delays[peer].RoundTrip), append(queueings, delays[peer].Queueing)
+	}
+	if len(roundTrips) == 0 {
+		return load
+	}
+	slices.Sort(roundTrips)
+	slices.Sort(queueings)
+	load.median = relay.LinkDelay{RoundTrip: roundTrips[len(roundTrips)/2], Queueing: queueings[len(queueings)/2]}
+	for peer := range serving.Members() {
+		if delays[peer].Queueing > 2*(load.median.Queueing+maxIssuerQueueing) {
+			load.issuers = load.issuers.Without(peer)
+		}
+	}
+	return load
+}
+
+// computeLoad returns the highest ratio of a queueing delay on the way to target to its limit.
+func (l *linkLoad) computeLoad(target coin.ServerIndex, wallets *standingDelay) float64 {
+	getRatio := func(queueing, limit, roundTrip time.Duration) float64 {
+		return float64(queueing) / float64(limit+roundTrip/roundTripShare)
+	}
+	return max(
+		getRatio(l.median.Queueing, maxIssuerQueueing, l.median.RoundTrip),
+		getRatio(l.delays[target].Queueing, maxTargetQueueing, l.delays[target].RoundTrip),
+		getRatio(wallets.excess, maxWalletQueueing, 2*wallets.lowest),
+	)
+}
+
+// batchingDelay covers the ticks that one relayed fix may wait for.
+const batchingDelay = 50 * time.Millisecond
+
+// estimateFixDelay returns how long a relayed fix may take before any was measured: a round trip to the target, and its own to the issuers.
+func (l *linkLoad) estimateFixDelay() time.Duration { return 2*l.median.RoundTrip + batchingDelay }

@@ -1,0 +1,133 @@
+package relay
+
+import (
+	"sync"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// idleInterval is the time without a batch after which a frame leaves at once. Otherwise it waits for Tick.
+	idleInterval = 30 * time.Millisecond
+	// maxBatchSize is the size from which a batch leaves before the next Tick.
+	maxBatchSize = 128 << 10
+	// droppingDelay is the queueing delay above which requests are dropped, so that
+	// the link stays short for heartbeats, and no frame waits until its wallet retransmits.
+	droppingDelay = 500 * time.Millisecond
+	// maxUnacknowledgedBytes bounds the requests that the peer is not known to have handled.
+	maxUnacknowledgedBytes = 8 << 20
+	// minRoundTripWindow is how long a minimum round trip is remembered.
+	minRoundTripWindow = time.Minute
+)
+
+// LinkDelay is the latest measurement of one peer link.
+type LinkDelay struct {
+	// RoundTrip is the recent minimum. Queueing is the excess over it, which includes
+	// both sockets and the time until the peer has handled all earlier messages.
+	RoundTrip, Queueing time.Duration
+}
+
+// link batches the frames for one peer, and measures its delay with a ping behind each batch.
+type link struct {
+	mutex     sync.Mutex
+	batch     []byte
+	flushedAt time.Duration
+	// isPingDue means that the peer waits for the echo of the ping behind its batch.
+	isPingDue bool
+	// echoOffset is the peer's latest Ping.SentAt minus the own clock when it was handled.
+	echoOffset time.Duration
+	hasEcho    bool
+	// sentBytes counts the requests since the latest echo.
+	sentBytes int
+	// minRoundTrips holds the minimum of this window and of the previous one, or 0.
+	minRoundTrips [2]time.Duration
+	windowEndsAt  time.Duration
+	delay         LinkDelay
+}
+
+// addRequest adds frame to the batch, unless the link is overloaded.
+func (l *link) addRequest(frame wire.RelayedFrame) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.delay.Queueing > droppingDelay || l.sentBytes > maxUnacknowledgedBytes {
+		return false
+	}
+	l.batch, l.sentBytes = wire.AppendRelayed(l.batch, frame), l.sentBytes+len(frame.Frame)
+	return true
+}
+
+func (l *link) addReply(frame wire.RelayedFrame) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.batch = wire.AppendRelayed(l.batch, frame)
+}
+
+// flushMode says what makes flush send.
+type flushMode uint8
+
+const (
+	// flushIfIdleOrFull sends a batch that gains nothing by waiting.
+	flushIfIdleOrFull flushMode = iota
+	// flushIfPending sends any batch or due ping.
+	flushIfPending
+	// flushAlways sends at least a ping.
+	flushAlways
+)
+
+// flush sends the batch and a ping in one write. The lock keeps them in order.
+func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, now time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	size := len(l.batch)
+	if mode == flushIfIdleOrFull && (size == 0 || size < maxBatchSize && now-l.flushedAt < idleInterval) ||
+		mode == flushIfPending && size == 0 && !l.isPingDue {
+		return
+	}
+	now = network.Now()
+	if size > 0 {
+		network.SendPeer(peer, l.batch, false)
+		l.batch, l.flushedAt = make([]byte, 0, min(size+size/2, maxBatchSize)), now
+	}
+	ping := &wire.Ping{SentAt: uint64(now.Microseconds())}
+	if l.isPingDue = false; l.hasEcho {
+		ping.Echo = uint64((now + l.echoOffset).Microseconds())
+	}
+	network.SendPeer(peer, wire.EncodePeerMessage(ping), true)
+}
+
+func (l *link) requestPing() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isPingDue = true
+}
+
+// handlePing measures the round trip. An echo from before startedAt may be of another boot clock.
+func (l *link) handlePing(ping *wire.Ping, startedAt, now time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.echoOffset, l.hasEcho, l.sentBytes = time.Duration(ping.SentAt)*time.Microsecond-now, true, 0
+	sentAt := time.Duration(ping.Echo) * time.Microsecond
+	if ping.Echo == 0 || sentAt < startedAt || sentAt > now {
+		return
+	}
+	if now >= l.windowEndsAt {
+		l.minRoundTrips, l.windowEndsAt = [2]time.Duration{0, l.minRoundTrips[0]}, now+minRoundTripWindow
+	}
+	roundTrip := max(now-sentAt, 1)
+	if l.minRoundTrips[0] == 0 || roundTrip < l.minRoundTrips[0] {
+		l.minRoundTrips[0] = roundTrip
+	}
+	minimum := l.minRoundTrips[0]
+	if l.minRoundTrips[1] != 0 {
+		minimum = min(minimum, l.minRoundTrips[1])
+	}
+	l.delay = LinkDelay{RoundTrip: minimum, Queueing: roundTrip - minimum}
+}
+
+func (l *link) getDelay() LinkDelay {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.delay
+}

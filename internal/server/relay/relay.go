@@ -1,0 +1,222 @@
+package relay
+
+import (
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+// maxPacketFrames is the most frames that are read from one packet.
+const maxPacketFrames = 64
+
+// CompletedFix is the reply to a fix under a grant, on its way back to the wallet.
+type CompletedFix struct {
+	Grant uint32
+	// Delay is the time since the fix reached the relay.
+	Delay time.Duration
+}
+
+// GrantObserver follows the repairs that pass a Relay under a grant. Its methods run concurrently.
+type GrantObserver interface {
+	ObserveBundle(header wire.BundleHeader, now time.Duration)
+	ObserveFixes(fixes []CompletedFix, now time.Duration)
+}
+
+// Relay routes the wallet frames of one server. It is safe for concurrent use.
+type Relay struct {
+	self      coin.ServerIndex
+	others    quorum.Set
+	network   Network
+	observer  GrantObserver
+	startedAt time.Duration
+	links     [coin.MaxServers]link
+	groups    groupTable
+
+	relayedCount, droppedCount atomic.Uint64
+}
+
+// New returns the Relay of server self. firstGroup is random, so that replies to an earlier process match no group.
+func New(self coin.ServerIndex, size quorum.Size, network Network, observer GrantObserver, firstGroup uint32) *Relay {
+	r := &Relay{self: self, others: size.All().Without(self), network: network, observer: observer, startedAt: network.Now()}
+	r.groups.firstID = firstGroup
+	return r
+}
+
+// delivery collects the output of one call.
+type delivery struct {
+	now     time.Duration
+	packets []wire.Packet
+	fixes   []CompletedFix
+	// changedLinks holds the peers whose batches have grown.
+	changedLinks quorum.Set
+}
+
+func (d *delivery) takePacket(group *replyGroup) {
+	if group.packet != nil {
+		d.packets, group.packet = append(d.packets, wire.Packet{Endpoint: group.endpoint, Data: group.packet}), nil
+	}
+}
+
+func (r *Relay) send(out *delivery) {
+	if len(out.packets) > 0 {
+		r.network.SendPackets(out.packets)
+	}
+	if len(out.fixes) > 0 {
+		r.observer.ObserveFixes(out.fixes, out.now)
+	}
+	for peer := range out.changedLinks.Members() {
+		r.links[peer].flush(r.network, peer, flushIfIdleOrFull, out.now)
+	}
+}
+
+// RoutePackets forwards the frames of packets that are for live peers, and appends those for this server to requests.
+func (r *Relay) RoutePackets(requests []Request, packets []wire.Packet, live quorum.Set) []Request {
+	out := delivery{now: r.network.Now()}
+	var unbundledStorage, bundleStorage [maxPacketFrames]wire.Envelope
+	for _, packet := range packets {
+		unbundled, bundle := unbundledStorage[:0], bundleStorage[:0]
+		var header wire.BundleHeader
+		bundleClient, isInBundle, frameCount := uint32(0), false, 0
+		for envelope := range wire.ParseEnvelopes(packet.Data) {
+			if frameCount++; frameCount > maxPacketFrames {
+				break
+			}
+			if next, isHeader := wire.ParseBundleHeader(envelope.Frame); isHeader {
+				requests = r.routeBundle(&out, requests, packet.Endpoint, header.Grant, bundle)
+				header, bundle, bundleClient, isInBundle = next, bundle[:0], envelope.Client, true
+				if header.Grant != 0 {
+					r.observer.ObserveBundle(header, out.now)
+				}
+				continue
+			}
+			switch {
+			case !channel.IsRequest(envelope.Frame) || !live.With(r.self).Has(envelope.Server):
+			case isInBundle && envelope.Client == bundleClient:
+				bundle = append(bundle, envelope)
+			default:
+				unbundled = append(unbundled, envelope)
+			}
+		}
+		requests = r.routeBundle(&out, requests, packet.Endpoint, header.Grant, bundle)
+		requests = r.routeBundle(&out, requests, packet.Endpoint, 0, unbundled)
+	}
+	r.send(&out)
+	return requests
+}
+
+// routeBundle gives envelopes one reply group, unless they are a single frame for this server.
+func (r *Relay) routeBundle(out *delivery, requests []Request, endpoint wire.Endpoint, grant uint32, envelopes []wire.Envelope) []Request {
+	if len(envelopes) == 0 {
+		return requests
+	}
+	if first := &envelopes[0]; len(envelopes) == 1 && first.Server == r.self && grant == 0 {
+		return append(requests, Request{NewDirectRoute(endpoint, first.Client, getReplyLimit(endpoint, len(first.Frame))), first.Frame})
+	}
+	requestSize := 0
+	for index := range envelopes {
+		requestSize += wire.MinEnvelopeOverhead + len(envelopes[index].Frame)
+	}
+	group := r.groups.open(replyGroup{
+		endpoint: endpoint, openedAt: out.now, grant: grant,
+		missingCount: int32(len(envelopes)), remainingBytes: int32(getReplyLimit(endpoint, requestSize)),
+	})
+	relayedCount := uint64(0)
+	for _, envelope := range envelopes {
+		switch {
+		case envelope.Server == r.self:
+			requests = append(requests, Request{Route{Endpoint: endpoint, Client: envelope.Client, kind: routeGroup, group: group}, envelope.Frame})
+		case r.links[envelope.Server].addRequest(wire.RelayedFrame{Group: group, Client: envelope.Client, Frame: envelope.Frame}):
+			out.changedLinks = out.changedLinks.With(envelope.Server)
+			relayedCount++
+		default:
+			r.droppedCount.Add(1)
+			r.groups.addReply(out, group, wire.Envelope{}, false)
+		}
+	}
+	r.relayedCount.Add(relayedCount)
+	return requests
+}
+
+// RouteBatch returns the replies in a batch of peer from to their wallets, and appends its requests to requests.
+func (r *Relay) RouteBatch(requests []Request, from coin.ServerIndex, batch []byte) []Request {
+	out, previousCount := delivery{now: r.network.Now()}, len(requests)
+	for relayed := range wire.ParseRelayed(batch) {
+		if relayed.Kind == wire.RelayedRequest {
+			requests = append(requests, Request{Route{Client: relayed.Client, kind: routePeer, peer: from, group: relayed.Group}, relayed.Frame})
+		} else {
+			r.groups.addReply(&out, relayed.Group, wire.Envelope{Client: relayed.Client, Server: from, Frame: relayed.Frame}, relayed.Kind == wire.RelayedFixReply)
+		}
+	}
+	if len(requests) > previousCount {
+		r.links[from].requestPing()
+	}
+	r.send(&out)
+	return requests
+}
+
+// SendReplies sends replies along their routes. It drops one that exceeds its packet or the amplification limit.
+func (r *Relay) SendReplies(replies []Reply) {
+	if len(replies) == 0 {
+		return
+	}
+	out := delivery{now: r.network.Now()}
+	for index := range replies {
+		reply, route := &replies[index], &replies[index].Route
+		envelope := wire.Envelope{Client: route.Client, Server: r.self, Frame: reply.Frame}
+		switch route.kind {
+		case routePeer:
+			relayed := wire.RelayedFrame{Kind: wire.RelayedReply, Group: route.group, Client: route.Client, Frame: reply.Frame}
+			if reply.IsFixed {
+				relayed.Kind = wire.RelayedFixReply
+			}
+			r.links[route.peer].addReply(relayed)
+			out.changedLinks = out.changedLinks.With(route.peer)
+		case routeGroup:
+			r.groups.addReply(&out, route.group, envelope, reply.IsFixed)
+		case routeDirect:
+			if len(reply.Frame) <= int(route.maxFrameSize) && fitsPacket(route.Endpoint, wire.PacketHeaderSize, reply.Frame) {
+				buffer := make([]byte, 0, wire.PacketHeaderSize+wire.MaxEnvelopeOverhead+len(reply.Frame))
+				out.packets = append(out.packets, wire.Packet{Endpoint: route.Endpoint, Data: wire.AppendEnvelope(buffer, envelope)})
+			}
+		}
+	}
+	r.send(&out)
+}
+
+// HandlePing measures the link of peer from. The caller has handled the messages that preceded ping.
+func (r *Relay) HandlePing(from coin.ServerIndex, ping *wire.Ping) {
+	r.links[from].handlePing(ping, r.startedAt, r.network.Now())
+}
+
+// Tick sends the waiting batches and the replies that have lingered. With pingsAll, it pings idle links too.
+func (r *Relay) Tick(pingsAll bool) {
+	out, mode := delivery{now: r.network.Now()}, flushIfPending
+	if pingsAll {
+		mode = flushAlways
+	}
+	for peer := range r.others.Members() {
+		r.links[peer].flush(r.network, peer, mode, out.now)
+	}
+	r.groups.expire(&out)
+	r.send(&out)
+}
+
+// GetDelay returns the delay of the link to peer.
+func (r *Relay) GetDelay(peer coin.ServerIndex) LinkDelay { return r.links[peer].getDelay() }
+
+// GetDelays returns the delay of each peer's link.
+func (r *Relay) GetDelays() (delays [coin.MaxServers]LinkDelay) {
+	for peer := range r.others.Members() {
+		delays[peer] = r.links[peer].getDelay()
+	}
+	return delays
+}
+
+// GetCounts returns how many requests were forwarded, and how many were dropped for an overloaded link.
+func (r *Relay) GetCounts() (relayedCount, droppedCount uint64) {
+	return r.relayedCount.Load(), r.droppedCount.Load()
+}

@@ -1,0 +1,187 @@
+package repair
+
+import (
+	"math"
+	"time"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/protocol/ticket"
+	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/wire"
+)
+
+// claimedCoin is what a fix installs for one coin.
+type claimedCoin struct {
+	id     coin.ID
+	record quorum.Record
+	number coin.AuthenticityNumber
+	// ticketed holds the issuers whose verified tickets cover the coin, and approved those that have said yes.
+	ticketed, approved quorum.Set
+}
+
+// Fix is a fix request whose tickets the target has verified.
+type Fix struct {
+	Route   relay.Route
+	Session channel.Session
+
+	// view holds the epoch and the keys under which the tickets were verified.
+	view     *membership.View
+	coins    []claimedCoin
+	expiries [coin.MaxServers]uint32
+	// issuers holds those with a verified ticket, and waiting those of them that have not answered.
+	issuers, waiting quorum.Set
+	// deadline is when the first approving issuer's ticket expires, on this server's clock.
+	deadline     time.Duration
+	expiredCount uint8
+	hasRefusal   bool
+	// inlineCoins saves an allocation for most fixes.
+	inlineCoins [2]claimedCoin
+}
+
+// newFix hashes the proofs of request. For each issuer, it keeps the first ticket whose
+// MAC covers this server, the epoch, and the presented coins, generations and tags.
+func newFix(request *wire.Request, self coin.ServerIndex, view *membership.View, claims *ticket.Claims) *Fix {
+	f := &Fix{view: view, deadline: math.MaxInt64}
+	if f.coins = f.inlineCoins[:0]; len(request.Coins) > len(f.inlineCoins) {
+		f.coins = make([]claimedCoin, 0, len(request.Coins))
+	}
+	for index, version := range request.Coins {
+		proof := &request.Proofs[index]
+		tag := coin.BuildTag(proof.Path.ComputeRoot(version, self, proof.Number.DeriveToken()), proof.Memo)
+		f.coins = append(f.coins, claimedCoin{id: version.Coin, record: quorum.Record{Generation: version.Generation, Tag: tag}, number: proof.Number})
+	}
+	completeDigest := f.hashClaims(claims, nil)
+	for index := range request.Tickets {
+		presented, digest := &request.Tickets[index], completeDigest
+		if len(presented.Omitted) > 0 {
+			digest = f.hashClaims(claims, presented.Omitted)
+		}
+		key := view.Keys[presented.Issuer]
+		if key != nil && !f.issuers.Has(presented.Issuer) && key.VerifyTicket(view.Epoch, presented.Expiry, digest, presented.MAC) {
+			f.issuers, f.expiries[presented.Issuer] = f.issuers.With(presented.Issuer), presented.Expiry
+			f.visitCovered(presented.Omitted, func(claimed *claimedCoin) { claimed.ticketed = claimed.ticketed.With(presented.Issuer) })
+		}
+	}
+	return f
+}
+
+// visitCovered calls visit with each coin whose index is not in omitted.
+func (f *Fix) visitCovered(omitted []uint16, visit func(claimed *claimedCoin)) {
+	for index := range f.coins {
+		if len(omitted) > 0 && int(omitted[0]) == index {
+			omitted = omitted[1:]
+		} else {
+			visit(&f.coins[index])
+		}
+	}
+}
+
+func (f *Fix) hashClaims(claims *ticket.Claims, omitted []uint16) ticket.Digest {
+	*claims = (*claims)[:0]
+	f.visitCovered(omitted, func(claimed *claimedCoin) { *claims = claims.Add(claimed.id, claimed.record) })
+	return claims.Sum()
+}
+
+// verdicts walks through one issuer's reply, in the order of the coins of its check.
+type verdicts struct {
+	issuer  coin.ServerIndex
+	reply   *wire.TicketCheckReply
+	askedAt time.Duration
+	// nextIndex is the index of the next coin, and refused the part of reply.Refused from there on.
+	nextIndex int
+	refused   []uint16
+}
+
+// takeRefusal reports whether the issuer refused the next coin.
+func (v *verdicts) takeRefusal() bool {
+	isRefused := len(v.refused) > 0 && int(v.refused[0]) == v.nextIndex
+	if v.nextIndex++; isRefused {
+		v.refused = v.refused[1:]
+	}
+	return isRefused
+}
+
+// addVerdicts counts the issuer's answers on the coins of f. They count only if they are of the
+// process and epoch of the ticket, and for the lifetime that it had left, measured from when it was asked.
+func (f *Fix) addVerdicts(v *verdicts) {
+	f.waiting = f.waiting.Without(v.issuer)
+	isSameIssuer := v.reply.Epoch == f.view.Epoch && v.reply.Process == f.view.Processes[v.issuer]
+	lifetime := ticket.ComputeLifetime(f.expiries[v.issuer], v.reply.Uptime)
+	if isSameIssuer && lifetime <= 0 {
+		f.expiredCount++
+	}
+	for index := range f.coins {
+		claimed := &f.coins[index]
+		switch {
+		case !claimed.ticketed.Has(v.issuer):
+		case v.takeRefusal() || !isSameIssuer:
+			f.hasRefusal = true
+		case lifetime > 0:
+			claimed.approved, f.deadline = claimed.approved.With(v.issuer), min(f.deadline, v.askedAt+lifetime)
+		}
+	}
+}
+
+// isDecided reports whether every issuer has answered, or a quorum has approved every coin.
+func (f *Fix) isDecided(size quorum.Size) bool {
+	if f.waiting == 0 {
+		return true
+	}
+	for index := range f.coins {
+		if f.coins[index].approved.Len() < size.Quorum() {
+			return false
+		}
+	}
+	return true
+}
+
+// AppendCoins appends the coins of f to ids.
+func (f *Fix) AppendCoins(ids []coin.ID) []coin.ID {
+	for index := range f.coins {
+		ids = append(ids, f.coins[index].id)
+	}
+	return ids
+}
+
+// Outcome is what Fix.Apply did, besides its results.
+type Outcome struct {
+	ExpiredTicketCount int
+	// TicketAge is that of the oldest approved ticket. It is 0 unless a coin had a quorum.
+	TicketAge time.Duration
+}
+
+// Apply installs each coin of the decided f that a quorum has approved, and appends each coin's result to results.
+// The caller excludes other writers of coins and changes of epoch, and reads now after it has done so.
+func (f *Fix) Apply(results []replica.Result, coins *store.Store, size quorum.Size, epoch quorum.Epoch, now time.Duration) ([]replica.Result, Outcome) {
+	outcome, refusal := Outcome{ExpiredTicketCount: int(f.expiredCount)}, replica.ResultTooFewTickets
+	isExpired, isOtherEpoch := now >= f.deadline, f.view.Epoch != epoch
+	if isExpired {
+		outcome.ExpiredTicketCount = f.issuers.Len()
+	}
+	switch {
+	case outcome.ExpiredTicketCount > 0:
+		refusal = replica.ResultTicketExpired
+	case f.hasRefusal || isOtherEpoch:
+		refusal = replica.ResultTicketRefused
+	case f.waiting != 0:
+		refusal = replica.ResultIssuerTimeout
+	}
+	for index := range f.coins {
+		claimed, result := &f.coins[index], refusal
+		if claimed.approved.Len() >= size.Quorum() && !isExpired && !isOtherEpoch {
+			previous := coins.Get(claimed.id)
+			state := previous
+			if result = state.ApplyFix(claimed.record, claimed.number); state.Report != previous.Report {
+				coins.Put(claimed.id, state)
+			}
+			outcome.TicketAge = max(ticket.TTL-(f.deadline-now), 1)
+		}
+		results = append(results, result)
+	}
+	return results, outcome
+}

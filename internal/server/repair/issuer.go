@@ -1,0 +1,90 @@
+// Package repair is a server's two roles in majority-ticket repair. As an [Issuer]
+// it vouches for coins that pass on it. As a [Target] it verifies the tickets of a
+// fix, checks them with their issuers, and installs the AN. Neither does I/O.
+package repair
+
+import (
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/protocol/ticket"
+	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/wire"
+)
+
+// Issuer issues and validates tickets. It stores nothing, takes no lock of its own, and is safe for concurrent use.
+type Issuer struct {
+	Self  coin.ServerIndex
+	Store *store.Store
+	// Keys holds this process's key for each target.
+	Keys *[coin.MaxServers]*ticket.Key
+	// StartedAt is the boot-clock time from which expiries count.
+	StartedAt time.Duration
+
+	checkedCount atomic.Uint64
+}
+
+// IssueTicket sets the Results of reply and, if a coin of request passes, its Ticket and Share.
+// It reports whether it issued one. claims is scratch space.
+func (i *Issuer) IssueTicket(request *wire.Request, reply *wire.Reply, epoch quorum.Epoch, claims *ticket.Claims, now time.Duration) bool {
+	key := i.Keys[request.Target]
+	*claims = (*claims)[:0]
+	for index, version := range request.Coins {
+		proof, state := &request.Proofs[index], i.Store.Get(version.Coin)
+		var root *coin.Root
+		if proof.Path != nil && !state.HasNumber {
+			root = new(proof.Path.ComputeRoot(version, i.Self, proof.Number.DeriveToken()))
+		}
+		result := state.AuthorizeTicket(version.Generation, proof.Number, root)
+		if reply.Results = append(reply.Results, result); result != replica.ResultPass {
+			continue
+		}
+		if len(*claims) == 0 {
+			reply.Share = key.DeriveShare(epoch, version)
+		}
+		*claims = claims.Add(version.Coin, state.Record)
+	}
+	if len(*claims) == 0 {
+		return false
+	}
+	expiry := ticket.ComputeExpiry(now - i.StartedAt)
+	reply.Ticket = wire.Ticket{Issuer: i.Self, Expiry: expiry, MAC: key.SignTicket(epoch, expiry, claims.Sum())}
+	return true
+}
+
+// prefetchSize is how many coins' cache misses overlap.
+const prefetchSize = 32
+
+// ValidateTickets says for which coins of check this server would not issue a ticket now. The target has
+// verified the tags, and a record keeps its tag within one process and epoch, so generations suffice.
+// The reply needs no sync: the ticket left only after its record was synced, and a later change only refuses.
+func (i *Issuer) ValidateTickets(check *wire.TicketCheck, view *membership.View, now time.Duration) *wire.TicketCheckReply {
+	reply := &wire.TicketCheckReply{
+		Exchange: wire.Exchange{ID: check.ID, Epoch: view.Epoch}, Process: view.Processes[i.Self], Uptime: ticket.RoundUptime(now - i.StartedAt),
+	}
+	for index, version := range check.Coins {
+		if index%prefetchSize == 0 {
+			i.Store.PrefetchSummaries(check.Coins[index:min(index+prefetchSize, len(check.Coins))])
+		}
+		if !i.canIssueTicket(version) {
+			reply.Refused = append(reply.Refused, uint16(index))
+		}
+	}
+	i.checkedCount.Add(uint64(len(check.Coins)))
+	return reply
+}
+
+func (i *Issuer) canIssueTicket(version coin.Version) bool {
+	if generation, _, isIdle := i.Store.GetSummary(version.Coin); isIdle {
+		return generation == version.Generation
+	}
+	state := i.Store.Get(version.Coin)
+	return state.Record.Generation == version.Generation && state.CanIssueTicket()
+}
+
+// GetCheckedCount returns for how many coins ValidateTickets has answered.
+func (i *Issuer) GetCheckedCount() uint64 { return i.checkedCount.Load() }

@@ -1,0 +1,238 @@
+package repair
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/ticket"
+	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// checkTimeout ends a batch whose issuer is live but does not answer.
+	checkTimeout = 3 * time.Second
+	// maxPendingCoins bounds the coins of the fixes that wait for their issuers.
+	maxPendingCoins = 1 << 18
+)
+
+// PeerSender sends a message to a peer, with the contract of server.Host.
+type PeerSender interface {
+	SendPeer(peer coin.ServerIndex, message []byte, urgent bool)
+}
+
+// Target collects fixes into batches, and asks each issuer once per batch. It is safe for concurrent use.
+type Target struct {
+	self  coin.ServerIndex
+	size  quorum.Size
+	peers PeerSender
+
+	pendingCoinCount, invalidTicketCount atomic.Int64
+
+	mutex  sync.Mutex
+	nextID uint64
+	queued []*Fix
+	// batches holds those that wait for an issuer, oldest first.
+	batches []*batch
+}
+
+// batch is one check of many fixes.
+type batch struct {
+	id     uint64
+	sentAt time.Duration
+
+	mutex   sync.Mutex
+	entries []batchEntry
+	// waiting holds the issuers that have not answered.
+	waiting quorum.Set
+}
+
+// batchEntry keeps a decided fix, because each issuer's later verdicts are found by counting its coins.
+type batchEntry struct {
+	fix       *Fix
+	issuers   quorum.Set
+	isDecided bool
+}
+
+// NewTarget returns the Target of server self. firstID is random, so that replies to an earlier process match no batch.
+func NewTarget(self coin.ServerIndex, size quorum.Size, peers PeerSender, firstID uint64) *Target {
+	return &Target{self: self, size: size, peers: peers, nextID: firstID}
+}
+
+// DeriveShares returns the shares that header names, or false unless they are of a quorum of known issuers.
+func (t *Target) DeriveShares(shares *channel.Shares, header *channel.Header, view *membership.View) bool {
+	shares.Target, shares.Version, shares.Issuers = t.self, coin.Version{Coin: header.KeyCoin, Generation: header.Generation}, header.Issuers
+	if header.Issuers&^t.size.All() != 0 || header.Issuers.Len() < t.size.Quorum() {
+		return false
+	}
+	for issuer := range header.Issuers.Members() {
+		if view.Keys[issuer] == nil {
+			return false
+		}
+		shares.Values[issuer] = view.Keys[issuer].DeriveShare(view.Epoch, shares.Version)
+	}
+	return true
+}
+
+// VerifyFix returns the Fix of request, for Submit, or nil if too many are pending. claims is scratch space.
+func (t *Target) VerifyFix(request *wire.Request, view *membership.View, claims *ticket.Claims) *Fix {
+	if t.pendingCoinCount.Load() >= maxPendingCoins {
+		return nil
+	}
+	fix := newFix(request, t.self, view, claims)
+	if invalidCount := len(request.Tickets) - fix.issuers.Len(); invalidCount > 0 {
+		t.invalidTicketCount.Add(int64(invalidCount))
+	}
+	return fix
+}
+
+// Submit queues fixes, and appends to decided those with too few valid tickets. While another batch is in
+// flight, they wait for Tick, since a batch costs a message each way on every link.
+func (t *Target) Submit(decided, fixes []*Fix, now time.Duration) []*Fix {
+	t.mutex.Lock()
+	for _, fix := range fixes {
+		if fix.issuers.Len() < t.size.Quorum() {
+			decided = append(decided, fix)
+			continue
+		}
+		fix.waiting, t.queued = fix.issuers, append(t.queued, fix)
+		t.pendingCoinCount.Add(int64(len(fix.coins)))
+	}
+	isIdle := len(t.batches) == 0
+	t.mutex.Unlock()
+	if isIdle {
+		t.sendQueued(true, now)
+	}
+	return decided
+}
+
+// checkLists holds the coins of one batch for each issuer.
+type checkLists [coin.MaxServers][]coin.Version
+
+var checkListsPool = sync.Pool{New: func() any { return new(checkLists) }}
+
+// sendQueued asks each issuer whether it still stands by its tickets of the queued fixes.
+func (t *Target) sendQueued(isUrgent bool, now time.Duration) {
+	t.mutex.Lock()
+	fixes := t.queued
+	if len(fixes) > 0 {
+		t.queued = make([]*Fix, 0, len(fixes))
+	}
+	t.mutex.Unlock()
+	for len(fixes) > 0 {
+		lists, _ := checkListsPool.Get().(*checkLists)
+		b := lists.buildBatch(fixes, now)
+		fixes = fixes[len(b.entries):]
+		issuers := b.waiting
+		t.mutex.Lock()
+		t.nextID++
+		b.id, t.batches = t.nextID, append(t.batches, b)
+		t.mutex.Unlock()
+		for issuer := range issuers.Members() {
+			t.peers.SendPeer(issuer, wire.EncodePeerMessage(&wire.TicketCheck{ID: b.id, Coins: lists[issuer]}), isUrgent)
+		}
+		checkListsPool.Put(lists)
+	}
+}
+
+// buildBatch returns a batch of as many of fixes as fit, and sets lists to their coins.
+func (lists *checkLists) buildBatch(fixes []*Fix, now time.Duration) *batch {
+	for issuer := range lists {
+		lists[issuer] = lists[issuer][:0]
+	}
+	b, coinCount := &batch{sentAt: now, entries: make([]batchEntry, 0, len(fixes))}, 0
+	for _, fix := range fixes {
+		if coinCount += len(fix.coins); coinCount > wire.MaxCheckedCoins {
+			break
+		}
+		for index := range fix.coins {
+			claimed := &fix.coins[index]
+			for issuer := range claimed.ticketed.Members() {
+				lists[issuer] = append(lists[issuer], coin.Version{Coin: claimed.id, Generation: claimed.record.Generation})
+			}
+		}
+		b.entries, b.waiting = append(b.entries, batchEntry{fix: fix, issuers: fix.issuers}), b.waiting|fix.issuers
+	}
+	return b
+}
+
+// HandleVerdicts counts the reply of issuer from, and appends the fixes that it decides to decided.
+// It returns when the issuer was asked, or 0 if reply matches no batch.
+func (t *Target) HandleVerdicts(decided []*Fix, from coin.ServerIndex, reply *wire.TicketCheckReply) ([]*Fix, time.Duration) {
+	var b *batch
+	t.mutex.Lock()
+	if index := slices.IndexFunc(t.batches, func(b *batch) bool { return b.id == reply.ID }); index >= 0 {
+		b = t.batches[index]
+	}
+	t.mutex.Unlock()
+	if b == nil {
+		return decided, 0
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.waiting.Has(from) {
+		return decided, 0
+	}
+	b.waiting = b.waiting.Without(from)
+	answers := verdicts{issuer: from, reply: reply, askedAt: b.sentAt, refused: reply.Refused}
+	for index := range b.entries {
+		switch entry := &b.entries[index]; {
+		case !entry.issuers.Has(from):
+		case entry.isDecided:
+			answers.skipCoins(entry.fix)
+		default:
+			if entry.fix.addVerdicts(&answers); entry.fix.isDecided(t.size) {
+				decided = t.decide(decided, entry)
+			}
+		}
+	}
+	return decided, b.sentAt
+}
+
+// skipCoins passes over the verdicts on fix. It reads only fields that never change.
+func (v *verdicts) skipCoins(fix *Fix) {
+	for index := range fix.coins {
+		if fix.coins[index].ticketed.Has(v.issuer) {
+			v.takeRefusal()
+		}
+	}
+}
+
+func (t *Target) decide(decided []*Fix, entry *batchEntry) []*Fix {
+	entry.isDecided = true
+	t.pendingCoinCount.Add(-int64(len(entry.fix.coins)))
+	return append(decided, entry.fix)
+}
+
+// Tick sends the queued fixes, to share the relay's next write. It ends the batches that
+// wait for no live issuer or have timed out, and appends their undecided fixes to decided.
+func (t *Target) Tick(decided []*Fix, live quorum.Set, now time.Duration) []*Fix {
+	t.sendQueued(false, now)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.batches = slices.DeleteFunc(t.batches, func(b *batch) bool {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		if b.waiting&live != 0 && now-b.sentAt < checkTimeout {
+			return false
+		}
+		b.waiting = 0
+		for index := range b.entries {
+			if entry := &b.entries[index]; !entry.isDecided {
+				decided = t.decide(decided, entry)
+			}
+		}
+		return true
+	})
+	return decided
+}
+
+// GetCounts returns the coins that wait for their issuers, and the total of tickets that failed verification.
+func (t *Target) GetCounts() (pendingCoinCount int, invalidTicketCount uint64) {
+	return int(t.pendingCoinCount.Load()), uint64(t.invalidTicketCount.Load())
+}
