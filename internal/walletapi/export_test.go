@@ -7,7 +7,7 @@ var Description = description
 
 // ListOperations returns "METHOD PATH PARAMETER..." for each route, with its query parameters and required header.
 func ListOperations() (operations []string) {
-	for _, route := range append(listWalletRoutes(), listMonitoringRoutes()...) {
+	for _, route := range append(listWalletRoutes(), listDaemonRoutes()...) {
 		fields := []string{route.method, route.path}
 		if route.requiresKey {
 			fields = append(fields, keyHeader)

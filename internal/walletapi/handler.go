@@ -18,6 +18,7 @@ import (
 // service holds what all requests share.
 type service struct {
 	options Options
+	backend backend
 	// wallet is the daemon's only wallet.
 	wallet  *wallet.Wallet
 	memory  memoryBudget
@@ -68,8 +69,8 @@ func (c *call) serve(routes []route) {
 		if kind.status == http.StatusInternalServerError {
 			level, attributes = slog.LevelError, append(attributes, "error", err)
 		}
-	} else if routes[0].access == accessPublic || routes[0].access == accessMetrics {
-		level = slog.LevelDebug
+	} else if c.request.Method == http.MethodGet && (routes[0].access == accessPublic || routes[0].access == accessMetrics) {
+		level = slog.LevelDebug // Probes and scrapes would fill the log.
 	}
 	c.metrics.observeRequest(c.request.Pattern, code, time.Since(startTime))
 	c.options.Logger.Log(c.request.Context(), level, "request", append(attributes, "duration", time.Since(startTime))...)

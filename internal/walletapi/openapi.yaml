@@ -186,6 +186,15 @@ paths:
           content: {application/yaml: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/backup:
+    post:
+      operationId: writeBackup
+      summary: Get a backup, from which `lodestone wallet restore` recreates the wallet
+      requestBody: {$ref: "#/components/requestBodies/Backup"}
+      responses:
+        "200": {$ref: "#/components/responses/Backup"}
+        default: {$ref: "#/components/responses/Error"}
+
   /healthz:
     get:
       operationId: getHealth
@@ -237,6 +246,14 @@ components:
       {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/OperationID"}}
 
   requestBodies:
+    Backup:
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              passphrase: {type: string, description: Encrypts the backup. A daemon that has a passphrase uses that and refuses this field.}
+              seed_only: {type: boolean, description: "Leaves out the fleet file, the coins and the history."}
     Payment:
       required: true
       content:
@@ -252,6 +269,11 @@ components:
               coins: {$ref: "#/components/schemas/CoinList"}
 
   responses:
+    Backup:
+      description: The content of a backup file. After an error, the connection closes before the end of the chunked body.
+      headers:
+        Lodestone-Encrypted: {schema: {type: boolean}}
+      content: {text/plain: {schema: {type: string, pattern: "^lodestone-"}}}
     Payment:
       description: The payment. Whoever has its text can take the coins.
       content: {application/json: {schema: {$ref: "#/components/schemas/Payment"}}}

@@ -40,9 +40,10 @@ func listWalletRoutes() []route {
 	}
 }
 
-// listMonitoringRoutes returns the routes that describe the process.
-func listMonitoringRoutes() []route {
+// listDaemonRoutes returns the routes that act on the whole daemon.
+func listDaemonRoutes() []route {
 	return []route{
+		{http.MethodPost, backupPath, accessDaemon, nil, false, (*call).serveBackup},
 		{http.MethodGet, "/healthz", accessPublic, nil, false, serveJSON((*call).getHealth)},
 		{http.MethodGet, "/metrics", accessMetrics, nil, false, (*call).serveMetrics},
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -31,6 +32,10 @@ type Options struct {
 	Token string
 	// MetricsToken is a bearer token that only /metrics accepts. It may be empty.
 	MetricsToken string
+	// Passphrase encrypts every backup, unless it is empty.
+	Passphrase string
+	// Control is nil, or a result of [ListenOnControlSocket].
+	Control net.Listener
 	// AllowedHosts lists the Host names to accept besides localhost and loopback addresses.
 	AllowedHosts []string
 	// TLS is nil for plain HTTP.
@@ -41,52 +46,67 @@ type Options struct {
 	Logger *slog.Logger
 }
 
+// backend is what a daemon serves.
+type backend interface {
+	Run(ctx context.Context) error
+	WriteBackup(ctx context.Context, output io.Writer, options wallet.BackupOptions) error
+}
+
 // Serve answers requests on listener and runs w's background work until ctx ends
 // or w's storage fails. It then closes listener and the event streams, and waits
 // up to options.ShutdownTimeout for running requests. Those that remain fail with
 // the code shutting_down, and their transfers stay stored. Serve does not close w.
 func Serve(ctx context.Context, listener net.Listener, w *wallet.Wallet, options Options) error {
 	s := newService(options)
-	s.wallet = w
+	s.backend, s.wallet = w, w
 	s.metrics.addBalance(w)
-	return s.run(ctx, listener, append(listWalletRoutes(), listMonitoringRoutes()...))
+	return s.run(ctx, listener, append(listWalletRoutes(), listDaemonRoutes()...))
 }
 
 func (s *service) run(ctx context.Context, listener net.Listener, routes []route) error {
-	options := s.options
 	group, ctx := errgroup.WithContext(ctx)
 	s.stopping = ctx.Done()
 	workContext, abortWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer abortWork()
-	server := &http.Server{
-		Handler:           s.buildHandler(routes),
-		BaseContext:       func(net.Listener) context.Context { return workContext },
-		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
-		MaxHeaderBytes:    maxHeaderSize,
-		ReadHeaderTimeout: readHeaderTimeout,
-		ReadTimeout:       transferTimeout,
+	if s.options.TLS != nil {
+		listener = tls.NewListener(listener, s.options.TLS)
 	}
-	if options.TLS != nil {
-		listener = tls.NewListener(listener, options.TLS)
-	}
-	group.Go(func() error { return s.wallet.Run(workContext) })
-	group.Go(func() error {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			return err
+	var servers []*http.Server
+	startServer := func(listener net.Listener, routes []route) {
+		server := &http.Server{
+			Handler:           s.buildHandler(routes),
+			BaseContext:       func(net.Listener) context.Context { return workContext },
+			ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelWarn),
+			MaxHeaderBytes:    maxHeaderSize,
+			ReadHeaderTimeout: readHeaderTimeout,
+			ReadTimeout:       transferTimeout,
 		}
-		return nil
-	})
-	group.Go(func() error {
+		servers = append(servers, server)
+		group.Go(func() error {
+			if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+				return err
+			}
+			return nil
+		})
+	}
+	startServer(listener, routes)
+	if s.options.Control != nil {
+		startServer(s.options.Control, listControlRoutes())
+	}
+	group.Go(func() error { return s.backend.Run(workContext) })
+	group.Go(func() (err error) {
 		<-ctx.Done()
-		options.Logger.Info("shutting down")
+		s.options.Logger.Info("shutting down")
 		defer abortWork()
-		defer time.AfterFunc(options.ShutdownTimeout, abortWork).Stop()
-		shutdownContext, cancel := context.WithTimeout(context.Background(), options.ShutdownTimeout+abortTimeout)
+		defer time.AfterFunc(s.options.ShutdownTimeout, abortWork).Stop()
+		shutdownContext, cancel := context.WithTimeout(context.Background(), s.options.ShutdownTimeout+abortTimeout)
 		defer cancel()
-		if server.Shutdown(shutdownContext) != nil {
-			return server.Close()
+		for _, server := range servers {
+			if server.Shutdown(shutdownContext) != nil {
+				err = errors.Join(err, server.Close())
+			}
 		}
-		return nil
+		return err
 	})
 	return group.Wait()
 }

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/walletapi"
 	"example.com/lodestone/wallet"
 )
 
@@ -17,31 +19,49 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Write a backup",
 		Long: `Write the seed, the fleet file, the coins and the history to a new file. One backup also
-recovers coins received later. It is encrypted under the wallet's passphrase, or a supplied one.`,
+recovers coins received later. It is encrypted under the wallet's passphrase, or a supplied one.
+While 'wallet serve' runs, that daemon makes the backup.`,
 		Example: "  lodestone wallet backup payer.backup --encrypt\n  lodestone wallet backup seed.txt --seed-only",
 		Args:    cobra.ExactArgs(1),
 		RunE: mapErrors(func(command *cobra.Command, arguments []string) error {
-			return useWallet(command, func(w *wallet.Wallet, passphrase string) (err error) {
-				if options.Passphrase, err = choosePassphrase(command, passphrase); err != nil {
-					return err
-				}
-				content, err := w.Backup(options)
-				if err != nil {
-					return err
-				}
-				if err := writeOutput(arguments[0], content); err != nil {
-					return err
-				}
-				return cli.PrintResult(command, map[string]any{"file": arguments[0], "encrypted": options.Passphrase != ""}, func(text *bytes.Buffer) {
-					fmt.Fprintf(text, "Wrote %s (%s). Whoever can read it can spend this wallet's coins, later ones too.\n",
-						arguments[0], describeEncryption(options.Passphrase))
-				})
+			var isEncrypted bool
+			err := publishFile(arguments[0], nil, func(output io.Writer) (err error) {
+				isEncrypted, err = writeBackup(command, output, options)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			return cli.PrintResult(command, map[string]any{"file": arguments[0], "encrypted": isEncrypted}, func(text *bytes.Buffer) {
+				fmt.Fprintf(text, "Wrote %s (%s). Whoever can read it can spend this wallet's coins, later ones too.\n",
+					arguments[0], describeEncryption(isEncrypted))
 			})
 		}),
 	}
 	command.Flags().BoolVar(&options.SeedOnly, "seed-only", false, "write only the seed, as one short line; restoring it needs the fleet file")
 	addEncryptFlag(command)
 	return command
+}
+
+// writeBackup gets the backup from the daemon that serves the wallet, or else from the wallet itself.
+func writeBackup(command *cobra.Command, output io.Writer, options wallet.BackupOptions) (isEncrypted bool, err error) {
+	directory, err := getDirectory(command)
+	if err != nil {
+		return false, err
+	}
+	if daemon, isRunning := walletapi.FindDaemon(command.Context(), directory); isRunning {
+		if options.Passphrase, err = chooseNewPassphrase(command); err != nil {
+			return false, err
+		}
+		return daemon.WriteBackup(command.Context(), output, options)
+	}
+	err = useWallet(command, func(w *wallet.Wallet, passphrase string) (err error) {
+		if options.Passphrase, err = choosePassphrase(command, passphrase); err != nil {
+			return err
+		}
+		return w.WriteBackup(command.Context(), output, options)
+	})
+	return options.Passphrase != "", err
 }
 
 func newRestoreCommand() *cobra.Command {

@@ -36,10 +36,7 @@ func runInit(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	passphrase, err := getSuppliedPassphrase(command)
-	if err == nil {
-		passphrase, err = choosePassphrase(command, passphrase)
-	}
+	passphrase, err := chooseNewPassphrase(command)
 	if err != nil {
 		return err
 	}
@@ -52,7 +49,7 @@ func runInit(command *cobra.Command, _ []string) error {
 	}
 	result := map[string]any{"directory": directory, "fleet_id": hex.EncodeToString(servers.ID[:]), "encrypted": passphrase != ""}
 	return cli.PrintResult(command, result, func(text *bytes.Buffer) {
-		fmt.Fprintf(text, "Created a wallet in %s for fleet %x (%s).\n", directory, servers.ID, describeEncryption(passphrase))
+		fmt.Fprintf(text, "Created a wallet in %s for fleet %x (%s).\n", directory, servers.ID, describeEncryption(passphrase != ""))
 		text.WriteString("Run 'lodestone wallet backup FILE' once: that backup also recovers coins received later.\n")
 	})
 }

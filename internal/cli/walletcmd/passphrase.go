@@ -48,7 +48,7 @@ func newPassphraseCommand() *cobra.Command {
 				return err
 			}
 			return cli.PrintResult(command, map[string]bool{"encrypted": passphrase != ""}, func(text *bytes.Buffer) {
-				fmt.Fprintf(text, "The wallet is now %s.\n", describeEncryption(passphrase))
+				fmt.Fprintf(text, "The wallet is now %s.\n", describeEncryption(passphrase != ""))
 			})
 		}),
 	}
@@ -59,11 +59,11 @@ func newPassphraseCommand() *cobra.Command {
 	return command
 }
 
-func describeEncryption(passphrase string) string {
-	if passphrase == "" {
-		return "not encrypted"
+func describeEncryption(isEncrypted bool) string {
+	if isEncrypted {
+		return "encrypted"
 	}
-	return "encrypted"
+	return "not encrypted"
 }
 
 // getSuppliedPassphrase returns the passphrase of --passphrase-file or the environment, or "".
@@ -117,6 +117,15 @@ func choosePassphrase(command *cobra.Command, passphrase string) (string, error)
 		return promptNewPassphrase(command, passphraseFileFlag)
 	}
 	return passphrase, nil
+}
+
+// chooseNewPassphrase is choosePassphrase for the supplied passphrase.
+func chooseNewPassphrase(command *cobra.Command) (string, error) {
+	passphrase, err := getSuppliedPassphrase(command)
+	if err != nil {
+		return "", err
+	}
+	return choosePassphrase(command, passphrase)
 }
 
 func promptNewPassphrase(command *cobra.Command, fileFlag string) (string, error) {

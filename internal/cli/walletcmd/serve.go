@@ -35,7 +35,7 @@ func newServeCommand() *cobra.Command {
 		Short: "Serve the wallet over HTTP and repair it in the background",
 		Long: `Serve the wallet's JSON API until SIGINT or SIGTERM. Meanwhile finish pending
 transfers, notice claimed payments and repair fractured coins. The wallet stays
-locked, so other commands cannot open it.
+locked, so of the other commands only 'backup' works.
 
 Each request needs the header 'Authorization: Bearer TOKEN', with the token from
 the token file. GET /openapi.yaml describes the routes.`,
@@ -46,7 +46,10 @@ the token file. GET /openapi.yaml describes the routes.`,
 			if err := flags.loadTLS(); err != nil {
 				return err
 			}
-			return useWallet(command, func(w *wallet.Wallet, _ string) error { return flags.serveWallet(command, w) })
+			return useWallet(command, func(w *wallet.Wallet, passphrase string) error {
+				flags.options.Passphrase = passphrase
+				return flags.serveWallet(command, w)
+			})
 		}),
 	}
 	command.Flags().StringVar(&flags.address, "listen", "127.0.0.1:7480", "`host:port` to listen on; port 0 takes a free one; a host other than loopback requires TLS")
@@ -104,6 +107,12 @@ func (f *serveFlags) serveWallet(command *cobra.Command, w *wallet.Wallet) error
 		return fmt.Errorf("%w; choose another address with --listen", err)
 	}
 	defer listener.Close()
+	f.options.Logger = cli.NewLogger(command, false)
+	if f.options.Control, err = walletapi.ListenOnControlSocket(directory); err != nil {
+		f.options.Logger.Warn("no control socket, so 'wallet backup' cannot reach this daemon; use POST /v1/backup, or a shorter --dir", "error", err)
+	} else {
+		defer f.options.Control.Close()
+	}
 	url := "http://" + listener.Addr().String()
 	if f.options.TLS != nil {
 		url = "https://" + listener.Addr().String()
@@ -114,6 +123,5 @@ func (f *serveFlags) serveWallet(command *cobra.Command, w *wallet.Wallet) error
 	if err != nil {
 		return err
 	}
-	f.options.Logger = cli.NewLogger(command, false)
 	return walletapi.Serve(command.Context(), listener, w, f.options)
 }

@@ -5,6 +5,7 @@ import contextlib
 import http.client
 import json
 import os
+import pathlib
 import re
 import resource
 import shutil
@@ -224,6 +225,45 @@ class ApiTest(unittest.TestCase):
         self.assertEqual(self.require_success(payee.post("/v1/preview", payment))["claimable"], 2)
         self.assertEqual(self.require_success(payee.post("/v1/receive?required_count=2", payment, "order-1"))["saved"], 2)
         self.assertEqual(self.require_success(payee.post("/v1/preview", payment))["already_received"], 2)
+
+    def restore_backup(self, text, *arguments):
+        directory = pathlib.Path(self.create_directory())
+        (directory / "backup").write_text(text)
+        return run_lodestone("wallet", "restore", directory / "backup", "--dir", directory / "wallet", *arguments)
+
+    def require_exit_code(self, exit_code, *arguments):
+        process = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False)
+        self.assertEqual(process.returncode, exit_code, process.stderr)
+
+    def test_backup_while_the_daemon_runs(self):
+        daemon, directory = self.start_daemon(3), pathlib.Path(self.create_directory())
+        self.send_coins(daemon, 1)
+        self.assertFalse(run_lodestone("wallet", "backup", directory / "running", "--dir", daemon.directory)["encrypted"])
+        texts = [(directory / "running").read_text(), self.require_success(daemon.post("/v1/backup"))]
+        self.assertLess(len(self.require_success(daemon.post("/v1/backup", {"seed_only": True}))), 200)
+        daemon.kill()  # It leaves its control socket.
+        run_lodestone("wallet", "backup", directory / "stopped", "--dir", daemon.directory)
+        daemon.start()
+        run_lodestone("wallet", "backup", directory / "restarted", "--dir", daemon.directory)
+        for text in texts:
+            balance = self.restore_backup(text)["balance"]
+            self.assertEqual((balance["owned"], balance["sent"]), (2, 1))
+
+    def test_backup_of_an_encrypted_wallet_is_encrypted(self):
+        directory = pathlib.Path(self.create_directory())
+        for name in "correct", "wrong":
+            (directory / name).write_text(name)
+        correct = "--passphrase-file", directory / "correct"
+        run_lodestone("wallet", "init", "--dir", directory / "wallet", "--fleet", f"{FLEET}/fleet.toml", *correct)
+        daemon = Daemon(directory / "wallet", *correct)
+        self.addCleanup(daemon.kill)
+        self.require_error(daemon.post("/v1/backup", {"passphrase": "correct"}), 400, "invalid_request")
+        self.require_exit_code(9, "wallet", "backup", directory / "command", "--dir", daemon.directory, "--passphrase-file", directory / "wrong")
+        self.assertTrue(run_lodestone("wallet", "backup", directory / "command", "--dir", daemon.directory)["encrypted"])
+        (directory / "route").write_text(self.require_success(daemon.post("/v1/backup")))
+        for name in "command", "route":
+            self.require_exit_code(9, "wallet", "restore", directory / name, "--dir", directory / f"{name}-restored")
+        self.restore_backup((directory / "route").read_text(), *correct)
 
     def test_access_control(self):
         daemon = self.start_daemon(0, "--allow-host", "wallet.test")
