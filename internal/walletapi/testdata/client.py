@@ -48,7 +48,10 @@ class Daemon:
             started = json.loads(output.readline())
         self.address = urllib.parse.urlsplit(started["url"]).netloc
         self.token = pathlib.Path(started["token_file"]).read_text().strip()
-        self.metrics_token = pathlib.Path(self.directory, "metrics.token").read_text().strip()
+
+    @property
+    def metrics_token(self):
+        return pathlib.Path(self.directory, "metrics.token").read_text().strip()
 
     def kill(self):
         self.process.kill()
