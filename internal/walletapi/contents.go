@@ -26,10 +26,21 @@ func (c *call) listCoins() (wallet.CoinPage, error) {
 
 func (c *call) listHistory() (wallet.HistoryPage, error) {
 	before, limit, err := c.getPage("before", math.MaxInt64)
-	if err != nil {
+	after, afterErr := c.getQueryInteger("after", 0, 0, math.MaxInt64)
+	if err := cmp.Or(err, afterErr); err != nil {
 		return wallet.HistoryPage{}, err
 	}
-	return c.wallet.History(wallet.HistoryQuery{Before: wallet.OperationID(before), Limit: limit})
+	return c.wallet.History(wallet.HistoryQuery{
+		Before: wallet.OperationID(before), After: wallet.OperationID(after), IsAscending: c.request.URL.Query().Has("after"), Limit: limit,
+	})
+}
+
+func (c *call) findOperation() (wallet.Operation, error) {
+	key := c.request.URL.Query().Get(keyParameter)
+	if key == "" {
+		return wallet.Operation{}, buildRequestError("query parameter %s is missing or empty", keyParameter)
+	}
+	return c.wallet.OperationByKey(key)
 }
 
 func (c *call) getOperation() (wallet.Operation, error) {

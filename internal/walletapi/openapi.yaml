@@ -39,9 +39,13 @@ paths:
   /v1/history:
     get:
       operationId: listHistory
-      summary: List payments and repairs, newest first
+      summary: List payments and repairs, newest first or, with `after`, oldest first
       parameters:
         - {name: before, in: query, description: The `next` of the previous page., schema: {$ref: "#/components/schemas/OperationID"}}
+        - name: after
+          in: query
+          description: The ID of the last operation already read, or 0 for the start. It excludes `before`.
+          schema: {type: integer, format: int64, minimum: 0}
         - $ref: "#/components/parameters/Limit"
       responses:
         "200":
@@ -55,6 +59,18 @@ paths:
       summary: Get one operation, with what has become of its coins
       parameters:
         - $ref: "#/components/parameters/OperationID"
+      responses:
+        "200":
+          description: The operation.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Operation"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/lookup:
+    get:
+      operationId: findOperation
+      summary: Get the operation that an Idempotency-Key belongs to
+      parameters:
+        - {name: idempotency_key, in: query, required: true, schema: {type: string, minLength: 1}}
       responses:
         "200":
           description: The operation.

@@ -20,6 +20,7 @@ import (
 
 const (
 	keyHeader              = "Idempotency-Key"
+	keyParameter           = "idempotency_key"
 	timeoutParameter       = "timeout_ms"
 	requiredCountParameter = "required_count"
 

@@ -25,8 +25,9 @@ func listWalletRoutes() []route {
 	return []route{
 		{http.MethodGet, "/v1/balance", accessDaemon, nil, false, serveJSON((*call).getBalance)},
 		{http.MethodGet, "/v1/coins", accessDaemon, []string{"from", "limit", "state"}, false, serveJSON((*call).listCoins)},
-		{http.MethodGet, "/v1/history", accessDaemon, []string{"before", "limit"}, false, serveJSON((*call).listHistory)},
+		{http.MethodGet, "/v1/history", accessDaemon, []string{"before", "after", "limit"}, false, serveJSON((*call).listHistory)},
 		{http.MethodGet, "/v1/history/{id}", accessDaemon, nil, false, serveJSON((*call).getOperation)},
+		{http.MethodGet, "/v1/lookup", accessDaemon, []string{keyParameter}, false, serveJSON((*call).findOperation)},
 		{http.MethodGet, "/v1/payments/{id}", accessDaemon, nil, false, serveJSON((*call).getPayment)},
 		{http.MethodPost, "/v1/send", accessDaemon, nil, true, serveJSON((*call).sendCoins)},
 		{http.MethodPost, "/v1/preview", accessDaemon, []string{requiredCountParameter, timeoutParameter}, false, serveJSON((*call).previewPayment)},

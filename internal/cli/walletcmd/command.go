@@ -3,6 +3,7 @@ package walletcmd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -49,7 +50,7 @@ func addIdempotencyKeyFlag(command *cobra.Command) {
 
 // ownKeyPrefix starts the idempotency key that a command without --idempotency-key
 // holds until it has delivered its result.
-const ownKeyPrefix = "unfinished-"
+const ownKeyPrefix = wallet.TemporaryKeyPrefix
 
 // releaseOwnKey releases key if it has ownKeyPrefix, even after an interrupt.
 func releaseOwnKey(command *cobra.Command, w *wallet.Wallet, key string) error {
@@ -59,12 +60,16 @@ func releaseOwnKey(command *cobra.Command, w *wallet.Wallet, key string) error {
 	return w.ReleaseIdempotencyKey(context.WithoutCancel(command.Context()), key)
 }
 
-// reportOwnRepeat tells the user that key, if it has ownKeyPrefix, belongs to an earlier run.
-// A run that was killed after its output looks the same as one that was killed before it.
-func reportOwnRepeat(command *cobra.Command, key string) {
-	if strings.HasPrefix(key, ownKeyPrefix) && !cli.IsJSON(command) {
+// confirmUnlessRepeat calls confirm if key is unused. If an earlier run holds a key with ownKeyPrefix,
+// it tells the user: a run that was killed after its output looks the same as one killed before it.
+func confirmUnlessRepeat(command *cobra.Command, w *wallet.Wallet, key string, confirm func() error) error {
+	_, err := w.OperationByKey(key)
+	if errors.Is(err, wallet.ErrNotFound) {
+		return confirm()
+	} else if err == nil && strings.HasPrefix(key, ownKeyPrefix) && !cli.IsJSON(command) {
 		command.PrintErrf("This is the result of an interrupted command with the same arguments, not a new %s; for that, run the command again.\n", command.Name())
 	}
+	return err
 }
 
 func addTimeoutFlag(command *cobra.Command) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -74,56 +73,6 @@ func newListCommand() *cobra.Command {
 	states := cobra.FixedCompletions([]string{"owned", "sent", "incoming", "rotating"}, cobra.ShellCompDirectiveNoFileComp)
 	_ = command.RegisterFlagCompletionFunc("state", states) // It fails only for an unknown flag.
 	return command
-}
-
-func newHistoryCommand() *cobra.Command {
-	var query wallet.HistoryQuery
-	command := &cobra.Command{
-		Use:     "history",
-		Short:   "List payments and repairs",
-		Long:    "List the wallet's operations, newest first, with times in UTC. It asks no server.",
-		Example: "  lodestone wallet history --limit 10",
-		Args:    cobra.NoArgs,
-		RunE: runWithWallet(func(command *cobra.Command, _ []string, w *wallet.Wallet) error {
-			page, err := w.History(query)
-			if err != nil {
-				return err
-			}
-			return cli.PrintResult(command, page, func(text *bytes.Buffer) {
-				rows := []string{"ID\tTIME (UTC)\tOPERATION\tCOINS\tRESULT"}
-				for _, item := range page.Operations {
-					rows = append(rows, fmt.Sprintf("%d\t%s\t%s\t%d\t%s", item.ID, item.Time.Format(time.DateTime), item.Kind, item.CoinCount, describeOperation(item)))
-				}
-				writeTable(text, rows)
-				if page.Next != 0 {
-					fmt.Fprintf(text, "More follow: pass --before %d, or --limit 0.\n", page.Next)
-				}
-			})
-		}),
-	}
-	command.Flags().Uint64Var((*uint64)(&query.Before), "before", 0, "start after the operation with this `ID`")
-	command.Flags().IntVar(&query.Limit, "limit", defaultPageSize, "most operations to list; 0 lists all")
-	return command
-}
-
-func describeOperation(operation wallet.Operation) string {
-	labels := [...]string{"saved", "pending", "not obtained"}
-	switch operation.Kind {
-	case wallet.KindRepair:
-		return "fixed on server " + formatServers(operation.Servers)
-	case wallet.KindSend:
-		labels = [...]string{"taken back", "unclaimed", "claimed"}
-	}
-	var parts []string
-	for index, count := range [...]int{operation.Saved, operation.Pending, operation.Taken} {
-		if count > 0 {
-			parts = append(parts, fmt.Sprintf("%d %s", count, labels[index]))
-		}
-	}
-	if strings.HasPrefix(operation.IdempotencyKey, ownKeyPrefix) && operation.Pending > 0 {
-		parts = append(parts, "command did not finish")
-	}
-	return strings.Join(parts, ", ")
 }
 
 func formatServers(servers []int) string {

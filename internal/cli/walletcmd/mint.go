@@ -43,9 +43,10 @@ func runMint(command *cobra.Command, arguments []string, w *wallet.Wallet) error
 		return err
 	}
 	key := cmp.Or(getString(command, idempotencyKeyFlag), fmt.Sprintf("%smint-%d", ownKeyPrefix, count))
-	if _, isRepeat := w.FindOperation(key); isRepeat {
-		reportOwnRepeat(command, key)
-	} else if err := cli.Confirm(command, fmt.Sprintf("Create %s? A coin cannot be destroyed.", formatCoinCount(count))); err != nil {
+	err = confirmUnlessRepeat(command, w, key, func() error {
+		return cli.Confirm(command, fmt.Sprintf("Create %s? A coin cannot be destroyed.", formatCoinCount(count)))
+	})
+	if err != nil {
 		return err
 	}
 	mint := func(ctx context.Context, request wallet.MintRequest) (wallet.TransferResult, error) {
@@ -63,8 +64,8 @@ func runMint(command *cobra.Command, arguments []string, w *wallet.Wallet) error
 // releaseFinishedMints releases the keys of interrupted mints that have no pending
 // coin, so that the next mint of the same count creates new coins.
 func releaseFinishedMints(command *cobra.Command, w *wallet.Wallet) error {
-	page, err := w.History(wallet.HistoryQuery{})
-	for _, operation := range page.Operations {
+	operations, err := w.ListTemporaryOperations()
+	for _, operation := range operations {
 		if err == nil && operation.Kind == wallet.KindMint && operation.Pending == 0 {
 			err = releaseOwnKey(command, w, operation.IdempotencyKey)
 		}

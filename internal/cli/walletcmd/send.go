@@ -3,6 +3,7 @@ package walletcmd
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -62,9 +63,7 @@ func runSend(command *cobra.Command, arguments []string, w *wallet.Wallet) (err 
 			return err
 		}
 	}
-	if _, isRepeat := w.FindOperation(request.IdempotencyKey); isRepeat {
-		reportOwnRepeat(command, request.IdempotencyKey)
-	} else if err := confirmSend(command, request, path); err != nil {
+	if err := confirmUnlessRepeat(command, w, request.IdempotencyKey, func() error { return confirmSend(command, request, path) }); err != nil {
 		return err
 	}
 	sent, err := w.Send(command.Context(), request)
@@ -87,7 +86,10 @@ func prepareSendKey(command *cobra.Command, w *wallet.Wallet, request wallet.Sen
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %v %s", request.Count, request.Coins, path))
 	key = fmt.Sprintf("%ssend-%x", ownKeyPrefix, digest[:8])
-	if earlier, _ := w.FindOperation(key); earlier.Saved > 0 || earlier.Taken > 0 {
+	earlier, err := w.OperationByKey(key)
+	if errors.Is(err, wallet.ErrNotFound) {
+		return key, nil
+	} else if earlier.Saved > 0 || earlier.Taken > 0 {
 		err = releaseOwnKey(command, w, key) // That payment was cancelled, or it was delivered and claimed.
 	}
 	return key, err

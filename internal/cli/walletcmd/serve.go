@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"net"
 	"path/filepath"
 	"time"
@@ -108,6 +109,7 @@ func (f *serveFlags) serveWallet(command *cobra.Command, w *wallet.Wallet) error
 	}
 	defer listener.Close()
 	f.options.Logger = cli.NewLogger(command, false)
+	slog.SetDefault(f.options.Logger) // Package wallet logs what it does with a replaced fleet file.
 	if f.options.Control, err = walletapi.ListenOnControlSocket(directory); err != nil {
 		f.options.Logger.Warn("no control socket, so 'wallet backup' cannot reach this daemon; use POST /v1/backup, or a shorter --dir", "error", err)
 	} else {

@@ -15,6 +15,7 @@ import tempfile
 import textwrap
 import time
 import unittest
+import urllib.parse
 
 from client import BINARY, TIMEOUT_SECONDS, Daemon, create_wallet, run_lodestone
 
@@ -137,6 +138,34 @@ class ApiTest(unittest.TestCase):
             # A background repair may add newer operations between the two listings.
             self.assertGreaterEqual(len(expected), 5)
             self.assertEqual(ids[-len(expected):], expected)
+
+    def test_history_reads_forward_and_adds_up(self):
+        payer, payee = self.start_daemon(5), self.start_daemon()
+        key = "order/17 a&b"
+        sent = self.require_success(payer.post("/v1/send", {"count": 2}, key))
+        lookup = "/v1/lookup?" + urllib.parse.urlencode({"idempotency_key": key})
+        self.assertNotIn("claim_time", self.require_success(payer.get(lookup)))
+        self.require_error(payee.get(lookup), 404, "not_found")
+        self.require_success(payee.post("/v1/receive", {"payment": sent["payment"]}))
+        self.wait_until(lambda: payer.post("/v1/check")[0] == 200 and self.get_balance(payer)["sent"] == 0)
+        self.assertEqual(self.require_success(payer.get(lookup))["id"], sent["id"])
+        self.assertIn("claim_time", self.require_success(payer.get(lookup)))
+        operations, cursor = [], 0
+        while page := self.require_success(payer.get(f"/v1/history?after={cursor}&limit=1"))["operations"]:
+            operations, cursor = operations + page, page[-1]["id"]
+        self.assertEqual([item["kind"] for item in operations if item["kind"] != "repair"], ["mint", "send"])
+        self.assertEqual(sum(item["balance_change"] for item in operations), self.get_balance(payer)["owned"])
+        for path in "/v1/lookup", f"/v1/history?after=0&before={cursor}":
+            self.require_error(payer.get(path), 400, "invalid_request")
+
+    def test_order_number_accepts_a_second_payment_after_a_spent_one(self):
+        payer, shop = self.start_daemon(1), self.start_daemon()
+        cancelled = self.send_coins(payer, 1)
+        self.require_success(payer.post("/v1/cancel", {"all": True}))
+        self.require_error(shop.post("/v1/receive", cancelled, "order-1"), 409, "spent")
+        self.assertEqual(self.require_success(shop.post("/v1/receive", self.send_coins(payer, 1), "order-1"))["saved"], 1)
+        self.assertEqual(self.require_success(shop.get("/v1/lookup?idempotency_key=order-1"))["saved"], 1)
+        self.require_error(shop.post("/v1/receive", cancelled, "order-1"), 409, "idempotency_key_reused")
 
     def test_results_equal_those_of_the_cli(self):
         daemon = self.start_daemon(3)
@@ -264,6 +293,21 @@ class ApiTest(unittest.TestCase):
         for name in "command", "route":
             self.require_exit_code(9, "wallet", "restore", directory / name, "--dir", directory / f"{name}-restored")
         self.restore_backup((directory / "route").read_text(), *correct)
+
+    def test_replaced_fleet_file_is_followed(self):
+        payer, payee = self.start_daemon(1), self.start_daemon()
+        payment, path = self.send_coins(payer, 1), pathlib.Path(payee.directory, "fleet.toml")
+        payee.kill()
+        correct = path.read_text()
+        pattern = re.compile(r"^address = .*$", re.MULTILINE)
+        addresses = pattern.findall(correct)
+        shifted = iter(addresses[1:] + addresses[:1])
+        path.write_text(pattern.sub(lambda _: next(shifted), correct))
+        payee.start()
+        self.assertEqual(self.require_success(payee.post("/v1/preview?timeout_ms=300", payment))["no_quorum"], 1)
+        path.write_text(correct)
+        self.require_success(payee.post("/v1/receive?timeout_ms=100000", payment))
+        self.wait_until(lambda: '"msg":"fleet file reloaded"' in payee.log_path.read_text())
 
     def test_access_control(self):
         daemon = self.start_daemon(0, "--allow-host", "wallet.test")

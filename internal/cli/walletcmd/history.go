@@ -1,0 +1,131 @@
+package walletcmd
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/wallet"
+)
+
+const (
+	afterFlag     = "after"
+	historyHeader = "ID\tTIME (UTC)\tOPERATION\tCOINS\tBALANCE\tRESULT"
+)
+
+// historyChunkSize is the most operations that the command holds in memory for --limit 0. Tests lower it.
+var historyChunkSize = 10_000
+
+func newHistoryCommand() *cobra.Command {
+	var query wallet.HistoryQuery
+	command := &cobra.Command{
+		Use:   "history",
+		Short: "List payments and repairs",
+		Long: `List the wallet's operations, newest first, with times in UTC and each one's effect on the
+balance. It asks no server.`,
+		Example: "  lodestone wallet history --limit 10\n  lodestone wallet history --after 0 --limit 0 --json\n" +
+			"  lodestone wallet history --idempotency-key order-17",
+		Args: cobra.NoArgs,
+		RunE: runWithWallet(func(command *cobra.Command, _ []string, w *wallet.Wallet) error {
+			if query.IsAscending = command.Flags().Changed(afterFlag); command.Flags().Changed(idempotencyKeyFlag) {
+				operation, err := w.OperationByKey(getString(command, idempotencyKeyFlag))
+				if err != nil {
+					return err
+				}
+				return cli.PrintResult(command, operation, func(text *bytes.Buffer) { writeOperations(text, []wallet.Operation{operation}) })
+			} else if query.Limit == 0 {
+				return printWholeHistory(command, w, query)
+			}
+			page, err := w.History(query)
+			if err != nil {
+				return err
+			}
+			return cli.PrintResult(command, page, func(text *bytes.Buffer) {
+				writeOperations(text, page.Operations)
+				if page.Next != 0 && query.IsAscending {
+					fmt.Fprintf(text, "More follow: pass --after %d, or --limit 0.\n", page.Next)
+				} else if page.Next != 0 {
+					fmt.Fprintf(text, "More follow: pass --before %d, or --limit 0.\n", page.Next)
+				}
+			})
+		}),
+	}
+	command.Flags().Uint64Var((*uint64)(&query.Before), "before", 0, "list the operations older than this `ID`")
+	command.Flags().Uint64Var((*uint64)(&query.After), afterFlag, 0, "list the operations newer than this `ID`, oldest first; 0 is the start")
+	command.Flags().IntVar(&query.Limit, "limit", defaultPageSize, "most operations to list; 0 lists all")
+	command.Flags().String(idempotencyKeyFlag, "", "show only the operation with this `key`")
+	command.MarkFlagsMutuallyExclusive("before", afterFlag, idempotencyKeyFlag)
+	return command
+}
+
+// printWholeHistory prints what one page without a limit would hold, a chunk at a time.
+func printWholeHistory(command *cobra.Command, w *wallet.Wallet, query wallet.HistoryQuery) error {
+	query.Limit = historyChunkSize
+	for separator := `{"operations":[`; ; separator = "," {
+		page, err := w.History(query)
+		if err = cmp.Or(err, command.Context().Err()); err != nil {
+			return err
+		}
+		var text bytes.Buffer
+		if cli.IsJSON(command) {
+			array, _ := json.Marshal(page.Operations) // An Operation has only strings, integers and times.
+			text.WriteString(separator)
+			if text.Write(array[1 : len(array)-1]); page.Next == 0 {
+				text.WriteString("]}\n")
+			}
+		} else {
+			writeOperations(&text, page.Operations)
+		}
+		if _, err := text.WriteTo(command.OutOrStdout()); err != nil || page.Next == 0 {
+			return err
+		}
+		if query.IsAscending {
+			query.After = page.Next
+		} else {
+			query.Before = page.Next
+		}
+	}
+}
+
+func writeOperations(text *bytes.Buffer, operations []wallet.Operation) {
+	rows := []string{historyHeader}
+	for _, item := range operations {
+		rows = append(rows, fmt.Sprintf("%d\t%s\t%s\t%d\t%+d\t%s",
+			item.ID, item.Time.Format(time.DateTime), item.Kind, item.CoinCount, item.BalanceChange, describeOperation(item)))
+	}
+	writeTable(text, rows)
+}
+
+func describeOperation(operation wallet.Operation) string {
+	labels := [...]string{"saved", "pending", "not obtained"}
+	switch operation.Kind {
+	case wallet.KindRepair:
+		return "fixed on server " + formatServers(operation.Servers)
+	case wallet.KindSpent:
+		return "spent by another copy of this wallet"
+	case wallet.KindSend:
+		labels = [...]string{"taken back", "unclaimed", "claimed"}
+	}
+	var parts []string
+	for index, count := range [...]int{operation.Saved, operation.Pending, operation.Taken} {
+		if count > 0 {
+			parts = append(parts, fmt.Sprintf("%d %s", count, labels[index]))
+		}
+	}
+	if operation.AlreadyReceived > 0 {
+		parts = append(parts, fmt.Sprintf("%d received by another copy", operation.AlreadyReceived))
+	}
+	if !operation.ClaimTime.IsZero() {
+		parts = append(parts, "claim seen "+operation.ClaimTime.UTC().Format(time.DateTime))
+	}
+	if strings.HasPrefix(operation.IdempotencyKey, ownKeyPrefix) && operation.Pending > 0 {
+		parts = append(parts, "command did not finish")
+	}
+	return strings.Join(parts, ", ")
+}
