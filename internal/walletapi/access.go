@@ -22,6 +22,8 @@ type access int
 const (
 	accessDaemon access = iota
 	accessMetrics
+	// accessWallet accepts the token of the hosted wallet in the path.
+	accessWallet
 	// accessPublic needs no token and no known Host, because a probe has neither.
 	accessPublic
 )
@@ -38,12 +40,16 @@ func (c *call) checkAccess(required access) error {
 		return fmt.Errorf("%w: the Host header is %.64q, expected localhost, a loopback address or a name given to --allow-host", errForbiddenHost, host)
 	}
 	scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
-	token = strings.TrimSpace(token)
-	if strings.EqualFold(scheme, "Bearer") && token != "" &&
-		(isSameSecret(token, c.options.Token) || required == accessMetrics && isSameSecret(token, c.options.MetricsToken)) {
+	if token = strings.TrimSpace(token); strings.EqualFold(scheme, "Bearer") && token != "" && c.isAccepted(token, required) {
 		return nil
 	}
 	return fmt.Errorf("%w: expected the header 'Authorization: Bearer TOKEN' with a token for this route", errUnauthorized)
+}
+
+func (c *call) isAccepted(token string, required access) bool {
+	return isSameSecret(token, c.options.Token) ||
+		required == accessMetrics && isSameSecret(token, c.options.MetricsToken) ||
+		required == accessWallet && c.tokens != nil && c.tokens.isValid(c.request.PathValue(walletParameter), token)
 }
 
 // isSameSecret compares digests, which have one length, so that its time reveals nothing about expected.

@@ -2,8 +2,6 @@ package walletapi
 
 import (
 	"cmp"
-	"context"
-	"io"
 	"net/http"
 	"strconv"
 
@@ -31,17 +29,22 @@ func (c *call) serveBackup() error {
 	if c.options.Passphrase != "" && body.Passphrase != "" {
 		return buildRequestError("passphrase is set, but the daemon encrypts every backup under its own")
 	}
-	return c.streamBackup(c.backend.WriteBackup, wallet.BackupOptions{Passphrase: cmp.Or(c.options.Passphrase, body.Passphrase), SeedOnly: body.SeedOnly})
+	return c.streamBackup(wallet.BackupOptions{Passphrase: cmp.Or(c.options.Passphrase, body.Passphrase), SeedOnly: body.SeedOnly})
 }
 
-func (c *call) streamBackup(writeBackup func(context.Context, io.Writer, wallet.BackupOptions) error, options wallet.BackupOptions) error {
+// streamBackup writes the backup of c's wallet or, without one, of the whole host.
+func (c *call) streamBackup(options wallet.BackupOptions) error {
+	source := c.backend
+	if c.wallet != nil {
+		source = c.wallet
+	}
 	if err := c.reserveMemory(backupMemorySize); err != nil {
 		return err
 	}
 	c.response.Header().Set("Content-Type", "text/plain")
 	c.response.Header().Set(encryptedHeader, strconv.FormatBool(options.Passphrase != ""))
 	output := &streamWriter{response: c.response}
-	err := writeBackup(c.request.Context(), output, options)
+	err := source.WriteBackup(c.request.Context(), output, options)
 	if err != nil && output.hasWritten {
 		c.options.Logger.Warn("backup aborted", "error", err)
 		panic(http.ErrAbortHandler) // Without the last chunk, the client cannot take the part for the whole.

@@ -36,6 +36,7 @@ var errorKinds = []errorKind{
 	{errForbiddenHost, http.StatusForbidden, "forbidden_host"},
 	{wallet.ErrNotFound, http.StatusNotFound, "not_found"},
 	{errMethodNotAllowed, http.StatusMethodNotAllowed, "method_not_allowed"},
+	{wallet.ErrExists, http.StatusConflict, "wallet_exists"},
 	{wallet.ErrKeyReused, http.StatusConflict, "idempotency_key_reused"},
 	{wallet.ErrInsufficientCoins, http.StatusConflict, "insufficient_coins"},
 	{wallet.ErrNotOwned, http.StatusConflict, "not_owned"},

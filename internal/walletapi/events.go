@@ -13,14 +13,14 @@ import (
 const keepAliveInterval = 15 * time.Second
 
 // streamEvents writes the wallet's events as server-sent events, starting with
-// the current balance, until the client disconnects or the shutdown begins.
+// the current balance, until the client disconnects, its token is replaced or the shutdown begins.
 func (c *call) streamEvents() error {
 	events := c.wallet.Subscribe(c.request.Context())
 	keepAlive := time.NewTicker(keepAliveInterval)
 	defer keepAlive.Stop()
 	c.response.Header().Set("Content-Type", "text/event-stream")
 	message := formatEvent(wallet.Event{Kind: wallet.EventChange, Balance: new(c.wallet.Balance())})
-	for writeMessage(c.response, message) {
+	for c.checkAccess(accessWallet) == nil && writeMessage(c.response, message) {
 		select {
 		case event, isOpen := <-events:
 			if !isOpen {

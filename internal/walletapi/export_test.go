@@ -1,13 +1,16 @@
 package walletapi
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // Description is the embedded openapi.yaml.
 var Description = description
 
 // ListOperations returns "METHOD PATH PARAMETER..." for each route, with its query parameters and required header.
 func ListOperations() (operations []string) {
-	for _, route := range append(listWalletRoutes(), listDaemonRoutes()...) {
+	for _, route := range slices.Concat(listWalletRoutes(), listDaemonRoutes(), listAdministrationRoutes()) {
 		fields := []string{route.method, route.path}
 		if route.requiresKey {
 			fields = append(fields, keyHeader)

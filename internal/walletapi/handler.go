@@ -19,8 +19,9 @@ import (
 type service struct {
 	options Options
 	backend backend
-	// wallet is the daemon's only wallet.
-	wallet  *wallet.Wallet
+	// host and tokens are nil if backend is one wallet.
+	host    *wallet.Host
+	tokens  *TokenStore
 	memory  memoryBudget
 	metrics *metrics
 	// stopping is closed when the shutdown begins.
@@ -34,8 +35,10 @@ func newService(options Options) *service {
 // call is one request and its response.
 type call struct {
 	*service
-	response     http.ResponseWriter
-	request      *http.Request
+	response http.ResponseWriter
+	request  *http.Request
+	// wallet is the wallet that the route acts on, if any.
+	wallet       *wallet.Wallet
 	reservedSize int64
 }
 
@@ -47,10 +50,11 @@ func (s *service) buildHandler(routes []route) http.Handler {
 	for _, route := range routes {
 		routesByPath[route.path] = append(routesByPath[route.path], route)
 	}
+	onlyWallet, _ := s.backend.(*wallet.Wallet)
 	mux := http.NewServeMux()
 	for path, routes := range routesByPath {
 		mux.HandleFunc(path, func(response http.ResponseWriter, request *http.Request) {
-			(&call{service: s, response: response, request: request}).serve(routes)
+			(&call{service: s, response: response, request: request, wallet: onlyWallet}).serve(routes)
 		})
 	}
 	return mux
@@ -71,6 +75,9 @@ func (c *call) serve(routes []route) {
 		}
 	} else if c.request.Method == http.MethodGet && (routes[0].access == accessPublic || routes[0].access == accessMetrics) {
 		level = slog.LevelDebug // Probes and scrapes would fill the log.
+	}
+	if c.host != nil && c.wallet != nil {
+		attributes = append(attributes, "wallet", c.request.PathValue(walletParameter))
 	}
 	c.metrics.observeRequest(c.request.Pattern, code, time.Since(startTime))
 	c.options.Logger.Log(c.request.Context(), level, "request", append(attributes, "duration", time.Since(startTime))...)

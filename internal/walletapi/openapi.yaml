@@ -8,6 +8,10 @@ info:
     A request body has at most 2 MiB, or 64 MiB for /v1/receive and /v1/preview.
 servers:
   - url: http://127.0.0.1:7480
+    description: A daemon with one wallet.
+  - url: http://127.0.0.1:7480/wallets/{wallet}
+    description: One wallet of a host. /v1/backup requires the administrator's token.
+    variables: {wallet: {default: alice}}
 security:
   - bearerToken: []
 
@@ -211,7 +215,51 @@ paths:
         "200": {$ref: "#/components/responses/Backup"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/wallets:
+    description: Only on a host, for the administrator.
+    servers: [{url: "http://127.0.0.1:7480"}]
+    get:
+      operationId: listWallets
+      summary: List the IDs of the hosted wallets in ascending order
+      parameters:
+        - {name: after, in: query, description: The `next` of the previous page., schema: {type: string}}
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: One page of wallets.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WalletPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createWallet
+      summary: Create an empty wallet and its token
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id]
+              properties:
+                id: {$ref: "#/components/schemas/WalletID"}
+                recover: {type: boolean, description: Also search the servers for the coins that this ID had before the host was restored.}
+      responses:
+        "200": {$ref: "#/components/responses/WalletToken"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/wallets/{wallet}/token:
+    description: Only on a host, for the administrator.
+    servers: [{url: "http://127.0.0.1:7480"}]
+    post:
+      operationId: replaceToken
+      summary: Give a wallet a new token, which ends the previous one
+      parameters:
+        - {name: wallet, in: path, required: true, schema: {$ref: "#/components/schemas/WalletID"}}
+      responses:
+        "200": {$ref: "#/components/responses/WalletToken"}
+        default: {$ref: "#/components/responses/Error"}
+
   /healthz:
+    servers: [{url: "http://127.0.0.1:7480"}]
     get:
       operationId: getHealth
       summary: Test whether the daemon serves
@@ -224,6 +272,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 
   /metrics:
+    servers: [{url: "http://127.0.0.1:7480"}]
     get:
       operationId: getMetrics
       summary: Get the Prometheus metrics
@@ -237,7 +286,7 @@ paths:
 components:
   securitySchemes:
     metricsToken: {type: http, scheme: bearer, description: The content of metrics.token in the wallet directory.}
-    bearerToken: {type: http, scheme: bearer, description: The content of api.token in the wallet directory.}
+    bearerToken: {type: http, scheme: bearer, description: "The content of api.token in the wallet directory, or the token of a hosted wallet."}
 
   parameters:
     IdempotencyKey:
@@ -285,6 +334,9 @@ components:
               coins: {$ref: "#/components/schemas/CoinList"}
 
   responses:
+    WalletToken:
+      description: The wallet's token. The daemon stores only its digest, so it cannot show it again.
+      content: {application/json: {schema: {$ref: "#/components/schemas/WalletToken"}}}
     Backup:
       description: The content of a backup file. After an error, the connection closes before the end of the chunked body.
       headers:
@@ -311,6 +363,21 @@ components:
       type: string
       enum: [owned, sent, incoming, rotating]
       description: A sent coin is not known to be claimed. An incoming or rotating coin has a pending transfer.
+
+    WalletID: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"}
+    WalletToken:
+      type: object
+      required: [id, token]
+      properties:
+        id: {$ref: "#/components/schemas/WalletID"}
+        token: {type: string}
+    WalletPage:
+      type: object
+      description: The last page has no `next`.
+      required: [wallets]
+      properties:
+        wallets: {type: array, items: {$ref: "#/components/schemas/WalletID"}}
+        next: {$ref: "#/components/schemas/WalletID"}
 
     SendRequest:
       type: object
@@ -504,6 +571,7 @@ components:
             - forbidden_host
             - not_found
             - method_not_allowed
+            - wallet_exists
             - idempotency_key_reused
             - insufficient_coins
             - not_owned

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,8 @@ import (
 
 	"example.com/lodestone/internal/localfleet"
 )
+
+var walletPrefixPattern = regexp.MustCompile(`^/wallets/[^/]+`)
 
 // exchange is one request and response that testdata/client.py recorded.
 type exchange struct {
@@ -69,7 +72,7 @@ func checkExchanges(t *testing.T, path string) {
 			checkContent(t, item, description.Components.Responses["Error"].Value.Content[item.MediaType], item.Response)
 			continue
 		}
-		route, _, err := router.FindRoute(httptest.NewRequest(item.Method, item.URL, nil))
+		route, _, err := router.FindRoute(httptest.NewRequest(item.Method, walletPrefixPattern.ReplaceAllString(item.URL, ""), nil))
 		requireNoError(t, err)
 		succeededPaths[route.Path] = true
 		checkContent(t, item, route.Operation.Responses.Status(item.Status).Value.Content[item.MediaType], item.Response)

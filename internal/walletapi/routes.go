@@ -23,21 +23,21 @@ type route struct {
 func listWalletRoutes() []route {
 	timeout := []string{timeoutParameter}
 	return []route{
-		{http.MethodGet, "/v1/balance", accessDaemon, nil, false, serveJSON((*call).getBalance)},
-		{http.MethodGet, "/v1/coins", accessDaemon, []string{"from", "limit", "state"}, false, serveJSON((*call).listCoins)},
-		{http.MethodGet, "/v1/history", accessDaemon, []string{"before", "after", "limit"}, false, serveJSON((*call).listHistory)},
-		{http.MethodGet, "/v1/history/{id}", accessDaemon, nil, false, serveJSON((*call).getOperation)},
-		{http.MethodGet, "/v1/lookup", accessDaemon, []string{keyParameter}, false, serveJSON((*call).findOperation)},
-		{http.MethodGet, "/v1/payments/{id}", accessDaemon, nil, false, serveJSON((*call).getPayment)},
-		{http.MethodPost, "/v1/send", accessDaemon, nil, true, serveJSON((*call).sendCoins)},
-		{http.MethodPost, "/v1/preview", accessDaemon, []string{requiredCountParameter, timeoutParameter}, false, serveJSON((*call).previewPayment)},
-		{http.MethodPost, "/v1/receive", accessDaemon, []string{requiredCountParameter, timeoutParameter}, true, serveTransfer((*call).receivePayment)},
-		{http.MethodPost, "/v1/cancel", accessDaemon, timeout, true, serveTransfer((*call).cancelPayment)},
-		{http.MethodPost, "/v1/rotate", accessDaemon, timeout, true, serveTransfer((*call).rotateCoins)},
-		{http.MethodPost, "/v1/check", accessDaemon, timeout, false, serveJSON((*call).checkCoins)},
-		{http.MethodPost, "/v1/repair", accessDaemon, timeout, false, serveJSON((*call).repairCoins)},
-		{http.MethodGet, "/v1/events", accessDaemon, nil, false, (*call).streamEvents},
-		{http.MethodGet, descriptionPath, accessDaemon, nil, false, (*call).serveDescription},
+		{http.MethodGet, "/v1/balance", accessWallet, nil, false, serveJSON((*call).getBalance)},
+		{http.MethodGet, "/v1/coins", accessWallet, []string{"from", "limit", "state"}, false, serveJSON((*call).listCoins)},
+		{http.MethodGet, "/v1/history", accessWallet, []string{"before", "after", "limit"}, false, serveJSON((*call).listHistory)},
+		{http.MethodGet, "/v1/history/{id}", accessWallet, nil, false, serveJSON((*call).getOperation)},
+		{http.MethodGet, "/v1/lookup", accessWallet, []string{keyParameter}, false, serveJSON((*call).findOperation)},
+		{http.MethodGet, "/v1/payments/{id}", accessWallet, nil, false, serveJSON((*call).getPayment)},
+		{http.MethodPost, "/v1/send", accessWallet, nil, true, serveJSON((*call).sendCoins)},
+		{http.MethodPost, "/v1/preview", accessWallet, []string{requiredCountParameter, timeoutParameter}, false, serveJSON((*call).previewPayment)},
+		{http.MethodPost, "/v1/receive", accessWallet, []string{requiredCountParameter, timeoutParameter}, true, serveTransfer((*call).receivePayment)},
+		{http.MethodPost, "/v1/cancel", accessWallet, timeout, true, serveTransfer((*call).cancelPayment)},
+		{http.MethodPost, "/v1/rotate", accessWallet, timeout, true, serveTransfer((*call).rotateCoins)},
+		{http.MethodPost, "/v1/check", accessWallet, timeout, false, serveJSON((*call).checkCoins)},
+		{http.MethodPost, "/v1/repair", accessWallet, timeout, false, serveJSON((*call).repairCoins)},
+		{http.MethodGet, "/v1/events", accessWallet, nil, false, (*call).streamEvents},
+		{http.MethodGet, descriptionPath, accessWallet, nil, false, (*call).serveDescription},
 	}
 }
 

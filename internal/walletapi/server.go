@@ -1,4 +1,4 @@
-// Package walletapi serves one wallet over HTTP and JSON. openapi.yaml describes
+// Package walletapi serves one wallet, or a host of many, over HTTP and JSON. openapi.yaml describes
 // the routes. Results are the types of package wallet, which the CLI also prints.
 package walletapi
 
@@ -58,7 +58,7 @@ type backend interface {
 // the code shutting_down, and their transfers stay stored. Serve does not close w.
 func Serve(ctx context.Context, listener net.Listener, w *wallet.Wallet, options Options) error {
 	s := newService(options)
-	s.backend, s.wallet = w, w
+	s.backend = w
 	s.metrics.addBalance(w)
 	return s.run(ctx, listener, append(listWalletRoutes(), listDaemonRoutes()...))
 }

@@ -2,7 +2,6 @@ package walletcmd
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 
@@ -55,63 +54,13 @@ func writeBackup(command *cobra.Command, output io.Writer, options wallet.Backup
 		}
 		return daemon.WriteBackup(command.Context(), output, options)
 	}
-	err = useWallet(command, func(w *wallet.Wallet, passphrase string) (err error) {
+	err = useWalletOrHost(command, func(opened walletOrHost, passphrase string) (err error) {
 		if options.Passphrase, err = choosePassphrase(command, passphrase); err != nil {
 			return err
 		}
-		return w.WriteBackup(command.Context(), output, options)
+		return opened.WriteBackup(command.Context(), output, options)
 	})
 	return options.Passphrase != "", err
-}
-
-func newRestoreCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "restore {FILE | -}",
-		Short: "Recreate a wallet from a backup",
-		Long: `Create a wallet from a backup or a wallet.key file, find the coins received since, and
-remove those spent since. It takes back no payment. If it is interrupted, run it again.`,
-		Example: "  lodestone wallet restore payer.backup --dir payer\n  lodestone wallet restore seed.txt --fleet fleet.toml --dir payer",
-		Args:    cobra.ExactArgs(1),
-		RunE:    mapErrors(runRestore),
-	}
-	command.Flags().String(fleetFlag, "", "fleet `file` to use instead of the one in the backup")
-	addTimeoutFlag(command)
-	command.Flag(timeoutFlag).Usage = "longest wait for the servers, such as 30s (default 5m)"
-	return command
-}
-
-func runRestore(command *cobra.Command, arguments []string) error {
-	directory, err := getDirectory(command)
-	if err != nil {
-		return err
-	}
-	servers, err := loadFleetFlag(command)
-	if err != nil {
-		return err
-	}
-	content, err := readInput(command, arguments[0])
-	if err != nil {
-		return err
-	}
-	restore := func(ctx context.Context, options wallet.RestoreOptions) (wallet.RestoreReport, error) {
-		return wallet.Restore(ctx, directory, content, options)
-	}
-	var report wallet.RestoreReport
-	_, err = runWithPassphrase(command, func(passphrase string) (err error) {
-		bar := newProgressBar(command, "Searching")
-		defer bar.close()
-		report, err = callWithTimeout(command, restore, wallet.RestoreOptions{Passphrase: passphrase, Fleet: servers, OnProgress: bar.update})
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return cli.PrintResult(command, report, func(text *bytes.Buffer) {
-		fmt.Fprintf(text, "Restored the wallet in %s: %s added from the servers, %d removed as spent.\n",
-			directory, formatCoinCount(report.Found), report.Removed)
-		writeBalance(text, report.Balance)
-		text.WriteString("A payment made after the backup and not yet claimed counts as owned; spending its coins voids it.\n")
-	})
 }
 
 func newExportCommand() *cobra.Command {

@@ -2,6 +2,7 @@ package walletcmd
 
 import (
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -14,22 +15,25 @@ import (
 
 const standardStreamPath = "-"
 
-// readInput returns the content of the file at path, or standard input for "-".
-func readInput(command *cobra.Command, path string) ([]byte, error) {
+// openInput opens the file at path, or standard input for "-".
+func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
 	if armor.ContainsPrefix(path) {
 		return nil, buildUsageError("the argument is the text itself, which other users of this machine can see; pass a file, or - for standard input")
-	}
-	input := command.InOrStdin()
-	if path != standardStreamPath {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		input = file
-	} else if cli.IsTerminal(input) {
+	} else if path != standardStreamPath {
+		return os.Open(path)
+	} else if cli.IsTerminal(command.InOrStdin()) {
 		command.PrintErrln("Paste the text, then press Enter and Ctrl-D:")
 	}
+	return io.NopCloser(command.InOrStdin()), nil
+}
+
+// readInput returns the text of openInput.
+func readInput(command *cobra.Command, path string) ([]byte, error) {
+	input, err := openInput(command, path)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
 	return cli.ReadInterruptibly(command.Context(), func() ([]byte, error) { return textinput.Read(input, wallet.MaxTextSize) })
 }
 

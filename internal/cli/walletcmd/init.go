@@ -4,12 +4,20 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/wallet"
 )
+
+const hostedFlag = "hosted"
+
+func isHosted(command *cobra.Command) bool {
+	isSet, _ := command.Flags().GetBool(hostedFlag)
+	return isSet
+}
 
 func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -21,6 +29,7 @@ func newInitCommand() *cobra.Command {
 		RunE:    mapErrors(runInit),
 	}
 	command.Flags().String(fleetFlag, "", "fleet `file`, which is copied into the wallet (required)")
+	command.Flags().Bool(hostedFlag, false, "create a host, whose many wallets 'wallet serve' creates and serves")
 	addEncryptFlag(command)
 	return command
 }
@@ -40,16 +49,23 @@ func runInit(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	w, err := wallet.Create(command.Context(), directory, servers, wallet.Options{Passphrase: passphrase})
+	var created io.Closer
+	kind, options := "wallet", wallet.Options{Passphrase: passphrase}
+	if isHosted(command) {
+		kind = "host"
+		created, err = wallet.CreateHost(command.Context(), directory, servers, options)
+	} else {
+		created, err = wallet.Create(command.Context(), directory, servers, options)
+	}
 	if err != nil {
 		return err
 	}
-	if err := w.Close(); err != nil {
+	if err := created.Close(); err != nil {
 		return err
 	}
 	result := map[string]any{"directory": directory, "fleet_id": hex.EncodeToString(servers.ID[:]), "encrypted": passphrase != ""}
 	return cli.PrintResult(command, result, func(text *bytes.Buffer) {
-		fmt.Fprintf(text, "Created a wallet in %s for fleet %x (%s).\n", directory, servers.ID, describeEncryption(passphrase != ""))
+		fmt.Fprintf(text, "Created a %s in %s for fleet %x (%s).\n", kind, directory, servers.ID, describeEncryption(passphrase != ""))
 		text.WriteString("Run 'lodestone wallet backup FILE' once: that backup also recovers coins received later.\n")
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -13,6 +14,7 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/walletapi"
+	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/wallet"
 )
 
@@ -76,13 +78,47 @@ func runWithWallet(run func(command *cobra.Command, arguments []string, w *walle
 
 // useWallet calls use with the open wallet and the passphrase that the user supplied, if any.
 func useWallet(command *cobra.Command, use func(w *wallet.Wallet, passphrase string) error) error {
+	if isHost(command) {
+		return buildUsageError("the directory holds a host of many wallets, expected one wallet; use the routes of 'wallet serve'")
+	}
+	return useOpened(command, wallet.Open, func(w *wallet.Wallet, passphrase string) error {
+		return reportUnfinishedRestore(command, w, use(w, passphrase))
+	})
+}
+
+// walletOrHost is a *wallet.Wallet or a *wallet.Host.
+type walletOrHost interface {
+	SetPassphrase(passphrase string) error
+	WriteBackup(ctx context.Context, output io.Writer, options wallet.BackupOptions) error
+}
+
+// useWalletOrHost is useWallet for a command that also works on a host.
+func useWalletOrHost(command *cobra.Command, use func(opened walletOrHost, passphrase string) error) error {
+	if isHost(command) {
+		return useOpened(command, wallet.OpenHost, func(host *wallet.Host, passphrase string) error { return use(host, passphrase) })
+	}
+	return useWallet(command, func(w *wallet.Wallet, passphrase string) error { return use(w, passphrase) })
+}
+
+// isHost leaves any error to the call that opens the directory.
+func isHost(command *cobra.Command) bool {
+	directory, err := getDirectory(command)
+	if err == nil {
+		_, err = os.Stat(filepath.Join(directory, walletstore.HostKeyFileName))
+	}
+	return err == nil
+}
+
+func useOpened[Opened io.Closer](command *cobra.Command, open func(context.Context, string, wallet.Options) (Opened, error),
+	use func(opened Opened, passphrase string) error,
+) error {
 	directory, err := getDirectory(command)
 	if err != nil {
 		return err
 	}
-	var w *wallet.Wallet
+	var opened Opened
 	passphrase, err := runWithPassphrase(command, func(passphrase string) (err error) {
-		w, err = wallet.Open(command.Context(), directory, wallet.Options{Passphrase: passphrase})
+		opened, err = open(command.Context(), directory, wallet.Options{Passphrase: passphrase})
 		return err
 	})
 	if errors.Is(err, wallet.ErrNotExist) {
@@ -90,8 +126,8 @@ func useWallet(command *cobra.Command, use func(w *wallet.Wallet, passphrase str
 	} else if err != nil {
 		return err
 	}
-	err = reportUnfinishedRestore(command, w, use(w, passphrase))
-	return cmp.Or(err, w.Close())
+	err = use(opened, passphrase)
+	return cmp.Or(err, opened.Close())
 }
 
 func addWalletFlags(command *cobra.Command) {

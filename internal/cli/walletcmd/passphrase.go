@@ -32,24 +32,8 @@ func newPassphraseCommand() *cobra.Command {
 		Long:    "Encrypt the wallet under a new passphrase. Earlier backups keep their own passphrase.",
 		Example: "  lodestone wallet passphrase\n  lodestone wallet passphrase --passphrase-file old.txt --new-passphrase-file new.txt",
 		Args:    cobra.NoArgs,
-		RunE: runWithWallet(func(command *cobra.Command, _ []string, w *wallet.Wallet) (err error) {
-			var passphrase string
-			if shouldRemove {
-				err = cli.Confirm(command, "Store the wallet's secrets without encryption?")
-			} else if path := getString(command, newPassphraseFileFlag); path != "" {
-				passphrase, err = readPassphraseFile(path)
-			} else {
-				passphrase, err = promptNewPassphrase(command, newPassphraseFileFlag)
-			}
-			if err != nil {
-				return err
-			}
-			if err := w.SetPassphrase(passphrase); err != nil {
-				return err
-			}
-			return cli.PrintResult(command, map[string]bool{"encrypted": passphrase != ""}, func(text *bytes.Buffer) {
-				fmt.Fprintf(text, "The wallet is now %s.\n", describeEncryption(passphrase != ""))
-			})
+		RunE: mapErrors(func(command *cobra.Command, _ []string) error {
+			return useWalletOrHost(command, func(opened walletOrHost, _ string) error { return changePassphrase(command, opened, shouldRemove) })
 		}),
 	}
 	command.Flags().String(newPassphraseFileFlag, "", "`file` that holds the new passphrase (default a prompt)")
@@ -57,6 +41,26 @@ func newPassphraseCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive(newPassphraseFileFlag, "remove")
 	cli.AddConfirmationFlag(command)
 	return command
+}
+
+func changePassphrase(command *cobra.Command, opened walletOrHost, shouldRemove bool) (err error) {
+	var passphrase string
+	if shouldRemove {
+		err = cli.Confirm(command, "Store the wallet's secrets without encryption?")
+	} else if path := getString(command, newPassphraseFileFlag); path != "" {
+		passphrase, err = readPassphraseFile(path)
+	} else {
+		passphrase, err = promptNewPassphrase(command, newPassphraseFileFlag)
+	}
+	if err != nil {
+		return err
+	}
+	if err := opened.SetPassphrase(passphrase); err != nil {
+		return err
+	}
+	return cli.PrintResult(command, map[string]bool{"encrypted": passphrase != ""}, func(text *bytes.Buffer) {
+		fmt.Fprintf(text, "The wallet is now %s.\n", describeEncryption(passphrase != ""))
+	})
 }
 
 func describeEncryption(isEncrypted bool) string {

@@ -39,7 +39,10 @@ transfers, notice claimed payments and repair fractured coins. The wallet stays
 locked, so of the other commands only 'backup' works.
 
 Each request needs the header 'Authorization: Bearer TOKEN', with the token from
-the token file. GET /openapi.yaml describes the routes.`,
+the token file. GET /openapi.yaml describes the routes.
+
+In a directory from 'wallet init --hosted', that token is the administrator's. It creates
+wallets, each with a token of its own and with its routes under /wallets/ID.`,
 		Example: "  lodestone wallet serve --dir payer\n" +
 			"  lodestone wallet serve --listen 0.0.0.0:7480 --allow-host wallet.example.net --tls-cert cert.pem --tls-key key.pem",
 		Args: cobra.NoArgs,
@@ -47,9 +50,9 @@ the token file. GET /openapi.yaml describes the routes.`,
 			if err := flags.loadTLS(); err != nil {
 				return err
 			}
-			return useWallet(command, func(w *wallet.Wallet, passphrase string) error {
+			return useWalletOrHost(command, func(opened walletOrHost, passphrase string) error {
 				flags.options.Passphrase = passphrase
-				return flags.serveWallet(command, w)
+				return flags.serveDirectory(command, opened)
 			})
 		}),
 	}
@@ -91,7 +94,7 @@ func loadCertificate(certificatePath, keyPath string) (tls.Certificate, error) {
 	return tls.X509KeyPair(certificate, key)
 }
 
-func (f *serveFlags) serveWallet(command *cobra.Command, w *wallet.Wallet) error {
+func (f *serveFlags) serveDirectory(command *cobra.Command, opened walletOrHost) error {
 	directory, err := getDirectory(command)
 	if err != nil {
 		return err
@@ -102,6 +105,14 @@ func (f *serveFlags) serveWallet(command *cobra.Command, w *wallet.Wallet) error
 	}
 	if f.options.MetricsToken, err = walletapi.LoadOrCreateToken(cmp.Or(f.metricsTokenPath, filepath.Join(directory, metricsTokenFileName))); err != nil {
 		return err
+	}
+	host, isHost := opened.(*wallet.Host)
+	var tokens *walletapi.TokenStore
+	if isHost {
+		if tokens, err = walletapi.OpenTokenStore(directory); err != nil {
+			return err
+		}
+		defer tokens.Close()
 	}
 	listener, err := net.Listen("tcp", f.address)
 	if err != nil {
@@ -125,5 +136,8 @@ func (f *serveFlags) serveWallet(command *cobra.Command, w *wallet.Wallet) error
 	if err != nil {
 		return err
 	}
-	return walletapi.Serve(command.Context(), listener, w, f.options)
+	if isHost {
+		return walletapi.ServeHost(command.Context(), listener, host, tokens, f.options)
+	}
+	return walletapi.Serve(command.Context(), listener, opened.(*wallet.Wallet), f.options)
 }

@@ -1,5 +1,6 @@
 """Runs `lodestone wallet serve` and calls it, with the standard library alone."""
 
+import copy
 import http.client
 import json
 import os
@@ -37,6 +38,7 @@ class Daemon:
 
     def __init__(self, directory, *arguments):
         self.directory, self.arguments = directory, arguments
+        self.prefix = ""
         self.log_path = pathlib.Path(f"{directory}.log")
         self.start()
 
@@ -57,10 +59,16 @@ class Daemon:
         self.process.kill()
         self.process.wait()
 
+    def select_wallet(self, wallet_id, token):
+        """Returns a client of one hosted wallet's routes."""
+        client = copy.copy(self)
+        client.prefix, client.token = f"/wallets/{wallet_id}", token
+        return client
+
     def open_response(self, method, path, body=None, headers=None):
         connection = http.client.HTTPConnection(self.address, timeout=TIMEOUT_SECONDS)
         headers = {"Authorization": f"Bearer {self.token}", "Connection": "close", **(headers or {})}
-        connection.request(method, path, body, {name: value for name, value in headers.items() if value is not None})
+        connection.request(method, self.prefix + path, body, {name: value for name, value in headers.items() if value is not None})
         return connection.getresponse()
 
     def request(self, method, path, body=None, headers=None):

@@ -309,6 +309,86 @@ class ApiTest(unittest.TestCase):
         self.require_success(payee.post("/v1/receive?timeout_ms=100000", payment))
         self.wait_until(lambda: '"msg":"fleet file reloaded"' in payee.log_path.read_text())
 
+    def start_host(self, *wallet_ids):
+        directory = self.create_directory() + "/host"
+        run_lodestone("wallet", "init", "--hosted", "--dir", directory, "--fleet", f"{FLEET}/fleet.toml")
+        host = Daemon(directory)
+        self.addCleanup(host.kill)
+        return host, *(host.select_wallet(name, self.require_success(host.post("/v1/wallets", {"id": name}))["token"]) for name in wallet_ids)
+
+    def test_hosted_wallets_pay_each_other_and_survive_a_kill(self):
+        (host, alice, bob), payer = self.start_host("alice", "bob"), self.start_daemon(5)
+        self.require_success(alice.post("/v1/receive", self.send_coins(payer, 5), "order-1"))
+        payment = self.send_coins(alice, 2)
+        received = self.require_success(bob.post("/v1/receive", payment, "order-1"))
+        self.require_error(bob.get(f"/v1/history/{alice.get('/v1/lookup?idempotency_key=order-1')[1]['id']}"), 404, "not_found")
+        self.assertEqual(self.get_metrics(host)["hosted_wallets"], 2)
+        host.kill()
+        host.start()
+        alice, bob = host.select_wallet("alice", alice.token), host.select_wallet("bob", bob.token)
+        self.assertEqual(self.require_success(bob.post("/v1/receive", payment, "order-1")), {**received, "is_repeat": True})
+        self.assertEqual([self.get_balance(wallet)["owned"] for wallet in (alice, bob)], [3, 2])
+        self.wait_until(lambda: bob.post("/v1/repair")[1]["healthy"] == 2)
+        events = bob.read_events()
+        wipe_server(7)
+        self.assertTrue(any(event["kind"] == "repair" and 7 in event["servers"] for event in events))
+        backup = self.require_success(host.select_wallet("bob", host.token).post("/v1/backup"))
+        self.assertEqual(self.restore_backup(backup)["balance"]["owned"], 2)
+
+    def test_host_is_restored_from_a_backup_of_the_running_daemon(self):
+        (host, alice), payer, directory = self.start_host("alice"), self.start_daemon(3), self.create_directory()
+        run_lodestone("wallet", "backup", f"{directory}/backup", "--dir", host.directory)
+        bob = host.select_wallet("bob", self.require_success(host.post("/v1/wallets", {"id": "bob"}))["token"])
+        for wallet, count in (alice, 1), (bob, 2):
+            self.require_success(wallet.post("/v1/receive", self.send_coins(payer, count)))
+        host.kill()
+        self.assertEqual(run_lodestone("wallet", "restore", "--hosted", f"{directory}/backup", "--dir", f"{directory}/host")["wallet_count"], 1)
+        shutil.copy(f"{host.directory}/tokens.db", f"{directory}/host")
+        host = Daemon(f"{directory}/host")
+        self.addCleanup(host.kill)
+        alice = host.select_wallet("alice", alice.token)
+        self.wait_until(lambda: not self.get_balance(alice).get("restore_unfinished"))
+        bob = host.select_wallet("bob", self.require_success(host.post("/v1/wallets", {"id": "bob", "recover": True}))["token"])
+        self.assertEqual([self.get_balance(wallet)["owned"] for wallet in (alice, bob)], [1, 2])
+
+    def test_wallet_token_opens_only_its_own_routes(self):
+        host, alice, bob = self.start_host("alice", "alice2")
+        description = self.require_success(alice.get("/openapi.yaml"))
+        routes = re.findall(r"^  (/\S+):\n(?:    [ds].*\n)*    (get|post):", description, re.MULTILINE)
+        self.assertGreater(len(routes), 15)
+        for path, method in routes:
+            for prefix in "", "/wallets/alice2", "/wallets/missing", "/wallets/alice%2F..%2Falice2":
+                url = prefix + path.replace("{id}", "1").replace("{wallet}", "alice")
+                if url != "/healthz":
+                    self.require_error(host.request(method.upper(), url, headers={"Authorization": f"Bearer {alice.token}"}), 401, "unauthorized")
+        self.require_error(host.request("POST", "/v1/wallets", {"id": "x"}, {"Authorization": f"Bearer {alice.token}"}), 401, "unauthorized")
+        self.require_error(alice.post("/v1/backup"), 401, "unauthorized")
+        self.require_success(host.select_wallet("alice2", host.token).get("/v1/balance"))
+        for path in host.log_path, *pathlib.Path(host.directory).rglob("*"):
+            if path.is_file():
+                self.assertFalse(any(wallet.token.encode() in path.read_bytes() for wallet in (alice, bob)), path)
+
+    def test_new_token_ends_the_previous_one(self):
+        (host, alice, bob), payer = self.start_host("alice", "bob"), self.start_daemon(1)
+        events = alice.read_events()
+        next(events)
+        renewed = host.select_wallet("alice", self.require_success(host.post("/v1/wallets/alice/token"))["token"])
+        self.require_error(alice.get("/v1/balance"), 401, "unauthorized")
+        self.require_success(bob.get("/v1/balance"))
+        self.require_success(renewed.post("/v1/receive", self.send_coins(payer, 1)))
+        self.assertEqual(list(events), [])
+
+    def test_host_administration(self):
+        host, *_ = self.start_host("c", "a", "b")
+        self.assertEqual(self.require_success(host.get("/v1/wallets?limit=2")), {"wallets": ["a", "b"], "next": "b"})
+        self.assertEqual(self.require_success(host.get("/v1/wallets?limit=1&after=b")), {"wallets": ["c"]})
+        self.require_error(host.post("/v1/wallets", {"id": "a"}), 409, "wallet_exists")
+        for wallet_id in "", "..", "a/b", "é", "a" * 65:
+            self.require_error(host.post("/v1/wallets", {"id": wallet_id}), 400, "invalid_request")
+        for path in "/v1/wallets/d/token", "/wallets/d/v1/check", "/v1/check":
+            self.require_error(host.post(path), 404, "not_found")
+        self.require_error(host.request("DELETE", "/v1/wallets"), 405, "method_not_allowed", "GET or POST")
+
     def test_access_control(self):
         daemon = self.start_daemon(0, "--allow-host", "wallet.test")
         self.assertEqual(stat.S_IMODE(os.stat(f"{daemon.directory}/api.token").st_mode), 0o600)

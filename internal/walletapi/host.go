@@ -1,0 +1,108 @@
+package walletapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+
+	"example.com/lodestone/wallet"
+)
+
+const (
+	walletParameter = "wallet"
+	// walletPrefix precedes the path of each wallet route, so a client changes only its base URL.
+	walletPrefix = "/wallets/{" + walletParameter + "}"
+)
+
+// ServeHost is [Serve] for the wallets of host. options.Token is the administrator's
+// token, and a token of tokens opens only its own wallet's routes.
+func ServeHost(ctx context.Context, listener net.Listener, host *wallet.Host, tokens *TokenStore, options Options) error {
+	s := newService(options)
+	s.backend, s.host, s.tokens = host, host, tokens
+	s.metrics.addGauge("hosted_wallets", "Wallets of the host.", nil, host.WalletCount)
+	return s.run(ctx, listener, listHostRoutes())
+}
+
+func listHostRoutes() []route {
+	routes := append(listDaemonRoutes(), listAdministrationRoutes()...)
+	routes = append(routes, route{http.MethodGet, descriptionPath, accessDaemon, nil, false, (*call).serveDescription})
+	// A backup holds the seed, which a new token could not take back.
+	backup := route{http.MethodPost, backupPath, accessDaemon, nil, false, (*call).serveBackup}
+	for _, item := range append(listWalletRoutes(), backup) {
+		item.path, item.serve = walletPrefix+item.path, selectWallet(item.serve)
+		routes = append(routes, item)
+	}
+	return routes
+}
+
+func listAdministrationRoutes() []route {
+	return []route{
+		{http.MethodGet, "/v1/wallets", accessDaemon, []string{"after", "limit"}, false, serveJSON((*call).listWallets)},
+		{http.MethodPost, "/v1/wallets", accessDaemon, nil, false, serveJSON((*call).createWallet)},
+		{http.MethodPost, "/v1" + walletPrefix + "/token", accessDaemon, nil, false, selectWallet(serveJSON((*call).replaceToken))},
+	}
+}
+
+// selectWallet returns serve for the wallet in the request's path.
+func selectWallet(serve serveFunc) serveFunc {
+	return func(c *call) (err error) {
+		id := c.request.PathValue(walletParameter)
+		if c.wallet, err = c.host.Wallet(id); errors.Is(err, wallet.ErrNotExist) {
+			return fmt.Errorf("%w: no wallet has the ID %.64q", wallet.ErrNotFound, id)
+		} else if err != nil {
+			return err
+		}
+		return serve(c)
+	}
+}
+
+type walletPage struct {
+	Wallets []string `json:"wallets"`
+	Next    string   `json:"next,omitempty"`
+}
+
+func (c *call) listWallets() (walletPage, error) {
+	limit, err := c.getQueryInteger("limit", defaultPageSize, 1, maxPageSize)
+	if err != nil {
+		return walletPage{}, err
+	}
+	ids := c.host.ListWallets(c.request.URL.Query().Get("after"), int(limit)+1)
+	if len(ids) > int(limit) {
+		return walletPage{ids[:limit], ids[limit-1]}, nil
+	}
+	return walletPage{Wallets: append([]string{}, ids...)}, nil
+}
+
+type walletToken struct {
+	ID    string `json:"id"`
+	Token string `json:"token"`
+}
+
+func (c *call) createWallet() (walletToken, error) {
+	var body struct {
+		ID            string `json:"id"`
+		ShouldRecover bool   `json:"recover"`
+	}
+	if err := c.readJSON(maxBodySize, &body); err != nil {
+		return walletToken{}, err
+	}
+	create := c.host.CreateWallet
+	if body.ShouldRecover {
+		create = c.host.RecoverWallet
+	}
+	if _, err := create(c.request.Context(), body.ID); errors.Is(err, wallet.ErrExists) {
+		return walletToken{}, fmt.Errorf("%w; POST /v1/wallets/%s/token gives it a new token", err, body.ID)
+	} else if err != nil {
+		return walletToken{}, err
+	}
+	token, err := c.tokens.issueToken(body.ID)
+	return walletToken{body.ID, token}, err
+}
+
+func (c *call) replaceToken() (walletToken, error) {
+	id := c.request.PathValue(walletParameter)
+	token, err := c.tokens.issueToken(id)
+	return walletToken{id, token}, err
+}
