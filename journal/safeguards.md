@@ -132,3 +132,13 @@ reasoned; no schedule covers it.
 The sweep safeguard is still needed: without it the wallet marks the server as checked at the later incarnation, and the coin
 that was saved during the sweep stays without its AN. At e7e4623 the trace passes with seeds 0 to 399, and without the safeguard
 it fails with each of the 50 seeds tried (0, 8, ..., 392). The table entry now names the trace, which must fail.
+
+## Rules for excess rollbacks, missed records and abandoned votes
+
+Their 20 removals ran with the traces, the new scenario tests and 600 seeds or fewer, and each is noticed. The first run was weaker than it looked:
+
+| Removal | Why it passed, or failed only by accident | Change |
+|---|---|---|
+| No fence clears below a newer record | All 24 peers reported in every test, so the record was adopted first. | A case in which one holder is down. |
+| The three rules on waiting for reachable peers | Probably because the holders were the only serving peers in most cases, so that one of them was the source of the comparison. | Cases with 12 stale serving peers. |
+| Each round may stall longer | A bug: forgetting round 0 also reset the age of round 1. | Ages are kept by round. |

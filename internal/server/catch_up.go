@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ const (
 	// stragglerTimeout is how long catch-up waits, once it has a recovery quorum, for a
 	// reachable peer to learn the epoch or to answer. That peer may alone hold a newer record.
 	stragglerTimeout = time.Second
-	// The window of ranges in flight grows by windowIncrement with each one that finishes
+	// The window of ranges in flight grows by windowIncrement with each one that has a quorum
 	// within targetComparisonTime, and shrinks by one with each slower one.
 	minWindow, initialWindow, maxWindow = 2, 32, 256
 	windowIncrement                     = 4
@@ -117,11 +118,10 @@ func (n *Node) tickCatchUp(t *turn) {
 			continue // The handler that finished it is about to end it.
 		}
 		timeout := min(minComparisonTimeout<<min(old.attempt, 8), maxComparisonTimeout)
-		hasStragglers := old.missing != 0 && t.now-old.quorumAt > stragglerTimeout
-		if hasStragglers {
+		if t.now-old.quorumAt > stragglerTimeout {
 			c.stragglers |= old.missing
 		}
-		if old.exchange.Epoch != n.epoch || hasStragglers {
+		if old.exchange.Epoch != n.epoch || old.missing.With(old.source)&old.awaited&c.stragglers != 0 {
 			c.comparisons[index] = n.startComparison(t, old.blockRange, old.attempt, peers)
 		} else if t.now-old.startedAt > timeout || !peers.Has(old.source) {
 			c.comparisons[index] = n.startComparison(t, old.blockRange, old.attempt+1, peers)
@@ -180,7 +180,8 @@ func (n *Node) endComparisonIfFinished(t *turn, ended *rangeComparison) {
 	}
 	c.comparisons, c.exchanges = slices.Delete(c.comparisons, index, index+1), slices.Delete(c.exchanges, index, index+1)
 	c.meanListedCount += (float64(ended.listedCount) - c.meanListedCount) / 4
-	if ended.attempt == 0 && t.now-ended.startedAt <= targetComparisonTime {
+	// The wait for the last peers is no sign of queueing here, and a smaller window would multiply it.
+	if ended.attempt == 0 && cmp.Or(ended.quorumAt, t.now)-ended.startedAt <= targetComparisonTime {
 		c.window = min(c.window+windowIncrement, maxWindow)
 	} else {
 		c.window = max(c.window-1, minWindow)

@@ -1,6 +1,6 @@
 // Command safeguards removes each safeguard of the protocol in turn, with a
 // build overlay, and prints a Markdown table of the simulator checks that notice.
-// It fails if a removal goes unnoticed that is not listed as redundant.
+// It fails if a removal goes unnoticed.
 //
 // Run it from the repository root:
 //
@@ -27,8 +27,6 @@ type safeguard struct {
 	edits []overlay.Edit
 	// trace, if not empty, is the trace that was written for this mistake and must fail.
 	trace string
-	// isRedundant means that other safeguards cover it; journal/safeguards.md says which.
-	isRedundant bool
 }
 
 var (
@@ -105,7 +103,7 @@ func (s *safeguard) report(directory string, seedCount int) error {
 	if !strings.Contains(tests, s.trace) {
 		return fmt.Errorf("trace %s passes without the safeguard, expected it to fail", s.trace)
 	}
-	if isNoticed := finding != ""; isNoticed == s.isRedundant {
+	if isNoticed := finding != ""; isNoticed != (len(s.edits) > 0) {
 		return fmt.Errorf("a check noticed the removal: %t, expected %t", isNoticed, !isNoticed)
 	}
 	return nil

@@ -17,11 +17,6 @@ func (s safeguard) exposedBy(trace string) safeguard {
 	return s
 }
 
-func (s safeguard) markRedundant() safeguard {
-	s.isRedundant = true
-	return s
-}
-
 const (
 	reportFile      = "protocol/quorum/report.go"
 	transferFile    = "protocol/replica/transfer.go"
@@ -42,7 +37,7 @@ const (
 )
 
 var safeguards = []safeguard{
-	{name: "None (control)", isRedundant: true},
+	{name: "None (control)"},
 
 	// Transfer.
 	remove("Saved needs a fast quorum of votes", reportFile, "len(reports) < n.FastQuorum()", "false").

@@ -1,0 +1,50 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/wire"
+)
+
+// measureCatchUp returns how long the target takes to recover 900 ranges, about 60 million
+// IDs, while the comparison replies of one peer are delayed by delay.
+func measureCatchUp(t *testing.T, delay time.Duration) time.Duration {
+	t.Helper()
+	const slowPeer = 2
+	openStore := func(server coin.ServerIndex) *store.Store {
+		coins := newTestFleet(t, 0).openEmptyStore(server)
+		for index := range coin.ID(900) {
+			id := index * wire.MaxComparedBlocks * wire.BlockSize
+			coins.Put(id, computeIdleState(id, 1))
+		}
+		return coins
+	}
+	f := newCatchUpFleet(t, 9, openStore)
+	delayed := map[time.Duration][][]byte{}
+	f.isDropped = func(from, _ coin.ServerIndex, data []byte) bool {
+		isDelayed := from == slowPeer && parseAs[*wire.CompareReply](data) != nil
+		if isDelayed {
+			delayed[f.now+delay] = append(delayed[f.now+delay], data)
+		}
+		return isDelayed
+	}
+	startedAt, target := f.now, f.startNode(0, openStore(0))
+	for ; target.GetStatus().Phase != PhaseServing && f.now-startedAt < time.Minute; f.runSteps(1) {
+		target.HandlePeerMessages(slowPeer, delayed[f.now])
+	}
+	if len(delayed) == 0 {
+		t.Fatal("no reply was delayed")
+	}
+	return f.now - startedAt
+}
+
+func TestOneSlowPeerDelaysCatchUpByAFewOfItsReplies(t *testing.T) {
+	for delay, limit := range map[time.Duration]time.Duration{700 * time.Millisecond: 5 * time.Second, time.Hour: 2 * stragglerTimeout} {
+		if duration := measureCatchUp(t, delay); duration > limit {
+			t.Errorf("catch-up took %v with one peer's replies delayed by %v, expected at most %v", duration, delay, limit)
+		}
+	}
+}
