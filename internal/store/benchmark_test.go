@@ -151,6 +151,24 @@ func BenchmarkTable(b *testing.B) {
 	requireNoError(b, s.Close())
 }
 
+// BenchmarkFix measures the Get and Put of one fix, with its share of the prefetch and of the log's encoding.
+func BenchmarkFix(b *testing.B) {
+	s, random, ids := mustOpen(b, buildBenchmarkStore(b)), newRandom(1), make([]coin.ID, 16)
+	for index := 0; b.Loop(); index++ {
+		if index%len(ids) == 0 {
+			for position := range ids {
+				ids[position] = coin.ID(random.IntN(*benchmarkCoinCount))
+			}
+			s.Prefetch(ids)
+			s.buffer = s.buffer[:0] // BenchmarkCommit measures the write.
+		}
+		state := s.Get(ids[index%len(ids)])
+		state.Number[15]++
+		s.Put(ids[index%len(ids)], state)
+	}
+	requireNoError(b, s.Close())
+}
+
 func BenchmarkOpen(b *testing.B) {
 	options, random := buildBenchmarkStore(b), newRandom(1)
 	measureOpen := func(b *testing.B) {

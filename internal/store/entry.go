@@ -55,7 +55,7 @@ func appendCoinEntry(buffer []byte, id coin.ID, previous, state *replica.State) 
 		flags |= entrySetsRecord
 		buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(state.Record.Generation)), state.Record.Tag[:]...)
 	}
-	if state.HasNumber && (!previous.HasNumber || !state.Number.Equal(previous.Number)) {
+	if state.HasNumber && (!previous.HasNumber || state.Number != previous.Number) {
 		flags |= entrySetsNumber
 		buffer = append(buffer, state.Number[:]...)
 	}
@@ -134,7 +134,8 @@ func parseEntryID(entry []byte) coin.ID { return coin.ID(binary.LittleEndian.Uin
 // applyCoinEntry applies the complete coin entry that starts entries, and returns the entries after it.
 func (s *segment) applyCoinEntry(entries []byte, allocator *arena) []byte {
 	flags, id, rest := entries[0], parseEntryID(entries), entries[entryHeaderSize:]
-	state := s.get(id)
+	var state replica.State
+	s.get(id, &state)
 	if flags&entrySetsRecord != 0 {
 		state.Record = quorum.Record{Generation: coin.Generation(binary.LittleEndian.Uint32(rest)), Tag: coin.Tag(rest[4:])}
 		rest = rest[4+tagSize:]

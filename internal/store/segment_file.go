@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/vfs"
 )
 
@@ -34,7 +35,8 @@ func (s *segment) appendBlock(content []byte, segmentIndex, blockIndex int) []by
 	}
 	content = binary.LittleEndian.AppendUint32(content, uint32(len(activeIDs)))
 	for _, id := range activeIDs {
-		state := s.get(id)
+		var state replica.State
+		s.get(id, &state)
 		content = appendCoinEntry(content, id, &state, &state)
 	}
 	return content

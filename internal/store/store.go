@@ -100,7 +100,7 @@ type Store struct {
 func (s *Store) Get(id coin.ID) (state replica.State) {
 	if owner := s.table.findSegment(id); owner != nil {
 		owner.lock()
-		state = owner.get(id)
+		owner.get(id, &state)
 		owner.mutex.Unlock()
 	}
 	return state
@@ -110,7 +110,8 @@ func (s *Store) Get(id coin.ID) (state replica.State) {
 // least the Position that follows this call, or that follows a read of the change.
 func (s *Store) Put(id coin.ID, state replica.State) {
 	owner := s.lockSegment(id)
-	previous := owner.get(id)
+	var previous replica.State
+	owner.get(id, &previous)
 	owner.set(id, &state, &s.table.arena)
 	s.mutex.Lock()
 	s.counts.addState(&previous, -1)

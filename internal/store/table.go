@@ -173,10 +173,11 @@ func (s *segment) findCell(id coin.ID) cell {
 // getFlagMask returns the bit of id in its flagWords.
 func getFlagMask(id coin.ID) uint64 { return 1 << (id % wordBits) }
 
-func (s *segment) get(id coin.ID) (state replica.State) {
+// get sets state, which is zero, to the state of id.
+func (s *segment) get(id coin.ID, state *replica.State) {
 	source, mask := s.findCell(id), getFlagMask(id)
 	if source.generation == nil {
-		return state
+		return
 	}
 	state.Record.Generation, state.Record.Tag, state.Number = *source.generation, *source.tag, *source.number
 	state.HasNumber, state.Fenced = source.flags.hasNumber&mask != 0, source.flags.isFenced&mask != 0
@@ -184,7 +185,6 @@ func (s *segment) get(id coin.ID) (state replica.State) {
 		found := s.votings[id]
 		state.Round, state.HasVote, state.Vote, state.VoteNumber = found.round, found.hasVote, found.tag, found.number
 	}
-	return state
 }
 
 // findOrAddBlock returns the block of id, long enough to hold id.
