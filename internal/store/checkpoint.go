@@ -12,7 +12,7 @@ import (
 const (
 	minDefaultCheckpointLogBytes = 8 << 20
 	maxDefaultCheckpointLogBytes = 256 << 20
-	bytesPerCoin                 = 44
+	bytesPerCoin                 = 41
 	// checkpointBytesPerSecond limits a checkpoint's writes while the log is below twice its limit.
 	checkpointBytesPerSecond = 64 << 20
 	busyPollInterval         = 100 * time.Millisecond

@@ -69,6 +69,19 @@ func TestHighestID(t *testing.T) {
 	}
 }
 
+func TestCheckpointKeepsGenerationsOfEveryWidth(t *testing.T) {
+	options, expected := newOptions(memfs.New()), model{states: stateMap{}}
+	s := mustOpen(t, options)
+	for index, generation := range []coin.Generation{math.MaxUint32, wideGeneration - 1, wideGeneration, 1, wideGeneration + 1, 1 << 16} {
+		state := computeMintedState(testIDs[index])
+		state.Record.Generation = generation
+		s.Put(testIDs[index], state)
+		expected.states[testIDs[index]], expected.position = state, s.Position()
+	}
+	requireNoError(t, errors.Join(s.Checkpoint(t.Context()), s.Close()))
+	expected.requireEqual(t, mustOpen(t, options))
+}
+
 func TestCheckpointRewritesOnlyChangedSegmentsAndRemovesLogs(t *testing.T) {
 	f := newServedStore(t)
 	f.options.CheckpointLogBytes = 100
