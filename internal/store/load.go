@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/wal"
 )
 
@@ -221,7 +220,7 @@ func (s *segmentLoad) readFile(path string, allocator *arena) error {
 	}
 	content, _ := l.fileBuffers.Get().(*[]byte)
 	defer l.fileBuffers.Put(content)
-	if *content, err = vfs.ReadAll(file, *content); err == nil && !l.isReadOnly {
+	if *content, err = file.ReadOnce(*content); err == nil && !l.isReadOnly {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

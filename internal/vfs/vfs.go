@@ -56,6 +56,8 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// ReadOnce is [ReadAll] for a caller that will not read the file again. It may bypass the page cache.
+	ReadOnce(buffer []byte) ([]byte, error)
 	// Size returns the length of the file in bytes.
 	Size() (int64, error)
 	// Truncate sets the length of the file.

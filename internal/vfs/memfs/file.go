@@ -4,6 +4,8 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+
+	"example.com/lodestone/internal/vfs"
 )
 
 type inode struct {
@@ -75,6 +77,8 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	return count, nil
 }
+
+func (f *file) ReadOnce(buffer []byte) ([]byte, error) { return vfs.ReadAll(f, buffer) }
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	f.fs.mutex.Lock()
