@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -204,7 +205,6 @@ func TestOwnHostNameOnLoopback(t *testing.T) {
 			requireNoError(t, os.WriteFile(filepath.Join(m.Directory, path), text, 0o600))
 		}
 		m.runScript(nil, 0, `printf '127.0.0.1 localhost\n127.0.1.1 server3\n' >hosts; mount --bind hosts /etc/hosts`)
-		requireSubstring(t, m.runScript(nil, 1, "lodestone server run --dir server-03 --fleet fleet.toml"), "--listen-host")
 		m.runScript(nil, 0, "ip address add "+publicHost+"/32 dev lo")
 
 		server := m.startServer(nil, "--dir server-03")
@@ -215,6 +215,23 @@ func TestOwnHostNameOnLoopback(t *testing.T) {
 		server = m.startServer(nil, "--dir server-03 --listen-host 127.0.1.1")
 		m.waitForLog(server.logPath, "unreachable at its published address")
 		requireSubstring(t, m.runScript(nil, 5, "lodestone fleet status --dir server-03"), "cannot connect to "+publicHost)
+		server.stop()
+
+		m.runScript(nil, 0, "ip address delete "+publicHost+"/32 dev lo")
+		requireSubstring(t, m.runScript(nil, 1, "lodestone server run --dir server-03 --fleet fleet.toml"), "--listen-host")
+	})
+}
+
+func TestFirewallThatDropsUDPIsNamed(t *testing.T) {
+	testenv.RequireProgram(t, "nft")
+	runInNamespace(t, func(m machine) {
+		_, port, _ := net.SplitHostPort(m.Description.Servers[3].Address)
+		m.runScript(nil, 0, `nft 'add table inet test; add chain inet test input { type filter hook input priority 0; }; add rule inet test input udp dport `+port+` drop'
+			lodestone fleet up --dir .`)
+		m.waitForLog(m.GetLogPath(3), "no UDP datagram arrives")
+		m.runScript(nil, 0, "nft flush ruleset")
+		m.waitForLog(m.GetLogPath(3), "no peer reports this server as unreachable")
+		m.runScript(nil, 0, "lodestone fleet status --dir .; ! grep unreachable server-04/server.log")
 	})
 }
 

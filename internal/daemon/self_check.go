@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"example.com/lodestone/internal/monitor"
@@ -12,6 +13,8 @@ const (
 	selfCheckInterval = 2 * time.Second
 	// steadySelfCheckInterval applies otherwise.
 	steadySelfCheckInterval = time.Minute
+	// datagramTimeout is how long after the peers' answers their datagrams may arrive.
+	datagramTimeout = 2 * time.Second
 )
 
 // selfCheckTrigger is the part of a report whose change makes a check due.
@@ -33,7 +36,7 @@ func (p *process) runSelfChecks(ctx context.Context) {
 		trigger := selfCheckTrigger{report.State, report.Node.Incarnations, report.ConnectedPeers}
 		hasProblem := isUnreachable || len(duplicates) > 0
 		if report.State != monitor.StateLoading && (hasProblem || trigger != checkedTrigger || time.Since(checkedAt) >= steadySelfCheckInterval) {
-			p.selfCheck.Store(monitor.RequestProbes(ctx, p.currentFleet.Load(), int(p.self)))
+			p.selfCheck.Store(p.requestProbes(ctx))
 			checkedAt, checkedTrigger, report = time.Now(), trigger, p.buildReport()
 		}
 
@@ -49,4 +52,19 @@ func (p *process) runSelfChecks(ctx context.Context) {
 		}
 		isUnreachable, duplicates = report.AddressError != "", report.DuplicateHosts
 	}
+}
+
+// requestProbes returns the peers' probes of this server, with an AddressError also if only UDP fails.
+func (p *process) requestProbes(ctx context.Context) *monitor.Probe {
+	description, wallets := p.currentFleet.Load(), p.running.Load().wallets
+	initialCount := wallets.GetStats().DatagramsReceived
+	probe := monitor.RequestProbes(ctx, description, int(p.self))
+	if probe.Fleet == "" || probe.AddressError != "" {
+		return probe
+	}
+	isSilent := func() bool { return wallets.GetStats().DatagramsReceived == initialCount }
+	if isSilent() && waitForValue(ctx, time.After(datagramTimeout)) && isSilent() {
+		probe.AddressError = fmt.Sprintf("no UDP datagram arrives at %s, although TCP connects", description.Servers[p.self].Address)
+	}
+	return probe
 }

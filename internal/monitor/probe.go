@@ -20,7 +20,8 @@ const (
 	// probeLifetime is how long a probe's result is reused, however many ask.
 	probeLifetime = time.Second
 	// probingPeerCount is how many peers a server asks at once.
-	probingPeerCount = 3
+	probingPeerCount   = 3
+	probeDatagramCount = 2
 )
 
 // Probe is how one server sees another. A server cannot test its own address:
@@ -51,6 +52,7 @@ func (h *probeHandler) ServeHTTP(response http.ResponseWriter, request *http.Req
 	writeJSON(response, h.results[index].get(func() ([]byte, time.Duration) {
 		report := h.source.GetReport()
 		probe := Probe{Fleet: report.Fleet, Observer: report.Server, DuplicateHosts: report.DuplicateHosts[index]}
+		sendProbeDatagrams(servers[index].Address)
 		for _, address := range []string{servers[index].Address, servers[index].PeerAddress} {
 			connection, err := net.DialTimeout("tcp", address, probeTimeout)
 			if err != nil {
@@ -63,8 +65,20 @@ func (h *probeHandler) ServeHTTP(response http.ResponseWriter, request *http.Req
 	}))
 }
 
+// sendProbeDatagrams sends datagrams that get no reply. The probed server checks that it receives any.
+func sendProbeDatagrams(address string) {
+	socket, err := net.DialTimeout("udp", address, probeTimeout)
+	if err != nil {
+		return // The TCP connection fails for the same cause.
+	}
+	defer socket.Close()
+	for range probeDatagramCount {
+		_, _ = socket.Write([]byte{0})
+	}
+}
+
 // RequestProbes asks random peers to probe server self, and combines their answers.
-// AddressError is set only if none of those that answered could connect.
+// AddressError is set only if none of those that answered could connect. The result is zero if none answered.
 func RequestProbes(ctx context.Context, description *fleet.Fleet, self int) *Probe {
 	ctx, cancel := context.WithTimeout(ctx, 3*probeTimeout)
 	defer cancel()

@@ -35,6 +35,12 @@ func listProblems(report *FleetReport) []Problem {
 	default:
 		addWarning("Degraded: %d not serving, so the counts of coins are lower bounds", len(report.Servers)-report.ServingCount)
 	}
+	if index := slices.IndexFunc(report.Servers, func(server ServerSummary) bool {
+		return server.State == StateServing && server.LivePeers < report.ServingCount-1
+	}); index >= 0 {
+		addWarning("Server %d hears only %d of the %d others that serve: check the peer ports, and that all run one wire version",
+			index, report.Servers[index].LivePeers, report.ServingCount-1)
+	}
 	for _, server := range report.Servers {
 		// %q keeps a server's text from reaching a terminal as control characters.
 		if len(server.DuplicateHosts) > 0 {

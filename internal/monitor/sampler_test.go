@@ -12,6 +12,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/vfs/memfs"
@@ -62,7 +63,7 @@ func (s *testServer) getReport() *Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	report := s.report
-	report.Node.Coins = s.coins.GetCounts()
+	report.Node.Coins, report.Node.LivePeers = s.coins.GetCounts(), quorum.Size(fleet.ServerCount).All().Without(coin.ServerIndex(report.Server))
 	return &report
 }
 
@@ -190,6 +191,7 @@ func TestProblemsNameTheirCause(t *testing.T) {
 		{13, ServerSummary{}, "No spare server", true},
 		{18, ServerSummary{}, "if 6 more fail", true},
 		{19, ServerSummary{}, "6 not serving", false},
+		{25, ServerSummary{State: StateServing, LivePeers: 12}, "hears only 12 of the 24", false},
 		{25, ServerSummary{RollbackConflicts: 1, FencedCoins: 1}, "Rollback bound exceeded", true},
 		{25, ServerSummary{AddressError: "\x1b[2J"}, `address: "\x1b[2J"`, true},
 	} {
