@@ -1,6 +1,7 @@
 package walletstore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/wal"
 )
 
@@ -19,27 +21,18 @@ const (
 	migratedLogFileName = "wallet.log.v1"
 )
 
+// logTrailerSize is the number of bytes that follow a whole batch in the log.
+const logTrailerSize = 5
+
 // migrateLog converts the log of a directory of version 1, if there is one, and keeps it under
 // another name. The database is not used before that rename, so a crash only repeats the work.
 func migrateLog(ctx context.Context, config *Config, key Key) error {
-	path, aead := config.getPath(logFileName), deriveAEAD(&key.Seed, "lodestone wallet log v1")
-	state, batchCount := newVersion1State(), 0
-	err := wal.Read(config.FS, path, func(sealed []byte) error {
-		batch, isAuthentic := unseal(aead, sealed, nil)
-		if batchCount++; !isAuthentic {
-			return fmt.Errorf("%w: it was not written with the seed in %s", ErrCorrupt, KeyFileName)
-		}
-		return state.replay(batch)
-	})
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	path := config.getPath(logFileName)
+	state, err := readLog(config.FS, path, key)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	case errors.Is(err, wal.ErrCorrupt):
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	case err != nil:
+	} else if err != nil {
 		return err
-	case batchCount == 0: // The first batch is written before the log gets its name, so it is never torn.
-		return fmt.Errorf("%w: %s is truncated within its first batch", ErrCorrupt, path)
 	}
 	if err := preserveFiles(config, databaseFileName, migratedLogFileName); err != nil {
 		return err
@@ -51,6 +44,33 @@ func migrateLog(ctx context.Context, config *Config, key Key) error {
 		return err
 	}
 	return config.FS.SyncDirectory(config.Directory)
+}
+
+// readLog returns the wallet in the log at path.
+func readLog(fileSystem vfs.FS, path string, key Key) (*version1State, error) {
+	state, aead := newVersion1State(), deriveAEAD(&key.Seed, "lodestone wallet log v1")
+	var lastBatch []byte
+	err := wal.Read(fileSystem, path, func(sealed []byte) error {
+		batch, isAuthentic := unseal(aead, sealed, nil)
+		if lastBatch = append(lastBatch[:0], sealed...); !isAuthentic {
+			return fmt.Errorf("%w: it was not written with the seed in %s", ErrCorrupt, KeyFileName)
+		}
+		return state.replay(batch)
+	})
+	switch {
+	case errors.Is(err, wal.ErrCorrupt):
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case err != nil:
+		return nil, err
+	case lastBatch == nil: // The first batch is written before the log gets its name, so it is never torn.
+		return nil, fmt.Errorf("%w: %s is truncated within its first batch", ErrCorrupt, path)
+	}
+	// Version 1 cannot tell a torn append from a truncation, so the servers must tell whether coins are missing.
+	content, err := vfs.ReadFile(fileSystem, path)
+	if _, tail, _ := bytes.Cut(content, lastBatch); len(bytes.TrimRight(tail, "\x00")) > logTrailerSize {
+		state.entries = append(state.entries, client.Entry{Kind: client.EntryRestoring})
+	}
+	return state, err
 }
 
 // version1State is the wallet that the records of a log or backup of version 1 describe.

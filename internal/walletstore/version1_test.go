@@ -71,6 +71,18 @@ func TestOpenRefusesTruncatedVersion1LogAndKeepsIt(t *testing.T) {
 	}
 }
 
+func TestVersion1LogThatEndsWithinALaterBatchNeedsARestore(t *testing.T) {
+	log := readFile(t, "testdata/version1/wallet.log")
+	for _, size := range []int{len(log) + 100, len(log) - 20} {
+		config := copyFixture(t, "testdata/version1", "")
+		requireSuccess(t, writeKeyFile(&config, sampleBackup.Key, ""), os.Truncate(config.getPath(logFileName), int64(size)))
+		store := openStore(t, config)
+		if isRestoring := replayEntries(&store.Seed, readEntries(t, store)).IsRestoring(); isRestoring != (size < len(log)) {
+			t.Errorf("%d of %d bytes: IsRestoring is %t", size, len(log), isRestoring)
+		}
+	}
+}
+
 var errInterrupted = errors.New("interrupted")
 
 // interruptedFS fails every change of a directory after the first remainingCount, as if the process had died.
