@@ -33,9 +33,15 @@ func runCommand(t *testing.T, arguments ...string) (string, error) {
 }
 
 func TestRunWithEveryFault(t *testing.T) {
+	for _, walletTransport := range []string{"independent", "gateway"} {
+		t.Run(walletTransport, func(t *testing.T) { runWithEveryFault(t, walletTransport) })
+	}
+}
+
+func runWithEveryFault(t *testing.T, walletTransport string) {
 	directory := t.TempDir()
 	output, err := runCommand(t, "run", "--workload", "testdata/every-fault.json", "--report", filepath.Join(directory, "report.json"),
-		"--dir", directory, "--record", directory, "--shards", "2")
+		"--dir", directory, "--record", directory, "--shards", "2", "--wallet-transport", walletTransport)
 	if err != nil {
 		t.Fatalf("%v:\n%s", err, output)
 	}

@@ -3,6 +3,7 @@ package wallets
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/lodestone/internal/client"
@@ -93,18 +94,15 @@ func (s *shard) crashWallets(wallets []*wallet) {
 
 // restartWallets reopens wallets from the synced part of the log.
 func (s *shard) restartWallets(wallets []*wallet) error {
-	entries := make(map[uint32][]client.Entry, len(wallets))
-	for _, w := range wallets {
-		entries[w.clientID] = nil
-	}
-	if err := s.log.readEntries(entries); err != nil {
+	entries, err := s.log.readEntries(wallets)
+	if err != nil {
 		return err
 	}
 	for _, w := range wallets {
 		var waiting []func(*client.Client)
 		w.update(func() {
 			if w.crashCount--; w.crashCount == 0 {
-				w.openClient(w.getEntries(entries[w.clientID]))
+				w.openClient(slices.Values(entries[w.clientID]))
 				waiting, w.waiting = w.waiting, nil
 			}
 		})

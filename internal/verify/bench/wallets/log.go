@@ -3,6 +3,8 @@ package wallets
 import (
 	"encoding/binary"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -15,7 +17,28 @@ import (
 // maxHintBytes is how many bytes of hints wait for a sync before they cause one.
 const maxHintBytes = 1 << 20
 
-// entryLog is the group-committed log of all wallets of a shard. A record is a
+// entryStorage keeps the entries of a shard's wallets.
+type entryStorage interface {
+	// addWallet precedes the first append of w.
+	addWallet(w *wallet)
+	// append is client.Host.Append for the wallet with clientID.
+	append(clientID uint32, entries []client.Entry, done func(error))
+	// dropUnsynced voids the entries of a closed wallet that are not synced yet.
+	dropUnsynced(clientID uint32)
+	// readEntries returns all entries of closed wallets, by client ID. It must not run during dropUnsynced.
+	readEntries(wallets []*wallet) (map[uint32][]client.Entry, error)
+	remove()
+}
+
+func createEntryStorage(s *shard) (entryStorage, error) {
+	path := filepath.Join(s.Directory, fmt.Sprint("wallets-", s.Index))
+	if s.plan.IsGateway {
+		return createGatewayStorage(s, path)
+	}
+	return createEntryLog(s, path+".log")
+}
+
+// entryLog stands in for the disks of independent wallets, with one group-committed log. A record is a
 // wallet's client ID and the entries of one client.Host.Append.
 type entryLog struct {
 	shard *shard
@@ -49,6 +72,10 @@ func createEntryLog(s *shard, path string) (*entryLog, error) {
 	go l.commitBatches()
 	return l, nil
 }
+
+func (*entryLog) addWallet(*wallet) {}
+
+func (l *entryLog) remove() { _ = os.Remove(l.path) }
 
 func (l *entryLog) append(clientID uint32, entries []client.Entry, done func(error)) {
 	l.mutex.Lock()
@@ -101,16 +128,17 @@ func (l *entryLog) commitBatches() {
 	}
 }
 
-// dropUnsynced voids the records of a closed wallet that are not synced yet.
 func (l *entryLog) dropUnsynced(clientID uint32) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.dropped[clientID] = append(l.dropped[clientID], [2]int{l.syncedCount, l.appendedCount})
 }
 
-// readEntries fills entries, which is keyed by the client IDs of closed wallets,
-// from the file. It must not run during dropUnsynced.
-func (l *entryLog) readEntries(entries map[uint32][]client.Entry) error {
+func (l *entryLog) readEntries(wallets []*wallet) (map[uint32][]client.Entry, error) {
+	entries := make(map[uint32][]client.Entry, len(wallets))
+	for _, w := range wallets {
+		entries[w.clientID] = slices.Collect(w.getEntries(nil))
+	}
 	l.fileMutex.Lock()
 	size := l.file.Size()
 	l.fileMutex.Unlock()
@@ -131,9 +159,9 @@ func (l *entryLog) readEntries(entries map[uint32][]client.Entry) error {
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("reopen crashed wallets: %w", err)
+		return nil, fmt.Errorf("reopen crashed wallets: %w", err)
 	}
-	return nil
+	return entries, nil
 }
 
 // prefixFS shows the first size bytes of a file, so that a log can be read while it grows.

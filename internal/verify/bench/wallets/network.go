@@ -6,10 +6,13 @@ import (
 	"runtime"
 	"time"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/transport"
 	"example.com/lodestone/internal/verify/bench/control"
 	"example.com/lodestone/internal/verify/bench/delay"
 	"example.com/lodestone/internal/verify/bench/workload"
+	"example.com/lodestone/internal/walletnet"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -21,19 +24,26 @@ type request struct {
 	class     trafficClass
 }
 
+// sharedSockets carries packets for all wallets of a shard.
+type sharedSockets interface {
+	send(request)
+	getStats() transport.Stats
+	close()
+}
+
 // network is the shard's transport behind the workload's loss, delay and
 // duplication. Those depend on the timing of a run, so they are not seeded.
 type network struct {
 	workload.Network
-	shard *shard
-	*sockets
+	shard       *shard
+	sockets     sharedSockets
 	connections *connectionTable
 	// The lines are empty without a delay. A wallet's ID selects its line.
 	requestLines []*delay.Line[request]
 	replyLines   []*delay.Line[wire.Envelope]
 }
 
-func newNetwork(s *shard, addresses []string) (n *network, err error) {
+func newNetwork(s *shard, servers *fleet.Fleet) (n *network, err error) {
 	n = &network{Network: s.workload.Network, shard: s}
 	if n.GetMaxRoundTrip() > 0 {
 		for range runtime.GOMAXPROCS(0) {
@@ -43,10 +53,14 @@ func newNetwork(s *shard, addresses []string) (n *network, err error) {
 	}
 	capacity, err := getConnectionLimit()
 	if err == nil {
-		n.connections, err = newConnectionTable(addresses, capacity, n.receive)
+		n.connections, err = newConnectionTable(servers.GetAddresses(), capacity, n.receive)
 	}
-	if err == nil {
-		n.sockets, err = openSockets(s, addresses, n.receive)
+	if err == nil && s.plan.IsGateway {
+		var gateway gatewaySockets
+		gateway.connection, err = walletnet.Open(servers, true, n.receive)
+		n.sockets = gateway
+	} else if err == nil {
+		n.sockets, err = openSockets(s, servers.GetAddresses(), n.receive)
 	}
 	return n, err
 }
@@ -90,7 +104,7 @@ func (n *network) send(r request) {
 
 func (n *network) transmit(r request) {
 	if n.shard.plan.IsGateway || !r.useStream && len(r.packet) <= wire.MaxDatagramSize {
-		n.transports[r.class].Send(r.server, r.packet, r.useStream)
+		n.sockets.send(r)
 	} else if err := n.connections.send(connectionKey{r.clientID, r.server}, r.packet); err != nil {
 		n.shard.fail(err)
 	}
@@ -98,7 +112,7 @@ func (n *network) transmit(r request) {
 
 // getCounts returns the totals of datagrams, stream replies and connections.
 func (n *network) getCounts() control.Counts {
-	stats := n.getStats()
+	stats := n.sockets.getStats()
 	return control.Counts{
 		Datagrams: int64(stats.DatagramsSent + stats.DatagramsReceived), Connections: n.connections.createdCount.Load(),
 		StreamMessages: int64(stats.MessagesReceived) + n.connections.messageCount.Load(),

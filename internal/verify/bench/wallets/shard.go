@@ -5,10 +5,7 @@ package wallets
 
 import (
 	"context"
-	"fmt"
 	"log"
-	"os"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -60,7 +57,7 @@ type shard struct {
 	origin, preludeEnd time.Time
 
 	network  *network
-	log      *entryLog
+	log      entryStorage
 	recorder *record.Recorder
 	tracker  *fracture.Tracker
 	auditor  *audit.Auditor
@@ -120,13 +117,13 @@ func (s *shard) open() error {
 		return err
 	}
 	s.tracker = s.recorder.Tracker
-	if s.log, err = createEntryLog(s, filepath.Join(s.Directory, fmt.Sprintf("wallets-%d.log", s.Index))); err != nil {
+	if s.log, err = createEntryStorage(s); err != nil {
 		return err
 	}
 	if s.auditor, err = audit.New(s.recorder, description); err != nil {
 		return err
 	}
-	s.network, err = newNetwork(s, description.GetAddresses())
+	s.network, err = newNetwork(s, description)
 	return err
 }
 
@@ -163,7 +160,7 @@ func (s *shard) Close() {
 	s.network.connections.close()
 	_ = s.auditor.Close()
 	_ = s.recorder.Flush(true) // This keeps the record of an aborted run.
-	_ = os.Remove(s.log.path)
+	s.log.remove()
 }
 
 func (s *shard) getTime() time.Duration { return time.Since(s.origin) }

@@ -46,7 +46,7 @@ func openSockets(s *shard, addresses []string, receive func(wire.Envelope)) (*so
 	opened := &sockets{notices: make(chan wire.Envelope, 4*len(s.wallets))}
 	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	for class, socketCount := range [classCount]int{classPayment: coreCount, classRepair: coreCount - 1, classDiscovery: 1} {
-		options := transport.ClientOptions{SocketCount: socketCount, MergePackets: s.plan.IsGateway, IsBatched: trafficClass(class) != classPayment}
+		options := transport.ClientOptions{SocketCount: socketCount, IsBatched: trafficClass(class) != classPayment}
 		handle := receive
 		if trafficClass(class) == classDiscovery {
 			handle = func(envelope wire.Envelope) {
@@ -66,6 +66,8 @@ func openSockets(s *shard, addresses []string, receive func(wire.Envelope)) (*so
 	go opened.deliverNotices(s.ctx, receive)
 	return opened, nil
 }
+
+func (s *sockets) send(r request) { s.transports[r.class].Send(r.server, r.packet, r.useStream) }
 
 func (s *sockets) queueNotice(envelope wire.Envelope) {
 	envelope.Frame = bytes.Clone(envelope.Frame)

@@ -44,6 +44,7 @@ type wallet struct {
 
 func (w *wallet) initialize(s *shard, index int, clientID uint32) {
 	w.shard, w.index, w.clientID = s, uint32(index), clientID
+	s.log.addWallet(w)
 }
 
 // newEvent returns an event of w.
