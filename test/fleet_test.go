@@ -59,7 +59,12 @@ func (f *testFleet) release() {
 		idleFleets <- f.Fleet
 		return
 	}
-	for index := range fleet.ServerCount {
+	f.closeFleet()
+}
+
+// closeFleet ends the servers, and shows their logs if the test has failed.
+func (f *testFleet) closeFleet() {
+	for index := 0; index < fleet.ServerCount && f.t.Failed(); index++ {
 		log, _ := os.ReadFile(f.GetLogPath(index))
 		f.t.Logf("end of the log of server %d:\n%s", index, log[max(0, len(log)-400):])
 	}

@@ -11,6 +11,7 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/walletstore"
 )
 
@@ -21,7 +22,8 @@ const scanCoinCount = 290_000
 type RestoreOptions struct {
 	// Passphrase decrypts the backup if it is encrypted, and encrypts the new wallet unless it is empty.
 	Passphrase string
-	// Fleet replaces the fleet file in the backup. A seed-only backup requires it.
+	// Fleet replaces the fleet file in the backup, and the one that an earlier call stored.
+	// A seed-only backup requires it.
 	Fleet *fleet.Fleet
 	// OnProgress may be nil. It runs on other goroutines and must not block.
 	OnProgress func(Progress)
@@ -42,9 +44,10 @@ type RestoreReport struct {
 // A coin sent after the backup and still unclaimed appears as owned, though, and
 // spending it voids that payment.
 //
-// After [ErrNoQuorum] or a crash, call Restore again: if directory holds the same
-// wallet, it keeps that wallet's state and only searches. If it holds another
-// wallet the error is [ErrExists]. Without a deadline the search may take 5 minutes.
+// After [ErrNoQuorum] or a crash the wallet exists, and reports [ErrRestoreUnfinished]. Call
+// Restore again: if directory holds the same wallet, it keeps that wallet's state and continues
+// the search. If it holds another wallet the error is [ErrExists]. Without a deadline
+// the search may take 5 minutes.
 func Restore(ctx context.Context, directory string, text []byte, options RestoreOptions) (RestoreReport, error) {
 	return RestoreFrom(ctx, directory, bytes.NewReader(text), options)
 }
@@ -64,15 +67,31 @@ func RestoreFrom(ctx context.Context, directory string, input io.Reader, options
 	if err := walletstore.Create(ctx, buildStoreConfig(directory, openOptions), backup); err != nil && !errors.Is(err, ErrExists) {
 		return report, err
 	}
-	w, err := Open(ctx, directory, openOptions)
+	w, err := openRestored(ctx, directory, backup, options)
 	if err != nil {
 		return report, err
 	}
 	defer func() { err = errors.Join(err, w.Close()) }()
-	if w.store.Seed != backup.Seed || w.fleet.ID != backup.FleetID {
-		return report, fmt.Errorf("%w in %s, and it is not the wallet of the backup; use another directory", ErrExists, directory)
-	}
 	return w.findCoins(ctx, options.OnProgress)
+}
+
+// openRestored opens the wallet of backup in directory. If an earlier call created it
+// with another fleet file than options.Fleet, it replaces that file.
+func openRestored(ctx context.Context, directory string, backup *walletstore.Backup, options RestoreOptions) (*Wallet, error) {
+	openOptions := Options{Passphrase: options.Passphrase}
+	w, err := Open(ctx, directory, openOptions)
+	switch {
+	case err != nil:
+		return nil, err
+	case w.store.Seed != backup.Seed || w.fleet.ID != backup.FleetID:
+		return nil, errors.Join(fmt.Errorf("%w in %s, and it is not the wallet of the backup; use another directory", ErrExists, directory), w.Close())
+	case options.Fleet == nil || bytes.Equal(w.fleet.Encode(), backup.FleetFile):
+		return w, nil
+	}
+	if err := errors.Join(vfs.WriteFile(vfs.OS, w.host.fleetPath, backup.FleetFile), w.Close()); err != nil {
+		return nil, err
+	}
+	return Open(ctx, directory, openOptions)
 }
 
 // readBackup returns the backup in input, prepared for walletstore.Create.
@@ -114,12 +133,15 @@ func (w *Wallet) findCoins(ctx context.Context, onProgress func(Progress)) (repo
 			return w.client.Scan(!w.store.HasLabels, timeout, func(done, total int) { reportProgress(onProgress, done, total) }, done)
 		})
 		cause = diagnosis.finish(errors.Is(err, ErrNoQuorum))
+		if shortfall, ok := errors.AsType[client.ScanError](err); ok {
+			cause = string(shortfall)
+		}
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err, cause = ErrNoQuorum, "the timeout ended before the search began"
 	}
 	if errors.Is(err, ErrNoQuorum) {
-		err = fmt.Errorf("%w: the wallet may lack coins%s; restore again later into the same directory", ErrNoQuorum, formatCause(cause))
+		err = fmt.Errorf("%w: the wallet may lack coins%s; resume or repeat the restore later to continue it", ErrNoQuorum, formatCause(cause))
 	}
 	return RestoreReport{Found: len(found), Removed: checked.Spent + checked.Claimed, Balance: w.Balance()}, err
 }

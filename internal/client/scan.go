@@ -1,7 +1,6 @@
 package client
 
 import (
-	"fmt"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -15,6 +14,14 @@ const (
 	// unlabeledRangeSize is the size of a range of which every coin may be listed.
 	unlabeledRangeSize = 1 << 16
 )
+
+// ScanError is an ErrNoQuorum of a scan that enough servers answered. Its value is the cause, as a clause.
+type ScanError string
+
+func (e ScanError) Error() string { return ErrNoQuorum.Error() + ": " + string(e) }
+
+// Unwrap returns ErrNoQuorum.
+func (ScanError) Unwrap() error { return ErrNoQuorum }
 
 // scan finds the coins whose saved root derives from the seed, in ranges of coin IDs.
 type scan struct {
@@ -30,8 +37,8 @@ type scan struct {
 	// servers holds the servers to ask first.
 	servers quorum.Set
 	found   []coin.Version
-	// shortfall says why the latest range that failed did so. It is empty if none has.
-	shortfall  string
+	// failure is the error of a scan that is not complete.
+	failure    error
 	isComplete bool
 }
 
@@ -44,14 +51,14 @@ func (c *Client) Scan(includesUnlabeled bool, timeout time.Duration, progress fu
 	c.mutex.Lock()
 	defer c.unlock()
 	start := c.ledger.restore.nextID
-	s := &scan{progress: progress, nextStart: uint64(start), limit: uint64(start) + 1, servers: c.size.All()}
+	s := &scan{progress: progress, nextStart: uint64(start), limit: uint64(start) + 1, servers: c.size.All(), failure: ErrNoQuorum}
 	s.template = wire.ScanRequest{Count: wire.MaxScanCoins, Key: c.config.Seed.DeriveFindKey(), IncludesUnlabeled: includesUnlabeled}
 	if includesUnlabeled {
 		s.template.Count = unlabeledRangeSize
 	}
 	s.operation = c.startOperation(timeout, func(err error) {
 		if err == nil && !s.isComplete {
-			err = s.buildError()
+			err = s.failure
 		}
 		found := s.found
 		c.queueCallback(func() { done(found, err) })
@@ -62,20 +69,13 @@ func (c *Client) Scan(includesUnlabeled bool, timeout time.Duration, progress fu
 	return s.cancel
 }
 
-func (s *scan) buildError() error {
-	if s.shortfall != "" {
-		return fmt.Errorf("%w: %s", ErrNoQuorum, s.shortfall)
-	}
-	return fmt.Errorf("%w: the time ran out after the coin IDs below %d were searched", ErrNoQuorum, s.findFirstUncovered())
-}
-
 // advance starts ranges up to the window, or ends the scan if none is left.
 func (s *scan) advance() {
 	for s.nextStart < s.limit && s.activeCount < scanWindow && !s.isEnded {
 		r := &scanRange{scan: s, covered: s.nextStart, next: s.nextStart, end: min(s.nextStart+uint64(s.template.Count), 1<<32)}
 		s.ranges, s.nextStart = append(s.ranges, r), r.end
 		s.activeCount++
-		r.readPage(s.servers)
+		r.readPage()
 	}
 	switch {
 	case s.activeCount > 0 || s.isEnded:

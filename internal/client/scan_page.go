@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -8,11 +9,16 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// scanTimeout is added to the retransmission timeout of a page, which waits behind the others of the window.
-const scanTimeout = 500 * time.Millisecond
+const (
+	// scanTimeout is added to the retransmission timeout of a page, which waits behind the others of the window.
+	scanTimeout = 500 * time.Millisecond
+	// deferredScanDelay is the wait before servers whose rate limit deferred a page are asked again.
+	deferredScanDelay = 200 * time.Millisecond
+)
 
 // scanPage collects the servers' replies to one wire.ScanRequest.
 type scanPage struct {
+	request wire.ScanRequest
 	// count is the number of IDs that every reply covers.
 	count              uint32
 	answered, unfenced quorum.Set
@@ -27,17 +33,29 @@ func (p *scanPage) isCovered(size quorum.Size) bool {
 	return p.unfenced.Len() >= size.Quorum() || findLargestEpoch(p.answered, &p.epochs).Len() >= size.FastQuorum()
 }
 
-// readPage asks servers for the IDs from r.next on, and then all servers if those do not cover them.
-func (r *scanRange) readPage(servers quorum.Set) {
+// readPage reads the IDs from r.next on.
+func (r *scanRange) readPage() {
+	page := &scanPage{request: r.scan.template, count: uint32(r.end - r.next)}
+	page.request.Start, page.request.Count = coin.ID(r.next), page.count
+	r.askServers(page, r.scan.servers)
+}
+
+// askServers asks those of servers that have not answered page, and then all others if page is still not covered.
+func (r *scanRange) askServers(page *scanPage, servers quorum.Set) {
 	s, c := r.scan, r.scan.client
-	selection := s.template
-	selection.Start, selection.Count = coin.ID(r.next), uint32(r.end-r.next)
-	page := &scanPage{count: selection.Count}
-	e := &exchange{client: c, endsAtTimeout: func() bool { return s.isEnded }}
+	if s.isEnded {
+		return
+	}
+	var deferred quorum.Set
+	e := &exchange{client: c, endsAtTimeout: func() bool { return s.isEnded || deferred != 0 }}
 	if servers != c.size.All() {
 		e.maxSendCount = 2
 	}
 	e.onReply = func(k *call, reply *wire.Reply) {
+		if reply.Scan.Count == 0 {
+			deferred = deferred.With(k.server)
+			return
+		}
 		s.limit = max(s.limit, reply.Scan.Limit)
 		page.addReply(k.server, reply)
 		r.addCandidates(page, k.server, reply.Scan)
@@ -53,19 +71,24 @@ func (r *scanRange) readPage(servers quorum.Set) {
 			s.servers = page.answered | c.chooseServers(c.size.All()&^page.answered, 1)
 			r.endPage(page.count)
 		case servers != c.size.All():
-			r.readPage(c.size.All())
+			r.askServers(page, c.size.All())
+		case deferred != 0:
+			c.startTimer(c.addJitter(deferredScanDelay), func() { r.askServers(page, servers) })
 		case page.answered.Len() >= c.size.Quorum():
-			r.fail("%d of the %d servers that answered have not recovered every coin, so %d must answer", page.answered.Len()-page.unfenced.Len(), page.answered.Len(), c.size.FastQuorum())
+			r.fail(ScanError(fmt.Sprintf("only %d of the %d servers that answered have recovered every coin, and fewer than %d answered in one epoch",
+				page.unfenced.Len(), page.answered.Len(), c.size.FastQuorum())))
 		default:
 			s.nextStart = max(s.nextStart, s.limit)
-			r.fail("%d servers answered, expected at least %d; the others are unreachable, recovering or busy", page.answered.Len(), c.size.Quorum())
+			r.fail(ErrNoQuorum)
 		}
 	}
-	request := &wire.Request{Op: wire.OpScan, Scan: &selection}
-	for server := range servers.Members() {
-		e.add(server, request)
+	for server := range (servers &^ page.answered).Members() {
+		e.add(server, &wire.Request{Op: wire.OpScan, Scan: &page.request})
 	}
-	e.timeout += scanTimeout
+	if e.timeout += scanTimeout; len(e.calls) == 0 {
+		e.end()
+		return
+	}
 	e.start(path{})
 }
 

@@ -37,15 +37,15 @@ func (r *scanRange) addCandidate(version coin.Version) {
 // endPage continues r after a page that covered count IDs.
 func (r *scanRange) endPage(count uint32) {
 	if r.next += uint64(count); r.next < r.end && len(r.candidates) < maxScanCandidates {
-		r.readPage(r.scan.servers)
+		r.readPage()
 	} else {
 		r.verifyCandidates(0)
 	}
 }
 
 // fail leaves r uncovered. The other ranges continue.
-func (r *scanRange) fail(format string, arguments ...any) {
-	r.scan.shortfall = fmt.Sprintf(format, arguments...)
+func (r *scanRange) fail(err error) {
+	r.scan.failure = err
 	r.scan.activeCount--
 	r.scan.advance()
 }
@@ -75,7 +75,8 @@ func (r *scanRange) verifyCandidates(retryCount int) {
 		case retryCount < maxCandidateRetries:
 			c.startTimer(c.addJitter(candidateRetryDelay<<retryCount), func() { r.verifyCandidates(retryCount + 1) })
 		default:
-			r.fail("%d coins, such as coin %d, may belong to the wallet, but fewer than %d servers agree on their owner", len(undecided), undecided[0], c.size.Quorum())
+			r.fail(ScanError(fmt.Sprintf("%d coins, such as coin %d, may be its own, and fewer than %d servers agree on their owner",
+				len(undecided), undecided[0], c.size.Quorum())))
 		}
 	}).advance()
 }
@@ -87,7 +88,7 @@ func (r *scanRange) markCovered() {
 	}
 	if r.covered = r.next; r.next < r.end {
 		s.storeProgress()
-		r.readPage(s.servers)
+		r.readPage()
 		return
 	}
 	s.ranges = slices.DeleteFunc(s.ranges, func(other *scanRange) bool { return other == r })

@@ -62,13 +62,13 @@ func (n *Node) evaluateScan(c *call) {
 	c.reply.Scan = s.reply
 }
 
-// serveScan sends the result of evaluateScan, unless a recovery may have changed the table meanwhile.
+// serveScan sends the result of evaluateScan. It defers the request if there is none,
+// or if a recovery may have changed the table meanwhile.
 func (n *Node) serveScan(t *turn, c *call) {
 	if c.reply.Scan == nil || c.epoch != n.epoch {
-		n.refuse(t, c, wire.StatusBusy)
-	} else {
-		n.reply(t, c)
+		c.reply.Scan = &wire.ScanReply{}
 	}
+	n.reply(t, c)
 }
 
 // scanner builds the reply to one wire.ScanRequest.

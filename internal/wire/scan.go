@@ -22,7 +22,8 @@ type ScanRequest struct {
 
 // ScanReply lists what a ScanRequest selects, on fenced coins too.
 type ScanReply struct {
-	// Count is the number of IDs that the reply covers. It is below the request's if the reply is full.
+	// Count is the number of IDs that the reply covers. It is below the request's if the
+	// reply is full, and 0 if the server's rate limit defers the request.
 	Count uint32
 	// Limit is above the ID of every coin that the server stores.
 	Limit uint64
@@ -51,7 +52,7 @@ func (r *ScanRequest) code(c *codec) {
 func (r *ScanReply) code(c *codec) {
 	codeVarint(c, &r.Count)
 	codeVarint(c, &r.Limit)
-	c.require(r.Count >= 1 && r.Limit <= 1<<32)
+	c.require(r.Limit <= 1<<32)
 	c.codeFlags(&r.HasFence)
 	c.codeScanEntries(&r.Records)
 	c.codeScanEntries(&r.Votes)

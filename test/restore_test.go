@@ -1,0 +1,148 @@
+//go:build unix
+
+package test
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/localfleet"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/vfs"
+	"example.com/lodestone/internal/walletstore"
+	"example.com/lodestone/internal/wire"
+	"example.com/lodestone/wallet"
+)
+
+var restoreCoinCount = flag.Int("restore-coins", 150_000, "number of coins in the fleets of the restore tests")
+
+var restoredSeed = coin.Seed{1}
+
+// ownCoinCount is the number of coins of the restored wallet. They are spread over all IDs.
+const ownCoinCount = 30
+
+// createOwnFleet returns a stopped fleet that no other test uses.
+func createOwnFleet(t *testing.T, create func(directory string, options localfleet.Options) (*localfleet.Fleet, error)) *testFleet {
+	t.Helper()
+	t.Parallel()
+	fleetSlots <- struct{}{}
+	t.Cleanup(func() { <-fleetSlots })
+	created, err := create(filepath.Join(t.TempDir(), "fleet"), localfleet.Options{Binary: binaryPath})
+	requireNoError(t, err)
+	f := &testFleet{created, t}
+	t.Cleanup(f.closeFleet)
+	return f
+}
+
+// startSeededFleet returns a fleet of restoreCoinCount coins, and the seed backup of
+// ownCoinCount of them. Unless hasLabels, the seed is of version 1 and every memo is zero.
+func startSeededFleet(t *testing.T, hasLabels bool) (*testFleet, []byte) {
+	t.Helper()
+	f := createOwnFleet(t, localfleet.Create)
+	var backup walletstore.Backup
+	backup.FleetID, backup.Seed, backup.HasLabels = f.Description.ID, restoredSeed, hasLabels
+	text, err := backup.Encode("")
+	requireNoError(t, err)
+	options := make([]store.Options, fleet.ServerCount)
+	for index := range options {
+		options[index] = store.Options{
+			FS: vfs.OS, DataDirectory: f.GetDataDirectory(index), Fleet: f.Description.ID, Server: coin.ServerIndex(index), Parallelism: min(runtime.NumCPU(), 8),
+		}
+	}
+	labeler, stride := coin.NewLabeler(backup.Seed.DeriveFindKey()), *restoreCoinCount/ownCoinCount
+	requireNoError(t, store.BuildMany(options, stride*ownCoinCount, func(id coin.ID, states []replica.State) {
+		owned, isOwn := ownership{Version: coin.Version{Coin: id, Generation: 1}, seed: &backup.Seed}, int(id)%stride == stride-1
+		filler := sha256.Sum256(binary.LittleEndian.AppendUint32(nil, uint32(id)))
+		root, memo := coin.Root(filler[:]), coin.Memo(filler[16:])
+		if isOwn {
+			root, memo = owned.buildTree().Root(), labeler.BuildMemo(id, 1)
+		}
+		if !hasLabels {
+			memo = coin.Memo{}
+		}
+		for server := range states {
+			states[server].Report = quorum.Report{Record: quorum.Record{Generation: 1, Tag: coin.BuildTag(root, memo)}, HasNumber: true}
+			if states[server].Number = coin.AuthenticityNumber(filler[8:]); isOwn {
+				states[server].Number = owned.getNumber(server)
+			}
+		}
+	}))
+	f.startServers()
+	return f, text
+}
+
+// startRestoreProxy returns a proxy that opens the frames of restoredSeed.
+func (f *testFleet) startRestoreProxy() *proxy {
+	p := f.startProxy()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.seed = restoredSeed
+	return p
+}
+
+// restoreWallet restores text into directory through servers, and requires that it then owns ownedCount coins.
+func (f *testFleet) restoreWallet(directory string, text []byte, servers *fleet.Fleet, ownedCount int) wallet.RestoreReport {
+	f.t.Helper()
+	report, err := wallet.Restore(f.t.Context(), directory, text, wallet.RestoreOptions{Fleet: servers})
+	requireNoError(f.t, err)
+	if report.Balance.Owned != ownedCount || report.Balance.RestoreUnfinished {
+		f.t.Fatalf("report = %+v, expected a finished restore with %d owned coins", report, ownedCount)
+	}
+	return report
+}
+
+// measureRestore logs the time of three restores and returns the bytes of the frames of a fourth.
+func (f *testFleet) measureRestore(text []byte) (byteCount int) {
+	f.t.Helper()
+	for range 3 {
+		startTime := time.Now()
+		f.restoreWallet(f.t.TempDir(), text, f.Description, ownCoinCount)
+		f.t.Logf("restore of %d coins among %d: %v", ownCoinCount, *restoreCoinCount, time.Since(startTime))
+	}
+	p := f.startProxy()
+	f.restoreWallet(f.t.TempDir(), text, p.description, ownCoinCount)
+	for _, m := range p.findMessages(func(message) bool { return true }) {
+		byteCount += wire.PacketHeaderSize + wire.MaxEnvelopeOverhead + len(m.frame)
+	}
+	f.t.Logf("%d bytes sent and received", byteCount)
+	return byteCount
+}
+
+func TestRestoreDownloadsOnlyItsOwnCoins(t *testing.T) {
+	const maxByteCount = 1_000_000
+	f, text := startSeededFleet(t, true)
+	if byteCount := f.measureRestore(text); byteCount > maxByteCount {
+		t.Errorf("the restore moved %d bytes, expected at most %d", byteCount, maxByteCount)
+	}
+}
+
+func TestInterruptedRestoreContinuesThroughANewFleetFile(t *testing.T) {
+	const firstBlockedID = 1 << 17
+	f, text := startSeededFleet(t, false)
+	isScanBelow := func(m message) bool { return m.request.Op == wire.OpScan && m.request.Scan.Start < firstBlockedID }
+	directory, blocked := t.TempDir(), f.startRestoreProxy()
+	blocked.setFilter(func(m message) bool { return m.request.Op != wire.OpScan || isScanBelow(m) })
+	first, err := wallet.Restore(t.Context(), directory, text, wallet.RestoreOptions{Fleet: blocked.description})
+	expectedCount := firstBlockedID / (*restoreCoinCount / ownCoinCount)
+	if !errors.Is(err, wallet.ErrNoQuorum) || first.Found != expectedCount || !first.Balance.RestoreUnfinished {
+		t.Fatalf("report = %+v with error %v, expected %d coins and no quorum", first, err, expectedCount)
+	}
+
+	open := f.startRestoreProxy()
+	if second := f.restoreWallet(directory, text, open.description, ownCoinCount); second.Found != ownCoinCount-expectedCount {
+		t.Errorf("the second restore found %d coins, expected %d", second.Found, ownCoinCount-expectedCount)
+	}
+	if repeated := open.findMessages(isScanBelow); len(repeated) > 0 {
+		t.Errorf("the second restore has %d scan messages below coin %d, expected none", len(repeated), firstBlockedID)
+	}
+}
