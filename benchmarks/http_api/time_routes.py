@@ -49,9 +49,14 @@ def time_routes(payer: Daemon, payee: Daemon, coin_count: int, durations: dict[s
     first_id = call("Coins, first page of 100 after all coins changed", payer, "/v1/coins")["coins"][0]["id"]
     call("Coins, another page", payer, f"/v1/coins?from={first_id + coin_count // 2}")
     call("Coins, a state without coins", payer, "/v1/coins?state=sent", coins=[])
-    history = call("History, first page", payer, "/v1/history?limit=1000")["operations"]
-    mint_id = next(operation["id"] for operation in history if operation["kind"] == "mint")
+    call("History, first page", payer, "/v1/history")
+    mint_id = call(None, payer, "/v1/history?after=0&limit=1")["operations"][0]["id"]
     call("History, the operation that minted all", payer, f"/v1/history/{mint_id}", coin_count=coin_count)
+    call("History, a page forward from a cursor", payer, f"/v1/history?after={mint_id}")
+    call("Lookup by idempotency key", payer, "/v1/lookup?idempotency_key=mint", id=mint_id)
+    call("Health", payer, "/healthz")
+    call("Metrics", payer, "/metrics")
+    call("Backup", payer, "/v1/backup", {})
     call("Events, first event", payer, "/v1/events")
     call("Description", payer, "/openapi.yaml")
     for scope, count, selection in ("1 coin", 1, {"coins": [first_id]}), ("all coins", coin_count, {}):
@@ -66,8 +71,29 @@ def time_routes(payer: Daemon, payee: Daemon, coin_count: int, durations: dict[s
         call(None, payee, "/v1/receive", {"payment": call(None, payer, "/v1/send", {"count": count})["payment"]}, saved=count)
         wait_until_healthy(payee)
         wait_until_healthy(payer)
-        call(f"Receive {scope}", payer, "/v1/receive", {"payment": call(None, payee, "/v1/send", {"count": count})["payment"]}, saved=count)
+        payment = {"payment": call(None, payee, "/v1/send", {"count": count})["payment"]}
+        call(f"Preview {scope}", payer, "/v1/preview", payment, claimable=count)
+        call(f"Receive {scope}", payer, f"/v1/receive?required_count={count}", payment, saved=count)
         wait_until_healthy(payer)
+
+
+def time_commands(daemon: Daemon, coin_count: int, durations: dict[str, dict[int, list[float]]]) -> None:
+    """Times each command once, from process start to exit. It restarts daemon."""
+
+    def run(label: str, *arguments: object) -> None:
+        start_time = time.perf_counter()
+        run_lodestone("wallet", *arguments, "--dir", daemon.directory)
+        durations[label][coin_count].append((time.perf_counter() - start_time) * 1000)
+
+    with tempfile.TemporaryDirectory() as directory:
+        run("Command `backup`, through the daemon", "backup", f"{directory}/backup")
+        daemon.kill()
+        run("Command `history --after 0`", "history", "--after", 0)
+        run("Command `history --idempotency-key`", "history", "--idempotency-key", "mint")
+        run_lodestone("wallet", "send", coin_count, "--out", f"{directory}/payment", "--dir", daemon.directory, "--yes")
+        run("Command `preview` of all coins", "preview", f"{directory}/payment")
+        run_lodestone("wallet", "cancel", "--all", "--dir", daemon.directory, "--yes")
+    daemon.start()
 
 
 def format_durations(durations: list[float]) -> str:
@@ -86,6 +112,7 @@ def main() -> None:
                 daemons.append(Daemon(f"{directory}/{name}-{coin_count}"))
             for _ in range(RUN_COUNT):
                 time_routes(daemons[-2], daemons[-1], coin_count, durations)
+                time_commands(daemons[-2], coin_count, durations)
     finally:
         for daemon in daemons:
             daemon.kill()

@@ -2,6 +2,7 @@ package walletcmd
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -34,7 +35,7 @@ func newInitCommand() *cobra.Command {
 	return command
 }
 
-func runInit(command *cobra.Command, _ []string) error {
+func runInit(command *cobra.Command, _ []string) (err error) {
 	servers, err := loadFleetFlag(command)
 	if err != nil {
 		return err
@@ -45,6 +46,8 @@ func runInit(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
+	assignNewFiles := trackNewFiles(directory)
+	defer func() { err = cmp.Or(err, assignNewFiles()) }()
 	passphrase, err := chooseNewPassphrase(command)
 	if err != nil {
 		return err

@@ -117,6 +117,7 @@ func useOpened[Opened io.Closer](command *cobra.Command, open func(context.Conte
 		return err
 	}
 	var opened Opened
+	assignNewFiles := trackNewFiles(directory)
 	passphrase, err := runWithPassphrase(command, func(passphrase string) (err error) {
 		opened, err = open(command.Context(), directory, wallet.Options{Passphrase: passphrase})
 		return err
@@ -124,10 +125,13 @@ func useOpened[Opened io.Closer](command *cobra.Command, open func(context.Conte
 	if errors.Is(err, wallet.ErrNotExist) {
 		return fmt.Errorf("%w; pass --%s, or create one with 'lodestone wallet init'", err, directoryFlag)
 	} else if err != nil {
-		return err
+		return cmp.Or(err, assignNewFiles())
 	}
-	err = use(opened, passphrase)
-	return cmp.Or(err, opened.Close())
+	// Opening may have migrated the wallet, and the command may be killed.
+	if err = assignNewFiles(); err == nil {
+		err = use(opened, passphrase)
+	}
+	return cmp.Or(err, opened.Close(), assignNewFiles())
 }
 
 func addWalletFlags(command *cobra.Command) {

@@ -2,6 +2,7 @@ package walletcmd
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -30,11 +31,13 @@ remove those spent since. It takes back no payment. If it is interrupted, run it
 	return command
 }
 
-func runRestore(command *cobra.Command, arguments []string) error {
+func runRestore(command *cobra.Command, arguments []string) (err error) {
 	directory, err := getDirectory(command)
 	if err != nil {
 		return err
 	}
+	assignNewFiles := trackNewFiles(directory)
+	defer func() { err = cmp.Or(err, assignNewFiles()) }()
 	servers, err := loadFleetFlag(command)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package walletcmd_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
@@ -54,6 +55,12 @@ func TestScripts(t *testing.T) {
 				env.Defer(func() { _ = servers.Close() })
 			}
 			return err
+		},
+		Condition: func(condition string) (bool, error) {
+			if condition != "root" {
+				return false, fmt.Errorf("unknown condition %q", condition)
+			}
+			return os.Geteuid() == 0, nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": requireExitCode, "save-id": saveID, "servers": controlServers, "repair-until-healthy": repairUntilHealthy,

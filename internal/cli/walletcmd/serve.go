@@ -99,6 +99,7 @@ func (f *serveFlags) serveDirectory(command *cobra.Command, opened walletOrHost)
 	if err != nil {
 		return err
 	}
+	assignNewFiles := trackNewFiles(directory)
 	tokenPath := cmp.Or(f.tokenPath, filepath.Join(directory, tokenFileName))
 	if f.options.Token, err = walletapi.LoadOrCreateToken(tokenPath); err != nil {
 		return err
@@ -125,6 +126,9 @@ func (f *serveFlags) serveDirectory(command *cobra.Command, opened walletOrHost)
 		f.options.Logger.Warn("no control socket, so 'wallet backup' cannot reach this daemon; use POST /v1/backup, or a shorter --dir", "error", err)
 	} else {
 		defer f.options.Control.Close()
+	}
+	if err := assignNewFiles(); err != nil {
+		return err
 	}
 	url := "http://" + listener.Addr().String()
 	if f.options.TLS != nil {

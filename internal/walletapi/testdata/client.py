@@ -30,7 +30,7 @@ def create_wallet(directory, fleet_directory, coin_count):
     """Creates a wallet and mints coin_count coins in it."""
     run_lodestone("wallet", "init", "--dir", directory, "--fleet", f"{fleet_directory}/fleet.toml")
     if coin_count:
-        run_lodestone("mint", coin_count, "--dir", directory, "--key", f"{fleet_directory}/mint-key.toml", "--yes")
+        run_lodestone("mint", coin_count, "--dir", directory, "--key", f"{fleet_directory}/mint-key.toml", "--yes", "--idempotency-key", "mint")
 
 
 class Daemon:
