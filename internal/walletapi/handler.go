@@ -73,7 +73,7 @@ func (c *call) serve(routes []route) {
 		if kind.status == http.StatusInternalServerError {
 			level, attributes = slog.LevelError, append(attributes, "error", err)
 		}
-	} else if c.request.Method == http.MethodGet && (routes[0].access == accessPublic || routes[0].access == accessMetrics) {
+	} else if c.request.Pattern == healthPath || c.request.Pattern == metricsPath {
 		level = slog.LevelDebug // Probes and scrapes would fill the log.
 	}
 	if c.host != nil && c.wallet != nil {
@@ -88,7 +88,10 @@ func (c *call) dispatch(routes []route) error {
 	if len(routes) == 0 {
 		return cmp.Or(c.checkAccess(accessDaemon), fmt.Errorf("%w: no such route; GET %s lists the routes", wallet.ErrNotFound, descriptionPath))
 	}
-	index := slices.IndexFunc(routes, func(r route) bool { return r.method == c.request.Method })
+	index := slices.IndexFunc(routes, func(r route) bool {
+		// Some load balancers probe with HEAD.
+		return r.method == c.request.Method || r.path == healthPath && c.request.Method == http.MethodHead
+	})
 	if err := c.checkAccess(routes[max(index, 0)].access); err != nil {
 		return err
 	} else if index < 0 {

@@ -5,7 +5,11 @@ import (
 	"net/http"
 )
 
-const descriptionPath = "/openapi.yaml"
+const (
+	descriptionPath = "/openapi.yaml"
+	healthPath      = "/healthz"
+	metricsPath     = "/metrics"
+)
 
 //go:embed openapi.yaml
 var description []byte
@@ -45,8 +49,8 @@ func listWalletRoutes() []route {
 func listDaemonRoutes() []route {
 	return []route{
 		{http.MethodPost, backupPath, accessDaemon, nil, false, (*call).serveBackup},
-		{http.MethodGet, "/healthz", accessPublic, nil, false, serveJSON((*call).getHealth)},
-		{http.MethodGet, "/metrics", accessMetrics, nil, false, (*call).serveMetrics},
+		{http.MethodGet, healthPath, accessPublic, nil, false, serveJSON((*call).getHealth)},
+		{http.MethodGet, metricsPath, accessMetrics, nil, false, (*call).serveMetrics},
 	}
 }
 

@@ -89,8 +89,8 @@ func prepareSendKey(command *cobra.Command, w *wallet.Wallet, request wallet.Sen
 	earlier, err := w.OperationByKey(key)
 	if errors.Is(err, wallet.ErrNotFound) {
 		return key, nil
-	} else if earlier.Saved > 0 || earlier.Taken > 0 {
-		err = releaseOwnKey(command, w, key) // That payment was cancelled, or it was delivered and claimed.
+	} else if earlier.Saved > 0 {
+		err = releaseOwnKey(command, w, key) // The user has cancelled that payment.
 	}
 	return key, err
 }

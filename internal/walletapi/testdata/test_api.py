@@ -238,6 +238,8 @@ class ApiTest(unittest.TestCase):
         self.send_coins(daemon, 1)
         self.require_error(daemon.post("/v1/send", {"count": 3}), 409, "insufficient_coins")
         self.assertEqual(daemon.request("GET", "/healthz", headers={"Authorization": None, "Host": "10.0.0.7"}), (200, {"status": "ok"}))
+        with daemon.open_response("HEAD", "/healthz") as response:
+            self.assertEqual(response.status, 200)
         metrics = self.get_metrics(daemon)
         expected = {'coins{state="owned"}': 2, 'coins{state="sent"}': 1, 'requests_total{code="ok",route="/v1/send"}': 1,
                     'requests_total{code="insufficient_coins",route="/v1/send"}': 1}
