@@ -126,6 +126,15 @@ func TestRestoreDownloadsOnlyItsOwnCoins(t *testing.T) {
 	}
 }
 
+func TestRestoreOfAnUnlabeledSeedDownloadsEachCoinOnce(t *testing.T) {
+	// One entry has 7 bytes. The rest allows for retransmissions.
+	const maxBytesPerCoin = 20
+	f, text := startSeededFleet(t, false)
+	if byteCount := f.measureRestore(text); byteCount > maxBytesPerCoin**restoreCoinCount {
+		t.Errorf("the restore moved %d bytes, expected at most %d for each of %d coins", byteCount, maxBytesPerCoin, *restoreCoinCount)
+	}
+}
+
 func TestInterruptedRestoreContinuesThroughANewFleetFile(t *testing.T) {
 	const firstBlockedID = 1 << 17
 	f, text := startSeededFleet(t, false)

@@ -34,7 +34,7 @@ type scan struct {
 	// ranges holds the started ranges that are not covered, of which activeCount are still running.
 	ranges      []*scanRange
 	activeCount int
-	// servers holds the servers to ask first.
+	// servers holds the servers that covered the latest page.
 	servers quorum.Set
 	found   []coin.Version
 	// failure is the error of a scan that is not complete.
@@ -51,7 +51,7 @@ func (c *Client) Scan(includesUnlabeled bool, timeout time.Duration, progress fu
 	c.mutex.Lock()
 	defer c.unlock()
 	start := c.ledger.restore.nextID
-	s := &scan{progress: progress, nextStart: uint64(start), limit: uint64(start) + 1, servers: c.size.All(), failure: ErrNoQuorum}
+	s := &scan{progress: progress, nextStart: uint64(start), limit: uint64(start) + 1, failure: ErrNoQuorum}
 	s.template = wire.ScanRequest{Count: wire.MaxScanCoins, Key: c.config.Seed.DeriveFindKey(), IncludesUnlabeled: includesUnlabeled}
 	if includesUnlabeled {
 		s.template.Count = unlabeledRangeSize

@@ -14,6 +14,8 @@ const (
 	scanTimeout = 500 * time.Millisecond
 	// deferredScanDelay is the wait before servers whose rate limit deferred a page are asked again.
 	deferredScanDelay = 200 * time.Millisecond
+	// maxFirstServerAttempts is how many silent servers a page tries before it is downloaded from all.
+	maxFirstServerAttempts = 4
 )
 
 // scanPage collects the servers' replies to one wire.ScanRequest.
@@ -33,27 +35,81 @@ func (p *scanPage) isCovered(size quorum.Size) bool {
 	return p.unfenced.Len() >= size.Quorum() || findLargestEpoch(p.answered, &p.epochs).Len() >= size.FastQuorum()
 }
 
-// readPage reads the IDs from r.next on.
+// readPage reads the IDs from r.next on. The first page of a scan has one ID, and finds the servers that answer.
 func (r *scanRange) readPage() {
-	page := &scanPage{request: r.scan.template, count: uint32(r.end - r.next)}
+	s := r.scan
+	page := &scanPage{request: s.template, count: uint32(r.end - r.next)}
 	page.request.Start, page.request.Count = coin.ID(r.next), page.count
-	r.askServers(page, r.scan.servers)
+	switch {
+	case s.servers == 0:
+		page.request.Count, page.count = 1, 1
+		r.askServers(page, s.client.size.All())
+	case page.request.IncludesUnlabeled:
+		r.askFirstServer(page, maxFirstServerAttempts)
+	default:
+		r.askServers(page, s.addSpareServer())
+	}
+}
+
+// addSpareServer returns s.servers and one other server, so that one slow server delays nothing.
+func (s *scan) addSpareServer() quorum.Set {
+	return s.servers | s.client.chooseServers(s.client.size.All()&^s.servers, 1)
+}
+
+// askFirstServer downloads page from one server, so that the others need list their records only if those differ.
+func (r *scanRange) askFirstServer(page *scanPage, attemptCount int) {
+	s, c := r.scan, r.scan.client
+	r.exchangePage(page, c.chooseServers(s.servers, 1), 1, func(isDeferred bool) {
+		switch {
+		case isDeferred:
+			c.startTimer(c.addJitter(deferredScanDelay), func() { r.askFirstServer(page, attemptCount) })
+		case page.answered != 0:
+			page.request.Count, page.request.KnownRecords = page.count, new(wire.ComputeScanDigest(page.tested))
+			r.askServers(page, s.addSpareServer())
+		case attemptCount > 1:
+			r.askFirstServer(page, attemptCount-1)
+		default:
+			r.askServers(page, s.addSpareServer())
+		}
+	})
 }
 
 // askServers asks those of servers that have not answered page, and then all others if page is still not covered.
 func (r *scanRange) askServers(page *scanPage, servers quorum.Set) {
 	s, c := r.scan, r.scan.client
-	if s.isEnded {
-		return
+	sendCount := 2
+	if servers == c.size.All() {
+		sendCount = defaultSendCount
 	}
-	var deferred quorum.Set
-	e := &exchange{client: c, endsAtTimeout: func() bool { return s.isEnded || deferred != 0 }}
-	if servers != c.size.All() {
-		e.maxSendCount = 2
-	}
+	r.exchangePage(page, servers&^page.answered, sendCount, func(isDeferred bool) {
+		switch {
+		case page.isCovered(c.size):
+			s.servers = page.answered
+			s.advance()
+			r.endPage(page.count)
+		case servers != c.size.All():
+			r.askServers(page, c.size.All())
+		case isDeferred:
+			c.startTimer(c.addJitter(deferredScanDelay), func() { r.askServers(page, servers) })
+		case page.answered.Len() >= c.size.Quorum():
+			r.fail(ScanError(fmt.Sprintf("only %d of the %d servers that answered have recovered every coin, and fewer than %d answered in one epoch",
+				page.unfenced.Len(), page.answered.Len(), c.size.FastQuorum())))
+		default:
+			s.nextStart = max(s.nextStart, s.limit)
+			r.fail(ErrNoQuorum)
+		}
+	})
+}
+
+// exchangePage sends page's request to servers up to sendCount times, until page is covered. Unless the
+// scan has ended, it then calls then, with isDeferred true if a server's rate limit deferred the request.
+func (r *scanRange) exchangePage(page *scanPage, servers quorum.Set, sendCount int, then func(isDeferred bool)) {
+	s, c := r.scan, r.scan.client
+	isDeferred := false
+	e := &exchange{client: c, maxSendCount: sendCount, endsAtTimeout: func() bool { return s.isEnded || isDeferred }}
 	e.onReply = func(k *call, reply *wire.Reply) {
 		if reply.Scan.Count == 0 {
-			deferred = deferred.With(k.server)
+			isDeferred = true
 			return
 		}
 		s.limit = max(s.limit, reply.Scan.Limit)
@@ -64,31 +120,19 @@ func (r *scanRange) askServers(page *scanPage, servers quorum.Set) {
 		}
 	}
 	e.onEnd = func() {
-		e.close()
-		switch {
-		case s.isEnded:
-		case page.isCovered(c.size):
-			s.servers = page.answered | c.chooseServers(c.size.All()&^page.answered, 1)
-			r.endPage(page.count)
-		case servers != c.size.All():
-			r.askServers(page, c.size.All())
-		case deferred != 0:
-			c.startTimer(c.addJitter(deferredScanDelay), func() { r.askServers(page, servers) })
-		case page.answered.Len() >= c.size.Quorum():
-			r.fail(ScanError(fmt.Sprintf("only %d of the %d servers that answered have recovered every coin, and fewer than %d answered in one epoch",
-				page.unfenced.Len(), page.answered.Len(), c.size.FastQuorum())))
-		default:
-			s.nextStart = max(s.nextStart, s.limit)
-			r.fail(ErrNoQuorum)
+		if e.close(); !s.isEnded {
+			then(isDeferred)
 		}
 	}
-	for server := range (servers &^ page.answered).Members() {
-		e.add(server, &wire.Request{Op: wire.OpScan, Scan: &page.request})
-	}
-	if e.timeout += scanTimeout; len(e.calls) == 0 {
+	if servers == 0 || s.isEnded {
 		e.end()
 		return
 	}
+	request := &wire.Request{Op: wire.OpScan, Scan: new(page.request)}
+	for server := range servers.Members() {
+		e.add(server, request)
+	}
+	e.timeout += scanTimeout
 	e.start(path{})
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )
@@ -15,8 +14,9 @@ const (
 	scanRate = 32 << 20
 	// scanBurst admits two restores of 60 million coins at once.
 	scanBurst = 4 * scanRate
-	// scanEntryCost is the time to build one wire.ScanEntry, in coin IDs read.
-	scanEntryCost = 64
+	// The times to select one coin, and to hash and send its fingerprint, in coin IDs read.
+	scanSelectionCost = 16
+	scanEntryCost     = 48
 )
 
 // scanBudget limits the work of scans. Its zero value is full, and it is safe for concurrent use.
@@ -58,7 +58,8 @@ func (n *Node) evaluateScan(c *call) {
 	n.scanBudget.charge(n.config.Host.Now(), int(end-start))
 	s := scanner{store: n.store, self: n.config.Self, request: request, reply: &wire.ScanReply{Count: request.Count, Limit: limit}}
 	unreadCount := s.scanRange(start, end)
-	n.scanBudget.charge(n.config.Host.Now(), scanEntryCost*(len(s.reply.Records)+len(s.reply.Votes))-unreadCount)
+	cost := scanSelectionCost*(len(s.records)+len(s.votes)) + scanEntryCost*(len(s.reply.Records)+len(s.reply.Votes))
+	n.scanBudget.charge(n.config.Host.Now(), cost-unreadCount)
 	c.reply.Scan = s.reply
 }
 
@@ -80,20 +81,27 @@ type scanner struct {
 	// keystream holds the labels of the current block.
 	keystream store.BlockLabels
 	ids       []coin.ID
+	// records and votes hold the AN, or else the root, of each entry of reply.Records and reply.Votes.
+	records, votes [][16]byte
 }
 
 // scanRange scans the IDs from start up to end, and returns how many it left unread because the reply was full.
-func (s *scanner) scanRange(start, end uint64) int {
+func (s *scanner) scanRange(start, end uint64) (unreadCount int) {
 	labeler := coin.NewLabeler(s.request.Key)
 	for next := start; next < end; next += store.BlockSize - next%store.BlockSize {
-		if len(s.reply.Records)+len(s.reply.Votes) > wire.MaxScanEntries-store.BlockSize {
-			s.reply.Count = uint32(next - start)
-			return int(end - next)
+		if len(s.records)+len(s.votes) > wire.MaxScanEntries-store.BlockSize {
+			s.reply.Count, unreadCount = uint32(next-start), int(end-next)
+			break
 		}
 		labeler.FillKeystream(coin.ID(next-next%store.BlockSize), s.keystream[:])
 		s.scanBlock(int(next / store.BlockSize))
 	}
-	return 0
+	if known := s.request.KnownRecords; known != nil && *known == wire.ComputeScanDigest(s.reply.Records) {
+		s.reply.Records = nil
+	}
+	s.setFingerprints(s.reply.Records, s.records)
+	s.setFingerprints(s.reply.Votes, s.votes)
+	return unreadCount
 }
 
 func (s *scanner) isSelected(id coin.ID, memo coin.Memo) bool {
@@ -109,18 +117,26 @@ func (s *scanner) scanBlock(index int) {
 		}
 		s.reply.HasFence = s.reply.HasFence || state.Fenced
 		if state.Record.Generation > 0 && s.isSelected(id, state.Record.Tag.GetMemo()) {
-			s.reply.Records = append(s.reply.Records, s.buildEntry(id, state.Record, state.HasNumber, state.Number))
+			source := [16]byte(state.Record.Tag.GetRoot())
+			if state.HasNumber {
+				source = state.Number
+			}
+			entry := wire.ScanEntry{Version: coin.Version{Coin: id, Generation: state.Record.Generation}, HasNumber: state.HasNumber}
+			s.reply.Records, s.records = append(s.reply.Records, entry), append(s.records, source)
 		}
 		if state.HasVote && s.isSelected(id, state.Vote.GetMemo()) {
-			s.reply.Votes = append(s.reply.Votes, s.buildEntry(id, state.GetVotedRecord(), true, state.VoteNumber))
+			entry := wire.ScanEntry{Version: coin.Version{Coin: id, Generation: state.Record.Generation + 1}, HasNumber: true}
+			s.reply.Votes, s.votes = append(s.reply.Votes, entry), append(s.votes, state.VoteNumber)
 		}
 	}
 }
 
-func (s *scanner) buildEntry(id coin.ID, record quorum.Record, hasNumber bool, number coin.AuthenticityNumber) wire.ScanEntry {
-	version, hash := coin.Version{Coin: id, Generation: record.Generation}, [16]byte(record.Tag.GetRoot())
-	if hasNumber {
-		hash = coin.HashLeaf(version, s.self, number.DeriveToken())
+func (s *scanner) setFingerprints(entries []wire.ScanEntry, sources [][16]byte) {
+	for index := range entries {
+		entry, hash := &entries[index], sources[index]
+		if entry.HasNumber {
+			hash = coin.HashLeaf(entry.Version, s.self, coin.AuthenticityNumber(hash).DeriveToken())
+		}
+		entry.Fingerprint = [4]byte(hash[:])
 	}
-	return wire.ScanEntry{Version: version, Fingerprint: [4]byte(hash[:]), HasNumber: hasNumber}
 }

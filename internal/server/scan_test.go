@@ -77,6 +77,24 @@ func TestScanSelectsLabeledRecordsAndVotesAndReportsFences(t *testing.T) {
 	}
 }
 
+func TestScanOmitsOnlyTheRecordsOfTheKnownDigest(t *testing.T) {
+	const coinCount = 10
+	coins := openBuiltStore(t, memfs.New(), "/data", coinCount, func(coin.ID) replica.State { return buildIdleState(coin.Memo{}) })
+	request := wire.ScanRequest{Count: coinCount, IncludesUnlabeled: true}
+	request.KnownRecords = new(wire.ComputeScanDigest(scanStore(coins, request).Records))
+	state := buildIdleState(coin.Memo{})
+	state.HasVote, state.Fenced = true, true
+	coins.Put(3, state)
+	if reply := scanStore(coins, request); len(reply.Records) != 0 || len(reply.Votes) != 1 || !reply.HasFence {
+		t.Errorf("reply = %+v, expected only the vote and the fence", reply)
+	}
+	state.Record.Generation++
+	coins.Put(3, state)
+	if reply := scanStore(coins, request); len(reply.Records) != coinCount {
+		t.Errorf("%d records after a change of generation, expected %d", len(reply.Records), coinCount)
+	}
+}
+
 func TestFullScanRepliesCoverEachCoinOnce(t *testing.T) {
 	const first, coinCount = 100, 5 * store.BlockSize
 	coins := openBuiltStore(t, memfs.New(), "/data", coinCount, func(coin.ID) replica.State { return buildIdleState(coin.Memo{}) })

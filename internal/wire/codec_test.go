@@ -56,7 +56,7 @@ var requestFormat = format{
 		}},
 		Request{Op: OpTicket, Target: 24, Coins: exampleCoins[:2], Proofs: []Proof{{Number: coin.AuthenticityNumber{1}}, exampleProof}},
 		Request{Op: OpFix, Coins: exampleCoins[:2], Proofs: []Proof{exampleProof, {Path: &examplePath, Memo: coin.Memo{8}}}, Tickets: []Ticket{exampleTicket, {Issuer: 1, Omitted: []uint16{1}}}},
-		Request{Op: OpScan, Scan: &ScanRequest{Start: 16384, Count: MaxScanCoins, Key: coin.FindKey{7}, IncludesUnlabeled: true}},
+		Request{Op: OpScan, Scan: &ScanRequest{Start: 16384, Count: MaxScanCoins, Key: coin.FindKey{7}, IncludesUnlabeled: true, KnownRecords: &ScanDigest{8}}},
 	},
 	encode: func(message any) []byte { return new(message.(Request)).Append(nil) },
 	parse:  func(data []byte) (any, error) { return new(RequestParser).Parse(data) },

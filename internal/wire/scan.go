@@ -1,6 +1,11 @@
 package wire
 
-import "example.com/lodestone/internal/protocol/coin"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"example.com/lodestone/internal/protocol/coin"
+)
 
 const (
 	// MaxScanCoins is the size of the largest ID range that one OpScan request may name.
@@ -18,6 +23,9 @@ type ScanRequest struct {
 	Key coin.FindKey
 	// IncludesUnlabeled also selects the zero memo.
 	IncludesUnlabeled bool
+	// KnownRecords, which may be nil, is the digest of the records that another server listed.
+	// A server that would list the same versions lists no record.
+	KnownRecords *ScanDigest
 }
 
 // ScanReply lists what a ScanRequest selects, on fenced coins too.
@@ -41,12 +49,28 @@ type ScanEntry struct {
 	HasNumber   bool
 }
 
+// ScanDigest identifies a list of versions. Servers agree on the record of a version.
+type ScanDigest [16]byte
+
+// ComputeScanDigest returns the digest of the versions of entries.
+func ComputeScanDigest(entries []ScanEntry) ScanDigest {
+	input := make([]byte, 0, 8*len(entries))
+	for index := range entries {
+		input = binary.LittleEndian.AppendUint64(input, uint64(entries[index].Coin)<<32|uint64(entries[index].Generation))
+	}
+	sum := sha256.Sum256(input)
+	return ScanDigest(sum[:])
+}
+
 func (r *ScanRequest) code(c *codec) {
 	codeVarint(c, &r.Start)
 	codeVarint(c, &r.Count)
 	c.require(r.Count >= 1 && r.Count <= MaxScanCoins && uint64(r.Start)+uint64(r.Count) <= 1<<32)
 	c.codeBytes(r.Key[:])
 	c.codeFlags(&r.IncludesUnlabeled)
+	if codePresence(c, &r.KnownRecords) {
+		c.codeBytes(r.KnownRecords[:])
+	}
 }
 
 func (r *ScanReply) code(c *codec) {
