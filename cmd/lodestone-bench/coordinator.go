@@ -106,21 +106,20 @@ func (f *planFlags) execute(command *cobra.Command, run func() error) error {
 	return errors.Join(err, replaceReports(err))
 }
 
-var errChecksFailed = errors.New("the checks failed; the report lists the findings")
-
 // coordinate runs the plan for the roles that connect to listener, and writes the reports.
 func (f *planFlags) coordinate(ctx context.Context, command *cobra.Command, listener net.Listener) error {
 	var verdict error
-	err := control.Coordinate(ctx, listener, &f.plan, newLogger(command, ""), func(repetition int, results []*control.Result) error {
-		built := report.Build(&f.plan, repetition, results)
+	err := control.Coordinate(ctx, listener, &f.plan, newLogger(command, ""), func(repetition control.Repetition) error {
+		built := report.Build(&f.plan, repetition)
 		if !built.Passed {
-			verdict = errChecksFailed
+			verdict = fmt.Errorf("the verdict is %s; the report lists the findings and the failed roles", built.Verdict)
 		}
-		_, _ = fmt.Fprint(command.OutOrStdout(), built.Summarize())
-		if err := built.Save(f.getReportPath(repetition)); err != nil {
+		// The report comes first, since a closed standard output ends the process.
+		if err := built.Save(f.getReportPath(repetition.Number)); err != nil {
 			return err
 		}
-		f.finishedCount = repetition
+		f.finishedCount = repetition.Number
+		_, _ = fmt.Fprint(command.OutOrStdout(), built.Summarize())
 		return nil
 	})
 	if err != nil {
@@ -161,6 +160,7 @@ func newCoordinatorCommand() *cobra.Command {
 	registerFleetFlags(command, &flags.plan.ServerHosts, &flags.plan.BasePort)
 	command.Flags().StringVar(&address, "listen", defaultCoordinator, "`address` at which the roles join")
 	command.Flags().IntVar(&flags.plan.ShardCount, "shards", 1, "number of wallet roles")
+	command.Flags().DurationVar(&flags.plan.RoleTimeout, "role-timeout", 2*time.Minute, "silence after which the run continues without a role; with 0, a failed role ends the run")
 	command.Flags().IntSliceVar(&flags.plan.PlainServers, "plain-servers", nil, "servers that run as plain-server and have no server role")
 	return command
 }

@@ -25,10 +25,15 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func runCommand(t *testing.T, arguments ...string) (string, error) {
+// newMainCommand returns a process that runs main, and is killed at the end of the test.
+func newMainCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
 	command.Env = append(os.Environ(), mainVariable+"=1")
-	output, err := command.CombinedOutput()
+	return command
+}
+
+func runCommand(t *testing.T, arguments ...string) (string, error) {
+	output, err := newMainCommand(t, arguments...).CombinedOutput()
 	return string(output), err
 }
 

@@ -51,6 +51,7 @@ func newServerCommand() *cobra.Command {
 		})
 	registerListenHost(command, &options.ListenHost)
 	command.Flags().StringVar(&options.SeedCacheDirectory, "seed-cache", "", "`directory`, on the file system of --dir, that keeps the seeded coins for later runs")
+	command.Flags().StringVar(&options.RuntimeRoot, "runtime-root", servers.DefaultRuntimeRoot, "`directory` that gets the server's runtime directory")
 	command.Flags().IntVar(&options.ThreadCount, "threads", 0, "GOMAXPROCS of the server process (default: all cores)")
 	return command
 }

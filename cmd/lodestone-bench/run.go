@@ -102,7 +102,7 @@ func (r *localRun) seedAndRun(command *cobra.Command) (err error) {
 }
 
 func (r *localRun) getServerOptions(index int) servers.Options {
-	return servers.Options{Index: index, Directory: r.directory, OutputDirectory: r.outputDirectory, ThreadCount: r.serverThreadCount, IsSeeded: true}
+	return servers.Options{Index: index, Directory: r.directory, OutputDirectory: r.outputDirectory, RuntimeRoot: servers.DefaultRuntimeRoot, ThreadCount: r.serverThreadCount, IsSeeded: true}
 }
 
 // seedServers writes all data directories in one pass, which derives each coin's tag once.

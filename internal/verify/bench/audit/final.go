@@ -20,7 +20,7 @@ const (
 	auditRetryInterval = 500 * time.Millisecond
 )
 
-// AuditCoins asks every server about every coin, and again about the failing ones until timeout has passed.
+// AuditCoins asks every server about every coin, and again about the failing ones until none has healed for timeout.
 func (a *Auditor) AuditCoins(ctx context.Context, timeout time.Duration) {
 	members := a.recorder.Members
 	pending := make([]coin.ID, members.GetCoinCount())
@@ -31,7 +31,10 @@ func (a *Auditor) AuditCoins(ctx context.Context, timeout time.Duration) {
 	pending = a.auditOnce(ctx, pending)
 	for deadline := time.Now().Add(timeout); len(pending) > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
 		time.Sleep(auditRetryInterval)
-		pending = a.auditOnce(ctx, pending)
+		previousCount := len(pending)
+		if pending = a.auditOnce(ctx, pending); len(pending) < previousCount {
+			deadline = time.Now().Add(timeout)
+		}
 	}
 }
 

@@ -1,135 +1,95 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log"
 	"net"
-	"net/rpc"
 	"slices"
 	"sync"
 	"time"
 )
 
-const (
-	serviceName      = "Coordinator"
-	progressInterval = 15 * time.Second
-)
+const progressInterval = 15 * time.Second
 
-// Arrival says that Role has finished its current phase.
-type Arrival struct {
-	Role   Role
-	Result *Result
+// RoleFailure is a role that failed, disconnected, fell silent or was replaced.
+type RoleFailure struct {
+	Role   string    `json:"role"`
+	Phase  PhaseName `json:"phase"`
+	Reason string    `json:"reason"`
+	// IsReplaced means that another process has taken over the server role.
+	IsReplaced bool `json:"replaced"`
 }
 
-type waiter struct {
-	Arrival
-	release chan time.Duration
+// Repetition is what the coordinator has collected at the end of one repetition.
+type Repetition struct {
+	// Number counts from 1.
+	Number  int
+	Results []*Result
+	// Failures holds those of all repetitions so far.
+	Failures []RoleFailure
 }
 
+// member is the coordinator's state of one role.
+type member struct {
+	// session is nil until the role joins, and after it has failed.
+	session *session
+	// hasFailed excludes the role from the barriers.
+	hasFailed bool
+	// release is nil until the role arrives at the current barrier with result.
+	release chan<- time.Duration
+	result  *Result
+}
+
+// coordinator runs the barriers. Sessions change its state only through tasks.
 type coordinator struct {
-	plan     *Plan
-	origin   time.Time
-	ctx      context.Context
-	fail     context.CancelCauseFunc
-	arrivals chan waiter
-	joined   sync.Map
-	// silenceTimers end the run if a role does not join or stops pinging.
-	silenceTimers map[Role]*time.Timer
+	plan   *Plan
+	logger *log.Logger
+	origin time.Time
+	ctx    context.Context
+	fail   context.CancelCauseFunc
+	tasks  chan func()
+
+	members    map[Role]*member
+	phases     []Phase
+	phaseIndex int
+	// loadStart is the start time of the latest load.
+	loadStart time.Duration
+	// lastJoinAt is zero until the first role joins.
+	lastJoinAt time.Time
+	failures   []RoleFailure
 }
 
-// session serves the connection of one role.
-type session struct {
-	*coordinator
-	role           Role
-	remainingCount int
-}
-
-// Join returns the Plan, once per role.
-func (s *session) Join(role Role, plan *Plan) error {
-	if s.silenceTimers[role] == nil {
-		return fmt.Errorf("the plan has no role %s", role)
-	}
-	if _, isDuplicate := s.joined.LoadOrStore(role, true); isDuplicate {
-		return fmt.Errorf("role %s has joined already", role)
-	}
-	s.role, s.remainingCount, *plan = role, len(s.plan.GetPhases()), *s.plan
-	return nil
-}
-
-// GetTime returns the coordinator's monotonic time.
-func (s *session) GetTime(_ int, now *time.Duration) error {
-	if timer := s.silenceTimers[s.role]; timer != nil {
-		timer.Reset(silenceTimeout)
-	}
-	*now = time.Since(s.origin)
-	return nil
-}
-
-// Arrive returns when every role has arrived, with a start time that is far
-// enough ahead for all to receive it.
-func (s *session) Arrive(arrival Arrival, startTime *time.Duration) error {
-	release := make(chan time.Duration, 1)
-	s.remainingCount--
-	select {
-	case s.arrivals <- waiter{arrival, release}:
-	case <-s.ctx.Done():
-	}
-	select {
-	case *startTime = <-release:
-		return nil
-	case <-s.ctx.Done():
-		return context.Cause(s.ctx)
-	}
-}
-
-// Abort ends the run with reason.
-func (s *session) Abort(reason string, _ *int) error {
-	s.fail(errors.New(reason))
-	return nil
-}
-
-// Coordinate runs the barriers of plan for the roles that connect to listener,
-// which it closes. It calls finishRepetition with the results of each repetition.
-// It ends with an error as soon as one role fails or disconnects.
-func Coordinate(ctx context.Context, listener net.Listener, plan *Plan, logger *log.Logger, finishRepetition func(repetition int, results []*Result) error) (err error) {
-	c := &coordinator{plan: plan, origin: time.Now(), arrivals: make(chan waiter), silenceTimers: map[Role]*time.Timer{}}
+// Coordinate runs the barriers of plan for the roles that connect to listener, which it closes.
+// It calls finishRepetition after each repetition. With a Plan.RoleTimeout it continues without
+// a failed role, until no server or no wallet shard is left. Otherwise a failure ends it.
+func Coordinate(ctx context.Context, listener net.Listener, plan *Plan, logger *log.Logger, finishRepetition func(Repetition) error) (err error) {
+	c := &coordinator{plan: plan, logger: logger, origin: time.Now(), tasks: make(chan func()), members: map[Role]*member{}, phases: plan.GetPhases()}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	for _, role := range plan.GetRoles() {
-		c.silenceTimers[role] = time.AfterFunc(silenceTimeout, func() { c.fail(fmt.Errorf("%s was silent for %v", role, silenceTimeout)) })
-		defer c.silenceTimers[role].Stop()
+		c.members[role] = &member{}
 	}
 	var sessions sync.WaitGroup
 	sessions.Go(func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			sessions.Go(func() { c.serve(connection) })
+			sessions.Go(func() { c.serveSession(connection) })
 		}
 	})
 	defer func() {
 		_ = listener.Close()
-		// After the last barrier the roles disconnect by themselves.
-		defer time.AfterFunc(pingInterval, func() { c.fail(nil) }).Stop()
-		if err != nil {
-			c.fail(err)
-		}
+		c.fail(cmp.Or(err, errFinished))
 		sessions.Wait()
 	}()
-	for _, phase := range plan.GetPhases() {
-		startedAt := time.Now()
-		waiters, err := c.awaitRoles(phase, logger)
-		if err != nil {
+	for c.phaseIndex = range c.phases {
+		phase, startedAt := c.phases[c.phaseIndex], time.Now()
+		if err := c.awaitRoles(); err != nil {
 			return err
 		}
 		logger.Printf("phase %s took %.1f s%s", phase.Name, time.Since(startedAt).Seconds(), describeRate(phase, time.Since(startedAt)))
-		startTime := time.Since(c.origin) + 500*time.Millisecond + time.Duration(len(waiters))*3*time.Millisecond
-		var results []*Result
-		for _, w := range waiters {
-			w.release <- startTime
-			results = append(results, w.Result)
-		}
-		if phase.Name == PhaseReport {
-			if err := finishRepetition(phase.Repetition, results); err != nil {
+		if results := c.releaseRoles(); phase.Name == PhaseReport {
+			if err := finishRepetition(Repetition{phase.Repetition, results, c.failures}); err != nil {
 				return err
 			}
 		}
@@ -144,32 +104,103 @@ func describeRate(phase Phase, elapsed time.Duration) string {
 	return fmt.Sprintf(" for %d changes, %.0f/s", phase.Segment.Changes, float64(phase.Segment.Changes)/elapsed.Seconds())
 }
 
-func (c *coordinator) serve(connection net.Conn) {
-	defer context.AfterFunc(c.ctx, func() { _ = connection.SetDeadline(time.Now().Add(time.Second)) })()
-	s := &session{coordinator: c}
-	server := rpc.NewServer()
-	if err := server.RegisterName(serviceName, s); err != nil {
-		c.fail(err)
+// listRoles returns the roles that have not failed and satisfy isListed.
+func (c *coordinator) listRoles(isListed func(Role, *member) bool) []Role {
+	return slices.DeleteFunc(c.plan.GetRoles(), func(role Role) bool { return c.members[role].hasFailed || !isListed(role, c.members[role]) })
+}
+
+// awaitRoles runs the sessions' tasks until every role has arrived or failed.
+func (c *coordinator) awaitRoles() error {
+	progress, silence := time.NewTicker(progressInterval), time.NewTicker(time.Second)
+	defer progress.Stop()
+	defer silence.Stop()
+	for c.ctx.Err() == nil {
+		missing := c.listRoles(func(_ Role, m *member) bool { return m.release == nil })
+		if len(missing) == 0 {
+			return nil
+		}
+		select {
+		case task := <-c.tasks:
+			task()
+		case <-silence.C:
+			c.dropSilentRoles()
+		case <-progress.C:
+			c.logger.Printf("phase %s: waiting for %d roles, such as %v", c.phases[c.phaseIndex].Name, len(missing), missing[:min(len(missing), 3)])
+		case <-c.ctx.Done():
+		}
 	}
-	server.ServeConn(connection)
-	if s.remainingCount > 0 {
-		c.fail(fmt.Errorf("%s disconnected before the end of the run", s.role))
+	return context.Cause(c.ctx)
+}
+
+// releaseRoles ends the barrier with a start time that is far enough ahead for all to receive it.
+func (c *coordinator) releaseRoles() (results []*Result) {
+	startTime := time.Since(c.origin) + 500*time.Millisecond + time.Duration(len(c.members))*3*time.Millisecond
+	if c.phases[c.phaseIndex].Name == PhaseReady {
+		c.loadStart = startTime
+	}
+	for _, role := range c.plan.GetRoles() {
+		if m := c.members[role]; m.release != nil {
+			m.release <- startTime
+			results, m.release, m.result = append(results, m.result), nil, nil
+		}
+	}
+	return results
+}
+
+// dropSilentRoles gives a role that has not joined the timeout from the latest join of another.
+func (c *coordinator) dropSilentRoles() {
+	timeout := c.plan.RoleTimeout
+	if timeout == 0 || c.lastJoinAt.IsZero() {
+		timeout = silenceTimeout
+	}
+	for _, role := range c.listRoles(func(_ Role, m *member) bool {
+		if m.session == nil {
+			return min(time.Since(c.origin), time.Since(c.lastJoinAt)) > timeout
+		}
+		return time.Since(m.session.getHeardAt()) > timeout
+	}) {
+		c.dropRole(role, fmt.Sprint("silent for ", timeout))
 	}
 }
 
-func (c *coordinator) awaitRoles(phase Phase, logger *log.Logger) (waiters []waiter, err error) {
-	progress := time.NewTicker(progressInterval)
-	defer progress.Stop()
-	for missing := c.plan.GetRoles(); len(missing) > 0; {
-		select {
-		case w := <-c.arrivals:
-			waiters = append(waiters, w)
-			missing = slices.DeleteFunc(missing, func(role Role) bool { return role == w.Role })
-		case <-progress.C:
-			logger.Printf("phase %s: waiting for %d roles, such as %v", phase.Name, len(missing), missing[:min(len(missing), 3)])
-		case <-c.ctx.Done():
-			return nil, context.Cause(c.ctx)
+// dropRole ends the session of role and leaves it out of the barriers.
+func (c *coordinator) dropRole(role Role, reason string) {
+	if c.plan.RoleTimeout == 0 {
+		c.fail(fmt.Errorf("%s: %s", role, reason))
+		return
+	}
+	if s := c.members[role].session; s != nil {
+		s.cancel(errors.New("the run continues without this process: " + reason))
+	}
+	*c.members[role] = member{hasFailed: true}
+	c.failures = append(c.failures, RoleFailure{Role: role.String(), Phase: c.phases[c.phaseIndex].Name, Reason: reason})
+	c.logger.Printf("continuing without %s: %s", role, reason)
+	if len(c.listRoles(func(other Role, _ *member) bool { return other.Kind == role.Kind })) == 0 {
+		c.fail(fmt.Errorf("no %s role is left; the last was %s: %s", role.Kind, role, reason))
+	}
+}
+
+// admitRole makes s the session of role. A server role may be replaced at any
+// time, and a failed wallet shard only before it has opened its wallets.
+func (c *coordinator) admitRole(role Role, s *session) (Assignment, error) {
+	m := c.members[role]
+	switch {
+	case m == nil:
+		return Assignment{}, fmt.Errorf("the plan has no role %s", role)
+	case m.session != nil && (role.Kind == KindWallets || c.plan.RoleTimeout == 0):
+		return Assignment{}, fmt.Errorf("role %s has joined already", role)
+	case role.Kind == KindWallets && c.phaseIndex > 0:
+		return Assignment{}, fmt.Errorf("role %s cannot join in phase %s", role, c.phases[c.phaseIndex].Name)
+	case m.session != nil:
+		m.session.cancel(errors.New("another process has taken over this role"))
+		c.failures = append(c.failures, RoleFailure{Role: role.String(), Phase: c.phases[c.phaseIndex].Name, Reason: "another process joined as this role"})
+	}
+	for index := range c.failures {
+		if failure := &c.failures[index]; failure.Role == role.String() && !failure.IsReplaced {
+			failure.IsReplaced = true
+			c.logger.Printf("%s is replaced", role)
 		}
 	}
-	return waiters, nil
+	*m, c.lastJoinAt = member{session: s}, time.Now()
+	return Assignment{*c.plan, c.phaseIndex, c.loadStart}, nil
 }

@@ -33,6 +33,9 @@ type Plan struct {
 	// HealTimeout bounds each wait of the final checks.
 	HealTimeout time.Duration
 
+	// RoleTimeout is the silence after which the run continues without a role. If it is 0, a failed role ends the run.
+	RoleTimeout time.Duration
+
 	// ProfiledServers and ProfiledShards write a CPU profile from the first fault for ProfileDuration.
 	ProfiledServers, ProfiledShards []int
 	ProfileDuration                 time.Duration
@@ -73,6 +76,9 @@ func (p *Plan) Validate() error {
 	}
 	if p.RepeatCount < 1 || p.PreludeWindow < 1 {
 		return fmt.Errorf("repeat count %d and prelude window %d, expected at least 1 each", p.RepeatCount, p.PreludeWindow)
+	}
+	if p.RoleTimeout != 0 && p.RoleTimeout < 2*pingInterval {
+		return fmt.Errorf("role timeout is %v, expected 0 or at least %v", p.RoleTimeout, 2*pingInterval)
 	}
 	for index, fault := range p.Workload.Faults {
 		for _, server := range fault.Servers {
@@ -131,6 +137,9 @@ const (
 	PhaseAudit PhaseName = "audit"
 	// PhaseReport yields each role's Result.
 	PhaseReport PhaseName = "report"
+
+	// PhaseReplace is run only by a server role that joins after PhaseServe, before the current phase.
+	PhaseReplace PhaseName = "replace"
 )
 
 // GetPhases returns the phases of p in order.

@@ -36,7 +36,7 @@ func SleepUntil(ctx context.Context, deadline time.Time) error {
 	return context.Cause(ctx)
 }
 
-// RunRole joins the coordinator at address as role, and runs every phase of its
+// RunRole joins the coordinator at address as role, and runs the remaining phases of its
 // Plan on the Worker from newWorker. It ends early if the coordinator does, or
 // if the Worker calls fail.
 func RunRole(ctx context.Context, address string, role Role, newWorker func(ctx context.Context, plan *Plan, fail func(error)) (Worker, error)) error {
@@ -47,8 +47,8 @@ func RunRole(ctx context.Context, address string, role Role, newWorker func(ctx 
 		return err
 	}
 	defer client.Close()
-	var plan Plan
-	if err := call(ctx, client, "Join", role, &plan); err != nil {
+	var assignment Assignment
+	if err := call(ctx, client, "Join", role, &assignment); err != nil {
 		return err
 	}
 	go func() {
@@ -60,22 +60,29 @@ func RunRole(ctx context.Context, address string, role Role, newWorker func(ctx 
 			silence.Stop()
 		}
 	}()
-	worker, err := newWorker(ctx, &plan, fail)
+	worker, err := newWorker(ctx, &assignment.Plan, fail)
 	if err == nil {
 		defer worker.Close()
-		err = runPhases(ctx, client, role, &plan, worker)
+		err = runPhases(ctx, client, role, &assignment, worker)
 	}
 	if err != nil {
 		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 		defer cancel()
-		_ = call(abortContext, client, "Abort", fmt.Sprintf("%s: %v", role, err), new(int)) // The coordinator may be gone.
+		_ = call(abortContext, client, "Abort", err.Error(), new(int)) // The coordinator may be gone.
 	}
 	return err
 }
 
-func runPhases(ctx context.Context, client *rpc.Client, role Role, plan *Plan, worker Worker) error {
-	var start, origin time.Time
-	for _, phase := range plan.GetPhases() {
+func runPhases(ctx context.Context, client *rpc.Client, role Role, assignment *Assignment, worker Worker) error {
+	origin, err := estimateOrigin(ctx, client)
+	start, phases := origin.Add(assignment.LoadStart), assignment.Plan.GetPhases()[assignment.PhaseIndex:]
+	if err == nil && phases[0].Repetition > 0 {
+		_, err = worker.RunPhase(ctx, Phase{Name: PhaseReplace}, start)
+	}
+	if err != nil {
+		return err
+	}
+	for _, phase := range phases {
 		result, err := worker.RunPhase(ctx, phase, start)
 		if err == nil && phase.Name == PhaseReady {
 			origin, err = estimateOrigin(ctx, client)
@@ -87,7 +94,7 @@ func runPhases(ctx context.Context, client *rpc.Client, role Role, plan *Plan, w
 			result.Role, result.Machine = role, DescribeMachine()
 		}
 		var startTime time.Duration
-		if err := call(ctx, client, "Arrive", Arrival{role, result}, &startTime); err != nil {
+		if err := call(ctx, client, "Arrive", Arrival{result}, &startTime); err != nil {
 			return err
 		}
 		if phase.Name == PhaseReady {

@@ -19,7 +19,8 @@ const formatVersion = 2
 // Report is the outcome of one repetition. A figure is nil if the run has nothing to measure it on.
 type Report struct {
 	Outcome
-	Repetition int `json:"repetition"`
+	Repetition   int                   `json:"repetition"`
+	RoleFailures []control.RoleFailure `json:"role_failures,omitempty"`
 
 	Violations    int                        `json:"violations"`
 	CoinsLost     int                        `json:"coins_lost"`
@@ -122,16 +123,16 @@ type Second struct {
 }
 
 // Build merges the results of one repetition of plan.
-func Build(plan *control.Plan, repetition int, results []*control.Result) *Report {
+func Build(plan *control.Plan, repetition control.Repetition) *Report {
 	r := &Report{
-		Repetition: repetition, WalletTransport: "independent", DisablePollSpread: plan.DisablePollSpread,
+		Repetition: repetition.Number, RoleFailures: repetition.Failures, WalletTransport: "independent", DisablePollSpread: plan.DisablePollSpread,
 		IsRestoreWarm: plan.IsRestoreWarm, Shards: plan.ShardCount, PlainServers: plan.PlainServers,
 		Overrides: plan.Overrides, Workload: plan.Workload,
 	}
 	if plan.IsGateway {
 		r.WalletTransport = "gateway"
 	}
-	results = slices.SortedFunc(slices.Values(results), func(a, b *control.Result) int { return a.Role.Index - b.Role.Index })
+	results := slices.SortedFunc(slices.Values(repetition.Results), func(a, b *control.Result) int { return a.Role.Index - b.Role.Index })
 	r.Hardware = describeHardware(results)
 	merged := timeline{starts: map[int][]control.ProcessStart{}}
 	findings := checker.NewFindings()
@@ -148,9 +149,13 @@ func Build(plan *control.Plan, repetition int, results []*control.Result) *Repor
 	r.Findings, r.CheckCounts = findings.Violations, findings.Counts
 	r.CoinsLost, r.CoinsUnhealed = r.Findings[checker.RuleCoinLost.String()].Count, r.Findings[checker.RuleCoinUnhealed.String()].Count
 	r.Violations = findings.CountViolations() - r.CoinsLost - r.CoinsUnhealed
-	if r.Outcome = newOutcome(plan.Workload.Name, VerdictPassed); len(r.Findings) > 0 {
-		r.Outcome = newOutcome(plan.Workload.Name, VerdictFailed)
+	verdict := VerdictPassed
+	if len(r.Findings) > 0 {
+		verdict = VerdictFailed
+	} else if slices.ContainsFunc(r.RoleFailures, func(failure control.RoleFailure) bool { return !failure.IsReplaced }) {
+		verdict = VerdictIncomplete
 	}
+	r.Outcome = newOutcome(plan.Workload.Name, verdict)
 	r.measureHealing(&merged)
 	r.measurePayments(&merged)
 	r.measureSettling(&merged)

@@ -37,7 +37,7 @@ func buildExample(change func(*control.ShardResult)) *Report {
 	}
 	change(shard)
 	server := &control.ServerResult{Starts: []control.ProcessStart{{At: 10 * time.Second, ServingAt: 12 * time.Second, IsAfterDataLoss: true}}}
-	return Build(plan, 1, []*control.Result{{Role: control.Role{Kind: control.KindServer, Index: 7}, Server: server}, {Shard: shard}})
+	return Build(plan, control.Repetition{Number: 1, Results: []*control.Result{{Role: control.Role{Kind: control.KindServer, Index: 7}, Server: server}, {Shard: shard}}})
 }
 
 func TestFigures(t *testing.T) {

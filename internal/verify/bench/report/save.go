@@ -13,6 +13,8 @@ import (
 const (
 	VerdictPassed = "PASSED"
 	VerdictFailed = "FAILED"
+	// VerdictIncomplete marks a run without violations that lacks the results of a failed role.
+	VerdictIncomplete = "INCOMPLETE"
 	// VerdictUnfinished marks a run that is in progress, or was killed.
 	VerdictUnfinished = "UNFINISHED"
 	VerdictAborted    = "ABORTED"

@@ -62,6 +62,9 @@ func (r *Report) Summarize() string {
 	addLine("size", "server memory %d MB, disk %d MB; shard memory %d MB", r.ServerPeakRSSBytes/1e6, r.ServerDiskBytes/1e6, r.WalletPeakRSSBytes/1e6)
 	addLine("wallets", "%d shards, saturated for %.1f s; peak CPU share %.2f, peak lag %.0f ms", r.Shards, r.WalletSaturatedSeconds, r.WalletPeakCPUShare, r.WalletPeakLag)
 	addLine("hardware", "%s", r.Hardware)
+	for _, failure := range r.RoleFailures {
+		addLine("role", "%s in phase %s: %s; replaced: %t", failure.Role, failure.Phase, failure.Reason, failure.IsReplaced)
+	}
 	for _, rule := range slices.Sorted(maps.Keys(r.Findings)) {
 		addLine("violation", "%d x %s, such as: %s", r.Findings[rule].Count, rule, r.Findings[rule].Examples[0])
 	}

@@ -32,7 +32,9 @@ func (s *supervisor) runEvent(event workload.Event) error {
 	case workload.Wipe:
 		return os.RemoveAll(s.GetDataDirectory())
 	case workload.RestoreSnapshot:
-		return errors.Join(s.detaching.Wait(), os.RemoveAll(s.GetDataDirectory()), os.Rename(s.getSnapshotDirectory(event.FaultIndex), s.GetDataDirectory()))
+		// A role that was replaced after the snapshot restores an empty directory.
+		snapshot := s.getSnapshotDirectory(event.FaultIndex)
+		return errors.Join(s.detaching.Wait(), os.MkdirAll(snapshot, 0o700), os.RemoveAll(s.GetDataDirectory()), os.Rename(snapshot, s.GetDataDirectory()))
 	default:
 		return nil
 	}
@@ -91,7 +93,7 @@ func (s *supervisor) takeSnapshot(faultIndex int) (err error) {
 		defer func() { err = errors.Join(err, p.setPaused(false)) }()
 	}
 	directory := s.getSnapshotDirectory(faultIndex)
-	if err := copyDataDirectory(s.GetDataDirectory(), directory); err != nil {
+	if err := errors.Join(os.RemoveAll(directory), copyDataDirectory(s.GetDataDirectory(), directory)); err != nil {
 		return err
 	}
 	s.detaching.Go(func() error { return detachSnapshot(directory, s.plan.IsRestoreWarm) })

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"runtime"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -89,9 +88,6 @@ func copyFromCache(cached, destination string, write func(directory string) erro
 		if err := os.Rename(partial, cached); err != nil {
 			return err
 		}
-	}
-	if err := os.MkdirAll(filepath.Dir(destination), 0o700); err != nil {
-		return err
 	}
 	return copyDataDirectory(cached, destination)
 }

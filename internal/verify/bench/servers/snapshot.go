@@ -22,7 +22,7 @@ func copyDataDirectory(source, destination string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := os.Mkdir(destination, 0o700); err != nil {
+	if err := os.MkdirAll(destination, 0o700); err != nil {
 		return err
 	}
 	for _, name := range names {

@@ -2,6 +2,7 @@ package servers
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,8 +19,8 @@ import (
 
 const (
 	servingTimeout = 10 * time.Minute
-	// memoryDirectory holds the runtime directories.
-	memoryDirectory = "/dev/shm"
+	// DefaultRuntimeRoot is in memory, as a server's own runtime directory is.
+	DefaultRuntimeRoot = "/dev/shm"
 )
 
 // Options describes the local side of one server role.
@@ -29,7 +30,9 @@ type Options struct {
 	Directory string
 	// OutputDirectory receives the server's log and CPU profiles.
 	OutputDirectory string
-	ListenHost      string
+	// RuntimeRoot gets the server's runtime directory, which the role removes at its end.
+	RuntimeRoot string
+	ListenHost  string
 	// ThreadCount is the server's GOMAXPROCS, or 0 for all cores.
 	ThreadCount int
 	// SeedCacheDirectory, if not empty, keeps the seeded data for later runs. It must share a file system with Directory.
@@ -77,7 +80,7 @@ func RunRole(ctx context.Context, address string, options Options) error {
 	return control.RunRole(ctx, address, role, func(_ context.Context, plan *control.Plan, fail func(error)) (control.Worker, error) {
 		var err error
 		s := &supervisor{Options: options, plan: plan, fail: fail, isActive: make([]bool, len(plan.Workload.Faults))}
-		if s.runtimeDirectory, err = os.MkdirTemp(memoryDirectory, "lodestone-bench-"); err != nil {
+		if s.runtimeDirectory, err = os.MkdirTemp(s.RuntimeRoot, "lodestone-bench-"); err != nil {
 			return nil, err
 		}
 		s.logFile, err = os.Create(filepath.Join(s.OutputDirectory, role.String()+".log"))
@@ -90,11 +93,9 @@ func (s *supervisor) RunPhase(ctx context.Context, phase control.Phase, start ti
 	case control.PhaseSeed:
 		return nil, s.seed(ctx)
 	case control.PhaseServe:
-		s.endSeeding()
-		if err := s.applyFaults(); err != nil {
-			return nil, err
-		}
-		return nil, s.waitUntilServing(ctx)
+		return nil, s.serve(ctx)
+	case control.PhaseReplace:
+		return nil, s.applyFaults()
 	case control.PhaseSnapshot:
 		return nil, s.takeSnapshot(phase.Segment.FaultIndex)
 	case control.PhaseReady:
@@ -135,6 +136,24 @@ func (s *supervisor) seed(ctx context.Context) (err error) {
 		return write(s.GetDataDirectory())
 	}
 	return copyFromCache(filepath.Join(s.SeedCacheDirectory, s.exchange.computeKey(s.Index)), s.GetDataDirectory(), write)
+}
+
+// serve starts the server. A role that has missed the seed phase first computes all tags itself.
+func (s *supervisor) serve(ctx context.Context) error {
+	if !s.IsSeeded && s.exchange == nil {
+		description, err := s.plan.GetFleet()
+		if err := errors.Join(err, s.RemoveData()); err != nil {
+			return err
+		}
+		if err := Seed(&s.plan.Workload, description.ID, map[int]string{s.Index: s.GetDataDirectory()}); err != nil {
+			return err
+		}
+	}
+	s.endSeeding()
+	if err := s.applyFaults(); err != nil {
+		return err
+	}
+	return s.waitUntilServing(ctx)
 }
 
 // endSeeding frees the status port and the memory of the tags for the server.

@@ -1,0 +1,132 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/lodestone/fleet"
+)
+
+// hookWorker is a Worker that only calls its hook.
+type hookWorker func(ctx context.Context, phase PhaseName) error
+
+func (hook hookWorker) RunPhase(ctx context.Context, phase Phase, _ time.Time) (*Result, error) {
+	return &Result{}, hook(ctx, phase.Name)
+}
+
+func (hookWorker) Close() {}
+
+// testRun has the server roles 0 and 1, and two wallet shards.
+type testRun struct {
+	t        *testing.T
+	listener net.Listener
+	roles    sync.WaitGroup
+}
+
+func newTestRun(t *testing.T) *testRun {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &testRun{t: t, listener: listener}
+}
+
+// startRole runs role in the background, and expects it to end with an error that contains expectedError, or "<nil>".
+func (r *testRun) startRole(role Role, expectedError string, hook hookWorker) {
+	if hook == nil {
+		hook = func(context.Context, PhaseName) error { return nil }
+	}
+	r.roles.Go(func() {
+		err := RunRole(r.t.Context(), r.listener.Addr().String(), role, func(context.Context, *Plan, func(error)) (Worker, error) { return hook, nil })
+		if !strings.Contains(fmt.Sprint(err), expectedError) {
+			r.t.Errorf("%s ended with %v, expected %q", role, err, expectedError)
+		}
+	})
+}
+
+func (r *testRun) coordinate(roleTimeout time.Duration) (last Repetition, err error) {
+	plan := &Plan{ShardCount: 2, RepeatCount: 1, RoleTimeout: roleTimeout}
+	for index := 2; index < fleet.ServerCount; index++ {
+		plan.PlainServers = append(plan.PlainServers, index)
+	}
+	defer r.roles.Wait()
+	err = Coordinate(r.t.Context(), r.listener, plan, log.New(io.Discard, "", 0), func(repetition Repetition) error {
+		last = repetition
+		return nil
+	})
+	return last, err
+}
+
+func failInLoad(_ context.Context, phase PhaseName) error {
+	if phase == PhaseLoad {
+		return errors.New("disk is full")
+	}
+	return nil
+}
+
+func TestRunContinuesWithoutAShardThatFailsOrNeverJoins(t *testing.T) {
+	for expected, hook := range map[RoleFailure]hookWorker{
+		{"wallets-1", PhaseLoad, "phase load: disk is full", false}: failInLoad,
+		{"wallets-1", PhaseSeed, "silent for 6s", false}:            nil,
+	} {
+		r := newTestRun(t)
+		for _, role := range []Role{{KindServer, 0}, {KindServer, 1}, {KindWallets, 0}} {
+			r.startRole(role, "<nil>", nil)
+		}
+		if hook != nil {
+			r.startRole(Role{KindWallets, 1}, "disk is full", hook)
+		}
+		if last, err := r.coordinate(6 * time.Second); err != nil || len(last.Results) != 3 || !slices.Equal(last.Failures, []RoleFailure{expected}) {
+			t.Errorf("the run has %d results, the failures %v and the error %v, expected 3 results and %v", len(last.Results), last.Failures, err, expected)
+		}
+	}
+}
+
+func TestFailureEndsTheRunWithoutATimeoutOrAnotherShard(t *testing.T) {
+	for roleTimeout, otherHook := range map[time.Duration]hookWorker{0: nil, time.Minute: failInLoad} {
+		r := newTestRun(t)
+		r.startRole(Role{KindServer, 0}, "disk is full", nil)
+		r.startRole(Role{KindServer, 1}, "disk is full", nil)
+		r.startRole(Role{KindWallets, 0}, "disk is full", otherHook)
+		r.startRole(Role{KindWallets, 1}, "disk is full", failInLoad)
+		if _, err := r.coordinate(roleTimeout); !strings.Contains(fmt.Sprint(err), "disk is full") {
+			t.Errorf("with a role timeout of %v the error is %v, expected the shard's", roleTimeout, err)
+		}
+	}
+}
+
+func TestServerRoleIsReplacedWhileItStillRuns(t *testing.T) {
+	r := newTestRun(t)
+	var phases []PhaseName
+	hasJoined := make(chan struct{})
+	r.startRole(Role{KindServer, 0}, "<nil>", nil)
+	r.startRole(Role{KindServer, 1}, "taken over", nil)
+	r.startRole(Role{KindWallets, 0}, "<nil>", nil)
+	r.startRole(Role{KindWallets, 1}, "<nil>", func(_ context.Context, phase PhaseName) error {
+		if phase == PhaseLoad {
+			r.startRole(Role{KindServer, 1}, "<nil>", func(_ context.Context, phase PhaseName) error {
+				if phases = append(phases, phase); phase == PhaseReplace {
+					close(hasJoined)
+				}
+				return nil
+			})
+			<-hasJoined
+		}
+		return nil
+	})
+	last, err := r.coordinate(time.Minute)
+	expectedPhases := []PhaseName{PhaseReplace, PhaseLoad, PhaseHeal, PhaseAudit, PhaseReport}
+	if err != nil || len(last.Results) != 4 || len(last.Failures) != 1 || !last.Failures[0].IsReplaced || !slices.Equal(phases, expectedPhases) {
+		t.Errorf("the run has %d results, the failures %v and the error %v, and the replacement ran %v; expected 4 results, one replacement and %v",
+			len(last.Results), last.Failures, err, phases, expectedPhases)
+	}
+}
