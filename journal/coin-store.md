@@ -93,6 +93,86 @@ with the advice loaded in 2.4 to 3.4 s, and three without it in 1.9, 2.0 and 4.0
 1.08 s against 0.93 to 1.22 s when memory had just been freed, which is too close to justify more goroutines than cores.
 Reading straight into the table was not built: the copy is small next to the page faults, which would remain.
 
+## Start-up with 24-byte tags
+
+The target is 3 s from process start to serving, from a cold page cache, and the memo adds 0.48 GB. All runs below had 4 cores
+(`taskset`), 60 million coins and a 256 MiB log, on a machine with a load average of 20 to 470. Wall times vary by a factor of three
+between identical runs, so only large differences mean anything.
+
+**Roofline.** `dd` read 2.15 GB in 2.4 to 3.1 s with 1, 4 or 8 readers, with or without `O_DIRECT`: 0.7 to 0.9 GB/s. So 2.65 GB of
+segments and the log take over 3 s here, whatever the code does, and everything else has to overlap with that. From the page cache, the
+load is 1.4 s of user time on 4 cores, plus 0.7 s of kernel time if the virtual machine has just used the memory and 3 to 10 s if not.
+
+| Change, each on top of the one before | Before | After |
+|---|---|---|
+| Open returns after the log, and entries are applied to each segment as it loads. Seconds until catch-up can begin, cold | 2.2, 3.2, 5.3, 9.1 | 0.58, 0.60, 0.67, 0.67 |
+| Three workers read segments while the log is parsed. Whole load, cold, s | 3.1, 3.9, 4.9, 5.0 | 3.4, 3.5, 4.1, 4.3 |
+| Waiting entries in huge pages. Seconds until Open returns, cold | 0.57, 0.66, 0.83, 0.87 | 0.43, 0.45, 0.47, 0.53 |
+| `O_DIRECT` for files that are not cached. Kernel time, cold, median and range of nine, s | 7.6 (5.8 to 10.8) | 4.7 (1.8 to 11.6) |
+| The same runs, whole load, s | 5.0 (3.8 to 10.1) | 4.3 (3.6 to 6.4) |
+| One byte for a generation below 255. Bytes of segments | 2.648 GB | 2.468 GB |
+
+Reading ahead is within the noise; it stays because the disk is otherwise idle for the half second of the parse. `O_DIRECT` had
+shown no gain above, when only wall time was compared. Its kernel time matters now that catch-up shares the cores. Its cost is that a
+second start before any checkpoint may be cold again.
+
+First against last, three alternating runs of the whole load: cold, 3.8, 4.3 and 10.1 s against 4.3, 4.7 and 4.8 s; from the page cache
+right after another start, 0.84, 0.95 and 1.04 s against 0.67, 0.68 and 3.5 s; and 2 s after another start, 0.91, 0.98 and 1.56 s against
+1.46, 1.52 and 2.16 s. The last series looked like a regression. The kernel here returns free memory to the host after 2 s, and after 8 s
+both versions were slow (2.0, 3.5, 13.5 s against 1.7, 2.6, 9.8 s). So the load itself is not measurably faster. The gain is the overlap.
+
+**The overlap** was measured on 25 local servers with 20 million coins, one of which restarted without its witness on 4 threads. No coin
+differed, and its log was empty. Four alternating runs, in seconds:
+
+| | Load, then catch up | Both at once |
+|---|---|---|
+| From the end of the load to serving, cold | 0.57, 0.60, 0.68, 0.73 | 0.05, 0.07, 0.07, 0.09 |
+| The same from the page cache | 0.60, 0.61, 0.66, 0.72 | 0.09, 0.11, 0.14, 0.22 |
+| From the start to serving, cold | 1.93, 2.67, 2.79, 2.96 | 1.62, 1.89, 2.28, 3.34 |
+| The same from the page cache | 0.91, 1.49, 1.83, 4.38 | 0.73, 1.26, 1.38, 1.74 |
+
+The target itself was not shown: at 60 million coins it needs a disk of about 1 GB/s, and 25 such servers did not fit this machine's share.
+
+The price is that damage can be found after the server has announced an incarnation with its stamp. The store then fails every commit
+and moves its position, so that no reply derived from the empty segment leaves, and the daemon starts a second node. Repairing the running
+node instead would have added a path to the protocol that the simulator, which starts no goroutine, never takes. A segment loads on demand,
+and not only in order, because one query for the last coin would otherwise hold the server's lock for the whole load.
+
+Not built:
+
+- Mapping the segment files. A cold start reads the same bytes. A private mapping keeps each replaced file on the disk, which doubles the disk
+  use after one checkpoint, and it moves the copying into the storm as faults on 4 KiB pages.
+- Loading the ANs after the records. Serving could begin 1 s earlier, but payments and fixes would wait for the same bytes.
+- Syncing segments after serving begins; see the last section.
+
+## Locks
+
+With the server's one mutex, no read could run beside a write. Each segment now has a mutex. A sequence lock would make reads
+free of stores, but in Go it needs an atomic store for each of a coin's seven words to pass the race detector, and the votes are in a map.
+Prefetches take no lock. Nanoseconds for the read and write of one fix in the CPU cache (`BenchmarkFix`, 4,096 coins, best of 30, three alternating runs):
+
+| No locks (5d13407) | Locks | And the state filled in place, and ANs compared with `==` in the encoder |
+|---|---|---|
+| 69, 93, 72 | 111, 115, 104 | 97, 104, 113 |
+
+The three lock pairs are 45% of the profile, and 0.5% of the 7 µs that a fix may cost. The last change is within the noise. A scan with
+`GetSummary` went from 10 to 22 ns a coin, so scans should lock a block at a time. A commit was left alone: its cost per coin is one copy and
+two checksums of 21 bytes.
+
+## Version 1 without a conversion
+
+Converting at the first start would rewrite 2.2 GB before serving, need its own crash states, and change the marks, which voids the
+witness: all 25 upgraded servers would then recover at once. Instead each segment and batch carries its version, and marks cover the bytes as they were written.
+The manifest is rewritten first, because the older program would take a new batch for damage and drop it.
+
+## Another user's witness
+
+A server ran as one user, then as another, and was then started by the first on its old data. Each user has its own runtime
+directory, so the first witness still matched. The first fix (571731a) let users list each other's runtime roots; the released program
+refuses such a root, so it no longer started for that user. Now each start replaces a symbolic link beside the root, and the witness covers the times of the
+other users' links. This misses runs with `--runtime-dir` or on another machine. Asking a quorum for its incarnations before
+serving would catch those too, but a restarted server could then not serve without a quorum; that was not built.
+
 ## Lookups
 
 A lookup went through the segment, the block's header and then four arrays. Now the flags lie with the arrays, and the
