@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -67,7 +68,8 @@ func CreateAt(directory string, addresses []fleet.Addresses, options Options) (*
 	if err != nil {
 		return nil, err
 	}
-	if names, _ := vfs.OS.List(directory); len(names) > 0 {
+	names, _ := vfs.OS.List(directory)
+	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }); len(names) > 0 {
 		return nil, fmt.Errorf("create a fleet in %s: %w: %q; choose an empty directory", directory, fs.ErrExist, names[0])
 	}
 	created := &Fleet{Directory: directory}
