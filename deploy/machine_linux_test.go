@@ -143,7 +143,8 @@ func runInNamespace(t *testing.T, test func(m machine)) {
 // mount runs the mount command with arguments and directory, and undoes it when the test ends.
 func (m machine) mount(arguments, directory string) {
 	m.runScript(nil, 0, fmt.Sprintf("mkdir -p %s; mount %s %[1]s", directory, arguments))
-	m.t.Cleanup(func() { _ = syscall.Unmount(filepath.Join(m.Directory, directory), syscall.MNT_DETACH) })
+	// Close comes first, because it finds a server by a file in its data directory.
+	m.t.Cleanup(func() { _, _ = m.Close(), syscall.Unmount(filepath.Join(m.Directory, directory), syscall.MNT_DETACH) })
 }
 
 func TestMountedVolumesAndSecrets(t *testing.T) {
