@@ -44,6 +44,8 @@ The last one gives up part of a property that was reasoned but outside the trust
 The simulator requires that no server counts a conflict within the bound. Three of the first 15,000 schedules did: adoption counted
 the peers' votes but not the recovering server's own, so a record with exactly enough supporters fell to the new rule. The own vote now counts.
 A transfer between two peers' reports also looks like a conflict, so one counts only when a later query repeats it.
+The first version exempted an adoption from that, and let catch-up adopt. Seed 74,118 of a later search then raised the alert after a total power loss: most peers
+reported while still recovering, and the last one after a transfer. Only a repeated query may now adopt.
 
 ## Sparse IDs
 

@@ -48,6 +48,8 @@ type catchUp struct {
 	stragglers quorum.Set
 	// epochWaitEndsAt is 0 unless catch-up is waiting for a reachable peer to learn the epoch.
 	epochWaitEndsAt time.Duration
+	// isHorizonTooHigh means that the incarnation must not serve, because it has lost an AN below its horizon.
+	isHorizonTooHigh bool
 }
 
 // isDiscarded reports whether the stored state of block is untrusted and not yet replaced.
@@ -62,6 +64,15 @@ func (n *Node) IsCompared(id coin.ID) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.catchUp.isFinished(int(id / wire.BlockSize))
+}
+
+// resetHorizon precedes the loss of an AN that may be older than the disk's stamp. It gives the
+// next incarnation horizon 0, also after a crash, so that wallets check all their coins here.
+func (n *Node) resetHorizon() {
+	if n.getHorizon() > 0 {
+		n.store.PutStamp(0)
+		n.storedStamp, n.catchUp.isHorizonTooHigh = 0, true
+	}
 }
 
 // findComparablePeers returns the live peers that have an incarnation and share the epoch.
@@ -108,6 +119,10 @@ func (n *Node) tickCatchUp(t *turn) {
 		blockCount = max(blockCount, int(n.peers.heartbeats[peer].BlockCount))
 	}
 	c.finished = append(c.finished, make([]bool, blockCount-len(c.finished))...)
+	if c.finishedCount == blockCount && c.isHorizonTooHigh {
+		n.beginRecovery(t, "catch-up discarded an AN whose record it could not decide")
+		return
+	}
 	if c.finishedCount == blockCount {
 		n.config.Logger.Info("caught up", "blocks", blockCount, "adopted_coins", n.counters.CoinsAdopted, "duration", t.now-c.startedAt)
 		n.beginServing(t)

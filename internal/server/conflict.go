@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/store"
 )
 
@@ -23,20 +22,6 @@ type openConflict struct {
 	isCounted bool
 }
 
-// add records conflict for the own version, from reports that were requested at askedAt, and
-// reports whether to count it. An open conflict counts only when later reports repeat it,
-// because a transfer between two peers' reports looks the same.
-func (c *conflictTable) add(version coin.Version, conflict replica.Conflict, askedAt, now time.Duration) bool {
-	known, isKnown := c.open[version]
-	if !isKnown {
-		known.seenAt = now
-	}
-	isNew := !known.isCounted && (conflict == replica.ConflictAdopted || askedAt > known.seenAt)
-	known.isCounted = known.isCounted || isNew
-	c.open[version] = known
-	return isNew
-}
-
 // removeReplaced forgets the versions that coins no longer holds.
 func (c *conflictTable) removeReplaced(coins *store.Store) {
 	maps.DeleteFunc(c.open, func(version coin.Version, _ openConflict) bool {
@@ -45,15 +30,25 @@ func (c *conflictTable) removeReplaced(coins *store.Store) {
 	})
 }
 
-// noteConflict counts and logs, once, that the rollback bound was exceeded for the own version.
-func (n *Node) noteConflict(version coin.Version, conflict replica.Conflict, askedAt, now time.Duration) {
-	if conflict == replica.ConflictNone || !n.conflicts.add(version, conflict, askedAt, now) {
-		return
+// confirmConflict records a conflict over the own version in reports that were requested at askedAt. It returns
+// true if earlier reports showed it too, since a transfer between two peers' reports looks the same. It counts and logs each once.
+func (n *Node) confirmConflict(version coin.Version, askedAt, now time.Duration) bool {
+	c := &n.conflicts
+	known, isKnown := c.open[version]
+	if !isKnown {
+		c.open[version] = openConflict{seenAt: now}
 	}
-	n.counters.RollbackConflicts++
-	if now >= n.conflicts.nextLogAt {
-		n.conflicts.nextLogAt = now + conflictLogInterval
+	if !isKnown || askedAt <= known.seenAt {
+		return false
+	}
+	if known.isCounted {
+		return true
+	}
+	c.open[version] = openConflict{known.seenAt, true}
+	if n.counters.RollbackConflicts++; now >= c.nextLogAt {
+		c.nextLogAt = now + conflictLogInterval
 		n.config.Logger.Error("rollback bound exceeded: a peer holds a newer record that too few servers back",
-			"coin", version.Coin, "adopted", conflict == replica.ConflictAdopted, "coins_so_far", n.counters.RollbackConflicts)
+			"coin", version.Coin, "coins_so_far", n.counters.RollbackConflicts)
 	}
+	return true
 }

@@ -168,8 +168,10 @@ func (n *Node) resolveCoin(t *turn, q *query, index int) bool {
 	id := q.request.Coins[index]
 	previous := n.store.Get(id)
 	state := previous
-	conflict := state.Resolve(n.config.Size, q.appendReports(t.reports[:0], index))
-	n.noteConflict(coin.Version{Coin: id, Generation: previous.Record.Generation}, conflict, q.sentAt, t.now)
+	reports := q.appendReports(t.reports[:0], index)
+	if state.Resolve(n.config.Size, reports) && n.confirmConflict(coin.Version{Coin: id, Generation: state.Record.Generation}, q.sentAt, t.now) {
+		state.AdoptSurvivingRecord(n.config.Size, reports)
+	}
 	if previous.Fenced && q.hasNewerRecord(index, state.Record.Generation) {
 		state.Fenced = true
 	}

@@ -201,13 +201,14 @@ func (n *Node) finishBlock(c *rangeComparison, b *blockComparison) {
 	n.store.AdoptRecords(b.block, newer, b.baseline)
 	n.counters.CoinsAdopted += uint64(len(newer))
 	var reports [coin.MaxServers]quorum.Report
-	now := n.config.Host.Now()
 	for offset := range irregular.listMembers() {
 		id := firstID + coin.ID(offset)
 		stored := n.store.Get(id)
 		state := stored
-		conflict := state.CatchUp(n.config.Size, b.takeReports(reports[:0], offset), n.isDiscarded(b.block))
-		n.noteConflict(coin.Version{Coin: id, Generation: stored.Record.Generation}, conflict, c.startedAt, now)
+		state.CatchUp(n.config.Size, b.takeReports(reports[:0], offset), n.isDiscarded(b.block))
+		if state.Fenced && stored.HasNumberAfter(state.Record.Generation) && n.isDiscarded(b.block) {
+			n.resetHorizon()
+		}
 		if state.Report != stored.Report {
 			n.store.Put(id, state)
 		}

@@ -1,46 +1,38 @@
 package replica
 
-import "example.com/lodestone/internal/protocol/quorum"
-
-// Conflict says whether peers' reports show that more servers lost a coin's state than the rollback bound allows.
-type Conflict uint8
-
-// The conflicts.
-const (
-	ConflictNone Conflict = iota
-	// ConflictOpen means that a peer holds a newer record that too few servers back. A fenced coin stays fenced.
-	ConflictOpen
-	// ConflictAdopted means that such a record was adopted.
-	ConflictAdopted
+import (
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // CatchUp fences the stored state s and applies Recover. If isDiscarded, s is
 // first replaced by an unminted coin, and keeps the AN of its record or its vote
 // only if Recover adopts that record.
-func (s *State) CatchUp(size quorum.Size, peerReports []quorum.Report, isDiscarded bool) Conflict {
+func (s *State) CatchUp(size quorum.Size, peerReports []quorum.Report, isDiscarded bool) {
 	stored := *s
 	if isDiscarded {
 		*s = State{}
 	}
 	s.Fenced = true
-	conflict := s.Recover(size, peerReports)
+	s.Recover(size, peerReports)
 	if s.Record == stored.Record {
 		s.HasNumber, s.Number = stored.HasNumber, stored.Number
 	} else if stored.IsVoteFor(s.Record) {
 		s.HasNumber, s.Number = true, stored.VoteNumber
 	}
-	return conflict
+}
+
+// HasNumberAfter reports whether s holds an AN for a generation after generation.
+func (s *State) HasNumberAfter(generation coin.Generation) bool {
+	return s.HasNumber && s.Record.Generation > generation || s.HasVote && s.Record.Generation >= generation
 }
 
 // Recover applies the recovery rules to a fenced coin: adopt a newer record,
 // then, unless a peer shows a newer one, clear the fence or rejoin. peerReports has at most one report per peer,
-// all of the current epoch; a report from a peer that is not serving is Fenced.
-func (s *State) Recover(size quorum.Size, peerReports []quorum.Report) (conflict Conflict) {
+// all of the current epoch; a report from a peer that is not serving is Fenced. hasConflict means
+// that only a newer record that too few servers back keeps the fence.
+func (s *State) Recover(size quorum.Size, peerReports []quorum.Report) (hasConflict bool) {
 	s.adoptRecord(size, peerReports)
-	hasAllReports := len(peerReports) == int(size)-1
-	if hasAllReports && s.adoptSurvivingRecord(size, peerReports) {
-		conflict = ConflictAdopted
-	}
 
 	var cleanCount, reliableCleanCount, newerCount int
 	highestRound := s.Round
@@ -60,22 +52,29 @@ func (s *State) Recover(size quorum.Size, peerReports []quorum.Report) (conflict
 	}
 	hasCleanQuorum := size.IsRecoveryQuorum(reliableCleanCount, cleanCount)
 	switch {
-	case !hasCleanQuorum && !hasAllReports:
+	case !hasCleanQuorum && !hasAllReports(size, peerReports):
 	case newerCount > 0:
-		return max(conflict, ConflictOpen)
+		return true
 	case hasCleanQuorum:
 		s.Fenced = false
 	default:
 		s.advanceRound(highestRound)
 		s.Fenced = false
 	}
-	return conflict
+	return false
 }
 
-// adoptSurvivingRecord installs the newest record that a peer holds and that may have been saved
-// before more than RollbackBound servers lost it: its supporters and the fenced servers are a
-// quorum. Of two rivals it takes the one with more supporters. It reports whether s changed.
-func (s *State) adoptSurvivingRecord(size quorum.Size, peerReports []quorum.Report) bool {
+func hasAllReports(size quorum.Size, peerReports []quorum.Report) bool {
+	return len(peerReports) == int(size)-1
+}
+
+// AdoptSurvivingRecord ends the conflict of a fenced coin once all peers have reported. It installs the
+// newest record that a peer holds and that may have been saved before more than RollbackBound servers lost
+// it: its supporters and the fenced servers are a quorum. Of two rivals it takes the one with more supporters.
+func (s *State) AdoptSurvivingRecord(size quorum.Size, peerReports []quorum.Report) {
+	if !s.Fenced || !hasAllReports(size, peerReports) {
+		return
+	}
 	newest, newestCount := s.Record, 0
 	for index := range peerReports {
 		record := peerReports[index].Record
@@ -93,8 +92,8 @@ func (s *State) adoptSurvivingRecord(size quorum.Size, peerReports []quorum.Repo
 	}
 	if newestCount > 0 {
 		s.installRecord(newest)
+		s.Recover(size, peerReports)
 	}
-	return newestCount > 0
 }
 
 // adoptRecord installs the newest record that a quorum of peers voted for in

@@ -41,22 +41,23 @@ func TestRecoverBeyondTheRollbackBound(t *testing.T) {
 	fenced, adopted := idle.withFence(), makeAdopted(thirdRecord)
 	type groups = [][]quorum.Report
 	for name, test := range map[string]struct {
-		reports  groups
-		expected State
-		conflict Conflict
+		reports     groups
+		expected    State
+		hasConflict bool
 	}{
-		"one newer record outweighs 13 clean reports": {groups{idle.repeatReport(13), newer.repeatReport(1)}, fenced, ConflictOpen},
-		"too few reports are no conflict":             {groups{idle.repeatReport(12), newer.repeatReport(1)}, fenced, ConflictNone},
-		"6 holders and 7 fenced servers":              {groups{newer.repeatReport(6), fenced.repeatReport(6), idle.repeatReport(12)}, adopted, ConflictAdopted},
-		"6 holders and 6 fenced servers":              {groups{newer.repeatReport(6), fenced.repeatReport(5), idle.repeatReport(13)}, fenced, ConflictOpen},
-		"one peer is missing":                         {groups{newer.repeatReport(5), fenced.repeatReport(18)}, fenced, ConflictOpen},
-		"the rival has fewer holders":                 {groups{rival.repeatReport(2), newer.repeatReport(3), fenced.repeatReport(19)}, adopted, ConflictAdopted},
-		"7 holders are within the bound":              {groups{newer.repeatReport(7), idle.repeatReport(17)}, adopted, ConflictNone},
+		"one newer record outweighs 13 clean reports": {groups{idle.repeatReport(13), newer.repeatReport(1)}, fenced, true},
+		"too few reports are no conflict":             {groups{idle.repeatReport(12), newer.repeatReport(1)}, fenced, false},
+		"6 holders and 7 fenced servers":              {groups{newer.repeatReport(6), fenced.repeatReport(6), idle.repeatReport(12)}, adopted, true},
+		"6 holders and 6 fenced servers":              {groups{newer.repeatReport(6), fenced.repeatReport(5), idle.repeatReport(13)}, fenced, true},
+		"one peer is missing":                         {groups{newer.repeatReport(5), fenced.repeatReport(18)}, fenced, true},
+		"the rival has fewer holders":                 {groups{rival.repeatReport(2), newer.repeatReport(3), fenced.repeatReport(19)}, adopted, true},
+		"7 holders are within the bound":              {groups{newer.repeatReport(7), idle.repeatReport(17)}, adopted, false},
 	} {
-		state := fenced
-		if conflict := state.Recover(fleetSize, slices.Concat(test.reports...)); conflict != test.conflict {
-			t.Errorf("%s: conflict = %d, expected %d", name, conflict, test.conflict)
+		state, reports := fenced, slices.Concat(test.reports...)
+		if hasConflict := state.Recover(fleetSize, reports); hasConflict != test.hasConflict {
+			t.Errorf("%s: hasConflict = %t, expected %t", name, hasConflict, test.hasConflict)
 		}
+		state.AdoptSurvivingRecord(fleetSize, reports)
 		checkState(t, name, state, test.expected)
 	}
 }

@@ -83,8 +83,9 @@ func (s *State) installRecord(record quorum.Record) {
 // Resolve applies what peers' reports of the current epoch prove: a
 // certificate, a higher round or a dead round for an unfenced coin, and Recover
 // for a fenced one. peerReports has at most one report per peer, and spare
-// capacity that Resolve may overwrite.
-func (s *State) Resolve(size quorum.Size, peerReports []quorum.Report) Conflict {
+// capacity that Resolve may overwrite. hasConflict means that a peer holds a newer
+// record that too few servers back, as after more than RollbackBound rollbacks.
+func (s *State) Resolve(size quorum.Size, peerReports []quorum.Report) (hasConflict bool) {
 	if s.Fenced {
 		return s.Recover(size, peerReports)
 	}
@@ -102,12 +103,12 @@ func (s *State) Resolve(size quorum.Size, peerReports []quorum.Report) Conflict 
 	if size.IsRoundDead(reports, s.Record, round) {
 		round++
 	}
-	s.advanceRound(round)
-	hasNewerRecord := slices.ContainsFunc(reports, func(r quorum.Report) bool { return r.Record.Generation > s.Record.Generation })
-	if hasNewerRecord && quorum.Count(reports, func(r *quorum.Report) bool { return r.Record == s.Record && r.IsIdle() }) >= size.Quorum() {
-		return ConflictOpen
+	// A vote for a record that a peer holds has won in some round, and its wallet counts the AN as stored.
+	if !slices.ContainsFunc(reports, func(r quorum.Report) bool { return s.IsVoteFor(r.Record) }) {
+		s.advanceRound(round)
 	}
-	return ConflictNone
+	hasNewerRecord := slices.ContainsFunc(reports, func(r quorum.Report) bool { return r.Record.Generation > s.Record.Generation })
+	return hasNewerRecord && quorum.Count(reports, func(r *quorum.Report) bool { return r.Record == s.Record && r.IsIdle() }) >= size.Quorum()
 }
 
 // advanceRound moves s to round and drops its vote, if round is higher than its own.

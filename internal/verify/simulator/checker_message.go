@@ -8,6 +8,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -171,6 +172,9 @@ func (c *checker) observeReply(wallet WalletIndex, server coin.ServerIndex, requ
 			passing = append(passing, version)
 			c.checkPassIsSynced(server, durable, request.Op, version)
 		}
+	}
+	if len(passing) == 0 && reply.Share != (ticket.Share{}) {
+		c.world.fail(ErrSafety, "S%d revealed a key share for %v without a ticket", server, request.Coins)
 	}
 	if request.Op == wire.OpTicket && len(passing) > 0 {
 		c.tickets[ticketID{server, reply.Ticket.MAC}] = issuedTicket{c.currentReply.sentAt, wallet, request.Target, passing}

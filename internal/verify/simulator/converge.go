@@ -45,6 +45,7 @@ func (w *world) converge() {
 	var problem string
 	for elapsed := time.Duration(0); elapsed < convergenceTimeout && w.err == nil; elapsed += convergenceInterval {
 		w.runFor(convergenceInterval)
+		w.checkHorizons()
 		problem = ""
 		for _, id := range w.layout.getCoins() {
 			if coinProblem := w.findProblem(id); coinProblem != "" {

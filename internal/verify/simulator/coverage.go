@@ -3,6 +3,9 @@ package simulator
 import (
 	"fmt"
 	"strings"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/wire"
 )
 
 // path is something that a schedule has to reach for its checks to mean anything.
@@ -18,6 +21,11 @@ const (
 	pathFenceClearedWhileServing
 	pathMissedRecord
 	pathAbstention
+	pathHorizonReported
+	pathGrant
+	pathGrantFromBackup
+	pathGrantDeclined
+	pathTicketKeyedFix
 	pathFix
 	pathFixRefused
 	pathTicketExpired
@@ -33,6 +41,7 @@ const (
 var pathNames = [pathCount]string{
 	"transfer saved", "round advanced", "disk restored or wiped", "incarnation taken", "disk that had served discarded",
 	"record adopted", "fence cleared while serving", "missed record learned", "abstention cast",
+	"recovery with a horizon above 0 reported", "grant received", "grant received from a backup", "grant declined", "fix keyed by tickets",
 	"fix applied", "fix refused", "tickets expired in a wallet",
 	"reply relayed", "chosen reply dropped", "checkpoint", "crash in a disk operation", "wallet crashed", "transfer saved by a copy of the wallet",
 }
@@ -44,6 +53,34 @@ type Coverage [pathCount]int
 func (c *Coverage) AddSchedule(schedule *Coverage) {
 	for index, count := range schedule {
 		c[index] += min(count, 1)
+	}
+}
+
+// addPacket counts the paths that an honest wallet's packet shows.
+func (c *Coverage) addPacket(packet []byte) {
+	for envelope := range wire.ParseEnvelopes(packet) {
+		if bundle, ok := wire.ParseBundleHeader(envelope.Frame); ok && bundle.Grant != 0 && bundle.FixCount == 0 {
+			c[pathGrantDeclined]++
+		}
+		if header, ok := channel.ParseHeader(envelope.Frame); ok && header.Kind == channel.KindTicketKeyed {
+			c[pathTicketKeyedFix]++
+		}
+	}
+}
+
+// addReply counts the paths that a reply to an honest wallet shows. A push has no Poll in its request.
+func (c *Coverage) addReply(request *wire.Request, reply *wire.Reply) {
+	if reply.Notice == nil {
+		return
+	}
+	c[pathGrant] += len(reply.Notice.Grants)
+	if request.Poll != nil && request.Poll.IsBackup {
+		c[pathGrantFromBackup] += len(reply.Notice.Grants)
+	}
+	for _, recovery := range reply.Notice.Recoveries {
+		if recovery.Horizon > 0 {
+			c[pathHorizonReported]++
+		}
 	}
 }
 

@@ -18,6 +18,7 @@ const (
 func (w *world) executeAll(steps []Step) {
 	for index := 0; index < len(steps) && w.err == nil; index++ {
 		w.execute(&steps[index])
+		w.checkHorizons()
 	}
 }
 

@@ -90,14 +90,28 @@ func TestChecksFailBeyondTheRollbackBound(t *testing.T) {
 
 func TestServerResumedFromMemoryImageRecovers(t *testing.T) {
 	w := startWorld(t, newTrace("voted", 5, takeSnapshot(s4, 1), vote(walletA, 0, s0|s4), wait(2*heartbeatInterval)))
-	// The witness goes back with the disk, so only the peers know of the later log position.
 	m := w.machines[4]
-	m.rollBack(m.snapshots[1])
-	m.fs, m.writtenPosition = m.snapshots[1].fs.Clone(true), 0
+	m.returnToImage(m.snapshots[1])
 	w.executeAll([]Step{start(s4), awaitStates("P1>A P1 P1 P1 P1"), wait(2 * heartbeatInterval)})
 	if incarnationCount := m.process.node.GetStatus().Incarnations; w.err != nil || incarnationCount != 2 {
 		t.Fatalf("S4 has taken %d incarnations, expected 2; error: %v", incarnationCount, w.err)
 	}
+}
+
+func TestResumedMemoryImageHidesNoLostNumber(t *testing.T) {
+	w := startWorld(t, newPaidTrace("paid", operate(actionCrashWallet, walletA), drop(kindHeartbeat, allOf5, s4)))
+	w.machines[4].returnToImage(w.machines[4].snapshots[1])
+	// Before a heartbeat stops it, S4 logs a later stamp than that of the lost AN.
+	w.executeAll([]Step{start(s4), wait(10 * stampTime), vote(walletB, 0, s4).onCoin(unmintedCoin), wait(stampTime), healNetwork(), awaitStates("A2 A2 A2 A2 A2?")})
+	if w.converge(); w.err != nil {
+		t.Fatal(w.err)
+	}
+}
+
+// returnToImage takes the witness back with the disk, so only the peers know of the later log position.
+func (m *machine) returnToImage(image *snapshot) {
+	m.rollBack(image)
+	m.fs, m.writtenPosition = image.fs.Clone(true), 0
 }
 
 // startWorld returns the world after the steps of schedule.

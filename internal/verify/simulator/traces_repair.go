@@ -4,9 +4,6 @@ import (
 	"time"
 )
 
-// sweepDelay is enough for a wallet to start a sweep after a reply with a new incarnation count.
-const sweepDelay = 350 * time.Millisecond
-
 // newRepairTrace returns a trace of 5 servers in which S4 has lost its AN.
 func newRepairTrace(name string, steps ...Step) Schedule {
 	return newTrace(name, 5, append([]Step{wipe(s4), start(s4), awaitStates("P1 P1 P1 P1 P1?"), wait(settleTime)}, steps...)...)
@@ -70,6 +67,11 @@ func buildRepairTraces() []Schedule {
 			crash(crashProcess, s0|s1|s2|s3), start(allOf5), wait(ticketLifetime-4*time.Second),
 			presentTickets(s4), awaitFixResult("too_few_tickets")),
 
+		newRepairTrace("approval_from_later_process",
+			// The issuers restart while the check is on its way, and their uptime with them.
+			collectTickets(s0|s1|s2, s4), wait(ticketLifetime-time.Second), hold(kindTicketCheck, s4, allOf5), presentTickets(s4), wait(settleTime),
+			crash(crashProcess, s0|s1|s2), start(allOf5), wait(1500*time.Millisecond), release(kindTicketCheck, allOf5), awaitFixResult("ticket_refused")),
+
 		newRepairTrace("approval_outlives_epoch",
 			collectTickets(allOf5, s4), wait(settleTime),
 			hold(kindTicketCheckReply, allOf5, s4), presentTickets(s4), wait(settleTime),
@@ -80,17 +82,6 @@ func buildRepairTraces() []Schedule {
 			vote(walletA, 0, s0|s1|s2|s3), wait(settleTime), allowQueries(allOf5), resolve(s0|s1|s2|s3), awaitStates("A2 A2 A2 A2 P1"),
 			collectTickets(allOf5, s4).spending(2), wait(settleTime),
 			presentTickets(s4).spending(2).forged(forgeryForeignNumber), awaitFixResult("too_few_tickets")),
-
-		newTrace("coin_saved_during_sweep_skipped", 5,
-			// A learns of S4's reboot from a reply, and the lookup that starts its sweep of S4 is delayed.
-			crash(crashPower, s4), start(s4), wait(recoveryTime),
-			operate(actionStartWallet, walletA), operate(actionCheck, walletA).onCoin(getKeyCoin(walletA)), awaitOutcome(walletA, "healthy"),
-			hold(kindWalletRequest, allOf5, allOf5), wait(sweepDelay), healNetwork(),
-			// Meanwhile A receives a coin, whose AN S4 stores and then loses in a restore.
-			leakTokens(walletA), awaitOutcome(walletA, "saved"), awaitStates("A2 A2 A2 A2 A2"),
-			restore(s4, 0), start(s4), awaitStates("A2 A2 A2 A2 A2?"), wait(settleTime),
-			// The sweep ends at the later incarnation, so no second sweep follows.
-			release(kindWalletRequest, allOf5), awaitStates("A2 A2 A2 A2 A2")),
 
 		newTrace("fenced_server_issues_tickets", 9,
 			// A is saved on the fast path, and two of its voters are restored.

@@ -66,6 +66,8 @@ type walletRun struct {
 	client *client.Client
 	// lastSyncAt orders the syncs.
 	lastSyncAt time.Duration
+	// handled holds each server's incarnation number up to which the log has applied the horizons.
+	handled [coin.MaxServers]uint32
 }
 
 func newWallet(w *world, index WalletIndex) *wallet {
@@ -94,6 +96,7 @@ func (a *wallet) start() {
 		Fleet: &client.Fleet{Size: w.layout.Size, ChannelKeys: publicKeys[:w.layout.Size]},
 		Seed:  a.index.getSeed(), Host: a.run, Observer: a.run, Random: rand.NewChaCha8(w.drawSeed()),
 	}, slices.Values(slices.Concat(a.batches...)))
+	a.run.noteHandledIncarnations(slices.Concat(a.batches...))
 	if shouldCompact := w.drawPercent(30); shouldCompact {
 		a.batches, a.syncedCount = [][]client.Entry{a.run.client.GetEntries()}, 1
 	}
@@ -144,6 +147,7 @@ func (r *walletRun) AfterFunc(delay time.Duration, callback func()) client.Timer
 // Send implements client.Host.
 func (r *walletRun) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	if r.isRunning() {
+		r.wallet.world.coverage.addPacket(packet)
 		r.wallet.world.network.sendRequest(r.wallet.getPort(), server, packet, useStream)
 	}
 }
@@ -156,6 +160,9 @@ func (r *walletRun) Append(entries []client.Entry, done func(error)) {
 	}
 	w.checker.observeEntries(a.index, entries)
 	w.checker.checkSingleSaver(a, entries)
+	r.noteHandledIncarnations(entries)
+	// The client is locked until this call returns.
+	r.AfterFunc(0, r.checkHorizon)
 	a.batches = append(a.batches, entries)
 	if a.appendsUntilCrash--; a.appendsUntilCrash == 0 {
 		a.crash()
@@ -186,6 +193,7 @@ func (r *walletRun) ObserveRequest(server coin.ServerIndex, request *wire.Reques
 
 // ObserveReply implements client.Observer.
 func (r *walletRun) ObserveReply(server coin.ServerIndex, request *wire.Request, reply *wire.Reply, _ time.Duration) {
+	r.wallet.world.coverage.addReply(request, reply)
 	r.wallet.world.checker.observeReply(r.wallet.index, server, request, reply)
 }
 

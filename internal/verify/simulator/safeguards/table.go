@@ -3,7 +3,7 @@ package main
 import "example.com/lodestone/internal/verify/overlay"
 
 func remove(name, path, original, replacement string) safeguard {
-	return safeguard{name: name, edits: []overlay.Edit{{Path: path, Original: original, Replacement: replacement}}}
+	return safeguard{name: name, testPackage: simulatorPackage, edits: []overlay.Edit{{Path: path, Original: original, Replacement: replacement}}}
 }
 
 // and adds an edit, for a safeguard that several lines enforce.
@@ -13,9 +13,15 @@ func (s safeguard) and(path, original, replacement string) safeguard {
 }
 
 func (s safeguard) exposedBy(trace string) safeguard {
-	s.trace = trace
+	return s.testedBy(simulatorPackage, "TestTraces/"+trace)
+}
+
+func (s safeguard) testedBy(testPackage, test string) safeguard {
+	s.testPackage, s.test = testPackage, test
 	return s
 }
+
+const simulatorPackage = "verify/simulator"
 
 const (
 	reportFile      = "protocol/quorum/report.go"
@@ -24,11 +30,12 @@ const (
 	recoveryFile    = "protocol/replica/recovery.go"
 	lineageFile     = "protocol/replica/incarnation.go"
 	nodeFile        = "server/node.go"
-	fixFile         = "server/fix.go"
-	fixBatchFile    = "server/fix_batch.go"
-	pendingFixFile  = "server/pending_fix.go"
-	lookupFile      = "server/lookup.go"
-	ticketFile      = "server/ticket.go"
+	fixFile         = "server/repair/fix.go"
+	issuerFile      = "server/repair/issuer.go"
+	targetFile      = "server/repair/target.go"
+	ticketFile      = "protocol/ticket/ticket.go"
+	horizonFile     = "client/horizon.go"
+	controllerFile  = "server/flowcontrol/controller.go"
 	queryFile       = "server/query.go"
 	incarnationFile = "server/incarnation.go"
 	catchUpFile     = "server/catch_up.go"
@@ -37,7 +44,7 @@ const (
 )
 
 var safeguards = []safeguard{
-	{name: "None (control)"},
+	{name: "None (control)", testPackage: simulatorPackage},
 
 	// Transfer.
 	remove("Saved needs a fast quorum of votes", reportFile, "len(reports) < n.FastQuorum()", "false").
@@ -67,14 +74,9 @@ var safeguards = []safeguard{
 	remove("A mint needs the signature", transferFile, "return ballot.HasMintSignature", "return true"),
 	remove("Confirm keeps only the AN of a vote for the record", transferFile, "if s.IsVoteFor(record) {", "if s.HasVote {"),
 	remove("Lagging servers are confirmed", "server/vote.go", "state.Fenced || state.Record.Generation < version.Generation", "state.Fenced").
-		and(ticketFile, "case replica.ResultOlder, replica.ResultFenced:", "case replica.ResultFenced:").
 		exposedBy("lagging_servers_not_confirmed"),
 	remove("A wallet syncs its intent first", "client/payment.go", "if len(newEntries) == 0 {\n		start()", "if start(); true {\n		transfers = nil"),
-	remove("A sweep covers coins saved meanwhile", "client/background.go", "c.ledger.savedCount != savedBefore", "c.ledger.savedCount < savedBefore").
-		exposedBy("coin_saved_during_sweep_skipped"),
-	remove("A delivered AN counts only at its incarnation", "client/lookup.go", "ok && count >= incarnations", "ok && count > 0").
-		exposedBy("coin_saved_during_sweep_skipped"),
-	remove("Each intent has a nonce of its own", "client/payment.go", "Version.Coin, c.random.Uint64())", "Version.Coin, 1)").
+	remove("Each intent has a nonce of its own", "client/payment.go", "Version.Coin, c.drawSecret())", "Version.Coin, 1)").
 		exposedBy("copy_saves_again"),
 	remove("Only the winning memo is saved", "client/transfer_item.go", "item.record.Tag.GetMemo() != item.intent.entry.Memo", "false").
 		exposedBy("copy_saves_again"),
@@ -87,7 +89,9 @@ var safeguards = []safeguard{
 	remove("A wallet follows a round back", "client/transfer_item.go", "Round: item.findCurrentRound()", "Round: item.round"),
 
 	// Repair.
-	remove("The issuers are asked", fixBatchFile, "verdict, verdicts = verdicts[0], verdicts[1:]", "verdict, verdicts = max(verdicts[0], wire.VerdictExpired+100), verdicts[1:]").
+	remove("The issuers are asked", fixFile, "case v.takeRefusal() || !isSameIssuer:", "case v.takeRefusal() && false || !isSameIssuer:").
+		exposedBy("no_issuer_check"),
+	remove("An issuer approves only its own generation", issuerFile, "return generation == version.Generation", "return generation > 0").
 		exposedBy("no_issuer_check"),
 	remove("No approval despite a vote", repairFile, "s.Record.Generation > 0 && !s.HasVote && ", "s.Record.Generation > 0 && ").
 		exposedBy("issuer_approves_despite_vote"),
@@ -97,32 +101,72 @@ var safeguards = []safeguard{
 	remove("No ticket from a fenced server", repairFile, " && !s.HasVote && !s.Fenced", " && !s.HasVote").
 		and(repairFile, "	result := s.Classify(generation)\n", "	unfenced := *s\n	unfenced.Fenced = false\n	result := unfenced.Classify(generation)\n"),
 	remove("A ticket needs the AN", repairFile, "s.HasNumber && s.Number.Equal(number) ||", "s.HasNumber ||"),
-	remove("A lookup reports listed coins", lookupFile, "return replica.ResultNoNumber", "return replica.ResultPass"),
-	remove("A lookup leaves changed coins to the target", lookupFile, "isChanged && changedAt >= list.startedAt", "isChanged && changedAt < 0"),
-	remove("A lookup needs the block's list", lookupFile, "bitmap == nil || generation", "generation").
-		and(lookupFile, "if bitmap.has(", "if bitmap != nil && bitmap.has("),
 	remove("A fix checks the generation", repairFile, "case s.Record.Generation < record.Generation:\n		s.installRecord", "case s.Record != record:\n		s.installRecord").
 		exposedBy("no_generation_check"),
-	remove("A fix waits for the target's own vote", repairFile, "	case s.HasVote:\n		return replica.ResultTransferPending\n	}\n	s.HasNumber",
+	remove("A fix waits for the target's own vote", repairFile, "	case s.HasVote:\n		return ResultTransferPending\n	}\n	s.HasNumber",
 		"	}\n	s.installRecord(record)\n	s.HasNumber"),
 	remove("A fix keeps the fence", repairFile, "s.HasNumber, s.Number = true, number", "s.HasNumber, s.Number, s.Fenced = true, number, false").
 		exposedBy("fix_clears_fence"),
-	remove("A fix needs a quorum of issuers", fixFile, "if covered.hasQuorum(n.config.Size, index) {", "if covered.hasQuorum(n.config.Size-2, index) {").
-		and(fixFile, "if len(c.fix.tickets) < n.config.Size.Quorum() {", "if len(c.fix.tickets) == 0 {"),
-	remove("Issuers are distinct", pendingFixFile, "!issuers.Has(presented.Issuer) && ", "").
-		// Each issuer is still asked once, and its approval counts once for each copy of its ticket.
-		and(fixBatchFile, "			check, omitted := ", "			if issuers.Has(valid.issuer) {\n				continue\n			}\n			check, omitted := ").
-		and(fixFile, "	covered := fix.computeCoverage(tally.approved)\n", "	covered, ticketCount := fix.computeCoverage(tally.approved), 0\n"+
-			"	for _, valid := range fix.tickets {\n		if tally.approved.Has(valid.issuer) {\n			ticketCount++\n		}\n	}\n").
-		and(fixFile, "covered.hasQuorum(n.config.Size, index)", "covered.hasQuorum(n.config.Size, index) || fix.omitted == nil && ticketCount >= n.config.Size.Quorum()").
-		exposedBy("invalid_tickets_counted"),
-	remove("The target verifies the tickets", pendingFixFile, "key.VerifyTicket(c.epoch, presented.Expiry, digest, presented.MAC)", "len(digest) > 0"),
-	remove("Tickets expire", "protocol/ticket/ticket.go", "time.Duration(expiry)*TimeUnit - uptime", "TTL"),
-	remove("An approval expires", fixFile, "fix.askedAt + ticket.GetLifetime(tally.shortest) - t.now", "ticket.GetLifetime(tally.shortest)"),
-	remove("The shortest approval counts", fixFile, "verdict < v.shortest", "verdict > v.shortest").
+	remove("A fix needs a quorum of issuers", fixFile, "claimed.approved.Len() >= size.Quorum() &&", "claimed.approved.Len() >= size.Quorum()-1 &&").
+		and(targetFile, "if fix.issuers.Len() < t.size.Quorum() {", "if fix.issuers.Len() == 0 {"),
+	remove("The target verifies the tickets", fixFile, "key.VerifyTicket(view.Epoch, presented.Expiry, digest, presented.MAC)", "len(digest) > 0"),
+	remove("Tickets expire", ticketFile, "min((time.Duration(expiry)-time.Duration(uptime))*TimeUnit, TTL)", "TTL").
+		exposedBy("expired_ticket_accepted"),
+	remove("An approval expires", fixFile, "now >= f.deadline, ", "false, ").
+		exposedBy("approval_outlives_ticket"),
+	remove("The shortest approval counts", fixFile, "min(f.deadline, v.askedAt+lifetime)", "max(f.deadline%math.MaxInt64, v.askedAt+lifetime)").
 		exposedBy("longest_approval_counted"),
-	remove("A restart voids tickets", nodeFile, "n.fillRandom(secret[:])", "secret[0], secret[1] = byte(config.Self), byte(peer)"),
-	remove("An approval is of the current epoch", fixFile, "case fix.epoch != n.epoch:", "case false:"),
+	remove("A restart voids tickets", nodeFile, "n.random.fill(secret[:])\n		n.signingKeys", "secret[0], secret[1] = byte(config.Self), byte(peer)\n		n.signingKeys").
+		exposedBy("ticket_outlives_issuer_process"),
+	remove("An approval is of the ticket's process", fixFile, " && v.reply.Process == f.view.Processes[v.issuer]", "").
+		exposedBy("approval_from_later_process"),
+	remove("An approval is of the current epoch", fixFile, "f.view.Epoch != epoch", "false").
+		exposedBy("approval_outlives_epoch"),
+
+	// Key shares.
+	remove("A key share needs a ticket", issuerFile, "		result := state.AuthorizeTicket(", "		if index == 0 {\n			reply.Share = key.DeriveShare(epoch, version)\n		}\n		result := state.AuthorizeTicket("),
+	remove("A ticket key needs a quorum of shares", targetFile, " || header.Issuers.Len() < t.size.Quorum()", "").
+		testedBy("server", "TestTicketKeyOpensOnlyAFixUnderAQuorumOfShares"),
+	remove("A ticket key opens only a fix", "server/frontend.go", "header.Kind == channel.KindTicketKeyed && request.Op != wire.OpFix", "false").
+		testedBy("server", "TestTicketKeyOpensOnlyAFixUnderAQuorumOfShares"),
+
+	// Horizons and stamps.
+	remove("A recovery marks the coins at risk", horizonFile, "if held.stamps.IsAtRisk(server, horizon) {", "if held.stamps.IsAtRisk(server, horizon) && false {").
+		exposedBy("horizon_misses_vote"),
+	remove("A vote's stamp is stored", "client/transfer.go", "max(entry.Stamp, uint32(ack.stamp))", "0").
+		exposedBy("horizon_misses_vote"),
+	remove("Compaction keeps the stamps", "client/ledger.go", "entries[len(entries)-1].setStamps(l.holdings[id].stamps)", "").
+		exposedBy("horizon_misses_vote"),
+	remove("A repair's stamp counts", "wire/poll.go", " || s.Repaired.Has(server) && s.Repair >= horizon", "").
+		exposedBy("horizon_misses_repair"),
+	remove("The horizon is the disk's stamp", "server/view.go", "	return n.storedStamp", "	return n.clock.GetStamp(n.config.Host.Now())").
+		exposedBy("horizon_misses_vote"),
+	remove("The lowest unhandled horizon applies", "protocol/replica/stamp.go", "horizon = min(horizon, incarnation.Horizon)", "if incarnation.Number == to {\n				horizon = incarnation.Horizon\n			}").
+		exposedBy("only_latest_horizon_applied"),
+	remove("A recovery applies only after the handled one", horizonFile, "case recovery.From != handled:", "case false:").
+		exposedBy("pushed_recovery_skips_earlier_one"),
+	remove("Only a wallet with nothing to lose skips a recovery", horizonFile, " && !c.ledger.hasConfirmedCoin(server)", "").
+		exposedBy("reply_skips_recovery"),
+	remove("An abandoned timeline lowers the horizon", lineageFile, "horizon = min(horizon, incarnation.Horizon)", "").
+		exposedBy("horizon_of_abandoned_timeline"),
+	remove("An acknowledgement from before a recovery confirms nothing", horizonFile, "return ack.incarnation >= l.handled[server]", "return true").
+		exposedBy("old_acknowledgement_confirms"),
+	remove("A discarded, undecided AN resets the horizon", catchUpFile, "if n.getHorizon() > 0 {", "if false {").
+		exposedBy("undecided_vote_below_horizon"),
+	remove("A higher round keeps a vote that has won", transferFile, "return s.IsVoteFor(r.Record)", "return false").
+		exposedBy("higher_round_drops_winning_vote"),
+	remove("A resumed memory image has horizon 0", "server/view.go", "if n.hasServed {", "if false {").
+		testedBy(simulatorPackage, "TestResumedMemoryImageHidesNoLostNumber"),
+
+	// Grants.
+	remove("A recovery is pushed to its wallets", controllerFile, "if s.stamps.IsAtRisk(server, c.targets[server].recovery.Horizon) {", "if false {").
+		exposedBy("repair_waits_for_poll"),
+	remove("A backup subscription takes over", controllerFile, " || !c.view.Serving.Has(s.primary) || c.restartedAt[s.primary] > s.polledAt-pollSkew", "").
+		exposedBy("repair_waits_for_poll"),
+	remove("A ballot extends the subscription", controllerFile, "s.stamps.Vote = max(s.stamps.Vote, covered); s.twin != nil", "s.twin != nil").
+		exposedBy("received_coin_waits_for_poll"),
+	remove("A lost grant is repeated", "server/flowcontrol/grant.go", "immediateSendCount, maxSendCount = 2, 8", "immediateSendCount, maxSendCount = 1, 1").
+		exposedBy("lost_grant_waits_for_poll"),
 
 	// Fences and adoption.
 	remove("A fenced server does not vote", transferFile, "if s.Fenced || s.HasVote ||", "if s.HasVote ||"),
@@ -136,7 +180,7 @@ var safeguards = []safeguard{
 	remove("Rule A needs the adoption threshold", recoveryFile, ">= size.AdoptionThreshold()", ">= 1"),
 	remove("Rule A needs a quorum of votes", recoveryFile, "votedInRound) >= size.Quorum()", "votedInRound) >= size.AdoptionThreshold()"),
 	remove("Adoption keeps the fence", recoveryFile, "	s.adoptRecord(size, peerReports)\n",
-		"	before := s.Record\n	if s.adoptRecord(size, peerReports); s.Record != before {\n		s.Fenced = false\n		return conflict\n	}\n").
+		"	before := s.Record\n	if s.adoptRecord(size, peerReports); s.Record != before {\n		s.Fenced = false\n		return false\n	}\n").
 		exposedBy("adoption_clears_fence"),
 	remove("Rule B needs reports without a vote", recoveryFile, "(report.HasVote || report.Round > 0)", "report.Round > 0"),
 	remove("Rule B needs reports in round 0", recoveryFile, "(report.HasVote || report.Round > 0)", "report.HasVote"),
@@ -145,12 +189,18 @@ var safeguards = []safeguard{
 	remove("Rule C takes the highest round", recoveryFile, "s.advanceRound(highestRound)", ""),
 
 	// More rollbacks than the bound.
-	remove("No fence clears below a newer record", recoveryFile, "case newerCount > 0:", "case newerCount < 0:"),
-	remove("Catch-up waits for every reachable peer", "server/range_comparison.go", "awaited := peers &^ n.catchUp.stragglers", "awaited := quorum.Set(0)"),
-	remove("A fence waits for every reachable peer", queryFile, "q.before[index].Fenced == isComplete && ", ""),
-	remove("A peer's peers count as reachable", "server/reachability.go", "reachable |= n.peers.heartbeats[peer].Live", "reachable = reachable.With(peer)"),
-	remove("A surviving record is adopted", recoveryFile, "hasAllReports && s.adoptSurvivingRecord", "false && s.adoptSurvivingRecord"),
-	remove("The own vote counts toward adoption", recoveryFile, "supporterCount++", "supporterCount += 0"),
+	remove("No fence clears below a newer record", recoveryFile, "case newerCount > 0:", "case newerCount < 0:").
+		testedBy(simulatorPackage, "TestRecoveryWaitsForTheLastHolders"),
+	remove("Catch-up waits for every reachable peer", "server/range_comparison.go", "awaited := peers &^ n.catchUp.stragglers", "awaited := quorum.Set(0)").
+		testedBy(simulatorPackage, "TestRecoveryWaitsForTheLastHolders"),
+	remove("A fence waits for every reachable peer", queryFile, "q.before[index].Fenced == isComplete && ", "").
+		testedBy(simulatorPackage, "TestRecoveryWaitsForTheLastHolders"),
+	remove("A peer's peers count as reachable", "server/reachability.go", "reachable |= n.peers.heartbeats[peer].Live", "reachable = reachable.With(peer)").
+		testedBy(simulatorPackage, "TestRecoveryWaitsForTheLastHolders"),
+	remove("A surviving record is adopted", recoveryFile, "!s.Fenced || !hasAllReports(size, peerReports)", "true").
+		testedBy(simulatorPackage, "TestNewerRecordSurvivesTooManyRollbacks"),
+	remove("The own vote counts toward adoption", recoveryFile, "supporterCount++", "supporterCount += 0").
+		testedBy("protocol/replica", "TestResolveFencedCoin"),
 	remove("Catch-up skips only empty ranges", catchUpFile, "!rangeSet(heartbeat.EmptyRanges).has(index)", "index == 0"),
 
 	// Missed records and abandoned votes.
@@ -177,7 +227,7 @@ var safeguards = []safeguard{
 		exposedBy("abstention_from_old_epoch"),
 	remove("A fenced server does not abstain", transferFile, "s.Fenced || s.Record != record", "s.Record != record").
 		exposedBy("fenced_server_abstains"),
-	remove("An abstention has a random AN", abstentionFile, "n.fillRandom(number[:])", ""),
+	remove("An abstention has a random AN", abstentionFile, "n.random.fill(number[:])", ""),
 
 	// Incarnations, witness and syncs.
 	remove("An abandoned disk is discarded", lineageFile, "l.Discarded || l.IsAbandoned(self)", "l.Discarded").
@@ -201,12 +251,13 @@ var safeguards = []safeguard{
 	remove("The witness is advanced before the write", "store/flush.go", "err = s.witness.update(incarnation, end); err == nil && len(entries) > 0", "len(entries) > 0").
 		and("store/flush.go", "	if err != nil {\n		s.flushErr =", "	if err == nil {\n		err = s.witness.update(incarnation, end)\n	}\n	if err != nil {\n		s.flushErr =").
 		exposedBy("witness_advanced_after_write"),
-	remove("A later position in a heartbeat starts recovery", "server/heartbeat.go", "heartbeat.Seen.Position > n.store.Position()", "false"),
+	remove("A later position in a heartbeat starts recovery", "server/heartbeat.go", "heartbeat.Seen.Position > n.store.Position()", "false").
+		testedBy(simulatorPackage, "TestServerResumedFromMemoryImageRecovers"),
 	remove("Heartbeats wait for the sync", "server/heartbeat.go", "heartbeat, sendAfterSync|sendUrgent", "heartbeat, sendUrgent").
 		exposedBy("heartbeat_shows_unsynced_id"),
 	remove("Set replies wait for the sync", incarnationFile, "}, sendAfterSync|sendUrgent)", "}, sendUrgent)"),
 	remove("Query replies wait for the sync", queryFile, "reply, sendAfterSync|sendUrgent", "reply, sendUrgent"),
 	remove("Endorsements wait for the sync", "server/certify.go", "n.buildEndorsement(request), sendAfterSync|", "n.buildEndorsement(request), "),
-	remove("Replies wait for the sync", "server/turn.go", "c.reply.Status == wire.StatusOK", "false"),
+	remove("Replies wait for the sync", "server/outbox.go", "reply.Status == wire.StatusOK", "false"),
 	remove("The log is synced", "wal/wal.go", "err = l.file.Sync()", ""),
 }

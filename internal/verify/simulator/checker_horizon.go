@@ -1,0 +1,53 @@
+package simulator
+
+import (
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
+)
+
+// noteHandledIncarnations records the recoveries that entries mark as handled.
+func (r *walletRun) noteHandledIncarnations(entries []client.Entry) {
+	for _, entry := range entries {
+		if entry.Kind == client.EntryChecked || entry.Kind == client.EntryRecovery {
+			r.handled[entry.Server] = entry.Incarnations
+		}
+	}
+}
+
+// checkHorizons runs checkHorizon for each running wallet.
+func (w *world) checkHorizons() {
+	for _, a := range w.wallets {
+		if a.run != nil {
+			a.run.checkHorizon()
+		}
+	}
+}
+
+// checkHorizon requires that the wallet relies on no AN that a serving server
+// lacks, once it has handled that server's incarnation. Only the audit would find such a coin.
+func (r *walletRun) checkHorizon() {
+	a, w := r.wallet, r.wallet.world
+	for _, id := range w.layout.getCoins() {
+		holding, isHeld := r.client.GetHolding(id)
+		if !isHeld {
+			continue
+		}
+		owner := deriveOwnership(w.layout.Size, a.index, holding.Version)
+		for _, m := range w.machines {
+			if !m.isServing() || holding.UnconfirmedServers.Has(m.index) || int(r.handled[m.index]) < len(m.process.view.lineage.Accounted) {
+				continue
+			}
+			if state := &m.process.view.states[getCoinIndex(id)]; !owner.isStoredOrSpent(m.index, state) {
+				w.fail(ErrSafety, "%v has handled incarnation %d of S%d and relies on it for %v, but its state is %s",
+					a.index, r.handled[m.index], m.index, holding.Version, w.checker.describeState(id, state))
+			}
+		}
+	}
+}
+
+// isStoredOrSpent reports whether state has o's AN for server, in its record or its vote, or a later record.
+func (o *ownership) isStoredOrSpent(server coin.ServerIndex, state *replica.State) bool {
+	return state.Record.Generation > o.version.Generation ||
+		state.HasNumber && state.Number == o.numbers[server] || state.HasVote && state.VoteNumber == o.numbers[server]
+}
