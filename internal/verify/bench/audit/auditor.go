@@ -76,6 +76,17 @@ func (a *Auditor) ask(ctx context.Context, server coin.ServerIndex, request *wir
 	return reply
 }
 
+// askConcurrently returns the result of ask for each index below count.
+func askConcurrently(count int, ask func(index int) *wire.Reply) []*wire.Reply {
+	replies := make([]*wire.Reply, count)
+	var group sync.WaitGroup
+	for index := range count {
+		group.Go(func() { replies[index] = ask(index) })
+	}
+	group.Wait()
+	return replies
+}
+
 // sealRequest seals request under a random coin of the shard if useKeyCoin, and to the server's public key otherwise.
 func (a *Auditor) sealRequest(server coin.ServerIndex, request *wire.Request, useKeyCoin bool) (channel.Session, []byte, error) {
 	var nonce channel.Nonce

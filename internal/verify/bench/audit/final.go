@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -72,18 +71,27 @@ func (a *Auditor) auditBatch(ctx context.Context, versions []coin.Version, isWri
 	if isWritten {
 		roots, proofs = a.deriveSecrets(versions)
 	}
-	var group sync.WaitGroup
-	for server := range coin.MaxServers {
-		group.Go(func() {
-			a.askWithRetries(ctx, checker.Event{Type: "audit", Server: server, Roots: roots}, &wire.Request{Op: wire.OpCheck, Coins: versions})
-			if isWritten {
-				// Without a Merkle path, a server issues a ticket only if the AN equals its own.
-				request := &wire.Request{Op: wire.OpTicket, Coins: versions, Proofs: proofs[server], Target: coin.ServerIndex((server + 1) % coin.MaxServers)}
-				a.askWithRetries(ctx, checker.Event{Type: "audit", Server: server}, request)
-			}
+	check := &wire.Request{Op: wire.OpCheck, Coins: versions}
+	a.askAllServers(ctx, roots, func(coin.ServerIndex) *wire.Request { return check })
+	if isWritten {
+		// Without a Merkle path, a server issues a ticket only if the AN equals its own.
+		a.askAllServers(ctx, nil, func(server coin.ServerIndex) *wire.Request {
+			return &wire.Request{Op: wire.OpTicket, Coins: versions, Proofs: proofs[server], Target: (server + 1) % coin.MaxServers}
 		})
 	}
-	group.Wait()
+}
+
+// askAllServers records the replies on one goroutine, which keeps the state of their coins in one core's cache.
+func (a *Auditor) askAllServers(ctx context.Context, roots []checker.Tag, buildRequest func(coin.ServerIndex) *wire.Request) {
+	sentAt := a.recorder.GetTime()
+	replies := askConcurrently(coin.MaxServers, func(index int) *wire.Reply {
+		return a.askWithRetries(ctx, coin.ServerIndex(index), buildRequest(coin.ServerIndex(index)))
+	})
+	for server, reply := range replies {
+		if reply != nil {
+			a.recorder.ObserveReply(checker.Event{Type: "audit", Server: server, Roots: roots}, buildRequest(coin.ServerIndex(server)), reply, sentAt)
+		}
+	}
 }
 
 func (a *Auditor) deriveSecrets(versions []coin.Version) (roots []checker.Tag, proofs [coin.MaxServers][]wire.Proof) {
@@ -102,19 +110,17 @@ func (a *Auditor) deriveSecrets(versions []coin.Version) (roots []checker.Tag, p
 	return roots, proofs
 }
 
-// askWithRetries records the reply of base.Server to request. It skips a server that
-// has just failed, so that a dead server does not cost a timeout per request.
-func (a *Auditor) askWithRetries(ctx context.Context, base checker.Event, request *wire.Request) {
-	if failedAt := time.Duration(a.failedAt[base.Server].Load()); failedAt > 0 && a.recorder.GetTime() < failedAt+auditTimeout {
-		return
+// askWithRetries returns nil at once for a server that has just failed, so that a dead server does not cost a timeout per request.
+func (a *Auditor) askWithRetries(ctx context.Context, server coin.ServerIndex, request *wire.Request) *wire.Reply {
+	if failedAt := time.Duration(a.failedAt[server].Load()); failedAt > 0 && a.recorder.GetTime() < failedAt+auditTimeout {
+		return nil
 	}
 	for attempt := 0; attempt < auditAttemptCount && ctx.Err() == nil; attempt++ {
-		sentAt := a.recorder.GetTime()
-		if reply := a.ask(ctx, coin.ServerIndex(base.Server), request, auditTimeout); reply != nil {
-			a.recorder.ObserveReply(base, request, reply, sentAt)
-			return
+		if reply := a.ask(ctx, server, request, auditTimeout); reply != nil {
+			return reply
 		}
 		time.Sleep(servingRetryDelay)
 	}
-	a.failedAt[base.Server].Store(int64(a.recorder.GetTime()))
+	a.failedAt[server].Store(int64(a.recorder.GetTime()))
+	return nil
 }

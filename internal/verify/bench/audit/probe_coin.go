@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -58,13 +57,9 @@ func (o *probeOwner) buildProof(server coin.ServerIndex) wire.Proof {
 
 // askEach returns the replies of servers, in their order, with nil for a missing one.
 func (p *probeCoin) askEach(ctx context.Context, servers []coin.ServerIndex, buildRequest func(coin.ServerIndex) *wire.Request) []*wire.Reply {
-	replies := make([]*wire.Reply, len(servers))
-	var group sync.WaitGroup
-	for index, server := range servers {
-		group.Go(func() { replies[index] = p.ask(ctx, server, buildRequest(server), shortTimeout) })
-	}
-	group.Wait()
-	return replies
+	return askConcurrently(len(servers), func(index int) *wire.Reply {
+		return p.ask(ctx, servers[index], buildRequest(servers[index]), shortTimeout)
+	})
 }
 
 // sendVotes asks servers to vote for owner, and returns how many did.

@@ -7,10 +7,10 @@ import (
 
 var mutants = []mutant{
 	{"Tickets never expire", "backlog", checker.RuleFixWithExpiredTickets, []overlay.Edit{
-		{Path: "protocol/ticket/ticket.go", Original: "time.Duration(expiry)*TimeUnit - uptime", Replacement: "TTL"},
+		{Path: "protocol/ticket/ticket.go", Original: "min((time.Duration(expiry)-time.Duration(uptime))*TimeUnit, TTL)", Replacement: "TTL"},
 	}},
 	{"12 approvals of 13 tickets suffice", "races", checker.RuleFixWithoutTickets, []overlay.Edit{
-		{Path: "server/fix.go", Original: "covered.hasQuorum(n.config.Size, index)", Replacement: "covered.hasQuorum(n.config.Size-2, index)"},
+		{Path: "server/repair/fix.go", Original: "claimed.approved.Len() >= size.Quorum()", Replacement: "claimed.approved.Len() >= size.Quorum()-1"},
 	}},
 	{"A sync makes no system call", "smoke", checker.RuleIneffectiveSync, []overlay.Edit{
 		{Path: "vfs/os_linux.go", Original: "syscall.Fdatasync(int(f.Fd()))", Replacement: "nil"},
