@@ -119,10 +119,10 @@ func (c *Client) storeStatuses(statuses []CoinStatus, then func()) {
 		case HealthSpent:
 			entries = append(entries, Entry{Kind: EntrySpent, Version: status.Version})
 			continue
-		case HealthPending:
-			// No fix helps until the votes are resolved.
-			failing = 0
+		case HealthFractured:
 		default:
+			// No fix helps where the coin has a vote or a later owner.
+			failing &= status.findServers(ServerOlder) | status.findServers(ServerNoNumber)
 		}
 		confirmed, stamp := status.findConfirmedServers(&c.ledger)
 		for server := range confirmed.Members() {

@@ -13,14 +13,14 @@ import (
 )
 
 const (
-	// A job of up to wire.FirstGrantCoins coins is split into fixes that each fit a datagram. A larger one uses TCP.
+	// A job of up to wire.MinGrantCoins coins is split into fixes that each fit a datagram. A larger one uses TCP.
 	datagramPartCoins, streamPartCoins = 8, 512
 	// ticketSendMargin is how long before its expiry a ticket is last sent.
 	ticketSendMargin = 2 * time.Second
 	// repairSendCount is how often a request of a job is sent before the wallet asks for a new grant.
 	repairSendCount = 5
-	// jobTimeoutPerCoin allows for the time that the parts of a job wait for each other.
-	jobTimeoutPerCoin = 100 * time.Microsecond
+	// partTimeoutPerCoin allows for sending and serving a large part.
+	partTimeoutPerCoin = 500 * time.Microsecond
 )
 
 // repairJob repairs the coins of one grant, through the granting server as its relay.
@@ -32,7 +32,7 @@ type repairJob struct {
 	startedAt time.Duration
 	parts     []repairPart
 	// fixedPartCount of the finishedPartCount parts made a coin pass.
-	finishedPartCount, fixedPartCount int
+	startedPartCount, finishedPartCount, fixedPartCount int
 	// refused holds the coins that an issuer or the target refused.
 	refused []coin.ID
 	// hasTimeout means that some coins got no answer.
@@ -53,7 +53,7 @@ type repairPart struct {
 
 func (j *repairJob) start(coins []coin.Version, hasMore bool) {
 	partSize := datagramPartCoins
-	if len(coins) > wire.FirstGrantCoins {
+	if len(coins) > wire.MinGrantCoins {
 		partSize = streamPartCoins
 	}
 	for partCoins := range slices.Chunk(coins, partSize) {
@@ -61,8 +61,14 @@ func (j *repairJob) start(coins []coin.Version, hasMore bool) {
 	}
 	j.header = wire.BundleHeader{Grant: j.grant.ID, FixCount: uint8(len(j.parts)), CoinCount: uint16(len(coins)), HasMore: hasMore}
 	j.startedAt = j.client.now()
-	for index := range j.parts {
-		j.parts[index].start()
+	j.startNextPart()
+}
+
+// startNextPart starts one part, which starts the next once its proofs are derived. A large job thus leaves the other cores to payments.
+func (j *repairJob) startNextPart() {
+	if j.startedPartCount < len(j.parts) {
+		j.startedPartCount++
+		j.parts[j.startedPartCount-1].start()
 	}
 }
 
@@ -80,9 +86,9 @@ func (j *repairJob) close() {
 // startExchange sends the calls of e through the relay. Its timeout follows the wallet's and the relay's measurements.
 func (p *repairPart) startExchange(e *exchange, isFix bool) {
 	j := p.job
-	via := path{useRelay: true, relay: j.relay, header: j.header, useStream: j.header.CoinCount > wire.FirstGrantCoins}
+	via := path{useRelay: true, relay: j.relay, header: j.header, useStream: j.header.CoinCount > wire.MinGrantCoins}
 	via.header.IsFix = isFix
-	e.timeout = j.client.roundTrip.getTimeout() + j.grant.RelayDelay + time.Duration(j.header.CoinCount)*jobTimeoutPerCoin
+	e.timeout = j.client.roundTrip.getTimeout() + j.grant.RelayDelay + time.Duration(len(p.coins))*partTimeoutPerCoin
 	e.maxSendCount, p.exchange = repairSendCount, e
 	e.start(via)
 }
@@ -115,6 +121,7 @@ func (p *repairPart) start() {
 	c.deriveProofs(p.coins, issuers.With(target), withPaths, func(proofs *proofSet) {
 		if !j.isClosed {
 			p.requestTickets(issuers, proofs)
+			j.startNextPart()
 		}
 	})
 }

@@ -121,7 +121,8 @@ func (c *Client) handleGrant(grant wire.Grant, relay coin.ServerIndex) {
 }
 
 // selectCoins returns, ascending, up to limit coins to repair on target, and whether there are more.
-// A coin that too few servers have confirmed is checked first: after a fleet-wide recovery most such coins pass.
+// A coin is checked first if it was sent, since it is probably claimed, or if too few servers have
+// confirmed it, since after a fleet-wide recovery it probably passes.
 func (c *Client) selectCoins(target coin.ServerIndex, limit int) (coins []coin.Version, hasMore bool) {
 	r := &c.repairs
 	var ids, unverified []coin.ID
@@ -129,7 +130,8 @@ func (c *Client) selectCoins(target coin.ServerIndex, limit int) (coins []coin.V
 		if _, isExcluded := r.excluded[id]; isExcluded || !servers.Has(target) {
 			continue
 		}
-		if (c.size.All()&^servers).Len() < c.size.Quorum() && r.refusalCounts[id] == 0 {
+		_, isSent := c.ledger.sent[id]
+		if (isSent || (c.size.All()&^servers).Len() < c.size.Quorum()) && r.refusalCounts[id] == 0 {
 			unverified = append(unverified, id)
 		} else {
 			ids = append(ids, id)
@@ -179,7 +181,7 @@ func (c *Client) finishJob(j *repairJob) {
 		return
 	}
 	r.timeoutCounts[target] = 0
-	r.coinLimit = max(int(int64(j.header.CoinCount)*int64(maxJobDuration)/int64(max(c.now()-j.startedAt, time.Millisecond))), wire.FirstGrantCoins)
+	r.coinLimit = max(int(int64(j.header.CoinCount)*int64(maxJobDuration)/int64(max(c.now()-j.startedAt, time.Millisecond))), wire.MinGrantCoins)
 	// The relay sends the next grant by itself once every fix of this one has succeeded.
 	if j.header.HasMore && j.grant.ID != 0 && j.fixedPartCount == int(j.header.FixCount) {
 		c.subscriber.reportedPending = c.subscriber.reportedPending.With(target)

@@ -20,9 +20,10 @@ const (
 	pollsPerServer = 2
 	// One in keepalivePeriod polls of the backup asks for a reply, so that the Host does not take UDP to be blocked.
 	keepalivePeriod = 3
-	// minGrantTimeout is how long a wallet awaits a grant before it polls again, in case the
-	// subscription or every push was lost. It doubles with each such poll.
-	minGrantTimeout = 2 * time.Second
+	// A wallet that awaits a grant polls again in case the subscription or every push was lost: after minGrantTimeout
+	// plus grantRoundTrips, or absentTargetTimeout if no target serves. The time doubles with each such poll.
+	minGrantTimeout, absentTargetTimeout = 300 * time.Millisecond, 2 * time.Second
+	grantRoundTrips                      = 3
 )
 
 // subscription is the wallet's standing poll at one server.
@@ -110,7 +111,8 @@ func (c *Client) poll(isPeriodic bool) {
 	s.reportedPending, s.isStallReported = c.repairs.getAwaited(), len(c.transfers.stalled) > 0
 	poll := wire.Poll{
 		Subscriber: s.id, Sequence: s.sequence, Primary: primary.server, IsStalled: s.isStallReported,
-		IsLarge: len(c.ledger.holdings) > wire.FirstGrantCoins, Pending: s.reportedPending, Handled: c.ledger.handled, Stamps: c.ledger.newestStamps,
+		IsLarge: len(c.ledger.holdings) > wire.MinGrantCoins, Pending: s.reportedPending, Busy: c.repairs.busy,
+		Handled: c.ledger.handled, Stamps: c.ledger.newestStamps,
 	}
 	c.sendPoll(primary, poll)
 	poll.IsBackup, poll.IsKeepalive = true, isPeriodic && !hasNews && backup.isConfirmed && s.reportedPending == 0 && s.sequence%keepalivePeriod != 0
@@ -209,7 +211,7 @@ func (c *Client) handlePollReply(s *subscription, k *call, reply *wire.Reply) {
 // handlePollAnswer moves a subscription whose server is lost, and bounds the wait for the awaited grants.
 func (c *Client) handlePollAnswer(s *subscription, notice *wire.Notice) {
 	primary, backup := &c.subscriber.subscriptions[0], &c.subscriber.subscriptions[1]
-	if c.serving.Len() > 1 && !(c.serving.Has(primary.server) && c.serving.Has(backup.server)) {
+	if c.serving.Len() > 1 && (!c.serving.Has(primary.server) || !c.serving.Has(backup.server)) {
 		c.schedulePoll(0)
 	}
 	if s != primary {
@@ -218,7 +220,7 @@ func (c *Client) handlePollAnswer(s *subscription, notice *wire.Notice) {
 	// A wallet without a key coin on any server gets no grant, and must repair to have one again.
 	if _, hasKey := c.chooseKeyCoin(s.server); !notice.IsSubscribed && !hasKey {
 		for target := range (c.repairs.getAwaited() & c.serving).Members() {
-			c.handleGrant(wire.Grant{Target: target, CoinLimit: wire.FirstGrantCoins, Issuers: c.serving, RelayDelay: relayTimeout}, s.server)
+			c.handleGrant(wire.Grant{Target: target, CoinLimit: wire.MinGrantCoins, Issuers: c.serving, RelayDelay: relayTimeout}, s.server)
 		}
 	}
 	c.awaitGrants(notice.QueueDelay)
@@ -227,7 +229,11 @@ func (c *Client) handlePollAnswer(s *subscription, notice *wire.Notice) {
 // awaitGrants schedules another poll if the wallet awaits a grant, which the server expects to send within queueDelay.
 func (c *Client) awaitGrants(queueDelay time.Duration) {
 	if s := &c.subscriber; s.pollTimer.isPending() && c.repairs.getAwaited() != 0 {
-		c.schedulePoll(c.computeBackoff(minGrantTimeout+2*queueDelay, wire.PollInterval, int(s.grantTimeoutCount)))
+		timeout := minGrantTimeout + grantRoundTrips*c.roundTrip.getTimeout() + 2*queueDelay
+		if c.repairs.getAwaited()&c.serving == 0 {
+			timeout = absentTargetTimeout
+		}
+		c.schedulePoll(c.computeBackoff(timeout, wire.PollInterval, int(s.grantTimeoutCount)))
 		s.grantTimeoutCount = min(s.grantTimeoutCount+1, 8)
 	}
 }

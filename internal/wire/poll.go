@@ -16,8 +16,8 @@ const (
 	SubscriptionTTL = 55 * time.Second
 	// MinPollSize is the size to which a poll is padded, so that MaxAmplification leaves room for pushes.
 	MinPollSize = 256
-	// FirstGrantCoins and MaxGrantCoins bound Grant.CoinLimit.
-	FirstGrantCoins, MaxGrantCoins = 64, 1 << 15
+	// MinGrantCoins and MaxGrantCoins bound Grant.CoinLimit.
+	MinGrantCoins, MaxGrantCoins = 64, 1 << 15
 )
 
 // Poll starts or renews a subscription, and says which repairs the wallet may have.
@@ -31,10 +31,10 @@ type Poll struct {
 	IsKeepalive bool
 	// IsStalled asks for a grant when any server returns, because a payment waits for a quorum.
 	IsStalled bool
-	// IsLarge means that the wallet has more than FirstGrantCoins coins.
+	// IsLarge means that the wallet has more than MinGrantCoins coins.
 	IsLarge bool
-	// Pending holds the targets for which the wallet awaits a grant.
-	Pending quorum.Set
+	// Pending holds the targets for which the wallet awaits a grant, and Busy those for which it uses one.
+	Pending, Busy quorum.Set
 	// Handled holds each server's highest incarnation number whose horizon the wallet has applied.
 	Handled [coin.MaxServers]uint32
 	Stamps  Stamps
@@ -96,6 +96,7 @@ func (p *Poll) code(c *codec) {
 	c.codeFlags(&p.IsBackup, &p.IsKeepalive, &p.IsStalled, &p.IsLarge)
 	c.codeServer(&p.Primary)
 	codeVarint(c, &p.Pending)
+	codeVarint(c, &p.Busy)
 	for server := range p.Handled {
 		codeVarint(c, &p.Handled[server])
 	}

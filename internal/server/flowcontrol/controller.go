@@ -126,10 +126,10 @@ func (c *Controller) renewSubscription(s *subscription, poll *wire.Poll, origin 
 	s.endpoint, s.client, s.session = endpoint, origin.Route.Client, origin.Session
 	s.remainingBytes = int32(wire.MaxAmplification * min(origin.Size, wire.MaxDatagramSize))
 	s.subscriber, s.sequence, s.polledAt = poll.Subscriber, poll.Sequence, now
-	s.isBackup, s.primary, s.isLarge, s.stamps, s.pending = poll.IsBackup, poll.Primary, poll.IsLarge, poll.Stamps, pending
+	s.isBackup, s.primary, s.isLarge, s.stamps, s.pending = poll.IsBackup, poll.Primary, poll.IsLarge, poll.Stamps, pending|s.pending&poll.Busy
 	for g := s.grants; g != nil; g = g.next {
 		// The wallet has given up an accepted grant if it asks for another, and needs no other one if it does not ask.
-		if g.isAccepted == pending.Has(g.target) {
+		if g.isAccepted == pending.Has(g.target) && !poll.Busy.Has(g.target) {
 			s.hasFailed = s.hasFailed || g.isAccepted
 			c.removeGrant(g)
 		}
@@ -262,7 +262,11 @@ func (c *Controller) Tick(pushes []Push, view *membership.View, delays [coin.Max
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.applyView(view, now)
-	c.links = summarizeLinks(delays, c.view.Serving, c.self)
+	isIdle := true
+	for target := range c.getGrantableTargets().Members() {
+		isIdle = isIdle && c.targets[target].countWaiting() == 0
+	}
+	c.links.update(delays, c.view.Serving, c.self, isIdle, now)
 	c.subscriptions.expire(now, func(s *subscription) {
 		for s.pending = 0; s.grants != nil; {
 			c.removeGrant(s.grants)
@@ -273,6 +277,10 @@ func (c *Controller) Tick(pushes []Push, view *membership.View, delays [coin.Max
 		if now-t.lastActiveAt > idleTimeout && len(t.charged) == 0 {
 			*t = targetState{window: newWindow(now), queues: t.queues, recovery: t.recovery, lastActiveAt: now}
 		}
+		if t.queues[priorityLarge].Len()+t.queues[priorityNormal].Len() == 0 {
+			t.window.unusedCredits = 0
+		}
+		t.walletQueueing.expire(t.window.getCycle(c.estimateCycle()), now)
 		t.window.update(c.links.computeLoad(target, &t.walletQueueing), c.estimateCycle(), now)
 		pushes = c.reclaimLapsedGrants(pushes, t, now)
 		if c.getGrantableTargets().Has(target) {

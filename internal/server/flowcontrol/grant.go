@@ -15,6 +15,10 @@ const (
 	immediateSendCount, maxSendCount = 2, 8
 	// timerSlack is added to measured timeouts, for ticks and batching at both ends.
 	timerSlack = 30 * time.Millisecond
+	// firstLargeGrantCoins is the first grant of a large wallet that has let none lapse: one fix over TCP.
+	firstLargeGrantCoins = 512
+	// maxGrantWindows is how many windows one grant may cost. A large fix is cheap for its coins.
+	maxGrantWindows = 4
 	// coinLimitGrowth is how many times the coins of a completed grant the wallet's next one may cover.
 	coinLimitGrowth = 16
 	// timeoutPerCoin is the wallet's and the servers' time for one coin of an accepted grant.
@@ -25,7 +29,9 @@ const (
 func (c *Controller) issueGrant(s *subscription, target coin.ServerIndex, now time.Duration) *grant {
 	g := s.findGrant(target)
 	if g == nil || g.isAccepted {
-		g = c.addGrant(s, target, wire.FirstGrantCoins)
+		if g = c.addGrant(s, target, wire.MinGrantCoins); s.isLarge && !s.hasFailed {
+			g.coinLimit = firstLargeGrantCoins
+		}
 	}
 	if g.sendCount++; g.sendCount == 1 {
 		g.sentAt = now
@@ -111,6 +117,7 @@ func (c *Controller) reclaimLapsedGrants(pushes []Push, t *targetState, now time
 		if g.charge == 0 || now-g.lastActiveAt < timeout {
 			continue
 		}
+		t.window.lapse(g.charge)
 		t.setCharge(g, 0)
 		switch s := g.subscription; {
 		case !g.isAccepted && g.sendCount < immediateSendCount && !s.hasFailed && c.getGrantableTargets().Has(g.target):
@@ -147,7 +154,7 @@ func (c *Controller) ObserveBundle(header wire.BundleHeader, now time.Duration) 
 		return
 	}
 	s.isAddressProven, s.pending = true, s.pending.Without(g.target)
-	t.walletQueueing.addSample(now - g.sentAt)
+	t.walletQueueing.addSample(now-g.sentAt, now)
 	g.acceptDelay = now - g.sentAt
 	if header.FixCount == 0 {
 		c.completeGrant(g, now)
@@ -191,8 +198,8 @@ func (c *Controller) completeGrant(g *grant, now time.Duration) {
 	}
 	t.window.complete(g.getCost(), now-g.sentAt, g.header.HasMore || t.countWaiting() > 0)
 	if g.header.HasMore {
-		coinLimit := min(coinLimitGrowth*int(g.header.CoinCount), coinsPerCredit*int(t.window.size), wire.MaxGrantCoins)
-		c.addGrant(s, g.target, max(coinLimit, wire.FirstGrantCoins))
+		coinLimit := min(coinLimitGrowth*int(g.header.CoinCount), maxGrantWindows*coinsPerCredit*int(t.window.size), wire.MaxGrantCoins)
+		c.addGrant(s, g.target, max(coinLimit, wire.MinGrantCoins))
 		s.pending = s.pending.With(g.target)
 		c.enqueue(s, g.target, priorityLarge, now)
 	}

@@ -9,7 +9,7 @@ import (
 	"example.com/lodestone/internal/server/relay"
 )
 
-// The queueing delays at which a window stops growing. A longer path adds a share of its round trip.
+// The queueing delays at which a window stops growing. Each adds to the ambient queueing, and a longer path adds a share of its round trip.
 var (
 	// maxIssuerQueueing applies to the median link. It is low because every payment needs most servers.
 	maxIssuerQueueing = 3 * time.Millisecond
@@ -28,6 +28,21 @@ type linkLoad struct {
 	median relay.LinkDelay
 	// issuers holds the serving servers without the few that are much slower than the rest.
 	issuers quorum.Set
+	// ambient is the usual median queueing while no wallet waits for a grant. Repairs did not cause it, and may double it.
+	ambient   time.Duration
+	updatedAt time.Duration
+}
+
+// ambientTimeConstant is the time over which linkLoad.ambient is averaged.
+const ambientTimeConstant = 4 * time.Second
+
+// update summarizes delays. isIdle means that this server grants fewer repairs than it could.
+func (l *linkLoad) update(delays [coin.MaxServers]relay.LinkDelay, serving quorum.Set, self coin.ServerIndex, isIdle bool, now time.Duration) {
+	ambient, elapsed := l.ambient, min(now-l.updatedAt, ambientTimeConstant)
+	*l = summarizeLinks(delays, serving, self)
+	if l.ambient, l.updatedAt = ambient, now; isIdle {
+		l.ambient += time.Duration(float64(l.median.Queueing-ambient) * float64(elapsed) / float64(ambientTimeConstant))
+	}
 }
 
 func summarizeLinks(delays [coin.MaxServers]relay.LinkDelay, serving quorum.Set, self coin.ServerIndex) linkLoad {
@@ -54,7 +69,7 @@ func summarizeLinks(delays [coin.MaxServers]relay.LinkDelay, serving quorum.Set,
 // computeLoad returns the highest ratio of a queueing delay on the way to target to its limit.
 func (l *linkLoad) computeLoad(target coin.ServerIndex, wallets *standingDelay) float64 {
 	getRatio := func(queueing, limit, roundTrip time.Duration) float64 {
-		return float64(queueing) / float64(limit+roundTrip/roundTripShare)
+		return float64(queueing) / float64(limit+2*l.ambient+roundTrip/roundTripShare)
 	}
 	return max(
 		getRatio(l.median.Queueing, maxIssuerQueueing, l.median.RoundTrip),

@@ -84,13 +84,13 @@ func (t *targetState) setCharge(g *grant, cost int) {
 type standingDelay struct {
 	lowest, intervalLowest time.Duration
 	sampleCount            int
-	excess                 time.Duration
+	excess, measuredAt time.Duration
 }
 
 // samplesPerInterval is large enough that an interval includes a wallet near the relay.
 const samplesPerInterval = 64
 
-func (d *standingDelay) addSample(sample time.Duration) {
+func (d *standingDelay) addSample(sample, now time.Duration) {
 	if d.sampleCount == 0 {
 		d.intervalLowest = math.MaxInt64
 	}
@@ -101,5 +101,12 @@ func (d *standingDelay) addSample(sample time.Duration) {
 	if d.sampleCount = 0; d.lowest == 0 || d.intervalLowest < d.lowest {
 		d.lowest = d.intervalLowest
 	}
-	d.excess = d.intervalLowest - d.lowest
+	d.excess, d.measuredAt = d.intervalLowest-d.lowest, now
+}
+
+// expire forgets an excess that is older than maxAge. A small window yields too few samples to replace it.
+func (d *standingDelay) expire(maxAge, now time.Duration) {
+	if now-d.measuredAt > maxAge {
+		d.excess = 0
+	}
 }
