@@ -125,8 +125,13 @@ func (c *Controller) renewSubscription(s *subscription, poll *wire.Poll, origin 
 	s.isAddressProven = s.isAddressProven && s.endpoint == endpoint || endpoint.Stream != 0
 	s.endpoint, s.client, s.session = endpoint, origin.Route.Client, origin.Session
 	s.remainingBytes = int32(wire.MaxAmplification * min(origin.Size, wire.MaxDatagramSize))
+	// A poll may be overtaken by a ballot, and must not undo what that has covered.
+	stamps := poll.Stamps
+	if s.subscriber == poll.Subscriber {
+		stamps.Vote = max(stamps.Vote, s.stamps.Vote)
+	}
 	s.subscriber, s.sequence, s.polledAt = poll.Subscriber, poll.Sequence, now
-	s.isBackup, s.primary, s.isLarge, s.stamps, s.pending = poll.IsBackup, poll.Primary, poll.IsLarge, poll.Stamps, pending|s.pending&poll.Busy
+	s.isBackup, s.primary, s.isLarge, s.stamps, s.pending = poll.IsBackup, poll.Primary, poll.IsLarge, stamps, pending|s.pending&poll.Busy
 	for g := s.grants; g != nil; g = g.next {
 		// The wallet has given up an accepted grant if it asks for another, and needs no other one if it does not ask.
 		if g.isAccepted == pending.Has(g.target) && !poll.Busy.Has(g.target) {

@@ -84,7 +84,7 @@ func (t *targetState) setCharge(g *grant, cost int) {
 type standingDelay struct {
 	lowest, intervalLowest time.Duration
 	sampleCount            int
-	excess, measuredAt time.Duration
+	excess, measuredAt     time.Duration
 }
 
 // samplesPerInterval is large enough that an interval includes a wallet near the relay.
