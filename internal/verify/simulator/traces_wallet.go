@@ -2,9 +2,9 @@ package simulator
 
 import "example.com/lodestone/internal/protocol/quorum"
 
-// awaitCopyOutcome is awaitOutcome for the copy of wallet.
-func awaitCopyOutcome(wallet WalletIndex, expected string) Step {
-	return Step{Action: actionAwaitOutcome, Wallet: wallet, Count: 1, Expected: expected}
+// awaitCopyOutcome is awaitOutcome for the copy of wallet A.
+func awaitCopyOutcome(expected string) Step {
+	return Step{Action: actionAwaitOutcome, Wallet: walletA, Count: 1, Expected: expected}
 }
 
 func dropRequests(servers quorum.Set) Step {
@@ -15,7 +15,7 @@ func buildWalletTraces() []Schedule {
 	return []Schedule{
 		newTrace("copy_saves_again", 5,
 			healNetwork(), operate(actionStartWallet, walletA), leakTokens(walletA), awaitOutcome(walletA, "saved"),
-			operate(actionReceiveInCopy, walletA), awaitCopyOutcome(walletA, "already_received"),
+			operate(actionReceiveInCopy, walletA), awaitCopyOutcome("already_received"),
 			// The copy repairs with the winner's memo.
 			operate(actionCrashWallet, walletA), wipe(s4), start(s4), awaitStates("A2 A2 A2 A2 A2?"), awaitStates("A2 A2 A2 A2 A2"),
 			// A rolled-back directory does not save it either.
@@ -24,14 +24,14 @@ func buildWalletTraces() []Schedule {
 		newTrace("restored_intent_saves_again", 5,
 			dropRequests(allOf5), operate(actionStartWallet, walletA), leakTokens(walletA), wait(settleTime), operate(actionBackUpWallet, walletA),
 			healNetwork(), awaitOutcome(walletA, "saved"),
-			operate(actionReceiveInCopy, walletA), awaitCopyOutcome(walletA, "already_received")),
+			operate(actionReceiveInCopy, walletA), awaitCopyOutcome("already_received")),
 
 		newTrace("votes_of_copies_are_added_up", 5,
 			crash(crashProcess, s4), dropRequests(s2|s3), operate(actionStartWallet, walletA), leakTokens(walletA),
 			awaitStates("P1>A P1>A P1 P1 down"), operate(actionCrashWallet, walletA), allow(kindWalletRequest|kindRelayed, allOf5, allOf5),
 			// Four votes for one root would be a fast quorum, but they have two memos.
-			operate(actionReceiveInCopy, walletA), awaitCopyOutcome(walletA, "pending"), expectStatesAfter(0, "P1>A P1>A P1>A P1>A down"),
-			start(s4), allowQueries(allOf5), operate(actionReceiveInCopy, walletA), awaitCopyOutcome(walletA, "saved")),
+			operate(actionReceiveInCopy, walletA), awaitCopyOutcome("pending"), expectStatesAfter(0, "P1>A P1>A P1>A P1>A down"),
+			start(s4), allowQueries(allOf5), operate(actionReceiveInCopy, walletA), awaitCopyOutcome("saved")),
 
 		newTrace("scan_hides_votes", 5,
 			vote(walletA, 0, s0|s1|s2|s3), wait(settleTime), crash(crashProcess, s0), operate(actionStartWallet, walletA),
