@@ -92,6 +92,8 @@ func (d *diagnosis) finish(lacksQuorum bool) string {
 	switch {
 	case localError != nil && serviceCount < quorumSize && answerCount+failedCount >= quorumSize:
 		return fmt.Sprintf("this machine could not send to %d servers (%v)", failedCount, localError)
+	case isTimeout && d.connection.GetTransport().GetSlowStreams().Len()+serviceCount >= quorumSize && serviceCount < quorumSize:
+		return fmt.Sprintf("the timeout of %v ended while data was still in transit on a slow network connection", timeout)
 	case answerCount < quorumSize && isTimeout && d.timeout < minSilence:
 		return fmt.Sprintf("the timeout of %v ended when %d of %d servers had answered", timeout, answerCount, fleet.ServerCount)
 	case answerCount < quorumSize:

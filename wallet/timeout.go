@@ -9,6 +9,7 @@ import (
 )
 
 // DefaultTimeout bounds a call whose context has no deadline, plus 1 ms for each coin.
+// It is extended, at most 25-fold, while a slow network connection is still carrying data.
 const DefaultTimeout = 10 * time.Second
 
 // computeTimeout returns the time that a call on coinCount coins may take within ctx.

@@ -230,9 +230,21 @@ func (c *Client) startOperation(timeout time.Duration, report func(err error)) *
 	if c.closeError != nil {
 		o.end(c.closeError)
 	} else if timeout > 0 {
-		o.timer = c.startTimer(timeout, func() { o.end(nil) })
+		o.scheduleTimeout(timeout, c.now()+maxTimeoutFactor*timeout)
 	}
 	return o
+}
+
+// scheduleTimeout ends o after delay. Slow transfers postpone that until limit.
+func (o *operation) scheduleTimeout(delay, limit time.Duration) {
+	c := o.client
+	o.timer = c.startTimer(delay, func() {
+		if c.getSlowStreams() != 0 && c.now() < limit {
+			o.scheduleTimeout(min(timeoutExtension, limit-c.now()), limit)
+		} else {
+			o.end(nil)
+		}
+	})
 }
 
 // end reports o, unless it has already ended.

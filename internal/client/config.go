@@ -57,6 +57,9 @@ type Config struct {
 	// ForEach, if not nil, calls task for each index below count, in parallel, and
 	// waits for them. The Client uses it to derive the secrets of many coins.
 	ForEach func(count int, task func(index int))
+	// GetSlowStreams, if not nil, returns the servers whose silence a slow TCP transfer explains.
+	// While it does, no request to them is retransmitted and no operation times out. It must not block.
+	GetSlowStreams func() quorum.Set
 	// Observer may be nil.
 	Observer Observer
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -113,8 +114,13 @@ func (e *exchange) scheduleRetry(delay time.Duration) {
 	e.retryTimer, e.retryAt = e.client.startTimer(delay, e.retry), e.client.now()+delay
 }
 
+// retry handles a timeout. One that a slow transfer explains does not count.
 func (e *exchange) retry() {
 	c := e.client
+	if slow := c.getSlowStreams(); slow != 0 && slices.ContainsFunc(e.calls, func(k *call) bool { return !k.isAnswered && k.getLatest().isOnStream(slow) }) {
+		e.scheduleRetry(e.timeout)
+		return
+	}
 	if e.sendCount >= e.maxSendCount || e.sendBefore != 0 && c.now() >= e.sendBefore || e.endsAtTimeout != nil && e.endsAtTimeout() {
 		e.end()
 		return

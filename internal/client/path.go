@@ -15,6 +15,10 @@ const (
 	// roundTripTTL is the age after which a sample replaces the estimate. An idle wallet
 	// has few samples, and would otherwise remember an overload for minutes.
 	roundTripTTL = 5 * time.Second
+	// While a slow transfer advances, an operation's timeout is extended in steps of timeoutExtension, to at most
+	// maxTimeoutFactor times its length. For a payment, that is enough at about 100 kbit/s.
+	timeoutExtension = 5 * time.Second
+	maxTimeoutFactor = 25
 )
 
 // path says how calls travel. The zero path is one datagram to each server. The Host falls back to TCP where UDP is blocked.
@@ -41,12 +45,27 @@ func (r *roundTrip) addSample(sample, now time.Duration) {
 
 func (r *roundTrip) getTimeout() time.Duration { return r.estimator.GetTimeout(initialTimeout) }
 
-// measureRoundTrip learns from the first reply to k, unless that may answer a retransmission or has waited in a relay.
+// measureRoundTrip learns from the first reply to k, unless that may answer a retransmission or has waited in a relay or a slow stream.
 func (c *Client) measureRoundTrip(k *call) {
-	if now := c.now(); k.sendCount == 1 && !k.via.useRelay {
+	if now := c.now(); k.sendCount == 1 && !k.via.useRelay && !k.isOnStream(c.getSlowStreams()) {
 		c.roundTrip.addSample(now-k.sentAt, now)
 		c.transfers.noteRoundTrip(max(now-k.sentAt, 1))
 	}
+}
+
+func (c *Client) getSlowStreams() quorum.Set {
+	if c.config.GetSlowStreams == nil {
+		return 0
+	}
+	return c.config.GetSlowStreams()
+}
+
+// isOnStream reports whether k was sent on the TCP connection to one of servers.
+func (k *call) isOnStream(servers quorum.Set) bool {
+	if k.via.useRelay {
+		return k.via.useStream && servers.Has(k.via.relay)
+	}
+	return k.via.useStream && servers.Has(k.server)
 }
 
 // needsStream reports whether the request or its reply may not travel as a datagram.

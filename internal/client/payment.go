@@ -12,8 +12,6 @@ import (
 const (
 	// maxTransferCoins is the most coins that one transfer drives.
 	maxTransferCoins = 256
-	// transferWindow is how many transfers of one operation start at once.
-	transferWindow = 8
 )
 
 // Offer is the right to become the next owner of Version: its spend tokens,
@@ -275,20 +273,11 @@ func (c *Client) planTransfers(intents []*intent) []*transfer {
 		if current == nil || len(current.intents) == maxTransferCoins ||
 			current.intents[len(current.intents)-1].entry.Version.Coin == pending.entry.Version.Coin {
 			current = &transfer{client: c}
-			if len(transfers) >= transferWindow {
-				transfers[len(transfers)-transferWindow].successor = current
-			}
 			transfers = append(transfers, current)
 		}
 		current.intents, pending.transfer = append(current.intents, pending), current
 	}
 	return transfers
-}
-
-func startTransfers(transfers []*transfer) {
-	for _, t := range transfers[:min(len(transfers), transferWindow)] {
-		t.start()
-	}
 }
 
 // reportOutcome tells the operations that wait for pending. Only the first hears OutcomeSaved.

@@ -39,10 +39,10 @@ type transfer struct {
 	client  *Client
 	intents []*intent
 	items   []transferItem
-	// successor starts when this transfer has its outcomes and every serving server
-	// has answered, or when a later pass ends. Without the wait for all servers, the
-	// backlog of the slowest would grow until its ballots are dropped.
-	successor *transfer
+	// sequence, if not nil, starts the next transfer when this one has its outcomes and every
+	// serving server has answered, or when a later pass ends. Without the wait for all servers,
+	// the backlog of the slowest would grow until its ballots are dropped.
+	sequence *transferSequence
 	// isInWindow means that the transferQueue counts this transfer as active.
 	isInWindow bool
 
@@ -77,9 +77,10 @@ func (t *transfer) isAbandoned() bool {
 }
 
 func (t *transfer) startSuccessor() {
-	if successor := t.successor; successor != nil {
-		t.successor = nil
-		successor.start()
+	if sequence := t.sequence; sequence != nil {
+		t.sequence = nil
+		sequence.activeCount--
+		sequence.startWaiting()
 	}
 }
 
@@ -203,6 +204,7 @@ func (t *transfer) handleReply(pass *exchange, k *call, reply *wire.Reply) {
 			t.decidedAt = c.now()
 			t.clearStalled()
 			t.deliverToSlowServers()
+			t.sequence.adjustWindow(c.getSlowStreams() != 0)
 			c.transfers.release(t)
 		}
 	}

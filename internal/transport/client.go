@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -164,10 +165,25 @@ func (c *Client) handlePacket(packet []byte) {
 	}
 }
 
+func isRecentProgress(progressAt monotonicTime) bool {
+	return progressAt != 0 && readClock()-progressAt < saturationMemory
+}
+
 // isLinkSaturated reports whether the network is now limiting a stream's rate.
 func (c *Client) isLinkSaturated() bool {
-	progressAt := monotonicTime(c.slowProgressAt.Load())
-	return progressAt != 0 && readClock()-progressAt < saturationMemory
+	return isRecentProgress(monotonicTime(c.slowProgressAt.Load()))
+}
+
+// GetSlowStreams returns the servers whose silence the bandwidth explains: some
+// TCP transfer is advancing slowly, and theirs is unfinished or has only just ended.
+func (c *Client) GetSlowStreams() (servers quorum.Set) {
+	if !c.isLinkSaturated() {
+		return 0
+	}
+	for _, shard := range c.shards {
+		servers |= shard.findTransferringStreams()
+	}
+	return servers
 }
 
 // Send queues packet for server and never blocks. The Client owns packet

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -122,4 +123,15 @@ func (s *clientShard) enqueueStreamPacket(server coin.ServerIndex, packet []byte
 		c.senders.Go(s.streams[server].maintainConnection)
 	}
 	s.streams[server].enqueuePacket(packet)
+}
+
+func (s *clientShard) findTransferringStreams() (servers quorum.Set) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for server, stream := range s.streams {
+		if stream != nil && stream.isTransferring() {
+			servers = servers.With(coin.ServerIndex(server))
+		}
+	}
+	return servers
 }

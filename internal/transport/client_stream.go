@@ -3,8 +3,10 @@ package transport
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +24,8 @@ const (
 	maxTimeoutExtensions = 5
 )
 
+var packetHashSeed = maphash.MakeSeed()
+
 // clientStream is the queue for one server's TCP connection, which it dials on demand.
 type clientStream struct {
 	client *Client
@@ -29,32 +33,49 @@ type clientStream struct {
 	queue  *writeQueue
 
 	mutex sync.Mutex
-	// queuedCount counts the large packets so far, and settledCount those that
-	// the server has received or that were lost with a connection.
-	queuedCount, settledCount uint64
+	// unacknowledged holds the hashes of the large packets that no receipt has counted, oldest first.
+	unacknowledged []uint64
+	// acknowledgedCount is the count of the connection's last receipt.
+	acknowledgedCount uint64
 	// isAwaitingReply is set while the connection has a read deadline.
 	isAwaitingReply bool
 	// incompleteSince is when the reply that is now arriving started, or 0.
 	incompleteSince monotonicTime
+	// slowProgressAt is when a packet that took over receiptInterval last advanced, or 0.
+	slowProgressAt monotonicTime
 }
 
+// enqueuePacket ignores the retransmission of a large packet that is still on its way.
 func (s *clientStream) enqueuePacket(packet []byte) {
+	var hash uint64
+	if isLargePacket(packet) {
+		hash = maphash.Bytes(packetHashSeed, packet)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.queue.push(packet) == 0 {
+	switch {
+	case isLargePacket(packet) && slices.Contains(s.unacknowledged, hash):
+	case s.queue.push(packet) == 0:
 		s.client.dropped.Add(1)
-	} else if isLargePacket(packet) {
-		s.queuedCount++
+	case isLargePacket(packet):
+		s.unacknowledged = append(s.unacknowledged, hash)
 	}
 	signal(s.queue.wakeup)
 }
 
-// discardQueue settles every packet as lost.
+// discardQueue forgets the packets of a lost connection or a failed dial.
 func (s *clientStream) discardQueue() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.queue.discard()
-	s.settledCount, s.isAwaitingReply, s.incompleteSince = s.queuedCount, false, 0
+	s.unacknowledged, s.acknowledgedCount, s.isAwaitingReply, s.incompleteSince, s.slowProgressAt = nil, 0, false, 0, 0
+}
+
+// isTransferring reports whether a packet is on its way in either direction, or a slow one has just arrived.
+func (s *clientStream) isTransferring() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.unacknowledged) > 0 || s.incompleteSince != 0 || isRecentProgress(s.slowProgressAt)
 }
 
 // maintainConnection dials whenever the queue has packets and no connection.
@@ -92,16 +113,13 @@ func (s *clientStream) maintainConnection() {
 func (s *clientStream) useConnection(connection net.Conn) (hasReply bool) {
 	c := s.client
 	defer context.AfterFunc(c.aborted, func() { _ = connection.Close() })()
-	s.mutex.Lock()
-	firstCount := s.settledCount
-	s.mutex.Unlock()
 	write := writerFunc(func(batch []byte) error { return s.writeBatch(connection, batch) })
 	read := readerFunc(func(buffer []byte) (int, error) { return s.readBytes(connection, buffer) })
 	c.runStream(c.draining, connection, s.queue, write, func() {
 		_ = c.readMessages(read, idleReadSize, wire.MaxPacketSize, func(messages [][]byte, heldSize int) {
 			hasReply = true
 			s.server.clearError()
-			s.recordProgress(connection, firstCount, messages, heldSize > 0)
+			s.recordProgress(connection, messages, heldSize > 0)
 			for _, message := range messages {
 				if !isControlPacket(message, kindReceipt) {
 					s.server.path.recordStreamReply()
@@ -143,20 +161,21 @@ func (s *clientStream) readBytes(connection net.Conn, buffer []byte) (int, error
 	}
 }
 
-// recordProgress applies the receipts among messages, which count from
-// firstCount, and restarts or clears the read deadline.
-func (s *clientStream) recordProgress(connection net.Conn, firstCount uint64, messages [][]byte, isIncomplete bool) {
+// recordProgress applies the receipts among messages, and restarts or clears the read deadline.
+func (s *clientStream) recordProgress(connection net.Conn, messages [][]byte, isIncomplete bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := readClock()
 	isSlow := s.incompleteSince != 0 && now-s.incompleteSince >= receiptInterval
 	for _, message := range messages {
 		if count, ok := parseReceipt(message); ok {
-			isSlow = isSlow || firstCount+count == s.settledCount
-			s.settledCount = min(firstCount+count, s.queuedCount)
+			isSlow = isSlow || count == s.acknowledgedCount
+			s.unacknowledged = s.unacknowledged[min(count-s.acknowledgedCount, uint64(len(s.unacknowledged))):]
+			s.acknowledgedCount = count
 		}
 	}
 	if isSlow {
+		s.slowProgressAt = now
 		s.client.slowProgressAt.Store(int64(now))
 	}
 	if !isIncomplete {
@@ -165,7 +184,7 @@ func (s *clientStream) recordProgress(connection net.Conn, firstCount uint64, me
 		s.incompleteSince = now
 	}
 	var deadline time.Time
-	if s.isAwaitingReply = isIncomplete || s.settledCount < s.queuedCount; s.isAwaitingReply {
+	if s.isAwaitingReply = isIncomplete || len(s.unacknowledged) > 0; s.isAwaitingReply {
 		deadline = time.Now().Add(streamReplyTimeout)
 	}
 	_ = connection.SetReadDeadline(deadline)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -15,7 +16,7 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-func startListener(t testing.TB, address string, options ListenerOptions, handle func(*Listener, []wire.Packet)) *Listener {
+func bindListener(t testing.TB, address string, options ListenerOptions) *Listener {
 	t.Helper()
 	listener, err := Listen(address, options)
 	for errors.Is(err, syscall.EADDRINUSE) && strings.HasSuffix(address, ":0") {
@@ -27,8 +28,14 @@ func startListener(t testing.TB, address string, options ListenerOptions, handle
 	if err != nil {
 		t.Fatal(err)
 	}
-	listener.Start(func(packets []wire.Packet) { handle(listener, packets) })
 	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+func startListener(t testing.TB, address string, options ListenerOptions, handle func(*Listener, []wire.Packet)) *Listener {
+	t.Helper()
+	listener := bindListener(t, address, options)
+	listener.Start(func(packets []wire.Packet) { handle(listener, packets) })
 	return listener
 }
 
@@ -163,14 +170,27 @@ func TestClientBoundsItsQueues(t *testing.T) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}
-			packet := buildPacket(0, test.frameSize)
-			for range test.queuedCount + 10 {
-				client.Send(0, packet, false)
+			for clientID := range uint32(test.queuedCount + 10) {
+				client.Send(0, buildPacket(clientID, test.frameSize), false)
 			}
 			if actual := client.GetStats().Dropped; actual != 10 {
 				t.Errorf("%d packets dropped, expected 10", actual)
 			}
 		})
+	}
+}
+
+func TestLargePacketIsNotRepeatedBeforeItsReceipt(t *testing.T) {
+	listener := bindListener(t, "127.0.0.1:0", ListenerOptions{})
+	client, replies := startClient(t, listener.GetAddress(), ClientOptions{})
+	for _, clientID := range []uint32{1, 1, 2} {
+		client.Send(0, buildPacket(clientID, 2000), true)
+	}
+	listener.Start(listener.SendPackets)
+	actual := []uint32{receiveValue(t, replies).Client, receiveValue(t, replies).Client}
+	client.Send(0, buildPacket(1, 2000), true)
+	if actual = append(actual, receiveValue(t, replies).Client); !slices.Equal(actual, []uint32{1, 2, 1}) {
+		t.Errorf("replies to clients %v, expected [1 2 1]", actual)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/transport"
 	"example.com/lodestone/internal/wire"
 )
@@ -64,8 +65,10 @@ func (c *Connection) SetAddresses(addresses []string) error {
 
 // BuildConfig returns the configuration, without Host and Observer, of a new run of the wallet with id and seed.
 func (c *Connection) BuildConfig(id uint32, seed coin.Seed) client.Config {
-	return client.Config{Fleet: c.fleet, Seed: seed, ID: id}
+	return client.Config{Fleet: c.fleet, Seed: seed, ID: id, GetSlowStreams: c.getSlowStreams}
 }
+
+func (c *Connection) getSlowStreams() quorum.Set { return c.GetTransport().GetSlowStreams() }
 
 // GetTransport returns the current sockets.
 func (c *Connection) GetTransport() *transport.Client { return c.transport.Load() }
