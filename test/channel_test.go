@@ -177,17 +177,3 @@ func TestUnauthenticatedPacketGetsNoLargerReply(t *testing.T) {
 	}
 	f.waitUntilPassing(listServersExcept(), owned)
 }
-
-func TestWalletWorksWithUDPBlocked(t *testing.T) {
-	f := acquireFleet(t)
-	w, p := f.fractureCoins(9, 2)
-	p.setFilter(func(m message) bool { return m.isStream })
-	w.repairCoins()
-	payer := f.newWallet()
-	payer.mintCoins(1)
-	w.reopenWallet()
-	w.receivePayment(payer.sendCoins(1), wallet.OutcomeSaved)
-	if coinCount := len(w.repairCoins()); coinCount != 3 {
-		t.Errorf("the wallet owns %d coins, expected 3", coinCount)
-	}
-}

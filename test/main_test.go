@@ -16,6 +16,9 @@ import (
 // longTimeout bounds every step that is expected to succeed.
 const longTimeout = 60 * time.Second
 
+// binaryVariable passes the built binary to the tests that run in a child process.
+const binaryVariable = "LODESTONE_TEST_BINARY"
+
 var scratchDirectory, binaryPath string
 
 func TestMain(m *testing.M) {
@@ -30,9 +33,14 @@ func runTests(m *testing.M) (err error) {
 		return err
 	}
 	defer os.RemoveAll(scratchDirectory)
-	binaryPath = filepath.Join(scratchDirectory, "lodestone")
-	if output, err := exec.Command("go", "build", "-o", binaryPath, "example.com/lodestone/cmd/lodestone").CombinedOutput(); err != nil {
-		return fmt.Errorf("build lodestone: %w\n%s", err, output)
+	if binaryPath = os.Getenv(binaryVariable); binaryPath == "" {
+		binaryPath = filepath.Join(scratchDirectory, "lodestone")
+		if output, err := exec.Command("go", "build", "-o", binaryPath, "example.com/lodestone/cmd/lodestone").CombinedOutput(); err != nil {
+			return fmt.Errorf("build lodestone: %w\n%s", err, output)
+		}
+	}
+	if err := os.Setenv(binaryVariable, binaryPath); err != nil {
+		return err
 	}
 	m.Run()
 	return closeIdleFleets()

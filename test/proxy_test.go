@@ -11,6 +11,7 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/serverdir"
 	"example.com/lodestone/internal/transport"
 	"example.com/lodestone/internal/wire"
@@ -22,10 +23,9 @@ const maxProxyGeneration = 8
 // message is one frame between a wallet and a server, as the proxy decrypted it.
 type message struct {
 	// server is the frame's destination or origin, which is not the relay.
-	server   int
-	isStream bool
-	frame    []byte
-	session  channel.Session
+	server  int
+	frame   []byte
+	session channel.Session
 	// request is zero if the proxy has no key for the frame.
 	request wire.Request
 	isReply bool
@@ -56,11 +56,19 @@ type proxy struct {
 	isDropExpected bool
 	requests       map[channel.RequestID]proxiedRequest
 	messages       []message
+	// shares holds the key shares of the ticket replies, with which the proxy opens fixes.
+	shares map[shareScope]*channel.Shares
+}
+
+// shareScope is what a key share is valid for.
+type shareScope struct {
+	target  coin.ServerIndex
+	version coin.Version
 }
 
 func (f *testFleet) startProxy() *proxy {
 	f.t.Helper()
-	p := &proxy{t: f.t, requests: map[channel.RequestID]proxiedRequest{}}
+	p := &proxy{t: f.t, requests: map[channel.RequestID]proxiedRequest{}, shares: map[shareScope]*channel.Shares{}}
 	var err error
 	p.upstream, err = transport.NewClient(f.Description.GetAddresses(), transport.ClientOptions{}, p.handleReply)
 	requireNoError(f.t, err)
@@ -131,8 +139,12 @@ func (p *proxy) handlePacket(receiver int, listener *transport.Listener, packet 
 	defer p.mutex.Unlock()
 	var forwarded []byte
 	for envelope := range wire.ParseEnvelopes(packet.Data) {
+		if _, isHeader := wire.ParseBundleHeader(envelope.Frame); isHeader {
+			forwarded = wire.AppendEnvelope(forwarded, envelope)
+			continue
+		}
 		request := proxiedRequest{listener: listener, endpoint: packet.Endpoint, message: message{
-			server: int(envelope.Server), isStream: packet.Endpoint.Stream != 0, frame: slices.Clone(envelope.Frame),
+			server: int(envelope.Server), frame: slices.Clone(envelope.Frame),
 		}}
 		header, _ := channel.ParseHeader(envelope.Frame)
 		request.session, request.request = p.openRequest(header, envelope)
@@ -148,6 +160,10 @@ func (p *proxy) handlePacket(receiver int, listener *transport.Listener, packet 
 
 func (p *proxy) openRequest(header channel.Header, envelope wire.Envelope) (channel.Session, wire.Request) {
 	session, plaintext, err := channel.OpenPublicKeyRequest(envelope.Frame, p.identities[envelope.Server].GetChannelKey())
+	if shares := p.shares[shareScope{envelope.Server, coin.Version{Coin: header.KeyCoin, Generation: header.Generation}}]; shares != nil {
+		shares.Issuers = header.Issuers
+		session, plaintext, err = channel.OpenTicketKeyedRequest(nil, envelope.Frame, shares)
+	}
 	for version := (coin.Version{Coin: header.KeyCoin}); err != nil && version.Generation <= maxProxyGeneration; version = version.Next() {
 		session, plaintext, err = channel.OpenKeyedRequest(nil, envelope.Frame, p.seed.DeriveNumber(version, envelope.Server))
 	}
@@ -167,6 +183,13 @@ func (p *proxy) handleReply(envelope wire.Envelope) {
 	reply.isReply, reply.frame = true, slices.Clone(envelope.Frame)
 	if plaintext, err := request.session.OpenReply(nil, envelope.Frame); err == nil {
 		reply.reply, _ = wire.ParseReply(plaintext)
+	}
+	if index := slices.Index(reply.reply.Results, replica.ResultPass); reply.reply.Op == wire.OpTicket && index >= 0 {
+		scope := shareScope{reply.request.Target, reply.request.Coins[index]}
+		if p.shares[scope] == nil {
+			p.shares[scope] = &channel.Shares{Target: scope.target, Version: scope.version}
+		}
+		p.shares[scope].Values[reply.server] = reply.reply.Share
 	}
 	if p.recordAndFilter(reply) {
 		request.listener.SendPackets([]wire.Packet{{Endpoint: request.endpoint, Data: wire.AppendEnvelope(nil, envelope)}})

@@ -108,9 +108,16 @@ func (w *testWallet) checkTransfer(result wallet.TransferResult, err error, coin
 // mintCoins returns the wallet's owned coins once coinCount new ones pass on all 25 servers.
 func (w *testWallet) mintCoins(coinCount int) []ownership {
 	w.f.t.Helper()
+	w.saveNewCoins(coinCount)
+	return w.repairCoins()
+}
+
+// saveNewCoins mints coinCount coins and returns the wallet's owned coins, which some servers may still lack.
+func (w *testWallet) saveNewCoins(coinCount int) []ownership {
+	w.f.t.Helper()
 	result, err := w.Mint(w.f.newContext(longTimeout), wallet.MintRequest{KeyPath: w.f.GetMintKeyPath(), Count: coinCount})
 	w.checkTransfer(result, err, coinCount, wallet.OutcomeSaved)
-	return w.repairCoins()
+	return w.listOwnedCoins()
 }
 
 func (w *testWallet) sendCoins(coinCount int) *wallet.Payment {
@@ -145,13 +152,20 @@ func (w *testWallet) resumeTransfers(coinCount int, expected wallet.Outcome) {
 // repairCoins runs one repair, checks with the servers that every owned coin passes on all 25, and returns those coins.
 func (w *testWallet) repairCoins() []ownership {
 	w.f.t.Helper()
+	coins := w.runRepair()
+	w.f.waitUntilPassing(listServersExcept(), coins...)
+	return coins
+}
+
+// runRepair returns the owned coins, which one repair must report as healthy.
+func (w *testWallet) runRepair() []ownership {
+	w.f.t.Helper()
 	report, err := w.Repair(w.f.newContext(longTimeout), wallet.RepairRequest{})
 	requireNoError(w.f.t, err)
 	coins := w.listOwnedCoins()
 	if report.Err() != nil || report.Healthy < len(coins) || len(coins) == 0 {
 		w.f.t.Fatalf("repair of %d owned coins: report = %+v, expected all healthy", len(coins), report)
 	}
-	w.f.waitUntilPassing(listServersExcept(), coins...)
 	return coins
 }
 
