@@ -59,7 +59,7 @@ type Heartbeat struct {
 // clock of the server that first sent them.
 type Ping struct {
 	SentAt uint64
-	// Echo is the receiver's latest SentAt plus the time since that arrived, or 0.
+	// Echo is the receiver's latest SentAt plus the time since that arrived, or 0 if that was echoed before.
 	Echo uint64
 }
 

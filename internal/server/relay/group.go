@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/fifo"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -24,7 +25,7 @@ type replyGroup struct {
 	grant    uint32
 	// missingCount is 0 once the group has ended.
 	missingCount int32
-	// remainingBytes is what the amplification limit still allows.
+	// remainingBytes is what the amplification limit still allows for the replies of peers.
 	remainingBytes int32
 }
 
@@ -35,6 +36,8 @@ type groupDeadline struct {
 
 // groupTable holds the reply groups in the order of their IDs.
 type groupTable struct {
+	self coin.ServerIndex
+
 	mutex     sync.Mutex
 	firstID   uint32
 	groups    fifo.Queue[replyGroup]
@@ -66,7 +69,7 @@ func (g *groupTable) find(id uint32) *replyGroup {
 }
 
 // addReply adds envelope to group id, and the packets and fixes that this completes
-// to out. An envelope without a frame stands for a request that was dropped.
+// to out. An envelope without a frame stands for a request or reply that was dropped.
 func (g *groupTable) addReply(out *delivery, id uint32, envelope wire.Envelope, isFixed bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -78,7 +81,11 @@ func (g *groupTable) addReply(out *delivery, id uint32, envelope wire.Envelope, 
 		out.fixes = append(out.fixes, CompletedFix{Grant: group.grant, Delay: out.now - group.openedAt})
 	}
 	size := wire.PacketHeaderSize + wire.MaxEnvelopeOverhead + len(envelope.Frame)
-	if envelope.Frame != nil && size <= int(group.remainingBytes) && fitsPacket(group.endpoint, wire.PacketHeaderSize, envelope.Frame) {
+	chargedBytes := int32(size)
+	if envelope.Server == g.self {
+		chargedBytes = 0
+	}
+	if envelope.Frame != nil && chargedBytes <= group.remainingBytes && fitsPacket(group.endpoint, wire.PacketHeaderSize, envelope.Frame) {
 		if !fitsPacket(group.endpoint, len(group.packet), envelope.Frame) {
 			out.takePacket(group)
 		}
@@ -88,7 +95,7 @@ func (g *groupTable) addReply(out *delivery, id uint32, envelope wire.Envelope, 
 				g.lingering.Push(groupDeadline{id, out.now + groupLinger})
 			}
 		}
-		group.packet, group.remainingBytes = wire.AppendEnvelope(group.packet, envelope), group.remainingBytes-int32(size)
+		group.packet, group.remainingBytes = wire.AppendEnvelope(group.packet, envelope), group.remainingBytes-chargedBytes
 	}
 	if group.missingCount--; group.missingCount == 0 {
 		out.takePacket(group)

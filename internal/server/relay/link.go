@@ -31,14 +31,17 @@ type LinkDelay struct {
 
 // link batches the frames for one peer, and measures its delay with a ping behind each batch.
 type link struct {
-	mutex     sync.Mutex
-	batch     []byte
-	flushedAt time.Duration
+	mutex sync.Mutex
+	// fullBatches precede batch. Splitting keeps each message below wire.MaxPeerMessageSize.
+	fullBatches [][]byte
+	batch       []byte
+	flushedAt   time.Duration
 	// isPingDue means that the peer waits for the echo of the ping behind its batch.
 	isPingDue bool
 	// echoOffset is the peer's latest Ping.SentAt minus the own clock when it was handled.
 	echoOffset time.Duration
-	hasEcho    bool
+	// hasEcho is cleared by the echo, so that a peer sees none while its messages are not handled.
+	hasEcho bool
 	// sentBytes counts the requests since the latest echo.
 	sentBytes int
 	// minRoundTrips holds the minimum of this window and of the previous one, or 0.
@@ -54,13 +57,21 @@ func (l *link) addRequest(frame wire.RelayedFrame) bool {
 	if l.delay.Queueing > droppingDelay || l.sentBytes > maxUnacknowledgedBytes {
 		return false
 	}
-	l.batch, l.sentBytes = wire.AppendRelayed(l.batch, frame), l.sentBytes+len(frame.Frame)
+	l.appendFrame(frame)
+	l.sentBytes += len(frame.Frame)
 	return true
 }
 
 func (l *link) addReply(frame wire.RelayedFrame) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.appendFrame(frame)
+}
+
+func (l *link) appendFrame(frame wire.RelayedFrame) {
+	if len(l.batch) >= maxBatchSize {
+		l.fullBatches, l.batch = append(l.fullBatches, l.batch), nil
+	}
 	l.batch = wire.AppendRelayed(l.batch, frame)
 }
 
@@ -80,19 +91,22 @@ const (
 func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, now time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	size := len(l.batch)
+	size := len(l.fullBatches)*maxBatchSize + len(l.batch)
 	if mode == flushIfIdleOrFull && (size == 0 || size < maxBatchSize && now-l.flushedAt < idleInterval) ||
 		mode == flushIfPending && size == 0 && !l.isPingDue {
 		return
 	}
 	now = network.Now()
 	if size > 0 {
+		for _, batch := range l.fullBatches {
+			network.SendPeer(peer, batch, false)
+		}
 		network.SendPeer(peer, l.batch, false)
-		l.batch, l.flushedAt = make([]byte, 0, min(size+size/2, maxBatchSize)), now
+		l.fullBatches, l.batch, l.flushedAt = nil, make([]byte, 0, min(size+size/2, maxBatchSize)), now
 	}
 	ping := &wire.Ping{SentAt: uint64(now.Microseconds())}
 	if l.isPingDue = false; l.hasEcho {
-		ping.Echo = uint64((now + l.echoOffset).Microseconds())
+		ping.Echo, l.hasEcho = uint64((now + l.echoOffset).Microseconds()), false
 	}
 	network.SendPeer(peer, wire.EncodePeerMessage(ping), true)
 }
@@ -107,12 +121,12 @@ func (l *link) requestPing() {
 func (l *link) handlePing(ping *wire.Ping, startedAt, now time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.echoOffset, l.hasEcho, l.sentBytes = time.Duration(ping.SentAt)*time.Microsecond-now, true, 0
+	l.echoOffset, l.hasEcho = time.Duration(ping.SentAt)*time.Microsecond-now, true
 	sentAt := time.Duration(ping.Echo) * time.Microsecond
 	if ping.Echo == 0 || sentAt < startedAt || sentAt > now {
 		return
 	}
-	if now >= l.windowEndsAt {
+	if l.sentBytes = 0; now >= l.windowEndsAt {
 		l.minRoundTrips, l.windowEndsAt = [2]time.Duration{0, l.minRoundTrips[0]}, now+minRoundTripWindow
 	}
 	roundTrip := max(now-sentAt, 1)

@@ -42,7 +42,7 @@ type Relay struct {
 // New returns the Relay of server self. firstGroup is random, so that replies to an earlier process match no group.
 func New(self coin.ServerIndex, size quorum.Size, network Network, observer GrantObserver, firstGroup uint32) *Relay {
 	r := &Relay{self: self, others: size.All().Without(self), network: network, observer: observer, startedAt: network.Now()}
-	r.groups.firstID = firstGroup
+	r.groups.self, r.groups.firstID = self, firstGroup
 	return r
 }
 
@@ -118,7 +118,9 @@ func (r *Relay) routeBundle(out *delivery, requests []Request, endpoint wire.End
 	}
 	requestSize := 0
 	for index := range envelopes {
-		requestSize += wire.MinEnvelopeOverhead + len(envelopes[index].Frame)
+		if envelopes[index].Server != r.self {
+			requestSize += wire.MinEnvelopeOverhead + len(envelopes[index].Frame)
+		}
 	}
 	group := r.groups.open(replyGroup{
 		endpoint: endpoint, openedAt: out.now, grant: grant,
@@ -128,7 +130,9 @@ func (r *Relay) routeBundle(out *delivery, requests []Request, endpoint wire.End
 	for _, envelope := range envelopes {
 		switch {
 		case envelope.Server == r.self:
-			requests = append(requests, Request{Route{Endpoint: endpoint, Client: envelope.Client, kind: routeGroup, group: group}, envelope.Frame})
+			route := NewDirectRoute(endpoint, envelope.Client, getReplyLimit(endpoint, len(envelope.Frame)))
+			route.kind, route.group = routeGroup, group
+			requests = append(requests, Request{route, envelope.Frame})
 		case r.links[envelope.Server].addRequest(wire.RelayedFrame{Group: group, Client: envelope.Client, Frame: envelope.Frame}):
 			out.changedLinks = out.changedLinks.With(envelope.Server)
 			relayedCount++
@@ -176,6 +180,9 @@ func (r *Relay) SendReplies(replies []Reply) {
 			r.links[route.peer].addReply(relayed)
 			out.changedLinks = out.changedLinks.With(route.peer)
 		case routeGroup:
+			if len(reply.Frame) > int(route.maxFrameSize) {
+				envelope.Frame = nil
+			}
 			r.groups.addReply(&out, route.group, envelope, reply.IsFixed)
 		case routeDirect:
 			if len(reply.Frame) <= int(route.maxFrameSize) && fitsPacket(route.Endpoint, wire.PacketHeaderSize, reply.Frame) {

@@ -34,7 +34,8 @@ type Route struct {
 	Endpoint wire.Endpoint
 	Client   uint32
 	group    uint32
-	// maxFrameSize limits a direct reply. A group limits the sum of its replies.
+	// maxFrameSize limits a reply of this server. It is not pooled with the group's limit
+	// on the replies of peers, because a poll keeps the rest of its own for pushes.
 	maxFrameSize int32
 	kind         routeKind
 	peer         coin.ServerIndex

@@ -1,0 +1,359 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	fleetSize quorum.Size = 4
+	// frameSize is the size of a request frame, in bytes.
+	frameSize = 100
+)
+
+var udpEndpoint, tcpEndpoint = wire.Endpoint{}, wire.Endpoint{Stream: 1}
+
+// testServer is the Network and the GrantObserver of one Relay.
+type testServer struct {
+	*Relay
+	now *time.Duration
+	// packets, messages, headers and fixes hold the undelivered output.
+	packets  []wire.Packet
+	messages [fleetSize][][]byte
+	headers  []wire.BundleHeader
+	fixes    []CompletedFix
+}
+
+func (s *testServer) Now() time.Duration { return *s.now }
+
+func (s *testServer) SendPackets(packets []wire.Packet) { s.packets = append(s.packets, packets...) }
+
+func (s *testServer) SendPeer(peer coin.ServerIndex, message []byte, _ bool) {
+	s.messages[peer] = append(s.messages[peer], message)
+}
+
+func (s *testServer) ObserveBundle(header wire.BundleHeader, _ time.Duration) {
+	s.headers = append(s.headers, header)
+}
+
+func (s *testServer) ObserveFixes(fixes []CompletedFix, _ time.Duration) {
+	s.fixes = append(s.fixes, fixes...)
+}
+
+// testFleet connects Relays on a manual clock. Wallets send to server 0.
+type testFleet struct {
+	t       *testing.T
+	now     time.Duration
+	servers [fleetSize]*testServer
+}
+
+func newTestFleet(t *testing.T) *testFleet {
+	f := &testFleet{t: t, now: time.Second}
+	for server := range fleetSize.All().Members() {
+		s := &testServer{now: &f.now}
+		// The group IDs wrap around.
+		s.Relay, f.servers[server] = New(server, fleetSize, s, s, ^uint32(0)), s
+	}
+	return f
+}
+
+// buildPacket returns a packet with a request frame of size bytes for each of servers. header may be nil.
+func buildPacket(header *wire.BundleHeader, size int, servers ...coin.ServerIndex) (packet []byte) {
+	if header != nil {
+		packet = wire.AppendEnvelope(nil, wire.Envelope{Frame: header.Encode()})
+	}
+	frame := make([]byte, size)
+	frame[0] = byte(channel.KindKeyed)
+	for _, server := range servers {
+		packet = wire.AppendEnvelope(packet, wire.Envelope{Server: server, Frame: frame})
+	}
+	return packet
+}
+
+// routePacket passes packet to server 0, and returns its requests for that server.
+func (f *testFleet) routePacket(endpoint wire.Endpoint, packet []byte) []Request {
+	return f.servers[0].RoutePackets(nil, []wire.Packet{{Endpoint: endpoint, Data: packet}}, fleetSize.All())
+}
+
+// deliverMessages ticks server from, passes its messages to server to, and returns the requests in them.
+func (f *testFleet) deliverMessages(from, to coin.ServerIndex) (requests []Request) {
+	f.servers[from].Tick(false)
+	for _, message := range f.servers[from].messages[to] {
+		if wire.IsRelayed(message) {
+			requests = f.servers[to].RouteBatch(requests, from, message)
+			continue
+		}
+		parsed, err := wire.ParsePeerMessage(message)
+		ping, isPing := parsed.(*wire.Ping)
+		if err != nil || !isPing {
+			f.t.Fatalf("peer message is %T with error %v, expected a ping", parsed, err)
+		}
+		f.servers[to].HandlePing(from, ping)
+	}
+	f.servers[from].messages[to] = nil
+	return requests
+}
+
+func buildReplies(requests []Request, size int, isFixed bool) (replies []Reply) {
+	frame := make([]byte, size)
+	for _, request := range requests {
+		replies = append(replies, Reply{Route: request.Route, Frame: frame, IsFixed: isFixed})
+	}
+	return replies
+}
+
+// answerRequests makes peer answer each request that server 0 has for it with size bytes.
+func (f *testFleet) answerRequests(peer coin.ServerIndex, size int, isFixed bool) {
+	f.servers[peer].SendReplies(buildReplies(f.deliverMessages(0, peer), size, isFixed))
+	f.deliverMessages(peer, 0)
+}
+
+// measureLink exchanges one ping between server 0 and peer, which takes roundTrip.
+func (f *testFleet) measureLink(peer coin.ServerIndex, roundTrip time.Duration) {
+	f.servers[0].Tick(true)
+	f.now += roundTrip
+	f.deliverMessages(0, peer)
+	f.servers[peer].Tick(true)
+	f.deliverMessages(peer, 0)
+}
+
+// requirePackets fails unless server 0 has sent packets with the replies of the expected servers.
+func (f *testFleet) requirePackets(expected ...[]coin.ServerIndex) {
+	f.t.Helper()
+	actual := make([][]coin.ServerIndex, len(f.servers[0].packets))
+	for index, packet := range f.servers[0].packets {
+		for envelope := range wire.ParseEnvelopes(packet.Data) {
+			actual[index] = append(actual[index], envelope.Server)
+		}
+		if packet.Endpoint.Stream == 0 && len(packet.Data) > wire.MaxDatagramSize {
+			f.t.Fatalf("a datagram has %d bytes, expected at most %d", len(packet.Data), wire.MaxDatagramSize)
+		}
+	}
+	if f.servers[0].packets = nil; !slices.EqualFunc(actual, expected, slices.Equal) {
+		f.t.Fatalf("packets hold the replies of servers %v, expected %v", actual, expected)
+	}
+}
+
+func TestRepliesToOneBundleShareAPacket(t *testing.T) {
+	f := newTestFleet(t)
+	f.servers[0].SendReplies(buildReplies(f.routePacket(udpEndpoint, buildPacket(&wire.BundleHeader{}, frameSize, 0, 1, 2)), frameSize, false))
+	f.answerRequests(2, frameSize, false)
+	f.requirePackets()
+	f.answerRequests(1, frameSize, false)
+	f.requirePackets([]coin.ServerIndex{0, 2, 1})
+}
+
+func TestRepliesAreSplitAtTheDatagramSize(t *testing.T) {
+	const size = wire.MaxDatagramSize * 2 / 5
+	f := newTestFleet(t)
+	f.routePacket(udpEndpoint, buildPacket(nil, size/2, 1, 2, 3))
+	for peer := range fleetSize.All().Without(0).Members() {
+		f.answerRequests(peer, size, false)
+	}
+	f.requirePackets([]coin.ServerIndex{1, 2}, []coin.ServerIndex{3})
+}
+
+func TestReplyWaitsForASlowPeerOnlyForGroupLinger(t *testing.T) {
+	f := newTestFleet(t)
+	f.routePacket(udpEndpoint, buildPacket(nil, frameSize, 1, 2))
+	f.answerRequests(1, frameSize, false)
+	f.now += groupLinger - 1
+	f.servers[0].Tick(false)
+	f.requirePackets()
+	f.now++
+	f.servers[0].Tick(false)
+	f.requirePackets([]coin.ServerIndex{1})
+	f.answerRequests(2, frameSize, false)
+	f.requirePackets([]coin.ServerIndex{2})
+}
+
+func TestGroupEndsAfterGroupTTL(t *testing.T) {
+	f := newTestFleet(t)
+	f.routePacket(udpEndpoint, buildPacket(nil, frameSize, 1))
+	f.now += groupTTL + 1
+	f.answerRequests(1, frameSize, false)
+	f.requirePackets()
+}
+
+func TestOldestGroupEndsAtMaxGroupCount(t *testing.T) {
+	f := newTestFleet(t)
+	packet := buildPacket(&wire.BundleHeader{Grant: 1}, frameSize, 0)
+	requests := slices.Concat(f.routePacket(udpEndpoint, packet), f.routePacket(udpEndpoint, packet))
+	for range maxGroupCount - 1 {
+		f.routePacket(udpEndpoint, packet)
+	}
+	f.servers[0].SendReplies(buildReplies(requests[:1], frameSize, false))
+	f.requirePackets()
+	f.servers[0].SendReplies(buildReplies(requests[1:], frameSize, false))
+	f.requirePackets([]coin.ServerIndex{0})
+}
+
+func TestOnlyRequestsForLiveServersAreRouted(t *testing.T) {
+	f := newTestFleet(t)
+	packet := wire.AppendEnvelope(buildPacket(nil, frameSize, 1, 2, coin.ServerIndex(fleetSize), 255), wire.Envelope{Server: 1, Frame: make([]byte, frameSize)})
+	f.servers[0].RoutePackets(nil, []wire.Packet{{Data: packet}}, fleetSize.All().Without(2))
+	if relayedCount, _ := f.servers[0].GetCounts(); relayedCount != 1 {
+		t.Fatalf("%d frames were relayed, expected 1", relayedCount)
+	}
+	f.answerRequests(1, frameSize, false)
+	f.requirePackets([]coin.ServerIndex{1})
+}
+
+func TestFramesBeyondMaxPacketFramesAreIgnored(t *testing.T) {
+	requests := newTestFleet(t).routePacket(tcpEndpoint, buildPacket(nil, frameSize, make([]coin.ServerIndex, maxPacketFrames+1)...))
+	if len(requests) != maxPacketFrames {
+		t.Errorf("%d frames were read, expected %d", len(requests), maxPacketFrames)
+	}
+}
+
+func TestRequestsAreDroppedWhileTheLinkIsQueued(t *testing.T) {
+	const roundTrip = 2 * droppingDelay
+	f := newTestFleet(t)
+	for _, queueing := range []time.Duration{0, droppingDelay, droppingDelay + time.Millisecond, 0} {
+		f.measureLink(1, roundTrip+queueing)
+		if delay, expected := f.servers[0].GetDelay(1), (LinkDelay{roundTrip, queueing}); delay != expected {
+			t.Fatalf("delay = %+v, expected %+v", delay, expected)
+		}
+		f.servers[0].packets = nil
+		f.routePacket(udpEndpoint, buildPacket(nil, frameSize, 1, 2))
+		// The other reply waits for a relayed request, and not for a dropped one.
+		if f.answerRequests(2, frameSize, false); queueing > droppingDelay {
+			f.requirePackets([]coin.ServerIndex{2})
+		} else {
+			f.requirePackets()
+		}
+		f.servers[0].messages[1] = nil
+	}
+	if relayedCount, droppedCount := f.servers[0].GetCounts(); relayedCount != 7 || droppedCount != 1 {
+		t.Errorf("%d frames were relayed and %d dropped, expected 7 and 1", relayedCount, droppedCount)
+	}
+}
+
+func TestLongerRouteStopsCountingAsQueueing(t *testing.T) {
+	f := newTestFleet(t)
+	f.measureLink(1, time.Millisecond)
+	for range 2 {
+		f.now += minRoundTripWindow
+		f.measureLink(1, time.Second)
+	}
+	if delay, expected := f.servers[0].GetDelay(1), (LinkDelay{RoundTrip: time.Second}); delay != expected {
+		t.Errorf("delay = %+v, expected %+v", delay, expected)
+	}
+}
+
+func TestUnacknowledgedBytesAreBoundedWhileThePeerOnlySends(t *testing.T) {
+	const size = wire.MaxPacketSize / 2
+	f, packet := newTestFleet(t), buildPacket(nil, size, 1)
+	f.measureLink(1, time.Millisecond)
+	for range 2 * maxUnacknowledgedBytes / size {
+		f.routePacket(tcpEndpoint, packet)
+		f.now += time.Millisecond
+		f.servers[1].Tick(true)
+		f.deliverMessages(1, 0)
+	}
+	if queuedSize := size * len(f.deliverMessages(0, 1)); queuedSize < maxUnacknowledgedBytes || queuedSize > maxUnacknowledgedBytes+size {
+		t.Fatalf("%d bytes were queued for the peer, expected %d plus at most one frame", queuedSize, maxUnacknowledgedBytes)
+	}
+	f.deliverMessages(1, 0)
+	f.routePacket(tcpEndpoint, packet)
+	if requestCount := len(f.deliverMessages(0, 1)); requestCount != 1 {
+		t.Errorf("%d requests were relayed after the peer's echo, expected 1", requestCount)
+	}
+}
+
+func TestBusyLinkBatchesUntilTickOrMaxBatchSize(t *testing.T) {
+	f := newTestFleet(t)
+	requireBatchCount := func(expected int) {
+		t.Helper()
+		if batchCount := len(slices.DeleteFunc(slices.Clone(f.servers[0].messages[1]), func(message []byte) bool { return !wire.IsRelayed(message) })); batchCount != expected {
+			t.Fatalf("%d batches were sent, expected %d", batchCount, expected)
+		}
+	}
+	for range 3 {
+		f.routePacket(udpEndpoint, buildPacket(nil, frameSize, 1))
+		requireBatchCount(1)
+	}
+	f.servers[0].Tick(false)
+	requireBatchCount(2)
+	f.routePacket(tcpEndpoint, buildPacket(nil, maxBatchSize, 1))
+	requireBatchCount(3)
+}
+
+func TestNoBatchExceedsMaxPeerMessageSize(t *testing.T) {
+	const size, replyCount = wire.MaxPacketSize / 2, 4 * wire.MaxPeerMessageSize / wire.MaxPacketSize
+	f := newTestFleet(t)
+	for range replyCount {
+		f.routePacket(tcpEndpoint, buildPacket(nil, frameSize, 1))
+	}
+	f.servers[1].SendReplies(buildReplies(f.deliverMessages(0, 1), size, false))
+	for _, message := range f.servers[1].messages[0] {
+		if len(message) > wire.MaxPeerMessageSize {
+			t.Fatalf("a batch has %d bytes, expected at most %d", len(message), wire.MaxPeerMessageSize)
+		}
+	}
+	f.deliverMessages(1, 0)
+	f.requirePackets(slices.Repeat([][]coin.ServerIndex{{1}}, replyCount)...)
+}
+
+func TestDatagramGetsAtMostMaxAmplificationTimesItsSize(t *testing.T) {
+	for _, servers := range [][]coin.ServerIndex{{0}, {1}, {0, 0}, {0, 1}, {1, 1, 1}} {
+		packet := buildPacket(nil, frameSize, servers...)
+		for replySize := frameSize; replySize < 2*wire.MaxDatagramSize; replySize++ {
+			for _, endpoint := range []wire.Endpoint{udpEndpoint, tcpEndpoint} {
+				f := newTestFleet(t)
+				f.servers[0].SendReplies(buildReplies(f.routePacket(endpoint, packet), replySize, false))
+				f.answerRequests(1, replySize, false)
+				sentSize := 0
+				for _, sent := range f.servers[0].packets {
+					sentSize += len(sent.Data)
+				}
+				if endpoint == udpEndpoint && sentSize > wire.MaxAmplification*len(packet) {
+					t.Fatalf("servers %v, replies of %d bytes: %d bytes answered a datagram of %d", servers, replySize, sentSize, len(packet))
+				}
+				if isAllowed := endpoint == tcpEndpoint || replySize <= wire.MaxAmplification*frameSize; isAllowed && sentSize < len(servers)*replySize {
+					t.Fatalf("servers %v, %+v: %d bytes were sent, expected every reply of %d bytes", servers, endpoint, sentSize, replySize)
+				}
+			}
+		}
+	}
+}
+
+// A poll spends its allowance on later pushes, so no other reply may spend it too.
+func TestReplyCannotUseTheAllowanceOfAnOwnFrame(t *testing.T) {
+	for server := range coin.ServerIndex(2) {
+		f := newTestFleet(t)
+		requests := f.routePacket(udpEndpoint, buildPacket(nil, frameSize, 0, server))
+		f.servers[0].SendReplies(buildReplies(requests[1:], (wire.MaxAmplification+1)*frameSize, false))
+		f.answerRequests(1, (wire.MaxAmplification+1)*frameSize, false)
+		f.now += groupLinger
+		f.servers[0].Tick(false)
+		f.requirePackets()
+	}
+}
+
+func TestOnlyASuccessfulFixUnderAGrantIsObserved(t *testing.T) {
+	const delay = 7 * time.Millisecond
+	for _, test := range []struct {
+		grant    uint32
+		isFixed  bool
+		expected []CompletedFix
+	}{{5, true, []CompletedFix{{5, delay}}}, {5, false, nil}, {0, true, nil}} {
+		for target := range coin.ServerIndex(2) {
+			f, header := newTestFleet(t), wire.BundleHeader{Grant: test.grant, FixCount: 1, CoinCount: 2, IsFix: true}
+			requests := f.routePacket(udpEndpoint, buildPacket(&header, frameSize, target))
+			f.now += delay
+			f.servers[0].SendReplies(buildReplies(requests, frameSize, test.isFixed))
+			f.answerRequests(1, frameSize, test.isFixed)
+			f.requirePackets([]coin.ServerIndex{target})
+			if s := f.servers[0]; !slices.Equal(s.fixes, test.expected) || slices.Contains(s.headers, header) != (test.grant != 0) {
+				t.Errorf("%+v, target %d: observed fixes %v and headers %v", test, target, s.fixes, s.headers)
+			}
+		}
+	}
+}
