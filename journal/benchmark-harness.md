@@ -10,7 +10,7 @@ A payment between two wallet machines would need a channel for the offers, a hop
 
 A full storm has about 25 million exchanges. The checker keeps about 100 bytes per coin and drops a wallet's evidence when its transfer or fix ends. In CPU profiles of a shard it took 6% during the `storm-tenth` storm, and 5% at 10,600 changes a second of `peak`. The rest is the wallet engine and its system calls: about 0.5 ms per change in that overloaded run. A shard holds 7 KB of live heap per wallet of 30 coins.
 
-Streaming limits two checks. A server's return to an earlier owner is seen only for the last two generations of a coin. A fix is judged when it is first sent, since the record cannot tell a server that applied it and then paused from one that paused and then applied it.
+Streaming limited two checks. A server's return to an earlier owner was seen only for the last two generations of a coin, until the [merge](#one-rule-set). A fix is judged when it is first sent, since the record cannot tell a server that applied it and then paused from one that paused and then applied it.
 
 ## Which coins are fractured
 
@@ -47,6 +47,8 @@ Three scaled-down runs with only the restore showed neither, even without the fi
 
 Trusting the lookup was rejected, because it is the product's own inference. A probe reads the server's record and is timed at its reply, so it errs late, by up to 0.75 s, and covers causes that are not listed here.
 
+That read waited until no coin had healed for 0.5 s and at most 4,096 were left, so a lost acknowledgement in a long tail still counted late. It now runs every 100 ms from the start, in rotation over all fractured coins, at up to 40,000 coins a second. It is called an inspection, since a probe is now an invalid fix. Opening the reply before the simulated loss would be exact, but needs the wallet's session keys, and a hook in the server would be the product judging itself. Neither was built.
+
 ## Seeding on many machines
 
 A tag costs about 80 hashes and an AN one. When every role computed all tags, 60 million coins took 220 s on four-core VMs. The roles now exchange shares: 900,000 coins on 25 roles that shared 8 cores took 3.8 s instead of 35.4 s, with identical files.
@@ -69,3 +71,55 @@ In two smaller runs each, grouped timers alone left p99 near 1 s, and separate s
 In the last row the replies to polls waited too, so wallets repeated their polls, about 17,000 of them over TCP. Those replies now skip the queue; one smaller run then had none over TCP.
 
 By extrapolation from a shard of 40,000 wallets, a full storm allocates 5.5 times the live heap, and one collection takes about 2 s. The timed load therefore allows 8 times. Its effect on latency was not measured.
+
+## How many shards
+
+With one shard per 25,000 wallets, every `settle-*` workload but one ran in a single process. Such a run of `settle-lossy`, at a load average of 57, had a payment p99 of 844 ms, a peak CPU share of 0.88 and messages that were up to 685 ms overdue, for 2.6 s in all. `settle-merchant` on 5 shards peaked at 0.83 and 89 ms, for 0.2 s. The flag's limits of 0.9, 50 ms and 0.5 s lie between those two runs. CPU share alone would have missed the first.
+
+The default now follows wallets, rate and lost coins. More shards are not always better, because a merchant can collect only its shard's coins. The count is lowered until the expected surplus stays under three quarters of each shard's coins: 5 instead of 8 for `settle-merchant`, which then skipped no payment.
+
+The flag cannot tell a slow shard from a starved one. At a load average above 200 it was set in runs whose peak CPU share was 0.10.
+
+## One rule set
+
+The live checker and `lodestone-audit` stated the same promises twice, and each had rules that the other lacked.
+
+| Only live | Only from a record | Both, differently |
+|---|---|---|
+| Late rivals, holdings, the root from the owner's seed, testing the AN of a coin whose fix got no reply | Tags after a save, a ticket's epoch, expired tickets sent, unacknowledged repairs, progress without a quorum, rollbacks by any number of generations | 18 votes and one record, a repeated save without a crash, and a passing fix that relied on an earlier fix's tickets passed only live. The stricter rule was kept. |
+
+The merged rules take plain events and import only the standard library. Which coins are fractured is a measurement, and moved to a package of its own. On a version-1 record of `smoke`, the old auditor and the merged one report the same count for every shared rule and statistic.
+
+| Cost | Before | After |
+|---|---|---|
+| CPU time for that record (72 MB of text), three alternating runs | 1.0, 0.9, 1.0 s with the hand-written decoder | 2.9, 2.7, 2.7 s with `encoding/json` |
+| Final audit of an unwritten coin | 1 byte from each server, which only said "pass" | A full report, whose tag must agree on all 25 |
+
+The first version applied the 25 replies about a batch on 25 goroutines, at 650 ns of CPU time per report, most of it in cache misses and locks. They are now applied on one. That gain was not measured apart from the machine's noise.
+
+## Probes
+
+A server without ticket expiry passed `backlog`, because honest wallets discard old tickets themselves, and the record cannot date a fix that waited in a paused server.
+
+- **Which coin.** A workload's coin passes on the target, or its wallet repairs it, so the target's state would show nothing. Seeding fractured coins would have changed the seed cache and the tag exchange. A probe mints its own coin and withholds the target's vote.
+- **12 tickets do not test 12 approvals.** A target counts valid tickets before it asks the issuers, so a build that accepts 12 approvals still refuses 12 tickets. The probe with 13 tickets, of which one is withdrawn by a vote, is the one that reaches that count.
+- **A refusal can be vacuous.** A recovery voids all tickets, and a malformed fix is refused too. Refusals in another epoch are not counted, and each run ends with a valid fix that must pass.
+- **The missing `fdatasync`** lies below the fault injection, which takes a returned `Sync` for durable. Counting dirty pages with `cachestat` needs Linux 6.5 and sees nothing on tmpfs. Syncing `/dev/null` must fail with EINVAL wherever the call reaches the kernel. It shows that the call is made, not that the disk honours it.
+
+Violations from `go run ./internal/verify/bench/mutants`, one run each:
+
+| Defect | Workload | Slots and notices (2037fb6) | Grants (76b3039) |
+|---|---|---|---|
+| Tickets never expire | `backlog` | 26 | 21 |
+| 12 approvals of 13 tickets suffice | `races` | 64 | 64 |
+| A sync makes no system call | `smoke` | 1 | 1 |
+
+Each run violated only the rule that its defect breaks.
+
+## A connection for each wallet
+
+A whole `transport.Client` for each wallet would cost a UDP socket and two goroutines, and 25,000 of them exceed a limit of 20,000 descriptors. A wallet instead gets a TCP-only client per server on first use. What remains shared is the transport's decision to try TCP for a silent server, so the connections that real wallets would open for that reason after an outage are not simulated.
+
+## Lost machines
+
+A shard's coins and evidence exist only in its process, so a lost shard cannot be resumed or judged. Counting the rest as passed would hide that, and aborting wastes the run; the verdict is `INCOMPLETE`, with figures. A server role has no state that the run needs, so any process may take it over. The audit's timeout became one without progress, because a replaced machine is a wipe that the shards were not told about. This was rehearsed only with processes on loopback.
