@@ -104,7 +104,7 @@ A server without ticket expiry passed `backlog`, because honest wallets discard 
 - **Which coin.** A workload's coin passes on the target, or its wallet repairs it, so the target's state would show nothing. Seeding fractured coins would have changed the seed cache and the tag exchange. A probe mints its own coin and withholds the target's vote.
 - **12 tickets do not test 12 approvals.** A target counts valid tickets before it asks the issuers, so a build that accepts 12 approvals still refuses 12 tickets. The probe with 13 tickets, of which one is withdrawn by a vote, is the one that reaches that count.
 - **A refusal can be vacuous.** A recovery voids all tickets, and a malformed fix is refused too. Refusals in another epoch are not counted, and each run ends with a valid fix that must pass.
-- **The missing `fdatasync`** lies below the fault injection, which takes a returned `Sync` for durable. Counting dirty pages with `cachestat` needs Linux 6.5 and sees nothing on tmpfs. Syncing `/dev/null` must fail with EINVAL wherever the call reaches the kernel. It shows that the call is made, not that the disk honours it.
+- **The missing `fdatasync`** lies below the fault injection, which takes a returned `Sync` for durable. Counting dirty pages with `cachestat` needs Linux 6.5, and was not tried. Syncing `/dev/null` must fail with EINVAL wherever the call reaches the kernel. It shows that the call is made, not that the disk honours it.
 
 Violations from `go run ./internal/verify/bench/mutants`, one run each:
 
