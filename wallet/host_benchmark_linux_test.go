@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"runtime"
+	"runtime/debug"
 	"slices"
-	"syscall"
+	"strconv"
 	"testing"
 	"time"
 
@@ -25,7 +28,7 @@ var (
 func populateHost(ctx context.Context, host *wallet.Host, walletCount, coinCount int) error {
 	payer := createWallet(0)
 	defer payer.Close()
-	for indexes := range slices.Chunk(make([]struct{}, walletCount), 5000) {
+	for indexes := range slices.Chunk(make([]struct{}, walletCount), max(10_000/coinCount, 1)) {
 		minted := must(payer.Mint(ctx, wallet.MintRequest{KeyPath: localFleet.GetMintKeyPath(), Count: len(indexes) * coinCount}))
 		var payments errgroup.Group
 		payments.SetLimit(128)
@@ -45,6 +48,14 @@ func populateHost(ctx context.Context, host *wallet.Host, walletCount, coinCount
 	return nil
 }
 
+// takePeakMegabytes returns the peak resident size since its last call, and collects all garbage.
+func takePeakMegabytes() float64 {
+	kibibytes := regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(must(os.ReadFile("/proc/self/status")))[1]
+	debug.FreeOSMemory()
+	must(0, os.WriteFile("/proc/self/clear_refs", []byte("5"), 0))
+	return must(strconv.ParseFloat(string(kibibytes), 64)) * 1024 / 1e6
+}
+
 // BenchmarkHostHeal restores a snapshot that predates every coin of a running host. Use -benchtime 1x.
 func BenchmarkHostHeal(b *testing.B) {
 	const restoredServer = 7
@@ -57,10 +68,11 @@ func BenchmarkHostHeal(b *testing.B) {
 		start := time.Now()
 		run()
 		b.ReportMetric(time.Since(start).Seconds(), unit)
-		fmt.Fprintln(os.Stderr, unit, time.Since(start))
 	}
 	reportDuration("populate-s", func() { must(0, populateHost(ctx, host, *hostWalletCount, *hostCoinCount)) })
 	must(0, host.Close())
+	host = nil
+	b.ReportMetric(takePeakMegabytes(), "populate-peak-MB")
 	reportDuration("open-s", func() { host = must(wallet.OpenHost(ctx, directory, wallet.Options{})) })
 	defer host.Close()
 	go func() { _ = host.Run(ctx) }()
@@ -69,32 +81,22 @@ func BenchmarkHostHeal(b *testing.B) {
 		wallets = append(wallets, must(host.Wallet(id)))
 	}
 	descriptorCount := 0
-	waitForEach := func(isReady func(*wallet.Wallet) bool) {
-		for _, w := range wallets {
-			for !isReady(w) && ctx.Err() == nil {
-				descriptorCount = max(descriptorCount, countDescriptors())
-				time.Sleep(50 * time.Millisecond)
-			}
+	waitUntilHealed := func() {
+		for !isHealed(ctx, wallets, restoredServer, *hostWalletCount**hostCoinCount) {
+			descriptorCount = max(descriptorCount, countDescriptors())
+			time.Sleep(200 * time.Millisecond)
 		}
 	}
 	time.Sleep(30 * time.Second) // Every wallet polls within this time.
-	waitForEach(func(w *wallet.Wallet) bool { return w.Balance().Suspect == 0 })
+	waitUntilHealed()
 
 	must(0, localFleet.Kill(restoredServer))
 	must(0, localFleet.Restore(restoredServer, snapshot))
-	restoreTime := time.Now()
 	startServers()
-	reportDuration("heal-s", func() {
-		waitForEach(func(w *wallet.Wallet) bool {
-			newest := must(w.History(wallet.HistoryQuery{Limit: 1})).Operations[0]
-			return newest.Time.After(restoreTime) && slices.Contains(newest.Servers, restoredServer) && w.Balance().Suspect == 0
-		})
-	})
-	if fracturedCount := must(localFleet.FetchReport(ctx, restoredServer)).Node.Coins.WithoutNumber; fracturedCount != 0 {
-		b.Fatalf("the restored server has %d fractured coins, expected 0", fracturedCount)
-	}
-	var usage syscall.Rusage
-	must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	b.ReportMetric(float64(usage.Maxrss)/1000, "peak-MB")
+	reportDuration("heal-s", waitUntilHealed)
+	b.ReportMetric(takePeakMegabytes(), "peak-MB")
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "live-MB")
 	b.ReportMetric(float64(descriptorCount), "descriptors")
 }

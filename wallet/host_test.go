@@ -79,6 +79,12 @@ func countDescriptors() int {
 	return len(entries)
 }
 
+// isHealed reports whether server has the secrets of at least coinCount coins, and none of wallets awaits a repair.
+func isHealed(ctx context.Context, wallets []*wallet.Wallet, server, coinCount int) bool {
+	counts := must(localFleet.FetchReport(ctx, server)).Node.Coins
+	return counts.Coins-counts.WithoutNumber >= coinCount && !slices.ContainsFunc(wallets, func(w *wallet.Wallet) bool { return w.Balance().Suspect > 0 })
+}
+
 func TestRunningHostHealsAllWalletsOnSharedSockets(t *testing.T) {
 	const walletCount, wipedServer = 300, 5
 	payer := createTestWallet(t, walletCount)
@@ -96,17 +102,10 @@ func TestRunningHostHealsAllWalletsOnSharedSockets(t *testing.T) {
 		})
 	}
 	group.Wait()
-	waitUntil(t, "every coin is on all servers", func() bool {
-		return !slices.ContainsFunc(wallets, func(w *wallet.Wallet) bool { return w.Balance().Suspect > 0 })
-	})
-	wipeTime := time.Now()
+	isHostHealed := func() bool { return isHealed(t.Context(), wallets, wipedServer, walletCount) }
+	waitUntil(t, "every coin is on all servers", isHostHealed)
 	wipeServer(wipedServer)
-	for _, w := range wallets {
-		waitUntil(t, w.ID()+" has repaired its coin", func() bool {
-			newest := must(w.History(wallet.HistoryQuery{Limit: 1})).Operations[0]
-			return newest.Kind == wallet.KindRepair && newest.Time.After(wipeTime) && slices.Contains(newest.Servers, wipedServer)
-		})
-	}
+	waitUntil(t, "the wiped server has the secret of every coin", isHostHealed)
 	for _, w := range wallets {
 		requireEqual(t, "state on the wiped server", must(w.Check(t.Context(), wallet.CheckRequest{})).Coins[0].Servers[wipedServer], wallet.ServerPass)
 	}

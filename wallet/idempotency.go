@@ -72,8 +72,8 @@ func runChange[Result any](ctx context.Context, w *Wallet, kind walletstore.Oper
 		return result, err
 	}
 	defer release()
-	// After a failed sync the key may be on disk without being in the history.
-	if err := w.store.Sync(); err != nil {
+	// A call syncs its operation before it releases the key. After a failed sync, the key may be on disk without being in the history.
+	if err := w.Err(); err != nil {
 		return result, err
 	}
 	operation := walletstore.Operation{Kind: kind, Time: time.Now()}

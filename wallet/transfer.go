@@ -150,7 +150,11 @@ func (w *Wallet) awaitTransfer(ctx context.Context, coinCount int, start startFu
 	diagnosis := w.startDiagnosis(ctx, coinCount)
 	results, err = awaitResult(ctx, coinCount, start)
 	cause = diagnosis.finish(slices.ContainsFunc(results, func(result client.TransferResult) bool { return result.Outcome == client.OutcomePending }))
-	return results, cause, w.syncAfter(err)
+	// The client reports OutcomeSaved after its sync. Another would only wait for the commits of other calls.
+	if err != nil || slices.ContainsFunc(results, func(result client.TransferResult) bool { return result.Outcome != client.OutcomeSaved }) {
+		err = w.syncAfter(err)
+	}
+	return results, cause, err
 }
 
 // finishTransfer labels results with their operation.

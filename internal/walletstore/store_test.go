@@ -402,6 +402,37 @@ func TestDamagedDatabaseIsReadWholeOrRefusedAndKept(t *testing.T) {
 	}
 }
 
+// A power loss within a commit leaves any subset of its pages, without its meta page.
+func TestTornCommitOpensAsThePreviousOne(t *testing.T) {
+	config, crashed := buildConfig(t), buildConfig(t)
+	store, pageSize, random := createStore(t, config), os.Getpagesize(), rand.New(rand.NewPCG(1, 0))
+	requireSuccess(t, writeKeyFile(&crashed, sampleBackup.Key, ""))
+	writtenCount := 0
+	for sendCount := range 40 {
+		torn, expected := readFile(t, config.getPath(databaseFileName)), readEntries(t, store)
+		var versions []coin.Version
+		for id := range coin.ID(100) {
+			versions = append(versions, buildVersion(coin.ID(100*sendCount)+id, 1))
+		}
+		storeOperation(t, store, KindSend, fmt.Sprint(sendCount), versions...)
+		committed := readFile(t, config.getPath(databaseFileName))
+		torn = append(torn, make([]byte, len(committed)-len(torn))...)
+		for offset := 2 * pageSize; offset < len(committed); offset += pageSize {
+			if page := committed[offset:][:pageSize]; !bytes.Equal(page, torn[offset:][:pageSize]) && random.IntN(2) == 0 {
+				copy(torn[offset:], page)
+				writtenCount++
+			}
+		}
+		requireSuccess(t, os.WriteFile(crashed.getPath(databaseFileName), torn, 0o600))
+		if entries, operationCount, err := readAll(t, crashed); err != nil || operationCount != sendCount || !reflect.DeepEqual(entries, expected) {
+			t.Fatalf("send %d: %d entries and %d operations with error %v, expected the %d entries before it", sendCount, len(entries), operationCount, err, len(expected))
+		}
+	}
+	if writtenCount < 40 {
+		t.Errorf("the torn commits wrote %d pages, expected at least 40", writtenCount)
+	}
+}
+
 func TestListingsCoverALongHistoryInBothDirections(t *testing.T) {
 	store := createStore(t, buildConfig(t))
 	for id := range coin.ID(500) {
