@@ -38,7 +38,8 @@ func buildTransferTraces() []Schedule {
 
 		newTrace("no_epoch_in_endorsements", 5,
 			// The coordinator S0 certifies A, and its certificate for S1 is delayed.
-			allow(kindPropose, s0, allOf5), hold(kindCertify, s0, s1), drop(kindCertify, s0, s2|s3|s4), hold(kindEndorse, s4, s0),
+			allow(kindPropose, s0, allOf5), hold(kindCertify, s0, s1), drop(kindCertify, s0, s2|s3|s4),
+			drop(kindEndorse, s2|s3, s0), hold(kindEndorse, s4, s0),
 			vote(walletA, 0, s0|s1|s4), vote(walletB, 0, s2|s3), wait(100*time.Millisecond),
 			// S0 and S1 keep the key of S4's old process, and learn the new epoch from the others.
 			drop(kindHeartbeat, s4, s0|s1),
@@ -56,7 +57,7 @@ func buildTransferTraces() []Schedule {
 			// C's vote ends round 0, but only S4 learns that, and S4 is then wiped.
 			vote(walletA, 0, s0|s1), vote(walletB, 0, s2|s3), wait(settleTime), allowQueries(s4), drop(kindWalletRequest, allOf5, s0|s1|s2|s3),
 			operate(actionStartWallet, walletC), leakTokens(walletC), awaitStates("P1>A P1>A P1>B P1>B P1/1>C"),
-			wipe(s4), start(s4), healNetwork(), awaitStates("C2 C2 C2 C2 C2")),
+			wipe(s4), start(s4), healNetwork(), drop(kindAbstain, allOf5, allOf5), awaitStates("C2 C2 C2 C2 C2")),
 
 		newTrace("request_round_obeyed", 5,
 			vote(walletA, 0, s0|s1|s2|s3), wait(settleTime),

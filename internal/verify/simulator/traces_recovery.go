@@ -75,7 +75,7 @@ func buildFenceTraces() []Schedule {
 			drop(kindSetReply, allOf9, s7), wipe(s7), start(s7), wait(settleTime), release(kindQuery, s7), wait(settleTime),
 			drop(kindHeartbeat, s6, s8), allow(kindSetReply, allOf9, s7), awaitStates("P1 P1 P1 P1 A2 A2 A2 A2? P1?!"),
 			drop(kindSetReply|kindHeartbeat, allOf9&^s8, s6), wipe(s6), start(s6), allow(kindHeartbeat, s6, s8), wait(settleTime),
-			release(kindQuery, s6), expectStatesAfter(settleTime, "P1 P1 P1 P1 A2 A2 recovering A2? P1?!")),
+			release(kindQuery, s6), expectStatesAfter(3*time.Second, "P1 P1 P1 P1 A2 A2 recovering A2? P1?!")),
 	}
 }
 

@@ -86,7 +86,8 @@ var safeguards = []safeguard{
 		exposedBy("scan_hides_votes"),
 	remove("A scan does not count a server with a fence", "client/scan_page.go", "!reply.Scan.HasFence", "true").
 		exposedBy("scan_hides_fences"),
-	remove("A wallet follows a round back", "client/transfer_item.go", "Round: item.findCurrentRound()", "Round: item.round"),
+	remove("A wallet follows a round back", "client/transfer_item.go", "Round: item.findCurrentRound()", "Round: item.round").
+		exposedBy("wallet_keeps_rolled_back_round"),
 
 	// Repair.
 	remove("The issuers are asked", fixFile, "case v.takeRefusal() || !isSameIssuer:", "case v.takeRefusal() && false || !isSameIssuer:").
