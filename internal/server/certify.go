@@ -173,14 +173,14 @@ func (n *Node) sendCertify(t *turn, batch *proposalBatch) {
 			certify.Endorsements = append(certify.Endorsements, wire.Endorsement{Issuer: issuer, Omitted: endorsement.Omitted, MAC: endorsement.MACs[receiver]})
 		}
 		if receiver == n.config.Self {
-			n.handleCertify(t, certify)
+			n.handleCertify(certify)
 		} else {
 			t.sendTo(receiver, certify, sendAfterSync|sendUrgent)
 		}
 	}
 }
 
-func (n *Node) handleCertify(t *turn, certify *wire.Certify) {
+func (n *Node) handleCertify(certify *wire.Certify) {
 	if n.phase != PhaseServing {
 		return
 	}

@@ -94,7 +94,7 @@ func (n *Node) handlePeerMessage(t *turn, from coin.ServerIndex, message wire.Pe
 	case *wire.Endorse:
 		n.handleEndorse(t, from, message)
 	case *wire.Certify:
-		n.handleCertify(t, message)
+		n.handleCertify(message)
 	case *wire.Diff:
 		n.answerDiff(t, from, message)
 	case *wire.DiffReply:
