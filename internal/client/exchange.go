@@ -144,7 +144,8 @@ func (e *exchange) handleReply(k *call, reply *wire.Reply) {
 	if e.missingCount == 0 {
 		e.end()
 	}
-	if len(e.calls)-e.missingCount == e.fastRetransmitCount && e.sendCount == 1 && e.retryTimer.isPending() && !k.getLatest().via.useStream {
+	// A stream loses nothing, but the replies to a grant's bundle arrive together, so a missing one shows a late issuer.
+	if len(e.calls)-e.missingCount == e.fastRetransmitCount && e.sendCount == 1 && e.retryTimer.isPending() && (!k.getLatest().via.useStream || e.via.header.Grant != 0) {
 		if window := max(e.getElapsed()*3/4, minReorderWindow); e.client.now()+window < e.retryAt {
 			e.scheduleRetry(window)
 		}
