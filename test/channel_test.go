@@ -177,3 +177,42 @@ func TestUnauthenticatedPacketGetsNoLargerReply(t *testing.T) {
 	}
 	f.waitUntilPassing(listServersExcept(), owned)
 }
+
+// A server cannot tell these requests from replays with a forged source address, since the socket never answers.
+func TestKeyedDatagramGetsAtMostThreeTimesItsSize(t *testing.T) {
+	const server = 2
+	f := acquireFleet(t)
+	coins := f.newWallet().mintCoins(wire.MaxDatagramReports)
+	owned := coins[0]
+	var versions []coin.Version
+	for _, o := range coins {
+		versions = append(versions, o.Version)
+	}
+	check := wire.Request{Op: wire.OpCheck, Coins: versions}
+	handled := [fleet.ServerCount]uint32(slices.Repeat([]uint32{100}, fleet.ServerCount))
+	packets := map[string][]byte{}
+	for name, request := range map[string]wire.Request{
+		"poll that asks for grants":  {Op: wire.OpPoll, Poll: &wire.Poll{Subscriber: 1, Sequence: 1, Pending: allServers, Handled: handled}},
+		"poll that lists recoveries": {Op: wire.OpPoll, Poll: &wire.Poll{Subscriber: 2, Sequence: 1, Pending: allServers}},
+		"check of 1 coin":            buildCheck(owned.Coin),
+		"check of 18 coins":          check,
+		"ticket request":             {Op: wire.OpTicket, Coins: versions[:1], Proofs: []wire.Proof{{Number: owned.getNumber(server)}}},
+	} {
+		_, frame := owned.sealRequest(server, request)
+		packets[name] = buildPacket(server, frame)
+	}
+	for destination := range 3 {
+		_, frame := owned.sealRequest(destination, check)
+		packets["checks relayed to 3 servers"] = wire.AppendEnvelope(packets["checks relayed to 3 servers"], wire.Envelope{Server: coin.ServerIndex(destination), Frame: frame})
+	}
+	pushCount := f.getStatus(server).Grants.NoticesPushed
+	byteCounts := f.countReplyBytes(server, packets)
+	for name, packet := range packets {
+		if len(packet) > wire.MaxDatagramSize || byteCounts[name] > 3*len(packet) {
+			t.Errorf("%s: %d bytes were answered with %d", name, len(packet), byteCounts[name])
+		}
+	}
+	if byteCounts["poll that asks for grants"] == 0 || f.getStatus(server).Grants.NoticesPushed == pushCount {
+		t.Errorf("reply sizes are %v, expected an answer to the poll and pushed grants", byteCounts)
+	}
+}

@@ -33,7 +33,7 @@ func (f *testFleet) startCommand(arguments ...string) *process {
 }
 
 // waitForExit returns the exit code, which must be one of expected.
-func (p *process) waitForExit(t *testing.T, expected ...cli.ExitCode) cli.ExitCode {
+func (p *process) waitForExit(t testing.TB, expected ...cli.ExitCode) cli.ExitCode {
 	t.Helper()
 	err := p.Wait()
 	code := cli.ExitCode(p.ProcessState.ExitCode())

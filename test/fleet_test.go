@@ -27,14 +27,16 @@ var (
 // testFleet is a fleet that one test has to itself. Earlier tests may have left coins in it.
 type testFleet struct {
 	*localfleet.Fleet
-	t *testing.T
+	t testing.TB
 }
 
-// acquireFleet marks t as parallel and returns a fleet whose 25 servers serve.
+// acquireFleet marks a test as parallel and returns a fleet whose 25 servers serve.
 // The test may leave servers killed or paused.
-func acquireFleet(t *testing.T) *testFleet {
+func acquireFleet(t testing.TB) *testFleet {
 	t.Helper()
-	t.Parallel()
+	if test, isTest := t.(*testing.T); isTest {
+		test.Parallel()
+	}
 	fleetSlots <- struct{}{}
 	t.Cleanup(func() { <-fleetSlots })
 	f := &testFleet{t: t}

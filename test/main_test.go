@@ -46,7 +46,7 @@ func runTests(m *testing.M) (err error) {
 	return closeIdleFleets()
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -54,7 +54,7 @@ func requireNoError(t *testing.T, err error) {
 }
 
 // waitUntil polls condition until it returns nil, and fails with its last error after longTimeout.
-func waitUntil(t *testing.T, condition func() error) {
+func waitUntil(t testing.TB, condition func() error) {
 	t.Helper()
 	deadline := time.Now().Add(longTimeout)
 	for err := condition(); err != nil; err = condition() {

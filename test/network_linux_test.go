@@ -1,7 +1,6 @@
 package test
 
 import (
-	"context"
 	"errors"
 	"net"
 	"strings"
@@ -59,9 +58,7 @@ func (r *router) restoreUnderRunningWallet(whileIdle func()) *testWallet {
 	w := r.createWallet(r.description)
 	// mintCoins would repair, which leaves subscriptions that the wallet no longer renews.
 	coins := w.saveNewCoins(5)
-	ctx, stop := context.WithCancel(r.t.Context())
-	runResult := make(chan error, 1)
-	go func() { runResult <- w.Run(ctx) }()
+	stopRunning := w.startRunning()
 	waitUntil(r.t, func() error {
 		subscriptionCount := 0
 		for index := range fleet.ServerCount {
@@ -80,8 +77,7 @@ func (r *router) restoreUnderRunningWallet(whileIdle func()) *testWallet {
 	start := time.Now()
 	r.waitUntilPassing([]int{target}, coins...)
 	r.t.Logf("healed %s after the server served", time.Since(start))
-	stop()
-	requireNoError(r.t, <-runResult)
+	stopRunning()
 	return w
 }
 

@@ -45,7 +45,7 @@ type proxiedRequest struct {
 type proxy struct {
 	// description is the fleet with the proxy's addresses.
 	description *fleet.Fleet
-	t           *testing.T
+	t           testing.TB
 	identities  []*fleet.Identity
 	upstream    *transport.Client
 

@@ -47,6 +47,11 @@ func (o ownership) buildProofs(server int) []wire.Proof {
 	return []wire.Proof{{Number: o.getNumber(server), Path: new(o.buildTree().Path(coin.ServerIndex(server))), Memo: o.memo}}
 }
 
+// sealRequest seals request for server with o as the key coin.
+func (o ownership) sealRequest(server int, request wire.Request) (channel.Session, []byte) {
+	return channel.NewKeyedSession(o.Coin, o.getNumber(server), drawNonce(), request.Append(nil))
+}
+
 func drawNonce() (nonce channel.Nonce) {
 	rand.Read(nonce[:])
 	return nonce
@@ -125,7 +130,7 @@ func (f *testFleet) getReport(server int, id coin.ID) quorum.Report {
 // o's record without a vote or fence.
 func (f *testFleet) isPassing(server int, o ownership) bool {
 	f.t.Helper()
-	session, frame := channel.NewKeyedSession(o.Coin, o.getNumber(server), drawNonce(), new(buildCheck(o.Coin)).Append(nil))
+	session, frame := o.sealRequest(server, buildCheck(o.Coin))
 	reply, err := f.exchangeFrame(server, session, frame)
 	if errors.Is(err, channel.ErrUnknownKey) {
 		return false

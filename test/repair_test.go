@@ -37,9 +37,7 @@ func TestRunRepairsWithoutBeingTold(t *testing.T) {
 	w, p := f.newProxiedWallet()
 	restore := prepareSnapshotRestore(f, target)
 	coins := w.mintCoins(5)
-	ctx, stop := context.WithCancel(t.Context())
-	runResult := make(chan error, 1)
-	go func() { runResult <- w.Run(ctx) }()
+	stopRunning := w.startRunning()
 	f.waitForMessage(p, "subscription", func(m message) bool { return m.reply.Op == wire.OpPoll })
 
 	f.killServers(target)
@@ -47,8 +45,7 @@ func TestRunRepairsWithoutBeingTold(t *testing.T) {
 	f.startServers()
 	f.waitUntilPassing(listServersExcept(), coins...)
 	f.waitForMessage(p, "fix of the restored server", func(m message) bool { return isFixReply(m) && m.server == target })
-	stop()
-	requireNoError(t, <-runResult)
+	stopRunning()
 }
 
 func TestLostFixReply(t *testing.T) {
@@ -129,12 +126,9 @@ func TestRunRepairsALargeWalletAfterAWipe(t *testing.T) {
 	prepareWipe(f, target)()
 	f.startServers()
 
-	ctx, stop := context.WithCancel(t.Context())
-	runResult := make(chan error, 1)
-	go func() { runResult <- w.Run(ctx) }()
+	stopRunning := w.startRunning()
 	f.waitUntilPassing([]int{target}, coins...)
-	stop()
-	requireNoError(t, <-runResult)
+	stopRunning()
 }
 
 // The target is no issuer, so a repair needs 13 servers besides it.

@@ -3,6 +3,7 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -190,4 +191,15 @@ func (w *testWallet) receiveWithoutServer(p *proxy, payment *wallet.Payment, exc
 	w.reopenWallet()
 	p.setFilter(nil)
 	w.f.requireNotPassing([]int{excluded}, w.listOwnedCoins()...)
+}
+
+// startRunning runs the wallet's background work until stop is called.
+func (w *testWallet) startRunning() (stop func()) {
+	ctx, cancel := context.WithCancel(w.f.t.Context())
+	runResult := make(chan error, 1)
+	go func() { runResult <- w.Run(ctx) }()
+	return func() {
+		cancel()
+		requireNoError(w.f.t, <-runResult)
+	}
 }
