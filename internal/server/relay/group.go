@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
@@ -23,6 +24,8 @@ type replyGroup struct {
 	openedAt time.Duration
 	packet   []byte
 	grant    uint32
+	// fix is the nonce of the group's only request if that is a fix, and zero otherwise.
+	fix channel.Nonce
 	// missingCount is 0 once the group has ended.
 	missingCount int32
 	// remainingBytes is what the amplification limit still allows for the replies of peers.
@@ -42,22 +45,36 @@ type groupTable struct {
 	firstID   uint32
 	groups    fifo.Queue[replyGroup]
 	lingering fifo.Queue[groupDeadline]
+	// fixes holds the latest group of each fix.
+	fixes map[channel.Nonce]uint32
 }
 
-// open returns the ID of group.
-func (g *groupTable) open(group replyGroup) uint32 {
+// open returns the ID of group, or false if it repeats a fix that is still unanswered. Peer
+// links are reliable, so that fix waits in a queue, which a second copy would only lengthen.
+func (g *groupTable) open(group replyGroup) (id uint32, ok bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	id = g.firstID + uint32(g.groups.Len())
+	if group.fix != (channel.Nonce{}) {
+		if previousID, isKnown := g.fixes[group.fix]; isKnown {
+			if previous := g.find(previousID); previous != nil && previous.endpoint == group.endpoint {
+				return 0, false
+			}
+		}
+		g.fixes[group.fix] = id
+	}
 	if g.groups.Len() >= maxGroupCount {
 		g.removeOldest()
 	}
 	g.groups.Push(group)
-	return g.firstID + uint32(g.groups.Len()-1)
+	return id, true
 }
 
 func (g *groupTable) removeOldest() {
+	if fix := g.groups.Pop().fix; fix != (channel.Nonce{}) && g.fixes[fix] == g.firstID {
+		delete(g.fixes, fix)
+	}
 	g.firstID++
-	g.groups.Pop()
 }
 
 // find returns group id, or nil if it has ended. The caller holds the mutex.

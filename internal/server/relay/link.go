@@ -18,6 +18,8 @@ const (
 	droppingDelay = 500 * time.Millisecond
 	// maxUnacknowledgedBytes bounds the requests that the peer is not known to have handled.
 	maxUnacknowledgedBytes = 8 << 20
+	// maxEchoDelay is how long a peer may keep the echo of a ping that followed requests: a Tick, and some slack.
+	maxEchoDelay = 20 * time.Millisecond
 	// minRoundTripWindow is how long a minimum round trip is remembered.
 	minRoundTripWindow = time.Minute
 )
@@ -36,14 +38,15 @@ type link struct {
 	fullBatches [][]byte
 	batch       []byte
 	flushedAt   time.Duration
-	// isPingDue means that the peer waits for the echo of the ping behind its batch.
-	isPingDue bool
+	// hasRequests means that the peer has sent requests since its latest ping, and isPingDue that it waits for the echo of the ping behind them.
+	hasRequests, isPingDue bool
 	// echoOffset is the peer's latest Ping.SentAt minus the own clock when it was handled.
 	echoOffset time.Duration
 	// hasEcho is cleared by the echo, so that a peer sees none while its messages are not handled.
 	hasEcho bool
-	// sentBytes counts the requests since the latest echo.
-	sentBytes int
+	// sentBytes counts the requests since the latest echo. The first of them left at firstSentAt, or that is 0.
+	sentBytes   int
+	firstSentAt time.Duration
 	// minRoundTrips holds the minimum of this window and of the previous one, or 0.
 	minRoundTrips [2]time.Duration
 	windowEndsAt  time.Duration
@@ -91,6 +94,10 @@ const (
 func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, now time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	// An overdue echo shows a queue before the ping has passed it.
+	if l.firstSentAt != 0 && l.delay.RoundTrip != 0 {
+		l.delay.Queueing = max(l.delay.Queueing, now-l.firstSentAt-l.delay.RoundTrip-maxEchoDelay)
+	}
 	size := len(l.fullBatches)*maxBatchSize + len(l.batch)
 	if mode == flushIfIdleOrFull && (size == 0 || size < maxBatchSize && now-l.flushedAt < idleInterval) ||
 		mode == flushIfPending && size == 0 && !l.isPingDue {
@@ -104,6 +111,9 @@ func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, now
 		network.SendPeer(peer, l.batch, false)
 		l.fullBatches, l.batch, l.flushedAt = nil, make([]byte, 0, min(size+size/2, maxBatchSize)), now
 	}
+	if l.firstSentAt == 0 && l.sentBytes > 0 && size > 0 {
+		l.firstSentAt = now
+	}
 	ping := &wire.Ping{SentAt: uint64(now.Microseconds())}
 	if l.isPingDue = false; l.hasEcho {
 		ping.Echo, l.hasEcho = uint64((now + l.echoOffset).Microseconds()), false
@@ -111,10 +121,10 @@ func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, now
 	network.SendPeer(peer, wire.EncodePeerMessage(ping), true)
 }
 
-func (l *link) requestPing() {
+func (l *link) noteRequests() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isPingDue = true
+	l.hasRequests = true
 }
 
 // handlePing measures the round trip. An echo from before startedAt may be of another boot clock.
@@ -122,11 +132,12 @@ func (l *link) handlePing(ping *wire.Ping, startedAt, now time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.echoOffset, l.hasEcho = time.Duration(ping.SentAt)*time.Microsecond-now, true
+	l.isPingDue, l.hasRequests = l.isPingDue || l.hasRequests, false
 	sentAt := time.Duration(ping.Echo) * time.Microsecond
 	if ping.Echo == 0 || sentAt < startedAt || sentAt > now {
 		return
 	}
-	if l.sentBytes = 0; now >= l.windowEndsAt {
+	if l.sentBytes, l.firstSentAt = 0, 0; now >= l.windowEndsAt {
 		l.minRoundTrips, l.windowEndsAt = [2]time.Duration{0, l.minRoundTrips[0]}, now+minRoundTripWindow
 	}
 	roundTrip := max(now-sentAt, 1)

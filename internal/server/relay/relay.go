@@ -42,7 +42,7 @@ type Relay struct {
 // New returns the Relay of server self. firstGroup is random, so that replies to an earlier process match no group.
 func New(self coin.ServerIndex, size quorum.Size, network Network, observer GrantObserver, firstGroup uint32) *Relay {
 	r := &Relay{self: self, others: size.All().Without(self), network: network, observer: observer, startedAt: network.Now()}
-	r.groups.self, r.groups.firstID = self, firstGroup
+	r.groups.self, r.groups.firstID, r.groups.fixes = self, firstGroup, map[channel.Nonce]uint32{}
 	return r
 }
 
@@ -86,7 +86,7 @@ func (r *Relay) RoutePackets(requests []Request, packets []wire.Packet, live quo
 				break
 			}
 			if next, isHeader := wire.ParseBundleHeader(envelope.Frame); isHeader {
-				requests = r.routeBundle(&out, requests, packet.Endpoint, header.Grant, bundle)
+				requests = r.routeBundle(&out, requests, packet.Endpoint, header, bundle)
 				header, bundle, bundleClient, isInBundle = next, bundle[:0], envelope.Client, true
 				if header.Grant != 0 {
 					r.observer.ObserveBundle(header, out.now)
@@ -101,19 +101,19 @@ func (r *Relay) RoutePackets(requests []Request, packets []wire.Packet, live quo
 				unbundled = append(unbundled, envelope)
 			}
 		}
-		requests = r.routeBundle(&out, requests, packet.Endpoint, header.Grant, bundle)
-		requests = r.routeBundle(&out, requests, packet.Endpoint, 0, unbundled)
+		requests = r.routeBundle(&out, requests, packet.Endpoint, header, bundle)
+		requests = r.routeBundle(&out, requests, packet.Endpoint, wire.BundleHeader{}, unbundled)
 	}
 	r.send(&out)
 	return requests
 }
 
 // routeBundle gives envelopes one reply group, unless they are a single frame for this server.
-func (r *Relay) routeBundle(out *delivery, requests []Request, endpoint wire.Endpoint, grant uint32, envelopes []wire.Envelope) []Request {
+func (r *Relay) routeBundle(out *delivery, requests []Request, endpoint wire.Endpoint, header wire.BundleHeader, envelopes []wire.Envelope) []Request {
 	if len(envelopes) == 0 {
 		return requests
 	}
-	if first := &envelopes[0]; len(envelopes) == 1 && first.Server == r.self && grant == 0 {
+	if first := &envelopes[0]; len(envelopes) == 1 && first.Server == r.self && header.Grant == 0 {
 		return append(requests, Request{NewDirectRoute(endpoint, first.Client, getReplyLimit(endpoint, len(first.Frame))), first.Frame})
 	}
 	requestSize := 0
@@ -122,10 +122,17 @@ func (r *Relay) routeBundle(out *delivery, requests []Request, endpoint wire.End
 			requestSize += wire.MinEnvelopeOverhead + len(envelopes[index].Frame)
 		}
 	}
-	group := r.groups.open(replyGroup{
-		endpoint: endpoint, openedAt: out.now, grant: grant,
+	var fix channel.Header
+	if header.IsFix && len(envelopes) == 1 {
+		fix, _ = channel.ParseHeader(envelopes[0].Frame)
+	}
+	group, ok := r.groups.open(replyGroup{
+		endpoint: endpoint, openedAt: out.now, grant: header.Grant, fix: fix.Nonce,
 		missingCount: int32(len(envelopes)), remainingBytes: int32(getReplyLimit(endpoint, requestSize)),
 	})
+	if !ok {
+		return requests
+	}
 	relayedCount := uint64(0)
 	for _, envelope := range envelopes {
 		switch {
@@ -156,7 +163,7 @@ func (r *Relay) RouteBatch(requests []Request, from coin.ServerIndex, batch []by
 		}
 	}
 	if len(requests) > previousCount {
-		r.links[from].requestPing()
+		r.links[from].noteRequests()
 	}
 	r.send(&out)
 	return requests

@@ -357,3 +357,58 @@ func TestOnlyASuccessfulFixUnderAGrantIsObserved(t *testing.T) {
 		}
 	}
 }
+
+func TestRetransmittedFixIsForwardedOnlyOnceTheOriginalIsAnswered(t *testing.T) {
+	f := newTestFleet(t)
+	packet := buildPacket(&wire.BundleHeader{Grant: 1, FixCount: 1, IsFix: true}, frameSize, 1)
+	// This is the first byte of the nonce.
+	packet[len(packet)-frameSize+1] = 1
+	requireRelayedCount := func(endpoint wire.Endpoint, expected uint64) {
+		t.Helper()
+		f.routePacket(endpoint, packet)
+		if relayedCount, _ := f.servers[0].GetCounts(); relayedCount != expected {
+			t.Fatalf("%d fixes were relayed, expected %d", relayedCount, expected)
+		}
+	}
+	requireRelayedCount(udpEndpoint, 1)
+	requireRelayedCount(udpEndpoint, 1)
+	f.answerRequests(1, frameSize, true)
+	requireRelayedCount(udpEndpoint, 2)
+	// The reply to another endpoint is of no use to this one.
+	requireRelayedCount(tcpEndpoint, 3)
+	packet[len(packet)-frameSize+1]++
+	requireRelayedCount(tcpEndpoint, 4)
+	f.now += groupTTL + 1
+	if f.servers[0].Tick(false); len(f.servers[0].groups.fixes) != 0 {
+		t.Errorf("%d fixes are remembered after groupTTL, expected 0", len(f.servers[0].groups.fixes))
+	}
+}
+
+func TestOverdueEchoCountsAsQueueing(t *testing.T) {
+	const roundTrip, queueing = 10 * time.Millisecond, 100 * time.Millisecond
+	f := newTestFleet(t)
+	f.measureLink(1, roundTrip)
+	f.measureLink(2, roundTrip)
+	f.routePacket(udpEndpoint, buildPacket(nil, frameSize, 1))
+	f.now += roundTrip + maxEchoDelay + queueing
+	f.servers[0].Tick(true)
+	if delays := f.servers[0].GetDelays(); delays[1].Queueing != queueing || delays[2].Queueing >= queueing {
+		t.Errorf("delays = %v, expected a queueing delay of %v on link 1 only", delays[:fleetSize], queueing)
+	}
+}
+
+func TestPingBehindRequestsIsEchoedAtTheNextTick(t *testing.T) {
+	const roundTrip = 10 * time.Millisecond
+	f := newTestFleet(t)
+	f.routePacket(udpEndpoint, buildPacket(nil, frameSize, 1))
+	f.now += roundTrip
+	// The reply leaves, with a ping of its own, before the peer handles the ping.
+	messages := &f.servers[0].messages[1]
+	f.servers[1].SendReplies(buildReplies(f.servers[1].RouteBatch(nil, 0, (*messages)[0]), frameSize, false))
+	*messages = (*messages)[1:]
+	f.deliverMessages(0, 1)
+	f.deliverMessages(1, 0)
+	if delay := f.servers[0].GetDelay(1); delay.RoundTrip != roundTrip {
+		t.Errorf("delay = %+v, expected a round trip of %v", delay, roundTrip)
+	}
+}
