@@ -56,9 +56,12 @@ func (c *Client) stopBackground() {
 
 // checkInBackground checks ids on servers and stores the result. then may be nil.
 func (c *Client) checkInBackground(ids []coin.ID, servers quorum.Set, via path, then func()) {
-	if len(ids) == 0 {
-		return
+	if len(ids) > 0 {
+		c.newBackgroundCheck(ids, servers, via, then).advance()
 	}
+}
+
+func (c *Client) newBackgroundCheck(ids []coin.ID, servers quorum.Set, via path, then func()) *check {
 	k := c.newCheck(c.ledger.listVersions(ids), func() bool { return !c.repairs.isRunning }, func(statuses []CoinStatus) {
 		c.storeStatuses(statuses, nil)
 		if then != nil {
@@ -66,7 +69,7 @@ func (c *Client) checkInBackground(ids []coin.ID, servers quorum.Set, via path, 
 		}
 	})
 	k.servers, k.via = servers, via
-	k.advance()
+	return k
 }
 
 // scheduleClaimCheck checks the sent coins after the delay for the given number of earlier checks.
@@ -93,7 +96,6 @@ func (c *Client) auditIfDue(stamp replica.Stamp) {
 		return
 	}
 	scheduleAudit := func() {
-		c.isAuditing = false
 		if c.isStarted {
 			c.commit([]Entry{{Kind: EntryAuditDue, Stamp: uint32(stamp) + uint32(c.addJitter(auditInterval)/replica.StampUnit)}}, nil)
 		}
@@ -103,5 +105,12 @@ func (c *Client) auditIfDue(stamp replica.Stamp) {
 		return
 	}
 	c.isAuditing = true
-	c.checkInBackground(listKeys(c.ledger.holdings), c.size.All(), c.chooseRelay(0), scheduleAudit)
+	// An audit that fewer than a quorum answered stays due, and is repeated after the next poll.
+	var audit *check
+	audit = c.newBackgroundCheck(listKeys(c.ledger.holdings), c.size.All(), c.chooseRelay(0), func() {
+		if c.isAuditing = false; audit.servers.Len() >= c.size.Quorum() {
+			scheduleAudit()
+		}
+	})
+	audit.advance()
 }

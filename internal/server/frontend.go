@@ -168,7 +168,9 @@ func (n *Node) serveRequest(b *requestBatch, origin *relay.Request, header *chan
 	var err error
 	b.request, err = b.parser.Parse(plaintext)
 	request := &b.request
-	if err != nil || request.Op == wire.OpTicket && !n.others.Has(request.Target) || request.Op.NeedsStream(header.Kind == channel.KindKeyed) && origin.Route.Endpoint.Stream == 0 ||
+	// A relay knows the wallet's transport, and limits the reply to a check itself.
+	needsStream := request.Op.NeedsStream(header.Kind == channel.KindKeyed || origin.Route.IsRelayed())
+	if err != nil || request.Op == wire.OpTicket && !n.others.Has(request.Target) || needsStream && origin.Route.Endpoint.Stream == 0 ||
 		header.Kind == channel.KindTicketKeyed && request.Op != wire.OpFix {
 		b.counters.MalformedRequests++
 		return
