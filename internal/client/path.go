@@ -12,7 +12,7 @@ import (
 const (
 	// initialTimeout stands in for the round trip's timeout before the first reply.
 	initialTimeout = 200 * time.Millisecond
-	// roundTripTTL is the age after which a sample replaces the estimate. An idle wallet
+	// roundTripTTL is the age after which a sample replaces the estimate, as a much shorter one does. An idle wallet
 	// has few samples, and would otherwise remember an overload for minutes.
 	roundTripTTL = 5 * time.Second
 	// While a slow transfer advances, an operation's timeout is extended in steps of timeoutExtension, to at most
@@ -36,7 +36,7 @@ type roundTrip struct {
 }
 
 func (r *roundTrip) addSample(sample, now time.Duration) {
-	if now-r.sampledAt > roundTripTTL {
+	if now-r.sampledAt > roundTripTTL || sample < r.estimator.GetSmoothed()/4 {
 		r.estimator = rtt.Estimator{}
 	}
 	r.estimator.AddSample(sample)

@@ -19,6 +19,8 @@ const (
 	ticketSendMargin = 2 * time.Second
 	// repairSendCount is how often a request of a job is sent before the wallet asks for a new grant.
 	repairSendCount = 5
+	// retrySpareIssuers is how many issuers beyond a quorum are asked after a failed attempt.
+	retrySpareIssuers = 2
 	// partTimeoutPerCoin allows for sending and serving a large part.
 	partTimeoutPerCoin = 500 * time.Microsecond
 )
@@ -114,7 +116,13 @@ func (p *repairPart) start() {
 	if issuers.Len() < quorumSize {
 		issuers = confirmed
 	}
-	if issuers = issuers.Select(quorumSize, (issuers & (1<<j.relay - 1)).Len()); issuers.Len() < quorumSize {
+	if c.repairs.timeoutCounts[target] > 0 || c.repairs.refusalCounts[p.coins[0].Coin] > 0 {
+		// The target may be unable to reach an issuer of the last attempt.
+		issuers = c.chooseServers(confirmed, quorumSize+retrySpareIssuers)
+	} else {
+		issuers = issuers.Select(quorumSize, (issuers & (1<<j.relay - 1)).Len())
+	}
+	if issuers.Len() < quorumSize {
 		issuers, withPaths = serving, c.size.All()&^confirmed
 	}
 	p.spareIssuers = confirmed &^ issuers

@@ -24,6 +24,8 @@ const (
 	// plus grantRoundTrips, or absentTargetTimeout if no target serves. The time doubles with each such poll.
 	minGrantTimeout, absentTargetTimeout = 300 * time.Millisecond, 2 * time.Second
 	grantRoundTrips                      = 3
+	// After grantTimeoutsPerServer such polls, the primary and the backup change roles.
+	grantTimeoutsPerServer = 3
 )
 
 // subscription is the wallet's standing poll at one server.
@@ -105,6 +107,10 @@ func (c *Client) poll(isPeriodic bool) {
 	}
 	primary, backup := &s.subscriptions[0], &s.subscriptions[1]
 	hasNews := c.isOutdated()
+	if isPeriodic && s.grantTimeoutCount == grantTimeoutsPerServer && backup.current != nil {
+		// The primary may be unable to reach a target that the backup reaches.
+		primary.server, backup.server, hasNews = backup.server, primary.server, true
+	}
 	hasNews = c.choosePollServer(primary, backup) || hasNews
 	hasNews = c.choosePollServer(backup, primary) || hasNews
 	s.sequence++

@@ -29,7 +29,7 @@ type Poll struct {
 	Primary  coin.ServerIndex
 	// IsKeepalive asks for no reply.
 	IsKeepalive bool
-	// IsStalled asks for a grant when any server returns, because a payment waits for a quorum.
+	// IsStalled asks for a grant when a quorum serves again, because a payment waits for one.
 	IsStalled bool
 	// IsLarge means that the wallet has more than MinGrantCoins coins.
 	IsLarge bool

@@ -23,8 +23,8 @@ const (
 	stampSlack = replica.Stamp(2 * time.Second / replica.StampUnit)
 	// pollSkew is the most that a wallet's poll of its primary precedes that of its backup.
 	pollSkew = 2 * time.Second
-	// maxNoticeSize bounds a pushed packet, in bytes.
-	maxNoticeSize = 110
+	// maxNoticeSize bounds a pushed packet, and maxNoticeItemSize each further recovery or grant of an answer, in bytes.
+	maxNoticeSize, maxNoticeItemSize = 110, 16
 )
 
 // Push is a notice for a subscriber.
@@ -90,7 +90,7 @@ func (c *Controller) HandlePoll(poll *wire.Poll, origin *PollOrigin, view *membe
 	notice := &wire.Notice{Serving: c.view.Serving, Sequence: poll.Sequence}
 	pending := poll.Pending & c.size.All()
 	if poll.IsStalled {
-		pending |= c.size.All() &^ c.view.Serving
+		pending |= c.getQuorumTarget()
 	}
 	for server := range c.size.All().Members() {
 		if from, to := poll.Handled[server], c.view.Incarnations[server]; from < to {
@@ -109,12 +109,15 @@ func (c *Controller) HandlePoll(poll *wire.Poll, origin *PollOrigin, view *membe
 		return notice
 	}
 	// A retransmission or a replay changes nothing, and only repeats the grants.
-	if s.subscriber != poll.Subscriber || s.sequence < poll.Sequence {
+	isRenewal := s.subscriber != poll.Subscriber || s.sequence < poll.Sequence
+	if isRenewal {
 		c.renewSubscription(s, poll, origin, pending, now)
 	}
 	if !poll.IsKeepalive && s.endpoint == origin.Route.Endpoint && s.sequence == poll.Sequence {
 		c.addGrants(notice, s, now)
-		s.remainingBytes -= int32(maxNoticeSize + 16*(len(notice.Recoveries)+len(notice.Grants)))
+		if isRenewal {
+			s.remainingBytes -= int32(maxNoticeSize + maxNoticeItemSize*(len(notice.Recoveries)+len(notice.Grants)))
+		}
 	}
 	c.enqueuePending(s, s.getPriority(), now)
 	return notice
@@ -122,7 +125,8 @@ func (c *Controller) HandlePoll(poll *wire.Poll, origin *PollOrigin, view *membe
 
 func (c *Controller) renewSubscription(s *subscription, poll *wire.Poll, origin *PollOrigin, pending quorum.Set, now time.Duration) {
 	endpoint := origin.Route.Endpoint
-	s.isAddressProven = s.isAddressProven && s.endpoint == endpoint || endpoint.Stream != 0
+	hasMoved := s.endpoint != endpoint
+	s.isAddressProven, s.isStalled = s.isAddressProven && !hasMoved || endpoint.Stream != 0, poll.IsStalled
 	s.endpoint, s.client, s.session = endpoint, origin.Route.Client, origin.Session
 	s.remainingBytes = int32(wire.MaxAmplification * min(origin.Size, wire.MaxDatagramSize))
 	// A poll may be overtaken by a ballot, and must not undo what that has covered.
@@ -134,7 +138,8 @@ func (c *Controller) renewSubscription(s *subscription, poll *wire.Poll, origin 
 	s.isBackup, s.primary, s.isLarge, s.stamps, s.pending = poll.IsBackup, poll.Primary, poll.IsLarge, stamps, pending|s.pending&poll.Busy
 	for g := s.grants; g != nil; g = g.next {
 		// The wallet has given up an accepted grant if it asks for another, and needs no other one if it does not ask.
-		if g.isAccepted == pending.Has(g.target) && !poll.Busy.Has(g.target) {
+		// An answer to a grant that went to the old address must not prove the new one.
+		if g.isAccepted == pending.Has(g.target) && !poll.Busy.Has(g.target) || hasMoved && !g.isAccepted {
 			s.hasFailed = s.hasFailed || g.isAccepted
 			c.removeGrant(g)
 		}
@@ -204,6 +209,14 @@ func (c *Controller) getGrantableTargets() quorum.Set {
 	return c.view.Serving
 }
 
+// getQuorumTarget returns, while there is no quorum, the target of the one grant that tells a stalled payment of its return.
+func (c *Controller) getQuorumTarget() quorum.Set {
+	if c.view.Serving.Len() < c.size.Quorum() {
+		return quorum.Set(0).With(c.self)
+	}
+	return 0
+}
+
 // applyView queues the subscribers that a recovery may have affected, and those whose primary is lost.
 func (c *Controller) applyView(view *membership.View, now time.Duration) {
 	previous := c.view
@@ -226,6 +239,9 @@ func (c *Controller) applyView(view *membership.View, now time.Duration) {
 		return
 	}
 	for _, s := range c.subscriptions.all {
+		if s.isStalled {
+			s.pending |= c.getQuorumTarget()
+		}
 		for server := range recovered.Members() {
 			if s.stamps.IsAtRisk(server, c.targets[server].recovery.Horizon) {
 				s.pending = s.pending.With(server)
@@ -290,6 +306,8 @@ func (c *Controller) Tick(pushes []Push, view *membership.View, delays [coin.Max
 		pushes = c.reclaimLapsedGrants(pushes, t, now)
 		if c.getGrantableTargets().Has(target) {
 			pushes = c.grantWaitingWallets(pushes, target, now)
+		} else {
+			t.dropObsoleteEntries(target)
 		}
 	}
 	return pushes

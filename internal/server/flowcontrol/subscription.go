@@ -30,9 +30,9 @@ type subscription struct {
 	remainingBytes  int32
 	isAddressProven bool
 
-	isBackup bool
-	primary  coin.ServerIndex
-	isLarge  bool
+	isBackup           bool
+	primary            coin.ServerIndex
+	isLarge, isStalled bool
 	// hasFailed means that the wallet let a grant lapse, and has completed none since.
 	hasFailed bool
 	stamps    wire.Stamps

@@ -70,6 +70,21 @@ func (t *targetState) countWaiting() (count int) {
 	return count
 }
 
+// dropObsoleteEntries examines some entries of each queue, and removes those of wallets that have expired
+// or no longer wait. Granting does the same, but not while target is absent.
+func (t *targetState) dropObsoleteEntries(target coin.ServerIndex) {
+	for level := range t.queues {
+		queue := &t.queues[level]
+		for range min(queue.Len(), expiryBatchSize) {
+			if s := queue.Pop(); s.pending.Has(target) {
+				queue.Push(s)
+			} else {
+				s.queued = s.queued.Without(target)
+			}
+		}
+	}
+}
+
 // setCharge makes g hold cost credits.
 func (t *targetState) setCharge(g *grant, cost int) {
 	t.window.inFlight += cost - g.charge
