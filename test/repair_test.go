@@ -5,7 +5,9 @@ package test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server"
@@ -100,19 +102,34 @@ func TestCoinSpentDuringItsRepair(t *testing.T) {
 	payee.repairCoins()
 }
 
+// A target that waited for every live issuer would answer only once it has lost the paused ones' heartbeats.
 func TestPausedIssuersDoNotDelayAFix(t *testing.T) {
-	const target = 24
+	const target, pausedSet = 24, 1<<11 - 1
 	f := acquireFleet(t)
 	w, _ := f.fractureCoins(target, 2)
 	coins := w.listCoinsWithMemos()
-	insufficientTickets := f.collectTickets(listServers(10, 23), target, coins[0])
-	allTickets := f.collectTickets(listServersExcept(target), target, coins[1])
-	requireNoError(t, f.Pause(listServers(0, 11)...))
-	// SIGSTOP takes effect some time after it is sent.
-	f.waitForStatus(target, "no heartbeat from servers 0 to 10", func(s server.Status) bool { return s.LivePeers&(1<<11-1) == 0 })
-
+	var insufficientTickets []wire.Ticket
+	// On a busy machine the heartbeats can lapse first, which shows nothing.
+	waitUntil(t, func() error {
+		requireNoError(t, f.Resume())
+		f.waitForStatus(target, "heartbeats from all peers", func(s server.Status) bool { return s.LivePeers.Len() == 24 })
+		insufficientTickets = f.collectTickets(listServers(10, 23), target, coins[0])
+		fix := buildFix(target, coins[1], f.collectTickets(listServersExcept(target), target, coins[1]))
+		requireNoError(t, f.Pause(listServers(0, 11)...))
+		// SIGSTOP takes effect some time after it is sent.
+		if _, err := f.FetchReport(f.newContext(100*time.Millisecond), 10); err == nil {
+			return errors.New("a paused server answers")
+		}
+		if result := f.sendRequest(target, fix).Results[0]; result != replica.ResultPass {
+			return fmt.Errorf("fix with 11 of 24 issuers paused: result = %s, expected pass", result)
+		}
+		if f.getStatus(target).LivePeers&pausedSet == 0 {
+			return errors.New("the fix completed only after the paused issuers' heartbeats lapsed")
+		}
+		return nil
+	})
+	f.waitUntilPassing([]int{target}, coins[1])
 	f.checkFix("1 of 13 issuers paused", target, coins[0], insufficientTickets, replica.ResultIssuerTimeout)
-	f.checkFix("11 of 24 issuers paused", target, coins[1], allTickets, replica.ResultPass)
 }
 
 // The wallet has no channel key on the target, and needs several grants, the later ones over TCP.
