@@ -25,11 +25,18 @@ One safeguard at a time was removed from a copy of the tree, and the related tes
 - The paused-issuer test sent its fixes straight after SIGSTOP, and passed on a server that waits
   for every issuer. The likely cause is that a signalled process answered before it stopped. The test
   now waits until the target has lost those heartbeats. It compares the order of two fixes, not a duration.
+  Later the target stopped waiting for issuers without heartbeats, so the test now requires a fix to complete before they lapse.
 - The proxy let the kernel choose a TCP port and bound the same port for UDP, which was in use in
   5 of 12 runs on a busy machine. It now retries.
 - "Unauthenticated" was first taken to mean a frame that fails to open. But anyone can seal a request
   to a server's public key, so a poll or check from a spoofed address was an amplifier. Those two are now
   served over TCP only, and the test sends every operation under the public key.
+
+- The first NAT test failed for the wrong reason. Its setup ran `repair`, whose abandoned subscriptions got the
+  pushes that found no mapping; they also made a wallet look subscribed before its first poll.
+
+Each limit of the transport was raised out of reach in turn (two client queues, a connection's queue, its backpressure, the shared
+memory, the connection count, the peer queue, unfinished handshakes and TCP trials), and each failed a test in `internal/transport`.
 
 ## Cost
 

@@ -16,8 +16,9 @@ connections that never read thus silenced the server for all TCP wallets.
 ## The connection limit
 
 5% of 2 million wallets with two subscriptions each are 8,000 connections a server, against a limit of 4,096. A connection
-had two goroutines and kept up to 128 KiB of buffers. It now has one goroutine and 1,280 bytes; writers start on demand, and
-large buffers are pooled. `TestIdleStreamsAreCheap` measures 7.5 KB for both ends, without the kernel's share. The limit is 32,768, and leaves 1,024
+had two goroutines and kept its largest buffers, up to 64 KiB each. It now has one goroutine and 1,280 bytes; writers start on demand, and
+large buffers are pooled. `TestIdleStreamsAreCheap` measures 7.5 KB for both ends, without the kernel's share. A real server with 8,000 subscribed connections grew from 26 to
+145 MB of resident memory, and answered all of them after 65 idle seconds. The limit is 32,768, and leaves 1,024
 descriptors to the store, which would otherwise fail first.
 
 A full table samples 32 connections instead of keeping them ordered. A source with a fifth of the table escapes the
@@ -42,10 +43,32 @@ Lookups of one name in a simulated day of constant use (`TestLookupsInADay`):
 
 ## The fallback
 
-It was decided twice, by the exchange for its last retransmission and by the transport for all servers at once, so one
-server with a filtered UDP port moved a wallet back and forth. The probe that returns a wallet to UDP was a copy of a
+It was decided twice, by the exchange for its last retransmission and by the transport for all servers at once. The probe that returns a wallet to UDP was a copy of a
 request. Where only inbound UDP is blocked, a copied poll would move the subscription to an address that receives nothing,
 so the probe is now a ping, padded to the request's size to find MTU black holes too.
 
 Trying TCP at every first retransmission would, at 2% loss, open about 130 connections a second on each server (calculated),
 so only a wallet that has never had a datagram does that.
+
+## A large payment at 1 Mbit/s
+
+1,000 ballots for 25 servers are about 3 MB, so 25 s is the floor. The runs are `TestLargePaymentOverASlowLink`: a router in its own network
+namespace with a token bucket and a 64 KiB drop-tail queue, on a machine at a load average of 150 to 400.
+
+| Variant | Result |
+|---|---|
+| No repeat of an unacknowledged packet | Pending at the default timeout of 11 s |
+| + timeouts wait for a slow transfer | Once pending after 31 s, not traced; twice saved in 52 s, with 5.3 and 5.8 MB |
+| **+ two transfers at once instead of eight** | 26.8, 27.0, 27.4, 28.9 and 32.3 s, with 3.2 MB |
+
+**Wrong guess: that retransmissions were the whole problem.** A trace of the second row showed none. The 25 connections share the link
+unevenly, so some servers had all four transfers while others were still in the first. Votes stayed below 13 for over 10 s,
+the servers ended those rounds as abandoned, and the wallet sent the ballots again. A longer time before abstention would only
+move the limit to a larger payment. On loopback the smaller first window was lost in the noise: 97 to 156 ms against 107 to 154 ms in the one
+undisturbed pair of three.
+
+Progress comes from the server's receipts, not from the kernel's count of unacknowledged bytes, which a proxy that terminates
+TCP would hide and which each operating system reports differently.
+
+Not solved, and only calculated: a repair grant of 16,384 coins needs about 30 s of ticket requests at this rate, so its tickets expire and the wallet starts
+again from a small grant.
