@@ -19,6 +19,8 @@ const (
 	ticketSendMargin = 2 * time.Second
 	// repairSendCount is how often a request of a job is sent before the wallet asks for a new grant.
 	repairSendCount = 5
+	// parallelPartCount is how many parts derive their proofs at once.
+	parallelPartCount = 2
 	// retrySpareIssuers is how many issuers beyond a quorum are asked after a failed attempt.
 	retrySpareIssuers = 2
 	// partTimeoutPerCoin allows for sending and serving a large part.
@@ -63,7 +65,9 @@ func (j *repairJob) start(coins []coin.Version, hasMore bool) {
 	}
 	j.header = wire.BundleHeader{Grant: j.grant.ID, FixCount: uint8(len(j.parts)), CoinCount: uint16(len(coins)), HasMore: hasMore}
 	j.startedAt = j.client.now()
-	j.startNextPart()
+	for range parallelPartCount {
+		j.startNextPart()
+	}
 }
 
 // startNextPart starts one part, which starts the next once its proofs are derived. A large job thus leaves the other cores to payments.

@@ -181,7 +181,10 @@ func (c *Client) finishJob(j *repairJob) {
 		return
 	}
 	r.timeoutCounts[target] = 0
-	r.coinLimit = max(int(int64(j.header.CoinCount)*int64(maxJobDuration)/int64(max(c.now()-j.startedAt, time.Millisecond))), wire.MinGrantCoins)
+	// A job's two round trips take as long for any number of coins.
+	elapsed := c.now() - j.startedAt
+	transferTime := max(elapsed-2*c.roundTrip.estimator.GetSmoothed()-j.grant.RelayDelay, elapsed/8, time.Millisecond)
+	r.coinLimit = max(int(int64(j.header.CoinCount)*int64(maxJobDuration)/int64(transferTime)), wire.MinGrantCoins)
 	// The relay sends the next grant by itself once every fix of this one has succeeded.
 	if j.header.HasMore && j.grant.ID != 0 && j.fixedPartCount == int(j.header.FixCount) {
 		c.subscriber.reportedPending = c.subscriber.reportedPending.With(target)

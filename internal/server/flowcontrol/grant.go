@@ -17,10 +17,10 @@ const (
 	timerSlack = 30 * time.Millisecond
 	// firstLargeGrantCoins is the first grant of a large wallet that has let none lapse: one fix over TCP.
 	firstLargeGrantCoins = 512
-	// maxGrantWindows is how many windows one grant may cost. A large fix is cheap for its coins.
-	maxGrantWindows = 4
+	// maxGrantWindows is how many windows one grant may cost. It holds credits only for the parts in flight.
+	maxGrantWindows = 16
 	// coinLimitGrowth is how many times the coins of a completed grant the wallet's next one may cover.
-	coinLimitGrowth = 16
+	coinLimitGrowth = 64
 	// timeoutPerCoin is the wallet's and the servers' time for one coin of an accepted grant.
 	timeoutPerCoin = 100 * time.Microsecond
 )
@@ -138,7 +138,7 @@ func (c *Controller) reclaimLapsedGrants(pushes []Push, t *targetState, now time
 }
 
 // ObserveBundle implements relay.GrantObserver. The first bundle accepts or declines its grant.
-func (c *Controller) ObserveBundle(header wire.BundleHeader, now time.Duration) {
+func (c *Controller) ObserveBundle(header wire.BundleHeader, size int, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	g := c.grants[header.Grant]
@@ -146,7 +146,13 @@ func (c *Controller) ObserveBundle(header wire.BundleHeader, now time.Duration) 
 		return
 	}
 	s, t := g.subscription, &c.targets[g.target]
+	if !header.IsFix {
+		g.ticketBytes += size
+	}
 	if g.isAccepted {
+		if g.charge > 0 {
+			t.setCharge(g, g.getCharge())
+		}
 		// Only the next step renews the grant, so that repeated bundles cannot hold its credits.
 		if header.IsFix && !g.header.IsFix {
 			g.header.IsFix, g.lastActiveAt = true, now
@@ -163,10 +169,18 @@ func (c *Controller) ObserveBundle(header wire.BundleHeader, now time.Duration) 
 	header.CoinCount = min(header.CoinCount, uint16(g.coinLimit))
 	g.header, g.isAccepted, g.lastActiveAt = header, true, now
 	s.stamps = s.stamps.Merge(wire.Stamps{Repair: c.clock.GetStamp(now + wire.SubscriptionTTL), Repaired: s.stamps.Repaired.With(g.target)})
-	t.setCharge(g, g.getCost())
+	t.setCharge(g, g.getCharge())
 }
 
-func (g *grant) getCost() int { return 1 + int(g.header.CoinCount)/coinsPerCredit }
+// getCost returns the credits of the work that the wallet has sent so far. A claim of many coins alone costs nothing more.
+func (g *grant) getCost() int {
+	return 1 + min(int(g.header.CoinCount)/coinsPerCredit, g.ticketBytes/bytesPerCredit)
+}
+
+// getCharge returns getCost without the share of the fixes that have completed.
+func (g *grant) getCharge() int {
+	return max(g.getCost()-int(g.header.CoinCount)/coinsPerCredit*int(g.fixCount)/int(g.header.FixCount), 1)
+}
 
 // ObserveFixes implements relay.GrantObserver.
 func (c *Controller) ObserveFixes(fixes []relay.CompletedFix, now time.Duration) {
@@ -182,6 +196,8 @@ func (c *Controller) ObserveFixes(fixes []relay.CompletedFix, now time.Duration)
 		g.lastActiveAt, t.lastActiveAt = now, now
 		if g.fixCount++; g.fixCount >= g.header.FixCount {
 			c.completeGrant(g, now)
+		} else if g.charge > 0 {
+			t.setCharge(g, g.getCharge())
 		}
 	}
 }

@@ -40,8 +40,10 @@ type grant struct {
 	// isListed means that the grant is in targetState.charged.
 	isListed bool
 	// header is the wallet's answer, if isAccepted.
-	header       wire.BundleHeader
-	isAccepted   bool
+	header     wire.BundleHeader
+	isAccepted bool
+	// ticketBytes counts the requests for tickets that have passed the relay.
+	ticketBytes  int
 	fixCount     uint8
 	sendCount    uint8
 	sentAt       time.Duration

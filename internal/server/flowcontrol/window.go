@@ -6,8 +6,8 @@ import (
 	"example.com/lodestone/internal/rtt"
 )
 
-// A credit pays for one wallet's repair, or for coinsPerCredit further coins of it.
-const coinsPerCredit = 16
+// A credit pays for one wallet's repair, or for coinsPerCredit further coins of it, whose requests for tickets take about bytesPerCredit.
+const coinsPerCredit, bytesPerCredit = 16, 4096
 
 const (
 	// The size of a window in credits. It returns to initialWindow after idleTimeout without work.

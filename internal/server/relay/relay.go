@@ -22,7 +22,8 @@ type CompletedFix struct {
 
 // GrantObserver follows the repairs that pass a Relay under a grant. Its methods run concurrently.
 type GrantObserver interface {
-	ObserveBundle(header wire.BundleHeader, now time.Duration)
+	// ObserveBundle receives the header of each bundle, and the bytes of its frames.
+	ObserveBundle(header wire.BundleHeader, size int, now time.Duration)
 	ObserveFixes(fixes []CompletedFix, now time.Duration)
 }
 
@@ -88,9 +89,6 @@ func (r *Relay) RoutePackets(requests []Request, packets []wire.Packet, live quo
 			if next, isHeader := wire.ParseBundleHeader(envelope.Frame); isHeader {
 				requests = r.routeBundle(&out, requests, packet.Endpoint, header, bundle)
 				header, bundle, bundleClient, isInBundle = next, bundle[:0], envelope.Client, true
-				if header.Grant != 0 {
-					r.observer.ObserveBundle(header, out.now)
-				}
 				continue
 			}
 			switch {
@@ -110,6 +108,13 @@ func (r *Relay) RoutePackets(requests []Request, packets []wire.Packet, live quo
 
 // routeBundle gives envelopes one reply group, unless they are a single frame for this server.
 func (r *Relay) routeBundle(out *delivery, requests []Request, endpoint wire.Endpoint, header wire.BundleHeader, envelopes []wire.Envelope) []Request {
+	if header.Grant != 0 {
+		size := 0
+		for index := range envelopes {
+			size += len(envelopes[index].Frame)
+		}
+		r.observer.ObserveBundle(header, size, out.now)
+	}
 	if len(envelopes) == 0 {
 		return requests
 	}

@@ -38,7 +38,7 @@ func (s *testServer) SendPeer(peer coin.ServerIndex, message []byte, _ bool) {
 	s.messages[peer] = append(s.messages[peer], message)
 }
 
-func (s *testServer) ObserveBundle(header wire.BundleHeader, _ time.Duration) {
+func (s *testServer) ObserveBundle(header wire.BundleHeader, _ int, _ time.Duration) {
 	s.headers = append(s.headers, header)
 }
 
