@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -26,15 +27,19 @@ const (
 	grantRoundTrips                      = 3
 	// After grantTimeoutsPerServer such polls, the primary and the backup change roles.
 	grantTimeoutsPerServer = 3
+	// maxSupersededPolls bounds the earlier polls of one subscription that stay open.
+	maxSupersededPolls = 8
 )
 
 // subscription is the wallet's standing poll at one server.
 type subscription struct {
 	server coin.ServerIndex
-	// current is the latest poll. The server may push under previous until it receives current.
-	current, previous *call
-	retryTimer        *timer
-	failureCount      uint8
+	// current is the latest poll. A server may push under one of superseded until it receives
+	// current, and after a restart if it had not stored current. They are in the order of sending.
+	current      *call
+	superseded   []*call
+	retryTimer   *timer
+	failureCount uint8
 	// isConfirmed means that the server has answered the latest poll that asked for a reply.
 	isConfirmed bool
 	// coveredStamp is the newest vote stamp that the server knows the wallet may have.
@@ -69,7 +74,9 @@ func (c *Client) stopSubscriber() {
 		s := &c.subscriber.subscriptions[index]
 		s.retryTimer.stop()
 		c.closeCall(s.current)
-		c.closeCall(s.previous)
+		for _, k := range s.superseded {
+			c.closeCall(k)
+		}
 		*s = subscription{}
 	}
 }
@@ -116,11 +123,12 @@ func (c *Client) poll(isPeriodic bool) {
 	s.sequence++
 	s.reportedPending, s.isStallReported = c.repairs.getAwaited(), len(c.transfers.stalled) > 0
 	poll := wire.Poll{
-		Subscriber: s.id, Sequence: s.sequence, Primary: primary.server, IsStalled: s.isStallReported,
+		Subscriber: s.id, Sequence: s.sequence, Partner: backup.server, IsStalled: s.isStallReported,
 		IsLarge: len(c.ledger.holdings) > wire.MinGrantCoins, Pending: s.reportedPending, Busy: c.repairs.busy,
 		Handled: c.ledger.handled, Stamps: c.ledger.newestStamps,
 	}
 	c.sendPoll(primary, poll)
+	poll.Partner = primary.server
 	poll.IsBackup, poll.IsKeepalive = true, isPeriodic && !hasNews && backup.isConfirmed && s.reportedPending == 0 && s.sequence%keepalivePeriod != 0
 	c.sendPoll(backup, poll)
 }
@@ -151,10 +159,22 @@ func (c *Client) choosePollServer(s, other *subscription) bool {
 
 func (c *Client) sendPoll(s *subscription, poll wire.Poll) {
 	s.retryTimer.stop()
-	c.closeCall(s.previous)
-	s.previous, s.coveredStamp, s.isConfirmed = s.current, poll.Stamps.Vote, poll.IsKeepalive
+	c.supersedePoll(s)
+	s.coveredStamp, s.isConfirmed = poll.Stamps.Vote, poll.IsKeepalive
 	s.current = c.newCall(s.server, &wire.Request{Op: wire.OpPoll, Poll: &poll}, new(c.chooseKey(s.server)), func(k *call, reply *wire.Reply) { c.handlePollReply(s, k, reply) })
 	c.transmitPoll(s)
+}
+
+// supersedePoll keeps the current poll of s open, and closes those whose successor a server has had time to store.
+func (c *Client) supersedePoll(s *subscription) {
+	if s.current == nil {
+		return
+	}
+	s.superseded = append(s.superseded, s.current)
+	for len(s.superseded) > maxSupersededPolls || len(s.superseded) > 1 && c.now()-s.superseded[1].sentAt > wire.MaxJournalLag {
+		c.closeCall(s.superseded[0])
+		s.superseded = slices.Delete(s.superseded, 0, 1)
+	}
 }
 
 func (c *Client) transmitPoll(s *subscription) {
@@ -183,11 +203,16 @@ func (c *Client) handlePollReply(s *subscription, k *call, reply *wire.Reply) {
 		return
 	}
 	notice, isAnswer := reply.Notice, k == s.current && !s.isConfirmed
+	if notice.NeedsPoll {
+		c.handlePollRequest(k.server, notice)
+		return
+	}
 	if isAnswer {
 		s.isConfirmed, s.failureCount = true, 0
 		s.retryTimer.stop()
-		c.closeCall(s.previous)
-		s.previous = nil
+		for _, superseded := range s.superseded {
+			superseded.releaseRequest()
+		}
 		k.releaseRequest()
 	}
 	c.serving = notice.Serving & c.size.All()
@@ -212,6 +237,17 @@ func (c *Client) handlePollReply(s *subscription, k *call, reply *wire.Reply) {
 		c.auditIfDue(reply.Stamp)
 	}
 	c.updateSubscriptions()
+}
+
+// handlePollRequest polls for a restarted server, unless the wallet's other server has just caused that.
+func (c *Client) handlePollRequest(server coin.ServerIndex, notice *wire.Notice) {
+	for _, grant := range notice.Grants {
+		c.declineGrant(grant.ID, server)
+	}
+	if latest := c.subscriber.subscriptions[0].current; c.now()-latest.sentAt > c.roundTrip.getTimeout() {
+		c.serving = notice.Serving & c.size.All()
+		c.poll(false)
+	}
 }
 
 // handlePollAnswer moves a subscription whose server is lost, and bounds the wait for the awaited grants.

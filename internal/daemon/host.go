@@ -62,6 +62,7 @@ func (p *process) runLoops(ctx context.Context, running *runningNode) error {
 		signal(running.flushRequests) // The commit returns the error of a failed load.
 	})
 	loops.Go(func() { p.runSelfChecks(ctx) })
+	loops.Go(func() { p.runSubscriptionJournals(ctx, running.node) })
 	if p.FleetPath != "" {
 		loops.Go(func() { fleetwatch.Run(ctx, p.FleetPath, p.Fleet, p.Logger, p.applyFleet) })
 	}

@@ -46,7 +46,7 @@ var requestFormat = format{
 	name: "requests",
 	examples: []any{
 		Request{Op: OpPoll, Poll: &Poll{
-			Subscriber: 1, Sequence: 2, IsBackup: true, Primary: 24, IsLarge: true, Pending: 6, Handled: [25]uint32{24: 3}, Stamps: Stamps{Vote: 4, Repair: 500, Repaired: 8},
+			Subscriber: 1, Sequence: 2, IsBackup: true, Partner: 24, IsLarge: true, Pending: 6, Handled: [25]uint32{24: 3}, Stamps: Stamps{Vote: 4, Repair: 500, Repaired: 8},
 		}},
 		Request{Op: OpCheck, Resolve: true, Coins: exampleCoins},
 		Request{Op: OpVote, HandledSum: 25, Coins: []coin.Version{{Coin: 3}, {Coin: 4, Generation: 1}, {Coin: 9, Generation: 2}}, Ballots: []Ballot{

@@ -14,6 +14,8 @@ const (
 	PollInterval = 25 * time.Second
 	// SubscriptionTTL is how long a server may push further replies to an OpPoll. It outlasts one lost poll.
 	SubscriptionTTL = 55 * time.Second
+	// MaxJournalLag is how long a server may take to store a poll for its next process.
+	MaxJournalLag = 3 * time.Second
 	// MinPollSize is the size to which a poll is padded, so that MaxAmplification leaves room for pushes.
 	MinPollSize = 256
 	// MinGrantCoins and MaxGrantCoins bound Grant.CoinLimit.
@@ -24,9 +26,9 @@ const (
 type Poll struct {
 	// Subscriber tells apart the running copies of a wallet. Sequence grows with each poll of one.
 	Subscriber, Sequence uint32
-	// A backup subscription gets grants only once the server Primary has lost its own.
+	// Partner is the wallet's other server. A backup subscription gets grants only once that has lost its own.
 	IsBackup bool
-	Primary  coin.ServerIndex
+	Partner  coin.ServerIndex
 	// IsKeepalive asks for no reply.
 	IsKeepalive bool
 	// IsStalled asks for a grant when a quorum serves again, because a payment waits for one.
@@ -63,6 +65,8 @@ type Notice struct {
 	Serving quorum.Set
 	// IsSubscribed is false if the poll proved no coin, or the server has no room. No grant follows then.
 	IsSubscribed bool
+	// NeedsPoll means that the server has restarted and does not know what the wallet needs. The wallet declines Grants and polls.
+	NeedsPoll bool
 	// Sequence is that of the latest poll.
 	Sequence   uint32
 	Recoveries []Recovery
@@ -94,7 +98,7 @@ func (p *Poll) code(c *codec) {
 	codeFixed(c, &p.Subscriber, 4)
 	codeVarint(c, &p.Sequence)
 	c.codeFlags(&p.IsBackup, &p.IsKeepalive, &p.IsStalled, &p.IsLarge)
-	c.codeServer(&p.Primary)
+	c.codeServer(&p.Partner)
 	codeVarint(c, &p.Pending)
 	codeVarint(c, &p.Busy)
 	for server := range p.Handled {
@@ -107,7 +111,7 @@ func (p *Poll) code(c *codec) {
 
 func (n *Notice) code(c *codec) {
 	codeVarint(c, &n.Serving)
-	c.codeFlags(&n.IsSubscribed)
+	c.codeFlags(&n.IsSubscribed, &n.NeedsPoll)
 	codeVarint(c, &n.Sequence)
 	codeLength(c, &n.Recoveries, coin.MaxServers)
 	for index := range n.Recoveries {

@@ -57,6 +57,8 @@ type Controller struct {
 	targets       [coin.MaxServers]targetState
 	grants        map[uint32]*grant
 	counts        Counts
+	// unjournaled holds the subscriptions for the next TakeRecords.
+	unjournaled []*subscription
 }
 
 // New returns the Controller of server self. seed makes its grant IDs unpredictable.
@@ -109,9 +111,10 @@ func (c *Controller) HandlePoll(poll *wire.Poll, origin *PollOrigin, view *membe
 		return notice
 	}
 	// A retransmission or a replay changes nothing, and only repeats the grants.
-	isRenewal := s.subscriber != poll.Subscriber || s.sequence < poll.Sequence
+	isRenewal := s.isRestored || s.subscriber != poll.Subscriber || s.sequence < poll.Sequence
 	if isRenewal {
 		c.renewSubscription(s, poll, origin, pending, now)
+		c.noteRenewal(s)
 	}
 	if !poll.IsKeepalive && s.endpoint == origin.Route.Endpoint && s.sequence == poll.Sequence {
 		c.addGrants(notice, s, now)
@@ -135,7 +138,7 @@ func (c *Controller) renewSubscription(s *subscription, poll *wire.Poll, origin 
 		stamps.Vote = max(stamps.Vote, s.stamps.Vote)
 	}
 	s.subscriber, s.sequence, s.polledAt = poll.Subscriber, poll.Sequence, now
-	s.isBackup, s.primary, s.isLarge, s.stamps, s.pending = poll.IsBackup, poll.Primary, poll.IsLarge, stamps, pending|s.pending&poll.Busy
+	s.isBackup, s.partner, s.isLarge, s.stamps, s.pending = poll.IsBackup, poll.Partner, poll.IsLarge, stamps, pending|s.pending&poll.Busy
 	for g := s.grants; g != nil; g = g.next {
 		// The wallet has given up an accepted grant if it asks for another, and needs no other one if it does not ask.
 		// An answer to a grant that went to the old address must not prove the new one.
@@ -186,7 +189,7 @@ func (c *Controller) CoverBallot(keyCoin coin.ID, handledSum uint32, now time.Du
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	s := c.subscriptions.byKeyCoin[keyCoin]
-	if s == nil || handledSum < c.view.SumIncarnations() {
+	if s == nil || s.isRestored || handledSum < c.view.SumIncarnations() {
 		return 0
 	}
 	covered := c.clock.GetStamp(now) + stampSlack
@@ -196,9 +199,9 @@ func (c *Controller) CoverBallot(keyCoin coin.ID, handledSum uint32, now time.Du
 	return covered
 }
 
-// isActive reports whether s may get grants: it is a primary subscription, or its primary is lost.
+// isActive reports whether s may get grants: it is a primary subscription of this process, or its partner is lost.
 func (c *Controller) isActive(s *subscription) bool {
-	return !s.isBackup || !c.view.Serving.Has(s.primary) || c.restartedAt[s.primary] > s.polledAt-pollSkew
+	return !s.isBackup && !s.isRestored || !c.view.Serving.Has(s.partner) || c.hasPartnerRestarted(s)
 }
 
 // getGrantableTargets returns the serving servers, or none while they are no quorum.
@@ -243,7 +246,7 @@ func (c *Controller) applyView(view *membership.View, now time.Duration) {
 			s.pending |= c.getQuorumTarget()
 		}
 		for server := range recovered.Members() {
-			if s.stamps.IsAtRisk(server, c.targets[server].recovery.Horizon) {
+			if !s.isRestored && s.stamps.IsAtRisk(server, c.targets[server].recovery.Horizon) {
 				s.pending = s.pending.With(server)
 				if g := s.findGrant(server); g != nil {
 					c.removeGrant(g)

@@ -84,7 +84,7 @@ func (c *Controller) pushGrant(pushes []Push, s *subscription, target coin.Serve
 	}
 	c.counts.NoticesPushed++
 	notice := wire.Notice{
-		Serving: c.view.Serving, IsSubscribed: true, Sequence: s.sequence,
+		Serving: c.view.Serving, IsSubscribed: true, NeedsPoll: s.isRestored, Sequence: s.sequence,
 		Recoveries: []wire.Recovery{c.targets[target].recovery}, Grants: []wire.Grant{c.describeGrant(c.issueGrant(s, target, now))},
 	}
 	route := relay.NewDirectRoute(s.endpoint, s.client, maxNoticeSize-wire.PacketHeaderSize-wire.MaxEnvelopeOverhead)

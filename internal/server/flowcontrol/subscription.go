@@ -31,8 +31,12 @@ type subscription struct {
 	isAddressProven bool
 
 	isBackup           bool
-	primary            coin.ServerIndex
+	partner            coin.ServerIndex
 	isLarge, isStalled bool
+	// isRestored means that an earlier process received the poll, and isUnjournaled that the journal lacks it.
+	isRestored, isUnjournaled bool
+	// partnerProcess is the process of partner that has the wallet's other subscription, or 0 if that is unknown.
+	partnerProcess uint64
 	// hasFailed means that the wallet let a grant lapse, and has completed none since.
 	hasFailed bool
 	stamps    wire.Stamps

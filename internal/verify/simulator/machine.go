@@ -64,6 +64,8 @@ type machine struct {
 	// armedCrash is the kind of the crash that fs.CrashAt has scheduled.
 	armedCrash CrashKind
 	snapshots  [snapshotSlotCount]*snapshot
+	// subscriptionRecords stands for both copies of the subscription journal.
+	subscriptionRecords []byte
 
 	history diskHistory
 	// lastServedID is the last incarnation under which the server served, from any disk.
@@ -115,6 +117,7 @@ func (m *machine) start() {
 		w.fail(ErrSafety, "S%d cannot start: %v", m.index, err)
 		return
 	}
+	p.node.RestoreSubscriptions(m.subscriptionRecords)
 	w.checker.observeProcess(p)
 	if p.view.isServing && p.view.position < m.writtenPosition {
 		w.fail(ErrSafety, "S%d serves without recovery from log position %d, but has written up to %d", m.index, p.view.position, m.writtenPosition)

@@ -65,6 +65,7 @@ func (p *process) resume() {
 func (p *process) tick() {
 	p.call(func(p *process) {
 		p.node.Tick()
+		p.machine.subscriptionRecords = p.node.TakeSubscriptionRecords(p.machine.subscriptionRecords)
 		p.machine.world.queue.schedule(tickInterval, p.tick)
 	})
 }
