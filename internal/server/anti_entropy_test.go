@@ -7,23 +7,15 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/recovery"
 	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/store/storetest"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/wire"
 )
 
 // runFor runs the fleet for duration on its clock.
 func (f *testFleet) runFor(duration time.Duration) { f.runSteps(int(duration / TickInterval)) }
-
-// startServingTarget starts the target on coins, as after a restart that lost nothing.
-func (f *testFleet) startServingTarget(coins *store.Store) *Node {
-	target := f.startNode(0, coins)
-	turn := target.beginTurn()
-	defer target.endTurn(turn)
-	target.takeIncarnation(turn)
-	target.beginServing(turn)
-	return target
-}
 
 func TestServingServerLearnsEveryMissedRecord(t *testing.T) {
 	// The blocks fill several requests and replies. Some generations differ by 16, which a sketch would miss.
@@ -47,10 +39,10 @@ func TestServingServerLearnsEveryMissedRecord(t *testing.T) {
 			peer.node.store.Put(id, state)
 		}
 	}
-	target := f.startServingTarget(own)
+	target := f.startServingNode(0, own)
 
-	if f.runFor(lateBallotDelay); target.GetStatus().Coins.WithoutNumber != 0 {
-		t.Fatalf("the target adopted records within %v, expected it to wait for late ballots", lateBallotDelay)
+	if f.runFor(recovery.LateBallotDelay); target.GetStatus().Coins.WithoutNumber != 0 {
+		t.Fatalf("the target adopted records within %v, expected it to wait for late ballots", recovery.LateBallotDelay)
 	}
 	f.runFor(time.Second)
 	for id, state := range missed {
@@ -71,13 +63,13 @@ func TestServingServerLearnsEveryMissedRecord(t *testing.T) {
 // change, without the changes themselves. The servers share one store, so each sees the others' changes at once.
 func BenchmarkAntiEntropy(b *testing.B) {
 	const changesPerTick = 4000 * int(TickInterval) / int(time.Second)
-	coins := openBuiltStore(b, vfs.OS, b.TempDir(), *catchUpCoinCount, computeStaleState)
+	coins := storetest.OpenBuilt(b, vfs.OS, b.TempDir(), *catchUpCoinCount, computeStaleState)
 	f := newCatchUpFleet(b, coin.MaxServers, func(coin.ServerIndex) *store.Store {
 		coins.PutMeta(nil) // The previous peer's lineage.
 		return coins
 	})
 	coins.PutMeta(nil)
-	f.startServingTarget(coins)
+	f.startServingNode(0, coins)
 	f.runFor(3 * time.Second)
 	host, seconds := f.hosts[0], 0.0
 	timeBefore, bytesBefore := host.getBusyTime(), host.sentBytes

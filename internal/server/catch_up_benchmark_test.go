@@ -7,6 +7,7 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/store/storetest"
 	"example.com/lodestone/internal/vfs"
 )
 
@@ -15,7 +16,7 @@ var catchUpCoinCount = flag.Int("catch-up-coins", 1_000_000, "number of coins in
 // BenchmarkCatchUp runs 25 Nodes on one goroutine, and reports the time that the
 // target and the mean peer spend in their handlers. The peers share one store.
 func BenchmarkCatchUp(b *testing.B) {
-	current := openBuiltStore(b, vfs.OS, b.TempDir(), *catchUpCoinCount, computeCurrentState)
+	current := storetest.OpenBuilt(b, vfs.OS, b.TempDir(), *catchUpCoinCount, computeCurrentState)
 	for _, disk := range []struct {
 		name      string
 		coinCount int
@@ -27,7 +28,7 @@ func BenchmarkCatchUp(b *testing.B) {
 					current.PutMeta(nil) // The previous peer's lineage.
 					return current
 				})
-				f.startNode(0, openBuiltStore(b, vfs.OS, b.TempDir(), disk.coinCount, computeStaleState))
+				f.startNode(0, storetest.OpenBuilt(b, vfs.OS, b.TempDir(), disk.coinCount, computeStaleState))
 				b.StartTimer()
 				f.runUntilServing(time.Hour)
 				reportCatchUpCost(b, f)

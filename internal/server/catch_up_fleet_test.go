@@ -2,15 +2,14 @@ package server
 
 import (
 	"encoding/binary"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/store"
-	"example.com/lodestone/internal/vfs"
 )
 
 // newCatchUpFleet starts servers 1 to size-1, which serve at once from getStore(server).
@@ -20,11 +19,7 @@ func newCatchUpFleet(t testing.TB, size quorum.Size, getStore func(coin.ServerIn
 	f := newTestFleet(t, size)
 	f.isDropped = func(_, to coin.ServerIndex, _ []byte) bool { return f.hosts[to].node == nil }
 	for server := range size.All().Without(0).Members() {
-		node := f.startNode(server, getStore(server))
-		turn := node.beginTurn()
-		node.takeIncarnation(turn)
-		node.beginServing(turn)
-		node.endTurn(turn)
+		f.startServingNode(server, getStore(server))
 	}
 	f.runSteps(5)
 	f.isDropped = nil
@@ -37,6 +32,16 @@ func (f *testFleet) startNode(server coin.ServerIndex, coins *store.Store) *Node
 	return f.startProcess(config)
 }
 
+// startServingNode starts server on coins, as after a restart that lost nothing.
+func (f *testFleet) startServingNode(server coin.ServerIndex, coins *store.Store) *Node {
+	node := f.startNode(server, coins)
+	node.writer.RunStep(func(s *step.Step) {
+		node.writer.beginCatchUp(s)
+		node.writer.beginServing(s)
+	})
+	return node
+}
+
 // runUntilServing fails unless the target serves within timeout on the fleet's clock.
 func (f *testFleet) runUntilServing(timeout time.Duration) {
 	f.tb.Helper()
@@ -46,23 +51,6 @@ func (f *testFleet) runUntilServing(timeout time.Duration) {
 			f.tb.Fatalf("the target compared %d of %d blocks in %v, expected it to serve", status.ComparedBlocks, status.TotalBlocks, timeout)
 		}
 	}
-}
-
-// openBuiltStore returns a store in directory whose first coinCount coins have the states of fill.
-func openBuiltStore(t testing.TB, fileSystem vfs.FS, directory string, coinCount int, fill func(coin.ID) replica.State) *store.Store {
-	t.Helper()
-	options := store.Options{
-		FS: fileSystem, DataDirectory: filepath.Join(directory, "data"), RuntimeDirectory: filepath.Join(directory, "run"), Parallelism: 4,
-	}
-	if err := store.Build(options, coinCount, fill); err != nil {
-		t.Fatal(err)
-	}
-	coins, err := store.Open(options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = coins.Close() })
-	return coins
 }
 
 // computeIdleState returns the state of id at generation, with an AN.

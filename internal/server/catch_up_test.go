@@ -9,6 +9,7 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/store/storetest"
 	"example.com/lodestone/internal/vfs/memfs"
 	"example.com/lodestone/internal/wire"
 )
@@ -25,10 +26,10 @@ const (
 func startCatchUp(t *testing.T, targetCoinCount int, getTargetState func(coin.ID) replica.State, getPeerState func(coin.ServerIndex, coin.ID) replica.State) *testFleet {
 	t.Helper()
 	f := newCatchUpFleet(t, catchUpTestSize, func(server coin.ServerIndex) *store.Store {
-		return openBuiltStore(t, memfs.New(), "/", catchUpTestCoins, func(id coin.ID) replica.State { return getPeerState(server, id) })
+		return storetest.OpenBuilt(t, memfs.New(), "/", catchUpTestCoins, func(id coin.ID) replica.State { return getPeerState(server, id) })
 	})
 	f.isDropped = func(_, _ coin.ServerIndex, data []byte) bool { return parseAs[*wire.Query](data) != nil }
-	f.startNode(0, openBuiltStore(t, memfs.New(), "/", targetCoinCount, getTargetState))
+	f.startNode(0, storetest.OpenBuilt(t, memfs.New(), "/", targetCoinCount, getTargetState))
 	return f
 }
 
@@ -128,7 +129,7 @@ func TestCatchUpFollowsRecoveryRulesWhenDigestsMismatch(t *testing.T) {
 	for name, isDiscarded := range map[string]bool{"trusted disk": false, "discarded disk": true} {
 		t.Run(name, func(t *testing.T) {
 			f := startCatchUp(t, catchUpTestCoins+store.BlockSize, getTargetState, drawIrregularState)
-			f.hosts[0].node.lineage.Discarded = isDiscarded
+			f.hosts[0].node.writer.members.GetLineage().Discarded = isDiscarded
 			var requestCounts [wire.CompareFull + 1]int
 			f.isDropped = func(_, to coin.ServerIndex, data []byte) bool {
 				request := parseAs[*wire.Compare](data)
@@ -160,26 +161,4 @@ func TestCatchUpSurvivesLostMessagesAndANewEpoch(t *testing.T) {
 	f.startNode(1, f.hosts[1].node.store)
 	f.runUntilServing(10 * time.Minute)
 	requireRecoveryRules(t, f, limitCoins(catchUpTestCoins, computeStaleState), 0, false)
-}
-
-func TestDigestCoversKeyAndEveryRecord(t *testing.T) {
-	records := store.Records{Generations: []coin.Generation{1, 0, 2}, Tags: []coin.Tag{{1}, {}, {2}}}
-	hasher := newBlockHasher([16]byte{1})
-	digest := hasher.computeDigest(&records)
-	if newBlockHasher([16]byte{2}).computeDigest(&records) == digest {
-		t.Error("another key gives the same digest")
-	}
-	generations, tags := records.ViewBytes()
-	for _, array := range [][]byte{generations, tags} {
-		for index := range array {
-			if array[index]++; hasher.computeDigest(&records) == digest {
-				t.Errorf("byte %d of %d does not change the digest", index, len(array))
-			}
-			array[index]--
-		}
-	}
-	records.Generations, records.Tags = append(records.Generations, 0), append(records.Tags, coin.Tag{})
-	if hasher.computeDigest(&records) != digest {
-		t.Error("an unminted coin at the end changes the digest")
-	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/server/transfer"
 )
 
 // requireBatchConfirmation gives every server outside silent a vote for each of coinCount
@@ -31,23 +32,23 @@ func (f *repairFleet) requireBatchConfirmation(silent quorum.Set, coinCount int,
 }
 
 func TestBackupCoordinatorsConfirmVotesWithoutQueries(t *testing.T) {
-	for silentCount := range coordinatorCount {
+	for silentCount := range transfer.CoordinatorCount {
 		silent := quorum.Size(coin.MaxServers).All().Select(silentCount, 0)
-		newRepairFleet(t, 3).requireBatchConfirmation(silent, 3, time.Duration(silentCount)*backupDelay+2*proposalInterval)
+		newRepairFleet(t, 3).requireBatchConfirmation(silent, 3, time.Duration(silentCount)*transfer.BackupDelay+2*transfer.ProposalInterval)
 	}
 }
 
 func TestCoordinatorProposesSeveralBatchesAtOnce(t *testing.T) {
 	const coinCount = 2500
-	newRepairFleet(t, coinCount).requireBatchConfirmation(0, coinCount, proposalInterval)
+	newRepairFleet(t, coinCount).requireBatchConfirmation(0, coinCount, transfer.ProposalInterval)
 }
 
 func TestRecoveredServerIsNotACoordinator(t *testing.T) {
 	f := newRepairFleet(t, 3)
 	f.startMember(0)
 	f.awaitServing()
-	if rank := f.hosts[0].node.computeCoordinatorRank(); rank != coin.MaxServers-1 {
+	if rank := f.hosts[0].node.writer.transfers.ComputeCoordinatorRank(); rank != coin.MaxServers-1 {
 		t.Errorf("the recovered server has rank %d, expected %d", rank, coin.MaxServers-1)
 	}
-	f.requireBatchConfirmation(quorum.Set(0).With(0), 3, 2*proposalInterval)
+	f.requireBatchConfirmation(quorum.Set(0).With(0), 3, 2*transfer.ProposalInterval)
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/store/storetest"
 	"example.com/lodestone/internal/vfs/memfs"
 )
 
@@ -18,7 +19,7 @@ import (
 func startWithRevertedCoin(t *testing.T, log *bytes.Buffer) *testFleet {
 	t.Helper()
 	openStore := func(server coin.ServerIndex) *store.Store {
-		return openBuiltStore(t, memfs.New(), "/", 1, func(id coin.ID) replica.State { return computeIdleState(id, 1+coin.Generation(server/19)) })
+		return storetest.OpenBuilt(t, memfs.New(), "/", 1, func(id coin.ID) replica.State { return computeIdleState(id, 1+coin.Generation(server/19)) })
 	}
 	f := newCatchUpFleet(t, coin.MaxServers, openStore)
 	f.startProcess(Config{Store: openStore(0), Logger: slog.New(slog.NewTextHandler(log, nil))})

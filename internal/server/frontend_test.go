@@ -6,6 +6,7 @@ import (
 
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/server/frontend"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -25,7 +26,7 @@ func TestPublicKeyRateLimitSparesKeyedFrames(t *testing.T) {
 		return node.GetStatus().Counters
 	}
 
-	if refusedCount := sendFrames(publicKeyFrame, publicKeyBurst+10).RateLimitedFrames; refusedCount != 10 {
+	if refusedCount := sendFrames(publicKeyFrame, frontend.PublicKeyBurst+10).RateLimitedFrames; refusedCount != 10 {
 		t.Errorf("%d frames were refused, expected the 10 beyond the burst", refusedCount)
 	}
 	if openedCount := sendFrames(keyedFrame, 5).UnknownKeyFrames; openedCount != 5 {

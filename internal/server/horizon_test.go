@@ -25,7 +25,7 @@ func findAuditStamp(entries []client.Entry) (stamp replica.Stamp) {
 // advanceStamp moves the fleet's logical clock to stamp.
 func (f *walletFleet) advanceStamp(stamp replica.Stamp) {
 	for _, host := range f.hosts {
-		host.node.clock.Advance(time.Duration(stamp)*replica.StampUnit, f.now)
+		host.node.writer.members.GetShared().Clock.Advance(time.Duration(stamp)*replica.StampUnit, f.now)
 	}
 }
 

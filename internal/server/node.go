@@ -5,16 +5,14 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/protocol/replica"
-	"example.com/lodestone/internal/protocol/ticket"
+	"example.com/lodestone/internal/server/entropy"
 	"example.com/lodestone/internal/server/flowcontrol"
+	"example.com/lodestone/internal/server/frontend"
 	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/server/outbox"
 	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/server/repair"
 	"example.com/lodestone/internal/store"
@@ -23,120 +21,62 @@ import (
 
 const defaultHeartbeatInterval = 200 * time.Millisecond
 
-// Node is one process of one server.
+// Node is one process of one server. It connects the components, each of which has its own lock or none.
 type Node struct {
-	config    Config
-	store     *store.Store
-	startedAt time.Duration
-	// others is the set of all peers.
-	others quorum.Set
-	// signingKeys holds this process's key for each peer.
-	signingKeys [coin.MaxServers]*ticket.Key
-	random      randomSource
-	clock       *membership.Clock
-	view        atomic.Pointer[membership.View]
-
-	// These components have their own locks, and none takes the Node's.
-	frontend   frontendState
-	outbox     outbox
-	relay      *relay.Relay
-	grants     *flowcontrol.Controller
-	issuer     repair.Issuer
-	target     *repair.Target
-	scanBudget scanBudget
-
-	// mutex serializes the store's writers, and guards every field below.
-	mutex    sync.Mutex
-	process  uint64
-	nextID   uint64
-	phase    Phase
-	lineage  replica.Lineage
-	epoch    quorum.Epoch
-	counters Counters
-	// storedStamp is the last logged stamp, and stampPosition the log position behind it.
-	storedStamp   replica.Stamp
-	stampPosition uint64
-	hasServed     bool
-
-	peers       peerTable
-	setRead     setRead
-	catchUp     catchUp
-	digestCache *digestCache
-	queries     queryTable
-	antiEntropy antiEntropy
-	conflicts   conflictTable
-	certifier   certifier
+	self     coin.ServerIndex
+	host     Host
+	store    *store.Store
+	frontend *frontend.Frontend
+	writer   *writer
+	outbox   *outbox.Outbox
+	relay    *relay.Relay
+	grants   *flowcontrol.Controller
+	issuer   *repair.Issuer
+	target   *repair.Target
 }
 
 // NewNode returns the Node for config. It serves at once if the store's witness
 // shows that nothing was lost, and recovers first otherwise.
 func NewNode(config Config) (*Node, error) {
-	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	n := &Node{
-		config:    config,
-		store:     config.Store,
-		startedAt: config.Host.Now(),
-		others:    config.Size.All().Without(config.Self),
-		random:    randomSource{cmp.Or(config.Random, rand.Reader)},
-	}
-	lineage, err := replica.ParseLineage(n.store.GetMeta())
+	startedAt, random := config.Host.Now(), entropy.Source{Reader: cmp.Or(config.Random, rand.Reader)}
+	members, err := membership.NewTable(membership.Config{
+		Self: config.Self, Size: config.Size, Store: config.Store, Random: random, Logger: config.Logger,
+		HeartbeatInterval: cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval),
+	}, startedAt)
 	if err != nil {
 		return nil, fmt.Errorf("start server %d: %w", config.Self, err)
 	}
-	n.lineage, n.epoch = lineage, lineage.ComputeEpoch()
-	// A process of 0 stands for a server that does not serve.
-	n.process, n.nextID = max(n.random.Uint64(), 1), n.random.Uint64()
+	n, shared := &Node{self: config.Self, host: config.Host, store: config.Store}, members.GetShared()
 	var secret [32]byte
-	for peer := range n.others.Members() {
-		n.random.fill(secret[:])
-		n.signingKeys[peer] = ticket.NewKey(secret)
-	}
-	n.storedStamp = replica.Stamp(n.store.GetStamp())
-	n.clock = membership.NewClock(n.storedStamp, n.startedAt)
-	n.view.Store(&membership.View{})
-	n.random.fill(secret[:])
-	n.grants = flowcontrol.New(config.Self, config.Size, n.clock, secret, n.startedAt)
-	n.relay = relay.New(config.Self, config.Size, config.Host, n.grants, uint32(n.random.Uint64()))
-	n.issuer.Self, n.issuer.Store, n.issuer.Keys, n.issuer.StartedAt = config.Self, n.store, &n.signingKeys, n.startedAt
-	n.target = repair.NewTarget(config.Self, config.Size, config.Host, n.random.Uint64())
-	n.outbox.host, n.outbox.relay, n.outbox.durablePosition = config.Host, n.relay, n.store.Position()
-	n.frontend.publicKeyBudget.tokens = publicKeyBurst
-
-	t := n.beginTurn()
-	defer n.endTurn(t)
-	n.resetExchanges()
-	if intact := n.store.GetIntactIncarnation(); intact != 0 && intact == lineage.Current && intact == lineage.LastServed && !lineage.IsAbandoned(config.Self) {
-		n.beginServing(t)
-	} else {
-		n.beginRecovery(t, "no witness matches the disk")
-	}
+	random.Fill(secret[:])
+	n.grants = flowcontrol.New(config.Self, config.Size, shared.Clock, secret, startedAt)
+	n.relay = relay.New(config.Self, config.Size, config.Host, n.grants, uint32(random.Uint64()))
+	n.issuer = &repair.Issuer{Self: config.Self, Store: config.Store, Keys: &shared.SigningKeys, StartedAt: startedAt}
+	n.target = repair.NewTarget(config.Self, config.Size, config.Host, random.Uint64())
+	n.outbox = outbox.New(config.Host, n.relay, config.Store.Position())
+	n.writer = newWriter(config, members, n.relay, n.outbox, random)
+	n.frontend = frontend.New(frontend.Config{
+		Self: config.Self, Size: config.Size, ChannelKey: config.ChannelKey, Network: config.Host, Random: random, Store: config.Store,
+		Members: shared, Relay: n.relay, Outbox: n.outbox, Grants: n.grants, Issuer: n.issuer, Target: n.target, Writer: n.writer,
+		ObserveLatency: config.Observer.PeerLatency,
+	})
+	n.writer.start()
 	return n, nil
 }
 
-// Tick runs timeouts and background work.
-func (n *Node) Tick() {
-	t := n.beginTurn()
-	n.updateLiveness(t)
-	switch n.phase {
-	case PhaseIncarnation:
-		n.tickSetRead(t)
-	case PhaseCatchUp:
-		n.tickCatchUp(t)
-	case PhaseServing:
-		n.tickCertifier(t)
-		n.tickQueries(t)
-		n.tickAntiEntropy(t)
-		n.storeStamp(t.now)
-	}
-	isHeartbeatDue := n.tickHeartbeats(t)
-	n.endTurn(t)
+// HandlePackets serves or relays the frames of packets, which it does not retain.
+func (n *Node) HandlePackets(packets []wire.Packet) { n.frontend.HandlePackets(packets) }
 
-	b := n.newRequestBatch()
-	b.decided = n.target.Tick(b.decided, b.view.Live, b.now)
-	n.relay.Tick(isHeartbeatDue)
-	n.pushGrants(b)
-	n.finishRequestBatch(b)
+// HandlePeerMessages handles messages that arrived on the authenticated link of peer from. It does not retain them.
+func (n *Node) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) {
+	n.frontend.HandlePeerMessages(from, messages)
+}
+
+// Tick runs timeouts and periodic work.
+func (n *Node) Tick() {
+	isHeartbeatDue := n.writer.tick()
+	n.frontend.Tick(isHeartbeatDue)
 }
 
 // Flush syncs all changes, then sends the messages that waited for them. Only
@@ -145,100 +85,14 @@ func (n *Node) Tick() {
 func (n *Node) Flush() error {
 	durablePosition, err := n.store.Flush()
 	if err != nil {
-		return fmt.Errorf("commit changes of server %d: %w", n.config.Self, err)
+		return fmt.Errorf("commit changes of server %d: %w", n.self, err)
 	}
-	n.outbox.release(durablePosition)
+	n.outbox.Release(durablePosition)
 	return nil
 }
 
-// GetStatus returns the current Status.
-func (n *Node) GetStatus() Status {
-	n.frontend.mutex.Lock()
-	frontendCounters := n.frontend.counters
-	n.frontend.mutex.Unlock()
-	grants := n.grants.GetCounts()
-	pendingFixCoins, invalidTicketCount := n.target.GetCounts()
-
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.counters.FrontendCounters, n.counters.TicketsInvalid, n.counters.TicketsChecked = frontendCounters, invalidTicketCount, n.issuer.GetCheckedCount()
-	n.counters.RelayedFrames, n.counters.DroppedFrames = n.relay.GetCounts()
-	return Status{
-		Server: n.config.Self, Phase: n.phase, Epoch: n.epoch, Incarnations: n.countIncarnations(),
-		ComparedBlocks: n.catchUp.finishedCount, TotalBlocks: len(n.catchUp.finished),
-		LivePeers: n.peers.live, ServingPeers: n.peers.serving,
-		Coins:            n.store.GetCounts(),
-		UnsyncedMessages: int(n.outbox.heldCount.Load()), PendingFixCoins: pendingFixCoins,
-		PendingQueryCoins: n.queries.coinCount, Grants: grants,
-		Counters: n.counters,
-	}
-}
-
-// resetExchanges forgets every unanswered query and proposal. The wallets that waited for one retry.
-func (n *Node) resetExchanges() {
-	n.queries = queryTable{stalls: stallTable{}}
-	n.antiEntropy = antiEntropy{checksums: checksumCache{}}
-	n.conflicts = conflictTable{open: map[coin.Version]openConflict{}}
-	n.certifier = certifier{}
-}
-
-// beginServing ends recovery, or starts a process whose disk is intact.
-func (n *Node) beginServing(t *turn) {
-	if n.lineage.LastServed != n.lineage.Current {
-		n.lineage.BeginServing()
-		n.store.PutMeta(n.lineage.Encode())
-	}
-	n.store.SetWitness(n.lineage.Current)
-	n.phase, n.hasServed = PhaseServing, true
-	n.storeStamp(t.now)
-	n.publishView()
-	n.peers.heartbeatsDue = n.others
-	n.scheduleActiveCoins(t)
-	n.config.Logger.Info("serving", "incarnations", n.countIncarnations(), "uptime", t.now-n.startedAt,
-		"fractured_coins", n.store.GetCounts().WithoutNumber, "fenced_coins", n.store.GetCounts().Fenced)
-}
-
-func (n *Node) countIncarnations() uint32 { return uint32(len(n.lineage.Accounted)) }
-
-// newExchange returns the header of a new request to peers.
-func (n *Node) newExchange() wire.Exchange {
-	n.nextID++
-	return wire.Exchange{ID: n.nextID, Epoch: n.epoch}
-}
-
-// answerExchange returns the header of the reply to request.
-func (n *Node) answerExchange(request wire.Exchange) wire.Exchange {
-	return wire.Exchange{ID: request.ID, Epoch: n.epoch}
-}
-
-// getReport returns what peers may learn about coin id: nothing that was
-// discarded, and nothing unfenced before the server serves.
-func (n *Node) getReport(id coin.ID) quorum.Report {
-	var report quorum.Report
-	if !n.isDiscarded(int(id / store.BlockSize)) {
-		report = n.store.Get(id).Report
-	}
-	report.Fenced = report.Fenced || n.phase != PhaseServing
-	return report
-}
-
-// tokenBucket limits a rate. Its zero value is empty.
-type tokenBucket struct {
-	tokens     float64
-	refilledAt time.Duration
-}
-
-// refill adds ratePerSecond tokens for each second since the last refill, up to limit.
-func (b *tokenBucket) refill(now time.Duration, ratePerSecond, limit float64) {
-	b.tokens = min(b.tokens+max(now-b.refilledAt, 0).Seconds()*ratePerSecond, limit)
-	b.refilledAt = now
-}
-
-// take removes one token and reports whether there was one.
-func (b *tokenBucket) take() bool {
-	if b.tokens < 1 {
-		return false
-	}
-	b.tokens--
-	return true
+// IsCompared reports whether the latest catch-up has applied the recovery rules to coin id.
+func (n *Node) IsCompared(id coin.ID) (isCompared bool) {
+	n.writer.RunLocked(func() { isCompared = n.writer.catchUp.IsCompared(id) })
+	return isCompared
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/server/transfer"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -31,16 +32,16 @@ func TestChecksOfAFutureGenerationExhaustOnlyTheirOwnBudget(t *testing.T) {
 			queryCount++
 		}
 	}
-	if expected := queryBudgetBurst / wire.MaxRequestCoins; queryCount != expected {
+	if expected := transfer.QueryBudgetBurst / wire.MaxRequestCoins; queryCount != expected {
 		t.Errorf("30 checks caused %d queries, expected %d", queryCount, expected)
 	}
-	if !f.checkSecondGeneration(1, maxSmallQueryCoins) {
+	if !f.checkSecondGeneration(1, transfer.MaxSmallQueryCoins) {
 		t.Error("a small check caused no query")
 	}
 }
 
 func TestUsefulQueriesCostNoBudget(t *testing.T) {
-	const batchCount = queryBudgetBurst/wire.MaxRequestCoins + 3
+	const batchCount = transfer.QueryBudgetBurst/wire.MaxRequestCoins + 3
 	f := newRepairFleet(t, 1)
 	for batch := range coin.ID(batchCount) {
 		firstID := 1 + batch*wire.MaxRequestCoins

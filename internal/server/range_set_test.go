@@ -8,6 +8,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/store/storetest"
 	"example.com/lodestone/internal/vfs/memfs"
 	"example.com/lodestone/internal/wire"
 )
@@ -15,7 +16,7 @@ import (
 func TestCatchUpSkipsRangesThatNobodyStores(t *testing.T) {
 	const ownCoin, votedCoin, lastCoin coin.ID = 1 << 30, 1 << 31, math.MaxUint32
 	f := newCatchUpFleet(t, catchUpTestSize, func(server coin.ServerIndex) *store.Store {
-		coins := openBuiltStore(t, memfs.New(), "/", 10, computeCurrentState)
+		coins := storetest.OpenBuilt(t, memfs.New(), "/", 10, computeCurrentState)
 		coins.Put(lastCoin, computeIdleState(lastCoin, 1))
 		if server <= 2 {
 			var voted replica.State
@@ -33,7 +34,7 @@ func TestCatchUpSkipsRangesThatNobodyStores(t *testing.T) {
 	}
 	own := f.openEmptyStore(0)
 	own.Put(ownCoin, computeIdleState(ownCoin, 1))
-	f.startNode(0, own).lineage.Discarded = true
+	f.startNode(0, own).writer.members.GetLineage().Discarded = true
 	f.runUntilServing(time.Second)
 	if comparedCount != 4 {
 		t.Errorf("the target compared %d ranges, expected the 4 that hold a coin or a vote", comparedCount)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"crypto/hpke"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -23,6 +25,8 @@ type repairFleet struct {
 	*testFleet
 	seed    coin.Seed
 	records []quorum.Record
+	// channelKey is the key of every server.
+	channelKey hpke.PrivateKey
 	// replies maps each unanswered request to where its reply goes.
 	replies  map[uint32]*expectedReply
 	lastID   uint32
@@ -37,6 +41,9 @@ type expectedReply struct {
 func newRepairFleet(tb testing.TB, coinCount int) *repairFleet {
 	f := &repairFleet{testFleet: newTestFleet(tb, coin.MaxServers), seed: coin.Seed{1}, replies: map[uint32]*expectedReply{}}
 	f.now = time.Second
+	var err error
+	f.channelKey, err = channel.NewPrivateKey([32]byte{1})
+	f.requireNoError(err)
 	for id := range coin.ID(coinCount) {
 		f.records = append(f.records, quorum.Record{Generation: 1, Tag: coin.BuildTag(f.buildTree(id).Root(), coin.Memo{})})
 	}
@@ -54,7 +61,7 @@ func (f *repairFleet) startMember(server coin.ServerIndex) {
 		hasNumber := server != repairTarget || coin.ID(id) == repairKeyCoin
 		coins.Put(coin.ID(id), replica.State{Report: quorum.Report{Record: record, HasNumber: hasNumber}, Number: f.deriveNumber(coin.ID(id), server)})
 	}
-	f.startProcess(Config{Self: server, Store: coins})
+	f.startProcess(Config{Self: server, Store: coins, ChannelKey: f.channelKey})
 }
 
 // awaitServing runs until every server sees all its peers serving in one epoch.
@@ -62,7 +69,7 @@ func (f *repairFleet) awaitServing() {
 	f.runUntil(func() bool {
 		return !slices.ContainsFunc(f.hosts, func(host *testHost) bool {
 			status := host.node.GetStatus()
-			return status.ServingPeers.Len() < coin.MaxServers-1 || status.Epoch != f.hosts[0].node.epoch
+			return status.ServingPeers.Len() < coin.MaxServers-1 || status.Epoch != f.hosts[0].node.writer.members.GetEpoch()
 		})
 	})
 }
@@ -70,12 +77,9 @@ func (f *repairFleet) awaitServing() {
 // castVote gives server a vote for the next owner of coin id.
 func (f *repairFleet) castVote(server coin.ServerIndex, id coin.ID) {
 	n := f.hosts[server].node
-	t := n.beginTurn()
-	defer n.endTurn(t)
 	state := n.store.Get(id)
 	state.HasVote = true
-	n.store.Put(id, state)
-	n.noteVote(t, id, &state)
+	n.writer.RunStep(func(s *step.Step) { n.writer.transfers.StoreVote(s, id, &state) })
 }
 
 func (f *repairFleet) deriveNumber(id coin.ID, server coin.ServerIndex) coin.AuthenticityNumber {

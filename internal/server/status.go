@@ -5,55 +5,36 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/flowcontrol"
+	"example.com/lodestone/internal/server/frontend"
+	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/server/transfer"
 	"example.com/lodestone/internal/store"
-	"example.com/lodestone/internal/wire"
 )
 
 // Phase is a Node's stage of recovery.
-type Phase uint8
+type Phase = membership.Phase
 
 // The phases, in order. A Node with a valid witness starts in PhaseServing.
 const (
-	// PhaseIncarnation reads the incarnation set from peers and takes a new ID.
-	PhaseIncarnation Phase = iota
-	// PhaseCatchUp compares every coin with peers.
-	PhaseCatchUp
-	// PhaseServing answers wallets.
-	PhaseServing
+	PhaseIncarnation = membership.PhaseIncarnation
+	PhaseCatchUp     = membership.PhaseCatchUp
+	PhaseServing     = membership.PhaseServing
 )
 
-// String returns the snake-case name of p.
-func (p Phase) String() string { return [...]string{"incarnation", "catch_up", "serving"}[p] }
-
-// FrontendCounters are the totals that need no lock of the Node.
-type FrontendCounters struct {
-	// Requests counts authenticated requests, indexed by wire.Op.
-	Requests [wire.OpCount]uint64
-
-	TicketsIssued, UnknownKeyFrames          uint64
-	MalformedRequests, MalformedPeerMessages uint64
-	RateLimitedFrames, BusyReplies           uint64
-}
-
-func (c *FrontendCounters) add(other *FrontendCounters) {
-	for op, count := range other.Requests {
-		c.Requests[op] += count
-	}
-	c.TicketsIssued += other.TicketsIssued
-	c.UnknownKeyFrames += other.UnknownKeyFrames
-	c.MalformedRequests += other.MalformedRequests
-	c.MalformedPeerMessages += other.MalformedPeerMessages
-	c.RateLimitedFrames += other.RateLimitedFrames
-	c.BusyReplies += other.BusyReplies
-}
+type (
+	// FrontendCounters counts requests and refused frames.
+	FrontendCounters = frontend.Counters
+	// TransferCounters counts votes and queries.
+	TransferCounters = transfer.Counters
+)
 
 // Counters are totals since the process started.
 type Counters struct {
 	FrontendCounters
+	TransferCounters
 	// FixResults counts the coins of OpFix requests, indexed by replica.Result.
 	FixResults [replica.ResultCount]uint64
 
-	Votes, Confirms, Queries, RoundAdvances      uint64
 	TicketsChecked                               uint64
 	TicketsExpired, TicketsInvalid               uint64
 	RelayedFrames, DroppedFrames                 uint64
@@ -61,10 +42,6 @@ type Counters struct {
 
 	// RollbackConflicts counts the coins whose newest record more servers have lost than the rollback bound allows.
 	RollbackConflicts uint64
-	// MissedRecords counts the records that the server learned from its peers while serving, without their ANs.
-	MissedRecords uint64
-	// Abstentions counts the votes that the server cast to end an abandoned round.
-	Abstentions uint64
 }
 
 // Status is a Node's state at one moment. It holds no secret.
@@ -83,4 +60,33 @@ type Status struct {
 	UnsyncedMessages, PendingFixCoins, PendingQueryCoins int
 	Grants                                               flowcontrol.Counts
 	Counters                                             Counters
+}
+
+// GetStatus returns the current Status.
+func (n *Node) GetStatus() Status {
+	status := Status{Server: n.self, Grants: n.grants.GetCounts(), UnsyncedMessages: n.outbox.GetHeldCount()}
+	counters := &status.Counters
+	counters.FrontendCounters, counters.TicketsChecked = n.frontend.GetCounters(), n.issuer.GetCheckedCount()
+	status.PendingFixCoins, counters.TicketsInvalid = n.target.GetCounts()
+	counters.RelayedFrames, counters.DroppedFrames = n.relay.GetCounts()
+	n.writer.fillStatus(&status)
+	return status
+}
+
+// fillStatus sets the fields of status that need the lock.
+func (w *writer) fillStatus(status *Status) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	status.Phase, status.Epoch, status.Incarnations = w.members.GetPhase(), w.members.GetEpoch(), w.members.CountIncarnations()
+	status.LivePeers, status.ServingPeers = w.members.GetLivePeers(), w.members.GetServingPeers()
+	status.ComparedBlocks, status.TotalBlocks = w.catchUp.GetProgress()
+	status.Coins = w.store.GetCounts()
+
+	counters := &status.Counters
+	counters.TransferCounters, status.PendingQueryCoins = w.transfers.GetCounts()
+	counters.CoinsAdopted, counters.CatchUpBytes = w.catchUp.GetCounts()
+	counters.FixResults, counters.TicketsExpired, counters.RollbackConflicts = w.fixResults, w.expiredTicketCount, w.conflicts.GetCount()
+	if w.members.HasDiscarded() {
+		counters.DiscardedAtStart = 1
+	}
 }

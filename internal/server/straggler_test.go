@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/server/recovery"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )
@@ -42,7 +43,7 @@ func measureCatchUp(t *testing.T, delay time.Duration) time.Duration {
 }
 
 func TestOneSlowPeerDelaysCatchUpByAFewOfItsReplies(t *testing.T) {
-	for delay, limit := range map[time.Duration]time.Duration{700 * time.Millisecond: 5 * time.Second, time.Hour: 2 * stragglerTimeout} {
+	for delay, limit := range map[time.Duration]time.Duration{700 * time.Millisecond: 5 * time.Second, time.Hour: 2 * recovery.StragglerTimeout} {
 		if duration := measureCatchUp(t, delay); duration > limit {
 			t.Errorf("catch-up took %v with one peer's replies delayed by %v, expected at most %v", duration, delay, limit)
 		}

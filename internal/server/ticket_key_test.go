@@ -18,7 +18,7 @@ func TestTicketKeyOpensOnlyAFixUnderAQuorumOfShares(t *testing.T) {
 		target := f.hosts[repairTarget].node
 		shares := channel.Shares{Target: repairTarget, Version: coin.Version{Coin: 1, Generation: 1}, Issuers: chooseIssuers(test.shareCount, 0)}
 		for issuer := range shares.Issuers.Members() {
-			shares.Values[issuer] = f.hosts[issuer].node.signingKeys[repairTarget].DeriveShare(target.epoch, shares.Version)
+			shares.Values[issuer] = f.hosts[issuer].node.writer.members.GetShared().SigningKeys[repairTarget].DeriveShare(target.writer.members.GetEpoch(), shares.Version)
 		}
 		request := f.buildRequest(test.op, []coin.ID{1}, repairTarget)
 		request.Target = repairTarget + 1

@@ -32,9 +32,8 @@ type walletFleet struct {
 	queues  [coin.MaxServers]inputQueue
 	wallets []*testWallet
 	// timers holds the timers of each step.
-	timers     map[time.Duration][]*testTimer
-	channelKey hpke.PrivateKey
-	random     *rand.ChaCha8
+	timers map[time.Duration][]*testTimer
+	random *rand.ChaCha8
 }
 
 // inputQueue is the sockets and the CPU of one server.
@@ -76,12 +75,6 @@ type testWallet struct {
 // newWalletFleet returns a fleet in which coinCount coins pass on every server.
 func newWalletFleet(t *testing.T, coinCount int, delay time.Duration) *walletFleet {
 	f := &walletFleet{repairFleet: newRepairFleet(t, coinCount), delay: delay, timers: map[time.Duration][]*testTimer{}, random: rand.NewChaCha8([32]byte{})}
-	var err error
-	f.channelKey, err = channel.NewPrivateKey([32]byte{1})
-	f.requireNoError(err)
-	for _, host := range f.hosts {
-		host.node.config.ChannelKey = f.channelKey
-	}
 	for id := range coin.ID(coinCount) {
 		f.setHasNumber(repairTarget, id, true)
 	}
@@ -106,10 +99,10 @@ func (f *walletFleet) setHasNumber(server coin.ServerIndex, id coin.ID, hasNumbe
 // listSavedEntries returns the log of a wallet that has just saved ids on every server.
 func (f *walletFleet) listSavedEntries(ids ...coin.ID) (entries []client.Entry) {
 	for _, host := range f.hosts {
-		entries = append(entries, client.Entry{Kind: client.EntryChecked, Server: host.self, Incarnations: host.node.countIncarnations()})
+		entries = append(entries, client.Entry{Kind: client.EntryChecked, Server: host.self, Incarnations: host.node.writer.members.CountIncarnations()})
 	}
 	for _, id := range ids {
-		entries = append(entries, client.Entry{Kind: client.EntrySaved, Version: coin.Version{Coin: id, Generation: 1}, Stamp: uint32(f.hosts[0].node.clock.GetStamp(f.now))})
+		entries = append(entries, client.Entry{Kind: client.EntrySaved, Version: coin.Version{Coin: id, Generation: 1}, Stamp: uint32(f.hosts[0].node.writer.members.GetShared().Clock.GetStamp(f.now))})
 	}
 	return entries
 }
@@ -140,7 +133,7 @@ func (f *walletFleet) startWallets(coinsPerWallet int) {
 // wipeServer restarts server on an empty disk, and runs until it serves.
 func (f *walletFleet) wipeServer(server coin.ServerIndex) {
 	node := f.startProcess(Config{Self: server, Store: f.openEmptyStore(server), ChannelKey: f.channelKey})
-	f.waitUntil("the wiped server serves", time.Minute, func() bool { return node.phase == PhaseServing })
+	f.waitUntil("the wiped server serves", time.Minute, func() bool { return node.writer.members.IsServing() })
 }
 
 func (w *testWallet) Now() time.Duration { return w.fleet.now }

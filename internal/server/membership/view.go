@@ -1,5 +1,6 @@
-// Package membership holds what a server's components know about the fleet
-// without taking a lock: an immutable View, and the stamp Clock.
+// Package membership is what a server knows about itself and the fleet. A [Table] exchanges
+// heartbeats, reads the incarnation set, and keeps the lineage. Components that take no
+// lock see it as an immutable [View] and the stamp [Clock].
 package membership
 
 import (

@@ -29,18 +29,19 @@ const (
 	repairFile      = "protocol/replica/repair.go"
 	recoveryFile    = "protocol/replica/recovery.go"
 	lineageFile     = "protocol/replica/incarnation.go"
-	nodeFile        = "server/node.go"
+	membershipFile  = "server/membership/table.go"
+	reporterFile    = "server/recovery/reporter.go"
 	fixFile         = "server/repair/fix.go"
 	issuerFile      = "server/repair/issuer.go"
 	targetFile      = "server/repair/target.go"
 	ticketFile      = "protocol/ticket/ticket.go"
 	horizonFile     = "client/horizon.go"
 	controllerFile  = "server/flowcontrol/controller.go"
-	queryFile       = "server/query.go"
-	incarnationFile = "server/incarnation.go"
-	catchUpFile     = "server/catch_up.go"
-	abstentionFile  = "server/abstention.go"
-	antiEntropyFile = "server/anti_entropy.go"
+	queryFile       = "server/transfer/query.go"
+	incarnationFile = "server/membership/set_read.go"
+	catchUpFile     = "server/recovery/catch_up.go"
+	abstentionFile  = "server/transfer/abstention.go"
+	antiEntropyFile = "server/recovery/anti_entropy.go"
 )
 
 var safeguards = []safeguard{
@@ -51,7 +52,7 @@ var safeguards = []safeguard{
 		and(reportFile, ">= n.FastQuorum()", ">= n.Quorum()").
 		exposedBy("saved_at_bare_quorum"),
 	remove("A wallet counts replies of one epoch", "client/transfer_item.go", "findLargestEpoch(s.answered, &s.epochs)", "s.answered"),
-	remove("Query replies are of the current epoch", queryFile, "return q.request.Epoch == n.epoch", "return true").
+	remove("Query replies are of the current epoch", queryFile, "return q.request.Epoch == r.members.GetEpoch()", "return true").
 		and(queryFile, "reply.Epoch == q.request.Epoch", "true").
 		exposedBy("no_epoch_in_queries"),
 	remove("Endorsements are bound to the epoch", "protocol/ticket/ticket.go", "labelEndorsement), epoch,", "labelEndorsement), 0,").
@@ -73,7 +74,7 @@ var safeguards = []safeguard{
 	remove("A vote without an AN needs the token's path", transferFile, " && *ballot.TokenRoot == s.Record.Tag.GetRoot()", ""),
 	remove("A mint needs the signature", transferFile, "return ballot.HasMintSignature", "return true"),
 	remove("Confirm keeps only the AN of a vote for the record", transferFile, "if s.IsVoteFor(record) {", "if s.HasVote {"),
-	remove("Lagging servers are confirmed", "server/vote.go", "state.Fenced || state.Record.Generation < version.Generation", "state.Fenced").
+	remove("Lagging servers are confirmed", "server/transfer/vote.go", "state.Fenced || state.Record.Generation < version.Generation", "state.Fenced").
 		exposedBy("lagging_servers_not_confirmed"),
 	remove("A wallet syncs its intent first", "client/payment.go", "if len(newEntries) == 0 {\n		start()", "if start(); true {\n		transfers = nil"),
 	remove("Each intent has a nonce of its own", "client/payment.go", "Version.Coin, c.drawSecret())", "Version.Coin, 1)").
@@ -82,7 +83,7 @@ var safeguards = []safeguard{
 		exposedBy("copy_saves_again"),
 	remove("A restored intent gets a new memo", "client/restore_progress.go", "range c.ledger.listIntents()", "range c.ledger.listIntents()[:0]").
 		exposedBy("restored_intent_saves_again"),
-	remove("A scan lists votes", "server/scan.go", "state.HasVote && s.isSelected", "false && s.isSelected").
+	remove("A scan lists votes", "server/scan/scan.go", "state.HasVote && s.isSelected", "false && s.isSelected").
 		exposedBy("scan_hides_votes"),
 	remove("A scan does not count a server with a fence", "client/scan_page.go", "!reply.Scan.HasFence", "true").
 		exposedBy("scan_hides_fences"),
@@ -117,7 +118,7 @@ var safeguards = []safeguard{
 		exposedBy("approval_outlives_ticket"),
 	remove("The shortest approval counts", fixFile, "min(f.deadline, v.askedAt+lifetime)", "max(f.deadline%math.MaxInt64, v.askedAt+lifetime)").
 		exposedBy("longest_approval_counted"),
-	remove("A restart voids tickets", nodeFile, "n.random.fill(secret[:])\n		n.signingKeys", "secret[0], secret[1] = byte(config.Self), byte(peer)\n		n.signingKeys").
+	remove("A restart voids tickets", membershipFile, "t.random.Fill(secret[:])", "secret[0], secret[1] = byte(config.Self), byte(peer)").
 		exposedBy("ticket_outlives_issuer_process"),
 	remove("An approval is of the ticket's process", fixFile, " && v.reply.Process == f.view.Processes[v.issuer]", "").
 		exposedBy("approval_from_later_process"),
@@ -128,7 +129,7 @@ var safeguards = []safeguard{
 	remove("A key share needs a ticket", issuerFile, "		result := state.AuthorizeTicket(", "		if index == 0 {\n			reply.Share = key.DeriveShare(epoch, version)\n		}\n		result := state.AuthorizeTicket("),
 	remove("A ticket key needs a quorum of shares", targetFile, " || header.Issuers.Len() < t.size.Quorum()", "").
 		testedBy("server", "TestTicketKeyOpensOnlyAFixUnderAQuorumOfShares"),
-	remove("A ticket key opens only a fix", "server/frontend.go", "header.Kind == channel.KindTicketKeyed && request.Op != wire.OpFix", "false").
+	remove("A ticket key opens only a fix", "server/frontend/request.go", "header.Kind == channel.KindTicketKeyed && request.Op != wire.OpFix", "false").
 		testedBy("server", "TestTicketKeyOpensOnlyAFixUnderAQuorumOfShares"),
 
 	// Horizons and stamps.
@@ -140,7 +141,7 @@ var safeguards = []safeguard{
 		exposedBy("horizon_misses_vote"),
 	remove("A repair's stamp counts", "wire/poll.go", " || s.Repaired.Has(server) && s.Repair >= horizon", "").
 		exposedBy("horizon_misses_repair"),
-	remove("The horizon is the disk's stamp", "server/view.go", "	return n.storedStamp", "	return n.clock.GetStamp(n.config.Host.Now())").
+	remove("The horizon is the disk's stamp", incarnationFile, "t.getHorizon())", "t.shared.Clock.GetStamp(now))").
 		exposedBy("horizon_misses_vote"),
 	remove("The lowest unhandled horizon applies", "protocol/replica/stamp.go", "horizon = min(horizon, incarnation.Horizon)", "if incarnation.Number == to {\n				horizon = incarnation.Horizon\n			}").
 		exposedBy("only_latest_horizon_applied"),
@@ -152,11 +153,11 @@ var safeguards = []safeguard{
 		exposedBy("horizon_of_abandoned_timeline"),
 	remove("An acknowledgement from before a recovery confirms nothing", horizonFile, "return ack.incarnation >= l.handled[server]", "return true").
 		exposedBy("old_acknowledgement_confirms"),
-	remove("A discarded, undecided AN resets the horizon", catchUpFile, "if n.getHorizon() > 0 {", "if false {").
+	remove("A discarded, undecided AN resets the horizon", "server/membership/horizon.go", "if t.getHorizon() == 0 {", "if true {").
 		exposedBy("undecided_vote_below_horizon"),
 	remove("A higher round keeps a vote that has won", transferFile, "return s.IsVoteFor(r.Record)", "return false").
 		exposedBy("higher_round_drops_winning_vote"),
-	remove("A resumed memory image has horizon 0", "server/view.go", "if n.hasServed {", "if false {").
+	remove("A resumed memory image has horizon 0", "server/membership/horizon.go", "if t.hasServed {", "if false {").
 		testedBy(simulatorPackage, "TestResumedMemoryImageHidesNoLostNumber"),
 
 	// Grants.
@@ -192,26 +193,26 @@ var safeguards = []safeguard{
 	// More rollbacks than the bound.
 	remove("No fence clears below a newer record", recoveryFile, "case newerCount > 0:", "case newerCount < 0:").
 		testedBy(simulatorPackage, "TestRecoveryWaitsForTheLastHolders"),
-	remove("Catch-up waits for every reachable peer", "server/range_comparison.go", "awaited := peers &^ n.catchUp.stragglers", "awaited := quorum.Set(0)").
+	remove("Catch-up waits for every reachable peer", "server/recovery/range_comparison.go", "awaited := peers &^ c.stragglers", "awaited := quorum.Set(0)").
 		testedBy(simulatorPackage, "TestRecoveryWaitsForTheLastHolders"),
 	remove("A fence waits for every reachable peer", queryFile, "q.before[index].Fenced == isComplete && ", "").
 		testedBy(simulatorPackage, "TestRecoveryWaitsForTheLastHolders"),
-	remove("A peer's peers count as reachable", "server/reachability.go", "reachable |= n.peers.heartbeats[peer].Live", "reachable = reachable.With(peer)").
+	remove("A peer's peers count as reachable", "server/membership/heartbeat.go", "reachable |= t.peers.heartbeats[peer].Live", "reachable = reachable.With(peer)").
 		testedBy(simulatorPackage, "TestRecoveryWaitsForTheLastHolders"),
 	remove("A surviving record is adopted", recoveryFile, "!s.Fenced || !hasAllReports(size, peerReports)", "true").
 		testedBy(simulatorPackage, "TestNewerRecordSurvivesTooManyRollbacks"),
 	remove("The own vote counts toward adoption", recoveryFile, "supporterCount++", "supporterCount += 0").
 		testedBy("protocol/replica", "TestResolveFencedCoin"),
-	remove("Catch-up skips only empty ranges", catchUpFile, "!rangeSet(heartbeat.EmptyRanges).has(index)", "index == 0"),
+	remove("Catch-up skips only empty ranges", "server/membership/range_set.go", "rangeSet(heartbeat.EmptyRanges).has(index)", "index != 0"),
 
 	// Missed records and abandoned votes.
 	remove("A serving server catches up", antiEntropyFile, "generation < missed.Generation", "generation < missed.Generation && false").
 		exposedBy("missed_record_never_learned"),
-	remove("Catching up waits for late ballots", antiEntropyFile, "t.now + lateBallotDelay", "t.now").
+	remove("Catching up waits for late ballots", antiEntropyFile, "s.Now + LateBallotDelay", "s.Now").
 		exposedBy("late_ballot_refused"),
 	remove("A discarded vote keeps its AN", recoveryFile, "else if stored.IsVoteFor(s.Record)", "else if false").
 		exposedBy("discarded_vote_loses_number"),
-	remove("A returning peer restarts the queries", queryFile, "table.schedule.resetAt = t.now", "").
+	remove("A returning peer restarts the queries", queryFile, "r.schedule.resetAt = s.Now", "").
 		exposedBy("votes_wait_for_backoff"),
 	remove("Servers end an abandoned round", abstentionFile, "if len(rounds) > 0 {", "if false {").
 		exposedBy("abandoned_votes_stay"),
@@ -224,41 +225,41 @@ var safeguards = []safeguard{
 		exposedBy("abstention_replaces_vote"),
 	remove("An abstention is for the attested record", transferFile, "s.Record != record || s.Round > round", "s.Round > round").
 		exposedBy("abstention_in_later_generation"),
-	remove("A request to abstain is of the current epoch", abstentionFile, " || request.Epoch != n.epoch", "").
+	remove("A request to abstain is of the current epoch", abstentionFile, " || request.Epoch != r.members.GetEpoch()", "").
 		exposedBy("abstention_from_old_epoch"),
 	remove("A fenced server does not abstain", transferFile, "s.Fenced || s.Record != record", "s.Record != record").
 		exposedBy("fenced_server_abstains"),
-	remove("An abstention has a random AN", abstentionFile, "n.random.fill(number[:])", ""),
+	remove("An abstention has a random AN", abstentionFile, "r.random.Fill(number[:])", ""),
 
 	// Incarnations, witness and syncs.
 	remove("An abandoned disk is discarded", lineageFile, "l.Discarded || l.IsAbandoned(self)", "l.Discarded").
 		exposedBy("abandoned_timeline_trusted"),
 	remove("Only a successor of the last served ID discards", lineageFile, "; l.LastServed == 0 {", "; true {").
 		exposedBy("unknown_own_id_discards_disk"),
-	remove("The served ID is stored first", nodeFile, "		n.store.PutMeta(n.lineage.Encode())\n", "").
+	remove("The served ID is stored first", membershipFile, "		t.store.PutMeta(t.lineage.Encode())\n", "").
 		exposedBy("serving_before_id_stored"),
-	remove("Discarded state is not reported", nodeFile, "if !n.isDiscarded(int(id / store.BlockSize)) {", "if true {").
+	remove("Discarded state is not reported", reporterFile, "if !r.catchUp.isDiscarded(int(id / store.BlockSize)) {", "if true {").
 		exposedBy("discarded_bytes_reported"),
-	remove("Discarded state is not compared", "server/compare_answer.go", "if !n.isDiscarded(block) {", "if true {"),
+	remove("Discarded state is not compared", reporterFile, "if !r.catchUp.isDiscarded(block) {", "if true {"),
 	remove("Discarded state is replaced", recoveryFile, "if isDiscarded {", "if false {"),
-	remove("No coin report before the new incarnation", queryFile, "if n.phase == PhaseIncarnation {", "if false {").
+	remove("No coin report before the new incarnation", queryFile, "if r.members.GetPhase() == membership.PhaseIncarnation {", "if false && r.members.GetPhase() == membership.PhaseIncarnation {").
 		exposedBy("reports_before_incarnation"),
-	remove("Comparisons are of the current epoch", "server/range_comparison.go", "n.findComparison(reply.Exchange)", "n.findComparison(wire.Exchange{ID: reply.ID, Epoch: n.epoch})").
+	remove("Comparisons are of the current epoch", "server/recovery/range_comparison.go", "c.findComparison(reply.Exchange)", "c.findComparison(wire.Exchange{ID: reply.ID, Epoch: c.members.GetEpoch()})").
 		and(lineageFile, "return [16]byte(digest[:])", "return [16]byte{digest[0] & 0}").
-		and("server/catch_up.go", " && heartbeat.Epoch == n.epoch", ""),
-	remove("The set is read from a recovery quorum", incarnationFile, "case n.config.Size.IsRecoveryQuorum(read.reliable.Len(), stableCount):", "case stableCount >= 0:"),
+		and(catchUpFile, " && heartbeat.Epoch == c.members.GetEpoch()", ""),
+	remove("The set is read from a recovery quorum", incarnationFile, "case t.Size.IsRecoveryQuorum(read.reliable.Len(), stableCount):", "case stableCount >= 0:"),
 	remove("Unreliable set replies are read twice", incarnationFile, "read.reliable.Len(), stableCount)", "read.reliable.Len(), max(stableCount, read.answered.Len()))"),
-	remove("The witness is checked", nodeFile, "intact := n.store.GetIntactIncarnation();", "intact := lineage.Current;"),
+	remove("The witness is checked", membershipFile, "intact := t.store.GetIntactIncarnation()", "intact := t.lineage.Current"),
 	remove("The witness is advanced before the write", "store/flush.go", "err = s.witness.update(incarnation, end); err == nil && len(entries) > 0", "len(entries) > 0").
 		and("store/flush.go", "	if err != nil {\n		s.flushErr =", "	if err == nil {\n		err = s.witness.update(incarnation, end)\n	}\n	if err != nil {\n		s.flushErr =").
 		exposedBy("witness_advanced_after_write"),
-	remove("A later position in a heartbeat starts recovery", "server/heartbeat.go", "heartbeat.Seen.Position > n.store.Position()", "false").
+	remove("A later position in a heartbeat starts recovery", "server/membership/heartbeat.go", "heartbeat.Seen.Position > t.store.Position()", "false").
 		testedBy(simulatorPackage, "TestServerResumedFromMemoryImageRecovers"),
-	remove("Heartbeats wait for the sync", "server/heartbeat.go", "heartbeat, sendAfterSync|sendUrgent", "heartbeat, sendUrgent").
+	remove("Heartbeats wait for the sync", "server/membership/heartbeat.go", "heartbeat, step.SendAfterSync|step.SendUrgent", "heartbeat, step.SendUrgent").
 		exposedBy("heartbeat_shows_unsynced_id"),
-	remove("Set replies wait for the sync", incarnationFile, "}, sendAfterSync|sendUrgent)", "}, sendUrgent)"),
-	remove("Query replies wait for the sync", queryFile, "reply, sendAfterSync|sendUrgent", "reply, sendUrgent"),
-	remove("Endorsements wait for the sync", "server/certify.go", "n.buildEndorsement(request), sendAfterSync|", "n.buildEndorsement(request), "),
-	remove("Replies wait for the sync", "server/outbox.go", "reply.Status == wire.StatusOK", "false"),
+	remove("Set replies wait for the sync", incarnationFile, "}, step.SendAfterSync|step.SendUrgent)", "}, step.SendUrgent)"),
+	remove("Query replies wait for the sync", queryFile, "reply, step.SendAfterSync|step.SendUrgent", "reply, step.SendUrgent"),
+	remove("Endorsements wait for the sync", "server/transfer/certifier.go", "c.buildEndorsement(request), step.SendAfterSync|", "c.buildEndorsement(request), "),
+	remove("Replies wait for the sync", "server/outbox/sealer.go", "reply.Status == wire.StatusOK", "false"),
 	remove("The log is synced", "wal/wal.go", "err = l.file.Sync()", ""),
 }

@@ -1,0 +1,111 @@
+package server
+
+import (
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/server/repair"
+	"example.com/lodestone/internal/server/scan"
+	"example.com/lodestone/internal/server/step"
+	"example.com/lodestone/internal/wire"
+)
+
+// PrepareCall implements frontend.Writer.
+func (w *writer) PrepareCall(c *step.Call) {
+	if c.Request.Op == wire.OpScan {
+		w.scans.Evaluate(c)
+	} else {
+		w.transfers.EvaluateBallots(c)
+	}
+}
+
+// ServeCalls implements frontend.Writer.
+func (w *writer) ServeCalls(calls []*step.Call) {
+	ids := make([]coin.ID, 0, 64)
+	for _, c := range calls {
+		for _, version := range c.Request.Coins {
+			ids = append(ids, version.Coin)
+		}
+	}
+	w.store.Prefetch(ids)
+	s := w.beginStep()
+	defer w.endStep(s)
+	for _, c := range calls {
+		switch {
+		case !w.members.IsServing():
+			c.Reply.Status = wire.StatusRecovering
+			w.members.AnswerCall(s, c)
+		case c.Request.Op == wire.OpScan:
+			scan.Finish(c, w.members.GetEpoch())
+			w.members.AnswerCall(s, c)
+		default:
+			w.transfers.ServeVote(s, c)
+		}
+	}
+}
+
+// InstallFixes implements frontend.Writer.
+func (w *writer) InstallFixes(results []replica.Result, fixes []*repair.Fix) ([]replica.Result, *membership.View, time.Duration) {
+	s := w.beginStep()
+	defer w.endStep(s)
+	if !w.members.IsServing() {
+		return results, nil, 0
+	}
+	previousCount := len(results)
+	for _, fix := range fixes {
+		var outcome repair.Outcome
+		results, outcome = fix.Apply(results, w.store, w.members.Size, w.members.GetEpoch(), s.Now)
+		w.expiredTicketCount += uint64(outcome.ExpiredTicketCount)
+		if w.observeTicketAge != nil && outcome.TicketAge != 0 {
+			w.observeTicketAge(outcome.TicketAge)
+		}
+	}
+	for _, result := range results[previousCount:] {
+		w.fixResults[result]++
+	}
+	return results, w.members.GetShared().GetView(), s.Now
+}
+
+// HandleStateMessages implements frontend.Writer.
+func (w *writer) HandleStateMessages(from coin.ServerIndex, messages []wire.PeerMessage) {
+	if len(messages) == 0 {
+		return
+	}
+	s := w.beginStep()
+	for _, message := range messages {
+		w.handleMessage(s, from, message)
+	}
+	w.endStep(s)
+	// Hashing a block takes tens of microseconds, so comparisons take the lock for one block at a time.
+	for _, message := range messages {
+		switch message := message.(type) {
+		case *wire.Compare:
+			w.reporter.AnswerCompare(from, message)
+		case *wire.CompareReply:
+			w.catchUp.HandleReply(from, message)
+		}
+	}
+}
+
+func (w *writer) handleMessage(s *step.Step, from coin.ServerIndex, message wire.PeerMessage) {
+	switch message := message.(type) {
+	case *wire.Heartbeat:
+		if hasStoppedServing := w.members.HandleHeartbeat(s, from, message); hasStoppedServing {
+			w.resetComponents()
+		}
+	case *wire.SetRead:
+		w.members.AnswerSetRead(s, from, message)
+	case *wire.SetReply:
+		if isComplete := w.members.HandleSetReply(s, from, message); isComplete {
+			w.beginCatchUp(s)
+		}
+	case *wire.Diff:
+		w.antiEntropy.AnswerDiff(s, from, message)
+	case *wire.DiffReply:
+		w.antiEntropy.HandleDiffReply(s, message)
+	default:
+		w.transfers.HandleMessage(s, from, message)
+	}
+}

@@ -1,0 +1,27 @@
+package frontend
+
+import (
+	"example.com/lodestone/internal/wire"
+)
+
+// Counters are totals since the process started.
+type Counters struct {
+	// Requests counts authenticated requests, indexed by wire.Op.
+	Requests [wire.OpCount]uint64
+
+	TicketsIssued, UnknownKeyFrames          uint64
+	MalformedRequests, MalformedPeerMessages uint64
+	RateLimitedFrames, BusyReplies           uint64
+}
+
+func (c *Counters) add(other *Counters) {
+	for op, count := range other.Requests {
+		c.Requests[op] += count
+	}
+	c.TicketsIssued += other.TicketsIssued
+	c.UnknownKeyFrames += other.UnknownKeyFrames
+	c.MalformedRequests += other.MalformedRequests
+	c.MalformedPeerMessages += other.MalformedPeerMessages
+	c.RateLimitedFrames += other.RateLimitedFrames
+	c.BusyReplies += other.BusyReplies
+}

@@ -1,0 +1,93 @@
+// Package frontend receives a server's input on any number of goroutines. It opens wallet requests,
+// answers polls and requests for tickets, verifies fixes, and hands the rest to a [Writer].
+package frontend
+
+import (
+	"crypto/hpke"
+	"sync"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/entropy"
+	"example.com/lodestone/internal/server/flowcontrol"
+	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/server/outbox"
+	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/server/repair"
+	"example.com/lodestone/internal/server/step"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/wire"
+)
+
+// Writer does the work that needs the writer lock. Each method is called without it.
+type Writer interface {
+	// PrepareCall does the work of c that needs no lock.
+	PrepareCall(c *step.Call)
+	// ServeCalls takes ownership of each of calls, and answers it now or after a query.
+	ServeCalls(calls []*step.Call)
+	// InstallFixes applies fixes and appends the result of each of their coins to results.
+	// It also returns the View and the time of that step. The View is nil if the server does not serve.
+	InstallFixes(results []replica.Result, fixes []*repair.Fix) ([]replica.Result, *membership.View, time.Duration)
+	// HandleStateMessages handles the peer messages that are not repair traffic.
+	HandleStateMessages(from coin.ServerIndex, messages []wire.PeerMessage)
+}
+
+// Config holds the dependencies of a Frontend. All are safe for concurrent use.
+type Config struct {
+	Self       coin.ServerIndex
+	Size       quorum.Size
+	ChannelKey hpke.PrivateKey
+	Network    relay.Network
+	Random     entropy.Source
+	Store      *store.Store
+	Members    *membership.Shared
+	Relay      *relay.Relay
+	Outbox     *outbox.Outbox
+	Grants     *flowcontrol.Controller
+	Issuer     *repair.Issuer
+	Target     *repair.Target
+	Writer     Writer
+	// ObserveLatency receives the round-trip time of each ticket check. It may be nil.
+	ObserveLatency func(peer coin.ServerIndex, latency time.Duration)
+}
+
+// Frontend is safe for concurrent use.
+type Frontend struct {
+	config Config
+	// others is the set of all peers.
+	others quorum.Set
+
+	mutex           sync.Mutex
+	publicKeyBudget tokenBucket
+	counters        Counters
+}
+
+// New returns the Frontend for config.
+func New(config Config) *Frontend {
+	return &Frontend{config: config, others: config.Size.All().Without(config.Self), publicKeyBudget: tokenBucket{tokens: PublicKeyBurst}}
+}
+
+// HandlePackets serves or relays the frames of packets, which it does not retain.
+func (f *Frontend) HandlePackets(packets []wire.Packet) {
+	b := f.newRequestBatch()
+	b.requests = f.config.Relay.RoutePackets(b.requests, packets, b.view.Live)
+	f.finishRequestBatch(b)
+}
+
+// Tick runs the timeouts of fixes and of the relay, and pushes grants. If isPingDue, the relay pings its peers.
+func (f *Frontend) Tick(isPingDue bool) {
+	b := f.newRequestBatch()
+	b.decided = f.config.Target.Tick(b.decided, b.view.Live, b.now)
+	f.config.Relay.Tick(isPingDue)
+	f.pushGrants(b)
+	f.finishRequestBatch(b)
+}
+
+// GetCounters returns the current Counters.
+func (f *Frontend) GetCounters() Counters {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.counters
+}

@@ -1,0 +1,57 @@
+package frontend
+
+import (
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/wire"
+)
+
+// HandlePeerMessages handles messages that arrived on the authenticated link of
+// peer from. It does not retain them. Repair traffic takes the writer lock only to install ANs.
+func (f *Frontend) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) {
+	if !f.others.Has(from) {
+		return
+	}
+	b := f.newRequestBatch()
+	var parsed []wire.PeerMessage
+	var ping *wire.Ping
+	for _, data := range messages {
+		if wire.IsRelayed(data) {
+			b.requests = f.config.Relay.RouteBatch(b.requests, from, data)
+			continue
+		}
+		message, err := wire.ParsePeerMessage(data)
+		if err != nil {
+			b.counters.MalformedPeerMessages++
+			continue
+		}
+		switch message := message.(type) {
+		case *wire.Ping:
+			ping = message
+		case *wire.TicketCheck:
+			f.answerTicketCheck(from, message)
+		case *wire.TicketCheckReply:
+			decided, askedAt := f.config.Target.HandleVerdicts(b.decided, from, message)
+			if b.decided = decided; askedAt != 0 && f.config.ObserveLatency != nil {
+				f.config.ObserveLatency(from, b.now-askedAt)
+			}
+		default:
+			parsed = append(parsed, message)
+		}
+	}
+	f.config.Writer.HandleStateMessages(from, parsed)
+	f.finishRequestBatch(b)
+	// The ping is handled last, so that its round trip includes the work that preceded it.
+	if ping != nil {
+		f.config.Relay.HandlePing(from, ping)
+	}
+}
+
+// answerTicketCheck answers only if the coins were read within one epoch of serving.
+func (f *Frontend) answerTicketCheck(target coin.ServerIndex, check *wire.TicketCheck) {
+	self, view := f.config.Self, f.config.Members.GetView()
+	reply := f.config.Issuer.ValidateTickets(check, view, f.config.Network.Now())
+	if latest := f.config.Members.GetView(); !view.Serving.Has(self) || latest.Epoch != view.Epoch || latest.Processes[self] != view.Processes[self] {
+		reply.Process = 0
+	}
+	f.config.Network.SendPeer(target, wire.EncodePeerMessage(reply), true)
+}

@@ -1,0 +1,238 @@
+package frontend
+
+import (
+	"sync"
+	"time"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/fifo"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/protocol/ticket"
+	"example.com/lodestone/internal/server/flowcontrol"
+	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/server/outbox"
+	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/server/repair"
+	"example.com/lodestone/internal/server/step"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// publicKeyRate and PublicKeyBurst limit HPKE opens, at about 90 µs each, to less than half a core.
+	publicKeyRate  = 4000
+	PublicKeyBurst = 400
+	// sliceSize is how many requests are opened, served and sent together. Their cache misses overlap.
+	sliceSize = outbox.MaxNonceCount
+)
+
+// requestBatch is one goroutine's scratch space while it serves requests without the writer lock.
+type requestBatch struct {
+	view *membership.View
+	now  time.Duration
+
+	requests, publicKeyRequests []relay.Request
+	headers                     [sliceSize]channel.Header
+	ids                         []coin.ID
+	parser                      wire.RequestParser
+	request                     wire.Request
+	results                     []replica.Result
+	claims                      ticket.Claims
+	shares                      channel.Shares
+	sealer                      outbox.Sealer
+	plaintext                   []byte
+
+	calls          []*step.Call
+	fixes, decided []*repair.Fix
+	pushes         []flowcontrol.Push
+	counters       Counters
+}
+
+var requestBatchPool = sync.Pool{New: func() any { return new(requestBatch) }}
+
+func (f *Frontend) newRequestBatch() *requestBatch {
+	b, _ := requestBatchPool.Get().(*requestBatch)
+	b.view, b.now = f.config.Members.GetView(), f.config.Network.Now()
+	return b
+}
+
+// finishRequestBatch serves the requests of b, then recycles it. Public-key requests go last, since each delays the rest.
+func (f *Frontend) finishRequestBatch(b *requestBatch) {
+	for start := 0; start < len(b.requests); start += sliceSize {
+		f.serveKeyedRequests(b, b.requests[start:min(start+sliceSize, len(b.requests))])
+		f.sendOutput(b)
+	}
+	for index := range b.publicKeyRequests {
+		f.servePublicKeyRequest(b, &b.publicKeyRequests[index])
+		f.sendOutput(b)
+	}
+	if len(b.fixes) > 0 {
+		b.decided = f.config.Target.Submit(b.decided, b.fixes, f.config.Network.Now())
+	}
+	f.applyFixes(b)
+	if b.counters != (Counters{}) {
+		f.mutex.Lock()
+		f.counters.add(&b.counters)
+		f.mutex.Unlock()
+	}
+	b.requests, b.publicKeyRequests, b.fixes = fifo.Truncate(b.requests), fifo.Truncate(b.publicKeyRequests), fifo.Truncate(b.fixes)
+	b.counters = Counters{}
+	b.sealer.DropNonces()
+	requestBatchPool.Put(b)
+}
+
+// sendOutput dispatches the calls of b under the writer lock, and sends the replies that needed none.
+func (f *Frontend) sendOutput(b *requestBatch) {
+	if len(b.calls) > 0 {
+		f.config.Writer.ServeCalls(b.calls)
+		b.calls = fifo.Truncate(b.calls)
+	}
+	f.config.Outbox.SubmitReplies(f.config.Store.Position(), &b.sealer)
+}
+
+func (f *Frontend) serveKeyedRequests(b *requestBatch, requests []relay.Request) {
+	b.view, b.now, b.ids = f.config.Members.GetView(), f.config.Network.Now(), b.ids[:0]
+	for index := range requests {
+		if b.headers[index], _ = channel.ParseHeader(requests[index].Frame); b.headers[index].Kind == channel.KindKeyed {
+			b.ids = append(b.ids, b.headers[index].KeyCoin)
+		}
+	}
+	f.config.Store.Prefetch(b.ids)
+	b.sealer.Expect(f.config.Random, len(requests))
+	for index := range requests {
+		request, header := &requests[index], &b.headers[index]
+		var session channel.Session
+		var plaintext []byte
+		err := channel.ErrUnauthenticated
+		switch header.Kind {
+		case channel.KindKeyed:
+			// A frame opens under the record's AN or the vote's.
+			state := f.config.Store.Get(header.KeyCoin)
+			if state.HasNumber {
+				session, plaintext, err = channel.OpenKeyedRequest(b.plaintext[:0], request.Frame, state.Number)
+			}
+			if err != nil && state.HasVote {
+				session, plaintext, err = channel.OpenKeyedRequest(b.plaintext[:0], request.Frame, state.VoteNumber)
+			}
+		case channel.KindTicketKeyed:
+			if f.config.Target.DeriveShares(&b.shares, header, b.view) {
+				session, plaintext, err = channel.OpenTicketKeyedRequest(b.plaintext[:0], request.Frame, &b.shares)
+			}
+		case channel.KindPublicKey:
+			b.publicKeyRequests = append(b.publicKeyRequests, *request)
+			continue
+		default:
+			b.counters.MalformedRequests++
+			continue
+		}
+		if err != nil {
+			b.counters.UnknownKeyFrames++
+			b.sealer.AddFrame(&request.Route, channel.BuildUnknownKeyFrame(*header))
+			continue
+		}
+		b.plaintext = plaintext
+		f.serveRequest(b, request, header, &session, plaintext)
+	}
+}
+
+func (f *Frontend) servePublicKeyRequest(b *requestBatch, request *relay.Request) {
+	b.view, b.now = f.config.Members.GetView(), f.config.Network.Now()
+	f.mutex.Lock()
+	f.publicKeyBudget.refill(b.now, publicKeyRate, PublicKeyBurst)
+	isAllowed := f.publicKeyBudget.take()
+	f.mutex.Unlock()
+	if !isAllowed {
+		b.counters.RateLimitedFrames++
+		return
+	}
+	session, plaintext, err := channel.OpenPublicKeyRequest(request.Frame, f.config.ChannelKey)
+	if err != nil {
+		b.counters.MalformedRequests++
+		return
+	}
+	f.serveRequest(b, request, &channel.Header{Kind: channel.KindPublicKey}, &session, plaintext)
+}
+
+// serveRequest answers a poll or a request for a ticket, queues a fix, and makes a call of anything else.
+func (f *Frontend) serveRequest(b *requestBatch, origin *relay.Request, header *channel.Header, session *channel.Session, plaintext []byte) {
+	var err error
+	b.request, err = b.parser.Parse(plaintext)
+	request := &b.request
+	// A relay knows the wallet's transport, and limits the reply to a check itself.
+	needsStream := request.Op.NeedsStream(header.Kind == channel.KindKeyed || origin.Route.IsRelayed())
+	if err != nil || request.Op == wire.OpTicket && !f.others.Has(request.Target) || needsStream && origin.Route.Endpoint.Stream == 0 ||
+		header.Kind == channel.KindTicketKeyed && request.Op != wire.OpFix {
+		b.counters.MalformedRequests++
+		return
+	}
+	reply := f.buildReply(request.Op, b.view, b.now)
+	switch {
+	case !b.view.Serving.Has(f.config.Self):
+		reply.Status = wire.StatusRecovering
+	case f.config.Outbox.IsFull():
+		reply.Status = wire.StatusBusy
+	case request.Op == wire.OpPoll:
+		reply.Notice = f.config.Grants.HandlePoll(request.Poll, &flowcontrol.PollOrigin{
+			Route: origin.Route, Session: *session, KeyCoin: header.KeyCoin, IsKeyed: header.Kind == channel.KindKeyed, Size: len(origin.Frame),
+		}, b.view, b.now)
+	case request.Op == wire.OpTicket:
+		reply.Results = b.results[:0]
+		if f.config.Issuer.IssueTicket(request, &reply, b.view.Epoch, &b.claims, b.now) {
+			b.counters.TicketsIssued++
+		}
+		b.results = reply.Results
+	case request.Op == wire.OpFix:
+		fix := f.config.Target.VerifyFix(request, b.view, &b.claims)
+		if fix == nil {
+			reply.Status = wire.StatusBusy
+			break
+		}
+		fix.Route, fix.Session, b.fixes = origin.Route, *session, append(b.fixes, fix)
+		b.counters.Requests[request.Op]++
+		return
+	default:
+		b.calls = append(b.calls, f.prepareCall(b, origin.Route, header, session))
+		b.counters.Requests[request.Op]++
+		return
+	}
+	switch reply.Status {
+	case wire.StatusOK:
+		b.counters.Requests[request.Op]++
+	case wire.StatusBusy:
+		b.counters.BusyReplies++
+	default:
+	}
+	if request.Op != wire.OpPoll || !request.Poll.IsKeepalive {
+		b.sealer.AddReply(&origin.Route, session, &reply)
+	}
+}
+
+// buildReply returns a reply without a body.
+func (f *Frontend) buildReply(op wire.Op, view *membership.View, now time.Duration) wire.Reply {
+	return wire.Reply{Op: op, Epoch: view.Epoch, Incarnations: view.Incarnations[f.config.Self], Stamp: f.config.Members.Clock.GetStamp(now)}
+}
+
+// pushGrants sends the grants that flow control allows now.
+func (f *Frontend) pushGrants(b *requestBatch) {
+	b.pushes = f.config.Grants.Tick(b.pushes, b.view, f.config.Relay.GetDelays(), b.now)
+	b.sealer.Expect(f.config.Random, len(b.pushes))
+	for index := range b.pushes {
+		push, reply := &b.pushes[index], f.buildReply(wire.OpPoll, b.view, b.now)
+		reply.Notice = &push.Notice
+		b.sealer.AddReply(&push.Route, &push.Session, &reply)
+	}
+	b.pushes = fifo.Truncate(b.pushes)
+	f.sendOutput(b)
+}
+
+// prepareCall moves the request of b to a Call, and does its work that needs no lock.
+func (f *Frontend) prepareCall(b *requestBatch, route relay.Route, header *channel.Header, session *channel.Session) *step.Call {
+	c := step.NewCall()
+	c.Route, c.Session, c.Request = route, *session, b.request
+	c.Parser, b.parser = b.parser, c.Parser
+	f.config.Writer.PrepareCall(c)
+	if c.Request.HandledSum != 0 && header.Kind == channel.KindKeyed {
+		c.Reply.CoveredStamp = f.config.Grants.CoverBallot(header.KeyCoin, c.Request.HandledSum, b.now)
+	}
+	return c
+}

@@ -1,0 +1,62 @@
+package outbox
+
+import (
+	"slices"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/entropy"
+	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/wire"
+)
+
+// MaxNonceCount is the most nonces that a Sealer reads at once.
+const MaxNonceCount = 32
+
+// Sealer encrypts replies, and sorts them by whether they must wait for a sync.
+type Sealer struct {
+	random entropy.Source
+	// expectedCount is how many nonces are read at once. unusedNonces is dropped when
+	// the sealer is idle, so that a resumed memory image of an idle server repeats none.
+	expectedCount int
+	unusedNonces  []byte
+	nonceStorage  [MaxNonceCount * len(channel.Nonce{})]byte
+	plaintext     []byte
+
+	afterSync, immediate []relay.Reply
+}
+
+// Expect announces about replyCount replies, whose nonces come from random.
+func (s *Sealer) Expect(random entropy.Source, replyCount int) {
+	s.random, s.expectedCount = random, replyCount
+}
+
+// DropNonces forgets the unused nonces. It precedes each idle period of s.
+func (s *Sealer) DropNonces() { s.unusedNonces = nil }
+
+// AddFrame queues frame, which is complete and shows no state.
+func (s *Sealer) AddFrame(route *relay.Route, frame []byte) {
+	s.immediate = append(s.immediate, relay.Reply{Route: *route, Frame: frame})
+}
+
+// AddReply seals and queues reply.
+func (s *Sealer) AddReply(route *relay.Route, session *channel.Session, reply *wire.Reply) {
+	var nonce channel.Nonce
+	if len(s.unusedNonces) == 0 {
+		s.unusedNonces = s.nonceStorage[:min(max(s.expectedCount, 1), MaxNonceCount)*len(nonce)]
+		s.random.Fill(s.unusedNonces)
+	}
+	s.unusedNonces = s.unusedNonces[copy(nonce[:], s.unusedNonces):]
+	s.plaintext = reply.Append(s.plaintext[:0])
+	sealed := relay.Reply{Route: *route, Frame: session.SealReply(nonce, s.plaintext), IsFixed: isFixed(reply)}
+	if reply.Status == wire.StatusOK {
+		s.afterSync = append(s.afterSync, sealed)
+	} else {
+		s.immediate = append(s.immediate, sealed)
+	}
+}
+
+// isFixed reports whether reply answers a fix that made a coin pass.
+func isFixed(reply *wire.Reply) bool {
+	return reply.Op == wire.OpFix && slices.Contains(reply.Results, replica.ResultPass)
+}

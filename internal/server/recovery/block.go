@@ -1,0 +1,134 @@
+package recovery
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/wire"
+)
+
+// The store and the wire must agree on the block size.
+var _ [store.BlockSize]struct{} = [wire.BlockSize]struct{}{}
+
+// blockDigest identifies the records of a block within one epoch.
+type blockDigest = [16]byte
+
+// blockHasher computes digests with AES-GMAC. Wallets choose tags, but see neither
+// the key nor any digest, so they cannot construct a collision. It is safe for concurrent use.
+type blockHasher struct{ mac cipher.AEAD }
+
+func newBlockHasher(key [16]byte) blockHasher {
+	// Neither call fails for a key of 16 bytes.
+	block, _ := aes.NewCipher(key[:])
+	mac, _ := cipher.NewGCM(block)
+	return blockHasher{mac}
+}
+
+// computeDigest covers records up to the last minted coin. The MAC of the
+// generations is the nonce of the MAC of the tags.
+func (h blockHasher) computeDigest(records *store.Records) blockDigest {
+	minted := records.Trim()
+	generations, tags := minted.ViewBytes()
+	var buffers [3]blockDigest
+	nonce := h.mac.Seal(buffers[1][:0], buffers[0][:h.mac.NonceSize()], nil, generations)
+	return blockDigest(h.mac.Seal(buffers[2][:0], nonce[:h.mac.NonceSize()], nil, tags))
+}
+
+var recordsPool = sync.Pool{New: func() any { return new(store.Records) }}
+
+// copyRecords returns a copy of source, which the caller returns to recordsPool.
+func copyRecords(source *store.Records) *store.Records {
+	copied, _ := recordsPool.Get().(*store.Records)
+	copied.Generations = append(copied.Generations[:0], source.Generations...)
+	copied.Tags = append(copied.Tags[:0], source.Tags...)
+	return copied
+}
+
+// isChangedBy reports whether report lists a coin with another record than base has.
+func isChangedBy(base *store.Records, report *wire.BlockReport) bool {
+	return slices.ContainsFunc(report.Idle, func(e wire.BlockRecord) bool { return e.Record != base.GetRecord(e.Offset) }) ||
+		slices.ContainsFunc(report.Active, func(e wire.BlockEntry) bool { return e.Report.Record != base.GetRecord(e.Offset) })
+}
+
+// applyReport returns a copy of base with the records that report lists. The caller returns it to recordsPool.
+func applyReport(base *store.Records, report *wire.BlockReport) *store.Records {
+	patched, length := copyRecords(base), 0
+	if count := len(report.Idle); count > 0 {
+		length = int(report.Idle[count-1].Offset) + 1
+	}
+	if count := len(report.Active); count > 0 {
+		length = max(length, int(report.Active[count-1].Offset)+1)
+	}
+	missingCount := max(length-len(patched.Generations), 0)
+	patched.Generations = append(patched.Generations, make([]coin.Generation, missingCount)...)
+	patched.Tags = append(patched.Tags, make([]coin.Tag, missingCount)...)
+	setRecord := func(offset uint16, record *quorum.Record) {
+		patched.Generations[offset], patched.Tags[offset] = record.Generation, record.Tag
+	}
+	for index := range report.Idle {
+		setRecord(report.Idle[index].Offset, &report.Idle[index].Record)
+	}
+	for index := range report.Active {
+		setRecord(report.Active[index].Offset, &report.Active[index].Report.Record)
+	}
+	return patched
+}
+
+// computeSketchWord packs the low four bits of the first eight generations. Missing ones are 0.
+func computeSketchWord(generations []coin.Generation) uint32 {
+	if len(generations) < wire.SketchWordCoins {
+		var padded [wire.SketchWordCoins]coin.Generation
+		copy(padded[:], generations)
+		generations = padded[:]
+	}
+	g := (*[wire.SketchWordCoins]coin.Generation)(generations)
+	// Each byte holds two coins, so one mask serves four generations.
+	even := g[0]&0xff | g[2]&0xff<<8 | g[4]&0xff<<16 | g[6]<<24
+	odd := g[1]&0xff | g[3]&0xff<<8 | g[5]&0xff<<16 | g[7]<<24
+	return uint32(even&0x0f0f0f0f | odd&0x0f0f0f0f<<4)
+}
+
+func buildSketch(generations []coin.Generation) []byte {
+	sketch := make([]byte, (len(generations)+wire.SketchWordCoins-1)/wire.SketchWordCoins*wire.SketchWordSize)
+	for word := range len(sketch) / wire.SketchWordSize {
+		binary.LittleEndian.PutUint32(sketch[word*wire.SketchWordSize:], computeSketchWord(generations[word*wire.SketchWordCoins:]))
+	}
+	return sketch
+}
+
+// listIdleRecords returns, ascending, the records that mode and sketch select, without the coins of active.
+func listIdleRecords(records *store.Records, mode wire.CompareMode, sketch []byte, active []wire.BlockEntry) []wire.BlockRecord {
+	var selected offsetSet
+	length, sketchedCount := len(records.Generations), len(sketch)/wire.SketchWordSize*wire.SketchWordCoins
+	for first := 0; first < sketchedCount; first += wire.SketchWordCoins {
+		difference := computeSketchWord(records.Generations[min(first, length):]) ^
+			binary.LittleEndian.Uint32(sketch[first/wire.SketchWordCoins*wire.SketchWordSize:])
+		if mode == wire.CompareFull {
+			difference = ^uint32(0)
+		}
+		for offset := uint16(first); difference != 0; offset, difference = offset+1, difference>>4 {
+			if difference&0xf != 0 {
+				selected.add(offset)
+			}
+		}
+	}
+	for offset := sketchedCount; offset < length; offset++ {
+		if records.Generations[offset] != 0 {
+			selected.add(uint16(offset))
+		}
+	}
+	for index := range active {
+		selected.remove(active[index].Offset)
+	}
+	idle := make([]wire.BlockRecord, 0, selected.countMembers())
+	for offset := range selected.listMembers() {
+		idle = append(idle, wire.BlockRecord{Offset: offset, Record: records.GetRecord(offset)})
+	}
+	return idle
+}

@@ -1,0 +1,247 @@
+// Package recovery brings a server's coins up to date with its peers. [CatchUp] compares every block
+// after a loss of state, a [Reporter] answers peers, [AntiEntropy] finds the records that a serving server
+// missed, and [Conflicts] detects rollbacks beyond the bound. Methods run under the writer lock unless they say otherwise.
+package recovery
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/server/entropy"
+	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/server/step"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// minComparisonTimeout doubles with each attempt at a range, up to maxComparisonTimeout.
+	minComparisonTimeout = 2 * time.Second
+	maxComparisonTimeout = 8 * time.Second
+	// StragglerTimeout is how long catch-up waits, once it has a recovery quorum, for a
+	// reachable peer to learn the epoch or to answer. That peer may alone hold a newer record.
+	StragglerTimeout = time.Second
+	// The window of ranges in flight grows by windowIncrement with each one that has a quorum
+	// within targetComparisonTime, and shrinks by one with each slower one.
+	minWindow, initialWindow, maxWindow = 2, 32, 256
+	windowIncrement                     = 4
+	targetComparisonTime                = minComparisonTimeout / 4
+	// maxListedInFlight limits the window where many coins differ.
+	maxListedInFlight = 1 << 20
+	// maxBufferedBytes stops new comparisons while the log lags.
+	maxBufferedBytes = 32 << 20
+)
+
+// CatchUp is the second and third step of recovery: comparing every block with
+// a recovery quorum and applying the recovery rules to each coin. Nothing else
+// changes a coin meanwhile.
+type CatchUp struct {
+	members *membership.Table
+	store   *store.Store
+	runner  step.Runner
+	random  entropy.Source
+	logger  *slog.Logger
+	digests *digestCache
+	// adoptedCount and receivedBytes are totals of the process.
+	adoptedCount, receivedBytes uint64
+	progress
+}
+
+// Outcome is the state of a catch-up after a tick.
+type Outcome uint8
+
+const (
+	// OutcomePending means that blocks remain.
+	OutcomePending Outcome = iota
+	// OutcomeFinished means that the server may serve.
+	OutcomeFinished
+	// OutcomeHorizonTooHigh means that the server must recover again, under a new incarnation.
+	OutcomeHorizonTooHigh
+)
+
+// progress is the state of one catch-up.
+type progress struct {
+	startedAt time.Duration
+	// finished has an element for each block of this server or a peer.
+	finished      []bool
+	finishedCount int
+	nextBlock     int
+	// comparisons holds the latest attempt at each range in flight.
+	comparisons []*rangeComparison
+	// exchanges holds the exchange of each element of comparisons, so that a search reads contiguous memory.
+	exchanges []wire.Exchange
+	window    int
+	// meanListedCount is a moving average of the differing coins in a range.
+	meanListedCount float64
+	// stragglers holds the peers that exceeded StragglerTimeout. Nothing waits for one until it answers in time.
+	stragglers quorum.Set
+	// epochWaitEndsAt is 0 unless catch-up is waiting for a reachable peer to learn the epoch.
+	epochWaitEndsAt time.Duration
+	// isHorizonTooHigh means that the incarnation must not serve, because it has lost an AN below its horizon.
+	isHorizonTooHigh bool
+}
+
+// NewCatchUp returns an idle CatchUp.
+func NewCatchUp(members *membership.Table, coins *store.Store, runner step.Runner, random entropy.Source, logger *slog.Logger) *CatchUp {
+	return &CatchUp{members: members, store: coins, runner: runner, random: random, logger: logger}
+}
+
+// Start begins a catch-up under a new incarnation.
+func (c *CatchUp) Start(now time.Duration) {
+	c.progress = progress{startedAt: now, window: initialWindow}
+}
+
+// Reset forgets the latest catch-up.
+func (c *CatchUp) Reset() { c.progress = progress{} }
+
+// GetProgress returns the finished and total blocks of the latest catch-up.
+func (c *CatchUp) GetProgress() (finishedCount, blockCount int) {
+	return c.finishedCount, len(c.finished)
+}
+
+// GetCounts returns the coins adopted and the bytes received since the process started.
+func (c *CatchUp) GetCounts() (adoptedCount, receivedBytes uint64) {
+	return c.adoptedCount, c.receivedBytes
+}
+
+// IsCompared reports whether the latest catch-up has applied the recovery rules to coin id.
+func (c *CatchUp) IsCompared(id coin.ID) bool { return c.isFinished(int(id / wire.BlockSize)) }
+
+// isDiscarded reports whether the stored state of block is untrusted and not yet replaced.
+func (c *CatchUp) isDiscarded(block int) bool {
+	return c.members.GetLineage().Discarded && !c.isFinished(block)
+}
+
+func (c *progress) isFinished(block int) bool { return block < len(c.finished) && c.finished[block] }
+
+// findComparablePeers returns the live peers that have an incarnation and share the epoch.
+func (c *CatchUp) findComparablePeers() quorum.Set {
+	var peers quorum.Set
+	for peer := range c.members.GetLivePeers().Members() {
+		if heartbeat := c.members.GetHeartbeat(peer); heartbeat.HasIncarnation && heartbeat.Epoch == c.members.GetEpoch() {
+			peers = peers.With(peer)
+		}
+	}
+	return peers
+}
+
+// choosePeers returns the peers to compare with, or 0 while they are no recovery
+// quorum or a reachable peer may still join them.
+func (c *CatchUp) choosePeers(now time.Duration) quorum.Set {
+	peers := c.findComparablePeers()
+	missing := c.members.FindReachablePeers() &^ peers &^ c.stragglers
+	switch {
+	case !c.members.Size.IsRecoveryQuorum((peers & c.members.GetServingPeers()).Len(), peers.Len()):
+		peers = 0
+	case missing == 0:
+	case c.epochWaitEndsAt == 0:
+		c.epochWaitEndsAt = now + StragglerTimeout
+		return 0
+	case now < c.epochWaitEndsAt:
+		return 0
+	default:
+		c.stragglers |= missing
+	}
+	c.epochWaitEndsAt = 0
+	return peers
+}
+
+// Tick starts and restarts comparisons.
+func (c *CatchUp) Tick(s *step.Step) Outcome {
+	peers := c.choosePeers(s.Now)
+	if peers == 0 {
+		return OutcomePending
+	}
+	// A heartbeat of the current epoch reports every coin past its BlockCount or in its EmptyRanges
+	// as unminted, so a recovery quorum of them clears the coins that nobody stores.
+	blockCount := max(len(c.finished), c.store.BlockCount())
+	for peer := range peers.Members() {
+		blockCount = max(blockCount, int(c.members.GetHeartbeat(peer).BlockCount))
+	}
+	c.finished = append(c.finished, make([]bool, blockCount-len(c.finished))...)
+	if c.finishedCount == blockCount && c.isHorizonTooHigh {
+		return OutcomeHorizonTooHigh
+	}
+	if c.finishedCount == blockCount {
+		c.logger.Info("caught up", "blocks", blockCount, "adopted_coins", c.adoptedCount, "duration", s.Now-c.startedAt)
+		return OutcomeFinished
+	}
+	for index, old := range c.comparisons {
+		if c.isRangeFinished(old.blockRange) {
+			continue // The handler that finished it is about to end it.
+		}
+		timeout := min(minComparisonTimeout<<min(old.attempt, 8), maxComparisonTimeout)
+		if s.Now-old.quorumAt > StragglerTimeout {
+			c.stragglers |= old.missing
+		}
+		if old.exchange.Epoch != c.members.GetEpoch() || old.missing.With(old.source)&old.awaited&c.stragglers != 0 {
+			c.comparisons[index] = c.startComparison(s, old.blockRange, old.attempt, peers)
+		} else if s.Now-old.startedAt > timeout || !peers.Has(old.source) {
+			c.comparisons[index] = c.startComparison(s, old.blockRange, old.attempt+1, peers)
+		}
+		c.exchanges[index] = c.comparisons[index].exchange
+	}
+	c.startNewComparisons(s, peers)
+	return OutcomePending
+}
+
+func (c *progress) isRangeFinished(blocks *blockRange) bool {
+	return !slices.Contains(c.finished[blocks.firstBlock:blocks.endBlock], false)
+}
+
+func (c *CatchUp) startNewComparisons(s *step.Step, peers quorum.Set) {
+	for c.nextBlock < len(c.finished) && len(c.comparisons) < c.window && c.store.BufferedBytes() < maxBufferedBytes {
+		endBlock := min((c.nextBlock/wire.MaxComparedBlocks+1)*wire.MaxComparedBlocks, len(c.finished))
+		if c.isRangeEmpty(c.nextBlock/wire.MaxComparedBlocks, peers) {
+			for ; c.nextBlock < endBlock; c.nextBlock++ {
+				c.finished[c.nextBlock] = true
+				c.finishedCount++
+			}
+			continue
+		}
+		listedCount := c.meanListedCount
+		if c.store.GetBlockRevision(c.nextBlock) == 0 {
+			listedCount = wire.MaxComparedBlocks * wire.BlockSize
+		}
+		if float64(len(c.comparisons))*listedCount >= maxListedInFlight {
+			return
+		}
+		blocks := &blockRange{firstBlock: c.nextBlock, endBlock: endBlock}
+		started := c.startComparison(s, blocks, 0, peers)
+		c.comparisons, c.exchanges = append(c.comparisons, started), append(c.exchanges, started.exchange)
+		c.nextBlock = blocks.endBlock
+	}
+}
+
+// isRangeEmpty reports whether neither this server nor any of peers stores a coin in range index.
+func (c *CatchUp) isRangeEmpty(index int, peers quorum.Set) bool {
+	for peer := range peers.Members() {
+		if !c.members.IsRangeEmpty(peer, index) {
+			return false
+		}
+	}
+	return !c.store.HasBlocks(index*wire.MaxComparedBlocks, (index+1)*wire.MaxComparedBlocks)
+}
+
+// endComparisonIfFinished replaces ended with new ranges if all its blocks are finished.
+func (c *CatchUp) endComparisonIfFinished(s *step.Step, ended *rangeComparison) {
+	index := slices.Index(c.exchanges, ended.exchange)
+	if index < 0 || !c.isRangeFinished(ended.blockRange) {
+		return
+	}
+	c.comparisons, c.exchanges = slices.Delete(c.comparisons, index, index+1), slices.Delete(c.exchanges, index, index+1)
+	c.meanListedCount += (float64(ended.listedCount) - c.meanListedCount) / 4
+	// The wait for the last peers is no sign of queueing here, and a smaller window would multiply it.
+	if ended.attempt == 0 && cmp.Or(ended.quorumAt, s.Now)-ended.startedAt <= targetComparisonTime {
+		c.window = min(c.window+windowIncrement, maxWindow)
+	} else {
+		c.window = max(c.window-1, minWindow)
+	}
+	if peers := c.choosePeers(s.Now); peers != 0 {
+		c.startNewComparisons(s, peers)
+	}
+}

@@ -1,0 +1,232 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/server/step"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/wire"
+)
+
+// blockRecordSize is the typical encoded size of a listed coin.
+const blockRecordSize = 18
+
+// blockRange is up to wire.MaxComparedBlocks consecutive blocks, which share their messages.
+type blockRange struct {
+	firstBlock, endBlock int
+	// mutex is held while any attempt at the range handles a reply, and is acquired
+	// before the writer lock. Its holder alone finishes blocks of the range.
+	mutex sync.Mutex
+}
+
+// rangeComparison is one attempt at the unfinished blocks of a range.
+type rangeComparison struct {
+	*blockRange
+	attempt   int
+	exchange  wire.Exchange
+	hasher    blockHasher
+	startedAt time.Duration
+	source    coin.ServerIndex
+	// awaited holds the peers without whose report no block finishes.
+	awaited quorum.Set
+
+	// The writer lock guards quorumAt, when the source and a recovery quorum had
+	// answered, and missing, the awaited peers that a block has lacked since then.
+	quorumAt time.Duration
+	missing  quorum.Set
+
+	// The range's mutex guards the fields below.
+	blocks []blockComparison
+	// answered holds the peers that have replied, and reliable those that were serving.
+	answered, reliable quorum.Set
+	// listedCount is the number of idle coins that the source has listed.
+	listedCount int
+}
+
+// startComparison asks one of peers, the source, for its differences from the
+// own blocks, and the others only for their digests.
+func (c *CatchUp) startComparison(s *step.Step, blocks *blockRange, attempt int, peers quorum.Set) *rangeComparison {
+	serving := peers & c.members.GetServingPeers()
+	awaited := peers &^ c.stragglers
+	sources := cmp.Or(serving&awaited, serving, peers)
+	r := &rangeComparison{
+		blockRange: blocks, attempt: attempt, exchange: c.members.NewExchange(), hasher: c.getDigestCache().hasher,
+		startedAt: s.Now, awaited: awaited, source: sources.Select(1, int(c.random.Uint64()>>33)).First(),
+		blocks: make([]blockComparison, 0, blocks.endBlock-blocks.firstBlock),
+	}
+	sketches, digests := &wire.Compare{Exchange: r.exchange, Mode: wire.CompareSketch}, &wire.Compare{Exchange: r.exchange}
+	for block := blocks.firstBlock; block < blocks.endBlock; block++ {
+		if !c.finished[block] {
+			r.blocks = append(r.blocks, blockComparison{block: block, own: c.store.ViewBlock(block), awaited: awaited})
+			sketches.Blocks = append(sketches.Blocks, r.blocks[len(r.blocks)-1].buildSketch())
+			digests.Blocks = append(digests.Blocks, wire.BlockSketch{Block: uint32(block)})
+		}
+	}
+	s.SendTo(r.source, sketches, step.SendBulk)
+	s.Send(peers.Without(r.source), digests, step.SendBulk)
+	return r
+}
+
+// findComparison returns the index of the attempt with exchange, or -1 if it has ended or is of another epoch.
+func (c *CatchUp) findComparison(exchange wire.Exchange) int {
+	if exchange.Epoch != c.members.GetEpoch() {
+		return -1
+	}
+	return slices.Index(c.exchanges, exchange)
+}
+
+// acceptReply counts reply, and returns its attempt, or nil if that has ended.
+func (c *CatchUp) acceptReply(from coin.ServerIndex, reply *wire.CompareReply) *rangeComparison {
+	for index := range reply.Blocks {
+		report := &reply.Blocks[index]
+		c.receivedBytes += uint64(len(report.Digest) + (len(report.Idle)+len(report.Active))*blockRecordSize)
+	}
+	index := c.findComparison(reply.Exchange)
+	if index < 0 {
+		return nil
+	}
+	c.stragglers = c.stragglers.Without(from)
+	return c.comparisons[index]
+}
+
+func (c *CatchUp) isComparisonCurrent(r *rangeComparison) (isCurrent bool) {
+	c.runner.RunLocked(func() { isCurrent = c.findComparison(r.exchange) >= 0 })
+	return isCurrent
+}
+
+// HandleReply collects reply. The caller does not hold the writer lock.
+// Once the source, a recovery quorum and the awaited peers
+// have answered, it verifies each block outside the writer lock, and applies it while it is in the CPU cache.
+func (c *CatchUp) HandleReply(from coin.ServerIndex, reply *wire.CompareReply) {
+	var r *rangeComparison
+	c.runner.RunLocked(func() { r = c.acceptReply(from, reply) })
+	if r == nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.addReply(from, reply)
+	// A later attempt may have finished blocks since the search above, which ends their views.
+	if !r.answered.Has(r.source) || !c.members.Size.IsRecoveryQuorum(r.reliable.Len(), r.answered.Len()) || !c.isComparisonCurrent(r) {
+		return
+	}
+	var retries retryRequests
+	missing := r.awaited &^ r.answered
+	if missing == 0 {
+		for index := range r.blocks {
+			b := &r.blocks[index]
+			if b.unverified != 0 {
+				retries.addBlock(b, b.verifyReports(c.members.Size, r.hasher, r.source))
+			}
+			if b.hasRecoveryQuorum(c.members.Size) && b.awaited&^b.verified == 0 {
+				c.finishBlock(r, b)
+			} else if b.hasRecoveryQuorum(c.members.Size) {
+				missing |= b.awaited &^ b.verified
+			}
+		}
+		c.runner.RequestFlush()
+	}
+
+	c.runner.RunStep(func(s *step.Step) {
+		if missing&^r.missing != 0 {
+			r.quorumAt = s.Now
+		}
+		r.missing = missing
+		retries.send(s, r.exchange)
+		c.endComparisonIfFinished(s, r)
+	})
+}
+
+func (r *rangeComparison) addReply(from coin.ServerIndex, reply *wire.CompareReply) {
+	r.answered = r.answered.With(from)
+	if reply.Serving {
+		r.reliable = r.reliable.With(from)
+	}
+	// A reply has its blocks in the order of r.blocks.
+	reports := reply.Blocks
+	for index := range r.blocks {
+		if b := &r.blocks[index]; len(reports) > 0 && int(reports[0].Block) == b.block {
+			b.addReport(from, reply, &reports[0])
+			if from == r.source {
+				r.listedCount += len(reports[0].Idle)
+			}
+			reports = reports[1:]
+		}
+	}
+}
+
+// retryRequests holds the blocks to ask for again, by peer and by the mode that failed.
+type retryRequests [coin.MaxServers][wire.CompareFull][]wire.BlockSketch
+
+func (r *retryRequests) addBlock(b *blockComparison, mismatched quorum.Set) {
+	if mismatched == 0 {
+		return
+	}
+	sketch := b.buildSketch()
+	for peer := range mismatched.Members() {
+		if mode := b.modes[peer]; mode < wire.CompareFull {
+			r[peer][mode] = append(r[peer][mode], sketch)
+		}
+	}
+}
+
+func (r *retryRequests) send(s *step.Step, exchange wire.Exchange) {
+	for peer := range r {
+		for failedMode, blocks := range r[peer] {
+			if len(blocks) > 0 {
+				s.SendTo(coin.ServerIndex(peer), &wire.Compare{Exchange: exchange, Mode: wire.CompareMode(failedMode + 1), Blocks: blocks}, step.SendBulk)
+			}
+		}
+	}
+}
+
+// finishBlock applies the recovery rules to b, unless r has ended. It acquires the writer lock.
+//
+// For a coin that is idle everywhere, and whose newest record enough peers hold to adopt it,
+// the rules reduce to two cases: an equal record stays as it is, and a newer one is
+// adopted without an AN. Every other coin goes through replica.State.CatchUp.
+func (c *CatchUp) finishBlock(r *rangeComparison, b *blockComparison) {
+	var irregular offsetSet
+	newer := b.classifyCoins(c.members.Size, r.source, make([]uint16, 0, len(b.reports[r.source].Idle)), &irregular)
+	c.runner.RunLocked(func() {
+		if c.findComparison(r.exchange) >= 0 {
+			c.applyBlock(b, newer, &irregular)
+		}
+	})
+}
+
+// applyBlock adopts the baseline at the offsets in newer, and decides each irregular coin from all reports.
+func (c *CatchUp) applyBlock(b *blockComparison, newer []uint16, irregular *offsetSet) {
+	firstID := coin.ID(b.block * store.BlockSize)
+	for _, id := range c.store.AppendActive(b.block, nil) {
+		irregular.add(uint16(id - firstID))
+	}
+	newer = slices.DeleteFunc(newer, irregular.has)
+	c.store.AdoptRecords(b.block, newer, b.baseline)
+	c.adoptedCount += uint64(len(newer))
+	var reports [coin.MaxServers]quorum.Report
+	for offset := range irregular.listMembers() {
+		id := firstID + coin.ID(offset)
+		stored := c.store.Get(id)
+		state := stored
+		state.CatchUp(c.members.Size, b.takeReports(reports[:0], offset), c.isDiscarded(b.block))
+		if state.Fenced && stored.HasNumberAfter(state.Record.Generation) && c.isDiscarded(b.block) && c.members.ResetHorizon() {
+			c.isHorizonTooHigh = true
+		}
+		if state.Report != stored.Report {
+			c.store.Put(id, state)
+		}
+		if state.Record.Generation > stored.Record.Generation {
+			c.adoptedCount++
+		}
+	}
+	c.finished[b.block] = true
+	c.finishedCount++
+	recordsPool.Put(b.baseline)
+	*b = blockComparison{block: b.block, isFinished: true}
+}

@@ -1,0 +1,40 @@
+package step
+
+import (
+	"sync"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/wire"
+)
+
+// Call is one wallet request that needs the writer lock, and may wait for a query of the peers.
+type Call struct {
+	Route   relay.Route
+	Session channel.Session
+	// Request aliases Parser.
+	Request wire.Request
+	Parser  wire.RequestParser
+	Reply   wire.Reply
+	// Ballots is the request's hashes and signatures, evaluated outside the lock.
+	Ballots []replica.Ballot
+	// ScanEpoch is the epoch in which a scan began.
+	ScanEpoch quorum.Epoch
+	// HasQueried means that the peers' reports have been applied for this call.
+	HasQueried bool
+}
+
+var callPool = sync.Pool{New: func() any { return new(Call) }}
+
+// NewCall returns an empty Call. The Step that answers it recycles it.
+func NewCall() *Call {
+	c, _ := callPool.Get().(*Call)
+	return c
+}
+
+func recycleCall(c *Call) {
+	*c = Call{Parser: c.Parser, Ballots: c.Ballots[:0]}
+	callPool.Put(c)
+}

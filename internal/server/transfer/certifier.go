@@ -1,0 +1,205 @@
+package transfer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/fifo"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/ticket"
+	"example.com/lodestone/internal/server/step"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// ProposalInterval is the time between a coordinator's batches.
+	ProposalInterval = 50 * time.Millisecond
+	// minProposalAge gives the same ballot time to reach the other servers.
+	minProposalAge = 10 * time.Millisecond
+	// proposalTimeout is how long a batch waits for a quorum of replies.
+	proposalTimeout = time.Second
+	// CoordinatorCount servers propose. Each waits BackupDelay longer than the one ranked before it.
+	CoordinatorCount = 3
+	BackupDelay      = 250 * time.Millisecond
+)
+
+// certifier confirms votes in batches. A coordinator proposes its own votes,
+// collects a quorum of endorsements and sends them to every server. Each server
+// verifies them itself, so the coordinator is not trusted. Backup coordinators
+// propose the votes that remain, and a background query confirms what they miss.
+type certifier struct {
+	*environment
+	// rank is 0 for the coordinator, and below CoordinatorCount for a backup.
+	rank        int
+	votes       fifo.Queue[coordinatedVote]
+	nextBatchAt time.Duration
+	inFlight    []*proposalBatch
+}
+
+type coordinatedVote struct {
+	id      coin.ID
+	votedAt time.Duration
+}
+
+type proposalBatch struct {
+	request      wire.Propose
+	sentAt       time.Duration
+	answered     quorum.Set
+	endorsements [coin.MaxServers]*wire.Endorse
+	coverage     coverage
+}
+
+func (c *certifier) proposeIfCoordinator(s *step.Step, id coin.ID) {
+	if c.rank < CoordinatorCount {
+		c.votes.Push(coordinatedVote{id, s.Now})
+	}
+}
+
+// computeCoordinatorRank returns the number of serving peers that rank before this
+// server. Fewer recoveries rank first, so that a restored server spends its time on repairs.
+func (c *certifier) computeCoordinatorRank() (rank int) {
+	for peer := range c.members.GetServingPeers().Members() {
+		if cmp.Or(cmp.Compare(c.members.GetHeartbeat(peer).Incarnations, c.members.CountIncarnations()), cmp.Compare(peer, c.members.Self)) < 0 {
+			rank++
+		}
+	}
+	return rank
+}
+
+func (c *certifier) tick(s *step.Step) {
+	for _, batch := range slices.Clone(c.inFlight) {
+		missing, elapsed := c.members.GetServingPeers()&^batch.answered, s.Now-batch.sentAt
+		isOverdue := batch.coverage.issuers.Len() >= c.members.Size.Quorum() && elapsed > c.computeReplyTimeout(missing)
+		if missing == 0 || isOverdue || elapsed > proposalTimeout {
+			c.sendCertify(s, batch)
+		}
+	}
+	c.rank = c.computeCoordinatorRank()
+	if s.Now < c.nextBatchAt && c.votes.Len() < wire.MaxRequestCoins {
+		return
+	}
+	minAge := minProposalAge + time.Duration(min(c.rank, CoordinatorCount-1))*BackupDelay
+	var ids []coin.ID
+	for c.votes.Len() > 0 && s.Now-c.votes.At(0).votedAt >= minAge {
+		ids = append(ids, c.votes.Pop().id)
+	}
+	for batchIDs := range slices.Chunk(ids, wire.MaxRequestCoins) {
+		c.proposeVotes(s, batchIDs)
+	}
+}
+
+// proposeVotes starts a batch for those of ids that still have a vote.
+func (c *certifier) proposeVotes(s *step.Step, ids []coin.ID) {
+	slices.Sort(ids)
+	c.store.Prefetch(ids)
+	var proposals []quorum.Proposal
+	for _, id := range slices.Compact(ids) {
+		if state := c.store.Get(id); state.HasVote {
+			proposals = append(proposals, quorum.Proposal{Coin: id, Record: state.GetVotedRecord(), Round: state.Round})
+		}
+	}
+	if len(proposals) == 0 {
+		return
+	}
+	batch := &proposalBatch{request: wire.Propose{Exchange: c.members.NewExchange(), Proposals: proposals}, sentAt: s.Now}
+	batch.addEndorsement(c.members.Self, c.buildEndorsement(&batch.request))
+	c.inFlight, c.nextBatchAt = append(c.inFlight, batch), s.Now+ProposalInterval
+	s.Send(c.members.GetServingPeers(), &batch.request, step.SendAfterSync|step.SendUrgent)
+}
+
+func (b *proposalBatch) addEndorsement(issuer coin.ServerIndex, endorsement *wire.Endorse) {
+	b.endorsements[issuer] = endorsement
+	b.coverage.add(issuer, endorsement.Omitted, len(b.request.Proposals))
+}
+
+// findUnsupported returns the indexes of the proposals that this server does not attest.
+func (c *certifier) findUnsupported(proposals []quorum.Proposal) []uint16 {
+	ids := make([]coin.ID, len(proposals))
+	for index := range proposals {
+		ids[index] = proposals[index].Coin
+	}
+	c.store.Prefetch(ids)
+	var indexes []uint16
+	for index, proposal := range proposals {
+		if report := c.reporter.GetReport(proposal.Coin); !report.Supports(proposal.Record, proposal.Round) {
+			indexes = append(indexes, uint16(index))
+		}
+	}
+	return indexes
+}
+
+func (c *certifier) buildEndorsement(request *wire.Propose) *wire.Endorse {
+	endorsement := &wire.Endorse{Exchange: c.members.AnswerExchange(request.Exchange), Omitted: c.findUnsupported(request.Proposals)}
+	digest := ticket.HashEndorsement(ticket.HashProposals(request.Proposals), endorsement.Omitted)
+	for peer := range c.members.Others.Members() {
+		endorsement.MACs[peer] = c.members.GetShared().SigningKeys[peer].SignEndorsement(c.members.GetEpoch(), digest)
+	}
+	return endorsement
+}
+
+func (c *certifier) answerPropose(s *step.Step, from coin.ServerIndex, request *wire.Propose) {
+	if c.members.IsServing() {
+		s.SendTo(from, c.buildEndorsement(request), step.SendAfterSync|step.SendUrgent)
+	}
+}
+
+func (c *certifier) handleEndorse(s *step.Step, from coin.ServerIndex, endorsement *wire.Endorse) {
+	position := slices.IndexFunc(c.inFlight, func(b *proposalBatch) bool { return b.request.ID == endorsement.ID })
+	if position < 0 || c.inFlight[position].answered.Has(from) {
+		return
+	}
+	batch := c.inFlight[position]
+	batch.answered = batch.answered.With(from)
+	if endorsement.Epoch == batch.request.Epoch {
+		batch.addEndorsement(from, endorsement)
+	}
+	if batch.coverage.isComplete(c.members.Size) || c.members.GetServingPeers()&^batch.answered == 0 {
+		c.sendCertify(s, batch)
+	}
+}
+
+// sendCertify ends batch and gives each server the endorsements that it can verify.
+func (c *certifier) sendCertify(s *step.Step, batch *proposalBatch) {
+	c.inFlight = slices.DeleteFunc(c.inFlight, func(other *proposalBatch) bool { return other == batch })
+	issuers := batch.coverage.issuers
+	if issuers.Len() < c.members.Size.Quorum() {
+		return
+	}
+	for receiver := range c.members.GetServingPeers().With(c.members.Self).Members() {
+		certify := &wire.Certify{Proposals: batch.request.Proposals, Endorsements: make([]wire.Endorsement, 0, issuers.Len())}
+		for issuer := range issuers.Without(receiver).Members() {
+			endorsement := batch.endorsements[issuer]
+			certify.Endorsements = append(certify.Endorsements, wire.Endorsement{Issuer: issuer, Omitted: endorsement.Omitted, MAC: endorsement.MACs[receiver]})
+		}
+		if receiver == c.members.Self {
+			c.handleCertify(certify)
+		} else {
+			s.SendTo(receiver, certify, step.SendAfterSync|step.SendUrgent)
+		}
+	}
+}
+
+func (c *certifier) handleCertify(certify *wire.Certify) {
+	if !c.members.IsServing() {
+		return
+	}
+	var attested coverage
+	attested.add(c.members.Self, c.findUnsupported(certify.Proposals), len(certify.Proposals))
+	digest := ticket.HashProposals(certify.Proposals)
+	for _, endorsement := range certify.Endorsements {
+		key := c.members.GetPeerKey(endorsement.Issuer)
+		if key != nil && key.VerifyEndorsement(c.members.GetEpoch(), ticket.HashEndorsement(digest, endorsement.Omitted), endorsement.MAC) {
+			attested.add(endorsement.Issuer, endorsement.Omitted, len(certify.Proposals))
+		}
+	}
+	for index, proposal := range certify.Proposals {
+		// A server without a vote keeps its record, so that a late ballot can still bring it the AN. Otherwise anti-entropy finds it.
+		state := c.store.Get(proposal.Coin)
+		if state.HasVote && attested.hasQuorum(c.members.Size, index) && state.Confirm(proposal.Record) {
+			c.store.Put(proposal.Coin, state)
+			c.counters.Confirms++
+		}
+	}
+}

@@ -1,0 +1,46 @@
+package transfer
+
+import (
+	"slices"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// coverage counts, for each element of a list, the distinct issuers that cover it.
+type coverage struct {
+	issuers quorum.Set
+	// omittedCounts is nil while no issuer has omitted anything.
+	omittedCounts []uint8
+}
+
+// add counts issuer for each of length elements except the omitted indexes. A repeated issuer is ignored.
+func (c *coverage) add(issuer coin.ServerIndex, omitted []uint16, length int) {
+	if c.issuers.Has(issuer) || len(omitted) > 0 && int(omitted[len(omitted)-1]) >= length {
+		return
+	}
+	c.issuers = c.issuers.With(issuer)
+	if len(omitted) > 0 && c.omittedCounts == nil {
+		c.omittedCounts = make([]uint8, length)
+	}
+	for _, index := range omitted {
+		c.omittedCounts[index]++
+	}
+}
+
+// hasQuorum reports whether a quorum covers element index.
+func (c coverage) hasQuorum(size quorum.Size, index int) bool {
+	count := c.issuers.Len()
+	if c.omittedCounts != nil {
+		count -= int(c.omittedCounts[index])
+	}
+	return count >= size.Quorum()
+}
+
+// isComplete reports whether a quorum covers every element.
+func (c coverage) isComplete(size quorum.Size) bool {
+	if c.omittedCounts == nil {
+		return c.hasQuorum(size, 0)
+	}
+	return c.issuers.Len()-int(slices.Max(c.omittedCounts)) >= size.Quorum()
+}

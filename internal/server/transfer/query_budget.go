@@ -1,0 +1,55 @@
+package transfer
+
+import "time"
+
+const (
+	// Wallets may cause queries of queryBudgetRate coins a second that change nothing, after
+	// a burst of QueryBudgetBurst. Each such coin costs a report of every peer.
+	queryBudgetRate  = 1024
+	QueryBudgetBurst = 8 * queryBudgetRate
+	// MaxSmallQueryCoins is the most coins of a call that draws on the budget of small calls.
+	MaxSmallQueryCoins = 16
+)
+
+// queryBudget limits the useless queries that wallets can cause. Small calls, such as
+// payments, have their own budget, which large ones cannot exhaust. Its zero value is full.
+type queryBudget struct {
+	// usedCoins is indexed by getBudgetClass.
+	usedCoins  [2]float64
+	refilledAt time.Duration
+}
+
+// queryCharge is the number of coins that a query has drawn from each budget.
+type queryCharge [2]int
+
+func getBudgetClass(coinCount int) int {
+	if coinCount > MaxSmallQueryCoins {
+		return 1
+	}
+	return 0
+}
+
+// hasRoom reports whether a call may query coinCount coins at now.
+func (b *queryBudget) hasRoom(coinCount int, now time.Duration) bool {
+	for class, used := range b.usedCoins {
+		b.usedCoins[class] = max(used-(now-b.refilledAt).Seconds()*queryBudgetRate, 0)
+	}
+	b.refilledAt = now
+	return b.usedCoins[getBudgetClass(coinCount)]+float64(coinCount) <= QueryBudgetBurst
+}
+
+// draw takes the coins of one call from the budget and adds them to charge.
+func (b *queryBudget) draw(charge *queryCharge, coinCount int) {
+	class := getBudgetClass(coinCount)
+	b.usedCoins[class] += float64(coinCount)
+	charge[class] += coinCount
+}
+
+// refund returns up to changedCount coins of charge, those of small calls first.
+func (b *queryBudget) refund(charge queryCharge, changedCount int) {
+	for class, chargedCount := range charge {
+		refundedCount := min(chargedCount, changedCount)
+		b.usedCoins[class] -= float64(refundedCount)
+		changedCount -= refundedCount
+	}
+}

@@ -1,0 +1,108 @@
+package transfer
+
+import (
+	"time"
+
+	"example.com/lodestone/internal/fifo"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/step"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/wire"
+)
+
+// A coin with a vote or a fence is queried in the background after
+// minQueryDelay << level, and again at the next level while it stays so.
+const (
+	minQueryDelay       = 125 * time.Millisecond
+	queryLevelCount     = 7
+	voteQueryLevel      = 3
+	maxFencedQueryLevel = 4
+)
+
+// querySchedule holds the votes and fences that wait for a background query.
+type querySchedule struct {
+	levels [queryLevelCount]fifo.Queue[scheduledQuery]
+	// resetAt makes every earlier entry due, and restarts its backoff.
+	resetAt time.Duration
+}
+
+// votingRound names one round of the transfer that spends version.
+type votingRound struct {
+	version coin.Version
+	round   quorum.Round
+}
+
+func getVotingRound(id coin.ID, state *replica.State) votingRound {
+	return votingRound{coin.Version{Coin: id, Generation: state.Record.Generation}, state.Round}
+}
+
+type scheduledQuery struct {
+	votingRound
+	isRepeated bool
+	addedAt    time.Duration
+}
+
+// add schedules queries of id from level on, for as long as it has the vote of state or a fence.
+func (s *querySchedule) add(id coin.ID, state *replica.State, level int, now time.Duration) {
+	level = min(level, queryLevelCount-1)
+	if state.Fenced {
+		level = min(level, maxFencedQueryLevel)
+	}
+	s.levels[level].Push(scheduledQuery{getVotingRound(id, state), true, now})
+}
+
+// addOnce schedules one early query of id, which is already scheduled.
+func (s *querySchedule) addOnce(id coin.ID, state *replica.State, now time.Duration) {
+	s.levels[0].Push(scheduledQuery{getVotingRound(id, state), false, now})
+}
+
+// takeDueCoins returns up to one query's worth of due coins that still have their vote or
+// a fence in coins, and schedules them again. It passes the rounds of the others to onResolved.
+func (s *querySchedule) takeDueCoins(coins *store.Store, now time.Duration, onResolved func(votingRound)) []coin.ID {
+	var ids []coin.ID
+	for level := range s.levels {
+		queue := &s.levels[level]
+		for len(ids) < wire.MaxRequestCoins && queue.Len() > 0 {
+			nextLevel := level + 1
+			if addedAt := queue.At(0).addedAt; addedAt < s.resetAt {
+				nextLevel = 0
+			} else if now < addedAt+minQueryDelay<<level {
+				break
+			}
+			due := queue.Pop()
+			id := due.version.Coin
+			state, isUnresolved := due.readState(coins)
+			if !isUnresolved {
+				onResolved(due.votingRound)
+				continue
+			}
+			if ids = append(ids, id); due.isRepeated {
+				s.add(id, &state, nextLevel, now)
+			}
+		}
+	}
+	return ids
+}
+
+// readState returns the state of the coin if it still has the scheduled vote, or a fence.
+func (q *scheduledQuery) readState(coins *store.Store) (state replica.State, isUnresolved bool) {
+	if _, _, isIdle := coins.GetSummary(q.version.Coin); isIdle {
+		return state, false
+	}
+	state = coins.Get(q.version.Coin)
+	return state, state.Fenced || state.HasVote && state.Record.Generation == q.version.Generation && state.Round == q.round
+}
+
+// scheduleActiveCoins schedules every stored vote and fence when the server begins to serve.
+func (r *resolver) scheduleActiveCoins(s *step.Step) {
+	var ids []coin.ID
+	for block := r.store.FindNextBlock(0); block < wire.BlockLimit; block = r.store.FindNextBlock(block + 1) {
+		ids = r.store.AppendActive(block, ids)
+	}
+	for _, id := range ids {
+		state := r.store.Get(id)
+		r.schedule.add(id, &state, 0, s.Now)
+	}
+}

@@ -1,0 +1,118 @@
+// Package transfer is a server's part in moving a coin to a new owner. It casts votes, confirms them in
+// certified batches, queries the peers about what remains undecided, and ends abandoned rounds.
+package transfer
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/server/entropy"
+	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/server/recovery"
+	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/server/step"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/wire"
+)
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Fleet   coin.FleetID
+	MintKey ed25519.PublicKey
+	Members *membership.Table
+	Store   *store.Store
+	Random  entropy.Source
+	// Relay supplies the round-trip time of each peer.
+	Relay       *relay.Relay
+	Reporter    *recovery.Reporter
+	AntiEntropy *recovery.AntiEntropy
+	Conflicts   *recovery.Conflicts
+	// ObserveLatency receives the round-trip time of each query. It may be nil.
+	ObserveLatency func(peer coin.ServerIndex, latency time.Duration)
+}
+
+// Counters are totals since the process started.
+type Counters struct {
+	Votes, Confirms, Queries, RoundAdvances uint64
+	// MissedRecords counts the records that the server learned from its peers while serving, without their ANs.
+	MissedRecords uint64
+	// Abstentions counts the votes that the server cast to end an abandoned round.
+	Abstentions uint64
+}
+
+// environment is what the parts of a Service share.
+type environment struct {
+	members        *membership.Table
+	store          *store.Store
+	random         entropy.Source
+	relay          *relay.Relay
+	reporter       *recovery.Reporter
+	antiEntropy    *recovery.AntiEntropy
+	conflicts      *recovery.Conflicts
+	observeLatency func(coin.ServerIndex, time.Duration)
+	counters       Counters
+}
+
+// Service casts and confirms votes. Its methods run under the writer lock, except EvaluateBallots.
+type Service struct {
+	environment
+	fleet     coin.FleetID
+	mintKey   ed25519.PublicKey
+	certifier certifier
+	resolver  resolver
+}
+
+// New returns a Service without open exchanges.
+func New(config Config) *Service {
+	v := &Service{fleet: config.Fleet, mintKey: config.MintKey, environment: environment{
+		members: config.Members, store: config.Store, random: config.Random, relay: config.Relay, reporter: config.Reporter,
+		antiEntropy: config.AntiEntropy, conflicts: config.Conflicts, observeLatency: config.ObserveLatency,
+	}}
+	v.Reset()
+	return v
+}
+
+// Reset forgets every unanswered query and proposal. The wallets that waited for one retry.
+func (v *Service) Reset() {
+	v.certifier = certifier{environment: &v.environment}
+	v.resolver = resolver{environment: &v.environment, resume: v.ServeVote, stalls: stallTable{}}
+}
+
+// BeginServing schedules a query of every stored vote and fence.
+func (v *Service) BeginServing(s *step.Step) { v.resolver.scheduleActiveCoins(s) }
+
+// Tick runs the timeouts of a serving server, and starts the due proposals and queries.
+func (v *Service) Tick(s *step.Step) {
+	v.certifier.tick(s)
+	v.resolver.tick(s)
+}
+
+// EndStep sends the query that s has gathered.
+func (v *Service) EndStep(s *step.Step) { v.resolver.sendQuery(s) }
+
+// HandleMessage handles a peer's message about votes, and ignores any other.
+func (v *Service) HandleMessage(s *step.Step, from coin.ServerIndex, message wire.PeerMessage) {
+	switch message := message.(type) {
+	case *wire.Query:
+		v.resolver.answerQuery(s, from, message)
+	case *wire.QueryReply:
+		v.resolver.handleQueryReply(s, from, message)
+	case *wire.Abstain:
+		v.resolver.handleAbstain(s, message)
+	case *wire.Propose:
+		v.certifier.answerPropose(s, from, message)
+	case *wire.Endorse:
+		v.certifier.handleEndorse(s, from, message)
+	case *wire.Certify:
+		v.certifier.handleCertify(message)
+	}
+}
+
+// GetCounts returns the Counters, and the number of coins in the calls that wait for a query.
+func (v *Service) GetCounts() (counters Counters, pendingCoinCount int) {
+	return v.counters, v.resolver.coinCount
+}
+
+// ComputeCoordinatorRank returns 0 if this server is the coordinator, and less than CoordinatorCount if it is a backup.
+func (v *Service) ComputeCoordinatorRank() int { return v.certifier.computeCoordinatorRank() }

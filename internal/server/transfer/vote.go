@@ -1,0 +1,72 @@
+package transfer
+
+import (
+	"crypto/ed25519"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/step"
+	"example.com/lodestone/internal/wire"
+)
+
+// EvaluateBallots computes the tag of each ballot from its AN, so that no AN
+// is stored under a tag that it does not belong to. It runs without the lock.
+func (v *Service) EvaluateBallots(c *step.Call) {
+	c.Ballots = append(c.Ballots, make([]replica.Ballot, len(c.Request.Ballots))...)
+	for index := range c.Ballots {
+		version, received, ballot := c.Request.Coins[index], &c.Request.Ballots[index], &c.Ballots[index]
+		*ballot = replica.Ballot{
+			Generation: version.Generation, Round: received.Round, Number: received.Number, Token: received.Token,
+			Tag: coin.BuildTag(received.Path.ComputeRoot(version.Next(), v.members.Self, received.Number.DeriveToken()), received.Memo),
+		}
+		if received.TokenPath != nil {
+			ballot.TokenRoot = new(received.TokenPath.ComputeRoot(version, v.members.Self, received.Token))
+		}
+		if received.MintSignature == nil {
+			continue
+		}
+		message := coin.BuildMintMessage(v.fleet, version.Coin, ballot.Tag.GetRoot())
+		if ballot.HasMintSignature = ed25519.Verify(v.mintKey, message, received.MintSignature[:]); !ballot.HasMintSignature {
+			// One bad signature voids the rest, so that a frame cannot buy more than one failed verification.
+			return
+		}
+	}
+}
+
+// ServeVote casts the ballots of c, if it has any, and reports each coin. If the
+// request is ahead of this server or asks for it, the peers are queried and the
+// ballots cast again before the reply.
+func (v *Service) ServeVote(s *step.Step, c *step.Call) {
+	c.Reply.Reports = make([]quorum.Report, len(c.Request.Coins))
+	// Without a fast quorum the votes alone cannot save a coin, so waiting for the wallet to ask would waste a round trip.
+	c.Request.Resolve = c.Request.Resolve || c.Request.Op == wire.OpVote && v.members.GetServingPeers().Len()+1 < v.members.Size.FastQuorum()
+	var unresolved []coin.ID
+	for index, version := range c.Request.Coins {
+		state := v.store.Get(version.Coin)
+		isBehind := state.Fenced || state.Record.Generation < version.Generation
+		if c.Request.Op == wire.OpVote {
+			ballot := &c.Ballots[index]
+			if state.CastVote(ballot) {
+				v.StoreVote(s, version.Coin, &state)
+			}
+			isCurrent := state.Record.Generation == version.Generation
+			isBehind = isBehind || isCurrent && (c.Request.Resolve || state.Round < ballot.Round)
+		}
+		if isBehind || c.Request.Resolve && state.HasVote {
+			unresolved = append(unresolved, version.Coin)
+		}
+		c.Reply.Reports[index] = state.Report
+	}
+	if !v.resolver.queryBeforeReply(s, c, unresolved) {
+		v.members.AnswerCall(s, c)
+	}
+}
+
+// StoreVote stores state, which has a new vote, and schedules its confirmation.
+func (v *Service) StoreVote(s *step.Step, id coin.ID, state *replica.State) {
+	v.store.Put(id, *state)
+	v.counters.Votes++
+	v.resolver.schedule.add(id, state, voteQueryLevel, s.Now)
+	v.certifier.proposeIfCoordinator(s, id)
+}

@@ -1,0 +1,151 @@
+package server
+
+import (
+	"sync"
+	"time"
+
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/entropy"
+	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/server/outbox"
+	"example.com/lodestone/internal/server/recovery"
+	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/server/scan"
+	"example.com/lodestone/internal/server/step"
+	"example.com/lodestone/internal/server/transfer"
+	"example.com/lodestone/internal/store"
+)
+
+// writer is the single writer of a Node's store. It owns the writer lock, runs the components
+// that change the store under it, and takes them through the phases of recovery.
+type writer struct {
+	host             Host
+	store            *store.Store
+	outbox           *outbox.Outbox
+	random           entropy.Source
+	scans            *scan.Service
+	observeTicketAge func(time.Duration)
+
+	// mutex is the writer lock. It guards the state of every field below.
+	mutex       sync.Mutex
+	members     *membership.Table
+	catchUp     *recovery.CatchUp
+	reporter    *recovery.Reporter
+	antiEntropy *recovery.AntiEntropy
+	conflicts   *recovery.Conflicts
+	transfers   *transfer.Service
+
+	fixResults         [replica.ResultCount]uint64
+	expiredTicketCount uint64
+}
+
+func newWriter(config Config, members *membership.Table, router *relay.Relay, box *outbox.Outbox, random entropy.Source) *writer {
+	w := &writer{
+		host: config.Host, store: config.Store, outbox: box, random: random, observeTicketAge: config.Observer.TicketAge,
+		scans:   scan.New(config.Self, config.Store, members.GetShared(), config.Host.Now),
+		members: members, conflicts: recovery.NewConflicts(config.Logger),
+	}
+	w.catchUp = recovery.NewCatchUp(members, w.store, w, random, config.Logger)
+	w.reporter = recovery.NewReporter(w.catchUp)
+	w.antiEntropy = recovery.NewAntiEntropy(members, w.store, random, w.conflicts)
+	w.transfers = transfer.New(transfer.Config{
+		Fleet: config.Fleet, MintKey: config.MintKey, Members: members, Store: w.store, Random: random, Relay: router,
+		Reporter: w.reporter, AntiEntropy: w.antiEntropy, Conflicts: w.conflicts, ObserveLatency: config.Observer.PeerLatency,
+	})
+	return w
+}
+
+// beginStep acquires the lock.
+func (w *writer) beginStep() *step.Step {
+	s := step.New()
+	w.mutex.Lock()
+	s.Now, s.StartPosition = w.host.Now(), w.store.Position()
+	return s
+}
+
+// endStep releases the lock and sends the output of s, which must not be used afterwards.
+func (w *writer) endStep(s *step.Step) {
+	w.transfers.EndStep(s)
+	w.members.SendDueHeartbeats(s)
+	position := w.store.Position()
+	w.mutex.Unlock()
+	if position != s.StartPosition {
+		w.host.RequestFlush()
+	}
+	s.Submit(position, w.outbox, w.host, w.random)
+}
+
+// RunLocked implements step.Runner.
+func (w *writer) RunLocked(run func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	run()
+}
+
+// RunStep implements step.Runner.
+func (w *writer) RunStep(run func(*step.Step)) {
+	s := w.beginStep()
+	defer w.endStep(s)
+	run(s)
+}
+
+// RequestFlush implements step.Runner.
+func (w *writer) RequestFlush() { w.host.RequestFlush() }
+
+func (w *writer) start() {
+	s := w.beginStep()
+	defer w.endStep(s)
+	if w.members.IsDiskIntact() {
+		w.beginServing(s)
+	} else {
+		w.beginRecovery(s, "no witness matches the disk")
+	}
+}
+
+// tick runs the timeouts of the current phase, and reports whether it sent the periodic heartbeats.
+func (w *writer) tick() bool {
+	s := w.beginStep()
+	defer w.endStep(s)
+	w.members.UpdateLiveness(s.Now)
+	switch w.members.GetPhase() {
+	case PhaseIncarnation:
+		w.members.TickSetRead(s)
+	case PhaseCatchUp:
+		switch w.catchUp.Tick(s) {
+		case recovery.OutcomePending:
+		case recovery.OutcomeFinished:
+			w.beginServing(s)
+		case recovery.OutcomeHorizonTooHigh:
+			w.beginRecovery(s, "catch-up discarded an AN whose record it could not decide")
+		}
+	case PhaseServing:
+		w.transfers.Tick(s)
+		w.antiEntropy.Tick(s)
+		w.members.StoreStamp(s.Now)
+	}
+	return w.members.TickHeartbeats(s.Now)
+}
+
+func (w *writer) beginRecovery(s *step.Step, reason string) {
+	w.members.BeginRecovery(s, reason)
+	w.resetComponents()
+}
+
+// resetComponents follows the start of a recovery. It drops every open exchange, and has the cleared witness flushed.
+func (w *writer) resetComponents() {
+	w.host.RequestFlush()
+	w.catchUp.Reset()
+	w.antiEntropy.Reset()
+	w.conflicts.Reset()
+	w.transfers.Reset()
+}
+
+func (w *writer) beginCatchUp(s *step.Step) {
+	w.members.TakeIncarnation(s.Now)
+	w.catchUp.Start(s.Now)
+}
+
+func (w *writer) beginServing(s *step.Step) {
+	w.members.BeginServing(s.Now)
+	w.transfers.BeginServing(s)
+}
