@@ -161,9 +161,9 @@ var safeguards = []safeguard{
 		testedBy(simulatorPackage, "TestResumedMemoryImageHidesNoLostNumber"),
 
 	// Grants.
-	remove("A recovery is pushed to its wallets", controllerFile, "if s.stamps.IsAtRisk(server, c.targets[server].recovery.Horizon) {", "if false {").
+	remove("A recovery is pushed to its wallets", controllerFile, "if !s.isRestored && s.stamps.IsAtRisk(server, c.targets[server].recovery.Horizon) {", "if false {").
 		exposedBy("repair_waits_for_poll"),
-	remove("A backup subscription takes over", controllerFile, " || !c.view.Serving.Has(s.primary) || c.restartedAt[s.primary] > s.polledAt-pollSkew", "").
+	remove("A backup subscription takes over", controllerFile, " || !c.view.Serving.Has(s.partner) || c.hasPartnerRestarted(s)", "").
 		exposedBy("repair_waits_for_poll"),
 	remove("A ballot extends the subscription", controllerFile, "s.stamps.Vote = max(s.stamps.Vote, covered); s.twin != nil", "s.twin != nil").
 		exposedBy("received_coin_waits_for_poll"),
