@@ -12,7 +12,7 @@ import (
 
 const keyCoin = 48211
 
-// testChannel is one of the two ways to seal a request, under one key.
+// testChannel is one of the ways to seal a request, under one key.
 type testChannel struct {
 	sealRequest func(nonce Nonce, plaintext []byte) (Session, []byte)
 	openRequest func(frame []byte) (Session, []byte, error)
@@ -29,7 +29,15 @@ func newTestChannels(t testing.TB, keyByte byte) map[string]testChannel {
 	if err != nil {
 		t.Fatal(err)
 	}
+	shares := newTestShares()
+	shares.Values[1][1] = keyByte
 	return map[string]testChannel{
+		"ticket keyed": {
+			func(nonce Nonce, plaintext []byte) (Session, []byte) {
+				return NewTicketKeyedSession(shares, nonce, plaintext)
+			},
+			func(frame []byte) (Session, []byte, error) { return OpenTicketKeyedRequest(nil, frame, shares) },
+		},
 		"keyed": {
 			func(nonce Nonce, plaintext []byte) (Session, []byte) {
 				return NewKeyedSession(keyCoin, number, nonce, plaintext)

@@ -46,7 +46,7 @@ func TestCoordinatorProposesSeveralBatchesAtOnce(t *testing.T) {
 func TestRecoveredServerIsNotACoordinator(t *testing.T) {
 	f := newRepairFleet(t, 3)
 	f.startMember(0)
-	f.awaitServing()
+	f.runUntil(f.isServing)
 	if rank := f.hosts[0].node.writer.transfers.ComputeCoordinatorRank(); rank != coin.MaxServers-1 {
 		t.Errorf("the recovered server has rank %d, expected %d", rank, coin.MaxServers-1)
 	}

@@ -41,8 +41,9 @@ type messageQueues [coin.MaxServers][][]byte
 type testHost struct {
 	fleet *testFleet
 	self  coin.ServerIndex
-	// node is nil until startProcess.
+	// node and its Config.Random are nil until startProcess.
 	node   *Node
+	random *lockedReader
 	queues messageQueues
 	// packets holds the undelivered packets for wallets.
 	packets []wire.Packet
@@ -117,7 +118,8 @@ func (f *testFleet) openEmptyStore(server coin.ServerIndex) *store.Store {
 // startProcess starts a Node with the fleet's Size and Host, which replaces any earlier one of config.Self.
 func (f *testFleet) startProcess(config Config) *Node {
 	config.Size, config.Host = f.size, f.hosts[config.Self]
-	config.Random = &lockedReader{reader: rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, config.Self, f.now)))}
+	random := &lockedReader{reader: rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, config.Self, f.now)))}
+	config.Random, f.hosts[config.Self].random = random, random
 	node, err := NewNode(config)
 	f.requireNoError(err)
 	f.hosts[config.Self].node = node

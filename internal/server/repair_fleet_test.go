@@ -39,6 +39,13 @@ type expectedReply struct {
 }
 
 func newRepairFleet(tb testing.TB, coinCount int) *repairFleet {
+	f := startRepairFleet(tb, coinCount)
+	f.runUntil(f.isServing)
+	return f
+}
+
+// startRepairFleet returns a fleet whose Nodes have exchanged no message yet.
+func startRepairFleet(tb testing.TB, coinCount int) *repairFleet {
 	f := &repairFleet{testFleet: newTestFleet(tb, coin.MaxServers), seed: coin.Seed{1}, replies: map[uint32]*expectedReply{}}
 	f.now = time.Second
 	var err error
@@ -50,7 +57,6 @@ func newRepairFleet(tb testing.TB, coinCount int) *repairFleet {
 	for server := range coin.ServerIndex(coin.MaxServers) {
 		f.startMember(server)
 	}
-	f.awaitServing()
 	return f
 }
 
@@ -64,13 +70,11 @@ func (f *repairFleet) startMember(server coin.ServerIndex) {
 	f.startProcess(Config{Self: server, Store: coins, ChannelKey: f.channelKey})
 }
 
-// awaitServing runs until every server sees all its peers serving in one epoch.
-func (f *repairFleet) awaitServing() {
-	f.runUntil(func() bool {
-		return !slices.ContainsFunc(f.hosts, func(host *testHost) bool {
-			status := host.node.GetStatus()
-			return status.ServingPeers.Len() < coin.MaxServers-1 || status.Epoch != f.hosts[0].node.writer.members.GetEpoch()
-		})
+// isServing reports whether every server sees all its peers serving in one epoch.
+func (f *repairFleet) isServing() bool {
+	return !slices.ContainsFunc(f.hosts, func(host *testHost) bool {
+		status := host.node.GetStatus()
+		return status.ServingPeers.Len() < coin.MaxServers-1 || status.Epoch != f.hosts[0].node.writer.members.GetEpoch()
 	})
 }
 

@@ -2,11 +2,11 @@ package server
 
 import (
 	"crypto/hpke"
+	"io"
 	"math/rand/v2"
 	"slices"
-	"time"
-
 	"testing"
+	"time"
 
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/client"
@@ -33,7 +33,7 @@ type walletFleet struct {
 	wallets []*testWallet
 	// timers holds the timers of each step.
 	timers map[time.Duration][]*testTimer
-	random *rand.ChaCha8
+	random io.Reader
 }
 
 // inputQueue is the sockets and the CPU of one server.
@@ -67,22 +67,20 @@ type testWallet struct {
 	entries []client.Entry
 	// isOffline makes the wallet lose the packets that it sends.
 	isOffline bool
-	// requestCounts counts the transmissions by operation, and onReply, which may be nil, sees each reply.
+	// requestCounts counts the transmissions by operation.
 	requestCounts [wire.OpCount]int
-	onReply       func(reply *wire.Reply)
+	// onSend and onReply may be nil.
+	onSend  func(packet []byte)
+	onReply func(reply *wire.Reply)
 }
 
 // newWalletFleet returns a fleet in which coinCount coins pass on every server.
 func newWalletFleet(t *testing.T, coinCount int, delay time.Duration) *walletFleet {
-	f := &walletFleet{repairFleet: newRepairFleet(t, coinCount), delay: delay, timers: map[time.Duration][]*testTimer{}, random: rand.NewChaCha8([32]byte{})}
+	f := &walletFleet{repairFleet: startRepairFleet(t, coinCount), delay: delay, timers: map[time.Duration][]*testTimer{}, random: rand.NewChaCha8([32]byte{})}
 	for id := range coin.ID(coinCount) {
 		f.setHasNumber(repairTarget, id, true)
 	}
-	// The links were measured without a delay, and forget that minimum after two windows.
-	for range 2 {
-		f.now += time.Minute
-		f.runFor(time.Second + 4*delay)
-	}
+	f.waitUntil("all servers serve", time.Minute, f.isServing)
 	return f
 }
 
@@ -149,6 +147,9 @@ func (w *testWallet) Append(entries []client.Entry, done func(error)) {
 }
 
 func (w *testWallet) Send(server coin.ServerIndex, packet []byte, useStream bool) {
+	if w.onSend != nil {
+		w.onSend(packet)
+	}
 	if w.isOffline {
 		return
 	}
