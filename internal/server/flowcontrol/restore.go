@@ -81,5 +81,5 @@ func (c *Controller) hasPartnerRestarted(s *subscription) bool {
 	if s.isRestored {
 		return c.view.Processes[s.partner] != s.partnerProcess
 	}
-	return c.restartedAt[s.partner] > s.polledAt-pollSkew
+	return c.restartedAt[s.partner] > max(s.polledAt-pollSkew, 0)
 }
