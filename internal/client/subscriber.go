@@ -207,6 +207,8 @@ func (c *Client) handlePollReply(s *subscription, k *call, reply *wire.Reply) {
 		c.handlePollRequest(k.server, notice)
 		return
 	}
+	// A poll that was delayed may have missed the return of a quorum.
+	hasQuorumReturned := isAnswer && s.failureCount > 0 && notice.Serving.Len() >= c.size.Quorum()
 	if isAnswer {
 		s.isConfirmed, s.failureCount = true, 0
 		s.retryTimer.stop()
@@ -227,9 +229,11 @@ func (c *Client) handlePollReply(s *subscription, k *call, reply *wire.Reply) {
 		c.poll(false)
 		return
 	}
+	if hasQuorumReturned || len(notice.Grants) > 0 {
+		c.resumeStalledTransfers()
+	}
 	for _, grant := range notice.Grants {
 		c.subscriber.grantTimeoutCount = 0
-		c.resumeStalledTransfers()
 		c.handleGrant(grant, k.server)
 	}
 	if isAnswer {

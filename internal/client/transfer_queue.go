@@ -94,6 +94,9 @@ func (t *transfer) absorb(other *transfer) bool {
 func (t *transfer) markStalled() {
 	if c := t.client; !t.isStalled {
 		t.isStalled, c.transfers.stalled = true, append(c.transfers.stalled, t)
+		if t.passAnswered.Len() >= len(c.subscriber.subscriptions) {
+			c.serving = t.passAnswered
+		}
 		c.updateSubscriptions()
 	}
 }

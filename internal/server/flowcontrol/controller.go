@@ -234,7 +234,7 @@ func (c *Controller) applyView(view *membership.View, now time.Duration) {
 			c.restartedAt[server], hasLostServer = now, true
 		}
 		if from, to := previous.Incarnations[server], view.Incarnations[server]; from < to {
-			recovered = recovered.With(server)
+			recovered, c.targets[server].window.unusedCredits = recovered.With(server), 0
 			c.targets[server].recovery = wire.Recovery{Server: server, From: from, To: to, Horizon: replica.FindHorizon(view.Set, server, from, to)}
 		}
 	}
@@ -301,7 +301,7 @@ func (c *Controller) Tick(pushes []Push, view *membership.View, delays [coin.Max
 		if now-t.lastActiveAt > idleTimeout && len(t.charged) == 0 {
 			*t = targetState{window: newWindow(now), queues: t.queues, recovery: t.recovery, lastActiveAt: now}
 		}
-		if t.queues[priorityLarge].Len()+t.queues[priorityNormal].Len() == 0 {
+		if t.countWaiting() == 0 {
 			t.window.unusedCredits = 0
 		}
 		t.walletQueueing.expire(t.window.getCycle(c.estimateCycle()), now)

@@ -15,6 +15,8 @@ const (
 	immediateSendCount, maxSendCount = 2, 8
 	// timerSlack is added to measured timeouts, for ticks and batching at both ends.
 	timerSlack = 30 * time.Millisecond
+	// maxAcceptTimeout keeps an estimate from an overload from slowing the grants after it.
+	maxAcceptTimeout = time.Second
 	// firstLargeGrantCoins is the first grant of a large wallet that has let none lapse: one fix over TCP.
 	firstLargeGrantCoins = 512
 	// maxGrantWindows is how many windows one grant may cost. It holds credits only for the parts in flight.
@@ -107,7 +109,7 @@ func (c *Controller) grantWaitingWallets(pushes []Push, target coin.ServerIndex,
 
 // reclaimLapsedGrants takes back the credits of wallets that have gone silent, and repeats unanswered grants.
 func (c *Controller) reclaimLapsedGrants(pushes []Push, t *targetState, now time.Duration) []Push {
-	acceptTimeout := t.acceptDelay.GetTimeout(c.estimateCycle()) + timerSlack
+	acceptTimeout := min(t.acceptDelay.GetTimeout(c.estimateCycle()), maxAcceptTimeout) + timerSlack
 	progressTimeout := 2 * (acceptTimeout + t.fixDelay.GetTimeout(c.links.estimateFixDelay()))
 	for _, g := range t.charged {
 		timeout := acceptTimeout << (max(g.sendCount, 1) / 3)

@@ -14,7 +14,7 @@ var (
 	// maxIssuerQueueing applies to the median link. It is low because every payment needs most servers.
 	maxIssuerQueueing = 3 * time.Millisecond
 	// maxTargetQueueing applies to the target, which a payment can do without.
-	maxTargetQueueing = 20 * time.Millisecond
+	maxTargetQueueing = 30 * time.Millisecond
 	// maxWalletQueueing applies to the queues that all grants and their answers pass.
 	maxWalletQueueing = 5 * time.Millisecond
 )
@@ -29,6 +29,7 @@ type linkLoad struct {
 	// issuers holds the serving servers without the few that are much slower than the rest.
 	issuers quorum.Set
 	// ambient is the usual median queueing while no wallet waits for a grant. Repairs did not cause it, and may double it.
+	// A single stall barely moves it.
 	ambient   time.Duration
 	updatedAt time.Duration
 }
@@ -41,7 +42,7 @@ func (l *linkLoad) update(delays [coin.MaxServers]relay.LinkDelay, serving quoru
 	ambient, elapsed := l.ambient, min(now-l.updatedAt, ambientTimeConstant)
 	*l = summarizeLinks(delays, serving, self)
 	if l.ambient, l.updatedAt = ambient, now; isIdle {
-		l.ambient += time.Duration(float64(l.median.Queueing-ambient) * float64(elapsed) / float64(ambientTimeConstant))
+		l.ambient += time.Duration(float64(min(l.median.Queueing, 2*(ambient+maxIssuerQueueing))-ambient) * float64(elapsed) / float64(ambientTimeConstant))
 	}
 }
 
@@ -66,20 +67,26 @@ func summarizeLinks(delays [coin.MaxServers]relay.LinkDelay, serving quorum.Set,
 	return load
 }
 
-// computeLoad returns the highest ratio of a queueing delay on the way to target to its limit.
-func (l *linkLoad) computeLoad(target coin.ServerIndex, wallets *standingDelay) float64 {
+// pathLoad holds the highest ratio of a queueing delay on the way to a target to its limit.
+type pathLoad struct {
+	// latest includes a passing stall of the target's machine, and standing does not.
+	latest, standing float64
+}
+
+func (l *linkLoad) computeLoad(target coin.ServerIndex, wallets *standingDelay) pathLoad {
 	getRatio := func(queueing, limit, roundTrip time.Duration) float64 {
 		return float64(queueing) / float64(limit+2*l.ambient+roundTrip/roundTripShare)
 	}
-	return max(
-		getRatio(l.median.Queueing, maxIssuerQueueing, l.median.RoundTrip),
-		getRatio(l.delays[target].Queueing, maxTargetQueueing, l.delays[target].RoundTrip),
-		getRatio(wallets.excess, maxWalletQueueing, 2*wallets.lowest),
-	)
+	shared := max(getRatio(l.median.Queueing, maxIssuerQueueing, l.median.RoundTrip), getRatio(wallets.excess, maxWalletQueueing, 2*wallets.lowest))
+	link := &l.delays[target]
+	return pathLoad{
+		latest:   max(shared, getRatio(link.Queueing, maxTargetQueueing, link.RoundTrip)),
+		standing: max(shared, getRatio(link.Standing, maxTargetQueueing, link.RoundTrip)),
+	}
 }
 
 // batchingDelay covers the ticks that one relayed fix may wait for.
-const batchingDelay = 50 * time.Millisecond
+const batchingDelay = 100 * time.Millisecond
 
 // estimateFixDelay returns how long a relayed fix may take before any was measured: a round trip to the target, and its own to the issuers.
 func (l *linkLoad) estimateFixDelay() time.Duration { return 2*l.median.RoundTrip + batchingDelay }

@@ -13,8 +13,10 @@ const (
 	// The size of a window in credits. It returns to initialWindow after idleTimeout without work.
 	minWindow, initialWindow, maxWindow = 8, 128, 1 << 14
 	idleTimeout                         = 2 * time.Second
-	// A completed credit adds up to this many credits: before the first congestion, and after it.
-	startupGain, steadyGain = 2, 0.25
+	// maxGain is how many credits a completed one adds while nothing is queued. The gain falls to 0 at the limit of queueing.
+	maxGain = 2
+	// Above blockingLoad only minWindow may be in flight, until the queue has drained.
+	blockingLoad = 3
 	// maxDecrease is the share of the window that one cycle of congestion removes at most.
 	maxDecrease = 0.4
 	// pacingGain spends a window in somewhat less than one cycle, and minBurst credits need no pacing.
@@ -30,10 +32,9 @@ type window struct {
 	// unusedCredits counts those that lapsed while other wallets waited. They put no load on any server, and are
 	// lent again until the queue is empty, so that sleeping or misbehaving wallets are passed at a growing rate.
 	unusedCredits float64
-	// load is the queueing delay relative to its limit.
-	load         float64
-	hasCongested bool
-	decreasedAt  time.Duration
+	// load is the latest queueing delay relative to its limit.
+	load        float64
+	decreasedAt time.Duration
 	// spendable is what pacing allows now. It may be negative.
 	spendable float64
 	pacedAt   time.Duration
@@ -52,19 +53,22 @@ func (w *window) getCycle(initialCycle time.Duration) time.Duration {
 	return initialCycle
 }
 
-// update paces the window, and shrinks it once per cycle while load exceeds 1.
-func (w *window) update(load float64, initialCycle, now time.Duration) {
+// update paces the window, and shrinks it once per cycle while the standing load exceeds 1.
+func (w *window) update(load pathLoad, initialCycle, now time.Duration) {
 	cycle := w.getCycle(initialCycle)
 	earned := pacingGain * (w.size + w.unusedCredits) * float64(now-w.pacedAt) / float64(cycle)
-	w.spendable, w.pacedAt, w.load = min(w.spendable+earned, max(earned, minBurst)), now, load
-	if load > 1 && w.inFlight > 0 && now-w.decreasedAt >= cycle {
-		w.size = max(w.size*(1-maxDecrease*(1-1/load)), minWindow)
-		w.decreasedAt, w.hasCongested, w.unusedCredits = now, true, w.unusedCredits/2
+	w.spendable, w.pacedAt, w.load = min(w.spendable+earned, max(earned, minBurst)), now, load.latest
+	if load.standing > 1 && w.inFlight > 0 && now-w.decreasedAt >= cycle {
+		w.size = max(w.size*(1-maxDecrease*(1-1/load.standing)), minWindow)
+		w.decreasedAt, w.unusedCredits = now, w.unusedCredits/2
 	}
 }
 
 // hasCredit reports whether a grant may be sent while at most share of the window is in flight.
 func (w *window) hasCredit(share float64) bool {
+	if w.load > blockingLoad && w.inFlight >= minWindow {
+		return false
+	}
 	return w.spendable >= 1 && float64(w.inFlight) < share*w.size+w.unusedCredits
 }
 
@@ -83,8 +87,6 @@ func (w *window) lapse(cost int) {
 
 // getGain returns how many credits each returned one adds.
 func (w *window) getGain() float64 {
-	if w.hasCongested {
-		return steadyGain * max(1-w.load, 0)
-	}
-	return startupGain * max(1-w.load, 0)
+	headroom := max(1-w.load, 0)
+	return maxGain * headroom * headroom
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	// groupLinger is how long a reply waits for the other replies of its group.
-	groupLinger = 40 * time.Millisecond
+	groupLinger = 60 * time.Millisecond
 	// groupTTL is how long a group accepts replies. Beyond maxGroupCount, the oldest group ends early.
 	groupTTL      = 5 * time.Second
 	maxGroupCount = 1 << 17

@@ -10,7 +10,7 @@ import (
 
 const (
 	// idleInterval is the time without a batch after which a frame leaves at once. Otherwise it waits for Tick.
-	idleInterval = 30 * time.Millisecond
+	idleInterval = 50 * time.Millisecond
 	// maxBatchSize is the size from which a batch leaves before the next Tick.
 	maxBatchSize = 128 << 10
 	// droppingDelay is the queueing delay above which requests are dropped, so that
@@ -18,8 +18,10 @@ const (
 	droppingDelay = 500 * time.Millisecond
 	// maxUnacknowledgedBytes bounds the requests that the peer is not known to have handled.
 	maxUnacknowledgedBytes = 8 << 20
-	// maxEchoDelay is how long a peer may keep the echo of a ping that followed requests: a Tick, and some slack.
-	maxEchoDelay = 20 * time.Millisecond
+	// maxEchoDelay is how long a peer may keep the echo of a ping that followed requests: a flush interval, a Tick, and some slack.
+	maxEchoDelay = 50 * time.Millisecond
+	// standingWindow is the time over which LinkDelay.Standing is a minimum, at least.
+	standingWindow = 100 * time.Millisecond
 	// minRoundTripWindow is how long a minimum round trip is remembered.
 	minRoundTripWindow = time.Minute
 )
@@ -29,6 +31,8 @@ type LinkDelay struct {
 	// RoundTrip is the recent minimum. Queueing is the excess over it, which includes
 	// both sockets and the time until the peer has handled all earlier messages.
 	RoundTrip, Queueing time.Duration
+	// Standing is the lowest recent Queueing. A queue that drains, as after a stall of the peer's machine, does not raise it.
+	Standing time.Duration
 }
 
 // link batches the frames for one peer, and measures its delay with a ping behind each batch.
@@ -45,12 +49,10 @@ type link struct {
 	// hasEcho is cleared by the echo, so that a peer sees none while its messages are not handled.
 	hasEcho bool
 	// sentBytes counts the requests since the latest echo. The first of them left at firstSentAt, or that is 0.
-	sentBytes   int
-	firstSentAt time.Duration
-	// minRoundTrips holds the minimum of this window and of the previous one, or 0.
-	minRoundTrips [2]time.Duration
-	windowEndsAt  time.Duration
-	delay         LinkDelay
+	sentBytes                 int
+	firstSentAt               time.Duration
+	minRoundTrip, minQueueing windowedMinimum
+	delay                     LinkDelay
 }
 
 // addRequest adds frame to the batch, unless the link is overloaded.
@@ -97,6 +99,7 @@ func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, now
 	// An overdue echo shows a queue before the ping has passed it.
 	if l.firstSentAt != 0 && l.delay.RoundTrip != 0 {
 		l.delay.Queueing = max(l.delay.Queueing, now-l.firstSentAt-l.delay.RoundTrip-maxEchoDelay)
+		l.delay.Standing = max(l.delay.Standing, now-l.firstSentAt-l.delay.RoundTrip-maxEchoDelay-2*standingWindow)
 	}
 	size := len(l.fullBatches)*maxBatchSize + len(l.batch)
 	if mode == flushIfIdleOrFull && (size == 0 || size < maxBatchSize && now-l.flushedAt < idleInterval) ||
@@ -137,18 +140,29 @@ func (l *link) handlePing(ping *wire.Ping, startedAt, now time.Duration) {
 	if ping.Echo == 0 || sentAt < startedAt || sentAt > now {
 		return
 	}
-	if l.sentBytes, l.firstSentAt = 0, 0; now >= l.windowEndsAt {
-		l.minRoundTrips, l.windowEndsAt = [2]time.Duration{0, l.minRoundTrips[0]}, now+minRoundTripWindow
-	}
 	roundTrip := max(now-sentAt, 1)
-	if l.minRoundTrips[0] == 0 || roundTrip < l.minRoundTrips[0] {
-		l.minRoundTrips[0] = roundTrip
+	l.sentBytes, l.firstSentAt, l.delay.RoundTrip = 0, 0, l.minRoundTrip.add(roundTrip, minRoundTripWindow, now)
+	l.delay.Queueing = roundTrip - l.delay.RoundTrip
+	l.delay.Standing = l.minQueueing.add(l.delay.Queueing, standingWindow, now)
+}
+
+// windowedMinimum is the lowest sample of the current window and of the one before.
+type windowedMinimum struct {
+	current, previous time.Duration
+	endsAt            time.Duration
+}
+
+// add returns the minimum with sample.
+func (m *windowedMinimum) add(sample, window, now time.Duration) time.Duration {
+	switch {
+	case m.endsAt == 0 || now >= m.endsAt+window:
+		m.current, m.previous, m.endsAt = sample, sample, now+window
+	case now >= m.endsAt:
+		m.current, m.previous, m.endsAt = sample, m.current, now+window
+	default:
+		m.current = min(m.current, sample)
 	}
-	minimum := l.minRoundTrips[0]
-	if l.minRoundTrips[1] != 0 {
-		minimum = min(minimum, l.minRoundTrips[1])
-	}
-	l.delay = LinkDelay{RoundTrip: minimum, Queueing: roundTrip - minimum}
+	return min(m.current, m.previous)
 }
 
 func (l *link) getDelay() LinkDelay {

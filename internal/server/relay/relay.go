@@ -13,6 +13,9 @@ import (
 // maxPacketFrames is the most frames that are read from one packet.
 const maxPacketFrames = 64
 
+// FlushInterval is the time between two writes of a busy link. Wake-ups are most of a link's cost.
+var FlushInterval = 20 * time.Millisecond
+
 // CompletedFix is the reply to a fix under a grant, on its way back to the wallet.
 type CompletedFix struct {
 	Grant uint32
@@ -36,6 +39,8 @@ type Relay struct {
 	startedAt time.Duration
 	links     [coin.MaxServers]link
 	groups    groupTable
+	// flushAt is the time.Duration from which Tick flushes again.
+	flushAt atomic.Int64
 
 	relayedCount, droppedCount atomic.Uint64
 }
@@ -211,8 +216,16 @@ func (r *Relay) HandlePing(from coin.ServerIndex, ping *wire.Ping) {
 	r.links[from].handlePing(ping, r.startedAt, r.network.Now())
 }
 
-// Tick sends the waiting batches and the replies that have lingered. With pingsAll, it pings idle links too.
+// Tick sends the waiting batches and the replies that have lingered, once per FlushInterval. With pingsAll, it pings idle links too.
 func (r *Relay) Tick(pingsAll bool) {
+	// The tolerance lets a Tick that is slightly early flush.
+	if now := r.network.Now(); pingsAll || int64(now) >= r.flushAt.Load() {
+		r.flushAt.Store(int64(now + FlushInterval*7/8))
+		r.flush(pingsAll)
+	}
+}
+
+func (r *Relay) flush(pingsAll bool) {
 	out, mode := delivery{now: r.network.Now()}, flushIfPending
 	if pingsAll {
 		mode = flushAlways

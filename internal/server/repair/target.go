@@ -17,6 +17,8 @@ import (
 const (
 	// checkTimeout ends a batch whose issuer is live but does not answer.
 	checkTimeout = 3 * time.Second
+	// batchInterval is the least time between two batches, since each costs a message each way on every link.
+	batchInterval = 15 * time.Millisecond
 	// maxPendingCoins bounds the coins of the fixes that wait for their issuers.
 	maxPendingCoins = 1 << 18
 )
@@ -36,6 +38,7 @@ type Target struct {
 
 	mutex  sync.Mutex
 	nextID uint64
+	sentAt time.Duration
 	queued []*Fix
 	// batches holds those that wait for an issuer, oldest first.
 	batches []*batch
@@ -91,8 +94,7 @@ func (t *Target) VerifyFix(request *wire.Request, view *membership.View, claims 
 	return fix
 }
 
-// Submit queues fixes, and appends to decided those with too few valid tickets. While another batch is in
-// flight, they wait for Tick, since a batch costs a message each way on every link.
+// Submit queues fixes, and appends to decided those with too few valid tickets.
 func (t *Target) Submit(decided, fixes []*Fix, now time.Duration) []*Fix {
 	t.mutex.Lock()
 	for _, fix := range fixes {
@@ -103,11 +105,8 @@ func (t *Target) Submit(decided, fixes []*Fix, now time.Duration) []*Fix {
 		fix.waiting, t.queued = fix.issuers, append(t.queued, fix)
 		t.pendingCoinCount.Add(int64(len(fix.coins)))
 	}
-	isIdle := len(t.batches) == 0
 	t.mutex.Unlock()
-	if isIdle {
-		t.sendQueued(true, now)
-	}
+	t.sendQueued(now)
 	return decided
 }
 
@@ -117,11 +116,11 @@ type checkLists [coin.MaxServers][]coin.Version
 var checkListsPool = sync.Pool{New: func() any { return new(checkLists) }}
 
 // sendQueued asks each issuer whether it still stands by its tickets of the queued fixes.
-func (t *Target) sendQueued(isUrgent bool, now time.Duration) {
+func (t *Target) sendQueued(now time.Duration) {
 	t.mutex.Lock()
-	fixes := t.queued
-	if len(fixes) > 0 {
-		t.queued = make([]*Fix, 0, len(fixes))
+	var fixes []*Fix
+	if len(t.queued) > 0 && now-t.sentAt >= batchInterval {
+		fixes, t.queued, t.sentAt = t.queued, make([]*Fix, 0, len(t.queued)), now
 	}
 	t.mutex.Unlock()
 	for len(fixes) > 0 {
@@ -134,7 +133,7 @@ func (t *Target) sendQueued(isUrgent bool, now time.Duration) {
 		b.id, t.batches = t.nextID, append(t.batches, b)
 		t.mutex.Unlock()
 		for issuer := range issuers.Members() {
-			t.peers.SendPeer(issuer, wire.EncodePeerMessage(&wire.TicketCheck{ID: b.id, Coins: lists[issuer]}), isUrgent)
+			t.peers.SendPeer(issuer, wire.EncodePeerMessage(&wire.TicketCheck{ID: b.id, Coins: lists[issuer]}), true)
 		}
 		checkListsPool.Put(lists)
 	}
@@ -209,10 +208,10 @@ func (t *Target) decide(decided []*Fix, entry *batchEntry) []*Fix {
 	return append(decided, entry.fix)
 }
 
-// Tick sends the queued fixes, to share the relay's next write. It ends the batches that
+// Tick sends the queued fixes. It ends the batches that
 // wait for no live issuer or have timed out, and appends their undecided fixes to decided.
 func (t *Target) Tick(decided []*Fix, live quorum.Set, now time.Duration) []*Fix {
-	t.sendQueued(false, now)
+	t.sendQueued(now)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.batches = slices.DeleteFunc(t.batches, func(b *batch) bool {
