@@ -73,6 +73,13 @@ func (s *testServer) setServing(serving quorum.Set) {
 	s.view.Serving = serving
 }
 
+// setQueueing gives the links to servers a standing queue.
+func (s *testServer) setQueueing(servers quorum.Set, queueing time.Duration) {
+	for server := range servers.Members() {
+		s.delays[server].Queueing, s.delays[server].Standing = queueing, queueing
+	}
+}
+
 // recoverTarget makes testTarget serve under a new incarnation with horizon.
 func (s *testServer) recoverTarget(horizon replica.Stamp) {
 	s.view.Incarnations[testTarget]++
@@ -267,7 +274,7 @@ func TestNothingIsGrantedForASilentTargetOrWithoutAQuorum(t *testing.T) {
 func TestUnansweredGrantIsRepeatedAndThenQueuedLast(t *testing.T) {
 	s := newTestServer(t)
 	// A small window keeps the other wallets waiting for longer than the first repeats take.
-	s.delays[testTarget].Queueing = 100 * maxTargetQueueing
+	s.setQueueing(1<<testTarget, 100*maxTargetQueueing)
 	sleeping, others := s.subscribeWallets(1, ignoresGrants)[0], s.subscribeWallets(16*initialWindow, sendsFix)
 	s.recoverTarget(0)
 	s.runFor(wire.SubscriptionTTL)
@@ -284,7 +291,7 @@ func TestUnansweredGrantIsRepeatedAndThenQueuedLast(t *testing.T) {
 func TestFirstWindowIsPacedAndThenWaitsForReturnedCredits(t *testing.T) {
 	s := newTestServer(t)
 	for server := range s.delays {
-		s.delays[server].RoundTrip = 10 * linkRoundTrip
+		s.delays[server].RoundTrip = 5 * linkRoundTrip
 	}
 	s.subscribeWallets(4*initialWindow, ignoresGrants)
 	s.recoverTarget(0)
@@ -339,9 +346,7 @@ func TestWindowShrinksWithTheDelayOfTheTargetOrOfMostIssuers(t *testing.T) {
 		wallets := s.subscribeWallets(64*initialWindow, sendsFix)
 		s.recoverTarget(0)
 		s.runFor(tickInterval)
-		for server := range test.queued.Members() {
-			s.delays[server].Queueing = 100 * maxTargetQueueing
-		}
+		s.setQueueing(test.queued, 100*maxTargetQueueing)
 		if s.runFor(idleTimeout / 2); s.getWindow() == minWindow != test.isShrinking {
 			t.Fatalf("with a queue at %s, window = %v", name, s.getWindow())
 		}
@@ -351,9 +356,7 @@ func TestWindowShrinksWithTheDelayOfTheTargetOrOfMostIssuers(t *testing.T) {
 			}
 			continue
 		}
-		for server := range s.delays {
-			s.delays[server].Queueing = 0
-		}
+		s.setQueueing(test.queued, 0)
 		s.waitUntil("the window grows again", time.Second, func() bool { return s.getWindow() > 2*minWindow })
 	}
 }
@@ -373,8 +376,33 @@ func TestWalletsThatNeverFixDoNotStarveAnHonestOne(t *testing.T) {
 		s.requestGrant(w)
 		s.waitUntil("a later wallet is fixed", timeout/8, func() bool { return w.isFixed })
 	}
-	if counts := s.GetCounts(); counts.GrantsLapsed < idleCount || counts.WaitingWallets == 0 {
-		t.Errorf("counts = %+v, expected at least %d lapsed grants and wallets that still ask", counts, idleCount)
+	if counts := s.GetCounts(); counts.GrantsLapsed < idleCount || counts.GrantsIssued < 2*idleCount {
+		t.Errorf("counts = %+v, expected %d wallets that let a grant lapse and asked again", counts, idleCount)
+	}
+}
+
+func TestWalletsThatLetAGrantLapseLeavePartOfTheWindowFree(t *testing.T) {
+	s := newTestServer(t)
+	wallets := s.subscribeWallets(2*initialWindow, ignoresGrants)
+	s.recoverTarget(0)
+	s.waitUntil("every grant has lapsed", wire.SubscriptionTTL, func() bool { return s.GetCounts().GrantsLapsed == uint64(len(wallets)) })
+	s.runFor(tickInterval)
+	for _, w := range wallets {
+		s.requestGrant(w)
+	}
+	s.runFor(s.estimateCycle())
+	if counts := s.GetCounts(); counts.CreditsInUse == 0 || counts.CreditsInUse >= counts.Window || counts.WaitingWallets == 0 {
+		t.Errorf("counts = %+v before any timeout, expected fewer credits in use than the window", counts)
+	}
+}
+
+func TestPassingQueueAtTheTargetPausesGrantsAndKeepsTheWindow(t *testing.T) {
+	s := newTestServer(t)
+	s.subscribeWallets(16*initialWindow, acceptsOnly)
+	s.recoverTarget(0)
+	s.delays[testTarget].Queueing = 100 * maxTargetQueueing
+	if s.runFor(s.estimateCycle()); s.GetCounts().CreditsInUse != minWindow || s.getWindow() != initialWindow {
+		t.Errorf("counts = %+v with a window of %v, expected %d credits in use of %d", s.GetCounts(), s.getWindow(), minWindow, initialWindow)
 	}
 }
 
@@ -412,6 +440,9 @@ func TestSubscriptionsAreBoundedAndExpire(t *testing.T) {
 		t.Fatalf("%d subscriptions lasted for their TTL, expected all", s.GetCounts().Subscribers)
 	}
 	s.waitUntil("all subscriptions expire", wire.SubscriptionTTL, func() bool { return s.GetCounts().Subscribers == 0 })
+	if s.sendPoll(w); len(s.unjournaled) > maxSubscriptions {
+		t.Errorf("%d subscriptions wait for TakeRecords, expected at most %d", len(s.unjournaled), maxSubscriptions)
+	}
 }
 
 func TestExpiredSubscriptionsLeaveTheQueueOfASilentTarget(t *testing.T) {
