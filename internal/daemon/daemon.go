@@ -148,7 +148,7 @@ func (p *process) openStore() (*store.Store, error) {
 		"data_directory", p.DataDirectory, "runtime_directory", p.RuntimeDirectory)
 	coins, err := store.Open(store.Options{
 		FS: p.FS, DataDirectory: p.DataDirectory, RuntimeDirectory: p.RuntimeDirectory, BootID: witnessScope,
-		Fleet: p.Fleet.ID, Server: p.self, Parallelism: runtime.GOMAXPROCS(0), IsBusy: p.isInRepairStorm, LoadsInBackground: true,
+		Fleet: p.Fleet.ID, Server: p.self, Parallelism: runtime.GOMAXPROCS(0), IsBusy: p.isInRepairStorm, LoadsAsync: true,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the data directory: %w", err)

@@ -22,8 +22,8 @@ type loader struct {
 	manifest *manifest
 	// isReadOnly means that the files are not synced.
 	isReadOnly bool
-	// isBackground means that Open has returned.
-	isBackground bool
+	// isAsync means that Open has returned.
+	isAsync bool
 	// loads has an element for each element of the table's segments.
 	loads []*segmentLoad
 	// batchEnds holds the mark at the end of each batch, ascending.
@@ -171,7 +171,7 @@ func (s *segmentLoad) finish(allocator *arena) {
 		if s.err != nil {
 			s.target.clear()
 		}
-		if s.err != nil && l.isBackground {
+		if s.err != nil && l.isAsync {
 			l.store.suspendFlushes(s.err)
 		}
 		counts := s.target.computeCounts()

@@ -63,8 +63,8 @@ func (s *Store) openExisting(names []string, current *manifest) error {
 	if err != nil {
 		return err
 	}
-	isBackground := options.LoadsInBackground && incarnation == 0 && l.logDamage == nil
-	if !isBackground {
+	isAsync := options.LoadsAsync && incarnation == 0 && l.logDamage == nil
+	if !isAsync {
 		if s.finishLoad(l); s.loaded.err != nil {
 			return s.DropDamage()
 		}
@@ -79,8 +79,8 @@ func (s *Store) openExisting(names []string, current *manifest) error {
 	if err == nil {
 		err = removeUnusedFiles(options.FS, options.DataDirectory, names, current)
 	}
-	if s.intactIncarnation = incarnation; err == nil && isBackground {
-		s.loadInBackground(l)
+	if s.intactIncarnation = incarnation; err == nil && isAsync {
+		s.loadAsync(l)
 	}
 	return err
 }

@@ -11,7 +11,6 @@ package store
 
 import (
 	"io"
-	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,10 +42,10 @@ type Options struct {
 	// IsBusy, if not nil, pauses a checkpoint for up to a minute while it returns true
 	// and the log is below twice its limit. It runs without a lock, and only if Parallelism is above 1.
 	IsBusy func() bool
-	// LoadsInBackground lets Open return once it has read the log, unless the witness passes. An access
+	// LoadsAsync lets Open return once it has read the log, unless the witness passes. An access
 	// to a segment that is not loaded yet loads it first. Until WaitLoaded returns nil, GetCounts
 	// is partial, and GetStamp and GetDamage do not account for damaged segments.
-	LoadsInBackground bool
+	LoadsAsync bool
 
 	// pendingBytesLimit replaces maxPendingBytes in tests.
 	pendingBytesLimit int
@@ -186,22 +185,6 @@ func (s *Store) AppendActive(index int, ids []coin.ID) []coin.ID {
 		}
 	})
 	return ids
-}
-
-// AppendNotPassing appends, ascending, the offsets of block index's coins that are minted without an AN, or not idle.
-func (s *Store) AppendNotPassing(index int, offsets []uint16) []uint16 {
-	s.table.visitBlock(index, func(source *block) {
-		for wordIndex, flags := range source.flags {
-			isActive := flags.isFenced | flags.isVoting
-			for word := ^flags.hasNumber | isActive; word != 0; word &= word - 1 {
-				bit := bits.TrailingZeros64(word)
-				if offset := wordIndex*wordBits + bit; offset < len(source.generations) && (source.generations[offset] > 0 || isActive>>bit&1 == 1) {
-					offsets = append(offsets, uint16(offset))
-				}
-			}
-		}
-	})
-	return offsets
 }
 
 // GetCounts returns the current counts.

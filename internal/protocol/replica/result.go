@@ -36,6 +36,3 @@ func (r Result) String() string {
 	return [...]string{"pass", "older", "no_number", "transfer_pending", "superseded", "fenced", "bad_proof",
 		"too_few_tickets", "ticket_expired", "ticket_refused", "issuer_timeout"}[r]
 }
-
-// IsFractured reports whether a fix would repair a coin with result r.
-func (r Result) IsFractured() bool { return r == ResultOlder || r == ResultNoNumber }

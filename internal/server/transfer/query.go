@@ -18,8 +18,8 @@ const (
 	// maxEagerQueries is the number of queries in flight above which new coins
 	// wait for the next tick and share a query.
 	maxEagerQueries = 4
-	// maxBackgroundQueries is the most queries in flight that no wallet waits for.
-	maxBackgroundQueries = 2
+	// maxScheduledQueries is the most queries in flight that no wallet waits for.
+	maxScheduledQueries = 2
 	// maxQueryCoins bounds the coins of the calls that wait; beyond it, calls are answered from local state.
 	maxQueryCoins = 32 * wire.MaxRequestCoins
 )
@@ -37,7 +37,7 @@ type query struct {
 	waiters           []*step.Call
 	charge            queryCharge
 	// isForCheck means that a waiter is a check that asks to resolve votes.
-	isForCheck, isBackground bool
+	isForCheck, isScheduled bool
 	// isOverdue means that the query has released its waiters, and no longer counts as in flight.
 	isOverdue bool
 }
@@ -52,13 +52,13 @@ type resolver struct {
 
 	// next gathers coins and waiters until it is sent.
 	next *query
-	// sent holds the unfinished queries. inFlightCount of them are not overdue, and backgroundCount of those have no waiter.
-	sent                           []*query
-	inFlightCount, backgroundCount int
-	coinCount                      int
-	budget                         queryBudget
-	schedule                       querySchedule
-	stalls                         stallTable
+	// sent holds the unfinished queries. inFlightCount of them are not overdue, and scheduledCount of those have no waiter.
+	sent                          []*query
+	inFlightCount, scheduledCount int
+	coinCount                     int
+	budget                        queryBudget
+	schedule                      querySchedule
+	stalls                        stallTable
 	// servingPeers is the set of serving peers at the last tick.
 	servingPeers quorum.Set
 }
@@ -223,8 +223,8 @@ func (r *resolver) releaseWaiters(s *step.Step, q *query) {
 		return
 	}
 	q.isOverdue = true
-	if r.inFlightCount--; q.isBackground {
-		r.backgroundCount--
+	if r.inFlightCount--; q.isScheduled {
+		r.scheduledCount--
 	}
 	for _, c := range q.waiters {
 		r.coinCount -= len(c.Request.Coins)
@@ -248,12 +248,12 @@ func (r *resolver) tick(s *step.Step) {
 		r.schedule.resetAt = s.Now
 	}
 	r.servingPeers = r.members.GetServingPeers()
-	for r.backgroundCount < maxBackgroundQueries && r.hasLiveQuorum() {
+	for r.scheduledCount < maxScheduledQueries && r.hasLiveQuorum() {
 		ids := r.antiEntropy.AppendMissedCoins(r.schedule.takeDueCoins(r.store, s.Now, r.stalls.remove), s.Now)
 		if len(ids) == 0 {
 			return
 		}
-		r.backgroundCount++
-		r.startQuery(s, &query{request: wire.Query{Coins: ids}, isBackground: true})
+		r.scheduledCount++
+		r.startQuery(s, &query{request: wire.Query{Coins: ids}, isScheduled: true})
 	}
 }

@@ -255,7 +255,7 @@ func (c *checker) checkSavedFor(wallet WalletIndex, version coin.Version) {
 func (c *checker) observeEntries(wallet WalletIndex, entries []client.Entry) {
 	for _, entry := range entries {
 		if c.world.log != nil {
-			c.world.logf("%v appends entry kind %d %v suspects %b", wallet, entry.Kind, entry.Version, entry.UnconfirmedServers)
+			c.world.logf("%v appends entry kind %d %v unconfirmed %b", wallet, entry.Kind, entry.Version, entry.UnconfirmedServers)
 		}
 		if entry.Kind == client.EntrySaved || entry.Kind == client.EntryAdopted {
 			c.checkSavedFor(wallet, entry.Version)

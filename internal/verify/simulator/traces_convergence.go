@@ -18,7 +18,7 @@ func newAbandonedVoteTrace(name string, steps ...Step) Schedule {
 	return newTrace(name, 5, append([]Step{vote(walletA, 0, s0|s1), wait(settleTime), allow(kindQuery|kindAbstain, allOf5, allOf5)}, steps...)...)
 }
 
-func buildBackgroundTraces() []Schedule {
+func buildConvergenceTraces() []Schedule {
 	return []Schedule{
 		newMissedRecordTrace("missed_record_never_learned", expectStatesAfter(4*time.Second, "A2 A2 A2 A2 A2?")),
 

@@ -33,13 +33,13 @@ func openLoading(t *testing.T, fileSystem *memfs.FS) (s *Store, resume func()) {
 		}
 		return nil
 	}})
-	options.LoadsInBackground, options.BootID = true, "boot-2"
+	options.LoadsAsync, options.BootID = true, "boot-2"
 	resume = sync.OnceFunc(func() { close(gate) })
 	t.Cleanup(resume)
 	return mustOpen(t, options), resume
 }
 
-func TestBackgroundLoadServesAccessesOutOfOrder(t *testing.T) {
+func TestAsyncLoadServesAccessesOutOfOrder(t *testing.T) {
 	f := newServedStore(t)
 	fileSystem, expected := f.fs.Clone(true), f.batches.getLast()
 	s, resume := openLoading(t, fileSystem)
@@ -62,14 +62,14 @@ func TestBackgroundLoadServesAccessesOutOfOrder(t *testing.T) {
 
 func TestValidWitnessLoadsBeforeOpenReturns(t *testing.T) {
 	f := newServedStore(t)
-	f.options.LoadsInBackground = true
+	f.options.LoadsAsync = true
 	flipByte(t, f.fs, "/data/segment-00000003", 30)
 	if s := f.restart(t); s.GetIntactIncarnation() != 0 || s.GetDamage() == nil {
 		t.Fatalf("incarnation %d and damage %v, expected 0 and the damaged segment", s.GetIntactIncarnation(), s.GetDamage())
 	}
 }
 
-func TestDamageFoundInBackgroundSuspendsFlushesUntilItIsDropped(t *testing.T) {
+func TestDamageFoundByAsyncLoadSuspendsFlushesUntilItIsDropped(t *testing.T) {
 	f := newServedStore(t)
 	flipByte(t, f.fs, "/data/segment-00000001", 50)
 	for operationNumber, isFinished := 1, false; !isFinished; operationNumber++ {
@@ -100,7 +100,7 @@ func TestDamageFoundInBackgroundSuspendsFlushesUntilItIsDropped(t *testing.T) {
 			}
 		}
 		fileSystem.Crash(newRandom(operationNumber))
-		s.options.LoadsInBackground = false
+		s.options.LoadsAsync = false
 		s = mustOpen(t, s.options)
 		expected.position = s.Position()
 		if expected.requireEqual(t, s); s.GetIntactIncarnation() != 0 {
@@ -109,7 +109,7 @@ func TestDamageFoundInBackgroundSuspendsFlushesUntilItIsDropped(t *testing.T) {
 	}
 }
 
-func TestReadErrorInBackgroundDropsNothing(t *testing.T) {
+func TestReadErrorOfAsyncLoadDropsNothing(t *testing.T) {
 	f := newServedStore(t)
 	options := newOptions(gatedFS{f.fs, func(path string) error {
 		if path == "/data/segment-00000001" {
@@ -117,7 +117,7 @@ func TestReadErrorInBackgroundDropsNothing(t *testing.T) {
 		}
 		return nil
 	}})
-	options.LoadsInBackground, options.BootID = true, "boot-2"
+	options.LoadsAsync, options.BootID = true, "boot-2"
 	f.fs.Kill()
 	s := mustOpen(t, options)
 	for _, err := range []error{s.DropDamage(), s.Checkpoint(t.Context()), s.Close()} {

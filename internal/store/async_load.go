@@ -13,9 +13,9 @@ type loadResult struct {
 	err            error
 }
 
-// loadInBackground finishes l on another goroutine. Checkpoint, Snapshot and Close wait for it.
-func (s *Store) loadInBackground(l *loader) {
-	l.isBackground = true
+// loadAsync finishes l on another goroutine. Checkpoint, Snapshot and Close wait for it.
+func (s *Store) loadAsync(l *loader) {
+	l.isAsync = true
 	s.checkpointMutex.Lock()
 	go func() {
 		defer s.checkpointMutex.Unlock()
@@ -28,7 +28,7 @@ func (s *Store) finishLoad(l *loader) {
 	close(s.loaded.done)
 }
 
-// WaitLoaded returns once every segment is loaded; see Options.LoadsInBackground. After an
+// WaitLoaded returns once every segment is loaded; see Options.LoadsAsync. After an
 // error every Flush fails. If the error wraps [ErrDamaged], [Store.DropDamage] ends that.
 func (s *Store) WaitLoaded() error {
 	<-s.loaded.done
@@ -45,7 +45,7 @@ func (s *Store) suspendFlushes(cause error) {
 }
 
 // DropDamage waits for the load and durably drops the damaged data that it found, as Open does without
-// Options.LoadsInBackground. The caller must then discard whatever it has derived from the store, as after a
+// Options.LoadsAsync. The caller must then discard whatever it has derived from the store, as after a
 // restart, and must not write or flush meanwhile. It returns the load's error if that is not damage.
 func (s *Store) DropDamage() error {
 	if err := s.WaitLoaded(); !errors.Is(err, ErrDamaged) {
