@@ -3,6 +3,7 @@
 package test
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -28,7 +29,17 @@ func (f *testFleet) createFracturedWallets(walletCount, coinCount int) []*testWa
 	return wallets
 }
 
-// 100 ballots need TCP, and repairCoins finds them on loadedServer too.
+// repairUntilHealthy returns the owned coins. One repair waits only briefly for a slow server, and then reports it as unknown.
+func (w *testWallet) repairUntilHealthy() []ownership {
+	w.f.t.Helper()
+	waitUntil(w.f.t, func() error {
+		report, err := w.Repair(w.f.newContext(longTimeout), wallet.RepairRequest{})
+		return errors.Join(err, report.Err())
+	})
+	return w.listOwnedCoins()
+}
+
+// 100 ballots need TCP, and must reach loadedServer too.
 func TestHonestWalletsProgressBesideAMisbehavingOne(t *testing.T) {
 	for name, m := range misbehaviors {
 		t.Run(name, func(t *testing.T) {
@@ -38,11 +49,11 @@ func TestHonestWalletsProgressBesideAMisbehavingOne(t *testing.T) {
 			startMisbehavior()
 
 			stopRunning := wallets[0].startRunning()
-			wallets[1].repairCoins()
+			f.waitUntilPassing(listServersExcept(), wallets[1].repairUntilHealthy()...)
 			payee := f.newWallet()
 			wallets[1].saveNewCoins(100)
 			payee.receivePayment(wallets[1].sendCoins(100), wallet.OutcomeSaved)
-			f.waitUntilPassing([]int{loadedServer, wipedServer}, payee.runRepair()...)
+			f.waitUntilPassing([]int{loadedServer, wipedServer}, payee.repairUntilHealthy()...)
 			f.waitUntilPassing([]int{wipedServer}, wallets[0].listOwnedCoins()...)
 			stopRunning()
 		})
@@ -62,7 +73,7 @@ func BenchmarkSlowdownBesideMisbehavior(b *testing.B) {
 			runPhase := func(label string) {
 				for _, w := range wallets[:repairsPerPhase] {
 					start := time.Now()
-					w.runRepair()
+					w.repairUntilHealthy()
 					durations["repair-"+label] = append(durations["repair-"+label], time.Since(start))
 					for range paymentsPerRepair {
 						payment, start := w.sendCoins(1), time.Now()

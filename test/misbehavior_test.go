@@ -44,8 +44,8 @@ var misbehaviors = map[string]misbehavior{
 	"grant requests without a coin": {0, (*load).requestGrantsWithoutCoins, countRequests(wire.OpPoll), 50},
 	"unused grants for 1100 coins":  {1100, (*load).acceptGrantsWithoutFixes, func(s server.Status) uint64 { return s.Grants.GrantsLapsed }, 200},
 	"10000 datagrams a second":      {1, (*load).floodDatagrams, func(s server.Status) uint64 { return s.Counters.RelayedFrames }, 2000},
-	"60 unread connections":         {1, (*load).requestWithoutReading, countRequests(wire.OpCheck), 600},
-	"checks of future generations":  {1, (*load).checkFutureGenerations, countRequests(wire.OpCheck), 50},
+	"60 unread connections":         {1024, (*load).requestWithoutReading, countRequests(wire.OpCheck), 600},
+	"checks of future generations":  {1024, (*load).checkFutureGenerations, countRequests(wire.OpCheck), 50},
 }
 
 // load is one run of a misbehavior.
@@ -65,7 +65,7 @@ func (f *testFleet) prepareMisbehavior(m misbehavior) (start func() (stop func()
 	if m.coinCount > 0 {
 		w := f.newWallet()
 		w.saveNewCoins(m.coinCount)
-		coins = w.runRepair()
+		coins = w.repairUntilHealthy()
 	}
 	return func() func() {
 		ctx, cancel := context.WithCancel(f.t.Context())
@@ -157,19 +157,19 @@ func (l *load) floodDatagrams() {
 	l.repeatAtRate(10000, connection.Close, func(index int) { _, _ = connection.Write(packets[index%2]) })
 }
 
-// buildLargestCheck returns a packet for loadedServer that checks 1,024 coins at generation.
+// buildLargestCheck returns a packet for loadedServer that checks the wallet's coins at generation.
 func (l *load) buildLargestCheck(generation coin.Generation) []byte {
-	request := wire.Request{Op: wire.OpCheck, Resolve: generation > 0}
-	for id := range coin.ID(wire.MaxRequestCoins) {
-		request.Coins = append(request.Coins, coin.Version{Coin: id, Generation: generation})
+	request := wire.Request{Op: wire.OpCheck, Resolve: generation > 1}
+	for _, o := range l.coins {
+		request.Coins = append(request.Coins, coin.Version{Coin: o.Coin, Generation: generation})
 	}
 	_, frame := l.coins[0].sealRequest(loadedServer, request)
 	return buildPacket(loadedServer, frame)
 }
 
-// requestWithoutReading sends 2,000 such checks on each connection.
+// requestWithoutReading asks for about 60 MB of replies on each connection.
 func (l *load) requestWithoutReading() {
-	packet := l.buildLargestCheck(0)
+	packet := l.buildLargestCheck(1)
 	message := append(binary.LittleEndian.AppendUint32(nil, uint32(len(packet))), packet...)
 	for range 60 {
 		connection, err := net.Dial("tcp", l.Description.Servers[loadedServer].Address)

@@ -18,6 +18,8 @@ const (
 	reservedDescriptors = 1024
 	defaultIdleTimeout  = 90 * time.Second
 	maxReaders          = 4
+	// streamQuantum is how many bytes of one connection are handled before another's, unless they are one packet.
+	streamQuantum = 8 << 10
 )
 
 // ListenerOptions configures a Listener. The zero value selects every default.
@@ -89,14 +91,33 @@ func (l *Listener) Start(handle func([]wire.Packet)) {
 			})
 		})
 	}
+	handleStream := limitConcurrency(max(runtime.GOMAXPROCS(0), 2), handle)
 	for _, listener := range l.listeners {
 		l.goroutines.Go(func() {
 			acceptConnections(listener, func(connection net.Conn) {
 				if stream := l.streams.addStream(connection); stream != nil {
-					l.goroutines.Go(func() { stream.readPackets(l.options.IdleTimeout, handle) })
+					l.goroutines.Go(func() { stream.readPackets(l.options.IdleTimeout, handleStream) })
 				}
 			})
 		})
+	}
+}
+
+// limitConcurrency returns handle with at most maxCallCount calls at once, of one streamQuantum
+// each, in order of arrival. Otherwise each busy connection would get as much time as all datagrams.
+func limitConcurrency(maxCallCount int, handle func([]wire.Packet)) func([]wire.Packet) {
+	semaphore := make(chan struct{}, maxCallCount)
+	return func(packets []wire.Packet) {
+		for len(packets) > 0 {
+			count := 0
+			for size := 0; count < len(packets) && size < streamQuantum; count++ {
+				size += len(packets[count].Data)
+			}
+			semaphore <- struct{}{}
+			handle(packets[:count])
+			<-semaphore
+			packets = packets[count:]
+		}
 	}
 }
 

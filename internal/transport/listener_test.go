@@ -134,6 +134,24 @@ func TestUnreadStreamsDoNotCostOthersTheirReplies(t *testing.T) {
 	}
 }
 
+func TestBusyStreamsShareABoundedNumberOfHandlers(t *testing.T) {
+	const requestCount = 20
+	maxCallCount := int64(max(runtime.GOMAXPROCS(0), 2))
+	var callCount, handledCount atomic.Int64
+	listener := startListener(t, "127.0.0.1:0", ListenerOptions{}, func(_ *Listener, packets []wire.Packet) {
+		if actual := callCount.Add(1); actual > maxCallCount || len(packets) > 4 {
+			t.Errorf("%d calls at once, one with %d packets, expected at most %d and 4", actual, len(packets), maxCallCount)
+		}
+		time.Sleep(10 * time.Millisecond)
+		callCount.Add(-1)
+		handledCount.Add(int64(len(packets)))
+	})
+	for range 3 * maxCallCount {
+		_, _ = dialTestStream(t, listener.GetAddress()).Write(bytes.Repeat(appendMessage(nil, make([]byte, 2<<10)), requestCount))
+	}
+	waitUntil(t, "every request is handled", func() bool { return handledCount.Load() == 3*maxCallCount*requestCount })
+}
+
 func TestIncompleteRequestsAreEvicted(t *testing.T) {
 	listener := startEchoListener(t, ListenerOptions{})
 	idle := dialTestStream(t, listener.GetAddress())
