@@ -18,7 +18,8 @@ func (f *testFleet) createFracturedWallets(walletCount, coinCount int) []*testWa
 	wallets := make([]*testWallet, walletCount)
 	for index := range wallets {
 		wallets[index] = f.newWallet()
-		wallets[index].mintCoins(coinCount)
+		wallets[index].saveNewCoins(coinCount)
+		wallets[index].repairUntilHealthy()
 	}
 	f.killServers(wipedServer)
 	prepareWipe(f, wipedServer)()

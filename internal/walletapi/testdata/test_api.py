@@ -301,10 +301,8 @@ class ApiTest(unittest.TestCase):
         payment, path = self.send_coins(payer, 1), pathlib.Path(payee.directory, "fleet.toml")
         payee.kill()
         correct = path.read_text()
-        pattern = re.compile(r"^address = .*$", re.MULTILINE)
-        addresses = pattern.findall(correct)
-        shifted = iter(addresses[1:] + addresses[:1])
-        path.write_text(pattern.sub(lambda _: next(shifted), correct))
+        # Another server's address would work, since servers relay. They listen only on 127.0.0.1.
+        path.write_text(correct.replace("127.0.0.1:", "127.0.0.2:"))
         payee.start()
         self.assertEqual(self.require_success(payee.post("/v1/preview?timeout_ms=300", payment))["no_quorum"], 1)
         path.write_text(correct)
