@@ -27,6 +27,8 @@ type Connection struct {
 	startTime time.Time
 	transport atomic.Pointer[transport.Client]
 
+	timers timerQueue
+
 	// mutex orders SetAddresses and Close.
 	mutex    sync.Mutex
 	isClosed bool
@@ -36,6 +38,7 @@ type Connection struct {
 // envelope that it receives. If isShared, it merges the packets of its wallets into shared datagrams.
 func Open(servers *fleet.Fleet, isShared bool, handle func(wire.Envelope)) (c *Connection, err error) {
 	c = &Connection{isShared: isShared, handle: handle, startTime: time.Now()}
+	c.timers.isBacklogged = func() bool { return c.GetTransport().IsBacklogged() }
 	if c.fleet, err = servers.BuildClientFleet(); err != nil {
 		return nil, err
 	}
@@ -76,9 +79,12 @@ func (c *Connection) GetTransport() *transport.Client { return c.transport.Load(
 // Now implements client.Host.
 func (c *Connection) Now() time.Duration { return time.Since(c.startTime) }
 
-// AfterFunc implements client.Host.
+// AfterFunc implements client.Host. If the Connection is shared, callback waits for a backlog of datagrams.
 func (c *Connection) AfterFunc(delay time.Duration, callback func()) client.Timer {
-	return time.AfterFunc(delay, callback)
+	if !c.isShared {
+		return time.AfterFunc(delay, callback)
+	}
+	return time.AfterFunc(delay, func() { c.timers.add(callback) })
 }
 
 // Send implements client.Host.
