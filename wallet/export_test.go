@@ -11,7 +11,7 @@ func (w *Wallet) ReserveIDs(ctx context.Context, request MintRequest) (CoinID, e
 // CountStoredTokens returns the number of spend tokens in the stored entries.
 func (w *Wallet) CountStoredTokens() (count int) {
 	entries, _ := w.store.ReadEntries()
-	for _, entry := range entries {
+	for entry := range entries {
 		count += len(entry.Tokens)
 	}
 	return count

@@ -154,7 +154,7 @@ func (h *Host) addWallet(id string, entries []client.Entry) (*Wallet, error) {
 		return nil, ErrExists
 	}
 	wallets := *h.wallets.Load()
-	w := newWallet(h, uint32(len(wallets)), h.database.NewStore(h.database.DeriveIdentity(id)), entries)
+	w := newWallet(h, uint32(len(wallets)), h.database.NewStore(h.database.DeriveIdentity(id)), slices.Values(entries))
 	w.store.Create(entries)
 	h.wallets.Store(new(append(wallets, w)))
 	h.walletsByID = slices.Insert(h.walletsByID, index, w)

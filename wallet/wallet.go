@@ -17,7 +17,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"slices"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,12 +66,12 @@ type clientHost struct {
 	*walletstore.Store
 }
 
-func newWallet(h *Host, clientID uint32, store *walletstore.Store, entries []client.Entry) *Wallet {
+func newWallet(h *Host, clientID uint32, store *walletstore.Store, entries iter.Seq[client.Entry]) *Wallet {
 	w := &Wallet{host: h, fleet: h.Fleet(), store: store}
 	w.repairs.wallet, store.OnCommit = w, w.publishChange
 	config := h.connection.BuildConfig(clientID, store.Seed)
 	config.Host, config.Observer, config.ForEach = clientHost{h.connection, store}, walletObserver{&h.answers, &w.repairs}, runInParallel
-	w.client = client.New(config, slices.Values(entries))
+	w.client = client.New(config, entries)
 	return w
 }
 

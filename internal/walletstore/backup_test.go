@@ -81,7 +81,7 @@ func TestBackupOfSeveralLinesIsOneInstantAndDoesNotBlockCommits(t *testing.T) {
 	restoredConfig := buildConfig(t)
 	requireSuccess(t, err, restoreText(t, restoredConfig, mailed))
 	restored := openStore(t, restoredConfig)
-	balance := replayEntries(&restored.Seed, readEntries(t, restored)).GetBalance()
+	balance := replayEntries(&restored.Seed, slices.Values(readEntries(t, restored))).GetBalance()
 	if !reflect.DeepEqual(listOperations(t, restored), expected) || balance.Owned != 999 || balance.Sent != 1 || findByKey(t, restored, "order-44999") == nil {
 		t.Errorf("balance %+v, expected the coins, history and keys from before the backup", balance)
 	}

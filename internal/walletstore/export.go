@@ -3,6 +3,7 @@ package walletstore
 import (
 	"cmp"
 	"context"
+	"iter"
 
 	"example.com/lodestone/internal/client"
 )
@@ -32,7 +33,7 @@ func (d *Database) Export(ctx context.Context, stores []*Store) *Backup {
 // commit's transaction: a later commit changes no other operation, except to release its key.
 func (s *Store) export(ctx context.Context, identity Identity, yield func(record, error) bool) bool {
 	var h header
-	var entries []client.Entry
+	var entries iter.Seq[client.Entry]
 	var open []*Operation
 	err := s.Sync()
 	if err == nil {

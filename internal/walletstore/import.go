@@ -113,7 +113,7 @@ func (i *importer) finishWallet(t transaction) error {
 	}
 	entries := i.entries
 	if i.backup.IsRestore {
-		entries = append(entries, replayEntries(&i.header.Seed, entries).BuildRecreationEntries()...)
+		entries = append(entries, replayEntries(&i.header.Seed, slices.Values(entries)).BuildRecreationEntries()...)
 	}
 	i.header.baseSize = computeBaseSize(entries)
 	return errors.Join(t.appendEntries(i.getNumber(), &i.header, entries), t.putHeader(i.getNumber(), &i.header))

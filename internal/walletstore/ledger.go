@@ -2,7 +2,7 @@ package walletstore
 
 import (
 	"encoding/binary"
-	"slices"
+	"iter"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
@@ -59,15 +59,28 @@ func (t transaction) appendEntries(number walletNumber, h *header, entries []cli
 	return nil
 }
 
-func (t transaction) readEntries(number walletNumber, h *header) (entries []client.Entry, err error) {
-	for rowID := uint64(0); rowID < h.ledgerRowCount && err == nil; rowID++ {
-		err = t.readRow(buildRowKey(number, tableLedger, rowID), func(input *decoder) {
-			for len(input.data) > 0 {
-				entries = append(entries, input.readEntry())
+// readEntries validates the ledger and keeps it encoded, which takes a fifth of the memory. The result outlives t.
+func (t transaction) readEntries(number walletNumber, h *header) (iter.Seq[client.Entry], error) {
+	var rows [][]byte
+	for rowID := range h.ledgerRowCount {
+		err := t.readRow(buildRowKey(number, tableLedger, rowID), func(input *decoder) {
+			for rows = append(rows, input.data); len(input.data) > 0; {
+				input.readEntry()
 			}
 		})
+		if err != nil {
+			return nil, err
+		}
 	}
-	return entries, err
+	return func(yield func(client.Entry) bool) {
+		for _, row := range rows {
+			for input := (decoder{data: row}); len(input.data) > 0; {
+				if !yield(input.readEntry()) {
+					return
+				}
+			}
+		}
+	}, nil
 }
 
 // needsCompaction reports whether the appended bytes exceed what a compaction would
@@ -78,14 +91,14 @@ func (h *header) needsCompaction(intentCount int) bool {
 
 // compactLedger replaces the ledger of h, which the caller must put afterwards.
 func (t transaction) compactLedger(number walletNumber, h *header) error {
-	entries, err := t.readEntries(number, h)
+	stored, err := t.readEntries(number, h)
 	for ; h.ledgerRowCount > 0 && err == nil; h.ledgerRowCount-- {
 		err = t.bucket.Delete(buildRowKey(number, tableLedger, h.ledgerRowCount-1))
 	}
 	if err != nil {
 		return err
 	}
-	entries = replayEntries(&h.Seed, entries).GetEntries()
+	entries := replayEntries(&h.Seed, stored).GetEntries()
 	h.ledgerSize, h.baseSize = 0, computeBaseSize(entries)
 	return t.appendEntries(number, h, entries)
 }
@@ -102,7 +115,7 @@ func computeBaseSize(entries []client.Entry) (size uint64) {
 }
 
 // replayEntries returns a Client without a host, in the state that entries describe.
-func replayEntries(seed *coin.Seed, entries []client.Entry) *client.Client {
+func replayEntries(seed *coin.Seed, entries iter.Seq[client.Entry]) *client.Client {
 	config := client.Config{Fleet: &client.Fleet{Size: coin.MaxServers}, Seed: *seed}
-	return client.New(config, slices.Values(entries))
+	return client.New(config, entries)
 }

@@ -1,6 +1,7 @@
 package walletstore
 
 import (
+	"iter"
 	"sync/atomic"
 	"time"
 
@@ -88,7 +89,7 @@ func (s *Store) Create(entries []client.Entry) {
 }
 
 // ReadEntries returns the committed entries, in order. The error to expect is [ErrCorrupt].
-func (s *Store) ReadEntries() (entries []client.Entry, err error) {
+func (s *Store) ReadEntries() (entries iter.Seq[client.Entry], err error) {
 	err = s.database.view(func(t transaction) error {
 		header, err := t.readHeader(s.number)
 		if err == nil {

@@ -95,7 +95,7 @@ func readEntries(t testing.TB, store *Store) []client.Entry {
 	t.Helper()
 	entries, err := store.ReadEntries()
 	requireSuccess(t, err)
-	return entries
+	return slices.Collect(entries)
 }
 
 func listOperations(t testing.TB, store *Store) (operations []Operation) {
@@ -253,7 +253,7 @@ func TestBalanceChangesAddUpToTheHeldCoins(t *testing.T) {
 		var entries []client.Entry
 		for step := range 40 {
 			version := buildVersion(coin.ID(random.IntN(2)), coin.Generation(step+1+random.IntN(3)))
-			replayed := replayEntries(&sampleBackup.Seed, entries)
+			replayed := replayEntries(&sampleBackup.Seed, slices.Values(entries))
 			held, isHeld := replayed.GetHolding(version.Coin)
 			entry := client.Entry{Version: version, HeldGeneration: held.Generation}
 			entry.Kind = []client.EntryKind{client.EntryIntent, client.EntrySent, client.EntrySaved, client.EntryAdopted, client.EntrySpent}[random.IntN(5)]
@@ -274,7 +274,7 @@ func TestBalanceChangesAddUpToTheHeldCoins(t *testing.T) {
 			}
 			history.applyEntry(&entry, time.Now())
 			entries = append(entries, entry)
-			total, balance := 0, replayEntries(&sampleBackup.Seed, entries).GetBalance()
+			total, balance := 0, replayEntries(&sampleBackup.Seed, slices.Values(entries)).GetBalance()
 			for _, operation := range history.changed {
 				if total += operation.BalanceChange; operation.BalanceChange != 0 {
 					kindCounts[operation.Kind]++
@@ -351,8 +351,11 @@ func readAll(t *testing.T, config Config) (entries []client.Entry, operationCoun
 			return nil, 0, err
 		}
 	}
-	entries, err = stores[0].ReadEntries()
-	return entries, operationCount, err
+	stored, err := stores[0].ReadEntries()
+	if err != nil {
+		return nil, 0, err
+	}
+	return slices.Collect(stored), operationCount, nil
 }
 
 func TestDamagedDatabaseIsReadWholeOrRefusedAndKept(t *testing.T) {

@@ -119,7 +119,7 @@ func (s *version1State) applyEntry(entry client.Entry) {
 // listRecords returns the wallet in the current format. Version 1 did not record the
 // coins that another copy spent, so one operation without coins accounts for them.
 func (s *version1State) listRecords(key Key) records {
-	replayed := replayEntries(&key.Seed, s.entries)
+	replayed := replayEntries(&key.Seed, slices.Values(s.entries))
 	balance := replayed.GetBalance()
 	remainder := Operation{Kind: KindSpent, Time: time.Now(), BalanceChange: balance.Owned + balance.Sent + balance.Rotating}
 	var operations []*Operation

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -77,7 +78,7 @@ func TestVersion1LogThatEndsWithinALaterBatchNeedsARestore(t *testing.T) {
 		config := copyFixture(t, "testdata/version1", "")
 		requireSuccess(t, writeKeyFile(&config, sampleBackup.Key, ""), os.Truncate(config.getPath(logFileName), int64(size)))
 		store := openStore(t, config)
-		if isRestoring := replayEntries(&store.Seed, readEntries(t, store)).IsRestoring(); isRestoring != (size < len(log)) {
+		if isRestoring := replayEntries(&store.Seed, slices.Values(readEntries(t, store))).IsRestoring(); isRestoring != (size < len(log)) {
 			t.Errorf("%d of %d bytes: IsRestoring is %t", size, len(log), isRestoring)
 		}
 	}

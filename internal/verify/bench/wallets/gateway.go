@@ -75,15 +75,20 @@ func (g *gatewayStorage) append(clientID uint32, entries []client.Entry, done fu
 // dropUnsynced drops nothing: a hosted wallet cannot lose its queue without the whole host.
 func (g *gatewayStorage) dropUnsynced(uint32) {}
 
-func (g *gatewayStorage) readEntries(wallets []*wallet) (entries map[uint32][]client.Entry, err error) {
-	entries = make(map[uint32][]client.Entry, len(wallets))
-	for index := 0; index < len(wallets) && err == nil; index++ {
-		clientID := wallets[index].clientID
-		if err = g.getStore(clientID).Sync(); err == nil {
-			entries[clientID], err = g.getStore(clientID).ReadEntries()
+func (g *gatewayStorage) readEntries(wallets []*wallet) (map[uint32][]client.Entry, error) {
+	entries := make(map[uint32][]client.Entry, len(wallets))
+	for _, w := range wallets {
+		store := g.getStore(w.clientID)
+		if err := store.Sync(); err != nil {
+			return nil, err
 		}
+		stored, err := store.ReadEntries()
+		if err != nil {
+			return nil, err
+		}
+		entries[w.clientID] = slices.Collect(stored)
 	}
-	return entries, err
+	return entries, nil
 }
 
 func (g *gatewayStorage) remove() {
