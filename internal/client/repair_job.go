@@ -21,8 +21,6 @@ const (
 	repairSendCount = 5
 	// parallelPartCount is how many parts derive their proofs at once.
 	parallelPartCount = 2
-	// retrySpareIssuers is how many issuers beyond a quorum are asked after a failed attempt.
-	retrySpareIssuers = 2
 	// partTimeoutPerCoin allows for sending and serving a large part.
 	partTimeoutPerCoin = 500 * time.Microsecond
 )
@@ -41,6 +39,8 @@ type repairJob struct {
 	refused []coin.ID
 	// hasTimeout means that some coins got no answer.
 	hasTimeout bool
+	// hasKeyMiss means that the target could not open a fix.
+	hasKeyMiss bool
 	isClosed   bool
 }
 
@@ -53,6 +53,8 @@ type repairPart struct {
 	// spareIssuers holds the servers that have confirmed every coin and were not asked yet.
 	spareIssuers quorum.Set
 	tickets      ticketSet
+	// asksAll means that the target may be unable to reach an issuer of the last attempt, and so gets every ticket.
+	asksAll bool
 }
 
 func (j *repairJob) start(coins []coin.Version, hasMore bool) {
@@ -120,9 +122,8 @@ func (p *repairPart) start() {
 	if issuers.Len() < quorumSize {
 		issuers = confirmed
 	}
-	if c.repairs.timeoutCounts[target] > 0 || c.repairs.refusalCounts[p.coins[0].Coin] > 0 {
-		// The target may be unable to reach an issuer of the last attempt.
-		issuers = c.chooseServers(confirmed, quorumSize+retrySpareIssuers)
+	if p.asksAll = c.repairs.keyMissTargets.Has(target) || c.repairs.refusalCounts[p.coins[0].Coin] > 0; p.asksAll {
+		issuers = confirmed
 	} else {
 		issuers = issuers.Select(quorumSize, (issuers & (1<<j.relay - 1)).Len())
 	}
@@ -151,7 +152,11 @@ func (p *repairPart) requestTickets(issuers quorum.Set, proofs *proofSet) {
 		}
 	}
 	e.onReply = func(k *call, reply *wire.Reply) {
-		if p.tickets.add(k.server, reply); p.tickets.answered.Len() >= c.size.Quorum() && p.tickets.findUncovered(c.size, p.coins) == nil {
+		switch p.tickets.add(k.server, reply); {
+		case p.tickets.answered.Len() < c.size.Quorum() || p.tickets.findUncovered(c.size, p.coins) != nil:
+		case p.asksAll:
+			e.endWithin(e.timeout)
+		default:
 			e.end()
 		}
 	}
@@ -196,13 +201,15 @@ func (p *repairPart) presentTickets(proofs []wire.Proof, sendBefore time.Duratio
 	e := &exchange{client: c, sendBefore: sendBefore, onReply: func(_ *call, reply *wire.Reply) { answer = reply }}
 	e.onEnd = func() {
 		if e.close(); answer == nil {
+			j.hasKeyMiss = j.hasKeyMiss || e.replied != 0
 			p.discardTickets(len(tickets))
 		} else {
 			p.storeResults(answer)
 		}
 	}
-	// Issuers that disagree on the first passing coin give no common key; any other channel will do then.
-	if request := (&wire.Request{Op: wire.OpFix, Coins: p.coins, Proofs: proofs, Tickets: tickets}); hasKey {
+	// Issuers that disagree on the first passing coin give no common key, and the target cannot
+	// derive the share of an issuer that it has never heard from. Any other channel will do then.
+	if request := (&wire.Request{Op: wire.OpFix, Coins: p.coins, Proofs: proofs, Tickets: tickets}); hasKey && !c.repairs.keyMissTargets.Has(j.grant.Target) {
 		e.addKeyed(j.grant.Target, request, &callKey{shares: &shares})
 	} else {
 		e.add(j.grant.Target, request)

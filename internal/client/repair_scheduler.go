@@ -24,6 +24,8 @@ type repairScheduler struct {
 	pending, busy quorum.Set
 	targets       map[coin.ServerIndex]*busyTarget
 	timeoutCounts [coin.MaxServers]uint8
+	// keyMissTargets holds the targets that could not open a fix of their last job.
+	keyMissTargets quorum.Set
 	// excluded holds the coins that a transfer still delivers, that are being checked, or that back off.
 	excluded map[coin.ID]struct{}
 	// refusalCounts holds how often each coin's repair was refused since one last succeeded.
@@ -174,6 +176,9 @@ func (c *Client) computeRepairBackoff(failureCount uint8, maxBackoff time.Durati
 func (c *Client) finishJob(j *repairJob) {
 	r, target := &c.repairs, j.grant.Target
 	r.targets[target].job = nil
+	if r.keyMissTargets = r.keyMissTargets.Without(target); j.hasKeyMiss {
+		r.keyMissTargets = r.keyMissTargets.With(target)
+	}
 	c.checkRefusedCoins(j.refused)
 	if j.hasTimeout {
 		r.coinLimit = max(int(j.header.CoinCount)/2, datagramPartCoins)

@@ -69,6 +69,7 @@ type testWallet struct {
 	isOffline bool
 	// requestCounts counts the transmissions by operation.
 	requestCounts [wire.OpCount]int
+	polledServers quorum.Set
 	// onSend and onReply may be nil.
 	onSend  func(packet []byte)
 	onReply func(reply *wire.Reply)
@@ -175,8 +176,10 @@ func (w *testWallet) Send(server coin.ServerIndex, packet []byte, useStream bool
 	})
 }
 
-func (w *testWallet) ObserveRequest(_ coin.ServerIndex, request *wire.Request) {
-	w.requestCounts[request.Op]++
+func (w *testWallet) ObserveRequest(server coin.ServerIndex, request *wire.Request) {
+	if w.requestCounts[request.Op]++; request.Op == wire.OpPoll {
+		w.polledServers = w.polledServers.With(server)
+	}
 }
 
 func (w *testWallet) ObserveReply(_ coin.ServerIndex, _ *wire.Request, reply *wire.Reply, _ time.Duration) {
