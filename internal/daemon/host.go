@@ -66,8 +66,10 @@ func (p *process) runLoops(ctx context.Context, running *runningNode) error {
 	if p.FleetPath != "" {
 		loops.Go(func() { fleetwatch.Run(ctx, p.FleetPath, p.Fleet, p.Logger, p.applyFleet) })
 	}
+	var pacer commitPacer
 	for isActive := true; isActive; {
 		isActive = waitForValue(ctx, running.flushRequests)
+		time.Sleep(pacer.computeDelay(running.store.Position(), readBootClock()))
 		start := time.Now()
 		if err := running.node.Flush(); err != nil {
 			return fmt.Errorf("commit to %s: %w", p.DataDirectory, err)

@@ -61,6 +61,8 @@ type Ping struct {
 	SentAt uint64
 	// Echo is the receiver's latest SentAt plus the time since that arrived, or 0 if that was echoed before.
 	Echo uint64
+	// Backlog is the number of wallets that wait for the sender's grants.
+	Backlog uint32
 }
 
 // SetRead asks for the incarnation set.

@@ -1,10 +1,12 @@
 package wire
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
 
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 )
@@ -132,6 +134,7 @@ func (m *Heartbeat) code(c *codec) {
 func (m *Ping) code(c *codec) {
 	codeVarint(c, &m.SentAt)
 	codeVarint(c, &m.Echo)
+	codeVarint(c, &m.Backlog)
 }
 
 func (m *SetReply) code(c *codec) {
@@ -155,8 +158,20 @@ func (m *TicketCheck) code(c *codec) {
 	codeFixed(c, &m.ID, 8)
 	codeLength(c, &m.Coins, MaxCheckedCoins)
 	for index := range m.Coins {
-		codeVarint(c, &m.Coins[index].Coin)
+		c.codeID(&m.Coins[index].Coin)
 		codeVarint(c, &m.Coins[index].Generation)
+	}
+}
+
+// codeID codes one of many unordered IDs, which are mostly too large to gain from a varint.
+func (c *codec) codeID(id *coin.ID) {
+	switch {
+	case !c.decoding:
+		c.data = binary.LittleEndian.AppendUint32(c.data, uint32(*id))
+	case len(c.data) < 4:
+		c.fail()
+	default:
+		*id, c.data = coin.ID(binary.LittleEndian.Uint32(c.data)), c.data[4:]
 	}
 }
 

@@ -7,6 +7,7 @@ package flowcontrol
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/internal/channel"
@@ -46,6 +47,8 @@ type Controller struct {
 	self  coin.ServerIndex
 	size  quorum.Size
 	clock *membership.Clock
+
+	backlog atomic.Uint32
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -286,11 +289,12 @@ func (c *Controller) Tick(pushes []Push, view *membership.View, delays [coin.Max
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.applyView(view, now)
-	isIdle := true
+	backlog := 0
 	for target := range c.getGrantableTargets().Members() {
-		isIdle = isIdle && c.targets[target].countWaiting() == 0
+		backlog += c.targets[target].countWaiting()
 	}
-	c.links.update(delays, c.view.Serving, c.self, isIdle, now)
+	c.backlog.Store(uint32(backlog))
+	c.links.update(delays, c.view.Serving, c.self, backlog, now)
 	c.subscriptions.expire(now, func(s *subscription) {
 		for s.pending = 0; s.grants != nil; {
 			c.removeGrant(s.grants)
@@ -320,6 +324,9 @@ func (c *Controller) Tick(pushes []Push, view *membership.View, delays [coin.Max
 func (c *Controller) estimateCycle() time.Duration {
 	return 3*c.links.median.RoundTrip + c.links.estimateFixDelay()
 }
+
+// GetBacklog implements relay.GrantObserver.
+func (c *Controller) GetBacklog() uint32 { return c.backlog.Load() }
 
 // GetCounts returns the current Counts.
 func (c *Controller) GetCounts() Counts {

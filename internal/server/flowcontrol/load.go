@@ -19,7 +19,10 @@ var (
 	maxWalletQueueing = 5 * time.Millisecond
 )
 
-const roundTripShare = 8
+const (
+	roundTripShare       = 8
+	minWeight, maxWeight = 0.6, 1.6
+)
 
 // linkLoad summarizes the delays of the peer links.
 type linkLoad struct {
@@ -32,16 +35,24 @@ type linkLoad struct {
 	// A single stall barely moves it.
 	ambient   time.Duration
 	updatedAt time.Duration
+	// weight scales the limits by this server's backlog over its peers' mean. The relays share the
+	// queues, so the one with most wallets left then gets most credits, and all finish together.
+	weight float64
 }
 
 // ambientTimeConstant is the time over which linkLoad.ambient is averaged.
 const ambientTimeConstant = 4 * time.Second
 
-// update summarizes delays. isIdle means that this server grants fewer repairs than it could.
-func (l *linkLoad) update(delays [coin.MaxServers]relay.LinkDelay, serving quorum.Set, self coin.ServerIndex, isIdle bool, now time.Duration) {
+// update summarizes delays. backlog is the number of wallets that wait for this server's grants.
+func (l *linkLoad) update(delays [coin.MaxServers]relay.LinkDelay, serving quorum.Set, self coin.ServerIndex, backlog int, now time.Duration) {
 	ambient, elapsed := l.ambient, min(now-l.updatedAt, ambientTimeConstant)
 	*l = summarizeLinks(delays, serving, self)
-	if l.ambient, l.updatedAt = ambient, now; isIdle {
+	total, peers := 0.0, serving.Without(self)
+	for peer := range peers.Members() {
+		total += float64(delays[peer].Backlog)
+	}
+	l.weight = min(max((float64(backlog)+initialWindow)/(total/float64(max(peers.Len(), 1))+initialWindow), minWeight), maxWeight)
+	if l.ambient, l.updatedAt = ambient, now; backlog == 0 {
 		l.ambient += time.Duration(float64(min(l.median.Queueing, 2*(ambient+maxIssuerQueueing))-ambient) * float64(elapsed) / float64(ambientTimeConstant))
 	}
 }
@@ -75,7 +86,7 @@ type pathLoad struct {
 
 func (l *linkLoad) computeLoad(target coin.ServerIndex, wallets *standingDelay) pathLoad {
 	getRatio := func(queueing, limit, roundTrip time.Duration) float64 {
-		return float64(queueing) / float64(limit+2*l.ambient+roundTrip/roundTripShare)
+		return float64(queueing) / float64(limit+2*l.ambient+roundTrip/roundTripShare) / l.weight
 	}
 	shared := max(getRatio(l.median.Queueing, maxIssuerQueueing, l.median.RoundTrip), getRatio(wallets.excess, maxWalletQueueing, 2*wallets.lowest))
 	link := &l.delays[target]

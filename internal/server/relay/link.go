@@ -33,6 +33,8 @@ type LinkDelay struct {
 	RoundTrip, Queueing time.Duration
 	// Standing is the lowest recent Queueing. A queue that drains, as after a stall of the peer's machine, does not raise it.
 	Standing time.Duration
+	// Backlog is the peer's latest Ping.Backlog.
+	Backlog uint32
 }
 
 // link batches the frames for one peer, and measures its delay with a ping behind each batch.
@@ -93,7 +95,7 @@ const (
 )
 
 // flush sends the batch and a ping in one write. The lock keeps them in order.
-func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, now time.Duration) {
+func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, backlog uint32, now time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// An overdue echo shows a queue before the ping has passed it.
@@ -117,7 +119,7 @@ func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, now
 	if l.firstSentAt == 0 && l.sentBytes > 0 && size > 0 {
 		l.firstSentAt = now
 	}
-	ping := &wire.Ping{SentAt: uint64(now.Microseconds())}
+	ping := &wire.Ping{SentAt: uint64(now.Microseconds()), Backlog: backlog}
 	if l.isPingDue = false; l.hasEcho {
 		ping.Echo, l.hasEcho = uint64((now + l.echoOffset).Microseconds()), false
 	}
@@ -136,6 +138,7 @@ func (l *link) handlePing(ping *wire.Ping, startedAt, now time.Duration) {
 	defer l.mutex.Unlock()
 	l.echoOffset, l.hasEcho = time.Duration(ping.SentAt)*time.Microsecond-now, true
 	l.isPingDue, l.hasRequests = l.isPingDue || l.hasRequests, false
+	l.delay.Backlog = ping.Backlog
 	sentAt := time.Duration(ping.Echo) * time.Microsecond
 	if ping.Echo == 0 || sentAt < startedAt || sentAt > now {
 		return

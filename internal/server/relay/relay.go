@@ -28,6 +28,8 @@ type GrantObserver interface {
 	// ObserveBundle receives the header of each bundle, and the bytes of its frames.
 	ObserveBundle(header wire.BundleHeader, size int, now time.Duration)
 	ObserveFixes(fixes []CompletedFix, now time.Duration)
+	// GetBacklog returns the number of wallets that wait for a grant. It takes no lock.
+	GetBacklog() uint32
 }
 
 // Relay routes the wallet frames of one server. It is safe for concurrent use.
@@ -75,7 +77,7 @@ func (r *Relay) send(out *delivery) {
 		r.observer.ObserveFixes(out.fixes, out.now)
 	}
 	for peer := range out.changedLinks.Members() {
-		r.links[peer].flush(r.network, peer, flushIfIdleOrFull, out.now)
+		r.links[peer].flush(r.network, peer, flushIfIdleOrFull, r.observer.GetBacklog(), out.now)
 	}
 }
 
@@ -231,7 +233,7 @@ func (r *Relay) flush(pingsAll bool) {
 		mode = flushAlways
 	}
 	for peer := range r.others.Members() {
-		r.links[peer].flush(r.network, peer, mode, out.now)
+		r.links[peer].flush(r.network, peer, mode, r.observer.GetBacklog(), out.now)
 	}
 	r.groups.expire(&out)
 	r.send(&out)

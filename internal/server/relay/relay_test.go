@@ -412,3 +412,5 @@ func TestPingBehindRequestsIsEchoedAtTheNextTick(t *testing.T) {
 		t.Errorf("delay = %+v, expected a round trip of %v", delay, roundTrip)
 	}
 }
+
+func (*testServer) GetBacklog() uint32 { return 0 }

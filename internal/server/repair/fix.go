@@ -20,8 +20,8 @@ type claimedCoin struct {
 	id     coin.ID
 	record quorum.Record
 	number coin.AuthenticityNumber
-	// ticketed holds the issuers whose verified tickets cover the coin, and approved those that have said yes.
-	ticketed, approved quorum.Set
+	// ticketed holds the issuers whose verified tickets cover the coin, refused those that have said no, and approved those that have said yes.
+	ticketed, refused, approved quorum.Set
 }
 
 // Fix is a fix request whose tickets the target has verified.
@@ -55,6 +55,7 @@ func newFix(request *wire.Request, self coin.ServerIndex, view *membership.View,
 		tag := coin.BuildTag(proof.Path.ComputeRoot(version, self, proof.Number.DeriveToken()), proof.Memo)
 		f.coins = append(f.coins, claimedCoin{id: version.Coin, record: quorum.Record{Generation: version.Generation, Tag: tag}, number: proof.Number})
 	}
+	var completeIssuers quorum.Set
 	completeDigest := f.hashClaims(claims, nil)
 	for index := range request.Tickets {
 		presented, digest := &request.Tickets[index], completeDigest
@@ -64,9 +65,14 @@ func newFix(request *wire.Request, self coin.ServerIndex, view *membership.View,
 		key := view.Keys[presented.Issuer]
 		if key != nil && !f.issuers.Has(presented.Issuer) && key.VerifyTicket(view.Epoch, presented.Expiry, digest, presented.MAC) {
 			f.issuers, f.expiries[presented.Issuer] = f.issuers.With(presented.Issuer), presented.Expiry
+			if len(presented.Omitted) == 0 {
+				completeIssuers = completeIssuers.With(presented.Issuer)
+				continue
+			}
 			f.visitCovered(presented.Omitted, func(claimed *claimedCoin) { claimed.ticketed = claimed.ticketed.With(presented.Issuer) })
 		}
 	}
+	f.visitCovered(nil, func(claimed *claimedCoin) { claimed.ticketed |= completeIssuers })
 	return f
 }
 
@@ -87,43 +93,32 @@ func (f *Fix) hashClaims(claims *ticket.Claims, omitted []uint16) ticket.Digest 
 	return claims.Sum()
 }
 
-// verdicts walks through one issuer's reply, in the order of the coins of its check.
-type verdicts struct {
-	issuer  coin.ServerIndex
-	reply   *wire.TicketCheckReply
-	askedAt time.Duration
-	// nextIndex is the index of the next coin, and refused the part of reply.Refused from there on.
-	nextIndex int
-	refused   []uint16
+// verdict is one issuer's answer on a batch, apart from the coins that it refused.
+type verdict struct {
+	epoch   quorum.Epoch
+	process uint64
+	uptime  uint32
 }
 
-// takeRefusal reports whether the issuer refused the next coin.
-func (v *verdicts) takeRefusal() bool {
-	isRefused := len(v.refused) > 0 && int(v.refused[0]) == v.nextIndex
-	if v.nextIndex++; isRefused {
-		v.refused = v.refused[1:]
-	}
-	return isRefused
-}
-
-// addVerdicts counts the issuer's answers on the coins of f. They count only if they are of the
-// process and epoch of the ticket, and for the lifetime that it had left, measured from when it was asked.
-func (f *Fix) addVerdicts(v *verdicts) {
-	f.waiting = f.waiting.Without(v.issuer)
-	isSameIssuer := v.reply.Epoch == f.view.Epoch && v.reply.Process == f.view.Processes[v.issuer]
-	lifetime := ticket.ComputeLifetime(f.expiries[v.issuer], v.reply.Uptime)
-	if isSameIssuer && lifetime <= 0 {
-		f.expiredCount++
+// countVerdicts sets what the issuers that have answered say on f. An answer counts only if it is of the
+// process and epoch of the ticket, and for the lifetime that the ticket had left, measured from askedAt.
+func (f *Fix) countVerdicts(verdicts *[coin.MaxServers]verdict, answered quorum.Set, askedAt time.Duration) {
+	var valid quorum.Set
+	f.waiting, f.deadline, f.expiredCount, f.hasRefusal = f.issuers&^answered, math.MaxInt64, 0, false
+	for issuer := range (f.issuers & answered).Members() {
+		v := &verdicts[issuer]
+		switch lifetime := ticket.ComputeLifetime(f.expiries[issuer], v.uptime); {
+		case v.epoch != f.view.Epoch || v.process != f.view.Processes[issuer]:
+			f.hasRefusal = true
+		case lifetime <= 0:
+			f.expiredCount++
+		default:
+			valid, f.deadline = valid.With(issuer), min(f.deadline, askedAt+lifetime)
+		}
 	}
 	for index := range f.coins {
 		claimed := &f.coins[index]
-		switch {
-		case !claimed.ticketed.Has(v.issuer):
-		case v.takeRefusal() || !isSameIssuer:
-			f.hasRefusal = true
-		case lifetime > 0:
-			claimed.approved, f.deadline = claimed.approved.With(v.issuer), min(f.deadline, v.askedAt+lifetime)
-		}
+		claimed.approved, f.hasRefusal = claimed.ticketed&valid&^claimed.refused, f.hasRefusal || claimed.refused != 0
 	}
 }
 

@@ -51,8 +51,9 @@ type batch struct {
 
 	mutex   sync.Mutex
 	entries []batchEntry
-	// waiting holds the issuers that have not answered.
-	waiting quorum.Set
+	// waiting holds the issuers that have not answered, until the batch ends.
+	waiting, answered quorum.Set
+	verdicts          [coin.MaxServers]verdict
 }
 
 // batchEntry keeps a decided fix, because each issuer's later verdicts are found by counting its coins.
@@ -178,14 +179,12 @@ func (t *Target) HandleVerdicts(decided []*Fix, from coin.ServerIndex, reply *wi
 		return decided, 0
 	}
 	b.waiting = b.waiting.Without(from)
-	answers := verdicts{issuer: from, reply: reply, askedAt: b.sentAt, refused: reply.Refused}
+	b.answered, b.verdicts[from] = b.answered.With(from), verdict{reply.Epoch, reply.Process, reply.Uptime}
+	b.markRefusals(from, reply.Refused)
 	for index := range b.entries {
-		switch entry := &b.entries[index]; {
-		case !entry.issuers.Has(from):
-		case entry.isDecided:
-			answers.skipCoins(entry.fix)
-		default:
-			if entry.fix.addVerdicts(&answers); entry.fix.isDecided(t.size) {
+		// A fix is read only once it can be decided, since each read is a cache miss.
+		if entry := &b.entries[index]; !entry.isDecided && entry.issuers.Has(from) && (entry.issuers&b.answered).Len() >= t.size.Quorum() {
+			if entry.fix.countVerdicts(&b.verdicts, b.answered, b.sentAt); entry.fix.isDecided(t.size) {
 				decided = t.decide(decided, entry)
 			}
 		}
@@ -193,11 +192,28 @@ func (t *Target) HandleVerdicts(decided []*Fix, from coin.ServerIndex, reply *wi
 	return decided, b.sentAt
 }
 
-// skipCoins passes over the verdicts on fix. It reads only fields that never change.
-func (v *verdicts) skipCoins(fix *Fix) {
-	for index := range fix.coins {
-		if fix.coins[index].ticketed.Has(v.issuer) {
-			v.takeRefusal()
+// markRefusals marks the coins at the ascending indexes refused of the check that issuer received.
+// Of a decided fix, which another goroutine may be applying, it reads only fields that never change.
+func (b *batch) markRefusals(issuer coin.ServerIndex, refused []uint16) {
+	checkIndex := 0
+	for _, entry := range b.entries {
+		if len(refused) == 0 {
+			return
+		}
+		if !entry.issuers.Has(issuer) {
+			continue
+		}
+		for index := range entry.fix.coins {
+			claimed := &entry.fix.coins[index]
+			if !claimed.ticketed.Has(issuer) {
+				continue
+			}
+			if len(refused) > 0 && int(refused[0]) == checkIndex {
+				if refused = refused[1:]; !entry.isDecided {
+					claimed.refused = claimed.refused.With(issuer)
+				}
+			}
+			checkIndex++
 		}
 	}
 }
@@ -223,6 +239,7 @@ func (t *Target) Tick(decided []*Fix, live quorum.Set, now time.Duration) []*Fix
 		b.waiting = 0
 		for index := range b.entries {
 			if entry := &b.entries[index]; !entry.isDecided {
+				entry.fix.countVerdicts(&b.verdicts, b.answered, b.sentAt)
 				decided = t.decide(decided, entry)
 			}
 		}

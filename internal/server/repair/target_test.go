@@ -50,6 +50,8 @@ func TestPendingFixesAreBoundedAndTimeOut(t *testing.T) {
 		t.Fatalf("a fix beyond %d pending coins was accepted", maxPendingCoins)
 	}
 
+	firstSentAt := now
+	now += batchInterval
 	decided := target.Tick(nil, size.All(), now)
 	checkedCount := 0
 	for _, message := range peers.messages {
@@ -60,7 +62,7 @@ func TestPendingFixesAreBoundedAndTimeOut(t *testing.T) {
 		}
 		checkedCount += len(check.Coins)
 	}
-	if decided = target.Tick(decided, size.All(), now+checkTimeout-1); len(decided) != 0 || checkedCount != maxPendingCoins {
+	if decided = target.Tick(decided, size.All(), firstSentAt+checkTimeout-1); len(decided) != 0 || checkedCount != maxPendingCoins {
 		t.Fatalf("%d fixes were decided before the timeout and %d coins checked, expected 0 and %d", len(decided), checkedCount, maxPendingCoins)
 	}
 	decided = target.Tick(nil, size.All(), now+checkTimeout)

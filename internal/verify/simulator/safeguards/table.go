@@ -91,7 +91,7 @@ var safeguards = []safeguard{
 		exposedBy("wallet_keeps_rolled_back_round"),
 
 	// Repair.
-	remove("The issuers are asked", fixFile, "case v.takeRefusal() || !isSameIssuer:", "case v.takeRefusal() && false || !isSameIssuer:").
+	remove("The issuers are asked", fixFile, "claimed.ticketed&valid&^claimed.refused", "claimed.ticketed&valid").
 		exposedBy("no_issuer_check"),
 	remove("An issuer approves only its own generation", issuerFile, "return generation == version.Generation", "return generation > 0").
 		exposedBy("no_issuer_check"),
@@ -110,17 +110,18 @@ var safeguards = []safeguard{
 	remove("A fix keeps the fence", repairFile, "s.HasNumber, s.Number = true, number", "s.HasNumber, s.Number, s.Fenced = true, number, false").
 		exposedBy("fix_clears_fence"),
 	remove("A fix needs a quorum of issuers", fixFile, "claimed.approved.Len() >= size.Quorum() &&", "claimed.approved.Len() >= size.Quorum()-1 &&").
-		and(targetFile, "if fix.issuers.Len() < t.size.Quorum() {", "if fix.issuers.Len() == 0 {"),
+		and(targetFile, "if fix.issuers.Len() < t.size.Quorum() {", "if fix.issuers.Len() == 0 {").
+		and(targetFile, "(entry.issuers&b.answered).Len() >= t.size.Quorum()", "true"),
 	remove("The target verifies the tickets", fixFile, "key.VerifyTicket(view.Epoch, presented.Expiry, digest, presented.MAC)", "len(digest) > 0"),
 	remove("Tickets expire", ticketFile, "min((time.Duration(expiry)-time.Duration(uptime))*TimeUnit, TTL)", "TTL").
 		exposedBy("expired_ticket_accepted"),
 	remove("An approval expires", fixFile, "now >= f.deadline, ", "false, ").
 		exposedBy("approval_outlives_ticket"),
-	remove("The shortest approval counts", fixFile, "min(f.deadline, v.askedAt+lifetime)", "max(f.deadline%math.MaxInt64, v.askedAt+lifetime)").
+	remove("The shortest approval counts", fixFile, "min(f.deadline, askedAt+lifetime)", "max(f.deadline%math.MaxInt64, askedAt+lifetime)").
 		exposedBy("longest_approval_counted"),
 	remove("A restart voids tickets", membershipFile, "t.random.Fill(secret[:])", "secret[0], secret[1] = byte(config.Self), byte(peer)").
 		exposedBy("ticket_outlives_issuer_process"),
-	remove("An approval is of the ticket's process", fixFile, " && v.reply.Process == f.view.Processes[v.issuer]", "").
+	remove("An approval is of the ticket's process", fixFile, " || v.process != f.view.Processes[issuer]", "").
 		exposedBy("approval_from_later_process"),
 	remove("An approval is of the current epoch", fixFile, "f.view.Epoch != epoch", "false").
 		exposedBy("approval_outlives_epoch"),
