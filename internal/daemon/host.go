@@ -52,7 +52,7 @@ func (p *process) runLoops(ctx context.Context, running *runningNode) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	checkpointRequests := make(chan struct{}, 1)
-	loops.Go(func() { running.runTicks(ctx, checkpointRequests) })
+	loops.Go(func() { running.runTicks(ctx, p.self, checkpointRequests) })
 	loops.Go(func() { p.runCheckpoints(ctx, running.store, checkpointRequests) })
 	loops.Go(func() { p.maintainControlServer(ctx) })
 	loops.Go(func() {

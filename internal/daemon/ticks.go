@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server"
 )
 
@@ -16,7 +17,7 @@ const (
 )
 
 // runTicks calls Node.Tick until ctx ends, and signals checkpointRequests after each active period.
-func (r *runningNode) runTicks(ctx context.Context, checkpointRequests chan<- struct{}) {
+func (r *runningNode) runTicks(ctx context.Context, self coin.ServerIndex, checkpointRequests chan<- struct{}) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for remainingTicks := ticksPerPeriod; ; {
@@ -24,8 +25,12 @@ func (r *runningNode) runTicks(ctx context.Context, checkpointRequests chan<- st
 		if remainingTicks == 0 {
 			interval, activity = idleTickInterval, r.activity
 		}
-		// Ticks fall on multiples of interval, so servers on one machine receive each other's heartbeats together.
-		timer.Reset(interval - readBootClock()%interval)
+		// Idle servers on one machine tick together, which shares wake-ups. Busy ones take turns, which avoids bursts.
+		phase := time.Duration(0)
+		if remainingTicks > 0 {
+			phase = interval * time.Duration(self) / coin.MaxServers
+		}
+		timer.Reset(interval - (readBootClock()+phase)%interval)
 		select {
 		case <-ctx.Done():
 			return

@@ -322,7 +322,7 @@ func (c *Controller) Tick(pushes []Push, view *membership.View, delays [coin.Max
 
 // estimateCycle returns the time from a grant to its last fix before any was measured, for wallets as distant as the peers.
 func (c *Controller) estimateCycle() time.Duration {
-	return 3*c.links.median.RoundTrip + c.links.estimateFixDelay()
+	return 3*c.links.typical.RoundTrip + c.links.estimateFixDelay()
 }
 
 // GetBacklog implements relay.GrantObserver.

@@ -11,10 +11,12 @@ import (
 
 // The queueing delays at which a window stops growing. Each adds to the ambient queueing, and a longer path adds a share of its round trip.
 var (
-	// maxIssuerQueueing applies to the median link. It is low because every payment needs most servers.
-	maxIssuerQueueing = 3 * time.Millisecond
+	// maxIssuerQueueing applies to the slowest link of a fast quorum, which every payment waits for.
+	maxIssuerQueueing = time.Millisecond
 	// maxTargetQueueing applies to the target, which a payment can do without.
 	maxTargetQueueing = 30 * time.Millisecond
+	// minSlowQueueing is the least excess over the others for which an issuer is avoided.
+	minSlowQueueing = 5 * time.Millisecond
 	// maxWalletQueueing applies to the queues that all grants and their answers pass.
 	maxWalletQueueing = 5 * time.Millisecond
 )
@@ -27,11 +29,11 @@ const (
 // linkLoad summarizes the delays of the peer links.
 type linkLoad struct {
 	delays [coin.MaxServers]relay.LinkDelay
-	// median is that of the serving peers, for each field.
-	median relay.LinkDelay
+	// typical has the median round trip of the serving peers, and the queueing that three quarters of them stay within.
+	typical relay.LinkDelay
 	// issuers holds the serving servers without the few that are much slower than the rest.
 	issuers quorum.Set
-	// ambient is the usual median queueing while no wallet waits for a grant. Repairs did not cause it, and may double it.
+	// ambient is the usual typical queueing while no wallet waits for a grant. Repairs did not cause it, and may double it.
 	// A single stall barely moves it.
 	ambient   time.Duration
 	updatedAt time.Duration
@@ -53,7 +55,7 @@ func (l *linkLoad) update(delays [coin.MaxServers]relay.LinkDelay, serving quoru
 	}
 	l.weight = min(max((float64(backlog)+initialWindow)/(total/float64(max(peers.Len(), 1))+initialWindow), minWeight), maxWeight)
 	if l.ambient, l.updatedAt = ambient, now; backlog == 0 {
-		l.ambient += time.Duration(float64(min(l.median.Queueing, 2*(ambient+maxIssuerQueueing))-ambient) * float64(elapsed) / float64(ambientTimeConstant))
+		l.ambient += time.Duration(float64(min(l.typical.Queueing, 2*(ambient+maxIssuerQueueing))-ambient) * float64(elapsed) / float64(ambientTimeConstant))
 	}
 }
 
@@ -69,9 +71,9 @@ func summarizeLinks(delays [coin.MaxServers]relay.LinkDelay, serving quorum.Set,
 	}
 	slices.Sort(roundTrips)
 	slices.Sort(queueings)
-	load.median = relay.LinkDelay{RoundTrip: roundTrips[len(roundTrips)/2], Queueing: queueings[len(queueings)/2]}
+	load.typical = relay.LinkDelay{RoundTrip: roundTrips[len(roundTrips)/2], Queueing: queueings[len(queueings)*3/4]}
 	for peer := range serving.Members() {
-		if delays[peer].Queueing > 2*(load.median.Queueing+maxIssuerQueueing) {
+		if delays[peer].Queueing > 2*load.typical.Queueing+minSlowQueueing {
 			load.issuers = load.issuers.Without(peer)
 		}
 	}
@@ -88,7 +90,7 @@ func (l *linkLoad) computeLoad(target coin.ServerIndex, wallets *standingDelay) 
 	getRatio := func(queueing, limit, roundTrip time.Duration) float64 {
 		return float64(queueing) / float64(limit+2*l.ambient+roundTrip/roundTripShare) / l.weight
 	}
-	shared := max(getRatio(l.median.Queueing, maxIssuerQueueing, l.median.RoundTrip), getRatio(wallets.excess, maxWalletQueueing, 2*wallets.lowest))
+	shared := max(getRatio(l.typical.Queueing, maxIssuerQueueing, l.typical.RoundTrip), getRatio(wallets.excess, maxWalletQueueing, 2*wallets.lowest))
 	link := &l.delays[target]
 	return pathLoad{
 		latest:   max(shared, getRatio(link.Queueing, maxTargetQueueing, link.RoundTrip)),
@@ -100,4 +102,4 @@ func (l *linkLoad) computeLoad(target coin.ServerIndex, wallets *standingDelay) 
 const batchingDelay = 100 * time.Millisecond
 
 // estimateFixDelay returns how long a relayed fix may take before any was measured: a round trip to the target, and its own to the issuers.
-func (l *linkLoad) estimateFixDelay() time.Duration { return 2*l.median.RoundTrip + batchingDelay }
+func (l *linkLoad) estimateFixDelay() time.Duration { return 2*l.typical.RoundTrip + batchingDelay }

@@ -41,8 +41,9 @@ type Relay struct {
 	startedAt time.Duration
 	links     [coin.MaxServers]link
 	groups    groupTable
-	// flushAt is the time.Duration from which Tick flushes again.
-	flushAt atomic.Int64
+	// nextRank is the rank among others of the link that Tick flushes next. Only Tick uses it and tickedAt.
+	nextRank int
+	tickedAt time.Duration
 
 	relayedCount, droppedCount atomic.Uint64
 }
@@ -218,21 +219,28 @@ func (r *Relay) HandlePing(from coin.ServerIndex, ping *wire.Ping) {
 	r.links[from].handlePing(ping, r.startedAt, r.network.Now())
 }
 
-// Tick sends the waiting batches and the replies that have lingered, once per FlushInterval. With pingsAll, it pings idle links too.
+// Tick sends the replies that have lingered, and the batches of the links that are next, so that each is written
+// once per FlushInterval without a burst that payments would wait behind. With pingsAll, it writes to every link.
+// Calls must not overlap.
 func (r *Relay) Tick(pingsAll bool) {
-	// The tolerance lets a Tick that is slightly early flush.
-	if now := r.network.Now(); pingsAll || int64(now) >= r.flushAt.Load() {
-		r.flushAt.Store(int64(now + FlushInterval*7/8))
-		r.flush(pingsAll)
+	now, peerCount := r.network.Now(), r.others.Len()
+	dueCount := min(int((time.Duration(peerCount)*min(now-r.tickedAt, FlushInterval)+FlushInterval/2)/FlushInterval), peerCount)
+	due := r.others.Select(dueCount, r.nextRank)
+	if dueCount > 0 {
+		r.nextRank, r.tickedAt = (r.nextRank+dueCount)%peerCount, now
 	}
+	if pingsAll {
+		due = r.others
+	}
+	r.flush(due, pingsAll)
 }
 
-func (r *Relay) flush(pingsAll bool) {
+func (r *Relay) flush(peers quorum.Set, pingsAll bool) {
 	out, mode := delivery{now: r.network.Now()}, flushIfPending
 	if pingsAll {
 		mode = flushAlways
 	}
-	for peer := range r.others.Members() {
+	for peer := range peers.Members() {
 		r.links[peer].flush(r.network, peer, mode, r.observer.GetBacklog(), out.now)
 	}
 	r.groups.expire(&out)

@@ -83,7 +83,7 @@ func (f *testFleet) routePacket(endpoint wire.Endpoint, packet []byte) []Request
 
 // deliverMessages ticks server from, passes its messages to server to, and returns the requests in them.
 func (f *testFleet) deliverMessages(from, to coin.ServerIndex) (requests []Request) {
-	f.servers[from].flush(false)
+	f.servers[from].flush(f.servers[from].others, false)
 	for _, message := range f.servers[from].messages[to] {
 		if wire.IsRelayed(message) {
 			requests = f.servers[to].RouteBatch(requests, from, message)
@@ -116,10 +116,10 @@ func (f *testFleet) answerRequests(peer coin.ServerIndex, size int, isFixed bool
 
 // measureLink exchanges one ping between server 0 and peer, which takes roundTrip.
 func (f *testFleet) measureLink(peer coin.ServerIndex, roundTrip time.Duration) {
-	f.servers[0].flush(true)
+	f.servers[0].flush(f.servers[0].others, true)
 	f.now += roundTrip
 	f.deliverMessages(0, peer)
-	f.servers[peer].flush(true)
+	f.servers[peer].flush(f.servers[peer].others, true)
 	f.deliverMessages(peer, 0)
 }
 
@@ -164,10 +164,10 @@ func TestReplyWaitsForASlowPeerOnlyForGroupLinger(t *testing.T) {
 	f.routePacket(udpEndpoint, buildPacket(nil, frameSize, 1, 2))
 	f.answerRequests(1, frameSize, false)
 	f.now += groupLinger - 1
-	f.servers[0].flush(false)
+	f.servers[0].flush(f.servers[0].others, false)
 	f.requirePackets()
 	f.now++
-	f.servers[0].flush(false)
+	f.servers[0].flush(f.servers[0].others, false)
 	f.requirePackets([]coin.ServerIndex{1})
 	f.answerRequests(2, frameSize, false)
 	f.requirePackets([]coin.ServerIndex{2})
@@ -254,7 +254,7 @@ func TestUnacknowledgedBytesAreBoundedWhileThePeerOnlySends(t *testing.T) {
 	for range 2 * maxUnacknowledgedBytes / size {
 		f.routePacket(tcpEndpoint, packet)
 		f.now += time.Millisecond
-		f.servers[1].flush(true)
+		f.servers[1].flush(f.servers[1].others, true)
 		f.deliverMessages(1, 0)
 	}
 	if queuedSize := size * len(f.deliverMessages(0, 1)); queuedSize < maxUnacknowledgedBytes || queuedSize > maxUnacknowledgedBytes+size {
@@ -279,7 +279,7 @@ func TestBusyLinkBatchesUntilTickOrMaxBatchSize(t *testing.T) {
 		f.routePacket(udpEndpoint, buildPacket(nil, frameSize, 1))
 		requireBatchCount(1)
 	}
-	f.servers[0].flush(false)
+	f.servers[0].flush(f.servers[0].others, false)
 	requireBatchCount(2)
 	f.routePacket(tcpEndpoint, buildPacket(nil, maxBatchSize, 1))
 	requireBatchCount(3)
@@ -332,7 +332,7 @@ func TestReplyCannotUseTheAllowanceOfAnOwnFrame(t *testing.T) {
 		f.servers[0].SendReplies(buildReplies(requests[1:], (wire.MaxAmplification+1)*frameSize, false))
 		f.answerRequests(1, (wire.MaxAmplification+1)*frameSize, false)
 		f.now += groupLinger
-		f.servers[0].flush(false)
+		f.servers[0].flush(f.servers[0].others, false)
 		f.requirePackets()
 	}
 }
@@ -379,7 +379,7 @@ func TestRetransmittedFixIsForwardedOnlyOnceTheOriginalIsAnswered(t *testing.T) 
 	packet[len(packet)-frameSize+1]++
 	requireRelayedCount(tcpEndpoint, 4)
 	f.now += groupTTL + 1
-	if f.servers[0].flush(false); len(f.servers[0].groups.fixes) != 0 {
+	if f.servers[0].flush(f.servers[0].others, false); len(f.servers[0].groups.fixes) != 0 {
 		t.Errorf("%d fixes are remembered after groupTTL, expected 0", len(f.servers[0].groups.fixes))
 	}
 }
@@ -391,7 +391,7 @@ func TestOverdueEchoCountsAsQueueing(t *testing.T) {
 	f.measureLink(2, roundTrip)
 	f.routePacket(udpEndpoint, buildPacket(nil, frameSize, 1))
 	f.now += roundTrip + maxEchoDelay + queueing
-	f.servers[0].flush(true)
+	f.servers[0].flush(f.servers[0].others, true)
 	if delays := f.servers[0].GetDelays(); delays[1].Queueing != queueing || delays[2].Queueing >= queueing {
 		t.Errorf("delays = %v, expected a queueing delay of %v on link 1 only", delays[:fleetSize], queueing)
 	}
