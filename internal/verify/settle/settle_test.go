@@ -1,0 +1,141 @@
+package settle
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/bench/workload"
+	"example.com/lodestone/internal/vfs/memfs"
+)
+
+var (
+	firstSeed = flag.Int64("first-seed", 1, "seed of the first generated workload")
+	seedCount = flag.Int64("seed-count", 8, "number of generated workloads")
+)
+
+const (
+	// warmUpTime precedes the workload's time 0. A restored snapshot is from then.
+	warmUpTime    = 30 * time.Second
+	settleTimeout = time.Minute
+)
+
+// scheduleFault schedules the beginning and the end of a fault.
+func (w *world) scheduleFault(index int) {
+	fault := &w.workload.Faults[index]
+	var machines []*machine
+	var snapshots []*memfs.FS
+	for _, server := range fault.Servers {
+		machines, snapshots = append(machines, w.machines[server]), append(snapshots, w.machines[server].fs.Clone(false))
+	}
+	var closed []*wallet
+	begin := func() {
+		w.activeFaults[index] = true
+		for machineIndex, m := range machines {
+			m.beginFault(fault, snapshots[machineIndex])
+		}
+		for _, o := range w.wallets {
+			if fault.Kind == workload.KillWallets && w.random.Float64() < fault.Fraction {
+				o.close()
+				closed = append(closed, o)
+			}
+		}
+	}
+	end := func() {
+		w.activeFaults[index] = false
+		for _, m := range machines {
+			m.endFault()
+		}
+		for _, o := range closed {
+			o.open()
+		}
+	}
+	w.startTimer(fault.At.Duration(), begin)
+	w.startTimer(fault.At.Duration()+fault.Duration.Duration(), end)
+}
+
+func (m *machine) beginFault(fault *workload.Fault, snapshot *memfs.FS) {
+	if !fault.KillsServers() {
+		return
+	}
+	m.kill()
+	switch fault.Kind {
+	case workload.Reboot:
+		m.bootCount++
+	case workload.Wipe:
+		m.fs.RemoveAll(dataDirectory)
+	case workload.RestoreSnapshot:
+		m.fs.ReplaceDirectory(dataDirectory, snapshot)
+	default:
+	}
+}
+
+func (m *machine) endFault() {
+	w := m.world
+	if m.node == nil && w.findFaults(workload.Kill, m)|w.findFaults(workload.Reboot, m)|w.findFaults(workload.Wipe, m) == 0 {
+		m.openStore()
+		m.runNode()
+	}
+	m.resume()
+}
+
+// runPayments pays a random coin to a random wallet at each paymentInterval.
+func (w *world) runPayments() {
+	id := coin.ID(w.random.IntN(len(w.coins)))
+	w.coins[id].owner.pay(id, w.wallets[w.random.IntN(walletCount)])
+	if w.now < warmUpTime+w.workload.Duration.Duration() {
+		w.startTimer(paymentInterval, w.runPayments)
+	}
+}
+
+// findUnsettledCoin describes a coin that was last offered before faultEnd and is unsaved or fractured, or returns "".
+func (w *world) findUnsettledCoin(faultEnd time.Duration) string {
+	for id, state := range w.coins {
+		if state.offeredAt > faultEnd {
+			continue
+		}
+		if state.isOffered {
+			return fmt.Sprintf("the payment of coin %d", id)
+		}
+		for _, m := range w.machines {
+			if stored := m.store.Get(coin.ID(id)); stored.Record.Generation != state.generation || !stored.HasNumber {
+				return fmt.Sprintf("coin %d of wallet %d on server %d", id, state.owner.id, m.index)
+			}
+		}
+	}
+	return ""
+}
+
+func TestGeneratedWorkloadsSettleWithinTheTarget(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			load := workload.Generate(seed)
+			// No wallet sleeps here.
+			load.Faults = slices.DeleteFunc(load.Faults, func(fault workload.Fault) bool { return fault.Kind == workload.WalletsOnline })
+			w := newWorld(t, load)
+			w.runUntil(warmUpTime)
+			for index := range load.Faults {
+				w.scheduleFault(index)
+			}
+			w.runPayments()
+			faultEnd, _ := load.GetLastFaultEnd()
+			target := load.GetSettleTarget()
+			faultEnd += warmUpTime
+			w.runUntil(faultEnd)
+			var last string
+			for unsettled := w.findUnsettledCoin(faultEnd); unsettled != "" && w.now < faultEnd+settleTimeout; unsettled = w.findUnsettledCoin(faultEnd) {
+				last = unsettled
+				w.runUntil(w.now + 50*time.Millisecond)
+			}
+			report := t.Logf
+			if w.now-faultEnd > target || last == "" {
+				report = t.Errorf
+			}
+			report("seed %d: settled in %v, expected above 0 and at most %v; the last was %s", seed, w.now-faultEnd, target, last)
+		})
+	}
+}

@@ -1,0 +1,34 @@
+package settle
+
+import (
+	"flag"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/wire"
+)
+
+var tracedWallet = flag.Int("trace-wallet", -1, "index of a wallet whose requests and replies are logged")
+
+// tracer logs the traffic of one wallet.
+type tracer struct{ world *world }
+
+func newTracer(o *wallet) client.Observer {
+	if int(o.id) != *tracedWallet {
+		return nil
+	}
+	return tracer{o.world}
+}
+
+func (t tracer) ObserveRequest(server coin.ServerIndex, request *wire.Request) {
+	t.world.t.Logf("%v %v to %d: %v %+v", t.world.now-warmUpTime, request.Op, server, request.Coins, request.Poll)
+}
+
+func (t tracer) ObserveReply(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply, _ time.Duration) {
+	t.world.t.Logf("%v %v from %d: %v %v %+v", t.world.now-warmUpTime, reply.Op, server, reply.Status, reply.Results, reply.Notice)
+}
+
+func (tracer) ObserveRepair(coin.ServerIndex, []coin.Version) {}
+
+func (tracer) ObserveExpiredTickets(int) {}

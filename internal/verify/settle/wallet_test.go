@@ -1,0 +1,79 @@
+package settle
+
+import (
+	"crypto/hpke"
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/wire"
+)
+
+// wallet is one wallet's log and process. It implements client.Host.
+type wallet struct {
+	world   *world
+	id      uint32
+	seed    coin.Seed
+	entries []client.Entry
+	// client is nil while the wallet is closed.
+	client *client.Client
+}
+
+func (o *wallet) open() {
+	if o.client != nil {
+		return
+	}
+	keys := slices.Repeat([]hpke.PublicKey{o.world.channelKey.PublicKey()}, int(fleetSize))
+	o.client = client.New(client.Config{Fleet: &client.Fleet{Size: fleetSize, ChannelKeys: keys}, Seed: o.seed, Host: o, ID: o.id, Random: o.world.secrets, Observer: newTracer(o)}, slices.Values(o.entries))
+	o.client.Start()
+}
+
+func (o *wallet) close() {
+	if o.client != nil {
+		o.client.Close()
+		o.client = nil
+	}
+}
+
+// pay offers coin id to payee, if both wallets are open.
+func (o *wallet) pay(id coin.ID, payee *wallet) {
+	state := &o.world.coins[id]
+	if o == payee || state.isOffered || o.client == nil || payee.client == nil {
+		return
+	}
+	o.client.Send([]coin.ID{id}, 0, 0, func(offers []client.Offer, err error) {
+		if err == nil && payee.client != nil {
+			state.isOffered, state.offeredAt = true, o.Now()
+			payee.client.Receive(offers, 0, 0, func([]client.TransferResult, error) {})
+		}
+	})
+}
+
+func (o *wallet) Now() time.Duration { return o.world.now }
+
+func (o *wallet) AfterFunc(delay time.Duration, callback func()) client.Timer {
+	return o.world.startTimer(delay, callback)
+}
+
+func (o *wallet) Append(entries []client.Entry, done func(error)) {
+	for index := range entries {
+		if entry := &entries[index]; entry.Kind == client.EntrySaved || entry.Kind == client.EntryAdopted {
+			state := &o.world.coins[entry.Version.Coin]
+			state.owner, state.generation, state.isOffered = o, entry.Version.Generation, false
+		}
+	}
+	if o.entries = append(o.entries, entries...); done != nil {
+		o.AfterFunc(0, func() { done(nil) })
+	}
+}
+
+func (o *wallet) Send(server coin.ServerIndex, packet []byte, useStream bool) {
+	m, endpoint := o.world.machines[server], wire.Endpoint{}
+	if useStream {
+		endpoint.Stream = 1
+	}
+	o.world.carryPacket(m, useStream, o.world.workload.Network.RequestLoss, func() {
+		m.callNode(func() { m.node.HandlePackets([]wire.Packet{{Endpoint: endpoint, Data: packet}}) })
+	})
+}

@@ -1,0 +1,147 @@
+package settle
+
+import (
+	"crypto/hpke"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/verify/bench/workload"
+)
+
+const (
+	stepTime                                   = time.Millisecond
+	walletCount, maxCoinsPerWallet             = 150, 8
+	paymentInterval                            = 40 * time.Millisecond
+	fleetSize                      quorum.Size = coin.MaxServers
+)
+
+// world is a fleet, its wallets and their network on one virtual clock.
+type world struct {
+	t        *testing.T
+	workload *workload.Workload
+	secrets  *rand.ChaCha8
+	random   *rand.Rand
+	now      time.Duration
+	// timers holds the timers of each step.
+	timers map[time.Duration][]*timer
+
+	channelKey hpke.PrivateKey
+	machines   []*machine
+	wallets    []*wallet
+	coins      []coinState
+	// activeFaults holds whether each fault of the workload has begun and not ended.
+	activeFaults []bool
+}
+
+// coinState is the last save of a coin.
+type coinState struct {
+	owner      *wallet
+	generation coin.Generation
+	// offeredAt is when the payment that gave it generation began, and isOffered means that another has begun.
+	offeredAt time.Duration
+	isOffered bool
+}
+
+type timer struct{ callback func() }
+
+func (t *timer) Stop() bool {
+	t.callback = func() {}
+	return true
+}
+
+func newWorld(t *testing.T, load *workload.Workload) *world {
+	secrets := rand.NewChaCha8(load.DeriveSecret("settle", 0))
+	w := &world{t: t, workload: load, secrets: secrets, random: rand.New(secrets), timers: map[time.Duration][]*timer{}, activeFaults: make([]bool, len(load.Faults))}
+	var err error
+	w.channelKey, err = channel.NewPrivateKey([32]byte{1})
+	w.requireNoError(err)
+	for index := range fleetSize.All().Members() {
+		w.machines = append(w.machines, newMachine(w, index))
+	}
+	for index := range walletCount {
+		owner := &wallet{world: w, id: uint32(index), seed: load.DeriveWalletSeed(index)}
+		for server := range fleetSize.All().Members() {
+			owner.entries = append(owner.entries, client.Entry{Kind: client.EntryChecked, Server: server, Incarnations: 1})
+		}
+		for range min(load.Coins/load.Wallets, maxCoinsPerWallet) {
+			w.addCoin(owner)
+		}
+		w.wallets = append(w.wallets, owner)
+	}
+	for _, m := range w.machines {
+		m.runNode()
+	}
+	w.runUntil(3 * time.Second)
+	// The renewals are spread over the poll interval only if the starts are.
+	for _, owner := range w.wallets {
+		w.startTimer(w.drawDuration(warmUpTime-12*time.Second), owner.open)
+	}
+	return w
+}
+
+func (w *world) addCoin(owner *wallet) {
+	version := coin.Version{Coin: coin.ID(len(w.coins)), Generation: 1}
+	record := quorum.Record{Generation: 1, Tag: coin.BuildTag(coin.ComputeRoot(version, owner.seed.DeriveTokens(version, int(fleetSize))), coin.Memo{})}
+	for _, m := range w.machines {
+		m.store.Put(version.Coin, replica.State{Report: quorum.Report{Record: record, HasNumber: true}, Number: owner.seed.DeriveNumber(version, m.index)})
+	}
+	owner.entries = append(owner.entries, client.Entry{Kind: client.EntrySaved, Version: version})
+	w.coins = append(w.coins, coinState{owner: owner, generation: 1})
+}
+
+func (w *world) requireNoError(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *world) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(limit) + 1))
+}
+
+func (w *world) startTimer(delay time.Duration, callback func()) *timer {
+	started, at := &timer{callback}, w.now+max((delay+stepTime-1).Truncate(stepTime), stepTime)
+	w.timers[at] = append(w.timers[at], started)
+	return started
+}
+
+func (w *world) runUntil(end time.Duration) {
+	for w.now < end {
+		w.now += stepTime
+		for _, due := range w.timers[w.now] {
+			due.callback()
+		}
+		delete(w.timers, w.now)
+	}
+}
+
+// carryPacket calls deliver for each copy of a packet between a wallet and m that arrives.
+func (w *world) carryPacket(m *machine, isStream bool, loss float64, deliver func()) {
+	network, copyCount := &w.workload.Network, 1
+	if !isStream && w.random.Float64() < network.Duplicate {
+		copyCount++
+	}
+	for range copyCount {
+		if w.findFaults(workload.Partition, m) == 0 && (isStream || w.random.Float64() >= loss) {
+			w.startTimer(network.RoundTrip.Duration()/2+w.drawDuration(network.Jitter.Duration()), deliver)
+		}
+	}
+}
+
+// findFaults returns a bit for each active fault of kind that names m.
+func (w *world) findFaults(kind workload.FaultKind, m *machine) (mask uint64) {
+	for index := range w.workload.Faults {
+		if fault := &w.workload.Faults[index]; w.activeFaults[index] && fault.Kind == kind && slices.Contains(fault.Servers, int(m.index)) {
+			mask |= 1 << index
+		}
+	}
+	return mask
+}
