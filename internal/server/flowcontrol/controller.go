@@ -231,22 +231,29 @@ func (c *Controller) applyView(view *membership.View, now time.Duration) {
 	}
 	c.view = view
 	var recovered quorum.Set
-	hasLostServer := previous.Serving&^view.Serving != 0
+	lost := previous.Serving &^ view.Serving
 	for server := range c.size.All().Members() {
 		if previous.Processes[server] != 0 && previous.Processes[server] != view.Processes[server] {
-			c.restartedAt[server], hasLostServer = now, true
+			c.restartedAt[server], lost = now, lost.With(server)
 		}
 		if from, to := previous.Incarnations[server], view.Incarnations[server]; from < to {
 			recovered, c.targets[server].window.unusedCredits = recovered.With(server), 0
 			c.targets[server].recovery = wire.Recovery{Server: server, From: from, To: to, Horizon: replica.FindHorizon(view.Set, server, from, to)}
 		}
 	}
-	if recovered == 0 && !hasLostServer {
+	if recovered == 0 && lost == 0 {
 		return
 	}
 	for _, s := range c.subscriptions.all {
 		if s.isStalled {
 			s.pending |= c.getQuorumTarget()
+		}
+		for g := s.grants; g != nil; g = g.next {
+			// The fixes of g may be lost with its target. The next grant ends the wallet's wait for them.
+			if g.isAccepted && lost.Has(g.target) {
+				s.pending = s.pending.With(g.target)
+				c.removeGrant(g)
+			}
 		}
 		for server := range recovered.Members() {
 			if !s.isRestored && s.stamps.IsAtRisk(server, c.targets[server].recovery.Horizon) {

@@ -161,7 +161,11 @@ func (c *Controller) ObserveBundle(header wire.BundleHeader, size int, now time.
 		}
 		return
 	}
-	s.isAddressProven, s.pending = true, s.pending.Without(g.target)
+	if s.pending = s.pending.Without(g.target); !s.isAddressProven {
+		// The amplification limit may have held back the grants for other targets.
+		s.isAddressProven = true
+		c.enqueuePending(s, s.getPriority(), now)
+	}
 	t.walletQueueing.addSample(now-g.sentAt, now)
 	g.acceptDelay = now - g.sentAt
 	if header.FixCount == 0 {
