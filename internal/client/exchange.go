@@ -114,6 +114,13 @@ func (e *exchange) scheduleRetry(delay time.Duration) {
 	e.retryTimer, e.retryAt = e.client.startTimer(delay, e.retry), e.client.now()+delay
 }
 
+// retryWithin moves a pending timeout forward, so that it comes within delay.
+func (e *exchange) retryWithin(delay time.Duration) {
+	if e.retryTimer.isPending() && e.client.now()+delay < e.retryAt {
+		e.scheduleRetry(delay)
+	}
+}
+
 // retry handles a timeout. One that a slow transfer explains does not count.
 func (e *exchange) retry() {
 	c := e.client
@@ -145,10 +152,8 @@ func (e *exchange) handleReply(k *call, reply *wire.Reply) {
 		e.end()
 	}
 	// A stream loses nothing, but the replies to a grant's bundle arrive together, so a missing one shows a late issuer.
-	if len(e.calls)-e.missingCount == e.fastRetransmitCount && e.sendCount == 1 && e.retryTimer.isPending() && (!k.getLatest().via.useStream || e.via.header.Grant != 0) {
-		if window := max(e.getElapsed()*3/4, minReorderWindow); e.client.now()+window < e.retryAt {
-			e.scheduleRetry(window)
-		}
+	if len(e.calls)-e.missingCount == e.fastRetransmitCount && e.sendCount == 1 && (!k.getLatest().via.useStream || e.via.header.Grant != 0) {
+		e.retryWithin(max(e.getElapsed()*3/4, minReorderWindow))
 	}
 }
 

@@ -32,7 +32,9 @@ type repairJob struct {
 	relay     coin.ServerIndex
 	header    wire.BundleHeader
 	startedAt time.Duration
-	parts     []repairPart
+	// incarnation is the handled one of the target at startedAt.
+	incarnation uint32
+	parts       []repairPart
 	// fixedPartCount of the finishedPartCount parts made a coin pass.
 	startedPartCount, finishedPartCount, fixedPartCount int
 	// refused holds the coins that an issuer or the target refused.
@@ -78,6 +80,13 @@ func (j *repairJob) startNextPart() {
 		j.startedPartCount++
 		j.parts[j.startedPartCount-1].start()
 	}
+}
+
+// isObsolete reports whether j is unlikely to get its replies, given that relay has sent another grant for its target.
+// A relay does that for a job without a successor only if it has lost the target.
+func (j *repairJob) isObsolete(relay coin.ServerIndex) bool {
+	c := j.client
+	return relay == j.relay && !j.header.HasMore || !c.serving.Has(j.relay) || c.ledger.handled[j.grant.Target] != j.incarnation
 }
 
 // close abandons j, which may be nil.

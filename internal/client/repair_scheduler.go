@@ -94,8 +94,13 @@ func (c *Client) includeCoins(ids []coin.ID) {
 func (c *Client) handleGrant(grant wire.Grant, relay coin.ServerIndex) {
 	r, target := &c.repairs, grant.Target
 	if busy := r.targets[target]; busy != nil {
-		if busy.job != nil && busy.job.grant.ID != grant.ID {
-			busy.nextGrant, busy.nextRelay = &grant, relay
+		if busy.job != nil && busy.job.grant.ID == grant.ID {
+			return
+		}
+		busy.nextGrant, busy.nextRelay = &grant, relay
+		if busy.job != nil && busy.job.isObsolete(relay) {
+			busy.job.close()
+			c.releaseTarget(target)
 		}
 		return
 	}
@@ -118,7 +123,7 @@ func (c *Client) handleGrant(grant wire.Grant, relay coin.ServerIndex) {
 		c.backOffTarget(target)
 		return
 	}
-	busy.job = &repairJob{client: c, grant: grant, relay: relay}
+	busy.job = &repairJob{client: c, grant: grant, relay: relay, incarnation: c.ledger.handled[target]}
 	busy.job.start(coins, hasMore)
 }
 
@@ -200,7 +205,7 @@ func (c *Client) finishJob(j *repairJob) {
 
 func (c *Client) backOffTarget(target coin.ServerIndex) {
 	r := &c.repairs
-	r.pending = r.pending.With(target)
+	r.pending, c.subscriber.reportedPending = r.pending.With(target), c.subscriber.reportedPending.Without(target)
 	r.targets[target].backoffTimer = c.startTimer(c.computeRepairBackoff(r.timeoutCounts[target], maxTargetBackoff), func() { c.releaseTarget(target) })
 	r.timeoutCounts[target] = min(r.timeoutCounts[target]+1, 16)
 }

@@ -208,7 +208,7 @@ func (c *Client) handlePollReply(s *subscription, k *call, reply *wire.Reply) {
 		return
 	}
 	// A poll that was delayed may have missed the return of a quorum.
-	hasQuorumReturned := isAnswer && s.failureCount > 0 && notice.Serving.Len() >= c.size.Quorum()
+	hasQuorumReturned := isAnswer && (s.failureCount > 0 || len(notice.Recoveries) > 0) && notice.Serving.Len() >= c.size.Quorum()
 	if isAnswer {
 		s.isConfirmed, s.failureCount = true, 0
 		s.retryTimer.stop()
@@ -250,6 +250,7 @@ func (c *Client) handlePollRequest(server coin.ServerIndex, notice *wire.Notice)
 	}
 	if latest := c.subscriber.subscriptions[0].current; c.now()-latest.sentAt > c.roundTrip.getTimeout() {
 		c.serving = notice.Serving & c.size.All()
+		c.resumeStalledTransfers()
 		c.poll(false)
 	}
 }

@@ -225,6 +225,7 @@ func (t *transfer) deliverToSlowServers() {
 	t.pass.graceTimer.stop()
 	t.pass.cancelFastRetransmit()
 	t.pass.maxSendCount, t.pass.maxTimeout = min(t.pass.maxSendCount, t.pass.sendCount+1), t.pass.timeout
+	t.pass.retryWithin(t.pass.timeout)
 	t.skipBackoff()
 }
 
