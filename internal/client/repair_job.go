@@ -19,6 +19,8 @@ const (
 	ticketSendMargin = 2 * time.Second
 	// repairSendCount is how often a request of a job is sent before the wallet asks for a new grant.
 	repairSendCount = 5
+	// A job that has sent a request more than obsoleteSendCount times yields to the grant of another relay.
+	obsoleteSendCount = 2
 	// parallelPartCount is how many parts derive their proofs at once.
 	parallelPartCount = 2
 	// partTimeoutPerCoin allows for sending and serving a large part.
@@ -86,7 +88,15 @@ func (j *repairJob) startNextPart() {
 // A relay does that for a job without a successor only if it has lost the target.
 func (j *repairJob) isObsolete(relay coin.ServerIndex) bool {
 	c := j.client
-	return relay == j.relay && !j.header.HasMore || !c.serving.Has(j.relay) || c.ledger.handled[j.grant.Target] != j.incarnation
+	if !c.serving.Has(j.relay) || c.ledger.handled[j.grant.Target] != j.incarnation {
+		return true
+	}
+	if relay == j.relay {
+		return !j.header.HasMore
+	}
+	return slices.ContainsFunc(j.parts, func(p repairPart) bool {
+		return p.exchange != nil && !p.exchange.isClosed && p.exchange.sendCount > obsoleteSendCount
+	})
 }
 
 // close abandons j, which may be nil.

@@ -156,6 +156,11 @@ func (c *Client) selectCoins(target coin.ServerIndex, limit int) (coins []coin.V
 // checkRefusedCoins asks every server about ids, which tells which are spent and where
 // the others pass, and has the servers resolve their votes. It then repairs them again.
 func (c *Client) checkRefusedCoins(ids []coin.ID) {
+	// The jobs for several targets may report one coin, which must not multiply its backoff.
+	ids = slices.DeleteFunc(ids, func(id coin.ID) bool {
+		_, isExcluded := c.repairs.excluded[id]
+		return isExcluded
+	})
 	refusalCount := uint8(0)
 	for _, id := range ids {
 		refusalCount = max(refusalCount, c.repairs.refusalCounts[id])
