@@ -54,7 +54,7 @@ func TestRecoveryMarksTheCoinsAtItsHorizonAfterReplayAndCompaction(t *testing.T)
 func TestAcknowledgementFromBeforeAHandledRecoveryConfirmsNothing(t *testing.T) {
 	const stamp = 77
 	for incarnation, expected := range map[uint32]quorum.Set{0: 1 << fakeTarget, 1: 0} {
-		f := startFakeFleet(t, 1)
+		f := startFakeFleet(t, 2)
 		f.editReply = func(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply) bool {
 			if reply.Stamp = stamp; server == fakeTarget {
 				reply.Incarnations = incarnation

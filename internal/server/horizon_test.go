@@ -43,7 +43,7 @@ func TestAuditIsDueAtItsStoredStampAcrossRestarts(t *testing.T) {
 	f.startWallets(2)
 	w := f.wallets[0]
 	dueStamp := findAuditStamp(w.entries)
-	f.setHasNumber(repairTarget, 1, false)
+	f.setTargetNumber(1, false)
 	f.advanceStamp(dueStamp - replica.Stamp(time.Minute/replica.StampUnit))
 	for _, isCompacted := range []bool{false, true} {
 		entries := w.entries
@@ -68,7 +68,7 @@ func TestAuditCoversAServerOnWhichTheWalletHasNoKeyCoin(t *testing.T) {
 	f := newWalletFleet(t, coinCount, time.Millisecond)
 	f.startWallets(coinCount)
 	for id := range coin.ID(coinCount) {
-		f.setHasNumber(repairTarget, id, false)
+		f.setTargetNumber(id, false)
 	}
 	f.advanceStamp(findAuditStamp(f.wallets[0].entries))
 	f.restartWallet(f.wallets[0], f.wallets[0].entries)
@@ -79,7 +79,7 @@ func TestUnansweredAuditIsRepeated(t *testing.T) {
 	t.Parallel()
 	f := newWalletFleet(t, 2, time.Millisecond)
 	f.startWallets(2)
-	f.setHasNumber(repairTarget, 1, false)
+	f.setTargetNumber(1, false)
 	f.advanceStamp(findAuditStamp(f.wallets[0].entries))
 	w := f.restartWallet(f.wallets[0], f.wallets[0].entries)
 	w.onReply = func(*wire.Reply) { w.isOffline = true }
@@ -100,7 +100,7 @@ func TestWalletWithoutStampsRepairsAWipedServer(t *testing.T) {
 		for index := range entries {
 			entries[index].Stamp = 0
 		}
-		f.wipeServer(repairTarget)
+		f.wipeTarget()
 		f.openWallet(entries).Start()
 		if healTime := f.awaitHeal(2 * time.Second); healTime == 0 {
 			t.Error("the wipe fractured no coin")

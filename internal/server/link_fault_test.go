@@ -26,7 +26,7 @@ func TestRepairAvoidsPeersThatCannotReachTheTarget(t *testing.T) {
 			}
 			return isDropped
 		}
-		f.wipeServer(repairTarget)
+		f.wipeTarget()
 		isCut = true
 		// A wallet whose primary is cut off may hear of the wipe only when its backup answers, at every third poll.
 		healTime := f.waitUntil("every wallet that has polled a connected peer is healed", 5*wire.PollInterval, func() bool {

@@ -16,7 +16,7 @@ func measureHeal(t *testing.T, walletCount int, serviceTime, delay time.Duration
 	f := newWalletFleet(t, walletCount, delay)
 	f.startWallets(1)
 	f.queues[repairTarget] = inputQueue{serviceTime: serviceTime}
-	f.wipeServer(repairTarget)
+	f.wipeTarget()
 	if missingCount := f.countMissingNumbers(f.size.All()); missingCount != walletCount {
 		t.Fatalf("the wipe fractured %d coins, expected %d", missingCount, walletCount)
 	}

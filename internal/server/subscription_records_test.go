@@ -57,7 +57,7 @@ func TestWipeAfterFleetRestartHealsBeforeTheNextPoll(t *testing.T) {
 			}
 			f.restartServers(f.size.All(), stored)
 			f.runFor(time.Second)
-			f.wipeServer(repairTarget)
+			f.wipeTarget()
 			f.runFor(restartHealTimeout)
 			if missingCount := f.countMissingNumbers(f.size.All()); (missingCount == 0) != hasJournal {
 				t.Errorf("%d coins are fractured, expected 0 only with a journal", missingCount)
@@ -73,7 +73,7 @@ func TestRestartReachesWalletsWhoseLastPollWasNotStored(t *testing.T) {
 		t.Fatalf("%d polls, expected one renewal of each subscription", f.countWalletPolls())
 	}
 	f.restartServers(f.size.All().Without(repairTarget), stored)
-	f.wipeServer(repairTarget)
+	f.wipeTarget()
 	if f.awaitHeal(restartHealTimeout) == 0 {
 		t.Error("the wipe fractured no coin")
 	}

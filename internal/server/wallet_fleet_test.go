@@ -79,18 +79,18 @@ type testWallet struct {
 func newWalletFleet(t *testing.T, coinCount int, delay time.Duration) *walletFleet {
 	f := &walletFleet{repairFleet: startRepairFleet(t, coinCount), delay: delay, timers: map[time.Duration][]*testTimer{}, random: rand.NewChaCha8([32]byte{})}
 	for id := range coin.ID(coinCount) {
-		f.setHasNumber(repairTarget, id, true)
+		f.setTargetNumber(id, true)
 	}
 	f.waitUntil("all servers serve", time.Minute, f.isServing)
 	return f
 }
 
-// setHasNumber stores or erases the AN of generation 1 of coin id, unnoticed by any wallet.
-func (f *walletFleet) setHasNumber(server coin.ServerIndex, id coin.ID, hasNumber bool) {
-	coins := f.hosts[server].node.store
+// setTargetNumber stores or erases repairTarget's AN of generation 1 of coin id, unnoticed by any wallet.
+func (f *walletFleet) setTargetNumber(id coin.ID, hasNumber bool) {
+	coins := f.hosts[repairTarget].node.store
 	state := coins.Get(id)
 	if state.HasNumber, state.Number = hasNumber, (coin.AuthenticityNumber{}); hasNumber {
-		state.Number = f.deriveNumber(id, server)
+		state.Number = f.deriveNumber(id, repairTarget)
 	}
 	coins.Put(id, state)
 }
@@ -129,9 +129,9 @@ func (f *walletFleet) startWallets(coinsPerWallet int) {
 	f.runFor(time.Second + 4*f.delay)
 }
 
-// wipeServer restarts server on an empty disk, and runs until it serves.
-func (f *walletFleet) wipeServer(server coin.ServerIndex) {
-	node := f.startProcess(Config{Self: server, Store: f.openEmptyStore(server), ChannelKey: f.channelKey})
+// wipeTarget restarts repairTarget on an empty disk, and runs until it serves.
+func (f *walletFleet) wipeTarget() {
+	node := f.startProcess(Config{Self: repairTarget, Store: f.openEmptyStore(repairTarget), ChannelKey: f.channelKey})
 	f.waitUntil("the wiped server serves", time.Minute, func() bool { return node.writer.members.IsServing() })
 }
 
@@ -278,7 +278,7 @@ func (f *walletFleet) waitUntil(condition string, timeout time.Duration, isDone 
 
 func (f *walletFleet) countMissingNumbers(servers quorum.Set) (count int) {
 	for server := range servers.Members() {
-		count += int(f.hosts[server].node.store.GetCounts().WithoutNumber)
+		count += f.hosts[server].node.store.GetCounts().WithoutNumber
 	}
 	return count
 }
