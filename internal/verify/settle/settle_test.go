@@ -109,33 +109,59 @@ func (w *world) findUnsettledCoin(faultEnd time.Duration) string {
 	return ""
 }
 
+// checkSettleTime runs the network and the faults of load.
+func checkSettleTime(t *testing.T, load *workload.Workload) {
+	// No wallet sleeps here.
+	load.Faults = slices.DeleteFunc(load.Faults, func(fault workload.Fault) bool { return fault.Kind == workload.WalletsOnline })
+	w := newWorld(t, load)
+	w.runUntil(warmUpTime)
+	for index := range load.Faults {
+		w.scheduleFault(index)
+	}
+	w.runPayments()
+	faultEnd, _ := load.GetLastFaultEnd()
+	target := load.GetSettleTarget()
+	faultEnd += warmUpTime
+	w.runUntil(faultEnd)
+	var last string
+	for unsettled := w.findUnsettledCoin(faultEnd); unsettled != "" && w.now < faultEnd+settleTimeout; unsettled = w.findUnsettledCoin(faultEnd) {
+		last = unsettled
+		w.runUntil(w.now + 50*time.Millisecond)
+	}
+	report := t.Logf
+	if w.now-faultEnd > target || last == "" {
+		report = t.Errorf
+	}
+	report("%s: settled in %v, expected above 0 and at most %v; the last was %s", load.Name, w.now-faultEnd, target, last)
+}
+
 func TestGeneratedWorkloadsSettleWithinTheTarget(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			load := workload.Generate(seed)
-			// No wallet sleeps here.
-			load.Faults = slices.DeleteFunc(load.Faults, func(fault workload.Fault) bool { return fault.Kind == workload.WalletsOnline })
-			w := newWorld(t, load)
-			w.runUntil(warmUpTime)
-			for index := range load.Faults {
-				w.scheduleFault(index)
-			}
-			w.runPayments()
-			faultEnd, _ := load.GetLastFaultEnd()
-			target := load.GetSettleTarget()
-			faultEnd += warmUpTime
-			w.runUntil(faultEnd)
-			var last string
-			for unsettled := w.findUnsettledCoin(faultEnd); unsettled != "" && w.now < faultEnd+settleTimeout; unsettled = w.findUnsettledCoin(faultEnd) {
-				last = unsettled
-				w.runUntil(w.now + 50*time.Millisecond)
-			}
-			report := t.Logf
-			if w.now-faultEnd > target || last == "" {
-				report = t.Errorf
-			}
-			report("seed %d: settled in %v, expected above 0 and at most %v; the last was %s", seed, w.now-faultEnd, target, last)
+			checkSettleTime(t, workload.Generate(seed))
 		})
 	}
+}
+
+// Each of these seeds once missed the target for the cause that names it.
+func TestKnownCausesOfLateRepairs(t *testing.T) {
+	for cause, seed := range map[string]int64{
+		"target lost during a job": 6, "grants beyond the amplification limit": 18, "timeout not reported": 116,
+		"return of a quorum missed": 142, "refusal counted for each target": 226, "relay lost during a job": 318,
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			checkSettleTime(t, workload.Generate(seed))
+		})
+	}
+}
+
+func TestRacesSettlesWithinTheTarget(t *testing.T) {
+	t.Parallel()
+	load, err := workload.Load("../../../workloads/races.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkSettleTime(t, load)
 }
