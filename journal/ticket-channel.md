@@ -54,7 +54,7 @@ There is no forward secrecy: 13 issuers' secrets, or the ANs that sealed 13 reco
 
 The issuer is asked only about coins and generations. That loses nothing, because the target has verified the tag under the key of one process and
 epoch, counts a verdict only from that process and epoch, and a record keeps its tag within both. The expiry is under the MAC too, and
-is compared with the uptime in the verdict.
+is compared with the uptime in the verdict. The counting of verdicts was rewritten in 0be057d and read again, with the same result.
 
 ### Paths without the writer's lock
 
