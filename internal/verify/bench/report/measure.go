@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -156,6 +157,7 @@ func (r *Report) measurePayments(t *timeline) {
 		second, at := &r.Series[index], time.Duration(index)*time.Second
 		latencies := t.getLatencies(at, at+time.Second)
 		second.At, second.P50, second.P99 = index, getQuantile(latencies, 0.5, time.Millisecond), getQuantile(latencies, 0.99, time.Millisecond)
+		second.LastSaveSeconds = getQuantile(t.getSaveTimes(at, at+time.Second), 1, time.Second)
 		if sample := int(at / control.SampleInterval); sample < len(r.samples) {
 			second.FracturedOnline, second.FracturedOffline = r.samples[sample].FracturedOnline, r.samples[sample].FracturedOffline
 		}
@@ -184,20 +186,29 @@ func (t *timeline) findWorstP99(start, end time.Duration) (worst *float64) {
 	return worst
 }
 
+// getArrivals returns the payments that arrived in [from, to).
+func (t *timeline) getArrivals(from, to time.Duration) []control.Payment {
+	findFirst := func(at time.Duration) int {
+		index, _ := slices.BinarySearchFunc(t.payments, at, func(p control.Payment, at time.Duration) int { return cmp.Compare(p.Arrival, at) })
+		return index
+	}
+	return t.payments[findFirst(from):findFirst(max(from, to))]
+}
+
 // getLatencies returns the latencies of the payments that arrived in [from, to).
 func (t *timeline) getLatencies(from, to time.Duration) (latencies []time.Duration) {
-	first, _ := slices.BinarySearchFunc(t.payments, from, func(p control.Payment, at time.Duration) int { return int(p.Arrival - at) })
-	for _, payment := range t.payments[first:] {
-		switch {
-		case payment.Arrival >= to:
-			return latencies
-		case payment.SavedAt == 0:
-			latencies = append(latencies, never)
-		default:
-			latencies = append(latencies, payment.SavedAt-payment.Arrival)
-		}
+	for _, payment := range t.getArrivals(from, to) {
+		latencies = append(latencies, subtract(cmp.Or(payment.SavedAt, never), payment.Arrival))
 	}
 	return latencies
+}
+
+// getSaveTimes returns the save times of the payments that arrived in [from, to).
+func (t *timeline) getSaveTimes(from, to time.Duration) (saveTimes []time.Duration) {
+	for _, payment := range t.getArrivals(from, to) {
+		saveTimes = append(saveTimes, cmp.Or(payment.SavedAt, never))
+	}
+	return saveTimes
 }
 
 // measureShare returns the share of payments before end that a server answered in

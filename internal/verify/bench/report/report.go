@@ -120,6 +120,8 @@ type Second struct {
 	P99              *float64 `json:"p99_ms"`
 	FracturedOnline  int      `json:"fractured_online"`
 	FracturedOffline int      `json:"fractured_offline"`
+	// LastSaveSeconds is when the last of the uncontested payments that arrived in this second was saved.
+	LastSaveSeconds *float64 `json:"last_save_s"`
 }
 
 // Build merges the results of one repetition of plan.

@@ -82,6 +82,7 @@ func TestSettlingFigures(t *testing.T) {
 	for name, values := range map[string][2]float64{
 		"settle_seconds": {*r.SettleSeconds, 4}, "settle_target_seconds": {*r.SettleTargetSeconds, 4}, "settle_p99_ms": {*r.SettleP99, 50},
 		"stalled_payment_seconds": {*r.StalledPaymentSeconds, 1.5}, "repair_requests": {float64(*r.RepairRequests), 410},
+		"last_save_s": {*r.Series[9].LastSaveSeconds, 11.5},
 	} {
 		if values[0] != values[1] {
 			t.Errorf("%s is %v, expected %v", name, values[0], values[1])
