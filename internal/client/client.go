@@ -1,267 +1,207 @@
+// Package client is one wallet as a state machine. A Client has no goroutines,
+// sockets, files or clock of its own; its Host supplies them. Every method is
+// safe for concurrent use and returns without waiting: an operation reports
+// through its done function, exactly once, outside the Client's lock, and
+// possibly before the method returns. done must not block.
 package client
 
 import (
-	"cmp"
-	cryptorand "crypto/rand"
-	"encoding/binary"
-	"errors"
-	"fmt"
 	"iter"
-	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
-	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/client/check"
+	"example.com/lodestone/internal/client/engine"
+	"example.com/lodestone/internal/client/repair"
+	"example.com/lodestone/internal/client/restore"
+	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/client/transfer"
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
 )
 
-// Errors of operations.
-var (
-	ErrClosed            = errors.New("wallet is closed")
-	ErrNoQuorum          = errors.New("quorum not reached")
-	ErrInsufficientCoins = errors.New("insufficient coins")
-	ErrNotOwned          = errors.New("coin is not owned")
-	ErrInvalidOffer      = errors.New("invalid payment")
-)
-
-// minParallelCount is the fewest coins whose derivations repay starting goroutines.
-const minParallelCount = 64
-
-// Cancel ends an operation early, as its timeout would.
-type Cancel func()
-
-// Client is one run of one wallet.
+// Client is one run of one wallet. It connects the components, and holds the Engine's lock while it calls them.
+// They are stored by value, so that an idle wallet is one allocation of at most 1 KiB and its maps.
 type Client struct {
-	config Config
-	size   quorum.Size
-
-	// mutex guards every field below.
-	mutex sync.Mutex
-	// callbacks run after the next unlock.
-	callbacks []func()
-	// closeError is nil until Close or a storage failure.
-	closeError error
-	jitter     rand.PCG
-	// nonces is nil while the lock is free.
-	nonces     *nonceBuffer
-	operations []*operation
-	ledger     ledger
-
-	calls     map[channel.RequestID]*call
-	roundTrip roundTrip
-	// serving holds the servers that probably serve, by the latest notice and the replies since.
-	serving quorum.Set
-	keys    keyTable
-
-	// deliveringCount is the number of running transfers; idleWaiters wait for it to reach 0.
-	deliveringCount int
-	idleWaiters     []*operation
-	transfers       transferQueue
-
-	// isStarted means that background work runs.
-	isStarted, isAuditing bool
-	subscriber            subscriber
-	repairs               repairScheduler
-	repairOperations      []*repairOperation
-	claims                claimChecker
+	engine    engine.Engine
+	rpc       rpc.Caller
+	repairs   repair.Manager
+	transfers transfer.Manager
 }
 
 // New returns a Client in the state that entries describe. It sends nothing.
 func New(config Config, entries iter.Seq[Entry]) *Client {
-	c := &Client{config: config, size: config.Fleet.Size, calls: map[channel.RequestID]*call{}}
-	c.config.Random = cmp.Or(config.Random, cryptorand.Reader)
-	c.mutex.Lock()
-	defer c.unlock()
-	c.jitter.Seed(c.drawSecret(), c.drawSecret())
-	c.ledger.holdings = map[coin.ID]holding{}
-	c.serving = c.size.All()
+	c := &Client{}
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	c.engine.Init(config, &c.repairs)
+	c.rpc.Init(&c.engine, &c.repairs)
+	c.repairs.Init(&c.rpc, &c.transfers)
+	c.transfers.Init(&c.rpc, &c.repairs)
 	if entries != nil {
 		for entry := range entries {
-			c.ledger.apply(&entry)
+			c.engine.Ledger.Apply(&entry)
 		}
 	}
 	return c
 }
 
+// Start begins background work: finishing stored intents, subscribing to grants,
+// repairing unconfirmed coins, noticing claims of sent coins, and auditing.
+func (c *Client) Start() {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	if c.engine.IsStarted || c.engine.GetCloseError() != nil {
+		return
+	}
+	c.repairs.Start()
+	c.transfers.StartIntents()
+	c.repairs.ScheduleClaimCheck()
+}
+
+// Stop ends background work. Operations keep running.
+func (c *Client) Stop() {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	c.repairs.Stop()
+}
+
 // Close stops all work. Running operations end with ErrClosed; their intents stay stored.
 func (c *Client) Close() {
-	c.mutex.Lock()
-	defer c.unlock()
-	c.closeWithError(ErrClosed)
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	c.engine.Close(ErrClosed)
 }
 
-func (c *Client) closeWithError(err error) {
-	if c.closeError != nil {
-		return
-	}
-	c.closeError = err
-	c.stopBackground()
-	for len(c.operations) > 0 {
-		c.operations[0].end(err)
-	}
+// HandleEnvelope handles one frame from a server. It does not retain the frame.
+func (c *Client) HandleEnvelope(envelope wire.Envelope) {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	c.rpc.HandleEnvelope(envelope)
 }
 
-// unlock releases the lock and runs the callbacks that were queued under it.
-func (c *Client) unlock() {
-	callbacks := c.callbacks
-	c.callbacks = nil
-	if c.nonces != nil {
-		nonceBufferPool.Put(c.nonces)
-		c.nonces = nil
-	}
-	c.mutex.Unlock()
-	for _, callback := range callbacks {
-		callback()
-	}
+// Send marks coins as sent and, once that is synced, passes their offers to done
+// in ascending order. The coins are ids or, if ids is nil, the count newest owned
+// coins. It fails with ErrNotOwned or ErrInsufficientCoins and changes nothing.
+func (c *Client) Send(ids []coin.ID, count int, reference uint64, done func([]Offer, error)) {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	c.transfers.Send(ids, count, reference, done)
 }
 
-func (c *Client) queueCallback(callback func()) { c.callbacks = append(c.callbacks, callback) }
-
-// forEach calls task for each index below count. The calls may run in parallel.
-func (c *Client) forEach(count int, task func(index int)) {
-	if c.config.ForEach != nil && count >= minParallelCount {
-		c.config.ForEach(count, task)
-		return
-	}
-	for index := range count {
-		task(index)
-	}
+// Receive stores the intent to take each offer, then transfers the coins. done
+// receives one result per offer, in the same order. ErrInvalidOffer stores nothing.
+func (c *Client) Receive(offers []Offer, reference uint64, timeout time.Duration, done func([]TransferResult, error)) Cancel {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.transfers.Receive(offers, reference, timeout, done)
 }
 
-func (c *Client) now() time.Duration { return c.config.Host.Now() }
-
-// drawSecret returns 64 bits of Config.Random.
-func (c *Client) drawSecret() uint64 {
-	var secret [8]byte
-	c.fillRandom(secret[:])
-	return binary.LittleEndian.Uint64(secret[:])
+// Rotate transfers owned or sent coins to this wallet, which replaces their ANs,
+// voids their unclaimed payments and clears abandoned votes. done receives one
+// result per element of ids. ErrNotOwned stores nothing.
+func (c *Client) Rotate(ids []coin.ID, reference uint64, timeout time.Duration, done func([]TransferResult, error)) Cancel {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.transfers.Rotate(ids, reference, timeout, done)
 }
 
-// drawDuration returns a random duration up to limit.
-func (c *Client) drawDuration(limit time.Duration) time.Duration {
-	return time.Duration(c.jitter.Uint64() % uint64(limit+1))
+// Resume drives every stored intent. done receives one result for each, ascending.
+func (c *Client) Resume(timeout time.Duration, done func([]TransferResult, error)) Cancel {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.transfers.Resume(timeout, done)
 }
 
-// addJitter returns a random duration from delay to 1.5 times delay.
-func (c *Client) addJitter(delay time.Duration) time.Duration {
-	return delay + c.drawDuration(delay/2)
+// WaitIdle calls done once no transfer is delivering to servers, or after timeout.
+func (c *Client) WaitIdle(timeout time.Duration, done func()) {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	c.transfers.WaitIdle(timeout, done)
 }
 
-// computeBackoff returns the jittered delay before retry number retryCount, which starts at 0.
-func (c *Client) computeBackoff(minDelay, maxDelay time.Duration, retryCount int) time.Duration {
-	return c.addJitter(min(minDelay<<min(retryCount, 16), maxDelay))
+// Check asks every server about ids, or about all held coins if ids is nil. done
+// receives one status per distinct coin, ascending. Coins with HealthSpent are no longer held.
+func (c *Client) Check(ids []coin.ID, timeout time.Duration, done func([]CoinStatus, error)) Cancel {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return check.CheckHeldCoins(&c.rpc, ids, timeout, c.repairs.StoreStatuses, done)
 }
 
-// timer is a Host timer whose callback runs under the lock, and never after stop or Close.
-type timer struct {
-	handle    Timer
-	isStopped bool
+// Watch is Check from public data alone. claims must name distinct coins. It stores nothing.
+func (c *Client) Watch(claims []Claim, timeout time.Duration, done func([]CoinStatus, error)) Cancel {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return check.Watch(&c.rpc, claims, timeout, done)
 }
 
-func (c *Client) startTimer(delay time.Duration, callback func()) *timer {
-	t := &timer{}
-	t.handle = c.config.Host.AfterFunc(delay, func() {
-		c.mutex.Lock()
-		defer c.unlock()
-		if !t.isStopped && c.closeError == nil {
-			t.isStopped = true
-			callback()
-		}
-	})
-	return t
+// Repair brings ids, or all held coins if ids is nil, to every reachable server.
+// progress, which may be nil, runs outside the lock and must not block.
+func (c *Client) Repair(ids []coin.ID, timeout time.Duration, progress func(done, total int), done func(RepairReport, error)) Cancel {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.repairs.Repair(ids, timeout, progress, done)
 }
 
-// isPending reports whether t, which may be nil, will still fire.
-func (t *timer) isPending() bool { return t != nil && !t.isStopped }
-
-// stop cancels t, which may be nil.
-func (t *timer) stop() {
-	if t.isPending() {
-		t.isStopped = true
-		t.handle.Stop()
-	}
+// Scan stores as owned, and passes to done, each coin that the seed owns and the wallet
+// does not know. includesUnlabeled must be true if the seed may own a coin with the zero
+// memo; the scan then reads every such coin of the fleet. It changes no known coin and
+// transfers nothing. If it could not cover every ID in time, it fails with ErrNoQuorum,
+// IsRestoring stays true, and the next Scan continues it. progress may be nil.
+func (c *Client) Scan(includesUnlabeled bool, timeout time.Duration, progress func(done, total int), done func([]coin.Version, error)) Cancel {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return restore.Scan(&c.rpc, &c.repairs, includesUnlabeled, timeout, progress, done)
 }
 
-// commit applies entries and stores them. If then is not nil, it runs under the
-// lock once they are synced. A storage failure closes the Client.
-func (c *Client) commit(entries []Entry, then func()) {
-	for index := range entries {
-		entry := &entries[index]
-		if entry.Kind == EntrySaved || entry.Kind == EntryAdopted || entry.Kind == EntrySpent {
-			entry.HeldGeneration = c.ledger.holdings[entry.Version.Coin].generation
-		}
-		c.ledger.apply(entry)
-	}
-	switch {
-	case len(entries) == 0 && then != nil:
-		then()
-	case len(entries) == 0:
-	case then == nil:
-		c.config.Host.Append(entries, nil)
-	default:
-		c.config.Host.Append(entries, func(err error) {
-			c.mutex.Lock()
-			defer c.unlock()
-			if err != nil {
-				c.closeWithError(fmt.Errorf("store wallet entries: %w", err))
-			} else if c.closeError == nil {
-				then()
-			}
-		})
-	}
+// BuildRecreationEntries returns the entries that turn c's state, read from a backup,
+// into a wallet with an unfinished restore. They give each intent a new memo, since
+// the original wallet may have reported it as saved.
+func (c *Client) BuildRecreationEntries() []Entry {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.transfers.BuildRecreationEntries()
 }
 
-// operation is one call of a public method that has not reported yet.
-type operation struct {
-	client  *Client
-	timer   *timer
-	isEnded bool
-	// report queues the caller's done function. err is nil on completion, timeout and Cancel.
-	report func(err error)
+// IsRestoring reports whether a restore has started and not finished, so that the wallet may lack coins.
+func (c *Client) IsRestoring() bool {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.engine.Ledger.IsRestoring()
 }
 
-// startOperation registers an operation, with no timeout if timeout is 0. On a
-// closed Client the operation has already ended.
-func (c *Client) startOperation(timeout time.Duration, report func(err error)) *operation {
-	o := &operation{client: c, report: report}
-	c.operations = append(c.operations, o)
-	if c.closeError != nil {
-		o.end(c.closeError)
-	} else if timeout > 0 {
-		o.scheduleTimeout(timeout, c.now()+maxTimeoutFactor*timeout)
-	}
-	return o
+// GetBalance returns the current Balance.
+func (c *Client) GetBalance() Balance {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.engine.Ledger.GetBalance()
 }
 
-// scheduleTimeout ends o after delay. Slow transfers postpone that until limit.
-func (o *operation) scheduleTimeout(delay, limit time.Duration) {
-	c := o.client
-	o.timer = c.startTimer(delay, func() {
-		if c.getSlowStreams() != 0 && c.now() < limit {
-			o.scheduleTimeout(min(timeoutExtension, limit-c.now()), limit)
-		} else {
-			o.end(nil)
-		}
-	})
+// GetHolding returns the held version of coin id. An incoming coin is not held.
+func (c *Client) GetHolding(id coin.ID) (Holding, bool) {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.engine.Ledger.GetHolding(id)
 }
 
-// end reports o, unless it has already ended.
-func (o *operation) end(err error) {
-	if o.isEnded {
-		return
-	}
-	o.isEnded = true
-	o.timer.stop()
-	c := o.client
-	index := slices.Index(c.operations, o)
-	c.operations = slices.Delete(c.operations, index, index+1)
-	o.report(err)
+// GetHoldings returns every held and incoming coin, ascending.
+func (c *Client) GetHoldings() []Holding {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.engine.Ledger.GetHoldings()
 }
 
-func (o *operation) cancel() {
-	o.client.mutex.Lock()
-	defer o.client.unlock()
-	o.end(nil)
+// ListHoldings returns, ascending, the coins in states with an ID of at least from.
+// It stops after limit of them, unless limit is 0, and then returns the from of the next
+// page, or 0 after the last page. Holdings with one ID share a page, even beyond limit.
+func (c *Client) ListHoldings(from coin.ID, limit int, states ...HoldingState) (page []Holding, next coin.ID) {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.engine.Ledger.ListHoldings(from, limit, states...)
+}
+
+// GetEntries returns a short list of entries from which New restores the current state.
+func (c *Client) GetEntries() []Entry {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.engine.Ledger.GetEntries(c.engine.Size)
 }

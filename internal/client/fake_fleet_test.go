@@ -57,9 +57,10 @@ func startFakeFleet(t *testing.T, coinCount int) *fakeFleet {
 	}
 	f.client = New(Config{Fleet: &Fleet{Size: coin.MaxServers}, Host: f}, slices.Values(entries))
 	f.client.Start()
-	for !f.client.subscriber.subscriptions[1].isConfirmed {
+	for f.requestCounts[wire.OpPoll] == [coin.MaxServers]int{} {
 		f.runFor(fakeRoundTrip)
 	}
+	f.runFor(fakeRoundTrip)
 	return f
 }
 
@@ -83,7 +84,7 @@ func (f *fakeFleet) Send(_ coin.ServerIndex, packet []byte, _ bool) {
 		if !isRequest {
 			continue
 		}
-		number := f.client.config.Seed.DeriveNumber(coin.Version{Coin: header.KeyCoin, Generation: 1}, envelope.Server)
+		number := f.client.engine.Config.Seed.DeriveNumber(coin.Version{Coin: header.KeyCoin, Generation: 1}, envelope.Server)
 		session, plaintext, err := channel.OpenKeyedRequest(nil, envelope.Frame, number)
 		if err != nil {
 			f.t.Fatal(err)
@@ -103,7 +104,7 @@ func (f *fakeFleet) Send(_ coin.ServerIndex, packet []byte, _ bool) {
 }
 
 func (f *fakeFleet) buildReply(server coin.ServerIndex, request *wire.Request) *wire.Reply {
-	reply := &wire.Reply{Op: request.Op, Incarnations: 1, Notice: &wire.Notice{Serving: f.client.size.All(), IsSubscribed: true}}
+	reply := &wire.Reply{Op: request.Op, Incarnations: 1, Notice: &wire.Notice{Serving: f.client.engine.Size.All(), IsSubscribed: true}}
 	for index, ballot := range request.Ballots {
 		version := request.Coins[index]
 		tag := coin.BuildTag(ballot.Path.ComputeRoot(version.Next(), server, ballot.Number.DeriveToken()), ballot.Memo)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestone/internal/client/transfer"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
@@ -49,7 +50,7 @@ func TestPaymentsInOneTransferHaveIndependentOutcomes(t *testing.T) {
 		t.Fatalf("a transfer of %d coins had outcomes %v, expected 4 coins and %v", maxCoinCount, outcomes, expected)
 	}
 	delete(reports, undecidedCoin)
-	f.runFor(2 * maxPassDelay)
+	f.runFor(2 * transfer.MaxPassDelay)
 	f.requireOwnedCount(1 + fakeWindow + 2)
 }
 
@@ -78,8 +79,8 @@ func TestAbandonedQueuedPaymentCanBeRetried(t *testing.T) {
 	f.runFor(0)
 	f.client.WaitIdle(0, func() { isIdle = true })
 	f.runFor(2 * fakeRoundTrip)
-	if !isIdle || f.client.transfers.activeCount != 0 {
-		t.Fatalf("isIdle is %v with %d active transfers, expected true and 0", isIdle, f.client.transfers.activeCount)
+	if !isIdle || f.client.transfers.CountActive() != 0 {
+		t.Fatalf("isIdle is %v with %d active transfers, expected true and 0", isIdle, f.client.transfers.CountActive())
 	}
 	f.requireOwnedCount(1 + fakeWindow)
 	f.receiveInto(outcomes, id, 0)

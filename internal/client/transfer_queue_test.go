@@ -4,12 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestone/internal/client/transfer"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
 )
 
 const (
-	fakeWindow        = minPaymentWindow + int(fakeRoundTrip/slotInterval)
+	fakeWindow        = transfer.MinPaymentWindow + int(fakeRoundTrip/transfer.SlotInterval)
 	firstReceivedCoin = 1000
 )
 
@@ -28,7 +29,7 @@ func (f *fakeFleet) requireOwnedCount(expected int) {
 }
 
 func TestPaymentsBeyondTheWindowShareTransfers(t *testing.T) {
-	const paymentCount = fakeWindow + maxTransferCoins + 1
+	const paymentCount = fakeWindow + transfer.MaxCoins + 1
 	f := startFakeFleet(t, 1)
 	f.receiveBurst(paymentCount)
 	f.runFor(fakeRoundTrip)
@@ -39,12 +40,12 @@ func TestPaymentsBeyondTheWindowShareTransfers(t *testing.T) {
 }
 
 func TestFullTransfersExceedTheWindowOfANearbyWallet(t *testing.T) {
-	const fullCount = transferWindow - minPaymentWindow
+	const fullCount = transfer.MaxWindow - transfer.MinPaymentWindow
 	f := startFakeFleet(t, 1)
-	f.client.transfers.noteRoundTrip(time.Millisecond)
-	f.receiveBurst(minPaymentWindow + (fullCount+2)*maxTransferCoins)
+	f.client.rpc.AddRoundTrip(time.Millisecond, f.now)
+	f.receiveBurst(transfer.MinPaymentWindow + (fullCount+2)*transfer.MaxCoins)
 	f.runFor(fakeRoundTrip)
-	f.requireOwnedCount(1 + minPaymentWindow + fullCount*maxTransferCoins)
+	f.requireOwnedCount(1 + transfer.MinPaymentWindow + fullCount*transfer.MaxCoins)
 }
 
 func TestUndecidedPaymentsLeaveTheWindow(t *testing.T) {

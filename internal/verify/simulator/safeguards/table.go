@@ -35,7 +35,7 @@ const (
 	issuerFile      = "server/repair/issuer.go"
 	targetFile      = "server/repair/target.go"
 	ticketFile      = "protocol/ticket/ticket.go"
-	horizonFile     = "client/horizon.go"
+	horizonFile     = "client/ledger/horizon.go"
 	controllerFile  = "server/flowcontrol/controller.go"
 	queryFile       = "server/transfer/query.go"
 	incarnationFile = "server/membership/set_read.go"
@@ -51,7 +51,7 @@ var safeguards = []safeguard{
 	remove("Saved needs a fast quorum of votes", reportFile, "len(reports) < n.FastQuorum()", "false").
 		and(reportFile, ">= n.FastQuorum()", ">= n.Quorum()").
 		exposedBy("saved_at_bare_quorum"),
-	remove("A wallet counts replies of one epoch", "client/transfer_item.go", "findLargestEpoch(s.answered, &s.epochs)", "s.answered"),
+	remove("A wallet counts replies of one epoch", "client/check/report_set.go", "range rpc.FindLargestEpoch(s.Answered, &s.Epochs).Members()", "range (s.Answered | rpc.FindLargestEpoch(s.Answered, &s.Epochs)).Members()"),
 	remove("Query replies are of the current epoch", queryFile, "return q.request.Epoch == r.members.GetEpoch()", "return true").
 		and(queryFile, "reply.Epoch == q.request.Epoch", "true").
 		exposedBy("no_epoch_in_queries"),
@@ -76,18 +76,18 @@ var safeguards = []safeguard{
 	remove("Confirm keeps only the AN of a vote for the record", transferFile, "if s.IsVoteFor(record) {", "if s.HasVote {"),
 	remove("Lagging servers are confirmed", "server/transfer/vote.go", "state.Fenced || state.Record.Generation < version.Generation", "state.Fenced").
 		exposedBy("lagging_servers_not_confirmed"),
-	remove("A wallet syncs its intent first", "client/payment.go", "if len(newEntries) == 0 {\n		start()", "if start(); true {\n		transfers = nil"),
-	remove("Each intent has a nonce of its own", "client/payment.go", "Version.Coin, c.drawSecret())", "Version.Coin, 1)").
+	remove("A wallet syncs its intent first", "client/transfer/manager.go", "if len(newEntries) == 0 {\n		start()", "if start(); true {\n		transfers = nil"),
+	remove("Each intent has a nonce of its own", "client/transfer/manager.go", "Version.Coin, m.engine.DrawSecret())", "Version.Coin, 1)").
 		exposedBy("copy_saves_again"),
-	remove("Only the winning memo is saved", "client/transfer_item.go", "item.record.Tag.GetMemo() != item.intent.entry.Memo", "false").
+	remove("Only the winning memo is saved", "client/transfer/item.go", "item.record.Tag.GetMemo() != item.intent.entry.Memo", "false").
 		exposedBy("copy_saves_again"),
-	remove("A restored intent gets a new memo", "client/restore_progress.go", "range c.ledger.listIntents()", "range c.ledger.listIntents()[:0]").
+	remove("A restored intent gets a new memo", "client/transfer/manager.go", "pending := range m.engine.Ledger.ListIntents()", "pending := range m.engine.Ledger.ListIntents()[:0]").
 		exposedBy("restored_intent_saves_again"),
 	remove("A scan lists votes", "server/scan/scan.go", "state.HasVote && s.isSelected", "false && s.isSelected").
 		exposedBy("scan_hides_votes"),
-	remove("A scan does not count a server with a fence", "client/scan_page.go", "!reply.Scan.HasFence", "true").
+	remove("A scan does not count a server with a fence", "client/restore/page.go", "!reply.Scan.HasFence", "true").
 		exposedBy("scan_hides_fences"),
-	remove("A wallet follows a round back", "client/transfer_item.go", "Round: item.findCurrentRound()", "Round: item.round").
+	remove("A wallet follows a round back", "client/transfer/item.go", "Round: item.findCurrentRound()", "Round: item.round").
 		exposedBy("wallet_keeps_rolled_back_round"),
 
 	// Repair.
@@ -136,9 +136,9 @@ var safeguards = []safeguard{
 	// Horizons and stamps.
 	remove("A recovery marks the coins at risk", horizonFile, "if held.stamps.IsAtRisk(server, horizon) {", "if held.stamps.IsAtRisk(server, horizon) && false {").
 		exposedBy("horizon_misses_vote"),
-	remove("A vote's stamp is stored", "client/transfer.go", "max(entry.Stamp, uint32(ack.stamp))", "0").
+	remove("A vote's stamp is stored", "client/transfer/transfer.go", "max(entry.Stamp, uint32(ack.Stamp))", "0").
 		exposedBy("horizon_misses_vote"),
-	remove("Compaction keeps the stamps", "client/ledger.go", "entries[len(entries)-1].setStamps(l.holdings[id].stamps)", "").
+	remove("Compaction keeps the stamps", "client/ledger/ledger.go", "entries[len(entries)-1].setStamps(l.holdings[id].stamps)", "").
 		exposedBy("horizon_misses_vote"),
 	remove("A repair's stamp counts", "wire/poll.go", " || s.Repaired.Has(server) && s.Repair >= horizon", "").
 		exposedBy("horizon_misses_repair"),
@@ -146,13 +146,13 @@ var safeguards = []safeguard{
 		exposedBy("horizon_misses_vote"),
 	remove("The lowest unhandled horizon applies", "protocol/replica/stamp.go", "horizon = min(horizon, incarnation.Horizon)", "if incarnation.Number == to {\n				horizon = incarnation.Horizon\n			}").
 		exposedBy("only_latest_horizon_applied"),
-	remove("A recovery applies only after the handled one", horizonFile, "case recovery.From != handled:", "case false:").
+	remove("A recovery applies only after the handled one", "client/repair/scheduler.go", "case recovery.From != handled:", "case false:").
 		exposedBy("pushed_recovery_skips_earlier_one"),
-	remove("Only a wallet with nothing to lose skips a recovery", horizonFile, " && !c.ledger.hasConfirmedCoin(server)", "").
+	remove("Only a wallet with nothing to lose skips a recovery", "client/engine/engine.go", " && !e.Ledger.HasConfirmedCoin(server)", "").
 		exposedBy("reply_skips_recovery"),
 	remove("An abandoned timeline lowers the horizon", lineageFile, "horizon = min(horizon, incarnation.Horizon)", "").
 		exposedBy("horizon_of_abandoned_timeline"),
-	remove("An acknowledgement from before a recovery confirms nothing", horizonFile, "return ack.incarnation >= l.handled[server]", "return true").
+	remove("An acknowledgement from before a recovery confirms nothing", horizonFile, "return ack.Incarnation >= l.handled[server]", "return true").
 		exposedBy("old_acknowledgement_confirms"),
 	remove("A discarded, undecided AN resets the horizon", "server/membership/horizon.go", "if t.getHorizon() == 0 {", "if true {").
 		exposedBy("undecided_vote_below_horizon"),

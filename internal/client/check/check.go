@@ -1,0 +1,148 @@
+// Package check asks the servers for their reports on coins, and classifies each coin from them.
+package check
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/client/engine"
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+// Check asks servers for their reports on ascending, distinct coins.
+type Check struct {
+	caller   *rpc.Caller
+	statuses []CoinStatus
+	// getRoot returns the expected root of statuses[index].
+	getRoot func(index int) coin.Root
+	// Servers shrinks as servers fail to answer, so that each costs one timeout.
+	Servers quorum.Set
+	Via     rpc.Path
+	// isStopped is polled before each batch.
+	isStopped func() bool
+	onDone    func([]CoinStatus)
+
+	batches batchWindow
+}
+
+// New returns a check of versions against the roots that the seed derives.
+func New(c *rpc.Caller, versions []coin.Version, isStopped func() bool, onDone func([]CoinStatus)) *Check {
+	k := &Check{caller: c, statuses: make([]CoinStatus, len(versions)), Servers: c.Engine.Size.All(), isStopped: isStopped, onDone: onDone}
+	for index, version := range versions {
+		k.statuses[index].Version = version
+	}
+	k.getRoot = func(index int) coin.Root {
+		return coin.ComputeRoot(versions[index], c.Engine.Config.Seed.DeriveTokens(versions[index], int(c.Engine.Size)))
+	}
+	return k
+}
+
+// Advance starts batches up to the window, or reports if none is left.
+func (k *Check) Advance() {
+	for k.batches.canStart(len(k.statuses)) && k.Servers != 0 && !k.isStopped() {
+		start, end := k.batches.start(len(k.statuses))
+		k.runBatch(start, k.statuses[start:end], true)
+	}
+	if k.batches.activeCount == 0 {
+		k.onDone(k.statuses)
+	}
+}
+
+// runBatch checks statuses, which start at index start of k.statuses.
+func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
+	c := k.caller
+	request := &wire.Request{Op: wire.OpCheck, Resolve: !k.Via.UseRelay, Coins: make([]coin.Version, len(statuses))}
+	for index := range statuses {
+		request.Coins[index] = statuses[index].Version
+	}
+	var set ReportSet
+	var replies [coin.MaxServers]*wire.Reply
+	acknowledgements := new([coin.MaxServers]ledger.Acknowledgement)
+	e := &rpc.Exchange{Caller: c}
+	e.OnReply = func(answered *rpc.Call, reply *wire.Reply) {
+		replies[answered.Server], acknowledgements[answered.Server] = reply, ledger.GetAcknowledgement(reply)
+		if set.Add(answered.Server, reply.Epoch, quorum.Report{}); set.Answered.Len() == c.Engine.Size.Quorum() {
+			e.EndWithin(2*e.Timeout + 2*e.GetElapsed())
+		}
+	}
+	e.OnEnd = func() {
+		e.Close()
+		if mayRepeat && k.Servers != 0 && rpc.FindLargestEpoch(set.Answered, &set.Epochs) != set.Answered && !k.isStopped() {
+			k.runBatch(start, statuses, false)
+			return
+		}
+		c.Engine.ForEach(len(statuses), func(index int) {
+			coinSet, status, needsRoot := set, &statuses[index], false
+			for server := range set.Answered.Members() {
+				coinSet.Reports[server] = replies[server].Reports[index]
+				needsRoot = needsRoot || coinSet.Reports[server].Record.Generation <= status.Generation
+			}
+			// The root costs 100 hashes, and cannot match a report of a later generation.
+			var root coin.Root
+			if needsRoot {
+				root = k.getRoot(start + index)
+			}
+			status.acknowledgements = acknowledgements
+			status.classify(c.Engine.Size, &coinSet, root, findOwnSuccessor(c, status.Version))
+		})
+		k.Servers &= set.Answered
+		k.batches.finish()
+		k.Advance()
+	}
+	for server := range k.Servers.Members() {
+		e.Add(server, request)
+	}
+	e.Start(k.Via)
+}
+
+// findOwnSuccessor returns the root that this wallet's transfer of version creates, or nil if it has made none.
+func findOwnSuccessor(c *rpc.Caller, version coin.Version) *coin.Root {
+	next := version.Next()
+	if c.Engine.Ledger.FindIntent(version) == nil && !c.Engine.Ledger.IsCredited(next) {
+		return nil
+	}
+	return new(coin.ComputeRoot(next, c.Engine.Config.Seed.DeriveTokens(next, int(c.Engine.Size))))
+}
+
+// CheckHeldCoins checks ids, or all held coins if ids is nil. It reports once store has stored the statuses and called then.
+func CheckHeldCoins(c *rpc.Caller, ids []coin.ID, timeout time.Duration, store func(statuses []CoinStatus, then func()), done func([]CoinStatus, error)) engine.Cancel {
+	versions, err := c.Engine.Ledger.SelectHeldCoins(ids)
+	o, k := startOperation(c, versions, timeout, done)
+	if err != nil {
+		o.End(err)
+	}
+	k.onDone = func(statuses []CoinStatus) { store(statuses, func() { o.End(nil) }) }
+	if !o.IsEnded {
+		k.Advance()
+	}
+	return o.Cancel
+}
+
+// Watch checks claims, which must name distinct coins, and stores nothing.
+func Watch(c *rpc.Caller, claims []Claim, timeout time.Duration, done func([]CoinStatus, error)) engine.Cancel {
+	claims = slices.SortedFunc(slices.Values(claims), func(a, b Claim) int { return ledger.CompareVersions(a.Version, b.Version) })
+	claims = slices.CompactFunc(claims, func(a, b Claim) bool { return a.Coin == b.Coin })
+	versions := make([]coin.Version, len(claims))
+	for index, claim := range claims {
+		versions[index] = claim.Version
+	}
+	o, k := startOperation(c, versions, timeout, done)
+	k.getRoot = func(index int) coin.Root { return claims[index].Root }
+	k.onDone = func([]CoinStatus) { o.End(nil) }
+	k.Advance()
+	return o.Cancel
+}
+
+func startOperation(c *rpc.Caller, versions []coin.Version, timeout time.Duration, done func([]CoinStatus, error)) (*engine.Operation, *Check) {
+	var o *engine.Operation
+	k := New(c, versions, func() bool { return o.IsEnded }, nil)
+	o = c.Engine.StartOperation(timeout, func(err error) {
+		statuses := slices.Clone(k.statuses)
+		c.Engine.QueueCallback(func() { done(statuses, err) })
+	})
+	return o, k
+}

@@ -1,0 +1,166 @@
+package check
+
+import (
+	"example.com/lodestone/internal/client/engine"
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+)
+
+// Health is the state of a coin in the fleet.
+type Health uint8
+
+// The health values.
+const (
+	// HealthNoQuorum means that too few servers answered to tell.
+	HealthNoQuorum Health = iota
+	// HealthHealthy means that the coin passes on every server.
+	HealthHealthy
+	// HealthFractured means that a quorum holds the coin, and some server fails it or is unreachable.
+	HealthFractured
+	// HealthPending means that some server has a vote for, or a record of, a next owner.
+	HealthPending
+	// HealthSpent means that a quorum shows a later owner.
+	HealthSpent
+	// HealthUnknownCoin means that a quorum does not have this version of the coin.
+	HealthUnknownCoin
+)
+
+// String returns the snake-case name of h.
+func (h Health) String() string {
+	return [...]string{"no_quorum", "healthy", "fractured", "pending", "spent", "unknown_coin"}[h]
+}
+
+// ServerState is the state of a coin on one server.
+type ServerState uint8
+
+// The server states.
+const (
+	ServerUnreachable ServerState = iota
+	ServerPass
+	ServerOlder
+	ServerNoNumber
+	ServerVoted
+	ServerSuperseded
+	ServerFenced
+)
+
+// String returns the snake-case name of s.
+func (s ServerState) String() string {
+	return [...]string{"unreachable", "pass", "older", "no_number", "voted", "superseded", "fenced"}[s]
+}
+
+// Claim is the public description of an owned coin.
+type Claim struct {
+	coin.Version
+	Root coin.Root
+}
+
+// CoinStatus is the result of checking one coin.
+type CoinStatus struct {
+	coin.Version
+	Health  Health
+	Servers [coin.MaxServers]ServerState
+	// memo is the memo under which the servers show the coin's root.
+	memo coin.Memo
+	// isSaved means that the attestations show this version as saved.
+	isSaved bool
+	// acknowledgements holds those of the servers' replies. It is nil if none replied.
+	acknowledgements *[coin.MaxServers]ledger.Acknowledgement
+}
+
+func classifyReport(report *quorum.Report, record quorum.Record) ServerState {
+	switch {
+	case report.Fenced:
+		return ServerFenced
+	case report.Record.Generation < record.Generation:
+		return ServerOlder
+	case report.Record != record:
+		return ServerSuperseded
+	case report.HasVote:
+		return ServerVoted
+	case !report.HasNumber:
+		return ServerNoNumber
+	default:
+		return ServerPass
+	}
+}
+
+// classify sets s from the reports in set, which supply the memo of root. The
+// root ownSuccessor, which may be nil, does not count as a later owner.
+func (s *CoinStatus) classify(size quorum.Size, set *ReportSet, root coin.Root, ownSuccessor *coin.Root) {
+	record := FindRecord(set.Reports[:size], s.Generation, root)
+	s.memo = record.Tag.GetMemo()
+	passCount := 0
+	for server := range set.Answered.Members() {
+		if s.Servers[server] = classifyReport(&set.Reports[server], record); s.Servers[server] == ServerPass {
+			passCount++
+		}
+	}
+	if passCount == int(size) {
+		s.Health, s.isSaved = HealthHealthy, true
+		return
+	}
+	var buffer [coin.MaxServers]quorum.Report
+	reports := set.AppendAttestations(buffer[:0])
+	hasSuccessor := func(r *quorum.Report) bool {
+		return r.Record.Generation > record.Generation || r.Record == record && r.HasVote
+	}
+	s.isSaved = size.IsSaved(reports, record)
+	switch {
+	case len(reports) < size.Quorum():
+		s.Health = HealthNoQuorum
+	case IsSuperseded(size, reports, s.Generation, ownSuccessor):
+		s.Health = HealthSpent
+	case quorum.Count(reports, func(r *quorum.Report) bool { return RefutesRecord(r, record) }) >= size.Quorum():
+		s.Health = HealthUnknownCoin
+	case quorum.Count(reports, hasSuccessor) > 0:
+		s.Health = HealthPending
+	case s.isSaved:
+		s.Health = HealthFractured
+	default:
+		s.Health = HealthNoQuorum
+	}
+}
+
+// FindServers returns the servers in state.
+func (s *CoinStatus) FindServers(state ServerState) (servers quorum.Set) {
+	for server := range s.Servers {
+		if s.Servers[server] == state {
+			servers = servers.With(coin.ServerIndex(server))
+		}
+	}
+	return servers
+}
+
+// FindFailingServers returns the servers that answered and on which the coin does not pass.
+func (s *CoinStatus) FindFailingServers() quorum.Set {
+	return quorum.Size(coin.MaxServers).All() &^ s.FindServers(ServerUnreachable) &^ s.FindServers(ServerPass)
+}
+
+// FindConfirmedServers returns the servers on which the coin passed after their latest handled recovery, and the newest stamp of any reply.
+func (s *CoinStatus) FindConfirmedServers(l *ledger.Ledger) (confirmed quorum.Set, stamp replica.Stamp) {
+	if s.acknowledgements == nil {
+		return 0, 0
+	}
+	for server, ack := range s.acknowledgements {
+		if stamp = max(stamp, ack.Stamp); s.Servers[server] == ServerPass && l.IsCurrent(coin.ServerIndex(server), ack) {
+			confirmed = confirmed.With(coin.ServerIndex(server))
+		}
+	}
+	return confirmed, stamp
+}
+
+// BuildAdoption returns the entry that makes the coin owned, or false if the reports do not show it as saved.
+// It first skips the recoveries in which the wallet had nothing to lose.
+func (s *CoinStatus) BuildAdoption(e *engine.Engine) (ledger.Entry, bool) {
+	if !s.isSaved {
+		return ledger.Entry{}, false
+	}
+	for server := range s.FindServers(ServerPass).Members() {
+		e.SkipHarmlessRecoveries(server, s.acknowledgements[server].Incarnation)
+	}
+	confirmed, stamp := s.FindConfirmedServers(&e.Ledger)
+	return ledger.Entry{Kind: ledger.EntryAdopted, Version: s.Version, Memo: s.memo, UnconfirmedServers: e.Size.All() &^ confirmed, Stamp: uint32(stamp)}, true
+}

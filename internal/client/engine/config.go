@@ -1,0 +1,75 @@
+package engine
+
+import (
+	"crypto/hpke"
+	"io"
+	"time"
+
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+// HostTimer is a pending call of Host.AfterFunc. *time.Timer implements it.
+type HostTimer interface{ Stop() bool }
+
+// Host connects a Client to its clock, network and disk. The Client calls it
+// under its lock, so no method may block or call back before it returns.
+type Host interface {
+	// Now returns a monotonic time.
+	Now() time.Duration
+	// AfterFunc calls callback after delay.
+	AfterFunc(delay time.Duration, callback func()) HostTimer
+	// Send sends packet to server, over TCP if useStream and over UDP otherwise.
+	// The host owns packet afterwards, may lose it, and passes each envelope of
+	// a reply to Client.HandleEnvelope.
+	Send(server coin.ServerIndex, packet []byte, useStream bool)
+	// Append writes entries atomically, after all earlier ones, and calls done
+	// once they are synced or have failed. If done is nil, the entries are hints
+	// that may wait for a later sync. The host owns entries afterwards.
+	Append(entries []ledger.Entry, done func(error))
+}
+
+// Fleet is what a wallet knows about the servers. Clients may share one.
+type Fleet struct {
+	Size quorum.Size
+	// ChannelKeys holds each server's pinned HPKE key.
+	ChannelKeys []hpke.PublicKey
+}
+
+// Config describes one run of one wallet.
+type Config struct {
+	Fleet *Fleet
+	Seed  coin.Seed
+	Host  Host
+	// ID is the wire.Envelope.Client of this wallet's frames.
+	ID uint32
+	// Random supplies nonces and memos. If nil, it is crypto/rand.Reader, which
+	// unlike a seeded generator does not repeat in a resumed memory image.
+	Random io.Reader
+	// DisablePollSpread sends the first poll at once. A benchmark sets it to overload a server.
+	DisablePollSpread bool
+	// ForEach, if not nil, calls task for each index below count, in parallel, and
+	// waits for them. The Client uses it to derive the secrets of many coins.
+	ForEach func(count int, task func(index int))
+	// GetSlowStreams, if not nil, returns the servers whose silence a slow TCP transfer explains.
+	// While it does, no request to them is retransmitted and no operation times out. It must not block.
+	GetSlowStreams func() quorum.Set
+	// Observer may be nil.
+	Observer Observer
+}
+
+// Observer sees a Client's traffic and repairs. Its methods run under the
+// Client's lock and must not modify their arguments. They may retain them.
+type Observer interface {
+	// ObserveRequest runs for each transmission of request, retransmissions included.
+	ObserveRequest(server coin.ServerIndex, request *wire.Request)
+	// ObserveReply runs for the first authenticated reply to request, and for
+	// each pushed notice. sentAt is Host.Now of the first transmission.
+	ObserveReply(server coin.ServerIndex, request *wire.Request, reply *wire.Reply, sentAt time.Duration)
+	// ObserveRepair runs when a fix has made coins pass on server.
+	ObserveRepair(server coin.ServerIndex, coins []coin.Version)
+	// ObserveExpiredTickets runs when ticketCount tickets expire unused.
+	ObserveExpiredTickets(ticketCount int)
+}

@@ -1,0 +1,157 @@
+// Package engine is the runtime that the components of one wallet share: the lock, the Host's timers and
+// randomness, the operations that have not reported, and the ledger, whose changes it stores.
+package engine
+
+import (
+	"cmp"
+	cryptorand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// MinParallelCount is the fewest coins whose derivations repay starting goroutines.
+const MinParallelCount = 64
+
+// Stopper is the work that ends when an Engine closes, before its operations do.
+type Stopper interface{ Stop() }
+
+// Engine is what the components of one wallet share. Its lock guards it and all of them, and every
+// method runs under that lock, except Lock, ForEach and DeriveTree.
+type Engine struct {
+	// Config and Size never change.
+	Config Config
+	Size   quorum.Size
+	// IsStarted means that the wallet works without a running operation, from Client.Start to Client.Stop.
+	IsStarted bool
+	// Ledger is changed only by Commit.
+	Ledger ledger.Ledger
+	// Jitter supplies the random values that need not be secret.
+	Jitter rand.PCG
+
+	mutex   sync.Mutex
+	stopper Stopper
+	// callbacks run after the next Unlock.
+	callbacks []func()
+	// closeError is nil until Close.
+	closeError error
+	// nonces is nil while the lock is free.
+	nonces     *nonceBuffer
+	operations []*Operation
+}
+
+// Init prepares e, whose lock the caller holds, with an empty Ledger.
+func (e *Engine) Init(config Config, stopper Stopper) {
+	e.Config, e.Size, e.stopper, e.Ledger = config, config.Fleet.Size, stopper, ledger.New()
+	e.Config.Random = cmp.Or(config.Random, cryptorand.Reader)
+	e.Jitter.Seed(e.DrawSecret(), e.DrawSecret())
+}
+
+// GetCloseError returns the error of Close, or nil before it.
+func (e *Engine) GetCloseError() error { return e.closeError }
+
+// Lock acquires the lock.
+func (e *Engine) Lock() { e.mutex.Lock() }
+
+// Unlock releases the lock and runs the callbacks that were queued under it.
+func (e *Engine) Unlock() {
+	callbacks := e.callbacks
+	e.callbacks = nil
+	if e.nonces != nil {
+		nonceBufferPool.Put(e.nonces)
+		e.nonces = nil
+	}
+	e.mutex.Unlock()
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+// Close stops all work, and ends the running operations with err.
+func (e *Engine) Close(err error) {
+	if e.closeError != nil {
+		return
+	}
+	e.closeError = err
+	e.stopper.Stop()
+	for len(e.operations) > 0 {
+		e.operations[0].End(err)
+	}
+}
+
+// QueueCallback makes callback run after the next Unlock.
+func (e *Engine) QueueCallback(callback func()) { e.callbacks = append(e.callbacks, callback) }
+
+// ForEach calls task for each index below count. The calls may run in parallel.
+func (e *Engine) ForEach(count int, task func(index int)) {
+	if e.Config.ForEach != nil && count >= MinParallelCount {
+		e.Config.ForEach(count, task)
+		return
+	}
+	for index := range count {
+		task(index)
+	}
+}
+
+// Now returns the time of the Host.
+func (e *Engine) Now() time.Duration { return e.Config.Host.Now() }
+
+// Commit applies entries and stores them. If then is not nil, it runs under the
+// lock once they are synced. A storage failure closes the Engine.
+func (e *Engine) Commit(entries []ledger.Entry, then func()) {
+	for index := range entries {
+		entry := &entries[index]
+		if entry.Kind == ledger.EntrySaved || entry.Kind == ledger.EntryAdopted || entry.Kind == ledger.EntrySpent {
+			held, _ := e.Ledger.GetVersion(entry.Version.Coin)
+			entry.HeldGeneration = held.Generation
+		}
+		e.Ledger.Apply(entry)
+	}
+	switch {
+	case len(entries) == 0 && then != nil:
+		then()
+	case len(entries) == 0:
+	case then == nil:
+		e.Config.Host.Append(entries, nil)
+	default:
+		e.Config.Host.Append(entries, func(err error) {
+			e.Lock()
+			defer e.Unlock()
+			if err != nil {
+				e.Close(fmt.Errorf("store wallet entries: %w", err))
+			} else if e.closeError == nil {
+				then()
+			}
+		})
+	}
+}
+
+// SkipHarmlessRecoveries marks the recoveries of server up to incarnation as handled if the wallet had nothing to lose there.
+func (e *Engine) SkipHarmlessRecoveries(server coin.ServerIndex, incarnation uint32) {
+	if incarnation > e.Ledger.GetHandled(server) && !e.Ledger.HasConfirmedCoin(server) {
+		e.Commit([]ledger.Entry{{Kind: ledger.EntryChecked, Server: server, Incarnations: incarnation}}, nil)
+	}
+}
+
+// GetSlowStreams returns the servers whose silence a slow TCP transfer explains.
+func (e *Engine) GetSlowStreams() quorum.Set {
+	if e.Config.GetSlowStreams == nil {
+		return 0
+	}
+	return e.Config.GetSlowStreams()
+}
+
+// DeriveTree sets numbers to the ANs of version, and tree to its Merkle tree.
+func (e *Engine) DeriveTree(version coin.Version, numbers *[coin.MaxServers]coin.AuthenticityNumber, tree *coin.Tree) {
+	var tokens [coin.MaxServers]coin.SpendToken
+	for server := range e.Size.All().Members() {
+		numbers[server] = e.Config.Seed.DeriveNumber(version, server)
+		tokens[server] = numbers[server].DeriveToken()
+	}
+	tree.Build(version, tokens[:e.Size])
+}

@@ -1,0 +1,48 @@
+package engine
+
+import (
+	"time"
+)
+
+// Timer is a Host timer whose callback runs under the lock, and never after Stop or Close.
+type Timer struct {
+	handle    HostTimer
+	isStopped bool
+}
+
+// StartTimer calls callback after delay.
+func (e *Engine) StartTimer(delay time.Duration, callback func()) *Timer {
+	t := &Timer{}
+	t.handle = e.Config.Host.AfterFunc(delay, func() {
+		e.Lock()
+		defer e.Unlock()
+		if !t.isStopped && e.closeError == nil {
+			t.isStopped = true
+			callback()
+		}
+	})
+	return t
+}
+
+// IsPending reports whether t, which may be nil, will still fire.
+func (t *Timer) IsPending() bool { return t != nil && !t.isStopped }
+
+// Stop cancels t, which may be nil.
+func (t *Timer) Stop() {
+	if t.IsPending() {
+		t.isStopped = true
+		t.handle.Stop()
+	}
+}
+
+// RunUnlocked calls work soon, outside the lock, and afterwards then, under the lock and unless e has closed.
+func (e *Engine) RunUnlocked(work, then func()) {
+	e.Config.Host.AfterFunc(0, func() {
+		work()
+		e.Lock()
+		defer e.Unlock()
+		if e.closeError == nil {
+			then()
+		}
+	})
+}

@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// EntryKind is the type of an Entry. The values are part of the wallet's stored format.
+type EntryKind uint8
+
+// The entry kinds. For a transfer, Entry.Version is the version being spent in
+// EntryIntent and EntryRejected, and the version created in EntrySaved and EntryAdopted.
+const (
+	// EntryIntent starts a transfer of Version to this wallet. It has Tokens, or
+	// MintSignature for generation 0, or neither for a self-transfer. Its ballots carry Memo.
+	EntryIntent EntryKind = iota + 1
+	// EntrySaved makes Version owned, with Memo and UnconfirmedServers, and ends the intent that created it, if any.
+	EntrySaved
+	// EntryRejected ends the intent for Version without a coin.
+	EntryRejected
+	// EntrySent records that the spend tokens of Version were handed out.
+	EntrySent
+	// EntrySpent records that a quorum holds a later owner than Version.
+	EntrySpent
+	// EntryUnconfirmed replaces the UnconfirmedServers of Version, and raises its stamps.
+	EntryUnconfirmed
+	// EntryChecked records that no recovery of Server up to its Incarnations count concerns a confirmed coin.
+	EntryChecked
+	// EntryAdopted is EntrySaved for a version that another copy of the wallet saved. It is not new money.
+	EntryAdopted
+	// EntryRecreated starts the restore of a wallet that was just created from a backup.
+	EntryRecreated
+	// EntryRestoring records an unfinished restore, which has covered the coin IDs below Version.Coin.
+	EntryRestoring
+	// EntryRestored ends the restore.
+	EntryRestored
+	// EntryRecovery makes Server unconfirmed for each coin at or above the horizon Stamp, then acts as EntryChecked.
+	EntryRecovery
+	// EntryAuditDue sets the Stamp at which every coin is next checked on every server.
+	EntryAuditDue
+	// EntryKindLimit is one more than the highest kind.
+	EntryKindLimit
+)
+
+// Entry is one change to a wallet's durable state. Replaying all entries in
+// order through Apply restores the state.
+type Entry struct {
+	Kind    EntryKind
+	Version coin.Version
+	Memo    coin.Memo
+	// HeldGeneration is the generation of the coin that the wallet held before an EntrySaved,
+	// EntryAdopted or EntrySpent, or 0. The Host derives the history's balance changes from it. It is not stored.
+	HeldGeneration coin.Generation
+	// UnconfirmedServers holds the servers on which the coin is not known to pass.
+	UnconfirmedServers quorum.Set
+	// Reference is the caller's label for the operation. EntrySaved, EntryAdopted
+	// and EntryRejected repeat the Reference of their intent.
+	Reference     uint64
+	Tokens        []coin.SpendToken
+	MintSignature *[64]byte
+	Server        coin.ServerIndex
+	Incarnations  uint32
+	// Stamp is the servers' logical time of the coin's votes, and RepairStamp that of its repair on RepairedServers.
+	Stamp, RepairStamp uint32
+	RepairedServers    quorum.Set
+}

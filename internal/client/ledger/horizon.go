@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/wire"
+)
+
+// Acknowledgement is the part of a reply that says when its server held an AN.
+type Acknowledgement struct {
+	Incarnation uint32
+	Stamp       replica.Stamp
+}
+
+// GetAcknowledgement returns that part of reply.
+func GetAcknowledgement(reply *wire.Reply) Acknowledgement {
+	return Acknowledgement{reply.Incarnations, reply.Stamp}
+}
+
+func (e *Entry) getStamps() wire.Stamps {
+	return wire.Stamps{Vote: replica.Stamp(e.Stamp), Repair: replica.Stamp(e.RepairStamp), Repaired: e.RepairedServers}
+}
+
+func (e *Entry) setStamps(stamps wire.Stamps) {
+	e.Stamp, e.RepairStamp, e.RepairedServers = uint32(stamps.Vote), uint32(stamps.Repair), stamps.Repaired
+}
+
+// applyRecovery makes server unconfirmed for each coin whose AN it may have lost by horizon.
+func (l *Ledger) applyRecovery(server coin.ServerIndex, horizon replica.Stamp) {
+	if !l.newestStamps.IsAtRisk(server, horizon) {
+		return
+	}
+	for id, held := range l.holdings {
+		if held.stamps.IsAtRisk(server, horizon) {
+			l.setUnconfirmedServers(id, l.unconfirmedServers[id].With(server))
+		}
+	}
+}
+
+// IsCurrent reports whether ack is not from before a recovery of server that the ledger has applied.
+func (l *Ledger) IsCurrent(server coin.ServerIndex, ack Acknowledgement) bool {
+	return ack.Incarnation >= l.handled[server]
+}
+
+// HasConfirmedCoin reports whether the wallet relies on server for any AN.
+func (l *Ledger) HasConfirmedCoin(server coin.ServerIndex) bool {
+	if len(l.holdings) > len(l.unconfirmedServers) {
+		return true
+	}
+	for _, servers := range l.unconfirmedServers {
+		if !servers.Has(server) {
+			return true
+		}
+	}
+	return false
+}
+
+// AppendConfirmation appends the entry that confirms version on servers at stamp, and makes failing unconfirmed, if that is a change.
+func (l *Ledger) AppendConfirmation(entries []Entry, version coin.Version, servers quorum.Set, stamp replica.Stamp, failing quorum.Set) []Entry {
+	previous := l.unconfirmedServers[version.Coin]
+	entry := Entry{Kind: EntryUnconfirmed, Version: version, UnconfirmedServers: previous&^servers | failing}
+	if _, isHeld := l.find(version); !isHeld || entry.UnconfirmedServers == previous {
+		return entries
+	}
+	if confirmed := previous & servers; confirmed != 0 {
+		entry.setStamps(wire.Stamps{Repair: stamp, Repaired: confirmed})
+	}
+	return append(entries, entry)
+}
+
+// GetHandled returns the highest incarnation number of server whose horizon has been applied.
+func (l *Ledger) GetHandled(server coin.ServerIndex) uint32 { return l.handled[server] }
+
+// ListHandled returns GetHandled of every server.
+func (l *Ledger) ListHandled() [coin.MaxServers]uint32 { return l.handled }
+
+// GetNewestStamps returns stamps that cover every held coin.
+func (l *Ledger) GetNewestStamps() wire.Stamps { return l.newestStamps }
+
+// GetAuditStamp returns the stamp at which the next audit is due, or 0.
+func (l *Ledger) GetAuditStamp() replica.Stamp { return l.auditStamp }

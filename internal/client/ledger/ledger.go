@@ -1,0 +1,251 @@
+// Package ledger is a wallet's durable state: its holdings, its intents, and the horizons that
+// say where a coin may be fractured. A sequence of entries builds it. It does no I/O and has no lock.
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/lodestone/internal/client/lazymap"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/wire"
+)
+
+// maxRetiredCount bounds ledger.retired. An offer of an older version goes to the
+// servers, which hold a later record or another memo, so it is not saved again.
+const maxRetiredCount = 64
+
+// HoldingState says what a wallet may do with a coin.
+type HoldingState uint8
+
+// The holding states.
+const (
+	// StateOwned is a saved coin that can be sent.
+	StateOwned HoldingState = iota
+	// StateSent is a coin whose spend tokens were handed out and that is not known to be claimed.
+	StateSent
+	// StateIncoming is a coin of a payment whose transfer is not saved yet.
+	StateIncoming
+	// StateRotating is a coin whose self-transfer is not saved yet.
+	StateRotating
+)
+
+// Holding is one coin of a wallet. For StateIncoming and StateRotating, Version is the one being spent.
+type Holding struct {
+	coin.Version
+	State HoldingState
+	// IsCancelling means that the coin is in StateRotating and was sent.
+	IsCancelling bool
+	// UnconfirmedServers holds the servers on which the coin is known or feared not to pass.
+	UnconfirmedServers quorum.Set
+}
+
+// Balance counts a wallet's coins by state. Suspect counts the coins with any unconfirmed server.
+type Balance struct{ Owned, Sent, Incoming, Rotating, Suspect int }
+
+type holding struct {
+	generation coin.Generation
+	memo       coin.Memo
+	stamps     wire.Stamps
+	isSent     bool
+	isRotating bool
+}
+
+func (h holding) getState() HoldingState {
+	switch {
+	case h.isRotating:
+		return StateRotating
+	case h.isSent:
+		return StateSent
+	default:
+		return StateOwned
+	}
+}
+
+// Ledger is a wallet's durable state. Only Apply changes it. Every map but
+// holdings is nil until it is needed, since most wallets need none.
+type Ledger struct {
+	holdings           map[coin.ID]holding
+	unconfirmedServers map[coin.ID]quorum.Set
+	intents            map[coin.Version]*Entry
+	// retired holds the latest maxRetiredCount versions that were credited and are no longer held.
+	retired []coin.Version
+	// sent indexes the holdings in StateSent.
+	sent map[coin.ID]struct{}
+	// order lists the owned coins from oldest to newest, among stale and repeated IDs.
+	order         []coin.ID
+	rotatingCount int
+	index         *coinIndex
+	// handled holds each server's highest incarnation number whose horizon has been applied.
+	handled [coin.MaxServers]uint32
+	// newestStamps covers every coin that the wallet holds.
+	newestStamps wire.Stamps
+	auditStamp   replica.Stamp
+	restore      restoreProgress
+}
+
+// New returns an empty Ledger.
+func New() Ledger { return Ledger{holdings: map[coin.ID]holding{}} }
+
+// CompareVersions orders versions by coin, then by generation.
+func CompareVersions(a, b coin.Version) int {
+	return cmp.Or(cmp.Compare(a.Coin, b.Coin), cmp.Compare(a.Generation, b.Generation))
+}
+
+// Apply makes the change that entry describes.
+func (l *Ledger) Apply(entry *Entry) {
+	version := entry.Version
+	held, isHeld := l.find(version)
+	switch entry.Kind {
+	case EntryIntent:
+		lazymap.Put(&l.intents, version, new(*entry))
+		held.isRotating = true
+	case EntryRejected:
+		delete(l.intents, version)
+		held.isRotating = false
+	case EntrySent:
+		held.isSent = true
+	case EntryRecreated, EntryRestoring, EntryRestored:
+		l.applyRestoreEntry(entry)
+		return
+	case EntrySaved, EntryAdopted:
+		l.applySaved(entry)
+		return
+	case EntrySpent:
+		l.retire(version)
+		return
+	case EntryUnconfirmed:
+		if isHeld {
+			l.setUnconfirmedServers(version.Coin, entry.UnconfirmedServers)
+			held.stamps, l.newestStamps = held.stamps.Merge(entry.getStamps()), l.newestStamps.Merge(entry.getStamps())
+			l.holdings[version.Coin] = held
+		}
+		return
+	case EntryChecked, EntryRecovery:
+		if entry.Kind == EntryRecovery {
+			l.applyRecovery(entry.Server%coin.MaxServers, replica.Stamp(entry.Stamp))
+		}
+		l.handled[entry.Server%coin.MaxServers] = entry.Incarnations
+		return
+	case EntryAuditDue:
+		l.auditStamp = replica.Stamp(entry.Stamp)
+		return
+	}
+	if isHeld {
+		l.putHolding(version.Coin, held)
+	}
+}
+
+func (l *Ledger) applySaved(entry *Entry) {
+	version := entry.Version
+	delete(l.intents, coin.Version{Coin: version.Coin, Generation: version.Generation - 1})
+	if l.IsCredited(version) {
+		return
+	}
+	if held, ok := l.holdings[version.Coin]; ok {
+		if held.generation > version.Generation {
+			l.retire(version)
+			return
+		}
+		l.retire(coin.Version{Coin: version.Coin, Generation: held.generation})
+	}
+	l.indexCoin(version.Coin)
+	l.putHolding(version.Coin, holding{generation: version.Generation, memo: entry.Memo, stamps: entry.getStamps(), isRotating: l.intents[version] != nil})
+	l.setUnconfirmedServers(version.Coin, entry.UnconfirmedServers)
+	l.newestStamps = l.newestStamps.Merge(entry.getStamps())
+}
+
+// find returns the holding of exactly version.
+func (l *Ledger) find(version coin.Version) (holding, bool) {
+	held, ok := l.holdings[version.Coin]
+	return held, ok && held.generation == version.Generation
+}
+
+func (l *Ledger) removeHolding(id coin.ID) {
+	if l.holdings[id].isRotating {
+		l.rotatingCount--
+	}
+	delete(l.holdings, id)
+	delete(l.sent, id)
+}
+
+func (l *Ledger) putHolding(id coin.ID, held holding) {
+	l.removeHolding(id)
+	l.holdings[id] = held
+	switch held.getState() {
+	case StateRotating:
+		l.rotatingCount++
+	case StateSent:
+		lazymap.Put(&l.sent, id, struct{}{})
+	default:
+		if len(l.order) > 2*len(l.holdings)+8 {
+			l.order = l.listOwnedByAge()
+		}
+		l.order = append(l.order, id)
+	}
+}
+
+// listOwnedByAge returns order without its stale and repeated IDs.
+func (l *Ledger) listOwnedByAge() []coin.ID {
+	var ids []coin.ID
+	listed := map[coin.ID]bool{}
+	for _, id := range slices.Backward(l.order) {
+		if l.IsOwned(id) && !listed[id] {
+			ids, listed[id] = append(ids, id), true
+		}
+	}
+	slices.Reverse(ids)
+	return ids
+}
+
+func (l *Ledger) retire(version coin.Version) {
+	if _, isHeld := l.find(version); isHeld {
+		l.removeHolding(version.Coin)
+		delete(l.unconfirmedServers, version.Coin)
+	}
+	if len(l.retired) == maxRetiredCount {
+		l.retired = slices.Delete(l.retired, 0, 1)
+	}
+	l.retired = append(l.retired, version)
+}
+
+func (l *Ledger) setUnconfirmedServers(id coin.ID, unconfirmedServers quorum.Set) {
+	if unconfirmedServers == 0 {
+		lazymap.Delete(&l.unconfirmedServers, id)
+	} else {
+		lazymap.Put(&l.unconfirmedServers, id, unconfirmedServers)
+	}
+}
+
+// GetEntries returns a short list of entries that restore the current state, in a fleet of size servers.
+func (l *Ledger) GetEntries(size quorum.Size) []Entry {
+	entries := make([]Entry, 0, len(l.retired)+len(l.holdings)+len(l.sent)+len(l.intents)+int(size))
+	for _, version := range l.retired {
+		entries = append(entries, Entry{Kind: EntrySpent, Version: version})
+	}
+	notOwned := slices.DeleteFunc(listKeys(l.holdings), l.IsOwned)
+	slices.Sort(notOwned)
+	for _, id := range append(l.listOwnedByAge(), notOwned...) {
+		version := coin.Version{Coin: id, Generation: l.holdings[id].generation}
+		entries = append(entries, Entry{Kind: EntrySaved, Version: version, Memo: l.holdings[id].memo, UnconfirmedServers: l.unconfirmedServers[id]})
+		entries[len(entries)-1].setStamps(l.holdings[id].stamps)
+		if l.holdings[id].isSent {
+			entries = append(entries, Entry{Kind: EntrySent, Version: version})
+		}
+	}
+	for _, pending := range l.ListIntents() {
+		entries = append(entries, *pending)
+	}
+	entries = l.restore.appendEntries(entries)
+	if l.auditStamp != 0 {
+		entries = append(entries, Entry{Kind: EntryAuditDue, Stamp: uint32(l.auditStamp)})
+	}
+	for server := range size.All().Members() {
+		if l.handled[server] > 0 {
+			entries = append(entries, Entry{Kind: EntryChecked, Server: server, Incarnations: l.handled[server]})
+		}
+	}
+	return entries
+}

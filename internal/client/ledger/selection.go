@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+// Errors of a selection.
+var (
+	ErrInsufficientCoins = errors.New("insufficient coins")
+	ErrNotOwned          = errors.New("coin is not owned")
+)
+
+// maxKeyCandidates bounds the search for a key coin.
+const maxKeyCandidates = 32
+
+// SelectHeldCoins returns the held versions of ids, or of all coins if ids is nil.
+func (l *Ledger) SelectHeldCoins(ids []coin.ID) ([]coin.Version, error) {
+	if ids == nil {
+		return l.ListHeldVersions(), nil
+	}
+	for _, id := range ids {
+		if _, ok := l.holdings[id]; !ok {
+			return nil, fmt.Errorf("coin %d: %w", id, ErrNotOwned)
+		}
+	}
+	return l.ListVersions(slices.Clone(ids)), nil
+}
+
+// SelectOwnedCoins returns a copy of ids or, if ids is nil, the count newest owned coins. The caller must mark them as sent.
+func (l *Ledger) SelectOwnedCoins(ids []coin.ID, count int) ([]coin.ID, error) {
+	if ids != nil {
+		if index := slices.IndexFunc(ids, func(id coin.ID) bool { return !l.IsOwned(id) }); index >= 0 {
+			return nil, fmt.Errorf("send coin %d: %w", ids[index], ErrNotOwned)
+		}
+		return slices.Clone(ids), nil
+	}
+	if ownedCount := l.GetBalance().Owned; count > ownedCount || count < 1 {
+		return nil, fmt.Errorf("send %d coins: %w: %d can be sent", count, ErrInsufficientCoins, ownedCount)
+	}
+	selected := make(map[coin.ID]struct{}, count)
+	for len(selected) < count {
+		last := len(l.order) - 1
+		if l.IsOwned(l.order[last]) {
+			selected[l.order[last]] = struct{}{}
+		}
+		l.order = l.order[:last]
+	}
+	return listKeys(selected), nil
+}
+
+// SelectKeyCoin returns preferred, if hasPreferred and it is owned, and otherwise one of the oldest owned coins that server
+// has confirmed, or false. The oldest coin is the least likely to be missing from a restored snapshot.
+func (l *Ledger) SelectKeyCoin(server coin.ServerIndex, preferred coin.ID, hasPreferred bool) (coin.Version, bool) {
+	for len(l.order) > 0 && !l.IsOwned(l.order[0]) {
+		l.order = l.order[1:]
+	}
+	if hasPreferred && l.IsOwned(preferred) {
+		return l.GetVersion(preferred)
+	}
+	for _, id := range l.order[:min(len(l.order), maxKeyCandidates)] {
+		if held, ok := l.holdings[id]; ok && held.getState() == StateOwned && !l.unconfirmedServers[id].Has(server) {
+			return coin.Version{Coin: id, Generation: held.generation}, true
+		}
+	}
+	return coin.Version{}, false
+}

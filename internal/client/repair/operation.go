@@ -1,0 +1,158 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/client/check"
+	"example.com/lodestone/internal/client/engine"
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+const (
+	// maxIdleRounds is how many rounds in a row may fix nothing before Repair reports.
+	maxIdleRounds = 4
+	minRoundDelay = 100 * time.Millisecond
+	// roundTimeout ends a round in which no job runs, because no grant has come.
+	roundTimeout = 3 * time.Second
+)
+
+// Report is the result of Repair.
+type Report struct {
+	// FixedCount of the CoinCount coins were fixed on at least one server.
+	CoinCount, FixedCount int
+	// Unhealthy holds, ascending, the coins that do not pass on every server.
+	Unhealthy []check.CoinStatus
+}
+
+// repairOperation checks coins on every server, waits while the scheduler
+// fixes those that fail, and repeats while a reachable server can still be repaired.
+type repairOperation struct {
+	*engine.Operation
+	*components
+	progress  func(done, total int)
+	coinCount int
+	// isFixed has an element for each coin that has been open.
+	isFixed    map[coin.ID]bool
+	fixedCount int
+	// open holds the coins of the current round, with HealthNoQuorum until they are checked.
+	open []check.CoinStatus
+	// settled holds the unhealthy coins that no further round can change.
+	settled []check.CoinStatus
+	// targets holds the servers on which a coin of open fails. It is empty during a check.
+	targets        quorum.Set
+	roundTimer     *engine.Timer
+	idleRoundCount int
+}
+
+// Repair starts an operation that brings ids, or all held coins if ids is nil, to every reachable server.
+func (m *Manager) Repair(ids []coin.ID, timeout time.Duration, progress func(done, total int), done func(Report, error)) engine.Cancel {
+	versions, err := m.engine.Ledger.SelectHeldCoins(ids)
+	r := &repairOperation{components: &m.components, progress: progress, coinCount: len(versions), isFixed: map[coin.ID]bool{}}
+	r.Operation = m.engine.StartOperation(timeout, func(err error) {
+		r.roundTimer.Stop()
+		m.scheduler.operations = slices.DeleteFunc(slices.Clone(m.scheduler.operations), func(other *repairOperation) bool { return other == r })
+		m.scheduler.updateRunning(0)
+		report := Report{CoinCount: r.coinCount, FixedCount: r.fixedCount, Unhealthy: slices.Concat(r.settled, r.open)}
+		slices.SortFunc(report.Unhealthy, func(a, b check.CoinStatus) int { return ledger.CompareVersions(a.Version, b.Version) })
+		m.engine.QueueCallback(func() { done(report, err) })
+	})
+	if err != nil || len(versions) == 0 {
+		r.End(err)
+	}
+	if !r.IsEnded {
+		r.open = make([]check.CoinStatus, len(versions))
+		for index, version := range versions {
+			r.open[index].Version, r.isFixed[version.Coin] = version, false
+		}
+		m.scheduler.operations = append(m.scheduler.operations, r)
+		// The first poll applies past recoveries while the check runs, so that the check confirms what they left.
+		m.scheduler.updateRunning(0)
+		r.checkOpenCoins()
+	}
+	return r.Cancel
+}
+
+func (r *repairOperation) checkOpenCoins() {
+	r.targets = 0
+	r.roundTimer.Stop()
+	versions := make([]coin.Version, len(r.open))
+	for index := range r.open {
+		versions[index] = r.open[index].Version
+	}
+	check.New(r.rpc, versions, func() bool { return r.IsEnded }, r.startRound).Advance()
+}
+
+func (r *repairOperation) startRound(statuses []check.CoinStatus) {
+	if r.IsEnded {
+		return
+	}
+	r.open = nil
+	var targets quorum.Set
+	for _, status := range statuses {
+		switch failing := status.FindFailingServers(); {
+		case status.Health == check.HealthHealthy:
+		case (status.Health == check.HealthFractured || status.Health == check.HealthPending) && failing != 0:
+			r.open, targets = append(r.open, status), targets|failing
+		default:
+			r.settled = append(r.settled, status)
+		}
+	}
+	r.reportProgress(r.coinCount - len(r.open))
+	r.scheduler.storeStatuses(statuses, func() {
+		if r.idleRoundCount++; len(r.open) == 0 || r.idleRoundCount > maxIdleRounds {
+			r.End(nil)
+		}
+		if !r.IsEnded {
+			r.targets = targets
+			r.scheduleCheck()
+		}
+	})
+}
+
+// scheduleCheck ends the round soon once the scheduler has no work on the targets, and otherwise if it makes no progress.
+func (r *repairOperation) scheduleCheck() {
+	delay := roundTimeout
+	if (r.scheduler.pending|r.scheduler.busy)&r.targets == 0 {
+		delay = minRoundDelay * (1<<r.idleRoundCount - 1)
+	}
+	r.roundTimer.Stop()
+	r.roundTimer = r.engine.StartTimer(delay, func() {
+		for target := range (r.scheduler.busy & r.targets).Members() {
+			if r.scheduler.targets[target].job != nil && r.scheduler.timeoutCounts[target] == 0 {
+				r.scheduleCheck()
+				return
+			}
+		}
+		r.checkOpenCoins()
+	})
+}
+
+func (r *repairOperation) reportProgress(doneCount int) {
+	if r.progress != nil {
+		r.engine.QueueCallback(func() { r.progress(doneCount, r.coinCount) })
+	}
+}
+
+// notifyOperations tells each running Repair that the scheduler has fixed coins or has less work.
+func (r *scheduler) notifyOperations(fixed []coin.Version) {
+	for _, o := range r.operations {
+		hasProgress := false
+		for _, version := range fixed {
+			isFixed, isSelected := o.isFixed[version.Coin]
+			if hasProgress = hasProgress || isSelected; isSelected && !isFixed {
+				o.isFixed[version.Coin] = true
+				o.fixedCount++
+			}
+		}
+		if hasProgress {
+			o.idleRoundCount = 0
+			o.reportProgress(min(o.coinCount-len(o.open)+o.fixedCount, o.coinCount))
+		}
+		if o.targets != 0 && (hasProgress || (r.pending|r.busy)&o.targets == 0) {
+			o.scheduleCheck()
+		}
+	}
+}

@@ -1,0 +1,302 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/client/engine"
+	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// SubscriptionCount is the number of servers that a wallet polls: a primary and a backup.
+	SubscriptionCount = 2
+	// maxPollJitter shortens each interval at random, so that wallets that started together drift apart.
+	maxPollJitter = 2 * time.Second
+	// maxFirstPollDelay spreads the first polls of wallets that start at once.
+	maxFirstPollDelay = 8 * time.Second
+	// pollSlack is added to the round trip for the timeout of a poll.
+	pollSlack = 100 * time.Millisecond
+	// pollsPerServer is how many polls a server may leave unanswered before the subscription moves.
+	pollsPerServer = 2
+	// One in keepalivePeriod polls of the backup asks for a reply, so that the Host does not take UDP to be blocked.
+	keepalivePeriod = 3
+	// A wallet that awaits a grant polls again in case the subscription or every push was lost: after minGrantTimeout
+	// plus grantRoundTrips, or absentTargetTimeout if no target serves. The time doubles with each such poll.
+	minGrantTimeout, absentTargetTimeout = 300 * time.Millisecond, 2 * time.Second
+	grantRoundTrips                      = 3
+	// After grantTimeoutsPerServer such polls, the primary and the backup change roles.
+	grantTimeoutsPerServer = 3
+	// maxSupersededPolls bounds the earlier polls of one subscription that stay open.
+	maxSupersededPolls = 8
+)
+
+// subscription is the wallet's standing poll at one server.
+type subscription struct {
+	// current is the latest poll. A server may push under one of superseded until it receives
+	// current, and after a restart if it had not stored current. They are in the order of sending.
+	current      *rpc.Call
+	superseded   []*rpc.Call
+	retryTimer   *engine.Timer
+	server       coin.ServerIndex
+	failureCount uint8
+	// isConfirmed means that the server has answered the latest poll that asked for a reply.
+	isConfirmed bool
+	// coveredStamp is the newest vote stamp that the server knows the wallet may have.
+	coveredStamp replica.Stamp
+}
+
+// subscriber keeps a primary and a backup subscription, through which the servers tell the wallet when to repair.
+type subscriber struct {
+	*components
+	id, sequence  uint32
+	subscriptions [SubscriptionCount]subscription
+	// pollTimer is pending whenever the subscriber runs.
+	pollTimer *engine.Timer
+	pollAt    time.Duration
+	// reportedPending and isStallReported are what the servers take the wallet to await.
+	reportedPending quorum.Set
+	isStallReported bool
+	// grantTimeoutCount counts the polls since the last grant.
+	grantTimeoutCount uint8
+}
+
+// start sends the first poll after delay, unless the subscriber runs.
+func (s *subscriber) start(delay time.Duration) {
+	if !s.pollTimer.IsPending() {
+		*s = subscriber{components: s.components, id: uint32(s.engine.Jitter.Uint64())}
+		s.schedulePoll(delay)
+	}
+}
+
+func (s *subscriber) shutDown() {
+	s.pollTimer.Stop()
+	for index := range s.subscriptions {
+		sub := &s.subscriptions[index]
+		sub.retryTimer.Stop()
+		s.rpc.CloseCall(sub.current)
+		for _, k := range sub.superseded {
+			s.rpc.CloseCall(k)
+		}
+		*sub = subscription{}
+	}
+}
+
+// schedulePoll polls after delay, unless a poll is due sooner.
+func (s *subscriber) schedulePoll(delay time.Duration) {
+	if !s.pollTimer.IsPending() || s.engine.Now()+delay < s.pollAt {
+		s.pollTimer.Stop()
+		s.pollTimer, s.pollAt = s.engine.StartTimer(delay, func() { s.poll(true) }), s.engine.Now()+delay
+	}
+}
+
+// isOutdated reports whether a server lacks something that decides the wallet's grants.
+func (s *subscriber) isOutdated() bool {
+	return s.scheduler.getAwaited()&^s.reportedPending != 0 || s.transfers.IsStalled() && !s.isStallReported ||
+		s.engine.Ledger.GetNewestStamps().Vote > min(s.subscriptions[0].coveredStamp, s.subscriptions[1].coveredStamp)
+}
+
+// update polls if the subscriptions are outdated. While a poll is in flight, its answer does so.
+func (s *subscriber) update() {
+	if s.pollTimer.IsPending() && !s.subscriptions[0].retryTimer.IsPending() && s.isOutdated() {
+		s.poll(false)
+	}
+}
+
+// poll renews both subscriptions. A periodic poll that has no news needs no reply from the backup.
+func (s *subscriber) poll(isPeriodic bool) {
+	s.pollTimer.Stop()
+	s.schedulePoll(wire.PollInterval - s.engine.DrawDuration(maxPollJitter))
+	if s.engine.Ledger.CountHoldings() == 0 {
+		return
+	}
+	primary, backup := &s.subscriptions[0], &s.subscriptions[1]
+	hasNews := s.isOutdated()
+	if isPeriodic && s.grantTimeoutCount == grantTimeoutsPerServer && backup.current != nil {
+		// The primary may be unable to reach a target that the backup reaches.
+		primary.server, backup.server, hasNews = backup.server, primary.server, true
+	}
+	hasNews = s.choosePollServer(primary, backup) || hasNews
+	hasNews = s.choosePollServer(backup, primary) || hasNews
+	s.sequence++
+	s.reportedPending, s.isStallReported = s.scheduler.getAwaited(), s.transfers.IsStalled()
+	poll := wire.Poll{
+		Subscriber: s.id, Sequence: s.sequence, Partner: backup.server, IsStalled: s.isStallReported,
+		IsLarge: s.engine.Ledger.CountHoldings() > wire.MinGrantCoins, Pending: s.reportedPending, Busy: s.scheduler.busy,
+		Handled: s.engine.Ledger.ListHandled(), Stamps: s.engine.Ledger.GetNewestStamps(),
+	}
+	s.sendPoll(primary, poll)
+	poll.Partner = primary.server
+	poll.IsBackup, poll.IsKeepalive = true, isPeriodic && !hasNews && backup.isConfirmed && s.reportedPending == 0 && s.sequence%keepalivePeriod != 0
+	s.sendPoll(backup, poll)
+}
+
+// choosePollServer moves sub to another server than that of other if its own does not serve, and reports
+// whether it did. It prefers a server that has a key coin, since only that proves a coin.
+func (s *subscriber) choosePollServer(sub, other *subscription) bool {
+	hasKey := func(server coin.ServerIndex) bool {
+		_, ok := s.rpc.ChooseKeyCoin(server)
+		return ok
+	}
+	if sub.current != nil && s.rpc.Serving.Has(sub.server) && sub.server != other.server && hasKey(sub.server) {
+		return false
+	}
+	candidates := s.rpc.Serving
+	if candidates.Len() < len(s.subscriptions) {
+		candidates = s.engine.Size.All()
+	}
+	if other.current != nil || other.isConfirmed || sub != &s.subscriptions[0] {
+		candidates = candidates.Without(other.server)
+	}
+	for sub.server = s.rpc.ChooseServers(candidates, 1).First(); candidates.Len() > 1 && !hasKey(sub.server); {
+		candidates = candidates.Without(sub.server)
+		sub.server = s.rpc.ChooseServers(candidates, 1).First()
+	}
+	return true
+}
+
+func (s *subscriber) sendPoll(sub *subscription, poll wire.Poll) {
+	sub.retryTimer.Stop()
+	s.supersedePoll(sub)
+	sub.coveredStamp, sub.isConfirmed = poll.Stamps.Vote, poll.IsKeepalive
+	sub.current = s.rpc.NewCall(sub.server, &wire.Request{Op: wire.OpPoll, Poll: &poll}, new(s.rpc.ChooseKey(sub.server)), func(k *rpc.Call, reply *wire.Reply) { s.handlePollReply(sub, k, reply) })
+	s.transmitPoll(sub)
+}
+
+// supersedePoll keeps the current poll of sub open, and closes those whose successor a server has had time to store.
+func (s *subscriber) supersedePoll(sub *subscription) {
+	if sub.current == nil {
+		return
+	}
+	sub.superseded = append(sub.superseded, sub.current)
+	for len(sub.superseded) > maxSupersededPolls || len(sub.superseded) > 1 && s.engine.Now()-sub.superseded[1].SentAt > wire.MaxJournalLag {
+		s.rpc.CloseCall(sub.superseded[0])
+		sub.superseded = slices.Delete(sub.superseded, 0, 1)
+	}
+}
+
+func (s *subscriber) transmitPoll(sub *subscription) {
+	s.rpc.Transmit([]*rpc.Call{sub.current}, rpc.Path{})
+	if sub.isConfirmed {
+		sub.current.ReleaseRequest()
+		return
+	}
+	timeout := s.engine.ComputeBackoff(s.rpc.GetTimeout()+pollSlack, wire.PollInterval/2, int(sub.failureCount)/pollsPerServer)
+	sub.retryTimer = s.engine.StartTimer(timeout, func() {
+		// The count wraps within its highest backoff.
+		if sub.failureCount++; sub.failureCount == 0 {
+			sub.failureCount = 128
+		}
+		if sub.failureCount%pollsPerServer != 0 {
+			s.transmitPoll(sub)
+			return
+		}
+		s.rpc.Serving = s.rpc.Serving.Without(sub.server)
+		s.poll(false)
+	})
+}
+
+func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire.Reply) {
+	if reply.Status != wire.StatusOK {
+		return
+	}
+	notice, isAnswer := reply.Notice, k == sub.current && !sub.isConfirmed
+	if notice.NeedsPoll {
+		s.handlePollRequest(k.Server, notice)
+		return
+	}
+	// A poll that was delayed may have missed the return of a quorum.
+	hasQuorumReturned := isAnswer && (sub.failureCount > 0 || len(notice.Recoveries) > 0) && notice.Serving.Len() >= s.engine.Size.Quorum()
+	if isAnswer {
+		sub.isConfirmed, sub.failureCount = true, 0
+		sub.retryTimer.Stop()
+		for _, superseded := range sub.superseded {
+			superseded.ReleaseRequest()
+		}
+		k.ReleaseRequest()
+	}
+	s.rpc.Serving = notice.Serving & s.engine.Size.All()
+	isComplete := s.scheduler.applyRecoveries(notice.Recoveries)
+	if notice.IsSubscribed && notice.Sequence == s.sequence {
+		// The server has queued the wallet for the recoveries that it reported.
+		for _, recovery := range notice.Recoveries {
+			s.reportedPending |= s.scheduler.pending & quorum.Set(0).With(recovery.Server)
+		}
+	}
+	if !isComplete {
+		s.poll(false)
+		return
+	}
+	if hasQuorumReturned || len(notice.Grants) > 0 {
+		s.isStallReported = false
+		s.transfers.ResumeStalled()
+	}
+	for _, grant := range notice.Grants {
+		s.grantTimeoutCount = 0
+		s.scheduler.handleGrant(grant, k.Server)
+	}
+	if isAnswer {
+		s.handlePollAnswer(sub, notice)
+		s.monitor.auditIfDue(reply.Stamp)
+	}
+	s.update()
+}
+
+// handlePollRequest polls for a restarted server, unless the wallet's other server has just caused that.
+func (s *subscriber) handlePollRequest(server coin.ServerIndex, notice *wire.Notice) {
+	for _, grant := range notice.Grants {
+		s.rpc.DeclineGrant(grant.ID, server)
+	}
+	if latest := s.subscriptions[0].current; s.engine.Now()-latest.SentAt > s.rpc.GetTimeout() {
+		s.rpc.Serving = notice.Serving & s.engine.Size.All()
+		s.isStallReported = false
+		s.transfers.ResumeStalled()
+		s.poll(false)
+	}
+}
+
+// handlePollAnswer moves a subscription whose server is lost, and bounds the wait for the awaited grants.
+func (s *subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
+	primary, backup := &s.subscriptions[0], &s.subscriptions[1]
+	if s.rpc.Serving.Len() > 1 && (!s.rpc.Serving.Has(primary.server) || !s.rpc.Serving.Has(backup.server)) {
+		s.schedulePoll(0)
+	}
+	if sub != primary {
+		return
+	}
+	// A wallet without a key coin on any server gets no grant, and must repair to have one again.
+	if _, hasKey := s.rpc.ChooseKeyCoin(sub.server); !notice.IsSubscribed && !hasKey {
+		for target := range (s.scheduler.getAwaited() & s.rpc.Serving).Members() {
+			s.scheduler.handleGrant(wire.Grant{Target: target, CoinLimit: wire.MinGrantCoins, Issuers: s.rpc.Serving, RelayDelay: rpc.RelayTimeout}, sub.server)
+		}
+	}
+	s.awaitGrants(notice.QueueDelay)
+}
+
+// awaitGrants schedules another poll if the wallet awaits a grant, which the server expects to send within queueDelay.
+func (s *subscriber) awaitGrants(queueDelay time.Duration) {
+	if s.pollTimer.IsPending() && s.scheduler.getAwaited() != 0 {
+		timeout := minGrantTimeout + grantRoundTrips*s.rpc.GetTimeout() + 2*queueDelay
+		if s.scheduler.getAwaited()&s.rpc.Serving == 0 {
+			timeout = absentTargetTimeout
+		}
+		s.schedulePoll(s.engine.ComputeBackoff(timeout, wire.PollInterval, int(s.grantTimeoutCount)))
+		s.grantTimeoutCount = min(s.grantTimeoutCount+1, 8)
+	}
+}
+
+// findSubscription returns the subscription that a ballot to server can extend, or nil.
+func (s *subscriber) findSubscription(server coin.ServerIndex) *subscription {
+	for index := range s.subscriptions {
+		if sub := &s.subscriptions[index]; sub.current != nil && sub.server == server {
+			if keyCoin, ok := s.rpc.ChooseKeyCoin(server); ok && keyCoin == sub.current.GetKeyCoin() {
+				return sub
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package restore
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// scanTimeout is added to the retransmission timeout of a page, which waits behind the others of the window.
+	scanTimeout = 500 * time.Millisecond
+	// deferredScanDelay is the wait before servers whose rate limit deferred a page are asked again.
+	deferredScanDelay = 200 * time.Millisecond
+	// maxFirstServerAttempts is how many silent servers a page tries before it is downloaded from all.
+	maxFirstServerAttempts = 4
+)
+
+// scanPage collects the servers' replies to one wire.ScanRequest.
+type scanPage struct {
+	request wire.ScanRequest
+	// count is the number of IDs that every reply covers.
+	count              uint32
+	answered, unfenced quorum.Set
+	epochs             [coin.MaxServers]quorum.Epoch
+	// tested holds the records of the first reply. Servers agree on a version's record, so each is hashed once.
+	tested []wire.ScanEntry
+}
+
+// isCovered reports whether the replies list every saved coin. A quorum holds such
+// a coin or has it fenced, and all but RollbackBound of that quorum hold it.
+func (p *scanPage) isCovered(size quorum.Size) bool {
+	return p.unfenced.Len() >= size.Quorum() || rpc.FindLargestEpoch(p.answered, &p.epochs).Len() >= size.FastQuorum()
+}
+
+// readPage reads the IDs from r.next on. The first page of a scan has one ID, and finds the servers that answer.
+func (r *scanRange) readPage() {
+	s := r.scan
+	page := &scanPage{request: s.template, count: uint32(r.end - r.next)}
+	page.request.Start, page.request.Count = coin.ID(r.next), page.count
+	switch {
+	case s.servers == 0:
+		page.request.Count, page.count = 1, 1
+		r.askServers(page, s.caller.Engine.Size.All())
+	case page.request.IncludesUnlabeled:
+		r.askFirstServer(page, maxFirstServerAttempts)
+	default:
+		r.askServers(page, s.addSpareServer())
+	}
+}
+
+// addSpareServer returns s.servers and one other server, so that one slow server delays nothing.
+func (s *scan) addSpareServer() quorum.Set {
+	return s.servers | s.caller.ChooseServers(s.caller.Engine.Size.All()&^s.servers, 1)
+}
+
+// askFirstServer downloads page from one server, so that the others need list their records only if those differ.
+func (r *scanRange) askFirstServer(page *scanPage, attemptCount int) {
+	s, c := r.scan, r.scan.caller
+	r.exchangePage(page, c.ChooseServers(s.servers, 1), 1, func(isDeferred bool) {
+		switch {
+		case isDeferred:
+			c.Engine.StartTimer(c.Engine.AddJitter(deferredScanDelay), func() { r.askFirstServer(page, attemptCount) })
+		case page.answered != 0:
+			page.request.Count, page.request.KnownRecords = page.count, new(wire.ComputeScanDigest(page.tested))
+			r.askServers(page, s.addSpareServer())
+		case attemptCount > 1:
+			r.askFirstServer(page, attemptCount-1)
+		default:
+			r.askServers(page, s.addSpareServer())
+		}
+	})
+}
+
+// askServers asks those of servers that have not answered page, and then all others if page is still not covered.
+func (r *scanRange) askServers(page *scanPage, servers quorum.Set) {
+	s, c := r.scan, r.scan.caller
+	sendCount := 2
+	if servers == c.Engine.Size.All() {
+		sendCount = rpc.DefaultSendCount
+	}
+	r.exchangePage(page, servers&^page.answered, sendCount, func(isDeferred bool) {
+		switch {
+		case page.isCovered(c.Engine.Size):
+			s.servers = page.answered
+			s.advance()
+			r.endPage(page.count)
+		case servers != c.Engine.Size.All():
+			r.askServers(page, c.Engine.Size.All())
+		case isDeferred:
+			c.Engine.StartTimer(c.Engine.AddJitter(deferredScanDelay), func() { r.askServers(page, servers) })
+		case page.answered.Len() >= c.Engine.Size.Quorum():
+			r.fail(Error(fmt.Sprintf("only %d of the %d servers that answered have recovered every coin, and fewer than %d answered in one epoch",
+				page.unfenced.Len(), page.answered.Len(), c.Engine.Size.FastQuorum())))
+		default:
+			s.nextStart = max(s.nextStart, s.limit)
+			r.fail(ErrNoQuorum)
+		}
+	})
+}
+
+// exchangePage sends page's request to servers up to sendCount times, until page is covered. Unless the
+// scan has ended, it then calls then, with isDeferred true if a server's rate limit deferred the request.
+func (r *scanRange) exchangePage(page *scanPage, servers quorum.Set, sendCount int, then func(isDeferred bool)) {
+	s, c := r.scan, r.scan.caller
+	isDeferred := false
+	e := &rpc.Exchange{Caller: c, MaxSendCount: sendCount, EndsAtTimeout: func() bool { return s.IsEnded || isDeferred }}
+	e.OnReply = func(k *rpc.Call, reply *wire.Reply) {
+		if reply.Scan.Count == 0 {
+			isDeferred = true
+			return
+		}
+		s.limit = max(s.limit, reply.Scan.Limit)
+		page.addReply(k.Server, reply)
+		r.addCandidates(page, k.Server, reply.Scan)
+		if page.isCovered(c.Engine.Size) {
+			e.End()
+		}
+	}
+	e.OnEnd = func() {
+		if e.Close(); !s.IsEnded {
+			then(isDeferred)
+		}
+	}
+	if servers == 0 || s.IsEnded {
+		e.End()
+		return
+	}
+	request := &wire.Request{Op: wire.OpScan, Scan: new(page.request)}
+	for server := range servers.Members() {
+		e.Add(server, request)
+	}
+	e.Timeout += scanTimeout
+	e.Start(rpc.Path{})
+}
+
+func (p *scanPage) addReply(server coin.ServerIndex, reply *wire.Reply) {
+	p.count, p.answered, p.epochs[server] = min(p.count, reply.Scan.Count), p.answered.With(server), reply.Epoch
+	if !reply.Scan.HasFence {
+		p.unfenced = p.unfenced.With(server)
+	}
+}
+
+// addCandidates adds the records and votes of reply that have the seed's root.
+func (r *scanRange) addCandidates(page *scanPage, server coin.ServerIndex, reply *wire.ScanReply) {
+	c, tested := r.scan.caller, page.tested
+	untested := make([]*wire.ScanEntry, 0, len(reply.Votes))
+	for index := range reply.Votes {
+		untested = append(untested, &reply.Votes[index])
+	}
+	for index := range reply.Records {
+		entry := &reply.Records[index]
+		for len(tested) > 0 && tested[0].Coin < entry.Coin {
+			tested = tested[1:]
+		}
+		if len(tested) == 0 || tested[0].Version != entry.Version {
+			untested = append(untested, entry)
+		}
+	}
+	if page.tested == nil {
+		page.tested = reply.Records
+	}
+	isOwn := make([]bool, len(untested))
+	c.Engine.ForEach(len(untested), func(index int) { isOwn[index] = matchesSeed(c, server, untested[index]) })
+	for index, entry := range untested {
+		if isOwn[index] {
+			r.addCandidate(entry.Version)
+		}
+	}
+}
+
+func matchesSeed(c *rpc.Caller, server coin.ServerIndex, entry *wire.ScanEntry) bool {
+	var hash [16]byte
+	if entry.HasNumber {
+		hash = coin.HashLeaf(entry.Version, server, c.Engine.Config.Seed.DeriveNumber(entry.Version, server).DeriveToken())
+	} else {
+		hash = coin.ComputeRoot(entry.Version, c.Engine.Config.Seed.DeriveTokens(entry.Version, int(c.Engine.Size)))
+	}
+	return [4]byte(hash[:]) == entry.Fingerprint
+}

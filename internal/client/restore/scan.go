@@ -1,0 +1,113 @@
+// Package restore finds the coins of a seed by scanning the servers, and adopts them.
+package restore
+
+import (
+	"errors"
+	"time"
+
+	"example.com/lodestone/internal/client/engine"
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// scanWindow is how many ID ranges a scan has in flight.
+	scanWindow = 8
+	// unlabeledRangeSize is the size of a range of which every coin may be listed.
+	unlabeledRangeSize = 1 << 16
+)
+
+// ErrNoQuorum means that a scan could not cover every coin ID.
+var ErrNoQuorum = errors.New("quorum not reached")
+
+// Error is an ErrNoQuorum of a scan that enough servers answered. Its value is the cause, as a clause.
+type Error string
+
+func (e Error) Error() string { return ErrNoQuorum.Error() + ": " + string(e) }
+
+// Unwrap returns ErrNoQuorum.
+func (Error) Unwrap() error { return ErrNoQuorum }
+
+// scan finds the coins whose saved root derives from the seed, in ranges of coin IDs.
+type scan struct {
+	*engine.Operation
+	caller   *rpc.Caller
+	repairs  rpc.RepairScheduler
+	progress func(done, total int)
+	// template has the selection of every request, and the size of a range as its Count.
+	template wire.ScanRequest
+	// limit is the highest wire.ScanReply.Limit so far.
+	limit, nextStart uint64
+	// ranges holds the started ranges that are not covered, of which activeCount are still running.
+	ranges      []*scanRange
+	activeCount int
+	// servers holds the servers that covered the latest page.
+	servers quorum.Set
+	found   []coin.Version
+	// failure is the error of a scan that is not complete.
+	failure    error
+	isComplete bool
+}
+
+// Scan starts or continues a restore, and has repairs complete the coins that it finds.
+func Scan(c *rpc.Caller, repairs rpc.RepairScheduler, includesUnlabeled bool, timeout time.Duration, progress func(done, total int), done func([]coin.Version, error)) engine.Cancel {
+	start := c.Engine.Ledger.GetRestoreStart()
+	s := &scan{caller: c, repairs: repairs, progress: progress, nextStart: uint64(start), limit: uint64(start) + 1, failure: ErrNoQuorum}
+	s.template = wire.ScanRequest{Count: wire.MaxScanCoins, Key: c.Engine.Config.Seed.DeriveFindKey(), IncludesUnlabeled: includesUnlabeled}
+	if includesUnlabeled {
+		s.template.Count = unlabeledRangeSize
+	}
+	s.Operation = c.Engine.StartOperation(timeout, func(err error) {
+		if err == nil && !s.isComplete {
+			err = s.failure
+		}
+		found := s.found
+		c.Engine.QueueCallback(func() { done(found, err) })
+	})
+	if !s.IsEnded {
+		c.Engine.Commit([]ledger.Entry{ledger.BuildRestoringEntry(start)}, s.advance)
+	}
+	return s.Cancel
+}
+
+// advance starts ranges up to the window, or ends the scan if none is left.
+func (s *scan) advance() {
+	for s.nextStart < s.limit && s.activeCount < scanWindow && !s.IsEnded {
+		r := &scanRange{scan: s, covered: s.nextStart, next: s.nextStart, end: min(s.nextStart+uint64(s.template.Count), 1<<32)}
+		s.ranges, s.nextStart = append(s.ranges, r), r.end
+		s.activeCount++
+		r.readPage()
+	}
+	switch {
+	case s.activeCount > 0 || s.IsEnded:
+	case len(s.ranges) > 0:
+		s.End(nil)
+	default:
+		s.caller.Engine.Commit([]ledger.Entry{{Kind: ledger.EntryRestored}}, func() {
+			s.isComplete = true
+			s.End(nil)
+		})
+	}
+}
+
+func (s *scan) findFirstUncovered() uint64 {
+	if len(s.ranges) > 0 {
+		return s.ranges[0].covered
+	}
+	return min(s.nextStart, s.limit)
+}
+
+// storeProgress stores how far the scan is complete. The coins that it found there precede it in the log.
+func (s *scan) storeProgress() {
+	c, firstUncovered := s.caller, s.findFirstUncovered()
+	// A concurrent scan may have finished the restore.
+	if c.Engine.Ledger.IsRestoring() && firstUncovered < s.limit && coin.ID(firstUncovered) > c.Engine.Ledger.GetRestoreStart() {
+		c.Engine.Commit([]ledger.Entry{ledger.BuildRestoringEntry(coin.ID(firstUncovered))}, nil)
+	}
+	if doneCount, totalCount := int(min(firstUncovered, s.limit)), int(s.limit); s.progress != nil {
+		c.Engine.QueueCallback(func() { s.progress(doneCount, totalCount) })
+	}
+}

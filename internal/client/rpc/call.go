@@ -1,0 +1,186 @@
+package rpc
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/wire"
+)
+
+// plaintextPool holds the buffers in which requests are encoded before they are sealed.
+var plaintextPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// Call is one sealed request to one server.
+type Call struct {
+	Server coin.ServerIndex
+	// Request is an empty poll after ReleaseRequest.
+	Request *wire.Request
+	// OnReply runs for the first reply other than StatusBusy, and for every reply to a poll.
+	// Its reply is nil if the server cannot open a request under key shares.
+	OnReply func(*Call, *wire.Reply)
+
+	id      channel.RequestID
+	session channel.Session
+	frame   []byte
+	// keyCoin has generation 0 for a request under the public key or key shares.
+	keyCoin   coin.Version
+	hasShares bool
+
+	isAnswered bool
+	sendCount  uint8
+	SentAt     time.Duration
+	via        Path
+	// replacement repeats the request under another key after a hint. The original
+	// stays open, since the hint may be forged.
+	replacement, original *Call
+}
+
+// Key selects the key of a call: Shares if it is not nil, else the AN Number of KeyCoin if its generation is not 0, else the server's public key.
+type Key struct {
+	Shares  *channel.Shares
+	KeyCoin coin.Version
+	Number  coin.AuthenticityNumber
+}
+
+// ChooseKey returns the key of a coin that probably passes on server, or its public key.
+func (c *Caller) ChooseKey(server coin.ServerIndex) Key {
+	if keyCoin, ok := c.ChooseKeyCoin(server); ok {
+		return Key{KeyCoin: keyCoin, Number: c.Engine.Config.Seed.DeriveNumber(keyCoin, server)}
+	}
+	return Key{}
+}
+
+// NewCall seals request for server under key and registers it. The caller transmits and closes it.
+func (c *Caller) NewCall(server coin.ServerIndex, request *wire.Request, key *Key, onReply func(*Call, *wire.Reply)) *Call {
+	k := &Call{Server: server, Request: request, OnReply: onReply}
+	k.original = k
+	c.sealCall(k, key)
+	return k
+}
+
+func (c *Caller) sealCall(k *Call, key *Key) {
+	var nonce channel.Nonce
+	for isUnique := false; !isUnique; isUnique = c.calls[k.id] == nil {
+		c.Engine.FillRandom(nonce[:])
+		k.id = nonce.GetRequestID()
+	}
+	c.calls[k.id] = k
+	buffer, _ := plaintextPool.Get().(*[]byte)
+	defer plaintextPool.Put(buffer)
+	plaintext := k.Request.Append((*buffer)[:0])
+	*buffer = plaintext
+	var err error
+	switch k.keyCoin, k.hasShares = key.KeyCoin, key.Shares != nil; {
+	case k.hasShares:
+		k.session, k.frame = channel.NewTicketKeyedSession(key.Shares, nonce, plaintext)
+	case k.keyCoin.Generation != 0:
+		k.session, k.frame = channel.NewKeyedSession(k.keyCoin.Coin, key.Number, nonce, plaintext)
+	default:
+		k.session, k.frame, err = channel.NewPublicKeySession(c.Engine.Config.Fleet.ChannelKeys[k.Server], nonce, plaintext)
+	}
+	if err != nil {
+		// The pinned key is unusable, so the call times out like one to an unreachable server.
+		delete(c.calls, k.id)
+	}
+}
+
+// CloseCall unregisters k, which may be nil, and its replacements.
+func (c *Caller) CloseCall(k *Call) {
+	for ; k != nil; k = k.replacement {
+		if c.calls[k.id] == k {
+			delete(c.calls, k.id)
+		}
+	}
+}
+
+// getLatest returns the last replacement of k, or k.
+func (k *Call) getLatest() *Call {
+	for k.replacement != nil {
+		k = k.replacement
+	}
+	return k
+}
+
+// GetKeyCoin returns the key coin under which k was last sealed. Its generation is 0 if there is none.
+func (k *Call) GetKeyCoin() coin.Version { return k.getLatest().keyCoin }
+
+var emptyPoll = &wire.Request{Op: wire.OpPoll}
+
+// ReleaseRequest frees what a poll that stays open for pushed notices no longer needs. k is not sent again.
+func (k *Call) ReleaseRequest() {
+	for k.isAnswered = true; k != nil; k = k.replacement {
+		k.Request, k.frame = emptyPoll, nil
+	}
+}
+
+// HandleEnvelope handles one frame from a server. It does not retain the frame.
+func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
+	id, ok := channel.ParseRequestID(envelope.Frame)
+	k := c.calls[id]
+	if !ok || k == nil || k.Server != envelope.Server || c.Engine.GetCloseError() != nil {
+		return
+	}
+	buffer, _ := plaintextPool.Get().(*[]byte)
+	defer plaintextPool.Put(buffer)
+	plaintext, err := k.session.OpenReply((*buffer)[:0], envelope.Frame)
+	if errors.Is(err, channel.ErrUnknownKey) {
+		c.replaceKey(k)
+	}
+	if err != nil {
+		return
+	}
+	*buffer = plaintext
+	reply, err := wire.ParseReply(plaintext)
+	if err != nil || !isAnswerTo(&reply, k.Request) || reply.Status == wire.StatusBusy {
+		return
+	}
+	original := k.original
+	if !original.isAnswered {
+		c.measureRoundTrip(k)
+	}
+	original.isAnswered = true
+	if k.Request.Op != wire.OpPoll {
+		c.CloseCall(original)
+	}
+	if c.Engine.Config.Observer != nil {
+		c.Engine.Config.Observer.ObserveReply(k.Server, k.Request, &reply, original.SentAt)
+	}
+	if c.Serving = c.Serving.Without(k.Server); reply.Status == wire.StatusOK {
+		c.Serving = c.Serving.With(k.Server)
+	}
+	original.OnReply(original, &reply)
+}
+
+// replaceKey repeats k under the next key, once. Key shares have no next key: an epoch or an issuer has changed, which voids the tickets too.
+func (c *Caller) replaceKey(k *Call) {
+	if k.hasShares {
+		k.isAnswered = true
+		c.CloseCall(k)
+		k.OnReply(k, nil)
+		return
+	}
+	if k.replacement != nil || k.keyCoin.Generation == 0 {
+		return
+	}
+	keyCount := 0
+	for attempt := k.original; attempt != nil; attempt = attempt.replacement {
+		keyCount++
+	}
+	if c.noteKeyMiss(k.Server, k.keyCoin); !k.original.isAnswered {
+		var key Key
+		if keyCount < maxKeyMisses {
+			key = c.ChooseKey(k.Server)
+		}
+		k.replacement = &Call{Server: k.Server, Request: k.Request, original: k.original}
+		c.sealCall(k.replacement, &key)
+		c.Transmit([]*Call{k.replacement}, k.via)
+	}
+}
+
+// isAnswerTo reports whether reply has the operation and the length that request calls for.
+func isAnswerTo(reply *wire.Reply, request *wire.Request) bool {
+	return reply.Op == request.Op && (reply.Status != wire.StatusOK || len(reply.Reports)+len(reply.Results) == len(request.Coins))
+}

@@ -1,0 +1,33 @@
+// Package rpc carries a wallet's requests. It seals each [Call] under the best key, chooses between datagrams,
+// TCP and a relay, estimates the round trip, and retransmits the unanswered calls of an [Exchange].
+package rpc
+
+import (
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/client/engine"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// RepairScheduler is told of the servers that could not open a request under a key coin.
+type RepairScheduler interface{ ScheduleRepair(targets quorum.Set) }
+
+// Caller holds a wallet's open calls, and what their replies have shown. Its methods run under the Engine's lock.
+type Caller struct {
+	Engine *engine.Engine
+	// Serving holds the servers that probably serve, by the latest notice and the replies since.
+	Serving quorum.Set
+	// keyMisses counts each server's unknown-key hints.
+	keyMisses [coin.MaxServers]uint8
+	// preferredKeys holds, for each server that has missed a key, a coin seen to pass there since.
+	preferredKeys map[coin.ServerIndex]coin.ID
+
+	repairs   RepairScheduler
+	calls     map[channel.RequestID]*Call
+	roundTrip roundTrip
+}
+
+// Init prepares c, which takes every server to serve.
+func (c *Caller) Init(e *engine.Engine, repairs RepairScheduler) {
+	c.Engine, c.repairs, c.Serving, c.calls = e, repairs, e.Size.All(), map[channel.RequestID]*Call{}
+}

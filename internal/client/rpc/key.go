@@ -1,0 +1,40 @@
+package rpc
+
+import (
+	"example.com/lodestone/internal/client/lazymap"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// maxKeyMisses is the number of unknown-key hints after which requests to a server use its public key.
+const maxKeyMisses = 3
+
+// ChooseKeyCoin returns a coin that probably passes on server, or false if there is none.
+func (c *Caller) ChooseKeyCoin(server coin.ServerIndex) (coin.Version, bool) {
+	if c.keyMisses[server] >= maxKeyMisses {
+		return coin.Version{}, false
+	}
+	preferred, hasPreferred := c.preferredKeys[server]
+	return c.Engine.Ledger.SelectKeyCoin(server, preferred, hasPreferred)
+}
+
+// noteKeyMiss records a hint that server could not open a frame under keyCoin.
+// Anyone can forge it, so it only costs a check of that coin.
+func (c *Caller) noteKeyMiss(server coin.ServerIndex, keyCoin coin.Version) {
+	if id, ok := c.preferredKeys[server]; ok && id == keyCoin.Coin {
+		delete(c.preferredKeys, server)
+	}
+	if entries := c.Engine.Ledger.AppendConfirmation(nil, keyCoin, 0, 0, quorum.Set(0).With(server)); entries != nil {
+		c.keyMisses[server] = min(c.keyMisses[server]+1, maxKeyMisses)
+		c.Engine.Commit(entries, nil)
+		c.repairs.ScheduleRepair(quorum.Set(0).With(server))
+	}
+}
+
+// NotePassingCoin makes id the key coin for a server that has missed keys.
+func (c *Caller) NotePassingCoin(server coin.ServerIndex, id coin.ID) {
+	if c.keyMisses[server] > 0 && c.Engine.Ledger.IsOwned(id) {
+		c.keyMisses[server] = 0
+		lazymap.Put(&c.preferredKeys, server, id)
+	}
+}

@@ -1,0 +1,147 @@
+package rpc
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/rtt"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// initialTimeout stands in for the round trip's timeout before the first reply.
+	initialTimeout = 200 * time.Millisecond
+	// roundTripTTL is the age after which a sample replaces the estimate, as a much shorter one does. An idle wallet
+	// has few samples, and would otherwise remember an overload for minutes.
+	roundTripTTL = 5 * time.Second
+)
+
+// Path says how calls travel. The zero path is one datagram to each server. The Host falls back to TCP where UDP is blocked.
+type Path struct {
+	UseStream bool
+	UseRelay  bool
+	Relay     coin.ServerIndex
+	Header    wire.BundleHeader
+}
+
+// roundTrip estimates the time to a direct reply.
+type roundTrip struct {
+	estimator rtt.Estimator
+	sampledAt time.Duration
+	// minimum is the lowest latency of any reply, or 0 before the first.
+	minimum time.Duration
+}
+
+func (r *roundTrip) addSample(sample, now time.Duration) {
+	if now-r.sampledAt > roundTripTTL || sample < r.estimator.GetSmoothed()/4 {
+		r.estimator = rtt.Estimator{}
+	}
+	r.estimator.AddSample(sample)
+	r.sampledAt, r.minimum = now, min(cmp.Or(r.minimum, math.MaxInt64), max(sample, 1))
+}
+
+// AddRoundTrip adds the latency of a direct reply that arrived at now to the estimates.
+func (c *Caller) AddRoundTrip(sample, now time.Duration) { c.roundTrip.addSample(sample, now) }
+
+// GetTimeout returns the time after which a direct reply is late, without the server's work.
+func (c *Caller) GetTimeout() time.Duration { return c.roundTrip.estimator.GetTimeout(initialTimeout) }
+
+// GetRoundTrip returns the smoothed time to a direct reply.
+func (c *Caller) GetRoundTrip() time.Duration { return c.roundTrip.estimator.GetSmoothed() }
+
+// GetMinRoundTrip returns the lowest latency of any reply, or 0 before the first.
+func (c *Caller) GetMinRoundTrip() time.Duration { return c.roundTrip.minimum }
+
+// measureRoundTrip learns from the first reply to k, unless that may answer a retransmission or has waited in a relay or a slow stream.
+func (c *Caller) measureRoundTrip(k *Call) {
+	if now := c.Engine.Now(); k.sendCount == 1 && !k.via.UseRelay && !k.isOnStream(c.Engine.GetSlowStreams()) {
+		c.AddRoundTrip(now-k.SentAt, now)
+	}
+}
+
+// isOnStream reports whether k was sent on the TCP connection to one of servers.
+func (k *Call) isOnStream(servers quorum.Set) bool {
+	if k.via.UseRelay {
+		return k.via.UseStream && servers.Has(k.via.Relay)
+	}
+	return k.via.UseStream && servers.Has(k.Server)
+}
+
+// needsStream reports whether the request or its reply may not travel as a datagram.
+func (k *Call) needsStream() bool {
+	return k.Request.Op.NeedsStream(k.keyCoin.Generation != 0) || k.Request.Op == wire.OpCheck && len(k.Request.Coins) > wire.MaxDatagramReports ||
+		bundleOverhead+wire.MaxEnvelopeOverhead+len(k.frame) > wire.MaxDatagramSize
+}
+
+// bundleOverhead is the size of a packet to a relay before its first request.
+const bundleOverhead = wire.PacketHeaderSize + wire.MinEnvelopeOverhead + wire.BundleHeaderSize
+
+// Transmit sends the newest frame of each unanswered call.
+func (c *Caller) Transmit(calls []*Call, via Path) {
+	now, frames, frameBytes := c.Engine.Now(), make([]*Call, 0, coin.MaxServers), 0
+	for _, k := range calls {
+		if k.original.isAnswered {
+			continue
+		}
+		k = k.getLatest()
+		if k.sendCount = min(k.sendCount+1, 2); k.sendCount == 1 {
+			k.SentAt = now
+		}
+		if c.Engine.Config.Observer != nil {
+			c.Engine.Config.Observer.ObserveRequest(k.Server, k.Request)
+		}
+		k.via = via
+		size := wire.MaxEnvelopeOverhead + len(k.frame)
+		if via.UseRelay {
+			frames, frameBytes = append(frames, k), frameBytes+size
+			via.UseStream = via.UseStream || k.needsStream()
+			k.via.UseStream = via.UseStream
+			continue
+		}
+		k.via.UseStream = via.UseStream || k.needsStream()
+		packet := wire.AppendEnvelope(make([]byte, 0, wire.PacketHeaderSize+size), wire.Envelope{Client: c.Engine.Config.ID, Server: k.Server, Frame: k.frame})
+		c.Engine.Config.Host.Send(k.Server, packet, k.via.UseStream)
+	}
+	if len(frames) > 0 {
+		c.sendBundles(frames, frameBytes, via)
+	}
+}
+
+// sendBundles sends the frames of calls, which have frameBytes in all, to the relay of via in as few packets as fit.
+func (c *Caller) sendBundles(calls []*Call, frameBytes int, via Path) {
+	maxSize := wire.MaxDatagramSize
+	if via.UseStream {
+		maxSize = wire.MaxPacketSize
+	}
+	header := wire.Envelope{Client: c.Engine.Config.ID, Server: via.Relay, Frame: via.Header.Encode()}
+	for isFirst := true; isFirst || len(calls) > 0; isFirst = false {
+		packet := wire.AppendEnvelope(make([]byte, 0, min(bundleOverhead+frameBytes, maxSize)), header)
+		for len(calls) > 0 && (len(packet) == bundleOverhead || len(packet)+wire.MaxEnvelopeOverhead+len(calls[0].frame) <= maxSize) {
+			packet = wire.AppendEnvelope(packet, wire.Envelope{Client: c.Engine.Config.ID, Server: calls[0].Server, Frame: calls[0].frame})
+			calls, frameBytes = calls[1:], frameBytes-len(calls[0].frame)
+		}
+		c.Engine.Config.Host.Send(via.Relay, packet, via.UseStream)
+	}
+}
+
+// DeclineGrant returns the credit of grant to relay.
+func (c *Caller) DeclineGrant(grant uint32, relay coin.ServerIndex) {
+	c.sendBundles(nil, 0, Path{Relay: relay, Header: wire.BundleHeader{Grant: grant}})
+}
+
+// ChooseRelay returns the path through a random serving server outside excluded, or the direct one if there is none.
+func (c *Caller) ChooseRelay(excluded quorum.Set) Path {
+	candidates := c.Serving &^ excluded
+	if candidates == 0 {
+		return Path{}
+	}
+	return Path{UseRelay: true, Relay: c.ChooseServers(candidates, 1).First()}
+}
+
+// ChooseServers returns up to count servers of candidates, starting at a random one.
+func (c *Caller) ChooseServers(candidates quorum.Set, count int) quorum.Set {
+	return candidates.Select(count, int(c.Engine.Jitter.Uint64()>>34))
+}

@@ -1,0 +1,153 @@
+package transfer
+
+import (
+	"example.com/lodestone/internal/client/check"
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+// transferItem is the transfer of one coin.
+type transferItem struct {
+	intent *intent
+	tokens []coin.SpendToken
+	// record is the record that the transfer creates, with its ANs and tree. Once a copy of
+	// the wallet has won, it has that copy's memo.
+	record  quorum.Record
+	numbers [coin.MaxServers]coin.AuthenticityNumber
+	tree    coin.Tree
+	// spentTree is the tree of tokens. It is nil until a server or an outcome needs it.
+	spentTree *coin.Tree
+
+	// round is the highest round that a server has ever attested.
+	round quorum.Round
+	check.ReportSet
+	acknowledgements [coin.MaxServers]ledger.Acknowledgement
+	outcome          Outcome
+}
+
+func (m *Manager) initializeItem(item *transferItem, pending *intent) {
+	created := pending.entry.Version.Next()
+	m.engine.DeriveTree(created, &item.numbers, &item.tree)
+	item.intent, item.tokens = pending, m.getTokens(pending.entry)
+	item.record = quorum.Record{Generation: created.Generation, Tag: coin.BuildTag(item.tree.Root(), pending.entry.Memo)}
+}
+
+func (item *transferItem) getSpentTree() *coin.Tree {
+	if item.spentTree == nil {
+		item.spentTree = new(coin.Tree)
+		item.spentTree.Build(item.intent.entry.Version, item.tokens)
+	}
+	return item.spentTree
+}
+
+// buildBallot returns the ballot for server, with the token's path if the
+// server's last report shows that it may lack the AN.
+func (item *transferItem) buildBallot(server coin.ServerIndex) wire.Ballot {
+	ballot := wire.Ballot{Round: item.findCurrentRound(), Number: item.numbers[server], Path: item.tree.Path(server), Memo: item.record.Tag.GetMemo()}
+	spent := item.intent.entry.Version
+	if spent.Generation == 0 {
+		ballot.MintSignature = item.intent.entry.MintSignature
+		return ballot
+	}
+	ballot.Token = item.tokens[server]
+	if report := &item.Reports[server]; item.Answered.Has(server) && (!report.HasNumber || report.Record.Generation < spent.Generation) {
+		ballot.TokenPath = new(item.getSpentTree().Path(server))
+	}
+	return ballot
+}
+
+// findCurrentRound returns the highest round in the latest reports. It is below
+// item.round after a rollback of the only servers that were in that round.
+func (item *transferItem) findCurrentRound() (round quorum.Round) {
+	if item.round == 0 {
+		return 0
+	}
+	for server := range item.Answered.Members() {
+		round = max(round, item.getAttestedRound(&item.Reports[server]))
+	}
+	return round
+}
+
+// getAttestedRound returns report's round of this transfer, or 0 if it attests none.
+func (item *transferItem) getAttestedRound(report *quorum.Report) quorum.Round {
+	if report.Fenced || report.Record.Generation != item.intent.entry.Version.Generation {
+		return 0
+	}
+	return report.Round
+}
+
+func (item *transferItem) addReport(server coin.ServerIndex, reply *wire.Reply, report quorum.Report) {
+	item.Add(server, reply.Epoch, report)
+	item.acknowledgements[server] = ledger.GetAcknowledgement(reply)
+	item.round = max(item.round, item.getAttestedRound(&report))
+}
+
+// hasDelivered reports whether server has stored the new AN, as its record or as a vote of the latest round.
+func (item *transferItem) hasDelivered(server coin.ServerIndex) bool {
+	report := &item.Reports[server]
+	return report.Supports(item.record, item.round) && (report.HasNumber || report.Record != item.record)
+}
+
+// needsBallot reports whether another ballot to server can change anything.
+func (item *transferItem) needsBallot(server coin.ServerIndex) bool {
+	switch item.outcome {
+	case OutcomePending:
+		return true
+	case OutcomeSaved:
+		report := &item.Reports[server]
+		return item.Answered.Has(server) && !report.HasVote && report.Record.Generation < item.record.Generation
+	default:
+		return false
+	}
+}
+
+// decide returns the outcome that the reports prove. Every outcome but
+// OutcomePending rests on a quorum of attestations of one epoch. OutcomeSaved
+// means that item.record is saved, under this intent's memo or a copy's.
+func (item *transferItem) decide(size quorum.Size) Outcome {
+	if item.Answered.Len() < size.Quorum() {
+		return OutcomePending
+	}
+	var buffer [coin.MaxServers]quorum.Report
+	reports := item.AppendAttestations(buffer[:0])
+	root := item.record.Tag.GetRoot()
+	if record := check.FindRecord(reports, item.record.Generation, root); size.IsSaved(reports, record) {
+		item.record = record
+		return OutcomeSaved
+	}
+	if quorum.Count(reports, func(r *quorum.Report) bool { return r.Record != item.record && !r.IsVoteFor(item.record) }) < size.Quorum() {
+		return OutcomePending
+	}
+	if check.IsSuperseded(size, reports, item.record.Generation-1, &root) {
+		return OutcomeTaken
+	}
+	if quorum.Count(reports, item.refutesOffer) >= size.Quorum() {
+		return OutcomeInvalid
+	}
+	return OutcomePending
+}
+
+// isAdopted reports whether item.record has the memo of another copy of the wallet.
+func (item *transferItem) isAdopted() bool {
+	return item.record.Tag.GetMemo() != item.intent.entry.Memo
+}
+
+// getReportedOutcome returns the outcome for the caller, to whom a copy's transfer is not new money.
+func (item *transferItem) getReportedOutcome() Outcome {
+	if item.outcome == OutcomeSaved && item.isAdopted() {
+		return OutcomeAlreadyReceived
+	}
+	return item.outcome
+}
+
+// refutesOffer reports whether report, a reply to a ballot, shows that the offer is not for a saved version.
+func (item *transferItem) refutesOffer(report *quorum.Report) bool {
+	generation := item.intent.entry.Version.Generation
+	if generation == 0 {
+		return report.Record.Generation == 0 && report.IsIdle()
+	}
+	// A payment does not state the memo, so each report is compared under its own.
+	return check.RefutesRecord(report, check.FindRecord([]quorum.Report{*report}, generation, item.getSpentTree().Root()))
+}

@@ -1,0 +1,199 @@
+// Package transfer is a wallet's part in a payment. It hands out spend tokens, stores the intent
+// to receive a coin, and sends ballots until the servers' reports prove an outcome.
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/client/engine"
+	"example.com/lodestone/internal/client/lazymap"
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/client/repair"
+	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+// Manager drives a wallet's stored intents to their outcomes. Its methods run under the Engine's lock.
+type Manager struct {
+	engine  *engine.Engine
+	rpc     *rpc.Caller
+	repairs *repair.Manager
+	// intents holds those of the ledger's intents that a transfer drives.
+	intents map[*ledger.Entry]*intent
+	queue   queue
+	// deliveringCount is the number of running transfers; idleWaiters wait for it to reach 0.
+	deliveringCount int
+	idleWaiters     []*engine.Operation
+}
+
+// intent is a stored transfer to this wallet, with those that drive and await it.
+type intent struct {
+	entry *ledger.Entry
+	// transfer is nil until planTransfers.
+	transfer *transfer
+	waiters  []waiter
+}
+
+// Init prepares m.
+func (m *Manager) Init(caller *rpc.Caller, repairs *repair.Manager) {
+	m.engine, m.rpc, m.repairs = caller.Engine, caller, repairs
+}
+
+// StartIntents starts a transfer for each stored intent that has none.
+func (m *Manager) StartIntents() {
+	var undriven []*intent
+	for _, stored := range m.engine.Ledger.ListIntents() {
+		if m.intents[stored] == nil {
+			undriven = append(undriven, m.trackIntent(stored))
+		}
+	}
+	startTransfers(m.planTransfers(undriven))
+}
+
+// trackIntent returns the intent of stored. The caller must plan a transfer for a new one.
+func (m *Manager) trackIntent(stored *ledger.Entry) *intent {
+	pending := m.intents[stored]
+	if pending == nil {
+		pending = &intent{entry: stored}
+		lazymap.Put(&m.intents, stored, pending)
+	}
+	return pending
+}
+
+// outcomeOperation waits for the outcomes of some intents.
+type outcomeOperation struct {
+	*engine.Operation
+	results      []Result
+	pendingCount int
+}
+
+type waiter struct {
+	operation *outcomeOperation
+	index     int
+}
+
+func (m *Manager) startTransferOperation(timeout time.Duration, done func([]Result, error)) *outcomeOperation {
+	o := &outcomeOperation{}
+	o.Operation = m.engine.StartOperation(timeout, func(err error) { m.engine.QueueCallback(func() { done(o.results, err) }) })
+	return o
+}
+
+// driveIntents makes o wait for the intents of entries. It stores those that are
+// new, and starts their transfers only after that is synced.
+func (m *Manager) driveIntents(o *outcomeOperation, entries []ledger.Entry) {
+	if o.IsEnded {
+		return
+	}
+	var newEntries []ledger.Entry
+	o.results = make([]Result, len(entries))
+	isListed := make(map[coin.Version]bool, len(entries))
+	for index, entry := range entries {
+		o.results[index].Version = entry.Version
+		if m.engine.Ledger.FindIntent(entry.Version) != nil || isListed[entry.Version] {
+			continue
+		}
+		if m.engine.Ledger.IsCredited(entry.Version.Next()) {
+			o.results[index].Outcome = OutcomeAlreadyReceived
+			continue
+		}
+		newEntries, isListed[entry.Version] = append(newEntries, entry), true
+	}
+	var transfers []*transfer
+	start := func() { m.queue.submit(transfers) }
+	if len(newEntries) > 0 {
+		m.assignMemos(newEntries)
+		m.engine.Commit(newEntries, start)
+	}
+
+	var undriven []*intent
+	for index, entry := range entries {
+		stored := m.engine.Ledger.FindIntent(entry.Version)
+		if stored == nil {
+			continue
+		}
+		pending := m.trackIntent(stored)
+		pending.waiters = append(slices.DeleteFunc(pending.waiters, waiter.hasEnded), waiter{o, index})
+		o.pendingCount++
+		if pending.transfer == nil {
+			undriven = append(undriven, pending)
+		} else {
+			pending.transfer.skipBackoff()
+		}
+	}
+	transfers = m.planTransfers(undriven)
+	if len(newEntries) == 0 {
+		start()
+	}
+	if o.pendingCount == 0 {
+		o.End(nil)
+	}
+}
+
+// assignMemos gives each intent a memo with the seed's label and a new random nonce.
+func (m *Manager) assignMemos(intents []ledger.Entry) {
+	labeler := coin.NewLabeler(m.engine.Config.Seed.DeriveFindKey())
+	for index := range intents {
+		intents[index].Memo = labeler.BuildMemo(intents[index].Version.Coin, m.engine.DrawSecret())
+	}
+}
+
+func (w waiter) hasEnded() bool { return w.operation.IsEnded }
+
+// planTransfers assigns intents to transfers, each with ascending, distinct coins.
+func (m *Manager) planTransfers(intents []*intent) []*transfer {
+	slices.SortFunc(intents, func(a, b *intent) int { return ledger.CompareVersions(a.entry.Version, b.entry.Version) })
+	var transfers []*transfer
+	var current *transfer
+	for _, pending := range slices.Compact(intents) {
+		if current == nil || len(current.intents) == MaxCoins ||
+			current.intents[len(current.intents)-1].entry.Version.Coin == pending.entry.Version.Coin {
+			current = &transfer{manager: m}
+			transfers = append(transfers, current)
+		}
+		current.intents, pending.transfer = append(current.intents, pending), current
+	}
+	return transfers
+}
+
+// reportOutcome tells the operations that wait for pending. Only the first hears OutcomeSaved.
+func reportOutcome(pending *intent, outcome Outcome) {
+	for _, w := range pending.waiters {
+		if w.hasEnded() {
+			continue
+		}
+		o := w.operation
+		o.results[w.index].Outcome = outcome
+		if outcome == OutcomeSaved {
+			outcome = OutcomeAlreadyReceived
+		}
+		if o.pendingCount--; o.pendingCount == 0 {
+			o.End(nil)
+		}
+	}
+}
+
+// WaitIdle calls done once no transfer is delivering to servers, or after timeout.
+func (m *Manager) WaitIdle(timeout time.Duration, done func()) {
+	m.idleWaiters = append(m.idleWaiters, m.engine.StartOperation(timeout, func(error) { m.engine.QueueCallback(done) }))
+	m.notifyIdleWaiters()
+}
+
+func (m *Manager) notifyIdleWaiters() {
+	if m.deliveringCount == 0 {
+		for _, o := range m.idleWaiters {
+			o.End(nil)
+		}
+		m.idleWaiters = nil
+	}
+}
+
+// BuildRecreationEntries returns each intent with a new memo, followed by an EntryRecreated.
+func (m *Manager) BuildRecreationEntries() []ledger.Entry {
+	var entries []ledger.Entry
+	for _, pending := range m.engine.Ledger.ListIntents() {
+		entries = append(entries, ledger.Entry{Kind: ledger.EntryIntent, Version: pending.Version, Tokens: pending.Tokens, MintSignature: pending.MintSignature})
+	}
+	m.assignMemos(entries)
+	return append(entries, ledger.Entry{Kind: ledger.EntryRecreated})
+}

@@ -1,0 +1,122 @@
+package transfer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/client/repair"
+	"example.com/lodestone/internal/fifo"
+)
+
+const (
+	// The window is MinPaymentWindow, plus one for each SlotInterval of the path's
+	// round trip. Distance thus adds little waiting, and queueing opens no slots.
+	MinPaymentWindow = 2
+	maxPaymentWindow = 64
+	SlotInterval     = 4 * time.Millisecond
+)
+
+// queue limits the payments that are undecided and in their first pass.
+// Those that arrive meanwhile wait and share one transfer, so that a busy
+// merchant's requests grow in size, not in number. The zero value is empty.
+type queue struct {
+	activeCount int
+	waiting     fifo.Queue[*transfer]
+	// stalled holds the transfers that have timed out without a quorum of replies.
+	stalled []*transfer
+}
+
+// getWindow returns the limit for starting the oldest waiting transfer. One that
+// can absorb no further payment gains nothing by waiting, and has a larger limit.
+func (q *queue) getWindow(minRoundTrip time.Duration) int {
+	window := min(MinPaymentWindow+int(minRoundTrip/SlotInterval), maxPaymentWindow)
+	if q.waiting.Len() > 1 {
+		return max(window, MaxWindow)
+	}
+	return window
+}
+
+// submit starts or queues the transfers of one operation, whose intents are
+// synced. An operation with several transfers has a window of its own.
+func (q *queue) submit(transfers []*transfer) {
+	if len(transfers) != 1 {
+		startTransfers(transfers)
+		return
+	}
+	if count := q.waiting.Len(); count == 0 || !(*q.waiting.At(count - 1)).absorb(transfers[0]) {
+		q.waiting.Push(transfers[0])
+	}
+	q.startWaiting()
+}
+
+func (q *queue) startWaiting() {
+	for q.waiting.Len() > 0 && q.activeCount < q.getWindow((*q.waiting.At(0)).manager.rpc.GetMinRoundTrip()) {
+		t := q.waiting.Pop()
+		t.isInWindow = true
+		q.activeCount++
+		t.start()
+	}
+}
+
+// release takes t out of the window, if it is there.
+func (q *queue) release(t *transfer) {
+	if t.isInWindow {
+		t.isInWindow = false
+		q.activeCount--
+		q.startWaiting()
+	}
+}
+
+// absorb moves the intents of other to t, unless t would be too large or name a
+// coin twice. Neither may have started.
+func (t *transfer) absorb(other *transfer) bool {
+	compareCoins := func(a, b *intent) int { return cmp.Compare(a.entry.Version.Coin, b.entry.Version.Coin) }
+	if len(t.intents)+len(other.intents) > MaxCoins || slices.ContainsFunc(other.intents, func(pending *intent) bool {
+		_, isFound := slices.BinarySearchFunc(t.intents, pending, compareCoins)
+		return isFound
+	}) {
+		return false
+	}
+	for _, pending := range other.intents {
+		index, _ := slices.BinarySearchFunc(t.intents, pending, compareCoins)
+		t.intents, pending.transfer = slices.Insert(t.intents, index, pending), t
+	}
+	return true
+}
+
+// markStalled makes the subscriptions report that t waits for a quorum.
+func (t *transfer) markStalled() {
+	if m := t.manager; !t.isStalled {
+		t.isStalled, m.queue.stalled = true, append(m.queue.stalled, t)
+		if t.passAnswered.Len() >= repair.SubscriptionCount {
+			m.rpc.Serving = t.passAnswered
+		}
+		m.repairs.UpdateSubscriptions()
+	}
+}
+
+func (t *transfer) clearStalled() {
+	if q := &t.manager.queue; t.isStalled {
+		t.isStalled, q.stalled = false, slices.DeleteFunc(q.stalled, func(other *transfer) bool { return other == t })
+	}
+}
+
+// ResumeStalled starts the next pass of each stalled transfer now, because a quorum serves.
+func (m *Manager) ResumeStalled() {
+	stalled := m.queue.stalled
+	m.queue.stalled = nil
+	for _, t := range stalled {
+		t.isStalled = false
+		t.backoffTimer.Stop()
+		t.pass.Abandon()
+		m.queue.release(t)
+		t.runPass()
+	}
+}
+
+// IsStalled reports whether a transfer has timed out without a quorum of replies.
+func (m *Manager) IsStalled() bool { return len(m.queue.stalled) > 0 }
+
+// CountActive returns the number of transfers in the payment window.
+func (m *Manager) CountActive() int { return m.queue.activeCount }
