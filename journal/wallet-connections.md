@@ -72,3 +72,20 @@ TCP would hide and which each operating system reports differently.
 
 Not solved, and only calculated: a repair grant of 16,384 coins needs about 30 s of ticket requests at this rate, so its tickets expire and the wallet starts
 again from a small grant.
+
+## Misbehaving wallets
+
+Median repair in milliseconds, without and with the misbehavior (`BenchmarkSlowdownBesideMisbehavior`, busy machine):
+
+| Misbehavior | First run | Five fleets at once, twice | At 1e623cb |
+|---|---|---|---|
+| Unused grants | 14, 164 | 109, 120; 71, 193 | 12, 20 |
+| Datagram flood | 14, 12 | 52, 94; 47, 122 | 16, 33 |
+
+The first run preceded 1a01106: a bare bundle header was charged for all the coins that it announced. The fleets of the middle
+column disturbed each other, since their phases coincided.
+
+The first test of unread connections checked unminted coins. Those replies are so small that no queue filled, and the test was a CPU flood
+instead. On two cores it failed 4 of 5 times: 60 connection goroutines competed with the one that reads datagrams, and an honest check
+timed out. Connections now share a semaphore. The test also changed, to large replies and to repeating a repair that reports a late
+server, so the semaphore's gain by itself was not measured.
