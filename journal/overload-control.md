@@ -1,5 +1,8 @@
 # Overload control: who decides when a wallet may come
 
+**Replaced.** This is the design of wire version 1. Since 48f6810, [credits](repair-credits.md) stand in for its slots, notice rate, relay windows and
+parked repairs, and a wallet polls both of its servers every 25 s. The relays' drops by delay and the spread of a first poll remain, and both collapses are tests.
+
 All runs: `storm-full` on 25 four-core VMs, with wallets on 16 or 32 more. On these VMs a
 user-space tunnel carries every packet, and a quiet server already uses half of its CPU.
 
@@ -34,14 +37,14 @@ The slowest servers had dropped votes; each dropped vote started a repair; and 2
 than any timeout, so that every answer came too late. A count of frames does not bound a delay, and a wallet's backoff
 does not bound the rate of 1.4 million wallets.
 
-## Option 3: wallets park, servers invite (30367b5, chosen)
+## Option 3: wallets park, servers invite (30367b5, chosen then)
 
 Pings measure each link's queueing. Relays drop by delay, notices leave out congested servers, and a repair that has used its
 retry budget waits for a notice. A payment's second pass goes only to the servers that answered the first.
 
 The storm healed, in **84 s**, with payment p99 at 1.4 times quiet. From here on the limit was the target's CPU
 ([storm-target.md](storm-target.md)). The prelude was run with at most 900 payments in flight after this, so option 2's trigger was not repeated
-on these machines; docs/performance.md has the overload runs on one machine.
+on these machines; [wire-version-1-figures.md](wire-version-1-figures.md#repair-under-overload) has the overload runs on one machine.
 
 The cost: a repair that parks waits for the wallet's next poll, up to 25 s. That is the gap between the 99% and the
 100% heal time.

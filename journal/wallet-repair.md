@@ -1,5 +1,9 @@
 # How much a wallet repairs at once
 
+**Replaced.** These runs are of wire version 1. Since 48f6810, the [loss horizon](loss-horizon.md) stands in for admits, lookups and deferred checks, and
+[credits](repair-credits.md) for the batch limits and parked repairs. The transport now falls back to TCP, a stalled payment is told of a quorum by a grant, and a vote's
+timeout doubles only up to 2 s. Stale round-trip averages are still replaced.
+
 All runs: 25 servers and the wallets on 8 cores of one machine, whose other cores were busy. One run per cell unless several are listed.
 
 ## After a total power cut
