@@ -72,13 +72,18 @@ func (f *testFleet) dialServer(server int) net.Conn {
 // unknown-key hint. A keyed frame goes over UDP, and a public-key frame over TCP.
 func (f *testFleet) exchangeFrame(server int, session channel.Session, frame []byte) (wire.Reply, error) {
 	replyFrames := make(chan []byte, longTimeout/retransmissionInterval)
+	header, _ := channel.ParseHeader(frame)
 	client, err := transport.NewClient([]string{f.Description.Servers[server].Address}, transport.ClientOptions{},
-		func(envelope wire.Envelope) { replyFrames <- slices.Clone(envelope.Frame) })
+		func(envelope wire.Envelope) {
+			// The port may have been that of a wallet to which a server still pushes.
+			if id, _ := channel.ParseRequestID(envelope.Frame); id == header.Nonce.GetRequestID() {
+				replyFrames <- slices.Clone(envelope.Frame)
+			}
+		})
 	if err != nil {
 		return wire.Reply{}, err
 	}
 	defer client.Close()
-	header, _ := channel.ParseHeader(frame)
 	for range cap(replyFrames) {
 		client.Send(0, buildPacket(server, frame), header.Kind != channel.KindKeyed)
 		select {
@@ -197,7 +202,9 @@ func (f *testFleet) checkFix(name string, target int, o ownership, tickets []wir
 	if actual := f.sendRequest(target, buildFix(target, o, tickets)).Results[0]; actual != expected {
 		f.t.Fatalf("fix with %s: result = %s, expected %s", name, actual, expected)
 	}
-	if after := f.getReport(target, o.Coin); expected != replica.ResultPass && after != before {
+	// At any time the target may learn its peers' record, without the AN.
+	if after := f.getReport(target, o.Coin); expected != replica.ResultPass && after != before &&
+		after != (quorum.Report{Record: f.getReport(target-1, o.Coin).Record}) {
 		f.t.Fatalf("the refused fix with %s changed the target from %+v to %+v", name, before, after)
 	}
 	if isPassing := f.isPassing(target, o); isPassing != (expected == replica.ResultPass) {
