@@ -118,7 +118,10 @@ func (p *part) startExchange(e *rpc.Exchange, isFix bool) {
 	via := rpc.Path{UseRelay: true, Relay: j.relay, Header: j.header, UseStream: j.header.CoinCount > wire.MinGrantCoins}
 	via.Header.IsFix = isFix
 	e.Timeout = j.rpc.GetTimeout() + j.grant.RelayDelay + time.Duration(len(p.coins))*partTimeoutPerCoin
-	e.MaxSendCount, p.exchange = repairSendCount, e
+	if e.MaxSendCount, p.exchange = repairSendCount, e; !isFix {
+		// Only the target has a long queue. Issuers that stay silent are down, and may return at any time.
+		e.MaxTimeout = 2 * e.Timeout
+	}
 	e.Start(via)
 }
 

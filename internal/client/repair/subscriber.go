@@ -63,6 +63,8 @@ type subscriber struct {
 	isStallReported bool
 	// grantTimeoutCount counts the polls since the last grant.
 	grantTimeoutCount uint8
+	// isPollRequested means that a restarted server asked for the latest poll.
+	isPollRequested bool
 }
 
 // start sends the first poll after delay, unless the subscriber runs.
@@ -100,15 +102,17 @@ func (s *subscriber) isOutdated() bool {
 		s.engine.Ledger.GetNewestStamps().Vote > min(s.subscriptions[0].coveredStamp, s.subscriptions[1].coveredStamp)
 }
 
-// update polls if the subscriptions are outdated. While a poll is in flight, its answer does so.
+// update polls if the subscriptions are outdated. While a poll is in flight, its answer does so, unless that poll is backing off.
 func (s *subscriber) update() {
-	if s.pollTimer.IsPending() && !s.subscriptions[0].retryTimer.IsPending() && s.isOutdated() {
+	primary := &s.subscriptions[0]
+	if s.pollTimer.IsPending() && (!primary.retryTimer.IsPending() || primary.failureCount >= pollsPerServer) && s.isOutdated() {
 		s.poll(false)
 	}
 }
 
 // poll renews both subscriptions. A periodic poll that has no news needs no reply from the backup.
 func (s *subscriber) poll(isPeriodic bool) {
+	s.isPollRequested = false
 	s.pollTimer.Stop()
 	s.schedulePoll(wire.PollInterval - s.engine.DrawDuration(maxPollJitter))
 	if s.engine.Ledger.CountHoldings() == 0 {
@@ -167,15 +171,22 @@ func (s *subscriber) sendPoll(sub *subscription, poll wire.Poll) {
 	s.transmitPoll(sub)
 }
 
-// supersedePoll keeps the current poll of sub open, and closes those whose successor a server has had time to store.
+// supersedePoll keeps the current poll of sub open, and closes those whose successor a server has received and had time to store.
 func (s *subscriber) supersedePoll(sub *subscription) {
 	if sub.current == nil {
 		return
 	}
 	sub.superseded = append(sub.superseded, sub.current)
-	for len(sub.superseded) > maxSupersededPolls || len(sub.superseded) > 1 && s.engine.Now()-sub.superseded[1].SentAt > wire.MaxJournalLag {
-		s.rpc.CloseCall(sub.superseded[0])
-		sub.superseded = slices.Delete(sub.superseded, 0, 1)
+	closePoll := func(index int) {
+		s.rpc.CloseCall(sub.superseded[index])
+		sub.superseded = slices.Delete(sub.superseded, index, index+1)
+	}
+	for len(sub.superseded) > 1 && sub.superseded[1].IsReleased() && s.engine.Now()-sub.superseded[1].SentAt > wire.MaxJournalLag {
+		closePoll(0)
+	}
+	// During an outage, only the oldest poll has reached a server.
+	if len(sub.superseded) > maxSupersededPolls {
+		closePoll(1)
 	}
 }
 
@@ -251,11 +262,12 @@ func (s *subscriber) handlePollRequest(server coin.ServerIndex, notice *wire.Not
 	for _, grant := range notice.Grants {
 		s.rpc.DeclineGrant(grant.ID, server)
 	}
-	if latest := s.subscriptions[0].current; s.engine.Now()-latest.SentAt > s.rpc.GetTimeout() {
+	if latest := s.subscriptions[0].current; !s.isPollRequested || s.engine.Now()-latest.SentAt > s.rpc.GetTimeout() {
 		s.rpc.Serving = notice.Serving & s.engine.Size.All()
 		s.isStallReported = false
 		s.transfers.ResumeStalled()
 		s.poll(false)
+		s.isPollRequested = true
 	}
 }
 

@@ -116,6 +116,9 @@ func (k *Call) ReleaseRequest() {
 	}
 }
 
+// IsReleased reports whether ReleaseRequest was called.
+func (k *Call) IsReleased() bool { return k.Request == emptyPoll }
+
 // HandleEnvelope handles one frame from a server. It does not retain the frame.
 func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 	id, ok := channel.ParseRequestID(envelope.Frame)
