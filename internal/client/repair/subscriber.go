@@ -235,7 +235,7 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 	if notice.IsSubscribed && notice.Sequence == s.sequence {
 		// The server has queued the wallet for the recoveries that it reported.
 		for _, recovery := range notice.Recoveries {
-			s.reportedPending |= s.scheduler.pending & quorum.Set(0).With(recovery.Server)
+			s.reportedPending |= s.scheduler.getAwaited() & quorum.Set(0).With(recovery.Server)
 		}
 	}
 	if !isComplete {

@@ -80,6 +80,7 @@ func (f *Frontend) HandlePackets(packets []wire.Packet) {
 func (f *Frontend) Tick(isPingDue bool) {
 	b := f.newRequestBatch()
 	b.decided = f.config.Target.Tick(b.decided, b.view.Live, b.now)
+	f.config.Relay.ObserveProcesses(&b.view.Processes)
 	f.config.Relay.Tick(isPingDue)
 	f.pushGrants(b)
 	f.finishRequestBatch(b)

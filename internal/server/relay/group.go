@@ -47,6 +47,8 @@ type groupTable struct {
 	lingering fifo.Queue[groupDeadline]
 	// fixes holds the latest group of each fix.
 	fixes map[channel.Nonce]uint32
+	// processes holds the process of each server to which fixes were forwarded.
+	processes [coin.MaxServers]uint64
 }
 
 // open returns the ID of group, or false if it repeats a fix that is still unanswered. Peer
@@ -68,6 +70,17 @@ func (g *groupTable) open(group replyGroup) (id uint32, ok bool) {
 	}
 	g.groups.Push(group)
 	return id, true
+}
+
+// ObserveProcesses forwards retransmitted fixes again once processes shows a restart, which empties a target's queue.
+func (r *Relay) ObserveProcesses(processes *[coin.MaxServers]uint64) {
+	g := &r.groups
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.processes != *processes {
+		g.processes = *processes
+		clear(g.fixes)
+	}
 }
 
 func (g *groupTable) removeOldest() {

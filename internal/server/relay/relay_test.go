@@ -378,6 +378,8 @@ func TestRetransmittedFixIsForwardedOnlyOnceTheOriginalIsAnswered(t *testing.T) 
 	requireRelayedCount(tcpEndpoint, 3)
 	packet[len(packet)-frameSize+1]++
 	requireRelayedCount(tcpEndpoint, 4)
+	f.servers[0].ObserveProcesses(&[coin.MaxServers]uint64{1: 7})
+	requireRelayedCount(tcpEndpoint, 5)
 	f.now += groupTTL + 1
 	if f.servers[0].flush(f.servers[0].others, false); len(f.servers[0].groups.fixes) != 0 {
 		t.Errorf("%d fixes are remembered after groupTTL, expected 0", len(f.servers[0].groups.fixes))

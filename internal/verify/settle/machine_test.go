@@ -60,6 +60,7 @@ func (m *machine) runNode() {
 
 func (m *machine) kill() {
 	m.node, m.postponed = nil, nil
+	m.world.disruptionCount++
 	m.fs.Crash(m.world.random)
 }
 
@@ -125,9 +126,11 @@ func (m *machine) SendPackets(packets []wire.Packet) {
 
 func (m *machine) SendPeer(peer coin.ServerIndex, message []byte, _ bool) {
 	w, receiver := m.world, m.world.machines[peer]
-	if w.findFaults(workload.Partition, m) == w.findFaults(workload.Partition, receiver) {
-		w.startTimer(w.workload.Network.RoundTrip.Duration()/2, func() {
-			receiver.callNode(func() { receiver.node.HandlePeerMessages(m.index, [][]byte{message}) })
-		})
+	if w.findFaults(workload.Partition, m) != w.findFaults(workload.Partition, receiver) {
+		w.disruptionCount++
+		return
 	}
+	w.startTimer(w.workload.Network.RoundTrip.Duration()/2, func() {
+		receiver.callNode(func() { receiver.node.HandlePeerMessages(m.index, [][]byte{message}) })
+	})
 }

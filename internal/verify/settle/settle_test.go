@@ -123,16 +123,19 @@ func checkSettleTime(t *testing.T, load *workload.Workload) {
 	target := load.GetSettleTarget()
 	faultEnd += warmUpTime
 	w.runUntil(faultEnd)
+	if w.disruptionCount == 0 {
+		t.Fatal("no fault took effect")
+	}
 	var last string
 	for unsettled := w.findUnsettledCoin(faultEnd); unsettled != "" && w.now < faultEnd+settleTimeout; unsettled = w.findUnsettledCoin(faultEnd) {
 		last = unsettled
 		w.runUntil(w.now + 50*time.Millisecond)
 	}
 	report := t.Logf
-	if w.now-faultEnd > target || last == "" {
+	if w.now-faultEnd > target {
 		report = t.Errorf
 	}
-	report("%s: settled in %v, expected above 0 and at most %v; the last was %s", load.Name, w.now-faultEnd, target, last)
+	report("%s: settled in %v, expected at most %v; the last was %s", load.Name, w.now-faultEnd, target, last)
 }
 
 func TestGeneratedWorkloadsSettleWithinTheTarget(t *testing.T) {
@@ -149,6 +152,7 @@ func TestKnownCausesOfLateRepairs(t *testing.T) {
 	for cause, seed := range map[string]int64{
 		"target lost during a job": 6, "grants beyond the amplification limit": 18, "timeout not reported": 116,
 		"return of a quorum missed": 142, "refusal counted for each target": 226, "relay lost during a job": 318,
+		"issuers lost during a job": 420, "fix lost with its target": 712, "poll request ignored": 766,
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()

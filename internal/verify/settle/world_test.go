@@ -38,6 +38,8 @@ type world struct {
 	coins      []coinState
 	// activeFaults holds whether each fault of the workload has begun and not ended.
 	activeFaults []bool
+	// disruptionCount counts the killed processes and the peer messages that a partition dropped.
+	disruptionCount int
 }
 
 // coinState is the last save of a coin.
