@@ -280,8 +280,9 @@ func (s *subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 	if sub != primary {
 		return
 	}
-	// A wallet without a key coin on any server gets no grant, and must repair to have one again.
-	if _, hasKey := s.rpc.ChooseKeyCoin(sub.server); !notice.IsSubscribed && !hasKey {
+	// A wallet without a key coin on any server gets no grant, and must repair to have one again. So must one
+	// that a second poll does not subscribe either, because the server has no room.
+	if _, hasKey := s.rpc.ChooseKeyCoin(sub.server); !notice.IsSubscribed && (!hasKey || s.grantTimeoutCount > 0) {
 		for target := range (s.scheduler.getAwaited() & s.rpc.Serving).Members() {
 			s.scheduler.handleGrant(wire.Grant{Target: target, CoinLimit: wire.MinGrantCoins, Issuers: s.rpc.Serving, RelayDelay: rpc.RelayTimeout}, sub.server)
 		}
