@@ -61,6 +61,8 @@ type Exchange struct {
 	graceTimer  *engine.Timer
 	graceEndsAt time.Duration
 	isClosed    bool
+	// roundTripTimeout is the part of Timeout that came from the estimate of the round trip.
+	roundTripTimeout time.Duration
 	// onCallReply is handleReply, bound once.
 	onCallReply func(*Call, *wire.Reply)
 }
@@ -84,7 +86,7 @@ func (e *Exchange) AddKeyed(server coin.ServerIndex, request *wire.Request, key 
 // Start transmits the requests, of which there must be at least one. A relayed exchange is retransmitted
 // through a relay again: a fallback to direct packets would add load exactly when a server is overloaded.
 func (e *Exchange) Start(via Path) {
-	e.StartedAt, e.via = e.Caller.Engine.Now(), via
+	e.StartedAt, e.via, e.roundTripTimeout = e.Caller.Engine.Now(), via, e.Caller.GetTimeout()
 	if via.UseRelay && via.Header.FixCount == 0 {
 		e.Timeout, e.MaxSendCount = e.Timeout+RelayTimeout, 2
 	}
@@ -148,6 +150,11 @@ func (e *Exchange) retry() {
 func (e *Exchange) handleReply(k *Call, reply *wire.Reply) {
 	e.missingCount--
 	e.Replied = e.Replied.With(k.Server)
+	// The replies of servers that were paused inflate the estimate until the next prompt one.
+	if current := e.Caller.GetTimeout(); current < e.roundTripTimeout/4 && e.roundTripTimeout > initialTimeout {
+		e.Timeout, e.roundTripTimeout = max(e.Timeout-e.roundTripTimeout, 0)+current, current
+		e.RetryWithin(e.Timeout)
+	}
 	if reply != nil && reply.Status == wire.StatusOK {
 		e.OnReply(k, reply)
 	}
