@@ -296,12 +296,14 @@ func (c *Controller) Tick(pushes []Push, view *membership.View, delays [coin.Max
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.applyView(view, now)
-	backlog := 0
+	backlog, isRepairLoadMinimal := 0, true
 	for target := range c.getGrantableTargets().Members() {
-		backlog += c.targets[target].countWaiting()
+		waitingCount := c.targets[target].countWaiting()
+		backlog += waitingCount
+		isRepairLoadMinimal = isRepairLoadMinimal && (waitingCount == 0 || c.targets[target].window.size < 2*minWindow)
 	}
 	c.backlog.Store(uint32(backlog))
-	c.links.update(delays, c.view.Serving, c.self, backlog, now)
+	c.links.update(delays, c.view.Serving, c.self, backlog, isRepairLoadMinimal, now)
 	c.subscriptions.expire(now, func(s *subscription) {
 		for s.pending = 0; s.grants != nil; {
 			c.removeGrant(s.grants)

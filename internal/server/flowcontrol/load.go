@@ -33,7 +33,7 @@ type linkLoad struct {
 	typical relay.LinkDelay
 	// issuers holds the serving servers without the few that are much slower than the rest.
 	issuers quorum.Set
-	// ambient is the usual typical queueing while no wallet waits for a grant. Repairs did not cause it, and may double it.
+	// ambient is the usual typical queueing while the repair load is minimal. Repairs did not cause it, and may double it.
 	// A single stall barely moves it.
 	ambient   time.Duration
 	updatedAt time.Duration
@@ -46,7 +46,8 @@ type linkLoad struct {
 const ambientTimeConstant = 4 * time.Second
 
 // update summarizes delays. backlog is the number of wallets that wait for this server's grants.
-func (l *linkLoad) update(delays [coin.MaxServers]relay.LinkDelay, serving quorum.Set, self coin.ServerIndex, backlog int, now time.Duration) {
+// isRepairLoadMinimal means that each target for which they wait has a window near minWindow.
+func (l *linkLoad) update(delays [coin.MaxServers]relay.LinkDelay, serving quorum.Set, self coin.ServerIndex, backlog int, isRepairLoadMinimal bool, now time.Duration) {
 	ambient, elapsed := l.ambient, min(now-l.updatedAt, ambientTimeConstant)
 	*l = summarizeLinks(delays, serving, self)
 	total, peers := 0.0, serving.Without(self)
@@ -54,7 +55,7 @@ func (l *linkLoad) update(delays [coin.MaxServers]relay.LinkDelay, serving quoru
 		total += float64(delays[peer].Backlog)
 	}
 	l.weight = min(max((float64(backlog)+initialWindow)/(total/float64(max(peers.Len(), 1))+initialWindow), minWeight), maxWeight)
-	if l.ambient, l.updatedAt = ambient, now; backlog == 0 {
+	if l.ambient, l.updatedAt = ambient, now; isRepairLoadMinimal {
 		l.ambient += time.Duration(float64(min(l.typical.Queueing, 2*(ambient+maxIssuerQueueing))-ambient) * float64(elapsed) / float64(ambientTimeConstant))
 	}
 }

@@ -26,3 +26,14 @@ func TestRelayWithMoreWaitingWalletsThanItsPeersToleratesMoreQueueing(t *testing
 		}
 	}
 }
+
+// A restarted server has restored subscriptions to ask for polls from its first tick.
+func TestAmbientQueueingIsLearnedWhileWalletsWait(t *testing.T) {
+	s := newTestServer(t)
+	s.subscribeWallets(1000, ignoresGrants)
+	last := s.subscribeWallets(1, sendsFix)[0]
+	s.recoverTarget(0)
+	s.setQueueing(fleetSize.All(), 4*(maxIssuerQueueing+linkRoundTrip/roundTripShare))
+	s.waitUntil("the window is at its minimum", 4*time.Second, func() bool { return s.getWindow() == minWindow })
+	s.waitUntil("the wallet behind the silent ones is fixed", 10*time.Second, func() bool { return last.isFixed })
+}
