@@ -24,6 +24,8 @@ const (
 	repairSendCount = 5
 	// A job that has sent a request more than obsoleteSendCount times yields to the grant of another relay.
 	obsoleteSendCount = 2
+	// maxPathQueueing limits the part of a job's timeout that the replies of paused servers can inflate. A grant states the servers' own delay.
+	maxPathQueueing = 500 * time.Millisecond
 	// parallelPartCount is how many parts derive their proofs at once.
 	parallelPartCount = 2
 	// partTimeoutPerCoin allows for sending and serving a large part.
@@ -117,7 +119,7 @@ func (p *part) startExchange(e *rpc.Exchange, isFix bool) {
 	j := p.job
 	via := rpc.Path{UseRelay: true, Relay: j.relay, Header: j.header, UseStream: j.header.CoinCount > wire.MinGrantCoins}
 	via.Header.IsFix = isFix
-	e.Timeout = j.rpc.GetTimeout() + j.grant.RelayDelay + time.Duration(len(p.coins))*partTimeoutPerCoin
+	e.Timeout = min(j.rpc.GetTimeout(), 2*j.rpc.GetMinRoundTrip()+maxPathQueueing) + j.grant.RelayDelay + time.Duration(len(p.coins))*partTimeoutPerCoin
 	if e.MaxSendCount, p.exchange = repairSendCount, e; !isFix {
 		// Only the target has a long queue. Issuers that stay silent are down, and may return at any time.
 		e.MaxTimeout = 2 * e.Timeout
