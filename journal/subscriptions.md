@@ -27,7 +27,7 @@ limited; such figures say little.
 
 | Workload | Target | Before (c5db053) | After, in order |
 |---|---|---|---|
-| `generate --seed 8` | 4.2 | 26.4* | 1.3, 2.8* |
+| `generate --seed 8` | 4.2 | 26.4* | 1.3, 2.8*, 1.2 |
 | `races` | 4.6 | 30.3* | 47.0*, 39.6*, 3.7* |
 | `generate --seed 3` | 4.8 | 3.8* | 5.1*, 4.0* |
 | `generate --seed 5` | 4.2 | not run | 9.0, 11.4; after the last two fixes below, 19.6* and 19.9* |
