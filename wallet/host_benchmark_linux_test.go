@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -24,18 +23,30 @@ var (
 	hostCoinCount   = flag.Int("host-coins", 2, "coins of each wallet in BenchmarkHostHeal")
 )
 
-// populateHost gives each of walletCount new wallets of host one payment of coinCount coins.
-func populateHost(ctx context.Context, host *wallet.Host, walletCount, coinCount int) error {
+const (
+	// restoredServer is the server that the heal benchmarks restore or wipe.
+	restoredServer = 7
+	// firstPollDelay is the time within which every running wallet polls.
+	firstPollDelay = 30 * time.Second
+)
+
+// populateWallets gives walletCount wallets one payment of coinCount coins each.
+// createPayee returns the wallet with index, which is closed afterwards unless it belongs to a host.
+func populateWallets(ctx context.Context, walletCount, coinCount int, createPayee func(index int) *wallet.Wallet) error {
 	payer := createWallet(0)
 	defer payer.Close()
-	for indexes := range slices.Chunk(make([]struct{}, walletCount), max(10_000/coinCount, 1)) {
-		minted := must(payer.Mint(ctx, wallet.MintRequest{KeyPath: localFleet.GetMintKeyPath(), Count: len(indexes) * coinCount}))
+	batchSize := max(10_000/coinCount, 1)
+	for start := 0; start < walletCount; start += batchSize {
+		end := min(start+batchSize, walletCount)
+		minted := must(payer.Mint(ctx, wallet.MintRequest{KeyPath: localFleet.GetMintKeyPath(), Count: (end - start) * coinCount}))
 		var payments errgroup.Group
 		payments.SetLimit(128)
-		firstIndex := host.WalletCount()
-		for index := range indexes {
+		for index := start; index < end; index++ {
 			payments.Go(func() error {
-				payee := must(host.CreateWallet(ctx, fmt.Sprint("user-", firstIndex+index)))
+				payee := createPayee(index)
+				if payee.ID() == "" {
+					defer payee.Close()
+				}
 				payment := must(payer.Send(ctx, wallet.SendRequest{Count: coinCount})).Payment
 				return must(payee.Receive(ctx, wallet.ReceiveRequest{Payment: payment})).Err()
 			})
@@ -56,24 +67,41 @@ func takePeakMegabytes() float64 {
 	return must(strconv.ParseFloat(string(kibibytes), 64)) * 1024 / 1e6
 }
 
+func measureHeapMegabytes() float64 {
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	return float64(memory.HeapAlloc) / 1e6
+}
+
+func reportDuration(b *testing.B, unit string, run func()) {
+	start := time.Now()
+	run()
+	b.ReportMetric(time.Since(start).Seconds(), unit)
+}
+
+// takeSnapshot returns a function that restarts restoredServer with the data that it has now.
+func takeSnapshot(ctx context.Context) (restoreServer func()) {
+	snapshot := filepath.Join(createDirectory(), "snapshot")
+	must(0, localFleet.Snapshot(ctx, restoredServer, snapshot))
+	return func() {
+		must(0, localFleet.Kill(restoredServer))
+		must(0, localFleet.Restore(restoredServer, snapshot))
+		startServers()
+	}
+}
+
 // BenchmarkHostHeal restores a snapshot that predates every coin of a running host. Use -benchtime 1x.
 func BenchmarkHostHeal(b *testing.B) {
-	const restoredServer = 7
 	ctx, cancel := context.WithTimeout(b.Context(), time.Hour)
 	defer cancel()
-	snapshot, directory := filepath.Join(createDirectory(), "snapshot"), createDirectory()
-	must(0, localFleet.Snapshot(ctx, restoredServer, snapshot))
+	restoreServer, directory := takeSnapshot(ctx), createDirectory()
 	host := must(wallet.CreateHost(ctx, directory, localFleet.Description, wallet.Options{}))
-	reportDuration := func(unit string, run func()) {
-		start := time.Now()
-		run()
-		b.ReportMetric(time.Since(start).Seconds(), unit)
-	}
-	reportDuration("populate-s", func() { must(0, populateHost(ctx, host, *hostWalletCount, *hostCoinCount)) })
+	createPayee := func(index int) *wallet.Wallet { return must(host.CreateWallet(ctx, fmt.Sprint("user-", index))) }
+	reportDuration(b, "populate-s", func() { must(0, populateWallets(ctx, *hostWalletCount, *hostCoinCount, createPayee)) })
 	must(0, host.Close())
 	host = nil
 	b.ReportMetric(takePeakMegabytes(), "populate-peak-MB")
-	reportDuration("open-s", func() { host = must(wallet.OpenHost(ctx, directory, wallet.Options{})) })
+	reportDuration(b, "open-s", func() { host = must(wallet.OpenHost(ctx, directory, wallet.Options{})) })
 	defer host.Close()
 	go func() { _ = host.Run(ctx) }()
 	var wallets []*wallet.Wallet
@@ -87,16 +115,12 @@ func BenchmarkHostHeal(b *testing.B) {
 			time.Sleep(200 * time.Millisecond)
 		}
 	}
-	time.Sleep(30 * time.Second) // Every wallet polls within this time.
+	time.Sleep(firstPollDelay)
 	waitUntilHealed()
 
-	must(0, localFleet.Kill(restoredServer))
-	must(0, localFleet.Restore(restoredServer, snapshot))
-	startServers()
-	reportDuration("heal-s", waitUntilHealed)
+	restoreServer()
+	reportDuration(b, "heal-s", waitUntilHealed)
 	b.ReportMetric(takePeakMegabytes(), "peak-MB")
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "live-MB")
+	b.ReportMetric(measureHeapMegabytes(), "live-MB")
 	b.ReportMetric(float64(descriptorCount), "descriptors")
 }

@@ -79,10 +79,15 @@ func countDescriptors() int {
 	return len(entries)
 }
 
-// isHealed reports whether server has the secrets of at least coinCount coins, and none of wallets awaits a repair.
-func isHealed(ctx context.Context, wallets []*wallet.Wallet, server, coinCount int) bool {
+// hasSecrets reports whether server has the secrets of at least coinCount coins.
+func hasSecrets(ctx context.Context, server, coinCount int) bool {
 	counts := must(localFleet.FetchReport(ctx, server)).Node.Coins
-	return counts.Coins-counts.WithoutNumber >= coinCount && !slices.ContainsFunc(wallets, func(w *wallet.Wallet) bool { return w.Balance().Suspect > 0 })
+	return counts.Coins-counts.WithoutNumber >= coinCount
+}
+
+// isHealed reports whether hasSecrets holds, and none of wallets awaits a repair.
+func isHealed(ctx context.Context, wallets []*wallet.Wallet, server, coinCount int) bool {
+	return hasSecrets(ctx, server, coinCount) && !slices.ContainsFunc(wallets, func(w *wallet.Wallet) bool { return w.Balance().Suspect > 0 })
 }
 
 func TestRunningHostHealsAllWalletsOnSharedSockets(t *testing.T) {

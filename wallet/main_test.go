@@ -18,9 +18,17 @@ import (
 // localFleet is the running fleet that all tests and examples share.
 var localFleet *localfleet.Fleet
 
-func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "server" {
+// subcommands holds, by first argument, what a child process of the test binary runs with the other arguments.
+var subcommands = map[string]func(arguments []string){
+	"server": func([]string) {
 		os.Exit(int(cli.Execute(context.Background(), cli.NewRootCommand(servercmd.NewCommand()), os.Args[1:])))
+	},
+}
+
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && subcommands[os.Args[1]] != nil {
+		subcommands[os.Args[1]](os.Args[2:])
+		return
 	}
 	// Fuzz workers need no fleet.
 	if len(os.Args) > 1 && os.Args[1] == "-test.fuzzworker" {
