@@ -2,6 +2,7 @@
 package fleetwatch
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/textinput"
 )
 
 // pollInterval is how often the file is read. Unlike a change notification, a
@@ -21,19 +23,28 @@ const pollInterval = 2 * time.Second
 func Run(ctx context.Context, path string, current *fleet.Fleet, logger *slog.Logger, apply func(*fleet.Fleet)) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
+	// parsedText is the content at the previous poll, or nil after a read error. Parsing costs far more than reading.
+	var parsedText []byte
 	for loggedCause := ""; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		loaded, err := fleet.Load(path)
+		text, err := textinput.ReadFile(path, fleet.MaxFileSize)
+		if err == nil && parsedText != nil && bytes.Equal(text, parsedText) {
+			continue
+		}
+		var loaded *fleet.Fleet
+		if parsedText = text; err == nil {
+			loaded, err = fleet.Parse(text)
+		}
 		if err == nil && loaded.ID != current.ID {
 			err = fmt.Errorf("%s describes fleet %x, expected fleet %x", path, loaded.ID, current.ID)
 		}
 		if err != nil {
 			if err.Error() != loggedCause {
-				logger.Warn("fleet file ignored; the previous addresses stay in use", "error", err)
+				logger.Warn("fleet file ignored; the previous addresses stay in use", "path", path, "error", err)
 			}
 			loggedCause = err.Error()
 			continue
