@@ -39,6 +39,8 @@ type fakeFleet struct {
 
 	// editReply, which may be nil, may change a reply, and drops it by returning false.
 	editReply func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool
+	// syncDelay is how long Append takes.
+	syncDelay time.Duration
 	// requestCounts counts the transmissions by operation and server.
 	requestCounts [wire.OpCount][coin.MaxServers]int
 }
@@ -74,7 +76,7 @@ func (f *fakeFleet) AfterFunc(delay time.Duration, callback func()) Timer {
 
 func (f *fakeFleet) Append(_ []Entry, done func(error)) {
 	if done != nil {
-		f.AfterFunc(0, func() { done(nil) })
+		f.AfterFunc(f.syncDelay, func() { done(nil) })
 	}
 }
 

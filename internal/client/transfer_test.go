@@ -1,6 +1,8 @@
 package client
 
 import (
+	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,4 +54,31 @@ func TestSilentServerOfTheSecondPassDoesNotDelayAPayment(t *testing.T) {
 	f.receiveCoin(firstReceivedCoin)
 	f.runFor(1500 * time.Millisecond)
 	f.requireOwnedCount(2)
+}
+
+func measureHeapSize() int {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	return int(memory.HeapAlloc)
+}
+
+func TestOutcomesThatWaitForASyncRetainNoBallots(t *testing.T) {
+	const coinCount, maxBytesPerCoin = 4096, 2000
+	f := startFakeFleet(t, 1)
+	var offers []Offer
+	for id := range coin.ID(coinCount) {
+		offers = append(offers, buildOffers(firstReceivedCoin+id, 1)...)
+	}
+	initialSize, isDone := measureHeapSize(), false
+	f.client.Receive(offers, 0, 0, func([]TransferResult, error) { isDone = true })
+	f.syncDelay = time.Hour
+	f.runFor(10 * time.Second)
+	f.requireOwnedCount(1 + coinCount)
+	// The array of events still holds those that have run.
+	f.events = slices.Clone(f.events)
+	if size := (measureHeapSize() - initialSize) / coinCount; size > maxBytesPerCoin || isDone {
+		t.Errorf("each coin retains %d bytes and isDone = %v, expected at most %d and false", size, isDone, maxBytesPerCoin)
+	}
+	runtime.KeepAlive(f)
 }

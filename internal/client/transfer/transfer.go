@@ -172,10 +172,17 @@ func (t *transfer) addRequests(pass *rpc.Exchange, server coin.ServerIndex, reso
 	}
 }
 
+// decision is an outcome that waits for its commit. It has no pointer into transfer.items,
+// which take about 5 KB for each coin and must not accumulate behind a slow disk.
+type decision struct {
+	intent  *intent
+	outcome Outcome
+}
+
 func (t *transfer) handleReply(pass *rpc.Exchange, k *rpc.Call, reply *wire.Reply) {
 	m := t.manager
 	var entries []ledger.Entry
-	var decided []*transferItem
+	var decided []decision
 	t.answered = t.answered.With(k.Server)
 	m.engine.SkipHarmlessRecoveries(k.Server, reply.Incarnations)
 	if reply.CoveredStamp != 0 {
@@ -192,14 +199,15 @@ func (t *transfer) handleReply(pass *rpc.Exchange, k *rpc.Call, reply *wire.Repl
 			continue
 		}
 		if item.outcome = item.decide(m.engine.Size); item.outcome != OutcomePending {
-			entries, decided = t.appendOutcome(entries, item), append(decided, item)
+			entries = t.appendOutcome(entries, item)
+			decided = append(decided, decision{item.intent, item.getReportedOutcome()})
 		}
 	}
 	if len(decided) > 0 {
 		t.undecidedCount -= len(decided)
 		m.engine.Commit(entries, func() {
-			for _, item := range decided {
-				reportOutcome(item.intent, item.getReportedOutcome())
+			for _, d := range decided {
+				reportOutcome(d.intent, d.outcome)
 			}
 		})
 		if t.undecidedCount == 0 {
