@@ -48,6 +48,7 @@ Of the six clean runs, only `settle-lossy` met its target time.
 | Any delay at the target is a queue. | On real machines, one target that stalled collapsed the window to 8. | Only the standing delay shrinks it; a passing one pauses it (df1d8e2). |
 | Credits alone keep a slow target's queue short. | Each wallet sent its fix up to nine times under one credit. | The relay drops copies (bc05329, [slow-target.md](slow-target.md)). |
 | A grant can cost what its header claims. | A wallet that claimed many coins and sent nothing held a window. | It costs the bytes that were sent (1a01106). |
+| A grant's cycle starts at its first transmission. | After an overload it included the wait in the queue, which slowed the pacing and so lengthened the wait. The last 3,000 of 100,000 hosted wallets healed at about 20 a second; in virtual time, one relay fixed 500 to 1,700 of 3,000 before their subscriptions expired. Abandoned subscriptions, the first suspect, cost at most 2 s. | A lapsed grant gives no sample: all 3,000 take under 0.4 s. Measuring from the latest transmission left 2.2 s, and skipping the pacing while nothing is in flight gained nothing. |
 | A retry needs only 13 tickets. | With two issuers cut off from the target, 187 of 200 coins stayed fractured. | After a refusal, the wallet presents every ticket (c9a7268). |
 
 Other changes, none of which has a figure of its own here:

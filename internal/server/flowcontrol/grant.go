@@ -36,8 +36,10 @@ func (c *Controller) issueGrant(s *subscription, target coin.ServerIndex, now ti
 		}
 	}
 	if g.sendCount++; g.sendCount == 1 {
-		g.sentAt = now
 		c.counts.GrantsIssued++
+	}
+	if g.isResent = g.hasLapsed; g.sendCount == 1 || g.isResent {
+		g.sentAt = now
 	}
 	t := &c.targets[target]
 	g.lastActiveAt, t.lastActiveAt = now, now
@@ -125,10 +127,10 @@ func (c *Controller) reclaimLapsedGrants(pushes []Push, t *targetState, now time
 		case !g.isAccepted && g.sendCount < immediateSendCount && !s.hasFailed && c.getGrantableTargets().Has(g.target):
 			pushes = c.pushGrant(pushes, s, g.target, now)
 		case !g.isAccepted && g.sendCount < maxSendCount:
-			s.hasFailed = true
+			s.hasFailed, g.hasLapsed = true, true
 			c.enqueue(s, g.target, priorityUnanswered, now)
 		default:
-			s.hasFailed = true
+			s.hasFailed, g.hasLapsed = true, true
 			c.counts.GrantsLapsed++
 		}
 	}
@@ -166,7 +168,10 @@ func (c *Controller) ObserveBundle(header wire.BundleHeader, size int, now time.
 		s.isAddressProven = true
 		c.enqueuePending(s, s.getPriority(), now)
 	}
-	t.walletQueueing.addSample(now-g.sentAt, now)
+	// The answer to a resent grant may belong to any of its transmissions.
+	if !g.isResent {
+		t.walletQueueing.addSample(now-g.sentAt, now)
+	}
 	g.acceptDelay = now - g.sentAt
 	if header.FixCount == 0 {
 		c.completeGrant(g, now)
@@ -218,7 +223,10 @@ func (c *Controller) completeGrant(g *grant, now time.Duration) {
 	if g.sendCount == 1 || t.acceptDelay.GetSmoothed() == 0 {
 		t.acceptDelay.AddSample(g.acceptDelay)
 	}
-	t.window.complete(g.getCost(), now-g.sentAt, g.header.HasMore || t.countWaiting() > 0)
+	if !g.hasLapsed {
+		t.window.cycle.AddSample(now - g.sentAt)
+	}
+	t.window.complete(g.getCost(), g.header.HasMore || t.countWaiting() > 0)
 	if g.header.HasMore {
 		coinLimit := min(coinLimitGrowth*int(g.header.CoinCount), maxGrantWindows*coinsPerCredit*int(t.window.size), wire.MaxGrantCoins)
 		c.addGrant(s, g.target, max(coinLimit, wire.MinGrantCoins))

@@ -43,12 +43,15 @@ type grant struct {
 	header     wire.BundleHeader
 	isAccepted bool
 	// ticketBytes counts the requests for tickets that have passed the relay.
-	ticketBytes  int
-	fixCount     uint8
-	sendCount    uint8
-	sentAt       time.Duration
-	acceptDelay  time.Duration
-	lastActiveAt time.Duration
+	ticketBytes int
+	fixCount    uint8
+	sendCount   uint8
+	// hasLapsed means that the grant timed out and was not repeated at once, and isResent that it was sent again later.
+	// Its wait in the queue is the window's own delay, and must not be measured as the cycle or as queueing.
+	hasLapsed, isResent bool
+	sentAt              time.Duration
+	acceptDelay         time.Duration
+	lastActiveAt        time.Duration
 }
 
 // targetState is the window and the queues of one target.

@@ -72,9 +72,8 @@ func (w *window) hasCredit(share float64) bool {
 	return w.spendable >= 1 && float64(w.inFlight) < share*w.size+w.unusedCredits
 }
 
-// complete grows the window for a grant of cost credits that took cycle. isLimiting means that others waited.
-func (w *window) complete(cost int, cycle time.Duration, isLimiting bool) {
-	w.cycle.AddSample(cycle)
+// complete grows the window for a grant of cost credits. isLimiting means that others waited.
+func (w *window) complete(cost int, isLimiting bool) {
 	if isLimiting {
 		w.size = min(w.size+w.getGain()*float64(cost), maxWindow)
 	}
