@@ -33,3 +33,24 @@ func BenchmarkKeyedPayment(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkLargeWallet times the operations on all coins of a healthy wallet, and then a page of its history.
+func BenchmarkLargeWallet(b *testing.B) {
+	w := createWallet(100_000)
+	defer w.Close()
+	b.Run("repair", func(b *testing.B) {
+		for b.Loop() {
+			must(0, must(w.Repair(b.Context(), wallet.RepairRequest{})).Err())
+		}
+	})
+	b.Run("rotate", func(b *testing.B) {
+		for b.Loop() {
+			must(0, must(w.Rotate(b.Context(), wallet.RotateRequest{})).Err())
+		}
+	})
+	b.Run("history", func(b *testing.B) {
+		for b.Loop() {
+			must(w.History(wallet.HistoryQuery{Limit: 20}))
+		}
+	})
+}

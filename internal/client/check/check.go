@@ -22,6 +22,8 @@ type Check struct {
 	// Servers shrinks as servers fail to answer, so that each costs one timeout.
 	Servers quorum.Set
 	Via     rpc.Path
+	// TrustsMemos identifies a held coin's record by its stored memo where the servers agree, without deriving the root.
+	TrustsMemos bool
 	// isStopped is polled before each batch.
 	isStopped func() bool
 	onDone    func([]CoinStatus)
@@ -76,18 +78,12 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 			return
 		}
 		c.Engine.ForEach(len(statuses), func(index int) {
-			coinSet, status, needsRoot := set, &statuses[index], false
+			coinSet, status := set, &statuses[index]
 			for server := range set.Answered.Members() {
 				coinSet.Reports[server] = replies[server].Reports[index]
-				needsRoot = needsRoot || coinSet.Reports[server].Record.Generation <= status.Generation
-			}
-			// The root costs 100 hashes, and cannot match a report of a later generation.
-			var root coin.Root
-			if needsRoot {
-				root = k.getRoot(start + index)
 			}
 			status.acknowledgements = acknowledgements
-			status.classify(c.Engine.Size, &coinSet, root, findOwnSuccessor(c, status.Version))
+			status.classify(c.Engine.Size, &coinSet, k.findRoot(start+index, &coinSet), findOwnSuccessor(c, status.Version))
 		})
 		k.Servers &= set.Answered
 		k.batches.finish()
@@ -97,6 +93,32 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 		e.Add(server, request)
 	}
 	e.Start(k.Via)
+}
+
+// findRoot returns the root with which to classify k.statuses[index] from set. It avoids getRoot, which costs 100 hashes, where it can.
+func (k *Check) findRoot(index int, set *ReportSet) coin.Root {
+	version, l := k.statuses[index].Version, &k.caller.Engine.Ledger
+	isSuperseded, isUnanimous := true, set.Answered.Len() >= k.caller.Engine.Size.Quorum()
+	var record quorum.Record
+	for server := range set.Answered.Members() {
+		if server == set.Answered.First() {
+			record = set.Reports[server].Record
+		}
+		isSuperseded = isSuperseded && set.Reports[server].Record.Generation > version.Generation
+		isUnanimous = isUnanimous && set.Reports[server].Record == record
+	}
+	// A saved version has one record, so the root of a unanimous one is the wallet's. A coin from wire version 1 has no memo.
+	memo := record.Tag.GetMemo()
+	isHeldRecord := k.TrustsMemos && isUnanimous && record.Generation == version.Generation &&
+		memo != coin.Memo{} && l.IsHeld(version) && memo == l.GetMemo(version.Coin)
+	switch {
+	case isSuperseded:
+		return coin.Root{}
+	case isHeldRecord:
+		return record.Tag.GetRoot()
+	default:
+		return k.getRoot(index)
+	}
 }
 
 // findOwnSuccessor returns the root that this wallet's transfer of version creates, or nil if it has made none.

@@ -82,7 +82,9 @@ func (r *repairOperation) checkOpenCoins() {
 	for index := range r.open {
 		versions[index] = r.open[index].Version
 	}
-	check.New(r.rpc, versions, func() bool { return r.IsEnded }, r.startRound).Advance()
+	k := check.New(r.rpc, versions, func() bool { return r.IsEnded }, r.startRound)
+	k.TrustsMemos = true
+	k.Advance()
 }
 
 func (r *repairOperation) startRound(statuses []check.CoinStatus) {
