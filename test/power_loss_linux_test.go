@@ -1,0 +1,145 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"example.com/lodestone/internal/testenv"
+	"example.com/lodestone/wallet"
+)
+
+var (
+	// callPattern captures the thread, name, descriptor, descriptor's path and remaining text of a call in a log of strace.
+	callPattern    = regexp.MustCompile(`^(\d+) +(\w+)\((\d+)<([^>]*)>(.*)`)
+	resumedPattern = regexp.MustCompile(`^(\d+) +<\.\.\. f(?:data)?sync resumed>`)
+	// writePattern captures the data and offset of a pwrite64.
+	writePattern = regexp.MustCompile(`^, (".*"), \d+, (\d+)`)
+)
+
+// syncedImages holds the contents of wallet.db that a power loss during one command would leave.
+type syncedImages struct {
+	// afterSyncs starts with the content before the command.
+	afterSyncs                   [][]byte
+	atFirstPacket, atFirstOutput []byte
+}
+
+// replayTrace applies the calls of trace to a copy of initial. A write is durable once a sync that began after it has returned.
+func replayTrace(t *testing.T, trace string, initial []byte) syncedImages {
+	images, written := syncedImages{afterSyncs: [][]byte{initial}}, slices.Clone(initial)
+	syncingImages := map[string][]byte{} // By thread.
+	for line := range strings.Lines(trace) {
+		if resumed := resumedPattern.FindStringSubmatch(line); resumed != nil && syncingImages[resumed[1]] != nil {
+			images.afterSyncs = append(images.afterSyncs, syncingImages[resumed[1]])
+			delete(syncingImages, resumed[1])
+		}
+		call := callPattern.FindStringSubmatch(line)
+		if call == nil {
+			continue
+		}
+		thread, name, descriptor, path, rest := call[1], call[2], call[3], call[4], call[5]
+		isDatabase, synced := strings.HasPrefix(filepath.Base(path), "wallet.db"), images.afterSyncs[len(images.afterSyncs)-1]
+		switch {
+		case isDatabase && name == "pwrite64":
+			fields := writePattern.FindStringSubmatch(rest)
+			data, err := strconv.Unquote(fields[1])
+			requireNoError(t, err)
+			offset, err := strconv.Atoi(fields[2])
+			requireNoError(t, err)
+			written = append(written, make([]byte, max(offset+len(data)-len(written), 0))...)
+			copy(written[offset:], data)
+		case isDatabase && strings.HasSuffix(name, "sync") && strings.Contains(rest, "<unfinished"):
+			syncingImages[thread] = slices.Clone(written)
+		case isDatabase && strings.HasSuffix(name, "sync"):
+			images.afterSyncs = append(images.afterSyncs, slices.Clone(written))
+		case strings.HasPrefix(path, "socket:") && images.atFirstPacket == nil:
+			images.atFirstPacket = synced
+		case descriptor == "1" && images.atFirstOutput == nil:
+			images.atFirstOutput = synced
+		}
+	}
+	return images
+}
+
+// traceCommand runs a wallet command that must succeed. Each fdatasync is delayed, so that a caller that does not wait overtakes it.
+func (w *testWallet) traceCommand(arguments ...string) syncedImages {
+	t := w.f.t.(*testing.T)
+	initial, err := os.ReadFile(filepath.Join(w.directory, "wallet.db"))
+	if !os.IsNotExist(err) {
+		requireNoError(t, err)
+	}
+	tracePath := filepath.Join(t.TempDir(), "trace")
+	output, err := exec.CommandContext(w.f.newContext(2*longTimeout), testenv.RequireProgram(t, "strace"), slices.Concat([]string{
+		"--follow-forks", "--decode-fds=path", "--strings-in-hex=non-ascii", "--string-limit=1048576", "--output=" + tracePath,
+		"--trace=pwrite64,fsync,fdatasync,write,sendto,sendmsg,sendmmsg", "--inject=fdatasync:delay_enter=50ms", binaryPath,
+	}, w.buildArguments(arguments...))...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %v; output:\n%s", arguments, err, output)
+	}
+	trace, err := os.ReadFile(tracePath)
+	requireNoError(t, err)
+	return replayTrace(t, string(trace), initial)
+}
+
+// readImage opens a copy of the wallet whose database is image, and returns its balance and whether it holds key.
+func (w *testWallet) readImage(image []byte, key string) (balance wallet.Balance, hasKey bool) {
+	t, directory := w.f.t, w.f.t.TempDir()
+	t.Helper()
+	requireNoError(t, os.CopyFS(directory, os.DirFS(w.directory)))
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "wallet.db"), image, 0o600))
+	opened, err := wallet.Open(t.Context(), directory, wallet.Options{})
+	requireNoError(t, err)
+	balance = opened.Balance()
+	balance.Suspect = 0 // It depends on which servers answered first.
+	_, hasKey = opened.FindOperation(key)
+	requireNoError(t, opened.Close())
+	return balance, hasKey
+}
+
+func TestWalletSyncsBeforeItSendsOrReports(t *testing.T) {
+	f := acquireFleet(t)
+	payer, paymentPath := f.newWallet(), filepath.Join(t.TempDir(), "payment")
+	payer.mintCoins(3)
+	requireNoError(t, os.WriteFile(paymentPath, payer.sendCoins(3).Encode(), 0o600))
+	w := &testWallet{f: f, directory: t.TempDir()}
+	previous, _ := w.readImage(w.traceCommand("init", "--fleet", f.GetFleetPath()).atFirstOutput, "")
+
+	timeout := "--timeout=" + longTimeout.String()
+	for _, step := range []struct {
+		arguments []string
+		// pending is the balance with the stored intents, or zero for a command that asks no server.
+		pending, final wallet.Balance
+	}{
+		{[]string{"receive", paymentPath, timeout}, wallet.Balance{Incoming: 3}, wallet.Balance{Owned: 3}},
+		{[]string{"send", "2", "--yes"}, wallet.Balance{}, wallet.Balance{Owned: 1, Sent: 2}},
+		{[]string{"cancel", "--all", "--yes", timeout}, wallet.Balance{Owned: 1, Rotating: 2}, wallet.Balance{Owned: 3}},
+		{[]string{"rotate", timeout}, wallet.Balance{Rotating: 3}, wallet.Balance{Owned: 3}},
+	} {
+		name := step.arguments[0]
+		images := w.traceCommand(append(step.arguments, "--idempotency-key", name)...)
+		requireBalance := func(point string, image []byte, expected wallet.Balance) {
+			if image == nil {
+				t.Fatalf("the trace of %s lacks its %s", name, point)
+			}
+			if balance, hasKey := w.readImage(image, name); balance != expected || !hasKey {
+				t.Errorf("a power loss at the %s of %s leaves %+v with hasKey = %t, expected %+v and the key", point, name, balance, hasKey, expected)
+			}
+		}
+		if step.pending != (wallet.Balance{}) {
+			requireBalance("first packet", images.atFirstPacket, step.pending)
+		}
+		requireBalance("first output", images.atFirstOutput, step.final)
+		for index, image := range images.afterSyncs {
+			balance, hasKey := w.readImage(image, name)
+			if !hasKey && balance != previous || hasKey && balance != step.pending && balance != step.final {
+				t.Errorf("a power loss after sync %d of %s leaves %+v with hasKey = %t, expected the key exactly with the change", index, name, balance, hasKey)
+			}
+		}
+		previous = step.final
+	}
+}
