@@ -95,6 +95,18 @@ func TestRepairCommandTellsNoQuorumFromSpent(t *testing.T) {
 	payee.repairCoins()
 }
 
+func TestCheckWithTooFewDescriptorsForAllServersNamesThem(t *testing.T) {
+	f := acquireFleet(t)
+	w := f.newWallet()
+	w.mintCoins(200) // A check of this size needs a TCP connection to each server.
+	w.closeWallet()
+	arguments := slices.Concat([]string{"-c", `ulimit -n 28 && exec "$@"`, "sh", binaryPath}, w.buildArguments("check"))
+	output, err := exec.CommandContext(f.newContext(longTimeout), "sh", arguments...).CombinedOutput()
+	if err == nil || !bytes.Contains(output, []byte("too many open files")) {
+		t.Errorf("check ended with error %v, expected it to name the exhausted descriptors; output:\n%s", err, output)
+	}
+}
+
 func TestTwoProcessesCannotCorruptOneWallet(t *testing.T) {
 	const processCount = 8
 	f := acquireFleet(t)

@@ -74,13 +74,18 @@ func startDiagnosis(timeout time.Duration, prober *client.Client, connection *wa
 	return d
 }
 
-// finish ends d. If lacksQuorum, it returns the cause as a clause.
+// finish ends d. If lacksQuorum, it returns the cause as a clause, and otherwise only a failure of this machine.
 func (d *diagnosis) finish(lacksQuorum bool) string {
 	if d.probeTimer != nil {
 		d.probeTimer.Stop()
 	}
+	failedCount, localError := d.connection.GetTransport().GetLocalError(d.startTime)
+	localCause := ""
+	if localError != nil {
+		localCause = fmt.Sprintf("this machine could not send to %d servers (%v)", failedCount, localError)
+	}
 	if !lacksQuorum {
-		return ""
+		return localCause
 	}
 	since, isTimeout := d.startTime, time.Since(d.startTime) >= d.timeout
 	if isTimeout {
@@ -88,10 +93,10 @@ func (d *diagnosis) finish(lacksQuorum bool) string {
 	}
 	answerCount, serviceCount := countSince(&d.answers.answerTimes, since), countSince(&d.answers.serviceTimes, since)
 	quorumSize, timeout := quorum.Size(fleet.ServerCount).Quorum(), d.timeout.Round(time.Millisecond)
-	failedCount, localError := d.connection.GetTransport().GetLocalError(d.startTime)
 	switch {
-	case localError != nil && serviceCount < quorumSize && answerCount+failedCount >= quorumSize:
-		return fmt.Sprintf("this machine could not send to %d servers (%v)", failedCount, localError)
+	// A server that lacks a TCP connection still answers the probe, so it can be in both counts.
+	case localError != nil && serviceCount-failedCount < quorumSize && answerCount+failedCount >= quorumSize:
+		return localCause
 	case isTimeout && d.connection.GetTransport().GetSlowStreams().Len()+serviceCount >= quorumSize && serviceCount < quorumSize:
 		return fmt.Sprintf("the timeout of %v ended while data was still in transit on a slow network connection", timeout)
 	case answerCount < quorumSize && isTimeout && d.timeout < minSilence:

@@ -55,14 +55,29 @@ func TestErrorNamesATimeoutWhileServersAnswer(t *testing.T) {
 	requireCause(t, must(w.Rotate(ctx, wallet.RotateRequest{})).Err(), "the timeout of")
 }
 
+// exhaustFileDescriptors makes every new descriptor fail until the test ends.
+func exhaustFileDescriptors(t *testing.T) {
+	var limit syscall.Rlimit
+	requireError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit), nil)
+	requireError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 3, Max: limit.Max}), nil)
+	t.Cleanup(func() { requireError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit), nil) })
+}
+
+func TestErrorNamesExhaustedFileDescriptorsWhileDatagramsAreAnswered(t *testing.T) {
+	w := createTestWallet(t, 200)
+	w.reopen(t)
+	exhaustFileDescriptors(t)
+	// A timeout above 2 s is accompanied by a probe, which needs no TCP connection.
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	requireCause(t, must(w.Check(ctx, wallet.CheckRequest{})).Err(), "too many open files")
+}
+
 func TestErrorNamesExhaustedFileDescriptors(t *testing.T) {
 	// A payment of this size needs TCP connections.
 	payment, w := sendCoins(t, createTestWallet(t, 200).Wallet, 200).Payment, createTestWallet(t, 0)
 	w.reopen(t)
-	var limit syscall.Rlimit
-	requireError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit), nil)
-	requireError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 3, Max: limit.Max}), nil)
-	defer func() { requireError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit), nil) }()
+	exhaustFileDescriptors(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
 	requireCause(t, must(w.Receive(ctx, wallet.ReceiveRequest{Payment: payment})).Err(), "too many open files")

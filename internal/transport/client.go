@@ -140,7 +140,7 @@ func (c *Client) handleDatagrams(packets []wire.Packet) {
 		if server := serversByAddress[source]; server != nil {
 			server.path.recordDatagramReply()
 			server.host.preferAddress(source)
-			server.clearError()
+			server.clearError(true)
 		}
 	}
 	isBacklogged := len(packets) >= minBacklog

@@ -20,18 +20,23 @@ var localErrors = []error{
 type sendFailure struct {
 	err  error
 	time time.Time
+	// lacksDescriptor means that no socket could be created. Datagrams use an existing one, so their answers do not disprove that.
+	lacksDescriptor bool
 }
 
-func (s *remoteServer) recordError(err error) { s.failure.Store(&sendFailure{err, time.Now()}) }
+func (s *remoteServer) recordError(err error) {
+	s.failure.Store(&sendFailure{err, time.Now(), errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)})
+}
 
-func (s *remoteServer) clearError() {
-	if s.failure.Load() != nil {
+// clearError records an answer of the server.
+func (s *remoteServer) clearError(isDatagram bool) {
+	if failure := s.failure.Load(); failure != nil && (!isDatagram || !failure.lacksDescriptor) {
 		s.failure.Store(nil)
 	}
 }
 
 // GetServerError returns the latest error of a lookup, dial or send for server.
-// It returns nil if there was none after since, or if the server has answered after it.
+// It returns nil if there was none after since, or if a later answer of the server has disproved it.
 func (c *Client) GetServerError(server coin.ServerIndex, since time.Time) error {
 	if failure := c.servers[server].failure.Load(); failure != nil && !failure.time.Before(since) {
 		return failure.err

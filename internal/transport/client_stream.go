@@ -118,7 +118,7 @@ func (s *clientStream) useConnection(connection net.Conn) (hasReply bool) {
 	c.runStream(c.draining, connection, s.queue, write, func() {
 		_ = c.readMessages(read, idleReadSize, wire.MaxPacketSize, func(messages [][]byte, heldSize int) {
 			hasReply = true
-			s.server.clearError()
+			s.server.clearError(false)
 			s.recordProgress(connection, messages, heldSize > 0)
 			for _, message := range messages {
 				if !isControlPacket(message, kindReceipt) {
