@@ -20,7 +20,9 @@ type CheckReport struct {
 	HealthCounts
 	// Coins is ascending by ID.
 	Coins []CoinStatus `json:"coins"`
-	cause string
+	// RestoreUnfinished means that the report may lack coins; see [ErrRestoreUnfinished].
+	RestoreUnfinished bool `json:"restore_unfinished,omitempty"`
+	cause             string
 }
 
 // Err is [HealthCounts.Err], with the cause of [ErrNoQuorum].
@@ -29,6 +31,7 @@ func (r CheckReport) Err() error { return r.buildError(r.cause) }
 // Check asks all 25 servers about coins and changes nothing on them. It removes
 // from the wallet the coins that a quorum shows with a new owner. The error to expect is [ErrNotOwned].
 func (w *Wallet) Check(ctx context.Context, request CheckRequest) (report CheckReport, err error) {
+	report.RestoreUnfinished = w.client.IsRestoring()
 	isSent := w.getSentCoins(request.Coins)
 	diagnosis := w.startDiagnosis(ctx, w.countCoins())
 	statuses, err := awaitResult(ctx, w.countCoins(), func(timeout time.Duration, done func([]client.CoinStatus, error)) client.Cancel {

@@ -76,11 +76,13 @@ type CoinPage struct {
 	Coins []Coin `json:"coins"`
 	// Next is the From of the next page, or 0 after the last page.
 	Next CoinID `json:"next,omitempty"`
+	// RestoreUnfinished means that the page may lack coins or list spent ones; see [ErrRestoreUnfinished].
+	RestoreUnfinished bool `json:"restore_unfinished,omitempty"`
 }
 
 // Coins returns coins in ascending order of ID. It asks no server. The only error is [ErrInvalidRequest].
 func (w *Wallet) Coins(query CoinQuery) (CoinPage, error) {
-	page := CoinPage{Coins: []Coin{}}
+	page := CoinPage{Coins: []Coin{}, RestoreUnfinished: w.client.IsRestoring()}
 	if query.State != "" && !slices.Contains(coinStates[:], query.State) {
 		return page, fmt.Errorf("%w: state is %.32q, expected owned, sent, incoming or rotating", ErrInvalidRequest, query.State)
 	}
@@ -132,7 +134,7 @@ func (w *Wallet) selectCoins(ids []coin.ID, state client.HoldingState) ([]coin.I
 	}
 	for _, id := range ids {
 		if holding, isHeld := w.client.GetHolding(id); !isHeld {
-			return nil, fmt.Errorf("%w: coin %d is not in the wallet", ErrNotOwned, id)
+			return nil, w.addRestoreState(fmt.Errorf("%w: coin %d is not in the wallet", ErrNotOwned, id))
 		} else if !isSelectable(holding) {
 			return nil, fmt.Errorf("%w: coin %d is %s, expected %s", ErrNotOwned, id, coinStates[holding.State], coinStates[state])
 		}

@@ -82,13 +82,15 @@ type HistoryPage struct {
 	Operations []Operation `json:"operations"`
 	// Next is the Before or After of the next page, or 0 after the last page.
 	Next OperationID `json:"next,omitempty"`
+	// RestoreUnfinished means that the history may lack the coins that the restore finds; see [ErrRestoreUnfinished].
+	RestoreUnfinished bool `json:"restore_unfinished,omitempty"`
 }
 
 // History returns a page of operations. It asks no server. A reader that always passes the last
 // ID that it got as After misses no operation. The errors to expect are [ErrInvalidRequest],
 // and [ErrNotFound] for a Before or After that the history lacks, as after a restore.
 func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
-	page := HistoryPage{Operations: []Operation{}}
+	page := HistoryPage{Operations: []Operation{}, RestoreUnfinished: w.client.IsRestoring()}
 	cursor, isAscending := max(query.Before, query.After), query.IsAscending || query.After != 0
 	if isAscending && query.Before != 0 {
 		return page, fmt.Errorf("%w: before is set in an ascending query, expected after", ErrInvalidRequest)

@@ -33,7 +33,9 @@ type RepairReport struct {
 	Fixed int `json:"fixed"`
 	// Unhealthy lists the coins that do not pass on all 25 servers.
 	Unhealthy []CoinStatus `json:"unhealthy"`
-	cause     string
+	// RestoreUnfinished means that the report may lack coins; see [ErrRestoreUnfinished].
+	RestoreUnfinished bool `json:"restore_unfinished,omitempty"`
+	cause             string
 }
 
 // Err is [HealthCounts.Err], with the cause of [ErrNoQuorum].
@@ -43,6 +45,7 @@ func (r RepairReport) Err() error { return r.buildError(r.cause) }
 // on which they pass. It changes no owner, so it needs no idempotency key and
 // leaves payments valid. The error to expect is [ErrNotOwned].
 func (w *Wallet) Repair(ctx context.Context, request RepairRequest) (RepairReport, error) {
+	report := RepairReport{RestoreUnfinished: w.client.IsRestoring()}
 	isSent := w.getSentCoins(request.Coins)
 	publishProgress := func(done, total int) {
 		w.events.publish(Event{Kind: EventProgress, Progress: &Progress{done, total}})
@@ -52,14 +55,14 @@ func (w *Wallet) Repair(ctx context.Context, request RepairRequest) (RepairRepor
 	repaired, err := awaitResult(ctx, w.countCoins(), func(timeout time.Duration, done func(client.RepairReport, error)) client.Cancel {
 		return w.client.Repair(convertIDs(request.Coins), timeout, publishProgress, done)
 	})
-	cause := diagnosis.finish(len(repaired.Unhealthy) > 0)
+	report.Fixed = repaired.FixedCount
+	report.Unhealthy, report.HealthCounts = convertStatuses(repaired.Unhealthy, isSent)
+	report.Healthy += repaired.CoinCount - len(repaired.Unhealthy)
+	report.cause = diagnosis.finish(report.NoQuorum > 0)
 	w.repairs.flush()
 	if err = w.syncAfter(err); err != nil {
 		return RepairReport{}, fmt.Errorf("repair: %w", err)
 	}
-	report := RepairReport{Fixed: repaired.FixedCount, cause: cause}
-	report.Unhealthy, report.HealthCounts = convertStatuses(repaired.Unhealthy, isSent)
-	report.Healthy += repaired.CoinCount - len(repaired.Unhealthy)
 	return report, nil
 }
 

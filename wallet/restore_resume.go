@@ -22,6 +22,14 @@ func (w *Wallet) RestoreErr() error {
 	return fmt.Errorf("%w, so the wallet may lack coins or list spent ones", ErrRestoreUnfinished)
 }
 
+// addRestoreState returns err, which is about a missing coin, with the note that an unfinished restore may be its cause.
+func (w *Wallet) addRestoreState(err error) error {
+	if !w.client.IsRestoring() {
+		return err
+	}
+	return fmt.Errorf("%w; %s", err, ErrRestoreUnfinished.Error())
+}
+
 // ResumeRestore continues an unfinished [Restore] from its stored progress, and does nothing
 // if there is none. onProgress is as in [RestoreOptions]. The error to expect is [ErrNoQuorum].
 func (w *Wallet) ResumeRestore(ctx context.Context, onProgress func(Progress)) (RestoreReport, error) {

@@ -69,7 +69,7 @@ func (w *Wallet) checkSendable(ids []coin.ID, count int) (err error) {
 	if ids != nil {
 		_, err = w.selectCoins(ids, client.StateOwned)
 	} else if ownedCount := w.Balance().Owned; count > ownedCount {
-		err = fmt.Errorf("%w: %d requested, %d owned", ErrInsufficientCoins, count, ownedCount)
+		err = w.addRestoreState(fmt.Errorf("%w: %d requested, %d owned", ErrInsufficientCoins, count, ownedCount))
 	}
 	return err
 }

@@ -398,6 +398,9 @@ components:
         coins: {$ref: "#/components/schemas/CoinList"}
         all: {type: boolean}
 
+    RestoreUnfinished:
+      type: boolean
+      description: Present while a restore is unfinished, so that the result may lack coins or list spent ones. The daemon continues it.
     Balance:
       type: object
       description: The number of coins in each state. `suspect` counts those, in any state, that are not known to pass on all 25 servers.
@@ -408,7 +411,7 @@ components:
         incoming: {$ref: "#/components/schemas/Count"}
         rotating: {$ref: "#/components/schemas/Count"}
         suspect: {$ref: "#/components/schemas/Count"}
-        restore_unfinished: {type: boolean, description: "Present while a restore is unfinished, so that the counts may be wrong. The daemon continues it."}
+        restore_unfinished: {$ref: "#/components/schemas/RestoreUnfinished"}
     Coin:
       type: object
       required: [id, generation, state]
@@ -424,6 +427,7 @@ components:
       properties:
         coins: {type: array, items: {$ref: "#/components/schemas/Coin"}}
         next: {$ref: "#/components/schemas/CoinID"}
+        restore_unfinished: {$ref: "#/components/schemas/RestoreUnfinished"}
 
     Operation:
       type: object
@@ -456,6 +460,7 @@ components:
       properties:
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
         next: {$ref: "#/components/schemas/OperationID"}
+        restore_unfinished: {$ref: "#/components/schemas/RestoreUnfinished"}
 
     Payment:
       type: object
@@ -522,6 +527,7 @@ components:
         no_quorum: {$ref: "#/components/schemas/Count"}
         unknown: {$ref: "#/components/schemas/Count"}
         coins: {type: array, items: {$ref: "#/components/schemas/CoinStatus"}}
+        restore_unfinished: {$ref: "#/components/schemas/RestoreUnfinished"}
     RepairReport:
       type: object
       description: "`fixed` counts the coins that were fixed on at least one server."
@@ -536,6 +542,7 @@ components:
         unknown: {$ref: "#/components/schemas/Count"}
         fixed: {$ref: "#/components/schemas/Count"}
         unhealthy: {type: array, items: {$ref: "#/components/schemas/CoinStatus"}}
+        restore_unfinished: {$ref: "#/components/schemas/RestoreUnfinished"}
 
     Event:
       type: object
