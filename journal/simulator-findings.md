@@ -41,8 +41,6 @@ traces and situations were then run with 40 further sets of seeds.
   up to 8 s for each new random source, although a recovery quorum of other peers has answered.
 - A scan counts the holders of a coin over all replies, not over those of one epoch. It repeats a batch once if the epochs
   differ. No schedule made it credit an unsaved coin.
-- A wallet counts a server's vote in the winning round as delivery of the AN. If that server later dropped the vote, the
-  coin would stay fractured there until the audit. No schedule reached this.
 
 ## After lookups were added
 
@@ -50,3 +48,9 @@ A million schedules at 25e5364 had two liveness failures, seeds 402541 and 72180
 shown them. In the first, a server acknowledged a vote and was then restored. A peer's lookup told the wallet that the coin was fractured, but the
 transfer ended later and cleared that suspect on the strength of the old acknowledgement. Before lookups, the restored server's own reply had always raised
 the count that voids it. A transfer now also distrusts a vote from before an announced recovery (338765d). Both seeds and the same million then passed.
+
+## After horizons replaced lookups
+
+One of 318,000 schedules at e136845 failed, seed 921321. A wallet saw two votes in round 0, then a quorum of final records, and counted the vote of a
+server that had since voted for a rival in round 1 as a stored AN. The coin would have stayed fractured there until the audit. A vote now counts only if
+the wallet has seen a quorum of votes of its round, since no later round can follow one.

@@ -22,6 +22,8 @@ type transferItem struct {
 
 	// round is the highest round that a server has ever attested.
 	round quorum.Round
+	// voters holds the servers that have reported a vote for record in round.
+	voters quorum.Set
 	check.ReportSet
 	acknowledgements [coin.MaxServers]ledger.Acknowledgement
 	outcome          Outcome
@@ -81,13 +83,22 @@ func (item *transferItem) getAttestedRound(report *quorum.Report) quorum.Round {
 func (item *transferItem) addReport(server coin.ServerIndex, reply *wire.Reply, report quorum.Report) {
 	item.Add(server, reply.Epoch, report)
 	item.acknowledgements[server] = ledger.GetAcknowledgement(reply)
-	item.round = max(item.round, item.getAttestedRound(&report))
+	if round := item.getAttestedRound(&report); round > item.round {
+		item.round, item.voters = round, 0
+	}
+	if report.Round == item.round && report.IsVoteFor(item.record) {
+		item.voters = item.voters.With(server)
+	}
 }
 
-// hasDelivered reports whether server has stored the new AN, as its record or as a vote of the latest round.
-func (item *transferItem) hasDelivered(server coin.ServerIndex) bool {
+// hasDelivered reports whether server has stored the new AN, as its record or as a vote of the winning round.
+// Without a quorum of voters, a later round may have won, in which a rival's vote replaced that one.
+func (item *transferItem) hasDelivered(server coin.ServerIndex, size quorum.Size) bool {
 	report := &item.Reports[server]
-	return report.Supports(item.record, item.round) && (report.HasNumber || report.Record != item.record)
+	if report.Record == item.record {
+		return !report.Fenced && report.HasNumber
+	}
+	return report.Supports(item.record, item.round) && item.voters.Len() >= size.Quorum()
 }
 
 // needsBallot reports whether another ballot to server can change anything.
