@@ -63,7 +63,10 @@ func openSockets(s *shard, addresses []string, receive func(wire.Envelope)) (*so
 			return nil, err
 		}
 	}
-	go opened.deliverNotices(s.ctx, receive)
+	// One core stays free for payments.
+	for range max(coreCount-1, 1) {
+		go opened.deliverNotices(s.ctx, receive)
+	}
 	return opened, nil
 }
 
