@@ -51,5 +51,7 @@ seeds from 2001 missed it, by up to 1.8.
 | Requests for tickets backed off to eight timeouts during an outage | At most two |
 | Replies of paused servers inflated the round trip to seconds (seed 5, with 1,500 wallets: 9.4 s, then 3.6 s) | A prompt reply shortens a running timeout, and a job's is bounded |
 
-Three of the four remaining misses were traced. In each, a fix gets no reply and its job waits out the whole backoff, which is long
-on purpose so that a slow target gets no copies.
+Three of the four remaining misses were traced. In each, a fix got no reply and its job waited out a backoff that doubled without limit,
+to spare a slow target the copies. The relay drops those copies, so a fix now waits at most two timeouts too (seed 2129: 8.1 s, then 5.3 s).
+With the same 5 attempts, wallets gave up sooner and a slow target got 42% more requests, so a fix has 9.
+In seed 420, a coin's first repair waited for two round trips that a pause had inflated to 3.7 s; that round trip is now bounded.

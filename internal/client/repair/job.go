@@ -20,8 +20,8 @@ const (
 	datagramPartCoins, streamPartCoins = 8, 512
 	// ticketSendMargin is how long before its expiry a ticket is last sent.
 	ticketSendMargin = 2 * time.Second
-	// repairSendCount is how often a request of a job is sent before the wallet asks for a new grant.
-	repairSendCount = 5
+	// How often a request of a job is sent before the wallet asks for a new grant. Only the target has a long queue.
+	ticketSendCount, fixSendCount = 5, 9
 	// A job that has sent a request more than obsoleteSendCount times yields to the grant of another relay.
 	obsoleteSendCount = 2
 	// maxPathQueueing limits the part of a job's timeout that the replies of paused servers can inflate. A grant states the servers' own delay.
@@ -120,9 +120,9 @@ func (p *part) startExchange(e *rpc.Exchange, isFix bool) {
 	via := rpc.Path{UseRelay: true, Relay: j.relay, Header: j.header, UseStream: j.header.CoinCount > wire.MinGrantCoins}
 	via.Header.IsFix = isFix
 	e.Timeout = min(j.rpc.GetTimeout(), 2*j.rpc.GetMinRoundTrip()+maxPathQueueing) + j.grant.RelayDelay + time.Duration(len(p.coins))*partTimeoutPerCoin
-	if e.MaxSendCount, p.exchange = repairSendCount, e; !isFix {
-		// Only the target has a long queue. Issuers that stay silent are down, and may return at any time.
-		e.MaxTimeout = 2 * e.Timeout
+	// A silent server may return at any time, and the relay keeps copies of a fix from a slow target.
+	if e.MaxSendCount, e.MaxTimeout, p.exchange = ticketSendCount, 2*e.Timeout, e; isFix {
+		e.MaxSendCount = fixSendCount
 	}
 	e.Start(via)
 }

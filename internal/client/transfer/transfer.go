@@ -32,6 +32,8 @@ const (
 	// A coin's repair waits until the servers have probably confirmed its transfer: confirmDelay plus confirmRoundTrips round trips after the save.
 	confirmDelay      = 100 * time.Millisecond
 	confirmRoundTrips = 2
+	// maxConfirmRoundTrip bounds that round trip, which the replies of paused servers inflate.
+	maxConfirmRoundTrip = 500 * time.Millisecond
 )
 
 // transfer drives some intents to their outcomes in passes. A pass sends each
@@ -263,7 +265,7 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 func (t *transfer) setConfirmation(entry *ledger.Entry, item *transferItem) {
 	entry.UnconfirmedServers = t.manager.engine.Size.All()
 	for server := range item.Answered.Members() {
-		if ack := item.acknowledgements[server]; item.hasDelivered(server) && t.manager.engine.Ledger.IsCurrent(server, ack) {
+		if ack := item.acknowledgements[server]; item.hasDelivered(server, t.manager.engine.Size) && t.manager.engine.Ledger.IsCurrent(server, ack) {
 			entry.UnconfirmedServers, entry.Stamp = entry.UnconfirmedServers.Without(server), max(entry.Stamp, uint32(ack.Stamp))
 		}
 	}
@@ -311,7 +313,7 @@ func (t *transfer) finish() {
 	m.engine.Commit(entries, nil)
 	t.items, t.pass, t.previousPass = nil, nil, nil
 	m.rpc.Serving &^= allUnconfirmed &^ t.answered
-	if delay := t.decidedAt + confirmDelay + confirmRoundTrips*m.rpc.GetRoundTrip() - m.engine.Now(); allUnconfirmed != 0 && delay > 0 {
+	if delay := t.decidedAt + confirmDelay + confirmRoundTrips*min(m.rpc.GetRoundTrip(), maxConfirmRoundTrip) - m.engine.Now(); allUnconfirmed != 0 && delay > 0 {
 		m.engine.StartTimer(delay, func() { m.repairs.IncludeCoins(savedCoins) })
 	} else {
 		m.repairs.IncludeCoins(savedCoins)
