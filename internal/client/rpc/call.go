@@ -141,7 +141,8 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 		return
 	}
 	original := k.original
-	if !original.isAnswered {
+	// A notice with a grant may have been pushed long after a poll whose answer was lost.
+	if !original.isAnswered && (reply.Notice == nil || len(reply.Notice.Grants) == 0) {
 		c.measureRoundTrip(k)
 	}
 	original.isAnswered = true
