@@ -26,7 +26,7 @@ const (
 	// delays a save, and an early retransmission doubles the load of a busy fleet.
 	firstPassTimeout = 300 * time.Millisecond
 	// MaxBallotTimeout limits the doubling of a pass's timeout, so that payments resume soon after an outage.
-	MaxBallotTimeout = 2 * time.Second
+	MaxBallotTimeout = 1500 * time.Millisecond
 	minPassDelay     = 10 * time.Millisecond
 	MaxPassDelay     = time.Second
 	// A coin's repair waits until the servers have probably confirmed its transfer: confirmDelay plus confirmRoundTrips round trips after the save.
@@ -127,6 +127,8 @@ func (t *transfer) runPass() {
 	}
 	if t.passCount == 0 {
 		pass.Timeout += firstPassTimeout
+	} else if t.isStalled {
+		pass.Timeout = max(pass.Timeout, MaxBallotTimeout)
 	}
 	t.previousPass, t.pass, t.passAnswered = t.pass, pass, 0
 	t.passCount++
@@ -283,7 +285,12 @@ func (t *transfer) endPass() {
 	case t.undecidedCount == 0 || t.passCount == 1:
 		t.runPass()
 	default:
-		t.backoffTimer = m.engine.StartTimer(m.engine.ComputeBackoff(minPassDelay, MaxPassDelay, t.passCount-2), t.runPass)
+		delay := m.engine.ComputeBackoff(minPassDelay, MaxPassDelay, t.passCount-2)
+		if t.isStalled {
+			// The timeouts of the pass count as backoff.
+			delay = max(delay-t.pass.GetElapsed(), 0)
+		}
+		t.backoffTimer = m.engine.StartTimer(delay, t.runPass)
 	}
 }
 
