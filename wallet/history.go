@@ -37,7 +37,7 @@ var operationKinds = [...]OperationKind{
 }
 
 // MaxOperationCoins is the most coins that an [Operation] lists.
-const MaxOperationCoins = 100
+const MaxOperationCoins = walletstore.MaxSummaryCoins
 
 // Operation is one item of the history, with what has become of its coins so far.
 type Operation struct {
@@ -103,7 +103,7 @@ func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
 			return page, err
 		}
 	}
-	for operation, err := range w.store.ListOperations(uint64(cursor), isAscending) {
+	for operation, err := range w.store.ListSummaries(uint64(cursor), isAscending) {
 		if err != nil {
 			return page, err
 		}
@@ -118,7 +118,7 @@ func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
 
 // Operation returns one item of the history. The error to expect is [ErrNotFound].
 func (w *Wallet) Operation(id OperationID) (Operation, error) {
-	operation, err := w.store.FindOperation(uint64(id))
+	operation, err := w.store.FindSummary(uint64(id))
 	if operation == nil {
 		return Operation{}, cmp.Or(err, fmt.Errorf("%w: the history has no operation with ID %d", ErrNotFound, id))
 	}
@@ -128,7 +128,7 @@ func (w *Wallet) Operation(id OperationID) (Operation, error) {
 func convertOperation(operation *walletstore.Operation) Operation {
 	converted := Operation{
 		ID: OperationID(operation.ID), Kind: operationKinds[operation.Kind], Time: operation.Time,
-		IdempotencyKey: operation.Key, CoinCount: len(operation.Coins), Servers: listServers(operation.Servers),
+		IdempotencyKey: operation.Key, CoinCount: operation.CountCoins(), Servers: listServers(operation.Servers),
 		BalanceChange: operation.BalanceChange, ClaimTime: operation.ClaimTime,
 		AlreadyReceived: operation.StatusCounts[walletstore.StatusAdopted],
 		Pending:         operation.StatusCounts[walletstore.StatusOpen],

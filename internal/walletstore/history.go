@@ -16,9 +16,9 @@ const (
 	maxChunkSize = 256 << 10
 )
 
-func (t transaction) readOperation(number walletNumber, id uint64) (operation *Operation, err error) {
-	err = t.readRow(buildRowKey(number, tableOperation, id), func(input *decoder) { operation = input.readOperation() })
-	return operation, err
+func (t transaction) readOperation(number walletNumber, id uint64) (*Operation, error) {
+	key := buildRowKey(number, tableOperation, id)
+	return t.decodeOperation(key, t.bucket.Get(key))
 }
 
 // findOperations returns the operations with term, oldest first.
@@ -36,6 +36,9 @@ func (t transaction) findOperations(number walletNumber, term string) (operation
 }
 
 func (t transaction) putOperationRow(number walletNumber, operation *Operation) error {
+	if err := t.putSummaryRow(number, operation); err != nil {
+		return err
+	}
 	return t.putRow(buildRowKey(number, tableOperation, operation.ID), appendOperation(nil, operation))
 }
 
@@ -59,10 +62,20 @@ func (t transaction) putOperation(number walletNumber, operation *trackedOperati
 
 // FindOperation returns the synced operation id, or nil. Like every read of the
 // history, it may return [ErrCorrupt] or [ErrClosed].
-func (s *Store) FindOperation(id uint64) (operation *Operation, err error) {
+func (s *Store) FindOperation(id uint64) (*Operation, error) {
+	return s.findOperation(id, transaction.decodeOperation)
+}
+
+// FindSummary is FindOperation with at most [MaxSummaryCoins] coins.
+func (s *Store) FindSummary(id uint64) (*Operation, error) {
+	return s.findOperation(id, transaction.decodeSummary)
+}
+
+func (s *Store) findOperation(id uint64, decode operationDecoder) (operation *Operation, err error) {
 	err = s.database.view(func(t transaction) (err error) {
-		if id <= s.syncedID.Load() && t.bucket.Get(buildRowKey(s.number, tableOperation, id)) != nil {
-			operation, err = t.readOperation(s.number, id)
+		key := buildRowKey(s.number, tableOperation, id)
+		if value := t.bucket.Get(key); id <= s.syncedID.Load() && value != nil {
+			operation, err = decode(t, key, value)
 		}
 		return err
 	})
@@ -100,6 +113,15 @@ func (s *Store) ListTemporaryOperations() ([]*Operation, error) {
 // ListOperations yields the synced operations after the ID cursor, oldest first, if isAscending,
 // and otherwise those before it, newest first. A cursor of 0 selects all. It ends after an error.
 func (s *Store) ListOperations(cursor uint64, isAscending bool) iter.Seq2[*Operation, error] {
+	return s.listOperations(cursor, isAscending, transaction.decodeOperation)
+}
+
+// ListSummaries is ListOperations with at most [MaxSummaryCoins] coins in each operation.
+func (s *Store) ListSummaries(cursor uint64, isAscending bool) iter.Seq2[*Operation, error] {
+	return s.listOperations(cursor, isAscending, transaction.decodeSummary)
+}
+
+func (s *Store) listOperations(cursor uint64, isAscending bool, decode operationDecoder) iter.Seq2[*Operation, error] {
 	return func(yield func(*Operation, error) bool) {
 		cursor, lastID := cursor, s.syncedID.Load()
 		if !isAscending && (cursor == 0 || cursor > lastID) {
@@ -108,7 +130,7 @@ func (s *Store) ListOperations(cursor uint64, isAscending bool) iter.Seq2[*Opera
 		for chunkSize := minChunkSize; ; chunkSize = min(2*chunkSize, maxChunkSize) {
 			var chunk []*Operation
 			err := s.database.view(func(t transaction) (err error) {
-				chunk, err = t.readOperations(s.number, cursor, isAscending, chunkSize)
+				chunk, err = t.readOperations(s.number, cursor, isAscending, chunkSize, decode)
 				return err
 			})
 			if err != nil {
@@ -127,23 +149,44 @@ func (s *Store) ListOperations(cursor uint64, isAscending bool) iter.Seq2[*Opera
 }
 
 // readOperations returns the operations that follow or precede the ID from, until it has read size bytes.
-func (t transaction) readOperations(number walletNumber, from uint64, isAscending bool, size int) (operations []*Operation, err error) {
+func (t transaction) readOperations(number walletNumber, from uint64, isAscending bool, size int, decode operationDecoder) (operations []*Operation, err error) {
 	start, cursor := buildRowKey(number, tableOperation, from), t.bucket.Cursor()
-	key, value := cursor.Seek(start)
 	advance := cursor.Next
+	if !isAscending {
+		advance = cursor.Prev
+	}
+	// The cursor starts on the row that precedes the result: that of from, or else a boundary.
+	key, value := cursor.Seek(start)
 	switch {
-	case !isAscending && key == nil:
-		advance = cursor.Prev
-		key, value = cursor.Last()
-	case !isAscending:
-		advance = cursor.Prev
-		key, value = advance()
 	case bytes.Equal(key, start):
 		key, value = advance()
+	case key == nil && isAscending:
+		return nil, t.checkBoundary(cursor.Last())
+	case key == nil:
+		key, value = cursor.Last()
+	default:
+		if isAscending {
+			key, value = cursor.Prev()
+		}
+		err = t.checkBoundary(key, value)
+		key, value = advance()
 	}
-	for ; size > 0 && err == nil && bytes.HasPrefix(key, start[:tablePrefixSize]); key, value = advance() {
-		size -= len(value)
-		err = t.decodeRow(key, value, func(input *decoder) { operations = append(operations, input.readOperation()) })
+	for ; size > 0 && err == nil; key, value = advance() {
+		if !bytes.HasPrefix(key, start[:tablePrefixSize]) {
+			return operations, t.checkBoundary(key, value)
+		}
+		var operation *Operation
+		operation, err = decode(t, key, value)
+		operations, size = append(operations, operation), size-len(value)
 	}
 	return operations, err
+}
+
+// checkBoundary authenticates a row next to a range of operations, since an operation
+// with a damaged key would otherwise pass for the range's end. An index row has no value.
+func (t transaction) checkBoundary(key, value []byte) error {
+	if len(value) == 0 {
+		return nil
+	}
+	return t.decodeRow(key, value, func(input *decoder) { input.data = nil })
 }

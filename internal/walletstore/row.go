@@ -25,6 +25,7 @@ const (
 	tableLedger
 	tableOperation
 	tableIndex
+	tableSummary
 )
 
 const (

@@ -1,0 +1,53 @@
+package walletstore
+
+import "encoding/binary"
+
+// MaxSummaryCoins is the most coins in a summary. A summary is an Operation whose Coins
+// holds only the first ones, so that its cost does not depend on their number.
+// The value is part of the stored format.
+const MaxSummaryCoins = 100
+
+// CountCoins returns the number of coins of o, which may be a summary.
+func (o *Operation) CountCoins() (count int) {
+	for _, statusCount := range o.StatusCounts {
+		count += statusCount
+	}
+	return count
+}
+
+// putSummaryRow writes the summary of operation, unless the operation's own row is one.
+func (t transaction) putSummaryRow(number walletNumber, operation *Operation) error {
+	if len(operation.Coins) <= MaxSummaryCoins {
+		return nil
+	}
+	summary := *operation
+	summary.Coins = summary.Coins[:MaxSummaryCoins]
+	row := appendOperation(nil, &summary)
+	for _, count := range operation.StatusCounts {
+		row = binary.AppendUvarint(row, uint64(count))
+	}
+	return t.putRow(buildRowKey(number, tableSummary, operation.ID), row)
+}
+
+// operationDecoder reads the operation whose row has key and value.
+type operationDecoder func(t transaction, key, value []byte) (*Operation, error)
+
+func (t transaction) decodeOperation(key, value []byte) (operation *Operation, err error) {
+	err = t.decodeRow(key, value, func(input *decoder) { operation = input.readOperation() })
+	return operation, err
+}
+
+func (t transaction) decodeSummary(key, value []byte) (summary *Operation, err error) {
+	summaryKey := buildRowKey(parseWalletNumber(key), tableSummary, parseRowID(key))
+	row := t.bucket.Get(summaryKey)
+	if row == nil {
+		return t.decodeOperation(key, value)
+	}
+	err = t.decodeRow(summaryKey, row, func(input *decoder) {
+		summary = input.readOperation()
+		for status := range summary.StatusCounts {
+			summary.StatusCounts[status] = int(input.readUint32())
+		}
+	})
+	return summary, err
+}
