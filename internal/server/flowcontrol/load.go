@@ -10,7 +10,7 @@ import (
 )
 
 // The queueing delays at which a window stops growing. Each adds to the ambient queueing, and a longer path adds a share of its round trip.
-var (
+const (
 	// maxIssuerQueueing applies to the slowest link of a fast quorum, which every payment waits for.
 	maxIssuerQueueing = time.Millisecond
 	// maxTargetQueueing applies to the target, which a payment can do without.

@@ -14,7 +14,7 @@ import (
 const maxPacketFrames = 64
 
 // FlushInterval is the time between two writes of a busy link. Wake-ups are most of a link's cost.
-var FlushInterval = 20 * time.Millisecond
+const FlushInterval = 20 * time.Millisecond
 
 // CompletedFix is the reply to a fix under a grant, on its way back to the wallet.
 type CompletedFix struct {
