@@ -18,6 +18,7 @@ var (
 	// callPattern captures the thread, name, descriptor, descriptor's path and remaining text of a call in a log of strace.
 	callPattern    = regexp.MustCompile(`^(\d+) +(\w+)\((\d+)<([^>]*)>(.*)`)
 	resumedPattern = regexp.MustCompile(`^(\d+) +<\.\.\. f(?:data)?sync resumed>`)
+	renamePattern  = regexp.MustCompile(`^\d+ +rename\w*\(.*/wallet\.db"`)
 	// writePattern captures the data and offset of a pwrite64.
 	writePattern = regexp.MustCompile(`^, (".*"), \d+, (\d+)`)
 )
@@ -38,12 +39,16 @@ func replayTrace(t *testing.T, trace string, initial []byte) syncedImages {
 			images.afterSyncs = append(images.afterSyncs, syncingImages[resumed[1]])
 			delete(syncingImages, resumed[1])
 		}
+		synced := images.afterSyncs[len(images.afterSyncs)-1]
+		if renamePattern.MatchString(line) && !slices.Equal(synced, written) {
+			t.Errorf("the database has unsynced writes at %s", line)
+		}
 		call := callPattern.FindStringSubmatch(line)
 		if call == nil {
 			continue
 		}
 		thread, name, descriptor, path, rest := call[1], call[2], call[3], call[4], call[5]
-		isDatabase, synced := strings.HasPrefix(filepath.Base(path), "wallet.db"), images.afterSyncs[len(images.afterSyncs)-1]
+		isDatabase := strings.HasPrefix(filepath.Base(path), "wallet.db")
 		switch {
 		case isDatabase && name == "pwrite64":
 			fields := writePattern.FindStringSubmatch(rest)
@@ -76,7 +81,7 @@ func (w *testWallet) traceCommand(arguments ...string) syncedImages {
 	tracePath := filepath.Join(t.TempDir(), "trace")
 	output, err := exec.CommandContext(w.f.newContext(2*longTimeout), testenv.RequireProgram(t, "strace"), slices.Concat([]string{
 		"--follow-forks", "--decode-fds=path", "--strings-in-hex=non-ascii", "--string-limit=1048576", "--output=" + tracePath,
-		"--trace=pwrite64,fsync,fdatasync,write,sendto,sendmsg,sendmmsg", "--inject=fdatasync:delay_enter=50ms", binaryPath,
+		"--trace=pwrite64,fsync,fdatasync,write,sendto,sendmsg,sendmmsg,/^rename", "--inject=fdatasync:delay_enter=50ms", binaryPath,
 	}, w.buildArguments(arguments...))...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v: %v; output:\n%s", arguments, err, output)
