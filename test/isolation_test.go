@@ -3,7 +3,6 @@
 package test
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -19,7 +18,7 @@ func (f *testFleet) createFracturedWallets(walletCount, coinCount int) []*testWa
 	for index := range wallets {
 		wallets[index] = f.newWallet()
 		wallets[index].saveNewCoins(coinCount)
-		wallets[index].repairUntilHealthy()
+		wallets[index].runRepair()
 	}
 	f.killServers(wipedServer)
 	prepareWipe(f, wipedServer)()
@@ -28,16 +27,6 @@ func (f *testFleet) createFracturedWallets(walletCount, coinCount int) []*testWa
 		f.requireNotPassing([]int{wipedServer}, w.listOwnedCoins()...)
 	}
 	return wallets
-}
-
-// repairUntilHealthy returns the owned coins. One repair waits only briefly for a slow server, and then reports it as unknown.
-func (w *testWallet) repairUntilHealthy() []ownership {
-	w.f.t.Helper()
-	waitUntil(w.f.t, func() error {
-		report, err := w.Repair(w.f.newContext(longTimeout), wallet.RepairRequest{})
-		return errors.Join(err, report.Err())
-	})
-	return w.listOwnedCoins()
 }
 
 // 100 ballots need TCP, and must reach loadedServer too.
@@ -50,11 +39,11 @@ func TestHonestWalletsProgressBesideAMisbehavingOne(t *testing.T) {
 			startMisbehavior()
 
 			stopRunning := wallets[0].startRunning()
-			f.waitUntilPassing(listServersExcept(), wallets[1].repairUntilHealthy()...)
+			wallets[1].repairCoins()
 			payee := f.newWallet()
 			wallets[1].saveNewCoins(100)
 			payee.receivePayment(wallets[1].sendCoins(100), wallet.OutcomeSaved)
-			f.waitUntilPassing([]int{loadedServer, wipedServer}, payee.repairUntilHealthy()...)
+			f.waitUntilPassing([]int{loadedServer, wipedServer}, payee.runRepair()...)
 			f.waitUntilPassing([]int{wipedServer}, wallets[0].listOwnedCoins()...)
 			stopRunning()
 		})
@@ -74,7 +63,7 @@ func BenchmarkSlowdownBesideMisbehavior(b *testing.B) {
 			runPhase := func(label string) {
 				for _, w := range wallets[:repairsPerPhase] {
 					start := time.Now()
-					w.repairUntilHealthy()
+					w.runRepair()
 					durations["repair-"+label] = append(durations["repair-"+label], time.Since(start))
 					for range paymentsPerRepair {
 						payment, start := w.sendCoins(1), time.Now()

@@ -65,7 +65,7 @@ func (f *testFleet) prepareMisbehavior(m misbehavior) (start func() (stop func()
 	if m.coinCount > 0 {
 		w := f.newWallet()
 		w.saveNewCoins(m.coinCount)
-		coins = w.repairUntilHealthy()
+		coins = w.runRepair()
 	}
 	return func() func() {
 		ctx, cancel := context.WithCancel(f.t.Context())

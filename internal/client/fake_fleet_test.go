@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/hpke"
 	"slices"
 	"sort"
 	"testing"
@@ -37,6 +38,11 @@ type fakeFleet struct {
 	now    time.Duration
 	events []*fakeEvent
 
+	// channelKey is the private key of every server.
+	channelKey hpke.PrivateKey
+	// tags caches the records of the wallet's coins.
+	tags map[coin.Version]coin.Tag
+
 	// editReply, which may be nil, may change a reply, and drops it by returning false.
 	editReply func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool
 	// syncDelay is how long Append takes.
@@ -49,7 +55,11 @@ type fakeFleet struct {
 // has just subscribed. Coin 0 is its key coin.
 func startFakeFleet(t *testing.T, coinCount int) *fakeFleet {
 	t.Helper()
-	f := &fakeFleet{t: t}
+	channelKey, err := channel.NewPrivateKey([32]byte{1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &fakeFleet{t: t, channelKey: channelKey, tags: map[coin.Version]coin.Tag{}}
 	var entries []Entry
 	for id := range coin.ID(coinCount) {
 		entries = append(entries, Entry{Kind: EntrySaved, Version: coin.Version{Coin: id, Generation: 1}})
@@ -57,7 +67,8 @@ func startFakeFleet(t *testing.T, coinCount int) *fakeFleet {
 	for server := range coin.ServerIndex(coin.MaxServers) {
 		entries = append(entries, Entry{Kind: EntryChecked, Server: server, Incarnations: 1})
 	}
-	f.client = New(Config{Fleet: &Fleet{Size: coin.MaxServers}, Host: f}, slices.Values(entries))
+	fleet := &Fleet{Size: coin.MaxServers, ChannelKeys: slices.Repeat([]hpke.PublicKey{channelKey.PublicKey()}, coin.MaxServers)}
+	f.client = New(Config{Fleet: fleet, Host: f}, slices.Values(entries))
 	f.client.Start()
 	for f.requestCounts[wire.OpPoll] == [coin.MaxServers]int{} {
 		f.runFor(fakeRoundTrip)
@@ -88,6 +99,9 @@ func (f *fakeFleet) Send(_ coin.ServerIndex, packet []byte, _ bool) {
 		}
 		number := f.client.engine.Config.Seed.DeriveNumber(coin.Version{Coin: header.KeyCoin, Generation: 1}, envelope.Server)
 		session, plaintext, err := channel.OpenKeyedRequest(nil, envelope.Frame, number)
+		if header.Kind == channel.KindPublicKey {
+			session, plaintext, err = channel.OpenPublicKeyRequest(envelope.Frame, f.channelKey)
+		}
 		if err != nil {
 			f.t.Fatal(err)
 		}
@@ -112,7 +126,20 @@ func (f *fakeFleet) buildReply(server coin.ServerIndex, request *wire.Request) *
 		tag := coin.BuildTag(ballot.Path.ComputeRoot(version.Next(), server, ballot.Number.DeriveToken()), ballot.Memo)
 		reply.Reports = append(reply.Reports, quorum.Report{Record: quorum.Record{Generation: version.Generation}, HasNumber: true, HasVote: true, Vote: tag})
 	}
+	if request.Op == wire.OpCheck {
+		for _, version := range request.Coins {
+			reply.Reports = append(reply.Reports, quorum.Report{Record: quorum.Record{Generation: version.Generation, Tag: f.getTag(version)}, HasNumber: true})
+		}
+	}
 	return reply
+}
+
+// getTag returns the tag with which the wallet owns version.
+func (f *fakeFleet) getTag(version coin.Version) coin.Tag {
+	if _, isCached := f.tags[version]; !isCached {
+		f.tags[version] = coin.BuildTag(coin.ComputeRoot(version, f.client.engine.Config.Seed.DeriveTokens(version, coin.MaxServers)), coin.Memo{})
+	}
+	return f.tags[version]
 }
 
 func (f *fakeFleet) runFor(duration time.Duration) {

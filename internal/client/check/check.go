@@ -24,6 +24,8 @@ type Check struct {
 	Via     rpc.Path
 	// TrustsMemos identifies a held coin's record by its stored memo where the servers agree, without deriving the root.
 	TrustsMemos bool
+	// LateBudget is nil for a background check, which does not wait for a late server beyond its grace period.
+	LateBudget *LateBudget
 	// isStopped is polled before each batch.
 	isStopped func() bool
 	onDone    func([]CoinStatus)
@@ -65,14 +67,16 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 	var replies [coin.MaxServers]*wire.Reply
 	acknowledgements := new([coin.MaxServers]ledger.Acknowledgement)
 	e := &rpc.Exchange{Caller: c}
+	wait := lateWait{batch: e, asked: k.Servers, set: &set, budget: k.LateBudget}
 	e.OnReply = func(answered *rpc.Call, reply *wire.Reply) {
 		replies[answered.Server], acknowledgements[answered.Server] = reply, ledger.GetAcknowledgement(reply)
 		if set.Add(answered.Server, reply.Epoch, quorum.Report{}); set.Answered.Len() == c.Engine.Size.Quorum() {
-			e.EndWithin(2*e.Timeout + 2*e.GetElapsed())
+			wait.start(2*e.Timeout + 2*e.GetElapsed())
 		}
 	}
 	e.OnEnd = func() {
 		e.Close()
+		wait.stop()
 		if mayRepeat && k.Servers != 0 && rpc.FindLargestEpoch(set.Answered, &set.Epochs) != set.Answered && !k.isStopped() {
 			k.runBatch(start, statuses, false)
 			return
@@ -162,6 +166,7 @@ func Watch(c *rpc.Caller, claims []Claim, timeout time.Duration, done func([]Coi
 func startOperation(c *rpc.Caller, versions []coin.Version, timeout time.Duration, done func([]CoinStatus, error)) (*engine.Operation, *Check) {
 	var o *engine.Operation
 	k := New(c, versions, func() bool { return o.IsEnded }, nil)
+	k.LateBudget = NewLateBudget(timeout)
 	o = c.Engine.StartOperation(timeout, func(err error) {
 		statuses := slices.Clone(k.statuses)
 		c.Engine.QueueCallback(func() { done(statuses, err) })

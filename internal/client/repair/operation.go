@@ -45,12 +45,13 @@ type repairOperation struct {
 	targets        quorum.Set
 	roundTimer     *engine.Timer
 	idleRoundCount int
+	lateBudget     *check.LateBudget
 }
 
 // Repair starts an operation that brings ids, or all held coins if ids is nil, to every reachable server.
 func (m *Manager) Repair(ids []coin.ID, timeout time.Duration, progress func(done, total int), done func(Report, error)) engine.Cancel {
 	versions, err := m.engine.Ledger.SelectHeldCoins(ids)
-	r := &repairOperation{components: &m.components, progress: progress, coinCount: len(versions), isFixed: map[coin.ID]bool{}}
+	r := &repairOperation{components: &m.components, progress: progress, coinCount: len(versions), isFixed: map[coin.ID]bool{}, lateBudget: check.NewLateBudget(timeout)}
 	r.Operation = m.engine.StartOperation(timeout, func(err error) {
 		r.roundTimer.Stop()
 		m.scheduler.operations = slices.DeleteFunc(slices.Clone(m.scheduler.operations), func(other *repairOperation) bool { return other == r })
@@ -83,7 +84,7 @@ func (r *repairOperation) checkOpenCoins() {
 		versions[index] = r.open[index].Version
 	}
 	k := check.New(r.rpc, versions, func() bool { return r.IsEnded }, r.startRound)
-	k.TrustsMemos = true
+	k.TrustsMemos, k.LateBudget = true, r.lateBudget
 	k.Advance()
 }
 
