@@ -143,6 +143,10 @@ func (p *proxy) handlePacket(receiver int, listener *transport.Listener, packet 
 			forwarded = wire.AppendEnvelope(forwarded, envelope)
 			continue
 		}
+		// A server pushes to a closed wallet's port until the subscription expires, and listener may have that port now.
+		if !channel.IsRequest(envelope.Frame) {
+			continue
+		}
 		request := proxiedRequest{listener: listener, endpoint: packet.Endpoint, message: message{
 			server: int(envelope.Server), frame: slices.Clone(envelope.Frame),
 		}}

@@ -97,12 +97,12 @@ func (w *testWallet) listCoinsWithMemos() []ownership {
 func (w *testWallet) checkTransfer(result wallet.TransferResult, err error, coinCount int, expected wallet.Outcome) {
 	w.f.t.Helper()
 	requireNoError(w.f.t, err)
-	isExpected := len(result.Coins) == coinCount
+	outcomeCounts := map[wallet.Outcome]int{}
 	for _, item := range result.Coins {
-		isExpected = isExpected && item.Outcome == expected
+		outcomeCounts[item.Outcome]++
 	}
-	if !isExpected {
-		w.f.t.Fatalf("result = %+v, expected %d coins with outcome %s", result, coinCount, expected)
+	if len(result.Coins) != coinCount || outcomeCounts[expected] != coinCount {
+		w.f.t.Fatalf("outcomes = %v (%v), expected %d coins with outcome %s", outcomeCounts, result.Err(), coinCount, expected)
 	}
 }
 
