@@ -175,10 +175,10 @@ func TestSnapshotThatDoesNotFitLeavesNothing(t *testing.T) {
 	runInNamespace(t, func(m machine) {
 		m.mount("-t tmpfs -o size=64m tmpfs", "server-03/data")
 		m.runScript(nil, 0, `lodestone fleet up --dir .; lodestone wallet init --dir payer --fleet fleet.toml
-			lodestone mint 20000 --key mint-key.toml --dir payer --yes --timeout 55s
+			lodestone mint 6000 --key mint-key.toml --dir payer --yes --timeout 55s
 			lodestone server snapshot --dir server-03 --keep 1 server-03/data/snapshots`)
 		listing := m.runScript(nil, 0, "ls -R server-03/data/snapshots")
-		// What stays free holds the next changes, but not a snapshot.
+		// What stays free holds the next changes, but not a snapshot of about 570 KB.
 		m.runScript(nil, 0, `head -c $(($(df -B1 --output=avail server-03/data | tail -1) - 400000)) /dev/zero >server-03/data/filler`)
 		for _, arguments := range []string{"--keep 1 server-03/data/snapshots", "server-03/data/snapshots/single"} {
 			requireSubstring(t, m.runScript(nil, 1, "lodestone server snapshot --dir server-03 "+arguments), "space")

@@ -16,13 +16,29 @@ import (
 	"example.com/lodestone/internal/server"
 )
 
-// maxFleetCount bounds the fleets that run at one time.
-const maxFleetCount = 3
+const (
+	// maxFleetCount bounds the fleets that run at one time.
+	maxFleetCount = 3
+	// idleFleetTimeout is how long the servers of an unused fleet keep running. Their heartbeats slow the tests in namespaces.
+	idleFleetTimeout = time.Second
+)
 
 var (
 	fleetSlots = make(chan struct{}, maxFleetCount)
-	idleFleets = make(chan *localfleet.Fleet, maxFleetCount)
+	idleFleets = make(chan func() (*localfleet.Fleet, error), maxFleetCount)
 )
+
+// storeIdleFleet adds to idleFleets a function that returns idle, whose servers are killed after idleFleetTimeout.
+func storeIdleFleet(idle *localfleet.Fleet) {
+	killError := make(chan error, 1)
+	timer := time.AfterFunc(idleFleetTimeout, func() { killError <- idle.Kill() })
+	idleFleets <- func() (*localfleet.Fleet, error) {
+		if timer.Stop() {
+			return idle, nil
+		}
+		return idle, <-killError
+	}
+}
 
 // testFleet is a fleet that one test has to itself. Earlier tests may have left coins in it.
 type testFleet struct {
@@ -41,7 +57,10 @@ func acquireFleet(t testing.TB) *testFleet {
 	t.Cleanup(func() { <-fleetSlots })
 	f := &testFleet{t: t}
 	select {
-	case f.Fleet = <-idleFleets:
+	case takeFleet := <-idleFleets:
+		var err error
+		f.Fleet, err = takeFleet()
+		requireNoError(t, err)
 	default:
 		directory, err := os.MkdirTemp(scratchDirectory, "fleet-")
 		requireNoError(t, err)
@@ -58,7 +77,7 @@ func (f *testFleet) release() {
 		f.t.Error(err)
 	}
 	if !f.t.Failed() {
-		idleFleets <- f.Fleet
+		storeIdleFleet(f.Fleet)
 		return
 	}
 	f.closeFleet()
@@ -77,8 +96,9 @@ func (f *testFleet) closeFleet() {
 
 func closeIdleFleets() (err error) {
 	close(idleFleets)
-	for idle := range idleFleets {
-		err = errors.Join(err, idle.Close())
+	for takeFleet := range idleFleets {
+		idle, killErr := takeFleet()
+		err = errors.Join(err, killErr, idle.Close())
 	}
 	return err
 }
