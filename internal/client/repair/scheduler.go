@@ -136,8 +136,16 @@ func (r *scheduler) handleGrant(grant wire.Grant, relay coin.ServerIndex) {
 // A coin is checked first if it was sent, since it is probably claimed, or if too few servers have
 // confirmed it, since after a fleet-wide recovery it probably passes.
 func (r *scheduler) selectCoins(target coin.ServerIndex, limit int) (coins []coin.Version, hasMore bool) {
+	if r.coinLimit > 0 {
+		limit = min(limit, r.coinLimit)
+	}
+	limit = min(max(limit, 1), wire.MaxGrantCoins)
 	var ids, unverified []coin.ID
 	for id, servers := range r.engine.Ledger.ListUnconfirmed() {
+		// A merchant's payments wait for this loop, so it ends once it has more coins than any grant covers.
+		if len(ids) > wire.MaxGrantCoins {
+			break
+		}
 		if _, isExcluded := r.excluded[id]; isExcluded || !servers.Has(target) {
 			continue
 		}
@@ -148,11 +156,8 @@ func (r *scheduler) selectCoins(target coin.ServerIndex, limit int) (coins []coi
 		}
 	}
 	r.checkRefusedCoins(unverified)
-	if r.coinLimit > 0 {
-		limit = min(limit, r.coinLimit)
-	}
 	slices.Sort(ids)
-	limit = min(max(limit, 1), len(ids), wire.MaxGrantCoins)
+	limit = min(limit, len(ids))
 	return r.engine.Ledger.ListVersions(ids[:limit]), limit < len(ids)
 }
 
