@@ -26,3 +26,18 @@ func TestPushUnderAnUnansweredPollIsNoRoundTripSample(t *testing.T) {
 		t.Errorf("the round trip is estimated at %v, expected %v", f.client.rpc.GetRoundTrip(), expected)
 	}
 }
+
+// A request that TCP delivers after a partition is answered seconds late.
+func TestOldLateReplyDoesNotDelayAPaymentAfterAnOutage(t *testing.T) {
+	f := startFakeFleet(t, 1)
+	f.runFor(6 * time.Second) // The next sample then replaces the estimate.
+	f.client.rpc.AddRoundTrip(8*time.Second, f.now)
+	f.runFor(6 * time.Second)
+	f.editReply = func(coin.ServerIndex, *wire.Request, *wire.Reply) bool { return false }
+	f.receiveCoin(firstReceivedCoin)
+	f.runFor(time.Second)
+	f.requireOwnedCount(1)
+	f.editReply = nil
+	f.runFor(2500 * time.Millisecond)
+	f.requireOwnedCount(2)
+}

@@ -47,7 +47,15 @@ func (r *roundTrip) addSample(sample, now time.Duration) {
 func (c *Caller) AddRoundTrip(sample, now time.Duration) { c.roundTrip.addSample(sample, now) }
 
 // GetTimeout returns the time after which a direct reply is late, without the server's work.
-func (c *Caller) GetTimeout() time.Duration { return c.roundTrip.estimator.GetTimeout(initialTimeout) }
+// An estimate older than roundTripTTL describes a queue that has drained, and counts only up to initialTimeout beyond the path's delay.
+func (c *Caller) GetTimeout() time.Duration {
+	r := &c.roundTrip
+	timeout := r.estimator.GetTimeout(initialTimeout)
+	if limit := 2*r.minimum + initialTimeout; timeout > limit && c.Engine.Now()-r.sampledAt > roundTripTTL {
+		return limit
+	}
+	return timeout
+}
 
 // GetRoundTrip returns the smoothed time to a direct reply.
 func (c *Caller) GetRoundTrip() time.Duration { return c.roundTrip.estimator.GetSmoothed() }
