@@ -179,10 +179,14 @@ func (c *Controller) addGrants(notice *wire.Notice, s *subscription, now time.Du
 }
 
 func (s *subscription) getPriority() priority {
-	if s.hasFailed {
+	switch {
+	case s.hasFailed:
 		return priorityFailed
+	case s.isRestored:
+		return priorityUnanswered
+	default:
+		return priorityNormal
 	}
-	return priorityNormal
 }
 
 // CoverBallot makes the subscriptions under keyCoin cover a coin that is being

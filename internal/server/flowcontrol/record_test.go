@@ -3,6 +3,7 @@ package flowcontrol
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
@@ -34,5 +35,22 @@ func BenchmarkRestoreRecords(b *testing.B) {
 		if count := New(0, coin.MaxServers, membership.NewClock(0, 0), [32]byte{}, 0).RestoreRecords(records, 0); count != 160_000 {
 			b.Fatalf("restored %d subscriptions, expected 160000", count)
 		}
+	}
+}
+
+func TestRestoredSubscriptionsDoNotDelayAWalletThatHasPolled(t *testing.T) {
+	s := newTestServer(t)
+	var records []byte
+	for range 64 * initialWindow {
+		w := s.addWallet(ignoresGrants)
+		records = appendRecord(records, &subscription{keyCoin: w.origin.KeyCoin, client: w.origin.Route.Client, subscriber: w.poll.Subscriber, partner: testPartner})
+	}
+	s.RestoreRecords(records, s.now)
+	s.runFor(tickInterval)
+	s.requireGrantCount("the last restored wallet", s.wallets[0], 0)
+	for _, w := range []*testWallet{s.wallets[0], s.addWallet(sendsFix)} {
+		w.behavior, w.poll.Pending = sendsFix, 1<<self
+		s.sendPoll(w)
+		s.waitUntil("a wallet that has polled is fixed", 200*time.Millisecond, func() bool { return w.isFixed })
 	}
 }

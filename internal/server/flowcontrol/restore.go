@@ -17,6 +17,8 @@ const restoreBatchSize = 512
 // noteRenewal ends the restored state of s, and queues it for the journal.
 func (c *Controller) noteRenewal(s *subscription) {
 	if s.isRestored {
+		// Its entry among the restored subscriptions must not keep it out of a faster queue.
+		s.queued = s.queued.Without(c.self)
 		for s.isRestored, s.hasFailed = false, false; s.grants != nil; {
 			c.removeGrant(s.grants)
 		}
@@ -72,7 +74,7 @@ func (c *Controller) restoreSubscription(parsed *subscription, now time.Duration
 	*s = *parsed
 	s.isRestored, s.polledAt, s.pending = true, now, quorum.Set(0).With(c.self)
 	s.remainingBytes = wire.MaxAmplification * wire.MinPollSize
-	c.enqueuePending(s, priorityNormal, now)
+	c.enqueuePending(s, s.getPriority(), now)
 	return true
 }
 

@@ -17,7 +17,8 @@ const (
 	// priorityLarge is for wallets that need several grants in a row, and so must start first.
 	priorityLarge priority = iota
 	priorityNormal
-	// priorityUnanswered is for wallets that have not answered a grant twice, and are probably asleep.
+	// priorityUnanswered is for wallets that have not answered a grant twice, and are probably asleep,
+	// and for restored subscriptions, many of which their wallets have replaced.
 	priorityUnanswered
 	// priorityFailed is for wallets that asked again after they let a grant lapse.
 	priorityFailed
