@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -32,5 +33,29 @@ func TestStalledPaymentIsSavedSoonAfterAQuorumServes(t *testing.T) {
 			f.runFor(maxDelay)
 			f.requireOwnedCount(2)
 		}
+	}
+}
+
+func TestPassesWithoutAQuorumDoNotDelayTheConfirmation(t *testing.T) {
+	const servingCount = 17
+	for outage := time.Second; outage < 10*time.Second; outage += 100 * time.Millisecond {
+		f := startFakeFleet(t, 1)
+		servingAt := f.now + outage
+		f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+			if f.now < servingAt {
+				*reply = wire.Reply{Op: reply.Op, Status: wire.StatusRecovering}
+				return true
+			}
+			if request.Resolve {
+				report := &reply.Reports[0]
+				*report = quorum.Report{Record: quorum.Record{Generation: report.Record.Generation + 1, Tag: report.Vote}, HasNumber: true}
+			}
+			return server < servingCount
+		}
+		f.receiveCoin(firstReceivedCoin)
+		f.runFor(outage)
+		f.requireOwnedCount(1)
+		f.runFor(2500 * time.Millisecond)
+		f.requireOwnedCount(2)
 	}
 }

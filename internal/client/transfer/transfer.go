@@ -53,7 +53,8 @@ type transfer struct {
 	isInWindow bool
 
 	undecidedCount int
-	passCount      int
+	// quorumPassCount counts the passes that a quorum answered. Only those lengthen the waits for a split vote.
+	passCount, quorumPassCount int
 	// pass is the current exchange; previousPass still accepts late replies.
 	pass, previousPass *rpc.Exchange
 	// passAnswered holds the servers that answered the current pass before the last outcome, and answered those that ever did.
@@ -229,7 +230,8 @@ func (t *transfer) handleReply(pass *rpc.Exchange, k *rpc.Call, reply *wire.Repl
 		if t.passAnswered = t.passAnswered.With(k.Server); t.passAnswered.Len() == m.engine.Size.Quorum() {
 			t.clearStalled()
 			pass.CancelFastRetransmit()
-			pass.EndWithin(max(2*pass.GetElapsed(), minFastQuorumWait<<min(t.passCount-1, 7)))
+			pass.EndWithin(max(2*pass.GetElapsed(), minFastQuorumWait<<min(t.quorumPassCount, 7)))
+			t.quorumPassCount++
 		}
 	}
 }
@@ -285,13 +287,17 @@ func (t *transfer) endPass() {
 	case t.undecidedCount == 0 || t.passCount == 1:
 		t.runPass()
 	default:
-		delay := m.engine.ComputeBackoff(minPassDelay, MaxPassDelay, t.passCount-2)
-		if t.isStalled {
-			// The timeouts of the pass count as backoff.
-			delay = max(delay-t.pass.GetElapsed(), 0)
-		}
-		t.backoffTimer = m.engine.StartTimer(delay, t.runPass)
+		t.backoffTimer = m.engine.StartTimer(t.computePassDelay(), t.runPass)
 	}
+}
+
+// computePassDelay returns the backoff after the current pass. Without a quorum, the timeouts of that pass count as backoff.
+func (t *transfer) computePassDelay() time.Duration {
+	e := t.manager.engine
+	if t.passAnswered.Len() >= e.Size.Quorum() {
+		return e.ComputeBackoff(minPassDelay, MaxPassDelay, max(t.quorumPassCount-2, 0))
+	}
+	return max(e.ComputeBackoff(minPassDelay, MaxPassDelay, t.passCount-2)-t.pass.GetElapsed(), 0)
 }
 
 // finish stores which servers still lack each saved coin, and leaves them to repair.
