@@ -27,17 +27,19 @@ func TestPushUnderAnUnansweredPollIsNoRoundTripSample(t *testing.T) {
 	}
 }
 
-// A request that TCP delivers after a partition is answered seconds late.
-func TestOldLateReplyDoesNotDelayAPaymentAfterAnOutage(t *testing.T) {
-	f := startFakeFleet(t, 1)
-	f.runFor(6 * time.Second) // The next sample then replaces the estimate.
-	f.client.rpc.AddRoundTrip(8*time.Second, f.now)
-	f.runFor(6 * time.Second)
-	f.editReply = func(coin.ServerIndex, *wire.Request, *wire.Reply) bool { return false }
-	f.receiveCoin(firstReceivedCoin)
-	f.runFor(time.Second)
-	f.requireOwnedCount(1)
-	f.editReply = nil
-	f.runFor(2500 * time.Millisecond)
-	f.requireOwnedCount(2)
+// A request that is delivered after a partition is answered seconds late.
+func TestLateReplyDoesNotDelayAPaymentAfterAnOutage(t *testing.T) {
+	for sampleAge, maxDelay := range map[time.Duration]time.Duration{0: 2500 * time.Millisecond, 6 * time.Second: 1500 * time.Millisecond} {
+		f := startFakeFleet(t, 1)
+		f.runFor(6 * time.Second) // The next sample then replaces the estimate.
+		f.client.rpc.AddRoundTrip(8*time.Second, f.now)
+		f.runFor(sampleAge)
+		f.editReply = func(coin.ServerIndex, *wire.Request, *wire.Reply) bool { return false }
+		f.receiveCoin(firstReceivedCoin)
+		f.runFor(fakeRoundTrip)
+		f.requireOwnedCount(1)
+		f.editReply = nil
+		f.runFor(maxDelay)
+		f.requireOwnedCount(2)
+	}
 }

@@ -41,6 +41,8 @@ type Exchange struct {
 	MaxSendCount int
 	// MaxTimeout ends the doubling of the timeout, but never lowers it. It is defaultMaxTimeout if zero.
 	MaxTimeout time.Duration
+	// MaxQueueing, if not zero, limits how much late replies can add to the timeout.
+	MaxQueueing time.Duration
 	// SendBefore, if not zero, is the time after which nothing is retransmitted.
 	SendBefore time.Duration
 	// FastRetransmitCount, if not zero, is the number of replies to the first transmission that show that the
@@ -79,14 +81,21 @@ func (e *Exchange) AddKeyed(server coin.ServerIndex, request *wire.Request, key 
 	}
 	e.calls = append(e.calls, e.Caller.NewCall(server, request, key, e.onCallReply))
 	if e.missingCount++; e.sendCount == 0 {
-		e.Timeout = max(e.Timeout, e.Caller.GetTimeout()+serverTimeout+time.Duration(len(request.Coins))*timeoutPerCoin)
+		e.Timeout = max(e.Timeout, e.getRoundTripTimeout()+serverTimeout+time.Duration(len(request.Coins))*timeoutPerCoin)
 	}
+}
+
+func (e *Exchange) getRoundTripTimeout() time.Duration {
+	if e.MaxQueueing == 0 {
+		return e.Caller.GetTimeout()
+	}
+	return min(e.Caller.GetTimeout(), 2*e.Caller.GetMinRoundTrip()+e.MaxQueueing)
 }
 
 // Start transmits the requests, of which there must be at least one. A relayed exchange is retransmitted
 // through a relay again: a fallback to direct packets would add load exactly when a server is overloaded.
 func (e *Exchange) Start(via Path) {
-	e.StartedAt, e.via, e.roundTripTimeout = e.Caller.Engine.Now(), via, e.Caller.GetTimeout()
+	e.StartedAt, e.via, e.roundTripTimeout = e.Caller.Engine.Now(), via, e.getRoundTripTimeout()
 	if via.UseRelay && via.Header.FixCount == 0 {
 		e.Timeout, e.MaxSendCount = e.Timeout+RelayTimeout, 2
 	}
@@ -151,7 +160,7 @@ func (e *Exchange) handleReply(k *Call, reply *wire.Reply) {
 	e.missingCount--
 	e.Replied = e.Replied.With(k.Server)
 	// The replies of servers that were paused inflate the estimate until the next prompt one.
-	if current := e.Caller.GetTimeout(); current < e.roundTripTimeout/4 && e.roundTripTimeout > initialTimeout {
+	if current := e.getRoundTripTimeout(); current < e.roundTripTimeout/4 && e.roundTripTimeout > initialTimeout {
 		e.Timeout, e.roundTripTimeout = max(e.Timeout-e.roundTripTimeout, 0)+current, current
 		e.RetryWithin(e.Timeout)
 	}

@@ -27,8 +27,10 @@ const (
 	firstPassTimeout = 300 * time.Millisecond
 	// MaxBallotTimeout limits the doubling of a pass's timeout, so that payments resume soon after an outage.
 	MaxBallotTimeout = 1500 * time.Millisecond
-	minPassDelay     = 10 * time.Millisecond
-	MaxPassDelay     = time.Second
+	// maxBallotQueueing keeps the first timeout near MaxBallotTimeout, even if a reply was delayed by a partition.
+	maxBallotQueueing = 800 * time.Millisecond
+	minPassDelay      = 10 * time.Millisecond
+	MaxPassDelay      = time.Second
 	// A coin's repair waits until the servers have probably confirmed its transfer: confirmDelay plus confirmRoundTrips round trips after the save.
 	confirmDelay      = 100 * time.Millisecond
 	confirmRoundTrips = 2
@@ -104,7 +106,7 @@ func (t *transfer) runPass() {
 	t.previousPass.Close()
 	t.isFinalPass = t.undecidedCount == 0
 	resolve := !t.isFinalPass && t.passAnswered.Len() >= m.engine.Size.Quorum()
-	pass := &rpc.Exchange{Caller: m.rpc, OnEnd: t.endPass, MaxTimeout: MaxBallotTimeout}
+	pass := &rpc.Exchange{Caller: m.rpc, OnEnd: t.endPass, MaxTimeout: MaxBallotTimeout, MaxQueueing: maxBallotQueueing}
 	pass.OnReply = func(k *rpc.Call, reply *wire.Reply) { t.handleReply(pass, k, reply) }
 	if t.isFinalPass {
 		pass.MaxSendCount = 1
