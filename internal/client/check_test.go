@@ -29,6 +29,7 @@ func TestExplicitOperationWaitsOnlyForALateServerThatServes(t *testing.T) {
 		"stops serving":              {never, 2 * time.Second, time.Minute, 3 * time.Second, check.HealthFractured},
 		"unreachable":                {never, never, time.Minute, 7 * time.Second, check.HealthFractured},
 		"unreachable, short timeout": {never, never, 3 * time.Second, 2900 * time.Millisecond, check.HealthFractured},
+		"no time after the grace":    {never, never, 1700 * time.Millisecond, 1700 * time.Millisecond, check.HealthFractured},
 	} {
 		for operationName, startOperation := range operations {
 			t.Run(operationName+"/"+name, func(t *testing.T) {

@@ -166,7 +166,7 @@ func Watch(c *rpc.Caller, claims []Claim, timeout time.Duration, done func([]Coi
 func startOperation(c *rpc.Caller, versions []coin.Version, timeout time.Duration, done func([]CoinStatus, error)) (*engine.Operation, *Check) {
 	var o *engine.Operation
 	k := New(c, versions, func() bool { return o.IsEnded }, nil)
-	k.LateBudget = NewLateBudget(timeout)
+	k.LateBudget = NewLateBudget(c.Engine.Now(), timeout)
 	o = c.Engine.StartOperation(timeout, func(err error) {
 		statuses := slices.Clone(k.statuses)
 		c.Engine.QueueCallback(func() { done(statuses, err) })

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"time"
 
 	"example.com/lodestone/internal/client/engine"
@@ -11,25 +12,29 @@ import (
 
 const (
 	// An operation waits for late servers for 1/lateTimeoutDivisor of its timeout in all, and at most maxLateTimeout.
+	// It does not wait in the last such part, because a batch that the timeout interrupts counts as unanswered.
 	lateTimeoutDivisor = 3
 	maxLateTimeout     = 5 * time.Second
 	// A wait asks servingPollCount servers who serves, again servingPollInterval after their answers.
 	servingPollCount    = 2
 	servingPollInterval = 250 * time.Millisecond
-	// lateSendCount is how often a late server is sent its request. The backoff makes that outlast maxLateTimeout.
-	lateSendCount = 7
 )
 
 // LateBudget is how much longer the checks of one operation may wait, beyond
 // their grace periods, for silent servers that their peers report as serving.
-type LateBudget struct{ remaining time.Duration }
+type LateBudget struct{ remaining, expiresAt time.Duration }
 
-// NewLateBudget returns the budget of an operation with timeout, which is 0 if it has none.
-func NewLateBudget(timeout time.Duration) *LateBudget {
+// NewLateBudget returns the budget of an operation that starts at now with timeout, which is 0 if it has none.
+func NewLateBudget(now, timeout time.Duration) *LateBudget {
 	if timeout == 0 {
-		return &LateBudget{maxLateTimeout}
+		return &LateBudget{maxLateTimeout, math.MaxInt64}
 	}
-	return &LateBudget{min(timeout/lateTimeoutDivisor, maxLateTimeout)}
+	return &LateBudget{min(timeout/lateTimeoutDivisor, maxLateTimeout), now + timeout - timeout/lateTimeoutDivisor}
+}
+
+// getRemaining returns how long a wait that starts at now may take.
+func (b *LateBudget) getRemaining(now time.Duration) time.Duration {
+	return max(min(b.remaining, b.expiresAt-now), 0)
 }
 
 // lateWait ends the exchange of one batch that has a quorum of replies.
@@ -48,15 +53,16 @@ type lateWait struct {
 
 // start ends the batch after grace, or later while the budget lasts and a silent server serves.
 func (w *lateWait) start(grace time.Duration) {
-	if w.budget == nil || w.budget.remaining <= 0 {
+	e := w.batch.Caller.Engine
+	if w.budget == nil || w.budget.getRemaining(e.Now()+grace) == 0 {
 		w.batch.EndWithin(grace)
 		return
 	}
-	e := w.batch.Caller.Engine
-	w.batch.MaxSendCount = lateSendCount
+	// The wait ends the retransmissions. Their backoff is limited, so that it has room for several.
+	w.batch.MaxSendCount, w.batch.MaxTimeout = math.MaxInt, 2*w.batch.Timeout
 	w.timer = e.StartTimer(grace, func() {
 		w.startedAt = e.Now()
-		w.batch.EndWithin(max(w.budget.remaining, 0))
+		w.batch.EndWithin(w.budget.getRemaining(w.startedAt))
 		w.pollServing()
 	})
 }

@@ -51,7 +51,7 @@ type repairOperation struct {
 // Repair starts an operation that brings ids, or all held coins if ids is nil, to every reachable server.
 func (m *Manager) Repair(ids []coin.ID, timeout time.Duration, progress func(done, total int), done func(Report, error)) engine.Cancel {
 	versions, err := m.engine.Ledger.SelectHeldCoins(ids)
-	r := &repairOperation{components: &m.components, progress: progress, coinCount: len(versions), isFixed: map[coin.ID]bool{}, lateBudget: check.NewLateBudget(timeout)}
+	r := &repairOperation{components: &m.components, progress: progress, coinCount: len(versions), isFixed: map[coin.ID]bool{}, lateBudget: check.NewLateBudget(m.engine.Now(), timeout)}
 	r.Operation = m.engine.StartOperation(timeout, func(err error) {
 		r.roundTimer.Stop()
 		m.scheduler.operations = slices.DeleteFunc(slices.Clone(m.scheduler.operations), func(other *repairOperation) bool { return other == r })
