@@ -38,7 +38,54 @@ One safeguard at a time was removed from a copy of the tree, and the related tes
 Each limit of the transport was raised out of reach in turn (two client queues, a connection's queue, its backpressure, the shared
 memory, the connection count, the peer queue, unfinished handshakes and TCP trials), and each failed a test in `internal/transport`.
 
-## Cost
+## Failures under load
 
-Tests take turns on at most three fleets. With `taskset` on two cores of a busy machine, ten
-runs in shuffled order took 51 to 81 s, of which the expiry test waits 30 s.
+These were seen on 32 shared cores, at load averages of 130 to 1,600.
+
+### A late server counted as unreachable
+
+A check ended about 0.5 s after its 13th reply, so `repair` reported healthy coins as fractured. That failed the setup of
+`TestExpiredTicketsAreRefused`, and `TestHonestWalletsProgressBesideAMisbehavingOne` had been changed to repeat its repairs, which hid the fault.
+
+| Option | Why, or why not |
+|---|---|
+| A longer grace period | Every check would pay it while a server is down. |
+| Wait for the wallet's own serving set | `check` does not poll, so a new process takes all 25 to serve. A payment also removes a server that is merely late. |
+| The serving set in each check reply | Changes the wire, and is stale for the second in which a killed server's heartbeats lapse. |
+| **Poll two servers that have answered, after the grace period** | Costs nothing while all answer, and one round trip and a TCP handshake for a server that is down. |
+
+A server that serves but that the wallet cannot reach costs a third of the timeout, at most 5 s, once for each call.
+`TestExplicitOperationWaitsOnlyForALateServerThatServes` fails without the wait, and one repair must again suffice beside a misbehaving wallet.
+
+### Datagrams for a port's previous user
+
+A server pushes to a closed wallet's port for up to 55 s, and the kernel reuses that port.
+
+- `TestCloseFlushesQueuedPackets` waited for exactly 200 packets. The first guess was the 500 ms limit of `Close`. Repeating the test
+  showed a `Close` of 10 ms and 330 datagrams received for 100 sent. `TestClientRoundTrip` once got an unexpected reply, probably likewise.
+  The transport tests now run in a network namespace.
+- The proxy recorded any frame as a request, and `TestReplaysChangeNothing` waited for an answer to it. A server answers every
+  request that a wallet sends, at least with a hint, but no push. One injected push reproduced the failure. The proxy now ignores frames that are not requests.
+
+### A second pass on a slow link
+
+`TestLargePaymentOverASlowLink` sent 4.08 MB instead of 3.2. The first guess was abstention, but a trace of a run with 4.19 MB showed a quorum of votes
+after 7 s, and a transfer undecided after all 25 replies. The 19th reply came 4.2 s after the 13th, and a server adopts a missed record
+after 2 to 3 s. By that timing at least seven servers reported the record instead of a vote, which gives neither 19 votes nor 13 records. The second pass sent every ballot again.
+
+| Transfers at once, 6 runs each | Bytes | Time | Longest from reply 1 to 13 | From 13 to 19 |
+|---|---|---|---|---|
+| 2 | 3.17 to 3.28 MB; once 4.19 | 26 to 34 s; once 44 | 11.5 s | 4.2 s |
+| **1** | 3.28 to 3.33 MB | 27 to 31 s | 5.8 s | 2.6 s |
+
+One at a time makes the split rarer, not impossible; it then costs time only. Counting records toward the 19 votes would remove it, and was rejected
+on paper: a record may come from a later round, so the votes beside it may be dropped, and fewer than 13 servers would hold either.
+
+### Too many fleets
+
+An idle fleet uses 0.6 cores, and minting 20,000 coins took it 45 CPU seconds, since each server verifies each signature. With Go's default parallelism,
+four or more fleets shared two cores: that mint passed its 55 s timeout, and `fleet status` its 2 s. `.ci/run` now tests the packages that start
+fleets apart from the others, one for each 8 cores. `test/` kills a fleet that stays unused for a second, and the full-disk test mints 6,000 coins.
+
+One run with default parallelism, beside four more fleets and other work, took the load average to 1,600. Processes then outlived SIGKILL by 10 s, which failed
+`TestErrorsNameUnreachableServers` and a misbehavior case, and Chromium passed its timeout in `TestPageInBrowser`. What stalled the kernel is unknown.
