@@ -1,0 +1,91 @@
+# Real faults under load
+
+The target: every stalled payment is saved within 3 s of a quorum serving again, and the checks pass.
+
+**The checks passed in all five runs. The 3 s were met after a partition (2.8 s) and missed after a power cut to all 25 servers (4.2 and 3.4 s).**
+Those are the figures of run 5, the only one with all seven fixes below.
+
+## Method
+
+`external-faults` (6 million coins, 200,000 `independent` wallets, 4,000 changes a second) ran on 25 [plain servers](../docs/benchmark.md#faults-from-outside)
+and 8 wallet shards. Each had its own AMD EPYC VM with 4 cores. The VMs' traffic passes through tunnels that use those cores, and their processors differ in speed by up to a factor of 2.
+
+| Run | Code | Load, s | Payments | Record |
+|---|---|---|---|---|
+| 1 | 1e623cb | 380 | 552,846 | Written; `lodestone-audit` passed all 8 files. |
+| 2 | debd3ef with fixes 2 and 3 | 250 | 363,626 | Live checks only. |
+| 3 | d8025a2 (fixes 1 to 3) | 100 | 145,241 | Written; `lodestone-audit` passed all 8 files. |
+| 4 | f2a4e01 with fix 4 | 380 | 552,846 | Live checks only. |
+| 5 | b228dd2 (all fixes) | 105 | 152,629 | Live checks only. |
+
+No run had a violation, an unsaved payment, or a lost or unhealed coin. **Every report flags the wallet processes as the limit,** for 7 to 47 s of a run.
+Writing the record slows them further, so runs 1 and 3 do not compare with the others. Other changes landed between the runs, and no fix's gain was measured alone.
+
+A wallet machine read each server's status four times a second.
+
+- **Stall** runs from when 13 servers showed `serving` there until the last save of a payment that arrived before (`last_save_s` in `series`).
+- **Settle** runs from when all 25 did until the first second without a fractured coin. "Over" means that the next fault came first.
+
+Without a record, the start of the load is known to about 0.5 s, and so is a stall.
+
+| Fault | How | Evidence |
+|---|---|---|
+| Power cut | Processes killed without closing their connections, and unsynced writes dropped. The start, 5 to 10 s later, has no witness and a cold page cache. | The status port stopped answering; in run 1 each start logged `recovering`. |
+| Replaced machine | The VM destroyed, and a new one started with an empty disk about 40 s later. | It reported 6 million coins without an AN. |
+| Partition | 12 or 13 servers cut off from the others and the wallets for 10 s. In the one-way case only what they sent was lost. | 13 or 12 servers answered. |
+| Slow disk | 20 operations a second on one server, for 14 to 20 s. | Over 11,000 messages waited for a sync, against under 30 before. |
+| Full disk | Filled on another server at the same time, then freed, and the server started again. | In run 1 it exited with `no space left on device`, and then recovered 70,789 coins. |
+| Clock steps | Two more servers stepped by an hour in opposite directions and back, at the same time. | Their status showed those times. |
+| Rolling restart | SIGTERM and a start for each server, 1.6 s apart. | 25 separate absences; in run 1, none logged a recovery. |
+
+## Results
+
+Faults that leave no quorum, as stall / settle in seconds:
+
+| Fault | Run 1 | Run 2 | Run 3 | Run 4 | Run 5 |
+|---|---|---|---|---|---|
+| 13 servers partitioned | 13.2 / over 24 | 2.7 / 4 | 8.1 / 10 | 2.2 / 3 | **2.8** / 5 |
+| Power cut to all 25 | 8.2 / 60 | 5.0 / 19 and 5.3 / 38 | 20.7 / 26 | 9.9 / over 28 | **4.2** / 24 and **3.4** / 24 |
+| The same while a replaced server lacked 3.7 million ANs | | | | 6.2 / 37 | |
+
+In run 5 the median stalled payment was saved within 1.7 s of the quorum. Run 4's first power cut coincided with a low-priority analysis of an earlier record on the wallet machines.
+Run 1's 60 s include part of the rolling restart.
+
+Faults that leave a quorum, as the worst p99 of a second in milliseconds / settle in seconds. The quiet p99 was about 15 to 60 ms.
+
+| Fault | Run 1 | Run 2 | Run 3 | Run 4 |
+|---|---|---|---|---|
+| Power cut to one server | 81 / 3 | | | 62 / 2 |
+| Power cut to six | 296 / over 20 | | | 168 / 5 |
+| Slow disk, full disk and clock steps | 121 / 7 | | | 46 / 2 |
+| 12 servers partitioned | 808 / over 24 | | 985 / 20 | 919 / 11 |
+| 12 servers partitioned one way | 966 / over 25 | 1,062 / 13 | | 903 / 7 |
+| Rolling restart | 44 / 4 | | | 28 / 1 |
+| Replaced machine | | 94 / 42 | | 297 / over 13 |
+
+## Causes and fixes
+
+Each fix has a test that fails without it.
+
+| | Seen | Cause | Fix |
+|---|---|---|---|
+| 1 | After a power cut to all, 360,000 queue entries drained at about 6 grants a second on some relays. | A relay learned its ambient queueing only with an empty queue, and a restarted one starts with its restored subscriptions queued. The VMs' ordinary queueing held its windows at the minimum. | It also learns while its windows are near the minimum (5bf04b1). |
+| 2 | A payment was not retransmitted for 14 s. | A grant, pushed 7 s after a poll whose answer was lost, counted as a round trip. | A notice with a grant gives no sample (b17629c). |
+| 3 | Ballots were up to 4.5 s apart by design. | The last timeout of a pass and the backoff after it added up. | At most 2.25 s (d8025a2). |
+| 4 | Timeouts of 16 and 23 s, after fix 2. | Other replies that a partition had delayed stayed in an idle wallet's estimate. | An estimate older than 5 s is bounded (5433050). |
+| 5 | A repair on the wallet's own relay waited 21 s. | It queued with the restored subscriptions, many of which their wallets had replaced. | Those have a lower priority (2692d8d). |
+| 6 | A payment with 17 replies waited 2 s more to ask for its confirmation. | Passes that recovering servers had refused lengthened the waits for a split vote. | Only passes with a quorum count (e28440c). |
+| 7 | A payment took 32 s, with two transmissions unanswered. | It had a 15 s timeout, 3 s after a partition ended, which is too soon for fix 4. | A ballot's timeout allows for at most 0.8 s of queueing (b228dd2). |
+
+Fix 2 was first taken for the whole cause of long timeouts. Run 3 showed that it was one source of late replies among several, which led to fixes 4 and 7.
+In fixes 4 and 7 the timeouts were seen in the record, and the late replies behind them are inferred.
+
+## Open
+
+- Run 5 has no record, so its remaining 0.4 to 1.2 s after a power cut are not traced. The last server served 3 s after the 13th, and the wallet processes were saturated for 7 s of the run.
+- After each power cut of run 5, fewer than 100 coins were fractured 10 s after all served. The last 4 and 13 took another 14 s or so. That is not traced either.
+- A power cut to all servers synchronizes the wallets' polls. They then arrive in waves of up to about 80,000 a second, where the mean is 16,000.
+- Subscriptions do not move back after a partition. Servers held 8,000 to 36,000 each afterwards.
+
+Not run: a record of the final code or of a replaced machine; the faults that leave a quorum on the final code; a one-way partition in the other direction, or of 13 servers;
+the disk and clock faults separately; more than two samples of any fault on one version.
