@@ -3,6 +3,7 @@ package wallet_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/localfleet"
+	"example.com/lodestone/internal/monitor"
 	"example.com/lodestone/wallet"
 )
 
@@ -79,9 +81,18 @@ func countDescriptors() int {
 	return len(entries)
 }
 
+// fetchReport returns the status of server. It retries after a timeout, which an overloaded machine causes, until ctx ends.
+func fetchReport(ctx context.Context, server int) *monitor.Report {
+	for {
+		if report, err := localFleet.FetchReport(ctx, server); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return must(report, err)
+		}
+	}
+}
+
 // hasSecrets reports whether server has the secrets of at least coinCount coins.
 func hasSecrets(ctx context.Context, server, coinCount int) bool {
-	counts := must(localFleet.FetchReport(ctx, server)).Node.Coins
+	counts := fetchReport(ctx, server).Node.Coins
 	return counts.Coins-counts.WithoutNumber >= coinCount
 }
 
