@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -60,13 +62,31 @@ func runWallets(directories []string) {
 		totals := walletTotals{Descriptors: countDescriptors()}
 		for _, w := range wallets {
 			if totals.Suspects += w.Balance().Suspect; query == queryHealth {
-				totals.HealthyCoins += must(w.Check(ctx, wallet.CheckRequest{})).Healthy
+				totals.HealthyCoins += countHealthyCoins(ctx, w)
 			}
 		}
 		if query == queryMemory {
 			totals.PeakMegabytes, totals.HeapMegabytes, totals.Goroutines = takePeakMegabytes(), measureHeapMegabytes(), runtime.NumGoroutine()
 		}
 		must(0, json.NewEncoder(os.Stdout).Encode(totals))
+	}
+}
+
+// countHealthyCoins returns the coins of w that pass on all servers, and logs one that does not.
+// Check does not wait long for a minority, so it is repeated if a late server is the only failure.
+func countHealthyCoins(ctx context.Context, w *wallet.Wallet) int {
+	const maxCheckCount = 5
+	isFailure := func(state rune) bool { return state != wallet.ServerPass && state != wallet.ServerUnreachable }
+	for checkCount := 1; ; checkCount++ {
+		report := must(w.Check(ctx, wallet.CheckRequest{}))
+		index := slices.IndexFunc(report.Coins, func(status wallet.CoinStatus) bool { return status.Health != wallet.HealthHealthy })
+		if index < 0 {
+			return report.Healthy
+		}
+		log.Printf("check %d: %+v", checkCount, report.Coins[index])
+		if checkCount == maxCheckCount || slices.ContainsFunc(report.Coins, func(status wallet.CoinStatus) bool { return strings.ContainsFunc(status.Servers, isFailure) }) {
+			return report.Healthy
+		}
 	}
 }
 
