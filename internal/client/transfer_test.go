@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestone/internal/client/transfer"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -81,4 +82,31 @@ func TestOutcomesThatWaitForASyncRetainNoBallots(t *testing.T) {
 		t.Errorf("each coin retains %d bytes and isDone = %v, expected at most %d and false", size, isDone, maxBytesPerCoin)
 	}
 	runtime.KeepAlive(f)
+}
+
+func TestSecondPassOfALargePaymentRepeatsNoStoredBallot(t *testing.T) {
+	const coinCount, voterCount = 100, 18
+	f := startFakeFleet(t, 1)
+	var offers []Offer
+	for id := range coin.ID(coinCount) {
+		offers = append(offers, buildOffers(id+1, 1)...)
+	}
+	// The other servers have the record before the ballots arrive, so the first pass has neither 19 votes nor 13 records.
+	var confirmed []quorum.Report
+	f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+		if request.Op == wire.OpVote && confirmed == nil {
+			for _, report := range reply.Reports {
+				confirmed = append(confirmed, quorum.Report{Record: report.GetVotedRecord(), HasNumber: true})
+			}
+		}
+		if request.Op != wire.OpPoll && (server >= voterCount || request.Resolve) {
+			reply.Reports = confirmed
+		}
+		return true
+	}
+	f.client.Receive(offers, 0, 0, func([]TransferResult, error) {})
+	f.runFor(time.Second)
+	f.requireOwnedCount(1 + coinCount)
+	f.requireRequestCount(wire.OpVote, coin.MaxServers)
+	f.requireRequestCount(wire.OpCheck, coin.MaxServers)
 }

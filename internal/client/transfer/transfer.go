@@ -149,7 +149,7 @@ func (t *transfer) runPass() {
 func (t *transfer) addRequests(pass *rpc.Exchange, server coin.ServerIndex, resolve bool) {
 	var versions []coin.Version
 	var ballots []wire.Ballot
-	requestSize := datagramBallots
+	requestSize, hasAllBallots := datagramBallots, true
 	for index := range t.items {
 		item := &t.items[index]
 		if !item.needsBallot(server) {
@@ -159,6 +159,7 @@ func (t *transfer) addRequests(pass *rpc.Exchange, server coin.ServerIndex, reso
 			versions, ballots = make([]coin.Version, 0, len(t.items)-index), make([]wire.Ballot, 0, len(t.items)-index)
 		}
 		ballot := item.buildBallot(server)
+		hasAllBallots = hasAllBallots && item.hasDelivered(server, t.manager.engine.Size)
 		if ballot.TokenPath != nil || ballot.MintSignature != nil {
 			requestSize = datagramLargeBallots
 		}
@@ -166,6 +167,11 @@ func (t *transfer) addRequests(pass *rpc.Exchange, server coin.ServerIndex, reso
 	}
 	if len(ballots) > requestSize*maxDatagramsPerServer {
 		requestSize = len(ballots)
+		// Only the confirmation is missing, and a check asks for it in a few bytes for each coin instead of 120.
+		if resolve && t.passCount == 1 && hasAllBallots {
+			pass.Add(server, &wire.Request{Op: wire.OpCheck, Resolve: true, Coins: versions})
+			return
+		}
 	}
 	var handledSum uint32
 	if len(ballots) > 0 && t.manager.repairs.HasSubscription(server) {
