@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -88,21 +89,34 @@ func TestPreviousOwnersTicketsAreRefused(t *testing.T) {
 	f.checkFix("the previous owner's tickets after the repair", fixTarget, spent, tickets, replica.ResultTicketRefused)
 }
 
+// restartServer calls whileDown between the kill and the start of restarted, and waits until every peer has a heartbeat
+// of the new process. A target without one verifies the old tickets, and learns only from their issuer that they are void.
+func (f *testFleet) restartServer(restarted int, whileDown func()) {
+	f.t.Helper()
+	waitForPeers := func(description string, isServing bool) {
+		for _, peer := range listServersExcept(restarted) {
+			f.waitForStatus(peer, description, func(s server.Status) bool { return s.ServingPeers.Has(coin.ServerIndex(restarted)) == isServing })
+		}
+	}
+	f.killServers(restarted)
+	waitForPeers("no heartbeat of the killed server", false)
+	whileDown()
+	f.startServers()
+	waitForPeers("a heartbeat of the restarted server", true)
+}
+
 func TestRestartOrRecoveryVoidsTickets(t *testing.T) {
 	f := acquireFleet(t)
 	w, _ := f.fractureCoins(fixTarget, 1)
 	owned := w.listCoinsWithMemos()[0]
 
 	tickets := f.collectTickets(ticketIssuers, fixTarget, owned)
-	f.killServers(0)
-	f.startServers()
+	f.restartServer(0, func() {})
 	f.checkFix("a restarted issuer's ticket", fixTarget, owned, tickets, replica.ResultTooFewTickets)
 
 	// Server 20 is neither an issuer nor the target; its recovery only changes the epoch.
 	tickets = f.collectTickets(ticketIssuers, fixTarget, owned)
-	f.killServers(20)
-	prepareWipe(f, 20)()
-	f.startServers()
+	f.restartServer(20, func() { prepareWipe(f, 20)() })
 	f.checkFix("tickets of an earlier epoch", fixTarget, owned, tickets, replica.ResultTooFewTickets)
 	f.checkFix("new tickets", fixTarget, owned, f.collectTickets(ticketIssuers, fixTarget, owned), replica.ResultPass)
 }
