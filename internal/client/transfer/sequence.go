@@ -2,9 +2,9 @@ package transfer
 
 // One operation runs up to MaxWindow transfers at once, but only slowTransferWindow until the first
 // is decided and while the link is slow. On a slow link some servers' connections run far ahead of the
-// others. With a larger window, the last servers learn the new record before their ballots arrive and cannot
-// vote, or the first take their votes to be abandoned. Either costs a second pass, which sends every ballot again.
-const MaxWindow, slowTransferWindow = 8, 1
+// others, and a larger window leaves votes without a quorum until the servers take them to be abandoned.
+// With a window of 1, one stalled connection leaves the link idle, so that the operation's timeout is not extended.
+const MaxWindow, slowTransferWindow = 8, 2
 
 // sequence starts the transfers of one operation in order.
 type sequence struct {

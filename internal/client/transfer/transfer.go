@@ -149,7 +149,7 @@ func (t *transfer) runPass() {
 func (t *transfer) addRequests(pass *rpc.Exchange, server coin.ServerIndex, resolve bool) {
 	var versions []coin.Version
 	var ballots []wire.Ballot
-	requestSize, hasAllBallots := datagramBallots, true
+	requestSize, needsNoBallot := datagramBallots, true
 	for index := range t.items {
 		item := &t.items[index]
 		if !item.needsBallot(server) {
@@ -159,7 +159,7 @@ func (t *transfer) addRequests(pass *rpc.Exchange, server coin.ServerIndex, reso
 			versions, ballots = make([]coin.Version, 0, len(t.items)-index), make([]wire.Ballot, 0, len(t.items)-index)
 		}
 		ballot := item.buildBallot(server)
-		hasAllBallots = hasAllBallots && item.hasDelivered(server, t.manager.engine.Size)
+		needsNoBallot = needsNoBallot && (item.Reports[server].Record == item.record || item.hasDelivered(server, t.manager.engine.Size))
 		if ballot.TokenPath != nil || ballot.MintSignature != nil {
 			requestSize = datagramLargeBallots
 		}
@@ -168,7 +168,7 @@ func (t *transfer) addRequests(pass *rpc.Exchange, server coin.ServerIndex, reso
 	if len(ballots) > requestSize*maxDatagramsPerServer {
 		requestSize = len(ballots)
 		// Only the confirmation is missing, and a check asks for it in a few bytes for each coin instead of 120.
-		if resolve && t.passCount == 1 && hasAllBallots {
+		if resolve && t.passCount == 1 && needsNoBallot {
 			pass.Add(server, &wire.Request{Op: wire.OpCheck, Resolve: true, Coins: versions})
 			return
 		}
