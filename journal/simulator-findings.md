@@ -54,3 +54,6 @@ the count that voids it. A transfer now also distrusts a vote from before an ann
 One of 318,000 schedules at e136845 failed, seed 921321. A wallet saw two votes in round 0, then a quorum of final records, and counted the vote of a
 server that had since voted for a rival in round 1 as a stored AN. The coin would have stayed fractured there until the audit. A vote now counts only if
 the wallet has seen a quorum of votes of its round, since no later round can follow one.
+
+One of the next 1,000,000, at 4e63063, failed too: seed 795895. A server had adopted a record without its AN, which replaced the previous owner's AN. After a restore, too few voters answered, so it went back to the
+earlier record, fenced, and kept its horizon, because the discarded record held no AN to lose. The earlier owner still relied on it. Any discarded later state now resets the horizon (`reverted_record_below_horizon`).

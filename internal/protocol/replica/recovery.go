@@ -22,9 +22,9 @@ func (s *State) CatchUp(size quorum.Size, peerReports []quorum.Report, isDiscard
 	}
 }
 
-// HasNumberAfter reports whether s holds an AN for a generation after generation.
-func (s *State) HasNumberAfter(generation coin.Generation) bool {
-	return s.HasNumber && s.Record.Generation > generation || s.HasVote && s.Record.Generation >= generation
+// HasChangedAfter reports whether s holds a record or a vote of a generation after generation. Such a record has replaced the earlier AN.
+func (s *State) HasChangedAfter(generation coin.Generation) bool {
+	return s.Record.Generation > generation || s.HasVote && s.Record.Generation >= generation
 }
 
 // Recover applies the recovery rules to a fenced coin: adopt a newer record,

@@ -215,7 +215,7 @@ func (c *CatchUp) applyBlock(b *blockComparison, newer []uint16, irregular *offs
 		stored := c.store.Get(id)
 		state := stored
 		state.CatchUp(c.members.Size, b.takeReports(reports[:0], offset), c.isDiscarded(b.block))
-		if state.Fenced && stored.HasNumberAfter(state.Record.Generation) && c.isDiscarded(b.block) && c.members.ResetHorizon() {
+		if state.Fenced && stored.HasChangedAfter(state.Record.Generation) && c.isDiscarded(b.block) && c.members.ResetHorizon() {
 			c.isHorizonTooHigh = true
 		}
 		if state.Report != stored.Report {

@@ -86,6 +86,14 @@ func buildHorizonTraces() []Schedule {
 			crash(crashPower, s4), start(s4), wait(stampTime), drop(kindCompare, s4, s2), restore(s4, 1), start(s4),
 			awaitStates("P1>A P1>A P1>A P1 P1!"), healNetwork(), startA, awaitStates(healed)),
 
+		newWalletTrace("reverted_record_below_horizon",
+			// Only S4 learns of the certificate, and drops the AN of P, who still holds the coin.
+			drop(kindPropose|kindQuery, allOf5, allOf5), vote(walletA, 0, s0|s1|s2), wait(settleTime),
+			allowQueries(s4), vote(walletB, 0, s4), wait(settleTime), resolve(s4), awaitStates("P1>A P1>A P1>A P1 A2?"),
+			drop(kindPropose|kindQuery, allOf5, allOf5), drop(kindWalletRequest|kindRelayed, allOf5, s4), wait(stampTime), takeSnapshot(s4, 1),
+			crash(crashPower, s4), start(s4), wait(stampTime), drop(kindCompare, s4, s2), restore(s4, 1), start(s4),
+			awaitStates("P1>A P1>A P1>A P1 P1?!"), wait(30*time.Second)),
+
 		newTrace("higher_round_drops_winning_vote", 5,
 			vote(walletB, 0, s0|s1), vote(walletC, 0, s2|s3), vote(walletA, 0, s4), wait(settleTime),
 			allowQueries(s0|s1|s2|s3), resolve(s0|s1|s2|s3), awaitStates("P1/1 P1/1 P1/1 P1/1 P1>A"),
