@@ -54,7 +54,8 @@ A check ended about 0.5 s after its 13th reply, so `repair` reported healthy coi
 | The serving set in each check reply | Changes the wire, and is stale for the second in which a killed server's heartbeats lapse. |
 | **Poll two servers that have answered, after the grace period** | Costs nothing while all answer, and one round trip and a TCP handshake for a server that is down. |
 
-A server that serves but that the wallet cannot reach costs a third of the timeout, at most 5 s, once for each call.
+A server that serves but that the wallet cannot reach costs a third of the timeout, at most 5 s, once for each call. The first version
+could wait into a short timeout, which turned fractured coins into ones without a quorum, so nothing waits in the last third.
 `TestExplicitOperationWaitsOnlyForALateServerThatServes` fails without the wait, and one repair must again suffice beside a misbehaving wallet.
 
 ### Datagrams for a port's previous user
@@ -69,17 +70,24 @@ A server pushes to a closed wallet's port for up to 55 s, and the kernel reuses 
 
 ### A second pass on a slow link
 
-`TestLargePaymentOverASlowLink` sent 4.08 MB instead of 3.2. The first guess was abstention, but a trace of a run with 4.19 MB showed a quorum of votes
-after 7 s, and a transfer undecided after all 25 replies. The 19th reply came 4.2 s after the 13th, and a server adopts a missed record
-after 2 to 3 s. By that timing at least seven servers reported the record instead of a vote, which gives neither 19 votes nor 13 records. The second pass sent every ballot again.
+`TestLargePaymentOverASlowLink` sent 4.08 MB instead of 3.2. The first guess was abstention, but a traced run with 4.19 MB had a transfer undecided
+after all 25 replies. A server adopts a missed record after 2 to 3 s, and the last ballots arrived later than that. In another trace 17 servers
+reported a vote and 8 the record, which is neither 19 votes nor 13 records. The second pass then sent every ballot again.
 
-| Transfers at once, 6 runs each | Bytes | Time | Longest from reply 1 to 13 | From 13 to 19 |
-|---|---|---|---|---|
-| 2 | 3.17 to 3.28 MB; once 4.19 | 26 to 34 s; once 44 | 11.5 s | 4.2 s |
-| **1** | 3.28 to 3.33 MB | 27 to 31 s | 5.8 s | 2.6 s |
+| Option | Result |
+|---|---|
+| Two transfers at once, as before | 3.17 to 3.28 MB in 5 of 6 runs; 4.19 MB and 44 s in one. |
+| One at a time (3fc7444) | The longest time from reply 13 to reply 19 fell from 4.2 to 2.6 s, and 6 runs passed. Of 10 later ones, one sent 4.32 MB, untraced. Another stayed pending after 11 s: one stalled connection left the link idle, so the timeout was not extended. Reverted. |
+| Count records toward the 19 votes | Rejected on paper. A record may come from a later round, so the votes beside it may be dropped, and fewer than 13 servers would hold either. |
+| A check instead of the ballots, for voters | 3.50 MB in the one run that split: the 8 servers with the record still got ballots, which they cannot use. |
+| **A check for those too** | `TestSecondPassOfALargePaymentRepeatsNoStoredBallot` scripts the split. A check costs a few bytes for each coin. |
 
-One at a time makes the split rarer, not impossible; it then costs time only. Counting records toward the 19 votes would remove it, and was rejected
-on paper: a record may come from a later round, so the votes beside it may be dropped, and fewer than 13 servers would hold either.
+With two transfers the link can still fall idle for 3 s, if the last connections of both stall. The payment then stays pending until it is resumed.
+
+### A ticket of a restarted issuer
+
+`TestRestartOrRecoveryVoidsTickets` got `ticket_refused` instead of `too_few_tickets`. By the code, that is the result before the issuer's first heartbeat: the target
+verifies the ticket with the old key, and the issuer refuses it. Both results refuse the fix. The test now waits until every peer has that heartbeat.
 
 ### Too many fleets
 

@@ -88,5 +88,5 @@ column disturbed each other, since their phases coincided.
 The first test of unread connections checked unminted coins. Those replies are so small that no queue filled, and the test was a CPU flood
 instead. On two cores it failed 4 of 5 times: 60 connection goroutines competed with the one that reads datagrams, and an honest check
 timed out. Connections now share a semaphore. The test also changed, to large replies and to repeating a repair that reports a late
-server, so the semaphore's gain by itself was not measured. The repetition was later removed, and the window of a slow link
-lowered to one transfer ([real-process-tests.md](real-process-tests.md#failures-under-load)).
+server, so the semaphore's gain by itself was not measured. The repetition was later removed
+([real-process-tests.md](real-process-tests.md#failures-under-load)).
