@@ -293,3 +293,81 @@ The product at b5107fa is that of 22ab41f. Both runs saved all 422,168 payments 
 
 The gaps between retransmissions in the traced payments of b5107fa, up to 12 s, exceed the product's limit and coincide across wallets, so the
 benchmark's timers were probably late too. The 18 s at 1440a7a were not traced.
+
+## Wire version 2, at 67f5ae7
+
+The store, the memo, the repair protocol and the wallet database were new. This audit used a harness of its own, which is not in the
+repository and shares no checker with it. It ran 25 real servers on loopback, and drove wallets through the commands, the HTTP API and the public Go package.
+The last run was at 67f5ae7, after the last fix, on 4 cores. It found no violation.
+
+### Random faults
+
+Thirteen wallets pay each other: four by command, four daemons, two of a host and two through the package, of which three are copies of one.
+Half send through a proxy that drops up to 40% of datagrams, duplicates some late, blocks or mutes servers and cuts TCP connections.
+Each request is repeated under its idempotency key until no coin is pending. At most 6 servers have lost state at a time.
+
+- At most one request reports a coin's generation as `saved`, and a repeat never takes that back. Nothing is saved while fewer than 13 servers run.
+- Afterwards every coin passes on all 25. The running wallets get there without a request.
+- Each wallet holds exactly the coins of the harness's books, and the history of each standalone one adds up to them. So does a restore of its first backup, and of its seed.
+- No output, log, metric, status page or command line holds a seed, AN, spend token, channel key, private key or API token, as bytes, hexadecimal, base64 or decimal.
+
+| Three runs of 130 s, with 420, 10,500 and 420 coins | Count |
+|---|--:|
+| Commands; HTTP requests; package calls | 3,403; 3,574; 1,952 |
+| Payments; given to two payees; raced by a cancel; given to all copies | 791; 202; 106; 209 |
+| Coins `saved`, without mints; `taken`; `already_received` | 16,278; 8,533; 4,217 |
+| Kills of commands; of daemons; of package callers | 387; 235; 104 |
+| Server kills; pauses; reboots | 849; 59; 65 |
+| Snapshot restores; rollbacks to a copied disk; wipes; kills soon after such a start | 119; 81; 95; 112 |
+| Partitions between servers; outages of 13 or more; receives wholly within an outage | 13; 12; 8 |
+| Dropped datagrams; cut connections | 203,389; 3,379 |
+| Wallet restores | 54 |
+| Text searched for secrets | 40 MB |
+
+Ten earlier runs of 60 to 440 s passed, from e136845 on. Seven more stopped on three wrong rules of the harness, each traced:
+
+| The rule demanded | Why it was wrong |
+|---|---|
+| A recovery after every snapshot restore | A snapshot that equals the disk loses nothing. |
+| `already_received` only from copies | Two copies can pay one coin to the same payee. The rule now requires that payee's earlier save. |
+| Exactly one `saved` for each claimed coin | A losing copy can adopt and spend the coin before the winner learns its result. The winner then reports `taken`. This is now in docs/wallet.md. |
+
+With the memo's random bits removed, the harness reported a double save within 4 s.
+
+### Directed scenarios
+
+All 24 passed, with 1,274 commands and 331 server kills. Eleven, marked *, were also run on 5d13407, and failed there.
+
+| Subject | Scenarios |
+|---|---|
+| Copies | A copy, a rollback, a standby and 30 concurrent receives* |
+| Restore | A coin saved only as votes*; its holders fenced; a killed or timed-out restore*; payment IDs*; 26 kB for 30 coins among 20,030; a host with wallets newer than its backup |
+| Files | 51 truncated or zeroed wallet databases*; `FILE.tmp`*; another server's snapshot*; a snapshot onto a full disk; 49 damaged or misplaced secret files |
+| Messages | Another tag, a short timeout and exhausted descriptors* |
+| Rollbacks | 7 of 13 holders*; 19 of 25, and the refusal of `server restore`; the runbook's procedure for fenced coins; all 25 disks replaced |
+| Promise 2 | An old owner repairs and rotates while 18 servers have its record. A fix that the proxy held is accepted after 4 s, and refused after 34 s or a transfer. |
+| Promise 3 | Missed transfers and lost votes*; abandoned votes on 12* |
+| Promise 4 | 12 servers, and 13 with the target |
+| Data of 5d13407 | Directories after SIGTERM and SIGKILL, snapshots, half-voted and unanswered receives, keys, backups, seeds, exports, unclaimed payments and killed migrations; an encrypted wallet and 10 truncated logs |
+
+### Defects
+
+| Defect | Fix | Test, which failed before |
+|---|---|---|
+| Without file descriptors and with a timeout above 2 s, `check` blamed the timeout or the servers. The answer to the probe, a datagram, cleared the error of the TCP dial. The existing test used 500 ms, which sends no probe. | 87e99ee | `TestErrorNamesExhaustedFileDescriptorsWhileDatagramsAreAnswered`, `TestCheckWithTooFewDescriptorsForAllServersNamesThem` |
+| Over HTTP and in Go, the coins, history, check and repair of an unfinished restore looked empty and healthy. | ff2e1b1 | `unfinished_restore.txtar` |
+
+### Replaced tests
+
+**`TestKilledCommandsNeitherLoseNorDoubleCoins` (25a8c40) is at least as strict as before.** Its final counts are unchanged; it now fails on any error, and requires
+kills before and after the commit. Its one allowance, `resume` after a kill that followed the output, is the documented rule, which `killed.txtar` checks.
+It fails if `mint` or `send` takes a new key in each run, and passed 5 of 5 runs. Its commands have the default timeout, which one run of a mutant exceeded at a load average above 350.
+
+**The removal of the wallet's crash-at-every-write test was a loosening:** nothing noticed a missing sync. `TestWalletSyncsBeforeItSendsOrReports` now rebuilds
+from strace the database that a power loss would leave at a command's first packet, at its first output and after each sync. It fails with bbolt's `NoSync`,
+with an acknowledgement before the commit, and with no sync before a new database's rename; its first version missed the last of these.
+It covers neither `mint`, compaction nor directory syncs.
+
+### Not covered
+
+Power loss and clock faults on real servers, one-way partitions, lying servers, forged or too few tickets, fleets above 20,030 coins, and timings.
