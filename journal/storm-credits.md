@@ -52,6 +52,10 @@ there, and polls and payments already fill most of what the tunnel carries witho
 - **`empty-disk`.** Comparing takes 44 s, and the target then heals 250,000 coins a second beside payments, and about 400,000 after they end. Its VM has under 0.7 cores idle throughout, and writes checkpoints without a break.
   A fix waited up to 2.2 s there while the links showed 10 to 40 ms, so the window does not see that queue. The server voted in time for 1% of the payments.
 - **Generated workloads on eight-core VMs** saturated their wallet processes in most runs, and say little. A third did not start or restart: those VMs' ephemeral ports begin at 16,384, inside the range of `localfleet.ReservePorts`.
+- **`storm-100`** healed 3.4 s after serving, against a target of 1 s; not traced. **`one-coin` at 32,000 a second** overloaded the fleet: 337,000 coins fractured, and their repairs added to the load. All healed, and no payment failed.
+
+Only the three runs of `storm-full` in Performance are of the final code (9da2c4b), as one `--repeat 3`. An earlier attempt at them gave no report, because the coordinator's VM was lost.
+The others ran on commits shortly before it: the mobile one on the code of run f with the limits of run d, `empty-disk` at f2a4e01, the eight-core one (cut to 70 s), the one at 12,000 and `storm-100` at e201227, and `one-coin` at 4e63063.
 
 ## Not run
 
