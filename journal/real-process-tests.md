@@ -97,3 +97,7 @@ fleets apart from the others, one for each 8 cores. `test/` kills a fleet that s
 
 One run with default parallelism, beside four more fleets and other work, took the load average to 1,600. Processes then outlived SIGKILL by 10 s, which failed
 `TestErrorsNameUnreachableServers` and a misbehavior case, and Chromium passed its timeout in `TestPageInBrowser`. What stalled the kernel is unknown.
+
+## Cost
+
+`.ci/run` at a6a4d55 passed on two cores (`taskset`) of a busy machine in 920 s, with 21 CPU minutes and a warm build cache. `test/` took 323 s of that.
