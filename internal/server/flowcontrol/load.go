@@ -12,7 +12,7 @@ import (
 // The queueing delays at which a window stops growing. Each adds to the ambient queueing, and a longer path adds a share of its round trip.
 const (
 	// maxIssuerQueueing applies to the slowest link of a fast quorum, which every payment waits for.
-	maxIssuerQueueing = time.Millisecond
+	maxIssuerQueueing = 500 * time.Microsecond
 	// maxTargetQueueing applies to the target, which a payment can do without.
 	maxTargetQueueing = 30 * time.Millisecond
 	// minSlowQueueing is the least excess over the others for which an issuer is avoided.
@@ -23,6 +23,7 @@ const (
 
 const (
 	roundTripShare       = 8
+	ambientFactor        = 3
 	minWeight, maxWeight = 0.6, 1.6
 )
 
@@ -33,7 +34,7 @@ type linkLoad struct {
 	typical relay.LinkDelay
 	// issuers holds the serving servers without the few that are much slower than the rest.
 	issuers quorum.Set
-	// ambient is the usual typical queueing while the repair load is minimal. Repairs did not cause it, and may double it.
+	// ambient is the usual typical queueing while the repair load is minimal. Repairs did not cause it, and may raise it ambientFactor times.
 	// A single stall barely moves it.
 	ambient   time.Duration
 	updatedAt time.Duration
@@ -89,7 +90,7 @@ type pathLoad struct {
 
 func (l *linkLoad) computeLoad(target coin.ServerIndex, wallets *standingDelay) pathLoad {
 	getRatio := func(queueing, limit, roundTrip time.Duration) float64 {
-		return float64(queueing) / float64(limit+2*l.ambient+roundTrip/roundTripShare) / l.weight
+		return float64(queueing) / float64(limit+ambientFactor*l.ambient+roundTrip/roundTripShare) / l.weight
 	}
 	shared := max(getRatio(l.typical.Queueing, maxIssuerQueueing, l.typical.RoundTrip), getRatio(wallets.excess, maxWalletQueueing, 2*wallets.lowest))
 	link := &l.delays[target]
