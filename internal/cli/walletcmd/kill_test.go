@@ -16,6 +16,8 @@ import (
 	"example.com/lodestone/wallet"
 )
 
+const stepCount, maxRoundCount = 20, 400
+
 // killingWriter is a standard output whose first write kills the process.
 type killingWriter struct{ isAfterOutput bool }
 
@@ -33,6 +35,8 @@ type killedCommand struct {
 	t         *testing.T
 	directory string
 	duration  time.Duration
+	// boundaryShare approaches the share of duration at which the command stores its change.
+	boundaryShare float64
 	// earlyKillCount and lateKillCount count the kills without output before and after the change was stored.
 	earlyKillCount, lateKillCount int
 }
@@ -60,10 +64,18 @@ func (c *killedCommand) runToEnd(arguments ...string) []byte {
 	return output
 }
 
-// runWithKill kills the command after share of its last duration, and continues as docs/cli.md says.
-func (c *killedCommand) runWithKill(share float64, walletName string, arguments ...string) {
+// runWithKill kills the command after a share of its last duration, and continues as docs/cli.md says. The first stepCount
+// rounds cover the whole duration. Later ones use boundaryShare, since a late kill may have under a millisecond to hit.
+func (c *killedCommand) runWithKill(round int, walletName string, arguments ...string) {
 	arguments = append(arguments, "--dir", walletName)
+	share, step := float64(round)/stepCount, 1.0/stepCount
+	if round >= stepCount {
+		share, step = c.boundaryShare, step/4
+	}
 	output, isKilled := c.runUntil(time.Duration(share*float64(c.duration)), arguments...)
+	if round >= stepCount && len(output) > 0 {
+		c.boundaryShare -= step
+	}
 	if isKilled && len(output) > 0 {
 		c.runToEnd("wallet", "resume", "--dir", walletName)
 	} else if isKilled {
@@ -71,7 +83,7 @@ func (c *killedCommand) runWithKill(share float64, walletName string, arguments 
 		if bytes.Contains(c.runToEnd(arguments...), []byte(`"is_repeat":true`)) {
 			c.lateKillCount++
 		} else {
-			c.earlyKillCount, c.duration = c.earlyKillCount+1, time.Since(startTime)
+			c.earlyKillCount, c.duration, c.boundaryShare = c.earlyKillCount+1, time.Since(startTime), share+step
 		}
 	}
 }
@@ -81,7 +93,6 @@ func (c *killedCommand) lacksKills() bool { return c.earlyKillCount == 0 || c.la
 // TestKilledCommandsNeitherLoseNorDoubleCoins runs until each command was killed both
 // before and after it stored its change. testdata/killed.txtar has the kills around the output.
 func TestKilledCommandsNeitherLoseNorDoubleCoins(t *testing.T) {
-	const stepCount, maxRoundCount = 20, 400
 	directory := t.TempDir()
 	servers, err := localfleet.Create(filepath.Join(directory, "fleet"), localfleet.Options{Binary: "lodestone"})
 	if err != nil {
@@ -102,11 +113,12 @@ func TestKilledCommandsNeitherLoseNorDoubleCoins(t *testing.T) {
 		if roundCount == maxRoundCount {
 			t.Fatalf("a command lacks an early or a late kill: mint %+v, send %+v, receive %+v", mint, send, receive)
 		}
-		share, file := float64(roundCount%stepCount)/stepCount, fmt.Sprintf("payment-%d", roundCount)
-		mint.runWithKill(share, "payer", "mint", "3", "--key", servers.GetMintKeyPath(), "--yes")
-		send.runWithKill(share, "payer", "wallet", "send", "2", "--out", file, "--yes")
-		receive.runWithKill(share, "payee", "wallet", "receive", file, "--idempotency-key", file)
+		file := fmt.Sprintf("payment-%d", roundCount)
+		mint.runWithKill(roundCount, "payer", "mint", "3", "--key", servers.GetMintKeyPath(), "--yes")
+		send.runWithKill(roundCount, "payer", "wallet", "send", "2", "--out", file, "--yes")
+		receive.runWithKill(roundCount, "payee", "wallet", "receive", file, "--idempotency-key", file)
 	}
+	t.Logf("%d rounds", roundCount)
 	for name, expectedCount := range map[string]int{"payer": roundCount, "payee": 2 * roundCount} {
 		w, err := wallet.Open(t.Context(), filepath.Join(directory, name), wallet.Options{})
 		if err != nil {
