@@ -101,3 +101,8 @@ One run with default parallelism, beside four more fleets and other work, took t
 ## Cost
 
 `.ci/run` at a6a4d55 passed on two cores (`taskset`) of a busy machine in 920 s, with 21 CPU minutes and a warm build cache. `test/` took 323 s of that.
+
+## A late kill that never came
+
+On an idle machine, `TestKilledCommandsNeitherLoseNorDoubleCoins` ran 400 rounds without killing a send between its commit and its output: its 20 fixed delays were 4 ms apart, and the command's timing barely varied.
+After the first 20 rounds, the delay now moves towards that moment. The assertions are unchanged, an independent review agreed, and 12 runs needed 20 to 51 rounds.

@@ -20,7 +20,9 @@ The VMs' speed drifts, as the quiet p99 shows, so differences of under 3 s or 0.
 | e | Higher limits | 5 ms, 10 ms | 3.2 | 19.0 | 26.6, 46.8 | 1.76 |
 | f | Lapsed grants give no samples (33a67ef); a shard handles notices on three cores (fc82dd3) | 4 ms, 10 ms | 3.6 | 18.7 | 23.6, 54.8 | 2.32 |
 
-The limits of run d were kept, because the ratio takes precedence over the heal time, and f exceeded it for a gain of about a second over c.
+The limits of run d were kept at first, because the ratio takes precedence over the heal time. **That was a wrong guess:** a full-length run with them (g, at 9da2c4b) took 32.1 s, and still had a ratio of 2.07
+(53.3, 110.6 ms). Its series of three was stopped there. The issuers' limit went from 1 ms plus twice the ambient queueing to 0.5 ms plus three times, which is about that of run e on these VMs and about the same as before on one machine.
+Three runs then took 19.7, 22.6 and 20.8 s. The restored server's share of payments during the heal fell from 99.95% to between 95 and 99%.
 
 - **Run a.** A short stall of the target's VM collapsed every window to 8 credits. A stall now only pauses the grants.
 - **Run b** had a long tail, because relays with equal limits finished at different times. The target spent 12.4 µs on a fix, against a budget of 7.
@@ -54,7 +56,7 @@ there, and polls and payments already fill most of what the tunnel carries witho
 - **Generated workloads on eight-core VMs** saturated their wallet processes in most runs, and say little. A third did not start or restart: those VMs' ephemeral ports begin at 16,384, inside the range of `localfleet.ReservePorts`.
 - **`storm-100`** healed 3.4 s after serving, against a target of 1 s; not traced. **`one-coin` at 32,000 a second** overloaded the fleet: 337,000 coins fractured, and their repairs added to the load. All healed, and no payment failed.
 
-Only the three runs of `storm-full` in Performance are of the final code (9da2c4b), as one `--repeat 3`. An earlier attempt at them gave no report, because the coordinator's VM was lost.
+Only the three runs of `storm-full` in Performance are of the final code (8bf9ce9), as one `--repeat 3`. An earlier attempt at them gave no report, because the coordinator's VM and another wallet VM were lost. The quiet p99 was about 50 ms in the three runs after they were replaced; the cause was not traced.
 The others ran on commits shortly before it: the mobile one on the code of run f with the limits of run d, `empty-disk` at f2a4e01, the eight-core one (cut to 70 s), the one at 12,000 and `storm-100` at e201227, and `one-coin` at 4e63063.
 
 ## Not run
