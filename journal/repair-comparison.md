@@ -2,7 +2,7 @@
 
 The new protocol settles 1.8 to 12 times sooner on six of the seven workloads measured. On `storm-tenth` it gains 0.3 s in two runs and is slower in the third, which ran on a contended host. All 38 runs passed every check, with no failed payment. It misses the settle targets of `wipe-tenth` and `storm-tenth`, the payment p99 limits of those two and of `settle-partition`, and the stalled-payment limit of `settle-no-quorum`.
 
-Four `settle-*` workloads have two alternating runs on the new side instead of three. [Later runs](#later-runs) adds a third, and the two remaining workloads.
+Four `settle-*` workloads have two alternating runs on the new side instead of three. [Later runs](#later-runs) adds a third. `settle-merchant` and `settle-reboot` were not run.
 
 Two things limit the figures:
 
