@@ -2,7 +2,7 @@
 
 The new protocol settles 1.8 to 12 times sooner on six of the seven workloads measured. On `storm-tenth` it gains 0.3 s in two runs and is slower in the third, which ran on a contended host. All 38 runs passed every check, with no failed payment. It misses the settle targets of `wipe-tenth` and `storm-tenth`, the payment p99 limits of those two and of `settle-partition`, and the stalled-payment limit of `settle-no-quorum`.
 
-Four `settle-*` workloads have two alternating runs on the new side instead of three. [Later runs](#later-runs) adds a third. `settle-merchant` and `settle-reboot` were not run.
+Four `settle-*` workloads have two alternating runs on the new side instead of three. [Later runs](#later-runs) adds a third, and `settle-merchant`. `settle-reboot` has no result.
 
 Two things limit the figures:
 
@@ -141,3 +141,12 @@ One more new run of four workloads, at 8bf9ce9, on another idle machine of the s
 | `settle-wake` | 9.52 | 193.8, 197.9 | 0.18 | 354,189 |
 | `settle-partition` | 3.38 | 91.8, 359.2 | 0.85 | 696,820 |
 | `settle-no-quorum` | 2.92 | 78.4, 6,844 | 2.39 | 24,497 |
+
+`settle-merchant` alternated with the old side at 8bf9ce9. All six runs passed their checks. The host was contended in all but the first old run, and the wallet processes were saturated in all but that one and the last new one.
+
+| Side | Settle, s | Quiet, storm p99, ms |
+|---|---|---|
+| Old | 2.88 / 3.74 / 3.20 | 95, 109 / 155, 358 / 92, 308 |
+| New | 4.21 / 2.79 / 1.81 | 141, 437 / 105, 205 / 102, 128 |
+
+`settle-reboot` followed each of them, and all six runs were stopped by a timeout of 75 s before they reported. That was probably too short for its 3 million coins; it was not traced.
