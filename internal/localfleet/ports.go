@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 
 	"example.com/lodestone/fleet"
@@ -13,9 +14,11 @@ import (
 const (
 	portsPerServer = 3
 	portsPerFleet  = portsPerServer * fleet.ServerCount
-	// The range lies below the ephemeral ports, so that no outgoing connection
-	// takes the port of a server while it is down.
+	// blockSize includes the port of the reservation.
+	blockSize            = portsPerFleet + 1
 	firstPort, portLimit = 10000, 32000
+	// ephemeralRangePath exists only on Linux. The other systems' ephemeral ports start at 49,152.
+	ephemeralRangePath = "/proc/sys/net/ipv4/ip_local_port_range"
 )
 
 // BuildLoopbackAddresses returns the addresses of 25 servers on the 75 ports from startPort.
@@ -34,9 +37,8 @@ var reservations sync.Map
 // now. The process listens on the next port until it exits, which keeps other
 // callers out of the block while its servers are down.
 func ReservePorts() (startPort int, err error) {
-	const blockSize = portsPerFleet + 1
-	for _, block := range rand.Perm((portLimit - firstPort) / blockSize) {
-		startPort = firstPort + block*blockSize
+	ephemeralRange, _ := os.ReadFile(ephemeralRangePath)
+	for _, startPort = range listStartPorts(string(ephemeralRange)) {
 		var reservation net.Listener
 		if reservation, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", startPort+portsPerFleet)); err != nil {
 			continue
@@ -48,6 +50,22 @@ func ReservePorts() (startPort int, err error) {
 		_ = reservation.Close()
 	}
 	return 0, fmt.Errorf("no %d consecutive free ports from %d to %d: %w", portsPerFleet, firstPort, portLimit, err)
+}
+
+// listStartPorts returns the first port of each block in random order. The blocks that overlap ephemeralRange,
+// "FIRST LAST", come last: an outgoing connection can take such a port while its server is down.
+func listStartPorts(ephemeralRange string) []int {
+	var firstEphemeral, lastEphemeral int
+	_, _ = fmt.Sscan(ephemeralRange, &firstEphemeral, &lastEphemeral) // An empty range overlaps no block.
+	var disjoint, overlapping []int
+	for _, block := range rand.Perm((portLimit - firstPort) / blockSize) {
+		if startPort := firstPort + block*blockSize; startPort+blockSize <= firstEphemeral || startPort > lastEphemeral {
+			disjoint = append(disjoint, startPort)
+		} else {
+			overlapping = append(overlapping, startPort)
+		}
+	}
+	return append(disjoint, overlapping...)
 }
 
 // FindFreeAddresses returns loopback addresses for 25 servers, on ports from ReservePorts.
