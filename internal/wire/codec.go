@@ -34,9 +34,9 @@ func (c *codec) require(condition bool) {
 	}
 }
 
-// finish returns ErrMalformed unless decoding succeeded and consumed all data.
+// finish returns ErrMalformed unless decoding succeeded. It ignores the remaining data: padding, or fields of a later release.
 func (c *codec) finish() error {
-	if c.failed || len(c.data) != 0 {
+	if c.failed {
 		return ErrMalformed
 	}
 	return nil
@@ -54,7 +54,7 @@ func (c *codec) codeBytes(field []byte) {
 	}
 }
 
-// codeFlags codes up to eight booleans as one byte.
+// codeFlags codes up to eight booleans as one byte. Decoding ignores the other bits.
 func (c *codec) codeFlags(flags ...*bool) {
 	var packed [1]byte
 	for index, flag := range flags {
@@ -64,7 +64,6 @@ func (c *codec) codeFlags(flags ...*bool) {
 	}
 	c.codeBytes(packed[:])
 	if c.decoding {
-		c.require(packed[0]>>len(flags) == 0)
 		for index, flag := range flags {
 			*flag = packed[0]>>index&1 == 1
 		}

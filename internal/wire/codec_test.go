@@ -140,14 +140,14 @@ func TestEncodingsMatchGoldenFiles(t *testing.T) {
 	}
 }
 
-func TestTruncatedAndExtendedMessagesAreMalformed(t *testing.T) {
+func TestTruncatedMessagesAreMalformed(t *testing.T) {
 	for _, f := range formats {
 		for _, message := range f.examples {
 			data := f.encode(message)
-			variants := [][]byte{append(slices.Clone(data), 0)}
+			var variants [][]byte
 			if request, ok := message.(Request); ok && (request.Op == OpPoll || request.Op == OpCheck) {
 				// Padding of any length follows the last field, which is not 0 in the examples.
-				data, variants = bytes.TrimRight(data, "\x00"), nil
+				data = bytes.TrimRight(data, "\x00")
 			}
 			for length := range data {
 				variants = append(variants, data[:length])
@@ -186,7 +186,6 @@ func TestMessagesOutsideLimitsAreMalformed(t *testing.T) {
 		"issuer 25":                 {requestFormat, makeFix(exampleProof, Ticket{Issuer: 25})},
 		"26 tickets":                {requestFormat, makeFix(exampleProof, make([]Ticket, 26)...)},
 		"omitted index too high":    {requestFormat, makeFix(exampleProof, Ticket{Omitted: []uint16{1}})},
-		"unknown status":            {replyFormat, Reply{Op: OpCheck, Status: statusLimit}},
 		"unknown result":            {replyFormat, Reply{Op: OpFix, Results: []replica.Result{replica.ResultCount}}},
 		"too many results":          {replyFormat, Reply{Op: OpFix, Results: make([]replica.Result, MaxRequestCoins+1)}},
 		"incarnation of server 25":  {peerFormat, &SetReply{Set: []replica.Incarnation{{Server: 25}}}},

@@ -106,14 +106,15 @@ type Ticket struct {
 // Status is the outcome of a request as a whole.
 type Status uint8
 
-// The statuses. A Reply with StatusRecovering or StatusBusy has no body.
+// The statuses. Any but StatusOK, an unknown one too, is a refusal without a body.
 const (
 	StatusOK Status = iota
 	// StatusRecovering means that the server is not serving yet.
 	StatusRecovering
 	// StatusBusy means that a queue is full.
 	StatusBusy
-	statusLimit
+	// StatusUnsupported means that the operation is from a later release than the server.
+	StatusUnsupported
 )
 
 // Reply is a server's answer to a Request.

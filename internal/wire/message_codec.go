@@ -24,11 +24,15 @@ type RequestParser struct {
 }
 
 // Parse decodes a Request that shares no memory with data and is valid until the next call, or returns ErrMalformed.
+// If that error is ErrUnknownKind, the Request has its Op.
 func (p *RequestParser) Parse(data []byte) (Request, error) {
 	request := Request{Coins: p.coins, Ballots: p.ballots, Proofs: p.proofs, Tickets: p.tickets}
 	decoder := codec{data: data, decoding: true, paths: p.paths}
 	request.code(&decoder)
 	*p = RequestParser{request.Coins[:0], request.Ballots[:0], request.Proofs[:0], request.Tickets[:0], decoder.paths[:0]}
+	if request.Op >= OpCount {
+		return request, ErrUnknownKind
+	}
 	return request, decoder.finish()
 }
 
@@ -83,11 +87,9 @@ func (c *codec) codeOptionalPath(path **coin.Path) {
 // maxReportSize is the largest encoding of a report.
 const maxReportSize = 1 + 5 + 5 + 2*len(coin.Tag{})
 
-// codePadding extends a message to size bytes. While encoding, it began at index start. Decoding skips the rest.
+// codePadding extends a message to size bytes. While encoding, it began at index start.
 func (c *codec) codePadding(start, size int) {
-	if c.decoding {
-		c.data = nil
-	} else {
+	if !c.decoding {
 		c.data = append(c.data, make([]byte, max(start+size-len(c.data), 0))...)
 	}
 }
@@ -203,7 +205,6 @@ func (c *codec) codeIndexes(indexes *[]uint16, limit int) {
 func (r *Reply) code(c *codec) {
 	c.codeOp(&r.Op)
 	codeVarint(c, &r.Status)
-	c.require(r.Status < statusLimit)
 	if r.Status != StatusOK {
 		return
 	}

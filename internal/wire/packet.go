@@ -1,10 +1,15 @@
 // Package wire defines the packets, wallet messages and peer messages of the
 // protocol, with their encodings and limits.
+//
+// A later release extends a message without a new Version by appending fields or by using
+// a free flag bit: a decoder ignores both. A new field's zero bytes must mean the same as its
+// absence, because padding is zero. A new operation or peer message is [ErrUnknownKind] here.
 package wire
 
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"iter"
 	"net/netip"
 
@@ -14,7 +19,7 @@ import (
 // Protocol constants.
 const (
 	// Version is the first byte of every packet.
-	Version = 2
+	Version = 3
 	// MaxDatagramSize is the largest packet sent over UDP, in bytes.
 	MaxDatagramSize = 1232
 	// MaxPacketSize is the largest packet sent over TCP, in bytes.
@@ -35,6 +40,9 @@ const (
 
 // ErrMalformed reports bytes that are not a valid encoding.
 var ErrMalformed = errors.New("malformed message")
+
+// ErrUnknownKind reports an operation or a peer message that only a later release defines.
+var ErrUnknownKind = fmt.Errorf("%w: unknown kind", ErrMalformed)
 
 // Endpoint is where a wallet's packet came from and where its reply goes.
 type Endpoint struct {

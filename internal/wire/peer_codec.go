@@ -68,8 +68,11 @@ var encoderPool = sync.Pool{New: func() any { return new(codec) }}
 
 // ParsePeerMessage decodes data or returns ErrMalformed. The result does not alias data.
 func ParsePeerMessage(data []byte) (PeerMessage, error) {
-	if len(data) == 0 || int(data[0]) > PeerKindCount || peerMessageConstructors[data[0]] == nil {
+	if len(data) == 0 {
 		return nil, ErrMalformed
+	}
+	if int(data[0]) > PeerKindCount || peerMessageConstructors[data[0]] == nil {
+		return nil, ErrUnknownKind
 	}
 	message := peerMessageConstructors[data[0]]()
 	decoder := codec{data: data[1:], decoding: true}

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -158,6 +159,10 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *relay.Request, header *
 	var err error
 	b.request, err = b.parser.Parse(plaintext)
 	request := &b.request
+	if errors.Is(err, wire.ErrUnknownKind) {
+		b.sealer.AddReply(&origin.Route, session, &wire.Reply{Op: request.Op, Status: wire.StatusUnsupported})
+		return
+	}
 	// A relay knows the wallet's transport, and limits the reply to a check itself.
 	needsStream := request.Op.NeedsStream(header.Kind == channel.KindKeyed || origin.Route.IsRelayed())
 	if err != nil || request.Op == wire.OpTicket && !f.others.Has(request.Target) || needsStream && origin.Route.Endpoint.Stream == 0 ||
