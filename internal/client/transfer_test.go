@@ -96,7 +96,7 @@ func TestSecondPassOfALargePaymentRepeatsNoStoredBallot(t *testing.T) {
 	f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
 		if request.Op == wire.OpVote && confirmed == nil {
 			for _, report := range reply.Reports {
-				confirmed = append(confirmed, quorum.Report{Record: report.GetVotedRecord()})
+				confirmed = append(confirmed, quorum.Report{Record: report.GetVotedRecord(), HasNumber: true})
 			}
 		}
 		if request.Op != wire.OpPoll && (server >= voterCount || request.Resolve) {

@@ -29,7 +29,7 @@ type Engine struct {
 	Size   quorum.Size
 	// IsStarted means that the wallet works without a running operation, from Client.Start to Client.Stop.
 	IsStarted bool
-	// Ledger is changed only by Commit.
+	// The durable state of Ledger is changed only by Commit.
 	Ledger ledger.Ledger
 	// Jitter supplies the random values that need not be secret.
 	Jitter rand.PCG
@@ -107,7 +107,7 @@ func (e *Engine) Commit(entries []ledger.Entry, then func()) {
 	for index := range entries {
 		entry := &entries[index]
 		if entry.Kind == ledger.EntrySaved || entry.Kind == ledger.EntryAdopted || entry.Kind == ledger.EntrySpent {
-			held, _ := e.Ledger.GetVersion(entry.Version.Coin)
+			held, _ := e.Ledger.GetHolding(entry.Version.Coin)
 			entry.HeldGeneration = held.Generation
 		}
 		e.Ledger.Apply(entry)

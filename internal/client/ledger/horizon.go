@@ -58,9 +58,9 @@ func (l *Ledger) HasConfirmedCoin(server coin.ServerIndex) bool {
 
 // AppendConfirmation appends the entry that confirms version on servers at stamp, and makes failing unconfirmed, if that is a change.
 func (l *Ledger) AppendConfirmation(entries []Entry, version coin.Version, servers quorum.Set, stamp replica.Stamp, failing quorum.Set) []Entry {
-	previous := l.unconfirmedServers[version.Coin]
+	previous := l.GetUnconfirmedServers(version.Coin)
 	entry := Entry{Kind: EntryUnconfirmed, Version: version, UnconfirmedServers: previous&^servers | failing}
-	if _, isHeld := l.find(version); !isHeld || entry.UnconfirmedServers == previous {
+	if !l.IsHeld(version) || entry.UnconfirmedServers == previous {
 		return entries
 	}
 	if confirmed := previous & servers; confirmed != 0 {

@@ -64,12 +64,13 @@ func (h holding) getState() HoldingState {
 	}
 }
 
-// Ledger is a wallet's durable state. Only Apply changes it. Every map but
-// holdings is nil until it is needed, since most wallets need none.
+// Ledger is a wallet's durable state, which only Apply changes, and its provisional coins.
+// Every map but holdings is nil until it is needed, since most wallets need none.
 type Ledger struct {
 	holdings           map[coin.ID]holding
 	unconfirmedServers map[coin.ID]quorum.Set
 	intents            map[coin.Version]*Entry
+	provisional        map[coin.ID]provisionalCoin
 	// retired holds the latest maxRetiredCount versions that were credited and are no longer held.
 	retired []coin.Version
 	// sent indexes the holdings in StateSent.
@@ -98,6 +99,7 @@ func CompareVersions(a, b coin.Version) int {
 func (l *Ledger) Apply(entry *Entry) {
 	version := entry.Version
 	held, isHeld := l.find(version)
+	l.updateProvisional(entry)
 	switch entry.Kind {
 	case EntryIntent:
 		lazymap.Put(&l.intents, version, new(*entry))

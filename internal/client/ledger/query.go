@@ -9,10 +9,10 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
-// IsHeld reports whether the wallet holds exactly version.
+// IsHeld reports whether the wallet holds exactly version, by GetVersion.
 func (l *Ledger) IsHeld(version coin.Version) bool {
-	_, isHeld := l.find(version)
-	return isHeld
+	held, ok := l.GetVersion(version.Coin)
+	return ok && held == version
 }
 
 // IsSent reports whether coin id is in StateSent.
@@ -21,29 +21,53 @@ func (l *Ledger) IsSent(id coin.ID) bool {
 	return isSent
 }
 
-// GetVersion returns the held version of coin id, or generation 0 and false.
+// GetVersion returns the provisional or else the held version of coin id, or generation 0 and false.
 func (l *Ledger) GetVersion(id coin.ID) (coin.Version, bool) {
+	if provisional, ok := l.provisional[id]; ok {
+		return coin.Version{Coin: id, Generation: provisional.generation}, true
+	}
 	held, ok := l.holdings[id]
 	return coin.Version{Coin: id, Generation: held.generation}, ok
 }
 
-// GetMemo returns the memo of the held coin id.
-func (l *Ledger) GetMemo(id coin.ID) coin.Memo { return l.holdings[id].memo }
+// GetMemo returns the memo of the version that GetVersion returns.
+func (l *Ledger) GetMemo(id coin.ID) coin.Memo {
+	if provisional, ok := l.provisional[id]; ok {
+		return provisional.memo
+	}
+	return l.holdings[id].memo
+}
 
 // GetUnconfirmedServers returns the servers on which coin id is known or feared not to pass.
-func (l *Ledger) GetUnconfirmedServers(id coin.ID) quorum.Set { return l.unconfirmedServers[id] }
+func (l *Ledger) GetUnconfirmedServers(id coin.ID) quorum.Set {
+	if provisional, ok := l.provisional[id]; ok {
+		return provisional.unconfirmedServers
+	}
+	return l.unconfirmedServers[id]
+}
 
 // ListUnconfirmed yields, in no order, each coin that has unconfirmed servers.
 func (l *Ledger) ListUnconfirmed() iter.Seq2[coin.ID, quorum.Set] {
-	return maps.All(l.unconfirmedServers)
+	return func(yield func(coin.ID, quorum.Set) bool) {
+		for id, provisional := range l.provisional {
+			if provisional.unconfirmedServers != 0 && !yield(id, provisional.unconfirmedServers) {
+				return
+			}
+		}
+		for id, servers := range l.unconfirmedServers {
+			if _, isReplaced := l.provisional[id]; !isReplaced && !yield(id, servers) {
+				return
+			}
+		}
+	}
 }
 
 // FindIntent returns the EntryIntent that spends version and has no outcome, or nil.
 // The pointer identifies the intent, and the caller must not modify its Entry.
 func (l *Ledger) FindIntent(version coin.Version) *Entry { return l.intents[version] }
 
-// CountHoldings returns the number of held coins.
-func (l *Ledger) CountHoldings() int { return len(l.holdings) }
+// CountHoldings returns the number of held and provisional versions.
+func (l *Ledger) CountHoldings() int { return len(l.holdings) + len(l.provisional) }
 
 // CountSent returns the number of coins in StateSent.
 func (l *Ledger) CountSent() int { return len(l.sent) }
@@ -72,8 +96,8 @@ func (l *Ledger) ListVersions(ids []coin.ID) []coin.Version {
 	slices.Sort(ids)
 	versions := make([]coin.Version, 0, len(ids))
 	for _, id := range slices.Compact(ids) {
-		if held, ok := l.holdings[id]; ok {
-			versions = append(versions, coin.Version{Coin: id, Generation: held.generation})
+		if version, ok := l.GetVersion(id); ok {
+			versions = append(versions, version)
 		}
 	}
 	return versions

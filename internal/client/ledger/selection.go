@@ -23,7 +23,7 @@ func (l *Ledger) SelectHeldCoins(ids []coin.ID) ([]coin.Version, error) {
 		return l.ListHeldVersions(), nil
 	}
 	for _, id := range ids {
-		if _, ok := l.holdings[id]; !ok {
+		if _, ok := l.GetVersion(id); !ok {
 			return nil, fmt.Errorf("coin %d: %w", id, ErrNotOwned)
 		}
 	}

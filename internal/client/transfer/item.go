@@ -3,6 +3,7 @@ package transfer
 import (
 	"example.com/lodestone/internal/client/check"
 	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
@@ -27,6 +28,10 @@ type transferItem struct {
 	check.ReportSet
 	acknowledgements [coin.MaxServers]ledger.Acknowledgement
 	outcome          Outcome
+	// hasWon means that record can no longer be lost. isReleased means that the saved coin was left to repair.
+	hasWon, isReleased bool
+	// decidingPass is the number of the pass during which the outcome was proved.
+	decidingPass int
 }
 
 func (m *Manager) initializeItem(item *transferItem, pending *intent) {
@@ -101,6 +106,17 @@ func (item *transferItem) hasDelivered(server coin.ServerIndex, size quorum.Size
 	return report.Supports(item.record, item.round) && item.voters.Len() >= size.Quorum()
 }
 
+// findNumberHolders returns the largest set of servers that have confirmed the new AN in one epoch.
+func (item *transferItem) findNumberHolders(size quorum.Size) quorum.Set {
+	var holders quorum.Set
+	for server := range item.Answered.Members() {
+		if item.hasDelivered(server, size) {
+			holders = holders.With(server)
+		}
+	}
+	return rpc.FindLargestEpoch(holders, &item.Epochs)
+}
+
 // needsBallot reports whether another ballot to server can change anything.
 func (item *transferItem) needsBallot(server coin.ServerIndex) bool {
 	switch item.outcome {
@@ -108,7 +124,7 @@ func (item *transferItem) needsBallot(server coin.ServerIndex) bool {
 		return true
 	case OutcomeSaved:
 		report := &item.Reports[server]
-		return item.Answered.Has(server) && !report.HasVote && report.Record.Generation < item.record.Generation
+		return !item.isReleased && item.Answered.Has(server) && !report.HasVote && report.Record.Generation < item.record.Generation
 	default:
 		return false
 	}
@@ -116,7 +132,7 @@ func (item *transferItem) needsBallot(server coin.ServerIndex) bool {
 
 // decide returns the outcome that the reports prove. Every outcome but
 // OutcomePending rests on a quorum of attestations of one epoch. OutcomeSaved
-// means that item.record is saved, under this intent's memo or a copy's.
+// means that item.record has won, under this intent's memo or a copy's, and that a quorum has its AN.
 func (item *transferItem) decide(size quorum.Size) Outcome {
 	if item.Answered.Len() < size.Quorum() {
 		return OutcomePending
@@ -125,7 +141,9 @@ func (item *transferItem) decide(size quorum.Size) Outcome {
 	reports := item.AppendAttestations(buffer[:0])
 	root := item.record.Tag.GetRoot()
 	if record := check.FindRecord(reports, item.record.Generation, root); size.IsSaved(reports, record) {
-		item.record = record
+		item.record, item.hasWon = record, true
+	}
+	if item.hasWon && item.findNumberHolders(size).Len() >= size.Quorum() {
 		return OutcomeSaved
 	}
 	if quorum.Count(reports, func(r *quorum.Report) bool { return r.Record != item.record && !r.IsVoteFor(item.record) }) < size.Quorum() {

@@ -133,12 +133,12 @@ func (m *Manager) Rotate(ids []coin.ID, reference uint64, timeout time.Duration,
 	o := m.startTransferOperation(timeout, done)
 	entries := make([]ledger.Entry, len(ids))
 	for index, id := range ids {
-		version, ok := m.engine.Ledger.GetVersion(id)
+		held, ok := m.engine.Ledger.GetHolding(id)
 		if !ok {
 			o.End(fmt.Errorf("rotate coin %d: %w", id, ledger.ErrNotOwned))
 			break
 		}
-		entries[index] = ledger.Entry{Kind: ledger.EntryIntent, Version: version, Reference: reference}
+		entries[index] = ledger.Entry{Kind: ledger.EntryIntent, Version: held.Version, Reference: reference}
 	}
 	m.driveIntents(o, entries)
 	return o.Cancel

@@ -31,11 +31,6 @@ const (
 	maxBallotQueueing = 800 * time.Millisecond
 	minPassDelay      = 10 * time.Millisecond
 	MaxPassDelay      = time.Second
-	// A coin's repair waits until the servers have probably confirmed its transfer: confirmDelay plus confirmRoundTrips round trips after the save.
-	confirmDelay      = 100 * time.Millisecond
-	confirmRoundTrips = 2
-	// maxConfirmRoundTrip bounds that round trip, which the replies of paused servers inflate.
-	maxConfirmRoundTrip = 500 * time.Millisecond
 )
 
 // transfer drives some intents to their outcomes in passes. A pass sends each
@@ -62,8 +57,11 @@ type transfer struct {
 	// passAnswered holds the servers that answered the current pass before the last outcome, and answered those that ever did.
 	passAnswered, answered quorum.Set
 	isFinalPass, isStalled bool
-	decidedAt              time.Duration
-	backoffTimer           *engine.Timer
+	// decidedAt is the time of the latest outcome.
+	decidedAt    time.Duration
+	backoffTimer *engine.Timer
+	// cancelRepair is nil unless a repair of provisional coins is running.
+	cancelRepair engine.Cancel
 }
 
 func (t *transfer) start() {
@@ -212,19 +210,18 @@ func (t *transfer) handleReply(pass *rpc.Exchange, k *rpc.Call, reply *wire.Repl
 			continue
 		}
 		if item.outcome = item.decide(m.engine.Size); item.outcome != OutcomePending {
-			entries = t.appendOutcome(entries, item)
+			entries, item.decidingPass = t.appendOutcome(entries, item), t.passCount
 			decided = append(decided, decision{item.intent, item.getReportedOutcome()})
 		}
 	}
 	if len(decided) > 0 {
-		t.undecidedCount -= len(decided)
+		t.undecidedCount, t.decidedAt = t.undecidedCount-len(decided), m.engine.Now()
 		m.engine.Commit(entries, func() {
 			for _, d := range decided {
 				reportOutcome(d.intent, d.outcome)
 			}
 		})
 		if t.undecidedCount == 0 {
-			t.decidedAt = m.engine.Now()
 			t.clearStalled()
 			t.deliverToSlowServers()
 			t.sequence.adjustWindow(m.engine.GetSlowStreams() != 0)
@@ -267,20 +264,10 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 		return append(entries, saved)
 	}
 	entries = append(entries, ledger.Entry{Kind: ledger.EntryRejected, Version: spent, Reference: reference})
-	if t.manager.engine.Ledger.IsHeld(spent) && item.outcome == OutcomeTaken {
+	if held, ok := t.manager.engine.Ledger.GetHolding(spent.Coin); ok && held.Version == spent && item.outcome == OutcomeTaken {
 		entries = append(entries, ledger.Entry{Kind: ledger.EntrySpent, Version: spent})
 	}
 	return entries
-}
-
-// setConfirmation gives entry the servers that have not stored the new AN since their latest handled recovery, and the others' newest stamp.
-func (t *transfer) setConfirmation(entry *ledger.Entry, item *transferItem) {
-	entry.UnconfirmedServers = t.manager.engine.Size.All()
-	for server := range item.Answered.Members() {
-		if ack := item.acknowledgements[server]; item.hasDelivered(server, t.manager.engine.Size) && t.manager.engine.Ledger.IsCurrent(server, ack) {
-			entry.UnconfirmedServers, entry.Stamp = entry.UnconfirmedServers.Without(server), max(entry.Stamp, uint32(ack.Stamp))
-		}
-	}
 }
 
 func (t *transfer) endPass() {
@@ -289,12 +276,16 @@ func (t *transfer) endPass() {
 	if t.passCount >= 2 {
 		t.startSuccessor()
 	}
-	switch {
-	case t.isFinalPass || t.undecidedCount > 0 && t.isAbandoned():
+	if t.isFinalPass || t.undecidedCount > 0 && t.isAbandoned() {
 		t.finish()
-	case t.undecidedCount == 0 || t.passCount == 1:
+		return
+	}
+	// A saved coin gets one more pass, and does not wait for the outcomes of the others.
+	t.releaseSavedCoins(t.passCount - 1)
+	if t.undecidedCount == 0 || t.passCount == 1 {
 		t.runPass()
-	default:
+	} else {
+		t.repairProvisionalCoins()
 		t.backoffTimer = m.engine.StartTimer(t.computePassDelay(), t.runPass)
 	}
 }
@@ -308,7 +299,6 @@ func (t *transfer) computePassDelay() time.Duration {
 	return max(e.ComputeBackoff(minPassDelay, MaxPassDelay, t.passCount-2)-t.pass.GetElapsed(), 0)
 }
 
-// finish stores which servers still lack each saved coin, and leaves them to repair.
 func (t *transfer) finish() {
 	m := t.manager
 	t.pass.Close()
@@ -317,28 +307,11 @@ func (t *transfer) finish() {
 		lazymap.Delete(&m.intents, pending.entry)
 	}
 	t.clearStalled()
-	var entries []ledger.Entry
-	var savedCoins []coin.ID
-	var allUnconfirmed quorum.Set
-	for index := range t.items {
-		if item := &t.items[index]; item.outcome == OutcomeSaved {
-			entry := ledger.Entry{Kind: ledger.EntryUnconfirmed, Version: item.intent.entry.Version.Next()}
-			t.setConfirmation(&entry, item)
-			previous := m.engine.Ledger.GetUnconfirmedServers(entry.Version.Coin)
-			if entry.UnconfirmedServers &= previous; entry.UnconfirmedServers != previous {
-				entries = append(entries, entry)
-			}
-			savedCoins, allUnconfirmed = append(savedCoins, entry.Version.Coin), allUnconfirmed|entry.UnconfirmedServers
-		}
+	t.releaseSavedCoins(t.passCount)
+	if t.cancelRepair != nil {
+		m.engine.QueueCallback(t.cancelRepair)
 	}
-	m.engine.Commit(entries, nil)
 	t.items, t.pass, t.previousPass = nil, nil, nil
-	m.rpc.Serving &^= allUnconfirmed &^ t.answered
-	if delay := t.decidedAt + confirmDelay + confirmRoundTrips*min(m.rpc.GetRoundTrip(), maxConfirmRoundTrip) - m.engine.Now(); allUnconfirmed != 0 && delay > 0 {
-		m.engine.StartTimer(delay, func() { m.repairs.IncludeCoins(savedCoins) })
-	} else {
-		m.repairs.IncludeCoins(savedCoins)
-	}
 	t.startSuccessor()
 	m.queue.release(t)
 	m.deliveringCount--

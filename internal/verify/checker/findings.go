@@ -13,6 +13,7 @@ type Rule int
 // The rules, named after their violations.
 const (
 	RuleSaveWithoutQuorum Rule = iota
+	RuleSaveWithFewNumbers
 	RuleDoubleSave
 	RuleLateRival
 	RuleOtherTag
@@ -32,7 +33,8 @@ const (
 )
 
 var ruleNames = [ruleCount]string{
-	"saved_without_quorum", "generation_saved_twice", "late_rival_succeeded", "server_showed_other_tag", "holding_without_save", "coin_lost",
+	"saved_without_quorum", "saves_with_fewer_than_13_numbers",
+	"generation_saved_twice", "late_rival_succeeded", "server_showed_other_tag", "holding_without_save", "coin_lost",
 	"fix_without_13_tickets", "fix_with_expired_tickets", "fix_for_earlier_owner", "valid_fix_refused", "expired_ticket_sent",
 	"server_returned_to_earlier_owner", "coin_unhealed", "repair_without_acknowledgement", "progress_during_outage", "sync_without_system_call",
 }
@@ -45,7 +47,6 @@ type statistic int
 
 const (
 	statisticFastSaves statistic = iota
-	statisticSavesWithFewNumbers
 	statisticContestedSaves
 	statisticRepeatedSaves
 	statisticRefusedFixes
@@ -61,7 +62,7 @@ const (
 )
 
 var statisticNames = [statisticCount]string{
-	"saves_on_19_votes", "saves_with_fewer_than_13_numbers", "contested_saves", "repeated_saves", "refused_fixes",
+	"saves_on_19_votes", "contested_saves", "repeated_saves", "refused_fixes",
 	"fixes_of_unproven_age", "rollback_checks_across_recovery", "replies_during_outage",
 	"probes_with_12_issuers", "probes_with_a_withdrawn_ticket", "probes_with_an_earlier_owner", "probes_with_expired_tickets", "probes_with_valid_tickets",
 }

@@ -63,6 +63,10 @@ func TestSaveRules(t *testing.T) {
 		buildSaveCase("19 votes", splitVotes(buildVote())),
 		buildSaveCase("18 votes and a record", splitVotes(record), "saved_without_quorum"),
 		buildSaveCase("13 records", func(b *recordBuilder) { b.addVoteReplies(0, 13, record) }),
+		buildSaveCase("25 records and 12 ANs", func(b *recordBuilder) {
+			b.addVoteReplies(0, 12, record)
+			b.addVoteReplies(12, 25, buildReport(2, payeeTag, fields{"has_number": false}))
+		}, "saves_with_fewer_than_13_numbers"),
 		buildSaveCase("12 records", func(b *recordBuilder) { b.addVoteReplies(0, 12, record) }, "saved_without_quorum"),
 		buildSaveCase("18 votes", splitVotes(buildReport(1, initialTag)), "saved_without_quorum"),
 		buildSaveCase("two rounds", splitVotes(buildVote(fields{"round": 1})), "saved_without_quorum"),

@@ -116,8 +116,9 @@ func (c *Checker) checkSave(e *Event, generation uint32, state *coinState) {
 	} else {
 		c.count(statisticFastSaves)
 	}
-	if winner.numberHolders.countMembers() < quorumSize {
-		c.count(statisticSavesWithFewNumbers)
+	if holderCount := winner.numberHolders.countMembers(); c.isViolated(RuleSaveWithFewNumbers, holderCount >= quorumSize) {
+		c.addViolation(RuleSaveWithFewNumbers, e.Time, "wallet %d saved generation %d of coin %d when %d servers had confirmed its AN, expected at least %d",
+			e.Wallet, generation, state.id, holderCount, quorumSize)
 	}
 }
 

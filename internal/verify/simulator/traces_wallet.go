@@ -13,6 +13,13 @@ func dropRequests(servers quorum.Set) Step {
 
 func buildWalletTraces() []Schedule {
 	return []Schedule{
+		newTrace("saved_without_numbers", 5,
+			healNetwork(), dropRequests(s3|s4), drop(kindWalletReply, allOf5, allOf5), operate(actionStartWallet, walletA), leakTokens(walletA),
+			awaitStates("A2 A2 A2 A2? A2?"), crash(crashProcess, s0), healNetwork(), drop(kindTicketCheck, allOf5, allOf5),
+			// Four servers show the record, and two of them the AN.
+			operate(actionReceiveAgain, walletA), awaitOutcome(walletA, "pending"),
+			healNetwork(), awaitStates("down A2 A2 A2 A2")),
+
 		newTrace("copy_saves_again", 5,
 			healNetwork(), operate(actionStartWallet, walletA), leakTokens(walletA), awaitOutcome(walletA, "saved"),
 			operate(actionReceiveInCopy, walletA), awaitCopyOutcome("already_received"),

@@ -67,7 +67,8 @@ type walletRun struct {
 	// lastSyncAt orders the syncs.
 	lastSyncAt time.Duration
 	// handled holds each server's incarnation number up to which the log has applied the horizons.
-	handled [coin.MaxServers]uint32
+	handled       [coin.MaxServers]uint32
+	confirmations confirmations
 }
 
 func newWallet(w *world, index WalletIndex) *wallet {
@@ -91,7 +92,7 @@ func (a *wallet) start() {
 	}
 	w := a.world
 	_, publicKeys := getChannelKeys()
-	a.run = &walletRun{wallet: a}
+	a.run = &walletRun{wallet: a, confirmations: confirmations{}}
 	a.run.client = client.New(client.Config{
 		Fleet: &client.Fleet{Size: w.layout.Size, ChannelKeys: publicKeys[:w.layout.Size]},
 		Seed:  a.index.getSeed(), Host: a.run, Observer: a.run, Random: rand.NewChaCha8(w.drawSeed()),
@@ -160,6 +161,7 @@ func (r *walletRun) Append(entries []client.Entry, done func(error)) {
 	}
 	w.checker.observeEntries(a.index, entries)
 	w.checker.checkSingleSaver(a, entries)
+	r.checkNumbersAreConfirmed(entries)
 	r.noteHandledIncarnations(entries)
 	// The client is locked until this call returns.
 	r.AfterFunc(0, r.checkHorizon)
@@ -194,6 +196,7 @@ func (r *walletRun) ObserveRequest(server coin.ServerIndex, request *wire.Reques
 // ObserveReply implements client.Observer.
 func (r *walletRun) ObserveReply(server coin.ServerIndex, request *wire.Request, reply *wire.Reply, _ time.Duration) {
 	r.wallet.world.coverage.addReply(request, reply)
+	r.confirmations.addReply(server, request, reply)
 	r.wallet.world.checker.observeReply(r.wallet.index, server, request, reply)
 }
 

@@ -51,7 +51,12 @@ var safeguards = []safeguard{
 	remove("Saved needs a fast quorum of votes", reportFile, "len(reports) < n.FastQuorum()", "false").
 		and(reportFile, ">= n.FastQuorum()", ">= n.Quorum()").
 		exposedBy("saved_at_bare_quorum"),
-	remove("A wallet counts replies of one epoch", "client/check/report_set.go", "range rpc.FindLargestEpoch(s.Answered, &s.Epochs).Members()", "range (s.Answered | rpc.FindLargestEpoch(s.Answered, &s.Epochs)).Members()"),
+	remove("Saved needs a quorum of ANs", "client/transfer/item.go", " && item.findNumberHolders(size).Len() >= size.Quorum()", "").
+		exposedBy("saved_without_numbers"),
+	remove("A saved coin does not wait for its transfer", "client/transfer/transfer.go", "t.releaseSavedCoins(t.passCount - 1)", "").
+		testedBy(simulatorPackage, "TestSavedCoinIsRepairedWhileAnotherOfItsTransferIsPending"),
+	remove("A wallet counts replies of one epoch", "client/check/report_set.go", "range rpc.FindLargestEpoch(s.Answered, &s.Epochs).Members()", "range (s.Answered | rpc.FindLargestEpoch(s.Answered, &s.Epochs)).Members()").
+		and("client/transfer/item.go", "return rpc.FindLargestEpoch(", "return holders | rpc.FindLargestEpoch("),
 	remove("Query replies are of the current epoch", queryFile, "return q.request.Epoch == r.members.GetEpoch()", "return true").
 		and(queryFile, "reply.Epoch == q.request.Epoch", "true").
 		exposedBy("no_epoch_in_queries"),
@@ -136,7 +141,7 @@ var safeguards = []safeguard{
 	// Horizons and stamps.
 	remove("A recovery marks the coins at risk", horizonFile, "if held.stamps.IsAtRisk(server, horizon) {", "if held.stamps.IsAtRisk(server, horizon) && false {").
 		exposedBy("horizon_misses_vote"),
-	remove("A vote's stamp is stored", "client/transfer/transfer.go", "max(entry.Stamp, uint32(ack.Stamp))", "0").
+	remove("A vote's stamp is stored", "client/transfer/confirmation.go", "max(entry.Stamp, uint32(ack.Stamp))", "0").
 		exposedBy("horizon_misses_vote"),
 	remove("Compaction keeps the stamps", "client/ledger/ledger.go", "entries[len(entries)-1].setStamps(l.holdings[id].stamps)", "").
 		exposedBy("horizon_misses_vote"),

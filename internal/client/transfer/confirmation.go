@@ -1,0 +1,90 @@
+package transfer
+
+import (
+	"time"
+
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/client/repair"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+const (
+	// A coin's repair waits until the servers have probably confirmed its transfer: confirmDelay plus confirmRoundTrips round trips after the save.
+	confirmDelay      = 100 * time.Millisecond
+	confirmRoundTrips = 2
+	// maxConfirmRoundTrip bounds that round trip, which the replies of paused servers inflate.
+	maxConfirmRoundTrip = 500 * time.Millisecond
+)
+
+// setConfirmation gives entry the servers that have not stored the new AN since their latest handled recovery, and the others' newest stamp.
+func (t *transfer) setConfirmation(entry *ledger.Entry, item *transferItem) {
+	entry.UnconfirmedServers = t.manager.engine.Size.All()
+	for server := range item.Answered.Members() {
+		if ack := item.acknowledgements[server]; item.hasDelivered(server, t.manager.engine.Size) && t.manager.engine.Ledger.IsCurrent(server, ack) {
+			entry.UnconfirmedServers, entry.Stamp = entry.UnconfirmedServers.Without(server), max(entry.Stamp, uint32(ack.Stamp))
+		}
+	}
+}
+
+// repairProvisionalCoins repairs the coins that have won their vote, but whose AN fewer than a quorum of
+// servers have confirmed. A server that has the record takes the AN only in a fix. A later pass sees the result.
+func (t *transfer) repairProvisionalCoins() {
+	e := t.manager.engine
+	if t.cancelRepair != nil {
+		return
+	}
+	var ids []coin.ID
+	for index := range t.items {
+		item := &t.items[index]
+		if item.outcome != OutcomePending || !item.hasWon {
+			continue
+		}
+		created := item.intent.entry.Version.Next()
+		if held, ok := e.Ledger.GetHolding(created.Coin); ok && held.Generation < created.Generation && held.State != ledger.StateRotating {
+			e.Commit([]ledger.Entry{{Kind: ledger.EntrySpent, Version: held.Version}}, nil)
+		}
+		if e.Ledger.PutProvisional(created, item.record.Tag.GetMemo(), e.Size.All()&^item.findNumberHolders(e.Size)) {
+			ids = append(ids, created.Coin)
+		}
+	}
+	if len(ids) > 0 {
+		t.cancelRepair = t.manager.repairs.Repair(ids, 0, nil, func(repair.Report, error) {
+			e.Lock()
+			defer e.Unlock()
+			t.cancelRepair = nil
+		})
+	}
+}
+
+// releaseSavedCoins stores which servers still lack each coin that was saved in a pass up to lastPass, and leaves those coins to repair.
+func (t *transfer) releaseSavedCoins(lastPass int) {
+	m := t.manager
+	var entries []ledger.Entry
+	var savedCoins []coin.ID
+	var allUnconfirmed quorum.Set
+	for index := range t.items {
+		item := &t.items[index]
+		if item.outcome != OutcomeSaved || item.isReleased || item.decidingPass > lastPass {
+			continue
+		}
+		item.isReleased = true
+		entry := ledger.Entry{Kind: ledger.EntryUnconfirmed, Version: item.intent.entry.Version.Next()}
+		t.setConfirmation(&entry, item)
+		previous := m.engine.Ledger.GetUnconfirmedServers(entry.Version.Coin)
+		if entry.UnconfirmedServers &= previous; entry.UnconfirmedServers != previous {
+			entries = append(entries, entry)
+		}
+		savedCoins, allUnconfirmed = append(savedCoins, entry.Version.Coin), allUnconfirmed|entry.UnconfirmedServers
+	}
+	if len(savedCoins) == 0 {
+		return
+	}
+	m.engine.Commit(entries, nil)
+	m.rpc.Serving &^= allUnconfirmed &^ t.answered
+	if delay := t.decidedAt + confirmDelay + confirmRoundTrips*min(m.rpc.GetRoundTrip(), maxConfirmRoundTrip) - m.engine.Now(); allUnconfirmed != 0 && delay > 0 {
+		m.engine.StartTimer(delay, func() { m.repairs.IncludeCoins(savedCoins) })
+	} else {
+		m.repairs.IncludeCoins(savedCoins)
+	}
+}

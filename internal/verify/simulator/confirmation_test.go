@@ -1,0 +1,38 @@
+package simulator
+
+import "testing"
+
+func TestEachKindOfTransferIsRepairedBeforeItIsSaved(t *testing.T) {
+	for name, c := range map[string]struct {
+		hasKeyCoins bool
+		payee       WalletIndex
+		transfer    Step
+	}{
+		"payment":       {true, walletA, pay(walletP, walletA)},
+		"first payment": {false, walletA, pay(walletP, walletA)},
+		"rotation":      {true, walletP, operate(actionRotate, walletP)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			owner := c.payee.String() + "2"
+			schedule := newSituation(5,
+				drop(kindWalletRequest, allOf5, s3|s4), drop(kindWalletReply, allOf5, allOf5), c.transfer,
+				awaitStates(repeatState(owner, 3)+" "+repeatState(owner+"?", 2)), crash(crashProcess, s0), healNetwork(),
+				awaitStates("down "+repeatState(owner, 4)))
+			schedule.Layout.HasKeyCoins = c.hasKeyCoins
+			w := startWorld(t, schedule)
+			w.runFor(operationTimeout)
+			if holding, _ := w.wallets[c.payee].run.client.GetHolding(0); holding.Generation != 2 || w.err != nil {
+				t.Fatalf("the payee holds generation %d and the error is %v, expected 2 and nil", holding.Generation, w.err)
+			}
+		})
+	}
+}
+
+func TestSavedCoinIsRepairedWhileAnotherOfItsTransferIsPending(t *testing.T) {
+	const split = "P1>B P1>B P1>B P1>B P1>A P1>A P1>A P1>A down"
+	requireSuccess(t, newSituation(9,
+		crash(crashProcess, s8), drop(kindAbstain, allOf9, allOf9), vote(walletB, 0, s0|s1|s2|s3), wait(settleTime),
+		Step{Action: actionPay, Wallet: walletP, Payee: walletA, Count: 2}, awaitOutcome(walletA, "pending saved"), awaitStates(split),
+		wipe(s7), start(s7), awaitStates(repeatState("A2", 7)+" A2? down").onCoin(1),
+		awaitStates(repeatState("A2", 8)+" down").onCoin(1)))
+}
