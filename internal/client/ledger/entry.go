@@ -51,6 +51,8 @@ type Entry struct {
 	// HeldGeneration is the generation of the coin that the wallet held before an EntrySaved,
 	// EntryAdopted or EntrySpent, or 0. The Host derives the history's balance changes from it. It is not stored.
 	HeldGeneration coin.Generation
+	// IsInvalid means that the offer of an EntryRejected was invalid, not taken. The Host derives the history from it. It is not stored.
+	IsInvalid bool
 	// UnconfirmedServers holds the servers on which the coin is not known to pass.
 	UnconfirmedServers quorum.Set
 	// Reference is the caller's label for the operation. EntrySaved, EntryAdopted

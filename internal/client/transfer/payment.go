@@ -94,7 +94,7 @@ func (m *Manager) Receive(offers []Offer, reference uint64, timeout time.Duratio
 	o := m.startTransferOperation(timeout, done)
 	entries := make([]ledger.Entry, len(offers))
 	for index, offer := range offers {
-		if err := m.checkOffer(&offer); err != nil {
+		if err := m.CheckOffer(&offer); err != nil {
 			o.End(fmt.Errorf("receive coin %d: %w", offer.Coin, err))
 			break
 		}
@@ -104,7 +104,8 @@ func (m *Manager) Receive(offers []Offer, reference uint64, timeout time.Duratio
 	return o.Cancel
 }
 
-func (m *Manager) checkOffer(offer *Offer) error {
+// CheckOffer returns an error that wraps ErrInvalidOffer if Receive would refuse offer.
+func (m *Manager) CheckOffer(offer *Offer) error {
 	pending := m.engine.Ledger.FindIntent(offer.Version)
 	switch {
 	case offer.Generation == math.MaxUint32:
@@ -146,10 +147,21 @@ func (m *Manager) Rotate(ids []coin.ID, reference uint64, timeout time.Duration,
 
 // Resume drives every stored intent. done receives one result for each, ascending.
 func (m *Manager) Resume(timeout time.Duration, done func([]Result, error)) engine.Cancel {
+	var versions []coin.Version
+	for _, pending := range m.engine.Ledger.ListIntents() {
+		versions = append(versions, pending.Version)
+	}
+	return m.Await(versions, timeout, done)
+}
+
+// Await drives the stored intents that spend versions. done receives one result for each, in the order of versions.
+func (m *Manager) Await(versions []coin.Version, timeout time.Duration, done func([]Result, error)) engine.Cancel {
 	o := m.startTransferOperation(timeout, done)
 	var entries []ledger.Entry
-	for _, pending := range m.engine.Ledger.ListIntents() {
-		entries = append(entries, *pending)
+	for _, version := range versions {
+		if pending := m.engine.Ledger.FindIntent(version); pending != nil {
+			entries = append(entries, *pending)
+		}
 	}
 	m.driveIntents(o, entries)
 	return o.Cancel

@@ -263,7 +263,7 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 		}
 		return append(entries, saved)
 	}
-	entries = append(entries, ledger.Entry{Kind: ledger.EntryRejected, Version: spent, Reference: reference})
+	entries = append(entries, ledger.Entry{Kind: ledger.EntryRejected, Version: spent, Reference: reference, IsInvalid: item.outcome == OutcomeInvalid})
 	if held, ok := t.manager.engine.Ledger.GetHolding(spent.Coin); ok && held.Version == spent && item.outcome == OutcomeTaken {
 		entries = append(entries, ledger.Entry{Kind: ledger.EntrySpent, Version: spent})
 	}
