@@ -78,6 +78,8 @@ type Sample struct {
 	FracturedOnline, FracturedOffline int
 	// RepairRequests counts the requests since the start of the load, other than votes, polls and checks of sent coins.
 	RepairRequests int64
+	// Fixes counts the accepted fixes since the start of the load.
+	Fixes int64
 	// CPUShare is the share of its threads' time that the shard used since the previous Sample.
 	CPUShare float64
 	// Lag is the longest that a message or a timer was overdue since the previous Sample.

@@ -2,6 +2,7 @@ package fracture
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -42,16 +43,19 @@ type coinState struct {
 	isFixSent  bool
 	// wokenAt is when an earlier owner of the fractured coin came back online, or 0.
 	wokenAt time.Duration
-	// healing is the end of the last fracture by a fault. Its Cause is 0 if there was none.
-	healing Healing
+	// fracturedAt is when isFractured was last set.
+	fracturedAt time.Duration
 }
 
 // Healing is the end of a fracture.
 type Healing struct {
-	At time.Duration
+	FracturedAt, At time.Duration
 	// WokenAt is when an owner of the fractured coin came back online, or 0 if none was offline.
 	WokenAt time.Duration
 	Cause   Cause
+	// IsSuperseded means that a fault fractured the coin again afterwards.
+	IsSuperseded bool
+	coinIndex    uint32
 }
 
 type presence struct {
@@ -76,6 +80,7 @@ func (t *Tracker) SetOnline(wallet int, isOnline bool) {
 func (t *Tracker) openFracture(index int, state *coinState, isByFault, isPresumed bool) {
 	if !state.isFractured {
 		state.isFractured, state.isByFault, state.isPresumed, state.isFixSent, state.wokenAt = true, false, isPresumed, false, 0
+		state.fracturedAt = t.config.Now()
 		t.presence[state.owner].fracturedCount.Add(1)
 		t.fracturedBits[index/64].Or(1 << (index % 64))
 	}
@@ -93,12 +98,19 @@ func (t *Tracker) closeFracture(index int, state *coinState, cause Cause) {
 	switch {
 	case cause == 0:
 	case state.isByFault:
-		state.healing = Healing{t.config.Now(), t.getWokenAt(state, state.owner), cause}
+		t.addHealing(index, state, t.config.Now(), cause)
 	default:
 		t.otherMutex.Lock()
 		defer t.otherMutex.Unlock()
 		t.otherDurations = append(t.otherDurations, t.config.Now()-max(state.missingSince, t.getWokenAt(state, state.owner)))
 	}
+}
+
+func (t *Tracker) addHealing(index int, state *coinState, at time.Duration, cause Cause) {
+	stripe := &t.stripes[index%stripeCount]
+	stripe.healings = append(stripe.healings, Healing{
+		FracturedAt: state.fracturedAt, At: at, WokenAt: t.getWokenAt(state, state.owner), Cause: cause, coinIndex: uint32(index),
+	})
 }
 
 func (t *Tracker) getWokenAt(state *coinState, owner uint32) time.Duration {
@@ -212,7 +224,7 @@ func (t *Tracker) CountFractured() (online, offline, deliveryCount int) {
 
 // Fractures summarizes the fractures of one run.
 type Fractures struct {
-	// Healings has one element for each coin that a fault fractured.
+	// Healings has one element for each time that a fault fractured a coin.
 	Healings []Healing
 	// OtherDurations has, for each fracture that no fault explains, the time from the
 	// last save, or the owner's waking, to its end. Lost or slow messages cause them.
@@ -228,13 +240,20 @@ func (t *Tracker) TakeFractures() Fractures {
 	for index := range t.coins {
 		t.updateCoin(index, func(state *coinState) {
 			if state.isFractured && state.isByFault {
-				state.healing = Healing{WokenAt: t.getWokenAt(state, state.owner), Cause: NotHealed}
+				t.addHealing(index, state, 0, NotHealed)
 			}
-			if state.healing.Cause != 0 {
-				fractures.Healings = append(fractures.Healings, state.healing)
-			}
-			state.healing = Healing{}
 		})
+	}
+	hasLaterHealing := make([]bool, len(t.coins))
+	for index := range t.stripes {
+		stripe := &t.stripes[index]
+		stripe.mutex.Lock()
+		for _, healing := range slices.Backward(stripe.healings) {
+			healing.IsSuperseded, hasLaterHealing[healing.coinIndex] = hasLaterHealing[healing.coinIndex], true
+			fractures.Healings = append(fractures.Healings, healing)
+		}
+		stripe.healings = nil
+		stripe.mutex.Unlock()
 	}
 	for wallet := range t.presence {
 		t.presence[wallet].wokenAt.Store(0)

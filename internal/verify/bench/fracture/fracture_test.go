@@ -109,6 +109,19 @@ func TestRestoreFracturesWhatChangedSinceTheSnapshot(t *testing.T) {
 	}
 }
 
+func TestEachFractureOfACoinHasAHealing(t *testing.T) {
+	f := newFixture(t, 1)
+	for range 2 {
+		f.LoseData(1<<target, nil)
+		f.incarnations++
+		f.showResult("fix", firstVersion, "pass")
+	}
+	healings := f.expectCauses(HealedByFix, HealedByFix).Healings
+	if last, first := healings[0], healings[1]; last.IsSuperseded || !first.IsSuperseded || first.At > last.FracturedAt {
+		t.Errorf("healings are %+v, expected the last one and a superseded one before its fracture", healings)
+	}
+}
+
 func TestWipeFracturesEveryCoin(t *testing.T) {
 	f := newFixture(t, 3)
 	f.showVote(target, payeeTag) // The wipe erases this vote.

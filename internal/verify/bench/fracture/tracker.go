@@ -60,7 +60,8 @@ type Tracker struct {
 type stripe struct {
 	mutex sync.Mutex
 	// unsaved holds, by tag prefix, the acknowledgements of transfers that have no save yet.
-	unsaved map[uint64]acknowledgements
+	unsaved  map[uint64]acknowledgements
+	healings []Healing
 }
 
 // New returns a Tracker for coins that pass on every server at generation 1.

@@ -34,7 +34,6 @@ type timeline struct {
 
 func (t *timeline) addShard(shard *control.ShardResult) {
 	t.payments = append(t.payments, shard.Payments...)
-	t.healings = append(t.healings, shard.Fractures.Healings...)
 	t.noticeTimes = append(t.noticeTimes, shard.NoticeTimes...)
 	t.quietPolls += shard.Counts.QuietPolls
 	t.otherFractures = append(t.otherFractures, shard.Fractures.OtherDurations...)
@@ -42,6 +41,7 @@ func (t *timeline) addShard(shard *control.ShardResult) {
 		if healing.Cause == fracture.NotHealed {
 			healing.At = never
 		}
+		t.healings = append(t.healings, healing)
 		if shard.FinalWakeAt == 0 || healing.WokenAt < shard.FinalWakeAt {
 			t.settledAt = max(t.settledAt, healing.At)
 		}
@@ -53,8 +53,13 @@ func getQuantile(durations []time.Duration, quantile float64, unit time.Duration
 	if len(durations) == 0 {
 		return nil
 	}
+	return toFigure(selectQuantile(durations, quantile), unit)
+}
+
+// selectQuantile sorts durations, which must not be empty, and returns the nearest-rank quantile.
+func selectQuantile(durations []time.Duration, quantile float64) time.Duration {
 	slices.Sort(durations)
-	return toFigure(durations[max(int(math.Ceil(quantile*float64(len(durations))))-1, 0)], unit)
+	return durations[max(int(math.Ceil(quantile*float64(len(durations))))-1, 0)]
 }
 
 func toFigure(value, unit time.Duration) *float64 {
@@ -96,9 +101,13 @@ func subtract(end, start time.Duration) time.Duration {
 func (r *Report) measureHealing(t *timeline) {
 	restore, hasRestore := t.findLastRestore()
 	var online, woken []time.Duration
-	r.FracturedCoins, r.OtherFractures = len(t.healings), len(t.otherFractures)
+	r.OtherFractures = len(t.otherFractures)
 	r.OtherFractureSeconds, r.OtherFractureP99Seconds = getQuantile(t.otherFractures, 1, time.Second), getQuantile(t.otherFractures, 0.99, time.Second)
 	for _, healing := range t.healings {
+		if healing.IsSuperseded {
+			continue
+		}
+		r.FracturedCoins++
 		switch healing.Cause {
 		case fracture.HealedByFix:
 			r.HealedByFix++
@@ -107,7 +116,6 @@ func (r *Report) measureHealing(t *timeline) {
 		case fracture.HealedUnobserved:
 			r.HealedUnobserved++
 		case fracture.NotHealed:
-			healing.At = never
 		}
 		if healing.WokenAt > restore.At {
 			woken = append(woken, subtract(healing.At, healing.WokenAt))
@@ -172,7 +180,7 @@ func (r *Report) measurePayments(t *timeline) {
 		r.DiscoveryRate = new(float64(t.quietPolls) / quietEnd.Seconds() / coin.MaxServers)
 	}
 	r.StormP99 = t.findWorstP99(quietEnd, duration)
-	r.RestoredServerShare, r.RestoredServerShareInRepair = t.measureShare(never, r.Workload.Faults), t.measureShare(t.healedAt, r.Workload.Faults)
+	r.RestoredServerShare, r.RestoredServerShareInRepair = t.measureShare(0, never, r.Workload.Faults), t.measureShare(0, t.healedAt, r.Workload.Faults)
 }
 
 // findWorstP99 returns the highest p99, in milliseconds, of the windows that start at
@@ -211,9 +219,9 @@ func (t *timeline) getSaveTimes(from, to time.Duration) (saveTimes []time.Durati
 	return saveTimes
 }
 
-// measureShare returns the share of payments before end that a server answered in
+// measureShare returns the share of payments in [from, end) that a server answered in
 // time, from when it serves after a loss of data until its process is next killed.
-func (t *timeline) measureShare(end time.Duration, faults []workload.Fault) *float64 {
+func (t *timeline) measureShare(from, end time.Duration, faults []workload.Fault) *float64 {
 	answeredCount, totalCount := 0, 0
 	for server, starts := range t.starts {
 		hasLostData := false
@@ -228,7 +236,7 @@ func (t *timeline) measureShare(end time.Duration, faults []workload.Fault) *flo
 				}
 			}
 			for _, payment := range t.payments {
-				if payment.PresentedAt >= start.ServingAt && payment.PresentedAt < until {
+				if payment.PresentedAt >= max(from, start.ServingAt) && payment.PresentedAt < until {
 					totalCount++
 					answeredCount += int(payment.AnsweredBy >> server & 1)
 				}

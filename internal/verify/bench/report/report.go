@@ -90,8 +90,9 @@ type Report struct {
 	Overrides         map[string]float64 `json:"overridden_file_values,omitempty"`
 	Workload          workload.Workload  `json:"workload"`
 
-	Servers []Server `json:"servers"`
-	Series  []Second `json:"series"`
+	Restores []Restore `json:"restores,omitempty"`
+	Servers  []Server  `json:"servers"`
+	Series   []Second  `json:"series"`
 
 	// samples holds the shards' sums of counts, and their maxima of CPUShare and Lag.
 	samples []control.Sample
@@ -161,6 +162,7 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 	r.measureHealing(&merged)
 	r.measurePayments(&merged)
 	r.measureSettling(&merged)
+	r.measureRestores(&merged)
 	r.measureSaturation()
 	return r
 }
@@ -197,12 +199,12 @@ func (r *Report) addShard(result *control.Result) {
 	r.addSamples(result.Shard.Samples)
 }
 
-// addSamples merges the samples of one shard, whose count of requests stays at its last value.
+// addSamples merges the samples of one shard, whose cumulative counts stay at their last values.
 func (r *Report) addSamples(samples []control.Sample) {
 	extend := func(series []control.Sample, length int) []control.Sample {
 		var last control.Sample
 		if len(series) > 0 {
-			last.RepairRequests = series[len(series)-1].RepairRequests
+			last.RepairRequests, last.Fixes = series[len(series)-1].RepairRequests, series[len(series)-1].Fixes
 		}
 		return slices.Concat(series, slices.Repeat([]control.Sample{last}, max(length-len(series), 0)))
 	}
@@ -212,6 +214,7 @@ func (r *Report) addSamples(samples []control.Sample) {
 		total.FracturedOnline += sample.FracturedOnline
 		total.FracturedOffline += sample.FracturedOffline
 		total.RepairRequests += sample.RepairRequests
+		total.Fixes += sample.Fixes
 		total.CPUShare, total.Lag = max(total.CPUShare, sample.CPUShare), max(total.Lag, sample.Lag)
 	}
 }

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"slices"
 	"time"
 
 	"example.com/lodestone/internal/verify/bench/control"
@@ -50,20 +49,37 @@ func (r *Report) measureSettling(t *timeline) {
 		r.SettleTargetSeconds = toFigure(r.Workload.GetSettleTarget(), time.Second)
 		r.IsSettleTargetMet = new(*r.SettleSeconds <= *r.SettleTargetSeconds)
 	}
-	if lastIndex := len(r.samples) - 1; lastIndex >= 0 {
+	if len(r.samples) > 0 {
 		firstFault, _ := r.Workload.GetFirstFaultTime()
-		from, to := int(firstFault.Duration()/control.SampleInterval), int(settledAt/control.SampleInterval)+1
-		r.RepairRequests = new(r.samples[min(to, lastIndex)].RepairRequests - r.samples[min(from, lastIndex)].RepairRequests)
+		r.RepairRequests = new(countRepairRequests(r.getSamples(firstFault.Duration(), settledAt)))
 	}
+}
+
+// getSamples returns the samples from the last one at or before from to the first one after to.
+func (r *Report) getSamples(from, to time.Duration) []control.Sample {
+	return r.samples[min(int(from/control.SampleInterval), len(r.samples)):min(int(to/control.SampleInterval)+2, len(r.samples))]
+}
+
+func countRepairRequests(samples []control.Sample) int64 {
+	if len(samples) == 0 {
+		return 0
+	}
+	return samples[len(samples)-1].RepairRequests - samples[0].RepairRequests
+}
+
+func sumSaturatedTime(samples []control.Sample) (total time.Duration) {
+	for _, sample := range samples {
+		if sample.CPUShare >= saturatedCPUShare || sample.Lag >= saturatedLag {
+			total += control.SampleInterval
+		}
+	}
+	return total
 }
 
 func (r *Report) measureSaturation() {
 	for _, sample := range r.samples {
 		r.WalletPeakCPUShare, r.WalletPeakLag = max(r.WalletPeakCPUShare, sample.CPUShare), max(r.WalletPeakLag, *toFigure(sample.Lag, time.Millisecond))
 	}
-	saturated := slices.DeleteFunc(slices.Clone(r.samples), func(sample control.Sample) bool {
-		return sample.CPUShare < saturatedCPUShare && sample.Lag < saturatedLag
-	})
-	duration := time.Duration(len(saturated)) * control.SampleInterval
+	duration := sumSaturatedTime(r.samples)
 	r.WalletSaturatedSeconds, r.WalletsWereLimit = duration.Seconds(), duration >= maxSaturatedTime
 }

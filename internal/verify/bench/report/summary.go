@@ -50,6 +50,9 @@ func (r *Report) Summarize() string {
 		formatFigure(r.HealSeconds, 2), formatFigure(r.HealP99Seconds, 2), formatFigure(r.WokenHealSeconds, 2), formatFigure(r.WokenHealP99Seconds, 2))
 	addLine("recovery", "serving after %s s; wallets knew after %s s (median), %s s (p99)",
 		formatFigure(r.ServingSeconds, 2), formatFigure(r.NoticeP50Seconds, 2), formatFigure(r.NoticeP99Seconds, 2))
+	for _, restore := range r.Restores {
+		addLine("restore", "%s", restore.describe())
+	}
 	addLine("payments", "%.0f changes/s of %.0f; %d payments, %d failed, %d skipped, %d contested, %d late rivals",
 		r.TransfersPerSecond, r.Workload.TransfersPerSecond, r.Payments, r.FailedTransfers, r.SkippedPayments, r.ContestedPayments, r.LateRivals)
 	addLine("latency", "quiet p50 %s ms, p99 %s ms; storm p99 %s ms; restored server's share %s (%s during the heal)",

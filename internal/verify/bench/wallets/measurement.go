@@ -33,7 +33,7 @@ type measurement struct {
 
 	requestCount, quietPollCount                    atomic.Int64
 	ticketCount, expiredTicketCount, lateRivalCount atomic.Int64
-	repairRequestCount                              atomic.Int64
+	repairRequestCount, fixCount                    atomic.Int64
 
 	// Only the arrivals write these.
 	payments     []*payment
@@ -85,7 +85,8 @@ func (s *shard) takeSamples(ctx context.Context, m *measurement, start time.Time
 	for next := start; control.SleepUntil(ctx, next) == nil; next = next.Add(control.SampleInterval) {
 		now, cpuTime := time.Now(), control.GetCPUTime()
 		sample := control.Sample{
-			RepairRequests: m.repairRequestCount.Load(), Lag: max(now.Sub(next), s.network.takeMaxLag(), s.timers.TakeMaxLag()),
+			RepairRequests: m.repairRequestCount.Load(), Fixes: m.fixCount.Load(),
+			Lag:      max(now.Sub(next), s.network.takeMaxLag(), s.timers.TakeMaxLag()),
 			CPUShare: float64(cpuTime-previousCPUTime) / float64(max(now.Sub(previousAt), control.SampleInterval)) / float64(threadCount),
 		}
 		sample.FracturedOnline, sample.FracturedOffline, _ = s.tracker.CountFractured()
@@ -150,7 +151,7 @@ func (s *shard) buildResult() *control.Result {
 	counts.TicketsIssued, counts.TicketsExpired, counts.LateRivals = m.ticketCount.Load(), m.expiredTicketCount.Load(), m.lateRivalCount.Load()
 	for index := range result.Fractures.Healings {
 		healing := &result.Fractures.Healings[index]
-		healing.At, healing.WokenAt = m.toRunTime(healing.At), m.toRunTime(healing.WokenAt)
+		healing.FracturedAt, healing.At, healing.WokenAt = m.toRunTime(healing.FracturedAt), m.toRunTime(healing.At), m.toRunTime(healing.WokenAt)
 	}
 	if awaited := m.awaitedRecovery.Load(); awaited != nil {
 		for index := range s.wallets {

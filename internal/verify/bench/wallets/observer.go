@@ -49,6 +49,7 @@ func (w *wallet) ObserveReply(server coin.ServerIndex, request *wire.Request, re
 }
 
 func (w *wallet) ObserveRepair(server coin.ServerIndex, coins []coin.Version) {
+	w.shard.measurement.Load().fixCount.Add(1)
 	w.shard.recorder.ObserveCoins(w.newEvent("repair", server), coins...)
 }
 
