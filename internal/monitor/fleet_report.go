@@ -30,8 +30,10 @@ type ServerSummary struct {
 	FencedCoins    int     `json:"fenced_coins"`
 	LivePeers      int     `json:"live_peers"`
 	UptimeSeconds  float64 `json:"uptime_seconds"`
-	// RollbackConflicts counts the coins for which this process found that too many servers had lost state.
+	// RollbackConflicts counts the coins for which this process found a peer with a conflicting record.
 	RollbackConflicts uint64 `json:"rollback_conflicts,omitempty"`
+	// HasConflict means that the latest of them persists.
+	HasConflict bool `json:"has_conflict,omitempty"`
 	// AddressError says why peers cannot connect to the server's published addresses.
 	AddressError string `json:"address_error,omitempty"`
 	// DuplicateHosts holds the IP addresses of the processes with the server's identity, if any server sees several.
@@ -104,7 +106,7 @@ func (s *ServerSummary) fetch(ctx context.Context, fleetID string) map[int][]str
 		s.Epoch, s.LivePeers = fmt.Sprintf("%016x", node.Epoch), node.LivePeers.Len()
 		s.Coins, s.FracturedCoins, s.FencedCoins = node.Coins.Coins, node.Coins.WithoutNumber, node.Coins.Fenced
 		s.CatchUpProgress, s.acceptedFixes = report.getCatchUpProgress(), node.Counters.FixResults[replica.ResultPass]
-		s.RollbackConflicts = node.Counters.RollbackConflicts
+		s.RollbackConflicts, s.HasConflict = node.Counters.RollbackConflicts, node.HasConflict
 		return report.DuplicateHosts
 	}
 	return nil

@@ -52,6 +52,8 @@ func listProblems(report *FleetReport) []Problem {
 	}
 	if slices.ContainsFunc(report.Servers, func(server ServerSummary) bool { return server.RollbackConflicts > 0 && server.FencedCoins > 0 }) {
 		addCritical("Rollback bound exceeded: start all servers, and restore none")
+	} else if index := slices.IndexFunc(report.Servers, func(server ServerSummary) bool { return server.HasConflict }); index >= 0 {
+		addCritical("Servers disagree on a coin's owner: the log of server %d names them", index)
 	}
 	if report.AtRiskCoins > 0 {
 		addCritical("Coins at risk, with fewer than %d ANs: %d; the fewest is %d, and a repair needs %d", report.SafeANCount, report.AtRiskCoins, report.FewestANs, report.Quorum)

@@ -193,6 +193,7 @@ func TestProblemsNameTheirCause(t *testing.T) {
 		{19, ServerSummary{}, "6 not serving", false},
 		{25, ServerSummary{State: StateServing, LivePeers: 12}, "hears only 12 of the 24", false},
 		{25, ServerSummary{RollbackConflicts: 1, FencedCoins: 1}, "Rollback bound exceeded", true},
+		{25, ServerSummary{RollbackConflicts: 1, HasConflict: true}, "Servers disagree", true},
 		{25, ServerSummary{AddressError: "\x1b[2J"}, `address: "\x1b[2J"`, true},
 	} {
 		report := &FleetReport{ServingCount: test.servingCount, Quorum: 13, SafeANCount: 19, IsComplete: true, Servers: make([]ServerSummary, fleet.ServerCount)}

@@ -104,7 +104,7 @@ func (w *writer) handleMessage(s *step.Step, from coin.ServerIndex, message wire
 	case *wire.Diff:
 		w.antiEntropy.AnswerDiff(s, from, message)
 	case *wire.DiffReply:
-		w.antiEntropy.HandleDiffReply(s, message)
+		w.antiEntropy.HandleDiffReply(s, from, message)
 	default:
 		w.transfers.HandleMessage(s, from, message)
 	}

@@ -40,7 +40,7 @@ type Counters struct {
 	RelayedFrames, DroppedFrames                 uint64
 	CoinsAdopted, CatchUpBytes, DiscardedAtStart uint64
 
-	// RollbackConflicts counts the coins whose newest record more servers have lost than the rollback bound allows.
+	// RollbackConflicts counts the coins of which a peer held a record that only a faulty server or too many rollbacks explain.
 	RollbackConflicts uint64
 }
 
@@ -56,6 +56,8 @@ type Status struct {
 	LivePeers, ServingPeers quorum.Set
 	// Coins.WithoutNumber counts the coins that the server knows to be fractured.
 	Coins store.Counts
+	// HasConflict means that the latest of Counters.RollbackConflicts persists.
+	HasConflict bool
 	// Queue depths.
 	UnsyncedMessages, PendingFixCoins, PendingQueryCoins int
 	Grants                                               flowcontrol.Counts
@@ -80,7 +82,7 @@ func (w *writer) fillStatus(status *Status) {
 	status.Phase, status.Epoch, status.Incarnations = w.members.GetPhase(), w.members.GetEpoch(), w.members.CountIncarnations()
 	status.LivePeers, status.ServingPeers = w.members.GetLivePeers(), w.members.GetServingPeers()
 	status.ComparedBlocks, status.TotalBlocks = w.catchUp.GetProgress()
-	status.Coins = w.store.GetCounts()
+	status.Coins, status.HasConflict = w.store.GetCounts(), w.conflicts.IsOpen()
 
 	counters := &status.Counters
 	counters.TransferCounters, status.PendingQueryCoins = w.transfers.GetCounts()

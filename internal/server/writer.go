@@ -47,7 +47,7 @@ func newWriter(config Config, members *membership.Table, router *relay.Relay, bo
 	}
 	w.catchUp = recovery.NewCatchUp(members, w.store, w, random, config.Logger)
 	w.reporter = recovery.NewReporter(w.catchUp)
-	w.antiEntropy = recovery.NewAntiEntropy(members, w.store, random, w.conflicts)
+	w.antiEntropy = recovery.NewAntiEntropy(w.catchUp, w.conflicts)
 	w.transfers = transfer.New(transfer.Config{
 		Fleet: config.Fleet, MintKey: config.MintKey, Members: members, Store: w.store, Random: random, Relay: router,
 		Reporter: w.reporter, AntiEntropy: w.antiEntropy, Conflicts: w.conflicts, ObserveLatency: config.Observer.PeerLatency,

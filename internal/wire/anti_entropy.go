@@ -12,6 +12,8 @@ const (
 	BlockLimit = (math.MaxUint32 + 1) / BlockSize
 	// MaxDiffChecksums is the most blocks in one Diff, and MaxDiffBlocks the most in one DiffReply.
 	MaxDiffChecksums, MaxDiffBlocks = 256, 32
+	// MaxDiffDigests is the most blocks of one Diff whose tags are compared too.
+	MaxDiffDigests = 4
 )
 
 // BlockChecksum is the CRC-32C of the generations of a block, up to its last minted coin.
@@ -20,18 +22,28 @@ type BlockChecksum struct {
 	Checksum uint32
 }
 
+// BlockDigest covers all records of a block, as in a BlockReport.
+type BlockDigest struct {
+	Block  uint32
+	Digest [16]byte
+}
+
 // Diff asks for the blocks from FirstBlock to before EndBlock in which the receiver has
 // other generations than the sender. Checksums is ascending, and omits blocks without a minted coin.
 type Diff struct {
 	Exchange
 	FirstBlock, EndBlock uint32
 	Checksums            []BlockChecksum
+	// Digests also asks for the tags of those of its blocks whose digest differs.
+	Digests []BlockDigest
 }
 
 // BlockGenerations holds the generations of a block, up to its last minted coin.
 type BlockGenerations struct {
 	Block       uint32
 	Generations []coin.Generation
+	// Tags is empty, or has one element for each generation.
+	Tags []coin.Tag
 }
 
 // DiffReply answers Diff for the blocks before NextBlock.
@@ -41,10 +53,26 @@ type DiffReply struct {
 	Blocks    []BlockGenerations
 }
 
-// Abstain attests, for each of Rounds, that the sender holds its Record and is in its
-// Round, and asks the receiver to abstain in that round. Rounds is ascending by coin.
+// AbstainReason says why a server asks its peers to abstain.
+type AbstainReason uint8
+
+// The reasons.
+const (
+	// ReasonStalled means that a background query could not resolve the sender's vote.
+	ReasonStalled AbstainReason = iota
+	// ReasonChecked means the same of a query for a wallet's check.
+	ReasonChecked
+	// ReasonAbstained means that the sender's vote is an abstention.
+	ReasonAbstained
+	// AbstainReasonCount is the number of reasons.
+	AbstainReasonCount
+)
+
+// Abstain says, for each of Rounds, that the sender holds its Record and has a stalled vote in its
+// Round. It asks the receiver to abstain, unless that is in a higher round. Rounds is ascending by coin.
 type Abstain struct {
 	Exchange
+	Reason AbstainReason
 	Rounds []quorum.Proposal
 }
 
@@ -63,6 +91,11 @@ func (m *Diff) code(c *codec) {
 		codeAscending(c, &m.Checksums[index].Block, &next)
 		codeFixed(c, &m.Checksums[index].Checksum, 4)
 	}
+	codeLength(c, &m.Digests, MaxDiffDigests)
+	for index := range m.Digests {
+		c.codeBlockIndex(&m.Digests[index].Block)
+		c.codeBytes(m.Digests[index].Digest[:])
+	}
 }
 
 func (m *DiffReply) code(c *codec) {
@@ -76,10 +109,16 @@ func (m *DiffReply) code(c *codec) {
 		for offset := range block.Generations {
 			codeVarint(c, &block.Generations[offset])
 		}
+		codeLength(c, &block.Tags, len(block.Generations))
+		for offset := range block.Tags {
+			c.codeBytes(block.Tags[offset][:])
+		}
 	}
 }
 
 func (m *Abstain) code(c *codec) {
 	m.Exchange.code(c)
+	codeVarint(c, &m.Reason)
+	c.require(m.Reason < AbstainReasonCount)
 	c.codeProposals(&m.Rounds)
 }

@@ -60,7 +60,7 @@ func Count(reports []Report, predicate func(*Report) bool) int {
 }
 
 func countAttestedRecords(reports []Report, record Record) int {
-	return Count(reports, func(r *Report) bool { return !r.Fenced && r.Record == record })
+	return Count(reports, func(r *Report) bool { return r.Attests(record) })
 }
 
 func countAttestedVotes(reports []Report, record Record, round Round) int {
@@ -113,30 +113,47 @@ func (n Size) IsSaved(reports []Report, record Record) bool {
 	return false
 }
 
-// IsRoundDead reports whether no tag can reach a quorum in round of the
-// generation after record, even with every server that has no attested vote in it.
+// FindSharedRound returns the second-highest round of the reports that satisfy predicate, or 0 if
+// fewer than two do. Servers and wallets follow it, so that no single server can raise their round.
+func FindSharedRound(reports []Report, predicate func(*Report) bool) Round {
+	var highest, shared Round
+	for index := range reports {
+		if report := &reports[index]; report.Round > shared && predicate(report) {
+			highest, shared = max(highest, report.Round), min(highest, report.Round)
+		}
+	}
+	return shared
+}
+
+// Attests reports whether r holds record without a fence.
+func (r *Report) Attests(record Record) bool { return !r.Fenced && r.Record == record }
+
+// IsRoundDead reports whether no tag can reach a quorum in round of the generation
+// after record, even with every server that attests neither a vote in it nor a higher round.
 func (n Size) IsRoundDead(reports []Report, record Record, round Round) bool {
-	voteCount, leadingCount := countRoundVotes(reports, record, round)
-	return leadingCount+int(n)-voteCount < n.Quorum()
+	decidedCount := Count(reports, func(r *Report) bool { return r.Attests(record) && r.HasUsedRound(round) })
+	return countLeadingVotes(reports, record, round)+int(n)-decidedCount < n.Quorum()
+}
+
+// HasUsedRound reports whether r has voted in round or left it.
+func (r *Report) HasUsedRound(round Round) bool {
+	return r.Round > round || r.Round == round && r.HasVote
 }
 
 // CanAbstentionsEndRound reports whether round of the generation after record would be dead
 // once every server has abstained that attests record and has neither voted in that round nor left it.
 func (n Size) CanAbstentionsEndRound(reports []Report, record Record, round Round) bool {
-	_, leadingCount := countRoundVotes(reports, record, round)
-	memberCount := Count(reports, func(r *Report) bool { return !r.Fenced && r.Record == record && r.Round <= round })
-	return max(leadingCount, 1)+int(n)-memberCount < n.Quorum()
+	return max(countLeadingVotes(reports, record, round), 1)+int(n)-countAttestedRecords(reports, record) < n.Quorum()
 }
 
-// countRoundVotes counts the attested votes in round of the generation after record: all, and those for the leading tag.
-func countRoundVotes(reports []Report, record Record, round Round) (voteCount, leadingCount int) {
+// countLeadingVotes counts the attested votes for the leading tag in round of the generation after record.
+func countLeadingVotes(reports []Report, record Record, round Round) (leadingCount int) {
+	var counted Record
 	for index := range reports {
-		report := &reports[index]
-		if report.Fenced || !report.HasVote || report.Record != record || report.Round != round {
-			continue
+		if report := &reports[index]; report.HasVote && report.Attests(record) && report.GetVotedRecord() != counted {
+			counted = report.GetVotedRecord()
+			leadingCount = max(leadingCount, countAttestedVotes(reports, counted, round))
 		}
-		voteCount++
-		leadingCount = max(leadingCount, countAttestedVotes(reports, report.GetVotedRecord(), round))
 	}
-	return voteCount, leadingCount
+	return leadingCount
 }

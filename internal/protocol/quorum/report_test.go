@@ -134,7 +134,7 @@ func TestIsRoundDeadMatchesReference(t *testing.T) {
 			candidate := makeRecord(record.Generation+1, tag)
 			completed := slices.Repeat([]Report{{Record: record, Round: round, HasVote: true, Vote: candidate.Tag}}, int(size))
 			for index, report := range reports {
-				if !report.Fenced && report.HasVote && report.Record == record && report.Round == round {
+				if !report.Fenced && report.Record == record && (report.HasVote && report.Round == round || report.Round > round) {
 					completed[index] = report
 				}
 			}
@@ -175,6 +175,7 @@ func TestBoundariesWith25Servers(t *testing.T) {
 		"12/12 split, one absent":  {slices.Concat(makeVotes(12, 0, 0), makeVotes(12, 1, 0)), verdict{}},
 		"12/12/1 split":            {slices.Concat(makeVotes(12, 0, 0), makeVotes(12, 1, 0), makeVotes(1, 2, 0)), verdict{isDead: true}},
 		"7/7/6 split, five absent": {slices.Concat(makeVotes(7, 0, 0), makeVotes(7, 1, 0), makeVotes(6, 2, 0)), verdict{isDead: true}},
+		"12/7 split, six absent":   {slices.Concat(makeVotes(12, 0, 0), makeVotes(7, 1, 0)), verdict{}},
 		"7/6/6 split, six absent":  {slices.Concat(makeVotes(7, 0, 0), makeVotes(6, 1, 0), makeVotes(6, 2, 0)), verdict{}},
 	} {
 		const size = Size(25)

@@ -27,49 +27,75 @@ func (s *State) HasChangedAfter(generation coin.Generation) bool {
 	return s.Record.Generation > generation || s.HasVote && s.Record.Generation >= generation
 }
 
-// Recover applies the recovery rules to a fenced coin: adopt a newer record,
-// then, unless a peer shows a newer one, clear the fence or rejoin. peerReports has at most one report per peer,
-// all of the current epoch; a report from a peer that is not serving is Fenced. hasConflict means
-// that only a newer record that too few servers back keeps the fence.
-func (s *State) Recover(size quorum.Size, peerReports []quorum.Report) (hasConflict bool) {
-	s.adoptRecord(size, peerReports)
+// MinHolderCount is how many peers must hold a newer record for that alone to keep a fence.
+// One holder may have a corrupt disk.
+const MinHolderCount = 2
 
-	var cleanCount, reliableCleanCount, newerCount int
-	highestRound := s.Round
-	for index := range peerReports {
-		report := &peerReports[index]
-		switch {
-		case report.Record.Generation > s.Record.Generation:
-			newerCount++
-		case report.Record.Generation == s.Record.Generation && (report.HasVote || report.Round > 0):
-			highestRound = max(highestRound, report.Round)
-		default:
-			cleanCount++
-			if !report.Fenced {
-				reliableCleanCount++
-			}
-		}
+// Recover applies the recovery rules to a fenced coin: clear the fence, or else adopt a newer
+// record and then clear it or rejoin. peerReports has at most one report per peer, all of the
+// current epoch; a report from a peer that is not serving is Fenced.
+func (s *State) Recover(size quorum.Size, peerReports []quorum.Report) {
+	// A clean quorum disproves a certificate, which one faulty holder and a few voters would otherwise imitate.
+	if !s.canClearFence(size, peerReports) {
+		s.adoptRecord(size, peerReports)
 	}
-	hasCleanQuorum := size.IsRecoveryQuorum(reliableCleanCount, cleanCount)
-	switch {
-	case !hasCleanQuorum && !hasAllReports(size, peerReports):
-	case newerCount > 0:
-		return true
-	case hasCleanQuorum:
-		s.Fenced = false
-	default:
-		s.advanceRound(highestRound)
+	canRejoin := hasAllReports(size, peerReports) && s.CountNewerRecords(peerReports) == 0
+	if canRejoin || s.canClearFence(size, peerReports) {
+		s.advanceRound(s.findRecoveryRound(peerReports))
 		s.Fenced = false
 	}
-	return false
+}
+
+func (s *State) canClearFence(size quorum.Size, peerReports []quorum.Report) bool {
+	return s.CountNewerRecords(peerReports) < MinHolderCount && s.hasCleanQuorum(size, peerReports)
+}
+
+// CountNewerRecords returns the number of reports whose record has a later generation than that of s.
+func (s *State) CountNewerRecords(reports []quorum.Report) int {
+	return quorum.Count(reports, func(r *quorum.Report) bool { return r.Record.Generation > s.Record.Generation })
+}
+
+// findRecoveryRound returns the round in which s may vote again. All lower ones are dead.
+func (s *State) findRecoveryRound(peerReports []quorum.Report) quorum.Round {
+	return max(s.Round, quorum.FindSharedRound(peerReports, func(r *quorum.Report) bool { return r.Record.Generation == s.Record.Generation }))
+}
+
+// hasCleanQuorum reports whether a recovery quorum has neither voted in the recovery round nor
+// left it. No certificate and no dead round can then rest on a vote that s has forgotten.
+func (s *State) hasCleanQuorum(size quorum.Size, peerReports []quorum.Report) bool {
+	round := s.findRecoveryRound(peerReports)
+	isClean := func(r *quorum.Report) bool {
+		return r.Record.Generation < s.Record.Generation || r.Record.Generation == s.Record.Generation && !r.HasUsedRound(round)
+	}
+	reliableCount := quorum.Count(peerReports, func(r *quorum.Report) bool { return !r.Fenced && isClean(r) })
+	return size.IsRecoveryQuorum(reliableCount, quorum.Count(peerReports, isClean))
 }
 
 func hasAllReports(size quorum.Size, peerReports []quorum.Report) bool {
 	return len(peerReports) == int(size)-1
 }
 
-// AdoptSurvivingRecord ends the conflict of a fenced coin once all peers have reported. It installs the
-// newest record that a peer holds and that may have been saved before more than RollbackBound servers lost
+// IsContradictedBy reports whether report holds a newer record than s, or attests another owner of the same generation.
+func (s *State) IsContradictedBy(report *quorum.Report) bool {
+	return report.Record.Generation > s.Record.Generation ||
+		report.Record.Generation == s.Record.Generation && report.Record != s.Record && !report.Fenced
+}
+
+// HasConflict reports whether peerReports, to which Resolve has been applied, hold a record that
+// only a faulty server or more than RollbackBound rollbacks can explain.
+func (s *State) HasConflict(size quorum.Size, peerReports []quorum.Report) bool {
+	newerCount := s.CountNewerRecords(peerReports)
+	if s.Fenced {
+		return newerCount > 0 && (hasAllReports(size, peerReports) || s.hasCleanQuorum(size, peerReports))
+	}
+	isPassing := func(r *quorum.Report) bool { return r.Attests(s.Record) && !r.HasVote }
+	passingCount := quorum.Count(peerReports, isPassing) + quorum.Count([]quorum.Report{s.Report}, isPassing)
+	hasRival := quorum.Count(peerReports, s.IsContradictedBy) > newerCount
+	return hasRival || newerCount > 0 && passingCount >= size.Quorum()
+}
+
+// AdoptSurvivingRecord ends the conflict of a fenced coin once all peers have reported. It installs the newest
+// record that MinHolderCount peers hold and that may have been saved before more than RollbackBound servers lost
 // it: its supporters and the fenced servers are a quorum. Of two rivals it takes the one with more supporters.
 func (s *State) AdoptSurvivingRecord(size quorum.Size, peerReports []quorum.Report) {
 	if !s.Fenced || !hasAllReports(size, peerReports) {
@@ -78,7 +104,8 @@ func (s *State) AdoptSurvivingRecord(size quorum.Size, peerReports []quorum.Repo
 	newest, newestCount := s.Record, 0
 	for index := range peerReports {
 		record := peerReports[index].Record
-		if record.Generation <= s.Record.Generation || record.Generation < newest.Generation {
+		holderCount := quorum.Count(peerReports, func(r *quorum.Report) bool { return r.Record == record })
+		if record.Generation <= s.Record.Generation || record.Generation < newest.Generation || holderCount < MinHolderCount {
 			continue
 		}
 		isSupporter := func(r *quorum.Report) bool {

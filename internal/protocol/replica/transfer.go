@@ -43,15 +43,13 @@ func (s *State) isAuthorized(ballot *Ballot) bool {
 	}
 }
 
-// Abstain moves s to round, which a peer attests for record in the current epoch, and votes
-// there for the abstention tag of server. It changes nothing, and returns false, if s is
-// fenced, holds another record, or has voted in round or left it. number must be random,
-// because a vote's AN opens frames.
-func (s *State) Abstain(server coin.ServerIndex, record quorum.Record, round quorum.Round, number coin.AuthenticityNumber) bool {
-	if s.Fenced || s.Record != record || s.Round > round || s.Round == round && s.HasVote {
+// Abstain votes for the abstention tag of server in the round of s. It changes nothing, and returns
+// false, if s is fenced or has a vote. number must be random, because a vote's AN opens frames.
+func (s *State) Abstain(server coin.ServerIndex, number coin.AuthenticityNumber) bool {
+	if s.HasVote || s.Fenced {
 		return false
 	}
-	s.Round, s.HasVote, s.Vote, s.VoteNumber = round, true, GetAbstentionTag(server), number
+	s.HasVote, s.Vote, s.VoteNumber = true, GetAbstentionTag(server), number
 	return true
 }
 
@@ -80,26 +78,20 @@ func (s *State) installRecord(record quorum.Record) {
 	*s = next
 }
 
-// Resolve applies what peers' reports of the current epoch prove: a
-// certificate, a higher round or a dead round for an unfenced coin, and Recover
-// for a fenced one. peerReports has at most one report per peer, and spare
-// capacity that Resolve may overwrite. hasConflict means that a peer holds a newer
-// record that too few servers back, as after more than RollbackBound rollbacks.
-func (s *State) Resolve(size quorum.Size, peerReports []quorum.Report) (hasConflict bool) {
+// Resolve applies what peers' reports of the current epoch prove: a certificate, a round that
+// two servers have reached or a dead round for an unfenced coin, and Recover for a fenced one.
+// peerReports has at most one report per peer, and spare capacity that Resolve may overwrite.
+func (s *State) Resolve(size quorum.Size, peerReports []quorum.Report) {
 	if s.Fenced {
-		return s.Recover(size, peerReports)
+		s.Recover(size, peerReports)
+		return
 	}
 	reports := append(peerReports, s.Report) //nolint:gocritic // The spare capacity is the caller's scratch space.
 	if record, ok := size.FindCertificate(reports, s.Record.Generation); ok {
 		s.Confirm(record)
 		reports[len(reports)-1] = s.Report
 	}
-	round := s.Round
-	for index := range reports {
-		if report := &reports[index]; !report.Fenced && report.Record == s.Record {
-			round = max(round, report.Round)
-		}
-	}
+	round := max(s.Round, quorum.FindSharedRound(reports, func(r *quorum.Report) bool { return r.Attests(s.Record) }))
 	if size.IsRoundDead(reports, s.Record, round) {
 		round++
 	}
@@ -107,8 +99,6 @@ func (s *State) Resolve(size quorum.Size, peerReports []quorum.Report) (hasConfl
 	if !slices.ContainsFunc(reports, func(r quorum.Report) bool { return s.IsVoteFor(r.Record) }) {
 		s.advanceRound(round)
 	}
-	hasNewerRecord := slices.ContainsFunc(reports, func(r quorum.Report) bool { return r.Record.Generation > s.Record.Generation })
-	return hasNewerRecord && quorum.Count(reports, func(r *quorum.Report) bool { return r.Record == s.Record && r.IsIdle() }) >= size.Quorum()
 }
 
 // advanceRound moves s to round and drops its vote, if round is higher than its own.

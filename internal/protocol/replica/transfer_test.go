@@ -77,10 +77,12 @@ func TestResolveUnfencedCoin(t *testing.T) {
 		"dead round":                       {other, groups{voted.repeatReport(12), rival.repeatReport(12)}, idle.withRound(1)},
 		"proof of an earlier dead round": {voted.withRound(1),
 			groups{voted.repeatReport(8), rival.repeatReport(8), other.repeatReport(8)}, voted.withRound(1)},
-		"peer in a higher round":           {voted, groups{idle.withRound(3).repeatReport(1)}, idle.withRound(3)},
-		"fenced peer in a higher round":    {voted, groups{idle.withRound(3).withFence().repeatReport(1)}, voted},
-		"higher round of an older record":  {voted, groups{makePassing(firstRecord).withRound(3).repeatReport(1)}, voted},
-		"higher round of a newer record":   {voted, groups{makePassing(thirdRecord).withRound(3).repeatReport(1)}, voted},
-		"certificate, then a higher round": {makePassing(firstRecord), groups{idle.withRound(2).repeatReport(13)}, makeAdopted(secondRecord).withRound(2)},
+		"one peer in a higher round":                {voted, groups{idle.withRound(3).repeatReport(1)}, voted},
+		"two peers in higher rounds":                {voted, groups{idle.withRound(3).repeatReport(1), idle.withRound(9).repeatReport(1)}, idle.withRound(3)},
+		"12/12 split with a peer in a higher round": {voted, groups{voted.repeatReport(11), rival.repeatReport(12), idle.withRound(3).repeatReport(1)}, idle.withRound(1)},
+		"fenced peer in a higher round":             {voted, groups{idle.withRound(3).withFence().repeatReport(2)}, voted},
+		"higher round of an older record":           {voted, groups{makePassing(firstRecord).withRound(3).repeatReport(2)}, voted},
+		"higher round of a newer record":            {voted, groups{makePassing(thirdRecord).withRound(3).repeatReport(2)}, voted},
+		"certificate, then a higher round":          {makePassing(firstRecord), groups{idle.withRound(2).repeatReport(13)}, makeAdopted(secondRecord).withRound(2)},
 	})
 }

@@ -27,20 +27,21 @@ const (
 	maxMissedVersions = 1 << 18
 )
 
-// AntiEntropy finds the records that a serving server has missed. Each pass compares
-// the generations of all blocks with one random peer. What it finds is only a hint:
-// a query then adopts the record on a certificate.
+// AntiEntropy finds the records that a serving server has missed, and those that conflict with its own. Each
+// pass compares the generations of all blocks, and the tags of a few, with random peers. What it finds
+// is only a hint: a query then adopts the record on a certificate, or reports the conflict.
 type AntiEntropy struct {
 	members   *membership.Table
 	store     *store.Store
 	random    entropy.Source
+	catchUp   *CatchUp
 	conflicts *Conflicts
 	passState
 }
 
-// NewAntiEntropy returns an AntiEntropy that prunes conflicts after each pass.
-func NewAntiEntropy(members *membership.Table, coins *store.Store, random entropy.Source, conflicts *Conflicts) *AntiEntropy {
-	a := &AntiEntropy{members: members, store: coins, random: random, conflicts: conflicts}
+// NewAntiEntropy returns an AntiEntropy that shares the digests of catchUp, and reviews conflicts after each pass.
+func NewAntiEntropy(catchUp *CatchUp, conflicts *Conflicts) *AntiEntropy {
+	a := &AntiEntropy{members: catchUp.members, store: catchUp.store, random: catchUp.random, catchUp: catchUp, conflicts: conflicts}
 	a.Reset()
 	return a
 }
@@ -53,15 +54,14 @@ type passState struct {
 	// nextBlock is where the pass continues. It is 0 between passes.
 	nextBlock uint32
 	peer      coin.ServerIndex
-	// requestID identifies the request that was sent at sentAt, while isWaiting.
-	requestID  uint64
-	isWaiting  bool
+	// request was sent to peer at sentAt. It is nil once it is answered.
+	request    *wire.Diff
 	sentAt     time.Duration
 	nextPassAt time.Duration
 	missed     fifo.Queue[missedVersion]
 }
 
-// missedVersion is a generation that a peer had and this server did not.
+// missedVersion is a coin of which a peer had another record. It needs no query once this server is past Generation.
 type missedVersion struct {
 	coin.Version
 	dueAt time.Duration
@@ -90,7 +90,7 @@ func (c checksumCache) getChecksum(coins *store.Store, block int) uint32 {
 
 // Tick starts or continues a pass.
 func (a *AntiEntropy) Tick(s *step.Step) {
-	if a.isWaiting && a.members.GetServingPeers().Has(a.peer) && s.Now-a.sentAt <= diffTimeout {
+	if a.request != nil && a.members.GetServingPeers().Has(a.peer) && s.Now-a.sentAt <= diffTimeout {
 		return
 	}
 	// A new pass would find again whatever is still queued.
@@ -98,14 +98,12 @@ func (a *AntiEntropy) Tick(s *step.Step) {
 	if a.nextBlock == 0 && !isPassDue || a.members.GetServingPeers().Len() < a.members.Size.Quorum() {
 		return
 	}
-	if a.nextBlock == 0 || a.isWaiting {
-		a.peer = a.members.GetServingPeers().Select(1, int(a.random.Uint64()>>33)).First()
-	}
 	a.sendDiff(s)
 }
 
+// sendDiff asks a new peer for each part of a pass, so that none can hold up or skip the rest.
 func (a *AntiEntropy) sendDiff(s *step.Step) {
-	if a.isWaiting = a.missed.Len() < maxMissedVersions; !a.isWaiting {
+	if a.request = nil; a.missed.Len() >= maxMissedVersions {
 		return
 	}
 	request := &wire.Diff{Exchange: a.members.NewExchange(), FirstBlock: a.nextBlock}
@@ -113,11 +111,25 @@ func (a *AntiEntropy) sendDiff(s *step.Step) {
 	for ; block < wire.BlockLimit && len(request.Checksums) < wire.MaxDiffChecksums; block = a.store.FindNextBlock(block + 1) {
 		request.Checksums = append(request.Checksums, wire.BlockChecksum{Block: uint32(block), Checksum: a.checksums.getChecksum(a.store, block)})
 	}
-	request.EndBlock, a.requestID, a.sentAt = uint32(block), request.ID, s.Now
+	firstIndex := int(a.random.Uint64() >> 33)
+	for index := range min(len(request.Checksums), wire.MaxDiffDigests) {
+		request.Digests = append(request.Digests, a.computeDigest(request.Checksums[(firstIndex+index)%len(request.Checksums)].Block))
+	}
+	request.EndBlock, a.request, a.sentAt = uint32(block), request, s.Now
+	a.peer = a.members.GetServingPeers().Select(1, int(a.random.Uint64()>>33)).First()
 	s.SendTo(a.peer, request, step.SendBulk)
 }
 
-// AnswerDiff sends the generations of the blocks whose checksums differ from those of request.
+func (a *AntiEntropy) computeDigest(block uint32) wire.BlockDigest {
+	cache, revision := a.catchUp.getDigestCache(), a.store.GetBlockRevision(int(block))
+	if cached, isCached := cache.digests[block]; !isCached || cached.revision != revision {
+		records := a.store.ViewBlock(int(block))
+		cache.digests[block] = cachedDigest{revision, cache.hasher.computeDigest(&records)}
+	}
+	return wire.BlockDigest{Block: block, Digest: cache.digests[block].digest}
+}
+
+// AnswerDiff sends the generations of the blocks whose checksums differ from those of request, and the tags of those whose digests do.
 func (a *AntiEntropy) AnswerDiff(s *step.Step, from coin.ServerIndex, request *wire.Diff) {
 	if !a.members.IsServing() {
 		return
@@ -125,9 +137,18 @@ func (a *AntiEntropy) AnswerDiff(s *step.Step, from coin.ServerIndex, request *w
 	reply := &wire.DiffReply{Exchange: a.members.AnswerExchange(request.Exchange)}
 	block := a.store.FindNextBlock(int(request.FirstBlock))
 	for ; block < int(request.EndBlock) && len(reply.Blocks) < wire.MaxDiffBlocks; block = a.store.FindNextBlock(block + 1) {
-		if a.checksums.getChecksum(a.store, block) != findChecksum(request.Checksums, uint32(block)) {
-			reply.Blocks = append(reply.Blocks, wire.BlockGenerations{Block: uint32(block), Generations: slices.Clone(a.store.ViewBlock(block).Generations)})
+		needsTags := request.Epoch == reply.Epoch && slices.ContainsFunc(request.Digests, func(d wire.BlockDigest) bool {
+			return int(d.Block) == block && d != a.computeDigest(d.Block)
+		})
+		if !needsTags && a.checksums.getChecksum(a.store, block) == findChecksum(request.Checksums, uint32(block)) {
+			continue
 		}
+		records := a.store.ViewBlock(block)
+		listed := wire.BlockGenerations{Block: uint32(block), Generations: slices.Clone(records.Generations)}
+		if needsTags {
+			listed.Tags = slices.Clone(records.Tags)
+		}
+		reply.Blocks = append(reply.Blocks, listed)
 	}
 	reply.NextBlock = uint32(block)
 	s.SendTo(from, reply, step.SendAfterSync)
@@ -142,34 +163,43 @@ func findChecksum(checksums []wire.BlockChecksum, block uint32) uint32 {
 	return checksums[index].Checksum
 }
 
-// HandleDiffReply queues the newer generations of reply, and continues the pass.
-func (a *AntiEntropy) HandleDiffReply(s *step.Step, reply *wire.DiffReply) {
-	if !a.isWaiting || reply.ID != a.requestID {
+// HandleDiffReply queues the newer and the rival records of reply, and continues the pass.
+func (a *AntiEntropy) HandleDiffReply(s *step.Step, from coin.ServerIndex, reply *wire.DiffReply) {
+	if a.request == nil || reply.ID != a.request.ID || from != a.peer {
 		return
 	}
-	for _, block := range reply.Blocks {
-		own := a.store.ViewBlock(int(block.Block)).Generations
-		for offset, generation := range block.Generations {
-			if generation > 0 && (offset >= len(own) || generation > own[offset]) {
-				id := coin.ID(block.Block*store.BlockSize) + coin.ID(offset)
-				a.missed.Push(missedVersion{coin.Version{Coin: id, Generation: generation}, s.Now + LateBallotDelay})
-			}
-		}
+	for index := range reply.Blocks {
+		a.queueDifferences(&reply.Blocks[index], s.Now+LateBallotDelay)
 	}
-	if reply.NextBlock < wire.BlockLimit {
-		a.nextBlock = reply.NextBlock
+	if nextBlock := min(max(reply.NextBlock, a.request.FirstBlock+1), a.request.EndBlock); nextBlock < wire.BlockLimit {
+		a.nextBlock = nextBlock
 		a.sendDiff(s)
 		return
 	}
-	a.isWaiting, a.nextBlock, a.nextPassAt = false, 0, s.Now+diffPassInterval
-	a.conflicts.removeReplaced(a.store)
+	a.request, a.nextBlock, a.nextPassAt = nil, 0, s.Now+diffPassInterval
+	if a.conflicts.removeReplaced(a.store); a.conflicts.IsOpen() {
+		a.missed.Push(missedVersion{a.conflicts.latest, s.Now})
+	}
 }
 
-// AppendMissedCoins appends the due coins that the store still lacks, until ids fills a query.
+func (a *AntiEntropy) queueDifferences(block *wire.BlockGenerations, dueAt time.Duration) {
+	own := a.store.ViewBlock(int(block.Block))
+	for offset, generation := range block.Generations {
+		switch id := coin.ID(block.Block*store.BlockSize) + coin.ID(offset); {
+		case generation == 0:
+		case offset >= len(own.Generations) || generation > own.Generations[offset]:
+			a.missed.Push(missedVersion{coin.Version{Coin: id, Generation: generation - 1}, dueAt})
+		case offset < len(block.Tags) && generation == own.Generations[offset] && block.Tags[offset] != own.Tags[offset]:
+			a.missed.Push(missedVersion{coin.Version{Coin: id, Generation: generation}, dueAt})
+		}
+	}
+}
+
+// AppendMissedCoins appends the due coins that the store has not moved past, until ids fills a query.
 func (a *AntiEntropy) AppendMissedCoins(ids []coin.ID, now time.Duration) []coin.ID {
 	for len(ids) < wire.MaxRequestCoins && a.missed.Len() > 0 && a.missed.At(0).dueAt <= now {
 		missed := a.missed.Pop()
-		if generation, _, _ := a.store.GetSummary(missed.Coin); generation < missed.Generation {
+		if generation, _, _ := a.store.GetSummary(missed.Coin); generation <= missed.Generation {
 			ids = append(ids, missed.Coin)
 		}
 	}

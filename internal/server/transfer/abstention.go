@@ -1,8 +1,6 @@
 package transfer
 
 import (
-	"time"
-
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
@@ -10,71 +8,75 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-const (
-	// A check ends round 0 once it has been stalled for minStallTime. That time grows fourfold
-	// with each of the first stallGrowthRounds rounds, so that a slow payee outlasts it.
-	minStallTime      = 250 * time.Millisecond
-	stallGrowthRounds = 4
-	// minUncheckedStallTime is the least time after which the servers end a round by themselves.
-	minUncheckedStallTime = 10 * time.Second
-)
-
-// stallTable holds the own votes that a query could not resolve, although enough servers answered to end their round.
-// Each value is the time at which that was first seen.
-type stallTable map[votingRound]time.Duration
-
-func (s stallTable) remove(round votingRound) { delete(s, round) }
-
-// isAbandoned records that the vote of state is stalled at now, and reports whether it has been so for long enough.
-func (s stallTable) isAbandoned(id coin.ID, state *replica.State, now time.Duration, isChecked bool) bool {
-	since, isKnown := s[getVotingRound(id, state)]
-	if !isKnown {
-		s[getVotingRound(id, state)] = now
-		return false
-	}
-	limit := minStallTime << (2 * min(state.Round, stallGrowthRounds))
-	if !isChecked {
-		limit = max(limit, minUncheckedStallTime)
-	}
-	return now-since >= limit
-}
-
-// endAbandonedRounds asks the peers to abstain on each open coin of q whose vote is abandoned.
+// reportStalledVotes asks the peers to abstain on each open coin of q that has a vote; they decide when.
 // It asks only if their abstentions suffice, since fewer would block the round without ending it.
-func (r *resolver) endAbandonedRounds(s *step.Step, q *query) {
-	var rounds []quorum.Proposal
+func (r *resolver) reportStalledVotes(s *step.Step, q *query) {
+	var roundsByReason [wire.AbstainReasonCount][]quorum.Proposal
 	for _, index := range q.open {
 		id := q.request.Coins[index]
 		state := r.store.Get(id)
-		if !state.HasVote || state.Fenced {
+		if !state.HasVote || state.Fenced ||
+			!r.members.Size.CanAbstentionsEndRound(append(q.appendReports(r.reports[:0], index), state.Report), state.Record, state.Round) {
 			continue
 		}
-		reports := append(q.appendReports(r.reports[:0], index), state.Report)
-		if r.members.Size.CanAbstentionsEndRound(reports, state.Record, state.Round) && r.stalls.isAbandoned(id, &state, s.Now, q.isForCheck) {
-			rounds = append(rounds, quorum.Proposal{Coin: id, Record: state.Record, Round: state.Round})
-			r.schedule.addOnce(id, &state, s.Now)
+		reason := wire.ReasonStalled
+		if state.Vote == replica.GetAbstentionTag(r.members.Self) {
+			reason = wire.ReasonAbstained
+		} else if q.isForCheck {
+			reason = wire.ReasonChecked
 		}
+		roundsByReason[reason] = append(roundsByReason[reason], quorum.Proposal{Coin: id, Record: state.Record, Round: state.Round})
 	}
-	if len(rounds) > 0 {
-		s.Send(r.members.Others, &wire.Abstain{Exchange: r.members.NewExchange(), Rounds: rounds}, step.SendAfterSync|step.SendUrgent)
+	for reason := range wire.AbstainReasonCount {
+		r.sendAbstain(s, reason, roundsByReason[reason])
 	}
 }
 
-// handleAbstain abstains where it can, and schedules the queries that then find each round dead.
-func (r *resolver) handleAbstain(s *step.Step, request *wire.Abstain) {
+func (r *resolver) sendAbstain(s *step.Step, reason wire.AbstainReason, rounds []quorum.Proposal) {
+	if len(rounds) > 0 {
+		s.Send(r.members.Others, &wire.Abstain{Exchange: r.members.NewExchange(), Reason: reason, Rounds: rounds}, step.SendAfterSync|step.SendUrgent)
+	}
+}
+
+// handleAbstain abstains in the own rounds that have stalled for long enough, tells the peers
+// so, and schedules the queries that then find each round dead.
+func (r *resolver) handleAbstain(s *step.Step, from coin.ServerIndex, request *wire.Abstain) {
 	if !r.members.IsServing() || request.Epoch != r.members.GetEpoch() {
 		return
 	}
-	for _, round := range request.Rounds {
-		state := r.store.Get(round.Coin)
-		var number coin.AuthenticityNumber
-		r.random.Fill(number[:])
-		if state.Abstain(r.members.Self, round.Record, round.Round, number) {
-			r.store.Put(round.Coin, state)
-			r.counters.Abstentions++
-			r.schedule.add(round.Coin, &state, 0, s.Now)
-		} else if state.HasVote {
-			r.schedule.addOnce(round.Coin, &state, s.Now)
+	var abstained []quorum.Proposal
+	for _, asked := range request.Rounds {
+		state := r.store.Get(asked.Coin)
+		if state.Record != asked.Record || state.Round > asked.Round {
+			continue
+		}
+		stalled := r.stalls.getOrAdd(getVotingRound(asked.Coin, &state), from, s.Now)
+		if stalled == nil {
+			continue
+		}
+		if request.Reason == wire.ReasonAbstained {
+			stalled.abstainers = stalled.abstainers.With(from)
+			if state.HasVote && s.Now >= stalled.nextQueryAt {
+				stalled.nextQueryAt = s.Now + minQueryDelay
+				r.schedule.addOnce(asked.Coin, &state, s.Now)
+			}
+		}
+		if stalled.isAbandoned(state.Round, request.Reason, s.Now) && r.abstain(s, asked.Coin, &state) {
+			abstained = append(abstained, quorum.Proposal{Coin: asked.Coin, Record: state.Record, Round: state.Round})
 		}
 	}
+	r.sendAbstain(s, wire.ReasonAbstained, abstained)
+}
+
+// abstain stores an abstention, unless state has a vote or a fence, and reports whether it did.
+func (r *resolver) abstain(s *step.Step, id coin.ID, state *replica.State) bool {
+	var number coin.AuthenticityNumber
+	r.random.Fill(number[:])
+	if !state.Abstain(r.members.Self, number) {
+		return false
+	}
+	r.store.Put(id, *state)
+	r.counters.Abstentions++
+	r.schedule.add(id, state, 0, s.Now)
+	return true
 }

@@ -156,14 +156,14 @@ func (q *query) appendReports(reports []quorum.Report, index int) []quorum.Repor
 	return reports
 }
 
-// hasNewerRecord reports whether any peer, in any epoch, shows a record after generation for coin index.
-func (q *query) hasNewerRecord(index int, generation coin.Generation) bool {
-	for peer := range q.answered.Members() {
-		if q.reports[peer][index].Record.Generation > generation {
-			return true
+// findPeers returns those of peers whose report on coin index satisfies predicate.
+func (q *query) findPeers(peers quorum.Set, index int, predicate func(*quorum.Report) bool) quorum.Set {
+	for peer := range peers.Members() {
+		if !predicate(&q.reports[peer][index]) {
+			peers = peers.Without(peer)
 		}
 	}
-	return false
+	return peers
 }
 
 // resolveOpenCoins applies the reports of q. A fenced coin waits until isComplete,
@@ -182,10 +182,13 @@ func (r *resolver) resolveCoin(s *step.Step, q *query, index int) bool {
 	previous := r.store.Get(id)
 	state := previous
 	reports := q.appendReports(r.reports[:0], index)
-	if state.Resolve(r.members.Size, reports) && r.conflicts.Confirm(coin.Version{Coin: id, Generation: state.Record.Generation}, q.sentAt, s.Now) {
+	state.Resolve(r.members.Size, reports)
+	if r.isConflictRepeated(s, q, index, &state, reports) {
 		state.AdoptSurvivingRecord(r.members.Size, reports)
 	}
-	if previous.Fenced && q.hasNewerRecord(index, state.Record.Generation) {
+	// Newer records keep the fence even if their holders are in another epoch.
+	isNewer := func(report *quorum.Report) bool { return report.Record.Generation > state.Record.Generation }
+	if previous.Fenced && q.findPeers(q.answered, index, isNewer).Len() >= replica.MinHolderCount {
 		state.Fenced = true
 	}
 	if state.Report != previous.Report {
@@ -194,6 +197,17 @@ func (r *resolver) resolveCoin(s *step.Step, q *query, index int) bool {
 	}
 	before := &q.before[index]
 	return !state.Fenced && (state.Record != before.Record || state.Round != before.Round || before.Fenced && !state.HasVote)
+}
+
+// isConflictRepeated passes on whether reports conflict with state, and returns true if those of an earlier query did too.
+func (r *resolver) isConflictRepeated(s *step.Step, q *query, index int, state *replica.State, reports []quorum.Report) bool {
+	version := coin.Version{Coin: q.request.Coins[index], Generation: state.Record.Generation}
+	dissenters := q.findPeers(q.current, index, state.IsContradictedBy)
+	if dissenters != 0 && state.HasConflict(r.members.Size, reports) {
+		return r.conflicts.Confirm(version, dissenters, state.Fenced, q.sentAt, s.Now)
+	}
+	r.conflicts.Withdraw(version, q.current&^dissenters)
+	return false
 }
 
 func (r *resolver) countResolution(previous, state *replica.State) {
@@ -211,7 +225,7 @@ func (r *resolver) finishQuery(s *step.Step, q *query) {
 	r.sent = slices.DeleteFunc(r.sent, func(other *query) bool { return other == q })
 	r.resolveOpenCoins(s, q, true)
 	if r.isQueryCurrent(q) {
-		r.endAbandonedRounds(s, q)
+		r.reportStalledVotes(s, q)
 	}
 	r.budget.refund(q.charge, len(q.request.Coins)-len(q.open))
 	r.releaseWaiters(s, q)
@@ -243,13 +257,14 @@ func (r *resolver) tick(s *step.Step) {
 		}
 	}
 	r.startNextQuery(s)
+	r.stalls.removeExpired(s.Now)
 	// A peer that has returned may be the one that a vote or a fence was waiting for.
 	if r.members.GetServingPeers()&^r.servingPeers != 0 {
 		r.schedule.resetAt = s.Now
 	}
 	r.servingPeers = r.members.GetServingPeers()
 	for r.scheduledCount < maxScheduledQueries && r.hasLiveQuorum() {
-		ids := r.antiEntropy.AppendMissedCoins(r.schedule.takeDueCoins(r.store, s.Now, r.stalls.remove), s.Now)
+		ids := r.antiEntropy.AppendMissedCoins(r.schedule.takeDueCoins(r.store, s.Now), s.Now)
 		if len(ids) == 0 {
 			return
 		}

@@ -59,8 +59,8 @@ func (s *querySchedule) addOnce(id coin.ID, state *replica.State, now time.Durat
 }
 
 // takeDueCoins returns up to one query's worth of due coins that still have their vote or
-// a fence in coins, and schedules them again. It passes the rounds of the others to onResolved.
-func (s *querySchedule) takeDueCoins(coins *store.Store, now time.Duration, onResolved func(votingRound)) []coin.ID {
+// a fence in coins, and schedules them again.
+func (s *querySchedule) takeDueCoins(coins *store.Store, now time.Duration) []coin.ID {
 	var ids []coin.ID
 	for level := range s.levels {
 		queue := &s.levels[level]
@@ -75,7 +75,6 @@ func (s *querySchedule) takeDueCoins(coins *store.Store, now time.Duration, onRe
 			id := due.version.Coin
 			state, isUnresolved := due.readState(coins)
 			if !isUnresolved {
-				onResolved(due.votingRound)
 				continue
 			}
 			if ids = append(ids, id); due.isRepeated {

@@ -76,7 +76,7 @@ func New(config Config) *Service {
 // Reset forgets every unanswered query and proposal. The wallets that waited for one retry.
 func (v *Service) Reset() {
 	v.certifier = certifier{environment: &v.environment}
-	v.resolver = resolver{environment: &v.environment, resume: v.ServeVote, stalls: stallTable{}}
+	v.resolver = resolver{environment: &v.environment, resume: v.ServeVote, stalls: stallTable{stalls: map[votingRound]*stall{}}}
 }
 
 // BeginServing schedules a query of every stored vote and fence.
@@ -99,7 +99,7 @@ func (v *Service) HandleMessage(s *step.Step, from coin.ServerIndex, message wir
 	case *wire.QueryReply:
 		v.resolver.handleQueryReply(s, from, message)
 	case *wire.Abstain:
-		v.resolver.handleAbstain(s, message)
+		v.resolver.handleAbstain(s, from, message)
 	case *wire.Propose:
 		v.certifier.answerPropose(s, from, message)
 	case *wire.Endorse:

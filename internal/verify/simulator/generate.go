@@ -107,8 +107,8 @@ func (g *generator) drawForgery() Forgery {
 }
 
 func (g *generator) drawKinds() KindSet {
-	const confirmKinds = kindPropose | kindCertify | kindQuery
-	return choose(g, allKinds, allKinds&^walletKinds, confirmKinds, 1<<g.random.IntN(len(kindNames)), KindSet(g.random.Uint32())&allKinds)
+	confirmKinds := kindPropose | kindCertify | kindQuery
+	return choose(g, allKinds, allKinds&^walletKinds, confirmKinds, 1<<g.random.IntN(kindCount), KindSet(g.random.Uint32())&allKinds)
 }
 
 func (g *generator) drawPayment() []Step {

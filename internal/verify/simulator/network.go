@@ -2,7 +2,6 @@ package simulator
 
 import (
 	"net/netip"
-	"strings"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -14,59 +13,6 @@ const (
 	minLatency    = 500 * time.Microsecond
 	defaultJitter = time.Millisecond
 )
-
-// KindSet is a set of message kinds.
-type KindSet uint32
-
-// The message kinds. A request and its reply differ, so that a rule can affect either.
-const (
-	kindHeartbeat KindSet = 1 << iota
-	kindSetRead
-	kindSetReply
-	kindQuery
-	kindQueryReply
-	kindTicketCheck
-	kindTicketCheckReply
-	kindPropose
-	kindEndorse
-	kindCertify
-	kindRelayed
-	kindPing
-	kindCompare
-	kindCompareReply
-	kindDiff
-	kindDiffReply
-	kindAbstain
-	kindWalletRequest
-	kindWalletReply
-
-	allKinds    = kindWalletReply<<1 - 1
-	walletKinds = kindWalletRequest | kindWalletReply
-)
-
-// This fails to compile if wire has a peer kind that is missing above, which would count as a wallet kind.
-var _ [kindWalletRequest]struct{} = [1 << wire.PeerKindCount]struct{}{}
-
-var kindNames = [...]string{"heartbeat", "set_read", "set_reply", "query", "query_reply", "ticket_check", "ticket_check_reply",
-	"propose", "endorse", "certify", "relayed", "ping", "compare", "compare_reply",
-	"diff", "diff_reply", "abstain", "wallet_request", "wallet_reply"}
-
-// String returns the names of the kinds in s.
-func (s KindSet) String() string {
-	if s == allKinds {
-		return "all"
-	}
-	var names []string
-	for bit, name := range kindNames {
-		if s&(1<<bit) != 0 {
-			names = append(names, name)
-		}
-	}
-	return strings.Join(names, "|")
-}
-
-// getKind relies on the peer kinds having the order of their first bytes.
-func getKind(peerMessage []byte) KindSet { return 1 << (peerMessage[0] - 1) }
 
 // linkRule drops, delays or holds the messages of kinds that go from a server of
 // from to a server of to. For a wallet's request only to matters, and for its reply only from.

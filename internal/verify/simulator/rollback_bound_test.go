@@ -34,7 +34,7 @@ func runBeyondBound(t *testing.T, holders quorum.Set, faults ...Step) {
 func TestNewerRecordSurvivesTooManyRollbacks(t *testing.T) {
 	for name, c := range map[string]struct{ holders, restored quorum.Set }{
 		"7 of 13": {selectServers(0, 13), selectServers(6, 13)}, "8 of 13": {selectServers(0, 13), selectServers(5, 13)},
-		"19 of 25": {allOf25, selectServers(6, 25)}, "24 of 25": {allOf25, selectServers(1, 25)},
+		"19 of 25": {allOf25, selectServers(6, 25)}, "23 of 25": {allOf25, selectServers(2, 25)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

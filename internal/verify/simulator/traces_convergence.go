@@ -57,17 +57,18 @@ func buildConvergenceTraces() []Schedule {
 
 		newAbandonedVoteTrace("abstention_replaces_vote",
 			// A's ballot overtakes the request to abstain, and completes a quorum.
-			hold(kindAbstain, allOf5, allOf5), resolve(s0), wait(stallTime), resolve(s0), wait(settleTime), dropQueries(allOf5),
+			resolve(s0), wait(stallTime), hold(kindAbstain, allOf5, allOf5), resolve(s0), wait(settleTime), dropQueries(allOf5),
 			vote(walletA, 0, s2), wait(settleTime), release(kindAbstain, allOf5), awaitStates("P1>A P1>A P1>A P1>- P1>-"),
 			allowQueries(allOf5), awaitStates("A2 A2 A2 A2? A2?")),
 
 		newAbandonedVoteTrace("abstention_in_later_generation",
-			hold(kindAbstain, allOf5, allOf5), resolve(s0), wait(stallTime), resolve(s0), wait(settleTime),
-			vote(walletA, 0, allOf5), awaitStates("A2 A2 A2 A2 A2"),
-			release(kindAbstain, allOf5), expectStatesAfter(settleTime, "A2 A2 A2 A2 A2")),
+			// S2 completes A's quorum, and only then hears that S3 and S4 have abstained.
+			hold(kindAbstain, allOf5, s2), resolve(s0), wait(stallTime), resolve(s0), awaitStates("P1>A P1>A P1 P1>- P1>-"),
+			vote(walletA, 0, s2), awaitStates("A2 A2 A2 A2? A2?"),
+			release(kindAbstain, allOf5), expectStatesAfter(settleTime, "A2 A2 A2 A2? A2?")),
 
 		newAbandonedVoteTrace("abstention_from_old_epoch",
-			hold(kindAbstain, allOf5, allOf5), resolve(s0), wait(stallTime), resolve(s0), wait(settleTime), dropQueries(allOf5),
+			resolve(s0), wait(stallTime), hold(kindAbstain, allOf5, allOf5), resolve(s0), wait(settleTime), dropQueries(allOf5),
 			crash(crashPower, s0), start(s0), awaitStates("P1>A P1>A P1 P1 P1"), wait(recoveryTime),
 			release(kindAbstain, allOf5), expectStatesAfter(settleTime, "P1>A P1>A P1 P1 P1")),
 

@@ -28,7 +28,7 @@ func buildFenceTraces() []Schedule {
 		newTrace("fix_clears_fence", 9,
 			vote(walletA, 0, s0|s1|s2), vote(walletB, 0, s3|s4|s5), vote(walletC, 0, s6|s7), wait(settleTime),
 			allowQueries(s3), resolve(s3), wait(settleTime), allowQueries(s4|s5|s6), resolve(s4|s5|s6), wait(settleTime), dropQueries(allOf9),
-			drop(kindCompare, s7, s8), restore(s7, 0), start(s7), awaitStates("P1>A P1>A P1>A P1/1 P1/1 P1/1 P1/1 P1! P1"), wait(settleTime),
+			drop(kindCompare, s7, s4|s5|s6), restore(s7, 0), start(s7), awaitStates("P1>A P1>A P1>A P1/1 P1/1 P1/1 P1/1 P1! P1"), wait(settleTime),
 			collectTickets(allOf9, s7), wait(settleTime), presentTickets(s7), awaitFixResult("fenced"),
 			// S7's vote would complete a certificate for A in the dead round 0.
 			vote(walletA, 0, s7|s8), wait(settleTime), allowQueries(s0|s1), resolve(s0), wait(settleTime), resolve(s1), wait(settleTime),
@@ -50,8 +50,12 @@ func buildFenceTraces() []Schedule {
 
 		newTrace("rejoin_ignores_higher_round", 5,
 			vote(walletA, 0, s0|s1), vote(walletB, 0, s2|s3), vote(walletC, 0, s4), wait(settleTime),
-			allowQueries(s2), resolve(s2), awaitStates("P1>A P1>A P1/1 P1>B P1>C"),
-			restore(s4, 0), start(s4), allowQueries(s4), awaitStates("P1>A P1>A P1/1 P1>B P1/1")),
+			allowQueries(s2|s3), resolve(s2|s3), awaitStates("P1>A P1>A P1/1 P1/1 P1>C"), dropQueries(allOf5), vote(walletB, 1, s2|s3), wait(settleTime),
+			restore(s4, 0), start(s4), allowQueries(s4), awaitStates("P1>A P1>A P1/1>B P1/1>B P1/1")),
+
+		newAbandonedVoteTrace("ended_round_keeps_fence", awaitStates("P1/1 P1/1 P1/1 P1/1 P1/1"),
+			crash(crashProcess, s4), crash(crashPower, s0), start(s0), awaitStates("P1/1 P1/1 P1/1 P1/1 down"),
+			wipe(s1), start(s1), awaitStates("P1/1 P1?/1 P1/1 P1/1 down")),
 
 		newTrace("rejoin_without_all_peers", 5,
 			vote(walletA, 0, s0|s1|s2|s4), wait(settleTime),

@@ -41,6 +41,7 @@ const (
 	incarnationFile = "server/membership/set_read.go"
 	catchUpFile     = "server/recovery/catch_up.go"
 	abstentionFile  = "server/transfer/abstention.go"
+	stallFile       = "server/transfer/stall.go"
 	antiEntropyFile = "server/recovery/anti_entropy.go"
 )
 
@@ -66,9 +67,9 @@ var safeguards = []safeguard{
 	remove("A certificate has votes of one round", reportFile, "r.Record == record || r.Round == round && r.IsVoteFor(record)", "r.Record == record || r.IsVoteFor(record)"),
 	remove("A dead round ends", transferFile, "size.IsRoundDead(reports, s.Record, round)", "false").
 		exposedBy("no_rounds"),
-	remove("A round is dead only with the missing votes counted", reportFile, "leadingCount+int(n)-voteCount < n.Quorum()", "voteCount >= n.Quorum() && leadingCount < n.Quorum()").
+	remove("A round is dead only with the missing votes counted", reportFile, "+int(n)-decidedCount < n.Quorum()", " < n.Quorum() && decidedCount >= n.Quorum()").
 		exposedBy("round_advanced_while_undecided"),
-	remove("A dead-round proof is for the current generation", reportFile, "report.Record != record || report.Round != round", "report.Round != round"),
+	remove("A dead-round proof is for the current generation", reportFile, "r.Attests(record) && r.HasUsedRound(round)", "!r.Fenced && r.HasUsedRound(round)"),
 	remove("The request's round is not obeyed", transferFile, "	if s.Fenced || s.HasVote ||", "	s.advanceRound(ballot.Round)\n	if s.Fenced || s.HasVote ||").
 		exposedBy("request_round_obeyed"),
 	remove("One vote per round", transferFile, "s.Fenced || s.HasVote ||", "s.Fenced ||"),
@@ -183,23 +184,27 @@ var safeguards = []safeguard{
 	remove("A fenced report is no attestation", reportFile, "return !r.Fenced && (r.Record == record ||", "return (r.Record == record ||"),
 	remove("The fence is durable", "store/entry.go", "flags |= entryIsFenced", "").
 		exposedBy("fence_not_durable"),
-	remove("Recovery keeps its own vote", recoveryFile, "		s.advanceRound(highestRound)\n", "		s.advanceRound(highestRound)\n		s.installRecord(s.Record)\n").
+	remove("Recovery keeps its own vote", recoveryFile, "		s.Fenced = false\n", "		s.Fenced = false\n		s.installRecord(s.Record)\n").
 		exposedBy("recovery_drops_own_vote"),
 	remove("Rule A adopts only a newer record", recoveryFile, "if newest != s.Record {", "if true {").
 		exposedBy("rule_a_readopts_own_generation"),
 	remove("Rule A needs the adoption threshold", recoveryFile, ">= size.AdoptionThreshold()", ">= 1"),
 	remove("Rule A needs a quorum of votes", recoveryFile, "votedInRound) >= size.Quorum()", "votedInRound) >= size.AdoptionThreshold()"),
 	remove("Adoption keeps the fence", recoveryFile, "	s.adoptRecord(size, peerReports)\n",
-		"	before := s.Record\n	if s.adoptRecord(size, peerReports); s.Record != before {\n		s.Fenced = false\n		return false\n	}\n").
+		"	before := s.Record\n	if s.adoptRecord(size, peerReports); s.Record != before {\n		s.Fenced = false\n		return\n	}\n").
 		exposedBy("adoption_clears_fence"),
-	remove("Rule B needs reports without a vote", recoveryFile, "(report.HasVote || report.Round > 0)", "report.Round > 0"),
-	remove("Rule B needs reports in round 0", recoveryFile, "(report.HasVote || report.Round > 0)", "report.HasVote"),
-	remove("Rule B counts fenced reports as unreliable", recoveryFile, "if !report.Fenced {", "if true {"),
+	remove("Rule B needs reports without a vote", recoveryFile, "!r.HasUsedRound(round)", "r.Round <= round"),
+	remove("Rule B needs reports that have not left the round", recoveryFile, "!r.HasUsedRound(round)", "(r.Round != round || !r.HasVote)").
+		testedBy("protocol/replica", "TestResolveFencedCoin"),
+	remove("Rule B applies in any round", recoveryFile, "r.HasUsedRound(round)", "r.HasUsedRound(round&0)").
+		exposedBy("ended_round_keeps_fence"),
+	remove("Rule B counts fenced reports as unreliable", recoveryFile, "!r.Fenced && isClean(r)", "isClean(r)"),
 	remove("Rule C needs every peer", recoveryFile, "len(peerReports) == int(size)-1", "len(peerReports) >= size.Quorum()"),
-	remove("Rule C takes the highest round", recoveryFile, "s.advanceRound(highestRound)", ""),
+	remove("Recovery takes the shared round", recoveryFile, "s.advanceRound(s.findRecoveryRound(peerReports))", "").
+		exposedBy("rejoin_ignores_higher_round"),
 
 	// More rollbacks than the bound.
-	remove("No fence clears below a newer record", recoveryFile, "case newerCount > 0:", "case newerCount < 0:").
+	remove("No fence clears below a newer record", recoveryFile, "s.CountNewerRecords(peerReports) < MinHolderCount && ", "").
 		testedBy(simulatorPackage, "TestRecoveryWaitsForTheLastHolders"),
 	remove("Catch-up waits for every reachable peer", "server/recovery/range_comparison.go", "awaited := peers &^ c.stragglers", "awaited := quorum.Set(0)").
 		testedBy(simulatorPackage, "TestRecoveryWaitsForTheLastHolders"),
@@ -214,9 +219,9 @@ var safeguards = []safeguard{
 	remove("Catch-up skips only empty ranges", "server/membership/range_set.go", "rangeSet(heartbeat.EmptyRanges).has(index)", "index != 0"),
 
 	// Missed records and abandoned votes.
-	remove("A serving server catches up", antiEntropyFile, "generation < missed.Generation", "generation < missed.Generation && false").
+	remove("A serving server catches up", antiEntropyFile, "generation <= missed.Generation", "generation <= missed.Generation && false").
 		exposedBy("missed_record_never_learned"),
-	remove("Catching up waits for late ballots", antiEntropyFile, "s.Now + LateBallotDelay", "s.Now").
+	remove("Catching up waits for late ballots", antiEntropyFile, "s.Now+LateBallotDelay", "s.Now").
 		exposedBy("late_ballot_refused"),
 	remove("A discarded vote keeps its AN", recoveryFile, "else if stored.IsVoteFor(s.Record)", "else if false").
 		exposedBy("discarded_vote_loses_number"),
@@ -224,18 +229,18 @@ var safeguards = []safeguard{
 		exposedBy("votes_wait_for_backoff"),
 	remove("Servers end an abandoned round", abstentionFile, "if len(rounds) > 0 {", "if false {").
 		exposedBy("abandoned_votes_stay"),
-	remove("Each round may stall longer", abstentionFile, "minStallTime << (2 * min(state.Round, stallGrowthRounds))", "minStallTime").
+	remove("Each round may stall longer", stallFile, "minStallTime << (2 * min(round, stallGrowthRounds))", "minStallTime").
 		exposedBy("check_ends_any_round_at_once"),
-	remove("Abstentions must suffice", reportFile, "max(leadingCount, 1)+int(n)-memberCount < n.Quorum()", "leadingCount+memberCount > 0").
+	remove("Abstentions must suffice", reportFile, "+int(n)-countAttestedRecords(reports, record) < n.Quorum()", " > 0").
 		exposedBy("abstention_blocks_round"),
 	remove("Abstentions have distinct tags", transferFile, "byte(server)}", "byte(server) & 0}"),
-	remove("An abstention replaces no vote", transferFile, " || s.Round == round && s.HasVote", "").
+	remove("An abstention replaces no vote", transferFile, "if s.HasVote || s.Fenced {", "if s.Fenced {").
 		exposedBy("abstention_replaces_vote"),
-	remove("An abstention is for the attested record", transferFile, "s.Record != record || s.Round > round", "s.Round > round").
+	remove("An abstention is for the attested record", abstentionFile, "state.Record != asked.Record || ", "").
 		exposedBy("abstention_in_later_generation"),
 	remove("A request to abstain is of the current epoch", abstentionFile, " || request.Epoch != r.members.GetEpoch()", "").
 		exposedBy("abstention_from_old_epoch"),
-	remove("A fenced server does not abstain", transferFile, "s.Fenced || s.Record != record", "s.Record != record").
+	remove("A fenced server does not abstain", transferFile, "if s.HasVote || s.Fenced {", "if s.HasVote {").
 		exposedBy("fenced_server_abstains"),
 	remove("An abstention has a random AN", abstentionFile, "r.random.Fill(number[:])", ""),
 
