@@ -65,3 +65,6 @@ func OpenTicketKeyedRequest(buffer, frame []byte, shares *Shares) (Session, []by
 	plaintext, err := openRequest(buffer, frame, ticketKeyedHeaderSize, requestKey)
 	return Session{header.Nonce, replyKey}, plaintext, err
 }
+
+// IsTicketKeyed reports whether frame has the kind of a fix under key shares.
+func IsTicketKeyed(frame []byte) bool { return len(frame) > 0 && Kind(frame[0]) == KindTicketKeyed }

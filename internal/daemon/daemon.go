@@ -175,6 +175,8 @@ func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 		p.Logger.Warn("dropped damaged data; recovering it from peers", "error", damage)
 	}
 	running := &runningNode{store: coins, flushRequests: make(chan struct{}, 1), activity: make(chan struct{}, 1)}
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	addresses := p.Fleet.Servers[p.self].Addresses
 	if running.wallets, err = transport.Listen(p.getListenAddress(ctx, addresses.Address), transport.ListenerOptions{}); err != nil {
 		return fmt.Errorf("wallet address: %w", err)
@@ -187,7 +189,7 @@ func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 
 	config := server.Config{
 		Self: p.self, Size: p.Fleet.Size(), Fleet: p.Fleet.ID, MintKey: p.Fleet.MintKey, ChannelKey: p.Identity.GetChannelKey(),
-		Store: coins, Host: running, Logger: p.Logger, Observer: p.metrics.NewObserver(),
+		Store: coins, Host: running, StartWorker: workers.Go, Logger: p.Logger, Observer: p.metrics.NewObserver(),
 	}
 	if p.WrapHost != nil {
 		config.Host = p.WrapHost(config.Host)

@@ -51,6 +51,9 @@ type Config struct {
 	// Random supplies every nonce, key and ID. If nil, it is crypto/rand.Reader, which
 	// unlike a seeded generator does not repeat in a resumed memory image.
 	Random io.Reader
+	// StartWorker calls run on a new goroutine, which must end before Store is closed.
+	// If it is nil, fixes are verified and installed within the call that delivers them.
+	StartWorker func(run func())
 	// HeartbeatInterval is 200 ms if zero.
 	HeartbeatInterval time.Duration
 	// Logger receives recovery events. It may be nil.

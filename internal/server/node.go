@@ -59,7 +59,7 @@ func NewNode(config Config) (*Node, error) {
 	n.frontend = frontend.New(frontend.Config{
 		Self: config.Self, Size: config.Size, ChannelKey: config.ChannelKey, Network: config.Host, Random: random, Store: config.Store,
 		Members: shared, Relay: n.relay, Outbox: n.outbox, Grants: n.grants, Issuer: n.issuer, Target: n.target, Writer: n.writer,
-		ObserveLatency: config.Observer.PeerLatency,
+		StartWorker: config.StartWorker, ObserveLatency: config.Observer.PeerLatency,
 	})
 	n.writer.start()
 	return n, nil

@@ -4,6 +4,7 @@ package frontend
 
 import (
 	"crypto/hpke"
+	"runtime"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
+	"example.com/lodestone/internal/workqueue"
 )
 
 // Writer does the work that needs the writer lock. Each method is called without it.
@@ -49,6 +51,8 @@ type Config struct {
 	Issuer     *repair.Issuer
 	Target     *repair.Target
 	Writer     Writer
+	// StartWorker is that of server.Config.
+	StartWorker func(run func())
 	// ObserveLatency receives the round-trip time of each ticket check. It may be nil.
 	ObserveLatency func(peer coin.ServerIndex, latency time.Duration)
 }
@@ -58,6 +62,7 @@ type Frontend struct {
 	config Config
 	// others is the set of all peers.
 	others quorum.Set
+	fixes  fixPipeline
 
 	mutex           sync.Mutex
 	publicKeyBudget tokenBucket
@@ -66,7 +71,10 @@ type Frontend struct {
 
 // New returns the Frontend for config.
 func New(config Config) *Frontend {
-	return &Frontend{config: config, others: config.Size.All().Without(config.Self), publicKeyBudget: tokenBucket{tokens: PublicKeyBurst}}
+	return &Frontend{
+		config: config, others: config.Size.All().Without(config.Self), publicKeyBudget: tokenBucket{tokens: PublicKeyBurst},
+		fixes: fixPipeline{verifiers: workqueue.New(config.StartWorker, max(runtime.GOMAXPROCS(0)/2, 1)), installer: workqueue.New(config.StartWorker, 1)},
+	}
 }
 
 // HandlePackets serves or relays the frames of packets, which it does not retain.
@@ -79,7 +87,7 @@ func (f *Frontend) HandlePackets(packets []wire.Packet) {
 // Tick runs the timeouts of fixes and of the relay, and pushes grants. If isPingDue, the relay pings its peers.
 func (f *Frontend) Tick(isPingDue bool) {
 	b := f.newRequestBatch()
-	b.decided = f.config.Target.Tick(b.decided, b.view.Live, b.now)
+	f.tickTarget()
 	f.config.Relay.ObserveProcesses(&b.view.Processes)
 	f.config.Relay.Tick(isPingDue)
 	f.pushGrants(b)

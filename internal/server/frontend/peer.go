@@ -30,10 +30,7 @@ func (f *Frontend) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) 
 		case *wire.TicketCheck:
 			f.answerTicketCheck(from, message)
 		case *wire.TicketCheckReply:
-			decided, askedAt := f.config.Target.HandleVerdicts(b.decided, from, message)
-			if b.decided = decided; askedAt != 0 && f.config.ObserveLatency != nil {
-				f.config.ObserveLatency(from, b.now-askedAt)
-			}
+			f.handleVerdicts(from, message)
 		default:
 			parsed = append(parsed, message)
 		}

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,16 +33,16 @@ type requestBatch struct {
 	view *membership.View
 	now  time.Duration
 
-	requests, publicKeyRequests []relay.Request
-	headers                     [sliceSize]channel.Header
-	ids                         []coin.ID
-	parser                      wire.RequestParser
-	request                     wire.Request
-	results                     []replica.Result
-	claims                      ticket.Claims
-	shares                      channel.Shares
-	sealer                      outbox.Sealer
-	plaintext                   []byte
+	requests, publicKeyRequests, sealedFixes []relay.Request
+	headers                                  [sliceSize]channel.Header
+	ids                                      []coin.ID
+	parser                                   wire.RequestParser
+	request                                  wire.Request
+	results                                  []replica.Result
+	claims                                   ticket.Claims
+	shares                                   channel.Shares
+	sealer                                   outbox.Sealer
+	plaintext                                []byte
 
 	calls          []*step.Call
 	fixes, decided []*repair.Fix
@@ -59,27 +60,40 @@ func (f *Frontend) newRequestBatch() *requestBatch {
 
 // finishRequestBatch serves the requests of b, then recycles it. Public-key requests go last, since each delays the rest.
 func (f *Frontend) finishRequestBatch(b *requestBatch) {
-	for start := 0; start < len(b.requests); start += sliceSize {
-		f.serveKeyedRequests(b, b.requests[start:min(start+sliceSize, len(b.requests))])
-		f.sendOutput(b)
+	b.requests = slices.DeleteFunc(b.requests, func(request relay.Request) bool {
+		isFix := channel.IsTicketKeyed(request.Frame)
+		if isFix {
+			b.sealedFixes = append(b.sealedFixes, request)
+		}
+		return isFix
+	})
+	f.serveSlices(b, b.requests)
+	for fixes := range slices.Chunk(b.sealedFixes, fixesPerTask) {
+		f.queueSealedFixes(b, fixes)
 	}
 	for index := range b.publicKeyRequests {
 		f.servePublicKeyRequest(b, &b.publicKeyRequests[index])
 		f.sendOutput(b)
 	}
 	if len(b.fixes) > 0 {
-		b.decided = f.config.Target.Submit(b.decided, b.fixes, f.config.Network.Now())
+		f.submitFixes(slices.Clone(b.fixes))
 	}
-	f.applyFixes(b)
 	if b.counters != (Counters{}) {
 		f.mutex.Lock()
 		f.counters.add(&b.counters)
 		f.mutex.Unlock()
 	}
 	b.requests, b.publicKeyRequests, b.fixes = fifo.Truncate(b.requests), fifo.Truncate(b.publicKeyRequests), fifo.Truncate(b.fixes)
-	b.counters = Counters{}
+	b.sealedFixes, b.counters = fifo.Truncate(b.sealedFixes), Counters{}
 	b.sealer.DropNonces()
 	requestBatchPool.Put(b)
+}
+
+func (f *Frontend) serveSlices(b *requestBatch, requests []relay.Request) {
+	for slice := range slices.Chunk(requests, sliceSize) {
+		f.serveKeyedRequests(b, slice)
+		f.sendOutput(b)
+	}
 }
 
 // sendOutput dispatches the calls of b under the writer lock, and sends the replies that needed none.

@@ -28,7 +28,8 @@ type PeerSender interface {
 	SendPeer(peer coin.ServerIndex, message []byte, urgent bool)
 }
 
-// Target collects fixes into batches, and asks each issuer once per batch. It is safe for concurrent use.
+// Target collects fixes into batches, and asks each issuer once per batch.
+// Calls of Submit, HandleVerdicts and Tick must not overlap. The other methods are safe for concurrent use.
 type Target struct {
 	self  coin.ServerIndex
 	size  quorum.Size
@@ -36,7 +37,6 @@ type Target struct {
 
 	pendingCoinCount, invalidTicketCount atomic.Int64
 
-	mutex  sync.Mutex
 	nextID uint64
 	sentAt time.Duration
 	queued []*Fix
@@ -49,7 +49,6 @@ type batch struct {
 	id     uint64
 	sentAt time.Duration
 
-	mutex   sync.Mutex
 	entries []batchEntry
 	// waiting holds the issuers that have not answered, until the batch ends.
 	waiting, answered quorum.Set
@@ -97,7 +96,6 @@ func (t *Target) VerifyFix(request *wire.Request, view *membership.View, claims 
 
 // Submit queues fixes, and appends to decided those with too few valid tickets.
 func (t *Target) Submit(decided, fixes []*Fix, now time.Duration) []*Fix {
-	t.mutex.Lock()
 	for _, fix := range fixes {
 		if fix.issuers.Len() < t.size.Quorum() {
 			decided = append(decided, fix)
@@ -106,7 +104,6 @@ func (t *Target) Submit(decided, fixes []*Fix, now time.Duration) []*Fix {
 		fix.waiting, t.queued = fix.issuers, append(t.queued, fix)
 		t.pendingCoinCount.Add(int64(len(fix.coins)))
 	}
-	t.mutex.Unlock()
 	t.sendQueued(now)
 	return decided
 }
@@ -118,21 +115,17 @@ var checkListsPool = sync.Pool{New: func() any { return new(checkLists) }}
 
 // sendQueued asks each issuer whether it still stands by its tickets of the queued fixes.
 func (t *Target) sendQueued(now time.Duration) {
-	t.mutex.Lock()
 	var fixes []*Fix
 	if len(t.queued) > 0 && now-t.sentAt >= batchInterval {
 		fixes, t.queued, t.sentAt = t.queued, make([]*Fix, 0, len(t.queued)), now
 	}
-	t.mutex.Unlock()
 	for len(fixes) > 0 {
 		lists, _ := checkListsPool.Get().(*checkLists)
 		b := lists.buildBatch(fixes, now)
 		fixes = fixes[len(b.entries):]
 		issuers := b.waiting
-		t.mutex.Lock()
 		t.nextID++
 		b.id, t.batches = t.nextID, append(t.batches, b)
-		t.mutex.Unlock()
 		for issuer := range issuers.Members() {
 			t.peers.SendPeer(issuer, wire.EncodePeerMessage(&wire.TicketCheck{ID: b.id, Coins: lists[issuer]}), true)
 		}
@@ -165,16 +158,12 @@ func (lists *checkLists) buildBatch(fixes []*Fix, now time.Duration) *batch {
 // It returns when the issuer was asked, or 0 if reply matches no batch.
 func (t *Target) HandleVerdicts(decided []*Fix, from coin.ServerIndex, reply *wire.TicketCheckReply) ([]*Fix, time.Duration) {
 	var b *batch
-	t.mutex.Lock()
 	if index := slices.IndexFunc(t.batches, func(b *batch) bool { return b.id == reply.ID }); index >= 0 {
 		b = t.batches[index]
 	}
-	t.mutex.Unlock()
 	if b == nil {
 		return decided, 0
 	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	if !b.waiting.Has(from) {
 		return decided, 0
 	}
@@ -193,7 +182,6 @@ func (t *Target) HandleVerdicts(decided []*Fix, from coin.ServerIndex, reply *wi
 }
 
 // markRefusals marks the coins at the ascending indexes refused of the check that issuer received.
-// Of a decided fix, which another goroutine may be applying, it reads only fields that never change.
 func (b *batch) markRefusals(issuer coin.ServerIndex, refused []uint16) {
 	checkIndex := 0
 	for _, entry := range b.entries {
@@ -228,11 +216,7 @@ func (t *Target) decide(decided []*Fix, entry *batchEntry) []*Fix {
 // wait for no live issuer or have timed out, and appends their undecided fixes to decided.
 func (t *Target) Tick(decided []*Fix, live quorum.Set, now time.Duration) []*Fix {
 	t.sendQueued(now)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	t.batches = slices.DeleteFunc(t.batches, func(b *batch) bool {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
 		if b.waiting&live != 0 && now-b.sentAt < checkTimeout {
 			return false
 		}

@@ -1,0 +1,37 @@
+package workqueue
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestTasksRunInOrderOnAtMostTheWorkerLimit(t *testing.T) {
+	const workerLimit = 2
+	var workers []func()
+	var order []int
+	queue := New(func(run func()) { workers = append(workers, run) }, workerLimit)
+	for index := range 5 {
+		queue.Push(func() { order = append(order, index) })
+	}
+	if len(workers) != workerLimit {
+		t.Fatalf("%d workers started, expected %d", len(workers), workerLimit)
+	}
+	for _, run := range workers {
+		run()
+	}
+	if queue.Push(func() {}); !slices.Equal(order, []int{0, 1, 2, 3, 4}) || len(workers) != workerLimit+1 {
+		t.Errorf("order = %v with %d workers, expected ascending order and a new worker after the idle period", order, len(workers))
+	}
+}
+
+func TestTaskPushedByATaskRunsAfterIt(t *testing.T) {
+	queue := New(nil, 1)
+	var order []string
+	queue.Push(func() {
+		queue.Push(func() { order = append(order, "inner") })
+		order = append(order, "outer")
+	})
+	if !slices.Equal(order, []string{"outer", "inner"}) {
+		t.Errorf("order = %v, expected the outer task first", order)
+	}
+}
