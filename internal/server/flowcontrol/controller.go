@@ -16,6 +16,7 @@ import (
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -30,7 +31,7 @@ const (
 
 // Push is a notice for a subscriber.
 type Push struct {
-	Route   relay.Route
+	Route   route.Route
 	Session channel.Session
 	Notice  wire.Notice
 }
@@ -78,7 +79,7 @@ func New(self coin.ServerIndex, size quorum.Size, clock *membership.Clock, seed 
 
 // PollOrigin is the sender of a poll.
 type PollOrigin struct {
-	Route   relay.Route
+	Route   route.Route
 	Session channel.Session
 	// KeyCoin is the coin whose AN sealed the poll, if IsKeyed.
 	KeyCoin coin.ID

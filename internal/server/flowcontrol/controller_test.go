@@ -11,6 +11,7 @@ import (
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -92,7 +93,7 @@ func (s *testServer) addWallet(behavior behavior) *testWallet {
 	index := uint32(len(s.wallets))
 	w := &testWallet{
 		behavior: behavior, header: wire.BundleHeader{FixCount: 1, CoinCount: 1}, poll: wire.Poll{Subscriber: 1, Partner: testPartner},
-		origin: PollOrigin{Route: relay.NewDirectRoute(wire.Endpoint{Stream: 1}, index, 0), KeyCoin: coin.ID(index), IsKeyed: true, Size: wire.MinPollSize},
+		origin: PollOrigin{Route: route.NewDirect(wire.Endpoint{Stream: 1}, index, 0), KeyCoin: coin.ID(index), IsKeyed: true, Size: wire.MinPollSize},
 	}
 	s.wallets = append(s.wallets, w)
 	return w

@@ -6,6 +6,7 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -91,7 +92,7 @@ func (c *Controller) pushGrant(pushes []Push, s *subscription, target coin.Serve
 		Serving: c.view.Serving, IsSubscribed: true, NeedsPoll: s.isRestored, Sequence: s.sequence,
 		Recoveries: []wire.Recovery{c.targets[target].recovery}, Grants: []wire.Grant{c.describeGrant(c.issueGrant(s, target, now))},
 	}
-	route := relay.NewDirectRoute(s.endpoint, s.client, maxNoticeSize-wire.PacketHeaderSize-wire.MaxEnvelopeOverhead)
+	route := route.NewDirect(s.endpoint, s.client, maxNoticeSize-wire.PacketHeaderSize-wire.MaxEnvelopeOverhead)
 	return append(pushes, Push{route, s.session, notice})
 }
 

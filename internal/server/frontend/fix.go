@@ -6,8 +6,8 @@ import (
 
 	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/server/repair"
+	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
 	"example.com/lodestone/internal/workqueue"
 )
@@ -29,7 +29,7 @@ type fixPipeline struct {
 }
 
 // queueSealedFixes copies the frames of requests, and has the verifiers serve them.
-func (f *Frontend) queueSealedFixes(b *requestBatch, requests []relay.Request) {
+func (f *Frontend) queueSealedFixes(b *requestBatch, requests []route.Request) {
 	size := 0
 	for index := range requests {
 		size += len(requests[index].Frame)

@@ -14,8 +14,8 @@ import (
 	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/outbox"
-	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/server/repair"
+	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/wire"
 )
@@ -33,7 +33,7 @@ type requestBatch struct {
 	view *membership.View
 	now  time.Duration
 
-	requests, publicKeyRequests, sealedFixes []relay.Request
+	requests, publicKeyRequests, sealedFixes []route.Request
 	headers                                  [sliceSize]channel.Header
 	ids                                      []coin.ID
 	parser                                   wire.RequestParser
@@ -60,7 +60,7 @@ func (f *Frontend) newRequestBatch() *requestBatch {
 
 // finishRequestBatch serves the requests of b, then recycles it. Public-key requests go last, since each delays the rest.
 func (f *Frontend) finishRequestBatch(b *requestBatch) {
-	b.requests = slices.DeleteFunc(b.requests, func(request relay.Request) bool {
+	b.requests = slices.DeleteFunc(b.requests, func(request route.Request) bool {
 		isFix := channel.IsTicketKeyed(request.Frame)
 		if isFix {
 			b.sealedFixes = append(b.sealedFixes, request)
@@ -89,7 +89,7 @@ func (f *Frontend) finishRequestBatch(b *requestBatch) {
 	requestBatchPool.Put(b)
 }
 
-func (f *Frontend) serveSlices(b *requestBatch, requests []relay.Request) {
+func (f *Frontend) serveSlices(b *requestBatch, requests []route.Request) {
 	for slice := range slices.Chunk(requests, sliceSize) {
 		f.serveKeyedRequests(b, slice)
 		f.sendOutput(b)
@@ -105,7 +105,7 @@ func (f *Frontend) sendOutput(b *requestBatch) {
 	f.config.Outbox.SubmitReplies(f.config.Store.Position(), &b.sealer)
 }
 
-func (f *Frontend) serveKeyedRequests(b *requestBatch, requests []relay.Request) {
+func (f *Frontend) serveKeyedRequests(b *requestBatch, requests []route.Request) {
 	b.view, b.now, b.ids = f.config.Members.GetView(), f.config.Network.Now(), b.ids[:0]
 	for index := range requests {
 		if b.headers[index], _ = channel.ParseHeader(requests[index].Frame); b.headers[index].Kind == channel.KindKeyed {
@@ -150,7 +150,7 @@ func (f *Frontend) serveKeyedRequests(b *requestBatch, requests []relay.Request)
 	}
 }
 
-func (f *Frontend) servePublicKeyRequest(b *requestBatch, request *relay.Request) {
+func (f *Frontend) servePublicKeyRequest(b *requestBatch, request *route.Request) {
 	b.view, b.now = f.config.Members.GetView(), f.config.Network.Now()
 	f.mutex.Lock()
 	f.publicKeyBudget.refill(b.now, publicKeyRate, PublicKeyBurst)
@@ -169,7 +169,7 @@ func (f *Frontend) servePublicKeyRequest(b *requestBatch, request *relay.Request
 }
 
 // serveRequest answers a poll or a request for a ticket, queues a fix, and makes a call of anything else.
-func (f *Frontend) serveRequest(b *requestBatch, origin *relay.Request, header *channel.Header, session *channel.Session, plaintext []byte) {
+func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *channel.Header, session *channel.Session, plaintext []byte) {
 	var err error
 	b.request, err = b.parser.Parse(plaintext)
 	request := &b.request
@@ -245,9 +245,9 @@ func (f *Frontend) pushGrants(b *requestBatch) {
 }
 
 // prepareCall moves the request of b to a Call, and does its work that needs no lock.
-func (f *Frontend) prepareCall(b *requestBatch, route relay.Route, header *channel.Header, session *channel.Session) *step.Call {
+func (f *Frontend) prepareCall(b *requestBatch, path route.Route, header *channel.Header, session *channel.Session) *step.Call {
 	c := step.NewCall()
-	c.Route, c.Session, c.Request = route, *session, b.request
+	c.Route, c.Session, c.Request = path, *session, b.request
 	c.Parser, b.parser = b.parser, c.Parser
 	f.config.Writer.PrepareCall(c)
 	if c.Request.HandledSum != 0 && header.Kind == channel.KindKeyed {

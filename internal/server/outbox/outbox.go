@@ -8,6 +8,7 @@ import (
 	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/server/route"
 )
 
 // Requests are refused while more than maxHeldCount messages or maxHeldBytes wait for a sync.
@@ -61,7 +62,7 @@ type Outbox struct {
 
 	mutex           sync.Mutex
 	durablePosition uint64
-	replies         heldQueue[relay.Reply]
+	replies         heldQueue[route.Reply]
 	messages        heldQueue[Message]
 }
 
@@ -95,7 +96,7 @@ func (b *Outbox) SubmitMessages(position uint64, messages []Message) {
 }
 
 // hold keeps replies and messages, unless position is already durable.
-func (b *Outbox) hold(position uint64, replies []relay.Reply, messages []Message) bool {
+func (b *Outbox) hold(position uint64, replies []route.Reply, messages []Message) bool {
 	if len(replies)+len(messages) == 0 {
 		return false
 	}
@@ -110,7 +111,7 @@ func (b *Outbox) hold(position uint64, replies []relay.Reply, messages []Message
 	return true
 }
 
-func (b *Outbox) countHeld(replies []relay.Reply, messages []Message, sign int64) {
+func (b *Outbox) countHeld(replies []route.Reply, messages []Message, sign int64) {
 	size := 0
 	for index := range replies {
 		size += len(replies[index].Frame)

@@ -6,7 +6,7 @@ import (
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/entropy"
-	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -23,7 +23,7 @@ type Sealer struct {
 	nonceStorage  [MaxNonceCount * len(channel.Nonce{})]byte
 	plaintext     []byte
 
-	afterSync, immediate []relay.Reply
+	afterSync, immediate []route.Reply
 }
 
 // Expect announces about replyCount replies, whose nonces come from random.
@@ -35,12 +35,12 @@ func (s *Sealer) Expect(random entropy.Source, replyCount int) {
 func (s *Sealer) DropNonces() { s.unusedNonces = nil }
 
 // AddFrame queues frame, which is complete and shows no state.
-func (s *Sealer) AddFrame(route *relay.Route, frame []byte) {
-	s.immediate = append(s.immediate, relay.Reply{Route: *route, Frame: frame})
+func (s *Sealer) AddFrame(path *route.Route, frame []byte) {
+	s.immediate = append(s.immediate, route.Reply{Route: *path, Frame: frame})
 }
 
 // AddReply seals and queues reply.
-func (s *Sealer) AddReply(route *relay.Route, session *channel.Session, reply *wire.Reply) {
+func (s *Sealer) AddReply(path *route.Route, session *channel.Session, reply *wire.Reply) {
 	var nonce channel.Nonce
 	if len(s.unusedNonces) == 0 {
 		s.unusedNonces = s.nonceStorage[:min(max(s.expectedCount, 1), MaxNonceCount)*len(nonce)]
@@ -48,7 +48,7 @@ func (s *Sealer) AddReply(route *relay.Route, session *channel.Session, reply *w
 	}
 	s.unusedNonces = s.unusedNonces[copy(nonce[:], s.unusedNonces):]
 	s.plaintext = reply.Append(s.plaintext[:0])
-	sealed := relay.Reply{Route: *route, Frame: session.SealReply(nonce, s.plaintext), IsFixed: isFixed(reply)}
+	sealed := route.Reply{Route: *path, Frame: session.SealReply(nonce, s.plaintext), IsFixed: isFixed(reply)}
 	if reply.Status == wire.StatusOK {
 		s.afterSync = append(s.afterSync, sealed)
 	} else {

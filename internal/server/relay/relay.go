@@ -7,6 +7,7 @@ import (
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -83,7 +84,7 @@ func (r *Relay) send(out *delivery) {
 }
 
 // RoutePackets forwards the frames of packets that are for live peers, and appends those for this server to requests.
-func (r *Relay) RoutePackets(requests []Request, packets []wire.Packet, live quorum.Set) []Request {
+func (r *Relay) RoutePackets(requests []route.Request, packets []wire.Packet, live quorum.Set) []route.Request {
 	out := delivery{now: r.network.Now()}
 	var unbundledStorage, bundleStorage [maxPacketFrames]wire.Envelope
 	for _, packet := range packets {
@@ -115,7 +116,7 @@ func (r *Relay) RoutePackets(requests []Request, packets []wire.Packet, live quo
 }
 
 // routeBundle gives envelopes one reply group, unless they are a single frame for this server.
-func (r *Relay) routeBundle(out *delivery, requests []Request, endpoint wire.Endpoint, header wire.BundleHeader, envelopes []wire.Envelope) []Request {
+func (r *Relay) routeBundle(out *delivery, requests []route.Request, endpoint wire.Endpoint, header wire.BundleHeader, envelopes []wire.Envelope) []route.Request {
 	if header.Grant != 0 {
 		size := 0
 		for index := range envelopes {
@@ -127,7 +128,7 @@ func (r *Relay) routeBundle(out *delivery, requests []Request, endpoint wire.End
 		return requests
 	}
 	if first := &envelopes[0]; len(envelopes) == 1 && first.Server == r.self && header.Grant == 0 {
-		return append(requests, Request{NewDirectRoute(endpoint, first.Client, getReplyLimit(endpoint, len(first.Frame))), first.Frame})
+		return append(requests, route.Request{Route: route.NewDirect(endpoint, first.Client, getReplyLimit(endpoint, len(first.Frame))), Frame: first.Frame})
 	}
 	requestSize := 0
 	for index := range envelopes {
@@ -150,9 +151,9 @@ func (r *Relay) routeBundle(out *delivery, requests []Request, endpoint wire.End
 	for _, envelope := range envelopes {
 		switch {
 		case envelope.Server == r.self:
-			route := NewDirectRoute(endpoint, envelope.Client, getReplyLimit(endpoint, len(envelope.Frame)))
-			route.kind, route.group = routeGroup, group
-			requests = append(requests, Request{route, envelope.Frame})
+			path := route.NewDirect(endpoint, envelope.Client, getReplyLimit(endpoint, len(envelope.Frame)))
+			path.Kind, path.Group = route.OwnGroup, group
+			requests = append(requests, route.Request{Route: path, Frame: envelope.Frame})
 		case r.links[envelope.Server].addRequest(wire.RelayedFrame{Group: group, Client: envelope.Client, Frame: envelope.Frame}):
 			out.changedLinks = out.changedLinks.With(envelope.Server)
 			relayedCount++
@@ -166,11 +167,11 @@ func (r *Relay) routeBundle(out *delivery, requests []Request, endpoint wire.End
 }
 
 // RouteBatch returns the replies in a batch of peer from to their wallets, and appends its requests to requests.
-func (r *Relay) RouteBatch(requests []Request, from coin.ServerIndex, batch []byte) []Request {
+func (r *Relay) RouteBatch(requests []route.Request, from coin.ServerIndex, batch []byte) []route.Request {
 	out, previousCount := delivery{now: r.network.Now()}, len(requests)
 	for relayed := range wire.ParseRelayed(batch) {
 		if relayed.Kind == wire.RelayedRequest {
-			requests = append(requests, Request{Route{Client: relayed.Client, kind: routePeer, peer: from, group: relayed.Group}, relayed.Frame})
+			requests = append(requests, route.Request{Route: route.Route{Client: relayed.Client, Kind: route.PeerGroup, Peer: from, Group: relayed.Group}, Frame: relayed.Frame})
 		} else {
 			r.groups.addReply(&out, relayed.Group, wire.Envelope{Client: relayed.Client, Server: from, Frame: relayed.Frame}, relayed.Kind == wire.RelayedFixReply)
 		}
@@ -183,31 +184,31 @@ func (r *Relay) RouteBatch(requests []Request, from coin.ServerIndex, batch []by
 }
 
 // SendReplies sends replies along their routes. It drops one that exceeds its packet or the amplification limit.
-func (r *Relay) SendReplies(replies []Reply) {
+func (r *Relay) SendReplies(replies []route.Reply) {
 	if len(replies) == 0 {
 		return
 	}
 	out := delivery{now: r.network.Now()}
 	for index := range replies {
-		reply, route := &replies[index], &replies[index].Route
-		envelope := wire.Envelope{Client: route.Client, Server: r.self, Frame: reply.Frame}
-		switch route.kind {
-		case routePeer:
-			relayed := wire.RelayedFrame{Kind: wire.RelayedReply, Group: route.group, Client: route.Client, Frame: reply.Frame}
+		reply, path := &replies[index], &replies[index].Route
+		envelope := wire.Envelope{Client: path.Client, Server: r.self, Frame: reply.Frame}
+		switch path.Kind {
+		case route.PeerGroup:
+			relayed := wire.RelayedFrame{Kind: wire.RelayedReply, Group: path.Group, Client: path.Client, Frame: reply.Frame}
 			if reply.IsFixed {
 				relayed.Kind = wire.RelayedFixReply
 			}
-			r.links[route.peer].addReply(relayed)
-			out.changedLinks = out.changedLinks.With(route.peer)
-		case routeGroup:
-			if len(reply.Frame) > int(route.maxFrameSize) {
+			r.links[path.Peer].addReply(relayed)
+			out.changedLinks = out.changedLinks.With(path.Peer)
+		case route.OwnGroup:
+			if len(reply.Frame) > int(path.MaxFrameSize) {
 				envelope.Frame = nil
 			}
-			r.groups.addReply(&out, route.group, envelope, reply.IsFixed)
-		case routeDirect:
-			if len(reply.Frame) <= int(route.maxFrameSize) && fitsPacket(route.Endpoint, wire.PacketHeaderSize, reply.Frame) {
+			r.groups.addReply(&out, path.Group, envelope, reply.IsFixed)
+		case route.Direct:
+			if len(reply.Frame) <= int(path.MaxFrameSize) && fitsPacket(path.Endpoint, wire.PacketHeaderSize, reply.Frame) {
 				buffer := make([]byte, 0, wire.PacketHeaderSize+wire.MaxEnvelopeOverhead+len(reply.Frame))
-				out.packets = append(out.packets, wire.Packet{Endpoint: route.Endpoint, Data: wire.AppendEnvelope(buffer, envelope)})
+				out.packets = append(out.packets, wire.Packet{Endpoint: path.Endpoint, Data: wire.AppendEnvelope(buffer, envelope)})
 			}
 		}
 	}

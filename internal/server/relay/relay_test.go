@@ -8,6 +8,7 @@ import (
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -77,12 +78,12 @@ func buildPacket(header *wire.BundleHeader, size int, servers ...coin.ServerInde
 }
 
 // routePacket passes packet to server 0, and returns its requests for that server.
-func (f *testFleet) routePacket(endpoint wire.Endpoint, packet []byte) []Request {
+func (f *testFleet) routePacket(endpoint wire.Endpoint, packet []byte) []route.Request {
 	return f.servers[0].RoutePackets(nil, []wire.Packet{{Endpoint: endpoint, Data: packet}}, fleetSize.All())
 }
 
 // deliverMessages ticks server from, passes its messages to server to, and returns the requests in them.
-func (f *testFleet) deliverMessages(from, to coin.ServerIndex) (requests []Request) {
+func (f *testFleet) deliverMessages(from, to coin.ServerIndex) (requests []route.Request) {
 	f.servers[from].flush(f.servers[from].others, false)
 	for _, message := range f.servers[from].messages[to] {
 		if wire.IsRelayed(message) {
@@ -100,10 +101,10 @@ func (f *testFleet) deliverMessages(from, to coin.ServerIndex) (requests []Reque
 	return requests
 }
 
-func buildReplies(requests []Request, size int, isFixed bool) (replies []Reply) {
+func buildReplies(requests []route.Request, size int, isFixed bool) (replies []route.Reply) {
 	frame := make([]byte, size)
 	for _, request := range requests {
-		replies = append(replies, Reply{Route: request.Route, Frame: frame, IsFixed: isFixed})
+		replies = append(replies, route.Reply{Route: request.Route, Frame: frame, IsFixed: isFixed})
 	}
 	return replies
 }

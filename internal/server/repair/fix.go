@@ -10,7 +10,7 @@ import (
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/server/membership"
-	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )
@@ -26,7 +26,7 @@ type claimedCoin struct {
 
 // Fix is a fix request whose tickets the target has verified.
 type Fix struct {
-	Route   relay.Route
+	Route   route.Route
 	Session channel.Session
 
 	// view holds the epoch and the keys under which the tickets were verified.

@@ -6,13 +6,13 @@ import (
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
-	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
 )
 
 // Call is one wallet request that needs the writer lock, and may wait for a query of the peers.
 type Call struct {
-	Route   relay.Route
+	Route   route.Route
 	Session channel.Session
 	// Request aliases Parser.
 	Request wire.Request
