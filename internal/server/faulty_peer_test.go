@@ -10,6 +10,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/transfer"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -79,4 +80,19 @@ func TestOnePeerNeitherRaisesARoundNorEndsItAtOnce(t *testing.T) {
 		}
 	}
 	f.requireSpendable()
+}
+
+func TestOnePeerCannotFillTheStoreWithAbstentions(t *testing.T) {
+	f := newWalletFleet(t, 2, time.Millisecond)
+	request := &wire.Abstain{Exchange: f.hosts[corruptPeer].node.writer.members.NewExchange(), Reason: wire.ReasonChecked}
+	for block := range coin.ID(wire.MaxRequestCoins) {
+		request.Rounds = append(request.Rounds, quorum.Proposal{Coin: (block + 1) * wire.BlockSize})
+	}
+	for range 2 {
+		f.runFor(time.Second / 2)
+		f.hosts[0].node.HandlePeerMessages(corruptPeer, [][]byte{wire.EncodePeerMessage(request)})
+	}
+	if count := f.hosts[0].node.GetStatus().Counters.Abstentions; count != transfer.MaxCreatedBlocks {
+		t.Errorf("the server abstained in %d empty blocks, expected %d", count, transfer.MaxCreatedBlocks)
+	}
 }

@@ -21,8 +21,9 @@ type transferItem struct {
 	// spentTree is the tree of tokens. It is nil until a server or an outcome needs it.
 	spentTree *coin.Tree
 
-	// round is the highest round that a server has ever attested.
-	round quorum.Round
+	// round is the highest round that two servers have ever attested. hasLaterRound means that any has reported one above 0.
+	round         quorum.Round
+	hasLaterRound bool
 	// voters holds the servers that have reported a vote for record in round.
 	voters quorum.Set
 	check.ReportSet
@@ -65,34 +66,29 @@ func (item *transferItem) buildBallot(server coin.ServerIndex) wire.Ballot {
 	return ballot
 }
 
-// findCurrentRound returns the highest round in the latest reports. It is below
+// findCurrentRound returns the second-highest round in the latest reports. It is below
 // item.round after a rollback of the only servers that were in that round.
-func (item *transferItem) findCurrentRound() (round quorum.Round) {
-	if item.round == 0 {
+func (item *transferItem) findCurrentRound() quorum.Round {
+	if !item.hasLaterRound {
 		return 0
 	}
-	for server := range item.Answered.Members() {
-		round = max(round, item.getAttestedRound(&item.Reports[server]))
-	}
-	return round
-}
-
-// getAttestedRound returns report's round of this transfer, or 0 if it attests none.
-func (item *transferItem) getAttestedRound(report *quorum.Report) quorum.Round {
-	if report.Fenced || report.Record.Generation != item.intent.entry.Version.Generation {
-		return 0
-	}
-	return report.Round
+	return quorum.FindSharedRound(item.Reports[:], func(r *quorum.Report) bool {
+		return !r.Fenced && r.Record.Generation == item.intent.entry.Version.Generation
+	})
 }
 
 func (item *transferItem) addReport(server coin.ServerIndex, reply *wire.Reply, report quorum.Report) {
 	item.Add(server, reply.Epoch, report)
 	item.acknowledgements[server] = ledger.GetAcknowledgement(reply)
-	if round := item.getAttestedRound(&report); round > item.round {
-		item.round, item.voters = round, 0
+	item.hasLaterRound = item.hasLaterRound || report.Round > 0
+	candidates := quorum.Set(0).With(server)
+	if round := item.findCurrentRound(); round > item.round {
+		item.round, item.voters, candidates = round, 0, item.Answered
 	}
-	if report.Round == item.round && report.IsVoteFor(item.record) {
-		item.voters = item.voters.With(server)
+	for voter := range candidates.Members() {
+		if latest := &item.Reports[voter]; latest.Round == item.round && latest.IsVoteFor(item.record) {
+			item.voters = item.voters.With(voter)
+		}
 	}
 }
 

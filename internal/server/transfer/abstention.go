@@ -8,6 +8,9 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
+// MaxCreatedBlocks is how many blocks of the store one peer can make a process allocate for abstentions on unminted coins.
+const MaxCreatedBlocks = 64
+
 // reportStalledVotes asks the peers to abstain on each open coin of q that has a vote; they decide when.
 // It asks only if their abstentions suffice, since fewer would block the round without ending it.
 func (r *resolver) reportStalledVotes(s *step.Step, q *query) {
@@ -61,15 +64,20 @@ func (r *resolver) handleAbstain(s *step.Step, from coin.ServerIndex, request *w
 				r.schedule.addOnce(asked.Coin, &state, s.Now)
 			}
 		}
-		if stalled.isAbandoned(state.Round, request.Reason, s.Now) && r.abstain(s, asked.Coin, &state) {
+		if stalled.isAbandoned(state.Round, request.Reason, s.Now) && r.abstain(s, from, asked.Coin, &state) {
 			abstained = append(abstained, quorum.Proposal{Coin: asked.Coin, Record: state.Record, Round: state.Round})
 		}
 	}
 	r.sendAbstain(s, wire.ReasonAbstained, abstained)
 }
 
-// abstain stores an abstention, unless state has a vote or a fence, and reports whether it did.
-func (r *resolver) abstain(s *step.Step, id coin.ID, state *replica.State) bool {
+// abstain stores an abstention at the request of peer, unless state has a vote or a fence, and reports whether it did.
+func (r *resolver) abstain(s *step.Step, peer coin.ServerIndex, id coin.ID, state *replica.State) bool {
+	if block := int(id / wire.BlockSize); !r.store.HasBlocks(block, block+1) {
+		if r.createdBlockCounts[peer]++; r.createdBlockCounts[peer] > MaxCreatedBlocks {
+			return false
+		}
+	}
 	var number coin.AuthenticityNumber
 	r.random.Fill(number[:])
 	if !state.Abstain(r.members.Self, number) {

@@ -59,6 +59,7 @@ type resolver struct {
 	budget                        queryBudget
 	schedule                      querySchedule
 	stalls                        stallTable
+	createdBlockCounts            [coin.MaxServers]int
 	// servingPeers is the set of serving peers at the last tick.
 	servingPeers quorum.Set
 }

@@ -53,11 +53,11 @@ func buildTransferTraces() []Schedule {
 			healNetwork(), operate(actionStartWallet, walletC), leakTokens(walletC),
 			awaitOutcome(walletC, "saved"), awaitStates("C2 C2 C2 C2 C2")),
 
-		newTrace("wallet_keeps_rolled_back_round", 5,
-			// C's vote ends round 0, but only S4 learns that, and S4 is then wiped.
-			vote(walletA, 0, s0|s1), vote(walletB, 0, s2|s3), wait(settleTime), allowQueries(s4), drop(kindWalletRequest, allOf5, s0|s1|s2|s3),
-			operate(actionStartWallet, walletC), leakTokens(walletC), awaitStates("P1>A P1>A P1>B P1>B P1/1>C"),
-			wipe(s4), start(s4), healNetwork(), drop(kindAbstain, allOf5, allOf5), awaitStates("C2 C2 C2 C2 C2")),
+		newTrace("wallet_keeps_rolled_back_round", 9,
+			// C's votes end round 0, but only S7 and S8 learn that, and both are then wiped.
+			vote(walletA, 0, s0|s1|s2), vote(walletB, 0, s3|s4|s5|s6), wait(settleTime), allowQueries(s7|s8), drop(kindWalletRequest, allOf9, allOf9&^(s7|s8)),
+			operate(actionStartWallet, walletC), leakTokens(walletC), awaitStates("P1>A P1>A P1>A P1>B P1>B P1>B P1>B P1/1>C P1/1>C"),
+			wipe(s7|s8), start(s7|s8), healNetwork(), drop(kindAbstain, allOf9, allOf9), awaitStates("C2 C2 C2 C2 C2 C2 C2 C2 C2")),
 
 		newTrace("request_round_obeyed", 5,
 			vote(walletA, 0, s0|s1|s2|s3), wait(settleTime),
