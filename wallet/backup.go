@@ -35,12 +35,14 @@ func (w *Wallet) Backup(options BackupOptions) ([]byte, error) {
 }
 
 // WriteBackup is [Wallet.WriteBackup] for the host and all its wallets, each at an instant of its own.
-// [RestoreHost] reads it.
+// [RestoreHost] reads it. Of a wallet in [Host.ListDamagedWallets] it has the seed and what precedes the damage.
 func (h *Host) WriteBackup(ctx context.Context, output io.Writer, options BackupOptions) error {
 	var stores []*walletstore.Store
-	for _, w := range *h.wallets.Load() {
+	h.mutex.RLock()
+	for _, w := range h.walletsByID {
 		stores = append(stores, w.store)
 	}
+	h.mutex.RUnlock()
 	return h.writeBackup(h.database.Export(ctx, stores), output, options)
 }
 

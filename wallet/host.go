@@ -112,7 +112,7 @@ func (h *Host) loadWallets() error {
 	}
 	wallets, errs := make([]*Wallet, len(stores)), make([]error, len(stores))
 	runInParallel(len(stores), func(index int) {
-		entries, err := stores[index].ReadEntries()
+		entries, err := readUndamagedEntries(stores[index])
 		wallets[index], errs[index] = newWallet(h, uint32(index), stores[index], entries), err
 	})
 	h.wallets.Store(&wallets)
@@ -150,8 +150,13 @@ func (h *Host) addWallet(id string, entries []client.Entry) (*Wallet, error) {
 	index, exists := slices.BinarySearchFunc(h.walletsByID, id, compareID)
 	if h.isClosed {
 		return nil, ErrClosed
-	} else if exists {
+	} else if exists && (entries == nil || h.walletsByID[index].store.DamageErr() == nil) {
 		return nil, ErrExists
+	} else if exists {
+		h.walletsByID[index].client.Close()
+		h.walletsByID = slices.Delete(h.walletsByID, index, index+1)
+	} else if h.getUnidentifiedDamage() != nil {
+		entries = []client.Entry{{Kind: client.EntryRecreated}}
 	}
 	wallets := *h.wallets.Load()
 	w := newWallet(h, uint32(len(wallets)), h.database.NewStore(h.database.DeriveIdentity(id)), slices.Values(entries))
@@ -164,14 +169,18 @@ func (h *Host) addWallet(id string, entries []client.Entry) (*Wallet, error) {
 	return w, nil
 }
 
-// Wallet returns the wallet with id. The only error is [ErrNotExist].
+// Wallet returns the wallet with id. The errors are [ErrNotExist], and [ErrCorrupt] for a damaged wallet.
 func (h *Host) Wallet(id string) (*Wallet, error) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	if index, exists := slices.BinarySearchFunc(h.walletsByID, id, compareID); exists {
-		return h.walletsByID[index], nil
+	index, exists := slices.BinarySearchFunc(h.walletsByID, id, compareID)
+	if !exists {
+		return nil, cmp.Or(h.getUnidentifiedDamage(), fmt.Errorf("%w with ID %.64q in this host", ErrNotExist, id))
 	}
-	return nil, fmt.Errorf("%w with ID %.64q in this host", ErrNotExist, id)
+	if err := h.walletsByID[index].store.DamageErr(); err != nil {
+		return nil, err
+	}
+	return h.walletsByID[index], nil
 }
 
 // ListWallets returns, ascending, the IDs that sort after after: at most limit of them, unless limit is 0.
@@ -189,7 +198,11 @@ func (h *Host) ListWallets(after string, limit int) []string {
 }
 
 // WalletCount returns the number of wallets.
-func (h *Host) WalletCount() int { return len(*h.wallets.Load()) }
+func (h *Host) WalletCount() int {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return len(h.walletsByID)
+}
 
 // Fleet returns the host's fleet. The caller must not modify it.
 func (h *Host) Fleet() *fleet.Fleet { return h.fleet.Load() }

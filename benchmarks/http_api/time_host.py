@@ -63,7 +63,7 @@ def measure_host(directory: str, fleet: str, payer: Daemon, wallet_count: int) -
             time_call("Balance", wallet, "/v1/balance")
             time_call("Receive 1 coin", wallet, "/v1/receive", {"payment": call(payer, "/v1/send", {"count": 1})["payment"]})
             time_call("Send 1 coin", wallet, "/v1/send", {"count": 1})
-            time_call("Backup of all wallets", host, "/v1/backup", {})
+            time_call("Backup of all wallets", host.select_backup_token(), "/v1/backup", {})
         peak = next(line for line in pathlib.Path(f"/proc/{host.process.pid}/status").read_text().splitlines() if line.startswith("VmHWM"))
         return {label: format_durations(values) for label, values in durations.items()} | {
             "Peak resident MB in the last run": f"{int(peak.split()[1]) * 1024 / 1e6:,.0f}",

@@ -56,7 +56,7 @@ def time_routes(payer: Daemon, payee: Daemon, coin_count: int, durations: dict[s
     call("Lookup by idempotency key", payer, "/v1/lookup?idempotency_key=mint", id=mint_id)
     call("Health", payer, "/healthz")
     call("Metrics", payer, "/metrics")
-    call("Backup", payer, "/v1/backup", {})
+    call("Backup", payer.select_backup_token(), "/v1/backup", {})
     call("Events, first event", payer, "/v1/events")
     call("Description", payer, "/openapi.yaml")
     for scope, count, selection in ("1 coin", 1, {"coins": [first_id]}), ("all coins", coin_count, {}):

@@ -16,12 +16,15 @@ func IsLoopback(host string) bool {
 	return strings.EqualFold(host, "localhost") || err == nil && address.IsLoopback()
 }
 
-// access names the tokens that a route accepts. Options.Token is accepted by all.
+// access names the tokens that a route accepts. Options.Token is accepted by all but accessBackup.
 type access int
 
 const (
 	accessDaemon access = iota
 	accessMetrics
+	// accessBackup accepts Options.Token only if Options.Passphrase hides the seed
+	// from its holder, because a new token could not take the seed back.
+	accessBackup
 	// accessWallet accepts the token of the hosted wallet in the path.
 	accessWallet
 	// accessPublic needs no token and no known Host, because a probe has neither.
@@ -40,16 +43,29 @@ func (c *call) checkAccess(required access) error {
 		return fmt.Errorf("%w: the Host header is %.64q, expected localhost, a loopback address or a name given to --allow-host", errForbiddenHost, host)
 	}
 	scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
-	if token = strings.TrimSpace(token); strings.EqualFold(scheme, "Bearer") && token != "" && c.isAccepted(token, required) {
-		return nil
+	if token = strings.TrimSpace(token); !strings.EqualFold(scheme, "Bearer") || token == "" {
+		return errTokenRequired
 	}
-	return fmt.Errorf("%w: expected the header 'Authorization: Bearer TOKEN' with a token for this route", errUnauthorized)
+	return c.checkToken(token, required)
 }
 
-func (c *call) isAccepted(token string, required access) bool {
-	return isSameSecret(token, c.options.Token) ||
-		required == accessMetrics && isSameSecret(token, c.options.MetricsToken) ||
-		required == accessWallet && c.tokens != nil && c.tokens.isValid(c.request.PathValue(walletParameter), token)
+var errTokenRequired = fmt.Errorf("%w: expected the header 'Authorization: Bearer TOKEN' with a token for this route", errUnauthorized)
+
+func (c *call) checkToken(token string, required access) error {
+	switch isDaemonToken := isSameSecret(token, c.options.Token); {
+	case isDaemonToken && required == accessBackup && c.options.Passphrase == "":
+		return fmt.Errorf("%w: a backup without the daemon's passphrase reveals the seed, so it needs the token of --backup-token-file, "+
+			"which must differ from the token that spends", errUnauthorized)
+	case isDaemonToken,
+		required == accessBackup && isSameSecret(token, c.options.BackupToken),
+		required == accessMetrics && isSameSecret(token, c.options.MetricsToken):
+		return nil
+	case required == accessWallet && c.tokens != nil:
+		if isValid, err := c.tokens.checkToken(c.request.PathValue(walletParameter), token); isValid || err != nil {
+			return err
+		}
+	}
+	return errTokenRequired
 }
 
 // isSameSecret compares digests, which have one length, so that its time reveals nothing about expected.

@@ -28,6 +28,7 @@ var internalErrorKind = errorKind{nil, http.StatusInternalServerError, "internal
 // errorKinds is ordered: the first match applies.
 var errorKinds = []errorKind{
 	{wallet.ErrStorage, http.StatusInternalServerError, "storage_failed"},
+	{wallet.ErrCorrupt, http.StatusInternalServerError, "data_damaged"},
 	{wallet.ErrInvalidRequest, http.StatusBadRequest, "invalid_request"},
 	{errKeyRequired, http.StatusBadRequest, "idempotency_key_required"},
 	{wallet.ErrMalformed, http.StatusBadRequest, "malformed_payment"},

@@ -22,14 +22,15 @@ func ServeHost(ctx context.Context, listener net.Listener, host *wallet.Host, to
 	s := newService(options)
 	s.backend, s.host, s.tokens = host, host, tokens
 	s.metrics.addGauge("hosted_wallets", "Wallets of the host.", nil, host.WalletCount)
+	s.metrics.addGauge("damaged_wallets", "Hosted wallets that are refused because their stored data is damaged.", nil,
+		func() int { return len(host.ListDamagedWallets()) })
 	return s.run(ctx, listener, listHostRoutes())
 }
 
 func listHostRoutes() []route {
 	routes := append(listDaemonRoutes(), listAdministrationRoutes()...)
 	routes = append(routes, route{http.MethodGet, descriptionPath, accessDaemon, nil, false, (*call).serveDescription})
-	// A backup holds the seed, which a new token could not take back.
-	backup := route{http.MethodPost, backupPath, accessDaemon, nil, false, (*call).serveBackup}
+	backup := route{http.MethodPost, backupPath, accessBackup, nil, false, (*call).serveBackup}
 	for _, item := range append(listWalletRoutes(), backup) {
 		item.path, item.serve = walletPrefix+item.path, selectWallet(item.serve)
 		routes = append(routes, item)

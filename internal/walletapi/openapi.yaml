@@ -10,7 +10,7 @@ servers:
   - url: http://127.0.0.1:7480
     description: A daemon with one wallet.
   - url: http://127.0.0.1:7480/wallets/{wallet}
-    description: One wallet of a host. /v1/backup requires the administrator's token.
+    description: One wallet of a host.
     variables: {wallet: {default: alice}}
 security:
   - bearerToken: []
@@ -207,6 +207,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 
   /v1/backup:
+    description: Requires the token in backup.token. A daemon with a passphrase also accepts the one in api.token.
     post:
       operationId: writeBackup
       summary: Get a backup, from which `lodestone wallet restore` recreates the wallet
@@ -589,6 +590,7 @@ components:
             - wrong_amount
             - too_large
             - storage_failed
+            - data_damaged
             - internal
             - no_quorum
             - timeout

@@ -48,7 +48,7 @@ func listWalletRoutes() []route {
 // listDaemonRoutes returns the routes that act on the whole daemon.
 func listDaemonRoutes() []route {
 	return []route{
-		{http.MethodPost, backupPath, accessDaemon, nil, false, (*call).serveBackup},
+		{http.MethodPost, backupPath, accessBackup, nil, false, (*call).serveBackup},
 		{http.MethodGet, healthPath, accessPublic, nil, false, serveJSON((*call).getHealth)},
 		{http.MethodGet, metricsPath, accessMetrics, nil, false, (*call).serveMetrics},
 	}

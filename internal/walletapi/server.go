@@ -28,10 +28,12 @@ const (
 
 // Options configures [Serve].
 type Options struct {
-	// Token is the bearer token that every route accepts; see [LoadOrCreateToken].
+	// Token is the bearer token that can spend; see [LoadOrCreateToken].
 	Token string
 	// MetricsToken is a bearer token that only /metrics accepts. It may be empty.
 	MetricsToken string
+	// BackupToken is a bearer token that only the backup routes accept. It may be empty.
+	BackupToken string
 	// Passphrase encrypts every backup, unless it is empty.
 	Passphrase string
 	// Control is nil, or a result of [ListenOnControlSocket].

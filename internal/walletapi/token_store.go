@@ -6,38 +6,55 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
-	"time"
 
-	"go.etcd.io/bbolt"
-
+	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
+	"example.com/lodestone/wallet"
 )
 
-const tokenStoreFileName = "tokens.db"
+const (
+	tokenStoreFileName = "tokens.db"
+	// version1TokenBucket holds the rows of a token store of version 1, which is a bbolt file.
+	version1TokenBucket = "token-digests-1"
+)
 
-// tokenBucket maps a wallet ID to the SHA-256 of its token. Its name carries the format version.
-// A token has 130 random bits, so its digest needs neither a salt nor a slow hash.
-var tokenBucket = []byte("token-digests-1")
+// TokenStore maps the ID of each hosted wallet to the SHA-256 of its token. A token has 130 random
+// bits, so its digest needs neither a salt nor a slow hash. It is safe for concurrent use.
+type TokenStore struct{ database *treefile.File }
 
-// TokenStore holds the digest of one token for each hosted wallet. It is safe for concurrent use.
-type TokenStore struct{ database *bbolt.DB }
-
-// OpenTokenStore opens or creates the store in directory, whose lock the caller must hold.
+// OpenTokenStore opens, migrates or creates the store in directory, whose lock the caller must hold.
 func OpenTokenStore(directory string) (*TokenStore, error) {
 	path := filepath.Join(directory, tokenStoreFileName)
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second})
-	if err != nil {
-		return nil, fmt.Errorf("open %s: %w; if it is damaged, delete it and issue new tokens", path, err)
+	database, err := treefile.Open(vfs.OS, path)
+	if isVersion1 := errors.Is(err, treefile.ErrBoltFormat); isVersion1 || errors.Is(err, fs.ErrNotExist) {
+		if err = createTokenStore(path, isVersion1); err == nil {
+			database, err = treefile.Open(vfs.OS, path)
+		}
 	}
-	err = database.Update(func(transaction *bbolt.Tx) error {
-		_, err := transaction.CreateBucketIfNotExists(tokenBucket)
-		return err
-	})
-	if err = errors.Join(err, vfs.OS.SyncDirectory(directory)); err != nil {
-		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), database.Close())
+	if err != nil {
+		return nil, addTokenStoreAdvice(err)
 	}
 	return &TokenStore{database}, nil
+}
+
+func createTokenStore(path string, replacesVersion1 bool) error {
+	return treefile.Create(vfs.OS, path, 0, func(database *treefile.File) error {
+		if !replacesVersion1 {
+			return nil
+		}
+		return database.Update(func(rows *treefile.Transaction) error {
+			return treefile.ReadBoltBucket(vfs.OS, path, version1TokenBucket, rows.Put)
+		})
+	})
+}
+
+func addTokenStoreAdvice(err error) error {
+	if !errors.Is(err, treefile.ErrDamaged) {
+		return err
+	}
+	return fmt.Errorf("%w: %w; no coin is affected: stop the daemon, remove %s and issue new tokens", wallet.ErrCorrupt, err, tokenStoreFileName)
 }
 
 // Close closes the store's file.
@@ -47,18 +64,15 @@ func (s *TokenStore) Close() error { return s.database.Close() }
 func (s *TokenStore) issueToken(walletID string) (string, error) {
 	token := rand.Text()
 	digest := sha256.Sum256([]byte(token))
-	return token, s.database.Update(func(transaction *bbolt.Tx) error {
-		return transaction.Bucket(tokenBucket).Put([]byte(walletID), digest[:])
-	})
+	return token, addTokenStoreAdvice(s.database.Update(func(rows *treefile.Transaction) error { return rows.Put([]byte(walletID), digest[:]) }))
 }
 
-// isValid reports whether token is the current one of walletID.
-func (s *TokenStore) isValid(walletID, token string) (isValid bool) {
+// checkToken reports whether token is the current one of walletID.
+func (s *TokenStore) checkToken(walletID, token string) (isValid bool, err error) {
 	digest := sha256.Sum256([]byte(token))
-	// A closed store accepts no token.
-	_ = s.database.View(func(transaction *bbolt.Tx) error {
-		isValid = subtle.ConstantTimeCompare(transaction.Bucket(tokenBucket).Get([]byte(walletID)), digest[:]) == 1
+	err = s.database.View(func(rows *treefile.Transaction) error {
+		isValid = subtle.ConstantTimeCompare(rows.Get([]byte(walletID)), digest[:]) == 1
 		return nil
 	})
-	return isValid
+	return isValid, addTokenStoreAdvice(err)
 }

@@ -1,9 +1,11 @@
 package walletstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,27 +44,32 @@ type Database struct {
 	hintTimer           *time.Timer
 	storeCount          walletNumber
 	isWriting, isClosed bool
-	hasCommitted        bool
 	err                 error
 }
 
 // LoadStores returns the Store of each wallet. It must be called once, before [Store.Create].
+// Those of a host may have a [Store.DamageErr]. A wallet replaces an older one of its name.
 func (d *Database) LoadStores() (stores []*Store, err error) {
-	err = d.view(func(t transaction) error {
-		if key, _ := t.bucket.Cursor().Last(); key != nil || !d.IsHost {
-			d.storeCount = parseWalletNumber(key) + 1
-		}
+	err = d.file.view(func(t transaction) error {
+		d.storeCount = walletNumber(t.rows.Sequence())
 		return nil
 	})
+	newestByName := map[string]*Store{}
 	for number := walletNumber(0); number < d.storeCount && err == nil; number++ {
-		store := &Store{database: d, number: number}
-		stores, err = append(stores, store), d.view(store.load)
+		var store *Store
+		store, err = d.loadStore(number)
+		if stores = append(stores, store); store.Name != "" {
+			newestByName[store.Name] = store
+		}
 	}
-	return stores, err
+	if err == nil && d.IsHost && len(stores) > 0 && len(newestByName) == 0 {
+		err = d.config.addRecoveryAdvice(errNoReadableWallet)
+	}
+	return slices.DeleteFunc(stores, func(store *Store) bool { return store.Name != "" && newestByName[store.Name] != store }), err
 }
 
-// NewStore returns the Store of a new wallet of a host. The caller keeps
-// names distinct, and calls [Store.Create] before any other method.
+// NewStore returns the Store of a new wallet of a host. The caller reuses only the
+// name of a damaged wallet, and calls [Store.Create] before any other method.
 func (d *Database) NewStore(identity Identity) *Store {
 	return &Store{Identity: identity, database: d, header: header{Identity: identity}}
 }
@@ -109,16 +116,7 @@ func (d *Database) Close() error {
 	d.releaseHints()
 	d.mutex.Unlock()
 	d.workers.Wait()
-	err := d.err
-	if err == nil && d.hasCommitted {
-		// bbolt falls back to its older meta page if the newer one is damaged. This makes them equivalent.
-		err = d.file.update(func(transaction) error { return nil })
-	}
-	return errors.Join(err, d.file.bolt.Close(), d.lock.Close())
-}
-
-func (d *Database) view(read func(transaction) error) error {
-	return d.config.addRecoveryAdvice(d.file.view(read))
+	return errors.Join(d.err, d.file.tree.Close(), d.lock.Close())
 }
 
 // schedule makes the writer commit the queue of store. The caller holds mutex.
@@ -172,7 +170,7 @@ func (d *Database) runWriter() {
 			}
 		}
 		for _, batch := range batches {
-			batch.store.complete(batch.queue, d.err)
+			batch.store.complete(batch.queue, cmp.Or(d.err, batch.store.DamageErr()))
 		}
 	}
 	d.isWriting = false
@@ -205,10 +203,9 @@ func (d *Database) takeBatches() (batches []batch) {
 }
 
 func (d *Database) commit(batches []batch) error {
-	d.hasCommitted = true
 	return d.file.update(func(t transaction) error {
 		for _, batch := range batches {
-			if err := batch.store.write(t, batch.changes); err != nil {
+			if err := batch.store.writeIsolated(t, batch.changes); err != nil {
 				return err
 			}
 		}

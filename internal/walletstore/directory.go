@@ -44,7 +44,6 @@ var (
 
 // Config describes a directory.
 type Config struct {
-	// FS must show the files of the operating system, since the database is mapped into memory.
 	FS        vfs.FS
 	Directory string
 	// Passphrase encrypts the key file in Create, unless it is empty, and decrypts it in Open.
@@ -106,7 +105,7 @@ func Create(ctx context.Context, config Config, backup *Backup) (err error) {
 	if err := preserveFiles(&config, databaseFileName, logFileName, FleetFileName); err != nil {
 		return err
 	}
-	if err := importBackup(ctx, &config, backup); err != nil {
+	if err := importBackup(ctx, &config, databaseFileName, backup); err != nil {
 		return err
 	}
 	if err := vfs.WriteFile(config.FS, config.getPath(FleetFileName), backup.FleetFile); err != nil {
@@ -155,7 +154,7 @@ func readKeyFile(config *Config) (Key, error) {
 	return backup.Key, nil
 }
 
-// Open locks the directory, migrates one of version 1, and returns its Database. The
+// Open locks the directory, migrates one of version 1 or 2, and returns its Database. The
 // errors to expect are [ErrNotExist], [vfs.ErrLocked], [ErrPassphraseRequired],
 // [ErrWrongPassphrase] and [ErrCorrupt]; none of them changes a file.
 func Open(ctx context.Context, config Config) (*Database, error) {
@@ -168,20 +167,8 @@ func Open(ctx context.Context, config Config) (*Database, error) {
 		return nil, err
 	}
 	d := &Database{Key: key, config: config, lock: lock, failed: make(chan struct{})}
-	if err = migrateLog(ctx, &config, key); err == nil {
-		d.file, err = openFile(config.getPath(databaseFileName), &key.Seed)
-	}
-	if err != nil {
+	if d.file, err = migrateAndOpenFile(ctx, &config, key); err != nil {
 		return nil, errors.Join(config.addRecoveryAdvice(err), lock.Close())
 	}
 	return d, nil
-}
-
-// addRecoveryAdvice returns err, with the way back if it wraps ErrCorrupt.
-func (c *Config) addRecoveryAdvice(err error) error {
-	if !errors.Is(err, ErrCorrupt) {
-		return err
-	}
-	return fmt.Errorf("%w; the file was left as it is and the coins are not lost: restore a backup, or %s with %s, into a new directory",
-		err, c.getKeyPath(), c.getPath(FleetFileName))
 }

@@ -3,6 +3,7 @@ package walletstore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 
 	"example.com/lodestone/internal/client"
@@ -19,14 +20,24 @@ func (s *Store) Export(ctx context.Context) *Backup {
 }
 
 // Export is [Store.Export] for a host with the wallets of stores. Each wallet is read at another instant.
+// Of a damaged one it has what precedes the damage, and at least the identity, from which a restore finds the coins.
 func (d *Database) Export(ctx context.Context, stores []*Store) *Backup {
 	return &Backup{Key: d.Key, records: func(yield func(record, error) bool) {
 		for _, store := range stores {
-			if !store.export(ctx, store.Identity, yield) {
+			if store.Name != "" && !store.exportReadableRecords(ctx, yield) {
 				return
 			}
 		}
 	}}
+}
+
+func (s *Store) exportReadableRecords(ctx context.Context, yield func(record, error) bool) bool {
+	hasIdentity, isDamaged := false, false
+	isComplete := s.export(ctx, s.Identity, func(item record, err error) bool {
+		isDamaged, hasIdentity = errors.Is(err, ErrCorrupt), hasIdentity || item.identity != nil
+		return !isDamaged && yield(item, err)
+	})
+	return isComplete || isDamaged && (hasIdentity || yield(record{identity: &s.Identity}, nil))
 }
 
 // export yields the records of s as of one commit. Only the ledger and the open operations need that
@@ -35,9 +46,9 @@ func (s *Store) export(ctx context.Context, identity Identity, yield func(record
 	var h header
 	var entries iter.Seq[client.Entry]
 	var open []*Operation
-	err := s.Sync()
+	err := s.syncUnlessDamaged()
 	if err == nil {
-		err = s.database.view(func(t transaction) (err error) {
+		err = s.view(func(t transaction) (err error) {
 			if h, err = t.readHeader(s.number); err != nil {
 				return err
 			}
@@ -49,7 +60,7 @@ func (s *Store) export(ctx context.Context, identity Identity, yield func(record
 		})
 	}
 	if err == nil {
-		err = s.Sync() // The transaction may have seen a commit before its sync.
+		err = s.syncUnlessDamaged() // The transaction may have seen a commit before syncedID did.
 	}
 	if err != nil || ctx.Err() != nil {
 		yield(record{}, cmp.Or(err, ctx.Err()))
@@ -68,4 +79,11 @@ func (s *Store) export(ctx context.Context, identity Identity, yield func(record
 			}
 		}
 	})
+}
+
+func (s *Store) syncUnlessDamaged() error {
+	if s.DamageErr() != nil {
+		return nil
+	}
+	return s.Sync()
 }

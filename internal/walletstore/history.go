@@ -1,7 +1,6 @@
 package walletstore
 
 import (
-	"bytes"
 	"iter"
 	"math"
 	"slices"
@@ -18,7 +17,7 @@ const (
 
 func (t transaction) readOperation(number walletNumber, id uint64) (*Operation, error) {
 	key := buildRowKey(number, tableOperation, id)
-	return t.decodeOperation(key, t.bucket.Get(key))
+	return t.decodeOperation(key, t.rows.Get(key))
 }
 
 // findOperations returns the operations with term, oldest first.
@@ -48,9 +47,9 @@ func (t transaction) putOperation(number walletNumber, operation *trackedOperati
 	for _, term := range slices.Concat(terms, operation.indexedTerms) {
 		var err error
 		if !slices.Contains(terms, term) {
-			err = t.bucket.Delete(t.keys.buildIndexKey(number, term, operation.ID))
+			err = t.rows.Delete(t.keys.buildIndexKey(number, term, operation.ID))
 		} else if !slices.Contains(operation.indexedTerms, term) {
-			err = t.bucket.Put(t.keys.buildIndexKey(number, term, operation.ID), nil)
+			err = t.rows.Put(t.keys.buildIndexKey(number, term, operation.ID), nil)
 		}
 		if err != nil {
 			return err
@@ -72,9 +71,9 @@ func (s *Store) FindSummary(id uint64) (*Operation, error) {
 }
 
 func (s *Store) findOperation(id uint64, decode operationDecoder) (operation *Operation, err error) {
-	err = s.database.view(func(t transaction) (err error) {
+	err = s.view(func(t transaction) (err error) {
 		key := buildRowKey(s.number, tableOperation, id)
-		if value := t.bucket.Get(key); id <= s.syncedID.Load() && value != nil {
+		if value := t.rows.Get(key); id <= s.syncedID.Load() && value != nil {
 			operation, err = decode(t, key, value)
 		}
 		return err
@@ -83,7 +82,7 @@ func (s *Store) findOperation(id uint64, decode operationDecoder) (operation *Op
 }
 
 func (s *Store) findOperations(term string) (operations []*Operation, err error) {
-	err = s.database.view(func(t transaction) (err error) {
+	err = s.view(func(t transaction) (err error) {
 		operations, err = t.findOperations(s.number, term)
 		return err
 	})
@@ -129,7 +128,7 @@ func (s *Store) listOperations(cursor uint64, isAscending bool, decode operation
 		}
 		for chunkSize := minChunkSize; ; chunkSize = min(2*chunkSize, maxChunkSize) {
 			var chunk []*Operation
-			err := s.database.view(func(t transaction) (err error) {
+			err := s.view(func(t transaction) (err error) {
 				chunk, err = t.readOperations(s.number, cursor, isAscending, chunkSize, decode)
 				return err
 			})
@@ -150,43 +149,15 @@ func (s *Store) listOperations(cursor uint64, isAscending bool, decode operation
 
 // readOperations returns the operations that follow or precede the ID from, until it has read size bytes.
 func (t transaction) readOperations(number walletNumber, from uint64, isAscending bool, size int, decode operationDecoder) (operations []*Operation, err error) {
-	start, cursor := buildRowKey(number, tableOperation, from), t.bucket.Cursor()
-	advance := cursor.Next
-	if !isAscending {
-		advance = cursor.Prev
+	rows := t.rows.Descend(buildRowKey(number, tableOperation, 0), buildRowKey(number, tableOperation, from))
+	if isAscending {
+		rows = t.rows.Ascend(append(buildRowKey(number, tableOperation, from), 0), buildTablePrefix(number, tableOperation+1))
 	}
-	// The cursor starts on the row that precedes the result: that of from, or else a boundary.
-	key, value := cursor.Seek(start)
-	switch {
-	case bytes.Equal(key, start):
-		key, value = advance()
-	case key == nil && isAscending:
-		return nil, t.checkBoundary(cursor.Last())
-	case key == nil:
-		key, value = cursor.Last()
-	default:
-		if isAscending {
-			key, value = cursor.Prev()
+	for key, value := range rows {
+		operation, err := decode(t, key, value)
+		if operations, size = append(operations, operation), size-len(value); size <= 0 || err != nil {
+			return operations, err
 		}
-		err = t.checkBoundary(key, value)
-		key, value = advance()
 	}
-	for ; size > 0 && err == nil; key, value = advance() {
-		if !bytes.HasPrefix(key, start[:tablePrefixSize]) {
-			return operations, t.checkBoundary(key, value)
-		}
-		var operation *Operation
-		operation, err = decode(t, key, value)
-		operations, size = append(operations, operation), size-len(value)
-	}
-	return operations, err
-}
-
-// checkBoundary authenticates a row next to a range of operations, since an operation
-// with a damaged key would otherwise pass for the range's end. An index row has no value.
-func (t transaction) checkBoundary(key, value []byte) error {
-	if len(value) == 0 {
-		return nil
-	}
-	return t.decodeRow(key, value, func(input *decoder) { input.data = nil })
+	return operations, nil
 }

@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/treefile"
 )
 
 const (
@@ -16,43 +16,29 @@ const (
 	importBatchSize = 4096
 	// maxSortedIndexKeys is the most index rows that an import sorts in memory. Each sorted run rewrites the index once.
 	maxSortedIndexKeys = 2 << 20
-	// importFileName is the database until it is complete.
-	importFileName = databaseFileName + ".partial"
 )
 
-// importBackup durably and atomically creates the database of config with the content of backup.
-func importBackup(ctx context.Context, config *Config, backup *Backup) error {
-	path := config.getPath(importFileName)
-	if err := config.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	file, err := createFile(path, &backup.Seed)
-	if err == nil {
-		err = (&importer{file: file, backup: backup, names: map[string]bool{}}).run(ctx)
-		err = errors.Join(err, file.bolt.Sync(), file.bolt.Close())
-	}
-	if err == nil {
-		err = config.FS.Rename(path, config.getPath(databaseFileName))
-	}
-	if err != nil {
-		_ = config.FS.Remove(path) // Frees space on a full disk; err already names the cause.
-		return err
-	}
-	return config.FS.SyncDirectory(config.Directory)
+// importBackup durably and atomically creates the database fileName with the content of backup.
+func importBackup(ctx context.Context, config *Config, fileName string, backup *Backup) error {
+	return treefile.Create(config.FS, config.getPath(fileName), walletNumberSize, func(tree *treefile.File) error {
+		return (&importer{file: &file{tree, deriveFileKeys(&backup.Seed)}, backup: backup, names: map[string]bool{}}).run(ctx)
+	})
 }
 
 // importer writes the records of a backup to an empty file.
 type importer struct {
 	file   *file
 	backup *Backup
-	// names holds the wallets so far. The last of them has header, and entries that are not written yet.
-	names     map[string]bool
-	header    header
-	entries   []client.Entry
-	indexKeys [][indexKeySize]byte
+	// names holds the wallets so far. While isWalletOpen, the last of them has header, and entries that are not written yet.
+	names        map[string]bool
+	walletCount  walletNumber
+	isWalletOpen bool
+	header       header
+	entries      []client.Entry
+	indexKeys    [][indexKeySize]byte
 }
 
-func (i *importer) getNumber() walletNumber { return walletNumber(len(i.names) - 1) }
+func (i *importer) getNumber() walletNumber { return i.walletCount - 1 }
 
 func (i *importer) run(ctx context.Context) error {
 	var batch []record
@@ -85,9 +71,14 @@ func (i *importer) writeRecords(batch []record) error {
 	return i.file.update(func(t transaction) (err error) {
 		for index := 0; index < len(batch) && err == nil; index++ {
 			switch item := batch[index]; {
+			case item.isUnreadableWallet:
+				err = i.finishWallet(t)
+				i.addWallet(t, "")
+			case item.isDamaged:
+				i.isWalletOpen = false // It gets no header, so it loads as damaged.
 			case item.identity != nil:
-				err = errors.Join(i.finishWallet(t), i.startWallet(item.identity))
-			case len(i.names) == 0:
+				err = errors.Join(i.finishWallet(t), i.startWallet(t, item.identity))
+			case !i.isWalletOpen:
 				err = errInvalidContent
 			case item.entry != nil:
 				i.entries = append(i.entries, *item.entry)
@@ -99,18 +90,25 @@ func (i *importer) writeRecords(batch []record) error {
 	})
 }
 
-func (i *importer) startWallet(identity *Identity) error {
+func (i *importer) startWallet(t transaction, identity *Identity) error {
 	if i.names[identity.Name] || i.backup.IsHost == (identity.Name == "") || !i.backup.IsHost && identity.Seed != i.backup.Seed {
 		return fmt.Errorf("%w: wallet %.64q is repeated or misplaced", errInvalidContent, identity.Name)
 	}
-	i.names[identity.Name], i.header, i.entries = true, header{Identity: *identity}, nil
+	i.names[identity.Name], i.header, i.entries, i.isWalletOpen = true, header{Identity: *identity}, nil, true
+	i.addWallet(t, identity.Name)
 	return nil
 }
 
+func (i *importer) addWallet(t transaction, name string) {
+	t.registerWallet(i.walletCount, name)
+	i.walletCount++
+}
+
 func (i *importer) finishWallet(t transaction) error {
-	if len(i.names) == 0 {
+	if !i.isWalletOpen {
 		return nil
 	}
+	i.isWalletOpen = false
 	entries := i.entries
 	if i.backup.IsRestore {
 		entries = append(entries, replayEntries(&i.header.Seed, slices.Values(entries)).BuildRecreationEntries()...)
@@ -136,7 +134,7 @@ func (i *importer) writeIndex() error {
 	for keys := range slices.Chunk(i.indexKeys, importBatchSize) {
 		err := i.file.update(func(t transaction) (err error) {
 			for index := 0; index < len(keys) && err == nil; index++ {
-				err = t.bucket.Put(keys[index][:], nil)
+				err = t.rows.Put(keys[index][:], nil)
 			}
 			return err
 		})

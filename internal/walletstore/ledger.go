@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxLedgerRowSize keeps rows small, because bbolt rewrites a row with its neighbours.
-	maxLedgerRowSize = 16 << 10
+	// maxLedgerRowSize keeps a row, with its last entry, within four pages.
+	maxLedgerRowSize = 15 << 10
 	// minCompactionGain is the number of appended bytes below which a ledger is never compacted.
 	minCompactionGain = 2 << 10
 	// intentSize is about the size in bytes of the intent of one received coin.
@@ -36,10 +36,12 @@ func (t transaction) putHeader(number walletNumber, h *header) error {
 }
 
 func (t transaction) readHeader(number walletNumber) (h header, err error) {
-	err = t.readRow(buildTablePrefix(number, tableHeader), func(input *decoder) {
-		h = header{input.readIdentity(), input.readUint64(), input.readUint64(), input.readUint64(), input.readUint64()}
-	})
+	err = t.readRow(buildTablePrefix(number, tableHeader), func(input *decoder) { h = input.readHeader() })
 	return h, err
+}
+
+func (d *decoder) readHeader() header {
+	return header{d.readIdentity(), d.readUint64(), d.readUint64(), d.readUint64(), d.readUint64()}
 }
 
 // appendEntries adds entries to the ledger of h, which the caller must put afterwards.
@@ -93,7 +95,7 @@ func (h *header) needsCompaction(intentCount int) bool {
 func (t transaction) compactLedger(number walletNumber, h *header) error {
 	stored, err := t.readEntries(number, h)
 	for ; h.ledgerRowCount > 0 && err == nil; h.ledgerRowCount-- {
-		err = t.bucket.Delete(buildRowKey(number, tableLedger, h.ledgerRowCount-1))
+		err = t.rows.Delete(buildRowKey(number, tableLedger, h.ledgerRowCount-1))
 	}
 	if err != nil {
 		return err

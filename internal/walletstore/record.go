@@ -21,6 +21,9 @@ type record struct {
 	identity  *Identity
 	entry     *client.Entry
 	operation *Operation
+	// Only the migration of a host has these: isDamaged ends a wallet whose rows
+	// are incomplete, and isUnreadableWallet stands for one without an identity.
+	isDamaged, isUnreadableWallet bool
 }
 
 // records is the content of a backup. It ends after an error.

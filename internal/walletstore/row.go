@@ -1,7 +1,6 @@
 package walletstore
 
 import (
-	"bytes"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/hmac"
@@ -9,11 +8,12 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math"
 
-	"go.etcd.io/bbolt"
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/treefile"
 )
 
 // walletNumber identifies a wallet within one database. Wallets are numbered from 0 without gaps.
@@ -26,12 +26,14 @@ const (
 	tableOperation
 	tableIndex
 	tableSummary
+	tableName
 )
 
 const (
-	tablePrefixSize = 4 + 1
-	termHashSize    = 8
-	indexKeySize    = tablePrefixSize + termHashSize + 8
+	walletNumberSize = 4
+	tablePrefixSize  = walletNumberSize + 1
+	termHashSize     = 8
+	indexKeySize     = tablePrefixSize + termHashSize + 8
 )
 
 func buildTablePrefix(number walletNumber, table byte) []byte {
@@ -94,20 +96,20 @@ func unseal(aead cipher.AEAD, sealed, additionalData []byte) (plaintext []byte, 
 
 // transaction reads and writes sealed rows.
 type transaction struct {
-	bucket *bbolt.Bucket
-	keys   *fileKeys
+	rows *treefile.Transaction
+	keys *fileKeys
 }
 
 func (t transaction) putRow(key, plaintext []byte) error {
 	aead := t.keys.aead
 	nonce := make([]byte, aead.NonceSize(), aead.NonceSize()+len(plaintext)+aead.Overhead())
 	_, _ = rand.Read(nonce) // crypto/rand.Read never returns an error.
-	return t.bucket.Put(key, aead.Seal(nonce, nonce, plaintext, key))
+	return t.rows.Put(key, aead.Seal(nonce, nonce, plaintext, key))
 }
 
 // decodeRow passes the plaintext of value, the row at key or nil, to decode, which must read all of it.
-func (t transaction) decodeRow(key, value []byte, decode func(*decoder)) error {
-	plaintext, isAuthentic := unseal(t.keys.aead, value, key)
+func (k *fileKeys) decodeRow(key, value []byte, decode func(*decoder)) error {
+	plaintext, isAuthentic := unseal(k.aead, value, key)
 	input := decoder{data: plaintext}
 	if isAuthentic {
 		decode(&input)
@@ -120,13 +122,13 @@ func (t transaction) decodeRow(key, value []byte, decode func(*decoder)) error {
 
 // readRow is decodeRow for a row that must exist.
 func (t transaction) readRow(key []byte, decode func(*decoder)) error {
-	return t.decodeRow(key, t.bucket.Get(key), decode)
+	return t.keys.decodeRow(key, t.rows.Get(key), decode)
 }
 
 // listIndexedIDs returns, ascending, the IDs of the operations with term or with another term of its hash.
 func (t transaction) listIndexedIDs(number walletNumber, term string) (ids []uint64) {
-	prefix, cursor := t.keys.buildIndexPrefix(number, term), t.bucket.Cursor()
-	for key, _ := cursor.Seek(prefix); bytes.HasPrefix(key, prefix); key, _ = cursor.Next() {
+	prefix := t.keys.buildIndexPrefix(number, term)
+	for key := range t.rows.Ascend(prefix, binary.BigEndian.AppendUint64(prefix, math.MaxUint64)) {
 		ids = append(ids, parseRowID(key))
 	}
 	return ids

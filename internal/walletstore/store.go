@@ -1,6 +1,7 @@
 package walletstore
 
 import (
+	"cmp"
 	"iter"
 	"sync/atomic"
 	"time"
@@ -26,8 +27,9 @@ type Store struct {
 
 	database *Database
 	number   walletNumber
-	// syncedID is the highest operation ID that is durable. bbolt shows a commit before its sync has returned.
-	syncedID atomic.Uint64
+	// syncedID is the highest operation ID whose commit has returned.
+	syncedID  atomic.Uint64
+	damageErr atomic.Pointer[error]
 
 	// The mutex of database guards these fields.
 	queue        queue
@@ -57,6 +59,7 @@ type change struct {
 	entries    []client.Entry
 	started    *startedOperation
 	releasedID uint64
+	isCreation bool
 }
 
 // startedOperation is a new operation. It belongs to the writer once it is queued.
@@ -83,14 +86,14 @@ func (s *Store) load(t transaction) (err error) {
 func (s *Store) Create(entries []client.Entry) {
 	// The callback puts the wallet into the next commit, so that a crash leaves no gap in the numbers.
 	s.enqueue(func(error) {}, func() {
-		s.number, s.queue.changes = s.database.storeCount, []change{{entries: entries}}
+		s.number, s.queue.changes = s.database.storeCount, []change{{isCreation: true}, {entries: entries}}
 		s.database.storeCount++
 	})
 }
 
 // ReadEntries returns the committed entries, in order. The error to expect is [ErrCorrupt].
 func (s *Store) ReadEntries() (entries iter.Seq[client.Entry], err error) {
-	err = s.database.view(func(t transaction) error {
+	err = s.view(func(t transaction) error {
 		header, err := t.readHeader(s.number)
 		if err == nil {
 			entries, err = t.readEntries(s.number, &header)
@@ -133,7 +136,7 @@ func (s *Store) Sync() error {
 	isSynced := !s.isCommitting && !s.queue.isAwaited && !s.queue.isHinted
 	d.mutex.Unlock()
 	if isSynced {
-		return d.Err()
+		return cmp.Or(d.Err(), s.DamageErr())
 	}
 	result := make(chan error, 1)
 	s.enqueue(func(err error) { result <- err }, func() {})
@@ -209,6 +212,9 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 	now := time.Now()
 	var entries []client.Entry
 	for _, item := range changes {
+		if item.isCreation {
+			t.registerWallet(s.number, s.Name)
+		}
 		if item.started != nil {
 			s.tracker.markChanged(&item.started.trackedOperation)
 			s.tracker.trackCoins(&item.started.trackedOperation, 0)

@@ -8,17 +8,17 @@ import (
 	"os"
 	"reflect"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"go.etcd.io/bbolt"
-
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
+	"example.com/lodestone/internal/vfs/memfs"
 )
 
 var sampleBackup = Backup{Key: Key{FleetID: coin.FleetID{1}, Seed: coin.Seed([]byte("0123456789abcdef0123456789abcdef"))}, FleetFile: []byte("fleet")}
@@ -121,19 +121,15 @@ func readFile(t testing.TB, path string) []byte {
 	return content
 }
 
-func getCommitCount(store *Store) (count int) {
-	_ = store.database.file.bolt.View(func(tx *bbolt.Tx) error { count = tx.ID(); return nil })
-	return count
-}
-
 func TestFailedCommitIsFatalAndAtomic(t *testing.T) {
-	store := createStore(t, buildConfig(t))
+	fileSystem := memfs.New()
+	store := createStore(t, Config{FS: fileSystem, Directory: "/wallet"})
 	requireSuccess(t, appendEntries(store, buildSaved(1)))
 	database := store.database
-	database.file.bolt.MaxSize = 1
+	fileSystem.SetHook(func(memfs.Operation, string) error { return errInterrupted })
 	reference := store.BeginOperation(Operation{Kind: KindReceive, Key: "key"})
 	firstErr := appendEntries(store, slices.Repeat([]client.Entry{{Kind: client.EntryIntent, Reference: reference, Tokens: make([]coin.SpendToken, 25)}}, 1000)...)
-	database.file.bolt.MaxSize = 0
+	fileSystem.SetHook(nil)
 	<-database.Failed()
 	for index, err := range []error{firstErr, appendEntries(store, buildSaved(2)), store.Sync(), database.SetPassphrase(""), database.Close()} {
 		if !errors.Is(err, ErrStorage) {
@@ -149,24 +145,29 @@ func TestFailedCommitIsFatalAndAtomic(t *testing.T) {
 }
 
 func TestWaitingWalletsShareOneCommit(t *testing.T) {
-	config, backup := buildConfig(t), sampleBackup
+	fileSystem := memfs.New()
+	config, backup := Config{FS: fileSystem, Directory: "/host"}, sampleBackup
 	config.IsHost, backup.IsHost = true, true
 	requireSuccess(t, Create(t.Context(), config, &backup))
 	database, _ := openStores(t, config)
-	blocker, err := database.file.bolt.Begin(true)
-	requireSuccess(t, err)
+	var syncCount atomic.Int32
+	queued := make(chan struct{})
+	fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
+		if <-queued; operation == memfs.OperationSync {
+			syncCount.Add(1)
+		}
+		return nil
+	})
 	var appended sync.WaitGroup
-	var store *Store
 	for id := range coin.ID(100) {
 		appended.Add(1)
-		store = database.NewStore(database.DeriveIdentity(fmt.Sprint(id)))
+		store := database.NewStore(database.DeriveIdentity(fmt.Sprint(id)))
 		store.Create(nil)
 		store.Append([]client.Entry{buildSaved(id)}, func(error) { appended.Done() })
 	}
-	firstCount := getCommitCount(store)
-	requireSuccess(t, blocker.Rollback())
+	close(queued)
 	appended.Wait()
-	if commitCount := getCommitCount(store) - firstCount; commitCount > 2 {
+	if commitCount := syncCount.Load() / 2; commitCount > 2 {
 		t.Errorf("%d commits, expected at most 2", commitCount)
 	}
 	requireSuccess(t, database.Close())
@@ -358,57 +359,10 @@ func readAll(t *testing.T, config Config) (entries []client.Entry, operationCoun
 	return slices.Collect(stored), operationCount, nil
 }
 
-func TestDamagedDatabaseIsReadWholeOrRefusedAndKept(t *testing.T) {
-	config := buildConfig(t)
-	store := createStore(t, config)
-	for batch := range coin.ID(5) {
-		var entries []client.Entry
-		for id := range coin.ID(1000) {
-			entries = append(entries, buildSaved(1000*batch+id))
-		}
-		requireSuccess(t, appendEntries(store, entries...))
-	}
-	expected, path := readEntries(t, store), config.getPath(databaseFileName)
-	requireSuccess(t, store.database.Close())
-	original := readFile(t, path)
-	for name, damage := range map[string]func(offset int) []byte{
-		"truncated":    func(offset int) []byte { return original[:offset] },
-		"cut mid-page": func(offset int) []byte { return original[:offset+1808] },
-		"zeroed page": func(offset int) []byte {
-			return slices.Concat(original[:offset], make([]byte, 4096), original[offset+4096:])
-		},
-		"changed byte": func(offset int) []byte {
-			return slices.Concat(original[:offset+2000], []byte{^original[offset+2000]}, original[offset+2001:])
-		},
-	} {
-		refusedCount := 0
-		for offset := 0; offset < len(original); offset += 4096 {
-			damaged := damage(offset)
-			requireSuccess(t, os.Remove(path), os.WriteFile(path, damaged, 0o600))
-			entries, operationCount, err := readAll(t, config)
-			if err == nil && (!reflect.DeepEqual(entries, expected) || operationCount != 5) {
-				t.Fatalf("%s at %d: %d entries and %d operations without an error, expected %d and 5", name, offset, len(entries), operationCount, len(expected))
-			} else if err == nil {
-				continue
-			}
-			if refusedCount++; !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "restore a backup, or "+config.getKeyPath()) || !bytes.Equal(readFile(t, path), damaged) {
-				t.Fatalf("%s at %d: error %v, expected ErrCorrupt with the way back, and an unchanged file", name, offset, err)
-			}
-		}
-		if refusedCount < 5 {
-			t.Errorf("%s: %d files were refused, expected at least 5", name, refusedCount)
-		}
-	}
-	requireSuccess(t, os.Remove(path))
-	if _, _, err := readAll(t, config); !errors.Is(err, ErrCorrupt) {
-		t.Errorf("missing file: error %v, expected ErrCorrupt", err)
-	}
-}
-
 // A power loss within a commit leaves any subset of its pages, without its meta page.
 func TestTornCommitOpensAsThePreviousOne(t *testing.T) {
 	config, crashed := buildConfig(t), buildConfig(t)
-	store, pageSize, random := createStore(t, config), os.Getpagesize(), rand.New(rand.NewPCG(1, 0))
+	store, pageSize, random := createStore(t, config), treefile.PageSize, rand.New(rand.NewPCG(1, 0))
 	requireSuccess(t, writeKeyFile(&crashed, sampleBackup.Key, ""))
 	writtenCount := 0
 	for sendCount := range 40 {

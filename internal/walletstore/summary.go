@@ -33,17 +33,17 @@ func (t transaction) putSummaryRow(number walletNumber, operation *Operation) er
 type operationDecoder func(t transaction, key, value []byte) (*Operation, error)
 
 func (t transaction) decodeOperation(key, value []byte) (operation *Operation, err error) {
-	err = t.decodeRow(key, value, func(input *decoder) { operation = input.readOperation() })
+	err = t.keys.decodeRow(key, value, func(input *decoder) { operation = input.readOperation() })
 	return operation, err
 }
 
 func (t transaction) decodeSummary(key, value []byte) (summary *Operation, err error) {
 	summaryKey := buildRowKey(parseWalletNumber(key), tableSummary, parseRowID(key))
-	row := t.bucket.Get(summaryKey)
+	row := t.rows.Get(summaryKey)
 	if row == nil {
 		return t.decodeOperation(key, value)
 	}
-	err = t.decodeRow(summaryKey, row, func(input *decoder) {
+	err = t.keys.decodeRow(summaryKey, row, func(input *decoder) {
 		summary = input.readOperation()
 		for status := range summary.StatusCounts {
 			summary.StatusCounts[status] = int(input.readUint32())

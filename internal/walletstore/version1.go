@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"time"
@@ -24,26 +23,13 @@ const (
 // logTrailerSize is the number of bytes that follow a whole batch in the log.
 const logTrailerSize = 5
 
-// migrateLog converts the log of a directory of version 1, if there is one, and keeps it under
-// another name. The database is not used before that rename, so a crash only repeats the work.
+// migrateLog converts the log of a directory of version 1.
 func migrateLog(ctx context.Context, config *Config, key Key) error {
-	path := config.getPath(logFileName)
-	state, err := readLog(config.FS, path, key)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	state, err := readLog(config.FS, config.getPath(logFileName), key)
+	if err != nil {
 		return err
 	}
-	if err := preserveFiles(config, databaseFileName, migratedLogFileName); err != nil {
-		return err
-	}
-	if err := importBackup(ctx, config, &Backup{Key: key, records: state.listRecords(key)}); err != nil {
-		return fmt.Errorf("migrate %s: %w", path, err)
-	}
-	if err := config.FS.Rename(path, config.getPath(migratedLogFileName)); err != nil {
-		return err
-	}
-	return config.FS.SyncDirectory(config.Directory)
+	return migrateFile(ctx, config, logFileName, migratedLogFileName, &Backup{Key: key, records: state.listRecords(key)})
 }
 
 // readLog returns the wallet in the log at path.

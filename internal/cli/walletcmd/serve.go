@@ -21,12 +21,13 @@ import (
 const (
 	tokenFileName        = "api.token"
 	metricsTokenFileName = "metrics.token"
+	backupTokenFileName  = "backup.token"
 	maxPEMFileSize       = 1 << 20
 )
 
 type serveFlags struct {
-	address, tokenPath, metricsTokenPath, certificatePath, keyPath string
-	options                                                        walletapi.Options
+	address, tokenPath, metricsTokenPath, backupTokenPath, certificatePath, keyPath string
+	options                                                                         walletapi.Options
 }
 
 func newServeCommand() *cobra.Command {
@@ -59,6 +60,7 @@ wallets, each with a token of its own and with its routes under /wallets/ID.`,
 	command.Flags().StringVar(&flags.address, "listen", "127.0.0.1:7480", "`host:port` to listen on; port 0 takes a free one; a host other than loopback requires TLS")
 	command.Flags().StringVar(&flags.tokenPath, "token-file", "", "`file` with the bearer token, created if missing (default DIR/"+tokenFileName+")")
 	command.Flags().StringVar(&flags.metricsTokenPath, "metrics-token-file", "", "`file` with a bearer token for /metrics alone, created if missing (default DIR/"+metricsTokenFileName+")")
+	command.Flags().StringVar(&flags.backupTokenPath, "backup-token-file", "", "`file` with a bearer token for /v1/backup alone, created if missing (default DIR/"+backupTokenFileName+")")
 	command.Flags().StringSliceVar(&flags.options.AllowedHosts, "allow-host", nil, "host `names`, without a port, that clients may use besides loopback")
 	command.Flags().StringVar(&flags.certificatePath, "tls-cert", "", "PEM `file` with the TLS certificate chain")
 	command.Flags().StringVar(&flags.keyPath, "tls-key", "", "PEM `file` with the TLS private key")
@@ -105,6 +107,9 @@ func (f *serveFlags) serveDirectory(command *cobra.Command, opened walletOrHost)
 		return err
 	}
 	if f.options.MetricsToken, err = walletapi.LoadOrCreateToken(cmp.Or(f.metricsTokenPath, filepath.Join(directory, metricsTokenFileName))); err != nil {
+		return err
+	}
+	if f.options.BackupToken, err = walletapi.LoadOrCreateToken(cmp.Or(f.backupTokenPath, filepath.Join(directory, backupTokenFileName))); err != nil {
 		return err
 	}
 	host, isHost := opened.(*wallet.Host)

@@ -55,6 +55,12 @@ class Daemon:
     def metrics_token(self):
         return pathlib.Path(self.directory, "metrics.token").read_text().strip()
 
+    def select_backup_token(self) -> "Daemon":
+        """Returns a client that presents the backup token."""
+        client = copy.copy(self)
+        client.token = pathlib.Path(self.directory, "backup.token").read_text().strip()
+        return client
+
     def kill(self):
         self.process.kill()
         self.process.wait()

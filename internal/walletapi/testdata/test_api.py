@@ -270,8 +270,12 @@ class ApiTest(unittest.TestCase):
         daemon, directory = self.start_daemon(3), pathlib.Path(self.create_directory())
         self.send_coins(daemon, 1)
         self.assertFalse(run_lodestone("wallet", "backup", directory / "running", "--dir", daemon.directory)["encrypted"])
-        texts = [(directory / "running").read_text(), self.require_success(daemon.post("/v1/backup"))]
-        self.assertLess(len(self.require_success(daemon.post("/v1/backup", {"seed_only": True}))), 200)
+        for body in None, {"seed_only": True}, {"passphrase": "known to the caller"}:
+            self.require_error(daemon.post("/v1/backup", body), 401, "unauthorized", "--backup-token-file")
+        backup_client = daemon.select_backup_token()
+        self.require_error(backup_client.post("/v1/send", {"count": 1}), 401, "unauthorized")
+        texts = [(directory / "running").read_text(), self.require_success(backup_client.post("/v1/backup"))]
+        self.assertLess(len(self.require_success(backup_client.post("/v1/backup", {"seed_only": True}))), 200)
         daemon.kill()  # It leaves its control socket.
         run_lodestone("wallet", "backup", directory / "stopped", "--dir", daemon.directory)
         daemon.start()
@@ -332,7 +336,9 @@ class ApiTest(unittest.TestCase):
         events = bob.read_events()
         wipe_server(7)
         self.assertTrue(any(event["kind"] == "repair" and 7 in event["servers"] for event in events))
-        backup = self.require_success(host.select_wallet("bob", host.token).post("/v1/backup"))
+        for path in "/v1/backup", "/wallets/bob/v1/backup":
+            self.require_error(host.post(path), 401, "unauthorized")
+        backup = self.require_success(bob.select_backup_token().post("/v1/backup"))
         self.assertEqual(self.restore_backup(backup)["balance"]["owned"], 2)
 
     def test_host_is_restored_from_a_backup_of_the_running_daemon(self):

@@ -1,0 +1,58 @@
+package treefile
+
+import "slices"
+
+// commit writes the changed nodes of t to unused pages, syncs them, and then writes and syncs the meta pages.
+func (f *File) commit(t *Transaction) error {
+	f.allocator.releasePages(func(released reference) { f.cache.Remove(released) })
+	if err := t.storeChild(&t.root); err != nil {
+		return err
+	}
+	if err := f.file.Sync(); err != nil {
+		return err
+	}
+	next := &snapshot{meta: t.meta}
+	next.RootPage, next.RootChecksum = t.root.storedChild.page, t.root.storedChild.checksum
+	next.CommitCount++
+	if err := f.writeAndSync(next.encodePages(), 0); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.allocator.retirePages(f.current, t.replaced)
+	f.current = next
+	return nil
+}
+
+// storeChild writes the changed nodes under link, children first.
+func (t *Transaction) storeChild(link *entry) error {
+	child := link.changedChild
+	if child == nil {
+		return nil
+	}
+	t.mergeChangedLeaves(child)
+	for index := range child.entries {
+		if err := t.storeChild(&child.entries[index]); err != nil {
+			return err
+		}
+	}
+	pageCount := child.countPages()
+	page := t.file.allocator.allocatePages(pageCount)
+	data := child.encode(page)
+	link.changedChild, link.storedChild = nil, reference{page, pageCount, computeChecksum(data)}
+	t.meta.PageCount = max(t.meta.PageCount, page+uint64(pageCount))
+	_, err := t.file.file.WriteAt(data, int64(page)*PageSize)
+	return err
+}
+
+// mergeChangedLeaves joins adjacent leaves of parent that must be written anyway, and fit one page.
+func (t *Transaction) mergeChangedLeaves(parent *node) {
+	for index := len(parent.entries) - 1; index > 0; index-- {
+		left, right := parent.entries[index-1].changedChild, parent.entries[index].changedChild
+		if left != nil && right != nil && !left.isBranch && t.isSamePartition(left.entries[0].key, right.entries[0].key) &&
+			left.computeSize()+right.computeSize() <= PageSize {
+			left.entries = append(left.entries, right.entries...)
+			parent.entries = slices.Delete(parent.entries, index, index+1)
+		}
+	}
+}

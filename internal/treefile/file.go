@@ -1,0 +1,207 @@
+// Package treefile is an ordered key-value store in one file: a copy-on-write B+tree in which
+// each link holds the checksum of its child. A transaction verifies every page that it reads, so
+// it sees the last commit or fails with [ErrDamaged], and opening a file reads only three pages.
+//
+// The keys that share their first partitionSize bytes are a partition. A leaf holds rows of one
+// partition, so a damaged leaf affects no other. Start with [Create] and [Open].
+// docs/formats.md has the layout.
+package treefile
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"example.com/lodestone/internal/vfs"
+)
+
+// maxCachedNodes bounds the decoded pages of one file, each of which takes at most 20 KiB.
+const maxCachedNodes = 512
+
+var (
+	// ErrDamaged means that a page is missing, unreadable, altered or of another commit.
+	ErrDamaged = errors.New("damaged database")
+	// ErrBoltFormat means that the file is a bbolt database, which [ReadBoltBucket] reads.
+	ErrBoltFormat = errors.New("the database has the bbolt format")
+	// ErrClosed means that Close was called.
+	ErrClosed = errors.New("the database is closed")
+)
+
+// File is an open database. It is safe for concurrent use. The caller keeps other processes from opening it.
+type File struct {
+	file  vfs.File
+	path  string
+	cache *lru.Cache[reference, *node]
+	// transactions counts those that are running.
+	transactions sync.WaitGroup
+
+	// writerMutex admits one Update, and guards allocator and commitErr.
+	writerMutex sync.Mutex
+	allocator   *allocator
+	commitErr   error
+
+	// mutex guards current and isClosed.
+	mutex    sync.Mutex
+	current  *snapshot
+	isClosed bool
+}
+
+// snapshot is a commit, and the number of running transactions that started from it.
+type snapshot struct {
+	meta
+	readerCount atomic.Int64
+}
+
+func newFile(file vfs.File, path string) *File {
+	cache, _ := lru.New[reference, *node](maxCachedNodes) // The size is positive.
+	return &File{file: file, path: path, cache: cache, current: &snapshot{}}
+}
+
+// unsyncedFile is a file that is synced once, when it is complete.
+type unsyncedFile struct{ vfs.File }
+
+func (unsyncedFile) Sync() error { return nil }
+
+// Create durably and atomically creates or replaces path with a database
+// that holds what fill commits. fill must not close or keep its argument.
+func Create(fileSystem vfs.FS, path string, partitionSize int, fill func(*File) error) error {
+	err := vfs.ReplaceFile(fileSystem, path, func(file vfs.File) error {
+		f := newFile(unsyncedFile{file}, path)
+		f.allocator = newAllocator()
+		first := &Transaction{file: f, meta: meta{Magic: formatMagic, Version: formatVersion, PageSize: PageSize, PartitionSize: uint32(partitionSize)}}
+		first.setRoot(nil)
+		if err := f.commit(first); err != nil {
+			return err
+		}
+		return fill(f)
+	})
+	if err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(filepath.Dir(path))
+}
+
+// Open opens the existing database at path. The errors to expect
+// are [ErrDamaged] and [ErrBoltFormat]; neither changes the file.
+func Open(fileSystem vfs.FS, path string) (*File, error) {
+	file, err := fileSystem.OpenReadWrite(path)
+	if err != nil {
+		return nil, err
+	}
+	f := newFile(file, path)
+	if err := f.loadLastCommit(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return f, nil
+}
+
+func (f *File) loadLastCommit() error {
+	pages, err := f.readPages(0, metaPageCount)
+	if err != nil {
+		return err
+	}
+	if f.current.meta, err = selectMeta(pages); err != nil {
+		return fmt.Errorf("%s: %w", f.path, err)
+	}
+	// A commit syncs its pages before it writes their count, so a crash cannot cause a shorter file.
+	if size, err := f.file.Size(); err != nil {
+		return err
+	} else if expected := int64(f.current.PageCount) * PageSize; size < expected {
+		return describeDamage(f.path, "it is truncated to %d bytes, expected at least %d", size, expected)
+	}
+	if _, err := f.readNode(f.current.getRoot()); err != nil {
+		return err
+	}
+	return f.repairMetaPages(pages)
+}
+
+func describeDamage(path, format string, arguments ...any) error {
+	return fmt.Errorf("%s: %w: %s", path, ErrDamaged, fmt.Sprintf(format, arguments...))
+}
+
+func (f *File) readPages(page uint64, pageCount uint32) ([]byte, error) {
+	data := make([]byte, int(pageCount)*PageSize)
+	if size, err := f.file.ReadAt(data, int64(page)*PageSize); size < len(data) {
+		return nil, describeDamage(f.path, "page %d is truncated or unreadable: %v", page, err)
+	}
+	return data, nil
+}
+
+func (f *File) readNode(stored reference) (*node, error) {
+	if cached, exists := f.cache.Get(stored); exists {
+		return cached, nil
+	}
+	data, err := f.readPages(stored.page, stored.pageCount)
+	if err != nil {
+		return nil, err
+	}
+	if checksum := computeChecksum(data); checksum != stored.checksum {
+		return nil, describeDamage(f.path, "page %d has checksum %08x, expected %08x", stored.page, checksum, stored.checksum)
+	}
+	decoded := decodeNode(data, linkTrailerSize)
+	if decoded == nil {
+		return nil, describeDamage(f.path, "page %d is malformed", stored.page)
+	}
+	if stored.pageCount == 1 {
+		f.cache.Add(stored, decoded)
+	}
+	return decoded, nil
+}
+
+// Close waits for running transactions, and closes the file.
+func (f *File) Close() error {
+	f.mutex.Lock()
+	f.isClosed = true
+	f.mutex.Unlock()
+	f.transactions.Wait()
+	return f.file.Close()
+}
+
+// View runs read on the last durable commit. It neither waits for a writer nor delays one.
+// It returns [ErrDamaged] if read met a damaged page, and otherwise the error of read.
+func (f *File) View(read func(*Transaction) error) error {
+	base, err := f.acquireSnapshot()
+	if err != nil {
+		return err
+	}
+	defer f.transactions.Done()
+	defer base.readerCount.Add(-1)
+	t := &Transaction{file: f, meta: base.meta, root: entry{storedChild: base.getRoot()}}
+	return t.RunAtomically(func() error { return read(t) })
+}
+
+func (f *File) acquireSnapshot() (*snapshot, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isClosed {
+		return nil, ErrClosed
+	}
+	f.transactions.Add(1)
+	f.current.readerCount.Add(1)
+	return f.current, nil
+}
+
+// Update is View that durably and atomically commits the changes of write, unless there is an error.
+// After a failed write or sync, the next Open finds all of them or none, and every later Update fails.
+func (f *File) Update(write func(*Transaction) error) error {
+	f.writerMutex.Lock()
+	defer f.writerMutex.Unlock()
+	if f.commitErr != nil {
+		return f.commitErr
+	}
+	return f.View(func(t *Transaction) error {
+		if f.allocator == nil {
+			f.allocator = f.findUsedPages(&t.meta)
+		}
+		base := t.meta
+		if err := t.RunAtomically(func() error { return write(t) }); err != nil || len(t.replaced) == 0 && t.meta == base {
+			return err
+		}
+		f.commitErr = f.commit(t)
+		return f.commitErr
+	})
+}

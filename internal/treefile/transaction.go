@@ -1,0 +1,183 @@
+package treefile
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+)
+
+// Transaction reads one commit and, within [File.Update], changes it. It is for one goroutine.
+//
+// After it meets a damaged page, every read finds nothing, and the enclosing View, Update or
+// RunAtomically returns [ErrDamaged]: discard what was read. Keys and values are shared, and must not be modified.
+type Transaction struct {
+	file *File
+	meta meta
+	root entry
+	// replaced lists the stored nodes that have a changed copy.
+	replaced  []reference
+	savepoint int
+	damageErr error
+}
+
+// RunAtomically calls access. If that fails or meets damage, it undoes the changes of access and returns the error. t stays usable.
+func (t *Transaction) RunAtomically(access func() error) error {
+	t.savepoint++
+	saved := *t
+	err := access()
+	if err = cmp.Or(t.damageErr, err); err != nil {
+		*t = saved
+	}
+	return err
+}
+
+// Sequence returns a number that is stored in the meta pages, and so is readable whenever the file opens.
+func (t *Transaction) Sequence() uint64 { return t.meta.Sequence }
+
+// SetSequence changes what Sequence returns.
+func (t *Transaction) SetSequence(value uint64) { t.meta.Sequence = value }
+
+func (t *Transaction) isSamePartition(a, b []byte) bool {
+	return bytes.Equal(a[:t.meta.PartitionSize], b[:t.meta.PartitionSize])
+}
+
+// readChild returns the entries of the child of link, or none after damage.
+func (t *Transaction) readChild(link *entry) []entry {
+	child := link.changedChild
+	if child == nil && t.damageErr == nil {
+		child, t.damageErr = t.file.readNode(link.storedChild)
+	}
+	if t.damageErr != nil {
+		return nil
+	}
+	return child.entries
+}
+
+// readInPartition is readChild for a child at height, except that it skips a leaf outside the partition of key.
+func (t *Transaction) readInPartition(link *entry, height uint32, key []byte) []entry {
+	if height == 0 && !t.isSamePartition(link.key, key) {
+		return nil
+	}
+	return t.readChild(link)
+}
+
+// Get returns the value of key, or nil if there is none. Every key must have at least the file's partition size.
+func (t *Transaction) Get(key []byte) []byte {
+	for link, height := &t.root, t.meta.Height; ; height-- {
+		entries := t.readInPartition(link, height, key)
+		index := findFloor(entries, key)
+		if index < 0 || height == 0 && !bytes.Equal(entries[index].key, key) {
+			return nil
+		}
+		if link = &entries[index]; height == 0 {
+			return link.value
+		}
+	}
+}
+
+// Ascend yields the rows with keys from start up to, but excluding, end. Both must be in one partition.
+func (t *Transaction) Ascend(start, end []byte) iter.Seq2[[]byte, []byte] {
+	return t.listRows(start, end, slices.All)
+}
+
+// Descend is Ascend in reverse order.
+func (t *Transaction) Descend(start, end []byte) iter.Seq2[[]byte, []byte] {
+	return t.listRows(start, end, slices.Backward)
+}
+
+func (t *Transaction) listRows(start, end []byte, order func([]entry) iter.Seq2[int, entry]) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		var visit func(link entry, height uint32) bool
+		visit = func(link entry, height uint32) bool {
+			entries := t.readInPartition(&link, height, start)
+			startIndex, _ := findKey(entries, start)
+			if height > 0 {
+				startIndex = max(findFloor(entries, start), 0)
+			}
+			endIndex, _ := findKey(entries, end)
+			for _, item := range order(entries[startIndex:max(startIndex, endIndex)]) {
+				if height == 0 && !yield(item.key, item.value) || height > 0 && !visit(item, height-1) {
+					return false
+				}
+			}
+			return true
+		}
+		visit(t.root, t.meta.Height)
+	}
+}
+
+// Put sets the value of key.
+func (t *Transaction) Put(key, value []byte) error {
+	if len(key) < int(t.meta.PartitionSize) || len(key) > MaxKeySize {
+		return fmt.Errorf("the key has %d bytes, expected %d to %d", len(key), t.meta.PartitionSize, MaxKeySize)
+	}
+	if value == nil {
+		value = []byte{}
+	}
+	t.setRoot(t.replaceRow(t.root, t.meta.Height, key, []entry{{key: key, value: value}}))
+	return t.damageErr
+}
+
+// Delete removes key, if it exists.
+func (t *Transaction) Delete(key []byte) error {
+	t.setRoot(t.replaceRow(t.root, t.meta.Height, key, nil))
+	return t.damageErr
+}
+
+// setRoot makes the tree consist of links, which replace the root.
+func (t *Transaction) setRoot(links []entry) {
+	switch len(links) {
+	case 0:
+		t.root, t.meta.Height = entry{changedChild: &node{isBranch: true}}, 1
+	case 1:
+		t.root = links[0]
+	default:
+		t.root, t.meta.Height = entry{changedChild: &node{entries: links, isBranch: true}}, t.meta.Height+1
+	}
+	if children := t.root.changedChild.entries; len(children) == 1 && t.meta.Height > 1 {
+		t.root, t.meta.Height = children[0], t.meta.Height-1
+	}
+}
+
+// replaceRow puts rows, of which there is at most one, at key in the subtree of link. It returns the links that replace link.
+func (t *Transaction) replaceRow(link entry, height uint32, key []byte, rows []entry) []entry {
+	child := t.makeWritable(link, height)
+	if t.damageErr != nil {
+		return nil // RunAtomically undoes the loss of the subtree.
+	}
+	index, exists := findKey(child.entries, key)
+	if height > 0 {
+		next := entry{changedChild: &node{}}
+		if index, exists = t.selectChild(child.entries, height, key); exists {
+			next = child.entries[index]
+		}
+		rows = t.replaceRow(next, height-1, key, rows)
+	}
+	if exists {
+		child.entries = slices.Replace(child.entries, index, index+1, rows...)
+	} else {
+		child.entries = slices.Insert(child.entries, index, rows...)
+	}
+	return child.split()
+}
+
+// selectChild returns the index of the one of links, at height, that takes key; or else that of a new leaf for its partition.
+func (t *Transaction) selectChild(links []entry, height uint32, key []byte) (index int, exists bool) {
+	index = findFloor(links, key)
+	if height > 1 || index >= 0 && t.isSamePartition(links[index].key, key) {
+		return max(index, 0), true
+	}
+	return index + 1, index+1 < len(links) && t.isSamePartition(links[index+1].key, key)
+}
+
+// makeWritable returns the child of link, at height, or a copy if it is stored or an earlier savepoint holds it.
+func (t *Transaction) makeWritable(link entry, height uint32) *node {
+	if link.changedChild == nil {
+		t.replaced = append(t.replaced, link.storedChild)
+	} else if link.changedChild.savepoint == t.savepoint {
+		return link.changedChild
+	}
+	return &node{slices.Clone(t.readChild(&link)), height > 0, t.savepoint}
+}

@@ -1,0 +1,60 @@
+package walletapi
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/lodestone/internal/vfs/filedamage"
+	"example.com/lodestone/wallet"
+)
+
+// countValidTokens returns how many of tokens, by wallet ID, a store with content accepts.
+func countValidTokens(directory string, content []byte, tokens map[string]string) (count int, err error) {
+	if err := os.WriteFile(filepath.Join(directory, tokenStoreFileName), content, 0o600); err != nil {
+		return 0, err
+	}
+	store, err := OpenTokenStore(directory)
+	if err != nil {
+		return 0, err
+	}
+	defer store.Close()
+	for id, token := range tokens {
+		if isValid, err := store.checkToken(id, token); err != nil {
+			return 0, err
+		} else if isValid {
+			count++
+		}
+	}
+	return count, nil
+}
+
+func TestDamagedTokenStoreNeverUndoesAReplacement(t *testing.T) {
+	directory, tokens := t.TempDir(), map[string]string{}
+	store, err := OpenTokenStore(directory)
+	var versions [][]byte
+	for index := 0; index < 80 && err == nil; index++ {
+		id := fmt.Sprintf("%064d", index%40)
+		tokens[id], err = store.issueToken(id)
+		content, readErr := os.ReadFile(filepath.Join(directory, tokenStoreFileName))
+		versions, err = append(versions, content), errors.Join(err, readErr)
+	}
+	if err != nil || store.Close() != nil {
+		t.Fatal(err)
+	}
+	refusedKinds := map[filedamage.Kind]bool{}
+	for damage, content := range filedamage.ListCopies(versions[79], versions[70:], 4, 1) {
+		count, err := countValidTokens(directory, content, tokens)
+		if errors.Is(err, wallet.ErrCorrupt) && strings.Contains(err.Error(), "remove tokens.db and issue new tokens") {
+			refusedKinds[damage.Kind] = true
+		} else if count != len(tokens) {
+			t.Fatalf("%v: %d valid tokens with error %v, expected the %d newest, or a refusal with the way back", damage, count, err, len(tokens))
+		}
+	}
+	if len(refusedKinds) != 6 {
+		t.Errorf("refused kinds are %v, expected all 6", refusedKinds)
+	}
+}

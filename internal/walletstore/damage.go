@@ -1,0 +1,94 @@
+package walletstore
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+)
+
+// catalogNumber is the partition that holds a second copy of each hosted
+// wallet's name, so that a wallet is still known after the loss of its header.
+const catalogNumber walletNumber = math.MaxUint32
+
+var errNoReadableWallet = fmt.Errorf("%w: no wallet of %s is readable, so it is damaged or from another key file", ErrCorrupt, databaseFileName)
+
+// addRecoveryAdvice returns err, with the way back if it wraps ErrCorrupt.
+func (c *Config) addRecoveryAdvice(err error) error {
+	if !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	return fmt.Errorf("%w; the file was left as it is and the coins are not lost: restore a backup, or %s with %s, into a new directory",
+		err, c.getKeyPath(), c.getPath(FleetFileName))
+}
+
+func buildNameKey(number walletNumber) []byte {
+	return buildRowKey(catalogNumber, tableName, uint64(number))
+}
+
+// registerWallet adds the new wallet number to the wallet count and, if it has a name, to the catalog.
+func (t transaction) registerWallet(number walletNumber, name string) {
+	t.rows.SetSequence(max(t.rows.Sequence(), uint64(number)+1))
+	if name != "" {
+		// The header has the name too, so a damaged page of the catalog need not prevent new wallets.
+		_ = t.rows.RunAtomically(func() error { return t.putRow(buildNameKey(number), appendBytes(nil, []byte(name))) })
+	}
+}
+
+// loadStore returns the Store of a wallet. One of a host may be damaged, and then has only its
+// Identity, which is empty if the catalog is damaged too.
+func (d *Database) loadStore(number walletNumber) (*Store, error) {
+	store := &Store{database: d, number: number}
+	err := d.file.view(store.load)
+	if !d.isIsolatedDamage(err) {
+		return store, d.config.addRecoveryAdvice(err)
+	}
+	_ = d.file.view(func(t transaction) error { // err already reports the damage.
+		return t.readRow(buildNameKey(number), func(input *decoder) { store.Identity = d.DeriveIdentity(string(input.readBytes())) })
+	})
+	store.markDamaged(err)
+	return store, nil
+}
+
+// isIsolatedDamage reports whether err, from the rows of one wallet, leaves the other wallets in service.
+func (d *Database) isIsolatedDamage(err error) bool { return d.IsHost && errors.Is(err, ErrCorrupt) }
+
+// DamageErr returns an error that wraps [ErrCorrupt] once a read or write of a hosted wallet has met
+// damage, and otherwise nil. Every later write of s fails with it. It does no I/O.
+func (s *Store) DamageErr() error {
+	if err := s.damageErr.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (s *Store) markDamaged(cause error) {
+	err := fmt.Errorf("hosted wallet %q: %w; its rows were left as they are and its coins are not lost: "+
+		"the administrator can create the wallet again with the option \"recover\", which finds its coins but not its history", s.Name, cause)
+	if s.damageErr.CompareAndSwap(nil, &err) {
+		slog.Error("hosted wallet is damaged", "wallet", s.Name, "error", err)
+	}
+}
+
+// view runs read, which reads only rows of s, on the last commit.
+func (s *Store) view(read func(transaction) error) error {
+	err := s.database.file.view(read)
+	if s.database.isIsolatedDamage(err) {
+		s.markDamaged(err)
+		return s.DamageErr()
+	}
+	return s.database.config.addRecoveryAdvice(err)
+}
+
+// writeIsolated is write, except that the damage of a hosted wallet undoes only its own changes.
+func (s *Store) writeIsolated(t transaction, changes []change) error {
+	if s.DamageErr() != nil {
+		return nil
+	}
+	err := convertTreeError(t.rows.RunAtomically(func() error { return s.write(t, changes) }))
+	if s.database.isIsolatedDamage(err) {
+		s.markDamaged(err)
+		return nil
+	}
+	return err
+}

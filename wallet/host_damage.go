@@ -1,0 +1,41 @@
+package wallet
+
+import (
+	"iter"
+	"slices"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/walletstore"
+)
+
+// readUndamagedEntries returns the entries of store, or none if it is a damaged wallet of a host.
+func readUndamagedEntries(store *walletstore.Store) (iter.Seq[client.Entry], error) {
+	entries, err := store.ReadEntries()
+	if store.DamageErr() != nil {
+		return slices.Values([]client.Entry{}), nil
+	}
+	return entries, err
+}
+
+// ListDamagedWallets returns, ascending, the IDs of the wallets in whose stored data the host has met damage
+// since it was opened. An ID that is itself unreadable is empty. [Host.RecoverWallet] replaces such a wallet.
+func (h *Host) ListDamagedWallets() []string {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	ids := []string{}
+	for _, w := range h.walletsByID {
+		if w.store.DamageErr() != nil {
+			ids = append(ids, w.ID())
+		}
+	}
+	return ids
+}
+
+// getUnidentifiedDamage returns the error of a wallet whose ID is unreadable, or nil.
+// Any ID that the host does not know may be that wallet's. The caller holds mutex.
+func (h *Host) getUnidentifiedDamage() error {
+	if len(h.walletsByID) > 0 && h.walletsByID[0].ID() == "" {
+		return h.walletsByID[0].store.DamageErr()
+	}
+	return nil
+}
