@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
-	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -40,16 +39,4 @@ func WriteJSON(output io.Writer, value any) error {
 func IsTerminal(stream any) bool {
 	file, ok := stream.(*os.File)
 	return ok && term.IsTerminal(int(file.Fd()))
-}
-
-// NewLogger returns a logger that writes to standard error: JSON lines with --json, and key=value lines otherwise.
-func NewLogger(command *cobra.Command, isVerbose bool) *slog.Logger {
-	options := &slog.HandlerOptions{Level: slog.LevelInfo}
-	if isVerbose {
-		options.Level = slog.LevelDebug
-	}
-	if IsJSON(command) {
-		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))
-	}
-	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
 }

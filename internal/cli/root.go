@@ -52,6 +52,7 @@ func NewGroupCommand(name, summary string, commands ...*cobra.Command) *cobra.Co
 // Execute runs root with arguments, prints the error, if any, to standard error
 // and returns the exit code. An error from before a command's RunE is ExitUsage.
 func Execute(ctx context.Context, root *cobra.Command, arguments []string) ExitCode {
+	defer drainServiceOutput(root)
 	hasStarted := false
 	observeStart(root, &hasStarted)
 	root.SetArgs(arguments)

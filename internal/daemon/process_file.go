@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,22 +13,48 @@ import (
 	"example.com/lodestone/internal/vfs"
 )
 
-// processFileFormat names the empty file that a server process keeps locked in
-// its data directory. The runtime directory would not do: it may be cleared
-// while the server runs.
+// processFileFormat names the file that a server process keeps locked in its
+// data directory. It holds readProcessNamespace. The runtime directory would
+// not do: it may be cleared while the server runs.
 const processFileFormat = "process-%d.lock"
 
 // ErrNotRunning means that no server process uses a data directory.
 var ErrNotRunning = errors.New("the server is not running")
 
+// ErrOtherNamespace means that a server runs, but its process ID may be that of an unrelated process here.
+var ErrOtherNamespace = errors.New("the server runs in another container or on another machine")
+
 // FindProcess returns the ID of the server process, paused or not, that uses
-// dataDirectory. If there is none, the error is [ErrNotRunning].
+// dataDirectory. If there is none, the error is [ErrNotRunning]. If it has no ID here, the error is [ErrOtherNamespace].
 func FindProcess(dataDirectory string) (int, error) {
 	processID, _, err := scanProcessFiles(dataDirectory)
-	if err == nil && processID == 0 {
-		err = ErrNotRunning
+	if err != nil || processID == 0 {
+		return 0, cmp.Or(err, ErrNotRunning)
 	}
-	return processID, err
+	if err := checkProcessNamespace(getProcessFilePath(dataDirectory, processID)); err != nil {
+		return 0, err
+	}
+	return processID, nil
+}
+
+func getProcessFilePath(dataDirectory string, processID int) string {
+	return filepath.Join(dataDirectory, fmt.Sprintf(processFileFormat, processID))
+}
+
+// checkProcessNamespace returns ErrOtherNamespace if the process file at path names another namespace than this process's.
+func checkProcessNamespace(path string) error {
+	ownNamespace := readProcessNamespace()
+	if ownNamespace == "" {
+		return nil
+	}
+	namespace, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return ErrNotRunning
+	}
+	if len(namespace) > 0 && string(namespace) != ownNamespace {
+		return ErrOtherNamespace
+	}
+	return err
 }
 
 // scanProcessFiles returns the process ID of a locked process file, or else 0 and the paths of all process files.
@@ -71,7 +98,10 @@ func lockProcessFile(dataDirectory string) (release func(), err error) {
 	for _, path := range stalePaths {
 		_ = os.Remove(path) // A file that stays is unlocked, and so ignored.
 	}
-	lock := flock.New(filepath.Join(dataDirectory, fmt.Sprintf(processFileFormat, os.Getpid())))
+	lock := flock.New(getProcessFilePath(dataDirectory, os.Getpid()))
+	if err := os.WriteFile(lock.Path(), []byte(readProcessNamespace()), 0o600); err != nil {
+		return nil, err
+	}
 	// Lock waits only for a concurrent scanProcessFiles.
 	if err := lock.Lock(); err != nil {
 		return nil, err

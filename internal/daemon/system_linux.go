@@ -24,6 +24,13 @@ func readBootID() (string, error) {
 	return strings.TrimSpace(string(id)), err
 }
 
+// readProcessNamespace identifies the kernel and the PID namespace in which this process's ID is valid.
+func readProcessNamespace() string {
+	bootID, _ := readBootID() // Without /proc, the result still differs from that of every process with /proc.
+	namespace, _ := os.Readlink("/proc/self/ns/pid")
+	return bootID + " " + namespace + "\n"
+}
+
 // getVolatileDirectory returns a tmpfs, which no disk snapshot includes.
 func getVolatileDirectory() string { return "/dev/shm" }
 

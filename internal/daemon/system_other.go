@@ -23,3 +23,5 @@ func getVolatileDirectory() string { return os.TempDir() }
 func checkPrivateDirectory(string) error { return nil }
 
 func readResourceUsage() (cpuSeconds float64, peakRSSBytes int64) { return 0, 0 }
+
+func readProcessNamespace() string { return "" }

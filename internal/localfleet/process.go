@@ -31,10 +31,10 @@ func (c *child) isRunning() bool {
 	}
 }
 
-// GetProcessID returns the process ID of server, or 0 if it is not running or this user cannot tell.
-func (f *Fleet) GetProcessID(server int) int {
-	processID, _ := f.findProcess(server)
-	return processID
+// IsRunning reports whether server is known to run, here or in a container.
+func (f *Fleet) IsRunning(server int) bool {
+	processID, err := f.findProcess(server)
+	return processID != 0 || errors.Is(err, daemon.ErrOtherNamespace)
 }
 
 // findProcess returns 0 and a nil error if server is not running.
@@ -52,7 +52,7 @@ func (f *Fleet) findProcess(server int) (int, error) {
 // Start starts those of servers that are not running. It does not wait for them to serve.
 func (f *Fleet) Start(servers ...int) error {
 	for _, server := range listServers(servers) {
-		if f.GetProcessID(server) != 0 {
+		if f.IsRunning(server) {
 			continue
 		}
 		if err := f.startServer(server); err != nil {
@@ -120,7 +120,7 @@ func (f *Fleet) endServer(server int, signals ...os.Signal) error {
 			return err
 		}
 	}
-	for deadline := time.Now().Add(stopTimeout); f.GetProcessID(server) != 0; time.Sleep(pollInterval / 5) {
+	for deadline := time.Now().Add(stopTimeout); f.IsRunning(server); time.Sleep(pollInterval / 5) {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("still running %v after signal %q", stopTimeout, signals[0])
 		}

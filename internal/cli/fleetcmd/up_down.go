@@ -43,7 +43,7 @@ func (s *selectionFlags) addFlags(command *cobra.Command) {
 
 func countRunningServers(local *localfleet.Fleet) (runningCount int) {
 	for server := range fleet.ServerCount {
-		if local.GetProcessID(server) != 0 {
+		if local.IsRunning(server) {
 			runningCount++
 		}
 	}
@@ -109,8 +109,8 @@ func newDownCommand() *cobra.Command {
 		Long: `Stop the running servers of the fleet directory and wait for their exit. Their
 data stays, and 'fleet up' starts them again.
 
-Exit codes: 0 stopped, or not running; 1 no such fleet, or a server did not exit;
-2 usage; 7 invalid fleet file.`,
+Exit codes: 0 stopped, or not running; 1 no such fleet, or a server did not exit or
+runs in another container; 2 usage; 7 invalid fleet file.`,
 		Example: "  lodestone fleet down\n  lodestone fleet down --dir lodestone-fleet --server 7",
 		RunE: func(command *cobra.Command, _ []string) error {
 			local, err := localfleet.Open(selection.directory, localfleet.Options{})

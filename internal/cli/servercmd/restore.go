@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"strings"
@@ -61,6 +62,8 @@ another server, or invalid fleet file or identity; 8 the server is running.`,
 			}
 			if processID, err := daemon.FindProcess(dataDirectory); err == nil {
 				return ClassifyError(fmt.Errorf("%w: process %d is running on %s; stop the server first", vfs.ErrLocked, processID, dataDirectory))
+			} else if errors.Is(err, daemon.ErrOtherNamespace) {
+				return ClassifyError(fmt.Errorf("%w: %w; stop the server first", vfs.ErrLocked, err))
 			}
 			if err := cli.Confirm(command, fmt.Sprintf("Replace the data in %s with %s?", dataDirectory, snapshot)); err != nil {
 				return err

@@ -32,7 +32,7 @@ Exit codes: 0 stopped by a signal; 1 a sync failed or a port is in use; 2 usage;
 			if err := fileowner.Find(options.DataDirectory).Assume(); err != nil {
 				return err
 			}
-			options.ListenHost, options.Logger = listenHost, cli.NewLogger(command, isVerbose)
+			options.ListenHost, options.Logger = listenHost, cli.StartServiceLog(command, isVerbose)
 			return ClassifyError(daemon.Run(command.Context(), options))
 		},
 	}

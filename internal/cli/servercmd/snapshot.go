@@ -42,7 +42,7 @@ Exit codes: 0 written and synced; 1 not running, or not written; 2 usage;
 			}
 			if _, err := daemon.FindProcess(options.DataDirectory); errors.Is(err, daemon.ErrNotRunning) {
 				return fmt.Errorf("no server runs on %s; a plain copy of a stopped server's data directory is a valid snapshot", options.DataDirectory)
-			} else if err != nil {
+			} else if err != nil && !errors.Is(err, daemon.ErrOtherNamespace) {
 				return err
 			}
 			runtimeDirectory := cmp.Or(options.RuntimeDirectory, daemon.GetDefaultRuntimeDirectory(options.Fleet.ID, self, options.DataDirectory))

@@ -51,6 +51,8 @@ wallets, each with a token of its own and with its routes under /wallets/ID.`,
 			if err := flags.loadTLS(); err != nil {
 				return err
 			}
+			flags.options.Logger = cli.StartServiceLog(command, false)
+			slog.SetDefault(flags.options.Logger) // Package wallet logs what it does with a replaced fleet file.
 			return useWalletOrHost(command, func(opened walletOrHost, passphrase string) error {
 				flags.options.Passphrase = passphrase
 				return flags.serveDirectory(command, opened)
@@ -125,8 +127,6 @@ func (f *serveFlags) serveDirectory(command *cobra.Command, opened walletOrHost)
 		return fmt.Errorf("%w; choose another address with --listen", err)
 	}
 	defer listener.Close()
-	f.options.Logger = cli.NewLogger(command, false)
-	slog.SetDefault(f.options.Logger) // Package wallet logs what it does with a replaced fleet file.
 	if f.options.Control, err = walletapi.ListenOnControlSocket(directory); err != nil {
 		f.options.Logger.Warn("no control socket, so 'wallet backup' cannot reach this daemon; use POST /v1/backup, or a shorter --dir", "error", err)
 	} else {
