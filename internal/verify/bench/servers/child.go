@@ -3,9 +3,11 @@ package servers
 import (
 	"context"
 	"encoding/gob"
+	"errors"
 	"io"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/lodestone/internal/daemon"
@@ -21,6 +23,7 @@ const ChildCommand = "supervised-server"
 const (
 	startupStatusInterval = 10 * time.Millisecond
 	servingStatusInterval = 200 * time.Millisecond
+	portTimeout           = time.Minute
 )
 
 // childConfig is the first message from a supervisor to its child. The others are conditions.
@@ -68,7 +71,7 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 		defer cancel()
 		followConditions(decoder, &current, logger)
 	}()
-	return daemon.Run(ctx, daemon.Options{
+	return runWhenPortsAreFree(ctx, daemon.Options{
 		Fleet: description, Identity: config.Plan.Workload.DeriveIdentity(config.Index),
 		DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory, ListenHost: config.ListenHost, Logger: logger,
 		FS:        faultyFS{vfs.OS, func() time.Duration { return current.Load().SyncDelay }},
@@ -81,6 +84,17 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 			return faultyHandler{handler, current.Load}
 		},
 	})
+}
+
+// runWhenPortsAreFree is daemon.Run. The server of a killed role can hold its ports for
+// seconds on a busy machine, after the coordinator has admitted the role's replacement.
+func runWhenPortsAreFree(ctx context.Context, options daemon.Options) error {
+	for deadline := time.Now().Add(portTimeout); ; {
+		err := daemon.Run(ctx, options)
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) || control.SleepUntil(ctx, time.Now().Add(servingStatusInterval)) != nil {
+			return err
+		}
+	}
 }
 
 func followConditions(decoder *gob.Decoder, current *atomic.Pointer[conditions], logger *slog.Logger) {
