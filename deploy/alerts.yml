@@ -20,7 +20,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $value }} servers serve; restore or replace no disk until more return"}
       - alert: LodestoneRecoveryStuck
-        expr: lodestone_state{state="serving"} == 0
+        expr: lodestone_state{state="serving"} == 0 unless on (instance) lodestone_state{state="stalled"} == 1
         for: 10m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has not finished recovering"}
@@ -32,6 +32,11 @@ groups:
         expr: increase(lodestone_checkpoint_failures_total[10m]) > 0 or lodestone_store_damaged == 1
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} failed a checkpoint or found damaged data"}
+      - alert: LodestoneDiskStalled
+        expr: lodestone_state{state="stalled"} == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "A sync on {{ $labels.instance }} does not return, so the server acknowledges nothing"}
       - alert: LodestoneRollbackBoundExceeded
         # Not increase(): the counter rises during recovery, which may end before the first scrape.
         expr: lodestone_rollback_conflicts_total > 0

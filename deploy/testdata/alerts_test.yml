@@ -30,6 +30,15 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{alertname="LodestoneManyServersDown"}', value: 1}]
+  - name: a stalled disk is not a stuck recovery
+    interval: 1m
+    input_series:
+      - {series: 'lodestone_state{instance="a", state="serving"}', values: 0x30}
+      - {series: 'lodestone_state{instance="a", state="stalled"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="LodestoneDiskStalled"}', value: 1}]
   - name: each fault raises its alert
     interval: 1m
     input_series:

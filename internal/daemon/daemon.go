@@ -71,6 +71,7 @@ type process struct {
 	// currentFleet is Fleet with the latest addresses of FleetPath.
 	currentFleet atomic.Pointer[fleet.Fleet]
 	selfCheck    atomic.Pointer[monitor.Probe]
+	health       health
 
 	hasDefaultRuntimeDirectory bool
 	control                    controlServer

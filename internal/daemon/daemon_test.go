@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -131,10 +132,11 @@ func TestSecondProcessIsRefused(t *testing.T) {
 	}
 }
 
-// failingFS fails every Sync once isFailing is set.
+// failingFS fails every Sync once isFailing is set, and blocks it while stall is locked.
 type failingFS struct {
 	vfs.FS
 	isFailing atomic.Bool
+	stall     sync.RWMutex
 }
 
 type failingFile struct {
@@ -153,6 +155,8 @@ func (f *failingFS) OpenReadWrite(path string) (vfs.File, error) {
 }
 
 func (f failingFile) Sync() error {
+	f.fs.stall.RLock()
+	defer f.fs.stall.RUnlock()
 	if f.fs.isFailing.Load() {
 		return syscall.EIO
 	}
@@ -175,4 +179,24 @@ func TestFailedSyncEndsRun(t *testing.T) {
 	if err := <-result; !errors.Is(err, syscall.EIO) || ctx.Err() != nil {
 		t.Errorf("Run returned %v with context error %v, expected EIO before the timeout", err, ctx.Err())
 	}
+}
+
+func TestStalledSyncIsReportedUntilItReturns(t *testing.T) {
+	options, disk := createFleet(t), &failingFS{FS: vfs.OS}
+	options[0].FS = disk
+	startServer(t, options[0])
+	waitForState(t, options[0], monitor.StateIncarnation)
+	disk.stall.Lock()
+	endStall := sync.OnceFunc(disk.stall.Unlock)
+	defer endStall()
+	for _, peer := range options[1:] {
+		startServer(t, peer)
+	}
+	waitForState(t, options[0], monitor.StateStalled)
+	report := new(monitor.Sampler).Sample(t.Context(), options[0].Fleet, testTimeout)
+	if expected := (monitor.Problem{IsCritical: true, Text: "Stalled disks, whose syncs do not return: servers [0]"}); !slices.Contains(report.Problems, expected) {
+		t.Errorf("problems %+v, expected %+v", report.Problems, expected)
+	}
+	endStall()
+	waitForState(t, options[0], monitor.StateServing)
 }

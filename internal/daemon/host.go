@@ -62,6 +62,7 @@ func (p *process) runLoops(ctx context.Context, running *runningNode) error {
 		signal(running.flushRequests) // The commit returns the error of a failed load.
 	})
 	loops.Go(func() { p.runSelfChecks(ctx) })
+	loops.Go(func() { p.runHealthChecks(ctx, running) })
 	loops.Go(func() { p.runSubscriptionJournals(ctx, running.node) })
 	if p.FleetPath != "" {
 		loops.Go(func() { fleetwatch.Run(ctx, p.FleetPath, p.Fleet, p.Logger, p.applyFleet) })
@@ -70,11 +71,11 @@ func (p *process) runLoops(ctx context.Context, running *runningNode) error {
 	for isActive := true; isActive; {
 		isActive = waitForValue(ctx, running.flushRequests)
 		time.Sleep(pacer.computeDelay(running.store.Position(), readBootClock()))
-		start := time.Now()
+		p.health.commitStartedAt.Store(int64(readBootClock()))
 		if err := running.node.Flush(); err != nil {
 			return fmt.Errorf("commit to %s: %w", p.DataDirectory, err)
 		}
-		p.metrics.SyncDuration.Observe(time.Since(start).Seconds())
+		p.metrics.SyncDuration.Observe((readBootClock() - time.Duration(p.health.commitStartedAt.Swap(0))).Seconds())
 	}
 	return nil
 }

@@ -72,6 +72,10 @@ func (p *process) buildReport() *monitor.Report {
 	if running := p.running.Load(); running != nil {
 		report.Node = running.node.GetStatus()
 		report.State = monitor.State(report.Node.Phase.String())
+		if p.health.isStalled(readBootClock()) {
+			report.State = monitor.StateStalled
+		}
+		report.ContactSeconds = p.health.getContactDuration(readBootClock()).Seconds()
 		report.WalletTraffic, report.WalletStreams = running.wallets.GetStats(), running.wallets.GetStreamCount()
 		report.PeerTraffic, report.PeerQueueBytes = running.peers.GetStats(), running.peers.GetQueuedBytes()
 		report.ConnectedPeers = running.peers.GetConnectedPeers().Len()

@@ -37,7 +37,7 @@ func (h *fleetHandler) getSample() fleetSample {
 			*FleetReport
 			Observer int     `json:"observer"`
 			History  History `json:"history"`
-		}{report, h.source.GetReport().Server, h.sampler.History})}, min(max(fleetSampleInterval, costFactor*h.sampler.countDuration), maxSampleInterval/2)
+		}{report, h.source.GetReport().Server, h.sampler.History})}, h.sampler.getInterval()
 	})
 }
 

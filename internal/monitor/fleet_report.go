@@ -11,6 +11,10 @@ import (
 	"example.com/lodestone/internal/protocol/replica"
 )
 
+// ReturnDuration is how long after its return a server that lacks records counts as behind.
+// Later, transfers in progress explain a difference.
+const ReturnDuration = 15 * time.Second
+
 // ServerSummary is one row of a FleetReport.
 type ServerSummary struct {
 	Server        int    `json:"server"`
@@ -38,8 +42,12 @@ type ServerSummary struct {
 	AddressError string `json:"address_error,omitempty"`
 	// DuplicateHosts holds the IP addresses of the processes with the server's identity, if any server sees several.
 	DuplicateHosts []string `json:"duplicate_hosts,omitempty"`
+	// IsBehind means that the server has just returned, and has yet to learn of transfers that it missed.
+	IsBehind bool `json:"is_behind,omitempty"`
 
-	acceptedFixes uint64
+	acceptedFixes            uint64
+	generationSum, voteCount int64
+	hasJustReturned          bool
 }
 
 // FleetReport is the state of every server at one moment.
@@ -87,7 +95,38 @@ func FetchSummaries(ctx context.Context, description *fleet.Fleet, timeout time.
 			}
 		}
 	}
+	markServersBehind(summaries)
 	return summaries
+}
+
+// markServersBehind sets IsBehind for a returned server that has fewer records than two others,
+// or fewer records and votes than a quorum. One faulty server can raise neither threshold.
+func markServersBehind(summaries []ServerSummary) {
+	var recordCounts, transferCounts []int64
+	for _, summary := range summaries {
+		recordCounts, transferCounts = append(recordCounts, summary.generationSum), append(transferCounts, summary.generationSum+summary.voteCount)
+	}
+	slices.Sort(recordCounts)
+	slices.Sort(transferCounts)
+	for index, summary := range summaries {
+		lacksTransfers := summary.generationSum < recordCounts[max(len(summaries)-2, 0)] || summary.generationSum+summary.voteCount < transferCounts[len(summaries)/2]
+		summaries[index].IsBehind = summary.State == StateServing && summary.hasJustReturned && lacksTransfers
+	}
+}
+
+// ListServers returns the indexes of the servers that satisfy isListed.
+func (r *FleetReport) ListServers(isListed func(ServerSummary) bool) (indexes []int) {
+	for _, server := range r.Servers {
+		if isListed(server) {
+			indexes = append(indexes, server.Server)
+		}
+	}
+	return indexes
+}
+
+// ListServersBehind returns the indexes of the servers with IsBehind.
+func (r *FleetReport) ListServersBehind() []int {
+	return r.ListServers(func(server ServerSummary) bool { return server.IsBehind })
 }
 
 // fetch fills s from its server's report, and returns that report's DuplicateHosts.
@@ -98,10 +137,12 @@ func (s *ServerSummary) fetch(ctx context.Context, fleetID string) map[int][]str
 		s.Error = describeNetworkError(err)
 	case report.Fleet != fleetID || report.Server != s.Server:
 		s.Error = fmt.Sprintf("answered as server %d of fleet %.32q", report.Server, report.Fleet)
-	case !slices.Contains([]State{StateLoading, StateIncarnation, StateCatchUp, StateServing}, report.State):
+	case !slices.Contains(reportedStates, report.State):
 		s.Error = fmt.Sprintf("unknown state %.32q", report.State)
 	default:
 		node := &report.Node
+		s.generationSum, s.voteCount = node.Coins.GenerationSum, int64(node.Coins.Votes)
+		s.hasJustReturned = report.ContactSeconds < ReturnDuration.Seconds()
 		s.State, s.Version, s.UptimeSeconds, s.AddressError = report.State, report.Version, report.UptimeSeconds, report.AddressError
 		s.Epoch, s.LivePeers = fmt.Sprintf("%016x", node.Epoch), node.LivePeers.Len()
 		s.Coins, s.FracturedCoins, s.FencedCoins = node.Coins.Coins, node.Coins.WithoutNumber, node.Coins.Fenced

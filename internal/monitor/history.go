@@ -12,6 +12,8 @@ const (
 	historyDuration = 10 * time.Minute
 	// rateWindow is the span over which the heal rate is averaged.
 	rateWindow = 5 * time.Second
+	// maxRateGrowth is how many times the earlier rate the latest may be before no estimate is given.
+	maxRateGrowth = 3
 	// stallTimeout is how long after the last accepted fix a rate is still shown.
 	stallTimeout = time.Second
 	// maxSampleInterval is the longest time between two samples that is not a gap.
@@ -49,21 +51,34 @@ func (h *History) add(report *FleetReport) {
 	latest.FollowsGap = len(*h) > 0 && latest.Time.Sub((*h)[len(*h)-1].Time) > maxSampleInterval
 	*h = append(*h, latest)
 
-	first := h.findComparableSample(rateWindow)
-	isRepairing := latest.acceptedFixes > h.findComparableSample(stallTimeout).acceptedFixes
-	if healedCount := first.missingANs - latest.missingANs; isRepairing && healedCount > 0 && latest.missingANs > 0 {
-		report.HealRate = float64(healedCount) / latest.Time.Sub(first.Time).Seconds()
-		report.SecondsLeft = float64(latest.missingANs) / report.HealRate
+	samples := h.listRepairSamples()
+	if len(samples) < 3 || latest.missingANs == 0 {
+		return
+	}
+	// While repairs ramp up, their past rate would overstate the time left by orders of magnitude.
+	first, previous := samples[0], samples[len(samples)-2]
+	if rate := computeHealRate(first, latest); rate > 0 && computeHealRate(previous, latest) <= maxRateGrowth*computeHealRate(first, previous) {
+		report.HealRate, report.SecondsLeft = rate, float64(latest.missingANs)/rate
 	}
 }
 
-// findComparableSample returns the newest sample that is at least age older than the
-// last one. It stops earlier at a gap, and at a change of the serving servers.
-func (h *History) findComparableSample(age time.Duration) Sample {
+// computeHealRate returns the ANs a second that were healed from first to last.
+func computeHealRate(first, last Sample) float64 {
+	return float64(first.missingANs-last.missingANs) / last.Time.Sub(first.Time).Seconds()
+}
+
+// listRepairSamples returns the samples of the last rateWindow, from the one that precedes the first fix of the running
+// repair. A gap, a change of the serving servers, or stallTimeout without a fix separates two repairs.
+func (h *History) listRepairSamples() []Sample {
 	samples := *h
-	index, latest := len(samples)-1, samples[len(samples)-1]
-	for index > 0 && !samples[index].FollowsGap && samples[index-1].serving == latest.serving && latest.Time.Sub(samples[index].Time) < age {
-		index--
+	first, latest := len(samples)-1, samples[len(samples)-1]
+	for index := first - 1; index >= 0 && !samples[index+1].FollowsGap && samples[index].serving == latest.serving; index-- {
+		if samples[index].acceptedFixes < samples[first].acceptedFixes {
+			first = index
+		}
+		if samples[first].Time.Sub(samples[index].Time) >= stallTimeout || latest.Time.Sub(samples[index].Time) >= rateWindow {
+			break
+		}
 	}
-	return samples[index]
+	return samples[first:]
 }

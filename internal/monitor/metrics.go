@@ -100,7 +100,10 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 	collect := func(name, help string, value float64) {
 		collectMetric(output, prometheus.GaugeValue, name, help, "", map[string]float64{"": value})
 	}
-	states := map[string]int{string(StateLoading): 0, string(StateIncarnation): 0, string(StateCatchUp): 0, string(StateServing): 0}
+	states := map[string]int{}
+	for _, state := range reportedStates {
+		states[string(state)] = 0
+	}
 	states[string(report.State)] = 1
 	collectMetric(output, prometheus.GaugeValue, "state", "1 for the server's current state.", "state", states)
 	collect("catch_up_progress_ratio", "Share of the coin table that catch-up has compared.", report.getCatchUpProgress())

@@ -54,7 +54,7 @@ func TestRoutes(t *testing.T) {
 		expected     int
 	}{
 		{StateLoading, "GET", "/healthz", 200}, {StateLoading, "GET", "/readyz", 503}, {StateLoading, "GET", "/metrics", 200},
-		{StateCatchUp, "GET", "/readyz", 503}, {StateServing, "GET", "/readyz", 200}, {StateServing, "GET", "/", 200},
+		{StateStalled, "GET", "/readyz", 503}, {StateCatchUp, "GET", "/readyz", 503}, {StateServing, "GET", "/readyz", 200}, {StateServing, "GET", "/", 200},
 		{StateServing, "GET", "/snapshot", 404}, {StateServing, "POST", "/snapshot", 405},
 	} {
 		description := startStatusListeners(t, NewMetrics(), returnReport(Report{State: test.state}))
@@ -146,13 +146,13 @@ func TestHistoryEstimatesTimeLeftOnlyDuringRepairs(t *testing.T) {
 		state                                 State
 		expectedRate, expectedSecondsLeft     float64
 	}{
-		{0, 1000, 0, StateServing, 0, 0}, {1, 900, 100, StateServing, 100, 9}, {2, 600, 400, StateServing, 200, 3},
+		{0, 1000, 0, StateServing, 0, 0}, {1, 900, 100, StateServing, 0, 0}, {2, 600, 400, StateServing, 200, 3},
 		{3, 600, 400, StateServing, 0, 0},   // The wallets have stopped repairing.
 		{4, 500, 400, StateServing, 0, 0},   // Transfers lowered the count.
 		{5, 500, 0, StateUnreachable, 0, 0}, // The server went down with its fractured coins.
 		{6, 450, 450, StateServing, 0, 0},
 		{100, 400, 500, StateServing, 0, 0}, // Nothing was sampled meanwhile.
-		{102, 300, 600, StateServing, 50, 6}, {103, 0, 900, StateServing, 0, 0}, {1000, 0, 900, StateServing, 0, 0},
+		{101, 350, 550, StateServing, 0, 0}, {102, 300, 600, StateServing, 50, 6}, {103, 0, 900, StateServing, 0, 0}, {1000, 0, 900, StateServing, 0, 0},
 	} {
 		report := &FleetReport{Time: time.Unix(int64(step.second), 0), Servers: []ServerSummary{
 			{State: step.state, FracturedCoins: step.fracturedCoins, acceptedFixes: uint64(step.acceptedFixes)},
@@ -164,5 +164,26 @@ func TestHistoryEstimatesTimeLeftOnlyDuringRepairs(t *testing.T) {
 	}
 	if len(history) != 1 {
 		t.Errorf("%d samples, expected only the one of the last ten minutes", len(history))
+	}
+}
+
+func TestTimeLeftIgnoresTheWaitAndTheRampBeforeARepair(t *testing.T) {
+	healedCounts := []int{0, 0, 0, 0, 0, 0, 0, 0, 0, 100, 5_000, 55_000, 105_000, 155_000, 205_000, 240_000}
+	var history History
+	estimateCount := 0
+	for index, healedCount := range healedCounts {
+		report := &FleetReport{Time: time.UnixMilli(int64(500 * index)), Servers: []ServerSummary{
+			{State: StateServing, FracturedCoins: 240_000 - healedCount, acceptedFixes: uint64(healedCount)},
+		}}
+		history.add(report)
+		if actual := float64(len(healedCounts)-1-index) / 2; report.SecondsLeft > 2*actual {
+			t.Errorf("sample %d estimates %v s, expected at most twice the actual %v s", index, report.SecondsLeft, actual)
+		}
+		if report.SecondsLeft > 0 {
+			estimateCount++
+		}
+	}
+	if estimateCount < 3 {
+		t.Errorf("%d samples have an estimate, expected at least 3", estimateCount)
 	}
 }

@@ -79,6 +79,7 @@ func TestPageInBrowser(t *testing.T) {
 			p.addSamples(t, 20, 10)
 			p.servers[7].Close()
 			p.addSamples(t, 9, 1)
+			p.view.sampler.sampledAt = time.Now().Add(time.Hour) // The page stays open while the browser starts.
 		}, []string{`"warning">Degraded`, `"fractured">≥ 2,000<`, "last seen with 2,000 fractured", `class="lower-bound"`}},
 		{"gap", func(t *testing.T, p *pageTest) {
 			putCoins(p.servers[7:8], 0, 2000, fractured)

@@ -35,6 +35,9 @@ func listProblems(report *FleetReport) []Problem {
 	default:
 		addWarning("Degraded: %d not serving, so the counts of coins are lower bounds", len(report.Servers)-report.ServingCount)
 	}
+	if stalled := report.ListServers(func(server ServerSummary) bool { return server.State == StateStalled }); len(stalled) > 0 {
+		addCritical("Stalled disks, whose syncs do not return: servers %v", stalled)
+	}
 	if index := slices.IndexFunc(report.Servers, func(server ServerSummary) bool {
 		return server.State == StateServing && server.LivePeers < report.ServingCount-1
 	}); index >= 0 {
@@ -64,7 +67,9 @@ func listProblems(report *FleetReport) []Problem {
 	if report.FracturedCoins > 0 {
 		addWarning("Fractured coins, which only their wallets can repair: %d", report.FracturedCoins)
 	}
-	if !report.IsComplete && report.ServingCount == len(report.Servers) {
+	if behind := report.ListServersBehind(); len(behind) > 0 {
+		addWarning("Servers %v are still learning which transfers they missed, so the counts of coins are lower bounds", behind)
+	} else if !report.IsComplete && report.ServingCount == len(report.Servers) {
 		addWarning("A server's list of coins did not arrive, so the counts of coins are lower bounds")
 	}
 	return append(critical, others...)

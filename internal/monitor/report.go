@@ -19,19 +19,24 @@ import (
 	"example.com/lodestone/internal/transport"
 )
 
-// State is a server's stage of start-up.
+// State is a server's stage of start-up, or its fault.
 type State string
 
 // The states, in order. The last three are the names of server.Phase.
 const (
 	// StateUnreachable appears only in a FleetReport.
 	StateUnreachable State = "unreachable"
+	// StateStalled means that a sync has not returned for seconds, so the server acknowledges nothing.
+	StateStalled State = "stalled"
 	// StateLoading means that the process is reading its data directory.
 	StateLoading     State = "loading"
 	StateIncarnation State = "incarnation"
 	StateCatchUp     State = "catch_up"
 	StateServing     State = "serving"
 )
+
+// reportedStates lists the values of Report.State.
+var reportedStates = []State{StateStalled, StateLoading, StateIncarnation, StateCatchUp, StateServing}
 
 const (
 	statusPath    = "/status.json"
@@ -53,6 +58,8 @@ type Report struct {
 	ConnectedPeers int       `json:"connected_peers"`
 	WalletStreams  int       `json:"wallet_streams"`
 	PeerQueueBytes int64     `json:"peer_queue_bytes"`
+	// ContactSeconds is the time since the server last started, resumed or regained a quorum.
+	ContactSeconds float64 `json:"contact_seconds"`
 	// SnapshotAgeSeconds is nil if no snapshot of the data directory was ever written.
 	SnapshotAgeSeconds *float64 `json:"snapshot_age_seconds,omitempty"`
 	// AddressError says why peers cannot connect to the server's published addresses.

@@ -12,8 +12,12 @@ import (
 	"example.com/lodestone/fleet"
 )
 
-// maxListedCoins bounds FleetReport.AtRiskCoinIDs.
-const maxListedCoins = 100
+const (
+	// maxListedCoins bounds FleetReport.AtRiskCoinIDs.
+	maxListedCoins = 100
+	// maxSampleDelay is how late a sample may be before the earlier counts are forgotten.
+	maxSampleDelay = 1500 * time.Millisecond
+)
 
 // Sampler produces successive reports of one fleet. Its zero value is ready for
 // use. It is not safe for concurrent use.
@@ -22,6 +26,8 @@ type Sampler struct {
 	// servers holds what each server reported when it last served. The coins of a
 	// server that has stopped serving are thus still counted: nobody can repair them.
 	servers [fleet.ServerCount]serverCoins
+	// sampledAt is the end of the last sample.
+	sampledAt time.Time
 	// countDuration is how long the last comparison of the lists took.
 	countDuration time.Duration
 }
@@ -35,6 +41,10 @@ type serverCoins struct {
 // Sample returns the current report of the fleet. It waits up to timeout for the
 // servers' reports, and then up to twice as long for their lists of coins.
 func (s *Sampler) Sample(ctx context.Context, description *fleet.Fleet, timeout time.Duration) *FleetReport {
+	// A server may have been repaired and stopped while nobody sampled it.
+	if time.Since(s.sampledAt) > s.getInterval()+maxSampleDelay {
+		clear(s.servers[:])
+	}
 	report := &FleetReport{
 		Fleet: formatFleetID(description), Time: time.Now(), Quorum: description.Size().Quorum(), SafeANCount: description.Size().FastQuorum(),
 		Servers: FetchSummaries(ctx, description, timeout),
@@ -46,13 +56,18 @@ func (s *Sampler) Sample(ctx context.Context, description *fleet.Fleet, timeout 
 		}
 	}
 	hasAllLists := s.updateLists(ctx, report.Servers, 2*timeout)
-	report.IsComplete = hasAllLists && report.ServingCount == len(report.Servers)
+	report.IsComplete = hasAllLists && report.ServingCount == len(report.Servers) && len(report.ListServersBehind()) == 0
 	start := time.Now()
 	s.countCoins(report)
-	s.countDuration = time.Since(start)
+	s.countDuration, s.sampledAt = time.Since(start), time.Now()
 	s.History.add(report)
 	report.Problems = listProblems(report)
 	return report
+}
+
+// getInterval returns the least time from the last sample to the next that bounds the cost of sampling.
+func (s *Sampler) getInterval() time.Duration {
+	return min(max(fleetSampleInterval, costFactor*s.countDuration), maxSampleInterval/2)
 }
 
 func (c serverCoins) isHealed() bool { return c.fracturedCount == 0 && c.fencedCount == 0 }

@@ -45,7 +45,7 @@ func startTestFleet(t testing.TB) *testFleet {
 		if err != nil {
 			t.Fatal(err)
 		}
-		s := &testServer{coins: coins, report: Report{Fleet: testFleetID, Server: index, State: StateServing}}
+		s := &testServer{coins: coins, report: Report{Fleet: testFleetID, Server: index, State: StateServing, ContactSeconds: 3600}}
 		s.Server = httptest.NewUnstartedServer(s.wrapHandler(NewHandler(Source{
 			Metrics: NewMetrics(), GetFleet: func() *fleet.Fleet { return f.description },
 			GetReport: s.getReport, GetCoinScanner: func() CoinScanner { return coins },
@@ -165,6 +165,32 @@ func TestTotalsThroughFaults(t *testing.T) {
 		if listBytes := f.takeListBytes(); report.FracturedCoins != step.expectedCount || report.IsComplete != step.isComplete || (listBytes > 0) != step.isDownloadExpected {
 			t.Errorf("%+v: %d fractured coins, complete %t, %d bytes of lists", step, report.FracturedCoins, report.IsComplete, listBytes)
 		}
+	}
+}
+
+func TestCoinsRepairedBetweenDistantSamplesAreNotCounted(t *testing.T) {
+	f := startTestFleet(t)
+	var sampler Sampler
+	putCoins(f.servers[:1], 0, 2000, buildState(false, false))
+	sampler.Sample(t.Context(), f.description, testTimeout)
+	putCoins(f.servers[:1], 0, 2000, buildState(true, false))
+	f.servers[0].Close()
+	sampler.sampledAt = sampler.sampledAt.Add(-6 * time.Second)
+	if report := sampler.Sample(t.Context(), f.description, testTimeout); report.FracturedCoins != 0 || report.Servers[0].FracturedCoins != 0 {
+		t.Errorf("%d fractured coins, %d on the stopped server; expected none", report.FracturedCoins, report.Servers[0].FracturedCoins)
+	}
+}
+
+func TestOnlyAReturnedServerThatLacksTwoPeersRecordsIsBehind(t *testing.T) {
+	summaries := []ServerSummary{
+		{generationSum: 1 << 60}, {generationSum: 500, hasJustReturned: true}, {generationSum: 499}, {generationSum: 499, hasJustReturned: true},
+	}
+	for index := range summaries {
+		summaries[index].Server, summaries[index].State = index, StateServing
+	}
+	markServersBehind(summaries)
+	if actual := (&FleetReport{Servers: summaries}).ListServersBehind(); !slices.Equal(actual, []int{3}) {
+		t.Errorf("servers %v are behind, expected [3]", actual)
 	}
 }
 

@@ -144,6 +144,7 @@ func (m model) requireEqual(t testing.TB, s *Store) {
 		increment(&counts.Coins, generation > 0)
 		increment(&counts.WithoutNumber, generation > 0 && !hasNumber)
 		increment(&counts.Fenced, expected.Fenced)
+		counts.GenerationSum += int64(generation)
 		increment(&counts.Votes, expected.HasVote)
 	}
 	if s.GetCounts() != counts {

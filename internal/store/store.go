@@ -59,6 +59,8 @@ type Counts struct {
 	WithoutNumber int
 	Fenced        int
 	Votes         int
+	// GenerationSum is the number of mints and transfers that the records reflect.
+	GenerationSum int64
 }
 
 // Store is an open coin table.

@@ -245,6 +245,9 @@ func (s *segment) computeCounts() (counts Counts) {
 			counts.WithoutNumber += bits.OnesCount64(isMinted &^ flags.hasNumber)
 			counts.Fenced += bits.OnesCount64(flags.isFenced)
 		}
+		for _, generation := range source.generations {
+			counts.GenerationSum += int64(generation)
+		}
 	}
 	for _, value := range s.votings {
 		if value.hasVote {
@@ -277,6 +280,7 @@ func (s *segment) growBlock(index, length int, allocator *arena) {
 func (c *Counts) addState(state *replica.State, weight int) {
 	if state.Record.Generation > 0 {
 		c.Coins += weight
+		c.GenerationSum += int64(weight) * int64(state.Record.Generation)
 		if !state.HasNumber {
 			c.WithoutNumber += weight
 		}
@@ -294,6 +298,7 @@ func (c *Counts) add(other Counts, weight int) {
 	c.WithoutNumber += weight * other.WithoutNumber
 	c.Fenced += weight * other.Fenced
 	c.Votes += weight * other.Votes
+	c.GenerationSum += int64(weight) * other.GenerationSum
 }
 
 // extendTo appends zero values to values until it has at least length elements.

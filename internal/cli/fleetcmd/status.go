@@ -3,6 +3,7 @@ package fleetcmd
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -32,10 +33,11 @@ func newStatusCommand() *cobra.Command {
 		Long: `Ask the status address of each server in the fleet file. The totals count a coin
 once, on however many servers it is fractured. Coins with fewer than 19 ANs are
 at risk; --json lists the first 100. With --watch, repeat every second until
-interrupted, and estimate the time until all coins are healed.
+interrupted, and estimate the time until all coins are healed. Without it, wait
+while servers that have just returned learn which transfers they missed.
 
 Exit codes: 0 all 25 serve, or --watch was interrupted; 5 from 13 to 24 serve, or
-one is duplicated or unreachable at its address; 3 fewer than 13 serve;
+one is behind, duplicated or unreachable at its address; 3 fewer than 13 serve;
 1 no fleet file; 2 usage; 7 invalid fleet file.`,
 		Example: "  lodestone fleet status\n  lodestone fleet status --fleet /var/lib/lodestone/fleet.toml --watch",
 		Args:    cobra.NoArgs,
@@ -47,7 +49,7 @@ one is duplicated or unreachable at its address; 3 fewer than 13 serve;
 			if isWatching {
 				return watchFleet(command, description, timeout)
 			}
-			report := new(monitor.Sampler).Sample(command.Context(), description, timeout)
+			report := sampleFleet(command.Context(), description, timeout)
 			if err := command.Context().Err(); err != nil {
 				return err
 			}
@@ -61,12 +63,24 @@ one is duplicated or unreachable at its address; 3 fewer than 13 serve;
 	return command
 }
 
+// sampleFleet returns a report of the fleet. If all servers serve, it first waits for those that are behind.
+func sampleFleet(ctx context.Context, description *fleet.Fleet, timeout time.Duration) *monitor.FleetReport {
+	for deadline := time.Now().Add(monitor.ReturnDuration + watchInterval); ; time.Sleep(watchInterval / 4) {
+		report := new(monitor.Sampler).Sample(ctx, description, timeout)
+		if report.ServingCount < len(report.Servers) || len(report.ListServersBehind()) == 0 || time.Now().After(deadline) {
+			return report
+		}
+	}
+}
+
 func checkHealth(report *monitor.FleetReport) error {
 	switch {
 	case report.ServingCount < report.Quorum:
 		return cli.WithExitCode(cli.ExitNoQuorum, fmt.Errorf("no quorum: %d servers serve, expected at least %d", report.ServingCount, report.Quorum))
 	case report.ServingCount < len(report.Servers):
 		return cli.WithExitCode(cli.ExitDegraded, fmt.Errorf("degraded: %d servers serve, expected %d", report.ServingCount, len(report.Servers)))
+	case len(report.ListServersBehind()) > 0:
+		return cli.WithExitCode(cli.ExitDegraded, fmt.Errorf("degraded: servers %v lack transfers that their peers have", report.ListServersBehind()))
 	}
 	for _, server := range report.Servers {
 		if server.AddressError != "" || len(server.DuplicateHosts) > 0 {

@@ -32,9 +32,11 @@ function describeServer(server) {
   if (server.fenced_coins > 0) counts.push(`${formatCount(server.fenced_coins)} fenced`);
   if (server.duplicate_hosts) return ["bad", "several processes"];
   if (server.state === "unreachable") return ["bad", counts.length > 0 ? `last seen with ${counts.join(", ")}` : server.error];
+  if (server.state === "stalled") return ["bad", "disk does not sync"];
   if (server.address_error) return ["bad", "address unreachable"];
   if (server.state === "catch_up") return ["warning", `${Math.floor(100 * server.catch_up_progress)}% compared`];
   if (server.state !== "serving") return ["warning", `${server.live_peers} live peers`];
+  if (server.is_behind) return ["warning", "learning missed transfers"];
   return counts.length > 0 ? ["warning", counts.join(", ")] : ["good", `${formatCount(server.coins)} coins`];
 }
 
