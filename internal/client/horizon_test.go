@@ -53,10 +53,12 @@ func TestRecoveryMarksTheCoinsAtItsHorizonAfterReplayAndCompaction(t *testing.T)
 
 func TestAcknowledgementFromBeforeAHandledRecoveryConfirmsNothing(t *testing.T) {
 	const stamp = 77
-	for incarnation, expected := range map[uint32]quorum.Set{0: 1 << fakeTarget, 1: 0} {
+	for incarnation, expected := range map[uint32]quorum.Set{1: 1 << fakeTarget, 2: 0} {
 		f := startFakeFleet(t, 2)
 		f.editReply = func(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply) bool {
 			if reply.Stamp = stamp; server == fakeTarget {
+				// The wallet handles a recovery while its request is in flight.
+				f.client.engine.Ledger.Apply(&Entry{Kind: EntryChecked, Server: server, Incarnations: 2})
 				reply.Incarnations = incarnation
 			}
 			return true

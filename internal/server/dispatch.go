@@ -92,7 +92,7 @@ func (w *writer) HandleStateMessages(from coin.ServerIndex, messages []wire.Peer
 func (w *writer) handleMessage(s *step.Step, from coin.ServerIndex, message wire.PeerMessage) {
 	switch message := message.(type) {
 	case *wire.Heartbeat:
-		if hasStoppedServing := w.members.HandleHeartbeat(s, from, message); hasStoppedServing {
+		if hasBegunRecovery := w.members.HandleHeartbeat(s, from, message); hasBegunRecovery {
 			w.resetComponents()
 		}
 	case *wire.SetRead:

@@ -88,7 +88,7 @@ func (n *Node) Flush() error {
 		return fmt.Errorf("commit changes of server %d: %w", n.self, err)
 	}
 	n.outbox.Release(durablePosition)
-	return nil
+	return n.store.WritePendingArchive()
 }
 
 // IsCompared reports whether the latest catch-up has applied the recovery rules to coin id.

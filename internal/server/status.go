@@ -35,10 +35,10 @@ type Counters struct {
 	// FixResults counts the coins of OpFix requests, indexed by replica.Result.
 	FixResults [replica.ResultCount]uint64
 
-	TicketsChecked                               uint64
-	TicketsExpired, TicketsInvalid               uint64
-	RelayedFrames, DroppedFrames                 uint64
-	CoinsAdopted, CatchUpBytes, DiscardedAtStart uint64
+	TicketsChecked                 uint64
+	TicketsExpired, TicketsInvalid uint64
+	RelayedFrames, DroppedFrames   uint64
+	CoinsAdopted, CatchUpBytes     uint64
 
 	// RollbackConflicts counts the coins of which a peer held a record that only a faulty server or too many rollbacks explain.
 	RollbackConflicts uint64
@@ -50,6 +50,8 @@ type Status struct {
 	Phase        Phase
 	Epoch        quorum.Epoch
 	Incarnations uint32
+	// DiscardCause is empty unless the process has discarded its disk.
+	DiscardCause membership.DiscardCause
 	// ComparedBlocks of TotalBlocks is the progress of PhaseCatchUp.
 	ComparedBlocks, TotalBlocks int
 	// LivePeers sent a recent heartbeat; ServingPeers is the subset that serves.
@@ -83,12 +85,10 @@ func (w *writer) fillStatus(status *Status) {
 	status.LivePeers, status.ServingPeers = w.members.GetLivePeers(), w.members.GetServingPeers()
 	status.ComparedBlocks, status.TotalBlocks = w.catchUp.GetProgress()
 	status.Coins, status.HasConflict = w.store.GetCounts(), w.conflicts.IsOpen()
+	status.DiscardCause = w.members.GetDiscardCause()
 
 	counters := &status.Counters
 	counters.TransferCounters, status.PendingQueryCoins = w.transfers.GetCounts()
 	counters.CoinsAdopted, counters.CatchUpBytes = w.catchUp.GetCounts()
 	counters.FixResults, counters.TicketsExpired, counters.RollbackConflicts = w.fixResults, w.expiredTicketCount, w.conflicts.GetCount()
-	if w.members.HasDiscarded() {
-		counters.DiscardedAtStart = 1
-	}
 }

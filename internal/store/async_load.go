@@ -16,11 +16,13 @@ type loadResult struct {
 // loadAsync finishes l on another goroutine. Checkpoint, Snapshot and Close wait for it.
 func (s *Store) loadAsync(l *loader) {
 	l.isAsync = true
+	go s.finishLoad(l)
+}
+
+// lockFiles waits for the load, and then acquires checkpointMutex.
+func (s *Store) lockFiles() {
+	<-s.loaded.done
 	s.checkpointMutex.Lock()
-	go func() {
-		defer s.checkpointMutex.Unlock()
-		s.finishLoad(l)
-	}()
 }
 
 func (s *Store) finishLoad(l *loader) {

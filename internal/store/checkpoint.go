@@ -43,7 +43,7 @@ func (s *Store) getLogSize() (size, limit int64) {
 // An error, including that of ctx, loses nothing: the older logs remain, and a
 // later call continues with the segments that are still changed.
 func (s *Store) Checkpoint(ctx context.Context) error {
-	s.checkpointMutex.Lock()
+	s.lockFiles()
 	defer s.checkpointMutex.Unlock()
 	next, err := s.rotateLog()
 	if err == nil {
@@ -107,19 +107,29 @@ func (s *Store) rotateLog() (*manifest, error) {
 	if _, err := s.flush(); err != nil {
 		return nil, err
 	}
+	next := &manifest{fleet: s.options.Fleet, server: s.options.Server, firstLogSequence: s.logSequence + 1}
+	err := s.switchLog(func() (err error) {
+		next.meta, next.stamp, err = s.flushLocked()
+		next.start = s.durable
+		return err
+	})
+	return next, err
+}
+
+// switchLog creates the next log file. Under flushMutex, it calls finishPrevious and makes later flushes use the new file.
+func (s *Store) switchLog(finishPrevious func() error) error {
 	nextLog, err := wal.Create(s.options.FS, s.options.getLogPath(s.logSequence+1))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	s.logSequence++
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
-	meta, stamp, err := s.flushLocked()
-	if s.log != nil {
+	if err = finishPrevious(); s.log != nil {
 		err = errors.Join(err, s.log.Close())
 	}
 	s.log = nextLog
-	return &manifest{fleet: s.options.Fleet, server: s.options.Server, start: s.durable, firstLogSequence: s.logSequence, meta: meta, stamp: stamp}, err
+	return err
 }
 
 // saveSegment rewrites the file of source if it is dirty, and returns what it

@@ -56,7 +56,7 @@ func (s *Store) flushLocked() (meta []byte, stamp uint32, err error) {
 // Close waits for a running Checkpoint or Snapshot, flushes if entries are
 // buffered, and releases the data directory. A second call does nothing.
 func (s *Store) Close() error {
-	s.checkpointMutex.Lock()
+	s.lockFiles()
 	defer s.checkpointMutex.Unlock()
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()

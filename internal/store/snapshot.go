@@ -14,7 +14,7 @@ import (
 // keep running. After any error it has removed what it wrote. A copy that a crash
 // interrupted has no manifest, and Restore refuses it.
 func (s *Store) Snapshot(destination string) error {
-	s.checkpointMutex.Lock()
+	s.lockFiles()
 	defer s.checkpointMutex.Unlock()
 	if err := s.snapshotLocked(destination); err != nil {
 		return fmt.Errorf("snapshot store %s: %w", s.options.DataDirectory, err)

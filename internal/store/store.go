@@ -75,6 +75,8 @@ type Store struct {
 	checkpointMutex sync.Mutex // guards logSequence and the set of files
 	logSequence     uint64     // of the newest log file
 
+	isArchivePending atomic.Bool
+
 	flushMutex  sync.Mutex // guards the next five fields
 	log         *wal.Log
 	durable     logMark

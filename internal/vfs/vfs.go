@@ -16,7 +16,7 @@ var ErrLocked = errors.New("locked by another process")
 const TemporarySuffix = ".lodestone-tmp"
 
 // FS is a file system. An error for a missing path matches fs.ErrNotExist.
-// Create, Rename and Remove survive a power loss only after SyncDirectory.
+// Create, Link, Rename and Remove survive a power loss only after SyncDirectory.
 // Files and directories are accessible to their owner only.
 type FS interface {
 	// Create creates path, or replaces it with an empty file, and opens it for reading and writing.
@@ -32,6 +32,8 @@ type FS interface {
 	OpenVolatile(path string) (File, error)
 	// Rename atomically replaces newPath with oldPath, in the same directory.
 	Rename(oldPath, newPath string) error
+	// Link makes newPath, which must not exist, a hard link to the file oldPath.
+	Link(oldPath, newPath string) error
 	// Remove removes a file.
 	Remove(path string) error
 	// List returns the sorted names of the entries of directory.

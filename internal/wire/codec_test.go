@@ -37,7 +37,7 @@ var (
 	examplePath    = coin.Path{{1}, {2}, {3}, {4}, {5}}
 	exampleProof   = Proof{Number: coin.AuthenticityNumber{6}, Path: &examplePath}
 	exampleTicket  = Ticket{Issuer: 24, Expiry: 70000, MAC: [8]byte{7}}
-	exampleSet     = []replica.Incarnation{{Server: 0, ID: 1}, {Server: 24, ID: math.MaxUint64, Predecessors: []uint64{2, 3}, Number: 3, Horizon: 900}}
+	exampleSet     = []replica.Incarnation{{Server: 0, ID: 1}, {Server: 24, ID: math.MaxUint64, Predecessors: []uint64{2, 3}, Number: 3, Horizon: 900, Trust: replica.TrustEstablished}}
 	exchange       = Exchange{ID: 8, Epoch: 9}
 	proposals      = []quorum.Proposal{{Coin: 4, Record: exampleRecord}, {Coin: 900, Record: exampleRecord, Round: 1}}
 )
@@ -88,7 +88,7 @@ var peerFormat = format{
 	name: "peer_messages",
 	examples: []any{
 		&Heartbeat{Process: 1, Epoch: 2, HasIncarnation: true, Serving: true, MACKey: [32]byte{3}, Own: LogPosition{4, 5}, Seen: LogPosition{6, 7},
-			Incarnations: 8, Clock: 9 * time.Second, BlockCount: 10, EmptyRanges: []byte{6}, Live: 12, Set: exampleSet},
+			Incarnations: 8, Clock: 9 * time.Second, BlockCount: 10, EmptyRanges: []byte{6}, Live: 12, IsDiscarded: true, MergedRevision: 13, Set: exampleSet},
 		&SetRead{Exchange: exchange},
 		&SetReply{Exchange: exchange, Process: 1, Serving: true, Set: exampleSet},
 		&Query{Exchange: exchange, Coins: []coin.ID{0, 1, math.MaxUint32}},

@@ -37,6 +37,8 @@ type Heartbeat struct {
 	// HasIncarnation means that the sender has finished the first step of recovery.
 	HasIncarnation bool
 	Serving        bool
+	// IsDiscarded means that the sender has discarded its disk and does not serve yet.
+	IsDiscarded bool
 	// MACKey is the key of the tickets and endorsements that this process issues for the receiver.
 	MACKey [32]byte
 	// Own is the sender's position; Seen is the receiver's latest position that the sender saw.
@@ -51,7 +53,9 @@ type Heartbeat struct {
 	EmptyRanges []byte
 	// Live holds the servers whose heartbeats reach the sender.
 	Live quorum.Set
-	// Set is the incarnation set. It is empty if the receiver is known to share Epoch.
+	// MergedRevision identifies the receiver's latest set that the sender has merged.
+	MergedRevision uint64
+	// Set is the sender's replica.IncarnationSet. It is empty if the receiver has merged it.
 	Set []replica.Incarnation
 }
 

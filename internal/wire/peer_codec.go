@@ -110,17 +110,22 @@ func (c *codec) codeSet(set *[]replica.Incarnation) {
 		codeFixed(c, &incarnation.ID, 8)
 		codeVarint(c, &incarnation.Number)
 		codeVarint(c, &incarnation.Horizon)
-		codeLength(c, &incarnation.Predecessors, math.MaxInt32)
+		codeVarint(c, &incarnation.Trust)
+		c.require(incarnation.Trust <= replica.TrustEstablished)
+		codeLength(c, &incarnation.Predecessors, replica.MaxPredecessors)
 		for predecessor := range incarnation.Predecessors {
 			codeFixed(c, &incarnation.Predecessors[predecessor], 8)
 		}
+	}
+	if c.decoding {
+		slices.SortFunc(*set, replica.CompareIncarnations)
 	}
 }
 
 func (m *Heartbeat) code(c *codec) {
 	codeFixed(c, &m.Process, 8)
 	codeFixed(c, &m.Epoch, 8)
-	c.codeFlags(&m.HasIncarnation, &m.Serving)
+	c.codeFlags(&m.HasIncarnation, &m.Serving, &m.IsDiscarded)
 	c.codeBytes(m.MACKey[:])
 	m.Own.code(c)
 	m.Seen.code(c)
@@ -131,6 +136,7 @@ func (m *Heartbeat) code(c *codec) {
 	codeLength(c, &m.EmptyRanges, BlockLimit/MaxComparedBlocks/8)
 	c.codeBytes(m.EmptyRanges)
 	codeVarint(c, &m.Live)
+	codeFixed(c, &m.MergedRevision, 8)
 	c.codeSet(&m.Set)
 }
 

@@ -43,6 +43,15 @@ func (l *Ledger) IsCurrent(server coin.ServerIndex, ack Acknowledgement) bool {
 	return ack.Incarnation >= l.handled[server]
 }
 
+// CorrectHandled returns the entry, if any, that follows from server reporting its incarnation number in the reply to a request made
+// while handledAtRequest was handled. A lower number shows that one to be false, so that it may have hidden any recovery.
+func (l *Ledger) CorrectHandled(server coin.ServerIndex, handledAtRequest, reported uint32) []Entry {
+	if reported >= handledAtRequest || l.handled[server] != handledAtRequest {
+		return nil
+	}
+	return []Entry{{Kind: EntryRecovery, Server: server, Incarnations: reported}}
+}
+
 // HasConfirmedCoin reports whether the wallet relies on server for any AN.
 func (l *Ledger) HasConfirmedCoin(server coin.ServerIndex) bool {
 	if len(l.holdings) > len(l.unconfirmedServers) {

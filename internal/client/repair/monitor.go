@@ -6,6 +6,8 @@ import (
 	"example.com/lodestone/internal/client/check"
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 )
 
@@ -22,7 +24,9 @@ type monitor struct {
 	*components
 	claimTimer      *engine.Timer
 	claimCheckCount int32
-	isAuditing      bool
+	// dueServers holds the servers whose latest stamp makes the audit due.
+	dueServers quorum.Set
+	isAuditing bool
 }
 
 // scheduleClaimCheck checks the sent coins after the delay for the given number of earlier checks.
@@ -41,19 +45,23 @@ func (m *monitor) scheduleClaimCheck(checkCount int32) {
 	})
 }
 
-// auditIfDue checks every coin on every server once the fleet's stamp has reached the stored
+// auditIfDue checks every coin on every server once the stamps of two servers have reached the stored
 // due stamp. A horizon is only a hint, and the audit finds whatever a wrong one has hidden.
-func (m *monitor) auditIfDue(stamp replica.Stamp) {
+func (m *monitor) auditIfDue(server coin.ServerIndex, stamp replica.Stamp) {
 	if !m.engine.IsStarted || m.isAuditing || stamp < m.engine.Ledger.GetAuditStamp() && m.engine.Ledger.GetAuditStamp()-stamp < replica.Stamp(2*auditInterval/replica.StampUnit) {
+		m.dueServers = m.dueServers.Without(server)
 		return
 	}
 	scheduleAudit := func() {
-		if m.engine.IsStarted {
+		if m.dueServers = 0; m.engine.IsStarted {
 			m.engine.Commit([]ledger.Entry{{Kind: ledger.EntryAuditDue, Stamp: uint32(stamp) + uint32(m.engine.AddJitter(auditInterval)/replica.StampUnit)}}, nil)
 		}
 	}
 	if m.engine.Ledger.GetAuditStamp() == 0 || m.engine.Ledger.CountHoldings() == 0 {
 		scheduleAudit()
+		return
+	}
+	if m.dueServers = m.dueServers.With(server); m.dueServers.Len() < 2 {
 		return
 	}
 	m.isAuditing = true

@@ -252,7 +252,7 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 	}
 	if isAnswer {
 		s.handlePollAnswer(sub, notice)
-		s.monitor.auditIfDue(reply.Stamp)
+		s.monitor.auditIfDue(k.Server, reply.Stamp)
 	}
 	s.update()
 }

@@ -29,6 +29,9 @@ type Call struct {
 	keyCoin   coin.Version
 	hasShares bool
 
+	// handled is the handled incarnation number of Server when the call was made.
+	handled uint32
+
 	isAnswered bool
 	sendCount  uint8
 	SentAt     time.Duration
@@ -55,7 +58,7 @@ func (c *Caller) ChooseKey(server coin.ServerIndex) Key {
 
 // NewCall seals request for server under key and registers it. The caller transmits and closes it.
 func (c *Caller) NewCall(server coin.ServerIndex, request *wire.Request, key *Key, onReply func(*Call, *wire.Reply)) *Call {
-	k := &Call{Server: server, Request: request, OnReply: onReply}
+	k := &Call{Server: server, Request: request, OnReply: onReply, handled: c.Engine.Ledger.GetHandled(server)}
 	k.original = k
 	c.sealCall(k, key)
 	return k
@@ -154,6 +157,7 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 	}
 	if c.Serving = c.Serving.Without(k.Server); reply.Status == wire.StatusOK {
 		c.Serving = c.Serving.With(k.Server)
+		c.Engine.Commit(c.Engine.Ledger.CorrectHandled(k.Server, original.handled, reply.Incarnations), nil)
 	}
 	original.OnReply(original, &reply)
 }

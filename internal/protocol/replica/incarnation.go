@@ -4,157 +4,179 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/json"
-	"fmt"
 	"slices"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
-// LineageVersion is the version of the stored form of a Lineage. Version 1 has no Number and no Horizon, which read as 0.
-const LineageVersion = 2
+// MaxPredecessors is the longest Incarnation.Predecessors.
+const MaxPredecessors = 16
 
-// Incarnation is one entry of the incarnation set.
+// TrustLevel is what one server asserts about an Incarnation. A server takes
+// it from the incarnation's own server or from two peers, so one peer cannot forge it.
+type TrustLevel uint8
+
+const (
+	// TrustNone asserts nothing: the entry only counts toward the epoch.
+	TrustNone TrustLevel = iota
+	// TrustVouched means that Incarnation.Server took the ID.
+	TrustVouched
+	// TrustEstablished means that a recovery quorum has vouched for the ID, so every later ID of its server has a higher Number.
+	TrustEstablished
+)
+
+// Incarnation is one entry of the incarnation set. All fields but Trust identify it.
 type Incarnation struct {
 	Server coin.ServerIndex
 	ID     uint64
 	// Predecessors, with their own predecessors and so on, are the IDs of Server
-	// that it knew of when it took ID.
+	// that it vouched for when it took ID.
 	Predecessors []uint64
-	// Number counts the IDs of Server that it knew of, this one included.
+	// Number counts those IDs and this one.
 	Number uint32 `json:",omitempty"`
 	// Horizon is the lowest stamp of an AN that Server may have lost before it took ID.
-	Horizon Stamp `json:",omitempty"`
+	Horizon Stamp      `json:",omitempty"`
+	Trust   TrustLevel `json:",omitempty"`
 }
 
-// Lineage is what a server durably knows about incarnations: the fleet's
-// grow-only set, and which of its own IDs this disk has lived through.
-type Lineage struct {
-	Version int `json:"version"`
-	// Set is ascending by server, then ID. Merge replaces it and never modifies it.
-	Set []Incarnation `json:"set"`
-	// Accounted holds the own IDs that were known when Current was taken, and Current.
-	Accounted []uint64 `json:"accounted"`
-	// Current is the latest own ID, and LastServed the one under which the
-	// server last began to serve. Each is 0 if there is none.
-	Current    uint64 `json:"current"`
-	LastServed uint64 `json:"last_served"`
-	// UnservedCount is the number of IDs taken since the server last began to serve.
-	UnservedCount int `json:"unserved_count"`
-	// Discarded means that no stored record, round or vote may be trusted or reported.
-	Discarded bool `json:"discarded"`
+// CompareIncarnations orders a set. It ignores Trust.
+func CompareIncarnations(a, b Incarnation) int {
+	return cmp.Or(cmp.Compare(a.Server, b.Server), cmp.Compare(a.ID, b.ID), cmp.Compare(a.Number, b.Number),
+		cmp.Compare(a.Horizon, b.Horizon), slices.Compare(a.Predecessors, b.Predecessors))
 }
 
-// ParseLineage decodes the result of Encode. Empty data is the lineage of an empty disk.
-func ParseLineage(data []byte) (Lineage, error) {
-	lineage := Lineage{Version: LineageVersion}
-	if len(data) == 0 {
-		return lineage, nil
+// IncarnationSet is one server's copy of the fleet's incarnations, in the order of CompareIncarnations. It is never modified.
+type IncarnationSet []Incarnation
+
+// GetTrust returns the level of incarnation in s, and whether s has it.
+func (s IncarnationSet) GetTrust(incarnation Incarnation) (level TrustLevel, isFound bool) {
+	index, isFound := slices.BinarySearchFunc(s, incarnation, CompareIncarnations)
+	if !isFound {
+		return TrustNone, false
 	}
-	if err := json.Unmarshal(data, &lineage); err != nil {
-		return Lineage{}, fmt.Errorf("parse incarnation lineage: %w", err)
-	}
-	if lineage.Version < 1 || lineage.Version > LineageVersion {
-		return Lineage{}, fmt.Errorf("incarnation lineage has version %d, expected %d; run a newer release", lineage.Version, LineageVersion)
-	}
-	lineage.Version = LineageVersion
-	return lineage, nil
+	return s[index].Trust, true
 }
 
-// Encode returns the stored form of l.
-func (l *Lineage) Encode() []byte {
-	data, err := json.Marshal(l)
-	if err != nil {
-		panic(err) // A Lineage holds only integers, booleans and slices.
-	}
-	return data
+// Add returns the union of s and incarnations, with the highest Trust of each entry.
+func (s IncarnationSet) Add(incarnations ...Incarnation) IncarnationSet {
+	union := slices.Concat(s, incarnations)
+	slices.SortFunc(union, func(a, b Incarnation) int { return cmp.Or(CompareIncarnations(a, b), cmp.Compare(b.Trust, a.Trust)) })
+	return slices.CompactFunc(union, func(a, b Incarnation) bool { return CompareIncarnations(a, b) == 0 })
 }
 
-// Merge adds incarnations to the set and reports whether it grew.
-func (l *Lineage) Merge(incarnations []Incarnation) bool {
-	sizeBefore := len(l.Set)
-	for _, incarnation := range incarnations {
-		index, found := slices.BinarySearchFunc(l.Set, incarnation, func(a, b Incarnation) int {
-			return cmp.Or(cmp.Compare(a.Server, b.Server), cmp.Compare(a.ID, b.ID))
-		})
-		if !found {
-			l.Set = slices.Insert(slices.Clip(l.Set), index, incarnation)
+// SelectVouched returns the entries of servers that have at least TrustVouched.
+func (s IncarnationSet) SelectVouched(servers quorum.Set) (selected IncarnationSet) {
+	for _, incarnation := range s {
+		if servers.Has(incarnation.Server) && incarnation.Trust >= TrustVouched {
+			selected = append(selected, incarnation)
 		}
 	}
-	return len(l.Set) > sizeBefore
+	return selected
 }
 
-// ComputeEpoch returns the digest of the set.
-func (l *Lineage) ComputeEpoch() quorum.Epoch {
-	digest := l.hashSet("")
+// ComputeEstablishedNumbers returns the highest Number of each server's established
+// incarnations. It is at most the count of that server's vouched IDs.
+func (s IncarnationSet) ComputeEstablishedNumbers() (numbers [coin.MaxServers]uint32) {
+	var vouchedCounts, version1Counts [coin.MaxServers]uint32
+	for _, incarnation := range s {
+		server := incarnation.Server
+		if incarnation.Trust >= TrustVouched {
+			vouchedCounts[server]++
+		}
+		if incarnation.Trust < TrustEstablished {
+			continue
+		}
+		if incarnation.Number == 0 {
+			version1Counts[server]++
+		}
+		numbers[server] = max(numbers[server], incarnation.Number, version1Counts[server])
+	}
+	for server := range numbers {
+		numbers[server] = min(numbers[server], vouchedCounts[server])
+	}
+	return numbers
+}
+
+// ComputeEpoch returns a digest of every field but Trust.
+func (s IncarnationSet) ComputeEpoch() quorum.Epoch {
+	digest := s.hashEntries(nil)
 	return quorum.Epoch(binary.LittleEndian.Uint64(digest[:]))
+}
+
+// ComputeRevision returns a digest of every field.
+func (s IncarnationSet) ComputeRevision() uint64 {
+	levels := make([]byte, len(s))
+	for index := range s {
+		levels[index] = byte(s[index].Trust)
+	}
+	digest := s.hashEntries(levels)
+	return binary.LittleEndian.Uint64(digest[:])
 }
 
 // ComputeDigestKey returns the secret key of this epoch's block digests. It derives
 // from the random IDs of the set, which no server shows to a wallet.
-func (l *Lineage) ComputeDigestKey() [16]byte {
-	digest := l.hashSet("lodestone block digest key")
+func (s IncarnationSet) ComputeDigestKey() [16]byte {
+	digest := s.hashEntries([]byte("lodestone block digest key"))
 	return [16]byte(digest[:])
 }
 
-func (l *Lineage) hashSet(label string) [sha256.Size]byte {
-	encoded := append(make([]byte, 0, len(label)+9*len(l.Set)), label...)
-	for _, incarnation := range l.Set {
-		encoded = binary.LittleEndian.AppendUint64(append(encoded, byte(incarnation.Server)), incarnation.ID)
+// hashEntries hashes prefix, which it extends, and every field but Trust.
+func (s IncarnationSet) hashEntries(prefix []byte) [sha256.Size]byte {
+	encoded := prefix
+	for _, incarnation := range s {
+		encoded = append(encoded, byte(incarnation.Server), byte(len(incarnation.Predecessors)))
+		encoded = binary.LittleEndian.AppendUint64(encoded, incarnation.ID)
+		encoded = binary.LittleEndian.AppendUint32(encoded, incarnation.Number)
+		encoded = binary.LittleEndian.AppendUint32(encoded, uint32(incarnation.Horizon))
+		for _, predecessor := range incarnation.Predecessors {
+			encoded = binary.LittleEndian.AppendUint64(encoded, predecessor)
+		}
 	}
 	return sha256.Sum256(encoded)
 }
 
-// IsAbandoned reports whether the set shows that server self recovered after
-// this disk last began to serve, from another disk.
-func (l *Lineage) IsAbandoned(self coin.ServerIndex) bool {
-	unvisited := map[uint64][]uint64{}
-	var ancestors []uint64
-	for _, incarnation := range l.Set {
-		if incarnation.Server != self {
+// PeerSets holds the set that each peer has shown.
+type PeerSets [coin.MaxServers]IncarnationSet
+
+// FindPeers returns the peers whose set has incarnation with at least level.
+func (p *PeerSets) FindPeers(incarnation Incarnation, level TrustLevel) (peers quorum.Set) {
+	for peer := range p {
+		if shown, isFound := p[peer].GetTrust(incarnation); isFound && shown >= level {
+			peers = peers.With(coin.ServerIndex(peer))
+		}
+	}
+	return peers
+}
+
+// FindUpdates returns the entries of peer from that own lacks or must trust more, each with its new Trust.
+// hasIncarnation means that from has checked its disk, and so speaks for its own IDs.
+// A new entry that no other peer shows is returned only if takeQuota returns true.
+func (p *PeerSets) FindUpdates(own IncarnationSet, from coin.ServerIndex, hasIncarnation bool, takeQuota func() bool) (updates []Incarnation) {
+	for _, incarnation := range p[from] {
+		ownLevel, isKnown := own.GetTrust(incarnation)
+		if isKnown && ownLevel >= incarnation.Trust {
 			continue
 		}
-		if slices.Contains(l.Accounted, incarnation.ID) {
-			unvisited[incarnation.ID] = incarnation.Predecessors
-		} else if ancestors = append(ancestors, incarnation.Predecessors...); l.LastServed == 0 {
-			return true
+		isFromOwner := hasIncarnation && incarnation.Server == from
+		for !isFromOwner && incarnation.Trust > TrustNone && p.FindPeers(incarnation, incarnation.Trust).Len() < 2 {
+			incarnation.Trust--
+		}
+		if isKnown && ownLevel < incarnation.Trust || !isKnown && (p.FindPeers(incarnation, TrustNone).Len() >= 2 || takeQuota()) {
+			updates = append(updates, incarnation)
 		}
 	}
-	for index := 0; index < len(ancestors); index++ {
-		id := ancestors[index]
-		ancestors = append(ancestors, unvisited[id]...)
-		delete(unvisited, id)
-	}
-	return slices.Contains(ancestors, l.LastServed)
+	return updates
 }
 
-// TakeIncarnation discards the disk if it is abandoned, accounts for all own
-// IDs and adds id, which is random and not 0. The set must include a recovery
-// quorum's, and the caller stores the result in one atomic write. horizon is the
-// disk's stamp. The disk also lacks what was stored under an ID that it never accounted for.
-func (l *Lineage) TakeIncarnation(self coin.ServerIndex, id uint64, horizon Stamp) {
-	l.Discarded = l.Discarded || l.IsAbandoned(self)
-	var known []uint64
-	hasSuccessor := map[uint64]bool{}
-	for _, incarnation := range l.Set {
-		if incarnation.Server == self {
-			if known = append(known, incarnation.ID); !slices.Contains(l.Accounted, incarnation.ID) {
-				horizon = min(horizon, incarnation.Horizon)
-			}
-			for _, predecessor := range incarnation.Predecessors {
-				hasSuccessor[predecessor] = true
-			}
+// IsForeign reports whether stored is the set of a disk that ran in another copy of the fleet: more servers than the rollback
+// bound have an established ID in it for which no peer vouches. p must hold a recovery quorum's sets, none older than stored.
+func (p *PeerSets) IsForeign(size quorum.Size, stored IncarnationSet) bool {
+	var servers quorum.Set
+	for _, incarnation := range stored {
+		if incarnation.Trust == TrustEstablished && p.FindPeers(incarnation, TrustVouched) == 0 {
+			servers = servers.With(incarnation.Server)
 		}
 	}
-	latest := slices.DeleteFunc(slices.Clone(known), func(knownID uint64) bool { return hasSuccessor[knownID] })
-	l.Merge([]Incarnation{{Server: self, ID: id, Predecessors: latest, Number: uint32(len(known) + 1), Horizon: horizon}})
-	l.Accounted = append(slices.Clip(known), id)
-	l.Current = id
-	l.UnservedCount++
-}
-
-// BeginServing records that catch-up has replaced all discarded state and that Current serves.
-func (l *Lineage) BeginServing() {
-	l.LastServed, l.UnservedCount, l.Discarded = l.Current, 0, false
+	return servers.Len() > size.RollbackBound()
 }

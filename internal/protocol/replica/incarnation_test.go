@@ -2,22 +2,27 @@ package replica
 
 import (
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
 const version1Lineage = `{"version":1,"set":[{"Server":1,"ID":20,"Predecessors":null},{"Server":3,"ID":10,"Predecessors":null}],` +
 	`"accounted":[10],"current":10,"last_served":10,"unserved_count":0,"discarded":false}`
 
-const goldenLineage = `{"version":2,"set":[{"Server":1,"ID":20,"Predecessors":null},{"Server":3,"ID":10,"Predecessors":null,"Number":1}],"accounted":[10],"current":10,"last_served":10,"unserved_count":0,"discarded":false}`
+const goldenLineage = `{"version":3,"set":[{"Server":1,"ID":20,"Predecessors":null},{"Server":3,"ID":10,"Predecessors":null,"Number":1,"Trust":1}],` +
+	`"accounted":[10],"current":10,"last_served":10,"unserved_count":0,"discarded":false}`
+
+const version2Lineage = `{"version":2,"set":[{"Server":1,"ID":20,"Predecessors":null},{"Server":3,"ID":10,"Predecessors":null,"Number":1}],"accounted":[10],"current":10,"last_served":10,"unserved_count":0,"discarded":false}`
 
 const self = 3
 
 // recoverDisk returns disk after it has merged knownSet and taken id.
 func recoverDisk(disk Lineage, knownSet []Incarnation, id uint64) Lineage {
-	disk.Merge(knownSet)
+	disk.Set = disk.Set.Add(knownSet...)
 	disk.TakeIncarnation(self, id, 0)
 	return disk
 }
@@ -35,14 +40,14 @@ func TestLineageMatchesGoldenVector(t *testing.T) {
 	if parsed, err := ParseLineage([]byte(goldenLineage)); err != nil || !reflect.DeepEqual(parsed, lineage) {
 		t.Errorf("ParseLineage = %+v, %v, expected %+v", parsed, err, lineage)
 	}
-	if epoch := lineage.ComputeEpoch(); epoch != 0x97f1467e31b06876 {
+	if epoch := lineage.Set.ComputeEpoch(); epoch != 0x4e0ae438ac81c40c {
 		t.Errorf("epoch = %#x", epoch)
 	}
 }
 
-func TestVersion1LineageKeepsItsEpochAndHasNoHorizon(t *testing.T) {
+func TestVersion1LineageHasNoHorizon(t *testing.T) {
 	lineage, err := ParseLineage([]byte(version1Lineage))
-	if err != nil || lineage.Version != LineageVersion || lineage.LastServed != 10 || lineage.ComputeEpoch() != 0x97f1467e31b06876 {
+	if err != nil || lineage.Version != LineageVersion || lineage.LastServed != 10 {
 		t.Fatalf("ParseLineage = %+v, %v", lineage, err)
 	}
 	lineage.TakeIncarnation(3, 11, 500)
@@ -52,23 +57,83 @@ func TestVersion1LineageKeepsItsEpochAndHasNoHorizon(t *testing.T) {
 }
 
 func TestParseLineageRefusesNewerVersion(t *testing.T) {
-	if _, err := ParseLineage([]byte(`{"version":3}`)); err == nil || !strings.Contains(err.Error(), "version 3") {
-		t.Errorf("error = %v, expected one that names version 3", err)
+	if _, err := ParseLineage([]byte(`{"version":4}`)); err == nil || !strings.Contains(err.Error(), "version 4") {
+		t.Errorf("error = %v, expected one that names version 4", err)
 	}
 }
 
-func TestEpochDependsOnlyOnTheSet(t *testing.T) {
-	entries := []Incarnation{{Server: 2, ID: 5}, {Server: 0, ID: 9}, {Server: 2, ID: 1}}
-	var forward, backward Lineage
-	epochs := map[quorum.Epoch]bool{forward.ComputeEpoch(): true}
-	for index := range entries {
-		if !forward.Merge(entries[:index+1]) || !backward.Merge(entries[len(entries)-1-index:]) {
-			t.Fatalf("merge %d did not grow the set", index)
+func TestEarlierVersionsKeepTheirIncarnationNumbers(t *testing.T) {
+	for _, stored := range []string{version1Lineage, version2Lineage} {
+		lineage, err := ParseLineage([]byte(stored))
+		if numbers := lineage.Set.ComputeEstablishedNumbers(); err != nil || numbers != [coin.MaxServers]uint32{1: 1, self: 1} || lineage.IsSuperseded(self) {
+			t.Errorf("%s: numbers %v with error %v, expected 1 for servers 1 and %d and no recovery", stored, numbers, err, self)
 		}
-		epochs[forward.ComputeEpoch()] = true
 	}
-	if len(epochs) != 4 || forward.ComputeEpoch() != backward.ComputeEpoch() || forward.Merge(backward.Set) {
-		t.Errorf("sets %v and %v with %d distinct epochs, expected equal sets and 4", forward.Set, backward.Set, len(epochs))
+}
+
+func TestEpochCoversEveryFieldButTrust(t *testing.T) {
+	entries := []Incarnation{{ID: 5}, {ID: 6}, {ID: 5, Server: 1}, {ID: 5, Number: 1}, {ID: 5, Horizon: 1}, {ID: 5, Predecessors: []uint64{1}}, {ID: 5, Predecessors: []uint64{2}}}
+	var backward IncarnationSet
+	epochs := map[quorum.Epoch]bool{}
+	for _, entry := range slices.Backward(entries) {
+		epochs[IncarnationSet{entry}.ComputeEpoch()] = true
+		entry.Trust = TrustVouched
+		backward = backward.Add(entry)
+	}
+	forward := IncarnationSet{}.Add(entries...)
+	if len(epochs) != len(entries) || len(forward) != len(entries) {
+		t.Errorf("%d epochs and %d entries, expected %d of each", len(epochs), len(forward), len(entries))
+	}
+	if forward.ComputeEpoch() != backward.ComputeEpoch() || forward.ComputeRevision() == backward.ComputeRevision() {
+		t.Errorf("sets %v and %v, expected one epoch and two revisions", forward, backward)
+	}
+}
+
+func TestTrustComesFromTheOwnerOrFromTwoPeers(t *testing.T) {
+	const owner, sender, other = 1, 2, 4
+	type levels = map[coin.ServerIndex]TrustLevel
+	for name, test := range map[string]struct {
+		shown          levels
+		from           coin.ServerIndex
+		hasIncarnation bool
+		expected       TrustLevel
+	}{
+		"one peer":                       {levels{sender: TrustEstablished}, sender, true, TrustNone},
+		"one peer and its gossip":        {levels{sender: TrustEstablished, other: TrustNone}, sender, true, TrustNone},
+		"two peers at different levels":  {levels{sender: TrustEstablished, other: TrustVouched}, sender, true, TrustVouched},
+		"two peers":                      {levels{sender: TrustEstablished, other: TrustEstablished}, sender, true, TrustEstablished},
+		"the owner":                      {levels{owner: TrustEstablished}, owner, true, TrustEstablished},
+		"the owner of an unchecked disk": {levels{owner: TrustEstablished}, owner, false, TrustNone},
+	} {
+		var sets PeerSets
+		for peer, level := range test.shown {
+			sets[peer] = IncarnationSet{{Server: owner, ID: 9, Trust: level}}
+		}
+		if updates := sets.FindUpdates(nil, test.from, test.hasIncarnation, func() bool { return true }); len(updates) != 1 || updates[0].Trust != test.expected {
+			t.Errorf("%s: updates = %+v, expected one entry with level %d", name, updates, test.expected)
+		}
+	}
+}
+
+func TestDiskIsForeignWithLoneEstablishedIDsOfSevenServers(t *testing.T) {
+	buildSet := func(serverCount coin.ServerIndex, level TrustLevel) (set IncarnationSet) {
+		for server := range serverCount {
+			set = set.Add(Incarnation{Server: server, ID: 1, Trust: level}, Incarnation{Server: server, ID: 2, Trust: level})
+		}
+		return set
+	}
+	for name, test := range map[string]struct {
+		stored, shown IncarnationSet
+		expected      bool
+	}{
+		"seven servers":      {buildSet(7, TrustEstablished), nil, true},
+		"known by gossip":    {buildSet(7, TrustEstablished), buildSet(7, TrustNone), true},
+		"six lone servers":   {buildSet(7, TrustEstablished), buildSet(1, TrustVouched), false},
+		"aborted recoveries": {buildSet(coin.MaxServers, TrustVouched), nil, false},
+	} {
+		if actual := (&PeerSets{test.shown}).IsForeign(coin.MaxServers, test.stored); actual != test.expected {
+			t.Errorf("%s: IsForeign = %t", name, actual)
+		}
 	}
 }
 

@@ -22,7 +22,7 @@ func TestFindHorizonIsTheLowestOfTheUnhandledIncarnations(t *testing.T) {
 
 func TestDiscardedDiskInheritsTheHorizonOfIncarnationsThatItMissed(t *testing.T) {
 	serveWithHorizon := func(disk Lineage, knownSet []Incarnation, id uint64, horizon Stamp) Lineage {
-		disk.Merge(knownSet)
+		disk.Set = disk.Set.Add(knownSet...)
 		disk.TakeIncarnation(self, id, horizon)
 		return serveDisk(disk)
 	}

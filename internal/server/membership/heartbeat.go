@@ -3,8 +3,11 @@ package membership
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/wire"
@@ -22,6 +25,13 @@ type peerTable struct {
 	// seen holds each peer's highest log position within its latest incarnation.
 	seen          [coin.MaxServers]wire.LogPosition
 	live, serving quorum.Set
+	// ahead holds the peers that have seen a later log position of the current incarnation than the own.
+	ahead quorum.Set
+
+	// sets holds the latest set of each peer's process, and mergedRevisions its revision once all of it is merged.
+	sets            replica.PeerSets
+	mergedRevisions [coin.MaxServers]uint64
+	entryQuotas     [coin.MaxServers]*rate.Limiter
 
 	heartbeatsDue   quorum.Set
 	nextHeartbeatAt time.Duration
@@ -45,8 +55,8 @@ func (t *Table) SendDueHeartbeats(s *step.Step) {
 	for peer := range t.peers.heartbeatsDue.Members() {
 		heartbeat := &wire.Heartbeat{
 			Process: t.process, Epoch: t.epoch,
-			HasIncarnation: t.phase != PhaseIncarnation, Serving: t.phase == PhaseServing,
-			MACKey: t.shared.SigningKeys[peer].GetSecret(), Seen: t.peers.seen[peer],
+			HasIncarnation: t.phase != PhaseIncarnation, Serving: t.phase == PhaseServing, IsDiscarded: t.lineage.Discarded,
+			MACKey: t.shared.SigningKeys[peer].GetSecret(), Seen: t.peers.seen[peer], MergedRevision: t.peers.mergedRevisions[peer],
 			Incarnations: t.CountIncarnations(), Clock: t.shared.Clock.GetTime(s.Now),
 			BlockCount: uint32(t.store.BlockCount()),
 		}
@@ -60,7 +70,8 @@ func (t *Table) SendDueHeartbeats(s *step.Step) {
 		if heartbeat.Serving {
 			heartbeat.Own = wire.LogPosition{Incarnation: t.lineage.Current, Position: t.store.Position()}
 		}
-		if t.peers.heartbeats[peer].Epoch != t.epoch {
+		// Before the set read has ended, the disk may be foreign.
+		if heartbeat.HasIncarnation && t.peers.heartbeats[peer].MergedRevision != t.setRevision {
 			heartbeat.Set = t.lineage.Set
 		}
 		s.SendTo(peer, heartbeat, step.SendAfterSync|step.SendUrgent)
@@ -69,16 +80,17 @@ func (t *Table) SendDueHeartbeats(s *step.Step) {
 }
 
 // HandleHeartbeat records heartbeat. If that shows the own state to be stale, it begins a recovery and returns true.
-func (t *Table) HandleHeartbeat(s *step.Step, from coin.ServerIndex, heartbeat *wire.Heartbeat) (hasStoppedServing bool) {
-	peers, wasServing := &t.peers, t.IsServing()
+func (t *Table) HandleHeartbeat(s *step.Step, from coin.ServerIndex, heartbeat *wire.Heartbeat) (hasBegunRecovery bool) {
+	peers, process := &t.peers, t.process
 	if peers.heartbeats[from].Process != heartbeat.Process {
 		peers.members.Processes[from], peers.members.Keys[from] = heartbeat.Process, ticket.NewKey(heartbeat.MACKey)
 		peers.heartbeatsDue = peers.heartbeatsDue.With(from)
+		peers.sets[from], peers.mergedRevisions[from] = nil, 0
 	}
 	peers.heartbeats[from], peers.heardAt[from] = *heartbeat, s.Now
 	peers.heartbeats[from].Set = nil
 	peers.live = peers.live.With(from)
-	t.shared.Clock.Advance(heartbeat.Clock, s.Now)
+	t.synchronizeClock(s.Now)
 	peers.serving = peers.serving.Without(from)
 	if heartbeat.Serving {
 		peers.serving = peers.serving.With(from)
@@ -87,15 +99,25 @@ func (t *Table) HandleHeartbeat(s *step.Step, from coin.ServerIndex, heartbeat *
 		}
 	}
 
-	t.mergeIncarnations(s, heartbeat.Set)
-	if heartbeat.Serving {
-		peers.members.Incarnations[from] = max(peers.members.Incarnations[from], heartbeat.Incarnations)
+	if len(heartbeat.Set) > 0 {
+		peers.sets[from], peers.mergedRevisions[from] = heartbeat.Set, 0
+		if isComplete := t.mergeSet(s, &peers.sets, from, heartbeat.HasIncarnation); isComplete {
+			peers.mergedRevisions[from] = peers.sets[from].ComputeRevision()
+		}
 	}
 	t.publishView()
-	if t.phase == PhaseServing && heartbeat.Seen.Incarnation == t.lineage.Current && heartbeat.Seen.Position > t.store.Position() {
-		t.BeginRecovery(s, "a peer has seen a later log position")
+	t.checkSeenPosition(s, from, heartbeat.Seen)
+	return t.process != process
+}
+
+// checkSeenPosition begins a recovery once two peers have seen more of the own log than it has.
+func (t *Table) checkSeenPosition(s *step.Step, from coin.ServerIndex, seen wire.LogPosition) {
+	if !t.IsServing() || seen.Incarnation != t.lineage.Current || seen.Position <= t.store.Position() {
+		return
 	}
-	return wasServing && !t.IsServing()
+	if t.peers.ahead = t.peers.ahead.With(from); t.peers.ahead.Len() >= 2 {
+		t.BeginRecovery(s, "two peers have seen a later log position")
+	}
 }
 
 // UpdateLiveness removes the silent peers from the live ones.

@@ -29,6 +29,10 @@ type setRead struct {
 	processes [coin.MaxServers]uint64
 	// reliable holds the peers that were serving when they answered either pass.
 	reliable quorum.Set
+	// sets holds the set of each peer's reply that counts: its first while serving, or else its latest.
+	sets replica.PeerSets
+	// initialSet is the own set from before the first request.
+	initialSet replica.IncarnationSet
 
 	// firstAnswered is empty until the first pass has ended.
 	firstAnswered  quorum.Set
@@ -42,9 +46,9 @@ func (t *Table) BeginRecovery(s *step.Step, reason string) {
 	t.store.SetWitness(0)
 	t.process = max(t.random.Uint64(), 1)
 	t.publishView()
-	t.peers.heartbeatsDue = t.Others
+	t.peers.heartbeatsDue, t.peers.ahead = t.Others, 0
 
-	t.setRead = setRead{}
+	t.setRead = setRead{initialSet: t.lineage.Set}
 	t.startPass(s)
 	if t.lineage.UnservedCount > 0 {
 		t.setRead.retryAt += min(minIncarnationDelay<<min(t.lineage.UnservedCount-1, 10), maxIncarnationDelay)
@@ -83,7 +87,10 @@ func (t *Table) HandleSetReply(s *step.Step, from coin.ServerIndex, reply *wire.
 	if t.phase != PhaseIncarnation || reply.ID != read.request.ID {
 		return false
 	}
-	t.mergeIncarnations(s, reply.Set)
+	if !read.reliable.Has(from) {
+		read.sets[from] = reply.Set
+		t.mergeSet(s, &read.sets, from, reply.Serving)
+	}
 	read.answered, read.processes[from] = read.answered.With(from), reply.Process
 	if reply.Serving {
 		read.reliable = read.reliable.With(from)
@@ -95,7 +102,13 @@ func (t *Table) HandleSetReply(s *step.Step, from coin.ServerIndex, reply *wire.
 		}
 	}
 	switch {
-	case t.Size.IsRecoveryQuorum(read.reliable.Len(), stableCount):
+	case t.Size.IsRecoveryQuorum(read.reliable.Len(), 0):
+		// The other peers are not needed, and may have foreign disks that vouch for each other.
+		for peer := range (t.Others &^ read.reliable).Members() {
+			read.sets[peer] = nil
+		}
+		return true
+	case t.Size.IsRecoveryQuorum(0, stableCount):
 		return true
 	case read.firstAnswered == 0 && t.Size.IsRecoveryQuorum(0, read.answered.Len()):
 		read.firstAnswered, read.firstProcesses = read.answered, read.processes
@@ -103,33 +116,4 @@ func (t *Table) HandleSetReply(s *step.Step, from coin.ServerIndex, reply *wire.
 		t.TickSetRead(s)
 	}
 	return false
-}
-
-// TakeIncarnation stores a new incarnation ID and enters PhaseCatchUp.
-func (t *Table) TakeIncarnation(now time.Duration) {
-	t.lineage.TakeIncarnation(t.Self, max(t.random.Uint64(), 1), t.getHorizon())
-	t.storeLineage()
-	t.hasDiscarded = t.hasDiscarded || t.lineage.Discarded
-	t.phase = PhaseCatchUp
-	t.logger.Info("took a new incarnation", "discarded", t.lineage.Discarded, "uptime", now-t.startedAt)
-}
-
-// mergeIncarnations adds a peer's set to the own. A server whose disk this shows
-// to be abandoned stops serving.
-func (t *Table) mergeIncarnations(s *step.Step, set []replica.Incarnation) {
-	if !t.lineage.Merge(set) {
-		return
-	}
-	t.storeLineage()
-	if t.phase == PhaseServing && t.lineage.IsAbandoned(t.Self) {
-		t.BeginRecovery(s, "a peer knows a later incarnation of this server")
-	}
-}
-
-func (t *Table) storeLineage() {
-	t.store.PutMeta(t.lineage.Encode())
-	t.epoch = t.lineage.ComputeEpoch()
-	t.publishView()
-	// The next tick tells the peers, so that a burst of merges costs one round of heartbeats.
-	t.peers.nextHeartbeatAt = 0
 }

@@ -44,10 +44,15 @@ type Table struct {
 	phase   Phase
 	lineage replica.Lineage
 	epoch   quorum.Epoch
+	// setRevision is the revision of the own set, and viewRevision that of the latest View's.
+	setRevision, viewRevision uint64
+	// taken is the incarnation that this process took last.
+	taken        replica.Incarnation
+	discardCause DiscardCause
 	// storedStamp is the last logged stamp, and stampPosition the log position behind it.
-	storedStamp             replica.Stamp
-	stampPosition           uint64
-	hasServed, hasDiscarded bool
+	storedStamp   replica.Stamp
+	stampPosition uint64
+	hasServed     bool
 
 	peers   peerTable
 	setRead setRead
@@ -73,7 +78,7 @@ func NewTable(config Config, now time.Duration) (*Table, error) {
 	t := &Table{
 		Self: config.Self, Size: config.Size, Others: config.Size.All().Without(config.Self),
 		store: config.Store, random: config.Random, logger: config.Logger, heartbeatInterval: config.HeartbeatInterval, startedAt: now,
-		lineage: lineage, epoch: lineage.ComputeEpoch(), storedStamp: replica.Stamp(config.Store.GetStamp()),
+		lineage: lineage, storedStamp: replica.Stamp(config.Store.GetStamp()),
 	}
 	// A process of 0 stands for a server that does not serve.
 	t.process, t.nextID = max(t.random.Uint64(), 1), t.random.Uint64()
@@ -81,7 +86,9 @@ func NewTable(config Config, now time.Duration) (*Table, error) {
 	for peer := range t.Others.Members() {
 		t.random.Fill(secret[:])
 		t.shared.SigningKeys[peer] = ticket.NewKey(secret)
+		t.peers.entryQuotas[peer] = newEntryQuota()
 	}
+	t.deriveFromSet()
 	t.shared.Clock = NewClock(t.storedStamp, now)
 	t.shared.view.Store(&View{})
 	return t, nil
@@ -108,13 +115,10 @@ func (t *Table) GetLineage() *replica.Lineage { return &t.lineage }
 // CountIncarnations returns the number of the own incarnation.
 func (t *Table) CountIncarnations() uint32 { return uint32(len(t.lineage.Accounted)) }
 
-// HasDiscarded reports whether this process has found its disk to be of an abandoned timeline.
-func (t *Table) HasDiscarded() bool { return t.hasDiscarded }
-
 // IsDiskIntact reports whether the store's witness shows that nothing was lost.
 func (t *Table) IsDiskIntact() bool {
 	intact := t.store.GetIntactIncarnation()
-	return intact != 0 && intact == t.lineage.Current && intact == t.lineage.LastServed && !t.lineage.IsAbandoned(t.Self)
+	return intact != 0 && intact == t.lineage.Current && intact == t.lineage.LastServed && !t.lineage.IsSuperseded(t.Self)
 }
 
 // BeginServing ends recovery, or starts a process whose disk is intact.
@@ -151,8 +155,12 @@ func (t *Table) publishView() {
 	if t.phase == PhaseServing {
 		members.Serving, members.Incarnations[self] = members.Serving.With(self), t.CountIncarnations()
 	}
-	if previous.Members != *members || previous.Epoch != t.epoch {
-		t.shared.view.Store(&View{Version: previous.Version + 1, Epoch: t.epoch, Set: t.lineage.Set, Members: *members})
+	if previous.Members != *members || t.viewRevision != t.setRevision {
+		set := previous.Set
+		if t.viewRevision != t.setRevision {
+			set, t.viewRevision = t.lineage.Set.SelectVouched(t.Size.All()), t.setRevision
+		}
+		t.shared.view.Store(&View{Version: previous.Version + 1, Epoch: t.epoch, Set: set, Members: *members})
 	}
 }
 

@@ -16,7 +16,7 @@ type View struct {
 	// Version grows with each View of one process.
 	Version uint64
 	Epoch   quorum.Epoch
-	// Set is the incarnation set of Epoch.
+	// Set holds the incarnations of Epoch that the server vouches for.
 	Set []replica.Incarnation
 	Members
 }
@@ -29,7 +29,7 @@ type Members struct {
 	Processes [coin.MaxServers]uint64
 	// Keys verifies what each of Processes signs for this server. An element is nil before the first heartbeat.
 	Keys [coin.MaxServers]*ticket.Key
-	// Incarnations holds the highest incarnation number under which each server has served.
+	// Incarnations holds each server's highest established incarnation number, which rises before its catch-up.
 	Incarnations [coin.MaxServers]uint32
 }
 

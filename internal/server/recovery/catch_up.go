@@ -118,24 +118,16 @@ func (c *CatchUp) isDiscarded(block int) bool {
 
 func (c *progress) isFinished(block int) bool { return block < len(c.finished) && c.finished[block] }
 
-// findComparablePeers returns the live peers that have an incarnation and share the epoch.
-func (c *CatchUp) findComparablePeers() quorum.Set {
-	var peers quorum.Set
-	for peer := range c.members.GetLivePeers().Members() {
-		if heartbeat := c.members.GetHeartbeat(peer); heartbeat.HasIncarnation && heartbeat.Epoch == c.members.GetEpoch() {
-			peers = peers.With(peer)
-		}
-	}
-	return peers
-}
-
 // choosePeers returns the peers to compare with, or 0 while they are no recovery
 // quorum or a reachable peer may still join them.
 func (c *CatchUp) choosePeers(now time.Duration) quorum.Set {
-	peers := c.findComparablePeers()
+	peers := c.members.FindVouchers()
 	missing := c.members.FindReachablePeers() &^ peers &^ c.stragglers
 	switch {
-	case !c.members.Size.IsRecoveryQuorum((peers & c.members.GetServingPeers()).Len(), peers.Len()):
+	case !c.members.GetRecoveryQuorum().IsReached(peers, c.members.GetServingPeers()):
+		peers = 0
+	case !c.members.EstablishIncarnation():
+		c.runner.RequestFlush() // The commit loop writes the archive.
 		peers = 0
 	case missing == 0:
 	case c.epochWaitEndsAt == 0:

@@ -5,6 +5,7 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )
@@ -42,7 +43,7 @@ func (b *blockComparison) addReport(from coin.ServerIndex, reply *wire.CompareRe
 }
 
 // verifyReports checks the reports that can be checked, and returns the peers to ask again in more detail.
-func (b *blockComparison) verifyReports(size quorum.Size, hasher blockHasher, source coin.ServerIndex) (mismatched quorum.Set) {
+func (b *blockComparison) verifyReports(rule replica.RecoveryQuorum, hasher blockHasher, source coin.ServerIndex) (mismatched quorum.Set) {
 	if b.unverified.Has(source) {
 		b.unverified = b.unverified.Without(source)
 		patched := applyReport(&b.own, b.reports[source])
@@ -71,14 +72,10 @@ func (b *blockComparison) verifyReports(size quorum.Size, hasher blockHasher, so
 			b.awaited = b.awaited.Without(peer) // It holds no record, so it holds no newer one.
 		}
 	}
-	if b.unverified = 0; b.hasRecoveryQuorum(size) {
+	if b.unverified = 0; rule.IsReached(b.verified, b.serving) {
 		return mismatched & b.awaited
 	}
 	return mismatched
-}
-
-func (b *blockComparison) hasRecoveryQuorum(size quorum.Size) bool {
-	return size.IsRecoveryQuorum((b.verified & b.serving).Len(), b.verified.Len())
 }
 
 // buildSketch returns the request that makes a peer list its differences from the baseline, or

@@ -21,7 +21,7 @@ type cachedDigest struct {
 // getDigestCache returns the cache of the current epoch.
 func (c *CatchUp) getDigestCache() *digestCache {
 	if c.digests == nil || c.digests.epoch != c.members.GetEpoch() {
-		c.digests = &digestCache{c.members.GetEpoch(), newBlockHasher(c.members.GetLineage().ComputeDigestKey()), map[uint32]cachedDigest{}}
+		c.digests = &digestCache{c.members.GetEpoch(), newBlockHasher(c.members.GetLineage().Set.ComputeDigestKey()), map[uint32]cachedDigest{}}
 	}
 	return c.digests
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
@@ -30,6 +31,7 @@ type rangeComparison struct {
 	attempt   int
 	exchange  wire.Exchange
 	hasher    blockHasher
+	rule      replica.RecoveryQuorum
 	startedAt time.Duration
 	source    coin.ServerIndex
 	// awaited holds the peers without whose report no block finishes.
@@ -57,7 +59,7 @@ func (c *CatchUp) startComparison(s *step.Step, blocks *blockRange, attempt int,
 	r := &rangeComparison{
 		blockRange: blocks, attempt: attempt, exchange: c.members.NewExchange(), hasher: c.getDigestCache().hasher,
 		startedAt: s.Now, awaited: awaited, source: sources.Select(1, int(c.random.Uint64()>>33)).First(),
-		blocks: make([]blockComparison, 0, blocks.endBlock-blocks.firstBlock),
+		rule: c.members.GetRecoveryQuorum(), blocks: make([]blockComparison, 0, blocks.endBlock-blocks.firstBlock),
 	}
 	sketches, digests := &wire.Compare{Exchange: r.exchange, Mode: wire.CompareSketch}, &wire.Compare{Exchange: r.exchange}
 	for block := blocks.firstBlock; block < blocks.endBlock; block++ {
@@ -112,7 +114,7 @@ func (c *CatchUp) HandleReply(from coin.ServerIndex, reply *wire.CompareReply) {
 	defer r.mutex.Unlock()
 	r.addReply(from, reply)
 	// A later attempt may have finished blocks since the search above, which ends their views.
-	if !r.answered.Has(r.source) || !c.members.Size.IsRecoveryQuorum(r.reliable.Len(), r.answered.Len()) || !c.isComparisonCurrent(r) {
+	if !r.answered.Has(r.source) || !r.rule.IsReached(r.answered, r.reliable) || !c.isComparisonCurrent(r) {
 		return
 	}
 	var retries retryRequests
@@ -121,11 +123,11 @@ func (c *CatchUp) HandleReply(from coin.ServerIndex, reply *wire.CompareReply) {
 		for index := range r.blocks {
 			b := &r.blocks[index]
 			if b.unverified != 0 {
-				retries.addBlock(b, b.verifyReports(c.members.Size, r.hasher, r.source))
+				retries.addBlock(b, b.verifyReports(r.rule, r.hasher, r.source))
 			}
-			if b.hasRecoveryQuorum(c.members.Size) && b.awaited&^b.verified == 0 {
+			if hasQuorum := r.rule.IsReached(b.verified, b.serving); hasQuorum && b.awaited&^b.verified == 0 {
 				c.finishBlock(r, b)
-			} else if b.hasRecoveryQuorum(c.members.Size) {
+			} else if hasQuorum {
 				missing |= b.awaited &^ b.verified
 			}
 		}

@@ -124,6 +124,8 @@ func (m *machine) execute(step *Step) {
 		m.rollBack(*slot)
 	case actionWipe:
 		m.rollBack(nil)
+	case actionRestoreForeign:
+		m.restoreForeignDisk()
 	case actionSlowDisk:
 		m.flushDelay = step.Duration
 	default:

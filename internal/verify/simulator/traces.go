@@ -10,7 +10,8 @@ import (
 func GetTraces() []Schedule { return getTraces() }
 
 var getTraces = sync.OnceValue(func() []Schedule {
-	return slices.Concat(buildTransferTraces(), buildRepairTraces(), buildFenceTraces(), buildIncarnationTraces(), buildConvergenceTraces(), buildHorizonTraces(), buildGrantTraces(), buildWalletTraces())
+	return slices.Concat(buildTransferTraces(), buildRepairTraces(), buildFenceTraces(), buildIncarnationTraces(), buildVouchingTraces(),
+		buildConvergenceTraces(), buildHorizonTraces(), buildGrantTraces(), buildWalletTraces())
 })
 
 // Each trace is named after the mistake that it exposes, and its expectations

@@ -3,6 +3,7 @@
 package memfs
 
 import (
+	"cmp"
 	"io"
 	"io/fs"
 	"path/filepath"
@@ -127,6 +128,24 @@ func (m *FS) OpenReadWrite(path string) (vfs.File, error) { return m.open(path, 
 // Rename implements [vfs.FS].
 func (m *FS) Rename(oldPath, newPath string) error {
 	return m.unlink(OperationRename, oldPath, filepath.Clean(newPath))
+}
+
+// Link implements [vfs.FS].
+func (m *FS) Link(oldPath, newPath string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	oldPath, newPath = filepath.Clean(oldPath), filepath.Clean(newPath)
+	if err := cmp.Or(m.beginOperation(OperationCreate, newPath), m.checkDirectory(filepath.Dir(newPath))); err != nil {
+		return err
+	}
+	if m.files[oldPath] == nil {
+		return newNotExistError(oldPath)
+	}
+	if m.files[newPath] != nil {
+		return &fs.PathError{Op: "link", Path: newPath, Err: fs.ErrExist}
+	}
+	m.changeDirectory(directoryChange{newPath: newPath, node: m.files[oldPath]})
+	return nil
 }
 
 // Remove implements [vfs.FS].

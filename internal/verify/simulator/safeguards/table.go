@@ -1,6 +1,10 @@
 package main
 
-import "example.com/lodestone/internal/verify/overlay"
+import (
+	"slices"
+
+	"example.com/lodestone/internal/verify/overlay"
+)
 
 func remove(name, path, original, replacement string) safeguard {
 	return safeguard{name: name, testPackage: simulatorPackage, edits: []overlay.Edit{{Path: path, Original: original, Replacement: replacement}}}
@@ -28,7 +32,7 @@ const (
 	transferFile    = "protocol/replica/transfer.go"
 	repairFile      = "protocol/replica/repair.go"
 	recoveryFile    = "protocol/replica/recovery.go"
-	lineageFile     = "protocol/replica/incarnation.go"
+	lineageFile     = "protocol/replica/lineage.go"
 	membershipFile  = "server/membership/table.go"
 	reporterFile    = "server/recovery/reporter.go"
 	fixFile         = "server/repair/fix.go"
@@ -45,7 +49,9 @@ const (
 	antiEntropyFile = "server/recovery/anti_entropy.go"
 )
 
-var safeguards = []safeguard{
+var safeguards = slices.Concat(protocolSafeguards, lineageSafeguards)
+
+var protocolSafeguards = []safeguard{
 	{name: "None (control)", testPackage: simulatorPackage},
 
 	// Transfer.
@@ -148,7 +154,7 @@ var safeguards = []safeguard{
 		exposedBy("horizon_misses_vote"),
 	remove("A repair's stamp counts", "wire/poll.go", " || s.Repaired.Has(server) && s.Repair >= horizon", "").
 		exposedBy("horizon_misses_repair"),
-	remove("The horizon is the disk's stamp", incarnationFile, "t.getHorizon())", "t.shared.Clock.GetStamp(now))").
+	remove("The horizon is the disk's stamp", membershipLineageFile, "t.getHorizon())", "t.shared.Clock.GetStamp(now))").
 		exposedBy("horizon_misses_vote"),
 	remove("The lowest unhandled horizon applies", "protocol/replica/stamp.go", "horizon = min(horizon, incarnation.Horizon)", "if incarnation.Number == to {\n				horizon = incarnation.Horizon\n			}").
 		exposedBy("only_latest_horizon_applied"),
@@ -245,7 +251,7 @@ var safeguards = []safeguard{
 	remove("An abstention has a random AN", abstentionFile, "r.random.Fill(number[:])", ""),
 
 	// Incarnations, witness and syncs.
-	remove("An abandoned disk is discarded", lineageFile, "l.Discarded || l.IsAbandoned(self)", "l.Discarded").
+	remove("An abandoned disk is discarded", lineageFile, "l.Discarded, l.NeedsArchive = true, true", "").
 		exposedBy("abandoned_timeline_trusted"),
 	remove("Only a successor of the last served ID discards", lineageFile, "; l.LastServed == 0 {", "; true {").
 		exposedBy("unknown_own_id_discards_disk"),
@@ -258,15 +264,15 @@ var safeguards = []safeguard{
 	remove("No coin report before the new incarnation", queryFile, "if r.members.GetPhase() == membership.PhaseIncarnation {", "if false && r.members.GetPhase() == membership.PhaseIncarnation {").
 		exposedBy("reports_before_incarnation"),
 	remove("Comparisons are of the current epoch", "server/recovery/range_comparison.go", "c.findComparison(reply.Exchange)", "c.findComparison(wire.Exchange{ID: reply.ID, Epoch: c.members.GetEpoch()})").
-		and(lineageFile, "return [16]byte(digest[:])", "return [16]byte{digest[0] & 0}").
-		and(catchUpFile, " && heartbeat.Epoch == c.members.GetEpoch()", ""),
-	remove("The set is read from a recovery quorum", incarnationFile, "case t.Size.IsRecoveryQuorum(read.reliable.Len(), stableCount):", "case stableCount >= 0:"),
-	remove("Unreliable set replies are read twice", incarnationFile, "read.reliable.Len(), stableCount)", "read.reliable.Len(), max(stableCount, read.answered.Len()))"),
+		and(setFile, "return [16]byte(digest[:])", "return [16]byte{digest[0] & 0}").
+		and(membershipLineageFile, " || heartbeat.Epoch != t.epoch", ""),
+	remove("The set is read from a recovery quorum", incarnationFile, "case t.Size.IsRecoveryQuorum(0, stableCount):", "case stableCount >= 0:"),
+	remove("Unreliable set replies are read twice", incarnationFile, "(0, stableCount)", "(0, max(stableCount, read.answered.Len()))"),
 	remove("The witness is checked", membershipFile, "intact := t.store.GetIntactIncarnation()", "intact := t.lineage.Current"),
 	remove("The witness is advanced before the write", "store/flush.go", "err = s.witness.update(incarnation, end); err == nil && len(entries) > 0", "len(entries) > 0").
 		and("store/flush.go", "	if err != nil {\n		s.flushErr =", "	if err == nil {\n		err = s.witness.update(incarnation, end)\n	}\n	if err != nil {\n		s.flushErr =").
 		exposedBy("witness_advanced_after_write"),
-	remove("A later position in a heartbeat starts recovery", "server/membership/heartbeat.go", "heartbeat.Seen.Position > t.store.Position()", "false").
+	remove("A later position in a heartbeat starts recovery", "server/membership/heartbeat.go", "seen.Position <= t.store.Position()", "true").
 		testedBy(simulatorPackage, "TestServerResumedFromMemoryImageRecovers"),
 	remove("Heartbeats wait for the sync", "server/membership/heartbeat.go", "heartbeat, step.SendAfterSync|step.SendUrgent", "heartbeat, step.SendUrgent").
 		exposedBy("heartbeat_shows_unsynced_id"),

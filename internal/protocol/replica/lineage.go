@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// LineageVersion is the version of the stored form of a Lineage. Version 2 has no Trust, which reads
+// as TrustEstablished. Version 1 also has no Number and no Horizon, which read as 0.
+const LineageVersion = 3
+
+// Lineage is what a server durably knows about incarnations: the fleet's
+// set, and which of its own IDs this disk has lived through.
+type Lineage struct {
+	Version int            `json:"version"`
+	Set     IncarnationSet `json:"set"`
+	// Accounted holds the own IDs that were vouched for when Current was taken, and Current.
+	Accounted []uint64 `json:"accounted"`
+	// Current is the latest own ID, and LastServed the one under which the
+	// server last began to serve. Each is 0 if there is none.
+	Current    uint64 `json:"current"`
+	LastServed uint64 `json:"last_served"`
+	// UnservedCount is the number of IDs taken since the server last began to serve.
+	UnservedCount int `json:"unserved_count"`
+	// Discarded means that no stored record, round or vote may be trusted or reported.
+	Discarded bool `json:"discarded"`
+	// NeedsArchive means that the discarded data must not be overwritten, because it has no copy yet.
+	NeedsArchive bool `json:"needs_archive,omitempty"`
+	// IsTrusted is an operator's order not to discard this disk before it serves.
+	IsTrusted bool `json:"is_trusted,omitempty"`
+}
+
+// ParseLineage decodes the result of Encode. Empty data is the lineage of an empty disk.
+func ParseLineage(data []byte) (Lineage, error) {
+	lineage := Lineage{Version: LineageVersion}
+	if len(data) == 0 {
+		return lineage, nil
+	}
+	if err := json.Unmarshal(data, &lineage); err != nil {
+		return Lineage{}, fmt.Errorf("parse incarnation lineage: %w", err)
+	}
+	if lineage.Version < 1 || lineage.Version > LineageVersion {
+		return Lineage{}, fmt.Errorf("incarnation lineage has version %d, expected %d; run a newer release", lineage.Version, LineageVersion)
+	}
+	for index := range lineage.Set {
+		incarnation := &lineage.Set[index]
+		if incarnation.Server >= coin.MaxServers {
+			return Lineage{}, fmt.Errorf("incarnation lineage names server %d, expected less than %d; restore a snapshot", incarnation.Server, coin.MaxServers)
+		}
+		if lineage.Version < 3 {
+			incarnation.Trust = TrustEstablished
+		}
+	}
+	lineage.Version = LineageVersion
+	return lineage, nil
+}
+
+// Encode returns the stored form of l.
+func (l *Lineage) Encode() []byte {
+	data, err := json.Marshal(l)
+	if err != nil {
+		panic(err) // A Lineage holds only integers, booleans and slices.
+	}
+	return data
+}
+
+// listOwn returns the vouched incarnations of self. No other entry affects a decision about the disk.
+func (l *Lineage) listOwn(self coin.ServerIndex) IncarnationSet {
+	return l.Set.SelectVouched(quorum.Set(0).With(self))
+}
+
+// IsAbandoned reports whether the set shows that server self recovered after
+// this disk last began to serve, from another disk.
+func (l *Lineage) IsAbandoned(self coin.ServerIndex) bool {
+	unvisited := map[uint64][]uint64{}
+	var ancestors []uint64
+	for _, incarnation := range l.listOwn(self) {
+		if slices.Contains(l.Accounted, incarnation.ID) {
+			unvisited[incarnation.ID] = incarnation.Predecessors
+		} else if ancestors = append(ancestors, incarnation.Predecessors...); l.LastServed == 0 {
+			return true
+		}
+	}
+	for index := 0; index < len(ancestors); index++ {
+		id := ancestors[index]
+		ancestors = append(ancestors, unvisited[id]...)
+		delete(unvisited, id)
+	}
+	return slices.Contains(ancestors, l.LastServed)
+}
+
+// IsSuperseded reports whether self must take another ID before it serves: the disk that it
+// trusts is abandoned, or wallets hear of a higher number than its replies would have.
+func (l *Lineage) IsSuperseded(self coin.ServerIndex) bool {
+	return !l.Discarded && l.IsAbandoned(self) || int(l.Set.ComputeEstablishedNumbers()[self]) > len(l.Accounted)
+}
+
+// DiscardForeign discards the disk with all that it knew about incarnations.
+func (l *Lineage) DiscardForeign() {
+	*l = Lineage{Version: l.Version, UnservedCount: l.UnservedCount, Discarded: true, NeedsArchive: true}
+}
+
+// TakeIncarnation discards the disk if it is abandoned, accounts for all own
+// IDs and adds id, which is random and not 0. The set must include a recovery
+// quorum's, and the caller stores the result in one atomic write. horizon is the
+// disk's stamp. The disk also lacks what was stored under an ID that it never accounted for.
+func (l *Lineage) TakeIncarnation(self coin.ServerIndex, id uint64, horizon Stamp) Incarnation {
+	if !l.Discarded && !l.IsTrusted && l.IsAbandoned(self) {
+		l.Discarded, l.NeedsArchive = true, true
+	}
+	own := l.listOwn(self)
+	slices.SortStableFunc(own, func(a, b Incarnation) int { return cmp.Compare(b.Number, a.Number) })
+	var known []uint64
+	hasSuccessor := map[uint64]bool{}
+	for _, incarnation := range own {
+		if known = append(known, incarnation.ID); !slices.Contains(l.Accounted, incarnation.ID) {
+			horizon = min(horizon, incarnation.Horizon)
+		}
+		for _, predecessor := range incarnation.Predecessors {
+			hasSuccessor[predecessor] = true
+		}
+	}
+	latest := slices.DeleteFunc(slices.Clone(known), func(knownID uint64) bool { return hasSuccessor[knownID] })
+	taken := Incarnation{
+		Server: self, ID: id, Predecessors: latest[:min(len(latest), MaxPredecessors)], Number: uint32(len(known) + 1), Horizon: horizon, Trust: TrustVouched,
+	}
+	l.Set, l.Accounted, l.Current = l.Set.Add(taken), append(slices.Clip(known), id), id
+	l.UnservedCount++
+	return taken
+}
+
+// TrustDisk undoes a discard, and prevents another until the disk serves.
+func (l *Lineage) TrustDisk() { l.Discarded, l.NeedsArchive, l.IsTrusted = false, false, true }
+
+// BeginServing records that catch-up has replaced all discarded state and that Current serves.
+func (l *Lineage) BeginServing() {
+	l.LastServed, l.UnservedCount, l.Discarded, l.IsTrusted = l.Current, 0, false, false
+}

@@ -1,0 +1,21 @@
+package replica
+
+import (
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// RecoveryQuorum decides which peers suffice for the catch-up of server Self.
+type RecoveryQuorum struct {
+	Size quorum.Size
+	Self coin.ServerIndex
+	// Discarded holds the servers, Self included, that have discarded their disks and do not serve yet.
+	Discarded quorum.Set
+}
+
+// IsReached reports whether peers, of which those in serving serve, are a recovery quorum. A discarded
+// server reports every coin as unminted, so those beyond the rollback bound do not count.
+func (q RecoveryQuorum) IsReached(peers, serving quorum.Set) bool {
+	excessCount := max((peers.With(q.Self)&q.Discarded&^serving).Len()-q.Size.RollbackBound(), 0)
+	return q.Size.IsRecoveryQuorum((peers & serving).Len(), peers.Len()-excessCount)
+}

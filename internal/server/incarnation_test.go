@@ -1,0 +1,181 @@
+package server
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/wire"
+)
+
+const forgingServer coin.ServerIndex = 24
+
+// forgeHeartbeats delivers to each peer the latest heartbeat of forgingServer, as changed by edit.
+func (f *testFleet) forgeHeartbeats(edit func(receiver coin.ServerIndex, heartbeat *wire.Heartbeat)) {
+	for receiver := range f.size.All().Without(forgingServer).Members() {
+		heartbeat := *f.getMembers(receiver).GetHeartbeat(forgingServer)
+		edit(receiver, &heartbeat)
+		f.hosts[receiver].node.HandlePeerMessages(forgingServer, [][]byte{wire.EncodePeerMessage(&heartbeat)})
+	}
+}
+
+func (f *testFleet) getMembers(server coin.ServerIndex) *membership.Table {
+	return f.hosts[server].node.writer.members
+}
+
+// requireNoRecovery fails unless servers serve under their first incarnation, in one epoch.
+func (f *testFleet) requireNoRecovery(servers quorum.Set) {
+	f.tb.Helper()
+	for server := range servers.Members() {
+		if status, epoch := f.hosts[server].node.GetStatus(), f.getMembers(0).GetEpoch(); status.Phase != PhaseServing || status.Incarnations != 1 || status.Epoch != epoch {
+			f.tb.Fatalf("server %d is in phase %v of incarnation %d in epoch %x, expected serving, 1 and %x", server, status.Phase, status.Incarnations, status.Epoch, epoch)
+		}
+	}
+}
+
+func (f *walletFleet) countWalletRequests(operation wire.Op) (count int) {
+	for _, w := range f.wallets {
+		count += w.requestCounts[operation]
+	}
+	return count
+}
+
+func TestOneServerCannotForgeAnIncarnationOfAnother(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 1, time.Millisecond)
+	var forged []replica.Incarnation
+	for _, known := range f.getMembers(0).GetLineage().Set {
+		forged = append(forged, replica.Incarnation{Server: known.Server, ID: known.ID + 1, Predecessors: []uint64{known.ID}, Number: 2, Trust: replica.TrustEstablished})
+	}
+	f.forgeHeartbeats(func(_ coin.ServerIndex, heartbeat *wire.Heartbeat) { heartbeat.Set = forged[:forgingServer] })
+	f.runFor(time.Second)
+	f.requireNoRecovery(f.size.All())
+	view, entryCount := f.getMembers(0).GetShared().GetView(), len(f.getMembers(0).GetLineage().Set)
+	if entryCount != 49 || len(view.Set) != 25 || view.Incarnations[1] != 1 {
+		t.Errorf("%d entries, %d of them for wallets, and incarnation %d of server 1, expected 49, 25 and 1", entryCount, len(view.Set), view.Incarnations[1])
+	}
+}
+
+func TestVariantsOfOneIncarnationEndInOneSet(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 1, time.Millisecond)
+	f.forgeHeartbeats(func(receiver coin.ServerIndex, heartbeat *wire.Heartbeat) {
+		heartbeat.Set = []replica.Incarnation{{Server: 1, ID: 7, Horizon: replica.Stamp(receiver)}}
+	})
+	f.runFor(time.Second)
+	if f.requireNoRecovery(f.size.All()); len(f.getMembers(0).GetLineage().Set) != 49 {
+		t.Errorf("the set has %d entries, expected 49", len(f.getMembers(0).GetLineage().Set))
+	}
+}
+
+func TestOneServerAddsABoundedNumberOfIncarnations(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 1, time.Millisecond)
+	forged := make([]replica.Incarnation, 2000)
+	for index := range forged {
+		forged[index].ID = uint64(index)
+	}
+	f.forgeHeartbeats(func(_ coin.ServerIndex, heartbeat *wire.Heartbeat) { heartbeat.Set = forged })
+	f.runFor(time.Second)
+	f.requireNoRecovery(f.size.All())
+	// An empty disk learns more entries than one peer may add.
+	wipedAt := f.now
+	f.wipeTarget()
+	if entryCount := len(f.getMembers(repairTarget).GetLineage().Set); entryCount != 24+256+1 || f.now-wipedAt > time.Second {
+		t.Errorf("a wiped server has %d entries after %v, expected 281 within 1s", entryCount, f.now-wipedAt)
+	}
+}
+
+func TestOnePeersLogPositionStartsNoRecovery(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 1, time.Millisecond)
+	f.runFor(time.Second)
+	f.forgeHeartbeats(func(receiver coin.ServerIndex, heartbeat *wire.Heartbeat) {
+		heartbeat.Seen = wire.LogPosition{Incarnation: f.getMembers(receiver).GetLineage().Current, Position: math.MaxUint64}
+	})
+	f.runFor(time.Second)
+	f.requireNoRecovery(f.size.All())
+}
+
+func TestIncarnationNumberOfAPeerIsBoundedByItsIDs(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 1, time.Millisecond)
+	f.forgeHeartbeats(func(_ coin.ServerIndex, heartbeat *wire.Heartbeat) {
+		heartbeat.Incarnations, heartbeat.Set = 1<<20, []replica.Incarnation{{Server: forgingServer, ID: 7, Number: 1 << 20, Trust: replica.TrustEstablished}}
+	})
+	f.runFor(time.Second)
+	// The server takes a third ID, since its replies would otherwise have a lower number than wallets hear.
+	if announced, own := f.getMembers(0).GetShared().GetView().Incarnations[forgingServer], f.getMembers(forgingServer).CountIncarnations(); announced != 3 || own != 3 {
+		t.Errorf("peers announce incarnation %d and the server has %d, expected 3 and 3", announced, own)
+	}
+}
+
+func TestWalletLowersAFalseHandledIncarnation(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 2, time.Millisecond)
+	entries := append(f.listSavedEntries(0, 1), client.Entry{Kind: client.EntryRecovery, Server: repairTarget, Incarnations: 1 << 20})
+	w := f.openWallet(entries)
+	w.Start()
+	f.waitUntil("the wallet confirms its coins", 5*time.Second, func() bool {
+		holding, _ := w.GetHolding(1)
+		return holding.UnconfirmedServers == 0
+	})
+	if f.wipeTarget(); f.countMissingNumbers(f.size.All()) == 0 {
+		t.Fatal("the wipe fractured no coin")
+	}
+	f.awaitHeal(2 * time.Second)
+}
+
+func TestOneServersClockMovesNoOtherAndStartsNoAudit(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 100, time.Millisecond)
+	f.startWallets(2)
+	getTime := func(server coin.ServerIndex) time.Duration {
+		return f.getMembers(server).GetShared().Clock.GetTime(f.now)
+	}
+	startTime, falseReplyCount := getTime(0), 0
+	falseTime := startTime + 10*time.Hour
+	for _, w := range f.wallets {
+		w.onReply = func(reply *wire.Reply) {
+			if reply.Stamp >= replica.Stamp(falseTime/replica.StampUnit) {
+				falseReplyCount++
+			}
+		}
+	}
+	f.getMembers(forgingServer).GetShared().Clock.Advance(falseTime, f.now)
+	f.runFor(wire.PollInterval)
+	if elapsed, checkCount := getTime(0)-startTime, f.countWalletRequests(wire.OpCheck); elapsed != wire.PollInterval || checkCount != 0 || falseReplyCount == 0 {
+		t.Errorf("a peer's clock advanced by %v, and %d replies with the false time caused %d checks, expected %v, some and 0", elapsed, falseReplyCount, checkCount, wire.PollInterval)
+	}
+	if elapsed := getTime(forgingServer) - falseTime; elapsed < 0 || elapsed > time.Second {
+		t.Errorf("the leading clock advanced by %v, expected it to pause", elapsed)
+	}
+}
+
+func TestIncarnationIsAnnouncedBeforeCatchUpEvenWithoutItsHeartbeats(t *testing.T) {
+	t.Parallel()
+	const relay = forgingServer
+	f := newWalletFleet(t, 1, time.Millisecond)
+	// At first the target hears that only 12 peers vouch for its ID.
+	reachedPeers := f.size.All().Without(repairTarget).Select(f.size.Quorum()-1, 0)
+	f.isDropped = func(from, to coin.ServerIndex, data []byte) bool {
+		isHeartbeatLost := to == repairTarget && !reachedPeers.Has(from) && parseAs[*wire.Heartbeat](data) != nil
+		return isHeartbeatLost || from == repairTarget && (to == relay || parseAs[*wire.Compare](data) != nil)
+	}
+	f.startNode(repairTarget, f.openEmptyStore(repairTarget))
+	f.runFor(time.Second)
+	epoch := f.getMembers(repairTarget).GetEpoch()
+	if view := f.getMembers(relay).GetShared().GetView(); view.Epoch != epoch || view.Incarnations[repairTarget] != 1 {
+		t.Fatalf("incarnation %d is announced in epoch %x without a recovery quorum, expected 1 and %x", view.Incarnations[repairTarget], view.Epoch, epoch)
+	}
+	reachedPeers = f.size.All()
+	f.runFor(300 * time.Millisecond)
+	if view := f.getMembers(relay).GetShared().GetView(); view.Epoch != epoch || view.Incarnations[repairTarget] != 2 || f.getMembers(repairTarget).IsServing() {
+		t.Errorf("incarnation %d is announced in epoch %x, expected 2 and %x during catch-up", view.Incarnations[repairTarget], view.Epoch, epoch)
+	}
+}

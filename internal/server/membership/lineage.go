@@ -1,0 +1,138 @@
+package membership
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/step"
+)
+
+// A peer may add newEntryBurst entries to the set that no other peer shows, and then one each newEntryInterval.
+const (
+	newEntryBurst    = 256
+	newEntryInterval = time.Minute
+)
+
+func newEntryQuota() *rate.Limiter {
+	return rate.NewLimiter(rate.Every(newEntryInterval), newEntryBurst)
+}
+
+// DiscardCause says why a process has discarded its disk.
+type DiscardCause string
+
+const (
+	// DiscardAbandoned means that the server has since recovered from another disk. An empty disk is abandoned too.
+	DiscardAbandoned DiscardCause = "abandoned"
+	// DiscardForeign means that the disk ran in another copy of the fleet.
+	DiscardForeign DiscardCause = "foreign"
+)
+
+// GetDiscardCause returns "" unless this process has discarded its disk.
+func (t *Table) GetDiscardCause() DiscardCause { return t.discardCause }
+
+// mergeSet adds sets[from] to the own set, and reports whether the peer's quota sufficed.
+// If that shows the current incarnation to be superseded, it begins a recovery.
+func (t *Table) mergeSet(s *step.Step, sets *replica.PeerSets, from coin.ServerIndex, hasIncarnation bool) (isComplete bool) {
+	isComplete = true
+	updates := sets.FindUpdates(t.lineage.Set, from, hasIncarnation, func() bool {
+		isComplete = isComplete && t.peers.entryQuotas[from].AllowN(time.Unix(0, int64(s.Now)), 1)
+		return isComplete
+	})
+	if len(updates) == 0 {
+		return isComplete
+	}
+	t.lineage.Set = t.lineage.Set.Add(updates...)
+	t.storeLineage()
+	if t.phase != PhaseIncarnation && t.lineage.IsSuperseded(t.Self) {
+		t.BeginRecovery(s, "two peers vouch for a later incarnation of this server")
+	}
+	return isComplete
+}
+
+// TakeIncarnation decides whether to discard the disk, stores a new incarnation ID and enters PhaseCatchUp.
+func (t *Table) TakeIncarnation(now time.Duration) {
+	if !t.lineage.IsTrusted && t.setRead.sets.IsForeign(t.Size, t.setRead.initialSet) {
+		t.discardForeignDisk(now)
+	}
+	t.taken = t.lineage.TakeIncarnation(t.Self, max(t.random.Uint64(), 1), t.getHorizon())
+	t.lineage.NeedsArchive = t.lineage.NeedsArchive && t.store.BlockCount() > 0
+	if t.storeLineage(); t.lineage.NeedsArchive {
+		t.store.RequestArchive()
+	}
+	if t.lineage.Discarded && t.discardCause == "" {
+		t.discardCause = DiscardAbandoned
+	}
+	t.phase, t.setRead, t.peers.heartbeatsDue = PhaseCatchUp, setRead{}, t.Others
+	t.logger.Info("took a new incarnation", "discarded", t.lineage.Discarded, "uptime", now-t.startedAt)
+}
+
+// discardForeignDisk replaces the disk's set and clock with the fleet's.
+func (t *Table) discardForeignDisk(now time.Duration) {
+	t.logger.Error("foreign disk: the data ran in another copy of this fleet, such as a restore rehearsal; discarding it and recovering from peers")
+	t.discardCause = DiscardForeign
+	t.ResetHorizon()
+	t.shared.Clock.reset(now)
+	t.lineage.DiscardForeign()
+	for peer := range t.Others.Members() {
+		t.lineage.Set = t.lineage.Set.Add(t.setRead.sets.FindUpdates(t.lineage.Set, peer, false, func() bool { return false })...)
+	}
+}
+
+// FindVouchers returns the live peers that have an incarnation, share the epoch and vouch for the ID that this process took.
+func (t *Table) FindVouchers() quorum.Set {
+	peers := t.peers.live & t.peers.sets.FindPeers(t.taken, replica.TrustVouched)
+	for peer := range peers.Members() {
+		if heartbeat := &t.peers.heartbeats[peer]; !heartbeat.HasIncarnation || heartbeat.Epoch != t.epoch {
+			peers = peers.Without(peer)
+		}
+	}
+	return peers
+}
+
+// EstablishIncarnation records that FindVouchers is a recovery quorum, after which wallets hear of the incarnation.
+// It reports whether catch-up may change coins, which it may not before a discarded disk is archived.
+func (t *Table) EstablishIncarnation() (isWritable bool) {
+	if t.taken.Trust < replica.TrustEstablished {
+		t.taken.Trust = replica.TrustEstablished
+		t.lineage.Set = t.lineage.Set.Add(t.taken)
+		t.storeLineage()
+	}
+	if t.lineage.NeedsArchive && !t.store.IsArchivePending() {
+		t.lineage.NeedsArchive = false
+		t.store.PutMeta(t.lineage.Encode())
+		t.logger.Warn("kept a copy of the discarded data", "directory", t.store.GetArchiveDirectory())
+	}
+	return !t.lineage.NeedsArchive
+}
+
+// GetRecoveryQuorum returns the rule for the current epoch, in which no further disk is discarded.
+func (t *Table) GetRecoveryQuorum() replica.RecoveryQuorum {
+	rule := replica.RecoveryQuorum{Size: t.Size, Self: t.Self}
+	for peer := range t.Others.Members() {
+		if t.peers.heartbeats[peer].IsDiscarded {
+			rule.Discarded = rule.Discarded.With(peer)
+		}
+	}
+	if t.lineage.Discarded {
+		rule.Discarded = rule.Discarded.With(t.Self)
+	}
+	return rule
+}
+
+func (t *Table) storeLineage() {
+	t.store.PutMeta(t.lineage.Encode())
+	t.deriveFromSet()
+	t.publishView()
+	// The next tick tells the peers, so that a burst of merges costs one round of heartbeats.
+	t.peers.nextHeartbeatAt = 0
+}
+
+// deriveFromSet follows each change of the set.
+func (t *Table) deriveFromSet() {
+	set := t.lineage.Set
+	t.epoch, t.setRevision, t.peers.members.Incarnations = set.ComputeEpoch(), set.ComputeRevision(), set.ComputeEstablishedNumbers()
+}

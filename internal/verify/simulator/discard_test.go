@@ -1,0 +1,47 @@
+package simulator
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/store"
+)
+
+// Five of nine servers discard their disks. With the two servers that missed A's payment, they would be a recovery quorum.
+func TestTooManyDiscardedServersWaitForAnOperator(t *testing.T) {
+	const discarded = s0 | s1 | s2 | s3 | s4
+	w := startWorld(t, newTrace("paid", 9,
+		vote(walletA, 0, discarded|s5|s6), wait(settleTime), allowQueries(discarded|s5|s6), resolve(discarded|s5|s6), awaitStates("A2 A2 A2 A2 A2 A2 A2 P1 P1"),
+		takeSnapshot(discarded, 1), crash(crashPower, discarded), start(discarded), awaitStates("A2 A2 A2 A2 A2 A2 A2 P1 P1"), crash(crashProcess, s5|s6)))
+	w.exceedsRollbackBound = true
+	w.executeAll([]Step{restore(discarded, 1), start(discarded), expectStatesAfter(10*time.Second, repeatState("recovering", 5)+" down down P1 P1")})
+	for _, m := range w.machines[:5] {
+		m.crash(crashProcess)
+		// The operator answers for the disk, so the checks count it as current.
+		m.lastServedID = 0
+		w.err = errors.Join(w.err, store.Restore(m.getStoreOptions(), dataDirectory+"/discarded"), membership.TrustDisk(m.getStoreOptions()))
+	}
+	if w.executeAll([]Step{start(discarded), awaitStates("A2 A2 A2 A2 A2 down down P1 P1")}); w.err != nil {
+		t.Fatal(w.err)
+	}
+}
+
+func TestArchiveHoldsTheDataThatCatchUpHasOverwritten(t *testing.T) {
+	for operationNumber, hasCrashed := 1, true; hasCrashed; operationNumber++ {
+		w := startWorld(t, newTrace("discarded", 5, Step{Action: actionRestoreForeign, Servers: s4}, armCrash(crashPower, s4, operationNumber), start(s4), wait(time.Second)))
+		m := w.machines[4]
+		hasCrashed = m.process == nil
+		m.fs.CrashAt(0)
+		w.executeAll([]Step{start(s4), awaitStates("P1 P1 P1 P1 P1?"), crash(crashPower, s4)})
+		restoreErr := store.Restore(m.getStoreOptions(), dataDirectory+"/discarded")
+		archive, err := store.Open(m.getStoreOptions())
+		if err := errors.Join(w.err, restoreErr, err); err != nil {
+			t.Fatalf("crash at operation %d: %v", operationNumber, err)
+		}
+		if state := w.checker.describeState(0, new(archive.Get(0))); state != "A2" || operationNumber == 1 && !hasCrashed {
+			t.Fatalf("crash at operation %d (reached: %t): the archive holds %s, expected A2", operationNumber, hasCrashed, state)
+		}
+	}
+}
