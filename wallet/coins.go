@@ -128,24 +128,26 @@ func convertIDs(ids []CoinID) (converted []coin.ID) {
 
 // selectCoins returns the coins in state, or ids, each of which must be in state, if there are any.
 // A coin counts as sent until its cancel is saved, because the payee can still claim it.
-func (w *Wallet) selectCoins(ids []coin.ID, state client.HoldingState) ([]coin.ID, error) {
+func (w *Wallet) selectCoins(ids []coin.ID, state client.HoldingState) (versions []coin.Version, err error) {
 	isSelectable := func(holding client.Holding) bool {
 		return holding.State == state || state == client.StateSent && holding.IsCancelling
 	}
 	for _, id := range ids {
-		if holding, isHeld := w.client.GetHolding(id); !isHeld {
+		holding, isHeld := w.client.GetHolding(id)
+		if !isHeld {
 			return nil, w.addRestoreState(fmt.Errorf("%w: coin %d is not in the wallet", ErrNotOwned, id))
 		} else if !isSelectable(holding) {
 			return nil, fmt.Errorf("%w: coin %d is %s, expected %s", ErrNotOwned, id, coinStates[holding.State], coinStates[state])
 		}
+		versions = append(versions, holding.Version)
 	}
 	if len(ids) == 0 {
 		holdings, _ := w.client.ListHoldings(0, 0, state, client.StateRotating)
 		for _, holding := range holdings {
 			if isSelectable(holding) {
-				ids = append(ids, holding.Coin)
+				versions = append(versions, holding.Version)
 			}
 		}
 	}
-	return ids, nil
+	return versions, nil
 }

@@ -92,8 +92,8 @@ func (c HealthCounts) buildError(cause string) error {
 	case c.NoQuorum > 0:
 		return buildQuorumError(fmt.Sprintf("%d of %d coins are unconfirmed", c.NoQuorum, total), cause, "nothing is lost")
 	case c.Pending > 0:
-		return fmt.Errorf("%w: %d of %d coins have votes for a new owner; wait for the payee, "+
-			"or take them back with cancel (sent coins), rotate (owned coins) or resume (rotating coins)", ErrPending, c.Pending, total)
+		return fmt.Errorf("%w: %d of %d coins have a transfer in progress; wait for it, "+
+			"or use cancel (sent coins), rotate (owned coins) or resume (incoming and rotating coins)", ErrPending, c.Pending, total)
 	case c.Fractured > 0 && cause != "":
 		return fmt.Errorf("%w: %d of %d coins are spendable but not confirmed on all 25 servers, and %s", ErrFractured, c.Fractured, total, cause)
 	case c.Fractured > 0:

@@ -52,7 +52,9 @@ type Operation struct {
 	Saved int `json:"saved"`
 	// Taken counts the coins that this wallet did not get; for KindSend, those that were claimed.
 	Taken int `json:"taken"`
-	// AlreadyReceived counts the coins that another copy of this wallet got, and that this one now holds too.
+	// Invalid counts those of Taken whose spend tokens matched no record.
+	Invalid int `json:"invalid,omitempty"`
+	// AlreadyReceived counts the coins that another operation, or another copy of this wallet, got.
 	AlreadyReceived int `json:"already_received,omitempty"`
 	// BalanceChange is the number of coins that the operation has added to the wallet so far; a send
 	// removes its coins when they are claimed. Over the history it adds up to Owned, Sent and Rotating of [Balance].
@@ -87,8 +89,8 @@ type HistoryPage struct {
 }
 
 // History returns a page of operations. It asks no server. A reader that always passes the last
-// ID that it got as After misses no operation. The errors to expect are [ErrInvalidRequest],
-// and [ErrNotFound] for a Before or After that the history lacks, as after a restore.
+// ID that it got as After misses no operation, also if a restore has lost that one. The errors to expect are [ErrInvalidRequest],
+// and [ErrNotFound] for an After that the history lacks and that is ahead of the clock, so that a new ID could be below it.
 func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
 	page := HistoryPage{Operations: []Operation{}, RestoreUnfinished: w.client.IsRestoring()}
 	cursor, isAscending := max(query.Before, query.After), query.IsAscending || query.After != 0
@@ -98,7 +100,7 @@ func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
 	if err := checkLimit(query.Limit); err != nil {
 		return page, err
 	}
-	if cursor != 0 {
+	if walletstore.IsFutureID(uint64(query.After), time.Now()) {
 		if _, err := w.Operation(cursor); err != nil {
 			return page, err
 		}
@@ -133,7 +135,8 @@ func convertOperation(operation *walletstore.Operation) Operation {
 		AlreadyReceived: operation.StatusCounts[walletstore.StatusAdopted],
 		Pending:         operation.StatusCounts[walletstore.StatusOpen],
 		Saved:           operation.StatusCounts[walletstore.StatusSaved],
-		Taken:           operation.StatusCounts[walletstore.StatusGone],
+		Taken:           operation.StatusCounts[walletstore.StatusGone] + operation.StatusCounts[walletstore.StatusInvalid],
+		Invalid:         operation.StatusCounts[walletstore.StatusInvalid],
 		Coins:           make([]CoinID, min(len(operation.Coins), MaxOperationCoins)),
 	}
 	for index := range converted.Coins {

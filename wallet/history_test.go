@@ -64,10 +64,13 @@ func TestPaymentIDsDoNotRepeatAfterARestoreOrRollback(t *testing.T) {
 		for _, id := range staleIDs {
 			_, err := w.Cancel(t.Context(), wallet.CancelRequest{PaymentID: id})
 			requireError(t, err, wallet.ErrNotFound)
-			_, err = w.History(wallet.HistoryQuery{After: id})
-			requireError(t, err, wallet.ErrNotFound)
+			later := must(w.History(wallet.HistoryQuery{After: id})).Operations
+			sends := slices.DeleteFunc(later, func(operation wallet.Operation) bool { return operation.Kind != wallet.KindSend })
+			requireEqual(t, "number of sends after a lost ID", len(sends), 5)
 		}
 		requireEqual(t, "sent count", w.Balance().Sent, 5)
+		_, err := w.History(wallet.HistoryQuery{After: wallet.OperationID(time.Now().Add(time.Hour).UnixMicro())})
+		requireError(t, err, wallet.ErrNotFound)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -37,6 +38,10 @@ type Host struct {
 	// wallets is indexed by wire.Envelope.Client. Its elements never change.
 	wallets atomic.Pointer[[]*Wallet]
 	closed  chan struct{}
+	// isRestored means that a new wallet may have existed before, and own coins.
+	isRestored bool
+	// restoreSignal has an element if a restore was begun since Run last looked.
+	restoreSignal chan struct{}
 
 	// mutex guards the fields below, and additions to wallets.
 	mutex               sync.RWMutex
@@ -76,6 +81,8 @@ func OpenHost(ctx context.Context, directory string, options Options) (*Host, er
 func openHost(ctx context.Context, config walletstore.Config) (h *Host, err error) {
 	h = &Host{fleetPath: filepath.Join(config.Directory, walletstore.FleetFileName), closed: make(chan struct{})}
 	h.wallets.Store(new([]*Wallet))
+	_, err = os.Stat(filepath.Join(config.Directory, walletstore.RestoredFileName))
+	h.isRestored, h.restoreSignal = !errors.Is(err, os.ErrNotExist), make(chan struct{}, 1)
 	if h.database, err = walletstore.Open(ctx, config); err != nil {
 		return nil, err
 	}
@@ -125,15 +132,21 @@ func compareID(w *Wallet, id string) int { return strings.Compare(w.ID(), id) }
 // CreateWallet durably adds an empty wallet. id has 1 to 64 ASCII letters, digits, dots,
 // underscores and hyphens, and starts with a letter or digit. The wallet's seed derives from
 // the host's key and id. The errors to expect are [ErrExists] and [ErrInvalidRequest].
+//
+// In a host from [RestoreHost], id may own coins, so the wallet starts with an unfinished restore.
 func (h *Host) CreateWallet(ctx context.Context, id string) (*Wallet, error) {
-	return h.createWallet(ctx, id, nil)
+	w, err := h.createWallet(ctx, id, false)
+	if err == nil && w.client.IsRestoring() {
+		h.signalRestore()
+	}
+	return w, err
 }
 
-func (h *Host) createWallet(ctx context.Context, id string, entries []client.Entry) (w *Wallet, err error) {
+func (h *Host) createWallet(ctx context.Context, id string, isRecovery bool) (w *Wallet, err error) {
 	if !walletIDPattern.MatchString(id) {
 		err = fmt.Errorf("%w: the ID must match %s", ErrInvalidRequest, walletIDPattern)
 	} else if err = ctx.Err(); err == nil {
-		w, err = h.addWallet(id, entries)
+		w, err = h.addWallet(id, isRecovery)
 	}
 	if err == nil {
 		err = w.store.Sync()
@@ -144,18 +157,20 @@ func (h *Host) createWallet(ctx context.Context, id string, entries []client.Ent
 	return w, nil
 }
 
-func (h *Host) addWallet(id string, entries []client.Entry) (*Wallet, error) {
+func (h *Host) addWallet(id string, isRecovery bool) (*Wallet, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	index, exists := slices.BinarySearchFunc(h.walletsByID, id, compareID)
 	if h.isClosed {
 		return nil, ErrClosed
-	} else if exists && (entries == nil || h.walletsByID[index].store.DamageErr() == nil) {
+	} else if exists && (!isRecovery || h.walletsByID[index].store.DamageErr() == nil) {
 		return nil, ErrExists
 	} else if exists {
 		h.walletsByID[index].client.Close()
 		h.walletsByID = slices.Delete(h.walletsByID, index, index+1)
-	} else if h.getUnidentifiedDamage() != nil {
+	}
+	var entries []client.Entry
+	if isRecovery || h.isRestored || h.getUnidentifiedDamage() != nil {
 		entries = []client.Entry{{Kind: client.EntryRecreated}}
 	}
 	wallets := *h.wallets.Load()

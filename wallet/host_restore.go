@@ -2,12 +2,14 @@ package wallet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/walletstore"
 )
 
@@ -30,25 +32,57 @@ func RestoreHost(ctx context.Context, directory string, input io.Reader, options
 	return OpenHost(ctx, directory, openOptions)
 }
 
-// RecoverWallet is [Host.CreateWallet] for an id that the host may have had before [RestoreHost]:
-// it also finds the wallet's coins on the servers. After [ErrNoQuorum] the wallet exists with an
-// unfinished restore, which [Wallet.ResumeRestore] or the next call of [Host.Run] finishes.
+// RecoverWallet creates the wallet id, unless it exists, and finds its coins on the servers. After [ErrNoQuorum]
+// the wallet has an unfinished restore, which [Host.Run], [Wallet.ResumeRestore] or the same call finishes.
 func (h *Host) RecoverWallet(ctx context.Context, id string) (*Wallet, error) {
-	w, err := h.createWallet(ctx, id, []client.Entry{{Kind: client.EntryRecreated}})
+	defer h.signalRestore()
+	w, err := h.createWallet(ctx, id, true)
+	if errors.Is(err, ErrExists) {
+		if w, err = h.Wallet(id); err == nil {
+			w.hasRemovedSpentCoins.Store(false)
+			w.client.BeginRestore()
+			err = w.store.Sync()
+		}
+	}
 	if err == nil {
 		_, err = w.ResumeRestore(ctx, nil)
 	}
 	return w, err
 }
 
-// continueRestores returns when the unfinished restores of the wallets are finished, or ctx ends.
+func (h *Host) signalRestore() {
+	select {
+	case h.restoreSignal <- struct{}{}:
+	default:
+	}
+}
+
+// continueRestores finishes the restores of the wallets, also those that begin later, until ctx ends.
 func (h *Host) continueRestores(ctx context.Context) {
-	var restores errgroup.Group
-	restores.SetLimit(maxConcurrentRestores)
-	for _, w := range *h.wallets.Load() {
-		if ctx.Err() == nil && w.client.IsRestoring() {
-			restores.Go(func() error { w.continueRestore(ctx); return nil })
+	for {
+		var retry <-chan time.Time
+		restoring := slices.DeleteFunc(slices.Clone(*h.wallets.Load()), func(w *Wallet) bool { return !w.client.IsRestoring() })
+		if err := h.resumeRestores(ctx, restoring); err != nil {
+			retry = time.After(restoreRetryInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-retry:
+		case <-h.restoreSignal:
 		}
 	}
-	_ = restores.Wait() // No function returns an error.
+}
+
+// resumeRestores makes one attempt for each of wallets, and returns the first error.
+func (h *Host) resumeRestores(ctx context.Context, wallets []*Wallet) error {
+	var restores errgroup.Group
+	restores.SetLimit(maxConcurrentRestores)
+	for _, w := range wallets {
+		restores.Go(func() error {
+			_, err := w.ResumeRestore(ctx, nil)
+			return err
+		})
+	}
+	return restores.Wait()
 }

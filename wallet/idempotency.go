@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +20,10 @@ import (
 // Repeating the request, concurrently or after a crash, makes no second change:
 // it finishes the first one and returns its result with IsRepeat set. A different
 // request with that key fails with [ErrKeyReused]. A request that changed nothing
-// does not use up its key, and neither does a receive whose coins were all taken or invalid.
+// does not use up its key, and neither does a receive that saved no coin and left none pending.
+//
+// While a receive, or a cancel or rotate of named coins, is pending without a key, the same
+// request continues it and reports all its coins, with IsRepeat set. It may add a key.
 const MaxIdempotencyKeySize = 255
 
 // TemporaryKeyPrefix starts the idempotency keys that [Wallet.ListTemporaryOperations] finds.
@@ -27,7 +31,7 @@ const TemporaryKeyPrefix = walletstore.TemporaryKeyPrefix
 
 const requestDigestSize = 16
 
-// keyLocks serializes the calls that share an idempotency key.
+// keyLocks serializes the calls that share a key. The empty key locks nothing.
 type keyLocks struct{ released sync.Map }
 
 func (k *keyLocks) acquire(ctx context.Context, key string) (release func(), err error) {
@@ -47,69 +51,103 @@ func (k *keyLocks) acquire(ctx context.Context, key string) (release func(), err
 	return nil, ctx.Err()
 }
 
-// change is one call that may add an operation to the history.
-type change struct {
-	// reference labels the entries of this call.
-	reference uint64
-	// earlier is the operation that an earlier call with the same key stored, or nil.
-	earlier *walletstore.Operation
+// requestIdentity holds what decides whether a call repeats an earlier one.
+type requestIdentity struct {
+	kind       walletstore.OperationKind
+	key        string
+	parameters []byte
+	// namesCoins means that parameters determine the coins to transfer, so that they identify a pending transfer without a key.
+	namesCoins bool
 }
 
-// runChange calls run under the idempotency rules for key. parameters identifies the request.
-func runChange[Result any](ctx context.Context, w *Wallet, kind walletstore.OperationKind, key string, parameters []byte,
-	run func(change) (Result, error),
-) (result Result, err error) {
+// change is one call that may add an operation to the history.
+type change struct {
+	// earlier is the stored operation that the call repeats. If it is nil, operation is the one to store.
+	earlier   *walletstore.Operation
+	operation walletstore.Operation
+}
+
+// runChange calls run under the idempotency rules.
+func runChange[Result any](ctx context.Context, w *Wallet, request requestIdentity, run func(change) (Result, error)) (result Result, err error) {
 	defer func() {
 		if err != nil {
-			err = fmt.Errorf("%s: %w", operationKinds[kind], err)
+			err = fmt.Errorf("%s: %w", operationKinds[request.kind], err)
 		}
 	}()
-	if len(key) > MaxIdempotencyKeySize {
-		return result, fmt.Errorf("%w: the idempotency key has %d bytes, expected at most %d", ErrInvalidRequest, len(key), MaxIdempotencyKeySize)
+	if len(request.key) > MaxIdempotencyKeySize {
+		return result, fmt.Errorf("%w: the idempotency key has %d bytes, expected at most %d", ErrInvalidRequest, len(request.key), MaxIdempotencyKeySize)
 	}
-	release, err := w.keyLocks.acquire(ctx, key)
+	releaseKey, err := w.keyLocks.acquire(ctx, request.key)
 	if err != nil {
 		return result, err
 	}
-	defer release()
+	defer releaseKey()
+	digest := sha256.Sum256(request.parameters)
+	if request.namesCoins {
+		// Two running calls must not report one operation.
+		releaseRequest, err := w.taskLocks.acquire(ctx, string(digest[:]))
+		if err != nil {
+			return result, err
+		}
+		defer releaseRequest()
+	}
 	// A call syncs its operation before it releases the key. After a failed sync, the key may be on disk without being in the history.
 	if err := w.Err(); err != nil {
 		return result, err
 	}
-	operation := walletstore.Operation{Kind: kind, Time: time.Now()}
-	var earlier *walletstore.Operation
-	if key != "" {
-		digest := sha256.Sum256(parameters)
-		if earlier, err = w.findEarlierOperation(kind, key, digest[:requestDigestSize]); err != nil {
-			return result, err
-		} else if earlier == nil {
-			operation.Key, operation.RequestDigest = key, digest[:requestDigestSize]
+	c := change{operation: walletstore.Operation{Kind: request.kind, Time: time.Now(), Key: request.key, RequestDigest: digest[:requestDigestSize]}}
+	if request.key != "" {
+		c.earlier, err = w.findKeyedOperation(&c.operation)
+	}
+	if c.earlier == nil && err == nil && request.namesCoins {
+		c.earlier, err = w.claimUnkeyedTransfer(&c.operation)
+	}
+	if err != nil {
+		return result, err
+	}
+	return run(c)
+}
+
+// findKeyedOperation returns the operation that request repeats under its key, or nil if the key is free.
+func (w *Wallet) findKeyedOperation(request *walletstore.Operation) (*walletstore.Operation, error) {
+	operations, err := w.store.ListOperationsByKey(request.Key)
+	var repeated *walletstore.Operation
+	for _, earlier := range operations {
+		if earlier.Kind == request.Kind && bytes.Equal(earlier.RequestDigest, request.RequestDigest) {
+			repeated = earlier
+		} else if isKeyHolder(earlier) {
+			return nil, fmt.Errorf("%w: it belongs to operation %d, a %s with other parameters; use a new key", ErrKeyReused, earlier.ID, operationKinds[earlier.Kind])
 		}
 	}
-	reference := w.store.BeginOperation(operation)
-	defer w.store.EndOperation(reference)
-	return run(change{reference, earlier})
+	return repeated, err
 }
 
-// findEarlierOperation returns the operation that a request with key repeats, or nil if key is free.
-func (w *Wallet) findEarlierOperation(kind walletstore.OperationKind, key string, digest []byte) (*walletstore.Operation, error) {
-	earlier, err := w.store.FindOperationByKey(key)
-	switch {
-	case earlier == nil, earlier.Kind == kind && bytes.Equal(earlier.RequestDigest, digest):
+// isKeyHolder reports whether operation has used up its key. A receive that adopted a copy's coin has a balance change.
+func isKeyHolder(operation *walletstore.Operation) bool {
+	counts := &operation.StatusCounts
+	return operation.Kind != walletstore.KindReceive || counts[walletstore.StatusOpen]+counts[walletstore.StatusSaved]+operation.BalanceChange > 0
+}
+
+// claimUnkeyedTransfer returns the pending transfer that request continues, or nil, and durably gives it the key of request.
+func (w *Wallet) claimUnkeyedTransfer(request *walletstore.Operation) (*walletstore.Operation, error) {
+	earlier, err := w.store.FindUnkeyedTransfer(request.Kind, request.RequestDigest)
+	if earlier == nil || earlier.Key == request.Key {
 		return earlier, err
-	case earlier.Kind == walletstore.KindReceive && earlier.StatusCounts[walletstore.StatusGone] == len(earlier.Coins):
-		return nil, nil
 	}
-	return nil, fmt.Errorf("%w: it belongs to operation %d, a %s with other parameters; use a new key", ErrKeyReused, earlier.ID, operationKinds[earlier.Kind])
+	w.store.SetKey(earlier.ID, request.Key)
+	return earlier, w.store.Sync()
 }
 
-// OperationByKey returns the newest operation with the idempotency key. The error to expect is [ErrNotFound].
+// OperationByKey returns the operation that holds the idempotency key, or else the newest with it. The error to expect is [ErrNotFound].
 func (w *Wallet) OperationByKey(key string) (Operation, error) {
-	operation, err := w.store.FindOperationByKey(key)
-	if operation == nil {
+	operations, err := w.store.ListOperationsByKey(key)
+	if len(operations) == 0 {
 		return Operation{}, cmp.Or(err, fmt.Errorf("%w: the history has no operation with that idempotency key", ErrNotFound))
 	}
-	return convertOperation(operation), nil
+	if index := slices.IndexFunc(operations, isKeyHolder); index >= 0 {
+		return convertOperation(operations[index]), nil
+	}
+	return convertOperation(operations[len(operations)-1]), nil
 }
 
 // FindOperation is [Wallet.OperationByKey] that reports false after any error.
@@ -143,6 +181,6 @@ func (w *Wallet) ReleaseIdempotencyKey(ctx context.Context, key string) error {
 		if operation == nil {
 			return err
 		}
-		w.store.ReleaseKey(operation.ID)
+		w.store.SetKey(operation.ID, "")
 	}
 }

@@ -28,8 +28,8 @@ type MintRequest struct {
 // one ID. The errors to expect are [ErrOtherFleet], [ErrNoQuorum] and
 // [ErrStaleMintCounter], after which nothing was reserved.
 func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult, error) {
-	parameters := []byte(strconv.Itoa(request.Count))
-	return runChange(ctx, w, walletstore.KindMint, request.IdempotencyKey, parameters, func(c change) (TransferResult, error) {
+	identity := requestIdentity{kind: walletstore.KindMint, key: request.IdempotencyKey, parameters: []byte(strconv.Itoa(request.Count))}
+	return runChange(ctx, w, identity, func(c change) (TransferResult, error) {
 		if err := checkCoinCount(request.Count); err != nil {
 			return TransferResult{}, err
 		}
@@ -43,16 +43,18 @@ func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult,
 		// Until this call has stored its intents, another would reuse its reservation.
 		w.mintMutex.Lock()
 		defer w.mintMutex.Unlock()
-		var firstID coin.ID
-		if c.earlier != nil {
-			firstID = c.earlier.Coins[0].Coin
-		} else if firstID, err = w.reserveIDs(ctx, request.KeyPath+mintCounterSuffix, request.Count); err != nil {
-			return TransferResult{}, err
+		var plan transferPlan
+		if c.earlier == nil {
+			firstID, err := w.reserveIDs(ctx, request.KeyPath+mintCounterSuffix, request.Count)
+			if err != nil {
+				return TransferResult{}, err
+			}
+			plan = planOffers(buildInParallel(request.Count, func(index int) client.Offer {
+				version := coin.Version{Coin: firstID + coin.ID(index)}
+				signature := ed25519.Sign(key, coin.BuildMintMessage(w.fleet.ID, version.Coin, w.deriveRoot(version.Next())))
+				return client.Offer{Version: version, MintSignature: (*[ed25519.SignatureSize]byte)(signature)}
+			}), nil)
 		}
-		return w.receiveOffers(ctx, c, buildInParallel(request.Count, func(index int) client.Offer {
-			version := coin.Version{Coin: firstID + coin.ID(index)}
-			signature := ed25519.Sign(key, coin.BuildMintMessage(w.fleet.ID, version.Coin, w.deriveRoot(version.Next())))
-			return client.Offer{Version: version, MintSignature: (*[ed25519.SignatureSize]byte)(signature)}
-		}))
+		return w.runTransfer(ctx, c, request.Count, func() (transferPlan, error) { return plan, nil })
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/walletstore"
 )
 
 // Outcome is the result of a transfer for one coin.
@@ -27,8 +27,8 @@ const (
 )
 
 var outcomes = [...]Outcome{
-	client.OutcomeSaved: OutcomeSaved, client.OutcomeAlreadyReceived: OutcomeAlreadyReceived,
-	client.OutcomePending: OutcomePending, client.OutcomeTaken: OutcomeTaken, client.OutcomeInvalid: OutcomeInvalid,
+	walletstore.StatusSaved: OutcomeSaved, walletstore.StatusAdopted: OutcomeAlreadyReceived,
+	walletstore.StatusOpen: OutcomePending, walletstore.StatusGone: OutcomeTaken, walletstore.StatusInvalid: OutcomeInvalid,
 }
 
 // CoinOutcome is one coin of a [TransferResult].
@@ -41,7 +41,7 @@ type CoinOutcome struct {
 type TransferResult struct {
 	// ID is the operation in [Wallet.History], or 0 if the call stored none.
 	ID OperationID `json:"id,omitempty"`
-	// IsRepeat means that an earlier call with the same idempotency key started the transfer.
+	// IsRepeat means that an earlier call started the transfer. The counts include the coins that it reported.
 	IsRepeat bool `json:"is_repeat,omitempty"`
 	// The number of coins with each outcome.
 	Saved           int `json:"saved"`
@@ -54,15 +54,16 @@ type TransferResult struct {
 	cause string
 }
 
-func buildTransferResult(results []client.TransferResult) TransferResult {
-	result := TransferResult{Coins: make([]CoinOutcome, len(results))}
+// buildTransferResult is the only source of a TransferResult, so that a first answer, its repeats and the history agree.
+func buildTransferResult(operation *walletstore.Operation, isRepeat bool, cause string) TransferResult {
+	result := TransferResult{ID: OperationID(operation.ID), IsRepeat: isRepeat, Coins: make([]CoinOutcome, len(operation.Coins)), cause: cause}
 	counts := [...]*int{
-		client.OutcomeSaved: &result.Saved, client.OutcomeAlreadyReceived: &result.AlreadyReceived,
-		client.OutcomePending: &result.Pending, client.OutcomeTaken: &result.Taken, client.OutcomeInvalid: &result.Invalid,
+		walletstore.StatusSaved: &result.Saved, walletstore.StatusAdopted: &result.AlreadyReceived,
+		walletstore.StatusOpen: &result.Pending, walletstore.StatusGone: &result.Taken, walletstore.StatusInvalid: &result.Invalid,
 	}
-	for index, item := range results {
-		result.Coins[index] = CoinOutcome{CoinID(item.Coin), outcomes[item.Outcome]}
-		*counts[item.Outcome]++
+	for index, item := range operation.Coins {
+		result.Coins[index] = CoinOutcome{CoinID(item.Coin), outcomes[item.Status]}
+		*counts[item.Status]++
 	}
 	slices.SortFunc(result.Coins, func(a, b CoinOutcome) int { return cmp.Compare(a.ID, b.ID) })
 	return result

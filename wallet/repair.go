@@ -43,9 +43,22 @@ func (r RepairReport) Err() error { return r.buildError(r.cause) }
 
 // Repair makes coins pass on every reachable server, by tickets from at least 13
 // on which they pass. It changes no owner, so it needs no idempotency key and
-// leaves payments valid. The error to expect is [ErrNotOwned].
-func (w *Wallet) Repair(ctx context.Context, request RepairRequest) (RepairReport, error) {
-	report := RepairReport{RestoreUnfinished: w.client.IsRestoring()}
+// leaves payments valid. An incoming coin has [HealthPending]. The error to expect is [ErrNotOwned].
+func (w *Wallet) Repair(ctx context.Context, request RepairRequest) (report RepairReport, err error) {
+	isRestoring := w.client.IsRestoring()
+	incoming, err := w.checkIncomingCoins(ctx, request.Coins, func(held []CoinID) (err error) {
+		report, err = w.repairHeldCoins(ctx, RepairRequest{held, request.OnProgress})
+		return err
+	})
+	if err != nil {
+		return RepairReport{}, fmt.Errorf("repair: %w", err)
+	}
+	report.Unhealthy, report.RestoreUnfinished = mergeStatuses(report.Unhealthy, incoming), isRestoring
+	report.Pending += len(incoming)
+	return report, nil
+}
+
+func (w *Wallet) repairHeldCoins(ctx context.Context, request RepairRequest) (report RepairReport, err error) {
 	isSent := w.getSentCoins(request.Coins)
 	publishProgress := func(done, total int) {
 		w.events.publish(Event{Kind: EventProgress, Progress: &Progress{done, total}})
@@ -60,10 +73,7 @@ func (w *Wallet) Repair(ctx context.Context, request RepairRequest) (RepairRepor
 	report.Healthy += repaired.CoinCount - len(repaired.Unhealthy)
 	report.cause = diagnosis.finish(report.NoQuorum > 0)
 	w.repairs.flush()
-	if err = w.syncAfter(err); err != nil {
-		return RepairReport{}, fmt.Errorf("repair: %w", err)
-	}
-	return report, nil
+	return report, w.syncAfter(err)
 }
 
 func reportProgress(onProgress func(Progress), done, total int) {

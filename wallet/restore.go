@@ -121,27 +121,43 @@ func selectFleet(name string, id fleet.ID, fleetFile []byte, override *fleet.Fle
 	return servers, checkFleetID(name, id, servers.ID)
 }
 
-func (w *Wallet) findCoins(ctx context.Context, onProgress func(Progress)) (report RestoreReport, err error) {
-	checked, err := w.Check(ctx, CheckRequest{})
-	var found []coin.Version
-	cause := checked.cause
+// removeSpentCoins removes the coins of a backup that have a new owner, and returns their number.
+func (w *Wallet) removeSpentCoins(ctx context.Context) (removedCount int, err error) {
+	checked, err := w.checkHeldCoins(ctx, nil)
 	if err == nil && checked.NoQuorum > 0 {
-		err = ErrNoQuorum
+		err = buildRestoreError(checked.cause)
 	} else if err == nil {
-		diagnosis := w.startDiagnosis(ctx, scanCoinCount)
-		found, err = awaitResult(ctx, scanCoinCount, func(timeout time.Duration, done func([]coin.Version, error)) client.Cancel {
-			return w.client.Scan(!w.store.HasLabels, timeout, func(done, total int) { reportProgress(onProgress, done, total) }, done)
-		})
-		cause = diagnosis.finish(errors.Is(err, ErrNoQuorum))
-		if shortfall, ok := errors.AsType[client.ScanError](err); ok {
-			cause = string(shortfall)
-		}
+		w.hasRemovedSpentCoins.Store(true)
+	}
+	return checked.Spent + checked.Claimed, err
+}
+
+func buildRestoreError(cause string) error {
+	return fmt.Errorf("%w: the wallet may lack coins or list spent ones%s; resume or repeat the restore later to continue it", ErrNoQuorum, formatCause(cause))
+}
+
+func (w *Wallet) findCoins(ctx context.Context, onProgress func(Progress)) (report RestoreReport, err error) {
+	if report.Removed, err = w.removeSpentCoins(ctx); err == nil {
+		report.Found, err = w.scanFleet(ctx, onProgress)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
-		err, cause = ErrNoQuorum, "the timeout ended before the search began"
+		err = buildRestoreError("the timeout ended before the search began")
+	}
+	report.Balance = w.Balance()
+	return report, err
+}
+
+func (w *Wallet) scanFleet(ctx context.Context, onProgress func(Progress)) (foundCount int, err error) {
+	diagnosis := w.startDiagnosis(ctx, scanCoinCount)
+	found, err := awaitResult(ctx, scanCoinCount, func(timeout time.Duration, done func([]coin.Version, error)) client.Cancel {
+		return w.client.Scan(!w.store.HasLabels, timeout, func(done, total int) { reportProgress(onProgress, done, total) }, done)
+	})
+	cause := diagnosis.finish(errors.Is(err, ErrNoQuorum))
+	if shortfall, ok := errors.AsType[client.ScanError](err); ok {
+		cause = string(shortfall)
 	}
 	if errors.Is(err, ErrNoQuorum) {
-		err = fmt.Errorf("%w: the wallet may lack coins%s; resume or repeat the restore later to continue it", ErrNoQuorum, formatCause(cause))
+		err = buildRestoreError(cause)
 	}
-	return RestoreReport{Found: len(found), Removed: checked.Spent + checked.Claimed, Balance: w.Balance()}, err
+	return len(found), err
 }

@@ -33,22 +33,18 @@ func (w *Wallet) addRestoreState(err error) error {
 // ResumeRestore continues an unfinished [Restore] from its stored progress, and does nothing
 // if there is none. onProgress is as in [RestoreOptions]. The error to expect is [ErrNoQuorum].
 func (w *Wallet) ResumeRestore(ctx context.Context, onProgress func(Progress)) (RestoreReport, error) {
+	if w.client.IsRestoring() {
+		release, err := w.taskLocks.acquire(ctx, "restore")
+		if errors.Is(err, context.DeadlineExceeded) {
+			err = buildRestoreError("the timeout ended before the search did")
+		}
+		if err != nil {
+			return RestoreReport{Balance: w.Balance()}, err
+		}
+		defer release()
+	}
 	if !w.client.IsRestoring() {
 		return RestoreReport{Balance: w.Balance()}, nil
 	}
 	return w.findCoins(ctx, onProgress)
-}
-
-// continueRestore repeats ResumeRestore until it succeeds, the wallet fails or ctx ends.
-func (w *Wallet) continueRestore(ctx context.Context) {
-	for {
-		if _, err := w.ResumeRestore(ctx, nil); !errors.Is(err, ErrNoQuorum) {
-			return
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(restoreRetryInterval):
-		}
-	}
 }

@@ -33,10 +33,12 @@ type SendResult struct {
 // server. The coins stay in the wallet, and are repaired, until it sees them
 // claimed or [Wallet.Cancel] takes them back. The errors to expect are
 // [ErrInsufficientCoins], [ErrNotOwned] and [ErrTooLarge].
+//
+// During an unfinished restore it first asks the servers which coins are spent, and may return [ErrNoQuorum].
 func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, error) {
 	ids := convertIDs(request.Coins)
-	parameters := fmt.Append(nil, request.Count, ids)
-	return runChange(ctx, w, walletstore.KindSend, request.IdempotencyKey, parameters, func(c change) (SendResult, error) {
+	identity := requestIdentity{kind: walletstore.KindSend, key: request.IdempotencyKey, parameters: fmt.Append(nil, request.Count, ids)}
+	return runChange(ctx, w, identity, func(c change) (SendResult, error) {
 		if c.earlier != nil {
 			return SendResult{OperationID(c.earlier.ID), w.derivePayment(c.earlier), true}, nil
 		}
@@ -47,6 +49,13 @@ func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, err
 		if err := checkCoinCount(count); err != nil {
 			return SendResult{}, err
 		}
+		if w.client.IsRestoring() && !w.hasRemovedSpentCoins.Load() {
+			if _, err := w.removeSpentCoins(ctx); err != nil {
+				return SendResult{}, fmt.Errorf("nothing was sent: %w", err)
+			}
+		}
+		reference := w.store.BeginOperation(c.operation)
+		defer w.store.EndOperation(reference)
 		// A sync cannot be abandoned, so ctx does not apply.
 		offers, err := awaitResult(context.Background(), 0, func(_ time.Duration, done func([]client.Offer, error)) client.Cancel {
 			w.selectionMutex.Lock()
@@ -54,14 +63,14 @@ func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, err
 			if err := w.checkSendable(ids, count); err != nil {
 				done(nil, err)
 			} else {
-				w.client.Send(ids, count, c.reference, done)
+				w.client.Send(ids, count, reference, done)
 			}
 			return nil
 		})
 		if err != nil {
 			return SendResult{}, err
 		}
-		return SendResult{ID: OperationID(w.store.GetOperationID(c.reference)), Payment: buildPayment(w.fleet.ID, offers)}, nil
+		return SendResult{ID: OperationID(w.store.GetOperationID(reference)), Payment: buildPayment(w.fleet.ID, offers)}, nil
 	})
 }
 
@@ -105,7 +114,10 @@ func (w *Wallet) findSend(id OperationID) (*walletstore.Operation, error) {
 
 func (w *Wallet) derivePayment(operation *walletstore.Operation) *Payment {
 	return buildPayment(w.fleet.ID, buildInParallel(len(operation.Coins), func(index int) client.Offer {
-		version := operation.Coins[index].Version
-		return client.Offer{Version: version, Tokens: w.store.Seed.DeriveTokens(version, fleet.ServerCount)}
+		return w.deriveOffer(operation.Coins[index].Version)
 	}))
+}
+
+func (w *Wallet) deriveOffer(version coin.Version) client.Offer {
+	return client.Offer{Version: version, Tokens: w.store.Seed.DeriveTokens(version, fleet.ServerCount)}
 }

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,288 +12,197 @@ import (
 	"example.com/lodestone/internal/walletstore"
 )
 
-// ReceiveRequest is the argument of [Wallet.Receive].
-type ReceiveRequest struct {
-	Payment *Payment
-	// RequiredCount is optional; see [Payment.CheckAmount].
-	RequiredCount int
-	// IdempotencyKey is optional; see [MaxIdempotencyKeySize].
-	IdempotencyKey string
+// errStalePlan means that a coin left the wallet between its selection and the start of its transfer.
+var errStalePlan = errors.New("a selected coin is no longer held")
+
+// transferPlan is a new receive, mint, cancel or rotate.
+type transferPlan struct {
+	// coins lists every coin of the request. Those with a known outcome already have their status.
+	coins []walletstore.OperationCoin
+	// offers is parallel to coins, or nil for a transfer of held coins.
+	offers []client.Offer
 }
 
-// Receive takes ownership of a payment's coins. Only those with [OutcomeSaved]
-// are new money, so check the result's Err before delivering goods. Each coin of
-// a payment is credited once, however often it is presented, and to one copy of the
-// wallet, unless it was copied while this receive was pending. The errors to expect are
-// [ErrOtherFleet], and [ErrPending] while a different payment of one of the coins is pending.
-func (w *Wallet) Receive(ctx context.Context, request ReceiveRequest) (TransferResult, error) {
-	if request.Payment == nil || request.Payment.body == nil {
-		return TransferResult{}, fmt.Errorf("receive: %w: no payment", ErrInvalidRequest)
-	}
-	if err := request.Payment.CheckAmount(request.RequiredCount); err != nil {
-		return TransferResult{}, fmt.Errorf("receive: %w", err)
-	}
-	return runChange(ctx, w, walletstore.KindReceive, request.IdempotencyKey, request.Payment.body, func(c change) (TransferResult, error) {
-		if err := checkFleetID("the payment", request.Payment.FleetID(), w.fleet.ID); err != nil {
-			return TransferResult{}, err
-		}
-		return w.receiveOffers(ctx, c, request.Payment.buildOffers())
-	})
-}
+// transferDone receives the client's results.
+type transferDone = func([]client.TransferResult, error)
 
-// receiveOffers presents offers to the servers, except those that the history shows credited.
-func (w *Wallet) receiveOffers(ctx context.Context, c change, offers []client.Offer) (TransferResult, error) {
-	isCredited, err := w.findCreditedOffers(offers)
-	if err != nil {
-		return TransferResult{}, err
-	}
-	var results []client.TransferResult
-	statuses := getStatuses(c.earlier)
-	offers = slices.DeleteFunc(offers, func(offer client.Offer) bool {
-		isKnown := isCredited[offer.Version] || statuses[offer.Version] == walletstore.StatusSaved
-		if isKnown {
-			results = append(results, client.TransferResult{Version: offer.Version, Outcome: client.OutcomeAlreadyReceived})
-		}
-		return isKnown
-	})
-	var cause string
-	if len(offers) > 0 {
-		var presented []client.TransferResult
-		presented, cause, err = w.awaitTransfer(ctx, len(offers), func(timeout time.Duration, done func([]client.TransferResult, error)) client.Cancel {
-			return w.client.Receive(offers, c.reference, timeout, done)
-		})
-		if err == nil {
-			err = w.withholdKeyedCredits(c, presented)
-		}
-		if err == nil && c.earlier != nil {
-			// Background work may have finished the earlier call's transfer meanwhile.
-			statuses, err = w.readStatuses(c.earlier.ID)
-		}
+// runTransfer finishes c.earlier, or else stores and runs the operation that buildPlan describes.
+// The client's results only end the wait: the answer is what the store then has.
+func (w *Wallet) runTransfer(ctx context.Context, c change, coinCount int, buildPlan func() (transferPlan, error)) (TransferResult, error) {
+	if c.earlier != nil {
+		operations, cause, err := w.finishOperations(ctx, []*walletstore.Operation{c.earlier})
 		if err != nil {
 			return TransferResult{}, err
 		}
-		results = append(results, presented...)
+		return buildTransferResult(operations[0], true, cause), nil
 	}
-	for index, item := range results {
-		if statuses[item.Version] == walletstore.StatusSaved && item.Outcome == client.OutcomeAlreadyReceived {
-			results[index].Outcome = client.OutcomeSaved
+	var reference uint64
+	defer func() { w.store.EndOperation(reference) }()
+	operation := &c.operation
+	wait, err := w.awaitTransfer(ctx, coinCount, func(timeout time.Duration, done transferDone) client.Cancel {
+		if operation.Kind == walletstore.KindCancel || operation.Kind == walletstore.KindRotate {
+			w.selectionMutex.Lock()
+			defer w.selectionMutex.Unlock()
 		}
-	}
-	return w.finishTransfer(c, results, cause), nil
-}
-
-// findCreditedOffers returns the versions that earlier receives of a payment with the first coin
-// of offers have credited. The servers refuse the other repeated coins, but may call them taken.
-func (w *Wallet) findCreditedOffers(offers []client.Offer) (map[coin.Version]bool, error) {
-	isCredited := map[coin.Version]bool{}
-	operations, err := w.store.FindOperationsByFirstCoin(walletstore.KindReceive, offers[0].Version)
-	for _, operation := range operations {
-		for _, item := range operation.Coins {
-			if item.Status == walletstore.StatusSaved || item.Status == walletstore.StatusAdopted {
-				isCredited[item.Version] = true
+		for {
+			plan, err := buildPlan()
+			cancel := func() {}
+			if operation.Coins = plan.coins; err == nil {
+				w.client.RunLocked(func(locked client.Locked) {
+					reference, cancel, err = w.startTransfer(locked, *operation, plan, timeout, done)
+				})
 			}
+			if errors.Is(err, errStalePlan) {
+				continue
+			} else if err != nil {
+				done(nil, err)
+			}
+			return cancel
 		}
+	})
+	if err != nil {
+		return TransferResult{}, err
 	}
-	return isCredited, err
+	if reference == 0 {
+		// Every outcome was known, so nothing was stored. The commits that decided them may still be running.
+		err = w.store.Sync()
+	} else {
+		operation, err = w.readOutcomes(w.store.GetOperationID(reference), wait.decidedCount == len(operation.ListOpenVersions()))
+	}
+	if err != nil {
+		return TransferResult{}, err
+	}
+	return buildTransferResult(operation, false, wait.cause), nil
 }
 
-// withholdKeyedCredits replaces OutcomeSaved with OutcomeAlreadyReceived for each coin whose
-// pending transfer this call only joined, if an earlier call with an idempotency key started
-// it. A repeat of that call reports the coin as saved, so no other call may. The store must be synced.
-func (w *Wallet) withholdKeyedCredits(c change, results []client.TransferResult) error {
-	started, err := w.readStatuses(w.store.GetOperationID(c.reference))
-	joined := map[coin.Version]*client.TransferResult{}
-	for index, item := range results {
-		if _, isStarted := started[item.Version]; !isStarted && item.Outcome == client.OutcomeSaved {
-			joined[item.Version] = &results[index]
-		}
-	}
-	if err != nil || len(joined) == 0 {
-		return err
-	}
-	for operation, err := range w.store.ListOperations(0, false) {
-		if err != nil || len(joined) == 0 {
-			return err
-		}
-		if operation.Kind == walletstore.KindSend || operation.Kind == walletstore.KindRepair || operation.Kind == walletstore.KindRestore {
+// startTransfer stores operation, whose coins are those of plan, atomically with its intents, and calls done when they have
+// their outcomes. If no coin is open, it stores nothing and returns reference 0. After an error it does not call done.
+func (w *Wallet) startTransfer(locked client.Locked, operation walletstore.Operation, plan transferPlan, timeout time.Duration, done transferDone,
+) (reference uint64, cancel client.Cancel, err error) {
+	var ids []coin.ID
+	var offers []client.Offer
+	hasNewIntent := false
+	for index := range plan.coins {
+		switch item := &plan.coins[index]; {
+		case item.Status != walletstore.StatusOpen:
 			continue
-		}
-		for _, item := range operation.Coins {
-			if result := joined[item.Version]; result != nil && item.Status == walletstore.StatusSaved {
-				if operation.Key != "" && (c.earlier == nil || operation.ID != c.earlier.ID) {
-					result.Outcome = client.OutcomeAlreadyReceived
-				}
-				delete(joined, item.Version)
+		case plan.offers == nil && !locked.IsHeld(item.Version):
+			return 0, func() {}, errStalePlan
+		case locked.HasIntent(item.Version):
+			if err := locked.CheckOffer(w.getOffer(plan, index)); err != nil {
+				return 0, func() {}, fmt.Errorf("coin %d: %w", item.Coin, err)
 			}
+		case locked.IsCredited(item.Next()):
+			item.Status = walletstore.StatusAdopted
+			continue
+		default:
+			hasNewIntent = true
+		}
+		if ids = append(ids, plan.coins[index].Coin); plan.offers != nil {
+			offers = append(offers, plan.offers[index])
 		}
 	}
-	return nil
-}
-
-func (w *Wallet) readStatuses(id uint64) (map[coin.Version]walletstore.CoinStatus, error) {
-	operation, err := w.store.FindOperation(id)
-	return getStatuses(operation), err
-}
-
-func getStatuses(operation *walletstore.Operation) map[coin.Version]walletstore.CoinStatus {
-	if operation == nil {
-		return nil
+	if len(ids) > 0 {
+		if reference = w.store.BeginOperation(operation); !hasNewIntent {
+			w.store.QueueOperation(reference)
+		}
 	}
-	statuses := make(map[coin.Version]walletstore.CoinStatus, len(operation.Coins))
-	for _, item := range operation.Coins {
-		statuses[item.Version] = item.Status
+	if plan.offers == nil {
+		return reference, locked.Rotate(ids, reference, timeout, done), nil
 	}
-	return statuses
+	return reference, locked.Receive(offers, reference, timeout, done), nil
 }
 
-// awaitTransfer is awaitResult for a transfer. It waits until the history shows the results, and returns why some are pending.
-func (w *Wallet) awaitTransfer(ctx context.Context, coinCount int, start startFunc[[]client.TransferResult]) (results []client.TransferResult, cause string, err error) {
+func (w *Wallet) getOffer(plan transferPlan, index int) *client.Offer {
+	if plan.offers == nil {
+		return new(w.deriveOffer(plan.coins[index].Version))
+	}
+	return &plan.offers[index]
+}
+
+// transferWait is how a wait for the outcomes of some intents ended.
+type transferWait struct {
+	// decidedCount counts the outcomes that the client reported, each after its sync.
+	decidedCount int
+	// cause is why the other coins are pending.
+	cause string
+}
+
+// awaitTransfer is awaitResult for a transfer. When it returns, the transfer's operation is synced.
+func (w *Wallet) awaitTransfer(ctx context.Context, coinCount int, start startFunc[[]client.TransferResult]) (wait transferWait, err error) {
 	diagnosis := w.startDiagnosis(ctx, coinCount)
-	results, err = awaitResult(ctx, coinCount, start)
-	cause = diagnosis.finish(slices.ContainsFunc(results, func(result client.TransferResult) bool { return result.Outcome == client.OutcomePending }))
-	// The client reports OutcomeSaved after its sync. Another would only wait for the commits of other calls.
-	if err != nil || slices.ContainsFunc(results, func(result client.TransferResult) bool { return result.Outcome != client.OutcomeSaved }) {
+	results, err := awaitResult(ctx, coinCount, start)
+	w.lastTransferSize.Store(int64(len(results)))
+	for _, result := range results {
+		if result.Outcome != client.OutcomePending {
+			wait.decidedCount++
+		}
+	}
+	wait.cause = diagnosis.finish(wait.decidedCount < len(results))
+	if err != nil || wait.decidedCount < len(results) {
 		err = w.syncAfter(err)
 	}
-	return results, cause, err
+	return wait, err
 }
 
-// finishTransfer labels results with their operation.
-func (w *Wallet) finishTransfer(c change, results []client.TransferResult, cause string) TransferResult {
-	w.lastTransferSize.Store(int64(len(results)))
-	result := buildTransferResult(results)
-	if result.ID, result.cause = OperationID(w.store.GetOperationID(c.reference)), cause; c.earlier != nil {
-		result.ID, result.IsRepeat = OperationID(c.earlier.ID), true
-	}
-	return result
-}
-
-// CancelRequest names sent coins by exactly one of PaymentID, Coins and All.
-type CancelRequest struct {
-	PaymentID OperationID
-	Coins     []CoinID
-	// All selects every coin with [StateSent], and those whose cancel is pending.
-	All bool
-	// IdempotencyKey is optional; see [MaxIdempotencyKeySize].
-	IdempotencyKey string
-}
-
-// Cancel takes back sent coins, which voids their payment. A coin that the payee
-// claimed first has [OutcomeTaken]. The errors to expect are [ErrNotFound] for
-// PaymentID and [ErrNotOwned] for Coins.
-func (w *Wallet) Cancel(ctx context.Context, request CancelRequest) (TransferResult, error) {
-	ids := convertIDs(request.Coins)
-	parameters := fmt.Append(nil, request.PaymentID, ids, request.All)
-	return runChange(ctx, w, walletstore.KindCancel, request.IdempotencyKey, parameters, func(c change) (TransferResult, error) {
-		selectors := []bool{request.PaymentID != 0, ids != nil, request.All}
-		if len(slices.DeleteFunc(selectors, func(isSet bool) bool { return !isSet })) != 1 {
-			return TransferResult{}, fmt.Errorf("%w: expected exactly one of a payment, coins and all", ErrInvalidRequest)
+// readOutcomes returns operation id with durable statuses. isSynced means that the client has reported
+// all its outcomes, so that a sync would only wait for the commits of other calls.
+func (w *Wallet) readOutcomes(id uint64, isSynced bool) (*walletstore.Operation, error) {
+	if !isSynced {
+		if err := w.store.Sync(); err != nil {
+			return nil, err
 		}
-		return w.transferToSelf(ctx, c, func() ([]coin.ID, []client.TransferResult, error) {
-			if request.PaymentID != 0 {
-				return w.selectPaymentCoins(request.PaymentID)
-			}
-			selected, err := w.selectCoins(ids, client.StateSent)
-			return selected, nil, err
-		})
+	}
+	operation, err := w.store.FindOperation(id)
+	if err == nil && operation == nil {
+		err = fmt.Errorf("%w: the history lacks operation %d", ErrCorrupt, id)
+	} else if !isSynced {
+		err = w.syncAfter(err) // A read can see a commit before its sync has returned.
+	}
+	return operation, err
+}
+
+// finishOperations drives the open coins of operations, and returns each as it is stored afterwards.
+func (w *Wallet) finishOperations(ctx context.Context, operations []*walletstore.Operation) (finished []*walletstore.Operation, cause string, err error) {
+	var versions []coin.Version
+	for _, operation := range operations {
+		versions = append(versions, operation.ListOpenVersions()...)
+	}
+	wait, err := w.awaitTransfer(ctx, len(versions), func(timeout time.Duration, done transferDone) client.Cancel {
+		return w.client.Await(versions, timeout, done)
 	})
+	finished = make([]*walletstore.Operation, len(operations))
+	for index := 0; index < len(operations) && err == nil; index++ {
+		finished[index], err = w.readOutcomes(operations[index].ID, false)
+	}
+	return finished, wait.cause, err
 }
 
-// selectPaymentCoins returns the unclaimed coins of a payment, and the outcomes of the others.
-func (w *Wallet) selectPaymentCoins(id OperationID) (unclaimed []coin.ID, settled []client.TransferResult, err error) {
-	operation, err := w.findSend(id)
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, item := range operation.Coins {
-		if holding, isHeld := w.client.GetHolding(item.Coin); isHeld && holding.Version == item.Version {
-			unclaimed = append(unclaimed, item.Coin)
-		} else if item.Status == walletstore.StatusSaved || isHeld && holding.Version == item.Next() {
-			settled = append(settled, client.TransferResult{Version: item.Version, Outcome: client.OutcomeSaved})
-		} else {
-			settled = append(settled, client.TransferResult{Version: item.Version, Outcome: client.OutcomeTaken})
-		}
-	}
-	return unclaimed, settled, nil
-}
-
-// RotateRequest is the argument of [Wallet.Rotate].
-type RotateRequest struct {
-	// Coins must be owned. If it is empty, every owned coin is rotated.
-	Coins []CoinID
-	// IdempotencyKey is optional; see [MaxIdempotencyKeySize].
-	IdempotencyKey string
-}
-
-// Rotate transfers owned coins to this wallet, which replaces their secrets and
-// clears the votes of an abandoned transfer. The new secrets derive from the same
-// seed, so after a leak of the seed, send the coins to a new wallet instead.
-// The error to expect is [ErrNotOwned].
-func (w *Wallet) Rotate(ctx context.Context, request RotateRequest) (TransferResult, error) {
-	ids := convertIDs(request.Coins)
-	return runChange(ctx, w, walletstore.KindRotate, request.IdempotencyKey, fmt.Append(nil, ids), func(c change) (TransferResult, error) {
-		return w.transferToSelf(ctx, c, func() ([]coin.ID, []client.TransferResult, error) {
-			selected, err := w.selectCoins(ids, client.StateOwned)
-			return selected, nil, err
-		})
-	})
-}
-
-// transferToSelf transfers the coins that selectCoins returns, and adds its settled outcomes to the result.
-func (w *Wallet) transferToSelf(ctx context.Context, c change,
-	selectCoins func() (ids []coin.ID, settled []client.TransferResult, err error),
-) (TransferResult, error) {
-	if c.earlier != nil {
-		return w.repeatSelfTransfer(ctx, c)
-	}
-	results, cause, err := w.awaitTransfer(ctx, w.countCoins(), func(timeout time.Duration, done func([]client.TransferResult, error)) client.Cancel {
-		w.selectionMutex.Lock()
-		defer w.selectionMutex.Unlock()
-		ids, settled, err := selectCoins()
-		if len(ids) == 0 {
-			done(settled, err)
-			return func() {}
-		}
-		return w.client.Rotate(ids, c.reference, timeout, func(results []client.TransferResult, err error) {
-			done(append(results, settled...), err)
-		})
-	})
-	if err != nil {
-		return TransferResult{}, err
-	}
-	return w.finishTransfer(c, results, cause), nil
-}
-
-// repeatSelfTransfer finishes c.earlier and reports its coins.
-func (w *Wallet) repeatSelfTransfer(ctx context.Context, c change) (TransferResult, error) {
-	var cause string
-	if c.earlier.StatusCounts[walletstore.StatusOpen] > 0 {
-		resumed, err := w.Resume(ctx)
-		if cause = resumed.cause; err == nil {
-			c.earlier, err = w.store.FindOperation(c.earlier.ID)
-		}
-		if err != nil {
-			return TransferResult{}, err
-		}
-	}
-	var results []client.TransferResult
-	for _, item := range c.earlier.Coins {
-		results = append(results, client.TransferResult{Version: item.Version, Outcome: [...]client.Outcome{
-			walletstore.StatusOpen: client.OutcomePending, walletstore.StatusSaved: client.OutcomeSaved, walletstore.StatusGone: client.OutcomeTaken,
-			walletstore.StatusAdopted: client.OutcomeAlreadyReceived,
-		}[item.Status]})
-	}
-	return w.finishTransfer(c, results, cause), nil
-}
-
-// Resume finishes every pending transfer. [Wallet.Run] does the same in the background.
+// Resume finishes every pending transfer, and reports the coins that were pending. [Wallet.Run] does the same in the background.
 func (w *Wallet) Resume(ctx context.Context) (TransferResult, error) {
-	balance := w.Balance()
-	results, cause, err := w.awaitTransfer(ctx, balance.Incoming+balance.Rotating, w.client.Resume)
+	open, err := w.store.ListOpenOperations()
 	if err != nil {
 		return TransferResult{}, fmt.Errorf("resume: %w", err)
 	}
-	return w.finishTransfer(change{}, results, cause), nil
+	open = slices.DeleteFunc(open, func(operation *walletstore.Operation) bool { return operation.Kind == walletstore.KindSend })
+	finished, cause, err := w.finishOperations(ctx, open)
+	if err != nil {
+		return TransferResult{}, fmt.Errorf("resume: %w", err)
+	}
+	// Of the operations that share a transfer, the one that got the coin has its outcome.
+	statuses := map[coin.Version]walletstore.CoinStatus{}
+	for operationIndex, operation := range finished {
+		for index, item := range operation.Coins {
+			if open[operationIndex].Coins[index].Status == walletstore.StatusOpen && statuses[item.Version] != walletstore.StatusSaved {
+				statuses[item.Version] = item.Status
+			}
+		}
+	}
+	var resumed walletstore.Operation
+	for version, status := range statuses {
+		resumed.Coins = append(resumed.Coins, walletstore.OperationCoin{Version: version, Status: status})
+	}
+	return buildTransferResult(&resumed, false, cause), nil
 }
 
 func (w *Wallet) countCoins() int {

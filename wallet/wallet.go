@@ -47,17 +47,20 @@ type Options struct {
 type Wallet struct {
 	host *Host
 	// fleet may have outdated addresses.
-	fleet    *fleet.Fleet
-	store    *walletstore.Store
-	client   *client.Client
-	events   eventBroadcaster
-	repairs  repairRecorder
-	keyLocks keyLocks
+	fleet   *fleet.Fleet
+	store   *walletstore.Store
+	client  *client.Client
+	events  eventBroadcaster
+	repairs repairRecorder
+	// keyLocks is by idempotency key. taskLocks, which is acquired after it, is by request digest or task name.
+	keyLocks, taskLocks keyLocks
 
 	// selectionMutex makes choosing coins and starting their send or self-transfer one step.
 	selectionMutex   sync.Mutex
 	mintMutex        sync.Mutex
 	lastTransferSize atomic.Int64
+	// hasRemovedSpentCoins means that a quorum has answered for every held coin since the wallet was opened.
+	hasRemovedSpentCoins atomic.Bool
 }
 
 // clientHost implements client.Host.

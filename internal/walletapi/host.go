@@ -78,7 +78,7 @@ func (c *call) listWallets() (walletPage, error) {
 
 type walletToken struct {
 	ID    string `json:"id"`
-	Token string `json:"token"`
+	Token string `json:"token,omitempty"`
 }
 
 func (c *call) createWallet() (walletToken, error) {
@@ -89,6 +89,7 @@ func (c *call) createWallet() (walletToken, error) {
 	if err := c.readJSON(maxBodySize, &body); err != nil {
 		return walletToken{}, err
 	}
+	_, existErr := c.host.Wallet(body.ID)
 	create := c.host.CreateWallet
 	if body.ShouldRecover {
 		create = c.host.RecoverWallet
@@ -97,6 +98,11 @@ func (c *call) createWallet() (walletToken, error) {
 		return walletToken{}, fmt.Errorf("%w; POST /v1/wallets/%s/token gives it a new token", err, body.ID)
 	} else if err != nil {
 		return walletToken{}, err
+	}
+	if existErr == nil {
+		if hasToken, err := c.tokens.hasToken(body.ID); hasToken || err != nil {
+			return walletToken{ID: body.ID}, err
+		}
 	}
 	token, err := c.tokens.issueToken(body.ID)
 	return walletToken{body.ID, token}, err

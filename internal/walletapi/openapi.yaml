@@ -242,7 +242,7 @@ paths:
               required: [id]
               properties:
                 id: {$ref: "#/components/schemas/WalletID"}
-                recover: {type: boolean, description: Also search the servers for the coins that this ID had before the host was restored.}
+                recover: {type: boolean, description: "Wait for a search of the servers for the coins of this ID. The wallet may exist; if it has a token, that stays valid and none is returned."}
       responses:
         "200": {$ref: "#/components/responses/WalletToken"}
         default: {$ref: "#/components/responses/Error"}
@@ -368,7 +368,7 @@ components:
     WalletID: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"}
     WalletToken:
       type: object
-      required: [id, token]
+      required: [id]
       properties:
         id: {$ref: "#/components/schemas/WalletID"}
         token: {type: string}
@@ -436,7 +436,8 @@ components:
         `saved` counts the coins that the wallet got or repaired, `taken` those that it did not
         get, and `pending` the rest. For a send they count the coins that were taken back,
         claimed, and not known to be claimed. `servers` lists the servers that a repair fixed.
-        `already_received` counts the coins that another copy of the wallet got first, and kind `spent`
+        `already_received` counts the coins that another operation or another copy of the wallet got first,
+        and `invalid` those of `taken` whose spend tokens matched no record. Kind `spent`
         holds those that another copy spent. `claim_time` is when the wallet last saw a coin of a send
         claimed. Over the history, `balance_change` adds up to the owned, sent and rotating coins.
       required: [id, kind, time, coin_count, pending, saved, taken, balance_change, coins]
@@ -450,6 +451,7 @@ components:
         saved: {$ref: "#/components/schemas/Count"}
         taken: {$ref: "#/components/schemas/Count"}
         already_received: {$ref: "#/components/schemas/Count"}
+        invalid: {$ref: "#/components/schemas/Count"}
         balance_change: {type: integer}
         claim_time: {type: string, format: date-time}
         coins: {type: array, maxItems: 100, description: The first 100 coins., items: {$ref: "#/components/schemas/CoinID"}}

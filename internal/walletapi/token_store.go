@@ -76,3 +76,12 @@ func (s *TokenStore) checkToken(walletID, token string) (isValid bool, err error
 	})
 	return isValid, addTokenStoreAdvice(err)
 }
+
+// hasToken reports whether walletID has a token.
+func (s *TokenStore) hasToken(walletID string) (hasToken bool, err error) {
+	err = s.database.View(func(rows *treefile.Transaction) error {
+		hasToken = rows.Get([]byte(walletID)) != nil
+		return nil
+	})
+	return hasToken, addTokenStoreAdvice(err)
+}

@@ -24,6 +24,8 @@ const (
 	FleetFileName    = "fleet.toml"
 	databaseFileName = "wallet.db"
 	lockFileName     = "wallet.lock"
+	// RestoredFileName is an empty file in a host that was created from a backup, and so may lack wallets that own coins.
+	RestoredFileName = "host.restored"
 )
 
 const (
@@ -110,6 +112,11 @@ func Create(ctx context.Context, config Config, backup *Backup) (err error) {
 	}
 	if err := vfs.WriteFile(config.FS, config.getPath(FleetFileName), backup.FleetFile); err != nil {
 		return err
+	}
+	if backup.IsRestore && config.IsHost {
+		if err := vfs.WriteFile(config.FS, config.getPath(RestoredFileName), nil); err != nil {
+			return err
+		}
 	}
 	return writeKeyFile(&config, backup.Key, config.Passphrase)
 }

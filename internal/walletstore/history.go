@@ -27,7 +27,7 @@ func (t transaction) findOperations(number walletNumber, term string) (operation
 		if err != nil {
 			return nil, err
 		}
-		if slices.Contains(operation.listTerms(), term) {
+		if slices.Contains(operation.listHeadTerms(), term) {
 			operations = append(operations, operation)
 		}
 	}
@@ -43,19 +43,28 @@ func (t transaction) putOperationRow(number walletNumber, operation *Operation) 
 
 // putOperation writes operation and brings its index rows up to date.
 func (t transaction) putOperation(number walletNumber, operation *trackedOperation) error {
-	terms := operation.listTerms()
-	for _, term := range slices.Concat(terms, operation.indexedTerms) {
-		var err error
-		if !slices.Contains(terms, term) {
-			err = t.rows.Delete(t.keys.buildIndexKey(number, term, operation.ID))
-		} else if !slices.Contains(operation.indexedTerms, term) {
-			err = t.rows.Put(t.keys.buildIndexKey(number, term, operation.ID), nil)
+	headTerms := operation.listHeadTerms()
+	terms := headTerms
+	if !operation.isStored {
+		terms = operation.listTerms()
+	}
+	for _, term := range terms {
+		if slices.Contains(operation.indexedTerms, term) {
+			continue
 		}
-		if err != nil {
+		if err := t.rows.Put(t.keys.buildIndexKey(number, term, operation.ID), nil); err != nil {
 			return err
 		}
 	}
-	operation.indexedTerms = terms
+	for _, term := range operation.indexedTerms {
+		if slices.Contains(headTerms, term) {
+			continue
+		}
+		if err := t.rows.Delete(t.keys.buildIndexKey(number, term, operation.ID)); err != nil {
+			return err
+		}
+	}
+	operation.indexedTerms, operation.isStored = headTerms, true
 	return t.putOperationRow(number, &operation.Operation)
 }
 
@@ -91,15 +100,31 @@ func (s *Store) findOperations(term string) (operations []*Operation, err error)
 
 // FindOperationByKey returns the newest synced operation with the idempotency key, or nil.
 func (s *Store) FindOperationByKey(key string) (*Operation, error) {
-	operations, err := s.findOperations(buildKeyTerm(key))
+	return getNewest(s.ListOperationsByKey(key))
+}
+
+func getNewest(operations []*Operation, err error) (*Operation, error) {
 	if len(operations) == 0 {
 		return nil, err
 	}
 	return operations[len(operations)-1], nil
 }
 
+// ListOperationsByKey returns, oldest first, the synced operations with the idempotency key.
+func (s *Store) ListOperationsByKey(key string) ([]*Operation, error) {
+	return s.findOperations(buildKeyTerm(key))
+}
+
+// ListOpenOperations returns, oldest first, the synced operations that have a coin with StatusOpen.
+func (s *Store) ListOpenOperations() ([]*Operation, error) { return s.findOperations(termOpen) }
+
+// FindUnkeyedTransfer returns the newest synced transfer of kind and digest that has an open coin and no key of its caller, or nil.
+func (s *Store) FindUnkeyedTransfer(kind OperationKind, digest []byte) (*Operation, error) {
+	return getNewest(s.findOperations(buildRequestTerm(kind, digest)))
+}
+
 // FindOperationsByFirstCoin returns, oldest first, the synced operations of kind that
-// start with version. kind is KindSend, KindReceive or KindMint.
+// start with version. kind is KindSend or KindMint.
 func (s *Store) FindOperationsByFirstCoin(kind OperationKind, version coin.Version) ([]*Operation, error) {
 	return s.findOperations(buildFirstCoinTerm(kind, version))
 }

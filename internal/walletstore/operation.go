@@ -2,6 +2,7 @@ package walletstore
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,13 +37,21 @@ const (
 	StatusSaved
 	// StatusGone means that this wallet did not get the coin: for KindSend, that it was claimed.
 	StatusGone
-	// StatusAdopted means that another copy of this wallet got the coin, which this one now holds too.
+	// StatusAdopted means that another operation, or another copy of this wallet, got the coin for it.
 	StatusAdopted
+	// StatusInvalid means that a quorum does not accept the spend tokens.
+	StatusInvalid
 	statusLimit
 )
 
-// TemporaryKeyPrefix starts the idempotency keys that [Store.ListTemporaryOperations] finds.
-const TemporaryKeyPrefix = "unfinished-"
+func (s CoinStatus) isCredit() bool { return s == StatusSaved || s == StatusAdopted }
+
+const (
+	// TemporaryKeyPrefix starts the idempotency keys that [Store.ListTemporaryOperations] finds.
+	TemporaryKeyPrefix = "unfinished-"
+	// PaymentKeyPrefix starts a temporary key that the receive command derives from the payment, for a user who gave none.
+	PaymentKeyPrefix = TemporaryKeyPrefix + "payment-sha256-"
+)
 
 // OperationCoin is one coin of an Operation. For a transfer, Version is the version spent.
 type OperationCoin struct {
@@ -57,7 +66,7 @@ type Operation struct {
 	Kind OperationKind
 	// Time is stored in milliseconds, as is ClaimTime, at which a coin of a KindSend was last seen claimed.
 	Time, ClaimTime time.Time
-	// Key is the idempotency key, or empty. RequestDigest identifies the request that used it.
+	// Key is the idempotency key, or empty. RequestDigest identifies the request; data of version 2 has it only with a key.
 	Key           string
 	RequestDigest []byte
 	// Servers holds the servers that a KindRepair operation fixed.
@@ -74,33 +83,36 @@ func (o *Operation) addCoin(item OperationCoin) {
 	o.StatusCounts[item.Status]++
 }
 
-// The index terms that take no argument. The first byte of a term is part of the stored format.
-const (
-	termOpen         = "o"
-	termTemporaryKey = "t"
-)
-
-func buildKeyTerm(key string) string { return "k" + key }
-
-func buildFirstCoinTerm(kind OperationKind, version coin.Version) string {
-	return string(appendVersion([]byte{'c', byte(kind)}, version))
+// recountStatuses gives o a copy of its coins, and computes StatusCounts.
+func (o *Operation) recountStatuses() {
+	o.Coins, o.StatusCounts = slices.Clone(o.Coins), [statusLimit]int{}
+	for _, item := range o.Coins {
+		o.StatusCounts[item.Status]++
+	}
 }
 
-// listTerms returns the terms under which the index finds o.
-func (o *Operation) listTerms() (terms []string) {
-	if o.StatusCounts[StatusOpen] > 0 {
-		terms = append(terms, termOpen)
+// ListOpenVersions returns the coins with StatusOpen.
+func (o *Operation) ListOpenVersions() (versions []coin.Version) {
+	for _, item := range o.Coins {
+		if item.Status == StatusOpen {
+			versions = append(versions, item.Version)
+		}
 	}
-	if o.Key != "" {
-		terms = append(terms, buildKeyTerm(o.Key))
+	return versions
+}
+
+// getSpentVersion returns the version from which the coin at index was transferred. A restore lists the versions that it found.
+func (o *Operation) getSpentVersion(index int) coin.Version {
+	version := o.Coins[index].Version
+	if o.Kind == KindRestore {
+		version.Generation--
 	}
-	if strings.HasPrefix(o.Key, TemporaryKeyPrefix) {
-		terms = append(terms, termTemporaryKey)
-	}
-	if len(o.Coins) > 0 && (o.Kind == KindSend || o.Kind == KindReceive || o.Kind == KindMint) {
-		terms = append(terms, buildFirstCoinTerm(o.Kind, o.Coins[0].Version))
-	}
-	return terms
+	return version
+}
+
+// hasCallerKey reports whether the caller chose a key, by which it can always read the outcome of o.
+func (o *Operation) hasCallerKey() bool {
+	return o.Key != "" && !strings.HasPrefix(o.Key, PaymentKeyPrefix)
 }
 
 func appendOperation(buffer []byte, operation *Operation) []byte {

@@ -58,8 +58,14 @@ type queue struct {
 type change struct {
 	entries    []client.Entry
 	started    *startedOperation
-	releasedID uint64
+	keyChange  *keyChange
 	isCreation bool
+}
+
+// keyChange replaces the idempotency key of the stored operation id.
+type keyChange struct {
+	id  uint64
+	key string
 }
 
 // startedOperation is a new operation. It belongs to the writer once it is queued.
@@ -77,7 +83,7 @@ func (s *Store) load(t transaction) (err error) {
 	s.syncedID.Store(s.header.lastID)
 	operations, err := t.findOperations(s.number, termOpen)
 	for _, operation := range operations {
-		s.tracker.trackCoins(&trackedOperation{Operation: *operation, indexedTerms: operation.listTerms()}, 0)
+		s.tracker.trackCoins(trackStored(operation), 0)
 	}
 	return err
 }
@@ -123,7 +129,9 @@ func (s *Store) Append(entries []client.Entry, done func(error)) {
 			} else if next == nil || next != started {
 				continue
 			}
-			started.addCoin(OperationCoin{Version: entry.Version})
+			if started.Kind == KindSend {
+				started.addCoin(OperationCoin{Version: entry.Version})
+			}
 		}
 		s.queue.changes = append(s.queue.changes, change{entries: entries})
 	})
@@ -144,8 +152,9 @@ func (s *Store) Sync() error {
 }
 
 // BeginOperation returns a new reference. operation is stored atomically with the first call of
-// Append whose entries carry it, and gets its coins from them. Call [Store.EndOperation] afterwards.
+// Append whose entries carry it; a KindSend gets its coins from them. Call [Store.EndOperation] afterwards.
 func (s *Store) BeginOperation(operation Operation) (reference uint64) {
+	operation.recountStatuses()
 	s.database.mutex.Lock()
 	defer s.database.mutex.Unlock()
 	if s.started == nil {
@@ -154,6 +163,11 @@ func (s *Store) BeginOperation(operation Operation) (reference uint64) {
 	s.lastReference++
 	s.started[s.lastReference] = &startedOperation{trackedOperation: trackedOperation{Operation: operation}}
 	return s.lastReference
+}
+
+// QueueOperation queues the operation of reference, which adds no entry because each of its open coins already has an intent.
+func (s *Store) QueueOperation(reference uint64) {
+	s.enqueue(nil, func() { s.queue.changes = append(s.queue.changes, change{started: s.started[reference]}) })
 }
 
 // GetOperationID returns the ID of the operation of reference after [Store.Sync], or 0 if no entry has stored it.
@@ -184,9 +198,9 @@ func (s *Store) AddOperation(operation Operation, coins []OperationCoin) {
 	s.enqueue(nil, func() { s.queue.changes = append(s.queue.changes, change{started: started}) })
 }
 
-// ReleaseKey queues the removal of the idempotency key from the stored operation id.
-func (s *Store) ReleaseKey(id uint64) {
-	s.enqueue(nil, func() { s.queue.changes = append(s.queue.changes, change{releasedID: id}) })
+// SetKey queues the replacement of the idempotency key of the stored operation id. An empty key releases it.
+func (s *Store) SetKey(id uint64, key string) {
+	s.enqueue(nil, func() { s.queue.changes = append(s.queue.changes, change{keyChange: &keyChange{id, key}}) })
 }
 
 // enqueue calls addChanges with the mutex of the Database held.
@@ -219,13 +233,13 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 			s.tracker.markChanged(&item.started.trackedOperation)
 			s.tracker.trackCoins(&item.started.trackedOperation, 0)
 		}
-		if item.releasedID != 0 {
-			stored, err := t.readOperation(s.number, item.releasedID)
+		if item.keyChange != nil {
+			stored, err := t.readOperation(s.number, item.keyChange.id)
 			if err != nil {
 				return err
 			}
 			operation := s.tracker.findTracked(stored)
-			operation.Key, operation.RequestDigest = "", nil
+			operation.Key = item.keyChange.key
 			s.tracker.markChanged(operation)
 		}
 		for index := range item.entries {

@@ -77,7 +77,13 @@ func appendEntries(store *Store, entries ...client.Entry) error {
 // storeOperation stores an operation of kind and key on versions, and returns its ID.
 func storeOperation(t testing.TB, store *Store, kind OperationKind, key string, versions ...coin.Version) uint64 {
 	t.Helper()
-	reference := store.BeginOperation(Operation{Kind: kind, Key: key, Time: time.Now()})
+	operation := Operation{Kind: kind, Key: key, Time: time.Now()}
+	for _, version := range versions {
+		if kind != KindSend {
+			operation.addCoin(OperationCoin{Version: version})
+		}
+	}
+	reference := store.BeginOperation(operation)
 	defer store.EndOperation(reference)
 	var entries []client.Entry
 	for _, version := range versions {
@@ -212,7 +218,7 @@ func TestHistoryFollowsEntriesAcrossCompactionAndReopening(t *testing.T) {
 	if id := storeOperation(t, store, KindRotate, "without entries"); id != 0 {
 		t.Errorf("an operation without entries has ID %d, expected 0", id)
 	}
-	store.ReleaseKey(received)
+	store.SetKey(received, "")
 	requireSuccess(t, appendEntries(store, slices.Repeat([]client.Entry{{Kind: client.EntryUnconfirmed}}, 10_000)...))
 	if store = reopenStore(t, store); len(readEntries(t, store)) != 3 {
 		t.Fatalf("%d entries, expected the 3 intents after a compaction", len(readEntries(t, store)))

@@ -11,9 +11,13 @@ import (
 // trackedOperation is an operation in memory, with the state of its rows.
 type trackedOperation struct {
 	Operation
-	// indexedTerms are the terms that the index has for it.
-	indexedTerms []string
-	isChanged    bool
+	// indexedTerms are the head terms that the index has for it.
+	indexedTerms        []string
+	isStored, isChanged bool
+}
+
+func trackStored(stored *Operation) *trackedOperation {
+	return &trackedOperation{Operation: *stored, indexedTerms: stored.listHeadTerms(), isStored: true}
 }
 
 type coinPosition struct {
@@ -81,7 +85,7 @@ func (t *tracker) findTracked(stored *Operation) *trackedOperation {
 			}
 		}
 	}
-	return &trackedOperation{Operation: *stored, indexedTerms: stored.listTerms()}
+	return trackStored(stored)
 }
 
 // applyEntry settles the open coins that entry decides, and accounts for its change of the balance.
@@ -95,6 +99,10 @@ func (t *tracker) applyEntry(entry *client.Entry, now time.Time) {
 		}
 	case client.EntrySaved, client.EntryAdopted:
 		if held == version || held.Generation > 0 && held.Next() == version {
+			if payer != nil && payee != nil { // The wallet has received its own payment.
+				payer.BalanceChange--
+				payee.BalanceChange++
+			}
 			return
 		}
 		if payee == nil {
@@ -130,11 +138,11 @@ func (t *tracker) addToImplicitOperation(operation **trackedOperation, kind Oper
 // settleCoins gives the open coins that entry decides their status. It returns the send that
 // lost the coin and the transfer that got it, either of which may be nil.
 func (t *tracker) settleCoins(entry *client.Entry, now time.Time) (payer, payee *trackedOperation) {
-	id := entry.Version.Coin
+	id, payee := entry.Version.Coin, t.selectPayee(entry)
 	positions := slices.DeleteFunc(t.openCoins[id], func(position coinPosition) bool {
 		operation := position.operation
 		item := &operation.Coins[position.index]
-		if item.Status = decideStatus(entry, operation.Kind, item.Version); item.Status == StatusOpen {
+		if item.Status = decideStatus(entry, operation, payee, item.Version); item.Status == StatusOpen {
 			return false
 		}
 		operation.StatusCounts[StatusOpen]--
@@ -142,9 +150,7 @@ func (t *tracker) settleCoins(entry *client.Entry, now time.Time) (payer, payee 
 		t.markChanged(operation)
 		switch {
 		case operation.Kind != KindSend:
-			if t.intentCount--; item.Status != StatusGone {
-				payee = operation
-			}
+			t.intentCount--
 		case item.Status == StatusGone:
 			payer, operation.ClaimTime = operation, now
 		}
@@ -158,19 +164,50 @@ func (t *tracker) settleCoins(entry *client.Entry, now time.Time) (payer, payee 
 	return payer, payee
 }
 
-// decideStatus returns the status after entry of an open coin of an operation of kind, which spends spent.
-func decideStatus(entry *client.Entry, kind OperationKind, spent coin.Version) CoinStatus {
-	isCredit := entry.Kind == client.EntrySaved || entry.Kind == client.EntryAdopted
+func isCredit(entry *client.Entry) bool {
+	return entry.Kind == client.EntrySaved || entry.Kind == client.EntryAdopted
+}
+
+// selectPayee returns the one operation that gets the coin of entry, or nil. That is the operation that started the
+// transfer. Without a key its caller may never read the outcome, so it yields to a later request of its kind.
+func (t *tracker) selectPayee(entry *client.Entry) (payee *trackedOperation) {
+	for _, position := range t.openCoins[entry.Version.Coin] {
+		operation := position.operation
+		if !isCredit(entry) || operation.Kind == KindSend || operation.Coins[position.index].Next() != entry.Version {
+			continue
+		}
+		if payee == nil || !payee.hasCallerKey() && payee.Kind == operation.Kind {
+			payee = operation
+		}
+	}
+	return payee
+}
+
+// decideStatus returns the status after entry of the open coin of operation that spends spent. payee is the result of selectPayee.
+func decideStatus(entry *client.Entry, operation, payee *trackedOperation, spent coin.Version) CoinStatus {
+	isRejected := entry.Kind == client.EntryRejected && operation.Kind != KindSend && spent == entry.Version
 	switch {
-	case isCredit && spent.Next() == entry.Version && entry.Kind == client.EntryAdopted && kind != KindSend:
-		return StatusAdopted
-	case isCredit && spent.Next() == entry.Version:
-		return StatusSaved
-	case isCredit && spent.Generation < entry.Version.Generation,
-		entry.Kind == client.EntryRejected && kind != KindSend && spent == entry.Version,
-		entry.Kind == client.EntrySpent && kind == KindSend && spent.Generation <= entry.Version.Generation:
+	case isCredit(entry) && spent.Next() == entry.Version:
+		return decideCreditStatus(entry, operation, payee)
+	case isRejected && entry.IsInvalid:
+		return StatusInvalid
+	case isRejected, isCredit(entry) && spent.Generation < entry.Version.Generation,
+		entry.Kind == client.EntrySpent && operation.Kind == KindSend && spent.Generation <= entry.Version.Generation:
 		return StatusGone
 	default:
 		return StatusOpen
+	}
+}
+
+// decideCreditStatus is decideStatus for an entry that transfers the coin to this wallet.
+func decideCreditStatus(entry *client.Entry, operation, payee *trackedOperation) CoinStatus {
+	isOutgoing := operation.Kind == KindSend || operation.Kind == KindCancel
+	switch {
+	case isOutgoing && payee != nil && payee.Kind == KindReceive:
+		return StatusGone
+	case operation.Kind == KindReceive && operation != payee, operation.Kind != KindSend && entry.Kind == client.EntryAdopted:
+		return StatusAdopted
+	default:
+		return StatusSaved
 	}
 }

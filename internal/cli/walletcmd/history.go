@@ -119,7 +119,7 @@ func describeOperation(operation wallet.Operation) string {
 		}
 	}
 	if operation.AlreadyReceived > 0 {
-		parts = append(parts, fmt.Sprintf("%d received by another copy", operation.AlreadyReceived))
+		parts = append(parts, fmt.Sprintf("%d already received", operation.AlreadyReceived))
 	}
 	if !operation.ClaimTime.IsZero() {
 		parts = append(parts, "claim seen "+operation.ClaimTime.UTC().Format(time.DateTime))

@@ -2,8 +2,6 @@ package walletcmd
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -49,26 +47,5 @@ func runMint(command *cobra.Command, arguments []string, w *wallet.Wallet) error
 	if err != nil {
 		return err
 	}
-	mint := func(ctx context.Context, request wallet.MintRequest) (wallet.TransferResult, error) {
-		// A rerun after the key's release mints again, so no wait may follow the release.
-		defer w.WaitIdle()
-		return w.Mint(ctx, request)
-	}
-	err = runTransfer(command, "Minted", mint, wallet.MintRequest{KeyPath: getString(command, keyFlag), Count: count, IdempotencyKey: key})
-	if err == nil || errors.Is(err, wallet.ErrSpent) || errors.Is(err, wallet.ErrUnknownCoin) || errors.Is(err, wallet.ErrAlreadyReceived) {
-		return cmp.Or(releaseOwnKey(command, w, key), err)
-	}
-	return err
-}
-
-// releaseFinishedMints releases the keys of interrupted mints that have no pending
-// coin, so that the next mint of the same count creates new coins.
-func releaseFinishedMints(command *cobra.Command, w *wallet.Wallet) error {
-	operations, err := w.ListTemporaryOperations()
-	for _, operation := range operations {
-		if err == nil && operation.Kind == wallet.KindMint && operation.Pending == 0 {
-			err = releaseOwnKey(command, w, operation.IdempotencyKey)
-		}
-	}
-	return err
+	return runTransferWithOwnKey(command, w, key, "Minted", w.Mint, wallet.MintRequest{KeyPath: getString(command, keyFlag), Count: count, IdempotencyKey: key})
 }

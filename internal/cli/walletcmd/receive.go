@@ -3,11 +3,13 @@ package walletcmd
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/wallet"
 )
 
@@ -18,18 +20,27 @@ func newReceiveCommand() *cobra.Command {
 		Use:   "receive {FILE | -}",
 		Short: "Take ownership of a payment",
 		Long: `Take ownership of the coins of a payment, from a file or standard input. The exit
-code is 0 only if every coin is saved as new money.`,
+code is 0 only if every coin is saved as new money.
+
+If the command is killed or lacks a quorum, the same command finishes it and reports the whole payment.`,
 		Example: "  lodestone wallet receive payment.txt --require 3\n  pbpaste | lodestone wallet receive -",
 		Args:    cobra.ExactArgs(1),
-		RunE: runWithPayment(func(command *cobra.Command, w *wallet.Wallet, payment *wallet.Payment) error {
-			request := wallet.ReceiveRequest{Payment: payment, IdempotencyKey: getString(command, idempotencyKeyFlag)}
-			return runTransfer(command, "Received", w.Receive, request)
-		}),
+		RunE:    runWithPayment(runReceive),
 	}
 	addRequireFlag(command)
 	addIdempotencyKeyFlag(command)
 	addTimeoutFlag(command)
 	return command
+}
+
+// runReceive holds a key of the payment until it has printed a final result, so that a rerun reports the same operation.
+func runReceive(command *cobra.Command, w *wallet.Wallet, payment *wallet.Payment) error {
+	key := getString(command, idempotencyKeyFlag)
+	if key == "" {
+		digest := sha256.Sum256(payment.Encode())
+		key = fmt.Sprintf("%s%x", walletstore.PaymentKeyPrefix, digest[:16])
+	}
+	return runTransferWithOwnKey(command, w, key, "Received", w.Receive, wallet.ReceiveRequest{Payment: payment, IdempotencyKey: key})
 }
 
 func newPreviewCommand() *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -94,12 +95,58 @@ func newResumeCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: runWithWallet(func(command *cobra.Command, _ []string, w *wallet.Wallet) error {
 			resume := func(ctx context.Context, w *wallet.Wallet) (wallet.TransferResult, error) { return w.Resume(ctx) }
-			err := runTransfer(command, "Saved", resume, w)
-			return cmp.Or(releaseFinishedMints(command, w), resumeRestore(command, w), err)
+			interrupted, err := w.ListTemporaryOperations()
+			if err != nil {
+				return err
+			}
+			err = runTransfer(command, "Saved", resume, w)
+			return cmp.Or(releaseResumedKeys(command, w, interrupted, err), resumeRestore(command, w), err)
 		}),
 	}
 	addTimeoutFlag(command)
 	return command
+}
+
+// isResultPrinted reports whether runTransfer, which returned err, has printed a result.
+func isResultPrinted(err error) bool { return isResultFinal(err) || errors.Is(err, wallet.ErrNoQuorum) }
+
+// isResultFinal reports whether runTransfer, which returned err, has printed a result without a pending coin.
+func isResultFinal(err error) bool {
+	return err == nil || errors.Is(err, wallet.ErrSpent) || errors.Is(err, wallet.ErrUnknownCoin) || errors.Is(err, wallet.ErrAlreadyReceived)
+}
+
+// releaseResumedKeys follows a resume that returned resumeErr. It releases the keys of the interrupted mints that are finished, so that
+// the next mint creates new coins, and of the receives that resume has finished and reported, so that they are not new money twice.
+func releaseResumedKeys(command *cobra.Command, w *wallet.Wallet, interrupted []wallet.Operation, resumeErr error) error {
+	for _, before := range interrupted {
+		isReported := before.Kind == wallet.KindReceive && before.Pending > 0 && isResultPrinted(resumeErr)
+		if before.Kind != wallet.KindMint && !isReported {
+			continue
+		}
+		after, err := w.Operation(before.ID)
+		if err == nil && after.Pending == 0 {
+			err = releaseOwnKey(command, w, after.IdempotencyKey)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runTransferWithOwnKey is runTransfer for a request with key, which it passes to releaseOwnKey after a final result.
+func runTransferWithOwnKey[Request any](command *cobra.Command, w *wallet.Wallet, key, verb string,
+	transfer func(context.Context, Request) (wallet.TransferResult, error), request Request,
+) error {
+	err := runTransfer(command, verb, func(ctx context.Context, request Request) (wallet.TransferResult, error) {
+		// A rerun after the key's release is a new request, so no wait may follow the release.
+		defer w.WaitIdle()
+		return transfer(ctx, request)
+	}, request)
+	if isResultFinal(err) {
+		return cmp.Or(releaseOwnKey(command, w, key), err)
+	}
+	return err
 }
 
 // runTransfer calls transfer, prints its result under the past-tense verb, and returns the result's error.

@@ -26,6 +26,8 @@ type Check struct {
 	TrustsMemos bool
 	// LateBudget is nil for a background check, which does not wait for a late server beyond its grace period.
 	LateBudget *LateBudget
+	// isWatching means that the check changes no holding.
+	isWatching bool
 	// isStopped is polled before each batch.
 	isStopped func() bool
 	onDone    func([]CoinStatus)
@@ -88,7 +90,9 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 			}
 			status.acknowledgements = acknowledgements
 			status.classify(c.Engine.Size, &coinSet, k.findRoot(start+index, &coinSet), findOwnSuccessor(c, status.Version))
+			status.isOwnSuccessor = !k.isWatching && status.followOwnSuccessor(c.Engine, &coinSet)
 		})
+		adoptSuccessors(c.Engine, statuses)
 		k.Servers &= set.Answered
 		k.batches.finish()
 		k.Advance()
@@ -158,7 +162,7 @@ func Watch(c *rpc.Caller, claims []Claim, timeout time.Duration, done func([]Coi
 	}
 	o, k := startOperation(c, versions, timeout, done)
 	k.getRoot = func(index int) coin.Root { return claims[index].Root }
-	k.onDone = func([]CoinStatus) { o.End(nil) }
+	k.onDone, k.isWatching = func([]CoinStatus) { o.End(nil) }, true
 	k.Advance()
 	return o.Cancel
 }

@@ -66,6 +66,8 @@ type CoinStatus struct {
 	memo coin.Memo
 	// isSaved means that the attestations show this version as saved.
 	isSaved bool
+	// isOwnSuccessor means that this version replaces the held one that was checked.
+	isOwnSuccessor bool
 	// acknowledgements holds those of the servers' replies. It is nil if none replied.
 	acknowledgements *[coin.MaxServers]ledger.Acknowledgement
 }

@@ -146,7 +146,7 @@ func (r *scheduler) selectCoins(target coin.ServerIndex, limit int) (coins []coi
 		if len(ids) > wire.MaxGrantCoins {
 			break
 		}
-		if _, isExcluded := r.excluded[id]; isExcluded || !servers.Has(target) {
+		if _, isExcluded := r.excluded[id]; isExcluded || !servers.Has(target) || !r.isRequested(id) {
 			continue
 		}
 		if (r.engine.Ledger.IsSent(id) || (r.engine.Size.All()&^servers).Len() < r.engine.Size.Quorum()) && r.refusalCounts[id] == 0 {

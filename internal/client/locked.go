@@ -1,0 +1,62 @@
+package client
+
+import (
+	"time"
+
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+// Locked is a Client whose lock is held. It lets a caller read the ledger and start
+// a transfer with no outcome in between. It is valid only within RunLocked.
+type Locked struct{ client *Client }
+
+// RunLocked calls run, which must neither block nor call a method of c.
+func (c *Client) RunLocked(run func(Locked)) {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	run(Locked{c})
+}
+
+// IsHeld reports whether the wallet holds exactly version. An incoming coin is not held.
+func (l Locked) IsHeld(version coin.Version) bool {
+	holding, isHeld := l.client.engine.Ledger.GetHolding(version.Coin)
+	return isHeld && holding.Version == version
+}
+
+// IsCredited reports whether version is held or was recently retired.
+func (l Locked) IsCredited(version coin.Version) bool {
+	return l.client.engine.Ledger.IsCredited(version)
+}
+
+// HasIntent reports whether a transfer that spends version is pending.
+func (l Locked) HasIntent(version coin.Version) bool {
+	return l.client.engine.Ledger.FindIntent(version) != nil
+}
+
+// CheckOffer returns the ErrInvalidOffer with which Receive would refuse offer, or nil.
+func (l Locked) CheckOffer(offer *Offer) error { return l.client.transfers.CheckOffer(offer) }
+
+// Receive is Client.Receive.
+func (l Locked) Receive(offers []Offer, reference uint64, timeout time.Duration, done func([]TransferResult, error)) Cancel {
+	return l.client.transfers.Receive(offers, reference, timeout, done)
+}
+
+// Rotate is Client.Rotate.
+func (l Locked) Rotate(ids []coin.ID, reference uint64, timeout time.Duration, done func([]TransferResult, error)) Cancel {
+	return l.client.transfers.Rotate(ids, reference, timeout, done)
+}
+
+// Await is Resume for the stored intents that spend one of versions.
+func (c *Client) Await(versions []coin.Version, timeout time.Duration, done func([]TransferResult, error)) Cancel {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.transfers.Await(versions, timeout, done)
+}
+
+// BeginRestore makes IsRestoring true until a Scan succeeds. It does not wait for the sync.
+func (c *Client) BeginRestore() {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	c.engine.Commit([]Entry{ledger.BuildRestoringEntry(c.engine.Ledger.GetRestoreStart())}, nil)
+}

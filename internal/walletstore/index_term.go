@@ -1,0 +1,101 @@
+package walletstore
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+// The index terms that take no argument. The first byte of a term is part of the stored format.
+const (
+	termOpen         = "o"
+	termTemporaryKey = "t"
+)
+
+// creditBlockSize is the number of consecutive coin IDs that share a credit term. It is part of the stored format.
+const creditBlockSize = 64
+
+func buildKeyTerm(key string) string { return "k" + key }
+
+func buildRequestTerm(kind OperationKind, digest []byte) string {
+	return string(append([]byte{'r', byte(kind)}, digest...))
+}
+
+func buildFirstCoinTerm(kind OperationKind, version coin.Version) string {
+	return string(appendVersion([]byte{'c', byte(kind)}, version))
+}
+
+// listCreditTerms returns the distinct terms of the operations that may have credited a spend of versions.
+func listCreditTerms(versions []coin.Version) (terms []string) {
+	isListed := map[coin.Version]bool{}
+	for _, version := range versions {
+		if version.Coin /= creditBlockSize; !isListed[version] {
+			terms, isListed[version] = append(terms, string(appendVersion([]byte{'v'}, version))), true
+		}
+	}
+	return terms
+}
+
+// listTerms returns the terms under which the index finds o.
+func (o *Operation) listTerms() []string {
+	if o.Kind != KindReceive && o.Kind != KindCancel && o.Kind != KindRestore {
+		return o.listHeadTerms()
+	}
+	versions := make([]coin.Version, len(o.Coins))
+	for index := range versions {
+		versions[index] = o.getSpentVersion(index)
+	}
+	return append(o.listHeadTerms(), listCreditTerms(versions)...)
+}
+
+// listHeadTerms returns listTerms without the credit terms, which are many and never change.
+func (o *Operation) listHeadTerms() (terms []string) {
+	if o.StatusCounts[StatusOpen] > 0 {
+		terms = append(terms, termOpen)
+		if !o.hasCallerKey() && len(o.RequestDigest) > 0 && o.Kind != KindSend {
+			terms = append(terms, buildRequestTerm(o.Kind, o.RequestDigest))
+		}
+	}
+	if o.Key != "" {
+		terms = append(terms, buildKeyTerm(o.Key))
+	}
+	if strings.HasPrefix(o.Key, TemporaryKeyPrefix) {
+		terms = append(terms, termTemporaryKey)
+	}
+	if len(o.Coins) > 0 && (o.Kind == KindSend || o.Kind == KindMint) {
+		terms = append(terms, buildFirstCoinTerm(o.Kind, o.Coins[0].Version))
+	}
+	return terms
+}
+
+// FindCredits returns those of versions whose transfer to this wallet a receive, cancel or restore has recorded.
+func (s *Store) FindCredits(versions []coin.Version) (map[coin.Version]bool, error) {
+	isCredited := make(map[coin.Version]bool, len(versions))
+	for _, version := range versions {
+		isCredited[version] = false
+	}
+	err := s.view(func(t transaction) error {
+		var ids []uint64
+		for _, term := range listCreditTerms(versions) {
+			ids = append(ids, t.listIndexedIDs(s.number, term)...)
+		}
+		slices.Sort(ids)
+		for _, id := range slices.Compact(ids) {
+			operation, err := t.readOperation(s.number, id)
+			if err != nil {
+				return err
+			}
+			for index, item := range operation.Coins {
+				version := operation.getSpentVersion(index)
+				if _, isSelected := isCredited[version]; isSelected && item.Status.isCredit() {
+					isCredited[version] = true
+				}
+			}
+		}
+		return nil
+	})
+	maps.DeleteFunc(isCredited, func(_ coin.Version, isFound bool) bool { return !isFound })
+	return isCredited, err
+}
