@@ -113,7 +113,7 @@ func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
 			page.Next = page.Operations[query.Limit-1].ID
 			break
 		}
-		page.Operations = append(page.Operations, convertOperation(operation))
+		page.Operations = append(page.Operations, w.reportOperation(operation))
 	}
 	return page, nil
 }
@@ -124,7 +124,7 @@ func (w *Wallet) Operation(id OperationID) (Operation, error) {
 	if operation == nil {
 		return Operation{}, cmp.Or(err, fmt.Errorf("%w: the history has no operation with ID %d", ErrNotFound, id))
 	}
-	return convertOperation(operation), nil
+	return w.reportOperation(operation), nil
 }
 
 func convertOperation(operation *walletstore.Operation) Operation {

@@ -128,8 +128,11 @@ func isKeyHolder(operation *walletstore.Operation) bool {
 	return operation.Kind != walletstore.KindReceive || counts[walletstore.StatusOpen]+counts[walletstore.StatusSaved]+operation.BalanceChange > 0
 }
 
-// claimUnkeyedTransfer returns the pending transfer that request continues, or nil, and durably gives it the key of request.
+// claimUnkeyedTransfer returns the pending or unreported transfer that request continues, or nil, and durably gives it the key of request.
 func (w *Wallet) claimUnkeyedTransfer(request *walletstore.Operation) (*walletstore.Operation, error) {
+	if id := w.unreported.findID(request); id != 0 {
+		return w.store.FindOperation(id)
+	}
 	earlier, err := w.store.FindUnkeyedTransfer(request.Kind, request.RequestDigest)
 	if earlier == nil || earlier.Key == request.Key {
 		return earlier, err

@@ -14,8 +14,8 @@ type ReceiveRequest struct {
 	Payment *Payment
 	// RequiredCount is optional; see [Payment.CheckAmount].
 	RequiredCount int
-	// IdempotencyKey is optional; see [MaxIdempotencyKeySize]. Without one, a retry gets
-	// [OutcomeAlreadyReceived] if [Wallet.Run] or [Wallet.Resume] has finished the transfer.
+	// IdempotencyKey is optional; see [MaxIdempotencyKeySize]. Without one, a retry gets [OutcomeAlreadyReceived]
+	// if the transfer finished before the wallet was opened, or if [Wallet.Resume] or the history has reported it.
 	IdempotencyKey string
 }
 

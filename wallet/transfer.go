@@ -28,16 +28,17 @@ type transferDone = func([]client.TransferResult, error)
 
 // runTransfer finishes c.earlier, or else stores and runs the operation that buildPlan describes.
 // The client's results only end the wait: the answer is what the store then has.
-func (w *Wallet) runTransfer(ctx context.Context, c change, coinCount int, buildPlan func() (transferPlan, error)) (TransferResult, error) {
+func (w *Wallet) runTransfer(ctx context.Context, c change, coinCount int, buildPlan func() (transferPlan, error)) (result TransferResult, err error) {
+	var id, reference uint64
+	defer func() { w.unreported.record(&c.operation, id, err == nil && result.Pending == 0) }()
 	if c.earlier != nil {
+		id = c.earlier.ID
 		operations, cause, err := w.finishOperations(ctx, []*walletstore.Operation{c.earlier})
 		if err != nil {
 			return TransferResult{}, err
 		}
 		return buildTransferResult(operations[0], true, cause), nil
 	}
-	var reference uint64
-	defer func() { w.store.EndOperation(reference) }()
 	operation := &c.operation
 	wait, err := w.awaitTransfer(ctx, coinCount, func(timeout time.Duration, done transferDone) client.Cancel {
 		if operation.Kind == walletstore.KindCancel || operation.Kind == walletstore.KindRotate {
@@ -60,14 +61,15 @@ func (w *Wallet) runTransfer(ctx context.Context, c change, coinCount int, build
 			return cancel
 		}
 	})
-	if err != nil {
+	id = w.store.GetOperationID(reference)
+	if w.store.EndOperation(reference); err != nil {
 		return TransferResult{}, err
 	}
 	if reference == 0 {
 		// Every outcome was known, so nothing was stored. The commits that decided them may still be running.
 		err = w.store.Sync()
 	} else {
-		operation, err = w.readOutcomes(w.store.GetOperationID(reference), wait.decidedCount == len(operation.ListOpenVersions()))
+		operation, err = w.readOutcomes(id, wait.decidedCount == len(operation.ListOpenVersions()))
 	}
 	if err != nil {
 		return TransferResult{}, err
@@ -189,6 +191,7 @@ func (w *Wallet) Resume(ctx context.Context) (TransferResult, error) {
 	if err != nil {
 		return TransferResult{}, fmt.Errorf("resume: %w", err)
 	}
+	w.unreported.ids.Clear()
 	// Of the operations that share a transfer, the one that got the coin has its outcome.
 	statuses := map[coin.Version]walletstore.CoinStatus{}
 	for operationIndex, operation := range finished {

@@ -50,9 +50,13 @@ func runWithoutQuorum(t *testing.T, run func(ctx context.Context)) {
 	t.Helper()
 	defer startServers()
 	requireError(t, localFleet.Kill(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12), nil)
+	run(startShortTimeout(t))
+}
+
+func startShortTimeout(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-	defer cancel()
-	run(ctx)
+	t.Cleanup(cancel)
+	return ctx
 }
 
 func TestConcurrentSendsWithOneKeyMakeOnePayment(t *testing.T) {

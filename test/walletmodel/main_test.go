@@ -1,0 +1,64 @@
+// Package walletmodel_test compares the answers of the Go package, the commands and the HTTP API with a reference
+// model, under random retries, timeouts, interrupts, kills and restores. A seed fixes the choices, but not the timing.
+package walletmodel_test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"log"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/cli/servercmd"
+	"example.com/lodestone/internal/cli/walletcmd"
+	"example.com/lodestone/internal/localfleet"
+)
+
+var (
+	seed            = flag.Uint64("seed", 1, "seed of the random choices")
+	minPaymentCount = flag.Int("payments", 40, "fewest payments for each interface")
+)
+
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && (os.Args[1] == "server" || os.Args[1] == "wallet") {
+		os.Exit(int(cli.Execute(context.Background(), cli.NewRootCommand(servercmd.NewCommand(), walletcmd.NewCommand()), os.Args[1:])))
+	}
+	m.Run()
+}
+
+// must returns value, or panics if err is not nil.
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		log.Panic(err)
+	}
+	return value
+}
+
+func TestAnswersMatchTheModel(t *testing.T) {
+	servers := must(localfleet.Create(filepath.Join(t.TempDir(), "fleet"), localfleet.Options{}))
+	defer servers.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	must(0, errors.Join(servers.Start(), servers.WaitUntilServing(ctx)))
+	for name, newDriver := range map[string]func(directory string) driver{
+		"library": func(directory string) driver { return &libraryDriver{directory: directory} },
+		"command": func(directory string) driver { return commandDriver{directory} },
+		"http":    func(directory string) driver { return &httpDriver{directory: directory} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSchedule(t, servers, newDriver)
+			s.requiresKey = name == "http"
+			for len(s.payments) < *minPaymentCount || s.lacksFault() {
+				if len(s.payments) == 10**minPaymentCount {
+					t.Fatalf("a fault never took effect: interruptions by kind %v, %d restores", s.interruptionCounts, s.restoreCount)
+				}
+				s.runPayment()
+			}
+			t.Logf("%d payments, %d attempts, interruptions by kind %v, %d restores", len(s.payments), s.attemptCount, s.interruptionCounts, s.restoreCount)
+		})
+	}
+}

@@ -1,0 +1,133 @@
+package walletmodel_test
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/lodestone/wallet"
+)
+
+// request is a receive or a cancel, which the application may attempt any number of times.
+type request struct {
+	walletIndex int
+	// key is empty for a receive that is retried only until its first final answer.
+	key string
+	// text is the payment of a receive, and nil for a cancel.
+	text      []byte
+	paymentID wallet.OperationID
+	coins     []wallet.CoinID
+	// isForged means that text has wrong spend tokens.
+	isForged bool
+
+	// id and outcomes hold what the wallet has answered, without the pending outcomes.
+	id       wallet.OperationID
+	outcomes map[wallet.CoinID]wallet.Outcome
+}
+
+func (r *request) String() string {
+	return fmt.Sprintf("request %q of wallet %d (cancel %t, forged %t, %d coins)", r.key, r.walletIndex, r.isCancel(), r.isForged, len(r.coins))
+}
+
+func (r *request) isCancel() bool { return r.text == nil }
+func (r *request) isFinal() bool  { return len(r.outcomes) == len(r.coins) }
+
+// paymentModel is the reference model of one payment: each coin goes to exactly one
+// request, and every answer follows from which one that is.
+type paymentModel struct {
+	payerIndex int
+	id         wallet.OperationID
+	text       []byte
+	coins      []wallet.CoinID
+	requests   []*request
+	// winners holds the request that reported each coin as saved. A restore does not clear it.
+	winners map[wallet.CoinID]*request
+	// owners holds the wallet that has each coin, once all requests are final.
+	owners map[wallet.CoinID]int
+	// isRestored holds the wallets that have lost their operations on this payment.
+	isRestored [walletCount]bool
+}
+
+// recordAnswer checks what must hold while the winners are still unknown.
+func (m *paymentModel) recordAnswer(r *request, result wallet.TransferResult) error {
+	if !slices.EqualFunc(result.Coins, r.coins, func(item wallet.CoinOutcome, id wallet.CoinID) bool { return item.ID == id }) {
+		return fmt.Errorf("the answer lists %v, expected coins %v", result.Coins, r.coins)
+	}
+	if r.id != 0 && (result.ID != r.id || !result.IsRepeat) && r.key != "" {
+		return fmt.Errorf("the answer has ID %d and IsRepeat %t, expected a repeat of %d", result.ID, result.IsRepeat, r.id)
+	}
+	r.id = result.ID
+	for _, item := range result.Coins {
+		if earlier, isKnown := r.outcomes[item.ID]; isKnown && earlier != item.Outcome {
+			return fmt.Errorf("coin %d is %s, and was %s", item.ID, item.Outcome, earlier)
+		}
+		// Without a key, only a final answer counts: until then, another request may continue the operation.
+		if item.Outcome == wallet.OutcomePending || r.key == "" && result.Pending > 0 {
+			continue
+		}
+		if r.outcomes[item.ID] = item.Outcome; item.Outcome != wallet.OutcomeSaved {
+			continue
+		}
+		switch winner := m.winners[item.ID]; {
+		case winner == nil:
+			m.winners[item.ID] = r
+		case winner == r, r.isCancel() && m.isTakenBack(item.ID, winner.walletIndex):
+		default:
+			return fmt.Errorf("coin %d is saved, also by %v", item.ID, winner)
+		}
+	}
+	return nil
+}
+
+// isTakenBack reports whether the payer must show coin id, which went to wallet ownerIndex, as
+// cancelled. A restored payer cannot tell a lost receive of its own payment from a lost cancel.
+func (m *paymentModel) isTakenBack(id wallet.CoinID, ownerIndex int) bool {
+	return ownerIndex == m.payerIndex && (m.isRestored[ownerIndex] || m.winners[id] != nil && m.winners[id].isCancel())
+}
+
+// listAllowedOutcomes returns the final outcomes that r may have for coin id. There is one, except after a restore or for a forged payment.
+func (m *paymentModel) listAllowedOutcomes(r *request, id wallet.CoinID) []wallet.Outcome {
+	isOwner, winner := m.owners[id] == r.walletIndex, m.winners[id]
+	switch {
+	case r.isForged && isOwner:
+		return []wallet.Outcome{wallet.OutcomeInvalid, wallet.OutcomeAlreadyReceived}
+	case r.isForged:
+		return []wallet.Outcome{wallet.OutcomeInvalid, wallet.OutcomeTaken}
+	case !isOwner:
+		return []wallet.Outcome{wallet.OutcomeTaken}
+	case winner == nil && !m.isRestored[r.walletIndex]:
+		return nil // The wallet got the coin, and no request says so.
+	case r.isCancel() && m.isRestored[r.walletIndex]:
+		if winner != nil && !winner.isCancel() {
+			return []wallet.Outcome{wallet.OutcomeSaved, wallet.OutcomeAlreadyReceived, wallet.OutcomeTaken}
+		}
+		return []wallet.Outcome{wallet.OutcomeSaved, wallet.OutcomeAlreadyReceived}
+	case winner == r, r.isCancel() && winner.isCancel():
+		return []wallet.Outcome{wallet.OutcomeSaved}
+	case r.isCancel():
+		return []wallet.Outcome{wallet.OutcomeTaken}
+	default:
+		return []wallet.Outcome{wallet.OutcomeAlreadyReceived}
+	}
+}
+
+// checkFinalAnswer compares the outcomes of r with the owners.
+func (m *paymentModel) checkFinalAnswer(r *request) error {
+	for _, id := range r.coins {
+		if allowed := m.listAllowedOutcomes(r, id); !slices.Contains(allowed, r.outcomes[id]) {
+			return fmt.Errorf("coin %d is %q, expected one of %v; wallet %d owns it, and the winner is %v", id, r.outcomes[id], allowed, m.owners[id], m.winners[id])
+		}
+	}
+	return nil
+}
+
+// restoreWallet replaces each request of a wallet with a new one that has the same key and parameters.
+func (m *paymentModel) restoreWallet(walletIndex int) {
+	m.isRestored[walletIndex] = true
+	for index, r := range m.requests {
+		if r.walletIndex == walletIndex {
+			replacement := *r
+			replacement.id, replacement.outcomes = 0, map[wallet.CoinID]wallet.Outcome{}
+			m.requests[index] = &replacement
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package wallet_test
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"example.com/lodestone/wallet"
+)
+
+func writeHostBackup(t testing.TB, host *wallet.Host) *bytes.Buffer {
+	var backup bytes.Buffer
+	must(0, host.WriteBackup(t.Context(), &backup, wallet.BackupOptions{}))
+	return &backup
+}
+
+func restoreHost(t testing.TB, backup *bytes.Buffer) *wallet.Host {
+	host := must(wallet.RestoreHost(t.Context(), createDirectory(), backup, wallet.RestoreOptions{}))
+	t.Cleanup(func() { _ = host.Close() })
+	return host
+}
+
+func TestSendDuringARestoreNeverPaysWithSpentCoins(t *testing.T) {
+	shop, host := createTestWallet(t, 4), createTestHost(t, createDirectory())
+	original := must(host.CreateWallet(t.Context(), "alice"))
+	receivePayment(t, original, sendCoins(t, shop.Wallet, 4).Payment)
+	backup := writeHostBackup(t, host)
+	requireError(t, receivePayment(t, shop.Wallet, sendCoins(t, original, 2).Payment).Err(), nil)
+
+	restored := must(restoreHost(t, backup).Wallet("alice"))
+	runWithoutQuorum(t, func(ctx context.Context) {
+		_, err := restored.Send(ctx, wallet.SendRequest{Count: 2})
+		requireError(t, err, wallet.ErrNoQuorum)
+		requireEqual(t, "sent count", restored.Balance().Sent, 0)
+	})
+	requireOutcomes(t, receivePayment(t, shop.Wallet, sendCoins(t, restored, 2).Payment), "[saved saved]")
+	requireError(t, restored.RestoreErr(), wallet.ErrRestoreUnfinished)
+}
+
+func TestRunningHostFindsTheCoinsOfRecreatedWallets(t *testing.T) {
+	payer, host := createTestWallet(t, 3), createTestHost(t, createDirectory())
+	restored := restoreHost(t, writeHostBackup(t, host))
+	for _, id := range []string{"created", "recovered"} {
+		receivePayment(t, must(host.CreateWallet(t.Context(), id)), sendCoins(t, payer.Wallet, 1).Payment)
+	}
+	startRun(t, restored.Run)
+	runWithoutQuorum(t, func(context.Context) {
+		requireError(t, must(restored.CreateWallet(t.Context(), "created")).RestoreErr(), wallet.ErrRestoreUnfinished)
+		_, err := restored.RecoverWallet(startShortTimeout(t), "recovered")
+		requireError(t, err, wallet.ErrNoQuorum)
+	})
+	for _, id := range []string{"created", "recovered"} {
+		w := must(restored.Wallet(id))
+		waitUntil(t, id+" is restored", func() bool { return w.RestoreErr() == nil })
+		requireEqual(t, "owned count", w.Balance().Owned, 1)
+	}
+
+	receivePayment(t, must(host.Wallet("created")), sendCoins(t, payer.Wallet, 1).Payment)
+	requireEqual(t, "owned count after the recovery of an existing wallet", must(restored.RecoverWallet(t.Context(), "created")).Balance().Owned, 2)
+}
