@@ -102,7 +102,7 @@ func TestPendingReceiveWithoutAKeyIsReportedOnce(t *testing.T) {
 		beforeRetry func(shop *testWallet, id wallet.OperationID, payment *wallet.Payment)
 		expected    string
 	}{
-		{func(shop *testWallet, _ wallet.OperationID, _ *wallet.Payment) { shop.reopen(t) }, "[saved]"},
+		{func(*testWallet, wallet.OperationID, *wallet.Payment) {}, "[saved]"},
 		{func(shop *testWallet, _ wallet.OperationID, _ *wallet.Payment) { finishInBackground(shop) }, "[saved]"},
 		{func(shop *testWallet, id wallet.OperationID, _ *wallet.Payment) {
 			finishInBackground(shop)
@@ -123,6 +123,7 @@ func TestPendingReceiveWithoutAKeyIsReportedOnce(t *testing.T) {
 			pending[index] = must(shop.Receive(startShortTimeout(t), wallet.ReceiveRequest{Payment: payments[index]}))
 			requireOutcomes(t, pending[index], "[pending]")
 		}
+		shops[0].reopen(t)
 		requireError(t, must(shops[0].Check(startShortTimeout(t), wallet.CheckRequest{})).Err(), wallet.ErrPending)
 		requireError(t, must(shops[0].Repair(startShortTimeout(t), wallet.RepairRequest{Coins: []wallet.CoinID{pending[0].Coins[0].ID}})).Err(), wallet.ErrPending)
 	})

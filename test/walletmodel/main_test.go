@@ -8,6 +8,7 @@ import (
 	"flag"
 	"log"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"testing"
 	"time"
@@ -25,7 +26,8 @@ var (
 
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && (os.Args[1] == "server" || os.Args[1] == "wallet") {
-		os.Exit(int(cli.Execute(context.Background(), cli.NewRootCommand(servercmd.NewCommand(), walletcmd.NewCommand()), os.Args[1:])))
+		ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt)
+		os.Exit(int(cli.Execute(ctx, cli.NewRootCommand(servercmd.NewCommand(), walletcmd.NewCommand()), os.Args[1:])))
 	}
 	m.Run()
 }

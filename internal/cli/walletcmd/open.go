@@ -31,6 +31,7 @@ var exitCodes = []struct {
 	{wallet.ErrInvalidRequest, cli.ExitUsage},
 	{wallet.ErrKeyReused, cli.ExitUsage},
 	{wallet.ErrNoQuorum, cli.ExitNoQuorum},
+	{context.DeadlineExceeded, cli.ExitNoQuorum},
 	{wallet.ErrSpent, cli.ExitSpent},
 	{wallet.ErrUnknownCoin, cli.ExitSpent},
 	{wallet.ErrFractured, cli.ExitDegraded},
