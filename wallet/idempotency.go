@@ -83,19 +83,22 @@ func runChange[Result any](ctx context.Context, w *Wallet, request requestIdenti
 	}
 	defer releaseKey()
 	digest := sha256.Sum256(request.parameters)
+	c := change{operation: walletstore.Operation{Kind: request.kind, Time: time.Now(), Key: request.key, RequestDigest: digest[:requestDigestSize]}}
+	requestName := ""
 	if request.namesCoins {
-		// Two running calls must not report one operation.
-		releaseRequest, err := w.taskLocks.acquire(ctx, string(digest[:]))
-		if err != nil {
-			return result, err
-		}
-		defer releaseRequest()
+		requestName = string(digest[:])
 	}
+	// Two running calls must not report one operation.
+	releaseRequest, err := w.taskLocks.acquire(ctx, requestName)
+	if err != nil {
+		return result, err
+	}
+	releaseRequest = sync.OnceFunc(releaseRequest)
+	defer releaseRequest()
 	// A call syncs its operation before it releases the key. After a failed sync, the key may be on disk without being in the history.
 	if err := w.Err(); err != nil {
 		return result, err
 	}
-	c := change{operation: walletstore.Operation{Kind: request.kind, Time: time.Now(), Key: request.key, RequestDigest: digest[:requestDigestSize]}}
 	if request.key != "" {
 		c.earlier, err = w.findKeyedOperation(&c.operation)
 	}
@@ -104,6 +107,9 @@ func runChange[Result any](ctx context.Context, w *Wallet, request requestIdenti
 	}
 	if err != nil {
 		return result, err
+	}
+	if c.operation.HasCallerKey() {
+		releaseRequest() // No other call can claim its operation.
 	}
 	return run(c)
 }

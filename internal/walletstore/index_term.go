@@ -54,7 +54,7 @@ func (o *Operation) listTerms() []string {
 func (o *Operation) listHeadTerms() (terms []string) {
 	if o.StatusCounts[StatusOpen] > 0 {
 		terms = append(terms, termOpen)
-		if !o.hasCallerKey() && len(o.RequestDigest) > 0 && o.Kind != KindSend {
+		if !o.HasCallerKey() && len(o.RequestDigest) > 0 && o.Kind != KindSend {
 			terms = append(terms, buildRequestTerm(o.Kind, o.RequestDigest))
 		}
 	}

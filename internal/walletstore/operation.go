@@ -110,8 +110,8 @@ func (o *Operation) getSpentVersion(index int) coin.Version {
 	return version
 }
 
-// hasCallerKey reports whether the caller chose a key, by which it can always read the outcome of o.
-func (o *Operation) hasCallerKey() bool {
+// HasCallerKey reports whether the caller chose a key, by which it can always read the outcome of o.
+func (o *Operation) HasCallerKey() bool {
 	return o.Key != "" && !strings.HasPrefix(o.Key, PaymentKeyPrefix)
 }
 

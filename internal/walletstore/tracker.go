@@ -176,7 +176,7 @@ func (t *tracker) selectPayee(entry *client.Entry) (payee *trackedOperation) {
 		if !isCredit(entry) || operation.Kind == KindSend || operation.Coins[position.index].Next() != entry.Version {
 			continue
 		}
-		if payee == nil || !payee.hasCallerKey() && payee.Kind == operation.Kind {
+		if payee == nil || !payee.HasCallerKey() && payee.Kind == operation.Kind {
 			payee = operation
 		}
 	}
