@@ -201,7 +201,7 @@ class ApiTest(unittest.TestCase):
             self.require_error(daemon.post("/v1/send", body), 400, "invalid_request", message)
         for path in "coins?limit=0", "coins?limit=10001", "coins?from=-1", "coins?state=lost", "coins?page=2", "coins?limit=1&limit=2", "coins?from=%zz", "history/x":
             self.require_error(daemon.get(f"/v1/{path}"), 400, "invalid_request")
-        for path in "/v1/history/999", "/v1/history?before=999", "/v1/payments/999", "/v1/mint":
+        for path in "/v1/history/999", f"/v1/history?after={2**53}", "/v1/payments/999", "/v1/mint":
             self.require_error(daemon.get(path), 404, "not_found")
         self.require_error(daemon.post("/v1/rotate", {"coins": []}), 400, "invalid_request")
         self.require_error(daemon.post("/v1/cancel", {}), 400, "invalid_request")
@@ -355,6 +355,7 @@ class ApiTest(unittest.TestCase):
         alice = host.select_wallet("alice", alice.token)
         self.wait_until(lambda: not self.get_balance(alice).get("restore_unfinished"))
         bob = host.select_wallet("bob", self.require_success(host.post("/v1/wallets", {"id": "bob", "recover": True}))["token"])
+        self.assertEqual(self.require_success(host.post("/v1/wallets", {"id": "bob", "recover": True})), {"id": "bob"})
         self.assertEqual([self.get_balance(wallet)["owned"] for wallet in (alice, bob)], [1, 2])
 
     def test_wallet_token_opens_only_its_own_routes(self):
