@@ -33,6 +33,9 @@ func (*answerLog) ObserveRequest(coin.ServerIndex, *wire.Request) {}
 func (*answerLog) ObserveRepair(coin.ServerIndex, []coin.Version) {}
 func (*answerLog) ObserveExpiredTickets(int)                      {}
 
+func (*answerLog) ObserveTickets(coin.ServerIndex, []coin.Version, quorum.Epoch, []wire.Ticket, time.Duration) {
+}
+
 func (l *answerLog) ObserveReply(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply, _ time.Duration) {
 	now := int64(time.Since(processStartTime))
 	if l.answerTimes[server].Store(now); reply.Status == wire.StatusOK {

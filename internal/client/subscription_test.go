@@ -22,7 +22,7 @@ func TestWalletWithoutRoomInASubscriptionTableRepairsWithoutAGrant(t *testing.T)
 		}
 		f.client.Start()
 		f.runFor(12 * time.Second)
-		if hasRequestedTickets := f.requestCounts[wire.OpTicket] != [coin.MaxServers]int{}; hasRequestedTickets == hasRoom || pollCount == 0 {
+		if hasRequestedTickets := f.requestCounts[wire.OpCollect] != [coin.MaxServers]int{}; hasRequestedTickets == hasRoom || pollCount == 0 {
 			t.Errorf("hasRoom %t: hasRequestedTickets = %t after %d polls", hasRoom, hasRequestedTickets, pollCount)
 		}
 	}

@@ -15,7 +15,7 @@ const (
 	// grow alike, so that they do not slow a quorum at once.
 	maxCheckpointJitter  = 10 * time.Second
 	checkpointRetryDelay = 10 * time.Second
-	// stormRequestRate is the number of ticket and fix requests a second from which checkpoints pause.
+	// stormRequestRate is the number of issued tickets and fixes a second from which checkpoints pause.
 	stormRequestRate    = 2000
 	stormSampleInterval = 500 * time.Millisecond
 )
@@ -29,7 +29,7 @@ type stormDetector struct {
 
 func (d *stormDetector) update(status *server.Status, now time.Duration) bool {
 	if elapsed := now - d.sampledAt; elapsed >= stormSampleInterval {
-		requestCount := status.Counters.Requests[wire.OpTicket] + status.Counters.Requests[wire.OpFix]
+		requestCount := status.Counters.TicketsIssued + status.Counters.Requests[wire.OpFix]
 		*d = stormDetector{now, requestCount, float64(requestCount-d.requestCount) >= stormRequestRate*elapsed.Seconds()}
 	}
 	return d.isStorm || status.Phase != server.PhaseServing

@@ -112,7 +112,7 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 	collect("fractured_coins", "Coins held without an authenticity number, which their wallets must repair.", float64(node.Coins.WithoutNumber))
 	collect("fenced_coins", "Coins that recovery has not cleared.", float64(node.Coins.Fenced))
 	collect("open_votes", "Coins with a vote for their next owner.", float64(node.Coins.Votes))
-	collect("repair_credits", "Credits of the repairs that this server has granted and that are not complete.", float64(node.Grants.CreditsInUse))
+	collect("repair_credits", "Coins in the repairs that this server relays.", float64(node.Repairs.ActiveCoins))
 	collect("subscribers", "Wallets subscribed to notices.", float64(node.Grants.Subscribers))
 	collect("wallet_streams", "Open TCP connections of wallets.", float64(report.WalletStreams))
 	collect("peer_queue_bytes", "Bytes that the peer links have yet to write.", float64(report.PeerQueueBytes))
@@ -125,7 +125,8 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 		"connected": report.ConnectedPeers, "live": node.LivePeers.Len(), "serving": node.ServingPeers.Len(),
 	})
 	collectMetric(output, prometheus.GaugeValue, "queue_depth", "Items waiting in each queue.", "queue", map[string]int{
-		"unsynced_messages": node.UnsyncedMessages, "pending_fixes": node.PendingFixCoins, "waiting_wallets": node.Grants.WaitingWallets, "query_coins": node.PendingQueryCoins,
+		"unsynced_messages": node.UnsyncedMessages, "pending_fixes": node.PendingFixCoins, "held_fixes": node.Repairs.HeldCoins,
+		"waiting_wallets": node.Grants.WaitingWallets, "query_coins": node.PendingQueryCoins,
 	})
 }
 

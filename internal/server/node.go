@@ -15,6 +15,8 @@ import (
 	"example.com/lodestone/internal/server/outbox"
 	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/server/repair"
+	"example.com/lodestone/internal/server/repairrelay"
+	"example.com/lodestone/internal/server/subscription"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )
@@ -30,7 +32,8 @@ type Node struct {
 	writer   *writer
 	outbox   *outbox.Outbox
 	relay    *relay.Relay
-	grants   *flowcontrol.Controller
+	grants   *subscription.Service
+	repairs  *repairrelay.Service
 	issuer   *repair.Issuer
 	target   *repair.Target
 }
@@ -50,15 +53,18 @@ func NewNode(config Config) (*Node, error) {
 	n, shared := &Node{self: config.Self, host: config.Host, store: config.Store}, members.GetShared()
 	var secret [32]byte
 	random.Fill(secret[:])
-	n.grants = flowcontrol.New(config.Self, config.Size, shared.Clock, secret, startedAt)
-	n.relay = relay.New(config.Self, config.Size, config.Host, n.grants, uint32(random.Uint64()))
+	pacer := flowcontrol.NewPacer()
+	n.grants = subscription.New(config.Self, config.Size, shared.Clock, pacer, secret)
+	n.relay = relay.New(config.Self, config.Size, config.Host, uint32(random.Uint64()))
+	n.repairs = repairrelay.New(config.Self, config.Size, pacer, n.relay, random.Uint64())
 	n.issuer = &repair.Issuer{Self: config.Self, Store: config.Store, Keys: &shared.SigningKeys, StartedAt: startedAt}
 	n.target = repair.NewTarget(config.Self, config.Size, config.Host, random.Uint64())
 	n.outbox = outbox.New(config.Host, n.relay, config.Store.Position())
 	n.writer = newWriter(config, members, n.relay, n.outbox, random)
 	n.frontend = frontend.New(frontend.Config{
 		Self: config.Self, Size: config.Size, ChannelKey: config.ChannelKey, Network: config.Host, Random: random, Store: config.Store,
-		Members: shared, Relay: n.relay, Outbox: n.outbox, Grants: n.grants, Issuer: n.issuer, Target: n.target, Writer: n.writer,
+		Members: shared, Relay: n.relay, Outbox: n.outbox, Pacer: pacer, Subscriptions: n.grants, Repairs: n.repairs,
+		Issuer: n.issuer, Target: n.target, Writer: n.writer,
 		StartWorker: config.StartWorker, ObserveLatency: config.Observer.PeerLatency,
 	})
 	n.writer.start()
@@ -75,8 +81,7 @@ func (n *Node) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) {
 
 // Tick runs timeouts and periodic work.
 func (n *Node) Tick() {
-	isHeartbeatDue := n.writer.tick()
-	n.frontend.Tick(isHeartbeatDue)
+	n.frontend.Tick(n.writer.tick())
 }
 
 // Flush syncs all changes, then sends the messages that waited for them. Only

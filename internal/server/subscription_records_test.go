@@ -7,7 +7,7 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/server/flowcontrol"
+	"example.com/lodestone/internal/server/subscription"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -113,10 +113,10 @@ func TestDamageCostsOnlyItsSubscriptionRecord(t *testing.T) {
 	t.Parallel()
 	f, stored := newSubscribedFleet(t)
 	records := stored[0]
-	recordCount := len(records) / flowcontrol.RecordSize
-	for offset := range flowcontrol.RecordSize {
+	recordCount := len(records) / subscription.RecordSize
+	for offset := range subscription.RecordSize {
 		stored[0] = append(slices.Clone(records), records[:offset]...)
-		stored[0][flowcontrol.RecordSize+offset] ^= 1
+		stored[0][subscription.RecordSize+offset] ^= 1
 		if restoredCount := f.restartServers(quorum.Set(0).With(0), stored); restoredCount != recordCount-1 {
 			t.Fatalf("damage at byte %d: restored %d of %d records, expected all but one", offset, restoredCount, recordCount)
 		}

@@ -239,7 +239,7 @@ func (f *walletFleet) carryOutput(host *testHost) {
 				continue
 			}
 			for frame := range wire.ParseRelayed(message) {
-				if frame.Kind == wire.RelayedRequest {
+				if frame.Kind == wire.RelayedRequest || frame.Kind == wire.RelayedPulledFix {
 					requestCount++
 				}
 			}
@@ -287,4 +287,7 @@ func (f *walletFleet) countMissingNumbers(servers quorum.Set) (count int) {
 func (f *walletFleet) awaitHeal(timeout time.Duration) time.Duration {
 	f.tb.Helper()
 	return f.waitUntil("every coin is healed", timeout, func() bool { return f.countMissingNumbers(f.size.All()) == 0 })
+}
+
+func (*testWallet) ObserveTickets(coin.ServerIndex, []coin.Version, quorum.Epoch, []wire.Ticket, time.Duration) {
 }

@@ -14,6 +14,7 @@ import (
 	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/server/transfer"
 	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/wire"
 )
 
 // writer is the single writer of a Node's store. It owns the writer lock, runs the components
@@ -37,6 +38,7 @@ type writer struct {
 
 	fixResults         [replica.ResultCount]uint64
 	expiredTicketCount uint64
+	catchUpStartedAt   time.Duration
 }
 
 func newWriter(config Config, members *membership.Table, router *relay.Relay, box *outbox.Outbox, random entropy.Source) *writer {
@@ -102,8 +104,8 @@ func (w *writer) start() {
 	}
 }
 
-// tick runs the timeouts of the current phase, and reports whether it sent the periodic heartbeats.
-func (w *writer) tick() bool {
+// tick runs the timeouts of the current phase, and returns whether it sent the periodic heartbeats, and the estimated time until serving.
+func (w *writer) tick() (bool, time.Duration) {
 	s := w.beginStep()
 	defer w.endStep(s)
 	w.members.UpdateLiveness(s.Now)
@@ -123,7 +125,19 @@ func (w *writer) tick() bool {
 		w.antiEntropy.Tick(s)
 		w.members.StoreStamp(s.Now)
 	}
-	return w.members.TickHeartbeats(s.Now)
+	return w.members.TickHeartbeats(s.Now), w.estimateServingDelay(s.Now)
+}
+
+// estimateServingDelay extrapolates the progress of the catch-up. It returns wire.MaxRepairWait before there is any.
+func (w *writer) estimateServingDelay(now time.Duration) time.Duration {
+	switch finishedCount, blockCount := w.catchUp.GetProgress(); {
+	case w.members.IsServing():
+		return 0
+	case w.members.GetPhase() != PhaseCatchUp || finishedCount == 0:
+		return wire.MaxRepairWait
+	default:
+		return min((now-w.catchUpStartedAt)/time.Duration(finishedCount)*time.Duration(blockCount-finishedCount), wire.MaxRepairWait)
+	}
 }
 
 func (w *writer) beginRecovery(s *step.Step, reason string) {
@@ -143,6 +157,7 @@ func (w *writer) resetComponents() {
 func (w *writer) beginCatchUp(s *step.Step) {
 	w.members.TakeIncarnation(s.Now)
 	w.catchUp.Start(s.Now)
+	w.catchUpStartedAt = s.Now
 }
 
 func (w *writer) beginServing(s *step.Step) {

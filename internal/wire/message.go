@@ -32,13 +32,15 @@ const (
 	OpFix
 	// OpScan returns the records and votes of an ID range that may belong to one seed.
 	OpScan
+	// OpCollect has a relay collect tickets over the coins. It is answered with CollectReply, possibly many times.
+	OpCollect
 	// OpCount is one more than the highest operation.
 	OpCount
 )
 
 // String returns the lower-case name of o.
 func (o Op) String() string {
-	return [...]string{"none", "poll", "check", "vote", "ticket", "fix", "scan"}[o]
+	return [...]string{"none", "poll", "check", "vote", "ticket", "fix", "scan", "collect"}[o]
 }
 
 // NeedsStream reports whether o is served over TCP only, because its reply can be much larger than its request
@@ -57,7 +59,7 @@ type Request struct {
 	Ballots []Ballot
 	// Proofs has one element per coin for OpTicket and OpFix.
 	Proofs []Proof
-	// Target is the server that an OpTicket ticket is for.
+	// Target is the server that the tickets of an OpTicket or OpCollect are for.
 	Target coin.ServerIndex
 	// Tickets belongs to OpFix.
 	Tickets []Ticket
@@ -67,6 +69,8 @@ type Request struct {
 	Poll *Poll
 	// Scan belongs to OpScan.
 	Scan *ScanRequest
+	// Collect belongs to OpCollect.
+	Collect Collect
 }
 
 // Ballot asks a server to vote for the tag of Memo and the root that Number and Path produce.
@@ -140,4 +144,6 @@ type Reply struct {
 	Notice *Notice
 	// Scan belongs to OpScan.
 	Scan *ScanReply
+	// Collect belongs to OpCollect.
+	Collect *CollectReply
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"iter"
 	"math"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -119,6 +120,11 @@ func (r *Request) code(c *codec) {
 		c.codeServer(&r.Target)
 		r.codeCoins(c)
 		r.codeProofs(c)
+	case OpCollect:
+		c.codeServer(&r.Target)
+		r.codeCoins(c)
+		r.Collect.code(c)
+		c.codePadding(start, MinCollectSize)
 	case OpFix:
 		r.codeCoins(c)
 		r.codeProofs(c)
@@ -178,21 +184,26 @@ func (r *Request) codeProofs(c *codec) {
 	}
 }
 
-// codeTicket codes a ticket over coinCount coins. The issuer's byte also says whether Omitted follows.
+// codeTicket codes a ticket over coinCount coins.
 func (c *codec) codeTicket(ticket *Ticket, coinCount int) {
-	header := uint8(ticket.Issuer) << 1
-	if len(ticket.Omitted) > 0 {
+	c.codeCoverage(&ticket.Issuer, &ticket.Omitted, coinCount)
+	codeVarint(c, &ticket.Expiry)
+	c.codeBytes(ticket.MAC[:])
+}
+
+// codeCoverage codes an issuer, and those of coinCount coins that its ticket omits. The issuer's byte says whether there are any.
+func (c *codec) codeCoverage(issuer *coin.ServerIndex, omitted *[]uint16, coinCount int) {
+	header := uint8(*issuer) << 1
+	if len(*omitted) > 0 {
 		header |= 1
 	}
 	codeVarint(c, &header)
 	if c.decoding {
-		ticket.Issuer = coin.ServerIndex(header >> 1)
-		c.require(ticket.Issuer < coin.MaxServers)
+		*issuer = coin.ServerIndex(header >> 1)
+		c.require(*issuer < coin.MaxServers)
 	}
-	codeVarint(c, &ticket.Expiry)
-	c.codeBytes(ticket.MAC[:])
 	if header&1 == 1 {
-		c.codeIndexes(&ticket.Omitted, coinCount)
+		c.codeIndexes(omitted, coinCount)
 	}
 }
 
@@ -226,6 +237,11 @@ func (r *Reply) code(c *codec) {
 		c.codeResults(&r.Results)
 		c.codeTicket(&r.Ticket, len(r.Results))
 		c.codeBytes(r.Share[:])
+	case OpCollect:
+		if c.decoding {
+			r.Collect = new(CollectReply)
+		}
+		r.Collect.code(c)
 	case OpFix:
 		c.codeResults(&r.Results)
 	case OpScan:
@@ -263,4 +279,17 @@ func FindFailures(results []replica.Result) []uint16 {
 		}
 	}
 	return failures
+}
+
+// ListCovered yields the indexes below coinCount that are not in the ascending omitted.
+func ListCovered(coinCount int, omitted []uint16) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for index, rest := 0, omitted; index < coinCount; index++ {
+			if len(rest) > 0 && int(rest[0]) == index {
+				rest = rest[1:]
+			} else if !yield(index) {
+				return
+			}
+		}
+	}
 }

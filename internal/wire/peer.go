@@ -8,7 +8,7 @@ import (
 	"example.com/lodestone/internal/protocol/replica"
 )
 
-// MaxCheckedCoins is the most coins in one TicketCheck.
+// MaxCheckedCoins is the most coins in one TicketCheck or IssueRequest.
 const MaxCheckedCoins = 16 * MaxRequestCoins
 
 // PeerMessage is a pointer to one of the message types that servers exchange.
@@ -65,8 +65,9 @@ type Ping struct {
 	SentAt uint64
 	// Echo is the receiver's latest SentAt plus the time since that arrived, or 0 if that was echoed before.
 	Echo uint64
-	// Backlog is the number of wallets that wait for the sender's grants.
-	Backlog uint32
+	// Queueing is the median queueing delay of the sender's links.
+	Queueing uint32
+	Repair   RepairStatus
 }
 
 // SetRead asks for the incarnation set.

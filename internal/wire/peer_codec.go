@@ -30,6 +30,8 @@ const (
 	kindDiff
 	kindDiffReply
 	kindAbstain
+	kindIssueRequest
+	kindIssueReply
 )
 
 // PeerKindCount is the number of peer message kinds, and the highest first byte of a peer message.
@@ -52,6 +54,8 @@ var peerMessageConstructors = [...]func() PeerMessage{
 	kindDiff:             func() PeerMessage { return new(Diff) },
 	kindDiffReply:        func() PeerMessage { return new(DiffReply) },
 	kindAbstain:          func() PeerMessage { return new(Abstain) },
+	kindIssueRequest:     func() PeerMessage { return new(IssueRequest) },
+	kindIssueReply:       func() PeerMessage { return new(IssueReply) },
 }
 
 // EncodePeerMessage returns the encoding of message.
@@ -143,7 +147,8 @@ func (m *Heartbeat) code(c *codec) {
 func (m *Ping) code(c *codec) {
 	codeVarint(c, &m.SentAt)
 	codeVarint(c, &m.Echo)
-	codeVarint(c, &m.Backlog)
+	codeVarint(c, &m.Queueing)
+	m.Repair.code(c)
 }
 
 func (m *SetReply) code(c *codec) {
@@ -165,10 +170,14 @@ func (m *QueryReply) code(c *codec) {
 
 func (m *TicketCheck) code(c *codec) {
 	codeFixed(c, &m.ID, 8)
-	codeLength(c, &m.Coins, MaxCheckedCoins)
-	for index := range m.Coins {
-		c.codeID(&m.Coins[index].Coin)
-		codeVarint(c, &m.Coins[index].Generation)
+	c.codeUnorderedVersions(&m.Coins)
+}
+
+func (c *codec) codeUnorderedVersions(versions *[]coin.Version) {
+	codeLength(c, versions, MaxCheckedCoins)
+	for index := range *versions {
+		c.codeID(&(*versions)[index].Coin)
+		codeVarint(c, &(*versions)[index].Generation)
 	}
 }
 

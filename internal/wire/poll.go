@@ -18,8 +18,8 @@ const (
 	MaxJournalLag = 3 * time.Second
 	// MinPollSize is the size to which a poll is padded, so that MaxAmplification leaves room for pushes.
 	MinPollSize = 256
-	// MinGrantCoins and MaxGrantCoins bound Grant.CoinLimit.
-	MinGrantCoins, MaxGrantCoins = 64, 1 << 15
+	// MaxSmallRepairCoins is the most coins that a wallet repairs by datagrams and through one relay.
+	MaxSmallRepairCoins = 64
 )
 
 // Poll starts or renews a subscription, and says which repairs the wallet may have.
@@ -33,9 +33,9 @@ type Poll struct {
 	IsKeepalive bool
 	// IsStalled asks for a grant when a quorum serves again, because a payment waits for one.
 	IsStalled bool
-	// IsLarge means that the wallet has more than MinGrantCoins coins.
+	// IsLarge means that the wallet has more than MaxSmallRepairCoins coins.
 	IsLarge bool
-	// Pending holds the targets for which the wallet awaits a grant, and Busy those for which it uses one.
+	// Pending holds the targets for which the wallet awaits a grant, and Busy those on which it repairs.
 	Pending, Busy quorum.Set
 	// Handled holds each server's highest incarnation number whose horizon the wallet has applied.
 	Handled [coin.MaxServers]uint32
@@ -82,16 +82,13 @@ type Recovery struct {
 	Horizon  replica.Stamp
 }
 
-// Grant lets a wallet repair up to CoinLimit coins on Target, with the granting server as its relay.
+// Grant tells a wallet to begin its repairs on Target. The granting server admits one OpCollect under it without delay.
 type Grant struct {
 	// ID is random and not 0. A wallet proves its address by repeating it.
-	ID        uint32
-	Target    coin.ServerIndex
-	CoinLimit uint16
-	// Issuers holds the serving servers whose links from the relay are not queued.
-	Issuers quorum.Set
-	// RelayDelay is how much longer than the wallet's round trip a relayed request may take.
-	RelayDelay time.Duration
+	ID     uint32
+	Target coin.ServerIndex
+	// Relays holds the servers that can reach Target.
+	Relays quorum.Set
 }
 
 func (p *Poll) code(c *codec) {
@@ -126,9 +123,7 @@ func (n *Notice) code(c *codec) {
 		grant := &n.Grants[index]
 		codeFixed(c, &grant.ID, 4)
 		c.codeServer(&grant.Target)
-		codeVarint(c, &grant.CoinLimit)
-		codeVarint(c, &grant.Issuers)
-		c.codeMilliseconds(&grant.RelayDelay)
+		codeVarint(c, &grant.Relays)
 	}
 	c.codeMilliseconds(&n.QueueDelay)
 }

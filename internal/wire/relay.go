@@ -12,8 +12,9 @@ type RelayedKind uint8
 const (
 	RelayedRequest RelayedKind = iota
 	RelayedReply
-	// RelayedFixReply is the reply to a fix that made at least one coin pass.
-	RelayedFixReply
+	// RelayedPulledFix is a fix within the target's allowance. Its Group and Client are the halves of CollectReply.Repair.
+	RelayedPulledFix
+	RelayedPulledFixReply
 )
 
 // RelayedFrame is a wallet's frame on a peer link.
@@ -70,29 +71,24 @@ func cutFrame(data []byte, headerSize int) (header, frame, rest []byte, ok bool)
 // BundleHeader is an unencrypted frame for a relay. It starts a bundle: the
 // following envelopes of the same client, whose replies the relay merges.
 type BundleHeader struct {
-	// Grant is the Grant.ID under which the wallet repairs, or 0.
-	Grant uint32
-	// FixCount and CoinCount are the fixes and coins of the whole grant. A FixCount of 0 declines it.
-	FixCount  uint8
-	CoinCount uint16
-	// HasMore asks for another grant once this one is complete.
-	HasMore bool
-	// IsFix means that the bundle holds a fix, and not requests for tickets.
-	IsFix bool
+	// Declined is a Grant.ID that the wallet does not use, or 0.
+	Declined uint32
+	// Repair, if not 0, and Collection are those of the CollectReply whose fix is the bundle's one frame.
+	Repair     uint64
+	Collection uint32
 }
 
 const (
 	// bundleHeaderKind is a first byte that no channel frame has.
 	bundleHeaderKind = 0
 	// BundleHeaderSize is the size of an encoded BundleHeader, in bytes.
-	BundleHeaderSize = 9
+	BundleHeaderSize = 17
 )
 
 func (h *BundleHeader) code(c *codec) {
-	codeFixed(c, &h.Grant, 4)
-	codeFixed(c, &h.FixCount, 1)
-	codeFixed(c, &h.CoinCount, 2)
-	c.codeFlags(&h.HasMore, &h.IsFix)
+	codeFixed(c, &h.Declined, 4)
+	codeFixed(c, &h.Repair, 8)
+	codeFixed(c, &h.Collection, 4)
 }
 
 // Encode returns h as a frame.
@@ -104,7 +100,7 @@ func (h BundleHeader) Encode() []byte {
 
 // ParseBundleHeader returns false if frame is not a BundleHeader.
 func ParseBundleHeader(frame []byte) (header BundleHeader, ok bool) {
-	if len(frame) != BundleHeaderSize || frame[0] != bundleHeaderKind {
+	if len(frame) < BundleHeaderSize || frame[0] != bundleHeaderKind {
 		return header, false
 	}
 	decoder := codec{data: frame[1:], decoding: true}

@@ -68,6 +68,8 @@ type Observer interface {
 	// ObserveReply runs for the first authenticated reply to request, and for
 	// each pushed notice. sentAt is Host.Now of the first transmission.
 	ObserveReply(server coin.ServerIndex, request *wire.Request, reply *wire.Reply, sentAt time.Duration)
+	// ObserveTickets runs when the wallet has opened tickets over coins for target, which it first requested at requestedAt.
+	ObserveTickets(target coin.ServerIndex, coins []coin.Version, epoch quorum.Epoch, tickets []wire.Ticket, requestedAt time.Duration)
 	// ObserveRepair runs when a fix has made coins pass on server.
 	ObserveRepair(server coin.ServerIndex, coins []coin.Version)
 	// ObserveExpiredTickets runs when ticketCount tickets expire unused.

@@ -1,10 +1,12 @@
 // Package repair is a wallet's part in majority-ticket repair. The subscriber polls two servers for recoveries
-// and grants, the scheduler runs one job for each grant, and the monitor checks for claims and audits.
+// and grants, the scheduler keeps a state machine for each target, the verifier checks coins, and the monitor starts periodic checks.
 package repair
 
 import (
+	"slices"
+	"time"
+
 	"example.com/lodestone/internal/client/check"
-	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
@@ -19,54 +21,91 @@ type Transfers interface {
 	ResumeStalled()
 }
 
-// components holds the parts of a Manager. Each has one pointer to it, which keeps an idle wallet small.
-type components struct {
-	engine     *engine.Engine
-	rpc        *rpc.Caller
-	transfers  Transfers
-	subscriber subscriber
-	scheduler  scheduler
-	monitor    monitor
-}
-
 // Manager keeps a wallet's coins passing on every server. Its methods run under the Engine's lock.
-type Manager struct{ components }
+type Manager struct {
+	rpc        *rpc.Caller
+	subscriber subscriber
+	monitor    monitor
+	scheduler  scheduler
+	verifier   verifier
+	operations []*repairOperation
+}
 
 // Init prepares m, which sends nothing before Start or Repair.
 func (m *Manager) Init(caller *rpc.Caller, transfers Transfers) {
-	m.engine, m.rpc, m.transfers = caller.Engine, caller, transfers
-	m.subscriber.components, m.scheduler.components, m.monitor.components = &m.components, &m.components, &m.components
+	m.rpc, m.verifier = caller, verifier{rpc: caller}
+	m.scheduler = scheduler{rpc: caller, verifier: &m.verifier, requester: m}
+	m.monitor = monitor{verifier: &m.verifier}
+	m.subscriber = subscriber{rpc: caller, scheduler: &m.scheduler, monitor: &m.monitor, transfers: transfers}
+}
+
+// updateRunning runs the components while Start or a Repair needs them.
+func (m *Manager) updateRunning(firstPollDelay time.Duration) {
+	e, wasRunning := m.rpc.Engine, m.verifier.isRunning
+	if m.verifier.isRunning = e.GetCloseError() == nil && (e.IsStarted || len(m.operations) > 0); !m.verifier.isRunning {
+		m.scheduler.shutDown()
+		m.subscriber.shutDown()
+		return
+	}
+	if !wasRunning {
+		var targets quorum.Set
+		for _, servers := range e.Ledger.ListUnconfirmed() {
+			targets |= servers
+		}
+		m.scheduler.schedule(targets)
+	}
+	m.subscriber.start(firstPollDelay)
+}
+
+// isRequested holds for every coin of a started wallet, and otherwise for those that a running Repair has selected.
+func (m *Manager) isRequested(id coin.ID) bool {
+	return m.rpc.Engine.IsStarted || slices.ContainsFunc(m.operations, func(o *repairOperation) bool {
+		_, isSelected := o.isFixed[id]
+		return isSelected
+	})
+}
+
+func (m *Manager) handleProgress(fixed []coin.Version) {
+	m.subscriber.update()
+	for _, operation := range m.operations {
+		operation.handleProgress(fixed)
+	}
 }
 
 // Start marks the Engine as started, subscribes to grants, and repairs the unconfirmed coins.
 func (m *Manager) Start() {
-	m.engine.IsStarted = true
-	firstPollDelay := m.engine.DrawDuration(maxFirstPollDelay)
-	if m.engine.Config.DisablePollSpread {
+	m.rpc.Engine.IsStarted = true
+	firstPollDelay := m.rpc.Engine.DrawDuration(maxFirstPollDelay)
+	if m.rpc.Engine.Config.DisablePollSpread {
 		firstPollDelay = 0
 	}
-	m.scheduler.updateRunning(firstPollDelay)
+	m.updateRunning(firstPollDelay)
 }
 
 // Stop undoes Start. The subscriber and the scheduler keep running for a Repair.
 func (m *Manager) Stop() {
-	m.engine.IsStarted = false
+	m.rpc.Engine.IsStarted = false
 	m.monitor.claimTimer.Stop()
-	m.scheduler.updateRunning(0)
+	m.updateRunning(0)
 }
 
 // ScheduleRepair asks for grants to repair the unconfirmed coins on targets.
-func (m *Manager) ScheduleRepair(targets quorum.Set) { m.scheduler.scheduleRepair(targets) }
+func (m *Manager) ScheduleRepair(targets quorum.Set) {
+	if m.verifier.isRunning {
+		m.scheduler.schedule(targets)
+		m.handleProgress(nil)
+	}
+}
 
 // ExcludeCoin keeps id out of repairs until IncludeCoins.
-func (m *Manager) ExcludeCoin(id coin.ID) { m.scheduler.excludeCoin(id) }
+func (m *Manager) ExcludeCoin(id coin.ID) { m.verifier.excludeCoin(id) }
 
 // IncludeCoins ends the exclusion of ids, and schedules their repair.
-func (m *Manager) IncludeCoins(ids []coin.ID) { m.scheduler.includeCoins(ids) }
+func (m *Manager) IncludeCoins(ids []coin.ID) { m.verifier.includeCoins(ids) }
 
 // StoreStatuses stores what the check of statuses has shown, schedules its repairs, and runs then once that is synced.
 func (m *Manager) StoreStatuses(statuses []check.CoinStatus, then func()) {
-	m.scheduler.storeStatuses(statuses, then)
+	m.verifier.storeStatuses(statuses, then)
 }
 
 // ScheduleClaimCheck checks soon whether the sent coins were claimed.

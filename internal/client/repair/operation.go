@@ -15,7 +15,7 @@ const (
 	// maxIdleRounds is how many rounds in a row may fix nothing before Repair reports.
 	maxIdleRounds = 4
 	minRoundDelay = 100 * time.Millisecond
-	// roundTimeout ends a round in which no job runs, because no grant has come.
+	// roundTimeout ends a round in which no run is in progress, because no grant has come.
 	roundTimeout = 3 * time.Second
 )
 
@@ -31,7 +31,7 @@ type Report struct {
 // fixes those that fail, and repeats while a reachable server can still be repaired.
 type repairOperation struct {
 	*engine.Operation
-	*components
+	manager   *Manager
 	progress  func(done, total int)
 	coinCount int
 	// isFixed has an element for each coin that has been open.
@@ -50,15 +50,15 @@ type repairOperation struct {
 
 // Repair starts an operation that brings ids, or all held coins if ids is nil, to every reachable server.
 func (m *Manager) Repair(ids []coin.ID, timeout time.Duration, progress func(done, total int), done func(Report, error)) engine.Cancel {
-	versions, err := m.engine.Ledger.SelectHeldCoins(ids)
-	r := &repairOperation{components: &m.components, progress: progress, coinCount: len(versions), isFixed: map[coin.ID]bool{}, lateBudget: check.NewLateBudget(m.engine.Now(), timeout)}
-	r.Operation = m.engine.StartOperation(timeout, func(err error) {
+	versions, err := m.rpc.Engine.Ledger.SelectHeldCoins(ids)
+	r := &repairOperation{manager: m, progress: progress, coinCount: len(versions), isFixed: map[coin.ID]bool{}, lateBudget: check.NewLateBudget(m.rpc.Engine.Now(), timeout)}
+	r.Operation = m.rpc.Engine.StartOperation(timeout, func(err error) {
 		r.roundTimer.Stop()
-		m.scheduler.operations = slices.DeleteFunc(slices.Clone(m.scheduler.operations), func(other *repairOperation) bool { return other == r })
-		m.scheduler.updateRunning(0)
+		m.operations = slices.DeleteFunc(slices.Clone(m.operations), func(other *repairOperation) bool { return other == r })
+		m.updateRunning(0)
 		report := Report{CoinCount: r.coinCount, FixedCount: r.fixedCount, Unhealthy: slices.Concat(r.settled, r.open)}
 		slices.SortFunc(report.Unhealthy, func(a, b check.CoinStatus) int { return ledger.CompareVersions(a.Version, b.Version) })
-		m.engine.QueueCallback(func() { done(report, err) })
+		m.rpc.Engine.QueueCallback(func() { done(report, err) })
 	})
 	if err != nil || len(versions) == 0 {
 		r.End(err)
@@ -68,9 +68,9 @@ func (m *Manager) Repair(ids []coin.ID, timeout time.Duration, progress func(don
 		for index, version := range versions {
 			r.open[index].Version, r.isFixed[version.Coin] = version, false
 		}
-		m.scheduler.operations = append(m.scheduler.operations, r)
+		m.operations = append(m.operations, r)
 		// The first poll applies past recoveries while the check runs, so that the check confirms what they left.
-		m.scheduler.updateRunning(0)
+		m.updateRunning(0)
 		r.checkOpenCoins()
 	}
 	return r.Cancel
@@ -83,7 +83,7 @@ func (r *repairOperation) checkOpenCoins() {
 	for index := range r.open {
 		versions[index] = r.open[index].Version
 	}
-	k := check.New(r.rpc, versions, func() bool { return r.IsEnded }, r.startRound)
+	k := check.New(r.manager.rpc, versions, func() bool { return r.IsEnded }, r.startRound)
 	k.TrustsMemos, k.LateBudget = true, r.lateBudget
 	k.Advance()
 }
@@ -104,7 +104,7 @@ func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 		}
 	}
 	r.reportProgress(r.coinCount - len(r.open))
-	r.scheduler.storeStatuses(statuses, func() {
+	r.manager.verifier.storeStatuses(statuses, func() {
 		if r.idleRoundCount++; len(r.open) == 0 || r.idleRoundCount > maxIdleRounds {
 			r.End(nil)
 		}
@@ -118,44 +118,44 @@ func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 // scheduleCheck ends the round soon once the scheduler has no work on the targets, and otherwise if it makes no progress.
 func (r *repairOperation) scheduleCheck() {
 	delay := roundTimeout
-	if (r.scheduler.pending|r.scheduler.busy)&r.targets == 0 {
+	if r.isSchedulerIdle() {
 		delay = minRoundDelay * (1<<r.idleRoundCount - 1)
 	}
 	r.roundTimer.Stop()
-	r.roundTimer = r.engine.StartTimer(delay, func() {
-		for target := range (r.scheduler.busy & r.targets).Members() {
-			if r.scheduler.targets[target].job != nil && r.scheduler.timeoutCounts[target] == 0 {
-				r.scheduleCheck()
-				return
-			}
+	r.roundTimer = r.manager.rpc.Engine.StartTimer(delay, func() {
+		if slices.ContainsFunc(r.manager.scheduler.targets, func(t *target) bool { return r.targets.Has(t.server) && t.state == stateRunning && t.failureCount == 0 }) {
+			r.scheduleCheck()
+		} else {
+			r.checkOpenCoins()
 		}
-		r.checkOpenCoins()
 	})
 }
 
 func (r *repairOperation) reportProgress(doneCount int) {
 	if r.progress != nil {
-		r.engine.QueueCallback(func() { r.progress(doneCount, r.coinCount) })
+		r.manager.rpc.Engine.QueueCallback(func() { r.progress(doneCount, r.coinCount) })
 	}
 }
 
-// notifyOperations tells each running Repair that the scheduler has fixed coins or has less work.
-func (r *scheduler) notifyOperations(fixed []coin.Version) {
-	for _, o := range r.operations {
-		hasProgress := false
-		for _, version := range fixed {
-			isFixed, isSelected := o.isFixed[version.Coin]
-			if hasProgress = hasProgress || isSelected; isSelected && !isFixed {
-				o.isFixed[version.Coin] = true
-				o.fixedCount++
-			}
+func (r *repairOperation) isSchedulerIdle() bool {
+	return r.manager.scheduler.findTargets(stateAwaitingGrant, stateRunning, stateBackingOff)&r.targets == 0
+}
+
+// handleProgress follows a fix, or a change of the scheduler's work.
+func (r *repairOperation) handleProgress(fixed []coin.Version) {
+	hasProgress := false
+	for _, version := range fixed {
+		isFixed, isSelected := r.isFixed[version.Coin]
+		if hasProgress = hasProgress || isSelected; isSelected && !isFixed {
+			r.isFixed[version.Coin] = true
+			r.fixedCount++
 		}
-		if hasProgress {
-			o.idleRoundCount = 0
-			o.reportProgress(min(o.coinCount-len(o.open)+o.fixedCount, o.coinCount))
-		}
-		if o.targets != 0 && (hasProgress || (r.pending|r.busy)&o.targets == 0) {
-			o.scheduleCheck()
-		}
+	}
+	if hasProgress {
+		r.idleRoundCount = 0
+		r.reportProgress(min(r.coinCount-len(r.open)+r.fixedCount, r.coinCount))
+	}
+	if r.targets != 0 && (hasProgress || r.isSchedulerIdle()) {
+		r.scheduleCheck()
 	}
 }

@@ -29,8 +29,8 @@ const (
 	// plus grantRoundTrips, or absentTargetTimeout if no target serves. The time doubles with each such poll.
 	minGrantTimeout, absentTargetTimeout = 300 * time.Millisecond, 2 * time.Second
 	grantRoundTrips                      = 3
-	// After grantTimeoutsPerServer such polls, the primary and the backup change roles.
-	grantTimeoutsPerServer = 3
+	// After maxGrantTimeouts such polls, the wallet asks a relay without a grant.
+	maxGrantTimeouts = 3
 	// maxSupersededPolls bounds the earlier polls of one subscription that stay open.
 	maxSupersededPolls = 8
 )
@@ -52,7 +52,11 @@ type subscription struct {
 
 // subscriber keeps a primary and a backup subscription, through which the servers tell the wallet when to repair.
 type subscriber struct {
-	*components
+	rpc       *rpc.Caller
+	scheduler *scheduler
+	monitor   *monitor
+	transfers Transfers
+
 	id, sequence  uint32
 	subscriptions [SubscriptionCount]subscription
 	// pollTimer is pending whenever the subscriber runs.
@@ -70,7 +74,7 @@ type subscriber struct {
 // start sends the first poll after delay, unless the subscriber runs.
 func (s *subscriber) start(delay time.Duration) {
 	if !s.pollTimer.IsPending() {
-		*s = subscriber{components: s.components, id: uint32(s.engine.Jitter.Uint64())}
+		*s = subscriber{rpc: s.rpc, scheduler: s.scheduler, monitor: s.monitor, transfers: s.transfers, id: uint32(s.rpc.Engine.Jitter.Uint64())}
 		s.schedulePoll(delay)
 	}
 }
@@ -90,16 +94,19 @@ func (s *subscriber) shutDown() {
 
 // schedulePoll polls after delay, unless a poll is due sooner.
 func (s *subscriber) schedulePoll(delay time.Duration) {
-	if !s.pollTimer.IsPending() || s.engine.Now()+delay < s.pollAt {
+	if !s.pollTimer.IsPending() || s.rpc.Engine.Now()+delay < s.pollAt {
 		s.pollTimer.Stop()
-		s.pollTimer, s.pollAt = s.engine.StartTimer(delay, func() { s.poll(true) }), s.engine.Now()+delay
+		s.pollTimer, s.pollAt = s.rpc.Engine.StartTimer(delay, func() { s.poll(true) }), s.rpc.Engine.Now()+delay
 	}
 }
 
+// getAwaited returns the targets for which the wallet needs a grant.
+func (s *subscriber) getAwaited() quorum.Set { return s.scheduler.findTargets(stateAwaitingGrant) }
+
 // isOutdated reports whether a server lacks something that decides the wallet's grants.
 func (s *subscriber) isOutdated() bool {
-	return s.scheduler.getAwaited()&^s.reportedPending != 0 || s.transfers.IsStalled() && !s.isStallReported ||
-		s.engine.Ledger.GetNewestStamps().Vote > min(s.subscriptions[0].coveredStamp, s.subscriptions[1].coveredStamp)
+	return s.getAwaited()&^s.reportedPending != 0 || s.transfers.IsStalled() && !s.isStallReported ||
+		s.rpc.Engine.Ledger.GetNewestStamps().Vote > min(s.subscriptions[0].coveredStamp, s.subscriptions[1].coveredStamp)
 }
 
 // update polls if the subscriptions are outdated. While a poll is in flight, its answer does so, unless that poll is backing off.
@@ -114,24 +121,20 @@ func (s *subscriber) update() {
 func (s *subscriber) poll(isPeriodic bool) {
 	s.isPollRequested = false
 	s.pollTimer.Stop()
-	s.schedulePoll(wire.PollInterval - s.engine.DrawDuration(maxPollJitter))
-	if s.engine.Ledger.CountHoldings() == 0 {
+	s.schedulePoll(wire.PollInterval - s.rpc.Engine.DrawDuration(maxPollJitter))
+	if s.rpc.Engine.Ledger.CountHoldings() == 0 {
 		return
 	}
 	primary, backup := &s.subscriptions[0], &s.subscriptions[1]
 	hasNews := s.isOutdated()
-	if isPeriodic && s.grantTimeoutCount == grantTimeoutsPerServer && backup.current != nil {
-		// The primary may be unable to reach a target that the backup reaches.
-		primary.server, backup.server, hasNews = backup.server, primary.server, true
-	}
 	hasNews = s.choosePollServer(primary, backup) || hasNews
 	hasNews = s.choosePollServer(backup, primary) || hasNews
 	s.sequence++
-	s.reportedPending, s.isStallReported = s.scheduler.getAwaited(), s.transfers.IsStalled()
+	s.reportedPending, s.isStallReported = s.getAwaited(), s.transfers.IsStalled()
 	poll := wire.Poll{
 		Subscriber: s.id, Sequence: s.sequence, Partner: backup.server, IsStalled: s.isStallReported,
-		IsLarge: s.engine.Ledger.CountHoldings() > wire.MinGrantCoins, Pending: s.reportedPending, Busy: s.scheduler.busy,
-		Handled: s.engine.Ledger.ListHandled(), Stamps: s.engine.Ledger.GetNewestStamps(),
+		IsLarge: s.rpc.Engine.Ledger.CountHoldings() > wire.MaxSmallRepairCoins, Pending: s.reportedPending, Busy: s.scheduler.findTargets(stateRunning),
+		Handled: s.rpc.Engine.Ledger.ListHandled(), Stamps: s.rpc.Engine.Ledger.GetNewestStamps(),
 	}
 	s.sendPoll(primary, poll)
 	poll.Partner = primary.server
@@ -151,7 +154,7 @@ func (s *subscriber) choosePollServer(sub, other *subscription) bool {
 	}
 	candidates := s.rpc.Serving
 	if candidates.Len() < len(s.subscriptions) {
-		candidates = s.engine.Size.All()
+		candidates = s.rpc.Engine.Size.All()
 	}
 	if other.current != nil || other.isConfirmed || sub != &s.subscriptions[0] {
 		candidates = candidates.Without(other.server)
@@ -181,7 +184,7 @@ func (s *subscriber) supersedePoll(sub *subscription) {
 		s.rpc.CloseCall(sub.superseded[index])
 		sub.superseded = slices.Delete(sub.superseded, index, index+1)
 	}
-	for len(sub.superseded) > 1 && sub.superseded[1].IsReleased() && s.engine.Now()-sub.superseded[1].SentAt > wire.MaxJournalLag {
+	for len(sub.superseded) > 1 && sub.superseded[1].IsReleased() && s.rpc.Engine.Now()-sub.superseded[1].SentAt > wire.MaxJournalLag {
 		closePoll(0)
 	}
 	// During an outage, only the oldest poll has reached a server.
@@ -196,8 +199,8 @@ func (s *subscriber) transmitPoll(sub *subscription) {
 		sub.current.ReleaseRequest()
 		return
 	}
-	timeout := s.engine.ComputeBackoff(s.rpc.GetTimeout()+pollSlack, wire.PollInterval/2, int(sub.failureCount)/pollsPerServer)
-	sub.retryTimer = s.engine.StartTimer(timeout, func() {
+	timeout := s.rpc.Engine.ComputeBackoff(s.rpc.GetTimeout()+pollSlack, wire.PollInterval/2, int(sub.failureCount)/pollsPerServer)
+	sub.retryTimer = s.rpc.Engine.StartTimer(timeout, func() {
 		// The count wraps within its highest backoff.
 		if sub.failureCount++; sub.failureCount == 0 {
 			sub.failureCount = 128
@@ -221,7 +224,7 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		return
 	}
 	// A poll that was delayed may have missed the return of a quorum.
-	hasQuorumReturned := isAnswer && (sub.failureCount > 0 || len(notice.Recoveries) > 0) && notice.Serving.Len() >= s.engine.Size.Quorum()
+	hasQuorumReturned := isAnswer && (sub.failureCount > 0 || len(notice.Recoveries) > 0) && notice.Serving.Len() >= s.rpc.Engine.Size.Quorum()
 	if isAnswer {
 		sub.isConfirmed, sub.failureCount = true, 0
 		sub.retryTimer.Stop()
@@ -230,12 +233,12 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		}
 		k.ReleaseRequest()
 	}
-	s.rpc.Serving = notice.Serving & s.engine.Size.All()
+	s.rpc.Serving = notice.Serving & s.rpc.Engine.Size.All()
 	isComplete := s.scheduler.applyRecoveries(notice.Recoveries)
 	if notice.IsSubscribed && notice.Sequence == s.sequence {
 		// The server has queued the wallet for the recoveries that it reported.
 		for _, recovery := range notice.Recoveries {
-			s.reportedPending |= s.scheduler.getAwaited() & quorum.Set(0).With(recovery.Server)
+			s.reportedPending |= s.getAwaited() & quorum.Set(0).With(recovery.Server)
 		}
 	}
 	if !isComplete {
@@ -247,7 +250,7 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		s.transfers.ResumeStalled()
 	}
 	for _, grant := range notice.Grants {
-		s.grantTimeoutCount = 0
+		s.grantTimeoutCount, s.reportedPending = 0, s.reportedPending.Without(grant.Target)
 		s.scheduler.handleGrant(grant, k.Server)
 	}
 	if isAnswer {
@@ -262,10 +265,11 @@ func (s *subscriber) handlePollRequest(server coin.ServerIndex, notice *wire.Not
 	for _, grant := range notice.Grants {
 		s.rpc.DeclineGrant(grant.ID, server)
 	}
-	if latest := s.subscriptions[0].current; !s.isPollRequested || s.engine.Now()-latest.SentAt > s.rpc.GetTimeout() {
-		s.rpc.Serving = notice.Serving & s.engine.Size.All()
+	if latest := s.subscriptions[0].current; !s.isPollRequested || s.rpc.Engine.Now()-latest.SentAt > s.rpc.GetTimeout() {
+		s.rpc.Serving = notice.Serving & s.rpc.Engine.Size.All()
 		s.isStallReported = false
 		s.transfers.ResumeStalled()
+		s.scheduler.probeRelays()
 		s.poll(false)
 		s.isPollRequested = true
 	}
@@ -281,10 +285,12 @@ func (s *subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 		return
 	}
 	// A wallet without a key coin on any server gets no grant, and must repair to have one again. So must one
-	// that a second poll does not subscribe either, because the server has no room.
-	if _, hasKey := s.rpc.ChooseKeyCoin(sub.server); !notice.IsSubscribed && (!hasKey || s.grantTimeoutCount > 0) {
-		for target := range (s.scheduler.getAwaited() & s.rpc.Serving).Members() {
-			s.scheduler.handleGrant(wire.Grant{Target: target, CoinLimit: wire.MinGrantCoins, Issuers: s.rpc.Serving, RelayDelay: rpc.RelayTimeout}, sub.server)
+	// that a second poll does not subscribe either, because the server has no room, and one whose primary withholds grants.
+	_, hasKey := s.rpc.ChooseKeyCoin(sub.server)
+	if !notice.IsSubscribed && (!hasKey || s.grantTimeoutCount > 0) || s.grantTimeoutCount >= maxGrantTimeouts {
+		for target := range (s.getAwaited() & s.rpc.Serving).Members() {
+			s.reportedPending = s.reportedPending.Without(target)
+			s.scheduler.handleGrant(wire.Grant{Target: target}, backup.server)
 		}
 	}
 	s.awaitGrants(notice.QueueDelay)
@@ -292,12 +298,12 @@ func (s *subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 
 // awaitGrants schedules another poll if the wallet awaits a grant, which the server expects to send within queueDelay.
 func (s *subscriber) awaitGrants(queueDelay time.Duration) {
-	if s.pollTimer.IsPending() && s.scheduler.getAwaited() != 0 {
+	if s.pollTimer.IsPending() && s.getAwaited() != 0 {
 		timeout := minGrantTimeout + grantRoundTrips*s.rpc.GetTimeout() + 2*queueDelay
-		if s.scheduler.getAwaited()&s.rpc.Serving == 0 {
+		if s.getAwaited()&s.rpc.Serving == 0 {
 			timeout = absentTargetTimeout
 		}
-		s.schedulePoll(s.engine.ComputeBackoff(timeout, wire.PollInterval, int(s.grantTimeoutCount)))
+		s.schedulePoll(s.rpc.Engine.ComputeBackoff(timeout, wire.PollInterval, int(s.grantTimeoutCount)))
 		s.grantTimeoutCount = min(s.grantTimeoutCount+1, 8)
 	}
 }

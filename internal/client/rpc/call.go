@@ -18,7 +18,7 @@ type Call struct {
 	Server coin.ServerIndex
 	// Request is an empty poll after ReleaseRequest.
 	Request *wire.Request
-	// OnReply runs for the first reply other than StatusBusy, and for every reply to a poll.
+	// OnReply runs for the first reply other than StatusBusy, and for every reply to an OpPoll or OpCollect.
 	// Its reply is nil if the server cannot open a request under key shares.
 	OnReply func(*Call, *wire.Reply)
 
@@ -144,13 +144,14 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 		return
 	}
 	original := k.original
-	// A notice with a grant may have been pushed long after a poll whose answer was lost.
-	if !original.isAnswered && (reply.Notice == nil || len(reply.Notice.Grants) == 0) {
-		c.measureRoundTrip(k)
-	}
-	original.isAnswered = true
-	if k.Request.Op != wire.OpPoll {
-		c.CloseCall(original)
+	// An OpCollect stays open and may be repeated. A notice with a grant may have been pushed long after a poll whose answer was lost.
+	if k.Request.Op != wire.OpCollect {
+		if !original.isAnswered && (reply.Notice == nil || len(reply.Notice.Grants) == 0) {
+			c.measureRoundTrip(k)
+		}
+		if original.isAnswered = true; k.Request.Op != wire.OpPoll {
+			c.CloseCall(original)
+		}
 	}
 	if c.Engine.Config.Observer != nil {
 		c.Engine.Config.Observer.ObserveReply(k.Server, k.Request, &reply, original.SentAt)
@@ -190,5 +191,5 @@ func (c *Caller) replaceKey(k *Call) {
 
 // isAnswerTo reports whether reply has the operation and the length that request calls for.
 func isAnswerTo(reply *wire.Reply, request *wire.Request) bool {
-	return reply.Op == request.Op && (reply.Status != wire.StatusOK || len(reply.Reports)+len(reply.Results) == len(request.Coins))
+	return reply.Op == request.Op && (reply.Status != wire.StatusOK || reply.Op == wire.OpCollect || len(reply.Reports)+len(reply.Results) == len(request.Coins))
 }

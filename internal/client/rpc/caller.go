@@ -22,12 +22,12 @@ type Caller struct {
 	// preferredKeys holds, for each server that has missed a key, a coin seen to pass there since.
 	preferredKeys map[coin.ServerIndex]coin.ID
 
-	repairs   RepairScheduler
+	Repairs   RepairScheduler
 	calls     map[channel.RequestID]*Call
 	roundTrip roundTrip
 }
 
 // Init prepares c, which takes every server to serve.
 func (c *Caller) Init(e *engine.Engine, repairs RepairScheduler) {
-	c.Engine, c.repairs, c.Serving, c.calls = e, repairs, e.Size.All(), map[channel.RequestID]*Call{}
+	c.Engine, c.Repairs, c.Serving, c.calls = e, repairs, e.Size.All(), map[channel.RequestID]*Call{}
 }

@@ -17,7 +17,7 @@ const (
 	serverTimeout     = 200 * time.Millisecond
 	timeoutPerCoin    = time.Millisecond
 	defaultMaxTimeout = time.Minute
-	// RelayTimeout is added for a relayed request without a grant, which states the relay's delay.
+	// RelayTimeout is added for a relayed request.
 	RelayTimeout = time.Second
 	// DefaultSendCount is how often an exchange transmits a request.
 	DefaultSendCount = 4
@@ -33,8 +33,6 @@ type Exchange struct {
 	// OnEnd runs once, when every call is answered, the last timeout or a grace
 	// period has passed, or End is called. It does not run after Close.
 	OnEnd func()
-	// OnRetry, if not nil, runs before each retransmission, and may add calls.
-	OnRetry func()
 	// EndsAtTimeout, if not nil, runs at each timeout, and returns true to end instead of retransmitting.
 	EndsAtTimeout func() bool
 	// MaxSendCount is DefaultSendCount if zero.
@@ -43,8 +41,6 @@ type Exchange struct {
 	MaxTimeout time.Duration
 	// MaxQueueing, if not zero, limits how much late replies can add to the timeout.
 	MaxQueueing time.Duration
-	// SendBefore, if not zero, is the time after which nothing is retransmitted.
-	SendBefore time.Duration
 	// FastRetransmitCount, if not zero, is the number of replies to the first transmission that show that the
 	// path is not queued. The missing ones then count as lost after a reorder window, as in RFC 9002, section 6.1.
 	FastRetransmitCount int
@@ -96,7 +92,7 @@ func (e *Exchange) getRoundTripTimeout() time.Duration {
 // through a relay again: a fallback to direct packets would add load exactly when a server is overloaded.
 func (e *Exchange) Start(via Path) {
 	e.StartedAt, e.via, e.roundTripTimeout = e.Caller.Engine.Now(), via, e.getRoundTripTimeout()
-	if via.UseRelay && via.Header.FixCount == 0 {
+	if via.UseRelay {
 		e.Timeout, e.MaxSendCount = e.Timeout+RelayTimeout, 2
 	}
 	e.MaxSendCount = cmp.Or(e.MaxSendCount, DefaultSendCount)
@@ -107,20 +103,8 @@ func (e *Exchange) Start(via Path) {
 func (e *Exchange) transmit() {
 	c, via := e.Caller, e.via
 	c.Transmit(e.calls, via)
-	// A grant has paid for the job, and a second copy spares it most further timeouts, as in RFC 9002, section 6.2.4.
-	if e.sendCount > 0 && via.Header.Grant != 0 && !via.UseStream {
-		c.Transmit(e.calls, via)
-	}
-	e.scheduleRetry(c.Engine.ComputeBackoff(e.Timeout, e.MaxTimeout, max(e.sendCount-e.countProbes(), 0)))
+	e.scheduleRetry(c.Engine.ComputeBackoff(e.Timeout, e.MaxTimeout, e.sendCount))
 	e.sendCount++
-}
-
-// countProbes returns how many retransmissions precede the first doubling of the timeout.
-func (e *Exchange) countProbes() int {
-	if e.via.Header.Grant != 0 {
-		return 1
-	}
-	return 0
 }
 
 func (e *Exchange) scheduleRetry(delay time.Duration) {
@@ -142,15 +126,11 @@ func (e *Exchange) retry() {
 		e.scheduleRetry(e.Timeout)
 		return
 	}
-	if e.sendCount >= e.MaxSendCount || e.SendBefore != 0 && c.Engine.Now() >= e.SendBefore || e.EndsAtTimeout != nil && e.EndsAtTimeout() {
+	if e.sendCount >= e.MaxSendCount || e.EndsAtTimeout != nil && e.EndsAtTimeout() {
 		e.End()
 		return
 	}
-	if e.OnRetry != nil {
-		e.OnRetry()
-	}
-	// A grant is tied to its relay.
-	if e.via.UseRelay && e.via.Header.FixCount == 0 {
+	if e.via.UseRelay {
 		e.via = cmp.Or(c.ChooseRelay(quorum.Set(0).With(e.via.Relay)), e.via)
 	}
 	e.transmit()
@@ -170,22 +150,14 @@ func (e *Exchange) handleReply(k *Call, reply *wire.Reply) {
 	if e.missingCount == 0 {
 		e.End()
 	}
-	// A stream loses nothing, but the replies to a grant's bundle arrive together, so a missing one shows a late issuer.
-	if len(e.calls)-e.missingCount == e.FastRetransmitCount && e.sendCount == 1 && (!k.getLatest().via.UseStream || e.via.Header.Grant != 0) {
+	// A stream loses nothing.
+	if len(e.calls)-e.missingCount == e.FastRetransmitCount && e.sendCount == 1 && !k.getLatest().via.UseStream {
 		e.RetryWithin(max(e.GetElapsed()*3/4, minReorderWindow))
 	}
 }
 
 // CountCalls returns the number of added requests.
 func (e *Exchange) CountCalls() int { return len(e.calls) }
-
-// CountOpenSends returns how often the requests have been transmitted, or 0 after Close.
-func (e *Exchange) CountOpenSends() int {
-	if e.isClosed {
-		return 0
-	}
-	return e.sendCount
-}
 
 // LimitRetransmissions cancels the grace period, and allows one more retransmission after the full timeout.
 func (e *Exchange) LimitRetransmissions() {

@@ -135,9 +135,9 @@ func (c *Caller) sendBundles(calls []*Call, frameBytes int, via Path) {
 	}
 }
 
-// DeclineGrant returns the credit of grant to relay.
+// DeclineGrant tells relay that grant needs no repetition.
 func (c *Caller) DeclineGrant(grant uint32, relay coin.ServerIndex) {
-	c.sendBundles(nil, 0, Path{Relay: relay, Header: wire.BundleHeader{Grant: grant}})
+	c.sendBundles(nil, 0, Path{Relay: relay, Header: wire.BundleHeader{Declined: grant}})
 }
 
 // ChooseRelay returns the path through a random serving server outside excluded, or the direct one if there is none.

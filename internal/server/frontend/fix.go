@@ -95,6 +95,7 @@ func (f *Frontend) applyFixes(b *requestBatch) {
 		if results, view, now := f.config.Writer.InstallFixes(b.results[:0], fixes[:fixCount]); view != nil {
 			reply := f.buildReply(wire.OpFix, view, now)
 			b.results = results
+			f.flow.allowance.AddInstalled(len(results))
 			b.sealer.Expect(f.config.Random, fixCount)
 			for index, fix := range fixes[:fixCount] {
 				reply.Results, results = results[:coinCounts[index]], results[coinCounts[index]:]

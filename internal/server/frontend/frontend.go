@@ -17,7 +17,9 @@ import (
 	"example.com/lodestone/internal/server/outbox"
 	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/server/repair"
+	"example.com/lodestone/internal/server/repairrelay"
 	"example.com/lodestone/internal/server/step"
+	"example.com/lodestone/internal/server/subscription"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 	"example.com/lodestone/internal/workqueue"
@@ -38,19 +40,21 @@ type Writer interface {
 
 // Config holds the dependencies of a Frontend. All are safe for concurrent use.
 type Config struct {
-	Self       coin.ServerIndex
-	Size       quorum.Size
-	ChannelKey hpke.PrivateKey
-	Network    relay.Network
-	Random     entropy.Source
-	Store      *store.Store
-	Members    *membership.Shared
-	Relay      *relay.Relay
-	Outbox     *outbox.Outbox
-	Grants     *flowcontrol.Controller
-	Issuer     *repair.Issuer
-	Target     *repair.Target
-	Writer     Writer
+	Self          coin.ServerIndex
+	Size          quorum.Size
+	ChannelKey    hpke.PrivateKey
+	Network       relay.Network
+	Random        entropy.Source
+	Store         *store.Store
+	Members       *membership.Shared
+	Relay         *relay.Relay
+	Outbox        *outbox.Outbox
+	Pacer         *flowcontrol.Pacer
+	Subscriptions *subscription.Service
+	Repairs       *repairrelay.Service
+	Issuer        *repair.Issuer
+	Target        *repair.Target
+	Writer        Writer
 	// StartWorker is that of server.Config.
 	StartWorker func(run func())
 	// ObserveLatency receives the round-trip time of each ticket check. It may be nil.
@@ -63,6 +67,7 @@ type Frontend struct {
 	// others is the set of all peers.
 	others quorum.Set
 	fixes  fixPipeline
+	flow   repairFlow
 
 	mutex           sync.Mutex
 	publicKeyBudget tokenBucket
@@ -73,6 +78,7 @@ type Frontend struct {
 func New(config Config) *Frontend {
 	return &Frontend{
 		config: config, others: config.Size.All().Without(config.Self), publicKeyBudget: tokenBucket{tokens: PublicKeyBurst},
+		flow:  repairFlow{allowance: flowcontrol.NewAllowance()},
 		fixes: fixPipeline{verifiers: workqueue.New(config.StartWorker, max(runtime.GOMAXPROCS(0)/2, 1)), installer: workqueue.New(config.StartWorker, 1)},
 	}
 }
@@ -80,17 +86,18 @@ func New(config Config) *Frontend {
 // HandlePackets serves or relays the frames of packets, which it does not retain.
 func (f *Frontend) HandlePackets(packets []wire.Packet) {
 	b := f.newRequestBatch()
-	b.requests = f.config.Relay.RoutePackets(b.requests, packets, b.view.Live)
+	f.config.Relay.RoutePackets(&b.inbound, packets, b.view.Live)
+	f.handleRepairBundles(b)
 	f.finishRequestBatch(b)
 }
 
-// Tick runs the timeouts of fixes and of the relay, and pushes grants. If isPingDue, the relay pings its peers.
-func (f *Frontend) Tick(isPingDue bool) {
-	b := f.newRequestBatch()
+// Tick advances the repairs, and runs the timeouts of fixes and of the relay. If isPingDue, the relay
+// pings its peers. servingDelay estimates the time until this server serves. Calls must not overlap.
+func (f *Frontend) Tick(isPingDue bool, servingDelay time.Duration) {
 	f.tickTarget()
-	f.config.Relay.ObserveProcesses(&b.view.Processes)
+	b := f.newRequestBatch()
+	f.tickRepairs(b, servingDelay)
 	f.config.Relay.Tick(isPingDue)
-	f.pushGrants(b)
 	f.finishRequestBatch(b)
 }
 

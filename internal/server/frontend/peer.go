@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
 )
@@ -16,7 +17,7 @@ func (f *Frontend) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) 
 	var ping *wire.Ping
 	for _, data := range messages {
 		if wire.IsRelayed(data) {
-			b.requests = f.config.Relay.RouteBatch(b.requests, from, data)
+			f.config.Relay.RouteBatch(&b.inbound, from, data)
 			continue
 		}
 		message, err := wire.ParsePeerMessage(data)
@@ -31,9 +32,17 @@ func (f *Frontend) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) 
 			f.answerTicketCheck(from, message)
 		case *wire.TicketCheckReply:
 			f.handleVerdicts(from, message)
+		case *wire.IssueRequest:
+			f.answerIssueRequest(b, from, message)
+		case *wire.IssueReply:
+			f.config.Repairs.HandleIssueReply(&b.repairs, from, message, b.now)
 		default:
 			parsed = append(parsed, message)
 		}
+	}
+	if len(b.inbound.FixReplies) > 0 {
+		f.config.Repairs.HandleFixReplies(&b.repairs, from, b.inbound.FixReplies, b.now)
+		b.inbound.FixReplies = fifo.Truncate(b.inbound.FixReplies)
 	}
 	f.config.Writer.HandleStateMessages(from, parsed)
 	f.finishRequestBatch(b)

@@ -11,10 +11,11 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/protocol/ticket"
-	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/outbox"
+	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/server/repair"
+	"example.com/lodestone/internal/server/repairrelay"
 	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/wire"
@@ -33,20 +34,21 @@ type requestBatch struct {
 	view *membership.View
 	now  time.Duration
 
-	requests, publicKeyRequests, sealedFixes []route.Request
-	headers                                  [sliceSize]channel.Header
-	ids                                      []coin.ID
-	parser                                   wire.RequestParser
-	request                                  wire.Request
-	results                                  []replica.Result
-	claims                                   ticket.Claims
-	shares                                   channel.Shares
-	sealer                                   outbox.Sealer
-	plaintext                                []byte
+	inbound                        relay.Inbound
+	publicKeyRequests, sealedFixes []route.Request
+	headers                        [sliceSize]channel.Header
+	ids                            []coin.ID
+	parser                         wire.RequestParser
+	request                        wire.Request
+	results                        []replica.Result
+	claims                         ticket.Claims
+	shares                         channel.Shares
+	sealer                         outbox.Sealer
+	plaintext                      []byte
 
 	calls          []*step.Call
 	fixes, decided []*repair.Fix
-	pushes         []flowcontrol.Push
+	repairs        repairrelay.Output
 	counters       Counters
 }
 
@@ -60,14 +62,14 @@ func (f *Frontend) newRequestBatch() *requestBatch {
 
 // finishRequestBatch serves the requests of b, then recycles it. Public-key requests go last, since each delays the rest.
 func (f *Frontend) finishRequestBatch(b *requestBatch) {
-	b.requests = slices.DeleteFunc(b.requests, func(request route.Request) bool {
+	b.inbound.Requests = slices.DeleteFunc(b.inbound.Requests, func(request route.Request) bool {
 		isFix := channel.IsTicketKeyed(request.Frame)
 		if isFix {
 			b.sealedFixes = append(b.sealedFixes, request)
 		}
 		return isFix
 	})
-	f.serveSlices(b, b.requests)
+	f.serveSlices(b, b.inbound.Requests)
 	for fixes := range slices.Chunk(b.sealedFixes, fixesPerTask) {
 		f.queueSealedFixes(b, fixes)
 	}
@@ -78,12 +80,13 @@ func (f *Frontend) finishRequestBatch(b *requestBatch) {
 	if len(b.fixes) > 0 {
 		f.submitFixes(slices.Clone(b.fixes))
 	}
+	f.sendRepairOutput(b)
 	if b.counters != (Counters{}) {
 		f.mutex.Lock()
 		f.counters.add(&b.counters)
 		f.mutex.Unlock()
 	}
-	b.requests, b.publicKeyRequests, b.fixes = fifo.Truncate(b.requests), fifo.Truncate(b.publicKeyRequests), fifo.Truncate(b.fixes)
+	b.inbound.Requests, b.publicKeyRequests, b.fixes = fifo.Truncate(b.inbound.Requests), fifo.Truncate(b.publicKeyRequests), fifo.Truncate(b.fixes)
 	b.sealedFixes, b.counters = fifo.Truncate(b.sealedFixes), Counters{}
 	b.sealer.DropNonces()
 	requestBatchPool.Put(b)
@@ -165,7 +168,8 @@ func (f *Frontend) servePublicKeyRequest(b *requestBatch, request *route.Request
 		b.counters.MalformedRequests++
 		return
 	}
-	f.serveRequest(b, request, &channel.Header{Kind: channel.KindPublicKey}, &session, plaintext)
+	header, _ := channel.ParseHeader(request.Frame)
+	f.serveRequest(b, request, &header, &session, plaintext)
 }
 
 // serveRequest answers a poll or a request for a ticket, queues a fix, and makes a call of anything else.
@@ -179,21 +183,25 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 	}
 	// A relay knows the wallet's transport, and limits the reply to a check itself.
 	needsStream := request.Op.NeedsStream(header.Kind == channel.KindKeyed || origin.Route.IsRelayed())
-	if err != nil || request.Op == wire.OpTicket && !f.others.Has(request.Target) || needsStream && origin.Route.Endpoint.Stream == 0 ||
+	if err != nil || (request.Op == wire.OpTicket || request.Op == wire.OpCollect) && !f.others.Has(request.Target) ||
+		request.Op == wire.OpCollect && origin.Route.IsRelayed() || needsStream && origin.Route.Endpoint.Stream == 0 ||
 		header.Kind == channel.KindTicketKeyed && request.Op != wire.OpFix {
 		b.counters.MalformedRequests++
 		return
 	}
 	reply := f.buildReply(request.Op, b.view, b.now)
+	sender := route.Origin{Route: origin.Route, Session: *session, KeyCoin: header.KeyCoin, IsKeyed: header.Kind == channel.KindKeyed, Size: len(origin.Frame)}
 	switch {
 	case !b.view.Serving.Has(f.config.Self):
 		reply.Status = wire.StatusRecovering
 	case f.config.Outbox.IsFull():
 		reply.Status = wire.StatusBusy
 	case request.Op == wire.OpPoll:
-		reply.Notice = f.config.Grants.HandlePoll(request.Poll, &flowcontrol.PollOrigin{
-			Route: origin.Route, Session: *session, KeyCoin: header.KeyCoin, IsKeyed: header.Kind == channel.KindKeyed, Size: len(origin.Frame),
-		}, b.view, b.now)
+		reply.Notice = f.config.Subscriptions.HandlePoll(request.Poll, &sender, b.view, b.now)
+	case request.Op == wire.OpCollect:
+		f.serveCollect(b, &sender, header.Nonce)
+		b.counters.Requests[request.Op]++
+		return
 	case request.Op == wire.OpTicket:
 		reply.Results = b.results[:0]
 		if f.config.Issuer.IssueTicket(request, &reply, b.view.Epoch, &b.claims, b.now) {
@@ -231,19 +239,6 @@ func (f *Frontend) buildReply(op wire.Op, view *membership.View, now time.Durati
 	return wire.Reply{Op: op, Epoch: view.Epoch, Incarnations: view.Incarnations[f.config.Self], Stamp: f.config.Members.Clock.GetStamp(now)}
 }
 
-// pushGrants sends the grants that flow control allows now.
-func (f *Frontend) pushGrants(b *requestBatch) {
-	b.pushes = f.config.Grants.Tick(b.pushes, b.view, f.config.Relay.GetDelays(), b.now)
-	b.sealer.Expect(f.config.Random, len(b.pushes))
-	for index := range b.pushes {
-		push, reply := &b.pushes[index], f.buildReply(wire.OpPoll, b.view, b.now)
-		reply.Notice = &push.Notice
-		b.sealer.AddReply(&push.Route, &push.Session, &reply)
-	}
-	b.pushes = fifo.Truncate(b.pushes)
-	f.sendOutput(b)
-}
-
 // prepareCall moves the request of b to a Call, and does its work that needs no lock.
 func (f *Frontend) prepareCall(b *requestBatch, path route.Route, header *channel.Header, session *channel.Session) *step.Call {
 	c := step.NewCall()
@@ -251,7 +246,7 @@ func (f *Frontend) prepareCall(b *requestBatch, path route.Route, header *channe
 	c.Parser, b.parser = b.parser, c.Parser
 	f.config.Writer.PrepareCall(c)
 	if c.Request.HandledSum != 0 && header.Kind == channel.KindKeyed {
-		c.Reply.CoveredStamp = f.config.Grants.CoverBallot(header.KeyCoin, c.Request.HandledSum, b.now)
+		c.Reply.CoveredStamp = f.config.Subscriptions.CoverBallot(header.KeyCoin, c.Request.HandledSum, b.now)
 	}
 	return c
 }

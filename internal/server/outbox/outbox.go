@@ -22,6 +22,8 @@ type Message struct {
 	Peer     coin.ServerIndex
 	IsUrgent bool
 	Data     []byte
+	// Deliver, if not nil, is called instead, for a message to this server itself.
+	Deliver func()
 }
 
 // heldQueue holds outputs until their log positions are durable.
@@ -136,6 +138,10 @@ func (b *Outbox) Release(durablePosition uint64) {
 
 func (b *Outbox) sendMessages(messages []Message) {
 	for _, message := range messages {
-		b.network.SendPeer(message.Peer, message.Data, message.IsUrgent)
+		if message.Deliver != nil {
+			message.Deliver()
+		} else {
+			b.network.SendPeer(message.Peer, message.Data, message.IsUrgent)
+		}
 	}
 }

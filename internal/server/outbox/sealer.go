@@ -1,10 +1,7 @@
 package outbox
 
 import (
-	"slices"
-
 	"example.com/lodestone/internal/channel"
-	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/entropy"
 	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
@@ -48,15 +45,11 @@ func (s *Sealer) AddReply(path *route.Route, session *channel.Session, reply *wi
 	}
 	s.unusedNonces = s.unusedNonces[copy(nonce[:], s.unusedNonces):]
 	s.plaintext = reply.Append(s.plaintext[:0])
-	sealed := route.Reply{Route: *path, Frame: session.SealReply(nonce, s.plaintext), IsFixed: isFixed(reply)}
-	if reply.Status == wire.StatusOK {
+	sealed := route.Reply{Route: *path, Frame: session.SealReply(nonce, s.plaintext)}
+	// Notices and relayed tickets show no state of this server's coins.
+	if reply.Status == wire.StatusOK && reply.Op != wire.OpPoll && reply.Op != wire.OpCollect {
 		s.afterSync = append(s.afterSync, sealed)
 	} else {
 		s.immediate = append(s.immediate, sealed)
 	}
-}
-
-// isFixed reports whether reply answers a fix that made a coin pass.
-func isFixed(reply *wire.Reply) bool {
-	return reply.Op == wire.OpFix && slices.Contains(reply.Results, replica.ResultPass)
 }

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
@@ -23,9 +22,6 @@ type replyGroup struct {
 	endpoint wire.Endpoint
 	openedAt time.Duration
 	packet   []byte
-	grant    uint32
-	// fix is the nonce of the group's only request if that is a fix, and zero otherwise.
-	fix channel.Nonce
 	// missingCount is 0 once the group has ended.
 	missingCount int32
 	// remainingBytes is what the amplification limit still allows for the replies of peers.
@@ -45,48 +41,22 @@ type groupTable struct {
 	firstID   uint32
 	groups    fifo.Queue[replyGroup]
 	lingering fifo.Queue[groupDeadline]
-	// fixes holds the latest group of each fix.
-	fixes map[channel.Nonce]uint32
-	// processes holds the process of each server to which fixes were forwarded.
-	processes [coin.MaxServers]uint64
 }
 
-// open returns the ID of group, or false if it repeats a fix that is still unanswered. Peer
-// links are reliable, so that fix waits in a queue, which a second copy would only lengthen.
-func (g *groupTable) open(group replyGroup) (id uint32, ok bool) {
+// open returns the ID of group.
+func (g *groupTable) open(group replyGroup) uint32 {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	id = g.firstID + uint32(g.groups.Len())
-	if group.fix != (channel.Nonce{}) {
-		if previousID, isKnown := g.fixes[group.fix]; isKnown {
-			if previous := g.find(previousID); previous != nil && previous.endpoint == group.endpoint {
-				return 0, false
-			}
-		}
-		g.fixes[group.fix] = id
-	}
+	id := g.firstID + uint32(g.groups.Len())
 	if g.groups.Len() >= maxGroupCount {
 		g.removeOldest()
 	}
 	g.groups.Push(group)
-	return id, true
-}
-
-// ObserveProcesses forwards retransmitted fixes again once processes shows a restart, which empties a target's queue.
-func (r *Relay) ObserveProcesses(processes *[coin.MaxServers]uint64) {
-	g := &r.groups
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.processes != *processes {
-		g.processes = *processes
-		clear(g.fixes)
-	}
+	return id
 }
 
 func (g *groupTable) removeOldest() {
-	if fix := g.groups.Pop().fix; fix != (channel.Nonce{}) && g.fixes[fix] == g.firstID {
-		delete(g.fixes, fix)
-	}
+	g.groups.Pop()
 	g.firstID++
 }
 
@@ -98,17 +68,14 @@ func (g *groupTable) find(id uint32) *replyGroup {
 	return nil
 }
 
-// addReply adds envelope to group id, and the packets and fixes that this completes
+// addReply adds envelope to group id, and the packets that this completes
 // to out. An envelope without a frame stands for a request or reply that was dropped.
-func (g *groupTable) addReply(out *delivery, id uint32, envelope wire.Envelope, isFixed bool) {
+func (g *groupTable) addReply(out *delivery, id uint32, envelope wire.Envelope) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	group := g.find(id)
 	if group == nil {
 		return
-	}
-	if isFixed && group.grant != 0 {
-		out.fixes = append(out.fixes, CompletedFix{Grant: group.grant, Delay: out.now - group.openedAt})
 	}
 	size := wire.PacketHeaderSize + wire.MaxEnvelopeOverhead + len(envelope.Frame)
 	chargedBytes := int32(size)

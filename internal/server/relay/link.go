@@ -20,8 +20,6 @@ const (
 	maxUnacknowledgedBytes = 8 << 20
 	// maxEchoDelay is how long a peer may keep the echo of a ping that followed requests: a flush interval, a Tick, and some slack.
 	maxEchoDelay = 50 * time.Millisecond
-	// standingWindow is the time over which LinkDelay.Standing is a minimum, at least.
-	standingWindow = 100 * time.Millisecond
 	// minRoundTripWindow is how long a minimum round trip is remembered.
 	minRoundTripWindow = time.Minute
 )
@@ -31,10 +29,9 @@ type LinkDelay struct {
 	// RoundTrip is the recent minimum. Queueing is the excess over it, which includes
 	// both sockets and the time until the peer has handled all earlier messages.
 	RoundTrip, Queueing time.Duration
-	// Standing is the lowest recent Queueing. A queue that drains, as after a stall of the peer's machine, does not raise it.
-	Standing time.Duration
-	// Backlog is the peer's latest Ping.Backlog.
-	Backlog uint32
+	// PeerQueueing and Repair are from the peer's latest Ping.
+	PeerQueueing time.Duration
+	Repair       wire.RepairStatus
 }
 
 // link batches the frames for one peer, and measures its delay with a ping behind each batch.
@@ -51,10 +48,13 @@ type link struct {
 	// hasEcho is cleared by the echo, so that a peer sees none while its messages are not handled.
 	hasEcho bool
 	// sentBytes counts the requests since the latest echo. The first of them left at firstSentAt, or that is 0.
-	sentBytes                 int
-	firstSentAt               time.Duration
-	minRoundTrip, minQueueing windowedMinimum
-	delay                     LinkDelay
+	sentBytes    int
+	firstSentAt  time.Duration
+	minRoundTrip windowedMinimum
+	delay        LinkDelay
+	// ownQueueing and ownRepair go into each Ping.
+	ownQueueing time.Duration
+	ownRepair   wire.RepairStatus
 }
 
 // addRequest adds frame to the batch, unless the link is overloaded.
@@ -69,7 +69,7 @@ func (l *link) addRequest(frame wire.RelayedFrame) bool {
 	return true
 }
 
-func (l *link) addReply(frame wire.RelayedFrame) {
+func (l *link) addFrame(frame wire.RelayedFrame) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.appendFrame(frame)
@@ -95,13 +95,12 @@ const (
 )
 
 // flush sends the batch and a ping in one write. The lock keeps them in order.
-func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, backlog uint32, now time.Duration) {
+func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, now time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// An overdue echo shows a queue before the ping has passed it.
 	if l.firstSentAt != 0 && l.delay.RoundTrip != 0 {
 		l.delay.Queueing = max(l.delay.Queueing, now-l.firstSentAt-l.delay.RoundTrip-maxEchoDelay)
-		l.delay.Standing = max(l.delay.Standing, now-l.firstSentAt-l.delay.RoundTrip-maxEchoDelay-2*standingWindow)
 	}
 	size := len(l.fullBatches)*maxBatchSize + len(l.batch)
 	if mode == flushIfIdleOrFull && (size == 0 || size < maxBatchSize && now-l.flushedAt < idleInterval) ||
@@ -119,11 +118,19 @@ func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, bac
 	if l.firstSentAt == 0 && l.sentBytes > 0 && size > 0 {
 		l.firstSentAt = now
 	}
-	ping := &wire.Ping{SentAt: uint64(now.Microseconds()), Backlog: backlog}
+	ping := &wire.Ping{SentAt: uint64(now.Microseconds()), Queueing: uint32(l.ownQueueing.Microseconds()), Repair: l.ownRepair}
 	if l.isPingDue = false; l.hasEcho {
 		ping.Echo, l.hasEcho = uint64((now + l.echoOffset).Microseconds()), false
 	}
 	network.SendPeer(peer, wire.EncodePeerMessage(ping), true)
+}
+
+// announce sets the content of the pings. A change, or a backlog, makes one due.
+func (l *link) announce(queueing time.Duration, status wire.RepairStatus) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isPingDue = l.isPingDue || status != l.ownRepair || status.IsBacklogged
+	l.ownQueueing, l.ownRepair = queueing, status
 }
 
 func (l *link) noteRequests() {
@@ -138,7 +145,7 @@ func (l *link) handlePing(ping *wire.Ping, startedAt, now time.Duration) {
 	defer l.mutex.Unlock()
 	l.echoOffset, l.hasEcho = time.Duration(ping.SentAt)*time.Microsecond-now, true
 	l.isPingDue, l.hasRequests = l.isPingDue || l.hasRequests, false
-	l.delay.Backlog = ping.Backlog
+	l.delay.PeerQueueing, l.delay.Repair = time.Duration(ping.Queueing)*time.Microsecond, ping.Repair
 	sentAt := time.Duration(ping.Echo) * time.Microsecond
 	if ping.Echo == 0 || sentAt < startedAt || sentAt > now {
 		return
@@ -146,7 +153,6 @@ func (l *link) handlePing(ping *wire.Ping, startedAt, now time.Duration) {
 	roundTrip := max(now-sentAt, 1)
 	l.sentBytes, l.firstSentAt, l.delay.RoundTrip = 0, 0, l.minRoundTrip.add(roundTrip, minRoundTripWindow, now)
 	l.delay.Queueing = roundTrip - l.delay.RoundTrip
-	l.delay.Standing = l.minQueueing.add(l.delay.Queueing, standingWindow, now)
 }
 
 // windowedMinimum is the lowest sample of the current window and of the one before.

@@ -17,20 +17,19 @@ const maxPacketFrames = 64
 // FlushInterval is the time between two writes of a busy link. Wake-ups are most of a link's cost.
 const FlushInterval = 20 * time.Millisecond
 
-// CompletedFix is the reply to a fix under a grant, on its way back to the wallet.
-type CompletedFix struct {
-	Grant uint32
-	// Delay is the time since the fix reached the relay.
-	Delay time.Duration
+// RepairBundle is a bundle that declines a grant, or holds the fix of a repair. Envelope.Frame aliases the host's buffer.
+type RepairBundle struct {
+	Header   wire.BundleHeader
+	Endpoint wire.Endpoint
+	Envelope wire.Envelope
 }
 
-// GrantObserver follows the repairs that pass a Relay under a grant. Its methods run concurrently.
-type GrantObserver interface {
-	// ObserveBundle receives the header of each bundle, and the bytes of its frames.
-	ObserveBundle(header wire.BundleHeader, size int, now time.Duration)
-	ObserveFixes(fixes []CompletedFix, now time.Duration)
-	// GetBacklog returns the number of wallets that wait for a grant. It takes no lock.
-	GetBacklog() uint32
+// Inbound is what a Relay leaves to the other components of its server.
+type Inbound struct {
+	Requests []route.Request
+	Bundles  []RepairBundle
+	// FixReplies are a target's replies to pulled fixes.
+	FixReplies []wire.RelayedFrame
 }
 
 // Relay routes the wallet frames of one server. It is safe for concurrent use.
@@ -38,7 +37,6 @@ type Relay struct {
 	self      coin.ServerIndex
 	others    quorum.Set
 	network   Network
-	observer  GrantObserver
 	startedAt time.Duration
 	links     [coin.MaxServers]link
 	groups    groupTable
@@ -50,9 +48,9 @@ type Relay struct {
 }
 
 // New returns the Relay of server self. firstGroup is random, so that replies to an earlier process match no group.
-func New(self coin.ServerIndex, size quorum.Size, network Network, observer GrantObserver, firstGroup uint32) *Relay {
-	r := &Relay{self: self, others: size.All().Without(self), network: network, observer: observer, startedAt: network.Now()}
-	r.groups.self, r.groups.firstID, r.groups.fixes = self, firstGroup, map[channel.Nonce]uint32{}
+func New(self coin.ServerIndex, size quorum.Size, network Network, firstGroup uint32) *Relay {
+	r := &Relay{self: self, others: size.All().Without(self), network: network, startedAt: network.Now()}
+	r.groups.self, r.groups.firstID = self, firstGroup
 	return r
 }
 
@@ -60,7 +58,6 @@ func New(self coin.ServerIndex, size quorum.Size, network Network, observer Gran
 type delivery struct {
 	now     time.Duration
 	packets []wire.Packet
-	fixes   []CompletedFix
 	// changedLinks holds the peers whose batches have grown.
 	changedLinks quorum.Set
 }
@@ -75,16 +72,13 @@ func (r *Relay) send(out *delivery) {
 	if len(out.packets) > 0 {
 		r.network.SendPackets(out.packets)
 	}
-	if len(out.fixes) > 0 {
-		r.observer.ObserveFixes(out.fixes, out.now)
-	}
 	for peer := range out.changedLinks.Members() {
-		r.links[peer].flush(r.network, peer, flushIfIdleOrFull, r.observer.GetBacklog(), out.now)
+		r.links[peer].flush(r.network, peer, flushIfIdleOrFull, out.now)
 	}
 }
 
-// RoutePackets forwards the frames of packets that are for live peers, and appends those for this server to requests.
-func (r *Relay) RoutePackets(requests []route.Request, packets []wire.Packet, live quorum.Set) []route.Request {
+// RoutePackets forwards the frames of packets that are for live peers, and adds the rest to in.
+func (r *Relay) RoutePackets(in *Inbound, packets []wire.Packet, live quorum.Set) {
 	out := delivery{now: r.network.Now()}
 	var unbundledStorage, bundleStorage [maxPacketFrames]wire.Envelope
 	for _, packet := range packets {
@@ -96,7 +90,7 @@ func (r *Relay) RoutePackets(requests []route.Request, packets []wire.Packet, li
 				break
 			}
 			if next, isHeader := wire.ParseBundleHeader(envelope.Frame); isHeader {
-				requests = r.routeBundle(&out, requests, packet.Endpoint, header, bundle)
+				r.routeBundle(&out, in, packet.Endpoint, header, bundle)
 				header, bundle, bundleClient, isInBundle = next, bundle[:0], envelope.Client, true
 				continue
 			}
@@ -108,79 +102,93 @@ func (r *Relay) RoutePackets(requests []route.Request, packets []wire.Packet, li
 				unbundled = append(unbundled, envelope)
 			}
 		}
-		requests = r.routeBundle(&out, requests, packet.Endpoint, header, bundle)
-		requests = r.routeBundle(&out, requests, packet.Endpoint, wire.BundleHeader{}, unbundled)
+		r.routeBundle(&out, in, packet.Endpoint, header, bundle)
+		r.routeBundle(&out, in, packet.Endpoint, wire.BundleHeader{}, unbundled)
 	}
 	r.send(&out)
-	return requests
 }
 
-// routeBundle gives envelopes one reply group, unless they are a single frame for this server.
-func (r *Relay) routeBundle(out *delivery, requests []route.Request, endpoint wire.Endpoint, header wire.BundleHeader, envelopes []wire.Envelope) []route.Request {
-	if header.Grant != 0 {
-		size := 0
-		for index := range envelopes {
-			size += len(envelopes[index].Frame)
-		}
-		r.observer.ObserveBundle(header, size, out.now)
+func (r *Relay) routeBundle(out *delivery, in *Inbound, endpoint wire.Endpoint, header wire.BundleHeader, envelopes []wire.Envelope) {
+	if header.Declined != 0 {
+		in.Bundles = append(in.Bundles, RepairBundle{Header: header, Endpoint: endpoint})
+		return
 	}
 	if len(envelopes) == 0 {
-		return requests
+		return
 	}
-	if first := &envelopes[0]; len(envelopes) == 1 && first.Server == r.self && header.Grant == 0 {
-		return append(requests, route.Request{Route: route.NewDirect(endpoint, first.Client, getReplyLimit(endpoint, len(first.Frame))), Frame: first.Frame})
+	switch first := envelopes[0]; {
+	case header.Repair != 0:
+		in.Bundles = append(in.Bundles, RepairBundle{header, endpoint, first})
+	case len(envelopes) == 1 && first.Server == r.self:
+		in.Requests = append(in.Requests, route.Request{Route: route.NewDirect(endpoint, first.Client, getReplyLimit(endpoint, len(first.Frame))), Frame: first.Frame})
+	default:
+		r.routeGroup(out, in, endpoint, envelopes)
 	}
+}
+
+// routeGroup gives envelopes one reply group.
+func (r *Relay) routeGroup(out *delivery, in *Inbound, endpoint wire.Endpoint, envelopes []wire.Envelope) {
 	requestSize := 0
 	for index := range envelopes {
 		if envelopes[index].Server != r.self {
 			requestSize += wire.MinEnvelopeOverhead + len(envelopes[index].Frame)
 		}
 	}
-	var fix channel.Header
-	if header.IsFix && len(envelopes) == 1 {
-		fix, _ = channel.ParseHeader(envelopes[0].Frame)
-	}
-	group, ok := r.groups.open(replyGroup{
-		endpoint: endpoint, openedAt: out.now, grant: header.Grant, fix: fix.Nonce,
-		missingCount: int32(len(envelopes)), remainingBytes: int32(getReplyLimit(endpoint, requestSize)),
+	group := r.groups.open(replyGroup{
+		endpoint: endpoint, openedAt: out.now, missingCount: int32(len(envelopes)), remainingBytes: int32(getReplyLimit(endpoint, requestSize)),
 	})
-	if !ok {
-		return requests
-	}
 	relayedCount := uint64(0)
 	for _, envelope := range envelopes {
 		switch {
 		case envelope.Server == r.self:
 			path := route.NewDirect(endpoint, envelope.Client, getReplyLimit(endpoint, len(envelope.Frame)))
 			path.Kind, path.Group = route.OwnGroup, group
-			requests = append(requests, route.Request{Route: path, Frame: envelope.Frame})
+			in.Requests = append(in.Requests, route.Request{Route: path, Frame: envelope.Frame})
 		case r.links[envelope.Server].addRequest(wire.RelayedFrame{Group: group, Client: envelope.Client, Frame: envelope.Frame}):
 			out.changedLinks = out.changedLinks.With(envelope.Server)
 			relayedCount++
 		default:
 			r.droppedCount.Add(1)
-			r.groups.addReply(out, group, wire.Envelope{}, false)
+			r.groups.addReply(out, group, wire.Envelope{})
 		}
 	}
 	r.relayedCount.Add(relayedCount)
-	return requests
 }
 
-// RouteBatch returns the replies in a batch of peer from to their wallets, and appends its requests to requests.
-func (r *Relay) RouteBatch(requests []route.Request, from coin.ServerIndex, batch []byte) []route.Request {
-	out, previousCount := delivery{now: r.network.Now()}, len(requests)
+// RouteBatch returns the replies to bundles in a batch of peer from to their wallets, and adds its other frames to in.
+func (r *Relay) RouteBatch(in *Inbound, from coin.ServerIndex, batch []byte) {
+	out, previousCount := delivery{now: r.network.Now()}, len(in.Requests)
 	for relayed := range wire.ParseRelayed(batch) {
-		if relayed.Kind == wire.RelayedRequest {
-			requests = append(requests, route.Request{Route: route.Route{Client: relayed.Client, Kind: route.PeerGroup, Peer: from, Group: relayed.Group}, Frame: relayed.Frame})
-		} else {
-			r.groups.addReply(&out, relayed.Group, wire.Envelope{Client: relayed.Client, Server: from, Frame: relayed.Frame}, relayed.Kind == wire.RelayedFixReply)
+		path := route.Route{Client: relayed.Client, Kind: route.PeerGroup, Peer: from, Group: relayed.Group}
+		switch relayed.Kind {
+		case wire.RelayedPulledFix:
+			path.Kind = route.PeerRepair
+			fallthrough
+		case wire.RelayedRequest:
+			in.Requests = append(in.Requests, route.Request{Route: path, Frame: relayed.Frame})
+		case wire.RelayedReply:
+			r.groups.addReply(&out, relayed.Group, wire.Envelope{Client: relayed.Client, Server: from, Frame: relayed.Frame})
+		case wire.RelayedPulledFixReply:
+			in.FixReplies = append(in.FixReplies, relayed)
 		}
 	}
-	if len(requests) > previousCount {
+	if len(in.Requests) > previousCount {
 		r.links[from].noteRequests()
 	}
 	r.send(&out)
-	return requests
+}
+
+// ForwardFixes sends fixes to target, whose allowance bounds them.
+func (r *Relay) ForwardFixes(target coin.ServerIndex, fixes []wire.RelayedFrame) {
+	for _, fix := range fixes {
+		r.links[target].addFrame(fix)
+	}
+	r.links[target].flush(r.network, target, flushIfPending, r.network.Now())
+}
+
+// Announce sets what the pings to peer say about this server.
+func (r *Relay) Announce(peer coin.ServerIndex, queueing time.Duration, status wire.RepairStatus) {
+	r.links[peer].announce(queueing, status)
 }
 
 // SendReplies sends replies along their routes. It drops one that exceeds its packet or the amplification limit.
@@ -193,18 +201,18 @@ func (r *Relay) SendReplies(replies []route.Reply) {
 		reply, path := &replies[index], &replies[index].Route
 		envelope := wire.Envelope{Client: path.Client, Server: r.self, Frame: reply.Frame}
 		switch path.Kind {
-		case route.PeerGroup:
+		case route.PeerGroup, route.PeerRepair:
 			relayed := wire.RelayedFrame{Kind: wire.RelayedReply, Group: path.Group, Client: path.Client, Frame: reply.Frame}
-			if reply.IsFixed {
-				relayed.Kind = wire.RelayedFixReply
+			if path.Kind == route.PeerRepair {
+				relayed.Kind = wire.RelayedPulledFixReply
 			}
-			r.links[path.Peer].addReply(relayed)
+			r.links[path.Peer].addFrame(relayed)
 			out.changedLinks = out.changedLinks.With(path.Peer)
 		case route.OwnGroup:
 			if len(reply.Frame) > int(path.MaxFrameSize) {
 				envelope.Frame = nil
 			}
-			r.groups.addReply(&out, path.Group, envelope, reply.IsFixed)
+			r.groups.addReply(&out, path.Group, envelope)
 		case route.Direct:
 			if len(reply.Frame) <= int(path.MaxFrameSize) && fitsPacket(path.Endpoint, wire.PacketHeaderSize, reply.Frame) {
 				buffer := make([]byte, 0, wire.PacketHeaderSize+wire.MaxEnvelopeOverhead+len(reply.Frame))
@@ -242,7 +250,7 @@ func (r *Relay) flush(peers quorum.Set, pingsAll bool) {
 		mode = flushAlways
 	}
 	for peer := range peers.Members() {
-		r.links[peer].flush(r.network, peer, mode, r.observer.GetBacklog(), out.now)
+		r.links[peer].flush(r.network, peer, mode, out.now)
 	}
 	r.groups.expire(&out)
 	r.send(&out)

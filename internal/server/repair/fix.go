@@ -78,12 +78,8 @@ func newFix(request *wire.Request, self coin.ServerIndex, view *membership.View,
 
 // visitCovered calls visit with each coin whose index is not in omitted.
 func (f *Fix) visitCovered(omitted []uint16, visit func(claimed *claimedCoin)) {
-	for index := range f.coins {
-		if len(omitted) > 0 && int(omitted[0]) == index {
-			omitted = omitted[1:]
-		} else {
-			visit(&f.coins[index])
-		}
+	for index := range wire.ListCovered(len(f.coins), omitted) {
+		visit(&f.coins[index])
 	}
 }
 

@@ -88,3 +88,46 @@ func (i *Issuer) canIssueTicket(version coin.Version) bool {
 
 // GetCheckedCount returns for how many coins ValidateTickets has answered.
 func (i *Issuer) GetCheckedCount() uint64 { return i.checkedCount.Load() }
+
+// IssueBoxes sets the Expiry, Boxes and Refused of reply, and returns the number of its tickets. Anyone may
+// ask, since only the holder of the covered coins' ANs can open a box. The reply must wait for a sync.
+func (i *Issuer) IssueBoxes(request *wire.IssueRequest, reply *wire.IssueReply, now time.Duration) (ticketCount int) {
+	reply.Expiry, reply.Boxes = ticket.ComputeExpiry(now-i.StartedAt), make([]ticket.Box, len(request.Lengths))
+	context := ticket.BoxContext{Issuer: i.Self, Target: request.Target, Epoch: reply.Epoch, Process: uint32(reply.Process), Expiry: reply.Expiry}
+	key, index := i.Keys[request.Target], 0
+	var claims ticket.Claims
+	var numbers ticket.Numbers
+	for listIndex, length := range request.Lengths {
+		claims, numbers = claims[:0], numbers[:0]
+		var share ticket.Share
+		for end := index + int(length); index < end; index++ {
+			if index%prefetchSize == 0 {
+				i.prefetchCoins(request.Coins[index:min(index+prefetchSize, len(request.Coins))])
+			}
+			version := request.Coins[index]
+			state := i.Store.Get(version.Coin)
+			if state.AuthorizeTicket(version.Generation, state.Number, nil) != replica.ResultPass {
+				reply.Refused = append(reply.Refused, uint16(index))
+				continue
+			}
+			if len(claims) == 0 {
+				share = key.DeriveShare(reply.Epoch, version)
+			}
+			claims, numbers = claims.Add(version.Coin, state.Record), numbers.Add(state.Number)
+		}
+		if len(claims) > 0 {
+			context.Claims = claims.Sum()
+			reply.Boxes[listIndex] = context.SealBox(numbers, key.SignTicket(reply.Epoch, reply.Expiry, context.Claims), share)
+			ticketCount++
+		}
+	}
+	return ticketCount
+}
+
+func (i *Issuer) prefetchCoins(versions []coin.Version) {
+	var ids [prefetchSize]coin.ID
+	for index, version := range versions {
+		ids[index] = version.Coin
+	}
+	i.Store.Prefetch(ids[:len(versions)])
+}

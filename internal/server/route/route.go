@@ -2,6 +2,7 @@
 package route
 
 import (
+	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
 )
@@ -17,6 +18,8 @@ const (
 	OwnGroup
 	// PeerGroup returns a frame to a reply group of Peer.
 	PeerGroup
+	// PeerRepair returns the reply to a pulled fix to Peer.
+	PeerRepair
 )
 
 // Route leads back to the wallet that sent a request.
@@ -49,6 +52,52 @@ type Request struct {
 type Reply struct {
 	Route Route
 	Frame []byte
-	// IsFixed means that Frame answers a fix that made at least one coin pass.
-	IsFixed bool
+}
+
+// PushPath reaches a wallet after its request, within the amplification limit.
+type PushPath struct {
+	Endpoint wire.Endpoint
+	Client   uint32
+	// remainingBytes is what may still be sent to Endpoint unless IsProven.
+	remainingBytes int32
+	// IsProven means that the wallet is known to receive at Endpoint.
+	IsProven bool
+}
+
+// Renew points p at the sender of a request of requestSize bytes.
+func (p *PushPath) Renew(endpoint wire.Endpoint, client uint32, requestSize int) {
+	*p = PushPath{
+		Endpoint: endpoint, Client: client, remainingBytes: int32(wire.MaxAmplification * min(requestSize, wire.MaxDatagramSize)),
+		IsProven: p.IsProven && p.Endpoint == endpoint || endpoint.Stream != 0,
+	}
+}
+
+// Spend returns the route of a packet of up to packetSize bytes, or false if the limit forbids it.
+func (p *PushPath) Spend(packetSize int) (Route, bool) {
+	if !p.IsProven {
+		if int(p.remainingBytes) < packetSize {
+			return Route{}, false
+		}
+		p.remainingBytes -= int32(packetSize)
+	}
+	return NewDirect(p.Endpoint, p.Client, packetSize-wire.PacketHeaderSize-wire.MaxEnvelopeOverhead), true
+}
+
+// Origin is the sender of an authenticated request.
+type Origin struct {
+	Route   Route
+	Session channel.Session
+	// KeyCoin is the coin whose AN sealed the request, if IsKeyed.
+	KeyCoin coin.ID
+	IsKeyed bool
+	// Size is that of the request's frame, in bytes.
+	Size int
+}
+
+// Push is a further reply to an earlier request. One of Notice and Collect is set.
+type Push struct {
+	Route   Route
+	Session channel.Session
+	Notice  *wire.Notice
+	Collect *wire.CollectReply
 }

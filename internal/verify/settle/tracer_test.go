@@ -6,6 +6,7 @@ import (
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -27,8 +28,14 @@ func (t tracer) ObserveRequest(server coin.ServerIndex, request *wire.Request) {
 
 func (t tracer) ObserveReply(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply, _ time.Duration) {
 	t.world.t.Logf("%v %v from %d: %v %v %+v", t.world.now-warmUpTime, reply.Op, server, reply.Status, reply.Results, reply.Notice)
+	if progress := reply.Collect; progress != nil {
+		t.world.t.Logf("  state %d, wait %v, collection %d, %d tickets", progress.State, progress.Wait, progress.Collection, len(progress.Tickets))
+	}
 }
 
 func (tracer) ObserveRepair(coin.ServerIndex, []coin.Version) {}
 
 func (tracer) ObserveExpiredTickets(int) {}
+
+func (tracer) ObserveTickets(coin.ServerIndex, []coin.Version, quorum.Epoch, []wire.Ticket, time.Duration) {
+}

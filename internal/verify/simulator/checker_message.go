@@ -61,7 +61,7 @@ func (c *checker) observePeerMessage(p *process, data []byte) {
 	server, durable := p.machine.index, p.syncedView
 	if wire.IsRelayed(data) {
 		for relayed := range wire.ParseRelayed(data) {
-			if relayed.Kind != wire.RelayedRequest {
+			if relayed.Kind == wire.RelayedReply || relayed.Kind == wire.RelayedPulledFixReply {
 				c.world.coverage[pathRelayedReply]++
 				c.observeReplyFrame(p, relayed.Frame)
 			}
@@ -152,7 +152,8 @@ func (c *checker) observeReply(wallet WalletIndex, server coin.ServerIndex, requ
 	if c.world.log != nil {
 		c.world.logf("%v < S%d %s", wallet, server, c.describeReply(request, reply))
 	}
-	if reply.Status != wire.StatusOK {
+	// Notices and relayed tickets show no state of their sender's coins.
+	if reply.Status != wire.StatusOK || reply.Op == wire.OpPoll || reply.Op == wire.OpCollect {
 		return
 	}
 	durable := c.currentReply.syncedView
@@ -178,6 +179,17 @@ func (c *checker) observeReply(wallet WalletIndex, server coin.ServerIndex, requ
 	}
 	if request.Op == wire.OpTicket && len(passing) > 0 {
 		c.tickets[ticketID{server, reply.Ticket.MAC}] = issuedTicket{c.currentReply.sentAt, wallet, request.Target, passing}
+	}
+}
+
+// observeOpenedTickets records the tickets that wallet has taken from a relay's reply.
+func (c *checker) observeOpenedTickets(wallet WalletIndex, target coin.ServerIndex, coins []coin.Version, tickets []wire.Ticket) {
+	for _, opened := range tickets {
+		issued := issuedTicket{issuedAt: c.currentReply.sentAt, wallet: wallet, target: target}
+		for index := range wire.ListCovered(len(coins), opened.Omitted) {
+			issued.versions = append(issued.versions, coins[index])
+		}
+		c.tickets[ticketID{opened.Issuer, opened.MAC}] = issued
 	}
 }
 

@@ -59,7 +59,7 @@ func (c *Coverage) AddSchedule(schedule *Coverage) {
 // addPacket counts the paths that an honest wallet's packet shows.
 func (c *Coverage) addPacket(packet []byte) {
 	for envelope := range wire.ParseEnvelopes(packet) {
-		if bundle, ok := wire.ParseBundleHeader(envelope.Frame); ok && bundle.Grant != 0 && bundle.FixCount == 0 {
+		if bundle, ok := wire.ParseBundleHeader(envelope.Frame); ok && bundle.Declined != 0 {
 			c[pathGrantDeclined]++
 		}
 		if header, ok := channel.ParseHeader(envelope.Frame); ok && header.Kind == channel.KindTicketKeyed {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -198,6 +199,11 @@ func (r *walletRun) ObserveReply(server coin.ServerIndex, request *wire.Request,
 	r.wallet.world.coverage.addReply(request, reply)
 	r.confirmations.addReply(server, request, reply)
 	r.wallet.world.checker.observeReply(r.wallet.index, server, request, reply)
+}
+
+// ObserveTickets implements client.Observer.
+func (r *walletRun) ObserveTickets(target coin.ServerIndex, coins []coin.Version, _ quorum.Epoch, tickets []wire.Ticket, _ time.Duration) {
+	r.wallet.world.checker.observeOpenedTickets(r.wallet.index, target, coins, tickets)
 }
 
 // ObserveRepair implements client.Observer.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/wire"
 )
@@ -69,5 +70,16 @@ func (w *wallet) noteIncarnations(server coin.ServerIndex, incarnations uint32) 
 	awaited := w.shard.measurement.Load().awaitedRecovery.Load()
 	if awaited != nil && awaited.server == server && incarnations > awaited.lostIncarnations && w.noticedAt.Load() < int64(awaited.lostAt) {
 		w.noticedAt.Store(int64(w.Now()))
+	}
+}
+
+func (w *wallet) ObserveTickets(target coin.ServerIndex, coins []coin.Version, epoch quorum.Epoch, tickets []wire.Ticket, requestedAt time.Duration) {
+	request := &wire.Request{Op: wire.OpTicket, Target: target, Coins: coins}
+	for _, ticket := range tickets {
+		reply := &wire.Reply{Op: wire.OpTicket, Epoch: epoch, Ticket: ticket, Results: make([]replica.Result, len(coins))}
+		for _, index := range ticket.Omitted {
+			reply.Results[index] = replica.ResultNoNumber
+		}
+		w.shard.recorder.ObserveReply(w.newEvent("reply", ticket.Issuer), request, reply, requestedAt)
 	}
 }

@@ -1,4 +1,4 @@
-package flowcontrol
+package subscription
 
 import (
 	"encoding/binary"
@@ -7,6 +7,7 @@ import (
 
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/server/route"
 )
 
 // The layout of a journal record; docs/storage.md has its table. Each record has its own version and checksum.
@@ -27,12 +28,12 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // appendRecord appends what is needed to reach the wallet of s to buffer.
 func appendRecord(buffer []byte, s *subscription) []byte {
 	start := len(buffer)
-	buffer = binary.LittleEndian.AppendUint16(append(buffer, recordVersion, byte(s.partner)), s.endpoint.Address.Port())
-	for _, field := range [...]uint32{uint32(s.keyCoin), s.subscriber, s.sequence, s.client} {
+	buffer = binary.LittleEndian.AppendUint16(append(buffer, recordVersion, byte(s.partner)), s.path.Endpoint.Address.Port())
+	for _, field := range [...]uint32{uint32(s.keyCoin), s.subscriber, s.sequence, s.path.Client} {
 		buffer = binary.LittleEndian.AppendUint32(buffer, field)
 	}
 	buffer = binary.LittleEndian.AppendUint64(buffer, s.partnerProcess)
-	buffer = s.session.Append(appendAddress(appendAddress(buffer, s.endpoint.Address.Addr()), s.endpoint.LocalAddress))
+	buffer = s.session.Append(appendAddress(appendAddress(buffer, s.path.Endpoint.Address.Addr()), s.path.Endpoint.LocalAddress))
 	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))
 }
 
@@ -43,11 +44,11 @@ func parseRecord(record []byte) (subscription, bool) {
 		return subscription{}, false
 	}
 	s := subscription{
-		partner: coin.ServerIndex(record[1]), keyCoin: coin.ID(readUint32(4)), subscriber: readUint32(8), sequence: readUint32(12), client: readUint32(16),
+		partner: coin.ServerIndex(record[1]), keyCoin: coin.ID(readUint32(4)), subscriber: readUint32(8), sequence: readUint32(12), path: route.PushPath{Client: readUint32(16)},
 		partnerProcess: binary.LittleEndian.Uint64(record[20:]), session: channel.ParseSession([channel.SessionSize]byte(record[sessionOffset:])),
 	}
-	s.endpoint.Address = netip.AddrPortFrom(parseAddress(record[addressOffset:]), binary.LittleEndian.Uint16(record[2:]))
-	s.endpoint.LocalAddress = parseAddress(record[localAddressOffset:])
+	s.path.Endpoint.Address = netip.AddrPortFrom(parseAddress(record[addressOffset:]), binary.LittleEndian.Uint16(record[2:]))
+	s.path.Endpoint.LocalAddress = parseAddress(record[localAddressOffset:])
 	return s, true
 }
 

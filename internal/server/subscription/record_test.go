@@ -1,4 +1,4 @@
-package flowcontrol
+package subscription
 
 import (
 	"net/netip"

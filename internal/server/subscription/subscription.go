@@ -1,4 +1,4 @@
-package flowcontrol
+package subscription
 
 import (
 	"time"
@@ -6,6 +6,7 @@ import (
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -23,12 +24,8 @@ type subscription struct {
 	subscriber, sequence uint32
 	polledAt             time.Duration
 
-	endpoint wire.Endpoint
-	client   uint32
-	session  channel.Session
-	// remainingBytes is what may still be sent to endpoint until isAddressProven.
-	remainingBytes  int32
-	isAddressProven bool
+	path    route.PushPath
+	session channel.Session
 
 	isBackup           bool
 	partner            coin.ServerIndex
@@ -37,11 +34,9 @@ type subscription struct {
 	isRestored, isUnjournaled bool
 	// partnerProcess is the process of partner that has the wallet's other subscription, or 0 if that is unknown.
 	partnerProcess uint64
-	// hasFailed means that the wallet let a grant lapse, and has completed none since.
-	hasFailed bool
-	stamps    wire.Stamps
-	// pending holds the targets for which the wallet may need a grant, and queued those in whose queue it is.
-	pending, queued quorum.Set
+	stamps         wire.Stamps
+	// pending holds the targets for which the wallet may need a grant.
+	pending quorum.Set
 	// grants is a list with at most one grant per target.
 	grants *grant
 }
@@ -79,7 +74,7 @@ func (t *subscriptionTable) findOrAdd(keyCoin coin.ID, subscriber uint32) *subsc
 	}
 	added := &subscription{keyCoin: keyCoin, subscriber: subscriber, twin: first}
 	if first != nil {
-		first.twin, added.hasFailed = added, first.hasFailed
+		first.twin = added
 	}
 	t.byKeyCoin[keyCoin], t.all = added, append(t.all, added)
 	return added

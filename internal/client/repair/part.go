@@ -1,0 +1,200 @@
+package repair
+
+import (
+	"time"
+
+	"example.com/lodestone/internal/client/engine"
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/ticket"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// A part repeats its request after minPartTimeout, partRoundTrips round trips and the wait that the relay has announced.
+	minPartTimeout, partRoundTrips = 300 * time.Millisecond, 3
+	// maxTimeoutCount timeouts in a row move a part to another relay.
+	maxTimeoutCount = 3
+)
+
+// part repairs some coins through one relay, with one set of tickets and one fix. The relay recovers
+// losses: it repeats the tickets until it has the fix, and answers a repeated request with its last message.
+type part struct {
+	run *run
+	// coins is ascending.
+	coins        []coin.Version
+	relay        coin.ServerIndex
+	request, fix *rpc.Call
+	// proofs asks the issuers that lack an AN.
+	proofs *rpc.Exchange
+	// header names the latest tickets, which arrived at ticketedAt. ticketCount of them are unused.
+	header                wire.BundleHeader
+	ticketCount           int
+	ticketedAt, fixSentAt time.Duration
+	timer                 *engine.Timer
+	timeoutCount          uint8
+	// isOpen means that the part counts in its run's window.
+	usesStream, isOpen, isClosed bool
+}
+
+func (p *part) start(grant uint32) {
+	caller, t := p.run.rpc, p.run.target
+	collect := wire.Collect{Grant: grant, Holders: caller.Engine.Size.All(), AsksAll: t.failureCount >= failuresBeforeAllIssuers}
+	for _, version := range p.coins {
+		collect.AsksAll = collect.AsksAll || t.scheduler.verifier.isChecked(version.Coin)
+		collect.Holders &^= caller.Engine.Ledger.GetUnconfirmedServers(version.Coin)
+	}
+	request := &wire.Request{Op: wire.OpCollect, Target: t.server, Coins: p.coins, Collect: collect}
+	p.request = caller.NewCall(p.relay, request, new(caller.ChooseKey(p.relay)), p.handleRelayReply)
+	p.sendRequest()
+}
+
+func (p *part) sendRequest() {
+	p.run.rpc.Transmit([]*rpc.Call{p.request}, rpc.Path{UseStream: p.usesStream})
+	p.startTimer(0)
+}
+
+func (p *part) startTimer(wait time.Duration) {
+	caller := p.run.rpc
+	// The replies of paused servers inflate the smoothed round trip.
+	timeout := minPartTimeout + partRoundTrips*min(caller.GetRoundTrip(), 2*caller.GetMinRoundTrip()) + wait
+	p.timer.Stop()
+	p.timer = caller.Engine.StartTimer(timeout, p.handleTimeout)
+}
+
+func (p *part) handleTimeout() {
+	e := p.run.rpc.Engine
+	if e.GetSlowStreams().Has(p.relay) {
+		p.startTimer(0)
+	} else if p.timeoutCount++; p.timeoutCount > maxTimeoutCount {
+		p.run.keepRelays(e.Size.All().Without(p.relay))
+	} else {
+		p.sendRequest()
+	}
+}
+
+func (p *part) handleRelayReply(_ *rpc.Call, reply *wire.Reply) {
+	e := p.run.rpc.Engine
+	// An honest relay replaces tickets before they expire.
+	if reply.Status != wire.StatusOK || e.Now()-max(p.request.SentAt, p.ticketedAt) > ticket.TTL-time.Second {
+		p.run.keepRelays(e.Size.All().Without(p.relay))
+		return
+	}
+	progress := reply.Collect
+	p.timeoutCount = 0
+	p.startTimer(min(progress.Wait, 2*wire.MaxRepairWait))
+	switch header := (wire.BundleHeader{Repair: progress.Repair, Collection: progress.Collection}); {
+	case progress.State == wire.CollectUnreachable:
+		p.run.keepRelays(progress.Relays.Without(p.relay))
+	case progress.State != wire.CollectTicketed:
+	case header != p.header:
+		p.discardTickets()
+		p.header, p.ticketCount, p.ticketedAt = header, len(progress.Tickets), e.Now()
+		p.openTickets(progress)
+	case p.fix != nil && e.Now()-p.fixSentAt > p.run.rpc.GetMinRoundTrip():
+		p.sendFix()
+	}
+}
+
+func (p *part) openTickets(progress *wire.CollectReply) {
+	e, header := p.run.rpc.Engine, p.header
+	tickets := newTicketSet(e, p.run.target.server, p.coins)
+	p.run.derive(p, func() { tickets.openBoxes(progress) }, func() {
+		if p.header == header {
+			if e.Config.Observer != nil {
+				e.Config.Observer.ObserveTickets(p.run.target.server, p.coins, progress.Epoch, tickets.tickets, p.request.SentAt)
+			}
+			p.completeTickets(tickets, progress)
+		}
+	})
+}
+
+// completeTickets presents tickets. If they leave a coin uncovered, it first sends Merkle paths to the issuers that may have its record without the AN.
+func (p *part) completeTickets(tickets *ticketSet, progress *wire.CollectReply) {
+	caller, header := p.run.rpc, p.header
+	var issuers quorum.Set
+	for _, id := range tickets.findUncovered() {
+		issuers |= caller.Engine.Ledger.GetUnconfirmedServers(id) & progress.Answered & caller.Engine.Size.All().Without(p.run.target.server)
+	}
+	if issuers == 0 {
+		p.presentTickets(tickets)
+		return
+	}
+	var requests [coin.MaxServers]*wire.Request
+	p.run.derive(p, func() { requests = tickets.buildProofRequests(issuers) }, func() {
+		if p.header != header {
+			return
+		}
+		p.proofs = &rpc.Exchange{Caller: caller}
+		p.proofs.OnReply = func(k *rpc.Call, reply *wire.Reply) {
+			if reply.Epoch == progress.Epoch {
+				tickets.replaceTicket(k.Server, reply)
+			}
+			if tickets.findUncovered() == nil {
+				p.proofs.End()
+			}
+		}
+		p.proofs.OnEnd = func() {
+			p.proofs.Close()
+			p.presentTickets(tickets)
+		}
+		for issuer := range issuers.Members() {
+			p.proofs.Add(issuer, requests[issuer])
+		}
+		p.proofs.Start(rpc.Path{})
+	})
+}
+
+func (p *part) presentTickets(tickets *ticketSet) {
+	caller, t := p.run.rpc, p.run.target
+	if uncovered := tickets.findUncovered(); len(uncovered) == len(p.coins) {
+		p.ticketCount = 0
+		t.scheduler.verifier.checkRefusedCoins(uncovered)
+		p.run.endPart(p, false)
+		return
+	}
+	// Issuers that disagree on the first passing coin give no common key. Any other channel will do then.
+	key := rpc.Key{Shares: tickets.findShares()}
+	if key.Shares == nil || t.failureCount >= failuresBeforeOtherKey {
+		key = caller.ChooseKey(t.server)
+	}
+	p.fix = caller.NewCall(t.server, tickets.buildFix(), &key, p.handleFixReply)
+	p.sendFix()
+	p.run.leaveWindow(p)
+}
+
+// sendFix sends nothing once the tickets have expired. The relay's next reply then ends p.
+func (p *part) sendFix() {
+	if p.fixSentAt = p.run.rpc.Engine.Now(); p.fixSentAt-p.ticketedAt < ticket.TTL {
+		p.run.rpc.Transmit([]*rpc.Call{p.fix}, rpc.Path{UseRelay: true, Relay: p.relay, Header: p.header, UseStream: p.usesStream})
+	}
+}
+
+// handleFixReply stores the target's results. reply is nil if the target could not open the fix.
+func (p *part) handleFixReply(_ *rpc.Call, reply *wire.Reply) {
+	t := p.run.target
+	if p.ticketCount = 0; reply == nil || reply.Status != wire.StatusOK || !p.run.rpc.Engine.Ledger.IsCurrent(t.server, ledger.GetAcknowledgement(reply)) {
+		p.run.endPart(p, true)
+		return
+	}
+	t.scheduler.storeResults(t.server, p.coins, reply)
+	p.run.endPart(p, false)
+}
+
+func (p *part) discardTickets() {
+	if observer := p.run.rpc.Engine.Config.Observer; observer != nil && p.ticketCount > 0 {
+		observer.ObserveExpiredTickets(p.ticketCount)
+	}
+	p.run.rpc.CloseCall(p.fix)
+	p.proofs.Close()
+	p.fix, p.proofs, p.ticketCount = nil, nil, 0
+}
+
+func (p *part) close() {
+	p.discardTickets()
+	p.run.rpc.CloseCall(p.request)
+	p.timer.Stop()
+	p.isClosed = true
+}

@@ -1,0 +1,179 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/client/engine"
+	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/fifo"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// The fix of datagramPartCoins fits a datagram. More than wire.MaxSmallRepairCoins go by TCP, in larger parts.
+	datagramPartCoins, streamPartCoins = 8, 256
+	// relayCount is how many relays one run uses or tries.
+	relayCount = 4
+	// The window grows with each part whose fix leaves within maxPartDelay, and shrinks otherwise, so that tickets do not expire on a slow link.
+	minWindow, initialWindow, maxWindow = 2, wire.MaxSmallRepairCoins / datagramPartCoins, 256
+	maxPartDelay                        = time.Second
+	// maxDerivationCount is how many parts derive their secrets at once, which leaves the other cores to payments.
+	maxDerivationCount = 2
+)
+
+// run repairs all unconfirmed coins of one target, as a stream of parts. A part
+// leaves the window when its fix is sent, since the relay and the target regulate the rest.
+type run struct {
+	target *target
+	rpc    *rpc.Caller
+	// backlog holds, ascending, the coins that no part has taken. isOutdated means that there may be more.
+	backlog                        []coin.ID
+	isOutdated, isLarge, hasFailed bool
+	// relays holds those that have not failed. A small run uses only the first.
+	relays []coin.ServerIndex
+	parts  []*part
+	// openCount of parts have not sent a fix.
+	window, openCount, startedCount int
+	// derivations holds the work of the parts that wait for one of the derivationCount running ones.
+	derivations     fifo.Queue[func()]
+	derivationCount int
+}
+
+// newRun returns a run through some of relays, starting at first or its successor. If relays is empty, any serving server may do.
+func newRun(t *target, relays quorum.Set, first coin.ServerIndex) *run {
+	caller := t.scheduler.rpc
+	r := &run{target: t, rpc: caller, isOutdated: true, window: initialWindow, relays: make([]coin.ServerIndex, 0, relayCount)}
+	relays = cmp.Or(relays, caller.Serving).Without(t.server)
+	for offset := range int(caller.Engine.Size) {
+		if relay := coin.ServerIndex((int(first) + offset) % int(caller.Engine.Size)); relays.Has(relay) && len(r.relays) < relayCount {
+			r.relays = append(r.relays, relay)
+		}
+	}
+	return r
+}
+
+// start begins r under a grant of server from, and reports whether a part uses that.
+func (r *run) start(grant uint32, from coin.ServerIndex) bool {
+	isUsed := len(r.relays) > 0 && r.relays[0] == from && r.startPart(grant)
+	r.advance()
+	return isUsed
+}
+
+// advance fills the window, and ends r once it has no part.
+func (r *run) advance() {
+	for hasStarted := true; hasStarted && r.openCount < r.window; {
+		hasStarted = r.startPart(0)
+	}
+	if len(r.parts) == 0 {
+		r.target.endRun(r.hasFailed || len(r.backlog) > 0)
+	}
+}
+
+// startPart reports whether there were a relay and coins for another part.
+func (r *run) startPart(grant uint32) bool {
+	for {
+		if len(r.backlog) == 0 && len(r.parts) == 0 && r.isOutdated && !r.hasFailed {
+			r.backlog, r.isOutdated = r.target.scheduler.selectCoins(r.target.server), false
+			r.isLarge = len(r.backlog) > wire.MaxSmallRepairCoins
+		}
+		if len(r.backlog) == 0 || len(r.relays) == 0 {
+			return false
+		}
+		size, relay := min(datagramPartCoins, len(r.backlog)), r.relays[0]
+		if r.isLarge {
+			size, relay = min(streamPartCoins, len(r.backlog)), r.relays[r.startedCount%len(r.relays)]
+		}
+		coins := r.rpc.Engine.Ledger.ListVersions(r.backlog[:size])
+		coins = slices.DeleteFunc(coins, func(version coin.Version) bool { return !r.target.scheduler.needsRepair(version.Coin, r.target.server) })
+		if r.backlog = r.backlog[size:]; len(coins) > 0 {
+			p := &part{run: r, coins: coins, relay: relay, usesStream: r.isLarge, isOpen: true}
+			r.parts, r.openCount, r.startedCount = append(r.parts, p), r.openCount+1, r.startedCount+1
+			p.start(grant)
+			return true
+		}
+	}
+}
+
+// leaveWindow follows the first fix of p.
+func (r *run) leaveWindow(p *part) {
+	if !p.isOpen {
+		return
+	}
+	if p.isOpen, r.openCount = false, r.openCount-1; r.rpc.Engine.Now()-p.request.SentAt < maxPartDelay+2*r.rpc.GetMinRoundTrip() {
+		r.window = min(r.window+1, maxWindow)
+	} else {
+		r.window = max(r.window-1, minWindow)
+	}
+	r.advance()
+}
+
+func (r *run) removePart(p *part) {
+	if p.close(); p.isOpen {
+		r.openCount--
+	}
+	index := slices.Index(r.parts, p)
+	r.parts = slices.Delete(r.parts, index, index+1)
+}
+
+// endPart removes p. If it hasFailed, the next run takes its coins.
+func (r *run) endPart(p *part, hasFailed bool) {
+	r.removePart(p)
+	r.hasFailed = r.hasFailed || hasFailed
+	r.advance()
+}
+
+// keepRelays moves the coins of every relay outside usable to the others.
+func (r *run) keepRelays(usable quorum.Set) {
+	r.relays = slices.DeleteFunc(r.relays, func(relay coin.ServerIndex) bool { return !usable.Has(relay) })
+	for _, p := range slices.Clone(r.parts) {
+		if !usable.Has(p.relay) {
+			r.removePart(p)
+			for _, version := range p.coins {
+				r.backlog = append(r.backlog, version.Coin)
+			}
+		}
+	}
+	r.advance()
+}
+
+// probeRelays repeats every request, and gives up the relays outside reachable unless that is empty.
+func (r *run) probeRelays(reachable quorum.Set) {
+	for _, p := range r.parts {
+		p.sendRequest()
+	}
+	if reachable != 0 {
+		r.keepRelays(reachable)
+	}
+}
+
+// derive calls work, and then done unless p has ended. The secrets of many coins are derived outside the lock, where they delay no payment.
+func (r *run) derive(p *part, work, done func()) {
+	switch {
+	case p.isClosed:
+	case len(p.coins) < engine.MinParallelCount:
+		work()
+		done()
+	case r.derivationCount == maxDerivationCount:
+		r.derivations.Push(func() { r.derive(p, work, done) })
+	default:
+		r.derivationCount++
+		r.rpc.Engine.RunUnlocked(work, func() {
+			for r.derivationCount--; r.derivationCount < maxDerivationCount && r.derivations.Len() > 0; {
+				r.derivations.Pop()()
+			}
+			if !p.isClosed {
+				done()
+			}
+		})
+	}
+}
+
+func (r *run) close() {
+	for _, p := range r.parts {
+		p.close()
+	}
+}

@@ -1,0 +1,104 @@
+package repair
+
+import (
+	"time"
+
+	"example.com/lodestone/internal/client/engine"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// A target whose run failed is asked for again at once, then with backoff.
+	minRepairBackoff, maxTargetBackoff = 100 * time.Millisecond, 2 * time.Second
+	// After one failed run, a fix carries every issuer's ticket. After two, it is no longer sealed under key shares, of which one may be wrong.
+	failuresBeforeAllIssuers, failuresBeforeOtherKey = 1, 2
+)
+
+// targetState is the stage of the repairs on one server.
+//
+//	stateIdle ──schedule──▶ stateAwaitingGrant ──grant──▶ stateRunning ──success──▶ stateIdle
+//	                               ▲                          │ failure
+//	                               └──────stateBackingOff ◀───┘
+type targetState uint8
+
+const (
+	stateIdle targetState = iota
+	stateAwaitingGrant
+	stateRunning
+	stateBackingOff
+)
+
+// target is the state machine of the repairs on one server.
+type target struct {
+	scheduler *scheduler
+	server    coin.ServerIndex
+	state     targetState
+	// failureCount counts the runs that have failed in a row.
+	failureCount uint8
+	// run is set in stateRunning, and backoffTimer in stateBackingOff.
+	run          *run
+	backoffTimer *engine.Timer
+}
+
+// schedule notes that the server may lack further coins.
+func (t *target) schedule() {
+	switch t.state {
+	case stateIdle:
+		t.state = stateAwaitingGrant
+	case stateRunning:
+		t.run.isOutdated = true
+	default:
+	}
+}
+
+// handleGrant starts a run under a grant of server from. A run in progress asks its relays again instead, since one may be lost.
+func (t *target) handleGrant(grant wire.Grant, from coin.ServerIndex) {
+	isUsed := false
+	switch t.state {
+	case stateIdle, stateAwaitingGrant:
+		t.state, t.run = stateRunning, newRun(t, grant.Relays, from)
+		isUsed = t.run.start(grant.ID, from)
+	case stateRunning:
+		t.run.probeRelays(grant.Relays)
+	default:
+	}
+	if !isUsed && grant.ID != 0 {
+		t.scheduler.rpc.DeclineGrant(grant.ID, from)
+	}
+}
+
+// endRun leaves stateRunning.
+func (t *target) endRun(hasFailed bool) {
+	if t.run = nil; !hasFailed {
+		t.setState(stateIdle)
+		return
+	}
+	e := t.scheduler.rpc.Engine
+	t.backoffTimer = e.StartTimer(computeBackoff(e, t.failureCount, maxTargetBackoff), func() { t.setState(stateAwaitingGrant) })
+	t.failureCount = min(t.failureCount+1, maxFailureCount)
+	t.setState(stateBackingOff)
+}
+
+func (t *target) setState(state targetState) {
+	t.state = state
+	t.scheduler.handleTransition()
+}
+
+// close abandons t.
+func (t *target) close() {
+	if t.backoffTimer.Stop(); t.run != nil {
+		t.run.close()
+	}
+}
+
+// maxFailureCount bounds a count of failures, well beyond the longest backoff.
+const maxFailureCount = 16
+
+// computeBackoff returns the delay after failureCount earlier failures.
+func computeBackoff(e *engine.Engine, failureCount uint8, maxBackoff time.Duration) time.Duration {
+	if failureCount == 0 {
+		return 0
+	}
+	return e.ComputeBackoff(minRepairBackoff, maxBackoff, int(failureCount)-1)
+}

@@ -1,0 +1,52 @@
+// Package retry schedules the repetition of many unanswered messages that share one timeout.
+package retry
+
+import (
+	"time"
+
+	"example.com/lodestone/internal/fifo"
+)
+
+const (
+	// MaxSendCount is how often a message is sent in all.
+	MaxSendCount = 8
+	// sendsPerDoubling is the number of transmissions after which the timeout doubles.
+	sendsPerDoubling = 3
+)
+
+// Message is anything that awaits an answer.
+type Message interface {
+	// IsObsolete reports whether the message needs no further transmission.
+	IsObsolete() bool
+}
+
+type entry[T Message] struct {
+	message T
+	sentAt  time.Duration
+}
+
+// Queue holds messages until they time out. The zero Queue is empty. It is not safe for concurrent use.
+type Queue[T Message] struct {
+	// Element i holds the messages that were sent i+1 times. They share a timeout, so the oldest is due first.
+	levels [MaxSendCount]fifo.Queue[entry[T]]
+}
+
+// Push adds message, whose transmission number sendCount, from 1 to MaxSendCount, was at now.
+func (q *Queue[T]) Push(message T, sendCount int, now time.Duration) {
+	q.levels[sendCount-1].Push(entry[T]{message, now})
+}
+
+// PopDue removes a message that has timed out after at most maxSendCount transmissions, and returns it with
+// their number. It prefers the fewest transmissions, and returns a sendCount of 0 if no message is due.
+func (q *Queue[T]) PopDue(maxSendCount int, timeout, now time.Duration) (message T, sendCount int) {
+	for index := range q.levels[:maxSendCount] {
+		level := &q.levels[index]
+		for level.Len() > 0 && level.At(0).message.IsObsolete() {
+			level.Pop()
+		}
+		if level.Len() > 0 && now-level.At(0).sentAt >= timeout<<(index/sendsPerDoubling) {
+			return level.Pop().message, index + 1
+		}
+	}
+	return message, 0
+}

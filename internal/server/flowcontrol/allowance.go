@@ -1,0 +1,50 @@
+package flowcontrol
+
+import (
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+const (
+	// ExpectedInstallRate, in coins a second, stands for a target's speed until it has answered a fix.
+	ExpectedInstallRate = 400_000
+	// initialInstallRate times a cycle is the first allowance.
+	initialInstallRate = ExpectedInstallRate / 32
+	// maxAllowance bounds the coins of all relays' unanswered fixes, apart from the least share of each.
+	maxAllowance = 1 << 17
+)
+
+// Allowance is how many coins a target lets its relays have in unanswered fixes. A fix is answered
+// after its sync, so this bounds every queue on the way, the disk's included. Only installed coins change it.
+type Allowance struct {
+	installedCount atomic.Int64
+	regulator      regulator
+}
+
+// NewAllowance returns the initial Allowance.
+func NewAllowance() *Allowance { return &Allowance{regulator: regulator{factor: 1}} }
+
+// AddInstalled counts coinCount coins as installed or refused. It is safe for concurrent use.
+func (a *Allowance) AddInstalled(coinCount int) { a.installedCount.Add(int64(coinCount)) }
+
+// Update adjusts a to load, and divides it among relays by the coins that each holds, so that all finish together.
+// It also reports whether they hold more. Calls must not overlap.
+func (a *Allowance) Update(load Load, links *Links, relays quorum.Set, now time.Duration) (shares [coin.MaxServers]uint32, isLimiting bool) {
+	total, heldCount := min(a.regulator.factor*initialInstallRate*load.GetCycle().Seconds(), maxAllowance), 0.0
+	for relay := range relays.Members() {
+		heldCount += float64(links[relay].Repair.HeldCoins)
+	}
+	isLimiting = heldCount > total
+	if total < maxAllowance || load.Ratio > 1 || !isLimiting {
+		a.regulator.update(load.Ratio, 2*float64(a.installedCount.Load())/total, isLimiting, now)
+	}
+	a.installedCount.Store(0)
+	for relay := range relays.Members() {
+		share := max(float64(links[relay].Repair.HeldCoins)/max(heldCount, total), 0.5/float64(relays.Len()))
+		shares[relay] = uint32(share * total)
+	}
+	return shares, isLimiting
+}

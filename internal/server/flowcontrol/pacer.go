@@ -1,0 +1,64 @@
+package flowcontrol
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// initialRate is the number of credits a second before any queueing was measured.
+	initialRate = 2500
+	// A credit pays for one repair or repetition, or for coinsPerCredit further coins.
+	coinsPerCredit = 16
+	// maxBurstTime is the time for which unused credits are kept.
+	maxBurstTime = 25 * time.Millisecond
+)
+
+// Pacer spaces the grants, repairs and repetitions of one relay. It is safe for concurrent use.
+type Pacer struct {
+	mutex     sync.Mutex
+	regulator regulator
+	// credits is negative after a repair that cost more than there was.
+	credits   float64
+	updatedAt time.Duration
+}
+
+// NewPacer returns a Pacer at its initial rate.
+func NewPacer() *Pacer { return &Pacer{regulator: regulator{factor: 1}, credits: 1} }
+
+// Update adjusts the rate to load, and adds the credits of the time since the last call. It reports whether the earlier ones were used up.
+func (p *Pacer) Update(load Load, now time.Duration) (isLimiting bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	elapsed := now - p.updatedAt
+	isLimiting, p.updatedAt = p.credits <= 0, now
+	// A repair loads the servers for about two cycles.
+	p.regulator.update(load.Ratio, float64(elapsed)/float64(2*load.GetCycle()), isLimiting, now)
+	rate := p.getRate()
+	// A queue above its limit also slows the current credits, which damps the regulator.
+	p.credits = min(p.credits+rate*elapsed.Seconds()/max(load.Ratio, 1), rate*maxBurstTime.Seconds())
+	return isLimiting
+}
+
+func (p *Pacer) getRate() float64 { return initialRate * p.regulator.factor }
+
+// HasCredit reports whether further work may start.
+func (p *Pacer) HasCredit() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.credits > 0
+}
+
+// Spend pays for repairCount grants, repairs or repetitions, and for coinCount coins.
+func (p *Pacer) Spend(repairCount, coinCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.credits -= float64(repairCount) + float64(coinCount)/coinsPerCredit
+}
+
+// EstimateDelay returns how long repairCount repairs take to start at the current rate.
+func (p *Pacer) EstimateDelay(repairCount int) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Duration(float64(repairCount) / p.getRate() * float64(time.Second))
+}

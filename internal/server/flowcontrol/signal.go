@@ -1,0 +1,88 @@
+// Package flowcontrol decides how fast repairs run. A [Signal] measures the queueing that payments see. By that
+// alone, a relay's [Pacer] spaces the repairs that it starts, and a target's [Allowance] bounds the fixes that it pulls.
+package flowcontrol
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/rtt"
+	"example.com/lodestone/internal/server/relay"
+)
+
+// The limit of queueing is what payments may lose: baseQueueing, plus quietFactor times the
+// queueing without repairs, plus the round trip over roundTripShare.
+const (
+	baseQueueing   = 3 * time.Millisecond
+	quietFactor    = 3
+	roundTripShare = 4
+	// ownFactor times the limit applies to a single server, which a payment can do without.
+	ownFactor = 4
+	// quietTimeConstant is the time over which the queueing without repairs is averaged.
+	quietTimeConstant = 4 * time.Second
+	// batchingDelay covers the ticks and syncs between an action and its effect.
+	batchingDelay = 80 * time.Millisecond
+)
+
+// Links holds the latest measurement of each peer's link.
+type Links = [coin.MaxServers]relay.LinkDelay
+
+// Load is one reading of a Signal.
+type Load struct {
+	// Ratio is the queueing over its limit.
+	Ratio float64
+	// RoundTrip and Queueing are the medians of this server's links.
+	RoundTrip, Queueing time.Duration
+}
+
+// GetCycle returns the time from the start of a repair, or the forwarding of a fix, until its effects are measured.
+func (l Load) GetCycle() time.Duration { return 2*l.RoundTrip + batchingDelay }
+
+// ComputeWalletTimeout returns the time after which a message to a wallet is repeated, given the delays of earlier answers.
+func (l Load) ComputeWalletTimeout(answerDelay *rtt.Estimator) time.Duration {
+	// The delays of an earlier overload must not slow the next repairs.
+	return min(answerDelay.GetTimeout(l.GetCycle()), l.GetCycle()+time.Second/2) + batchingDelay
+}
+
+// Signal turns link delays into a Load. The zero Signal is ready. It is not safe for concurrent use.
+type Signal struct {
+	quietQueueing, measuredAt time.Duration
+}
+
+// Measure returns the current Load. Every server reports the median queueing of its links, and a payment waits for the fastest
+// three quarters of the servers. All relays thus follow the same delay and keep the same rate, and a few slow or lying servers do not matter.
+func (s *Signal) Measure(links *Links, peers quorum.Set, now time.Duration) Load {
+	load := Load{
+		RoundTrip: findQuartile(2, links, peers, func(link *relay.LinkDelay) time.Duration { return link.RoundTrip }),
+		Queueing:  findQuartile(2, links, peers, func(link *relay.LinkDelay) time.Duration { return link.Queueing }),
+	}
+	fleetQueueing := findQuartile(3, links, peers, func(link *relay.LinkDelay) time.Duration { return link.PeerQueueing })
+	limit := baseQueueing + quietFactor*s.quietQueueing + load.RoundTrip/roundTripShare
+	load.Ratio = float64(max(fleetQueueing, load.Queueing/ownFactor)) / float64(limit)
+
+	backloggedCount := 0
+	for peer := range peers.Members() {
+		if links[peer].Repair.IsBacklogged {
+			backloggedCount++
+		}
+	}
+	if backloggedCount <= peers.Len()/4 {
+		weight := float64(min(now-s.measuredAt, quietTimeConstant)) / float64(quietTimeConstant)
+		s.quietQueueing += time.Duration(weight * float64(min(fleetQueueing, limit)-s.quietQueueing))
+	}
+	s.measuredAt = now
+	return load
+}
+
+// findQuartile returns the delay that quartile quarters of the links of peers stay within, or 0 if there are none.
+func findQuartile(quartile int, links *Links, peers quorum.Set, getDelay func(*relay.LinkDelay) time.Duration) time.Duration {
+	var storage [coin.MaxServers]time.Duration
+	delays := storage[:0]
+	for peer := range peers.Members() {
+		delays = append(delays, getDelay(&links[peer]))
+	}
+	slices.Sort(delays)
+	return storage[(len(delays)-1)*quartile/4]
+}

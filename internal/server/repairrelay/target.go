@@ -1,0 +1,185 @@
+package repairrelay
+
+import (
+	"bytes"
+	"time"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/ticket"
+	"example.com/lodestone/internal/rtt"
+	"example.com/lodestone/internal/server/flowcontrol"
+	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// maxActiveCoins bounds the memory of the fixes for one target, to about 100 MB.
+	maxActiveCoins = 3 << 16
+	// A fix is at most maxFixOverhead bytes, plus maxFixCoinSize for each coin. A reply is smaller.
+	maxFixOverhead, maxFixCoinSize = 512, 160
+	// minReplyTimeout is added to the measured timeout of a forwarded fix, which only a broken link loses.
+	minReplyTimeout = time.Second
+	// expiryMargin is how long before its tickets expire a fix is last forwarded.
+	expiryMargin = 4 * time.Second
+)
+
+// Reach says through which servers each target can be repaired.
+type Reach struct {
+	Relays [coin.MaxServers]quorum.Set
+	// Own holds the targets of which this server is a relay.
+	Own quorum.Set
+	// Open holds the targets for which more repairs may start now, here or through another relay.
+	Open quorum.Set
+}
+
+// target holds the repairs for one server.
+type target struct {
+	status wire.RepairStatus
+	// issuers holds the serving servers that both this server and the target hear.
+	issuers quorum.Set
+	// isReachable means that the target will soon accept fixes from here, and isReady that it also shares the epoch.
+	isReachable, isReady    bool
+	queued, held, forwarded queue
+	coinCounts              [stateCount]int
+	// replyDelay runs from forwarding a fix to its reply.
+	replyDelay rtt.Estimator
+}
+
+func (t *target) countHeldCoins() int { return t.coinCounts[stateHeld] + t.coinCounts[stateForwarded] }
+
+func (t *target) countActiveCoins() int {
+	return t.coinCounts[stateCollecting] + t.coinCounts[stateTicketed] + t.countHeldCoins()
+}
+
+func (s *Service) updateReach(links *flowcontrol.Links) {
+	s.reach = Reach{}
+	for relay := range s.view.Serving.Without(s.self).Members() {
+		for server := range (links[relay].Repair.Targets & s.size.All()).Members() {
+			s.reach.Relays[server] = s.reach.Relays[server].With(relay)
+		}
+	}
+	for server := range s.size.All().Members() {
+		t := &s.targets[server]
+		t.status, t.issuers = links[server].Repair, s.view.Serving.Without(server)&links[server].Repair.Issuers
+		t.isReachable = s.view.Live.Has(server) && t.status.Process == s.view.Processes[server] &&
+			t.issuers.Has(s.self) && t.issuers.Len() >= s.size.Quorum() && t.status.ServingDelay < wire.MaxRepairWait
+		t.isReady = t.isReachable && t.status.Epoch == s.view.Epoch
+		if t.isReachable {
+			s.reach.Own, s.reach.Relays[server] = s.reach.Own.With(server), s.reach.Relays[server].With(s.self)
+		}
+		// One peer's word does not send wallets to it.
+		if s.hasRoom(t) || !t.isReachable && s.reach.Relays[server].Len() > 1 {
+			s.reach.Open = s.reach.Open.With(server)
+		}
+		if t.countActiveCoins()+t.coinCounts[stateAnswered] == 0 {
+			t.replyDelay = rtt.Estimator{}
+		}
+	}
+}
+
+// hasRoom reports whether another repair's tickets would be used well within their life.
+func (s *Service) hasRoom(t *target) bool {
+	return t.isReady && t.coinCounts[stateCollecting]+t.countHeldCoins() < maxActiveCoins && s.estimateWait(t) < wire.MaxRepairWait
+}
+
+// estimateWait returns the time until the target answers a fix that arrives now.
+func (s *Service) estimateWait(t *target) time.Duration {
+	cycle, rate := s.load.GetCycle(), float64(flowcontrol.ExpectedInstallRate)/float64(s.size)
+	if measured := t.replyDelay.GetSmoothed(); measured != 0 && t.coinCounts[stateForwarded] > 0 {
+		cycle, rate = measured, float64(max(int(t.status.Allowance), t.coinCounts[stateForwarded]))/measured.Seconds()
+	}
+	return min(t.status.ServingDelay+cycle+time.Duration(float64(t.coinCounts[stateHeld])/rate*float64(time.Second)), wire.MaxRepairWait)
+}
+
+// HandleFixes holds the fixes of bundles, which it does not retain. It drops those of unknown or replaced tickets.
+func (s *Service) HandleFixes(bundles []relay.RepairBundle, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range bundles {
+		bundle := &bundles[index]
+		r, frame := s.repairs[bundle.Header.Repair], bundle.Envelope.Frame
+		fixID, ok := channel.ParseRequestID(frame)
+		if !ok || r == nil || r.state < stateTicketed || uint32(r.source.id) != bundle.Header.Collection || len(frame) > r.getMaxFrameSize() {
+			continue
+		}
+		// A wallet seals its fix again if the target could not open it.
+		if r.state != stateTicketed && (r.state != stateAnswered || fixID == r.fixID) {
+			continue
+		}
+		if r.state == stateTicketed && bundle.Endpoint.Stream == 0 && (!r.isRepeated || s.fixDelay.GetSmoothed() == 0) {
+			s.fixDelay.AddSample(now - r.changedAt)
+		}
+		r.path.Renew(bundle.Endpoint, bundle.Envelope.Client, len(frame))
+		r.frame, r.fixID, r.heardAt = bytes.Clone(frame), fixID, now
+		s.targets[r.target].held.Push(s.setState(r, stateHeld, now))
+	}
+}
+
+func (r *repair) getMaxFrameSize() int { return maxFixOverhead + maxFixCoinSize*len(r.coins) }
+
+// forwardFixes sends server the held fixes that it allows, and queues those whose tickets are void for new ones.
+func (s *Service) forwardFixes(server coin.ServerIndex, linkQueueing, now time.Duration) {
+	t := &s.targets[server]
+	timeout := minReplyTimeout + linkQueueing + t.replyDelay.GetTimeout(s.load.GetCycle())
+	for r := t.forwarded.peek(); r != nil && (!t.isReady || now-r.changedAt > timeout); r = t.forwarded.peek() {
+		t.held.Push(s.setState(r, stateHeld, now))
+	}
+	room := 0
+	if allowance := int(t.status.Allowance); t.isReady && s.view.Serving.Has(server) {
+		// The allowance leaves over half a cycle, so that the target's payments wait behind no burst.
+		room = min(allowance-t.coinCounts[stateForwarded], 1+int(int64(allowance)*int64(relay.FlushInterval)/int64(s.load.GetCycle()/2)))
+	}
+	var fixes []wire.RelayedFrame
+	for r := t.held.peek(); r != nil; r = t.held.peek() {
+		if s.isVoid(r, t, now) {
+			s.counts.VoidedRepairs++
+			s.queueRepair(r, now)
+			continue
+		}
+		if room <= 0 {
+			break
+		}
+		room -= len(r.coins)
+		t.forwarded.Push(s.setState(r, stateForwarded, now))
+		fixes = append(fixes, wire.RelayedFrame{Kind: wire.RelayedPulledFix, Group: uint32(r.id >> 32), Client: uint32(r.id), Frame: r.frame})
+	}
+	if len(fixes) > 0 {
+		s.forwarder.ForwardFixes(server, fixes)
+	}
+}
+
+// isVoid reports whether t would refuse the tickets of r.
+func (s *Service) isVoid(r *repair, t *target, now time.Duration) bool {
+	issuers, issuedIn := r.issuers&t.issuers, r.source.view
+	if issuedIn != s.view {
+		for issuer := range issuers.Members() {
+			if issuedIn.Processes[issuer] != s.view.Processes[issuer] {
+				issuers = issuers.Without(issuer)
+			}
+		}
+	}
+	return issuedIn.Epoch != s.view.Epoch || now-r.source.sentAt > ticket.TTL-expiryMargin || t.isReady && issuers.Len() < s.size.Quorum()
+}
+
+// HandleFixReplies returns the replies of target from to their wallets. It does not retain them.
+func (s *Service) HandleFixReplies(out *Output, from coin.ServerIndex, replies []wire.RelayedFrame, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, reply := range replies {
+		r := s.repairs[uint64(reply.Group)<<32|uint64(reply.Client)]
+		fixID, _ := channel.ParseRequestID(reply.Frame)
+		if r == nil || r.target != from || r.state != stateHeld && r.state != stateForwarded || fixID != r.fixID || len(reply.Frame) > r.getMaxFrameSize() {
+			continue
+		}
+		delay := now - r.changedAt
+		if r.state == stateHeld {
+			delay += minReplyTimeout
+		}
+		s.targets[from].replyDelay.AddSample(delay)
+		s.answered.Push(s.setState(r, stateAnswered, now))
+		r.frame = bytes.Clone(reply.Frame)
+		out.addResult(r)
+	}
+}

@@ -1,0 +1,70 @@
+package subscription
+
+import (
+	"example.com/lodestone/internal/fifo"
+	"example.com/lodestone/internal/wire"
+)
+
+// priority orders the wallets that wait for a grant.
+type priority uint8
+
+const (
+	// priorityLarge is for wallets whose repairs take longest, and so must start first.
+	priorityLarge priority = iota
+	priorityNormal
+	// priorityRestored is for the subscriptions of an earlier process, many of which their wallets have replaced.
+	priorityRestored
+	priorityCount
+)
+
+func (s *subscription) getPriority() priority {
+	switch {
+	case s.isRestored:
+		return priorityRestored
+	case s.isLarge:
+		return priorityLarge
+	default:
+		return priorityNormal
+	}
+}
+
+// grantQueue holds the unsent grants of one target, among some that were removed or sent in the answer to a poll.
+type grantQueue struct {
+	levels [priorityCount]fifo.Queue[*grant]
+	// recovery is the target's latest one.
+	recovery wire.Recovery
+}
+
+func (g *grant) isWaiting() bool { return !g.isRemoved && g.sendCount == 0 }
+
+// countWaiting returns about how many grants wait at lowest or a higher priority.
+func (q *grantQueue) countWaiting(lowest priority) (count int) {
+	for level := range lowest + 1 {
+		count += q.levels[level].Len()
+	}
+	return count
+}
+
+// peek returns the next grant, or nil.
+func (q *grantQueue) peek() *grant {
+	for index := range q.levels {
+		for level := &q.levels[index]; level.Len() > 0; level.Pop() {
+			if g := *level.At(0); g.isWaiting() {
+				return g
+			}
+		}
+	}
+	return nil
+}
+
+// dropObsolete examines some grants, and drops those that no longer wait. Granting does the same, but not while the target is absent.
+func (q *grantQueue) dropObsolete() {
+	for index := range q.levels {
+		level := &q.levels[index]
+		for range min(level.Len(), expiryBatchSize) {
+			if g := level.Pop(); g.isWaiting() {
+				level.Push(g)
+			}
+		}
+	}
+}
