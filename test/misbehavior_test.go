@@ -42,7 +42,7 @@ func countRequests(op wire.Op) func(server.Status) uint64 {
 
 var misbehaviors = map[string]misbehavior{
 	"grant requests without a coin": {0, (*load).requestGrantsWithoutCoins, countRequests(wire.OpPoll), 50},
-	"unused grants for 1100 coins":  {1100, (*load).acceptGrantsWithoutFixes, func(s server.Status) uint64 { return s.Grants.GrantsLapsed }, 200},
+	"unused grants for 1100 coins":  {1100, (*load).acceptGrantsWithoutFixes, countRequests(wire.OpCollect), 200},
 	"10000 datagrams a second":      {1, (*load).floodDatagrams, func(s server.Status) uint64 { return s.Counters.RelayedFrames }, 2000},
 	"60 unread connections":         {1024, (*load).requestWithoutReading, countRequests(wire.OpCheck), 600},
 	"checks of future generations":  {1024, (*load).checkFutureGenerations, countRequests(wire.OpCheck), 50},
@@ -119,10 +119,14 @@ func (l *load) requestGrantsWithoutCoins() {
 }
 
 // acceptGrantsWithoutFixes subscribes to every server under each coin, again
-// and again, and accepts each grant for as many coins as it allows.
+// and again, and uses each grant to request tickets over wire.MaxSmallRepairCoins coins.
 func (l *load) acceptGrantsWithoutFixes() {
 	var sessions sync.Map
 	var client *transport.Client
+	var versions []coin.Version
+	for _, o := range l.coins[:wire.MaxSmallRepairCoins] {
+		versions = append(versions, o.Version)
+	}
 	client = l.openClient(func(envelope wire.Envelope) {
 		id, _ := channel.ParseRequestID(envelope.Frame)
 		stored, _ := sessions.Load(id)
@@ -130,8 +134,9 @@ func (l *load) acceptGrantsWithoutFixes() {
 		plaintext, _ := session.OpenReply(nil, envelope.Frame)
 		if reply, err := wire.ParseReply(plaintext); err == nil && reply.Notice != nil {
 			for _, grant := range reply.Notice.Grants {
-				header := wire.BundleHeader{Grant: grant.ID, FixCount: 1, CoinCount: grant.CoinLimit, HasMore: true}
-				client.Send(envelope.Server, buildPacket(int(envelope.Server), header.Encode()), false)
+				request := wire.Request{Op: wire.OpCollect, Target: grant.Target, Coins: versions, Collect: wire.Collect{Grant: grant.ID, Holders: allServers}}
+				_, frame := l.coins[int(grant.ID)%len(l.coins)].sealRequest(int(envelope.Server), request)
+				client.Send(envelope.Server, buildPacket(int(envelope.Server), frame), false)
 			}
 		}
 	})

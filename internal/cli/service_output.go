@@ -32,7 +32,9 @@ func StartServiceLog(command *cobra.Command, isVerbose bool) *slog.Logger {
 	if IsJSON(command) {
 		logger = slog.New(slog.NewJSONHandler(log, options))
 	}
-	reportLoss := func(lineCount int64) { logger.Warn("output was lost because its reader was stalled or absent", "lines", lineCount) }
+	reportLoss := func(lineCount int64) {
+		logger.Warn("output was lost because its reader was stalled or absent", "lines", lineCount)
+	}
 	go results.copyTo(command.OutOrStdout(), reportLoss)
 	go log.copyTo(command.ErrOrStderr(), reportLoss)
 	command.Root().SetOut(results)

@@ -57,6 +57,7 @@ var requestFormat = format{
 		Request{Op: OpTicket, Target: 24, Coins: exampleCoins[:2], Proofs: []Proof{{Number: coin.AuthenticityNumber{1}}, exampleProof}},
 		Request{Op: OpFix, Coins: exampleCoins[:2], Proofs: []Proof{exampleProof, {Path: &examplePath, Memo: coin.Memo{8}}}, Tickets: []Ticket{exampleTicket, {Issuer: 1, Omitted: []uint16{1}}}},
 		Request{Op: OpScan, Scan: &ScanRequest{Start: 16384, Count: MaxScanCoins, Key: coin.FindKey{7}, IncludesUnlabeled: true, KnownRecords: &ScanDigest{8}}},
+		Request{Op: OpCollect, Target: 24, Coins: exampleCoins, Collect: Collect{Grant: 5, Holders: 1<<25 - 2, AsksAll: true}},
 	},
 	encode: func(message any) []byte { return new(message.(Request)).Append(nil) },
 	parse:  func(data []byte) (any, error) { return new(RequestParser).Parse(data) },
@@ -69,7 +70,7 @@ var replyFormat = format{
 		Reply{Op: OpFix, Status: StatusBusy},
 		Reply{Op: OpPoll, Epoch: 9, Incarnations: 2, Stamp: 700, Notice: &Notice{
 			Serving: 1<<25 - 2, IsSubscribed: true, Sequence: 2, Recoveries: []Recovery{{Server: 24, From: 1, To: 3, Horizon: 400}},
-			Grants: []Grant{{ID: 5, Target: 24, CoinLimit: MaxGrantCoins, Issuers: 6, RelayDelay: 80 * time.Millisecond}}, QueueDelay: 1500 * time.Millisecond,
+			Grants: []Grant{{ID: 5, Target: 24, Relays: 6}}, QueueDelay: 1500 * time.Millisecond,
 		}},
 		Reply{Op: OpCheck, Epoch: math.MaxUint64, Reports: exampleReports},
 		Reply{Op: OpVote, Reports: exampleReports[1:], CoveredStamp: 708},
@@ -79,6 +80,11 @@ var replyFormat = format{
 			Count: 4096, Limit: 1 << 32, HasFence: true,
 			Records: []ScanEntry{{exampleCoins[0], [4]byte{1}, true}, {exampleCoins[2], [4]byte{2}, false}}, Votes: []ScanEntry{{exampleCoins[0], [4]byte{3}, true}},
 		}},
+		Reply{Op: OpCollect, Collect: &CollectReply{Wait: 300 * time.Millisecond}},
+		Reply{Op: OpCollect, Collect: &CollectReply{State: CollectUnreachable, Relays: 6}},
+		Reply{Op: OpCollect, Collect: &CollectReply{State: CollectTicketed, Repair: 1, Collection: 2, Epoch: 3, Answered: 1<<24 | 3, Tickets: []BoxedTicket{
+			{Issuer: 1, Process: 4, Expiry: 70000, Box: ticket.Box{5, 27: 6}}, {Issuer: 24, Omitted: []uint16{1, 700}},
+		}}},
 	},
 	encode: func(message any) []byte { return new(message.(Reply)).Append(nil) },
 	parse:  func(data []byte) (any, error) { return ParseReply(data) },
@@ -106,6 +112,9 @@ var peerFormat = format{
 		&Diff{Exchange: exchange, FirstBlock: 2, EndBlock: BlockLimit, Checksums: []BlockChecksum{{Block: 3, Checksum: 4}}, Digests: []BlockDigest{{Block: 3, Digest: [16]byte{5}}}},
 		&DiffReply{Exchange: exchange, NextBlock: 5, Blocks: []BlockGenerations{{Block: 3, Generations: []coin.Generation{0, 200}, Tags: []coin.Tag{{}, {1}}}}},
 		&Abstain{Exchange: exchange, Reason: ReasonAbstained, Rounds: proposals},
+		&IssueRequest{Exchange: exchange, Target: 24, Coins: []coin.Version{exampleCoins[2], exampleCoins[0], exampleCoins[1]}, Lengths: []uint16{1, 2}},
+		&IssueReply{Exchange: exchange, Process: 1, Expiry: 70000, Boxes: []ticket.Box{{}, {2, 27: 3}}, Refused: []uint16{0}},
+		&Ping{SentAt: 1, Echo: 2, Queueing: 3, Repair: RepairStatus{Process: 4, Epoch: 5, Issuers: 6, ServingDelay: 7 * time.Second, Allowance: 8, Targets: 9, HeldCoins: 10, IsBacklogged: true}},
 	},
 	encode: func(message any) []byte { return EncodePeerMessage(message.(PeerMessage)) },
 	parse:  func(data []byte) (any, error) { return ParsePeerMessage(data) },
@@ -145,7 +154,7 @@ func TestTruncatedMessagesAreMalformed(t *testing.T) {
 		for _, message := range f.examples {
 			data := f.encode(message)
 			var variants [][]byte
-			if request, ok := message.(Request); ok && (request.Op == OpPoll || request.Op == OpCheck) {
+			if request, ok := message.(Request); ok && (request.Op == OpPoll || request.Op == OpCheck || request.Op == OpCollect) {
 				// Padding of any length follows the last field, which is not 0 in the examples.
 				data = bytes.TrimRight(data, "\x00")
 			}
@@ -182,6 +191,11 @@ func TestMessagesOutsideLimitsAreMalformed(t *testing.T) {
 		"descending coins":          {requestFormat, Request{Op: OpCheck, Coins: []coin.Version{{Coin: 5}, {Coin: 2}}}},
 		"vote on last generation":   {requestFormat, Request{Op: OpVote, Coins: []coin.Version{{Generation: math.MaxUint32}}, Ballots: []Ballot{{}}}},
 		"target 25":                 {requestFormat, Request{Op: OpTicket, Target: 25, Coins: exampleCoins[:1], Proofs: []Proof{{}}}},
+		"collection for target 25":  {requestFormat, Request{Op: OpCollect, Target: 25, Coins: exampleCoins}},
+		"collection without coins":  {requestFormat, Request{Op: OpCollect}},
+		"box of issuer 25":          {replyFormat, Reply{Op: OpCollect, Collect: &CollectReply{State: CollectTicketed, Tickets: []BoxedTicket{{Issuer: 25}}}}},
+		"lists longer than coins":   {peerFormat, &IssueRequest{Coins: exampleCoins, Lengths: []uint16{2, 2}}},
+		"lists shorter than coins":  {peerFormat, &IssueRequest{Coins: exampleCoins, Lengths: []uint16{2}}},
 		"fix without a path":        {requestFormat, makeFix(Proof{})},
 		"issuer 25":                 {requestFormat, makeFix(exampleProof, Ticket{Issuer: 25})},
 		"26 tickets":                {requestFormat, makeFix(exampleProof, make([]Ticket, 26)...)},

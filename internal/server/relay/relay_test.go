@@ -20,15 +20,14 @@ const (
 
 var udpEndpoint, tcpEndpoint = wire.Endpoint{}, wire.Endpoint{Stream: 1}
 
-// testServer is the Network and the GrantObserver of one Relay.
+// testServer is the Network of one Relay.
 type testServer struct {
 	*Relay
 	now *time.Duration
-	// packets, messages, headers and fixes hold the undelivered output.
-	packets  []wire.Packet
-	messages [fleetSize][][]byte
-	headers  []wire.BundleHeader
-	fixes    []CompletedFix
+	// packets, messages and fixReplies hold the undelivered output.
+	packets    []wire.Packet
+	messages   [fleetSize][][]byte
+	fixReplies []wire.RelayedFrame
 }
 
 func (s *testServer) Now() time.Duration { return *s.now }
@@ -37,14 +36,6 @@ func (s *testServer) SendPackets(packets []wire.Packet) { s.packets = append(s.p
 
 func (s *testServer) SendPeer(peer coin.ServerIndex, message []byte, _ bool) {
 	s.messages[peer] = append(s.messages[peer], message)
-}
-
-func (s *testServer) ObserveBundle(header wire.BundleHeader, _ int, _ time.Duration) {
-	s.headers = append(s.headers, header)
-}
-
-func (s *testServer) ObserveFixes(fixes []CompletedFix, _ time.Duration) {
-	s.fixes = append(s.fixes, fixes...)
 }
 
 // testFleet connects Relays on a manual clock. Wallets send to server 0.
@@ -59,7 +50,7 @@ func newTestFleet(t *testing.T) *testFleet {
 	for server := range fleetSize.All().Members() {
 		s := &testServer{now: &f.now}
 		// The group IDs wrap around.
-		s.Relay, f.servers[server] = New(server, fleetSize, s, s, ^uint32(0)), s
+		s.Relay, f.servers[server] = New(server, fleetSize, s, ^uint32(0)), s
 	}
 	return f
 }
@@ -79,15 +70,18 @@ func buildPacket(header *wire.BundleHeader, size int, servers ...coin.ServerInde
 
 // routePacket passes packet to server 0, and returns its requests for that server.
 func (f *testFleet) routePacket(endpoint wire.Endpoint, packet []byte) []route.Request {
-	return f.servers[0].RoutePackets(nil, []wire.Packet{{Endpoint: endpoint, Data: packet}}, fleetSize.All())
+	var in Inbound
+	f.servers[0].RoutePackets(&in, []wire.Packet{{Endpoint: endpoint, Data: packet}}, fleetSize.All())
+	return in.Requests
 }
 
 // deliverMessages ticks server from, passes its messages to server to, and returns the requests in them.
-func (f *testFleet) deliverMessages(from, to coin.ServerIndex) (requests []route.Request) {
+func (f *testFleet) deliverMessages(from, to coin.ServerIndex) []route.Request {
+	var in Inbound
 	f.servers[from].flush(f.servers[from].others, false)
 	for _, message := range f.servers[from].messages[to] {
 		if wire.IsRelayed(message) {
-			requests = f.servers[to].RouteBatch(requests, from, message)
+			f.servers[to].RouteBatch(&in, from, message)
 			continue
 		}
 		parsed, err := wire.ParsePeerMessage(message)
@@ -98,20 +92,21 @@ func (f *testFleet) deliverMessages(from, to coin.ServerIndex) (requests []route
 		f.servers[to].HandlePing(from, ping)
 	}
 	f.servers[from].messages[to] = nil
-	return requests
+	f.servers[to].fixReplies = append(f.servers[to].fixReplies, in.FixReplies...)
+	return in.Requests
 }
 
-func buildReplies(requests []route.Request, size int, isFixed bool) (replies []route.Reply) {
+func buildReplies(requests []route.Request, size int) (replies []route.Reply) {
 	frame := make([]byte, size)
 	for _, request := range requests {
-		replies = append(replies, route.Reply{Route: request.Route, Frame: frame, IsFixed: isFixed})
+		replies = append(replies, route.Reply{Route: request.Route, Frame: frame})
 	}
 	return replies
 }
 
 // answerRequests makes peer answer each request that server 0 has for it with size bytes.
-func (f *testFleet) answerRequests(peer coin.ServerIndex, size int, isFixed bool) {
-	f.servers[peer].SendReplies(buildReplies(f.deliverMessages(0, peer), size, isFixed))
+func (f *testFleet) answerRequests(peer coin.ServerIndex, size int) {
+	f.servers[peer].SendReplies(buildReplies(f.deliverMessages(0, peer), size))
 	f.deliverMessages(peer, 0)
 }
 
@@ -143,10 +138,10 @@ func (f *testFleet) requirePackets(expected ...[]coin.ServerIndex) {
 
 func TestRepliesToOneBundleShareAPacket(t *testing.T) {
 	f := newTestFleet(t)
-	f.servers[0].SendReplies(buildReplies(f.routePacket(udpEndpoint, buildPacket(&wire.BundleHeader{}, frameSize, 0, 1, 2)), frameSize, false))
-	f.answerRequests(2, frameSize, false)
+	f.servers[0].SendReplies(buildReplies(f.routePacket(udpEndpoint, buildPacket(&wire.BundleHeader{}, frameSize, 0, 1, 2)), frameSize))
+	f.answerRequests(2, frameSize)
 	f.requirePackets()
-	f.answerRequests(1, frameSize, false)
+	f.answerRequests(1, frameSize)
 	f.requirePackets([]coin.ServerIndex{0, 2, 1})
 }
 
@@ -155,7 +150,7 @@ func TestRepliesAreSplitAtTheDatagramSize(t *testing.T) {
 	f := newTestFleet(t)
 	f.routePacket(udpEndpoint, buildPacket(nil, size/2, 1, 2, 3))
 	for peer := range fleetSize.All().Without(0).Members() {
-		f.answerRequests(peer, size, false)
+		f.answerRequests(peer, size)
 	}
 	f.requirePackets([]coin.ServerIndex{1, 2}, []coin.ServerIndex{3})
 }
@@ -163,14 +158,14 @@ func TestRepliesAreSplitAtTheDatagramSize(t *testing.T) {
 func TestReplyWaitsForASlowPeerOnlyForGroupLinger(t *testing.T) {
 	f := newTestFleet(t)
 	f.routePacket(udpEndpoint, buildPacket(nil, frameSize, 1, 2))
-	f.answerRequests(1, frameSize, false)
+	f.answerRequests(1, frameSize)
 	f.now += groupLinger - 1
 	f.servers[0].flush(f.servers[0].others, false)
 	f.requirePackets()
 	f.now++
 	f.servers[0].flush(f.servers[0].others, false)
 	f.requirePackets([]coin.ServerIndex{1})
-	f.answerRequests(2, frameSize, false)
+	f.answerRequests(2, frameSize)
 	f.requirePackets([]coin.ServerIndex{2})
 }
 
@@ -178,31 +173,31 @@ func TestGroupEndsAfterGroupTTL(t *testing.T) {
 	f := newTestFleet(t)
 	f.routePacket(udpEndpoint, buildPacket(nil, frameSize, 1))
 	f.now += groupTTL + 1
-	f.answerRequests(1, frameSize, false)
+	f.answerRequests(1, frameSize)
 	f.requirePackets()
 }
 
 func TestOldestGroupEndsAtMaxGroupCount(t *testing.T) {
 	f := newTestFleet(t)
-	packet := buildPacket(&wire.BundleHeader{Grant: 1}, frameSize, 0)
+	packet := buildPacket(nil, frameSize, 0, 0)
 	requests := slices.Concat(f.routePacket(udpEndpoint, packet), f.routePacket(udpEndpoint, packet))
 	for range maxGroupCount - 1 {
 		f.routePacket(udpEndpoint, packet)
 	}
-	f.servers[0].SendReplies(buildReplies(requests[:1], frameSize, false))
+	f.servers[0].SendReplies(buildReplies(requests[:2], frameSize))
 	f.requirePackets()
-	f.servers[0].SendReplies(buildReplies(requests[1:], frameSize, false))
-	f.requirePackets([]coin.ServerIndex{0})
+	f.servers[0].SendReplies(buildReplies(requests[2:], frameSize))
+	f.requirePackets([]coin.ServerIndex{0, 0})
 }
 
 func TestOnlyRequestsForLiveServersAreRouted(t *testing.T) {
 	f := newTestFleet(t)
 	packet := wire.AppendEnvelope(buildPacket(nil, frameSize, 1, 2, coin.ServerIndex(fleetSize), 255), wire.Envelope{Server: 1, Frame: make([]byte, frameSize)})
-	f.servers[0].RoutePackets(nil, []wire.Packet{{Data: packet}}, fleetSize.All().Without(2))
+	f.servers[0].RoutePackets(&Inbound{}, []wire.Packet{{Data: packet}}, fleetSize.All().Without(2))
 	if relayedCount, _ := f.servers[0].GetCounts(); relayedCount != 1 {
 		t.Fatalf("%d frames were relayed, expected 1", relayedCount)
 	}
-	f.answerRequests(1, frameSize, false)
+	f.answerRequests(1, frameSize)
 	f.requirePackets([]coin.ServerIndex{1})
 }
 
@@ -218,13 +213,13 @@ func TestRequestsAreDroppedWhileTheLinkIsQueued(t *testing.T) {
 	f := newTestFleet(t)
 	for _, queueing := range []time.Duration{0, droppingDelay, droppingDelay + time.Millisecond, 0} {
 		f.measureLink(1, roundTrip+queueing)
-		if delay, expected := f.servers[0].GetDelay(1), (LinkDelay{RoundTrip: roundTrip, Queueing: queueing, Standing: queueing}); delay != expected {
+		if delay, expected := f.servers[0].GetDelay(1), (LinkDelay{RoundTrip: roundTrip, Queueing: queueing}); delay != expected {
 			t.Fatalf("delay = %+v, expected %+v", delay, expected)
 		}
 		f.servers[0].packets = nil
 		f.routePacket(udpEndpoint, buildPacket(nil, frameSize, 1, 2))
 		// The other reply waits for a relayed request, and not for a dropped one.
-		if f.answerRequests(2, frameSize, false); queueing > droppingDelay {
+		if f.answerRequests(2, frameSize); queueing > droppingDelay {
 			f.requirePackets([]coin.ServerIndex{2})
 		} else {
 			f.requirePackets()
@@ -292,7 +287,7 @@ func TestNoBatchExceedsMaxPeerMessageSize(t *testing.T) {
 	for range replyCount {
 		f.routePacket(tcpEndpoint, buildPacket(nil, frameSize, 1))
 	}
-	f.servers[1].SendReplies(buildReplies(f.deliverMessages(0, 1), size, false))
+	f.servers[1].SendReplies(buildReplies(f.deliverMessages(0, 1), size))
 	for _, message := range f.servers[1].messages[0] {
 		if len(message) > wire.MaxPeerMessageSize {
 			t.Fatalf("a batch has %d bytes, expected at most %d", len(message), wire.MaxPeerMessageSize)
@@ -308,8 +303,8 @@ func TestDatagramGetsAtMostMaxAmplificationTimesItsSize(t *testing.T) {
 		for replySize := frameSize; replySize < 2*wire.MaxDatagramSize; replySize++ {
 			for _, endpoint := range []wire.Endpoint{udpEndpoint, tcpEndpoint} {
 				f := newTestFleet(t)
-				f.servers[0].SendReplies(buildReplies(f.routePacket(endpoint, packet), replySize, false))
-				f.answerRequests(1, replySize, false)
+				f.servers[0].SendReplies(buildReplies(f.routePacket(endpoint, packet), replySize))
+				f.answerRequests(1, replySize)
 				sentSize := 0
 				for _, sent := range f.servers[0].packets {
 					sentSize += len(sent.Data)
@@ -330,60 +325,48 @@ func TestReplyCannotUseTheAllowanceOfAnOwnFrame(t *testing.T) {
 	for server := range coin.ServerIndex(2) {
 		f := newTestFleet(t)
 		requests := f.routePacket(udpEndpoint, buildPacket(nil, frameSize, 0, server))
-		f.servers[0].SendReplies(buildReplies(requests[1:], (wire.MaxAmplification+1)*frameSize, false))
-		f.answerRequests(1, (wire.MaxAmplification+1)*frameSize, false)
+		f.servers[0].SendReplies(buildReplies(requests[1:], (wire.MaxAmplification+1)*frameSize))
+		f.answerRequests(1, (wire.MaxAmplification+1)*frameSize)
 		f.now += groupLinger
 		f.servers[0].flush(f.servers[0].others, false)
 		f.requirePackets()
 	}
 }
 
-func TestOnlyASuccessfulFixUnderAGrantIsObserved(t *testing.T) {
-	const delay = 7 * time.Millisecond
-	for _, test := range []struct {
-		grant    uint32
-		isFixed  bool
-		expected []CompletedFix
-	}{{5, true, []CompletedFix{{5, delay}}}, {5, false, nil}, {0, true, nil}} {
-		for target := range coin.ServerIndex(2) {
-			f, header := newTestFleet(t), wire.BundleHeader{Grant: test.grant, FixCount: 1, CoinCount: 2, IsFix: true}
-			requests := f.routePacket(udpEndpoint, buildPacket(&header, frameSize, target))
-			f.now += delay
-			f.servers[0].SendReplies(buildReplies(requests, frameSize, test.isFixed))
-			f.answerRequests(1, frameSize, test.isFixed)
-			f.requirePackets([]coin.ServerIndex{target})
-			if s := f.servers[0]; !slices.Equal(s.fixes, test.expected) || slices.Contains(s.headers, header) != (test.grant != 0) {
-				t.Errorf("%+v, target %d: observed fixes %v and headers %v", test, target, s.fixes, s.headers)
-			}
+func TestRepairBundlesAreReturnedAndNotForwarded(t *testing.T) {
+	for _, header := range []wire.BundleHeader{{Declined: 5}, {Repair: 6, Collection: 7}} {
+		f := newTestFleet(t)
+		var in Inbound
+		f.servers[0].RoutePackets(&in, []wire.Packet{{Endpoint: tcpEndpoint, Data: buildPacket(&header, frameSize, 1)}}, fleetSize.All())
+		if len(in.Bundles) != 1 || in.Bundles[0].Header != header || in.Bundles[0].Endpoint != tcpEndpoint || (in.Bundles[0].Envelope.Frame != nil) != (header.Repair != 0) {
+			t.Errorf("header %+v: bundles = %+v", header, in.Bundles)
+		}
+		if requestCount := len(f.deliverMessages(0, 1)); requestCount != 0 {
+			t.Errorf("header %+v: %d requests were forwarded, expected 0", header, requestCount)
 		}
 	}
 }
 
-func TestRetransmittedFixIsForwardedOnlyOnceTheOriginalIsAnswered(t *testing.T) {
+func TestReplyToAPulledFixKeepsItsRepairID(t *testing.T) {
 	f := newTestFleet(t)
-	packet := buildPacket(&wire.BundleHeader{Grant: 1, FixCount: 1, IsFix: true}, frameSize, 1)
-	// This is the first byte of the nonce.
-	packet[len(packet)-frameSize+1] = 1
-	requireRelayedCount := func(endpoint wire.Endpoint, expected uint64) {
-		t.Helper()
-		f.routePacket(endpoint, packet)
-		if relayedCount, _ := f.servers[0].GetCounts(); relayedCount != expected {
-			t.Fatalf("%d fixes were relayed, expected %d", relayedCount, expected)
-		}
+	f.servers[0].ForwardFixes(1, []wire.RelayedFrame{{Kind: wire.RelayedPulledFix, Group: 2, Client: 3, Frame: make([]byte, frameSize)}})
+	f.answerRequests(1, frameSize)
+	if replies := f.servers[0].fixReplies; len(replies) != 1 || replies[0].Group != 2 || replies[0].Client != 3 {
+		t.Errorf("fix replies = %+v, expected one with group 2 and client 3", replies)
 	}
-	requireRelayedCount(udpEndpoint, 1)
-	requireRelayedCount(udpEndpoint, 1)
-	f.answerRequests(1, frameSize, true)
-	requireRelayedCount(udpEndpoint, 2)
-	// The reply to another endpoint is of no use to this one.
-	requireRelayedCount(tcpEndpoint, 3)
-	packet[len(packet)-frameSize+1]++
-	requireRelayedCount(tcpEndpoint, 4)
-	f.servers[0].ObserveProcesses(&[coin.MaxServers]uint64{1: 7})
-	requireRelayedCount(tcpEndpoint, 5)
-	f.now += groupTTL + 1
-	if f.servers[0].flush(f.servers[0].others, false); len(f.servers[0].groups.fixes) != 0 {
-		t.Errorf("%d fixes are remembered after groupTTL, expected 0", len(f.servers[0].groups.fixes))
+	f.requirePackets()
+}
+
+func TestChangedRepairStatusIsAnnouncedAtTheNextTick(t *testing.T) {
+	f, status := newTestFleet(t), wire.RepairStatus{Process: 4, Allowance: 5}
+	f.servers[0].Announce(1, time.Millisecond, status)
+	f.deliverMessages(0, 1)
+	if delay := f.servers[1].GetDelay(0); delay.Repair != status || delay.PeerQueueing != time.Millisecond {
+		t.Errorf("delay = %+v, expected status %+v and a peer queueing of 1ms", delay, status)
+	}
+	f.servers[0].Announce(1, time.Millisecond, status)
+	if f.servers[0].flush(f.servers[0].others, false); len(f.servers[0].messages[1]) != 0 {
+		t.Error("an unchanged status caused a ping")
 	}
 }
 
@@ -407,7 +390,9 @@ func TestPingBehindRequestsIsEchoedAtTheNextTick(t *testing.T) {
 	f.now += roundTrip
 	// The reply leaves, with a ping of its own, before the peer handles the ping.
 	messages := &f.servers[0].messages[1]
-	f.servers[1].SendReplies(buildReplies(f.servers[1].RouteBatch(nil, 0, (*messages)[0]), frameSize, false))
+	var in Inbound
+	f.servers[1].RouteBatch(&in, 0, (*messages)[0])
+	f.servers[1].SendReplies(buildReplies(in.Requests, frameSize))
 	*messages = (*messages)[1:]
 	f.deliverMessages(0, 1)
 	f.deliverMessages(1, 0)
@@ -415,5 +400,3 @@ func TestPingBehindRequestsIsEchoedAtTheNextTick(t *testing.T) {
 		t.Errorf("delay = %+v, expected a round trip of %v", delay, roundTrip)
 	}
 }
-
-func (*testServer) GetBacklog() uint32 { return 0 }

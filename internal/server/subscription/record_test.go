@@ -3,11 +3,12 @@ package subscription
 import (
 	"net/netip"
 	"testing"
-	"time"
 
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -17,7 +18,7 @@ func TestRecordKeepsEachKindOfEndpoint(t *testing.T) {
 		{Address: netip.MustParseAddrPort("[::ffff:192.0.2.1]:8"), LocalAddress: netip.MustParseAddr("192.0.2.2")},
 		{Address: netip.MustParseAddrPort("[2001:db8::1]:65535"), LocalAddress: netip.MustParseAddr("2001:db8::2")},
 	} {
-		expected := subscription{keyCoin: 1, subscriber: 2, sequence: 3, client: 4, partner: 24, partnerProcess: 1 << 63, endpoint: endpoint}
+		expected := subscription{keyCoin: 1, subscriber: 2, sequence: 3, partner: 24, partnerProcess: 1 << 63, path: route.PushPath{Endpoint: endpoint, Client: 4}}
 		expected.session, _ = channel.NewKeyedSession(1, coin.AuthenticityNumber{5}, channel.Nonce{6}, nil)
 		if parsed, ok := parseRecord(appendRecord(nil, &expected)); !ok || parsed != expected {
 			t.Errorf("the record of %v did not parse to the same subscription", endpoint)
@@ -32,25 +33,8 @@ func BenchmarkRestoreRecords(b *testing.B) {
 		records = appendRecord(records, &subscription{keyCoin: coin.ID(index % 160_000)})
 	}
 	for b.Loop() {
-		if count := New(0, coin.MaxServers, membership.NewClock(0, 0), [32]byte{}, 0).RestoreRecords(records, 0); count != 160_000 {
+		if count := New(0, coin.MaxServers, membership.NewClock(0, 0), flowcontrol.NewPacer(), [32]byte{}).RestoreRecords(records, 0); count != 160_000 {
 			b.Fatalf("restored %d subscriptions, expected 160000", count)
 		}
-	}
-}
-
-func TestRestoredSubscriptionsDoNotDelayAWalletThatHasPolled(t *testing.T) {
-	s := newTestServer(t)
-	var records []byte
-	for range 64 * initialWindow {
-		w := s.addWallet(ignoresGrants)
-		records = appendRecord(records, &subscription{keyCoin: w.origin.KeyCoin, client: w.origin.Route.Client, subscriber: w.poll.Subscriber, partner: testPartner})
-	}
-	s.RestoreRecords(records, s.now)
-	s.runFor(tickInterval)
-	s.requireGrantCount("the last restored wallet", s.wallets[0], 0)
-	for _, w := range []*testWallet{s.wallets[0], s.addWallet(sendsFix)} {
-		w.behavior, w.poll.Pending = sendsFix, 1<<self
-		s.sendPoll(w)
-		s.waitUntil("a wallet that has polled is fixed", 200*time.Millisecond, func() bool { return w.isFixed })
 	}
 }
