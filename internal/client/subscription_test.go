@@ -9,21 +9,24 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-func TestWalletWithoutRoomInASubscriptionTableRepairsWithoutAGrant(t *testing.T) {
-	for _, hasRoom := range []bool{true, false} {
+// A wallet without a subscription needs a second poll to tell. One with a subscription first lets three polls time out.
+func TestWalletRepairsWithoutAGrantOnlyAfterRepeatedPolls(t *testing.T) {
+	for isSubscribed, expectedPollCount := range map[bool]int{true: 4, false: 2} {
 		f := startFakeFleet(t, 2)
 		entries := append(f.client.GetEntries(), Entry{Kind: EntrySaved, Version: coin.Version{Coin: 5, Generation: 1}, UnconfirmedServers: 1 << fakeTarget})
 		f.client.Close()
 		f.client = New(f.client.engine.Config, slices.Values(entries))
-		pollCount := 0
+		pollCount, hasRequestedTickets := 0, false
 		f.editReply = func(_ coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
-			reply.Notice.IsSubscribed, pollCount = hasRoom, pollCount+1
+			hasRequestedTickets = hasRequestedTickets || request.Op == wire.OpCollect
+			if reply.Notice.IsSubscribed = isSubscribed; request.Op == wire.OpPoll && !request.Poll.IsBackup && !hasRequestedTickets {
+				pollCount++
+			}
 			return request.Op == wire.OpPoll
 		}
 		f.client.Start()
-		f.runFor(12 * time.Second)
-		if hasRequestedTickets := f.requestCounts[wire.OpCollect] != [coin.MaxServers]int{}; hasRequestedTickets == hasRoom || pollCount == 0 {
-			t.Errorf("hasRoom %t: hasRequestedTickets = %t after %d polls", hasRoom, hasRequestedTickets, pollCount)
+		if f.runFor(20 * time.Second); !hasRequestedTickets || pollCount != expectedPollCount {
+			t.Errorf("isSubscribed %t: hasRequestedTickets = %t after %d polls, expected true after %d", isSubscribed, hasRequestedTickets, pollCount, expectedPollCount)
 		}
 	}
 }

@@ -23,9 +23,7 @@ type Transfers interface {
 
 // Manager keeps a wallet's coins passing on every server. Its methods run under the Engine's lock.
 type Manager struct {
-	rpc        *rpc.Caller
 	subscriber subscriber
-	monitor    monitor
 	scheduler  scheduler
 	verifier   verifier
 	operations []*repairOperation
@@ -33,15 +31,14 @@ type Manager struct {
 
 // Init prepares m, which sends nothing before Start or Repair.
 func (m *Manager) Init(caller *rpc.Caller, transfers Transfers) {
-	m.rpc, m.verifier = caller, verifier{rpc: caller}
+	m.verifier = verifier{rpc: caller}
 	m.scheduler = scheduler{rpc: caller, verifier: &m.verifier, requester: m}
-	m.monitor = monitor{verifier: &m.verifier}
-	m.subscriber = subscriber{rpc: caller, scheduler: &m.scheduler, monitor: &m.monitor, transfers: transfers}
+	m.subscriber = subscriber{rpc: caller, scheduler: &m.scheduler, monitor: monitor{verifier: &m.verifier}, transfers: transfers}
 }
 
 // updateRunning runs the components while Start or a Repair needs them.
 func (m *Manager) updateRunning(firstPollDelay time.Duration) {
-	e, wasRunning := m.rpc.Engine, m.verifier.isRunning
+	e, wasRunning := m.scheduler.rpc.Engine, m.verifier.isRunning
 	if m.verifier.isRunning = e.GetCloseError() == nil && (e.IsStarted || len(m.operations) > 0); !m.verifier.isRunning {
 		m.scheduler.shutDown()
 		m.subscriber.shutDown()
@@ -59,7 +56,7 @@ func (m *Manager) updateRunning(firstPollDelay time.Duration) {
 
 // isRequested holds for every coin of a started wallet, and otherwise for those that a running Repair has selected.
 func (m *Manager) isRequested(id coin.ID) bool {
-	return m.rpc.Engine.IsStarted || slices.ContainsFunc(m.operations, func(o *repairOperation) bool {
+	return m.scheduler.rpc.Engine.IsStarted || slices.ContainsFunc(m.operations, func(o *repairOperation) bool {
 		_, isSelected := o.isFixed[id]
 		return isSelected
 	})
@@ -74,9 +71,9 @@ func (m *Manager) handleProgress(fixed []coin.Version) {
 
 // Start marks the Engine as started, subscribes to grants, and repairs the unconfirmed coins.
 func (m *Manager) Start() {
-	m.rpc.Engine.IsStarted = true
-	firstPollDelay := m.rpc.Engine.DrawDuration(maxFirstPollDelay)
-	if m.rpc.Engine.Config.DisablePollSpread {
+	m.scheduler.rpc.Engine.IsStarted = true
+	firstPollDelay := m.scheduler.rpc.Engine.DrawDuration(maxFirstPollDelay)
+	if m.scheduler.rpc.Engine.Config.DisablePollSpread {
 		firstPollDelay = 0
 	}
 	m.updateRunning(firstPollDelay)
@@ -84,8 +81,8 @@ func (m *Manager) Start() {
 
 // Stop undoes Start. The subscriber and the scheduler keep running for a Repair.
 func (m *Manager) Stop() {
-	m.rpc.Engine.IsStarted = false
-	m.monitor.claimTimer.Stop()
+	m.scheduler.rpc.Engine.IsStarted = false
+	m.subscriber.monitor.claimTimer.Stop()
 	m.updateRunning(0)
 }
 
@@ -109,7 +106,7 @@ func (m *Manager) StoreStatuses(statuses []check.CoinStatus, then func()) {
 }
 
 // ScheduleClaimCheck checks soon whether the sent coins were claimed.
-func (m *Manager) ScheduleClaimCheck() { m.monitor.scheduleClaimCheck(0) }
+func (m *Manager) ScheduleClaimCheck() { m.subscriber.monitor.scheduleClaimCheck(0) }
 
 // UpdateSubscriptions polls if a server lacks something that decides the wallet's grants.
 func (m *Manager) UpdateSubscriptions() { m.subscriber.update() }

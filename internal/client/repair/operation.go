@@ -50,15 +50,15 @@ type repairOperation struct {
 
 // Repair starts an operation that brings ids, or all held coins if ids is nil, to every reachable server.
 func (m *Manager) Repair(ids []coin.ID, timeout time.Duration, progress func(done, total int), done func(Report, error)) engine.Cancel {
-	versions, err := m.rpc.Engine.Ledger.SelectHeldCoins(ids)
-	r := &repairOperation{manager: m, progress: progress, coinCount: len(versions), isFixed: map[coin.ID]bool{}, lateBudget: check.NewLateBudget(m.rpc.Engine.Now(), timeout)}
-	r.Operation = m.rpc.Engine.StartOperation(timeout, func(err error) {
+	versions, err := m.scheduler.rpc.Engine.Ledger.SelectHeldCoins(ids)
+	r := &repairOperation{manager: m, progress: progress, coinCount: len(versions), isFixed: map[coin.ID]bool{}, lateBudget: check.NewLateBudget(m.scheduler.rpc.Engine.Now(), timeout)}
+	r.Operation = m.scheduler.rpc.Engine.StartOperation(timeout, func(err error) {
 		r.roundTimer.Stop()
 		m.operations = slices.DeleteFunc(slices.Clone(m.operations), func(other *repairOperation) bool { return other == r })
 		m.updateRunning(0)
 		report := Report{CoinCount: r.coinCount, FixedCount: r.fixedCount, Unhealthy: slices.Concat(r.settled, r.open)}
 		slices.SortFunc(report.Unhealthy, func(a, b check.CoinStatus) int { return ledger.CompareVersions(a.Version, b.Version) })
-		m.rpc.Engine.QueueCallback(func() { done(report, err) })
+		m.scheduler.rpc.Engine.QueueCallback(func() { done(report, err) })
 	})
 	if err != nil || len(versions) == 0 {
 		r.End(err)
@@ -83,7 +83,7 @@ func (r *repairOperation) checkOpenCoins() {
 	for index := range r.open {
 		versions[index] = r.open[index].Version
 	}
-	k := check.New(r.manager.rpc, versions, func() bool { return r.IsEnded }, r.startRound)
+	k := check.New(r.manager.scheduler.rpc, versions, func() bool { return r.IsEnded }, r.startRound)
 	k.TrustsMemos, k.LateBudget = true, r.lateBudget
 	k.Advance()
 }
@@ -122,7 +122,7 @@ func (r *repairOperation) scheduleCheck() {
 		delay = minRoundDelay * (1<<r.idleRoundCount - 1)
 	}
 	r.roundTimer.Stop()
-	r.roundTimer = r.manager.rpc.Engine.StartTimer(delay, func() {
+	r.roundTimer = r.manager.scheduler.rpc.Engine.StartTimer(delay, func() {
 		if slices.ContainsFunc(r.manager.scheduler.targets, func(t *target) bool { return r.targets.Has(t.server) && t.state == stateRunning && t.failureCount == 0 }) {
 			r.scheduleCheck()
 		} else {
@@ -133,7 +133,7 @@ func (r *repairOperation) scheduleCheck() {
 
 func (r *repairOperation) reportProgress(doneCount int) {
 	if r.progress != nil {
-		r.manager.rpc.Engine.QueueCallback(func() { r.progress(doneCount, r.coinCount) })
+		r.manager.scheduler.rpc.Engine.QueueCallback(func() { r.progress(doneCount, r.coinCount) })
 	}
 }
 

@@ -54,7 +54,7 @@ type subscription struct {
 type subscriber struct {
 	rpc       *rpc.Caller
 	scheduler *scheduler
-	monitor   *monitor
+	monitor   monitor
 	transfers Transfers
 
 	id, sequence  uint32

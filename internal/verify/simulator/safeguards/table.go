@@ -28,25 +28,25 @@ func (s safeguard) testedBy(testPackage, test string) safeguard {
 const simulatorPackage = "verify/simulator"
 
 const (
-	reportFile      = "protocol/quorum/report.go"
-	transferFile    = "protocol/replica/transfer.go"
-	repairFile      = "protocol/replica/repair.go"
-	recoveryFile    = "protocol/replica/recovery.go"
-	lineageFile     = "protocol/replica/lineage.go"
-	membershipFile  = "server/membership/table.go"
-	reporterFile    = "server/recovery/reporter.go"
-	fixFile         = "server/repair/fix.go"
-	issuerFile      = "server/repair/issuer.go"
-	targetFile      = "server/repair/target.go"
-	ticketFile      = "protocol/ticket/ticket.go"
-	horizonFile     = "client/ledger/horizon.go"
-	controllerFile  = "server/flowcontrol/controller.go"
-	queryFile       = "server/transfer/query.go"
-	incarnationFile = "server/membership/set_read.go"
-	catchUpFile     = "server/recovery/catch_up.go"
-	abstentionFile  = "server/transfer/abstention.go"
-	stallFile       = "server/transfer/stall.go"
-	antiEntropyFile = "server/recovery/anti_entropy.go"
+	reportFile       = "protocol/quorum/report.go"
+	transferFile     = "protocol/replica/transfer.go"
+	repairFile       = "protocol/replica/repair.go"
+	recoveryFile     = "protocol/replica/recovery.go"
+	lineageFile      = "protocol/replica/lineage.go"
+	membershipFile   = "server/membership/table.go"
+	reporterFile     = "server/recovery/reporter.go"
+	fixFile          = "server/repair/fix.go"
+	issuerFile       = "server/repair/issuer.go"
+	targetFile       = "server/repair/target.go"
+	ticketFile       = "protocol/ticket/ticket.go"
+	horizonFile      = "client/ledger/horizon.go"
+	subscriptionFile = "server/subscription/service.go"
+	queryFile        = "server/transfer/query.go"
+	incarnationFile  = "server/membership/set_read.go"
+	catchUpFile      = "server/recovery/catch_up.go"
+	abstentionFile   = "server/transfer/abstention.go"
+	stallFile        = "server/transfer/stall.go"
+	antiEntropyFile  = "server/recovery/anti_entropy.go"
 )
 
 var safeguards = slices.Concat(protocolSafeguards, lineageSafeguards)
@@ -176,13 +176,13 @@ var protocolSafeguards = []safeguard{
 		testedBy(simulatorPackage, "TestResumedMemoryImageHidesNoLostNumber"),
 
 	// Grants.
-	remove("A recovery is pushed to its wallets", controllerFile, "if !s.isRestored && s.stamps.IsAtRisk(server, c.targets[server].recovery.Horizon) {", "if false {").
+	remove("A recovery is pushed to its wallets", subscriptionFile, "if !s.isRestored && s.stamps.IsAtRisk(server, v.unsent[server].recovery.Horizon) {", "if false {").
 		exposedBy("repair_waits_for_poll"),
-	remove("A backup subscription takes over", controllerFile, " || !c.view.Serving.Has(s.partner) || c.hasPartnerRestarted(s)", "").
+	remove("A backup subscription takes over", subscriptionFile, " || !v.view.Serving.Has(s.partner) || v.hasPartnerRestarted(s)", "").
 		exposedBy("repair_waits_for_poll"),
-	remove("A ballot extends the subscription", controllerFile, "s.stamps.Vote = max(s.stamps.Vote, covered); s.twin != nil", "s.twin != nil").
+	remove("A ballot extends the subscription", subscriptionFile, "s.stamps.Vote = max(s.stamps.Vote, covered); s.twin != nil", "s.twin != nil").
 		exposedBy("received_coin_waits_for_poll"),
-	remove("A lost grant is repeated", "server/flowcontrol/grant.go", "immediateSendCount, maxSendCount = 2, 8", "immediateSendCount, maxSendCount = 1, 1").
+	remove("A lost grant is repeated", "server/subscription/grant.go", "v.unanswered.Push(g, int(g.sendCount), now)", "").
 		exposedBy("lost_grant_waits_for_poll"),
 
 	// Fences and adoption.
