@@ -74,11 +74,13 @@ func (w *wallet) noteIncarnations(server coin.ServerIndex, incarnations uint32) 
 }
 
 func (w *wallet) ObserveTickets(target coin.ServerIndex, coins []coin.Version, epoch quorum.Epoch, tickets []wire.Ticket, requestedAt time.Duration) {
+	w.shard.measurement.Load().ticketCount.Add(int64(len(tickets)))
 	request := &wire.Request{Op: wire.OpTicket, Target: target, Coins: coins}
 	for _, ticket := range tickets {
 		reply := &wire.Reply{Op: wire.OpTicket, Epoch: epoch, Ticket: ticket, Results: make([]replica.Result, len(coins))}
 		for _, index := range ticket.Omitted {
-			reply.Results[index] = replica.ResultNoNumber
+			// A relayed ticket gives no reason for an omission, so it shows no generation.
+			reply.Results[index] = replica.ResultTicketRefused
 		}
 		w.shard.recorder.ObserveReply(w.newEvent("reply", ticket.Issuer), request, reply, requestedAt)
 	}
