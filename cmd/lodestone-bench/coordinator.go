@@ -45,6 +45,7 @@ func (f *planFlags) register(command *cobra.Command) {
 	flags.Float64Var(&f.durationSeconds, "duration-s", 0, "replace the workload's duration_s")
 	flags.BoolVar(&f.plan.DisablePollSpread, "disable-poll-spread", false, "let a wallet poll as soon as it wakes")
 	flags.BoolVar(&f.plan.IsRestoreWarm, "warm-restore", false, "leave a restored data directory in the page cache")
+	flags.BoolVar(&f.plan.SkipAudit, "skip-audit", false, "omit the final audit; the verdict is then at best INCOMPLETE")
 	flags.IntVar(&f.plan.RepeatCount, "repeat", 1, "run prelude, load and checks this many times on the same fleet, with one numbered report each")
 	flags.IntVar(&f.plan.PreludeWindow, "prelude-window", 0, "prelude payments in progress (default 1024, plus 40 per millisecond of rtt_ms)")
 	flags.DurationVar(&f.plan.HealTimeout, "heal-timeout", time.Minute, "how long the final checks wait without progress")

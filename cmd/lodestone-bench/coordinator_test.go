@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,59 +19,96 @@ import (
 	"example.com/lodestone/internal/verify/bench/report"
 )
 
-// The shard stops without closing its connection, as a lost machine does. The server role is killed and starts again with an empty disk.
-func TestRolesSurviveALostShardAndAReplacedServer(t *testing.T) {
+// roleProcesses holds the latest process of each role, by its name.
+type roleProcesses struct {
+	t         *testing.T
+	address   string
+	processes map[string]*os.Process
+}
+
+func (r *roleProcesses) start(kind string, index int) {
+	role := newMainCommand(r.t, kind, "--coordinator", r.address, "--index", fmt.Sprint(index), "--dir", r.t.TempDir())
+	if kind == "server" {
+		role.Args = append(role.Args, "--runtime-root", r.t.TempDir())
+	}
+	if err := role.Start(); err != nil {
+		r.t.Fatal(err)
+	}
+	r.t.Cleanup(func() { _ = role.Wait() })
+	r.processes[fmt.Sprint(kind, "-", index)] = role.Process
+}
+
+func (r *roleProcesses) sendSignal(name string, signal syscall.Signal) {
+	if err := r.processes[name].Signal(signal); err != nil {
+		r.t.Error(err)
+	}
+}
+
+// runRoles runs 200 coins on two shards, with each role in a process, and calls handleLine with each line of the coordinator's log.
+// It expects the verdict INCOMPLETE with expectedFailures.
+func runRoles(t *testing.T, transfersPerSecond int, handleLine func(roles *roleProcesses, line string), expectedFailures ...control.RoleFailure) *report.Report {
 	directory := t.TempDir()
 	basePort, portErr := localfleet.ReservePorts()
 	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
 	workloadPath, reportPath := filepath.Join(directory, "workload.json"), filepath.Join(directory, "report.json")
-	workloadErr := os.WriteFile(workloadPath, []byte(`{"wallets": 20, "coins": 200, "duration_s": 3, "transfers_per_s": 10, "coins_per_payment": {"1": 1}}`), 0o600)
+	workloadErr := os.WriteFile(workloadPath, []byte(`{"wallets": 20, "coins": 200, "duration_s": 3, "coins_per_payment": {"1": 1}}`), 0o600)
 	if err := errors.Join(portErr, listenErr, workloadErr); err != nil {
 		t.Fatal(err)
 	}
 	address := listener.Addr().String()
 	_ = listener.Close()
-	startRole := func(kind string, index int) *exec.Cmd {
-		role := newMainCommand(t, kind, "--coordinator", address, "--index", fmt.Sprint(index), "--dir", t.TempDir())
-		if kind == "server" {
-			role.Args = append(role.Args, "--runtime-root", t.TempDir())
-		}
-		if err := role.Start(); err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = role.Wait() })
-		return role
-	}
 	coordinator := newMainCommand(t, "coordinator", "--workload", workloadPath, "--report", reportPath, "--listen", address,
-		"--server-hosts", "127.0.0.1", "--base-port", fmt.Sprint(basePort), "--shards", "2", "--role-timeout", "15s")
+		"--server-hosts", "127.0.0.1", "--base-port", fmt.Sprint(basePort), "--shards", "2", "--role-timeout", "15s", "--transfers-per-s", fmt.Sprint(transfersPerSecond))
 	progress, err := coordinator.StderrPipe()
 	if err := errors.Join(err, coordinator.Start()); err != nil {
 		t.Fatal(err)
 	}
-	var lastServer *exec.Cmd
+	roles := &roleProcesses{t, address, map[string]*os.Process{}}
 	for index := range fleet.ServerCount {
-		lastServer = startRole("server", index)
+		roles.start("server", index)
 	}
-	_, lostShard := startRole("wallets", 0), startRole("wallets", 1)
+	roles.start("wallets", 0)
+	roles.start("wallets", 1)
 	var output strings.Builder
 	for lines := bufio.NewScanner(progress); lines.Scan(); fmt.Fprintln(&output, lines.Text()) {
-		if strings.Contains(lines.Text(), "phase ready took") {
-			err = errors.Join(lostShard.Process.Signal(syscall.SIGSTOP), lastServer.Process.Kill())
-		} else if strings.Contains(lines.Text(), "continuing without server-24") {
-			startRole("server", 24)
-		}
+		handleLine(roles, lines.Text())
 	}
 	exitErr := coordinator.Wait()
 	text, readErr := os.ReadFile(reportPath)
 	var r report.Report
-	if err := errors.Join(err, readErr, json.Unmarshal(text, &r)); err != nil {
+	if err := errors.Join(readErr, json.Unmarshal(text, &r)); err != nil {
 		t.Fatal(err)
 	}
-	expected := []control.RoleFailure{
-		{Role: "server-24", Phase: control.PhaseLoad, Reason: "disconnected", IsReplaced: true}, {Role: "wallets-1", Phase: control.PhaseLoad, Reason: "silent for 15s"},
+	if exitErr == nil || r.Verdict != report.VerdictIncomplete || !slices.Equal(r.RoleFailures, expectedFailures) {
+		t.Errorf("exit error is %v, expected an incomplete report with the failures %v:\n%s%s", exitErr, expectedFailures, &output, r.Summarize())
 	}
-	if exitErr == nil || r.Verdict != report.VerdictIncomplete || !slices.Equal(r.RoleFailures, expected) || len(r.Servers) != fleet.ServerCount ||
-		r.CheckCounts["coin_unhealed"] != 100 || r.CheckCounts["repair_without_acknowledgement"] == 0 {
-		t.Errorf("exit error is %v, expected an incomplete report with the repaired coins of one shard and the failures %v:\n%s%s", exitErr, expected, &output, r.Summarize())
+	return &r
+}
+
+// The shard stops without closing its connection, as a lost machine does. The server role is killed and starts again with an empty disk.
+func TestRolesSurviveALostShardAndAReplacedServer(t *testing.T) {
+	r := runRoles(t, 10, func(roles *roleProcesses, line string) {
+		if strings.Contains(line, "phase ready took") {
+			roles.sendSignal("wallets-1", syscall.SIGSTOP)
+			roles.sendSignal("server-24", syscall.SIGKILL)
+		} else if strings.Contains(line, "continuing without server-24") {
+			roles.start("server", 24)
+		}
+	},
+		control.RoleFailure{Role: "server-24", Phase: control.PhaseLoad, Reason: "disconnected", IsReplaced: true},
+		control.RoleFailure{Role: "wallets-1", Phase: control.PhaseLoad, Reason: "silent for 15s"})
+	if len(r.Servers) != fleet.ServerCount || r.CheckCounts["coin_unhealed"] != 100 || r.CheckCounts["repair_without_acknowledgement"] == 0 || r.CheckCounts["unaudited_servers"] != 0 {
+		t.Errorf("expected the repaired coins of one shard on all servers, with the counts %v:\n%s", r.CheckCounts, r.Summarize())
+	}
+}
+
+func TestAuditContinuesWithoutALostServer(t *testing.T) {
+	r := runRoles(t, 0, func(roles *roleProcesses, line string) {
+		if strings.Contains(line, "phase ready took") {
+			roles.sendSignal("server-24", syscall.SIGKILL)
+		}
+	}, control.RoleFailure{Role: "server-24", Phase: control.PhaseLoad, Reason: "disconnected"})
+	if r.CheckCounts["coin_unhealed"] != 200 || r.CheckCounts["unaudited_servers"] != 2 {
+		t.Errorf("expected an audit of all coins on the other servers, with the counts %v:\n%s", r.CheckCounts, r.Summarize())
 	}
 }

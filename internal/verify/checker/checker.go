@@ -56,7 +56,9 @@ type Checker struct {
 	locks        [lockCount]sync.Mutex
 	tickets      ticketTable
 	fixes        fixTable
-	outages      atomic.Pointer[[]interval]
+	// lostServers is the ServerSet that the current final audit cannot ask.
+	lostServers atomic.Uint32
+	outages     atomic.Pointer[[]interval]
 
 	version int
 	faults  []fault
@@ -102,6 +104,10 @@ func (c *Checker) Apply(e *Event) error {
 		c.checkSentTickets(e)
 	case "reply", "inspection", "audit":
 		c.applyReply(e)
+	case "tickets":
+		c.applyTickets(e)
+	case "lost_server":
+		c.lostServers.Or(1 << e.Server)
 	case "save":
 		c.forEachCoin(e, func(index int, state *coinState) { c.checkSave(e, e.Coins[index][1], state) })
 	case "late_rival":
@@ -167,14 +173,14 @@ type Coin struct {
 	Tag Tag
 	// IsWritten means that the final audit must test the coin's AN on each server.
 	IsWritten bool
-	// IsHealed means that the final audit has shown the coin passing on every server.
+	// IsHealed means that the final audit has shown the coin passing on every server that is not lost.
 	IsHealed bool
 }
 
 // GetCoin returns the coin id, which must have had an initial event.
 func (c *Checker) GetCoin(id uint32) (result Coin) {
 	c.updateCoin(c.getCoinIndex(id), func(s *coinState) {
-		result = Coin{s.generation, int(s.owner), s.tag, s.isWritten, s.getPassingServers() == AllServers}
+		result = Coin{s.generation, int(s.owner), s.tag, s.isWritten, s.getPassingServers()|ServerSet(c.lostServers.Load()) == AllServers}
 	})
 	return result
 }
@@ -198,6 +204,7 @@ func (c *Checker) endPhase(now Microseconds) {
 			c.updateCoin(index, func(state *coinState) { c.checkFinalAnswers(now, state) })
 		}
 		c.hasUnauditedLoad = false
+		c.statistics[statisticUnauditedServers].Add(int64(ServerSet(c.lostServers.Swap(0)).countMembers()))
 	}
 }
 
@@ -208,10 +215,13 @@ func (c *Checker) applyReply(e *Event) {
 	if c.isWithinOutage(e.SentAt, e.Time) {
 		c.count(statisticOutageReplies)
 	}
+	if len(e.Reports)+len(e.Results) == 0 {
+		return
+	}
 	c.forEachCoin(e, func(index int, state *coinState) {
 		if len(e.Reports) > 0 {
 			c.checkReport(e, &e.Reports[index], state)
-		} else if len(e.Results) > 0 {
+		} else {
 			c.checkResult(e, index, state)
 		}
 		if e.Type == "audit" {

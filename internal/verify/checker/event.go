@@ -19,8 +19,8 @@ const (
 )
 
 const (
-	// RecordVersion is the version of the events that this package defines. It also reads version 1.
-	RecordVersion = 2
+	// RecordVersion is the version of the events that this package defines. It also reads the earlier ones.
+	RecordVersion = 3
 	// AllServers has a bit for every server.
 	AllServers = ServerSet(1<<ServerCount - 1)
 
@@ -169,6 +169,7 @@ func (e *Event) validate() error {
 		reportCount, resultCount = len(e.Coins), len(e.Coins)
 	case e.Type == "holdings":
 		resultCount = len(e.Coins)
+	case e.Type == "tickets":
 	case e.Status != "ok":
 		return nil
 	case e.Op == "vote":

@@ -48,13 +48,14 @@ func (c *Checker) checkHolding(e *Event, index int, state *coinState) {
 }
 
 func (c *Checker) checkFinalAnswers(now Microseconds, state *coinState) {
+	lost := ServerSet(c.lostServers.Load())
 	// A record of version 1 has no holdings.
-	holderCount, isInWallet := state.final.holders.countMembers(), state.final.isInWallet || c.version == 1
+	holderCount, isInWallet := (state.final.holders | lost).countMembers(), state.final.isInWallet || c.version == 1
 	if c.isViolated(RuleCoinLost, holderCount >= quorumSize && isInWallet) {
 		c.addViolation(RuleCoinLost, now, "wallet %d saved generation %d of coin %d; it holds it: %t, and %d servers do, expected at least %d",
 			state.owner, state.generation, state.id, isInWallet, holderCount, quorumSize)
 	}
-	if passing := state.getPassingServers(); holderCount >= quorumSize && c.isViolated(RuleCoinUnhealed, passing == AllServers) {
+	if passing := state.getPassingServers() | lost; holderCount >= quorumSize && c.isViolated(RuleCoinUnhealed, passing == AllServers) {
 		c.addViolation(RuleCoinUnhealed, now, "generation %d of coin %d, saved by wallet %d, fails on the servers with mask %#x",
 			state.generation, state.id, state.owner, uint32(AllServers&^passing))
 	}

@@ -58,6 +58,7 @@ const (
 	statisticEarlierOwnerProbes
 	statisticExpiredTicketProbes
 	statisticValidProbes
+	statisticUnauditedServers
 	statisticCount
 )
 
@@ -65,6 +66,7 @@ var statisticNames = [statisticCount]string{
 	"saves_on_19_votes", "contested_saves", "repeated_saves", "refused_fixes",
 	"fixes_of_unproven_age", "rollback_checks_across_recovery", "replies_during_outage",
 	"probes_with_12_issuers", "probes_with_a_withdrawn_ticket", "probes_with_an_earlier_owner", "probes_with_expired_tickets", "probes_with_valid_tickets",
+	"unaudited_servers",
 }
 
 const maxExampleCount = 5
@@ -106,6 +108,11 @@ func (f Findings) CountViolations() (violationCount int) {
 		violationCount += finding.Count
 	}
 	return violationCount
+}
+
+// IsAuditPartial reports whether a final audit left out a lost server.
+func (f Findings) IsAuditPartial() bool {
+	return f.Counts[statisticNames[statisticUnauditedServers]] > 0
 }
 
 // WriteTable writes one row for each rule and statistic.

@@ -31,8 +31,8 @@ func (c *Checker) checkSentTickets(e *Event) {
 	if e.Op == "fix" {
 		c.forEachCoin(e, func(_ int, state *coinState) { state.isWritten = true })
 	}
-	for _, name := range e.Tickets {
-		if ticket, isFound := c.tickets.findTicket(name); c.isViolated(RuleExpiredTicketSent, isFound && e.Time <= ticket.receivedAt+ticketLifetime) {
+	for index, ticket := range c.tickets.findTickets(make([]*ticketSet, 0, ServerCount), e) {
+		if name := e.Tickets[index]; c.isViolated(RuleExpiredTicketSent, ticket != nil && e.Time <= ticket.receivedAt+ticketLifetime) {
 			c.addViolation(RuleExpiredTicketSent, e.Time, "wallet %d sent ticket %016x of issuer %d, which is expired or was never received", e.Wallet, name.ID, name.Issuer)
 		}
 	}
@@ -43,10 +43,7 @@ func isInstalled(result string) bool { return result == "pass" || result == "fen
 
 func (c *Checker) checkFix(e *Event) {
 	c.fixes.swap(e, listPassingCoins(e))
-	tickets := make([]issuedTicket, len(e.Tickets))
-	for index, name := range e.Tickets {
-		tickets[index], _ = c.tickets.findTicket(name)
-	}
+	tickets := c.tickets.findTickets(make([]*ticketSet, 0, ServerCount), e)
 	c.forEachCoin(e, func(index int, state *coinState) {
 		if !isInstalled(e.Results[index]) {
 			c.count(statisticRefusedFixes)
@@ -67,14 +64,18 @@ func (c *Checker) checkFix(e *Event) {
 }
 
 // checkFixTickets checks the tickets of the accepted fix e for one coin. tickets
-// has one element per e.Tickets, which is zero if no wallet received that ticket.
-func (c *Checker) checkFixTickets(e *Event, version Version, tickets []issuedTicket) {
+// has one element per e.Tickets, which is nil if the wallet never received that ticket.
+func (c *Checker) checkFixTickets(e *Event, version Version, tickets []*ticketSet) {
 	// The fix took effect between e.SentAt and e.Time, so a ticket is certainly
 	// expired, certainly unexpired, or neither.
 	var issuers, possiblyUnexpired, certainlyUnexpired ServerSet
+	isCovered := false
 	for index, ticket := range tickets {
 		issuer := e.Tickets[index].Issuer
-		if ticket.coins == nil || issuer == e.Server || ticket.target != e.Server || ticket.epoch != e.Epoch || !containsVersion(*ticket.coins, version) {
+		if index == 0 || ticket != tickets[index-1] {
+			isCovered = ticket != nil && ticket.target == e.Server && ticket.epoch == e.Epoch && containsVersion(ticket.coins, version)
+		}
+		if !isCovered || issuer == e.Server {
 			continue
 		}
 		issuers.setMember(issuer, true)

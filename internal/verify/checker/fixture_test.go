@@ -105,6 +105,15 @@ func (b *recordBuilder) addTickets(first, end, generation int, parts ...fields) 
 	return names
 }
 
+// addCollectedTickets adds the tickets of the first count servers for generation 2 in one event, and returns their names.
+func (b *recordBuilder) addCollectedTickets(count int) (names []fields) {
+	for server := range count {
+		names = append(names, fields{"issuer": server, "id": formatDigest(b.now)})
+	}
+	b.addEvent(fields{"type": "tickets", "wallet": payee, "target": targetServer, "coins": listCoins(2), "sent_t": b.now + 1, "epoch": formatDigest(1), "tickets": names})
+	return names
+}
+
 func (b *recordBuilder) addFixReply(generation int, tickets []fields, parts ...fields) {
 	b.addReply(targetServer, "fix", generation, append([]fields{buildResult("pass"), {"tickets": tickets}}, parts...)...)
 }

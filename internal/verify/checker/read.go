@@ -22,7 +22,7 @@ type batch struct {
 }
 
 // CheckRecord applies the rules to the record at path. If the record is unreadable or
-// ends before its final audit, it returns an error and the findings up to that point.
+// lacks a complete final audit, it returns an error and the findings up to that point.
 func CheckRecord(path string) (Findings, error) {
 	c, now := New(nil), Microseconds(0)
 	err := readRecord(path, func(e *Event) error {
@@ -34,7 +34,11 @@ func CheckRecord(path string) (Findings, error) {
 			err = fmt.Errorf("the record ends in phase %q, expected a final audit after the load", c.phase)
 		}
 	}
-	return c.TakeFindings(), err
+	findings := c.TakeFindings()
+	if err == nil && findings.IsAuditPartial() {
+		err = errors.New("the final audit lacks a lost server")
+	}
+	return findings, err
 }
 
 // readRecord calls apply with each event of the file at path, in order, until

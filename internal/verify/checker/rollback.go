@@ -73,16 +73,17 @@ func (c *Checker) checkResult(e *Event, index int, state *coinState) {
 
 // checkGeneration checks that reply e, which shows an unfenced record between
 // the generations lowest and highest, is not behind a reply that preceded its request.
+// e.Incarnations is 0 if it is unknown.
 func (c *Checker) checkGeneration(e *Event, state *coinState, lowest, highest uint32) {
 	expected := state.initialGeneration
 	if state.history != nil {
 		marks := &state.history.marks[e.Server]
-		if marks.latest.at < e.SentAt && marks.latest.incarnations == e.Incarnations {
+		if marks.latest.at < e.SentAt && marks.latest.incarnations == e.Incarnations && e.Incarnations > 0 {
 			expected = max(expected, marks.latest.generation)
 		}
 		if marks.floor.at < e.SentAt && marks.floor.generation > 0 {
 			expected = max(expected, marks.floor.generation)
-			if marks.floor.incarnations != e.Incarnations {
+			if marks.floor.incarnations != e.Incarnations && min(marks.floor.incarnations, e.Incarnations) > 0 {
 				c.count(statisticChecksAcrossRecovery)
 			}
 		}

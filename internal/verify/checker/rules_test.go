@@ -116,7 +116,7 @@ func TestFixRules(t *testing.T) {
 	}
 	acceptFix := func(b *recordBuilder, tickets []fields) { b.addFixReply(2, tickets) }
 	sendFix := func(b *recordBuilder, tickets []fields) {
-		b.addEvent(fields{"type": "request", "op": "fix", "tickets": tickets})
+		b.addEvent(fields{"type": "request", "op": "fix", "wallet": payee, "tickets": tickets})
 	}
 	fixAndReport := func(result string) func(*recordBuilder) {
 		return func(b *recordBuilder) {
@@ -126,7 +126,7 @@ func TestFixRules(t *testing.T) {
 	}
 	fixEarlierOwner := func(isSentAfterSave bool) func(*recordBuilder) {
 		return func(b *recordBuilder) {
-			tickets, sentAt := b.addTickets(0, 13, 1), b.now
+			tickets, sentAt := b.addTickets(0, 13, 1, fields{"wallet": payer}), b.now
 			if b.addPayment(); isSentAfterSave {
 				sentAt = b.now + 1
 			}
@@ -150,7 +150,12 @@ func TestFixRules(t *testing.T) {
 		buildPaidCase("accepted after 30 s", useAfter(30*second, acceptFix), "fix_with_expired_tickets"),
 		buildPaidCase("sent after 29 s", useAfter(29*second, sendFix)),
 		buildPaidCase("sent after 30 s", useAfter(30*second, sendFix), "expired_ticket_sent"),
-		buildPaidCase("wallet that is not the owner", func(b *recordBuilder) { b.addFixReply(2, b.addTickets(0, 13, 2), fields{"wallet": rival}) }, "fix_for_earlier_owner"),
+		buildPaidCase("wallet that is not the owner", func(b *recordBuilder) {
+			b.addFixReply(2, b.addTickets(0, 13, 2, fields{"wallet": rival}), fields{"wallet": rival})
+		}, "fix_for_earlier_owner"),
+		buildPaidCase("ticket of another wallet", fixWithLastTicket(fields{"wallet": rival}), "fix_without_13_tickets"),
+		buildPaidCase("13 collected tickets", func(b *recordBuilder) { b.addFixReply(2, b.addCollectedTickets(13)) }),
+		buildPaidCase("12 collected tickets", func(b *recordBuilder) { b.addFixReply(2, b.addCollectedTickets(12)) }, "fix_without_13_tickets"),
 		ruleCase{name: "concurrent with a transfer", build: fixEarlierOwner(false)},
 		ruleCase{name: "after a transfer", build: fixEarlierOwner(true), expected: []string{"fix_for_earlier_owner"}},
 	)
@@ -169,6 +174,10 @@ func TestRollbackRule(t *testing.T) {
 		buildPaidCase("earlier record", showLaterThen("check", earlier), "server_returned_to_earlier_owner"),
 		buildPaidCase("earlier record after a recovery", showLaterThen("check", earlier, recovered), "server_returned_to_earlier_owner"),
 		buildPaidCase("older result after a recovery", showLaterThen("ticket", buildResult("older"), recovered), "server_returned_to_earlier_owner"),
+		buildPaidCase("earlier record after a collected ticket", func(b *recordBuilder) {
+			b.addCollectedTickets(13)
+			b.addReply(3, "check", 2, earlier)
+		}, "server_returned_to_earlier_owner"),
 		buildPaidCase("fenced record", showLaterThen("check", buildReport(1, initialTag, fields{"fenced": true}), recovered)),
 		buildPaidCase("reordered reply", showLaterThen("check", earlier, fields{"sent_t": 1})),
 		buildPaidCase("pass after superseded", func(b *recordBuilder) {
@@ -206,10 +215,18 @@ func TestFinalAuditRules(t *testing.T) {
 			}
 		}
 	}
+	auditWithoutLastServer := func(passingCount int) func(*recordBuilder) {
+		return func(b *recordBuilder) {
+			b.addAudit(passingCount, 2, payeeTag)
+			b.addEvent(fields{"type": "lost_server", "server": 24})
+		}
+	}
 	passAll := checkAll(payer, 1, initialTag, 0, nil)
 	runRuleCases(t,
 		buildPaidCase("25 servers", func(b *recordBuilder) { b.addAudit(25, 2, payeeTag) }),
 		buildPaidCase("24 servers", func(b *recordBuilder) { b.addAudit(24, 2, payeeTag) }, "coin_unhealed"),
+		buildPaidCase("24 servers and a lost one", auditWithoutLastServer(24)),
+		buildPaidCase("23 servers and a lost one", auditWithoutLastServer(23), "coin_unhealed"),
 		buildPaidCase("13 servers", func(b *recordBuilder) { b.addAudit(13, 2, payeeTag) }, "coin_unhealed"),
 		buildPaidCase("12 servers", func(b *recordBuilder) { b.addAudit(12, 2, payeeTag) }, "coin_lost"),
 		buildPaidCase("earlier owner", func(b *recordBuilder) { b.addAudit(25, 1, initialTag) }, "coin_lost"),

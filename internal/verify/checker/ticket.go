@@ -1,47 +1,39 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"sync"
-	"sync/atomic"
 )
 
-const (
-	// ticketRetention is the least time that a ticket stays in a ticketTable. An older one counts as never issued.
-	ticketRetention = 10 * ticketLifetime
-	stripeCount     = 64
-)
+// ticketRetention is the least time that a ticket stays in a ticketTable. An older one may count as never issued.
+const ticketRetention = 10 * ticketLifetime
 
-// issuedTicket is a ticket as a wallet received it. It was issued between requestedAt and receivedAt.
-type issuedTicket struct {
+// ticketSet is the tickets that a wallet received in one event. They were issued between requestedAt and receivedAt.
+type ticketSet struct {
+	names                   []TicketName
 	target                  int
 	epoch                   Digest
 	requestedAt, receivedAt Microseconds
-	// coins holds the versions that the ticket covers, in ascending order.
-	coins *[]Version
+	// coins holds the versions that the tickets cover, in ascending order.
+	coins []Version
 }
 
-// ticketTable holds the recent tickets. It is safe for concurrent use.
+// ticketTable holds each wallet's recent tickets, oldest first. It is safe for concurrent use.
 type ticketTable struct {
-	stripes [stripeCount]ticketStripe
-	// lastCoins is a cache by wallet, through which the tickets of one fix share their list of coins.
-	lastCoins [lockCount]atomic.Pointer[[]Version]
+	mutex sync.Mutex
+	sets  map[int][]*ticketSet
 }
 
-// ticketStripe holds tickets in two maps, and drops the older one every ticketRetention.
-type ticketStripe struct {
-	mutex             sync.Mutex
-	current, previous map[TicketName]issuedTicket
-	rotatesAt         Microseconds
+func compareVersions(a, b Version) int {
+	return cmp.Or(cmp.Compare(a[0], b[0]), cmp.Compare(a[1], b[1]))
 }
 
-func compareVersions(a, b Version) int { return slices.Compare(a[:], b[:]) }
-
-// listPassingCoins returns the coins of reply e whose result is a pass, in ascending order.
+// listPassingCoins returns, in ascending order, the coins of e whose result is a pass, or all if e has no results.
 func listPassingCoins(e *Event) []Version {
 	coins := make([]Version, 0, len(e.Coins))
 	for index, version := range e.Coins {
-		if e.Results[index] == "pass" {
+		if len(e.Results) == 0 || e.Results[index] == "pass" {
 			coins = append(coins, version)
 		}
 	}
@@ -54,31 +46,52 @@ func containsVersion(sorted []Version, version Version) bool {
 	return isFound
 }
 
+// addTickets adds the tickets of a ticket reply or of a tickets event.
 func (t *ticketTable) addTickets(e *Event) {
-	cache, passing := &t.lastCoins[uint(e.Wallet)%lockCount], listPassingCoins(e)
-	coins := cache.Load()
-	if coins == nil || !slices.Equal(*coins, passing) {
-		coins = &passing
-		cache.Store(coins)
+	if len(e.Tickets) == 0 {
+		return
 	}
-	for _, name := range e.Tickets {
-		s := &t.stripes[name.ID%stripeCount]
-		s.mutex.Lock()
-		if s.current == nil || e.Time >= s.rotatesAt {
-			s.previous, s.current, s.rotatesAt = s.current, map[TicketName]issuedTicket{}, e.Time+ticketRetention
-		}
-		s.current[TicketName{e.Server, name.ID}] = issuedTicket{e.Target, e.Epoch, e.SentAt, e.Time, coins}
-		s.mutex.Unlock()
+	set := &ticketSet{slices.Clone(e.Tickets), e.Target, e.Epoch, e.SentAt, e.Time, listPassingCoins(e)}
+	for index := 0; e.Type == "reply" && index < len(set.names); index++ {
+		set.names[index].Issuer = e.Server
 	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.sets == nil {
+		t.sets = map[int][]*ticketSet{}
+	}
+	sets := t.sets[e.Wallet]
+	for len(sets) > 0 && sets[0].receivedAt+ticketRetention < e.Time {
+		sets = sets[1:]
+	}
+	t.sets[e.Wallet] = append(sets, set)
 }
 
-// findTicket returns false for a ticket that no wallet received.
-func (t *ticketTable) findTicket(name TicketName) (ticket issuedTicket, isFound bool) {
-	s := &t.stripes[name.ID%stripeCount]
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if ticket, isFound = s.current[name]; !isFound {
-		ticket, isFound = s.previous[name]
+// findTickets appends to found, for each of e.Tickets, the set in which e.Wallet last received it, or nil.
+func (t *ticketTable) findTickets(found []*ticketSet, e *Event) []*ticketSet {
+	t.mutex.Lock()
+	sets := t.sets[e.Wallet]
+	t.mutex.Unlock()
+	for _, name := range e.Tickets {
+		found = append(found, nil)
+		for _, set := range slices.Backward(sets) {
+			if slices.Contains(set.names, name) {
+				found[len(found)-1] = set
+				break
+			}
+		}
 	}
-	return ticket, isFound
+	return found
+}
+
+// applyTickets takes tickets that a wallet collected through a relay. Each is its issuer's pass for all e.Coins.
+func (c *Checker) applyTickets(e *Event) {
+	c.tickets.addTickets(e)
+	reply := Event{Time: e.Time, SentAt: e.SentAt, Op: "ticket"}
+	c.forEachCoin(e, func(index int, state *coinState) {
+		for _, name := range e.Tickets {
+			reply.Server = name.Issuer
+			c.checkGeneration(&reply, state, e.Coins[index][1], e.Coins[index][1])
+		}
+	})
 }

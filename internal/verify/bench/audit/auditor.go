@@ -40,8 +40,6 @@ type Auditor struct {
 	lastID    atomic.Uint32
 	// waiting maps an envelope's Client to the channel for its reply frame.
 	waiting sync.Map
-	// failedAt holds the time.Duration at which each server last ignored every attempt of the final audit.
-	failedAt [coin.MaxServers]atomic.Int64
 	// probeCount is the number of coins that probes have used.
 	probeCount            atomic.Uint32
 	hasAcceptedInvalidFix atomic.Bool

@@ -4,11 +4,13 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/bench/record"
 	"example.com/lodestone/internal/verify/checker"
 	"example.com/lodestone/internal/wire"
 )
@@ -17,37 +19,54 @@ const (
 	auditAttemptCount  = 4
 	auditTimeout       = 5 * time.Second
 	auditRetryInterval = 500 * time.Millisecond
+	// auditWindow is the most coins that all shards together ask a server about at one time.
+	auditWindow = 256 << 10
 )
 
+// finalAudit is one call of AuditCoins.
+type finalAudit struct {
+	*Auditor
+	getLostServers func() checker.ServerSet
+	// skippedServers is the checker.ServerSet that was found lost.
+	skippedServers atomic.Uint32
+	// failedAt holds the time.Duration at which each server last ignored every attempt.
+	failedAt [coin.MaxServers]atomic.Int64
+}
+
 // AuditCoins asks every server about every coin, and again about the failing ones until none has healed for timeout.
-func (a *Auditor) AuditCoins(ctx context.Context, timeout time.Duration) {
+// It leaves out a server once getLostServers returns it, and then returns false.
+func (a *Auditor) AuditCoins(ctx context.Context, timeout time.Duration, getLostServers func() checker.ServerSet) (isComplete bool) {
+	audit := &finalAudit{Auditor: a, getLostServers: getLostServers}
 	members := a.recorder.Members
 	pending := make([]coin.ID, members.GetCoinCount())
 	for index := range pending {
 		pending[index] = members.GetCoinID(index)
 	}
 	slices.Sort(pending)
-	pending = a.auditOnce(ctx, pending)
+	pending = audit.auditOnce(ctx, pending)
 	for deadline := time.Now().Add(timeout); len(pending) > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
 		time.Sleep(auditRetryInterval)
 		previousCount := len(pending)
-		if pending = a.auditOnce(ctx, pending); len(pending) < previousCount {
+		if pending = audit.auditOnce(ctx, pending); len(pending) < previousCount {
 			deadline = time.Now().Add(timeout)
 		}
 	}
+	return audit.skippedServers.Load() == 0
 }
 
 // auditOnce audits ids, which are ascending, and returns those that do not pass on every server.
-func (a *Auditor) auditOnce(ctx context.Context, ids []coin.ID) []coin.ID {
+func (a *finalAudit) auditOnce(ctx context.Context, ids []coin.ID) []coin.ID {
 	versions := map[bool][]coin.Version{}
 	for _, id := range ids {
 		saved := a.recorder.Checker.GetCoin(uint32(id))
 		versions[saved.IsWritten] = append(versions[saved.IsWritten], coin.Version{Coin: id, Generation: coin.Generation(saved.Generation)})
 	}
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0) + 1)
+	window := max(auditWindow/a.recorder.Plan.ShardCount, 1)
+	batchSize := min(window, wire.MaxRequestCoins)
+	group.SetLimit(min(window/batchSize, 2*runtime.GOMAXPROCS(0)))
 	for isWritten, listed := range versions {
-		for batch := range slices.Chunk(listed, wire.MaxRequestCoins) {
+		for batch := range slices.Chunk(listed, batchSize) {
 			group.Go(func() error {
 				a.auditBatch(ctx, batch, isWritten)
 				return nil
@@ -65,7 +84,7 @@ func (a *Auditor) auditOnce(ctx context.Context, ids []coin.ID) []coin.ID {
 }
 
 // auditBatch asks all servers for their reports on versions. If isWritten, it also tests the owners' ANs.
-func (a *Auditor) auditBatch(ctx context.Context, versions []coin.Version, isWritten bool) {
+func (a *finalAudit) auditBatch(ctx context.Context, versions []coin.Version, isWritten bool) {
 	var roots []checker.Tag
 	var proofs [coin.MaxServers][]wire.Proof
 	if isWritten {
@@ -82,14 +101,16 @@ func (a *Auditor) auditBatch(ctx context.Context, versions []coin.Version, isWri
 }
 
 // askAllServers records the replies on one goroutine, which keeps the state of their coins in one core's cache.
-func (a *Auditor) askAllServers(ctx context.Context, roots []checker.Tag, buildRequest func(coin.ServerIndex) *wire.Request) {
+func (a *finalAudit) askAllServers(ctx context.Context, roots []checker.Tag, buildRequest func(coin.ServerIndex) *wire.Request) {
 	sentAt := a.recorder.GetTime()
 	replies := askConcurrently(coin.MaxServers, func(index int) *wire.Reply {
 		return a.askWithRetries(ctx, coin.ServerIndex(index), buildRequest(coin.ServerIndex(index)))
 	})
 	for server, reply := range replies {
 		if reply != nil {
-			a.recorder.ObserveReply(checker.Event{Type: "audit", Server: server, Roots: roots}, buildRequest(coin.ServerIndex(server)), reply, sentAt)
+			a.recorder.Observe(checker.Event{Type: "audit", Server: server, Roots: roots}, func(e *record.Event) {
+				e.SetReply(buildRequest(coin.ServerIndex(server)), reply, sentAt)
+			})
 		}
 	}
 }
@@ -110,12 +131,20 @@ func (a *Auditor) deriveSecrets(versions []coin.Version) (roots []checker.Tag, p
 	return roots, proofs
 }
 
+// isSkipped reports whether server is or was lost, and tells the rules the first time.
+func (a *finalAudit) isSkipped(server coin.ServerIndex) bool {
+	if bit := uint32(1) << server; uint32(a.getLostServers())&bit != 0 && a.skippedServers.Or(bit)&bit == 0 {
+		a.recorder.Observe(checker.Event{Type: "lost_server", Server: int(server)}, nil)
+	}
+	return a.skippedServers.Load()>>server&1 != 0
+}
+
 // askWithRetries returns nil at once for a server that has just failed, so that a dead server does not cost a timeout per request.
-func (a *Auditor) askWithRetries(ctx context.Context, server coin.ServerIndex, request *wire.Request) *wire.Reply {
-	if failedAt := time.Duration(a.failedAt[server].Load()); failedAt > 0 && a.recorder.GetTime() < failedAt+auditTimeout {
+func (a *finalAudit) askWithRetries(ctx context.Context, server coin.ServerIndex, request *wire.Request) *wire.Reply {
+	if failedAt := time.Duration(a.failedAt[server].Load()); a.isSkipped(server) || failedAt > 0 && a.recorder.GetTime() < failedAt+auditTimeout {
 		return nil
 	}
-	for attempt := 0; attempt < auditAttemptCount && ctx.Err() == nil; attempt++ {
+	for attempt := 0; attempt < auditAttemptCount && ctx.Err() == nil && !a.isSkipped(server); attempt++ {
 		if reply := a.ask(ctx, server, request, auditTimeout); reply != nil {
 			return reply
 		}

@@ -79,7 +79,7 @@ func (a *Auditor) probeSync() {
 		if syncErr == nil {
 			e.Status = "ok"
 		}
-		a.recorder.Observe(&e)
+		a.recorder.Observe(e, nil)
 	}
 }
 
@@ -139,7 +139,7 @@ func (p *probeCoin) presentFix(ctx context.Context, kind string, owner *probeOwn
 }
 
 func (p *probeCoin) recordProbe(kind string, owner *probeOwner, result string, report quorum.Report) {
-	p.recorder.ObserveCoins(checker.Event{
+	p.recorder.Observe(checker.Event{
 		Type: "probe", Op: kind, Server: int(p.target), Results: []string{result}, Reports: []checker.Report{record.DescribeReport(report)},
-	}, owner.version)
+	}, func(e *record.Event) { e.AddCoins(owner.version) })
 }

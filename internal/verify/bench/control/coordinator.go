@@ -9,10 +9,15 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-const progressInterval = 15 * time.Second
+const (
+	progressInterval = 15 * time.Second
+	// auditSilenceTimeout bounds Plan.RoleTimeout for a server role during the final audit, which stalls without it.
+	auditSilenceTimeout = 30 * time.Second
+)
 
 // RoleFailure is a role that failed, disconnected, fell silent or was replaced.
 type RoleFailure struct {
@@ -51,6 +56,8 @@ type coordinator struct {
 	ctx    context.Context
 	fail   context.CancelCauseFunc
 	tasks  chan func()
+	// lostServers is the checker.ServerSet of the failed server roles.
+	lostServers atomic.Uint32
 
 	members    map[Role]*member
 	phases     []Phase
@@ -147,19 +154,33 @@ func (c *coordinator) releaseRoles() (results []*Result) {
 	return results
 }
 
+func (c *coordinator) getSilenceTimeout(role Role) time.Duration {
+	switch {
+	case c.plan.RoleTimeout == 0 || c.lastJoinAt.IsZero():
+		return silenceTimeout
+	case role.Kind == KindServer && c.phases[c.phaseIndex].Name == PhaseAudit:
+		return min(c.plan.RoleTimeout, auditSilenceTimeout)
+	}
+	return c.plan.RoleTimeout
+}
+
 // dropSilentRoles gives a role that has not joined the timeout from the latest join of another.
 func (c *coordinator) dropSilentRoles() {
-	timeout := c.plan.RoleTimeout
-	if timeout == 0 || c.lastJoinAt.IsZero() {
-		timeout = silenceTimeout
-	}
-	for _, role := range c.listRoles(func(_ Role, m *member) bool {
+	for _, role := range c.listRoles(func(role Role, m *member) bool {
 		if m.session == nil {
-			return min(time.Since(c.origin), time.Since(c.lastJoinAt)) > timeout
+			return min(time.Since(c.origin), time.Since(c.lastJoinAt)) > c.getSilenceTimeout(role)
 		}
-		return time.Since(m.session.getHeardAt()) > timeout
+		return time.Since(m.session.getHeardAt()) > c.getSilenceTimeout(role)
 	}) {
-		c.dropRole(role, fmt.Sprint("silent for ", timeout))
+		c.dropRole(role, fmt.Sprint("silent for ", c.getSilenceTimeout(role)))
+	}
+}
+
+func (c *coordinator) setMember(role Role, m member) {
+	if *c.members[role] = m; role.Kind == KindServer && m.hasFailed {
+		c.lostServers.Or(1 << role.Index)
+	} else if role.Kind == KindServer {
+		c.lostServers.And(^(1 << role.Index))
 	}
 }
 
@@ -172,7 +193,7 @@ func (c *coordinator) dropRole(role Role, reason string) {
 	if s := c.members[role].session; s != nil {
 		s.cancel(errors.New("the run continues without this process: " + reason))
 	}
-	*c.members[role] = member{hasFailed: true}
+	c.setMember(role, member{hasFailed: true})
 	c.failures = append(c.failures, RoleFailure{Role: role.String(), Phase: c.phases[c.phaseIndex].Name, Reason: reason})
 	c.logger.Printf("continuing without %s: %s", role, reason)
 	if len(c.listRoles(func(other Role, _ *member) bool { return other.Kind == role.Kind })) == 0 {
@@ -201,6 +222,7 @@ func (c *coordinator) admitRole(role Role, s *session) (Assignment, error) {
 			c.logger.Printf("%s is replaced", role)
 		}
 	}
-	*m, c.lastJoinAt = member{session: s}, time.Now()
+	c.setMember(role, member{session: s})
+	c.lastJoinAt = time.Now()
 	return Assignment{*c.plan, c.phaseIndex, c.loadStart}, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/verify/bench/workload"
+	"example.com/lodestone/internal/verify/checker"
 )
 
 // Plan is the configuration that all roles of a run share.
@@ -28,6 +29,8 @@ type Plan struct {
 	IsGateway, DisablePollSpread bool
 	// IsRestoreWarm leaves a restored data directory in the page cache.
 	IsRestoreWarm bool
+	// SkipAudit omits PhaseAudit, so that the run cannot pass.
+	SkipAudit bool
 	// PreludeWindow is the number of prelude payments in progress, over all shards.
 	PreludeWindow int
 	// HealTimeout bounds each wait of the final checks.
@@ -115,6 +118,8 @@ type Phase struct {
 	Repetition int
 	// Segment belongs to PhaseSnapshot and PhasePrelude.
 	Segment workload.PreludeSegment
+	// GetLostServers returns the servers whose roles have failed and are not replaced, as of the last ping.
+	GetLostServers func() checker.ServerSet
 }
 
 // PhaseName is the type of a Phase.
@@ -147,11 +152,11 @@ func (p *Plan) GetPhases() []Phase {
 	phases := []Phase{{Name: PhaseSeed}, {Name: PhaseServe}}
 	for repetition := 1; repetition <= p.RepeatCount; repetition++ {
 		for _, segment := range p.Workload.GetPrelude() {
-			phases = append(phases, Phase{PhaseSnapshot, repetition, segment}, Phase{PhasePrelude, repetition, segment})
+			phases = append(phases, Phase{Name: PhaseSnapshot, Repetition: repetition, Segment: segment}, Phase{Name: PhasePrelude, Repetition: repetition, Segment: segment})
 		}
 		for _, name := range []PhaseName{PhaseReady, PhaseLoad, PhaseHeal, PhaseAudit, PhaseReport} {
 			phases = append(phases, Phase{Name: name, Repetition: repetition})
 		}
 	}
-	return phases
+	return slices.DeleteFunc(phases, func(phase Phase) bool { return p.SkipAudit && phase.Name == PhaseAudit })
 }

@@ -18,8 +18,10 @@ type Result struct {
 	// CPUTime covers the timed load; PeakRSSBytes covers the life of the processes.
 	CPUTime      time.Duration
 	PeakRSSBytes int64
-	Server       *ServerResult
-	Shard        *ShardResult
+	// StealShare is the share of the machine's CPU time that its hypervisor withheld during the load.
+	StealShare float64
+	Server     *ServerResult
+	Shard      *ShardResult
 }
 
 // ServerResult is the part of a Result that only a server has.
@@ -80,6 +82,8 @@ type Sample struct {
 	RepairRequests int64
 	// Fixes counts the accepted fixes since the start of the load.
 	Fixes int64
+	// Collections counts the garbage collections that ended since the previous Sample.
+	Collections int
 	// CPUShare is the share of its threads' time that the shard used since the previous Sample.
 	CPUShare float64
 	// Lag is the longest that a message or a timer was overdue since the previous Sample.

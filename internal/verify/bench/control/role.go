@@ -7,7 +7,10 @@ import (
 	"math"
 	"net"
 	"net/rpc"
+	"sync/atomic"
 	"time"
+
+	"example.com/lodestone/internal/verify/checker"
 )
 
 const (
@@ -51,11 +54,15 @@ func RunRole(ctx context.Context, address string, role Role, newWorker func(ctx 
 	if err := call(ctx, client, "Join", role, &assignment); err != nil {
 		return err
 	}
+	var lostServers atomic.Uint32
 	go func() {
 		for SleepUntil(ctx, time.Now().Add(pingInterval)) == nil {
 			silence := time.AfterFunc(silenceTimeout, func() { fail(fmt.Errorf("the coordinator was silent for %v", silenceTimeout)) })
-			if err := call(ctx, client, "GetTime", 0, new(time.Duration)); err != nil {
+			var lost uint32
+			if err := call(ctx, client, "Ping", 0, &lost); err != nil {
 				fail(err)
+			} else {
+				lostServers.Store(lost)
 			}
 			silence.Stop()
 		}
@@ -63,7 +70,7 @@ func RunRole(ctx context.Context, address string, role Role, newWorker func(ctx 
 	worker, err := newWorker(ctx, &assignment.Plan, fail)
 	if err == nil {
 		defer worker.Close()
-		err = runPhases(ctx, client, role, &assignment, worker)
+		err = runPhases(ctx, client, role, &assignment, worker, func() checker.ServerSet { return checker.ServerSet(lostServers.Load()) })
 	}
 	if err != nil {
 		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
@@ -73,7 +80,7 @@ func RunRole(ctx context.Context, address string, role Role, newWorker func(ctx 
 	return err
 }
 
-func runPhases(ctx context.Context, client *rpc.Client, role Role, assignment *Assignment, worker Worker) error {
+func runPhases(ctx context.Context, client *rpc.Client, role Role, assignment *Assignment, worker Worker, getLostServers func() checker.ServerSet) error {
 	origin, err := estimateOrigin(ctx, client)
 	start, phases := origin.Add(assignment.LoadStart), assignment.Plan.GetPhases()[assignment.PhaseIndex:]
 	if err == nil && phases[0].Repetition > 0 {
@@ -82,7 +89,10 @@ func runPhases(ctx context.Context, client *rpc.Client, role Role, assignment *A
 	if err != nil {
 		return err
 	}
+	var stealShare float64
 	for _, phase := range phases {
+		getStealShare := startStealMeter()
+		phase.GetLostServers = getLostServers
 		result, err := worker.RunPhase(ctx, phase, start)
 		if err == nil && phase.Name == PhaseReady {
 			origin, err = estimateOrigin(ctx, client)
@@ -90,8 +100,11 @@ func runPhases(ctx context.Context, client *rpc.Client, role Role, assignment *A
 		if err != nil {
 			return fmt.Errorf("phase %s: %w", phase.Name, err)
 		}
+		if phase.Name == PhaseLoad {
+			stealShare = getStealShare()
+		}
 		if result != nil {
-			result.Role, result.Machine = role, DescribeMachine()
+			result.Role, result.Machine, result.StealShare = role, DescribeMachine(), stealShare
 		}
 		var startTime time.Duration
 		if err := call(ctx, client, "Arrive", Arrival{result}, &startTime); err != nil {

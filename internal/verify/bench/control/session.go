@@ -95,8 +95,14 @@ func (s *session) Join(role Role, assignment *Assignment) error {
 
 // GetTime returns the coordinator's monotonic time.
 func (s *session) GetTime(_ int, now *time.Duration) error {
-	s.heardAt.Store(new(time.Now()))
 	*now = time.Since(s.coordinator.origin)
+	return nil
+}
+
+// Ping shows that the role is alive, and returns the checker.ServerSet of the lost servers.
+func (s *session) Ping(_ int, lostServers *uint32) error {
+	s.heardAt.Store(new(time.Now()))
+	*lostServers = s.coordinator.lostServers.Load()
 	if cause := context.Cause(s.ctx); !errors.Is(cause, errFinished) {
 		return cause
 	}

@@ -2,6 +2,7 @@ package fracture
 
 import (
 	"encoding/binary"
+	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/verify/checker"
@@ -33,12 +34,15 @@ func (t *Tracker) ObserveFixRequest(e *checker.Event) {
 // ObserveReply takes a reply with the status ok that the checker has accepted as well-formed.
 func (t *Tracker) ObserveReply(e *checker.Event) {
 	r := reply{e, t.servers[e.Server].observeReply(e.Incarnations, e.SentAt.Duration())}
+	if len(e.Reports)+len(e.Results) == 0 {
+		return
+	}
 	for position, version := range e.Coins {
 		index := t.config.Coins.GetCoinIndex(coin.ID(version[0]))
 		t.updateCoin(index, func(state *coinState) {
 			if len(e.Reports) > 0 {
 				t.observeReport(r, index, state, &e.Reports[position])
-			} else if len(e.Results) > 0 && version[1] == state.generation {
+			} else if version[1] == state.generation {
 				t.observeResult(r, index, state, e.Results[position])
 			}
 		})
@@ -94,7 +98,7 @@ func (t *Tracker) dropLostServers(a acknowledgements) acknowledgements {
 }
 
 // ObserveSave records that wallet saved version under tag. It ignores a repeated save.
-func (t *Tracker) ObserveSave(wallet int, version checker.Version, tag checker.Tag) {
+func (t *Tracker) ObserveSave(wallet int, version checker.Version, tag checker.Tag, at time.Duration) {
 	index := t.config.Coins.GetCoinIndex(coin.ID(version[0]))
 	t.updateCoin(index, func(state *coinState) {
 		if version[1] <= state.generation {
@@ -102,7 +106,7 @@ func (t *Tracker) ObserveSave(wallet int, version checker.Version, tag checker.T
 		}
 		unsaved, previousOwner := t.stripes[index%stripeCount].unsaved, state.owner
 		state.generation, state.owner, state.tagPrefix = version[1], uint32(wallet), getTagPrefix(tag)
-		t.markTransferred(index, state, previousOwner, t.dropLostServers(unsaved[state.tagPrefix]).servers)
+		t.markTransferred(index, state, previousOwner, t.dropLostServers(unsaved[state.tagPrefix]).servers, at)
 		delete(unsaved, state.tagPrefix)
 	})
 }

@@ -88,7 +88,7 @@ func (t *Tracker) openFracture(index int, state *coinState, isByFault, isPresume
 }
 
 // closeFracture ends the fracture, if any. cause is 0 if the coin was not fractured after all.
-func (t *Tracker) closeFracture(index int, state *coinState, cause Cause) {
+func (t *Tracker) closeFracture(index int, state *coinState, at time.Duration, cause Cause) {
 	if !state.isFractured {
 		return
 	}
@@ -98,11 +98,11 @@ func (t *Tracker) closeFracture(index int, state *coinState, cause Cause) {
 	switch {
 	case cause == 0:
 	case state.isByFault:
-		t.addHealing(index, state, t.config.Now(), cause)
+		t.addHealing(index, state, at, cause)
 	default:
 		t.otherMutex.Lock()
 		defer t.otherMutex.Unlock()
-		t.otherDurations = append(t.otherDurations, t.config.Now()-max(state.missingSince, t.getWokenAt(state, state.owner)))
+		t.otherDurations = append(t.otherDurations, at-max(state.missingSince, t.getWokenAt(state, state.owner)))
 	}
 }
 
@@ -119,13 +119,12 @@ func (t *Tracker) getWokenAt(state *coinState, owner uint32) time.Duration {
 
 func (t *Tracker) markStored(index int, servers checker.ServerSet) {
 	for _, snapshot := range t.getSnapshots() {
-		snapshot.changed[index] |= servers
+		snapshot.changed[index].Or(uint32(servers))
 	}
 }
 
 // markTransferred takes a save, of which the servers in acknowledged have the AN.
-func (t *Tracker) markTransferred(index int, state *coinState, previousOwner uint32, acknowledged checker.ServerSet) {
-	now := t.config.Now()
+func (t *Tracker) markTransferred(index int, state *coinState, previousOwner uint32, acknowledged checker.ServerSet, now time.Duration) {
 	t.markStored(index, checker.AllServers)
 	if state.isFractured {
 		state.wokenAt = t.getWokenAt(state, previousOwner)
@@ -135,7 +134,7 @@ func (t *Tracker) markTransferred(index int, state *coinState, previousOwner uin
 	state.missing, state.missingSince = checker.AllServers&^acknowledged, now
 	state.isPresumed, state.isFixSent = false, false
 	if state.missing == 0 {
-		t.closeFracture(index, state, HealedByTransfer)
+		t.closeFracture(index, state, now, HealedByTransfer)
 		return
 	}
 	t.deliveriesMutex.Lock()
@@ -154,17 +153,18 @@ func (t *Tracker) markPassing(e reply, index int, state *coinState) {
 	if e.Op == "fix" {
 		t.openFracture(index, state, t.isOutageSince(server, state.missingSince-t.config.DeliveryTimeout), false)
 		state.isFixSent = true
+		t.fixedCount.Add(1)
 	}
 	if state.missing &^= server; state.missing != 0 {
 		return
 	}
 	switch {
 	case state.isFixSent:
-		t.closeFracture(index, state, HealedByFix)
+		t.closeFracture(index, state, e.Time.Duration(), HealedByFix)
 	case state.isPresumed:
-		t.closeFracture(index, state, 0)
+		t.closeFracture(index, state, e.Time.Duration(), 0)
 	default:
-		t.closeFracture(index, state, HealedByTransfer)
+		t.closeFracture(index, state, e.Time.Duration(), HealedByTransfer)
 	}
 }
 
@@ -185,7 +185,7 @@ func (t *Tracker) markFailing(e reply, index int, state *coinState) {
 func (t *Tracker) MarkAudited(index int) {
 	t.updateCoin(index, func(state *coinState) {
 		state.missing = 0
-		t.closeFracture(index, state, HealedUnobserved)
+		t.closeFracture(index, state, t.config.Now(), HealedUnobserved)
 	})
 }
 

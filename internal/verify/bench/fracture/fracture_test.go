@@ -70,7 +70,7 @@ func (f *fixture) transfer(voteCount int) {
 	for server := range voteCount {
 		f.showVote(server, payeeTag)
 	}
-	f.ObserveSave(1, secondVersion, payeeTag)
+	f.ObserveSave(1, secondVersion, payeeTag, f.tick())
 }
 
 func (f *fixture) expectFractured(expectedOnline, expectedOffline int) {

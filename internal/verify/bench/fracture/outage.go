@@ -72,14 +72,14 @@ func (t *Tracker) isOutageSince(servers checker.ServerSet, since time.Duration) 
 
 // Snapshot records which coins some servers have stored since a copy of their disks.
 type Snapshot struct {
-	// changed is indexed by coin and guarded by that coin's lock.
-	changed []checker.ServerSet
+	// changed holds a checker.ServerSet for each coin.
+	changed []atomic.Uint32
 }
 
 // BeginSnapshot records that a copy of some servers' disks is taken now. Calls
 // of BeginSnapshot and LoseData must not be concurrent with each other.
 func (t *Tracker) BeginSnapshot() *Snapshot {
-	snapshot := &Snapshot{changed: make([]checker.ServerSet, len(t.coins))}
+	snapshot := &Snapshot{changed: make([]atomic.Uint32, len(t.coins))}
 	snapshots := append(slices.Clone(t.getSnapshots()), snapshot)
 	t.snapshots.Store(&snapshots)
 	return snapshot
@@ -103,17 +103,17 @@ func (t *Tracker) LoseData(servers checker.ServerSet, snapshot *Snapshot) {
 	})
 	t.lossCount.Store(lossNumber)
 	for index := range t.coins {
-		t.updateCoin(index, func(state *coinState) {
-			lost := servers
-			if snapshot != nil {
-				lost &= snapshot.changed[index]
-			}
-			if lost != 0 {
+		lost := servers
+		if snapshot != nil {
+			lost &= checker.ServerSet(snapshot.changed[index].Load())
+		}
+		if lost != 0 {
+			t.updateCoin(index, func(state *coinState) {
 				state.missing |= lost
 				state.missingSince = now
 				t.openFracture(index, state, true, true)
-			}
-		})
+			})
+		}
 	}
 	snapshots := slices.DeleteFunc(slices.Clone(t.getSnapshots()), func(other *Snapshot) bool { return other == snapshot })
 	t.snapshots.Store(&snapshots)

@@ -8,6 +8,9 @@ import (
 	"example.com/lodestone/internal/verify/checker"
 )
 
+// TakeFixedCount returns how many coins a fix reply has shown passing since its last call.
+func (t *Tracker) TakeFixedCount() int { return int(t.fixedCount.Swap(0)) }
+
 // ListNextFractures selects up to maxCount fractured coins of online wallets, where
 // maxCount is at least 64. For each server outside an outage it returns, ascending,
 // those that may not pass there. Successive calls, which must not be concurrent,

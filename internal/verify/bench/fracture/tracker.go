@@ -41,10 +41,10 @@ type Tracker struct {
 	coins   []coinState
 	stripes [stripeCount]stripe
 
-	servers   [checker.ServerCount]serverHistory
-	presence  []presence
-	snapshots atomic.Pointer[[]*Snapshot]
-	lossCount atomic.Uint32
+	servers               [checker.ServerCount]serverHistory
+	presence              []presence
+	snapshots             atomic.Pointer[[]*Snapshot]
+	lossCount, fixedCount atomic.Uint32
 	// fracturedBits has a bit for each fractured coin. ListNextFractures continues at the word cursor.
 	fracturedBits []atomic.Uint64
 	cursor        int

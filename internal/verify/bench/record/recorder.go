@@ -6,6 +6,7 @@ package record
 import (
 	"encoding/json"
 	"fmt"
+	"sync"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -13,6 +14,7 @@ import (
 	"example.com/lodestone/internal/verify/bench/fracture"
 	"example.com/lodestone/internal/verify/bench/workload"
 	"example.com/lodestone/internal/verify/checker"
+	"example.com/lodestone/internal/wire"
 )
 
 // deliveryTimeout is fracture.Config.DeliveryTimeout without the network's delay.
@@ -36,6 +38,8 @@ type Recorder struct {
 	Options
 	Checker *checker.Checker
 	Tracker *fracture.Tracker
+	// Checker and Tracker lag behind the wallets until Queue is drained.
+	Queue *Queue
 	// file is nil without Options.Directory.
 	file *file
 }
@@ -43,6 +47,7 @@ type Recorder struct {
 // New returns a Recorder that has observed the header and the initial coins.
 func New(options Options) (*Recorder, error) {
 	r, members := &Recorder{Options: options}, options.Members
+	r.Queue = &Queue{recorder: r, wakeup: make(chan struct{}, 1)}
 	r.Checker = checker.New(func(id uint32) int { return members.GetCoinIndex(coin.ID(id)) })
 	r.Tracker = fracture.New(fracture.Config{
 		Coins: members, WalletCount: members.WalletCount, Now: r.GetTime,
@@ -55,7 +60,7 @@ func New(options Options) (*Recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Observe(&checker.Event{Type: "header", Details: checker.Details{
+	r.apply(&checker.Event{Type: "header", Details: checker.Details{
 		Version: checker.RecordVersion, Workload: text, Shard: r.ShardIndex, ShardCount: r.Plan.ShardCount, UnixMicroseconds: r.Origin.UnixMicro(),
 	}})
 	for wallet := range members.WalletCount {
@@ -63,7 +68,7 @@ func New(options Options) (*Recorder, error) {
 		for index := members.GetFirstCoinIndex(wallet); index < members.GetFirstCoinIndex(wallet+1); index++ {
 			e.Coins = append(e.Coins, checker.Version{uint32(members.GetCoinID(index)), 1})
 		}
-		r.Observe(e)
+		r.apply(e)
 	}
 	return r, nil
 }
@@ -71,9 +76,20 @@ func New(options Options) (*Recorder, error) {
 // GetTime returns the time since Origin.
 func (r *Recorder) GetTime() time.Duration { return time.Since(r.Origin) }
 
-// Observe sets the time of e and takes it. It retains nothing of e.
-func (r *Recorder) Observe(e *checker.Event) {
-	e.Time = checker.ToMicroseconds(r.GetTime())
+var eventPool = sync.Pool{New: func() any { return new(Event) }}
+
+// Observe applies the queued events, and then the event base, as completed by fill, on the calling goroutine. fill may be nil.
+func (r *Recorder) Observe(base checker.Event, fill func(*Event)) {
+	e, _ := eventPool.Get().(*Event)
+	defer eventPool.Put(e)
+	if e.reset(&base, r.GetTime()); fill != nil {
+		fill(e)
+	}
+	r.Queue.Drain()
+	r.apply(e.complete())
+}
+
+func (r *Recorder) apply(e *checker.Event) {
 	// The line precedes the rules, whose state may cause another goroutine's next event.
 	if err := r.file.write(e); err != nil {
 		r.Fail(fmt.Errorf("write the record: %w", err))
@@ -84,7 +100,7 @@ func (r *Recorder) Observe(e *checker.Event) {
 	}
 	switch {
 	case e.Type == "save":
-		r.Tracker.ObserveSave(e.Wallet-r.Members.FirstWallet, e.Coins[0], r.Checker.GetCoin(e.Coins[0][0]).Tag)
+		r.Tracker.ObserveSave(e.Wallet-r.Members.FirstWallet, e.Coins[0], r.Checker.GetCoin(e.Coins[0][0]).Tag, e.Time.Duration())
 	case e.Type == "request" && e.Op == "fix":
 		r.Tracker.ObserveFixRequest(e)
 	case e.Status == "ok" && (e.Type == "reply" || e.Type == "inspection"):
@@ -92,14 +108,20 @@ func (r *Recorder) Observe(e *checker.Event) {
 	}
 }
 
+// IsRequestRecorded reports whether a rule or the file takes the transmissions of op.
+func (r *Recorder) IsRequestRecorded(op wire.Op) bool { return r.file != nil || op == wire.OpFix }
+
 // ObservePhase takes the start of phase. loadStart is the time from which the faults of control.PhaseLoad count.
 func (r *Recorder) ObservePhase(phase control.Phase, loadStart time.Time) {
 	details := checker.Details{Name: string(phase.Name), Repetition: phase.Repetition}
 	if phase.Name == control.PhaseLoad {
 		details.StartAt = checker.ToMicroseconds(loadStart.Sub(r.Origin))
 	}
-	r.Observe(&checker.Event{Type: "phase", Details: details})
+	r.Observe(checker.Event{Type: "phase", Details: details}, nil)
 }
 
 // Flush makes the file complete up to here. If isFinal, later events are not written.
-func (r *Recorder) Flush(isFinal bool) error { return r.file.flush(isFinal) }
+func (r *Recorder) Flush(isFinal bool) error {
+	r.Queue.Drain()
+	return r.file.flush(isFinal)
+}

@@ -24,6 +24,7 @@ type timeline struct {
 	payments       []control.Payment
 	healings       []fracture.Healing
 	noticeTimes    []time.Duration
+	shardSamples   [][]control.Sample
 	quietPolls     int64
 	otherFractures []time.Duration
 	// settledAt is when the last fractured coin healed that did not wait for the final checks to wake its owner.
@@ -35,6 +36,7 @@ type timeline struct {
 func (t *timeline) addShard(shard *control.ShardResult) {
 	t.payments = append(t.payments, shard.Payments...)
 	t.noticeTimes = append(t.noticeTimes, shard.NoticeTimes...)
+	t.shardSamples = append(t.shardSamples, shard.Samples)
 	t.quietPolls += shard.Counts.QuietPolls
 	t.otherFractures = append(t.otherFractures, shard.Fractures.OtherDurations...)
 	for _, healing := range shard.Fractures.Healings {

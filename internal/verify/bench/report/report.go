@@ -76,6 +76,9 @@ type Report struct {
 	WalletConnections  int64   `json:"wallet_connections"`
 	Requests           int64   `json:"requests"`
 
+	ServerMachines MachineLoad `json:"server_machines"`
+	WalletMachines MachineLoad `json:"wallet_machines"`
+
 	WalletsWereLimit       bool    `json:"wallets_were_limit"`
 	WalletSaturatedSeconds float64 `json:"wallet_saturated_seconds"`
 	WalletPeakCPUShare     float64 `json:"wallet_peak_cpu_share"`
@@ -103,6 +106,7 @@ type Server struct {
 	Index        int             `json:"index"`
 	CPUSeconds   float64         `json:"cpu_seconds"`
 	PeakRSSBytes int64           `json:"peak_rss_bytes"`
+	StealShare   float64         `json:"steal_share"`
 	Starts       []Start         `json:"starts,omitempty"`
 	Counters     server.Counters `json:"counters"`
 }
@@ -137,6 +141,7 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 	}
 	results := slices.SortedFunc(slices.Values(repetition.Results), func(a, b *control.Result) int { return a.Role.Index - b.Role.Index })
 	r.Hardware = describeHardware(results)
+	r.ServerMachines, r.WalletMachines = measureMachineLoad(results, control.KindServer), measureMachineLoad(results, control.KindWallets)
 	merged := timeline{starts: map[int][]control.ProcessStart{}}
 	findings := checker.NewFindings()
 	for _, result := range results {
@@ -155,7 +160,8 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 	verdict := VerdictPassed
 	if len(r.Findings) > 0 {
 		verdict = VerdictFailed
-	} else if slices.ContainsFunc(r.RoleFailures, func(failure control.RoleFailure) bool { return !failure.IsReplaced }) {
+	} else if plan.SkipAudit || findings.IsAuditPartial() ||
+		slices.ContainsFunc(r.RoleFailures, func(failure control.RoleFailure) bool { return !failure.IsReplaced }) {
 		verdict = VerdictIncomplete
 	}
 	r.Outcome = newOutcome(plan.Workload.Name, verdict)
@@ -163,7 +169,7 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 	r.measurePayments(&merged)
 	r.measureSettling(&merged)
 	r.measureRestores(&merged)
-	r.measureSaturation()
+	r.measureSaturation(&merged)
 	return r
 }
 
@@ -173,7 +179,7 @@ func (r *Report) addServer(result *control.Result) {
 	r.ServerDiskBytes = max(r.ServerDiskBytes, result.Server.DiskBytes)
 	r.TicketsExpiredAtServers += int64(result.Server.Counters.TicketsExpired)
 	r.TicketsExpired += int64(result.Server.Counters.TicketsExpired)
-	figures := Server{result.Role.Index, result.CPUTime.Seconds(), result.PeakRSSBytes, nil, result.Server.Counters}
+	figures := Server{result.Role.Index, result.CPUTime.Seconds(), result.PeakRSSBytes, result.StealShare, nil, result.Server.Counters}
 	for _, processStart := range result.Server.Starts {
 		start := Start{At: processStart.At.Seconds()}
 		if processStart.ServingAt != 0 {
@@ -214,6 +220,7 @@ func (r *Report) addSamples(samples []control.Sample) {
 		total.FracturedOnline += sample.FracturedOnline
 		total.FracturedOffline += sample.FracturedOffline
 		total.RepairRequests += sample.RepairRequests
+		total.Collections += sample.Collections
 		total.Fixes += sample.Fixes
 		total.CPUShare, total.Lag = max(total.CPUShare, sample.CPUShare), max(total.Lag, sample.Lag)
 	}

@@ -106,3 +106,15 @@ func TestSaturatedShardIsFlagged(t *testing.T) {
 		}
 	}
 }
+
+func TestShortLagsOfManyShardsAreNotFlagged(t *testing.T) {
+	var results []*control.Result
+	for index := range 50 {
+		samples := make([]control.Sample, 100)
+		samples[2*index].Lag = time.Second
+		results = append(results, &control.Result{Shard: &control.ShardResult{Samples: samples}})
+	}
+	if r := Build(&control.Plan{Workload: workload.Workload{Duration: 10}}, control.Repetition{Results: results}); r.WalletsWereLimit || r.WalletSaturatedSeconds != 0.1 {
+		t.Errorf("expected 0.1 s of saturation and no flag:\n%s", r.Summarize())
+	}
+}

@@ -33,6 +33,7 @@ type Restore struct {
 	StormP99               *float64 `json:"storm_p99_ms"`
 	RestoredServerShare    *float64 `json:"restored_server_share"`
 	WalletSaturatedSeconds float64  `json:"wallet_saturated_seconds"`
+	WalletCollections      int      `json:"wallet_garbage_collections"`
 	HealedPerStep          []int    `json:"healed_per_250_ms"`
 }
 
@@ -55,9 +56,12 @@ func (r *Report) measureRestores(t *timeline) {
 			RestoredServerShare: t.measureShare(start.At, end, r.Workload.Faults),
 		}
 		healTime := restore.measureHealing(t.getHealTimes(start.At, end), subtract(start.ServingAt, start.At))
-		samples := r.getSamples(start.At, start.At+min(healTime, end-start.At))
-		restore.RepairRequests, restore.WalletSaturatedSeconds = countRepairRequests(samples), sumSaturatedTime(samples).Seconds()
+		healedAt := start.At + min(healTime, end-start.At)
+		samples := selectSamples(r.samples, start.At, healedAt)
+		saturatedTime, _ := t.sumSaturatedTime(start.At, healedAt)
+		restore.RepairRequests, restore.WalletSaturatedSeconds = countRepairRequests(samples), saturatedTime.Seconds()
 		for index, sample := range samples {
+			restore.WalletCollections += sample.Collections
 			restore.PeakFixesPerSecond = max(restore.PeakFixesPerSecond, sample.Fixes-samples[max(index-int(time.Second/control.SampleInterval), 0)].Fixes)
 		}
 		r.Restores = append(r.Restores, restore)
@@ -120,8 +124,8 @@ func (r *Restore) measureHealing(healTimes []time.Duration, servingTime time.Dur
 }
 
 func (r *Restore) describe() string {
-	return fmt.Sprintf("at %.0f s: %d coins in %s s (start-up %s, ramp %s, bulk %s, tail %s); peak %d fixes/s; p99 %s ms, share %s; wallets saturated %.1f s",
+	return fmt.Sprintf("at %.0f s: %d coins in %s s (start-up %s, ramp %s, bulk %s, tail %s); peak %d fixes/s; p99 %s ms, share %s; wallets saturated %.1f s, %d collections",
 		r.At, r.FracturedCoins, formatFigure(r.HealSeconds, 2), formatFigure(r.StartupSeconds, 2), formatFigure(r.RampSeconds, 2),
 		formatFigure(r.BulkSeconds, 2), formatFigure(r.TailSeconds, 2), r.PeakFixesPerSecond,
-		formatFigure(r.StormP99, 1), formatFigure(r.RestoredServerShare, 4), r.WalletSaturatedSeconds)
+		formatFigure(r.StormP99, 1), formatFigure(r.RestoredServerShare, 4), r.WalletSaturatedSeconds, r.WalletCollections)
 }

@@ -7,16 +7,8 @@ import (
 	"example.com/lodestone/internal/verify/bench/workload"
 )
 
-const (
-	// settleGracePeriod is how long after the end of the last fault settle_p99_ms starts.
-	settleGracePeriod = 2 * time.Second
-
-	// A shard is saturated during a sample in which it used saturatedCPUShare of its threads, or lagged by saturatedLag.
-	saturatedCPUShare = 0.9
-	saturatedLag      = 50 * time.Millisecond
-	// maxSaturatedTime is the total of such samples from which the wallet processes count as the limit of a run.
-	maxSaturatedTime = 500 * time.Millisecond
-)
+// settleGracePeriod is how long after the end of the last fault settle_p99_ms starts.
+const settleGracePeriod = 2 * time.Second
 
 // findFaultEnd returns when the last fault ended, if one counts.
 func (t *timeline) findFaultEnd(w *workload.Workload) (end time.Duration, isFound bool) {
@@ -51,13 +43,13 @@ func (r *Report) measureSettling(t *timeline) {
 	}
 	if len(r.samples) > 0 {
 		firstFault, _ := r.Workload.GetFirstFaultTime()
-		r.RepairRequests = new(countRepairRequests(r.getSamples(firstFault.Duration(), settledAt)))
+		r.RepairRequests = new(countRepairRequests(selectSamples(r.samples, firstFault.Duration(), settledAt)))
 	}
 }
 
-// getSamples returns the samples from the last one at or before from to the first one after to.
-func (r *Report) getSamples(from, to time.Duration) []control.Sample {
-	return r.samples[min(int(from/control.SampleInterval), len(r.samples)):min(int(to/control.SampleInterval)+2, len(r.samples))]
+// selectSamples returns the samples from the last one at or before from to the first one after to.
+func selectSamples(samples []control.Sample, from, to time.Duration) []control.Sample {
+	return samples[min(int(from/control.SampleInterval), len(samples)):min(int(to/control.SampleInterval)+2, len(samples))]
 }
 
 func countRepairRequests(samples []control.Sample) int64 {
@@ -65,21 +57,4 @@ func countRepairRequests(samples []control.Sample) int64 {
 		return 0
 	}
 	return samples[len(samples)-1].RepairRequests - samples[0].RepairRequests
-}
-
-func sumSaturatedTime(samples []control.Sample) (total time.Duration) {
-	for _, sample := range samples {
-		if sample.CPUShare >= saturatedCPUShare || sample.Lag >= saturatedLag {
-			total += control.SampleInterval
-		}
-	}
-	return total
-}
-
-func (r *Report) measureSaturation() {
-	for _, sample := range r.samples {
-		r.WalletPeakCPUShare, r.WalletPeakLag = max(r.WalletPeakCPUShare, sample.CPUShare), max(r.WalletPeakLag, *toFigure(sample.Lag, time.Millisecond))
-	}
-	duration := sumSaturatedTime(r.samples)
-	r.WalletSaturatedSeconds, r.WalletsWereLimit = duration.Seconds(), duration >= maxSaturatedTime
 }

@@ -64,6 +64,7 @@ func (r *Report) Summarize() string {
 	addLine("cost", "CPU %.0f s servers, %.0f s wallets; %d requests, %d datagrams, %d stream replies, %d connections", r.ServerCPUSeconds, r.WalletCPUSeconds, r.Requests, r.Datagrams, r.StreamReplies, r.WalletConnections)
 	addLine("size", "server memory %d MB, disk %d MB; shard memory %d MB", r.ServerPeakRSSBytes/1e6, r.ServerDiskBytes/1e6, r.WalletPeakRSSBytes/1e6)
 	addLine("wallets", "%d shards, saturated for %.1f s; peak CPU share %.2f, peak lag %.0f ms", r.Shards, r.WalletSaturatedSeconds, r.WalletPeakCPUShare, r.WalletPeakLag)
+	addLine("steal", "servers: %s; wallets: %s", r.ServerMachines.describe(), r.WalletMachines.describe())
 	addLine("hardware", "%s", r.Hardware)
 	for _, failure := range r.RoleFailures {
 		addLine("role", "%s in phase %s: %s; replaced: %t", failure.Role, failure.Phase, failure.Reason, failure.IsReplaced)

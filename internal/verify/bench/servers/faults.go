@@ -34,7 +34,8 @@ func (s *supervisor) runEvent(event workload.Event) error {
 	case workload.RestoreSnapshot:
 		// A role that was replaced after the snapshot restores an empty directory.
 		snapshot := s.getSnapshotDirectory(event.FaultIndex)
-		return errors.Join(s.detaching.Wait(), os.MkdirAll(snapshot, 0o700), os.RemoveAll(s.GetDataDirectory()), os.Rename(snapshot, s.GetDataDirectory()))
+		return errors.Join(s.syncing.Wait(), os.MkdirAll(snapshot, 0o700), os.RemoveAll(s.GetDataDirectory()),
+			syncSnapshot(snapshot, !s.plan.IsRestoreWarm), os.Rename(snapshot, s.GetDataDirectory()))
 	default:
 		return nil
 	}
@@ -81,7 +82,7 @@ func (s *supervisor) getSnapshotDirectory(faultIndex int) string {
 }
 
 // takeSnapshot copies the data directory for a fault, with the server frozen, as a disk snapshot would.
-// The slow part of the copy continues in s.detaching.
+// The sync of the copy continues in s.syncing.
 func (s *supervisor) takeSnapshot(faultIndex int) (err error) {
 	if !slices.Contains(s.plan.Workload.Faults[faultIndex].Servers, s.Index) {
 		return nil
@@ -96,6 +97,6 @@ func (s *supervisor) takeSnapshot(faultIndex int) (err error) {
 	if err := errors.Join(os.RemoveAll(directory), copyDataDirectory(s.GetDataDirectory(), directory)); err != nil {
 		return err
 	}
-	s.detaching.Go(func() error { return detachSnapshot(directory, s.plan.IsRestoreWarm) })
+	s.syncing.Go(func() error { return syncSnapshot(directory, false) })
 	return nil
 }

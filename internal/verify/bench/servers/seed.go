@@ -27,7 +27,7 @@ type seeder struct {
 }
 
 func newSeeder(w *workload.Workload, fleetID coin.FleetID) *seeder {
-	return &seeder{w, workload.NewPopulation(w), fleetID}
+	return &seeder{w, workload.NewPopulation(w, 1), fleetID}
 }
 
 // computeKey returns a digest of everything that determines the data of server.

@@ -6,8 +6,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"example.com/lodestone/internal/vfs"
@@ -37,18 +39,15 @@ func copyDataDirectory(source, destination string) error {
 	return nil
 }
 
-// detachSnapshot replaces each file of directory by a synced copy that shares no
-// pages with a running server. Unless isWarm, it then evicts that from the page cache.
-func detachSnapshot(directory string, isWarm bool) error {
+// syncSnapshot syncs each file of directory and, if isEvicted, evicts it from the page cache.
+func syncSnapshot(directory string, isEvicted bool) error {
 	names, err := vfs.OS.List(directory)
+	var group errgroup.Group
+	group.SetLimit(runtime.NumCPU())
 	for _, name := range names {
-		path := filepath.Join(directory, name)
-		temporaryPath := directory + vfs.TemporarySuffix
-		if err := errors.Join(copyFile(path, temporaryPath), os.Rename(temporaryPath, path), syncFile(path, !isWarm)); err != nil {
-			return err
-		}
+		group.Go(func() error { return syncFile(filepath.Join(directory, name), isEvicted) })
 	}
-	return err
+	return errors.Join(err, group.Wait())
 }
 
 func syncFile(path string, isEvicted bool) error {

@@ -30,7 +30,7 @@ func countCachedPages(t *testing.T, path string, size int) int {
 	return len(residency) - bytes.Count(residency, []byte{0})
 }
 
-func TestDetachedSnapshotIsARealCopyWithAColdOrWarmCache(t *testing.T) {
+func TestSyncedSnapshotHasAColdOrWarmCache(t *testing.T) {
 	const pageCount = 64
 	source, content := t.TempDir(), bytes.Repeat([]byte{7}, pageCount*os.Getpagesize())
 	var fileSystem unix.Statfs_t
@@ -39,7 +39,7 @@ func TestDetachedSnapshotIsARealCopyWithAColdOrWarmCache(t *testing.T) {
 	}
 	for isWarm, expectedCount := range map[bool]int{false: 0, true: pageCount} {
 		snapshot := filepath.Join(t.TempDir(), "snapshot")
-		if err := errors.Join(copyDataDirectory(source, snapshot), detachSnapshot(snapshot, isWarm)); err != nil {
+		if err := errors.Join(copyDataDirectory(source, snapshot), syncSnapshot(snapshot, !isWarm)); err != nil {
 			t.Fatal(err)
 		}
 		path := filepath.Join(snapshot, "segment-1")
@@ -47,10 +47,8 @@ func TestDetachedSnapshotIsARealCopyWithAColdOrWarmCache(t *testing.T) {
 		if count := countCachedPages(t, path, len(content)); count != expectedCount && fileSystem.Type != unix.TMPFS_MAGIC {
 			t.Errorf("with isWarm %t, %d pages are cached, expected %d", isWarm, count, expectedCount)
 		}
-		var status unix.Stat_t
-		copied, err := os.ReadFile(path)
-		if err := errors.Join(err, unix.Stat(path, &status)); err != nil || status.Nlink != 1 || !bytes.Equal(copied, content) {
-			t.Errorf("the copy has %d links and %d bytes with error %v, expected 1 link and the content", status.Nlink, len(copied), err)
+		if copied, err := os.ReadFile(path); err != nil || !bytes.Equal(copied, content) {
+			t.Errorf("the copy has %d bytes with error %v, expected the content", len(copied), err)
 		}
 	}
 }

@@ -59,8 +59,8 @@ type supervisor struct {
 	logFile          *os.File
 	fail             func(error)
 	// exchange is nil outside of seeding.
-	exchange  *tagExchange
-	detaching errgroup.Group
+	exchange *tagExchange
+	syncing  errgroup.Group
 
 	// current is nil while the server is down. processes holds those of this repetition.
 	current   *process
@@ -99,7 +99,7 @@ func (s *supervisor) RunPhase(ctx context.Context, phase control.Phase, start ti
 	case control.PhaseSnapshot:
 		return nil, s.takeSnapshot(phase.Segment.FaultIndex)
 	case control.PhaseReady:
-		return nil, s.detaching.Wait()
+		return nil, s.syncing.Wait()
 	case control.PhaseLoad:
 		return nil, s.runLoad(ctx, phase.Repetition, start)
 	case control.PhaseReport:
@@ -113,7 +113,7 @@ func (s *supervisor) RunPhase(ctx context.Context, phase control.Phase, start ti
 func (s *supervisor) Close() {
 	s.endSeeding()
 	s.killProcess()
-	_ = s.detaching.Wait()
+	_ = s.syncing.Wait()
 	_ = s.logFile.Close()
 	_ = os.RemoveAll(s.runtimeDirectory)
 	_ = s.RemoveData()

@@ -31,6 +31,7 @@ func (s *shard) runFaults(ctx context.Context, repetition int, start time.Time) 
 		if err := control.SleepUntil(ctx, start.Add(event.At)); err != nil {
 			return err
 		}
+		s.recorder.Queue.Drain()
 		index, isBegin := event.FaultIndex, event.Step == workload.StepBegin
 		switch fault := s.workload.Faults[index]; {
 		case event.Step == workload.StepSnapshot:
@@ -107,7 +108,7 @@ func (s *shard) restartWallets(wallets []*wallet) error {
 			}
 		})
 		for _, use := range waiting {
-			s.submit(func() { w.callWhenRunning(use) })
+			w.submit(func() { w.callWhenRunning(use) })
 		}
 	}
 	return nil

@@ -5,6 +5,8 @@ import (
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/bench/record"
+	"example.com/lodestone/internal/verify/checker"
 )
 
 // waitUntilHealed lets payments, rivals and repairs finish, first with the
@@ -28,6 +30,7 @@ func (s *shard) waitUntilHealed(ctx context.Context) error {
 // Its only error is the cause of ctx.
 func (s *shard) waitForRepairs(ctx context.Context, when string) error {
 	count, err := waitUntilZero(ctx, s.plan.HealTimeout, func() int {
+		s.recorder.Queue.Drain()
 		online, _, deliveryCount := s.tracker.CountFractured()
 		return online + deliveryCount
 	})
@@ -37,9 +40,9 @@ func (s *shard) waitForRepairs(ctx context.Context, when string) error {
 	return err
 }
 
-func (s *shard) runAudit(ctx context.Context) error {
+func (s *shard) runAudit(ctx context.Context, getLostServers func() checker.ServerSet) error {
 	s.measurement.Load().stopSampling()
-	s.auditor.AuditCoins(ctx, s.plan.HealTimeout)
+	isComplete := s.auditor.AuditCoins(ctx, s.plan.HealTimeout, getLostServers)
 	s.forEachWallet(func(_ int, w *wallet) {
 		var versions []coin.Version
 		e := w.newEvent("holdings", 0)
@@ -50,9 +53,9 @@ func (s *shard) runAudit(ctx context.Context) error {
 				versions, e.Results = append(versions, holding.Version), append(e.Results, "held")
 			}
 		}
-		s.recorder.ObserveCoins(e, versions...)
+		s.recorder.Observe(e, func(e *record.Event) { e.AddCoins(versions...) })
 	})
-	if s.Index == 0 {
+	if s.Index == 0 && isComplete {
 		s.auditor.ProbeOnce(ctx, s.plan.HealTimeout)
 	}
 	return context.Cause(ctx)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/transport"
@@ -23,6 +24,8 @@ type gatewaySockets struct{ connection *walletnet.Connection }
 func (g gatewaySockets) send(r request) { g.connection.Send(r.server, r.packet, r.useStream) }
 
 func (g gatewaySockets) getStats() transport.Stats { return g.connection.GetTransport().GetStats() }
+
+func (gatewaySockets) takeMaxLag() time.Duration { return 0 }
 
 func (g gatewaySockets) close() { _ = g.connection.Close() }
 
@@ -68,8 +71,8 @@ func (g *gatewayStorage) getStore(clientID uint32) *walletstore.Store {
 	return store.(*walletstore.Store)
 }
 
-func (g *gatewayStorage) append(clientID uint32, entries []client.Entry, done func(error)) {
-	g.getStore(clientID).Append(entries, done)
+func (g *gatewayStorage) append(w *wallet, entries []client.Entry, done func(error)) {
+	g.getStore(w.clientID).Append(entries, done)
 }
 
 // dropUnsynced drops nothing: a hosted wallet cannot lose its queue without the whole host.

@@ -83,6 +83,9 @@ func newLedger(s *shard) *ledger {
 func (l *ledger) addCoin(wallet, index uint32, generation coin.Generation) {
 	l.coins[index] = ledgerCoin{wallet, uint32(len(l.spendable[wallet])), generation}
 	l.spendable[wallet] = append(l.spendable[wallet], index)
+	if len(l.spendable[wallet]) == minLargeCoinCount {
+		l.shard.wallets[wallet].isLarge.Store(true)
+	}
 }
 
 func (l *ledger) removeCoin(index uint32) coin.ID {

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -58,7 +56,10 @@ func (s *shard) openWallets(ctx context.Context) (err error) {
 
 // runPrelude makes the shard's share of changes as fast as the fleet takes them.
 func (s *shard) runPrelude(ctx context.Context, changes int) error {
-	window := min(int(math.Ceil(float64(s.plan.PreludeWindow)*s.members.RateShare)), max(len(s.wallets)/4, 1))
+	windowShare := float64(s.plan.PreludeWindow) * s.members.RateShare
+	window := min(int(math.Ceil(windowShare)), max(len(s.wallets)/4, 1))
+	// A slot stays empty for this multiple of its payment's duration, which offsets the rounding of window.
+	idleFactor := float64(window)/windowShare - 1
 	slots := make(chan struct{}, window)
 	stall := time.NewTimer(s.plan.HealTimeout)
 	defer stall.Stop()
@@ -78,7 +79,8 @@ func (s *shard) runPrelude(ctx context.Context, changes int) error {
 		}
 		stall.Reset(s.plan.HealTimeout)
 		remaining -= len(p.coins)
-		p.finish = func() { <-slots }
+		startedAt := time.Now()
+		p.finish = func() { time.AfterFunc(time.Duration(idleFactor*float64(time.Since(startedAt))), func() { <-slots }) }
 		s.startPayment(p)
 	}
 	if count, err := waitUntilZero(ctx, s.plan.HealTimeout, func() int { return len(slots) }); err != nil {
@@ -104,7 +106,7 @@ func (s *shard) prepareLoad(ctx context.Context) error {
 		return err
 	}
 	s.tracker.TakeFractures()
-	runtime.GC()
+	prepareHeap()
 	return nil
 }
 
@@ -128,7 +130,6 @@ func (s *shard) runLoad(ctx context.Context, repetition int, start time.Time) er
 	if err := control.SleepUntil(ctx, start); err != nil {
 		return err
 	}
-	defer debug.SetGCPercent(debug.SetGCPercent(loadCollectorPercent))
 	m := s.beginMeasurement(start)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.runFaults(ctx, repetition, start) })

@@ -21,8 +21,8 @@ const maxHintBytes = 1 << 20
 type entryStorage interface {
 	// addWallet precedes the first append of w.
 	addWallet(w *wallet)
-	// append is client.Host.Append for the wallet with clientID.
-	append(clientID uint32, entries []client.Entry, done func(error))
+	// append is client.Host.Append for w.
+	append(w *wallet, entries []client.Entry, done func(error))
 	// dropUnsynced voids the entries of a closed wallet that are not synced yet.
 	dropUnsynced(clientID uint32)
 	// readEntries returns all entries of closed wallets, by client ID. It must not run during dropUnsynced.
@@ -60,7 +60,12 @@ type entryLog struct {
 type batch struct {
 	data       []byte
 	recordEnds []int
-	callbacks  []func(error)
+	callbacks  []syncCallback
+}
+
+type syncCallback struct {
+	wallet *wallet
+	done   func(error)
 }
 
 func createEntryLog(s *shard, path string) (*entryLog, error) {
@@ -77,17 +82,17 @@ func (*entryLog) addWallet(*wallet) {}
 
 func (l *entryLog) remove() { _ = os.Remove(l.path) }
 
-func (l *entryLog) append(clientID uint32, entries []client.Entry, done func(error)) {
+func (l *entryLog) append(w *wallet, entries []client.Entry, done func(error)) {
 	l.mutex.Lock()
 	b := &l.pending
-	b.data = binary.LittleEndian.AppendUint32(b.data, clientID)
+	b.data = binary.LittleEndian.AppendUint32(b.data, w.clientID)
 	for index := range entries {
 		b.data = walletstore.AppendEntry(b.data, &entries[index])
 	}
 	b.recordEnds = append(b.recordEnds, len(b.data))
 	l.appendedCount++
 	if done != nil {
-		b.callbacks = append(b.callbacks, done)
+		b.callbacks = append(b.callbacks, syncCallback{w, done})
 	}
 	needsSync := done != nil || len(b.data) > maxHintBytes
 	l.mutex.Unlock()
@@ -121,8 +126,8 @@ func (l *entryLog) commitBatches() {
 		l.mutex.Lock()
 		l.syncedCount += len(records)
 		l.mutex.Unlock()
-		for _, done := range b.callbacks {
-			l.shard.submit(func() { done(nil) })
+		for _, callback := range b.callbacks {
+			callback.wallet.submit(func() { callback.done(nil) })
 		}
 		clear(b.callbacks)
 	}

@@ -2,7 +2,6 @@ package wallets
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,16 +78,19 @@ func (s *shard) beginMeasurement(start time.Time) *measurement {
 
 // takeSamples adds to m.samples until ctx ends. Its own delay counts as lag.
 func (s *shard) takeSamples(ctx context.Context, m *measurement, start time.Time) {
-	threadCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
-	_, _ = s.network.takeMaxLag(), s.timers.TakeMaxLag() // This discards the lag of the prelude.
+	threadCount := getCoreCount()
+	s.takeMaxLag() // This discards the lag of the prelude.
 	previousAt, previousCPUTime := start.Add(-control.SampleInterval), control.GetCPUTime()
+	collectionCount := countCollections()
 	for next := start; control.SleepUntil(ctx, next) == nil; next = next.Add(control.SampleInterval) {
 		now, cpuTime := time.Now(), control.GetCPUTime()
 		sample := control.Sample{
 			RepairRequests: m.repairRequestCount.Load(), Fixes: m.fixCount.Load(),
-			Lag:      max(now.Sub(next), s.network.takeMaxLag(), s.timers.TakeMaxLag()),
+			Lag:      max(now.Sub(next), s.takeMaxLag()),
 			CPUShare: float64(cpuTime-previousCPUTime) / float64(max(now.Sub(previousAt), control.SampleInterval)) / float64(threadCount),
 		}
+		sample.Collections = countCollections() - collectionCount
+		collectionCount += sample.Collections
 		sample.FracturedOnline, sample.FracturedOffline, _ = s.tracker.CountFractured()
 		m.samples, previousAt, previousCPUTime = append(m.samples, sample), now, cpuTime
 	}
@@ -142,6 +144,7 @@ func (m *measurement) toRunTime(shardTime time.Duration) time.Duration {
 
 func (s *shard) buildResult() *control.Result {
 	m := s.measurement.Swap(&measurement{})
+	m.stopSampling()
 	result := &control.ShardResult{
 		Findings: s.recorder.Checker.TakeFindings(), Fractures: s.tracker.TakeFractures(),
 		FinalWakeAt: m.toRunTime(m.finalWakeAt), Samples: m.samples, Counts: m.counts,

@@ -21,13 +21,15 @@ type request struct {
 	server    coin.ServerIndex
 	packet    []byte
 	useStream bool
-	class     trafficClass
+	isPayment bool
 }
 
 // sharedSockets carries packets for all wallets of a shard.
 type sharedSockets interface {
 	send(request)
 	getStats() transport.Stats
+	// takeMaxLag returns the longest that a received envelope waited since its last call.
+	takeMaxLag() time.Duration
 	close()
 }
 
@@ -66,7 +68,8 @@ func newNetwork(s *shard, servers *fleet.Fleet) (n *network, err error) {
 }
 
 // takeMaxLag returns the longest that a message was overdue since its last call.
-func (n *network) takeMaxLag() (lag time.Duration) {
+func (n *network) takeMaxLag() time.Duration {
+	lag := n.sockets.takeMaxLag()
 	for index := range n.requestLines {
 		lag = max(lag, n.requestLines[index].TakeMaxLag(), n.replyLines[index].TakeMaxLag())
 	}
@@ -131,9 +134,7 @@ func (n *network) receive(envelope wire.Envelope) {
 }
 
 func (n *network) deliver(envelope wire.Envelope) {
-	if w := n.shard.findWallet(envelope.Client); w != nil && !w.isSilent.Load() {
-		if running := w.client.Load(); running != nil {
-			running.HandleEnvelope(envelope)
-		}
+	if w := n.shard.findWallet(envelope.Client); w != nil {
+		w.receive(envelope)
 	}
 }

@@ -7,14 +7,17 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/verify/bench/record"
 	"example.com/lodestone/internal/wire"
 )
 
 func (w *wallet) ObserveRequest(server coin.ServerIndex, request *wire.Request) {
-	if w.trafficClass = getTrafficClass(request.Op); w.trafficClass == classDiscovery {
-		w.isPolling.Store(true)
+	if w.isSendingVote = request.Op == wire.OpVote; !w.isSendingVote {
+		w.isAwaitingReply.Store(true)
 	}
-	w.shard.recorder.ObserveRequest(w.newEvent("request", server), request)
+	if w.shard.recorder.IsRequestRecorded(request.Op) {
+		w.queueEvent("request", server, func(e *record.Event) { e.SetRequest(request) })
+	}
 	if w.isSilent.Load() {
 		return
 	}
@@ -30,7 +33,10 @@ func (w *wallet) ObserveRequest(server coin.ServerIndex, request *wire.Request) 
 }
 
 func (w *wallet) ObserveReply(server coin.ServerIndex, request *wire.Request, reply *wire.Reply, sentAt time.Duration) {
-	w.shard.recorder.ObserveReply(w.newEvent("reply", server), request, reply, sentAt)
+	w.queueEvent("reply", server, func(e *record.Event) { e.SetReply(request, reply, sentAt) })
+	if request.Op == wire.OpPoll || request.Op == wire.OpFix {
+		w.isAwaitingReply.Store(false)
+	}
 	if reply.Status != wire.StatusOK {
 		return
 	}
@@ -49,9 +55,19 @@ func (w *wallet) ObserveReply(server coin.ServerIndex, request *wire.Request, re
 	}
 }
 
+func (w *wallet) ObserveTickets(target coin.ServerIndex, coins []coin.Version, epoch quorum.Epoch, tickets []wire.Ticket, requestedAt time.Duration) {
+	w.shard.measurement.Load().ticketCount.Add(int64(len(tickets)))
+	for first, end := 0, 1; end <= len(tickets); end++ {
+		if end == len(tickets) || !slices.Equal(tickets[end].Omitted, tickets[first].Omitted) {
+			w.queueEvent("tickets", 0, func(e *record.Event) { e.SetTickets(target, coins, epoch, tickets[first:end], requestedAt) })
+			first = end
+		}
+	}
+}
+
 func (w *wallet) ObserveRepair(server coin.ServerIndex, coins []coin.Version) {
 	w.shard.measurement.Load().fixCount.Add(1)
-	w.shard.recorder.ObserveCoins(w.newEvent("repair", server), coins...)
+	w.queueEvent("repair", server, func(e *record.Event) { e.AddCoins(coins...) })
 }
 
 func (w *wallet) ObserveExpiredTickets(ticketCount int) {
@@ -70,18 +86,5 @@ func (w *wallet) noteIncarnations(server coin.ServerIndex, incarnations uint32) 
 	awaited := w.shard.measurement.Load().awaitedRecovery.Load()
 	if awaited != nil && awaited.server == server && incarnations > awaited.lostIncarnations && w.noticedAt.Load() < int64(awaited.lostAt) {
 		w.noticedAt.Store(int64(w.Now()))
-	}
-}
-
-func (w *wallet) ObserveTickets(target coin.ServerIndex, coins []coin.Version, epoch quorum.Epoch, tickets []wire.Ticket, requestedAt time.Duration) {
-	w.shard.measurement.Load().ticketCount.Add(int64(len(tickets)))
-	request := &wire.Request{Op: wire.OpTicket, Target: target, Coins: coins}
-	for _, ticket := range tickets {
-		reply := &wire.Reply{Op: wire.OpTicket, Epoch: epoch, Ticket: ticket, Results: make([]replica.Result, len(coins))}
-		for _, index := range ticket.Omitted {
-			// A relayed ticket gives no reason for an omission, so it shows no generation.
-			reply.Results[index] = replica.ResultTicketRefused
-		}
-		w.shard.recorder.ObserveReply(w.newEvent("reply", ticket.Issuer), request, reply, requestedAt)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/bench/record"
 	"example.com/lodestone/internal/verify/checker"
 )
 
@@ -58,7 +59,7 @@ func (s *shard) startPayment(p *payment) {
 			party.beginActivity()
 		}
 	}
-	s.submit(func() { s.sendCoins(p) })
+	p.payer.submit(func() { s.sendCoins(p) })
 }
 
 func (s *shard) sendCoins(p *payment) {
@@ -67,7 +68,7 @@ func (s *shard) sendCoins(p *payment) {
 			p.payerCopy = payer.GetEntries()
 		}
 		payer.Send(p.coins, 0, s.lastReference.Add(1), func(offers []client.Offer, err error) {
-			s.submit(func() {
+			p.payee.submit(func() {
 				if errors.Is(err, client.ErrNotOwned) {
 					offers = s.recoverOffers(p, payer)
 				}
@@ -103,7 +104,7 @@ func (s *shard) presentOffers(p *payment, offers []client.Offer) {
 	p.presentedAt.Store(int64(s.getTime()))
 	s.measurement.Load().expectVotes(p, offers)
 	if p.rival != nil {
-		s.submit(func() {
+		p.rival.submit(func() {
 			s.receiveOffers(p.rival, offers, nil, func(saved []coin.Version, _ time.Duration) { s.ledger.credit(p.rival, saved) })
 		})
 	}
@@ -129,7 +130,7 @@ func (s *shard) receiveOffers(payee *wallet, offers []client.Offer, saved []coin
 	payee.callWhenRunning(func(running *client.Client) {
 		running.Receive(offers, s.lastReference.Add(1), receiveTimeout, func(results []client.TransferResult, err error) {
 			at := s.getTime()
-			s.submit(func() {
+			payee.submit(func() {
 				if err != nil && !errors.Is(err, client.ErrClosed) {
 					s.fail(fmt.Errorf("receive in wallet %d: %w", payee.index, err))
 					return
@@ -169,7 +170,7 @@ func (s *shard) scheduleLateRival(p *payment, offers []client.Offer) {
 		running := payerCopy.openClient(slices.Values(p.payerCopy))
 		p.payerCopy = nil
 		running.Repair(p.coins, rivalRepairTimeout, func(int, int) {}, func(client.RepairReport, error) {
-			s.submit(func() {
+			payerCopy.submit(func() {
 				defer s.lateRivalCount.Add(-1)
 				running.Close()
 				s.extraWallets.Delete(payerCopy.clientID)
@@ -189,6 +190,6 @@ func (s *shard) presentSpentOffers(p *payment, offers []client.Offer) {
 	s.measurement.Load().lateRivalCount.Add(1)
 	rival.beginActivity()
 	s.receiveOffers(rival, offers, nil, func(saved []coin.Version, _ time.Duration) {
-		s.recorder.ObserveCoins(rival.newEvent("late_rival", 0), saved...)
+		rival.queueEvent("late_rival", 0, func(e *record.Event) { e.AddCoins(saved...) })
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"context"
 	"log"
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,16 +21,7 @@ import (
 	"example.com/lodestone/internal/verify/bench/workload"
 )
 
-const (
-	pollInterval  = 20 * time.Millisecond
-	taskQueueSize = 1 << 16
-	// workersPerThread keeps tasks that wait for a merchant's lock from holding up other wallets.
-	workersPerThread = 16
-	// garbageCollectorPercent trades memory for fewer collections, whose CPU time would add to the measured latency.
-	// A storm allocates about 5.5 times the live heap, so loadCollectorPercent keeps it free of them.
-	garbageCollectorPercent = 400
-	loadCollectorPercent    = 800
-)
+const pollInterval = 20 * time.Millisecond
 
 // Options describes the local side of one wallet role.
 type Options struct {
@@ -62,8 +52,9 @@ type shard struct {
 	tracker  *fracture.Tracker
 	auditor  *audit.Auditor
 	ledger   *ledger
-	timers   *delay.Timers
-	tasks    chan func()
+	workers  workerPool
+	// A wallet's ID selects its timers.
+	timers []*delay.Timers
 
 	wallets []wallet
 	// initialIncarnations is each server's count when the wallets were first opened.
@@ -83,8 +74,7 @@ type shard struct {
 func RunRole(ctx context.Context, address string, options Options) error {
 	// With one thread, each sync of the log would hold up the replies.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 2))
-	debug.SetGCPercent(garbageCollectorPercent)
-	debug.SetMemoryLimit(control.DescribeMachine().MemoryBytes * 3 / 4)
+	configureCollector()
 	role := control.Role{Kind: control.KindWallets, Index: options.Index}
 	return control.RunRole(ctx, address, role, func(ctx context.Context, plan *control.Plan, fail func(error)) (control.Worker, error) {
 		s := &shard{Options: options, ctx: ctx, fail: fail, plan: plan, workload: &plan.Workload, origin: time.Now()}
@@ -100,23 +90,23 @@ func (s *shard) open() error {
 	if s.fleet, err = description.BuildClientFleet(); err != nil {
 		return err
 	}
-	s.members = workload.NewPopulation(s.workload).GetShard(s.Index, s.plan.ShardCount)
+	s.members = workload.NewPopulation(s.workload, s.plan.ShardCount).GetShard(s.Index)
 	s.wallets = make([]wallet, s.members.WalletCount)
 	s.lastClientID.Store(uint32(len(s.wallets)))
 	s.snapshots = map[int]*fracture.Snapshot{}
 	s.measurement.Store(&measurement{})
 	s.ledger = newLedger(s)
-	s.timers = delay.NewTimers(s.ctx)
-	s.tasks = make(chan func(), taskQueueSize)
-	for range workersPerThread * runtime.GOMAXPROCS(0) {
-		go s.runTasks()
+	for range getCoreCount() {
+		s.timers = append(s.timers, delay.NewTimers(s.ctx))
 	}
+	s.workers = startWorkerPool()
 	if s.recorder, err = record.New(record.Options{
 		Plan: s.plan, ShardIndex: s.Index, Members: &s.members, Origin: s.origin, Directory: s.RecordDirectory, Fail: s.fail,
 	}); err != nil {
 		return err
 	}
 	s.tracker = s.recorder.Tracker
+	go s.recorder.Queue.Run(s.ctx)
 	if s.log, err = createEntryStorage(s); err != nil {
 		return err
 	}
@@ -147,7 +137,7 @@ func (s *shard) runPhase(ctx context.Context, phase control.Phase, start time.Ti
 	case control.PhaseHeal:
 		return nil, s.waitUntilHealed(ctx)
 	case control.PhaseAudit:
-		return nil, s.runAudit(ctx)
+		return nil, s.runAudit(ctx, phase.GetLostServers)
 	case control.PhaseReport:
 		return s.buildResult(), s.recorder.Flush(phase.Repetition == s.plan.RepeatCount)
 	default:
@@ -169,33 +159,18 @@ func (s *shard) getSeed(wallet int) coin.Seed {
 	return s.workload.DeriveWalletSeed(s.members.FirstWallet + wallet)
 }
 
-// submit runs task on another goroutine and never blocks.
-func (s *shard) submit(task func()) {
-	select {
-	case s.tasks <- task:
-	default:
-		go task()
-	}
-}
-
-func (s *shard) runTasks() {
-	for task := range s.tasks {
-		task()
-	}
-}
-
 // forEachWallet calls visit for all wallets, on all cores.
 func (s *shard) forEachWallet(visit func(index int, w *wallet)) {
-	var group sync.WaitGroup
-	workerCount := runtime.GOMAXPROCS(0)
-	for worker := range workerCount {
-		group.Go(func() {
-			for index := len(s.wallets) * worker / workerCount; index < len(s.wallets)*(worker+1)/workerCount; index++ {
-				visit(index, &s.wallets[index])
-			}
-		})
+	runInParallel(len(s.wallets), func(index int) { visit(index, &s.wallets[index]) })
+}
+
+// takeMaxLag returns the longest that a message or a timer was overdue since its last call.
+func (s *shard) takeMaxLag() time.Duration {
+	lag := s.network.takeMaxLag()
+	for _, timers := range s.timers {
+		lag = max(lag, timers.TakeMaxLag())
 	}
-	group.Wait()
+	return lag
 }
 
 // waitUntilZero polls getCount. It returns the count once that is 0, or has not

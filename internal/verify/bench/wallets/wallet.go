@@ -1,6 +1,7 @@
 package wallets
 
 import (
+	"bytes"
 	"iter"
 	"sync"
 	"sync/atomic"
@@ -8,11 +9,19 @@ import (
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/bench/record"
 	"example.com/lodestone/internal/verify/checker"
+	"example.com/lodestone/internal/wire"
 )
 
-// minCoarseDelay is the shortest timer that may fire a few milliseconds late.
-const minCoarseDelay = 100 * time.Millisecond
+const (
+	// minCoarseDelay is the shortest timer that may fire a few milliseconds late.
+	minCoarseDelay = 100 * time.Millisecond
+	// minLargeCoinCount is the number of coins at which a wallet becomes large.
+	minLargeCoinCount = 256
+	// maxDeclineSize bounds the packet that declines a grant, which has no request to observe.
+	maxDeclineSize = wire.PacketHeaderSize + wire.MaxEnvelopeOverhead + wire.BundleHeaderSize
+)
 
 // wallet is one simulated wallet, across its crashes. It is the client.Host and
 // the client.Observer of its Client.
@@ -28,10 +37,15 @@ type wallet struct {
 	// noticedAt is the time.Duration at which the wallet learnt of the awaited recovery.
 	noticedAt atomic.Int64
 
-	// isPolling means that the wallet has had no frame since its last poll.
-	isPolling, isSubscribed atomic.Bool
-	// The Client's lock guards trafficClass, which is that of the request being sent.
-	trafficClass trafficClass
+	// isLarge gives the wallet goroutines of its own, since its work on the shared ones would delay other wallets.
+	isLarge atomic.Bool
+	// receiver handles the envelopes of a large wallet.
+	receiver serialExecutor
+
+	// isAwaitingReply means that the wallet has sent a request other than a vote since its last poll or fix was answered.
+	isAwaitingReply, isSubscribed atomic.Bool
+	// The Client's lock guards isSendingVote, which describes the last observed request.
+	isSendingVote bool
 
 	mutex sync.Mutex
 	// isEnabled is set by the staggered first start.
@@ -56,8 +70,13 @@ func (w *wallet) newEvent(eventType string, server coin.ServerIndex) checker.Eve
 	return e
 }
 
+func (w *wallet) queueEvent(eventType string, server coin.ServerIndex, fill func(*record.Event)) {
+	w.shard.recorder.Queue.Add(w.newEvent(eventType, server), fill)
+}
+
 // isLastSaver reports whether version is the last saved one of its coin, and w saved it.
 func (w *wallet) isLastSaver(version coin.Version) bool {
+	w.shard.recorder.Queue.Drain()
 	saved := w.shard.recorder.Checker.GetCoin(uint32(version.Coin))
 	return saved.Owner == w.shard.members.FirstWallet+int(w.index) && saved.Generation == uint32(version.Generation)
 }
@@ -85,7 +104,7 @@ func (w *wallet) openClient(entries iter.Seq[client.Entry]) *client.Client {
 	config := client.Config{
 		Fleet: s.fleet, Seed: s.getSeed(int(w.index)), Host: w, ID: w.clientID,
 		DisablePollSpread: s.plan.DisablePollSpread,
-		Observer:          w,
+		Observer:          w, ForEach: runInParallel,
 	}
 	opened := client.New(config, entries)
 	w.client.Store(opened)
@@ -149,26 +168,48 @@ func (w *wallet) callWhenRunning(use func(*client.Client)) {
 	}
 }
 
+// submit runs task, which may call the wallet's Client, on another goroutine. It never blocks.
+func (w *wallet) submit(task func()) {
+	if w.isLarge.Load() {
+		go task()
+	} else {
+		w.shard.workers.submit(task)
+	}
+}
+
+// receive passes envelope to the wallet's Client, unless that is crashed or offline. It does not retain envelope.Frame.
+func (w *wallet) receive(envelope wire.Envelope) {
+	switch running := w.client.Load(); {
+	case running == nil || w.isSilent.Load():
+	case w.isLarge.Load():
+		copied := envelope
+		copied.Frame = bytes.Clone(envelope.Frame)
+		w.receiver.submit(func() { running.HandleEnvelope(copied) })
+	default:
+		running.HandleEnvelope(envelope)
+	}
+}
+
 func (w *wallet) Now() time.Duration { return w.shard.getTime() }
 
 func (w *wallet) AfterFunc(delay time.Duration, callback func()) client.Timer {
-	if delay < minCoarseDelay {
+	if delay < minCoarseDelay || w.isLarge.Load() {
 		return time.AfterFunc(delay, callback)
 	}
-	return w.shard.timers.AfterFunc(delay, callback)
+	return w.shard.timers[int(w.clientID)%len(w.shard.timers)].AfterFunc(delay, callback)
 }
 
 func (w *wallet) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	if !w.isSilent.Load() {
-		w.shard.network.send(request{w.clientID, server, packet, useStream, w.trafficClass})
+		w.shard.network.send(request{w.clientID, server, packet, useStream, w.isSendingVote && len(packet) > maxDeclineSize})
 	}
 }
 
 func (w *wallet) Append(entries []client.Entry, done func(error)) {
 	for index := range entries {
 		if entry := &entries[index]; entry.Kind == client.EntrySaved {
-			w.shard.recorder.ObserveCoins(w.newEvent("save", 0), entry.Version)
+			w.queueEvent("save", 0, func(e *record.Event) { e.AddCoins(entry.Version) })
 		}
 	}
-	w.shard.log.append(w.clientID, entries, done)
+	w.shard.log.append(w, entries, done)
 }

@@ -41,15 +41,20 @@ type Population struct {
 	// FirstOrdinals[i] is the first ordinal of wallet i. The last element is the coin count.
 	FirstOrdinals []uint32
 
+	// shardBounds holds the first wallet of each shard, and then the wallet count.
+	shardBounds                    []int
 	coinCount, multiplier, inverse uint64
 }
 
-// NewPopulation derives the population of w.
-func NewPopulation(w *Workload) *Population {
-	payeeRanking := w.NewRandom("payee ranking", 0).Perm(w.Wallets)
+// NewPopulation derives the population of w for shardCount shards. The initial coins do not depend on shardCount.
+func NewPopulation(w *Workload, shardCount int) *Population {
+	rankedWeights := computeZipfWeights(w.Wallets, w.PayeeZipf)
+	shardBounds := w.divideWallets(rankedWeights, shardCount)
+	payeeRanking := rankPayees(w.NewRandom("payee ranking", 0).Perm(w.Wallets), rankedWeights, shardBounds)
 	p := &Population{
-		PayerWeights:  computeZipfWeights(w.NewRandom("payer ranking", 0).Perm(w.Wallets), w.PayerZipf),
-		PayeeWeights:  computeZipfWeights(payeeRanking, w.PayeeZipf),
+		PayerWeights:  assignWeights(w.NewRandom("payer ranking", 0).Perm(w.Wallets), computeZipfWeights(w.Wallets, w.PayerZipf)),
+		PayeeWeights:  assignWeights(payeeRanking, rankedWeights),
+		shardBounds:   shardBounds,
 		GoesOffline:   make([]bool, w.Wallets),
 		FirstOrdinals: make([]uint32, w.Wallets+1),
 		coinCount:     uint64(w.Coins),
@@ -81,15 +86,24 @@ func NewPopulation(w *Workload) *Population {
 	return p
 }
 
-func computeZipfWeights(ranking []int, exponent float64) []float64 {
-	weights := make([]float64, len(ranking))
+// computeZipfWeights returns count descending weights that sum to 1.
+func computeZipfWeights(count int, exponent float64) []float64 {
+	weights := make([]float64, count)
 	total := 0.0
-	for rank, wallet := range ranking {
-		weights[wallet] = math.Pow(float64(rank+1), -exponent)
-		total += weights[wallet]
+	for rank := range weights {
+		weights[rank] = math.Pow(float64(rank+1), -exponent)
+		total += weights[rank]
 	}
-	for wallet := range weights {
-		weights[wallet] /= total
+	for rank := range weights {
+		weights[rank] /= total
+	}
+	return weights
+}
+
+func assignWeights(ranking []int, rankedWeights []float64) []float64 {
+	weights := make([]float64, len(ranking))
+	for rank, wallet := range ranking {
+		weights[wallet] = rankedWeights[rank]
 	}
 	return weights
 }
@@ -118,10 +132,9 @@ type Shard struct {
 	RateShare float64
 }
 
-// GetShard returns shard index of count.
-func (p *Population) GetShard(index, count int) Shard {
-	walletCount := len(p.PayeeWeights)
-	first, end := walletCount*index/count, walletCount*(index+1)/count
+// GetShard returns the shard at index.
+func (p *Population) GetShard(index int) Shard {
+	first, end := p.shardBounds[index], p.shardBounds[index+1]
 	shard := Shard{Population: p, FirstWallet: first, WalletCount: end - first}
 	for _, weight := range p.PayeeWeights[first:end] {
 		shard.RateShare += weight

@@ -72,9 +72,9 @@ func TestSnapshotsPrecedeTheirFaultsByStaleChanges(t *testing.T) {
 
 func TestShardsPartitionTheCoins(t *testing.T) {
 	w := parseValidText(t)
-	population, isDealt, totalShare := NewPopulation(w), map[coin.ID]bool{}, 0.0
+	population, isDealt, totalShare := NewPopulation(w, 7), map[coin.ID]bool{}, 0.0
 	for shardIndex := range 7 {
-		shard := population.GetShard(shardIndex, 7)
+		shard := population.GetShard(shardIndex)
 		totalShare += shard.RateShare
 		for wallet := range shard.WalletCount {
 			isQuarterUsed := map[int]bool{}
@@ -97,8 +97,29 @@ func TestShardsPartitionTheCoins(t *testing.T) {
 	}
 }
 
+func TestSkewedPayeesFindCoinsInEveryShard(t *testing.T) {
+	for _, exponent := range []float64{0, 0.7, 1.1, 1.4, 3} {
+		for _, changeCount := range []float64{1e4, 1e5, 4e5, 8e5} {
+			for _, shardCount := range []int{1, 8, 975} {
+				w := &Workload{Wallets: 50_000, Coins: 1e6, Duration: 1, TransfersPerSecond: changeCount, PayeeZipf: exponent}
+				population := NewPopulation(w, shardCount)
+				for index := range shardCount {
+					shard := population.GetShard(index)
+					topWeight := slices.Max(population.PayeeWeights[shard.FirstWallet:][:shard.WalletCount])
+					collectedShare := topWeight * changeCount / float64(shard.GetCoinCount())
+					if shard.WalletCount < minShardSize || collectedShare > 1.1*max(changeCount/float64(w.Coins), maxCollectedShare) ||
+						shard.RateShare > 1.5*max(topWeight, 1/float64(shardCount)) {
+						t.Fatalf("in %+v, shard %d of %d has %d wallets and %.4f of the payments; its top payee has %.4f and collects %.2f of its coins",
+							w, index, shardCount, shard.WalletCount, shard.RateShare, topWeight, collectedShare)
+					}
+				}
+			}
+		}
+	}
+}
+
 func TestTopPayeesStayOnline(t *testing.T) {
-	population := NewPopulation(parseValidText(t))
+	population := NewPopulation(parseValidText(t), 7)
 	threshold := slices.Sorted(slices.Values(population.PayeeWeights))[297]
 	for wallet, weight := range population.PayeeWeights {
 		if population.GoesOffline[wallet] != (weight < threshold) {
@@ -136,7 +157,7 @@ func TestShardCountAndSettleTargetOfShippedWorkloads(t *testing.T) {
 		target     time.Duration
 	}{
 		"smoke": {1, 4 * time.Second}, "settle-lossy": {6, 6 * time.Second}, "settle-wake": {6, 15 * time.Second},
-		"settle-partition": {5, 5200 * time.Millisecond}, "settle-merchant": {5, 5200 * time.Millisecond}, "wipe-tenth": {8, 4 * time.Second},
+		"settle-partition": {5, 5200 * time.Millisecond}, "settle-merchant": {8, 5200 * time.Millisecond}, "wipe-tenth": {8, 4 * time.Second},
 	} {
 		w, err := Load("../../../../workloads/" + name + ".json")
 		if err != nil {
