@@ -70,9 +70,7 @@ func (c *certifier) computeCoordinatorRank() (rank int) {
 
 func (c *certifier) tick(s *step.Step) {
 	for _, batch := range slices.Clone(c.inFlight) {
-		missing, elapsed := c.members.GetServingPeers()&^batch.answered, s.Now-batch.sentAt
-		isOverdue := batch.coverage.issuers.Len() >= c.members.Size.Quorum() && elapsed > c.computeReplyTimeout(missing)
-		if missing == 0 || isOverdue || elapsed > proposalTimeout {
+		if c.isFinished(batch, s.Now) {
 			c.sendCertify(s, batch)
 		}
 	}
@@ -106,6 +104,7 @@ func (c *certifier) proposeVotes(s *step.Step, ids []coin.ID) {
 	batch := &proposalBatch{request: wire.Propose{Exchange: c.members.NewExchange(), Proposals: proposals}, sentAt: s.Now}
 	batch.addEndorsement(c.members.Self, c.buildEndorsement(&batch.request))
 	c.inFlight, c.nextBatchAt = append(c.inFlight, batch), s.Now+ProposalInterval
+	c.replies.noteRequest(c.members.GetServingPeers(), s.Now)
 	s.Send(c.members.GetServingPeers(), &batch.request, step.SendAfterSync|step.SendUrgent)
 }
 
@@ -155,9 +154,18 @@ func (c *certifier) handleEndorse(s *step.Step, from coin.ServerIndex, endorseme
 	if endorsement.Epoch == batch.request.Epoch {
 		batch.addEndorsement(from, endorsement)
 	}
-	if batch.coverage.isComplete(c.members.Size) || c.members.GetServingPeers()&^batch.answered == 0 {
+	if c.isFinished(batch, s.Now) {
 		c.sendCertify(s, batch)
 	}
+}
+
+// isFinished reports whether batch has a quorum for each proposal, or can expect no further endorsement.
+func (c *certifier) isFinished(batch *proposalBatch, now time.Duration) bool {
+	missing, elapsed := c.findAnsweringPeers()&^batch.answered, now-batch.sentAt
+	if batch.coverage.issuers.Len() < c.members.Size.Quorum() {
+		return elapsed > proposalTimeout
+	}
+	return batch.coverage.isComplete(c.members.Size) || missing == 0 || elapsed > min(c.replies.computeTimeout(missing), proposalTimeout)
 }
 
 // sendCertify ends batch and gives each server the endorsements that it can verify.

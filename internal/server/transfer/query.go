@@ -15,13 +15,11 @@ import (
 const (
 	// queryTimeout is how long a query accepts late replies. Nothing but a fence waits for them.
 	queryTimeout = 2 * time.Second
-	// maxEagerQueries is the number of queries in flight above which new coins
-	// wait for the next tick and share a query.
+	// maxEagerQueries is the largest burst of queries that start without waiting for a tick. Each tick without a
+	// query allows one more. A query costs two messages for each peer, so under load the calls of a tick share one.
 	maxEagerQueries = 4
 	// maxScheduledQueries is the most queries in flight that no wallet waits for.
 	maxScheduledQueries = 2
-	// maxQueryCoins bounds the coins of the calls that wait; beyond it, calls are answered from local state.
-	maxQueryCoins = 32 * wire.MaxRequestCoins
 )
 
 // query collects all peers' reports on some coins and applies what they prove.
@@ -34,12 +32,12 @@ type query struct {
 	// current is the subset of answered whose reports are of the request's epoch.
 	answered, current quorum.Set
 	reports           [coin.MaxServers][]quorum.Report
-	waiters           []*step.Call
+	waiters           []waiter
 	charge            queryCharge
 	// isForCheck means that a waiter is a check that asks to resolve votes.
-	isForCheck, isScheduled bool
-	// isOverdue means that the query has released its waiters, and no longer counts as in flight.
-	isOverdue bool
+	isForCheck bool
+	// isScheduled means that the query counts toward maxScheduledQueries.
+	isScheduled bool
 }
 
 // resolver queries the peers about the coins that the own state cannot decide.
@@ -52,46 +50,26 @@ type resolver struct {
 
 	// next gathers coins and waiters until it is sent.
 	next *query
-	// sent holds the unfinished queries. inFlightCount of them are not overdue, and scheduledCount of those have no waiter.
-	sent                          []*query
-	inFlightCount, scheduledCount int
-	coinCount                     int
-	budget                        queryBudget
-	schedule                      querySchedule
-	stalls                        stallTable
-	createdBlockCounts            [coin.MaxServers]int
+	// sent holds the unfinished queries.
+	sent                       []*query
+	eagerCount, scheduledCount int
+	coinCount                  int
+	budget                     queryBudget
+	schedule                   querySchedule
+	stalls                     stallTable
+	createdBlockCounts         [coin.MaxServers]int
 	// servingPeers is the set of serving peers at the last tick.
 	servingPeers quorum.Set
-}
-
-// queryBeforeReply defers c until the peers have been queried about ids, then
-// dispatches it again. It returns false if c is to be answered now.
-func (r *resolver) queryBeforeReply(s *step.Step, c *step.Call, ids []coin.ID) bool {
-	if len(ids) == 0 || c.HasQueried || r.coinCount > maxQueryCoins || !r.hasLiveQuorum() || !r.budget.hasRoom(len(ids), s.Now) {
-		return false
-	}
-	c.HasQueried = true
-	r.coinCount += len(c.Request.Coins)
-	if next := r.next; next != nil && len(next.request.Coins)+len(ids) > wire.MaxRequestCoins {
-		r.startNextQuery(s)
-	}
-	if r.next == nil {
-		r.next = &query{}
-	}
-	next := r.next
-	next.request.Coins, next.waiters = append(next.request.Coins, ids...), append(next.waiters, c)
-	next.isForCheck = next.isForCheck || c.Request.Op == wire.OpCheck && c.Request.Resolve
-	r.budget.draw(&next.charge, len(ids))
-	return true
 }
 
 func (r *resolver) hasLiveQuorum() bool {
 	return r.members.GetLivePeers().Len()+1 >= r.members.Size.Quorum()
 }
 
-// sendQuery sends the gathered coins at the end of a step, unless many queries are in flight.
+// sendQuery sends the gathered coins at the end of a step, unless they must wait for the tick.
 func (r *resolver) sendQuery(s *step.Step) {
-	if r.inFlightCount < maxEagerQueries {
+	if r.next != nil && r.eagerCount < maxEagerQueries {
+		r.eagerCount++
 		r.startNextQuery(s)
 	}
 }
@@ -111,7 +89,7 @@ func (r *resolver) startQuery(s *step.Step, q *query) {
 		q.open, q.before = append(q.open, index), append(q.before, r.store.Get(id).Report)
 	}
 	r.sent = append(r.sent, q)
-	r.inFlightCount++
+	r.replies.noteRequest(r.members.Others, s.Now)
 	r.counters.Queries++
 	s.Send(r.members.Others, &q.request, step.SendUrgent)
 }
@@ -142,9 +120,7 @@ func (r *resolver) handleQueryReply(s *step.Step, from coin.ServerIndex, reply *
 		q.current = q.current.With(from)
 		r.resolveOpenCoins(s, q, false)
 	}
-	if !r.isQueryCurrent(q) || len(q.open) == 0 || r.members.FindReachablePeers()&^q.answered == 0 {
-		r.finishQuery(s, q)
-	}
+	r.advanceQuery(s, q)
 }
 
 func (r *resolver) isQueryCurrent(q *query) bool { return q.request.Epoch == r.members.GetEpoch() }
@@ -173,7 +149,12 @@ func (r *resolver) resolveOpenCoins(s *step.Step, q *query, isComplete bool) {
 	if !r.isQueryCurrent(q) || q.current.Len()+1 < r.members.Size.Quorum() {
 		return
 	}
+	openCount := len(q.open)
 	q.open = slices.DeleteFunc(q.open, func(index int) bool { return q.before[index].Fenced == isComplete && r.resolveCoin(s, q, index) })
+	if len(q.open) < openCount {
+		r.budget.refund(&q.charge, openCount-len(q.open))
+		r.releaseResolvedWaiters(s, q)
+	}
 }
 
 // resolveCoin applies the reports on coin index of q. It returns true if the
@@ -228,39 +209,33 @@ func (r *resolver) finishQuery(s *step.Step, q *query) {
 	if r.isQueryCurrent(q) {
 		r.reportStalledVotes(s, q)
 	}
-	r.budget.refund(q.charge, len(q.request.Coins)-len(q.open))
 	r.releaseWaiters(s, q)
 }
 
-// releaseWaiters dispatches the calls that wait for q, and makes room for another query.
-func (r *resolver) releaseWaiters(s *step.Step, q *query) {
-	if q.isOverdue {
-		return
+// advanceQuery finishes q or releases its waiters, if no reply that they need is missing.
+// Only a fence needs the peers that do not serve or are silent.
+func (r *resolver) advanceQuery(s *step.Step, q *query) {
+	missing, elapsed := r.findAnsweringPeers()&^q.answered, s.Now-q.sentAt
+	switch {
+	case !r.isQueryCurrent(q) || len(q.open) == 0 || elapsed > queryTimeout || r.members.FindReachablePeers()&^q.answered == 0:
+		r.finishQuery(s, q)
+	case missing == 0 && q.answered.Len()+1 >= r.members.Size.Quorum() || elapsed > minReplyTimeout && elapsed > r.replies.computeTimeout(missing):
+		r.releaseWaiters(s, q)
 	}
-	q.isOverdue = true
-	if r.inFlightCount--; q.isScheduled {
-		r.scheduledCount--
-	}
-	for _, c := range q.waiters {
-		r.coinCount -= len(c.Request.Coins)
-		r.resume(s, c)
-	}
-	q.waiters = nil
 }
 
 func (r *resolver) tick(s *step.Step) {
 	for _, q := range slices.Clone(r.sent) {
-		missing := r.members.FindReachablePeers() &^ q.answered
-		if elapsed := s.Now - q.sentAt; missing == 0 || elapsed > queryTimeout {
-			r.finishQuery(s, q)
-		} else if elapsed > r.computeReplyTimeout(missing) {
-			r.releaseWaiters(s, q)
-		}
+		r.advanceQuery(s, q)
+	}
+	if r.next == nil {
+		r.eagerCount = max(r.eagerCount-1, 0)
 	}
 	r.startNextQuery(s)
 	r.stalls.removeExpired(s.Now)
 	// A peer that has returned may be the one that a vote or a fence was waiting for.
-	if r.members.GetServingPeers()&^r.servingPeers != 0 {
+	if returned := r.members.GetServingPeers() &^ r.servingPeers; returned != 0 {
+		r.replies.noteAlive(returned)
 		r.schedule.resetAt = s.Now
 	}
 	r.servingPeers = r.members.GetServingPeers()

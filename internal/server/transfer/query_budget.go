@@ -46,10 +46,11 @@ func (b *queryBudget) draw(charge *queryCharge, coinCount int) {
 }
 
 // refund returns up to changedCount coins of charge, those of small calls first.
-func (b *queryBudget) refund(charge queryCharge, changedCount int) {
+func (b *queryBudget) refund(charge *queryCharge, changedCount int) {
 	for class, chargedCount := range charge {
 		refundedCount := min(chargedCount, changedCount)
 		b.usedCoins[class] -= float64(refundedCount)
+		charge[class] -= refundedCount
 		changedCount -= refundedCount
 	}
 }

@@ -3,21 +3,57 @@ package transfer
 import (
 	"time"
 
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/server/relay"
 )
 
 const (
 	// A reply is overdue after minReplyTimeout, which allows for two syncs, plus replyRoundTrips round trips.
 	minReplyTimeout = 100 * time.Millisecond
-	replyRoundTrips = 4
+	replyRoundTrips = 2
 )
 
-// computeReplyTimeout returns the time after which the replies of all of peers are overdue.
-func (e *environment) computeReplyTimeout(peers quorum.Set) time.Duration {
+// replyTracker finds the peers that have stopped answering, well before their heartbeats are missed.
+// It only decides whom to wait for: a late reply counts like any other.
+type replyTracker struct {
+	relay *relay.Relay
+	// asked holds the peers that have sent no reply since a request at askedAt, and silent those of them that are overdue.
+	asked, silent quorum.Set
+	askedAt       [coin.MaxServers]time.Duration
+}
+
+func (t *replyTracker) noteRequest(peers quorum.Set, now time.Duration) {
+	for peer := range (peers &^ t.asked).Members() {
+		t.askedAt[peer] = now
+	}
+	t.asked |= peers
+}
+
+// noteAlive ends the wait for peers, which have replied or begun to serve.
+func (t *replyTracker) noteAlive(peers quorum.Set) {
+	t.asked, t.silent = t.asked&^peers, t.silent&^peers
+}
+
+func (t *replyTracker) markSilentPeers(now time.Duration) {
+	for peer := range (t.asked &^ t.silent).Members() {
+		if now-t.askedAt[peer] > t.computeTimeout(quorum.Set(0).With(peer)) {
+			t.silent = t.silent.With(peer)
+		}
+	}
+}
+
+// computeTimeout returns the time after which the replies of all of peers are overdue.
+func (t *replyTracker) computeTimeout(peers quorum.Set) time.Duration {
 	var longest time.Duration
 	for peer := range peers.Members() {
-		delay := e.relay.GetDelay(peer)
+		delay := t.relay.GetDelay(peer)
 		longest = max(longest, delay.RoundTrip+delay.Queueing)
 	}
 	return minReplyTimeout + replyRoundTrips*longest
+}
+
+// findAnsweringPeers returns the serving peers that are not silent.
+func (e *environment) findAnsweringPeers() quorum.Set {
+	return e.members.GetServingPeers() &^ e.replies.silent
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/server/entropy"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/recovery"
@@ -46,7 +47,7 @@ type environment struct {
 	members        *membership.Table
 	store          *store.Store
 	random         entropy.Source
-	relay          *relay.Relay
+	replies        replyTracker
 	reporter       *recovery.Reporter
 	antiEntropy    *recovery.AntiEntropy
 	conflicts      *recovery.Conflicts
@@ -66,7 +67,7 @@ type Service struct {
 // New returns a Service without open exchanges.
 func New(config Config) *Service {
 	v := &Service{fleet: config.Fleet, mintKey: config.MintKey, environment: environment{
-		members: config.Members, store: config.Store, random: config.Random, relay: config.Relay, reporter: config.Reporter,
+		members: config.Members, store: config.Store, random: config.Random, replies: replyTracker{relay: config.Relay}, reporter: config.Reporter,
 		antiEntropy: config.AntiEntropy, conflicts: config.Conflicts, observeLatency: config.ObserveLatency,
 	}}
 	v.Reset()
@@ -84,6 +85,7 @@ func (v *Service) BeginServing(s *step.Step) { v.resolver.scheduleActiveCoins(s)
 
 // Tick runs the timeouts of a serving server, and starts the due proposals and queries.
 func (v *Service) Tick(s *step.Step) {
+	v.replies.markSilentPeers(s.Now)
 	v.certifier.tick(s)
 	v.resolver.tick(s)
 }
@@ -97,12 +99,14 @@ func (v *Service) HandleMessage(s *step.Step, from coin.ServerIndex, message wir
 	case *wire.Query:
 		v.resolver.answerQuery(s, from, message)
 	case *wire.QueryReply:
+		v.replies.noteAlive(quorum.Set(0).With(from))
 		v.resolver.handleQueryReply(s, from, message)
 	case *wire.Abstain:
 		v.resolver.handleAbstain(s, from, message)
 	case *wire.Propose:
 		v.certifier.answerPropose(s, from, message)
 	case *wire.Endorse:
+		v.replies.noteAlive(quorum.Set(0).With(from))
 		v.certifier.handleEndorse(s, from, message)
 	case *wire.Certify:
 		v.certifier.handleCertify(message)

@@ -40,7 +40,7 @@ func (v *Service) EvaluateBallots(c *step.Call) {
 func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 	c.Reply.Reports = make([]quorum.Report, len(c.Request.Coins))
 	// Without a fast quorum the votes alone cannot save a coin, so waiting for the wallet to ask would waste a round trip.
-	c.Request.Resolve = c.Request.Resolve || c.Request.Op == wire.OpVote && v.members.GetServingPeers().Len()+1 < v.members.Size.FastQuorum()
+	resolvesVotes := c.Request.Resolve || c.Request.Op == wire.OpVote && v.findAnsweringPeers().Len()+1 < v.members.Size.FastQuorum()
 	var unresolved []coin.ID
 	for index, version := range c.Request.Coins {
 		state := v.store.Get(version.Coin)
@@ -53,7 +53,7 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 			isCurrent := state.Record.Generation == version.Generation
 			isBehind = isBehind || isCurrent && (c.Request.Resolve || state.Round < ballot.Round)
 		}
-		if isBehind || c.Request.Resolve && state.HasVote {
+		if isBehind || resolvesVotes && state.HasVote {
 			unresolved = append(unresolved, version.Coin)
 		}
 		c.Reply.Reports[index] = state.Report
