@@ -174,11 +174,29 @@ func (c *checker) addAttestation(server coin.ServerIndex, id coin.ID, key tallyK
 	switch {
 	case wasSaved && saved.record != key.record && isCertified:
 		c.failConflict(id, "a late rival was certified:", saved.record, key.record)
-	case !wasSaved && countServers(servers) >= savedThreshold:
+	case !wasSaved && countServers(servers|c.findFaultyWitness(id, key.record)) >= savedThreshold:
 		c.world.logf("coin %d is saved as %s", id, c.describeRecord(id, key.record))
 		c.world.coverage[pathSaved]++
 		history.saved = append(history.saved, savedRecord{key.record, c.world.queue.now})
 		c.checkSavedRecordsSurvive(id)
+	}
+}
+
+// findFaultyWitness returns the faulty server if the correct ones have certified record, since a wallet may have its word too.
+func (c *checker) findFaultyWitness(id coin.ID, record quorum.Record) quorum.Set {
+	if c.world.faulty.everFaulty == 0 || !c.wasCertified(id, record) {
+		return 0
+	}
+	return c.world.faulty.everFaulty
+}
+
+func (c *checker) wasCertified(id coin.ID, record quorum.Record) bool {
+	return slices.ContainsFunc(c.coins[getCoinIndex(id)].attestations, func(t tally) bool { return t.record == record && c.isCertified(id, record, t.epoch) })
+}
+
+func (c *checker) failUnlessFaulty(server coin.ServerIndex, format string, arguments ...any) {
+	if !c.world.faulty.servers.Has(server) {
+		c.world.fail(ErrSafety, format, arguments...)
 	}
 }
 

@@ -57,7 +57,7 @@ func (c *checker) beginReply(frame []byte) {
 }
 
 // observePeerMessage requires that a peer message shows nothing that is unsynced or discarded.
-func (c *checker) observePeerMessage(p *process, data []byte) {
+func (c *checker) observePeerMessage(p *process, receiver coin.ServerIndex, data []byte) {
 	server, durable := p.machine.index, p.syncedView
 	if wire.IsRelayed(data) {
 		for relayed := range wire.ParseRelayed(data) {
@@ -66,6 +66,10 @@ func (c *checker) observePeerMessage(p *process, data []byte) {
 				c.observeReplyFrame(p, relayed.Frame)
 			}
 		}
+		return
+	}
+	// The checks do not know which coins the faulty server has asked about.
+	if p.machine.isFaulty() || c.world.faulty.everFaulty.Has(receiver) && getKind(data)&(kindQueryReply|kindEndorse) != 0 {
 		return
 	}
 	message, err := wire.ParsePeerMessage(data)
@@ -122,7 +126,7 @@ func (c *checker) checkEndorsement(p *process, durable *serverView, endorse *wir
 
 func (c *checker) checkSetIsSynced(server coin.ServerIndex, durable *serverView, epoch quorum.Epoch, set []replica.Incarnation) {
 	if len(set) > len(durable.lineage.Set) || !slices.Contains(durable.epochs, epoch) {
-		c.world.fail(ErrSafety, "a message of S%d shows an unsynced incarnation set", server)
+		c.failUnlessFaulty(server, "a message of S%d shows an unsynced incarnation set", server)
 	}
 }
 
@@ -132,7 +136,7 @@ func (c *checker) checkReportIsSynced(server coin.ServerIndex, durable *serverVi
 		synced = durable.states[getCoinIndex(id)]
 	}
 	if compareProgress(report, &synced.Report) > 0 {
-		c.world.fail(ErrSafety, "a message of S%d shows %s for coin %d, but its synced and trusted state is %s",
+		c.failUnlessFaulty(server, "a message of S%d shows %s for coin %d, but its synced and trusted state is %s",
 			server, c.describeState(id, &replica.State{Report: *report}), id, c.describeState(id, &synced))
 	}
 }
@@ -197,7 +201,7 @@ func (c *checker) checkPassIsSynced(server coin.ServerIndex, durable *serverView
 	synced := &durable.states[getCoinIndex(version.Coin)]
 	if synced.Record.Generation < version.Generation || synced.Fenced ||
 		synced.Record.Generation == version.Generation && !synced.HasNumber && op != wire.OpTicket {
-		c.world.fail(ErrSafety, "S%d answered %v for %v with a pass, but its synced state is %s", server, op, version, c.describeState(version.Coin, synced))
+		c.failUnlessFaulty(server, "S%d answered %v for %v with a pass, but its synced state is %s", server, op, version, c.describeState(version.Coin, synced))
 	}
 }
 
@@ -212,7 +216,7 @@ func (c *checker) checkFix(target coin.ServerIndex, owner *ownership) {
 		if fix.target != target || !slices.Contains(fix.request.Coins, owner.version) || isSpent && fix.sentAt > successor.at {
 			continue
 		}
-		var issuers quorum.Set
+		issuers := w.faulty.everFaulty
 		for _, presented := range fix.request.Tickets {
 			issued, ok := c.tickets[ticketID{presented.Issuer, presented.MAC}]
 			if ok && issued.wallet == owner.wallet && issued.target == target && slices.Contains(issued.versions, owner.version) &&

@@ -66,7 +66,7 @@ func (c *checker) checkProgress(server coin.ServerIndex, id coin.ID, before, aft
 func (c *checker) observeLoad(p *process) {
 	m := p.machine
 	p.view = p.readView(&serverView{})
-	if !m.history.lineage.Discarded && !p.view.lineage.Discarded {
+	if !m.history.lineage.Discarded && !p.view.lineage.Discarded && !m.isFaulty() {
 		for _, id := range c.world.layout.getCoins() {
 			c.checkProgress(m.index, id, &m.history.states[getCoinIndex(id)], &p.view.states[getCoinIndex(id)])
 		}
@@ -112,6 +112,15 @@ func (c *checker) observeProcess(p *process) {
 	}
 	p.view, p.unsyncedViews = after, append(p.unsyncedViews, after)
 	c.world.mixDigest(int(p.machine.index), int(after.position), int(after.epoch))
+	if !p.machine.isFaulty() {
+		c.checkChanges(p, before, after)
+	}
+	if after.position == p.syncedView.position {
+		c.observeSync(p, after.position)
+	}
+}
+
+func (c *checker) checkChanges(p *process, before, after *serverView) {
 	if after.lineage.Current != before.lineage.Current || after.isServing && !before.isServing {
 		c.checkDiscardDecision(p.machine, after)
 	}
@@ -122,9 +131,6 @@ func (c *checker) observeProcess(p *process) {
 		if after.states[getCoinIndex(id)] != before.states[getCoinIndex(id)] {
 			c.checkTransition(p.machine.index, id, before, after)
 		}
-	}
-	if after.position == p.syncedView.position {
-		c.observeSync(p, after.position)
 	}
 }
 
@@ -177,8 +183,10 @@ func (c *checker) checkTransition(server coin.ServerIndex, id coin.ID, beforeVie
 		w.coverage[pathRoundAdvance]++
 	}
 	if !isSameRecord && after.Record.Generation > 0 {
+		isAdoption := before.Fenced || !beforeView.isServing
+		c.checkFaultyServerDecided(server, id, after.Record, isAdoption)
 		c.observeRecord(server, id, after.Record)
-		if before.Fenced || !beforeView.isServing {
+		if isAdoption {
 			w.coverage[pathAdoption]++
 		} else if !after.HasNumber {
 			w.coverage[pathMissedRecord]++
@@ -261,7 +269,7 @@ func (c *checker) observeSyncedView(p *process, view *serverView) {
 	p.syncedView = view
 	c.world.syncCount++
 	m.updateHistory(view)
-	if !view.isServing {
+	if !view.isServing || m.isFaulty() {
 		return
 	}
 	m.lastServedID, m.wasRolledBack = view.lineage.Current, false

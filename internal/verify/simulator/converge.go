@@ -32,15 +32,21 @@ func (w *world) converge() {
 	w.network.release(allKinds, w.layout.Size.All())
 	for _, m := range w.machines {
 		m.flushDelay = 0
-		m.fs.CrashAt(0)
-		m.start()
+		if m.fs.CrashAt(0); m.isFaulty() {
+			m.crash(crashProcess)
+		} else {
+			m.start()
+		}
 	}
-	if w.drawPercent(50) {
+	if w.drawPercent(50) && w.faulty.servers == 0 {
 		w.awaitServerAgreement()
 	}
 	for _, a := range w.wallets {
 		a.appendsUntilCrash = 0
 		a.start()
+	}
+	if w.faulty.servers != 0 {
+		w.checkCoinsMoveWithoutFaultyServer()
 	}
 	var problem string
 	for elapsed := time.Duration(0); elapsed < convergenceTimeout && w.err == nil; elapsed += convergenceInterval {
@@ -90,7 +96,7 @@ func (m *machine) hasDisagreement() bool {
 // checkNoConflictWasReported requires that no running server has raised the alert that is meant for rollbacks beyond the bound.
 func (w *world) checkNoConflictWasReported() {
 	for _, m := range w.machines {
-		if count := m.process.node.GetStatus().Counters.RollbackConflicts; count > 0 && !w.exceedsRollbackBound {
+		if count := m.process.node.GetStatus().Counters.RollbackConflicts; count > 0 && !w.exceedsRollbackBound && w.faulty.everFaulty == 0 {
 			w.fail(ErrSafety, "S%d reports %d rollback conflicts within the bound", m.index, count)
 		}
 	}
@@ -137,7 +143,7 @@ func (w *world) findProblem(id coin.ID) string {
 func (w *world) repairManually(id coin.ID) {
 	var newest quorum.Record
 	for _, m := range w.machines {
-		if state := &m.history.states[getCoinIndex(id)]; state.Record.Generation > newest.Generation {
+		if state := &m.history.states[getCoinIndex(id)]; state.Record.Generation > newest.Generation && !m.isFaulty() {
 			newest = state.Record
 		}
 	}

@@ -35,6 +35,11 @@ const (
 	pathCrashInDiskOperation
 	pathWalletCrash
 	pathSavedByCopy
+	pathDiskCorrupted
+	pathMessageFalsified
+	pathMovedWithoutFaultyServer
+	pathWaitedForFaultyServer
+	pathFaultyServerDecided
 	pathCount
 )
 
@@ -44,6 +49,8 @@ var pathNames = [pathCount]string{
 	"recovery with a horizon above 0 reported", "grant received", "grant received from a backup", "grant declined", "fix keyed by tickets",
 	"fix applied", "fix refused", "tickets expired in a wallet",
 	"reply relayed", "chosen reply dropped", "checkpoint", "crash in a disk operation", "wallet crashed", "transfer saved by a copy of the wallet",
+	"disk corrupted", "peer message falsified", "coin moved after the faulty server stopped", "transfer waited for its replacement",
+	"run ended because it completed a quorum",
 }
 
 // Coverage counts how often one schedule reached each rare path, or how many schedules of a search did.

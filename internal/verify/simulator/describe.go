@@ -79,7 +79,7 @@ func (c *checker) describeReply(request *wire.Request, reply *wire.Reply) string
 
 func describePeerMessage(data []byte) string {
 	message, err := wire.ParsePeerMessage(data)
-	if err != nil {
+	if err != nil && !wire.IsRelayed(data) {
 		return err.Error()
 	}
 	description := getKind(data).String()

@@ -35,6 +35,8 @@ func (w *world) execute(step *Step) {
 			index = latest.wallet
 		}
 		w.getWallet(index).execute(step)
+	case step.Action >= actionCorruptCoin:
+		w.faulty.execute(step)
 	case step.Action >= actionCrash:
 		for server := range step.Servers.Members() {
 			w.machines[server].execute(step)

@@ -11,6 +11,7 @@ import (
 
 // GenerateSchedule returns the schedule of seed. Of each 200 consecutive seeds,
 // 66 mutate a trace and the others are random: 2 with 25 servers, 18 with 9 and 114 with 5.
+// A fifth of the random ones have a faulty server.
 func GenerateSchedule(seed uint64) *Schedule {
 	g := generator{random: rand.New(rand.NewPCG(seed, 2))}
 	switch remainder := seed % 200; {
@@ -28,6 +29,11 @@ func GenerateSchedule(seed uint64) *Schedule {
 		Layout: Layout{Size: g.size, WalletCount: 2 + g.random.IntN(3), HasKeyCoins: g.random.IntN(10) > 0},
 	}
 	g.chooseWeights()
+	if g.random.IntN(5) == 0 {
+		g.faultyServer = g.drawServers(1)
+		g.weightedMoves = append(g.weightedMoves, slices.Repeat([]func(*generator) []Step{(*generator).drawFaultyServerStep}, len(g.weightedMoves)/2)...)
+		schedule.Steps = g.drawFaultyServerStep()
+	}
 	for range 4 + g.random.IntN(20) {
 		schedule.Steps = append(append(schedule.Steps, g.drawSteps()...), g.drawWait())
 	}
@@ -37,8 +43,9 @@ func GenerateSchedule(seed uint64) *Schedule {
 // generator draws steps. Each schedule uses a random subset of the moves, so
 // that the remaining ones combine more often.
 type generator struct {
-	random *rand.Rand
-	size   quorum.Size
+	random       *rand.Rand
+	size         quorum.Size
+	faultyServer quorum.Set
 	// weightedMoves holds each enabled move as many times as its weight.
 	weightedMoves []func(*generator) []Step
 }
@@ -232,6 +239,17 @@ func (g *generator) drawTimingFault() []Step {
 		Step{Action: actionPause, Servers: servers},
 		Step{Action: actionSlowDisk, Servers: servers, Duration: choose(g, 5*time.Millisecond, 200*time.Millisecond)},
 		Step{Action: actionStepClock, Servers: servers, Duration: g.drawDuration(time.Minute)})}
+}
+
+// drawFaultyServerStep may add a reboot of other servers, which then ask the faulty one about every coin.
+func (g *generator) drawFaultyServerStep() []Step {
+	step := Step{
+		Action:  choose(g, actionCorruptCoin, actionCorruptCoin, actionCorruptLineage, actionFalsify, actionFalsify, actionForge, actionForge),
+		Servers: g.faultyServer, Peers: choose(g, g.size.All(), g.drawSubset()), Kinds: g.drawKinds(), Coin: g.drawCoin(),
+		Count: choose(g, 0, g.random.IntN(1<<20)),
+	}
+	rebooted := g.drawSubset()
+	return choose(g, []Step{step}, []Step{step, wait(stallTime), step}, []Step{step, g.drawWait(), crash(crashPower, rebooted), start(rebooted)})
 }
 
 func (g *generator) drawSnapshot() []Step {

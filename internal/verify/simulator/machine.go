@@ -100,7 +100,7 @@ func (m *machine) start() {
 		m.handleDiskError(err)
 		return
 	}
-	if damage := opened.GetDamage(); damage != nil && !m.wasRolledBack {
+	if damage := opened.GetDamage(); damage != nil && !m.isFaulty() && !m.wasRolledBack {
 		w.fail(ErrSafety, "S%d found damage on a disk that only crashed: %v", m.index, damage)
 	}
 	p := &process{machine: m, store: opened}
@@ -155,10 +155,9 @@ func (m *machine) handleDiskError(err error) {
 
 func (m *machine) takeSnapshot() *snapshot { return &snapshot{m.fs.Clone(true), m.history} }
 
-// rollBack crashes the server and replaces its data directory with source, or
-// erases it if source is nil. It does nothing if that would exceed the rollback bound,
-// unless the world allows it.
-func (m *machine) rollBack(source *snapshot) {
+// markLost counts the server toward the rollback bound. It does nothing, and returns
+// false, if that would exceed the bound and the world does not allow it.
+func (m *machine) markLost() bool {
 	w := m.world
 	for _, id := range w.layout.getCoins() {
 		lostCount := 1
@@ -169,15 +168,24 @@ func (m *machine) rollBack(source *snapshot) {
 		}
 		if lostCount > getRollbackBound(w.layout.Size) && !w.exceedsRollbackBound {
 			w.failExpectation("a rollback of S%d would make %d servers count as having lost coin %d", m.index, lostCount, id)
-			return
+			return false
 		}
 	}
-	m.crash(crashProcess)
-	w.coverage[pathRollback]++
-	m.wasRolledBack, m.history = true, diskHistory{}
 	for index := range m.isLost {
 		m.isLost[index] = true
 	}
+	return true
+}
+
+// rollBack crashes the server and replaces its data directory with source, or
+// erases it if source is nil, provided that markLost succeeds.
+func (m *machine) rollBack(source *snapshot) {
+	if !m.markLost() {
+		return
+	}
+	m.crash(crashProcess)
+	m.world.coverage[pathRollback]++
+	m.wasRolledBack, m.history = true, diskHistory{}
 	if source == nil {
 		m.fs.RemoveAll(dataDirectory)
 		return

@@ -94,7 +94,9 @@ func (p *process) SendPeer(peer coin.ServerIndex, message []byte, _ bool) {
 		p.backlog = append(p.backlog, func(p *process) { p.SendPeer(peer, message, false) })
 		return
 	}
-	w.checker.observePeerMessage(p, message)
+	if w.checker.observePeerMessage(p, peer, message); p.machine.isFaulty() {
+		message = w.faulty.falsifyPeerMessage(peer, message)
+	}
 	w.network.sendPeer(p.machine.index, peer, message)
 }
 

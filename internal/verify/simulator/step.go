@@ -57,6 +57,14 @@ const (
 	// actionStepClock advances the boot clocks of Servers by Duration.
 	actionStepClock
 
+	// The next four act on the faulty server, which the first of them chooses from its Servers. Each applies Edit, or
+	// else a random change. actionCorruptCoin changes its state of Coin, and actionCorruptLineage its lineage and stamp.
+	actionCorruptCoin
+	actionCorruptLineage
+	// actionFalsify changes its messages of Kinds to Peers from now on, and actionForge sends invented ones.
+	actionFalsify
+	actionForge
+
 	// actionPay makes Wallet pay Coin to Payee. With a Count of 2 it pays coins 0 and 1.
 	actionPay
 	// actionLeakTokens gives Payee the tokens of Coin's Generation without their owner's client knowing.
@@ -94,6 +102,7 @@ var actionNames = [actionCount]string{
 	"wait", "await_states", "expect_states", "await_outcome", "await_fix_result",
 	"drop", "delay", "hold", "release", "degrade_network", "drop_reply", "heal_network",
 	"crash", "arm_crash", "start", "pause", "snapshot", "restore", "wipe", "restore_foreign", "slow_disk", "step_clock",
+	"corrupt_coin", "corrupt_lineage", "falsify", "forge",
 	"pay", "leak_tokens", "receive_again", "mint", "rotate", "check", "repair", "scan", "receive_in_copy", "rotate_in_copy",
 	"crash_wallet", "start_wallet", "back_up_wallet", "open_backup",
 	"vote", "resolve", "collect_tickets", "fix", "replay",
@@ -123,6 +132,7 @@ type Step struct {
 	Count          int
 	Duration       time.Duration
 	Expected       string
+	Edit           func(pointer any)
 }
 
 // String returns the action and the fields that it may read.

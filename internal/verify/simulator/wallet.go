@@ -197,8 +197,11 @@ func (r *walletRun) ObserveRequest(server coin.ServerIndex, request *wire.Reques
 // ObserveReply implements client.Observer.
 func (r *walletRun) ObserveReply(server coin.ServerIndex, request *wire.Request, reply *wire.Reply, _ time.Duration) {
 	r.wallet.world.coverage.addReply(request, reply)
-	r.confirmations.addReply(server, request, reply)
 	r.wallet.world.checker.observeReply(r.wallet.index, server, request, reply)
+	if faulty := &r.wallet.world.faulty; faulty.servers.Has(server) {
+		faulty.falsifyReply(reply)
+	}
+	r.confirmations.addReply(server, request, reply)
 }
 
 // ObserveTickets implements client.Observer.

@@ -21,6 +21,7 @@ type world struct {
 	machines []*machine
 	wallets  []*wallet
 	attacker attacker
+	faulty   faultyServer
 	checker  checker
 
 	// deadline is the time up to which the current step runs events.
@@ -42,7 +43,7 @@ type world struct {
 
 func newWorld(layout Layout, seed uint64, log io.Writer) *world {
 	w := &world{layout: layout, random: rand.New(rand.NewPCG(seed, 1)), log: log}
-	w.network.world, w.checker.world = w, w
+	w.network.world, w.checker.world, w.faulty.world = w, w, w
 	w.attacker = attacker{world: w, requests: map[channel.RequestID]*rawRequest{}, tickets: map[ticketKey][]wire.Ticket{}}
 	w.network.reset()
 	w.checker.initialize()
