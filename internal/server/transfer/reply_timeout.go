@@ -35,9 +35,10 @@ func (t *replyTracker) noteAlive(peers quorum.Set) {
 	t.asked, t.silent = t.asked&^peers, t.silent&^peers
 }
 
+// markSilentPeers does not allow for queueing, which grows without limit on the link to a dead peer.
 func (t *replyTracker) markSilentPeers(now time.Duration) {
 	for peer := range (t.asked &^ t.silent).Members() {
-		if now-t.askedAt[peer] > t.computeTimeout(quorum.Set(0).With(peer)) {
+		if now-t.askedAt[peer] > minReplyTimeout+replyRoundTrips*t.relay.GetDelay(peer).RoundTrip {
 			t.silent = t.silent.With(peer)
 		}
 	}

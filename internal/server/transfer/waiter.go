@@ -2,19 +2,14 @@ package transfer
 
 import (
 	"slices"
-	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/wire"
 )
 
-const (
-	// maxQueryCoins bounds the coins of the calls that wait; beyond it, calls are answered from local state.
-	maxQueryCoins = 32 * wire.MaxRequestCoins
-	// ballotSpread is the usual time between a ballot's first and last arrival. A quicker query may have overtaken it.
-	ballotSpread = 25 * time.Millisecond
-)
+// maxQueryCoins bounds the coins of the calls that wait; beyond it, calls are answered from local state.
+const maxQueryCoins = 32 * wire.MaxRequestCoins
 
 // waiter is a call that waits for a query to change its coins ids.
 type waiter struct {
@@ -76,7 +71,7 @@ func (r *resolver) releaseWaiters(s *step.Step, q *query) {
 		r.scheduledCount--
 	}
 	r.releaseResolvedWaiters(s, q)
-	isInconclusive := s.Now-q.sentAt < ballotSpread || !r.isQueryCurrent(q)
+	isInconclusive := r.findAnsweringPeers()&^q.answered == 0 || !r.isQueryCurrent(q)
 	for _, w := range q.waiters {
 		r.coinCount -= len(w.call.Request.Coins)
 		if w.isRepeated || !isInconclusive || w.call.Request.Op != wire.OpVote || !r.addWaiter(s, waiter{w.call, w.ids, true}) {
