@@ -53,7 +53,7 @@ func (f *faultyServer) execute(step *Step) {
 func (f *faultyServer) edit(step *Step, pointer any) {
 	switch {
 	case step.Edit != nil:
-		step.Edit(pointer)
+		step.Edit(pointer, f.world.machines[f.servers.First()].process.view)
 	case step.Count > 0:
 		falsifier{rand.New(rand.NewPCG(uint64(step.Count), 3)), f.falsifier.examples}.mutate(pointer)
 	case step.Action != actionFalsify && step.Action != actionForge || f.world.drawPercent(40):
@@ -160,7 +160,8 @@ func (f *faultyServer) falsifyReply(reply *wire.Reply) {
 	}
 	changed, err := wire.ParseReply(changed.Append(nil))
 	if err == nil && len(changed.Reports) == len(reply.Reports) && len(changed.Results) == len(reply.Results) {
-		f.world.logf("S%d falsifies that reply: %+v %+v %+v", f.servers.First(), changed, changed.Notice, changed.Scan)
+		f.world.logf("S%d falsifies that reply: incarnation %d stamp %d %+v %+v %+v",
+ f.servers.First(), changed.Incarnations, changed.Stamp, changed.Reports, changed.Notice, changed.Scan)
 		*reply = changed
 	}
 }

@@ -132,7 +132,7 @@ type Step struct {
 	Count          int
 	Duration       time.Duration
 	Expected       string
-	Edit           func(pointer any)
+	Edit           func(pointer any, faultyView *serverView)
 }
 
 // String returns the action and the fields that it may read.

@@ -11,7 +11,8 @@ func GetTraces() []Schedule { return getTraces() }
 
 var getTraces = sync.OnceValue(func() []Schedule {
 	return slices.Concat(buildTransferTraces(), buildRepairTraces(), buildFenceTraces(), buildIncarnationTraces(), buildVouchingTraces(),
-		buildConvergenceTraces(), buildHorizonTraces(), buildGrantTraces(), buildWalletTraces())
+		buildConvergenceTraces(), buildHorizonTraces(), buildGrantTraces(), buildWalletTraces(),
+		buildFaultyServerTraces())
 })
 
 // Each trace is named after the mistake that it exposes, and its expectations

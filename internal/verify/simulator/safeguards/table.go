@@ -224,6 +224,32 @@ var protocolSafeguards = []safeguard{
 		testedBy("protocol/replica", "TestResolveFencedCoin"),
 	remove("Catch-up skips only empty ranges", "server/membership/range_set.go", "rangeSet(heartbeat.EmptyRanges).has(index)", "index != 0"),
 
+	// One faulty server.
+	remove("One newer record keeps no fence", recoveryFile, "s.CountNewerRecords(peerReports) < MinHolderCount", "s.CountNewerRecords(peerReports) < 1").
+		exposedBy("corrupt_record_fences_coin"),
+	remove("One holder's record is no survivor", recoveryFile, "holderCount < MinHolderCount", "holderCount < 1").
+		exposedBy("corrupt_record_counts_as_survivor"),
+	remove("A clean quorum precedes adoption", recoveryFile, "if !s.canClearFence(size, peerReports) {", "if true {").
+		exposedBy("uncertified_record_adopted"),
+	remove("Servers follow the second-highest round", reportFile, "return shared", "return highest").
+		exposedBy("one_server_raises_round"),
+	remove("Wallets follow the second-highest round", "client/transfer/item.go", "FindSharedRound(item.Reports[:],", "FindSharedRound(append(item.Reports[:], item.Reports[:]...),").
+		exposedBy("wallet_follows_one_server"),
+	remove("A peer in a higher round counts as abstaining", reportFile, "r.Attests(record) && r.HasUsedRound(round)", "r.Attests(record) && r.Round == round && r.HasVote").
+		exposedBy("lone_higher_round_blocks_split"),
+	remove("A request to abstain raises no round", abstentionFile, "		if stalled.isAbandoned(state.Round,", "		if state.Round = asked.Round; stalled.isAbandoned(0,").
+		exposedBy("one_server_ends_round_at_once"),
+	remove("Receivers enforce the stall time", stallFile, "now-s.since >= limit", "limit > 0").
+		exposedBy("one_server_ends_round_at_once"),
+	remove("One abstainer is not followed", stallFile, "s.abstainers.Len() >= 2", "s.abstainers.Len() >= 1").
+		exposedBy("one_server_ends_round_at_once"),
+	remove("Two abstainers are followed at once", stallFile, " || s.abstainers.Len() >= 2", "").
+		exposedBy("abstainers_stay_a_minority"),
+	remove("One peer allocates few blocks", abstentionFile, "r.createdBlockCounts[peer] > MaxCreatedBlocks", "false").
+		testedBy("server", "TestOnePeerCannotFillTheStoreWithAbstentions"),
+	remove("Anti-entropy compares tags", antiEntropyFile, "if needsTags {", "if false {").
+		testedBy(simulatorPackage, "TestEveryServerReportsOneServersOtherRecord"),
+
 	// Missed records and abandoned votes.
 	remove("A serving server catches up", antiEntropyFile, "generation <= missed.Generation", "generation <= missed.Generation && false").
 		exposedBy("missed_record_never_learned"),

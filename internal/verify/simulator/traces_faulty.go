@@ -1,0 +1,73 @@
+package simulator
+
+import (
+	"math"
+	"time"
+
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/wire"
+)
+
+// corruptCoin applies edit to the state of coin 0 on server.
+func corruptCoin(server quorum.Set, edit func(*replica.State)) Step {
+	return Step{Action: actionCorruptCoin, Servers: server, Edit: func(pointer any, _ *serverView) { edit(pointer.(*replica.State)) }}
+}
+
+func flipGenerationBit(state *replica.State) { state.Record.Generation ^= 1 << 8 }
+
+func setLargestRound(state *replica.State) { state.Round = math.MaxUint32 }
+
+// forgeAbstain makes S4 ask peers to abstain on coin 0 in the largest round.
+func forgeAbstain(peers quorum.Set) Step {
+	return Step{Action: actionForge, Servers: s4, Peers: peers, Kinds: kindAbstain, Edit: func(pointer any, view *serverView) {
+		*pointer.(*wire.Abstain) = wire.Abstain{
+			Exchange: wire.Exchange{Epoch: view.epoch}, Reason: wire.ReasonAbstained,
+			Rounds: []quorum.Proposal{{Record: view.states[0].Record, Round: math.MaxUint32}},
+		}
+	}}
+}
+
+func buildFaultyServerTraces() []Schedule {
+	return []Schedule{
+		newTrace("corrupt_record_fences_coin", 5,
+			allowQueries(allOf5), corruptCoin(s4, flipGenerationBit),
+			crash(crashPower, s0), start(s0), awaitStates("P1 P1 P1 P1 X257"),
+			crash(crashPower, allOf5), start(allOf5), awaitStates("P1 P1 P1 P1 X257")),
+
+		newTrace("corrupt_record_counts_as_survivor", 5,
+			allowQueries(allOf5), vote(walletA, 0, s0), corruptCoin(s4, flipGenerationBit), wait(settleTime),
+			crash(crashPower, allOf5), start(allOf5), expectStatesAfter(5*time.Second, "P1>A P1! P1! P1! X257")),
+
+		newTrace("uncertified_record_adopted", 9,
+			// S8 makes its vote final. With the two other voters it reaches the adoption threshold.
+			vote(walletA, 0, s0|s1|s8), wait(settleTime),
+			corruptCoin(s8, func(state *replica.State) {
+				*state = replica.State{Report: quorum.Report{Record: getVotedRecord(&state.Report)}}
+			}),
+			crash(crashPower, s2), start(s2), awaitStates("P1>A P1>A P1 P1 P1 P1 P1 P1 A2?")),
+
+		newTrace("one_server_raises_round", 5,
+			allowQueries(allOf5), corruptCoin(s4, setLargestRound), vote(walletA, 0, s0), crash(crashPower, s1), start(s1),
+			expectStatesAfter(2*time.Second, "P1>A P1 P1 P1 P1/4294967295")),
+
+		newTrace("wallet_follows_one_server", 5,
+			corruptCoin(s4, setLargestRound), drop(kindWalletRequest, allOf5, s2|s3),
+			operate(actionStartWallet, walletA), leakTokens(walletA), wait(settleTime),
+			allow(kindWalletRequest, allOf5, allOf5), awaitOutcome(walletA, "saved")),
+
+		newTrace("lone_higher_round_blocks_split", 5,
+			vote(walletA, 0, s0|s1), vote(walletB, 0, s2|s3), vote(walletC, 0, s4), wait(settleTime),
+			allowQueries(s4), resolve(s4), awaitStates("P1>A P1>A P1>B P1>B P1/1"),
+			allowQueries(allOf5), awaitStates("P1/1 P1/1 P1/1 P1/1 P1/1")),
+
+		newTrace("one_server_ends_round_at_once", 5,
+			healNetwork(), forgeAbstain(allOf5), forgeAbstain(allOf5), expectStatesAfter(stallTime, "P1 P1 P1 P1 P1"),
+			forgeAbstain(allOf5), expectStatesAfter(stallTime, "P1/1 P1/1 P1/1 P1/1 P1/1")),
+
+		newTrace("abstainers_stay_a_minority", 5,
+			// Two abstentions would leave a payment one vote short once S4 is stopped.
+			healNetwork(), forgeAbstain(s0|s1), wait(stallTime), forgeAbstain(s0|s1), crash(crashProcess, s4),
+			expectStatesAfter(settleTime, "P1>- P1>- P1>- P1>- down")),
+	}
+}
