@@ -1,6 +1,14 @@
 package treefile
 
-import "github.com/bits-and-blooms/bitset"
+import (
+	"sync"
+
+	"github.com/bits-and-blooms/bitset"
+	"golang.org/x/sync/errgroup"
+)
+
+// maxConcurrentBranchReads hides the latency of a disk whose pages are not cached.
+const maxConcurrentBranchReads = 16
 
 // allocator knows the pages that a commit may overwrite. It is derived from
 // the verified branches and never stored, so no damage can make it name a live page.
@@ -27,21 +35,27 @@ func newAllocator() *allocator {
 // findUsedPages reads every branch of commit, which is about 1% of the file.
 func (f *File) findUsedPages(commit *meta) *allocator {
 	a := newAllocator()
-	var visit func(stored reference, height uint32)
-	visit = func(stored reference, height uint32) {
-		if a.markPages(uint(stored.page), uint(stored.pageCount), true); height == 0 {
-			return
-		}
+	a.markPages(uint(commit.RootPage), 1, true)
+	var mutex sync.Mutex
+	var readers errgroup.Group
+	readers.SetLimit(maxConcurrentBranchReads)
+	var visit func(stored reference, height uint32) error
+	visit = func(stored reference, height uint32) error {
 		branch, err := f.readNode(stored)
-		if err != nil {
-			a.markPages(0, uint(commit.PageCount), true) // Any page may be under the damaged branch.
-			return
+		for index := 0; err == nil && index < len(branch.entries); index++ {
+			child := branch.entries[index].storedChild
+			mutex.Lock()
+			a.markPages(uint(child.page), uint(child.pageCount), true)
+			mutex.Unlock()
+			if height > 1 && !readers.TryGo(func() error { return visit(child, height-1) }) {
+				err = visit(child, height-1)
+			}
 		}
-		for _, link := range branch.entries {
-			visit(link.storedChild, height-1)
-		}
+		return err
 	}
-	visit(commit.getRoot(), commit.Height)
+	if readers.Go(func() error { return visit(commit.getRoot(), commit.Height) }); readers.Wait() != nil {
+		a.markPages(0, uint(commit.PageCount), true) // Any page may be under the damaged branch.
+	}
 	return a
 }
 

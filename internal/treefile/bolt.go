@@ -67,6 +67,9 @@ func (r *boltReader) readMeta() error {
 }
 
 func (r *boltReader) readNode(page uint64) (*node, error) {
+	if page >= r.meta.PageCount {
+		return nil, describeDamage(r.path, "a link names page %d, expected one below %d", page, r.meta.PageCount)
+	}
 	data, offset := make([]byte, pageHeaderSize), int64(page)*int64(r.meta.PageSize)
 	_, err := r.file.ReadAt(data, offset)
 	if header := decodePageHeader(data); err == nil && header.page == page && page+uint64(header.additionalPageCount) < r.meta.PageCount {

@@ -11,7 +11,11 @@ func (f *File) commit(t *Transaction) error {
 	if err := f.file.Sync(); err != nil {
 		return err
 	}
-	next := &snapshot{meta: t.meta}
+	root, err := f.readNode(t.root.storedChild)
+	if err != nil {
+		return err
+	}
+	next := &snapshot{meta: t.meta, root: root}
 	next.RootPage, next.RootChecksum = t.root.storedChild.page, t.root.storedChild.checksum
 	next.CommitCount++
 	if err := f.writeAndSync(next.encodePages(), 0); err != nil {
@@ -22,6 +26,13 @@ func (f *File) commit(t *Transaction) error {
 	f.allocator.retirePages(f.current, t.replaced)
 	f.current = next
 	return nil
+}
+
+// eraseRoot makes a replaced commit fail its checksum, so that Open refuses a file whose
+// disk lost the write of both meta pages. The next commit syncs the erasure.
+func (f *File) eraseRoot(replaced *snapshot) error {
+	_, err := f.file.WriteAt(make([]byte, pageHeaderSize), int64(replaced.RootPage)*PageSize)
+	return err
 }
 
 // storeChild writes the changed nodes under link, children first.

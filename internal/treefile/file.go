@@ -53,6 +53,8 @@ type File struct {
 // snapshot is a commit, and the number of running transactions that started from it.
 type snapshot struct {
 	meta
+	// root is kept in memory, because the next commit erases its page.
+	root        *node
 	readerCount atomic.Int64
 }
 
@@ -113,7 +115,7 @@ func (f *File) loadLastCommit() error {
 	} else if expected := int64(f.current.PageCount) * PageSize; size < expected {
 		return describeDamage(f.path, "it is truncated to %d bytes, expected at least %d", size, expected)
 	}
-	if _, err := f.readNode(f.current.getRoot()); err != nil {
+	if f.current.root, err = f.readNode(f.current.getRoot()); err != nil {
 		return err
 	}
 	return f.repairMetaPages(pages)
@@ -170,7 +172,7 @@ func (f *File) View(read func(*Transaction) error) error {
 	}
 	defer f.transactions.Done()
 	defer base.readerCount.Add(-1)
-	t := &Transaction{file: f, meta: base.meta, root: entry{storedChild: base.getRoot()}}
+	t := &Transaction{file: f, base: base, meta: base.meta, root: entry{storedChild: base.getRoot()}}
 	return t.RunAtomically(func() error { return read(t) })
 }
 
@@ -197,11 +199,12 @@ func (f *File) Update(write func(*Transaction) error) error {
 		if f.allocator == nil {
 			f.allocator = f.findUsedPages(&t.meta)
 		}
-		base := t.meta
-		if err := t.RunAtomically(func() error { return write(t) }); err != nil || len(t.replaced) == 0 && t.meta == base {
+		if err := t.RunAtomically(func() error { return write(t) }); err != nil || len(t.replaced) == 0 && t.meta == t.base.meta {
 			return err
 		}
-		f.commitErr = f.commit(t)
+		if f.commitErr = f.commit(t); f.commitErr == nil && len(t.replaced) > 0 {
+			f.commitErr = f.eraseRoot(t.base)
+		}
 		return f.commitErr
 	})
 }

@@ -14,6 +14,7 @@ import (
 // RunAtomically returns [ErrDamaged]: discard what was read. Keys and values are shared, and must not be modified.
 type Transaction struct {
 	file *File
+	base *snapshot
 	meta meta
 	root entry
 	// replaced lists the stored nodes that have a changed copy.
@@ -46,7 +47,9 @@ func (t *Transaction) isSamePartition(a, b []byte) bool {
 // readChild returns the entries of the child of link, or none after damage.
 func (t *Transaction) readChild(link *entry) []entry {
 	child := link.changedChild
-	if child == nil && t.damageErr == nil {
+	if child == nil && link.storedChild == t.base.getRoot() {
+		child = t.base.root
+	} else if child == nil && t.damageErr == nil {
 		child, t.damageErr = t.file.readNode(link.storedChild)
 	}
 	if t.damageErr != nil {
@@ -137,7 +140,7 @@ func (t *Transaction) setRoot(links []entry) {
 		t.root, t.meta.Height = entry{changedChild: &node{entries: links, isBranch: true}}, t.meta.Height+1
 	}
 	if children := t.root.changedChild.entries; len(children) == 1 && t.meta.Height > 1 {
-		t.root, t.meta.Height = children[0], t.meta.Height-1
+		t.root, t.meta.Height = entry{changedChild: t.makeWritable(children[0], t.meta.Height-1)}, t.meta.Height-1
 	}
 }
 

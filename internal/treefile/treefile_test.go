@@ -213,13 +213,13 @@ func TestDamageIsRefusedOrHarmlessAndStaysInItsPartition(t *testing.T) {
 		maxRefusedCount := map[uint16]int{kindMeta: 0, kindLeaf: 1, kindBranch: len(partitions)}
 		limit, isFirstPage := maxRefusedCount[decodePageHeader(original[damage.Offset/PageSize*PageSize:]).kind]
 		refusedCount := checkDamagedFile(t, damage, content, expected)
-		if isFirstPage && damage.Kind != filedamage.Truncation && refusedCount > limit {
+		if isFirstPage && damage.Kind != filedamage.Truncation && damage.Kind != filedamage.StalePagePair && refusedCount > limit {
 			t.Fatalf("%v: %d partitions are refused, expected at most %d", damage, refusedCount, limit)
 		} else if refusedCount > 0 {
 			refusedKinds[damage.Kind]++
 		}
 	}
-	if len(refusedKinds) != 6 || file.current.Height < 2 {
+	if len(refusedKinds) != 7 || file.current.Height < 2 {
 		t.Errorf("refusals are %v at height %d, expected some of each kind, and branches below the root", refusedKinds, file.current.Height)
 	}
 }

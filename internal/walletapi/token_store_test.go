@@ -54,7 +54,7 @@ func TestDamagedTokenStoreNeverUndoesAReplacement(t *testing.T) {
 			t.Fatalf("%v: %d valid tokens with error %v, expected the %d newest, or a refusal with the way back", damage, count, err, len(tokens))
 		}
 	}
-	if len(refusedKinds) != 6 {
-		t.Errorf("refused kinds are %v, expected all 6", refusedKinds)
+	if len(refusedKinds) != 7 {
+		t.Errorf("refused kinds are %v, expected all 7", refusedKinds)
 	}
 }

@@ -96,6 +96,9 @@ func checkDamagedCopies(t *testing.T, source Config, olderVersions [][]byte) map
 				t.Fatalf("%v: wallet %q is served with other content", damage, name)
 			}
 		}
+		if err == nil && len(actual) < len(expected)-1 && damage.Kind != filedamage.StalePagePair {
+			t.Fatalf("%v: %d of %d wallets are in service, expected one page to damage at most one", damage, len(actual), len(expected))
+		}
 		outcomeCounts[len(actual)]++
 	}
 	t.Logf("copies by number of wallets in service: %v", outcomeCounts)
@@ -136,8 +139,8 @@ func TestDamagedHostedWalletLeavesTheOthersInService(t *testing.T) {
 		stores = append(stores, database.NewStore(database.DeriveIdentity(name)))
 		stores[len(stores)-1].Create(nil)
 	}
-	if counts := checkDamagedCopies(t, config, storeKeyedSends(t, 20, stores...)); counts[2] < 10 || counts[1] > 0 {
-		t.Error("expected at least 10 copies with one damaged wallet, and none with two")
+	if counts := checkDamagedCopies(t, config, storeKeyedSends(t, 20, stores...)); counts[2] < 10 {
+		t.Error("expected at least 10 copies with one damaged wallet")
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 	ZeroedSector  Kind = "zeroed sector"
 	MisplacedPage Kind = "misplaced page"
 	StalePage     Kind = "stale page"
+	StalePagePair Kind = "stale pair of pages"
 )
 
 // Damage says where a copy differs from the original.
@@ -34,7 +35,7 @@ type Damage struct {
 }
 
 // ListCopies yields copies of original with each kind of damage in each page, and flipCount flipped
-// bits for each page, as seed decides. A stale page is that of one of olderVersions. No copy equals original.
+// bits for each page, as seed decides. A stale page, or pair of pages, is that of one of olderVersions. No copy equals original.
 func ListCopies(original []byte, olderVersions [][]byte, flipCount int, seed uint64) iter.Seq2[Damage, []byte] {
 	return func(yield func(Damage, []byte) bool) {
 		random, isStopped := rand.New(rand.NewPCG(seed, 0)), false
@@ -57,6 +58,7 @@ func ListCopies(original []byte, olderVersions [][]byte, flipCount int, seed uin
 			for _, older := range olderVersions {
 				if page < len(older) {
 					yieldOverwritten(StalePage, page, older[page:][:pageSize])
+					yieldOverwritten(StalePagePair, page, older[page:min(page+2*pageSize, len(older))])
 				}
 			}
 			for _, size := range []int{page, page + random.IntN(pageSize)} {
