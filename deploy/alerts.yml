@@ -42,6 +42,10 @@ groups:
         expr: lodestone_rollback_conflicts_total > 0
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} found {{ $value }} coins that more than 6 servers had lost"}
+      - alert: LodestoneForeignDisk
+        expr: lodestone_discarded_disk{cause="foreign"} == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} started on data from another copy of the fleet, and discarded it"}
       - alert: LodestoneDuplicateIdentity
         expr: max(lodestone_duplicate_identities) > 0
         labels: {severity: page}

@@ -201,6 +201,10 @@ func testSnapshotAndRestore(f *testFleet) {
 	f.repairCoins()
 	f.runScript(3, f.getCommands("Take a snapshot")+"test $(ls /var/backups/lodestone | wc -l) = 2\n"+f.getCommands("Restore a snapshot", waitSection))
 	f.waitForFracturedCoins(0) // Only the newest snapshot has the rotated coins.
+	f.runTwice(3, "Put discarded data back", waitSection)
+	if cause := f.fetchReport(3).Node.DiscardCause; cause != "" {
+		f.t.Fatalf("server 3 discarded its trusted data as %s", cause)
+	}
 }
 
 func testDiskReplacement(f *testFleet) {

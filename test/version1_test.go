@@ -15,9 +15,13 @@ import (
 	"example.com/lodestone/wallet"
 )
 
-// extractVersion1Fleet extracts the archive into the parent of directory, and moves the fleet to free ports.
 func extractVersion1Fleet(directory string, options localfleet.Options) (*localfleet.Fleet, error) {
-	archive, err := zip.OpenReader("testdata/version1-fleet.zip")
+	return extractFleet("testdata/version1-fleet.zip", directory, options, "shop", "copy")
+}
+
+// extractFleet extracts an archive into the parent of directory, and moves the fleet and its wallets to free ports.
+func extractFleet(archivePath, directory string, options localfleet.Options, walletNames ...string) (*localfleet.Fleet, error) {
+	archive, err := zip.OpenReader(archivePath)
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +33,10 @@ func extractVersion1Fleet(directory string, options localfleet.Options) (*localf
 	if err := errors.Join(err, addressErr, openErr); err != nil {
 		return nil, err
 	}
-	directories := []string{directory, filepath.Join(root, "shop"), filepath.Join(root, "copy")}
+	directories := []string{directory}
+	for _, name := range walletNames {
+		directories = append(directories, filepath.Join(root, name))
+	}
 	for index := range addresses {
 		extracted.Description.Servers[index].Addresses = addresses[index]
 		directories = append(directories, extracted.GetServerDirectory(index))

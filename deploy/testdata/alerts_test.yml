@@ -54,6 +54,8 @@ tests:
       - {series: 'lodestone_snapshot_age_seconds{instance="a"}', values: 90000x30}
       - {series: 'lodestone_snapshot_failures_total{instance="c"}', values: 0x10 1x20}
       - {series: 'lodestone_evicted_streams_total{instance="c"}', values: 0+600x30}
+      - {series: 'lodestone_discarded_disk{instance="a", cause="foreign"}', values: 1x30}
+      - {series: 'lodestone_discarded_disk{instance="c", cause="abandoned"}', values: 1x30}
       - {series: 'lodestone_store_damaged{instance="c"}', values: 1x30}
       - {series: 'lodestone_fenced_coins{instance="a"}', values: 2x30}
       - {series: 'lodestone_fractured_coins{instance="a"}', values: 90000x30}
@@ -77,6 +79,7 @@ tests:
           - {labels: '{alertname="LodestoneSlowSync"}', value: 1}
           - {labels: '{alertname="LodestoneOverloaded"}', value: 2}
           - {labels: '{alertname="LodestoneRollbackBoundExceeded"}', value: 1}
+          - {labels: '{alertname="LodestoneForeignDisk"}', value: 1}
           - {labels: '{alertname="LodestoneDuplicateIdentity"}', value: 1}
           - {labels: '{alertname="LodestoneAddressUnreachable"}', value: 1}
           - {labels: '{alertname="LodestoneCoinsAtRisk"}', value: 1}

@@ -71,3 +71,21 @@ func TestAcknowledgementFromBeforeAHandledRecoveryConfirmsNothing(t *testing.T) 
 		}
 	}
 }
+
+func TestOneServersHighStampPutsACoinAtRiskOnlyThere(t *testing.T) {
+	f := startFakeFleet(t, 2)
+	f.editReply = func(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply) bool {
+		if reply.Stamp = 77; server == fakeTarget {
+			reply.Stamp = 1 << 30
+		}
+		return true
+	}
+	f.receiveCoin(5)
+	f.runFor(time.Second)
+	for server := range coin.ServerIndex(coin.MaxServers) {
+		f.client.engine.Ledger.Apply(&Entry{Kind: EntryRecovery, Server: server, Incarnations: 2, Stamp: 78})
+	}
+	if held, _ := f.client.GetHolding(5); held.UnconfirmedServers != 1<<fakeTarget {
+		t.Errorf("servers %b are unconfirmed, expected only server %d", held.UnconfirmedServers, fakeTarget)
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/membership"
 )
 
 // ReturnDuration is how long after its return a server that lacks records counts as behind.
@@ -38,6 +39,8 @@ type ServerSummary struct {
 	RollbackConflicts uint64 `json:"rollback_conflicts,omitempty"`
 	// HasConflict means that the latest of them persists.
 	HasConflict bool `json:"has_conflict,omitempty"`
+	// HadForeignDisk means that this process discarded data that had run in another copy of the fleet.
+	HadForeignDisk bool `json:"had_foreign_disk,omitempty"`
 	// AddressError says why peers cannot connect to the server's published addresses.
 	AddressError string `json:"address_error,omitempty"`
 	// DuplicateHosts holds the IP addresses of the processes with the server's identity, if any server sees several.
@@ -148,6 +151,7 @@ func (s *ServerSummary) fetch(ctx context.Context, fleetID string) map[int][]str
 		s.Coins, s.FracturedCoins, s.FencedCoins = node.Coins.Coins, node.Coins.WithoutNumber, node.Coins.Fenced
 		s.CatchUpProgress, s.acceptedFixes = report.getCatchUpProgress(), node.Counters.FixResults[replica.ResultPass]
 		s.RollbackConflicts, s.HasConflict = node.Counters.RollbackConflicts, node.HasConflict
+		s.HadForeignDisk = node.DiscardCause == membership.DiscardForeign
 		return report.DuplicateHosts
 	}
 	return nil

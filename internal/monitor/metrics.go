@@ -10,6 +10,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server"
+	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -118,6 +119,11 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 	collect("peer_queue_bytes", "Bytes that the peer links have yet to write.", float64(report.PeerQueueBytes))
 	collect("address_unreachable", "1 if peers cannot connect to this server's published addresses.", float64(min(len(report.AddressError), 1)))
 	collect("duplicate_identities", "Servers, this one included, whose identity several running processes use.", float64(len(report.DuplicateHosts)))
+	causes := map[string]int{string(membership.DiscardAbandoned): 0, string(membership.DiscardForeign): 0}
+	if node.DiscardCause != "" {
+		causes[string(node.DiscardCause)] = 1
+	}
+	collectMetric(output, prometheus.GaugeValue, "discarded_disk", "1 if this process discarded its data.", "cause", causes)
 	if report.SnapshotAgeSeconds != nil {
 		collect("snapshot_age_seconds", "Time since the last snapshot of the data directory.", *report.SnapshotAgeSeconds)
 	}

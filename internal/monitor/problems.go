@@ -49,6 +49,9 @@ func listProblems(report *FleetReport) []Problem {
 		if len(server.DuplicateHosts) > 0 {
 			addCritical("Several processes run with the identity of server %d, at %.200q: stop all but one", server.Server, strings.Join(server.DuplicateHosts, ", "))
 		}
+		if server.HadForeignDisk {
+			addWarning("Server %d started on data from another copy of the fleet, such as a rehearsal, and discarded it: check its snapshots, then restart it", server.Server)
+		}
 		if server.AddressError != "" {
 			addCritical("Server %d is unreachable at its published address: %.400q", server.Server, server.AddressError)
 		}

@@ -3,9 +3,9 @@ package serverdir
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -30,14 +30,18 @@ type SnapshotSeries struct {
 
 func (s SnapshotSeries) getPrefix() string { return fmt.Sprintf("%x-%02d-", s.Fleet[:4], s.Server) }
 
+func (s SnapshotSeries) parseTime(name string) (parsed time.Time, isMember bool) {
+	suffix, hasPrefix := strings.CutPrefix(name, s.getPrefix())
+	parsed, err := time.Parse(snapshotTimeLayout, suffix)
+	return parsed, hasPrefix && err == nil
+}
+
 // List returns the paths of the complete snapshots, oldest first.
 func (s SnapshotSeries) List() (paths []string, err error) {
 	names, err := vfs.OS.List(s.Directory)
 	for _, name := range names {
-		if suffix, hasPrefix := strings.CutPrefix(name, s.getPrefix()); hasPrefix {
-			if _, err := time.Parse(snapshotTimeLayout, suffix); err == nil {
-				paths = append(paths, filepath.Join(s.Directory, name))
-			}
+		if _, isMember := s.parseTime(name); isMember {
+			paths = append(paths, filepath.Join(s.Directory, name))
 		}
 	}
 	return paths, err
@@ -45,8 +49,18 @@ func (s SnapshotSeries) List() (paths []string, err error) {
 
 // Add calls write with a missing directory, adds that to the series, and returns
 // its path. Only then does it remove the oldest other snapshots, so that keepCount
-// remain. Calls for one server must not overlap.
+// remain. The new name sorts last whatever now is. Calls for one server must not overlap.
 func (s SnapshotSeries) Add(now time.Time, keepCount int, write func(directory string) error) (string, error) {
+	others, err := s.List()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	if len(others) > 0 {
+		latest, _ := s.parseTime(filepath.Base(others[len(others)-1]))
+		if earliest := latest.Add(time.Millisecond); now.Before(earliest) {
+			now = earliest
+		}
+	}
 	path := filepath.Join(s.Directory, s.getPrefix()+now.UTC().Format(snapshotTimeLayout))
 	partialPath := filepath.Join(s.Directory, s.getPrefix()+partialName)
 	if err := os.RemoveAll(partialPath); err != nil {
@@ -58,11 +72,10 @@ func (s SnapshotSeries) Add(now time.Time, keepCount int, write func(directory s
 	if err := errors.Join(os.Rename(partialPath, path), vfs.OS.SyncDirectory(s.Directory)); err != nil {
 		return "", err
 	}
-	others, err := s.List()
-	others = slices.DeleteFunc(others, func(other string) bool { return other == path })
+	var removalErr error
 	for _, expired := range others[:max(len(others)+1-keepCount, 0)] {
 		// After a crash, a half-removed snapshot is thus not in the series.
-		err = errors.Join(err, os.Rename(expired, partialPath), os.RemoveAll(partialPath))
+		removalErr = errors.Join(removalErr, os.Rename(expired, partialPath), os.RemoveAll(partialPath))
 	}
-	return path, err
+	return path, removalErr
 }

@@ -40,3 +40,16 @@ func TestSeriesRemovesOnlyItsOwnOldestSnapshots(t *testing.T) {
 		t.Errorf("the directory holds %q, expected %q", actual, expected)
 	}
 }
+
+func TestSeriesKeepsTheOrderOfWritesWhateverTheClockReads(t *testing.T) {
+	series := SnapshotSeries{Directory: filepath.Join(t.TempDir(), "missing")}
+	var written []string
+	for _, second := range []int64{100, 1 << 35, 200, 200, 0} {
+		path, addErr := series.Add(time.Unix(second, 0), 2, func(path string) error { return os.MkdirAll(path, 0o700) })
+		written = append(written, path)
+		actual, err := series.List()
+		if expected := written[max(len(written)-2, 0):]; addErr != nil || err != nil || !slices.Equal(actual, expected) {
+			t.Fatalf("at second %d the series is %q with errors %v and %v, expected %q", second, actual, addErr, err, expected)
+		}
+	}
+}

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
+
+	"example.com/lodestone/internal/vfs"
 )
 
 // archiveName is the subdirectory of the data directory that holds the archive.
@@ -62,4 +65,31 @@ func (s *Store) linkFiles(destination string) error {
 		}
 	}
 	return current.write(fileSystem, destination)
+}
+
+// isLinkedToArchive reports whether the segments of current, the manifest of directory, are also the archive's.
+// Replacing or removing them then frees no space.
+func isLinkedToArchive(fileSystem vfs.FS, directory string, current *manifest) bool {
+	archived, err := readManifest(fileSystem, filepath.Join(directory, archiveName))
+	return err == nil && archived.start == current.start
+}
+
+// removeArchiveIfSpaceIsLow removes the archive if the disk could otherwise fill up by the end of the next checkpoint.
+func (s *Store) removeArchiveIfSpaceIsLow() error {
+	fileSystem, directory := s.options.FS, s.options.DataDirectory
+	if names, _ := fileSystem.List(s.GetArchiveDirectory()); len(names) == 0 {
+		return nil
+	}
+	plan, err := planCopy(fileSystem, directory)
+	if err != nil {
+		return err
+	}
+	neededBytes := s.computeGrowthBytes(plan)
+	if isLinkedToArchive(fileSystem, directory, plan.manifest) {
+		neededBytes += sumSizes(plan.sizes)
+	}
+	if err := plan.checkSpace(directory, neededBytes); !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	return removeStore(fileSystem, s.GetArchiveDirectory())
 }

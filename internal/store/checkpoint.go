@@ -46,7 +46,7 @@ func (s *Store) Checkpoint(ctx context.Context) error {
 	s.lockFiles()
 	defer s.checkpointMutex.Unlock()
 	next, err := s.rotateLog()
-	if err == nil {
+	if err = errors.Join(err, s.removeArchiveIfSpaceIsLow()); err == nil {
 		err = s.writeCheckpoint(ctx, next, s.options.Parallelism > 1)
 	}
 	if err != nil {

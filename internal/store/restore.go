@@ -74,6 +74,9 @@ func planRestore(options *Options, snapshotDirectory string) (*copyPlan, error) 
 		if err := current.checkIdentity(options.Fleet, options.Server); err != nil {
 			return nil, fmt.Errorf("the data directory holds a %w; move it away if it is not in use", err)
 		}
+		if isLinkedToArchive(options.FS, options.DataDirectory, current) {
+			return plan, plan.checkSpace(options.DataDirectory, sumSizes(plan.sizes))
+		}
 	} else if !isDamage(err) {
 		return nil, err
 	}

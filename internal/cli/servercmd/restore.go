@@ -2,11 +2,9 @@ package servercmd
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"strings"
 	"time"
 
@@ -15,7 +13,6 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/daemon"
-	"example.com/lodestone/internal/fileowner"
 	"example.com/lodestone/internal/monitor"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/serverdir"
@@ -74,10 +71,7 @@ another server, or invalid fleet file or identity; 8 the server is running.`,
 					return err
 				}
 			}
-			// A data directory of root's, such as a new mount point, goes to the owner of the server directory.
-			owner := cmp.Or(fileowner.Find(dataDirectory), fileowner.Find(paths.directory))
-			target := store.Options{FS: owner.NewFS(dataDirectory), DataDirectory: dataDirectory, Fleet: options.Fleet.ID, Server: self, Parallelism: runtime.GOMAXPROCS(0)}
-			if err := store.Restore(target, snapshot); err != nil {
+			if err := store.Restore(paths.buildStoreOptions(options.Fleet.ID, self), snapshot); err != nil {
 				return ClassifyError(err)
 			}
 			return cli.PrintResult(command, map[string]string{"snapshot": snapshot, "data_directory": dataDirectory}, func(text *bytes.Buffer) {

@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"errors"
 	"path/filepath"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/daemon"
+	"example.com/lodestone/internal/fileowner"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/serverdir"
 	"example.com/lodestone/internal/store"
@@ -22,7 +24,7 @@ const defaultDirectory = "/var/lib/lodestone"
 // NewCommand returns the server command group.
 func NewCommand() *cobra.Command {
 	group := cli.NewGroupCommand("server", "Run one authenticity server",
-		newInitCommand(), newRunCommand(), newSnapshotCommand(), newRestoreCommand())
+		newInitCommand(), newRunCommand(), newSnapshotCommand(), newRestoreCommand(), newTrustCommand())
 	group.Example = "  lodestone server run --dir /var/lib/lodestone"
 	return group
 }
@@ -63,6 +65,16 @@ func (p *pathFlags) addAllFlags(command *cobra.Command) {
 
 func (p *pathFlags) getDataDirectory() string {
 	return cmp.Or(p.dataDirectory, filepath.Join(p.directory, serverdir.DataDirectoryName))
+}
+
+// buildStoreOptions returns the options for changing the data of a stopped server. Any change invalidates its witness.
+func (p *pathFlags) buildStoreOptions(fleetID coin.FleetID, self coin.ServerIndex) store.Options {
+	dataDirectory := p.getDataDirectory()
+	// A data directory of root's, such as a new mount point, goes to the owner of the server directory.
+	owner := cmp.Or(fileowner.Find(dataDirectory), fileowner.Find(p.directory))
+	return store.Options{
+		FS: owner.NewFS(dataDirectory), DataDirectory: dataDirectory, RuntimeDirectory: dataDirectory, Fleet: fleetID, Server: self, Parallelism: runtime.GOMAXPROCS(0),
+	}
 }
 
 // loadOptions also returns the index of the server in its fleet.

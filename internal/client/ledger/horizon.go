@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"time"
+
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
@@ -16,6 +18,26 @@ type Acknowledgement struct {
 // GetAcknowledgement returns that part of reply.
 func GetAcknowledgement(reply *wire.Reply) Acknowledgement {
 	return Acknowledgement{reply.Incarnations, reply.Stamp}
+}
+
+// maxStampLead is how far one server's stamp may be ahead of the others' and still stand for them all.
+const maxStampLead = replica.Stamp(5 * time.Second / replica.StampUnit)
+
+// SetAcknowledgedStamps gives e stamps that cover the acknowledgements of servers. One that is far ahead
+// counts only for its own server, whose wrong clock would otherwise put the coin at risk in every recovery.
+func (e *Entry) SetAcknowledgedStamps(servers quorum.Set, acknowledgements []Acknowledgement) {
+	var stamps wire.Stamps
+	for server := range servers.Members() {
+		if stamp := acknowledgements[server].Stamp; stamp > stamps.Repair {
+			stamps = wire.Stamps{Vote: stamps.Repair, Repair: stamp, Repaired: quorum.Set(0).With(server)}
+		} else {
+			stamps.Vote = max(stamps.Vote, stamp)
+		}
+	}
+	if stamps.Repair-stamps.Vote <= maxStampLead {
+		stamps = wire.Stamps{Vote: stamps.Repair}
+	}
+	e.setStamps(stamps)
 }
 
 func (e *Entry) getStamps() wire.Stamps {

@@ -22,9 +22,10 @@ func (t *transfer) setConfirmation(entry *ledger.Entry, item *transferItem) {
 	entry.UnconfirmedServers = t.manager.engine.Size.All()
 	for server := range item.Answered.Members() {
 		if ack := item.acknowledgements[server]; item.hasDelivered(server, t.manager.engine.Size) && t.manager.engine.Ledger.IsCurrent(server, ack) {
-			entry.UnconfirmedServers, entry.Stamp = entry.UnconfirmedServers.Without(server), max(entry.Stamp, uint32(ack.Stamp))
+			entry.UnconfirmedServers = entry.UnconfirmedServers.Without(server)
 		}
 	}
+	entry.SetAcknowledgedStamps(item.Answered&^entry.UnconfirmedServers, item.acknowledgements[:])
 }
 
 // repairProvisionalCoins repairs the coins that have won their vote, but whose AN fewer than a quorum of

@@ -148,7 +148,7 @@ var protocolSafeguards = []safeguard{
 	// Horizons and stamps.
 	remove("A recovery marks the coins at risk", horizonFile, "if held.stamps.IsAtRisk(server, horizon) {", "if held.stamps.IsAtRisk(server, horizon) && false {").
 		exposedBy("horizon_misses_vote"),
-	remove("A vote's stamp is stored", "client/transfer/confirmation.go", "max(entry.Stamp, uint32(ack.Stamp))", "0").
+	remove("A vote's stamp is stored", "client/transfer/confirmation.go", "item.Answered&^entry.UnconfirmedServers", "0").
 		exposedBy("horizon_misses_vote"),
 	remove("Compaction keeps the stamps", "client/ledger/ledger.go", "entries[len(entries)-1].setStamps(l.holdings[id].stamps)", "").
 		exposedBy("horizon_misses_vote"),

@@ -41,6 +41,8 @@ var lineageSafeguards = []safeguard{
 		testedBy("server", clockTest),
 	remove("One peer's stamp starts no audit", "client/repair/monitor.go", "m.dueServers.Len() < 2", "m.dueServers.Len() < 1").
 		testedBy("server", clockTest),
+	remove("One peer's stamp counts only for itself", horizonFile, "stamps.Repair-stamps.Vote <= maxStampLead", "true").
+		testedBy("client", "TestOneServersHighStampPutsACoinAtRiskOnlyThere"),
 	remove("A wallet lowers a false incarnation number", horizonFile, "if reported >= handledAtRequest ||", "if true ||").
 		testedBy("server", "TestWalletLowersAFalseHandledIncarnation"),
 }

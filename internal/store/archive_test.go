@@ -1,0 +1,55 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"example.com/lodestone/internal/vfs/memfs"
+)
+
+// openArchived returns a store that has changed since it wrote its archive, and the content of both.
+func openArchived(t *testing.T, fileSystem *memfs.FS) (s *Store, archived, current model) {
+	t.Helper()
+	s, batches, random := mustOpen(t, newOptions(fileSystem)), history{{}}, newRandom(1)
+	batches.commitBatches(t, s, random, 5)
+	requireNoError(t, s.Checkpoint(t.Context()))
+	for range 2 {
+		batches.commitBatches(t, s, random, 5)
+		s.RequestArchive()
+		requireNoError(t, s.WritePendingArchive())
+	}
+	archived = batches.getLast()
+	batches.commitBatches(t, s, random, 5)
+	return s, archived, batches.getLast()
+}
+
+func TestArchiveOutlivesLaterWritesAndCheckpoints(t *testing.T) {
+	fileSystem := memfs.New()
+	s, archived, _ := openArchived(t, fileSystem)
+	requireNoError(t, s.Checkpoint(t.Context()))
+	fileSystem.Crash(nil)
+	requireNoError(t, Restore(s.options, s.GetArchiveDirectory()))
+	archived.requireEqual(t, mustOpen(t, s.options))
+}
+
+func TestCheckpointRemovesAnArchiveThatWouldFillTheDisk(t *testing.T) {
+	fileSystem := memfs.New()
+	s, _, _ := openArchived(t, fileSystem)
+	fileSystem.Capacity = minDefaultCheckpointLogBytes
+	requireNoError(t, s.Checkpoint(t.Context()))
+	if names, err := fileSystem.List(s.GetArchiveDirectory()); err != nil || len(names) > 0 {
+		t.Errorf("the archive holds %q with error %v, expected no file", names, err)
+	}
+}
+
+func TestRestoreDoesNotCountArchivedFilesAsFreeSpace(t *testing.T) {
+	fileSystem := memfs.New()
+	s, _, current := openArchived(t, fileSystem)
+	space, err := fileSystem.GetSpace("/")
+	requireNoError(t, errors.Join(err, s.Close()))
+	fileSystem.Capacity -= space.AvailableBytes
+	if err := Restore(s.options, s.GetArchiveDirectory()); !errors.Is(err, ErrNoSpace) {
+		t.Fatalf("Restore returned %v, expected %v", err, ErrNoSpace)
+	}
+	current.requireEqual(t, mustOpen(t, s.options))
+}

@@ -1,0 +1,51 @@
+# One server's incarnations cannot discard another's disk
+
+## Problem
+
+At 3ef1663 a restore was rehearsed on an isolated copy of the fleet, and one production server was then restored from that copy. Its set had
+a later ID for every server. The other 24 merged it, took their own disks for abandoned, formed a recovery quorum of discarded disks, and
+agreed that no coin existed. A wrong log position, incarnation count or clock in one heartbeat was also obeyed.
+
+## Whose word counts
+
+Only the chosen rows were built. The others were rejected by reasoning, or by the named test with the rule removed.
+
+| Option | Result |
+|---|---|
+| Discard once two peers show the ID | Gossip gives every ID 24 holders in one round trip. |
+| Merge only what two peers or the ID's own server show | An ID that reached one peer before its server was wiped keeps that peer in an epoch of its own for ever. |
+| **Merge from anyone, and decide only on vouched entries** | The vouch is a level on each entry, outside the epoch. |
+
+Three things followed that the first plan lacked:
+
+- A shared epoch no longer shows that a quorum would reveal the ID later, since peers may hold it by gossip alone. Catch-up counts only
+  vouchers (`serving_with_one_voucher`).
+- Sets of one epoch now differ, possibly for ever, so "send the set while it differs" would never stop. A heartbeat acknowledges the revision that it has merged.
+- A relay must not announce a number merely because a quorum vouches for it now. An aborted ID can gain its vouchers after a restored disk has
+  taken the same number with a lower horizon. Only the ID's own process knows that the quorum came first, so it marks the ID as established,
+  and that mark spreads like a vouch. A relay thus needs no heartbeat of the target, and reads no count from a peer.
+
+One peer may add 256 entries that no other shows, then one a minute. A hard limit would leave correct servers with different sets. By calculation, a
+server that sends different entries to all 24 peers for days can still grow the set past the size of a message; it must be stopped before then.
+
+## Foreign disks
+
+"It alone vouches for IDs of 7 servers" also fits an intact disk that was the only one to hear 7 aborted recoveries. An established ID has a
+quorum of vouchers, so the rule counts only those, as of the start of the set read. With 13 serving peers it ignores the others,
+so two disks from one rehearsal cannot cover for each other. A server shows its set in heartbeats only after this check.
+
+Withdrawing every lone vouch at each recovery was rejected: vouchers that reboot one after another could each withdraw a vouch that a catch-up has counted.
+
+## Keeping discarded data
+
+A copy would take seconds for 2.5 GB, on the path of every second restore of one snapshot. Segments are replaced by renames, so hard links keep
+their content once the log is switched. The documented disk has no space for two tables, so a checkpoint removes the links before it would fill the disk.
+
+## Clocks
+
+Following the second-highest peer leaves one clock ahead for ever, and that is usual: after a power loss, the first server to start leads.
+Wallets store the highest stamp of a vote, so a lead of 10 minutes would add 2.4 million needless repairs to every reboot. A leading clock
+therefore pauses, and a wallet stores a stamp that leads by over 5 s for its own server only.
+
+A wallet polls two servers. With one wrong clock among them, each answer made the audit due again: once because it was past the due stamp,
+once because it was far before it. An audit now needs two servers.
