@@ -5,12 +5,15 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"example.com/lodestone/internal/testenv"
 )
 
 // longTimeout bounds every step that is expected to succeed.
@@ -35,15 +38,18 @@ func runTests(m *testing.M) (err error) {
 	defer os.RemoveAll(scratchDirectory)
 	if binaryPath = os.Getenv(binaryVariable); binaryPath == "" {
 		binaryPath = filepath.Join(scratchDirectory, "lodestone")
-		if output, err := exec.Command("go", "build", "-o", binaryPath, "example.com/lodestone/cmd/lodestone").CombinedOutput(); err != nil {
+		if output, err := exec.Command("go", "build", testenv.GetRaceFlag(), "-o", binaryPath, "example.com/lodestone/cmd/lodestone").CombinedOutput(); err != nil {
 			return fmt.Errorf("build lodestone: %w\n%s", err, output)
 		}
 	}
 	if err := os.Setenv(binaryVariable, binaryPath); err != nil {
 		return err
 	}
-	m.Run()
-	return closeIdleFleets()
+	raceErr := testenv.CollectRaceReports(func() {
+		m.Run()
+		err = closeIdleFleets()
+	})
+	return errors.Join(err, raceErr)
 }
 
 func requireNoError(t testing.TB, err error) {

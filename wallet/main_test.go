@@ -12,6 +12,7 @@ import (
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/cli/servercmd"
 	"example.com/lodestone/internal/localfleet"
+	"example.com/lodestone/internal/testenv"
 	"example.com/lodestone/wallet"
 )
 
@@ -39,8 +40,10 @@ func TestMain(m *testing.M) {
 	defer os.RemoveAll(directory)
 	localFleet = must(localfleet.Create(filepath.Join(directory, "fleet"), localfleet.Options{}))
 	defer localFleet.Close()
-	startServers()
-	m.Run()
+	must(0, testenv.CollectRaceReports(func() {
+		startServers()
+		m.Run()
+	}))
 }
 
 // must returns value, or panics if err is not nil.
