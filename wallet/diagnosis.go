@@ -96,7 +96,10 @@ func (d *diagnosis) finish(lacksQuorum bool) string {
 	}
 	answerCount, serviceCount := countSince(&d.answers.answerTimes, since), countSince(&d.answers.serviceTimes, since)
 	quorumSize, timeout := quorum.Size(fleet.ServerCount).Quorum(), d.timeout.Round(time.Millisecond)
+	otherVersion, otherCount := d.connection.GetTransport().GetOtherVersion(d.startTime)
 	switch {
+	case answerCount < quorumSize && (answerCount+otherCount >= quorumSize || otherCount > max(answerCount, 1)):
+		return describeVersionMismatch(otherVersion, otherCount)
 	// A server that lacks a TCP connection still answers the probe, so it can be in both counts.
 	case localError != nil && serviceCount-failedCount < quorumSize && answerCount+failedCount >= quorumSize:
 		return localCause
@@ -114,6 +117,15 @@ func (d *diagnosis) finish(lacksQuorum bool) string {
 	default:
 		return fmt.Sprintf("%d of %d servers answered, but fewer than %d of them agreed", answerCount, fleet.ServerCount, quorumSize)
 	}
+}
+
+func describeVersionMismatch(serverVersion, serverCount int) string {
+	outdated := "this wallet's software"
+	if serverVersion < wire.Version {
+		outdated = "those servers"
+	}
+	return fmt.Sprintf("%d of %d servers use wire version %d and this wallet uses version %d, so %s must be upgraded",
+		serverCount, fleet.ServerCount, serverVersion, wire.Version, outdated)
 }
 
 // formatCause returns the clause that continues a sentence with cause, which may be empty.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"example.com/lodestone/internal/wire"
 )
 
 const (
@@ -46,9 +48,9 @@ func (h *health) getContactDuration(now time.Duration) time.Duration {
 	return now - time.Duration(h.contactStartedAt.Load())
 }
 
-// runHealthChecks records contact with a quorum, and logs each stall when it begins and ends. It returns when ctx ends.
+// runHealthChecks records contact with a quorum, and logs stalls and wallets' other wire versions, until ctx ends.
 func (p *process) runHealthChecks(ctx context.Context, running *runningNode) {
-	wasStalled := false
+	wasStalled, loggedVersions := false, map[uint32]bool{0: true}
 	for ticks := time.Tick(healthCheckInterval); waitForValue(ctx, ticks); {
 		if running.node.GetStatus().ServingPeers.With(p.self).Len() >= p.Fleet.Size().Quorum() {
 			p.health.recordContact(readBootClock())
@@ -60,5 +62,9 @@ func (p *process) runHealthChecks(ctx context.Context, running *runningNode) {
 			p.Logger.Info("the stalled commit has ended")
 		}
 		wasStalled = isStalled
+		if version := running.wallets.GetStats().OtherVersion; !loggedVersions[version] {
+			loggedVersions[version] = true
+			p.Logger.Warn("a wallet uses another wire version, and is not served", "wallet_wire_version", version, "wire_version", wire.Version)
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"example.com/lodestone/internal/monitor"
 	"example.com/lodestone/internal/server"
+	"example.com/lodestone/internal/wire"
 )
 
 const (
@@ -66,7 +67,7 @@ func (p *process) buildReport() *monitor.Report {
 	report := &monitor.Report{
 		Fleet: fmt.Sprintf("%x", p.Fleet.ID), Server: int(p.self), Version: getVersion(), State: monitor.StateLoading,
 		Time: p.WallClock(), UptimeSeconds: (readBootClock() - p.startedAt).Seconds(), ProcessID: os.Getpid(),
-		SnapshotAgeSeconds: p.readSnapshotAge(),
+		SnapshotAgeSeconds: p.readSnapshotAge(), WireVersion: wire.Version,
 	}
 	report.CPUSeconds, report.PeakRSSBytes = readResourceUsage()
 	if running := p.running.Load(); running != nil {

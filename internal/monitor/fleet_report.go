@@ -26,6 +26,8 @@ type ServerSummary struct {
 	Error   string `json:"error,omitempty"`
 	Version string `json:"version"`
 	Epoch   string `json:"epoch"`
+	// WireVersion is 0 if it is unknown or below 3.
+	WireVersion int `json:"wire_version,omitempty"`
 	// CatchUpProgress runs from 0 to 1 in StateCatchUp.
 	CatchUpProgress float64 `json:"catch_up_progress"`
 	Coins           int     `json:"coins"`
@@ -144,6 +146,7 @@ func (s *ServerSummary) fetch(ctx context.Context, fleetID string) map[int][]str
 		s.Error = fmt.Sprintf("unknown state %.32q", report.State)
 	default:
 		node := &report.Node
+		s.WireVersion = report.WireVersion
 		s.generationSum, s.voteCount = node.Coins.GenerationSum, int64(node.Coins.Votes)
 		s.hasJustReturned = report.ContactSeconds < ReturnDuration.Seconds()
 		s.State, s.Version, s.UptimeSeconds, s.AddressError = report.State, report.Version, report.UptimeSeconds, report.AddressError

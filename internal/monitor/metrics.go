@@ -153,7 +153,7 @@ func collectCounters(output chan<- prometheus.Metric, report *Report) {
 	collect("fixes", "Coins in fix requests; every result but pass is a refusal.", "result", fixResults)
 	collect("refusals", "Frames and messages that were not served.", "reason", values{
 		"unknown_key": totals.UnknownKeyFrames, "malformed": totals.MalformedRequests + totals.MalformedPeerMessages, "rate_limited": totals.RateLimitedFrames,
-		"busy": totals.BusyReplies, "relay_overloaded": totals.DroppedFrames,
+		"busy": totals.BusyReplies, "wire_version": report.WalletTraffic.OtherVersionPackets, "relay_overloaded": totals.DroppedFrames,
 	})
 	collect("tickets", "Repair tickets.", "event", values{
 		"issued": totals.TicketsIssued, "checked": totals.TicketsChecked, "expired": totals.TicketsExpired, "invalid": totals.TicketsInvalid,

@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
+
+	"example.com/lodestone/internal/wire"
 )
 
 // Problem is one way in which a fleet is not healthy.
@@ -35,13 +37,18 @@ func listProblems(report *FleetReport) []Problem {
 	default:
 		addWarning("Degraded: %d not serving, so the counts of coins are lower bounds", len(report.Servers)-report.ServingCount)
 	}
+	if indexes := report.ListServers(func(server ServerSummary) bool {
+		return slices.Contains(reportedStates, server.State) && server.WireVersion != wire.Version
+	}); len(indexes) > 0 {
+		addCritical("Servers %v do not use this program's wire version, %d: servers and wallets talk only within one version", indexes, wire.Version)
+	}
 	if stalled := report.ListServers(func(server ServerSummary) bool { return server.State == StateStalled }); len(stalled) > 0 {
 		addCritical("Stalled disks, whose syncs do not return: servers %v", stalled)
 	}
 	if index := slices.IndexFunc(report.Servers, func(server ServerSummary) bool {
 		return server.State == StateServing && server.LivePeers < report.ServingCount-1
 	}); index >= 0 {
-		addWarning("Server %d hears only %d of the %d others that serve: check the peer ports, and that all run one wire version",
+		addWarning("Server %d hears only %d of the %d others that serve: check the peer ports",
 			index, report.Servers[index].LivePeers, report.ServingCount-1)
 	}
 	for _, server := range report.Servers {

@@ -49,6 +49,8 @@ type Report struct {
 	Server  int    `json:"server"`
 	Version string `json:"version"`
 	State   State  `json:"state"`
+	// WireVersion is absent before version 3.
+	WireVersion int `json:"wire_version"`
 	// Time is the server's wall clock, which the protocol does not use.
 	Time           time.Time `json:"time"`
 	UptimeSeconds  float64   `json:"uptime_seconds"`

@@ -16,6 +16,7 @@ import (
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/vfs/memfs"
+	"example.com/lodestone/internal/wire"
 )
 
 const testTimeout = 20 * time.Second
@@ -45,7 +46,7 @@ func startTestFleet(t testing.TB) *testFleet {
 		if err != nil {
 			t.Fatal(err)
 		}
-		s := &testServer{coins: coins, report: Report{Fleet: testFleetID, Server: index, State: StateServing, ContactSeconds: 3600}}
+		s := &testServer{coins: coins, report: Report{Fleet: testFleetID, Server: index, State: StateServing, ContactSeconds: 3600, WireVersion: wire.Version}}
 		s.Server = httptest.NewUnstartedServer(s.wrapHandler(NewHandler(Source{
 			Metrics: NewMetrics(), GetFleet: func() *fleet.Fleet { return f.description },
 			GetReport: s.getReport, GetCoinScanner: func() CoinScanner { return coins },
@@ -217,7 +218,8 @@ func TestProblemsNameTheirCause(t *testing.T) {
 		{13, ServerSummary{}, "No spare server", true},
 		{18, ServerSummary{}, "if 6 more fail", true},
 		{19, ServerSummary{}, "6 not serving", false},
-		{25, ServerSummary{State: StateServing, LivePeers: 12}, "hears only 12 of the 24", false},
+		{25, ServerSummary{State: StateServing, LivePeers: 24}, "[0] do not use this program's wire version", true},
+		{25, ServerSummary{State: StateServing, LivePeers: 12, WireVersion: wire.Version}, "hears only 12 of the 24", false},
 		{25, ServerSummary{RollbackConflicts: 1, FencedCoins: 1}, "Rollback bound exceeded", true},
 		{25, ServerSummary{RollbackConflicts: 1, HasConflict: true}, "Servers disagree", true},
 		{25, ServerSummary{AddressError: "\x1b[2J"}, `address: "\x1b[2J"`, true},

@@ -43,6 +43,7 @@ type ClientOptions struct {
 type Client struct {
 	counters
 	options  ClientOptions
+	network  string
 	handle   func(wire.Envelope)
 	servers  []remoteServer
 	shards   []*clientShard
@@ -53,6 +54,8 @@ type Client struct {
 	indexMutex       sync.Mutex
 	// slowProgressAt is the monotonicTime at which a stream last advanced in a packet that took over receiptInterval.
 	slowProgressAt atomic.Int64
+	// staleStreamAt is the monotonicTime at which an established connection last proved to be dead.
+	staleStreamAt atomic.Int64
 	// backloggedCount counts the receivers that are handling at least minBacklog datagrams.
 	backloggedCount atomic.Int32
 
@@ -64,8 +67,10 @@ type Client struct {
 }
 
 type remoteServer struct {
-	host *hostAddress
-	path pathSelector
+	index   coin.ServerIndex
+	host    *hostAddress
+	path    pathSelector
+	version versionHint
 	// failure is nil if the server has answered since the last one.
 	failure atomic.Pointer[sendFailure]
 }
@@ -75,16 +80,15 @@ type remoteServer struct {
 // handle for each received envelope, from several goroutines; handle must not
 // retain the Frame or call Close.
 func NewClient(addresses []string, options ClientOptions, handle func(wire.Envelope)) (*Client, error) {
-	c := &Client{options: options, handle: handle, servers: make([]remoteServer, len(addresses))}
+	c := &Client{options: options, network: "udp4", handle: handle, servers: make([]remoteServer, len(addresses))}
 	c.aborted, c.abort = context.WithCancel(context.Background())
 	c.draining, c.startDraining = context.WithCancel(c.aborted)
 	c.resolver.ctx, c.resolver.lookUp, c.resolver.onLookup = c.draining, lookUpHost, c.indexAddresses
-	network := "udp4"
 	for index, address := range addresses {
 		server := &c.servers[index]
-		server.host, server.path.evidence = c.resolver.newHostAddress(address), &c.evidence
+		server.index, server.host, server.path.evidence = coin.ServerIndex(index), c.resolver.newHostAddress(address), &c.evidence
 		if literals := server.host.listAddresses(); len(literals) == 0 || !literals[0].Addr().Is4() {
-			network = "udp"
+			c.network = "udp"
 		}
 	}
 	c.indexAddresses()
@@ -93,15 +97,13 @@ func NewClient(addresses []string, options ClientOptions, handle func(wire.Envel
 		return c, nil
 	}
 	for range max(options.SocketCount, 1) {
-		socket, err := listenUDP(network, nil, &c.counters)
+		socket, err := c.openSocket()
 		if err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
-		socket.onSendError = c.recordDatagramError
 		shard := newClientShard(c, socket)
 		c.shards = append(c.shards, shard)
 		c.senders.Go(shard.sendDatagrams)
-		c.receivers.Go(func() { socket.receive(1, c.handleDatagrams) })
 	}
 	return c, nil
 }
@@ -130,7 +132,8 @@ func (c *Client) recordDatagramError(address netip.AddrPort, err error) {
 	}
 }
 
-func (c *Client) handleDatagrams(packets []wire.Packet) {
+func (c *Client) handleDatagrams(socket *clientSocket, packets []wire.Packet) {
+	var senders quorum.Set
 	serversByAddress := *c.serversByAddress.Load()
 	for index := range packets {
 		source := packets[index].Endpoint.Address
@@ -141,8 +144,11 @@ func (c *Client) handleDatagrams(packets []wire.Packet) {
 			server.path.recordDatagramReply()
 			server.host.preferAddress(source)
 			server.clearError(true)
+			server.version.recordPacket(packets[index].Data)
+			senders = senders.With(server.index)
 		}
 	}
+	socket.recordReplies(senders)
 	isBacklogged := len(packets) >= minBacklog
 	if isBacklogged {
 		c.backloggedCount.Add(1)
@@ -209,8 +215,8 @@ func (c *Client) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	if selected.useDatagram {
 		shard.enqueueDatagram(server, packet)
 	}
-	if selected.usePing {
-		shard.enqueueDatagram(server, buildPing(len(packet)))
+	if selected.usePing || !c.options.IsStreamOnly && c.servers[server].version.needsPing() {
+		shard.enqueueDatagram(server, buildPing(min(len(packet), wire.MaxDatagramSize)))
 	}
 }
 
@@ -227,9 +233,7 @@ func (c *Client) Close() error {
 	c.abort()
 	var err error
 	for _, shard := range c.shards {
-		if shard.socket != nil {
-			err = errors.Join(err, shard.socket.Close())
-		}
+		err = errors.Join(err, shard.sockets.closeSockets())
 	}
 	c.receivers.Wait()
 	return err

@@ -22,8 +22,9 @@ const (
 // clientShard is one UDP socket of a Client with its TCP connections.
 type clientShard struct {
 	client *Client
-	socket *udpSocket
-	wakeup chan struct{}
+	// sockets belongs to sendDatagrams while that runs.
+	sockets socketPair
+	wakeup  chan struct{}
 
 	mutex sync.Mutex
 	// datagrams and streams are indexed by server. A stream is nil until its first packet.
@@ -32,9 +33,9 @@ type clientShard struct {
 	isClosed  bool
 }
 
-func newClientShard(client *Client, socket *udpSocket) *clientShard {
+func newClientShard(client *Client, socket *clientSocket) *clientShard {
 	return &clientShard{
-		client: client, socket: socket, wakeup: make(chan struct{}, 1),
+		client: client, sockets: socketPair{current: socket}, wakeup: make(chan struct{}, 1),
 		datagrams: make([][][]byte, len(client.servers)), streams: make([]*clientStream, len(client.servers)),
 	}
 }
@@ -106,7 +107,7 @@ func (s *clientShard) sendDatagrams() {
 			isActive = false
 		}
 		batch = s.takeDatagrams(batch[:0])
-		s.socket.send(batch)
+		s.sockets.sendBatch(s.client, batch)
 		clear(batch)
 	}
 }

@@ -22,9 +22,13 @@ const (
 	// maxTimeoutExtensions is how often that timeout restarts while other connections
 	// fill the network link, which can starve one of them for many seconds.
 	maxTimeoutExtensions = 5
+	// staleCheckInterval is how often a connection that awaits a reply is checked for a lost NAT mapping or a changed address.
+	staleCheckInterval = time.Second
 )
 
 var packetHashSeed = maphash.MakeSeed()
+
+var errStaleConnection = errors.New("the connection no longer reaches the server")
 
 // clientStream is the queue for one server's TCP connection, which it dials on demand.
 type clientStream struct {
@@ -37,6 +41,10 @@ type clientStream struct {
 	unacknowledged []uint64
 	// acknowledgedCount is the count of the connection's last receipt.
 	acknowledgedCount uint64
+	// repliedAt is when the connection last delivered bytes, or 0.
+	repliedAt monotonicTime
+	// unanswered holds the framed packets that were written after repliedAt, if that is not 0.
+	unanswered []byte
 	// isAwaitingReply is set while the connection has a read deadline.
 	isAwaitingReply bool
 	// incompleteSince is when the reply that is now arriving started, or 0.
@@ -63,12 +71,13 @@ func (s *clientStream) enqueuePacket(packet []byte) {
 	signal(s.queue.wakeup)
 }
 
-// discardQueue forgets the packets of a lost connection or a failed dial.
-func (s *clientStream) discardQueue() {
+// resetConnection forgets a lost connection or a failed dial, and returns its unanswered and its queued packets, framed.
+func (s *clientStream) resetConnection() (packets []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queue.discard()
+	packets, s.unanswered, s.repliedAt = append(s.unanswered, s.queue.discard()...), nil, 0
 	s.unacknowledged, s.acknowledgedCount, s.isAwaitingReply, s.incompleteSince, s.slowProgressAt = nil, 0, false, 0, 0
+	return packets
 }
 
 // isTransferring reports whether a packet is on its way in either direction, or a slow one has just arrived.
@@ -93,12 +102,17 @@ func (s *clientStream) maintainConnection() {
 			continue
 		}
 		connection, err := s.server.host.dialStream(c.aborted, streamReplyTimeout)
+		hasReply := false
 		if err != nil {
 			s.server.recordError(err)
+		} else {
+			hasReply, err = s.useConnection(connection)
 		}
-		hasReply := err == nil && s.useConnection(connection)
-		s.discardQueue()
-		if hasReply {
+		if packets := s.resetConnection(); hasReply {
+			// The packets get one new connection, unless the server has received them and is silent.
+			for ; len(packets) > 0 && !errors.Is(err, os.ErrDeadlineExceeded) && c.draining.Err() == nil; packets = packets[getFramedSize(packets):] {
+				s.enqueuePacket(packets[prefixSize:getFramedSize(packets)])
+			}
 			delay = backoff{}
 			continue
 		}
@@ -109,35 +123,44 @@ func (s *clientStream) maintainConnection() {
 	}
 }
 
-// useConnection carries the queue until connection closes, and reports whether the server sent anything.
-func (s *clientStream) useConnection(connection net.Conn) (hasReply bool) {
+// useConnection carries the queue until connection closes. It returns whether the server sent anything, and the read error.
+func (s *clientStream) useConnection(connection net.Conn) (hasReply bool, err error) {
 	c := s.client
 	defer context.AfterFunc(c.aborted, func() { _ = connection.Close() })()
 	write := writerFunc(func(batch []byte) error { return s.writeBatch(connection, batch) })
-	read := readerFunc(func(buffer []byte) (int, error) { return s.readBytes(connection, buffer) })
+	read := readerFunc(func(buffer []byte) (int, error) { return s.readBytes(connection, buffer, hasReply) })
 	c.runStream(c.draining, connection, s.queue, write, func() {
-		_ = c.readMessages(read, idleReadSize, wire.MaxPacketSize, func(messages [][]byte, heldSize int) {
+		err = c.readMessages(read, idleReadSize, wire.MaxPacketSize, func(messages [][]byte, heldSize int) {
 			hasReply = true
 			s.server.clearError(false)
 			s.recordProgress(connection, messages, heldSize > 0)
 			for _, message := range messages {
 				if !isControlPacket(message, kindReceipt) {
 					s.server.path.recordStreamReply()
+					s.server.version.recordPacket(message)
 					c.handlePacket(message)
 				}
 			}
 		})
 	})
-	return hasReply
+	return hasReply, err
 }
 
 func (s *clientStream) writeBatch(connection net.Conn, batch []byte) error {
 	s.mutex.Lock()
+	if s.repliedAt != 0 && len(s.unanswered)+len(batch) <= clientQueueLimit {
+		s.unanswered = append(s.unanswered, batch...)
+	}
+	// An idle connection has probably died with the one that was found dead meanwhile.
+	isStale := !s.isAwaitingReply && s.repliedAt != 0 && int64(s.repliedAt+staleCheckInterval) < s.client.staleStreamAt.Load()
 	if !s.isAwaitingReply {
 		s.isAwaitingReply = true
-		_ = connection.SetReadDeadline(time.Now().Add(streamReplyTimeout))
+		_ = connection.SetReadDeadline(time.Now().Add(staleCheckInterval))
 	}
 	s.mutex.Unlock()
+	if isStale {
+		return errStaleConnection
+	}
 	for len(batch) > 0 {
 		size := int64(len(batch))
 		if !s.client.options.MergePackets {
@@ -151,13 +174,20 @@ func (s *clientStream) writeBatch(connection net.Conn, batch []byte) error {
 	return nil
 }
 
-func (s *clientStream) readBytes(connection net.Conn, buffer []byte) (int, error) {
-	for extensionCount := 0; ; extensionCount++ {
+func (s *clientStream) readBytes(connection net.Conn, buffer []byte, hasReply bool) (int, error) {
+	for silence := staleCheckInterval; ; silence += staleCheckInterval {
 		size, err := connection.Read(buffer)
-		if !errors.Is(err, os.ErrDeadlineExceeded) || extensionCount == maxTimeoutExtensions || !s.client.isLinkSaturated() {
+		switch {
+		case !errors.Is(err, os.ErrDeadlineExceeded) || silence == (1+maxTimeoutExtensions)*streamReplyTimeout:
+			return size, err
+		case s.client.isLinkSaturated():
+		case hasReply && isRetransmitting(connection):
+			s.client.staleStreamAt.Store(int64(readClock()))
+			return size, errStaleConnection
+		case silence%streamReplyTimeout == 0:
 			return size, err
 		}
-		_ = connection.SetReadDeadline(time.Now().Add(streamReplyTimeout))
+		_ = connection.SetReadDeadline(time.Now().Add(staleCheckInterval))
 	}
 }
 
@@ -166,6 +196,7 @@ func (s *clientStream) recordProgress(connection net.Conn, messages [][]byte, is
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := readClock()
+	s.repliedAt, s.unanswered = now, nil
 	isSlow := s.incompleteSince != 0 && now-s.incompleteSince >= receiptInterval
 	for _, message := range messages {
 		if count, ok := parseReceipt(message); ok {
@@ -185,7 +216,7 @@ func (s *clientStream) recordProgress(connection net.Conn, messages [][]byte, is
 	}
 	var deadline time.Time
 	if s.isAwaitingReply = isIncomplete || len(s.unacknowledged) > 0; s.isAwaitingReply {
-		deadline = time.Now().Add(streamReplyTimeout)
+		deadline = time.Now().Add(staleCheckInterval)
 	}
 	_ = connection.SetReadDeadline(deadline)
 }

@@ -10,7 +10,8 @@ import (
 // never reaches a handler. Its second byte is its kind.
 const (
 	controlMarker = 0
-	// A server answers a ping datagram, which may be padded, with a pong.
+	// A server answers a ping datagram, which may be padded, and any packet of another
+	// wire version with a pong. That has the server's version, and keeps its format in all later ones.
 	kindPing = 1
 	kindPong = 2
 	// A receipt has the number of large packets that the server has read from a stream, as a uvarint.
@@ -19,7 +20,7 @@ const (
 	controlHeaderSize = 2
 )
 
-var pongPacket = []byte{controlMarker, kindPong}
+var pongPacket = []byte{controlMarker, kindPong, wire.Version}
 
 func isControlPacket(packet []byte, kind byte) bool {
 	return len(packet) >= controlHeaderSize && packet[0] == controlMarker && packet[1] == kind
@@ -29,7 +30,15 @@ func isControlPacket(packet []byte, kind byte) bool {
 func isLargePacket(packet []byte) bool { return len(packet) > wire.MaxDatagramSize }
 
 func buildPing(size int) []byte {
-	return append([]byte{controlMarker, kindPing}, make([]byte, max(size-controlHeaderSize, 0))...)
+	return append([]byte{controlMarker, kindPing}, make([]byte, max(size, len(pongPacket))-controlHeaderSize)...)
+}
+
+// parsePong returns the wire version of a pong's sender. Only version 2 omits it.
+func parsePong(packet []byte) (version byte, ok bool) {
+	if len(packet) > controlHeaderSize {
+		return packet[controlHeaderSize], isControlPacket(packet, kindPong)
+	}
+	return 2, isControlPacket(packet, kindPong)
 }
 
 func buildReceipt(largePacketCount uint64) []byte {

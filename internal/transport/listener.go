@@ -121,14 +121,14 @@ func limitConcurrency(maxCallCount int, handle func([]wire.Packet)) func([]wire.
 	}
 }
 
-// answerPings returns the packets that are not pings.
+// answerPings returns the packets that are neither pings nor of another wire version.
 func answerPings(socket *udpSocket, packets []wire.Packet) []wire.Packet {
 	return slices.DeleteFunc(packets, func(packet wire.Packet) bool {
-		isPing := isControlPacket(packet.Data, kindPing)
-		if isPing {
-			socket.send([]wire.Packet{{Endpoint: packet.Endpoint, Data: pongPacket}})
+		needsPong := isControlPacket(packet.Data, kindPing) || socket.counters.needsVersionReply(packet.Data)
+		if needsPong {
+			socket.send([]wire.Packet{{Endpoint: packet.Endpoint, Data: pongPacket[:min(len(packet.Data), len(pongPacket))]}})
 		}
-		return isPing
+		return needsPong
 	})
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -39,6 +40,8 @@ type peerLink struct {
 	peer    coin.ServerIndex
 	queue   *writeQueue
 	address atomic.Pointer[hostAddress]
+	// protocol is the ALPN name, a string, of the last handshake.
+	protocol atomic.Value
 	// isUnreachable is set from a failed dial or a lost connection until the
 	// next connection, so that a returning peer receives no stale backlog.
 	isUnreachable atomic.Bool
@@ -74,6 +77,9 @@ func (p *Peers) establishLink(connection net.Conn, startTLS func(net.Conn, *tls.
 		return
 	}
 	link := p.links[p.config.findPeer(secure.ConnectionState())]
+	if !link.checkProtocol(cmp.Or(secure.ConnectionState().NegotiatedProtocol, raw.refusedProtocol)) {
+		return
+	}
 	if link.peer < p.config.Self {
 		if _, err := io.ReadFull(secure, make([]byte, prefixSize)); err != nil {
 			return

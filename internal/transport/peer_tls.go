@@ -15,6 +15,9 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
+// peerProtocolFormat is the ALPN name of a link, with the wire version and the fleet ID.
+const peerProtocolFormat = "lodestone-peer-%d/%x"
+
 var errUnknownPeer = errors.New("the peer's key is not pinned in the fleet file")
 
 // newPeerTLSConfig returns the configuration for both ends of a link. The
@@ -26,10 +29,10 @@ func newPeerTLSConfig(config *PeerConfig) (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the peer certificate: %w", err)
 	}
-	return &tls.Config{
+	tlsConfig := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: config.SigningKey}},
-		NextProtos:                  []string{fmt.Sprintf("lodestone-peer-%d/%x", wire.Version, config.Fleet)},
+		NextProtos:                  []string{fmt.Sprintf(peerProtocolFormat, wire.Version, config.Fleet)},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // VerifyConnection pins the key.
 		SessionTicketsDisabled:      true,
@@ -40,7 +43,33 @@ func newPeerTLSConfig(config *PeerConfig) (*tls.Config, error) {
 			}
 			return nil
 		},
-	}, nil
+	}
+	// Negotiating no protocol lets the handshake authenticate a peer of another release, which checkProtocol then refuses.
+	tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		connection, ok := hello.Conn.(*bufferedConnection)
+		if !ok || len(hello.SupportedProtos) == 0 || slices.Contains(hello.SupportedProtos, tlsConfig.NextProtos[0]) {
+			return tlsConfig, nil
+		}
+		accepting := tlsConfig.Clone()
+		accepting.NextProtos, connection.refusedProtocol = nil, hello.SupportedProtos[0]
+		return accepting, nil
+	}
+	return tlsConfig, nil
+}
+
+// checkProtocol reports whether the peer's protocol, which may be empty, has this server's wire version and fleet. It logs each new mismatch.
+func (l *peerLink) checkProtocol(protocol string) bool {
+	isExpected := protocol == l.peers.tlsConfig.NextProtos[0]
+	if protocol != "" && l.protocol.Swap(protocol) != protocol && !isExpected {
+		var version int
+		var fleetID []byte
+		if _, _ = fmt.Sscanf(protocol, peerProtocolFormat, &version, &fleetID); version == wire.Version {
+			l.peers.config.Logger.Error("a peer has the fleet file of another fleet", "peer", l.peer, "peer_fleet", fmt.Sprintf("%x", fleetID))
+		} else {
+			l.peers.config.Logger.Error("a peer uses another wire version; upgrade the older server", "peer", l.peer, "peer_wire_version", version, "wire_version", wire.Version)
+		}
+	}
+	return isExpected
 }
 
 // findPeer returns the index of the other server whose key state presents, or -1.
@@ -59,6 +88,8 @@ const systemCallSize = 256 << 10
 type bufferedConnection struct {
 	net.Conn
 	reader *bufio.Reader
+	// refusedProtocol is the ALPN name that the dialing end offered instead of this server's.
+	refusedProtocol string
 
 	// mutex orders writeBatch with the alerts that TLS writes while it reads.
 	mutex      sync.Mutex

@@ -55,7 +55,12 @@ func (q *writeQueue) isEmpty() bool {
 	return len(q.buffer) == 0
 }
 
-func (q *writeQueue) discard() { q.totalBytes.Add(-int64(len(q.swap(nil)))) }
+// discard empties q and returns its bytes.
+func (q *writeQueue) discard() []byte {
+	queued := q.swap(nil)
+	q.totalBytes.Add(-int64(len(queued)))
+	return queued
+}
 
 // writeBatches passes everything in queue to writer in one call each time it is
 // woken, and a last time when ctx ends. It returns the first write error.

@@ -24,3 +24,14 @@ func limitUnsentBytes(connection net.Conn) {
 		_ = setSocketOption(socket, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsentLimit)
 	}
 }
+
+// isRetransmitting reports whether the kernel's retransmission timer has expired since the peer last acknowledged data.
+// The kernel of a busy or paused server still acknowledges.
+func isRetransmitting(connection net.Conn) bool {
+	var info *unix.TCPInfo
+	socket, ok := connection.(syscall.Conn)
+	return ok && controlSocket(socket, func(descriptor int) (err error) {
+		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		return err
+	}) == nil && info.Retransmits+info.Probes > 0
+}

@@ -8,3 +8,6 @@ import "net"
 func getDescriptorLimit() int { return 10240 }
 
 func limitUnsentBytes(net.Conn) {}
+
+// isRetransmitting assumes that a silent connection is lost. If the server is only slow, that costs one new connection.
+func isRetransmitting(net.Conn) bool { return true }

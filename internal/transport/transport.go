@@ -33,12 +33,16 @@ type Stats struct {
 	Dropped uint64 `json:"dropped"`
 	// EvictedStreams counts the wallet connections that were closed for lack of a slot or of memory.
 	EvictedStreams uint64 `json:"evicted_streams"`
+	// OtherVersionPackets counts the packets of other wire versions. OtherVersion is that of the latest.
+	OtherVersionPackets uint64 `json:"other_version_packets,omitempty"`
+	OtherVersion        uint32 `json:"other_version,omitempty"`
 }
 
 type counters struct {
 	datagramsSent, datagramsReceived, datagramBatches        atomic.Uint64
 	streamWrites, streamBytesSent, messagesReceived, dropped atomic.Uint64
-	evictedStreams                                           atomic.Uint64
+	otherVersion                                             atomic.Uint32
+	evictedStreams, otherVersionPackets                      atomic.Uint64
 }
 
 // GetStats returns the totals so far.
@@ -46,6 +50,7 @@ func (c *counters) GetStats() Stats {
 	return Stats{
 		c.datagramsSent.Load(), c.datagramsReceived.Load(), c.datagramBatches.Load(),
 		c.streamWrites.Load(), c.streamBytesSent.Load(), c.messagesReceived.Load(), c.dropped.Load(), c.evictedStreams.Load(),
+		c.otherVersionPackets.Load(), c.otherVersion.Load(),
 	}
 }
 

@@ -52,7 +52,7 @@ func dialTestStreamFrom(t testing.TB, source net.IP, address string) net.Conn {
 // requireEcho sends a request on connection and reads its echo.
 func requireEcho(t testing.TB, connection net.Conn) {
 	t.Helper()
-	request := appendMessage(nil, []byte("request"))
+	request := appendMessage(nil, []byte("a length that is no wire version"))
 	_, _ = connection.Write(request)
 	if _, err := io.ReadFull(connection, request); err != nil {
 		t.Fatalf("no reply to %s: %v", connection.LocalAddr(), err)

@@ -66,7 +66,11 @@ func (s *walletStream) readPackets(idleTimeout time.Duration, handle func([]wire
 	_ = s.table.counters.readMessages(s.connection, idleReadSize, wire.MaxPacketSize, func(messages [][]byte, heldSize int) {
 		now, previousCount := readClock(), largePacketCount
 		for _, message := range messages {
-			packets = append(packets, wire.Packet{Endpoint: s.endpoint, Data: message})
+			if s.table.counters.needsVersionReply(message) {
+				s.enqueuePacket(pongPacket)
+			} else {
+				packets = append(packets, wire.Packet{Endpoint: s.endpoint, Data: message})
+			}
 			if isLargePacket(message) {
 				largePacketCount++
 			}

@@ -1,0 +1,50 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/lodestone/wallet"
+)
+
+// dropEstablishedFlows makes the router silently drop every flow that exists now. generation counts the calls, from 1.
+func (r *router) dropEstablishedFlows(generation int) {
+	r.runShell(fmt.Sprintf(`nft 'flush chain filter forward
+		add rule filter forward ct state new ct mark 0 ct mark set %[1]d
+		add rule filter forward ct mark != %[1]d counter drop'`, generation))
+}
+
+func TestEachCallSucceedsAfterTheNATLosesItsFlows(t *testing.T) {
+	runBehindRouter(t, func(r *router) {
+		payer, w := r.newWallet(), r.createWallet(r.description)
+		payer.mintCoins(202)
+		// A payment of one coin travels by UDP, and one of 100 by TCP.
+		w.receivePayment(payer.sendCoins(1), wallet.OutcomeSaved)
+		w.receivePayment(payer.sendCoins(100), wallet.OutcomeSaved)
+		small, large := payer.sendCoins(1), payer.sendCoins(100)
+		type result interface{ Err() error }
+		for index, call := range []func(context.Context) (result, error){
+			func(ctx context.Context) (result, error) {
+				return w.Receive(ctx, wallet.ReceiveRequest{Payment: small})
+			},
+			func(ctx context.Context) (result, error) { return w.PreviewPayment(ctx, large) },
+			func(ctx context.Context) (result, error) {
+				return w.Receive(ctx, wallet.ReceiveRequest{Payment: large})
+			},
+			func(ctx context.Context) (result, error) { return w.Repair(ctx, wallet.RepairRequest{}) },
+			func(ctx context.Context) (result, error) { return w.Check(ctx, wallet.CheckRequest{}) },
+		} {
+			r.dropEstablishedFlows(index + 1)
+			start := time.Now()
+			outcome, err := call(r.newContext(5 * time.Second)) // Only then does a silent TCP connection time out by itself.
+			t.Logf("call %d took %v", index, time.Since(start))
+			requireNoError(t, err)
+			requireNoError(t, outcome.Err())
+			if r.readCounter("nft list chain filter forward", "packets") == 0 {
+				t.Errorf("call %d used no stale flow", index)
+			}
+		}
+	})
+}

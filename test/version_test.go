@@ -1,0 +1,80 @@
+//go:build unix
+
+package test
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/wire"
+)
+
+// startOtherRelease answers the datagrams at the address of a stopped server that start with prefix with reply.
+func (f *testFleet) startOtherRelease(server int, prefix byte, reply []byte) (stop func() error) {
+	socket, err := net.ListenPacket("udp", f.Description.Servers[server].Address)
+	requireNoError(f.t, err)
+	go func() {
+		packet := make([]byte, wire.MaxDatagramSize)
+		for _, source, err := socket.ReadFrom(packet); err == nil; _, source, err = socket.ReadFrom(packet) {
+			if packet[0] == prefix {
+				_, _ = socket.WriteTo(reply, source)
+			}
+		}
+	}()
+	return socket.Close
+}
+
+func TestWalletNamesAnotherWireVersion(t *testing.T) {
+	f := acquireFleet(t)
+	w := f.newWallet()
+	w.mintCoins(1)
+	w.closeWallet()
+	f.killServers()
+	for _, test := range []struct {
+		serverCount int
+		prefix      byte
+		reply       []byte
+		expected    string
+	}{
+		{25, 0, []byte{0, 2}, "25 of 25 servers use wire version 2 and this wallet uses version 3, so those servers"},
+		{13, wire.Version, []byte{0, 2, 4}, "13 of 25 servers use wire version 4 and this wallet uses version 3, so this wallet's"},
+		{1, wire.Version, []byte{0, 2, 4}, "fewer than 13 servers were reachable"},
+	} {
+		var stops []func() error
+		for server := range test.serverCount {
+			stops = append(stops, f.startOtherRelease(server, test.prefix, test.reply))
+		}
+		if output := f.runCommand(cli.ExitNoQuorum, w.buildArguments("check", "--timeout", refusalTimeout.String())...); !strings.Contains(output, test.expected) {
+			t.Errorf("output = %q, expected %q", output, test.expected)
+		}
+		for _, stop := range stops {
+			requireNoError(t, stop())
+		}
+	}
+}
+
+func TestServerAnswersTheRequestsOfALaterRelease(t *testing.T) {
+	f := acquireFleet(t)
+	owned := f.newWallet().mintCoins(1)[0]
+	for expected, plaintext := range map[wire.Status][]byte{
+		wire.StatusOK:          slices.Concat(new(buildCheck(owned.Coin)).Append(nil), []byte("new field")),
+		wire.StatusUnsupported: {100, 1, 2, 3},
+	} {
+		session, frame := channel.NewKeyedSession(owned.Coin, owned.getNumber(0), drawNonce(), plaintext)
+		socket, packet := f.dialServer(0), make([]byte, wire.MaxDatagramSize)
+		_, writeErr := socket.Write(buildPacket(0, frame))
+		deadlineErr := socket.SetDeadline(time.Now().Add(longTimeout))
+		size, err := socket.Read(packet)
+		requireNoError(t, errors.Join(writeErr, deadlineErr, err, socket.Close()))
+		reply, err := session.OpenReply(nil, slices.Collect(wire.ParseEnvelopes(packet[:size]))[0].Frame)
+		if err != nil || reply[0] != plaintext[0] || wire.Status(reply[1]) != expected {
+			t.Errorf("reply %x with error %v, expected operation %d and status %d", reply, err, plaintext[0], expected)
+		}
+	}
+}
