@@ -1,0 +1,5 @@
+package main
+
+import "example.com/lodestone/internal/testenv"
+
+func init() { testenv.WaitForFleetSlot() }

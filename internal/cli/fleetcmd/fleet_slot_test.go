@@ -1,0 +1,5 @@
+package fleetcmd_test
+
+import "example.com/lodestone/internal/testenv"
+
+func init() { testenv.WaitForFleetSlot() }

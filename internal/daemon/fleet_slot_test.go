@@ -1,0 +1,5 @@
+package daemon_test
+
+import "example.com/lodestone/internal/testenv"
+
+func init() { testenv.WaitForFleetSlot() }

@@ -1,0 +1,5 @@
+package wallet_test
+
+import "example.com/lodestone/internal/testenv"
+
+func init() { testenv.WaitForFleetSlot() }
