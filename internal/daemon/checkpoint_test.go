@@ -25,6 +25,7 @@ func TestStormIsARecoveryOrAHighRepairRate(t *testing.T) {
 	} {
 		status.Phase = step.phase
 		status.Counters.Requests[step.op] += step.requestCount
+		status.Counters.TicketsIssued = status.Counters.Requests[wire.OpTicket]
 		if isStorm := detector.update(&status, time.Duration(second+1)*time.Second); isStorm != step.isStorm {
 			t.Errorf("%+v: update returned %t", step, isStorm)
 		}

@@ -70,6 +70,12 @@ type testWallet struct {
 	// requestCounts counts the transmissions by operation.
 	requestCounts [wire.OpCount]int
 	polledServers quorum.Set
+	// expiredTicketCount counts the tickets that the wallet has discarded.
+	expiredTicketCount int
+	// carryPacket calls deliver for each copy of a packet to or from server that arrives.
+	carryPacket func(server coin.ServerIndex, size int, deliver func())
+	// linkIdleAt is the time until which every stream counts as slow.
+	linkIdleAt time.Duration
 	// onSend and onReply may be nil.
 	onSend  func(packet []byte)
 	onReply func(reply *wire.Reply)
@@ -109,9 +115,10 @@ func (f *walletFleet) listSavedEntries(ids ...coin.ID) (entries []client.Entry) 
 // openWallet returns a wallet with the log entries. It is not started.
 func (f *walletFleet) openWallet(entries []client.Entry) *testWallet {
 	w := &testWallet{fleet: f, id: uint32(len(f.wallets)), entries: slices.Clone(entries)}
+	w.carryPacket = func(_ coin.ServerIndex, _ int, deliver func()) { deliver() }
 	w.Client = client.New(client.Config{
 		Fleet: &client.Fleet{Size: f.size, ChannelKeys: slices.Repeat([]hpke.PublicKey{f.channelKey.PublicKey()}, int(f.size))},
-		Seed:  f.seed, Host: w, ID: w.id, Random: f.random, Observer: w, DisablePollSpread: true,
+		Seed:  f.seed, Host: w, ID: w.id, Random: f.random, Observer: w, DisablePollSpread: true, GetSlowStreams: w.getSlowStreams,
 	}, slices.Values(entries))
 	f.wallets = append(f.wallets, w)
 	return w
@@ -137,6 +144,13 @@ func (f *walletFleet) wipeTarget() {
 
 func (w *testWallet) Now() time.Duration { return w.fleet.now }
 
+func (w *testWallet) getSlowStreams() quorum.Set {
+	if w.fleet.now < w.linkIdleAt {
+		return w.fleet.size.All()
+	}
+	return 0
+}
+
 func (w *testWallet) AfterFunc(delay time.Duration, callback func()) client.Timer {
 	return w.fleet.startTimer(delay, callback)
 }
@@ -151,9 +165,12 @@ func (w *testWallet) Send(server coin.ServerIndex, packet []byte, useStream bool
 	if w.onSend != nil {
 		w.onSend(packet)
 	}
-	if w.isOffline {
-		return
+	if !w.isOffline {
+		w.carryPacket(server, len(packet), func() { w.deliverPacket(server, packet, useStream) })
 	}
+}
+
+func (w *testWallet) deliverPacket(server coin.ServerIndex, packet []byte, useStream bool) {
 	f, queue, requestCount := w.fleet, &w.fleet.queues[server], 0
 	for envelope := range wire.ParseEnvelopes(packet) {
 		if envelope.Server == server && channel.IsRequest(envelope.Frame) {
@@ -190,7 +207,7 @@ func (w *testWallet) ObserveReply(_ coin.ServerIndex, _ *wire.Request, reply *wi
 
 func (*testWallet) ObserveRepair(coin.ServerIndex, []coin.Version) {}
 
-func (*testWallet) ObserveExpiredTickets(int) {}
+func (w *testWallet) ObserveExpiredTickets(count int) { w.expiredTicketCount += count }
 
 func (q *inputQueue) push(requestCount int, now time.Duration, handle func(*Node)) {
 	q.idleAt = max(q.idleAt, now) + time.Duration(requestCount)*q.serviceTime
@@ -251,7 +268,8 @@ func (f *walletFleet) carryOutput(host *testHost) {
 	for _, packet := range host.packets {
 		f.startTimer(f.delay, func() {
 			for envelope := range wire.ParseEnvelopes(packet.Data) {
-				f.wallets[envelope.Client].HandleEnvelope(envelope)
+				w := f.wallets[envelope.Client]
+				w.carryPacket(host.self, len(envelope.Frame), func() { w.HandleEnvelope(envelope) })
 			}
 		})
 	}

@@ -1,0 +1,146 @@
+package subscription
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/wire"
+)
+
+func TestGrantNeedsAProvedCoin(t *testing.T) {
+	for _, isKeyed := range []bool{true, false} {
+		s := newTestServer(t)
+		w := s.addWallet()
+		w.origin.IsKeyed = isKeyed
+		notice := s.requestGrant(w)
+		if s.runFor(time.Second); notice.IsSubscribed != isKeyed || len(notice.Grants) > 0 != isKeyed || w.hasAnswered != isKeyed {
+			t.Errorf("keyed poll %t: notice = %+v, and the wallet got %d grants", isKeyed, notice, len(w.grants))
+		}
+	}
+}
+
+func TestOnlyWalletsAtRiskGetAGrant(t *testing.T) {
+	const horizon = 100
+	for stamps, expected := range map[wire.Stamps]int{
+		{Vote: horizon - 1}: 0,
+		{Vote: horizon}:     1,
+		{Repair: horizon, Repaired: 1 << testTarget}:     1,
+		{Repair: horizon - 1, Repaired: 1 << testTarget}: 0,
+		{Repair: horizon, Repaired: 1 << testPartner}:    0,
+	} {
+		s := newTestServer(t)
+		subscribed, waking := s.addWallet(), s.addWallet()
+		subscribed.poll.Stamps, waking.poll.Stamps = stamps, stamps
+		s.sendPoll(subscribed)
+		s.recoverTarget(horizon)
+		s.runFor(time.Second)
+		notice := s.sendPoll(waking)
+		if len(subscribed.grants) != expected || len(waking.grants) != expected || !slices.Equal(notice.Recoveries, []wire.Recovery{{Server: testTarget, To: 1, Horizon: horizon}}) {
+			t.Errorf("%+v: %d grants were pushed and a poll got %+v, expected %d grants each and the recovery", stamps, len(subscribed.grants), notice, expected)
+		}
+	}
+}
+
+func TestBallotPutsASubscriptionAtRisk(t *testing.T) {
+	s := newTestServer(t)
+	wallets := s.subscribeWallets(2)
+	stamp := s.CoverBallot(wallets[0].origin.KeyCoin, 0, s.now)
+	s.recoverTarget(stamp)
+	s.runFor(time.Second)
+	s.requireGrantCount("the payee", wallets[0], 1)
+	s.requireGrantCount("the other wallet", wallets[1], 0)
+	if stamp := s.CoverBallot(wallets[1].origin.KeyCoin, 0, s.now); stamp != 0 {
+		t.Errorf("a wallet that has not heard of the recovery is covered up to %d, expected 0", stamp)
+	}
+}
+
+func TestBackupGetsGrantsOnceItsPrimaryIsLost(t *testing.T) {
+	for name, losePrimary := range map[string]func(s *testServer){
+		"a stopped primary": func(s *testServer) { s.setServing(fleetSize.All().Without(testPartner)) },
+		"a restarted primary": func(s *testServer) {
+			s.view.Processes[testPartner]++
+			s.view.Version++
+		},
+	} {
+		s := newTestServer(t)
+		w := s.addWallet()
+		w.poll.IsBackup, w.poll.Partner = true, testPartner
+		s.requestGrant(w)
+		s.runFor(time.Second)
+		s.requireGrantCount("the backup of a serving primary", w, 0)
+		losePrimary(s)
+		s.runFor(time.Second)
+		s.requireGrantCount("the backup of "+name, w, 1)
+	}
+}
+
+func TestSubscriptionsAreBoundedAndExpire(t *testing.T) {
+	s := newTestServer(t)
+	w := s.addWallet()
+	for w.poll.Subscriber = range 3 {
+		s.sendPoll(w)
+	}
+	if count := s.GetCounts().Subscribers; count != 2 {
+		t.Fatalf("one key coin has %d subscriptions, expected 2", count)
+	}
+	for w.origin.KeyCoin = range coin.ID(maxSubscriptions) {
+		if isSubscribed := s.sendPoll(w).IsSubscribed; isSubscribed != (w.origin.KeyCoin < maxSubscriptions-1) {
+			t.Fatalf("key coin %d is subscribed: %t, with a limit of %d", w.origin.KeyCoin, isSubscribed, maxSubscriptions)
+		}
+	}
+	if w.origin.KeyCoin = 1; !s.sendPoll(w).IsSubscribed {
+		t.Error("a full table refused a renewal")
+	}
+	if s.runFor(wire.SubscriptionTTL); s.GetCounts().Subscribers != maxSubscriptions {
+		t.Fatalf("%d subscriptions lasted for their TTL, expected all", s.GetCounts().Subscribers)
+	}
+	s.waitUntil("all subscriptions expire", wire.SubscriptionTTL, func() bool { return s.GetCounts().Subscribers == 0 })
+	if s.sendPoll(w); len(s.unjournaled) > maxSubscriptions {
+		t.Errorf("%d subscriptions wait for TakeRecords, expected at most %d", len(s.unjournaled), maxSubscriptions)
+	}
+}
+
+func TestExpiredSubscriptionsLeaveTheQueueOfASilentTarget(t *testing.T) {
+	const walletCount = 1000
+	s := newTestServer(t)
+	s.setServing(fleetSize.All().Without(testTarget))
+	for range 5 {
+		for range walletCount {
+			s.requestGrant(s.addWallet())
+		}
+		s.runFor(2 * wire.SubscriptionTTL)
+	}
+	if counts := s.GetCounts(); counts.Subscribers != 0 || counts.WaitingWallets > walletCount {
+		t.Errorf("counts = %+v, expected no growth of the queue with expired subscriptions", counts)
+	}
+}
+
+func TestReplayedPollNeitherRedirectsNorStopsPushes(t *testing.T) {
+	for replayPort := range uint16(2) {
+		s := newTestServer(t)
+		w := s.addWallet()
+		w.origin.Route.Endpoint = buildUDPEndpoint(0)
+		s.sendPoll(w)
+		w.origin.Route.Endpoint = buildUDPEndpoint(replayPort)
+		for range 100 {
+			s.repeatPoll(w)
+		}
+		s.recoverTarget(0)
+		if s.runFor(time.Second); len(w.grants) != 1 || w.lastEndpoint != buildUDPEndpoint(0) {
+			t.Errorf("after replays from port %d, %d grants were pushed to %v, expected one to port 0", replayPort, len(w.grants), w.lastEndpoint)
+		}
+	}
+}
+
+func TestAnsweredGrantPutsASubscriptionAtRisk(t *testing.T) {
+	s := newTestServer(t)
+	wallets := s.subscribeWallets(2)
+	s.requestGrant(wallets[0])
+	s.runFor(time.Second)
+	s.recoverTarget(s.clock.GetStamp(s.now))
+	s.runFor(time.Second)
+	s.requireGrantCount("the wallet that has repaired", wallets[0], 2)
+	s.requireGrantCount("the other wallet", wallets[1], 0)
+}
