@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -43,14 +42,15 @@ type run struct {
 	derivationCount int
 }
 
-// newRun returns a run through some of relays, starting at first or its successor. If relays is empty, any serving server may do.
+// newRun returns a run through some of relays, starting at first or its successor. If they are too few, any serving server may do.
 func newRun(t *target, relays quorum.Set, first coin.ServerIndex) *run {
 	caller := t.scheduler.rpc
 	r := &run{target: t, rpc: caller, isOutdated: true, window: initialWindow, relays: make([]coin.ServerIndex, 0, relayCount)}
-	relays = cmp.Or(relays, caller.Serving).Without(t.server)
-	for offset := range int(caller.Engine.Size) {
-		if relay := coin.ServerIndex((int(first) + offset) % int(caller.Engine.Size)); relays.Has(relay) && len(r.relays) < relayCount {
-			r.relays = append(r.relays, relay)
+	for _, candidates := range [...]quorum.Set{relays, caller.Serving &^ relays} {
+		for offset := range int(caller.Engine.Size) {
+			if relay := coin.ServerIndex((int(first) + offset) % int(caller.Engine.Size)); candidates.Has(relay) && relay != t.server && len(r.relays) < relayCount {
+				r.relays = append(r.relays, relay)
+			}
 		}
 	}
 	return r
