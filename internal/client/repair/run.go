@@ -78,7 +78,9 @@ func (r *run) startPart(grant uint32) bool {
 	for {
 		if len(r.backlog) == 0 && len(r.parts) == 0 && r.isOutdated && !r.hasFailed {
 			r.backlog, r.isOutdated = r.target.scheduler.selectCoins(r.target.server), false
-			r.isLarge = len(r.backlog) > wire.MaxSmallRepairCoins
+			if r.isLarge = len(r.backlog) > wire.MaxSmallRepairCoins; r.isLarge {
+				r.window = minWindow
+			}
 		}
 		if len(r.backlog) == 0 || len(r.relays) == 0 {
 			return false
