@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/lodestone/internal/client/engine"
@@ -29,7 +30,7 @@ type part struct {
 	request, fix *rpc.Call
 	// proofs asks the issuers that lack an AN.
 	proofs *rpc.Exchange
-	// header names the latest tickets, which arrived at ticketedAt. ticketCount of them are unused.
+	// header names the latest tickets, of which ticketCount are unused. The first ones arrived at ticketedAt.
 	header                wire.BundleHeader
 	ticketCount           int
 	ticketedAt, fixSentAt time.Duration
@@ -77,7 +78,7 @@ func (p *part) handleTimeout() {
 
 func (p *part) handleRelayReply(_ *rpc.Call, reply *wire.Reply) {
 	e := p.run.rpc.Engine
-	// An honest relay replaces tickets before they expire.
+	// New tickets do not extend the deadline, or a relay could delay p without end.
 	if reply.Status != wire.StatusOK || e.Now()-max(p.request.SentAt, p.ticketedAt) > ticket.TTL-time.Second {
 		p.run.keepRelays(e.Size.All().Without(p.relay))
 		return
@@ -91,7 +92,7 @@ func (p *part) handleRelayReply(_ *rpc.Call, reply *wire.Reply) {
 	case progress.State != wire.CollectTicketed:
 	case header != p.header:
 		p.discardTickets()
-		p.header, p.ticketCount, p.ticketedAt = header, len(progress.Tickets), e.Now()
+		p.header, p.ticketCount, p.ticketedAt = header, len(progress.Tickets), cmp.Or(p.ticketedAt, e.Now())
 		p.openTickets(progress)
 	case p.fix != nil && e.Now()-p.fixSentAt > p.run.rpc.GetMinRoundTrip():
 		p.sendFix()
