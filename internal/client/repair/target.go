@@ -5,6 +5,7 @@ import (
 
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -13,6 +14,7 @@ const (
 	minRepairBackoff, maxTargetBackoff = 100 * time.Millisecond, 2 * time.Second
 	// After one failed run, a fix carries every issuer's ticket. After two, it is no longer sealed under key shares, of which one may be wrong.
 	failuresBeforeAllIssuers, failuresBeforeOtherKey = 1, 2
+	failuresBeforeOtherRelay                         = 2
 )
 
 // targetState is the stage of the repairs on one server.
@@ -57,7 +59,8 @@ func (t *target) handleGrant(grant wire.Grant, from coin.ServerIndex) {
 	isUsed := false
 	switch t.state {
 	case stateIdle, stateAwaitingGrant:
-		t.state, t.run = stateRunning, newRun(t, grant.Relays, from)
+		relays, first := t.chooseRelays(grant, from)
+		t.state, t.run = stateRunning, newRun(t, relays, first)
 		isUsed = t.run.start(grant.ID, from)
 	case stateRunning:
 		t.run.probeRelays(grant.Relays)
@@ -66,6 +69,14 @@ func (t *target) handleGrant(grant wire.Grant, from coin.ServerIndex) {
 	if !isUsed && grant.ID != 0 {
 		t.scheduler.rpc.DeclineGrant(grant.ID, from)
 	}
+}
+
+// chooseRelays returns the arguments of newRun. It ignores grant and its sender after repeated failures, which that server may have caused.
+func (t *target) chooseRelays(grant wire.Grant, from coin.ServerIndex) (relays quorum.Set, first coin.ServerIndex) {
+	if caller := t.scheduler.rpc; max(t.failureCount, t.scheduler.verifier.findMaxRefusalCount()) >= failuresBeforeOtherRelay {
+		return 0, caller.ChooseServers(caller.Engine.Size.All(), 1).First()
+	}
+	return grant.Relays, from
 }
 
 // endRun leaves stateRunning.
