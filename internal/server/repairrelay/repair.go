@@ -33,12 +33,18 @@ const (
 // isOpen reports whether a repair in s counts towards maxOpenCount.
 func (s state) isOpen() bool { return s >= stateQueued && s <= stateTicketed }
 
+// sender is the key coin that a request has proved. All requests without one share the zero sender.
+type sender struct {
+	keyCoin coin.ID
+	isKeyed bool
+}
+
 // repair is one list of coins of one wallet, for one target.
 type repair struct {
 	id      uint64
 	path    route.PushPath
 	session channel.Session
-	keyCoin coin.ID
+	sender  sender
 	coins   []coin.Version
 	holders quorum.Set
 	target  coin.ServerIndex
@@ -100,11 +106,11 @@ func (s *Service) setState(r *repair, next state, now time.Duration) entry {
 	switch {
 	case next.isOpen() == r.state.isOpen():
 	case next.isOpen():
-		s.openCounts[r.keyCoin]++
-	case s.openCounts[r.keyCoin] > 1:
-		s.openCounts[r.keyCoin]--
+		s.openCounts[r.sender]++
+	case s.openCounts[r.sender] > 1:
+		s.openCounts[r.sender]--
 	default:
-		delete(s.openCounts, r.keyCoin)
+		delete(s.openCounts, r.sender)
 	}
 	if next == stateRemoved {
 		delete(s.repairs, r.id)

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// maxRepairCount bounds the repairs of a relay. maxOpenCount bounds those of one key coin that have no fix yet.
+	// maxRepairCount bounds the repairs of a relay. maxOpenCount bounds those of one sender that have no fix yet.
 	maxRepairCount, maxOpenCount = 1 << 19, 256
 	// resultLifetime is how long a target's reply is kept for a wallet that has lost it.
 	resultLifetime = 5 * time.Second
@@ -66,7 +66,7 @@ type Service struct {
 	load       flowcontrol.Load
 	reach      Reach
 	repairs    map[uint64]*repair
-	openCounts map[coin.ID]int
+	openCounts map[sender]int
 	targets    [coin.MaxServers]target
 	collector  collector
 	// ticketed holds the repairs that await their fix, until they have timed out for the last time and move to silent.
@@ -81,7 +81,7 @@ type Service struct {
 func New(self coin.ServerIndex, size quorum.Size, pacer *flowcontrol.Pacer, forwarder Forwarder, firstID uint64) *Service {
 	return &Service{
 		self: self, size: size, pacer: pacer, forwarder: forwarder, view: &membership.View{},
-		repairs: map[uint64]*repair{}, openCounts: map[coin.ID]int{}, collector: collector{lastID: firstID},
+		repairs: map[uint64]*repair{}, openCounts: map[sender]int{}, collector: collector{lastID: firstID},
 	}
 }
 
@@ -93,11 +93,8 @@ func (s *Service) HandleRequest(out *Output, id uint64, request *wire.Request, o
 	r, isKnown := s.repairs[id]
 	if !isKnown {
 		r = &repair{
-			id: id, session: origin.Session, keyCoin: origin.KeyCoin, target: request.Target,
+			id: id, session: origin.Session, sender: sender{origin.KeyCoin, origin.IsKeyed}, target: request.Target,
 			coins: slices.Clone(request.Coins), holders: request.Collect.Holders, asksAll: request.Collect.AsksAll,
-		}
-		if !origin.IsKeyed {
-			r.keyCoin = r.coins[0].Coin
 		}
 	} else if s.counts.RepeatedRequests++; r.session != origin.Session {
 		return
@@ -114,7 +111,7 @@ func (s *Service) HandleRequest(out *Output, id uint64, request *wire.Request, o
 		s.sendTickets(out, r)
 	case isKnown:
 		out.addPush(r, &wire.CollectReply{Wait: s.estimateWait(t) + now - r.changedAt})
-	case len(s.repairs) >= maxRepairCount || s.openCounts[r.keyCoin] >= maxOpenCount:
+	case len(s.repairs) >= maxRepairCount || s.openCounts[r.sender] >= maxOpenCount:
 		out.addPush(r, &wire.CollectReply{Wait: s.estimateWait(t)})
 	case isGranted && t.isReady:
 		s.pacer.Spend(0, len(r.coins))

@@ -167,7 +167,7 @@ func TestRequestsWithoutAKeyCoinShareOneBoundOfTheirOwn(t *testing.T) {
 		owner := r.addWallet(1)
 		for index := range 2 * maxOpenCount {
 			w := r.addWallet(1)
-			w.origin.IsKeyed, w.request.Coins[0].Coin = false, owner.origin.KeyCoin+coin.ID(index%keyCoinCount)
+			w.origin.IsKeyed, w.origin.KeyCoin, w.request.Coins[0].Coin = false, 0, owner.origin.KeyCoin+coin.ID(index%keyCoinCount)
 			r.sendRequest(w, false)
 		}
 		requireEqual(t, "the number of repairs", len(r.repairs), maxOpenCount)
