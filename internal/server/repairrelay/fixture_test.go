@@ -194,5 +194,5 @@ func (r *testRelay) requireNoState() {
 	r.t.Helper()
 	r.runFor(3 * ticket.TTL)
 	requireEqual(r.t, "the number of repairs, open counts and collections", len(r.repairs)+len(r.openCounts)+len(r.collector.sent), 0)
-	requireEqual(r.t, "the number of active coins", r.GetCounts().ActiveCoins, 0)
+	requireEqual(r.t, "the numbers of stored and active coins", [...]int{r.coinCount, r.GetCounts().ActiveCoins}, [...]int{0, 0})
 }

@@ -112,10 +112,12 @@ func (s *Service) setState(r *repair, next state, now time.Duration) entry {
 	default:
 		delete(s.openCounts, r.sender)
 	}
+	if r.state == stateRemoved {
+		s.repairs[r.id], s.coinCount = r, s.coinCount+len(r.coins)
+	}
 	if next == stateRemoved {
 		delete(s.repairs, r.id)
-	} else if r.state == stateRemoved {
-		s.repairs[r.id] = r
+		s.coinCount -= len(r.coins)
 	}
 	if r.tickets = nil; next < stateHeld {
 		r.frame = nil

@@ -22,6 +22,8 @@ import (
 const (
 	// maxRepairCount bounds the repairs of a relay. maxOpenCount bounds those of one sender that have no fix yet.
 	maxRepairCount, maxOpenCount = 1 << 19, 256
+	// Above maxCoinCount coins in all, a relay accepts only repairs of up to wire.MaxSmallRepairCoins.
+	maxCoinCount = 1 << 22
 	// resultLifetime is how long a target's reply is kept for a wallet that has lost it.
 	resultLifetime = 5 * time.Second
 )
@@ -66,6 +68,7 @@ type Service struct {
 	load       flowcontrol.Load
 	reach      Reach
 	repairs    map[uint64]*repair
+	coinCount  int
 	openCounts map[sender]int
 	targets    [coin.MaxServers]target
 	collector  collector
@@ -111,7 +114,8 @@ func (s *Service) HandleRequest(out *Output, id uint64, request *wire.Request, o
 		s.sendTickets(out, r)
 	case isKnown:
 		out.addPush(r, &wire.CollectReply{Wait: s.estimateWait(t) + now - r.changedAt})
-	case len(s.repairs) >= maxRepairCount || s.openCounts[r.sender] >= maxOpenCount:
+	case len(s.repairs) >= maxRepairCount || s.openCounts[r.sender] >= maxOpenCount ||
+		len(r.coins) > wire.MaxSmallRepairCoins && s.coinCount+len(r.coins) > maxCoinCount:
 		out.addPush(r, &wire.CollectReply{Wait: s.estimateWait(t)})
 	case isGranted && t.isReady:
 		s.pacer.Spend(0, len(r.coins))

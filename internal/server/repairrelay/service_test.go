@@ -178,7 +178,6 @@ func TestRequestsWithoutAKeyCoinShareOneBoundOfTheirOwn(t *testing.T) {
 }
 
 func TestCoinsOfLargeRepairsAreBounded(t *testing.T) {
-	const maxCoinCount = 1 << 22
 	r := newTestRelay(t)
 	w := r.addWallet(wire.MaxRequestCoins)
 	for range 2 * maxCoinCount / wire.MaxRequestCoins {
