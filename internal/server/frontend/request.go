@@ -163,13 +163,20 @@ func (f *Frontend) servePublicKeyRequest(b *requestBatch, request *route.Request
 		b.counters.RateLimitedFrames++
 		return
 	}
+	header, _ := channel.ParseHeader(request.Frame)
 	session, plaintext, err := channel.OpenPublicKeyRequest(request.Frame, f.config.ChannelKey)
 	if err != nil {
-		b.counters.MalformedRequests++
+		b.rejectMalformed(request, &header)
 		return
 	}
-	header, _ := channel.ParseHeader(request.Frame)
 	f.serveRequest(b, request, &header, &session, plaintext)
+}
+
+// rejectMalformed counts request. It answers only a pulled fix, which uses its relay's allowance until then.
+func (b *requestBatch) rejectMalformed(request *route.Request, header *channel.Header) {
+	if b.counters.MalformedRequests++; request.Route.Kind == route.PeerRepair {
+		b.sealer.AddFrame(&request.Route, channel.BuildUnknownKeyFrame(*header))
+	}
 }
 
 // serveRequest answers a poll or a request for a ticket, queues a fix, and makes a call of anything else.
@@ -185,8 +192,8 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 	needsStream := request.Op.NeedsStream(header.Kind == channel.KindKeyed || origin.Route.IsRelayed())
 	if err != nil || (request.Op == wire.OpTicket || request.Op == wire.OpCollect) && !f.others.Has(request.Target) ||
 		request.Op == wire.OpCollect && origin.Route.IsRelayed() || needsStream && origin.Route.Endpoint.Stream == 0 ||
-		header.Kind == channel.KindTicketKeyed && request.Op != wire.OpFix {
-		b.counters.MalformedRequests++
+		header.Kind == channel.KindTicketKeyed && request.Op != wire.OpFix || origin.Route.Kind == route.PeerRepair && request.Op != wire.OpFix {
+		b.rejectMalformed(origin, header)
 		return
 	}
 	reply := f.buildReply(request.Op, b.view, b.now)

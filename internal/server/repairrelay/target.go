@@ -100,8 +100,8 @@ func (s *Service) HandleFixes(bundles []relay.RepairBundle, now time.Duration) {
 	for index := range bundles {
 		bundle := &bundles[index]
 		r, frame := s.repairs[bundle.Header.Repair], bundle.Envelope.Frame
-		fixID, ok := channel.ParseRequestID(frame)
-		if !ok || r == nil || r.state < stateTicketed || uint32(r.source.id) != bundle.Header.Collection || len(frame) > r.getMaxFrameSize() {
+		fixID, _ := channel.ParseRequestID(frame)
+		if !channel.IsRequest(frame) || r == nil || r.state < stateTicketed || uint32(r.source.id) != bundle.Header.Collection || len(frame) > r.getMaxFrameSize() {
 			continue
 		}
 		// A wallet seals its fix again if the target could not open it.

@@ -1,6 +1,7 @@
 package repairrelay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -111,7 +112,7 @@ func TestInvalidFixesAndRepliesAreDropped(t *testing.T) {
 	r.sendRequest(queued, false)
 	fixes := []relay.RepairBundle{w.buildFix(1), w.buildFix(1), w.buildFix(1), w.buildFix(1), w.buildFix(1)}
 	fixes[0].Header.Repair, fixes[1].Header.Repair, fixes[2].Header.Collection = 7, queued.id, 7
-	fixes[3].Envelope.Frame, fixes[4].Envelope.Frame = nil, make([]byte, wire.MaxDatagramSize)
+	fixes[3].Envelope.Frame, fixes[4].Envelope.Frame = make([]byte, fixSize), slices.Repeat(fixes[4].Envelope.Frame, 3)
 	r.sendFixes(fixes...)
 	requireEqual(t, "the number of forwarded fixes", len(r.forwarded), 0)
 
