@@ -29,14 +29,14 @@ type grant struct {
 func (g *grant) IsObsolete() bool { return g.isRemoved }
 
 // queueGrants gives s a grant for each pending target.
-func (v *Service) queueGrants(s *subscription) {
+func (v *Service) queueGrants(s *subscription, highest priority) {
 	if s.pending == 0 || !v.isActive(s) {
 		return
 	}
 	for target := range s.pending.Members() {
 		if s.findGrant(target) == nil {
 			s.grants = &grant{subscription: s, target: target, next: s.grants}
-			v.unsent[target].levels[s.getPriority()].Push(s.grants)
+			v.unsent[target].levels[s.getPriority(highest)].Push(s.grants)
 		}
 	}
 }
@@ -88,7 +88,7 @@ func (v *Service) addGrants(notice *wire.Notice, s *subscription, now time.Durat
 		if isOpen && g.sendCount > 0 {
 			notice.Grants = append(notice.Grants, v.describeGrant(g))
 		} else {
-			notice.QueueDelay = max(notice.QueueDelay, v.pacer.EstimateDelay(queue.countWaiting(s.getPriority())))
+			notice.QueueDelay = max(notice.QueueDelay, v.pacer.EstimateDelay(queue.countWaiting(s.getPriority(priorityNormal))))
 		}
 	}
 }
@@ -121,7 +121,7 @@ func (v *Service) repeatGrants(pushes []route.Push, maxSendCount int, timeout, n
 			return pushes
 		case !v.getOpenTargets().Has(g.target):
 			v.removeGrant(g)
-			v.queueGrants(g.subscription)
+			v.queueGrants(g.subscription, priorityNormal)
 		default:
 			pushes = v.pushGrant(pushes, g, now)
 		}
@@ -168,6 +168,6 @@ func (v *Service) AnswerGrant(id uint32, endpoint wire.Endpoint, now time.Durati
 	s.pending, s.path.IsProven = s.pending.Without(g.target), true
 	v.coverRepairs(s, quorum.Set(0).With(g.target), now)
 	// The amplification limit may have ended the grants for other targets.
-	v.queueGrants(s)
+	v.queueGrants(s, priorityNormal)
 	return s.path.Endpoint == endpoint || endpoint.Stream != 0
 }

@@ -10,6 +10,7 @@ type priority uint8
 
 const (
 	// priorityLarge is for wallets whose repairs take longest, and so must start first.
+	// Only a change of view gives it, or wallets that keep asking could starve the others.
 	priorityLarge priority = iota
 	priorityNormal
 	// priorityRestored is for the subscriptions of an earlier process, many of which their wallets have replaced.
@@ -17,12 +18,13 @@ const (
 	priorityCount
 )
 
-func (s *subscription) getPriority() priority {
+// getPriority returns the priority of s, up to highest.
+func (s *subscription) getPriority(highest priority) priority {
 	switch {
 	case s.isRestored:
 		return priorityRestored
 	case s.isLarge:
-		return priorityLarge
+		return highest
 	default:
 		return priorityNormal
 	}

@@ -72,7 +72,7 @@ func (v *Service) restoreSubscription(parsed *subscription, now time.Duration) b
 	*s = *parsed
 	s.isRestored, s.polledAt, s.pending = true, now, quorum.Set(0).With(v.self)
 	s.path.Renew(s.path.Endpoint, s.path.Client, wire.MinPollSize)
-	v.queueGrants(s)
+	v.queueGrants(s, priorityNormal)
 	return true
 }
 

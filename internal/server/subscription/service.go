@@ -100,7 +100,7 @@ func (v *Service) HandlePoll(poll *wire.Poll, origin *route.Origin, view *member
 		v.renewSubscription(s, poll, origin, pending, now)
 		v.noteRenewal(s)
 	}
-	v.queueGrants(s)
+	v.queueGrants(s, priorityNormal)
 	if !poll.IsKeepalive && s.path.Endpoint == origin.Route.Endpoint && s.sequence == poll.Sequence {
 		if v.addGrants(notice, s, now); isRenewal {
 			// The answer has used this part of the poll's size.
@@ -204,7 +204,7 @@ func (v *Service) applyView(view *membership.View, now time.Duration) {
 				}
 			}
 		}
-		v.queueGrants(s)
+		v.queueGrants(s, priorityLarge)
 	}
 }
 
