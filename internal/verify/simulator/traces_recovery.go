@@ -11,9 +11,9 @@ func buildFenceTraces() []Schedule {
 			allowQueries(s1), awaitStates("P1! P1>A P1>A P1>A P1")),
 
 		newTrace("rule_a_readopts_own_generation", 5,
-			vote(walletA, 0, s0), wait(settleTime),
-			crash(crashPower, s0), start(s0), awaitStates("P1>A P1 P1 P1 P1"),
-			vote(walletB, 0, s0), expectStatesAfter(settleTime, "P1>A P1 P1 P1 P1")),
+			vote(walletA, 0, s0|s1|s2), wait(settleTime),
+			crash(crashPower, s0), start(s0), awaitStates("P1>A P1>A P1>A P1 P1"),
+			vote(walletB, 0, s0), expectStatesAfter(settleTime, "P1>A P1>A P1>A P1 P1")),
 
 		newTrace("fence_not_durable", 5,
 			vote(walletA, 0, s1|s2|s4), wait(settleTime), allowQueries(allOf5), resolve(s1|s2|s4), awaitStates("P1 A2 A2 P1 A2"), dropQueries(allOf5),
