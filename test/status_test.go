@@ -25,4 +25,7 @@ func TestStatusCountsTheTransfersThatReturnedServersMissed(t *testing.T) {
 	if output := f.runCommand(cli.ExitOK, "fleet", "status", "--dir", f.Directory); !strings.Contains(output, "25 of 25 serving; 50 fractured") {
 		t.Errorf("expected 50 fractured coins in:\n%s", output)
 	}
+	if output := f.runCommand(cli.ExitOK, "fleet", "coin", "7", "--dir", f.Directory); !strings.Contains(output, "Servers [0 1 2 3 4] lack the owner's AN") {
+		t.Errorf("expected the servers without an AN in:\n%s", output)
+	}
 }

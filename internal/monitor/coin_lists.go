@@ -13,6 +13,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 )
 
 const (
@@ -26,8 +27,9 @@ const (
 	coinListsByteRate = 1 << 20
 )
 
-// CoinScanner is the part of a server's store that lists coins. *store.Store implements it.
+// CoinScanner is the part of a server's store that reads coins. *store.Store implements it.
 type CoinScanner interface {
+	Get(id coin.ID) replica.State
 	VisitFracturedAndFenced(visit func(first coin.ID, fractured, fenced []uint64))
 }
 

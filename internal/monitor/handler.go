@@ -36,6 +36,7 @@ func NewHandler(source Source) http.Handler {
 	routes.Handle("GET /fleet.json", fleetView)
 	routes.Handle("GET /metrics/fleet", promhttp.HandlerFor(fleetRegistry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	routes.Handle("GET "+coinListsPath, &coinListsHandler{source: source})
+	routes.HandleFunc("GET "+coinPath, source.serveCoin)
 	routes.Handle("GET "+probePath, &probeHandler{source: source})
 	routes.Handle("GET /metrics", promhttp.HandlerFor(source.Metrics.newRegistry(source.GetReport), promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	routes.HandleFunc("GET "+statusPath, func(response http.ResponseWriter, _ *http.Request) {

@@ -72,7 +72,7 @@ func listProblems(report *FleetReport) []Problem {
 		addCritical("Coins at risk, with fewer than %d ANs: %d; the fewest is %d, and a repair needs %d", report.SafeANCount, report.AtRiskCoins, report.FewestANs, report.Quorum)
 	}
 	if report.FencedCoins > 0 {
-		addWarning("Fenced coins, which recovery has not cleared: %d", report.FencedCoins)
+		addWarning("Fenced coins, which recovery has not cleared: %d; 'fleet fenced' lists them", report.FencedCoins)
 	}
 	if report.FracturedCoins > 0 {
 		addWarning("Fractured coins, which only their wallets can repair: %d", report.FracturedCoins)

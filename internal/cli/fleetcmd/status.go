@@ -15,6 +15,7 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/monitor"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/serverdir"
 )
 
@@ -23,9 +24,25 @@ const (
 	clearScreen   = "\x1b[H\x1b[2J"
 )
 
+// statusFlags are those of the commands that ask the servers' status addresses.
+type statusFlags struct {
+	directory, fleetPath string
+	timeout              time.Duration
+}
+
+func (f *statusFlags) addFlags(command *cobra.Command) {
+	addDirectoryFlag(command, &f.directory)
+	command.Flags().StringVar(&f.fleetPath, "fleet", "", "fleet `file` (default DIR/fleet.toml)")
+	command.Flags().DurationVar(&f.timeout, "timeout", 2*time.Second, "how long to wait for each server")
+}
+
+func (f *statusFlags) loadFleet() (*fleet.Fleet, error) {
+	description, err := fleet.Load(cmp.Or(f.fleetPath, filepath.Join(f.directory, serverdir.FleetFileName)))
+	return description, explainLoadError(err)
+}
+
 func newStatusCommand() *cobra.Command {
-	var directory, fleetPath string
-	var timeout time.Duration
+	var flags statusFlags
 	var isWatching bool
 	command := &cobra.Command{
 		Use:   "status",
@@ -42,23 +59,21 @@ one is behind, duplicated or unreachable at its address; 3 fewer than 13 serve;
 		Example: "  lodestone fleet status\n  lodestone fleet status --fleet /var/lib/lodestone/fleet.toml --watch",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			description, err := fleet.Load(cmp.Or(fleetPath, filepath.Join(directory, serverdir.FleetFileName)))
+			description, err := flags.loadFleet()
 			if err != nil {
-				return explainLoadError(err)
+				return err
 			}
 			if isWatching {
-				return watchFleet(command, description, timeout)
+				return watchFleet(command, description, flags.timeout)
 			}
-			report := sampleFleet(command.Context(), description, timeout)
+			report := sampleFleet(command.Context(), description, flags.timeout)
 			if err := command.Context().Err(); err != nil {
 				return err
 			}
 			return cmp.Or(cli.PrintResult(command, report, func(text *bytes.Buffer) { writeReport(text, report) }), checkHealth(report))
 		},
 	}
-	addDirectoryFlag(command, &directory)
-	command.Flags().StringVar(&fleetPath, "fleet", "", "fleet `file` (default DIR/fleet.toml)")
-	command.Flags().DurationVar(&timeout, "timeout", 2*time.Second, "how long to wait for each server")
+	flags.addFlags(command)
 	command.Flags().BoolVarP(&isWatching, "watch", "w", false, "refresh every second; with --json, print one line each time")
 	return command
 }
@@ -73,13 +88,21 @@ func sampleFleet(ctx context.Context, description *fleet.Fleet, timeout time.Dur
 	}
 }
 
-func checkHealth(report *monitor.FleetReport) error {
+func checkServingCount(size quorum.Size, servingCount int) error {
 	switch {
-	case report.ServingCount < report.Quorum:
-		return cli.WithExitCode(cli.ExitNoQuorum, fmt.Errorf("no quorum: %d servers serve, expected at least %d", report.ServingCount, report.Quorum))
-	case report.ServingCount < len(report.Servers):
-		return cli.WithExitCode(cli.ExitDegraded, fmt.Errorf("degraded: %d servers serve, expected %d", report.ServingCount, len(report.Servers)))
-	case len(report.ListServersBehind()) > 0:
+	case servingCount < size.Quorum():
+		return cli.WithExitCode(cli.ExitNoQuorum, fmt.Errorf("no quorum: %d servers serve, expected at least %d", servingCount, size.Quorum()))
+	case servingCount < int(size):
+		return cli.WithExitCode(cli.ExitDegraded, fmt.Errorf("degraded: %d servers serve, expected %d", servingCount, size))
+	}
+	return nil
+}
+
+func checkHealth(report *monitor.FleetReport) error {
+	if err := checkServingCount(quorum.Size(len(report.Servers)), report.ServingCount); err != nil {
+		return err
+	}
+	if len(report.ListServersBehind()) > 0 {
 		return cli.WithExitCode(cli.ExitDegraded, fmt.Errorf("degraded: servers %v lack transfers that their peers have", report.ListServersBehind()))
 	}
 	for _, server := range report.Servers {
