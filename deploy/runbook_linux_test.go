@@ -250,6 +250,10 @@ func testUpgrades(f *testFleet) {
 		}
 	}
 	f.runTwiceOnAllServers("Upgrade all servers together")
+	f.runScript(0, `systemctl stop lodestone
+		lodestone server restore --dir /var/lib/lodestone --yes /var/backups/lodestone/before-*
+		systemctl start lodestone
+		`+f.getCommands(waitSection))
 }
 
 func testPowerLoss(f *testFleet) {
@@ -284,6 +288,9 @@ func testFencedCoins(f *testFleet) {
 		return report.FencedCoins == 20 && report.Servers[0].RollbackConflicts == 20
 	})
 	f.runScript(0, `curl --silent "http://$host:7402/metrics" | grep -x 'lodestone_rollback_conflicts_total 20'`)
+	diagnosis := f.runScript(0, "coin=7\n"+f.getCommands("Diagnose a coin"))
+	requireSubstring(f.t, diagnosis, "Servers [0] have fenced the coin")
+	requireSubstring(f.t, diagnosis, "19 on servers [0]\nListed 20 of 20")
 	for server := 1; server < fleet.ServerCount; server++ {
 		f.runScript(server, f.getCommands(section, waitSection))
 		if server == 5 {
@@ -297,8 +304,11 @@ func testFencedCoins(f *testFleet) {
 }
 
 func testMove(f *testFleet) {
+	// No unit may stay enabled on the old machine, and both must be on the new one.
+	blocks := f.getBlocks("Move a server to a new address")
+	move := blocks[0] + `test -z "$(find $units -name '*.enabled')"` + "\n" + blocks[1] + "ls $units/lodestone{,-snapshot.timer}.enabled\n"
 	for _, newHost := range []string{"127.0.0.100", "127.0.0.101"} {
-		f.runScript(5, "new_host="+newHost+"\n"+f.getCommands("Move a server to a new address", waitSection)+`
+		f.runScript(5, "new_host="+newHost+"\n"+move+f.getCommands(waitSection)+`
 			status=0; lodestone wallet check --dir payer --timeout 2s || status=$?; test $status = 5
 			cp /var/lib/lodestone/fleet.toml .
 			cp fleet.toml payer/fleet.toml`)

@@ -27,12 +27,15 @@ stop_unit() { lodestone fleet down --dir . --server "$server" && flock "unit-$se
 
 systemctl() {
   case $* in
-    "start lodestone" | "enable --now lodestone") start_unit ;;
+    "start lodestone") start_unit ;;
+    "enable --now lodestone") touch "$units/$3.enabled"; start_unit ;;
+    "disable --now lodestone") rm -f "$units/$3.enabled"; stop_unit ;;
     "stop lodestone") stop_unit ;;
     "restart lodestone") stop_unit; start_unit ;;
     reboot) stop_unit; rm -r "$runtime_directory"; start_unit ;;
     "start lodestone-snapshot") $(get_setting lodestone-snapshot.service ExecStart) ;;
-    "enable --now lodestone-snapshot.timer") test -f "$units/lodestone-snapshot.timer" ;;
+    "enable --now lodestone-snapshot.timer") test -f "$units/$3"; touch "$units/$3.enabled" ;;
+    "disable --now lodestone-snapshot.timer") rm -f "$units/$3.enabled" ;;
     daemon-reload) ;;
     *) return 1 ;;
   esac
