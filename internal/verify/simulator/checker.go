@@ -31,6 +31,7 @@ type checker struct {
 	replyOrigins map[replyID]replyOrigin
 	currentReply replyOrigin
 	tickets      map[ticketID]issuedTicket
+	relayed      relayHistory
 	fixRequests  []fixRequest
 	// queries and proposals hold what each peer exchange asked, by its ID.
 	queries   map[uint64][]coin.ID
@@ -76,6 +77,7 @@ type savedRecord struct {
 func (c *checker) initialize() {
 	c.authorized, c.strayRoots = map[handover]bool{}, map[coin.Root]bool{}
 	c.replyOrigins, c.tickets = map[replyID]replyOrigin{}, map[ticketID]issuedTicket{}
+	c.relayed = newRelayHistory()
 	c.queries, c.proposals = map[uint64][]coin.ID{}, map[uint64][]quorum.Proposal{}
 	size := c.world.layout.Size
 	for _, id := range c.world.layout.getCoins() {

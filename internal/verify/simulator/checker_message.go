@@ -68,6 +68,15 @@ func (c *checker) observePeerMessage(p *process, receiver coin.ServerIndex, data
 		}
 		return
 	}
+	switch getKind(data) {
+	case kindIssueRequest, kindIssueReply:
+		if message, err := wire.ParsePeerMessage(data); err == nil {
+			c.observeIssueMessage(p, receiver, message)
+		}
+	case kindHeartbeat, kindSetReply:
+		c.relayed.noteVouches(p)
+	default:
+	}
 	// The checks do not know which coins the faulty server has asked about.
 	if p.machine.isFaulty() || c.world.faulty.everFaulty.Has(receiver) && getKind(data)&(kindQueryReply|kindEndorse) != 0 {
 		return
@@ -156,10 +165,18 @@ func (c *checker) observeReply(wallet WalletIndex, server coin.ServerIndex, requ
 	if c.world.log != nil {
 		c.world.logf("%v < S%d %s", wallet, server, c.describeReply(request, reply))
 	}
-	// Notices and relayed tickets show no state of their sender's coins.
-	if reply.Status != wire.StatusOK || reply.Op == wire.OpPoll || reply.Op == wire.OpCollect {
-		return
+	switch {
+	case reply.Status != wire.StatusOK:
+	case reply.Op == wire.OpPoll:
+		c.checkNotice(server, reply.Notice)
+	case reply.Op == wire.OpCollect:
+		c.observeCollectReply(server, request, reply)
+	default:
+		c.observeCoinReply(wallet, server, request, reply)
 	}
+}
+
+func (c *checker) observeCoinReply(wallet WalletIndex, server coin.ServerIndex, request *wire.Request, reply *wire.Reply) {
 	durable := c.currentReply.syncedView
 	c.checkSetIsSynced(server, durable, reply.Epoch, nil)
 	if !durable.isServing {
@@ -183,17 +200,6 @@ func (c *checker) observeReply(wallet WalletIndex, server coin.ServerIndex, requ
 	}
 	if request.Op == wire.OpTicket && len(passing) > 0 {
 		c.tickets[ticketID{server, reply.Ticket.MAC}] = issuedTicket{c.currentReply.sentAt, wallet, request.Target, passing}
-	}
-}
-
-// observeOpenedTickets records the tickets that wallet has taken from a relay's reply.
-func (c *checker) observeOpenedTickets(wallet WalletIndex, target coin.ServerIndex, coins []coin.Version, tickets []wire.Ticket) {
-	for _, opened := range tickets {
-		issued := issuedTicket{issuedAt: c.currentReply.sentAt, wallet: wallet, target: target}
-		for index := range wire.ListCovered(len(coins), opened.Omitted) {
-			issued.versions = append(issued.versions, coins[index])
-		}
-		c.tickets[ticketID{opened.Issuer, opened.MAC}] = issued
 	}
 }
 

@@ -25,6 +25,10 @@ const (
 	pathGrant
 	pathGrantFromBackup
 	pathGrantDeclined
+	pathBoxOpened
+	pathRepairWaited
+	pathTargetUnreachable
+	pathMerklePathTicket
 	pathTicketKeyedFix
 	pathFix
 	pathFixRefused
@@ -46,7 +50,8 @@ const (
 var pathNames = [pathCount]string{
 	"transfer saved", "round advanced", "disk restored or wiped", "incarnation taken", "disk that had served discarded",
 	"record adopted", "fence cleared while serving", "missed record learned", "abstention cast",
-	"recovery with a horizon above 0 reported", "grant received", "grant received from a backup", "grant declined", "fix keyed by tickets",
+	"recovery with a horizon above 0 reported", "grant received", "grant received from a backup", "grant declined",
+	"box opened", "repair waited at its relay", "target unreachable from a relay", "ticket requested with a Merkle path", "fix keyed by tickets",
 	"fix applied", "fix refused", "tickets expired in a wallet",
 	"reply relayed", "chosen reply dropped", "checkpoint", "crash in a disk operation", "wallet crashed", "transfer saved by a copy of the wallet",
 	"disk corrupted", "peer message falsified", "coin moved after the faulty server stopped", "transfer waited for its replacement",
@@ -77,6 +82,14 @@ func (c *Coverage) addPacket(packet []byte) {
 
 // addReply counts the paths that a reply to an honest wallet shows. A push has no Poll in its request.
 func (c *Coverage) addReply(request *wire.Request, reply *wire.Reply) {
+	switch {
+	case reply.Op == wire.OpTicket:
+		c[pathMerklePathTicket]++
+	case reply.Collect != nil && reply.Collect.State == wire.CollectWaiting:
+		c[pathRepairWaited]++
+	case reply.Collect != nil && reply.Collect.State == wire.CollectUnreachable:
+		c[pathTargetUnreachable]++
+	}
 	if reply.Notice == nil {
 		return
 	}

@@ -36,6 +36,8 @@ var (
 	kindCompareReply     = findKind(new(wire.CompareReply))
 	kindDiff             = findKind(new(wire.Diff))
 	kindAbstain          = findKind(new(wire.Abstain))
+	kindIssueRequest     = findKind(new(wire.IssueRequest))
+	kindIssueReply       = findKind(new(wire.IssueReply))
 	kindRelayed          = findRelayedKinds()
 )
 
