@@ -99,7 +99,9 @@ func buildHorizonTraces() []Schedule {
 			allowQueries(s0|s1|s2|s3), resolve(s0|s1|s2|s3), awaitStates("P1/1 P1/1 P1/1 P1/1 P1>A"),
 			dropQueries(s1|s2), wait(settleTime), vote(walletA, 1, s0|s1|s2), wait(settleTime), resolve(s0), awaitStates("A2 P1/1>A P1/1>A P1/1 P1>A"),
 			// A would now count S4's vote as a stored AN. S4 hears of round 1 before it has a certificate.
-			allow(kindQuery, s4, s0|s1|s3), resolve(s4), expectStatesAfter(settleTime, "A2 P1/1>A P1/1>A P1/1 P1>A"),
+			allow(kindQuery, s4, s0|s1|s3), hold(kindQueryReply, s3, s4), resolve(s4), wait(settleTime), release(kindQueryReply, s4),
+			expectStatesAfter(settleTime, "A2 P1/1>A P1/1>A P1/1 P1>A"),
+			allowQueries(s1|s2), resolve(s1|s2), awaitStates("A2 A2 A2 P1/1 P1>A"),
 			allowQueries(s4), awaitStates("A2 A2 A2 P1/1 A2")),
 	}
 }
