@@ -128,15 +128,18 @@ func (w *writer) tick() (bool, time.Duration) {
 	return w.members.TickHeartbeats(s.Now), w.estimateServingDelay(s.Now)
 }
 
-// estimateServingDelay extrapolates the progress of the catch-up. It returns wire.MaxRepairWait before there is any.
+// estimateServingDelay extrapolates the progress of the catch-up. Its start says little, so
+// the estimate includes one more second in which a quarter of the blocks were compared.
 func (w *writer) estimateServingDelay(now time.Duration) time.Duration {
-	switch finishedCount, blockCount := w.catchUp.GetProgress(); {
-	case w.members.IsServing():
+	switch w.members.GetPhase() {
+	case PhaseServing:
 		return 0
-	case w.members.GetPhase() != PhaseCatchUp || finishedCount == 0:
-		return wire.MaxRepairWait
+	case PhaseCatchUp:
+		finishedCount, blockCount := w.catchUp.GetProgress()
+		timePerBlock := (now - w.catchUpStartedAt + time.Second) / time.Duration(finishedCount+blockCount/4+1)
+		return min(timePerBlock*time.Duration(blockCount-finishedCount), wire.MaxRepairWait)
 	default:
-		return min((now-w.catchUpStartedAt)/time.Duration(finishedCount)*time.Duration(blockCount-finishedCount), wire.MaxRepairWait)
+		return wire.MaxRepairWait
 	}
 }
 

@@ -23,6 +23,8 @@ type Collect struct {
 	Holders quorum.Set
 	// AsksAll asks for every issuer's ticket, because a fix with a bare quorum has failed.
 	AsksAll bool
+	// RoundTrip is the wallet's estimate of its own, or 0. The relay takes the excess of an answer's delay over it as queueing.
+	RoundTrip time.Duration
 }
 
 // CollectState is what a relay has done with an OpCollect.
@@ -46,11 +48,13 @@ type CollectReply struct {
 	// Relays belongs to CollectUnreachable, and holds the servers that can reach the target.
 	Relays quorum.Set
 
-	// The other fields belong to CollectTicketed. The fix repeats Repair and Collection in its BundleHeader.
+	// The other fields belong to CollectTicketed. The fix repeats Repair, Collection and SentAt in its BundleHeader.
 	// A new Collection means that the earlier tickets are void.
 	Repair     uint64
 	Collection uint32
-	Epoch      quorum.Epoch
+	// SentAt is the low 16 bits of the relay's clock, in milliseconds.
+	SentAt uint16
+	Epoch  quorum.Epoch
 	// Answered holds the issuers of Tickets, and those that refused every coin.
 	Answered quorum.Set
 	Tickets  []BoxedTicket
@@ -108,6 +112,7 @@ func (m *Collect) code(c *codec) {
 	codeFixed(c, &m.Grant, 4)
 	codeVarint(c, &m.Holders)
 	c.codeFlags(&m.AsksAll)
+	c.codeMilliseconds(&m.RoundTrip)
 }
 
 func (m *CollectReply) code(c *codec) {
@@ -118,6 +123,7 @@ func (m *CollectReply) code(c *codec) {
 	}
 	codeFixed(c, &m.Repair, 8)
 	codeFixed(c, &m.Collection, 4)
+	codeFixed(c, &m.SentAt, 2)
 	codeFixed(c, &m.Epoch, 8)
 	codeVarint(c, &m.Answered)
 	codeLength(c, &m.Tickets, coin.MaxServers)
@@ -132,7 +138,7 @@ func (m *CollectReply) code(c *codec) {
 
 // ComputeMaxPacketSize bounds the packet that carries m, in bytes.
 func (m *CollectReply) ComputeMaxPacketSize() int {
-	const emptySize, ticketSize = 92, 39
+	const emptySize, ticketSize = 94, 39
 	size := emptySize + ticketSize*len(m.Tickets)
 	for index := range m.Tickets {
 		if omitted := m.Tickets[index].Omitted; len(omitted) > 0 {

@@ -73,22 +73,24 @@ func cutFrame(data []byte, headerSize int) (header, frame, rest []byte, ok bool)
 type BundleHeader struct {
 	// Declined is a Grant.ID that the wallet does not use, or 0.
 	Declined uint32
-	// Repair, if not 0, and Collection are those of the CollectReply whose fix is the bundle's one frame.
+	// Repair, if not 0, Collection and SentAt are those of the CollectReply whose fix is the bundle's one frame.
 	Repair     uint64
 	Collection uint32
+	SentAt     uint16
 }
 
 const (
 	// bundleHeaderKind is a first byte that no channel frame has.
 	bundleHeaderKind = 0
 	// BundleHeaderSize is the size of an encoded BundleHeader, in bytes.
-	BundleHeaderSize = 17
+	BundleHeaderSize = 19
 )
 
 func (h *BundleHeader) code(c *codec) {
 	codeFixed(c, &h.Declined, 4)
 	codeFixed(c, &h.Repair, 8)
 	codeFixed(c, &h.Collection, 4)
+	codeFixed(c, &h.SentAt, 2)
 }
 
 // Encode returns h as a frame.

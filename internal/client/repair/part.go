@@ -35,14 +35,16 @@ type part struct {
 	ticketCount           int
 	ticketedAt, fixSentAt time.Duration
 	timer                 *engine.Timer
-	timeoutCount          uint8
+	// echo is the SentAt of the latest copy of the tickets.
+	echo         uint16
+	timeoutCount uint8
 	// isOpen means that the part counts in its run's window.
 	usesStream, isOpen, isClosed bool
 }
 
 func (p *part) start(grant uint32) {
 	caller, t := p.run.rpc, p.run.target
-	collect := wire.Collect{Grant: grant, Holders: caller.Engine.Size.All(), AsksAll: t.failureCount >= failuresBeforeAllIssuers}
+	collect := wire.Collect{Grant: grant, Holders: caller.Engine.Size.All(), AsksAll: t.failureCount >= failuresBeforeAllIssuers, RoundTrip: caller.GetRoundTrip()}
 	for _, version := range p.coins {
 		collect.AsksAll = collect.AsksAll || t.scheduler.verifier.isChecked(version.Coin)
 		collect.Holders &^= caller.Engine.Ledger.GetUnconfirmedServers(version.Coin)
@@ -84,7 +86,7 @@ func (p *part) handleRelayReply(_ *rpc.Call, reply *wire.Reply) {
 		return
 	}
 	progress := reply.Collect
-	p.timeoutCount = 0
+	p.timeoutCount, p.echo = 0, progress.SentAt
 	p.startTimer(min(progress.Wait, 2*wire.MaxRepairWait))
 	switch header := (wire.BundleHeader{Repair: progress.Repair, Collection: progress.Collection}); {
 	case progress.State == wire.CollectUnreachable:
@@ -169,7 +171,9 @@ func (p *part) presentTickets(tickets *ticketSet) {
 // sendFix sends nothing once the tickets have expired. The relay's next reply then ends p.
 func (p *part) sendFix() {
 	if p.fixSentAt = p.run.rpc.Engine.Now(); p.fixSentAt-p.ticketedAt < ticket.TTL {
-		p.run.rpc.Transmit([]*rpc.Call{p.fix}, rpc.Path{UseRelay: true, Relay: p.relay, Header: p.header, UseStream: p.usesStream})
+		header := p.header
+		header.SentAt = p.echo
+		p.run.rpc.Transmit([]*rpc.Call{p.fix}, rpc.Path{UseRelay: true, Relay: p.relay, Header: header, UseStream: p.usesStream})
 	}
 }
 

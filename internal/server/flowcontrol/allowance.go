@@ -10,9 +10,9 @@ import (
 
 const (
 	// ExpectedInstallRate, in coins a second, stands for a target's speed until it has answered a fix.
-	ExpectedInstallRate = 400_000
+	ExpectedInstallRate = 300_000
 	// initialInstallRate times a cycle is the first allowance.
-	initialInstallRate = ExpectedInstallRate / 32
+	initialInstallRate = ExpectedInstallRate / 20
 	// maxAllowance bounds the coins of all relays' unanswered fixes, apart from the least share of each.
 	maxAllowance = 1 << 17
 )
@@ -31,20 +31,20 @@ func NewAllowance() *Allowance { return &Allowance{regulator: regulator{factor: 
 func (a *Allowance) AddInstalled(coinCount int) { a.installedCount.Add(int64(coinCount)) }
 
 // Update adjusts a to load, and divides it among relays by the coins that each holds, so that all finish together.
-// It also reports whether they hold more. Calls must not overlap.
-func (a *Allowance) Update(load Load, links *Links, relays quorum.Set, now time.Duration) (shares [coin.MaxServers]uint32, isLimiting bool) {
+// It also reports whether they have recently held more. Calls must not overlap.
+func (a *Allowance) Update(load Load, links *Links, relays quorum.Set, now time.Duration) (shares [coin.MaxServers]uint32, isActive bool) {
 	total, heldCount := min(a.regulator.factor*initialInstallRate*load.GetCycle().Seconds(), maxAllowance), 0.0
 	for relay := range relays.Members() {
 		heldCount += float64(links[relay].Repair.HeldCoins)
 	}
-	isLimiting = heldCount > total
-	if total < maxAllowance || load.Ratio > 1 || !isLimiting {
-		a.regulator.update(load.Ratio, 2*float64(a.installedCount.Load())/total, isLimiting, now)
+	isLimiting := heldCount > total
+	if total < maxAllowance || load.OwnRatio > 1 || !isLimiting {
+		a.regulator.update(load.OwnRatio, 2*float64(a.installedCount.Load())/total, isLimiting, now)
 	}
 	a.installedCount.Store(0)
 	for relay := range relays.Members() {
 		share := max(float64(links[relay].Repair.HeldCoins)/max(heldCount, total), 0.5/float64(relays.Len()))
 		shares[relay] = uint32(share * total)
 	}
-	return shares, isLimiting
+	return shares, a.regulator.isActive(now)
 }

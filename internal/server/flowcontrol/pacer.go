@@ -26,18 +26,18 @@ type Pacer struct {
 // NewPacer returns a Pacer at its initial rate.
 func NewPacer() *Pacer { return &Pacer{regulator: regulator{factor: 1}, credits: 1} }
 
-// Update adjusts the rate to load, and adds the credits of the time since the last call. It reports whether the earlier ones were used up.
-func (p *Pacer) Update(load Load, now time.Duration) (isLimiting bool) {
+// Update adjusts the rate to load, and adds the credits of the time since the last call. It reports whether they have recently run out.
+func (p *Pacer) Update(load Load, now time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	elapsed := now - p.updatedAt
-	isLimiting, p.updatedAt = p.credits <= 0, now
+	p.updatedAt = now
 	// A repair loads the servers for about two cycles.
-	p.regulator.update(load.Ratio, float64(elapsed)/float64(2*load.GetCycle()), isLimiting, now)
+	p.regulator.update(load.Ratio, float64(elapsed)/float64(2*load.GetCycle()), p.credits <= 0, now)
 	rate := p.getRate()
 	// A queue above its limit also slows the current credits, which damps the regulator.
 	p.credits = min(p.credits+rate*elapsed.Seconds()/max(load.Ratio, 1), rate*maxBurstTime.Seconds())
-	return isLimiting
+	return p.regulator.isActive(now)
 }
 
 func (p *Pacer) getRate() float64 { return initialRate * p.regulator.factor }

@@ -11,17 +11,24 @@ const (
 	idleTimeout          = 2 * time.Second
 )
 
-// regulator scales a limit until the Load's ratio is 1.
+// regulator scales a limit until the queueing reaches its own limit.
 type regulator struct {
-	factor    float64
-	limitedAt time.Duration
+	factor float64
+	// idleAt is idleTimeout after the limit last held work back.
+	idleAt time.Duration
 }
 
-// update applies ratio for the given number of cycles. The limit grows only if it isLimiting.
+// update applies ratio, the queueing over its limit, for the given number of cycles.
+// A limit grows only while it isLimiting. Otherwise it loses what it has gained, since nothing has tested that.
 func (r *regulator) update(ratio, cycles float64, isLimiting bool, now time.Duration) {
-	if isLimiting {
-		r.factor, r.limitedAt = min(max(r.factor*math.Exp(max(1-ratio, -1)*min(cycles, 1)), minFactor), maxFactor), now
-	} else if now-r.limitedAt > idleTimeout {
+	switch cycles = min(cycles, 1); {
+	case isLimiting:
+		r.factor, r.idleAt = min(max(r.factor*math.Exp(max(1-ratio, -1)*cycles), minFactor), maxFactor), now+idleTimeout
+	case !r.isActive(now):
 		r.factor = 1
+	case r.factor > 1:
+		r.factor = max(r.factor*math.Exp(-cycles/2), 1)
 	}
 }
+
+func (r *regulator) isActive(now time.Duration) bool { return now < r.idleAt }

@@ -3,12 +3,12 @@
 package flowcontrol
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/rtt"
 	"example.com/lodestone/internal/server/relay"
 )
 
@@ -18,8 +18,8 @@ const (
 	baseQueueing   = 3 * time.Millisecond
 	quietFactor    = 3
 	roundTripShare = 4
-	// ownFactor times the limit applies to a single server, which a payment can do without.
-	ownFactor = 4
+	// maxOwnQueueing is added for a single server, which a payment can do without.
+	maxOwnQueueing = 25 * time.Millisecond
 	// quietTimeConstant is the time over which the queueing without repairs is averaged.
 	quietTimeConstant = 4 * time.Second
 	// batchingDelay covers the ticks and syncs between an action and its effect.
@@ -31,19 +31,20 @@ type Links = [coin.MaxServers]relay.LinkDelay
 
 // Load is one reading of a Signal.
 type Load struct {
-	// Ratio is the queueing over its limit.
-	Ratio float64
-	// RoundTrip and Queueing are the medians of this server's links.
+	// Ratio is the queueing that payments see over its limit, and OwnRatio that of this server's links alone.
+	Ratio, OwnRatio float64
+	// RoundTrip and Queueing are the medians of this server's links. Queueing is that on the way to its wallets if that is higher.
 	RoundTrip, Queueing time.Duration
+	// WalletDelay is the time within which nearly all wallets answer, or 0 if that is unknown.
+	WalletDelay time.Duration
 }
 
 // GetCycle returns the time from the start of a repair, or the forwarding of a fix, until its effects are measured.
 func (l Load) GetCycle() time.Duration { return 2*l.RoundTrip + batchingDelay }
 
-// ComputeWalletTimeout returns the time after which a message to a wallet is repeated, given the delays of earlier answers.
-func (l Load) ComputeWalletTimeout(answerDelay *rtt.Estimator) time.Duration {
-	// The delays of an earlier overload must not slow the next repairs.
-	return min(answerDelay.GetTimeout(l.GetCycle()), l.GetCycle()+time.Second/2) + batchingDelay
+// GetWalletTimeout returns the time after which a message to a wallet is repeated.
+func (l Load) GetWalletTimeout() time.Duration {
+	return cmp.Or(l.WalletDelay, l.GetCycle()) + batchingDelay
 }
 
 // Signal turns link delays into a Load. The zero Signal is ready. It is not safe for concurrent use.
@@ -53,14 +54,18 @@ type Signal struct {
 
 // Measure returns the current Load. Every server reports the median queueing of its links, and a payment waits for the fastest
 // three quarters of the servers. All relays thus follow the same delay and keep the same rate, and a few slow or lying servers do not matter.
-func (s *Signal) Measure(links *Links, peers quorum.Set, now time.Duration) Load {
+func (s *Signal) Measure(links *Links, peers quorum.Set, wallets WalletDelay, now time.Duration) Load {
+	wallets = wallets.age(now)
 	load := Load{
-		RoundTrip: findQuartile(2, links, peers, func(link *relay.LinkDelay) time.Duration { return link.RoundTrip }),
-		Queueing:  findQuartile(2, links, peers, func(link *relay.LinkDelay) time.Duration { return link.Queueing }),
+		WalletDelay: wallets.slow,
+		RoundTrip:   findQuartile(2, links, peers, func(link *relay.LinkDelay) time.Duration { return link.RoundTrip }),
+		Queueing:    findQuartile(2, links, peers, func(link *relay.LinkDelay) time.Duration { return link.Queueing }),
 	}
 	fleetQueueing := findQuartile(3, links, peers, func(link *relay.LinkDelay) time.Duration { return link.PeerQueueing })
 	limit := baseQueueing + quietFactor*s.quietQueueing + load.RoundTrip/roundTripShare
-	load.Ratio = float64(max(fleetQueueing, load.Queueing/ownFactor)) / float64(limit)
+	load.OwnRatio = float64(load.Queueing) / float64(limit+maxOwnQueueing)
+	load.Queueing = max(load.Queueing, wallets.queueing)
+	load.Ratio = max(float64(fleetQueueing)/float64(limit), float64(load.Queueing)/float64(limit+maxOwnQueueing))
 
 	backloggedCount := 0
 	for peer := range peers.Members() {

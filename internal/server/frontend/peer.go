@@ -40,6 +40,10 @@ func (f *Frontend) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) 
 			parsed = append(parsed, message)
 		}
 	}
+	if f.config.Store.IsLoading() {
+		// Their key coins would be read from the disk, while the catch-up waits for this link.
+		b.inbound.Requests = fifo.Truncate(b.inbound.Requests)
+	}
 	if len(b.inbound.FixReplies) > 0 {
 		f.config.Repairs.HandleFixReplies(&b.repairs, from, b.inbound.FixReplies, b.now)
 		b.inbound.FixReplies = fifo.Truncate(b.inbound.FixReplies)

@@ -23,7 +23,7 @@ type repairFlow struct {
 // tickRepairs measures the load, advances the repairs and grants of this relay, and tells each peer what it may send.
 func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 	links, peers := f.config.Relay.GetDelays(), b.view.Serving&f.others
-	load := f.flow.signal.Measure(&links, peers, b.now)
+	load := f.flow.signal.Measure(&links, peers, f.config.Repairs.GetWalletDelay(), b.now)
 	isPaced := f.config.Pacer.Update(load, b.now)
 	allowances, isPulling := f.flow.allowance.Update(load, &links, peers, b.now)
 	reach, heldCounts := f.config.Repairs.Tick(&b.repairs, b.view, &links, load, b.now)
@@ -98,7 +98,7 @@ func (f *Frontend) sendRepairOutput(b *requestBatch) {
 		for index := range pushes {
 			push, reply := &pushes[index], f.buildReply(wire.OpPoll, b.view, b.now)
 			if reply.Notice, reply.Collect = push.Notice, push.Collect; push.Collect != nil {
-				reply.Op = wire.OpCollect
+				reply.Op, push.Collect.SentAt = wire.OpCollect, uint16(b.now.Milliseconds())
 			}
 			b.sealer.AddReply(&push.Route, &push.Session, &reply)
 		}

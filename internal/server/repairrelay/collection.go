@@ -153,7 +153,7 @@ func (s *Service) advanceMembers(out *Output, c *collection, now time.Duration) 
 		case c.waiting != 0 && (!isCovered || r.asksAll && !c.isLate):
 		case isCovered || c.isFinal && c.answered.Len() >= s.size.Quorum():
 			s.ticketed.Push(s.setState(r, stateTicketed, now), 1, now)
-			r.source, r.issuers, r.tickets, r.isRepeated = c.source, c.answered, c.buildTickets(r.id, index, refusals), false
+			r.source, r.issuers, r.tickets = c.source, c.answered, c.buildTickets(r.id, index, refusals)
 			s.sendTickets(out, r)
 		case c.isFinal:
 			s.queueRepair(r, now)

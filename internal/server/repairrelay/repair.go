@@ -49,10 +49,10 @@ type repair struct {
 	holders quorum.Set
 	target  coin.ServerIndex
 	asksAll bool
+	// roundTrip is what the wallet has stated.
+	roundTrip time.Duration
 
 	state state
-	// isRepeated means that the tickets were sent more than once.
-	isRepeated bool
 	// changeCount counts the changes of state.
 	changeCount        uint32
 	changedAt, heardAt time.Duration

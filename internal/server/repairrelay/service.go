@@ -12,7 +12,6 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/retry"
-	"example.com/lodestone/internal/rtt"
 	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/route"
@@ -76,7 +75,7 @@ type Service struct {
 	ticketed         retry.Queue[entry]
 	silent, answered queue
 	// fixDelay runs from the tickets to the wallet's fix.
-	fixDelay rtt.Estimator
+	fixDelay flowcontrol.WalletDelay
 	counts   Counts
 }
 
@@ -97,7 +96,7 @@ func (s *Service) HandleRequest(out *Output, id uint64, request *wire.Request, o
 	if !isKnown {
 		r = &repair{
 			id: id, session: origin.Session, sender: sender{origin.KeyCoin, origin.IsKeyed}, target: request.Target,
-			coins: slices.Clone(request.Coins), holders: request.Collect.Holders, asksAll: request.Collect.AsksAll,
+			coins: slices.Clone(request.Coins), holders: request.Collect.Holders, asksAll: request.Collect.AsksAll, roundTrip: request.Collect.RoundTrip,
 		}
 	} else if s.counts.RepeatedRequests++; r.session != origin.Session {
 		return
@@ -113,7 +112,7 @@ func (s *Service) HandleRequest(out *Output, id uint64, request *wire.Request, o
 	case r.state == stateTicketed:
 		s.sendTickets(out, r)
 	case isKnown:
-		out.addPush(r, &wire.CollectReply{Wait: s.estimateWait(t) + now - r.changedAt})
+		out.addPush(r, &wire.CollectReply{Wait: s.estimateWait(t) + s.pacer.EstimateDelay(t.queued.Len()) + now - r.changedAt})
 	case len(s.repairs) >= maxRepairCount || s.openCounts[r.sender] >= maxOpenCount ||
 		len(r.coins) > wire.MaxSmallRepairCoins && s.coinCount+len(r.coins) > maxCoinCount:
 		out.addPush(r, &wire.CollectReply{Wait: s.estimateWait(t)})
@@ -129,10 +128,10 @@ func (s *Service) queueRepair(r *repair, now time.Duration) {
 	s.targets[r.target].queued.Push(s.setState(r, stateQueued, now))
 }
 
-// sendTickets announces twice the expected wait, since an early timeout of many wallets costs more than a late one of few.
+// sendTickets announces three times the expected wait, since an early timeout of many wallets costs more than a late one of few.
 func (s *Service) sendTickets(out *Output, r *repair) {
 	reply := *r.tickets
-	reply.Wait = 2 * s.estimateWait(&s.targets[r.target])
+	reply.Wait = 3 * s.estimateWait(&s.targets[r.target])
 	out.addPush(r, &reply)
 }
 
@@ -145,6 +144,7 @@ func (s *Service) Tick(out *Output, view *membership.View, links *flowcontrol.Li
 	s.updateReach(links)
 	var heldCounts [coin.MaxServers]uint32
 	for server := range s.size.All().Members() {
+		s.targets[server].measureRate(view.Serving.Has(server), now)
 		s.forwardFixes(server, links[server].Queueing, now)
 		heldCounts[server] = uint32(s.targets[server].countHeldCoins())
 	}
@@ -178,7 +178,7 @@ func (s *Service) admitRepairs(now time.Duration) {
 // repeatTickets sends the tickets of each overdue fix again. TCP loses none.
 func (s *Service) repeatTickets(out *Output, now time.Duration) {
 	s.removeAbandoned(&s.silent, now)
-	for timeout := s.load.ComputeWalletTimeout(&s.fixDelay); s.pacer.HasCredit(); {
+	for timeout := s.load.GetWalletTimeout(); s.pacer.HasCredit(); {
 		switch due, sendCount := s.ticketed.PopDue(retry.MaxSendCount, timeout, now); {
 		case sendCount == 0:
 			return
@@ -187,7 +187,6 @@ func (s *Service) repeatTickets(out *Output, now time.Duration) {
 		default:
 			s.pacer.Spend(1, 0)
 			s.counts.RepeatedTickets++
-			due.repair.isRepeated = true
 			s.sendTickets(out, due.repair)
 			s.ticketed.Push(due, sendCount+1, now)
 		}
@@ -200,6 +199,13 @@ func (s *Service) removeAbandoned(repairs *queue, now time.Duration) {
 		s.counts.AbandonedRepairs++
 		s.setState(r, stateRemoved, now)
 	}
+}
+
+// GetWalletDelay returns the measurement of the wallets' answers.
+func (s *Service) GetWalletDelay() flowcontrol.WalletDelay {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.fixDelay
 }
 
 // GetCounts returns the current Counts.

@@ -2,6 +2,7 @@ package repairrelay
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"example.com/lodestone/internal/channel"
@@ -21,6 +22,8 @@ const (
 	maxFixOverhead, maxFixCoinSize = 512, 160
 	// minReplyTimeout is added to the measured timeout of a forwarded fix, which only a broken link loses.
 	minReplyTimeout = time.Second
+	// rateTimeConstant is the time over which a target's rate is averaged.
+	rateTimeConstant = time.Second
 	// expiryMargin is how long before its tickets expire a fix is last forwarded.
 	expiryMargin = 4 * time.Second
 )
@@ -45,6 +48,10 @@ type target struct {
 	coinCounts              [stateCount]int
 	// replyDelay runs from forwarding a fix to its reply.
 	replyDelay rtt.Estimator
+	// rate is the number of coins a second that the target answers while fixes wait. It has answered answeredCount since measuredAt.
+	rate          float64
+	answeredCount int
+	measuredAt    time.Duration
 }
 
 func (t *target) countHeldCoins() int { return t.coinCounts[stateHeld] + t.coinCounts[stateForwarded] }
@@ -86,11 +93,19 @@ func (s *Service) hasRoom(t *target) bool {
 
 // estimateWait returns the time until the target answers a fix that arrives now.
 func (s *Service) estimateWait(t *target) time.Duration {
-	cycle, rate := s.load.GetCycle(), float64(flowcontrol.ExpectedInstallRate)/float64(s.size)
-	if measured := t.replyDelay.GetSmoothed(); measured != 0 && t.coinCounts[stateForwarded] > 0 {
-		cycle, rate = measured, float64(max(int(t.status.Allowance), t.coinCounts[stateForwarded]))/measured.Seconds()
+	drainTime := time.Duration(float64(t.coinCounts[stateHeld]) / max(t.rate, 1) * float64(time.Second))
+	return min(t.status.ServingDelay+max(s.load.GetCycle(), t.replyDelay.GetSmoothed())+drainTime, wire.MaxRepairWait)
+}
+
+// measureRate averages the rate while the target is what held fixes wait for. Otherwise the rate returns to the expected one.
+func (t *target) measureRate(isServing bool, now time.Duration) {
+	elapsed := max(now-t.measuredAt, 1)
+	sample := float64(t.answeredCount) / elapsed.Seconds()
+	if !isServing || t.coinCounts[stateHeld] == 0 {
+		sample = flowcontrol.ExpectedInstallRate / coin.MaxServers
 	}
-	return min(t.status.ServingDelay+cycle+time.Duration(float64(t.coinCounts[stateHeld])/rate*float64(time.Second)), wire.MaxRepairWait)
+	t.rate += (sample - t.rate) * min(float64(elapsed)/float64(rateTimeConstant), 1)
+	t.answeredCount, t.measuredAt = 0, now
 }
 
 // HandleFixes holds the fixes of bundles, which it does not retain. It drops those of unknown or replaced tickets.
@@ -108,8 +123,9 @@ func (s *Service) HandleFixes(bundles []relay.RepairBundle, now time.Duration) {
 		if r.state != stateTicketed && (r.state != stateAnswered || fixID == r.fixID) {
 			continue
 		}
-		if r.state == stateTicketed && bundle.Endpoint.Stream == 0 && (!r.isRepeated || s.fixDelay.GetSmoothed() == 0) {
-			s.fixDelay.AddSample(now - r.changedAt)
+		if r.state == stateTicketed && bundle.Endpoint.Stream == 0 {
+			delay := time.Duration(uint16(now.Milliseconds())-bundle.Header.SentAt) * time.Millisecond
+			s.fixDelay.AddSample(delay, cmp.Or(r.roundTrip, delay), now)
 		}
 		r.path.Renew(bundle.Endpoint, bundle.Envelope.Client, len(frame))
 		r.frame, r.fixID, r.heardAt = bytes.Clone(frame), fixID, now
@@ -178,6 +194,7 @@ func (s *Service) HandleFixReplies(out *Output, from coin.ServerIndex, replies [
 			delay += minReplyTimeout
 		}
 		s.targets[from].replyDelay.AddSample(delay)
+		s.targets[from].answeredCount += len(r.coins)
 		s.answered.Push(s.setState(r, stateAnswered, now))
 		r.frame = bytes.Clone(reply.Frame)
 		out.addResult(r)

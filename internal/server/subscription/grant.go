@@ -18,7 +18,6 @@ type grant struct {
 	subscription *subscription
 	// next is the subscription's next grant.
 	next      *grant
-	sentAt    time.Duration
 	id        uint32
 	target    coin.ServerIndex
 	sendCount uint8
@@ -67,7 +66,7 @@ func (v *Service) noteTransmission(g *grant, now time.Duration) {
 		for g.id == 0 || v.sent[g.id] != nil {
 			g.id = v.random.Uint32()
 		}
-		v.sent[g.id], g.sentAt = g, now
+		v.sent[g.id] = g
 		v.counts.GrantsIssued++
 	}
 	v.pacer.Spend(1, 0)
@@ -100,14 +99,14 @@ func (v *Service) pushGrants(pushes []route.Push, timeout, now time.Duration) []
 	for target := range (v.size.All() &^ targets).Members() {
 		v.unsent[target].dropObsolete()
 	}
-	// The first round needs no credit, so that requests without a grant cannot take it all.
-	for hasCredit := true; hasCredit && targets != 0; hasCredit = v.pacer.HasCredit() {
-		for target := range targets.Members() {
-			if g := v.unsent[target].peek(); g != nil {
-				pushes = v.pushGrant(pushes, g, now)
-			} else {
-				targets = targets.Without(target)
-			}
+	// The first grant needs no credit, so that requests without a grant cannot take it all.
+	for hasCredit := true; hasCredit && targets != 0; v.turn++ {
+		target := targets.Select(1, v.turn).First()
+		if g := v.unsent[target].peek(); g != nil {
+			pushes = v.pushGrant(pushes, g, now)
+			hasCredit = v.pacer.HasCredit()
+		} else {
+			targets = targets.Without(target)
 		}
 	}
 	return v.repeatGrants(pushes, retry.MaxSendCount, timeout, now)
@@ -161,10 +160,6 @@ func (v *Service) AnswerGrant(id uint32, endpoint wire.Endpoint, now time.Durati
 	s := g.subscription
 	v.removeGrant(g)
 	v.counts.GrantsCompleted++
-	// As in Karn's algorithm, the answer to a repeated grant gives no sample once there is an estimate.
-	if g.sendCount == 1 || v.answerDelay.GetSmoothed() == 0 {
-		v.answerDelay.AddSample(now - g.sentAt)
-	}
 	s.pending, s.path.IsProven = s.pending.Without(g.target), true
 	v.coverRepairs(s, quorum.Set(0).With(g.target), now)
 	// The amplification limit may have ended the grants for other targets.

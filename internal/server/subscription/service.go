@@ -11,7 +11,6 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/retry"
-	"example.com/lodestone/internal/rtt"
 	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/repairrelay"
@@ -53,9 +52,9 @@ type Service struct {
 	unsent     [coin.MaxServers]grantQueue
 	sent       map[uint32]*grant
 	unanswered retry.Queue[*grant]
-	// answerDelay runs from a grant to the wallet's answer.
-	answerDelay rtt.Estimator
-	counts      Counts
+	// turn selects the target of the next grant.
+	turn   int
+	counts Counts
 	// unjournaled holds the subscriptions for the next TakeRecords.
 	unjournaled []*subscription
 }
@@ -219,7 +218,7 @@ func (v *Service) Tick(pushes []route.Push, view *membership.View, reach *repair
 			v.removeGrant(s.grants)
 		}
 	})
-	return v.pushGrants(pushes, load.ComputeWalletTimeout(&v.answerDelay), now)
+	return v.pushGrants(pushes, load.GetWalletTimeout(), now)
 }
 
 // GetCounts returns the current Counts.
