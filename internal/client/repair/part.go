@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"example.com/lodestone/internal/client/engine"
@@ -52,6 +53,11 @@ func (p *part) start(grant uint32) {
 	request := &wire.Request{Op: wire.OpCollect, Target: t.server, Coins: p.coins, Collect: collect}
 	p.request = caller.NewCall(p.relay, request, new(caller.ChooseKey(p.relay)), p.handleRelayReply)
 	p.sendRequest()
+}
+
+func (p *part) hasCoin(id coin.ID) bool {
+	_, isFound := slices.BinarySearchFunc(p.coins, id, func(version coin.Version, id coin.ID) int { return cmp.Compare(version.Coin, id) })
+	return isFound
 }
 
 func (p *part) sendRequest() {

@@ -29,9 +29,10 @@ const (
 type run struct {
 	target *target
 	rpc    *rpc.Caller
-	// backlog holds, ascending, the coins that no part has taken. isOutdated means that there may be more.
-	backlog                        []coin.ID
-	isOutdated, isLarge, hasFailed bool
+	// backlog holds, ascending, the coins that no part has taken. isOutdated means that
+	// there may be more, and hasSkipped that there may be once the parts have ended.
+	backlog                                    []coin.ID
+	isOutdated, hasSkipped, isLarge, hasFailed bool
 	// relays holds those that have not failed. A small run uses only the first.
 	relays []coin.ServerIndex
 	parts  []*part
@@ -63,25 +64,50 @@ func (r *run) start(grant uint32, from coin.ServerIndex) bool {
 	return isUsed
 }
 
-// advance fills the window, and ends r once it has no part.
-func (r *run) advance() {
+func (r *run) fillWindow() {
 	for hasStarted := true; hasStarted && r.openCount < r.window; {
 		hasStarted = r.startPart(0)
 	}
-	if len(r.parts) == 0 {
+}
+
+// addCoins notes that the target may lack further coins.
+func (r *run) addCoins() {
+	if r.isOutdated = true; len(r.parts) > 0 {
+		r.fillWindow()
+	}
+}
+
+// advance fills the window, and ends r once it has no part.
+func (r *run) advance() {
+	if len(r.parts) == 0 && r.hasSkipped {
+		r.isOutdated, r.hasSkipped = true, false
+	}
+	if r.fillWindow(); len(r.parts) == 0 {
 		r.target.endRun(r.hasFailed || len(r.backlog) > 0)
+	}
+}
+
+// refillBacklog lists the coins again once few parts remain, so that new coins do not wait for a lost result.
+func (r *run) refillBacklog() {
+	if len(r.backlog) > 0 || r.openCount > 0 || len(r.parts) >= initialWindow || !r.isOutdated || r.hasFailed {
+		return
+	}
+	r.isOutdated = false
+	r.backlog = slices.DeleteFunc(r.target.scheduler.selectCoins(r.target.server), func(id coin.ID) bool {
+		isInPart := slices.ContainsFunc(r.parts, func(p *part) bool { return p.hasCoin(id) })
+		// The coin may have changed since its part began.
+		r.hasSkipped = r.hasSkipped || isInPart
+		return isInPart
+	})
+	if r.isLarge, r.window = len(r.backlog) > wire.MaxSmallRepairCoins, initialWindow; r.isLarge {
+		r.window = minWindow
 	}
 }
 
 // startPart reports whether there were a relay and coins for another part.
 func (r *run) startPart(grant uint32) bool {
 	for {
-		if len(r.backlog) == 0 && len(r.parts) == 0 && r.isOutdated && !r.hasFailed {
-			r.backlog, r.isOutdated = r.target.scheduler.selectCoins(r.target.server), false
-			if r.isLarge = len(r.backlog) > wire.MaxSmallRepairCoins; r.isLarge {
-				r.window = minWindow
-			}
-		}
+		r.refillBacklog()
 		if len(r.backlog) == 0 || len(r.relays) == 0 {
 			return false
 		}

@@ -49,7 +49,7 @@ func (t *target) schedule() {
 	case stateIdle:
 		t.state = stateAwaitingGrant
 	case stateRunning:
-		t.run.isOutdated = true
+		t.run.addCoins()
 	default:
 	}
 }
