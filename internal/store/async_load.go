@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // loadResult is the outcome of loader.loadSegments. Its fields are valid once done is closed.
@@ -35,6 +37,12 @@ func (s *Store) finishLoad(l *loader) {
 func (s *Store) WaitLoaded() error {
 	<-s.loaded.done
 	return s.loaded.err
+}
+
+// IsBlockLoading reports whether an access to block index would wait for its segment's load.
+func (s *Store) IsBlockLoading(index int) bool {
+	owner := s.table.findSegment(coin.ID(index * BlockSize))
+	return owner != nil && owner.isLoading()
 }
 
 // suspendFlushes fails every later Flush with cause, and moves Position past the durable

@@ -195,6 +195,10 @@ func (c *CatchUp) startNewComparisons(s *step.Step, peers quorum.Set) {
 			}
 			continue
 		}
+		// Reading the range now would hold the writer lock during disk I/O.
+		if c.store.IsBlockLoading(c.nextBlock) {
+			return
+		}
 		listedCount := c.meanListedCount
 		if c.store.GetBlockRevision(c.nextBlock) == 0 {
 			listedCount = wire.MaxComparedBlocks * wire.BlockSize
