@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
@@ -50,10 +51,17 @@ func copyRecords(source *store.Records) *store.Records {
 	return copied
 }
 
-// isChangedBy reports whether report lists a coin with another record than base has.
-func isChangedBy(base *store.Records, report *wire.BlockReport) bool {
-	return slices.ContainsFunc(report.Idle, func(e wire.BlockRecord) bool { return e.Record != base.GetRecord(e.Offset) }) ||
-		slices.ContainsFunc(report.Active, func(e wire.BlockEntry) bool { return e.Report.Record != base.GetRecord(e.Offset) })
+// listDifferences returns, ascending, the records that report lists and base does not have.
+func listDifferences(base *store.Records, report *wire.BlockReport) []wire.BlockRecord {
+	listed := slices.Clone(report.Idle)
+	for index := range report.Active {
+		listed = append(listed, wire.BlockRecord{Offset: report.Active[index].Offset, Record: report.Active[index].Report.Record})
+	}
+	// As in applyReport, the last record of an offset counts.
+	slices.Reverse(listed)
+	slices.SortStableFunc(listed, func(a, b wire.BlockRecord) int { return cmp.Compare(a.Offset, b.Offset) })
+	listed = slices.CompactFunc(listed, func(a, b wire.BlockRecord) bool { return a.Offset == b.Offset })
+	return slices.DeleteFunc(listed, func(e wire.BlockRecord) bool { return e.Record == base.GetRecord(e.Offset) })
 }
 
 // applyReport returns a copy of base with the records that report lists. The caller returns it to recordsPool.

@@ -27,8 +27,19 @@ type blockComparison struct {
 	// serving holds the peers that were serving when they sent their report.
 	unverified, verified, serving quorum.Set
 	// awaited holds the peers that must be verified, because they may hold a newer record.
-	awaited    quorum.Set
-	isFinished bool
+	awaited quorum.Set
+	// variants holds the verified contents of the block, the baseline first.
+	variants []blockVariant
+	// representative holds the peer, if any, whose differences the unverified reports wait for.
+	representative         quorum.Set
+	hasRetried, isFinished bool
+}
+
+// blockVariant is the records of every peer that reports digest.
+type blockVariant struct {
+	digest blockDigest
+	// differences holds, ascending, the records that are not the baseline's.
+	differences []wire.BlockRecord
 }
 
 func (b *blockComparison) addReport(from coin.ServerIndex, reply *wire.CompareReply, report *wire.BlockReport) {
@@ -36,46 +47,78 @@ func (b *blockComparison) addReport(from coin.ServerIndex, reply *wire.CompareRe
 		return
 	}
 	b.reports[from], b.modes[from] = report, reply.Mode
+	b.representative = b.representative.Without(from)
 	b.unverified, b.serving = b.unverified.With(from), b.serving.Without(from)
 	if reply.Serving {
 		b.serving = b.serving.With(from)
 	}
 }
 
-// verifyReports checks the reports that can be checked, and returns the peers to ask again in more detail.
-func (b *blockComparison) verifyReports(rule replica.RecoveryQuorum, hasher blockHasher, source coin.ServerIndex) (mismatched quorum.Set) {
+// verifyReports checks the reports that can be checked, and adds the requests for the other ones to retries.
+func (b *blockComparison) verifyReports(rule replica.RecoveryQuorum, hasher blockHasher, source coin.ServerIndex, retries *retryRequests) {
 	if b.unverified.Has(source) {
 		b.unverified = b.unverified.Without(source)
 		patched := applyReport(&b.own, b.reports[source])
 		if hasher.computeDigest(patched) != b.reports[source].Digest {
 			recordsPool.Put(patched)
-			return mismatched.With(source)
+			retries.requestDetail(b, quorum.Set(0).With(source))
+			return
 		}
-		b.baseline, b.verified = patched, b.verified.With(source)
+		b.baseline, b.verified, b.variants = patched, b.verified.With(source), []blockVariant{{digest: b.reports[source].Digest}}
 	}
-	if b.baseline == nil {
-		return 0
+	if b.baseline == nil || b.representative != 0 {
+		return
+	}
+	// A later report may describe the variant of an earlier one.
+	for peer := range b.unverified.Members() {
+		b.learnVariant(hasher, b.reports[peer])
 	}
 	for peer := range b.unverified.Members() {
-		report, digest := b.reports[peer], b.reports[source].Digest
-		if isChangedBy(b.baseline, report) {
-			patched := applyReport(b.baseline, report)
-			digest = hasher.computeDigest(patched)
-			recordsPool.Put(patched)
-		}
-		if digest == report.Digest {
-			b.verified = b.verified.With(peer)
-			continue
-		}
-		mismatched = mismatched.With(peer)
-		if report.Digest == hasher.computeDigest(&store.Records{}) {
+		if report, variant := b.reports[peer], b.findVariant(b.reports[peer].Digest); variant != nil {
+			report.Idle, b.verified = variant.differences, b.verified.With(peer)
+		} else if report.Digest == hasher.computeDigest(&store.Records{}) {
 			b.awaited = b.awaited.Without(peer) // It holds no record, so it holds no newer one.
 		}
 	}
+	mismatched := b.unverified &^ b.verified
 	if b.unverified = 0; rule.IsReached(b.verified, b.serving) {
-		return mismatched & b.awaited
+		mismatched &= b.awaited
 	}
-	return mismatched
+	b.retryPeers(mismatched, retries)
+}
+
+// retryPeers asks mismatched again. The usual cause is one transfer between the
+// reports, so at first only one peer lists its differences, and the others repeat their digests.
+func (b *blockComparison) retryPeers(mismatched quorum.Set, retries *retryRequests) {
+	if candidates := mismatched & b.awaited; candidates != 0 && !b.hasRetried {
+		b.representative, b.hasRetried = candidates.Select(1, b.block), true
+		retries.requestDigest(b, mismatched&^b.representative)
+		mismatched = b.representative
+	}
+	retries.requestDetail(b, mismatched)
+}
+
+func (b *blockComparison) findVariant(digest blockDigest) *blockVariant {
+	if index := slices.IndexFunc(b.variants, func(v blockVariant) bool { return v.digest == digest }); index >= 0 {
+		return &b.variants[index]
+	}
+	return nil
+}
+
+// learnVariant adds the variant of report, if that is new and report lists all its differences from the baseline.
+func (b *blockComparison) learnVariant(hasher blockHasher, report *wire.BlockReport) {
+	if b.findVariant(report.Digest) != nil {
+		return
+	}
+	differences := listDifferences(b.baseline, report)
+	if len(differences) == 0 {
+		return
+	}
+	patched := applyReport(b.baseline, report)
+	defer recordsPool.Put(patched)
+	if hasher.computeDigest(patched) == report.Digest {
+		b.variants = append(b.variants, blockVariant{report.Digest, differences})
+	}
 }
 
 // buildSketch returns the request that makes a peer list its differences from the baseline, or

@@ -123,13 +123,14 @@ func (c *CatchUp) HandleReply(from coin.ServerIndex, reply *wire.CompareReply) {
 		for index := range r.blocks {
 			b := &r.blocks[index]
 			if b.unverified != 0 {
-				retries.addBlock(b, b.verifyReports(r.rule, r.hasher, r.source))
+				b.verifyReports(r.rule, r.hasher, r.source, &retries)
 			}
 			if hasQuorum := r.rule.IsReached(b.verified, b.serving); hasQuorum && b.awaited&^b.verified == 0 {
 				c.finishBlock(r, b)
 			} else if hasQuorum {
-				missing |= b.awaited &^ b.verified
+				missing |= b.awaited &^ b.verified &^ b.unverified
 			}
+			missing |= b.representative
 		}
 		c.runner.RequestFlush()
 	}
@@ -158,31 +159,6 @@ func (r *rangeComparison) addReply(from coin.ServerIndex, reply *wire.CompareRep
 				r.listedCount += len(reports[0].Idle)
 			}
 			reports = reports[1:]
-		}
-	}
-}
-
-// retryRequests holds the blocks to ask for again, by peer and by the mode that failed.
-type retryRequests [coin.MaxServers][wire.CompareFull][]wire.BlockSketch
-
-func (r *retryRequests) addBlock(b *blockComparison, mismatched quorum.Set) {
-	if mismatched == 0 {
-		return
-	}
-	sketch := b.buildSketch()
-	for peer := range mismatched.Members() {
-		if mode := b.modes[peer]; mode < wire.CompareFull {
-			r[peer][mode] = append(r[peer][mode], sketch)
-		}
-	}
-}
-
-func (r *retryRequests) send(s *step.Step, exchange wire.Exchange) {
-	for peer := range r {
-		for failedMode, blocks := range r[peer] {
-			if len(blocks) > 0 {
-				s.SendTo(coin.ServerIndex(peer), &wire.Compare{Exchange: exchange, Mode: wire.CompareMode(failedMode + 1), Blocks: blocks}, step.SendBulk)
-			}
 		}
 	}
 }
