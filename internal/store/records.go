@@ -5,6 +5,7 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 )
 
 // Records holds the records of one block, in arrays of equal length. Coins past their end are unminted.
@@ -40,6 +41,40 @@ func (r *Records) ViewBytes() (generations, tags []byte) {
 func (s *Store) ViewBlock(index int) (view Records) {
 	s.table.visitBlock(index, func(source *block) { view = (&Records{source.generations, source.tags}).Trim() })
 	return view
+}
+
+// BlockContent is the state of one block at one moment, without its ANs.
+type BlockContent struct {
+	Records
+	// Revision is as in [Store.GetBlockRevision].
+	Revision uint64
+	// Active holds, ascending, the coins that are not idle.
+	Active []ActiveCoin
+}
+
+// ActiveCoin is the report of the coin at Offset in its block.
+type ActiveCoin struct {
+	Offset uint16
+	Report quorum.Report
+}
+
+// ReadBlock calls read once with block index, while its segment is locked.
+// read must not use the store, and must not modify or retain the content.
+func (s *Store) ReadBlock(index int, read func(*BlockContent)) {
+	var content BlockContent
+	isWritten := false
+	s.table.visitBlock(index, func(source *block) {
+		content.Records, content.Revision, isWritten = (&Records{source.generations, source.tags}).Trim(), source.revision, true
+		for _, id := range source.appendActive(index, nil) {
+			var state replica.State
+			s.table.findSegment(id).get(id, &state)
+			content.Active = append(content.Active, ActiveCoin{uint16(id % BlockSize), state.Report})
+		}
+		read(&content)
+	})
+	if !isWritten {
+		read(&content)
+	}
 }
 
 // AdoptRecords gives the coins at the ascending offsets of block index their

@@ -23,12 +23,10 @@ func (s *segment) appendBlock(content []byte, segmentIndex, blockIndex int) []by
 	source := &s.blocks[blockIndex]
 	content = binary.LittleEndian.AppendUint32(content, uint32(len(source.generations)))
 	var anyHasNumber uint64
-	var activeIDs []coin.ID
-	for wordIndex, flags := range source.flags {
+	activeIDs := source.appendActive(segmentIndex*segmentBlockCount+blockIndex, nil)
+	for _, flags := range source.flags {
 		content = binary.LittleEndian.AppendUint64(content, flags.hasNumber)
 		anyHasNumber |= flags.hasNumber
-		firstID := coin.ID(segmentIndex)*segmentSize + coin.ID(blockIndex*BlockSize+wordIndex*wordBits)
-		activeIDs = appendSetBits(activeIDs, firstID, flags.isFenced|flags.isVoting)
 	}
 	content = append(appendGenerations(content, source.generations), viewBytes(source.tags)...)
 	if anyHasNumber != 0 {

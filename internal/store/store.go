@@ -183,11 +183,7 @@ func (s *Store) GetBlockRevision(index int) (revision uint64) {
 
 // AppendActive appends to ids, in ascending order, the coins of block index that are not idle.
 func (s *Store) AppendActive(index int, ids []coin.ID) []coin.ID {
-	s.table.visitBlock(index, func(source *block) {
-		for wordIndex, flags := range source.flags {
-			ids = appendSetBits(ids, coin.ID(index*BlockSize+wordIndex*wordBits), flags.isFenced|flags.isVoting)
-		}
-	})
+	s.table.visitBlock(index, func(source *block) { ids = source.appendActive(index, ids) })
 	return ids
 }
 

@@ -316,6 +316,15 @@ func setBit(word *uint64, mask uint64, value bool) {
 	}
 }
 
+// appendActive appends to ids, in ascending order, the coins of b, which is block index, that are not idle.
+func (b *block) appendActive(index int, ids []coin.ID) []coin.ID {
+	for wordIndex := range b.flags {
+		flags := &b.flags[wordIndex]
+		ids = appendSetBits(ids, coin.ID(index*BlockSize+wordIndex*wordBits), flags.isFenced|flags.isVoting)
+	}
+	return ids
+}
+
 // appendSetBits appends first+i for each bit i that is set in word.
 func appendSetBits(ids []coin.ID, first coin.ID, word uint64) []coin.ID {
 	for ; word != 0; word &= word - 1 {

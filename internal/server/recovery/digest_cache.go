@@ -1,14 +1,19 @@
 package recovery
 
 import (
+	"sync"
+
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/store"
 )
 
 // digestCache holds the hasher of one epoch and the digests that it has computed,
-// so that a block is hashed once for all peers that recover together.
+// so that a block is hashed once for all peers that recover together. It is safe for concurrent use.
 type digestCache struct {
-	epoch   quorum.Epoch
-	hasher  blockHasher
+	epoch  quorum.Epoch
+	hasher blockHasher
+
+	mutex   sync.Mutex
 	digests map[uint32]cachedDigest
 }
 
@@ -18,10 +23,24 @@ type cachedDigest struct {
 	digest   blockDigest
 }
 
+// getDigest returns the digest of content, the current one of block.
+func (c *digestCache) getDigest(block uint32, content *store.BlockContent) blockDigest {
+	c.mutex.Lock()
+	cached, isCached := c.digests[block]
+	c.mutex.Unlock()
+	if !isCached || cached.revision != content.Revision {
+		cached = cachedDigest{content.Revision, c.hasher.computeDigest(&content.Records)}
+		c.mutex.Lock()
+		c.digests[block] = cached
+		c.mutex.Unlock()
+	}
+	return cached.digest
+}
+
 // getDigestCache returns the cache of the current epoch.
 func (c *CatchUp) getDigestCache() *digestCache {
 	if c.digests == nil || c.digests.epoch != c.members.GetEpoch() {
-		c.digests = &digestCache{c.members.GetEpoch(), newBlockHasher(c.members.GetLineage().Set.ComputeDigestKey()), map[uint32]cachedDigest{}}
+		c.digests = &digestCache{epoch: c.members.GetEpoch(), hasher: newBlockHasher(c.members.GetLineage().Set.ComputeDigestKey()), digests: map[uint32]cachedDigest{}}
 	}
 	return c.digests
 }

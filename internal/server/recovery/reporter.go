@@ -33,90 +33,54 @@ func (r *Reporter) GetReport(id coin.ID) quorum.Report {
 	return report
 }
 
-// compareAnswer is the reply to one wire.Compare while it is built.
-type compareAnswer struct {
-	request *wire.Compare
-	reply   *wire.CompareReply
-	process uint64
-	cache   *digestCache
-
-	// index is the block of request that is being reported.
-	index int
-	// records is its copy at revision, or nil once every block is reported.
-	records  *store.Records
-	revision uint64
-	isCached bool
-}
-
 // AnswerCompare reports blocks to a recovering peer. The caller does not hold the writer lock.
-// Each block is copied under the lock and hashed outside, so that payments run in between.
+// Each block is hashed under the lock of its segment only, so that payments do not wait.
 func (r *Reporter) AnswerCompare(from coin.ServerIndex, request *wire.Compare) {
-	a := &compareAnswer{request: request}
-	r.runner.RunLocked(func() { r.beginAnswer(a) })
-	if a.reply == nil {
+	var (
+		reply       *wire.CompareReply
+		process     uint64
+		cache       *digestCache
+		isDiscarded [wire.MaxComparedBlocks]bool
+	)
+	r.runner.RunLocked(func() {
+		if r.members.GetPhase() == membership.PhaseIncarnation {
+			return
+		}
+		reply = &wire.CompareReply{Exchange: r.members.AnswerExchange(request.Exchange), Mode: request.Mode, Serving: r.members.IsServing()}
+		process, cache = r.members.GetProcess(), r.catchUp.getDigestCache()
+		for index, asked := range request.Blocks {
+			isDiscarded[index] = r.catchUp.isDiscarded(int(asked.Block))
+		}
+	})
+	if reply == nil {
 		return
 	}
-	finishBlock := func() {
-		a.cache.digests[request.Blocks[a.index].Block] = cachedDigest{a.revision, a.reply.Blocks[a.index].Digest}
-		a.index++
-		r.copyNextBlock(a)
-	}
-	for a.records != nil {
-		a.hashBlock()
-		r.runner.RunLocked(finishBlock)
+	reply.Blocks = make([]wire.BlockReport, len(request.Blocks))
+	for index, asked := range request.Blocks {
+		addReport := func(content *store.BlockContent) {
+			reply.Blocks[index] = buildReport(cache, request.Mode, asked, content)
+		}
+		if isDiscarded[index] {
+			addReport(&store.BlockContent{})
+		} else {
+			r.store.ReadBlock(int(asked.Block), addReport)
+		}
 	}
 	r.runner.RunStep(func(s *step.Step) {
 		// Otherwise the reply's header does not describe every block; the peer asks again.
-		if r.members.GetProcess() == a.process && r.members.GetEpoch() == a.reply.Epoch {
-			s.SendTo(from, a.reply, step.SendAfterSync)
+		if r.members.GetProcess() == process && r.members.GetEpoch() == reply.Epoch {
+			s.SendTo(from, reply, step.SendAfterSync)
 		}
 	})
 }
 
-// beginAnswer sets a.reply, unless the server has no incarnation.
-func (r *Reporter) beginAnswer(a *compareAnswer) {
-	if r.members.GetPhase() == membership.PhaseIncarnation {
-		return
+func buildReport(cache *digestCache, mode wire.CompareMode, asked wire.BlockSketch, content *store.BlockContent) wire.BlockReport {
+	report := wire.BlockReport{Block: asked.Block, Digest: cache.getDigest(asked.Block, content)}
+	for _, active := range content.Active {
+		report.Active = append(report.Active, wire.BlockEntry(active))
 	}
-	a.reply = &wire.CompareReply{
-		Exchange: r.members.AnswerExchange(a.request.Exchange), Mode: a.request.Mode, Serving: r.members.IsServing(),
-		Blocks: make([]wire.BlockReport, len(a.request.Blocks)),
+	if mode != wire.CompareDigest {
+		report.Idle = listIdleRecords(&content.Records, mode, asked.Sketch, report.Active)
 	}
-	a.process, a.cache = r.members.GetProcess(), r.catchUp.getDigestCache()
-	r.copyNextBlock(a)
-}
-
-// copyNextBlock reports blocks from a.index on, and stops at the first for which a cached digest does not suffice.
-func (r *Reporter) copyNextBlock(a *compareAnswer) {
-	for ; a.index < len(a.request.Blocks); a.index++ {
-		report, block := &a.reply.Blocks[a.index], int(a.request.Blocks[a.index].Block)
-		var view store.Records
-		a.revision = 0 // As in the store, 0 means that every record is zero.
-		if !r.catchUp.isDiscarded(block) {
-			view, a.revision = r.store.ViewBlock(block), r.store.GetBlockRevision(block)
-			for _, id := range r.store.AppendActive(block, nil) {
-				report.Active = append(report.Active, wire.BlockEntry{Offset: uint16(id % store.BlockSize), Report: r.GetReport(id)})
-			}
-		}
-		cached, isCached := a.cache.digests[uint32(block)]
-		a.isCached = isCached && cached.revision == a.revision
-		report.Block, report.Digest = uint32(block), cached.digest
-		if !a.isCached || a.request.Mode != wire.CompareDigest {
-			a.records = copyRecords(&view)
-			return
-		}
-	}
-}
-
-// hashBlock completes the report of a.records, and releases them. It needs no lock.
-func (a *compareAnswer) hashBlock() {
-	report := &a.reply.Blocks[a.index]
-	if !a.isCached {
-		report.Digest = a.cache.hasher.computeDigest(a.records)
-	}
-	if a.request.Mode != wire.CompareDigest {
-		report.Idle = listIdleRecords(a.records, a.request.Mode, a.request.Blocks[a.index].Sketch, report.Active)
-	}
-	recordsPool.Put(a.records)
-	a.records = nil
+	return report
 }

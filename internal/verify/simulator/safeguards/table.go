@@ -285,7 +285,7 @@ var protocolSafeguards = []safeguard{
 		exposedBy("serving_before_id_stored"),
 	remove("Discarded state is not reported", reporterFile, "if !r.catchUp.isDiscarded(int(id / store.BlockSize)) {", "if true {").
 		exposedBy("discarded_bytes_reported"),
-	remove("Discarded state is not compared", reporterFile, "if !r.catchUp.isDiscarded(block) {", "if true {"),
+	remove("Discarded state is not compared", reporterFile, "if isDiscarded[index] {", "if false {"),
 	remove("Discarded state is replaced", recoveryFile, "if isDiscarded {", "if false {"),
 	remove("No coin report before the new incarnation", queryFile, "if r.members.GetPhase() == membership.PhaseIncarnation {", "if false && r.members.GetPhase() == membership.PhaseIncarnation {").
 		exposedBy("reports_before_incarnation"),
