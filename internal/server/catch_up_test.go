@@ -162,3 +162,23 @@ func TestCatchUpSurvivesLostMessagesAndANewEpoch(t *testing.T) {
 	f.runUntilServing(10 * time.Minute)
 	requireRecoveryRules(t, f, limitCoins(catchUpTestCoins, computeStaleState), 0, false)
 }
+
+func TestTransferDuringAComparisonCostsOneMoreSketch(t *testing.T) {
+	const id = 7
+	f, sketchCount := startCatchUp(t, catchUpTestCoins, computeStaleState, getCurrentPeerState), 0
+	transferred := computeIdleState(id, computeCurrentState(id).Record.Generation+1)
+	f.isDropped = func(_, to coin.ServerIndex, data []byte) bool {
+		if request := parseAs[*wire.Compare](data); request != nil && request.Mode != wire.CompareDigest && request.Blocks[0].Block == 0 {
+			if sketchCount++; sketchCount == 1 {
+				for peer := range f.size.All().Without(0).Without(to).Members() {
+					f.hosts[peer].node.store.Put(id, transferred)
+				}
+			}
+		}
+		return false
+	}
+	f.runUntilServing(time.Second)
+	if actual := f.hosts[0].node.store.Get(id); actual.Record != transferred.Record || actual.Fenced || sketchCount != 2 {
+		t.Errorf("coin %d is %+v after %d sketches, expected %+v after 2", id, actual.Report, sketchCount, transferred.Record)
+	}
+}
