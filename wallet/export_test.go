@@ -1,6 +1,11 @@
 package wallet
 
-import "context"
+import (
+	"context"
+	"crypto/sha256"
+
+	"example.com/lodestone/internal/walletstore"
+)
 
 // ReserveIDs does the part of Mint that precedes its intents.
 func (w *Wallet) ReserveIDs(ctx context.Context, request MintRequest) (CoinID, error) {
@@ -15,4 +20,12 @@ func (w *Wallet) CountStoredTokens() (count int) {
 		count += len(entry.Tokens)
 	}
 	return count
+}
+
+// StorePartialReceive stores a receive of payment as version 2 of the data did if only the first coin was new.
+func (w *Wallet) StorePartialReceive(payment *Payment, key string) error {
+	digest := sha256.Sum256(payment.body)
+	w.store.AddOperation(walletstore.Operation{Kind: walletstore.KindReceive, Key: key, RequestDigest: digest[:requestDigestSize]},
+		[]walletstore.OperationCoin{{Version: payment.getVersion(0), Status: walletstore.StatusSaved}})
+	return w.store.Sync()
 }

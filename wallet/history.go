@@ -24,7 +24,7 @@ const (
 	KindRotate  OperationKind = "rotate"
 	// KindRepair holds the coins that were fixed within about one second.
 	KindRepair OperationKind = "repair"
-	// KindRestore holds the coins that [Restore] found on the servers.
+	// KindRestore holds the coins that [Restore] or a check found on the servers.
 	KindRestore OperationKind = "restore"
 	// KindSpent holds coins that left without a payment of this wallet, because another copy of it spent them.
 	KindSpent OperationKind = "spent"

@@ -65,6 +65,8 @@ type change struct {
 	// earlier is the stored operation that the call repeats. If it is nil, operation is the one to store.
 	earlier   *walletstore.Operation
 	operation walletstore.Operation
+	// paymentSize is the number of coins of the payment that the request names, or 0.
+	paymentSize int
 }
 
 // runChange calls run under the idempotency rules.

@@ -144,6 +144,7 @@ func TestPaymentThatACopyCancelledIsNotClaimed(t *testing.T) {
 		requireEqual(t, "taken-back count", must(w.Operation(sent.ID)).Saved, 2)
 		requireOutcomes(t, must(w.Cancel(t.Context(), wallet.CancelRequest{PaymentID: sent.ID})), "[saved saved]")
 		requireHistoryAddsUp(t, w.Wallet, 3)
+		requireEqual(t, "number of restore operations", countOperations(w.Wallet, wallet.KindRestore), 1)
 	}
 }
 
@@ -155,4 +156,19 @@ func TestRepairOfNamedCoinsLeavesTheOthers(t *testing.T) {
 	requireEqual(t, "fixed count", report.Fixed, 1)
 	requireEqual(t, "fractured count", must(w.Check(t.Context(), wallet.CheckRequest{})).Fractured, 19)
 	requireEqual(t, "fixed count of all coins", must(w.Repair(t.Context(), wallet.RepairRequest{})).Fixed, 19)
+}
+
+func TestLostPaymentIsNotTakenForOneWithTheSameFirstCoin(t *testing.T) {
+	original := createTestWallet(t, 3)
+	rolledBack, firstID := original.copyDirectory(t), getFirstCoin(original.Wallet)
+	lost := must(original.Send(t.Context(), wallet.SendRequest{Coins: []wallet.CoinID{firstID, firstID + 1}}))
+	must(rolledBack.Send(t.Context(), wallet.SendRequest{Coins: []wallet.CoinID{firstID, firstID + 2}}))
+	_, err := rolledBack.FindPayment(lost.Payment)
+	requireError(t, err, wallet.ErrNotFound)
+}
+
+func TestRepeatOfAVersion2ReceiveListsEveryCoin(t *testing.T) {
+	shop, payment := createTestWallet(t, 0), sendCoins(t, createTestWallet(t, 2).Wallet, 2).Payment
+	requireError(t, shop.StorePartialReceive(payment, "order"), nil)
+	requireOutcomes(t, must(shop.Receive(t.Context(), wallet.ReceiveRequest{Payment: payment, IdempotencyKey: "order"})), "[saved already_received]")
 }

@@ -36,7 +36,8 @@ func (w *Wallet) Receive(ctx context.Context, request ReceiveRequest) (TransferR
 		if err := checkFleetID("the payment", request.Payment.FleetID(), w.fleet.ID); err != nil {
 			return TransferResult{}, err
 		}
-		return w.runTransfer(ctx, c, request.Payment.CoinCount(), func() (transferPlan, error) {
+		c.paymentSize = request.Payment.CoinCount()
+		return w.runTransfer(ctx, c, c.paymentSize, func() (transferPlan, error) {
 			offers := request.Payment.buildOffers()
 			isCredited, err := w.findCreditedOffers(offers)
 			return planOffers(offers, isCredited), err

@@ -35,6 +35,12 @@ func (w *Wallet) Cancel(ctx context.Context, request CancelRequest) (TransferRes
 		if len(slices.DeleteFunc(selectors, func(isSet bool) bool { return !isSet })) != 1 {
 			return TransferResult{}, fmt.Errorf("%w: expected exactly one of a payment, coins and all", ErrInvalidRequest)
 		}
+		if request.PaymentID != 0 && c.earlier != nil {
+			send, err := w.Operation(request.PaymentID)
+			if c.paymentSize = send.CoinCount; err != nil {
+				return TransferResult{}, err
+			}
+		}
 		return w.runTransfer(ctx, c, w.countCoins(), func() (transferPlan, error) {
 			if request.PaymentID != 0 {
 				return w.planPaymentCancel(request.PaymentID)

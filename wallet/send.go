@@ -97,11 +97,19 @@ func (w *Wallet) Payment(id OperationID) (*Payment, error) {
 func (w *Wallet) FindPayment(payment *Payment) (OperationID, error) {
 	operations, err := w.store.FindOperationsByFirstCoin(walletstore.KindSend, payment.getVersion(0))
 	for _, operation := range operations {
-		if len(operation.Coins) == payment.CoinCount() && payment.FleetID() == w.fleet.ID {
+		if hasCoinsOf(operation, payment) && payment.FleetID() == w.fleet.ID {
 			return OperationID(operation.ID), nil
 		}
 	}
 	return 0, cmp.Or(err, fmt.Errorf("%w: the history of this wallet has no such payment", ErrNotFound))
+}
+
+func hasCoinsOf(operation *walletstore.Operation, payment *Payment) bool {
+	isEqual := len(operation.Coins) == payment.CoinCount()
+	for index := 0; index < len(operation.Coins) && isEqual; index++ {
+		isEqual = operation.Coins[index].Version == payment.getVersion(index)
+	}
+	return isEqual
 }
 
 func (w *Wallet) findSend(id OperationID) (*walletstore.Operation, error) {

@@ -34,6 +34,9 @@ func (w *Wallet) runTransfer(ctx context.Context, c change, coinCount int, build
 	if c.earlier != nil {
 		id = c.earlier.ID
 		operations, cause, err := w.finishOperations(ctx, []*walletstore.Operation{c.earlier})
+		if err == nil && len(c.earlier.Coins) < c.paymentSize {
+			err = addOmittedCoins(operations[0], buildPlan)
+		}
 		if err != nil {
 			return TransferResult{}, err
 		}
@@ -75,6 +78,24 @@ func (w *Wallet) runTransfer(ctx context.Context, c change, coinCount int, build
 		return TransferResult{}, err
 	}
 	return buildTransferResult(operation, false, wait.cause), nil
+}
+
+// addOmittedCoins completes an operation from data of version 1 or 2, which lists only the coins whose transfer it started.
+func addOmittedCoins(operation *walletstore.Operation, buildPlan func() (transferPlan, error)) error {
+	plan, err := buildPlan()
+	isListed := map[coin.Version]bool{}
+	for _, item := range operation.Coins {
+		isListed[item.Version] = true
+	}
+	for _, item := range plan.coins {
+		if operation.Kind == walletstore.KindReceive {
+			item.Status = walletstore.StatusAdopted
+		}
+		if !isListed[item.Version] {
+			operation.Coins = append(operation.Coins, item)
+		}
+	}
+	return err
 }
 
 // startTransfer stores operation, whose coins are those of plan, atomically with its intents, and calls done when they have
@@ -158,8 +179,6 @@ func (w *Wallet) readOutcomes(id uint64, isSynced bool) (*walletstore.Operation,
 	operation, err := w.store.FindOperation(id)
 	if err == nil && operation == nil {
 		err = fmt.Errorf("%w: the history lacks operation %d", ErrCorrupt, id)
-	} else if !isSynced {
-		err = w.syncAfter(err) // A read can see a commit before its sync has returned.
 	}
 	return operation, err
 }

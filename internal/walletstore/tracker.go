@@ -99,7 +99,9 @@ func (t *tracker) applyEntry(entry *client.Entry, now time.Time) {
 		}
 	case client.EntrySaved, client.EntryAdopted:
 		if held == version || held.Generation > 0 && held.Next() == version {
-			if payer != nil && payee != nil { // The wallet has received its own payment.
+			if payee == nil && held != version { // A copy has cancelled or rotated the coin.
+				t.addToImplicitOperation(&t.found, KindRestore, OperationCoin{version, StatusSaved}, now)
+			} else if payer != nil && payee != nil { // The wallet has received its own payment.
 				payer.BalanceChange--
 				payee.BalanceChange++
 			}
