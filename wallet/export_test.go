@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/walletstore"
 )
 
@@ -29,3 +30,6 @@ func (w *Wallet) StorePartialReceive(payment *Payment, key string) error {
 		[]walletstore.OperationCoin{{Version: payment.getVersion(0), Status: walletstore.StatusSaved}})
 	return w.store.Sync()
 }
+
+// GetSeed returns the seed.
+func (w *Wallet) GetSeed() *coin.Seed { return &w.store.Seed }

@@ -19,8 +19,8 @@ import (
 )
 
 var (
-	hostWalletCount = flag.Int("host-wallets", 1000, "wallets in BenchmarkHostHeal")
-	hostCoinCount   = flag.Int("host-coins", 2, "coins of each wallet in BenchmarkHostHeal")
+	hostWalletCount = flag.Int("host-wallets", 1000, "wallets in the host benchmarks")
+	hostCoinCount   = flag.Int("host-coins", 2, "coins of each wallet in the host benchmarks")
 )
 
 const (

@@ -76,6 +76,9 @@ func (h *Host) continueRestores(ctx context.Context) {
 
 // resumeRestores makes one attempt for each of wallets, and returns the first error.
 func (h *Host) resumeRestores(ctx context.Context, wallets []*Wallet) error {
+	if len(wallets) >= minSharedScanWallets && h.database.HasLabels {
+		return h.restoreBySharedScan(ctx, wallets)
+	}
 	var restores errgroup.Group
 	restores.SetLimit(maxConcurrentRestores)
 	for _, w := range wallets {

@@ -3,6 +3,7 @@ package wallet_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"testing"
 
 	"example.com/lodestone/wallet"
@@ -57,4 +58,31 @@ func TestRunningHostFindsTheCoinsOfRecreatedWallets(t *testing.T) {
 
 	receivePayment(t, must(host.Wallet("created")), sendCoins(t, payer.Wallet, 1).Payment)
 	requireEqual(t, "owned count after the recovery of an existing wallet", must(restored.RecoverWallet(t.Context(), "created")).Balance().Owned, 2)
+}
+
+func TestManyHostedWalletsAreRestoredByOneScan(t *testing.T) {
+	const walletCount = 40
+	payer, host := createTestWallet(t, 3*walletCount), createTestHost(t, createDirectory())
+	wallets := make([]*wallet.Wallet, walletCount)
+	for index := range wallets {
+		wallets[index] = must(host.CreateWallet(t.Context(), fmt.Sprint("user-", index)))
+		receivePayment(t, wallets[index], sendCoins(t, payer.Wallet, 1).Payment)
+	}
+	restored := restoreHost(t, writeHostBackup(t, host))
+	for index, w := range wallets {
+		if index%2 == 1 {
+			receivePayment(t, wallets[index-1], sendCoins(t, w, 1).Payment)
+		}
+		if index%3 > 0 {
+			receivePayment(t, w, sendCoins(t, payer.Wallet, index%3).Payment)
+		}
+	}
+	requireError(t, localFleet.Kill(0, 1, 2), nil)
+	defer startServers()
+	startRun(t, restored.Run)
+	for index, original := range wallets {
+		w := must(restored.Wallet(original.ID()))
+		waitUntil(t, w.ID()+" is restored", func() bool { return w.RestoreErr() == nil })
+		requireEqual(t, "owned count of "+w.ID(), w.Balance().Owned, 2*(1-index%2)+index%3)
+	}
 }

@@ -72,7 +72,7 @@ func RestoreFrom(ctx context.Context, directory string, input io.Reader, options
 		return report, err
 	}
 	defer func() { err = errors.Join(err, w.Close()) }()
-	return w.findCoins(ctx, options.OnProgress)
+	return w.findCoins(ctx, w.buildScan(options.OnProgress))
 }
 
 // openRestored opens the wallet of backup in directory. If an earlier call created it
@@ -136,9 +136,9 @@ func buildRestoreError(cause string) error {
 	return fmt.Errorf("%w: the wallet may lack coins or list spent ones%s; resume or repeat the restore later to continue it", ErrNoQuorum, formatCause(cause))
 }
 
-func (w *Wallet) findCoins(ctx context.Context, onProgress func(Progress)) (report RestoreReport, err error) {
+func (w *Wallet) findCoins(ctx context.Context, search startFunc[[]coin.Version]) (report RestoreReport, err error) {
 	if report.Removed, err = w.removeSpentCoins(ctx); err == nil {
-		report.Found, err = w.scanFleet(ctx, onProgress)
+		report.Found, err = w.runSearch(ctx, search)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = buildRestoreError("the timeout ended before the search began")
@@ -147,11 +147,16 @@ func (w *Wallet) findCoins(ctx context.Context, onProgress func(Progress)) (repo
 	return report, err
 }
 
-func (w *Wallet) scanFleet(ctx context.Context, onProgress func(Progress)) (foundCount int, err error) {
-	diagnosis := w.startDiagnosis(ctx, scanCoinCount)
-	found, err := awaitResult(ctx, scanCoinCount, func(timeout time.Duration, done func([]coin.Version, error)) client.Cancel {
+// buildScan returns the search in which the servers select the coins of w.
+func (w *Wallet) buildScan(onProgress func(Progress)) startFunc[[]coin.Version] {
+	return func(timeout time.Duration, done func([]coin.Version, error)) client.Cancel {
 		return w.client.Scan(!w.store.HasLabels, timeout, func(done, total int) { reportProgress(onProgress, done, total) }, done)
-	})
+	}
+}
+
+func (w *Wallet) runSearch(ctx context.Context, search startFunc[[]coin.Version]) (foundCount int, err error) {
+	diagnosis := w.startDiagnosis(ctx, scanCoinCount)
+	found, err := awaitResult(ctx, scanCoinCount, search)
 	cause := diagnosis.finish(errors.Is(err, ErrNoQuorum))
 	if shortfall, ok := errors.AsType[client.ScanError](err); ok {
 		cause = string(shortfall)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // restoreRetryInterval is the time between the attempts of Run to finish a restore.
@@ -33,6 +35,10 @@ func (w *Wallet) addRestoreState(err error) error {
 // ResumeRestore continues an unfinished [Restore] from its stored progress, and does nothing
 // if there is none. onProgress is as in [RestoreOptions]. The error to expect is [ErrNoQuorum].
 func (w *Wallet) ResumeRestore(ctx context.Context, onProgress func(Progress)) (RestoreReport, error) {
+	return w.resumeRestore(ctx, w.buildScan(onProgress))
+}
+
+func (w *Wallet) resumeRestore(ctx context.Context, search startFunc[[]coin.Version]) (RestoreReport, error) {
 	if w.client.IsRestoring() {
 		release, err := w.taskLocks.acquire(ctx, "restore")
 		if errors.Is(err, context.DeadlineExceeded) {
@@ -46,5 +52,5 @@ func (w *Wallet) ResumeRestore(ctx context.Context, onProgress func(Progress)) (
 	if !w.client.IsRestoring() {
 		return RestoreReport{Balance: w.Balance()}, nil
 	}
-	return w.findCoins(ctx, onProgress)
+	return w.findCoins(ctx, search)
 }

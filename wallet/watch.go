@@ -6,15 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/armor"
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/walletnet"
-	"example.com/lodestone/internal/wire"
 )
 
 const (
@@ -54,34 +51,15 @@ func CheckWatchOnly(ctx context.Context, text []byte, servers *fleet.Fleet) (rep
 	if err != nil {
 		return report, err
 	}
-	var watcher atomic.Pointer[client.Client]
-	connection, err := walletnet.Open(servers, false, func(envelope wire.Envelope) {
-		if receiver := watcher.Load(); receiver != nil {
-			receiver.HandleEnvelope(envelope)
-		}
-	})
+	w, err := openWatcher(servers)
 	if err != nil {
 		return report, err
 	}
-	var answers answerLog
-	config := connection.BuildConfig(0, generateSecret())
-	config.Host, config.Observer, config.ForEach = storelessHost{connection}, &answers, runInParallel
-	watcher.Store(client.New(config, nil))
-	diagnosis := startDiagnosis(computeTimeout(ctx, len(claims)), watcher.Load(), connection, &answers)
-	statuses, err := watchClaims(ctx, watcher.Load(), claims)
+	diagnosis := startDiagnosis(computeTimeout(ctx, len(claims)), w.client, w.connection, &w.answers)
+	statuses, err := watchClaims(ctx, w.client, claims)
 	report.Coins, report.HealthCounts = convertStatuses(statuses, nil)
 	report.cause = diagnosis.finish(report.NoQuorum > 0)
-	watcher.Load().Close()
-	return report, errors.Join(err, connection.Close())
-}
-
-// storelessHost implements client.Host for a Client without coins.
-type storelessHost struct{ *walletnet.Connection }
-
-func (storelessHost) Append(_ []client.Entry, done func(error)) {
-	if done != nil {
-		go done(nil)
-	}
+	return report, errors.Join(err, w.close())
 }
 
 func watchClaims(ctx context.Context, watcher *client.Client, claims []client.Claim) ([]client.CoinStatus, error) {

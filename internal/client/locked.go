@@ -3,7 +3,6 @@ package client
 import (
 	"time"
 
-	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/protocol/coin"
 )
 
@@ -52,11 +51,4 @@ func (c *Client) Await(versions []coin.Version, timeout time.Duration, done func
 	c.engine.Lock()
 	defer c.engine.Unlock()
 	return c.transfers.Await(versions, timeout, done)
-}
-
-// BeginRestore makes IsRestoring true until a Scan succeeds. It does not wait for the sync.
-func (c *Client) BeginRestore() {
-	c.engine.Lock()
-	defer c.engine.Unlock()
-	c.engine.Commit([]Entry{ledger.BuildRestoringEntry(c.engine.Ledger.GetRestoreStart())}, nil)
 }

@@ -27,3 +27,19 @@ func (s *Store) AppendLabeled(index int, labels *BlockLabels, includesUnlabeled 
 	})
 	return ids
 }
+
+// AppendUsed is AppendLabeled for every memo.
+func (s *Store) AppendUsed(index int, ids []coin.ID) []coin.ID {
+	s.table.visitBlock(index, func(source *block) {
+		for wordIndex, flags := range source.flags {
+			first, word := wordIndex*wordBits, flags.isFenced|flags.isVoting
+			for bit, generation := range source.generations[first:min(first+wordBits, len(source.generations))] {
+				if generation > 0 {
+					word |= 1 << bit
+				}
+			}
+			ids = appendSetBits(ids, coin.ID(index*BlockSize+first), word)
+		}
+	})
+	return ids
+}

@@ -23,6 +23,8 @@ type ScanRequest struct {
 	Key coin.FindKey
 	// IncludesUnlabeled also selects the zero memo.
 	IncludesUnlabeled bool
+	// ListsLabels selects every memo, and makes each Fingerprint its label.
+	ListsLabels bool
 	// KnownRecords, which may be nil, is the digest of the records that another server listed.
 	// A server that would list the same versions lists no record.
 	KnownRecords *ScanDigest
@@ -52,11 +54,14 @@ type ScanEntry struct {
 // ScanDigest identifies a list of versions. Servers agree on the record of a version.
 type ScanDigest [16]byte
 
-// ComputeScanDigest returns the digest of the versions of entries.
-func ComputeScanDigest(entries []ScanEntry) ScanDigest {
-	input := make([]byte, 0, 8*len(entries))
+// ComputeDigest returns the digest of the versions of entries, which answer r, and of their labels if r lists them.
+func (r *ScanRequest) ComputeDigest(entries []ScanEntry) ScanDigest {
+	input := make([]byte, 0, 12*len(entries))
 	for index := range entries {
 		input = binary.LittleEndian.AppendUint64(input, uint64(entries[index].Coin)<<32|uint64(entries[index].Generation))
+		if r.ListsLabels {
+			input = append(input, entries[index].Fingerprint[:]...)
+		}
 	}
 	sum := sha256.Sum256(input)
 	return ScanDigest(sum[:])
@@ -67,7 +72,7 @@ func (r *ScanRequest) code(c *codec) {
 	codeVarint(c, &r.Count)
 	c.require(r.Count >= 1 && r.Count <= MaxScanCoins && uint64(r.Start)+uint64(r.Count) <= 1<<32)
 	c.codeBytes(r.Key[:])
-	c.codeFlags(&r.IncludesUnlabeled)
+	c.codeFlags(&r.IncludesUnlabeled, &r.ListsLabels)
 	if codePresence(c, &r.KnownRecords) {
 		c.codeBytes(r.KnownRecords[:])
 	}

@@ -45,7 +45,7 @@ func (r *scanRange) readPage() {
 	case s.servers == 0:
 		page.request.Count, page.count = 1, 1
 		r.askServers(page, s.caller.Engine.Size.All())
-	case page.request.IncludesUnlabeled:
+	case page.request.IncludesUnlabeled || page.request.ListsLabels:
 		r.askFirstServer(page, maxFirstServerAttempts)
 	default:
 		r.askServers(page, s.addSpareServer())
@@ -65,7 +65,7 @@ func (r *scanRange) askFirstServer(page *scanPage, attemptCount int) {
 		case isDeferred:
 			c.Engine.StartTimer(c.Engine.AddJitter(deferredScanDelay), func() { r.askFirstServer(page, attemptCount) })
 		case page.answered != 0:
-			page.request.Count, page.request.KnownRecords = page.count, new(wire.ComputeScanDigest(page.tested))
+			page.request.Count, page.request.KnownRecords = page.count, new(page.request.ComputeDigest(page.tested))
 			r.askServers(page, s.addSpareServer())
 		case attemptCount > 1:
 			r.askFirstServer(page, attemptCount-1)
@@ -115,7 +115,11 @@ func (r *scanRange) exchangePage(page *scanPage, servers quorum.Set, sendCount i
 		}
 		s.limit = max(s.limit, reply.Scan.Limit)
 		page.addReply(k.Server, reply)
-		r.addCandidates(page, k.Server, reply.Scan)
+		if s.labels != nil {
+			s.addLabels(page, reply.Scan)
+		} else {
+			r.addCandidates(page, k.Server, reply.Scan)
+		}
 		if page.isCovered(c.Engine.Size) {
 			e.End()
 		}

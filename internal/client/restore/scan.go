@@ -41,6 +41,10 @@ type scan struct {
 	template wire.ScanRequest
 	// limit is the highest wire.ScanReply.Limit so far.
 	limit, nextStart uint64
+	// end is above the last ID to read.
+	end uint64
+	// labels, if not nil, collects every label instead of the seed's coins.
+	labels *LabelTable
 	// ranges holds the started ranges that are not covered, of which activeCount are still running.
 	ranges      []*scanRange
 	activeCount int
@@ -55,28 +59,33 @@ type scan struct {
 // Scan starts or continues a restore, and has repairs complete the coins that it finds.
 func Scan(c *rpc.Caller, repairs rpc.RepairScheduler, includesUnlabeled bool, timeout time.Duration, progress func(done, total int), done func([]coin.Version, error)) engine.Cancel {
 	start := c.Engine.Ledger.GetRestoreStart()
-	s := &scan{caller: c, repairs: repairs, progress: progress, nextStart: uint64(start), limit: uint64(start) + 1, failure: ErrNoQuorum}
+	s := &scan{caller: c, repairs: repairs, progress: progress, nextStart: uint64(start), limit: uint64(start) + 1, end: 1 << 32}
 	s.template = wire.ScanRequest{Count: wire.MaxScanCoins, Key: c.Engine.Config.Seed.DeriveFindKey(), IncludesUnlabeled: includesUnlabeled}
 	if includesUnlabeled {
 		s.template.Count = unlabeledRangeSize
 	}
-	s.Operation = c.Engine.StartOperation(timeout, func(err error) {
-		if err == nil && !s.isComplete {
-			err = s.failure
-		}
-		found := s.found
-		c.Engine.QueueCallback(func() { done(found, err) })
-	})
+	s.startOperation(timeout, done)
 	if !s.IsEnded {
 		c.Engine.Commit([]ledger.Entry{ledger.BuildRestoringEntry(start)}, s.advance)
 	}
 	return s.Cancel
 }
 
+func (s *scan) startOperation(timeout time.Duration, done func([]coin.Version, error)) {
+	s.failure = ErrNoQuorum
+	s.Operation = s.caller.Engine.StartOperation(timeout, func(err error) {
+		if err == nil && !s.isComplete {
+			err = s.failure
+		}
+		found := s.found
+		s.caller.Engine.QueueCallback(func() { done(found, err) })
+	})
+}
+
 // advance starts ranges up to the window, or ends the scan if none is left.
 func (s *scan) advance() {
-	for s.nextStart < s.limit && s.activeCount < scanWindow && !s.IsEnded {
-		r := &scanRange{scan: s, covered: s.nextStart, next: s.nextStart, end: min(s.nextStart+uint64(s.template.Count), 1<<32)}
+	for s.nextStart < min(s.limit, s.end) && s.activeCount < scanWindow && !s.IsEnded {
+		r := &scanRange{scan: s, covered: s.nextStart, next: s.nextStart, end: min(s.nextStart+uint64(s.template.Count), s.end)}
 		s.ranges, s.nextStart = append(s.ranges, r), r.end
 		s.activeCount++
 		r.readPage()
@@ -84,6 +93,9 @@ func (s *scan) advance() {
 	switch {
 	case s.activeCount > 0 || s.IsEnded:
 	case len(s.ranges) > 0:
+		s.End(nil)
+	case s.labels != nil:
+		s.isComplete = true
 		s.End(nil)
 	default:
 		s.caller.Engine.Commit([]ledger.Entry{{Kind: ledger.EntryRestored}}, func() {

@@ -55,13 +55,31 @@ func NewLabeler(key FindKey) Labeler {
 
 // FillKeystream overwrites keystream with the LabelStride bytes of each coin from first on.
 func (l Labeler) FillKeystream(first ID, keystream []byte) {
+	clear(keystream)
+	l.NewKeystream(first).XORKeyStream(keystream, keystream)
+}
+
+// NewKeystream returns the keystream from coin first on.
+func (l Labeler) NewKeystream(first ID) cipher.Stream {
 	offset := uint64(first) * LabelStride
 	var counter, skipped [aes.BlockSize]byte
 	binary.BigEndian.PutUint64(counter[8:], offset/aes.BlockSize)
 	stream := cipher.NewCTR(l.block, counter[:])
 	stream.XORKeyStream(skipped[:], skipped[:offset%aes.BlockSize])
-	clear(keystream)
-	stream.XORKeyStream(keystream, keystream)
+	return stream
+}
+
+// HasZeroLabel reports whether any label in labels, whose length is a multiple of 32, is 0.
+func HasZeroLabel(labels []byte) bool {
+	// Adding the mask to a label carries into the next bit unless the label is 0. A word holds two labels.
+	const masks, carries = labelMask<<32 | labelMask, (labelMask+1)<<32 | (labelMask + 1)
+	addMasks := func(word []byte) uint64 { return binary.LittleEndian.Uint64(word)&masks + masks }
+	common := uint64(carries)
+	for offset := 0; offset <= len(labels)-32; offset += 32 {
+		words := (*[32]byte)(labels[offset : offset+32 : offset+32])
+		common &= addMasks(words[:]) & addMasks(words[8:]) & (addMasks(words[16:]) & addMasks(words[24:]))
+	}
+	return common != carries
 }
 
 // BuildMemo returns the memo with the label of id and the low 40 bits of nonce.

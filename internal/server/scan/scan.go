@@ -2,6 +2,8 @@
 package scan
 
 import (
+	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 
@@ -76,7 +78,7 @@ func (v *Service) Evaluate(c *step.Call) {
 	v.budget.charge(v.getNow(), int(end-start))
 	s := scanner{store: v.store, self: v.self, request: request, reply: &wire.ScanReply{Count: request.Count, Limit: limit}}
 	unreadCount := s.scanRange(start, end)
-	cost := scanSelectionCost*(len(s.records)+len(s.votes)) + scanEntryCost*(len(s.reply.Records)+len(s.reply.Votes))
+	cost := scanSelectionCost*s.selectedCount + scanEntryCost*(len(s.reply.Records)+len(s.reply.Votes))
 	v.budget.charge(v.getNow(), cost-unreadCount)
 	c.Reply.Scan = s.reply
 }
@@ -100,24 +102,32 @@ type scanner struct {
 	ids       []coin.ID
 	// records and votes hold the AN, or else the root, of each entry of reply.Records and reply.Votes.
 	records, votes [][16]byte
+	selectedCount  int
 }
 
 // scanRange scans the IDs from start up to end, and returns how many it left unread because the reply was full.
 func (s *scanner) scanRange(start, end uint64) (unreadCount int) {
 	labeler := coin.NewLabeler(s.request.Key)
 	for next := start; next < end; next += store.BlockSize - next%store.BlockSize {
-		if len(s.records)+len(s.votes) > wire.MaxScanEntries-store.BlockSize {
+		if s.selectedCount > wire.MaxScanEntries-store.BlockSize {
 			s.reply.Count, unreadCount = uint32(next-start), int(end-next)
 			break
 		}
-		labeler.FillKeystream(coin.ID(next-next%store.BlockSize), s.keystream[:])
-		s.scanBlock(int(next / store.BlockSize))
+		if s.request.ListsLabels {
+			s.listLabels(int(next / store.BlockSize))
+		} else {
+			labeler.FillKeystream(coin.ID(next-next%store.BlockSize), s.keystream[:])
+			s.scanBlock(int(next / store.BlockSize))
+		}
+		s.selectedCount = len(s.reply.Records) + len(s.reply.Votes)
 	}
-	if known := s.request.KnownRecords; known != nil && *known == wire.ComputeScanDigest(s.reply.Records) {
+	if known := s.request.KnownRecords; known != nil && *known == s.request.ComputeDigest(s.reply.Records) {
 		s.reply.Records = nil
 	}
-	s.setFingerprints(s.reply.Records, s.records)
-	s.setFingerprints(s.reply.Votes, s.votes)
+	if !s.request.ListsLabels {
+		s.setFingerprints(s.reply.Records, s.records)
+		s.setFingerprints(s.reply.Votes, s.votes)
+	}
 	return unreadCount
 }
 
@@ -125,11 +135,39 @@ func (s *scanner) isSelected(id coin.ID, memo coin.Memo) bool {
 	return s.keystream.Selects(int(id%store.BlockSize), &memo, s.request.IncludesUnlabeled)
 }
 
+func (s *scanner) isInRange(id coin.ID) bool {
+	return id >= s.request.Start && uint32(id-s.request.Start) < s.request.Count
+}
+
+// listLabels adds every record and vote of block index.
+func (s *scanner) listLabels(index int) {
+	s.ids = s.store.AppendUsed(index, s.ids[:0])
+	s.reply.Records = slices.Grow(s.reply.Records, len(s.ids))
+	for _, id := range s.ids {
+		if !s.isInRange(id) {
+			continue
+		}
+		state := s.store.Get(id)
+		if s.reply.HasFence = s.reply.HasFence || state.Fenced; state.Record.Generation > 0 {
+			s.reply.Records = append(s.reply.Records, buildLabelEntry(id, state.Record))
+		}
+		if state.HasVote {
+			s.reply.Votes = append(s.reply.Votes, buildLabelEntry(id, state.GetVotedRecord()))
+		}
+	}
+}
+
+func buildLabelEntry(id coin.ID, record quorum.Record) wire.ScanEntry {
+	entry := wire.ScanEntry{Version: coin.Version{Coin: id, Generation: record.Generation}}
+	binary.LittleEndian.PutUint32(entry.Fingerprint[:], uint32(record.Tag.GetMemo().GetLabel()))
+	return entry
+}
+
 func (s *scanner) scanBlock(index int) {
 	s.ids = s.store.AppendLabeled(index, &s.keystream, s.request.IncludesUnlabeled, s.ids[:0])
 	for _, id := range s.ids {
 		state := s.store.Get(id)
-		if id < s.request.Start || uint32(id-s.request.Start) >= s.request.Count {
+		if !s.isInRange(id) {
 			continue
 		}
 		s.reply.HasFence = s.reply.HasFence || state.Fenced

@@ -82,7 +82,7 @@ func TestScanOmitsOnlyTheRecordsOfTheKnownDigest(t *testing.T) {
 	const coinCount = 10
 	coins := storetest.OpenBuilt(t, memfs.New(), "/data", coinCount, func(coin.ID) replica.State { return buildIdleState(coin.Memo{}) })
 	request := wire.ScanRequest{Count: coinCount, IncludesUnlabeled: true}
-	request.KnownRecords = new(wire.ComputeScanDigest(scanStore(coins, request).Records))
+	request.KnownRecords = new(request.ComputeDigest(scanStore(coins, request).Records))
 	state := buildIdleState(coin.Memo{})
 	state.HasVote, state.Fenced = true, true
 	coins.Put(3, state)
@@ -93,6 +93,27 @@ func TestScanOmitsOnlyTheRecordsOfTheKnownDigest(t *testing.T) {
 	coins.Put(3, state)
 	if reply := scanStore(coins, request); len(reply.Records) != coinCount {
 		t.Errorf("%d records after a change of generation, expected %d", len(reply.Records), coinCount)
+	}
+}
+
+func TestLabelListHasEveryRecordAndVoteAndItsDigestCoversTheLabels(t *testing.T) {
+	coins := storetest.OpenBuilt(t, memfs.New(), "/data", 10, buildForeignState)
+	request := wire.ScanRequest{Start: 2, Count: 100, ListsLabels: true}
+	records := scanStore(coins, request).Records
+	if len(records) != 8 || coin.ParseLabel(records[0].Fingerprint[:]) != buildForeignState(2).Record.Tag.GetMemo().GetLabel() {
+		t.Fatalf("records = %+v, expected coins 2 to 9 with their labels", records)
+	}
+	request.KnownRecords = new(request.ComputeDigest(records))
+	state := buildForeignState(3)
+	state.HasVote, state.Fenced, state.Vote = true, true, coin.BuildTag(coin.Root{2}, coin.Memo{7})
+	coins.Put(3, state)
+	expectedVotes := []wire.ScanEntry{{Version: coin.Version{Coin: 3, Generation: 2}, Fingerprint: [4]byte{7}}}
+	if reply := scanStore(coins, request); len(reply.Records) != 0 || !slices.Equal(reply.Votes, expectedVotes) || !reply.HasFence {
+		t.Errorf("reply = %+v, expected only the vote and the fence", reply)
+	}
+	coins.Put(4, buildForeignState(5))
+	if reply := scanStore(coins, request); len(reply.Records) != len(records) {
+		t.Errorf("%d records after a change of one label, expected %d", len(reply.Records), len(records))
 	}
 }
 
