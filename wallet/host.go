@@ -163,6 +163,8 @@ func (h *Host) addWallet(id string, isRecovery bool) (*Wallet, error) {
 	index, exists := slices.BinarySearchFunc(h.walletsByID, id, compareID)
 	if h.isClosed {
 		return nil, ErrClosed
+	} else if exists && h.walletsByID[index].store.IsAccountClosed() {
+		return nil, ErrAccountClosed
 	} else if exists && (!isRecovery || h.walletsByID[index].store.DamageErr() == nil) {
 		return nil, ErrExists
 	} else if exists {
@@ -184,8 +186,17 @@ func (h *Host) addWallet(id string, isRecovery bool) (*Wallet, error) {
 	return w, nil
 }
 
-// Wallet returns the wallet with id. The errors are [ErrNotExist], and [ErrCorrupt] for a damaged wallet.
+// Wallet returns the wallet with id. The errors are [ErrNotExist], [ErrAccountClosed], and [ErrCorrupt] for a damaged wallet.
 func (h *Host) Wallet(id string) (*Wallet, error) {
+	w, err := h.findAccount(id)
+	if err == nil && w.store.IsAccountClosed() {
+		return nil, fmt.Errorf("wallet %q: %w", id, ErrAccountClosed)
+	}
+	return w, err
+}
+
+// findAccount is Wallet that also returns a closed account.
+func (h *Host) findAccount(id string) (*Wallet, error) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	index, exists := slices.BinarySearchFunc(h.walletsByID, id, compareID)
@@ -198,13 +209,16 @@ func (h *Host) Wallet(id string) (*Wallet, error) {
 	return h.walletsByID[index], nil
 }
 
-// ListWallets returns, ascending, the IDs that sort after after: at most limit of them, unless limit is 0.
+// ListWallets returns, ascending, the IDs of the open accounts that sort after after: at most limit of them, unless limit is 0.
 func (h *Host) ListWallets(after string, limit int) []string {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	ids := []string{}
 	start, _ := slices.BinarySearchFunc(h.walletsByID, after+"\x00", compareID)
 	for _, w := range h.walletsByID[start:] {
+		if w.store.IsAccountClosed() {
+			continue
+		}
 		if ids = append(ids, w.ID()); len(ids) == limit {
 			break
 		}
@@ -212,12 +226,8 @@ func (h *Host) ListWallets(after string, limit int) []string {
 	return ids
 }
 
-// WalletCount returns the number of wallets.
-func (h *Host) WalletCount() int {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	return len(h.walletsByID)
-}
+// WalletCount returns the number of open accounts.
+func (h *Host) WalletCount() int { return len(h.listOpenAccounts()) }
 
 // Fleet returns the host's fleet. The caller must not modify it.
 func (h *Host) Fleet() *fleet.Fleet { return h.fleet.Load() }

@@ -61,7 +61,7 @@ func (h *Host) signalRestore() {
 func (h *Host) continueRestores(ctx context.Context) {
 	for {
 		var retry <-chan time.Time
-		restoring := slices.DeleteFunc(slices.Clone(*h.wallets.Load()), func(w *Wallet) bool { return !w.client.IsRestoring() })
+		restoring := slices.DeleteFunc(h.listOpenAccounts(), func(w *Wallet) bool { return !w.client.IsRestoring() || w.store.DamageErr() != nil })
 		if err := h.resumeRestores(ctx, restoring); err != nil {
 			retry = time.After(restoreRetryInterval)
 		}

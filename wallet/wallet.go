@@ -76,6 +76,9 @@ func newWallet(h *Host, clientID uint32, store *walletstore.Store, entries iter.
 	config := h.connection.BuildConfig(clientID, store.Seed)
 	config.Host, config.Observer, config.ForEach = clientHost{h.connection, store}, walletObserver{&h.answers, &w.repairs}, runInParallel
 	w.client = client.New(config, entries)
+	if store.IsAccountClosed() {
+		w.client.RunLocked(func(locked client.Locked) { locked.Close(ErrAccountClosed) })
+	}
 	return w
 }
 
@@ -150,8 +153,13 @@ func (w *Wallet) Run(ctx context.Context) error {
 // Fleet returns the wallet's fleet. The caller must not modify it.
 func (w *Wallet) Fleet() *fleet.Fleet { return w.host.Fleet() }
 
-// Err returns [ErrClosed] after Close, [ErrStorage] after a failed commit, or nil. It does no I/O.
-func (w *Wallet) Err() error { return w.host.Err() }
+// Err returns [ErrClosed] after Close, [ErrStorage] after a failed commit, [ErrAccountClosed], or nil. It does no I/O.
+func (w *Wallet) Err() error {
+	if w.store.IsAccountClosed() {
+		return ErrAccountClosed
+	}
+	return w.host.Err()
+}
 
 // SetPassphrase atomically encrypts the wallet under passphrase, or removes the
 // encryption if it is empty. Earlier backups keep their own passphrase.

@@ -33,6 +33,15 @@ func (l Locked) HasIntent(version coin.Version) bool {
 	return l.client.engine.Ledger.FindIntent(version) != nil
 }
 
+// GetBalance is Client.GetBalance.
+func (l Locked) GetBalance() Balance { return l.client.engine.Ledger.GetBalance() }
+
+// IsRestoring is Client.IsRestoring.
+func (l Locked) IsRestoring() bool { return l.client.engine.Ledger.IsRestoring() }
+
+// Close is Client.Close with err instead of ErrClosed.
+func (l Locked) Close(err error) { l.client.engine.Close(err) }
+
 // CheckOffer returns the ErrInvalidOffer with which Receive would refuse offer, or nil.
 func (l Locked) CheckOffer(offer *Offer) error { return l.client.transfers.CheckOffer(offer) }
 

@@ -2,6 +2,8 @@ package walletapi
 
 import (
 	"cmp"
+	"context"
+	"io"
 	"net/http"
 	"strconv"
 
@@ -20,24 +22,28 @@ type backupRequest struct {
 	SeedOnly   bool   `json:"seed_only"`
 }
 
-// serveBackup never lets a token alone decrypt a wallet, or test guesses of its passphrase.
+// backupSource is a wallet or a host.
+type backupSource interface {
+	WriteBackup(ctx context.Context, output io.Writer, options wallet.BackupOptions) error
+}
+
 func (c *call) serveBackup() error {
 	var body backupRequest
 	if err := c.readJSON(maxBodySize, &body); err != nil {
 		return err
 	}
+	return c.streamRequestedBackup(c.backend, body)
+}
+
+// streamRequestedBackup never lets a token alone decrypt a wallet, or test guesses of its passphrase.
+func (c *call) streamRequestedBackup(source backupSource, body backupRequest) error {
 	if c.options.Passphrase != "" && body.Passphrase != "" {
 		return buildRequestError("passphrase is set, but the daemon encrypts every backup under its own")
 	}
-	return c.streamBackup(wallet.BackupOptions{Passphrase: cmp.Or(c.options.Passphrase, body.Passphrase), SeedOnly: body.SeedOnly})
+	return c.streamBackup(source, wallet.BackupOptions{Passphrase: cmp.Or(c.options.Passphrase, body.Passphrase), SeedOnly: body.SeedOnly})
 }
 
-// streamBackup writes the backup of c's wallet or, without one, of the whole host.
-func (c *call) streamBackup(options wallet.BackupOptions) error {
-	source := c.backend
-	if c.wallet != nil {
-		source = c.wallet
-	}
+func (c *call) streamBackup(source backupSource, options wallet.BackupOptions) error {
 	if err := c.reserveMemory(backupMemorySize); err != nil {
 		return err
 	}

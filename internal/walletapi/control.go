@@ -56,7 +56,7 @@ func (c *call) serveControlBackup() error {
 	if len(body.Passphrase) > 0 && string(body.Passphrase) != passphrase {
 		return errUnauthorized
 	}
-	return c.streamBackup(wallet.BackupOptions{Passphrase: passphrase, SeedOnly: body.SeedOnly})
+	return c.streamBackup(c.backend, wallet.BackupOptions{Passphrase: passphrase, SeedOnly: body.SeedOnly})
 }
 
 // Daemon is the client of a running daemon's control socket.

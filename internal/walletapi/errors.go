@@ -38,6 +38,8 @@ var errorKinds = []errorKind{
 	{wallet.ErrNotFound, http.StatusNotFound, "not_found"},
 	{errMethodNotAllowed, http.StatusMethodNotAllowed, "method_not_allowed"},
 	{wallet.ErrExists, http.StatusConflict, "wallet_exists"},
+	{wallet.ErrNotEmpty, http.StatusConflict, "account_not_empty"},
+	{wallet.ErrAccountClosed, http.StatusGone, "account_closed"},
 	{wallet.ErrKeyReused, http.StatusConflict, "idempotency_key_reused"},
 	{wallet.ErrInsufficientCoins, http.StatusConflict, "insufficient_coins"},
 	{wallet.ErrNotOwned, http.StatusConflict, "not_owned"},

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,6 +25,8 @@ type service struct {
 	tokens  *TokenStore
 	memory  memoryBudget
 	metrics *metrics
+	// exportDigests maps the ID of each wallet that an export has closed to the SHA-256 of its passphrase, so that only that request can be repeated.
+	exportDigests sync.Map
 	// stopping is closed when the shutdown begins.
 	stopping <-chan struct{}
 }

@@ -30,8 +30,8 @@ func ServeHost(ctx context.Context, listener net.Listener, host *wallet.Host, to
 func listHostRoutes() []route {
 	routes := append(listDaemonRoutes(), listAdministrationRoutes()...)
 	routes = append(routes, route{http.MethodGet, descriptionPath, accessDaemon, nil, false, (*call).serveDescription})
-	backup := route{http.MethodPost, backupPath, accessBackup, nil, false, (*call).serveBackup}
-	for _, item := range append(listWalletRoutes(), backup) {
+	routes = append(routes, route{http.MethodPost, walletPrefix + backupPath, accessBackup, nil, false, (*call).serveWalletBackup})
+	for _, item := range listWalletRoutes() {
 		item.path, item.serve = walletPrefix+item.path, selectWallet(item.serve)
 		routes = append(routes, item)
 	}
@@ -43,6 +43,8 @@ func listAdministrationRoutes() []route {
 		{http.MethodGet, "/v1/wallets", accessDaemon, []string{"after", "limit"}, false, serveJSON((*call).listWallets)},
 		{http.MethodPost, "/v1/wallets", accessDaemon, nil, false, serveJSON((*call).createWallet)},
 		{http.MethodPost, "/v1" + walletPrefix + "/token", accessDaemon, nil, false, selectWallet(serveJSON((*call).replaceToken))},
+		{http.MethodPost, "/v1" + walletPrefix + "/close", accessDaemon, nil, false, serveJSON((*call).closeAccount)},
+		{http.MethodGet, "/v1/host/balance", accessDaemon, nil, false, serveJSON((*call).getHostBalance)},
 	}
 }
 
@@ -50,13 +52,18 @@ func listAdministrationRoutes() []route {
 func selectWallet(serve serveFunc) serveFunc {
 	return func(c *call) (err error) {
 		id := c.request.PathValue(walletParameter)
-		if c.wallet, err = c.host.Wallet(id); errors.Is(err, wallet.ErrNotExist) {
-			return fmt.Errorf("%w: no wallet has the ID %.64q", wallet.ErrNotFound, id)
-		} else if err != nil {
-			return err
+		if c.wallet, err = c.host.Wallet(id); err != nil {
+			return convertMissingWallet(id, err)
 		}
 		return serve(c)
 	}
+}
+
+func convertMissingWallet(id string, err error) error {
+	if errors.Is(err, wallet.ErrNotExist) {
+		return fmt.Errorf("%w: no wallet has the ID %.64q", wallet.ErrNotFound, id)
+	}
+	return err
 }
 
 type walletPage struct {

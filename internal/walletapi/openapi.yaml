@@ -259,6 +259,54 @@ paths:
         "200": {$ref: "#/components/responses/WalletToken"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/wallets/{wallet}/close:
+    description: Only on a host, for the administrator.
+    servers: [{url: "http://127.0.0.1:7480"}]
+    post:
+      operationId: closeAccount
+      summary: Close a wallet permanently
+      description: Afterwards only its backup route works, and its ID cannot be used again. A repeat succeeds.
+      parameters:
+        - {name: wallet, in: path, required: true, schema: {$ref: "#/components/schemas/WalletID"}}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                allow_coins: {type: boolean, description: "Also close a wallet with coins, which only an export can then spend."}
+      responses:
+        "200":
+          description: The account is closed.
+          content: {application/json: {schema: {type: object, required: [id], properties: {id: {$ref: "#/components/schemas/WalletID"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/host/balance:
+    description: Only on a host, for the administrator.
+    servers: [{url: "http://127.0.0.1:7480"}]
+    get:
+      operationId: getHostBalance
+      summary: Add up the balances of the open accounts
+      responses:
+        "200":
+          description: The sums omit the damaged wallets. A coin paid within the host also counts as sent until its payer sees the claim.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [owned, sent, incoming, rotating, suspect, wallet_count, restoring_count, damaged_count]
+                properties:
+                  owned: {$ref: "#/components/schemas/Count"}
+                  sent: {$ref: "#/components/schemas/Count"}
+                  incoming: {$ref: "#/components/schemas/Count"}
+                  rotating: {$ref: "#/components/schemas/Count"}
+                  suspect: {$ref: "#/components/schemas/Count"}
+                  wallet_count: {$ref: "#/components/schemas/Count"}
+                  restoring_count: {$ref: "#/components/schemas/Count"}
+                  damaged_count: {$ref: "#/components/schemas/Count"}
+                  restore_unfinished: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+
   /healthz:
     servers: [{url: "http://127.0.0.1:7480"}]
     get:
@@ -341,6 +389,7 @@ components:
     Backup:
       description: The content of a backup file. After an error, the connection closes before the end of the chunked body.
       headers:
+        Lodestone-Account-Closed: {schema: {type: boolean}, description: A passphrase for a wallet of an encrypted host has closed its account.}
         Lodestone-Encrypted: {schema: {type: boolean}}
       content: {text/plain: {schema: {type: string, pattern: "^lodestone-"}}}
     Payment:
@@ -590,6 +639,8 @@ components:
             - unknown_coin
             - already_received
             - wrong_amount
+            - account_not_empty
+            - account_closed
             - too_large
             - storage_failed
             - data_damaged

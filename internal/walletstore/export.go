@@ -33,11 +33,13 @@ func (d *Database) Export(ctx context.Context, stores []*Store) *Backup {
 
 func (s *Store) exportReadableRecords(ctx context.Context, yield func(record, error) bool) bool {
 	hasIdentity, isDamaged := false, false
-	isComplete := s.export(ctx, s.Identity, func(item record, err error) bool {
+	identity := s.Identity
+	identity.isClosed = s.IsAccountClosed()
+	isComplete := s.export(ctx, identity, func(item record, err error) bool {
 		isDamaged, hasIdentity = errors.Is(err, ErrCorrupt), hasIdentity || item.identity != nil
 		return !isDamaged && yield(item, err)
 	})
-	return isComplete || isDamaged && (hasIdentity || yield(record{identity: &s.Identity}, nil))
+	return isComplete || isDamaged && (hasIdentity || yield(record{identity: &identity}, nil))
 }
 
 // export yields the records of s as of one commit. Only the ledger and the open operations need that

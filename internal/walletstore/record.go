@@ -54,15 +54,22 @@ func (d *decoder) readRecord() (item record) {
 	return item
 }
 
+// The flags of a wallet record.
+const (
+	walletFlagLabels = 1 << iota
+	walletFlagClosed
+)
+
 func appendIdentity(buffer []byte, identity *Identity) []byte {
 	buffer = append(appendBytes(buffer, []byte(identity.Name)), identity.Seed[:]...)
-	return append(buffer, encodeFlag(identity.HasLabels, 1))
+	return append(buffer, encodeFlag(identity.HasLabels, walletFlagLabels)|encodeFlag(identity.isClosed, walletFlagClosed))
 }
 
 func (d *decoder) readIdentity() Identity {
 	identity := Identity{Name: string(d.readBytes())}
 	d.readFull(identity.Seed[:])
-	identity.HasLabels = d.readByte() == 1
+	flags := d.readByte()
+	identity.HasLabels, identity.isClosed = flags&walletFlagLabels != 0, flags&walletFlagClosed != 0
 	return identity
 }
 

@@ -10,13 +10,15 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 )
 
-// Identity is what never changes about a wallet.
+// Identity describes a wallet. That of a Store never changes.
 type Identity struct {
 	// Name is empty, except in a host.
 	Name string
 	Seed coin.Seed
 	// HasLabels is [Key.HasLabels] for Seed.
 	HasLabels bool
+	// isClosed is the stored form of [Store.IsAccountClosed].
+	isClosed bool
 }
 
 // Store is one wallet of a Database. It is safe for concurrent use.
@@ -28,8 +30,9 @@ type Store struct {
 	database *Database
 	number   walletNumber
 	// syncedID is the highest operation ID whose commit has returned.
-	syncedID  atomic.Uint64
-	damageErr atomic.Pointer[error]
+	syncedID        atomic.Uint64
+	damageErr       atomic.Pointer[error]
+	isAccountClosed atomic.Bool
 
 	// The mutex of database guards these fields.
 	queue        queue
@@ -56,10 +59,10 @@ type queue struct {
 
 // change has one of its fields set.
 type change struct {
-	entries    []client.Entry
-	started    *startedOperation
-	keyChange  *keyChange
-	isCreation bool
+	entries               []client.Entry
+	started               *startedOperation
+	keyChange             *keyChange
+	isCreation, isClosure bool
 }
 
 // keyChange replaces the idempotency key of the stored operation id.
@@ -81,6 +84,7 @@ func (s *Store) load(t transaction) (err error) {
 	}
 	s.Identity, s.lastReference = s.header.Identity, s.header.lastID
 	s.syncedID.Store(s.header.lastID)
+	s.isAccountClosed.Store(s.header.isClosed)
 	operations, err := t.findOperations(s.number, termOpen)
 	for _, operation := range operations {
 		s.tracker.trackCoins(trackStored(operation), 0)
@@ -203,6 +207,15 @@ func (s *Store) SetKey(id uint64, key string) {
 	s.enqueue(nil, func() { s.queue.changes = append(s.queue.changes, change{keyChange: &keyChange{id, key}}) })
 }
 
+// CloseAccount queues the mark that a hosted wallet is closed permanently. It is durable after [Store.Sync].
+func (s *Store) CloseAccount() {
+	s.isAccountClosed.Store(true)
+	s.enqueue(nil, func() { s.queue.changes = append(s.queue.changes, change{isClosure: true}) })
+}
+
+// IsAccountClosed reports whether [Store.CloseAccount] was ever called for the wallet.
+func (s *Store) IsAccountClosed() bool { return s.isAccountClosed.Load() }
+
 // enqueue calls addChanges with the mutex of the Database held.
 func (s *Store) enqueue(done func(error), addChanges func()) {
 	d := s.database
@@ -226,6 +239,7 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 	now := time.Now()
 	var entries []client.Entry
 	for _, item := range changes {
+		s.header.isClosed = s.header.isClosed || item.isClosure
 		if item.isCreation {
 			t.registerWallet(s.number, s.Name)
 		}

@@ -31,15 +31,18 @@ While 'wallet serve' runs, that daemon makes the backup.`,
 			if err != nil {
 				return err
 			}
-			return cli.PrintResult(command, map[string]any{"file": arguments[0], "encrypted": isEncrypted}, func(text *bytes.Buffer) {
-				fmt.Fprintf(text, "Wrote %s (%s). Whoever can read it can spend this wallet's coins, later ones too.\n",
-					arguments[0], describeEncryption(isEncrypted))
-			})
+			return printBackupResult(command, arguments[0], isEncrypted)
 		}),
 	}
 	command.Flags().BoolVar(&options.SeedOnly, "seed-only", false, "write only the seed, as one short line; restoring it needs the fleet file")
 	addEncryptFlag(command)
 	return command
+}
+
+func printBackupResult(command *cobra.Command, path string, isEncrypted bool) error {
+	return cli.PrintResult(command, map[string]any{"file": path, "encrypted": isEncrypted}, func(text *bytes.Buffer) {
+		fmt.Fprintf(text, "Wrote %s (%s). Whoever can read it can spend this wallet's coins, later ones too.\n", path, describeEncryption(isEncrypted))
+	})
 }
 
 // writeBackup gets the backup from the daemon that serves the wallet, or else from the wallet itself.

@@ -32,7 +32,7 @@ func NewCommand() *cobra.Command {
 	addSection(group, "Contents:", newBalanceCommand(), newListCommand(), newHistoryCommand())
 	addSection(group, "Health:", newCheckCommand(), newRepairCommand(), newRotateCommand())
 	addSection(group, "Setup and backup:", newInitCommand(), newPassphraseCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand())
-	addSection(group, "Applications:", newServeCommand())
+	addSection(group, "Applications:", newServeCommand(), newExportAccountCommand(), newCloseAccountCommand())
 	return group
 }
 

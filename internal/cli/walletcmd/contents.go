@@ -18,14 +18,21 @@ func newBalanceCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "balance",
 		Short:   "Count the coins",
-		Long:    "Count the coins as the wallet last knew them. It asks no server; 'check' does.",
+		Long:    "Count the coins as the wallet, or all wallets of a host, last knew them. It asks no server; 'check' does.",
 		Example: "  lodestone wallet balance --json",
 		Args:    cobra.NoArgs,
-		RunE: runWithWallet(func(command *cobra.Command, _ []string, w *wallet.Wallet) error {
-			balance := w.Balance()
-			return cli.PrintResult(command, balance, func(text *bytes.Buffer) { writeBalance(text, balance) })
-		}),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if isHost(command) {
+				return runWithHost(printHostBalance)(command, arguments)
+			}
+			return runWithWallet(printBalance)(command, arguments)
+		},
 	}
+}
+
+func printBalance(command *cobra.Command, _ []string, w *wallet.Wallet) error {
+	balance := w.Balance()
+	return cli.PrintResult(command, balance, func(text *bytes.Buffer) { writeBalance(text, balance) })
 }
 
 func writeBalance(text *bytes.Buffer, balance wallet.Balance) {

@@ -29,6 +29,7 @@ var exitCodes = []struct {
 }{
 	{wallet.ErrStorage, cli.ExitFailure},
 	{wallet.ErrInvalidRequest, cli.ExitUsage},
+	{wallet.ErrNotEmpty, cli.ExitUsage},
 	{wallet.ErrKeyReused, cli.ExitUsage},
 	{wallet.ErrNoQuorum, cli.ExitNoQuorum},
 	{context.DeadlineExceeded, cli.ExitNoQuorum},

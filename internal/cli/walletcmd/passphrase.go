@@ -47,10 +47,8 @@ func changePassphrase(command *cobra.Command, opened walletOrHost, shouldRemove 
 	var passphrase string
 	if shouldRemove {
 		err = cli.Confirm(command, "Store the wallet's secrets without encryption?")
-	} else if path := getString(command, newPassphraseFileFlag); path != "" {
-		passphrase, err = readPassphraseFile(path)
 	} else {
-		passphrase, err = promptNewPassphrase(command, newPassphraseFileFlag)
+		passphrase, err = readNewPassphrase(command)
 	}
 	if err != nil {
 		return err
@@ -61,6 +59,14 @@ func changePassphrase(command *cobra.Command, opened walletOrHost, shouldRemove 
 	return cli.PrintResult(command, map[string]bool{"encrypted": passphrase != ""}, func(text *bytes.Buffer) {
 		fmt.Fprintf(text, "The wallet is now %s.\n", describeEncryption(passphrase != ""))
 	})
+}
+
+// readNewPassphrase returns the passphrase of --new-passphrase-file, or else one from a prompt.
+func readNewPassphrase(command *cobra.Command) (string, error) {
+	if path := getString(command, newPassphraseFileFlag); path != "" {
+		return readPassphraseFile(path)
+	}
+	return promptNewPassphrase(command, newPassphraseFileFlag)
 }
 
 func describeEncryption(isEncrypted bool) string {

@@ -20,6 +20,7 @@ import (
 	"example.com/lodestone/internal/cli/servercmd"
 	"example.com/lodestone/internal/cli/walletcmd"
 	"example.com/lodestone/internal/localfleet"
+	"example.com/lodestone/wallet"
 )
 
 func buildRoot() *cobra.Command {
@@ -64,6 +65,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": requireExitCode, "save-id": saveID, "servers": controlServers, "repair-until-healthy": repairUntilHealthy,
+			"create-account": createAccount,
 		},
 	})
 }
@@ -96,6 +98,19 @@ func repairUntilHealthy(script *testscript.TestScript, _ bool, arguments []strin
 			script.Fatalf("wallet %s is not healthy", arguments[0])
 		}
 	}
+}
+
+// createAccount implements "create-account HOST_DIRECTORY ID COIN_COUNT".
+func createAccount(script *testscript.TestScript, _ bool, arguments []string) {
+	coinCount, err := strconv.Atoi(arguments[2])
+	script.Check(err)
+	host, err := wallet.OpenHost(context.Background(), script.MkAbs(arguments[0]), wallet.Options{})
+	script.Check(err)
+	defer host.Close()
+	w, err := host.CreateWallet(context.Background(), arguments[1])
+	script.Check(err)
+	minted, err := w.Mint(context.Background(), wallet.MintRequest{KeyPath: script.Value(fleetKey{}).(*localfleet.Fleet).GetMintKeyPath(), Count: coinCount})
+	script.Check(errors.Join(err, minted.Err()))
 }
 
 // controlServers implements "servers start|kill|wipe FIRST-LAST".

@@ -385,6 +385,41 @@ class ApiTest(unittest.TestCase):
         self.require_success(renewed.post("/v1/receive", self.send_coins(payer, 1)))
         self.assertEqual(list(events), [])
 
+    def test_only_an_empty_account_is_closed_by_default(self) -> None:
+        host, alice, bob = self.start_host("alice", "bob")
+        self.require_success(alice.post("/v1/receive", self.send_coins(self.start_daemon(2), 2)))
+        self.require_error(host.request("GET", "/v1/host/balance", headers={"Authorization": f"Bearer {alice.token}"}), 401, "unauthorized")
+        self.require_error(host.post("/v1/wallets/alice/close"), 409, "account_not_empty")
+        self.require_error(host.post("/v1/wallets/carol/close"), 404, "not_found")
+        for _ in range(2):
+            self.require_success(host.post("/v1/wallets/bob/close"))
+        self.require_error(bob.get("/v1/balance"), 410, "account_closed")
+        self.require_error(host.post("/v1/wallets", {"id": "bob"}), 410, "account_closed")
+        balance = self.require_success(host.get("/v1/host/balance"))
+        self.assertEqual((balance["owned"], balance["wallet_count"]), (2, 1))
+        self.require_success(host.post("/v1/wallets/alice/close", {"allow_coins": True}))
+        self.assertEqual(self.restore_backup(self.require_success(alice.select_backup_token().post("/v1/backup")))["balance"]["owned"], 2)
+
+    def test_export_from_an_encrypted_host_closes_the_account(self) -> None:
+        directory = pathlib.Path(self.create_directory())
+        for name in "operator", "user":
+            (directory / name).write_text(name)
+        passphrase = "--passphrase-file", directory / "operator"
+        run_lodestone("wallet", "init", "--hosted", "--dir", directory / "host", "--fleet", f"{FLEET}/fleet.toml", *passphrase)
+        host = Daemon(directory / "host", *passphrase)
+        self.addCleanup(host.kill)
+        alice = host.select_wallet("alice", self.require_success(host.post("/v1/wallets", {"id": "alice"}))["token"])
+        path, body = "/wallets/alice/v1/backup", {"passphrase": "user"}
+        self.require_error(alice.post("/v1/backup", body), 401, "unauthorized")
+        self.require_error(host.select_backup_token().post(path, body), 401, "unauthorized")
+        self.require_error(host.post("/v1/backup", body), 400, "invalid_request")
+        self.require_success(alice.post("/v1/receive", self.send_coins(self.start_daemon(2), 2)))
+        self.require_success(host.post(path, body))
+        self.require_error(alice.get("/v1/balance"), 410, "account_closed")
+        self.require_error(host.post(path, {"passphrase": "other"}), 410, "account_closed")
+        export = self.require_success(host.post(path, body))
+        self.assertEqual(self.restore_backup(export, "--passphrase-file", directory / "user")["balance"]["owned"], 2)
+
     def test_host_administration(self):
         host, *_ = self.start_host("c", "a", "b")
         self.assertEqual(self.require_success(host.get("/v1/wallets?limit=2")), {"wallets": ["a", "b"], "next": "b"})

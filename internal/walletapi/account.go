@@ -1,0 +1,71 @@
+package walletapi
+
+import (
+	"context"
+	"crypto/sha256"
+	"io"
+
+	"example.com/lodestone/wallet"
+)
+
+const closedHeader = "Lodestone-Account-Closed"
+
+// walletExport is a hosted wallet, open or closed, as a backupSource.
+type walletExport struct {
+	host *wallet.Host
+	id   string
+}
+
+// WriteBackup implements backupSource.
+func (e walletExport) WriteBackup(ctx context.Context, output io.Writer, options wallet.BackupOptions) error {
+	return convertMissingWallet(e.id, e.host.ExportWallet(ctx, e.id, output, options))
+}
+
+// serveWalletBackup is serveBackup, except that a wallet of an encrypted host may be exported under another
+// passphrase. That closes its account first, so that no token learns a seed that the host will use again.
+func (c *call) serveWalletBackup() error {
+	var body backupRequest
+	if err := c.readJSON(maxBodySize, &body); err != nil {
+		return err
+	}
+	source := walletExport{c.host, c.request.PathValue(walletParameter)}
+	if c.options.Passphrase == "" || body.Passphrase == "" {
+		return c.streamRequestedBackup(source, body)
+	}
+	// The backup token of an encrypted host must not gain access to coins.
+	if err := c.checkAccess(accessDaemon); err != nil {
+		return err
+	}
+	digest := sha256.Sum256([]byte(body.Passphrase))
+	_, err := c.host.Wallet(source.id)
+	if err == nil {
+		c.exportDigests.LoadOrStore(source.id, digest)
+		err = wallet.ErrAccountClosed
+	}
+	if first, _ := c.exportDigests.Load(source.id); first != digest {
+		return convertMissingWallet(source.id, err)
+	}
+	if err := c.host.CloseAccount(source.id, wallet.CloseAccountOptions{AllowCoins: true}); err != nil {
+		return err
+	}
+	c.response.Header().Set(closedHeader, "true")
+	return c.streamBackup(source, wallet.BackupOptions{Passphrase: body.Passphrase, SeedOnly: body.SeedOnly})
+}
+
+// ClosedAccount is the result of closing an account, in the API and the CLI.
+type ClosedAccount struct {
+	ID string `json:"id"`
+}
+
+func (c *call) closeAccount() (ClosedAccount, error) {
+	var body struct {
+		AllowCoins bool `json:"allow_coins"`
+	}
+	if err := c.readJSON(maxBodySize, &body); err != nil {
+		return ClosedAccount{}, err
+	}
+	id := c.request.PathValue(walletParameter)
+	return ClosedAccount{id}, convertMissingWallet(id, c.host.CloseAccount(id, wallet.CloseAccountOptions{AllowCoins: body.AllowCoins}))
+}
+
+func (c *call) getHostBalance() (wallet.HostBalance, error) { return c.host.Balance(), nil }

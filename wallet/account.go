@@ -1,0 +1,98 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"example.com/lodestone/internal/client"
+)
+
+var (
+	// ErrAccountClosed means that [Host.CloseAccount] has closed the hosted wallet. Its ID cannot be used again.
+	ErrAccountClosed = errors.New("the account is closed")
+	// ErrNotEmpty means that a hosted wallet was not closed because it has coins, or may have.
+	ErrNotEmpty = errors.New("the account is not empty")
+)
+
+// CloseAccountOptions configures [Host.CloseAccount].
+type CloseAccountOptions struct {
+	// AllowCoins also closes a wallet that has coins, which only an export can then spend or repair.
+	AllowCoins bool
+}
+
+// CloseAccount durably and permanently ends all calls and background work of the wallet id. The host keeps its
+// history and seed for [Host.ExportWallet], and never reuses id, from which that seed derives. A repeat
+// succeeds. The errors to expect are [ErrNotEmpty] and those of [Host.Wallet].
+func (h *Host) CloseAccount(id string, options CloseAccountOptions) error {
+	w, err := h.findAccount(id)
+	if err != nil {
+		return err
+	}
+	w.client.RunLocked(func(locked client.Locked) {
+		switch balance := locked.GetBalance(); {
+		case options.AllowCoins || w.store.IsAccountClosed():
+		case locked.IsRestoring():
+			err = fmt.Errorf("%w: the restore of wallet %q is unfinished, and may find coins", ErrNotEmpty, id)
+		case balance != client.Balance{}:
+			err = fmt.Errorf("%w: wallet %q has %d owned coins, %d in a pending transfer, and %d sent that no check has seen claimed",
+				ErrNotEmpty, id, balance.Owned, balance.Incoming+balance.Rotating, balance.Sent)
+		}
+		if err == nil {
+			w.store.CloseAccount()
+			locked.Close(ErrAccountClosed)
+		}
+	})
+	return w.syncAfter(err)
+}
+
+// ExportWallet is [Wallet.WriteBackup] for the wallet id, also if its account is closed.
+// options.Passphrase is independent of the host's, and the export reveals no other wallet's seed.
+func (h *Host) ExportWallet(ctx context.Context, id string, output io.Writer, options BackupOptions) error {
+	w, err := h.findAccount(id)
+	if err != nil {
+		return err
+	}
+	return w.WriteBackup(ctx, output, options)
+}
+
+// listOpenAccounts returns, ascending by ID, the wallets whose accounts are not closed.
+func (h *Host) listOpenAccounts() []*Wallet {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Clone(h.walletsByID), func(w *Wallet) bool { return w.store.IsAccountClosed() })
+}
+
+// HostBalance is a result of [Host.Balance].
+type HostBalance struct {
+	// Balance is the sum over the wallets. RestoreUnfinished is set if any has it.
+	Balance
+	WalletCount int `json:"wallet_count"`
+	// RestoringCount and DamagedCount count the wallets whose restore is unfinished, and those that the sum omits.
+	RestoringCount int `json:"restoring_count"`
+	DamagedCount   int `json:"damaged_count"`
+}
+
+// Balance adds up the balances of the open accounts, each at an instant of its own. It asks no server.
+// A coin that one hosted wallet has paid to another also counts as sent until the payer sees the claim.
+func (h *Host) Balance() (total HostBalance) {
+	for _, w := range h.listOpenAccounts() {
+		if total.WalletCount++; w.store.DamageErr() != nil {
+			total.DamagedCount++
+			continue
+		}
+		balance := w.Balance()
+		total.Owned += balance.Owned
+		total.Sent += balance.Sent
+		total.Incoming += balance.Incoming
+		total.Rotating += balance.Rotating
+		total.Suspect += balance.Suspect
+		if balance.RestoreUnfinished {
+			total.RestoreUnfinished = true
+			total.RestoringCount++
+		}
+	}
+	return total
+}
