@@ -228,10 +228,10 @@ func TestHistoryFollowsEntriesAcrossCompactionAndReopening(t *testing.T) {
 		client.Entry{Kind: client.EntrySaved, Version: buildVersion(10, 5), HeldGeneration: 4}, client.Entry{Kind: client.EntrySpent, Version: buildVersion(11, 4), HeldGeneration: 4},
 	))
 	operations := listOperations(t, store)
-	if len(operations) != 2 || operations[0].ID != received || operations[1].ID != sent {
-		t.Fatalf("history is %+v, expected operations %d and %d", operations, received, sent)
+	if len(operations) != 3 || operations[0].ID != received || operations[1].ID != sent || operations[2].Kind != KindRestore {
+		t.Fatalf("history is %+v, expected operations %d and %d, and a restore of the coin that no cancel took back", operations, received, sent)
 	}
-	for index, operation := range operations {
+	for index, operation := range operations[:2] {
 		statuses := []CoinStatus{operation.Coins[0].Status, operation.Coins[1].Status, operation.Coins[2].Status}
 		if !slices.Equal(statuses, []CoinStatus{StatusSaved, StatusGone, StatusOpen}) || operation.BalanceChange != 1-2*index || operation.ClaimTime.IsZero() != (index == 0) {
 			t.Errorf("operation is %+v, expected one saved, one gone and one open coin, and a claim time for the send", operation)
