@@ -121,12 +121,8 @@ func (a *AntiEntropy) sendDiff(s *step.Step) {
 }
 
 func (a *AntiEntropy) computeDigest(block uint32) wire.BlockDigest {
-	cache, revision := a.catchUp.getDigestCache(), a.store.GetBlockRevision(int(block))
-	if cached, isCached := cache.digests[block]; !isCached || cached.revision != revision {
-		records := a.store.ViewBlock(int(block))
-		cache.digests[block] = cachedDigest{revision, cache.hasher.computeDigest(&records)}
-	}
-	return wire.BlockDigest{Block: block, Digest: cache.digests[block].digest}
+	content := store.BlockContent{Records: a.store.ViewBlock(int(block)), Revision: a.store.GetBlockRevision(int(block))}
+	return wire.BlockDigest{Block: block, Digest: a.catchUp.getDigestCache().getDigest(block, &content)}
 }
 
 // AnswerDiff sends the generations of the blocks whose checksums differ from those of request, and the tags of those whose digests do.
