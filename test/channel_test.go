@@ -35,7 +35,7 @@ func (f *testFleet) recordCoinHistory() ([]message, []ownership) {
 
 	isAny := func(message) bool { return true }
 	messages := slices.Concat(firstProxy.findMessages(isAny), secondProxy.findMessages(isAny))
-	for _, op := range []wire.Op{wire.OpVote, wire.OpPoll, wire.OpTicket, wire.OpFix} {
+	for _, op := range []wire.Op{wire.OpVote, wire.OpPoll, wire.OpCollect, wire.OpFix} {
 		if !slices.ContainsFunc(messages, func(m message) bool { return m.reply.Op == op }) {
 			f.t.Fatalf("the recording has no %s exchange", op)
 		}

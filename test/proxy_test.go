@@ -11,7 +11,6 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/serverdir"
 	"example.com/lodestone/internal/transport"
 	"example.com/lodestone/internal/wire"
@@ -56,19 +55,12 @@ type proxy struct {
 	isDropExpected bool
 	requests       map[channel.RequestID]proxiedRequest
 	messages       []message
-	// shares holds the key shares of the ticket replies, with which the proxy opens fixes.
-	shares map[shareScope]*channel.Shares
-}
-
-// shareScope is what a key share is valid for.
-type shareScope struct {
-	target  coin.ServerIndex
-	version coin.Version
+	shares         shareTable
 }
 
 func (f *testFleet) startProxy() *proxy {
 	f.t.Helper()
-	p := &proxy{t: f.t, requests: map[channel.RequestID]proxiedRequest{}, shares: map[shareScope]*channel.Shares{}}
+	p := &proxy{t: f.t, requests: map[channel.RequestID]proxiedRequest{}, shares: newShareTable()}
 	var err error
 	p.upstream, err = transport.NewClient(f.Description.GetAddresses(), transport.ClientOptions{}, p.handleReply)
 	requireNoError(f.t, err)
@@ -164,7 +156,7 @@ func (p *proxy) handlePacket(receiver int, listener *transport.Listener, packet 
 
 func (p *proxy) openRequest(header channel.Header, envelope wire.Envelope) (channel.Session, wire.Request) {
 	session, plaintext, err := channel.OpenPublicKeyRequest(envelope.Frame, p.identities[envelope.Server].GetChannelKey())
-	if shares := p.shares[shareScope{envelope.Server, coin.Version{Coin: header.KeyCoin, Generation: header.Generation}}]; shares != nil {
+	if shares := p.shares.byScope[shareScope{envelope.Server, coin.Version{Coin: header.KeyCoin, Generation: header.Generation}}]; shares != nil {
 		shares.Issuers = header.Issuers
 		session, plaintext, err = channel.OpenTicketKeyedRequest(nil, envelope.Frame, shares)
 	}
@@ -188,13 +180,7 @@ func (p *proxy) handleReply(envelope wire.Envelope) {
 	if plaintext, err := request.session.OpenReply(nil, envelope.Frame); err == nil {
 		reply.reply, _ = wire.ParseReply(plaintext)
 	}
-	if index := slices.Index(reply.reply.Results, replica.ResultPass); reply.reply.Op == wire.OpTicket && index >= 0 {
-		scope := shareScope{reply.request.Target, reply.request.Coins[index]}
-		if p.shares[scope] == nil {
-			p.shares[scope] = &channel.Shares{Target: scope.target, Version: scope.version}
-		}
-		p.shares[scope].Values[reply.server] = reply.reply.Share
-	}
+	p.shares.addReply(p.seed, &reply)
 	if p.recordAndFilter(reply) {
 		request.listener.SendPackets([]wire.Packet{{Endpoint: request.endpoint, Data: wire.AppendEnvelope(nil, envelope)}})
 	}

@@ -41,7 +41,7 @@ func repairDespiteFault(t *testing.T, isSender bool, timeout time.Duration, misb
 		}
 		return false
 	}
-	if f.awaitRepair(f.openFracturedWallet(0, 1, 1<<repairTarget), timeout); faulty == nil {
+	if f.awaitRepair(f.openFracturedWallet(1, 1<<repairTarget), timeout); faulty == nil {
 		t.Error("no message was changed")
 	}
 }

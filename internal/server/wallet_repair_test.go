@@ -10,11 +10,11 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// openFracturedWallet erases the ANs of coinCount coins from firstID on servers. It returns a wallet
+// openFracturedWallet erases the ANs of the first coinCount coins on servers. It returns a wallet
 // that knows this, and also owns the next coin. The wallet is not started.
-func (f *walletFleet) openFracturedWallet(firstID coin.ID, coinCount int, servers quorum.Set) *testWallet {
-	entries := f.listSavedEntries(firstID + coin.ID(coinCount))
-	for id := firstID; id < firstID+coin.ID(coinCount); id++ {
+func (f *walletFleet) openFracturedWallet(coinCount int, servers quorum.Set) *testWallet {
+	entries := f.listSavedEntries(coin.ID(coinCount))
+	for id := range coin.ID(coinCount) {
 		entries = append(entries, client.Entry{Kind: client.EntrySaved, Version: coin.Version{Coin: id, Generation: 1}, UnconfirmedServers: servers})
 		for server := range servers.Members() {
 			coins := f.hosts[server].node.store
@@ -62,7 +62,7 @@ func TestRepairSurvivesTheLossOrDuplicationOfEachPacket(t *testing.T) {
 	f := newWalletFleet(t, 2, time.Millisecond)
 	for _, copyCount := range []int{0, 2} {
 		for faultyIndex := range packetCount {
-			w, index := f.openFracturedWallet(0, 1, 1<<repairTarget), -1
+			w, index := f.openFracturedWallet(1, 1<<repairTarget), -1
 			w.carryPacket = func(_ coin.ServerIndex, _ int, deliver func()) {
 				if index++; index != faultyIndex {
 					deliver()
@@ -84,7 +84,7 @@ func TestWalletLeavesARelayThatBecomesSilent(t *testing.T) {
 	t.Parallel()
 	for _, coinCount := range []int{1, 2000} {
 		f := newWalletFleet(t, coinCount+1, time.Millisecond)
-		w := f.openFracturedWallet(0, coinCount, 1<<repairTarget)
+		w := f.openFracturedWallet(coinCount, 1<<repairTarget)
 		var silent quorum.Set
 		w.carryPacket = func(server coin.ServerIndex, _ int, deliver func()) {
 			if silent == 0 && w.requestCounts[wire.OpFix] > 0 {
@@ -120,7 +120,7 @@ func TestIssuersWithoutTheNumberGiveTicketsForMerklePaths(t *testing.T) {
 	// The coin passes on a bare quorum, of which the last server is cut off from its peers.
 	f.isDropped = func(from, to coin.ServerIndex, _ []byte) bool { return max(from, to) == coin.MaxServers-1 }
 	f.runFor(3 * time.Second)
-	w := f.openFracturedWallet(0, 1, f.size.All().Select(f.size.Quorum()-1, 0))
+	w := f.openFracturedWallet(1, f.size.All().Select(f.size.Quorum()-1, 0))
 	if f.awaitRepair(w, 3*time.Second); w.requestCounts[wire.OpTicket] == 0 {
 		t.Error("the wallet sent no Merkle path")
 	}
@@ -131,7 +131,7 @@ func TestNoTicketExpiresOnASlowLink(t *testing.T) {
 	t.Parallel()
 	const coinCount, bytesPerSecond = 2048, 8000
 	f := newWalletFleet(t, coinCount+1, time.Millisecond)
-	w := f.openFracturedWallet(0, coinCount, 1<<repairTarget)
+	w := f.openFracturedWallet(coinCount, 1<<repairTarget)
 	w.carryPacket = func(_ coin.ServerIndex, size int, deliver func()) {
 		w.linkIdleAt = max(w.linkIdleAt, f.now) + time.Duration(size)*time.Second/bytesPerSecond
 		f.startTimer(w.linkIdleAt-f.now, deliver)
