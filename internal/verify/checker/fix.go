@@ -56,6 +56,11 @@ func (c *Checker) checkFix(e *Event) {
 		generation := e.Coins[index][1]
 		isOwner := generation == state.generation && e.Wallet == int(state.owner) ||
 			generation < state.generation && generation >= state.getGenerationSavedBefore(e.SentAt)
+		if generation == state.generation+1 && state.history != nil {
+			// A payee that has won the vote repairs the coin until it may save it.
+			_, proof := state.history.findProof(e.Wallet, generation)
+			isOwner = proof != nil
+		}
 		if c.isViolated(RuleFixForEarlierOwner, isOwner) {
 			c.addViolation(RuleFixForEarlierOwner, e.Time, "server %d accepted wallet %d's fix of generation %d of coin %d, sent at t=%d; wallet %d had saved generation %d",
 				e.Server, e.Wallet, generation, state.id, e.SentAt, state.owner, state.generation)

@@ -124,6 +124,12 @@ func TestFixRules(t *testing.T) {
 			b.addEvent(fields{"type": "repair", "wallet": payee, "server": targetServer, "coins": listCoins(2)})
 		}
 	}
+	fixBeforeSave := func(recordCount int) func(*recordBuilder) {
+		return func(b *recordBuilder) {
+			b.addVoteReplies(0, recordCount, buildReport(2, payeeTag))
+			b.addFixReply(2, b.addCollectedTickets(13))
+		}
+	}
 	fixEarlierOwner := func(isSentAfterSave bool) func(*recordBuilder) {
 		return func(b *recordBuilder) {
 			tickets, sentAt := b.addTickets(0, 13, 1, fields{"wallet": payer}), b.now
@@ -156,6 +162,8 @@ func TestFixRules(t *testing.T) {
 		buildPaidCase("ticket of another wallet", fixWithLastTicket(fields{"wallet": rival}), "fix_without_13_tickets"),
 		buildPaidCase("13 collected tickets", func(b *recordBuilder) { b.addFixReply(2, b.addCollectedTickets(13)) }),
 		buildPaidCase("12 collected tickets", func(b *recordBuilder) { b.addFixReply(2, b.addCollectedTickets(12)) }, "fix_without_13_tickets"),
+		ruleCase{name: "payee with 13 records, before its save", build: fixBeforeSave(13)},
+		ruleCase{name: "payee with 12 records", build: fixBeforeSave(12), expected: []string{"fix_for_earlier_owner"}},
 		ruleCase{name: "concurrent with a transfer", build: fixEarlierOwner(false)},
 		ruleCase{name: "after a transfer", build: fixEarlierOwner(true), expected: []string{"fix_for_earlier_owner"}},
 	)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,19 +35,31 @@ func DescribeMachine() Machine {
 	return machine
 }
 
-// startStealMeter returns a function that returns the share of the machine's CPU time that was stolen since.
-func startStealMeter() (getShare func() float64) {
-	firstStolen, firstTotal := readCPUTicks()
-	return func() float64 {
-		stolen, total := readCPUTicks()
-		return float64(stolen-firstStolen) / float64(max(total-firstTotal, 1))
+// CoreTicks is the time that the cores of the calling process have spent, in any process.
+type CoreTicks struct{ idle, stolen, total int64 }
+
+// ReadCoreTicks returns the totals since boot, or zeros if they cannot be read.
+func ReadCoreTicks() (ticks CoreTicks) {
+	var cores unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &cores)
+	text, _ := os.ReadFile("/proc/stat")
+	_, coreLines, _ := strings.Cut(string(text), "\n")
+	for line := range strings.Lines(coreLines) {
+		var core int
+		var user, nice, system, idle, ioWait, interrupt, softInterrupt, stolen int64
+		if _, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d %d %d %d", &core, &user, &nice, &system, &idle, &ioWait, &interrupt, &softInterrupt, &stolen); err != nil {
+			break
+		} else if cores.IsSet(core) {
+			ticks.idle += idle + ioWait
+			ticks.stolen += stolen
+			ticks.total += user + nice + system + idle + ioWait + interrupt + softInterrupt + stolen
+		}
 	}
+	return ticks
 }
 
-// readCPUTicks returns the machine's stolen and total CPU time, or zeros if they cannot be read.
-func readCPUTicks() (stolen, total int64) {
-	text, _ := os.ReadFile("/proc/stat")
-	var user, nice, system, idle, ioWait, interrupt, softInterrupt int64
-	_, _ = fmt.Sscan(string(text), new(string), &user, &nice, &system, &idle, &ioWait, &interrupt, &softInterrupt, &stolen)
-	return stolen, user + nice + system + idle + ioWait + interrupt + softInterrupt + stolen
+// GetSharesSince returns the shares of the time since earlier in which the cores were not idle, and were withheld by a hypervisor.
+func (t CoreTicks) GetSharesSince(earlier CoreTicks) (busy, stolen float64) {
+	total := t.total - earlier.total
+	return float64(total-t.idle+earlier.idle) / float64(max(total, 1)), float64(t.stolen-earlier.stolen) / float64(max(total, 1))
 }

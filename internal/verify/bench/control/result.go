@@ -86,6 +86,8 @@ type Sample struct {
 	Collections int
 	// CPUShare is the share of its threads' time that the shard used since the previous Sample.
 	CPUShare float64
+	// BusyShare is the share of its cores' time that all processes used since the previous Sample.
+	BusyShare float64
 	// Lag is the longest that a message or a timer was overdue since the previous Sample.
 	Lag time.Duration
 }

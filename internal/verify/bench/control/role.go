@@ -91,7 +91,7 @@ func runPhases(ctx context.Context, client *rpc.Client, role Role, assignment *A
 	}
 	var stealShare float64
 	for _, phase := range phases {
-		getStealShare := startStealMeter()
+		ticks := ReadCoreTicks()
 		phase.GetLostServers = getLostServers
 		result, err := worker.RunPhase(ctx, phase, start)
 		if err == nil && phase.Name == PhaseReady {
@@ -101,7 +101,7 @@ func runPhases(ctx context.Context, client *rpc.Client, role Role, assignment *A
 			return fmt.Errorf("phase %s: %w", phase.Name, err)
 		}
 		if phase.Name == PhaseLoad {
-			stealShare = getStealShare()
+			_, stealShare = ReadCoreTicks().GetSharesSince(ticks)
 		}
 		if result != nil {
 			result.Role, result.Machine, result.StealShare = role, DescribeMachine(), stealShare

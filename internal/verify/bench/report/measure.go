@@ -20,11 +20,12 @@ const (
 
 // timeline is the events of all roles. Times count from the start of the load.
 type timeline struct {
-	starts         map[int][]control.ProcessStart
-	payments       []control.Payment
-	healings       []fracture.Healing
-	noticeTimes    []time.Duration
-	shardSamples   [][]control.Sample
+	starts      map[int][]control.ProcessStart
+	payments    []control.Payment
+	healings    []fracture.Healing
+	noticeTimes []time.Duration
+	// bottlenecks has one element for each shard and sample.
+	bottlenecks    [][]bottleneck
 	quietPolls     int64
 	otherFractures []time.Duration
 	// settledAt is when the last fractured coin healed that did not wait for the final checks to wake its owner.
@@ -36,7 +37,6 @@ type timeline struct {
 func (t *timeline) addShard(shard *control.ShardResult) {
 	t.payments = append(t.payments, shard.Payments...)
 	t.noticeTimes = append(t.noticeTimes, shard.NoticeTimes...)
-	t.shardSamples = append(t.shardSamples, shard.Samples)
 	t.quietPolls += shard.Counts.QuietPolls
 	t.otherFractures = append(t.otherFractures, shard.Fractures.OtherDurations...)
 	for _, healing := range shard.Fractures.Healings {

@@ -80,6 +80,7 @@ type Report struct {
 	WalletMachines MachineLoad `json:"wallet_machines"`
 
 	WalletsWereLimit       bool    `json:"wallets_were_limit"`
+	MachineWasLimit        bool    `json:"machine_was_limit"`
 	WalletSaturatedSeconds float64 `json:"wallet_saturated_seconds"`
 	WalletPeakCPUShare     float64 `json:"wallet_peak_cpu_share"`
 	WalletPeakLag          float64 `json:"wallet_peak_lag_ms"`
@@ -151,6 +152,8 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 		} else {
 			r.addShard(result)
 			merged.addShard(result.Shard)
+			hasServer := slices.ContainsFunc(results, func(other *control.Result) bool { return other.Server != nil && other.Machine == result.Machine })
+			merged.bottlenecks = append(merged.bottlenecks, classifySamples(result.Shard.Samples, hasServer))
 			findings.Merge(result.Shard.Findings)
 		}
 	}

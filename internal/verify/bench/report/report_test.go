@@ -118,3 +118,12 @@ func TestShortLagsOfManyShardsAreNotFlagged(t *testing.T) {
 		t.Errorf("expected 0.1 s of saturation and no flag:\n%s", r.Summarize())
 	}
 }
+
+func TestShardThatWaitsForTheCoresOfServersIsNotTheLimit(t *testing.T) {
+	r := buildExample(func(shard *control.ShardResult) {
+		copy(shard.Samples[100:], slices.Repeat([]control.Sample{{CPUShare: 0.1, BusyShare: 1, Lag: time.Second}}, 5))
+	})
+	if r.WalletsWereLimit || !r.MachineWasLimit {
+		t.Errorf("expected the machine alone as the limit:\n%s", r.Summarize())
+	}
+}

@@ -58,7 +58,7 @@ func (r *Report) measureRestores(t *timeline) {
 		healTime := restore.measureHealing(t.getHealTimes(start.At, end), subtract(start.ServingAt, start.At))
 		healedAt := start.At + min(healTime, end-start.At)
 		samples := selectSamples(r.samples, start.At, healedAt)
-		saturatedTime, _ := t.sumSaturatedTime(start.At, healedAt)
+		saturatedTime, _ := t.sumSaturatedTime(bottleneckShard, start.At, healedAt)
 		restore.RepairRequests, restore.WalletSaturatedSeconds = countRepairRequests(samples), saturatedTime.Seconds()
 		for index, sample := range samples {
 			restore.WalletCollections += sample.Collections

@@ -7,29 +7,55 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/verify/bench/control"
+	"example.com/lodestone/internal/verify/bench/workload"
 )
 
 const (
 	// A shard is saturated during a sample in which it used saturatedCPUShare of its threads, or lagged by saturatedLag.
 	saturatedCPUShare = 0.9
 	saturatedLag      = 50 * time.Millisecond
-	// The wallet processes were the limit if one shard was saturated for minLimitingTime, and either that was
+	// A bottleneck was the limit if one shard had it for minLimitingTime, and either that was
 	// minSettleShare of the time until the coins settled, or the shards' mean was minWindowShare of a window of a payment p99.
 	minLimitingTime = 500 * time.Millisecond
 	minSettleShare  = 0.1
 	minWindowShare  = 0.01
 )
 
-// sumSaturatedTime returns the longest and the mean time for which a shard was saturated between from and to.
-func (t *timeline) sumSaturatedTime(from, to time.Duration) (longest, mean time.Duration) {
-	for _, samples := range t.shardSamples {
+// bottleneck is what delayed the wallets of one shard during one sample.
+type bottleneck uint8
+
+const (
+	bottleneckNone bottleneck = iota
+	bottleneckShard
+	// bottleneckMachine means that the shard waited for cores that it shares with servers.
+	bottleneckMachine
+)
+
+func classifySamples(samples []control.Sample, hasServer bool) []bottleneck {
+	bottlenecks := make([]bottleneck, len(samples))
+	for index, sample := range samples {
+		switch {
+		case sample.CPUShare < saturatedCPUShare && sample.Lag < saturatedLag:
+			bottlenecks[index] = bottleneckNone
+		case sample.CPUShare < saturatedCPUShare && sample.BusyShare >= saturatedCPUShare && hasServer:
+			bottlenecks[index] = bottleneckMachine
+		default:
+			bottlenecks[index] = bottleneckShard
+		}
+	}
+	return bottlenecks
+}
+
+// sumSaturatedTime returns the longest and the mean time for which a shard had cause between from and to.
+func (t *timeline) sumSaturatedTime(cause bottleneck, from, to time.Duration) (longest, mean time.Duration) {
+	for _, samples := range t.bottlenecks {
 		var total time.Duration
 		for _, sample := range selectSamples(samples, from, to) {
-			if sample.CPUShare >= saturatedCPUShare || sample.Lag >= saturatedLag {
+			if sample == cause {
 				total += control.SampleInterval
 			}
 		}
-		longest, mean = max(longest, total), mean+total/time.Duration(len(t.shardSamples))
+		longest, mean = max(longest, total), mean+total/time.Duration(len(t.bottlenecks))
 	}
 	return longest, mean
 }
@@ -38,16 +64,21 @@ func (r *Report) measureSaturation(t *timeline) {
 	for _, sample := range r.samples {
 		r.WalletPeakCPUShare, r.WalletPeakLag = max(r.WalletPeakCPUShare, sample.CPUShare), max(r.WalletPeakLag, *toFigure(sample.Lag, time.Millisecond))
 	}
-	longest, _ := t.sumSaturatedTime(0, never)
+	longest, _ := t.sumSaturatedTime(bottleneckShard, 0, never)
 	r.WalletSaturatedSeconds = longest.Seconds()
-	if end, hasFault := t.findFaultEnd(&r.Workload); hasFault && t.settledAt > end {
-		longest, _ = t.sumSaturatedTime(end, t.settledAt)
-		r.WalletsWereLimit = longest >= minLimitingTime && longest.Seconds() >= minSettleShare*(t.settledAt-end).Seconds()
+	r.WalletsWereLimit, r.MachineWasLimit = t.isLimitedBy(bottleneckShard, &r.Workload), t.isLimitedBy(bottleneckMachine, &r.Workload)
+}
+
+func (t *timeline) isLimitedBy(cause bottleneck, w *workload.Workload) (isLimited bool) {
+	if end, hasFault := t.findFaultEnd(w); hasFault && t.settledAt > end {
+		longest, _ := t.sumSaturatedTime(cause, end, t.settledAt)
+		isLimited = longest >= minLimitingTime && longest.Seconds() >= minSettleShare*(t.settledAt-end).Seconds()
 	}
-	for from := time.Duration(0); from < r.Workload.Duration.Duration() && !r.WalletsWereLimit; from += time.Second {
-		longest, mean := t.sumSaturatedTime(from, from+stormWindow)
-		r.WalletsWereLimit = longest >= minLimitingTime && mean.Seconds() >= minWindowShare*stormWindow.Seconds()
+	for from := time.Duration(0); from < w.Duration.Duration() && !isLimited; from += time.Second {
+		longest, mean := t.sumSaturatedTime(cause, from, from+stormWindow)
+		isLimited = longest >= minLimitingTime && mean.Seconds() >= minWindowShare*stormWindow.Seconds()
 	}
+	return isLimited
 }
 
 // MachineLoad describes the machines of one kind of role during the load.

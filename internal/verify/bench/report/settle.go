@@ -48,7 +48,7 @@ func (r *Report) measureSettling(t *timeline) {
 }
 
 // selectSamples returns the samples from the last one at or before from to the first one after to.
-func selectSamples(samples []control.Sample, from, to time.Duration) []control.Sample {
+func selectSamples[T any](samples []T, from, to time.Duration) []T {
 	return samples[min(int(from/control.SampleInterval), len(samples)):min(int(to/control.SampleInterval)+2, len(samples))]
 }
 

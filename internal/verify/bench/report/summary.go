@@ -34,6 +34,9 @@ func (r *Report) describeSettling() string {
 	if r.WalletsWereLimit {
 		text += "; THE WALLET PROCESSES WERE THE LIMIT"
 	}
+	if r.MachineWasLimit {
+		text += "; THE MACHINE WAS OVERLOADED"
+	}
 	return text
 }
 
