@@ -64,7 +64,7 @@ type Config struct {
 // Observer receives measurements. Each function may be nil, may run
 // concurrently, and must return quickly.
 type Observer struct {
-	// TicketAge receives the age of each accepted fix's oldest ticket.
+	// TicketAge receives the age of the oldest ticket of the fixes that are installed together.
 	TicketAge func(age time.Duration)
 	// PeerLatency receives the round-trip time of each ticket check and query.
 	PeerLatency func(peer coin.ServerIndex, latency time.Duration)

@@ -46,23 +46,19 @@ func (w *writer) ServeCalls(calls []*step.Call) {
 	}
 }
 
-// InstallFixes implements frontend.Writer.
-func (w *writer) InstallFixes(results []replica.Result, fixes []*repair.Fix) ([]replica.Result, *membership.View, time.Duration) {
+// InstallFix implements frontend.Writer.
+func (w *writer) InstallFix(results []replica.Result, fix *repair.Fix, start, end, requestCount int) ([]replica.Result, *membership.View, time.Duration) {
 	s := w.beginStep()
 	defer w.endStep(s)
 	if !w.members.IsServing() {
 		return results, nil, 0
 	}
-	previousCount := len(results)
-	for _, fix := range fixes {
-		var outcome repair.Outcome
-		results, outcome = fix.Apply(results, w.store, w.members.Size, w.members.GetEpoch(), s.Now)
-		w.expiredTicketCount += uint64(outcome.ExpiredTicketCount)
-		if w.observeTicketAge != nil && outcome.TicketAge != 0 {
-			w.observeTicketAge(outcome.TicketAge)
-		}
+	results, outcome := fix.Apply(results, start, end, w.store, w.members.Size, w.members.GetEpoch(), s.Now)
+	w.expiredTicketCount += uint64(requestCount * outcome.ExpiredTicketCount)
+	if w.observeTicketAge != nil && outcome.TicketAge != 0 {
+		w.observeTicketAge(outcome.TicketAge)
 	}
-	for _, result := range results[previousCount:] {
+	for _, result := range results[len(results)-(end-start):] {
 		w.fixResults[result]++
 	}
 	return results, w.members.GetShared().GetView(), s.Now

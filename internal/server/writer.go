@@ -129,14 +129,15 @@ func (w *writer) tick() (bool, time.Duration) {
 }
 
 // estimateServingDelay extrapolates the progress of the catch-up. Its start says little, so
-// the estimate includes one more second in which a quarter of the blocks were compared.
+// the estimate includes one more second at the expected rate.
 func (w *writer) estimateServingDelay(now time.Duration) time.Duration {
+	const expectedBlockRate = 4096
 	switch w.members.GetPhase() {
 	case PhaseServing:
 		return 0
 	case PhaseCatchUp:
 		finishedCount, blockCount := w.catchUp.GetProgress()
-		timePerBlock := (now - w.catchUpStartedAt + time.Second) / time.Duration(finishedCount+blockCount/4+1)
+		timePerBlock := (now - w.catchUpStartedAt + time.Second) / time.Duration(finishedCount+expectedBlockRate)
 		return min(timePerBlock*time.Duration(blockCount-finishedCount), wire.MaxRepairWait)
 	default:
 		return wire.MaxRepairWait

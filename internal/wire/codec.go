@@ -75,6 +75,10 @@ func codeVarint[T unsigned](c *codec, field *T) {
 		c.data = binary.AppendUvarint(c.data, uint64(*field))
 		return
 	}
+	if len(c.data) > 0 && c.data[0] < 0x80 {
+		*field, c.data = T(c.data[0]), c.data[1:]
+		return
+	}
 	value, size := binary.Uvarint(c.data)
 	if size <= 0 || value > uint64(^T(0)) {
 		c.fail()

@@ -106,6 +106,8 @@ type RepairStatus struct {
 	HeldCoins uint32
 	// IsBacklogged means that repairs wait for the sender's pacer or allowance.
 	IsBacklogged bool
+	// IsLagging asks idle peers to grant the repairs of the sender's subscribers.
+	IsLagging bool
 }
 
 func (m *Collect) code(c *codec) {
@@ -183,5 +185,5 @@ func (m *RepairStatus) code(c *codec) {
 	codeVarint(c, &m.Allowance)
 	codeVarint(c, &m.Targets)
 	codeVarint(c, &m.HeldCoins)
-	c.codeFlags(&m.IsBacklogged)
+	c.codeFlags(&m.IsBacklogged, &m.IsLagging)
 }

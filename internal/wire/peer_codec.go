@@ -173,23 +173,23 @@ func (m *TicketCheck) code(c *codec) {
 	c.codeUnorderedVersions(&m.Coins)
 }
 
+// codeUnorderedVersions codes IDs in four bytes, since most are too large to gain from a varint.
 func (c *codec) codeUnorderedVersions(versions *[]coin.Version) {
-	codeLength(c, versions, MaxCheckedCoins)
-	for index := range *versions {
-		c.codeID(&(*versions)[index].Coin)
-		codeVarint(c, &(*versions)[index].Generation)
+	if codeLength(c, versions, MaxCheckedCoins); !c.decoding {
+		// A target encodes each coin 13 times, so the buffer stays in registers.
+		data := c.data
+		for _, version := range *versions {
+			data = binary.AppendUvarint(binary.LittleEndian.AppendUint32(data, uint32(version.Coin)), uint64(version.Generation))
+		}
+		c.data = data
+		return
 	}
-}
-
-// codeID codes one of many unordered IDs, which are mostly too large to gain from a varint.
-func (c *codec) codeID(id *coin.ID) {
-	switch {
-	case !c.decoding:
-		c.data = binary.LittleEndian.AppendUint32(c.data, uint32(*id))
-	case len(c.data) < 4:
-		c.fail()
-	default:
-		*id, c.data = coin.ID(binary.LittleEndian.Uint32(c.data)), c.data[4:]
+	for index := range *versions {
+		if c.require(len(c.data) >= 4); c.failed {
+			return
+		}
+		(*versions)[index].Coin, c.data = coin.ID(binary.LittleEndian.Uint32(c.data)), c.data[4:]
+		codeVarint(c, &(*versions)[index].Generation)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
 )
@@ -190,8 +191,13 @@ func (p *part) handleFixReply(_ *rpc.Call, reply *wire.Reply) {
 		p.run.endPart(p, true)
 		return
 	}
-	t.scheduler.storeResults(t.server, p.coins, reply)
-	p.run.endPart(p, false)
+	// A lost issuer fails many wallets' fixes at once. Their next runs are paced, which checks on every server are not.
+	isRetried := t.failureCount == 0 && slices.ContainsFunc(reply.Results, replica.Result.IsTicketFailure)
+	refused := t.scheduler.storeResults(t.server, p.coins, reply)
+	if !isRetried {
+		t.scheduler.verifier.checkRefusedCoins(refused)
+	}
+	p.run.endPart(p, isRetried)
 }
 
 func (p *part) discardTickets() {

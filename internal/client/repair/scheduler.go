@@ -103,12 +103,11 @@ func (r *scheduler) selectCoins(server coin.ServerIndex) []coin.ID {
 	return ids
 }
 
-// storeResults confirms those of coins that the reply of server to their fix shows to pass, and checks the others.
-func (r *scheduler) storeResults(server coin.ServerIndex, coins []coin.Version, reply *wire.Reply) {
+// storeResults confirms those of coins that the reply of server to their fix shows to pass, and returns the others.
+func (r *scheduler) storeResults(server coin.ServerIndex, coins []coin.Version, reply *wire.Reply) (refused []coin.ID) {
 	e := r.rpc.Engine
 	e.SkipHarmlessRecoveries(server, reply.Incarnations)
 	entries, fixed := make([]ledger.Entry, 0, len(coins)), make([]coin.Version, 0, len(coins))
-	var refused []coin.ID
 	for index, version := range coins {
 		if reply.Results[index] != replica.ResultPass {
 			refused = append(refused, version.Coin)
@@ -122,8 +121,8 @@ func (r *scheduler) storeResults(server coin.ServerIndex, coins []coin.Version, 
 	if len(fixed) > 0 && e.Config.Observer != nil {
 		e.Config.Observer.ObserveRepair(server, fixed)
 	}
-	r.verifier.checkRefusedCoins(refused)
 	r.requester.handleProgress(fixed)
+	return refused
 }
 
 // applyRecoveries marks the coins that recoveries put at risk. It returns false

@@ -36,3 +36,6 @@ func (r Result) String() string {
 	return [...]string{"pass", "older", "no_number", "transfer_pending", "superseded", "fenced", "bad_proof",
 		"too_few_tickets", "ticket_expired", "ticket_refused", "issuer_timeout"}[r]
 }
+
+// IsTicketFailure reports whether r refuses a fix for its tickets, and not for the state of its coin.
+func (r Result) IsTicketFailure() bool { return r >= ResultTooFewTickets }

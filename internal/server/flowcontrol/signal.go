@@ -19,7 +19,7 @@ const (
 	quietFactor    = 3
 	roundTripShare = 4
 	// maxOwnQueueing is added for a single server, which a payment can do without.
-	maxOwnQueueing = 25 * time.Millisecond
+	maxOwnQueueing = 35 * time.Millisecond
 	// quietTimeConstant is the time over which the queueing without repairs is averaged.
 	quietTimeConstant = 4 * time.Second
 	// batchingDelay covers the ticks and syncs between an action and its effect.

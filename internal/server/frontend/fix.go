@@ -39,14 +39,14 @@ func (f *Frontend) queueSealedFixes(b *requestBatch, requests []route.Request) {
 		return
 	}
 	f.fixes.sealedBytes.Add(int64(size))
-	copied, frames := slices.Clone(requests), make([]byte, 0, size)
-	for index := range copied {
-		frames = append(frames, copied[index].Frame...)
-		copied[index].Frame, frames = frames, frames[len(frames):]
+	verifying := f.newRequestBatch()
+	verifying.copies, verifying.frames = append(verifying.copies[:0], requests...), slices.Grow(verifying.frames[:0], size)
+	for index, frames := 0, verifying.frames; index < len(requests); index++ {
+		frames = append(frames, requests[index].Frame...)
+		verifying.copies[index].Frame, frames = frames, frames[len(frames):]
 	}
 	f.fixes.verifiers.Push(func() {
-		verifying := f.newRequestBatch()
-		f.serveSlices(verifying, copied)
+		f.serveSlices(verifying, verifying.copies)
 		f.finishRequestBatch(verifying)
 		f.fixes.sealedBytes.Add(-int64(size))
 	})
@@ -83,27 +83,35 @@ func (f *Frontend) tickTarget() {
 
 // applyFixes installs and answers the decided fixes of b.
 func (f *Frontend) applyFixes(b *requestBatch) {
-	for fixes := b.decided; len(fixes) > 0; {
-		var coinCounts [maxCoinsPerLock]int
-		fixCount := 0
-		for b.ids = b.ids[:0]; fixCount < len(fixes) && len(b.ids) < maxCoinsPerLock; fixCount++ {
-			previousCount := len(b.ids)
-			b.ids = fixes[fixCount].AppendCoins(b.ids)
-			coinCounts[fixCount] = len(b.ids) - previousCount
-		}
-		f.config.Store.Prefetch(b.ids)
-		if results, view, now := f.config.Writer.InstallFixes(b.results[:0], fixes[:fixCount]); view != nil {
-			reply := f.buildReply(wire.OpFix, view, now)
-			b.results = results
-			f.flow.allowance.AddInstalled(len(results))
-			b.sealer.Expect(f.config.Random, fixCount)
-			for index, fix := range fixes[:fixCount] {
-				reply.Results, results = results[:coinCounts[index]], results[coinCounts[index]:]
-				b.sealer.AddReply(&fix.Route, &fix.Session, &reply)
+	for _, fix := range b.decided {
+		for senders, start := fix.Senders, 0; len(senders) > 0; {
+			senderCount, end := 0, start
+			for ; senderCount < len(senders) && end-start < maxCoinsPerLock; senderCount++ {
+				end += senders[senderCount].CoinCount
 			}
+			f.applyRequests(b, fix, senders[:senderCount], start, end)
+			senders, start = senders[senderCount:], end
 		}
-		fixes = fixes[fixCount:]
+		fix.Recycle()
 	}
 	b.decided = fifo.Truncate(b.decided)
 	f.sendOutput(b)
+}
+
+// applyRequests installs the coins of fix from index start up to end, which are those of senders, in one hold of the writer lock.
+func (f *Frontend) applyRequests(b *requestBatch, fix *repair.Fix, senders []repair.Sender, start, end int) {
+	b.ids = fix.AppendCoins(b.ids[:0], start, end)
+	f.config.Store.Prefetch(b.ids)
+	results, view, now := f.config.Writer.InstallFix(b.results[:0], fix, start, end, len(senders))
+	if b.results = results; view == nil {
+		return
+	}
+	f.flow.allowance.AddInstalled(len(results))
+	reply := f.buildReply(wire.OpFix, view, now)
+	b.sealer.Expect(f.config.Random, len(senders))
+	for index := range senders {
+		sender := &senders[index]
+		reply.Results, results = results[:sender.CoinCount], results[sender.CoinCount:]
+		b.sealer.AddReply(&sender.Route, &sender.Session, &reply)
+	}
 }

@@ -31,9 +31,9 @@ type Writer interface {
 	PrepareCall(c *step.Call)
 	// ServeCalls takes ownership of each of calls, and answers it now or after a query.
 	ServeCalls(calls []*step.Call)
-	// InstallFixes applies fixes and appends the result of each of their coins to results.
+	// InstallFix applies the coins of fix from index start up to end, which are those of requestCount requests, and appends their results to results.
 	// It also returns the View and the time of that step. The View is nil if the server does not serve.
-	InstallFixes(results []replica.Result, fixes []*repair.Fix) ([]replica.Result, *membership.View, time.Duration)
+	InstallFix(results []replica.Result, fix *repair.Fix, start, end, requestCount int) ([]replica.Result, *membership.View, time.Duration)
 	// HandleStateMessages handles the peer messages that are not repair traffic.
 	HandleStateMessages(from coin.ServerIndex, messages []wire.PeerMessage)
 }

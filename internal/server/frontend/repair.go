@@ -28,10 +28,11 @@ func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 	allowances, isPulling := f.flow.allowance.Update(load, &links, peers, b.now)
 	reach, heldCounts := f.config.Repairs.Tick(&b.repairs, b.view, &links, load, b.now)
 	b.repairs.Pushes = f.config.Subscriptions.Tick(b.repairs.Pushes, b.view, &reach, load, b.now)
+	isLagging := f.config.Subscriptions.IsLagging()
 	for peer := range f.others.Members() {
 		f.config.Relay.Announce(peer, load.Queueing, wire.RepairStatus{
 			Process: b.view.Processes[f.config.Self], Epoch: b.view.Epoch, Issuers: peers, ServingDelay: servingDelay, Allowance: allowances[peer],
-			Targets: reach.Own, HeldCoins: heldCounts[peer], IsBacklogged: isPaced || isPulling,
+			Targets: reach.Own, HeldCoins: heldCounts[peer], IsBacklogged: isPaced || isPulling, IsLagging: isLagging,
 		})
 	}
 }

@@ -46,6 +46,10 @@ type requestBatch struct {
 	sealer                         outbox.Sealer
 	plaintext                      []byte
 
+	// copies holds the sealed fixes that wait for a verifier, and frames their bytes.
+	copies []route.Request
+	frames []byte
+
 	calls          []*step.Call
 	fixes, decided []*repair.Fix
 	repairs        repairrelay.Output
@@ -221,7 +225,10 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 			reply.Status = wire.StatusBusy
 			break
 		}
-		fix.Route, fix.Session, b.fixes = origin.Route, *session, append(b.fixes, fix)
+		fix.Senders = append(fix.Senders, repair.Sender{Route: origin.Route, Session: *session, CoinCount: len(request.Coins)})
+		if len(b.fixes) == 0 || !b.fixes[len(b.fixes)-1].Merge(fix) {
+			b.fixes = append(b.fixes, fix)
+		}
 		b.counters.Requests[request.Op]++
 		return
 	default:

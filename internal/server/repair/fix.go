@@ -2,6 +2,7 @@ package repair
 
 import (
 	"math"
+	"sync"
 	"time"
 
 	"example.com/lodestone/internal/channel"
@@ -24,10 +25,17 @@ type claimedCoin struct {
 	ticketed, refused, approved quorum.Set
 }
 
-// Fix is a fix request whose tickets the target has verified.
+// Sender is the wallet of CoinCount consecutive coins of a Fix.
+type Sender struct {
+	Route     route.Route
+	Session   channel.Session
+	CoinCount int
+}
+
+// Fix is one or more fix requests whose tickets the target has verified. Their tickets have the same
+// issuers and expiries, as those of one relay's batch do, so each issuer's verdict is counted once for all.
 type Fix struct {
-	Route   route.Route
-	Session channel.Session
+	Senders []Sender
 
 	// view holds the epoch and the keys under which the tickets were verified.
 	view     *membership.View
@@ -39,17 +47,31 @@ type Fix struct {
 	deadline     time.Duration
 	expiredCount uint8
 	hasRefusal   bool
-	// inlineCoins saves an allocation for most fixes.
-	inlineCoins [2]claimedCoin
+}
+
+var fixPool = sync.Pool{New: func() any { return new(Fix) }}
+
+// Recycle ends the use of f.
+func (f *Fix) Recycle() {
+	*f = Fix{Senders: f.Senders[:0], coins: f.coins[:0]}
+	fixPool.Put(f)
+}
+
+// Merge moves the requests of other to f and recycles it, unless their tickets differ or f is full.
+func (f *Fix) Merge(other *Fix) bool {
+	if f.view != other.view || f.issuers != other.issuers || f.expiries != other.expiries || len(f.coins) >= wire.MaxRequestCoins {
+		return false
+	}
+	f.Senders, f.coins = append(f.Senders, other.Senders...), append(f.coins, other.coins...)
+	other.Recycle()
+	return true
 }
 
 // newFix hashes the proofs of request. For each issuer, it keeps the first ticket whose
 // MAC covers this server, the epoch, and the presented coins, generations and tags.
 func newFix(request *wire.Request, self coin.ServerIndex, view *membership.View, claims *ticket.Claims) *Fix {
-	f := &Fix{view: view, deadline: math.MaxInt64}
-	if f.coins = f.inlineCoins[:0]; len(request.Coins) > len(f.inlineCoins) {
-		f.coins = make([]claimedCoin, 0, len(request.Coins))
-	}
+	f, _ := fixPool.Get().(*Fix)
+	f.view, f.deadline = view, math.MaxInt64
 	for index, version := range request.Coins {
 		proof := &request.Proofs[index]
 		tag := coin.BuildTag(proof.Path.ComputeRoot(version, self, proof.Number.DeriveToken()), proof.Memo)
@@ -87,6 +109,28 @@ func (f *Fix) hashClaims(claims *ticket.Claims, omitted []uint16) ticket.Digest 
 	*claims = (*claims)[:0]
 	f.visitCovered(omitted, func(claimed *claimedCoin) { *claims = claims.Add(claimed.id, claimed.record) })
 	return claims.Sum()
+}
+
+// appendTicketed appends the coins that the ticket of issuer covers to check.
+func (f *Fix) appendTicketed(check []coin.Version, issuer coin.ServerIndex) []coin.Version {
+	for index := range f.coins {
+		if claimed := &f.coins[index]; claimed.ticketed.Has(issuer) {
+			check = append(check, coin.Version{Coin: claimed.id, Generation: claimed.record.Generation})
+		}
+	}
+	return check
+}
+
+// markRefusals marks the coins at the ascending indexes refused of a check to which appendTicketed appended at checkIndex.
+func (f *Fix) markRefusals(issuer coin.ServerIndex, refused []uint16, checkIndex uint16) {
+	for index := 0; index < len(f.coins) && len(refused) > 0; index++ {
+		if claimed := &f.coins[index]; claimed.ticketed.Has(issuer) {
+			if refused[0] == checkIndex {
+				claimed.refused, refused = claimed.refused.With(issuer), refused[1:]
+			}
+			checkIndex++
+		}
+	}
 }
 
 // verdict is one issuer's answer on a batch, apart from the coins that it refused.
@@ -131,9 +175,9 @@ func (f *Fix) isDecided(size quorum.Size) bool {
 	return true
 }
 
-// AppendCoins appends the coins of f to ids.
-func (f *Fix) AppendCoins(ids []coin.ID) []coin.ID {
-	for index := range f.coins {
+// AppendCoins appends the coins of f from index start up to end to ids.
+func (f *Fix) AppendCoins(ids []coin.ID, start, end int) []coin.ID {
+	for index := start; index < end; index++ {
 		ids = append(ids, f.coins[index].id)
 	}
 	return ids
@@ -141,14 +185,15 @@ func (f *Fix) AppendCoins(ids []coin.ID) []coin.ID {
 
 // Outcome is what Fix.Apply did, besides its results.
 type Outcome struct {
+	// ExpiredTicketCount is that of each request.
 	ExpiredTicketCount int
 	// TicketAge is that of the oldest approved ticket. It is 0 unless a coin had a quorum.
 	TicketAge time.Duration
 }
 
-// Apply installs each coin of the decided f that a quorum has approved, and appends each coin's result to results.
+// Apply installs each coin of the decided f from index start up to end that a quorum has approved, and appends their results to results.
 // The caller excludes other writers of coins and changes of epoch, and reads now after it has done so.
-func (f *Fix) Apply(results []replica.Result, coins *store.Store, size quorum.Size, epoch quorum.Epoch, now time.Duration) ([]replica.Result, Outcome) {
+func (f *Fix) Apply(results []replica.Result, start, end int, coins *store.Store, size quorum.Size, epoch quorum.Epoch, now time.Duration) ([]replica.Result, Outcome) {
 	outcome, refusal := Outcome{ExpiredTicketCount: int(f.expiredCount)}, replica.ResultTooFewTickets
 	isExpired, isOtherEpoch := now >= f.deadline, f.view.Epoch != epoch
 	if isExpired {
@@ -162,7 +207,7 @@ func (f *Fix) Apply(results []replica.Result, coins *store.Store, size quorum.Si
 	case f.waiting != 0:
 		refusal = replica.ResultIssuerTimeout
 	}
-	for index := range f.coins {
+	for index := start; index < end; index++ {
 		claimed, result := &f.coins[index], refusal
 		if claimed.approved.Len() >= size.Quorum() && !isExpired && !isOtherEpoch {
 			previous := coins.Get(claimed.id)

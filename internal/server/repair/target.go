@@ -20,7 +20,7 @@ const (
 	// batchInterval is the least time between two batches, since each costs a message each way on every link.
 	batchInterval = 15 * time.Millisecond
 	// maxPendingCoins bounds the coins of the fixes that wait for their issuers.
-	maxPendingCoins = 1 << 18
+	maxPendingCoins = 1 << 19
 )
 
 // PeerSender sends a message to a peer, with the contract of server.Host.
@@ -55,11 +55,12 @@ type batch struct {
 	verdicts          [coin.MaxServers]verdict
 }
 
-// batchEntry keeps a decided fix, because each issuer's later verdicts are found by counting its coins.
+// batchEntry is one Fix of a batch. fix is nil once it is decided.
 type batchEntry struct {
-	fix       *Fix
-	issuers   quorum.Set
-	isDecided bool
+	fix     *Fix
+	issuers quorum.Set
+	// starts holds the index of its first coin in the check of each issuer.
+	starts [coin.MaxServers]uint16
 }
 
 // NewTarget returns the Target of server self. firstID is random, so that replies to an earlier process match no batch.
@@ -138,18 +139,16 @@ func (lists *checkLists) buildBatch(fixes []*Fix, now time.Duration) *batch {
 	for issuer := range lists {
 		lists[issuer] = lists[issuer][:0]
 	}
-	b, coinCount := &batch{sentAt: now, entries: make([]batchEntry, 0, len(fixes))}, 0
+	b, coinCount := &batch{sentAt: now, entries: make([]batchEntry, 0, min(len(fixes), 256))}, 0
 	for _, fix := range fixes {
 		if coinCount += len(fix.coins); coinCount > wire.MaxCheckedCoins {
 			break
 		}
-		for index := range fix.coins {
-			claimed := &fix.coins[index]
-			for issuer := range claimed.ticketed.Members() {
-				lists[issuer] = append(lists[issuer], coin.Version{Coin: claimed.id, Generation: claimed.record.Generation})
-			}
+		entry := batchEntry{fix: fix, issuers: fix.issuers}
+		for issuer := range fix.issuers.Members() {
+			entry.starts[issuer], lists[issuer] = uint16(len(lists[issuer])), fix.appendTicketed(lists[issuer], issuer)
 		}
-		b.entries, b.waiting = append(b.entries, batchEntry{fix: fix, issuers: fix.issuers}), b.waiting|fix.issuers
+		b.entries, b.waiting = append(b.entries, entry), b.waiting|fix.issuers
 	}
 	return b
 }
@@ -172,7 +171,7 @@ func (t *Target) HandleVerdicts(decided []*Fix, from coin.ServerIndex, reply *wi
 	b.markRefusals(from, reply.Refused)
 	for index := range b.entries {
 		// A fix is read only once it can be decided, since each read is a cache miss.
-		if entry := &b.entries[index]; !entry.isDecided && entry.issuers.Has(from) && (entry.issuers&b.answered).Len() >= t.size.Quorum() {
+		if entry := &b.entries[index]; entry.fix != nil && entry.issuers.Has(from) && (entry.issuers&b.answered).Len() >= t.size.Quorum() {
 			if entry.fix.countVerdicts(&b.verdicts, b.answered, b.sentAt); entry.fix.isDecided(t.size) {
 				decided = t.decide(decided, entry)
 			}
@@ -183,33 +182,21 @@ func (t *Target) HandleVerdicts(decided []*Fix, from coin.ServerIndex, reply *wi
 
 // markRefusals marks the coins at the ascending indexes refused of the check that issuer received.
 func (b *batch) markRefusals(issuer coin.ServerIndex, refused []uint16) {
-	checkIndex := 0
-	for _, entry := range b.entries {
-		if len(refused) == 0 {
-			return
-		}
-		if !entry.issuers.Has(issuer) {
-			continue
-		}
-		for index := range entry.fix.coins {
-			claimed := &entry.fix.coins[index]
-			if !claimed.ticketed.Has(issuer) {
-				continue
+	for index := len(b.entries) - 1; index >= 0 && len(refused) > 0; index-- {
+		if entry := &b.entries[index]; entry.issuers.Has(issuer) {
+			first, _ := slices.BinarySearch(refused, entry.starts[issuer])
+			if entry.fix != nil {
+				entry.fix.markRefusals(issuer, refused[first:], entry.starts[issuer])
 			}
-			if len(refused) > 0 && int(refused[0]) == checkIndex {
-				if refused = refused[1:]; !entry.isDecided {
-					claimed.refused = claimed.refused.With(issuer)
-				}
-			}
-			checkIndex++
+			refused = refused[:first]
 		}
 	}
 }
 
 func (t *Target) decide(decided []*Fix, entry *batchEntry) []*Fix {
-	entry.isDecided = true
 	t.pendingCoinCount.Add(-int64(len(entry.fix.coins)))
-	return append(decided, entry.fix)
+	decided, entry.fix = append(decided, entry.fix), nil
+	return decided
 }
 
 // Tick sends the queued fixes. It ends the batches that
@@ -222,7 +209,7 @@ func (t *Target) Tick(decided []*Fix, live quorum.Set, now time.Duration) []*Fix
 		}
 		b.waiting = 0
 		for index := range b.entries {
-			if entry := &b.entries[index]; !entry.isDecided {
+			if entry := &b.entries[index]; entry.fix != nil {
 				entry.fix.countVerdicts(&b.verdicts, b.answered, b.sentAt)
 				decided = t.decide(decided, entry)
 			}

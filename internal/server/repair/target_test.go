@@ -67,7 +67,7 @@ func TestPendingFixesAreBoundedAndTimeOut(t *testing.T) {
 	if pendingCount, _ := target.GetCounts(); len(decided) != fixCount || pendingCount != 0 || target.VerifyFix(request, view, claims) == nil {
 		t.Fatalf("%d fixes timed out and %d coins are pending, expected %d and room for new ones", len(decided), pendingCount, fixCount)
 	}
-	if results, _ := decided[0].Apply(nil, nil, size, 0, now+checkTimeout); results[0] != replica.ResultIssuerTimeout {
+	if results, _ := decided[0].Apply(nil, 0, 1, nil, size, 0, now+checkTimeout); results[0] != replica.ResultIssuerTimeout {
 		t.Errorf("result = %v, expected %v", results[0], replica.ResultIssuerTimeout)
 	}
 }

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// An issuer is late after lateDelay, which allows for a sync, plus twice its link's delay. It is then avoided for lateMemory.
-	lateDelay, lateMemory = 150 * time.Millisecond, 2 * time.Second
+	// An issuer is late after lateDelay, which allows for a sync, plus twice its link's delay.
+	lateDelay = 150 * time.Millisecond
+	// An issuer is avoided if its delay is over twice that of the fastest quorum, plus minSlowDelay.
+	minSlowDelay = 2 * time.Millisecond
 	// finalTimeout ends a collection that has no further issuer to ask.
 	finalTimeout = 3 * time.Second
 )
@@ -46,16 +48,33 @@ type collector struct {
 	lastID       uint64
 	unsent, sent []*collection
 	sentAt       time.Duration
-	// lateUntil holds the time until which each issuer is avoided.
-	lateUntil [coin.MaxServers]time.Duration
-	late      quorum.Set
+	// delays holds each issuer's queueing and lateness, averaged up to measuredAt.
+	delays     [coin.MaxServers]time.Duration
+	measuredAt time.Duration
+	slow       quorum.Set
+}
+
+// findSlowIssuers updates slow. A repair waits for its slowest issuer twice: for the ticket, and for the check.
+func (c *collector) findSlowIssuers(links *flowcontrol.Links, serving quorum.Set, now time.Duration) {
+	weight, sorted := min(float64(now-c.measuredAt)/float64(timeConstant), 1), make([]time.Duration, 0, coin.MaxServers)
+	for issuer := range serving.Members() {
+		c.delays[issuer] += time.Duration(weight * float64(links[issuer].Queueing-c.delays[issuer]))
+		sorted = append(sorted, c.delays[issuer])
+	}
+	slices.Sort(sorted)
+	c.slow, c.measuredAt = 0, now
+	for issuer := range serving.Members() {
+		if c.delays[issuer] > 2*sorted[len(sorted)/2]+minSlowDelay {
+			c.slow = c.slow.With(issuer)
+		}
+	}
 }
 
 // chooseIssuers returns a quorum of the holders of r that starts at this server, so that all issuers have the same
 // load and most repairs share a collection. It returns every available issuer if the holders are too few, or if asksAll.
 func (s *Service) chooseIssuers(r *repair, asksAll bool) quorum.Set {
 	available := s.targets[r.target].issuers
-	for _, candidates := range [...]quorum.Set{available & r.holders &^ s.collector.late, available & r.holders} {
+	for _, candidates := range [...]quorum.Set{available & r.holders &^ s.collector.slow, available & r.holders} {
 		if !asksAll && candidates.Len() >= s.size.Quorum() {
 			return candidates.Select(s.size.Quorum(), (candidates & (1<<s.self - 1)).Len())
 		}
@@ -116,16 +135,11 @@ func (s *Service) HandleIssueReply(out *Output, from coin.ServerIndex, reply *wi
 // endLateCollections stops waiting for issuers that are late or do not serve.
 func (s *Service) endLateCollections(out *Output, links *flowcontrol.Links, now time.Duration) {
 	collector := &s.collector
-	for issuer := range collector.late.Members() {
-		if now >= collector.lateUntil[issuer] {
-			collector.late = collector.late.Without(issuer)
-		}
-	}
 	collector.sent = slices.DeleteFunc(collector.sent, func(c *collection) bool {
 		waiting, wasLate, elapsed := c.waiting&s.view.Serving, c.isLate, now-c.source.sentAt
 		for issuer := range waiting.Members() {
 			if elapsed > lateDelay+2*(max(links[issuer].RoundTrip, s.load.RoundTrip)+s.load.Queueing) {
-				c.isLate, collector.late, collector.lateUntil[issuer] = true, collector.late.With(issuer), now+lateMemory
+				c.isLate, collector.delays[issuer] = true, max(collector.delays[issuer], elapsed)
 			}
 		}
 		if c.isLate && (!c.isFinal || elapsed > finalTimeout) {

@@ -84,7 +84,7 @@ func TestFaultyIssuerIsReplaced(t *testing.T) {
 	}
 }
 
-func TestLateIssuerIsAvoidedForLateMemory(t *testing.T) {
+func TestLateIssuerIsAvoidedUntilItsDelayFades(t *testing.T) {
 	r := newTestRelay(t)
 	r.editReply = func(issuer coin.ServerIndex, _ *wire.IssueReply) bool { return issuer != testIssuer }
 	first := r.startRepair(1)
@@ -93,7 +93,7 @@ func TestLateIssuerIsAvoidedForLateMemory(t *testing.T) {
 	r.sendIssueReply(testIssuer, buildIssueReply(r.orders[0].Request))
 	r.finishRepair(first)
 	r.finishRepair(r.startRepair(1))
-	r.runFor(finalTimeout + lateMemory)
+	r.runFor(finalTimeout + (10 * timeConstant))
 	r.startRepair(1)
 	requireEqual(t, "the set of asked issuers", r.orders[len(r.orders)-1].Issuers, r.orders[0].Issuers)
 }

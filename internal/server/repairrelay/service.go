@@ -141,7 +141,8 @@ func (s *Service) Tick(out *Output, view *membership.View, links *flowcontrol.Li
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.view, s.load = view, load
-	s.updateReach(links)
+	s.updateReach(links, now)
+	s.collector.findSlowIssuers(links, view.Serving, now)
 	var heldCounts [coin.MaxServers]uint32
 	for server := range s.size.All().Members() {
 		s.targets[server].measureRate(view.Serving.Has(server), now)

@@ -22,8 +22,10 @@ const (
 	maxFixOverhead, maxFixCoinSize = 512, 160
 	// minReplyTimeout is added to the measured timeout of a forwarded fix, which only a broken link loses.
 	minReplyTimeout = time.Second
-	// rateTimeConstant is the time over which a target's rate is averaged.
-	rateTimeConstant = time.Second
+	// timeConstant is the time over which a target's rate and an issuer's delay are averaged.
+	timeConstant = time.Second
+	// absenceGrace is how long held fixes wait for an issuer that has fallen silent, which is usually a stall of its machine.
+	absenceGrace = 1500 * time.Millisecond
 	// expiryMargin is how long before its tickets expire a fix is last forwarded.
 	expiryMargin = 4 * time.Second
 )
@@ -35,6 +37,8 @@ type Reach struct {
 	Own quorum.Set
 	// Open holds the targets for which more repairs may start now, here or through another relay.
 	Open quorum.Set
+	// Lagging holds the peers at which wallets wait long for a grant.
+	Lagging quorum.Set
 }
 
 // target holds the repairs for one server.
@@ -42,6 +46,8 @@ type target struct {
 	status wire.RepairStatus
 	// issuers holds the serving servers that both this server and the target hear.
 	issuers quorum.Set
+	// issuerLostAt is when issuers last lost a member.
+	issuerLostAt time.Duration
 	// isReachable means that the target will soon accept fixes from here, and isReady that it also shares the epoch.
 	isReachable, isReady    bool
 	queued, held, forwarded queue
@@ -60,16 +66,23 @@ func (t *target) countActiveCoins() int {
 	return t.coinCounts[stateCollecting] + t.coinCounts[stateTicketed] + t.countHeldCoins()
 }
 
-func (s *Service) updateReach(links *flowcontrol.Links) {
+func (s *Service) updateReach(links *flowcontrol.Links, now time.Duration) {
 	s.reach = Reach{}
 	for relay := range s.view.Serving.Without(s.self).Members() {
+		if links[relay].Repair.IsLagging {
+			s.reach.Lagging = s.reach.Lagging.With(relay)
+		}
 		for server := range (links[relay].Repair.Targets & s.size.All()).Members() {
 			s.reach.Relays[server] = s.reach.Relays[server].With(relay)
 		}
 	}
 	for server := range s.size.All().Members() {
 		t := &s.targets[server]
-		t.status, t.issuers = links[server].Repair, s.view.Serving.Without(server)&links[server].Repair.Issuers
+		issuers := s.view.Serving.Without(server) & links[server].Repair.Issuers
+		if t.issuers&^issuers != 0 {
+			t.issuerLostAt = now
+		}
+		t.status, t.issuers = links[server].Repair, issuers
 		t.isReachable = s.view.Live.Has(server) && t.status.Process == s.view.Processes[server] &&
 			t.issuers.Has(s.self) && t.issuers.Len() >= s.size.Quorum() && t.status.ServingDelay < wire.MaxRepairWait
 		t.isReady = t.isReachable && t.status.Epoch == s.view.Epoch
@@ -104,7 +117,7 @@ func (t *target) measureRate(isServing bool, now time.Duration) {
 	if !isServing || t.coinCounts[stateHeld] == 0 {
 		sample = flowcontrol.ExpectedInstallRate / coin.MaxServers
 	}
-	t.rate += (sample - t.rate) * min(float64(elapsed)/float64(rateTimeConstant), 1)
+	t.rate += (sample - t.rate) * min(float64(elapsed)/float64(timeConstant), 1)
 	t.answeredCount, t.measuredAt = 0, now
 }
 
@@ -149,12 +162,14 @@ func (s *Service) forwardFixes(server coin.ServerIndex, linkQueueing, now time.D
 	}
 	var fixes []wire.RelayedFrame
 	for r := t.held.peek(); r != nil; r = t.held.peek() {
-		if s.isVoid(r, t, now) {
+		issuers := s.findValidIssuers(r, now)
+		canCheck := (issuers & t.issuers).Len() >= s.size.Quorum()
+		if issuers.Len() < s.size.Quorum() || !canCheck && t.isReady && now-t.issuerLostAt > absenceGrace {
 			s.counts.VoidedRepairs++
 			s.queueRepair(r, now)
 			continue
 		}
-		if room <= 0 {
+		if room <= 0 || !canCheck {
 			break
 		}
 		room -= len(r.coins)
@@ -166,9 +181,12 @@ func (s *Service) forwardFixes(server coin.ServerIndex, linkQueueing, now time.D
 	}
 }
 
-// isVoid reports whether t would refuse the tickets of r.
-func (s *Service) isVoid(r *repair, t *target, now time.Duration) bool {
-	issuers, issuedIn := r.issuers&t.issuers, r.source.view
+// findValidIssuers returns the issuers whose tickets for r can still be accepted.
+func (s *Service) findValidIssuers(r *repair, now time.Duration) quorum.Set {
+	issuers, issuedIn := r.issuers, r.source.view
+	if issuedIn.Epoch != s.view.Epoch || now-r.source.sentAt > ticket.TTL-expiryMargin {
+		return 0
+	}
 	if issuedIn != s.view {
 		for issuer := range issuers.Members() {
 			if issuedIn.Processes[issuer] != s.view.Processes[issuer] {
@@ -176,7 +194,7 @@ func (s *Service) isVoid(r *repair, t *target, now time.Duration) bool {
 			}
 		}
 	}
-	return issuedIn.Epoch != s.view.Epoch || now-r.source.sentAt > ticket.TTL-expiryMargin || t.isReady && issuers.Len() < s.size.Quorum()
+	return issuers
 }
 
 // HandleFixReplies returns the replies of target from to their wallets. It does not retain them.

@@ -36,11 +36,17 @@ func TestFixIsHeldUntilTheTargetServes(t *testing.T) {
 
 func TestVoidFixIsNotForwardedAndGetsNewTickets(t *testing.T) {
 	for name, voidFix := range map[string]func(r *testRelay){
-		"epoch change":                 func(r *testRelay) { r.view.Epoch, r.links[testTarget].Repair.Epoch = 1, 1 },
-		"issuer restart":               func(r *testRelay) { r.view.Processes[testIssuer]++ },
-		"issuer stop":                  func(r *testRelay) { r.view.Serving = r.view.Serving.Without(testIssuer) },
-		"issuer without a target link": func(r *testRelay) { r.links[testTarget].Repair.Issuers = fleetSize.All().Without(testIssuer) },
-		"expiry":                       func(r *testRelay) { r.runFor(ticket.TTL - expiryMargin) },
+		"epoch change":   func(r *testRelay) { r.view.Epoch, r.links[testTarget].Repair.Epoch = 1, 1 },
+		"issuer restart": func(r *testRelay) { r.view.Processes[testIssuer]++ },
+		"issuer stop": func(r *testRelay) {
+			r.view.Serving = r.view.Serving.Without(testIssuer)
+			r.runFor(absenceGrace + lateDelay)
+		},
+		"issuer without a target link": func(r *testRelay) {
+			r.links[testTarget].Repair.Issuers = fleetSize.All().Without(testIssuer)
+			r.runFor(absenceGrace + lateDelay)
+		},
+		"expiry": func(r *testRelay) { r.runFor(ticket.TTL - expiryMargin) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newTestRelay(t)

@@ -13,8 +13,8 @@ const (
 	// Only a change of view gives it, or wallets that keep asking could starve the others.
 	priorityLarge priority = iota
 	priorityNormal
-	// priorityRestored is for the subscriptions of an earlier process, many of which their wallets have replaced.
-	priorityRestored
+	// priorityUncertain is for the subscriptions of an earlier process and those of a lagging peer, many of which need no grant.
+	priorityUncertain
 	priorityCount
 )
 
@@ -22,11 +22,11 @@ const (
 func (s *subscription) getPriority(highest priority) priority {
 	switch {
 	case s.isRestored:
-		return priorityRestored
+		return priorityUncertain
 	case s.isLarge:
 		return highest
 	default:
-		return priorityNormal
+		return max(highest, priorityNormal)
 	}
 }
 

@@ -52,6 +52,9 @@ type Service struct {
 	unsent     [coin.MaxServers]grantQueue
 	sent       map[uint32]*grant
 	unanswered retry.Queue[*grant]
+	// assisted holds the lagging peers whose subscribers this server has taken over. It could have helped a further one since assistedAt.
+	assisted   quorum.Set
+	assistedAt time.Duration
 	// turn selects the target of the next grant.
 	turn   int
 	counts Counts
@@ -157,9 +160,9 @@ func (v *Service) CoverBallot(keyCoin coin.ID, handledSum uint32, now time.Durat
 	return covered
 }
 
-// isActive reports whether s may get grants: it is a primary subscription of this process, or its partner is lost.
+// isActive reports whether s may get grants: it is a primary subscription of this process, or its partner is lost or lagging.
 func (v *Service) isActive(s *subscription) bool {
-	return !s.isBackup && !s.isRestored || !v.view.Serving.Has(s.partner) || v.hasPartnerRestarted(s)
+	return !s.isBackup && !s.isRestored || !v.view.Serving.Has(s.partner) || v.hasPartnerRestarted(s) || v.assisted.Has(s.partner) && !s.isRestored
 }
 
 // getQuorumTarget returns, while there is no quorum, the target of the one grant that tells a stalled payment of its return.
@@ -218,6 +221,7 @@ func (v *Service) Tick(pushes []route.Push, view *membership.View, reach *repair
 			v.removeGrant(s.grants)
 		}
 	})
+	v.assistLaggingPeers(now)
 	return v.pushGrants(pushes, load.GetWalletTimeout(), now)
 }
 

@@ -23,7 +23,7 @@ var relaySafeguards = []safeguard{
 		exposedBy("lost_boxes_end_repair"),
 	remove("Relay: an unanswered fix is repeated", relayTargetFile, "now-r.changedAt > timeout)", "now-r.changedAt > 100*timeout)").
 		exposedBy("lost_pulled_fix_ends_repair"),
-	remove("Relay: a void fix gets new tickets", relayTargetFile, "if s.isVoid(r, t, now) {", "if false {").
+	remove("Relay: a void fix gets new tickets", relayTargetFile, "if issuers.Len() < s.size.Quorum() || !canCheck && t.isReady && now-t.issuerLostAt > absenceGrace {", "if false {").
 		testedBy(relayPackage, "TestVoidFixIsNotForwardedAndGetsNewTickets"),
 	remove("Relay: only the target answers a fix", relayTargetFile, " || r.target != from", "").
 		testedBy(relayPackage, "TestInvalidFixesAndRepliesAreDropped"),
