@@ -1,0 +1,140 @@
+package flowcontrol
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	peers        quorum.Set = 1<<coin.MaxServers - 2
+	tickInterval            = 10 * time.Millisecond
+)
+
+func buildLinks(link relay.LinkDelay) (links Links) {
+	for peer := range peers.Members() {
+		links[peer] = link
+	}
+	return links
+}
+
+// pacedQueue is a queue that serves capacity repairs a second, fed by a Pacer that hears of its delay one round trip later.
+type pacedQueue struct {
+	pacer            *Pacer
+	signal           Signal
+	now, roundTrip   time.Duration
+	capacity, length float64
+	delays           []time.Duration
+}
+
+// runFor spends every credit for duration, and returns the share of the capacity that was used, and the longest delay.
+func (q *pacedQueue) runFor(duration time.Duration) (utilization float64, maxDelay time.Duration) {
+	for range duration / tickInterval {
+		q.now += tickInterval
+		delay := time.Duration(q.length / q.capacity * float64(time.Second))
+		q.delays, maxDelay = append(q.delays, delay), max(maxDelay, delay)
+		measured := q.delays[max(len(q.delays)-1-int(q.roundTrip/tickInterval), 0)]
+		links := buildLinks(relay.LinkDelay{RoundTrip: q.roundTrip, Queueing: measured, PeerQueueing: measured, Repair: wire.RepairStatus{IsBacklogged: true}})
+		for q.pacer.Update(q.signal.Measure(&links, peers, WalletDelay{}, q.now), q.now); q.pacer.HasCredit(); q.length++ {
+			q.pacer.Spend(1, 0)
+		}
+		servedCount := min(q.length, q.capacity*tickInterval.Seconds())
+		q.length, utilization = q.length-servedCount, utilization+servedCount/q.capacity/duration.Seconds()
+	}
+	return utilization, maxDelay
+}
+
+func TestPacerFollowsTheCapacityWithABoundedQueue(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Millisecond, 40 * time.Millisecond, 160 * time.Millisecond} {
+		q := pacedQueue{pacer: NewPacer(), roundTrip: roundTrip}
+		for _, q.capacity = range []float64{20_000, 1000, 5000} {
+			q.runFor(10 * time.Second)
+			if utilization, maxDelay := q.runFor(10 * time.Second); utilization < 0.7 || maxDelay > 100*time.Millisecond+roundTrip {
+				t.Errorf("round trip %v, capacity %v: utilization %.2f with a delay of up to %v", roundTrip, q.capacity, utilization, maxDelay)
+			}
+		}
+	}
+}
+
+func TestIdlePacerForgetsItsRate(t *testing.T) {
+	for _, capacity := range []float64{500, 50_000} {
+		q, expected := pacedQueue{pacer: NewPacer(), capacity: capacity}, NewPacer().EstimateDelay(1000)
+		if q.runFor(10 * time.Second); q.pacer.EstimateDelay(1000) == expected {
+			t.Fatalf("a capacity of %v did not change the rate", capacity)
+		}
+		for end := q.now + 10*time.Second; q.now < end; q.now += tickInterval {
+			q.pacer.Update(Load{}, q.now)
+		}
+		if delay := q.pacer.EstimateDelay(1000); delay != expected {
+			t.Errorf("after a capacity of %v and 10s without work, 1000 repairs take %v, expected %v", capacity, delay, expected)
+		}
+	}
+}
+
+func TestOnePeerCannotChangeTheLoad(t *testing.T) {
+	links := buildLinks(relay.LinkDelay{RoundTrip: time.Millisecond, Queueing: time.Millisecond, PeerQueueing: time.Millisecond})
+	expected := new(Signal).Measure(&links, peers, WalletDelay{}, 0)
+	for _, delay := range []time.Duration{0, time.Hour} {
+		links[1] = relay.LinkDelay{RoundTrip: delay, Queueing: delay, PeerQueueing: delay}
+		if load := new(Signal).Measure(&links, peers, WalletDelay{}, 0); load != expected {
+			t.Errorf("with one delay of %v, load = %+v, expected %+v", delay, load, expected)
+		}
+	}
+}
+
+func TestQueueingRaisesItsLimitOnlyWithoutRepairs(t *testing.T) {
+	for _, isBacklogged := range []bool{true, false} {
+		links := buildLinks(relay.LinkDelay{PeerQueueing: 200 * time.Millisecond, Repair: wire.RepairStatus{IsBacklogged: isBacklogged}})
+		var signal Signal
+		var load Load
+		for now := tickInterval; now < time.Minute; now += tickInterval {
+			load = signal.Measure(&links, peers, WalletDelay{}, now)
+		}
+		if load.Ratio > 1 != isBacklogged {
+			t.Errorf("isBacklogged %t: ratio = %v", isBacklogged, load.Ratio)
+		}
+	}
+}
+
+func TestAllowanceGrowsOnlyWithInstalledCoinsAndShrinksWithQueueing(t *testing.T) {
+	for _, test := range []struct {
+		ratio                  float64
+		installedCount         int
+		isGrowing, isShrinking bool
+	}{{0, 1000, true, false}, {0, 0, false, false}, {100, 1000, false, true}} {
+		links := buildLinks(relay.LinkDelay{Repair: wire.RepairStatus{HeldCoins: 100_000}})
+		// Relay 2 claims nearly all coins, and must not take the share of relay 1.
+		links[2].Repair.HeldCoins = math.MaxUint32
+		allowance := NewAllowance()
+		first, _ := allowance.Update(Load{}, &links, peers, 0)
+		last := first
+		for now := tickInterval; now < 10*time.Second; now += tickInterval {
+			allowance.AddInstalled(test.installedCount)
+			last, _ = allowance.Update(Load{Ratio: test.ratio, OwnRatio: test.ratio}, &links, peers, now)
+		}
+		if last[1] > first[1] != test.isGrowing || last[1] < first[1] != test.isShrinking || last[1] == 0 || last[2] > maxAllowance {
+			t.Errorf("%+v: the shares went from %v to %v", test, first[1:3], last[1:3])
+		}
+	}
+}
+
+func TestWalletTimeoutCoversMostAnswersAndIgnoresRareOutliers(t *testing.T) {
+	const delay = 300 * time.Millisecond
+	var wallets WalletDelay
+	for index := range 10_000 {
+		if wallets.AddSample(delay, delay, 0); index%1000 == 0 {
+			wallets.AddSample(time.Minute, 0, 0)
+		}
+	}
+	if load := new(Signal).Measure(&Links{}, peers, wallets, 0); load.GetWalletTimeout() < delay || load.GetWalletTimeout() > 2*delay || load.Ratio > 1 {
+		t.Errorf("load = %+v, expected a timeout of 1 to 2 times %v, and a ratio below 1", load, delay)
+	}
+	if load := new(Signal).Measure(&Links{}, peers, wallets, time.Minute); load != (Load{}) {
+		t.Errorf("load = %+v a minute after the last sample, expected zero", load)
+	}
+}
