@@ -155,7 +155,7 @@ func TestUnauthenticatedPacketGetsNoLargerReply(t *testing.T) {
 		versions[index] = coin.Version{Coin: coin.ID(index), Generation: 100}
 	}
 	for _, coins := range [][]coin.Version{{owned.Version}, versions[:8], versions} {
-		for op := wire.OpPoll; op <= wire.OpScan; op++ {
+		for op := wire.OpPoll; op < wire.OpCount; op++ {
 			proofs := slices.Repeat([]wire.Proof{{}}, len(coins))
 			if op == wire.OpFix {
 				proofs = slices.Repeat(owned.buildProofs(server), len(coins))
@@ -196,6 +196,7 @@ func TestKeyedDatagramGetsAtMostThreeTimesItsSize(t *testing.T) {
 		"poll that lists recoveries": {Op: wire.OpPoll, Poll: &wire.Poll{Subscriber: 2, Sequence: 1, Pending: allServers}},
 		"check of 1 coin":            buildCheck(owned.Coin),
 		"check of 18 coins":          check,
+		"collection of all tickets":  {Op: wire.OpCollect, Coins: versions[:1]},
 		"ticket request":             {Op: wire.OpTicket, Coins: versions[:1], Proofs: []wire.Proof{{Number: owned.getNumber(server)}}},
 	} {
 		_, frame := owned.sealRequest(server, request)

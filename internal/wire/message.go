@@ -45,7 +45,9 @@ func (o Op) String() string {
 
 // NeedsStream reports whether o is served over TCP only, because its reply can be much larger than its request
 // and would let a forged source address amplify traffic. isKeyed is false for a public-key request, which anyone can seal.
-func (o Op) NeedsStream(isKeyed bool) bool { return o == OpScan || o == OpCheck && !isKeyed }
+func (o Op) NeedsStream(isKeyed bool) bool {
+	return o == OpScan || (o == OpCheck || o == OpCollect) && !isKeyed
+}
 
 // Request is a wallet's message to one server.
 type Request struct {
