@@ -105,7 +105,11 @@ func (s *Service) hasRoom(t *target) bool {
 }
 
 // estimateWait returns the time until the target answers a fix that arrives now.
+// It returns 0 for an unreachable target, so that the wallet soon asks again and learns of that.
 func (s *Service) estimateWait(t *target) time.Duration {
+	if !t.isReachable {
+		return 0
+	}
 	drainTime := time.Duration(float64(t.coinCounts[stateHeld]) / max(t.rate, 1) * float64(time.Second))
 	return min(t.status.ServingDelay+max(s.load.GetCycle(), t.replyDelay.GetSmoothed())+drainTime, wire.MaxRepairWait)
 }

@@ -161,3 +161,12 @@ func TestTargetThatPullsNothingBoundsTheHeldFixes(t *testing.T) {
 	r.runFor(ticket.TTL)
 	r.requireNoState()
 }
+
+func TestTicketsForAnUnreachableTargetAnnounceNoWait(t *testing.T) {
+	r := newTestRelay(t)
+	w := r.addWallet(1)
+	r.sendRequest(w, true)
+	r.links[testTarget].Repair.ServingDelay = wire.MaxRepairWait
+	r.runFor(stepTime)
+	requireEqual(t, "the wait", w.tickets.Wait, 0)
+}
