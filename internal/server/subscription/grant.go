@@ -69,6 +69,7 @@ func (v *Service) noteTransmission(g *grant, now time.Duration) {
 		v.sent[g.id] = g
 		v.counts.GrantsIssued++
 	}
+	g.subscription.grantedAt = now
 	v.pacer.Spend(1, 0)
 	v.unanswered.Push(g, int(g.sendCount), now)
 }

@@ -13,6 +13,8 @@ const (
 	// Only a change of view gives it, or wallets that keep asking could starve the others.
 	priorityLarge priority = iota
 	priorityNormal
+	// priorityRepeated is for wallets that ask again, so that one with many key coins does not delay the others.
+	priorityRepeated
 	// priorityUncertain is for the subscriptions of an earlier process and those of a lagging peer, many of which need no grant.
 	priorityUncertain
 	priorityCount
@@ -23,6 +25,8 @@ func (s *subscription) getPriority(highest priority) priority {
 	switch {
 	case s.isRestored:
 		return priorityUncertain
+	case highest == priorityNormal && s.grantedAt != 0 && s.polledAt-s.grantedAt < wire.PollInterval:
+		return priorityRepeated
 	case s.isLarge:
 		return highest
 	default:

@@ -171,3 +171,14 @@ func TestWalletsThatAskAgainAndAgainDoNotStarveAnotherOne(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstGrantPrecedesThoseOfWalletsThatHaveJustHadOne(t *testing.T) {
+	s := newTestServer(t)
+	wallets := s.subscribeWallets(grantRate)
+	s.recoverTarget(0)
+	s.awaitAnswers(2*time.Second, wallets...)
+	for _, w := range append(wallets, s.addWallet()) {
+		s.requestGrant(w)
+	}
+	s.awaitAnswers(3*tickInterval, s.wallets[grantRate])
+}

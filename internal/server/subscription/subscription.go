@@ -22,7 +22,8 @@ type subscription struct {
 	// twin is the subscription of another copy or run of the wallet under keyCoin, or nil.
 	twin                 *subscription
 	subscriber, sequence uint32
-	polledAt             time.Duration
+	// grantedAt is the time of the latest transmission of a grant, or 0.
+	polledAt, grantedAt time.Duration
 
 	path    route.PushPath
 	session channel.Session
