@@ -72,12 +72,15 @@ func (p *PushPath) Renew(endpoint wire.Endpoint, client uint32, requestSize int)
 	}
 }
 
+// Allows reports whether the limit leaves room for size bytes.
+func (p *PushPath) Allows(size int) bool { return p.IsProven || int(p.remainingBytes) >= size }
+
 // Spend returns the route of a packet of up to packetSize bytes, or false if the limit forbids it.
 func (p *PushPath) Spend(packetSize int) (Route, bool) {
+	if !p.Allows(packetSize) {
+		return Route{}, false
+	}
 	if !p.IsProven {
-		if int(p.remainingBytes) < packetSize {
-			return Route{}, false
-		}
 		p.remainingBytes -= int32(packetSize)
 	}
 	return NewDirect(p.Endpoint, p.Client, packetSize-wire.PacketHeaderSize-wire.MaxEnvelopeOverhead), true

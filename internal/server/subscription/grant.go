@@ -136,14 +136,15 @@ func (v *Service) pushGrant(pushes []route.Push, g *grant, now time.Duration) []
 		v.removeGrant(g)
 		return pushes
 	}
-	path, isAllowed := s.path.Spend(maxNoticeSize)
-	if !isAllowed || g.sendCount == retry.MaxSendCount {
+	// A repetition leaves room for one more first transmission.
+	if !s.path.Allows(maxNoticeSize*min(int(g.sendCount)+1, 2)) || g.sendCount == retry.MaxSendCount {
 		v.removeGrant(g)
 		v.counts.GrantsLapsed++
 		return pushes
 	}
 	v.noteTransmission(g, now)
 	v.counts.NoticesPushed++
+	path, _ := s.path.Spend(maxNoticeSize)
 	return append(pushes, route.Push{Route: path, Session: s.session, Notice: &wire.Notice{
 		Serving: v.view.Serving, IsSubscribed: true, NeedsPoll: s.isRestored, Sequence: s.sequence,
 		Recoveries: []wire.Recovery{v.unsent[g.target].recovery}, Grants: []wire.Grant{v.describeGrant(g)},

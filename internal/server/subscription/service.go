@@ -174,6 +174,7 @@ func (v *Service) getQuorumTarget() quorum.Set {
 }
 
 // applyView queues the subscribers that a recovery may have affected, and those whose primary is lost.
+// When peers return, it queues the lapsed grants again, since this server may have been cut off from its wallets too.
 func (v *Service) applyView(view *membership.View, now time.Duration) {
 	previous := v.view
 	if view.Version <= previous.Version {
@@ -191,7 +192,7 @@ func (v *Service) applyView(view *membership.View, now time.Duration) {
 			v.unsent[server].recovery = wire.Recovery{Server: server, From: from, To: to, Horizon: replica.FindHorizon(view.Set, server, from, to)}
 		}
 	}
-	if recovered == 0 && lost == 0 {
+	if recovered == 0 && lost == 0 && view.Serving == previous.Serving {
 		return
 	}
 	for _, s := range v.subscriptions.all {
