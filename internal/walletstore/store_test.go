@@ -16,7 +16,6 @@ import (
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/vfs/memfs"
 )
@@ -365,34 +364,32 @@ func readAll(t *testing.T, config Config) (entries []client.Entry, operationCoun
 	return slices.Collect(stored), operationCount, nil
 }
 
-// A power loss within a commit leaves any subset of its pages, without its meta page.
 func TestTornCommitOpensAsThePreviousOne(t *testing.T) {
-	config, crashed := buildConfig(t), buildConfig(t)
-	store, pageSize, random := createStore(t, config), treefile.PageSize, rand.New(rand.NewPCG(1, 0))
-	requireSuccess(t, writeKeyFile(&crashed, sampleBackup.Key, ""))
-	writtenCount := 0
+	fileSystem, random := memfs.New(), rand.New(rand.NewPCG(1, 0))
+	config := Config{FS: fileSystem, Directory: "/wallet"}
+	store := createStore(t, config)
 	for sendCount := range 40 {
-		torn, expected := readFile(t, config.getPath(databaseFileName)), readEntries(t, store)
 		var versions []coin.Version
+		var entries []client.Entry
 		for id := range coin.ID(100) {
-			versions = append(versions, buildVersion(coin.ID(100*sendCount)+id, 1))
+			entries = append(entries, buildSaved(coin.ID(100*sendCount)+id))
+			versions = append(versions, entries[id].Version)
 		}
-		storeOperation(t, store, KindSend, fmt.Sprint(sendCount), versions...)
-		committed := readFile(t, config.getPath(databaseFileName))
-		torn = append(torn, make([]byte, len(committed)-len(torn))...)
-		for offset := 2 * pageSize; offset < len(committed); offset += pageSize {
-			if page := committed[offset:][:pageSize]; !bytes.Equal(page, torn[offset:][:pageSize]) && random.IntN(2) == 0 {
-				copy(torn[offset:], page)
-				writtenCount++
-			}
+		expected := readEntries(t, store)
+		// The commit writes its nodes, of which the power loss keeps random parts.
+		fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
+			return map[memfs.Operation]error{memfs.OperationSync: errInterrupted}[operation]
+		})
+		if err := appendEntries(store, entries...); !errors.Is(err, errInterrupted) {
+			t.Fatalf("error %v, expected an interrupted commit", err)
 		}
-		requireSuccess(t, os.WriteFile(crashed.getPath(databaseFileName), torn, 0o600))
-		if entries, operationCount, err := readAll(t, crashed); err != nil || operationCount != sendCount || !reflect.DeepEqual(entries, expected) {
+		fileSystem.SetHook(nil)
+		fileSystem.Crash(random)
+		if entries, operationCount, err := readAll(t, config); err != nil || operationCount != sendCount || !reflect.DeepEqual(entries, expected) {
 			t.Fatalf("send %d: %d entries and %d operations with error %v, expected the %d entries before it", sendCount, len(entries), operationCount, err, len(expected))
 		}
-	}
-	if writtenCount < 40 {
-		t.Errorf("the torn commits wrote %d pages, expected at least 40", writtenCount)
+		store = openStore(t, config)
+		storeOperation(t, store, KindSend, fmt.Sprint(sendCount), versions...)
 	}
 }
 
