@@ -121,9 +121,9 @@ func (s *clientShard) enqueueStreamPacket(server coin.ServerIndex, packet []byte
 	if s.streams[server] == nil {
 		c := s.client
 		s.streams[server] = &clientStream{client: c, server: &c.servers[server], queue: newWriteQueue(clientQueueLimit, &c.queuedStreamBytes)}
-		c.senders.Go(s.streams[server].maintainConnection)
 	}
 	s.streams[server].enqueuePacket(packet)
+	s.streams[server].startIfIdle()
 }
 
 func (s *clientShard) findTransferringStreams() (servers quorum.Set) {

@@ -35,8 +35,11 @@ type clientStream struct {
 	client *Client
 	server *remoteServer
 	queue  *writeQueue
+	// dialDelay belongs to maintainConnection.
+	dialDelay backoff
 
-	mutex sync.Mutex
+	mutex     sync.Mutex
+	isRunning bool
 	// unacknowledged holds the hashes of the large packets that no receipt has counted, oldest first.
 	unacknowledged []uint64
 	// acknowledgedCount is the count of the connection's last receipt.
@@ -87,20 +90,28 @@ func (s *clientStream) isTransferring() bool {
 	return len(s.unacknowledged) > 0 || s.incompleteSince != 0 || isRecentProgress(s.slowProgressAt)
 }
 
-// maintainConnection dials whenever the queue has packets and no connection.
+// startIfIdle makes a goroutine run maintainConnection, unless one does.
+func (s *clientStream) startIfIdle() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isRunning {
+		s.isRunning = true
+		s.client.senders.Go(s.maintainConnection)
+	}
+}
+
+// stopIfIdle reports whether the queue is empty, in which case maintainConnection must return.
+func (s *clientStream) stopIfIdle() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isRunning = !s.queue.isEmpty()
+	return !s.isRunning
+}
+
+// maintainConnection dials for as long as the queue has packets and no connection.
 func (s *clientStream) maintainConnection() {
 	c := s.client
-	for delay := (backoff{}); ; {
-		select {
-		case <-s.queue.wakeup:
-		case <-c.draining.Done():
-		}
-		if s.queue.isEmpty() {
-			if c.draining.Err() != nil {
-				return
-			}
-			continue
-		}
+	for !s.stopIfIdle() {
 		connection, err := s.server.host.dialStream(c.aborted, streamReplyTimeout)
 		hasReply := false
 		if err != nil {
@@ -113,11 +124,11 @@ func (s *clientStream) maintainConnection() {
 			for ; len(packets) > 0 && !errors.Is(err, os.ErrDeadlineExceeded) && c.draining.Err() == nil; packets = packets[getFramedSize(packets):] {
 				s.enqueuePacket(packets[prefixSize:getFramedSize(packets)])
 			}
-			delay = backoff{}
+			s.dialDelay = backoff{}
 			continue
 		}
 		s.server.path.recordStreamFailure()
-		if !delay.wait(c.draining) {
+		if !s.dialDelay.wait(c.draining) {
 			return
 		}
 	}

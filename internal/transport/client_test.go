@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -138,12 +140,17 @@ func TestCloseFlushesQueuedPackets(t *testing.T) {
 func TestClientRedialsAfterIdleTimeout(t *testing.T) {
 	listener := startEchoListener(t, ListenerOptions{IdleTimeout: 200 * time.Millisecond})
 	client, replies := startClient(t, listener.GetAddress(), ClientOptions{})
+	hasStreamGoroutine := func() bool {
+		stacks := make([]byte, 1<<20)
+		return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte(reflect.TypeFor[clientStream]().Name()))
+	}
 	for range 2 {
 		waitUntil(t, "a reply arrives", func() bool {
 			client.Send(0, buildPacket(1, 10), true)
 			return len(replies) > 0
 		})
 		waitUntil(t, "the idle stream closes", func() bool { return listener.GetStreamCount() == 0 })
+		waitUntil(t, "its goroutines end", func() bool { return !hasStreamGoroutine() })
 		for len(replies) > 0 {
 			<-replies
 		}

@@ -48,7 +48,7 @@ type Listener struct {
 // Listen binds address for UDP and TCP: for a host name, each of its addresses
 // that this machine has. Packets wait in the kernel until Start.
 func Listen(address string, options ListenerOptions) (*Listener, error) {
-	descriptorLimit := getDescriptorLimit()
+	descriptorLimit := GetDescriptorLimit()
 	options.ReaderCount = cmp.Or(options.ReaderCount, min(runtime.GOMAXPROCS(0), maxReaders))
 	options.MaxStreams = cmp.Or(options.MaxStreams, min(defaultMaxStreams, max(descriptorLimit-reservedDescriptors, descriptorLimit/2)))
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)

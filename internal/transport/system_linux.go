@@ -11,7 +11,8 @@ import (
 // kernelUnsentLimit bounds what the kernel queues for one wallet connection beyond the bytes in flight.
 const kernelUnsentLimit = 64 << 10
 
-func getDescriptorLimit() int {
+// GetDescriptorLimit returns the most files and sockets that the process may have open.
+func GetDescriptorLimit() int {
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for an unknown resource.
 	return int(min(limit.Cur, math.MaxInt32))
