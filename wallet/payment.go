@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"unsafe"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/armor"
@@ -111,13 +112,12 @@ func (p *Payment) getVersion(index int) coin.Version {
 	return parseVersion(p.body[fleetIDSize+index*paymentCoinSize:])
 }
 
+// buildOffers returns offers whose tokens share the memory of p, which never changes.
 func (p *Payment) buildOffers() []client.Offer {
-	return buildInParallel(p.CoinCount(), func(index int) client.Offer {
-		offer := client.Offer{Version: p.getVersion(index), Tokens: make([]coin.SpendToken, fleet.ServerCount)}
-		tokens := p.body[fleetIDSize+index*paymentCoinSize+versionSize:]
-		for server := range offer.Tokens {
-			offer.Tokens[server] = coin.SpendToken(tokens[server*tokenSize:])
-		}
-		return offer
-	})
+	offers := make([]client.Offer, p.CoinCount())
+	for index := range offers {
+		tokens := p.body[fleetIDSize+index*paymentCoinSize+versionSize:][:fleet.ServerCount*tokenSize]
+		offers[index] = client.Offer{Version: p.getVersion(index), Tokens: unsafe.Slice((*coin.SpendToken)(tokens), fleet.ServerCount)}
+	}
+	return offers
 }

@@ -64,7 +64,7 @@ func Decode(kind string, text []byte) ([]byte, error) {
 	if len(text) > MaxTextSize {
 		return nil, fmt.Errorf("%w: more than %d bytes, the limit for a %s", ErrTooLarge, MaxTextSize, kind)
 	}
-	body, err := findBody(kind, removeIgnored(textinput.Decode(text)))
+	body, err := findBody(kind, normalizeText(text))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
@@ -130,14 +130,27 @@ func isBase64(character byte) bool {
 	return err == nil
 }
 
+// normalizeText returns text in UTF-8 without the ignored characters. It does not copy one line as [Encode] wrote it.
+func normalizeText(text []byte) []byte {
+	if line := bytes.TrimSpace(text); countPlainPrefix(line) == len(line) {
+		return line
+	}
+	return removeIgnored(textinput.Decode(text))
+}
+
+// countPlainPrefix returns the number of printable ASCII characters at the start of text that are not ignored.
+func countPlainPrefix(text []byte) (count int) {
+	for count < len(text) && text[count] > ' ' && text[count] < utf8.RuneSelf && text[count] != '>' && text[count] != '=' {
+		count++
+	}
+	return count
+}
+
 // removeIgnored compacts text in place.
 func removeIgnored(text []byte) []byte {
 	kept := text[:0]
 	for len(text) > 0 {
-		end := 0
-		for end < len(text) && text[end] > ' ' && text[end] < utf8.RuneSelf && text[end] != '>' && text[end] != '=' {
-			end++
-		}
+		end := countPlainPrefix(text)
 		character, size := utf8.DecodeRune(text[end:])
 		if character != '>' && character != '=' && !unicode.IsSpace(character) && !unicode.Is(unicode.Cf, character) {
 			end, size = end+size, 0

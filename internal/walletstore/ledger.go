@@ -93,14 +93,24 @@ func (h *header) needsCompaction(intentCount int) bool {
 
 // compactLedger replaces the ledger of h, which the caller must put afterwards.
 func (t transaction) compactLedger(number walletNumber, h *header) error {
-	stored, err := t.readEntries(number, h)
+	var err error
+	// Unlike readEntries, this holds one row at a time.
+	entries := replayEntries(&h.Seed, func(yield func(client.Entry) bool) {
+		for rowID := uint64(0); rowID < h.ledgerRowCount && err == nil; rowID++ {
+			err = t.readRow(buildRowKey(number, tableLedger, rowID), func(input *decoder) {
+				for len(input.data) > 0 {
+					entry := input.readEntry()
+					input.require(input.err == nil && yield(entry))
+				}
+			})
+		}
+	}).GetEntries()
 	for ; h.ledgerRowCount > 0 && err == nil; h.ledgerRowCount-- {
 		err = t.rows.Delete(buildRowKey(number, tableLedger, h.ledgerRowCount-1))
 	}
 	if err != nil {
 		return err
 	}
-	entries := replayEntries(&h.Seed, stored).GetEntries()
 	h.ledgerSize, h.baseSize = 0, computeBaseSize(entries)
 	return t.appendEntries(number, h, entries)
 }
