@@ -48,7 +48,7 @@ type Config struct {
 	// Random supplies nonces and memos. If nil, it is crypto/rand.Reader, which
 	// unlike a seeded generator does not repeat in a resumed memory image.
 	Random io.Reader
-	// DisablePollSpread sends the first poll at once. A benchmark sets it to overload a server.
+	// DisablePollSpread sends the first poll at once, which suits a wallet that does not start together with others.
 	DisablePollSpread bool
 	// ForEach, if not nil, calls task for each index below count, in parallel, and
 	// waits for them. The Client uses it to derive the secrets of many coins.

@@ -1,0 +1,48 @@
+package mobile
+
+import (
+	"errors"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/wallet"
+)
+
+// errorCodes is ordered: the first match applies.
+var errorCodes = []struct {
+	cause error
+	code  string
+}{
+	{wallet.ErrCorrupt, "data_damaged"},
+	{wallet.ErrStorage, "storage_failed"},
+	{wallet.ErrClosed, "suspended"},
+	{wallet.ErrExists, "wallet_exists"},
+	{wallet.ErrNotExist, "no_wallet"},
+	{wallet.ErrLocked, "locked"},
+	{wallet.ErrPassphraseRequired, "wrong_passphrase"},
+	{wallet.ErrWrongPassphrase, "wrong_passphrase"},
+	{wallet.ErrInvalidRequest, "invalid_request"},
+	{wallet.ErrMalformed, "malformed_input"},
+	{fleet.ErrInvalid, "malformed_input"},
+	{wallet.ErrTooLarge, "too_large"},
+	{wallet.ErrOtherFleet, "other_fleet"},
+	{wallet.ErrKeyReused, "idempotency_key_reused"},
+	{wallet.ErrInsufficientCoins, "insufficient_coins"},
+	{wallet.ErrWrongAmount, "wrong_amount"},
+	{wallet.ErrPending, "transfer_pending"},
+	{wallet.ErrSpent, "spent"},
+	{wallet.ErrUnknownCoin, "unknown_coin"},
+	{wallet.ErrAlreadyReceived, "already_received"},
+	{wallet.ErrNoQuorum, "no_quorum"},
+	{wallet.ErrRestoreUnfinished, "restore_unfinished"},
+}
+
+// GetErrorCode returns the stable name of an error of this package: one of the HTTP
+// API's codes, or "suspended", "no_wallet", "locked", "wrong_passphrase" or "malformed_input".
+func GetErrorCode(cause error) string {
+	for _, item := range errorCodes {
+		if errors.Is(cause, item.cause) {
+			return item.code
+		}
+	}
+	return "internal"
+}

@@ -1,0 +1,61 @@
+package mobile
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"example.com/lodestone/wallet"
+)
+
+var errKeyRequired = fmt.Errorf("%w: idempotencyKey is empty, expected a new one for each payment and the same one for each retry", wallet.ErrInvalidRequest)
+
+// Balance counts a wallet's coins.
+type Balance struct {
+	// Owned coins can be sent, Sent ones are in unclaimed payments, and Incoming ones in unfinished receives.
+	Owned, Sent, Incoming int
+	// Suspect counts the coins that are spendable but await a repair.
+	Suspect int
+	// RestoreUnfinished means that the wallet is still searching for coins.
+	RestoreUnfinished bool
+}
+
+// GetBalance asks no server, and also works while the wallet is suspended.
+func (w *Wallet) GetBalance() *Balance {
+	balance := w.getOpened().Balance()
+	return &Balance{balance.Owned, balance.Sent, balance.Incoming, balance.Suspect, balance.RestoreUnfinished}
+}
+
+// SendCoins returns the text of a payment of count coins. Whoever has it can take them. Store
+// idempotencyKey first: after a suspension or a kill, a call with the same key returns the same payment.
+func (w *Wallet) SendCoins(count int, idempotencyKey string) (string, error) {
+	if idempotencyKey == "" {
+		return "", errKeyRequired
+	}
+	sent, err := w.getOpened().Send(context.Background(), wallet.SendRequest{Count: count, IdempotencyKey: idempotencyKey})
+	if err != nil {
+		return "", err
+	}
+	return string(sent.Payment.Encode()), nil
+}
+
+// ReceivePayment takes the coins of payment and returns their number. It fails unless all are saved, or if requiredCount
+// is neither 0 nor their number. After the code "no_quorum", "transfer_pending" or "suspended", repeat it with the same idempotencyKey.
+func (w *Wallet) ReceivePayment(payment string, requiredCount int, idempotencyKey string) (int, error) {
+	if idempotencyKey == "" {
+		return 0, errKeyRequired
+	}
+	parsed, err := wallet.ParsePayment([]byte(payment))
+	if err != nil {
+		return 0, err
+	}
+	request := wallet.ReceiveRequest{Payment: parsed, RequiredCount: requiredCount, IdempotencyKey: idempotencyKey}
+	result, err := w.getOpened().Receive(context.Background(), request)
+	return result.Saved, cmp.Or(err, result.Err())
+}
+
+// ExportBackup returns the text for [RestoreWallet]. If passphrase is empty, whoever reads it can spend the coins.
+func (w *Wallet) ExportBackup(passphrase string) (string, error) {
+	text, err := w.getOpened().Backup(wallet.BackupOptions{Passphrase: passphrase})
+	return string(text), err
+}
