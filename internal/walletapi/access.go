@@ -16,13 +16,13 @@ func IsLoopback(host string) bool {
 	return strings.EqualFold(host, "localhost") || err == nil && address.IsLoopback()
 }
 
-// access names the tokens that a route accepts. Options.Token is accepted by all but accessBackup.
+// access names the tokens that a route accepts. CredentialFiles.Token is accepted by all but accessBackup.
 type access int
 
 const (
 	accessDaemon access = iota
 	accessMetrics
-	// accessBackup accepts Options.Token only if Options.Passphrase hides the seed
+	// accessBackup accepts CredentialFiles.Token only if Options.Passphrase hides the seed
 	// from its holder, because a new token could not take the seed back.
 	accessBackup
 	// accessWallet accepts the token of the hosted wallet in the path.
@@ -52,13 +52,13 @@ func (c *call) checkAccess(required access) error {
 var errTokenRequired = fmt.Errorf("%w: expected the header 'Authorization: Bearer TOKEN' with a token for this route", errUnauthorized)
 
 func (c *call) checkToken(token string, required access) error {
-	switch isDaemonToken := isSameSecret(token, c.options.Token); {
+	switch isDaemonToken := isSameSecret(token, *c.options.Credentials.token.Load()); {
 	case isDaemonToken && required == accessBackup && c.options.Passphrase == "":
 		return fmt.Errorf("%w: a backup without the daemon's passphrase reveals the seed, so it needs the token of --backup-token-file, "+
 			"which must differ from the token that spends", errUnauthorized)
 	case isDaemonToken,
-		required == accessBackup && isSameSecret(token, c.options.BackupToken),
-		required == accessMetrics && isSameSecret(token, c.options.MetricsToken):
+		required == accessBackup && isSameSecret(token, *c.options.Credentials.backupToken.Load()),
+		required == accessMetrics && isSameSecret(token, *c.options.Credentials.metricsToken.Load()):
 		return nil
 	case required == accessWallet && c.tokens != nil:
 		if isValid, err := c.tokens.checkToken(c.request.PathValue(walletParameter), token); isValid || err != nil {

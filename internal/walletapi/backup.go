@@ -13,8 +13,8 @@ import (
 const (
 	backupPath      = "/v1/backup"
 	encryptedHeader = "Lodestone-Encrypted"
-	// backupMemorySize admits two backups at a time, each of which may take 128 MiB to derive its key.
-	backupMemorySize = maxReservedSize / 2
+	// backupMemorySize covers the 128 MiB that deriving a backup's key takes.
+	backupMemorySize = (128 << 20) / memoryAmplification
 )
 
 type backupRequest struct {

@@ -2,7 +2,9 @@ package walletapi_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -13,14 +15,16 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"example.com/lodestone/internal/walletapi"
 	"example.com/lodestone/wallet"
 )
 
 const (
-	administratorToken = "administrator"
-	backupToken        = "backup"
+	administratorToken = "token-of-the-administrator"
+	backupToken        = "token-of-the-backup-job"
+	testTimeout        = time.Minute
 	version2Fixtures   = "../../wallet/testdata/version2/"
 )
 
@@ -29,7 +33,11 @@ type testHost struct {
 	t                  *testing.T
 	directory, address string
 	tokens             map[string]string
-	stop               func()
+	files              walletapi.CredentialFiles
+	options            walletapi.Options
+	// clientTLS is nil for plain HTTP.
+	clientTLS *tls.Config
+	stop      func()
 }
 
 func readFile(t *testing.T, path string) []byte {
@@ -38,14 +46,31 @@ func readFile(t *testing.T, path string) []byte {
 	return content
 }
 
+func waitUntil(t *testing.T, condition string, isMet func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !isMet(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", condition)
+		}
+	}
+}
+
 func startTestHost(t *testing.T) *testHost {
+	h := createTestHost(t)
+	h.start()
+	return h
+}
+
+func createTestHost(t *testing.T) *testHost {
 	h := &testHost{t: t, directory: t.TempDir(), tokens: map[string]string{}}
 	requireNoError(t, os.CopyFS(h.directory, os.DirFS(version2Fixtures+"host")))
 	requireNoError(t, os.WriteFile(filepath.Join(h.directory, "fleet.toml"), buildSilentFleetFile(t), 0o600))
 	for line := range strings.Lines(string(readFile(t, version2Fixtures+"host-tokens.txt"))) {
 		h.tokens[strings.Fields(line)[0]] = strings.Fields(line)[1]
 	}
-	h.start()
+	h.files = walletapi.CredentialFiles{Token: h.directory + "/api", MetricsToken: h.directory + "/metrics", BackupToken: h.directory + "/backup"}
+	requireNoError(t, errors.Join(os.WriteFile(h.files.Token, []byte(administratorToken), 0o600), os.WriteFile(h.files.BackupToken, []byte(backupToken), 0o600)))
+	h.options.Logger = slog.New(slog.DiscardHandler)
 	return h
 }
 
@@ -66,10 +91,11 @@ func (h *testHost) start() {
 	requireNoError(h.t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(h.t, err)
+	h.options.Credentials, err = walletapi.LoadCredentials(h.files)
+	requireNoError(h.t, err)
 	ctx, cancel := context.WithCancel(h.t.Context())
 	result := make(chan error, 1)
-	options := walletapi.Options{Token: administratorToken, BackupToken: backupToken, Logger: slog.New(slog.DiscardHandler)}
-	go func() { result <- walletapi.ServeHost(ctx, listener, host, tokens, options) }()
+	go func() { result <- walletapi.ServeHost(ctx, listener, host, tokens, h.options) }()
 	h.address, h.stop = listener.Addr().String(), sync.OnceFunc(func() {
 		cancel()
 		requireNoError(h.t, errors.Join(<-result, tokens.Close(), host.Close()))
@@ -77,20 +103,52 @@ func (h *testHost) start() {
 	h.t.Cleanup(h.stop)
 }
 
-// requireResponse sends request, which is "METHOD PATH [BODY]", and returns the body of the response, which must contain expectedText.
-func (h *testHost) requireResponse(token, request string, expectedStatus int, expectedText string) string {
-	h.t.Helper()
-	fields := strings.SplitN(request+" ", " ", 3)
-	message, err := http.NewRequest(fields[0], "http://"+h.address+fields[1], strings.NewReader(strings.TrimSpace(fields[2])))
+// sendRequest sends request, which is "METHOD PATH [BODY]", on a new connection.
+func (h *testHost) sendRequest(token, request string) (status int, body string, err error) {
+	fields, scheme := strings.SplitN(request+" ", " ", 3), map[bool]string{false: "http://", true: "https://"}[h.clientTLS != nil]
+	message, err := http.NewRequest(fields[0], scheme+h.address+fields[1], strings.NewReader(strings.TrimSpace(fields[2])))
 	requireNoError(h.t, err)
 	message.Header.Set("Authorization", "Bearer "+token)
-	message.Close = true
-	response, err := new(http.Transport).RoundTrip(message)
-	requireNoError(h.t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil || response.StatusCode != expectedStatus || !strings.Contains(string(body), expectedText) {
-		h.t.Fatalf("%.80s: status %d, body %.400q and error %v, expected %d with %q", request, response.StatusCode, body, err, expectedStatus, expectedText)
+	transport := &http.Transport{TLSClientConfig: h.clientTLS}
+	defer transport.CloseIdleConnections()
+	response, err := transport.RoundTrip(message)
+	if err != nil {
+		return 0, "", err
 	}
-	return string(body)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	return response.StatusCode, string(content), err
+}
+
+// requireResponse returns the body of the response to request, which must contain expectedText.
+func (h *testHost) requireResponse(token, request string, expectedStatus int, expectedText string) string {
+	h.t.Helper()
+	status, body, err := h.sendRequest(token, request)
+	if err != nil || status != expectedStatus || !strings.Contains(body, expectedText) {
+		h.t.Fatalf("%.80s: status %d, body %.400q and error %v, expected %d with %q", request, status, body, err, expectedStatus, expectedText)
+	}
+	return body
+}
+
+func (h *testHost) waitForResponse(token, request, expectedText string) {
+	h.t.Helper()
+	waitUntil(h.t, request+" answers with "+expectedText, func() bool {
+		_, body, _ := h.sendRequest(token, request)
+		return strings.Contains(body, expectedText)
+	})
+}
+
+func (h *testHost) openConnection() net.Conn {
+	connection, err := net.Dial("tcp", h.address)
+	requireNoError(h.t, err)
+	h.t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+// startRequest writes the first headers of request, which is "METHOD PATH" within the wallet walletID, and then remainder.
+func (h *testHost) startRequest(connection net.Conn, walletID, request, remainder string) {
+	method, path, _ := strings.Cut(request, " ")
+	requireNoError(h.t, connection.SetDeadline(time.Now().Add(testTimeout)))
+	_, err := fmt.Fprintf(connection, "%s /wallets/%s%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s", method, walletID, path, h.tokens[walletID], remainder)
+	requireNoError(h.t, err)
 }

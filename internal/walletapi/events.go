@@ -19,6 +19,7 @@ func (c *call) streamEvents() error {
 	keepAlive := time.NewTicker(keepAliveInterval)
 	defer keepAlive.Stop()
 	c.response.Header().Set("Content-Type", "text/event-stream")
+	c.response.Header().Set("X-Accel-Buffering", "no") // nginx would hold events until its buffer is full.
 	message := formatEvent(wallet.Event{Kind: wallet.EventChange, Balance: new(c.wallet.Balance())})
 	for c.checkAccess(accessWallet) == nil && writeMessage(c.response, message) {
 		select {

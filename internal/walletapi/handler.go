@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -21,10 +22,12 @@ type service struct {
 	options Options
 	backend backend
 	// host and tokens are nil if backend is one wallet.
-	host    *wallet.Host
-	tokens  *TokenStore
-	memory  memoryBudget
-	metrics *metrics
+	host        *wallet.Host
+	tokens      *TokenStore
+	memory      memoryBudget
+	tenants     tenantTable
+	connections *connectionTable
+	metrics     *metrics
 	// exportDigests maps the ID of each wallet that an export has closed to the SHA-256 of its passphrase, so that only that request can be repeated.
 	exportDigests sync.Map
 	// stopping is closed when the shutdown begins.
@@ -32,7 +35,13 @@ type service struct {
 }
 
 func newService(options Options) *service {
-	return &service{options: options, memory: memoryBudget{semaphore.NewWeighted(maxReservedSize), maxQueueTime}, metrics: newMetrics()}
+	if options.UpdateMemoryLimit == nil {
+		options.UpdateMemoryLimit = func() int64 { return math.MaxInt64 }
+	}
+	return &service{
+		options: options, memory: memoryBudget{semaphore.NewWeighted(totalWeight), maxQueueTime}, tenants: tenantTable{tenants: map[string]*tenant{}},
+		connections: newConnectionTable(options.UpdateMemoryLimit()), metrics: newMetrics(),
+	}
 }
 
 // call is one request and its response.
@@ -41,8 +50,10 @@ type call struct {
 	response http.ResponseWriter
 	request  *http.Request
 	// wallet is the wallet that the route acts on, if any.
-	wallet       *wallet.Wallet
-	reservedSize int64
+	wallet *wallet.Wallet
+	// tenant is nil unless the daemon serves a host.
+	tenant   *tenant
+	reserved reservation
 }
 
 // serveFunc answers a call with the status 200, or returns an error before it writes anything.
@@ -66,7 +77,6 @@ func (s *service) buildHandler(routes []route) http.Handler {
 // serve answers c with one of routes, which share a path, or with an error, and records the result.
 func (c *call) serve(routes []route) {
 	startTime := time.Now()
-	defer c.releaseMemory()
 	c.response.Header().Set("Cache-Control", "no-store")
 	c.response.Header().Set("X-Content-Type-Options", "nosniff")
 	level, code, attributes := slog.LevelInfo, "ok", []any{"route", c.request.Pattern, "status", http.StatusOK}
@@ -111,7 +121,10 @@ func (c *call) dispatch(routes []route) error {
 	if err != nil {
 		return err
 	}
-	return route.serve(c)
+	if route.path == healthPath {
+		return route.serve(c) // A probe has no token, and must not fail because of other requests.
+	}
+	return c.serveWithinLimits(route.serve)
 }
 
 // writeJSON ignores a failed write: the client is gone, and its retry gets the same result.

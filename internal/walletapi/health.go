@@ -13,8 +13,17 @@ func (c *call) readCoins() ([]wallet.CoinID, error) {
 	return body.Coins, err
 }
 
-func (c *call) checkCoins() (wallet.CheckReport, error) {
+func (c *call) readAndReserveCoins() ([]wallet.CoinID, error) {
 	ids, err := c.readCoins()
+	if err != nil {
+		return nil, err
+	}
+	balance := c.wallet.Balance()
+	return ids, c.reserveWork(ids, balance.Owned+balance.Sent+balance.Incoming+balance.Rotating)
+}
+
+func (c *call) checkCoins() (wallet.CheckReport, error) {
+	ids, err := c.readAndReserveCoins()
 	if err != nil {
 		return wallet.CheckReport{}, err
 	}
@@ -22,7 +31,7 @@ func (c *call) checkCoins() (wallet.CheckReport, error) {
 }
 
 func (c *call) repairCoins() (wallet.RepairReport, error) {
-	ids, err := c.readCoins()
+	ids, err := c.readAndReserveCoins()
 	if err != nil {
 		return wallet.RepairReport{}, err
 	}
@@ -30,7 +39,7 @@ func (c *call) repairCoins() (wallet.RepairReport, error) {
 }
 
 func (c *call) rotateCoins() (wallet.TransferResult, error) {
-	ids, err := c.readCoins()
+	ids, err := c.readAndReserveCoins()
 	if err != nil {
 		return wallet.TransferResult{}, err
 	}

@@ -16,7 +16,7 @@ const (
 	walletPrefix = "/wallets/{" + walletParameter + "}"
 )
 
-// ServeHost is [Serve] for the wallets of host. options.Token is the administrator's
+// ServeHost is [Serve] for the wallets of host. CredentialFiles.Token is the administrator's
 // token, and a token of tokens opens only its own wallet's routes.
 func ServeHost(ctx context.Context, listener net.Listener, host *wallet.Host, tokens *TokenStore, options Options) error {
 	s := newService(options)

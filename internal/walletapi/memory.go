@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,29 +12,57 @@ import (
 	"example.com/lodestone/wallet"
 )
 
+// A request reserves its size: the bytes of its text, or an equivalent for its coins.
 const (
-	// maxReservedSize bounds the large bodies and payments of all running requests.
-	// It admits two of the largest, so that one which waits for the servers does not stop the others.
-	maxReservedSize = 2 * wallet.MaxTextSize
+	// maxBudgetSize bounds the sizes of all running requests. It admits two
+	// of the largest, so that one which waits for the servers does not stop the others.
+	maxBudgetSize = 2 * wallet.MaxTextSize
+	// A request takes at most memoryAmplification times its size, and an idle daemon baseMemory (journal/request-memory.md).
+	memoryAmplification = 4
+	baseMemory          = 16 << 20
 	// maxUnreservedSize lets a payment of up to 100 coins pass the queue.
 	maxUnreservedSize = 64 << 10
 	// paymentSizePerCoin is the number of characters that each coin adds to a payment.
 	paymentSizePerCoin = 544
-	maxQueueTime       = 2 * time.Minute
+	// workSizePerCoin is the size of a check, repair, rotation or cancellation.
+	workSizePerCoin = 192
+	// maxWorkSize keeps the check of a very large wallet from stopping its payments.
+	maxWorkSize = maxBudgetSize / 4
+
+	// A weight is a size as a fraction of the budget, which follows the memory limit.
+	totalWeight = 1 << 30
+	// maxTenantWeight leaves room for the largest request of another tenant.
+	maxTenantWeight = totalWeight / 2
+	maxQueueTime    = 2 * time.Minute
 )
 
 var errBusy = errors.New("busy")
 
-// memoryBudget is a queue of the requests that hold large texts.
+// memoryBudget is a queue of the large requests.
 type memoryBudget struct {
 	*semaphore.Weighted
 	maxQueueTime time.Duration
 }
 
-// reserveMemory waits until size bytes are free, and holds them until the response
-// is written. It replaces c's earlier reservation, so no call holds one while it waits.
+// reservation is what one call holds of each of queues.
+type reservation struct {
+	size, weight int64
+	queues       []*semaphore.Weighted
+}
+
+// getMemoryShare returns the largest reservation that c can get.
+func (c *call) getMemoryShare() reservation {
+	size := min(max((c.options.UpdateMemoryLimit()-baseMemory)/memoryAmplification, 2*maxUnreservedSize), maxBudgetSize)
+	if c.tenant == nil {
+		return reservation{size, totalWeight, []*semaphore.Weighted{c.memory.Weighted}}
+	}
+	return reservation{size / (totalWeight / maxTenantWeight), maxTenantWeight, []*semaphore.Weighted{c.tenant.memory, c.memory.Weighted}}
+}
+
+// reserveMemory waits until size bytes, or else c's whole share, are free, and holds them until the
+// response is written. It replaces c's earlier reservation, so that two calls never wait for each other.
 func (c *call) reserveMemory(size int64) error {
-	if size <= max(maxUnreservedSize, c.reservedSize) {
+	if size <= max(maxUnreservedSize, c.reserved.size) {
 		return nil
 	}
 	c.releaseMemory()
@@ -41,24 +70,52 @@ func (c *call) reserveMemory(size int64) error {
 	defer cancel()
 	c.metrics.queuedRequests.Inc()
 	defer c.metrics.queuedRequests.Dec()
-	if err := c.memory.Acquire(ctx, size); errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("%w: other large requests held the memory for %v; nothing was changed, repeat the request", errBusy, c.memory.maxQueueTime)
-	} else if err != nil {
-		return err
+	share := c.getMemoryShare()
+	size = min(size, share.size)
+	c.reserved.weight = size * share.weight / share.size
+	for _, queue := range share.queues {
+		if err := queue.Acquire(ctx, c.reserved.weight); errors.Is(err, context.DeadlineExceeded) {
+			return fmt.Errorf("%w: other large requests held the memory for %v; nothing was changed, repeat the request", errBusy, c.memory.maxQueueTime)
+		} else if err != nil {
+			return err
+		}
+		c.reserved.queues = append(c.reserved.queues, queue)
 	}
-	c.reservedSize = size
+	c.reserved.size = size
 	c.metrics.reservedBytes.Add(float64(size))
 	return nil
 }
 
+// checkTextSize returns an error that wraps wallet.ErrTooLarge if a text of size bytes exceeds c's share.
+func (c *call) checkTextSize(size int64) error {
+	if size <= maxUnreservedSize {
+		return nil
+	}
+	if share := c.getMemoryShare(); size > share.size {
+		return fmt.Errorf("%w: the daemon's memory limit admits a body or payment of %d bytes, about %d coins; nothing was changed: "+
+			"use smaller payments, or raise the limit", wallet.ErrTooLarge, share.size, share.size/paymentSizePerCoin)
+	}
+	return nil
+}
+
+// reservePayment reserves the memory to return a payment of coinCount coins.
 func (c *call) reservePayment(coinCount int) error {
-	return c.reserveMemory(int64(min(max(coinCount, 0), wallet.MaxPaymentCoins)) * paymentSizePerCoin)
+	size := int64(min(max(coinCount, 0), wallet.MaxPaymentCoins)) * paymentSizePerCoin
+	if err := c.checkTextSize(size); err != nil {
+		return err
+	}
+	return c.reserveMemory(size)
+}
+
+// reserveWork reserves the memory to ask the servers about ids or, if there are none, about defaultCount coins.
+func (c *call) reserveWork(ids []wallet.CoinID, defaultCount int) error {
+	return c.reserveMemory(min(int64(cmp.Or(len(ids), defaultCount))*workSizePerCoin, maxWorkSize))
 }
 
 func (c *call) releaseMemory() {
-	if c.reservedSize > 0 {
-		c.metrics.reservedBytes.Sub(float64(c.reservedSize))
-		c.memory.Release(c.reservedSize)
-		c.reservedSize = 0
+	for _, queue := range c.reserved.queues {
+		queue.Release(c.reserved.weight)
 	}
+	c.metrics.reservedBytes.Sub(float64(c.reserved.size))
+	c.reserved = reservation{}
 }

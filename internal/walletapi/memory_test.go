@@ -36,6 +36,8 @@ func TestLargeBodyIsNotReadWhileTheBudgetIsUsed(t *testing.T) {
 			t.Errorf("chunked %v: error of a small body is %v, expected none", isChunked, err)
 		} else if err := c.reservePayment(1000); !errors.Is(err, errBusy) {
 			t.Errorf("error of a large payment is %v, expected errBusy", err)
+		} else if smallErr, largeErr := c.reserveWork(make([]wallet.CoinID, 100), 1000), c.reserveWork(nil, 1000); smallErr != nil || !errors.Is(largeErr, errBusy) {
+			t.Errorf("errors of a small and a large check are %v and %v, expected none and errBusy", smallErr, largeErr)
 		}
 	}
 	first.releaseMemory()

@@ -1,12 +1,6 @@
 package walletapi
 
-import (
-	"errors"
-	"fmt"
-	"mime"
-
-	"example.com/lodestone/wallet"
-)
+import "example.com/lodestone/wallet"
 
 // PaymentResult is the JSON form of a wallet.SendResult, in the API and the CLI.
 type PaymentResult struct {
@@ -22,40 +16,30 @@ func DescribePayment(sent wallet.SendResult) PaymentResult {
 	return PaymentResult{ID: sent.ID, CoinCount: sent.Payment.CoinCount(), IsRepeat: sent.IsRepeat}
 }
 
-func encodePayment(sent wallet.SendResult, err error) (PaymentResult, error) {
-	if err != nil {
-		return PaymentResult{}, err
-	}
-	result := DescribePayment(sent)
-	result.Payment = string(sent.Payment.Encode())
-	return result, nil
-}
-
-func (c *call) sendCoins() (PaymentResult, error) {
+func (c *call) sendCoins() (wallet.SendResult, error) {
 	var body struct {
 		Count int      `json:"count"`
 		Coins coinList `json:"coins"`
 	}
 	if err := c.readJSON(maxBodySize, &body); err != nil {
-		return PaymentResult{}, err
+		return wallet.SendResult{}, err
 	}
 	if err := c.reservePayment(max(body.Count, len(body.Coins))); err != nil {
-		return PaymentResult{}, err
+		return wallet.SendResult{}, err
 	}
-	return encodePayment(c.wallet.Send(c.request.Context(),
-		wallet.SendRequest{Count: body.Count, Coins: body.Coins, IdempotencyKey: c.getKey()}))
+	return c.wallet.Send(c.request.Context(), wallet.SendRequest{Count: body.Count, Coins: body.Coins, IdempotencyKey: c.getKey()})
 }
 
-func (c *call) getPayment() (PaymentResult, error) {
+func (c *call) getPayment() (wallet.SendResult, error) {
 	operation, err := c.getOperation()
 	if err == nil {
 		err = c.reservePayment(operation.CoinCount)
 	}
 	if err != nil {
-		return PaymentResult{}, err
+		return wallet.SendResult{}, err
 	}
 	payment, err := c.wallet.Payment(operation.ID)
-	return encodePayment(wallet.SendResult{ID: operation.ID, Payment: payment, IsRepeat: true}, err)
+	return wallet.SendResult{ID: operation.ID, Payment: payment, IsRepeat: true}, err
 }
 
 // serveTransfer answers with the status 200 only if every coin is saved, so that
@@ -83,26 +67,6 @@ func (c *call) readPayment() (*wallet.Payment, error) {
 	return payment, payment.CheckAmount(int(requiredCount))
 }
 
-// parsePayment parses a text/plain body, or else the field payment of a JSON body.
-func (c *call) parsePayment() (*wallet.Payment, error) {
-	if mediaType, _, _ := mime.ParseMediaType(c.request.Header.Get("Content-Type")); mediaType == "text/plain" {
-		text, err := c.readBody(wallet.MaxTextSize)
-		if err != nil {
-			return nil, err
-		}
-		return wallet.ParsePayment(text)
-	}
-	var body struct {
-		Payment string `json:"payment"`
-	}
-	if err := c.readJSON(wallet.MaxTextSize, &body); errors.Is(err, wallet.ErrInvalidRequest) {
-		return nil, fmt.Errorf(`%w; send {"payment": TEXT}, or the text alone with Content-Type: text/plain`, err)
-	} else if err != nil {
-		return nil, err
-	}
-	return wallet.ParsePayment([]byte(body.Payment))
-}
-
 func (c *call) previewPayment() (wallet.PaymentPreview, error) {
 	payment, err := c.readPayment()
 	if err != nil {
@@ -126,6 +90,13 @@ func (c *call) cancelPayment() (wallet.TransferResult, error) {
 		All       bool               `json:"all"`
 	}
 	if err := c.readJSON(maxBodySize, &body); err != nil {
+		return wallet.TransferResult{}, err
+	}
+	coinCount := c.wallet.Balance().Sent
+	if sent, err := c.wallet.Operation(body.PaymentID); err == nil { // Cancel reports an unknown ID.
+		coinCount = sent.CoinCount
+	}
+	if err := c.reserveWork(body.Coins, coinCount); err != nil {
 		return wallet.TransferResult{}, err
 	}
 	return callWithTimeout(c, c.wallet.Cancel,

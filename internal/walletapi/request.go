@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -27,6 +28,7 @@ const (
 	// maxBodySize holds wallet.MaxPaymentCoins IDs, one to an indented line.
 	maxBodySize     = 2 << 20
 	maxTimeout      = 10 * time.Minute
+	maxUploadStall  = 10 * time.Second
 	defaultPageSize = 100
 	maxPageSize     = 10_000
 )
@@ -96,30 +98,53 @@ func callWithTimeout[Argument, Result any](c *call, run func(context.Context, Ar
 // readBody returns a body of at most maxSize bytes. It refuses a larger Content-Length
 // without reading, and reserves memory before it reads more than maxUnreservedSize.
 func (c *call) readBody(maxSize int64) ([]byte, error) {
-	errTooLarge := fmt.Errorf("%w: the body has more than %d bytes, the limit of this route", wallet.ErrTooLarge, maxSize)
 	size := c.request.ContentLength
-	if size > maxSize {
-		return nil, errTooLarge
+	if err := c.checkBodySize(size, maxSize); err != nil {
+		return nil, err
+	} else if size < 0 {
+		size = maxSize
 	}
 	var body bytes.Buffer
 	_, err := body.ReadFrom(io.LimitReader(c.request.Body, maxUnreservedSize+1))
 	if err == nil && body.Len() > maxUnreservedSize {
-		if size < 0 {
-			size = maxSize
-		}
 		if err := c.reserveMemory(size); err != nil {
 			return nil, err
 		}
-		_ = http.NewResponseController(c.response).SetReadDeadline(time.Now().Add(transferTimeout)) // It fails only on a closed connection.
-		body.Grow(int(size) + bytes.MinRead)
-		_, err = body.ReadFrom(io.LimitReader(c.request.Body, maxSize+1-int64(body.Len())))
+		maxSize = c.reserved.size
+		body.Grow(int(maxSize) + bytes.MinRead)
+		_, err = body.ReadFrom(io.LimitReader(uploadReader{c, time.Now().Add(transferTimeout)}, maxSize+1-int64(body.Len())))
 	}
-	if err != nil {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, fmt.Errorf("read the body: %w after %d bytes", context.DeadlineExceeded, body.Len())
+	} else if err != nil {
 		return nil, buildRequestError("read the body: %v", err)
-	} else if int64(body.Len()) > maxSize {
-		return nil, errTooLarge
 	}
-	return body.Bytes(), nil
+	return body.Bytes(), c.checkBodySize(int64(body.Len()), maxSize)
+}
+
+func (c *call) checkBodySize(size, maxSize int64) error {
+	if size > maxSize {
+		return fmt.Errorf("%w: the body has more than %d bytes, the limit of this route", wallet.ErrTooLarge, maxSize)
+	}
+	return c.checkTextSize(size)
+}
+
+// uploadReader reads the body of a call that holds memory. It fails at deadline, or if 64 KiB take longer than maxUploadStall.
+type uploadReader struct {
+	call     *call
+	deadline time.Time
+}
+
+// Read implements io.Reader.
+func (r uploadReader) Read(buffer []byte) (int, error) {
+	// Setting a deadline fails only on a closed connection.
+	connection := http.NewResponseController(r.call.response)
+	_ = connection.SetReadDeadline(time.Now().Add(min(time.Until(r.deadline), maxUploadStall)))
+	size, err := r.call.request.Body.Read(buffer[:min(len(buffer), maxUnreservedSize)])
+	if errors.Is(err, io.EOF) {
+		_ = connection.SetReadDeadline(time.Time{}) // Its expiry would cancel the request.
+	}
+	return size, err
 }
 
 // readJSON decodes the request's body into the struct at target. An empty body equals {}.

@@ -24,24 +24,21 @@ const (
 	transferTimeout = 2 * time.Minute
 	// abortTimeout is the time in which an aborted request can write its error.
 	abortTimeout = 2 * time.Second
+	// reloadInterval is how often the configuration is read. Unlike a change notification, a read follows a replaced symbolic link.
+	reloadInterval = time.Second
 )
 
 // Options configures [Serve].
 type Options struct {
-	// Token is the bearer token that can spend; see [LoadOrCreateToken].
-	Token string
-	// MetricsToken is a bearer token that only /metrics accepts. It may be empty.
-	MetricsToken string
-	// BackupToken is a bearer token that only the backup routes accept. It may be empty.
-	BackupToken string
+	Credentials *Credentials
+	// UpdateMemoryLimit returns the bytes that the process may use now, or is nil if there is no limit.
+	UpdateMemoryLimit func() int64
 	// Passphrase encrypts every backup, unless it is empty.
 	Passphrase string
 	// Control is nil, or a result of [ListenOnControlSocket].
 	Control net.Listener
 	// AllowedHosts lists the Host names to accept besides localhost and loopback addresses.
 	AllowedHosts []string
-	// TLS is nil for plain HTTP.
-	TLS *tls.Config
 	// ShutdownTimeout is the time that running requests get to finish.
 	ShutdownTimeout time.Duration
 	// Logger receives one record for each request, without its URL, headers or body.
@@ -70,14 +67,16 @@ func (s *service) run(ctx context.Context, listener net.Listener, routes []route
 	s.stopping = ctx.Done()
 	workContext, abortWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer abortWork()
-	if s.options.TLS != nil {
-		listener = tls.NewListener(listener, s.options.TLS)
+	if credentials := s.options.Credentials; credentials.files.Certificate != "" {
+		listener = tls.NewListener(listener, &tls.Config{GetCertificate: credentials.getCertificate})
 	}
 	var servers []*http.Server
 	startServer := func(listener net.Listener, routes []route) {
 		server := &http.Server{
 			Handler:           s.buildHandler(routes),
 			BaseContext:       func(net.Listener) context.Context { return workContext },
+			ConnContext:       s.connections.trackConnection,
+			ConnState:         s.connections.observeState,
 			ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelWarn),
 			MaxHeaderBytes:    maxHeaderSize,
 			ReadHeaderTimeout: readHeaderTimeout,
@@ -95,6 +94,7 @@ func (s *service) run(ctx context.Context, listener net.Listener, routes []route
 	if s.options.Control != nil {
 		startServer(s.options.Control, listControlRoutes())
 	}
+	group.Go(func() error { s.followConfiguration(ctx); return nil })
 	group.Go(func() error { return s.backend.Run(workContext) })
 	group.Go(func() (err error) {
 		<-ctx.Done()
@@ -111,4 +111,22 @@ func (s *service) run(ctx context.Context, listener net.Listener, routes []route
 		return err
 	})
 	return group.Wait()
+}
+
+// followConfiguration reloads the credentials and the memory limit until ctx ends. It logs each cause of a failure once.
+func (s *service) followConfiguration(ctx context.Context) {
+	for loggedCause := ""; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(reloadInterval):
+		}
+		s.options.UpdateMemoryLimit()
+		if err := s.options.Credentials.reloadFiles(); err == nil {
+			loggedCause = ""
+		} else if err.Error() != loggedCause {
+			loggedCause = err.Error()
+			s.options.Logger.Error("credential file ignored; its previous content stays in use", "error", err)
+		}
+	}
 }

@@ -3,17 +3,18 @@ package walletcmd
 import (
 	"bytes"
 	"cmp"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/internal/cli"
-	"example.com/lodestone/internal/textinput"
 	"example.com/lodestone/internal/walletapi"
 	"example.com/lodestone/wallet"
 )
@@ -22,12 +23,12 @@ const (
 	tokenFileName        = "api.token"
 	metricsTokenFileName = "metrics.token"
 	backupTokenFileName  = "backup.token"
-	maxPEMFileSize       = 1 << 20
 )
 
 type serveFlags struct {
-	address, tokenPath, metricsTokenPath, backupTokenPath, certificatePath, keyPath string
-	options                                                                         walletapi.Options
+	address string
+	files   walletapi.CredentialFiles
+	options walletapi.Options
 }
 
 func newServeCommand() *cobra.Command {
@@ -48,11 +49,13 @@ wallets, each with a token of its own and with its routes under /wallets/ID.`,
 			"  lodestone wallet serve --listen 0.0.0.0:7480 --allow-host wallet.example.net --tls-cert cert.pem --tls-key key.pem",
 		Args: cobra.NoArgs,
 		RunE: mapErrors(func(command *cobra.Command, _ []string) error {
-			if err := flags.loadTLS(); err != nil {
+			if err := flags.checkTLS(); err != nil {
 				return err
 			}
 			flags.options.Logger = cli.StartServiceLog(command, false)
 			slog.SetDefault(flags.options.Logger) // Package wallet logs what it does with a replaced fleet file.
+			flags.options.UpdateMemoryLimit = updateMemoryLimit
+			updateMemoryLimit()
 			return useWalletOrHost(command, func(opened walletOrHost, passphrase string) error {
 				flags.options.Passphrase = passphrase
 				return flags.serveDirectory(command, opened)
@@ -60,42 +63,37 @@ wallets, each with a token of its own and with its routes under /wallets/ID.`,
 		}),
 	}
 	command.Flags().StringVar(&flags.address, "listen", "127.0.0.1:7480", "`host:port` to listen on; port 0 takes a free one; a host other than loopback requires TLS")
-	command.Flags().StringVar(&flags.tokenPath, "token-file", "", "`file` with the bearer token, created if missing (default DIR/"+tokenFileName+")")
-	command.Flags().StringVar(&flags.metricsTokenPath, "metrics-token-file", "", "`file` with a bearer token for /metrics alone, created if missing (default DIR/"+metricsTokenFileName+")")
-	command.Flags().StringVar(&flags.backupTokenPath, "backup-token-file", "", "`file` with a bearer token for /v1/backup alone, created if missing (default DIR/"+backupTokenFileName+")")
+	command.Flags().StringVar(&flags.files.Token, "token-file", "", "`file` with the bearer token, created if missing (default DIR/"+tokenFileName+")")
+	command.Flags().StringVar(&flags.files.MetricsToken, "metrics-token-file", "", "`file` with a bearer token for /metrics alone, created if missing (default DIR/"+metricsTokenFileName+")")
+	command.Flags().StringVar(&flags.files.BackupToken, "backup-token-file", "", "`file` with a bearer token for /v1/backup alone, created if missing (default DIR/"+backupTokenFileName+")")
 	command.Flags().StringSliceVar(&flags.options.AllowedHosts, "allow-host", nil, "host `names`, without a port, that clients may use besides loopback")
-	command.Flags().StringVar(&flags.certificatePath, "tls-cert", "", "PEM `file` with the TLS certificate chain")
-	command.Flags().StringVar(&flags.keyPath, "tls-key", "", "PEM `file` with the TLS private key")
+	command.Flags().StringVar(&flags.files.Certificate, "tls-cert", "", "PEM `file` with the TLS certificate chain")
+	command.Flags().StringVar(&flags.files.Key, "tls-key", "", "PEM `file` with the TLS private key")
 	command.Flags().DurationVar(&flags.options.ShutdownTimeout, "shutdown-timeout", 10*time.Second, "time that running requests get after SIGINT or SIGTERM")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return command
 }
 
-// loadTLS sets options.TLS, which an address other than loopback requires.
-func (f *serveFlags) loadTLS() error {
+// checkTLS requires a valid certificate for an address other than loopback.
+func (f *serveFlags) checkTLS() error {
 	host, _, err := net.SplitHostPort(f.address)
 	if err != nil {
 		return buildUsageError("--listen is %.64q, expected host:port", f.address)
 	}
-	if f.certificatePath != "" {
-		certificate, err := loadCertificate(f.certificatePath, f.keyPath)
-		if err != nil {
-			return cli.WithExitCode(cli.ExitInvalidInput, fmt.Errorf("load --tls-cert and --tls-key: %w", err))
+	if f.files.Certificate != "" {
+		if _, err := f.files.LoadCertificate(); err != nil {
+			return cli.WithExitCode(cli.ExitInvalidInput, err)
 		}
-		f.options.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
 	} else if !walletapi.IsLoopback(host) {
 		return buildUsageError("--listen is %.64q, which is not loopback; pass --tls-cert and --tls-key, because the token and payments are secrets", f.address)
 	}
 	return nil
 }
 
-func loadCertificate(certificatePath, keyPath string) (tls.Certificate, error) {
-	certificate, certificateErr := textinput.ReadFile(certificatePath, maxPEMFileSize)
-	key, keyErr := textinput.ReadFile(keyPath, maxPEMFileSize)
-	if err := cmp.Or(certificateErr, keyErr); err != nil {
-		return tls.Certificate{}, err
-	}
-	return tls.X509KeyPair(certificate, key)
+// updateMemoryLimit sets the garbage collector's limit to 90% of the cgroup's, unless GOMEMLIMIT sets it, and returns it.
+func updateMemoryLimit() int64 {
+	limit, _ := memlimit.Set() // Without cgroups, it returns the current limit.
+	return limit
 }
 
 func (f *serveFlags) serveDirectory(command *cobra.Command, opened walletOrHost) error {
@@ -104,16 +102,13 @@ func (f *serveFlags) serveDirectory(command *cobra.Command, opened walletOrHost)
 		return err
 	}
 	assignNewFiles := trackNewFiles(directory)
-	tokenPath := cmp.Or(f.tokenPath, filepath.Join(directory, tokenFileName))
-	if f.options.Token, err = walletapi.LoadOrCreateToken(tokenPath); err != nil {
+	f.files.Token = cmp.Or(f.files.Token, filepath.Join(directory, tokenFileName))
+	f.files.MetricsToken = cmp.Or(f.files.MetricsToken, filepath.Join(directory, metricsTokenFileName))
+	f.files.BackupToken = cmp.Or(f.files.BackupToken, filepath.Join(directory, backupTokenFileName))
+	if f.options.Credentials, err = walletapi.LoadCredentials(f.files); err != nil {
 		return err
 	}
-	if f.options.MetricsToken, err = walletapi.LoadOrCreateToken(cmp.Or(f.metricsTokenPath, filepath.Join(directory, metricsTokenFileName))); err != nil {
-		return err
-	}
-	if f.options.BackupToken, err = walletapi.LoadOrCreateToken(cmp.Or(f.backupTokenPath, filepath.Join(directory, backupTokenFileName))); err != nil {
-		return err
-	}
+	signal.Ignore(syscall.SIGHUP) // It asks a service to reload, which the daemon does by itself.
 	host, isHost := opened.(*wallet.Host)
 	var tokens *walletapi.TokenStore
 	if isHost {
@@ -136,11 +131,11 @@ func (f *serveFlags) serveDirectory(command *cobra.Command, opened walletOrHost)
 		return err
 	}
 	url := "http://" + listener.Addr().String()
-	if f.options.TLS != nil {
+	if f.files.Certificate != "" {
 		url = "https://" + listener.Addr().String()
 	}
-	err = cli.PrintResult(command, map[string]string{"url": url, "token_file": tokenPath}, func(text *bytes.Buffer) {
-		fmt.Fprintf(text, "Serving %s on %s; the bearer token is in %s.\n", directory, url, tokenPath)
+	err = cli.PrintResult(command, map[string]string{"url": url, "token_file": f.files.Token}, func(text *bytes.Buffer) {
+		fmt.Fprintf(text, "Serving %s on %s; the bearer token is in %s.\n", directory, url, f.files.Token)
 	})
 	if err != nil {
 		return err

@@ -9,12 +9,14 @@ import pathlib
 import re
 import resource
 import shutil
+import signal
 import stat
 import subprocess
 import tempfile
 import textwrap
 import time
 import unittest
+import unittest.mock
 import urllib.parse
 
 from client import BINARY, TIMEOUT_SECONDS, Daemon, create_wallet, run_lodestone
@@ -374,6 +376,31 @@ class ApiTest(unittest.TestCase):
         for path in host.log_path, *pathlib.Path(host.directory).rglob("*"):
             if path.is_file():
                 self.assertFalse(any(wallet.token.encode() in path.read_bytes() for wallet in (alice, bob)), path)
+
+    def test_large_requests_of_one_tenant_wait_only_for_each_other(self) -> None:
+        with unittest.mock.patch.dict(os.environ, GOMEMLIMIT="18MiB"):  # A tenant's share is then 256 KiB.
+            host, alice, bob = self.start_host("alice", "bob")
+        payer = self.start_daemon(900)
+        for wallet in alice, bob:
+            self.require_success(wallet.post("/v1/receive", self.send_coins(payer, 450)))
+        self.require_error(alice.post("/v1/send", {"count": 500}), 413, "too_large", "memory limit")
+        coin_ids = [coin["id"] for coin in self.require_success(alice.get("/v1/coins?limit=450"))["coins"]]
+        with concurrent.futures.ThreadPoolExecutor(8) as pool, stop_servers(range(13)):
+            # Without a quorum, a rotation and its repeats keep their memory until the servers return.
+            for _ in range(8):
+                pool.submit(alice.post, "/v1/rotate?timeout_ms=100000", {"coins": coin_ids}, "rotation")
+            self.wait_until(lambda: self.get_metrics(host)["queued_requests"] == 5)
+            self.assertEqual(self.require_success(bob.post("/v1/check?timeout_ms=300"))["no_quorum"], 450)
+            self.assertEqual(self.get_metrics(host)["queued_requests"], 5)
+
+    def test_daemon_survives_sighup_and_replaces_a_deleted_token(self) -> None:
+        daemon = self.start_daemon()
+        path = pathlib.Path(daemon.directory, "api.token")
+        path.unlink()
+        daemon.process.send_signal(signal.SIGHUP)
+        self.wait_until(lambda: daemon.get("/v1/balance")[0] == 401)
+        daemon.token = path.read_text().strip()
+        self.require_success(daemon.get("/v1/balance"))
 
     def test_new_token_ends_the_previous_one(self):
         (host, alice, bob), payer = self.start_host("alice", "bob"), self.start_daemon(1)

@@ -1,0 +1,73 @@
+package walletapi
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"example.com/lodestone/internal/transport"
+)
+
+const (
+	maxIdleConnections = 8192
+	// memoryPerIdleConnection gives idle connections, which take about 32 KiB each, an eighth of the memory limit.
+	memoryPerIdleConnection = 256 << 10
+)
+
+// connectionTable bounds the idle connections: those without a running request that has a valid token. It closes
+// the longest idle one instead of refusing a new one, so that holding connections open locks nobody out.
+type connectionTable struct {
+	mutex sync.Mutex
+	idle  *simplelru.LRU[net.Conn, struct{}]
+	limit int
+}
+
+type connectionKey struct{}
+
+func newConnectionTable(memoryLimit int64) *connectionTable {
+	limit := int(max(min(maxIdleConnections, int64(transport.GetDescriptorLimit()/4), memoryLimit/memoryPerIdleConnection), 1))
+	idle, _ := simplelru.NewLRU[net.Conn, struct{}](limit+1, nil) // The size is positive.
+	return &connectionTable{idle: idle, limit: limit}
+}
+
+// trackConnection implements http.Server.ConnContext.
+func (t *connectionTable) trackConnection(ctx context.Context, connection net.Conn) context.Context {
+	t.addIdleConnection(connection)
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// observeState implements http.Server.ConnState.
+func (t *connectionTable) observeState(connection net.Conn, state http.ConnState) {
+	if state == http.StateClosed {
+		t.removeIdleConnection(connection)
+	}
+}
+
+// protectConnection keeps the connection of the request with ctx open until release.
+func (t *connectionTable) protectConnection(ctx context.Context) (release func()) {
+	connection := ctx.Value(connectionKey{}).(net.Conn)
+	t.removeIdleConnection(connection)
+	return func() { t.addIdleConnection(connection) }
+}
+
+func (t *connectionTable) addIdleConnection(connection net.Conn) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.idle.Add(connection, struct{}{}); t.idle.Len() > t.limit {
+		oldest, _, _ := t.idle.RemoveOldest()
+		if encrypted, isTLS := oldest.(*tls.Conn); isTLS {
+			oldest = encrypted.NetConn() // Closing the TLS layer could wait for the peer.
+		}
+		_ = oldest.Close()
+	}
+}
+
+func (t *connectionTable) removeIdleConnection(connection net.Conn) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.idle.Remove(connection)
+}

@@ -1,0 +1,62 @@
+package walletapi
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"mime"
+
+	"example.com/lodestone/wallet"
+)
+
+// servePayment answers with a PaymentResult. It writes the payment's text itself,
+// which needs no escaping, because encoding/json would hold two more copies.
+func servePayment(getPayment func(*call) (wallet.SendResult, error)) serveFunc {
+	return func(c *call) error {
+		sent, err := getPayment(c)
+		if err != nil {
+			return err
+		}
+		fields, _ := json.Marshal(DescribePayment(sent)) // A PaymentResult has only strings, integers and a Boolean.
+		setWriteDeadline(c.response)
+		c.response.Header().Set("Content-Type", "application/json")
+		for _, part := range [][]byte{fields[:len(fields)-1], []byte(`,"payment":"`), sent.Payment.Encode(), []byte("\"}\n")} {
+			_, _ = c.response.Write(part) // The client is gone, and its retry gets the same result.
+		}
+		return nil
+	}
+}
+
+// paymentField parses a JSON string without copying it.
+type paymentField struct {
+	payment *wallet.Payment
+	err     error
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (f *paymentField) UnmarshalText(text []byte) error {
+	f.payment, f.err = wallet.ParsePayment(text)
+	return nil
+}
+
+// parsePayment parses a text/plain body, or else the field payment of a JSON body.
+func (c *call) parsePayment() (*wallet.Payment, error) {
+	if mediaType, _, _ := mime.ParseMediaType(c.request.Header.Get("Content-Type")); mediaType == "text/plain" {
+		text, err := c.readBody(wallet.MaxTextSize)
+		if err != nil {
+			return nil, err
+		}
+		return wallet.ParsePayment(text)
+	}
+	var body struct {
+		Payment *paymentField `json:"payment"`
+	}
+	if err := c.readJSON(wallet.MaxTextSize, &body); errors.Is(err, wallet.ErrInvalidRequest) {
+		return nil, fmt.Errorf(`%w; send {"payment": TEXT}, or the text alone with Content-Type: text/plain`, err)
+	} else if err != nil {
+		return nil, err
+	} else if body.Payment == nil {
+		return wallet.ParsePayment(nil)
+	}
+	return body.Payment.payment, body.Payment.err
+}

@@ -1,0 +1,60 @@
+package walletapi_test
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+// largeRequest needs a reservation, and then fails as a malformed payment.
+var largeRequest = `POST /wallets/bob/v1/preview {"payment":"` + strings.Repeat("x", 1<<20) + `"}`
+
+func TestStalledUploadsOfOneTenantDelayNoOther(t *testing.T) {
+	h := startTestHost(t)
+	for range 3 {
+		h.startRequest(h.openConnection(), "alice", "POST /v1/preview", "Transfer-Encoding: chunked\r\n\r\n20000\r\n"+strings.Repeat(" ", 0x20000)+"\r\n")
+	}
+	h.waitForResponse(administratorToken, "GET /metrics", "lodestone_wallet_queued_requests 2\n")
+	h.requireResponse(h.tokens["bob"], largeRequest, http.StatusBadRequest, "malformed_payment")
+	h.requireResponse(backupToken, "POST /v1/backup", http.StatusOK, "lodestone-backup")
+	h.requireResponse(administratorToken, "GET /metrics", http.StatusOK, "lodestone_wallet_queued_requests 2\n")
+}
+
+func TestConnectionsOfOneTenantLockOutNoOther(t *testing.T) {
+	const idleLimit, requestLimit = 100, 256
+	h := createTestHost(t)
+	h.options.UpdateMemoryLimit = func() int64 { return idleLimit * 256 << 10 }
+	h.start()
+	for range requestLimit {
+		stream := h.openConnection()
+		h.startRequest(stream, "alice", "GET /v1/events", "\r\n")
+		if line, err := bufio.NewReader(stream).ReadString('\n'); !strings.Contains(line, "200 OK") {
+			t.Fatalf("an event stream starts with %q and error %v, expected status 200", line, err)
+		}
+	}
+	oldest := h.openConnection()
+	h.startRequest(oldest, "carol", "GET /v1/balance", "\r\n")
+	_, err := oldest.Read(make([]byte, 1))
+	for range idleLimit {
+		h.openConnection()
+	}
+	_, closeErr := io.ReadAll(oldest)
+	requireNoError(t, errors.Join(err, closeErr))
+	h.requireResponse(h.tokens["alice"], "GET /wallets/alice/v1/balance", http.StatusServiceUnavailable, "256 open requests")
+	h.requireResponse(h.tokens["bob"], "GET /wallets/bob/v1/balance", http.StatusOK, `"owned":8`)
+}
+
+func TestRequestsFollowAChangedMemoryLimit(t *testing.T) {
+	h := createTestHost(t)
+	var limit atomic.Int64
+	limit.Store(1 << 30)
+	h.options.UpdateMemoryLimit = limit.Load
+	h.start()
+	h.requireResponse(h.tokens["bob"], largeRequest, http.StatusBadRequest, "malformed_payment")
+	limit.Store(17 << 20)
+	h.requireResponse(h.tokens["bob"], largeRequest[:200_000], http.StatusRequestEntityTooLarge, "about 240 coins")
+}
