@@ -18,8 +18,9 @@ import (
 const (
 	// A part repeats its request after minPartTimeout, partRoundTrips round trips and the wait that the relay has announced.
 	minPartTimeout, partRoundTrips = 300 * time.Millisecond, 3
-	// maxTimeoutCount timeouts in a row move a part to another relay.
-	maxTimeoutCount = 3
+	// maxTimeoutCount timeouts in a row move a part to another relay. The last takes twice as long, and each move
+	// doubles them up to maxTimeoutDoublings times, since the cause may be a queue at the wallet that retries would only lengthen.
+	maxTimeoutCount, maxTimeoutDoublings = 3, 5
 )
 
 // part repairs some coins through one relay, with one set of tickets and one fix. The relay recovers
@@ -69,7 +70,8 @@ func (p *part) sendRequest() {
 func (p *part) startTimer(wait time.Duration) {
 	caller := p.run.rpc
 	// The replies of paused servers inflate the smoothed round trip.
-	timeout := minPartTimeout + partRoundTrips*min(caller.GetRoundTrip(), 2*caller.GetMinRoundTrip()) + wait
+	timeout := minPartTimeout + partRoundTrips*min(caller.GetRoundTrip(), 2*caller.GetMinRoundTrip())
+	timeout = min(timeout<<(p.run.target.timeoutDoublings+p.timeoutCount/maxTimeoutCount), wire.MaxRepairWait) + wait
 	p.timer.Stop()
 	p.timer = caller.Engine.StartTimer(timeout, p.handleTimeout)
 }
@@ -79,6 +81,7 @@ func (p *part) handleTimeout() {
 	if e.GetSlowStreams().Has(p.relay) {
 		p.startTimer(0)
 	} else if p.timeoutCount++; p.timeoutCount > maxTimeoutCount {
+		p.run.target.timeoutDoublings = min(p.run.target.timeoutDoublings+1, maxTimeoutDoublings)
 		p.run.keepRelays(e.Size.All().Without(p.relay))
 	} else {
 		p.sendRequest()
@@ -187,7 +190,7 @@ func (p *part) sendFix() {
 // handleFixReply stores the target's results. reply is nil if the target could not open the fix.
 func (p *part) handleFixReply(_ *rpc.Call, reply *wire.Reply) {
 	t := p.run.target
-	if p.ticketCount = 0; reply == nil || reply.Status != wire.StatusOK || !p.run.rpc.Engine.Ledger.IsCurrent(t.server, ledger.GetAcknowledgement(reply)) {
+	if p.ticketCount, t.timeoutDoublings = 0, 0; reply == nil || reply.Status != wire.StatusOK || !p.run.rpc.Engine.Ledger.IsCurrent(t.server, ledger.GetAcknowledgement(reply)) {
 		p.run.endPart(p, true)
 		return
 	}

@@ -29,7 +29,7 @@ const (
 	// plus grantRoundTrips, or absentTargetTimeout if no target serves. The time doubles with each such poll.
 	minGrantTimeout, absentTargetTimeout = 300 * time.Millisecond, 2 * time.Second
 	grantRoundTrips                      = 3
-	// After maxGrantTimeouts such polls, the wallet asks a relay without a grant.
+	// After maxGrantTimeouts such polls, or twice as many behind a queue, the wallet asks a relay without a grant.
 	maxGrantTimeouts = 3
 	// maxSupersededPolls bounds the earlier polls of one subscription that stay open.
 	maxSupersededPolls = 8
@@ -46,6 +46,8 @@ type subscription struct {
 	failureCount uint8
 	// isConfirmed means that the server has answered the latest poll that asked for a reply.
 	isConfirmed bool
+	// isHealing means that the server has just recovered, and needs its time for fixes.
+	isHealing bool
 	// coveredStamp is the newest vote stamp that the server knows the wallet may have.
 	coveredStamp replica.Stamp
 }
@@ -149,10 +151,11 @@ func (s *subscriber) choosePollServer(sub, other *subscription) bool {
 		_, ok := s.rpc.ChooseKeyCoin(server)
 		return ok
 	}
-	if sub.current != nil && s.rpc.Serving.Has(sub.server) && sub.server != other.server && hasKey(sub.server) {
+	if sub.current != nil && !sub.isHealing && s.rpc.Serving.Has(sub.server) && sub.server != other.server && hasKey(sub.server) {
 		return false
 	}
 	candidates := s.rpc.Serving
+	sub.isHealing = false
 	if candidates.Len() < len(s.subscriptions) {
 		candidates = s.rpc.Engine.Size.All()
 	}
@@ -234,6 +237,9 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		k.ReleaseRequest()
 	}
 	s.rpc.Serving = notice.Serving & s.rpc.Engine.Size.All()
+	if !isAnswer {
+		s.noteHealingServers(notice.Recoveries)
+	}
 	isComplete := s.scheduler.applyRecoveries(notice.Recoveries)
 	if notice.IsSubscribed && notice.Sequence == s.sequence {
 		// The server has queued the wallet for the recoveries that it reported.
@@ -258,6 +264,17 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		s.monitor.auditIfDue(k.Server, reply.Stamp)
 	}
 	s.update()
+}
+
+// noteHealingServers makes the next poll leave the servers of pushed recoveries that the wallet has not handled yet.
+func (s *subscriber) noteHealingServers(recoveries []wire.Recovery) {
+	for _, recovery := range recoveries {
+		for index := range s.subscriptions {
+			if sub := &s.subscriptions[index]; sub.server == recovery.Server && recovery.To > s.rpc.Engine.Ledger.GetHandled(sub.server) {
+				sub.isHealing = true
+			}
+		}
+	}
 }
 
 // handlePollRequest polls for a restarted server, unless the wallet's other server has just caused that.
@@ -287,7 +304,7 @@ func (s *subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 	// A wallet without a key coin on any server gets no grant, and must repair to have one again. So must one
 	// that a second poll does not subscribe either, because the server has no room, and one whose primary withholds grants.
 	_, hasKey := s.rpc.ChooseKeyCoin(sub.server)
-	if !notice.IsSubscribed && (!hasKey || s.grantTimeoutCount > 0) || s.grantTimeoutCount >= maxGrantTimeouts {
+	if !notice.IsSubscribed && (!hasKey || s.grantTimeoutCount > 0) || s.grantTimeoutCount >= maxGrantTimeouts && (notice.QueueDelay < time.Second || s.grantTimeoutCount >= 2*maxGrantTimeouts) {
 		for target := range (s.getAwaited() & s.rpc.Serving).Members() {
 			s.reportedPending = s.reportedPending.Without(target)
 			s.scheduler.handleGrant(wire.Grant{Target: target}, backup.server)

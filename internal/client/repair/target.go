@@ -38,6 +38,8 @@ type target struct {
 	state     targetState
 	// failureCount counts the runs that have failed in a row.
 	failureCount uint8
+	// timeoutDoublings counts the relays that have timed out since the last result.
+	timeoutDoublings uint8
 	// run is set in stateRunning, and backoffTimer in stateBackingOff.
 	run          *run
 	backoffTimer *engine.Timer

@@ -14,7 +14,7 @@ const (
 	// initialInstallRate times a cycle is the first allowance.
 	initialInstallRate = ExpectedInstallRate / 20
 	// maxAllowance bounds the coins of all relays' unanswered fixes, apart from the least share of each.
-	maxAllowance = 1 << 18
+	maxAllowance = 1 << 17
 )
 
 // Allowance is how many coins a target lets its relays have in unanswered fixes. A fix is answered

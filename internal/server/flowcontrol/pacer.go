@@ -18,7 +18,7 @@ const (
 type Pacer struct {
 	mutex     sync.Mutex
 	regulator regulator
-	// credits is negative after a repair that cost more than there was.
+	// credits is negative after a repair that cost more than there was, by at most one second's worth.
 	credits   float64
 	updatedAt time.Duration
 }
@@ -53,7 +53,7 @@ func (p *Pacer) HasCredit() bool {
 func (p *Pacer) Spend(repairCount, coinCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.credits -= float64(repairCount) + float64(coinCount)/coinsPerCredit
+	p.credits = max(p.credits-float64(repairCount)-float64(coinCount)/coinsPerCredit, -p.getRate())
 }
 
 // EstimateDelay returns how long repairCount repairs take to start at the current rate.

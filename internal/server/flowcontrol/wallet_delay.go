@@ -5,15 +5,15 @@ import "time"
 const (
 	// A sample above the estimate raises it by quantileStep, and fastSampleCount others undo that.
 	quantileStep, fastSampleCount = 1.0 / 8, 99
-	// maxWalletDelay bounds the estimate, and maxWalletQueueing a sample of queueing, so that a few wallets decide neither.
-	maxWalletDelay, maxWalletQueueing = time.Second, 200 * time.Millisecond
-	// queueingSampleCount is the number of samples over which the queueing is averaged.
-	queueingSampleCount = 256
+	// maxWalletDelay bounds that estimate, which a few wallets can raise.
+	maxWalletDelay = time.Second
+	// medianStep is how far one sample moves the median of the queueing.
+	medianStep = 50 * time.Microsecond
 )
 
 // WalletDelay measures the time from a relay's message to the wallet's answer. The zero WalletDelay is ready.
 type WalletDelay struct {
-	// slow estimates the 99th percentile, and queueing is the mean excess over each wallet's own round trip.
+	// slow estimates the 99th percentile, and queueing the median excess over each wallet's own round trip.
 	slow, queueing time.Duration
 	sampledAt      time.Duration
 }
@@ -28,7 +28,11 @@ func (w *WalletDelay) AddSample(delay, roundTrip, now time.Duration) {
 		step /= -fastSampleCount
 	}
 	w.slow = min(w.slow+time.Duration(step*float64(w.slow)), maxWalletDelay)
-	w.queueing += (min(max(delay-roundTrip, -maxWalletQueueing), maxWalletQueueing) - w.queueing) / queueingSampleCount
+	if delay-roundTrip > w.queueing {
+		w.queueing += medianStep
+	} else {
+		w.queueing = max(w.queueing-medianStep, 0)
+	}
 }
 
 // age returns w at now. Without samples the queueing fades, and after idleTimeout nothing is known.
@@ -37,5 +41,5 @@ func (w WalletDelay) age(now time.Duration) WalletDelay {
 	if remaining <= 0 {
 		return WalletDelay{sampledAt: now}
 	}
-	return WalletDelay{w.slow, w.queueing * remaining / idleTimeout, now}
+	return WalletDelay{w.slow, time.Duration(float64(w.queueing) * remaining.Seconds() / idleTimeout.Seconds()), now}
 }

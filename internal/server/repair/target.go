@@ -20,7 +20,7 @@ const (
 	// batchInterval is the least time between two batches, since each costs a message each way on every link.
 	batchInterval = 15 * time.Millisecond
 	// maxPendingCoins bounds the coins of the fixes that wait for their issuers.
-	maxPendingCoins = 1 << 19
+	maxPendingCoins = 1 << 18
 )
 
 // PeerSender sends a message to a peer, with the contract of server.Host.

@@ -23,6 +23,8 @@ const (
 	maxRepairCount, maxOpenCount = 1 << 19, 256
 	// Above maxCoinCount coins in all, a relay accepts only repairs of up to wire.MaxSmallRepairCoins.
 	maxCoinCount = 1 << 22
+	// Each fix pays for one repetition of tickets, and so does each Tick. maxRepeatBudget are kept.
+	maxRepeatBudget = 1024
 	// resultLifetime is how long a target's reply is kept for a wallet that has lost it.
 	resultLifetime = 5 * time.Second
 )
@@ -74,6 +76,8 @@ type Service struct {
 	// ticketed holds the repairs that await their fix, until they have timed out for the last time and move to silent.
 	ticketed         retry.Queue[entry]
 	silent, answered queue
+	// repeatCount is the used part of the budget of repetitions.
+	repeatCount int
 	// fixDelay runs from the tickets to the wallet's fix.
 	fixDelay flowcontrol.WalletDelay
 	counts   Counts
@@ -179,15 +183,17 @@ func (s *Service) admitRepairs(now time.Duration) {
 // repeatTickets sends the tickets of each overdue fix again. TCP loses none.
 func (s *Service) repeatTickets(out *Output, now time.Duration) {
 	s.removeAbandoned(&s.silent, now)
+	s.repeatCount = max(s.repeatCount-1, 0)
 	for timeout := s.load.GetWalletTimeout(); s.pacer.HasCredit(); {
 		switch due, sendCount := s.ticketed.PopDue(retry.MaxSendCount, timeout, now); {
 		case sendCount == 0:
 			return
-		case sendCount == retry.MaxSendCount || due.repair.path.Endpoint.Stream != 0:
+		case sendCount == retry.MaxSendCount || due.repair.path.Endpoint.Stream != 0 || s.repeatCount == maxRepeatBudget:
 			s.silent.Push(due)
 		default:
 			s.pacer.Spend(1, 0)
 			s.counts.RepeatedTickets++
+			s.repeatCount++
 			s.sendTickets(out, due.repair)
 			s.ticketed.Push(due, sendCount+1, now)
 		}

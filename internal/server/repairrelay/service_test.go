@@ -90,8 +90,10 @@ func TestGrantedRepairDoesNotWaitForThePacer(t *testing.T) {
 	ungranted := r.addWallet(1)
 	r.sendRequest(ungranted, false)
 	r.finishRepair(r.startRepair(1))
-	r.requireNoState()
 	requireEqual(t, "the tickets of the request without a grant", ungranted.tickets, nil)
+	r.runFor(2 * time.Second) // The Pacer's debt ends.
+	r.finishRepair(ungranted)
+	r.requireNoState()
 }
 
 func TestOpenRepairsOfOneKeyCoinAreBounded(t *testing.T) {

@@ -22,6 +22,8 @@ const (
 	maxFixOverhead, maxFixCoinSize = 512, 160
 	// minReplyTimeout is added to the measured timeout of a forwarded fix, which only a broken link loses.
 	minReplyTimeout = time.Second
+	// maxDrainTime bounds the held fixes by the time that the target needs for them. More would only load the fleet sooner.
+	maxDrainTime = 3 * time.Second
 	// timeConstant is the time over which a target's rate and an issuer's delay are averaged.
 	timeConstant = time.Second
 	// absenceGrace is how long held fixes wait for an issuer that has fallen silent, which is usually a stall of its machine.
@@ -101,7 +103,7 @@ func (s *Service) updateReach(links *flowcontrol.Links, now time.Duration) {
 
 // hasRoom reports whether another repair's tickets would be used well within their life.
 func (s *Service) hasRoom(t *target) bool {
-	return t.isReady && t.coinCounts[stateCollecting]+t.countHeldCoins() < maxActiveCoins && s.estimateWait(t) < wire.MaxRepairWait
+	return t.isReady && t.coinCounts[stateCollecting]+t.countHeldCoins() < maxActiveCoins && t.estimateDrainTime() < maxDrainTime && s.estimateWait(t) < wire.MaxRepairWait
 }
 
 // estimateWait returns the time until the target answers a fix that arrives now.
@@ -110,8 +112,11 @@ func (s *Service) estimateWait(t *target) time.Duration {
 	if !t.isReachable {
 		return 0
 	}
-	drainTime := time.Duration(float64(t.coinCounts[stateHeld]) / max(t.rate, 1) * float64(time.Second))
-	return min(t.status.ServingDelay+max(s.load.GetCycle(), t.replyDelay.GetSmoothed())+drainTime, wire.MaxRepairWait)
+	return min(t.status.ServingDelay+max(s.load.GetCycle(), t.replyDelay.GetSmoothed())+t.estimateDrainTime(), wire.MaxRepairWait)
+}
+
+func (t *target) estimateDrainTime() time.Duration {
+	return time.Duration(float64(t.coinCounts[stateHeld]) / max(t.rate, 1) * float64(time.Second))
 }
 
 // measureRate averages the rate while the target is what held fixes wait for. Otherwise the rate returns to the expected one.
@@ -144,6 +149,7 @@ func (s *Service) HandleFixes(bundles []relay.RepairBundle, now time.Duration) {
 			delay := time.Duration(uint16(now.Milliseconds())-bundle.Header.SentAt) * time.Millisecond
 			s.fixDelay.AddSample(delay, cmp.Or(r.roundTrip, delay), now)
 		}
+		s.repeatCount = max(s.repeatCount-1, 0)
 		r.path.Renew(bundle.Endpoint, bundle.Envelope.Client, len(frame))
 		r.frame, r.fixID, r.heardAt = bytes.Clone(frame), fixID, now
 		s.targets[r.target].held.Push(s.setState(r, stateHeld, now))
