@@ -35,3 +35,12 @@ The history's tracker gives each coin to one operation. `buildTransferResult` re
 
 A restored wallet cannot tell a lost cancel from a lost receive of its own payment, and shows both as taken back. If the cancelled coins were
 transferred again before the restore, no server has the record any more, and the payment shows as claimed.
+
+## The model
+
+`test/walletmodel` runs receives, partial and forged payments and cancels through the library, the commands and HTTP, under timeouts, interrupts, kills and restores.
+Seeds 2 to 5, with 150 payments each, found one more fault: a check adopted a coin without any operation that the credit index covers, so a replay said `taken` once the
+ledger had forgotten the coin. An adoption is now a `restore` operation, and those seeds pass. The default seed fails within 27 payments after each of five removals: the rule for
+an own receive, the single payee, the credit index, the continuation without a key, and the adoption.
+
+Operations of version 2 lack the coins that they did not start, so a repeat after the upgrade would have reported a partly paid order as whole. The repeat adds them from the request.
