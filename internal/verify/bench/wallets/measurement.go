@@ -81,7 +81,7 @@ func (s *shard) takeSamples(ctx context.Context, m *measurement, start time.Time
 	threadCount := getCoreCount()
 	s.takeMaxLag() // This discards the lag of the prelude.
 	previousAt, previousCPUTime := start.Add(-control.SampleInterval), control.GetCPUTime()
-	collectionCount, previousTicks := countCollections(), control.ReadCoreTicks()
+	collectionCount, previousTicks, busyShare := countCollections(), control.ReadCoreTicks(), 0.0
 	for next := start; control.SleepUntil(ctx, next) == nil; next = next.Add(control.SampleInterval) {
 		now, cpuTime := time.Now(), control.GetCPUTime()
 		sample := control.Sample{
@@ -91,9 +91,13 @@ func (s *shard) takeSamples(ctx context.Context, m *measurement, start time.Time
 		}
 		sample.Collections = countCollections() - collectionCount
 		collectionCount += sample.Collections
-		ticks := control.ReadCoreTicks()
-		sample.BusyShare, _ = ticks.GetSharesSince(previousTicks)
-		previousTicks = ticks
+		// Overdue samples follow each other within one tick of the kernel's accounting.
+		if now.Sub(previousAt) >= control.SampleInterval/2 {
+			ticks := control.ReadCoreTicks()
+			busyShare, _ = ticks.GetSharesSince(previousTicks)
+			previousTicks = ticks
+		}
+		sample.BusyShare = busyShare
 		sample.FracturedOnline, sample.FracturedOffline, _ = s.tracker.CountFractured()
 		m.samples, previousAt, previousCPUTime = append(m.samples, sample), now, cpuTime
 	}
