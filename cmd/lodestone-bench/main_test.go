@@ -46,7 +46,8 @@ func TestRunWithEveryFault(t *testing.T) {
 func runWithEveryFault(t *testing.T, walletTransport string) {
 	directory := t.TempDir()
 	output, err := runCommand(t, "run", "--workload", "testdata/every-fault.json", "--report", filepath.Join(directory, "report.json"),
-		"--dir", directory, "--record", directory, "--shards", "2", "--wallet-transport", walletTransport)
+		"--dir", directory, "--record", directory, "--shards", "2", "--wallet-transport", walletTransport,
+		"--server-niceness", "0") // Other packages' tests share the cores.
 	if err != nil {
 		t.Fatalf("%v:\n%s", err, output)
 	}

@@ -28,6 +28,8 @@ const (
 	// defaultThreadCount is the GOMAXPROCS of each process. With one thread per core in
 	// each of 25 processes, the schedulers would spend much of the machine spinning.
 	defaultThreadCount = 4
+	// defaultServerNiceness keeps the threads of 25 servers from starving the wallets, whose retransmissions would then overload them.
+	defaultServerNiceness = 10
 )
 
 // localRun runs the coordinator and the server roles in this process, and each wallet shard in a process of its own.
@@ -35,6 +37,7 @@ type localRun struct {
 	planFlags
 	directory, outputDirectory, recordDirectory string
 	serverThreadCount, shardThreadCount         int
+	serverNiceness                              uint8
 }
 
 func newRunCommand() *cobra.Command {
@@ -54,6 +57,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&run.outputDirectory, "output-dir", "", "`directory` that keeps logs and CPU profiles (default: they are kept under --dir if the run fails or profiles)")
 	flags.IntVar(&run.plan.ShardCount, "shards", 0, "wallet processes (default: enough for the workload, at most one per 4 cores)")
 	flags.IntVar(&run.serverThreadCount, "server-threads", min(defaultThreadCount, runtime.NumCPU()), "GOMAXPROCS of each server process")
+	flags.Uint8Var(&run.serverNiceness, "server-niceness", defaultServerNiceness, "added to the nice value of each server process, so that wallets get a core first")
 	flags.IntVar(&run.shardThreadCount, "shard-threads", min(defaultThreadCount, runtime.NumCPU()), "GOMAXPROCS of each wallet process")
 	registerRecordDirectory(command, &run.recordDirectory)
 	return command
@@ -102,7 +106,10 @@ func (r *localRun) seedAndRun(command *cobra.Command) (err error) {
 }
 
 func (r *localRun) getServerOptions(index int) servers.Options {
-	return servers.Options{Index: index, Directory: r.directory, OutputDirectory: r.outputDirectory, RuntimeRoot: servers.DefaultRuntimeRoot, ThreadCount: r.serverThreadCount, IsSeeded: true}
+	return servers.Options{
+		Index: index, Directory: r.directory, OutputDirectory: r.outputDirectory, RuntimeRoot: servers.DefaultRuntimeRoot,
+		ThreadCount: r.serverThreadCount, Niceness: int(r.serverNiceness), IsSeeded: true,
+	}
 }
 
 // seedServers writes all data directories in one pass, which derives each coin's tag once.

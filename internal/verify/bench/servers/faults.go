@@ -61,7 +61,7 @@ func (s *supervisor) applyFaults() (err error) {
 	}
 	if s.current == nil {
 		config := childConfig{*s.plan, s.Index, s.GetDataDirectory(), s.runtimeDirectory, s.ListenHost, next}
-		if s.current, err = startProcess(config, s.ThreadCount, s.logFile, s.fail); err != nil {
+		if s.current, err = startProcess(config, s.ThreadCount, s.Niceness, s.logFile, s.fail); err != nil {
 			return err
 		}
 		s.current.isAfterDataLoss, s.hasLostData = s.hasLostData, false

@@ -32,7 +32,7 @@ type process struct {
 }
 
 // startProcess starts a child that logs to logFile. It calls fail if the child exits by itself.
-func startProcess(config childConfig, threadCount int, logFile *os.File, fail func(error)) (*process, error) {
+func startProcess(config childConfig, threadCount, niceness int, logFile *os.File, fail func(error)) (*process, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -40,7 +40,7 @@ func startProcess(config childConfig, threadCount int, logFile *os.File, fail fu
 	p := &process{command: exec.Command(executable, ChildCommand), conditions: config.Conditions, exited: make(chan struct{})}
 	p.command.Stderr = logFile
 	// The kernel also ends a paused child when its supervisor dies.
-	p.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	p.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if threadCount > 0 {
 		p.command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threadCount))
 	}
@@ -60,7 +60,13 @@ func startProcess(config childConfig, threadCount int, logFile *os.File, fail fu
 			fail(fmt.Errorf("the server process ended by itself with %v; see %s", p.command.ProcessState, logFile.Name()))
 		}
 	}()
-	return p, p.encoder.Encode(config)
+	return p, errors.Join(p.lowerPriority(niceness), p.encoder.Encode(config))
+}
+
+// lowerPriority adds niceness to the nice value of every thread of the process, which leads its own group.
+func (p *process) lowerPriority(niceness int) error {
+	priority, err := unix.Getpriority(unix.PRIO_PGRP, p.command.Process.Pid) // The system call returns 20 minus the nice value.
+	return errors.Join(err, unix.Setpriority(unix.PRIO_PGRP, p.command.Process.Pid, 20-priority+niceness))
 }
 
 func (p *process) readStatus(decoder *gob.Decoder) {

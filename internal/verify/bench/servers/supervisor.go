@@ -35,6 +35,8 @@ type Options struct {
 	ListenHost  string
 	// ThreadCount is the server's GOMAXPROCS, or 0 for all cores.
 	ThreadCount int
+	// Niceness is added to the server's nice value.
+	Niceness int
 	// SeedCacheDirectory, if not empty, keeps the seeded data for later runs. It must share a file system with Directory.
 	SeedCacheDirectory string
 	// IsSeeded means that the caller has seeded GetDataDirectory.
