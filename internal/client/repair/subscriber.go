@@ -262,6 +262,9 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 	if isAnswer {
 		s.handlePollAnswer(sub, notice)
 		s.monitor.auditIfDue(k.Server, reply.Stamp)
+	} else if len(notice.Grants) > 0 && s.pollTimer.IsPending() && s.getAwaited() != 0 {
+		// The amplification limit may have ended the grants for the other targets.
+		s.schedulePoll(absentTargetTimeout)
 	}
 	s.update()
 }
