@@ -140,3 +140,39 @@ func TestNoTicketExpiresOnASlowLink(t *testing.T) {
 		t.Errorf("the wallet discarded %d tickets and sent %d checks, expected none", w.expiredTicketCount, w.requestCounts[wire.OpCheck])
 	}
 }
+
+func TestFixThatLosesAnIssuerIsRetriedWithoutACheck(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 2, time.Millisecond)
+	w := f.openFracturedWallet(1, 1<<repairTarget)
+	var silent quorum.Set
+	f.isDropped = func(from, _ coin.ServerIndex, message []byte) bool {
+		parsed, _ := wire.ParsePeerMessage(message)
+		_, isVerdict := parsed.(*wire.TicketCheckReply)
+		if isVerdict && silent == 0 {
+			silent = silent.With(from)
+		}
+		return isVerdict && silent.Has(from)
+	}
+	if f.awaitRepair(w, 5*time.Second); w.requestCounts[wire.OpFix] != 2 || w.requestCounts[wire.OpCheck] != 0 {
+		t.Errorf("request counts = %v, expected 2 fixes and no check", w.requestCounts)
+	}
+}
+
+func TestNewCoinsDoNotWaitForALostResult(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 3, time.Millisecond)
+	w := f.openWallet(f.listSavedEntries(0, 1, 2))
+	f.isDropped = func(from, _ coin.ServerIndex, message []byte) bool {
+		return from == repairTarget && wire.IsRelayed(message)
+	}
+	w.Start()
+	for _, id := range []coin.ID{1, 2} {
+		f.setTargetNumber(id, false)
+		w.Repair([]coin.ID{id}, 0, nil, func(client.RepairReport, error) {})
+		f.awaitHeal(300 * time.Millisecond)
+	}
+	if w.isConfirmed() {
+		t.Error("no result was lost")
+	}
+}

@@ -124,3 +124,15 @@ func TestWalletLearnsThatEveryIssuerRefused(t *testing.T) {
 	requireEqual(t, "the set of answering issuers", w.tickets.Answered, fleetSize.All().Without(testTarget))
 	r.requireNoState()
 }
+
+func TestIssuerWithAQueuedLinkIsAskedOnlyIfNeeded(t *testing.T) {
+	r := newTestRelay(t)
+	r.links[testIssuer].Queueing = lateDelay / 2
+	r.runFor(timeConstant)
+	r.finishRepair(r.startRepair(1))
+	w := r.addWallet(1)
+	w.request.Collect.Holders = fleetSize.All().Without(testTarget).Select(fleetSize.Quorum(), 0)
+	r.sendRequest(w, true)
+	r.runFor(stepTime)
+	requireEqual(t, "whether each order has the slow issuer", [...]bool{r.orders[0].Issuers.Has(testIssuer), r.orders[1].Issuers.Has(testIssuer)}, [...]bool{false, true})
+}

@@ -170,3 +170,15 @@ func TestTicketsForAnUnreachableTargetAnnounceNoWait(t *testing.T) {
 	r.runFor(stepTime)
 	requireEqual(t, "the wait", w.tickets.Wait, 0)
 }
+
+func TestHeldFixOutlastsAShortAbsenceOfAnIssuer(t *testing.T) {
+	r := newTestRelay(t)
+	w := r.holdFix()
+	r.view.Serving = r.view.Serving.Without(testIssuer)
+	r.startServing()
+	r.runFor(absenceGrace - 2*stepTime)
+	requireEqual(t, "the number of fixes forwarded during the absence", len(r.forwarded), 0)
+	r.view.Serving = fleetSize.All()
+	r.finishRepair(w)
+	requireEqual(t, "the number of orders", len(r.orders), 1)
+}

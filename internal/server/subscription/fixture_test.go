@@ -43,6 +43,7 @@ type testServer struct {
 	now     time.Duration
 	view    membership.View
 	wallets []*testWallet
+	lagging quorum.Set
 	answers []func()
 }
 
@@ -132,7 +133,7 @@ func (s *testServer) runFor(duration time.Duration) {
 		}
 		s.answers = nil
 		s.refillPacer()
-		for _, push := range s.Tick(nil, new(s.view), &repairrelay.Reach{Open: s.view.Serving}, flowcontrol.Load{}, s.now) {
+		for _, push := range s.Tick(nil, new(s.view), &repairrelay.Reach{Open: s.view.Serving, Own: s.view.Serving, Lagging: s.lagging}, flowcontrol.Load{}, s.now) {
 			w := s.wallets[push.Route.Client]
 			w.lastEndpoint = push.Route.Endpoint
 			s.deliverNotice(w, push.Notice)

@@ -37,6 +37,10 @@ var relaySafeguards = []safeguard{
 		testedBy(relayPackage, "TestNewAddressGetsTheMessagesButIsNotProven"),
 	remove("Relay: a malformed fix is answered", "server/frontend/request.go", "MalformedRequests++; request.Route.Kind == route.PeerRepair", "MalformedRequests++; false").
 		testedBy("server", "TestTargetRefusesAPulledFrameThatIsNoFix"),
+	remove("Relay: merged fixes have equal expiries", fixFile, " || f.expiries != other.expiries", "").
+		testedBy("server/repair", "TestOnlyFixesWithEqualTicketsMerge"),
+	remove("Relay: merged fixes keep their own results", fixFile, "append(f.coins, other.coins...)", "append(other.coins[:len(other.coins):len(other.coins)], f.coins...)").
+		testedBy("server", "TestEachFixOfABatchGetsItsOwnResult/merged_fixes"),
 	remove("Relay: a wallet leaves one that fails", "client/repair/target.go", ">= failuresBeforeOtherRelay", "> maxFailureCount").
 		testedBy("server", "TestRepairSucceedsDespiteARelayThatAltersBoxes"),
 	remove("Relay: a refused coin asks every issuer", "client/repair/part.go", " || t.scheduler.verifier.isChecked(version.Coin)", "").
