@@ -12,6 +12,12 @@ import (
 
 // Verdicts are matched to fixes by position, so one wallet's tickets must not affect another's result.
 func TestEachFixOfABatchGetsItsOwnResult(t *testing.T) {
+	t.Run("different issuers", func(t *testing.T) { checkBatchResults(t, 1) })
+	t.Run("merged fixes", func(t *testing.T) { checkBatchResults(t, 0) })
+}
+
+// checkBatchResults shifts each wallet's issuers by offsetStep from the previous wallet's.
+func checkBatchResults(t *testing.T, offsetStep int) {
 	const walletCount = 1031
 	const pass, refused, tooFew = replica.ResultPass, replica.ResultTicketRefused, replica.ResultTooFewTickets
 	cases := []struct {
@@ -33,7 +39,7 @@ func TestEachFixOfABatchGetsItsOwnResult(t *testing.T) {
 	f := newRepairFleet(t, 1+2*walletCount)
 	listCoins := func(wallet int) []coin.ID { return []coin.ID{coin.ID(1 + 2*wallet), coin.ID(2 + 2*wallet)} }
 	castVotes := func(wallet, voteCount int) {
-		for issuer := range chooseIssuers(voteCount, wallet).Members() {
+		for issuer := range chooseIssuers(voteCount, wallet*offsetStep).Members() {
 			f.castVote(issuer, listCoins(wallet)[1])
 		}
 	}
@@ -41,7 +47,7 @@ func TestEachFixOfABatchGetsItsOwnResult(t *testing.T) {
 	for wallet := range tickets {
 		c := cases[wallet%len(cases)]
 		castVotes(wallet, c.earlyVoteCount)
-		tickets[wallet] = f.requestTickets(listCoins(wallet), chooseIssuers(c.issuerCount, wallet))
+		tickets[wallet] = f.requestTickets(listCoins(wallet), chooseIssuers(c.issuerCount, wallet*offsetStep))
 	}
 	f.awaitReplies()
 	var replies [walletCount]*wire.Reply

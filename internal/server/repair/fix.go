@@ -158,7 +158,7 @@ func (f *Fix) countVerdicts(verdicts *[coin.MaxServers]verdict, answered quorum.
 	}
 	for index := range f.coins {
 		claimed := &f.coins[index]
-		claimed.approved, f.hasRefusal = claimed.ticketed&valid&^claimed.refused, f.hasRefusal || claimed.refused != 0
+		claimed.approved = claimed.ticketed & valid &^ claimed.refused
 	}
 }
 
@@ -209,6 +209,9 @@ func (f *Fix) Apply(results []replica.Result, start, end int, coins *store.Store
 	}
 	for index := start; index < end; index++ {
 		claimed, result := &f.coins[index], refusal
+		if claimed.refused != 0 && refusal != replica.ResultTicketExpired {
+			result = replica.ResultTicketRefused
+		}
 		if claimed.approved.Len() >= size.Quorum() && !isExpired && !isOtherEpoch {
 			previous := coins.Get(claimed.id)
 			state := previous

@@ -103,7 +103,7 @@ var protocolSafeguards = []safeguard{
 		exposedBy("wallet_keeps_rolled_back_round"),
 
 	// Repair.
-	remove("The issuers are asked", fixFile, "claimed.ticketed&valid&^claimed.refused", "claimed.ticketed&valid").
+	remove("The issuers are asked", fixFile, "claimed.ticketed & valid &^ claimed.refused", "claimed.ticketed&valid").
 		exposedBy("no_issuer_check"),
 	remove("An issuer approves only its own generation", issuerFile, "return generation == version.Generation", "return generation > 0").
 		exposedBy("no_issuer_check"),
