@@ -27,11 +27,11 @@ const (
 	StragglerTimeout = time.Second
 	// The window of ranges in flight grows by windowIncrement with each one that has a quorum
 	// within targetComparisonTime, and shrinks by one with each slower one.
-	minWindow, initialWindow, maxWindow = 2, 32, 256
+	minWindow, initialWindow, maxWindow = 32, 128, 256
 	windowIncrement                     = 4
 	targetComparisonTime                = minComparisonTimeout / 4
-	// maxListedInFlight limits the window where many coins differ.
-	maxListedInFlight = 1 << 20
+	// A range in which more than listedCoinsPerRange coins differ counts as several.
+	listedCoinsPerRange = 4096
 	// maxBufferedBytes stops new comparisons while the log lags.
 	maxBufferedBytes = 32 << 20
 )
@@ -203,7 +203,7 @@ func (c *CatchUp) startNewComparisons(s *step.Step, peers quorum.Set) {
 		if c.store.GetBlockRevision(c.nextBlock) == 0 {
 			listedCount = wire.MaxComparedBlocks * wire.BlockSize
 		}
-		if float64(len(c.comparisons))*listedCount >= maxListedInFlight {
+		if float64(len(c.comparisons))*listedCount >= float64(c.window*listedCoinsPerRange) {
 			return
 		}
 		blocks := &blockRange{firstBlock: c.nextBlock, endBlock: endBlock}
