@@ -173,6 +173,8 @@ func TestTransferDuringAComparisonCostsOneMoreSketch(t *testing.T) {
 				for peer := range f.size.All().Without(0).Without(to).Members() {
 					f.hosts[peer].node.store.Put(id, transferred)
 				}
+			} else {
+				f.hosts[to].node.store.Put(id, transferred)
 			}
 		}
 		return false
@@ -180,5 +182,33 @@ func TestTransferDuringAComparisonCostsOneMoreSketch(t *testing.T) {
 	f.runUntilServing(time.Second)
 	if actual := f.hosts[0].node.store.Get(id); actual.Record != transferred.Record || actual.Fenced || sketchCount != 2 {
 		t.Errorf("coin %d is %+v after %d sketches, expected %+v after 2", id, actual.Report, sketchCount, transferred.Record)
+	}
+}
+
+// With the key of the other peers' digests, the source could list forged records that match them.
+func TestSourceOfARangeNeverLearnsItsDigestKey(t *testing.T) {
+	f := startCatchUp(t, catchUpTestCoins, computeStaleState, drawIrregularState)
+	sources, keyExchanges, retryCount := map[wire.Exchange]coin.ServerIndex{}, map[[16]byte]wire.Exchange{}, 0
+	f.isDropped = func(_, to coin.ServerIndex, data []byte) bool {
+		request := parseAs[*wire.Compare](data)
+		if request == nil {
+			return false
+		}
+		if source, isKnown := sources[request.Exchange]; isKnown && to == source {
+			retryCount++
+		} else if !isKnown && request.Mode != wire.CompareDigest {
+			sources[request.Exchange] = to
+		}
+		if request.Key == nil {
+			return false
+		}
+		if exchange, isUsed := keyExchanges[*request.Key]; sources[request.Exchange] == to || isUsed && exchange != request.Exchange {
+			t.Errorf("server %d got a key for a range whose source is %d, expected a key of that range alone, for other peers", to, sources[request.Exchange])
+		}
+		keyExchanges[*request.Key] = request.Exchange
+		return false
+	}
+	if f.runUntilServing(time.Second); len(keyExchanges) != 3 || retryCount == 0 {
+		t.Errorf("%d keys and %d further requests to a source, expected 3 and some", len(keyExchanges), retryCount)
 	}
 }

@@ -2,11 +2,13 @@ package server
 
 import (
 	"context"
+	"encoding/binary"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,7 +44,8 @@ type startUpFleet struct {
 	bandwidth         *rate.Limiter
 	byteCount         atomic.Int64
 	// peerMutex serializes all calls of the peers.
-	peerMutex sync.Mutex
+	peerMutex     sync.Mutex
+	digestReplies map[string][][]byte
 }
 
 func (f *startUpFleet) Now() time.Duration { return time.Since(f.startedAt) }
@@ -75,26 +78,44 @@ func (f *startUpFleet) carryMessages(ctx context.Context, queue chan []byte, del
 }
 
 func (f *startUpFleet) deliverToPeer(peer coin.ServerIndex, messages [][]byte) {
-	compareKind := wire.EncodePeerMessage(&wire.Compare{})[0]
 	for _, message := range messages {
-		host := f.hosts[peer]
-		if message[0] == compareKind {
-			host = f.hosts[1]
-		}
 		f.peerMutex.Lock()
-		host.node.HandlePeerMessages(0, [][]byte{message})
-		f.requireNoError(host.node.Flush())
-		f.forwardReplies(host.self, peer)
+		if request := parseAs[*wire.Compare](message); request != nil {
+			f.queueReplies(peer, f.answerComparison(request, message))
+		} else {
+			f.queueReplies(peer, f.callPeer(peer, message))
+		}
 		f.peerMutex.Unlock()
 	}
 }
 
-// forwardReplies queues the messages from server to the target on the link of peer.
-func (f *startUpFleet) forwardReplies(server, peer coin.ServerIndex) {
-	for _, message := range f.hosts[0].queues[server] {
-		f.replies[peer] <- message
+// answerComparison repeats the reply to an equal request for digests, unless one of its blocks has changed.
+func (f *startUpFleet) answerComparison(request *wire.Compare, message []byte) [][]byte {
+	if request.Mode != wire.CompareDigest {
+		return f.callPeer(1, message)
 	}
-	f.hosts[0].queues[server] = nil
+	key := slices.Clone(message)
+	for _, asked := range request.Blocks {
+		key = binary.AppendUvarint(key, f.hosts[1].node.store.GetBlockRevision(int(asked.Block)))
+	}
+	if f.digestReplies[string(key)] == nil {
+		f.digestReplies[string(key)] = f.callPeer(1, message)
+	}
+	return f.digestReplies[string(key)]
+}
+
+// callPeer delivers messages from the target to peer, and returns its messages to the target.
+func (f *startUpFleet) callPeer(peer coin.ServerIndex, messages ...[]byte) (replies [][]byte) {
+	f.hosts[peer].node.HandlePeerMessages(0, messages)
+	f.requireNoError(f.hosts[peer].node.Flush())
+	replies, f.hosts[0].queues[peer] = f.hosts[0].queues[peer], nil
+	return replies
+}
+
+func (f *startUpFleet) queueReplies(peer coin.ServerIndex, replies [][]byte) {
+	for _, reply := range replies {
+		f.replies[peer] <- reply
+	}
 }
 
 // tickPeers transfers coins in the peers' store, and runs each peer once.
@@ -108,7 +129,7 @@ func (f *startUpFleet) tickPeers() {
 	}
 	for peer := range f.size.All().Without(0).Members() {
 		f.runServer(peer, nil)
-		f.forwardReplies(peer, peer)
+		f.queueReplies(peer, f.callPeer(peer))
 	}
 }
 
@@ -181,6 +202,7 @@ func BenchmarkStartUp(b *testing.B) {
 func measureStartUp(b *testing.B, current *store.Store, coinCount int) {
 	b.Helper()
 	f := &startUpFleet{flushRequests: make(chan struct{}, 1), bandwidth: rate.NewLimiter(startUpBytesPerSecond, wire.MaxPeerMessageSize)}
+	f.digestReplies = map[string][][]byte{}
 	f.testFleet = newCatchUpFleet(b, coin.MaxServers, func(coin.ServerIndex) *store.Store {
 		current.PutMeta(nil) // The previous peer's lineage.
 		return current

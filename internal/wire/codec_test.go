@@ -104,7 +104,7 @@ var peerFormat = format{
 		&Propose{Exchange: exchange, Proposals: proposals},
 		&Endorse{Exchange: exchange, Omitted: []uint16{1}, MACs: [25][8]byte{24: {1}}},
 		&Certify{Proposals: proposals, Endorsements: []Endorsement{{Issuer: 24, Omitted: []uint16{1}, MAC: [8]byte{2}}}},
-		&Compare{Exchange: exchange, Mode: CompareSketch, Blocks: []BlockSketch{{Block: 3, Sketch: []byte{0x21, 0, 0, 0}}, {Block: 5}}},
+		&Compare{Exchange: exchange, Key: &[16]byte{9}, Mode: CompareSketch, Blocks: []BlockSketch{{Block: 3, Sketch: []byte{0x21, 0, 0, 0}}, {Block: 5}}},
 		&CompareReply{Exchange: exchange, Mode: CompareFull, Serving: true, Blocks: []BlockReport{{
 			Block: 3, Digest: [16]byte{1}, Idle: []BlockRecord{{Offset: 1}, {Offset: 7, Record: exampleReports[2].Record}},
 			Active: []BlockEntry{{Offset: BlockSize - 1, Report: exampleReports[2]}},

@@ -38,7 +38,9 @@ type BlockSketch struct {
 // Compare asks for the reports of Blocks, as differences from the asker's records.
 type Compare struct {
 	Exchange
-	Mode   CompareMode
+	Mode CompareMode
+	// Key, if not nil, selects keyed digests in place of the epoch's.
+	Key    *[16]byte
 	Blocks []BlockSketch
 }
 
@@ -88,6 +90,9 @@ func (c *codec) codeCompareMode(mode *CompareMode) {
 func (m *Compare) code(c *codec) {
 	m.Exchange.code(c)
 	c.codeCompareMode(&m.Mode)
+	if codePresence(c, &m.Key) {
+		c.codeBytes(m.Key[:])
+	}
 	codeLength(c, &m.Blocks, MaxComparedBlocks)
 	for index := range m.Blocks {
 		block := &m.Blocks[index]

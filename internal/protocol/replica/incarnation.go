@@ -114,13 +114,6 @@ func (s IncarnationSet) ComputeRevision() uint64 {
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
-// ComputeDigestKey returns the secret key of this epoch's block digests. It derives
-// from the random IDs of the set, which no server shows to a wallet.
-func (s IncarnationSet) ComputeDigestKey() [16]byte {
-	digest := s.hashEntries([]byte("lodestone block digest key"))
-	return [16]byte(digest[:])
-}
-
 // hashEntries hashes prefix, which it extends, and every field but Trust.
 func (s IncarnationSet) hashEntries(prefix []byte) [sha256.Size]byte {
 	encoded := prefix

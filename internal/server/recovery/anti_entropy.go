@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"encoding/binary"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -34,14 +35,13 @@ type AntiEntropy struct {
 	members   *membership.Table
 	store     *store.Store
 	random    entropy.Source
-	catchUp   *CatchUp
 	conflicts *Conflicts
 	passState
 }
 
-// NewAntiEntropy returns an AntiEntropy that shares the digests of catchUp, and reviews conflicts after each pass.
+// NewAntiEntropy returns an AntiEntropy that uses the store of catchUp, and reviews conflicts after each pass.
 func NewAntiEntropy(catchUp *CatchUp, conflicts *Conflicts) *AntiEntropy {
-	a := &AntiEntropy{members: catchUp.members, store: catchUp.store, random: catchUp.random, catchUp: catchUp, conflicts: conflicts}
+	a := &AntiEntropy{members: catchUp.members, store: catchUp.store, random: catchUp.random, conflicts: conflicts}
 	a.Reset()
 	return a
 }
@@ -113,16 +113,17 @@ func (a *AntiEntropy) sendDiff(s *step.Step) {
 	}
 	firstIndex := int(a.random.Uint64() >> 33)
 	for index := range min(len(request.Checksums), wire.MaxDiffDigests) {
-		request.Digests = append(request.Digests, a.computeDigest(request.Checksums[(firstIndex+index)%len(request.Checksums)].Block))
+		request.Digests = append(request.Digests, a.computeDigest(request.Exchange, request.Checksums[(firstIndex+index)%len(request.Checksums)].Block))
 	}
 	request.EndBlock, a.request, a.sentAt = uint32(block), request, s.Now
 	a.peer = a.members.GetServingPeers().Select(1, int(a.random.Uint64()>>33)).First()
 	s.SendTo(a.peer, request, step.SendBulk)
 }
 
-func (a *AntiEntropy) computeDigest(block uint32) wire.BlockDigest {
-	content := store.BlockContent{Records: a.store.ViewBlock(int(block)), Revision: a.store.GetBlockRevision(int(block))}
-	return wire.BlockDigest{Block: block, Digest: a.catchUp.getDigestCache().getDigest(block, &content)}
+// computeDigest is keyed by exchange, which no wallet sees. A peer that forges a match only hides its own records.
+func (a *AntiEntropy) computeDigest(exchange wire.Exchange, block uint32) wire.BlockDigest {
+	key := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, exchange.ID), uint64(exchange.Epoch))
+	return wire.BlockDigest{Block: block, Digest: newKeyedHasher([16]byte(key)).computeDigest(new(a.store.ViewBlock(int(block))))}
 }
 
 // AnswerDiff sends the generations of the blocks whose checksums differ from those of request, and the tags of those whose digests do.
@@ -133,8 +134,8 @@ func (a *AntiEntropy) AnswerDiff(s *step.Step, from coin.ServerIndex, request *w
 	reply := &wire.DiffReply{Exchange: a.members.AnswerExchange(request.Exchange)}
 	block := a.store.FindNextBlock(int(request.FirstBlock))
 	for ; block < int(request.EndBlock) && len(reply.Blocks) < wire.MaxDiffBlocks; block = a.store.FindNextBlock(block + 1) {
-		needsTags := request.Epoch == reply.Epoch && slices.ContainsFunc(request.Digests, func(d wire.BlockDigest) bool {
-			return int(d.Block) == block && d != a.computeDigest(d.Block)
+		needsTags := slices.ContainsFunc(request.Digests, func(d wire.BlockDigest) bool {
+			return int(d.Block) == block && d != a.computeDigest(request.Exchange, d.Block)
 		})
 		if !needsTags && a.checksums.getChecksum(a.store, block) == findChecksum(request.Checksums, uint32(block)) {
 			continue

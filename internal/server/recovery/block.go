@@ -2,8 +2,6 @@ package recovery
 
 import (
 	"cmp"
-	"crypto/aes"
-	"crypto/cipher"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -16,30 +14,6 @@ import (
 
 // The store and the wire must agree on the block size.
 var _ [store.BlockSize]struct{} = [wire.BlockSize]struct{}{}
-
-// blockDigest identifies the records of a block within one epoch.
-type blockDigest = [16]byte
-
-// blockHasher computes digests with AES-GMAC. Wallets choose tags, but see neither
-// the key nor any digest, so they cannot construct a collision. It is safe for concurrent use.
-type blockHasher struct{ mac cipher.AEAD }
-
-func newBlockHasher(key [16]byte) blockHasher {
-	// Neither call fails for a key of 16 bytes.
-	block, _ := aes.NewCipher(key[:])
-	mac, _ := cipher.NewGCM(block)
-	return blockHasher{mac}
-}
-
-// computeDigest covers records up to the last minted coin. The MAC of the
-// generations is the nonce of the MAC of the tags.
-func (h blockHasher) computeDigest(records *store.Records) blockDigest {
-	minted := records.Trim()
-	generations, tags := minted.ViewBytes()
-	var buffers [3]blockDigest
-	nonce := h.mac.Seal(buffers[1][:0], buffers[0][:h.mac.NonceSize()], nil, generations)
-	return blockDigest(h.mac.Seal(buffers[2][:0], nonce[:h.mac.NonceSize()], nil, tags))
-}
 
 var recordsPool = sync.Pool{New: func() any { return new(store.Records) }}
 

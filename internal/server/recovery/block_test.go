@@ -9,9 +9,9 @@ import (
 
 func TestDigestCoversKeyAndEveryRecord(t *testing.T) {
 	records := store.Records{Generations: []coin.Generation{1, 0, 2}, Tags: []coin.Tag{{1}, {}, {2}}}
-	hasher := newBlockHasher([16]byte{1})
+	hasher := newKeyedHasher([16]byte{1})
 	digest := hasher.computeDigest(&records)
-	if newBlockHasher([16]byte{2}).computeDigest(&records) == digest {
+	if newKeyedHasher([16]byte{2}).computeDigest(&records) == digest {
 		t.Error("another key gives the same digest")
 	}
 	generations, tags := records.ViewBytes()

@@ -5,7 +5,6 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )
@@ -28,10 +27,11 @@ type blockComparison struct {
 	unverified, verified, serving quorum.Set
 	// awaited holds the peers that must be verified, because they may hold a newer record.
 	awaited quorum.Set
-	// variants holds the verified contents of the block, the baseline first.
+	// variants holds the contents of the block that the source has listed, the baseline first.
 	variants []blockVariant
-	// representative holds the peer, if any, whose differences the unverified reports wait for.
-	representative         quorum.Set
+	// relisting holds the source while the unverified reports wait for its second list, which then is secondList.
+	relisting              quorum.Set
+	secondList             *wire.BlockReport
 	hasRetried, isFinished bool
 }
 
@@ -43,11 +43,13 @@ type blockVariant struct {
 }
 
 func (b *blockComparison) addReport(from coin.ServerIndex, reply *wire.CompareReply, report *wire.BlockReport) {
+	if b.relisting.Has(from) {
+		b.relisting, b.secondList = 0, report
+	}
 	if b.isFinished || b.verified.Has(from) {
 		return
 	}
 	b.reports[from], b.modes[from] = report, reply.Mode
-	b.representative = b.representative.Without(from)
 	b.unverified, b.serving = b.unverified.With(from), b.serving.Without(from)
 	if reply.Serving {
 		b.serving = b.serving.With(from)
@@ -55,70 +57,67 @@ func (b *blockComparison) addReport(from coin.ServerIndex, reply *wire.CompareRe
 }
 
 // verifyReports checks the reports that can be checked, and adds the requests for the other ones to retries.
-func (b *blockComparison) verifyReports(rule replica.RecoveryQuorum, hasher blockHasher, source coin.ServerIndex, retries *retryRequests) {
-	if b.unverified.Has(source) {
-		b.unverified = b.unverified.Without(source)
-		patched := applyReport(&b.own, b.reports[source])
-		if hasher.computeDigest(patched) != b.reports[source].Digest {
-			recordsPool.Put(patched)
-			retries.requestDetail(b, quorum.Set(0).With(source))
-			return
-		}
-		b.baseline, b.verified, b.variants = patched, b.verified.With(source), []blockVariant{{digest: b.reports[source].Digest}}
+func (b *blockComparison) verifyReports(r *rangeComparison, retries *compareRequests) {
+	if b.unverified.Has(r.source) && !b.verifySource(r) {
+		retries.requestDetail(b, quorum.Set(0).With(r.source))
 	}
-	if b.baseline == nil || b.representative != 0 {
+	if b.baseline == nil {
 		return
 	}
-	// A later report may describe the variant of an earlier one.
-	for peer := range b.unverified.Members() {
-		b.learnVariant(hasher, b.reports[peer])
+	if b.secondList != nil {
+		b.variants = append(b.variants, blockVariant{b.computeDigest(r.hasher, b.secondList), listDifferences(b.baseline, b.secondList)})
+		b.secondList = nil
 	}
 	for peer := range b.unverified.Members() {
-		if report, variant := b.reports[peer], b.findVariant(b.reports[peer].Digest); variant != nil {
-			report.Idle, b.verified = variant.differences, b.verified.With(peer)
-		} else if report.Digest == hasher.computeDigest(&store.Records{}) {
-			b.awaited = b.awaited.Without(peer) // It holds no record, so it holds no newer one.
-		}
+		b.verifyPeer(r.hasher, peer)
 	}
 	mismatched := b.unverified &^ b.verified
-	if b.unverified = 0; rule.IsReached(b.verified, b.serving) {
+	if b.unverified = 0; r.rule.IsReached(b.verified, b.serving) {
 		mismatched &= b.awaited
 	}
-	b.retryPeers(mismatched, retries)
-}
-
-// retryPeers asks mismatched again. The usual cause is one transfer between the
-// reports, so at first only one peer lists its differences, and the others repeat their digests.
-func (b *blockComparison) retryPeers(mismatched quorum.Set, retries *retryRequests) {
-	if candidates := mismatched & b.awaited; candidates != 0 && !b.hasRetried {
-		b.representative, b.hasRetried = candidates.Select(1, b.block), true
-		retries.requestDigest(b, mismatched&^b.representative)
-		mismatched = b.representative
-	}
-	retries.requestDetail(b, mismatched)
-}
-
-func (b *blockComparison) findVariant(digest blockDigest) *blockVariant {
-	if index := slices.IndexFunc(b.variants, func(v blockVariant) bool { return v.digest == digest }); index >= 0 {
-		return &b.variants[index]
-	}
-	return nil
-}
-
-// learnVariant adds the variant of report, if that is new and report lists all its differences from the baseline.
-func (b *blockComparison) learnVariant(hasher blockHasher, report *wire.BlockReport) {
-	if b.findVariant(report.Digest) != nil {
+	if mismatched.Len() < 2 || b.hasRetried {
+		retries.requestDetail(b, mismatched)
 		return
 	}
-	differences := listDifferences(b.baseline, report)
-	if len(differences) == 0 {
-		return
+	// The usual cause is a transfer between the reports, which one more list explains for all peers.
+	b.relisting, b.hasRetried = quorum.Set(0).With(r.source), true
+	retries.requestListAndDigests(b, r.source, mismatched)
+}
+
+// verifySource sets the baseline, and reports whether it did. The source's own digest reveals a difference
+// that the sketch hides; it is not needed if all other reports, a recovery quorum, are idle and confirm the list.
+func (b *blockComparison) verifySource(r *rangeComparison) bool {
+	b.unverified = b.unverified.Without(r.source)
+	patched := applyReport(&b.own, b.reports[r.source])
+	digest, isConfirmed := r.hasher.computeDigest(patched), r.rule.IsReached(b.unverified, b.serving)
+	for peer := range b.unverified.Members() {
+		isConfirmed = isConfirmed && b.reports[peer].Digest == digest && len(b.reports[peer].Active) == 0
 	}
+	if listed := b.reports[r.source].Digest; !isConfirmed && listed != digest && listed != epochHasher(r.exchange.Epoch).computeDigest(patched) {
+		recordsPool.Put(patched)
+		return false
+	}
+	b.baseline, b.verified, b.variants = patched, b.verified.With(r.source), []blockVariant{{digest: digest}}
+	return true
+}
+
+func (b *blockComparison) verifyPeer(hasher blockHasher, peer coin.ServerIndex) {
+	report := b.reports[peer]
+	switch index := slices.IndexFunc(b.variants, func(v blockVariant) bool { return v.digest == report.Digest }); {
+	case index >= 0:
+		report.Idle, b.verified = b.variants[index].differences, b.verified.With(peer)
+	case len(listDifferences(b.baseline, report)) > 0 && b.computeDigest(hasher, report) == report.Digest:
+		b.verified = b.verified.With(peer)
+	case report.Digest == hasher.computeDigest(&store.Records{}):
+		b.awaited = b.awaited.Without(peer) // It holds no record, so it holds no newer one.
+	}
+}
+
+// computeDigest returns the digest of the baseline with the records that report lists.
+func (b *blockComparison) computeDigest(hasher blockHasher, report *wire.BlockReport) blockDigest {
 	patched := applyReport(b.baseline, report)
 	defer recordsPool.Put(patched)
-	if hasher.computeDigest(patched) == report.Digest {
-		b.variants = append(b.variants, blockVariant{report.Digest, differences})
-	}
+	return hasher.computeDigest(patched)
 }
 
 // buildSketch returns the request that makes a peer list its differences from the baseline, or

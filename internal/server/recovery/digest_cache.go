@@ -7,11 +7,10 @@ import (
 	"example.com/lodestone/internal/store"
 )
 
-// digestCache holds the hasher of one epoch and the digests that it has computed,
+// digestCache holds the digests of one epochHasher,
 // so that a block is hashed once for all peers that recover together. It is safe for concurrent use.
 type digestCache struct {
-	epoch  quorum.Epoch
-	hasher blockHasher
+	epoch quorum.Epoch
 
 	mutex   sync.Mutex
 	digests map[uint32]cachedDigest
@@ -29,7 +28,7 @@ func (c *digestCache) getDigest(block uint32, content *store.BlockContent) block
 	cached, isCached := c.digests[block]
 	c.mutex.Unlock()
 	if !isCached || cached.revision != content.Revision {
-		cached = cachedDigest{content.Revision, c.hasher.computeDigest(&content.Records)}
+		cached = cachedDigest{content.Revision, epochHasher(c.epoch).computeDigest(&content.Records)}
 		c.mutex.Lock()
 		c.digests[block] = cached
 		c.mutex.Unlock()
@@ -40,7 +39,7 @@ func (c *digestCache) getDigest(block uint32, content *store.BlockContent) block
 // getDigestCache returns the cache of the current epoch.
 func (c *CatchUp) getDigestCache() *digestCache {
 	if c.digests == nil || c.digests.epoch != c.members.GetEpoch() {
-		c.digests = &digestCache{epoch: c.members.GetEpoch(), hasher: newBlockHasher(c.members.GetLineage().Set.ComputeDigestKey()), digests: map[uint32]cachedDigest{}}
+		c.digests = &digestCache{epoch: c.members.GetEpoch(), digests: map[uint32]cachedDigest{}}
 	}
 	return c.digests
 }

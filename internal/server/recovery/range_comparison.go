@@ -28,8 +28,10 @@ type blockRange struct {
 // rangeComparison is one attempt at the unfinished blocks of a range.
 type rangeComparison struct {
 	*blockRange
-	attempt   int
-	exchange  wire.Exchange
+	attempt  int
+	exchange wire.Exchange
+	// key is nil or the key of hasher. The source never learns it, and so cannot forge records that match the other peers' digests.
+	key       *[16]byte
 	hasher    blockHasher
 	rule      replica.RecoveryQuorum
 	startedAt time.Duration
@@ -38,7 +40,7 @@ type rangeComparison struct {
 	awaited quorum.Set
 
 	// The writer lock guards quorumAt, when the source and a recovery quorum had
-	// answered, and missing, the awaited peers that a block has lacked since then.
+	// answered or a peer was last asked again, and missing, the awaited peers that a block has lacked since then.
 	quorumAt time.Duration
 	missing  quorum.Set
 
@@ -57,20 +59,24 @@ func (c *CatchUp) startComparison(s *step.Step, blocks *blockRange, attempt int,
 	awaited := peers &^ c.stragglers
 	sources := cmp.Or(serving&awaited, serving, peers)
 	r := &rangeComparison{
-		blockRange: blocks, attempt: attempt, exchange: c.members.NewExchange(), hasher: c.getDigestCache().hasher,
+		blockRange: blocks, attempt: attempt, exchange: c.members.NewExchange(), hasher: epochHasher(c.members.GetEpoch()),
 		startedAt: s.Now, awaited: awaited, source: sources.Select(1, int(c.random.Uint64()>>33)).First(),
 		rule: c.members.GetRecoveryQuorum(), blocks: make([]blockComparison, 0, blocks.endBlock-blocks.firstBlock),
 	}
-	sketches, digests := &wire.Compare{Exchange: r.exchange, Mode: wire.CompareSketch}, &wire.Compare{Exchange: r.exchange}
+	// While most of the fleet recovers, a key for each asker would make every server hash its table 24 times.
+	if r.rule.IsReached(serving, serving) {
+		r.key = new([16]byte)
+		c.random.Fill(r.key[:])
+		r.hasher = newKeyedHasher(*r.key)
+	}
+	var requests compareRequests
 	for block := blocks.firstBlock; block < blocks.endBlock; block++ {
 		if !c.finished[block] {
 			r.blocks = append(r.blocks, blockComparison{block: block, own: c.store.ViewBlock(block), awaited: awaited})
-			sketches.Blocks = append(sketches.Blocks, r.blocks[len(r.blocks)-1].buildSketch())
-			digests.Blocks = append(digests.Blocks, wire.BlockSketch{Block: uint32(block)})
+			requests.requestListAndDigests(&r.blocks[len(r.blocks)-1], r.source, peers)
 		}
 	}
-	s.SendTo(r.source, sketches, step.SendBulk)
-	s.Send(peers.Without(r.source), digests, step.SendBulk)
+	requests.send(s, r)
 	return r
 }
 
@@ -117,30 +123,29 @@ func (c *CatchUp) HandleReply(from coin.ServerIndex, reply *wire.CompareReply) {
 	if !r.answered.Has(r.source) || !r.rule.IsReached(r.answered, r.reliable) || !c.isComparisonCurrent(r) {
 		return
 	}
-	var retries retryRequests
+	var retries compareRequests
 	missing := r.awaited &^ r.answered
 	if missing == 0 {
 		for index := range r.blocks {
 			b := &r.blocks[index]
-			if b.unverified != 0 {
-				b.verifyReports(r.rule, r.hasher, r.source, &retries)
+			if b.unverified != 0 && b.relisting == 0 {
+				b.verifyReports(r, &retries)
 			}
 			if hasQuorum := r.rule.IsReached(b.verified, b.serving); hasQuorum && b.awaited&^b.verified == 0 {
 				c.finishBlock(r, b)
 			} else if hasQuorum {
 				missing |= b.awaited &^ b.verified &^ b.unverified
 			}
-			missing |= b.representative
+			missing |= b.relisting
 		}
 		c.runner.RequestFlush()
 	}
 
 	c.runner.RunStep(func(s *step.Step) {
-		if missing&^r.missing != 0 {
+		if hasAsked := retries.send(s, r); hasAsked || missing&^r.missing != 0 {
 			r.quorumAt = s.Now
 		}
 		r.missing = missing
-		retries.send(s, r.exchange)
 		c.endComparisonIfFinished(s, r)
 	})
 }

@@ -55,10 +55,15 @@ func (r *Reporter) AnswerCompare(from coin.ServerIndex, request *wire.Compare) {
 	if reply == nil {
 		return
 	}
+	getDigest := cache.getDigest
+	if request.Key != nil {
+		hasher := newKeyedHasher(*request.Key)
+		getDigest = func(_ uint32, content *store.BlockContent) blockDigest { return hasher.computeDigest(&content.Records) }
+	}
 	reply.Blocks = make([]wire.BlockReport, len(request.Blocks))
 	for index, asked := range request.Blocks {
 		addReport := func(content *store.BlockContent) {
-			reply.Blocks[index] = buildReport(cache, request.Mode, asked, content)
+			reply.Blocks[index] = buildReport(request.Mode, asked, content, getDigest(asked.Block, content))
 		}
 		if isDiscarded[index] {
 			addReport(&store.BlockContent{})
@@ -74,8 +79,8 @@ func (r *Reporter) AnswerCompare(from coin.ServerIndex, request *wire.Compare) {
 	})
 }
 
-func buildReport(cache *digestCache, mode wire.CompareMode, asked wire.BlockSketch, content *store.BlockContent) wire.BlockReport {
-	report := wire.BlockReport{Block: asked.Block, Digest: cache.getDigest(asked.Block, content)}
+func buildReport(mode wire.CompareMode, asked wire.BlockSketch, content *store.BlockContent, digest blockDigest) wire.BlockReport {
+	report := wire.BlockReport{Block: asked.Block, Digest: digest}
 	for _, active := range content.Active {
 		report.Active = append(report.Active, wire.BlockEntry(active))
 	}

@@ -290,7 +290,7 @@ var protocolSafeguards = []safeguard{
 	remove("No coin report before the new incarnation", queryFile, "if r.members.GetPhase() == membership.PhaseIncarnation {", "if false && r.members.GetPhase() == membership.PhaseIncarnation {").
 		exposedBy("reports_before_incarnation"),
 	remove("Comparisons are of the current epoch", "server/recovery/range_comparison.go", "c.findComparison(reply.Exchange)", "c.findComparison(wire.Exchange{ID: reply.ID, Epoch: c.members.GetEpoch()})").
-		and(setFile, "return [16]byte(digest[:])", "return [16]byte{digest[0] & 0}").
+		and("server/recovery/digest.go", "uint64(h)", "0").
 		and(membershipLineageFile, " || heartbeat.Epoch != t.epoch", ""),
 	remove("The set is read from a recovery quorum", incarnationFile, "case t.Size.IsRecoveryQuorum(0, stableCount):", "case stableCount >= 0:"),
 	remove("Unreliable set replies are read twice", incarnationFile, "(0, stableCount)", "(0, max(stableCount, read.answered.Len()))"),

@@ -43,6 +43,8 @@ var lineageSafeguards = []safeguard{
 		testedBy("server", clockTest),
 	remove("One peer's stamp counts only for itself", horizonFile, "stamps.Repair-stamps.Vote <= maxStampLead", "true").
 		testedBy("client", "TestOneServersHighStampPutsACoinAtRiskOnlyThere"),
+	remove("One peer's list is checked under a key that it lacks", "server/recovery/requests.go", "peer == comparison.source", "false").
+		testedBy("server", "TestSourceOfARangeNeverLearnsItsDigestKey"),
 	remove("A wallet lowers a false incarnation number", horizonFile, "if reported >= handledAtRequest ||", "if true ||").
 		testedBy("server", "TestWalletLowersAFalseHandledIncarnation"),
 }
