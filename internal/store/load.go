@@ -77,7 +77,8 @@ func (l *loader) findOrAddLoad(index int) *segmentLoad {
 func (l *loader) readLogs(readLog logReader) error {
 	s, current := l.store, l.manifest
 	s.meta, s.stamp, s.durable, s.checkpointPosition = current.meta, current.stamp, current.start, current.start.position
-	s.table.loaderArenas = make([]arena, max(s.options.Parallelism, 1))
+	// A worker waits for the disk half of the time. Parallelism 1 still starts no goroutine.
+	s.table.loaderArenas = make([]arena, max(2*s.options.Parallelism-1, 1))
 	s.logSequence = max(s.logSequence, current.firstLogSequence)
 	replay := replayer{loader: l, stopReadAhead: l.startReadAhead()}
 	defer replay.stopReadAhead()

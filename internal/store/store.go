@@ -36,7 +36,7 @@ type Options struct {
 	// CheckpointLogBytes is the log size at which NeedsCheckpoint becomes true.
 	// If 0, it is the size of the table, but at least 8 MiB and at most 256 MiB.
 	CheckpointLogBytes int64
-	// Parallelism is the number of goroutines that load or build a table. If at
+	// Parallelism is the number of cores that load or build a table. If at
 	// most 1, the store starts no goroutine and reads no clock.
 	Parallelism int
 	// IsBusy, if not nil, pauses a checkpoint for up to a minute while it returns true
