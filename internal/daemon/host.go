@@ -60,10 +60,10 @@ func (p *process) runLoops(ctx context.Context, running *runningNode) error {
 			p.Logger.Info("loaded", "load_seconds", (readBootClock() - p.startedAt).Seconds())
 		}
 		signal(running.flushRequests) // The commit returns the error of a failed load.
+		p.runSubscriptionJournals(ctx, running.node)
 	})
 	loops.Go(func() { p.runSelfChecks(ctx) })
 	loops.Go(func() { p.runHealthChecks(ctx, running) })
-	loops.Go(func() { p.runSubscriptionJournals(ctx, running.node) })
 	if p.FleetPath != "" {
 		loops.Go(func() { fleetwatch.Run(ctx, p.FleetPath, p.Fleet, p.Logger, p.applyFleet) })
 	}

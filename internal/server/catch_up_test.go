@@ -212,3 +212,39 @@ func TestSourceOfARangeNeverLearnsItsDigestKey(t *testing.T) {
 		t.Errorf("%d keys and %d further requests to a source, expected 3 and some", len(keyExchanges), retryCount)
 	}
 }
+
+func TestCatchUpDoesNotRunAtTheRateOfOverloadedPeers(t *testing.T) {
+	const rangeCount, slowPeerCount, answersPerStep = 900, 8, 3
+	buildStore := func(coin.ServerIndex) *store.Store {
+		coins := storetest.OpenBuilt(t, memfs.New(), "/", 0, nil)
+		for index := range coin.ID(rangeCount) {
+			coins.Put(index*wire.MaxComparedBlocks*wire.BlockSize, computeIdleState(index, 1))
+		}
+		return coins
+	}
+	f := newCatchUpFleet(t, coin.MaxServers, buildStore)
+	var queues [slowPeerCount + 1][][]byte
+	f.isDropped = func(_, to coin.ServerIndex, data []byte) bool {
+		isQueued := to <= slowPeerCount && parseAs[*wire.Compare](data) != nil
+		if isQueued {
+			queues[to] = append(queues[to], data)
+		}
+		return isQueued || parseAs[*wire.Diff](data) != nil
+	}
+	target, answerCount := f.startNode(0, buildStore(0)), 0
+	for stepCount := 0; target.GetStatus().Phase != PhaseServing; stepCount++ {
+		if stepCount == rangeCount/answersPerStep/2 {
+			t.Fatalf("catch-up is unfinished after %d steps, expected it to be faster than its slow peers", stepCount)
+		}
+		for peer, queue := range queues {
+			if count := min(len(queue), answersPerStep); count > 0 {
+				f.hosts[peer].node.HandlePeerMessages(0, queue[:count])
+				queues[peer], answerCount = queue[count:], answerCount+count
+			}
+		}
+		f.runSteps(1)
+	}
+	if counts := target.GetStatus().Coins; counts.Coins != rangeCount || counts.Fenced != 0 || answerCount == 0 {
+		t.Errorf("counts are %+v after %d slow answers, expected %d unfenced coins and some", counts, answerCount, rangeCount)
+	}
+}

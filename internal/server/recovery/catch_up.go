@@ -79,6 +79,7 @@ type progress struct {
 	meanListedCount float64
 	// stragglers holds the peers that exceeded StragglerTimeout. Nothing waits for one until it answers in time.
 	stragglers quorum.Set
+	backlogs   backlogs
 	// epochWaitEndsAt is 0 unless catch-up is waiting for a reachable peer to learn the epoch.
 	epochWaitEndsAt time.Duration
 	// isHorizonTooHigh means that the incarnation must not serve, because it has lost an AN below its horizon.

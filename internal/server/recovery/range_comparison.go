@@ -55,9 +55,12 @@ type rangeComparison struct {
 // startComparison asks one of peers, the source, for its differences from the
 // own blocks, and the others only for their digests.
 func (c *CatchUp) startComparison(s *step.Step, blocks *blockRange, attempt int, peers quorum.Set) *rangeComparison {
+	if attempt == 0 {
+		peers &^= c.backlogs.findOverloaded(c.members.Size, peers&c.members.GetServingPeers())
+	}
 	serving := peers & c.members.GetServingPeers()
 	awaited := peers &^ c.stragglers
-	sources := cmp.Or(serving&awaited, serving, peers)
+	sources := c.backlogs.selectShortest(cmp.Or(serving&awaited, serving, peers), c.members.Size.Quorum(), 0)
 	r := &rangeComparison{
 		blockRange: blocks, attempt: attempt, exchange: c.members.NewExchange(), hasher: epochHasher(c.members.GetEpoch()),
 		startedAt: s.Now, awaited: awaited, source: sources.Select(1, int(c.random.Uint64()>>33)).First(),
@@ -76,7 +79,7 @@ func (c *CatchUp) startComparison(s *step.Step, blocks *blockRange, attempt int,
 			requests.requestListAndDigests(&r.blocks[len(r.blocks)-1], r.source, peers)
 		}
 	}
-	requests.send(s, r)
+	requests.send(s, r, &c.backlogs)
 	return r
 }
 
@@ -94,6 +97,7 @@ func (c *CatchUp) acceptReply(from coin.ServerIndex, reply *wire.CompareReply) *
 		report := &reply.Blocks[index]
 		c.receivedBytes += uint64(len(report.Digest) + (len(report.Idle)+len(report.Active))*blockRecordSize)
 	}
+	c.backlogs[from] = max(c.backlogs[from]-1, 0)
 	index := c.findComparison(reply.Exchange)
 	if index < 0 {
 		return nil
@@ -142,7 +146,7 @@ func (c *CatchUp) HandleReply(from coin.ServerIndex, reply *wire.CompareReply) {
 	}
 
 	c.runner.RunStep(func(s *step.Step) {
-		if hasAsked := retries.send(s, r); hasAsked || missing&^r.missing != 0 {
+		if hasAsked := retries.send(s, r, &c.backlogs); hasAsked || missing&^r.missing != 0 {
 			r.quorumAt = s.Now
 		}
 		r.missing = missing

@@ -32,7 +32,7 @@ func (r *compareRequests) requestDetail(b *blockComparison, peers quorum.Set) {
 }
 
 // send reports whether there was a request.
-func (r *compareRequests) send(s *step.Step, comparison *rangeComparison) (hasAsked bool) {
+func (r *compareRequests) send(s *step.Step, comparison *rangeComparison, unanswered *backlogs) (hasAsked bool) {
 	for peer := range coin.ServerIndex(len(r)) {
 		key := comparison.key
 		if peer == comparison.source {
@@ -41,6 +41,7 @@ func (r *compareRequests) send(s *step.Step, comparison *rangeComparison) (hasAs
 		for mode, blocks := range r[peer] {
 			if len(blocks) > 0 {
 				s.SendTo(peer, &wire.Compare{Exchange: comparison.exchange, Mode: wire.CompareMode(mode), Key: key, Blocks: blocks}, step.SendBulk)
+				unanswered[peer]++
 				hasAsked = true
 			}
 		}

@@ -1,0 +1,37 @@
+package recovery
+
+import (
+	"slices"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// maxBacklogExcess is how many more unanswered requests a peer may have than two thirds of the fleet.
+const maxBacklogExcess = 8
+
+// backlogs holds the number of comparison requests that each peer has not answered.
+type backlogs [coin.MaxServers]int
+
+// selectShortest returns those of peers whose backlog exceeds that of the first count of them by at most excess.
+func (b *backlogs) selectShortest(peers quorum.Set, count, excess int) quorum.Set {
+	if peers.Len() <= count {
+		return peers
+	}
+	lengths := make([]int, 0, coin.MaxServers)
+	for peer := range peers.Members() {
+		lengths = append(lengths, b[peer])
+	}
+	slices.Sort(lengths)
+	for peer := range peers.Members() {
+		if b[peer] > lengths[count-1]+excess {
+			peers = peers.Without(peer)
+		}
+	}
+	return peers
+}
+
+// findOverloaded returns the peers of serving that would slow catch-up down to their own rate. More than a recovery quorum remains.
+func (b *backlogs) findOverloaded(size quorum.Size, serving quorum.Set) quorum.Set {
+	return serving &^ b.selectShortest(serving, (size.Quorum()+size.FastQuorum()+1)/2, maxBacklogExcess)
+}
