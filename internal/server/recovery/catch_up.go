@@ -93,7 +93,8 @@ func NewCatchUp(members *membership.Table, coins *store.Store, runner step.Runne
 
 // Start begins a catch-up under a new incarnation.
 func (c *CatchUp) Start(now time.Duration) {
-	c.progress = progress{startedAt: now, window: initialWindow}
+	// Until the first replies, a quarter of the coins count as differing, so that an old snapshot cannot flood a slow link.
+	c.progress = progress{startedAt: now, window: initialWindow, meanListedCount: wire.MaxComparedBlocks * wire.BlockSize / 4}
 }
 
 // Reset forgets the latest catch-up.
