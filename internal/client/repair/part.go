@@ -38,6 +38,8 @@ type part struct {
 	ticketCount           int
 	ticketedAt, fixSentAt time.Duration
 	timer                 *engine.Timer
+	// firstReplyDelay runs from the first request to the relay's first reply. It bounds every queue on the way.
+	firstReplyDelay time.Duration
 	// echo is the SentAt of the latest copy of the tickets.
 	echo         uint16
 	timeoutCount uint8
@@ -69,9 +71,13 @@ func (p *part) sendRequest() {
 
 func (p *part) startTimer(wait time.Duration) {
 	caller := p.run.rpc
-	// The replies of paused servers inflate the smoothed round trip.
-	timeout := minPartTimeout + partRoundTrips*min(caller.GetRoundTrip(), 2*caller.GetMinRoundTrip())
-	timeout = min(timeout<<(p.run.target.timeoutDoublings+p.timeoutCount/maxTimeoutCount), wire.MaxRepairWait) + wait
+	// The replies of paused servers inflate the smoothed round trip. Without a sample, the initial timeout stands in.
+	timeout := minPartTimeout + partRoundTrips*cmp.Or(min(caller.GetRoundTrip(), 2*caller.GetMinRoundTrip()), caller.GetTimeout())
+	timeout = min(timeout<<(p.run.target.timeoutDoublings+p.timeoutCount/maxTimeoutCount), wire.MaxRepairWait)
+	if p.firstReplyDelay != 0 {
+		timeout = min(timeout, minPartTimeout+partRoundTrips*p.firstReplyDelay)
+	}
+	timeout += wait
 	p.timer.Stop()
 	p.timer = caller.Engine.StartTimer(timeout, p.handleTimeout)
 }
@@ -96,7 +102,7 @@ func (p *part) handleRelayReply(_ *rpc.Call, reply *wire.Reply) {
 		return
 	}
 	progress := reply.Collect
-	p.timeoutCount, p.echo = 0, progress.SentAt
+	p.timeoutCount, p.echo, p.firstReplyDelay = 0, progress.SentAt, cmp.Or(p.firstReplyDelay, e.Now()-p.request.SentAt)
 	p.startTimer(min(progress.Wait, 2*wire.MaxRepairWait))
 	switch header := (wire.BundleHeader{Repair: progress.Repair, Collection: progress.Collection}); {
 	case progress.State == wire.CollectUnreachable:

@@ -36,6 +36,8 @@ type run struct {
 	// relays holds those that have not failed. A small run uses only the first.
 	relays []coin.ServerIndex
 	parts  []*part
+	// grant is the ID of the latest one.
+	grant uint32
 	// openCount of parts have not sent a fix.
 	window, openCount, startedCount int
 	// derivations holds the work of the parts that wait for one of the derivationCount running ones.
@@ -59,6 +61,7 @@ func newRun(t *target, relays quorum.Set, first coin.ServerIndex) *run {
 
 // start begins r under a grant of server from, and reports whether a part uses that.
 func (r *run) start(grant uint32, from coin.ServerIndex) bool {
+	r.grant = grant
 	isUsed := len(r.relays) > 0 && r.relays[0] == from && r.startPart(grant)
 	r.advance()
 	return isUsed
@@ -166,6 +169,21 @@ func (r *run) keepRelays(usable quorum.Set) {
 		}
 	}
 	r.advance()
+}
+
+// handleGrant reports whether a part answers grant. A copy of the latest grant shows only that its answer may be lost.
+func (r *run) handleGrant(grant wire.Grant) bool {
+	if grant.ID != r.grant {
+		r.grant = grant.ID
+		r.probeRelays(grant.Relays)
+		return false
+	}
+	first := r.parts[0]
+	isUsed := first.request.Request.Collect.Grant == grant.ID
+	if isUsed && first.firstReplyDelay == 0 && r.rpc.Engine.Now()-first.request.SentAt > r.rpc.GetRoundTrip() {
+		first.sendRequest()
+	}
+	return isUsed
 }
 
 // probeRelays repeats every request, and gives up the relays outside reachable unless that is empty.

@@ -65,7 +65,7 @@ func (t *target) handleGrant(grant wire.Grant, from coin.ServerIndex) {
 		t.state, t.run = stateRunning, newRun(t, relays, first)
 		isUsed = t.run.start(grant.ID, from)
 	case stateRunning:
-		t.run.probeRelays(grant.Relays)
+		isUsed = t.run.handleGrant(grant)
 	default:
 	}
 	if !isUsed && grant.ID != 0 {
