@@ -164,7 +164,7 @@ func collectCounters(output chan<- prometheus.Metric, report *Report) {
 		"frame_relayed": totals.RelayedFrames, "notice_pushed": grants.NoticesPushed,
 		"coin_adopted": totals.CoinsAdopted, "missed_record": totals.MissedRecords, "abstention": totals.Abstentions,
 	})
-	collect("rollback_conflicts", "Coins for which recovery found that more servers had lost state than the bound allows.", "", values{"": totals.RollbackConflicts})
+	collect("rollback_conflicts", "Coins of which a peer held a record that only corrupt data or too many rollbacks explain.", "", values{"": totals.RollbackConflicts})
 	collect("catch_up_bytes", "Bytes exchanged by catch-up.", "", values{"": totals.CatchUpBytes})
 	collect("evicted_streams", "Wallet TCP connections closed for lack of a slot or of memory.", "", values{"": report.WalletTraffic.EvictedStreams})
 	collect("datagrams", "UDP datagrams.", "direction", values{
