@@ -69,6 +69,9 @@ func (w *writer) HandleStateMessages(from coin.ServerIndex, messages []wire.Peer
 	if len(messages) == 0 {
 		return
 	}
+	for _, message := range messages {
+		w.transfers.PrefetchMessage(message)
+	}
 	s := w.beginStep()
 	for _, message := range messages {
 		w.handleMessage(s, from, message)

@@ -84,6 +84,9 @@ func (n Size) FindCertificate(reports []Report, after coin.Generation) (Record, 
 	}
 	for index := range reports {
 		report := &reports[index]
+		if index > 0 && *report == reports[index-1] {
+			continue
+		}
 		consider(report.Record, 0)
 		if report.HasVote {
 			consider(report.GetVotedRecord(), report.Round)

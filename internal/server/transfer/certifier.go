@@ -113,16 +113,20 @@ func (b *proposalBatch) addEndorsement(issuer coin.ServerIndex, endorsement *wir
 	b.coverage.add(issuer, endorsement.Omitted, len(b.request.Proposals))
 }
 
-// findUnsupported returns the indexes of the proposals that this server does not attest.
-func (c *certifier) findUnsupported(proposals []quorum.Proposal) []uint16 {
-	ids := make([]coin.ID, len(proposals))
+// prefetchProposals needs no lock.
+func (e *environment) prefetchProposals(proposals []quorum.Proposal) {
+	ids := make([]coin.ID, 0, wire.MaxRequestCoins)
 	for index := range proposals {
-		ids[index] = proposals[index].Coin
+		ids = append(ids, proposals[index].Coin)
 	}
-	c.store.Prefetch(ids)
+	e.store.Prefetch(ids)
+}
+
+// findUnsupported returns the indexes of the proposals that this server, which must serve, does not attest.
+func (c *certifier) findUnsupported(proposals []quorum.Proposal) []uint16 {
 	var indexes []uint16
 	for index, proposal := range proposals {
-		if report := c.reporter.GetReport(proposal.Coin); !report.Supports(proposal.Record, proposal.Round) {
+		if state := c.store.Get(proposal.Coin); !state.Supports(proposal.Record, proposal.Round) {
 			indexes = append(indexes, uint16(index))
 		}
 	}
@@ -194,18 +198,22 @@ func (c *certifier) handleCertify(certify *wire.Certify) {
 		return
 	}
 	var attested coverage
-	attested.add(c.members.Self, c.findUnsupported(certify.Proposals), len(certify.Proposals))
 	digest := ticket.HashProposals(certify.Proposals)
 	for _, endorsement := range certify.Endorsements {
 		key := c.members.GetPeerKey(endorsement.Issuer)
-		if key != nil && key.VerifyEndorsement(c.members.GetEpoch(), ticket.HashEndorsement(digest, endorsement.Omitted), endorsement.MAC) {
+		if key != nil && endorsement.Issuer != c.members.Self &&
+			key.VerifyEndorsement(c.members.GetEpoch(), ticket.HashEndorsement(digest, endorsement.Omitted), endorsement.MAC) {
 			attested.add(endorsement.Issuer, endorsement.Omitted, len(certify.Proposals))
 		}
 	}
 	for index, proposal := range certify.Proposals {
 		// A server without a vote keeps its record, so that a late ballot can still bring it the AN. Otherwise anti-entropy finds it.
 		state := c.store.Get(proposal.Coin)
-		if state.HasVote && attested.hasQuorum(c.members.Size, index) && state.Confirm(proposal.Record) {
+		supporterCount := attested.countIssuers(index)
+		if state.Supports(proposal.Record, proposal.Round) {
+			supporterCount++
+		}
+		if state.HasVote && supporterCount >= c.members.Size.Quorum() && state.Confirm(proposal.Record) {
 			c.store.Put(proposal.Coin, state)
 			c.counters.Confirms++
 		}

@@ -28,19 +28,19 @@ func (c *coverage) add(issuer coin.ServerIndex, omitted []uint16, length int) {
 	}
 }
 
-// hasQuorum reports whether a quorum covers element index.
-func (c coverage) hasQuorum(size quorum.Size, index int) bool {
+// countIssuers returns the number of issuers that cover element index.
+func (c coverage) countIssuers(index int) int {
 	count := c.issuers.Len()
 	if c.omittedCounts != nil {
 		count -= int(c.omittedCounts[index])
 	}
-	return count >= size.Quorum()
+	return count
 }
 
 // isComplete reports whether a quorum covers every element.
 func (c coverage) isComplete(size quorum.Size) bool {
 	if c.omittedCounts == nil {
-		return c.hasQuorum(size, 0)
+		return c.issuers.Len() >= size.Quorum()
 	}
 	return c.issuers.Len()-int(slices.Max(c.omittedCounts)) >= size.Quorum()
 }

@@ -99,7 +99,6 @@ func (r *resolver) answerQuery(s *step.Step, from coin.ServerIndex, request *wir
 		return
 	}
 	reply := &wire.QueryReply{Exchange: r.members.AnswerExchange(request.Exchange), Reports: make([]quorum.Report, len(request.Coins))}
-	r.store.Prefetch(request.Coins)
 	for index, id := range request.Coins {
 		reply.Reports[index] = r.reporter.GetReport(id)
 	}

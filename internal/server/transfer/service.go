@@ -55,7 +55,7 @@ type environment struct {
 	counters       Counters
 }
 
-// Service casts and confirms votes. Its methods run under the writer lock, except EvaluateBallots.
+// Service casts and confirms votes. Its methods run under the writer lock, except EvaluateBallots and PrefetchMessage.
 type Service struct {
 	environment
 	fleet     coin.FleetID
@@ -92,6 +92,18 @@ func (v *Service) Tick(s *step.Step) {
 
 // EndStep sends the query that s has gathered.
 func (v *Service) EndStep(s *step.Step) { v.resolver.sendQuery(s) }
+
+// PrefetchMessage brings the coins of message into the CPU cache. It runs without the lock.
+func (v *Service) PrefetchMessage(message wire.PeerMessage) {
+	switch message := message.(type) {
+	case *wire.Query:
+		v.store.Prefetch(message.Coins)
+	case *wire.Propose:
+		v.prefetchProposals(message.Proposals)
+	case *wire.Certify:
+		v.prefetchProposals(message.Proposals)
+	}
+}
 
 // HandleMessage handles a peer's message about votes, and ignores any other.
 func (v *Service) HandleMessage(s *step.Step, from coin.ServerIndex, message wire.PeerMessage) {
