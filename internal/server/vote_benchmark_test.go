@@ -58,5 +58,7 @@ func measureVotes(b *testing.B, running quorum.Set) {
 	}
 	b.ReportMetric(float64(coordinator.getBusyTime()-coordinatorBefore)/float64(paymentCount), "coordinator-ns/payment")
 	b.ReportMetric(float64(voter.getBusyTime()-voterBefore)/float64(paymentCount), "voter-ns/payment")
-	f.runUntil(func() bool { return voter.node.GetStatus().Counters.Confirms == uint64(paymentCount) })
+	if count := int(voter.node.GetStatus().Counters.Confirms); count < paymentCount-20*paymentsPerTick {
+		b.Fatalf("%d of %d payments are confirmed, expected all but those of the last 20 ticks", count, paymentCount)
+	}
 }
