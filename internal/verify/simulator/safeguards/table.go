@@ -259,6 +259,10 @@ var protocolSafeguards = []safeguard{
 		exposedBy("discarded_vote_loses_number"),
 	remove("A returning peer restarts the queries", queryFile, "r.schedule.resetAt = s.Now", "").
 		exposedBy("votes_wait_for_backoff"),
+	remove("A silent peer counts as down", "server/transfer/reply_timeout.go", " &^ e.replies.silent", "").
+		testedBy(simulatorPackage, "TestPaymentOnThirteenServersTakesTwoRoundTrips"),
+	remove("A ballot's query is repeated", "server/transfer/waiter.go", "if w.isRepeated ||", "if true ||").
+		testedBy(simulatorPackage, "TestQueryThatOvertakesABallotIsRepeated"),
 	remove("Servers end an abandoned round", abstentionFile, "if len(rounds) > 0 {", "if false {").
 		exposedBy("abandoned_votes_stay"),
 	remove("Each round may stall longer", stallFile, "minStallTime << (2 * min(round, stallGrowthRounds))", "minStallTime").
