@@ -115,3 +115,15 @@ func (s *Store) AdoptRecords(index int, offsets []uint16, source *Records) {
 	owner.isDirty = true
 	s.extendBuffer(buffer)
 }
+
+// ReserveRecords allocates the memory that AdoptRecords needs for the same arguments, and changes no coin.
+// A caller can thus take the page faults outside its own lock.
+func (s *Store) ReserveRecords(index int, offsets []uint16) {
+	if len(offsets) == 0 {
+		return
+	}
+	lastID := coin.ID(index*BlockSize) + coin.ID(offsets[len(offsets)-1])
+	owner := s.lockSegment(lastID)
+	defer owner.mutex.Unlock()
+	owner.findOrAddBlock(lastID, &s.table.arena)
+}

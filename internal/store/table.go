@@ -268,6 +268,8 @@ func (s *segment) growBlock(index, length int, allocator *arena) {
 	arrays := s.arrays[index].Load()
 	if arrays == nil {
 		arrays = allocator.allocate()
+		// These writes map the pages. A first read would map a shared page of zeros, and fault again.
+		arrays.generations[0], arrays.flags[len(arrays.flags)-1].hasNumber = 0, 0
 		s.arrays[index].Store(arrays)
 		copy(arrays.generations[:], b.generations)
 		copy(arrays.tags[:], b.tags)

@@ -180,6 +180,8 @@ func (r *rangeComparison) addReply(from coin.ServerIndex, reply *wire.CompareRep
 func (c *CatchUp) finishBlock(r *rangeComparison, b *blockComparison) {
 	var irregular offsetSet
 	newer := b.classifyCoins(c.members.Size, r.source, make([]uint16, 0, len(b.reports[r.source].Idle)), &irregular)
+	newer = slices.DeleteFunc(newer, irregular.has)
+	c.store.ReserveRecords(b.block, newer)
 	c.runner.RunLocked(func() {
 		if c.findComparison(r.exchange) >= 0 {
 			c.applyBlock(b, newer, &irregular)
