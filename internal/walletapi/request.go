@@ -31,6 +31,8 @@ const (
 	maxUploadStall  = 10 * time.Second
 	defaultPageSize = 100
 	maxPageSize     = 10_000
+	// maxUploadReadSize keeps a slow upload from counting as stalled: the read of a chunk returns only with a full buffer.
+	maxUploadReadSize = 8 << 10
 )
 
 var keyPattern = regexp.MustCompile(fmt.Sprintf(`^[[:print:]]{1,%d}$`, wallet.MaxIdempotencyKeySize))
@@ -129,7 +131,7 @@ func (c *call) checkBodySize(size, maxSize int64) error {
 	return c.checkTextSize(size)
 }
 
-// uploadReader reads the body of a call that holds memory. It fails at deadline, or if 64 KiB take longer than maxUploadStall.
+// uploadReader reads the body of a call that holds memory. It fails at deadline, or if one read takes longer than maxUploadStall.
 type uploadReader struct {
 	call     *call
 	deadline time.Time
@@ -140,7 +142,7 @@ func (r uploadReader) Read(buffer []byte) (int, error) {
 	// Setting a deadline fails only on a closed connection.
 	connection := http.NewResponseController(r.call.response)
 	_ = connection.SetReadDeadline(time.Now().Add(min(time.Until(r.deadline), maxUploadStall)))
-	size, err := r.call.request.Body.Read(buffer[:min(len(buffer), maxUnreservedSize)])
+	size, err := r.call.request.Body.Read(buffer[:min(len(buffer), maxUploadReadSize)])
 	if errors.Is(err, io.EOF) {
 		_ = connection.SetReadDeadline(time.Time{}) // Its expiry would cancel the request.
 	}
