@@ -22,3 +22,25 @@ The two builds differ in more than the queue, so the times show its cost only ro
 
 The first 64 KiB of a body are read before the queue, because a chunked body of unknown length would otherwise count as
 64 MiB even when it holds one coin.
+
+## Tenants and memory limits
+
+Two stalled uploads of one hosted wallet held the whole queue, and a limit of 256 MiB killed a daemon that received 100,000 coins.
+A tenant now waits in a queue of its own for half of the budget, which is a quarter of the memory limit. Spooling uploads to disk
+would free the queue from slow clients, but would store spend tokens in the clear. Two stalled tenants can still fill it for 10 s.
+
+Largest live heap in MB for 100,000 coins, with `GOGC=15`, one run each:
+
+| Request | Before | After | Change |
+|---|---|---|---|
+| Receive, as text | 243 | 143 | Offers share the payment's memory, and a compaction holds one row at a time; measured together. |
+| Send | 171 | 106 | The response bypasses encoding/json. |
+| Preview, as JSON | 168 | 207 | The payment is parsed inside the JSON decoder, whose buffer is then still live: a wrong guess. Decoding later dropped a copy of 54 MB. |
+| Rotate; check | 76; 37 | 79; 37 | None. They now reserve memory too. |
+
+While one tenant ran 200 concurrent checks of 20,000 coins, the daemon reached 1,035 MB and answered none in 8 s; now it
+reaches 369 MB and answers 10. Another tenant's median rotation took 28 ms before and 45 ms now, against 21 to 25 ms when
+quiet, so the checks had cost memory and not latency, and no scheduler was built.
+
+The goroutines that grew in a soak were bounded: two for each server's TCP connection, of which one outlived it (15, then 65,
+then 40 when idle).

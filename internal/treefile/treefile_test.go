@@ -254,3 +254,16 @@ func TestPagesAreReusedOnlyAfterTheirLastReader(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestNoPageUnderADamagedBranchIsReused(t *testing.T) {
+	fileSystem, file := createFile(t)
+	requireSuccess(t, file.Update(func(rows *Transaction) error { return changeRows(rows, model{}, rand.New(rand.NewPCG(3, 0)), 100, 0) }))
+	content := readContent(t, fileSystem)
+	content[file.current.root.entries[0].storedChild.page*PageSize] ^= 1
+	requireSuccess(t, vfs.WriteFile(fileSystem, testPath, content))
+	requireSuccess(t, openFile(t, fileSystem).Update(func(rows *Transaction) error { return rows.Put([]byte("z"), nil) }))
+	nodes := content[metaPageCount*PageSize : file.current.RootPage*PageSize]
+	if file.current.Height < 2 || !bytes.Contains(readContent(t, fileSystem), nodes) {
+		t.Errorf("a commit overwrote earlier pages of a tree of height %d, expected only new pages", file.current.Height)
+	}
+}
