@@ -48,6 +48,8 @@ var (
 	ErrNotOwned = client.ErrNotOwned
 	// ErrNotFound means that the history has no such operation or payment.
 	ErrNotFound = errors.New("not found")
+	// ErrBusy means that the wallet, or its [Host], has too many unfinished payments. Repeat the call later.
+	ErrBusy = client.ErrBusy
 	// ErrKeyReused means that the idempotency key belongs to a different request.
 	ErrKeyReused = errors.New("idempotency key reused")
 )

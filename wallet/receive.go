@@ -23,7 +23,7 @@ type ReceiveRequest struct {
 // are new money, so check the result's Err before delivering goods. Each coin of
 // a payment is credited to one operation, however often it is presented, and to one copy of the
 // wallet, unless it was copied while this receive was pending. The errors to expect are
-// [ErrOtherFleet], and [ErrPending] while a different payment of one of the coins is pending.
+// [ErrOtherFleet], [ErrBusy], and [ErrPending] while a different payment of one of the coins is pending.
 func (w *Wallet) Receive(ctx context.Context, request ReceiveRequest) (TransferResult, error) {
 	if request.Payment == nil || request.Payment.body == nil {
 		return TransferResult{}, fmt.Errorf("receive: %w: no payment", ErrInvalidRequest)

@@ -32,10 +32,15 @@ type SendResult struct {
 // Send marks coins as sent, durably, and returns their payment. It asks no
 // server. The coins stay in the wallet, and are repaired, until it sees them
 // claimed or [Wallet.Cancel] takes them back. The errors to expect are
-// [ErrInsufficientCoins], [ErrNotOwned] and [ErrTooLarge].
+// [ErrInsufficientCoins], [ErrNotOwned], [ErrTooLarge] and [ErrBusy].
 //
 // During an unfinished restore it first asks the servers which coins are spent, and may return [ErrNoQuorum].
 func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, error) {
+	complete, err := w.admitSend(request.Count + len(request.Coins))
+	if err != nil {
+		return SendResult{}, err
+	}
+	defer complete()
 	ids := convertIDs(request.Coins)
 	identity := requestIdentity{kind: walletstore.KindSend, key: request.IdempotencyKey, parameters: fmt.Append(nil, request.Count, ids)}
 	return runChange(ctx, w, identity, func(c change) (SendResult, error) {

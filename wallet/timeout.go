@@ -42,5 +42,5 @@ func awaitResult[Result any](ctx context.Context, coinCount int, start startFunc
 			err = ctx.Err()
 		}
 	}
-	return result, convertError(err)
+	return result, delayRefusal(convertError(err))
 }

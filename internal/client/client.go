@@ -28,12 +28,20 @@ type Client struct {
 	transfers transfer.Manager
 }
 
+// stopper implements engine.Stopper.
+type stopper Client
+
+func (s *stopper) Stop() {
+	s.repairs.Stop()
+	s.transfers.ReleaseLimiter()
+}
+
 // New returns a Client in the state that entries describe. It sends nothing.
 func New(config Config, entries iter.Seq[Entry]) *Client {
 	c := &Client{}
 	c.engine.Lock()
 	defer c.engine.Unlock()
-	c.engine.Init(config, &c.repairs)
+	c.engine.Init(config, (*stopper)(c))
 	c.rpc.Init(&c.engine, &c.repairs)
 	c.repairs.Init(&c.rpc, &c.transfers)
 	c.transfers.Init(&c.rpc, &c.repairs)
@@ -89,7 +97,7 @@ func (c *Client) Send(ids []coin.ID, count int, reference uint64, done func([]Of
 }
 
 // Receive stores the intent to take each offer, then transfers the coins. done
-// receives one result per offer, in the same order. ErrInvalidOffer stores nothing.
+// receives one result per offer, in the same order. ErrInvalidOffer and ErrBusy store nothing.
 func (c *Client) Receive(offers []Offer, reference uint64, timeout time.Duration, done func([]TransferResult, error)) Cancel {
 	c.engine.Lock()
 	defer c.engine.Unlock()
@@ -98,7 +106,7 @@ func (c *Client) Receive(offers []Offer, reference uint64, timeout time.Duration
 
 // Rotate transfers owned or sent coins to this wallet, which replaces their ANs,
 // voids their unclaimed payments and clears abandoned votes. done receives one
-// result per element of ids. ErrNotOwned stores nothing.
+// result per element of ids. ErrNotOwned and ErrBusy store nothing.
 func (c *Client) Rotate(ids []coin.ID, reference uint64, timeout time.Duration, done func([]TransferResult, error)) Cancel {
 	c.engine.Lock()
 	defer c.engine.Unlock()

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 
+	"example.com/lodestone/internal/client/admission"
 	"example.com/lodestone/internal/client/check"
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/ledger"
@@ -14,6 +15,7 @@ import (
 // Errors of operations.
 var (
 	ErrClosed            = errors.New("wallet is closed")
+	ErrBusy              = admission.ErrBusy
 	ErrNoQuorum          = restore.ErrNoQuorum
 	ErrInsufficientCoins = ledger.ErrInsufficientCoins
 	ErrNotOwned          = ledger.ErrNotOwned

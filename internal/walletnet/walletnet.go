@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/admission"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/transport"
@@ -21,6 +22,9 @@ const maxSocketCount = 4
 
 // Connection implements client.Host, except for Append, for any number of wallets.
 type Connection struct {
+	// Limiter bounds the work of all wallets of the Connection.
+	Limiter admission.Limiter
+
 	fleet     *client.Fleet
 	isShared  bool
 	handle    func(wire.Envelope)
@@ -68,7 +72,7 @@ func (c *Connection) SetAddresses(addresses []string) error {
 
 // BuildConfig returns the configuration, without Host and Observer, of a new run of the wallet with id and seed.
 func (c *Connection) BuildConfig(id uint32, seed coin.Seed) client.Config {
-	return client.Config{Fleet: c.fleet, Seed: seed, ID: id, GetSlowStreams: c.getSlowStreams, DisablePollSpread: !c.isShared}
+	return client.Config{Fleet: c.fleet, Seed: seed, ID: id, GetSlowStreams: c.getSlowStreams, Limiter: &c.Limiter, DisablePollSpread: !c.isShared}
 }
 
 func (c *Connection) getSlowStreams() quorum.Set { return c.GetTransport().GetSlowStreams() }

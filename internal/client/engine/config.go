@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"example.com/lodestone/internal/client/admission"
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
@@ -56,6 +57,8 @@ type Config struct {
 	// GetSlowStreams, if not nil, returns the servers whose silence a slow TCP transfer explains.
 	// While it does, no request to them is retransmitted and no operation times out. It must not block.
 	GetSlowStreams func() quorum.Set
+	// Limiter, which may be nil, bounds the work of all Clients that share it.
+	Limiter *admission.Limiter
 	// Observer may be nil.
 	Observer Observer
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestone/internal/client/admission"
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/lazymap"
 	"example.com/lodestone/internal/client/ledger"
@@ -25,6 +26,8 @@ type Manager struct {
 	// deliveringCount is the number of running transfers; idleWaiters wait for it to reach 0.
 	deliveringCount int
 	idleWaiters     []*engine.Operation
+	// backlogCost is the wallet's part of the Limiter's backlog.
+	backlogCost int
 }
 
 // intent is a stored transfer to this wallet, with those that drive and await it.
@@ -33,6 +36,8 @@ type intent struct {
 	// transfer is nil until planTransfers.
 	transfer *transfer
 	waiters  []waiter
+	// cost is that of the call that stored the intent, if this is its last coin. It outlasts the call's timeout.
+	cost int
 }
 
 // Init prepares m.
@@ -102,8 +107,11 @@ func (m *Manager) driveIntents(o *outcomeOperation, entries []ledger.Entry) {
 	var transfers []*transfer
 	start := func() { m.queue.submit(transfers) }
 	if len(newEntries) > 0 {
-		m.assignMemos(newEntries)
-		m.engine.Commit(newEntries, start)
+		if err := m.storeIntents(newEntries, start); err != nil {
+			o.results = nil
+			o.End(err)
+			return
+		}
 	}
 
 	var undriven []*intent
@@ -128,6 +136,19 @@ func (m *Manager) driveIntents(o *outcomeOperation, entries []ledger.Entry) {
 	if o.pendingCount == 0 {
 		o.End(nil)
 	}
+}
+
+// storeIntents stores entries, unless the backlog is full, and calls then once they are synced.
+func (m *Manager) storeIntents(entries []ledger.Entry, then func()) error {
+	cost, err := m.admit(len(entries), admission.TransferLimit)
+	if err != nil {
+		return err
+	}
+	last := entries[len(entries)-1].Version
+	m.assignMemos(entries)
+	m.engine.Commit(entries, then)
+	m.trackIntent(m.engine.Ledger.FindIntent(last)).cost = cost
+	return nil
 }
 
 // assignMemos gives each intent a memo with the seed's label and a new random nonce.

@@ -15,6 +15,8 @@ const (
 	MinPaymentWindow = 2
 	maxPaymentWindow = 64
 	SlotInterval     = 4 * time.Millisecond
+	// The wallets of one admission.Limiter share a window of SharedWindowFactor times that size.
+	SharedWindowFactor = 256
 )
 
 // queue limits the payments that are undecided and in their first pass.
@@ -23,14 +25,20 @@ const (
 type queue struct {
 	activeCount int
 	waiting     fifo.Queue[*transfer]
+	// awaitsSlot means that the oldest waiting transfer waits for the shared window.
+	awaitsSlot bool
 	// stalled holds the transfers that have timed out without a quorum of replies.
 	stalled []*transfer
+}
+
+func computePathWindow(minRoundTrip time.Duration) int {
+	return min(MinPaymentWindow+int(minRoundTrip/SlotInterval), maxPaymentWindow)
 }
 
 // getWindow returns the limit for starting the oldest waiting transfer. One that
 // can absorb no further payment gains nothing by waiting, and has a larger limit.
 func (q *queue) getWindow(minRoundTrip time.Duration) int {
-	window := min(MinPaymentWindow+int(minRoundTrip/SlotInterval), maxPaymentWindow)
+	window := computePathWindow(minRoundTrip)
 	if q.waiting.Len() > 1 {
 		return max(window, MaxWindow)
 	}
@@ -50,13 +58,39 @@ func (q *queue) submit(transfers []*transfer) {
 	q.startWaiting()
 }
 
+// startWaiting starts transfers while both the wallet's window and the shared one have room.
 func (q *queue) startWaiting() {
-	for q.waiting.Len() > 0 && q.activeCount < q.getWindow((*q.waiting.At(0)).manager.rpc.GetMinRoundTrip()) {
-		t := q.waiting.Pop()
-		t.isInWindow = true
-		q.activeCount++
-		t.start()
+	for q.waiting.Len() > 0 && !q.awaitsSlot {
+		m := (*q.waiting.At(0)).manager
+		minRoundTrip := m.rpc.GetMinRoundTrip()
+		if q.activeCount >= q.getWindow(minRoundTrip) {
+			return
+		}
+		onAcquired := func() { m.engine.Config.Host.AfterFunc(0, m.handleSlot) }
+		if q.awaitsSlot = !m.engine.Config.Limiter.AcquireSlot(SharedWindowFactor*computePathWindow(minRoundTrip), onAcquired); !q.awaitsSlot {
+			q.startOldest()
+		}
 	}
+}
+
+// handleSlot uses a slot of the shared window that another transfer has released. The caller does not hold the lock.
+func (m *Manager) handleSlot() {
+	m.engine.Lock()
+	defer m.engine.Unlock()
+	if m.engine.GetCloseError() != nil {
+		m.engine.Config.Limiter.ReleaseSlot()
+		return
+	}
+	m.queue.awaitsSlot = false
+	m.queue.startOldest()
+	m.queue.startWaiting()
+}
+
+func (q *queue) startOldest() {
+	t := q.waiting.Pop()
+	t.isInWindow = true
+	q.activeCount++
+	t.start()
 }
 
 // release takes t out of the window, if it is there.
@@ -64,6 +98,7 @@ func (q *queue) release(t *transfer) {
 	if t.isInWindow {
 		t.isInWindow = false
 		q.activeCount--
+		t.manager.engine.Config.Limiter.ReleaseSlot()
 		q.startWaiting()
 	}
 }

@@ -218,6 +218,7 @@ func (t *transfer) handleReply(pass *rpc.Exchange, k *rpc.Call, reply *wire.Repl
 		t.undecidedCount, t.decidedAt = t.undecidedCount-len(decided), m.engine.Now()
 		m.engine.Commit(entries, func() {
 			for _, d := range decided {
+				m.complete(d.intent.cost)
 				reportOutcome(d.intent, d.outcome)
 			}
 		})
@@ -303,8 +304,12 @@ func (t *transfer) finish() {
 	m := t.manager
 	t.pass.Close()
 	t.previousPass.Close()
-	for _, pending := range t.intents {
+	for index, pending := range t.intents {
 		lazymap.Delete(&m.intents, pending.entry)
+		// An outcome stays in the backlog until it is synced.
+		if t.items == nil || t.items[index].outcome == OutcomePending {
+			m.complete(pending.cost)
+		}
 	}
 	t.clearStalled()
 	t.releaseSavedCoins(t.passCount)

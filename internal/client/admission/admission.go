@@ -1,0 +1,95 @@
+// Package admission bounds the work of the wallets that share a process. Its [Limiter] refuses
+// new payments beyond a fixed backlog, and lets only a window of transfers send at once.
+package admission
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"example.com/lodestone/internal/fifo"
+)
+
+// ErrBusy means that a call was refused, and changed nothing, because the backlog is full.
+var ErrBusy = errors.New("busy")
+
+var errBacklogFull = fmt.Errorf("%w: the limit of unfinished payments is reached; nothing was changed, repeat the request later", ErrBusy)
+
+// Limit is a bound on the total cost of the backlog.
+type Limit int
+
+// A send is refused first, because it starts a payment and a transfer finishes one.
+const (
+	SendLimit     Limit = 4096
+	TransferLimit Limit = 6144
+)
+
+// ComputeCost returns the share of the backlog that a call on coinCount coins takes.
+// It is bounded, because a large call runs only a few transfers at once.
+func ComputeCost(coinCount int) int {
+	const coinsPerUnit, maxCost = 8, 32
+	return min(1+coinCount/coinsPerUnit, maxCost)
+}
+
+// Limiter is safe for concurrent use. The zero value is empty, and a nil Limiter limits nothing.
+type Limiter struct {
+	mutex       sync.Mutex
+	backlogCost int
+	slotCount   int
+	// waiters receive the slots that are released, in order.
+	waiters fifo.Queue[func()]
+}
+
+// Admit adds cost to the backlog, or returns an error that wraps ErrBusy if the sum would exceed limit.
+func (l *Limiter) Admit(cost int, limit Limit) error {
+	if l == nil {
+		return nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.backlogCost+cost > int(limit) {
+		return errBacklogFull
+	}
+	l.backlogCost += cost
+	return nil
+}
+
+// Complete removes the cost of admitted work from the backlog.
+func (l *Limiter) Complete(cost int) {
+	if l == nil || cost == 0 {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.backlogCost -= cost
+}
+
+// AcquireSlot takes a slot and returns true if fewer than window are taken. Otherwise a later
+// ReleaseSlot passes its slot to the caller by calling onAcquired, which must not block.
+func (l *Limiter) AcquireSlot(window int, onAcquired func()) bool {
+	if l == nil {
+		return true
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.slotCount >= window {
+		l.waiters.Push(onAcquired)
+		return false
+	}
+	l.slotCount++
+	return true
+}
+
+// ReleaseSlot frees a slot, or passes it to the oldest waiter.
+func (l *Limiter) ReleaseSlot() {
+	if l == nil {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.waiters.Len() > 0 {
+		l.waiters.Pop()()
+	} else {
+		l.slotCount--
+	}
+}

@@ -1,0 +1,28 @@
+package transfer
+
+import "example.com/lodestone/internal/client/admission"
+
+// admit adds a call on coinCount coins to the backlog. It returns the cost for complete, or 0 and the refusal.
+func (m *Manager) admit(coinCount int, limit admission.Limit) (int, error) {
+	cost := admission.ComputeCost(coinCount)
+	if err := m.engine.Config.Limiter.Admit(cost, limit); err != nil {
+		return 0, err
+	}
+	m.backlogCost += cost
+	return cost, nil
+}
+
+// complete removes cost from the backlog, unless ReleaseLimiter has done so.
+func (m *Manager) complete(cost int) {
+	cost = min(cost, m.backlogCost)
+	m.backlogCost -= cost
+	m.engine.Config.Limiter.Complete(cost)
+}
+
+// ReleaseLimiter leaves the backlog and the slots of a wallet that has closed to the others.
+func (m *Manager) ReleaseLimiter() {
+	m.complete(m.backlogCost)
+	for ; m.queue.activeCount > 0; m.queue.activeCount-- {
+		m.engine.Config.Limiter.ReleaseSlot()
+	}
+}
