@@ -43,7 +43,7 @@ func New(config Config, entries iter.Seq[Entry]) *Client {
 	defer c.engine.Unlock()
 	c.engine.Init(config, (*stopper)(c))
 	c.rpc.Init(&c.engine, &c.repairs)
-	c.repairs.Init(&c.rpc, &c.transfers)
+	c.repairs.Init(&c.rpc)
 	c.transfers.Init(&c.rpc, &c.repairs)
 	if entries != nil {
 		for entry := range entries {

@@ -50,7 +50,7 @@ func TestPaymentsInOneTransferHaveIndependentOutcomes(t *testing.T) {
 		t.Fatalf("a transfer of %d coins had outcomes %v, expected 4 coins and %v", maxCoinCount, outcomes, expected)
 	}
 	delete(reports, undecidedCoin)
-	f.runFor(2 * transfer.MaxPassDelay)
+	f.runFor(2 * transfer.MaxRetryInterval)
 	f.requireOwnedCount(1 + fakeWindow + 2)
 }
 

@@ -42,7 +42,7 @@ func TestPaymentsBeyondTheWindowShareTransfers(t *testing.T) {
 func TestFullTransfersExceedTheWindowOfANearbyWallet(t *testing.T) {
 	const fullCount = transfer.MaxWindow - transfer.MinPaymentWindow
 	f := startFakeFleet(t, 1)
-	f.client.rpc.AddRoundTrip(time.Millisecond, f.now)
+	f.client.rpc.AddRoundTrip(time.Millisecond)
 	f.receiveBurst(transfer.MinPaymentWindow + (fullCount+2)*transfer.MaxCoins)
 	f.runFor(fakeRoundTrip)
 	f.requireOwnedCount(1 + transfer.MinPaymentWindow + fullCount*transfer.MaxCoins)

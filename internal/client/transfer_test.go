@@ -14,11 +14,11 @@ import (
 
 func TestPaymentResumesSoonAfterAnOutage(t *testing.T) {
 	// A pass can end with its longest timeout and the next start after the longest backoff, each with 50% jitter.
-	const maxDelay = (transfer.MaxBallotTimeout+transfer.MaxPassDelay)*3/2 + fakeRoundTrip
+	const maxDelay = 2*transfer.MaxRetryInterval*3/2 + fakeRoundTrip
 	for outage := time.Second; outage < time.Minute; outage += time.Second {
 		f := startFakeFleet(t, 1)
 		f.runFor(6 * time.Second) // The next sample then replaces the estimate.
-		f.client.rpc.AddRoundTrip(750*time.Millisecond, f.now)
+		f.client.rpc.AddRoundTrip(750 * time.Millisecond)
 		f.editReply = func(coin.ServerIndex, *wire.Request, *wire.Reply) bool { return false }
 		f.receiveCoin(firstReceivedCoin)
 		f.runFor(outage)

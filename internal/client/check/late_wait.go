@@ -55,14 +55,14 @@ type lateWait struct {
 func (w *lateWait) start(grace time.Duration) {
 	e := w.batch.Caller.Engine
 	if w.budget == nil || w.budget.getRemaining(e.Now()+grace) == 0 {
-		w.batch.EndWithin(grace)
+		w.batch.EndAfter(grace)
 		return
 	}
 	// The wait ends the retransmissions. Their backoff is limited, so that it has room for several.
 	w.batch.MaxSendCount, w.batch.MaxTimeout = math.MaxInt, 2*w.batch.Timeout
 	w.timer = e.StartTimer(grace, func() {
 		w.startedAt = e.Now()
-		w.batch.EndWithin(w.budget.getRemaining(w.startedAt))
+		w.batch.EndAfter(w.budget.getRemaining(w.startedAt))
 		w.pollServing()
 	})
 }

@@ -13,14 +13,6 @@ import (
 	"example.com/lodestone/internal/protocol/replica"
 )
 
-// Transfers is what the subscriber needs of the wallet's payments.
-type Transfers interface {
-	// IsStalled reports whether a transfer has timed out without a quorum of replies.
-	IsStalled() bool
-	// ResumeStalled starts the next pass of each such transfer now, because a quorum serves.
-	ResumeStalled()
-}
-
 // Manager keeps a wallet's coins passing on every server. Its methods run under the Engine's lock.
 type Manager struct {
 	subscriber subscriber
@@ -30,10 +22,10 @@ type Manager struct {
 }
 
 // Init prepares m, which sends nothing before Start or Repair.
-func (m *Manager) Init(caller *rpc.Caller, transfers Transfers) {
+func (m *Manager) Init(caller *rpc.Caller) {
 	m.verifier = verifier{rpc: caller}
 	m.scheduler = scheduler{rpc: caller, verifier: &m.verifier, requester: m}
-	m.subscriber = subscriber{rpc: caller, scheduler: &m.scheduler, monitor: monitor{verifier: &m.verifier}, transfers: transfers}
+	m.subscriber = subscriber{rpc: caller, scheduler: &m.scheduler, monitor: monitor{verifier: &m.verifier}}
 }
 
 // updateRunning runs the components while Start or a Repair needs them.
@@ -107,9 +99,6 @@ func (m *Manager) StoreStatuses(statuses []check.CoinStatus, then func()) {
 
 // ScheduleClaimCheck checks soon whether the sent coins were claimed.
 func (m *Manager) ScheduleClaimCheck() { m.subscriber.monitor.scheduleClaimCheck(0) }
-
-// UpdateSubscriptions polls if a server lacks something that decides the wallet's grants.
-func (m *Manager) UpdateSubscriptions() { m.subscriber.update() }
 
 // HasSubscription reports whether a ballot to server can extend a subscription.
 func (m *Manager) HasSubscription(server coin.ServerIndex) bool {

@@ -57,16 +57,14 @@ type subscriber struct {
 	rpc       *rpc.Caller
 	scheduler *scheduler
 	monitor   monitor
-	transfers Transfers
 
 	id, sequence  uint32
 	subscriptions [SubscriptionCount]subscription
 	// pollTimer is pending whenever the subscriber runs.
 	pollTimer *engine.Timer
 	pollAt    time.Duration
-	// reportedPending and isStallReported are what the servers take the wallet to await.
+	// reportedPending is what the servers take the wallet to await.
 	reportedPending quorum.Set
-	isStallReported bool
 	// grantTimeoutCount counts the polls since the last grant.
 	grantTimeoutCount uint8
 	// isPollRequested means that a restarted server asked for the latest poll.
@@ -76,7 +74,7 @@ type subscriber struct {
 // start sends the first poll after delay, unless the subscriber runs.
 func (s *subscriber) start(delay time.Duration) {
 	if !s.pollTimer.IsPending() {
-		*s = subscriber{rpc: s.rpc, scheduler: s.scheduler, monitor: s.monitor, transfers: s.transfers, id: uint32(s.rpc.Engine.Jitter.Uint64())}
+		*s = subscriber{rpc: s.rpc, scheduler: s.scheduler, monitor: s.monitor, id: uint32(s.rpc.Engine.Jitter.Uint64())}
 		s.schedulePoll(delay)
 	}
 }
@@ -107,7 +105,7 @@ func (s *subscriber) getAwaited() quorum.Set { return s.scheduler.findTargets(st
 
 // isOutdated reports whether a server lacks something that decides the wallet's grants.
 func (s *subscriber) isOutdated() bool {
-	return s.getAwaited()&^s.reportedPending != 0 || s.transfers.IsStalled() && !s.isStallReported ||
+	return s.getAwaited()&^s.reportedPending != 0 ||
 		s.rpc.Engine.Ledger.GetNewestStamps().Vote > min(s.subscriptions[0].coveredStamp, s.subscriptions[1].coveredStamp)
 }
 
@@ -132,9 +130,9 @@ func (s *subscriber) poll(isPeriodic bool) {
 	hasNews = s.choosePollServer(primary, backup) || hasNews
 	hasNews = s.choosePollServer(backup, primary) || hasNews
 	s.sequence++
-	s.reportedPending, s.isStallReported = s.getAwaited(), s.transfers.IsStalled()
+	s.reportedPending = s.getAwaited()
 	poll := wire.Poll{
-		Subscriber: s.id, Sequence: s.sequence, Partner: backup.server, IsStalled: s.isStallReported,
+		Subscriber: s.id, Sequence: s.sequence, Partner: backup.server,
 		IsLarge: s.rpc.Engine.Ledger.CountHoldings() > wire.MaxSmallRepairCoins, Pending: s.reportedPending, Busy: s.scheduler.findTargets(stateRunning),
 		Handled: s.rpc.Engine.Ledger.ListHandled(), Stamps: s.rpc.Engine.Ledger.GetNewestStamps(),
 	}
@@ -226,8 +224,6 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		s.handlePollRequest(k.Server, notice)
 		return
 	}
-	// A poll that was delayed may have missed the return of a quorum.
-	hasQuorumReturned := isAnswer && (sub.failureCount > 0 || len(notice.Recoveries) > 0) && notice.Serving.Len() >= s.rpc.Engine.Size.Quorum()
 	if isAnswer {
 		sub.isConfirmed, sub.failureCount = true, 0
 		sub.retryTimer.Stop()
@@ -250,10 +246,6 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 	if !isComplete {
 		s.poll(false)
 		return
-	}
-	if hasQuorumReturned || len(notice.Grants) > 0 {
-		s.isStallReported = false
-		s.transfers.ResumeStalled()
 	}
 	for _, grant := range notice.Grants {
 		s.grantTimeoutCount, s.reportedPending = 0, s.reportedPending.Without(grant.Target)
@@ -287,8 +279,6 @@ func (s *subscriber) handlePollRequest(server coin.ServerIndex, notice *wire.Not
 	}
 	if latest := s.subscriptions[0].current; !s.isPollRequested || s.rpc.Engine.Now()-latest.SentAt > s.rpc.GetTimeout() {
 		s.rpc.Serving = notice.Serving & s.rpc.Engine.Size.All()
-		s.isStallReported = false
-		s.transfers.ResumeStalled()
 		s.scheduler.probeRelays()
 		s.poll(false)
 		s.isPollRequested = true

@@ -14,9 +14,8 @@ import (
 const (
 	// initialTimeout stands in for the round trip's timeout before the first reply.
 	initialTimeout = 200 * time.Millisecond
-	// roundTripTTL is the age after which a sample replaces the estimate, as a much shorter one does. An idle wallet
-	// has few samples, and would otherwise remember an overload for minutes.
-	roundTripTTL = 5 * time.Second
+	// maxQueueing limits what late replies, as from paused servers, add to a timeout. The doubling of timeouts covers longer queues.
+	maxQueueing = 600 * time.Millisecond
 )
 
 // Path says how calls travel. The zero path is one datagram to each server. The Host falls back to TCP where UDP is blocked.
@@ -30,31 +29,24 @@ type Path struct {
 // roundTrip estimates the time to a direct reply.
 type roundTrip struct {
 	estimator rtt.Estimator
-	sampledAt time.Duration
 	// minimum is the lowest latency of any reply, or 0 before the first.
 	minimum time.Duration
 }
 
-func (r *roundTrip) addSample(sample, now time.Duration) {
-	if now-r.sampledAt > roundTripTTL || sample < r.estimator.GetSmoothed()/4 {
+// AddRoundTrip adds the latency of a direct reply to the estimates. A much shorter one replaces
+// them, because an idle wallet has few samples, and would otherwise remember an overload for minutes.
+func (c *Caller) AddRoundTrip(sample time.Duration) {
+	r := &c.roundTrip
+	if sample < r.estimator.GetSmoothed()/4 {
 		r.estimator = rtt.Estimator{}
 	}
 	r.estimator.AddSample(sample)
-	r.sampledAt, r.minimum = now, min(cmp.Or(r.minimum, math.MaxInt64), max(sample, 1))
+	r.minimum = min(cmp.Or(r.minimum, math.MaxInt64), max(sample, 1))
 }
 
-// AddRoundTrip adds the latency of a direct reply that arrived at now to the estimates.
-func (c *Caller) AddRoundTrip(sample, now time.Duration) { c.roundTrip.addSample(sample, now) }
-
 // GetTimeout returns the time after which a direct reply is late, without the server's work.
-// An estimate older than roundTripTTL describes a queue that has drained, and counts only up to initialTimeout beyond the path's delay.
 func (c *Caller) GetTimeout() time.Duration {
-	r := &c.roundTrip
-	timeout := r.estimator.GetTimeout(initialTimeout)
-	if limit := 2*r.minimum + initialTimeout; timeout > limit && c.Engine.Now()-r.sampledAt > roundTripTTL {
-		return limit
-	}
-	return timeout
+	return min(c.roundTrip.estimator.GetTimeout(initialTimeout), 2*c.roundTrip.minimum+maxQueueing)
 }
 
 // GetRoundTrip returns the smoothed time to a direct reply.
@@ -65,8 +57,8 @@ func (c *Caller) GetMinRoundTrip() time.Duration { return c.roundTrip.minimum }
 
 // measureRoundTrip learns from the first reply to k, unless that may answer a retransmission or has waited in a relay or a slow stream.
 func (c *Caller) measureRoundTrip(k *Call) {
-	if now := c.Engine.Now(); k.sendCount == 1 && !k.via.UseRelay && !k.isOnStream(c.Engine.GetSlowStreams()) {
-		c.AddRoundTrip(now-k.SentAt, now)
+	if k.sendCount == 1 && !k.via.UseRelay && !k.isOnStream(c.Engine.GetSlowStreams()) {
+		c.AddRoundTrip(c.Engine.Now() - k.SentAt)
 	}
 }
 
@@ -77,6 +69,9 @@ func (k *Call) isOnStream(servers quorum.Set) bool {
 	}
 	return k.via.UseStream && servers.Has(k.Server)
 }
+
+// IsFirstDatagram reports whether k was sent once, as a datagram straight to its server.
+func (k *Call) IsFirstDatagram() bool { return k.sendCount == 1 && k.via == Path{} }
 
 // needsStream reports whether the request or its reply may not travel as a datagram.
 func (k *Call) needsStream() bool {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/client/repair"
 	"example.com/lodestone/internal/fifo"
 )
 
@@ -19,7 +18,7 @@ const (
 	SharedWindowFactor = 256
 )
 
-// queue limits the payments that are undecided and in their first pass.
+// queue limits the payments that are undecided and in their first pass, or stalled.
 // Those that arrive meanwhile wait and share one transfer, so that a busy
 // merchant's requests grow in size, not in number. The zero value is empty.
 type queue struct {
@@ -27,8 +26,6 @@ type queue struct {
 	waiting     fifo.Queue[*transfer]
 	// awaitsSlot means that the oldest waiting transfer waits for the shared window.
 	awaitsSlot bool
-	// stalled holds the transfers that have timed out without a quorum of replies.
-	stalled []*transfer
 }
 
 func computePathWindow(minRoundTrip time.Duration) int {
@@ -55,6 +52,12 @@ func (q *queue) submit(transfers []*transfer) {
 	if count := q.waiting.Len(); count == 0 || !(*q.waiting.At(count - 1)).absorb(transfers[0]) {
 		q.waiting.Push(transfers[0])
 	}
+	q.startWaiting()
+}
+
+// resubmit queues the next pass of t, which is stalled.
+func (q *queue) resubmit(t *transfer) {
+	q.waiting.Push(t)
 	q.startWaiting()
 }
 
@@ -90,7 +93,11 @@ func (q *queue) startOldest() {
 	t := q.waiting.Pop()
 	t.isInWindow = true
 	q.activeCount++
-	t.start()
+	if t.pass == nil {
+		t.start()
+	} else {
+		t.runPass()
+	}
 }
 
 // release takes t out of the window, if it is there.
@@ -103,11 +110,11 @@ func (q *queue) release(t *transfer) {
 	}
 }
 
-// absorb moves the intents of other to t, unless t would be too large or name a
-// coin twice. Neither may have started.
+// absorb moves the intents of other to t, unless t has started, or would be too large
+// or name a coin twice. other must not have started.
 func (t *transfer) absorb(other *transfer) bool {
 	compareCoins := func(a, b *intent) int { return cmp.Compare(a.entry.Version.Coin, b.entry.Version.Coin) }
-	if len(t.intents)+len(other.intents) > MaxCoins || slices.ContainsFunc(other.intents, func(pending *intent) bool {
+	if t.pass != nil || len(t.intents)+len(other.intents) > MaxCoins || slices.ContainsFunc(other.intents, func(pending *intent) bool {
 		_, isFound := slices.BinarySearchFunc(t.intents, pending, compareCoins)
 		return isFound
 	}) {
@@ -119,39 +126,6 @@ func (t *transfer) absorb(other *transfer) bool {
 	}
 	return true
 }
-
-// markStalled makes the subscriptions report that t waits for a quorum.
-func (t *transfer) markStalled() {
-	if m := t.manager; !t.isStalled {
-		t.isStalled, m.queue.stalled = true, append(m.queue.stalled, t)
-		if t.passAnswered.Len() >= repair.SubscriptionCount {
-			m.rpc.Serving = t.passAnswered
-		}
-		m.repairs.UpdateSubscriptions()
-	}
-}
-
-func (t *transfer) clearStalled() {
-	if q := &t.manager.queue; t.isStalled {
-		t.isStalled, q.stalled = false, slices.DeleteFunc(q.stalled, func(other *transfer) bool { return other == t })
-	}
-}
-
-// ResumeStalled starts the next pass of each stalled transfer now, because a quorum serves.
-func (m *Manager) ResumeStalled() {
-	stalled := m.queue.stalled
-	m.queue.stalled = nil
-	for _, t := range stalled {
-		t.isStalled = false
-		t.backoffTimer.Stop()
-		t.pass.Abandon()
-		m.queue.release(t)
-		t.runPass()
-	}
-}
-
-// IsStalled reports whether a transfer has timed out without a quorum of replies.
-func (m *Manager) IsStalled() bool { return len(m.queue.stalled) > 0 }
 
 // CountActive returns the number of transfers in the payment window.
 func (m *Manager) CountActive() int { return m.queue.activeCount }

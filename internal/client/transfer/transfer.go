@@ -19,25 +19,10 @@ const (
 	datagramLargeBallots = 5
 	// maxDatagramsPerServer is how many datagrams a pass sends to one server before it uses TCP.
 	maxDatagramsPerServer = 4
-
-	// minFastQuorumWait is how long a pass with a quorum of replies waits for a fast quorum.
-	minFastQuorumWait = 25 * time.Millisecond
-	// firstPassTimeout is added to the first pass's timeout. A lost ballot rarely
-	// delays a save, and an early retransmission doubles the load of a busy fleet.
-	firstPassTimeout = 300 * time.Millisecond
-	// MaxBallotTimeout limits the doubling of a pass's timeout, so that payments resume soon after an outage.
-	MaxBallotTimeout = 1500 * time.Millisecond
-	// maxBallotQueueing keeps the first timeout near MaxBallotTimeout, even if a reply was delayed by a partition.
-	maxBallotQueueing = 800 * time.Millisecond
-	minPassDelay      = 10 * time.Millisecond
-	MaxPassDelay      = time.Second
 )
 
-// transfer drives some intents to their outcomes in passes. A pass sends each
-// server the ballots it needs. The first pass is the fast path; later ones also
-// ask the servers to collect each other's attestations, which confirms a
-// certificate or ends a dead round. After the last outcome, one more pass gives
-// the new AN to servers that answered but could not vote.
+// transfer drives some intents to their outcomes in passes. After the last outcome,
+// one more pass gives the new AN to servers that answered but could not vote.
 type transfer struct {
 	manager *Manager
 	intents []*intent
@@ -52,11 +37,13 @@ type transfer struct {
 	undecidedCount int
 	// quorumPassCount counts the passes that a quorum answered. Only those lengthen the waits for a split vote.
 	passCount, quorumPassCount int
-	// pass is the current exchange; previousPass still accepts late replies.
-	pass, previousPass *rpc.Exchange
-	// passAnswered holds the servers that answered the current pass before the last outcome, and answered those that ever did.
-	passAnswered, answered quorum.Set
-	isFinalPass, isStalled bool
+	// lossCount counts the passes since the last that a quorum answered.
+	lossCount int
+	// pass is the current one; previousPass still accepts late replies.
+	pass, previousPass *pass
+	// answered holds the servers that have answered any pass.
+	answered    quorum.Set
+	isFinalPass bool
 	// decidedAt is the time of the latest outcome.
 	decidedAt    time.Duration
 	backoffTimer *engine.Timer
@@ -91,60 +78,8 @@ func (t *transfer) startSuccessor() {
 	}
 }
 
-// skipBackoff starts the next pass now if t is waiting for it.
-func (t *transfer) skipBackoff() {
-	if t.backoffTimer.IsPending() {
-		t.backoffTimer.Stop()
-		t.runPass()
-	}
-}
-
-func (t *transfer) runPass() {
-	m := t.manager
-	t.previousPass.Close()
-	t.isFinalPass = t.undecidedCount == 0
-	resolve := !t.isFinalPass && t.passAnswered.Len() >= m.engine.Size.Quorum()
-	pass := &rpc.Exchange{Caller: m.rpc, OnEnd: t.endPass, MaxTimeout: MaxBallotTimeout, MaxQueueing: maxBallotQueueing}
-	pass.OnReply = func(k *rpc.Call, reply *wire.Reply) { t.handleReply(pass, k, reply) }
-	if t.isFinalPass {
-		pass.MaxSendCount = 1
-	}
-	// The second pass adds no load to the servers that were too slow for the first.
-	servers := m.engine.Size.All()
-	if resolve && t.passCount == 1 {
-		servers = t.answered
-	}
-	for server := range servers.Members() {
-		t.addRequests(pass, server, resolve)
-	}
-	// A retransmission reaches only the silent servers of this pass. Without a quorum,
-	// the next pass must ask those that were recovering or left out.
-	pass.EndsAtTimeout = func() bool {
-		if t.undecidedCount > 0 && t.passAnswered.Len() < m.engine.Size.Quorum() {
-			t.markStalled()
-		}
-		hasOthersToAsk := servers != m.engine.Size.All() || pass.Replied.Len() >= m.engine.Size.Quorum()
-		return t.undecidedCount > 0 && t.passAnswered.Len() < m.engine.Size.Quorum() && hasOthersToAsk
-	}
-	if t.passCount == 0 {
-		pass.Timeout += firstPassTimeout
-	} else if t.isStalled {
-		pass.Timeout = max(pass.Timeout, MaxBallotTimeout)
-	}
-	t.previousPass, t.pass, t.passAnswered = t.pass, pass, 0
-	t.passCount++
-	if pass.CountCalls() == 0 {
-		t.finish()
-		return
-	}
-	if !t.isFinalPass {
-		pass.FastRetransmitCount = max(pass.CountCalls()/3, 1)
-	}
-	pass.Start(rpc.Path{})
-}
-
-// addRequests adds the ballots for server to pass, split into datagrams if they are few.
-func (t *transfer) addRequests(pass *rpc.Exchange, server coin.ServerIndex, resolve bool) {
+// addRequests adds the ballots for server to p, split into datagrams if they are few.
+func (t *transfer) addRequests(p *pass, server coin.ServerIndex, resolve bool) {
 	var versions []coin.Version
 	var ballots []wire.Ballot
 	requestSize, needsNoBallot := datagramBallots, true
@@ -167,7 +102,7 @@ func (t *transfer) addRequests(pass *rpc.Exchange, server coin.ServerIndex, reso
 		requestSize = len(ballots)
 		// Only the confirmation is missing, and a check asks for it in a few bytes for each coin instead of 120.
 		if resolve && t.passCount == 1 && needsNoBallot {
-			pass.Add(server, &wire.Request{Op: wire.OpCheck, Resolve: true, Coins: versions})
+			p.Add(server, &wire.Request{Op: wire.OpCheck, Resolve: true, Coins: versions})
 			return
 		}
 	}
@@ -179,7 +114,7 @@ func (t *transfer) addRequests(pass *rpc.Exchange, server coin.ServerIndex, reso
 	}
 	for start := 0; start < len(ballots); start += requestSize {
 		end := min(start+requestSize, len(ballots))
-		pass.Add(server, &wire.Request{Op: wire.OpVote, Resolve: resolve, HandledSum: handledSum, Coins: versions[start:end], Ballots: ballots[start:end]})
+		p.Add(server, &wire.Request{Op: wire.OpVote, Resolve: resolve, HandledSum: handledSum, Coins: versions[start:end], Ballots: ballots[start:end]})
 	}
 }
 
@@ -190,7 +125,7 @@ type decision struct {
 	outcome Outcome
 }
 
-func (t *transfer) handleReply(pass *rpc.Exchange, k *rpc.Call, reply *wire.Reply) {
+func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 	m := t.manager
 	var entries []ledger.Entry
 	var decided []decision
@@ -223,8 +158,8 @@ func (t *transfer) handleReply(pass *rpc.Exchange, k *rpc.Call, reply *wire.Repl
 			}
 		})
 		if t.undecidedCount == 0 {
-			t.clearStalled()
-			t.deliverToSlowServers()
+			t.pass.LimitRetransmissions()
+			t.skipBackoff()
 			t.sequence.adjustWindow(m.engine.GetSlowStreams() != 0)
 			m.queue.release(t)
 		}
@@ -232,21 +167,9 @@ func (t *transfer) handleReply(pass *rpc.Exchange, k *rpc.Call, reply *wire.Repl
 	if t.undecidedCount == 0 && m.rpc.Serving&^t.answered == 0 {
 		t.startSuccessor()
 	}
-	if pass == t.pass && t.undecidedCount > 0 && !t.passAnswered.Has(k.Server) {
-		if t.passAnswered = t.passAnswered.With(k.Server); t.passAnswered.Len() == m.engine.Size.Quorum() {
-			t.clearStalled()
-			pass.CancelFastRetransmit()
-			pass.EndWithin(max(2*pass.GetElapsed(), minFastQuorumWait<<min(t.quorumPassCount, 7)))
-			t.quorumPassCount++
-		}
+	if p == t.pass && t.undecidedCount > 0 {
+		t.countAnswer(k)
 	}
-}
-
-// deliverToSlowServers lets the current pass retransmit once more after the last outcome.
-func (t *transfer) deliverToSlowServers() {
-	t.pass.LimitRetransmissions()
-	t.pass.RetryWithin(t.pass.Timeout)
-	t.skipBackoff()
 }
 
 func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []ledger.Entry {
@@ -271,39 +194,10 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 	return entries
 }
 
-func (t *transfer) endPass() {
-	m := t.manager
-	m.queue.release(t)
-	if t.passCount >= 2 {
-		t.startSuccessor()
-	}
-	if t.isFinalPass || t.undecidedCount > 0 && t.isAbandoned() {
-		t.finish()
-		return
-	}
-	// A saved coin gets one more pass, and does not wait for the outcomes of the others.
-	t.releaseSavedCoins(t.passCount - 1)
-	if t.undecidedCount == 0 || t.passCount == 1 {
-		t.runPass()
-	} else {
-		t.repairProvisionalCoins()
-		t.backoffTimer = m.engine.StartTimer(t.computePassDelay(), t.runPass)
-	}
-}
-
-// computePassDelay returns the backoff after the current pass. Without a quorum, the timeouts of that pass count as backoff.
-func (t *transfer) computePassDelay() time.Duration {
-	e := t.manager.engine
-	if t.passAnswered.Len() >= e.Size.Quorum() {
-		return e.ComputeBackoff(minPassDelay, MaxPassDelay, max(t.quorumPassCount-2, 0))
-	}
-	return max(e.ComputeBackoff(minPassDelay, MaxPassDelay, t.passCount-2)-t.pass.GetElapsed(), 0)
-}
-
 func (t *transfer) finish() {
 	m := t.manager
-	t.pass.Close()
-	t.previousPass.Close()
+	t.pass.close()
+	t.previousPass.close()
 	for index, pending := range t.intents {
 		lazymap.Delete(&m.intents, pending.entry)
 		// An outcome stays in the backlog until it is synced.
@@ -311,7 +205,6 @@ func (t *transfer) finish() {
 			m.complete(pending.cost)
 		}
 	}
-	t.clearStalled()
 	t.releaseSavedCoins(t.passCount)
 	if t.cancelRepair != nil {
 		m.engine.QueueCallback(t.cancelRepair)

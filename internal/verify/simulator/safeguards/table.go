@@ -60,7 +60,7 @@ var protocolSafeguards = []safeguard{
 		exposedBy("saved_at_bare_quorum"),
 	remove("Saved needs a quorum of ANs", "client/transfer/item.go", " && item.findNumberHolders(size).Len() >= size.Quorum()", "").
 		exposedBy("saved_without_numbers"),
-	remove("A saved coin does not wait for its transfer", "client/transfer/transfer.go", "t.releaseSavedCoins(t.passCount - 1)", "").
+	remove("A saved coin does not wait for its transfer", "client/transfer/pass.go", "t.releaseSavedCoins(t.passCount - 1)", "").
 		testedBy(simulatorPackage, "TestSavedCoinIsRepairedWhileAnotherOfItsTransferIsPending"),
 	remove("A wallet counts replies of one epoch", "client/check/report_set.go", "range rpc.FindLargestEpoch(s.Answered, &s.Epochs).Members()", "range (s.Answered | rpc.FindLargestEpoch(s.Answered, &s.Epochs)).Members()").
 		and("client/transfer/item.go", "return rpc.FindLargestEpoch(", "return holders | rpc.FindLargestEpoch("),

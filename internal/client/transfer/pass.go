@@ -1,0 +1,163 @@
+package transfer
+
+import (
+	"time"
+
+	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// minReplyWait is the least time for which a pass with a quorum of replies waits for the others.
+	minReplyWait = 25 * time.Millisecond
+	// unqueuedRoundTrips is how many minimum round trips a reply may take on a path without a queue. A server's query takes one.
+	unqueuedRoundTrips = 3
+	// maxLossCount is how many passes in a row may end early without a quorum. Further silence is an outage, not a loss.
+	maxLossCount = 2
+	// minFirstTimeout is the least timeout of the first pass, since an early retransmission doubles the load of a busy fleet.
+	minFirstTimeout = 500 * time.Millisecond
+	minPassDelay    = 10 * time.Millisecond
+	// MaxRetryInterval ends the doubling of timeouts and of the delay between passes, so that payments resume soon after an outage.
+	MaxRetryInterval = 800 * time.Millisecond
+)
+
+// pass sends each server the ballots that it needs, and retransmits them to the silent ones.
+type pass struct {
+	rpc.Exchange
+	// answered holds the servers that have answered with StatusOK before the transfer's last outcome.
+	answered quorum.Set
+	// assumesLoss means that the replies came without queueing, so that the missing ones are probably lost.
+	assumesLoss bool
+	// expectedLatency is that of the slowest server, by the replies before this pass.
+	expectedLatency time.Duration
+}
+
+// close ignores all further replies to p, which may be nil.
+func (p *pass) close() {
+	if p != nil {
+		p.Close()
+	}
+}
+
+func (p *pass) hasQuorum() bool { return p.answered.Len() >= p.Caller.Engine.Size.Quorum() }
+
+// runPass starts the next pass. The first is the fast path. One that follows enough replies also asks
+// the servers to collect each other's attestations, which confirms a certificate or ends a dead round.
+func (t *transfer) runPass() {
+	m, previous := t.manager, t.pass
+	t.previousPass.close()
+	t.isFinalPass = t.undecidedCount == 0
+	resolve := !t.isFinalPass && previous != nil && (previous.hasQuorum() || previous.assumesLoss)
+	p := &pass{Exchange: rpc.Exchange{Caller: m.rpc, OnEnd: t.endPass, MaxTimeout: MaxRetryInterval}, expectedLatency: m.rpc.GetTimeout()}
+	p.OnReply = func(k *rpc.Call, reply *wire.Reply) { t.handleReply(p, k, reply) }
+	// The second pass adds no load to the servers that were too slow for the first.
+	servers := m.engine.Size.All()
+	if resolve && t.passCount == 1 && !previous.assumesLoss {
+		servers = t.answered
+	}
+	for server := range servers.Members() {
+		t.addRequests(p, server, resolve)
+	}
+	// A retransmission reaches only the silent servers of this pass. Without a quorum,
+	// the next pass must ask those that were recovering or left out.
+	p.EndsAtTimeout = func() bool {
+		hasOthersToAsk := servers != m.engine.Size.All() || p.Replied.Len() >= m.engine.Size.Quorum()
+		return t.undecidedCount > 0 && !p.hasQuorum() && hasOthersToAsk
+	}
+	switch {
+	case t.isFinalPass:
+		p.MaxSendCount = 1
+	case previous == nil:
+		p.Timeout = max(p.Timeout, minFirstTimeout)
+	case t.isStalled():
+		p.Timeout = max(p.Timeout, MaxRetryInterval)
+	}
+	t.previousPass, t.pass = previous, p
+	t.passCount++
+	if p.CountCalls() == 0 {
+		t.finish()
+		return
+	}
+	p.Start(rpc.Path{})
+}
+
+// isStalled reports whether the latest pass has ended without a quorum, and not for an assumed loss.
+func (t *transfer) isStalled() bool { return !t.pass.hasQuorum() && !t.pass.assumesLoss }
+
+// countAnswer adds the reply to k to the current pass. Once a third of the servers have answered
+// without queueing, or a quorum has answered, the pass no longer waits for its timeout.
+func (t *transfer) countAnswer(k *rpc.Call) {
+	p, size := t.pass, t.manager.engine.Size
+	if p.answered.Has(k.Server) {
+		return
+	}
+	p.answered = p.answered.With(k.Server)
+	if count := p.answered.Len(); count != size.Quorum() && (count != max(int(size)/3, 1) || t.lossCount >= maxLossCount) {
+		return
+	}
+	elapsed := p.GetSendAge()
+	queueing := elapsed - unqueuedRoundTrips*t.manager.rpc.GetMinRoundTrip()
+	p.assumesLoss = queueing < minReplyWait && k.IsFirstDatagram()
+	wait := max(minReplyWait<<min(t.quorumPassCount, 7), elapsed/2)
+	switch {
+	case !p.hasQuorum() && p.assumesLoss:
+		p.EndAfter(max(2*wait, p.expectedLatency-elapsed))
+	case p.assumesLoss:
+		p.EndAfter(max(wait, min(p.expectedLatency-elapsed, 2*elapsed)))
+	case p.hasQuorum():
+		p.EndAfter(max(wait, 2*elapsed))
+	}
+}
+
+func (t *transfer) endPass() {
+	m := t.manager
+	m.queue.release(t)
+	if t.passCount >= 2 && t.pass.hasQuorum() {
+		t.startSuccessor()
+	}
+	if t.isFinalPass || t.undecidedCount > 0 && t.isAbandoned() {
+		t.finish()
+		return
+	}
+	if t.pass.hasQuorum() {
+		t.quorumPassCount, t.lossCount = t.quorumPassCount+1, 0
+	} else {
+		t.lossCount++
+	}
+	// A saved coin gets one more pass, and does not wait for the outcomes of the others.
+	t.releaseSavedCoins(t.passCount - 1)
+	switch {
+	case t.undecidedCount == 0:
+		t.runPass()
+	case t.isStalled():
+		// The timeouts of the pass count as backoff. The window bounds the retransmissions of all stalled transfers.
+		delay := m.engine.ComputeBackoff(minPassDelay, MaxRetryInterval, t.passCount-1) - t.pass.GetElapsed()
+		t.backOff(max(delay, 0))
+	case t.passCount == 1 || !t.pass.hasQuorum():
+		t.runPass()
+	default:
+		t.repairProvisionalCoins()
+		t.backOff(m.engine.ComputeBackoff(minPassDelay, MaxRetryInterval, max(t.quorumPassCount-2, 0)))
+	}
+}
+
+func (t *transfer) backOff(delay time.Duration) {
+	t.backoffTimer = t.manager.engine.StartTimer(delay, t.endBackoff)
+}
+
+func (t *transfer) endBackoff() {
+	if t.undecidedCount > 0 && t.isStalled() {
+		t.manager.queue.resubmit(t)
+	} else {
+		t.runPass()
+	}
+}
+
+// skipBackoff ends the delay before the next pass, if there is one.
+func (t *transfer) skipBackoff() {
+	if t.backoffTimer.IsPending() {
+		t.backoffTimer.Stop()
+		t.endBackoff()
+	}
+}
