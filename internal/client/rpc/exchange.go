@@ -21,6 +21,8 @@ const (
 	relayTimeout = time.Second
 	// DefaultSendCount is how often an exchange transmits a request.
 	DefaultSendCount = 4
+	// No timeout is shorter than latencyFactor times the latency of a reply of its exchange, so a longer queue gets fewer retransmissions.
+	latencyFactor = 4
 )
 
 // Exchange sends requests to some servers and retransmits the unanswered ones.
@@ -44,6 +46,8 @@ type Exchange struct {
 	Replied           quorum.Set
 	via               Path
 	startedAt, sentAt time.Duration
+	// earliestRetryAt follows from latencyFactor.
+	earliestRetryAt time.Duration
 	// Timeout is the first retransmission timeout. Add raises it, and the caller may change it before Start.
 	Timeout    time.Duration
 	sendCount  int
@@ -91,6 +95,10 @@ func (e *Exchange) transmit() {
 // retry handles a timeout. One that a slow transfer explains does not count.
 func (e *Exchange) retry() {
 	c := e.Caller
+	if remaining := e.earliestRetryAt - c.Engine.Now(); remaining > 0 {
+		e.retryTimer = c.Engine.StartTimer(remaining, e.retry)
+		return
+	}
 	if slow := c.Engine.GetSlowStreams(); slow != 0 && slices.ContainsFunc(e.calls, func(k *Call) bool { return !k.isAnswered && k.getLatest().isOnStream(slow) }) {
 		e.retryTimer = c.Engine.StartTimer(e.Timeout, e.retry)
 		return
@@ -107,6 +115,7 @@ func (e *Exchange) retry() {
 
 func (e *Exchange) handleReply(k *Call, reply *wire.Reply) {
 	e.missingCount--
+	e.earliestRetryAt = e.sentAt + latencyFactor*min(e.GetSendAge(), maxQueueing)
 	e.Replied = e.Replied.With(k.Server)
 	if reply != nil && reply.Status == wire.StatusOK {
 		e.OnReply(k, reply)
