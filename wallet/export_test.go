@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 
+	"example.com/lodestone/internal/client/admission"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/walletstore"
 )
@@ -29,6 +30,12 @@ func (w *Wallet) StorePartialReceive(payment *Payment, key string) error {
 	w.store.AddOperation(walletstore.Operation{Kind: walletstore.KindReceive, Key: key, RequestDigest: digest[:requestDigestSize]},
 		[]walletstore.OperationCoin{{Version: payment.getVersion(0), Status: walletstore.StatusSaved}})
 	return w.store.Sync()
+}
+
+// FillBacklog fills the empty backlog of w's host, until empty is called.
+func (w *Wallet) FillBacklog() (empty func(), err error) {
+	limiter := &w.host.connection.Limiter
+	return func() { limiter.Complete(int(admission.TransferLimit)) }, limiter.Admit(int(admission.TransferLimit), admission.TransferLimit)
 }
 
 // GetSeed returns the seed.

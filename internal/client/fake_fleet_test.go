@@ -49,6 +49,7 @@ type fakeFleet struct {
 	syncDelay time.Duration
 	// requestCounts counts the transmissions by operation and server.
 	requestCounts [wire.OpCount][coin.MaxServers]int
+	packetCount   int
 }
 
 // startFakeFleet returns a fleet whose wallet owns coins 0 to coinCount-1, and
@@ -92,6 +93,7 @@ func (f *fakeFleet) Append(_ []Entry, done func(error)) {
 }
 
 func (f *fakeFleet) Send(_ coin.ServerIndex, packet []byte, _ bool) {
+	f.packetCount++
 	for envelope := range wire.ParseEnvelopes(packet) {
 		header, isRequest := channel.ParseHeader(envelope.Frame)
 		if !isRequest {

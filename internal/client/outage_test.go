@@ -9,9 +9,8 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// No notice is pushed in these tests, so the payment's own retransmissions must find the quorum.
 func TestStalledPaymentIsSavedSoonAfterAQuorumServes(t *testing.T) {
-	const maxDelay = 2500 * time.Millisecond
+	const maxDelay = 1500 * time.Millisecond
 	for name, editReply := range map[string]func(coin.ServerIndex, *wire.Request, *wire.Reply) bool{
 		"all silent": func(coin.ServerIndex, *wire.Request, *wire.Reply) bool { return false },
 		"13 silent":  func(server coin.ServerIndex, _ *wire.Request, _ *wire.Reply) bool { return server < 12 },
@@ -55,7 +54,25 @@ func TestPassesWithoutAQuorumDoNotDelayTheConfirmation(t *testing.T) {
 		f.receiveCoin(firstReceivedCoin)
 		f.runFor(outage)
 		f.requireOwnedCount(1)
-		f.runFor(2500 * time.Millisecond)
+		f.runFor(2 * time.Second)
 		f.requireOwnedCount(2)
+	}
+}
+
+// The servers have not noticed the outage, so the wallet must ask them to resolve the votes.
+func TestPaymentWithoutAFastQuorumNeedsNoTimeout(t *testing.T) {
+	for servingCount := coin.ServerIndex(13); servingCount < 19; servingCount++ {
+		for lostCount, maxDelay := range []time.Duration{3 * fakeRoundTrip, 3 * fakeRoundTrip, 5 * fakeRoundTrip} {
+			f := startFakeFleet(t, 1)
+			f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+				if request.Resolve {
+					reply.Reports[0] = quorum.Report{Record: reply.Reports[0].GetVotedRecord(), HasNumber: true}
+				}
+				return server < servingCount && (server != fakeTarget || f.requestCounts[wire.OpVote][server] > lostCount)
+			}
+			f.receiveCoin(firstReceivedCoin)
+			f.runFor(maxDelay)
+			f.requireOwnedCount(2)
+		}
 	}
 }

@@ -31,7 +31,6 @@ func TestPushUnderAnUnansweredPollIsNoRoundTripSample(t *testing.T) {
 func TestLateReplyDoesNotDelayAPaymentAfterAnOutage(t *testing.T) {
 	for sampleAge, maxDelay := range map[time.Duration]time.Duration{0: 2500 * time.Millisecond, 6 * time.Second: 1500 * time.Millisecond} {
 		f := startFakeFleet(t, 1)
-		f.runFor(6 * time.Second) // The next sample then replaces the estimate.
 		f.client.rpc.AddRoundTrip(8 * time.Second)
 		f.runFor(sampleAge)
 		f.editReply = func(coin.ServerIndex, *wire.Request, *wire.Reply) bool { return false }

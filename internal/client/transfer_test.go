@@ -17,7 +17,6 @@ func TestPaymentResumesSoonAfterAnOutage(t *testing.T) {
 	const maxDelay = 2*transfer.MaxRetryInterval*3/2 + fakeRoundTrip
 	for outage := time.Second; outage < time.Minute; outage += time.Second {
 		f := startFakeFleet(t, 1)
-		f.runFor(6 * time.Second) // The next sample then replaces the estimate.
 		f.client.rpc.AddRoundTrip(750 * time.Millisecond)
 		f.editReply = func(coin.ServerIndex, *wire.Request, *wire.Reply) bool { return false }
 		f.receiveCoin(firstReceivedCoin)

@@ -12,7 +12,7 @@ import (
 )
 
 // batchSize is the most datagrams in one system call.
-const batchSize = 64
+const batchSize = wire.MaxDatagramBatch
 
 // messageHeader is struct mmsghdr.
 type messageHeader struct {

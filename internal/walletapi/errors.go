@@ -51,7 +51,7 @@ var errorKinds = []errorKind{
 	{wallet.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"},
 	{wallet.ErrNoQuorum, http.StatusServiceUnavailable, "no_quorum"},
 	{context.DeadlineExceeded, http.StatusServiceUnavailable, "timeout"},
-	{errBusy, http.StatusServiceUnavailable, "busy"},
+	{wallet.ErrBusy, http.StatusServiceUnavailable, "busy"},
 	{errShuttingDown, http.StatusServiceUnavailable, "shutting_down"},
 }
 

@@ -36,8 +36,6 @@ const (
 	maxQueueTime    = 2 * time.Minute
 )
 
-var errBusy = errors.New("busy")
-
 // memoryBudget is a queue of the large requests.
 type memoryBudget struct {
 	*semaphore.Weighted
@@ -75,7 +73,7 @@ func (c *call) reserveMemory(size int64) error {
 	c.reserved.weight = size * share.weight / share.size
 	for _, queue := range share.queues {
 		if err := queue.Acquire(ctx, c.reserved.weight); errors.Is(err, context.DeadlineExceeded) {
-			return fmt.Errorf("%w: other large requests held the memory for %v; nothing was changed, repeat the request", errBusy, c.memory.maxQueueTime)
+			return fmt.Errorf("%w: other large requests held the memory for %v; nothing was changed, repeat the request", wallet.ErrBusy, c.memory.maxQueueTime)
 		} else if err != nil {
 			return err
 		}

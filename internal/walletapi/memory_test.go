@@ -29,15 +29,15 @@ func TestLargeBodyIsNotReadWhileTheBudgetIsUsed(t *testing.T) {
 		t.Fatalf("errors of the first two bodies are %v and %v, expected none", firstErr, secondErr)
 	}
 	for _, isChunked := range []bool{false, true} {
-		if _, readSize, err := readBody(1<<20, isChunked); !errors.Is(err, errBusy) || readSize > maxUnreservedSize+1 {
-			t.Errorf("chunked %v: read %d bytes of a third body with error %v, expected errBusy", isChunked, readSize, err)
+		if _, readSize, err := readBody(1<<20, isChunked); !errors.Is(err, wallet.ErrBusy) || readSize > maxUnreservedSize+1 {
+			t.Errorf("chunked %v: read %d bytes of a third body with error %v, expected wallet.ErrBusy", isChunked, readSize, err)
 		}
 		if c, _, err := readBody(maxUnreservedSize, isChunked); err != nil {
 			t.Errorf("chunked %v: error of a small body is %v, expected none", isChunked, err)
-		} else if err := c.reservePayment(1000); !errors.Is(err, errBusy) {
-			t.Errorf("error of a large payment is %v, expected errBusy", err)
-		} else if smallErr, largeErr := c.reserveWork(make([]wallet.CoinID, 100), 1000), c.reserveWork(nil, 1000); smallErr != nil || !errors.Is(largeErr, errBusy) {
-			t.Errorf("errors of a small and a large check are %v and %v, expected none and errBusy", smallErr, largeErr)
+		} else if err := c.reservePayment(1000); !errors.Is(err, wallet.ErrBusy) {
+			t.Errorf("error of a large payment is %v, expected wallet.ErrBusy", err)
+		} else if smallErr, largeErr := c.reserveWork(make([]wallet.CoinID, 100), 1000), c.reserveWork(nil, 1000); smallErr != nil || !errors.Is(largeErr, wallet.ErrBusy) {
+			t.Errorf("errors of a small and a large check are %v and %v, expected none and wallet.ErrBusy", smallErr, largeErr)
 		}
 	}
 	first.releaseMemory()

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
+
+	"example.com/lodestone/wallet"
 )
 
 // maxTenantRequests bounds the open requests and event streams of one hosted wallet.
@@ -23,7 +25,7 @@ type tenantTable struct {
 	tenants map[string]*tenant
 }
 
-// admitRequest counts a request for walletID until finishRequest, or returns errBusy.
+// admitRequest counts a request for walletID until finishRequest, or returns wallet.ErrBusy.
 func (t *tenantTable) admitRequest(walletID string) (*tenant, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -33,7 +35,7 @@ func (t *tenantTable) admitRequest(walletID string) (*tenant, error) {
 		t.tenants[walletID] = current
 	} else if current.requestCount == maxTenantRequests {
 		return nil, fmt.Errorf("%w: wallet %.64q has %d open requests and event streams, which is the limit; nothing was changed, repeat the request",
-			errBusy, walletID, maxTenantRequests)
+			wallet.ErrBusy, walletID, maxTenantRequests)
 	}
 	current.requestCount++
 	return current, nil

@@ -49,7 +49,8 @@ var requestFormat = format{
 			Subscriber: 1, Sequence: 2, IsBackup: true, Partner: 24, IsLarge: true, Pending: 6, Handled: [25]uint32{24: 3}, Stamps: Stamps{Vote: 4, Repair: 500, Repaired: 8},
 		}},
 		Request{Op: OpCheck, Resolve: true, Coins: exampleCoins},
-		Request{Op: OpVote, HandledSum: 25, Coins: []coin.Version{{Coin: 3}, {Coin: 4, Generation: 1}, {Coin: 9, Generation: 2}}, Ballots: []Ballot{
+		Request{Op: OpAdmit},
+		Request{Op: OpVote, IsAdmitted: true, HandledSum: 25, Coins: []coin.Version{{Coin: 3}, {Coin: 4, Generation: 1}, {Coin: 9, Generation: 2}}, Ballots: []Ballot{
 			{Number: coin.AuthenticityNumber{1}, Path: examplePath, MintSignature: &[64]byte{2}},
 			{Number: coin.AuthenticityNumber{3}, Path: examplePath, Memo: coin.Memo{7}, Token: coin.SpendToken{4}},
 			{Round: 2, Number: coin.AuthenticityNumber{5}, Token: coin.SpendToken{6}, TokenPath: &examplePath},
@@ -67,6 +68,7 @@ var replyFormat = format{
 	name: "replies",
 	examples: []any{
 		Reply{Op: OpVote, Status: StatusRecovering},
+		Reply{Op: OpAdmit, Load: Load{NeedsAdmission: true, PrefersRelay: true}, AdmissionDelay: MaxAdmissionDelay},
 		Reply{Op: OpFix, Status: StatusBusy},
 		Reply{Op: OpPoll, Epoch: 9, Incarnations: 2, Stamp: 700, Notice: &Notice{
 			Serving: 1<<25 - 2, IsSubscribed: true, Sequence: 2, Recoveries: []Recovery{{Server: 24, From: 1, To: 3, Horizon: 400}},
@@ -114,7 +116,7 @@ var peerFormat = format{
 		&Abstain{Exchange: exchange, Reason: ReasonAbstained, Rounds: proposals},
 		&IssueRequest{Exchange: exchange, Target: 24, Coins: []coin.Version{exampleCoins[2], exampleCoins[0], exampleCoins[1]}, Lengths: []uint16{1, 2}},
 		&IssueReply{Exchange: exchange, Process: 1, Expiry: 70000, Boxes: []ticket.Box{{}, {2, 27: 3}}, Refused: []uint16{0}},
-		&Ping{SentAt: 1, Echo: 2, Queueing: 3, Repair: RepairStatus{Process: 4, Epoch: 5, Issuers: 6, ServingDelay: 7 * time.Second, Allowance: 8, Targets: 9, HeldCoins: 10, IsBacklogged: true}},
+		&Ping{SentAt: 1, Echo: 2, Queueing: 3, Overload: OverloadStatus{IsLimiting: true}, Repair: RepairStatus{Process: 4, Epoch: 5, Issuers: 6, ServingDelay: 7 * time.Second, Allowance: 8, Targets: 9, HeldCoins: 10, IsBacklogged: true}},
 	},
 	encode: func(message any) []byte { return EncodePeerMessage(message.(PeerMessage)) },
 	parse:  func(data []byte) (any, error) { return ParsePeerMessage(data) },

@@ -140,7 +140,7 @@ func (m *CollectReply) code(c *codec) {
 
 // ComputeMaxPacketSize bounds the packet that carries m, in bytes.
 func (m *CollectReply) ComputeMaxPacketSize() int {
-	const emptySize, ticketSize = 94, 39
+	const emptySize, ticketSize = 95, 39
 	size := emptySize + ticketSize*len(m.Tickets)
 	for index := range m.Tickets {
 		if omitted := m.Tickets[index].Omitted; len(omitted) > 0 {

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
@@ -34,13 +36,15 @@ const (
 	OpScan
 	// OpCollect has a relay collect tickets over the coins. It is answered with CollectReply, possibly many times.
 	OpCollect
+	// OpAdmit asks whether a payment may start in an overloaded fleet.
+	OpAdmit
 	// OpCount is one more than the highest operation.
 	OpCount
 )
 
 // String returns the lower-case name of o.
 func (o Op) String() string {
-	return [...]string{"none", "poll", "check", "vote", "ticket", "fix", "scan", "collect"}[o]
+	return [...]string{"none", "poll", "check", "vote", "ticket", "fix", "scan", "collect", "admit"}[o]
 }
 
 // NeedsStream reports whether o is served over TCP only, because its reply can be much larger than its request
@@ -55,6 +59,8 @@ type Request struct {
 	// Resolve asks the server to collect its peers' attestations before it
 	// replies to OpCheck or OpVote.
 	Resolve bool
+	// IsAdmitted asks an overloaded server not to refuse an OpVote.
+	IsAdmitted bool
 	// Coins is strictly ascending by coin ID. For OpVote each is the version being spent.
 	Coins []coin.Version
 	// Ballots has one element per coin for OpVote.
@@ -132,6 +138,9 @@ type Reply struct {
 	Incarnations uint32
 	// Stamp is the server's, and no lower than that of any change that the reply shows.
 	Stamp replica.Stamp
+	Load  Load
+	// AdmissionDelay answers OpAdmit with 0 for yes, or else with the time after which to ask again.
+	AdmissionDelay time.Duration
 	// Reports has one element per coin for OpCheck and OpVote.
 	Reports []quorum.Report
 	// Results has one element per coin for OpTicket and OpFix.

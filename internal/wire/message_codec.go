@@ -112,7 +112,7 @@ func (r *Request) code(c *codec) {
 			c.codePadding(start, len(r.Coins)*maxReportSize/MaxAmplification)
 		}
 	case OpVote:
-		c.codeFlags(&r.Resolve)
+		c.codeFlags(&r.Resolve, &r.IsAdmitted)
 		codeVarint(c, &r.HandledSum)
 		r.codeCoins(c)
 		r.codeBallots(c)
@@ -222,7 +222,10 @@ func (r *Reply) code(c *codec) {
 	codeFixed(c, &r.Epoch, 8)
 	codeVarint(c, &r.Incarnations)
 	codeVarint(c, &r.Stamp)
+	c.codeFlags(&r.Load.NeedsAdmission, &r.Load.PrefersRelay)
 	switch r.Op {
+	case OpAdmit:
+		c.codeAdmissionDelay(&r.AdmissionDelay)
 	case OpPoll:
 		if c.decoding {
 			r.Notice = new(Notice)

@@ -68,6 +68,7 @@ type Ping struct {
 	// Queueing is the median queueing delay of the sender's links.
 	Queueing uint32
 	Repair   RepairStatus
+	Overload OverloadStatus
 }
 
 // SetRead asks for the incarnation set.

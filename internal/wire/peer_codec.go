@@ -149,6 +149,7 @@ func (m *Ping) code(c *codec) {
 	codeVarint(c, &m.Echo)
 	codeVarint(c, &m.Queueing)
 	m.Repair.code(c)
+	c.codeFlags(&m.Overload.IsCongested, &m.Overload.IsLimiting)
 }
 
 func (m *SetReply) code(c *codec) {

@@ -31,8 +31,6 @@ type Poll struct {
 	Partner  coin.ServerIndex
 	// IsKeepalive asks for no reply.
 	IsKeepalive bool
-	// IsStalled asks for a grant when a quorum serves again, because a payment waits for one.
-	IsStalled bool
 	// IsLarge means that the wallet has more than MaxSmallRepairCoins coins.
 	IsLarge bool
 	// Pending holds the targets for which the wallet awaits a grant, and Busy those on which it repairs.
@@ -94,7 +92,7 @@ type Grant struct {
 func (p *Poll) code(c *codec) {
 	codeFixed(c, &p.Subscriber, 4)
 	codeVarint(c, &p.Sequence)
-	c.codeFlags(&p.IsBackup, &p.IsKeepalive, &p.IsStalled, &p.IsLarge)
+	c.codeFlags(&p.IsBackup, &p.IsKeepalive, &p.IsLarge)
 	c.codeServer(&p.Partner)
 	codeVarint(c, &p.Pending)
 	codeVarint(c, &p.Busy)

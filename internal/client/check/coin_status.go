@@ -19,7 +19,7 @@ const (
 	HealthHealthy
 	// HealthFractured means that a quorum holds the coin, and some server fails it or is unreachable.
 	HealthFractured
-	// HealthPending means that some server has a vote for, or a record of, a next owner.
+	// HealthPending means that some server has a vote for a next owner, or two have the record of one.
 	HealthPending
 	// HealthSpent means that a quorum shows a later owner.
 	HealthSpent
@@ -106,9 +106,8 @@ func (s *CoinStatus) classify(size quorum.Size, set *ReportSet, root coin.Root, 
 	}
 	var buffer [coin.MaxServers]quorum.Report
 	reports := set.AppendAttestations(buffer[:0])
-	hasSuccessor := func(r *quorum.Report) bool {
-		return r.Record.Generation > record.Generation || r.Record == record && r.HasVote
-	}
+	voteCount := quorum.Count(reports, func(r *quorum.Report) bool { return r.Record == record && r.HasVote })
+	newerCount := quorum.Count(reports, func(r *quorum.Report) bool { return r.Record.Generation > record.Generation })
 	s.isSaved = size.IsSaved(reports, record)
 	switch {
 	case len(reports) < size.Quorum():
@@ -117,7 +116,7 @@ func (s *CoinStatus) classify(size quorum.Size, set *ReportSet, root coin.Root, 
 		s.Health = HealthSpent
 	case quorum.Count(reports, func(r *quorum.Report) bool { return RefutesRecord(r, record) }) >= size.Quorum():
 		s.Health = HealthUnknownCoin
-	case quorum.Count(reports, hasSuccessor) > 0:
+	case voteCount > 0 || newerCount >= replica.MinHolderCount:
 		s.Health = HealthPending
 	case s.isSaved:
 		s.Health = HealthFractured

@@ -20,3 +20,19 @@ func TestCheckFromBeforeAHandledRecoveryConfirmsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestOneNewerRecordDoesNotMakeACoinPending(t *testing.T) {
+	for newerCount, expected := range []Health{HealthHealthy, HealthFractured, HealthPending} {
+		var set ReportSet
+		for server := range coin.ServerIndex(coin.MaxServers) {
+			set.Add(server, 0, quorum.Report{Record: quorum.Record{Generation: 1}, HasNumber: true})
+		}
+		for server := range newerCount {
+			set.Reports[server].Record.Generation++
+		}
+		status := CoinStatus{Version: coin.Version{Generation: 1}}
+		if status.classify(coin.MaxServers, &set, coin.Root{}, nil); status.Health != expected {
+			t.Errorf("with %d newer records the health is %v, expected %v", newerCount, status.Health, expected)
+		}
+	}
+}

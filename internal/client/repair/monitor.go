@@ -29,7 +29,7 @@ type monitor struct {
 	isAuditing bool
 }
 
-// scheduleClaimCheck checks the sent coins after the delay for the given number of earlier checks.
+// scheduleClaimCheck checks the sent coins after the delay for the given number of earlier checks, or after an overload.
 func (m *monitor) scheduleClaimCheck(checkCount int32) {
 	if !m.verifier.rpc.Engine.IsStarted || m.verifier.rpc.Engine.Ledger.CountSent() == 0 || m.claimTimer.IsPending() && m.claimCheckCount <= checkCount {
 		return
@@ -37,6 +37,10 @@ func (m *monitor) scheduleClaimCheck(checkCount int32) {
 	m.claimTimer.Stop()
 	m.claimCheckCount = checkCount
 	m.claimTimer = m.verifier.rpc.Engine.StartTimer(m.verifier.rpc.Engine.ComputeBackoff(minClaimDelay, maxClaimDelay, 2*int(checkCount)), func() {
+		if m.verifier.rpc.Load.NeedsAdmission {
+			m.scheduleClaimCheck(checkCount)
+			return
+		}
 		servers := m.verifier.rpc.Engine.Size.All()
 		if checkCount == 0 && m.verifier.rpc.Serving.Len() > m.verifier.rpc.Engine.Size.Quorum() {
 			servers = m.verifier.rpc.ChooseServers(m.verifier.rpc.Serving, m.verifier.rpc.Engine.Size.Quorum()+1)

@@ -140,9 +140,14 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 	}
 	*buffer = plaintext
 	reply, err := wire.ParseReply(plaintext)
-	if err != nil || !isAnswerTo(&reply, k.Request) || reply.Status == wire.StatusBusy {
+	if err != nil || !isAnswerTo(&reply, k.Request) {
 		return
 	}
+	if reply.Status == wire.StatusBusy {
+		c.Load.NeedsAdmission = c.Load.NeedsAdmission || k.Request.Op == wire.OpVote
+		return
+	}
+	c.Load = reply.Load
 	original := k.original
 	// An OpCollect stays open and may be repeated. A notice with a grant may have been pushed long after a poll whose answer was lost.
 	if k.Request.Op != wire.OpCollect {

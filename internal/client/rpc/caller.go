@@ -7,6 +7,7 @@ import (
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
 )
 
 // RepairScheduler is told of the servers that could not open a request under a key coin.
@@ -17,6 +18,8 @@ type Caller struct {
 	Engine *engine.Engine
 	// Serving holds the servers that probably serve, by the latest notice and the replies since.
 	Serving quorum.Set
+	// Load is that of the latest reply.
+	Load wire.Load
 	// keyMisses counts each server's unknown-key hints.
 	keyMisses [coin.MaxServers]uint8
 	// preferredKeys holds, for each server that has missed a key, a coin seen to pass there since.

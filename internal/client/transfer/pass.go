@@ -15,6 +15,8 @@ const (
 	unqueuedRoundTrips = 3
 	// maxLossCount is how many passes in a row may end early without a quorum. Further silence is an outage, not a loss.
 	maxLossCount = 2
+	// maxRelayedCoins is the most coins whose ballots for several servers fit one datagram.
+	maxRelayedCoins = 4
 	// minFirstTimeout is the least timeout of the first pass, since an early retransmission doubles the load of a busy fleet.
 	minFirstTimeout = 500 * time.Millisecond
 	minPassDelay    = 10 * time.Millisecond
@@ -29,6 +31,7 @@ type pass struct {
 	answered quorum.Set
 	// assumesLoss means that the replies came without queueing, so that the missing ones are probably lost.
 	assumesLoss bool
+	isAdmitted  bool
 	// expectedLatency is that of the slowest server, by the replies before this pass.
 	expectedLatency time.Duration
 }
@@ -42,14 +45,20 @@ func (p *pass) close() {
 
 func (p *pass) hasQuorum() bool { return p.answered.Len() >= p.Caller.Engine.Size.Quorum() }
 
+func computeThird(size quorum.Size) int { return max(int(size)/3, 1) }
+
 // runPass starts the next pass. The first is the fast path. One that follows enough replies also asks
 // the servers to collect each other's attestations, which confirms a certificate or ends a dead round.
 func (t *transfer) runPass() {
 	m, previous := t.manager, t.pass
+	if t.items == nil {
+		t.items = make([]transferItem, len(t.intents))
+		m.engine.ForEach(len(t.items), func(index int) { m.initializeItem(&t.items[index], t.intents[index]) })
+	}
 	t.previousPass.close()
 	t.isFinalPass = t.undecidedCount == 0
 	resolve := !t.isFinalPass && previous != nil && (previous.hasQuorum() || previous.assumesLoss)
-	p := &pass{Exchange: rpc.Exchange{Caller: m.rpc, OnEnd: t.endPass, MaxTimeout: MaxRetryInterval}, expectedLatency: m.rpc.GetTimeout()}
+	p := &pass{Exchange: rpc.Exchange{Caller: m.rpc, OnEnd: t.endPass, MaxTimeout: MaxRetryInterval}, expectedLatency: m.rpc.GetTimeout(), isAdmitted: t.isAdmitted()}
 	p.OnReply = func(k *rpc.Call, reply *wire.Reply) { t.handleReply(p, k, reply) }
 	// The second pass adds no load to the servers that were too slow for the first.
 	servers := m.engine.Size.All()
@@ -60,9 +69,9 @@ func (t *transfer) runPass() {
 		t.addRequests(p, server, resolve)
 	}
 	// A retransmission reaches only the silent servers of this pass. Without a quorum,
-	// the next pass must ask those that were recovering or left out.
+	// the next pass must ask those that were recovering, overloaded or left out.
 	p.EndsAtTimeout = func() bool {
-		hasOthersToAsk := servers != m.engine.Size.All() || p.Replied.Len() >= m.engine.Size.Quorum()
+		hasOthersToAsk := servers != m.engine.Size.All() || p.Replied.Len() >= m.engine.Size.Quorum() || m.rpc.Load.NeedsAdmission && !p.isAdmitted
 		return t.undecidedCount > 0 && !p.hasQuorum() && hasOthersToAsk
 	}
 	switch {
@@ -79,7 +88,11 @@ func (t *transfer) runPass() {
 		t.finish()
 		return
 	}
-	p.Start(rpc.Path{})
+	var via rpc.Path
+	if m.rpc.Load.PrefersRelay && len(t.items) <= maxRelayedCoins {
+		via = m.rpc.ChooseRelay(0)
+	}
+	p.Start(via)
 }
 
 // isStalled reports whether the latest pass has ended without a quorum, and not for an assumed loss.
@@ -93,13 +106,16 @@ func (t *transfer) countAnswer(k *rpc.Call) {
 		return
 	}
 	p.answered = p.answered.With(k.Server)
-	if count := p.answered.Len(); count != size.Quorum() && (count != max(int(size)/3, 1) || t.lossCount >= maxLossCount) {
+	if count := p.answered.Len(); count != size.Quorum() && (count != computeThird(size) || t.lossCount >= maxLossCount) {
 		return
 	}
-	elapsed := p.GetSendAge()
+	elapsed, isOverloaded := p.GetSendAge(), t.manager.rpc.Load.NeedsAdmission
 	queueing := elapsed - unqueuedRoundTrips*t.manager.rpc.GetMinRoundTrip()
-	p.assumesLoss = queueing < minReplyWait && k.IsFirstDatagram()
+	p.assumesLoss = queueing < minReplyWait && k.IsFirstDatagram() && !isOverloaded
 	wait := max(minReplyWait<<min(t.quorumPassCount, 7), elapsed/2)
+	if isOverloaded {
+		wait = max(wait, minFirstTimeout)
+	}
 	switch {
 	case !p.hasQuorum() && p.assumesLoss:
 		p.EndAfter(max(2*wait, p.expectedLatency-elapsed))
@@ -133,6 +149,7 @@ func (t *transfer) endPass() {
 	case t.isStalled():
 		// The timeouts of the pass count as backoff. The window bounds the retransmissions of all stalled transfers.
 		delay := m.engine.ComputeBackoff(minPassDelay, MaxRetryInterval, t.passCount-1) - t.pass.GetElapsed()
+		t.hasAdmission = false
 		t.backOff(max(delay, 0))
 	case t.passCount == 1 || !t.pass.hasQuorum():
 		t.runPass()

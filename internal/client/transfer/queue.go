@@ -93,11 +93,7 @@ func (q *queue) startOldest() {
 	t := q.waiting.Pop()
 	t.isInWindow = true
 	q.activeCount++
-	if t.pass == nil {
-		t.start()
-	} else {
-		t.runPass()
-	}
+	t.resume()
 }
 
 // release takes t out of the window, if it is there.
@@ -114,7 +110,7 @@ func (q *queue) release(t *transfer) {
 // or name a coin twice. other must not have started.
 func (t *transfer) absorb(other *transfer) bool {
 	compareCoins := func(a, b *intent) int { return cmp.Compare(a.entry.Version.Coin, b.entry.Version.Coin) }
-	if t.pass != nil || len(t.intents)+len(other.intents) > MaxCoins || slices.ContainsFunc(other.intents, func(pending *intent) bool {
+	if t.hasStarted || len(t.intents)+len(other.intents) > MaxCoins || slices.ContainsFunc(other.intents, func(pending *intent) bool {
 		_, isFound := slices.BinarySearchFunc(t.intents, pending, compareCoins)
 		return isFound
 	}) {

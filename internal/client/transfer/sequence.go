@@ -21,7 +21,7 @@ func (s *sequence) startWaiting() {
 		t := s.waiting[0]
 		s.waiting, t.sequence = s.waiting[1:], s
 		s.activeCount++
-		t.start()
+		t.resume()
 	}
 }
 

@@ -33,12 +33,16 @@ type transfer struct {
 	sequence *sequence
 	// isInWindow means that the queue counts this transfer as active.
 	isInWindow bool
+	// hasAdmission means that a server has admitted the transfer since it last stalled.
+	hasStarted, hasAdmission bool
 
 	undecidedCount int
 	// quorumPassCount counts the passes that a quorum answered. Only those lengthen the waits for a split vote.
 	passCount, quorumPassCount int
 	// lossCount counts the passes since the last that a quorum answered.
 	lossCount int
+	// silentGateCount counts the requests for admission since the last that was answered.
+	silentGateCount int
 	// pass is the current one; previousPass still accepts late replies.
 	pass, previousPass *pass
 	// answered holds the servers that have answered any pass.
@@ -51,16 +55,20 @@ type transfer struct {
 	cancelRepair engine.Cancel
 }
 
-func (t *transfer) start() {
-	m := t.manager
-	m.deliveringCount++
-	if t.isAbandoned() {
-		t.finish()
-		return
+// resume starts the first pass, or the next one of a stalled transfer, once the fleet admits it.
+func (t *transfer) resume() {
+	if !t.hasStarted {
+		t.hasStarted, t.undecidedCount = true, len(t.intents)
+		t.manager.deliveringCount++
 	}
-	t.items, t.undecidedCount = make([]transferItem, len(t.intents)), len(t.intents)
-	m.engine.ForEach(len(t.items), func(index int) { m.initializeItem(&t.items[index], t.intents[index]) })
-	t.runPass()
+	switch {
+	case t.isAbandoned():
+		t.finish()
+	case t.needsAdmission():
+		t.requestAdmission()
+	default:
+		t.runPass()
+	}
 }
 
 // isAbandoned reports whether neither an operation nor a started wallet waits for t.
@@ -114,7 +122,7 @@ func (t *transfer) addRequests(p *pass, server coin.ServerIndex, resolve bool) {
 	}
 	for start := 0; start < len(ballots); start += requestSize {
 		end := min(start+requestSize, len(ballots))
-		p.Add(server, &wire.Request{Op: wire.OpVote, Resolve: resolve, HandledSum: handledSum, Coins: versions[start:end], Ballots: ballots[start:end]})
+		p.Add(server, &wire.Request{Op: wire.OpVote, Resolve: resolve, IsAdmitted: p.isAdmitted, HandledSum: handledSum, Coins: versions[start:end], Ballots: ballots[start:end]})
 	}
 }
 

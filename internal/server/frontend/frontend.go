@@ -15,6 +15,7 @@ import (
 	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/outbox"
+	"example.com/lodestone/internal/server/overload"
 	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/server/repair"
 	"example.com/lodestone/internal/server/repairrelay"
@@ -69,6 +70,9 @@ type Frontend struct {
 	fixes  fixPipeline
 	flow   repairFlow
 
+	congestion overload.Detector
+	gate       overload.Gate
+
 	mutex           sync.Mutex
 	publicKeyBudget tokenBucket
 	counters        Counters
@@ -86,6 +90,9 @@ func New(config Config) *Frontend {
 // HandlePackets serves or relays the frames of packets, which it does not retain.
 func (f *Frontend) HandlePackets(packets []wire.Packet) {
 	b := f.newRequestBatch()
+	if len(packets) > 0 && packets[0].Endpoint.Stream == 0 {
+		f.congestion.ObserveRead(len(packets), b.now)
+	}
 	f.config.Relay.RoutePackets(&b.inbound, packets, b.view.Live)
 	f.handleRepairBundles(b)
 	f.finishRequestBatch(b)
@@ -97,6 +104,7 @@ func (f *Frontend) Tick(isPingDue bool, servingDelay time.Duration) {
 	f.tickTarget()
 	b := f.newRequestBatch()
 	f.tickRepairs(b, servingDelay)
+	f.tickOverload(b)
 	f.config.Relay.Tick(isPingDue)
 	f.finishRequestBatch(b)
 }

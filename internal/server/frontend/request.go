@@ -207,6 +207,13 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 		reply.Status = wire.StatusRecovering
 	case f.config.Outbox.IsFull():
 		reply.Status = wire.StatusBusy
+	case request.Op == wire.OpVote && !request.IsAdmitted && reply.Load.NeedsAdmission:
+		if reply.Status = wire.StatusBusy; !f.answersRefusal(request) {
+			b.counters.BusyReplies++
+			return
+		}
+	case request.Op == wire.OpAdmit:
+		reply.AdmissionDelay = f.gate.Admit(b.now)
 	case request.Op == wire.OpPoll:
 		reply.Notice = f.config.Subscriptions.HandlePoll(request.Poll, &sender, b.view, b.now)
 	case request.Op == wire.OpCollect:
@@ -250,7 +257,7 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 
 // buildReply returns a reply without a body.
 func (f *Frontend) buildReply(op wire.Op, view *membership.View, now time.Duration) wire.Reply {
-	return wire.Reply{Op: op, Epoch: view.Epoch, Incarnations: view.Incarnations[f.config.Self], Stamp: f.config.Members.Clock.GetStamp(now)}
+	return wire.Reply{Op: op, Epoch: view.Epoch, Incarnations: view.Incarnations[f.config.Self], Stamp: f.config.Members.Clock.GetStamp(now), Load: f.gate.GetLoad()}
 }
 
 // prepareCall moves the request of b to a Call, and does its work that needs no lock.
@@ -258,6 +265,7 @@ func (f *Frontend) prepareCall(b *requestBatch, path route.Route, header *channe
 	c := step.NewCall()
 	c.Route, c.Session, c.Request = path, *session, b.request
 	c.Parser, b.parser = b.parser, c.Parser
+	c.Reply.Load = f.gate.GetLoad()
 	f.config.Writer.PrepareCall(c)
 	if c.Request.HandledSum != 0 && header.Kind == channel.KindKeyed {
 		c.Reply.CoveredStamp = f.config.Subscriptions.CoverBallot(header.KeyCoin, c.Request.HandledSum, b.now)

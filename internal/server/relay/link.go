@@ -29,9 +29,10 @@ type LinkDelay struct {
 	// RoundTrip is the recent minimum. Queueing is the excess over it, which includes
 	// both sockets and the time until the peer has handled all earlier messages.
 	RoundTrip, Queueing time.Duration
-	// PeerQueueing and Repair are from the peer's latest Ping.
+	// PeerQueueing, Repair and Overload are from the peer's latest Ping.
 	PeerQueueing time.Duration
 	Repair       wire.RepairStatus
+	Overload     wire.OverloadStatus
 }
 
 // link batches the frames for one peer, and measures its delay with a ping behind each batch.
@@ -52,9 +53,10 @@ type link struct {
 	firstSentAt  time.Duration
 	minRoundTrip windowedMinimum
 	delay        LinkDelay
-	// ownQueueing and ownRepair go into each Ping.
+	// ownQueueing, ownRepair and ownOverload go into each Ping.
 	ownQueueing time.Duration
 	ownRepair   wire.RepairStatus
+	ownOverload wire.OverloadStatus
 }
 
 // addRequest adds frame to the batch, unless the link is overloaded.
@@ -118,7 +120,7 @@ func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, now
 	if l.firstSentAt == 0 && l.sentBytes > 0 && size > 0 {
 		l.firstSentAt = now
 	}
-	ping := &wire.Ping{SentAt: uint64(now.Microseconds()), Queueing: uint32(l.ownQueueing.Microseconds()), Repair: l.ownRepair}
+	ping := &wire.Ping{SentAt: uint64(now.Microseconds()), Queueing: uint32(l.ownQueueing.Microseconds()), Repair: l.ownRepair, Overload: l.ownOverload}
 	if l.isPingDue = false; l.hasEcho {
 		ping.Echo, l.hasEcho = uint64((now + l.echoOffset).Microseconds()), false
 	}
@@ -131,6 +133,12 @@ func (l *link) announce(queueing time.Duration, status wire.RepairStatus) {
 	defer l.mutex.Unlock()
 	l.isPingDue = l.isPingDue || status != l.ownRepair || status.IsBacklogged
 	l.ownQueueing, l.ownRepair = queueing, status
+}
+
+func (l *link) announceOverload(status wire.OverloadStatus) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isPingDue, l.ownOverload = l.isPingDue || status != l.ownOverload, status
 }
 
 func (l *link) noteRequests() {
@@ -146,6 +154,7 @@ func (l *link) handlePing(ping *wire.Ping, startedAt, now time.Duration) {
 	l.echoOffset, l.hasEcho = time.Duration(ping.SentAt)*time.Microsecond-now, true
 	l.isPingDue, l.hasRequests = l.isPingDue || l.hasRequests, false
 	l.delay.PeerQueueing, l.delay.Repair = time.Duration(ping.Queueing)*time.Microsecond, ping.Repair
+	l.delay.Overload = ping.Overload
 	sentAt := time.Duration(ping.Echo) * time.Microsecond
 	if ping.Echo == 0 || sentAt < startedAt || sentAt > now {
 		return

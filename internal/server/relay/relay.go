@@ -191,6 +191,13 @@ func (r *Relay) Announce(peer coin.ServerIndex, queueing time.Duration, status w
 	r.links[peer].announce(queueing, status)
 }
 
+// AnnounceOverload sets wire.Ping.Overload for all peers.
+func (r *Relay) AnnounceOverload(status wire.OverloadStatus) {
+	for peer := range r.others.Members() {
+		r.links[peer].announceOverload(status)
+	}
+}
+
 // SendReplies sends replies along their routes. It drops one that exceeds its packet or the amplification limit.
 func (r *Relay) SendReplies(replies []route.Reply) {
 	if len(replies) == 0 {

@@ -52,7 +52,7 @@ func (v *Service) removeGrant(g *grant) {
 }
 
 // getOpenTargets returns the targets whose grants may be sent. While a quorum serves, they include this server, whose
-// grants also wake stalled payments and ask restored subscriptions for a poll.
+// grants also ask restored subscriptions for a poll.
 func (v *Service) getOpenTargets() quorum.Set {
 	if v.view.Serving.Len() < v.size.Quorum() || !v.view.Serving.Has(v.self) {
 		return 0

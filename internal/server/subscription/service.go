@@ -24,7 +24,7 @@ const (
 	// pollSkew is the most that a wallet's poll of its primary precedes that of its backup.
 	pollSkew = 2 * time.Second
 	// maxNoticeSize bounds a pushed packet, and maxNoticeItemSize each further recovery or grant of an answer, in bytes.
-	maxNoticeSize, maxNoticeItemSize = 110, 16
+	maxNoticeSize, maxNoticeItemSize = 111, 16
 )
 
 // Counts describes a Service.
@@ -77,9 +77,6 @@ func (v *Service) HandlePoll(poll *wire.Poll, origin *route.Origin, view *member
 	v.applyView(view, now)
 	notice := &wire.Notice{Serving: v.view.Serving, Sequence: poll.Sequence}
 	pending := poll.Pending & v.size.All()
-	if poll.IsStalled {
-		pending |= v.getQuorumTarget()
-	}
 	for server := range v.size.All().Members() {
 		if from, to := poll.Handled[server], v.view.Incarnations[server]; from < to {
 			horizon := replica.FindHorizon(v.view.Set, server, from, to)
@@ -122,7 +119,7 @@ func (v *Service) renewSubscription(s *subscription, poll *wire.Poll, origin *ro
 		stamps.Vote = max(stamps.Vote, s.stamps.Vote)
 	}
 	s.subscriber, s.sequence, s.polledAt, s.session = poll.Subscriber, poll.Sequence, now, origin.Session
-	s.isBackup, s.partner, s.isLarge, s.isStalled, s.stamps, s.pending = poll.IsBackup, poll.Partner, poll.IsLarge, poll.IsStalled, stamps, pending
+	s.isBackup, s.partner, s.isLarge, s.stamps, s.pending = poll.IsBackup, poll.Partner, poll.IsLarge, stamps, pending
 	if busy := poll.Busy & v.size.All(); busy != 0 {
 		// If the primary is lost, the backup's grant moves the running repairs to another relay.
 		if v.coverRepairs(s, busy, now); s.isBackup {
@@ -165,14 +162,6 @@ func (v *Service) isActive(s *subscription) bool {
 	return !s.isBackup && !s.isRestored || !v.view.Serving.Has(s.partner) || v.hasPartnerRestarted(s) || v.assisted.Has(s.partner) && !s.isRestored
 }
 
-// getQuorumTarget returns, while there is no quorum, the target of the one grant that tells a stalled payment of its return.
-func (v *Service) getQuorumTarget() quorum.Set {
-	if v.view.Serving.Len() < v.size.Quorum() {
-		return quorum.Set(0).With(v.self)
-	}
-	return 0
-}
-
 // applyView queues the subscribers that a recovery may have affected, and those whose primary is lost.
 // When peers return, it queues the lapsed grants again, since this server may have been cut off from its wallets too.
 func (v *Service) applyView(view *membership.View, now time.Duration) {
@@ -196,9 +185,6 @@ func (v *Service) applyView(view *membership.View, now time.Duration) {
 		return
 	}
 	for _, s := range v.subscriptions.all {
-		if s.isStalled {
-			s.pending |= v.getQuorumTarget()
-		}
 		for server := range recovered.Members() {
 			if !s.isRestored && s.stamps.IsAtRisk(server, v.unsent[server].recovery.Horizon) {
 				s.pending = s.pending.With(server)

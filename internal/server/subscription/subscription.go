@@ -28,9 +28,9 @@ type subscription struct {
 	path    route.PushPath
 	session channel.Session
 
-	isBackup           bool
-	partner            coin.ServerIndex
-	isLarge, isStalled bool
+	isBackup bool
+	partner  coin.ServerIndex
+	isLarge  bool
 	// isRestored means that an earlier process received the poll, and isUnjournaled that the journal lacks it.
 	isRestored, isUnjournaled bool
 	// partnerProcess is the process of partner that has the wallet's other subscription, or 0 if that is unknown.

@@ -41,6 +41,10 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 	c.Reply.Reports = make([]quorum.Report, len(c.Request.Coins))
 	// Without a fast quorum the votes alone cannot save a coin, so waiting for the wallet to ask would waste a round trip.
 	resolvesVotes := c.Request.Resolve || c.Request.Op == wire.OpVote && v.findAnsweringPeers().Len()+1 < v.members.Size.FastQuorum()
+	// A query costs several ballots. In an overload, the coordinator's batches and the background queries decide the votes.
+	if c.Reply.Load.NeedsAdmission && c.Request.Op == wire.OpVote {
+		resolvesVotes, c.Request.Resolve = false, false
+	}
 	var unresolved []coin.ID
 	for index, version := range c.Request.Coins {
 		state := v.store.Get(version.Coin)

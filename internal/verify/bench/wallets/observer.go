@@ -12,7 +12,7 @@ import (
 )
 
 func (w *wallet) ObserveRequest(server coin.ServerIndex, request *wire.Request) {
-	if w.isSendingVote = request.Op == wire.OpVote; !w.isSendingVote {
+	if w.isSendingVote = request.Op == wire.OpVote || request.Op == wire.OpAdmit; !w.isSendingVote {
 		w.isAwaitingReply.Store(true)
 	}
 	if w.shard.recorder.IsRequestRecorded(request.Op) {
@@ -26,7 +26,7 @@ func (w *wallet) ObserveRequest(server coin.ServerIndex, request *wire.Request) 
 	switch {
 	case request.Op == wire.OpPoll && w.Now() < m.quietEnd:
 		m.quietPollCount.Add(1)
-	case request.Op == wire.OpPoll, request.Op == wire.OpVote:
+	case request.Op == wire.OpPoll, w.isSendingVote:
 	case request.Op != wire.OpCheck || w.shard.ledger.ownsAny(w, request.Coins):
 		m.repairRequestCount.Add(1)
 	}

@@ -1,0 +1,112 @@
+package client
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/client/admission"
+	"example.com/lodestone/internal/client/transfer"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/wire"
+)
+
+func dropAllReplies(coin.ServerIndex, *wire.Request, *wire.Reply) bool { return false }
+
+func TestTransferStaysInTheBacklogAfterItsTimeout(t *testing.T) {
+	f, limiter := startFakeFleet(t, 1), new(admission.Limiter)
+	f.client.engine.Config.Limiter, f.editReply = limiter, dropAllReplies
+	if err := limiter.Admit(int(admission.TransferLimit)-1, admission.TransferLimit); err != nil {
+		t.Fatal(err)
+	}
+	requireReceiveError := func(id coin.ID, expected error) {
+		t.Helper()
+		err := errors.New("no result")
+		f.client.Receive(buildOffers(id, 1), 0, time.Second, func(_ []TransferResult, result error) { err = result })
+		if f.runFor(2 * time.Second); !errors.Is(err, expected) {
+			t.Fatalf("the error for coin %d is %v, expected %v", id, err, expected)
+		}
+	}
+	requireReceiveError(1, nil)
+	requireReceiveError(2, ErrBusy)
+	requireReceiveError(1, nil)
+	f.editReply = nil
+	f.runFor(2 * time.Second)
+	f.requireOwnedCount(2)
+	f.editReply = dropAllReplies
+	requireReceiveError(2, nil)
+	f.client.Close()
+	if err := limiter.Admit(1, admission.TransferLimit); err != nil || !limiter.AcquireSlot(1, nil) {
+		t.Errorf("the closed wallet holds a slot or, by error %v, a part of the backlog", err)
+	}
+}
+
+func TestTransferWaitsForTheSharedWindow(t *testing.T) {
+	const window = transfer.SharedWindowFactor * fakeWindow
+	f, limiter := startFakeFleet(t, 1), new(admission.Limiter)
+	f.client.engine.Config.Limiter = limiter
+	for range window {
+		limiter.AcquireSlot(window, nil)
+	}
+	f.receiveBurst(2)
+	f.runFor(time.Second)
+	f.requireRequestCount(wire.OpVote, 0)
+	limiter.ReleaseSlot()
+	f.runFor(fakeRoundTrip)
+	f.requireOwnedCount(3)
+}
+
+func TestWindowBoundsTheRetransmissionsOfStalledPayments(t *testing.T) {
+	const duration = time.Minute
+	f := startFakeFleet(t, 1)
+	f.editReply = dropAllReplies
+	for id := range coin.ID(duration / fakeRoundTrip) {
+		f.receiveCoin(firstReceivedCoin + id)
+		f.runFor(fakeRoundTrip)
+	}
+	if count, maxCount := f.requestCounts[wire.OpVote][fakeTarget], fakeWindow*int(duration/transfer.MaxRetryInterval); count > maxCount {
+		t.Errorf("one server got %d requests, expected at most %d", count, maxCount)
+	}
+	f.editReply = nil
+	f.runFor(2 * time.Second)
+	f.requireOwnedCount(1 + int(duration/fakeRoundTrip))
+}
+
+func TestRefusedPaymentAsksOneServerUntilItIsAdmitted(t *testing.T) {
+	for _, isGateSilent := range []bool{false, true} {
+		f := startFakeFleet(t, 1)
+		admitsAt := f.now + 10*time.Second
+		f.editReply = func(_ coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+			if reply.Load.NeedsAdmission = true; request.Op == wire.OpVote && !request.IsAdmitted {
+				*reply = wire.Reply{Op: reply.Op, Status: wire.StatusBusy}
+			} else if request.Op == wire.OpAdmit && f.now < admitsAt {
+				reply.AdmissionDelay = 2 * time.Second
+				return !isGateSilent
+			}
+			return true
+		}
+		f.receiveCoin(firstReceivedCoin)
+		f.runFor(9 * time.Second)
+		f.requireRequestCount(wire.OpVote, coin.MaxServers)
+		f.runFor(wire.MaxAdmissionDelay)
+		f.requireOwnedCount(2)
+		f.requireRequestCount(wire.OpVote, 2*coin.MaxServers)
+	}
+}
+
+func TestBallotsShareDatagramsWhileServersPreferARelay(t *testing.T) {
+	f := startFakeFleet(t, 1)
+	for index, expected := range []int{coin.MaxServers, 4, coin.MaxServers} {
+		f.editReply = func(_ coin.ServerIndex, _ *wire.Request, reply *wire.Reply) bool {
+			reply.Load.PrefersRelay = index == 0
+			return true
+		}
+		f.packetCount = 0
+		f.receiveCoin(firstReceivedCoin + coin.ID(index))
+		f.runFor(fakeRoundTrip)
+		f.requireOwnedCount(2 + index)
+		if f.packetCount != expected {
+			t.Errorf("payment %d took %d packets, expected %d", index, f.packetCount, expected)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package overload
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// interval is the time between two changes of the rate.
+	interval = 250 * time.Millisecond
+	// holdTime is how long the limit outlasts the last congestion or refusal.
+	holdTime = 2 * time.Second
+	// A congested interval multiplies the rate by decrease. The n-th interval without congestion adds n times increase.
+	decrease, increase = 0.9, 0.03
+	// minRate is the fewest payments that a gate admits in a second.
+	minRate = 20
+	// relayRate is the number of ballot requests a second from which their datagrams cost more than a relay's delay.
+	relayRate = 15000
+)
+
+// Sample is what a server knows of the load at one tick.
+type Sample struct {
+	// BallotCount and RepairCount are the totals of the requests that it has served for payments, and for repairs and subscriptions.
+	BallotCount, RepairCount uint64
+	// RefusalCount is the total of those that it has refused.
+	RefusalCount uint64
+
+	servingCount, congestedCount, limitingCount int
+}
+
+// AddServer adds the status of one serving server, which may be the own.
+func (s *Sample) AddServer(status wire.OverloadStatus) {
+	if s.servingCount++; status.IsCongested {
+		s.congestedCount++
+	}
+	if status.IsLimiting {
+		s.limitingCount++
+	}
+}
+
+// hasPaymentLoad reports whether more requests have come for payments than for repairs since earlier.
+func (s *Sample) hasPaymentLoad(earlier *Sample) bool {
+	return s.BallotCount-earlier.BallotCount+s.RefusalCount-earlier.RefusalCount > s.RepairCount-earlier.RepairCount
+}
+
+// Gate admits one server's share of the fleet's payments. The zero value admits all. It is safe for concurrent use.
+type Gate struct {
+	needsAdmission, prefersRelay atomic.Bool
+
+	mutex sync.Mutex
+	// previous is from sampledAt, and beforePrevious one interval older. ballotRate ballot requests a second were served between them.
+	beforePrevious, previous Sample
+	sampledAt                time.Duration
+	ballotRate               float64
+	// rate is the number of admissions a second, until limitsUntil.
+	rate                                                 float64
+	calmIntervalCount                                    int
+	limitsUntil, refusedAt, nextAdmissionAt, nextRetryAt time.Duration
+}
+
+// Update adapts g to sample.
+func (g *Gate) Update(sample Sample, now time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if now-g.sampledAt >= interval {
+		g.endInterval(sample, now)
+	}
+	// With a quarter of the servers congested, no fast quorum is prompt.
+	// Repairs have their own flow control, and fewer payments would not end a congestion that they cause.
+	isOverloaded := sample.congestedCount > max(sample.servingCount/4, 1) && sample.hasPaymentLoad(&g.beforePrevious)
+	if isOverloaded {
+		if now >= g.limitsUntil {
+			// A sudden load may have begun in the current interval.
+			servedRate := max(g.ballotRate, float64(sample.BallotCount-g.previous.BallotCount)/interval.Seconds())
+			g.rate = max(decrease*servedRate/float64(sample.servingCount), minRate)
+		}
+		g.limitsUntil, g.calmIntervalCount = now+holdTime, 0
+	} else if sample.congestedCount > 1 {
+		g.calmIntervalCount = min(g.calmIntervalCount, 1)
+	}
+	g.needsAdmission.Store(isOverloaded || 2*sample.limitingCount > sample.servingCount)
+	g.prefersRelay.Store(g.ballotRate > relayRate)
+}
+
+func (g *Gate) endInterval(sample Sample, now time.Duration) {
+	if g.calmIntervalCount == 0 {
+		g.rate = max(g.rate*decrease, minRate)
+	} else if g.refusedAt > g.sampledAt {
+		g.rate *= 1 + increase*float64(g.calmIntervalCount)
+	}
+	g.calmIntervalCount++
+	g.ballotRate = float64(sample.BallotCount-g.previous.BallotCount) / (now - g.sampledAt).Seconds()
+	g.beforePrevious, g.previous, g.sampledAt = g.previous, sample, now
+}
+
+// IsLimiting reports whether Admit may refuse.
+func (g *Gate) IsLimiting(now time.Duration) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return now < g.limitsUntil
+}
+
+// GetLoad returns what replies tell the wallets.
+func (g *Gate) GetLoad() wire.Load {
+	return wire.Load{NeedsAdmission: g.needsAdmission.Load(), PrefersRelay: g.prefersRelay.Load()}
+}
+
+// Admit returns 0 if a payment may start, and otherwise the time after which it should ask again.
+// The repeated requests come at twice the rate of admissions, however many payments wait, until wire.MaxAdmissionDelay.
+func (g *Gate) Admit(now time.Duration) time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if now >= g.limitsUntil {
+		return 0
+	}
+	spacing := time.Duration(float64(time.Second) / g.rate)
+	if now >= g.nextAdmissionAt {
+		g.nextAdmissionAt = max(g.nextAdmissionAt, now-maxQueueing/2) + spacing
+		return 0
+	}
+	g.refusedAt, g.limitsUntil = now, now+holdTime
+	g.nextRetryAt = min(max(g.nextRetryAt+spacing/2, now+interval), now+wire.MaxAdmissionDelay)
+	return g.nextRetryAt - now
+}

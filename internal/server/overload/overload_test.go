@@ -1,0 +1,69 @@
+package overload
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/wire"
+)
+
+func TestOnlyAStandingQueueIsCongestion(t *testing.T) {
+	var d Detector
+	for _, step := range []struct {
+		milliseconds, datagramCount int
+		expected                    bool
+	}{
+		{10, wire.MaxDatagramBatch, false}, {110, wire.MaxDatagramBatch, false}, {120, 1, false},
+		{200, wire.MaxDatagramBatch, false}, {400, wire.MaxDatagramBatch, true},
+	} {
+		now := time.Duration(step.milliseconds) * time.Millisecond
+		if d.ObserveRead(step.datagramCount, now); d.IsCongested(nil, now) != step.expected {
+			t.Errorf("at %v, IsCongested = %t, expected %t", now, !step.expected, step.expected)
+		}
+	}
+	for slowCount, expected := range map[int]bool{0: false, 12: false, 20: true} {
+		links := append(slices.Repeat([]time.Duration{time.Second}, slowCount), make([]time.Duration, 24-slowCount)...)
+		if d.IsCongested(links, time.Second) != expected {
+			t.Errorf("with an idle socket and %d slow links, IsCongested = %t, expected %t", slowCount, !expected, expected)
+		}
+	}
+}
+
+func TestLoadFollowsTheFleet(t *testing.T) {
+	for name, c := range map[string]struct {
+		sample   Sample
+		expected wire.Load
+	}{
+		"6 congested servers":    {Sample{BallotCount: 1000, congestedCount: 6}, wire.Load{}},
+		"7 congested servers":    {Sample{BallotCount: 1000, congestedCount: 7}, wire.Load{NeedsAdmission: true}},
+		"congested by repairs":   {Sample{BallotCount: 1000, RepairCount: 2000, congestedCount: 25}, wire.Load{}},
+		"12 limiting gates":      {Sample{limitingCount: 12}, wire.Load{}},
+		"13 limiting gates":      {Sample{limitingCount: 13}, wire.Load{NeedsAdmission: true}},
+		"ballots at a high rate": {Sample{BallotCount: relayRate + 1}, wire.Load{PrefersRelay: true}},
+	} {
+		var g Gate
+		c.sample.servingCount = 25
+		if g.Update(c.sample, time.Second); g.GetLoad() != c.expected {
+			t.Errorf("%s: the load is %+v, expected %+v", name, g.GetLoad(), c.expected)
+		}
+	}
+}
+
+func TestGateAdmitsItsShareUntilTheRefusalsEnd(t *testing.T) {
+	const share, requestCount = 1000, 3000
+	var g Gate
+	g.Update(Sample{BallotCount: 25 * share, servingCount: 25, congestedCount: 25}, time.Second)
+	admittedCount := 0
+	for now := time.Second; now < 2*time.Second; now += time.Second / requestCount {
+		if g.Admit(now) == 0 {
+			admittedCount++
+		}
+	}
+	if admittedCount < decrease*share || admittedCount > share {
+		t.Errorf("%d of %d requests were admitted, expected %v to %d", admittedCount, requestCount, decrease*share, share)
+	}
+	if !g.IsLimiting(time.Second+holdTime) || g.IsLimiting(2*time.Second+holdTime) {
+		t.Errorf("the limit does not end %v after the last refusal", holdTime)
+	}
+}

@@ -1,0 +1,47 @@
+package server
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/wire"
+)
+
+// In this fleet a refusal, and a request for admission, cost a server as much as a ballot.
+func TestPaymentsAtThreeTimesTheCapacityFractureFewCoins(t *testing.T) {
+	const capacity, paymentCount, coinsPerWallet = 1000, 6000, 4
+	const walletCount = paymentCount / (coinsPerWallet - 1)
+	f := newWalletFleet(t, walletCount*coinsPerWallet, stepTime)
+	f.startWallets(coinsPerWallet)
+	for server := range f.queues {
+		f.queues[server].serviceTime = time.Second / capacity
+	}
+	// With jitter, full sockets drop the ballots of different payments.
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, w := range f.wallets {
+		w.carryPacket = func(_ coin.ServerIndex, _ int, deliver func()) {
+			f.startTimer(time.Duration(random.IntN(10))*stepTime, deliver)
+		}
+	}
+	savedCount := 0
+	for index := range paymentCount {
+		owner := index % walletCount
+		f.wallets[owner].Rotate([]coin.ID{coin.ID(owner*coinsPerWallet + 1 + index/walletCount)}, 0, 0, func(results []client.TransferResult, _ error) {
+			if results[0].Outcome == client.OutcomeSaved {
+				savedCount++
+			}
+		})
+		if index%3 == 2 {
+			f.runFor(time.Second / capacity)
+		}
+	}
+	f.waitUntil("every payment is saved", time.Minute, func() bool { f.runFor(100 * time.Millisecond); return savedCount == paymentCount })
+	requests := f.hosts[0].node.GetStatus().Counters.Requests
+	if requests[wire.OpAdmit] == 0 || requests[wire.OpFix] > paymentCount/50 || requests[wire.OpVote] > paymentCount*5/4 {
+		t.Errorf("%d payments took %d requests for admission, %d fixes and %d ballots, expected some, at most 2%% and at most 125%%",
+			paymentCount, requests[wire.OpAdmit], requests[wire.OpFix], requests[wire.OpVote])
+	}
+}
