@@ -91,3 +91,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} refuses requests because its queues are full"}
+      - alert: LodestoneMinting
+        expr: increase(lodestone_mint_votes_total[10m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has voted for new coins: confirm them with the issuer"}

@@ -183,6 +183,7 @@ func TestRunbook(t *testing.T) {
 	f := setUpFleet(t)
 	for _, procedure := range []func(*testFleet){
 		testSnapshotAndRestore, testDiskReplacement, testRestartAfterPanic, testUpgrades, testPowerLoss, testFencedCoins, testMove,
+		testDeparture, testLeakedServerKey, testLeakedMintKey, testRestoreFromBeforeSuccessions,
 	} {
 		procedure(f)
 		f.repairCoins()

@@ -14,13 +14,16 @@ import (
 	"example.com/lodestone/internal/textinput"
 )
 
-// MaxFileSize is the largest fleet, server or key file, in bytes.
-const MaxFileSize = 64 << 10
+// MaxFileSize is the largest fleet, succession, server or key file, in bytes.
+const MaxFileSize = 2 << 20
 
 const (
 	formatVersion = 1
+	// chainedFleetVersion is that of a fleet file with successions.
+	chainedFleetVersion = 2
 
 	formatFleet         = "lodestone-fleet"
+	formatSuccession    = "lodestone-succession"
 	formatServer        = "lodestone-server"
 	formatIdentity      = "lodestone-private-identity"
 	formatMintKey       = "lodestone-private-mint-key"
@@ -64,7 +67,7 @@ var (
 	firstLinePattern = regexp.MustCompile(`(?m)(?:^|\r)[>\s\p{Z}\p{Cf}]*(?:\[\[servers|[a-z_]+[\s\p{Z}]*=)`)
 	// ignoredPattern matches comments, Markdown fences, mail quoting, white space and invisible characters. No value contains any of them.
 	ignoredPattern   = regexp.MustCompile(`#[^\r\n]*|\x60{3}\w*|[>\s\p{Z}\p{Cf}]+`)
-	statementPattern = regexp.MustCompile(`\[\[servers\]\]|[a-z_]+=(?:'[^']*'|"[^"]*"|\d+)`)
+	statementPattern = regexp.MustCompile(`\[\[(?:servers|successions)\]\]|[a-z_]+=(?:'[^']*'|"[^"]*"|\d+)`)
 	// closingPattern matches prose after the last statement.
 	closingPattern   = regexp.MustCompile(`\n[^=\[\n]*\z`)
 	straightenQuotes = strings.NewReplacer("‘", "'", "’", "'", "“", `"`, "”", `"`).Replace
@@ -91,12 +94,13 @@ func decodeDocument(text []byte, format string, document any) error {
 	if err := toml.Unmarshal(text, &actual); err != nil {
 		return fmt.Errorf("%w: not TOML; the file is truncated or altered, or is not a %s file", ErrInvalid, format)
 	}
+	isChained := format == formatFleet && actual.Version == int64(chainedFleetVersion)
 	switch {
 	case actual.Format == nil || actual.Version == nil:
 		return fmt.Errorf("%w: no format or version; the file is empty or truncated, or is not a %s file", ErrInvalid, format)
 	case actual.Format != format:
 		return fmt.Errorf("%w: format is %.40q, expected %q", ErrInvalid, fmt.Sprint(actual.Format), format)
-	case actual.Version != int64(formatVersion):
+	case actual.Version != int64(formatVersion) && !isChained:
 		return fmt.Errorf("%w: version is %.40s, expected the number %d; a later version needs a later lodestone", ErrInvalid, fmt.Sprintf("%#v", actual.Version), formatVersion)
 	}
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(document)

@@ -8,9 +8,11 @@ import (
 
 type fleetDocument struct {
 	header
-	ID      string         `toml:"id"`
-	MintKey base64Key      `toml:"mint_key"`
-	Servers []serverFields `toml:"servers"`
+	ID          string         `toml:"id"`
+	Sequence    int            `toml:"sequence,omitempty"`
+	MintKey     base64Key      `toml:"mint_key"`
+	Servers     []serverFields `toml:"servers"`
+	Successions []chainEntry   `toml:"successions,omitempty"`
 }
 
 // Load reads the fleet file at path. See [Parse].
@@ -19,7 +21,7 @@ func Load(path string) (*Fleet, error) { return loadFile(path, Parse) }
 // Parse decodes a fleet file of at most MaxFileSize bytes. UTF-16, line ends, extra spaces,
 // wrapped lines, mail quoting and surrounding prose do not change the result. For
 // a truncated or altered file it returns an error that wraps [ErrInvalid] and
-// names the cause.
+// names the cause. It verifies every succession since the fleet was assembled.
 func Parse(text []byte) (*Fleet, error) {
 	var document fleetDocument
 	if err := decodeDocument(text, formatFleet, &document); err != nil {
@@ -35,7 +37,13 @@ func Parse(text []byte) (*Fleet, error) {
 		}
 		servers[index] = fields.buildServer()
 	}
+	if document.Sequence != len(document.Successions) {
+		return nil, fmt.Errorf("%w: sequence is %d, but there are %d successions; the file is truncated or altered", ErrInvalid, document.Sequence, len(document.Successions))
+	}
 	parsed, err := New(ed25519.PublicKey(document.MintKey), servers)
+	if err == nil {
+		err = parsed.verifyChain(document.Successions)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -48,6 +56,9 @@ func Parse(text []byte) (*Fleet, error) {
 // Encode returns the text that [Parse] decodes.
 func (f *Fleet) Encode() []byte {
 	document := fleetDocument{header: newHeader(formatFleet), ID: hex.EncodeToString(f.ID[:]), MintKey: base64Key(f.MintKey)}
+	if document.Sequence, document.Successions = f.GetSequence(), f.chain; document.Sequence > 0 {
+		document.Version = chainedFleetVersion
+	}
 	for _, server := range f.Servers {
 		document.Servers = append(document.Servers, server.buildFields())
 	}

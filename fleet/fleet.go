@@ -3,7 +3,7 @@
 //
 // Wallets need only [Load] or [Parse]. Each operator creates an [Identity] with
 // [GenerateIdentity] and publishes its [Server]; [New] assembles the fleet from
-// those public halves. Every file is TOML with a format name and a version.
+// those public halves, and a [Succession] later replaces one. Every file is TOML with a format name and a version.
 package fleet
 
 import (
@@ -26,8 +26,8 @@ const ServerCount = coin.MaxServers
 // ErrInvalid reports a fleet, server or key description that cannot be used.
 var ErrInvalid = errors.New("invalid description")
 
-// ID identifies a fleet. It is a digest of the keys and not of the addresses,
-// so a server can move without changing it.
+// ID identifies a fleet. It is a digest of the keys with which the fleet was assembled,
+// so neither a server's move nor a [Succession] changes it.
 type ID = coin.FleetID
 
 // Fleet is the public description of a fleet. It holds no secret.
@@ -36,6 +36,9 @@ type Fleet struct {
 	MintKey ed25519.PublicKey
 	// Servers has ServerCount elements. A server's index is its position.
 	Servers []Server
+
+	// chain holds the successions that led to these keys, oldest first.
+	chain []chainEntry
 }
 
 // New returns the fleet of servers, in that order. It returns an error wrapping
@@ -48,9 +51,6 @@ func New(mintKey ed25519.PublicKey, servers []Server) (*Fleet, error) {
 	if err := checkKeySize("mint_key", mintKey); err != nil {
 		return nil, err
 	}
-	digest := sha256.New()
-	digest.Write([]byte("lodestone fleet v1"))
-	digest.Write(mintKey)
 	owners := map[string]int{}
 	for index, server := range servers {
 		if err := server.Validate(); err != nil {
@@ -65,10 +65,22 @@ func New(mintKey ed25519.PublicKey, servers []Server) (*Fleet, error) {
 			}
 			owners[field[1]] = index
 		}
+	}
+	assembled := &Fleet{MintKey: mintKey, Servers: slices.Clone(servers)}
+	assembled.ID = ID(assembled.hashKeys())
+	return assembled, nil
+}
+
+// hashKeys returns the SHA-256 of the current keys. No key is ever reused, so it differs at each sequence number.
+func (f *Fleet) hashKeys() []byte {
+	digest := sha256.New()
+	digest.Write([]byte("lodestone fleet v1"))
+	digest.Write(f.MintKey)
+	for _, server := range f.Servers {
 		digest.Write(server.IdentityKey)
 		digest.Write(server.ChannelKey)
 	}
-	return &Fleet{ID: ID(digest.Sum(nil)), MintKey: mintKey, Servers: slices.Clone(servers)}, nil
+	return digest.Sum(nil)
 }
 
 // Size returns the number of servers, with the thresholds that follow from it.
@@ -90,7 +102,7 @@ func (f *Fleet) FindServer(identity *Identity) (coin.ServerIndex, error) {
 		return server.IdentityKey.Equal(expected.IdentityKey) && slices.Equal(server.ChannelKey, expected.ChannelKey)
 	})
 	if index < 0 {
-		return 0, fmt.Errorf("%w: the identity belongs to no server of fleet %x", ErrInvalid, f.ID)
+		return 0, fmt.Errorf("%w: the identity belongs to no server of fleet %x at sequence %d", ErrInvalid, f.ID, f.GetSequence())
 	}
 	return coin.ServerIndex(index), nil
 }
@@ -104,7 +116,25 @@ func (f *Fleet) BuildClientFleet() (*client.Fleet, error) {
 			return nil, fmt.Errorf("server %d: %w: channel_key: %w", index, ErrInvalid, err)
 		}
 	}
-	return &client.Fleet{Size: f.Size(), ChannelKeys: keys}, nil
+	built := &client.Fleet{Size: f.Size(), ChannelKeys: keys}
+	return built, f.UpdateClientFleet(built)
+}
+
+// UpdateClientFleet gives the keys of f to built, a result of [Fleet.BuildClientFleet] for f or a predecessor.
+func (f *Fleet) UpdateClientFleet(built *client.Fleet) error {
+	for _, entry := range f.chain {
+		if entry.Server == nil {
+			continue
+		}
+		key, err := channel.ParsePublicKey(f.Servers[*entry.Server].ChannelKey)
+		if err == nil {
+			err = built.ReplaceServer(coin.ServerIndex(*entry.Server), key)
+		}
+		if err != nil {
+			return fmt.Errorf("server %d: %w: channel_key: %w", *entry.Server, ErrInvalid, err)
+		}
+	}
+	return nil
 }
 
 // Secrets holds every private key of a fleet that one party generated.

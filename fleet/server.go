@@ -67,11 +67,11 @@ func checkKeySize(name string, key []byte) error {
 // serverFields is the stored form of a Server. The keys come last, so that a
 // truncated file never ends in a shorter valid address.
 type serverFields struct {
-	Address       string    `toml:"address"`
-	PeerAddress   string    `toml:"peer_address"`
-	StatusAddress string    `toml:"status_address"`
-	IdentityKey   base64Key `toml:"identity_key"`
-	ChannelKey    base64Key `toml:"channel_key"`
+	Address       string    `toml:"address,omitempty"`
+	PeerAddress   string    `toml:"peer_address,omitempty"`
+	StatusAddress string    `toml:"status_address,omitempty"`
+	IdentityKey   base64Key `toml:"identity_key,omitempty"`
+	ChannelKey    base64Key `toml:"channel_key,omitempty"`
 }
 
 func (s Server) buildFields() serverFields {

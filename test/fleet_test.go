@@ -43,7 +43,8 @@ func storeIdleFleet(idle *localfleet.Fleet) {
 // testFleet is a fleet that one test has to itself. Earlier tests may have left coins in it.
 type testFleet struct {
 	*localfleet.Fleet
-	t testing.TB
+	t            testing.TB
+	isDisposable bool
 }
 
 // acquireFleet marks a test as parallel and returns a fleet whose 25 servers serve.
@@ -72,11 +73,19 @@ func acquireFleet(t testing.TB) *testFleet {
 	return f
 }
 
+// acquireDisposableFleet is acquireFleet for a test after which no other may use the fleet.
+func acquireDisposableFleet(t testing.TB) *testFleet {
+	t.Helper()
+	f := acquireFleet(t)
+	f.isDisposable = true
+	return f
+}
+
 func (f *testFleet) release() {
 	if err := f.Resume(); err != nil {
 		f.t.Error(err)
 	}
-	if !f.t.Failed() {
+	if !f.t.Failed() && !f.isDisposable {
 		storeIdleFleet(f.Fleet)
 		return
 	}

@@ -39,7 +39,7 @@ func createOwnFleet(t *testing.T, create func(directory string, options localfle
 	t.Cleanup(func() { <-fleetSlots })
 	created, err := create(filepath.Join(t.TempDir(), "fleet"), localfleet.Options{Binary: binaryPath})
 	requireNoError(t, err)
-	f := &testFleet{created, t}
+	f := &testFleet{Fleet: created, t: t}
 	t.Cleanup(f.closeFleet)
 	return f
 }

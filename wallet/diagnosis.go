@@ -25,6 +25,8 @@ const (
 type answerLog struct {
 	// The times are durations since processStartTime. serviceTimes counts only answers with wire.StatusOK.
 	answerTimes, serviceTimes [fleet.ServerCount]atomic.Int64
+	// follower is told the fleet sequence of each answer.
+	follower *walletnet.Follower
 }
 
 var processStartTime = time.Now()
@@ -37,6 +39,7 @@ func (*answerLog) ObserveTickets(coin.ServerIndex, []coin.Version, quorum.Epoch,
 }
 
 func (l *answerLog) ObserveReply(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply, _ time.Duration) {
+	l.follower.NoteSequence(server, int(reply.FleetSequence))
 	now := int64(time.Since(processStartTime))
 	if l.answerTimes[server].Store(now); reply.Status == wire.StatusOK {
 		l.serviceTimes[server].Store(now)

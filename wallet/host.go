@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -16,7 +15,6 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/fleetwatch"
 	"example.com/lodestone/internal/walletnet"
 	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/internal/wire"
@@ -31,7 +29,7 @@ var walletIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 // A [Wallet] from [Open] runs on a Host of its own.
 type Host struct {
 	fleetPath  string
-	fleet      atomic.Pointer[fleet.Fleet]
+	follower   *walletnet.Follower
 	database   *walletstore.Database
 	connection *walletnet.Connection
 	answers    answerLog
@@ -103,12 +101,13 @@ func (h *Host) connect() error {
 	if err := checkFleetID(h.fleetPath, servers.ID, h.database.FleetID); err != nil {
 		return err
 	}
-	h.fleet.Store(servers)
 	h.connection, err = walletnet.Open(servers, h.database.IsHost, func(envelope wire.Envelope) {
 		if wallets := *h.wallets.Load(); int(envelope.Client) < len(wallets) {
 			wallets[envelope.Client].client.HandleEnvelope(envelope)
 		}
 	})
+	h.follower = walletnet.NewFollower(h.fleetPath, servers, h.connection.SetFleet)
+	h.answers.follower = h.follower
 	return err
 }
 
@@ -229,8 +228,8 @@ func (h *Host) ListWallets(after string, limit int) []string {
 // WalletCount returns the number of open accounts.
 func (h *Host) WalletCount() int { return len(h.listOpenAccounts()) }
 
-// Fleet returns the host's fleet. The caller must not modify it.
-func (h *Host) Fleet() *fleet.Fleet { return h.fleet.Load() }
+// Fleet returns the host's fleet, with the successions learned so far. The caller must not modify it.
+func (h *Host) Fleet() *fleet.Fleet { return h.follower.GetFleet() }
 
 // Err returns [ErrClosed] after Close, [ErrStorage] after a failed commit, or nil. It does no I/O.
 func (h *Host) Err() error { return h.database.Err() }
@@ -248,7 +247,7 @@ func (h *Host) Run(ctx context.Context) error {
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	workers.Go(func() { fleetwatch.Run(ctx, h.fleetPath, h.Fleet(), slog.Default(), h.replaceFleet) })
+	workers.Go(func() { h.follower.WatchFile(ctx) })
 	workers.Go(func() { h.continueRestores(ctx) })
 	select {
 	case <-ctx.Done():
@@ -278,14 +277,6 @@ func (h *Host) setRunning(isRunning bool) bool {
 	return true
 }
 
-func (h *Host) replaceFleet(servers *fleet.Fleet) {
-	if err := h.connection.SetAddresses(servers.GetAddresses()); err != nil {
-		slog.Warn("the new server addresses are not in use; open the wallet again", "error", err)
-		return
-	}
-	h.fleet.Store(servers)
-}
-
 func (h *Host) forEachWallet(visit func(*Wallet)) {
 	wallets := *h.wallets.Load()
 	runInParallel(len(wallets), func(index int) { visit(wallets[index]) })
@@ -311,5 +302,6 @@ func (h *Host) Close() error {
 		w.client.Close()
 		w.repairs.flush()
 	})
+	h.follower.Close()
 	return errors.Join(h.connection.Close(), h.database.Close())
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"strconv"
+	"time"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
@@ -37,8 +38,11 @@ func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult,
 		if err != nil {
 			return TransferResult{}, err
 		}
-		if !w.fleet.MintKey.Equal(key.Public()) {
-			return TransferResult{}, fmt.Errorf("%w: %s is not the mint key of fleet %x", ErrOtherFleet, request.KeyPath, w.fleet.ID)
+		if !w.Fleet().MintKey.Equal(key.Public()) {
+			w.probeFleet(ctx)
+		}
+		if err := w.checkMintKey(key, request.KeyPath); err != nil {
+			return TransferResult{}, err
 		}
 		// Until this call has stored its intents, another would reuse its reservation.
 		w.mintMutex.Lock()
@@ -46,15 +50,33 @@ func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult,
 		var plan transferPlan
 		if c.earlier == nil {
 			firstID, err := w.reserveIDs(ctx, request.KeyPath+mintCounterSuffix, request.Count)
+			if err == nil {
+				err = w.checkMintKey(key, request.KeyPath) // The reservation's replies may have shown a succession.
+			}
 			if err != nil {
 				return TransferResult{}, err
 			}
 			plan = planOffers(buildInParallel(request.Count, func(index int) client.Offer {
 				version := coin.Version{Coin: firstID + coin.ID(index)}
-				signature := ed25519.Sign(key, coin.BuildMintMessage(w.fleet.ID, version.Coin, w.deriveRoot(version.Next())))
+				signature := ed25519.Sign(key, coin.BuildMintMessage(w.Fleet().ID, version.Coin, w.deriveRoot(version.Next())))
 				return client.Offer{Version: version, MintSignature: (*[ed25519.SignatureSize]byte)(signature)}
 			}), nil)
 		}
 		return w.runTransfer(ctx, c, request.Count, func() (transferPlan, error) { return plan, nil })
 	})
+}
+
+// probeFleet asks the servers about one coin, so that their replies show any succession.
+func (w *Wallet) probeFleet(ctx context.Context) {
+	const timeout = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, _ = watchClaims(ctx, w.client, []client.Claim{{Version: coin.Version{Generation: 1}}}) // Without replies the known fleet stands.
+}
+
+func (w *Wallet) checkMintKey(key ed25519.PrivateKey, path string) error {
+	if current := w.host.follower.AwaitFleet(); !current.MintKey.Equal(key.Public()) {
+		return fmt.Errorf("%w: %s is not the mint key of fleet %x", ErrOtherFleet, path, current.ID)
+	}
+	return nil
 }

@@ -105,7 +105,7 @@ func (w *Wallet) isUnusedID(ctx context.Context, id coin.ID) (bool, error) {
 			return false, nil
 		}
 	}
-	if answerCount < w.fleet.Size().Quorum() {
+	if answerCount < w.Fleet().Size().Quorum() {
 		return false, buildQuorumError(fmt.Sprintf("coin ID %d is not confirmed to be unused", id), diagnosis.finish(true), "nothing was minted")
 	}
 	return true, nil

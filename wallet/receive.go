@@ -33,7 +33,7 @@ func (w *Wallet) Receive(ctx context.Context, request ReceiveRequest) (TransferR
 	}
 	identity := requestIdentity{kind: walletstore.KindReceive, key: request.IdempotencyKey, parameters: request.Payment.body, namesCoins: true}
 	return runChange(ctx, w, identity, func(c change) (TransferResult, error) {
-		if err := checkFleetID("the payment", request.Payment.FleetID(), w.fleet.ID); err != nil {
+		if err := checkFleetID("the payment", request.Payment.FleetID(), w.Fleet().ID); err != nil {
 			return TransferResult{}, err
 		}
 		c.paymentSize = request.Payment.CoinCount()

@@ -76,16 +76,16 @@ func RestoreFrom(ctx context.Context, directory string, input io.Reader, options
 }
 
 // openRestored opens the wallet of backup in directory. If an earlier call created it
-// with another fleet file than options.Fleet, it replaces that file.
+// with another fleet file than options.Fleet, it replaces that file, unless a succession would be lost.
 func openRestored(ctx context.Context, directory string, backup *walletstore.Backup, options RestoreOptions) (*Wallet, error) {
 	openOptions := Options{Passphrase: options.Passphrase}
 	w, err := Open(ctx, directory, openOptions)
 	switch {
 	case err != nil:
 		return nil, err
-	case w.store.Seed != backup.Seed || w.fleet.ID != backup.FleetID:
+	case w.store.Seed != backup.Seed || w.Fleet().ID != backup.FleetID:
 		return nil, errors.Join(fmt.Errorf("%w in %s, and it is not the wallet of the backup; use another directory", ErrExists, directory), w.Close())
-	case options.Fleet == nil || bytes.Equal(w.fleet.Encode(), backup.FleetFile):
+	case options.Fleet == nil || bytes.Equal(w.Fleet().Encode(), backup.FleetFile) || options.Fleet.CheckDescent(w.Fleet()) != nil:
 		return w, nil
 	}
 	if err := errors.Join(vfs.WriteFile(vfs.OS, w.host.fleetPath, backup.FleetFile), w.Close()); err != nil {

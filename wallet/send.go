@@ -75,7 +75,7 @@ func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, err
 		if err != nil {
 			return SendResult{}, err
 		}
-		return SendResult{ID: OperationID(w.store.GetOperationID(reference)), Payment: buildPayment(w.fleet.ID, offers)}, nil
+		return SendResult{ID: OperationID(w.store.GetOperationID(reference)), Payment: buildPayment(w.Fleet().ID, offers)}, nil
 	})
 }
 
@@ -102,7 +102,7 @@ func (w *Wallet) Payment(id OperationID) (*Payment, error) {
 func (w *Wallet) FindPayment(payment *Payment) (OperationID, error) {
 	operations, err := w.store.FindOperationsByFirstCoin(walletstore.KindSend, payment.getVersion(0))
 	for _, operation := range operations {
-		if hasCoinsOf(operation, payment) && payment.FleetID() == w.fleet.ID {
+		if hasCoinsOf(operation, payment) && payment.FleetID() == w.Fleet().ID {
 			return OperationID(operation.ID), nil
 		}
 	}
@@ -126,7 +126,7 @@ func (w *Wallet) findSend(id OperationID) (*walletstore.Operation, error) {
 }
 
 func (w *Wallet) derivePayment(operation *walletstore.Operation) *Payment {
-	return buildPayment(w.fleet.ID, buildInParallel(len(operation.Coins), func(index int) client.Offer {
+	return buildPayment(w.Fleet().ID, buildInParallel(len(operation.Coins), func(index int) client.Offer {
 		return w.deriveOffer(operation.Coins[index].Version)
 	}))
 }

@@ -45,9 +45,7 @@ type Options struct {
 // Wallet is an open wallet directory, or a wallet of a [Host]. It is safe for concurrent
 // use, and only one Wallet at a time, in any process, can have a directory open.
 type Wallet struct {
-	host *Host
-	// fleet may have outdated addresses.
-	fleet   *fleet.Fleet
+	host    *Host
 	store   *walletstore.Store
 	client  *client.Client
 	events  eventBroadcaster
@@ -71,7 +69,7 @@ type clientHost struct {
 }
 
 func newWallet(h *Host, clientID uint32, store *walletstore.Store, entries iter.Seq[client.Entry]) *Wallet {
-	w := &Wallet{host: h, fleet: h.Fleet(), store: store}
+	w := &Wallet{host: h, store: store}
 	w.repairs.wallet, store.OnCommit = w, w.publishChange
 	config := h.connection.BuildConfig(clientID, store.Seed)
 	config.Host, config.Observer, config.ForEach = clientHost{h.connection, store}, walletObserver{&h.answers, &w.repairs}, runInParallel

@@ -27,8 +27,8 @@ const (
 func (w *Wallet) ExportWatchOnly() ([]byte, error) {
 	holdings := slices.DeleteFunc(w.client.GetHoldings(), func(holding client.Holding) bool { return holding.State != client.StateOwned })
 	roots := buildInParallel(len(holdings), func(index int) coin.Root { return w.deriveRoot(holdings[index].Version) })
-	fleetFile := w.fleet.Encode()
-	body := append(binary.BigEndian.AppendUint32(slices.Clone(w.fleet.ID[:]), uint32(len(fleetFile))), fleetFile...)
+	fleetFile := w.Fleet().Encode()
+	body := append(binary.BigEndian.AppendUint32(slices.Clone(w.Fleet().ID[:]), uint32(len(fleetFile))), fleetFile...)
 	for index, holding := range holdings {
 		body = append(appendVersion(body, holding.Version), roots[index][:]...)
 	}
@@ -57,6 +57,9 @@ func CheckWatchOnly(ctx context.Context, text []byte, servers *fleet.Fleet) (rep
 	}
 	diagnosis := startDiagnosis(computeTimeout(ctx, len(claims)), w.client, w.connection, &w.answers)
 	statuses, err := watchClaims(ctx, w.client, claims)
+	if err == nil && w.answers.follower.AwaitFleet() != servers && ctx.Err() == nil {
+		statuses, err = watchClaims(ctx, w.client, claims) // The first check asked replaced servers.
+	}
 	report.Coins, report.HealthCounts = convertStatuses(statuses, nil)
 	report.cause = diagnosis.finish(report.NoQuorum > 0)
 	return report, errors.Join(err, w.close())

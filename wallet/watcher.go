@@ -28,6 +28,7 @@ func openWatcher(servers *fleet.Fleet) (*watcher, error) {
 	}
 	w, config := &watcher{connection: connection}, connection.BuildConfig(0, generateSecret())
 	config.Host, config.Observer, config.ForEach = storelessHost{connection}, &w.answers, runInParallel
+	w.answers.follower = walletnet.NewFollower("", servers, connection.SetFleet)
 	w.client = client.New(config, nil)
 	receiver.Store(w.client)
 	return w, nil
@@ -35,6 +36,7 @@ func openWatcher(servers *fleet.Fleet) (*watcher, error) {
 
 func (w *watcher) close() error {
 	w.client.Close()
+	w.answers.follower.Close()
 	return w.connection.Close()
 }
 

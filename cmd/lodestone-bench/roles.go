@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/daemon"
+	"example.com/lodestone/internal/serverdir"
 	"example.com/lodestone/internal/verify/bench/servers"
 	"example.com/lodestone/internal/verify/bench/wallets"
 	"example.com/lodestone/internal/verify/bench/workload"
@@ -73,7 +76,7 @@ func registerRecordDirectory(command *cobra.Command, directory *string) {
 
 func newPlainServerCommand() *cobra.Command {
 	var options daemon.Options
-	var workloadPath string
+	var workloadPath, serverDirectory string
 	var hosts []string
 	var index, basePort int
 	var isSeeding bool
@@ -99,6 +102,11 @@ func newPlainServerCommand() *cobra.Command {
 				}
 			}
 			options.Identity, options.Logger = w.DeriveIdentity(index), newServerLogger(command)
+			if serverDirectory != "" {
+				if err := useServerDirectory(&options, serverDirectory, index); err != nil {
+					return err
+				}
+			}
 			return daemon.Run(command.Context(), options)
 		},
 	}
@@ -107,11 +115,29 @@ func newPlainServerCommand() *cobra.Command {
 	flags.IntVar(&index, "index", 0, "index of the server, from 0")
 	flags.StringVar(&options.DataDirectory, "dir", "", "data `directory`, which may be missing or empty")
 	flags.StringVar(&options.RuntimeDirectory, "runtime-dir", "", "`directory` for the witness (default: one in memory)")
+	flags.StringVar(&serverDirectory, "server-dir", "", "`directory` of identity.toml and fleet.toml, for successions; one without an identity gets the workload's")
 	flags.BoolVar(&isSeeding, "seed", false, "first write the workload's coins to --dir, which must be missing or empty")
 	registerListenHost(command, &options.ListenHost)
 	registerFleetFlags(command, &hosts, &basePort)
 	requireFlags(command, "workload", "index", "dir")
 	return command
+}
+
+// useServerDirectory replaces the identity and fleet of options with those in directory, after it has stored them there if it has none.
+func useServerDirectory(options *daemon.Options, directory string, index int) error {
+	options.FleetPath = filepath.Join(directory, serverdir.FleetFileName)
+	err := serverdir.Create(directory, options.Identity, options.Fleet.Servers[index].Addresses)
+	if err == nil {
+		err = options.Fleet.Save(options.FleetPath)
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if options.Identity, err = fleet.LoadIdentity(filepath.Join(directory, serverdir.IdentityFileName)); err != nil {
+		return err
+	}
+	options.Fleet, err = fleet.Load(options.FleetPath)
+	return err
 }
 
 func newChildCommand() *cobra.Command {

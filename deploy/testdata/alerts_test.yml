@@ -58,6 +58,8 @@ tests:
       - {series: 'lodestone_discarded_disk{instance="c", cause="abandoned"}', values: 1x30}
       - {series: 'lodestone_store_damaged{instance="c"}', values: 1x30}
       - {series: 'lodestone_fenced_coins{instance="a"}', values: 2x30}
+      - {series: 'lodestone_mint_votes_total{instance="a"}', values: 0x25 1x4}
+      - {series: 'lodestone_mint_votes_total{instance="c"}', values: 0x5 9x24}
       - {series: 'lodestone_fractured_coins{instance="a"}', values: 90000x30}
       - {series: 'lodestone_fixes_total{instance="a", result="pass"}', values: 7x30}
       - {series: 'lodestone_fixes_total{instance="a", result="ticket_expired"}', values: 0+5x30}
@@ -74,6 +76,7 @@ tests:
           - {labels: '{alertname="LodestoneRestarting"}', value: 1}
           - {labels: '{alertname="LodestoneStorageFault"}', value: 2}
           - {labels: '{alertname="LodestoneCoinsFenced"}', value: 1}
+          - {labels: '{alertname="LodestoneMinting"}', value: 1}
           - {labels: '{alertname="LodestoneRepairStalled"}', value: 1}
           - {labels: '{alertname="LodestoneTicketsExpiring"}', value: 1}
           - {labels: '{alertname="LodestoneSlowSync"}', value: 1}

@@ -7,6 +7,7 @@
 //	reply               3 | request ID (4) | fresh nonce (12) | ChaCha20-Poly1305 ciphertext
 //	unknown key         4 | request ID (4)
 //	ticket-keyed fix    5 | nonce (12) | coin (4) | generation (4) | issuers (4) | ChaCha20-Poly1305 ciphertext
+//	bound request       6 | nonce (12) | key coin (4) | encapsulated key (32) | ChaCha20-Poly1305 ciphertext
 //
 // The request ID is the start of the request's nonce. A request's associated
 // data is its header; a reply's is the request's nonce.
@@ -36,6 +37,7 @@ const (
 const (
 	kindReply      = 3
 	kindUnknownKey = 4
+	kindBound      = 6
 )
 
 const (
@@ -46,7 +48,7 @@ const (
 	replyHeaderSize = requestIDEnd + chacha20poly1305.NonceSize
 
 	// MaxRequestOverhead is the most that a request frame adds to its plaintext, in bytes.
-	MaxRequestOverhead = publicKeyHeaderSize + chacha20poly1305.Overhead
+	MaxRequestOverhead = boundHeaderSize + chacha20poly1305.Overhead
 	// ReplyOverhead is what a reply frame adds to its plaintext, in bytes.
 	ReplyOverhead = replyHeaderSize + chacha20poly1305.Overhead
 )
@@ -77,6 +79,8 @@ type Session struct {
 type Header struct {
 	Nonce Nonce
 	Kind  Kind
+	// IsBound means that a request of KindKeyed is also under a Binding.
+	IsBound bool
 	// KeyCoin is the coin of the AN or of the key shares. A public-key request has none.
 	KeyCoin coin.ID
 	// Generation and Issuers name the key shares of KindTicketKeyed.
@@ -84,7 +88,7 @@ type Header struct {
 	Issuers    quorum.Set
 }
 
-var headerSizes = [...]int{KindKeyed: keyedHeaderSize, KindPublicKey: publicKeyHeaderSize, KindTicketKeyed: ticketKeyedHeaderSize}
+var headerSizes = [...]int{KindKeyed: keyedHeaderSize, KindPublicKey: publicKeyHeaderSize, KindTicketKeyed: ticketKeyedHeaderSize, kindBound: boundHeaderSize}
 
 // IsRequest reports whether frame has the kind and at least the size of a request.
 func IsRequest(frame []byte) bool {
@@ -97,6 +101,9 @@ func ParseHeader(frame []byte) (Header, bool) {
 		return Header{}, false
 	}
 	header := Header{Nonce: Nonce(frame[1:nonceEnd]), Kind: Kind(frame[0])}
+	if header.Kind == kindBound {
+		header.Kind, header.IsBound = KindKeyed, true
+	}
 	if header.Kind != KindPublicKey {
 		header.KeyCoin = coin.ID(binary.LittleEndian.Uint32(frame[nonceEnd:]))
 	}
@@ -132,7 +139,7 @@ func NewKeyedSession(keyCoin coin.ID, number coin.AuthenticityNumber, nonce Nonc
 // OpenKeyedRequest opens frame with number and appends its plaintext to buffer, or returns ErrUnauthenticated.
 func OpenKeyedRequest(buffer, frame []byte, number coin.AuthenticityNumber) (Session, []byte, error) {
 	header, ok := ParseHeader(frame)
-	if !ok || header.Kind != KindKeyed {
+	if !ok || header.Kind != KindKeyed || header.IsBound {
 		return Session{}, nil, ErrUnauthenticated
 	}
 	plaintext, err := openRequest(buffer, frame, keyedHeaderSize, number.DeriveRequestKey())

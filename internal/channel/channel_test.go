@@ -31,7 +31,17 @@ func newTestChannels(t testing.TB, keyByte byte) map[string]testChannel {
 	}
 	shares := newTestShares()
 	shares.Values[1][1] = keyByte
+	binding, _ := newTestBinding(t, keyByte)
+	var bindings BindingCache
 	return map[string]testChannel{
+		"bound": {
+			func(nonce Nonce, plaintext []byte) (Session, []byte) {
+				return binding.NewSession(keyCoin, number, nonce, plaintext)
+			},
+			func(frame []byte) (Session, []byte, error) {
+				return bindings.OpenRequest(nil, frame, number, privateKey)
+			},
+		},
 		"ticket keyed": {
 			func(nonce Nonce, plaintext []byte) (Session, []byte) {
 				return NewTicketKeyedSession(shares, nonce, plaintext)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/fleetwatch"
 	"example.com/lodestone/internal/monitor"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server"
@@ -35,7 +36,7 @@ type Handler interface {
 type Options struct {
 	Fleet    *fleet.Fleet
 	Identity *fleet.Identity
-	// FleetPath, if not empty, is the file of Fleet. The server follows changes of its addresses.
+	// FleetPath, if not empty, is the file of Fleet. The server follows its changes, and stores successions in it.
 	FleetPath string
 	// DataDirectory holds the coin table.
 	DataDirectory string
@@ -68,10 +69,12 @@ type process struct {
 	// running is nil while the store loads.
 	running atomic.Pointer[runningNode]
 	storm   stormDetector
-	// currentFleet is Fleet with the latest addresses of FleetPath.
-	currentFleet atomic.Pointer[fleet.Fleet]
-	selfCheck    atomic.Pointer[monitor.Probe]
-	health       health
+	// tracker has Fleet with the latest addresses and successions.
+	tracker *fleetwatch.Tracker
+	// stop ends Run with an error.
+	stop      context.CancelCauseFunc
+	selfCheck atomic.Pointer[monitor.Probe]
+	health    health
 
 	hasDefaultRuntimeDirectory bool
 	control                    controlServer
@@ -80,7 +83,7 @@ type process struct {
 
 // Run serves until ctx ends, then syncs, closes everything and returns nil. It
 // returns an error if the server cannot start, wrapping vfs.ErrLocked if it is
-// already running, or at once when a sync fails. It tunes the garbage collector
+// already running, or at once when a sync fails or its identity is replaced. It tunes the garbage collector
 // of the whole process.
 func Run(ctx context.Context, options Options) error {
 	self, err := options.Fleet.FindServer(options.Identity)
@@ -96,10 +99,16 @@ func Run(ctx context.Context, options Options) error {
 	if p.hasDefaultRuntimeDirectory = p.RuntimeDirectory == ""; p.hasDefaultRuntimeDirectory {
 		p.RuntimeDirectory = GetDefaultRuntimeDirectory(p.Fleet.ID, self, p.DataDirectory)
 	}
-	p.currentFleet.Store(p.Fleet)
+	p.tracker = fleetwatch.NewTracker(p.FleetPath, p.Fleet, p.Logger, p.applyFleet)
 	p.selfCheck.Store(new(monitor.Probe))
 	tuneGarbageCollector()
-	return explainStartError(p.run(ctx))
+	ctx, p.stop = context.WithCancelCause(ctx)
+	defer p.stop(nil)
+	err = explainStartError(p.run(ctx))
+	if cause := context.Cause(ctx); errors.Is(cause, fleet.ErrInvalid) {
+		return cause
+	}
+	return err
 }
 
 func (p *process) run(ctx context.Context) error {
@@ -129,15 +138,6 @@ func (p *process) run(ctx context.Context) error {
 	}
 	p.Logger.Info("stopped")
 	return nil
-}
-
-// applyFleet makes the running server use the addresses of replacement.
-func (p *process) applyFleet(replacement *fleet.Fleet) {
-	previous := p.currentFleet.Swap(replacement)
-	p.running.Load().peers.SetAddresses(p.buildPeerConfig().Addresses)
-	if addresses := replacement.Servers[p.self].Addresses; addresses != previous.Servers[p.self].Addresses && addresses != p.Fleet.Servers[p.self].Addresses {
-		p.Logger.Warn("this server's own addresses changed in the fleet file; restart it to bind them", "address", addresses.Address)
-	}
 }
 
 func (p *process) openStore() (*store.Store, error) {
@@ -178,18 +178,20 @@ func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 	running := &runningNode{store: coins, flushRequests: make(chan struct{}, 1), activity: make(chan struct{}, 1)}
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	addresses := p.Fleet.Servers[p.self].Addresses
-	if running.wallets, err = transport.Listen(p.getListenAddress(ctx, addresses.Address), transport.ListenerOptions{}); err != nil {
+	addresses, current := p.Fleet.Servers[p.self].Addresses, p.tracker.GetFleet()
+	peerConfig := p.buildPeerConfig(current)
+	running.successions.Store(&peerConfig.Successions)
+	if running.wallets, err = transport.Listen(p.getListenAddress(ctx, addresses.Address), transport.ListenerOptions{GetSuccession: running.getSuccession}); err != nil {
 		return fmt.Errorf("wallet address: %w", err)
 	}
 	defer func() { err = errors.Join(err, running.wallets.Close()) }()
-	if running.peers, err = transport.ListenPeers(p.getListenAddress(ctx, addresses.PeerAddress), p.buildPeerConfig()); err != nil {
+	if running.peers, err = transport.ListenPeers(p.getListenAddress(ctx, addresses.PeerAddress), peerConfig); err != nil {
 		return fmt.Errorf("peer address: %w", err)
 	}
 	defer func() { err = errors.Join(err, running.peers.Close()) }()
 
 	config := server.Config{
-		Self: p.self, Size: p.Fleet.Size(), Fleet: p.Fleet.ID, MintKey: p.Fleet.MintKey, ChannelKey: p.Identity.GetChannelKey(),
+		Self: p.self, Size: p.Fleet.Size(), Fleet: p.Fleet.ID, ChannelKey: p.Identity.GetChannelKey(),
 		Store: coins, Host: running, StartWorker: workers.Go, Logger: p.Logger, Observer: p.metrics.NewObserver(),
 	}
 	if p.WrapHost != nil {
@@ -198,6 +200,7 @@ func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 	if running.node, err = server.NewNode(config); err != nil {
 		return err
 	}
+	running.node.ApplySuccession(uint8(current.GetSequence()), current.MintKey, 0)
 	var handler Handler = running.node
 	if p.WrapHandler != nil {
 		handler = p.WrapHandler(handler)
@@ -214,12 +217,4 @@ func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 	p.Logger.Info("listening", "address", addresses.Address, "status_page", "http://"+addresses.StatusAddress,
 		"state", running.node.GetStatus().Phase.String())
 	return p.runLoops(ctx, running)
-}
-
-func (p *process) buildPeerConfig() transport.PeerConfig {
-	config := transport.PeerConfig{Self: p.self, Fleet: p.Fleet.ID, SigningKey: p.Identity.SigningKey, Linger: p.PeerLinger, Logger: p.Logger}
-	for _, peer := range p.currentFleet.Load().Servers {
-		config.Addresses, config.Keys = append(config.Addresses, peer.PeerAddress), append(config.Keys, peer.IdentityKey)
-	}
-	return config
 }

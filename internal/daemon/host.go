@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"example.com/lodestone/internal/fleetwatch"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/store"
@@ -23,6 +23,8 @@ type runningNode struct {
 	flushRequests chan struct{}
 	// activity holds a signal if the Node has done more than exchange heartbeats since runTicks last looked.
 	activity chan struct{}
+	// successions holds the text of each succession of the fleet, oldest first.
+	successions atomic.Pointer[[][]byte]
 }
 
 func (r *runningNode) Now() time.Duration { return readBootClock() }
@@ -65,7 +67,7 @@ func (p *process) runLoops(ctx context.Context, running *runningNode) error {
 	loops.Go(func() { p.runSelfChecks(ctx) })
 	loops.Go(func() { p.runHealthChecks(ctx, running) })
 	if p.FleetPath != "" {
-		loops.Go(func() { fleetwatch.Run(ctx, p.FleetPath, p.Fleet, p.Logger, p.applyFleet) })
+		loops.Go(func() { p.tracker.WatchFile(ctx) })
 	}
 	var pacer commitPacer
 	for isActive := true; isActive; {

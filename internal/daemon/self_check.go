@@ -56,7 +56,7 @@ func (p *process) runSelfChecks(ctx context.Context) {
 
 // requestProbes returns the peers' probes of this server, with an AddressError also if only UDP fails.
 func (p *process) requestProbes(ctx context.Context) *monitor.Probe {
-	description, wallets := p.currentFleet.Load(), p.running.Load().wallets
+	description, wallets := p.tracker.GetFleet(), p.running.Load().wallets
 	initialCount := wallets.GetStats().DatagramsReceived
 	probe := monitor.RequestProbes(ctx, description, int(p.self))
 	if probe.Fleet == "" || probe.AddressError != "" {

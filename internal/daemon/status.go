@@ -53,7 +53,7 @@ func (s *httpService) Close() error {
 }
 
 func (p *process) buildMonitorSource() monitor.Source {
-	return monitor.Source{Metrics: p.metrics, GetFleet: p.currentFleet.Load, GetReport: p.buildReport, GetCoinScanner: p.getCoinScanner}
+	return monitor.Source{Metrics: p.metrics, GetFleet: p.tracker.GetFleet, GetReport: p.buildReport, GetCoinScanner: p.getCoinScanner}
 }
 
 func (p *process) getCoinScanner() monitor.CoinScanner {
@@ -67,7 +67,7 @@ func (p *process) buildReport() *monitor.Report {
 	report := &monitor.Report{
 		Fleet: fmt.Sprintf("%x", p.Fleet.ID), Server: int(p.self), Version: getVersion(), State: monitor.StateLoading,
 		Time: p.WallClock(), UptimeSeconds: (readBootClock() - p.startedAt).Seconds(), ProcessID: os.Getpid(),
-		SnapshotAgeSeconds: p.readSnapshotAge(), WireVersion: wire.Version,
+		SnapshotAgeSeconds: p.readSnapshotAge(), WireVersion: wire.Version, FleetSequence: p.tracker.GetFleet().GetSequence(),
 	}
 	report.CPUSeconds, report.PeakRSSBytes = readResourceUsage()
 	if running := p.running.Load(); running != nil {

@@ -14,28 +14,30 @@ import (
 	"example.com/lodestone/fleet"
 )
 
-func generateFleet(t *testing.T) *fleet.Fleet {
+func generateFleet(t *testing.T) (*fleet.Fleet, *fleet.Secrets) {
 	addresses := make([]fleet.Addresses, fleet.ServerCount)
 	for index := range addresses {
 		addresses[index] = fleet.BuildAddresses("127.0.0.1", 20000+3*index)
 	}
-	generated, _, err := fleet.Generate(addresses)
+	generated, secrets, err := fleet.Generate(addresses)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return generated
+	return generated, secrets
 }
 
 func TestOnlyNewAddressesOfTheSameFleetAreApplied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		current, path := generateFleet(t), filepath.Join(t.TempDir(), "fleet.toml")
+		current, _ := generateFleet(t)
+		other, _ := generateFleet(t)
+		path := filepath.Join(t.TempDir(), "fleet.toml")
 		moved := bytes.Replace(current.Encode(), []byte("127.0.0.1:20000"), []byte("127.0.0.2:20000"), 1)
 		var log bytes.Buffer
 		var applied []string
-		go Run(t.Context(), path, current, slog.New(slog.NewTextHandler(&log, nil)), func(loaded *fleet.Fleet) {
+		go NewTracker(path, current, slog.New(slog.NewTextHandler(&log, nil)), func(loaded *fleet.Fleet) {
 			applied = append(applied, loaded.Servers[0].Address)
-		})
-		for _, content := range [][]byte{current.Encode(), moved[:len(moved)/2], generateFleet(t).Encode(), moved, current.Encode()} {
+		}).WatchFile(t.Context())
+		for _, content := range [][]byte{current.Encode(), moved[:len(moved)/2], other.Encode(), moved, current.Encode()} {
 			if err := os.WriteFile(path, content, 0o600); err != nil {
 				t.Fatal(err)
 			}

@@ -28,6 +28,8 @@ type ServerSummary struct {
 	Epoch   string `json:"epoch"`
 	// WireVersion is 0 if it is unknown or below 3.
 	WireVersion int `json:"wire_version,omitempty"`
+	// FleetSequence is the sequence number of the server's fleet file.
+	FleetSequence int `json:"fleet_sequence,omitempty"`
 	// CatchUpProgress runs from 0 to 1 in StateCatchUp.
 	CatchUpProgress float64 `json:"catch_up_progress"`
 	Coins           int     `json:"coins"`
@@ -58,6 +60,7 @@ type ServerSummary struct {
 // FleetReport is the state of every server at one moment.
 type FleetReport struct {
 	Fleet        string    `json:"fleet"`
+	Sequence     int       `json:"sequence,omitempty"`
 	Time         time.Time `json:"time"`
 	ServingCount int       `json:"serving_count"`
 	Quorum       int       `json:"quorum"`
@@ -146,7 +149,7 @@ func (s *ServerSummary) fetch(ctx context.Context, fleetID string) map[int][]str
 		s.Error = fmt.Sprintf("unknown state %.32q", report.State)
 	default:
 		node := &report.Node
-		s.WireVersion = report.WireVersion
+		s.WireVersion, s.FleetSequence = report.WireVersion, report.FleetSequence
 		s.generationSum, s.voteCount = node.Coins.GenerationSum, int64(node.Coins.Votes)
 		s.hasJustReturned = report.ContactSeconds < ReturnDuration.Seconds()
 		s.State, s.Version, s.UptimeSeconds, s.AddressError = report.State, report.Version, report.UptimeSeconds, report.AddressError

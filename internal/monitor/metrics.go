@@ -166,6 +166,7 @@ func collectCounters(output chan<- prometheus.Metric, report *Report) {
 	})
 	collect("rollback_conflicts", "Coins of which a peer held a record that only corrupt data or too many rollbacks explain.", "", values{"": totals.RollbackConflicts})
 	collect("catch_up_bytes", "Bytes exchanged by catch-up.", "", values{"": totals.CatchUpBytes})
+	collect("mint_votes", "Votes for new coins, which the mint key authorized.", "", values{"": totals.MintVotes})
 	collect("evicted_streams", "Wallet TCP connections closed for lack of a slot or of memory.", "", values{"": report.WalletTraffic.EvictedStreams})
 	collect("datagrams", "UDP datagrams.", "direction", values{
 		"sent": report.WalletTraffic.DatagramsSent, "received": report.WalletTraffic.DatagramsReceived,

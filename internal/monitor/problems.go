@@ -42,6 +42,9 @@ func listProblems(report *FleetReport) []Problem {
 	}); len(indexes) > 0 {
 		addCritical("Servers %v do not use this program's wire version, %d: servers and wallets talk only within one version", indexes, wire.Version)
 	}
+	if indexes := report.ListServers(func(server ServerSummary) bool { return server.FleetSequence > report.Sequence }); len(indexes) > 0 {
+		addWarning("Servers %v report a later fleet file than sequence %d: use theirs", indexes, report.Sequence)
+	}
 	if stalled := report.ListServers(func(server ServerSummary) bool { return server.State == StateStalled }); len(stalled) > 0 {
 		addCritical("Stalled disks, whose syncs do not return: servers %v", stalled)
 	}

@@ -51,6 +51,8 @@ type Report struct {
 	State   State  `json:"state"`
 	// WireVersion is absent before version 3.
 	WireVersion int `json:"wire_version"`
+	// FleetSequence is the sequence number of the server's fleet file.
+	FleetSequence int `json:"fleet_sequence"`
 	// Time is the server's wall clock, which the protocol does not use.
 	Time           time.Time `json:"time"`
 	UptimeSeconds  float64   `json:"uptime_seconds"`

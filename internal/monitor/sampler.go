@@ -46,7 +46,7 @@ func (s *Sampler) Sample(ctx context.Context, description *fleet.Fleet, timeout 
 		clear(s.servers[:])
 	}
 	report := &FleetReport{
-		Fleet: formatFleetID(description), Time: time.Now(), Quorum: description.Size().Quorum(), SafeANCount: description.Size().FastQuorum(),
+		Fleet: formatFleetID(description), Sequence: description.GetSequence(), Time: time.Now(), Quorum: description.Size().Quorum(), SafeANCount: description.Size().FastQuorum(),
 		Servers: FetchSummaries(ctx, description, timeout),
 	}
 	for index, summary := range report.Servers {

@@ -2,12 +2,14 @@ package server
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/server/entropy"
 	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/server/frontend"
@@ -16,6 +18,7 @@ import (
 	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/server/repair"
 	"example.com/lodestone/internal/server/repairrelay"
+	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/server/subscription"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
@@ -77,6 +80,13 @@ func (n *Node) HandlePackets(packets []wire.Packet) { n.frontend.HandlePackets(p
 // HandlePeerMessages handles messages that arrived on the authenticated link of peer from. It does not retain them.
 func (n *Node) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) {
 	n.frontend.HandlePeerMessages(from, messages)
+}
+
+// ApplySuccession follows a fleet file with sequence and mintKey, in which the servers of replaced have
+// new keys. The host must already have closed the links of their old keys.
+func (n *Node) ApplySuccession(sequence uint8, mintKey ed25519.PublicKey, replaced quorum.Set) {
+	n.writer.transfers.SetMintKey(mintKey)
+	n.writer.RunStep(func(*step.Step) { n.writer.members.ApplySuccession(sequence, replaced) })
 }
 
 // Tick runs timeouts and periodic work.

@@ -16,6 +16,10 @@ const (
 	kindPong = 2
 	// A receipt has the number of large packets that the server has read from a stream, as a uvarint.
 	kindReceipt = 3
+	// A wallet asks on a stream for the succession with a one-byte sequence number. The answer has its
+	// text, or none if the server lacks it. A peer link carries such answers unasked.
+	kindSuccessionRequest = 4
+	kindSuccession        = 5
 
 	controlHeaderSize = 2
 )

@@ -32,6 +32,8 @@ type ListenerOptions struct {
 	MaxStreams int
 	// IdleTimeout closes a TCP connection that delivers no byte: 90 s by default.
 	IdleTimeout time.Duration
+	// GetSuccession, if not nil, answers FetchSuccession. It returns nil for an unknown sequence.
+	GetSuccession func(sequence int) []byte
 }
 
 // Listener is a server's UDP sockets and TCP listeners for wallets.
@@ -96,7 +98,7 @@ func (l *Listener) Start(handle func([]wire.Packet)) {
 		l.goroutines.Go(func() {
 			acceptConnections(listener, func(connection net.Conn) {
 				if stream := l.streams.addStream(connection); stream != nil {
-					l.goroutines.Go(func() { stream.readPackets(l.options.IdleTimeout, handleStream) })
+					l.goroutines.Go(func() { stream.readPackets(&l.options, handleStream) })
 				}
 			})
 		})

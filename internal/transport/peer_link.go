@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,7 @@ const (
 type peerConnection struct {
 	raw             *bufferedConnection
 	secure          *tls.Conn
+	state           tls.ConnectionState
 	establishedAt   time.Time
 	silentIntervals atomic.Int32
 	// hasWritten is cleared once per keepalive interval.
@@ -76,7 +78,11 @@ func (p *Peers) establishLink(connection net.Conn, startTLS func(net.Conn, *tls.
 		p.config.Logger.Debug("peer handshake failed", "address", connection.RemoteAddr().String(), "error", err)
 		return
 	}
-	link := p.links[p.config.findPeer(secure.ConnectionState())]
+	peer := p.findPeer(secure.ConnectionState())
+	if peer < 0 { // SetKeys ran during the handshake.
+		return
+	}
+	link := p.links[peer]
 	if !link.checkProtocol(cmp.Or(secure.ConnectionState().NegotiatedProtocol, raw.refusedProtocol)) {
 		return
 	}
@@ -85,7 +91,7 @@ func (p *Peers) establishLink(connection net.Conn, startTLS func(net.Conn, *tls.
 			return
 		}
 	}
-	if stopClosing() && !link.replaceConnection(&peerConnection{raw: raw, secure: secure, establishedAt: time.Now()}) {
+	if stopClosing() && !link.replaceConnection(&peerConnection{raw: raw, secure: secure, state: secure.ConnectionState(), establishedAt: time.Now()}) {
 		_ = connection.Close()
 	}
 }
@@ -95,7 +101,7 @@ func (l *peerLink) replaceConnection(connection *peerConnection) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	previous := l.current.Load()
-	if l.peers.ctx.Err() != nil {
+	if l.peers.ctx.Err() != nil || !l.isPinned(connection) {
 		return false
 	}
 	if l.peer > l.peers.config.Self {
@@ -155,14 +161,18 @@ func (l *peerLink) serveConnections() {
 func (l *peerLink) serveConnection(connection *peerConnection) (readError error) {
 	p := l.peers
 	defer context.AfterFunc(p.ctx, func() { _ = connection.raw.Close() })()
+	var announced *pinnedKeys
 	write := writerFunc(func(batch []byte) error {
+		if pinned := p.pinned.Load(); pinned != announced {
+			announced, batch = pinned, slices.Concat(pinned.announcement, batch)
+		}
 		connection.hasWritten.Store(true)
 		return connection.raw.writeBatch(connection.secure, batch)
 	})
 	p.runStream(p.ctx, connection.raw, l.queue, write, func() {
 		readError = p.readMessages(connection.secure, retainedBufferSize, wire.MaxPeerMessageSize, func(messages [][]byte, _ int) {
 			connection.silentIntervals.Store(0)
-			if len(messages) > 0 {
+			if messages = l.takeSuccessions(messages); len(messages) > 0 {
 				p.handle(l.peer, messages)
 			}
 		})

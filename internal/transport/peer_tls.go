@@ -20,11 +20,11 @@ const peerProtocolFormat = "lodestone-peer-%d/%x"
 
 var errUnknownPeer = errors.New("the peer's key is not pinned in the fleet file")
 
-// newPeerTLSConfig returns the configuration for both ends of a link. The
+// buildTLSConfig returns the configuration for both ends of a link. The
 // certificate only carries the key: the handshake proves possession of it and
 // findPeer compares it with the pinned keys, so no name or date is checked.
-func newPeerTLSConfig(config *PeerConfig) (*tls.Config, error) {
-	template := new(x509.Certificate)
+func (p *Peers) buildTLSConfig() (*tls.Config, error) {
+	config, template := &p.config, new(x509.Certificate)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, config.SigningKey.Public(), config.SigningKey)
 	if err != nil {
 		return nil, fmt.Errorf("create the peer certificate: %w", err)
@@ -38,7 +38,7 @@ func newPeerTLSConfig(config *PeerConfig) (*tls.Config, error) {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if config.findPeer(state) < 0 {
+			if p.findPeer(state) < 0 {
 				return errUnknownPeer
 			}
 			return nil
@@ -73,9 +73,9 @@ func (l *peerLink) checkProtocol(protocol string) bool {
 }
 
 // findPeer returns the index of the other server whose key state presents, or -1.
-func (c *PeerConfig) findPeer(state tls.ConnectionState) int {
-	index := slices.IndexFunc(c.Keys, func(key ed25519.PublicKey) bool { return key.Equal(state.PeerCertificates[0].PublicKey) })
-	if index == int(c.Self) {
+func (p *Peers) findPeer(state tls.ConnectionState) int {
+	index := slices.IndexFunc(p.pinned.Load().keys, func(key ed25519.PublicKey) bool { return key.Equal(state.PeerCertificates[0].PublicKey) })
+	if index == int(p.config.Self) {
 		return -1
 	}
 	return index

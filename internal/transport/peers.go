@@ -35,6 +35,10 @@ type PeerConfig struct {
 	// Addresses and Keys are indexed by server.
 	Addresses []string
 	Keys      []ed25519.PublicKey
+	// Successions holds the texts of the successions that led to Keys. Every connection starts with them.
+	Successions [][]byte
+	// HandleSuccession, if not nil, receives each of a peer's Successions, before any message that the peer wrote later.
+	HandleSuccession func(from coin.ServerIndex, text []byte)
 	// Linger is the longest that a message which is not urgent waits for others
 	// to share its write. It is DefaultLinger if zero.
 	Linger time.Duration
@@ -51,6 +55,7 @@ type PeerConfig struct {
 type Peers struct {
 	counters
 	config    PeerConfig
+	pinned    atomic.Pointer[pinnedKeys]
 	tlsConfig *tls.Config
 	listeners []net.Listener
 	links     []*peerLink
@@ -73,8 +78,9 @@ func ListenPeers(address string, config PeerConfig) (*Peers, error) {
 	config.KeepaliveInterval = cmp.Or(config.KeepaliveInterval, defaultKeepaliveInterval)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	p := &Peers{config: config}
+	p.SetKeys(config.Keys, config.Successions)
 	var err error
-	if p.tlsConfig, err = newPeerTLSConfig(&p.config); err != nil {
+	if p.tlsConfig, err = p.buildTLSConfig(); err != nil {
 		return nil, err
 	}
 	if p.listeners, err = listenStreams(address); err != nil {

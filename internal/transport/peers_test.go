@@ -187,7 +187,9 @@ func TestPeersRefuseOtherKeysAndFleets(t *testing.T) {
 	}{"pinned key": {1, coin.FleetID{}, true}, "unknown key": {9, coin.FleetID{}, false}, "own key": {0, coin.FleetID{}, false}, "other fleet": {1, coin.FleetID{1}, false}} {
 		config := peers[1].config
 		config.SigningKey, config.Fleet = buildSigningKey(test.keyIndex), test.fleet
-		tlsConfig, err := newPeerTLSConfig(&config)
+		dialer := &Peers{config: config}
+		dialer.SetKeys(config.Keys, nil)
+		tlsConfig, err := dialer.buildTLSConfig()
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -57,18 +57,21 @@ func newWalletStream(table *streamTable, connection net.Conn) *walletStream {
 
 // readPackets calls handle with each batch of packets until the connection ends. It
 // sends a receipt for each large packet, and repeats it while the next one arrives slowly.
-func (s *walletStream) readPackets(idleTimeout time.Duration, handle func([]wire.Packet)) {
+func (s *walletStream) readPackets(options *ListenerOptions, handle func([]wire.Packet)) {
 	defer s.table.removeStream(s)
 	var packets []wire.Packet
 	var largePacketCount uint64
 	var receiptDueAt monotonicTime
-	_ = s.connection.SetReadDeadline(time.Now().Add(idleTimeout))
+	_ = s.connection.SetReadDeadline(time.Now().Add(options.IdleTimeout))
 	_ = s.table.counters.readMessages(s.connection, idleReadSize, wire.MaxPacketSize, func(messages [][]byte, heldSize int) {
 		now, previousCount := readClock(), largePacketCount
 		for _, message := range messages {
-			if s.table.counters.needsVersionReply(message) {
+			switch {
+			case s.table.counters.needsVersionReply(message):
 				s.enqueuePacket(pongPacket)
-			} else {
+			case options.GetSuccession != nil && len(message) > controlHeaderSize && isControlPacket(message, kindSuccessionRequest):
+				s.enqueuePacket(buildSuccessionPacket(options.GetSuccession(int(message[controlHeaderSize]))))
+			default:
 				packets = append(packets, wire.Packet{Endpoint: s.endpoint, Data: message})
 			}
 			if isLargePacket(message) {
@@ -94,7 +97,7 @@ func (s *walletStream) readPackets(idleTimeout time.Duration, handle func([]wire
 			packets = nil
 		}
 		s.prepareRead(heldSize)
-		_ = s.connection.SetReadDeadline(time.Now().Add(idleTimeout))
+		_ = s.connection.SetReadDeadline(time.Now().Add(options.IdleTimeout))
 	})
 }
 

@@ -3,6 +3,7 @@ package walletnet
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,9 +34,10 @@ type Connection struct {
 
 	timers timerQueue
 
-	// mutex orders SetAddresses and Close.
-	mutex    sync.Mutex
-	isClosed bool
+	// mutex orders SetFleet and Close.
+	mutex     sync.Mutex
+	isClosed  bool
+	addresses []string
 }
 
 // Open returns a Connection to servers, which calls handle, from several goroutines, with each
@@ -46,15 +48,19 @@ func Open(servers *fleet.Fleet, isShared bool, handle func(wire.Envelope)) (c *C
 	if c.fleet, err = servers.BuildClientFleet(); err != nil {
 		return nil, err
 	}
-	return c, c.SetAddresses(servers.GetAddresses())
+	return c, c.SetFleet(servers)
 }
 
-// SetAddresses replaces the sockets with new ones for addresses. After an error the old ones stay in use.
-func (c *Connection) SetAddresses(addresses []string) error {
+// SetFleet follows the keys and addresses of servers. New addresses get new sockets; after an error the old ones stay in use.
+func (c *Connection) SetFleet(servers *fleet.Fleet) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {
 		return client.ErrClosed
+	}
+	addresses := servers.GetAddresses()
+	if err := servers.UpdateClientFleet(c.fleet); err != nil || slices.Equal(addresses, c.addresses) {
+		return err
 	}
 	var options transport.ClientOptions
 	if c.isShared {
@@ -64,6 +70,7 @@ func (c *Connection) SetAddresses(addresses []string) error {
 	if err != nil {
 		return err
 	}
+	c.addresses = addresses
 	if previous := c.transport.Swap(opened); previous != nil {
 		_ = previous.Close() // The protocol retransmits whatever it held.
 	}

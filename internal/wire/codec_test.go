@@ -70,6 +70,7 @@ var replyFormat = format{
 		Reply{Op: OpVote, Status: StatusRecovering},
 		Reply{Op: OpAdmit, Load: Load{NeedsAdmission: true, PrefersRelay: true}, AdmissionDelay: MaxAdmissionDelay},
 		Reply{Op: OpFix, Status: StatusBusy},
+		Reply{Op: OpCheck, FleetSequence: 255},
 		Reply{Op: OpPoll, Epoch: 9, Incarnations: 2, Stamp: 700, Notice: &Notice{
 			Serving: 1<<25 - 2, IsSubscribed: true, Sequence: 2, Recoveries: []Recovery{{Server: 24, From: 1, To: 3, Horizon: 400}},
 			Grants: []Grant{{ID: 5, Target: 24, Relays: 6}}, QueueDelay: 1500 * time.Millisecond,

@@ -157,4 +157,6 @@ type Reply struct {
 	Scan *ScanReply
 	// Collect belongs to OpCollect.
 	Collect *CollectReply
+	// FleetSequence is the sequence number of the server's fleet file. A pushed notice and a reply to OpCollect omit it.
+	FleetSequence uint8
 }

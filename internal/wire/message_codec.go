@@ -222,7 +222,10 @@ func (r *Reply) code(c *codec) {
 	codeFixed(c, &r.Epoch, 8)
 	codeVarint(c, &r.Incarnations)
 	codeVarint(c, &r.Stamp)
-	c.codeFlags(&r.Load.NeedsAdmission, &r.Load.PrefersRelay)
+	hasFleetSequence := r.FleetSequence != 0
+	if c.codeFlags(&r.Load.NeedsAdmission, &r.Load.PrefersRelay, &hasFleetSequence); hasFleetSequence {
+		codeFixed(c, &r.FleetSequence, 1)
+	}
 	switch r.Op {
 	case OpAdmit:
 		c.codeAdmissionDelay(&r.AdmissionDelay)

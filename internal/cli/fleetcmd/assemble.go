@@ -3,7 +3,6 @@ package fleetcmd
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -60,10 +59,8 @@ or two servers share a key or an address.`,
 			if err != nil {
 				return servercmd.ClassifyError(err)
 			}
-			if existing, _ := os.ReadFile(outputPath); !bytes.Equal(existing, assembled.Encode()) {
-				if err := assembled.Save(outputPath); err != nil {
-					return err
-				}
+			if err := serverdir.SaveOnce(outputPath, assembled); err != nil {
+				return err
 			}
 			return cli.PrintResult(command, map[string]string{"fleet": fmt.Sprintf("%x", assembled.ID), "fleet_file": outputPath}, func(text *bytes.Buffer) {
 				fmt.Fprintf(text, "Wrote fleet %x to %s\n", assembled.ID, outputPath)

@@ -17,7 +17,8 @@ const defaultDirectory = "lodestone-fleet"
 // NewCommand returns the fleet command group.
 func NewCommand() *cobra.Command {
 	group := cli.NewGroupCommand("fleet", "Create, run and inspect a fleet of 25 servers",
-		newInitCommand(), newUpCommand(), newStatusCommand(), newCoinCommand(), newFencedCommand(), newDownCommand(), newMintKeyCommand(), newAssembleCommand())
+		newInitCommand(), newUpCommand(), newStatusCommand(), newCoinCommand(), newFencedCommand(), newDownCommand(), newMintKeyCommand(), newAssembleCommand(),
+		newProposeCommand(), newAmendCommand())
 	group.Example = "  lodestone fleet up\n  lodestone fleet status --watch\n  lodestone fleet down"
 	return group
 }

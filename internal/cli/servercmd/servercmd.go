@@ -24,7 +24,7 @@ const defaultDirectory = "/var/lib/lodestone"
 // NewCommand returns the server command group.
 func NewCommand() *cobra.Command {
 	group := cli.NewGroupCommand("server", "Run one authenticity server",
-		newInitCommand(), newRunCommand(), newSnapshotCommand(), newRestoreCommand(), newTrustCommand())
+		newInitCommand(), newRunCommand(), newSnapshotCommand(), newRestoreCommand(), newTrustCommand(), newSignCommand())
 	group.Example = "  lodestone server run --dir /var/lib/lodestone"
 	return group
 }
@@ -50,11 +50,15 @@ func (p *pathFlags) addDirectoryFlag(command *cobra.Command) {
 	_ = command.MarkFlagDirname("dir")
 }
 
-func (p *pathFlags) addDataFlags(command *cobra.Command) {
+func (p *pathFlags) addFleetFlags(command *cobra.Command) {
 	p.addDirectoryFlag(command)
+	command.Flags().StringVar(&p.fleetFile, "fleet", "", "fleet `file` (default DIR/fleet.toml)")
+}
+
+func (p *pathFlags) addDataFlags(command *cobra.Command) {
+	p.addFleetFlags(command)
 	command.Flags().StringVar(&p.dataDirectory, "data-dir", "", "data `directory` (default DIR/data)")
 	_ = command.MarkFlagDirname("data-dir")
-	command.Flags().StringVar(&p.fleetFile, "fleet", "", "fleet `file` (default DIR/fleet.toml)")
 }
 
 func (p *pathFlags) addAllFlags(command *cobra.Command) {

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"crypto/hpke"
 	"io"
 	"time"
 
@@ -30,13 +29,6 @@ type Host interface {
 	// once they are synced or have failed. If done is nil, the entries are hints
 	// that may wait for a later sync. The host owns entries afterwards.
 	Append(entries []ledger.Entry, done func(error))
-}
-
-// Fleet is what a wallet knows about the servers. Clients may share one.
-type Fleet struct {
-	Size quorum.Size
-	// ChannelKeys holds each server's pinned HPKE key.
-	ChannelKeys []hpke.PublicKey
 }
 
 // Config describes one run of one wallet.

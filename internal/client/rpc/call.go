@@ -25,6 +25,8 @@ type Call struct {
 	id      channel.RequestID
 	session channel.Session
 	frame   []byte
+	// binding is that of Server when the call was sealed.
+	binding *channel.Binding
 	// keyCoin has generation 0 for a request under the public key or key shares.
 	keyCoin   coin.Version
 	hasShares bool
@@ -76,17 +78,33 @@ func (c *Caller) sealCall(k *Call, key *Key) {
 	plaintext := k.Request.Append((*buffer)[:0])
 	*buffer = plaintext
 	var err error
+	k.binding = c.Engine.Config.Fleet.GetBinding(k.Server)
 	switch k.keyCoin, k.hasShares = key.KeyCoin, key.Shares != nil; {
 	case k.hasShares:
 		k.session, k.frame = channel.NewTicketKeyedSession(key.Shares, nonce, plaintext)
+	case k.binding != nil && k.keyCoin.Generation != 0:
+		k.session, k.frame = k.binding.NewSession(k.keyCoin.Coin, key.Number, nonce, plaintext)
 	case k.keyCoin.Generation != 0:
 		k.session, k.frame = channel.NewKeyedSession(k.keyCoin.Coin, key.Number, nonce, plaintext)
 	default:
-		k.session, k.frame, err = channel.NewPublicKeySession(c.Engine.Config.Fleet.ChannelKeys[k.Server], nonce, plaintext)
+		k.session, k.frame, err = channel.NewPublicKeySession(c.Engine.Config.Fleet.GetChannelKey(k.Server), nonce, plaintext)
 	}
 	if err != nil {
 		// The pinned key is unusable, so the call times out like one to an unreachable server.
 		delete(c.calls, k.id)
+	}
+}
+
+// hasRetiredKey reports whether the server of k was replaced after k was sealed, so that its former operator could answer.
+func (c *Caller) hasRetiredKey(k *Call) bool {
+	return k.binding != c.Engine.Config.Fleet.GetBinding(k.Server)
+}
+
+// resealCall seals k again, under its key coin or else under the public key.
+func (c *Caller) resealCall(k *Call) {
+	if c.calls[k.id] == k {
+		delete(c.calls, k.id)
+		c.sealCall(k, &Key{KeyCoin: k.keyCoin, Number: c.Engine.Config.Seed.DeriveNumber(k.keyCoin, k.Server)})
 	}
 }
 
@@ -126,7 +144,7 @@ func (k *Call) IsReleased() bool { return k.Request == emptyPoll }
 func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 	id, ok := channel.ParseRequestID(envelope.Frame)
 	k := c.calls[id]
-	if !ok || k == nil || k.Server != envelope.Server || c.Engine.GetCloseError() != nil {
+	if !ok || k == nil || k.Server != envelope.Server || c.hasRetiredKey(k) || c.Engine.GetCloseError() != nil {
 		return
 	}
 	buffer, _ := plaintextPool.Get().(*[]byte)

@@ -89,7 +89,9 @@ func (c *Caller) Transmit(calls []*Call, via Path) {
 		if k.original.isAnswered {
 			continue
 		}
-		k = k.getLatest()
+		if k = k.getLatest(); c.hasRetiredKey(k) {
+			c.resealCall(k)
+		}
 		if k.sendCount = min(k.sendCount+1, 2); k.sendCount == 1 {
 			k.SentAt = now
 		}

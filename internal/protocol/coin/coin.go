@@ -54,6 +54,8 @@ const (
 	labelLeaf
 	labelNode
 	labelFindKey
+	labelBoundRequestKey
+	labelBoundReplyKey
 )
 
 // DeriveNumber returns the AN of version on server.
@@ -81,6 +83,16 @@ func (n AuthenticityNumber) DeriveRequestKey() [32]byte { return n.deriveKey(lab
 
 // DeriveReplyKey returns the channel key for frames from the server to the wallet.
 func (n AuthenticityNumber) DeriveReplyKey() [32]byte { return n.deriveKey(labelReplyKey) }
+
+// DeriveBoundKeys returns channel keys that need secret as well as n.
+func (n AuthenticityNumber) DeriveBoundKeys(secret *[16]byte) (requestKey, replyKey [32]byte) {
+	input := [33]byte{labelBoundRequestKey}
+	copy(input[1:], n[:])
+	copy(input[17:], secret[:])
+	requestKey = sha256.Sum256(input[:])
+	input[0] = labelBoundReplyKey
+	return requestKey, sha256.Sum256(input[:])
+}
 
 func (n AuthenticityNumber) deriveKey(label byte) [32]byte {
 	input := [17]byte{label}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
@@ -66,9 +67,10 @@ type Config struct {
 type Frontend struct {
 	config Config
 	// others is the set of all peers.
-	others quorum.Set
-	fixes  fixPipeline
-	flow   repairFlow
+	others   quorum.Set
+	bindings channel.BindingCache
+	fixes    fixPipeline
+	flow     repairFlow
 
 	congestion overload.Detector
 	gate       overload.Gate

@@ -128,14 +128,11 @@ func (f *Frontend) serveKeyedRequests(b *requestBatch, requests []route.Request)
 		err := channel.ErrUnauthenticated
 		switch header.Kind {
 		case channel.KindKeyed:
-			// A frame opens under the record's AN or the vote's.
-			state := f.config.Store.Get(header.KeyCoin)
-			if state.HasNumber {
-				session, plaintext, err = channel.OpenKeyedRequest(b.plaintext[:0], request.Frame, state.Number)
+			if header.IsBound && !f.bindings.Contains(request.Frame) {
+				b.publicKeyRequests = append(b.publicKeyRequests, *request)
+				continue
 			}
-			if err != nil && state.HasVote {
-				session, plaintext, err = channel.OpenKeyedRequest(b.plaintext[:0], request.Frame, state.VoteNumber)
-			}
+			session, plaintext, err = f.openKeyedRequest(b, request, header)
 		case channel.KindTicketKeyed:
 			if f.config.Target.DeriveShares(&b.shares, header, b.view) {
 				session, plaintext, err = channel.OpenTicketKeyedRequest(b.plaintext[:0], request.Frame, &b.shares)
@@ -148,8 +145,7 @@ func (f *Frontend) serveKeyedRequests(b *requestBatch, requests []route.Request)
 			continue
 		}
 		if err != nil {
-			b.counters.UnknownKeyFrames++
-			b.sealer.AddFrame(&request.Route, channel.BuildUnknownKeyFrame(*header))
+			b.rejectUnknownKey(request, header)
 			continue
 		}
 		b.plaintext = plaintext
@@ -157,6 +153,24 @@ func (f *Frontend) serveKeyedRequests(b *requestBatch, requests []route.Request)
 	}
 }
 
+// openKeyedRequest opens request under the AN of its key coin's record or vote.
+func (f *Frontend) openKeyedRequest(b *requestBatch, request *route.Request, header *channel.Header) (session channel.Session, plaintext []byte, err error) {
+	state, err := f.config.Store.Get(header.KeyCoin), channel.ErrUnauthenticated
+	if state.HasNumber {
+		session, plaintext, err = f.bindings.OpenRequest(b.plaintext[:0], request.Frame, state.Number, f.config.ChannelKey)
+	}
+	if err != nil && state.HasVote {
+		session, plaintext, err = f.bindings.OpenRequest(b.plaintext[:0], request.Frame, state.VoteNumber, f.config.ChannelKey)
+	}
+	return session, plaintext, err
+}
+
+func (b *requestBatch) rejectUnknownKey(request *route.Request, header *channel.Header) {
+	b.counters.UnknownKeyFrames++
+	b.sealer.AddFrame(&request.Route, channel.BuildUnknownKeyFrame(*header))
+}
+
+// servePublicKeyRequest serves a request under the public key, or the first under a channel.Binding.
 func (f *Frontend) servePublicKeyRequest(b *requestBatch, request *route.Request) {
 	b.view, b.now = f.config.Members.GetView(), f.config.Network.Now()
 	f.mutex.Lock()
@@ -168,6 +182,14 @@ func (f *Frontend) servePublicKeyRequest(b *requestBatch, request *route.Request
 		return
 	}
 	header, _ := channel.ParseHeader(request.Frame)
+	if header.IsBound {
+		if session, plaintext, err := f.openKeyedRequest(b, request, &header); err == nil {
+			f.serveRequest(b, request, &header, &session, plaintext)
+		} else {
+			b.rejectUnknownKey(request, &header)
+		}
+		return
+	}
 	session, plaintext, err := channel.OpenPublicKeyRequest(request.Frame, f.config.ChannelKey)
 	if err != nil {
 		b.rejectMalformed(request, &header)
@@ -257,7 +279,10 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 
 // buildReply returns a reply without a body.
 func (f *Frontend) buildReply(op wire.Op, view *membership.View, now time.Duration) wire.Reply {
-	return wire.Reply{Op: op, Epoch: view.Epoch, Incarnations: view.Incarnations[f.config.Self], Stamp: f.config.Members.Clock.GetStamp(now), Load: f.gate.GetLoad()}
+	return wire.Reply{
+		Op: op, Epoch: view.Epoch, Incarnations: view.Incarnations[f.config.Self], Stamp: f.config.Members.Clock.GetStamp(now),
+		Load: f.gate.GetLoad(), FleetSequence: view.FleetSequence,
+	}
 }
 
 // prepareCall moves the request of b to a Call, and does its work that needs no lock.

@@ -56,7 +56,7 @@ func (t *Table) SendDueHeartbeats(s *step.Step) {
 		heartbeat := &wire.Heartbeat{
 			Process: t.process, Epoch: t.epoch,
 			HasIncarnation: t.phase != PhaseIncarnation, Serving: t.phase == PhaseServing, IsDiscarded: t.lineage.Discarded,
-			MACKey: t.shared.SigningKeys[peer].GetSecret(), Seen: t.peers.seen[peer], MergedRevision: t.peers.mergedRevisions[peer],
+			MACKey: t.shared.SigningKeys[peer].Load().GetSecret(), Seen: t.peers.seen[peer], MergedRevision: t.peers.mergedRevisions[peer],
 			Incarnations: t.CountIncarnations(), Clock: t.shared.Clock.GetTime(s.Now),
 			BlockCount: uint32(t.store.BlockCount()),
 		}
@@ -82,7 +82,7 @@ func (t *Table) SendDueHeartbeats(s *step.Step) {
 // HandleHeartbeat records heartbeat. If that shows the own state to be stale, it begins a recovery and returns true.
 func (t *Table) HandleHeartbeat(s *step.Step, from coin.ServerIndex, heartbeat *wire.Heartbeat) (hasBegunRecovery bool) {
 	peers, process := &t.peers, t.process
-	if peers.heartbeats[from].Process != heartbeat.Process {
+	if known := &peers.heartbeats[from]; known.Process != heartbeat.Process || known.MACKey != heartbeat.MACKey {
 		peers.members.Processes[from], peers.members.Keys[from] = heartbeat.Process, ticket.NewKey(heartbeat.MACKey)
 		peers.heartbeatsDue = peers.heartbeatsDue.With(from)
 		peers.sets[from], peers.mergedRevisions[from] = nil, 0

@@ -62,7 +62,7 @@ type Table struct {
 type Shared struct {
 	Clock *Clock
 	// SigningKeys holds this process's key for each peer.
-	SigningKeys [coin.MaxServers]*ticket.Key
+	SigningKeys [coin.MaxServers]atomic.Pointer[ticket.Key]
 	view        atomic.Pointer[View]
 }
 
@@ -82,16 +82,31 @@ func NewTable(config Config, now time.Duration) (*Table, error) {
 	}
 	// A process of 0 stands for a server that does not serve.
 	t.process, t.nextID = max(t.random.Uint64(), 1), t.random.Uint64()
-	var secret [32]byte
 	for peer := range t.Others.Members() {
-		t.random.Fill(secret[:])
-		t.shared.SigningKeys[peer] = ticket.NewKey(secret)
+		t.drawSigningKey(peer)
 		t.peers.entryQuotas[peer] = newEntryQuota()
 	}
 	t.deriveFromSet()
 	t.shared.Clock = NewClock(t.storedStamp, now)
 	t.shared.view.Store(&View{})
 	return t, nil
+}
+
+func (t *Table) drawSigningKey(peer coin.ServerIndex) {
+	var secret [32]byte
+	t.random.Fill(secret[:])
+	t.shared.SigningKeys[peer].Store(ticket.NewKey(secret))
+}
+
+// ApplySuccession follows a fleet file with sequence. The servers in replaced get new signing
+// keys, because their former operators could derive the key of any fix from the old ones.
+func (t *Table) ApplySuccession(sequence uint8, replaced quorum.Set) {
+	for peer := range (replaced & t.Others).Members() {
+		t.drawSigningKey(peer)
+		t.peers.heartbeatsDue = t.peers.heartbeatsDue.With(peer)
+	}
+	t.peers.members.FleetSequence = sequence
+	t.publishView()
 }
 
 // GetShared returns the part of t that needs no lock.
@@ -167,5 +182,6 @@ func (t *Table) publishView() {
 // AnswerCall queues c.Reply with the current epoch, incarnation number and stamp.
 func (t *Table) AnswerCall(s *step.Step, c *step.Call) {
 	c.Reply.Op, c.Reply.Epoch, c.Reply.Incarnations, c.Reply.Stamp = c.Request.Op, t.epoch, t.CountIncarnations(), t.shared.Clock.GetStamp(s.Now)
+	c.Reply.FleetSequence = t.peers.members.FleetSequence
 	s.Reply(c)
 }

@@ -31,6 +31,8 @@ type Members struct {
 	Keys [coin.MaxServers]*ticket.Key
 	// Incarnations holds each server's highest established incarnation number, which rises before its catch-up.
 	Incarnations [coin.MaxServers]uint32
+	// FleetSequence is the sequence number of the fleet file.
+	FleetSequence uint8
 }
 
 // SumIncarnations returns the sum of Incarnations, which grows with every recovery.

@@ -21,7 +21,7 @@ type Issuer struct {
 	Self  coin.ServerIndex
 	Store *store.Store
 	// Keys holds this process's key for each target.
-	Keys *[coin.MaxServers]*ticket.Key
+	Keys *[coin.MaxServers]atomic.Pointer[ticket.Key]
 	// StartedAt is the boot-clock time from which expiries count.
 	StartedAt time.Duration
 
@@ -31,7 +31,7 @@ type Issuer struct {
 // IssueTicket sets the Results of reply and, if a coin of request passes, its Ticket and Share.
 // It reports whether it issued one. claims is scratch space.
 func (i *Issuer) IssueTicket(request *wire.Request, reply *wire.Reply, epoch quorum.Epoch, claims *ticket.Claims, now time.Duration) bool {
-	key := i.Keys[request.Target]
+	key := i.Keys[request.Target].Load()
 	*claims = (*claims)[:0]
 	for index, version := range request.Coins {
 		proof, state := &request.Proofs[index], i.Store.Get(version.Coin)
@@ -94,7 +94,7 @@ func (i *Issuer) GetCheckedCount() uint64 { return i.checkedCount.Load() }
 func (i *Issuer) IssueBoxes(request *wire.IssueRequest, reply *wire.IssueReply, now time.Duration) (ticketCount int) {
 	reply.Expiry, reply.Boxes = ticket.ComputeExpiry(now-i.StartedAt), make([]ticket.Box, len(request.Lengths))
 	context := ticket.BoxContext{Issuer: i.Self, Target: request.Target, Epoch: reply.Epoch, Process: uint32(reply.Process), Expiry: reply.Expiry}
-	key, index := i.Keys[request.Target], 0
+	key, index := i.Keys[request.Target].Load(), 0
 	var claims ticket.Claims
 	var numbers ticket.Numbers
 	for listIndex, length := range request.Lengths {

@@ -137,7 +137,7 @@ func (c *certifier) buildEndorsement(request *wire.Propose) *wire.Endorse {
 	endorsement := &wire.Endorse{Exchange: c.members.AnswerExchange(request.Exchange), Omitted: c.findUnsupported(request.Proposals)}
 	digest := ticket.HashEndorsement(ticket.HashProposals(request.Proposals), endorsement.Omitted)
 	for peer := range c.members.Others.Members() {
-		endorsement.MACs[peer] = c.members.GetShared().SigningKeys[peer].SignEndorsement(c.members.GetEpoch(), digest)
+		endorsement.MACs[peer] = c.members.GetShared().SigningKeys[peer].Load().SignEndorsement(c.members.GetEpoch(), digest)
 	}
 	return endorsement
 }

@@ -4,6 +4,7 @@ package transfer
 
 import (
 	"crypto/ed25519"
+	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -40,6 +41,8 @@ type Counters struct {
 	MissedRecords uint64
 	// Abstentions counts the votes that the server cast to end an abandoned round.
 	Abstentions uint64
+	// MintVotes counts the votes that the mint key authorized.
+	MintVotes uint64
 }
 
 // environment is what the parts of a Service share.
@@ -59,20 +62,24 @@ type environment struct {
 type Service struct {
 	environment
 	fleet     coin.FleetID
-	mintKey   ed25519.PublicKey
+	mintKey   atomic.Pointer[ed25519.PublicKey]
 	certifier certifier
 	resolver  resolver
 }
 
 // New returns a Service without open exchanges.
 func New(config Config) *Service {
-	v := &Service{fleet: config.Fleet, mintKey: config.MintKey, environment: environment{
+	v := &Service{fleet: config.Fleet, environment: environment{
 		members: config.Members, store: config.Store, random: config.Random, replies: replyTracker{relay: config.Relay}, reporter: config.Reporter,
 		antiEntropy: config.AntiEntropy, conflicts: config.Conflicts, observeLatency: config.ObserveLatency,
 	}}
+	v.SetMintKey(config.MintKey)
 	v.Reset()
 	return v
 }
+
+// SetMintKey replaces Config.MintKey. It needs no lock.
+func (v *Service) SetMintKey(key ed25519.PublicKey) { v.mintKey.Store(&key) }
 
 // Reset forgets every unanswered query and proposal. The wallets that waited for one retry.
 func (v *Service) Reset() {

@@ -27,7 +27,7 @@ func (v *Service) EvaluateBallots(c *step.Call) {
 			continue
 		}
 		message := coin.BuildMintMessage(v.fleet, version.Coin, ballot.Tag.GetRoot())
-		if ballot.HasMintSignature = ed25519.Verify(v.mintKey, message, received.MintSignature[:]); !ballot.HasMintSignature {
+		if ballot.HasMintSignature = ed25519.Verify(*v.mintKey.Load(), message, received.MintSignature[:]); !ballot.HasMintSignature {
 			// One bad signature voids the rest, so that a frame cannot buy more than one failed verification.
 			return
 		}
@@ -52,7 +52,9 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 		if c.Request.Op == wire.OpVote {
 			ballot := &c.Ballots[index]
 			if state.CastVote(ballot) {
-				v.StoreVote(s, version.Coin, &state)
+				if v.StoreVote(s, version.Coin, &state); version.Generation == 0 {
+					v.counters.MintVotes++
+				}
 			}
 			isCurrent := state.Record.Generation == version.Generation
 			isBehind = isBehind || isCurrent && (c.Request.Resolve || state.Round < ballot.Round)

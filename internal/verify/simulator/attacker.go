@@ -229,8 +229,7 @@ func (a *attacker) seal(server coin.ServerIndex, nonce channel.Nonce, plaintext 
 			return channel.NewKeyedSession(coinIDs[index], state.Number, nonce, plaintext)
 		}
 	}
-	_, publicKeys := getChannelKeys()
-	session, frame, err := channel.NewPublicKeySession(publicKeys[server], nonce, plaintext)
+	session, frame, err := channel.NewPublicKeySession(a.world.machines[server].getChannelKey().PublicKey(), nonce, plaintext)
 	if err != nil {
 		panic(err) // The keys are valid, and Run reports the panic.
 	}

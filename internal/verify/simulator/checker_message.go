@@ -87,6 +87,7 @@ func (c *checker) observePeerMessage(p *process, receiver coin.ServerIndex, data
 	}
 	switch message := message.(type) {
 	case *wire.Heartbeat:
+		c.world.machines[receiver].peerKeys[server] = message.MACKey
 		c.checkSetIsSynced(server, durable, message.Epoch, message.Set)
 		if message.Own.Position > p.syncedView.position || message.Serving && !p.syncedView.isServing {
 			c.world.fail(ErrSafety, "a heartbeat of S%d shows an unsynced log position or phase", server)

@@ -15,6 +15,8 @@ const (
 	pathSaved path = iota
 	pathRoundAdvance
 	pathRollback
+	pathReplacement
+	pathBoundRequest
 	pathIncarnation
 	pathDiscard
 	pathAdoption
@@ -48,7 +50,8 @@ const (
 )
 
 var pathNames = [pathCount]string{
-	"transfer saved", "round advanced", "disk restored or wiped", "incarnation taken", "disk that had served discarded",
+	"transfer saved", "round advanced", "disk restored or wiped", "operator replaced", "request bound to a successor's key",
+	"incarnation taken", "disk that had served discarded",
 	"record adopted", "fence cleared while serving", "missed record learned", "abstention cast",
 	"recovery with a horizon above 0 reported", "grant received", "grant received from a backup", "grant declined",
 	"box opened", "repair waited at its relay", "target unreachable from a relay", "ticket requested with a Merkle path", "fix keyed by tickets",

@@ -126,6 +126,8 @@ func (m *machine) execute(step *Step) {
 		m.rollBack(*slot)
 	case actionWipe:
 		m.rollBack(nil)
+	case actionReplace:
+		m.replaceOperator(step.Duration)
 	case actionRestoreForeign:
 		m.restoreForeignDisk()
 	case actionSlowDisk:

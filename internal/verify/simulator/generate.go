@@ -58,7 +58,7 @@ var moves = []struct {
 	{3, (*generator).drawVote}, {2, (*generator).drawSplitVote}, {2, (*generator).drawResolve}, {2, (*generator).drawRepairAttack},
 	{3, (*generator).drawLinkRule}, {2, (*generator).drawPartition}, {1, (*generator).drawDegradation}, {3, (*generator).drawHeal},
 	{3, (*generator).drawCrash}, {2, (*generator).drawArmedCrash}, {1, (*generator).drawFleetReboot}, {1, (*generator).drawTimingFault},
-	{2, (*generator).drawSnapshot}, {4, (*generator).drawRollback}, {2, (*generator).drawCopyOperation},
+	{2, (*generator).drawSnapshot}, {4, (*generator).drawRollback}, {2, (*generator).drawCopyOperation}, {1, (*generator).drawReplacement},
 }
 
 func (g *generator) chooseWeights() {

@@ -67,6 +67,11 @@ type machine struct {
 	// subscriptionRecords stands for both copies of the subscription journal.
 	subscriptionRecords []byte
 
+	// succession is nil unless the server has been replaced.
+	succession *succession
+	// peerKeys holds the latest key that each peer has sent for its tickets.
+	peerKeys [coin.MaxServers][32]byte
+
 	history diskHistory
 	// lastServedID is the last incarnation under which the server served, from any disk.
 	lastServedID uint64
@@ -107,10 +112,9 @@ func (m *machine) start() {
 	m.process = p
 	w.checker.observeLoad(p)
 	m.fs.SetHook(p.observeDiskOperation)
-	privateKeys, _ := getChannelKeys()
 	p.node, err = server.NewNode(server.Config{
 		Self: m.index, Size: w.layout.Size, Fleet: fleetID, MintKey: mintKey.Public().(ed25519.PublicKey),
-		ChannelKey: privateKeys[m.index], Store: opened, Host: p, Random: rand.NewChaCha8(w.drawSeed()), HeartbeatInterval: heartbeatInterval,
+		ChannelKey: m.getChannelKey(), Store: opened, Host: p, Random: rand.NewChaCha8(w.drawSeed()), HeartbeatInterval: heartbeatInterval,
 	})
 	if err != nil {
 		m.process = nil

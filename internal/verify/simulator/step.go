@@ -52,6 +52,8 @@ const (
 	actionWipe
 	// actionRestoreForeign restores the last server, if it is in Servers, from an isolated copy of the fleet.
 	actionRestoreForeign
+	// actionReplace wipes Servers and gives them new keys. Each wallet learns of that within Duration.
+	actionReplace
 	// actionSlowDisk delays the flushes of Servers by up to Duration.
 	actionSlowDisk
 	// actionStepClock advances the boot clocks of Servers by Duration.
@@ -101,7 +103,7 @@ const (
 var actionNames = [actionCount]string{
 	"wait", "await_states", "expect_states", "await_outcome", "await_fix_result",
 	"drop", "delay", "hold", "release", "degrade_network", "drop_reply", "heal_network",
-	"crash", "arm_crash", "start", "pause", "snapshot", "restore", "wipe", "restore_foreign", "slow_disk", "step_clock",
+	"crash", "arm_crash", "start", "pause", "snapshot", "restore", "wipe", "restore_foreign", "replace", "slow_disk", "step_clock",
 	"corrupt_coin", "corrupt_lineage", "falsify", "forge",
 	"pay", "leak_tokens", "receive_again", "mint", "rotate", "check", "repair", "scan", "receive_in_copy", "rotate_in_copy",
 	"crash_wallet", "start_wallet", "back_up_wallet", "open_backup",

@@ -37,6 +37,7 @@ func (i WalletIndex) getSeed() coin.Seed { return coin.Seed{byte(i) + 1} }
 
 // wallet is one honest wallet: its log, and the client that runs on it.
 type wallet struct {
+	fleet *client.Fleet
 	world *world
 	index WalletIndex
 	// run is nil while the wallet is down.
@@ -83,7 +84,9 @@ func newWallet(w *world, index WalletIndex) *wallet {
 		entries = append(entries, client.Entry{Kind: client.EntryChecked, Server: server, Incarnations: 1})
 	}
 	batches := [][]client.Entry{entries}
-	return &wallet{world: w, index: index, batches: batches, syncedCount: 1, backup: batches, credited: map[coin.Version]bool{}, savers: map[coin.Version]*wallet{}}
+	_, publicKeys := getChannelKeys()
+	servers := &client.Fleet{Size: w.layout.Size, ChannelKeys: publicKeys[:w.layout.Size]}
+	return &wallet{world: w, fleet: servers, index: index, batches: batches, syncedCount: 1, backup: batches, credited: map[coin.Version]bool{}, savers: map[coin.Version]*wallet{}}
 }
 
 // start starts a client with background repair and discovery, unless one is running.
@@ -92,10 +95,9 @@ func (a *wallet) start() {
 		return
 	}
 	w := a.world
-	_, publicKeys := getChannelKeys()
 	a.run = &walletRun{wallet: a, confirmations: confirmations{}}
 	a.run.client = client.New(client.Config{
-		Fleet: &client.Fleet{Size: w.layout.Size, ChannelKeys: publicKeys[:w.layout.Size]},
+		Fleet: a.fleet,
 		Seed:  a.index.getSeed(), Host: a.run, Observer: a.run, Random: rand.NewChaCha8(w.drawSeed()),
 	}, slices.Values(slices.Concat(a.batches...)))
 	a.run.noteHandledIncarnations(slices.Concat(a.batches...))
@@ -150,6 +152,7 @@ func (r *walletRun) AfterFunc(delay time.Duration, callback func()) client.Timer
 func (r *walletRun) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	if r.isRunning() {
 		r.wallet.world.coverage.addPacket(packet)
+		r.wallet.checkFormerOperators(packet)
 		r.wallet.world.network.sendRequest(r.wallet.getPort(), server, packet, useStream)
 	}
 }

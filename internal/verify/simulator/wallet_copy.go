@@ -27,7 +27,7 @@ func (w *world) findWallet(port uint16) *wallet {
 // startCopy returns the copy of a, which it first restores from a's backup if there is none. The copy runs beside a.
 func (a *wallet) startCopy() *wallet {
 	if a.copy == nil {
-		a.copy = &wallet{world: a.world, index: a.index, isCopy: true, credited: a.credited, savers: a.savers}
+		a.copy = &wallet{world: a.world, fleet: a.fleet, index: a.index, isCopy: true, credited: a.credited, savers: a.savers}
 		source := a.openClient(a.backup)
 		a.copy.batches, a.copy.syncedCount = [][]client.Entry{append(source.GetEntries(), source.BuildRecreationEntries()...)}, 1
 		a.world.requireManualRepair()

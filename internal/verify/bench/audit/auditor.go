@@ -91,7 +91,7 @@ func (a *Auditor) sealRequest(server coin.ServerIndex, request *wire.Request, us
 	_, _ = cryptorand.Read(nonce[:]) // crypto/rand.Read never returns an error.
 	members := a.recorder.Members
 	if !useKeyCoin || members.GetCoinCount() == 0 {
-		return channel.NewPublicKeySession(a.fleet.ChannelKeys[server], nonce, request.Append(nil))
+		return channel.NewPublicKeySession(a.fleet.GetChannelKey(server), nonce, request.Append(nil))
 	}
 	id := members.GetCoinID(rand.IntN(members.GetCoinCount()))
 	saved := a.recorder.Checker.GetCoin(uint32(id))
@@ -155,3 +155,6 @@ func (a *Auditor) WaitUntilServing(ctx context.Context) (incarnations [coin.MaxS
 	err = group.Wait()
 	return incarnations, err
 }
+
+// SetKeys makes a use the channel keys of successor.
+func (a *Auditor) SetKeys(successor *fleet.Fleet) error { return successor.UpdateClientFleet(a.fleet) }

@@ -33,6 +33,7 @@ func (w *wallet) ObserveRequest(server coin.ServerIndex, request *wire.Request) 
 }
 
 func (w *wallet) ObserveReply(server coin.ServerIndex, request *wire.Request, reply *wire.Reply, sentAt time.Duration) {
+	w.shard.follower.NoteSequence(server, int(reply.FleetSequence))
 	w.queueEvent("reply", server, func(e *record.Event) { e.SetReply(request, reply, sentAt) })
 	if request.Op == wire.OpPoll || request.Op == wire.OpFix {
 		w.isAwaitingReply.Store(false)

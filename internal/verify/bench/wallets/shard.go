@@ -5,12 +5,14 @@ package wallets
 
 import (
 	"context"
+	"errors"
 	"log"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/verify/bench/audit"
@@ -19,6 +21,7 @@ import (
 	"example.com/lodestone/internal/verify/bench/fracture"
 	"example.com/lodestone/internal/verify/bench/record"
 	"example.com/lodestone/internal/verify/bench/workload"
+	"example.com/lodestone/internal/walletnet"
 )
 
 const pollInterval = 20 * time.Millisecond
@@ -46,6 +49,8 @@ type shard struct {
 	fleet              *client.Fleet
 	origin, preludeEnd time.Time
 
+	// follower learns new keys. The network keeps the first addresses.
+	follower *walletnet.Follower
 	network  *network
 	log      entryStorage
 	recorder *record.Recorder
@@ -113,6 +118,10 @@ func (s *shard) open() error {
 	if s.auditor, err = audit.New(s.recorder, description); err != nil {
 		return err
 	}
+	s.follower = walletnet.NewFollower("", description, func(successor *fleet.Fleet) error {
+		return errors.Join(successor.UpdateClientFleet(s.fleet), s.auditor.SetKeys(successor))
+	})
+	context.AfterFunc(s.ctx, s.follower.Close)
 	s.network, err = newNetwork(s, description)
 	return err
 }

@@ -49,7 +49,7 @@ const (
 	antiEntropyFile  = "server/recovery/anti_entropy.go"
 )
 
-var safeguards = slices.Concat(protocolSafeguards, lineageSafeguards, relaySafeguards)
+var safeguards = slices.Concat(protocolSafeguards, lineageSafeguards, relaySafeguards, successionSafeguards)
 
 var protocolSafeguards = []safeguard{
 	{name: "None (control)", testPackage: simulatorPackage},

@@ -1,0 +1,89 @@
+package deploy_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/monitor"
+)
+
+// runSuccession follows the section heading on the machine of server, and then signs and enacts its proposal.
+func (f *testFleet) runSuccession(server int, heading string) {
+	f.t.Helper()
+	output := f.runScript(server, "rm -f proposal.toml successor.toml signature-*.toml; index=$server\n"+f.getCommands(heading, heading))
+	sign := "fingerprint=" + regexp.MustCompile(`Fingerprint: (\w+)`).FindStringSubmatch(output)[1] + "\n" + f.getCommands("Sign a proposal", "Sign a proposal")
+	for signer := range fleet.SignatureThreshold {
+		if signer == fleet.SignatureThreshold-1 {
+			f.runScript(0, "lodestone fleet amend --output successor.toml signature-*.toml 2>&1 | grep 'of 18 servers'; test ! -e successor.toml")
+		}
+		f.runScript(signer, sign)
+	}
+	f.runTwice(0, "Enact a proposal")
+	f.runScript(0, "cp successor.toml fleet.toml")
+	var err error
+	f.Description, err = fleet.Load(f.GetFleetPath())
+	requireNoError(f.t, err)
+	f.waitForReport("the other servers have adopted the succession", func(report *monitor.FleetReport) bool {
+		return !slices.ContainsFunc(report.Servers, func(summary monitor.ServerSummary) bool {
+			return summary.Server != server && summary.FleetSequence != f.Description.GetSequence()
+		})
+	})
+}
+
+func (f *testFleet) startSuccessor(server int) {
+	f.t.Helper()
+	f.runTwice(server, "Start", waitSection)
+	f.waitForFracturedCoins(20, server)
+}
+
+// testDeparture loses server 24 for good while a power loss has left every coin fenced.
+func testDeparture(f *testFleet) {
+	const departed = fleet.ServerCount - 1
+	f.runScript(0, "cp fleet.toml first-fleet.toml")
+	for server := 12; server < fleet.ServerCount; server++ {
+		f.runScript(server, "systemctl stop lodestone")
+	}
+	f.runScript(0, "status=0; lodestone wallet rotate --dir payer --timeout 1s || status=$?; test $status = 3")
+	f.cutPower()
+	for server := range departed {
+		f.runScript(server, "systemctl start lodestone")
+	}
+	f.waitForReport("24 servers serve with fenced coins", func(report *monitor.FleetReport) bool {
+		return report.ServingCount == departed && report.FencedCoins == 20
+	})
+	f.hosts[departed] = "127.0.0.124"
+	f.runScript(departed, "rm -r /var/lib/lodestone /var/backups/lodestone\n"+f.getCommands("Install", "Generate an identity"))
+	f.runSuccession(departed, "An operator leaves")
+	f.runTwice(departed, "Start", waitSection)
+	f.waitForReport("no coin is fenced", func(report *monitor.FleetReport) bool { return report.IsComplete && report.FencedCoins == 0 })
+	f.runScript(0, "lodestone wallet resume --dir payer; cmp fleet.toml payer/fleet.toml")
+}
+
+func testLeakedServerKey(f *testFleet) {
+	const server = 23
+	f.runScript(server, "mkdir leaked; cp /var/lib/lodestone/identity.toml leaked/")
+	f.runSuccession(server, "A server key has leaked")
+	f.startSuccessor(server)
+	f.runScript(server, "lodestone server run --dir leaked --fleet fleet.toml 2>&1 | grep 'belongs to no server.*at sequence 2'")
+}
+
+func testLeakedMintKey(f *testFleet) {
+	f.runScript(0, "lodestone wallet init --dir thief --fleet fleet.toml")
+	f.runSuccession(0, "The mint key has leaked")
+	f.runScript(0, `lodestone mint 1 --key mint/mint-key.toml --dir thief --yes 2>&1 | grep 'is not the mint key'
+		lodestone mint 3 --key new-mint/mint-key.toml --dir payer --yes
+		curl --silent "http://$host:7402/metrics" | grep -x 'lodestone_mint_votes_total 3'`)
+}
+
+func testRestoreFromBeforeSuccessions(f *testFleet) {
+	f.runScript(22, "systemctl stop lodestone; cp first-fleet.toml /var/lib/lodestone/fleet.toml\n"+f.getCommands("Restore a snapshot", waitSection))
+	for server := range fleet.ServerCount {
+		if text := readFile(f.t, filepath.Join(f.root, fmt.Sprintf("server-%02d", server), "fleet.toml")); !strings.Contains(text, "sequence = 3") {
+			f.t.Errorf("server %d has not stored succession 3", server)
+		}
+	}
+}

@@ -1,0 +1,193 @@
+package fleet
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+
+	"example.com/lodestone/internal/channel"
+)
+
+const (
+	// SignatureThreshold is the number of servers that must sign a succession. Any two such sets share 13 servers.
+	SignatureThreshold = 19
+	// MaxSequence is the most successions of one fleet.
+	MaxSequence = math.MaxUint8
+)
+
+// ErrFork reports two different successions with one sequence number. It wraps [ErrInvalid].
+var ErrFork = fmt.Errorf("%w: conflicting successions", ErrInvalid)
+
+// chainEntry is a succession with the keys that it replaced.
+type chainEntry struct {
+	successionFields
+	// RetiredKeys is the earlier mint key, or the earlier identity key and channel key.
+	RetiredKeys base64Key `toml:"retired_keys"`
+}
+
+// GetSequence returns the number of successions since the fleet was assembled.
+func (f *Fleet) GetSequence() int { return len(f.chain) }
+
+// GetSuccession returns the succession with a sequence number from 1 to [Fleet.GetSequence], or else nil.
+func (f *Fleet) GetSuccession(sequence int) *Succession {
+	if sequence < 1 || sequence > len(f.chain) {
+		return nil
+	}
+	return &Succession{f.chain[sequence-1].successionFields}
+}
+
+// Apply returns the successor of f, with the same ID, or f itself if it already includes succession.
+// The other servers keep their addresses. An error wraps [ErrInvalid].
+func (f *Fleet) Apply(succession *Succession) (*Fleet, error) {
+	if included := f.GetSuccession(succession.GetSequence()); included != nil {
+		if included.GetFingerprint() != succession.GetFingerprint() {
+			return nil, fmt.Errorf("%w: %s differs from the adopted %s", ErrFork, succession, included)
+		}
+		return f, nil
+	}
+	successor, err := f.buildSuccessor(&succession.fields)
+	if err == nil {
+		err = errors.Join(f.verifySignatures(&succession.fields), f.checkAddresses(&succession.fields))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return successor, nil
+}
+
+// CheckDescent returns an error wrapping [ErrInvalid] unless f includes every succession of ancestor, a fleet with the same ID.
+func (f *Fleet) CheckDescent(ancestor *Fleet) error {
+	if f.GetSequence() < ancestor.GetSequence() {
+		return fmt.Errorf("%w: the fleet file has sequence %d, expected at least %d; it holds retired keys", ErrInvalid, f.GetSequence(), ancestor.GetSequence())
+	}
+	for index := range ancestor.chain {
+		if _, err := f.Apply(ancestor.GetSuccession(index + 1)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// buildSuccessor returns f after change, whose signatures it does not verify.
+func (f *Fleet) buildSuccessor(change *successionFields) (*Fleet, error) {
+	switch {
+	case change.Sequence > MaxSequence:
+		return nil, fmt.Errorf("%w: sequence is %d, expected at most %d", ErrInvalid, change.Sequence, MaxSequence)
+	case change.Sequence != f.GetSequence()+1 || !bytes.Equal(change.Predecessor, f.hashKeys()):
+		return nil, fmt.Errorf("%w: succession %d does not follow sequence %d of fleet %x", ErrInvalid, change.Sequence, f.GetSequence(), f.ID)
+	}
+	if err := change.validateFields(); err != nil {
+		return nil, err
+	}
+	keys := slices.Concat(change.MintKey, change.IdentityKey, change.ChannelKey)
+	for key := range slices.Chunk(keys, keySize) {
+		if f.hasUsedKey(key) {
+			return nil, fmt.Errorf("%w: succession %d has a key that the fleet uses or has retired; generate a new one", ErrInvalid, change.Sequence)
+		}
+	}
+	successor := &Fleet{ID: f.ID, MintKey: f.MintKey, Servers: slices.Clone(f.Servers)}
+	successor.chain = append(slices.Clip(f.chain), chainEntry{*change, successor.swapKeys(change.Server, keys)})
+	if change.Server != nil {
+		successor.Servers[*change.Server].Addresses = change.buildServer().Addresses
+	}
+	return successor, nil
+}
+
+// swapKeys sets the two keys of server, or the mint key if server is nil, and returns the previous ones.
+func (f *Fleet) swapKeys(server *int, keys []byte) (previous []byte) {
+	if server == nil {
+		previous, f.MintKey = f.MintKey, keys
+		return previous
+	}
+	replaced := &f.Servers[*server]
+	previous = slices.Concat([]byte(replaced.IdentityKey), replaced.ChannelKey)
+	replaced.IdentityKey, replaced.ChannelKey = keys[:keySize:keySize], keys[keySize:]
+	return previous
+}
+
+func (s *successionFields) validateFields() error {
+	switch {
+	case s.Server == nil && reflect.ValueOf(s.serverFields).IsZero():
+		return checkKeySize("mint_key", s.MintKey)
+	case s.Server == nil || len(s.MintKey) > 0:
+		return fmt.Errorf("%w: succession %d must replace either one server or the mint key", ErrInvalid, s.Sequence)
+	case *s.Server < 0 || *s.Server >= ServerCount:
+		return fmt.Errorf("%w: server is %d, expected 0 to %d", ErrInvalid, *s.Server, ServerCount-1)
+	}
+	if err := s.buildServer().Validate(); err != nil {
+		return err
+	}
+	// No wallet could open a fleet with a successor to whose key it cannot bind.
+	key, err := channel.ParsePublicKey(s.ChannelKey)
+	if err == nil {
+		_, err = channel.NewBinding(key)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: channel_key: %w", ErrInvalid, err)
+	}
+	return nil
+}
+
+func (f *Fleet) hasUsedKey(key []byte) bool {
+	return bytes.Equal(key, f.MintKey) ||
+		slices.ContainsFunc(f.Servers, func(s Server) bool { return bytes.Equal(key, s.IdentityKey) || bytes.Equal(key, s.ChannelKey) }) ||
+		slices.ContainsFunc(f.chain, func(entry chainEntry) bool { return bytes.Contains(entry.RetiredKeys, key) })
+}
+
+// checkAddresses returns an error if the valid change gives its server the address of another.
+func (f *Fleet) checkAddresses(change *successionFields) error {
+	servers := slices.Clone(f.Servers)
+	if change.Server != nil {
+		servers[*change.Server] = change.buildServer()
+	}
+	_, err := New(f.MintKey, servers)
+	return err
+}
+
+func (f *Fleet) verifySignatures(change *successionFields) error {
+	message, signers := change.buildMessage(), map[byte]bool{}
+	for signature := range slices.Chunk(change.Signatures, signatureSize) {
+		signer := signature[0]
+		if signer >= ServerCount || signers[signer] || !ed25519.Verify(f.Servers[signer].IdentityKey, message, signature[1:]) {
+			return fmt.Errorf("%w: succession %d has an invalid or repeated signature of server %d", ErrInvalid, change.Sequence, signer)
+		}
+		signers[signer] = true
+	}
+	if len(signers) < SignatureThreshold {
+		return fmt.Errorf("%w: succession %d has the signatures of %d servers, expected at least %d", ErrInvalid, change.Sequence, len(signers), SignatureThreshold)
+	}
+	return nil
+}
+
+// verifyChain gives f, which has the latest keys, its chain and its ID. It undoes each succession to find the first keys, then replays them all.
+func (f *Fleet) verifyChain(chain []chainEntry) (err error) {
+	replayed := &Fleet{MintKey: f.MintKey, Servers: slices.Clone(f.Servers)}
+	for _, entry := range slices.Backward(chain) {
+		isMint := entry.Server == nil && len(entry.RetiredKeys) == keySize
+		isServer := entry.Server != nil && *entry.Server >= 0 && *entry.Server < ServerCount && len(entry.RetiredKeys) == 2*keySize
+		if !isMint && !isServer {
+			return fmt.Errorf("%w: succession %d has an invalid server or retired_keys; the file is truncated or altered", ErrInvalid, entry.Sequence)
+		}
+		replayed.swapKeys(entry.Server, entry.RetiredKeys)
+	}
+	replayed.ID = ID(replayed.hashKeys())
+	for index := range chain {
+		predecessor, change := replayed, &chain[index].successionFields
+		if replayed, err = predecessor.buildSuccessor(change); err != nil {
+			return err
+		}
+		if err := predecessor.verifySignatures(change); err != nil {
+			return err
+		}
+	}
+	hasSameRetiredKeys := func(a, b chainEntry) bool { return bytes.Equal(a.RetiredKeys, b.RetiredKeys) }
+	if !bytes.Equal(replayed.hashKeys(), f.hashKeys()) || !slices.EqualFunc(replayed.chain, chain, hasSameRetiredKeys) {
+		return fmt.Errorf("%w: the keys are not those that the successions give; a key was altered", ErrInvalid)
+	}
+	f.ID, f.chain = replayed.ID, replayed.chain
+	return nil
+}

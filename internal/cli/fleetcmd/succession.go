@@ -1,0 +1,128 @@
+package fleetcmd
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/cli/servercmd"
+	"example.com/lodestone/internal/serverdir"
+)
+
+// successionFlags names the fleet file that a command starts from, and the file that it writes.
+type successionFlags struct{ fleetPath, outputPath string }
+
+func (f *successionFlags) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&f.fleetPath, "fleet", serverdir.FleetFileName, "current fleet `file`")
+	command.Flags().StringVarP(&f.outputPath, "output", "o", "", "new `file`")
+	_ = command.MarkFlagRequired("output")
+}
+
+type proposeFlags struct {
+	successionFlags
+	server                     int
+	serverPath, mintPublicPath string
+}
+
+func newProposeCommand() *cobra.Command {
+	var flags proposeFlags
+	command := &cobra.Command{
+		Use:   "propose (--server INDEX --public FILE | --mint-public FILE) --output FILE",
+		Short: "Propose to replace one server or the mint key",
+		Long: `Write a proposal to replace one server's keys and addresses, or the mint key.
+19 operators sign it with 'server sign', and 'fleet amend' then applies it.
+
+Exit codes: 0 written; 1 the output has other content, or a file is unreadable;
+2 usage; 7 a file or the index is invalid, or the fleet has used a key before.`,
+		Example: "  lodestone fleet propose --server 7 --public server.toml --output proposal.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			proposal, err := flags.buildProposal()
+			if err != nil {
+				return servercmd.ClassifyError(err)
+			}
+			return servercmd.WriteSuccession(command, "Proposed", flags.outputPath, proposal)
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().IntVar(&flags.server, "server", 0, "`index` of the server to replace")
+	command.Flags().StringVar(&flags.serverPath, "public", "", "`file` with the new server's public half, from 'server init'")
+	command.Flags().StringVar(&flags.mintPublicPath, "mint-public", "", "`file` with the new mint key's public half, from 'fleet mint-key'")
+	command.MarkFlagsRequiredTogether("server", "public")
+	command.MarkFlagsOneRequired("server", "mint-public")
+	command.MarkFlagsMutuallyExclusive("server", "mint-public")
+	return command
+}
+
+func (f *proposeFlags) buildProposal() (*fleet.Succession, error) {
+	current, err := fleet.Load(f.fleetPath)
+	if err != nil {
+		return nil, err
+	}
+	if f.mintPublicPath != "" {
+		key, err := fleet.LoadMintPublicKey(f.mintPublicPath)
+		if err != nil {
+			return nil, err
+		}
+		return current.ProposeMintKey(key)
+	}
+	server, err := fleet.LoadServer(f.serverPath)
+	if err != nil {
+		return nil, err
+	}
+	return current.ProposeServer(f.server, server)
+}
+
+func newAmendCommand() *cobra.Command {
+	var flags successionFlags
+	command := &cobra.Command{
+		Use:   "amend --output FILE SIGNATURE_FILE...",
+		Short: "Build the next fleet file from 19 operators' signatures",
+		Long: `Apply the proposal that at least 19 operators have signed with 'server sign'.
+The result has the same fleet ID and the next sequence number. Install it on one
+running server: the other servers and all wallets learn it from there.
+
+Exit codes: 0 written; 1 the output has other content, or a file is unreadable;
+2 usage; 7 too few signatures, or one is invalid or for another proposal.`,
+		Example: "  lodestone fleet amend --fleet fleet.toml --output successor.toml signatures/*.toml",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			successor, err := amendFleet(flags.fleetPath, arguments)
+			if err != nil {
+				return servercmd.ClassifyError(err)
+			}
+			if err := serverdir.SaveOnce(flags.outputPath, successor); err != nil {
+				return err
+			}
+			result := map[string]any{"fleet": fmt.Sprintf("%x", successor.ID), "fleet_file": flags.outputPath, "sequence": successor.GetSequence()}
+			return cli.PrintResult(command, result, func(text *bytes.Buffer) {
+				fmt.Fprintf(text, "Wrote sequence %d of fleet %x to %s\n", successor.GetSequence(), successor.ID, flags.outputPath)
+			})
+		},
+	}
+	flags.addFlags(command)
+	return command
+}
+
+func amendFleet(fleetPath string, signaturePaths []string) (*fleet.Fleet, error) {
+	current, err := fleet.Load(fleetPath)
+	if err != nil {
+		return nil, err
+	}
+	var merged *fleet.Succession
+	for _, path := range signaturePaths {
+		signed, err := fleet.LoadSuccession(path)
+		if err != nil {
+			return nil, err
+		}
+		merged = cmp.Or(merged, signed)
+		if err := merged.AddSignatures(signed); err != nil {
+			return nil, fmt.Errorf("read %s: %w", path, err)
+		}
+	}
+	return current.Apply(merged)
+}

@@ -1,0 +1,45 @@
+package engine
+
+import (
+	"bytes"
+	"crypto/hpke"
+	"sync/atomic"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// Fleet is what a wallet knows about the servers. Clients may share one. Its methods are safe for concurrent use.
+type Fleet struct {
+	Size quorum.Size
+	// ChannelKeys holds each server's pinned HPKE key, unless ReplaceServer has given it another.
+	ChannelKeys []hpke.PublicKey
+
+	bindings [coin.MaxServers]atomic.Pointer[channel.Binding]
+}
+
+// ReplaceServer records that server has had another key than key, so that an AN alone no longer authenticates it.
+func (f *Fleet) ReplaceServer(server coin.ServerIndex, key hpke.PublicKey) error {
+	if current := f.GetBinding(server); current != nil && bytes.Equal(current.PublicKey.Bytes(), key.Bytes()) {
+		return nil
+	}
+	binding, err := channel.NewBinding(key)
+	if err == nil {
+		f.bindings[server].Store(binding)
+	}
+	return err
+}
+
+// GetBinding returns nil for a server that was never replaced.
+func (f *Fleet) GetBinding(server coin.ServerIndex) *channel.Binding {
+	return f.bindings[server].Load()
+}
+
+// GetChannelKey returns the current public key of server.
+func (f *Fleet) GetChannelKey(server coin.ServerIndex) hpke.PublicKey {
+	if binding := f.GetBinding(server); binding != nil {
+		return binding.PublicKey
+	}
+	return f.ChannelKeys[server]
+}

@@ -1,0 +1,99 @@
+package fleetwatch
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/transport"
+	"example.com/lodestone/internal/wire"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func replaceMintKey(t *testing.T, current *fleet.Fleet, secrets *fleet.Secrets) *fleet.Fleet {
+	proposal, err := current.ProposeMintKey(fleet.GetPublicKey(fleet.GenerateMintKey()))
+	requireNoError(t, err)
+	for _, identity := range secrets.Identities {
+		signed, err := current.Sign(proposal, identity)
+		requireNoError(t, err)
+		requireNoError(t, proposal.AddSignatures(signed))
+	}
+	successor, err := current.Apply(proposal)
+	requireNoError(t, err)
+	return successor
+}
+
+func TestTrackerStoresSuccessionsAndNeverGoesBack(t *testing.T) {
+	first, secrets := generateFleet(t)
+	second, path := replaceMintKey(t, first, secrets), filepath.Join(t.TempDir(), "fleet.toml")
+	rival := replaceMintKey(t, replaceMintKey(t, first, secrets), secrets)
+	encodeMoved := func(original *fleet.Fleet) []byte {
+		return bytes.Replace(original.Encode(), []byte("127.0.0.1:20000"), []byte("127.0.0.2:20000"), 1)
+	}
+	tracker := NewTracker(path, first, slog.New(slog.DiscardHandler), func(*fleet.Fleet) {})
+	requireNoError(t, os.WriteFile(path, encodeMoved(first), 0o600))
+	requireNoError(t, tracker.AdoptSuccession(second.GetSuccession(1).Encode()))
+	if stored, _ := os.ReadFile(path); !bytes.Equal(stored, encodeMoved(second)) {
+		t.Fatalf("stored file is\n%s\nexpected the successor with the edited address", stored)
+	}
+	if err := tracker.AdoptSuccession(rival.GetSuccession(1).Encode()); !errors.Is(err, fleet.ErrFork) {
+		t.Errorf("a second successor gave error %v, expected ErrFork", err)
+	}
+	for _, ignored := range []*fleet.Fleet{first, rival} {
+		requireNoError(t, os.WriteFile(path, ignored.Encode(), 0o600))
+		if tracker.reloadFile(); !bytes.Equal(tracker.GetFleet().Encode(), encodeMoved(second)) {
+			t.Fatalf("a file with sequence %d that lacks the succession took effect", ignored.GetSequence())
+		}
+	}
+}
+
+func TestFetcherPassesServersThatStallOrLie(t *testing.T) {
+	first, secrets := generateFleet(t)
+	latest := replaceMintKey(t, replaceMintKey(t, first, secrets), secrets)
+	var forgeryCount atomic.Int32
+	sources := []func(sequence int) []byte{
+		func(int) []byte {
+			forgeryCount.Add(1)
+			return bytes.Replace(latest.GetSuccession(2).Encode(), []byte("sequence = 2"), []byte("sequence = 1"), 1)
+		},
+		func(int) []byte { <-t.Context().Done(); return nil },
+		func(int) []byte { return nil },
+		func(sequence int) []byte { return latest.GetSuccession(sequence).Encode() },
+	}
+	for index, source := range sources {
+		listener, err := transport.Listen("127.0.0.1:0", transport.ListenerOptions{GetSuccession: source})
+		requireNoError(t, err)
+		t.Cleanup(func() { _ = listener.Close() })
+		listener.Start(func([]wire.Packet) {})
+		first.Servers[index].Address = listener.GetAddress()
+	}
+	tracker := NewTracker("", first, slog.New(slog.DiscardHandler), func(*fleet.Fleet) {})
+	fetcher := NewFetcher(tracker)
+	defer fetcher.Close()
+	for range 3 {
+		fetcher.NoteSequence(0, fleet.MaxSequence)
+		fetcher.WaitIdle(time.Minute)
+	}
+	if forgeryCount.Load() != 1 || tracker.GetFleet() != first {
+		t.Fatalf("%d downloads from a lying server gave sequence %d, expected 1 and 0", forgeryCount.Load(), tracker.GetFleet().GetSequence())
+	}
+	for server := range coin.ServerIndex(len(sources)) {
+		fetcher.NoteSequence(server, 2)
+	}
+	if fetcher.WaitIdle(fetchTimeout - time.Second); !tracker.GetFleet().MintKey.Equal(latest.MintKey) {
+		t.Fatalf("sequence is %d, expected 2 before the stalled download times out", tracker.GetFleet().GetSequence())
+	}
+}

@@ -1,0 +1,80 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"net"
+	"slices"
+)
+
+// maxSuccessionSize is twice the size of the largest valid succession.
+const maxSuccessionSize = 8 << 10
+
+// pinnedKeys is the identity key of each server, with the framed messages that prove them to a peer with an older fleet file.
+type pinnedKeys struct {
+	keys         []ed25519.PublicKey
+	announcement []byte
+}
+
+func buildSuccessionPacket(text []byte) []byte {
+	return append([]byte{controlMarker, kindSuccession}, text...)
+}
+
+// SetKeys replaces PeerConfig.Keys and PeerConfig.Successions, and closes the connection of every
+// key that is no longer pinned. Each other link carries successions before its next message.
+func (p *Peers) SetKeys(keys []ed25519.PublicKey, successions [][]byte) {
+	pinned := &pinnedKeys{keys: keys}
+	for _, text := range successions {
+		pinned.announcement = appendMessage(pinned.announcement, buildSuccessionPacket(text))
+	}
+	p.pinned.Store(pinned)
+	for _, link := range p.links {
+		link.mutex.Lock()
+		if connection := link.current.Load(); connection != nil && !link.isPinned(connection) {
+			_ = connection.raw.Close()
+		}
+		link.mutex.Unlock()
+	}
+}
+
+func (l *peerLink) isPinned(connection *peerConnection) bool {
+	return l.peers.findPeer(connection.state) == int(l.peer)
+}
+
+// takeSuccessions passes the successions among messages to PeerConfig.HandleSuccession, and returns the other messages.
+func (l *peerLink) takeSuccessions(messages [][]byte) [][]byte {
+	handle := l.peers.config.HandleSuccession
+	return slices.DeleteFunc(messages, func(message []byte) bool {
+		isSuccession := handle != nil && isControlPacket(message, kindSuccession) && len(message) <= maxSuccessionSize
+		if isSuccession {
+			handle(l.peer, message[controlHeaderSize:])
+		}
+		return isSuccession
+	})
+}
+
+// FetchSuccession returns the unverified text of the succession with sequence from the wallet address of a server.
+func FetchSuccession(ctx context.Context, address string, sequence uint8) (text []byte, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	if _, err := connection.Write(appendMessage(nil, []byte{controlMarker, kindSuccessionRequest, sequence})); err != nil {
+		return nil, err
+	}
+	err = new(counters).readMessages(connection, idleReadSize, maxSuccessionSize, func(messages [][]byte, _ int) {
+		if len(messages) > 0 && isControlPacket(messages[0], kindSuccession) {
+			text = bytes.Clone(messages[0][controlHeaderSize:])
+			cancel()
+		}
+	})
+	if text == nil {
+		return nil, fmt.Errorf("read succession %d from %s: %w", sequence, address, err)
+	}
+	return text, nil
+}

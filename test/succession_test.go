@@ -1,0 +1,122 @@
+//go:build unix
+
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/serverdir"
+	"example.com/lodestone/internal/vfs"
+	"example.com/lodestone/wallet"
+)
+
+// replaceOperator gives the running server index new keys and an empty directory.
+func (f *testFleet) replaceOperator(index int) {
+	t, identity, addresses := f.t, fleet.GenerateIdentity(), f.Description.Servers[index].Addresses
+	proposal, err := f.Description.ProposeServer(index, identity.DescribeServer(addresses))
+	requireNoError(t, err)
+	for _, signer := range listServersExcept(index)[:fleet.SignatureThreshold] {
+		signerIdentity, err := fleet.LoadIdentity(filepath.Join(f.GetServerDirectory(signer), serverdir.IdentityFileName))
+		requireNoError(t, err)
+		signed, err := f.Description.Sign(proposal, signerIdentity)
+		requireNoError(t, err)
+		requireNoError(t, proposal.AddSignatures(signed))
+	}
+	f.Description, err = f.Description.Apply(proposal)
+	requireNoError(t, err)
+	requireNoError(t, vfs.WriteFile(vfs.OS, f.GetFleetPath(), f.Description.Encode()))
+	waitUntil(t, func() error {
+		if log, _ := os.ReadFile(f.GetLogPath(index)); f.IsRunning(index) || !strings.Contains(string(log), "was replaced") {
+			return fmt.Errorf("server %d has not exited because of its retired key", index)
+		}
+		return nil
+	})
+	requireNoError(t, errors.Join(os.RemoveAll(f.GetServerDirectory(index)), serverdir.Create(f.GetServerDirectory(index), identity, addresses)))
+	f.startServers(index)
+}
+
+// startPayments makes each of wallets pay the next in a loop. stop checks that every payment was saved, and returns their number.
+func (f *testFleet) startPayments(wallets []*testWallet) (stop func() int64) {
+	var payers errgroup.Group
+	var isStopped atomic.Bool
+	var savedCount atomic.Int64
+	for index, payer := range wallets {
+		payers.Go(func() error {
+			for !isStopped.Load() {
+				sent, err := payer.Send(f.t.Context(), wallet.SendRequest{Count: 1})
+				if errors.Is(err, wallet.ErrInsufficientCoins) {
+					index++
+					payer = wallets[index%len(wallets)]
+					continue
+				} else if err != nil {
+					return err
+				}
+				result, err := wallets[(index+1)%len(wallets)].Receive(f.t.Context(), wallet.ReceiveRequest{Payment: sent.Payment})
+				if err := errors.Join(err, result.Err()); err != nil {
+					return err
+				}
+				savedCount.Add(1)
+			}
+			return nil
+		})
+	}
+	return func() int64 {
+		isStopped.Store(true)
+		requireNoError(f.t, payers.Wait())
+		return savedCount.Load()
+	}
+}
+
+func TestOperatorsAreReplacedUnderLoad(t *testing.T) {
+	f := acquireDisposableFleet(t)
+	first, offline := f.Description, f.newWallet()
+	offline.mintCoins(5)
+	backup, backupErr := offline.Backup(wallet.BackupOptions{})
+	export, exportErr := offline.ExportWatchOnly()
+	requireNoError(t, errors.Join(backupErr, exportErr))
+	offline.closeWallet()
+	// The last wallet runs, but makes no payment.
+	online := []*testWallet{f.newWallet(), f.newWallet(), f.newWallet(), f.newWallet()}
+	for _, w := range online {
+		w.mintCoins(50)
+		defer w.startRunning()()
+	}
+
+	stopPayments := f.startPayments(online[:3])
+	for _, index := range []int{7, 20, 7} {
+		f.replaceOperator(index)
+	}
+	f.startServers()
+	if savedCount := stopPayments(); savedCount < 10 {
+		t.Fatalf("%d payments ran during the replacements, expected at least 10", savedCount)
+	}
+	for _, w := range online {
+		f.waitUntilPassing(listServersExcept(), w.listOwnedCoins()...)
+	}
+
+	offline.reopenWallet()
+	offline.repairCoins()
+	offline.reopenWallet()
+	copied := &testWallet{Wallet: offline.Wallet, f: f, directory: t.TempDir()}
+	_, err := wallet.Restore(t.Context(), copied.directory, backup, wallet.RestoreOptions{})
+	requireNoError(t, err)
+	copied.reopenWallet()
+	defer copied.closeWallet()
+	for index, w := range append(online, offline, copied) {
+		if actual := w.Fleet(); actual.GetSequence() != 3 || actual.ID != first.ID {
+			t.Errorf("wallet %d has sequence %d of fleet %x, expected 3 of %x", index, actual.GetSequence(), actual.ID, first.ID)
+		}
+	}
+	if report, err := wallet.CheckWatchOnly(t.Context(), export, nil); err != nil || report.Healthy != 5 {
+		t.Errorf("watch-only report is %+v with error %v, expected 5 healthy coins", report, err)
+	}
+}
