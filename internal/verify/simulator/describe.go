@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 
@@ -101,4 +102,13 @@ func describeSet(set quorum.Set) string {
 		names = append(names, fmt.Sprintf("S%d", server))
 	}
 	return strings.Join(names, ",")
+}
+
+// loggedMessage prints the targets of a message's pointers, whose addresses differ between runs.
+type loggedMessage struct{ message wire.PeerMessage }
+
+// String implements fmt.Stringer.
+func (m loggedMessage) String() string {
+	text, _ := json.Marshal(m.message) // Messages hold only integers, booleans and lists.
+	return fmt.Sprintf("%T %s", m.message, text)
 }

@@ -108,7 +108,7 @@ func (f *faultyServer) forgeMessage(p *process, step *Step) {
 		}
 		f.falsifier.invent(reflect.ValueOf(message).Elem())
 		f.edit(step, message)
-		f.world.logf("S%d forges %+v", p.machine.index, message)
+		f.world.logf("S%d forges %v", p.machine.index, loggedMessage{message})
 		f.world.coverage[pathMessageFalsified]++
 		for peer := range (step.Peers & f.world.layout.Size.All() &^ f.servers).Members() {
 			f.world.network.sendPeer(p.machine.index, peer, wire.EncodePeerMessage(message))
@@ -144,7 +144,7 @@ func (f *faultyServer) falsifyPeerMessage(peer coin.ServerIndex, data []byte) []
 	message, _ := wire.ParsePeerMessage(data)
 	f.edit(rule, message)
 	f.falsifier.addExamples(original)
-	w.logf("S%d falsifies for S%d: %+v", f.servers.First(), peer, message)
+	w.logf("S%d falsifies for S%d: %v", f.servers.First(), peer, loggedMessage{message})
 	return wire.EncodePeerMessage(message)
 }
 
