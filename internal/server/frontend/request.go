@@ -237,6 +237,7 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 	case request.Op == wire.OpAdmit:
 		reply.AdmissionDelay = f.gate.Admit(b.now)
 	case request.Op == wire.OpPoll:
+		sender.HasOpenRepair = request.Poll.Pending != 0 && f.config.Repairs.HasOpenRepair(sender.KeyCoin)
 		reply.Notice = f.config.Subscriptions.HandlePoll(request.Poll, &sender, b.view, b.now)
 	case request.Op == wire.OpCollect:
 		f.serveCollect(b, &sender, header.Nonce)

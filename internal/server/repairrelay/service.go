@@ -215,6 +215,13 @@ func (s *Service) GetWalletDelay() flowcontrol.WalletDelay {
 	return s.fixDelay
 }
 
+// HasOpenRepair reports whether a repair under keyCoin has no fix yet.
+func (s *Service) HasOpenRepair(keyCoin coin.ID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.openCounts[sender{keyCoin, true}] > 0
+}
+
 // GetCounts returns the current Counts.
 func (s *Service) GetCounts() Counts {
 	s.mutex.Lock()

@@ -93,6 +93,8 @@ type Origin struct {
 	// KeyCoin is the coin whose AN sealed the request, if IsKeyed.
 	KeyCoin coin.ID
 	IsKeyed bool
+	// HasOpenRepair is set for a poll that asks for a grant while this server awaits a fix under KeyCoin.
+	HasOpenRepair bool
 	// Size is that of the request's frame, in bytes.
 	Size int
 }

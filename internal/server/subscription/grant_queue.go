@@ -15,16 +15,22 @@ const (
 	priorityNormal
 	// priorityRepeated is for wallets that ask again, so that one with many key coins does not delay the others.
 	priorityRepeated
+	// priorityCostly is for wallets that ask again before they have sent a fix, or for more than maxUsualTargetCount targets.
+	priorityCostly
 	// priorityUncertain is for the subscriptions of an earlier process and those of a lagging peer, many of which need no grant.
 	priorityUncertain
 	priorityCount
 )
+
+const maxUsualTargetCount = 6
 
 // getPriority returns the priority of s, up to highest.
 func (s *subscription) getPriority(highest priority) priority {
 	switch {
 	case s.isRestored:
 		return priorityUncertain
+	case highest == priorityNormal && (s.hasOpenRepair || s.pending.Len() > maxUsualTargetCount):
+		return priorityCostly
 	case highest == priorityNormal && s.grantedAt != 0 && s.polledAt-s.grantedAt < wire.PollInterval:
 		return priorityRepeated
 	case s.isLarge:

@@ -172,6 +172,20 @@ func TestWalletsThatAskAgainAndAgainDoNotStarveAnotherOne(t *testing.T) {
 	}
 }
 
+func TestWalletsThatNeverFixDoNotDelayOneThatDoes(t *testing.T) {
+	s := newTestServer(t)
+	for _, w := range s.subscribeWallets(grantRate) {
+		w.origin.HasOpenRepair = true
+		s.requestGrant(w)
+	}
+	honest := s.wallets[grantRate-1]
+	for range 3 {
+		honest.origin.HasOpenRepair, honest.hasAnswered = false, false
+		s.requestGrant(honest)
+		s.awaitAnswers(3*tickInterval, honest)
+	}
+}
+
 func TestFirstGrantPrecedesThoseOfWalletsThatHaveJustHadOne(t *testing.T) {
 	s := newTestServer(t)
 	wallets := s.subscribeWallets(grantRate)
@@ -181,4 +195,15 @@ func TestFirstGrantPrecedesThoseOfWalletsThatHaveJustHadOne(t *testing.T) {
 		s.requestGrant(w)
 	}
 	s.awaitAnswers(3*tickInterval, s.wallets[grantRate])
+}
+
+func TestWalletsThatAskForEveryTargetDoNotDelayAnotherOne(t *testing.T) {
+	s := newTestServer(t)
+	for _, w := range s.subscribeWallets(grantRate) {
+		w.poll.Pending = fleetSize.All()
+		s.sendPoll(w)
+	}
+	honest := s.addWallet()
+	s.requestGrant(honest)
+	s.awaitAnswers(5*tickInterval, honest)
 }

@@ -111,7 +111,8 @@ func (v *Service) HandlePoll(poll *wire.Poll, origin *route.Origin, view *member
 }
 
 func (v *Service) renewSubscription(s *subscription, poll *wire.Poll, origin *route.Origin, pending quorum.Set, now time.Duration) {
-	hasMoved := s.path.Endpoint != origin.Route.Endpoint
+	hasMoved, hasFixed := s.path.Endpoint != origin.Route.Endpoint, s.hasOpenRepair && !origin.HasOpenRepair
+	s.hasOpenRepair = origin.HasOpenRepair
 	s.path.Renew(origin.Route.Endpoint, origin.Route.Client, origin.Size)
 	// A poll may be overtaken by a ballot, and must not undo what that has covered.
 	stamps := poll.Stamps
@@ -129,7 +130,7 @@ func (v *Service) renewSubscription(s *subscription, poll *wire.Poll, origin *ro
 	for g := s.grants; g != nil; g = g.next {
 		// A wallet that has just woken must not wait for a grant's backoff.
 		// An answer to a grant that went to the old address must not prove the new one.
-		if !s.pending.Has(g.target) && !poll.Busy.Has(g.target) || g.sendCount > 1 || hasMoved && g.sendCount > 0 {
+		if !s.pending.Has(g.target) && !poll.Busy.Has(g.target) || g.sendCount > 1 || hasMoved && g.sendCount > 0 || hasFixed && g.sendCount == 0 {
 			v.removeGrant(g)
 		}
 	}

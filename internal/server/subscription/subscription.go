@@ -28,9 +28,10 @@ type subscription struct {
 	path    route.PushPath
 	session channel.Session
 
-	isBackup bool
-	partner  coin.ServerIndex
-	isLarge  bool
+	isBackup      bool
+	partner       coin.ServerIndex
+	isLarge       bool
+	hasOpenRepair bool
 	// isRestored means that an earlier process received the poll, and isUnjournaled that the journal lacks it.
 	isRestored, isUnjournaled bool
 	// partnerProcess is the process of partner that has the wallet's other subscription, or 0 if that is unknown.
