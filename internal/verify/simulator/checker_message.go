@@ -142,6 +142,9 @@ func (c *checker) checkSetIsSynced(server coin.ServerIndex, durable *serverView,
 
 func (c *checker) checkReportIsSynced(server coin.ServerIndex, durable *serverView, id coin.ID, report *quorum.Report) {
 	var synced replica.State
+	if !slices.Contains(c.world.layout.getCoins(), id) && c.world.faulty.everFaulty != 0 && report.Record.Generation == 0 {
+		return // The faulty server can cause abstentions on any unminted coin.
+	}
 	if slices.Contains(coinIDs[:], id) && !durable.isDiscarded[getCoinIndex(id)] {
 		synced = durable.states[getCoinIndex(id)]
 	}
