@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/client"
@@ -29,6 +27,7 @@ const (
 	shortTimeout      = time.Second
 	servingTimeout    = 10 * time.Minute
 	servingRetryDelay = 200 * time.Millisecond
+	shardsPerTimeout  = 100
 )
 
 // Auditor uses TCP connections of its own, outside the workload's network conditions.
@@ -135,25 +134,24 @@ func newReadRequest(ids ...coin.ID) *wire.Request {
 }
 
 // WaitUntilServing returns each server's count of incarnations once all serve.
+// It asks one server at a time, and less often with more shards, so that they do not overload the fleet.
 func (a *Auditor) WaitUntilServing(ctx context.Context) (incarnations [coin.MaxServers]uint32, err error) {
 	ctx, cancel := context.WithTimeout(ctx, servingTimeout)
 	defer cancel()
-	var group errgroup.Group
-	for server := range coin.ServerIndex(coin.MaxServers) {
-		group.Go(func() error {
-			for {
-				if reply := a.ask(ctx, server, &wire.Request{Op: wire.OpPoll, Poll: &wire.Poll{}}, shortTimeout); reply != nil {
-					incarnations[server] = reply.Incarnations
-					return nil
-				}
-				if err := control.SleepUntil(ctx, time.Now().Add(servingRetryDelay)); err != nil {
-					return fmt.Errorf("wait until server %d serves: %w", server, err)
-				}
+	scale := time.Duration(1 + a.recorder.Plan.ShardCount/shardsPerTimeout)
+	for offset := range coin.MaxServers {
+		server := coin.ServerIndex((a.recorder.ShardIndex + offset) % coin.MaxServers)
+		for {
+			if reply := a.ask(ctx, server, &wire.Request{Op: wire.OpPoll, Poll: &wire.Poll{}}, scale*shortTimeout); reply != nil {
+				incarnations[server] = reply.Incarnations
+				break
 			}
-		})
+			if err := control.SleepUntil(ctx, time.Now().Add(scale*servingRetryDelay)); err != nil {
+				return incarnations, fmt.Errorf("wait until server %d serves: %w", server, err)
+			}
+		}
 	}
-	err = group.Wait()
-	return incarnations, err
+	return incarnations, nil
 }
 
 // SetKeys makes a use the channel keys of successor.

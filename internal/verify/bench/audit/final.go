@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	auditAttemptCount  = 4
+	auditAttemptCount  = 3
 	auditTimeout       = 5 * time.Second
 	auditRetryInterval = 500 * time.Millisecond
 	// auditWindow is the most coins that all shards together ask a server about at one time.
@@ -145,7 +145,7 @@ func (a *finalAudit) askWithRetries(ctx context.Context, server coin.ServerIndex
 		return nil
 	}
 	for attempt := 0; attempt < auditAttemptCount && ctx.Err() == nil && !a.isSkipped(server); attempt++ {
-		if reply := a.ask(ctx, server, request, auditTimeout); reply != nil {
+		if reply := a.ask(ctx, server, request, auditTimeout<<attempt); reply != nil {
 			return reply
 		}
 		time.Sleep(servingRetryDelay)
