@@ -22,6 +22,9 @@ const (
 	maxStartDuration = 25 * time.Second
 	// settleDuration lets the prelude's payers see their coins claimed, which they do at the prelude's rate.
 	settleDuration = 10 * time.Second
+	// preludeStagger is the time between the first prelude payments of two shards.
+	preludeStagger  = 20 * time.Millisecond
+	maxSlotIdleTime = 10 * time.Second
 	// timerResolution is how late a Go timer may fire in an idle process.
 	timerResolution = 1500 * time.Microsecond
 )
@@ -61,6 +64,9 @@ func (s *shard) runPrelude(ctx context.Context, changes int) error {
 	// A slot stays empty for this multiple of its payment's duration, which offsets the rounding of window.
 	idleFactor := float64(window)/windowShare - 1
 	slots := make(chan struct{}, window)
+	if err := control.SleepUntil(ctx, time.Now().Add(time.Duration(min(s.Index, changes))*preludeStagger)); err != nil {
+		return err
+	}
 	stall := time.NewTimer(s.plan.HealTimeout)
 	defer stall.Stop()
 	for remaining := int(math.Round(float64(changes) * s.members.RateShare)); remaining > 0; {
@@ -80,7 +86,9 @@ func (s *shard) runPrelude(ctx context.Context, changes int) error {
 		stall.Reset(s.plan.HealTimeout)
 		remaining -= len(p.coins)
 		startedAt := time.Now()
-		p.finish = func() { time.AfterFunc(time.Duration(idleFactor*float64(time.Since(startedAt))), func() { <-slots }) }
+		p.finish = func() {
+			time.AfterFunc(min(time.Duration(idleFactor*float64(time.Since(startedAt))), maxSlotIdleTime), func() { <-slots })
+		}
 		s.startPayment(p)
 	}
 	if count, err := waitUntilZero(ctx, s.plan.HealTimeout, func() int { return len(slots) }); err != nil {
