@@ -26,8 +26,9 @@ type scanPage struct {
 	count              uint32
 	answered, unfenced quorum.Set
 	epochs             [coin.MaxServers]quorum.Epoch
-	// tested holds the records of the first reply. Servers agree on a version's record, so each is hashed once.
-	tested []wire.ScanEntry
+	// firstRecords holds the records of the first reply, and tested those whose fingerprints no further server need send.
+	// One server's fingerprint may be corrupt, so a version is tested on two.
+	firstRecords, tested []wire.ScanEntry
 }
 
 // isCovered reports whether the replies list every saved coin. A quorum holds such
@@ -46,7 +47,7 @@ func (r *scanRange) readPage() {
 		page.request.Count, page.count = 1, 1
 		r.askServers(page, s.caller.Engine.Size.All())
 	case page.request.IncludesUnlabeled || page.request.ListsLabels:
-		r.askFirstServer(page, maxFirstServerAttempts)
+		r.askFirstServers(page, maxFirstServerAttempts)
 	default:
 		r.askServers(page, s.addSpareServer())
 	}
@@ -57,18 +58,23 @@ func (s *scan) addSpareServer() quorum.Set {
 	return s.servers | s.caller.ChooseServers(s.caller.Engine.Size.All()&^s.servers, 1)
 }
 
-// askFirstServer downloads page from one server, so that the others need list their records only if those differ.
-func (r *scanRange) askFirstServer(page *scanPage, attemptCount int) {
+// askFirstServers downloads page from two servers, so that the others need list their records only if those differ.
+// One suffices for labels, which the digest covers.
+func (r *scanRange) askFirstServers(page *scanPage, attemptCount int) {
 	s, c := r.scan, r.scan.caller
-	r.exchangePage(page, c.ChooseServers(s.servers, 1), 1, func(isDeferred bool) {
+	serverCount := 2
+	if page.request.ListsLabels {
+		serverCount = 1
+	}
+	r.exchangePage(page, c.ChooseServers(s.servers&^page.answered, serverCount-page.answered.Len()), 1, func(isDeferred bool) {
 		switch {
 		case isDeferred:
-			c.Engine.StartTimer(c.Engine.AddJitter(deferredScanDelay), func() { r.askFirstServer(page, attemptCount) })
-		case page.answered != 0:
+			c.Engine.StartTimer(c.Engine.AddJitter(deferredScanDelay), func() { r.askFirstServers(page, attemptCount) })
+		case page.answered.Len() >= serverCount:
 			page.request.Count, page.request.KnownRecords = page.count, new(page.request.ComputeDigest(page.tested))
 			r.askServers(page, s.addSpareServer())
 		case attemptCount > 1:
-			r.askFirstServer(page, attemptCount-1)
+			r.askFirstServers(page, attemptCount-1)
 		default:
 			r.askServers(page, s.addSpareServer())
 		}
@@ -150,22 +156,22 @@ func (p *scanPage) addReply(server coin.ServerIndex, reply *wire.Reply) {
 
 // addCandidates adds the records and votes of reply that have the seed's root.
 func (r *scanRange) addCandidates(page *scanPage, server coin.ServerIndex, reply *wire.ScanReply) {
-	c, tested := r.scan.caller, page.tested
+	c, tested, first := r.scan.caller, page.tested, page.firstRecords
 	untested := make([]*wire.ScanEntry, 0, len(reply.Votes))
 	for index := range reply.Votes {
 		untested = append(untested, &reply.Votes[index])
 	}
 	for index := range reply.Records {
 		entry := &reply.Records[index]
-		for len(tested) > 0 && tested[0].Coin < entry.Coin {
-			tested = tested[1:]
-		}
-		if len(tested) == 0 || tested[0].Version != entry.Version {
+		if !seekVersion(&tested, entry.Version) {
 			untested = append(untested, entry)
 		}
+		if page.answered.Len() == 2 && seekVersion(&first, entry.Version) {
+			page.tested = append(page.tested, *entry)
+		}
 	}
-	if page.tested == nil {
-		page.tested = reply.Records
+	if page.answered.Len() == 1 {
+		page.firstRecords = reply.Records
 	}
 	isOwn := make([]bool, len(untested))
 	c.Engine.ForEach(len(untested), func(index int) { isOwn[index] = matchesSeed(c, server, untested[index]) })
@@ -174,6 +180,14 @@ func (r *scanRange) addCandidates(page *scanPage, server coin.ServerIndex, reply
 			r.addCandidate(entry.Version)
 		}
 	}
+}
+
+// seekVersion drops the ascending entries before the coin of version, and reports whether the next one is version.
+func seekVersion(entries *[]wire.ScanEntry, version coin.Version) bool {
+	for len(*entries) > 0 && (*entries)[0].Coin < version.Coin {
+		*entries = (*entries)[1:]
+	}
+	return len(*entries) > 0 && (*entries)[0].Version == version
 }
 
 func matchesSeed(c *rpc.Caller, server coin.ServerIndex, entry *wire.ScanEntry) bool {

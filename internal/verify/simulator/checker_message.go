@@ -184,7 +184,7 @@ func (c *checker) observeCoinReply(wallet WalletIndex, server coin.ServerIndex, 
 	durable := c.currentReply.syncedView
 	c.checkSetIsSynced(server, durable, reply.Epoch, nil)
 	if !durable.isServing {
-		c.world.fail(ErrSafety, "S%d answered a wallet before it had synced the incarnation under which it serves", server)
+		c.failUnlessFaulty(server, "S%d answered a wallet before it had synced the incarnation under which it serves", server)
 	}
 	for index := range reply.Reports {
 		c.checkReportIsSynced(server, durable, request.Coins[index].Coin, &reply.Reports[index])

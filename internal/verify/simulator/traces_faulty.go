@@ -47,6 +47,11 @@ func buildFaultyServerTraces() []Schedule {
 			}),
 			crash(crashPower, s2), start(s2), awaitStates("P1>A P1>A P1 P1 P1 P1 P1 P1 A2?")),
 
+		newTrace("corrupt_number_hides_coin_from_scan", 5,
+			vote(walletA, 0, allOf5), wait(settleTime), allowQueries(allOf5), resolve(allOf5), awaitStates("A2 A2 A2 A2 A2"),
+			corruptCoin(s4, func(state *replica.State) { state.Number[0] ^= 1 }), dropRequests(s0|s1),
+			operate(actionStartWallet, walletA), operate(actionScan, walletA), awaitOutcome(walletA, "1 found")),
+
 		newTrace("one_server_raises_round", 5,
 			allowQueries(allOf5), corruptCoin(s4, setLargestRound), vote(walletA, 0, s0), crash(crashPower, s1), start(s1),
 			expectStatesAfter(2*time.Second, "P1>A P1 P1 P1 P1/4294967295")),

@@ -231,6 +231,8 @@ var protocolSafeguards = []safeguard{
 		exposedBy("corrupt_record_counts_as_survivor"),
 	remove("A clean quorum precedes adoption", recoveryFile, "if !s.canClearFence(size, peerReports) {", "if true {").
 		exposedBy("uncertified_record_adopted"),
+	remove("A scan tests each version on two servers", "client/restore/page.go", "page.answered.Len() == 2 && seekVersion(&first, entry.Version)", "first == nil").
+		exposedBy("corrupt_number_hides_coin_from_scan"),
 	remove("Servers follow the second-highest round", reportFile, "return shared", "return highest").
 		exposedBy("one_server_raises_round"),
 	remove("Wallets follow the second-highest round", "client/transfer/item.go", "FindSharedRound(item.Reports[:],", "FindSharedRound(append(item.Reports[:], item.Reports[:]...),").
