@@ -72,6 +72,7 @@ func (p *Peers) establishLink(connection net.Conn, startTLS func(net.Conn, *tls.
 	ctx, cancel := context.WithTimeout(p.ctx, handshakeTimeout)
 	defer cancel()
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	selectCongestionControl(connection)
 	raw := newBufferedConnection(connection)
 	secure := startTLS(raw, p.tlsConfig)
 	if err := secure.HandshakeContext(ctx); err != nil {

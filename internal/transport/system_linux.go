@@ -36,3 +36,19 @@ func isRetransmitting(connection net.Conn) bool {
 		return err
 	}) == nil && info.Retransmits+info.Probes > 0
 }
+
+// selectCongestionControl makes connection use a loss-based algorithm. BBR sizes its window by the lowest round trip,
+// and so starves a link that shares a queue with datagrams (journal/repair-pipeline.md). Every process may select Reno.
+func selectCongestionControl(connection net.Conn) {
+	stream, isTCP := connection.(*net.TCPConn)
+	if !isTCP {
+		return
+	}
+	if raw, err := stream.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			if unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+				_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+			}
+		})
+	}
+}

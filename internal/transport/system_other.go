@@ -11,3 +11,5 @@ func limitUnsentBytes(net.Conn) {}
 
 // isRetransmitting assumes that a silent connection is lost. If the server is only slow, that costs one new connection.
 func isRetransmitting(net.Conn) bool { return true }
+
+func selectCongestionControl(net.Conn) {}
