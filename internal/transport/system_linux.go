@@ -40,15 +40,12 @@ func isRetransmitting(connection net.Conn) bool {
 // selectCongestionControl makes connection use a loss-based algorithm. BBR sizes its window by the lowest round trip,
 // and so starves a link that shares a queue with datagrams (journal/repair-pipeline.md). Every process may select Reno.
 func selectCongestionControl(connection net.Conn) {
-	stream, isTCP := connection.(*net.TCPConn)
-	if !isTCP {
-		return
-	}
-	if raw, err := stream.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) {
-			if unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
-				_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	if socket, ok := connection.(syscall.Conn); ok {
+		_ = controlSocket(socket, func(descriptor int) error {
+			if unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") == nil {
+				return nil
 			}
+			return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
 		})
 	}
 }

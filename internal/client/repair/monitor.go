@@ -31,37 +31,39 @@ type monitor struct {
 
 // scheduleClaimCheck checks the sent coins after the delay for the given number of earlier checks, or after an overload.
 func (m *monitor) scheduleClaimCheck(checkCount int32) {
-	if !m.verifier.rpc.Engine.IsStarted || m.verifier.rpc.Engine.Ledger.CountSent() == 0 || m.claimTimer.IsPending() && m.claimCheckCount <= checkCount {
+	caller, e := m.verifier.rpc, m.verifier.rpc.Engine
+	if !e.IsStarted || e.Ledger.CountSent() == 0 || m.claimTimer.IsPending() && m.claimCheckCount <= checkCount {
 		return
 	}
 	m.claimTimer.Stop()
 	m.claimCheckCount = checkCount
-	m.claimTimer = m.verifier.rpc.Engine.StartTimer(m.verifier.rpc.Engine.ComputeBackoff(minClaimDelay, maxClaimDelay, 2*int(checkCount)), func() {
-		if m.verifier.rpc.Load.NeedsAdmission {
+	m.claimTimer = e.StartTimer(e.ComputeBackoff(minClaimDelay, maxClaimDelay, 2*int(checkCount)), func() {
+		if caller.Load.NeedsAdmission {
 			m.scheduleClaimCheck(checkCount)
 			return
 		}
-		servers := m.verifier.rpc.Engine.Size.All()
-		if checkCount == 0 && m.verifier.rpc.Serving.Len() > m.verifier.rpc.Engine.Size.Quorum() {
-			servers = m.verifier.rpc.ChooseServers(m.verifier.rpc.Serving, m.verifier.rpc.Engine.Size.Quorum()+1)
+		servers := e.Size.All()
+		if checkCount == 0 && caller.Serving.Len() > e.Size.Quorum() {
+			servers = caller.ChooseServers(caller.Serving, e.Size.Quorum()+1)
 		}
-		m.verifier.checkCoins(m.verifier.rpc.Engine.Ledger.ListSentIDs(), servers, m.verifier.rpc.ChooseRelay(0), func() { m.scheduleClaimCheck(checkCount + 1) })
+		m.verifier.checkCoins(e.Ledger.ListSentIDs(), servers, caller.ChooseRelay(0), func() { m.scheduleClaimCheck(checkCount + 1) })
 	})
 }
 
 // auditIfDue checks every coin on every server once the stamps of two servers have reached the stored
 // due stamp. A horizon is only a hint, and the audit finds whatever a wrong one has hidden.
 func (m *monitor) auditIfDue(server coin.ServerIndex, stamp replica.Stamp) {
-	if !m.verifier.rpc.Engine.IsStarted || m.isAuditing || stamp < m.verifier.rpc.Engine.Ledger.GetAuditStamp() && m.verifier.rpc.Engine.Ledger.GetAuditStamp()-stamp < replica.Stamp(2*auditInterval/replica.StampUnit) {
+	caller, e := m.verifier.rpc, m.verifier.rpc.Engine
+	if !e.IsStarted || m.isAuditing || stamp < e.Ledger.GetAuditStamp() && e.Ledger.GetAuditStamp()-stamp < replica.Stamp(2*auditInterval/replica.StampUnit) {
 		m.dueServers = m.dueServers.Without(server)
 		return
 	}
 	scheduleAudit := func() {
-		if m.dueServers = 0; m.verifier.rpc.Engine.IsStarted {
-			m.verifier.rpc.Engine.Commit([]ledger.Entry{{Kind: ledger.EntryAuditDue, Stamp: uint32(stamp) + uint32(m.verifier.rpc.Engine.AddJitter(auditInterval)/replica.StampUnit)}}, nil)
+		if m.dueServers = 0; e.IsStarted {
+			e.Commit([]ledger.Entry{{Kind: ledger.EntryAuditDue, Stamp: uint32(stamp) + uint32(e.AddJitter(auditInterval)/replica.StampUnit)}}, nil)
 		}
 	}
-	if m.verifier.rpc.Engine.Ledger.GetAuditStamp() == 0 || m.verifier.rpc.Engine.Ledger.CountHoldings() == 0 {
+	if e.Ledger.GetAuditStamp() == 0 || e.Ledger.CountHoldings() == 0 {
 		scheduleAudit()
 		return
 	}
@@ -71,8 +73,8 @@ func (m *monitor) auditIfDue(server coin.ServerIndex, stamp replica.Stamp) {
 	m.isAuditing = true
 	// An audit that fewer than a quorum answered stays due, and is repeated after the next poll.
 	var audit *check.Check
-	audit = m.verifier.newCheck(m.verifier.rpc.Engine.Ledger.ListHeldIDs(), m.verifier.rpc.Engine.Size.All(), m.verifier.rpc.ChooseRelay(0), func() {
-		if m.isAuditing = false; audit.Servers.Len() >= m.verifier.rpc.Engine.Size.Quorum() {
+	audit = m.verifier.newCheck(e.Ledger.ListHeldIDs(), e.Size.All(), caller.ChooseRelay(0), func() {
+		if m.isAuditing = false; audit.Servers.Len() >= e.Size.Quorum() {
 			scheduleAudit()
 		}
 	})

@@ -170,7 +170,7 @@ func (p *part) presentTickets(tickets *ticketSet) {
 	caller, t := p.run.rpc, p.run.target
 	if uncovered := tickets.findUncovered(); len(uncovered) == len(p.coins) {
 		p.ticketCount = 0
-		t.scheduler.verifier.checkRefusedCoins(uncovered)
+		t.scheduler.verifier.checkRefusedCoins(uncovered, rpc.Path{})
 		p.run.endPart(p, false)
 		return
 	}
@@ -204,7 +204,7 @@ func (p *part) handleFixReply(_ *rpc.Call, reply *wire.Reply) {
 	isRetried := t.failureCount == 0 && slices.ContainsFunc(reply.Results, replica.Result.IsTicketFailure)
 	refused := t.scheduler.storeResults(t.server, p.coins, reply)
 	if !isRetried {
-		t.scheduler.verifier.checkRefusedCoins(refused)
+		t.scheduler.verifier.checkRefusedCoins(refused, rpc.Path{})
 	}
 	p.run.endPart(p, isRetried)
 }

@@ -88,17 +88,22 @@ func (r *scheduler) needsRepair(id coin.ID, server coin.ServerIndex) bool {
 // probably claimed, or if too few servers have confirmed it, since after a fleet-wide recovery it probably passes.
 func (r *scheduler) selectCoins(server coin.ServerIndex) []coin.ID {
 	e := r.rpc.Engine
-	var ids, unverified []coin.ID
+	var ids, sent, unverified []coin.ID
 	for id, servers := range e.Ledger.ListUnconfirmed() {
 		switch {
 		case !servers.Has(server) || r.verifier.isExcluded(id) || !r.requester.isRequested(id):
-		case (e.Ledger.IsSent(id) || (e.Size.All()&^servers).Len() < e.Size.Quorum()) && !r.verifier.isChecked(id):
+		case e.Ledger.IsSent(id) && !r.verifier.isChecked(id):
+			sent = append(sent, id)
+		case (e.Size.All()&^servers).Len() < e.Size.Quorum() && !r.verifier.isChecked(id):
 			unverified = append(unverified, id)
 		default:
 			ids = append(ids, id)
 		}
 	}
-	r.verifier.checkRefusedCoins(unverified)
+	if len(sent) > 0 {
+		r.verifier.checkRefusedCoins(sent, r.rpc.ChooseRelay(0))
+	}
+	r.verifier.checkRefusedCoins(unverified, rpc.Path{})
 	slices.Sort(ids)
 	return ids
 }

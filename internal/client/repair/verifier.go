@@ -58,7 +58,7 @@ func (v *verifier) includeCoins(ids []coin.ID) {
 
 // checkRefusedCoins asks every server about ids, which tells which are spent and where
 // the others pass, and has the servers resolve their votes. It then repairs them again.
-func (v *verifier) checkRefusedCoins(ids []coin.ID) {
+func (v *verifier) checkRefusedCoins(ids []coin.ID, via rpc.Path) {
 	// The runs for several targets may report one coin, which must not multiply its backoff.
 	ids = slices.DeleteFunc(ids, v.isExcluded)
 	refusalCount := uint8(0)
@@ -67,7 +67,7 @@ func (v *verifier) checkRefusedCoins(ids []coin.ID) {
 		lazymap.Put(&v.refusalCounts, id, min(v.refusalCounts[id]+1, maxFailureCount))
 		v.excludeCoin(id)
 	}
-	v.checkCoins(ids, v.rpc.Engine.Size.All(), rpc.Path{}, func() {
+	v.checkCoins(ids, v.rpc.Engine.Size.All(), via, func() {
 		v.rpc.Engine.StartTimer(computeBackoff(v.rpc.Engine, refusalCount, maxCoinBackoff), func() { v.includeCoins(ids) })
 	})
 }

@@ -26,7 +26,7 @@ type Pacer struct {
 // NewPacer returns a Pacer at its initial rate.
 func NewPacer() *Pacer { return &Pacer{regulator: regulator{factor: 1}, credits: 1} }
 
-// Update adjusts the rate to load, and adds the credits of the time since the last call. It reports whether they have recently run out.
+// Update adjusts the rate to load, and adds the credits of the time since the last call. It reports whether repairs load the fleet.
 func (p *Pacer) Update(load Load, now time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -37,7 +37,8 @@ func (p *Pacer) Update(load Load, now time.Duration) bool {
 	rate := p.getRate()
 	// A queue above its limit also slows the current credits, which damps the regulator.
 	p.credits = min(p.credits+rate*elapsed.Seconds()/max(load.Ratio, 1), rate*maxBurstTime.Seconds())
-	return p.regulator.isActive(now)
+	// Queueing that remains at the lowest rate is not caused by repairs.
+	return p.regulator.isActive(now) && p.regulator.factor > 2*minFactor
 }
 
 func (p *Pacer) getRate() float64 { return initialRate * p.regulator.factor }

@@ -7,7 +7,7 @@ import (
 
 const (
 	// A limit stays between these multiples of its initial value, to which it returns after idleTimeout without a backlog.
-	minFactor, maxFactor = 1.0 / 16, 256
+	minFactor, maxFactor = 1.0 / 32, 256
 	idleTimeout          = 2 * time.Second
 )
 

@@ -18,16 +18,20 @@ import (
 type repairFlow struct {
 	signal    flowcontrol.Signal
 	allowance *flowcontrol.Allowance
+	holdFill  float64
 }
 
 // tickRepairs measures the load, advances the repairs and grants of this relay, and tells each peer what it may send.
 func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 	links, peers := f.config.Relay.GetDelays(), b.view.Serving&f.others
 	load := f.flow.signal.Measure(&links, peers, f.config.Repairs.GetWalletDelay(), b.now)
+	// A nearly full hold ends the growth of the rate, which would only fill it in bursts.
+	load.Ratio = max(load.Ratio, f.flow.holdFill)
 	isPaced := f.config.Pacer.Update(load, b.now)
 	allowances, isPulling := f.flow.allowance.Update(load, &links, peers, b.now)
 	reach, heldCounts := f.config.Repairs.Tick(&b.repairs, b.view, &links, load, b.now)
 	b.repairs.Pushes = f.config.Subscriptions.Tick(b.repairs.Pushes, b.view, &reach, load, b.now)
+	f.flow.holdFill = reach.Fill
 	isLagging := f.config.Subscriptions.IsLagging()
 	for peer := range f.others.Members() {
 		f.config.Relay.Announce(peer, load.Queueing, wire.RepairStatus{

@@ -41,6 +41,8 @@ type Reach struct {
 	Open quorum.Set
 	// Lagging holds the peers at which wallets wait long for a grant.
 	Lagging quorum.Set
+	// Fill is the lowest share of maxDrainTime that the fixes of any target with repairs take, or 0.
+	Fill float64
 }
 
 // target holds the repairs for one server.
@@ -70,6 +72,7 @@ func (t *target) countActiveCoins() int {
 
 func (s *Service) updateReach(links *flowcontrol.Links, now time.Duration) {
 	s.reach = Reach{}
+	isFirst := true
 	for relay := range s.view.Serving.Without(s.self).Members() {
 		if links[relay].Repair.IsLagging {
 			s.reach.Lagging = s.reach.Lagging.With(relay)
@@ -95,8 +98,11 @@ func (s *Service) updateReach(links *flowcontrol.Links, now time.Duration) {
 		if s.hasRoom(t) || !t.isReachable && s.reach.Relays[server].Len() > 1 {
 			s.reach.Open = s.reach.Open.With(server)
 		}
+		fill := min(float64(t.estimateDrainTime())/float64(maxDrainTime), 1)
 		if t.countActiveCoins()+t.coinCounts[stateAnswered] == 0 {
 			t.replyDelay = rtt.Estimator{}
+		} else if t.isReady && (isFirst || fill < s.reach.Fill) {
+			s.reach.Fill, isFirst = fill, false
 		}
 	}
 }

@@ -13,6 +13,9 @@ import (
 // promptSendCount is how often a grant is sent before other wallets' first grants take precedence. Its wallet is then probably asleep.
 const promptSendCount = 3
 
+// After maxGrantInterval one grant needs no credit, so that requests without a grant cannot take it all.
+const maxGrantInterval = 50 * time.Millisecond
+
 // grant is one wallet's invitation to repair on one target, until the wallet answers.
 type grant struct {
 	subscription *subscription
@@ -60,16 +63,16 @@ func (v *Service) getOpenTargets() quorum.Set {
 	return v.reach.Open.With(v.self)
 }
 
-// noteTransmission pays for one transmission of g, and schedules the next.
-func (v *Service) noteTransmission(g *grant, now time.Duration) {
-	if g.sendCount++; g.sendCount == 1 {
+// noteTransmission pays for transmission number sendCount of g, and schedules the next.
+func (v *Service) noteTransmission(g *grant, sendCount uint8, now time.Duration) {
+	if g.sendCount == 0 {
 		for g.id == 0 || v.sent[g.id] != nil {
 			g.id = v.random.Uint32()
 		}
 		v.sent[g.id] = g
 		v.counts.GrantsIssued++
 	}
-	g.subscription.grantedAt = now
+	g.sendCount, g.subscription.grantedAt = sendCount, now
 	v.pacer.Spend(1, 0)
 	v.unanswered.Push(g, int(g.sendCount), now)
 }
@@ -83,7 +86,8 @@ func (v *Service) addGrants(notice *wire.Notice, s *subscription, now time.Durat
 	for g := s.grants; g != nil; g = g.next {
 		queue, isOpen := &v.unsent[g.target], v.getOpenTargets().Has(g.target) && v.isActive(s)
 		if isOpen && queue.peek() == g && v.pacer.HasCredit() {
-			v.noteTransmission(g, now)
+			// The wallet repeats its poll until it has the answer, and then its request, so no push follows.
+			v.noteTransmission(g, retry.MaxSendCount, now)
 		}
 		if isOpen && g.sendCount > 0 {
 			notice.Grants = append(notice.Grants, v.describeGrant(g))
@@ -100,12 +104,11 @@ func (v *Service) pushGrants(pushes []route.Push, timeout, now time.Duration) []
 	for target := range (v.size.All() &^ targets).Members() {
 		v.unsent[target].dropObsolete()
 	}
-	// The first grant needs no credit, so that requests without a grant cannot take it all.
-	for hasCredit := true; hasCredit && targets != 0; v.turn++ {
+	for hasCredit := v.pacer.HasCredit() || now-v.pushedAt > maxGrantInterval; hasCredit && targets != 0; v.turn++ {
 		target := targets.Select(1, v.turn).First()
 		if g := v.unsent[target].peek(); g != nil {
 			pushes = v.pushGrant(pushes, g, now)
-			hasCredit = v.pacer.HasCredit()
+			hasCredit, v.pushedAt = v.pacer.HasCredit(), now
 		} else {
 			targets = targets.Without(target)
 		}
@@ -142,7 +145,7 @@ func (v *Service) pushGrant(pushes []route.Push, g *grant, now time.Duration) []
 		v.counts.GrantsLapsed++
 		return pushes
 	}
-	v.noteTransmission(g, now)
+	v.noteTransmission(g, g.sendCount+1, now)
 	v.counts.NoticesPushed++
 	path, _ := s.path.Spend(maxNoticeSize)
 	return append(pushes, route.Push{Route: path, Session: s.session, Notice: &wire.Notice{

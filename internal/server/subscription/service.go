@@ -55,9 +55,10 @@ type Service struct {
 	// assisted holds the lagging peers whose subscribers this server has taken over. It could have helped a further one since assistedAt.
 	assisted   quorum.Set
 	assistedAt time.Duration
-	// turn selects the target of the next grant.
-	turn   int
-	counts Counts
+	// turn selects the target of the next grant. The last left its queue at pushedAt.
+	pushedAt time.Duration
+	turn     int
+	counts   Counts
 	// unjournaled holds the subscriptions for the next TakeRecords.
 	unjournaled []*subscription
 }
