@@ -60,7 +60,7 @@ func NewNode(config Config) (*Node, error) {
 	n.grants = subscription.New(config.Self, config.Size, shared.Clock, pacer, secret)
 	n.relay = relay.New(config.Self, config.Size, config.Host, uint32(random.Uint64()))
 	n.repairs = repairrelay.New(config.Self, config.Size, pacer, n.relay, random.Uint64())
-	n.issuer = &repair.Issuer{Self: config.Self, Store: config.Store, Keys: &shared.SigningKeys, StartedAt: startedAt}
+	n.issuer = &repair.Issuer{Self: config.Self, Store: config.Store, Keys: &shared.SigningKeys, Clock: shared.Clock}
 	n.target = repair.NewTarget(config.Self, config.Size, config.Host, random.Uint64())
 	n.outbox = outbox.New(config.Host, n.relay, config.Store.Position())
 	n.writer = newWriter(config, members, n.relay, n.outbox, random)

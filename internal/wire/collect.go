@@ -129,11 +129,11 @@ func (m *CollectReply) code(c *codec) {
 	codeFixed(c, &m.Epoch, 8)
 	codeVarint(c, &m.Answered)
 	codeLength(c, &m.Tickets, coin.MaxServers)
+	var expiry uint32
 	for index := range m.Tickets {
 		boxed := &m.Tickets[index]
-		c.codeCoverage(&boxed.Issuer, &boxed.Omitted, MaxRequestCoins)
+		c.codeTicketHeader(&boxed.Issuer, &boxed.Expiry, &expiry, &boxed.Omitted, MaxRequestCoins)
 		codeFixed(c, &boxed.Process, 4)
-		codeVarint(c, &boxed.Expiry)
 		c.codeBytes(boxed.Box[:])
 	}
 }
@@ -156,7 +156,11 @@ func (*IssueReply) getKind() uint8   { return kindIssueReply }
 func (m *IssueRequest) code(c *codec) {
 	m.Exchange.code(c)
 	c.codeServer(&m.Target)
-	c.codeUnorderedVersions(&m.Coins)
+	codeLength(c, &m.Coins, MaxCheckedCoins)
+	for index := range m.Coins {
+		codeVarint(c, &m.Coins[index].Coin)
+		codeVarint(c, &m.Coins[index].Generation)
+	}
 	codeLength(c, &m.Lengths, len(m.Coins))
 	coinCount := 0
 	for index := range m.Lengths {

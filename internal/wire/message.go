@@ -108,7 +108,7 @@ type Proof struct {
 // the target, the epoch, and each covered coin's generation and tag.
 type Ticket struct {
 	Issuer coin.ServerIndex
-	// Expiry is on the issuer's boot clock, in ticket.TimeUnit since its process started.
+	// Expiry is on the issuer's boot clock, in ticket.TimeUnit from an origin that its process chooses.
 	Expiry uint32
 	MAC    [8]byte
 	// Omitted lists, ascending, the indexes of the request's coins that the ticket does not cover.

@@ -129,8 +129,9 @@ func (r *Request) code(c *codec) {
 		r.codeCoins(c)
 		r.codeProofs(c)
 		codeLength(c, &r.Tickets, coin.MaxServers)
+		var expiry uint32
 		for index := range r.Tickets {
-			c.codeTicket(&r.Tickets[index], len(r.Coins))
+			c.codeTicket(&r.Tickets[index], &expiry, len(r.Coins))
 		}
 	case OpScan:
 		if c.decoding {
@@ -184,25 +185,29 @@ func (r *Request) codeProofs(c *codec) {
 	}
 }
 
-// codeTicket codes a ticket over coinCount coins.
-func (c *codec) codeTicket(ticket *Ticket, coinCount int) {
-	c.codeCoverage(&ticket.Issuer, &ticket.Omitted, coinCount)
-	codeVarint(c, &ticket.Expiry)
+// codeTicket codes a ticket over coinCount coins, after one with *previousExpiry.
+func (c *codec) codeTicket(ticket *Ticket, previousExpiry *uint32, coinCount int) {
+	c.codeTicketHeader(&ticket.Issuer, &ticket.Expiry, previousExpiry, &ticket.Omitted, coinCount)
 	c.codeBytes(ticket.MAC[:])
 }
 
-// codeCoverage codes an issuer, and those of coinCount coins that its ticket omits. The issuer's byte says whether there are any.
-func (c *codec) codeCoverage(issuer *coin.ServerIndex, omitted *[]uint16, coinCount int) {
-	header := uint8(*issuer) << 1
+// codeTicketHeader codes an issuer, an expiry and the omitted ones of coinCount coins, and sets *previousExpiry.
+// That takes one byte if no coin is omitted and the expiry is within one unit of the previous one.
+func (c *codec) codeTicketHeader(issuer *coin.ServerIndex, expiry, previousExpiry *uint32, omitted *[]uint16, coinCount int) {
+	const issuerMask, omittedFlag, stepShift, explicitStep = 0x1f, 0x20, 6, 3
+	header := [1]byte{byte(*issuer) | byte(min(*expiry-*previousExpiry+1, explicitStep))<<stepShift}
 	if len(*omitted) > 0 {
-		header |= 1
+		header[0] |= omittedFlag
 	}
-	codeVarint(c, &header)
+	c.codeBytes(header[:])
 	if c.decoding {
-		*issuer = coin.ServerIndex(header >> 1)
+		*issuer, *expiry = coin.ServerIndex(header[0]&issuerMask), *previousExpiry+uint32(header[0]>>stepShift)-1
 		c.require(*issuer < coin.MaxServers)
 	}
-	if header&1 == 1 {
+	if header[0]>>stepShift == explicitStep {
+		codeVarint(c, expiry)
+	}
+	if *previousExpiry = *expiry; header[0]&omittedFlag != 0 {
 		c.codeIndexes(omitted, coinCount)
 	}
 }
@@ -241,7 +246,7 @@ func (r *Reply) code(c *codec) {
 		codeVarint(c, &r.CoveredStamp)
 	case OpTicket:
 		c.codeResults(&r.Results)
-		c.codeTicket(&r.Ticket, len(r.Results))
+		c.codeTicket(&r.Ticket, new(uint32), len(r.Results))
 		c.codeBytes(r.Share[:])
 	case OpCollect:
 		if c.decoding {

@@ -94,7 +94,7 @@ type QueryReply struct {
 	Reports []quorum.Report
 }
 
-// TicketCheck asks an issuer whether it would issue tickets for Coins again now.
+// TicketCheck asks an issuer whether it would issue tickets for Coins again now. Coins ascends by GetCheckOrder.
 type TicketCheck struct {
 	ID    uint64
 	Coins []coin.Version

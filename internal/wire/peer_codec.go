@@ -169,28 +169,28 @@ func (m *QueryReply) code(c *codec) {
 	c.codeReports(&m.Reports)
 }
 
-func (m *TicketCheck) code(c *codec) {
-	codeFixed(c, &m.ID, 8)
-	c.codeUnorderedVersions(&m.Coins)
+// GetCheckOrder returns the sort key of version in a TicketCheck, which codes the differences of these keys.
+func GetCheckOrder(version coin.Version) uint64 {
+	return uint64(version.Generation)<<32 | uint64(version.Coin)
 }
 
-// codeUnorderedVersions codes IDs in four bytes, since most are too large to gain from a varint.
-func (c *codec) codeUnorderedVersions(versions *[]coin.Version) {
-	if codeLength(c, versions, MaxCheckedCoins); !c.decoding {
+func (m *TicketCheck) code(c *codec) {
+	codeFixed(c, &m.ID, 8)
+	var previous uint64
+	if codeLength(c, &m.Coins, MaxCheckedCoins); !c.decoding {
 		// A target encodes each coin 13 times, so the buffer stays in registers.
 		data := c.data
-		for _, version := range *versions {
-			data = binary.AppendUvarint(binary.LittleEndian.AppendUint32(data, uint32(version.Coin)), uint64(version.Generation))
+		for _, version := range m.Coins {
+			data, previous = binary.AppendUvarint(data, GetCheckOrder(version)-previous), GetCheckOrder(version)
 		}
 		c.data = data
 		return
 	}
-	for index := range *versions {
-		if c.require(len(c.data) >= 4); c.failed {
-			return
-		}
-		(*versions)[index].Coin, c.data = coin.ID(binary.LittleEndian.Uint32(c.data)), c.data[4:]
-		codeVarint(c, &(*versions)[index].Generation)
+	for index := range m.Coins {
+		var difference uint64
+		codeVarint(c, &difference)
+		previous += difference
+		m.Coins[index] = coin.Version{Coin: coin.ID(previous), Generation: coin.Generation(previous >> 32)}
 	}
 }
 

@@ -155,7 +155,7 @@ func HashEndorsement(proposals Digest, omitted []uint16) Digest {
 }
 
 // ComputeExpiry returns the expiry of a ticket issued at uptime, the boot-clock
-// time since the issuer's process started.
+// time since an origin that the issuer's process has chosen.
 func ComputeExpiry(uptime time.Duration) uint32 { return uint32((uptime + TTL) / TimeUnit) }
 
 // RoundUptime returns uptime in TimeUnit, rounded up.

@@ -18,7 +18,7 @@ const (
 	baseQueueing   = 3 * time.Millisecond
 	quietFactor    = 3
 	roundTripShare = 4
-	// maxOwnQueueing is added for a single server, which a payment can do without.
+	// maxOwnQueueing is the limit of a target, and is added for any single server, which a payment can do without.
 	maxOwnQueueing = 35 * time.Millisecond
 	// quietTimeConstant is the time over which the queueing without repairs is averaged.
 	quietTimeConstant = 4 * time.Second
@@ -63,7 +63,7 @@ func (s *Signal) Measure(links *Links, peers quorum.Set, wallets WalletDelay, no
 	}
 	fleetQueueing := findQuartile(3, links, peers, func(link *relay.LinkDelay) time.Duration { return link.PeerQueueing })
 	limit := baseQueueing + quietFactor*s.quietQueueing + load.RoundTrip/roundTripShare
-	load.OwnRatio = float64(load.Queueing) / float64(limit+maxOwnQueueing)
+	load.OwnRatio = float64(load.Queueing) / float64(maxOwnQueueing+load.RoundTrip/roundTripShare)
 	load.Queueing = max(load.Queueing, wallets.queueing)
 	load.Ratio = max(float64(fleetQueueing)/float64(limit), float64(load.Queueing)/float64(limit+maxOwnQueueing))
 

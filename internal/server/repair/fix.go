@@ -111,28 +111,6 @@ func (f *Fix) hashClaims(claims *ticket.Claims, omitted []uint16) ticket.Digest 
 	return claims.Sum()
 }
 
-// appendTicketed appends the coins that the ticket of issuer covers to check.
-func (f *Fix) appendTicketed(check []coin.Version, issuer coin.ServerIndex) []coin.Version {
-	for index := range f.coins {
-		if claimed := &f.coins[index]; claimed.ticketed.Has(issuer) {
-			check = append(check, coin.Version{Coin: claimed.id, Generation: claimed.record.Generation})
-		}
-	}
-	return check
-}
-
-// markRefusals marks the coins at the ascending indexes refused of a check to which appendTicketed appended at checkIndex.
-func (f *Fix) markRefusals(issuer coin.ServerIndex, refused []uint16, checkIndex uint16) {
-	for index := 0; index < len(f.coins) && len(refused) > 0; index++ {
-		if claimed := &f.coins[index]; claimed.ticketed.Has(issuer) {
-			if refused[0] == checkIndex {
-				claimed.refused, refused = claimed.refused.With(issuer), refused[1:]
-			}
-			checkIndex++
-		}
-	}
-}
-
 // verdict is one issuer's answer on a batch, apart from the coins that it refused.
 type verdict struct {
 	epoch   quorum.Epoch

@@ -4,6 +4,8 @@
 package repair
 
 import (
+	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,11 +23,22 @@ type Issuer struct {
 	Self  coin.ServerIndex
 	Store *store.Store
 	// Keys holds this process's key for each target.
-	Keys *[coin.MaxServers]atomic.Pointer[ticket.Key]
-	// StartedAt is the boot-clock time from which expiries count.
-	StartedAt time.Duration
+	Keys  *[coin.MaxServers]atomic.Pointer[ticket.Key]
+	Clock *membership.Clock
 
-	checkedCount atomic.Uint64
+	// clockOffset turns the boot clock into the time of expiries. It is set once.
+	clockOffset    time.Duration
+	setClockOffset sync.Once
+	checkedCount   atomic.Uint64
+}
+
+// getUptime returns the time of expiries, which advances with the boot clock alone. It starts at
+// the fleet's logical time only so that the expiries of a fix are close, and take fewer bytes.
+func (i *Issuer) getUptime(now time.Duration) time.Duration {
+	i.setClockOffset.Do(func() {
+		i.clockOffset = min(max(i.Clock.GetTime(now), 0), math.MaxInt32*ticket.TimeUnit) + time.Minute - now
+	})
+	return now + i.clockOffset
 }
 
 // IssueTicket sets the Results of reply and, if a coin of request passes, its Ticket and Share.
@@ -51,7 +64,7 @@ func (i *Issuer) IssueTicket(request *wire.Request, reply *wire.Reply, epoch quo
 	if len(*claims) == 0 {
 		return false
 	}
-	expiry := ticket.ComputeExpiry(now - i.StartedAt)
+	expiry := ticket.ComputeExpiry(i.getUptime(now))
 	reply.Ticket = wire.Ticket{Issuer: i.Self, Expiry: expiry, MAC: key.SignTicket(epoch, expiry, claims.Sum())}
 	return true
 }
@@ -64,7 +77,7 @@ const prefetchSize = 32
 // The reply needs no sync: the ticket left only after its record was synced, and a later change only refuses.
 func (i *Issuer) ValidateTickets(check *wire.TicketCheck, view *membership.View, now time.Duration) *wire.TicketCheckReply {
 	reply := &wire.TicketCheckReply{
-		Exchange: wire.Exchange{ID: check.ID, Epoch: view.Epoch}, Process: view.Processes[i.Self], Uptime: ticket.RoundUptime(now - i.StartedAt),
+		Exchange: wire.Exchange{ID: check.ID, Epoch: view.Epoch}, Process: view.Processes[i.Self], Uptime: ticket.RoundUptime(i.getUptime(now)),
 	}
 	for index, version := range check.Coins {
 		if index%prefetchSize == 0 {
@@ -92,7 +105,7 @@ func (i *Issuer) GetCheckedCount() uint64 { return i.checkedCount.Load() }
 // IssueBoxes sets the Expiry, Boxes and Refused of reply, and returns the number of its tickets. Anyone may
 // ask, since only the holder of the covered coins' ANs can open a box. The reply must wait for a sync.
 func (i *Issuer) IssueBoxes(request *wire.IssueRequest, reply *wire.IssueReply, now time.Duration) (ticketCount int) {
-	reply.Expiry, reply.Boxes = ticket.ComputeExpiry(now-i.StartedAt), make([]ticket.Box, len(request.Lengths))
+	reply.Expiry, reply.Boxes = ticket.ComputeExpiry(i.getUptime(now)), make([]ticket.Box, len(request.Lengths))
 	context := ticket.BoxContext{Issuer: i.Self, Target: request.Target, Epoch: reply.Epoch, Process: uint32(reply.Process), Expiry: reply.Expiry}
 	key, index := i.Keys[request.Target].Load(), 0
 	var claims ticket.Claims

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +17,7 @@ const (
 	// checkTimeout ends a batch whose issuer is live but does not answer.
 	checkTimeout = 3 * time.Second
 	// batchInterval is the least time between two batches, since each costs a message each way on every link.
-	batchInterval = 15 * time.Millisecond
+	batchInterval = 25 * time.Millisecond
 	// maxPendingCoins bounds the coins of the fixes that wait for their issuers.
 	maxPendingCoins = 1 << 18
 )
@@ -42,25 +41,8 @@ type Target struct {
 	queued []*Fix
 	// batches holds those that wait for an issuer, oldest first.
 	batches []*batch
-}
-
-// batch is one check of many fixes.
-type batch struct {
-	id     uint64
-	sentAt time.Duration
-
-	entries []batchEntry
-	// waiting holds the issuers that have not answered, until the batch ends.
-	waiting, answered quorum.Set
-	verdicts          [coin.MaxServers]verdict
-}
-
-// batchEntry is one Fix of a batch. fix is nil once it is decided.
-type batchEntry struct {
-	fix     *Fix
-	issuers quorum.Set
-	// starts holds the index of its first coin in the check of each issuer.
-	starts [coin.MaxServers]uint16
+	// check is scratch space.
+	check []coin.Version
 }
 
 // NewTarget returns the Target of server self. firstID is random, so that replies to an earlier process match no batch.
@@ -109,11 +91,6 @@ func (t *Target) Submit(decided, fixes []*Fix, now time.Duration) []*Fix {
 	return decided
 }
 
-// checkLists holds the coins of one batch for each issuer.
-type checkLists [coin.MaxServers][]coin.Version
-
-var checkListsPool = sync.Pool{New: func() any { return new(checkLists) }}
-
 // sendQueued asks each issuer whether it still stands by its tickets of the queued fixes.
 func (t *Target) sendQueued(now time.Duration) {
 	var fixes []*Fix
@@ -121,36 +98,16 @@ func (t *Target) sendQueued(now time.Duration) {
 		fixes, t.queued, t.sentAt = t.queued, make([]*Fix, 0, len(t.queued)), now
 	}
 	for len(fixes) > 0 {
-		lists, _ := checkListsPool.Get().(*checkLists)
-		b := lists.buildBatch(fixes, now)
+		b := buildBatch(fixes, now)
 		fixes = fixes[len(b.entries):]
 		issuers := b.waiting
 		t.nextID++
 		b.id, t.batches = t.nextID, append(t.batches, b)
 		for issuer := range issuers.Members() {
-			t.peers.SendPeer(issuer, wire.EncodePeerMessage(&wire.TicketCheck{ID: b.id, Coins: lists[issuer]}), true)
+			t.check = b.appendCheck(t.check[:0], issuer)
+			t.peers.SendPeer(issuer, wire.EncodePeerMessage(&wire.TicketCheck{ID: b.id, Coins: t.check}), true)
 		}
-		checkListsPool.Put(lists)
 	}
-}
-
-// buildBatch returns a batch of as many of fixes as fit, and sets lists to their coins.
-func (lists *checkLists) buildBatch(fixes []*Fix, now time.Duration) *batch {
-	for issuer := range lists {
-		lists[issuer] = lists[issuer][:0]
-	}
-	b, coinCount := &batch{sentAt: now, entries: make([]batchEntry, 0, min(len(fixes), 256))}, 0
-	for _, fix := range fixes {
-		if coinCount += len(fix.coins); coinCount > wire.MaxCheckedCoins {
-			break
-		}
-		entry := batchEntry{fix: fix, issuers: fix.issuers}
-		for issuer := range fix.issuers.Members() {
-			entry.starts[issuer], lists[issuer] = uint16(len(lists[issuer])), fix.appendTicketed(lists[issuer], issuer)
-		}
-		b.entries, b.waiting = append(b.entries, entry), b.waiting|fix.issuers
-	}
-	return b
 }
 
 // HandleVerdicts counts the reply of issuer from, and appends the fixes that it decides to decided.
@@ -178,19 +135,6 @@ func (t *Target) HandleVerdicts(decided []*Fix, from coin.ServerIndex, reply *wi
 		}
 	}
 	return decided, b.sentAt
-}
-
-// markRefusals marks the coins at the ascending indexes refused of the check that issuer received.
-func (b *batch) markRefusals(issuer coin.ServerIndex, refused []uint16) {
-	for index := len(b.entries) - 1; index >= 0 && len(refused) > 0; index-- {
-		if entry := &b.entries[index]; entry.issuers.Has(issuer) {
-			first, _ := slices.BinarySearch(refused, entry.starts[issuer])
-			if entry.fix != nil {
-				entry.fix.markRefusals(issuer, refused[first:], entry.starts[issuer])
-			}
-			refused = refused[:first]
-		}
-	}
 }
 
 func (t *Target) decide(decided []*Fix, entry *batchEntry) []*Fix {

@@ -174,7 +174,7 @@ func (s *Service) forwardFixes(server coin.ServerIndex, linkQueueing, now time.D
 	room := 0
 	if allowance := int(t.status.Allowance); t.isReady && s.view.Serving.Has(server) {
 		// The allowance leaves over half a cycle, so that the target's payments wait behind no burst.
-		room = min(allowance-t.coinCounts[stateForwarded], 1+int(int64(allowance)*int64(relay.FlushInterval)/int64(s.load.GetCycle()/2)))
+		room = min(allowance-t.coinCounts[stateForwarded], 1+int(int64(allowance)*int64(relay.FlushInterval)/int64(max(s.load.GetCycle()/2, min(t.replyDelay.GetSmoothed(), 4*s.load.GetCycle())))))
 	}
 	var fixes []wire.RelayedFrame
 	for r := t.held.peek(); r != nil; r = t.held.peek() {

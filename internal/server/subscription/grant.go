@@ -24,7 +24,8 @@ type grant struct {
 	id        uint32
 	target    coin.ServerIndex
 	sendCount uint8
-	isRemoved bool
+	// isInAnswer means that the grant was first sent in the answer to a poll.
+	isInAnswer, isRemoved bool
 }
 
 // IsObsolete implements retry.Message.
@@ -87,6 +88,7 @@ func (v *Service) addGrants(notice *wire.Notice, s *subscription, now time.Durat
 		queue, isOpen := &v.unsent[g.target], v.getOpenTargets().Has(g.target) && v.isActive(s)
 		if isOpen && queue.peek() == g && v.pacer.HasCredit() {
 			// The wallet repeats its poll until it has the answer, and then its request, so no push follows.
+			g.isInAnswer = true
 			v.noteTransmission(g, retry.MaxSendCount, now)
 		}
 		if isOpen && g.sendCount > 0 {

@@ -131,7 +131,7 @@ func (v *Service) renewSubscription(s *subscription, poll *wire.Poll, origin *ro
 	for g := s.grants; g != nil; g = g.next {
 		// A wallet that has just woken must not wait for a grant's backoff.
 		// An answer to a grant that went to the old address must not prove the new one.
-		if !s.pending.Has(g.target) && !poll.Busy.Has(g.target) || g.sendCount > 1 || hasMoved && g.sendCount > 0 || hasFixed && g.sendCount == 0 {
+		if !s.pending.Has(g.target) && !poll.Busy.Has(g.target) || g.sendCount > 1 && !g.isInAnswer || hasMoved && g.sendCount > 0 || hasFixed && g.sendCount == 0 {
 			v.removeGrant(g)
 		}
 	}
