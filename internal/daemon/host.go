@@ -59,7 +59,7 @@ func (p *process) runLoops(ctx context.Context, running *runningNode) error {
 	loops.Go(func() { p.maintainControlServer(ctx) })
 	loops.Go(func() {
 		if running.store.WaitLoaded() == nil {
-			p.Logger.Info("loaded", "load_seconds", (readBootClock() - p.startedAt).Seconds())
+			p.Logger.Info("loaded", "load_seconds", (readBootClock() - p.startedAt).Seconds(), "compared_blocks", running.node.GetStatus().ComparedBlocks)
 		}
 		signal(running.flushRequests) // The commit returns the error of a failed load.
 		p.runSubscriptionJournals(ctx, running.node)

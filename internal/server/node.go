@@ -103,7 +103,7 @@ func (n *Node) Flush() error {
 		return fmt.Errorf("commit changes of server %d: %w", n.self, err)
 	}
 	n.outbox.Release(durablePosition)
-	return n.store.WritePendingArchive()
+	return n.store.BeginArchive()
 }
 
 // IsCompared reports whether the latest catch-up has applied the recovery rules to coin id.

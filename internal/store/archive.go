@@ -8,40 +8,84 @@ import (
 	"example.com/lodestone/internal/vfs"
 )
 
-// archiveName is the subdirectory of the data directory that holds the archive.
-const archiveName = "discarded"
+// An archive is written in two steps. The first starts a new log and leaves a marker file with that log's number.
+// The earlier files then stay as they are until the next checkpoint, before which the second step links them.
+const (
+	// archiveName is the subdirectory of the data directory that holds the archive.
+	archiveName         = "discarded"
+	archiveMarkerPrefix = "discarded-before-log-"
+)
 
 // GetArchiveDirectory returns the directory of the archive, which [Restore] accepts as a snapshot.
 func (s *Store) GetArchiveDirectory() string {
 	return filepath.Join(s.options.DataDirectory, archiveName)
 }
 
-// RequestArchive asks WritePendingArchive for a copy of the store. It does no I/O.
-func (s *Store) RequestArchive() { s.isArchivePending.Store(true) }
+// RequestArchive asks BeginArchive to preserve the store's content. It does no I/O.
+func (s *Store) RequestArchive() { s.isArchiveRequested.Store(true) }
 
-// IsArchivePending reports whether the requested archive is not durable yet.
-func (s *Store) IsArchivePending() bool { return s.isArchivePending.Load() }
+// IsArchiveRequested reports whether a write would still become part of the requested archive.
+func (s *Store) IsArchiveRequested() bool { return s.isArchiveRequested.Load() }
 
-// WritePendingArchive replaces the archive with hard links to the store's files, if one is requested.
+// BeginArchive durably reserves the flushed content for the archive, if one is requested.
 // It does not wait for a background load. During a Checkpoint or Snapshot it does nothing; call it again.
-func (s *Store) WritePendingArchive() error {
-	if !s.IsArchivePending() || !s.checkpointMutex.TryLock() {
+func (s *Store) BeginArchive() error {
+	if !s.IsArchiveRequested() || !s.checkpointMutex.TryLock() {
 		return nil
 	}
 	defer s.checkpointMutex.Unlock()
-	if err := s.linkFiles(s.GetArchiveDirectory()); err != nil {
-		return fmt.Errorf("keep a copy of the discarded data: %w; to recover without one, move %s away", err, s.options.DataDirectory)
+	marker, err := s.options.FS.Create(filepath.Join(s.options.DataDirectory, formatFileName(archiveMarkerPrefix, s.logSequence+1)))
+	if err == nil {
+		// Creating the log syncs the directory.
+		err = errors.Join(marker.Close(), s.switchLog(func() error { return s.flushErr }))
 	}
-	s.isArchivePending.Store(false)
+	if err != nil {
+		return fmt.Errorf("reserve the discarded data of %s: %w", s.options.DataDirectory, err)
+	}
+	s.archiveLogEnd.Store(s.logSequence)
+	s.isArchiveRequested.Store(false)
 	return nil
 }
 
-// linkFiles starts a new log first. No other file changes in place, so the links keep their content.
-func (s *Store) linkFiles(destination string) error {
-	fileSystem, source := s.options.FS, s.options.DataDirectory
-	if err := s.switchLog(func() error { return s.flushErr }); err != nil {
-		return err
+// resumeArchive finds, among the names of the data directory, an archive that an earlier process began.
+func (s *Store) resumeArchive(names []string) {
+	for _, name := range names {
+		if sequence, isMarker := parseFileName(name, archiveMarkerPrefix); isMarker && sequence <= s.logSequence {
+			s.archiveLogEnd.Store(sequence)
+		}
 	}
+}
+
+// FinishArchive waits for the load, and replaces the archive with hard links to the content that BeginArchive
+// reserved, if there is any. Checkpoint and Close do so too.
+func (s *Store) FinishArchive() error {
+	if s.archiveLogEnd.Load() == 0 {
+		return nil
+	}
+	s.lockFiles()
+	defer s.checkpointMutex.Unlock()
+	return s.finishArchiveLocked()
+}
+
+func (s *Store) finishArchiveLocked() error {
+	logEnd := s.archiveLogEnd.Load()
+	if logEnd == 0 {
+		return nil
+	}
+	err := s.linkFiles(s.GetArchiveDirectory(), logEnd)
+	if err == nil {
+		err = removeArchiveMarkers(s.options.FS, s.options.DataDirectory)
+	}
+	if err != nil {
+		return fmt.Errorf("keep a copy of the discarded data: %w; to do without one, delete %s* in %s and restart", err, archiveMarkerPrefix, s.options.DataDirectory)
+	}
+	s.archiveLogEnd.Store(0)
+	return nil
+}
+
+// linkFiles links the segments, and the logs before logEnd. None of them changes in place.
+func (s *Store) linkFiles(destination string, logEnd uint64) error {
+	fileSystem, source := s.options.FS, s.options.DataDirectory
 	current, err := readManifest(fileSystem, source)
 	if err != nil {
 		return err
@@ -57,7 +101,7 @@ func (s *Store) linkFiles(destination string) error {
 		return err
 	}
 	for _, name := range names {
-		if name == manifestName || name == formatFileName(logPrefix, s.logSequence) || !current.refersTo(name) {
+		if sequence, isLog := parseFileName(name, logPrefix); isLog && sequence >= logEnd || name == manifestName || !current.refersTo(name) {
 			continue
 		}
 		if err := fileSystem.Link(filepath.Join(source, name), filepath.Join(destination, name)); err != nil {
@@ -65,6 +109,16 @@ func (s *Store) linkFiles(destination string) error {
 		}
 	}
 	return current.write(fileSystem, destination)
+}
+
+func removeArchiveMarkers(fileSystem vfs.FS, directory string) error {
+	names, err := fileSystem.List(directory)
+	for _, name := range names {
+		if _, isMarker := parseFileName(name, archiveMarkerPrefix); isMarker {
+			err = errors.Join(err, fileSystem.Remove(filepath.Join(directory, name)), fileSystem.SyncDirectory(directory))
+		}
+	}
+	return err
 }
 
 // isLinkedToArchive reports whether the segments of current, the manifest of directory, are also the archive's.
@@ -81,6 +135,9 @@ func (s *Store) removeArchiveIfSpaceIsLow() error {
 		return nil
 	}
 	plan, err := planCopy(fileSystem, directory)
+	if isDamage(err) {
+		return nil // The store starts empty.
+	}
 	if err != nil {
 		return err
 	}

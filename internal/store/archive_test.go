@@ -16,16 +16,18 @@ func openArchived(t *testing.T, fileSystem *memfs.FS) (s *Store, archived, curre
 	for range 2 {
 		batches.commitBatches(t, s, random, 5)
 		s.RequestArchive()
-		requireNoError(t, s.WritePendingArchive())
+		requireNoError(t, s.BeginArchive())
 	}
 	archived = batches.getLast()
 	batches.commitBatches(t, s, random, 5)
 	return s, archived, batches.getLast()
 }
 
-func TestArchiveOutlivesLaterWritesAndCheckpoints(t *testing.T) {
+func TestArchiveOutlivesLaterWritesCrashesAndCheckpoints(t *testing.T) {
 	fileSystem := memfs.New()
-	s, archived, _ := openArchived(t, fileSystem)
+	_, archived, _ := openArchived(t, fileSystem)
+	fileSystem.Crash(nil)
+	s := mustOpen(t, newOptions(fileSystem))
 	requireNoError(t, s.Checkpoint(t.Context()))
 	fileSystem.Crash(nil)
 	requireNoError(t, Restore(s.options, s.GetArchiveDirectory()))
@@ -45,8 +47,9 @@ func TestCheckpointRemovesAnArchiveThatWouldFillTheDisk(t *testing.T) {
 func TestRestoreDoesNotCountArchivedFilesAsFreeSpace(t *testing.T) {
 	fileSystem := memfs.New()
 	s, _, current := openArchived(t, fileSystem)
+	requireNoError(t, s.Close())
 	space, err := fileSystem.GetSpace("/")
-	requireNoError(t, errors.Join(err, s.Close()))
+	requireNoError(t, err)
 	fileSystem.Capacity -= space.AvailableBytes
 	if err := Restore(s.options, s.GetArchiveDirectory()); !errors.Is(err, ErrNoSpace) {
 		t.Fatalf("Restore returned %v, expected %v", err, ErrNoSpace)

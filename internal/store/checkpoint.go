@@ -46,7 +46,7 @@ func (s *Store) Checkpoint(ctx context.Context) error {
 	s.lockFiles()
 	defer s.checkpointMutex.Unlock()
 	next, err := s.rotateLog()
-	if err = errors.Join(err, s.removeArchiveIfSpaceIsLow()); err == nil {
+	if err == nil {
 		err = s.writeCheckpoint(ctx, next, s.options.Parallelism > 1)
 	}
 	if err != nil {
@@ -57,6 +57,12 @@ func (s *Store) Checkpoint(ctx context.Context) error {
 
 // writeCheckpoint saves the dirty segments, then next, the result of rotateLog.
 func (s *Store) writeCheckpoint(ctx context.Context, next *manifest, isRateLimited bool) (err error) {
+	if err := s.finishArchiveLocked(); err != nil {
+		return err
+	}
+	if err := s.removeArchiveIfSpaceIsLow(); err != nil {
+		return err
+	}
 	var buffer []byte
 	var pause time.Duration
 	for index, source := range s.table.getSegments() {

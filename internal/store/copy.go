@@ -129,5 +129,5 @@ func removeStore(fileSystem vfs.FS, directory string) error {
 			return err
 		}
 	}
-	return nil
+	return removeArchiveMarkers(fileSystem, directory)
 }

@@ -68,7 +68,7 @@ func (s *Store) Close() error {
 		_, _, err = s.flushLocked()
 	}
 	s.flushErr = ErrClosed
-	return errors.Join(err, s.closeFiles())
+	return errors.Join(err, s.finishArchiveLocked(), s.closeFiles())
 }
 
 func (s *Store) closeFiles() error {

@@ -56,6 +56,7 @@ func (s *Store) open() error {
 
 func (s *Store) openExisting(names []string, current *manifest) error {
 	options, l := &s.options, newLoader(s, current)
+	s.resumeArchive(names)
 	if err := l.readLogs(s.openLog); err != nil {
 		return err
 	}
@@ -110,7 +111,7 @@ func (s *Store) openEmpty(names []string, manifestErr error) error {
 	}
 	s.durable = computeInitialMark(&s.options)
 	close(s.loaded.done)
-	return s.startHistory()
+	return errors.Join(removeArchiveMarkers(s.options.FS, s.options.DataDirectory), s.startHistory())
 }
 
 // startHistory makes the table in memory the content of the directory, with stamp 0, and removes

@@ -75,7 +75,9 @@ type Store struct {
 	checkpointMutex sync.Mutex // guards logSequence and the set of files
 	logSequence     uint64     // of the newest log file
 
-	isArchivePending atomic.Bool
+	isArchiveRequested atomic.Bool
+	// archiveLogEnd is 0, or the first log that an unfinished archive excludes.
+	archiveLogEnd atomic.Uint64
 
 	flushMutex  sync.Mutex // guards the next five fields
 	log         *wal.Log

@@ -101,10 +101,10 @@ func (t *Table) EstablishIncarnation() (isWritable bool) {
 		t.lineage.Set = t.lineage.Set.Add(t.taken)
 		t.storeLineage()
 	}
-	if t.lineage.NeedsArchive && !t.store.IsArchivePending() {
+	if t.lineage.NeedsArchive && !t.store.IsArchiveRequested() {
 		t.lineage.NeedsArchive = false
 		t.store.PutMeta(t.lineage.Encode())
-		t.logger.Warn("kept a copy of the discarded data", "directory", t.store.GetArchiveDirectory())
+		t.logger.Warn("keeping a copy of the discarded data", "directory", t.store.GetArchiveDirectory())
 	}
 	return !t.lineage.NeedsArchive
 }

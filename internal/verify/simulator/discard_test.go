@@ -18,6 +18,7 @@ func TestTooManyDiscardedServersWaitForAnOperator(t *testing.T) {
 	w.exceedsRollbackBound = true
 	w.executeAll([]Step{restore(discarded, 1), start(discarded), expectStatesAfter(10*time.Second, repeatState("recovering", 5)+" down down P1 P1")})
 	for _, m := range w.machines[:5] {
+		w.err = errors.Join(w.err, m.process.store.FinishArchive())
 		m.crash(crashProcess)
 		// The operator answers for the disk, so the checks count it as current.
 		m.lastServedID = 0
@@ -34,7 +35,7 @@ func TestArchiveHoldsTheDataThatCatchUpHasOverwritten(t *testing.T) {
 		m := w.machines[4]
 		hasCrashed = m.process == nil
 		m.fs.CrashAt(0)
-		w.executeAll([]Step{start(s4), awaitStates("P1 P1 P1 P1 P1?"), crash(crashPower, s4)})
+		w.executeAll([]Step{start(s4), awaitStates("P1 P1 P1 P1 P1?"), wait(settleTime), crash(crashPower, s4)})
 		restoreErr := store.Restore(m.getStoreOptions(), dataDirectory+"/discarded")
 		archive, err := store.Open(m.getStoreOptions())
 		if err := errors.Join(w.err, restoreErr, err); err != nil {

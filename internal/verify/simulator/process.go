@@ -119,6 +119,9 @@ func (p *process) scheduleFlush() {
 func (p *process) flush() {
 	p.isFlushScheduled, p.isFlushing, p.flushedView = false, true, p.view
 	err := p.node.Flush()
+	if err == nil && p.view.isServing {
+		err = p.store.FinishArchive()
+	}
 	if err == nil && p.store.NeedsCheckpoint() {
 		// The checkpoint flushes first, and no message arrives while it runs.
 		p.machine.world.checker.observeProcess(p)
