@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/wal"
 )
 
@@ -31,9 +30,8 @@ type loader struct {
 	batchEnds []logMark
 	logDamage error
 	// entryMemory holds the entries of loads.
-	entryMemory    chunkAllocator
-	fileBuffers    sync.Pool
-	syncFileSystem func() error
+	entryMemory chunkAllocator
+	fileBuffers sync.Pool
 }
 
 // segmentLoad is what one segment still needs from the disk.
@@ -55,7 +53,6 @@ type segmentLoad struct {
 func newLoader(s *Store, current *manifest) *loader {
 	l := &loader{store: s, manifest: current}
 	l.fileBuffers.New = func() any { return new([]byte) }
-	l.syncFileSystem = sync.OnceValue(func() error { return s.options.FS.SyncFileSystem(s.options.DataDirectory) })
 	for index := range current.segments {
 		l.findOrAddLoad(current.segments[index].index).reference = &current.segments[index]
 	}
@@ -225,7 +222,7 @@ func (s *segmentLoad) readFile(path string, allocator *arena) error {
 	content, _ := l.fileBuffers.Get().(*[]byte)
 	defer l.fileBuffers.Put(content)
 	if *content, err = file.ReadOnce(*content); err == nil && !l.isReadOnly {
-		err = l.syncFile(file)
+		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
@@ -237,19 +234,6 @@ func (s *segmentLoad) readFile(path string, allocator *arena) error {
 		return fmt.Errorf("%w: not the file that the manifest names", ErrDamaged)
 	}
 	return nil
-}
-
-// minFileSystemSyncSegments is the table size from which a disk flush for each segment costs more than one sync that includes other programs' files.
-const minFileSystemSyncSegments = 256
-
-// syncFile makes file, a segment of the manifest, durable.
-func (l *loader) syncFile(file vfs.File) error {
-	if len(l.manifest.segments) >= minFileSystemSyncSegments {
-		if err := l.syncFileSystem(); !errors.Is(err, errors.ErrUnsupported) {
-			return err
-		}
-	}
-	return file.Sync()
 }
 
 func isDamage(err error) bool {

@@ -195,3 +195,23 @@ func TestInterruptedSnapshotIsRefusedOrComplete(t *testing.T) {
 		f.batches.getLast().requireEqual(t, f.restart(t))
 	}
 }
+
+func TestUnsyncedCopySurvivesPowerLossOnceOpened(t *testing.T) {
+	source, copied := newServedStore(t), memfs.New()
+	requireNoError(t, copied.MkdirAll("/data"))
+	for _, name := range listDataFiles(t, source.fs, "/data") {
+		path := filepath.Join("/data", filepath.Base(name))
+		content, err := vfs.ReadFile(source.fs, path)
+		requireNoError(t, err)
+		file, err := copied.Create(path)
+		requireNoError(t, err)
+		_, err = file.WriteAt(content, 0)
+		requireNoError(t, errors.Join(err, file.Close()))
+	}
+	options := newOptions(copied)
+	mustOpen(t, options)
+	copied.Crash(nil)
+	reopened := mustOpen(t, options)
+	requireNoError(t, reopened.GetDamage())
+	source.batches.getLast().requireEqual(t, reopened)
+}

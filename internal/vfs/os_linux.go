@@ -3,7 +3,6 @@ package vfs
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -19,14 +18,6 @@ func (f osFile) Sync() error {
 		return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
 	}
 	return nil
-}
-
-func (osFS) SyncFileSystem(directory string) error {
-	file, err := os.Open(filepath.Clean(directory))
-	if err != nil {
-		return err
-	}
-	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(file.Fd()))), file.Close())
 }
 
 func (osFS) GetSpace(directory string) (Space, error) {

@@ -42,8 +42,6 @@ type FS interface {
 	MkdirAll(directory string) error
 	// SyncDirectory makes the entries of directory durable.
 	SyncDirectory(directory string) error
-	// SyncFileSystem makes every file on the file system of directory durable, or returns errors.ErrUnsupported.
-	SyncFileSystem(directory string) error
 	// GetSpace describes the file system that holds directory.
 	GetSpace(directory string) (Space, error)
 	// Lock creates path if it is missing and locks it until Close or the death

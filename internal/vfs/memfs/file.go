@@ -104,13 +104,13 @@ func (f *file) Truncate(size int64) error {
 	return f.mutate(OperationTruncate, func() { f.node.change(contentChange{offset: int(size), isTruncation: true}) })
 }
 
-func (f *file) Sync() error { return f.mutate(OperationSync, f.node.syncContent) }
-
-func (n *inode) syncContent() {
-	for _, change := range n.pendingChanges {
-		n.durableContent = change.applyTo(n.durableContent)
-	}
-	n.pendingChanges = n.pendingChanges[:0]
+func (f *file) Sync() error {
+	return f.mutate(OperationSync, func() {
+		for _, change := range f.node.pendingChanges {
+			f.node.durableContent = change.applyTo(f.node.durableContent)
+		}
+		f.node.pendingChanges = f.node.pendingChanges[:0]
+	})
 }
 
 func (f *file) mutate(operation Operation, apply func()) error {

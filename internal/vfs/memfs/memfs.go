@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"io"
 	"io/fs"
-	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -218,20 +217,6 @@ func (m *FS) SyncDirectory(directory string) error {
 		return isSynced
 	})
 	return m.checkDirectory(directory)
-}
-
-// SyncFileSystem implements [vfs.FS].
-func (m *FS) SyncFileSystem(directory string) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if err := m.beginOperation(OperationSync, directory); err != nil {
-		return err
-	}
-	for _, node := range m.files {
-		node.syncContent()
-	}
-	m.durableFiles, m.pendingChanges = maps.Clone(m.files), nil
-	return nil
 }
 
 func (c directoryChange) getPath() string {
