@@ -11,7 +11,7 @@ import (
 // isAdmitted reports whether an overloaded fleet should serve the next pass: a server has admitted it, a third
 // of the servers already have its votes, or it travels by TCP, which its window and the connections limit.
 func (t *transfer) isAdmitted() bool {
-	return t.hasAdmission || t.answered.Len() >= computeThird(t.manager.engine.Size) || len(t.intents) > datagramBallots*maxDatagramsPerServer
+	return t.hasAdmission || t.answered.Len() >= computeThird(t.manager.engine.Size) || t.usesStream()
 }
 
 func (t *transfer) needsAdmission() bool { return t.manager.rpc.Load.NeedsAdmission && !t.isAdmitted() }

@@ -114,13 +114,14 @@ func (item *transferItem) findNumberHolders(size quorum.Size) quorum.Set {
 }
 
 // needsBallot reports whether another ballot to server can change anything.
-func (item *transferItem) needsBallot(server coin.ServerIndex) bool {
+// For a saved coin, a server that has not answered needs one only if includesSilent.
+func (item *transferItem) needsBallot(server coin.ServerIndex, includesSilent bool) bool {
 	switch item.outcome {
 	case OutcomePending:
 		return true
 	case OutcomeSaved:
 		report := &item.Reports[server]
-		return !item.isReleased && item.Answered.Has(server) && !report.HasVote && report.Record.Generation < item.record.Generation
+		return !item.isReleased && (includesSilent || item.Answered.Has(server)) && !report.HasVote && report.Record.Generation < item.record.Generation
 	default:
 		return false
 	}

@@ -31,7 +31,11 @@ type pass struct {
 	answered quorum.Set
 	// assumesLoss means that the replies came without queueing, so that the missing ones are probably lost.
 	assumesLoss bool
-	isAdmitted  bool
+	// isQueued means that they came as datagrams, and late.
+	isQueued   bool
+	isAdmitted bool
+	// includesSilent means that this final pass replaces the retransmission of ballots that were not admitted.
+	includesSilent bool
 	// expectedLatency is that of the slowest server, by the replies before this pass.
 	expectedLatency time.Duration
 }
@@ -59,11 +63,13 @@ func (t *transfer) runPass() {
 	t.isFinalPass = t.undecidedCount == 0
 	resolve := !t.isFinalPass && previous != nil && (previous.hasQuorum() || previous.assumesLoss)
 	p := &pass{Exchange: rpc.Exchange{Caller: m.rpc, OnEnd: t.endPass, MaxTimeout: MaxRetryInterval}, expectedLatency: m.rpc.GetTimeout(), isAdmitted: t.isAdmitted()}
+	p.includesSilent = t.isFinalPass && !previous.isAdmitted
 	p.OnReply = func(k *rpc.Call, reply *wire.Reply) { t.handleReply(p, k, reply) }
-	// The second pass adds no load to the servers that were too slow for the first.
+	// The second pass adds no load to the servers that were too slow for the first. Behind a queue it
+	// asks for no query either, since the coordinator's batch has probably confirmed the votes by now.
 	servers := m.engine.Size.All()
 	if resolve && t.passCount == 1 && !previous.assumesLoss {
-		servers = t.answered
+		servers, resolve = t.answered, !previous.isQueued
 	}
 	for server := range servers.Members() {
 		t.addRequests(p, server, resolve)
@@ -71,8 +77,11 @@ func (t *transfer) runPass() {
 	// A retransmission reaches only the silent servers of this pass. Without a quorum,
 	// the next pass must ask those that were recovering, overloaded or left out.
 	p.EndsAtTimeout = func() bool {
+		if t.undecidedCount == 0 {
+			return !p.isAdmitted
+		}
 		hasOthersToAsk := servers != m.engine.Size.All() || p.Replied.Len() >= m.engine.Size.Quorum() || m.rpc.Load.NeedsAdmission && !p.isAdmitted
-		return t.undecidedCount > 0 && !p.hasQuorum() && hasOthersToAsk
+		return !p.hasQuorum() && hasOthersToAsk
 	}
 	switch {
 	case t.isFinalPass:
@@ -112,6 +121,7 @@ func (t *transfer) countAnswer(k *rpc.Call) {
 	elapsed, isOverloaded := p.GetSendAge(), t.manager.rpc.Load.NeedsAdmission
 	queueing := elapsed - unqueuedRoundTrips*t.manager.rpc.GetMinRoundTrip()
 	p.assumesLoss = queueing < minReplyWait && k.IsFirstDatagram() && !isOverloaded
+	p.isQueued = queueing >= minReplyWait && !t.usesStream()
 	wait := max(minReplyWait<<min(t.quorumPassCount, 7), elapsed/2)
 	if isOverloaded {
 		wait = max(wait, minFirstTimeout)

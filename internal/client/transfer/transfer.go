@@ -22,7 +22,7 @@ const (
 )
 
 // transfer drives some intents to their outcomes in passes. After the last outcome,
-// one more pass gives the new AN to servers that answered but could not vote.
+// one more pass gives the new AN to servers that could not vote, or may have refused to.
 type transfer struct {
 	manager *Manager
 	intents []*intent
@@ -86,6 +86,8 @@ func (t *transfer) startSuccessor() {
 	}
 }
 
+func (t *transfer) usesStream() bool { return len(t.intents) > datagramBallots*maxDatagramsPerServer }
+
 // addRequests adds the ballots for server to p, split into datagrams if they are few.
 func (t *transfer) addRequests(p *pass, server coin.ServerIndex, resolve bool) {
 	var versions []coin.Version
@@ -93,7 +95,7 @@ func (t *transfer) addRequests(p *pass, server coin.ServerIndex, resolve bool) {
 	requestSize, needsNoBallot := datagramBallots, true
 	for index := range t.items {
 		item := &t.items[index]
-		if !item.needsBallot(server) {
+		if !item.needsBallot(server, p.includesSilent) {
 			continue
 		}
 		if versions == nil {

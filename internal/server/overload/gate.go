@@ -55,6 +55,8 @@ type Gate struct {
 	beforePrevious, previous Sample
 	sampledAt                time.Duration
 	ballotRate               float64
+	// peakRate is a decaying maximum of ballotRate, which may have fallen before a congestion is known.
+	peakRate float64
 	// rate is the number of admissions a second, until limitsUntil.
 	rate                                                 float64
 	calmIntervalCount                                    int
@@ -74,7 +76,7 @@ func (g *Gate) Update(sample Sample, now time.Duration) {
 	if isOverloaded {
 		if now >= g.limitsUntil {
 			// A sudden load may have begun in the current interval.
-			servedRate := max(g.ballotRate, float64(sample.BallotCount-g.previous.BallotCount)/interval.Seconds())
+			servedRate := max(g.peakRate, float64(sample.BallotCount-g.previous.BallotCount)/interval.Seconds())
 			g.rate = max(decrease*servedRate/float64(sample.servingCount), minRate)
 		}
 		g.limitsUntil, g.calmIntervalCount = now+holdTime, 0
@@ -93,6 +95,7 @@ func (g *Gate) endInterval(sample Sample, now time.Duration) {
 	}
 	g.calmIntervalCount++
 	g.ballotRate = float64(sample.BallotCount-g.previous.BallotCount) / (now - g.sampledAt).Seconds()
+	g.peakRate = max(g.ballotRate, decrease*g.peakRate)
 	g.beforePrevious, g.previous, g.sampledAt = g.previous, sample, now
 }
 
