@@ -110,3 +110,28 @@ func TestBallotsShareDatagramsWhileServersPreferARelay(t *testing.T) {
 		}
 	}
 }
+
+func TestSavedCoinReachesAServerThatRefusedItsBallot(t *testing.T) {
+	f := startFakeFleet(t, 1)
+	f.editReply = func(server coin.ServerIndex, request *wire.Request, _ *wire.Reply) bool {
+		return server != fakeTarget || request.Op != wire.OpVote || request.IsAdmitted
+	}
+	f.receiveCoin(firstReceivedCoin)
+	for _, expected := range []int{1, 0} {
+		if f.runFor(500 * time.Millisecond); f.client.GetBalance().Suspect != expected {
+			t.Fatalf("at %v the balance is %+v, expected %d suspect coins", f.now, f.client.GetBalance(), expected)
+		}
+	}
+}
+
+func TestHostedWalletChecksClaimsWithoutARelay(t *testing.T) {
+	for _, sharesDatagrams := range []bool{false, true} {
+		f := startFakeFleet(t, 2)
+		f.client.engine.Config.SharesDatagrams, f.packetCount = sharesDatagrams, 0
+		f.client.Send(nil, 1, 0, func([]Offer, error) {})
+		f.runFor(10 * time.Second)
+		if f.requireRequestCount(wire.OpCheck, 14); (f.packetCount == 14) != sharesDatagrams {
+			t.Errorf("with SharesDatagrams = %t, 14 requests took %d packets", sharesDatagrams, f.packetCount)
+		}
+	}
+}

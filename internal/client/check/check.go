@@ -100,7 +100,11 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 	for server := range k.Servers.Members() {
 		e.Add(server, request)
 	}
-	e.Start(k.Via)
+	if c.Engine.Config.SharesDatagrams {
+		e.Start(rpc.Path{})
+	} else {
+		e.Start(k.Via)
+	}
 }
 
 // findRoot returns the root with which to classify k.statuses[index] from set. It avoids getRoot, which costs 100 hashes, where it can.

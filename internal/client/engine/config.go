@@ -43,6 +43,8 @@ type Config struct {
 	Random io.Reader
 	// DisablePollSpread sends the first poll at once, which suits a wallet that does not start together with others.
 	DisablePollSpread bool
+	// SharesDatagrams means that the Host merges the packets of many wallets, so that a relay would only add work to their checks.
+	SharesDatagrams bool
 	// ForEach, if not nil, calls task for each index below count, in parallel, and
 	// waits for them. The Client uses it to derive the secrets of many coins.
 	ForEach func(count int, task func(index int))
