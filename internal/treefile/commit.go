@@ -1,6 +1,9 @@
 package treefile
 
-import "slices"
+import (
+	"errors"
+	"slices"
+)
 
 // commit writes the changed nodes of t to unused pages, syncs them, and then writes and syncs the meta pages.
 func (f *File) commit(t *Transaction) error {
@@ -19,7 +22,10 @@ func (f *File) commit(t *Transaction) error {
 	next.RootPage, next.RootChecksum = t.root.storedChild.page, t.root.storedChild.checksum
 	next.CommitCount++
 	if err := f.writeAndSync(next.encodePages(), 0); err != nil {
-		return err
+		// A failed sync leaves the new meta pages readable but clean. The next process
+		// would take them for durable, and overwrite nodes that those on the disk still link.
+		_, revertErr := f.file.WriteAt(f.current.encodePages(), 0)
+		return errors.Join(err, revertErr)
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -171,6 +171,29 @@ func TestCrashKeepsEveryAcknowledgedCommitAndNoPartOfAnother(t *testing.T) {
 	}
 }
 
+// After a failed sync, Linux keeps the pages readable but marks them clean, so no later sync writes them.
+func TestMetaPagesOfAFailedSyncAreNotReadFromThePageCache(t *testing.T) {
+	fileSystem, file := createFile(t)
+	requireSuccess(t, file.Update(func(rows *Transaction) error { return rows.Put([]byte("a"), []byte("synced")) }))
+	syncCount := 0
+	fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationSync {
+			if syncCount++; syncCount > 1 {
+				return errAborted
+			}
+		}
+		return nil
+	})
+	if err := file.Update(func(rows *Transaction) error { return rows.Put([]byte("a"), []byte("unsynced")) }); !errors.Is(err, errAborted) {
+		t.Fatalf("error %v, expected that of the second sync", err)
+	}
+	fileSystem.SetHook(nil)
+	fileSystem.Kill()
+	if actual, err := viewRows(openFile(t, fileSystem), partitions); err != nil || !maps.Equal(actual, model{"a": "synced"}) {
+		t.Fatalf("rows %v with error %v, expected the synced commit", actual, err)
+	}
+}
+
 // checkDamagedFile requires each partition to be whole or refused, also after further commits. It returns the number refused.
 func checkDamagedFile(t *testing.T, damage filedamage.Damage, content []byte, expected model) (refusedCount int) {
 	fileSystem, random := memfs.New(), rand.New(rand.NewPCG(uint64(damage.Offset), 0))
