@@ -16,6 +16,7 @@ import (
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/vfs/memfs"
 )
@@ -364,19 +365,25 @@ func readAll(t *testing.T, config Config) (entries []client.Entry, operationCoun
 	return slices.Collect(stored), operationCount, nil
 }
 
+// A power loss before the first sync of a commit keeps random parts of its nodes.
 func TestTornCommitOpensAsThePreviousOne(t *testing.T) {
 	fileSystem, random := memfs.New(), rand.New(rand.NewPCG(1, 0))
 	config := Config{FS: fileSystem, Directory: "/wallet"}
-	store := createStore(t, config)
+	readPages := func() [][]byte {
+		content, err := vfs.ReadFile(fileSystem, config.getPath(databaseFileName))
+		requireSuccess(t, err)
+		return slices.Collect(slices.Chunk(content, treefile.PageSize))
+	}
+	store, keptPageCount := createStore(t, config), 0
 	for sendCount := range 40 {
+		expected, committedPages := readEntries(t, store), readPages()
+		reference := store.BeginOperation(Operation{Kind: KindSend, Key: fmt.Sprint(sendCount), Time: time.Now()})
 		var versions []coin.Version
 		var entries []client.Entry
 		for id := range coin.ID(100) {
-			entries = append(entries, buildSaved(coin.ID(100*sendCount)+id))
-			versions = append(versions, entries[id].Version)
+			versions = append(versions, buildVersion(coin.ID(100*sendCount)+id, 1))
+			entries = append(entries, client.Entry{Kind: client.EntrySent, Version: versions[id], Reference: reference})
 		}
-		expected := readEntries(t, store)
-		// The commit writes its nodes, of which the power loss keeps random parts.
 		fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
 			return map[memfs.Operation]error{memfs.OperationSync: errInterrupted}[operation]
 		})
@@ -384,12 +391,21 @@ func TestTornCommitOpensAsThePreviousOne(t *testing.T) {
 			t.Fatalf("error %v, expected an interrupted commit", err)
 		}
 		fileSystem.SetHook(nil)
+		writtenPages := readPages()
 		fileSystem.Crash(random)
+		for index, page := range readPages() {
+			if bytes.Equal(page, writtenPages[index]) && (index >= len(committedPages) || !bytes.Equal(page, committedPages[index])) {
+				keptPageCount++
+			}
+		}
 		if entries, operationCount, err := readAll(t, config); err != nil || operationCount != sendCount || !reflect.DeepEqual(entries, expected) {
 			t.Fatalf("send %d: %d entries and %d operations with error %v, expected the %d entries before it", sendCount, len(entries), operationCount, err, len(expected))
 		}
 		store = openStore(t, config)
 		storeOperation(t, store, KindSend, fmt.Sprint(sendCount), versions...)
+	}
+	if keptPageCount < 40 {
+		t.Errorf("the power losses kept %d pages of the torn commits, expected at least 40", keptPageCount)
 	}
 }
 
