@@ -250,7 +250,7 @@ applies the rules. The VM run's failed audit also repeated its questions, which 
 |---|---|---|
 | 22ab41f | 43 s, 282 CPU seconds | 334 s, 2,392 CPU seconds, 20 cores |
 | With a decoder for the record's subset of JSON | 41 s, 149 | |
-| And several files at once | 24 and 27 s, 159 and 176 | 103 s, 1,310, 20 cores shared with other programs; [28 and 2 cores](../docs/promises.md#the-record-checker) |
+| And several files at once | 24 and 27 s, 159 and 176 | 103 s, 1,310, 20 cores shared with other programs; [28 and 2 cores](../docs/benchmark.md#checks) |
 | And `GOGC=300`; not adopted, for 75% more memory | 24 and 23 s, 128 and 132 | |
 
 No rule changed. The old and the new checker gave identical output on these two records and on the seven small ones of 22ab41f. A fuzz test compares the decoder with `encoding/json`.

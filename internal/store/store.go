@@ -1,12 +1,3 @@
-// Package store is a server's durable coin table: a flat table in memory, a log
-// of its changes, and segment files that checkpoints rewrite. It also keeps the
-// witness, which tells whether the disk lost anything. Start with [Open];
-// docs/storage.md describes the files.
-//
-// Every method is safe for concurrent use. A read locks only the coin's segment, and
-// no method holds that lock during I/O. The caller keeps other
-// writers of a coin out between a Get and the Put that depends on it. A Flush may end
-// its batch after any write, so a crash keeps a prefix of the writes.
 package store
 
 import (

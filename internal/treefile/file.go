@@ -1,10 +1,3 @@
-// Package treefile is an ordered key-value store in one file: a copy-on-write B+tree in which
-// each link holds the checksum of its child. A transaction verifies every page that it reads, so
-// it sees the last commit or fails with [ErrDamaged], and opening a file reads only three pages.
-//
-// The keys that share their first partitionSize bytes are a partition. A leaf holds rows of one
-// partition, so a damaged leaf affects no other. Start with [Create] and [Open].
-// docs/formats.md has the layout.
 package treefile
 
 import (

@@ -7,7 +7,7 @@ import (
 	"hash/crc32"
 )
 
-// A file is a header followed by one frame per batch; docs/storage.md has the layout.
+// A file is a header followed by one frame per batch; the documentation of package store has the layout.
 const (
 	formatVersion = 1
 	magic         = "LODE-WAL"

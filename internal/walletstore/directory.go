@@ -1,6 +1,3 @@
-// Package walletstore keeps the seeds, entries and histories of one wallet, or
-// of the wallets of a host, in a directory. Start with [Create] and [Open].
-// docs/formats.md has the layout.
 package walletstore
 
 import (

@@ -10,7 +10,7 @@ import (
 	"example.com/lodestone/internal/server/route"
 )
 
-// The layout of a journal record; docs/storage.md has its table. Each record has its own version and checksum.
+// The layout of a journal record; the package documentation lists its fields. Each record has its own version and checksum.
 const (
 	recordVersion = 1
 

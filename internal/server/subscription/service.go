@@ -1,5 +1,3 @@
-// Package subscription tells wallets when to repair. A wallet subscribes with a poll and then waits, holding
-// no tickets and sending nothing, until this server pushes a grant to it. Start with [New].
 package subscription
 
 import (

@@ -1,7 +1,3 @@
-// Package checker judges a run from what its wallets sent, received and saved,
-// and from a final audit of every server. The benchmark feeds it live, and
-// lodestone-audit from a record. It imports only the standard library, so every
-// threshold here is a second statement of the protocol.
 package checker
 
 import (

@@ -90,7 +90,7 @@ func decodeHex(destination, text []byte) error {
 // Version is a coin ID and a generation.
 type Version [2]uint32
 
-// Event is one observation of a run, and one line of its record. docs/benchmark.md defines the fields.
+// Event is one observation of a run, and one line of its record. The package documentation defines the fields.
 type Event struct {
 	Time   Microseconds `json:"t"`
 	Type   string       `json:"type"`

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 )
 
-// Rule is one check. docs/benchmark.md defines each under its String.
+// Rule is one check. The package documentation defines each under its String.
 type Rule int
 
 // The rules, named after their violations.

@@ -41,14 +41,14 @@ func TestPromisesPageNamesExistingTests(t *testing.T) {
 	}
 }
 
-func TestBenchmarkPageDefinesEveryRule(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/benchmark.md")
+func TestPackageDocumentationDefinesEveryRule(t *testing.T) {
+	page, err := os.ReadFile("doc.go")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, name := range append(ruleNames[:], statisticNames[:]...) {
-		if !strings.Contains(string(page), "`"+name+"`") {
-			t.Errorf("the page does not define %s", name)
+		if !regexp.MustCompile(`- (\w+, )*` + name + `[:,]`).Match(page) {
+			t.Errorf("doc.go does not define %s", name)
 		}
 	}
 }

@@ -1,10 +1,3 @@
-// Package simulator runs the shipped server, store and wallet logic on a seeded
-// clock, network and disks, injects faults and dishonest requests, and checks
-// the promises of the protocol after every event.
-//
-// A [Schedule] is a list of steps. [GenerateSchedule] derives one from a seed,
-// [GetTraces] returns the named ones, and [Run] executes one. The same schedule
-// always gives the same [Result]. docs/simulator.md describes the faults and checks.
 package simulator
 
 import (

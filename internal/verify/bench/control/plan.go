@@ -1,6 +1,3 @@
-// Package control connects the roles of a run to its coordinator. The
-// coordinator hands out one Plan, releases barriers and collects results; it
-// sends no commands. The connection is neither encrypted nor authenticated.
 package control
 
 import (

@@ -1,5 +1,3 @@
-// Package report merges the results of all roles into one report, as JSON, as an
-// HTML page and as a text summary. docs/benchmark.md defines every field.
 package report
 
 import (

@@ -1,6 +1,3 @@
-// Package wallets runs one shard of a benchmark's simulated wallets. Each wallet
-// is a client.Client, the engine of the wallet library; the wallets of a shard
-// share their UDP sockets and one group-committed log.
 package wallets
 
 import (

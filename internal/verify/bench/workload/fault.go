@@ -14,7 +14,7 @@ import (
 // FaultKind is the type of a Fault.
 type FaultKind string
 
-// The fault kinds. docs/benchmark.md defines them.
+// The fault kinds. The package documentation defines them.
 const (
 	RestoreSnapshot FaultKind = "restore_snapshot"
 	Kill            FaultKind = "kill"

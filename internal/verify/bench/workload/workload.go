@@ -1,5 +1,3 @@
-// Package workload reads workload files and derives from their seed everything
-// that all processes of a run must agree on: keys, wallets, coins and times.
 package workload
 
 import (
@@ -39,7 +37,7 @@ type Milliseconds float64
 // Duration converts m.
 func (m Milliseconds) Duration() time.Duration { return Seconds(m / 1000).Duration() }
 
-// Workload is the content of a workload file. docs/benchmark.md defines the fields.
+// Workload is the content of a workload file. The package documentation defines the fields.
 type Workload struct {
 	Name                  string          `json:"name"`
 	Seed                  int64           `json:"seed"`

@@ -1,0 +1,75 @@
+// Package report merges the results of all roles into one report, as JSON, as an
+// HTML page and as a text summary.
+//
+// # Fields
+//
+// All durations use monotonic clocks. A figure with nothing to measure is null, and an infinite one is the largest
+// 64-bit float.
+//
+//   - verdict, date, error, role_failures: PASSED, FAILED, INCOMPLETE after a lost machine, ABORTED with its error, or
+//     UNFINISHED for a run that is in progress or was killed. The last two have no figures.
+//   - passed, violations, coins_lost, coins_unhealed, findings, check_counts: The checks, with up to five examples per
+//     rule.
+//   - fractured_coins: Distinct coins whose AN a server lost by a restore or wipe, or missed during an outage. It
+//     comes from the wallets' record.
+//   - healed_by_fix, healed_by_transfer, healed_unobserved: How each last healed: a fix was accepted, the server
+//     acknowledged a new owner's AN, or only the audit showed it passing. The last kind counts as healed at the time
+//     of the audit. Lost replies can hide that a coin passes, so every 100 ms the shards also read the state of up to
+//     4,000 fractured coins from the servers, in rotation, unless more than that were just fixed.
+//   - other_fractures, other_fracture_seconds, other_fracture_p99_seconds: Saves that a server had not acknowledged
+//     after 1 s plus the network's delay, or that needed a fix, with no outage to explain it. The times are the
+//     longest and the p99 from the save until the coin passes. They are in the plot and not in the heal times.
+//   - heal_seconds, heal_p99_seconds: From the last restored or wiped server's process start until all, or 99%, of the
+//     online wallets' fractured coins pass on all 25.
+//   - settle_seconds: From the end of the last fault until every coin that a fault fractured, and whose owner is
+//     online, passes on all 25. A fault ends at the server's process start, at the end of a pause or partition, or
+//     when wallets wake or restart. slow_disk and clock_skew do not count.
+//   - settle_target_seconds, settle_target_met: 4 s plus 20 times (rtt_ms + jitter_ms), plus what remains of the 8 s
+//     after wallets woke or restarted. It applies up to 250,000 fractured coins. A miss does not fail the run.
+//   - stalled_payment_seconds: From the end of the last fault until every uncontested payment that arrived before it
+//     is saved.
+//   - settle_p99_ms: The worst payment p99 of the 10 s windows that start every second from 2 s after the end of the
+//     last fault.
+//   - repair_requests: Transmissions to one server, from the first fault until the coins have settled, other than
+//     votes, polls and checks of sent coins. Both ends are rounded outwards to 100 ms.
+//   - woken_heal_seconds, woken_heal_p99_seconds: The same for offline wallets, from when each was woken.
+//   - serving_seconds: From that process start until the server serves.
+//   - restores: One element for each restore or wipe: servers, the process start at_s, and the figures of the same
+//     names for the coins that fractured, and the payments that arrived, before the next one. heal_seconds is the sum
+//     of startup_seconds (until it serves), ramp_seconds (until coins heal at half the peak rate), bulk_seconds (until
+//     99% have healed) and tail_seconds. peak_coins_per_s and peak_fixes_per_s are those of the best second, and
+//     healed_per_250_ms counts coins from the process start. wallet_garbage_collections counts those of all shards
+//     during the heal.
+//   - notice_p50_seconds, notice_p99_seconds: From that process start until an online wallet first saw a sign of the
+//     recovery. A wallet with nothing to repair sees none before its next poll or payment.
+//   - transfers_per_s: Changes saved within the timed load, a second. A contested coin counts once.
+//   - payments, failed_transfers, skipped_payments, contested_payments, late_rivals: Counts. A failed transfer is an
+//     uncontested payment that was never saved.
+//   - quiet_p50_ms, quiet_p99_ms: Latency of uncontested payments before the first fault, from the scheduled arrival
+//     until the payee's save is synced.
+//   - storm_p99_ms: The worst p99 of the 10 s windows that start every second from the first fault.
+//   - restored_server_share, restored_server_share_during_heal: Share of payments for which a restored or wiped
+//     server, once serving, answered within 100 ms plus the longest network delay: until the end of the load, and
+//     until the heal ends.
+//   - tickets_issued: Tickets that wallets received.
+//   - tickets_expired, tickets_expired_at_servers: Tickets that wallets discarded plus those that servers found
+//     expired, and the second part alone. A ticket may be in both parts.
+//   - discovery_requests_per_s_per_server: Polls before the first fault. It is steady only in a run whose wallets
+//     started over a full 25 s, which takes 100,000 wallets.
+//   - server_cpu_seconds, wallet_cpu_seconds, datagrams, stream_replies, requests, wallet_connections: Totals over the
+//     timed load. Datagrams are those that wallets sent and received. Connections count the pairs of a wallet and a
+//     server that began to use TCP. Wallet CPU includes the checker.
+//   - server_peak_rss_bytes, server_disk_bytes, wallet_peak_rss_bytes: The largest of any process.
+//   - wallet_saturated_seconds, wallets_were_limit: The longest that one shard used 90% of its threads, or delivered a
+//     message or timer 50 ms late, in samples of 100 ms. The flag needs 0.5 s that are a tenth of settle_seconds, or
+//     that lie in a 10 s window in which the average shard was saturated for 1%. A flagged run's times describe the
+//     wallet processes.
+//   - machine_was_limit: The same flag for the samples in which a shard was late while the cores that it shares with
+//     servers were 90% busy.
+//   - wallet_peak_cpu_share, wallet_peak_lag_ms: The worst such sample.
+//   - server_machines, wallet_machines: The median and highest share of CPU time that hypervisors withheld during the
+//     load.
+//   - wallet_transport, hardware, shards, warm_restore, workload: How and where it ran.
+//   - series, servers: Per second: transfers, fractured coins, and the latency and last save of the payments that
+//     arrived in it. Each server's restarts and its own counters.
+package report

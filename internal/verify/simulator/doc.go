@@ -1,0 +1,68 @@
+// Package simulator runs the shipped server, store and wallet logic on a seeded
+// clock, network and disks, injects faults and dishonest requests, and checks
+// the promises of the protocol after every event.
+//
+// A [Schedule] is a list of steps. [GenerateSchedule] derives one from a seed,
+// [GetTraces] returns the named ones, and [Run] executes one. The same schedule
+// always gives the same [Result]. docs/simulator.md has the commands.
+//
+// # Faults
+//
+//   - Network: Loss, duplication and reordering; one-way and two-way partitions; dropping, delaying or holding chosen
+//     message kinds on chosen links.
+//   - Server: Pause; slow syncs, during which messages keep arriving; forward steps of the boot clock; a crash at any
+//     disk operation that loses memory, also tears unsynced writes, or also loses the witness; a reboot of the whole
+//     fleet.
+//   - Disk: Restore of any earlier snapshot, a wipe, a foreign disk or a new operator, within the rollback bound.
+//   - One faulty server: In a fifth of the random schedules: any change to its coins, lineage and stamp; changed or
+//     invented peer messages of every kind; changed replies to wallets.
+//   - Honest wallet: A crash at any append; compaction; the restore of a backup.
+//   - Dishonest wallet: Paying up to three payees; votes on any servers, round and generation, including one that is
+//     not final; its own AN with a rival's Merkle path; wrong tokens and mint signatures; old, forged, repeated,
+//     other-coin and other-target tickets; replays.
+//
+// # Checks
+//
+// The checks compute their own thresholds and call no decision function of the product. They count as attested
+// whatever a serving server has synced, whether or not a wallet asked for it.
+//
+//   - No saved coin is lost, and no generation is saved twice: A quorum holds each saved record, a vote for it or a
+//     later one, or is recovering. No rival is certified after a save or in the same epoch, and no two servers hold
+//     rival records. A wallet credits a version once, and drops one only after a saved transfer.
+//   - A fix needs 13 fresh tickets of the current owner: Each AN that no vote brought has a fix request behind it,
+//     sent before a later generation was saved, with a quorum of distinct issuers' tickets at most 30 s old in true
+//     time. No key share leaves without a ticket. A trusted disk never returns to an earlier owner, round or vote.
+//   - Every coin reaches all servers: Within 5 simulated minutes of the last fault, every coin passes everywhere, one
+//     wallet holds it and no intent is left.
+//   - Horizons miss no coin: Once a running wallet has handled a serving server's incarnation, that server has each AN
+//     that the wallet counts as confirmed there, or a later record. This is checked after each step, each write of a
+//     wallet, and every 200 ms after the faults end.
+//   - Servers agree without wallets: In half of the schedules, wallets that are down stay down until all servers hold
+//     the same records, with no vote and no fence. No server drops the AN of the record that it keeps or adopts, or
+//     reports a rollback conflict.
+//   - One faulty server destroys no coin: Every other check holds for the correct servers. With the faulty one
+//     stopped, each owner can transfer its coin, unless an earlier transfer needs every server. It then gets an empty
+//     disk.
+//   - Nothing rests on fewer than 13 servers: A quorum voted for each record in one round, each vote had the owner's
+//     token, and a wallet reports "saved" only for what was.
+//   - Messages show only synced state: Each report, epoch, set and log position in a message was durable when it left,
+//     and not discarded. A wallet syncs an intent before its first ballot. A notice may show an incarnation that
+//     only a peer has synced.
+//   - The right disks are discarded: A disk that is older than a served incarnation is discarded, an intact one never
+//     is, and none serves without recovery behind a position that was written.
+//
+// Honest wallets converge by their background work alone. For a coin that a dishonest wallet has voted on, and after
+// the restore of a wallet backup or the replacement of a faulty server, the simulator also runs the owner's scan and
+// repair.
+//
+// # Traces
+//
+// A trace is a short schedule, named after the mistake that it exposes; they are in traces*.go. Its expectations give
+// each server's state for coin 0:
+//
+//   - P1: The record is generation 1 of wallet P. 0 is an unminted coin, and X a tag that no wallet owns.
+//   - P1?: The AN is missing.
+//   - P1/1>A: In round 1, with a vote for wallet A.
+//   - P1>-: With an abstention.
+//   - P1!: Fenced.
+package simulator

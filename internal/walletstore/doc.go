@@ -1,0 +1,86 @@
+// Package walletstore keeps the seeds, entries and histories of one wallet, or
+// of the wallets of a host, in a directory. Start with [Create] and [Open].
+// docs/formats.md lists the files, and defines varint, u32 and bytes.
+//
+// # Keys
+//
+// Keys derive from the seed of the key file by HKDF-SHA256, with these info strings. The passphrase thus protects the
+// database through the seed, and changing it rewrites only the key file.
+//
+//   - "lodestone wallet rows v2": Seals the rows.
+//   - "lodestone wallet index v2": Hashes the index terms.
+//   - "lodestone hosted wallet ID": The seed of the host's wallet with that ID.
+//
+// # Database
+//
+// wallet.db is a tree file whose sequence is the wallet count and whose partitions are the wallets. A key is the
+// wallet's number as a u32, counted from 0, then a table byte and a suffix. A value is a 24-byte random nonce, then
+// the row sealed with XChaCha20-Poly1305, with the key as additional data. Without the seed, the file shows the number
+// and size of each wallet's rows, and its operation IDs, which are times. The tables, with their key suffixes and
+// rows, are:
+//
+//   - 1 header (none): The fields of a wallet record, then varints: ledger row count, ledger bytes, bytes that the
+//     last compaction left, last operation ID.
+//   - 2 ledger (row number, 8 bytes): About 16 KiB of entries at most. Replaying them in order gives the coins and
+//     pending transfers. The ledger is rewritten when it has doubled and grown by 2 KiB.
+//   - 3 history (operation ID, 8 bytes): One operation.
+//   - 4 index (8 bytes of HMAC-SHA256(wallet number, table byte, term), then the operation ID): Empty and not sealed.
+//   - 5 summary (operation ID, 8 bytes): Only for an operation of over 100 coins: the operation with its first 100,
+//     then the number of all its coins with each status, as varints. History pages read it instead.
+//   - 6 name (wallet number, 8 bytes): Only under wallet number 2^32 − 1: a hosted wallet's ID as bytes, for when its
+//     header is damaged.
+//
+// The index terms of an operation are "k" and its idempotency key; "t" if that key starts with "unfinished-"; "o"
+// while it has an open coin; "r", the kind byte and the request digest while it is an open transfer without a key of
+// its caller; for a send or mint, "c", the kind byte and the ID and generation varints of its first coin; and for each
+// coin of a receive, cancel or restore, "v" and the varints of ID / 64 and the spent generation.
+//
+// An operation is in the same commit as its first entries, which makes an idempotency key atomic with its change.
+//
+// # Records
+//
+// A record starts with a type byte. A database row has the same fields without it.
+//
+//   - 1 (Entry): kind byte, flags varint, coin varint, generation varint, then the fields that the flags select
+//
+//   - 4 (Operation): kind byte, ID varint, Unix time in ms varint, idempotency key bytes, request digest bytes, server
+//     set varint, coin count varint; for each coin: ID varint, generation varint, status byte; claim time in ms or 0,
+//     varint; balance change as a varint of its 64-bit two's complement
+//
+//   - 5 (Wallet): ID bytes, empty outside a host; seed, 32 bytes; flags byte: 1 its coins have labels, 2 its account
+//     is closed
+//
+//   - Entry kind: 1 intent, 2 saved, 3 rejected, 4 sent, 5 spent, 6 unconfirmed servers, 7 checked, 8 adopted from a
+//     copy or a scan, 9 recreated from a backup, 10 restore progress, 11 restored, 12 server recovery with its horizon
+//     as the stamp, 13 audit due at the stamp
+//
+//   - Entry flags: 1 unconfirmed server set varint; 2 reference varint; 4 token count byte and 16 bytes each; 8 mint
+//     signature, 64 bytes; 16 server byte and incarnation count varint; 32 memo, 8 bytes; 64 stamp varint; 128 repair
+//     stamp and repaired server set, varints
+//
+//   - Operation kind: 1 send, 2 receive, 3 mint, 4 cancel, 5 rotate, 6 repair, 7 restore, 8 spent by a copy
+//
+//   - Coin status: 0 open, 1 saved by this wallet, 2 gone to another, 3 saved by another operation or a copy of this
+//     wallet, 4 invalid
+//
+// A server set has bit *i* for server *i*. An operation ID is the Unix time of its commit in microseconds, or the next
+// free number. If the clock is behind the history, IDs skip ahead by a random part of a second.
+//
+// # Version 2
+//
+// In version 2, wallet.db is a bbolt file with tables 1 to 5 in the bucket wallets-2. Opening it builds a tree file,
+// with a new index, and keeps the original as wallet.db.v2. A bbolt tokens.db, with the bucket token-digests-1, is
+// replaced.
+//
+// # Version 1
+//
+// A directory of version 1 has wallet.log instead of wallet.db: the checksummed log of package wal, each entry of
+// which is a nonce and records sealed under the key with info lodestone wallet log v1. Its records are entries,
+// operations (type 2, which ends after the coins) and key releases (type 3, an ID varint). An intent or sent entry
+// adds its coin to the operation whose ID is its reference.
+//
+// Opening such a directory builds wallet.db and keeps the log as wallet.log.v1; one with both files is refused.
+// Operations keep their IDs and have no claim time. One more operation, without coins, accounts for those that a copy
+// spent. A log that ends within its first entry is refused. One that ends within a later entry may be torn or
+// truncated, so its wallet gets an unfinished restore, which finds any lost coins.
+package walletstore
