@@ -148,7 +148,7 @@ func (h *Host) createWallet(ctx context.Context, id string, isRecovery bool) (w 
 		w, err = h.addWallet(id, isRecovery)
 	}
 	if err == nil {
-		err = w.store.Sync()
+		err = cmp.Or(w.store.Sync(), w.Err()) // The replacement of a closed account is closed, and serves only for an export.
 	}
 	if err != nil {
 		return nil, fmt.Errorf("create wallet %.64q: %w", id, err)
@@ -160,22 +160,26 @@ func (h *Host) addWallet(id string, isRecovery bool) (*Wallet, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	index, exists := slices.BinarySearchFunc(h.walletsByID, id, compareID)
-	if h.isClosed {
+	identity := h.database.DeriveIdentity(id)
+	switch {
+	case h.isClosed:
 		return nil, ErrClosed
-	} else if exists && h.walletsByID[index].store.IsAccountClosed() {
-		return nil, ErrAccountClosed
-	} else if exists && (!isRecovery || h.walletsByID[index].store.DamageErr() == nil) {
-		return nil, ErrExists
-	} else if exists {
+	case !exists:
+	case isRecovery && h.walletsByID[index].store.DamageErr() != nil:
+		identity = h.walletsByID[index].store.GetCurrentIdentity()
 		h.walletsByID[index].client.Close()
 		h.walletsByID = slices.Delete(h.walletsByID, index, index+1)
+	case h.walletsByID[index].store.IsAccountClosed():
+		return nil, ErrAccountClosed
+	default:
+		return nil, ErrExists
 	}
 	var entries []client.Entry
 	if isRecovery || h.isRestored || h.getUnidentifiedDamage() != nil {
 		entries = []client.Entry{{Kind: client.EntryRecreated}}
 	}
 	wallets := *h.wallets.Load()
-	w := newWallet(h, uint32(len(wallets)), h.database.NewStore(h.database.DeriveIdentity(id)), slices.Values(entries))
+	w := newWallet(h, uint32(len(wallets)), h.database.NewStore(identity), slices.Values(entries))
 	w.store.Create(entries)
 	h.wallets.Store(new(append(wallets, w)))
 	h.walletsByID = slices.Insert(h.walletsByID, index, w)

@@ -8,7 +8,7 @@ import (
 )
 
 // catalogNumber is the partition that holds a second copy of each hosted
-// wallet's name, so that a wallet is still known after the loss of its header.
+// wallet's name and closure, so that both are still known after the loss of its header.
 const catalogNumber walletNumber = math.MaxUint32
 
 var errNoReadableWallet = fmt.Errorf("%w: no wallet of %s is readable, so it is damaged or from another key file", ErrCorrupt, databaseFileName)
@@ -26,12 +26,13 @@ func buildNameKey(number walletNumber) []byte {
 	return buildRowKey(catalogNumber, tableName, uint64(number))
 }
 
-// registerWallet adds the new wallet number to the wallet count and, if it has a name, to the catalog.
-func (t transaction) registerWallet(number walletNumber, name string) {
+// registerWallet includes number in the wallet count and, if identity has a name, writes its row of the catalog.
+func (t transaction) registerWallet(number walletNumber, identity *Identity) {
 	t.rows.SetSequence(max(t.rows.Sequence(), uint64(number)+1))
-	if name != "" {
+	if identity.Name != "" {
+		row := append(appendBytes(nil, []byte(identity.Name)), encodeFlag(identity.isClosed, walletFlagClosed))
 		// The header has the name too, so a damaged page of the catalog need not prevent new wallets.
-		_ = t.rows.RunAtomically(func() error { return t.putRow(buildNameKey(number), appendBytes(nil, []byte(name))) })
+		_ = t.rows.RunAtomically(func() error { return t.putRow(buildNameKey(number), row) })
 	}
 }
 
@@ -44,7 +45,12 @@ func (d *Database) loadStore(number walletNumber) (*Store, error) {
 		return store, d.config.addRecoveryAdvice(err)
 	}
 	_ = d.file.view(func(t transaction) error { // err already reports the damage.
-		return t.readRow(buildNameKey(number), func(input *decoder) { store.Identity = d.DeriveIdentity(string(input.readBytes())) })
+		return t.readRow(buildNameKey(number), func(input *decoder) {
+			store.Identity = d.DeriveIdentity(string(input.readBytes()))
+			if input.readByte()&walletFlagClosed != 0 {
+				store.isAccountClosed.Store(true)
+			}
+		})
 	})
 	store.markDamaged(err)
 	return store, nil

@@ -71,7 +71,9 @@ func (d *Database) LoadStores() (stores []*Store, err error) {
 // NewStore returns the Store of a new wallet of a host. The caller reuses only the
 // name of a damaged wallet, and calls [Store.Create] before any other method.
 func (d *Database) NewStore(identity Identity) *Store {
-	return &Store{Identity: identity, database: d, header: header{Identity: identity}}
+	store := &Store{Identity: identity, database: d, header: header{Identity: identity}}
+	store.isAccountClosed.Store(identity.isClosed)
+	return store
 }
 
 // DeriveIdentity returns the identity of a new wallet of a host. The host's key and name recreate its seed.

@@ -33,8 +33,7 @@ func (d *Database) Export(ctx context.Context, stores []*Store) *Backup {
 
 func (s *Store) exportReadableRecords(ctx context.Context, yield func(record, error) bool) bool {
 	hasIdentity, isDamaged := false, false
-	identity := s.Identity
-	identity.isClosed = s.IsAccountClosed()
+	identity := s.GetCurrentIdentity()
 	isComplete := s.export(ctx, identity, func(item record, err error) bool {
 		isDamaged, hasIdentity = errors.Is(err, ErrCorrupt), hasIdentity || item.identity != nil
 		return !isDamaged && yield(item, err)

@@ -73,7 +73,7 @@ func (i *importer) writeRecords(batch []record) error {
 			switch item := batch[index]; {
 			case item.isUnreadableWallet:
 				err = i.finishWallet(t)
-				i.addWallet(t, "")
+				i.addWallet(t, &Identity{})
 			case item.isDamaged:
 				i.isWalletOpen = false // It gets no header, so it loads as damaged.
 			case item.identity != nil:
@@ -95,12 +95,12 @@ func (i *importer) startWallet(t transaction, identity *Identity) error {
 		return fmt.Errorf("%w: wallet %.64q is repeated or misplaced", errInvalidContent, identity.Name)
 	}
 	i.names[identity.Name], i.header, i.entries, i.isWalletOpen = true, header{Identity: *identity}, nil, true
-	i.addWallet(t, identity.Name)
+	i.addWallet(t, identity)
 	return nil
 }
 
-func (i *importer) addWallet(t transaction, name string) {
-	t.registerWallet(i.walletCount, name)
+func (i *importer) addWallet(t transaction, identity *Identity) {
+	t.registerWallet(i.walletCount, identity)
 	i.walletCount++
 }
 

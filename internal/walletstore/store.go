@@ -216,6 +216,13 @@ func (s *Store) CloseAccount() {
 // IsAccountClosed reports whether [Store.CloseAccount] was ever called for the wallet.
 func (s *Store) IsAccountClosed() bool { return s.isAccountClosed.Load() }
 
+// GetCurrentIdentity returns the Identity for a backup or a replacement of s, which is closed if s is.
+func (s *Store) GetCurrentIdentity() Identity {
+	identity := s.Identity
+	identity.isClosed = s.IsAccountClosed()
+	return identity
+}
+
 // enqueue calls addChanges with the mutex of the Database held.
 func (s *Store) enqueue(done func(error), addChanges func()) {
 	d := s.database
@@ -240,8 +247,8 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 	var entries []client.Entry
 	for _, item := range changes {
 		s.header.isClosed = s.header.isClosed || item.isClosure
-		if item.isCreation {
-			t.registerWallet(s.number, s.Name)
+		if item.isCreation || item.isClosure {
+			t.registerWallet(s.number, &s.header.Identity)
 		}
 		if item.started != nil {
 			s.tracker.markChanged(&item.started.trackedOperation)
