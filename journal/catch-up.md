@@ -57,7 +57,7 @@ Wallets choose tags, so an unkeyed fast hash is not enough.
 | Drawn by each peer | Not built. The asker would hash each block once for each of 13 peers. |
 | **Derived from the incarnation set** | All servers of an epoch share it, so a peer's digests serve every asker. Each recovery adds a random ID, which changes it. |
 
-Incarnation IDs must therefore stay secret from wallets. They appear only on the peer links and in the data and runtime directories.
+A peer could forge digests under that key, so it was [replaced](start-up.md#the-digests-key-again).
 
 ### From an empty disk
 
