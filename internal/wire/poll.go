@@ -87,6 +87,8 @@ type Grant struct {
 	Target coin.ServerIndex
 	// Relays holds the servers that can reach Target.
 	Relays quorum.Set
+	// Wait is how long the answer to that OpCollect may take beyond the wallet's round trips.
+	Wait time.Duration
 }
 
 func (p *Poll) code(c *codec) {
@@ -122,6 +124,7 @@ func (n *Notice) code(c *codec) {
 		codeFixed(c, &grant.ID, 4)
 		c.codeServer(&grant.Target)
 		codeVarint(c, &grant.Relays)
+		c.codeMilliseconds(&grant.Wait)
 	}
 	c.codeMilliseconds(&n.QueueDelay)
 }

@@ -66,7 +66,7 @@ func (p *part) hasCoin(id coin.ID) bool {
 
 func (p *part) sendRequest() {
 	p.run.rpc.Transmit([]*rpc.Call{p.request}, rpc.Path{UseStream: p.usesStream})
-	p.startTimer(0)
+	p.startTimer(p.run.firstWait)
 }
 
 func (p *part) startTimer(wait time.Duration) {

@@ -38,6 +38,8 @@ type run struct {
 	parts  []*part
 	// grant is the ID of the latest one.
 	grant uint32
+	// firstWait is what the first grant has announced.
+	firstWait time.Duration
 	// openCount of parts have not sent a fix.
 	window, openCount, startedCount int
 	// derivations holds the work of the parts that wait for one of the derivationCount running ones.
@@ -60,9 +62,9 @@ func newRun(t *target, relays quorum.Set, first coin.ServerIndex) *run {
 }
 
 // start begins r under a grant of server from, and reports whether a part uses that.
-func (r *run) start(grant uint32, from coin.ServerIndex) bool {
-	r.grant = grant
-	isUsed := len(r.relays) > 0 && r.relays[0] == from && r.startPart(grant)
+func (r *run) start(grant wire.Grant, from coin.ServerIndex) bool {
+	r.grant, r.firstWait = grant.ID, min(grant.Wait, wire.MaxRepairWait)
+	isUsed := len(r.relays) > 0 && r.relays[0] == from && r.startPart(grant.ID)
 	r.advance()
 	return isUsed
 }

@@ -63,7 +63,7 @@ func (t *target) handleGrant(grant wire.Grant, from coin.ServerIndex) {
 	case stateIdle, stateAwaitingGrant:
 		relays, first := t.chooseRelays(grant, from)
 		t.state, t.run = stateRunning, newRun(t, relays, first)
-		isUsed = t.run.start(grant.ID, from)
+		isUsed = t.run.start(grant, from)
 	case stateRunning:
 		isUsed = t.run.handleGrant(grant)
 	default:

@@ -6,7 +6,7 @@ const (
 	// A sample above the estimate raises it by quantileStep, and fastSampleCount others undo that.
 	quantileStep, fastSampleCount = 1.0 / 8, 99
 	// maxWalletDelay bounds that estimate, which a few wallets can raise.
-	maxWalletDelay = time.Second
+	maxWalletDelay = 3 * time.Second
 	// medianStep is how far one sample moves the median of the queueing.
 	medianStep = 50 * time.Microsecond
 )

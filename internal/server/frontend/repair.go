@@ -25,8 +25,9 @@ type repairFlow struct {
 func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 	links, peers := f.config.Relay.GetDelays(), b.view.Serving&f.others
 	load := f.flow.signal.Measure(&links, peers, f.config.Repairs.GetWalletDelay(), b.now)
-	// A nearly full hold ends the growth of the rate, which would only fill it in bursts.
-	load.Ratio = max(load.Ratio, f.flow.holdFill)
+	// The rate follows the target's at this share of the hold. A full hold would admit repairs in bursts.
+	const steadyFill = 2.0 / 3
+	load.Ratio = max(load.Ratio, f.flow.holdFill/steadyFill)
 	isPaced := f.config.Pacer.Update(load, b.now)
 	allowances, isPulling := f.flow.allowance.Update(load, &links, peers, b.now)
 	reach, heldCounts := f.config.Repairs.Tick(&b.repairs, b.view, &links, load, b.now)

@@ -2,8 +2,9 @@ package subscription
 
 import "time"
 
-// A server lags if its queued grants take over maxLag.
-const maxLag = 400 * time.Millisecond
+// A server lags if its queued grants take over maxLag, and is idle if they have taken under idleDelay for that long.
+// Most grants of an assisting server go to wallets that have already repaired, so a short lag is not worth them.
+const maxLag, idleDelay = 2 * time.Second, 200 * time.Millisecond
 
 // countBacklog returns the number of grants that wait for this server alone, and not for their target to return.
 func (v *Service) countBacklog() (count int) {
@@ -25,11 +26,11 @@ func (v *Service) IsLagging() bool {
 func (v *Service) assistLaggingPeers(now time.Duration) {
 	v.assisted &= v.reach.Lagging
 	added := v.reach.Lagging &^ v.assisted
-	if added == 0 || v.pacer.EstimateDelay(v.countBacklog()) > maxLag/4 {
+	if added == 0 || v.pacer.EstimateDelay(v.countBacklog()) > idleDelay {
 		// A peer may hear of a recovery first, so it must lag for some time while this server is idle.
 		v.assistedAt = now
 	}
-	if now-v.assistedAt < maxLag/2 {
+	if now-v.assistedAt < idleDelay {
 		return
 	}
 	v.assisted |= added

@@ -79,7 +79,7 @@ func (v *Service) noteTransmission(g *grant, sendCount uint8, now time.Duration)
 }
 
 func (v *Service) describeGrant(g *grant) wire.Grant {
-	return wire.Grant{ID: g.id, Target: g.target, Relays: v.reach.Relays[g.target]}
+	return wire.Grant{ID: g.id, Target: g.target, Relays: v.reach.Relays[g.target], Wait: 2 * v.walletQueueing}
 }
 
 // addGrants adds to notice the grants that s has not answered, and those for which nobody else waits.

@@ -43,6 +43,8 @@ type Service struct {
 	random *rand.Rand
 	view   *membership.View
 	reach  repairrelay.Reach
+	// walletQueueing is how late the slowest wallets answer.
+	walletQueueing time.Duration
 	// restartedAt holds when each server was last seen to have a new process.
 	restartedAt   [coin.MaxServers]time.Duration
 	subscriptions subscriptionTable
@@ -201,7 +203,7 @@ func (v *Service) applyView(view *membership.View, now time.Duration) {
 func (v *Service) Tick(pushes []route.Push, view *membership.View, reach *repairrelay.Reach, load flowcontrol.Load, now time.Duration) []route.Push {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.reach = *reach
+	v.reach, v.walletQueueing = *reach, max(load.WalletDelay-load.GetCycle(), 0)
 	v.applyView(view, now)
 	v.subscriptions.expire(now, func(s *subscription) {
 		for s.grants != nil {
