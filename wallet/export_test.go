@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 
+	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/admission"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/walletstore"
@@ -29,6 +30,13 @@ func (w *Wallet) StorePartialReceive(payment *Payment, key string) error {
 	digest := sha256.Sum256(payment.body)
 	w.store.AddOperation(walletstore.Operation{Kind: walletstore.KindReceive, Key: key, RequestDigest: digest[:requestDigestSize]},
 		[]walletstore.OperationCoin{{Version: payment.getVersion(0), Status: walletstore.StatusSaved}})
+	return w.store.Sync()
+}
+
+// StoreIntentWithoutOperation stores an intent for the first coin of payment that no open operation has, as version 2 of the data could.
+func (w *Wallet) StoreIntentWithoutOperation(payment *Payment) error {
+	offer := payment.buildOffers()[0]
+	w.store.Append([]client.Entry{{Kind: client.EntryIntent, Version: offer.Version, Tokens: offer.Tokens}}, nil)
 	return w.store.Sync()
 }
 

@@ -172,3 +172,26 @@ func TestRepeatOfAVersion2ReceiveListsEveryCoin(t *testing.T) {
 	requireError(t, shop.StorePartialReceive(payment, "order"), nil)
 	requireOutcomes(t, must(shop.Receive(t.Context(), wallet.ReceiveRequest{Payment: payment, IdempotencyKey: "order"})), "[saved already_received]")
 }
+
+func TestPendingReceiveEndsAfterALaterPaymentOfItsCoin(t *testing.T) {
+	payer, shop := createTestWallet(t, 1), createTestWallet(t, 0)
+	request := wallet.ReceiveRequest{Payment: sendCoins(t, payer.Wallet, 1).Payment, IdempotencyKey: "first"}
+	runWithoutQuorum(t, func(ctx context.Context) {
+		requireOutcomes(t, must(shop.Receive(ctx, request)), "[pending]")
+		shop.reopen(t)
+	})
+	requireOutcomes(t, must(payer.Cancel(t.Context(), wallet.CancelRequest{All: true})), "[saved]")
+	requireOutcomes(t, receivePayment(t, shop.Wallet, sendCoins(t, payer.Wallet, 1).Payment), "[saved]")
+	requireOutcomes(t, must(shop.Receive(t.Context(), request)), "[taken]")
+	requireEqual(t, "incoming count", shop.Balance().Incoming, 0)
+	requireHistoryAddsUp(t, shop.Wallet, 1)
+}
+
+func TestResumeEndsAVersion2IntentOfAFinishedOperation(t *testing.T) {
+	payer, shop := createTestWallet(t, 1), createTestWallet(t, 0)
+	requireError(t, shop.StoreIntentWithoutOperation(sendCoins(t, payer.Wallet, 1).Payment), nil)
+	shop.reopen(t)
+	requireOutcomes(t, must(payer.Cancel(t.Context(), wallet.CancelRequest{All: true})), "[saved]")
+	requireOutcomes(t, must(shop.Resume(t.Context())), "[taken]")
+	requireEqual(t, "incoming count", shop.Balance().Incoming, 0)
+}

@@ -33,14 +33,14 @@ func (w *Wallet) runTransfer(ctx context.Context, c change, coinCount int, build
 	defer func() { w.unreported.record(&c.operation, id, err == nil && result.Pending == 0) }()
 	if c.earlier != nil {
 		id = c.earlier.ID
-		operations, cause, err := w.finishOperations(ctx, []*walletstore.Operation{c.earlier})
+		operations, wait, err := w.finishOperations(ctx, []*walletstore.Operation{c.earlier}, c.earlier.ListOpenVersions())
 		if err == nil && len(c.earlier.Coins) < c.paymentSize {
 			err = addOmittedCoins(operations[0], buildPlan)
 		}
 		if err != nil {
 			return TransferResult{}, err
 		}
-		return buildTransferResult(operations[0], true, cause), nil
+		return buildTransferResult(operations[0], true, wait.cause), nil
 	}
 	operation := &c.operation
 	wait, err := w.awaitTransfer(ctx, coinCount, func(timeout time.Duration, done transferDone) client.Cancel {
@@ -145,6 +145,7 @@ func (w *Wallet) getOffer(plan transferPlan, index int) *client.Offer {
 
 // transferWait is how a wait for the outcomes of some intents ended.
 type transferWait struct {
+	results []client.TransferResult
 	// decidedCount counts the outcomes that the client reported, each after its sync.
 	decidedCount int
 	// cause is why the other coins are pending.
@@ -161,7 +162,7 @@ func (w *Wallet) awaitTransfer(ctx context.Context, coinCount int, start startFu
 			wait.decidedCount++
 		}
 	}
-	wait.cause = diagnosis.finish(wait.decidedCount < len(results))
+	wait.results, wait.cause = results, diagnosis.finish(wait.decidedCount < len(results))
 	if err != nil || wait.decidedCount < len(results) {
 		err = w.syncAfter(err)
 	}
@@ -183,20 +184,22 @@ func (w *Wallet) readOutcomes(id uint64, isSynced bool) (*walletstore.Operation,
 	return operation, err
 }
 
-// finishOperations drives the open coins of operations, and returns each as it is stored afterwards.
-func (w *Wallet) finishOperations(ctx context.Context, operations []*walletstore.Operation) (finished []*walletstore.Operation, cause string, err error) {
-	var versions []coin.Version
-	for _, operation := range operations {
-		versions = append(versions, operation.ListOpenVersions()...)
-	}
-	wait, err := w.awaitTransfer(ctx, len(versions), func(timeout time.Duration, done transferDone) client.Cancel {
+// finishOperations drives the intents that spend versions, and returns each of operations as it is stored afterwards.
+func (w *Wallet) finishOperations(ctx context.Context, operations []*walletstore.Operation, versions []coin.Version,
+) (finished []*walletstore.Operation, wait transferWait, err error) {
+	wait, err = w.awaitTransfer(ctx, len(versions), func(timeout time.Duration, done transferDone) client.Cancel {
 		return w.client.Await(versions, timeout, done)
 	})
 	finished = make([]*walletstore.Operation, len(operations))
 	for index := 0; index < len(operations) && err == nil; index++ {
 		finished[index], err = w.readOutcomes(operations[index].ID, false)
 	}
-	return finished, wait.cause, err
+	return finished, wait, err
+}
+
+var intentStatuses = [...]walletstore.CoinStatus{
+	client.OutcomePending: walletstore.StatusOpen, client.OutcomeSaved: walletstore.StatusSaved, client.OutcomeAlreadyReceived: walletstore.StatusAdopted,
+	client.OutcomeTaken: walletstore.StatusGone, client.OutcomeInvalid: walletstore.StatusInvalid,
 }
 
 // Resume finishes every pending transfer, and reports the coins that were pending. [Wallet.Run] does the same in the background.
@@ -206,7 +209,7 @@ func (w *Wallet) Resume(ctx context.Context) (TransferResult, error) {
 		return TransferResult{}, fmt.Errorf("resume: %w", err)
 	}
 	open = slices.DeleteFunc(open, func(operation *walletstore.Operation) bool { return operation.Kind == walletstore.KindSend })
-	finished, cause, err := w.finishOperations(ctx, open)
+	finished, wait, err := w.finishOperations(ctx, open, w.client.ListIntentVersions())
 	if err != nil {
 		return TransferResult{}, fmt.Errorf("resume: %w", err)
 	}
@@ -220,11 +223,17 @@ func (w *Wallet) Resume(ctx context.Context) (TransferResult, error) {
 			}
 		}
 	}
+	// Data of version 2 can have an intent whose operation has ended.
+	for _, result := range wait.results {
+		if _, hasOperation := statuses[result.Version]; !hasOperation {
+			statuses[result.Version] = intentStatuses[result.Outcome]
+		}
+	}
 	var resumed walletstore.Operation
 	for version, status := range statuses {
 		resumed.Coins = append(resumed.Coins, walletstore.OperationCoin{Version: version, Status: status})
 	}
-	return buildTransferResult(&resumed, false, cause), nil
+	return buildTransferResult(&resumed, false, wait.cause), nil
 }
 
 func (w *Wallet) countCoins() int {

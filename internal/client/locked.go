@@ -55,6 +55,13 @@ func (l Locked) Rotate(ids []coin.ID, reference uint64, timeout time.Duration, d
 	return l.client.transfers.Rotate(ids, reference, timeout, done)
 }
 
+// ListIntentVersions returns, ascending, the version that each stored intent spends.
+func (c *Client) ListIntentVersions() []coin.Version {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.engine.Ledger.ListIntentVersions()
+}
+
 // Await is Resume for the stored intents that spend one of versions.
 func (c *Client) Await(versions []coin.Version, timeout time.Duration, done func([]TransferResult, error)) Cancel {
 	c.engine.Lock()

@@ -193,8 +193,12 @@ func decideStatus(entry *client.Entry, operation, payee *trackedOperation, spent
 		return decideCreditStatus(entry, operation, payee)
 	case isRejected && entry.IsInvalid:
 		return StatusInvalid
-	case isRejected, isCredit(entry) && spent.Generation < entry.Version.Generation,
-		entry.Kind == client.EntrySpent && operation.Kind == KindSend && spent.Generation <= entry.Version.Generation:
+	case isRejected:
+		return StatusGone
+	case operation.Kind != KindSend:
+		return StatusOpen // The ledger keeps the intent until the servers decide it, also after a credit of a later generation.
+	case isCredit(entry) && spent.Generation < entry.Version.Generation,
+		entry.Kind == client.EntrySpent && spent.Generation <= entry.Version.Generation:
 		return StatusGone
 	default:
 		return StatusOpen

@@ -127,6 +127,11 @@ func (l *Ledger) ListIntents() []*Entry {
 	return slices.SortedFunc(maps.Values(l.intents), func(a, b *Entry) int { return CompareVersions(a.Version, b.Version) })
 }
 
+// ListIntentVersions returns the Version of each of ListIntents.
+func (l *Ledger) ListIntentVersions() []coin.Version {
+	return slices.SortedFunc(maps.Keys(l.intents), CompareVersions)
+}
+
 func (l *Ledger) describe(version coin.Version) Holding {
 	held := l.holdings[version.Coin]
 	return Holding{Version: version, State: held.getState(), IsCancelling: held.isRotating && held.isSent, UnconfirmedServers: l.unconfirmedServers[version.Coin]}

@@ -147,11 +147,7 @@ func (m *Manager) Rotate(ids []coin.ID, reference uint64, timeout time.Duration,
 
 // Resume drives every stored intent. done receives one result for each, ascending.
 func (m *Manager) Resume(timeout time.Duration, done func([]Result, error)) engine.Cancel {
-	var versions []coin.Version
-	for _, pending := range m.engine.Ledger.ListIntents() {
-		versions = append(versions, pending.Version)
-	}
-	return m.Await(versions, timeout, done)
+	return m.Await(m.engine.Ledger.ListIntentVersions(), timeout, done)
 }
 
 // Await drives the stored intents that spend versions. done receives one result for each, in the order of versions.
