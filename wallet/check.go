@@ -50,12 +50,12 @@ func (w *Wallet) Check(ctx context.Context, request CheckRequest) (report CheckR
 
 // checkHeldCoins checks ids, or every held coin if ids is empty.
 func (w *Wallet) checkHeldCoins(ctx context.Context, ids []CoinID) (report CheckReport, err error) {
-	isSent := w.getSentCoins(ids)
+	finishTracking := w.trackSentCoins(ids)
 	diagnosis := w.startDiagnosis(ctx, w.countCoins())
 	statuses, err := awaitResult(ctx, w.countCoins(), func(timeout time.Duration, done func([]client.CoinStatus, error)) client.Cancel {
 		return w.client.Check(convertIDs(ids), timeout, done)
 	})
-	report.Coins, report.HealthCounts = convertStatuses(statuses, isSent)
+	report.Coins, report.HealthCounts = convertStatuses(statuses, finishTracking())
 	report.cause = diagnosis.finish(report.NoQuorum > 0)
 	return report, w.syncAfter(err)
 }
@@ -106,22 +106,4 @@ func (w *Wallet) syncAfter(err error) error {
 		return errors.Join(err, syncErr)
 	}
 	return err
-}
-
-// getSentCoins returns the coins of payments among ids, or all of them if ids is empty.
-func (w *Wallet) getSentCoins(ids []CoinID) map[CoinID]bool {
-	var holdings []client.Holding
-	if len(ids) == 0 {
-		holdings, _ = w.client.ListHoldings(0, 0, client.StateSent, client.StateRotating)
-	}
-	for _, id := range convertIDs(ids) {
-		if holding, isHeld := w.client.GetHolding(id); isHeld {
-			holdings = append(holdings, holding)
-		}
-	}
-	isSent := map[CoinID]bool{}
-	for _, holding := range holdings {
-		isSent[CoinID(holding.Coin)] = holding.State == client.StateSent || holding.IsCancelling
-	}
-	return isSent
 }

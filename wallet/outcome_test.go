@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"example.com/lodestone/wallet"
 )
@@ -194,4 +195,19 @@ func TestResumeEndsAVersion2IntentOfAFinishedOperation(t *testing.T) {
 	requireOutcomes(t, must(payer.Cancel(t.Context(), wallet.CancelRequest{All: true})), "[saved]")
 	requireOutcomes(t, must(shop.Resume(t.Context())), "[taken]")
 	requireEqual(t, "incoming count", shop.Balance().Incoming, 0)
+}
+
+func TestCoinThatIsSentDuringACheckCountsAsClaimed(t *testing.T) {
+	payer := createTestWallet(t, 1)
+	// The copy makes the same payment, which places the claim before the check's replies.
+	receivePayment(t, createTestWallet(t, 0).Wallet, sendCoins(t, payer.copyDirectory(t).Wallet, 1).Payment)
+	reports := make(chan wallet.CheckReport, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	runWithoutQuorum(t, func(outage context.Context) {
+		go func() { reports <- must(payer.Check(ctx, wallet.CheckRequest{})) }()
+		<-outage.Done()
+		sendCoins(t, payer.Wallet, 1)
+	})
+	requireEqual(t, "health counts", (<-reports).HealthCounts, wallet.HealthCounts{Claimed: 1})
 }

@@ -59,7 +59,7 @@ func (w *Wallet) Repair(ctx context.Context, request RepairRequest) (report Repa
 }
 
 func (w *Wallet) repairHeldCoins(ctx context.Context, request RepairRequest) (report RepairReport, err error) {
-	isSent := w.getSentCoins(request.Coins)
+	finishTracking := w.trackSentCoins(request.Coins)
 	publishProgress := func(done, total int) {
 		w.events.publish(Event{Kind: EventProgress, Progress: &Progress{done, total}})
 		reportProgress(request.OnProgress, done, total)
@@ -69,7 +69,7 @@ func (w *Wallet) repairHeldCoins(ctx context.Context, request RepairRequest) (re
 		return w.client.Repair(convertIDs(request.Coins), timeout, publishProgress, done)
 	})
 	report.Fixed = repaired.FixedCount
-	report.Unhealthy, report.HealthCounts = convertStatuses(repaired.Unhealthy, isSent)
+	report.Unhealthy, report.HealthCounts = convertStatuses(repaired.Unhealthy, finishTracking())
 	report.Healthy += repaired.CoinCount - len(repaired.Unhealthy)
 	report.cause = diagnosis.finish(report.NoQuorum > 0)
 	w.repairs.flush()

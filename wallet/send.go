@@ -75,6 +75,7 @@ func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, err
 		if err != nil {
 			return SendResult{}, err
 		}
+		w.sends.addOffers(offers)
 		return SendResult{ID: OperationID(w.store.GetOperationID(reference)), Payment: buildPayment(w.Fleet().ID, offers)}, nil
 	})
 }

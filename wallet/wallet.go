@@ -53,6 +53,7 @@ type Wallet struct {
 	// keyLocks is by idempotency key. taskLocks, which is acquired after it, is by request digest or task name.
 	keyLocks, taskLocks keyLocks
 	unreported          unreportedReceives
+	sends               sendLog
 
 	// selectionMutex makes choosing coins and starting their send or self-transfer one step.
 	selectionMutex   sync.Mutex
