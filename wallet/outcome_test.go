@@ -198,9 +198,10 @@ func TestResumeEndsAVersion2IntentOfAFinishedOperation(t *testing.T) {
 }
 
 func TestCoinThatIsSentDuringACheckCountsAsClaimed(t *testing.T) {
-	payer := createTestWallet(t, 1)
+	payer, payee := createTestWallet(t, 1), createTestWallet(t, 0)
 	// The copy makes the same payment, which places the claim before the check's replies.
-	receivePayment(t, createTestWallet(t, 0).Wallet, sendCoins(t, payer.copyDirectory(t).Wallet, 1).Payment)
+	receivePayment(t, payee.Wallet, sendCoins(t, payer.copyDirectory(t).Wallet, 1).Payment)
+	waitUntil(t, "all servers hold the payee's record", func() bool { return must(payee.Repair(t.Context(), wallet.RepairRequest{})).Healthy == 1 })
 	reports := make(chan wallet.CheckReport, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
