@@ -28,7 +28,7 @@
 //   - 5 summary (operation ID, 8 bytes): Only for an operation of over 100 coins: the operation with its first 100,
 //     then the number of all its coins with each status, as varints. History pages read it instead.
 //   - 6 name (wallet number, 8 bytes): Only under wallet number 2^32 − 1: a hosted wallet's ID as bytes, for when its
-//     header is damaged.
+//     header is damaged. A flags byte follows: 2 its account is closed.
 //
 // The index terms of an operation are "k" and its idempotency key; "t" if that key starts with "unfinished-"; "o"
 // while it has an open coin; "r", the kind byte and the request digest while it is an open transfer without a key of
