@@ -16,6 +16,7 @@ func (f *testFleet) runSuccession(server int, heading string) {
 	f.t.Helper()
 	output := f.runScript(server, "rm -f proposal.toml successor.toml signature-*.toml; index=$server\n"+f.getCommands(heading, heading))
 	sign := "fingerprint=" + regexp.MustCompile(`Fingerprint: (\w+)`).FindStringSubmatch(output)[1] + "\n" + f.getCommands("Sign a proposal", "Sign a proposal")
+	f.runScript(0, "fingerprint=00 status=0; ("+f.getCommands("Sign a proposal")+") || status=$?; test $status = 7; test ! -e signature-$host.toml")
 	for signer := range fleet.SignatureThreshold {
 		if signer == fleet.SignatureThreshold-1 {
 			f.runScript(0, "lodestone fleet amend --output successor.toml signature-*.toml 2>&1 | grep 'of 18 servers'; test ! -e successor.toml")

@@ -10,7 +10,7 @@ const (
 // successionSafeguards protect the replacement of a server or of the mint key.
 var successionSafeguards = []safeguard{
 	remove("Succession: 19 signatures", chainFile, "len(signers) < SignatureThreshold", "len(signers) < SignatureThreshold-1").testedBy("../fleet", chainTest),
-	remove("Succession: signatures are verified", chainFile, "!ed25519.Verify(f.Servers[signer].IdentityKey, message, signature[1:])", "message == nil").testedBy("../fleet", chainTest),
+	remove("Succession: signatures are verified", chainFile, "!ed25519.Verify(f.Servers[signer].IdentityKey, message, signature[1:])", "len(message) < ed25519.SeedSize").testedBy("../fleet", chainTest),
 	remove("Succession: no key returns", chainFile, "if f.hasUsedKey(key) {", "if key == nil {").testedBy("../fleet", "TestProposalsNeedNewValidKeys"),
 	remove("Succession: one signature for each sequence number", "serverdir/signature.go", "earlier.GetFingerprint() != proposal.GetFingerprint()", "false").
 		testedBy("serverdir", "TestServerSignsOneProposalForEachSequence"),
