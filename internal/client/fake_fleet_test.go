@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/hpke"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"testing"
@@ -69,7 +70,7 @@ func startFakeFleet(t *testing.T, coinCount int) *fakeFleet {
 		entries = append(entries, Entry{Kind: EntryChecked, Server: server, Incarnations: 1})
 	}
 	fleet := &Fleet{Size: coin.MaxServers, ChannelKeys: slices.Repeat([]hpke.PublicKey{channelKey.PublicKey()}, coin.MaxServers)}
-	f.client = New(Config{Fleet: fleet, Host: f}, slices.Values(entries))
+	f.client = New(Config{Fleet: fleet, Host: f, Random: rand.NewChaCha8([32]byte{})}, slices.Values(entries))
 	f.client.Start()
 	for f.requestCounts[wire.OpPoll] == [coin.MaxServers]int{} {
 		f.runFor(fakeRoundTrip)

@@ -15,7 +15,7 @@ const (
 	// initialTimeout stands in for the round trip's timeout before the first reply.
 	initialTimeout = 200 * time.Millisecond
 	// maxQueueing limits what late replies, as from paused servers, add to a timeout. The doubling of timeouts covers longer queues.
-	maxQueueing = 600 * time.Millisecond
+	maxQueueing = 500 * time.Millisecond
 )
 
 // Path says how calls travel. The zero path is one datagram to each server. The Host falls back to TCP where UDP is blocked.

@@ -11,8 +11,8 @@ import (
 const (
 	// minReplyWait is the least time for which a pass with a quorum of replies waits for the others.
 	minReplyWait = 25 * time.Millisecond
-	// unqueuedRoundTrips is how many minimum round trips a reply may take on a path without a queue. A server's query takes one.
-	unqueuedRoundTrips = 3
+	// unqueuedRoundTrips is how many minimum round trips a reply may take on a path without a queue. A server may first query its peers twice.
+	unqueuedRoundTrips = 5
 	// maxLossCount is how many passes in a row may end early without a quorum. Further silence is an outage, not a loss.
 	maxLossCount = 2
 	// maxRelayedCoins is the most coins whose ballots for several servers fit one datagram.
@@ -119,16 +119,17 @@ func (t *transfer) countAnswer(k *rpc.Call) {
 		return
 	}
 	elapsed, isOverloaded := p.GetSendAge(), t.manager.rpc.Load.NeedsAdmission
-	queueing := elapsed - unqueuedRoundTrips*t.manager.rpc.GetMinRoundTrip()
+	minRoundTrip := t.manager.rpc.GetMinRoundTrip()
+	queueing := elapsed - unqueuedRoundTrips*minRoundTrip
 	p.assumesLoss = queueing < minReplyWait && k.IsFirstDatagram() && !isOverloaded
 	p.isQueued = queueing >= minReplyWait && !t.usesStream()
-	wait := max(minReplyWait<<min(t.quorumPassCount, 7), elapsed/2)
+	wait := max(minReplyWait<<min(t.quorumPassCount, 7), min(elapsed/2, minRoundTrip))
 	if isOverloaded {
 		wait = max(wait, minFirstTimeout)
 	}
 	switch {
 	case !p.hasQuorum() && p.assumesLoss:
-		p.EndAfter(max(2*wait, p.expectedLatency-elapsed))
+		p.EndAfter(max(wait, 2*minReplyWait, p.expectedLatency-elapsed))
 	case p.assumesLoss:
 		p.EndAfter(max(wait, min(p.expectedLatency-elapsed, 2*elapsed)))
 	case p.hasQuorum():
