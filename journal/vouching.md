@@ -49,3 +49,8 @@ therefore pauses, and a wallet stores a stamp that leads by over 5 s for its own
 
 A wallet polls two servers. With one wrong clock among them, each answer made the audit due again: once because it was past the due stamp,
 once because it was far before it. An audit now needs two servers.
+
+## A horizon that the simulator refuted
+
+One of 40,000 schedules left a wallet relying on a lost AN. A discarded disk held the only copy of a newer record, and the server rejoined at the older
+one. Only a coin that stayed fenced reset the horizon; any reverted record now does (`rejoined_record_below_horizon`).

@@ -204,7 +204,8 @@ func (c *CatchUp) applyBlock(b *blockComparison, newer []uint16, irregular *offs
 		stored := c.store.Get(id)
 		state := stored
 		state.CatchUp(c.members.Size, b.takeReports(reports[:0], offset), c.isDiscarded(b.block))
-		if state.Fenced && stored.HasChangedAfter(state.Record.Generation) && c.isDiscarded(b.block) && c.members.ResetHorizon() {
+		isReverted := stored.Record.Generation > state.Record.Generation
+		if (isReverted || state.Fenced && stored.HasChangedAfter(state.Record.Generation)) && c.isDiscarded(b.block) && c.members.ResetHorizon() {
 			c.isHorizonTooHigh = true
 		}
 		if state.Report != stored.Report {

@@ -169,6 +169,7 @@ var protocolSafeguards = []safeguard{
 	remove("A discarded, undecided AN resets the horizon", "server/membership/horizon.go", "if t.getHorizon() == 0 {", "if true {").
 		exposedBy("undecided_vote_below_horizon"),
 	remove("A discarded record without an AN resets the horizon", recoveryFile, "return s.Record.Generation > generation ||", "return s.HasNumber && s.Record.Generation > generation ||").
+		and("server/recovery/range_comparison.go", "(isReverted ||", "(isReverted && stored.HasNumber ||").
 		exposedBy("reverted_record_below_horizon"),
 	remove("A higher round keeps a vote that has won", transferFile, "return s.IsVoteFor(r.Record)", "return false").
 		exposedBy("higher_round_drops_winning_vote"),

@@ -45,6 +45,8 @@ var lineageSafeguards = []safeguard{
 		testedBy("client", "TestOneServersHighStampPutsACoinAtRiskOnlyThere"),
 	remove("One peer's list is checked under a key that it lacks", "server/recovery/requests.go", "peer == comparison.source", "false").
 		testedBy("server", "TestSourceOfARangeNeverLearnsItsDigestKey"),
+	remove("A discarded record resets the horizon after a rejoin too", "server/recovery/range_comparison.go", "(isReverted ||", "(isReverted && false ||").
+		exposedBy("rejoined_record_below_horizon"),
 	remove("A wallet lowers a false incarnation number", horizonFile, "if reported >= handledAtRequest ||", "if true ||").
 		testedBy("server", "TestWalletLowersAFalseHandledIncarnation"),
 }
