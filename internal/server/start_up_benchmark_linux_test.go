@@ -118,7 +118,7 @@ func (f *startUpFleet) queueReplies(peer coin.ServerIndex, replies [][]byte) {
 	}
 }
 
-// tickPeers transfers coins in the peers' store, and runs each peer once.
+// tickPeers transfers coins in the peers' store, queries the target about one, and runs each peer once.
 func (f *startUpFleet) tickPeers() {
 	f.peerMutex.Lock()
 	defer f.peerMutex.Unlock()
@@ -127,6 +127,8 @@ func (f *startUpFleet) tickPeers() {
 		coins, id := f.hosts[1].node.store, coin.ID(rand.N(*catchUpCoinCount))
 		coins.Put(id, computeIdleState(id, coins.Get(id).Record.Generation+1))
 	}
+	query := &wire.Query{Coins: []coin.ID{coin.ID(rand.N(*catchUpCoinCount))}}
+	f.queueReplies(1+rand.N(coin.ServerIndex(f.size-1)), [][]byte{wire.EncodePeerMessage(query)})
 	for peer := range f.size.All().Without(0).Members() {
 		f.runServer(peer, nil)
 		f.queueReplies(peer, f.callPeer(peer))

@@ -98,6 +98,10 @@ func (r *resolver) answerQuery(s *step.Step, from coin.ServerIndex, request *wir
 	if r.members.GetPhase() == membership.PhaseIncarnation {
 		return
 	}
+	// Reading the coins would hold the writer lock during disk I/O, and so stop the catch-up.
+	if r.store.IsLoading() {
+		return
+	}
 	reply := &wire.QueryReply{Exchange: r.members.AnswerExchange(request.Exchange), Reports: make([]quorum.Report, len(request.Coins))}
 	for index, id := range request.Coins {
 		reply.Reports[index] = r.reporter.GetReport(id)
