@@ -1,6 +1,6 @@
 # The benchmark harness
 
-The figures here are from one 32-core machine that other jobs kept at a load average of 75 to 190. They compare parts of one run with each other and say nothing about the product's speed.
+The figures here are from one 32-core machine that other jobs kept at a load average of 75 to 190. They compare parts of one run with each other and say nothing about the product's speed. [A later entry](fair-runner.md) changes the sockets, the shard sizes and the flag.
 
 ## Payments stay inside a shard
 

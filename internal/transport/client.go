@@ -35,6 +35,9 @@ type ClientOptions struct {
 	// IsBatched lets datagrams wait up to 1 ms, in each direction, to share a system
 	// call and a thread's wake-up. It suits the background work of many wallets.
 	IsBatched bool
+	// KeepsPorts never replaces a silent UDP socket. It suits wallets that are behind no NAT, and
+	// that stand for separate devices, so that the silence of one must not move the others.
+	KeepsPorts bool
 	// IsStreamOnly sends every packet over TCP and opens no UDP socket.
 	IsStreamOnly bool
 }

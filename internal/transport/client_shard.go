@@ -23,7 +23,7 @@ const (
 type clientShard struct {
 	client *Client
 	// sockets belongs to sendDatagrams while that runs.
-	sockets socketPair
+	sockets socketSet
 	wakeup  chan struct{}
 
 	mutex sync.Mutex
@@ -35,7 +35,7 @@ type clientShard struct {
 
 func newClientShard(client *Client, socket *clientSocket) *clientShard {
 	return &clientShard{
-		client: client, sockets: socketPair{current: socket}, wakeup: make(chan struct{}, 1),
+		client: client, sockets: socketSet{current: socket}, wakeup: make(chan struct{}, 1),
 		datagrams: make([][][]byte, len(client.servers)), streams: make([]*clientStream, len(client.servers)),
 	}
 }
@@ -107,7 +107,7 @@ func (s *clientShard) sendDatagrams() {
 			isActive = false
 		}
 		batch = s.takeDatagrams(batch[:0])
-		s.sockets.sendBatch(s.client, batch)
+		s.sockets.sendBatch(s.client, batch, readClock())
 		clear(batch)
 	}
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,27 +62,38 @@ func (s *clientSocket) recordSend(datagramCount int, now monotonicTime) (isStale
 	return isStale
 }
 
-// socketPair is the socket on which a shard sends, and the one that it replaced, which still receives late replies and pushes.
-type socketPair struct{ current, previous *clientSocket }
+// socketSet is the socket on which a shard sends, and those that it replaced.
+// These receive late replies and pushes for as long as a subscription may name their ports.
+type socketSet struct {
+	current  *clientSocket
+	replaced []replacedSocket
+}
+
+type replacedSocket struct {
+	*clientSocket
+	replacedAt monotonicTime
+}
 
 // sendBatch sends batch, from a new port if the flows of the current one are stale.
-func (p *socketPair) sendBatch(c *Client, batch []wire.Packet) {
-	if len(batch) > 0 && p.current.recordSend(len(batch), readClock()) && !c.IsBacklogged() {
+func (p *socketSet) sendBatch(c *Client, batch []wire.Packet, now monotonicTime) {
+	for len(p.replaced) > 0 && now-p.replaced[0].replacedAt > wire.SubscriptionTTL {
+		_ = p.replaced[0].Close()
+		p.replaced = slices.Delete(p.replaced, 0, 1)
+	}
+	if len(batch) > 0 && !c.options.KeepsPorts && p.current.recordSend(len(batch), now) && !c.IsBacklogged() {
 		if replacement, err := c.openSocket(); err == nil {
-			if p.previous != nil {
-				_ = p.previous.Close()
-			}
-			p.current, p.previous = replacement, p.current
+			p.current, p.replaced = replacement, append(p.replaced, replacedSocket{p.current, now})
 		}
 	}
 	p.current.send(batch)
 }
 
-func (p *socketPair) closeSockets() (err error) {
-	for _, socket := range []*clientSocket{p.current, p.previous} {
-		if socket != nil {
-			err = errors.Join(err, socket.Close())
-		}
+func (p *socketSet) closeSockets() (err error) {
+	if p.current != nil {
+		err = p.current.Close()
+	}
+	for _, socket := range p.replaced {
+		err = errors.Join(err, socket.Close())
 	}
 	return err
 }

@@ -33,7 +33,7 @@ type queuedEnvelope struct {
 func openSockets(s *shard, addresses []string, receive func(wire.Envelope)) (opened *sockets, err error) {
 	capacity := max(queuedEnvelopesPerWallet*len(s.wallets), taskQueueSize)
 	opened = &sockets{replies: make(chan queuedEnvelope, capacity), notices: make(chan queuedEnvelope, capacity)}
-	if opened.payments, err = transport.NewClient(addresses, transport.ClientOptions{SocketCount: getCoreCount()}, receive); err != nil {
+	if opened.payments, err = transport.NewClient(addresses, transport.ClientOptions{SocketCount: getCoreCount(), KeepsPorts: true}, receive); err != nil {
 		return nil, err
 	}
 	// One core stays free for payments.
@@ -41,7 +41,7 @@ func openSockets(s *shard, addresses []string, receive func(wire.Envelope)) (ope
 	for range workerCount {
 		go opened.deliverEnvelopes(s.ctx, receive)
 	}
-	opened.background, err = transport.NewClient(addresses, transport.ClientOptions{SocketCount: workerCount, IsBatched: true}, func(envelope wire.Envelope) {
+	opened.background, err = transport.NewClient(addresses, transport.ClientOptions{SocketCount: workerCount, IsBatched: true, KeepsPorts: true}, func(envelope wire.Envelope) {
 		queue := opened.notices
 		if w := s.findWallet(envelope.Client); w != nil && w.isAwaitingReply.Load() {
 			queue = opened.replies
