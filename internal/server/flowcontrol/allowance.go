@@ -13,8 +13,9 @@ const (
 	ExpectedInstallRate = 300_000
 	// initialInstallRate times a cycle is the first allowance.
 	initialInstallRate = ExpectedInstallRate / 20
-	// maxAllowance bounds the coins of all relays' unanswered fixes, apart from the least share of each.
-	maxAllowance = 1 << 17
+	// maxAllowance bounds the coins of all relays' unanswered fixes, apart from the least share of each. So does
+	// maxInstallRate times a cycle, since on a short path more would only lengthen the target's queue.
+	maxAllowance, maxInstallRate = 1 << 18, 5 * ExpectedInstallRate
 )
 
 // Allowance is how many coins a target lets its relays have in unanswered fixes. A fix is answered
@@ -33,12 +34,13 @@ func (a *Allowance) AddInstalled(coinCount int) { a.installedCount.Add(int64(coi
 // Update adjusts a to load, and divides it among relays by the coins that each holds, so that all finish together.
 // It also reports whether they have recently held more. Calls must not overlap.
 func (a *Allowance) Update(load Load, links *Links, relays quorum.Set, now time.Duration) (shares [coin.MaxServers]uint32, isActive bool) {
-	total, heldCount := min(a.regulator.factor*initialInstallRate*load.GetCycle().Seconds(), maxAllowance), 0.0
+	limit := min(maxInstallRate*load.GetCycle().Seconds(), maxAllowance)
+	total, heldCount := min(a.regulator.factor*initialInstallRate*load.GetCycle().Seconds(), limit), 0.0
 	for relay := range relays.Members() {
 		heldCount += float64(links[relay].Repair.HeldCoins)
 	}
 	isLimiting := heldCount > total
-	if total < maxAllowance || load.OwnRatio > 1 || !isLimiting {
+	if total < limit || load.OwnRatio > 1 || !isLimiting {
 		a.regulator.update(load.OwnRatio, 2*float64(a.installedCount.Load())/total, isLimiting, now)
 	}
 	a.installedCount.Store(0)

@@ -44,6 +44,7 @@ func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 
 func (f *Frontend) serveCollect(b *requestBatch, origin *route.Origin, nonce channel.Nonce) {
 	isGranted := b.request.Collect.Grant != 0 && f.config.Subscriptions.AnswerGrant(b.request.Collect.Grant, origin.Route.Endpoint, b.now)
+	origin.IsProven = !isGranted && origin.IsKeyed && f.config.Subscriptions.IsProven(origin.KeyCoin, origin.Route.Endpoint)
 	f.config.Repairs.HandleRequest(&b.repairs, max(binary.LittleEndian.Uint64(nonce[:]), 1), &b.request, origin, isGranted, b.now)
 }
 

@@ -19,7 +19,7 @@ const (
 	// batchInterval is the least time between two batches, since each costs a message each way on every link.
 	batchInterval = 25 * time.Millisecond
 	// maxPendingCoins bounds the coins of the fixes that wait for their issuers.
-	maxPendingCoins = 1 << 18
+	maxPendingCoins = 3 << 17
 )
 
 // PeerSender sends a message to a peer, with the contract of server.Host.

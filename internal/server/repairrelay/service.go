@@ -106,7 +106,7 @@ func (s *Service) HandleRequest(out *Output, id uint64, request *wire.Request, o
 		return
 	}
 	r.path.Renew(origin.Route.Endpoint, origin.Route.Client, origin.Size)
-	r.path.IsProven, r.heardAt = r.path.IsProven || isGranted, now
+	r.path.IsProven, r.heardAt = r.path.IsProven || isGranted || origin.IsProven, now
 	switch t := &s.targets[r.target]; {
 	case r.state == stateAnswered:
 		out.addResult(r)
@@ -135,7 +135,10 @@ func (s *Service) queueRepair(r *repair, now time.Duration) {
 // sendTickets announces three times the expected wait, since an early timeout of many wallets costs more than a late one of few.
 func (s *Service) sendTickets(out *Output, r *repair) {
 	reply := *r.tickets
-	reply.Wait = 3 * s.estimateWait(&s.targets[r.target])
+	// The amplification limit ends the repetitions to an unproven address, so that wallet must ask soon whether its fix has arrived.
+	if r.path.IsProven {
+		reply.Wait = 3 * s.estimateWait(&s.targets[r.target])
+	}
 	out.addPush(r, &reply)
 }
 

@@ -95,6 +95,8 @@ type Origin struct {
 	IsKeyed bool
 	// HasOpenRepair is set for a poll that asks for a grant while this server awaits a fix under KeyCoin.
 	HasOpenRepair bool
+	// IsProven means that the wallet is known to receive at the Route's endpoint.
+	IsProven bool
 	// Size is that of the request's frame, in bytes.
 	Size int
 }

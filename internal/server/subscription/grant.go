@@ -173,3 +173,11 @@ func (v *Service) AnswerGrant(id uint32, endpoint wire.Endpoint, now time.Durati
 	v.queueGrants(s, priorityNormal)
 	return s.path.Endpoint == endpoint || endpoint.Stream != 0
 }
+
+// IsProven reports whether a wallet that subscribes under keyCoin is known to receive at endpoint.
+func (v *Service) IsProven(keyCoin coin.ID, endpoint wire.Endpoint) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	s := v.subscriptions.byKeyCoin[keyCoin]
+	return s != nil && s.path.IsProven && s.path.Endpoint == endpoint
+}
