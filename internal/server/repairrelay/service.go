@@ -25,6 +25,8 @@ const (
 	maxCoinCount = 1 << 22
 	// Each fix pays for one repetition of tickets, and so does each Tick. maxRepeatBudget are kept.
 	maxRepeatBudget = 1024
+	// A waiting wallet doubles the interval of its requests, up to maxRequestBackoff.
+	maxRequestBackoff = time.Second
 	// resultLifetime is how long a target's reply is kept for a wallet that has lost it.
 	resultLifetime = 5 * time.Second
 )
@@ -116,7 +118,7 @@ func (s *Service) HandleRequest(out *Output, id uint64, request *wire.Request, o
 	case r.state == stateTicketed:
 		s.sendTickets(out, r)
 	case isKnown:
-		out.addPush(r, &wire.CollectReply{Wait: s.estimateWait(t) + s.pacer.EstimateDelay(t.queued.Len()) + now - r.changedAt})
+		out.addPush(r, &wire.CollectReply{Wait: s.estimateWait(t) + s.pacer.EstimateDelay(t.queued.Len()) + min(now-r.changedAt, maxRequestBackoff)})
 	case len(s.repairs) >= maxRepairCount || s.openCounts[r.sender] >= maxOpenCount ||
 		len(r.coins) > wire.MaxSmallRepairCoins && s.coinCount+len(r.coins) > maxCoinCount:
 		out.addPush(r, &wire.CollectReply{Wait: s.estimateWait(t)})
