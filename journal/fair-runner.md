@@ -22,7 +22,7 @@ The second profile is also of the new repair messages, which give one event for 
 |---|---|---|
 | A wallet polled and repaired from different ports. | A relay honors a grant only from the subscription's address, so by the code every request counted as ungranted. | One socket for all but the votes. |
 | One shard competed for cores with the threads of 25 servers, fell behind and retransmitted. | Generated seeds 114, 120 and 124 settled in 52, 32 and 11 s, the first with a lag of 11 s. With the servers at nice 10: 26, 16 and 8 s, and at most 1.4 s. Servers then took about 1 s longer to start. | `--server-niceness`. |
-| The transport took two unanswered datagrams and 0.5 s without a reply for a lost NAT flow, and closed a port at its second replacement. The subscriptions of every wallet on it were dead until their next poll. | On 32 cores, `settle-lossy` took 13.4 s in two of six runs and 3.1 to 4.3 s in the others; in one slow run the traced shard was unaffected. 975 nearly idle shards took 20 s for 1,100 coins. | Replaced ports stay open for a subscription's life, which hosts need too. Shards keep their ports. |
+| The transport took two unanswered datagrams and 0.5 s without a reply for a lost NAT flow, and closed a port at its second replacement. The subscriptions of every wallet on it were dead until their next poll. | On 32 cores, `settle-lossy` took 13.4 s in two of six runs and 3.1 to 4.3 s in the others; in one slow run the traced shard was unaffected. 975 nearly idle shards took 20 s for 1,100 coins. | Replaced ports stay open for a subscription's life, which hosts need too. Shards keep their ports. The 975 shards then took 0.7 s. |
 
 ## The flag
 

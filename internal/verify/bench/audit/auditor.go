@@ -138,15 +138,15 @@ func newReadRequest(ids ...coin.ID) *wire.Request {
 func (a *Auditor) WaitUntilServing(ctx context.Context) (incarnations [coin.MaxServers]uint32, err error) {
 	ctx, cancel := context.WithTimeout(ctx, servingTimeout)
 	defer cancel()
-	scale := time.Duration(1 + a.recorder.Plan.ShardCount/shardsPerTimeout)
+	scale := 1 + a.recorder.Plan.ShardCount/shardsPerTimeout
 	for offset := range coin.MaxServers {
 		server := coin.ServerIndex((a.recorder.ShardIndex + offset) % coin.MaxServers)
 		for {
-			if reply := a.ask(ctx, server, &wire.Request{Op: wire.OpPoll, Poll: &wire.Poll{}}, scale*shortTimeout); reply != nil {
+			if reply := a.ask(ctx, server, &wire.Request{Op: wire.OpPoll, Poll: &wire.Poll{}}, time.Duration(scale)*shortTimeout); reply != nil {
 				incarnations[server] = reply.Incarnations
 				break
 			}
-			if err := control.SleepUntil(ctx, time.Now().Add(scale*servingRetryDelay)); err != nil {
+			if err := control.SleepUntil(ctx, time.Now().Add(time.Duration(scale)*servingRetryDelay)); err != nil {
 				return incarnations, fmt.Errorf("wait until server %d serves: %w", server, err)
 			}
 		}
