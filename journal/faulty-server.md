@@ -36,6 +36,7 @@ An abstention on an unminted coin allocates a block of up to 180 kB, and one mes
 |---|---|
 | 12/7 with 6 servers unreachable | They may have voted for either tag, and one may hold its final record. Choosing would need records that can be revoked. |
 | 12 votes, 12 abstentions, one server stopped | Only one tag can have won, but the stopped server may have found the round dead. A next round that is locked to that tag would resolve it; it needs a new stored field and was not built. |
+| 12 servers hold or voted for a record, and the 13th has stopped | No certificate can be formed, as at any bare quorum. |
 | 12 or more fenced servers, 7 or more votes, one server stopped | The stopped server may hold a record that rests on forgotten votes. |
 
 Each ends when the missing servers return or get an empty disk.

@@ -90,13 +90,17 @@ func (m *machine) canVote(id coin.ID) bool {
 }
 
 // needsFaultyServer reports whether a transfer of id is in a state that waits for the last server, whichever that is:
-// one tag lacks one vote, or so many votes exist that a fenced server must hear every peer.
+// one tag lacks one voter or holder, or so many votes exist that a fenced server must hear every peer.
 func (w *world) needsFaultyServer(id coin.ID) bool {
-	var votes []tally
+	var votes, supporters []tally
 	var voteCount, fencedCount int
 	for _, m := range w.machines {
 		state := &m.history.states[getCoinIndex(id)]
+		if !m.isFaulty() {
+			addToTally(&supporters, tallyKey{record: state.Record}, m.index)
+		}
 		if state.HasVote && !m.isFaulty() {
+			addToTally(&supporters, tallyKey{record: getVotedRecord(&state.Report)}, m.index)
 			addToTally(&votes, tallyKey{record: getVotedRecord(&state.Report), round: state.Round}, m.index)
 			voteCount++
 		}
@@ -104,6 +108,8 @@ func (w *world) needsFaultyServer(id coin.ID) bool {
 			fencedCount++
 		}
 	}
+	latest := w.checker.coins[getCoinIndex(id)].latest
+	votes = append(votes, slices.DeleteFunc(supporters, func(t tally) bool { return !latest.owns(t.record) })...)
 	return fencedCount > 0 && voteCount >= getRollbackBound(w.layout.Size) ||
 		slices.ContainsFunc(votes, func(t tally) bool { return countServers(t.servers) == getQuorum(w.layout.Size)-1 })
 }

@@ -62,6 +62,12 @@ func buildFenceTraces() []Schedule {
 			crash(crashProcess, s0), wipe(s4), start(s4), allowQueries(s4),
 			expectStatesAfter(4*time.Second, "down P1>A P1>A P1 P1?!")),
 
+		newTrace("comparison_from_other_epoch", 5,
+			vote(walletA, 0, s0|s1), wait(settleTime), drop(kindCompare, s4, allOf5), crash(crashPower, s4), start(s4), wait(recoveryTime),
+			// S3 vouches for S4's incarnation, and does not hear of S2's.
+			drop(kindHeartbeat, allOf5, s3), crash(crashPower, s2), start(s2), awaitStates("P1>A P1>A P1! P1 recovering"),
+			allow(kindCompare, s4, allOf5), awaitStates("P1>A P1>A P1! P1 P1!")),
+
 		newTrace("unreliable_reports_clear_fence", 9,
 			vote(walletA, 0, s4|s5|s6|s7|s8), wait(settleTime), allowQueries(allOf9), resolve(s4|s5|s6|s7|s8),
 			awaitStates("P1 P1 P1 P1 A2 A2 A2 A2 A2"), dropQueries(allOf9),

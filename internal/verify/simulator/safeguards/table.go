@@ -131,7 +131,7 @@ var protocolSafeguards = []safeguard{
 		exposedBy("approval_outlives_ticket"),
 	remove("The shortest approval counts", fixFile, "min(f.deadline, askedAt+lifetime)", "max(f.deadline%math.MaxInt64, askedAt+lifetime)").
 		exposedBy("longest_approval_counted"),
-	remove("A restart voids tickets", membershipFile, "t.random.Fill(secret[:])", "secret[0], secret[1] = byte(config.Self), byte(peer)").
+	remove("A restart voids tickets", membershipFile, "t.random.Fill(secret[:])", "secret[0], secret[1] = byte(t.Self), byte(peer)").
 		exposedBy("ticket_outlives_issuer_process"),
 	remove("An approval is of the ticket's process", fixFile, " || v.process != f.view.Processes[issuer]", "").
 		exposedBy("approval_from_later_process"),
@@ -298,7 +298,8 @@ var protocolSafeguards = []safeguard{
 		exposedBy("reports_before_incarnation"),
 	remove("Comparisons are of the current epoch", "server/recovery/range_comparison.go", "c.findComparison(reply.Exchange)", "c.findComparison(wire.Exchange{ID: reply.ID, Epoch: c.members.GetEpoch()})").
 		and("server/recovery/digest.go", "uint64(h)", "0").
-		and(membershipLineageFile, " || heartbeat.Epoch != t.epoch", ""),
+		and(membershipLineageFile, " || heartbeat.Epoch != t.epoch", "").
+		exposedBy("comparison_from_other_epoch"),
 	remove("The set is read from a recovery quorum", incarnationFile, "case t.Size.IsRecoveryQuorum(0, stableCount):", "case stableCount >= 0:"),
 	remove("Unreliable set replies are read twice", incarnationFile, "(0, stableCount)", "(0, max(stableCount, read.answered.Len()))"),
 	remove("The witness is checked", membershipFile, "intact := t.store.GetIntactIncarnation()", "intact := t.lineage.Current"),
