@@ -33,7 +33,12 @@ shared three cores of a machine with a load average over 150, so the load itself
 | Page faults of an empty table outside the writer lock | Empty disk, start to serving, s | 8.8, 9.8, 10.7 | 8.6, 8.6, 8.8 |
 
 On the VMs the first three changes did not close the gap: the target then idled, and some peers' VMs had 60 to 130 ms of queueing.
-A benchmark whose peers are equally fast could not show that.
+A benchmark whose peers are equally fast could not show that. With the window, the skipping and the workers, nine restores on eight-core VMs
+loaded in 1.4 to 2.0 s and served after 2.5 to 3.8 s; no run on such VMs had the earlier code.
+
+Their profiles showed that peers' queries also read random segments under the writer lock, and one run had compared only 27% of the blocks when
+its load ended. A loading server now ignores queries. That and the later archive (below) have no figure from the VMs yet. The benchmark shows no gain from
+ignoring queries (3.7 to 5.1 s against 4.2 to 4.9 s): since each range has its own key, the simulated peers take 3 s of the target's cores.
 
 ## The digest's key, again
 
