@@ -1,0 +1,77 @@
+# Independent audit of wire version 3
+
+The auditor, a model, wrote none of the code under audit. It did write the three fixes below, which nobody else has reviewed.
+[The first audit](audit.md) judged wire messages; this one judges what applications send and get back. Its recorder and checker are not in the repository.
+
+## Method
+
+25 server processes ran on loopback, on three cores, usually beside a second fleet. Ten wallets paid each other through the command line, the daemon,
+a host and the Go package. Half of the payments were cancelled, presented twice or contested. Timeouts were 5 ms to 2 s, and each keyed request was
+repeated until it had a final answer. Up to 60 idle hosted wallets and one of 1,500 coins depended on background repair.
+
+| Target | Faults |
+|---|---|
+| Servers | Kill or pause of up to 13; reboot of up to 25; restore or wipe of up to 6; two restores in a row; kills during a recovery; saves on exactly 13, of which up to 6 then roll back. |
+| Held fixes | With the target paused in its catch-up: wipe it, kill the relays, restart the issuers, spend the coins, or wait 32 s. |
+| Wallets | Kill of commands and daemons, pause, and restore from a backup under load. |
+| Upgrade | 3ef1663 or 5d13407 carries the first 10 s of load, and is killed during an outage. Its snapshots and backups are restored later. |
+
+| Promise | Rule for the record |
+|---|---|
+| 1: saved means 13 confirmations, and is never lost | Each spent version has exactly one request that reports `saved`. After a sampled save, at most 12 servers show that they lack the AN. At the end each wallet has exactly the coins and generations that the answers imply. |
+| 2: only fresh tickets of the owner; no reversion | No server shows an earlier saved generation than it has shown, or a second tag. Fixes that were held for 32 s install nothing while their wallets are paused. |
+| 3: back to all 25 | Within 60 s of the last fault every coin passes on 25 servers. Only closed wallets are told to repair. |
+| 4: nothing is guessed | With 12 servers, no transfer is saved and no server's count of missing ANs falls. |
+| One server destroys no coin | Servers start from the disks of a rehearsal that gave the coins to other owners. Only they discard, and every coin stays spendable. |
+| Idempotency and history | A repeat gives the first payment or outcome. The history agrees with every answer and adds up to the balance. No coin is called `spent` or `invalid`. |
+| One backup lasts for life | Each backup from before the load finds exactly its wallet's final coins, and spends them. |
+| No false alarm | No process exits by itself, logs a panic or an exceeded rollback bound, or returns an unexpected error code. |
+
+The checker reported each of 11 alterations of a record. It was not tried on a deliberately broken build.
+
+## Defects
+
+| | Found by | Defect | Outcome |
+|---|---|---|---|
+| 1 | Rehearsal disks | Two of them that start during a total power loss vouch for each other, and the fleet adopts their records: 20 of 40 coins were lost, with an alert. Six do the same. One at a power loss, and six in a running fleet, do no harm. | **Open**, and now a stated limit. |
+| 2 | Reading | One damaged page let a recovery reopen a closed hosted account, under a seed that its export had revealed. | 440da39 |
+| 3 | Seed 5 | A later payment of a coin ended an earlier pending receive of it, but not its intent. A wallet without background work listed the coin as incoming for good. | 668a493 |
+| 4 | Seed 6 | A coin that was sent and claimed during a check or repair was reported as `spent`. | 0b87d09 |
+
+Each fix has a test that fails without it. The first version of the test of defect 4 failed for another reason, an unconfirmed claim, and was corrected.
+
+Defect 1 has no fix by a threshold. Unless production has recovered since the copy, two rehearsal disks and 23 good ones look the same as
+two good disks and 23 that were rolled back, and the protocol lets two holders win. A higher threshold would lose the coins in that case instead.
+For defect 3, dropping the intent at the later credit would need an index of intents by coin; leaving the operation open until the servers reject it needs none.
+
+## Records
+
+| Seeds | Faults | Code | Calls | Coin transfers | Seconds to heal | Result |
+|---|---|---|--:|--:|---|---|
+| 2 | 38, mixed | 463ebd2 | 2,688 | 7,140 | 3.9 | passed |
+| 3, 4 | 24, with upgrades | 463ebd2 | 3,071 | 10,014 | 12.1, 1.2 | passed |
+| 5 | 29, with held fixes | 440da39 | 2,947 | 7,084 | 0.8 | defect 3 |
+| 6 | 50, mixed | 440da39 | 2,769 | 6,388 | 1.5 | defect 4 |
+| 7 | 5, with an expiry | 440da39 | 1,253 | 4,096 | 0.2 | passed |
+| 8 to 11 | 163, mixed | 0b87d09 | 10,602 | 24,740 | 3.8, 7.2, 19.8, 2.1 | passed |
+| 200 to 205 | 151, of every kind | d206298 | 15,848 | 41,934 | 0.2 to 7.3 | passed |
+| 2, on a disk | 33, mixed | d206298 | 2,059 | 5,188 | 3.4 | passed |
+
+In seed 10, a server was wiped 6 s after a reboot of all 25, and about 13 of 60 idle wallets took 8 to 20 s to repair. The guess, not
+confirmed, is that they had lost both subscriptions and waited for their periodic poll.
+
+Two more runs gave no verdict. In seed 1 the recorder took a library result with pending coins for final. The first run of seed 2 made no progress for a minute
+while the machine's disk was saturated, and was stopped without a diagnosis; 3ef1663 timed out beside it.
+
+## Stored data
+
+Both releases wrote server directories, snapshots, plain, encrypted and empty wallets, pending receives and mints, payments, three kinds of backup, a watch-only
+export and a mint counter. 3ef1663 also wrote hosts, tokens, a host backup and an unfinished restore. All opened whole, and each keyed request repeated its first result.
+
+For each release and run, 30 commands were killed during or near the migration, and 80 copies of an old or new database were damaged by a bit, a page or a truncation, as were 30
+of a host and its tokens. Every read gave the right answer or a refusal. Six servers with one damaged file each started and healed. A full disk during a migration or a send lost nothing.
+
+## Not covered
+
+Most data was on tmpfs, and SIGKILL drops no written page, so a missing sync would go unnoticed. There was no packet loss, partition, clock step or
+replaced operator in the records, and no fleet had over 6,000 coins. The records have no request without an idempotency key.
