@@ -76,3 +76,12 @@ func TestPaymentWithoutAFastQuorumNeedsNoTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestStoppedWalletRetransmitsNothingAfterTheCallEnds(t *testing.T) {
+	f := startFakeFleet(t, 1)
+	f.client.Stop()
+	f.editReply = dropAllReplies
+	f.client.Receive(buildOffers(firstReceivedCoin, 1), 0, fakeRoundTrip, func([]TransferResult, error) {})
+	f.runFor(time.Minute)
+	f.requireRequestCount(wire.OpVote, coin.MaxServers)
+}

@@ -17,8 +17,6 @@ const (
 	serverTimeout     = 200 * time.Millisecond
 	timeoutPerCoin    = time.Millisecond
 	defaultMaxTimeout = time.Minute
-	// relayTimeout is added for a relayed request.
-	relayTimeout = time.Second
 	// DefaultSendCount is how often an exchange transmits a request.
 	DefaultSendCount = 4
 	// No timeout is shorter than latencyFactor times the latency of a reply of its exchange, so a longer queue gets fewer retransmissions.
@@ -78,7 +76,8 @@ func (e *Exchange) AddKeyed(server coin.ServerIndex, request *wire.Request, key 
 func (e *Exchange) Start(via Path) {
 	e.startedAt, e.via = e.Caller.Engine.Now(), via
 	if via.UseRelay {
-		e.Timeout, e.MaxSendCount = e.Timeout+relayTimeout, 2
+		// The request and its reply may each wait on a peer link.
+		e.Timeout, e.MaxSendCount = e.Timeout+2*maxQueueing, 2
 	}
 	e.MaxSendCount = cmp.Or(e.MaxSendCount, DefaultSendCount)
 	e.MaxTimeout = min(max(cmp.Or(e.MaxTimeout, defaultMaxTimeout), e.Timeout), defaultMaxTimeout)

@@ -81,7 +81,7 @@ func (t *transfer) runPass() {
 			return !p.isAdmitted
 		}
 		hasOthersToAsk := servers != m.engine.Size.All() || p.Replied.Len() >= m.engine.Size.Quorum() || m.rpc.Load.NeedsAdmission && !p.isAdmitted
-		return !p.hasQuorum() && hasOthersToAsk
+		return !p.hasQuorum() && hasOthersToAsk || t.isAbandoned()
 	}
 	switch {
 	case t.isFinalPass:
