@@ -1,0 +1,57 @@
+# Repair as a pipeline
+
+The goal was `storm-full` in 10 s. Under [credit windows](storm-credits.md) a fix cost 26 sealed frames, the target installed under a contended lock, and nothing could start before the target served.
+[Protocol](../docs/protocol.md#repair) describes what replaced that, and [Performance](../docs/performance.md) has the current figures.
+
+All runs had 25 VMs for servers and 28 four-core VMs for wallets, with an MTU of 1,500. A user-space tunnel carries every packet on the VM's own cores.
+**The hosts withheld a median of 10 to 18% of the VMs' CPU time, and up to 65%.** The quiet p99 was therefore 40 to 107 ms, where 25 is usual, and the released code took 38 s, where it had taken 20.
+Rows compare only roughly: they ran on different VMs at different times, with one to three restores each.
+
+## Steps
+
+**Only the first step was measured alone.** The single request, the relay, streaming and held fixes share one wire format and landed together. Holding and the socket option were later switched off one at a time.
+
+| Run | Server cores | Change | Heal, s | Fixes a second |
+|---|---|---|---|---|
+| a | 4 | None (3ef1663) | over 35, over 35, 38.2 | |
+| b | 4 | A worker pool opens fixes; one goroutine installs them | 29.6, 29.6, 26.4 | peak 126,000 to 144,000 |
+| c | 4 | One request, boxed tickets, streaming, held fixes, a paced rate | 22.8 to 67 | 229,000 collected |
+| d | 4 | Rate and allowance follow queueing above a quiet baseline | | 90,000 |
+| e | 4 | A grace for silent issuers; slow issuers avoided | about 15.5, but two shards never ended | 140,000 |
+| f | 4 | Wallet timeouts back off; repetitions have a budget | 22.2, 19.0 | |
+| | 4 | The same without holding, on VMs that had slowed further | 90 | |
+| g | 8 | A wipe of 2.8 million coins, BBR on peer links | 17.3, 17.9, 69.1 | |
+| | 8 | The same with CUBIC | 13.3, 17.0, 17.7 | |
+| h | 8 | 476 bytes a fix at the target, from 574 | 13.2 | 200,000 to 220,000 |
+| | 8 | The same without holding | 21.0 | |
+| | 8 | The same with a higher queueing limit for the target, and for the fleet | 20.0, 21.3 | |
+
+The last two rows had tails from saturated wallet VMs, so they overstate both the gain of holding and the harm of higher limits.
+
+## What failed
+
+- **Run c collapsed.** The rate grew while grants went unanswered, because only answers reported queueing. The target's allowance stayed at its minimum, because the VMs' ordinary queueing exceeded an absolute limit.
+  Checks that reached the loading server made it read segments in random order.
+- **Run d.** An issuer that missed heartbeats for a second voided every held fix with its ticket. Each refused fix made its wallet check all 25 servers, outside any pacing.
+  Held fixes now wait 1.5 s for an issuer, and a first refusal for tickets is retried through the relay.
+- **Run e.** Two wallet VMs had a queue longer than the wallets' fixed timeout. Every request was then repeated, and the queue never drained.
+- **Run g.** A check took 250 to 400 ms between idle servers. The VMs default to BBR, whose estimate stays at the heartbeats' rate until a storm begins. Peer links now ask for CUBIC. The three samples overlap; the shorter checks decided.
+- On lossy links, a wallet whose fix was lost twice slept through the relay's announced wait, up to 20 s, because the relay might not repeat to an unproven address.
+  A subscription's proof now counts, and an unproven address is told no wait.
+
+## What bounds it
+
+The target's two tunnel threads were about 90% busy at 50 MB/s in and 22 MB/s out. The storm's 1.4 million fixes of 476 bytes need 9 s at that rate, after the 2.6 s until the server serves.
+Bytes at the target, and not its CPU time, are thus the next thing to cut. The checks became sorted and delta-coded, and the tickets of a fix share one header.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| One expiry for all tickets of a fix | Rejected: a ticket's life would depend on the servers' clocks agreeing. |
+| The wallet polls the relay for its result | Rejected: repeating the request needs no second message, and restarts a repair that the relay has lost. |
+| A window of repairs for each relay | Replaced by a regulated rate: a held fix stays in a window for seconds without loading anything. |
+| An absolute queueing limit | Failed in run c. |
+| The XOR of the key shares as the fix's key | Saved 4% of the target's time, and broke a property of the [reviewed channel](ticket-channel.md). Reverted. |
+| A standing request in each poll, which would save the grant | Not built. It saves wallet packets, and none of the target's bytes. |
+| Checks by the ticket's serial number | Not built. Issuers would have to store each ticket. |
