@@ -20,6 +20,7 @@ holds 1 to 2 million, and its cache misses were not measured. A restart empties 
 The channel was not the only way in. A target can derive the key of every fix from the ticket keys that its peers sent it, and those last as
 long as the peers' processes. The simulator's former operator opens a fix unless the issuers draw new keys. Restarting each server would do
 that too, but all 25 would reload at once. Ticket boxes needed no change: the former operator can open only its successor's, one share of 13.
+Shares that were in flight during the succession still sealed a fix, in 1 of 4,000 schedules. A repair that began before the wallet learned of it now uses another key.
 
 ## Spreading it
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/client/rpc"
@@ -31,6 +32,8 @@ type part struct {
 	coins        []coin.Version
 	relay        coin.ServerIndex
 	request, fix *rpc.Call
+	// binding is the target's when the request was made.
+	binding *channel.Binding
 	// proofs asks the issuers that lack an AN.
 	proofs *rpc.Exchange
 	// header names the latest tickets, of which ticketCount are unused. The first ones arrived at ticketedAt.
@@ -54,6 +57,7 @@ func (p *part) start(grant uint32) {
 		collect.AsksAll = collect.AsksAll || t.scheduler.verifier.isChecked(version.Coin)
 		collect.Holders &^= caller.Engine.Ledger.GetUnconfirmedServers(version.Coin)
 	}
+	p.binding = caller.Engine.Config.Fleet.GetBinding(t.server)
 	request := &wire.Request{Op: wire.OpCollect, Target: t.server, Coins: p.coins, Collect: collect}
 	p.request = caller.NewCall(p.relay, request, new(caller.ChooseKey(p.relay)), p.handleRelayReply)
 	p.sendRequest()
@@ -175,8 +179,9 @@ func (p *part) presentTickets(tickets *ticketSet) {
 		return
 	}
 	// Issuers that disagree on the first passing coin give no common key. Any other channel will do then.
+	// A target that was replaced since the request could derive the shares.
 	key := rpc.Key{Shares: tickets.findShares()}
-	if key.Shares == nil || t.failureCount >= failuresBeforeOtherKey {
+	if key.Shares == nil || t.failureCount >= failuresBeforeOtherKey || p.binding != caller.Engine.Config.Fleet.GetBinding(t.server) {
 		key = caller.ChooseKey(t.server)
 	}
 	p.fix = caller.NewCall(t.server, tickets.buildFix(), &key, p.handleFixReply)

@@ -116,6 +116,11 @@ func buildSuccessionTraces() []Schedule {
 			crash(crashProcess, s4), operate(actionCheck, walletP), replace(s4, 0), awaitOutcome(walletP, "fractured"),
 			start(s4), awaitStates("P1 P1 P1 P1 P1")),
 
+		newWalletTrace("key_shares_outlive_operator",
+			hold(kindIssueReply, allOf5, allOf5), wipe(s4), start(s4), expectStatesAfter(grantTime, "P1 P1 P1 P1 P1?"),
+			hold(kindWalletReply, allOf5, allOf5), release(kindIssueReply, allOf5), wait(settleTime), replace(s4, 0), wait(settleTime),
+			release(kindWalletReply, allOf5), healNetwork(), start(s4), awaitStates("P1 P1 P1 P1 P1")),
+
 		newWalletTrace("former_operator_answers_late",
 			hold(kindWalletReply, s4, allOf5), operate(actionCheck, walletP), wait(settleTime), replace(s4, 0), wait(settleTime),
 			release(kindWalletReply, allOf5), awaitOutcome(walletP, "fractured")),

@@ -21,5 +21,6 @@ var successionSafeguards = []safeguard{
 	remove("Succession: requests are bound to the new key", "client/rpc/call.go", "case k.binding != nil && ", "case false && ").exposedBy(successorTrace),
 	remove("Succession: issuers draw new keys", membershipFile, "t.drawSigningKey(peer)\n\t\tt.peers.heartbeatsDue", "t.peers.heartbeatsDue").exposedBy(successorTrace),
 	remove("Succession: open calls are sealed again", "client/rpc/path.go", "c.hasRetiredKey(k)", "false").exposedBy("retransmission_keeps_retired_key"),
+	remove("Succession: earlier key shares seal no fix", "client/repair/part.go", " || p.binding != caller.Engine.Config.Fleet.GetBinding(t.server)", "").exposedBy("key_shares_outlive_operator"),
 	remove("Succession: replies under a retired key are ignored", "client/rpc/call.go", " || c.hasRetiredKey(k)", "").exposedBy("former_operator_answers_late"),
 }
