@@ -22,6 +22,8 @@ const (
 	// maxTimeoutCount timeouts in a row move a part to another relay. The last takes twice as long, and each move
 	// doubles them up to maxTimeoutDoublings times, since the cause may be a queue at the wallet that retries would only lengthen.
 	maxTimeoutCount, maxTimeoutDoublings = 3, 5
+	// maxStreamWait bounds the announced wait over TCP, where the relay repeats nothing and a closed connection loses the results of many parts.
+	maxStreamWait = time.Second
 )
 
 // part repairs some coins through one relay, with one set of tickets and one fix. The relay recovers
@@ -80,6 +82,9 @@ func (p *part) startTimer(wait time.Duration) {
 	timeout = min(timeout<<(p.run.target.timeoutDoublings+p.timeoutCount/maxTimeoutCount), wire.MaxRepairWait)
 	if p.firstReplyDelay != 0 {
 		timeout = min(timeout, minPartTimeout+partRoundTrips*p.firstReplyDelay)
+	}
+	if p.usesStream {
+		wait = min(wait, maxStreamWait)
 	}
 	timeout += wait
 	p.timer.Stop()

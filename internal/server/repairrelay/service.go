@@ -134,12 +134,12 @@ func (s *Service) queueRepair(r *repair, now time.Duration) {
 	s.targets[r.target].queued.Push(s.setState(r, stateQueued, now))
 }
 
-// sendTickets announces three times the expected wait, since an early timeout of many wallets costs more than a late one of few.
+// sendTickets announces twice the expected wait, since an early timeout of many wallets costs more than a late one of few.
 func (s *Service) sendTickets(out *Output, r *repair) {
 	reply := *r.tickets
 	// The amplification limit ends the repetitions to an unproven address, so that wallet must ask soon whether its fix has arrived.
 	if r.path.IsProven {
-		reply.Wait = 3 * s.estimateWait(&s.targets[r.target])
+		reply.Wait = 2 * s.estimateWait(&s.targets[r.target])
 	}
 	out.addPush(r, &reply)
 }
