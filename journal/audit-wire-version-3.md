@@ -33,7 +33,7 @@ The checker reported each of 11 alterations of a record. It was not tried on a d
 
 | | Found by | Defect | Outcome |
 |---|---|---|---|
-| 1 | Rehearsal disks | Two of them that start during a total power loss vouch for each other, and the fleet adopts their records: 20 of 40 coins were lost, with an alert. Six do the same. One at a power loss, and six in a running fleet, do no harm. | **Open**, and now a stated limit. |
+| 1 | Rehearsal disks | Two of them that start during a total power loss vouch for each other, and the fleet adopts their records: 20 of 40 coins were lost, with an alert. Six do the same. One at a power loss, and six in a running fleet, do no harm. | [Fixed later](vouching.md#several-foreign-disks). |
 | 2 | Reading | One damaged page let a recovery reopen a closed hosted account, under a seed that its export had revealed. | 440da39 |
 | 3 | Seed 5 | A later payment of a coin ended an earlier pending receive of it, but not its intent. A wallet without background work listed the coin as incoming for good. | 668a493 |
 | 4 | Seed 6 | A coin that was sent and claimed during a check or repair was reported as `spent`. | 0b87d09 |

@@ -36,6 +36,28 @@ so two disks from one rehearsal cannot cover for each other. A server shows its 
 
 Withdrawing every lone vouch at each recovery was rejected: vouchers that reboot one after another could each withdraw a vouch that a catch-up has counted.
 
+## Several foreign disks
+
+After a total power loss no peer serves, so two disks from one rehearsal vouched for each other, and the fleet adopted their records: 20 of 40 coins were lost.
+
+An established ID has 14 vouchers, of which 8 remain after 6 rollbacks. A foreign one has at most 6. The set read therefore merges nothing
+before it ends, and counts no recovering peer that holds established IDs of 7 servers with at most 6 vouchers. The 18 peers that remain have no foreign disk,
+so the rule above decides as before. Ignoring a correct peer only delays the read. With 2 to 6 foreign disks, 18 other servers must run.
+
+| Option for disks that are only ahead of the others | Result |
+|---|---|
+| Always discard them | Built first. It passed the existing simulator and server tests, but none rolled back across a reboot of the fleet. With 23 of 25 rolled back that far, the last holders count as foreign; the old code waited in 8 of 8 seeds. |
+| Decide by the sets' inclusion | Rejected by reasoning: a foreign disk merges the fleet's heartbeats, and then includes every ID. |
+| **Discard them if the fleet has reached one of their incarnation numbers, else wait for operators** | Two established IDs with one number show two histories. Without them, the sets of both cases are equal. |
+
+The first version of the wait failed in 3 of 30 seeds: one holder had its quorum before the other's reply. A server that sees one such disk now waits
+for its reachable peers, until a pass times out.
+
+Not covered, by reasoning:
+
+- A disk with established IDs of fewer than 7 servers is not recognized. That needs a rehearsal that never served, or one cloned from memory images.
+- Beyond the bound, holders whose replies 19 servers miss are discarded as foreign, with an alert and a copy.
+
 ## Keeping discarded data
 
 A copy would take seconds for 2.5 GB, on the path of every second restore of one snapshot. Segments are replaced by renames, so hard links keep

@@ -161,15 +161,3 @@ func (p *PeerSets) FindUpdates(own IncarnationSet, from coin.ServerIndex, hasInc
 	}
 	return updates
 }
-
-// IsForeign reports whether stored is the set of a disk that ran in another copy of the fleet: more servers than the rollback
-// bound have an established ID in it for which no peer vouches. p must hold a recovery quorum's sets, none older than stored.
-func (p *PeerSets) IsForeign(size quorum.Size, stored IncarnationSet) bool {
-	var servers quorum.Set
-	for _, incarnation := range stored {
-		if incarnation.Trust == TrustEstablished && p.FindPeers(incarnation, TrustVouched) == 0 {
-			servers = servers.With(incarnation.Server)
-		}
-	}
-	return servers.Len() > size.RollbackBound()
-}

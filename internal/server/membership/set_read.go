@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -12,8 +14,8 @@ import (
 
 const (
 	setReadRetryInterval = 50 * time.Millisecond
-	// secondPassTimeout is how long the second pass waits for the peers of the first.
-	secondPassTimeout = 3 * time.Second
+	// passTimeout restarts a read whose second pass lacks a peer of the first, or whose replies include too many unconfirmed sets.
+	passTimeout = 3 * time.Second
 	// minIncarnationDelay doubles, up to maxIncarnationDelay, with each ID that never served.
 	minIncarnationDelay = 100 * time.Millisecond
 	maxIncarnationDelay = 10 * time.Second
@@ -33,6 +35,11 @@ type setRead struct {
 	sets replica.PeerSets
 	// initialSet is the own set from before the first request.
 	initialSet replica.IncarnationSet
+	// loggedAhead holds the servers that checkIsAmbiguous has last logged.
+	loggedAhead quorum.Set
+	// everAnswered holds the peers that have answered any pass. hasTimedOut means that a pass has exceeded passTimeout.
+	everAnswered quorum.Set
+	hasTimedOut  bool
 
 	// firstAnswered is empty until the first pass has ended.
 	firstAnswered  quorum.Set
@@ -64,8 +71,8 @@ func (t *Table) startPass(s *step.Step) {
 // TickSetRead repeats the unanswered requests of the set read.
 func (t *Table) TickSetRead(s *step.Step) {
 	read := &t.setRead
-	if read.firstAnswered != 0 && s.Now-read.startedAt > secondPassTimeout {
-		read.firstAnswered = 0
+	if (read.firstAnswered != 0 || t.Size.IsRecoveryQuorum(0, read.answered.Len())) && s.Now-read.startedAt > passTimeout {
+		read.firstAnswered, read.hasTimedOut = 0, true
 		t.startPass(s)
 	}
 	if s.Now >= read.retryAt {
@@ -89,31 +96,80 @@ func (t *Table) HandleSetReply(s *step.Step, from coin.ServerIndex, reply *wire.
 	}
 	if !read.reliable.Has(from) {
 		read.sets[from] = reply.Set
-		t.mergeSet(s, &read.sets, from, reply.Serving)
 	}
 	read.answered, read.processes[from] = read.answered.With(from), reply.Process
-	if reply.Serving {
+	if read.everAnswered |= read.answered; reply.Serving {
 		read.reliable = read.reliable.With(from)
 	}
-	stableCount := 0
+	var stable quorum.Set
 	for peer := range (read.answered & read.firstAnswered).Members() {
 		if read.processes[peer] == read.firstProcesses[peer] {
-			stableCount++
+			stable = stable.With(peer)
 		}
 	}
-	switch {
-	case t.Size.IsRecoveryQuorum(read.reliable.Len(), 0):
-		// The other peers are not needed, and may have foreign disks that vouch for each other.
-		for peer := range (t.Others &^ read.reliable).Members() {
-			read.sets[peer] = nil
-		}
+	if t.Size.IsRecoveryQuorum(read.reliable.Len(), 0) {
+		t.mergeReplies(s, read.reliable)
 		return true
-	case t.Size.IsRecoveryQuorum(0, stableCount):
+	}
+	if confirmed := t.findConfirmedQuorum(stable); confirmed != 0 && !t.checkIsAmbiguous() {
+		t.mergeReplies(s, confirmed|read.reliable)
 		return true
-	case read.firstAnswered == 0 && t.Size.IsRecoveryQuorum(0, read.answered.Len()):
+	}
+	if read.firstAnswered == 0 && t.findConfirmedQuorum(read.answered) != 0 {
 		read.firstAnswered, read.firstProcesses = read.answered, read.processes
 		t.startPass(s)
 		t.TickSetRead(s)
 	}
 	return false
+}
+
+// findConfirmedQuorum returns peers without those whose disks may be foreign, or 0 if that leaves no recovery quorum.
+func (t *Table) findConfirmedQuorum(peers quorum.Set) quorum.Set {
+	if !t.Size.IsRecoveryQuorum(0, peers.Len()) {
+		return 0
+	}
+	// A serving peer has checked its own disk.
+	unconfirmed, _ := t.findUnconfirmed(peers | t.setRead.reliable)
+	peers &^= unconfirmed &^ t.setRead.reliable
+	if !t.Size.IsRecoveryQuorum(0, peers.Len()) {
+		return 0
+	}
+	return peers
+}
+
+// findUnconfirmed compares the own set and the replies of peers.
+func (t *Table) findUnconfirmed(peers quorum.Set) (unconfirmed, ahead quorum.Set) {
+	sets := t.setRead.sets
+	sets[t.Self] = t.lineage.Set
+	return sets.FindUnconfirmed(t.Size, peers.With(t.Self))
+}
+
+// checkIsAmbiguous reports, and logs, that two disks are either foreign or the last holders of saved records.
+// A peer's reply counts until its next one, so that stopping a server to trust its disk decides nothing.
+func (t *Table) checkIsAmbiguous() bool {
+	read := &t.setRead
+	_, ahead := t.findUnconfirmed(read.everAnswered)
+	switch {
+	case ahead == 0 || t.lineage.IsTrusted:
+		return false
+	case ahead.Len() == 1:
+		// The reply of a second such disk may be in flight.
+		return !read.hasTimedOut && t.FindReachablePeers()&^read.everAnswered != 0
+	case ahead != read.loggedAhead:
+		read.loggedAhead = ahead
+		t.logger.Error("waiting for operators: replace the disks of these servers if they ran in another copy of this fleet, "+
+			"or run 'lodestone server trust' on them if all other servers were rolled back", "servers", fmt.Sprint(slices.Collect(ahead.Members())))
+	}
+	return true
+}
+
+// mergeReplies merges the sets of peers and drops the others, which may be from foreign disks that vouch for each other.
+func (t *Table) mergeReplies(s *step.Step, peers quorum.Set) {
+	read := &t.setRead
+	for peer := range (t.Others &^ peers).Members() {
+		read.sets[peer] = nil
+	}
+	for peer := range peers.Members() {
+		t.mergeSet(s, &read.sets, peer, read.reliable.Has(peer))
+	}
 }

@@ -38,6 +38,7 @@ func (w *world) converge() {
 			m.start()
 		}
 	}
+	w.replaceAmbiguousDisks()
 	if w.drawPercent(50) && w.faulty.servers == 0 {
 		w.awaitServerAgreement()
 	}

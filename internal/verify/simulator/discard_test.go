@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/store"
 )
@@ -31,7 +32,7 @@ func TestTooManyDiscardedServersWaitForAnOperator(t *testing.T) {
 
 func TestArchiveHoldsTheDataThatCatchUpHasOverwritten(t *testing.T) {
 	for operationNumber, hasCrashed := 1, true; hasCrashed; operationNumber++ {
-		w := startWorld(t, newTrace("discarded", 5, Step{Action: actionRestoreForeign, Servers: s4}, armCrash(crashPower, s4, operationNumber), start(s4), wait(time.Second)))
+		w := startWorld(t, newTrace("discarded", 5, restoreForeign(s4), armCrash(crashPower, s4, operationNumber), start(s4), wait(time.Second)))
 		m := w.machines[4]
 		hasCrashed = m.process == nil
 		m.fs.CrashAt(0)
@@ -45,4 +46,24 @@ func TestArchiveHoldsTheDataThatCatchUpHasOverwritten(t *testing.T) {
 			t.Fatalf("crash at operation %d (reached: %t): the archive holds %s, expected A2", operationNumber, hasCrashed, state)
 		}
 	}
+}
+
+func TestForeignDisksAreDiscardedAfterAPowerLossInAnyStartOrder(t *testing.T) {
+	for _, foreignCount := range []int{2, 6} {
+		foreign := selectServers(0, foreignCount)
+		for _, first := range []quorum.Set{allOf25, foreign, allOf25 &^ foreign, selectServers(0, 19)} {
+			requireSuccess(t, newTrace("foreign", 25,
+				crash(crashPower, s8), start(s8), wait(time.Second),
+				crash(crashPower, allOf25), restoreForeign(foreign), start(first), wait(time.Second), start(allOf25),
+				awaitStates(repeatState("P1?", foreignCount)+" "+repeatState("P1", 25-foreignCount))))
+		}
+	}
+}
+
+// No server has recovered since the copy, so the sets equal those after a rollback of S0 to S6.
+func TestForeignDisksThatAreAheadWaitForTheirReplacement(t *testing.T) {
+	requireSuccess(t, newTrace("foreign", 9,
+		crash(crashPower, allOf9), restoreForeign(s7|s8), start(allOf9&^(s0|s1)), wait(time.Second), start(allOf9),
+		expectStatesAfter(10*time.Second, repeatState("recovering", 9)),
+		wipe(s7|s8), start(allOf9), awaitStates("P1 P1 P1 P1 P1 P1 P1 P1? P1?")))
 }

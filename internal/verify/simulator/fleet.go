@@ -135,11 +135,15 @@ func buildFleetImage(layout Layout) (fleetImage, error) {
 		w.fail(ErrLiveness, "the fleet's first start did not finish")
 	}
 	w.runFor(5 * time.Second)
+	return w.takeImage(), w.err
+}
+
+func (w *world) takeImage() fleetImage {
 	image := make(fleetImage, len(w.machines))
 	for index, m := range w.machines {
 		image[index] = *m.takeSnapshot()
 	}
-	return image, w.err
+	return image
 }
 
 func (m *machine) buildFirstDisk() error {

@@ -3,14 +3,19 @@ package simulator
 import (
 	"sync"
 	"time"
+
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
-// foreignDisks maps a Layout to the function that builds its foreign disk once.
+// operatorDelay is longer than several set reads.
+const operatorDelay = 15 * time.Second
+
+// foreignDisks maps a Layout to the function that builds its foreign disks once.
 var foreignDisks sync.Map
 
-// buildForeignDisk returns the last server's disk from an isolated copy of the
+// buildForeignDisks returns each server's disk from an isolated copy of the
 // fleet, in which every server has recovered and coin 0 has moved to wallet A.
-func buildForeignDisk(layout Layout) (*snapshot, error) {
+func buildForeignDisks(layout Layout) (fleetImage, error) {
 	image, err := getFleetImage(layout)
 	if err != nil {
 		return nil, err
@@ -19,20 +24,35 @@ func buildForeignDisk(layout Layout) (*snapshot, error) {
 	w, all := newWorld(layout, 1<<63, nil), layout.Size.All()
 	w.startFrom(image)
 	w.executeAll([]Step{crash(crashPower, all), start(all), wait(5 * time.Second), pay(walletP, walletA), awaitOutcome(walletA, "saved"), wait(time.Second)})
-	return w.machines[layout.Size-1].takeSnapshot(), w.err
+	return w.takeImage(), w.err
 }
 
-// restoreForeignDisk gives the last server the result of buildForeignDisk. It does nothing on another server.
+// restoreForeignDisk gives the server its disk from buildForeignDisks.
 func (m *machine) restoreForeignDisk() {
 	layout := m.world.layout
-	if int(m.index) != int(layout.Size)-1 {
-		return
-	}
-	build, _ := foreignDisks.LoadOrStore(layout, sync.OnceValues(func() (*snapshot, error) { return buildForeignDisk(layout) }))
-	disk, err := build.(func() (*snapshot, error))()
+	build, _ := foreignDisks.LoadOrStore(layout, sync.OnceValues(func() (fleetImage, error) { return buildForeignDisks(layout) }))
+	disks, err := build.(func() (fleetImage, error))()
 	if err != nil {
 		m.world.fail(ErrExpectation, "build a foreign disk: %v", err)
 		return
 	}
-	m.rollBack(disk)
+	m.foreignID = disks[m.index].history.lineage.Current
+	m.rollBack(&disks[m.index])
+}
+
+// replaceAmbiguousDisks acts as the operators: it wipes two or more foreign disks that their servers have not discarded within operatorDelay.
+func (w *world) replaceAmbiguousDisks() {
+	var foreign quorum.Set
+	isResolved := w.runUntil(operatorDelay, func() bool {
+		foreign = 0
+		for _, m := range w.machines {
+			if m.foreignID != 0 && m.history.lineage.Current == m.foreignID {
+				foreign = foreign.With(m.index)
+			}
+		}
+		return foreign.Len() < 2
+	})
+	if !isResolved {
+		w.executeAll([]Step{wipe(foreign), start(foreign)})
+	}
 }

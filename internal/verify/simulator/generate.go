@@ -229,8 +229,14 @@ func (g *generator) drawArmedCrash() []Step {
 	return slices.Concat([]Step{arm}, g.drawSteps(), []Step{g.drawWait(), start(servers)})
 }
 
+// drawFleetReboot gives some servers foreign disks, one time out of three.
 func (g *generator) drawFleetReboot() []Step {
-	return []Step{crash(crashPower, g.size.All()), start(choose(g, g.size.All(), g.drawServers(getFastQuorum(g.size))))}
+	steps := []Step{crash(crashPower, g.size.All()), start(choose(g, g.size.All(), g.drawServers(getFastQuorum(g.size))))}
+	if g.random.IntN(3) > 0 {
+		return steps
+	}
+	bound := getRollbackBound(g.size)
+	return slices.Insert(steps, 1, restoreForeign(g.drawServers(choose(g, bound, 1+g.random.IntN(bound)))), start(g.drawSubset()), g.drawWait())
 }
 
 func (g *generator) drawTimingFault() []Step {

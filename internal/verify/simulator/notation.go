@@ -91,6 +91,10 @@ func restore(servers quorum.Set, slot int) Step {
 	return Step{Action: actionRestore, Servers: servers, Count: slot}
 }
 
+func restoreForeign(servers quorum.Set) Step {
+	return Step{Action: actionRestoreForeign, Servers: servers}
+}
+
 func pay(payer, payee WalletIndex) Step { return Step{Action: actionPay, Wallet: payer, Payee: payee} }
 
 // leakTokens hands the tokens of generation 1 to payee, whose client claims the coin.

@@ -1,11 +1,13 @@
 package simulator
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/server/membership"
 )
 
 // selectServers returns the servers from first to before end.
@@ -40,6 +42,30 @@ func TestNewerRecordSurvivesTooManyRollbacks(t *testing.T) {
 			t.Parallel()
 			runBeyondBound(t, c.holders, restore(c.restored, 0), start(allOf25))
 		})
+	}
+}
+
+// S2 to S8 return to before a reboot of the fleet, so the disks of S0 and S1 may be foreign.
+func TestRollbackAcrossAFleetRebootWaitsForTrustedDisks(t *testing.T) {
+	w := startWorld(t, newSituation(9,
+		crash(crashPower, allOf9), start(allOf9), wait(5*time.Second), pay(walletP, walletA), awaitOutcome(walletA, "saved"), wait(time.Second),
+		crash(crashPower, allOf9)))
+	w.exceedsRollbackBound = true
+	for _, m := range w.machines {
+		m.lastServedID = 0 // Beyond the bound, a set read may miss that a disk is abandoned.
+	}
+	w.executeAll([]Step{restore(allOf9&^(s0|s1), 0), start(allOf9), expectStatesAfter(10*time.Second, repeatState("recovering", 9))})
+	for _, m := range w.machines {
+		if !m.isServing() {
+			m.crash(crashProcess)
+			w.runFor(5 * time.Second)
+			w.err = errors.Join(w.err, membership.TrustDisk(m.getStoreOptions()))
+			m.start()
+			w.runFor(5 * time.Second)
+		}
+	}
+	if w.converge(); w.err != nil || w.describeFleet(0) != repeatState("A2", 9) {
+		t.Errorf("states are %s, expected A2 on every server; error: %v", w.describeFleet(0), w.err)
 	}
 }
 

@@ -50,7 +50,7 @@ const (
 	actionSnapshot
 	actionRestore
 	actionWipe
-	// actionRestoreForeign restores the last server, if it is in Servers, from an isolated copy of the fleet.
+	// actionRestoreForeign restores Servers from an isolated copy of the fleet.
 	actionRestoreForeign
 	// actionReplace wipes Servers and gives them new keys. Each wallet learns of that within Duration.
 	actionReplace

@@ -3,16 +3,16 @@ package simulator
 import "time"
 
 func buildVouchingTraces() []Schedule {
-	restoreForeignDisk := Step{Action: actionRestoreForeign, Servers: s4}
 	return []Schedule{
 		newTrace("foreign_disk_trusted", 5,
-			restoreForeignDisk, start(s4), awaitStates("P1 P1 P1 P1 P1?")),
+			restoreForeign(s4), start(s4), awaitStates("P1 P1 P1 P1 P1?")),
 
-		newTrace("one_voucher_discards_disk", 5,
-			// S0 reads the set of the foreign S4, which has a later ID for every server, and gossips it.
-			drop(kindSetReply, allOf5, s4), drop(kindSetReply, s1|s2|s3, s0), restoreForeignDisk, start(s4),
-			crash(crashPower, s0), start(s0), wait(recoveryTime), allow(kindSetReply, allOf5, s0), awaitStates("P1 P1 P1 P1 recovering"),
-			allow(kindSetReply, allOf5, allOf5), awaitStates("P1 P1 P1 P1 P1?")),
+		newTrace("foreign_disks_vouch_for_each_other", 9,
+			crash(crashPower, s0), start(s0), wait(time.Second),
+			// S7 and S8 vouch for another ID of every server. Until S0 answers, they may be the last holders of those IDs.
+			crash(crashPower, allOf9), restoreForeign(s7|s8), start(allOf9&^(s0|s1)),
+			expectStatesAfter(time.Second, "down down recovering recovering recovering recovering recovering recovering recovering"),
+			start(s0), awaitStates("P1 down P1 P1 P1 P1 P1 P1? P1?")),
 
 		newTrace("serving_with_one_voucher", 5,
 			// Only S0 hears the new ID from S4. The others share its epoch, and would not reveal the first disk as abandoned.

@@ -300,8 +300,8 @@ var protocolSafeguards = []safeguard{
 		and("server/recovery/digest.go", "uint64(h)", "0").
 		and(membershipLineageFile, " || heartbeat.Epoch != t.epoch", "").
 		exposedBy("comparison_from_other_epoch"),
-	remove("The set is read from a recovery quorum", incarnationFile, "case t.Size.IsRecoveryQuorum(0, stableCount):", "case stableCount >= 0:"),
-	remove("Unreliable set replies are read twice", incarnationFile, "(0, stableCount)", "(0, max(stableCount, read.answered.Len()))"),
+	remove("The set is read from a recovery quorum", incarnationFile, "t.findConfirmedQuorum(stable)", "read.answered"),
+	remove("Unreliable set replies are read twice", incarnationFile, "Quorum(stable)", "Quorum(read.answered)"),
 	remove("The witness is checked", membershipFile, "intact := t.store.GetIntactIncarnation()", "intact := t.lineage.Current"),
 	remove("The witness is advanced before the write", "store/flush.go", "err = s.witness.update(incarnation, end); err == nil && len(entries) > 0", "len(entries) > 0").
 		and("store/flush.go", "	if err != nil {\n		s.flushErr =", "	if err == nil {\n		err = s.witness.update(incarnation, end)\n	}\n	if err != nil {\n		s.flushErr =").

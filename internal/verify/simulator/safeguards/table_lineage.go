@@ -2,6 +2,7 @@ package main
 
 const (
 	setFile               = "protocol/replica/incarnation.go"
+	foreignFile           = "protocol/replica/foreign.go"
 	membershipLineageFile = "server/membership/lineage.go"
 	clockFile             = "server/membership/clock.go"
 	clockTest             = "TestOneServersClockMovesNoOtherAndStartsNoAudit"
@@ -10,7 +11,7 @@ const (
 // lineageSafeguards limit what one server's incarnations, counts and clock can cause.
 var lineageSafeguards = []safeguard{
 	remove("Vouching needs two peers", setFile, "incarnation.Trust).Len() < 2", "incarnation.Trust).Len() < 1").
-		exposedBy("one_voucher_discards_disk"),
+		testedBy("server", "TestOneServerCannotForgeAnIncarnationOfAnother"),
 	remove("Vouching follows two peers", setFile, "incarnation.Trust).Len() < 2", "incarnation.Trust).Len() < 4").
 		exposedBy("wiped_servers_forget_vouches"),
 	remove("Vouching follows only the ID's own server", setFile, " && incarnation.Server == from", "").
@@ -23,7 +24,13 @@ var lineageSafeguards = []safeguard{
 		testedBy("protocol/replica", "TestEpochCoversEveryFieldButTrust"),
 	remove("A foreign disk is discarded", membershipLineageFile, "		t.discardForeignDisk(now)\n", "").
 		exposedBy("foreign_disk_trusted"),
-	remove("A foreign disk has established IDs", setFile, "incarnation.Trust == TrustEstablished &&", "incarnation.Trust >= TrustVouched &&").
+	remove("A foreign disk is not confirmed by other foreign disks", foreignFile, "(incarnation)].Len() > size.RollbackBound()", "(incarnation)].Len() > 1").
+		exposedBy("foreign_disks_vouch_for_each_other"),
+	remove("A foreign disk's set is dropped", incarnationFile, "read.sets[peer] = nil", "_ = peer").
+		exposedBy("foreign_disks_vouch_for_each_other"),
+	remove("A foreign disk may be a last holder", incarnationFile, " && !t.checkIsAmbiguous()", "").
+		testedBy(simulatorPackage, "TestRollbackAcrossAFleetRebootWaitsForTrustedDisks"),
+	remove("A foreign disk has established IDs", foreignFile, "== TrustEstablished && !isConfirmed(incarnation) {", ">= TrustVouched && !isConfirmed(incarnation) {").
 		testedBy("protocol/replica", "TestDiskIsForeignWithLoneEstablishedIDsOfSevenServers"),
 	remove("Discarded servers count up to the rollback bound", "protocol/replica/recovery_quorum.go", "peers.Len()-excessCount", "peers.Len()-0*excessCount").
 		testedBy(simulatorPackage, "TestTooManyDiscardedServersWaitForAnOperator"),

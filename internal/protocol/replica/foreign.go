@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"slices"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// FindUnconfirmed returns the members of peers whose disks may be foreign: more servers than the rollback bound have an
+// established ID in their set whose vouchers among peers are within that bound, and so may all have foreign disks.
+// ahead holds those of them with no such ID whose Number the other peers have reached. They may
+// instead be the only servers that a rollback beyond the bound has not affected.
+func (p *PeerSets) FindUnconfirmed(size quorum.Size, peers quorum.Set) (unconfirmed, ahead quorum.Set) {
+	vouchers := map[[2]uint64]quorum.Set{}
+	getKey := func(incarnation Incarnation) [2]uint64 { return [2]uint64{uint64(incarnation.Server), incarnation.ID} }
+	isConfirmed := func(incarnation Incarnation) bool { return vouchers[getKey(incarnation)].Len() > size.RollbackBound() }
+	for peer := range peers.Members() {
+		for _, incarnation := range p[peer] {
+			if key := getKey(incarnation); incarnation.Trust >= TrustVouched {
+				vouchers[key] = vouchers[key].With(peer)
+			}
+		}
+	}
+	var confirmedNumbers [coin.MaxServers]uint32
+	for peer := range peers.Members() {
+		if p[peer].hasDiverged(size, isConfirmed) {
+			unconfirmed = unconfirmed.With(peer)
+		}
+		for _, incarnation := range p[peer] {
+			if incarnation.Trust == TrustEstablished && incarnation.Number > confirmedNumbers[incarnation.Server] && isConfirmed(incarnation) {
+				confirmedNumbers[incarnation.Server] = incarnation.Number
+			}
+		}
+	}
+	// An incarnation of lineage version 1 has Number 0.
+	isConflicting := func(incarnation Incarnation) bool {
+		return incarnation.Trust == TrustEstablished && !isConfirmed(incarnation) &&
+			incarnation.Number != 0 && incarnation.Number <= confirmedNumbers[incarnation.Server]
+	}
+	for peer := range unconfirmed.Members() {
+		if !slices.ContainsFunc(p[peer], isConflicting) {
+			ahead = ahead.With(peer)
+		}
+	}
+	return unconfirmed, ahead
+}
+
+// IsForeign reports whether stored is the set of a disk that ran in another copy of the fleet: more servers than the rollback
+// bound have an established ID in it for which no peer vouches. p must hold a recovery quorum's sets, none unconfirmed or older than stored.
+func (p *PeerSets) IsForeign(size quorum.Size, stored IncarnationSet) bool {
+	return stored.hasDiverged(size, func(incarnation Incarnation) bool { return p.FindPeers(incarnation, TrustVouched) != 0 })
+}
+
+// hasDiverged reports whether more servers than the rollback bound have an established ID in s that fails isConfirmed.
+func (s IncarnationSet) hasDiverged(size quorum.Size, isConfirmed func(Incarnation) bool) bool {
+	var servers quorum.Set
+	for _, incarnation := range s {
+		if incarnation.Trust == TrustEstablished && !isConfirmed(incarnation) {
+			servers = servers.With(incarnation.Server)
+		}
+	}
+	return servers.Len() > size.RollbackBound()
+}
