@@ -53,6 +53,8 @@ so the rule above decides as before. Ignoring a correct peer only delays the rea
 The first version of the wait failed in 3 of 30 seeds: one holder had its quorum before the other's reply. A server that sees one such disk now waits
 for its reachable peers, until a pass times out.
 
+Seed 9396 failed in the simulator's checker, which assumed that a set never shrinks. It now accepts a larger set whose epoch was synced.
+
 Not covered, by reasoning:
 
 - A disk with established IDs of fewer than 7 servers is not recognized. That needs a rehearsal that never served, or one cloned from memory images.

@@ -17,7 +17,8 @@ func newTrustCommand() *cobra.Command {
 		Short: "Make a stopped server keep data that it would discard",
 		Long: `Make the server's next recovery use its present data, even if peers know of a
 later disk. Use this when the fleet does not recover because more than 6 servers
-have discarded their data. Trusting outdated data can undo a saved payment.
+have discarded their data or were rolled back.
+Trusting outdated data can undo a saved payment.
 
 Exit codes: 0 trusted; 1 failed, run it again; 2 usage or not confirmed;
 7 data of another server, or invalid fleet file or identity; 8 the server is running.`,

@@ -134,8 +134,9 @@ func (c *checker) checkEndorsement(p *process, durable *serverView, endorse *wir
 	}
 }
 
-func (c *checker) checkSetIsSynced(server coin.ServerIndex, durable *serverView, epoch quorum.Epoch, set []replica.Incarnation) {
-	if len(set) > len(durable.lineage.Set) || !slices.Contains(durable.epochs, epoch) {
+func (c *checker) checkSetIsSynced(server coin.ServerIndex, durable *serverView, epoch quorum.Epoch, set replica.IncarnationSet) {
+	// Discarding a foreign disk can shrink the set, so the set of an earlier synced epoch may be larger.
+	if len(set) > len(durable.lineage.Set) && set.ComputeEpoch() != epoch || !slices.Contains(durable.epochs, epoch) {
 		c.failUnlessFaulty(server, "a message of S%d shows an unsynced incarnation set", server)
 	}
 }
