@@ -158,7 +158,7 @@ func (t *Table) checkIsAmbiguous() bool {
 	case ahead != read.loggedAhead:
 		read.loggedAhead = ahead
 		t.logger.Error("waiting for operators: replace the disks of these servers if they ran in another copy of this fleet, "+
-			"or run 'lodestone server trust' on them if all other servers were rolled back", "servers", fmt.Sprint(slices.Collect(ahead.Members())))
+			"or run 'lodestone server trust' on them if all other servers were rolled back", "servers", fmt.Sprintf("%d", slices.Collect(ahead.Members())))
 	}
 	return true
 }
