@@ -48,6 +48,8 @@ type fakeFleet struct {
 	editReply func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool
 	// syncDelay is how long Append takes.
 	syncDelay time.Duration
+	// queueDelay is added to the round trip.
+	queueDelay time.Duration
 	// requestCounts counts the transmissions by operation and server.
 	requestCounts [wire.OpCount][coin.MaxServers]int
 	packetCount   int
@@ -118,7 +120,7 @@ func (f *fakeFleet) Send(_ coin.ServerIndex, packet []byte, _ bool) {
 			continue
 		}
 		envelope.Frame = session.SealReply(channel.Nonce{}, reply.Append(nil))
-		f.AfterFunc(fakeRoundTrip, func() { f.client.HandleEnvelope(envelope) })
+		f.AfterFunc(fakeRoundTrip+f.queueDelay, func() { f.client.HandleEnvelope(envelope) })
 	}
 }
 

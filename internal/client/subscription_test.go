@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestone/internal/client/repair"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
 )
@@ -28,5 +29,24 @@ func TestWalletRepairsWithoutAGrantOnlyAfterRepeatedPolls(t *testing.T) {
 		if f.runFor(20 * time.Second); !hasRequestedTickets || pollCount != expectedPollCount {
 			t.Errorf("isSubscribed %t: hasRequestedTickets = %t after %d polls, expected true after %d", isSubscribed, hasRequestedTickets, pollCount, expectedPollCount)
 		}
+	}
+}
+
+func TestWalletBehindALongQueueDoesNotRepeatItsPolls(t *testing.T) {
+	const intervalCount = 10
+	f := startFakeFleet(t, 2)
+	f.client.Start()
+	f.runFor(wire.PollInterval)
+	f.queueDelay = 5 * time.Second
+	f.runFor(3 * wire.PollInterval)
+	pollCount := 0
+	f.editReply = func(_ coin.ServerIndex, request *wire.Request, _ *wire.Reply) bool {
+		if request.Op == wire.OpPoll {
+			pollCount++
+		}
+		return true
+	}
+	if f.runFor(intervalCount * wire.PollInterval); pollCount < repair.SubscriptionCount*intervalCount || pollCount > repair.SubscriptionCount*(intervalCount+2) {
+		t.Errorf("pollCount = %d in %d intervals, expected %d in each", pollCount, intervalCount, repair.SubscriptionCount)
 	}
 }

@@ -63,6 +63,8 @@ type subscriber struct {
 	// pollTimer is pending whenever the subscriber runs.
 	pollTimer *engine.Timer
 	pollAt    time.Duration
+	// lateReplyDelay is how long a reply took that arrived after its poll was superseded. It shows a queue, which retries would only lengthen.
+	lateReplyDelay time.Duration
 	// reportedPending is what the servers take the wallet to await.
 	reportedPending quorum.Set
 	// grantTimeoutCount counts the polls since the last grant.
@@ -200,7 +202,7 @@ func (s *subscriber) transmitPoll(sub *subscription) {
 		sub.current.ReleaseRequest()
 		return
 	}
-	timeout := s.rpc.Engine.ComputeBackoff(s.rpc.GetTimeout()+pollSlack, wire.PollInterval/2, int(sub.failureCount)/pollsPerServer)
+	timeout := s.rpc.Engine.ComputeBackoff(max(s.rpc.GetTimeout(), s.lateReplyDelay)+pollSlack, wire.PollInterval/2, int(sub.failureCount)/pollsPerServer)
 	sub.retryTimer = s.rpc.Engine.StartTimer(timeout, func() {
 		// The count wraps within its highest backoff.
 		if sub.failureCount++; sub.failureCount == 0 {
@@ -224,8 +226,12 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		s.handlePollRequest(k.Server, notice)
 		return
 	}
+	delay := s.rpc.Engine.Now() - k.SentAt
+	if k != sub.current && !k.IsReleased() && len(notice.Grants) == 0 {
+		s.lateReplyDelay = delay
+	}
 	if isAnswer {
-		sub.isConfirmed, sub.failureCount = true, 0
+		sub.isConfirmed, sub.failureCount, s.lateReplyDelay = true, 0, min(s.lateReplyDelay, 2*delay)
 		sub.retryTimer.Stop()
 		for _, superseded := range sub.superseded {
 			superseded.ReleaseRequest()
