@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/wire"
 	"example.com/lodestone/wallet"
 )
@@ -102,16 +104,18 @@ func TestReplaysChangeNothing(t *testing.T) {
 	f.waitUntilPassing(listServersExcept(), current)
 }
 
-// countReplyBytes sends each packet to server from its own socket, and returns how many bytes came back to each.
-func (f *testFleet) countReplyBytes(server int, packets map[string][]byte) map[string]int {
+// countReplyBytes sends each packet to server from its own socket, calls afterSending, and returns how many bytes came back to each.
+func (f *testFleet) countReplyBytes(server int, packets map[string][]byte, afterSending func()) map[string]int {
 	f.t.Helper()
 	var mutex sync.Mutex
 	var exchanges sync.WaitGroup
+	var connections []net.Conn
 	byteCounts := map[string]int{}
 	for name, packet := range packets {
 		connection := f.dialServer(server)
 		_, err := connection.Write(packet)
-		requireNoError(f.t, errors.Join(err, connection.SetReadDeadline(time.Now().Add(refusalTimeout))))
+		requireNoError(f.t, err)
+		connections = append(connections, connection)
 		exchanges.Go(func() {
 			defer connection.Close()
 			buffer := make([]byte, 1<<16)
@@ -121,6 +125,10 @@ func (f *testFleet) countReplyBytes(server int, packets map[string][]byte) map[s
 				mutex.Unlock()
 			}
 		})
+	}
+	afterSending()
+	for _, connection := range connections {
+		requireNoError(f.t, connection.SetReadDeadline(time.Now().Add(refusalTimeout)))
 	}
 	exchanges.Wait()
 	return byteCounts
@@ -166,7 +174,7 @@ func TestUnauthenticatedPacketGetsNoLargerReply(t *testing.T) {
 			}
 		}
 	}
-	byteCounts := f.countReplyBytes(server, packets)
+	byteCounts := f.countReplyBytes(server, packets, func() {})
 	for name, packet := range packets {
 		if byteCounts[name] > len(packet) {
 			t.Errorf("%s: %d bytes were answered with %d", name, len(packet), byteCounts[name])
@@ -180,7 +188,7 @@ func TestUnauthenticatedPacketGetsNoLargerReply(t *testing.T) {
 
 // A server cannot tell these requests from replays with a forged source address, since the socket never answers.
 func TestKeyedDatagramGetsAtMostThreeTimesItsSize(t *testing.T) {
-	const server = 2
+	const relay, target = 2, 9
 	f := acquireFleet(t)
 	coins := f.newWallet().mintCoins(wire.MaxDatagramReports)
 	owned := coins[0]
@@ -197,23 +205,30 @@ func TestKeyedDatagramGetsAtMostThreeTimesItsSize(t *testing.T) {
 		"check of 1 coin":            buildCheck(owned.Coin),
 		"check of 18 coins":          check,
 		"collection of all tickets":  {Op: wire.OpCollect, Coins: versions[:1]},
-		"ticket request":             {Op: wire.OpTicket, Coins: versions[:1], Proofs: []wire.Proof{{Number: owned.getNumber(server)}}},
+		"ticket request":             {Op: wire.OpTicket, Coins: versions[:1], Proofs: []wire.Proof{{Number: owned.getNumber(relay)}}},
 	} {
-		_, frame := owned.sealRequest(server, request)
-		packets[name] = buildPacket(server, frame)
+		_, frame := owned.sealRequest(relay, request)
+		packets[name] = buildPacket(relay, frame)
 	}
 	for destination := range 3 {
 		_, frame := owned.sealRequest(destination, check)
 		packets["checks relayed to 3 servers"] = wire.AppendEnvelope(packets["checks relayed to 3 servers"], wire.Envelope{Server: coin.ServerIndex(destination), Frame: frame})
 	}
-	pushCount := f.getStatus(server).Grants.NoticesPushed
-	byteCounts := f.countReplyBytes(server, packets)
+	// A grant is pushed only if no answer to a poll carries it, so a recovery follows this poll.
+	_, frame := coins[1].sealRequest(relay, wire.Request{Op: wire.OpPoll, Poll: &wire.Poll{Subscriber: 3, Sequence: 1, Handled: handled}})
+	packets["poll that awaits a push"] = buildPacket(relay, frame)
+	pushCount := f.getStatus(relay).Grants.NoticesPushed
+	byteCounts := f.countReplyBytes(relay, packets, func() {
+		prepareWipe(f, target)()
+		f.startServers(target)
+		f.waitForStatus(relay, "a pushed grant", func(status server.Status) bool { return status.Grants.NoticesPushed > pushCount })
+	})
 	for name, packet := range packets {
 		if len(packet) > wire.MaxDatagramSize || byteCounts[name] > 3*len(packet) {
 			t.Errorf("%s: %d bytes were answered with %d", name, len(packet), byteCounts[name])
 		}
 	}
-	if byteCounts["poll that asks for grants"] == 0 || f.getStatus(server).Grants.NoticesPushed == pushCount {
-		t.Errorf("reply sizes are %v, expected an answer to the poll and pushed grants", byteCounts)
+	if byteCounts["poll that asks for grants"] == 0 {
+		t.Errorf("reply sizes are %v, expected an answer to the poll", byteCounts)
 	}
 }
