@@ -2,6 +2,23 @@
 
 The target: every stalled payment is saved within 3 s of a quorum serving again, and the checks pass.
 
+## Wire version 3
+
+One run at 636c2d9, by the method below, with live checks and no record: 552,729 payments, none failed, and no violation, lost or unhealed coin.
+
+| Fault | Result |
+|---|---|
+| Power cut to all 25 | Stall of about **5 s**, not traced. No coin was fractured about 3 s after 13 servers served. |
+| Partition without a quorum | Stall of 2.2 to 4.2 s; the end of the partition is known only to a second. |
+| Power cuts to one and six; one-way and partial partitions; slow disk; clock steps of an hour; rolling restart | Checks only. |
+| Full disk | The server exited with `no space left on device`. |
+| Foreign snapshot | Only that server discarded its disk. It served after 2.0 s, and the tracked coins healed in about 36 s. |
+| Replaced operator | The other 24 adopted the succession, and the tracked coins healed in about 24 s. |
+
+A replaced machine was not run.
+
+## Wire version 2
+
 **The checks passed in all five runs. The 3 s were met after a partition (2.8 s) and missed after a power cut to all 25 servers (4.2 and 3.4 s).**
 Those are the figures of run 5, the only one with all seven fixes below.
 
