@@ -32,20 +32,24 @@ func hasRoot(record quorum.Record, generation coin.Generation, root coin.Root) b
 	return record.Generation == generation && record.Tag.GetRoot() == root
 }
 
-// FindRecord returns the record of generation and root with the only memo that the
-// unfenced reports can show as saved: a final record's, or else the one with most votes.
+// FindRecord returns the record of generation and root with the only memo that the unfenced reports can show as saved:
+// that of the final record with most supporters, since one server's may be corrupt, or else the one with most votes.
 func FindRecord(reports []quorum.Report, generation coin.Generation, root coin.Root) quorum.Record {
-	best, bestCount := quorum.Record{Generation: generation, Tag: coin.BuildTag(root, coin.Memo{})}, 0
+	best, bestScore := quorum.Record{Generation: generation, Tag: coin.BuildTag(root, coin.Memo{})}, 0
 	for index := range reports {
 		report := &reports[index]
+		record, score := report.Record, 0
 		switch voted := report.GetVotedRecord(); {
 		case report.Fenced:
-		case hasRoot(report.Record, generation, root):
-			return report.Record
-		case report.HasVote && hasRoot(voted, generation, root) && (bestCount == 0 || voted != best):
-			if count := quorum.Count(reports, func(r *quorum.Report) bool { return !r.Fenced && r.IsVoteFor(voted) }); count > bestCount {
-				best, bestCount = voted, count
+		case hasRoot(record, generation, root):
+			if record != best || bestScore <= len(reports) {
+				score = len(reports) + quorum.Count(reports, func(r *quorum.Report) bool { return !r.Fenced && (r.Record == record || r.IsVoteFor(record)) })
 			}
+		case report.HasVote && hasRoot(voted, generation, root) && (bestScore == 0 || voted != best):
+			record, score = voted, quorum.Count(reports, func(r *quorum.Report) bool { return !r.Fenced && r.IsVoteFor(voted) })
+		}
+		if score > bestScore {
+			best, bestScore = record, score
 		}
 	}
 	return best
