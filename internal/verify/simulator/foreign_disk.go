@@ -50,7 +50,8 @@ func (w *world) replaceAmbiguousDisks() {
 				foreign = foreign.With(m.index)
 			}
 		}
-		return foreign.Len() < 2
+		// The faulty server may have answered from a second such disk before it stopped.
+		return foreign&^w.faulty.servers == 0 || (foreign | w.faulty.servers).Len() < 2
 	})
 	if !isResolved {
 		w.executeAll([]Step{wipe(foreign), start(foreign)})
