@@ -63,6 +63,9 @@ confirmed, is that they had lost both subscriptions and waited for their periodi
 Two more runs gave no verdict. In seed 1 the recorder took a library result with pending coins for final. The first run of seed 2 made no progress for a minute
 while the machine's disk was saturated, and was stopped without a diagnosis; 3ef1663 timed out beside it.
 
+At 79725d1, five of six further records passed. In the sixth, the 5d13407 binary ended two receives with exit code 1 on a timeout before the upgrade, and the recorder
+never repeated them, so the checker found no winner for their 60 coins.
+
 ## Stored data
 
 Both releases wrote server directories, snapshots, plain, encrypted and empty wallets, pending receives and mints, payments, three kinds of backup, a watch-only

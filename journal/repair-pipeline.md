@@ -58,15 +58,16 @@ Bytes at the target, and not its CPU time, are thus the next thing to cut. The c
 
 ## The full-length runs
 
-[Performance](../docs/performance.md) has their figures. The eight-core run used 636c2d9; runs 1 and 2 and `storm-100` used d206298; the others used 6d08e55.
+[Performance](../docs/performance.md) has their figures. The eight-core run used 636c2d9; runs 1 and 2 and `storm-100` used d206298; run 4 used 79725d1; the others used 6d08e55.
 
 - **`storm-full-mobile` first took 21.6 s, with 99% at 8.4 s.** The rest healed in steps of hundreds of coins, which pointed to merchants that slept through the announced wait, although a relay repeats nothing over TCP.
   Why their results were lost is not traced. They now ask again within a second, and the announced wait is twice the estimate, from three times. The next run took 10.3 s.
 - **The pipeline can still collapse on one wallet machine.** In the incomplete run, all but 2% of the coins had healed after 18 s. A machine that lacked 45% of its CPU time needed 62 s more, while it exchanged six times the others' datagrams.
-  Behind a 5 s queue a wallet sent each poll six times, because a late reply did not lengthen the next timeout. It now does. That this was the whole cause is inferred.
+  Behind a 5 s queue a wallet sent each poll six times, because a late reply did not lengthen the next timeout. It now does. That this was the whole cause is inferred; only run 4 has the fix.
 - **`empty-disk` became slower,** 289 s against 208 s. Wallet machines reached their memory limit and lagged by up to 182 s, and 8% of the tickets expired. The restored server answers 44% of the payments, from 1%;
   it still opens public-key frames on its reader, at a limited rate. Neither was profiled.
-- **Payment p99 missed its limit.** A saturated wallet machine has 3.6% of the payments, so it alone decides the p99, while the relays follow the median wallet's queueing. Pacing each source address is the next thing to try.
+- **The run with 228 one-core wallet machines gave no heal time.** Its prelude waited 22 minutes for the slowest machine, which was then stopped, and the restored server's machine was lost during the storm.
+- **Payment p99 missed its limit in three of four runs.** A saturated wallet machine has 3.6% of the payments, so it alone can decide the p99, while the relays follow the median wallet's queueing. Pacing each source address is the next thing to try.
 
 ## Size
 

@@ -57,3 +57,17 @@ the wallet has seen a quorum of votes of its round, since no later round can fol
 
 One of the next 1,000,000, at 4e63063, failed too: seed 795895. A server had adopted a record without its AN, which replaced the previous owner's AN. After a restore, too few voters answered, so it went back to the
 earlier record, fenced, and kept its horizon, because the discarded record held no AN to lose. The earlier owner still relied on it. Any discarded later state now resets the horizon (`reverted_record_below_horizon`).
+
+## Seeds 0 to 1,006,999 at 79725d1
+
+984,200 schedules are known to have finished, and five of them failed. Six ranges of 3,800 seeds did not finish in 200 s, where 30 s is usual: those from 345800, 353400, 558600, 634600, 733400 and 999400.
+The one that was inspected was merging a set of 1,600 incarnations, which a faulty server can forge.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 408293, 763418 | The wallet took a record's memo from the first server that showed its root. One corrupt memo made a restore miss the coin. | Fixed: the memo with most supporters counts. |
+| 537790, 590580 | Two foreign disks after a total power loss, one on the faulty server. The fleet waited for operators, whom the simulator did not send. | The simulated operators now act. |
+| 749584 | The same faults. Every server stays in recovery while the faulty one is stopped. | **Open.** |
+
+Seed 9189 failed earlier: a faulty server's notice gave a false horizon for another server, which hides a lost AN until the wallet's audit. **That is not fixed.**
+It is a stated limit, and the horizon check exempts a server whose recovery was falsified.
