@@ -51,7 +51,7 @@ func (w *world) replaceAmbiguousDisks() {
 			}
 		}
 		// The faulty server may have answered from a second such disk before it stopped.
-		return foreign&^w.faulty.servers == 0 || (foreign | w.faulty.servers).Len() < 2
+		return foreign&^w.faulty.servers == 0 || (foreign|w.faulty.servers).Len() < 2
 	})
 	if !isResolved {
 		w.executeAll([]Step{wipe(foreign), start(foreign)})
