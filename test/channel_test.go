@@ -219,8 +219,7 @@ func TestKeyedDatagramGetsAtMostThreeTimesItsSize(t *testing.T) {
 	packets["poll that awaits a push"] = buildPacket(relay, frame)
 	pushCount := f.getStatus(relay).Grants.NoticesPushed
 	byteCounts := f.countReplyBytes(relay, packets, func() {
-		prepareWipe(f, target)()
-		f.startServers(target)
+		f.restartServer(target, prepareWipe(f, target))
 		f.waitForStatus(relay, "a pushed grant", func(status server.Status) bool { return status.Grants.NoticesPushed > pushCount })
 	})
 	for name, packet := range packets {
