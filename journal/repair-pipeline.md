@@ -72,3 +72,17 @@ Bytes at the target, and not its CPU time, are thus the next thing to cut. The c
 ## Size
 
 `flowcontrol`, `relay`, `client/repair` and `client/rpc` went from 3,882 lines to about 3,220, and `flowcontrol` alone from 1,179 to 289. The new `repairrelay` adds 820, so the total did not shrink.
+
+## One machine
+
+Seconds to settle on 32 cores, in alternating runs. The host withheld CPU time in the third pair. The runner changed too, so the gain is not the product's alone.
+
+| Workload | 3ef1663 | 508b584 |
+|---|---|---|
+| `storm-tenth` | 3.72, 3.71, 3.67 | 2.16, 2.31, 7.74 |
+| `wipe-tenth` | 29.9, 25.3, 38.4 | 18.2, 18.0, 37.7 |
+| `settle-merchant` | 1.83, 1.87, 3.12 | 1.80, 2.18, 1.87 |
+
+The workloads with a single run used 5cfdcc6, and the generated ones 61d3f42. Seeds 9017 and 9029 took 10.5 s against 8.5, and 6.3 s against 5.9; neither is traced.
+
+A 25-member etcd sustained 16,000 changes a second and narrowly missed 20,000. Lodestone sustained neither 36,000 nor 40,000, and no lower rate was tried.
