@@ -195,12 +195,16 @@ func buildFix(target int, o ownership, tickets []wire.Ticket) wire.Request {
 	return wire.Request{Op: wire.OpFix, Coins: []coin.Version{o.Version}, Proofs: o.buildProofs(target), Tickets: tickets}
 }
 
-// checkFix sends a fix and checks its result, and that only a successful one changes the target.
+// checkFix sends a fix with aggregated and with separate MACs. It checks its result, and that only a successful one changes the target.
 func (f *testFleet) checkFix(name string, target int, o ownership, tickets []wire.Ticket, expected replica.Result) {
 	f.t.Helper()
 	before := f.getReport(target, o.Coin)
-	if actual := f.sendRequest(target, buildFix(target, o, tickets)).Results[0]; actual != expected {
-		f.t.Fatalf("fix with %s: result = %s, expected %s", name, actual, expected)
+	aggregated := buildFix(target, o, tickets)
+	aggregated.AggregateTickets()
+	for _, fix := range []wire.Request{aggregated, buildFix(target, o, tickets)} {
+		if actual := f.sendRequest(target, fix).Results[0]; actual != expected {
+			f.t.Fatalf("fix with %s, IsAggregated = %t: result = %s, expected %s", name, fix.IsAggregated, actual, expected)
+		}
 	}
 	// At any time the target may learn its peers' record, without the AN.
 	if after := f.getReport(target, o.Coin); expected != replica.ResultPass && after != before &&

@@ -56,6 +56,7 @@ var requestFormat = format{
 			{Round: 2, Number: coin.AuthenticityNumber{5}, Token: coin.SpendToken{6}, TokenPath: &examplePath},
 		}},
 		Request{Op: OpTicket, Target: 24, Coins: exampleCoins[:2], Proofs: []Proof{{Number: coin.AuthenticityNumber{1}}, exampleProof}},
+		Request{Op: OpFix, Coins: exampleCoins[:1], Proofs: []Proof{exampleProof}, Tickets: []Ticket{{Issuer: 3, Expiry: 700}, {Issuer: 4, Expiry: 701}}, IsAggregated: true, AggregateMAC: ticket.MAC{1, 7: 2}},
 		Request{Op: OpFix, Coins: exampleCoins[:2], Proofs: []Proof{exampleProof, {Path: &examplePath, Memo: coin.Memo{8}}}, Tickets: []Ticket{exampleTicket, {Issuer: 1, Omitted: []uint16{1}}}},
 		Request{Op: OpScan, Scan: &ScanRequest{Start: 16384, Count: MaxScanCoins, Key: coin.FindKey{7}, IncludesUnlabeled: true, KnownRecords: &ScanDigest{8}}},
 		Request{Op: OpCollect, Target: 24, Coins: exampleCoins, Collect: Collect{Grant: 5, Holders: 1<<25 - 2, AsksAll: true}},

@@ -71,6 +71,9 @@ type Request struct {
 	Target coin.ServerIndex
 	// Tickets belongs to OpFix.
 	Tickets []Ticket
+	// IsAggregated means that Tickets travel with AggregateMAC instead of their own MACs.
+	IsAggregated bool
+	AggregateMAC ticket.MAC
 	// HandledSum, if not 0, asks the server of an OpVote to make the wallet's subscription cover the new coins. It is the sum of Poll.Handled.
 	HandledSum uint32
 	// Poll belongs to OpPoll.
@@ -79,6 +82,14 @@ type Request struct {
 	Scan *ScanRequest
 	// Collect belongs to OpCollect.
 	Collect Collect
+}
+
+// AggregateTickets makes r carry one MAC for all its Tickets, which are then valid only together.
+func (r *Request) AggregateTickets() {
+	r.IsAggregated, r.AggregateMAC = true, ticket.MAC{}
+	for index := range r.Tickets {
+		r.AggregateMAC = ticket.AddMAC(r.AggregateMAC, r.Tickets[index].MAC)
+	}
 }
 
 // Ballot asks a server to vote for the tag of Memo and the root that Number and Path produce.

@@ -128,11 +128,7 @@ func (r *Request) code(c *codec) {
 	case OpFix:
 		r.codeCoins(c)
 		r.codeProofs(c)
-		codeLength(c, &r.Tickets, coin.MaxServers)
-		var expiry uint32
-		for index := range r.Tickets {
-			c.codeTicket(&r.Tickets[index], &expiry, len(r.Coins))
-		}
+		r.codeTickets(c)
 	case OpScan:
 		if c.decoding {
 			r.Scan = new(ScanRequest)
@@ -185,10 +181,27 @@ func (r *Request) codeProofs(c *codec) {
 	}
 }
 
-// codeTicket codes a ticket over coinCount coins, after one with *previousExpiry.
-func (c *codec) codeTicket(ticket *Ticket, previousExpiry *uint32, coinCount int) {
-	c.codeTicketHeader(&ticket.Issuer, &ticket.Expiry, previousExpiry, &ticket.Omitted, coinCount)
-	c.codeBytes(ticket.MAC[:])
+func (r *Request) codeTickets(c *codec) {
+	const aggregatedFlag = 0x40
+	header := uint8(len(r.Tickets))
+	if r.IsAggregated {
+		header |= aggregatedFlag
+	}
+	codeFixed(c, &header, 1)
+	c.require(header&^aggregatedFlag <= coin.MaxServers)
+	if allocate(c, &r.Tickets, int(header&^aggregatedFlag)); c.decoding {
+		r.IsAggregated = header&aggregatedFlag != 0
+	}
+	var expiry uint32
+	for index := range r.Tickets {
+		ticket := &r.Tickets[index]
+		if c.codeTicketHeader(&ticket.Issuer, &ticket.Expiry, &expiry, &ticket.Omitted, len(r.Coins)); !r.IsAggregated {
+			c.codeBytes(ticket.MAC[:])
+		}
+	}
+	if r.IsAggregated {
+		c.codeBytes(r.AggregateMAC[:])
+	}
 }
 
 // codeTicketHeader codes an issuer, an expiry and the omitted ones of coinCount coins, and sets *previousExpiry.
@@ -246,7 +259,8 @@ func (r *Reply) code(c *codec) {
 		codeVarint(c, &r.CoveredStamp)
 	case OpTicket:
 		c.codeResults(&r.Results)
-		c.codeTicket(&r.Ticket, new(uint32), len(r.Results))
+		c.codeTicketHeader(&r.Ticket.Issuer, &r.Ticket.Expiry, new(uint32), &r.Ticket.Omitted, len(r.Results))
+		c.codeBytes(r.Ticket.MAC[:])
 		c.codeBytes(r.Share[:])
 	case OpCollect:
 		if c.decoding {

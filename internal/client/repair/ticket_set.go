@@ -126,6 +126,11 @@ func (t *ticketSet) findShares() *channel.Shares {
 	return nil
 }
 
+// buildFix aggregates the MACs if the target needs every ticket anyway. With spare tickets, one wrong MAC must not void the others.
 func (t *ticketSet) buildFix() *wire.Request {
-	return &wire.Request{Op: wire.OpFix, Coins: t.coins, Proofs: t.proofs, Tickets: t.tickets}
+	fix := &wire.Request{Op: wire.OpFix, Coins: t.coins, Proofs: t.proofs, Tickets: t.tickets}
+	if len(t.tickets) == t.engine.Size.Quorum() {
+		fix.AggregateTickets()
+	}
+	return fix
 }

@@ -95,9 +95,19 @@ func (k *Key) SignTicket(epoch quorum.Epoch, expiry uint32, claims Digest) (mac 
 
 // VerifyTicket reports whether mac is SignTicket of the other arguments. It does not check the expiry.
 func (k *Key) VerifyTicket(epoch quorum.Epoch, expiry uint32, claims Digest, mac MAC) bool {
-	expected := k.SignTicket(epoch, expiry, claims)
-	// One comparison of words takes constant time.
-	return binary.LittleEndian.Uint64(expected[:]) == binary.LittleEndian.Uint64(mac[:])
+	return EqualMACs(k.SignTicket(epoch, expiry, claims), mac)
+}
+
+// EqualMACs compares first and second as words, which takes constant time.
+func EqualMACs(first, second MAC) bool {
+	return binary.LittleEndian.Uint64(first[:]) == binary.LittleEndian.Uint64(second[:])
+}
+
+// AddMAC returns the XOR of aggregate and mac. An aggregate proves all of its MACs only if
+// they are under different keys, since equal MACs cancel (Katz and Lindell, CT-RSA 2008).
+func AddMAC(aggregate, mac MAC) MAC {
+	binary.LittleEndian.PutUint64(aggregate[:], binary.LittleEndian.Uint64(aggregate[:])^binary.LittleEndian.Uint64(mac[:]))
+	return aggregate
 }
 
 // SignEndorsement returns the MAC of an endorsement, a result of HashEndorsement.

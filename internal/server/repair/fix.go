@@ -67,8 +67,7 @@ func (f *Fix) Merge(other *Fix) bool {
 	return true
 }
 
-// newFix hashes the proofs of request. For each issuer, it keeps the first ticket whose
-// MAC covers this server, the epoch, and the presented coins, generations and tags.
+// newFix hashes the proofs of request, and verifies its tickets against the resulting tags.
 func newFix(request *wire.Request, self coin.ServerIndex, view *membership.View, claims *ticket.Claims) *Fix {
 	f, _ := fixPool.Get().(*Fix)
 	f.view, f.deadline = view, math.MaxInt64
@@ -77,25 +76,41 @@ func newFix(request *wire.Request, self coin.ServerIndex, view *membership.View,
 		tag := coin.BuildTag(proof.Path.ComputeRoot(version, self, proof.Number.DeriveToken()), proof.Memo)
 		f.coins = append(f.coins, claimedCoin{id: version.Coin, record: quorum.Record{Generation: version.Generation, Tag: tag}, number: proof.Number})
 	}
+	f.verifyTickets(request, claims)
+	return f
+}
+
+// verifyTickets keeps, for each issuer, the first ticket whose MAC covers this server, the epoch, and
+// the coins, generations and tags of f. Aggregated tickets are valid only together.
+func (f *Fix) verifyTickets(request *wire.Request, claims *ticket.Claims) {
 	var completeIssuers quorum.Set
+	var aggregate ticket.MAC
 	completeDigest := f.hashClaims(claims, nil)
 	for index := range request.Tickets {
 		presented, digest := &request.Tickets[index], completeDigest
+		key := f.view.Keys[presented.Issuer]
+		if key == nil || f.issuers.Has(presented.Issuer) {
+			continue
+		}
 		if len(presented.Omitted) > 0 {
 			digest = f.hashClaims(claims, presented.Omitted)
 		}
-		key := view.Keys[presented.Issuer]
-		if key != nil && !f.issuers.Has(presented.Issuer) && key.VerifyTicket(view.Epoch, presented.Expiry, digest, presented.MAC) {
-			f.issuers, f.expiries[presented.Issuer] = f.issuers.With(presented.Issuer), presented.Expiry
-			if len(presented.Omitted) == 0 {
-				completeIssuers = completeIssuers.With(presented.Issuer)
-				continue
-			}
-			f.visitCovered(presented.Omitted, func(claimed *claimedCoin) { claimed.ticketed = claimed.ticketed.With(presented.Issuer) })
+		if request.IsAggregated {
+			aggregate = ticket.AddMAC(aggregate, key.SignTicket(f.view.Epoch, presented.Expiry, digest))
+		} else if !key.VerifyTicket(f.view.Epoch, presented.Expiry, digest, presented.MAC) {
+			continue
 		}
+		f.issuers, f.expiries[presented.Issuer] = f.issuers.With(presented.Issuer), presented.Expiry
+		if len(presented.Omitted) == 0 {
+			completeIssuers = completeIssuers.With(presented.Issuer)
+			continue
+		}
+		f.visitCovered(presented.Omitted, func(claimed *claimedCoin) { claimed.ticketed = claimed.ticketed.With(presented.Issuer) })
 	}
-	f.visitCovered(nil, func(claimed *claimedCoin) { claimed.ticketed |= completeIssuers })
-	return f
+	if request.IsAggregated && !ticket.EqualMACs(aggregate, request.AggregateMAC) {
+		f.issuers = 0
+	}
+	f.visitCovered(nil, func(claimed *claimedCoin) { claimed.ticketed = (claimed.ticketed | completeIssuers) & f.issuers })
 }
 
 // visitCovered calls visit with each coin whose index is not in omitted.
