@@ -15,8 +15,6 @@ func TestWalletRepairsWithoutAGrantOnlyAfterRepeatedPolls(t *testing.T) {
 	for isSubscribed, expectedPollCount := range map[bool]int{true: 4, false: 2} {
 		f := startFakeFleet(t, 2)
 		entries := append(f.client.GetEntries(), Entry{Kind: EntrySaved, Version: coin.Version{Coin: 5, Generation: 1}, UnconfirmedServers: 1 << fakeTarget})
-		f.client.Close()
-		f.client = New(f.client.engine.Config, slices.Values(entries))
 		pollCount, hasRequestedTickets := 0, false
 		f.editReply = func(_ coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
 			hasRequestedTickets = hasRequestedTickets || request.Op == wire.OpCollect
@@ -25,7 +23,7 @@ func TestWalletRepairsWithoutAGrantOnlyAfterRepeatedPolls(t *testing.T) {
 			}
 			return request.Op == wire.OpPoll
 		}
-		f.client.Start()
+		f.restartWith(entries)
 		if f.runFor(20 * time.Second); !hasRequestedTickets || pollCount != expectedPollCount {
 			t.Errorf("isSubscribed %t: hasRequestedTickets = %t after %d polls, expected true after %d", isSubscribed, hasRequestedTickets, pollCount, expectedPollCount)
 		}
@@ -48,5 +46,35 @@ func TestWalletBehindALongQueueDoesNotRepeatItsPolls(t *testing.T) {
 	}
 	if f.runFor(intervalCount * wire.PollInterval); pollCount < repair.SubscriptionCount*intervalCount || pollCount > repair.SubscriptionCount*(intervalCount+2) {
 		t.Errorf("pollCount = %d in %d intervals, expected %d in each", pollCount, intervalCount, repair.SubscriptionCount)
+	}
+}
+
+// restartWith replaces the wallet by a started one that has entries.
+func (f *fakeFleet) restartWith(entries []Entry) {
+	f.client.Close()
+	f.client = New(f.client.engine.Config, slices.Values(entries))
+	f.client.Start()
+}
+
+// No subscription reports the loss of a relay that has sent no grant.
+func TestWalletLeavesADeadRelayBeforeItsAnnouncedWait(t *testing.T) {
+	const maxDelay = 5 * time.Second
+	f := startFakeFleet(t, 2)
+	var firstRelay coin.ServerIndex
+	var failedAt, movedAt time.Duration
+	f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+		switch reply.Notice.IsSubscribed = false; {
+		case request.Op != wire.OpCollect:
+		case failedAt == 0:
+			firstRelay, failedAt, reply.Collect = server, f.now, &wire.CollectReply{Wait: wire.MaxRepairWait}
+			return true
+		case server != firstRelay && movedAt == 0:
+			movedAt = f.now
+		}
+		return request.Op == wire.OpPoll
+	}
+	f.restartWith(append(f.client.GetEntries(), Entry{Kind: EntrySaved, Version: coin.Version{Coin: 5, Generation: 1}, UnconfirmedServers: 1 << fakeTarget}))
+	if f.runFor(time.Minute); movedAt == 0 || movedAt-failedAt > maxDelay {
+		t.Errorf("the relay failed at %v and the wallet moved at %v, expected within %v", failedAt, movedAt, maxDelay)
 	}
 }

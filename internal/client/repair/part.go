@@ -22,8 +22,9 @@ const (
 	// maxTimeoutCount timeouts in a row move a part to another relay. The last takes twice as long, and each move
 	// doubles them up to maxTimeoutDoublings times, since the cause may be a queue at the wallet that retries would only lengthen.
 	maxTimeoutCount, maxTimeoutDoublings = 3, 5
-	// maxStreamWait bounds the announced wait over TCP, where the relay repeats nothing and a closed connection loses the results of many parts.
-	maxStreamWait = time.Second
+	// maxUnmonitoredWait bounds the announced wait where nothing else would reveal a loss: at a relay outside
+	// run.monitoredRelays, and over TCP, where the relay repeats nothing and a closed connection loses the results of many parts.
+	maxUnmonitoredWait = time.Second
 )
 
 // part repairs some coins through one relay, with one set of tickets and one fix. The relay recovers
@@ -83,8 +84,8 @@ func (p *part) startTimer(wait time.Duration) {
 	if p.firstReplyDelay != 0 {
 		timeout = min(timeout, minPartTimeout+partRoundTrips*p.firstReplyDelay)
 	}
-	if p.usesStream {
-		wait = min(wait, maxStreamWait)
+	if p.usesStream || !p.run.monitoredRelays.Has(p.relay) {
+		wait = min(wait, maxUnmonitoredWait)
 	}
 	timeout += wait
 	p.timer.Stop()
@@ -171,6 +172,8 @@ func (p *part) completeTickets(tickets *ticketSet, progress *wire.CollectReply) 
 		for issuer := range issuers.Members() {
 			p.proofs.Add(issuer, requests[issuer])
 		}
+		// Doubled timeouts for one silent issuer would delay all coins of the run.
+		p.proofs.MaxTimeout = p.proofs.Timeout
 		p.proofs.Start(rpc.Path{})
 	})
 }

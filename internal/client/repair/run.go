@@ -36,6 +36,8 @@ type run struct {
 	// relays holds those that have not failed. A small run uses only the first.
 	relays []coin.ServerIndex
 	parts  []*part
+	// monitoredRelays holds the sender of the first grant, if any. Should it fail, the wallet's other subscription sends another grant.
+	monitoredRelays quorum.Set
 	// grant is the ID of the latest one.
 	grant uint32
 	// firstWait is what the first grant has announced.
@@ -64,6 +66,9 @@ func newRun(t *target, relays quorum.Set, first coin.ServerIndex) *run {
 // start begins r under a grant of server from, and reports whether a part uses that.
 func (r *run) start(grant wire.Grant, from coin.ServerIndex) bool {
 	r.grant, r.firstWait = grant.ID, min(grant.Wait, wire.MaxRepairWait)
+	if grant.ID != 0 {
+		r.monitoredRelays = r.monitoredRelays.With(from)
+	}
 	isUsed := len(r.relays) > 0 && r.relays[0] == from && r.startPart(grant.ID)
 	r.advance()
 	return isUsed

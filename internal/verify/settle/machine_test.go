@@ -50,7 +50,7 @@ func (m *machine) runNode() {
 	var seed [32]byte
 	_, _ = w.secrets.Read(seed[:])
 	m.isFlushScheduled = false
-	node, err := server.NewNode(server.Config{Self: m.index, Size: fleetSize, ChannelKey: w.channelKey, Store: m.store, Host: m, Random: rand.NewChaCha8(seed)})
+	node, err := server.NewNode(server.Config{Self: m.index, Size: fleetSize, ChannelKey: w.channelKey, Store: m.store, Host: m, Random: rand.NewChaCha8(seed), Logger: newServerLogger(m)})
 	w.requireNoError(err)
 	m.node = node
 	node.RestoreSubscriptions(m.journal)

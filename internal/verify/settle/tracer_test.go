@@ -2,6 +2,7 @@ package settle
 
 import (
 	"flag"
+	"log/slog"
 	"time"
 
 	"example.com/lodestone/internal/client"
@@ -10,7 +11,24 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-var tracedWallet = flag.Int("trace-wallet", -1, "index of a wallet whose requests and replies are logged")
+var (
+	tracedWallet = flag.Int("trace-wallet", -1, "index of a wallet whose requests and replies are logged")
+	logsServers  = flag.Bool("log-servers", false, "print the servers' logs")
+)
+
+// newServerLogger returns a logger whose times are those of the workload.
+func newServerLogger(m *machine) *slog.Logger {
+	if !*logsServers {
+		return slog.New(slog.DiscardHandler)
+	}
+	replaceTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			attribute.Value = slog.DurationValue(m.Now() - warmUpTime)
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(m.world.t.Output(), &slog.HandlerOptions{ReplaceAttr: replaceTime})).With("server", m.index)
+}
 
 // tracer logs the traffic of one wallet.
 type tracer struct{ world *world }
