@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -12,6 +13,8 @@ const (
 	// A reply is overdue after minReplyTimeout, which allows for two syncs, plus replyRoundTrips round trips.
 	minReplyTimeout = 100 * time.Millisecond
 	replyRoundTrips = 2
+	// A peer is silent once its reply is overdue by quorumDelayFactor times the delay of a quorum's replies.
+	quorumDelayFactor = 4
 )
 
 // replyTracker finds the peers that have stopped answering, well before their heartbeats are missed.
@@ -21,11 +24,13 @@ type replyTracker struct {
 	// asked holds the peers that have sent no reply since a request at askedAt, and silent those of them that are overdue.
 	asked, silent quorum.Set
 	askedAt       [coin.MaxServers]time.Duration
+	// delays holds how long each peer's latest request has waited, beyond the round trip.
+	delays [coin.MaxServers]time.Duration
 }
 
 func (t *replyTracker) noteRequest(peers quorum.Set, now time.Duration) {
 	for peer := range (peers &^ t.asked).Members() {
-		t.askedAt[peer] = now
+		t.askedAt[peer], t.delays[peer] = now, 0
 	}
 	t.asked |= peers
 }
@@ -35,10 +40,21 @@ func (t *replyTracker) noteAlive(peers quorum.Set) {
 	t.asked, t.silent = t.asked&^peers, t.silent&^peers
 }
 
-// markSilentPeers does not allow for queueing, which grows without limit on the link to a dead peer.
-func (t *replyTracker) markSilentPeers(now time.Duration) {
+// markSilentPeers compares each of peers with a quorum of size. If a load that delays them all made
+// them silent, each ballot would wait for a query, which multiplies that load.
+func (t *replyTracker) markSilentPeers(peers quorum.Set, size quorum.Size, now time.Duration) {
+	// The first delay is this server's own.
+	delays := make([]time.Duration, 1, coin.MaxServers)
+	for peer := range peers.Members() {
+		if t.asked.Has(peer) {
+			t.delays[peer] = max(now-t.askedAt[peer]-t.relay.GetDelay(peer).RoundTrip, 0)
+		}
+		delays = append(delays, t.delays[peer])
+	}
+	slices.Sort(delays)
+	timeout := minReplyTimeout + quorumDelayFactor*delays[size.Quorum()-1]
 	for peer := range (t.asked &^ t.silent).Members() {
-		if now-t.askedAt[peer] > minReplyTimeout+replyRoundTrips*t.relay.GetDelay(peer).RoundTrip {
+		if now-t.askedAt[peer] > timeout+replyRoundTrips*t.relay.GetDelay(peer).RoundTrip {
 			t.silent = t.silent.With(peer)
 		}
 	}

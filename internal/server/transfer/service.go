@@ -92,7 +92,7 @@ func (v *Service) BeginServing(s *step.Step) { v.resolver.scheduleActiveCoins(s)
 
 // Tick runs the timeouts of a serving server, and starts the due proposals and queries.
 func (v *Service) Tick(s *step.Step) {
-	v.replies.markSilentPeers(s.Now)
+	v.replies.markSilentPeers(v.members.Others, v.members.Size, s.Now)
 	v.certifier.tick(s)
 	v.resolver.tick(s)
 }
