@@ -8,6 +8,7 @@ import (
 	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/wire"
@@ -36,6 +37,7 @@ type certifier struct {
 	votes       fifo.Queue[coordinatedVote]
 	nextBatchAt time.Duration
 	inFlight    []*proposalBatch
+	certified   certifiedRecords
 }
 
 type coordinatedVote struct {
@@ -213,9 +215,26 @@ func (c *certifier) handleCertify(certify *wire.Certify) {
 		if state.Supports(proposal.Record, proposal.Round) {
 			supporterCount++
 		}
-		if state.HasVote && supporterCount >= c.members.Size.Quorum() && state.Confirm(proposal.Record) {
-			c.store.Put(proposal.Coin, state)
-			c.counters.Confirms++
+		switch {
+		case supporterCount < c.members.Size.Quorum():
+		case state.HasVote:
+			c.confirmRecord(proposal.Coin, &state, proposal.Record)
+		case state.Record.Generation < proposal.Record.Generation:
+			c.certified.add(proposal.Coin, proposal.Record)
 		}
+	}
+}
+
+// confirmLateVote confirms the new vote in state, that of coin id, if its certificate has already arrived.
+func (c *certifier) confirmLateVote(id coin.ID, state *replica.State) {
+	if record, exists := c.certified.take(id); exists && state.IsVoteFor(record) {
+		c.confirmRecord(id, state, record)
+	}
+}
+
+func (c *certifier) confirmRecord(id coin.ID, state *replica.State, record quorum.Record) {
+	if state.Confirm(record) {
+		c.store.Put(id, *state)
+		c.counters.Confirms++
 	}
 }

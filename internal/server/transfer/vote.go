@@ -55,6 +55,7 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 				if v.StoreVote(s, version.Coin, &state); version.Generation == 0 {
 					v.counters.MintVotes++
 				}
+				v.certifier.confirmLateVote(version.Coin, &state)
 			}
 			isCurrent := state.Record.Generation == version.Generation
 			isBehind = isBehind || isCurrent && (c.Request.Resolve || state.Round < ballot.Round)

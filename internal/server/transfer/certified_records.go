@@ -1,0 +1,33 @@
+package transfer
+
+import (
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// certifiedGenerationSize bounds each of the two maps of certifiedRecords.
+const certifiedGenerationSize = 1 << 16
+
+// certifiedRecords holds the latest records whose certificates arrived before their ballots, as they do behind a
+// queue in the socket. No coordinator proposes them again, so each late vote would otherwise need a query.
+// The zero value is empty.
+type certifiedRecords struct {
+	current, previous map[coin.ID]quorum.Record
+}
+
+func (r *certifiedRecords) add(id coin.ID, record quorum.Record) {
+	if r.current == nil || len(r.current) >= certifiedGenerationSize {
+		r.current, r.previous = map[coin.ID]quorum.Record{}, r.current
+	}
+	r.current[id] = record
+}
+
+// take removes and returns the record of id.
+func (r *certifiedRecords) take(id coin.ID) (record quorum.Record, exists bool) {
+	if record, exists = r.current[id]; !exists {
+		record, exists = r.previous[id]
+	}
+	delete(r.current, id)
+	delete(r.previous, id)
+	return record, exists
+}
