@@ -24,6 +24,9 @@ const (
 	// CoordinatorCount servers propose. Each waits BackupDelay longer than the one ranked before it.
 	CoordinatorCount = 3
 	BackupDelay      = 250 * time.Millisecond
+	// Each proposes a remaining vote again after repeatDelay, at most maxRepeatCount times, since its ballots may wait in other servers' queues.
+	repeatDelay    = CoordinatorCount * BackupDelay
+	maxRepeatCount = 4
 )
 
 // certifier confirms votes in batches. A coordinator proposes its own votes,
@@ -38,11 +41,19 @@ type certifier struct {
 	nextBatchAt time.Duration
 	inFlight    []*proposalBatch
 	certified   certifiedRecords
+	repeats     fifo.Queue[repeatedBatch]
 }
 
 type coordinatedVote struct {
 	id      coin.ID
 	votedAt time.Duration
+}
+
+// repeatedBatch holds the coins of a batch that was the repeatCount-th repetition.
+type repeatedBatch struct {
+	ids         []coin.ID
+	repeatCount int
+	dueAt       time.Duration
 }
 
 type proposalBatch struct {
@@ -77,6 +88,10 @@ func (c *certifier) tick(s *step.Step) {
 		}
 	}
 	c.rank = c.computeCoordinatorRank()
+	for c.repeats.Len() > 0 && s.Now >= c.repeats.At(0).dueAt {
+		due := c.repeats.Pop()
+		c.proposeVotes(s, due.ids, due.repeatCount+1)
+	}
 	if s.Now < c.nextBatchAt && c.votes.Len() < wire.MaxRequestCoins {
 		return
 	}
@@ -86,16 +101,17 @@ func (c *certifier) tick(s *step.Step) {
 		ids = append(ids, c.votes.Pop().id)
 	}
 	for batchIDs := range slices.Chunk(ids, wire.MaxRequestCoins) {
-		c.proposeVotes(s, batchIDs)
+		c.proposeVotes(s, batchIDs, 0)
 	}
 }
 
 // proposeVotes starts a batch for those of ids that still have a vote.
-func (c *certifier) proposeVotes(s *step.Step, ids []coin.ID) {
+func (c *certifier) proposeVotes(s *step.Step, ids []coin.ID, repeatCount int) {
 	slices.Sort(ids)
+	ids = slices.Compact(ids)
 	c.store.Prefetch(ids)
 	var proposals []quorum.Proposal
-	for _, id := range slices.Compact(ids) {
+	for _, id := range ids {
 		if state := c.store.Get(id); state.HasVote {
 			proposals = append(proposals, quorum.Proposal{Coin: id, Record: state.GetVotedRecord(), Round: state.Round})
 		}
@@ -105,7 +121,12 @@ func (c *certifier) proposeVotes(s *step.Step, ids []coin.ID) {
 	}
 	batch := &proposalBatch{request: wire.Propose{Exchange: c.members.NewExchange(), Proposals: proposals}, sentAt: s.Now}
 	batch.addEndorsement(c.members.Self, c.buildEndorsement(&batch.request))
-	c.inFlight, c.nextBatchAt = append(c.inFlight, batch), s.Now+ProposalInterval
+	if c.inFlight = append(c.inFlight, batch); repeatCount == 0 {
+		c.nextBatchAt = s.Now + ProposalInterval
+	}
+	if repeatCount < maxRepeatCount {
+		c.repeats.Push(repeatedBatch{ids, repeatCount, s.Now + repeatDelay})
+	}
 	c.replies.noteRequest(c.members.GetServingPeers(), s.Now)
 	s.Send(c.members.GetServingPeers(), &batch.request, step.SendAfterSync|step.SendUrgent)
 }

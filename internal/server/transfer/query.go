@@ -20,6 +20,10 @@ const (
 	maxEagerQueries = 4
 	// maxScheduledQueries is the most queries in flight that no wallet waits for.
 	maxScheduledQueries = 2
+	// In an overload, those queries take one coin for each overloadQuerySpacing. Every voter queries each waiting
+	// payment, which would otherwise take most of the fleet's time. The limit outlasts the last sign of one by overloadHoldTime.
+	overloadQuerySpacing = 2 * time.Millisecond
+	overloadHoldTime     = time.Second
 )
 
 // query collects all peers' reports on some coins and applies what they prove.
@@ -60,6 +64,8 @@ type resolver struct {
 	createdBlockCounts         [coin.MaxServers]int
 	// servingPeers is the set of serving peers at the last tick.
 	servingPeers quorum.Set
+	// Until overloadEndsAt, no scheduled query starts before nextScheduledAt.
+	overloadEndsAt, nextScheduledAt time.Duration
 }
 
 func (r *resolver) hasLiveQuorum() bool {
@@ -242,12 +248,13 @@ func (r *resolver) tick(s *step.Step) {
 		r.schedule.resetAt = s.Now
 	}
 	r.servingPeers = r.members.GetServingPeers()
-	for r.scheduledCount < maxScheduledQueries && r.hasLiveQuorum() {
+	for r.scheduledCount < maxScheduledQueries && r.hasLiveQuorum() && s.Now >= min(r.overloadEndsAt, r.nextScheduledAt) {
 		ids := r.antiEntropy.AppendMissedCoins(r.schedule.takeDueCoins(r.store, s.Now), s.Now)
 		if len(ids) == 0 {
 			return
 		}
 		r.scheduledCount++
+		r.nextScheduledAt = s.Now + time.Duration(len(ids))*overloadQuerySpacing
 		r.startQuery(s, &query{request: wire.Query{Coins: ids}, isScheduled: true})
 	}
 }

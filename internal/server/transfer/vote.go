@@ -43,7 +43,7 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 	resolvesVotes := c.Request.Resolve || c.Request.Op == wire.OpVote && v.findAnsweringPeers().Len()+1 < v.members.Size.FastQuorum()
 	// A query costs several ballots. In an overload, the coordinator's batches and the background queries decide the votes.
 	if c.Reply.Load.NeedsAdmission && c.Request.Op == wire.OpVote {
-		resolvesVotes, c.Request.Resolve = false, false
+		resolvesVotes, c.Request.Resolve, v.resolver.overloadEndsAt = false, false, s.Now+overloadHoldTime
 	}
 	var unresolved []coin.ID
 	for index, version := range c.Request.Coins {
@@ -56,6 +56,9 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 					v.counters.MintVotes++
 				}
 				v.certifier.confirmLateVote(version.Coin, &state)
+			} else if state.HasVote && c.Reply.Load.NeedsAdmission {
+				// The others may have refused this ballot until now.
+				v.certifier.proposeIfCoordinator(s, version.Coin)
 			}
 			isCurrent := state.Record.Generation == version.Generation
 			isBehind = isBehind || isCurrent && (c.Request.Resolve || state.Round < ballot.Round)
