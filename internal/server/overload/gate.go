@@ -15,6 +15,9 @@ const (
 	holdTime = 2 * time.Second
 	// A congested interval multiplies the rate by decrease. The n-th interval without congestion adds n times increase.
 	decrease, increase = 0.9, 0.03
+	// The rate stays above minPeakShare of the recent peak of served ballots, which each interval multiplies by peakDecay.
+	// A queue outlasts its cause by seconds, in which the decreases would otherwise take the rate to a fraction of the capacity.
+	minPeakShare, peakDecay = 0.6, 0.97
 	// minRate is the fewest payments that a gate admits in a second.
 	minRate = 20
 	// relayRate is the number of ballot requests a second from which their datagrams cost more than a relay's delay.
@@ -89,13 +92,13 @@ func (g *Gate) Update(sample Sample, now time.Duration) {
 
 func (g *Gate) endInterval(sample Sample, now time.Duration) {
 	if g.calmIntervalCount == 0 {
-		g.rate = max(g.rate*decrease, minRate)
+		g.rate = max(g.rate*decrease, min(g.rate, minPeakShare*g.peakRate/float64(sample.servingCount)), minRate)
 	} else if g.refusedAt > g.sampledAt {
 		g.rate *= 1 + increase*float64(g.calmIntervalCount)
 	}
 	g.calmIntervalCount++
 	g.ballotRate = float64(sample.BallotCount-g.previous.BallotCount) / (now - g.sampledAt).Seconds()
-	g.peakRate = max(g.ballotRate, decrease*g.peakRate)
+	g.peakRate = max(g.ballotRate, peakDecay*g.peakRate)
 	g.beforePrevious, g.previous, g.sampledAt = g.previous, sample, now
 }
 
