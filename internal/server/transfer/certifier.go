@@ -247,9 +247,10 @@ func (c *certifier) handleCertify(certify *wire.Certify) {
 }
 
 // confirmLateVote confirms the new vote in state, that of coin id, if its certificate has already arrived.
-func (c *certifier) confirmLateVote(id coin.ID, state *replica.State) {
+// The reply still shows the vote, since a record does not count toward the wallet's fast quorum.
+func (c *certifier) confirmLateVote(id coin.ID, state replica.State) {
 	if record, exists := c.certified.take(id); exists && state.IsVoteFor(record) {
-		c.confirmRecord(id, state, record)
+		c.confirmRecord(id, &state, record)
 	}
 }
 
