@@ -44,7 +44,7 @@ func (m *monitor) scheduleClaimCheck(checkCount int32) {
 		}
 		servers := e.Size.All()
 		if checkCount == 0 && caller.Serving.Len() > e.Size.Quorum() {
-			servers = caller.ChooseServers(caller.Serving, e.Size.Quorum()+1)
+			servers = caller.ChooseKeyedServers(e.Size.Quorum() + 1)
 		}
 		m.verifier.checkCoins(e.Ledger.ListSentIDs(), servers, caller.ChooseRelay(0), func() { m.scheduleClaimCheck(checkCount + 1) })
 	})

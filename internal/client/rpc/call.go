@@ -203,7 +203,8 @@ func (c *Caller) replaceKey(k *Call) {
 	}
 	if c.noteKeyMiss(k.Server, k.keyCoin); !k.original.isAnswered {
 		var key Key
-		if keyCount < maxKeyMisses {
+		// A server that lacks the oldest coin probably lacks all, and a payment does not wait to find out.
+		if keyCount < maxKeyMisses && k.Request.Op != wire.OpVote {
 			key = c.ChooseKey(k.Server)
 		}
 		k.replacement = &Call{Server: k.Server, Request: k.Request, original: k.original}

@@ -18,6 +18,24 @@ func (c *Caller) ChooseKeyCoin(server coin.ServerIndex) (coin.Version, bool) {
 	return c.Engine.Ledger.SelectKeyCoin(server, preferred, hasPreferred)
 }
 
+// FindKeyedServers returns the servers for which ChooseKeyCoin has a coin.
+func (c *Caller) FindKeyedServers() (servers quorum.Set) {
+	for server := range c.Engine.Size.All().Members() {
+		if _, hasKey := c.ChooseKeyCoin(server); hasKey {
+			servers = servers.With(server)
+		}
+	}
+	return servers
+}
+
+// ChooseKeyedServers returns up to count serving servers, without those that need their public key if enough others serve.
+func (c *Caller) ChooseKeyedServers(count int) quorum.Set {
+	if keyed := c.Serving & c.FindKeyedServers(); keyed.Len() >= count {
+		return c.ChooseServers(keyed, count)
+	}
+	return c.ChooseServers(c.Serving, count)
+}
+
 // noteKeyMiss records a hint that server could not open a frame under keyCoin.
 // Anyone can forge it, so it only costs a check of that coin.
 func (c *Caller) noteKeyMiss(server coin.ServerIndex, keyCoin coin.Version) {

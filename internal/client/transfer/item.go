@@ -50,9 +50,9 @@ func (item *transferItem) getSpentTree() *coin.Tree {
 	return item.spentTree
 }
 
-// buildBallot returns the ballot for server, with the token's path if the
-// server's last report shows that it may lack the AN.
-func (item *transferItem) buildBallot(server coin.ServerIndex) wire.Ballot {
+// buildBallot returns the ballot for server, with the token's path if the server may lack the AN.
+// Its last report decides that, or mayLackNumber before the first.
+func (item *transferItem) buildBallot(server coin.ServerIndex, mayLackNumber bool) wire.Ballot {
 	ballot := wire.Ballot{Round: item.findCurrentRound(), Number: item.numbers[server], Path: item.tree.Path(server), Memo: item.record.Tag.GetMemo()}
 	spent := item.intent.entry.Version
 	if spent.Generation == 0 {
@@ -60,7 +60,10 @@ func (item *transferItem) buildBallot(server coin.ServerIndex) wire.Ballot {
 		return ballot
 	}
 	ballot.Token = item.tokens[server]
-	if report := &item.Reports[server]; item.Answered.Has(server) && (!report.HasNumber || report.Record.Generation < spent.Generation) {
+	if report := &item.Reports[server]; item.Answered.Has(server) {
+		mayLackNumber = !report.HasNumber || report.Record.Generation < spent.Generation
+	}
+	if mayLackNumber {
 		ballot.TokenPath = new(item.getSpentTree().Path(server))
 	}
 	return ballot

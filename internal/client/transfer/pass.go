@@ -36,6 +36,8 @@ type pass struct {
 	isAdmitted bool
 	// includesSilent means that this final pass replaces the retransmission of ballots that were not admitted.
 	includesSilent bool
+	// wipedServers lack all of the wallet's key coins, and so probably the payer's ANs too.
+	wipedServers quorum.Set
 	// expectedLatency is that of the slowest server, by the replies before this pass.
 	expectedLatency time.Duration
 }
@@ -64,6 +66,9 @@ func (t *transfer) runPass() {
 	resolve := !t.isFinalPass && previous != nil && (previous.hasQuorum() || previous.assumesLoss)
 	p := &pass{Exchange: rpc.Exchange{Caller: m.rpc, OnEnd: t.endPass, MaxTimeout: MaxRetryInterval}, expectedLatency: m.rpc.GetTimeout(), isAdmitted: t.isAdmitted()}
 	p.includesSilent = t.isFinalPass && !previous.isAdmitted
+	if keyed := m.rpc.FindKeyedServers(); keyed != 0 {
+		p.wipedServers = m.engine.Size.All() &^ keyed
+	}
 	p.OnReply = func(k *rpc.Call, reply *wire.Reply) { t.handleReply(p, k, reply) }
 	// The second pass adds no load to the servers that were too slow for the first. Behind a queue it
 	// asks for no query either, since the coordinator's batch has probably confirmed the votes by now.

@@ -101,7 +101,7 @@ func (t *transfer) addRequests(p *pass, server coin.ServerIndex, resolve bool) {
 		if versions == nil {
 			versions, ballots = make([]coin.Version, 0, len(t.items)-index), make([]wire.Ballot, 0, len(t.items)-index)
 		}
-		ballot := item.buildBallot(server)
+		ballot := item.buildBallot(server, p.wipedServers.Has(server))
 		needsNoBallot = needsNoBallot && (item.Reports[server].Record == item.record || item.hasDelivered(server, t.manager.engine.Size))
 		if ballot.TokenPath != nil || ballot.MintSignature != nil {
 			requestSize = datagramLargeBallots

@@ -1,9 +1,6 @@
 package frontend
 
 import (
-	"slices"
-	"sync/atomic"
-
 	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server/repair"
@@ -24,32 +21,13 @@ const (
 // fixPipeline keeps fixes off the goroutines that read sockets. A bounded pool opens and verifies
 // them, and one goroutine checks and installs them, so a vote waits behind at most one holder of the writer lock.
 type fixPipeline struct {
-	verifiers, installer *workqueue.Queue
-	sealedBytes          atomic.Int64
+	verifiers requestQueue
+	installer *workqueue.Queue
 }
 
-// queueSealedFixes copies the frames of requests, and has the verifiers serve them.
+// queueSealedFixes has the verifiers serve requests.
 func (f *Frontend) queueSealedFixes(b *requestBatch, requests []route.Request) {
-	size := 0
-	for index := range requests {
-		size += len(requests[index].Frame)
-	}
-	if f.fixes.sealedBytes.Load() > maxSealedFixBytes {
-		b.counters.RateLimitedFrames += uint64(len(requests))
-		return
-	}
-	f.fixes.sealedBytes.Add(int64(size))
-	verifying := f.newRequestBatch()
-	verifying.copies, verifying.frames = append(verifying.copies[:0], requests...), slices.Grow(verifying.frames[:0], size)
-	for index, frames := 0, verifying.frames; index < len(requests); index++ {
-		frames = append(frames, requests[index].Frame...)
-		verifying.copies[index].Frame, frames = frames, frames[len(frames):]
-	}
-	f.fixes.verifiers.Push(func() {
-		f.serveSlices(verifying, verifying.copies)
-		f.finishRequestBatch(verifying)
-		f.fixes.sealedBytes.Add(-int64(size))
-	})
+	f.queueRequests(b, &f.fixes.verifiers, requests, f.serveSlices)
 }
 
 // runInstaller has the installer call decide, which uses the Target, and then install the fixes that it has added to b.decided.

@@ -67,10 +67,11 @@ type Config struct {
 type Frontend struct {
 	config Config
 	// others is the set of all peers.
-	others   quorum.Set
-	bindings channel.BindingCache
-	fixes    fixPipeline
-	flow     repairFlow
+	others         quorum.Set
+	bindings       channel.BindingCache
+	fixes          fixPipeline
+	flow           repairFlow
+	publicKeyQueue requestQueue
 
 	congestion overload.Detector
 	gate       overload.Gate
@@ -84,8 +85,12 @@ type Frontend struct {
 func New(config Config) *Frontend {
 	return &Frontend{
 		config: config, others: config.Size.All().Without(config.Self), publicKeyBudget: tokenBucket{tokens: PublicKeyBurst},
-		flow:  repairFlow{allowance: flowcontrol.NewAllowance()},
-		fixes: fixPipeline{verifiers: workqueue.New(config.StartWorker, max(runtime.GOMAXPROCS(0)/2, 1)), installer: workqueue.New(config.StartWorker, 1)},
+		flow: repairFlow{allowance: flowcontrol.NewAllowance()},
+		fixes: fixPipeline{
+			verifiers: requestQueue{workers: workqueue.New(config.StartWorker, max(runtime.GOMAXPROCS(0)/2, 1)), maxBytes: maxSealedFixBytes},
+			installer: workqueue.New(config.StartWorker, 1),
+		},
+		publicKeyQueue: requestQueue{workers: workqueue.New(config.StartWorker, 1), maxBytes: maxPublicKeyBytes},
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 	// publicKeyRate and PublicKeyBurst limit HPKE opens, at about 90 µs each, to less than half a core.
 	publicKeyRate  = 4000
 	PublicKeyBurst = 400
+	// maxPublicKeyBytes bounds the frames that wait for such an open.
+	maxPublicKeyBytes = 8 << 20
 	// sliceSize is how many requests are opened, served and sent together. Their cache misses overlap.
 	sliceSize = outbox.MaxNonceCount
 )
@@ -64,7 +66,7 @@ func (f *Frontend) newRequestBatch() *requestBatch {
 	return b
 }
 
-// finishRequestBatch serves the requests of b, then recycles it. Public-key requests go last, since each delays the rest.
+// finishRequestBatch serves the requests of b, then recycles it.
 func (f *Frontend) finishRequestBatch(b *requestBatch) {
 	b.inbound.Requests = slices.DeleteFunc(b.inbound.Requests, func(request route.Request) bool {
 		isFix := channel.IsTicketKeyed(request.Frame)
@@ -77,9 +79,8 @@ func (f *Frontend) finishRequestBatch(b *requestBatch) {
 	for fixes := range slices.Chunk(b.sealedFixes, fixesPerTask) {
 		f.queueSealedFixes(b, fixes)
 	}
-	for index := range b.publicKeyRequests {
-		f.servePublicKeyRequest(b, &b.publicKeyRequests[index])
-		f.sendOutput(b)
+	if len(b.publicKeyRequests) > 0 {
+		f.queuePublicKeyRequests(b)
 	}
 	if len(b.fixes) > 0 {
 		f.submitFixes(slices.Clone(b.fixes))
@@ -170,17 +171,27 @@ func (b *requestBatch) rejectUnknownKey(request *route.Request, header *channel.
 	b.sealer.AddFrame(&request.Route, channel.BuildUnknownKeyFrame(*header))
 }
 
+// queuePublicKeyRequests has a worker serve those of b that publicKeyRate allows.
+func (f *Frontend) queuePublicKeyRequests(b *requestBatch) {
+	f.mutex.Lock()
+	f.publicKeyBudget.refill(f.config.Network.Now(), publicKeyRate, PublicKeyBurst)
+	allowedCount := f.publicKeyBudget.take(len(b.publicKeyRequests))
+	f.mutex.Unlock()
+	if b.counters.RateLimitedFrames += uint64(len(b.publicKeyRequests) - allowedCount); allowedCount == 0 {
+		return
+	}
+	f.queueRequests(b, &f.publicKeyQueue, b.publicKeyRequests[:allowedCount], func(queued *requestBatch, requests []route.Request) {
+		queued.sealer.Expect(f.config.Random, len(requests))
+		for index := range requests {
+			f.servePublicKeyRequest(queued, &requests[index])
+			f.sendOutput(queued)
+		}
+	})
+}
+
 // servePublicKeyRequest serves a request under the public key, or the first under a channel.Binding.
 func (f *Frontend) servePublicKeyRequest(b *requestBatch, request *route.Request) {
 	b.view, b.now = f.config.Members.GetView(), f.config.Network.Now()
-	f.mutex.Lock()
-	f.publicKeyBudget.refill(b.now, publicKeyRate, PublicKeyBurst)
-	isAllowed := f.publicKeyBudget.take()
-	f.mutex.Unlock()
-	if !isAllowed {
-		b.counters.RateLimitedFrames++
-		return
-	}
 	header, _ := channel.ParseHeader(request.Frame)
 	if header.IsBound {
 		if session, plaintext, err := f.openKeyedRequest(b, request, &header); err == nil {

@@ -16,11 +16,9 @@ func (b *tokenBucket) refill(now time.Duration, ratePerSecond, limit float64) {
 	b.refilledAt = now
 }
 
-// take removes one token and reports whether there was one.
-func (b *tokenBucket) take() bool {
-	if b.tokens < 1 {
-		return false
-	}
-	b.tokens--
-	return true
+// take removes up to maxCount tokens and returns their number.
+func (b *tokenBucket) take(maxCount int) int {
+	count := min(int(b.tokens), maxCount)
+	b.tokens -= float64(count)
+	return count
 }
