@@ -41,6 +41,7 @@ type certifier struct {
 	nextBatchAt time.Duration
 	inFlight    []*proposalBatch
 	certified   certifiedRecords
+	lateVotes   fifo.Queue[quorum.Proposal]
 	repeats     fifo.Queue[repeatedBatch]
 }
 
@@ -82,6 +83,7 @@ func (c *certifier) computeCoordinatorRank() (rank int) {
 }
 
 func (c *certifier) tick(s *step.Step) {
+	c.confirmLateVotes()
 	for _, batch := range slices.Clone(c.inFlight) {
 		if c.isFinished(batch, s.Now) {
 			c.sendCertify(s, batch)
@@ -246,11 +248,20 @@ func (c *certifier) handleCertify(certify *wire.Certify) {
 	}
 }
 
-// confirmLateVote confirms the new vote in state, that of coin id, if its certificate has already arrived.
-// The reply still shows the vote, since a record does not count toward the wallet's fast quorum.
-func (c *certifier) confirmLateVote(id coin.ID, state replica.State) {
-	if record, exists := c.certified.take(id); exists && state.IsVoteFor(record) {
-		c.confirmRecord(id, &state, record)
+// noteVote has the next tick confirm the new vote on coin id, if its certificate has already arrived.
+// The reply thus shows the vote, since a record does not count toward the wallet's fast quorum.
+func (c *certifier) noteVote(id coin.ID) {
+	if record, exists := c.certified.take(id); exists {
+		c.lateVotes.Push(quorum.Proposal{Coin: id, Record: record})
+	}
+}
+
+func (c *certifier) confirmLateVotes() {
+	for c.lateVotes.Len() > 0 {
+		late := c.lateVotes.Pop()
+		if state := c.store.Get(late.Coin); state.IsVoteFor(late.Record) {
+			c.confirmRecord(late.Coin, &state, late.Record)
+		}
 	}
 }
 

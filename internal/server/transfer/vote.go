@@ -55,7 +55,7 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 				if v.StoreVote(s, version.Coin, &state); version.Generation == 0 {
 					v.counters.MintVotes++
 				}
-				v.certifier.confirmLateVote(version.Coin, state)
+				v.certifier.noteVote(version.Coin)
 			} else if state.HasVote && c.Reply.Load.NeedsAdmission {
 				// The others may have refused this ballot until now.
 				v.certifier.proposeIfCoordinator(s, version.Coin)
