@@ -4,12 +4,12 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/bench/control"
 	"example.com/lodestone/internal/verify/bench/record"
 	"example.com/lodestone/internal/verify/checker"
 	"example.com/lodestone/internal/wire"
@@ -26,7 +26,7 @@ const (
 // finalAudit is one call of AuditCoins.
 type finalAudit struct {
 	*Auditor
-	getLostServers func() checker.ServerSet
+	progress *control.Progress
 	// skippedServers is the checker.ServerSet that was found lost.
 	skippedServers atomic.Uint32
 	// failedAt holds the time.Duration at which each server last ignored every attempt.
@@ -34,9 +34,9 @@ type finalAudit struct {
 }
 
 // AuditCoins asks every server about every coin, and again about the failing ones until none has healed for timeout.
-// It leaves out a server once getLostServers returns it, and then returns false.
-func (a *Auditor) AuditCoins(ctx context.Context, timeout time.Duration, getLostServers func() checker.ServerSet) (isComplete bool) {
-	audit := &finalAudit{Auditor: a, getLostServers: getLostServers}
+// It leaves out a server once progress shows it as lost, and then returns false.
+func (a *Auditor) AuditCoins(ctx context.Context, timeout time.Duration, progress *control.Progress) (isComplete bool) {
+	audit := &finalAudit{Auditor: a, progress: progress}
 	members := a.recorder.Members
 	pending := make([]coin.ID, members.GetCoinCount())
 	for index := range pending {
@@ -61,19 +61,27 @@ func (a *finalAudit) auditOnce(ctx context.Context, ids []coin.ID) []coin.ID {
 		saved := a.recorder.Checker.GetCoin(uint32(id))
 		versions[saved.IsWritten] = append(versions[saved.IsWritten], coin.Version{Coin: id, Generation: coin.Generation(saved.Generation)})
 	}
-	var group errgroup.Group
-	window := max(auditWindow/a.recorder.Plan.ShardCount, 1)
-	batchSize := min(window, wire.MaxRequestCoins)
-	group.SetLimit(min(window/batchSize, 2*runtime.GOMAXPROCS(0)))
+	var group sync.WaitGroup
+	maxBatchCount := 2 * runtime.GOMAXPROCS(0)
+	finished := make(chan struct{}, maxBatchCount)
+	batchCount, remainingCount := 0, len(ids)
 	for isWritten, listed := range versions {
-		for batch := range slices.Chunk(listed, batchSize) {
-			group.Go(func() error {
+		for len(listed) > 0 {
+			window := max(int(a.progress.ScaleWindow(auditWindow/float64(a.recorder.Plan.ShardCount))), 1)
+			batchSize := min(window, wire.MaxRequestCoins)
+			for ; batchCount >= min(window/batchSize, maxBatchCount); batchCount-- {
+				<-finished
+			}
+			a.progress.SetRemainingCount(remainingCount)
+			batch := listed[:min(batchSize, len(listed))]
+			listed, batchCount, remainingCount = listed[len(batch):], batchCount+1, remainingCount-len(batch)
+			group.Go(func() {
 				a.auditBatch(ctx, batch, isWritten)
-				return nil
+				finished <- struct{}{}
 			})
 		}
 	}
-	_ = group.Wait() // No task returns an error.
+	group.Wait()
 	return slices.DeleteFunc(ids, func(id coin.ID) bool {
 		isHealed := a.recorder.Checker.GetCoin(uint32(id)).IsHealed
 		if isHealed {
@@ -133,7 +141,7 @@ func (a *Auditor) deriveSecrets(versions []coin.Version) (roots []checker.Tag, p
 
 // isSkipped reports whether server is or was lost, and tells the rules the first time.
 func (a *finalAudit) isSkipped(server coin.ServerIndex) bool {
-	if bit := uint32(1) << server; uint32(a.getLostServers())&bit != 0 && a.skippedServers.Or(bit)&bit == 0 {
+	if bit := uint32(1) << server; uint32(a.progress.GetLostServers())&bit != 0 && a.skippedServers.Or(bit)&bit == 0 {
 		a.recorder.Observe(checker.Event{Type: "lost_server", Server: int(server)}, nil)
 	}
 	return a.skippedServers.Load()>>server&1 != 0

@@ -56,8 +56,7 @@ type coordinator struct {
 	ctx    context.Context
 	fail   context.CancelCauseFunc
 	tasks  chan func()
-	// lostServers is the checker.ServerSet of the failed server roles.
-	lostServers atomic.Uint32
+	status atomic.Pointer[Status]
 
 	members    map[Role]*member
 	phases     []Phase
@@ -78,6 +77,7 @@ func Coordinate(ctx context.Context, listener net.Listener, plan *Plan, logger *
 	for _, role := range plan.GetRoles() {
 		c.members[role] = &member{}
 	}
+	c.publishStatus(plan.GetRoles())
 	var sessions sync.WaitGroup
 	sessions.Go(func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
@@ -126,13 +126,14 @@ func (c *coordinator) awaitRoles() error {
 		if len(missing) == 0 {
 			return nil
 		}
+		c.publishStatus(missing)
 		select {
 		case task := <-c.tasks:
 			task()
 		case <-silence.C:
 			c.dropSilentRoles()
 		case <-progress.C:
-			c.logger.Printf("phase %s: waiting for %d roles, such as %v", c.phases[c.phaseIndex].Name, len(missing), missing[:min(len(missing), 3)])
+			c.logger.Printf("phase %s: waiting for %d roles, %s", c.phases[c.phaseIndex].Name, len(missing), describeSlowestRoles(missing, c.getRemainingCount))
 		case <-c.ctx.Done():
 		}
 	}
@@ -176,14 +177,6 @@ func (c *coordinator) dropSilentRoles() {
 	}
 }
 
-func (c *coordinator) setMember(role Role, m member) {
-	if *c.members[role] = m; role.Kind == KindServer && m.hasFailed {
-		c.lostServers.Or(1 << role.Index)
-	} else if role.Kind == KindServer {
-		c.lostServers.And(^(1 << role.Index))
-	}
-}
-
 // dropRole ends the session of role and leaves it out of the barriers.
 func (c *coordinator) dropRole(role Role, reason string) {
 	if c.plan.RoleTimeout == 0 {
@@ -193,7 +186,7 @@ func (c *coordinator) dropRole(role Role, reason string) {
 	if s := c.members[role].session; s != nil {
 		s.cancel(errors.New("the run continues without this process: " + reason))
 	}
-	c.setMember(role, member{hasFailed: true})
+	*c.members[role] = member{hasFailed: true}
 	c.failures = append(c.failures, RoleFailure{Role: role.String(), Phase: c.phases[c.phaseIndex].Name, Reason: reason})
 	c.logger.Printf("continuing without %s: %s", role, reason)
 	if len(c.listRoles(func(other Role, _ *member) bool { return other.Kind == role.Kind })) == 0 {
@@ -222,7 +215,7 @@ func (c *coordinator) admitRole(role Role, s *session) (Assignment, error) {
 			c.logger.Printf("%s is replaced", role)
 		}
 	}
-	c.setMember(role, member{session: s})
+	*m = member{session: s}
 	c.lastJoinAt = time.Now()
 	return Assignment{*c.plan, c.phaseIndex, c.loadStart}, nil
 }

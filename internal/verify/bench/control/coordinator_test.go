@@ -17,19 +17,20 @@ import (
 )
 
 // hookWorker is a Worker that only calls its hook.
-type hookWorker func(ctx context.Context, phase PhaseName) error
+type hookWorker func(ctx context.Context, phase Phase) error
 
 func (hook hookWorker) RunPhase(ctx context.Context, phase Phase, _ time.Time) (*Result, error) {
-	return &Result{}, hook(ctx, phase.Name)
+	return &Result{}, hook(ctx, phase)
 }
 
 func (hookWorker) Close() {}
 
-// testRun has the server roles 0 and 1, and two wallet shards.
+// testRun has the server roles 0 and 1, and shardCount wallet shards.
 type testRun struct {
-	t        *testing.T
-	listener net.Listener
-	roles    sync.WaitGroup
+	t          *testing.T
+	listener   net.Listener
+	roles      sync.WaitGroup
+	shardCount int
 }
 
 func newTestRun(t *testing.T) *testRun {
@@ -37,13 +38,13 @@ func newTestRun(t *testing.T) *testRun {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &testRun{t: t, listener: listener}
+	return &testRun{t: t, listener: listener, shardCount: 2}
 }
 
 // startRole runs role in the background, and expects it to end with an error that contains expectedError, or "<nil>".
 func (r *testRun) startRole(role Role, expectedError string, hook hookWorker) {
 	if hook == nil {
-		hook = func(context.Context, PhaseName) error { return nil }
+		hook = func(context.Context, Phase) error { return nil }
 	}
 	r.roles.Go(func() {
 		err := RunRole(r.t.Context(), r.listener.Addr().String(), role, func(context.Context, *Plan, func(error)) (Worker, error) { return hook, nil })
@@ -54,7 +55,7 @@ func (r *testRun) startRole(role Role, expectedError string, hook hookWorker) {
 }
 
 func (r *testRun) coordinate(roleTimeout time.Duration) (last Repetition, err error) {
-	plan := &Plan{ShardCount: 2, RepeatCount: 1, RoleTimeout: roleTimeout}
+	plan := &Plan{ShardCount: r.shardCount, RepeatCount: 1, RoleTimeout: roleTimeout}
 	for index := 2; index < fleet.ServerCount; index++ {
 		plan.PlainServers = append(plan.PlainServers, index)
 	}
@@ -66,14 +67,15 @@ func (r *testRun) coordinate(roleTimeout time.Duration) (last Repetition, err er
 	return last, err
 }
 
-func failInLoad(_ context.Context, phase PhaseName) error {
-	if phase == PhaseLoad {
+func failInLoad(_ context.Context, phase Phase) error {
+	if phase.Name == PhaseLoad {
 		return errors.New("disk is full")
 	}
 	return nil
 }
 
 func TestRunContinuesWithoutAShardThatFailsOrNeverJoins(t *testing.T) {
+	t.Parallel()
 	for expected, hook := range map[RoleFailure]hookWorker{
 		{"wallets-1", PhaseLoad, "phase load: disk is full", false}: failInLoad,
 		{"wallets-1", PhaseSeed, "silent for 6s", false}:            nil,
@@ -111,10 +113,10 @@ func TestServerRoleIsReplacedWhileItStillRuns(t *testing.T) {
 	r.startRole(Role{KindServer, 0}, "<nil>", nil)
 	r.startRole(Role{KindServer, 1}, "taken over", nil)
 	r.startRole(Role{KindWallets, 0}, "<nil>", nil)
-	r.startRole(Role{KindWallets, 1}, "<nil>", func(_ context.Context, phase PhaseName) error {
-		if phase == PhaseLoad {
-			r.startRole(Role{KindServer, 1}, "<nil>", func(_ context.Context, phase PhaseName) error {
-				if phases = append(phases, phase); phase == PhaseReplace {
+	r.startRole(Role{KindWallets, 1}, "<nil>", func(_ context.Context, phase Phase) error {
+		if phase.Name == PhaseLoad {
+			r.startRole(Role{KindServer, 1}, "<nil>", func(_ context.Context, phase Phase) error {
+				if phases = append(phases, phase.Name); phase.Name == PhaseReplace {
 					close(hasJoined)
 				}
 				return nil

@@ -7,7 +7,8 @@
 //   - seed, serve: Each data directory gets every coin at generation 1. The servers start through normal recovery. The
 //     wallets open, and subscribe over up to 25 s.
 //   - snapshot, prelude: History that the timed load is too short for is made by real payments of the same mix, as
-//     fast as the fleet takes them.
+//     fast as the fleet takes them. Their votes share datagrams. A shard reduces its part of --prelude-window while
+//     its payments are slow, and takes over the parts of the shards that have finished.
 //   - ready: Waits until the wallets are subscribed, every coin has reached all servers, and 10 s have passed since
 //     the prelude.
 //   - load: The timed payments and the faults.

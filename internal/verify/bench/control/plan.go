@@ -7,7 +7,6 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/verify/bench/workload"
-	"example.com/lodestone/internal/verify/checker"
 )
 
 // Plan is the configuration that all roles of a run share.
@@ -28,7 +27,7 @@ type Plan struct {
 	IsRestoreWarm bool
 	// SkipAudit omits PhaseAudit, so that the run cannot pass.
 	SkipAudit bool
-	// PreludeWindow is the number of prelude payments in progress, over all shards.
+	// PreludeWindow is the highest number of prelude payments in progress, over all shards.
 	PreludeWindow int
 	// HealTimeout bounds each wait of the final checks.
 	HealTimeout time.Duration
@@ -115,8 +114,8 @@ type Phase struct {
 	Repetition int
 	// Segment belongs to PhaseSnapshot and PhasePrelude.
 	Segment workload.PreludeSegment
-	// GetLostServers returns the servers whose roles have failed and are not replaced, as of the last ping.
-	GetLostServers func() checker.ServerSet
+	// Progress is set while a role runs the phase.
+	Progress *Progress
 }
 
 // PhaseName is the type of a Phase.

@@ -7,10 +7,7 @@ import (
 	"math"
 	"net"
 	"net/rpc"
-	"sync/atomic"
 	"time"
-
-	"example.com/lodestone/internal/verify/checker"
 )
 
 const (
@@ -54,15 +51,15 @@ func RunRole(ctx context.Context, address string, role Role, newWorker func(ctx 
 	if err := call(ctx, client, "Join", role, &assignment); err != nil {
 		return err
 	}
-	var lostServers atomic.Uint32
+	var progress Progress
 	go func() {
 		for SleepUntil(ctx, time.Now().Add(pingInterval)) == nil {
 			silence := time.AfterFunc(silenceTimeout, func() { fail(fmt.Errorf("the coordinator was silent for %v", silenceTimeout)) })
-			var lost uint32
-			if err := call(ctx, client, "Ping", 0, &lost); err != nil {
+			var status Status
+			if err := call(ctx, client, "Ping", progress.remainingCount.Load(), &status); err != nil {
 				fail(err)
 			} else {
-				lostServers.Store(lost)
+				progress.status.Store(&status)
 			}
 			silence.Stop()
 		}
@@ -70,7 +67,7 @@ func RunRole(ctx context.Context, address string, role Role, newWorker func(ctx 
 	worker, err := newWorker(ctx, &assignment.Plan, fail)
 	if err == nil {
 		defer worker.Close()
-		err = runPhases(ctx, client, role, &assignment, worker, func() checker.ServerSet { return checker.ServerSet(lostServers.Load()) })
+		err = runPhases(ctx, client, role, &assignment, worker, &progress)
 	}
 	if err != nil {
 		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
@@ -80,7 +77,7 @@ func RunRole(ctx context.Context, address string, role Role, newWorker func(ctx 
 	return err
 }
 
-func runPhases(ctx context.Context, client *rpc.Client, role Role, assignment *Assignment, worker Worker, getLostServers func() checker.ServerSet) error {
+func runPhases(ctx context.Context, client *rpc.Client, role Role, assignment *Assignment, worker Worker, progress *Progress) error {
 	origin, err := estimateOrigin(ctx, client)
 	start, phases := origin.Add(assignment.LoadStart), assignment.Plan.GetPhases()[assignment.PhaseIndex:]
 	if err == nil && phases[0].Repetition > 0 {
@@ -90,9 +87,10 @@ func runPhases(ctx context.Context, client *rpc.Client, role Role, assignment *A
 		return err
 	}
 	var stealShare float64
-	for _, phase := range phases {
+	for offset, phase := range phases {
 		ticks := ReadCoreTicks()
-		phase.GetLostServers = getLostServers
+		phase.Progress = progress
+		progress.beginPhase(assignment.PhaseIndex + offset)
 		result, err := worker.RunPhase(ctx, phase, start)
 		if err == nil && phase.Name == PhaseReady {
 			origin, err = estimateOrigin(ctx, client)

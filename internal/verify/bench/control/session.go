@@ -29,9 +29,10 @@ type Arrival struct{ Result *Result }
 type session struct {
 	coordinator *coordinator
 	// ctx ends when the run does, or when it continues without this session.
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	heardAt atomic.Pointer[time.Time]
+	ctx            context.Context
+	cancel         context.CancelCauseFunc
+	heardAt        atomic.Pointer[time.Time]
+	remainingCount atomic.Int64
 	// role belongs to the coordinator's goroutine.
 	role Role
 }
@@ -99,10 +100,11 @@ func (s *session) GetTime(_ int, now *time.Duration) error {
 	return nil
 }
 
-// Ping shows that the role is alive, and returns the checker.ServerSet of the lost servers.
-func (s *session) Ping(_ int, lostServers *uint32) error {
+// Ping shows that the role is alive, and returns the Status of the run. remainingCount is that of the role's Progress.
+func (s *session) Ping(remainingCount int64, status *Status) error {
 	s.heardAt.Store(new(time.Now()))
-	*lostServers = s.coordinator.lostServers.Load()
+	s.remainingCount.Store(remainingCount)
+	*status = *s.coordinator.status.Load()
 	if cause := context.Cause(s.ctx); !errors.Is(cause, errFinished) {
 		return cause
 	}

@@ -5,8 +5,8 @@ import (
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/bench/control"
 	"example.com/lodestone/internal/verify/bench/record"
-	"example.com/lodestone/internal/verify/checker"
 )
 
 // waitUntilHealed lets payments, rivals and repairs finish, first with the
@@ -40,9 +40,9 @@ func (s *shard) waitForRepairs(ctx context.Context, when string) error {
 	return err
 }
 
-func (s *shard) runAudit(ctx context.Context, getLostServers func() checker.ServerSet) error {
+func (s *shard) runAudit(ctx context.Context, progress *control.Progress) error {
 	s.measurement.Load().stopSampling()
-	isComplete := s.auditor.AuditCoins(ctx, s.plan.HealTimeout, getLostServers)
+	isComplete := s.auditor.AuditCoins(ctx, s.plan.HealTimeout, progress)
 	s.forEachWallet(func(_ int, w *wallet) {
 		var versions []coin.Version
 		e := w.newEvent("holdings", 0)

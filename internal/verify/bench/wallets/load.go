@@ -3,7 +3,6 @@ package wallets
 import (
 	"context"
 	"fmt"
-	"math"
 	"path/filepath"
 	"slices"
 	"time"
@@ -22,9 +21,6 @@ const (
 	maxStartDuration = 25 * time.Second
 	// settleDuration lets the prelude's payers see their coins claimed, which they do at the prelude's rate.
 	settleDuration = 10 * time.Second
-	// preludeStagger is the time between the first prelude payments of two shards.
-	preludeStagger  = 20 * time.Millisecond
-	maxSlotIdleTime = 10 * time.Second
 	// timerResolution is how late a Go timer may fire in an idle process.
 	timerResolution = 1500 * time.Microsecond
 )
@@ -57,49 +53,6 @@ func (s *shard) openWallets(ctx context.Context) (err error) {
 	return nil
 }
 
-// runPrelude makes the shard's share of changes as fast as the fleet takes them.
-func (s *shard) runPrelude(ctx context.Context, changes int) error {
-	windowShare := float64(s.plan.PreludeWindow) * s.members.RateShare
-	window := min(int(math.Ceil(windowShare)), max(len(s.wallets)/4, 1))
-	// A slot stays empty for this multiple of its payment's duration, which offsets the rounding of window.
-	idleFactor := float64(window)/windowShare - 1
-	slots := make(chan struct{}, window)
-	if err := control.SleepUntil(ctx, time.Now().Add(time.Duration(min(s.Index, changes))*preludeStagger)); err != nil {
-		return err
-	}
-	stall := time.NewTimer(s.plan.HealTimeout)
-	defer stall.Stop()
-	for remaining := int(math.Round(float64(changes) * s.members.RateShare)); remaining > 0; {
-		select {
-		case slots <- struct{}{}:
-		case <-stall.C:
-			return fmt.Errorf("no payment could start for %v, with %d changes to go", s.plan.HealTimeout, remaining)
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		p := s.ledger.drawPayment()
-		if p == nil {
-			<-slots
-			time.Sleep(time.Millisecond)
-			continue
-		}
-		stall.Reset(s.plan.HealTimeout)
-		remaining -= len(p.coins)
-		startedAt := time.Now()
-		p.finish = func() {
-			time.AfterFunc(min(time.Duration(idleFactor*float64(time.Since(startedAt))), maxSlotIdleTime), func() { <-slots })
-		}
-		s.startPayment(p)
-	}
-	if count, err := waitUntilZero(ctx, s.plan.HealTimeout, func() int { return len(slots) }); err != nil {
-		return err
-	} else if count > 0 {
-		return fmt.Errorf("%d payments have no outcome after %v", count, s.plan.HealTimeout)
-	}
-	s.preludeEnd = time.Now()
-	return nil
-}
-
 // prepareLoad waits until the wallets are subscribed and their coins have reached all servers.
 func (s *shard) prepareLoad(ctx context.Context) error {
 	if count, err := waitUntilZero(ctx, s.plan.HealTimeout, s.countUnsubscribed); err != nil {
@@ -110,11 +63,11 @@ func (s *shard) prepareLoad(ctx context.Context) error {
 	if err := s.waitForRepairs(ctx, "before the load"); err != nil {
 		return err
 	}
+	prepareHeap()
 	if err := control.SleepUntil(ctx, s.preludeEnd.Add(settleDuration)); err != nil {
 		return err
 	}
 	s.tracker.TakeFractures()
-	prepareHeap()
 	return nil
 }
 

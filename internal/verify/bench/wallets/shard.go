@@ -45,6 +45,7 @@ type shard struct {
 	members            workload.Shard
 	fleet              *client.Fleet
 	origin, preludeEnd time.Time
+	isInPrelude        atomic.Bool
 
 	// follower learns new keys. The network keeps the first addresses.
 	follower *walletnet.Follower
@@ -135,7 +136,7 @@ func (s *shard) runPhase(ctx context.Context, phase control.Phase, start time.Ti
 	case control.PhaseSnapshot:
 		s.snapshots[phase.Segment.FaultIndex] = s.tracker.BeginSnapshot()
 	case control.PhasePrelude:
-		return nil, s.runPrelude(ctx, phase.Segment.Changes)
+		return nil, s.runPrelude(ctx, phase.Segment.Changes, phase.Progress)
 	case control.PhaseReady:
 		return nil, s.prepareLoad(ctx)
 	case control.PhaseLoad:
@@ -143,7 +144,7 @@ func (s *shard) runPhase(ctx context.Context, phase control.Phase, start time.Ti
 	case control.PhaseHeal:
 		return nil, s.waitUntilHealed(ctx)
 	case control.PhaseAudit:
-		return nil, s.runAudit(ctx, phase.GetLostServers)
+		return nil, s.runAudit(ctx, phase.Progress)
 	case control.PhaseReport:
 		return s.buildResult(), s.recorder.Flush(phase.Repetition == s.plan.RepeatCount)
 	default:

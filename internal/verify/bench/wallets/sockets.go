@@ -19,7 +19,10 @@ const queuedEnvelopesPerWallet = 4
 type sockets struct {
 	// background carries all but the votes. A relay honors a grant only from the address of its subscription.
 	payments, background *transport.Client
-	replies, notices     chan queuedEnvelope
+	// prelude carries the votes while isInPrelude is set, in shared datagrams.
+	prelude          *transport.Client
+	isInPrelude      *atomic.Bool
+	replies, notices chan queuedEnvelope
 	// maxLag is a time.Duration.
 	maxLag atomic.Int64
 }
@@ -32,8 +35,11 @@ type queuedEnvelope struct {
 // openSockets returns sockets that call receive with each envelope, from several goroutines.
 func openSockets(s *shard, addresses []string, receive func(wire.Envelope)) (opened *sockets, err error) {
 	capacity := max(queuedEnvelopesPerWallet*len(s.wallets), taskQueueSize)
-	opened = &sockets{replies: make(chan queuedEnvelope, capacity), notices: make(chan queuedEnvelope, capacity)}
+	opened = &sockets{isInPrelude: &s.isInPrelude, replies: make(chan queuedEnvelope, capacity), notices: make(chan queuedEnvelope, capacity)}
 	if opened.payments, err = transport.NewClient(addresses, transport.ClientOptions{SocketCount: getCoreCount(), KeepsPorts: true}, receive); err != nil {
+		return nil, err
+	}
+	if opened.prelude, err = transport.NewClient(addresses, transport.ClientOptions{SocketCount: max(getCoreCount()/2, 1), MergePackets: true, KeepsPorts: true}, receive); err != nil {
 		return nil, err
 	}
 	// One core stays free for payments.
@@ -56,9 +62,12 @@ func openSockets(s *shard, addresses []string, receive func(wire.Envelope)) (ope
 }
 
 func (s *sockets) send(r request) {
-	if r.isPayment {
+	switch {
+	case r.isPayment && s.isInPrelude.Load():
+		s.prelude.Send(r.server, r.packet, r.useStream)
+	case r.isPayment:
 		s.payments.Send(r.server, r.packet, r.useStream)
-	} else {
+	default:
 		s.background.Send(r.server, r.packet, r.useStream)
 	}
 }
@@ -83,7 +92,7 @@ func (s *sockets) deliverEnvelopes(ctx context.Context, receive func(wire.Envelo
 
 func (s *sockets) takeMaxLag() time.Duration { return time.Duration(s.maxLag.Swap(0)) }
 
-func (s *sockets) close() { _, _ = s.payments.Close(), s.background.Close() }
+func (s *sockets) close() { _, _, _ = s.payments.Close(), s.prelude.Close(), s.background.Close() }
 
 // getStats returns the total counts of datagrams and of received stream messages.
 func (s *sockets) getStats() (total transport.Stats) {
