@@ -65,6 +65,8 @@ type subscriber struct {
 	pollAt    time.Duration
 	// lateReplyDelay is how long a reply took that arrived after its poll was superseded. It shows a queue, which retries would only lengthen.
 	lateReplyDelay time.Duration
+	// disruptedAt is when a poll last timed out or a restarted server asked for one. Earlier polls may not have been stored.
+	disruptedAt time.Duration
 	// reportedPending is what the servers take the wallet to await.
 	reportedPending quorum.Set
 	// grantTimeoutCount counts the polls since the last grant.
@@ -187,7 +189,7 @@ func (s *subscriber) supersedePoll(sub *subscription) {
 		s.rpc.CloseCall(sub.superseded[index])
 		sub.superseded = slices.Delete(sub.superseded, index, index+1)
 	}
-	for len(sub.superseded) > 1 && sub.superseded[1].IsReleased() && s.rpc.Engine.Now()-sub.superseded[1].SentAt > wire.MaxJournalLag {
+	for len(sub.superseded) > 1 && sub.superseded[1].IsReleased() && s.rpc.Engine.Now()-max(sub.superseded[1].SentAt, s.disruptedAt) > wire.MaxJournalLag {
 		closePoll(0)
 	}
 	// During an outage, only the oldest poll has reached a server.
@@ -212,7 +214,7 @@ func (s *subscriber) transmitPoll(sub *subscription) {
 			s.transmitPoll(sub)
 			return
 		}
-		s.rpc.Serving = s.rpc.Serving.Without(sub.server)
+		s.rpc.Serving, s.disruptedAt = s.rpc.Serving.Without(sub.server), s.rpc.Engine.Now()
 		s.poll(false)
 	})
 }
@@ -280,6 +282,7 @@ func (s *subscriber) noteHealingServers(recoveries []wire.Recovery) {
 
 // handlePollRequest polls for a restarted server, unless the wallet's other server has just caused that.
 func (s *subscriber) handlePollRequest(server coin.ServerIndex, notice *wire.Notice) {
+	s.disruptedAt = s.rpc.Engine.Now()
 	for _, grant := range notice.Grants {
 		s.rpc.DeclineGrant(grant.ID, server)
 	}

@@ -171,3 +171,20 @@ func TestRacesSettlesWithinTheTarget(t *testing.T) {
 	}
 	checkSettleTime(t, load)
 }
+
+// The second reboot loses the subscriptions that the wallets made after the first, before the journals have them.
+func TestWipeAfterTwoRebootsOfAllServersSettlesWithinTheTarget(t *testing.T) {
+	t.Parallel()
+	load := workload.Generate(1)
+	load.Duration, load.Network = 7, workload.Network{RoundTrip: 4}
+	var servers []int
+	for server := range int(fleetSize) {
+		servers = append(servers, server)
+	}
+	load.Faults = []workload.Fault{
+		{At: 3, Kind: workload.Reboot, Servers: servers, Duration: 4},
+		{At: 7.2, Kind: workload.Reboot, Servers: servers, Duration: 4},
+		{At: 17.2, Kind: workload.Wipe, Servers: []int{7}},
+	}
+	checkSettleTime(t, load)
+}
