@@ -46,6 +46,8 @@ type fakeFleet struct {
 
 	// editReply, which may be nil, may change a reply, and drops it by returning false.
 	editReply func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool
+	// wipedServers know no key coin.
+	wipedServers quorum.Set
 	// syncDelay is how long Append takes.
 	syncDelay time.Duration
 	// queueDelay is added to the round trip.
@@ -100,6 +102,11 @@ func (f *fakeFleet) Send(_ coin.ServerIndex, packet []byte, _ bool) {
 	for envelope := range wire.ParseEnvelopes(packet) {
 		header, isRequest := channel.ParseHeader(envelope.Frame)
 		if !isRequest {
+			continue
+		}
+		if header.Kind == channel.KindKeyed && f.wipedServers.Has(envelope.Server) {
+			envelope.Frame = channel.BuildUnknownKeyFrame(header)
+			f.AfterFunc(fakeRoundTrip, func() { f.client.HandleEnvelope(envelope) })
 			continue
 		}
 		number := f.client.engine.Config.Seed.DeriveNumber(coin.Version{Coin: header.KeyCoin, Generation: 1}, envelope.Server)

@@ -52,3 +52,43 @@ func TestRecoveredServerIsNotACoordinator(t *testing.T) {
 	}
 	f.requireBatchConfirmation(quorum.Set(0).With(0), 3, 2*transfer.ProposalInterval)
 }
+
+func TestLateBallotsAreConfirmedWithoutTheirServersQueries(t *testing.T) {
+	// With 6 late servers the certificate precedes their ballots. With 20 every first proposal lacks a quorum.
+	for _, lateCount := range []int{6, 20} {
+		f := newRepairFleet(t, 1)
+		late := f.size.All().Select(lateCount, coin.MaxServers-lateCount)
+		for _, voters := range []quorum.Set{f.size.All() &^ late, late} {
+			for server := range voters.Members() {
+				f.castVote(server, 0)
+			}
+			duration := 650 * time.Millisecond
+			if voters == late {
+				duration = 250 * time.Millisecond
+			}
+			f.runSteps(int(duration / TickInterval))
+		}
+		for _, host := range f.hosts {
+			if counters := host.node.GetStatus().Counters; counters.Confirms != 1 || counters.Queries != 0 {
+				t.Errorf("with %d late servers, server %d confirmed %d votes with %d queries, expected 1 with none", lateCount, host.self, counters.Confirms, counters.Queries)
+			}
+		}
+	}
+}
+
+func TestBallotWaitsForAQueryOnlyIfAQuorumOutpacesTheOtherPeers(t *testing.T) {
+	for runningCount, expected := range map[int]uint64{1: 0, 14: 1} {
+		f := newRepairFleet(t, 3)
+		f.castVote(0, 0)
+		for deadline := f.now + 400*time.Millisecond; f.now < deadline; f.now += TickInterval {
+			for server := range f.size.All().Select(runningCount, 0).Members() {
+				f.runMember(server)
+			}
+		}
+		f.queueBallots(coin.Version{Coin: 1, Generation: 1}, 2)
+		f.runServer(0, f.requests[0])
+		if counters := f.hosts[0].node.GetStatus().Counters; counters.Votes != 2 || counters.Queries != expected {
+			t.Errorf("with %d prompt servers, %d votes took %d queries, expected 2 and %d", runningCount, counters.Votes, counters.Queries, expected)
+		}
+	}
+}

@@ -67,3 +67,14 @@ func TestGateAdmitsItsShareUntilTheRefusalsEnd(t *testing.T) {
 		t.Errorf("the limit does not end %v after the last refusal", holdTime)
 	}
 }
+
+func TestLongCongestionKeepsAShareOfTheServedRate(t *testing.T) {
+	const servedRate = 10000
+	var g Gate
+	for now := interval; now < 20*time.Second; now += interval {
+		g.Update(Sample{BallotCount: uint64(servedRate * now.Seconds()), servingCount: 25, congestedCount: 25}, now)
+	}
+	if rate := 25 * g.rate; rate < servedRate/2 || rate > decrease*servedRate {
+		t.Errorf("the gates admit %.0f payments a second, expected 50 to 90%% of %d", rate, servedRate)
+	}
+}
