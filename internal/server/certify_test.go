@@ -53,14 +53,23 @@ func TestRecoveredServerIsNotACoordinator(t *testing.T) {
 	f.requireBatchConfirmation(quorum.Set(0).With(0), 3, 2*transfer.ProposalInterval)
 }
 
-func TestLateBallotsAreConfirmedWithoutTheirServersQueries(t *testing.T) {
+// newFleetWithQueuedBallots returns a fleet of 3 coins whose requests hold a payment of coin 1.
+func newFleetWithQueuedBallots(t *testing.T) *repairFleet {
+	t.Helper()
+	f := newRepairFleet(t, 3)
+	(&walletFleet{repairFleet: f}).setTargetNumber(1, true)
+	f.queueBallots(coin.Version{Coin: 1, Generation: 1}, repairKeyCoin)
+	return f
+}
+
+func TestLateBallotsAreConfirmedWithoutQueries(t *testing.T) {
 	// With 6 late servers the certificate precedes their ballots. With 20 every first proposal lacks a quorum.
 	for _, lateCount := range []int{6, 20} {
-		f := newRepairFleet(t, 1)
+		f := newFleetWithQueuedBallots(t)
 		late := f.size.All().Select(lateCount, coin.MaxServers-lateCount)
 		for _, voters := range []quorum.Set{f.size.All() &^ late, late} {
 			for server := range voters.Members() {
-				f.castVote(server, 0)
+				f.runServer(server, f.requests[server])
 			}
 			duration := 650 * time.Millisecond
 			if voters == late {
@@ -78,14 +87,13 @@ func TestLateBallotsAreConfirmedWithoutTheirServersQueries(t *testing.T) {
 
 func TestBallotWaitsForAQueryOnlyIfAQuorumOutpacesTheOtherPeers(t *testing.T) {
 	for runningCount, expected := range map[int]uint64{1: 0, 14: 1} {
-		f := newRepairFleet(t, 3)
-		f.castVote(0, 0)
+		f := newFleetWithQueuedBallots(t)
+		f.castVote(0, 2)
 		for deadline := f.now + 400*time.Millisecond; f.now < deadline; f.now += TickInterval {
 			for server := range f.size.All().Select(runningCount, 0).Members() {
-				f.runMember(server)
+				f.runServer(server, nil)
 			}
 		}
-		f.queueBallots(coin.Version{Coin: 1, Generation: 1}, 2)
 		f.runServer(0, f.requests[0])
 		if counters := f.hosts[0].node.GetStatus().Counters; counters.Votes != 2 || counters.Queries != expected {
 			t.Errorf("with %d prompt servers, %d votes took %d queries, expected 2 and %d", runningCount, counters.Votes, counters.Queries, expected)
