@@ -45,12 +45,16 @@ func newSearchCommand() *cobra.Command {
 	seedCount := command.Flags().Uint64("count", 10000, "number of seeds")
 	workerCount := command.Flags().Uint("workers", uint(runtime.GOMAXPROCS(0)), "number of schedules that run at once")
 	maxFailures := command.Flags().Uint("max-failures", 10, "number of failures that end the search")
+	timeout := command.Flags().Duration("timeout", time.Minute, "real time after which a schedule fails")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *seedCount == 0 || *workerCount == 0 || *maxFailures == 0 {
 			return fmt.Errorf("--count is %d, --workers %d and --max-failures %d, expected at least 1 each", *seedCount, *workerCount, *maxFailures)
 		}
+		if *timeout <= 0 {
+			return fmt.Errorf("--timeout is %v, expected more than 0", *timeout)
+		}
 		startedAt := time.Now()
-		summary := simulator.Search(*firstSeed, *seedCount, int(*workerCount), int(*maxFailures))
+		summary := simulator.Search(*firstSeed, *seedCount, int(*workerCount), int(*maxFailures), *timeout)
 		printSummary(command.OutOrStdout(), &summary, time.Since(startedAt))
 		if len(summary.Failures) > 0 {
 			return fmt.Errorf("%d schedules failed; run lodestone-sim replay --shrink %d", len(summary.Failures), summary.Failures[0].Seed)

@@ -2,6 +2,8 @@ package simulator
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,6 +11,9 @@ import (
 
 	"example.com/lodestone/internal/protocol/quorum"
 )
+
+// ErrTimeout reports a schedule that Search has abandoned.
+var ErrTimeout = errors.New("timeout")
 
 // Failure is a seed whose schedule failed.
 type Failure struct {
@@ -27,8 +32,8 @@ type Summary struct {
 }
 
 // Search runs the schedules of seedCount seeds from firstSeed on workerCount
-// goroutines. It stops early after maxFailures failures.
-func Search(firstSeed, seedCount uint64, workerCount, maxFailures int) Summary {
+// goroutines. It stops early after maxFailures failures. A schedule fails with ErrTimeout after timeout of real time.
+func Search(firstSeed, seedCount uint64, workerCount, maxFailures int, timeout time.Duration) Summary {
 	summary := Summary{ScheduleCounts: map[quorum.Size]int{}}
 	var mutex sync.Mutex
 	var startedCount atomic.Uint64
@@ -41,7 +46,7 @@ func Search(firstSeed, seedCount uint64, workerCount, maxFailures int) Summary {
 					return
 				}
 				schedule := GenerateSchedule(firstSeed + offset)
-				result := Run(schedule, nil)
+				result := runWithTimeout(schedule, timeout)
 				mutex.Lock()
 				summary.add(schedule, &result)
 				isDone = len(summary.Failures) >= maxFailures
@@ -52,6 +57,18 @@ func Search(firstSeed, seedCount uint64, workerCount, maxFailures int) Summary {
 	workers.Wait()
 	slices.SortFunc(summary.Failures, func(a, b Failure) int { return cmp.Compare(a.Seed, b.Seed) })
 	return summary
+}
+
+// runWithTimeout abandons a run that exceeds timeout. Its goroutine continues, since it may be in an endless loop of the product.
+func runWithTimeout(schedule *Schedule, timeout time.Duration) Result {
+	results := make(chan Result, 1)
+	go func() { results <- Run(schedule, nil) }()
+	select {
+	case result := <-results:
+		return result
+	case <-time.After(timeout):
+		return Result{Err: fmt.Errorf("%w: still running after %v of real time", ErrTimeout, timeout)}
+	}
 }
 
 func (s *Summary) add(schedule *Schedule, result *Result) {

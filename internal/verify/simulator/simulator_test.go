@@ -6,6 +6,9 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
+
+	"example.com/lodestone/internal/protocol/replica"
 )
 
 var firstSeed = flag.Uint64("first-seed", 0, "seed of the first run of each scenario")
@@ -37,7 +40,7 @@ func TestTraces(t *testing.T) {
 }
 
 func TestGeneratedSchedulesHoldThePromisesAndReachEveryPath(t *testing.T) {
-	summary := Search(0, 2000, runtime.GOMAXPROCS(0), 3)
+	summary := Search(0, 2000, runtime.GOMAXPROCS(0), 3, time.Hour)
 	for _, failure := range summary.Failures {
 		t.Errorf("go run ./cmd/lodestone-sim replay --shrink %d: %v", failure.Seed, failure.Err)
 	}
@@ -127,4 +130,13 @@ func startWorld(t *testing.T, schedule Schedule) *world {
 		t.Fatal(w.err)
 	}
 	return w
+}
+
+func TestSearchReportsScheduleThatExceedsTimeout(t *testing.T) {
+	release := make(chan struct{})
+	defer close(release)
+	blocked := newTrace("blocked", 5, corruptCoin(s4, func(*replica.State) { <-release }))
+	if err := runWithTimeout(&blocked, time.Millisecond).Err; !errors.Is(err, ErrTimeout) {
+		t.Fatalf("a blocked schedule gave %v, expected %v", err, ErrTimeout)
+	}
 }
