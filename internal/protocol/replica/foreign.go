@@ -52,6 +52,22 @@ func (p *PeerSets) IsForeign(size quorum.Size, stored IncarnationSet) bool {
 	return stored.hasDiverged(size, func(incarnation Incarnation) bool { return p.FindPeers(incarnation, TrustVouched) != 0 })
 }
 
+// FindLoneVouchers returns the members of peers on whose word alone stored would not be foreign. A recovery quorum
+// without them has two vouchers of each established ID, so a set read that does not count them still recognizes the fleet's disks.
+func (p *PeerSets) FindLoneVouchers(size quorum.Size, peers quorum.Set, stored IncarnationSet) (lone quorum.Set) {
+	hasTwoVouchers := func(incarnation Incarnation) bool {
+		vouchers := p.FindPeers(incarnation, TrustVouched) & peers
+		if vouchers.Len() == 1 {
+			lone |= vouchers
+		}
+		return vouchers.Len() >= 2
+	}
+	if !stored.hasDiverged(size, hasTwoVouchers) {
+		return 0
+	}
+	return lone
+}
+
 // hasDiverged reports whether more servers than the rollback bound have an established ID in s that fails isConfirmed.
 func (s IncarnationSet) hasDiverged(size quorum.Size, isConfirmed func(Incarnation) bool) bool {
 	var servers quorum.Set

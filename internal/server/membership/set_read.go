@@ -107,12 +107,12 @@ func (t *Table) HandleSetReply(s *step.Step, from coin.ServerIndex, reply *wire.
 			stable = stable.With(peer)
 		}
 	}
-	if t.Size.IsRecoveryQuorum(read.reliable.Len(), 0) {
-		t.mergeReplies(s, read.reliable)
+	if serving := t.findServingQuorum(); serving != 0 {
+		t.mergeReplies(s, serving)
 		return true
 	}
 	if confirmed := t.findConfirmedQuorum(stable); confirmed != 0 && !t.checkIsAmbiguous() {
-		t.mergeReplies(s, confirmed|read.reliable)
+		t.mergeReplies(s, confirmed)
 		return true
 	}
 	if read.firstAnswered == 0 && t.findConfirmedQuorum(read.answered) != 0 {
@@ -123,18 +123,39 @@ func (t *Table) HandleSetReply(s *step.Step, from coin.ServerIndex, reply *wire.
 	return false
 }
 
-// findConfirmedQuorum returns peers without those whose disks may be foreign, or 0 if that leaves no recovery quorum.
+// findServingQuorum returns the serving peers without lone vouchers, or 0 if that leaves no recovery quorum.
+func (t *Table) findServingQuorum() quorum.Set {
+	peers := t.setRead.reliable
+	if !t.Size.IsRecoveryQuorum(peers.Len(), 0) {
+		return 0
+	}
+	if peers = t.removeLoneVouchers(peers); !t.Size.IsRecoveryQuorum(peers.Len(), 0) {
+		return 0
+	}
+	return peers
+}
+
+// removeLoneVouchers returns peers without those on whose word alone the own disk would not be foreign.
+func (t *Table) removeLoneVouchers(peers quorum.Set) quorum.Set {
+	if t.lineage.IsTrusted {
+		return peers
+	}
+	return peers &^ t.setRead.sets.FindLoneVouchers(t.Size, peers, t.setRead.initialSet)
+}
+
+// findConfirmedQuorum returns peers and the serving peers, without lone vouchers and those whose
+// disks may be foreign. It returns 0 if that leaves no recovery quorum of peers.
 func (t *Table) findConfirmedQuorum(peers quorum.Set) quorum.Set {
 	if !t.Size.IsRecoveryQuorum(0, peers.Len()) {
 		return 0
 	}
 	// A serving peer has checked its own disk.
 	unconfirmed, _ := t.findUnconfirmed(peers | t.setRead.reliable)
-	peers &^= unconfirmed &^ t.setRead.reliable
-	if !t.Size.IsRecoveryQuorum(0, peers.Len()) {
+	confirmed := t.removeLoneVouchers(peers&^unconfirmed | t.setRead.reliable)
+	if !t.Size.IsRecoveryQuorum(0, (confirmed & peers).Len()) {
 		return 0
 	}
-	return peers
+	return confirmed
 }
 
 // findUnconfirmed compares the own set and the replies of peers.

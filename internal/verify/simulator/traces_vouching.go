@@ -1,6 +1,18 @@
 package simulator
 
-import "time"
+import (
+	"time"
+
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+// falsifyServing makes server answer each set read as if it served.
+func falsifyServing(server quorum.Set) Step {
+	return Step{Action: actionFalsify, Servers: server, Peers: allOf9, Kinds: kindSetReply, Edit: func(pointer any, _ *serverView) {
+		pointer.(*wire.SetReply).Serving = true
+	}}
+}
 
 func buildVouchingTraces() []Schedule {
 	return []Schedule{
@@ -13,6 +25,17 @@ func buildVouchingTraces() []Schedule {
 			crash(crashPower, allOf9), restoreForeign(s7|s8), start(allOf9&^(s0|s1)),
 			expectStatesAfter(time.Second, "down down recovering recovering recovering recovering recovering recovering recovering"),
 			start(s0), awaitStates("P1 down P1 P1 P1 P1 P1 P1? P1?")),
+
+		newTrace("faulty_server_vouches_for_foreign_disk", 9,
+			// S7 completes the serving quorum of S8, and vouches for the IDs of the copy that both disks ran in.
+			falsifyServing(s7), drop(kindSetReply, allOf9, s7), drop(kindSetReply, s0|s1|s2, s8), restoreForeign(s7|s8), start(s7|s8),
+			expectStatesAfter(time.Second, "P1 P1 P1 P1 P1 P1 P1 recovering recovering"),
+			allow(kindSetReply, s0, s8), awaitStates("P1 P1 P1 P1 P1 P1 P1 recovering P1?")),
+
+		newTrace("faulty_server_vouches_after_power_loss", 9,
+			crash(crashPower, s0), start(s0), wait(time.Second),
+			falsifyServing(s7), drop(kindSetReply, allOf9, s7), crash(crashPower, allOf9), restoreForeign(s7|s8), start(allOf9),
+			awaitStates("P1 P1 P1 P1 P1 P1 P1 recovering P1?")),
 
 		newTrace("serving_with_one_voucher", 5,
 			// Only S0 hears the new ID from S4. The others share its epoch, and would not reveal the first disk as abandoned.

@@ -26,6 +26,8 @@ var lineageSafeguards = []safeguard{
 		exposedBy("foreign_disk_trusted"),
 	remove("A foreign disk is not confirmed by other foreign disks", foreignFile, "(incarnation)].Len() > size.RollbackBound()", "(incarnation)].Len() > 1").
 		exposedBy("foreign_disks_vouch_for_each_other"),
+	remove("A foreign disk is not confirmed by one peer", foreignFile, "return vouchers.Len() >= 2", "return vouchers.Len() >= 1").
+		exposedBy("faulty_server_vouches_for_foreign_disk"),
 	remove("A foreign disk's set is dropped", incarnationFile, "read.sets[peer] = nil", "_ = peer").
 		exposedBy("foreign_disks_vouch_for_each_other"),
 	remove("A foreign disk may be a last holder", incarnationFile, " && !t.checkIsAmbiguous()", "").
