@@ -4,7 +4,51 @@ The target: every stalled payment is saved within 3 s of a quorum serving again,
 
 ## Wire version 3
 
-One run at 636c2d9, by the method below, with live checks and no record: 552,729 payments, none failed, and no violation, lost or unhealed coin.
+One run of 200 s at 2985757, by the method below, with live checks and no record: 291,330 payments, none failed, and no violation, lost or unhealed coin.
+**All three stalls missed the 3 s.** The wallet processes were saturated for 23.5 s, and lagged by up to 4.9 s.
+After a power cut to all, the servers started within 1.5 s of each other. Partitions lasted 5 to 7 s. The quiet p99 was about 25 ms.
+
+| Fault | Stall, s | Worst p99, ms | Settle, s | Evidence |
+|---|---|---|---|---|
+| Power cut to all 25 | **5.1** | | over 11 | No status port answered. |
+| The same, 24 s later | **8.0** | | 6 | The same. |
+| 13 servers partitioned | **5.1** | | 6 | Fewer than 13 answered. |
+| Power cut to one | | 37 | 2 | Its status port was silent. |
+| Power cut to six | | 177 | 3 | Status ports were silent, and 15,725 coins fractured. |
+| 12 servers partitioned one way | | 170 | 6 | The same, with 14,316 coins. |
+| 6 servers cut off from 7 others only | | 74 | no fracture | They logged 77 lost links. |
+| Full disk, slow disk and clock steps | | 64 | 2 | `no space left on device`; two clocks an hour off. The slow disk has no evidence. |
+| Rolling restart, 1 s apart, while the next row's machine was missing | | 32 | | The 24 surviving machines noted their restart; none logged a recovery. |
+| Replaced machine | | 76 | 19 | It reported over 5 million coins without an AN. |
+
+### Open
+
+- **The stalls are not traced.** Nearly all stalled payments were saved within about 4 s. The last ones ended 5.1 s after the quorum twice, and about 5 s in the earlier run.
+  After the second cut, some payments that had arrived over 12 s ended together, 5 s after the last of them, while later ones were prompt.
+  The guess is a merchant's merged transfer over TCP that waits for the transport's `streamReplyTimeout` of 5 s.
+- Loopback did not show that tail: 2.1 and 2.2 s with 1,500 wallets and 300 changes a second on five cores. There a killed process closes its connections.
+  With a record the wallet process was saturated, and the stalls were 4.8 and 4.5 s.
+- After the first cut, one server served 3.2 s after the other 24, and four coins were still fractured when the second came.
+- One wallet shard took 15 s to finish after the load, although the replaced server had healed before.
+
+### Tails that followed a timer
+
+Each fix has a test that fails without it. The times are virtual.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| Seed 680 settled in 16.5 s. | The timeouts for one silent issuer's ticket doubled, and held the run. | They no longer double (5e5cf42): 9.7 s, measured with the next fix. |
+| A wallet left a dead relay after 12.5 s. | Only a subscription reports a lost relay, and only one that has sent the grant. | At any other relay the announced wait is at most 1 s (5e5cf42): under 5 s. |
+| A wipe after two reboots of all servers settled in up to 14 s. | The second reboot lost the new subscriptions before the journals had them. The servers pushed under earlier polls, which the wallets had closed. | Those stay open after an outage (2985757): within the target of 4.1 s in 24 variants, of which 5 had missed it. |
+
+- Wrong guess: that wallets without a key coin stay unsubscribed after a reboot of all. The traced one polled again by itself.
+  One reboot and a wipe showed no tail, so the 19.8 s of [the audit](audit-wire-version-3.md) may have another cause.
+- A wallet whose two subscribed servers both fail during a repair still waits for the announced time.
+- Seed 584 misses its target of 4.3 s. It took 6.3 s while some servers waited 3 s in the read of the incarnation set, and 5.3 s, not traced, after later changes.
+
+### An earlier run
+
+Its power cut left the witnesses in place, so the servers did not recover. It ran at 636c2d9, by the method below, with live checks and no record: 552,729 payments, none failed, and no violation, lost or unhealed coin.
 
 | Fault | Result |
 |---|---|

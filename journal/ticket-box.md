@@ -60,7 +60,7 @@ These follow from reading, and have no test.
 
 - The priorities are heuristics. A wallet with many key coins that asks for few targets, or floods the queue of requests without a grant, still delays others. Fair queueing by key coin would bound the second.
 - Anyone can fill the bound of requests without a key coin, and so delay wallets that have none.
-- A wallet notices a dead relay only after the announced wait, up to 20 s, unless that was its primary.
+- A wallet notices a dead relay only after the announced wait, up to 20 s, if that sent the grant and the wallet's other server is lost too.
 - A faulty primary can hide a recovery until the backup answers, or report that the target does not serve.
 - Wallets state the delays that the pacer averages, so one that sends many fixes can slow its relay.
 - A relay's false count of held coins halves the others' allowances. An issuer does not limit a peer's requests for boxes.
