@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -164,6 +165,7 @@ func (s *subscriber) choosePollServer(sub, other *subscription) bool {
 	if other.current != nil || other.isConfirmed || sub != &s.subscriptions[0] {
 		candidates = candidates.Without(other.server)
 	}
+	candidates = cmp.Or(candidates&^s.getAwaited(), candidates)
 	for sub.server = s.rpc.ChooseServers(candidates, 1).First(); candidates.Len() > 1 && !hasKey(sub.server); {
 		candidates = candidates.Without(sub.server)
 		sub.server = s.rpc.ChooseServers(candidates, 1).First()
@@ -302,6 +304,11 @@ func (s *subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 	}
 	if sub != primary {
 		return
+	}
+	// A target that has a queue grants only after all other relays have finished, since their fixes load it.
+	if awaited := s.getAwaited(); awaited.Has(primary.server) && notice.QueueDelay > 0 && s.rpc.Serving.Without(backup.server)&^awaited != 0 {
+		primary.isHealing = true
+		s.schedulePoll(0)
 	}
 	// A wallet without a key coin on any server gets no grant, and must repair to have one again. So must one
 	// that a second poll does not subscribe either, because the server has no room, and one whose primary withholds grants.

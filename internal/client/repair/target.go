@@ -75,8 +75,13 @@ func (t *target) handleGrant(grant wire.Grant, from coin.ServerIndex) {
 
 // chooseRelays returns the arguments of newRun. It ignores grant and its sender after repeated failures, which that server may have caused.
 func (t *target) chooseRelays(grant wire.Grant, from coin.ServerIndex) (relays quorum.Set, first coin.ServerIndex) {
-	if caller := t.scheduler.rpc; max(t.failureCount, t.scheduler.verifier.findMaxRefusalCount()) >= failuresBeforeOtherRelay {
+	caller := t.scheduler.rpc
+	if max(t.failureCount, t.scheduler.verifier.findMaxRefusalCount()) >= failuresBeforeOtherRelay {
 		return 0, caller.ChooseServers(caller.Engine.Size.All(), 1).First()
+	}
+	// Otherwise the target's successor would relay for all of its subscribers.
+	if from == t.server {
+		from = caller.ChooseServers(caller.Engine.Size.All(), 1).First()
 	}
 	return grant.Relays, from
 }
