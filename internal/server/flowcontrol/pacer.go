@@ -10,6 +10,8 @@ const (
 	initialRate = 2500
 	// A credit pays for one repair or repetition, or for coinsPerCredit further coins.
 	coinsPerCredit = 16
+	// queueBuildTime is how long a rate just above the capacity takes to show as a queue.
+	queueBuildTime = 150 * time.Millisecond
 	// maxBurstTime is the time for which unused credits are kept.
 	maxBurstTime = 25 * time.Millisecond
 )
@@ -33,7 +35,12 @@ func (p *Pacer) Update(load Load, now time.Duration) bool {
 	elapsed := now - p.updatedAt
 	p.updatedAt = now
 	// A repair loads the servers for about two cycles.
-	p.regulator.update(load.Ratio, float64(elapsed)/float64(2*load.GetCycle()), p.credits <= 0, now)
+	cycles := float64(elapsed) / float64(2*load.GetCycle()+queueBuildTime)
+	if load.Ratio < 1 {
+		// The rate grows additively and shrinks multiplicatively, so that the relays' rates converge.
+		cycles /= p.regulator.factor
+	}
+	p.regulator.update(load.Ratio, cycles, p.credits <= 0, now)
 	rate := p.getRate()
 	// A queue above its limit also slows the current credits, which damps the regulator.
 	p.credits = min(p.credits+rate*elapsed.Seconds()/max(load.Ratio, 1), rate*maxBurstTime.Seconds())
