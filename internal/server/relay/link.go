@@ -11,6 +11,8 @@ import (
 const (
 	// idleInterval is the time without a batch after which a frame leaves at once. Otherwise it waits for Tick.
 	idleInterval = 50 * time.Millisecond
+	// backlogPingInterval is the least time between the pings that only measure a link while repairs wait.
+	backlogPingInterval = 50 * time.Millisecond
 	// maxBatchSize is the size from which a batch leaves before the next Tick.
 	maxBatchSize = 128 << 10
 	// droppingDelay is the queueing delay above which requests are dropped, so that
@@ -39,9 +41,9 @@ type LinkDelay struct {
 type link struct {
 	mutex sync.Mutex
 	// fullBatches precede batch. Splitting keeps each message below wire.MaxPeerMessageSize.
-	fullBatches [][]byte
-	batch       []byte
-	flushedAt   time.Duration
+	fullBatches         [][]byte
+	batch               []byte
+	flushedAt, pingedAt time.Duration
 	// hasRequests means that the peer has sent requests since its latest ping, and isPingDue that it waits for the echo of the ping behind them.
 	hasRequests, isPingDue bool
 	// echoOffset is the peer's latest Ping.SentAt minus the own clock when it was handled.
@@ -106,7 +108,7 @@ func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, now
 	}
 	size := len(l.fullBatches)*maxBatchSize + len(l.batch)
 	if mode == flushIfIdleOrFull && (size == 0 || size < maxBatchSize && now-l.flushedAt < idleInterval) ||
-		mode == flushIfPending && size == 0 && !l.isPingDue {
+		mode == flushIfPending && size == 0 && !l.isPingDue && (!l.ownRepair.IsBacklogged || now-l.pingedAt < backlogPingInterval) {
 		return
 	}
 	now = network.Now()
@@ -121,17 +123,17 @@ func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, now
 		l.firstSentAt = now
 	}
 	ping := &wire.Ping{SentAt: uint64(now.Microseconds()), Queueing: uint32(l.ownQueueing.Microseconds()), Repair: l.ownRepair, Overload: l.ownOverload}
-	if l.isPingDue = false; l.hasEcho {
+	if l.isPingDue, l.pingedAt = false, now; l.hasEcho {
 		ping.Echo, l.hasEcho = uint64((now + l.echoOffset).Microseconds()), false
 	}
 	network.SendPeer(peer, wire.EncodePeerMessage(ping), true)
 }
 
-// announce sets the content of the pings. A change, or a backlog, makes one due.
+// announce sets the content of the pings. A change makes one due.
 func (l *link) announce(queueing time.Duration, status wire.RepairStatus) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isPingDue = l.isPingDue || status != l.ownRepair || status.IsBacklogged
+	l.isPingDue = l.isPingDue || status != l.ownRepair
 	l.ownQueueing, l.ownRepair = queueing, status
 }
 
