@@ -15,8 +15,8 @@ import (
 // The limit of queueing is what payments may lose: baseQueueing, plus quietFactor times the
 // queueing without repairs, plus the round trip over roundTripShare.
 const (
-	baseQueueing   = 3 * time.Millisecond
-	quietFactor    = 3
+	baseQueueing   = 4 * time.Millisecond
+	quietFactor    = 5
 	roundTripShare = 4
 	// maxOwnQueueing is the limit of a target, and is added for any single server, which a payment can do without.
 	maxOwnQueueing = 35 * time.Millisecond
@@ -49,6 +49,9 @@ func (l Load) GetWalletTimeout() time.Duration {
 
 // Signal turns link delays into a Load. The zero Signal is ready. It is not safe for concurrent use.
 type Signal struct {
+	// IsBacklogged is what this server tells its peers.
+	IsBacklogged bool
+
 	quietQueueing, measuredAt time.Duration
 }
 
@@ -67,7 +70,11 @@ func (s *Signal) Measure(links *Links, peers quorum.Set, wallets WalletDelay, no
 	load.Queueing = max(load.Queueing, wallets.queueing)
 	load.Ratio = max(float64(fleetQueueing)/float64(limit), float64(load.Queueing)/float64(limit+maxOwnQueueing))
 
+	// Every server must reach the same count. Otherwise a few would take their own load for quiet queueing, and starve the others.
 	backloggedCount := 0
+	if s.IsBacklogged {
+		backloggedCount++
+	}
 	for peer := range peers.Members() {
 		if links[peer].Repair.IsBacklogged {
 			backloggedCount++

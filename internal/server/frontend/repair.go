@@ -32,12 +32,12 @@ func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 	allowances, isPulling := f.flow.allowance.Update(load, &links, peers, b.now)
 	reach, heldCounts := f.config.Repairs.Tick(&b.repairs, b.view, &links, load, b.now)
 	b.repairs.Pushes = f.config.Subscriptions.Tick(b.repairs.Pushes, b.view, &reach, load, b.now)
-	f.flow.holdFill = reach.Fill
+	f.flow.holdFill, f.flow.signal.IsBacklogged = reach.Fill, isPaced || isPulling
 	isLagging := f.config.Subscriptions.IsLagging()
 	for peer := range f.others.Members() {
 		f.config.Relay.Announce(peer, load.Queueing, wire.RepairStatus{
 			Process: b.view.Processes[f.config.Self], Epoch: b.view.Epoch, Issuers: peers, ServingDelay: servingDelay, Allowance: allowances[peer],
-			Targets: reach.Own, HeldCoins: heldCounts[peer], IsBacklogged: isPaced || isPulling, IsLagging: isLagging,
+			Targets: reach.Own, HeldCoins: heldCounts[peer], IsBacklogged: f.flow.signal.IsBacklogged, IsLagging: isLagging,
 		})
 	}
 }
