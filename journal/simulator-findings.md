@@ -67,7 +67,38 @@ The one that was inspected was merging a set of 1,600 incarnations, which a faul
 |---|---|---|
 | 408293, 763418 | The wallet took a record's memo from the first server that showed its root. One corrupt memo made a restore miss the coin. | Fixed: the memo with most supporters counts. |
 | 537790, 590580 | Two foreign disks after a total power loss, one on the faulty server. The fleet waited for operators, whom the simulator did not send. | The simulated operators now act. |
-| 749584 | The same faults. Every server stays in recovery while the faulty one is stopped. | **Open.** |
+| 749584 | The same faults. Every server stays in recovery while the faulty one is stopped. | Fixed; see below. |
 
 Seed 9189 failed earlier: a faulty server's notice gave a false horizon for another server, which hides a lost AN until the wallet's audit. **That is not fixed.**
 It is a stated limit, and the horizon check exempts a server whose recovery was falsified.
+
+## One voucher kept a foreign disk
+
+Seed 749584 looked like a missing operator, but shrank to a safety violation in four steps. A disk was foreign only if no peer vouched for its IDs.
+The faulty server had a disk from the same copy and claimed to serve, so its word counted, and a correct server served the copy's records.
+
+| Option | Result |
+|---|---|
+| Distrust a serving peer whose own set is unconfirmed | Rejected by reasoning: it can vouch for the IDs without marking them as established. |
+| Discard unless two peers vouch | Rejected by reasoning: two recovery quorums share only two peers, so one denial could discard an intact disk. |
+| **Count no lone voucher toward the set read** | 30bcc53. The read waits for another peer, and neither verdict rests on one. |
+
+`faulty_server_vouches_for_foreign_disk` and `faulty_server_vouches_after_power_loss` both end with two final records without the fix.
+
+## 114,000 seeds at 30bcc53
+
+The search covered seeds 1 to 87,400, the six ranges above, and 3,800 from 748000. No check failed. It now reports a schedule that exceeds a timeout,
+and 15 exceeded 20 s on busy cores: 398, 20300, 67300, 347700, 353900, 560900, 561900, 635800, 734900, 999600, 1000300, 1000600, 1001900, 1002000 and 1002400.
+In 347700, a faulty server among 25 caused about 200 epochs in under 2 simulated seconds.
+
+**The set of incarnations is still unbounded.** None of these rules was built:
+
+| Rule | Objection |
+|---|---|
+| A fixed limit on one peer's entries | Correct servers that reach it with different entries never share an epoch. |
+| Keep each server's highest entries | Forged ones keep a real recovery from changing the epoch. |
+| Sign incarnations | A faulty server still signs its own. |
+| Hash only entries with 9 vouchers, and limit first-hand vouches for each server and succession | It seems sound, but changes the epoch's definition and adds a round trip to recovery. |
+
+**The false horizon of seed 9189 is still a limit.** A design without more packets, not built: the wallet stores which server reported a recovery, and names it in
+its next answered poll of the other server. A lower horizon there makes it apply horizon 0. That needs a new kind of stored entry.
