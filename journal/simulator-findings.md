@@ -89,6 +89,7 @@ The faulty server had a disk from the same copy and claimed to serve, so its wor
 
 The search covered seeds 1 to 87,400, the six ranges above, and 3,800 from 748000. No check failed. It now reports a schedule that exceeds a timeout,
 and 15 exceeded 20 s on busy cores: 398, 20300, 67300, 347700, 353900, 560900, 561900, 635800, 734900, 999600, 1000300, 1000600, 1001900, 1002000 and 1002400.
+With a timeout of 240 s, 9 of them passed; 347700, 353900, 561900, 635800, 734900, 1001900 timed out again.
 In 347700, a faulty server among 25 caused about 200 epochs in under 2 simulated seconds.
 
 **The set of incarnations is still unbounded.** None of these rules was built:
@@ -102,3 +103,5 @@ In 347700, a faulty server among 25 caused about 200 epochs in under 2 simulated
 
 **The false horizon of seed 9189 is still a limit.** A design without more packets, not built: the wallet stores which server reported a recovery, and names it in
 its next answered poll of the other server. A lower horizon there makes it apply horizon 0. That needs a new kind of stored entry.
+
+A test noticed every removed safeguard at 30bcc53, except that the edit for ticket verification no longer applied. That removal was noticed at 174c531.
