@@ -58,7 +58,15 @@ Bytes at the target, and not its CPU time, are thus the next thing to cut. The c
 
 ## The full-length runs
 
-[Performance](../docs/performance.md) has their figures. The eight-core run used 636c2d9; runs 1 and 2 and `storm-100` used d206298; run 4 used 79725d1; the others used 6d08e55.
+| `storm-full` | All healed, s | 99%, s | Quiet p99, ms | Storm p99, ms |
+|---|---|---|---|---|
+| Run 1 | 27.0 | 16.8 | 81 | 195 |
+| Run 2 | 18.0 | 13.4 | 44 | 129 |
+| Run 3 | 24.4 | 14.1 | 38 | 169 |
+| Run 4 | 19.2 | 16.1 | 72 | 138 |
+| Incomplete | 79.8 | 68.8 | 116 | 303 |
+
+These ran on the 53 least affected of 114 VMs, before [the relays' rates converged](relay-rates.md). [Performance](../docs/performance.md) has the other workloads. The eight-core run used 636c2d9; runs 1 and 2 and `storm-100` used d206298; run 4 used 79725d1; the others used 6d08e55.
 
 - **`storm-full-mobile` first took 21.6 s, with 99% at 8.4 s.** The rest healed in steps of hundreds of coins, which pointed to merchants that slept through the announced wait, although a relay repeats nothing over TCP.
   Why their results were lost is not traced. They now ask again within a second, and the announced wait is twice the estimate, from three times. The next run took 10.3 s.

@@ -138,3 +138,42 @@ func TestWalletTimeoutCoversMostAnswersAndIgnoresRareOutliers(t *testing.T) {
 		t.Errorf("load = %+v a minute after the last sample, expected zero", load)
 	}
 }
+
+func TestBackloggedAndIdleServersKeepTheSameLimit(t *testing.T) {
+	for backloggedCount := 1; backloggedCount < coin.MaxServers; backloggedCount++ {
+		var ratios [2]float64
+		for ownCount := range ratios {
+			links, signal := buildLinks(relay.LinkDelay{PeerQueueing: 20 * time.Millisecond}), Signal{IsBacklogged: ownCount == 1}
+			for index := range backloggedCount - ownCount {
+				links[index+1].Repair.IsBacklogged = true
+			}
+			for now := tickInterval; now < 5*time.Second; now += tickInterval {
+				ratios[ownCount] = signal.Measure(&links, peers, WalletDelay{}, now).Ratio
+			}
+		}
+		if ratios[0] != ratios[1] {
+			t.Errorf("%d backlogged servers: ratio = %v on one of them and %v on another server", backloggedCount, ratios[1], ratios[0])
+		}
+	}
+}
+
+func TestRatesOfTwoPacersConverge(t *testing.T) {
+	const capacity = 10_000
+	slow, fast := NewPacer(), NewPacer()
+	slow.regulator.factor, fast.regulator.factor = minFactor, 4
+	for now := tickInterval; now < 10*time.Second; now += tickInterval {
+		load := Load{Ratio: 0.5}
+		if slow.getRate()+fast.getRate() > capacity {
+			load.Ratio = 1.5
+		}
+		for _, pacer := range []*Pacer{slow, fast} {
+			for pacer.HasCredit() {
+				pacer.Spend(1, 0)
+			}
+			pacer.Update(load, now)
+		}
+	}
+	if slow.getRate() < 0.9*fast.getRate() {
+		t.Errorf("rates = %.0f and %.0f, expected them within 10%%", slow.getRate(), fast.getRate())
+	}
+}
