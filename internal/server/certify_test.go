@@ -100,3 +100,26 @@ func TestBallotWaitsForAQueryOnlyIfAQuorumOutpacesTheOtherPeers(t *testing.T) {
 		}
 	}
 }
+
+// After a recovery, the voters of a certificate may have lost their votes and voted for another tag.
+func TestLateVoteIsNotConfirmedOnACertificateOfAnEarlierEpoch(t *testing.T) {
+	const lateServer, wipedServer = coin.MaxServers - 1, 5
+	f := newFleetWithQueuedBallots(t)
+	for server := range f.size.All().Without(lateServer).Members() {
+		f.runServer(server, f.requests[server])
+	}
+	lateBallot := f.requests[lateServer]
+	clear(f.requests[:])
+	f.runFor(250 * time.Millisecond)
+	epoch := f.getMembers(lateServer).GetEpoch()
+	f.startMember(wipedServer)
+	if f.runUntil(f.isServing); f.getMembers(lateServer).GetEpoch() == epoch {
+		t.Fatal("the recovery did not change the epoch")
+	}
+	f.runServer(lateServer, lateBallot)
+	f.now += TickInterval
+	f.runServer(lateServer, nil)
+	if counters := f.hosts[lateServer].node.GetStatus().Counters; counters.Votes != 1 || counters.Confirms != 0 {
+		t.Errorf("the late server cast %d votes and confirmed %d, expected 1 and 0", counters.Votes, counters.Confirms)
+	}
+}

@@ -8,22 +8,29 @@ import (
 // certifiedGenerationSize bounds each of the two maps of certifiedRecords.
 const certifiedGenerationSize = 1 << 16
 
+// certifiedRecord is a verified certificate. It counts only in its epoch, since a voter that recovers may vote again.
+type certifiedRecord struct {
+	id     coin.ID
+	record quorum.Record
+	epoch  quorum.Epoch
+}
+
 // certifiedRecords holds the latest records whose certificates arrived before their ballots, as they do behind a
 // queue in the socket. No coordinator proposes them again, so each late vote would otherwise need a query.
 // The zero value is empty.
 type certifiedRecords struct {
-	current, previous map[coin.ID]quorum.Record
+	current, previous map[coin.ID]certifiedRecord
 }
 
-func (r *certifiedRecords) add(id coin.ID, record quorum.Record) {
+func (r *certifiedRecords) add(record certifiedRecord) {
 	if r.current == nil || len(r.current) >= certifiedGenerationSize {
-		r.current, r.previous = map[coin.ID]quorum.Record{}, r.current
+		r.current, r.previous = map[coin.ID]certifiedRecord{}, r.current
 	}
-	r.current[id] = record
+	r.current[record.id] = record
 }
 
 // take removes and returns the record of id.
-func (r *certifiedRecords) take(id coin.ID) (record quorum.Record, exists bool) {
+func (r *certifiedRecords) take(id coin.ID) (record certifiedRecord, exists bool) {
 	if record, exists = r.current[id]; !exists {
 		record, exists = r.previous[id]
 	}

@@ -41,7 +41,7 @@ type certifier struct {
 	nextBatchAt time.Duration
 	inFlight    []*proposalBatch
 	certified   certifiedRecords
-	lateVotes   fifo.Queue[quorum.Proposal]
+	lateVotes   fifo.Queue[certifiedRecord]
 	repeats     fifo.Queue[repeatedBatch]
 }
 
@@ -243,7 +243,7 @@ func (c *certifier) handleCertify(certify *wire.Certify) {
 		case state.HasVote:
 			c.confirmRecord(proposal.Coin, &state, proposal.Record)
 		case state.Record.Generation < proposal.Record.Generation:
-			c.certified.add(proposal.Coin, proposal.Record)
+			c.certified.add(certifiedRecord{proposal.Coin, proposal.Record, c.members.GetEpoch()})
 		}
 	}
 }
@@ -252,15 +252,15 @@ func (c *certifier) handleCertify(certify *wire.Certify) {
 // The reply thus shows the vote, since a record does not count toward the wallet's fast quorum.
 func (c *certifier) noteVote(id coin.ID) {
 	if record, exists := c.certified.take(id); exists {
-		c.lateVotes.Push(quorum.Proposal{Coin: id, Record: record})
+		c.lateVotes.Push(record)
 	}
 }
 
 func (c *certifier) confirmLateVotes() {
 	for c.lateVotes.Len() > 0 {
 		late := c.lateVotes.Pop()
-		if state := c.store.Get(late.Coin); state.IsVoteFor(late.Record) {
-			c.confirmRecord(late.Coin, &state, late.Record)
+		if state := c.store.Get(late.id); late.epoch == c.members.GetEpoch() && state.IsVoteFor(late.record) {
+			c.confirmRecord(late.id, &state, late.record)
 		}
 	}
 }
