@@ -74,6 +74,18 @@ export and a mint counter. 3ef1663 also wrote hosts, tokens, a host backup and a
 For each release and run, 30 commands were killed during or near the migration, and 80 copies of an old or new database were damaged by a bit, a page or a truncation, as were 30
 of a host and its tokens. Every read gave the right answer or a refusal. Six servers with one damaged file each started and healed. A full disk during a migration or a send lost nothing.
 
+## Repeated at a21e296
+
+Seeds 731920 to 731925 passed, with 169 faults, 18,177 calls and 47,487 coin transfers, and healed within 0.7 s. So did both releases' stored data,
+two runs with rehearsal disks, and 33 of 34 directed scenarios.
+
+The other scenario expects a half-voted payment to finish after a total power loss while one server stays absent. Its coins stay fenced, a
+[stated limit](../docs/protocol.md#trust-model). With the runbook's [succession](../docs/runbook.md#replace-an-operator-or-a-key), the payment finished 2 s after the successor started.
+
+A model-labelled review of the server and client changes since 2c5d9ef found one defect, which no record showed. A server kept a certificate that preceded
+its ballot, and confirmed the late vote on it in a later epoch. By then the voters may have rolled back and voted for another tag.
+The certificate now counts only in its epoch. `TestLateVoteIsNotConfirmedOnACertificateOfAnEarlierEpoch` failed before; it shows the confirmation, not a second owner.
+
 ## Not covered
 
 Most data was on tmpfs, and SIGKILL drops no written page, so a missing sync would go unnoticed. There was no packet loss, partition, clock step or

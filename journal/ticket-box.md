@@ -22,6 +22,14 @@ The review found no flaw, with SHA-256 taken as a random function.
 | Anyone may ask for a box. What does that reveal? | An offline test of a 128-bit AN, as any keyed frame does, and whether a generation passes, as a check does. |
 | A box has no integrity. What can a relay do? | A changed MAC is refused by the target. A changed share gives a key that nobody knows. Either costs a retry. |
 
+## The aggregate MAC
+
+A fix with exactly 13 tickets carries the XOR of their MACs. A model-labelled review of 73a414d, by reading, found no flaw.
+
+- The target counts each issuer once, so two copies of a forged ticket cannot cancel.
+- Each term is under another issuer's key. A faulty issuer knows only its own.
+- A mismatch voids all 13 tickets, and 12 would not have sufficed. Expiries and the issuers' approvals are checked as before.
+
 ## The promises
 
 1. Only the target's sealed reply confirms an AN, and it still waits for the sync.
