@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -42,6 +43,21 @@ func (r *roleProcesses) sendSignal(name string, signal syscall.Signal) {
 	if err := r.processes[name].Signal(signal); err != nil {
 		r.t.Error(err)
 	}
+}
+
+// stopServerProcess sends SIGSTOP to the server that the role name supervises.
+func (r *roleProcesses) stopServerProcess(name string) {
+	paths, _ := filepath.Glob("/proc/[0-9]*/status")
+	for _, path := range paths {
+		if status, _ := os.ReadFile(path); strings.Contains(string(status), fmt.Sprintf("\nPPid:\t%d\n", r.processes[name].Pid)) {
+			processID, err := strconv.Atoi(filepath.Base(filepath.Dir(path)))
+			if err != nil || syscall.Kill(processID, syscall.SIGSTOP) != nil {
+				break
+			}
+			return
+		}
+	}
+	r.t.Errorf("the server process of %s was not stopped", name)
 }
 
 // runRoles runs 200 coins on two shards, with each role in a process, and calls handleLine with each line of the coordinator's log.
@@ -108,6 +124,21 @@ func TestAuditContinuesWithoutALostServer(t *testing.T) {
 			roles.sendSignal("server-24", syscall.SIGKILL)
 		}
 	}, control.RoleFailure{Role: "server-24", Phase: control.PhaseLoad, Reason: "disconnected"})
+	if r.CheckCounts["coin_unhealed"] != 200 || r.CheckCounts["unaudited_servers"] != 2 {
+		t.Errorf("expected an audit of all coins on the other servers, with the counts %v:\n%s", r.CheckCounts, r.Summarize())
+	}
+}
+
+// Neither process closes a connection, as on a lost machine. The server stops first, during the idle load, so that the
+// audit cannot finish before its role stops too.
+func TestAuditContinuesAfterAServerMachineFallsSilent(t *testing.T) {
+	r := runRoles(t, 0, func(roles *roleProcesses, line string) {
+		if strings.Contains(line, "phase ready took") {
+			roles.stopServerProcess("server-24")
+		} else if strings.Contains(line, "phase heal took") {
+			roles.sendSignal("server-24", syscall.SIGSTOP)
+		}
+	}, control.RoleFailure{Role: "server-24", Phase: control.PhaseAudit, Reason: "silent for 15s"})
 	if r.CheckCounts["coin_unhealed"] != 200 || r.CheckCounts["unaudited_servers"] != 2 {
 		t.Errorf("expected an audit of all coins on the other servers, with the counts %v:\n%s", r.CheckCounts, r.Summarize())
 	}

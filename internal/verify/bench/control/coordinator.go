@@ -15,7 +15,8 @@ import (
 
 const (
 	progressInterval = 15 * time.Second
-	// auditSilenceTimeout bounds Plan.RoleTimeout for a server role during the final audit, which stalls without it.
+	// auditSilenceTimeout bounds Plan.RoleTimeout for a server role during the final audit, which stalls without it,
+	// and during the report, which would wait for one that was lost at the end of the audit.
 	auditSilenceTimeout = 30 * time.Second
 )
 
@@ -159,7 +160,7 @@ func (c *coordinator) getSilenceTimeout(role Role) time.Duration {
 	switch {
 	case c.plan.RoleTimeout == 0 || c.lastJoinAt.IsZero():
 		return silenceTimeout
-	case role.Kind == KindServer && c.phases[c.phaseIndex].Name == PhaseAudit:
+	case role.Kind == KindServer && slices.Contains([]PhaseName{PhaseAudit, PhaseReport}, c.phases[c.phaseIndex].Name):
 		return min(c.plan.RoleTimeout, auditSilenceTimeout)
 	}
 	return c.plan.RoleTimeout

@@ -132,3 +132,27 @@ func TestServerRoleIsReplacedWhileItStillRuns(t *testing.T) {
 			len(last.Results), last.Failures, err, phases, expectedPhases)
 	}
 }
+
+// An audit that ends before the timeout leaves the lost server to the barrier of the report.
+func TestSilentServerIsDroppedEarlyFromTheAuditOn(t *testing.T) {
+	for phase, expected := range map[PhaseName][]RoleFailure{
+		PhaseHeal:   nil,
+		PhaseAudit:  {{"server-0", PhaseAudit, "silent for 30s", false}},
+		PhaseReport: {{"server-0", PhaseReport, "silent for 30s", false}},
+	} {
+		c := &coordinator{
+			plan: &Plan{ShardCount: 1, RoleTimeout: time.Hour}, logger: log.New(io.Discard, "", 0),
+			members: map[Role]*member{}, phases: []Phase{{Name: phase}}, lastJoinAt: time.Now(),
+		}
+		for _, role := range c.plan.GetRoles() {
+			s := &session{cancel: func(error) {}}
+			if s.heardAt.Store(new(time.Now())); role.Index == 0 {
+				s.heardAt.Store(new(time.Now().Add(-time.Minute)))
+			}
+			c.members[role] = &member{session: s}
+		}
+		if c.dropSilentRoles(); !slices.Equal(c.failures, expected) {
+			t.Errorf("the failures in phase %s are %v, expected %v", phase, c.failures, expected)
+		}
+	}
+}

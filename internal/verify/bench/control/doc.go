@@ -18,7 +18,7 @@
 // # Lost machines
 //
 // The coordinator needs no attention, and always leaves a report. It continues without a role that fails, disconnects,
-// or is silent for --role-timeout (2 minutes; 30 s for a server during audit), and lists it in role_failures. A role
+// or is silent for --role-timeout (2 minutes; 30 s for a server from audit on), and lists it in role_failures. A role
 // that has not joined gets that long after the latest join. The run is aborted if no wallet shard or no server role is
 // left. With --role-timeout 0, and in run, any failed role aborts it.
 //
