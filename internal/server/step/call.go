@@ -2,6 +2,7 @@ package step
 
 import (
 	"sync"
+	"time"
 
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/quorum"
@@ -24,6 +25,8 @@ type Call struct {
 	ScanEpoch quorum.Epoch
 	// HasQueried means that the peers' reports have been applied for this call.
 	HasQueried bool
+	// CertificateDeadline ends the wait for a certificate that may replace the query. It is 0 before that wait.
+	CertificateDeadline time.Duration
 }
 
 var callPool = sync.Pool{New: func() any { return new(Call) }}

@@ -35,9 +35,13 @@ const (
 // propose the votes that remain, and a background query confirms what they miss.
 type certifier struct {
 	*environment
+	// onCertificate runs after each certificate.
+	onCertificate func(*step.Step)
 	// rank is 0 for the coordinator, and below CoordinatorCount for a backup.
-	rank        int
-	votes       fifo.Queue[coordinatedVote]
+	rank  int
+	votes fifo.Queue[coordinatedVote]
+	// expedited holds the coins that the next tick proposes, whatever their age.
+	expedited   []coin.ID
 	nextBatchAt time.Duration
 	inFlight    []*proposalBatch
 	certified   certifiedRecords
@@ -71,6 +75,15 @@ func (c *certifier) proposeIfCoordinator(s *step.Step, id coin.ID) {
 	}
 }
 
+// expedite has the coordinator propose its votes on versions at the next tick.
+func (c *certifier) expedite(versions []coin.Version) {
+	if c.rank == 0 {
+		for _, version := range versions {
+			c.expedited = append(c.expedited, version.Coin)
+		}
+	}
+}
+
 // computeCoordinatorRank returns the number of serving peers that rank before this
 // server. Fewer recoveries rank first, so that a restored server spends its time on repairs.
 func (c *certifier) computeCoordinatorRank() (rank int) {
@@ -94,11 +107,12 @@ func (c *certifier) tick(s *step.Step) {
 		due := c.repeats.Pop()
 		c.proposeVotes(s, due.ids, due.repeatCount+1)
 	}
-	if s.Now < c.nextBatchAt && c.votes.Len() < wire.MaxRequestCoins {
+	if s.Now < c.nextBatchAt && c.votes.Len() < wire.MaxRequestCoins && len(c.expedited) == 0 {
 		return
 	}
 	minAge := minProposalAge + time.Duration(min(c.rank, CoordinatorCount-1))*BackupDelay
-	var ids []coin.ID
+	ids := c.expedited
+	c.expedited = nil
 	for c.votes.Len() > 0 && s.Now-c.votes.At(0).votedAt >= minAge {
 		ids = append(ids, c.votes.Pop().id)
 	}
@@ -211,14 +225,14 @@ func (c *certifier) sendCertify(s *step.Step, batch *proposalBatch) {
 			certify.Endorsements = append(certify.Endorsements, wire.Endorsement{Issuer: issuer, Omitted: endorsement.Omitted, MAC: endorsement.MACs[receiver]})
 		}
 		if receiver == c.members.Self {
-			c.handleCertify(certify)
+			c.handleCertify(s, certify)
 		} else {
 			s.SendTo(receiver, certify, step.SendAfterSync|step.SendUrgent)
 		}
 	}
 }
 
-func (c *certifier) handleCertify(certify *wire.Certify) {
+func (c *certifier) handleCertify(s *step.Step, certify *wire.Certify) {
 	if !c.members.IsServing() {
 		return
 	}
@@ -246,6 +260,7 @@ func (c *certifier) handleCertify(certify *wire.Certify) {
 			c.certified.add(certifiedRecord{proposal.Coin, proposal.Record, c.members.GetEpoch()})
 		}
 	}
+	c.onCertificate(s)
 }
 
 // noteVote has the next tick confirm the new vote on coin id, if its certificate has already arrived.

@@ -61,10 +61,11 @@ type environment struct {
 // Service casts and confirms votes. Its methods run under the writer lock, except EvaluateBallots and PrefetchMessage.
 type Service struct {
 	environment
-	fleet     coin.FleetID
-	mintKey   atomic.Pointer[ed25519.PublicKey]
-	certifier certifier
-	resolver  resolver
+	fleet           coin.FleetID
+	mintKey         atomic.Pointer[ed25519.PublicKey]
+	certifier       certifier
+	resolver        resolver
+	certificateWait certificateWait
 }
 
 // New returns a Service without open exchanges.
@@ -83,7 +84,8 @@ func (v *Service) SetMintKey(key ed25519.PublicKey) { v.mintKey.Store(&key) }
 
 // Reset forgets every unanswered query and proposal. The wallets that waited for one retry.
 func (v *Service) Reset() {
-	v.certifier = certifier{environment: &v.environment}
+	v.certifier = certifier{environment: &v.environment, onCertificate: v.handleCertificate}
+	v.certificateWait = certificateWait{}
 	v.resolver = resolver{environment: &v.environment, resume: v.ServeVote, stalls: stallTable{stalls: map[votingRound]*stall{}}}
 }
 
@@ -94,6 +96,7 @@ func (v *Service) BeginServing(s *step.Step) { v.resolver.scheduleActiveCoins(s)
 func (v *Service) Tick(s *step.Step) {
 	v.replies.markSilentPeers(v.members.Others, v.members.Size, s.Now)
 	v.certifier.tick(s)
+	v.releaseCertificateWaiters(s, func(w certificateWaiter) bool { return s.Now >= w.call.CertificateDeadline })
 	v.resolver.tick(s)
 }
 
@@ -128,13 +131,13 @@ func (v *Service) HandleMessage(s *step.Step, from coin.ServerIndex, message wir
 		v.replies.noteAlive(quorum.Set(0).With(from))
 		v.certifier.handleEndorse(s, from, message)
 	case *wire.Certify:
-		v.certifier.handleCertify(message)
+		v.certifier.handleCertify(s, message)
 	}
 }
 
-// GetCounts returns the Counters, and the number of coins in the calls that wait for a query.
+// GetCounts returns the Counters, and the number of coins in the calls that wait for a query or a certificate.
 func (v *Service) GetCounts() (counters Counters, pendingCoinCount int) {
-	return v.counters, v.resolver.coinCount
+	return v.counters, v.resolver.coinCount + v.certificateWait.coinCount
 }
 
 // ComputeCoordinatorRank returns 0 if this server is the coordinator, and less than CoordinatorCount if it is a backup.

@@ -35,17 +35,19 @@ func (v *Service) EvaluateBallots(c *step.Call) {
 }
 
 // ServeVote casts the ballots of c, if it has any, and reports each coin. If the
-// request is ahead of this server or asks for it, the peers are queried and the
-// ballots cast again before the reply.
+// request is ahead of this server or asks for it, the ballots are cast again
+// before the reply, after a certificate or a query of the peers.
 func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 	c.Reply.Reports = make([]quorum.Report, len(c.Request.Coins))
 	// Without a fast quorum the votes alone cannot save a coin, so waiting for the wallet to ask would waste a round trip.
-	resolvesVotes := c.Request.Resolve || c.Request.Op == wire.OpVote && v.findAnsweringPeers().Len()+1 < v.members.Size.FastQuorum()
+	hasFastQuorum := v.findAnsweringPeers().Len()+1 >= v.members.Size.FastQuorum()
+	resolvesVotes := c.Request.Resolve || c.Request.Op == wire.OpVote && !hasFastQuorum
 	// A query costs several ballots. In an overload, the coordinator's batches and the background queries decide the votes.
 	if c.Reply.Load.NeedsAdmission && c.Request.Op == wire.OpVote {
 		resolvesVotes, c.Request.Resolve, v.resolver.overloadEndsAt = false, false, s.Now+overloadHoldTime
 	}
 	var unresolved []coin.ID
+	var awaited []coin.Version
 	for index, version := range c.Request.Coins {
 		state := v.store.Get(version.Coin)
 		isBehind := state.Fenced || state.Record.Generation < version.Generation
@@ -65,8 +67,14 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 		}
 		if isBehind || resolvesVotes && state.HasVote {
 			unresolved = append(unresolved, version.Coin)
+			if c.Request.Op == wire.OpVote && hasFastQuorum && canAwaitCertificate(&state, &c.Ballots[index]) {
+				awaited = append(awaited, coin.Version{Coin: version.Coin, Generation: state.Record.Generation})
+			}
 		}
 		c.Reply.Reports[index] = state.Report
+	}
+	if len(awaited) > 0 && len(awaited) == len(unresolved) && v.awaitCertificate(s, c, awaited) {
+		return
 	}
 	if !v.resolver.queryBeforeReply(s, c, unresolved) {
 		v.members.AnswerCall(s, c)
