@@ -59,6 +59,49 @@ func TestServingServerLearnsEveryMissedRecord(t *testing.T) {
 	}
 }
 
+func TestAntiEntropyIntervalFollowsTheChangeRateAndAPartition(t *testing.T) {
+	const coinCount = 200
+	coins := storetest.OpenBuilt(t, vfs.OS, t.TempDir(), coinCount, computeStaleState)
+	f := newCatchUpFleet(t, catchUpTestSize, func(coin.ServerIndex) *store.Store {
+		coins.PutMeta(nil) // The previous peer's lineage.
+		return coins
+	})
+	coins.PutMeta(nil)
+	f.startServingNode(0, coins)
+	passCount, isPartitioned := 0, false
+	f.isDropped = func(from, to coin.ServerIndex, data []byte) bool {
+		message, _ := wire.ParsePeerMessage(data)
+		if _, isDiff := message.(*wire.Diff); isDiff && from == 0 {
+			passCount++
+		}
+		return isPartitioned && (from == 0 || to == 0)
+	}
+	countPasses := func(changesPerSecond int, duration time.Duration) int {
+		for passCount = 0; duration > 0; duration -= TickInterval {
+			for id := range coin.ID(changesPerSecond / int(time.Second/TickInterval)) {
+				coins.Put(id, computeIdleState(id, coins.Get(id).Record.Generation+1))
+			}
+			f.runSteps(1)
+		}
+		return passCount
+	}
+	if count := countPasses(500, 10*time.Second); count < 9 {
+		t.Errorf("%d passes in 10 s at 500 changes a second, expected at least 9", count)
+	}
+	countPasses(20000, 3*time.Second)
+	if count := countPasses(20000, 20*time.Second); count != 2 {
+		t.Errorf("%d passes in 20 s at 20,000 changes a second, expected 2", count)
+	}
+	isPartitioned = true
+	if countPasses(0, 3*time.Second); f.hosts[0].node.writer.members.GetServingPeers() != 0 {
+		t.Fatal("the partition left server 0 with serving peers")
+	}
+	isPartitioned = false
+	if count := countPasses(0, time.Second); count == 0 {
+		t.Error("no pass started within 1 s of the partition's end")
+	}
+}
+
 // BenchmarkAntiEntropy reports what one of 25 servers spends in a second while 4,000 random coins
 // change, without the changes themselves. The servers share one store, so each sees the others' changes at once.
 func BenchmarkAntiEntropy(b *testing.B) {

@@ -18,7 +18,11 @@ import (
 
 const (
 	// diffPassInterval is the time from the end of one pass over all blocks to the next.
-	diffPassInterval = time.Second
+	// It grows to 1 s for each diffPassChangeRate changes a second, up to maxDiffPassInterval, because
+	// a pass checksums every changed block again, and transfers each block with a change in progress.
+	diffPassInterval    = time.Second
+	maxDiffPassInterval = 10 * time.Second
+	diffPassChangeRate  = 1000
 	// diffTimeout is how long a pass waits for a reply before it asks another peer.
 	diffTimeout = 2 * time.Second
 	// LateBallotDelay is how long a server keeps a record that a peer has replaced. Until
@@ -59,6 +63,9 @@ type passState struct {
 	sentAt     time.Duration
 	nextPassAt time.Duration
 	missed     fifo.Queue[missedVersion]
+	// The latest pass ended at endedAt, when the store had generationSum. endedAt is 0 before the first.
+	endedAt       time.Duration
+	generationSum int64
 }
 
 // missedVersion is a coin of which a peer had another record. It needs no query once this server is past Generation.
@@ -93,12 +100,25 @@ func (a *AntiEntropy) Tick(s *step.Step) {
 	if a.request != nil && a.members.GetServingPeers().Has(a.peer) && s.Now-a.sentAt <= diffTimeout {
 		return
 	}
-	// A new pass would find again whatever is still queued.
-	isPassDue := s.Now >= a.nextPassAt && a.missed.Len() == 0
-	if a.nextBlock == 0 && !isPassDue || a.members.GetServingPeers().Len() < a.members.Size.Quorum() {
+	// A server without a quorum of peers probably misses records, so it does not wait for a lengthened interval.
+	if a.members.GetServingPeers().Len() < a.members.Size.Quorum() {
+		a.nextPassAt = min(a.nextPassAt, a.endedAt+diffPassInterval)
 		return
 	}
-	a.sendDiff(s)
+	// A new pass would find again whatever is still queued.
+	if a.nextBlock != 0 || s.Now >= a.nextPassAt && a.missed.Len() == 0 {
+		a.sendDiff(s)
+	}
+}
+
+// endPass schedules the next pass by the rate of changes since the previous one ended.
+func (a *AntiEntropy) endPass(now time.Duration) {
+	interval, generationSum := diffPassInterval, a.store.GetCounts().GenerationSum
+	if a.endedAt != 0 {
+		changeRate := float64(generationSum-a.generationSum) / max(now-a.endedAt, diffPassInterval).Seconds()
+		interval = max(interval, time.Duration(min(changeRate/diffPassChangeRate*float64(time.Second), float64(maxDiffPassInterval))))
+	}
+	a.request, a.nextBlock, a.nextPassAt, a.endedAt, a.generationSum = nil, 0, now+interval, now, generationSum
 }
 
 // sendDiff asks a new peer for each part of a pass, so that none can hold up or skip the rest.
@@ -173,7 +193,7 @@ func (a *AntiEntropy) HandleDiffReply(s *step.Step, from coin.ServerIndex, reply
 		a.sendDiff(s)
 		return
 	}
-	a.request, a.nextBlock, a.nextPassAt = nil, 0, s.Now+diffPassInterval
+	a.endPass(s.Now)
 	if a.conflicts.removeReplaced(a.store); a.conflicts.IsOpen() {
 		a.missed.Push(missedVersion{a.conflicts.latest, s.Now})
 	}
