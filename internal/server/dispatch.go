@@ -29,7 +29,7 @@ func (w *writer) ServeCalls(calls []*step.Call) {
 			ids = append(ids, version.Coin)
 		}
 	}
-	w.store.Prefetch(ids)
+	w.store.PrefetchVotes(ids)
 	s := w.beginStep()
 	defer w.endStep(s)
 	for _, c := range calls {

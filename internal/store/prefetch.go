@@ -30,6 +30,17 @@ func (s *Store) Prefetch(ids []coin.ID) {
 	runtime.KeepAlive(sum)
 }
 
+// PrefetchVotes is Prefetch for coins that have a vote, or are about to get one.
+func (s *Store) PrefetchVotes(ids []coin.ID) {
+	var sum uint64
+	for _, id := range ids {
+		if owner := s.table.findSegment(id); owner != nil {
+			sum += owner.findLargeCell(id).loadAllLines() + owner.votings.loadHomeLine(id)
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
 // prefetchEntries brings the coins of complete coin entries into the cache.
 func (s *segment) prefetchEntries(entries []byte) {
 	var sum uint64
@@ -37,6 +48,15 @@ func (s *segment) prefetchEntries(entries []byte) {
 		sum += s.findLargeCell(parseEntryID(entries)).loadAllLines()
 	}
 	runtime.KeepAlive(sum)
+}
+
+//go:norace
+func (t *votingTable) loadHomeLine(id coin.ID) uint64 {
+	slots := t.getSlots()
+	if len(slots) == 0 {
+		return 0
+	}
+	return uint64(slots[computeHomeIndex(id, len(slots))].id)
 }
 
 //go:norace

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 )
 
@@ -44,8 +43,8 @@ type segment struct {
 	// mutex guards the coins and the next three fields. lock acquires it.
 	mutex  sync.Mutex
 	blocks []block
-	// votings has the coins whose isVoting flag is set. Go's maps have a fast path for 4-byte keys.
-	votings map[coin.ID]voting
+	// votings has the coins whose isVoting flag is set.
+	votings votingTable
 	// isDirty means that the segment changed after its file was encoded.
 	isDirty bool
 	// fileChecksum identifies the file. A segment without a file is dirty. Store.checkpointMutex guards it.
@@ -76,13 +75,6 @@ type cell struct {
 	flags      *flagWords
 	tag        *coin.Tag
 	number     *coin.AuthenticityNumber
-}
-
-type voting struct {
-	round   quorum.Round
-	hasVote bool
-	tag     coin.Tag
-	number  coin.AuthenticityNumber
 }
 
 func (t *table) getSegments() []*segment {
@@ -148,7 +140,8 @@ func (s *segment) clear() {
 	for index := range s.arrays {
 		s.arrays[index].Store(nil)
 	}
-	s.blocks, s.votings = nil, nil
+	s.blocks = nil
+	s.votings.clear()
 }
 
 // findLargeCell is findCell for a block that has outgrown smallBlockLimit, and needs no lock. s may be nil.
@@ -182,7 +175,7 @@ func (s *segment) get(id coin.ID, state *replica.State) {
 	state.Record.Generation, state.Record.Tag, state.Number = *source.generation, *source.tag, *source.number
 	state.HasNumber, state.Fenced = source.flags.hasNumber&mask != 0, source.flags.isFenced&mask != 0
 	if source.flags.isVoting&mask != 0 {
-		found := s.votings[id]
+		found := s.votings.get(id)
 		state.Round, state.HasVote, state.Vote, state.VoteNumber = found.round, found.hasVote, found.tag, found.number
 	}
 }
@@ -217,7 +210,7 @@ func (s *segment) set(id coin.ID, state *replica.State, allocator *arena) {
 	if isVoting {
 		s.setVoting(id, state)
 	} else if flags.isVoting&mask != 0 {
-		delete(s.votings, id)
+		s.votings.remove(id)
 	}
 	setBit(&flags.hasNumber, mask, state.HasNumber)
 	setBit(&flags.isFenced, mask, state.Fenced)
@@ -226,14 +219,11 @@ func (s *segment) set(id coin.ID, state *replica.State, allocator *arena) {
 }
 
 func (s *segment) setVoting(id coin.ID, state *replica.State) {
-	if s.votings == nil {
-		s.votings = map[coin.ID]voting{}
-	}
-	value := voting{round: state.Round}
+	value := voting{id: id, round: state.Round}
 	if state.HasVote {
 		value.hasVote, value.tag, value.number = true, state.Vote, state.VoteNumber
 	}
-	s.votings[id] = value
+	s.votings.put(value)
 }
 
 func (s *segment) computeCounts() (counts Counts) {
@@ -249,11 +239,7 @@ func (s *segment) computeCounts() (counts Counts) {
 			counts.GenerationSum += int64(generation)
 		}
 	}
-	for _, value := range s.votings {
-		if value.hasVote {
-			counts.Votes++
-		}
-	}
+	counts.Votes = s.votings.countVotes()
 	return counts
 }
 

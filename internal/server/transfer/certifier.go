@@ -125,7 +125,7 @@ func (c *certifier) tick(s *step.Step) {
 func (c *certifier) proposeVotes(s *step.Step, ids []coin.ID, repeatCount int) {
 	slices.Sort(ids)
 	ids = slices.Compact(ids)
-	c.store.Prefetch(ids)
+	c.store.PrefetchVotes(ids)
 	var proposals []quorum.Proposal
 	for _, id := range ids {
 		if state := c.store.Get(id); state.HasVote {
@@ -158,7 +158,7 @@ func (e *environment) prefetchProposals(proposals []quorum.Proposal) {
 	for index := range proposals {
 		ids = append(ids, proposals[index].Coin)
 	}
-	e.store.Prefetch(ids)
+	e.store.PrefetchVotes(ids)
 }
 
 // findUnsupported returns the indexes of the proposals that this server, which must serve, does not attest.

@@ -64,6 +64,7 @@ func (s *querySchedule) takeDueCoins(coins *store.Store, now time.Duration) []co
 	var ids []coin.ID
 	for level := range s.levels {
 		queue := &s.levels[level]
+		prefetchAddedBefore(coins, queue, now-minQueryDelay<<level)
 		for len(ids) < wire.MaxRequestCoins && queue.Len() > 0 {
 			nextLevel := level + 1
 			if addedAt := queue.At(0).addedAt; addedAt < s.resetAt {
@@ -83,6 +84,15 @@ func (s *querySchedule) takeDueCoins(coins *store.Store, now time.Duration) []co
 		}
 	}
 	return ids
+}
+
+// prefetchAddedBefore prefetches up to one query's worth of the coins that were added to queue by addedAt.
+func prefetchAddedBefore(coins *store.Store, queue *fifo.Queue[scheduledQuery], addedAt time.Duration) {
+	versions := make([]coin.Version, 0, 64)
+	for index := 0; index < min(queue.Len(), wire.MaxRequestCoins) && queue.At(index).addedAt <= addedAt; index++ {
+		versions = append(versions, queue.At(index).version)
+	}
+	coins.PrefetchSummaries(versions)
 }
 
 // readState returns the state of the coin if it still has the scheduled vote, or a fence.

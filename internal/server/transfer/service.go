@@ -107,7 +107,7 @@ func (v *Service) EndStep(s *step.Step) { v.resolver.sendQuery(s) }
 func (v *Service) PrefetchMessage(message wire.PeerMessage) {
 	switch message := message.(type) {
 	case *wire.Query:
-		v.store.Prefetch(message.Coins)
+		v.store.PrefetchVotes(message.Coins)
 	case *wire.Propose:
 		v.prefetchProposals(message.Proposals)
 	case *wire.Certify:

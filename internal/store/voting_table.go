@@ -1,0 +1,112 @@
+package store
+
+import (
+	"math/bits"
+	"sync/atomic"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// minVotingSlotCount is the size of the smallest votingTable.
+const minVotingSlotCount = 8
+
+// voting is the round and the vote of one coin. It fills one cache line.
+type voting struct {
+	id              coin.ID
+	round           quorum.Round
+	isUsed, hasVote bool
+	tag             coin.Tag
+	number          coin.AuthenticityNumber
+	_               [14]byte
+}
+
+// votingTable is a hash table with linear probing, at most half full. A lookup in a Go map takes several dependent
+// cache misses, and cannot be prefetched. The zero value is empty. Only loadHomeLine may run concurrently with a change.
+type votingTable struct {
+	// slots points to a slice whose length is a power of two.
+	slots atomic.Pointer[[]voting]
+	count int
+}
+
+func (t *votingTable) getSlots() []voting {
+	if slots := t.slots.Load(); slots != nil {
+		return *slots
+	}
+	return nil
+}
+
+// computeHomeIndex returns the first of slotCount slots that is probed for id.
+func computeHomeIndex(id coin.ID, slotCount int) int {
+	const fibonacciMultiplier = 0x9E3779B9
+	index, _ := bits.Mul32(uint32(id)*fibonacciMultiplier, uint32(slotCount))
+	return int(index)
+}
+
+// findSlotIndex returns the index of id in slots, or else of the unused slot that it would take.
+func findSlotIndex(slots []voting, id coin.ID) int {
+	index := computeHomeIndex(id, len(slots))
+	for slots[index].isUsed && slots[index].id != id {
+		index = (index + 1) & (len(slots) - 1)
+	}
+	return index
+}
+
+// get returns the entry of id, which t must have. It is valid until the next change.
+func (t *votingTable) get(id coin.ID) *voting {
+	slots := t.getSlots()
+	return &slots[findSlotIndex(slots, id)]
+}
+
+// put adds or replaces the entry of value.id.
+func (t *votingTable) put(value voting) {
+	if slotCount := len(t.getSlots()); 2*t.count >= slotCount {
+		t.resize(max(2*slotCount, minVotingSlotCount))
+	}
+	slot := t.get(value.id)
+	if !slot.isUsed {
+		t.count++
+	}
+	*slot, slot.isUsed = value, true
+}
+
+// remove deletes the entry of id, which t must have, and moves back the entries that were probed past it.
+func (t *votingTable) remove(id coin.ID) {
+	slots := t.getSlots()
+	mask, gap := len(slots)-1, findSlotIndex(slots, id)
+	for index := (gap + 1) & mask; slots[index].isUsed; index = (index + 1) & mask {
+		if (index-computeHomeIndex(slots[index].id, len(slots)))&mask >= (index-gap)&mask {
+			slots[gap], gap = slots[index], index
+		}
+	}
+	slots[gap] = voting{}
+	// A table of up to retainedSlotCount slots is kept, since each batch of confirmations may empty it.
+	const retainedSlotCount = 512
+	if t.count--; len(slots) > retainedSlotCount && 16*t.count < len(slots) {
+		t.resize(len(slots) / 2)
+	}
+}
+
+func (t *votingTable) resize(slotCount int) {
+	slots := make([]voting, slotCount)
+	for _, value := range t.getSlots() {
+		if value.isUsed {
+			slots[findSlotIndex(slots, value.id)] = value
+		}
+	}
+	t.slots.Store(&slots)
+}
+
+func (t *votingTable) clear() {
+	t.slots.Store(nil)
+	t.count = 0
+}
+
+func (t *votingTable) countVotes() (voteCount int) {
+	for _, value := range t.getSlots() {
+		if value.hasVote {
+			voteCount++
+		}
+	}
+	return voteCount
+}
