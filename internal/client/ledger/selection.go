@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // Errors of a selection.
@@ -55,16 +56,40 @@ func (l *Ledger) SelectOwnedCoins(ids []coin.ID, count int) ([]coin.ID, error) {
 // SelectKeyCoin returns preferred, if hasPreferred and it is owned, and otherwise one of the oldest owned coins that server
 // has confirmed, or false. The oldest coin is the least likely to be missing from a restored snapshot.
 func (l *Ledger) SelectKeyCoin(server coin.ServerIndex, preferred coin.ID, hasPreferred bool) (coin.Version, bool) {
-	for len(l.order) > 0 && !l.IsOwned(l.order[0]) {
-		l.order = l.order[1:]
-	}
 	if hasPreferred && l.IsOwned(preferred) {
 		return l.GetVersion(preferred)
 	}
-	for _, id := range l.order[:min(len(l.order), maxKeyCandidates)] {
-		if held, ok := l.holdings[id]; ok && held.getState() == StateOwned && !l.unconfirmedServers[id].Has(server) {
-			return coin.Version{Coin: id, Generation: held.generation}, true
+	for version, unconfirmed := range l.listKeyCandidates {
+		if !unconfirmed.Has(server) {
+			return version, true
 		}
 	}
 	return coin.Version{}, false
+}
+
+// FindKeyedServers returns those of servers for which SelectKeyCoin has a coin without a preferred one.
+func (l *Ledger) FindKeyedServers(servers quorum.Set) quorum.Set {
+	missing := servers
+	for _, unconfirmed := range l.listKeyCandidates {
+		if missing &= unconfirmed; missing == 0 {
+			break
+		}
+	}
+	return servers &^ missing
+}
+
+// listKeyCandidates yields the oldest owned coins, each with its unconfirmed servers.
+func (l *Ledger) listKeyCandidates(yield func(coin.Version, quorum.Set) bool) {
+	for index := 0; index < min(len(l.order), maxKeyCandidates); {
+		id := l.order[index]
+		held, isHeld := l.holdings[id]
+		switch isOwned := isHeld && held.getState() == StateOwned; {
+		case !isOwned && index == 0:
+			l.order = l.order[1:]
+		case isOwned && !yield(coin.Version{Coin: id, Generation: held.generation}, l.unconfirmedServers[id]):
+			return
+		default:
+			index++
+		}
+	}
 }

@@ -19,10 +19,16 @@ func (c *Caller) ChooseKeyCoin(server coin.ServerIndex) (coin.Version, bool) {
 }
 
 // FindKeyedServers returns the servers for which ChooseKeyCoin has a coin.
-func (c *Caller) FindKeyedServers() (servers quorum.Set) {
-	for server := range c.Engine.Size.All().Members() {
-		if _, hasKey := c.ChooseKeyCoin(server); hasKey {
+func (c *Caller) FindKeyedServers() quorum.Set {
+	servers := c.Engine.Ledger.FindKeyedServers(c.Engine.Size.All())
+	for server, preferred := range c.preferredKeys {
+		if c.Engine.Ledger.IsOwned(preferred) {
 			servers = servers.With(server)
+		}
+	}
+	for server := range servers.Members() {
+		if c.keyMisses[server] >= maxKeyMisses {
+			servers = servers.Without(server)
 		}
 	}
 	return servers

@@ -26,6 +26,8 @@ type transferItem struct {
 	hasLaterRound bool
 	// voters holds the servers that have reported a vote for record in round.
 	voters quorum.Set
+	// latestVoters holds the servers whose latest report is a vote for record.
+	latestVoters quorum.Set
 	check.ReportSet
 	acknowledgements [coin.MaxServers]ledger.Acknowledgement
 	outcome          Outcome
@@ -83,6 +85,9 @@ func (item *transferItem) findCurrentRound() quorum.Round {
 func (item *transferItem) addReport(server coin.ServerIndex, reply *wire.Reply, report quorum.Report) {
 	item.Add(server, reply.Epoch, report)
 	item.acknowledgements[server] = ledger.GetAcknowledgement(reply)
+	if item.latestVoters = item.latestVoters.Without(server); report.IsVoteFor(item.record) {
+		item.latestVoters = item.latestVoters.With(server)
+	}
 	item.hasLaterRound = item.hasLaterRound || report.Round > 0
 	candidates := quorum.Set(0).With(server)
 	if round := item.findCurrentRound(); round > item.round {
@@ -134,7 +139,8 @@ func (item *transferItem) needsBallot(server coin.ServerIndex, includesSilent bo
 // OutcomePending rests on a quorum of attestations of one epoch. OutcomeSaved
 // means that item.record has won, under this intent's memo or a copy's, and that a quorum has its AN.
 func (item *transferItem) decide(size quorum.Size) Outcome {
-	if item.Answered.Len() < size.Quorum() {
+	// Votes for the record prove nothing below a fast quorum.
+	if count := item.Answered.Len(); count < size.Quorum() || count < size.FastQuorum() && item.latestVoters == item.Answered && !item.hasWon {
 		return OutcomePending
 	}
 	var buffer [coin.MaxServers]quorum.Report
