@@ -174,19 +174,17 @@ func (c *Client) handlePacket(packet []byte) {
 	}
 }
 
-func isRecentProgress(progressAt monotonicTime) bool {
-	return progressAt != 0 && readClock()-progressAt < saturationMemory
-}
+func isRecent(at monotonicTime, maxAge time.Duration) bool { return at != 0 && readClock()-at < maxAge }
 
-// isLinkSaturated reports whether the network is now limiting a stream's rate.
-func (c *Client) isLinkSaturated() bool {
-	return isRecentProgress(monotonicTime(c.slowProgressAt.Load()))
+// hasSlowProgress reports whether the network has limited a stream's rate within maxAge.
+func (c *Client) hasSlowProgress(maxAge time.Duration) bool {
+	return isRecent(monotonicTime(c.slowProgressAt.Load()), maxAge)
 }
 
 // GetSlowStreams returns the servers whose silence the bandwidth explains: some
 // TCP transfer is advancing slowly, and theirs is unfinished or has only just ended.
 func (c *Client) GetSlowStreams() (servers quorum.Set) {
-	if !c.isLinkSaturated() {
+	if !c.hasSlowProgress(saturationMemory) {
 		return 0
 	}
 	for _, shard := range c.shards {

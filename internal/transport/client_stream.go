@@ -22,8 +22,9 @@ const (
 	// maxTimeoutExtensions is how often that timeout restarts while other connections
 	// fill the network link, which can starve one of them for many seconds.
 	maxTimeoutExtensions = 5
-	// staleCheckInterval is how often a connection that awaits a reply is checked for a lost NAT mapping or a changed address.
-	staleCheckInterval = time.Second
+	// A connection that awaits a reply is checked for a dead path after staleStreamSilence, and then every staleCheckInterval.
+	staleStreamSilence = time.Second
+	staleCheckInterval = 250 * time.Millisecond
 )
 
 var packetHashSeed = maphash.MakeSeed()
@@ -87,7 +88,7 @@ func (s *clientStream) resetConnection() (packets []byte) {
 func (s *clientStream) isTransferring() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.unacknowledged) > 0 || s.incompleteSince != 0 || isRecentProgress(s.slowProgressAt)
+	return len(s.unacknowledged) > 0 || s.incompleteSince != 0 || isRecent(s.slowProgressAt, saturationMemory)
 }
 
 // startIfIdle makes a goroutine run maintainConnection, unless one does.
@@ -163,10 +164,10 @@ func (s *clientStream) writeBatch(connection net.Conn, batch []byte) error {
 		s.unanswered = append(s.unanswered, batch...)
 	}
 	// An idle connection has probably died with the one that was found dead meanwhile.
-	isStale := !s.isAwaitingReply && s.repliedAt != 0 && int64(s.repliedAt+staleCheckInterval) < s.client.staleStreamAt.Load()
+	isStale := !s.isAwaitingReply && s.repliedAt != 0 && int64(s.repliedAt+staleStreamSilence) < s.client.staleStreamAt.Load()
 	if !s.isAwaitingReply {
 		s.isAwaitingReply = true
-		_ = connection.SetReadDeadline(time.Now().Add(staleCheckInterval))
+		_ = connection.SetReadDeadline(time.Now().Add(staleStreamSilence))
 	}
 	s.mutex.Unlock()
 	if isStale {
@@ -186,16 +187,16 @@ func (s *clientStream) writeBatch(connection net.Conn, batch []byte) error {
 }
 
 func (s *clientStream) readBytes(connection net.Conn, buffer []byte, hasReply bool) (int, error) {
-	for silence := staleCheckInterval; ; silence += staleCheckInterval {
+	for silence := staleStreamSilence; ; silence += staleCheckInterval {
 		size, err := connection.Read(buffer)
 		switch {
 		case !errors.Is(err, os.ErrDeadlineExceeded) || silence == (1+maxTimeoutExtensions)*streamReplyTimeout:
 			return size, err
-		case s.client.isLinkSaturated():
-		case hasReply && isRetransmitting(connection):
+		// A connection that the others have starved stays in TCP's backoff after they have finished, and the link would be idle.
+		case hasReply && !s.client.hasSlowProgress(staleStreamSilence) && isRetransmitting(connection):
 			s.client.staleStreamAt.Store(int64(readClock()))
 			return size, errStaleConnection
-		case silence%streamReplyTimeout == 0:
+		case silence%streamReplyTimeout == 0 && !s.client.hasSlowProgress(saturationMemory):
 			return size, err
 		}
 		_ = connection.SetReadDeadline(time.Now().Add(staleCheckInterval))
@@ -227,7 +228,7 @@ func (s *clientStream) recordProgress(connection net.Conn, messages [][]byte, is
 	}
 	var deadline time.Time
 	if s.isAwaitingReply = isIncomplete || len(s.unacknowledged) > 0; s.isAwaitingReply {
-		deadline = time.Now().Add(staleCheckInterval)
+		deadline = time.Now().Add(staleStreamSilence)
 	}
 	_ = connection.SetReadDeadline(deadline)
 }

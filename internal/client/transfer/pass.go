@@ -36,7 +36,8 @@ type pass struct {
 	isAdmitted bool
 	// includesSilent means that this final pass replaces the retransmission of ballots that were not admitted.
 	includesSilent bool
-	// wipedServers lack all of the wallet's key coins, and so probably the payer's ANs too.
+	// wipedServers lack all of the wallet's key coins, and so probably the payer's ANs too. It is empty for a transfer
+	// by TCP: a server that is merely behind on a slow link has no key coin either, and token paths add two thirds to the bytes.
 	wipedServers quorum.Set
 	// expectedLatency is that of the slowest server, by the replies before this pass.
 	expectedLatency time.Duration
@@ -66,7 +67,7 @@ func (t *transfer) runPass() {
 	resolve := !t.isFinalPass && previous != nil && (previous.hasQuorum() || previous.assumesLoss)
 	p := &pass{Exchange: rpc.Exchange{Caller: m.rpc, OnEnd: t.endPass, MaxTimeout: MaxRetryInterval}, expectedLatency: m.rpc.GetTimeout(), isAdmitted: t.isAdmitted()}
 	p.includesSilent = t.isFinalPass && !previous.isAdmitted
-	if keyed := m.rpc.FindKeyedServers(); keyed != 0 {
+	if keyed := m.rpc.FindKeyedServers(); keyed != 0 && !t.usesStream() {
 		p.wipedServers = m.engine.Size.All() &^ keyed
 	}
 	p.OnReply = func(k *rpc.Call, reply *wire.Reply) { t.handleReply(p, k, reply) }

@@ -177,6 +177,7 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 	if t.undecidedCount == 0 && m.rpc.Serving&^t.answered == 0 {
 		t.startSuccessor()
 	}
+	t.sequence.startWaiting()
 	if p == t.pass && t.undecidedCount > 0 {
 		t.countAnswer(k)
 	}

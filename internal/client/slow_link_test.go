@@ -1,0 +1,69 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/client/transfer"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+// receiveLargePayment starts one payment of coinCount coins, from firstReceivedCoin on.
+func (f *fakeFleet) receiveLargePayment(coinCount int) {
+	var offers []Offer
+	for index := range coin.ID(coinCount) {
+		offers = append(offers, buildOffers(firstReceivedCoin+index, 1)...)
+	}
+	f.client.Receive(offers, 0, 0, func([]TransferResult, error) {})
+}
+
+// A server that has not yet answered the first transfer of a new wallet has no key coin either.
+func TestLargePaymentGuessesNoTokenPaths(t *testing.T) {
+	f := startFakeFleet(t, 1)
+	f.client.engine.Ledger.Apply(&Entry{Kind: ledger.EntryUnconfirmed, Version: coin.Version{Generation: 1}, UnconfirmedServers: quorum.Set(0).With(fakeTarget)})
+	if f.client.rpc.FindKeyedServers().Has(fakeTarget) {
+		t.Fatalf("server %d still has a key coin", fakeTarget)
+	}
+	f.editReply = func(server coin.ServerIndex, request *wire.Request, _ *wire.Reply) bool {
+		if request.Op == wire.OpVote && request.Ballots[0].TokenPath != nil {
+			t.Errorf("the ballots for server %d have token paths", server)
+		}
+		return true
+	}
+	f.receiveLargePayment(100)
+	f.runFor(fakeRoundTrip)
+	f.requireOwnedCount(101)
+}
+
+func TestSlowLinkStartsATransferAfterAQuorumHasAnsweredThePrevious(t *testing.T) {
+	const transferCount = 4
+	for name, test := range map[string]struct {
+		isLinkSlow     bool
+		answeringCount coin.ServerIndex
+		expectedCount  int
+	}{
+		"slow link, 12 replies": {true, 12, 1},
+		"slow link, 13 replies": {true, 13, 2},
+		"slow link, 24 replies": {true, 24, 2},
+		"fast link, 24 replies": {false, 24, transferCount},
+	} {
+		f := startFakeFleet(t, 1)
+		if test.isLinkSlow {
+			f.client.engine.Config.GetSlowStreams = f.client.engine.Size.All
+		}
+		firstCoins := map[coin.ID]bool{}
+		f.editReply = func(server coin.ServerIndex, request *wire.Request, _ *wire.Reply) bool {
+			if request.Op == wire.OpVote {
+				firstCoins[request.Coins[0].Coin] = true
+			}
+			return server < test.answeringCount
+		}
+		f.receiveLargePayment(transferCount * transfer.MaxCoins)
+		if f.runFor(2*fakeRoundTrip + time.Millisecond); len(firstCoins) != test.expectedCount {
+			t.Errorf("%s: %d transfers have started, expected %d", name, len(firstCoins), test.expectedCount)
+		}
+	}
+}
