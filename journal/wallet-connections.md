@@ -67,6 +67,29 @@ the servers ended those rounds as abandoned, and the wallet sent the ballots aga
 move the limit to a larger payment. On loopback the smaller first window was lost in the noise: 97 to 156 ms against 107 to 154 ms in the one
 undisturbed pair of three.
 
+### Over the limit of 3.5 MB
+
+A run on a loaded machine sent 3.58 MB. The floor is 3.11 MB of requests and up to 0.28 MB of TCP headers. Runs with a trace of each write, reply and
+connection, four at a time on six cores, showed four separate faults.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| Up to 11 requests of 47 or 52 KB instead of 29 or 32 KB, in each run that was inspected | A server that had not yet answered the first transfer had no key coin. It counted as wiped, and got token paths (84846bc). | A transfer by TCP guesses no token paths. |
+| 4.85 MB in one run | The first two transfers started together. The second's votes 1 and 13 were 11.8 s apart, the servers abstained, and the ballots were sent twice more. | A transfer starts when a quorum has answered the one before. On a fast link that costs a payment of 257 to 512 coins one round trip. |
+| The link idle for 3.6 s, in which the operation's timeout is not extended | Two connections had retransmission timeouts of 9 and 10 s. | They are replaced 1 s after the last slow progress, instead of 3 s. |
+| 17 s in which two connections trickled on an idle link | BBR, this machine's default, probably its estimate of a policer's rate. | Wallet connections ask for CUBIC. |
+
+| Variant | Runs | Sent, MB | Time, s | Requests, MB | Dropped packets |
+|---|---|---|---|---|---|
+| Before | 8 | 3.26 to 3.42, and 4.85 | 26.8 to 47.3 | 3.19 to 3.30, and 4.88 | 1,407 to 2,003 |
+| First two fixes | 8 | 3.17 to 3.31 | 26.0 to 36.2 | 3.11 to 3.20 | 1,401 to 1,730 |
+| The same with three transfers at once | 8 | 2.98 to 3.40 | 25.2 to 36.7 | 3.03 to 3.15 | 1,069 to 1,645 |
+| First three fixes | 20 | 3.13 to 3.39 | 26.6 to 49.0 | 3.11 to 3.20 | 1,220 to 1,750 |
+| **All four** | 16 | 3.23 to 3.40 | 26.1 to 30.6 | 3.11 to 3.17 | 747 to 1,022 |
+
+With three at once the slowest servers fell further behind: 14 to 34 replies showed the record without the AN, against 6 to 25. Such coins need a repair.
+The failed run had no trace; token paths for 20 requests would explain it. Wrong guesses: spurious TCP retransmissions (at most 13 segments a run) and reconnections (none before the fixes).
+
 Progress comes from the server's receipts, not from the kernel's count of unacknowledged bytes, which a proxy that terminates
 TCP would hide and which each operating system reports differently.
 

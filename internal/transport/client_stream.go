@@ -138,6 +138,7 @@ func (s *clientStream) maintainConnection() {
 // useConnection carries the queue until connection closes. It returns whether the server sent anything, and the read error.
 func (s *clientStream) useConnection(connection net.Conn) (hasReply bool, err error) {
 	c := s.client
+	selectCongestionControl(connection)
 	defer context.AfterFunc(c.aborted, func() { _ = connection.Close() })()
 	write := writerFunc(func(batch []byte) error { return s.writeBatch(connection, batch) })
 	read := readerFunc(func(buffer []byte) (int, error) { return s.readBytes(connection, buffer, hasReply) })

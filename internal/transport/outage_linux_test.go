@@ -31,3 +31,16 @@ func TestStarvedConnectionIsReplacedWhileTheLinkCountsAsSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestWalletConnectionDoesNotUseBBR(t *testing.T) {
+	testenv.RunInNamespace(t, func() {
+		testenv.RequireProgram(t, "ss")
+		listener := startEchoListener(t, ListenerOptions{})
+		client, replies := startClient(t, listener.GetAddress(), ClientOptions{})
+		exchangePacket(t, client, replies, 1, true)
+		// Only a system whose default is BBR can fail.
+		if socket := testenv.RunShell(t, "ss --tcp --info dst "+listener.GetAddress()); !strings.Contains(socket, "cubic") && !strings.Contains(socket, "reno") {
+			t.Errorf("the connection is %s, expected cubic or reno", socket)
+		}
+	})
+}

@@ -38,7 +38,8 @@ func isRetransmitting(connection net.Conn) bool {
 }
 
 // selectCongestionControl makes connection use a loss-based algorithm. BBR sizes its window by the lowest round trip,
-// and so starves a link that shares a queue with datagrams (journal/repair-pipeline.md). Every process may select Reno.
+// and so starves a link that shares a queue with datagrams (journal/repair-pipeline.md). On a slow link it leaves
+// some of a wallet's connections at a trickle (journal/wallet-connections.md). Every process may select Reno.
 func selectCongestionControl(connection net.Conn) {
 	if socket, ok := connection.(syscall.Conn); ok {
 		_ = controlSocket(socket, func(descriptor int) error {
