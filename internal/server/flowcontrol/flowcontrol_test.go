@@ -177,3 +177,22 @@ func TestRatesOfTwoPacersConverge(t *testing.T) {
 		t.Errorf("rates = %.0f and %.0f, expected them within 10%%", slow.getRate(), fast.getRate())
 	}
 }
+
+// Relays that read a lower ratio than the others would keep their queues, and hold the others at the lowest rate.
+func TestLoadedAndIdleServersMeasureTheSameRatio(t *testing.T) {
+	const idleQueueing, loadedQueueing = time.Millisecond, 20 * time.Millisecond
+	measureRatio := func(ownQueueing time.Duration, loadedPeerCount int) float64 {
+		links := buildLinks(relay.LinkDelay{Queueing: ownQueueing, PeerQueueing: idleQueueing})
+		for peer := range peers.Select(loadedPeerCount, 0).Members() {
+			links[peer].PeerQueueing = loadedQueueing
+		}
+		return new(Signal).Measure(&links, peers, WalletDelay{}, 0).Ratio
+	}
+	for loadedCount := 1; loadedCount < coin.MaxServers; loadedCount++ {
+		loadedRatio, idleRatio := measureRatio(loadedQueueing, loadedCount-1), measureRatio(idleQueueing, loadedCount)
+		// A payment needs 19 of the 25 servers.
+		if isLimited := loadedCount > 6; loadedRatio > 1 != isLimited || idleRatio > 1 != isLimited {
+			t.Errorf("with %d loaded servers, they measure %.2f and the others %.2f, expected both above 1: %t", loadedCount, loadedRatio, idleRatio, isLimited)
+		}
+	}
+}

@@ -59,15 +59,19 @@ type Signal struct {
 // three quarters of the servers. All relays thus follow the same delay and keep the same rate, and a few slow or lying servers do not matter.
 func (s *Signal) Measure(links *Links, peers quorum.Set, wallets WalletDelay, now time.Duration) Load {
 	wallets = wallets.age(now)
-	load := Load{
-		WalletDelay: wallets.slow,
-		RoundTrip:   findQuartile(2, links, peers, func(link *relay.LinkDelay) time.Duration { return link.RoundTrip }),
-		Queueing:    findQuartile(2, links, peers, func(link *relay.LinkDelay) time.Duration { return link.Queueing }),
+	var roundTrips, linkQueueings, serverQueueings [coin.MaxServers]time.Duration
+	peerCount := 0
+	for peer := range peers.Members() {
+		link := &links[peer]
+		roundTrips[peerCount], linkQueueings[peerCount], serverQueueings[peerCount] = link.RoundTrip, link.Queueing, link.PeerQueueing
+		peerCount++
 	}
-	fleetQueueing := findQuartile(3, links, peers, func(link *relay.LinkDelay) time.Duration { return link.PeerQueueing })
+	load := Load{WalletDelay: wallets.slow, RoundTrip: findQuartile(2, roundTrips[:peerCount]), Queueing: findQuartile(2, linkQueueings[:peerCount])}
 	limit := baseQueueing + quietFactor*s.quietQueueing + load.RoundTrip/roundTripShare
 	load.OwnRatio = float64(load.Queueing) / float64(maxOwnQueueing+load.RoundTrip/roundTripShare)
 	load.Queueing = max(load.Queueing, wallets.queueing)
+	// This server counts too. Otherwise each of seven loaded servers would see only six, and they alone would not slow down.
+	fleetQueueing := findQuartile(3, append(serverQueueings[:peerCount], load.Queueing))
 	load.Ratio = max(float64(fleetQueueing)/float64(limit), float64(load.Queueing)/float64(limit+maxOwnQueueing))
 
 	// Every server must reach the same count. Otherwise a few would take their own load for quiet queueing, and starve the others.
@@ -80,7 +84,7 @@ func (s *Signal) Measure(links *Links, peers quorum.Set, wallets WalletDelay, no
 			backloggedCount++
 		}
 	}
-	if backloggedCount <= peers.Len()/4 {
+	if backloggedCount <= peerCount/4 {
 		weight := float64(min(now-s.measuredAt, quietTimeConstant)) / float64(quietTimeConstant)
 		s.quietQueueing += time.Duration(weight * float64(min(fleetQueueing, limit)-s.quietQueueing))
 	}
@@ -88,13 +92,11 @@ func (s *Signal) Measure(links *Links, peers quorum.Set, wallets WalletDelay, no
 	return load
 }
 
-// findQuartile returns the delay that quartile quarters of the links of peers stay within, or 0 if there are none.
-func findQuartile(quartile int, links *Links, peers quorum.Set, getDelay func(*relay.LinkDelay) time.Duration) time.Duration {
-	var storage [coin.MaxServers]time.Duration
-	delays := storage[:0]
-	for peer := range peers.Members() {
-		delays = append(delays, getDelay(&links[peer]))
+// findQuartile sorts delays, and returns the delay that quartile quarters of them stay within, or 0 if there are none.
+func findQuartile(quartile int, delays []time.Duration) time.Duration {
+	if len(delays) == 0 {
+		return 0
 	}
 	slices.Sort(delays)
-	return storage[(len(delays)-1)*quartile/4]
+	return delays[(len(delays)-1)*quartile/4]
 }
