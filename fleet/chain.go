@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 const (
@@ -38,6 +39,16 @@ func (f *Fleet) GetSuccession(sequence int) *Succession {
 		return nil
 	}
 	return &Succession{f.chain[sequence-1].successionFields}
+}
+
+// ListIdentityKeys returns the retired identity keys of server, oldest first, and then its current one.
+func (f *Fleet) ListIdentityKeys(server coin.ServerIndex) (keys []ed25519.PublicKey) {
+	for _, entry := range f.chain {
+		if entry.Server != nil && *entry.Server == int(server) {
+			keys = append(keys, ed25519.PublicKey(entry.RetiredKeys[:keySize:keySize]))
+		}
+	}
+	return append(keys, f.Servers[server].IdentityKey)
 }
 
 // Apply returns the successor of f, with the same ID, or f itself if it already includes succession.

@@ -192,7 +192,7 @@ func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 	defer func() { err = errors.Join(err, running.peers.Close()) }()
 
 	config := server.Config{
-		Self: p.self, Size: p.Fleet.Size(), Fleet: p.Fleet.ID, ChannelKey: p.Identity.GetChannelKey(),
+		Self: p.self, Size: p.Fleet.Size(), Fleet: p.Fleet.ID, ChannelKey: p.Identity.GetChannelKey(), IdentityKey: p.Identity.SigningKey, ListIdentityKeys: p.listIdentityKeys,
 		Store: coins, Host: running, StartWorker: workers.Go, Logger: p.Logger, Observer: p.metrics.NewObserver(),
 	}
 	if p.WrapHost != nil {

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"crypto/ed25519"
 	"fmt"
 
 	"example.com/lodestone/fleet"
@@ -20,6 +21,10 @@ func (p *process) buildPeerConfig(current *fleet.Fleet) transport.PeerConfig {
 		config.Successions = append(config.Successions, current.GetSuccession(index+1).Encode())
 	}
 	return config
+}
+
+func (p *process) listIdentityKeys(server coin.ServerIndex) []ed25519.PublicKey {
+	return p.tracker.GetFleet().ListIdentityKeys(server)
 }
 
 // handleSuccession blocks the link of peer until text has taken effect. A server thus drops a

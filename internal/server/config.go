@@ -44,6 +44,10 @@ type Config struct {
 	Size    quorum.Size
 	Fleet   coin.FleetID
 	MintKey ed25519.PublicKey
+	// IdentityKey signs this server's incarnations. ListIdentityKeys returns the keys that
+	// server has had, oldest first. It runs under the writer lock, and must not block.
+	IdentityKey      ed25519.PrivateKey
+	ListIdentityKeys func(server coin.ServerIndex) []ed25519.PublicKey
 	// ChannelKey opens the frames of wallets that have no key coin on this server.
 	ChannelKey hpke.PrivateKey
 	Store      *store.Store

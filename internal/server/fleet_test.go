@@ -1,6 +1,7 @@
 package server
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -32,6 +33,18 @@ type testFleet struct {
 
 	// mutex serializes the sends of concurrent deliveries.
 	mutex sync.Mutex
+}
+
+var identityKeys = func() (keys [coin.MaxServers]ed25519.PrivateKey) {
+	for server := range keys {
+		seed := [ed25519.SeedSize]byte{1, byte(server)}
+		keys[server] = ed25519.NewKeyFromSeed(seed[:])
+	}
+	return keys
+}()
+
+func listIdentityKeys(server coin.ServerIndex) []ed25519.PublicKey {
+	return []ed25519.PublicKey{identityKeys[server].Public().(ed25519.PublicKey)}
 }
 
 // messageQueues holds one Node's undelivered peer messages, indexed by sender.
@@ -118,6 +131,7 @@ func (f *testFleet) openEmptyStore(server coin.ServerIndex) *store.Store {
 // startProcess starts a Node with the fleet's Size and Host, which replaces any earlier one of config.Self.
 func (f *testFleet) startProcess(config Config) *Node {
 	config.Size, config.Host = f.size, f.hosts[config.Self]
+	config.IdentityKey, config.ListIdentityKeys = identityKeys[config.Self], listIdentityKeys
 	random := &lockedReader{reader: rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, config.Self, f.now)))}
 	config.Random, f.hosts[config.Self].random = random, random
 	node, err := NewNode(config)

@@ -24,6 +24,10 @@ func (f *testFleet) forgeHeartbeats(edit func(receiver coin.ServerIndex, heartbe
 	}
 }
 
+func getSigner(server coin.ServerIndex) replica.Signer {
+	return replica.Signer{Server: server, KeyNumber: 1, Key: identityKeys[server]}
+}
+
 func (f *testFleet) getMembers(server coin.ServerIndex) *membership.Table {
 	return f.hosts[server].node.writer.members
 }
@@ -50,9 +54,12 @@ func TestOneServerCannotForgeAnIncarnationOfAnother(t *testing.T) {
 	f := newWalletFleet(t, 1, time.Millisecond)
 	var forged []replica.Incarnation
 	for _, known := range f.getMembers(0).GetLineage().Set {
-		forged = append(forged, replica.Incarnation{Server: known.Server, ID: known.ID + 1, Predecessors: []uint64{known.ID}, Number: 2, Trust: replica.TrustEstablished})
+		// A copy of the fleet has the keys that sign these entries.
+		forged = append(forged, getSigner(known.Server).Sign(replica.Incarnation{ID: known.ID + 1, Predecessors: []uint64{known.ID}, Number: 2, Trust: replica.TrustEstablished}))
 	}
-	f.forgeHeartbeats(func(_ coin.ServerIndex, heartbeat *wire.Heartbeat) { heartbeat.Set = forged[:forgingServer] })
+	for range 2 { // One message is too few to have them all verified.
+		f.forgeHeartbeats(func(_ coin.ServerIndex, heartbeat *wire.Heartbeat) { heartbeat.Set = forged[:forgingServer] })
+	}
 	f.runFor(time.Second)
 	f.requireNoRecovery(f.size.All())
 	view, entryCount := f.getMembers(0).GetShared().GetView(), len(f.getMembers(0).GetLineage().Set)
@@ -65,7 +72,7 @@ func TestVariantsOfOneIncarnationEndInOneSet(t *testing.T) {
 	t.Parallel()
 	f := newWalletFleet(t, 1, time.Millisecond)
 	f.forgeHeartbeats(func(receiver coin.ServerIndex, heartbeat *wire.Heartbeat) {
-		heartbeat.Set = []replica.Incarnation{{Server: 1, ID: 7, Horizon: replica.Stamp(receiver)}}
+		heartbeat.Set = []replica.Incarnation{getSigner(forgingServer).Sign(replica.Incarnation{ID: 7, Horizon: replica.Stamp(receiver)})}
 	})
 	f.runFor(time.Second)
 	if f.requireNoRecovery(f.size.All()); len(f.getMembers(0).GetLineage().Set) != 49 {
@@ -73,21 +80,69 @@ func TestVariantsOfOneIncarnationEndInOneSet(t *testing.T) {
 	}
 }
 
+func TestIncarnationsWithoutTheirServersSignatureAreIgnored(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 1, time.Millisecond)
+	epoch, signer := f.getMembers(0).GetEpoch(), getSigner(forgingServer)
+	signer.Server = 1
+	forged := []replica.Incarnation{{Server: 1, ID: 7}, {Server: forgingServer, ID: 7}, signer.Sign(replica.Incarnation{ID: 7})}
+	f.forgeHeartbeats(func(_ coin.ServerIndex, heartbeat *wire.Heartbeat) { heartbeat.Set = forged })
+	f.runFor(time.Second)
+	if members := f.getMembers(0); len(members.GetLineage().Set) != 25 || members.GetEpoch() != epoch {
+		t.Errorf("%d entries in epoch %x, expected 25 and %x", len(members.GetLineage().Set), members.GetEpoch(), epoch)
+	}
+}
+
+// sendOwnIncarnations delivers to receiver the 32 incarnations of forgingServer from ID firstID, all with number 2, and returns how many it adds.
+func (f *testFleet) sendOwnIncarnations(receiver coin.ServerIndex, firstID uint64) (addedCount int) {
+	heartbeat := *f.getMembers(receiver).GetHeartbeat(forgingServer)
+	for id := range uint64(32) {
+		heartbeat.Set = append(heartbeat.Set, getSigner(forgingServer).Sign(replica.Incarnation{ID: firstID + id, Number: 2}))
+	}
+	f.hosts[receiver].node.HandlePeerMessages(forgingServer, [][]byte{wire.EncodePeerMessage(&heartbeat)})
+	for _, incarnation := range heartbeat.Set {
+		if _, isAdded := f.getMembers(receiver).GetLineage().Set.GetTrust(incarnation); isAdded {
+			addedCount++
+		}
+	}
+	return addedCount
+}
+
+func TestOneServerAddsItsIncarnationsAtABoundedRate(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 1, time.Millisecond)
+	totalCount := 0
+	for index := range uint64(20) {
+		addedCount := f.sendOwnIncarnations(0, 100*index)
+		if totalCount += addedCount; addedCount > 16 {
+			t.Fatalf("one heartbeat had %d signatures verified, expected at most 16", addedCount)
+		}
+	}
+	// The server's real incarnation may have used the quota too.
+	if totalCount != 255 && totalCount != 256 {
+		t.Errorf("%d entries were added, expected 255 or 256", totalCount)
+	}
+}
+
 func TestOneServerAddsABoundedNumberOfIncarnations(t *testing.T) {
 	t.Parallel()
 	f := newWalletFleet(t, 1, time.Millisecond)
-	forged := make([]replica.Incarnation, 2000)
-	for index := range forged {
-		forged[index].ID = uint64(index)
+	f.isDropped = func(from, _ coin.ServerIndex, _ []byte) bool { return from == forgingServer }
+	addedCount := 0
+	for receiver := range f.size.All().Without(forgingServer).Members() {
+		addedCount += f.sendOwnIncarnations(receiver, 100*uint64(receiver))
 	}
-	f.forgeHeartbeats(func(_ coin.ServerIndex, heartbeat *wire.Heartbeat) { heartbeat.Set = forged })
 	f.runFor(time.Second)
-	f.requireNoRecovery(f.size.All())
-	// An empty disk learns more entries than one peer may add.
-	wipedAt := f.now
+	f.requireNoRecovery(f.size.All().Without(forgingServer))
+	const expected = 24 + replica.MaxIncarnationsPerKey
+	if entryCount := len(f.getMembers(0).GetLineage().Set); addedCount <= expected || entryCount != expected {
+		t.Fatalf("the set has %d entries after %d additions, expected %d after more", entryCount, addedCount, expected)
+	}
+	// A recovery still changes the epoch, and an empty disk learns more entries than it verifies.
+	epoch, wipedAt := f.getMembers(0).GetEpoch(), f.now
 	f.wipeTarget()
-	if entryCount := len(f.getMembers(repairTarget).GetLineage().Set); entryCount != 24+256+1 || f.now-wipedAt > time.Second {
-		t.Errorf("a wiped server has %d entries after %v, expected 281 within 1s", entryCount, f.now-wipedAt)
+	if members := f.getMembers(repairTarget); len(members.GetLineage().Set) != expected+1 || members.GetEpoch() == epoch || f.now-wipedAt > time.Second {
+		t.Errorf("a wiped server has %d entries in epoch %x after %v, expected %d in a new epoch within 1s", len(members.GetLineage().Set), members.GetEpoch(), f.now-wipedAt, expected+1)
 	}
 }
 
@@ -102,11 +157,14 @@ func TestOnePeersLogPositionStartsNoRecovery(t *testing.T) {
 	f.requireNoRecovery(f.size.All())
 }
 
-func TestIncarnationNumberOfAPeerIsBoundedByItsIDs(t *testing.T) {
+func TestIncarnationNumberOfAPeerRisesInBoundedSteps(t *testing.T) {
 	t.Parallel()
 	f := newWalletFleet(t, 1, time.Millisecond)
 	f.forgeHeartbeats(func(_ coin.ServerIndex, heartbeat *wire.Heartbeat) {
-		heartbeat.Incarnations, heartbeat.Set = 1<<20, []replica.Incarnation{{Server: forgingServer, ID: 7, Number: 1 << 20, Trust: replica.TrustEstablished}}
+		heartbeat.Incarnations = 1 << 20
+		for _, number := range []uint32{2, 1 << 20} {
+			heartbeat.Set = append(heartbeat.Set, getSigner(forgingServer).Sign(replica.Incarnation{ID: 7, Number: number, Trust: replica.TrustEstablished}))
+		}
 	})
 	f.runFor(time.Second)
 	// The server takes a third ID, since its replies would otherwise have a lower number than wallets hear.

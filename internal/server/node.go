@@ -47,6 +47,7 @@ func NewNode(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	startedAt, random := config.Host.Now(), entropy.Source{Reader: cmp.Or(config.Random, rand.Reader)}
 	members, err := membership.NewTable(membership.Config{
+		Fleet: config.Fleet, IdentityKey: config.IdentityKey, ListIdentityKeys: config.ListIdentityKeys,
 		Self: config.Self, Size: config.Size, Store: config.Store, Random: random, Logger: config.Logger,
 		HeartbeatInterval: cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval),
 	}, startedAt)

@@ -37,7 +37,7 @@ var (
 	examplePath    = coin.Path{{1}, {2}, {3}, {4}, {5}}
 	exampleProof   = Proof{Number: coin.AuthenticityNumber{6}, Path: &examplePath}
 	exampleTicket  = Ticket{Issuer: 24, Expiry: 70000, MAC: [8]byte{7}}
-	exampleSet     = []replica.Incarnation{{Server: 0, ID: 1}, {Server: 24, ID: math.MaxUint64, Predecessors: []uint64{2, 3}, Number: 3, Horizon: 900, Trust: replica.TrustEstablished}}
+	exampleSet     = []replica.Incarnation{{Server: 0, ID: 1}, {Server: 24, ID: math.MaxUint64, Predecessors: []uint64{2, 3}, KeyNumber: 2, Signature: bytes.Repeat([]byte{7}, 64), Number: 3, Horizon: 900, Trust: replica.TrustEstablished}}
 	exchange       = Exchange{ID: 8, Epoch: 9}
 	proposals      = []quorum.Proposal{{Coin: 4, Record: exampleRecord}, {Coin: 900, Record: exampleRecord, Round: 1}}
 )

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -120,6 +121,9 @@ func (c *codec) codeSet(set *[]replica.Incarnation) {
 		for predecessor := range incarnation.Predecessors {
 			codeFixed(c, &incarnation.Predecessors[predecessor], 8)
 		}
+		codeVarint(c, &incarnation.KeyNumber)
+		codeLength(c, &incarnation.Signature, ed25519.SignatureSize)
+		c.codeBytes(incarnation.Signature)
 	}
 	if c.decoding {
 		slices.SortFunc(*set, replica.CompareIncarnations)

@@ -24,7 +24,7 @@ func (p *PeerSets) FindUnconfirmed(size quorum.Size, peers quorum.Set) (unconfir
 	}
 	var confirmedNumbers [coin.MaxServers]uint32
 	for peer := range peers.Members() {
-		if p[peer].hasDiverged(size, isConfirmed) {
+		if p.hasDiverged(size, peer, p[peer], isConfirmed) {
 			unconfirmed = unconfirmed.With(peer)
 		}
 		for _, incarnation := range p[peer] {
@@ -48,13 +48,13 @@ func (p *PeerSets) FindUnconfirmed(size quorum.Size, peers quorum.Set) (unconfir
 
 // IsForeign reports whether stored is the set of a disk that ran in another copy of the fleet: more servers than the rollback
 // bound have an established ID in it for which no peer vouches. p must hold a recovery quorum's sets, none unconfirmed or older than stored.
-func (p *PeerSets) IsForeign(size quorum.Size, stored IncarnationSet) bool {
-	return stored.hasDiverged(size, func(incarnation Incarnation) bool { return p.FindPeers(incarnation, TrustVouched) != 0 })
+func (p *PeerSets) IsForeign(size quorum.Size, self coin.ServerIndex, stored IncarnationSet) bool {
+	return p.hasDiverged(size, self, stored, func(incarnation Incarnation) bool { return p.FindPeers(incarnation, TrustVouched) != 0 })
 }
 
 // FindLoneVouchers returns the members of peers on whose word alone stored would not be foreign. A recovery quorum
 // without them has two vouchers of each established ID, so a set read that does not count them still recognizes the fleet's disks.
-func (p *PeerSets) FindLoneVouchers(size quorum.Size, peers quorum.Set, stored IncarnationSet) (lone quorum.Set) {
+func (p *PeerSets) FindLoneVouchers(size quorum.Size, peers quorum.Set, self coin.ServerIndex, stored IncarnationSet) (lone quorum.Set) {
 	hasTwoVouchers := func(incarnation Incarnation) bool {
 		vouchers := p.FindPeers(incarnation, TrustVouched) & peers
 		if vouchers.Len() == 1 {
@@ -62,19 +62,36 @@ func (p *PeerSets) FindLoneVouchers(size quorum.Size, peers quorum.Set, stored I
 		}
 		return vouchers.Len() >= 2
 	}
-	if !stored.hasDiverged(size, hasTwoVouchers) {
+	if !p.hasDiverged(size, self, stored, hasTwoVouchers) {
 		return 0
 	}
 	return lone
 }
 
-// hasDiverged reports whether more servers than the rollback bound have an established ID in s that fails isConfirmed.
-func (s IncarnationSet) hasDiverged(size quorum.Size, isConfirmed func(Incarnation) bool) bool {
-	var servers quorum.Set
-	for _, incarnation := range s {
+// hasDiverged reports whether more servers than the rollback bound have an established ID in stored, the set of holder, that fails isConfirmed.
+// Nobody can confirm an ID that the peers have evicted, so that counts only if one of holder itself fails too, which no disk of this fleet has.
+func (p *PeerSets) hasDiverged(size quorum.Size, holder coin.ServerIndex, stored IncarnationSet, isConfirmed func(Incarnation) bool) bool {
+	var servers, evictedServers quorum.Set
+	for _, incarnation := range stored {
 		if incarnation.Trust == TrustEstablished && !isConfirmed(incarnation) {
-			servers = servers.With(incarnation.Server)
+			if p.countEvictions(incarnation) >= 2 {
+				evictedServers = evictedServers.With(incarnation.Server)
+			} else {
+				servers = servers.With(incarnation.Server)
+			}
 		}
 	}
+	if servers.Has(holder) {
+		servers |= evictedServers
+	}
 	return servers.Len() > size.RollbackBound()
+}
+
+func (p *PeerSets) countEvictions(incarnation Incarnation) (peerCount int) {
+	for _, set := range p {
+		if set.isEvicted(incarnation) {
+			peerCount++
+		}
+	}
+	return peerCount
 }

@@ -1,17 +1,23 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
-// MaxPredecessors is the longest Incarnation.Predecessors.
-const MaxPredecessors = 16
+const (
+	// MaxPredecessors is the longest Incarnation.Predecessors.
+	MaxPredecessors = 16
+	// MaxIncarnationsPerKey is the number of entries that a set keeps of each signing key. It evicts the lowest.
+	MaxIncarnationsPerKey = 128
+)
 
 // TrustLevel is what one server asserts about an Incarnation. A server takes
 // it from the incarnation's own server or from two peers, so one peer cannot forge it.
@@ -33,17 +39,40 @@ type Incarnation struct {
 	// Predecessors, with their own predecessors and so on, are the IDs of Server
 	// that it vouched for when it took ID.
 	Predecessors []uint64
-	// Number counts those IDs and this one.
+	// Number is higher than that of each of those IDs.
 	Number uint32 `json:",omitempty"`
 	// Horizon is the lowest stamp of an AN that Server may have lost before it took ID.
-	Horizon Stamp      `json:",omitempty"`
-	Trust   TrustLevel `json:",omitempty"`
+	Horizon Stamp `json:",omitempty"`
+	// KeyNumber says which identity key of Server made Signature, counted from 1. It is 0 for an
+	// unsigned entry, which a lineage before version 4 has stored.
+	KeyNumber uint16     `json:",omitempty"`
+	Signature []byte     `json:",omitempty"`
+	Trust     TrustLevel `json:",omitempty"`
 }
 
-// CompareIncarnations orders a set. It ignores Trust.
+// CompareIncarnations orders a set by server, key and number. It ignores Trust.
 func CompareIncarnations(a, b Incarnation) int {
-	return cmp.Or(cmp.Compare(a.Server, b.Server), cmp.Compare(a.ID, b.ID), cmp.Compare(a.Number, b.Number),
-		cmp.Compare(a.Horizon, b.Horizon), slices.Compare(a.Predecessors, b.Predecessors))
+	if order := cmp.Or(a.compareKey(b.Server, b.KeyNumber), cmp.Compare(a.Number, b.Number), cmp.Compare(a.ID, b.ID)); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(a.Horizon, b.Horizon), slices.Compare(a.Predecessors, b.Predecessors), bytes.Compare(a.Signature, b.Signature))
+}
+
+func (i *Incarnation) compareKey(server coin.ServerIndex, keyNumber uint16) int {
+	return cmp.Or(cmp.Compare(i.Server, server), cmp.Compare(i.KeyNumber, keyNumber))
+}
+
+// appendFields appends every field but Signature and Trust.
+func (i *Incarnation) appendFields(encoded []byte) []byte {
+	encoded = append(encoded, byte(i.Server), byte(len(i.Predecessors)))
+	encoded = binary.LittleEndian.AppendUint16(encoded, i.KeyNumber)
+	encoded = binary.LittleEndian.AppendUint64(encoded, i.ID)
+	encoded = binary.LittleEndian.AppendUint32(encoded, i.Number)
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(i.Horizon))
+	for _, predecessor := range i.Predecessors {
+		encoded = binary.LittleEndian.AppendUint64(encoded, predecessor)
+	}
+	return encoded
 }
 
 // IncarnationSet is one server's copy of the fleet's incarnations, in the order of CompareIncarnations. It is never modified.
@@ -58,11 +87,43 @@ func (s IncarnationSet) GetTrust(incarnation Incarnation) (level TrustLevel, isF
 	return s[index].Trust, true
 }
 
-// Add returns the union of s and incarnations, with the highest Trust of each entry.
+// Add returns the union of s and incarnations, with the highest Trust of each entry, and
+// without the evicted entries. The entries of the result do not depend on the order of additions.
 func (s IncarnationSet) Add(incarnations ...Incarnation) IncarnationSet {
 	union := slices.Concat(s, incarnations)
 	slices.SortFunc(union, func(a, b Incarnation) int { return cmp.Or(CompareIncarnations(a, b), cmp.Compare(b.Trust, a.Trust)) })
-	return slices.CompactFunc(union, func(a, b Incarnation) bool { return CompareIncarnations(a, b) == 0 })
+	union = slices.CompactFunc(union, func(a, b Incarnation) bool { return CompareIncarnations(a, b) == 0 })
+	retained := union[:0]
+	for index, incarnation := range union {
+		last := index + MaxIncarnationsPerKey
+		if incarnation.KeyNumber == 0 || last >= len(union) || union[last].compareKey(incarnation.Server, incarnation.KeyNumber) != 0 {
+			retained = append(retained, incarnation)
+		}
+	}
+	return retained
+}
+
+// selectFullKey returns the entries of one key of server if s has no room for another, or else nil.
+func (s IncarnationSet) selectFullKey(server coin.ServerIndex, keyNumber uint16) IncarnationSet {
+	first := sort.Search(len(s), func(index int) bool { return s[index].compareKey(server, keyNumber) >= 0 })
+	if end := first + MaxIncarnationsPerKey; keyNumber != 0 && end <= len(s) && s[end-1].compareKey(server, keyNumber) == 0 {
+		return s[first:end]
+	}
+	return nil
+}
+
+// getEvictedNumber returns the highest Number that s may have evicted of one key of server, or 0.
+func (s IncarnationSet) getEvictedNumber(server coin.ServerIndex, keyNumber uint16) uint32 {
+	if entries := s.selectFullKey(server, keyNumber); entries != nil {
+		return entries[0].Number
+	}
+	return 0
+}
+
+// isEvicted reports whether Add would drop incarnation.
+func (s IncarnationSet) isEvicted(incarnation Incarnation) bool {
+	entries := s.selectFullKey(incarnation.Server, incarnation.KeyNumber)
+	return entries != nil && CompareIncarnations(incarnation, entries[0]) < 0
 }
 
 // SelectVouched returns the entries of servers that have at least TrustVouched.
@@ -75,58 +136,65 @@ func (s IncarnationSet) SelectVouched(servers quorum.Set) (selected IncarnationS
 	return selected
 }
 
-// ComputeEstablishedNumbers returns the highest Number of each server's established
-// incarnations. It is at most the count of that server's vouched IDs.
-func (s IncarnationSet) ComputeEstablishedNumbers() (numbers [coin.MaxServers]uint32) {
-	var vouchedCounts, version1Counts [coin.MaxServers]uint32
+// SelectAnnounced returns the vouched entries for FindHorizon. It omits a Number of which s may have evicted another entry.
+func (s IncarnationSet) SelectAnnounced() (selected IncarnationSet) {
+	for _, incarnation := range s {
+		if incarnation.Trust >= TrustVouched && incarnation.Number > s.getEvictedNumber(incarnation.Server, incarnation.KeyNumber) {
+			selected = append(selected, incarnation)
+		}
+	}
+	return selected
+}
+
+// ComputeNumbers returns each server's highest Number among the entries with at least level.
+// The Number of an unsigned entry counts up to the count of that server's unsigned entries.
+func (s IncarnationSet) ComputeNumbers(level TrustLevel) (numbers [coin.MaxServers]uint32) {
+	var unsignedCounts, unsignedNumbers, version1Counts [coin.MaxServers]uint32
 	for _, incarnation := range s {
 		server := incarnation.Server
-		if incarnation.Trust >= TrustVouched {
-			vouchedCounts[server]++
+		if incarnation.KeyNumber == 0 {
+			unsignedCounts[server]++
 		}
-		if incarnation.Trust < TrustEstablished {
-			continue
-		}
-		if incarnation.Number == 0 {
+		switch {
+		case incarnation.Trust < level:
+		case incarnation.KeyNumber != 0:
+			numbers[server] = max(numbers[server], incarnation.Number)
+		case incarnation.Number == 0:
 			version1Counts[server]++
+		default:
+			unsignedNumbers[server] = max(unsignedNumbers[server], incarnation.Number)
 		}
-		numbers[server] = max(numbers[server], incarnation.Number, version1Counts[server])
 	}
 	for server := range numbers {
-		numbers[server] = min(numbers[server], vouchedCounts[server])
+		numbers[server] = max(numbers[server], version1Counts[server], min(unsignedNumbers[server], unsignedCounts[server]))
 	}
 	return numbers
 }
 
-// ComputeEpoch returns a digest of every field but Trust.
+// ComputeEpoch returns a digest of the signed entries, without Trust. No server takes an unsigned
+// entry from one peer, so a server that alone holds one would otherwise never share an epoch.
 func (s IncarnationSet) ComputeEpoch() quorum.Epoch {
-	digest := s.hashEntries(nil)
-	return quorum.Epoch(binary.LittleEndian.Uint64(digest[:]))
-}
-
-// ComputeRevision returns a digest of every field.
-func (s IncarnationSet) ComputeRevision() uint64 {
-	levels := make([]byte, len(s))
+	var encoded []byte
 	for index := range s {
-		levels[index] = byte(s[index].Trust)
-	}
-	digest := s.hashEntries(levels)
-	return binary.LittleEndian.Uint64(digest[:])
-}
-
-// hashEntries hashes prefix, which it extends, and every field but Trust.
-func (s IncarnationSet) hashEntries(prefix []byte) [sha256.Size]byte {
-	encoded := prefix
-	for _, incarnation := range s {
-		encoded = append(encoded, byte(incarnation.Server), byte(len(incarnation.Predecessors)))
-		encoded = binary.LittleEndian.AppendUint64(encoded, incarnation.ID)
-		encoded = binary.LittleEndian.AppendUint32(encoded, incarnation.Number)
-		encoded = binary.LittleEndian.AppendUint32(encoded, uint32(incarnation.Horizon))
-		for _, predecessor := range incarnation.Predecessors {
-			encoded = binary.LittleEndian.AppendUint64(encoded, predecessor)
+		if s[index].KeyNumber != 0 {
+			encoded = append(s[index].appendFields(encoded), s[index].Signature...)
 		}
 	}
-	return sha256.Sum256(encoded)
+	return quorum.Epoch(computeDigest(encoded))
+}
+
+// ComputeRevision returns a digest of every field of every entry.
+func (s IncarnationSet) ComputeRevision() uint64 {
+	var encoded []byte
+	for index := range s {
+		encoded = append(s[index].appendFields(append(encoded, byte(s[index].Trust))), s[index].Signature...)
+	}
+	return computeDigest(encoded)
+}
+
+func computeDigest(encoded []byte) uint64 {
+	digest := sha256.Sum256(encoded)
+	return binary.LittleEndian.Uint64(digest[:])
 }
 
 // PeerSets holds the set that each peer has shown.
@@ -144,18 +212,18 @@ func (p *PeerSets) FindPeers(incarnation Incarnation, level TrustLevel) (peers q
 
 // FindUpdates returns the entries of peer from that own lacks or must trust more, each with its new Trust.
 // hasIncarnation means that from has checked its disk, and so speaks for its own IDs.
-// A new entry that no other peer shows is returned only if takeQuota returns true.
-func (p *PeerSets) FindUpdates(own IncarnationSet, from coin.ServerIndex, hasIncarnation bool, takeQuota func() bool) (updates []Incarnation) {
+// A new entry that no other peer shows is returned only if isAdmitted returns true for it.
+func (p *PeerSets) FindUpdates(own IncarnationSet, from coin.ServerIndex, hasIncarnation bool, isAdmitted func(Incarnation) bool) (updates []Incarnation) {
 	for _, incarnation := range p[from] {
 		ownLevel, isKnown := own.GetTrust(incarnation)
-		if isKnown && ownLevel >= incarnation.Trust {
+		if isKnown && ownLevel >= incarnation.Trust || !isKnown && own.isEvicted(incarnation) {
 			continue
 		}
 		isFromOwner := hasIncarnation && incarnation.Server == from
 		for !isFromOwner && incarnation.Trust > TrustNone && p.FindPeers(incarnation, incarnation.Trust).Len() < 2 {
 			incarnation.Trust--
 		}
-		if isKnown && ownLevel < incarnation.Trust || !isKnown && (p.FindPeers(incarnation, TrustNone).Len() >= 2 || takeQuota()) {
+		if isKnown && ownLevel < incarnation.Trust || !isKnown && (p.FindPeers(incarnation, TrustNone).Len() >= 2 || isAdmitted(incarnation)) {
 			updates = append(updates, incarnation)
 		}
 	}

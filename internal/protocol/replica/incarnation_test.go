@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/ed25519"
 	"reflect"
 	"slices"
 	"strings"
@@ -13,17 +14,23 @@ import (
 const version1Lineage = `{"version":1,"set":[{"Server":1,"ID":20,"Predecessors":null},{"Server":3,"ID":10,"Predecessors":null}],` +
 	`"accounted":[10],"current":10,"last_served":10,"unserved_count":0,"discarded":false}`
 
-const goldenLineage = `{"version":3,"set":[{"Server":1,"ID":20,"Predecessors":null},{"Server":3,"ID":10,"Predecessors":null,"Number":1,"Trust":1}],` +
+const version3Lineage = `{"version":3,"set":[{"Server":1,"ID":20,"Predecessors":null},{"Server":3,"ID":10,"Predecessors":null,"Number":1,"Trust":1}],` +
 	`"accounted":[10],"current":10,"last_served":10,"unserved_count":0,"discarded":false}`
 
 const version2Lineage = `{"version":2,"set":[{"Server":1,"ID":20,"Predecessors":null},{"Server":3,"ID":10,"Predecessors":null,"Number":1}],"accounted":[10],"current":10,"last_served":10,"unserved_count":0,"discarded":false}`
 
+const goldenLineage = `{"version":4,"set":[{"Server":1,"ID":20,"Predecessors":null},{"Server":3,"ID":10,"Predecessors":null,"Number":1,"KeyNumber":1,` +
+	`"Signature":"haDXD/jlzboWdRfTggRTkMWeLNt8GgZU8mxrELNEF4WoEni+TJkDEAtB/1y7p7xal34sgwjyBOyQVKaiz4pqCg==","Trust":1}],` +
+	`"accounted":[10],"current":10,"last_served":10,"number":1,"unserved_count":0,"discarded":false}`
+
 const self = 3
+
+var signer = Signer{Fleet: coin.FleetID{1}, Server: self, KeyNumber: 1, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
 
 // recoverDisk returns disk after it has merged knownSet and taken id.
 func recoverDisk(disk Lineage, knownSet []Incarnation, id uint64) Lineage {
 	disk.Set = disk.Set.Add(knownSet...)
-	disk.TakeIncarnation(self, id, 0)
+	disk.TakeIncarnation(signer, id, 0)
 	return disk
 }
 
@@ -40,7 +47,7 @@ func TestLineageMatchesGoldenVector(t *testing.T) {
 	if parsed, err := ParseLineage([]byte(goldenLineage)); err != nil || !reflect.DeepEqual(parsed, lineage) {
 		t.Errorf("ParseLineage = %+v, %v, expected %+v", parsed, err, lineage)
 	}
-	if epoch := lineage.Set.ComputeEpoch(); epoch != 0x4e0ae438ac81c40c {
+	if epoch := lineage.Set.ComputeEpoch(); epoch != 0x6551f9b624a831e3 {
 		t.Errorf("epoch = %#x", epoch)
 	}
 }
@@ -50,29 +57,70 @@ func TestVersion1LineageHasNoHorizon(t *testing.T) {
 	if err != nil || lineage.Version != LineageVersion || lineage.LastServed != 10 {
 		t.Fatalf("ParseLineage = %+v, %v", lineage, err)
 	}
-	lineage.TakeIncarnation(3, 11, 500)
+	lineage.TakeIncarnation(signer, 11, 500)
 	if legacy, current := FindHorizon(lineage.Set, 3, 0, 2), FindHorizon(lineage.Set, 3, 1, 2); legacy != 0 || current != 500 {
 		t.Errorf("the horizons with and without the version-1 incarnation are %d and %d, expected 0 and 500", legacy, current)
 	}
 }
 
 func TestParseLineageRefusesNewerVersion(t *testing.T) {
-	if _, err := ParseLineage([]byte(`{"version":4}`)); err == nil || !strings.Contains(err.Error(), "version 4") {
-		t.Errorf("error = %v, expected one that names version 4", err)
+	if _, err := ParseLineage([]byte(`{"version":5}`)); err == nil || !strings.Contains(err.Error(), "version 5") {
+		t.Errorf("error = %v, expected one that names version 5", err)
 	}
 }
 
 func TestEarlierVersionsKeepTheirIncarnationNumbers(t *testing.T) {
 	for _, stored := range []string{version1Lineage, version2Lineage} {
 		lineage, err := ParseLineage([]byte(stored))
-		if numbers := lineage.Set.ComputeEstablishedNumbers(); err != nil || numbers != [coin.MaxServers]uint32{1: 1, self: 1} || lineage.IsSuperseded(self) {
+		if numbers := lineage.Set.ComputeNumbers(TrustEstablished); err != nil || numbers != [coin.MaxServers]uint32{1: 1, self: 1} || lineage.IsSuperseded(signer) {
 			t.Errorf("%s: numbers %v with error %v, expected 1 for servers 1 and %d and no recovery", stored, numbers, err, self)
 		}
 	}
 }
 
+func TestVersion3LineageKeepsItsTrustAndNumber(t *testing.T) {
+	lineage, err := ParseLineage([]byte(version3Lineage))
+	if err != nil || lineage.Number != 1 || lineage.Set[0].Trust != TrustNone || lineage.Set[1].Trust != TrustVouched {
+		t.Errorf("ParseLineage = %+v, %v, expected number 1 and the stored levels", lineage, err)
+	}
+}
+
+func TestOnlySignedEntriesAffectTheEpoch(t *testing.T) {
+	signed := IncarnationSet{signer.Sign(Incarnation{ID: 1})}
+	if extended := signed.Add(Incarnation{ID: 2}); extended.ComputeEpoch() != signed.ComputeEpoch() || extended.ComputeRevision() == signed.ComputeRevision() {
+		t.Error("an unsigned entry changed the epoch or left the revision, expected the opposite")
+	}
+}
+
+func TestSignatureCoversEveryFieldButTrust(t *testing.T) {
+	key := signer.Key.Public().(ed25519.PublicKey)
+	keys, signed := []ed25519.PublicKey{key, key}, signer.Sign(Incarnation{ID: 5, Number: 2, Predecessors: []uint64{4}})
+	if signed.Trust = TrustEstablished; !signed.VerifySignature(signer.Fleet, keys) || signed.VerifySignature(coin.FleetID{2}, keys) {
+		t.Fatal("expected the signature to be valid in its own fleet alone")
+	}
+	for name, edit := range map[string]func(*Incarnation){
+		"Server":            func(i *Incarnation) { i.Server++ },
+		"ID":                func(i *Incarnation) { i.ID++ },
+		"Number":            func(i *Incarnation) { i.Number++ },
+		"Horizon":           func(i *Incarnation) { i.Horizon++ },
+		"Predecessors":      func(i *Incarnation) { i.Predecessors = []uint64{3} },
+		"KeyNumber 0":       func(i *Incarnation) { i.KeyNumber = 0 },
+		"KeyNumber 2":       func(i *Incarnation) { i.KeyNumber = 2 },
+		"unknown KeyNumber": func(i *Incarnation) { i.KeyNumber = 3 },
+		"Signature":         func(i *Incarnation) { i.Signature = i.Signature[1:] },
+	} {
+		changed := signed
+		if edit(&changed); changed.VerifySignature(signer.Fleet, keys) {
+			t.Errorf("the signature is valid with another %s", name)
+		}
+	}
+}
+
 func TestEpochCoversEveryFieldButTrust(t *testing.T) {
-	entries := []Incarnation{{ID: 5}, {ID: 6}, {ID: 5, Server: 1}, {ID: 5, Number: 1}, {ID: 5, Horizon: 1}, {ID: 5, Predecessors: []uint64{1}}, {ID: 5, Predecessors: []uint64{2}}}
+	entries := []Incarnation{{ID: 5}, {ID: 6}, {ID: 5, Server: 1}, {ID: 5, Number: 1}, {ID: 5, Horizon: 1}, {ID: 5, Predecessors: []uint64{1}}, {ID: 5, Predecessors: []uint64{2}}, {ID: 5, Signature: []byte{1}}, {ID: 5, KeyNumber: 1}}
+	for index := range entries {
+		entries[index].KeyNumber++
+	}
 	var backward IncarnationSet
 	epochs := map[quorum.Epoch]bool{}
 	for _, entry := range slices.Backward(entries) {
@@ -109,7 +157,7 @@ func TestTrustComesFromTheOwnerOrFromTwoPeers(t *testing.T) {
 		for peer, level := range test.shown {
 			sets[peer] = IncarnationSet{{Server: owner, ID: 9, Trust: level}}
 		}
-		if updates := sets.FindUpdates(nil, test.from, test.hasIncarnation, func() bool { return true }); len(updates) != 1 || updates[0].Trust != test.expected {
+		if updates := sets.FindUpdates(nil, test.from, test.hasIncarnation, func(Incarnation) bool { return true }); len(updates) != 1 || updates[0].Trust != test.expected {
 			t.Errorf("%s: updates = %+v, expected one entry with level %d", name, updates, test.expected)
 		}
 	}
@@ -131,7 +179,7 @@ func TestDiskIsForeignWithLoneEstablishedIDsOfSevenServers(t *testing.T) {
 		"six lone servers":   {buildSet(7, TrustEstablished), buildSet(1, TrustVouched), false},
 		"aborted recoveries": {buildSet(coin.MaxServers, TrustVouched), nil, false},
 	} {
-		if actual := (&PeerSets{test.shown}).IsForeign(coin.MaxServers, test.stored); actual != test.expected {
+		if actual := (&PeerSets{test.shown}).IsForeign(coin.MaxServers, self, test.stored); actual != test.expected {
 			t.Errorf("%s: IsForeign = %t", name, actual)
 		}
 	}

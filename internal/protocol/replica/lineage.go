@@ -10,9 +10,9 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
-// LineageVersion is the version of the stored form of a Lineage. Version 2 has no Trust, which reads
-// as TrustEstablished. Version 1 also has no Number and no Horizon, which read as 0.
-const LineageVersion = 3
+// LineageVersion is the version of the stored form of a Lineage. Version 3 has no signatures and no Lineage.Number. Version 2
+// also has no Trust, which reads as TrustEstablished. Version 1 also has no Incarnation.Number and no Horizon, which read as 0.
+const LineageVersion = 4
 
 // Lineage is what a server durably knows about incarnations: the fleet's
 // set, and which of its own IDs this disk has lived through.
@@ -25,6 +25,8 @@ type Lineage struct {
 	// server last began to serve. Each is 0 if there is none.
 	Current    uint64 `json:"current"`
 	LastServed uint64 `json:"last_served"`
+	// Number is that of Current.
+	Number uint32 `json:"number"`
 	// UnservedCount is the number of IDs taken since the server last began to serve.
 	UnservedCount int `json:"unserved_count"`
 	// Discarded means that no stored record, round or vote may be trusted or reported.
@@ -56,6 +58,10 @@ func ParseLineage(data []byte) (Lineage, error) {
 			incarnation.Trust = TrustEstablished
 		}
 	}
+	if lineage.Version < 4 {
+		lineage.Number = uint32(len(lineage.Accounted))
+	}
+	slices.SortFunc(lineage.Set, CompareIncarnations)
 	lineage.Version = LineageVersion
 	return lineage, nil
 }
@@ -74,8 +80,23 @@ func (l *Lineage) listOwn(self coin.ServerIndex) IncarnationSet {
 	return l.Set.SelectVouched(quorum.Set(0).With(self))
 }
 
-// IsAbandoned reports whether the set shows that server self recovered after
-// this disk last began to serve, from another disk.
+// hasUnaccountedGap reports whether the set has a vouched ID of self that this disk never accounted
+// for, and may have evicted the IDs that would show whether that one descends from LastServed.
+func (l *Lineage) hasUnaccountedGap(self coin.ServerIndex) bool {
+	var servedNumber, evictedNumber uint32
+	var hasUnaccountedID bool
+	for _, incarnation := range l.listOwn(self) {
+		if incarnation.ID == l.LastServed {
+			servedNumber = incarnation.Number
+		}
+		evictedNumber = max(evictedNumber, l.Set.getEvictedNumber(self, incarnation.KeyNumber))
+		hasUnaccountedID = hasUnaccountedID || !slices.Contains(l.Accounted, incarnation.ID)
+	}
+	return hasUnaccountedID && evictedNumber > servedNumber
+}
+
+// IsAbandoned reports whether the set shows that server self recovered after this
+// disk last began to serve, from another disk, or has evicted the IDs that would show it.
 func (l *Lineage) IsAbandoned(self coin.ServerIndex) bool {
 	unvisited := map[uint64][]uint64{}
 	var ancestors []uint64
@@ -91,13 +112,15 @@ func (l *Lineage) IsAbandoned(self coin.ServerIndex) bool {
 		ancestors = append(ancestors, unvisited[id]...)
 		delete(unvisited, id)
 	}
-	return slices.Contains(ancestors, l.LastServed)
+	return slices.Contains(ancestors, l.LastServed) || l.hasUnaccountedGap(self)
 }
 
-// IsSuperseded reports whether self must take another ID before it serves: the disk that it
-// trusts is abandoned, or wallets hear of a higher number than its replies would have.
-func (l *Lineage) IsSuperseded(self coin.ServerIndex) bool {
-	return !l.Discarded && l.IsAbandoned(self) || int(l.Set.ComputeEstablishedNumbers()[self]) > len(l.Accounted)
+// IsSuperseded reports whether the server of signer must take another ID before it serves: the disk that it trusts is abandoned,
+// wallets hear of a higher number than its replies would have, or its next ID could be evicted and so leave the epoch unchanged.
+func (l *Lineage) IsSuperseded(signer Signer) bool {
+	self := signer.Server
+	return !l.Discarded && l.IsAbandoned(self) || l.Set.ComputeNumbers(TrustEstablished)[self] > l.Number ||
+		l.Set.getEvictedNumber(self, signer.KeyNumber) >= l.Number
 }
 
 // DiscardForeign discards the disk with all that it knew about incarnations.
@@ -109,7 +132,11 @@ func (l *Lineage) DiscardForeign() {
 // IDs and adds id, which is random and not 0. The set must include a recovery
 // quorum's, and the caller stores the result in one atomic write. horizon is the
 // disk's stamp. The disk also lacks what was stored under an ID that it never accounted for.
-func (l *Lineage) TakeIncarnation(self coin.ServerIndex, id uint64, horizon Stamp) Incarnation {
+func (l *Lineage) TakeIncarnation(signer Signer, id uint64, horizon Stamp) Incarnation {
+	self := signer.Server
+	if l.hasUnaccountedGap(self) {
+		horizon = 0
+	}
 	if !l.Discarded && !l.IsTrusted && l.IsAbandoned(self) {
 		l.Discarded, l.NeedsArchive = true, true
 	}
@@ -126,10 +153,12 @@ func (l *Lineage) TakeIncarnation(self coin.ServerIndex, id uint64, horizon Stam
 		}
 	}
 	latest := slices.DeleteFunc(slices.Clone(known), func(knownID uint64) bool { return hasSuccessor[knownID] })
-	taken := Incarnation{
-		Server: self, ID: id, Predecessors: latest[:min(len(latest), MaxPredecessors)], Number: uint32(len(known) + 1), Horizon: horizon, Trust: TrustVouched,
+	number := l.Set.ComputeNumbers(TrustVouched)[self] + 1
+	if entries := l.Set.selectFullKey(self, signer.KeyNumber); entries != nil && number <= entries[0].Number {
+		number = entries[len(entries)-1].Number + 1
 	}
-	l.Set, l.Accounted, l.Current = l.Set.Add(taken), append(slices.Clip(known), id), id
+	taken := signer.Sign(Incarnation{ID: id, Predecessors: latest[:min(len(latest), MaxPredecessors)], Number: number, Horizon: horizon, Trust: TrustVouched})
+	l.Set, l.Accounted, l.Current, l.Number = l.Set.Add(taken), append(slices.Clip(known), id), id, number
 	l.UnservedCount++
 	return taken
 }

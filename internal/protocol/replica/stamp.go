@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -16,16 +17,19 @@ type Stamp uint32
 
 // FindHorizon returns the lowest horizon among the incarnations of server that
 // are numbered above from and up to to. An AN that server acknowledged under from
-// with a lower stamp survived them all. It is 0 if set lacks one of them.
+// with a lower stamp survived them all. It is 0 if set lacks one of these numbers.
 func FindHorizon(set []Incarnation, server coin.ServerIndex, from, to uint32) Stamp {
-	horizon, foundCount := Stamp(math.MaxUint32), uint32(0)
+	var isFound [MaxIncarnationsPerKey]bool
+	if to-from > MaxIncarnationsPerKey {
+		return 0
+	}
+	horizon := Stamp(math.MaxUint32)
 	for index := range set {
 		if incarnation := &set[index]; incarnation.Server == server && incarnation.Number > from && incarnation.Number <= to {
-			horizon = min(horizon, incarnation.Horizon)
-			foundCount++
+			horizon, isFound[incarnation.Number-from-1] = min(horizon, incarnation.Horizon), true
 		}
 	}
-	if foundCount < to-from {
+	if slices.Contains(isFound[:to-from], false) {
 		return 0
 	}
 	return horizon

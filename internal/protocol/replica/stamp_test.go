@@ -8,7 +8,7 @@ import (
 func TestFindHorizonIsTheLowestOfTheUnhandledIncarnations(t *testing.T) {
 	set := []Incarnation{
 		{Server: self, Number: 2, Horizon: 30}, {Server: self, Number: 1, Horizon: 10}, {Server: self, Number: 3, Horizon: 20},
-		{Server: self, Number: 5, Horizon: 50}, {Server: self + 1, Number: 4, Horizon: 5},
+		{Server: self, Number: 5, Horizon: 50}, {Server: self, Number: 5, ID: 1, Horizon: 60}, {Server: self + 1, Number: 4, Horizon: 5},
 	}
 	for _, test := range []struct {
 		from, to uint32
@@ -23,7 +23,7 @@ func TestFindHorizonIsTheLowestOfTheUnhandledIncarnations(t *testing.T) {
 func TestDiscardedDiskInheritsTheHorizonOfIncarnationsThatItMissed(t *testing.T) {
 	serveWithHorizon := func(disk Lineage, knownSet []Incarnation, id uint64, horizon Stamp) Lineage {
 		disk.Set = disk.Set.Add(knownSet...)
-		disk.TakeIncarnation(self, id, horizon)
+		disk.TakeIncarnation(signer, id, horizon)
 		return serveDisk(disk)
 	}
 	for _, test := range []struct {

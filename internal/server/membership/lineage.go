@@ -3,23 +3,11 @@ package membership
 import (
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/step"
 )
-
-// A peer may add newEntryBurst entries to the set that no other peer shows, and then one each newEntryInterval.
-const (
-	newEntryBurst    = 256
-	newEntryInterval = time.Minute
-)
-
-func newEntryQuota() *rate.Limiter {
-	return rate.NewLimiter(rate.Every(newEntryInterval), newEntryBurst)
-}
 
 // DiscardCause says why a process has discarded its disk.
 type DiscardCause string
@@ -34,31 +22,28 @@ const (
 // GetDiscardCause returns "" unless this process has discarded its disk.
 func (t *Table) GetDiscardCause() DiscardCause { return t.discardCause }
 
-// mergeSet adds sets[from] to the own set, and reports whether the peer's quota sufficed.
+// mergeSet adds sets[from] to the own set, and reports whether the peer need not repeat it.
 // If that shows the current incarnation to be superseded, it begins a recovery.
 func (t *Table) mergeSet(s *step.Step, sets *replica.PeerSets, from coin.ServerIndex, hasIncarnation bool) (isComplete bool) {
-	isComplete = true
-	updates := sets.FindUpdates(t.lineage.Set, from, hasIncarnation, func() bool {
-		isComplete = isComplete && t.peers.entryQuotas[from].AllowN(time.Unix(0, int64(s.Now)), 1)
-		return isComplete
-	})
-	if len(updates) == 0 {
+	admission := t.newAdmission(from, s.Now)
+	updates := sets.FindUpdates(t.lineage.Set, from, hasIncarnation, admission.admitEntry)
+	if isComplete = !admission.isIncomplete; len(updates) == 0 {
 		return isComplete
 	}
 	t.lineage.Set = t.lineage.Set.Add(updates...)
 	t.storeLineage()
-	if t.phase != PhaseIncarnation && t.lineage.IsSuperseded(t.Self) {
-		t.BeginRecovery(s, "two peers vouch for a later incarnation of this server")
+	if t.phase != PhaseIncarnation && t.lineage.IsSuperseded(t.signer) {
+		t.BeginRecovery(s, "peers show a later incarnation of this server")
 	}
 	return isComplete
 }
 
 // TakeIncarnation decides whether to discard the disk, stores a new incarnation ID and enters PhaseCatchUp.
 func (t *Table) TakeIncarnation(now time.Duration) {
-	if !t.lineage.IsTrusted && t.setRead.sets.IsForeign(t.Size, t.setRead.initialSet) {
+	if !t.lineage.IsTrusted && t.setRead.sets.IsForeign(t.Size, t.Self, t.setRead.initialSet) {
 		t.discardForeignDisk(now)
 	}
-	t.taken = t.lineage.TakeIncarnation(t.Self, max(t.random.Uint64(), 1), t.getHorizon())
+	t.taken = t.lineage.TakeIncarnation(t.signer, max(t.random.Uint64(), 1), t.getHorizon())
 	t.lineage.NeedsArchive = t.lineage.NeedsArchive && t.store.BlockCount() > 0
 	if t.storeLineage(); t.lineage.NeedsArchive {
 		t.store.RequestArchive()
@@ -78,7 +63,7 @@ func (t *Table) discardForeignDisk(now time.Duration) {
 	t.shared.Clock.reset(now)
 	t.lineage.DiscardForeign()
 	for peer := range t.Others.Members() {
-		t.lineage.Set = t.lineage.Set.Add(t.setRead.sets.FindUpdates(t.lineage.Set, peer, false, func() bool { return false })...)
+		t.lineage.Set = t.lineage.Set.Add(t.setRead.sets.FindUpdates(t.lineage.Set, peer, false, func(replica.Incarnation) bool { return false })...)
 	}
 }
 
@@ -134,5 +119,5 @@ func (t *Table) storeLineage() {
 // deriveFromSet follows each change of the set.
 func (t *Table) deriveFromSet() {
 	set := t.lineage.Set
-	t.epoch, t.setRevision, t.peers.members.Incarnations = set.ComputeEpoch(), set.ComputeRevision(), set.ComputeEstablishedNumbers()
+	t.epoch, t.setRevision, t.peers.members.Incarnations = set.ComputeEpoch(), set.ComputeRevision(), set.ComputeNumbers(replica.TrustEstablished)
 }

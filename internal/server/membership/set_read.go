@@ -17,8 +17,9 @@ const (
 	// passTimeout restarts a read whose second pass lacks a peer of the first, or whose replies include too many unconfirmed sets.
 	passTimeout = 3 * time.Second
 	// minIncarnationDelay doubles, up to maxIncarnationDelay, with each ID that never served.
+	// A server in a crash loop thus takes IDs no faster than its peers admit them.
 	minIncarnationDelay = 100 * time.Millisecond
-	maxIncarnationDelay = 10 * time.Second
+	maxIncarnationDelay = newEntryInterval
 )
 
 // setRead is the first step of recovery: reading the incarnation set from a recovery quorum.
@@ -140,7 +141,7 @@ func (t *Table) removeLoneVouchers(peers quorum.Set) quorum.Set {
 	if t.lineage.IsTrusted {
 		return peers
 	}
-	return peers &^ t.setRead.sets.FindLoneVouchers(t.Size, peers, t.setRead.initialSet)
+	return peers &^ t.setRead.sets.FindLoneVouchers(t.Size, peers, t.Self, t.setRead.initialSet)
 }
 
 // findConfirmedQuorum returns peers and the serving peers, without lone vouchers and those whose

@@ -1,7 +1,10 @@
 package membership
 
 import (
+	"crypto/ed25519"
+	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +22,9 @@ import (
 type Config struct {
 	Self              coin.ServerIndex
 	Size              quorum.Size
+	Fleet             coin.FleetID
+	IdentityKey       ed25519.PrivateKey
+	ListIdentityKeys  func(server coin.ServerIndex) []ed25519.PublicKey
 	Store             *store.Store
 	Random            entropy.Source
 	Logger            *slog.Logger
@@ -33,6 +39,8 @@ type Table struct {
 	Size   quorum.Size
 	Others quorum.Set
 
+	signer                       replica.Signer
+	listIdentityKeys             func(server coin.ServerIndex) []ed25519.PublicKey
 	store                        *store.Store
 	random                       entropy.Source
 	logger                       *slog.Logger
@@ -75,10 +83,15 @@ func NewTable(config Config, now time.Duration) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
+	keyIndex := slices.IndexFunc(config.ListIdentityKeys(config.Self), func(key ed25519.PublicKey) bool { return key.Equal(config.IdentityKey.Public()) })
+	if keyIndex < 0 {
+		return nil, fmt.Errorf("IdentityKey is none of the identity keys of server %d", config.Self)
+	}
 	t := &Table{
 		Self: config.Self, Size: config.Size, Others: config.Size.All().Without(config.Self),
 		store: config.Store, random: config.Random, logger: config.Logger, heartbeatInterval: config.HeartbeatInterval, startedAt: now,
-		lineage: lineage, storedStamp: replica.Stamp(config.Store.GetStamp()),
+		lineage: lineage, storedStamp: replica.Stamp(config.Store.GetStamp()), listIdentityKeys: config.ListIdentityKeys,
+		signer: replica.Signer{Fleet: config.Fleet, Server: config.Self, KeyNumber: uint16(keyIndex + 1), Key: config.IdentityKey},
 	}
 	// A process of 0 stands for a server that does not serve.
 	t.process, t.nextID = max(t.random.Uint64(), 1), t.random.Uint64()
@@ -128,12 +141,12 @@ func (t *Table) GetProcess() uint64 { return t.process }
 func (t *Table) GetLineage() *replica.Lineage { return &t.lineage }
 
 // CountIncarnations returns the number of the own incarnation.
-func (t *Table) CountIncarnations() uint32 { return uint32(len(t.lineage.Accounted)) }
+func (t *Table) CountIncarnations() uint32 { return t.lineage.Number }
 
 // IsDiskIntact reports whether the store's witness shows that nothing was lost.
 func (t *Table) IsDiskIntact() bool {
 	intact := t.store.GetIntactIncarnation()
-	return intact != 0 && intact == t.lineage.Current && intact == t.lineage.LastServed && !t.lineage.IsSuperseded(t.Self)
+	return intact != 0 && intact == t.lineage.Current && intact == t.lineage.LastServed && !t.lineage.IsSuperseded(t.signer)
 }
 
 // BeginServing ends recovery, or starts a process whose disk is intact.
@@ -173,7 +186,7 @@ func (t *Table) publishView() {
 	if previous.Members != *members || t.viewRevision != t.setRevision {
 		set := previous.Set
 		if t.viewRevision != t.setRevision {
-			set, t.viewRevision = t.lineage.Set.SelectVouched(t.Size.All()), t.setRevision
+			set, t.viewRevision = t.lineage.Set.SelectAnnounced(), t.setRevision
 		}
 		t.shared.view.Store(&View{Version: previous.Version + 1, Epoch: t.epoch, Set: set, Members: *members})
 	}

@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"crypto/ed25519"
 	"math/rand/v2"
 	"strconv"
 	"time"
@@ -50,7 +51,13 @@ func (m *machine) runNode() {
 	var seed [32]byte
 	_, _ = w.secrets.Read(seed[:])
 	m.isFlushScheduled = false
-	node, err := server.NewNode(server.Config{Self: m.index, Size: fleetSize, ChannelKey: w.channelKey, Store: m.store, Host: m, Random: rand.NewChaCha8(seed), Logger: newServerLogger(m)})
+	identityKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	node, err := server.NewNode(server.Config{
+		Self: m.index, Size: fleetSize, ChannelKey: w.channelKey, Store: m.store, Host: m, Random: rand.NewChaCha8(seed), Logger: newServerLogger(m),
+		IdentityKey: identityKey, ListIdentityKeys: func(coin.ServerIndex) []ed25519.PublicKey {
+			return []ed25519.PublicKey{identityKey.Public().(ed25519.PublicKey)}
+		},
+	})
 	w.requireNoError(err)
 	m.node = node
 	node.RestoreSubscriptions(m.journal)

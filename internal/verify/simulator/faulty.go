@@ -61,6 +61,26 @@ func (f *faultyServer) edit(step *Step, pointer any) {
 	case step.Action != actionFalsify && step.Action != actionForge || f.world.drawPercent(40):
 		f.falsifier.mutate(pointer)
 	}
+	switch edited := pointer.(type) {
+	case *wire.Heartbeat:
+		f.signIncarnations(edited.Set)
+	case *wire.SetReply:
+		f.signIncarnations(edited.Set)
+	}
+}
+
+// signIncarnations gives a valid signature to the entries of set that name the faulty server and its current key.
+func (f *faultyServer) signIncarnations(set []replica.Incarnation) {
+	m := f.world.machines[f.servers.First()]
+	signer := m.getSigner()
+	for index, incarnation := range set {
+		if incarnation.Server != m.index || incarnation.KeyNumber != signer.KeyNumber {
+			continue
+		}
+		if _, isSigned := m.history.lineage.Set.GetTrust(incarnation); !isSigned {
+			set[index] = signer.Sign(incarnation)
+		}
+	}
 }
 
 func (f *faultyServer) corruptCoin(p *process, step *Step) {
@@ -80,6 +100,7 @@ func (f *faultyServer) corruptLineage(p *process, step *Step) {
 	}{Stamp: p.store.GetStamp()}
 	copyDeeply(reflect.ValueOf(&stored.Lineage).Elem(), reflect.ValueOf(p.view.lineage))
 	f.edit(step, &stored)
+	f.signIncarnations(stored.Lineage.Set)
 	if _, err := replica.ParseLineage(stored.Lineage.Encode()); err != nil {
 		return // The server would refuse to start.
 	}

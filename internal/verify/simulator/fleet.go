@@ -55,6 +55,19 @@ var getChannelKeys = sync.OnceValues(func() (privateKeys []hpke.PrivateKey, publ
 	return privateKeys, publicKeys
 })
 
+// identityKeys caches getIdentityKey by seed.
+var identityKeys sync.Map
+
+// getIdentityKey returns the key that server has after successionCount successions.
+func getIdentityKey(server coin.ServerIndex, successionCount int) ed25519.PrivateKey {
+	seed := [ed25519.SeedSize]byte{1, byte(server), byte(successionCount)}
+	key, isCached := identityKeys.Load(seed)
+	if !isCached {
+		key, _ = identityKeys.LoadOrStore(seed, ed25519.NewKeyFromSeed(seed[:]))
+	}
+	return key.(ed25519.PrivateKey)
+}
+
 func (l Layout) getCoins() []coin.ID {
 	if l.HasKeyCoins {
 		return coinIDs[:firstKeyCoinIndex+l.WalletCount]

@@ -116,6 +116,7 @@ func (m *machine) start() {
 	m.fs.SetHook(p.observeDiskOperation)
 	p.node, err = server.NewNode(server.Config{
 		Self: m.index, Size: w.layout.Size, Fleet: fleetID, MintKey: mintKey.Public().(ed25519.PublicKey),
+		IdentityKey: m.getSigner().Key, ListIdentityKeys: w.listIdentityKeys,
 		ChannelKey: m.getChannelKey(), Store: opened, Host: p, Random: rand.NewChaCha8(w.drawSeed()), HeartbeatInterval: heartbeatInterval,
 	})
 	if err != nil {

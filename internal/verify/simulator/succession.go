@@ -14,8 +14,10 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// succession is a server's new channel key, and what its former operator has kept.
+// succession is a server's new keys, and what its former operator has kept.
 type succession struct {
+	// count is the number of the server's successions up to this one.
+	count                        int
 	channelKey, formerChannelKey hpke.PrivateKey
 	formerStates                 [maxCoinCount]replica.State
 	formerPeerKeys               [coin.MaxServers][32]byte
@@ -29,6 +31,25 @@ func (m *machine) getChannelKey() hpke.PrivateKey {
 	return privateKeys[m.index]
 }
 
+func (m *machine) countSuccessions() int {
+	if m.succession == nil {
+		return 0
+	}
+	return m.succession.count
+}
+
+func (m *machine) getSigner() replica.Signer {
+	count := m.countSuccessions()
+	return replica.Signer{Fleet: fleetID, Server: m.index, KeyNumber: uint16(count + 1), Key: getIdentityKey(m.index, count)}
+}
+
+func (w *world) listIdentityKeys(server coin.ServerIndex) (keys []ed25519.PublicKey) {
+	for count := range w.machines[server].countSuccessions() + 1 {
+		keys = append(keys, getIdentityKey(server, count).Public().(ed25519.PublicKey))
+	}
+	return keys
+}
+
 // replaceOperator wipes the server and gives it a new key, which its peers learn at once and each wallet within maxDelay.
 func (m *machine) replaceOperator(maxDelay time.Duration) {
 	w := m.world
@@ -40,7 +61,7 @@ func (m *machine) replaceOperator(maxDelay time.Duration) {
 		panic(err) // Every 32-byte string is an X25519 key.
 	}
 	w.coverage[pathReplacement]++
-	m.succession = &succession{key, m.getChannelKey(), m.history.states, m.peerKeys}
+	m.succession = &succession{m.countSuccessions() + 1, key, m.getChannelKey(), m.history.states, m.peerKeys}
 	m.rollBack(nil)
 	m.subscriptionRecords = nil
 	for _, peer := range w.machines {

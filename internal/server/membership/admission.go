@@ -1,0 +1,66 @@
+package membership
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
+)
+
+const (
+	// A peer may add newEntryBurst incarnations of its own that no other peer shows, and then one each newEntryInterval.
+	newEntryBurst    = 256
+	newEntryInterval = time.Minute
+	// maxNumberStep limits how far one of them raises the peer's number, so that it cannot exhaust the numbers of its successors.
+	maxNumberStep = 16
+	// maxVerifications is the number of signatures that one message may cost, under the writer lock.
+	maxVerifications = 16
+)
+
+func newEntryQuota() *rate.Limiter {
+	return rate.NewLimiter(rate.Every(newEntryInterval), newEntryBurst)
+}
+
+// admission decides which entries of one message join the set although no other peer shows them. An entry of
+// another server than the sender needs only its signature: either that server is correct, or the sender has admitted it.
+type admission struct {
+	table  *Table
+	sender coin.ServerIndex
+	now    time.Duration
+	// senderNumber is the sender's highest number in the own set and among the admitted entries.
+	senderNumber      uint32
+	verificationCount int
+	// isIncomplete means that an entry was refused, and that the sender must repeat its set.
+	isIncomplete bool
+}
+
+func (t *Table) newAdmission(sender coin.ServerIndex, now time.Duration) admission {
+	return admission{table: t, sender: sender, now: now, senderNumber: t.lineage.Set.ComputeNumbers(replica.TrustNone)[sender]}
+}
+
+// admitEntry reports whether incarnation may join the set. The entries must come in the set's order.
+func (a *admission) admitEntry(incarnation replica.Incarnation) bool {
+	if incarnation.KeyNumber == 0 {
+		return false // No repetition would get it admitted, and it does not affect the epoch.
+	}
+	t, isOwn := a.table, incarnation.Server == a.sender
+	if a.verificationCount >= maxVerifications || isOwn && !a.takeQuota(incarnation.Number) {
+		a.isIncomplete = true
+		return false
+	}
+	a.verificationCount++
+	if !t.Size.All().Has(incarnation.Server) || !incarnation.VerifySignature(t.signer.Fleet, t.listIdentityKeys(incarnation.Server)) {
+		a.isIncomplete = true
+		return false
+	}
+	if isOwn {
+		a.senderNumber = max(a.senderNumber, incarnation.Number)
+	}
+	return true
+}
+
+func (a *admission) takeQuota(number uint32) bool {
+	return number <= a.senderNumber+maxNumberStep && a.table.peers.entryQuotas[a.sender].AllowN(time.Unix(0, int64(a.now)), 1)
+}
