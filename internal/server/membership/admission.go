@@ -46,7 +46,7 @@ func (a *admission) admitEntry(incarnation replica.Incarnation) bool {
 		return false // No repetition would get it admitted, and it does not affect the epoch.
 	}
 	t, isOwn := a.table, incarnation.Server == a.sender
-	if a.verificationCount >= maxVerifications || isOwn && !a.takeQuota(incarnation.Number) {
+	if a.verificationCount >= maxVerifications || isOwn && (incarnation.Number > a.senderNumber+maxNumberStep || !a.takeQuota(a.sender)) {
 		a.isIncomplete = true
 		return false
 	}
@@ -57,10 +57,13 @@ func (a *admission) admitEntry(incarnation replica.Incarnation) bool {
 	}
 	if isOwn {
 		a.senderNumber = max(a.senderNumber, incarnation.Number)
+	} else if incarnation.Server != t.Self {
+		// A server that sends each peer other entries would otherwise have the quotas of all of them.
+		a.takeQuota(incarnation.Server)
 	}
 	return true
 }
 
-func (a *admission) takeQuota(number uint32) bool {
-	return number <= a.senderNumber+maxNumberStep && a.table.peers.entryQuotas[a.sender].AllowN(time.Unix(0, int64(a.now)), 1)
+func (a *admission) takeQuota(server coin.ServerIndex) bool {
+	return a.table.peers.entryQuotas[server].AllowN(time.Unix(0, int64(a.now)), 1)
 }
