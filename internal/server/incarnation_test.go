@@ -124,6 +124,25 @@ func TestOneServerAddsItsIncarnationsAtABoundedRate(t *testing.T) {
 	}
 }
 
+func TestIncarnationsFromOtherPeersUseTheQuotaOfTheirServer(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 1, time.Millisecond)
+	f.isDropped = func(from, _ coin.ServerIndex, _ []byte) bool { return from == forgingServer }
+	for index := range uint64(16) {
+		if addedCount := f.sendOwnIncarnations(coin.ServerIndex(1+index), 100*index); addedCount != 16 {
+			t.Fatalf("server %d added %d entries, expected 16", 1+index, addedCount)
+		}
+		// Server 0 hears of them before any other peer does.
+		sender := f.getMembers(coin.ServerIndex(1 + index))
+		heartbeat := *f.getMembers(0).GetHeartbeat(sender.Self)
+		heartbeat.Set = sender.GetLineage().Set
+		f.hosts[0].node.HandlePeerMessages(sender.Self, [][]byte{wire.EncodePeerMessage(&heartbeat)})
+	}
+	if addedCount := f.sendOwnIncarnations(0, 10000); addedCount != 0 {
+		t.Errorf("server 0 added %d entries after 256 from other peers, expected 0", addedCount)
+	}
+}
+
 func TestOneServerAddsABoundedNumberOfIncarnations(t *testing.T) {
 	t.Parallel()
 	f := newWalletFleet(t, 1, time.Millisecond)
@@ -134,7 +153,8 @@ func TestOneServerAddsABoundedNumberOfIncarnations(t *testing.T) {
 	}
 	f.runFor(time.Second)
 	f.requireNoRecovery(f.size.All().Without(forgingServer))
-	const expected = 24 + replica.MaxIncarnationsPerKey
+	// The real incarnation of forgingServer stays, because it is vouched for.
+	const expected = 25 + replica.MaxIncarnationsPerKey
 	if entryCount := len(f.getMembers(0).GetLineage().Set); addedCount <= expected || entryCount != expected {
 		t.Fatalf("the set has %d entries after %d additions, expected %d after more", entryCount, addedCount, expected)
 	}

@@ -75,14 +75,32 @@ func TestIntactDiskSurvivesTheEvictionOfItsServedID(t *testing.T) {
 	}
 }
 
-func TestServerWhoseIDIsEvictedTakesOneThatChangesTheEpoch(t *testing.T) {
-	disk := rebootDisk(Lineage{}, 1)
-	unvouched := buildHistory(self, 1, 10, 10+MaxIncarnationsPerKey)
-	for index := range unvouched {
-		unvouched[index].Trust = TrustNone
+// buildUnvouchedEntries returns more entries of self than the epoch covers, from number 10.
+func buildUnvouchedEntries() IncarnationSet {
+	entries := buildHistory(self, 1, 10, 10+MaxIncarnationsPerKey)
+	for index := range entries {
+		entries[index].Trust = TrustNone
 	}
-	if disk.Set = disk.Set.Add(unvouched...); !disk.IsSuperseded(signer) {
-		t.Fatal("the server may serve although its ID is evicted")
+	return entries
+}
+
+func TestUnvouchedEntriesHideNoAbandonedDisk(t *testing.T) {
+	oldDisk := rebootDisk(Lineage{}, 1)
+	peerSet := rebootDisk(oldDisk, 1).Set.Add(buildUnvouchedEntries()...)
+	oldDisk.Set = oldDisk.Set.Add(buildUnvouchedEntries()...)
+	if len(peerSet) != MaxIncarnationsPerKey+2 || peerSet.ComputeEpoch() != oldDisk.Set.ComputeEpoch() {
+		t.Errorf("the peers have %d entries, expected %d and the epoch of a set with other vouched entries", len(peerSet), MaxIncarnationsPerKey+2)
+	}
+	sets := PeerSets{peerSet, peerSet}
+	if !recoverDisk(oldDisk, sets.FindUpdates(oldDisk.Set, 0, true, nil), 1000).Discarded {
+		t.Error("the disk from before the second recovery was not discarded")
+	}
+}
+
+func TestServerWhoseIDIsOutrankedTakesOneThatChangesTheEpoch(t *testing.T) {
+	disk := rebootDisk(Lineage{}, 1)
+	if disk.Set = disk.Set.Add(buildUnvouchedEntries()...); !disk.IsSuperseded(signer) {
+		t.Fatal("the server may serve although the epoch does not cover its ID")
 	}
 	if recovered := recoverDisk(disk, nil, 1000); recovered.Set.ComputeEpoch() == disk.Set.ComputeEpoch() || recovered.IsSuperseded(signer) || recovered.Discarded {
 		t.Errorf("incarnation %d left the epoch, is superseded, or discarded the disk", recovered.Number)

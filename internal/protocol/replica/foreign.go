@@ -69,7 +69,7 @@ func (p *PeerSets) FindLoneVouchers(size quorum.Size, peers quorum.Set, self coi
 }
 
 // hasDiverged reports whether more servers than the rollback bound have an established ID in stored, the set of holder, that fails isConfirmed.
-// Nobody can confirm an ID that the peers have evicted, so that counts only if one of holder itself fails too, which no disk of this fleet has.
+// Nobody can confirm an ID that the peers may have evicted, so that counts only if one of holder itself fails too, which no disk of this fleet has.
 func (p *PeerSets) hasDiverged(size quorum.Size, holder coin.ServerIndex, stored IncarnationSet, isConfirmed func(Incarnation) bool) bool {
 	var servers, evictedServers quorum.Set
 	for _, incarnation := range stored {
@@ -89,7 +89,7 @@ func (p *PeerSets) hasDiverged(size quorum.Size, holder coin.ServerIndex, stored
 
 func (p *PeerSets) countEvictions(incarnation Incarnation) (peerCount int) {
 	for _, set := range p {
-		if set.isEvicted(incarnation) {
+		if set.isOutranked(incarnation) {
 			peerCount++
 		}
 	}

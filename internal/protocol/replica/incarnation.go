@@ -15,7 +15,8 @@ import (
 const (
 	// MaxPredecessors is the longest Incarnation.Predecessors.
 	MaxPredecessors = 16
-	// MaxIncarnationsPerKey is the number of entries that a set keeps of each signing key. It evicts the lowest.
+	// MaxIncarnationsPerKey is the number of highest entries of each signing key that the epoch covers. A set evicts
+	// the others, except for as many of the highest vouched ones, which entries that nobody vouches for must not displace.
 	MaxIncarnationsPerKey = 128
 )
 
@@ -88,25 +89,21 @@ func (s IncarnationSet) GetTrust(incarnation Incarnation) (level TrustLevel, isF
 }
 
 // Add returns the union of s and incarnations, with the highest Trust of each entry, and
-// without the evicted entries. The entries of the result do not depend on the order of additions.
+// without the evicted entries. The epoch of the result does not depend on the order of additions.
 func (s IncarnationSet) Add(incarnations ...Incarnation) IncarnationSet {
 	union := slices.Concat(s, incarnations)
 	slices.SortFunc(union, func(a, b Incarnation) int { return cmp.Or(CompareIncarnations(a, b), cmp.Compare(b.Trust, a.Trust)) })
 	union = slices.CompactFunc(union, func(a, b Incarnation) bool { return CompareIncarnations(a, b) == 0 })
-	retained := union[:0]
-	for index, incarnation := range union {
-		last := index + MaxIncarnationsPerKey
-		if incarnation.KeyNumber == 0 || last >= len(union) || union[last].compareKey(incarnation.Server, incarnation.KeyNumber) != 0 {
-			retained = append(retained, incarnation)
-		}
+	if len(union) <= MaxIncarnationsPerKey {
+		return union
 	}
-	return retained
+	return slices.DeleteFunc(slices.Clone(union), union.isEvicted)
 }
 
-// selectFullKey returns the entries of one key of server if s has no room for another, or else nil.
+// selectFullKey returns the MaxIncarnationsPerKey highest entries of one key of server, or nil if s has fewer.
 func (s IncarnationSet) selectFullKey(server coin.ServerIndex, keyNumber uint16) IncarnationSet {
-	first := sort.Search(len(s), func(index int) bool { return s[index].compareKey(server, keyNumber) >= 0 })
-	if end := first + MaxIncarnationsPerKey; keyNumber != 0 && end <= len(s) && s[end-1].compareKey(server, keyNumber) == 0 {
+	end := sort.Search(len(s), func(index int) bool { return s[index].compareKey(server, keyNumber) > 0 })
+	if first := end - MaxIncarnationsPerKey; keyNumber != 0 && first >= 0 && s[first].compareKey(server, keyNumber) == 0 {
 		return s[first:end]
 	}
 	return nil
@@ -120,10 +117,24 @@ func (s IncarnationSet) getEvictedNumber(server coin.ServerIndex, keyNumber uint
 	return 0
 }
 
-// isEvicted reports whether Add would drop incarnation.
-func (s IncarnationSet) isEvicted(incarnation Incarnation) bool {
+// isOutranked reports whether s has MaxIncarnationsPerKey higher entries of the key of incarnation.
+func (s IncarnationSet) isOutranked(incarnation Incarnation) bool {
 	entries := s.selectFullKey(incarnation.Server, incarnation.KeyNumber)
 	return entries != nil && CompareIncarnations(incarnation, entries[0]) < 0
+}
+
+// isEvicted reports whether Add would drop incarnation.
+func (s IncarnationSet) isEvicted(incarnation Incarnation) bool {
+	if !s.isOutranked(incarnation) {
+		return false
+	}
+	vouchedCount := 0
+	for index, _ := slices.BinarySearchFunc(s, incarnation, CompareIncarnations); index < len(s) && s[index].compareKey(incarnation.Server, incarnation.KeyNumber) == 0; index++ {
+		if s[index].Trust >= TrustVouched && CompareIncarnations(s[index], incarnation) != 0 {
+			vouchedCount++
+		}
+	}
+	return incarnation.Trust == TrustNone || vouchedCount >= MaxIncarnationsPerKey
 }
 
 // SelectVouched returns the entries of servers that have at least TrustVouched.
@@ -171,12 +182,12 @@ func (s IncarnationSet) ComputeNumbers(level TrustLevel) (numbers [coin.MaxServe
 	return numbers
 }
 
-// ComputeEpoch returns a digest of the signed entries, without Trust. No server takes an unsigned
-// entry from one peer, so a server that alone holds one would otherwise never share an epoch.
+// ComputeEpoch returns a digest of the highest signed entries of each key, without Trust. No server takes an
+// unsigned entry from one peer, so a server that alone holds one would otherwise never share an epoch.
 func (s IncarnationSet) ComputeEpoch() quorum.Epoch {
 	var encoded []byte
 	for index := range s {
-		if s[index].KeyNumber != 0 {
+		if s[index].KeyNumber != 0 && !s.isOutranked(s[index]) {
 			encoded = append(s[index].appendFields(encoded), s[index].Signature...)
 		}
 	}
@@ -216,14 +227,14 @@ func (p *PeerSets) FindPeers(incarnation Incarnation, level TrustLevel) (peers q
 func (p *PeerSets) FindUpdates(own IncarnationSet, from coin.ServerIndex, hasIncarnation bool, isAdmitted func(Incarnation) bool) (updates []Incarnation) {
 	for _, incarnation := range p[from] {
 		ownLevel, isKnown := own.GetTrust(incarnation)
-		if isKnown && ownLevel >= incarnation.Trust || !isKnown && own.isEvicted(incarnation) {
+		if isKnown && ownLevel >= incarnation.Trust {
 			continue
 		}
 		isFromOwner := hasIncarnation && incarnation.Server == from
 		for !isFromOwner && incarnation.Trust > TrustNone && p.FindPeers(incarnation, incarnation.Trust).Len() < 2 {
 			incarnation.Trust--
 		}
-		if isKnown && ownLevel < incarnation.Trust || !isKnown && (p.FindPeers(incarnation, TrustNone).Len() >= 2 || isAdmitted(incarnation)) {
+		if isKnown && ownLevel < incarnation.Trust || !isKnown && !own.isEvicted(incarnation) && (p.FindPeers(incarnation, TrustNone).Len() >= 2 || isAdmitted(incarnation)) {
 			updates = append(updates, incarnation)
 		}
 	}
