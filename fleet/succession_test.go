@@ -2,6 +2,7 @@ package fleet_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"reflect"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 func requireValue[Value any](value Value, err error) Value {
@@ -52,6 +54,18 @@ func TestChainKeepsTheIDAndMatchesGoldenVectors(t *testing.T) {
 	for _, retired := range []int{24, 30} {
 		if _, err := chained.FindServer(buildIdentity(retired)); !errors.Is(err, fleet.ErrInvalid) {
 			t.Errorf("retired identity %d: error %v, expected ErrInvalid", retired, err)
+		}
+	}
+}
+
+func TestIdentityKeysAreListedFromTheOldest(t *testing.T) {
+	first, chained := buildFleet(t), buildChainedFleet(t)
+	for server, expected := range map[coin.ServerIndex][]ed25519.PublicKey{
+		0:  {first.Servers[0].IdentityKey},
+		24: {first.Servers[24].IdentityKey, buildSuccessor(30).IdentityKey, buildSuccessor(31).IdentityKey},
+	} {
+		if keys := chained.ListIdentityKeys(server); !reflect.DeepEqual(keys, expected) {
+			t.Errorf("the keys of server %d are %x, expected %x", server, keys, expected)
 		}
 	}
 }

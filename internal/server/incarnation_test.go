@@ -166,6 +166,24 @@ func TestOneServerAddsABoundedNumberOfIncarnations(t *testing.T) {
 	}
 }
 
+func TestCrashLoopTakesIDsNoFasterThanPeersAdmitThem(t *testing.T) {
+	t.Parallel()
+	f := newRepairFleet(t, 1)
+	lineage, coins := *f.getMembers(0).GetLineage(), f.openEmptyStore(0)
+	lineage.UnservedCount = 100
+	coins.PutMeta(lineage.Encode())
+	node, startedAt := f.startNode(0, coins), f.now
+	// Long ticks shorten the test.
+	for ; node.GetStatus().Incarnations == 1 && f.now-startedAt < 2*time.Minute; f.now += 100 * time.Millisecond {
+		for server := range f.size.All().Members() {
+			f.runServer(server, nil)
+		}
+	}
+	if elapsed := f.now - startedAt; elapsed < time.Minute || elapsed > time.Minute+time.Second {
+		t.Errorf("the server took its ID after %v, expected 1m", elapsed)
+	}
+}
+
 func TestOnePeersLogPositionStartsNoRecovery(t *testing.T) {
 	t.Parallel()
 	f := newWalletFleet(t, 1, time.Millisecond)

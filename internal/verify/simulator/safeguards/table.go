@@ -49,7 +49,7 @@ const (
 	antiEntropyFile  = "server/recovery/anti_entropy.go"
 )
 
-var safeguards = slices.Concat(protocolSafeguards, lineageSafeguards, relaySafeguards, successionSafeguards)
+var safeguards = slices.Concat(protocolSafeguards, lineageSafeguards, relaySafeguards, successionSafeguards, loadSafeguards)
 
 var protocolSafeguards = []safeguard{
 	{name: "None (control)", testPackage: simulatorPackage},
@@ -124,8 +124,8 @@ var protocolSafeguards = []safeguard{
 	remove("A fix needs a quorum of issuers", fixFile, "claimed.approved.Len() >= size.Quorum() &&", "claimed.approved.Len() >= size.Quorum()-1 &&").
 		and(targetFile, "if fix.issuers.Len() < t.size.Quorum() {", "if fix.issuers.Len() == 0 {").
 		and(targetFile, "(entry.issuers&b.answered).Len() >= t.size.Quorum()", "true"),
-	remove("The target verifies the tickets", fixFile, "!key.VerifyTicket(f.view.Epoch, presented.Expiry, digest, presented.MAC)", "false").
-		and(fixFile, "!ticket.EqualMACs(aggregate, request.AggregateMAC)", "false"),
+	remove("The target verifies each separate ticket", fixFile, "!key.VerifyTicket(f.view.Epoch, presented.Expiry, digest, presented.MAC)", "false"),
+	remove("The target verifies the aggregate MAC", fixFile, "!ticket.EqualMACs(aggregate, request.AggregateMAC)", "false"),
 	remove("Tickets expire", ticketFile, "min((time.Duration(expiry)-time.Duration(uptime))*TimeUnit, TTL)", "TTL").
 		exposedBy("expired_ticket_accepted"),
 	remove("An approval expires", fixFile, "now >= f.deadline, ", "false, ").
@@ -157,7 +157,8 @@ var protocolSafeguards = []safeguard{
 		exposedBy("horizon_misses_repair"),
 	remove("The horizon is the disk's stamp", membershipLineageFile, "t.getHorizon())", "t.shared.Clock.GetStamp(now))").
 		exposedBy("horizon_misses_vote"),
-	remove("The lowest unhandled horizon applies", "protocol/replica/stamp.go", "horizon = min(horizon, incarnation.Horizon)", "if incarnation.Number == to {\n				horizon = incarnation.Horizon\n			}").
+	remove("The lowest unhandled horizon applies", "protocol/replica/stamp.go", "incarnation.Number > from && incarnation.Number <= to", "incarnation.Number > from && incarnation.Number == to").
+		and("protocol/replica/stamp.go", "isFound[:to-from]", "isFound[:0]").
 		exposedBy("only_latest_horizon_applied"),
 	remove("A recovery applies only after the handled one", "client/repair/scheduler.go", "case recovery.From != handled:", "case false:").
 		exposedBy("pushed_recovery_skips_earlier_one"),

@@ -4,6 +4,8 @@ const (
 	setFile               = "protocol/replica/incarnation.go"
 	foreignFile           = "protocol/replica/foreign.go"
 	membershipLineageFile = "server/membership/lineage.go"
+	admissionFile         = "server/membership/admission.go"
+	replicaPackage        = "protocol/replica"
 	clockFile             = "server/membership/clock.go"
 	clockTest             = "TestOneServersClockMovesNoOtherAndStartsNoAudit"
 )
@@ -18,10 +20,10 @@ var lineageSafeguards = []safeguard{
 		testedBy("server", "TestOneServerCannotForgeAnIncarnationOfAnother"),
 	remove("Vouching by a recovery quorum precedes catch-up", membershipLineageFile, "t.taken, replica.TrustVouched", "t.taken, replica.TrustNone").
 		exposedBy("serving_with_one_voucher"),
-	remove("Vouching by a recovery quorum precedes an announcement", setFile, "incarnation.Trust < TrustEstablished", "incarnation.Trust < TrustVouched").
+	remove("Vouching by a recovery quorum precedes an announcement", membershipLineageFile, "ComputeNumbers(replica.TrustEstablished)", "ComputeNumbers(replica.TrustVouched)").
 		testedBy("server", "TestIncarnationIsAnnouncedBeforeCatchUpEvenWithoutItsHeartbeats"),
-	remove("The epoch covers every field", setFile, "uint32(incarnation.Horizon))", "0)").
-		testedBy("protocol/replica", "TestEpochCoversEveryFieldButTrust"),
+	remove("The epoch covers every field", setFile, "uint32(i.Horizon))", "0)").
+		testedBy(replicaPackage, "TestEpochCoversEveryFieldButTrust"),
 	remove("A foreign disk is discarded", membershipLineageFile, "		t.discardForeignDisk(now)\n", "").
 		exposedBy("foreign_disk_trusted"),
 	remove("A foreign disk is not confirmed by other foreign disks", foreignFile, "(incarnation)].Len() > size.RollbackBound()", "(incarnation)].Len() > 1").
@@ -33,17 +35,45 @@ var lineageSafeguards = []safeguard{
 	remove("A foreign disk may be a last holder", incarnationFile, " && !t.checkIsAmbiguous()", "").
 		testedBy(simulatorPackage, "TestRollbackAcrossAFleetRebootWaitsForTrustedDisks"),
 	remove("A foreign disk has established IDs", foreignFile, "== TrustEstablished && !isConfirmed(incarnation) {", ">= TrustVouched && !isConfirmed(incarnation) {").
-		testedBy("protocol/replica", "TestDiskIsForeignWithLoneEstablishedIDsOfSevenServers"),
+		testedBy(replicaPackage, "TestDiskIsForeignWithLoneEstablishedIDsOfSevenServers"),
 	remove("Discarded servers count up to the rollback bound", "protocol/replica/recovery_quorum.go", "peers.Len()-excessCount", "peers.Len()-0*excessCount").
 		testedBy(simulatorPackage, "TestTooManyDiscardedServersWaitForAnOperator"),
 	remove("Discarded data is archived", membershipLineageFile, "t.store.RequestArchive()", "").
 		testedBy(simulatorPackage, "TestArchiveHoldsTheDataThatCatchUpHasOverwritten"),
 	remove("One peer's log position starts no recovery", "server/membership/heartbeat.go", "ahead.Len() >= 2", "ahead.Len() >= 1").
 		testedBy("server", "TestOnePeersLogPositionStartsNoRecovery"),
-	remove("One peer's new entries are bounded", setFile, " || takeQuota())", " || true)").
+	remove("Bound: a lone entry needs its server's signature", admissionFile, "!incarnation.VerifySignature(t.signer.Fleet, t.listIdentityKeys(incarnation.Server))", "false").
+		testedBy("server", "TestIncarnationsWithoutTheirServersSignatureAreIgnored"),
+	remove("Bound: the set evicts entries", setFile, "len(union) <= MaxIncarnationsPerKey", "true").
 		testedBy("server", "TestOneServerAddsABoundedNumberOfIncarnations"),
-	remove("One peer's incarnation number is bounded", setFile, "min(numbers[server], vouchedCounts[server])", "max(numbers[server], 0)").
-		testedBy("server", "TestIncarnationNumberOfAPeerIsBoundedByItsIDs"),
+	remove("Bound: a peer has a quota", admissionFile, " || !a.takeQuota(a.sender)", "").
+		testedBy("server", "TestOneServerAddsItsIncarnationsAtABoundedRate"),
+	remove("Bound: forwarded entries use the quota", admissionFile, "a.takeQuota(incarnation.Server)", "").
+		testedBy("server", "TestIncarnationsFromOtherPeersUseTheQuotaOfTheirServer"),
+	remove("Bound: a message costs few verifications", admissionFile, "a.verificationCount >= maxVerifications", "false").
+		testedBy("server", "TestOneServerAddsItsIncarnationsAtABoundedRate"),
+	remove("Bound: a number rises in small steps", admissionFile, "incarnation.Number > a.senderNumber+maxNumberStep", "false").
+		testedBy("server", "TestIncarnationNumberOfAPeerRisesInBoundedSteps"),
+	remove("Bound: a crash loop keeps to the quota", incarnationFile, "maxIncarnationDelay = newEntryInterval", "maxIncarnationDelay = 10 * time.Second").
+		testedBy("server", "TestCrashLoopTakesIDsNoFasterThanPeersAdmitThem"),
+	remove("Bound: unsigned entries are outside the epoch", setFile, "s[index].KeyNumber != 0 && ", "").
+		testedBy("server", "TestFleetWithUnsignedIncarnationsRecoversIntoOneEpoch"),
+	remove("Eviction spares vouched entries", setFile, "incarnation.Trust == TrustNone || vouchedCount >= MaxIncarnationsPerKey", "true").
+		testedBy(replicaPackage, "TestUnvouchedEntriesHideNoAbandonedDisk"),
+	remove("Eviction hides no abandoned disk", lineageFile, " || l.hasUnaccountedGap(self)", "").
+		testedBy(replicaPackage, "TestDiskFromBeforeTheRetainedIDsIsDiscardedWithHorizon0"),
+	remove("Eviction hides no horizon from a disk", lineageFile, "if l.hasUnaccountedGap(self) {", "if false {").
+		testedBy(replicaPackage, "TestDiskFromBeforeTheRetainedIDsIsDiscardedWithHorizon0"),
+	remove("Eviction hides no horizon from a wallet", setFile, " && incarnation.Number > s.getEvictedNumber(incarnation.Server, incarnation.KeyNumber)", "").
+		testedBy(replicaPackage, "TestHorizonIs0WhereAnEntryMayBeEvicted"),
+	remove("Eviction of the own ID starts a recovery", lineageFile, "l.Set.getEvictedNumber(self, signer.KeyNumber) >= l.Number", "false").
+		testedBy(replicaPackage, "TestServerWhoseIDIsOutrankedTakesOneThatChangesTheEpoch"),
+	remove("Eviction spares a new ID", lineageFile, "entries != nil && number <= entries[0].Number", "false").
+		testedBy(replicaPackage, "TestServerWhoseIDIsOutrankedTakesOneThatChangesTheEpoch"),
+	remove("Eviction makes no disk foreign", foreignFile, "p.countEvictions(incarnation) >= 2", "false").
+		testedBy(replicaPackage, "TestEvictedIDsMakeADiskForeignOnlyWithAnUnconfirmedOwnID"),
+	remove("Eviction hides no foreign disk", foreignFile, "servers.Has(holder)", "false").
+		testedBy(replicaPackage, "TestEvictedIDsMakeADiskForeignOnlyWithAnUnconfirmedOwnID"),
 	remove("One peer's clock moves no other", clockFile, "readings[len(readings)-2]", "readings[len(readings)-1]").
 		testedBy("server", clockTest),
 	remove("One peer's clock pauses in the lead", clockFile, "len(readings)+1 >= t.Size.Quorum()", "false").
