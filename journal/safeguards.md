@@ -44,7 +44,7 @@ that it expects. They ran at 5992595, where three went unnoticed; those ran agai
 | A fix waits for the target's own vote | `fix_despite_own_vote` | invariant |
 | A fix keeps the fence | `fix_clears_fence` | invariant |
 | A fix needs a quorum of issuers | `invalid_tickets_counted` | invariant |
-| The target verifies the tickets | `invalid_tickets_counted` | invariant |
+| The target verifies the tickets (since split; see below) | `invalid_tickets_counted` | invariant |
 | Tickets expire | `expired_ticket_accepted` | invariant |
 | An approval expires | `approval_outlives_ticket` | invariant |
 | The shortest approval counts | `longest_approval_counted` | invariant |
@@ -126,6 +126,20 @@ that it expects. They ran at 5992595, where three went unnoticed; those ran agai
 
 "Issuers are distinct" has no entry any more: approvals are bits of a set, so no small edit counts one twice. The size of the credit window and the
 reclaiming of credits have none either, because four wallets never fill it.
+
+## One removal hid a gap
+
+"The target verifies the tickets" removed two checks at once. Apart, only one was noticed by the simulator:
+
+| Safeguard removed | Before | Now |
+|---|---|---|
+| The target verifies each separate ticket | `fix_with_foreign_number`, invariant | The same, and `TestSeparateTicketsAreVerifiedOneByOne` |
+| The target verifies the aggregate MAC | No trace, none of 2,000 seeds and no scenario; only a unit test, which the table did not run | `aggregated_fix_with_foreign_number`, invariant |
+
+The dishonest wallet had never aggregated its tickets. In random schedules it now does so for half of its fixes.
+
+`table_load.go` has six removals for rules that had no test: leaving a healing primary, the limit on background queries, and admission by three votes.
+The [bound on incarnations](incarnation-bound.md) has 16. The test that each names notices it.
 
 ## Traces that had decayed
 

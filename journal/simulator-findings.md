@@ -92,14 +92,7 @@ and 15 exceeded 20 s on busy cores: 398, 20300, 67300, 347700, 353900, 560900, 5
 With a timeout of 240 s, 9 of them passed; 347700, 353900, 561900, 635800, 734900, 1001900 timed out again.
 In 347700, a faulty server among 25 caused about 200 epochs in under 2 simulated seconds.
 
-**The set of incarnations is still unbounded.** None of these rules was built:
-
-| Rule | Objection |
-|---|---|
-| A fixed limit on one peer's entries | Correct servers that reach it with different entries never share an epoch. |
-| Keep each server's highest entries | Forged ones keep a real recovery from changing the epoch. |
-| Sign incarnations | A faulty server still signs its own. |
-| Hash only entries with 9 vouchers, and limit first-hand vouches for each server and succession | It seems sound, but changes the epoch's definition and adds a round trip to recovery. |
+The set of incarnations had no bound. It now has one, and the six seeds pass ([incarnation-bound.md](incarnation-bound.md)).
 
 **The false horizon of seed 9189 is still a limit.** A design without more packets, not built: the wallet stores which server reported a recovery, and names it in
 its next answered poll of the other server. A lower horizon there makes it apply horizon 0. That needs a new kind of stored entry.

@@ -25,8 +25,7 @@ Three things followed that the first plan lacked:
   taken the same number with a lower horizon. Only the ID's own process knows that the quorum came first, so it marks the ID as established,
   and that mark spreads like a vouch. A relay thus needs no heartbeat of the target, and reads no count from a peer.
 
-One peer may add 256 entries that no other shows, then one a minute. A hard limit would leave correct servers with different sets. By calculation, a
-server that sends different entries to all 24 peers for days can still grow the set past the size of a message; it must be stopped before then.
+One peer could add 256 entries that no other showed, then one a minute, which left the set unbounded. [Signatures and eviction](incarnation-bound.md) have replaced that rule.
 
 ## Foreign disks
 

@@ -178,7 +178,9 @@ func (a *attacker) fix(step *Step) {
 	}
 	for target := range step.Servers.Members() {
 		request := a.buildProof(step, wire.OpFix, owner, target)
-		request.Tickets = a.selectTickets(step.Forgery, ticketKey{owner.version, target})
+		if request.Tickets = a.selectTickets(step.Forgery, ticketKey{owner.version, target}); step.IsAggregated {
+			request.AggregateTickets()
+		}
 		a.send(owner.wallet, target, request)
 	}
 }

@@ -37,6 +37,11 @@ func GenerateSchedule(seed uint64) *Schedule {
 	for range 4 + g.random.IntN(20) {
 		schedule.Steps = append(append(schedule.Steps, g.drawSteps()...), g.drawWait())
 	}
+	for index := range schedule.Steps {
+		if step := &schedule.Steps[index]; step.Action == actionFix {
+			step.IsAggregated = g.random.IntN(2) == 0
+		}
+	}
 	return schedule
 }
 

@@ -126,6 +126,11 @@ func (s Step) spending(generation int) Step {
 	return s
 }
 
+func (s Step) aggregated() Step {
+	s.IsAggregated = true
+	return s
+}
+
 func (s Step) forged(forgery Forgery) Step {
 	s.Forgery = forgery
 	return s

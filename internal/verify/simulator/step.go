@@ -131,6 +131,7 @@ type Step struct {
 	Generation     int
 	Round          quorum.Round
 	Forgery        Forgery
+	IsAggregated   bool
 	Count          int
 	Duration       time.Duration
 	Expected       string
@@ -155,6 +156,7 @@ func (s *Step) String() string {
 	add(s.Generation != 0, "generation", s.Generation)
 	add(s.Round != 0, "round", s.Round)
 	add(s.Forgery != 0, "forgery", s.Forgery)
+	add(s.IsAggregated, "aggregated", true)
 	add(s.Count != 0, "count", s.Count)
 	add(s.Duration != 0, "duration", s.Duration)
 	add(s.Expected != "", "expected", fmt.Sprintf("%q", s.Expected))

@@ -83,6 +83,12 @@ func buildRepairTraces() []Schedule {
 			collectTickets(allOf5, s4).spending(2), wait(settleTime),
 			presentTickets(s4).spending(2).forged(forgeryForeignNumber), awaitFixResult("too_few_tickets")),
 
+		newTrace("aggregated_fix_with_foreign_number", 5,
+			vote(walletA, 0, s0|s1|s2|s3), wait(settleTime), allowQueries(allOf5), resolve(s0|s1|s2|s3), awaitStates("A2 A2 A2 A2 P1"),
+			collectTickets(allOf5, s4).spending(2), wait(settleTime),
+			presentTickets(s4).spending(2).aggregated().forged(forgeryForeignNumber), awaitFixResult("too_few_tickets"),
+			presentTickets(s4).spending(2).aggregated(), awaitFixResult("pass")),
+
 		newTrace("fenced_server_issues_tickets", 9,
 			// A is saved on the fast path, and two of its voters are restored.
 			crash(crashPower, s8), start(s8), awaitStates("P1 P1 P1 P1 P1 P1 P1 P1 P1"),

@@ -124,8 +124,10 @@ var protocolSafeguards = []safeguard{
 	remove("A fix needs a quorum of issuers", fixFile, "claimed.approved.Len() >= size.Quorum() &&", "claimed.approved.Len() >= size.Quorum()-1 &&").
 		and(targetFile, "if fix.issuers.Len() < t.size.Quorum() {", "if fix.issuers.Len() == 0 {").
 		and(targetFile, "(entry.issuers&b.answered).Len() >= t.size.Quorum()", "true"),
-	remove("The target verifies each separate ticket", fixFile, "!key.VerifyTicket(f.view.Epoch, presented.Expiry, digest, presented.MAC)", "false"),
-	remove("The target verifies the aggregate MAC", fixFile, "!ticket.EqualMACs(aggregate, request.AggregateMAC)", "false"),
+	remove("The target verifies each separate ticket", fixFile, "!key.VerifyTicket(f.view.Epoch, presented.Expiry, digest, presented.MAC)", "false").
+		exposedBy("fix_with_foreign_number"),
+	remove("The target verifies the aggregate MAC", fixFile, "!ticket.EqualMACs(aggregate, request.AggregateMAC)", "false").
+		exposedBy("aggregated_fix_with_foreign_number"),
 	remove("Tickets expire", ticketFile, "min((time.Duration(expiry)-time.Duration(uptime))*TimeUnit, TTL)", "TTL").
 		exposedBy("expired_ticket_accepted"),
 	remove("An approval expires", fixFile, "now >= f.deadline, ", "false, ").
