@@ -17,12 +17,7 @@ func buildHistory(server coin.ServerIndex, keyNumber uint16, first, last uint32)
 	return set
 }
 
-func rebootDisk(disk Lineage, count int) Lineage {
-	for range count {
-		disk = serveDisk(recoverDisk(disk, nil, disk.Current+1))
-	}
-	return disk
-}
+func rebootDisk(disk Lineage) Lineage { return serveDisk(recoverDisk(disk, nil, disk.Current+1)) }
 
 func TestSetKeepsTheHighestEntriesOfEachKeyInAnyOrderOfMerges(t *testing.T) {
 	const last = 3 * MaxIncarnationsPerKey
@@ -50,7 +45,7 @@ func TestEvictedEntryIsNoUpdate(t *testing.T) {
 }
 
 func TestDiskFromBeforeTheRetainedIDsIsDiscardedWithHorizon0(t *testing.T) {
-	oldDisk := rebootDisk(Lineage{}, 1)
+	oldDisk := rebootDisk(Lineage{})
 	disk := oldDisk
 	for id := range uint64(2 * MaxIncarnationsPerKey) {
 		disk.TakeIncarnation(signer, id+2, 50)
@@ -66,7 +61,7 @@ func TestDiskFromBeforeTheRetainedIDsIsDiscardedWithHorizon0(t *testing.T) {
 }
 
 func TestIntactDiskSurvivesTheEvictionOfItsServedID(t *testing.T) {
-	disk := rebootDisk(Lineage{}, 1)
+	disk := rebootDisk(Lineage{})
 	for id := range uint64(2 * MaxIncarnationsPerKey) {
 		disk = recoverDisk(disk, nil, id+2)
 	}
@@ -85,8 +80,8 @@ func buildUnvouchedEntries() IncarnationSet {
 }
 
 func TestUnvouchedEntriesHideNoAbandonedDisk(t *testing.T) {
-	oldDisk := rebootDisk(Lineage{}, 1)
-	peerSet := rebootDisk(oldDisk, 1).Set.Add(buildUnvouchedEntries()...)
+	oldDisk := rebootDisk(Lineage{})
+	peerSet := rebootDisk(oldDisk).Set.Add(buildUnvouchedEntries()...)
 	oldDisk.Set = oldDisk.Set.Add(buildUnvouchedEntries()...)
 	if len(peerSet) != MaxIncarnationsPerKey+2 || peerSet.ComputeEpoch() != oldDisk.Set.ComputeEpoch() {
 		t.Errorf("the peers have %d entries, expected %d and the epoch of a set with other vouched entries", len(peerSet), MaxIncarnationsPerKey+2)
@@ -98,7 +93,7 @@ func TestUnvouchedEntriesHideNoAbandonedDisk(t *testing.T) {
 }
 
 func TestServerWhoseIDIsOutrankedTakesOneThatChangesTheEpoch(t *testing.T) {
-	disk := rebootDisk(Lineage{}, 1)
+	disk := rebootDisk(Lineage{})
 	if disk.Set = disk.Set.Add(buildUnvouchedEntries()...); !disk.IsSuperseded(signer) {
 		t.Fatal("the server may serve although the epoch does not cover its ID")
 	}

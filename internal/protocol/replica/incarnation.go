@@ -225,8 +225,12 @@ func (p *PeerSets) FindPeers(incarnation Incarnation, level TrustLevel) (peers q
 // hasIncarnation means that from has checked its disk, and so speaks for its own IDs.
 // A new entry that no other peer shows is returned only if isAdmitted returns true for it.
 func (p *PeerSets) FindUpdates(own IncarnationSet, from coin.ServerIndex, hasIncarnation bool, isAdmitted func(Incarnation) bool) (updates []Incarnation) {
+	remaining := own
 	for _, incarnation := range p[from] {
-		ownLevel, isKnown := own.GetTrust(incarnation)
+		for len(remaining) > 0 && CompareIncarnations(remaining[0], incarnation) < 0 {
+			remaining = remaining[1:]
+		}
+		ownLevel, isKnown := remaining[:min(len(remaining), 1)].GetTrust(incarnation)
 		if isKnown && ownLevel >= incarnation.Trust {
 			continue
 		}
