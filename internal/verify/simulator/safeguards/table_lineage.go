@@ -6,6 +6,7 @@ const (
 	membershipLineageFile = "server/membership/lineage.go"
 	admissionFile         = "server/membership/admission.go"
 	replicaPackage        = "protocol/replica"
+	evictionTest          = "TestDisksAreJudgedAfterTheirIncarnationsWereEvicted"
 	clockFile             = "server/membership/clock.go"
 	clockTest             = "TestOneServersClockMovesNoOtherAndStartsNoAudit"
 )
@@ -61,7 +62,7 @@ var lineageSafeguards = []safeguard{
 	remove("Eviction spares vouched entries", setFile, "incarnation.Trust == TrustNone || vouchedCount >= MaxIncarnationsPerKey", "true").
 		testedBy(replicaPackage, "TestUnvouchedEntriesHideNoAbandonedDisk"),
 	remove("Eviction hides no abandoned disk", lineageFile, " || l.hasUnaccountedGap(self)", "").
-		testedBy(replicaPackage, "TestDiskFromBeforeTheRetainedIDsIsDiscardedWithHorizon0"),
+		testedBy(simulatorPackage, evictionTest),
 	remove("Eviction hides no horizon from a disk", lineageFile, "if l.hasUnaccountedGap(self) {", "if false {").
 		testedBy(replicaPackage, "TestDiskFromBeforeTheRetainedIDsIsDiscardedWithHorizon0"),
 	remove("Eviction hides no horizon from a wallet", setFile, " && incarnation.Number > s.getEvictedNumber(incarnation.Server, incarnation.KeyNumber)", "").
@@ -71,7 +72,7 @@ var lineageSafeguards = []safeguard{
 	remove("Eviction spares a new ID", lineageFile, "entries != nil && number <= entries[0].Number", "false").
 		testedBy(replicaPackage, "TestServerWhoseIDIsOutrankedTakesOneThatChangesTheEpoch"),
 	remove("Eviction makes no disk foreign", foreignFile, "p.countEvictions(incarnation) >= 2", "false").
-		testedBy(replicaPackage, "TestEvictedIDsMakeADiskForeignOnlyWithAnUnconfirmedOwnID"),
+		testedBy(simulatorPackage, evictionTest),
 	remove("Eviction hides no foreign disk", foreignFile, "servers.Has(holder)", "false").
 		testedBy(replicaPackage, "TestEvictedIDsMakeADiskForeignOnlyWithAnUnconfirmedOwnID"),
 	remove("One peer's clock moves no other", clockFile, "readings[len(readings)-2]", "readings[len(readings)-1]").
