@@ -116,7 +116,9 @@ func (t *Table) HandleSetReply(s *step.Step, from coin.ServerIndex, reply *wire.
 		t.mergeReplies(s, confirmed)
 		return true
 	}
-	if read.firstAnswered == 0 && t.findConfirmedQuorum(read.answered) != 0 {
+	// If a peer has restarted since the first pass, this one replaces it. A peer that keeps restarting does not count for that.
+	restarted := read.answered & read.firstAnswered &^ stable
+	if (read.firstAnswered == 0 || restarted != 0) && t.findConfirmedQuorum(read.answered&^restarted) != 0 {
 		read.firstAnswered, read.firstProcesses = read.answered, read.processes
 		t.startPass(s)
 		t.TickSetRead(s)

@@ -31,6 +31,9 @@ type grant struct {
 // IsObsolete implements retry.Message.
 func (g *grant) IsObsolete() bool { return g.isRemoved }
 
+// isBackingOff reports whether g has been pushed more than once without an answer.
+func (g *grant) isBackingOff() bool { return g.sendCount > 1 && !g.isInAnswer }
+
 // queueGrants gives s a grant for each pending target.
 func (v *Service) queueGrants(s *subscription, highest priority) {
 	if s.pending == 0 || !v.isActive(s) {

@@ -131,7 +131,7 @@ func (v *Service) renewSubscription(s *subscription, poll *wire.Poll, origin *ro
 	for g := s.grants; g != nil; g = g.next {
 		// A wallet that has just woken must not wait for a grant's backoff.
 		// An answer to a grant that went to the old address must not prove the new one.
-		if !s.pending.Has(g.target) && !poll.Busy.Has(g.target) || g.sendCount > 1 && !g.isInAnswer || hasMoved && g.sendCount > 0 || hasFixed && g.sendCount == 0 {
+		if !s.pending.Has(g.target) && !poll.Busy.Has(g.target) || g.isBackingOff() || hasMoved && g.sendCount > 0 || hasFixed && g.sendCount == 0 {
 			v.removeGrant(g)
 		}
 	}
@@ -165,7 +165,7 @@ func (v *Service) isActive(s *subscription) bool {
 }
 
 // applyView queues the subscribers that a recovery may have affected, and those whose primary is lost.
-// When peers return, it queues the lapsed grants again, since this server may have been cut off from its wallets too.
+// When peers return, it queues the lapsed and the repeated grants again, since this server may have been cut off from its wallets too.
 func (v *Service) applyView(view *membership.View, now time.Duration) {
 	previous := v.view
 	if view.Version <= previous.Version {
@@ -193,6 +193,11 @@ func (v *Service) applyView(view *membership.View, now time.Duration) {
 				if g := s.findGrant(server); g != nil {
 					v.removeGrant(g)
 				}
+			}
+		}
+		for g := s.grants; g != nil && view.Serving&^previous.Serving != 0; g = g.next {
+			if g.isBackingOff() {
+				v.removeGrant(g)
 			}
 		}
 		v.queueGrants(s, priorityLarge)

@@ -155,6 +155,7 @@ func TestKnownCausesOfLateRepairs(t *testing.T) {
 		"issuers lost during a job": 420, "fix lost with its target": 712, "poll request ignored": 766,
 		"backoff of an unanswered fix": 2129, "grants lost while the primary was cut off": 35, "wait announced for an absent target": 156,
 		"grants replaced before their answers": 59, "poll backoff kept after a grant": 460, "backoff for one silent issuer": 680,
+		"grant in backoff when its server returned": 20062, "peer restarted between the passes of a set read": 584,
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
