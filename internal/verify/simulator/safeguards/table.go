@@ -57,7 +57,10 @@ var protocolSafeguards = []safeguard{
 	// Transfer.
 	remove("Saved needs a fast quorum of votes", reportFile, "len(reports) < n.FastQuorum()", "false").
 		and(reportFile, ">= n.FastQuorum()", ">= n.Quorum()").
+		and("client/transfer/item.go", "count < size.FastQuorum() && ", "false && ").
 		exposedBy("saved_at_bare_quorum"),
+	remove("Saved needs a fast quorum of votes among more replies", reportFile, ">= n.FastQuorum()", ">= n.Quorum()").
+		testedBy("protocol/quorum", "TestIsSavedMatchesReference"),
 	remove("Saved needs a quorum of ANs", "client/transfer/item.go", " && item.findNumberHolders(size).Len() >= size.Quorum()", "").
 		exposedBy("saved_without_numbers"),
 	remove("A saved coin does not wait for its transfer", "client/transfer/pass.go", "t.releaseSavedCoins(t.passCount - 1)", "").
