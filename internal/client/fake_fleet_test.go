@@ -55,8 +55,6 @@ type fakeFleet struct {
 	// requestCounts counts the transmissions by operation and server.
 	requestCounts [wire.OpCount][coin.MaxServers]int
 	packetCount   int
-	// relays holds the servers that were sent a frame for another.
-	relays quorum.Set
 }
 
 // startFakeFleet returns a fleet whose wallet owns coins 0 to coinCount-1, and
@@ -99,12 +97,9 @@ func (f *fakeFleet) Append(_ []Entry, done func(error)) {
 	}
 }
 
-func (f *fakeFleet) Send(server coin.ServerIndex, packet []byte, _ bool) {
+func (f *fakeFleet) Send(_ coin.ServerIndex, packet []byte, _ bool) {
 	f.packetCount++
 	for envelope := range wire.ParseEnvelopes(packet) {
-		if envelope.Server != server {
-			f.relays = f.relays.With(server)
-		}
 		header, isRequest := channel.ParseHeader(envelope.Frame)
 		if !isRequest {
 			continue

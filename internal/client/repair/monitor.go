@@ -6,7 +6,6 @@ import (
 	"example.com/lodestone/internal/client/check"
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/ledger"
-	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
@@ -16,9 +15,6 @@ const (
 	// A sent coin is checked for its claim after minClaimDelay, then at four times the last delay.
 	minClaimDelay = 5 * time.Second
 	maxClaimDelay = 10 * time.Minute
-	// All wallets send their first claim check through the same claimRelayCount servers. Each
-	// busy peer link is written 50 times a second, and random relays would keep all 600 busy.
-	claimRelayCount = 2
 	// auditInterval is the shortest time between checks of every coin on every server.
 	auditInterval = 6 * time.Hour
 )
@@ -50,18 +46,8 @@ func (m *monitor) scheduleClaimCheck(checkCount int32) {
 		if checkCount == 0 && caller.Serving.Len() > e.Size.Quorum() {
 			servers = caller.ChooseKeyedServers(e.Size.Quorum() + 1)
 		}
-		m.verifier.checkCoins(e.Ledger.ListSentIDs(), servers, chooseClaimRelay(caller, checkCount), func() { m.scheduleClaimCheck(checkCount + 1) })
+		m.verifier.checkCoins(e.Ledger.ListSentIDs(), servers, caller.ChooseRelay(0), func() { m.scheduleClaimCheck(checkCount + 1) })
 	})
-}
-
-// chooseClaimRelay returns the path of the claim check after checkCount earlier ones. The first
-// uses one of the last serving servers, since the lowest indexes coordinate. Later ones use any.
-func chooseClaimRelay(caller *rpc.Caller, checkCount int32) rpc.Path {
-	var excluded quorum.Set
-	if checkCount == 0 {
-		excluded = caller.Serving.Select(max(caller.Serving.Len()-claimRelayCount, 0), 0)
-	}
-	return caller.ChooseRelay(excluded)
 }
 
 // auditIfDue checks every coin on every server once the stamps of two servers have reached the stored
