@@ -123,3 +123,14 @@ A whole `transport.Client` for each wallet would cost a UDP socket and two gorou
 ## Lost machines
 
 A shard's coins and evidence exist only in its process, so a lost shard cannot be resumed or judged. Counting the rest as passed would hide that, and aborting wastes the run; the verdict is `INCOMPLETE`, with figures. A server role has no state that the run needs, so any process may take it over. The audit's timeout became one without progress, because a replaced machine is a wipe that the shards were not told about. This was rehearsed only with processes on loopback.
+
+## The runtime's periodic collection
+
+In a run with 140 shards, p99 rose from about 30 to 200 ms for the last 14 s of the load, long after the heal. The collector's trace showed nearly all shards
+collecting then. Go collects two minutes after the last collection, and every shard had collected just before the load.
+Two earlier runs with 28 shards had their worst p99 after the heal too. A shard now has only a memory limit, which disables that timer; in the next run, with 400 shards, p99 stayed near 15 ms to the end.
+
+## The prelude on many machines
+
+A shard starts its prelude payments in bursts of 32, whose votes share datagrams, under a window that follows their latency (a26d148).
+With `--prelude-window 2400` the 2.28 million changes took 111 s on 140 one-core machines and 106 s on 400. With the default window they took 214 s on 140.
