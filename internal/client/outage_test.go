@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -84,4 +85,61 @@ func TestStoppedWalletRetransmitsNothingAfterTheCallEnds(t *testing.T) {
 	f.client.Receive(buildOffers(firstReceivedCoin, 1), 0, fakeRoundTrip, func([]TransferResult, error) {})
 	f.runFor(time.Minute)
 	f.requireRequestCount(wire.OpVote, coin.MaxServers)
+}
+
+// A wallet remembers an overload until its next reply.
+func TestPaymentThatNeedsAdmissionIsSavedSoonAfterAnOutage(t *testing.T) {
+	for outage := time.Second; outage < 18*time.Second; outage += 300 * time.Millisecond {
+		f := startFakeFleet(t, 1)
+		f.client.rpc.Load.NeedsAdmission, f.editReply = true, dropAllReplies
+		f.receiveCoin(firstReceivedCoin)
+		f.runFor(outage)
+		f.requireRequestCount(wire.OpVote, 0)
+		requestCount := 0
+		for _, count := range f.requestCounts[wire.OpAdmit] {
+			requestCount += count
+		}
+		if maxCount := 1 + int(2*outage/time.Second); requestCount > maxCount {
+			t.Fatalf("%d requests for admission in %v, expected at most %d", requestCount, outage, maxCount)
+		}
+		f.editReply = nil
+		f.runFor(time.Second)
+		f.requireOwnedCount(2)
+	}
+}
+
+func TestAdmissionThatArrivesAfterItsTimeoutStartsThePayment(t *testing.T) {
+	f := startFakeFleet(t, 1)
+	f.client.rpc.Load.NeedsAdmission, f.queueDelay = true, 2*time.Second
+	f.editReply = func(_ coin.ServerIndex, _ *wire.Request, reply *wire.Reply) bool {
+		reply.Load.NeedsAdmission = true
+		return true
+	}
+	f.receiveCoin(firstReceivedCoin)
+	f.runFor(5 * time.Second)
+	f.requireOwnedCount(2)
+}
+
+// After an outage the first replies by TCP wait for a new connection, which is no sign of a queue.
+func TestLargePaymentAsksForItsConfirmationSoonAfterAnOutage(t *testing.T) {
+	const coinCount, servingCount, dialDelay = 40, 16, 600 * time.Millisecond
+	for outage := 5 * time.Second; outage < 8*time.Second; outage += 300 * time.Millisecond {
+		f := startFakeFleet(t, 1)
+		f.editReply = dropAllReplies
+		f.receiveLargePayment(coinCount)
+		f.runFor(outage)
+		var votedAt, resolvedAt time.Duration
+		f.queueDelay = dialDelay
+		f.editReply = func(server coin.ServerIndex, request *wire.Request, _ *wire.Reply) bool {
+			if request.Resolve {
+				resolvedAt = cmp.Or(resolvedAt, f.now)
+			} else if request.Op == wire.OpVote {
+				votedAt = cmp.Or(votedAt, f.now+fakeRoundTrip+dialDelay)
+			}
+			return server < servingCount
+		}
+		if f.runFor(5 * time.Second); resolvedAt == 0 || resolvedAt-votedAt > 2*fakeRoundTrip {
+			t.Errorf("after an outage of %v the votes came at %v and the request to resolve them at %v, expected within %v", outage, votedAt, resolvedAt, 2*fakeRoundTrip)
+		}
+	}
 }

@@ -16,7 +16,10 @@ import (
 const (
 	// clientQueueLimit bounds the queued bytes of one of a Client's TCP connections.
 	clientQueueLimit = 16 << 20
-	// streamReplyTimeout ends a dial, and closes a connection that has carried a request
+	// streamDialTimeout ends a dial soon after a SYN, whether the system sends them every second or after 1 and 3 s.
+	// The caller's retransmission then starts the next, so that a returning server gets a SYN within 2 s.
+	streamDialTimeout = 3500 * time.Millisecond
+	// streamReplyTimeout closes a connection that has carried a request
 	// and no byte back, so that a partition does not leave it in TCP's long backoff.
 	streamReplyTimeout = 5 * time.Second
 	// maxTimeoutExtensions is how often that timeout restarts while other connections
@@ -113,12 +116,16 @@ func (s *clientStream) stopIfIdle() bool {
 func (s *clientStream) maintainConnection() {
 	c := s.client
 	for !s.stopIfIdle() {
-		connection, err := s.server.host.dialStream(c.aborted, streamReplyTimeout)
+		attemptedAt := readClock()
+		connection, err := s.server.host.dialStream(c.aborted, streamDialTimeout)
 		hasReply := false
 		if err != nil {
 			s.server.recordError(err)
 		} else {
 			hasReply, err = s.useConnection(connection)
+		}
+		if !hasReply || errors.Is(err, errStaleConnection) {
+			s.server.path.recordStreamFailure()
 		}
 		if packets := s.resetConnection(); hasReply {
 			// The packets get one new connection, unless the server has received them and is silent.
@@ -128,8 +135,7 @@ func (s *clientStream) maintainConnection() {
 			s.dialDelay = backoff{}
 			continue
 		}
-		s.server.path.recordStreamFailure()
-		if !s.dialDelay.wait(c.draining) {
+		if !s.dialDelay.wait(c.draining, attemptedAt) {
 			return
 		}
 	}

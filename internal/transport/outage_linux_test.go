@@ -44,3 +44,37 @@ func TestWalletConnectionDoesNotUseBBR(t *testing.T) {
 		}
 	})
 }
+
+// Windows, and Linux before 6.5, repeat a SYN after 1, 3 and 7 s.
+func TestDialIsRepeatedSoonAfterItsThirdSYN(t *testing.T) {
+	testenv.RunInNamespace(t, func() {
+		testenv.RunShell(t, "cd /proc/sys/net/ipv4; test ! -e tcp_syn_linear_timeouts || echo 0 >tcp_syn_linear_timeouts")
+		setFirewall(t, "tcp flags == syn numgen inc mod 100 < 3 drop")
+		client, replies := startClient(t, startEchoListener(t, ListenerOptions{}).GetAddress(), ClientOptions{})
+		start := time.Now()
+		exchangePacket(t, client, replies, 1, true)
+		if elapsed := time.Since(start); elapsed < 3*time.Second || elapsed >= 5*time.Second {
+			t.Errorf("the reply came after %v, expected from 3 to 5 s", elapsed)
+		}
+	})
+}
+
+func TestDeadConnectionEndsThePreferenceForTCP(t *testing.T) {
+	testenv.RunInNamespace(t, func() {
+		client, replies := startClient(t, startEchoListener(t, ListenerOptions{}).GetAddress(), ClientOptions{})
+		setFirewall(t, "meta l4proto udp drop")
+		exchangePacket(t, client, replies, 1, false)
+		path := &client.servers[0].path
+		path.mutex.Lock()
+		if path.pingDueAt = readClock() + maxPingInterval; !path.prefersStream {
+			t.Error("the client does not prefer TCP")
+		}
+		path.mutex.Unlock()
+		setFirewall(t, "meta l4proto tcp drop")
+		start := time.Now()
+		exchangePacket(t, client, replies, 2, false)
+		if elapsed := time.Since(start); elapsed >= streamDialTimeout {
+			t.Errorf("the reply came after %v, expected it before the dial's timeout of %v", elapsed, streamDialTimeout)
+		}
+	})
+}

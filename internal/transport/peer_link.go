@@ -185,6 +185,7 @@ func (l *peerLink) serveConnection(connection *peerConnection) (readError error)
 func (l *peerLink) dialConnections() {
 	p := l.peers
 	for delay := (backoff{}); ; {
+		attemptedAt := readClock()
 		if l.current.Load() == nil {
 			if connection, err := l.address.Load().dialStream(p.ctx, dialTimeout); err == nil {
 				p.establishLink(connection, tls.Client)
@@ -199,8 +200,9 @@ func (l *peerLink) dialConnections() {
 			if time.Since(connectedAt) > settleTime {
 				delay = backoff{}
 			}
+			attemptedAt = readClock()
 		}
-		if !delay.wait(p.ctx) {
+		if !delay.wait(p.ctx, attemptedAt) {
 			return
 		}
 	}

@@ -60,10 +60,11 @@ func readClock() monotonicTime { return time.Since(clockOrigin) }
 // backoff is a jittered exponential delay. Its zero value starts at minBackoff.
 type backoff struct{ delay time.Duration }
 
-// wait sleeps for the next delay and reports whether ctx is still active.
-func (b *backoff) wait(ctx context.Context) bool {
+// wait sleeps until the next delay has passed since attemptedAt, and reports whether ctx is still active.
+// An attempt that has timed out is thus repeated at once.
+func (b *backoff) wait(ctx context.Context, attemptedAt monotonicTime) bool {
 	b.delay = min(max(2*b.delay, minBackoff), maxBackoff)
-	return sleepContext(ctx, b.delay/2+rand.N(b.delay/2))
+	return sleepContext(ctx, attemptedAt+b.delay/2+rand.N(b.delay/2)-readClock())
 }
 
 // sleepContext sleeps for delay and reports whether ctx is still active.

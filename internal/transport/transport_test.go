@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -57,4 +58,17 @@ func requireEcho(t testing.TB, connection net.Conn) {
 	if _, err := io.ReadFull(connection, request); err != nil {
 		t.Fatalf("no reply to %s: %v", connection.LocalAddr(), err)
 	}
+}
+
+func TestBackoffCountsTheTimeOfTheAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, attemptDuration := range []time.Duration{0, dialTimeout} {
+			delay, attemptedAt := backoff{maxBackoff}, readClock()
+			time.Sleep(attemptDuration)
+			delay.wait(t.Context(), attemptedAt)
+			if actual, minimum, maximum := readClock()-attemptedAt, max(attemptDuration, maxBackoff/2), max(attemptDuration, maxBackoff); actual < minimum || actual > maximum {
+				t.Errorf("an attempt of %v is repeated after %v, expected from %v to %v", attemptDuration, actual, minimum, maximum)
+			}
+		}
+	})
 }

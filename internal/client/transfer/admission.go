@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"cmp"
-	"time"
 
 	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/wire"
@@ -17,18 +16,21 @@ func (t *transfer) isAdmitted() bool {
 func (t *transfer) needsAdmission() bool { return t.manager.rpc.Load.NeedsAdmission && !t.isAdmitted() }
 
 // requestAdmission asks one server whether the next pass may start, which costs a 25th of a refused pass.
+// Silence may be an outage, so the timeout does not grow. It may also be a queue, so a late reply still counts.
 func (t *transfer) requestAdmission() {
 	m := t.manager
-	var delay time.Duration
 	e := &rpc.Exchange{Caller: m.rpc, MaxSendCount: 1}
 	e.OnReply = func(_ *rpc.Call, reply *wire.Reply) {
-		delay, t.hasAdmission, t.silentGateCount = reply.AdmissionDelay, reply.AdmissionDelay == 0, 0
+		t.hasAdmission, t.refusedUntil = t.hasAdmission || reply.AdmissionDelay == 0, m.engine.Now()+reply.AdmissionDelay
 	}
 	e.OnEnd = func() {
-		if e.Close(); t.hasAdmission {
+		if e.Replied == 0 {
+			m.engine.StartTimer(wire.MaxAdmissionDelay, e.Close)
+		}
+		if t.hasAdmission {
 			t.runPass()
 		} else {
-			m.engine.StartTimer(cmp.Or(delay, max(e.Timeout-e.GetElapsed(), 0)), t.resume)
+			m.engine.StartTimer(cmp.Or(max(t.refusedUntil-m.engine.Now(), 0), max(e.Timeout-e.GetElapsed(), 0)), t.resume)
 		}
 	}
 	gates := m.rpc.Serving
@@ -36,7 +38,6 @@ func (t *transfer) requestAdmission() {
 		gates = m.engine.Size.All()
 	}
 	e.Add(m.rpc.ChooseServers(gates, 1).First(), &wire.Request{Op: wire.OpAdmit})
-	e.Timeout = max(e.Timeout, min(minFirstTimeout<<min(t.silentGateCount, 8), wire.MaxAdmissionDelay))
-	t.silentGateCount++
+	e.Timeout = max(e.Timeout, minFirstTimeout)
 	e.Start(rpc.Path{})
 }

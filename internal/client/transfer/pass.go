@@ -136,8 +136,8 @@ func (t *transfer) countAnswer(k *rpc.Call) {
 	switch {
 	case !p.hasQuorum() && p.assumesLoss:
 		p.EndAfter(max(wait, 2*minReplyWait, p.expectedLatency-elapsed))
-	// After an outage, late replies show servers that are starting, not a queue.
-	case p.assumesLoss, p.hasQuorum() && t.lossCount > 0 && !t.usesStream():
+	// After an outage, late replies show servers that are starting or connections that are new, not a queue.
+	case p.assumesLoss, p.hasQuorum() && t.lossCount > 0 && (!t.usesStream() || t.manager.engine.GetSlowStreams() == 0):
 		p.EndAfter(max(wait, min(p.expectedLatency-elapsed, 2*elapsed)))
 	case p.hasQuorum():
 		p.EndAfter(max(wait, 2*elapsed))

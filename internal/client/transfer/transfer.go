@@ -41,8 +41,8 @@ type transfer struct {
 	passCount, quorumPassCount int
 	// lossCount counts the passes since the last that a quorum answered.
 	lossCount int
-	// silentGateCount counts the requests for admission since the last that was answered.
-	silentGateCount int
+	// refusedUntil is when the latest refusal of admission allows the next request.
+	refusedUntil time.Duration
 	// pass is the current one; previousPass still accepts late replies.
 	pass, previousPass *pass
 	// answered holds the servers that have answered any pass.
