@@ -51,6 +51,7 @@ type peerLink struct {
 	connected, disconnected chan struct{}
 
 	// mutex orders the changes of current and isUnreachable, and guards processes.
+	// isUnreachable changes first, so that Send agrees with an earlier GetConnectedPeers.
 	mutex     sync.Mutex
 	current   atomic.Pointer[peerConnection]
 	processes processHistory
@@ -117,9 +118,9 @@ func (l *peerLink) replaceConnection(connection *peerConnection) bool {
 	if previous != nil {
 		_ = previous.raw.Close()
 	}
+	l.isUnreachable.Store(false)
 	l.current.Store(connection)
 	l.processes.addConnection(connection.secure)
-	l.isUnreachable.Store(false)
 	signal(l.connected)
 	return true
 }
@@ -128,10 +129,11 @@ func (l *peerLink) replaceConnection(connection *peerConnection) bool {
 func (l *peerLink) markUnreachable(expected *peerConnection) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.current.CompareAndSwap(expected, nil) {
+	if l.current.Load() != expected {
 		return false
 	}
 	l.isUnreachable.Store(true)
+	l.current.Store(nil)
 	l.queue.discard()
 	return true
 }
