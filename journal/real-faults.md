@@ -25,11 +25,45 @@ After a power cut to all, the servers started within 1.5 s of each other. Partit
 
 - **The stalls are not traced.** Nearly all stalled payments were saved within about 4 s. The last ones ended 5.1 s after the quorum twice, and about 5 s in the earlier run.
   After the second cut, some payments that had arrived over 12 s ended together, 5 s after the last of them, while later ones were prompt.
-  The guess is a merchant's merged transfer over TCP that waits for the transport's `streamReplyTimeout` of 5 s.
+  The [timers below](#stalls-behind-a-router) have been fixed since, and the run has not been repeated.
 - Loopback did not show that tail: 2.1 and 2.2 s with 1,500 wallets and 300 changes a second on five cores. There a killed process closes its connections.
   With a record the wallet process was saturated, and the stalls were 4.8 and 4.5 s.
 - After the first cut, one server served 3.2 s after the other 24, and four coins were still fractured when the second came.
 - One wallet shard took 15 s to finish after the load, although the replaced server had healed before.
+
+### Stalls behind a router
+
+The tests' router dropped packets silently for 2 to 10 s, 16 times for each row. At random times in each outage, 16 wallets with their own sockets
+started a payment of 1 coin (UDP) or 40 (TCP), half of them with open connections. There was no other payment, but five such fleets shared six cores.
+Each cell is the median / maximum of 128 stalls in seconds, from the end of the outage or from when 13 servers served. The medians are the higher of the two halves'.
+
+| Outage | 1 coin, before | After | 40 coins, before | After |
+|---|---|---|---|---|
+| The wallets are cut off | 0.5 / 1.1 | 0.5 / 1.1 | 0.6 / 1.6 | 0.6 / 1.3 |
+| The same, with SYNs after 1 and 3 s, as before Linux 6.5 | 0.5 / 2.7 | 0.5 / 1.2 | 1.2 / 3.0 | 0.8 / 2.1 |
+| 13 servers are cut off from wallets and peers | 0.6 / 1.6 | 0.6 / 1.3 | 0.8 / 2.4 | 0.7 / 1.4 |
+| The same while 9 others are down, so that saving needs the peer links | 1.1 / 2.8 | 1.0 / 2.5 | 1.6 / 4.4 | 1.0 / 3.0 |
+| All 25 are killed behind the router's filter | 0.9 / 2.5 | 0.8 / 2.0 | 1.1 / 2.5 | 0.8 / 1.8 |
+
+Another run after the fixes, of 14 outages, had maxima of 1.5, 1.1, 1.3, 2.7 and 2.0 s for 1 coin, and 1.7, 2.1, 1.5, 3.2 and 2.4 s for 40.
+The fixes were measured together, except for the first, which these runs never reached. Each has a test that fails without it.
+
+| Timer | Fix |
+|---|---|
+| A wallet whose last reply had demanded admission asked one server, and doubled its timeout up to 16 s. In virtual time, outages of up to 7 and 16 s gave stalls of up to **5.1 and 8.8 s**. | The timeout is constant, and a late answer still counts: **0.9 s**. That is at most two datagrams a second for a transfer. |
+| A dial failed 2 s after its third SYN, and a backoff of up to 1 s followed. So did one after a peer link's dial. | A wallet's dial ends after 3.5 s instead of 5, and a backoff includes the dial's time. |
+| A wallet that had moved to TCP sent no datagram until that dial had failed, apart from pings. | A dead connection ends the preference. |
+| A large payment took the wait for a new connection for a queue, and waited twice as long again for a 19th vote. | After a pass without a quorum it does so only on a slow link. |
+
+- **Wrong guess: that a large transfer waits for `streamReplyTimeout`.** A connection that has carried a reply is replaced after 1 s, and a restarted machine resets it.
+  Only one that dies before its first reply waits for 5 s, which was left as it is.
+- The admission timeout is the best candidate for the real tails: it is the only timer found that reaches 5 and 8 s, and an idle wallet remembers the overload after an earlier fault.
+  That is not proved. The real run has no record, and its wallet processes lagged by up to 4.9 s.
+- Ballots are now 0.8 to 1.2 s apart in an outage, and up to 2 s after late replies. That was left, since it is already the main load on a returning fleet.
+- Traces of the fourth row show two remaining waits. Peer links return up to about 1.5 s after the partition, and the passes are by then 1 s apart.
+  A large payment that is still in its first pass waits twice the age of its last transmission.
+- **An outage multiplies the load.** In a loopback run with 20,000 wallets and 500 payments a second, requests grew within 7 s of a reboot of all from 12,500 to 78,000 ballots a second,
+  and from about 1,000 to 57,000 polls. With a record on six cores the wallet process never caught up, so that run says nothing about timers.
 
 ### Tails that followed a timer
 
