@@ -197,8 +197,10 @@ func (a *attacker) selectTickets(forgery Forgery, key ticketKey) []wire.Ticket {
 		return slices.Repeat(tickets[:1], int(a.world.layout.Size))
 	}
 	if forgery == forgeryCredentials {
+		// Each ticket changes in another bit, so that the changes do not cancel in an aggregate.
 		for index := range tickets {
-			tickets[index].MAC[0]++
+			issuer := tickets[index].Issuer
+			tickets[index].MAC[issuer/8] ^= 1 << (issuer % 8)
 		}
 	}
 	return tickets
