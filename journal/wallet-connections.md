@@ -86,6 +86,7 @@ connection, four at a time on six cores, showed four separate faults.
 | The same with three transfers at once | 8 | 2.98 to 3.40 | 25.2 to 36.7 | 3.03 to 3.15 | 1,069 to 1,645 |
 | First three fixes | 20 | 3.13 to 3.39 | 26.6 to 49.0 | 3.11 to 3.20 | 1,220 to 1,750 |
 | **All four** | 16 | 3.23 to 3.40 | 26.1 to 30.6 | 3.11 to 3.17 | 747 to 1,022 |
+| The same beside six busy loops, with later changes | 16 | 3.29 to 3.38 | 26.4 to 29.1 | 3.11 to 3.17 | 742 to 966 |
 
 With three at once the slowest servers fell further behind: 14 to 34 replies showed the record without the AN, against 6 to 25. Such coins need a repair.
 The failed run had no trace; token paths for 20 requests would explain it. Wrong guesses: spurious TCP retransmissions (at most 13 segments a run) and reconnections (none before the fixes).
