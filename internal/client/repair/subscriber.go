@@ -24,6 +24,8 @@ const (
 	pollSlack = 100 * time.Millisecond
 	// pollsPerServer is how many polls a server may leave unanswered before the subscription moves.
 	pollsPerServer = 2
+	// Each move doubles the timeout, except for the first promptMoveCount while the other subscription's answers rule out an outage.
+	promptMoveCount = 2
 	// One in keepalivePeriod polls of the backup asks for a reply, so that the Host does not take UDP to be blocked.
 	keepalivePeriod = 3
 	// A wallet that awaits a grant polls again in case the subscription or every push was lost: after minGrantTimeout
@@ -206,7 +208,11 @@ func (s *subscriber) transmitPoll(sub *subscription) {
 		sub.current.ReleaseRequest()
 		return
 	}
-	timeout := s.rpc.Engine.ComputeBackoff(max(s.rpc.GetTimeout(), s.lateReplyDelay)+pollSlack, wire.PollInterval/2, int(sub.failureCount)/pollsPerServer)
+	doublingCount := int(sub.failureCount) / pollsPerServer
+	if min(s.subscriptions[0].failureCount, s.subscriptions[1].failureCount) == 0 {
+		doublingCount = max(doublingCount-promptMoveCount, 0)
+	}
+	timeout := s.rpc.Engine.ComputeBackoff(max(s.rpc.GetTimeout(), s.lateReplyDelay)+pollSlack, wire.PollInterval/2, doublingCount)
 	sub.retryTimer = s.rpc.Engine.StartTimer(timeout, func() {
 		// The count wraps within its highest backoff.
 		if sub.failureCount++; sub.failureCount == 0 {
