@@ -51,6 +51,17 @@ No schedule has 128 recoveries of one correct server, so the search also ran wit
 **Wrong guess: that one list for each key suffices.** In the three failures that were shrunk, a faulty server's unvouched entries had evicted all its vouched ones, and its next disk was
 not seen to be abandoned. Vouched entries now have 128 slots of their own, which the epoch ignores, because servers differ in what they vouch for.
 
+Another 100,000 seeds from 2,100,000, with the constant at 2 and at 30316b8, had four failures. Each was shrunk, and passes with 128:
+
+| Seeds | Cause |
+|---|---|
+| 2157991, 2179817 | A false alarm. A late aborted ID started a recovery between a reply and its sync, and the check expects the synced state to serve. |
+| 2184507 | Two late aborted IDs made an intact disk be discarded; see the limits. |
+| 2170813 | A faulty server showed each peer other IDs of its own, so no two vouched for the same one, and its empty disk was not marked as discarded; see the limits. |
+
+A review found two mistakes by reading, and each now has a test. The limit on a number wrapped at 2^32, so one forwarded entry under a retired key blocked its server for ever.
+And an unsigned ID that no peer had heard of broke the chain of predecessors; a new ID now also names the last served one.
+
 | Seed | Before, s | Signatures and eviction, s | Forwarded entries use the quota too, s |
 |---|---|---|---|
 | 347700, 561900, 734900 | over 240 | 57 to over 100 | 18, 18, 25 |
@@ -61,6 +72,10 @@ Each is one run on a busy machine. The slow three still have a few hundred epoch
 ## Limits
 
 - A faulty server can still change the epoch 256 times, and then once a minute; up to 24 times as often if it times its messages to all peers. That delays payments while it runs.
+- A retired key stays valid for incarnations. A faulty server that holds another server's can change the epoch without a quota, but evicts only that key's entries.
+- A faulty server can evict its own history, after which its old disks are not recognized. It must return with an empty one.
+- If 128 aborted IDs of a server reach the fleet only after it has served again, it discards its intact disk, and keeps a copy.
+- An entry takes about three times the bytes that it did. No recovery was timed with a full set.
 - A wallet that has missed 127 recoveries of one server repairs all its coins there.
 - A set from a copy of the fleet has valid signatures. If a server has recovered 128 times more in that copy, the set makes it recover once.
 - A foreign disk is missed if the fleet has evicted most of its IDs and its own server did not recover in the copy. A clone from memory images was not recognized before either.

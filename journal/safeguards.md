@@ -139,7 +139,7 @@ reclaiming of credits have none either, because four wallets never fill it.
 The dishonest wallet had never aggregated its tickets. In random schedules it now does so for half of its fixes.
 
 `table_load.go` has six removals for rules that had no test: leaving a healing primary, the limit on background queries, and admission by three votes.
-The [bound on incarnations](incarnation-bound.md) has 16. The test that each names notices it.
+The [bound on incarnations](incarnation-bound.md) has 18. The test that each names notices it.
 
 The whole table ran at 85d992f, and 206 of its 207 removals were noticed. "Saved needs a fast quorum of votes" was not: a new shortcut of the wallet skips the rule while fewer
 than a fast quorum have answered. That removal now takes out the shortcut too, and a second one weakens only the count of votes. Both are noticed.

@@ -98,3 +98,9 @@ The set of incarnations had no bound. It now has one, and the six seeds pass ([i
 its next answered poll of the other server. A lower horizon there makes it apply horizon 0. That needs a new kind of stored entry.
 
 A test noticed every removed safeguard at 30bcc53, except that the edit for ticket verification no longer applied. That removal was noticed at 174c531.
+
+## Searches with signed incarnations
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 6473179 | 3,000,000 to 3,079,999 | One false alarm, 3060063: the dishonest wallet altered four MACs whose changes cancelled in their aggregate, so its fix was the valid one. It now alters another bit of each. |

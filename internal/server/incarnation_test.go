@@ -166,6 +166,18 @@ func TestOneServerAddsABoundedNumberOfIncarnations(t *testing.T) {
 	}
 }
 
+func TestForwardedEntryWithAHugeNumberBlocksNoRecovery(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 1, time.Millisecond)
+	forged := getSigner(repairTarget).Sign(replica.Incarnation{ID: 7, Number: math.MaxUint32 - 15})
+	f.forgeHeartbeats(func(_ coin.ServerIndex, heartbeat *wire.Heartbeat) { heartbeat.Set = []replica.Incarnation{forged} })
+	f.runFor(time.Second)
+	f.wipeTarget()
+	if members := f.getMembers(repairTarget); len(members.GetLineage().Set) != 27 || members.CountIncarnations() != 2 {
+		t.Errorf("the recovered server has %d entries and incarnation %d, expected 27 and 2", len(members.GetLineage().Set), members.CountIncarnations())
+	}
+}
+
 func TestCrashLoopTakesIDsNoFasterThanPeersAdmitThem(t *testing.T) {
 	t.Parallel()
 	f := newRepairFleet(t, 1)

@@ -211,6 +211,19 @@ func TestOnlyAnAbandonedDiskIsDiscarded(t *testing.T) {
 	}
 }
 
+func TestUnsignedIDThatNoPeerKnowsHidesNoAbandonedDisk(t *testing.T) {
+	snapshot, err := ParseLineage([]byte(version2Lineage))
+	if err != nil {
+		t.Fatal(err)
+	}
+	disk := snapshot
+	disk.Set = disk.Set.Add(Incarnation{Server: self, ID: 11, Predecessors: []uint64{10}, Number: 2, Trust: TrustEstablished})
+	disk.Accounted, disk.Current, disk.Number = []uint64{10, 11}, 11, 2
+	if !recoverDisk(snapshot, []Incarnation{disk.TakeIncarnation(signer, 12, 0)}, 13).Discarded {
+		t.Error("the snapshot from before ID 12 was not discarded")
+	}
+}
+
 func FuzzParseLineage(f *testing.F) {
 	f.Add([]byte(goldenLineage))
 	f.Add([]byte{})

@@ -152,6 +152,8 @@ func (l *Lineage) TakeIncarnation(signer Signer, id uint64, horizon Stamp) Incar
 			hasSuccessor[predecessor] = true
 		}
 	}
+	// Peers may never learn an unsigned successor of LastServed, which would break the chain to it.
+	delete(hasSuccessor, l.LastServed)
 	latest := slices.DeleteFunc(slices.Clone(known), func(knownID uint64) bool { return hasSuccessor[knownID] })
 	number := l.Set.ComputeNumbers(TrustVouched)[self] + 1
 	if entries := l.Set.selectFullKey(self, signer.KeyNumber); entries != nil && number <= entries[0].Number {

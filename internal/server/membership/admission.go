@@ -46,7 +46,7 @@ func (a *admission) admitEntry(incarnation replica.Incarnation) bool {
 		return false // No repetition would get it admitted, and it does not affect the epoch.
 	}
 	t, isOwn := a.table, incarnation.Server == a.sender
-	if a.verificationCount >= maxVerifications || isOwn && (incarnation.Number > a.senderNumber+maxNumberStep || !a.takeQuota(a.sender)) {
+	if a.verificationCount >= maxVerifications || isOwn && (uint64(incarnation.Number) > uint64(a.senderNumber)+maxNumberStep || !a.takeQuota(a.sender)) {
 		a.isIncomplete = true
 		return false
 	}

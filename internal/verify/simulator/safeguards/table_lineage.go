@@ -53,8 +53,12 @@ var lineageSafeguards = []safeguard{
 		testedBy("server", "TestIncarnationsFromOtherPeersUseTheQuotaOfTheirServer"),
 	remove("Bound: a message costs few verifications", admissionFile, "a.verificationCount >= maxVerifications", "false").
 		testedBy("server", "TestOneServerAddsItsIncarnationsAtABoundedRate"),
-	remove("Bound: a number rises in small steps", admissionFile, "incarnation.Number > a.senderNumber+maxNumberStep", "false").
+	remove("Bound: a number rises in small steps", admissionFile, "uint64(incarnation.Number) > uint64(a.senderNumber)+maxNumberStep", "false").
 		testedBy("server", "TestIncarnationNumberOfAPeerRisesInBoundedSteps"),
+	remove("Bound: a number's limit does not wrap", admissionFile, "uint64(incarnation.Number) > uint64(a.senderNumber)+", "incarnation.Number > a.senderNumber+").
+		testedBy("server", "TestForwardedEntryWithAHugeNumberBlocksNoRecovery"),
+	remove("Bound: a new ID names the last served one", lineageFile, "	delete(hasSuccessor, l.LastServed)\n", "").
+		testedBy(replicaPackage, "TestUnsignedIDThatNoPeerKnowsHidesNoAbandonedDisk"),
 	remove("Bound: a crash loop keeps to the quota", incarnationFile, "maxIncarnationDelay = newEntryInterval", "maxIncarnationDelay = 10 * time.Second").
 		testedBy("server", "TestCrashLoopTakesIDsNoFasterThanPeersAdmitThem"),
 	remove("Bound: unsigned entries are outside the epoch", setFile, "s[index].KeyNumber != 0 && ", "").
