@@ -83,7 +83,7 @@ type process struct {
 
 // Run serves until ctx ends, then syncs, closes everything and returns nil. It
 // returns an error if the server cannot start, wrapping vfs.ErrLocked if it is
-// already running, or at once when a sync fails or its identity is replaced. It tunes the garbage collector and the scheduling
+// already running, or at once when a sync fails or its identity is replaced. It tunes the garbage collector
 // of the whole process.
 func Run(ctx context.Context, options Options) error {
 	self, err := options.Fleet.FindServer(options.Identity)
@@ -102,7 +102,6 @@ func Run(ctx context.Context, options Options) error {
 	p.tracker = fleetwatch.NewTracker(p.FleetPath, p.Fleet, p.Logger, p.applyFleet)
 	p.selfCheck.Store(new(monitor.Probe))
 	tuneGarbageCollector()
-	tuneScheduler()
 	ctx, p.stop = context.WithCancelCause(ctx)
 	defer p.stop(nil)
 	err = explainStartError(p.run(ctx))

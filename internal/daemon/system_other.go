@@ -25,5 +25,3 @@ func checkPrivateDirectory(string) error { return nil }
 func readResourceUsage() (cpuSeconds float64, peakRSSBytes int64) { return 0, 0 }
 
 func readProcessNamespace() string { return "" }
-
-func tuneScheduler() {}
