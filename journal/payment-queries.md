@@ -57,7 +57,7 @@ da187d5 and etcd ran in turn on one 32-core AMD EPYC VM. Each cell is the p99 in
 No run shows that the changes raised the sustained rate: the old code ran only at 36,000, where it did no worse. Wire version 1 did not run on this host.
 
 - At 32,000, four of six further runs had a p99 under 110 ms for their first 6 s. The payers' claim checks then began, 14 sealed requests each, and latency grew until servers refused ballots.
-  The other two runs were slow from the start. Cheaper claim checks, or ones that yield to a queue, are the next thing to try.
+  The other two runs were slow from the start. Cheaper claim checks were [tried next](payment-cpu.md).
 - **Wrong guess: that admission starts too early.** With congestion from 500 ms instead of 150, those alternating runs had a p99 of 1.8, 1.6 and 2.1 s, against 4.5, 1.1 and 1.3 s.
 - Near saturation the profile is flat. System calls take 31% of the servers' time and 23% of the wallets'. The benchmark's checker takes another 21% of the wallets', which etcd's clients do not pay.
 
