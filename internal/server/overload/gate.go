@@ -60,10 +60,10 @@ type Gate struct {
 	ballotRate               float64
 	// peakRate is a decaying maximum of ballotRate, which may have fallen before a congestion is known.
 	peakRate float64
-	// rate is the number of admissions a second, until limitsUntil.
-	rate                                                 float64
-	calmIntervalCount                                    int
-	limitsUntil, refusedAt, nextAdmissionAt, nextRetryAt time.Duration
+	// rate is the number of admissions a second, from limitsSince until limitsUntil.
+	rate                                                              float64
+	calmIntervalCount                                                 int
+	limitsSince, limitsUntil, refusedAt, nextAdmissionAt, nextRetryAt time.Duration
 }
 
 // Update adapts g to sample.
@@ -80,7 +80,7 @@ func (g *Gate) Update(sample Sample, now time.Duration) {
 		if now >= g.limitsUntil {
 			// A sudden load may have begun in the current interval.
 			servedRate := max(g.peakRate, float64(sample.BallotCount-g.previous.BallotCount)/interval.Seconds())
-			g.rate = max(decrease*servedRate/float64(sample.servingCount), minRate)
+			g.rate, g.limitsSince = max(decrease*servedRate/float64(sample.servingCount), minRate), now
 		}
 		g.limitsUntil, g.calmIntervalCount = now+holdTime, 0
 	} else if sample.congestedCount > 1 {
@@ -115,7 +115,8 @@ func (g *Gate) GetLoad() wire.Load {
 }
 
 // Admit returns 0 if a payment may start, and otherwise the time after which it should ask again.
-// The repeated requests come at twice the rate of admissions, however many payments wait, until wire.MaxAdmissionDelay.
+// The repeated requests come at twice the rate of admissions, however many payments wait, up to the longest delay.
+// That grows with the duration of the limit, since the first rate may be far too low: a server that has just started has served no ballot.
 func (g *Gate) Admit(now time.Duration) time.Duration {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -128,6 +129,6 @@ func (g *Gate) Admit(now time.Duration) time.Duration {
 		return 0
 	}
 	g.refusedAt, g.limitsUntil = now, now+holdTime
-	g.nextRetryAt = min(max(g.nextRetryAt+spacing/2, now+interval), now+wire.MaxAdmissionDelay)
+	g.nextRetryAt = min(max(g.nextRetryAt+spacing/2, now+interval), now+min(interval+(now-g.limitsSince)/2, wire.MaxAdmissionDelay))
 	return g.nextRetryAt - now
 }

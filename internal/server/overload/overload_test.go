@@ -78,3 +78,23 @@ func TestLongCongestionKeepsAShareOfTheServedRate(t *testing.T) {
 		t.Errorf("the gates admit %.0f payments a second, expected 50 to 90%% of %d", rate, servedRate)
 	}
 }
+
+// After a power loss, a gate may begin to limit before its server has served a ballot.
+func TestDelaysFollowTheDurationOfTheLimit(t *testing.T) {
+	const start, requestInterval = time.Second, time.Millisecond
+	var g Gate
+	g.Update(Sample{BallotCount: 1, servingCount: 25, congestedCount: 25}, start)
+	now := start
+	findMaxDelay := func(duration time.Duration) (maxDelay time.Duration) {
+		for end := now + duration; now < end; now += requestInterval {
+			maxDelay = max(maxDelay, g.Admit(now))
+		}
+		return maxDelay
+	}
+	if delay := findMaxDelay(time.Second); delay == 0 || delay > time.Second {
+		t.Errorf("the longest delay of the first second is %v, expected above 0 and at most 1s", delay)
+	}
+	if delay := findMaxDelay(time.Minute); delay != wire.MaxAdmissionDelay {
+		t.Errorf("the longest delay of the next minute is %v, expected %v", delay, wire.MaxAdmissionDelay)
+	}
+}
