@@ -2,6 +2,42 @@
 
 The target: every stalled payment is saved within 3 s of a quorum serving again, and the checks pass.
 
+## Admission after a power cut
+
+Three runs used 12, 20 and 12 wallet machines, by [the method below](#method). All passed their checks without a failed payment, and all flag the wallet processes as the limit.
+
+| Run | Code | Load, s | Payments | Faults | Record |
+|---|---|---|---|---|---|
+| A | 7a6263c | 240 | 349,474 | Every kind | `lodestone-audit` passed all 12 files. |
+| B | 5ce3198 | 100 | 145,283 | Power cuts to 1, 6 and twice 25; 13 servers partitioned | It passed all 20 files. |
+| C | 0704c05, with and without the fix below | 162 | 235,696 | Six power cuts to all 25 | Live checks only. |
+
+**Run A gives checks but no times:** its report was not copied off the machines, and only its summary remains. Three of its faults were weaker than planned.
+Its power cuts left the witnesses in place, so they caused no recovery. The machine was replaced after the load, before the final audit.
+The slow disk again has no evidence, and its server missed the rolling restart.
+The logs show the other faults: `no space left on device`, links lost in each partition, a discarded foreign disk, and the succession on the other servers.
+
+In run B every start logged a recovery. The partition's stall was 2.7 s, and its coins settled in 4 s. **The power cuts stalled payments for 14.0 and 11.9 s.**
+Nine tenths of the backlog were saved within 3 s, and the rest at a steady rate afterwards, on an idle fleet.
+
+A gate takes its first rate from the ballots that its server has served. Just after a start those may be none, which gives 20 a second.
+It spaced its refusals' retries by that rate, up to 16 s ahead, although the overload lasted 3 s. A delay is now at most 250 ms plus half the limit's duration (4b8e9ac).
+In run C the servers restarted with each version in turn, 7 s after each cut, and logged a sample of their refusals:
+
+| Version | Stall, s | Longest delay, s | Gates at up to 40 a second | Gates with a delay over 3 s | Settle, s |
+|---|---|---|---|---|---|
+| Before | 13.2, 12.7, 13.5 | 9.5, 9.0, 10.3 | 3, 8, 9 | 3, 8, 9 | 4, over 12, 9 |
+| After | **6.3, 4.5, 5.2** | 2.0, 1.6, 1.7 | 1, 5, 7 | 0 | 6, 4, 9 |
+
+**The 3 s are still missed.** The backlog of about 36,000 changes takes 2 to 3 s at the 12,000 to 26,000 a second that the fleet saved, and a refusal adds up to 2 s.
+A better first rate would remove most of that; it was not tried.
+
+- In a sustained overload in virtual time (9,000 payments, four seeds), the bound changed 13.0 to 13.6 s into 13.0 to 13.5 s, with a fifth more requests for admission.
+  That fleet did not reproduce the stall: its links have no queue during a recovery.
+- **On one CPU-starved machine the bound looked worse in four of five pairs:** 37, 28, 12, 17 and 10 s before; 23, 52, 26, 29 and 13 s after.
+  Its servers took up to 10 s to serve, and other programs shared the machine. More retries may cost a fleet that has no spare CPU.
+- Runs with the same rate once gave 5.1 and 8.0 s (next section), with fewer wallet machines and before [the admission timeout](#stalls-behind-a-router) became constant. Which of those hid this stall is not known.
+
 ## Wire version 3
 
 One run of 200 s at 2985757, by the method below, with live checks and no record: 291,330 payments, none failed, and no violation, lost or unhealed coin.
@@ -25,7 +61,7 @@ After a power cut to all, the servers started within 1.5 s of each other. Partit
 
 - **The stalls are not traced.** Nearly all stalled payments were saved within about 4 s. The last ones ended 5.1 s after the quorum twice, and about 5 s in the earlier run.
   After the second cut, some payments that had arrived over 12 s ended together, 5 s after the last of them, while later ones were prompt.
-  The [timers below](#stalls-behind-a-router) have been fixed since, and the run has not been repeated.
+  The [timers below](#stalls-behind-a-router) have been fixed since.
 - Loopback did not show that tail: 2.1 and 2.2 s with 1,500 wallets and 300 changes a second on five cores. There a killed process closes its connections.
   With a record the wallet process was saturated, and the stalls were 4.8 and 4.5 s.
 - After the first cut, one server served 3.2 s after the other 24, and four coins were still fractured when the second came.
@@ -74,11 +110,15 @@ Each fix has a test that fails without it. The times are virtual.
 | Seed 680 settled in 16.5 s. | The timeouts for one silent issuer's ticket doubled, and held the run. | They no longer double (5e5cf42): 9.7 s, measured with the next fix. |
 | A wallet left a dead relay after 12.5 s. | Only a subscription reports a lost relay, and only one that has sent the grant. | At any other relay the announced wait is at most 1 s (5e5cf42): under 5 s. |
 | A wipe after two reboots of all servers settled in up to 14 s. | The second reboot lost the new subscriptions before the journals had them. The servers pushed under earlier polls, which the wallets had closed. | Those stay open after an outage (2985757): within the target of 4.1 s in 24 variants, of which 5 had missed it. |
+| Seed 20062 settled in 6.6 s, at the wallet's next poll. | A grant that had been repeated during a partition lapsed just after it. | A server restarts its repeated grants when peers return (f810c3d): 1.9 s. |
+| Seed 584 settled in 5.2 s. | Two peers restarted between the passes of a set read, which then waited 3 s. | The second pass replaces the first (f810c3d): 2.3 s. |
+| Seed 680 took 11.1 s after an unrelated change. | Four lost polls doubled the primary's timeout, although the backup answered. | The first two moves then have no backoff (7a6263c): 9.8 s. Only this seed tests it. |
+
+Seeds 20001 to 20600 had one miss before the last three fixes. Seeds 21001 to 21800 had none at f810c3d.
 
 - Wrong guess: that wallets without a key coin stay unsubscribed after a reboot of all. The traced one polled again by itself.
   One reboot and a wipe showed no tail, so the 19.8 s of [the audit](audit-wire-version-3.md) may have another cause.
 - A wallet whose two subscribed servers both fail during a repair still waits for the announced time.
-- Seed 584 misses its target of 4.3 s. It took 6.3 s while some servers waited 3 s in the read of the incarnation set, and 5.3 s, not traced, after later changes.
 
 ### An earlier run
 
