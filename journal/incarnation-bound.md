@@ -67,7 +67,8 @@ And an unsigned ID that no peer had heard of broke the chain of predecessors; a 
 | 347700, 561900, 734900 | over 240 | 57 to over 100 | 18, 18, 25 |
 | 353900, 635800, 1001900 | over 240 | 2 to 6 | 2, 4, 3 |
 
-Each is one run on a busy machine. The slow three still have a few hundred epochs, each of which costs 600 heartbeats with the whole set.
+Each is one run on a busy machine, the last column as a profiled test, and both before vouched entries had slots of their own. At 0704c05 the search command took 31, 25 and 47 s, and 2, 5 and 3 s.
+The slow three still have a few hundred epochs, each of which costs 600 heartbeats with the whole set.
 
 ## Limits
 

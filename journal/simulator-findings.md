@@ -104,3 +104,7 @@ A test noticed every removed safeguard at 30bcc53, except that the edit for tick
 | Commit | Seeds | Result |
 |---|---|---|
 | 6473179 | 3,000,000 to 3,079,999 | One false alarm, 3060063: the dishonest wallet altered four MACs whose changes cancelled in their aggregate, so its fix was the valid one. It now alters another bit of each. |
+| b362149 | 3,100,000 to 3,349,999 | No failure |
+| 0704c05 | 3,400,000 to 3,529,999, and 4,000,000 to 4,249,999 | No failure |
+
+The timeout was 180 s, and no schedule reached it.
