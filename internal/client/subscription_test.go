@@ -49,6 +49,30 @@ func TestWalletBehindALongQueueDoesNotRepeatItsPolls(t *testing.T) {
 	}
 }
 
+func TestSilentPrimaryMovesWithoutBackoffOnlyWhileTheBackupAnswers(t *testing.T) {
+	const pollCount = 6
+	// measureGrowth returns the time of six timeouts over that of the first two, which is about 3 without backoff.
+	measureGrowth := func(isBackupAnswered bool) float64 {
+		f := startFakeFleet(t, 2)
+		f.client.Start()
+		f.runFor(wire.PollInterval)
+		var sendTimes []time.Duration
+		f.editReply = func(_ coin.ServerIndex, request *wire.Request, _ *wire.Reply) bool {
+			if !request.Poll.IsBackup {
+				sendTimes = append(sendTimes, f.now)
+			}
+			return request.Poll.IsBackup && isBackupAnswered
+		}
+		if f.runFor(2 * wire.PollInterval); len(sendTimes) <= pollCount {
+			t.Fatalf("the primary got %d polls, expected over %d", len(sendTimes), pollCount)
+		}
+		return float64(sendTimes[pollCount]-sendTimes[0]) / float64(sendTimes[2]-sendTimes[0])
+	}
+	if withBackup, inOutage := measureGrowth(true), measureGrowth(false); withBackup > 3.5 || inOutage < 4 {
+		t.Errorf("the growth is %.1f while the backup answers and %.1f in an outage, expected at most 3.5 and at least 4", withBackup, inOutage)
+	}
+}
+
 // restartWith replaces the wallet by a started one that has entries.
 func (f *fakeFleet) restartWith(entries []Entry) {
 	f.client.Close()
