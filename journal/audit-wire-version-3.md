@@ -86,7 +86,58 @@ A model-labelled review of the server and client changes since 2c5d9ef found one
 its ballot, and confirmed the late vote on it in a later epoch. By then the voters may have rolled back and voted for another tag.
 The certificate now counts only in its epoch. `TestLateVoteIsNotConfirmedOnACertificateOfAnEarlierEpoch` failed before; it shows the confirmation, not a second owner.
 
+## Repeated at 4b8e9ac
+
+Another auditor, also a model that wrote none of the product, used a new recorder and checker, which are not in the repository either. Nine wallets paid each other through the
+command line, the daemon, a host and the Go package, beside 60 idle hosted wallets and a large one: 9,000 coins in all, on six cores. Faults and rules are those above,
+without the rehearsal disks, the damaged files and the rule for fixes that were held for 32 s. Three things are new:
+
+- Some receives have no idempotency key, and some payments are presented again long after they were settled.
+- A rolled-back server starts while its 24 peers are paused. No server may then show an earlier generation than was saved.
+- Seven servers each recover 132 times, so that their incarnations are evicted. Then snapshots from before that are restored.
+
+| Run | Seeds | Calls | Coin transfers | Server and wallet faults | Seconds to heal | Result |
+|---|---|--:|--:|--:|---|---|
+| Mixed faults | 904171, 904172 | 15,150 | 39,906 | 21, 41 | 2.5, 5.7 | passed |
+| Upgrade under load from 5d13407, 3ef1663 and a5416eb | 904173, 904174, 904176 | 11,915 | 44,473 | 11, 12 | 2.7 to 3.8 | passed |
+| Eviction, at 5ce3198 | 1058 | 30,109 | 41,559 | 1, 77 | 2.2 | passed |
+
+`lodestone-audit` found no violation in the records of `minimal-quorum`, `overlapping-faults` and the generated workloads 904171 and 904172, nor at f810c3d
+in those of `coordinator-faults` and `interrupted-catch-up`. Of the 34 directed scenarios, 33 passed, and the other is the stated limit above.
+
+The checker reported each of 16 to 18 alterations of every record. It also caught two broken builds: a wallet that saves on 12 votes, and a server that ignores its witness.
+**The second passed at first,** probably because peers reveal a rollback before the next sample; the start with paused peers was added for it.
+
+### Open: repair stops when the wallets' process is starved
+
+`lodestone-bench run --shards 1 --server-niceness 0` on three cores, with 100,000 wallets, 1 million coins, 10 s of 20 transfers a second and one wipe, repairs about 20,000 coins in 45 s,
+and **none in the next 150 s**. a5416eb does the same. A quarter of that size heals in about a minute.
+
+The shard had 0.6 cores. Relays kept collecting tickets, almost no fix came back, repairs were abandoned for their wallets' silence, and 90,000 datagrams a second flowed without a
+new drop. The guess, not confirmed, is that the shard's backlog exceeds a ticket's life, and that polls and retries sustain it. Phones share no core; a very large host was not tried.
+
+A separate run with 40,000 wallets in one shard on six cores healed after 164 s at a5416eb and 176 s at 4b8e9ac, with a wallet lag above 150 s, which fits that guess.
+
+`fault-sequence`, which is sized for 28 cores, gave no verdict on six: none in 15 minutes as written, with no violation among its 66,988 saves, and at 200 transfers a second
+it repaired about 100 of 5.9 million coins a second.
+
+### Failures of the method
+
+| Failure | Cause |
+|---|---|
+| An upgrade run and the first eviction run reached the recorder's overall timeout while still progressing. | Fourteen workers queued for two command-line wallets. In the other, a reboot of seven servers slowed from 0.6 s to 3 to 6 s as the set grew to 900 entries; with a longer timeout and less other load, the same seed passed. |
+| The daemon was killed under its 256 MiB limit, also at a5416eb. | Its wallet was on a tmpfs, which counts toward the limit. On a disk, both commits passed twice. |
+| A mint of 25,000 coins timed out, and two scenarios could not start. | Three fleets shared three cores; a scenario hid the temporary directory; a linked worktree gives a binary no version. |
+
+### Review of a5416eb to 4b8e9ac
+
+Reading found no defect within the trust model, and two at its edge, both fixed in b362149. The bound on an incarnation's number could wrap, with a retired key and a faulty server.
+An unsigned ID that no peer had heard before an upgrade could break the chain by which an abandoned disk is recognized.
+
+No test became less strict. The test of 2,000 forged incarnations was replaced by four that follow the new bound, and the only deleted tests belong to two changes that were reverted.
+
 ## Not covered
 
 Most data was on tmpfs, and SIGKILL drops no written page, so a missing sync would go unnoticed. There was no packet loss, partition, clock step or
-replaced operator in the records, and no fleet had over 6,000 coins. The records have no request without an idempotency key.
+replaced operator in the records, and no fleet had over 9,000 coins. Only the benchmark's runs have loss, partitions, lost unsynced writes and invalid fixes.
+The last audit has no faulty server and no succession beyond the directed scenarios.
