@@ -106,5 +106,11 @@ A test noticed every removed safeguard at 30bcc53, except that the edit for tick
 | 6473179 | 3,000,000 to 3,079,999 | One false alarm, 3060063: the dishonest wallet altered four MACs whose changes cancelled in their aggregate, so its fix was the valid one. It now alters another bit of each. |
 | b362149 | 3,100,000 to 3,349,999 | No failure |
 | 0704c05 | 3,400,000 to 3,529,999, and 4,000,000 to 4,249,999 | No failure |
+| b20a726 | 5,000,000 to 5,149,999 | **One failure, 5037985,** which a5416eb has too |
 
 The timeout was 180 s, and no schedule reached it.
+
+**Seed 5037985 reaches the [stated limit](../docs/protocol.md#trust-model) of one lying server in the narrowest vote, through corrupt data alone.** Five servers vote 3 to 2, and then one of the three
+has its round corrupted to the highest value. The others count it as abstaining and end the round, and the payer wins the next. The checker sees two certificates in one epoch.
+No server had installed the first, and no wallet had reported it saved. Had one server done so, the same corruption could give two owners.
+The checker was left as strict as it is, so the seed still fails. Not counting a lone higher round would instead let one server block a split vote (`lone_higher_round_blocks_split`).
