@@ -124,6 +124,10 @@ A whole `transport.Client` for each wallet would cost a UDP socket and two gorou
 
 A shard's coins and evidence exist only in its process, so a lost shard cannot be resumed or judged. Counting the rest as passed would hide that, and aborting wastes the run; the verdict is `INCOMPLETE`, with figures. A server role has no state that the run needs, so any process may take it over. The audit's timeout became one without progress, because a replaced machine is a wipe that the shards were not told about. This was rehearsed only with processes on loopback.
 
+The test of a shard that never joins failed once on two cores, with its live roles dropped as silent. It left 1 s of real time between a ping and the timeout.
+The first guess, a parallel test with 1,000 shards, did not reproduce it in 12 starved runs. A pause of 1.5 s across the first ping failed 17 of 20; what delayed the original run is unknown.
+The test now runs in virtual time, with the same timeout and assertions.
+
 ## The runtime's periodic collection
 
 In a run with 140 shards, p99 rose from about 30 to 200 ms for the last 14 s of the load, long after the heal. The collector's trace showed nearly all shards

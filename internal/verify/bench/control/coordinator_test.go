@@ -7,10 +7,12 @@ import (
 	"io"
 	"log"
 	"net"
+	"net/rpc"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/lodestone/fleet"
@@ -24,6 +26,29 @@ func (hook hookWorker) RunPhase(ctx context.Context, phase Phase, _ time.Time) (
 }
 
 func (hookWorker) Close() {}
+
+// pipeListener accepts in-memory connections, on which virtual time advances.
+type pipeListener chan net.Conn
+
+func (l pipeListener) dial() net.Conn {
+	dialed, accepted := net.Pipe()
+	l <- accepted
+	return dialed
+}
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	if connection, isOpen := <-l; isOpen {
+		return connection, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l pipeListener) Close() error {
+	close(l)
+	return nil
+}
+
+func (pipeListener) Addr() net.Addr { return nil }
 
 // testRun has the server roles 0 and 1, and shardCount wallet shards.
 type testRun struct {
@@ -41,14 +66,21 @@ func newTestRun(t *testing.T) *testRun {
 	return &testRun{t: t, listener: listener, shardCount: 2}
 }
 
+func (r *testRun) runRole(role Role, worker Worker) error {
+	newWorker := func(context.Context, *Plan, func(error)) (Worker, error) { return worker, nil }
+	if pipes, isPipe := r.listener.(pipeListener); isPipe {
+		return runConnectedRole(r.t.Context(), rpc.NewClient(pipes.dial()), role, newWorker)
+	}
+	return RunRole(r.t.Context(), r.listener.Addr().String(), role, newWorker)
+}
+
 // startRole runs role in the background, and expects it to end with an error that contains expectedError, or "<nil>".
 func (r *testRun) startRole(role Role, expectedError string, hook hookWorker) {
 	if hook == nil {
 		hook = func(context.Context, Phase) error { return nil }
 	}
 	r.roles.Go(func() {
-		err := RunRole(r.t.Context(), r.listener.Addr().String(), role, func(context.Context, *Plan, func(error)) (Worker, error) { return hook, nil })
-		if !strings.Contains(fmt.Sprint(err), expectedError) {
+		if err := r.runRole(role, hook); !strings.Contains(fmt.Sprint(err), expectedError) {
 			r.t.Errorf("%s ended with %v, expected %q", role, err, expectedError)
 		}
 	})
@@ -74,22 +106,24 @@ func failInLoad(_ context.Context, phase Phase) error {
 	return nil
 }
 
+// In real time, a delay of 1 s would make the live roles' pings miss the timeout too.
 func TestRunContinuesWithoutAShardThatFailsOrNeverJoins(t *testing.T) {
-	t.Parallel()
 	for expected, hook := range map[RoleFailure]hookWorker{
 		{"wallets-1", PhaseLoad, "phase load: disk is full", false}: failInLoad,
 		{"wallets-1", PhaseSeed, "silent for 6s", false}:            nil,
 	} {
-		r := newTestRun(t)
-		for _, role := range []Role{{KindServer, 0}, {KindServer, 1}, {KindWallets, 0}} {
-			r.startRole(role, "<nil>", nil)
-		}
-		if hook != nil {
-			r.startRole(Role{KindWallets, 1}, "disk is full", hook)
-		}
-		if last, err := r.coordinate(6 * time.Second); err != nil || len(last.Results) != 3 || !slices.Equal(last.Failures, []RoleFailure{expected}) {
-			t.Errorf("the run has %d results, the failures %v and the error %v, expected 3 results and %v", len(last.Results), last.Failures, err, expected)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			r := &testRun{t: t, listener: make(pipeListener), shardCount: 2}
+			for _, role := range []Role{{KindServer, 0}, {KindServer, 1}, {KindWallets, 0}} {
+				r.startRole(role, "<nil>", nil)
+			}
+			if hook != nil {
+				r.startRole(Role{KindWallets, 1}, "disk is full", hook)
+			}
+			if last, err := r.coordinate(6 * time.Second); err != nil || len(last.Results) != 3 || !slices.Equal(last.Failures, []RoleFailure{expected}) {
+				t.Errorf("the run has %d results, the failures %v and the error %v, expected 3 results and %v", len(last.Results), last.Failures, err, expected)
+			}
+		})
 	}
 }
 

@@ -40,12 +40,17 @@ func SleepUntil(ctx context.Context, deadline time.Time) error {
 // Plan on the Worker from newWorker. It ends early if the coordinator does, or
 // if the Worker calls fail.
 func RunRole(ctx context.Context, address string, role Role, newWorker func(ctx context.Context, plan *Plan, fail func(error)) (Worker, error)) error {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
 	client, err := dialCoordinator(ctx, address)
 	if err != nil {
 		return err
 	}
+	return runConnectedRole(ctx, client, role, newWorker)
+}
+
+// runConnectedRole is RunRole on client, which it closes.
+func runConnectedRole(ctx context.Context, client *rpc.Client, role Role, newWorker func(context.Context, *Plan, func(error)) (Worker, error)) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
 	defer client.Close()
 	var assignment Assignment
 	if err := call(ctx, client, "Join", role, &assignment); err != nil {
