@@ -108,15 +108,19 @@ in those of `coordinator-faults` and `interrupted-catch-up`. Of the 34 directed 
 The checker reported each of 16 to 18 alterations of every record. It also caught two broken builds: a wallet that saves on 12 votes, and a server that ignores its witness.
 **The second passed at first,** probably because peers reveal a rollback before the next sample; the start with paused peers was added for it.
 
-### Open: repair stops when the wallets' process is starved
+### Open: repair stops when a benchmark shard is starved
 
 `lodestone-bench run --shards 1 --server-niceness 0` on three cores, with 100,000 wallets, 1 million coins, 10 s of 20 transfers a second and one wipe, repairs about 20,000 coins in 45 s,
 and **none in the next 150 s**. a5416eb does the same. A quarter of that size heals in about a minute.
 
 The shard had 0.6 cores. Relays kept collecting tickets, almost no fix came back, repairs were abandoned for their wallets' silence, and 90,000 datagrams a second flowed without a
-new drop. The guess, not confirmed, is that the shard's backlog exceeds a ticket's life, and that polls and retries sustain it. Phones share no core; a very large host was not tried.
+new drop. The guess, not confirmed, is that the shard's backlog exceeds a ticket's life, and that polls and retries sustain it.
 
 A separate run with 40,000 wallets in one shard on six cores healed after 164 s at a5416eb and 176 s at 4b8e9ac, with a wallet lag above 150 s, which fits that guess.
+
+A real host did not stall at 8237060. `BenchmarkHostHeal` was altered to wipe the server and then confine the host's process, with 100,000 wallets of 10 coins and no payments.
+In one run each, it healed in 15 s on four cores, 97 s on two and 243 s on one, with peaks of 1.8, 3.4 and 3.3 GB. Starvation therefore still wastes work: one core takes 17 times as long as four.
+The servers had 24 cores there. A host also [defers its timers](wallet-store.md#a-host-that-is-short-of-cpu-time) behind received datagrams, which a shard does not.
 
 `fault-sequence`, which is sized for 28 cores, gave no verdict on six: none in 15 minutes as written, with no violation among its 66,988 saves, and at 200 transfers a second
 it repaired about 100 of 5.9 million coins a second.
