@@ -126,7 +126,7 @@ A shard's coins and evidence exist only in its process, so a lost shard cannot b
 
 The test of a shard that never joins failed once on two cores, with its live roles dropped as silent. It left 1 s of real time between a ping and the timeout.
 The first guess, a parallel test with 1,000 shards, did not reproduce it in 12 starved runs. A pause of 1.5 s across the first ping failed 17 of 20; what delayed the original run is unknown.
-The test now runs in virtual time, with the same timeout and assertions.
+The test now runs in virtual time, where a timeout of 6 s proved less strict: the check at exactly 6 s never fires, so a ping interval of 6.5 s passed. It uses 5.5 s.
 
 ## The runtime's periodic collection
 

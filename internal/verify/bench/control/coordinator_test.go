@@ -106,11 +106,12 @@ func failInLoad(_ context.Context, phase Phase) error {
 	return nil
 }
 
-// In real time, a delay of 1 s would make the live roles' pings miss the timeout too.
+// In real time, a short delay would make the live roles' pings miss roleTimeout too.
 func TestRunContinuesWithoutAShardThatFailsOrNeverJoins(t *testing.T) {
+	const roleTimeout = 5500 * time.Millisecond
 	for expected, hook := range map[RoleFailure]hookWorker{
 		{"wallets-1", PhaseLoad, "phase load: disk is full", false}: failInLoad,
-		{"wallets-1", PhaseSeed, "silent for 6s", false}:            nil,
+		{"wallets-1", PhaseSeed, "silent for 5.5s", false}:          nil,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			r := &testRun{t: t, listener: make(pipeListener), shardCount: 2}
@@ -120,8 +121,12 @@ func TestRunContinuesWithoutAShardThatFailsOrNeverJoins(t *testing.T) {
 			if hook != nil {
 				r.startRole(Role{KindWallets, 1}, "disk is full", hook)
 			}
-			if last, err := r.coordinate(6 * time.Second); err != nil || len(last.Results) != 3 || !slices.Equal(last.Failures, []RoleFailure{expected}) {
+			startTime := time.Now()
+			if last, err := r.coordinate(roleTimeout); err != nil || len(last.Results) != 3 || !slices.Equal(last.Failures, []RoleFailure{expected}) {
 				t.Errorf("the run has %d results, the failures %v and the error %v, expected 3 results and %v", len(last.Results), last.Failures, err, expected)
+			}
+			if elapsed := time.Since(startTime); hook == nil && elapsed < roleTimeout {
+				t.Errorf("the run waited %v for the shard, expected at least %v", elapsed, roleTimeout)
 			}
 		})
 	}
