@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxIdleRounds is how many rounds in a row may fix nothing before Repair reports.
+	// maxIdleRounds is how many rounds in a row may fix nothing before Repair reports. Rounds that only wait in a queue do not count.
 	maxIdleRounds = 4
 	minRoundDelay = 100 * time.Millisecond
 	// roundTimeout ends a round in which no run is in progress, because no grant has come.
@@ -45,7 +45,9 @@ type repairOperation struct {
 	targets        quorum.Set
 	roundTimer     *engine.Timer
 	idleRoundCount int
-	lateBudget     *check.LateBudget
+	// endedRunCount is the scheduler's at the start of the current round.
+	endedRunCount uint32
+	lateBudget    *check.LateBudget
 }
 
 // Repair starts an operation that brings ids, or all held coins if ids is nil, to every reachable server.
@@ -105,7 +107,7 @@ func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 	}
 	r.reportProgress(r.coinCount - len(r.open))
 	r.manager.verifier.storeStatuses(statuses, func() {
-		if r.idleRoundCount++; len(r.open) == 0 || r.idleRoundCount > maxIdleRounds {
+		if r.countRound(targets); len(r.open) == 0 || r.idleRoundCount > maxIdleRounds {
 			r.End(nil)
 		}
 		if !r.IsEnded {
@@ -113,6 +115,15 @@ func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 			r.scheduleCheck()
 		}
 	})
+}
+
+// countRound counts a new round as idle, unless no run has ended in the last one and a serving server of targets still awaits its result.
+func (r *repairOperation) countRound(targets quorum.Set) {
+	s := &r.manager.scheduler
+	if r.endedRunCount != s.endedRunCount || s.findTargets(stateAwaitingGrant, stateRunning)&targets&r.manager.subscriber.servingAtPrimary == 0 {
+		r.idleRoundCount++
+	}
+	r.endedRunCount = s.endedRunCount
 }
 
 // scheduleCheck ends the round soon once the scheduler has no work on the targets, and otherwise if it makes no progress.

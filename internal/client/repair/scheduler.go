@@ -26,6 +26,8 @@ type scheduler struct {
 	requester requester
 	// targets holds those that are not idle.
 	targets []*target
+	// endedRunCount only serves to detect a change, and may wrap.
+	endedRunCount uint32
 }
 
 func (r *scheduler) findOrAddTarget(server coin.ServerIndex) *target {

@@ -72,6 +72,8 @@ type subscriber struct {
 	disruptedAt time.Duration
 	// reportedPending is what the servers take the wallet to await.
 	reportedPending quorum.Set
+	// servingAtPrimary is from the primary's latest answer. A wait for one of these targets ends in a run, with or without a grant.
+	servingAtPrimary quorum.Set
 	// grantTimeoutCount counts the polls since the last grant.
 	grantTimeoutCount uint8
 	// isPollRequested means that a restarted server asked for the latest poll.
@@ -311,6 +313,7 @@ func (s *subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 	if sub != primary {
 		return
 	}
+	s.servingAtPrimary = notice.Serving
 	// A target that has a queue grants only after all other relays have finished, since their fixes load it.
 	if awaited := s.getAwaited(); awaited.Has(primary.server) && notice.QueueDelay > 0 && s.rpc.Serving.Without(backup.server)&^awaited != 0 {
 		primary.isHealing = true
