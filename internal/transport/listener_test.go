@@ -134,6 +134,25 @@ func TestUnreadStreamsDoNotCostOthersTheirReplies(t *testing.T) {
 	}
 }
 
+func TestSendersWaitWhileMemoryIsReclaimed(t *testing.T) {
+	var table streamTable
+	table.heldBytes.Store(totalStreamMemoryLimit + 1)
+	table.mutex.Lock() // This blocks the first caller before it evicts.
+	defer table.mutex.Unlock()
+	returned := make(chan struct{}, 2)
+	for range cap(returned) {
+		go func() {
+			table.reclaimMemory()
+			returned <- struct{}{}
+		}()
+	}
+	select {
+	case <-returned:
+		t.Error("reclaimMemory returned above the limit while another call was in progress")
+	case <-time.After(100 * time.Millisecond):
+	}
+}
+
 func TestBusyStreamsShareABoundedNumberOfHandlers(t *testing.T) {
 	const requestCount = 20
 	maxCallCount := int64(max(runtime.GOMAXPROCS(0), 2))

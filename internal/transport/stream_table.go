@@ -23,8 +23,9 @@ type streamTable struct {
 	counters *counters
 	maxCount int
 	// heldBytes is the sum of walletStream.getHeldBytes over all streams.
-	heldBytes    atomic.Int64
-	isReclaiming atomic.Bool
+	heldBytes atomic.Int64
+	// reclaimMutex makes every caller above the limit wait, so that each exceeds it by one packet at most.
+	reclaimMutex sync.Mutex
 
 	mutex   sync.RWMutex
 	streams map[uint64]*walletStream
@@ -116,10 +117,14 @@ func (t *streamTable) countStreams() int {
 // reclaimMemory frees a quarter of totalStreamMemoryLimit once the streams exceed
 // it. It evicts from the source that holds the most, the longest holders first.
 func (t *streamTable) reclaimMemory() {
-	if t.heldBytes.Load() <= totalStreamMemoryLimit || t.isReclaiming.Swap(true) {
+	if t.heldBytes.Load() <= totalStreamMemoryLimit {
 		return
 	}
-	defer t.isReclaiming.Store(false)
+	t.reclaimMutex.Lock()
+	defer t.reclaimMutex.Unlock()
+	if t.heldBytes.Load() <= totalStreamMemoryLimit {
+		return
+	}
 	type holder struct {
 		stream    *walletStream
 		heldSince monotonicTime
