@@ -48,3 +48,28 @@ func TestEachCallSucceedsAfterTheNATLosesItsFlows(t *testing.T) {
 		}
 	})
 }
+
+func TestConnectionThatLosesItsFlowBeforeItsFirstReplyIsReplaced(t *testing.T) {
+	const lateServer = 9
+	runBehindRouter(t, func(r *router) {
+		payer, w := r.newWallet(), r.createWallet(r.description)
+		payer.mintCoins(100)
+		w.saveNewCoins(100)
+		var request wallet.CheckRequest
+		for _, owned := range w.repairCoins() {
+			request.Coins = append(request.Coins, wallet.CoinID(owned.Coin))
+		}
+		// The payment redials every server, and is saved without a reply from lateServer.
+		r.dropEstablishedFlows(1)
+		requireNoError(t, r.Pause(lateServer))
+		w.receivePayment(payer.sendCoins(100), wallet.OutcomeSaved)
+		r.dropEstablishedFlows(2)
+		requireNoError(t, r.Resume(lateServer))
+		report, err := w.Check(r.newContext(5*time.Second), request)
+		requireNoError(t, err)
+		requireNoError(t, report.Err())
+		if r.readCounter("nft list chain filter forward", "packets") == 0 {
+			t.Error("the check used no stale flow")
+		}
+	})
+}

@@ -143,11 +143,11 @@ func (s *clientStream) maintainConnection() {
 
 // useConnection carries the queue until connection closes. It returns whether the server sent anything, and the read error.
 func (s *clientStream) useConnection(connection net.Conn) (hasReply bool, err error) {
-	c := s.client
+	c, connectedAt := s.client, readClock()
 	selectCongestionControl(connection)
 	defer context.AfterFunc(c.aborted, func() { _ = connection.Close() })()
 	write := writerFunc(func(batch []byte) error { return s.writeBatch(connection, batch) })
-	read := readerFunc(func(buffer []byte) (int, error) { return s.readBytes(connection, buffer, hasReply) })
+	read := readerFunc(func(buffer []byte) (int, error) { return s.readBytes(connection, buffer, hasReply, connectedAt) })
 	c.runStream(c.draining, connection, s.queue, write, func() {
 		err = c.readMessages(read, idleReadSize, wire.MaxPacketSize, func(messages [][]byte, heldSize int) {
 			hasReply = true
@@ -193,15 +193,19 @@ func (s *clientStream) writeBatch(connection net.Conn, batch []byte) error {
 	return nil
 }
 
-func (s *clientStream) readBytes(connection net.Conn, buffer []byte, hasReply bool) (int, error) {
+func (s *clientStream) readBytes(connection net.Conn, buffer []byte, hasReply bool, connectedAt monotonicTime) (int, error) {
+	isStalled := func() bool { return !s.client.hasSlowProgress(staleStreamSilence) && isRetransmitting(connection) }
 	for silence := staleStreamSilence; ; silence += staleCheckInterval {
 		size, err := connection.Read(buffer)
 		switch {
 		case !errors.Is(err, os.ErrDeadlineExceeded) || silence == (1+maxTimeoutExtensions)*streamReplyTimeout:
 			return size, err
 		// A connection that the others have starved stays in TCP's backoff after they have finished, and the link would be idle.
-		case hasReply && !s.client.hasSlowProgress(staleStreamSilence) && isRetransmitting(connection):
+		case hasReply && isStalled():
 			s.client.staleStreamAt.Store(int64(readClock()))
+			return size, errStaleConnection
+		// A new connection may only be slow, unless another has been found dead during its life.
+		case int64(connectedAt) < s.client.staleStreamAt.Load() && isStalled():
 			return size, errStaleConnection
 		case silence%streamReplyTimeout == 0 && !s.client.hasSlowProgress(saturationMemory):
 			return size, err
