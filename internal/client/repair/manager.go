@@ -61,6 +61,12 @@ func (m *Manager) handleProgress(fixed []coin.Version) {
 	}
 }
 
+func (m *Manager) handleRunEnd() {
+	for _, operation := range m.operations {
+		operation.hasRunEnded = true
+	}
+}
+
 // Start marks the Engine as started, subscribes to grants, and repairs the unconfirmed coins.
 func (m *Manager) Start() {
 	m.scheduler.rpc.Engine.IsStarted = true

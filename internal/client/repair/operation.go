@@ -45,9 +45,9 @@ type repairOperation struct {
 	targets        quorum.Set
 	roundTimer     *engine.Timer
 	idleRoundCount int
-	// endedRunCount is the scheduler's at the start of the current round.
-	endedRunCount uint32
-	lateBudget    *check.LateBudget
+	// hasRunEnded means that a run has ended in the current round.
+	hasRunEnded bool
+	lateBudget  *check.LateBudget
 }
 
 // Repair starts an operation that brings ids, or all held coins if ids is nil, to every reachable server.
@@ -119,11 +119,11 @@ func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 
 // countRound counts a new round as idle, unless no run has ended in the last one and a serving server of targets still awaits its result.
 func (r *repairOperation) countRound(targets quorum.Set) {
-	s := &r.manager.scheduler
-	if r.endedRunCount != s.endedRunCount || s.findTargets(stateAwaitingGrant, stateRunning)&targets&r.manager.subscriber.servingAtPrimary == 0 {
+	waiting := targets & r.manager.scheduler.findTargets(stateAwaitingGrant, stateRunning)
+	if r.hasRunEnded || waiting&r.manager.subscriber.servingAtPrimary == 0 {
 		r.idleRoundCount++
 	}
-	r.endedRunCount = s.endedRunCount
+	r.hasRunEnded = false
 }
 
 // scheduleCheck ends the round soon once the scheduler has no work on the targets, and otherwise if it makes no progress.

@@ -17,6 +17,8 @@ type requester interface {
 	isRequested(id coin.ID) bool
 	// handleProgress follows a fix of coins, or a change of a target's state.
 	handleProgress(fixed []coin.Version)
+	// handleRunEnd follows a run, whatever its result.
+	handleRunEnd()
 }
 
 // scheduler repairs the ledger's unconfirmed coins, with one state machine for each target.
@@ -26,8 +28,6 @@ type scheduler struct {
 	requester requester
 	// targets holds those that are not idle.
 	targets []*target
-	// endedRunCount only serves to detect a change, and may wrap.
-	endedRunCount uint32
 }
 
 func (r *scheduler) findOrAddTarget(server coin.ServerIndex) *target {

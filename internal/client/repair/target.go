@@ -88,7 +88,7 @@ func (t *target) chooseRelays(grant wire.Grant, from coin.ServerIndex) (relays q
 
 // endRun leaves stateRunning.
 func (t *target) endRun(hasFailed bool) {
-	t.scheduler.endedRunCount++
+	t.scheduler.requester.handleRunEnd()
 	if t.run = nil; !hasFailed {
 		t.setState(stateIdle)
 		return
