@@ -22,4 +22,11 @@ Behind a router that drops all existing flows before each call (`TestEachCallSuc
 | Receive 1 coin (UDP) | 0.61 s |
 | Preview and receive of 100 coins, repair and check of 202 (TCP) | 1.01 to 1.09 s each |
 
+A connection was checked only after its first reply, so one that lost its flow before that cost the full 5 s. The test met this once on two cores;
+pausing one server reproduced it in 3 of 3 runs. Such a connection is now closed if another was found dead during its life. Closing it on its own
+retransmissions was not tried, because new connections that share a slow link retransmit too.
+
+On one core, the first call used no stale flow in 5 of 136 runs. The first guess was an expired mapping. A trace showed that confirmations, which get no reply,
+had made the wallet change its port beforehand. The test now ends its setup with an answered request.
+
 Not covered: while any established UDP flow works, the others recover only through the fallback to TCP.

@@ -12,6 +12,7 @@ connections that never read thus silenced the server for all TCP wallets.
 - Incomplete requests had no shared limit at all: 256 KiB for each connection. They are now in the same account.
 - The server stops reading a connection with 256 KiB unsent, so it does no further work for it, and `TCP_NOTSENT_LOWAT`
   keeps that backlog out of the kernel memory that the peer links share.
+- Callers at first skipped the limit while another was evicting. On two cores the test once saw 131.5 MiB held, so they now wait.
 
 ## The connection limit
 

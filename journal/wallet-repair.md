@@ -112,3 +112,11 @@ than 13 useful replies, because the servers were recovering or had been left out
 
 That change lost the fallback to TCP, which is a pass's fourth transmission: with one server recovering and UDP blocked to 12, a payment never ended. Since e300608 the pass after three such ends starts over TCP, and that
 payment takes 1.9 s. The remaining 18 s include the outages themselves, and are not traced.
+
+## Repair gave up in a queue
+
+On two cores, an honest wallet's `Repair` beside a flood of unused grants reported its coins as fractured. With a fleet on one core that happened in 8 of 22 runs, and in 2 of 8 at a5416eb.
+In the three traces read, `Repair` spent most of its four idle rounds of 3 s awaiting its first grant. Any queue of over 12 s had that effect, whatever the caller's timeout.
+
+A round now counts only if a run has ended in it, or no awaited target serves. The first version took "serves" from the wallet's own replies, and never ended for a target
+that answers wallets but not its peers. It uses the primary's answer, on which the request without a grant depends too.

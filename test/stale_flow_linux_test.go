@@ -24,6 +24,9 @@ func TestEachCallSucceedsAfterTheNATLosesItsFlows(t *testing.T) {
 		w.receivePayment(payer.sendCoins(1), wallet.OutcomeSaved)
 		w.receivePayment(payer.sendCoins(100), wallet.OutcomeSaved)
 		small, large := payer.sendCoins(1), payer.sendCoins(100)
+		// Confirmations get no reply. If they were its last datagrams, the wallet might change its port before the first call.
+		_, err := w.PreviewPayment(r.newContext(longTimeout), small)
+		requireNoError(t, err)
 		type result interface{ Err() error }
 		for index, call := range []func(context.Context) (result, error){
 			func(ctx context.Context) (result, error) {
