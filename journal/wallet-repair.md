@@ -118,5 +118,9 @@ payment takes 1.9 s. The remaining 18 s include the outages themselves, and are 
 On two cores, an honest wallet's `Repair` beside a flood of unused grants reported its coins as fractured. With a fleet on one core that happened in 8 of 22 runs, and in 2 of 8 at a5416eb.
 In the three traces read, `Repair` spent most of its four idle rounds of 3 s awaiting its first grant. Any queue of over 12 s had that effect, whatever the caller's timeout.
 
-A round now counts only if a run has ended in it, or no awaited target serves. The first version took "serves" from the wallet's own replies, and never ended for a target
+A round no longer counts while a serving target awaits one of its first three runs. The first version took "serves" from the wallet's own replies, and never ended for a target
 that answers wallets but not its peers. It uses the primary's answer, on which the request without a grant depends too.
+The audit found two more mistakes (f2431a0): one target's failing runs ended the wait for another, and the primary's answer still counted after later polls were lost.
+
+Open: on two cores, `TestRunRepairsALargeWalletAfterAWipe` fails when its 25 servers are built with the race detector, as in the last test step of `.ci/run`.
+It failed 12 of 12 runs at f2431a0 and 11 of 12 at a5416eb, mostly by a timeout of the mint. The servers were not profiled.

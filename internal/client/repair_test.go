@@ -8,12 +8,15 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// No grant ever arrives, and every relay refuses. Repair has no timeout, so it must end by itself.
+// No grant for fakeTarget ever arrives, and every relay refuses. Repair has no timeout, so it must end by itself.
 func TestRepairGivesUpOnAServingTargetOnlyAfterAnAttempt(t *testing.T) {
-	for name, test := range map[string]struct{ isTargetAbsent, losesFleet, expectsAttempt bool }{
-		"long queue":    {expectsAttempt: true},
-		"absent target": {isTargetAbsent: true},
-		"lost fleet":    {losesFleet: true},
+	const failingTarget = fakeTarget + 1
+	for name, test := range map[string]struct{ isTargetAbsent, losesFleet, losesPolls, hasFailingTarget, expectsAttempt bool }{
+		"long queue":                         {expectsAttempt: true},
+		"long queue beside a failing target": {hasFailingTarget: true, expectsAttempt: true},
+		"lost polls":                         {losesPolls: true},
+		"absent target":                      {isTargetAbsent: true},
+		"lost fleet":                         {losesFleet: true},
 	} {
 		f := startFakeFleet(t, 2)
 		startTime, hasAttempted, hasEnded := f.now, false, false
@@ -22,12 +25,16 @@ func TestRepairGivesUpOnAServingTargetOnlyAfterAnAttempt(t *testing.T) {
 				reply.Notice.Serving = reply.Notice.Serving.Without(fakeTarget)
 			}
 			for index := range reply.Reports {
-				reply.Reports[index].HasNumber = server != fakeTarget
+				reply.Reports[index].HasNumber = server != fakeTarget && (server != failingTarget || !test.hasFailingTarget)
+			}
+			if request.Op == wire.OpPoll && request.Poll.Pending.Has(failingTarget) && f.now-startTime < time.Minute {
+				reply.Notice.Grants = []wire.Grant{{ID: request.Poll.Sequence, Target: failingTarget}}
 			}
 			if request.Op == wire.OpCollect {
-				hasAttempted, reply.Collect = true, &wire.CollectReply{State: wire.CollectUnreachable}
+				hasAttempted, reply.Collect = hasAttempted || request.Target == fakeTarget, &wire.CollectReply{State: wire.CollectUnreachable}
 			}
-			return !test.losesFleet || f.now-startTime < time.Second
+			isLost := test.losesFleet || test.losesPolls && request.Op == wire.OpPoll
+			return !isLost || f.now-startTime < time.Second
 		}
 		f.client.Repair(nil, 0, nil, func(report RepairReport, err error) {
 			if hasEnded = true; err != nil || len(report.Unhealthy) != 2 || hasAttempted != test.expectsAttempt {

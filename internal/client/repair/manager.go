@@ -61,9 +61,9 @@ func (m *Manager) handleProgress(fixed []coin.Version) {
 	}
 }
 
-func (m *Manager) handleRunEnd() {
+func (m *Manager) handleRunEnd(target coin.ServerIndex) {
 	for _, operation := range m.operations {
-		operation.hasRunEnded = true
+		operation.runCounts[target]++
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 const (
 	// maxIdleRounds is how many rounds in a row may fix nothing before Repair reports. Rounds that only wait in a queue do not count.
 	maxIdleRounds = 4
+	// minRunCount includes the first run through another relay.
+	minRunCount   = failuresBeforeOtherRelay + 1
 	minRoundDelay = 100 * time.Millisecond
 	// roundTimeout ends a round in which no run is in progress, because no grant has come.
 	roundTimeout = 3 * time.Second
@@ -45,9 +47,9 @@ type repairOperation struct {
 	targets        quorum.Set
 	roundTimer     *engine.Timer
 	idleRoundCount int
-	// hasRunEnded means that a run has ended in the current round.
-	hasRunEnded bool
-	lateBudget  *check.LateBudget
+	// runCounts counts the runs that have ended on each server.
+	runCounts  [coin.MaxServers]int
+	lateBudget *check.LateBudget
 }
 
 // Repair starts an operation that brings ids, or all held coins if ids is nil, to every reachable server.
@@ -107,7 +109,10 @@ func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 	}
 	r.reportProgress(r.coinCount - len(r.open))
 	r.manager.verifier.storeStatuses(statuses, func() {
-		if r.countRound(targets); len(r.open) == 0 || r.idleRoundCount > maxIdleRounds {
+		if !r.isQueued(targets) {
+			r.idleRoundCount++
+		}
+		if len(r.open) == 0 || r.idleRoundCount > maxIdleRounds {
 			r.End(nil)
 		}
 		if !r.IsEnded {
@@ -117,13 +122,15 @@ func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 	})
 }
 
-// countRound counts a new round as idle, unless no run has ended in the last one and a serving server of targets still awaits its result.
-func (r *repairOperation) countRound(targets quorum.Set) {
-	waiting := targets & r.manager.scheduler.findTargets(stateAwaitingGrant, stateRunning)
-	if r.hasRunEnded || waiting&r.manager.subscriber.servingAtPrimary == 0 {
-		r.idleRoundCount++
+// isQueued reports whether a serving server of targets awaits the result of one of its first minRunCount runs.
+func (r *repairOperation) isQueued(targets quorum.Set) bool {
+	targets &= r.manager.scheduler.findTargets(stateAwaitingGrant, stateRunning) & r.manager.subscriber.servingAtPrimary
+	for server := range targets.Members() {
+		if r.runCounts[server] < minRunCount {
+			return true
+		}
 	}
-	r.hasRunEnded = false
+	return false
 }
 
 // scheduleCheck ends the round soon once the scheduler has no work on the targets, and otherwise if it makes no progress.

@@ -17,8 +17,8 @@ type requester interface {
 	isRequested(id coin.ID) bool
 	// handleProgress follows a fix of coins, or a change of a target's state.
 	handleProgress(fixed []coin.Version)
-	// handleRunEnd follows a run, whatever its result.
-	handleRunEnd()
+	// handleRunEnd follows a run on target, whatever its result.
+	handleRunEnd(target coin.ServerIndex)
 }
 
 // scheduler repairs the ledger's unconfirmed coins, with one state machine for each target.

@@ -72,7 +72,7 @@ type subscriber struct {
 	disruptedAt time.Duration
 	// reportedPending is what the servers take the wallet to await.
 	reportedPending quorum.Set
-	// servingAtPrimary is from the primary's latest answer. A wait for one of these targets ends in a run, with or without a grant.
+	// servingAtPrimary is empty until the primary answers the latest poll. A wait for one of these targets ends in a run, with or without a grant.
 	servingAtPrimary quorum.Set
 	// grantTimeoutCount counts the polls since the last grant.
 	grantTimeoutCount uint8
@@ -128,7 +128,7 @@ func (s *subscriber) update() {
 
 // poll renews both subscriptions. A periodic poll that has no news needs no reply from the backup.
 func (s *subscriber) poll(isPeriodic bool) {
-	s.isPollRequested = false
+	s.isPollRequested, s.servingAtPrimary = false, 0
 	s.pollTimer.Stop()
 	s.schedulePoll(wire.PollInterval - s.rpc.Engine.DrawDuration(maxPollJitter))
 	if s.rpc.Engine.Ledger.CountHoldings() == 0 {

@@ -88,7 +88,7 @@ func (t *target) chooseRelays(grant wire.Grant, from coin.ServerIndex) (relays q
 
 // endRun leaves stateRunning.
 func (t *target) endRun(hasFailed bool) {
-	t.scheduler.requester.handleRunEnd()
+	t.scheduler.requester.handleRunEnd(t.server)
 	if t.run = nil; !hasFailed {
 		t.setState(stateIdle)
 		return
