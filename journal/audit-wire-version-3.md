@@ -140,8 +140,24 @@ An unsigned ID that no peer had heard before an upgrade could break the chain by
 
 No test became less strict. The test of 2,000 forged incarnations was replaced by four that follow the new bound, and the only deleted tests belong to two changes that were reverted.
 
+## Repeated at 4a46ee0
+
+A further model-written recorder covered explicit repairs through the Go package and the command line, while servers were killed, paused, wiped, restored and cut off from their peers.
+It has no host, daemon or upgrade, and no real queue of over 12 s. Its author ran it at f2431a0, where the checker reported all 21 alterations of each record,
+and the review found [two mistakes](wallet-repair.md#repair-gave-up-in-a-queue) in when `Repair` ends. The author of their correction repeated it with new seeds.
+
+| Commit | Seeds | Calls | Explicit repairs | Server faults, killed calls | Violations |
+|---|---|--:|--:|--:|--:|
+| f2431a0 | 583101, 583102 | 28,096 | 1,993 | 136, 317 | 0 |
+| 4a46ee0 | 583103, 583104 | 28,562 | 1,940 | 136, 310 | 0 |
+
+The first start of the second pair failed, because both recorders used the same ports. `lodestone-audit` passed `minimal-quorum` and `overlapping-faults` at both commits.
+
+Open: on eight overloaded cores, `overlapping-faults` settled in 2.8, 4.5 and 17.9 s at c61caa4, in 4.9 to 5.2 s in four runs at f2431a0, and in 16.8 s at 4a46ee0; the target is 4.8.
+In both slow runs 99% had healed within 4 s, and the tail was not traced. A `Receive` whose deadline has passed before it starts returns an error, which the package comment does not say.
+
 ## Not covered
 
 Most data was on tmpfs, and SIGKILL drops no written page, so a missing sync would go unnoticed. There was no packet loss, partition, clock step or
 replaced operator in the records, and no fleet had over 9,000 coins. Only the benchmark's runs have loss, partitions, lost unsynced writes and invalid fixes.
-The last audit has no faulty server and no succession beyond the directed scenarios.
+The last two audits have no faulty server and no succession beyond the directed scenarios.

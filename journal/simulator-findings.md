@@ -107,6 +107,8 @@ A test noticed every removed safeguard at 30bcc53, except that the edit for tick
 | b362149 | 3,100,000 to 3,349,999 | No failure |
 | 0704c05 | 3,400,000 to 3,529,999, and 4,000,000 to 4,249,999 | No failure |
 | b20a726 | 5,000,000 to 5,149,999 | **One failure, 5037985,** which a5416eb has too |
+| f2431a0 | 6,000,000 to 6,099,999 | No failure |
+| 4a46ee0 | 6,100,000 to 6,149,999 | No failure |
 
 The timeout was 180 s, and no schedule reached it.
 
