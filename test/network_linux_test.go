@@ -90,7 +90,7 @@ func TestWalletWorksWithUDPBlocked(t *testing.T) {
 		payer.mintCoins(1)
 		w.receivePayment(payer.sendCoins(1), wallet.OutcomeSaved)
 		w.repairCoins()
-		if r.readCounter("nft list chain filter forward", "packets") == 0 {
+		if r.countFilteredPackets() == 0 {
 			t.Error("the router dropped no datagram")
 		}
 	})

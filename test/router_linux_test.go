@@ -103,3 +103,9 @@ func (r *router) countUnmappedDatagrams() int {
 	r.t.Helper()
 	return r.readCounter("nft list chain filter input", "packets")
 }
+
+// countFilteredPackets returns the first counter that the test has added to the forward chain.
+func (r *router) countFilteredPackets() int {
+	r.t.Helper()
+	return r.readCounter("nft list chain filter forward", "packets")
+}

@@ -45,7 +45,7 @@ func TestEachCallSucceedsAfterTheNATLosesItsFlows(t *testing.T) {
 			t.Logf("call %d took %v", index, time.Since(start))
 			requireNoError(t, err)
 			requireNoError(t, outcome.Err())
-			if r.readCounter("nft list chain filter forward", "packets") == 0 {
+			if r.countFilteredPackets() == 0 {
 				t.Errorf("call %d used no stale flow", index)
 			}
 		}
@@ -71,7 +71,7 @@ func TestConnectionThatLosesItsFlowBeforeItsFirstReplyIsReplaced(t *testing.T) {
 		report, err := w.Check(r.newContext(5*time.Second), request)
 		requireNoError(t, err)
 		requireNoError(t, report.Err())
-		if r.readCounter("nft list chain filter forward", "packets") == 0 {
+		if r.countFilteredPackets() == 0 {
 			t.Error("the check used no stale flow")
 		}
 	})
