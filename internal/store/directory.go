@@ -50,11 +50,13 @@ func (o *Options) getSegmentPath(index int) string {
 	return filepath.Join(o.DataDirectory, formatFileName(segmentPrefix, uint64(index)))
 }
 
-// lockDirectory creates directory if it is missing, and locks it.
+// lockDirectory creates directory if it is missing, restricts it to its owner, and locks it.
 func lockDirectory(fileSystem vfs.FS, directory string) (io.Closer, error) {
 	if err := fileSystem.MkdirAll(directory); err != nil {
 		return nil, err
 	}
+	// A volume that belongs to another user keeps the mode that this user chose. Lock reports any other cause.
+	_ = fileSystem.RestrictDirectory(directory)
 	lock, err := fileSystem.Lock(filepath.Join(directory, lockName))
 	if errors.Is(err, vfs.ErrLocked) {
 		return nil, fmt.Errorf("%w; stop the server that uses %s first", err, directory)

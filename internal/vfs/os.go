@@ -3,12 +3,9 @@ package vfs
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"runtime"
-
-	"github.com/gofrs/flock"
 )
 
 // OS is the file system of the operating system.
@@ -70,6 +67,48 @@ func (fs osFS) MkdirAll(directory string) error {
 	return fs.SyncDirectory(parent)
 }
 
+func (osFS) RestrictDirectory(directory string) error {
+	info, err := os.Stat(directory)
+	if err != nil || info.Mode()&0o077 == 0 || runtime.GOOS == "windows" { // Windows has access control lists instead.
+		return err
+	}
+	err = os.ErrPermission
+	if info.Mode()&os.ModeSticky == 0 {
+		err = os.Chmod(directory, info.Mode()&^0o077)
+	}
+	if err != nil {
+		return fmt.Errorf("%s has mode %04o and cannot be restricted to its owner: %w; use a new subdirectory of it", directory, info.Mode().Perm(), err)
+	}
+	return nil
+}
+
+func (osFS) ResolveLink(path string) (string, error) {
+	link, err := os.Lstat(path)
+	if errors.Is(err, os.ErrNotExist) || err == nil && link.Mode()&os.ModeSymlink == 0 {
+		return path, nil
+	} else if err != nil {
+		return "", err
+	}
+	// The owner of the link could otherwise make root overwrite any file.
+	if userID, _ := getOwnerAndLinkCount(link); os.Geteuid() == 0 && userID != 0 {
+		return "", fmt.Errorf("%w: %s is a symbolic link of user %d; run the command as that user", os.ErrPermission, path, userID)
+	}
+	target, err := os.Stat(path)
+	if errors.Is(err, os.ErrNotExist) || err == nil && !target.Mode().IsRegular() {
+		return "", fmt.Errorf("%s is a symbolic link that leads to no regular file; restore its target or remove the link", path)
+	}
+	return filepath.EvalSymlinks(path)
+}
+
+func (osFS) CountHardLinks(path string) (int, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0, err
+	}
+	_, linkCount := getOwnerAndLinkCount(info)
+	return linkCount, nil
+}
+
 func (osFS) SyncDirectory(directory string) error {
 	if runtime.GOOS == "windows" {
 		return nil // Windows cannot sync a directory that is open for reading.
@@ -79,18 +118,6 @@ func (osFS) SyncDirectory(directory string) error {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
-}
-
-func (osFS) Lock(path string) (io.Closer, error) {
-	lock := flock.New(path)
-	isLocked, err := lock.TryLock()
-	if err == nil && !isLocked {
-		err = ErrLocked
-	}
-	if err != nil {
-		return nil, fmt.Errorf("lock %s: %w", path, err)
-	}
-	return lock, nil
 }
 
 func (f osFile) Size() (int64, error) {

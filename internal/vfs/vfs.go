@@ -4,7 +4,10 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io"
+	"os"
 	"path/filepath"
 )
 
@@ -40,12 +43,21 @@ type FS interface {
 	List(directory string) ([]string, error)
 	// MkdirAll durably creates directory and its missing parents.
 	MkdirAll(directory string) error
+	// RestrictDirectory removes the access of all users but its owner to directory. It returns an error
+	// that matches fs.ErrPermission if directory belongs to another user or is shared, as /tmp is.
+	RestrictDirectory(directory string) error
+	// ResolveLink returns the regular file to which the symbolic link path leads, or path if that is no symbolic link.
+	// A link without such a target is an error that does not match fs.ErrNotExist: its volume may be unmounted.
+	ResolveLink(path string) (string, error)
+	// CountHardLinks returns the number of names of the file path, or 1 on a system that does not report it.
+	CountHardLinks(path string) (int, error)
 	// SyncDirectory makes the entries of directory durable.
 	SyncDirectory(directory string) error
 	// GetSpace describes the file system that holds directory.
 	GetSpace(directory string) (Space, error)
 	// Lock creates path if it is missing and locks it until Close or the death
 	// of the process. It does not wait: its error then wraps [ErrLocked].
+	// Removing or replacing the file does not release the lock.
 	Lock(path string) (io.Closer, error)
 }
 
@@ -103,10 +115,29 @@ func WriteFile(fs FS, path string, content []byte) error {
 	return fs.SyncDirectory(filepath.Dir(path))
 }
 
-// ReplaceFile calls write with an empty temporary file, syncs that file and
-// renames it to path. The rename is durable after the next SyncDirectory.
+// ReplaceFile calls write with an empty temporary file, syncs that file and renames it to path or,
+// if path is a symbolic link, to its target. The rename is durable after the next SyncDirectory.
 func ReplaceFile(fs FS, path string, write func(File) error) error {
-	temporaryPath := path + TemporarySuffix
+	target, err := fs.ResolveLink(path)
+	if err != nil {
+		return err
+	}
+	if target == path {
+		return writeAndRename(fs, path+TemporarySuffix, path, write)
+	}
+	// The caller's lock does not cover other links to target, so each link has its own temporary file.
+	link, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	temporaryPath := fmt.Sprintf("%s.%08x%s", target, crc32.ChecksumIEEE([]byte(link)), TemporarySuffix)
+	if err := writeAndRename(fs, temporaryPath, target, write); err != nil {
+		return err
+	}
+	return fs.SyncDirectory(filepath.Dir(target))
+}
+
+func writeAndRename(fs FS, temporaryPath, path string, write func(File) error) error {
 	file, err := fs.Create(temporaryPath)
 	if err != nil {
 		return err
@@ -119,6 +150,18 @@ func ReplaceFile(fs FS, path string, write func(File) error) error {
 	}
 	if err != nil {
 		_ = fs.Remove(temporaryPath) // Frees space on a full disk; err already names the cause.
+	}
+	return err
+}
+
+// CheckSingleName returns an error if path has hard links, which would keep the old content after [ReplaceFile].
+func CheckSingleName(fs FS, path string) error {
+	count, err := fs.CountHardLinks(path)
+	if count > 1 {
+		return fmt.Errorf("%s has %d hard links, expected 1, and the others would keep its old content; remove them or use symbolic links", path, count)
+	}
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
 	}
 	return err
 }

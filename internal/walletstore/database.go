@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/vfs"
 )
 
 const (
@@ -87,6 +88,9 @@ func (d *Database) SetPassphrase(passphrase string) error {
 	d.keyFileMutex.Lock()
 	defer d.keyFileMutex.Unlock()
 	if err := d.Err(); err != nil {
+		return err
+	}
+	if err := vfs.CheckSingleName(d.config.FS, d.config.getKeyPath()); err != nil {
 		return err
 	}
 	return writeKeyFile(&d.config, d.Key, passphrase)

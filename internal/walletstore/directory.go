@@ -101,6 +101,9 @@ func Create(ctx context.Context, config Config, backup *Backup) (err error) {
 	if slices.Contains(names, KeyFileName) || slices.Contains(names, HostKeyFileName) {
 		return fmt.Errorf("%w in %s", ErrExists, config.Directory)
 	}
+	if err := config.FS.RestrictDirectory(config.Directory); err != nil {
+		return err
+	}
 	if err := preserveFiles(&config, databaseFileName, logFileName, FleetFileName); err != nil {
 		return err
 	}

@@ -201,6 +201,27 @@ func (m *FS) addDirectory(directory string) {
 	}
 }
 
+// RestrictDirectory implements [vfs.FS]. An FS has no other users.
+func (m *FS) RestrictDirectory(string) error { return nil }
+
+// ResolveLink implements [vfs.FS]. An FS has no symbolic links.
+func (m *FS) ResolveLink(path string) (string, error) { return path, nil }
+
+// CountHardLinks implements [vfs.FS].
+func (m *FS) CountHardLinks(path string) (count int, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, node := range m.files {
+		if node == m.files[filepath.Clean(path)] {
+			count++
+		}
+	}
+	if count == 0 {
+		return 0, newNotExistError(path)
+	}
+	return count, nil
+}
+
 // SyncDirectory implements [vfs.FS].
 func (m *FS) SyncDirectory(directory string) error {
 	m.mutex.Lock()

@@ -1,0 +1,43 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/gofrs/flock"
+)
+
+// osLock locks a file, which excludes earlier releases and the other clients of a network
+// file system, and the file's name in its directory, which outlasts the removal of the file.
+type osLock struct {
+	file *flock.Flock
+	name *nameLock
+}
+
+func (osFS) Lock(path string) (io.Closer, error) {
+	name, err := openNameLock(path)
+	if err == nil {
+		lock := osLock{flock.New(path), name}
+		if err = lock.acquire(); err == nil {
+			return lock, nil
+		}
+		err = errors.Join(err, lock.Close())
+	}
+	return nil, fmt.Errorf("lock %s: %w", path, err)
+}
+
+func (l osLock) acquire() error {
+	// A refused process must not recreate a removed file, which would then have the wrong owner.
+	if err := l.name.checkFree(); err != nil {
+		return err
+	}
+	if isLocked, err := l.file.TryLock(); err != nil {
+		return err
+	} else if !isLocked {
+		return ErrLocked
+	}
+	return l.name.acquire()
+}
+
+func (l osLock) Close() error { return errors.Join(l.name.release(), l.file.Close()) }
