@@ -23,6 +23,12 @@ var lineageSafeguards = []safeguard{
 		exposedBy("serving_with_one_voucher"),
 	remove("Vouching by a recovery quorum precedes an announcement", membershipLineageFile, "ComputeNumbers(replica.TrustEstablished)", "ComputeNumbers(replica.TrustVouched)").
 		testedBy("server", "TestIncarnationIsAnnouncedBeforeCatchUpEvenWithoutItsHeartbeats"),
+	remove("An unknown own ID starts a recovery, whatever its number", membershipLineageFile, "(hasUnknownOwnID ||", "(hasUnknownOwnID && false ||").
+		testedBy("server", "TestProcessRecoversAfterAnotherServedUnderAnEqualNumber"),
+	remove("An unknown own ID stops the service before the epoch changes", membershipLineageFile, "	// BeginRecovery precedes storeLineage", "	t.storeLineage()\n	//").
+		testedBy("server", "TestNoViewServesInTheEpochOfAnUnknownOwnID"),
+	remove("An unknown own ID is not missed by a restore", "client/restore/page.go", "return rpc.FindLargestEpoch(p.unfenced, &p.epochs).Len()", "return p.unfenced.Len()").
+		testedBy("client", "TestScanIsNotCoveredBy13ServersInTwoEpochs"),
 	remove("The epoch covers every field", setFile, "uint32(i.Horizon))", "0)").
 		testedBy(replicaPackage, "TestEpochCoversEveryFieldButTrust"),
 	remove("A foreign disk is discarded", membershipLineageFile, "		t.discardForeignDisk(now)\n", "").
