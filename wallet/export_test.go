@@ -12,7 +12,7 @@ import (
 
 // ReserveIDs does the part of Mint that precedes its intents.
 func (w *Wallet) ReserveIDs(ctx context.Context, request MintRequest) (CoinID, error) {
-	firstID, err := w.reserveIDs(ctx, request.KeyPath+mintCounterSuffix, request.Count)
+	firstID, err := w.reserveIDs(ctx, request.KeyPath, request.Count)
 	return CoinID(firstID), err
 }
 

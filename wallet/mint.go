@@ -44,13 +44,11 @@ func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult,
 		if err := w.checkMintKey(key, request.KeyPath); err != nil {
 			return TransferResult{}, err
 		}
-		// Until this call has stored its intents, another would reuse its reservation.
-		w.mintMutex.Lock()
-		defer w.mintMutex.Unlock()
 		var plan transferPlan
 		if c.earlier == nil {
-			firstID, err := w.reserveIDs(ctx, request.KeyPath+mintCounterSuffix, request.Count)
+			firstID, err := w.reserveIDs(ctx, request.KeyPath, request.Count)
 			if err == nil {
+				defer w.runningMints.Delete(firstID)
 				err = w.checkMintKey(key, request.KeyPath) // The reservation's replies may have shown a succession.
 			}
 			if err != nil {

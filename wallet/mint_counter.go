@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"os"
+	"path/filepath"
+	"slices"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
@@ -21,8 +24,8 @@ const (
 	mintCounterVersion = 1
 )
 
-// ErrStaleMintCounter means that the fleet already has a coin with the counter's
-// next ID, so the counter file is missing or is an old copy.
+// ErrStaleMintCounter means that the fleet already has a coin with one of the counter's
+// next IDs, so the counter file is missing or is an old copy.
 var ErrStaleMintCounter = errors.New("stale mint counter")
 
 // mintCounter is the content of the counter file.
@@ -32,43 +35,98 @@ type mintCounter struct {
 	// LastID is the first ID of the last reservation, and LastTag the tag that it was reserved for.
 	LastID  coin.ID `json:"last_id"`
 	LastTag string  `json:"last_tag"`
+	// MinNextID is NextID as it was written, so that damage to one field frees no ID, and an issuer can still raise NextID.
+	MinNextID uint64 `json:"min_next_id,omitempty"`
 }
 
-// reserveIDs durably reserves count IDs for this wallet and returns the first.
+// findMintCounter returns the real path of the counter of the key file keyPath. If
+// keyPath is a symbolic link without a counter beside it, the counter beside its target applies.
+func findMintCounter(keyPath string) (string, error) {
+	path := keyPath + mintCounterSuffix
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		target, err := filepath.EvalSymlinks(keyPath)
+		if err != nil {
+			return "", err
+		}
+		if _, err := os.Lstat(target + mintCounterSuffix); err == nil {
+			path = target + mintCounterSuffix
+		}
+	}
+	if err := vfs.CheckSingleName(vfs.OS, path); err != nil {
+		return "", err
+	}
+	return vfs.OS.ResolveLink(path)
+}
+
+// reserveIDs durably reserves count IDs of the key file keyPath for this wallet and returns the first.
 // If this wallet made the last reservation and was killed before it stored its
 // intents, it gets those IDs again, for which it derives the same tags.
-func (w *Wallet) reserveIDs(ctx context.Context, path string, count int) (firstID coin.ID, err error) {
-	lock, err := walletstore.AcquireLock(ctx, vfs.OS, path+".lock")
+// The caller deletes firstID from w.runningMints once its intents are synced, or never will be.
+func (w *Wallet) reserveIDs(ctx context.Context, keyPath string, count int) (firstID coin.ID, err error) {
+	path, err := findMintCounter(keyPath)
 	if err != nil {
 		return 0, err
 	}
-	defer func() { err = errors.Join(err, lock.Close()) }()
+	unlock, err := w.lockMintCounter(ctx, path, count)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, unlock()) }()
 	counter, err := readMintCounter(path)
 	if err != nil {
 		return 0, err
 	}
-	candidates := []uint64{counter.NextID}
+	nextID := max(counter.NextID, counter.MinNextID)
+	candidates := []uint64{nextID}
+	_, isRunning := w.runningMints.Load(counter.LastID)
 	mints, err := w.store.FindOperationsByFirstCoin(walletstore.KindMint, coin.Version{Coin: counter.LastID})
 	if err != nil {
 		return 0, err
 	}
-	if counter.LastTag == w.formatFirstTag(counter.LastID) && len(mints) == 0 {
-		candidates = []uint64{uint64(counter.LastID), counter.NextID}
+	if counter.LastTag == w.formatFirstTag(counter.LastID) && !isRunning && len(mints) == 0 {
+		candidates = []uint64{uint64(counter.LastID), nextID}
 	}
+	var usedIDs []coin.ID
 	for _, candidate := range candidates {
 		if candidate > math.MaxUint32-uint64(count) {
 			return 0, fmt.Errorf("%w: next_id %d plus count %d exceeds the largest coin ID", ErrTooLarge, candidate, count)
 		}
 		firstID = coin.ID(candidate)
-		if isUnused, err := w.isUnusedID(ctx, firstID); err != nil {
+		if usedIDs, err = w.listUsedIDs(ctx, firstID, count); err != nil {
 			return 0, err
-		} else if isUnused {
-			text, _ := json.Marshal(mintCounter{mintCounterVersion, max(counter.NextID, candidate+uint64(count)), firstID, w.formatFirstTag(firstID)})
-			return firstID, vfs.WriteFile(vfs.OS, path, append(text, '\n'))
+		} else if len(usedIDs) > 0 {
+			continue
 		}
+		nextID = max(nextID, candidate+uint64(count))
+		text, _ := json.Marshal(mintCounter{mintCounterVersion, nextID, firstID, w.formatFirstTag(firstID), nextID})
+		if err = vfs.WriteFile(vfs.OS, path, append(text, '\n')); err == nil {
+			w.runningMints.Store(firstID, nil)
+		}
+		return firstID, err
 	}
-	return 0, fmt.Errorf("%w: %s gives next_id %d, but that coin exists; put the current counter file beside the key",
-		ErrStaleMintCounter, path, counter.NextID)
+	return 0, fmt.Errorf("%w: %s gives next_id %d, but coin %d exists; put the current counter file beside the key",
+		ErrStaleMintCounter, path, nextID, slices.Max(usedIDs))
+}
+
+// lockMintCounter waits for the reservations of w until the timeout of a call on count coins, and then for those of other wallets.
+func (w *Wallet) lockMintCounter(ctx context.Context, path string, count int) (unlock func() error, err error) {
+	waitCtx, cancel := context.WithTimeout(ctx, computeTimeout(ctx, count))
+	defer cancel()
+	release, err := w.taskLocks.acquire(waitCtx, "mint")
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, buildQuorumError("no coin ID is confirmed to be unused", "the timeout ended while another mint of this wallet waited for the servers", "nothing was minted")
+	} else if err != nil {
+		return nil, err
+	}
+	lock, err := walletstore.AcquireLock(ctx, vfs.OS, path+".lock")
+	if err != nil {
+		release()
+		return nil, err
+	}
+	return func() error {
+		defer release()
+		return lock.Close()
+	}, nil
 }
 
 func readMintCounter(path string) (counter mintCounter, err error) {
@@ -89,24 +147,37 @@ func (w *Wallet) formatFirstTag(id coin.ID) string {
 	return hex.EncodeToString(tag[:])
 }
 
-// isUnusedID reports whether a quorum answers and no server has a record or vote for id.
-func (w *Wallet) isUnusedID(ctx context.Context, id coin.ID) (bool, error) {
-	diagnosis := w.startDiagnosis(ctx, 1)
-	defer diagnosis.finish(false)
-	statuses, err := watchClaims(ctx, w.client, []client.Claim{{Version: coin.Version{Coin: id, Generation: 1}}})
-	if err != nil {
-		return false, err
+// listUsedIDs returns those of the count IDs from firstID for which a server has a record or vote.
+// It returns none only if a quorum has answered for each.
+func (w *Wallet) listUsedIDs(ctx context.Context, firstID coin.ID, count int) (usedIDs []coin.ID, err error) {
+	claims := make([]client.Claim, count)
+	for index := range claims {
+		claims[index].Version = coin.Version{Coin: firstID + coin.ID(index), Generation: 1}
 	}
-	answerCount := 0
-	for _, state := range statuses[0].Servers {
-		if state == client.ServerOlder {
-			answerCount++
-		} else if state != client.ServerUnreachable && state != client.ServerFenced {
-			return false, nil
+	diagnosis := w.startDiagnosis(ctx, count)
+	defer diagnosis.finish(false)
+	statuses, err := watchClaims(ctx, w.client, claims)
+	if err != nil {
+		return nil, err
+	}
+	var unconfirmedIDs []coin.ID
+	for index := range statuses {
+		answerCount, isUsed := 0, false
+		for _, state := range statuses[index].Servers {
+			if state == client.ServerOlder {
+				answerCount++
+			} else if state != client.ServerUnreachable && state != client.ServerFenced {
+				isUsed = true
+			}
+		}
+		if id := statuses[index].Version.Coin; isUsed {
+			usedIDs = append(usedIDs, id)
+		} else if answerCount < w.Fleet().Size().Quorum() {
+			unconfirmedIDs = append(unconfirmedIDs, id)
 		}
 	}
-	if answerCount < w.Fleet().Size().Quorum() {
-		return false, buildQuorumError(fmt.Sprintf("coin ID %d is not confirmed to be unused", id), diagnosis.finish(true), "nothing was minted")
+	if len(usedIDs) == 0 && len(unconfirmedIDs) > 0 {
+		return nil, buildQuorumError(fmt.Sprintf("coin ID %d is not confirmed to be unused", unconfirmedIDs[0]), diagnosis.finish(true), "nothing was minted")
 	}
-	return true, nil
+	return usedIDs, nil
 }

@@ -50,6 +50,8 @@ type Wallet struct {
 	client  *client.Client
 	events  eventBroadcaster
 	repairs repairRecorder
+	// runningMints holds the first ID of each reservation whose Mint has not returned.
+	runningMints sync.Map
 	// keyLocks is by idempotency key. taskLocks, which is acquired after it, is by request digest or task name.
 	keyLocks, taskLocks keyLocks
 	unreported          unreportedReceives
@@ -57,7 +59,6 @@ type Wallet struct {
 
 	// selectionMutex makes choosing coins and starting their send or self-transfer one step.
 	selectionMutex   sync.Mutex
-	mintMutex        sync.Mutex
 	lastTransferSize atomic.Int64
 	// hasRemovedSpentCoins means that a quorum has answered for every held coin since the wallet was opened.
 	hasRemovedSpentCoins atomic.Bool

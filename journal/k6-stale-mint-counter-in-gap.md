@@ -1,0 +1,17 @@
+# The mint key signed two owners for one ID
+
+Cases: `k6-stale-mint-counter-in-gap`, `linked-mint-counter-goes-stale`. Found by independent testers, which are models.
+
+**Symptom.** A counter that went back into a gap, as an old copy or by one flipped bit, made the key sign 7 existing coins again.
+Mints through symbolic links each made a counter of their own.
+
+**Cause.** A reservation asked the fleet about its first ID only, trusted one number, and locked and replaced the link instead of the counter.
+
+**Fix.** It asks about every ID. The counter's path is resolved before it is locked, and hard links are refused. The new field
+`min_next_id` repeats `next_id`, and the higher counts. A checksum was the first idea, but the runbook tells the issuer to raise `next_id` by hand.
+
+**Not fixable.** An intact old copy, while no server has seen the later reservation, equals the history without that mint. The servers still accept one owner.
+
+**Cost.** A mint first checks all its IDs on the servers. The file keeps version 1, and earlier releases ignore the field.
+
+**Tests.** `TestMintRefusesAnEarlierCounterThatPointsIntoAGap`, `TestLoweredNextIDFreesNoReservedID`, `TestMintsThroughLinksShareOneCounterAndLock`.

@@ -1,0 +1,89 @@
+package wallet_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/vfs"
+	"example.com/lodestone/wallet"
+)
+
+func getCounterPath() string { return localFleet.GetMintKeyPath() + ".counter" }
+
+func buildMintRequest(count int) wallet.MintRequest {
+	return wallet.MintRequest{KeyPath: localFleet.GetMintKeyPath(), Count: count}
+}
+
+func TestMintRefusesAnEarlierCounterThatPointsIntoAGap(t *testing.T) {
+	w := createTestWallet(t, 1)
+	earlier := must(os.ReadFile(getCounterPath()))
+	must(createTestWallet(t, 0).ReserveIDs(t.Context(), buildMintRequest(3)))
+	must(w.Mint(t.Context(), buildMintRequest(2)))
+	defer os.WriteFile(getCounterPath(), must(os.ReadFile(getCounterPath())), 0o600)
+
+	requireError(t, os.WriteFile(getCounterPath(), earlier, 0o600), nil)
+	_, err := createTestWallet(t, 0).Mint(t.Context(), buildMintRequest(4))
+	requireError(t, err, wallet.ErrStaleMintCounter)
+}
+
+func TestLoweredNextIDFreesNoReservedID(t *testing.T) {
+	firstID := must(createTestWallet(t, 0).ReserveIDs(t.Context(), buildMintRequest(3)))
+	lowered := regexp.MustCompile(`"next_id":\d+`).ReplaceAll(must(os.ReadFile(getCounterPath())), fmt.Appendf(nil, `"next_id":%d`, firstID+1))
+	requireError(t, os.WriteFile(getCounterPath(), lowered, 0o600), nil)
+	requireEqual(t, "next minted ID", must(createTestWallet(t, 0).Mint(t.Context(), buildMintRequest(3))).Coins[0].ID, firstID+3)
+}
+
+func TestMintsThroughLinksShareOneCounterAndLock(t *testing.T) {
+	w := createTestWallet(t, 1)
+	for _, suffixes := range [][]string{{""}, {"", ".counter"}} {
+		linked := wallet.MintRequest{KeyPath: filepath.Join(t.TempDir(), "key"), Count: 1}
+		for _, suffix := range suffixes {
+			requireError(t, os.Symlink(localFleet.GetMintKeyPath()+suffix, linked.KeyPath+suffix), nil)
+		}
+		id := must(w.Mint(t.Context(), linked)).Coins[0].ID
+		requireEqual(t, "next minted ID", must(w.Mint(t.Context(), buildMintRequest(1))).Coins[0].ID, id+1)
+
+		lock := must(vfs.OS.Lock(getCounterPath() + ".lock"))
+		_, err := w.Mint(startShortTimeout(t), linked)
+		requireError(t, lock.Close(), nil)
+		requireError(t, err, context.DeadlineExceeded)
+	}
+	requireError(t, os.Link(getCounterPath(), filepath.Join(t.TempDir(), "counter")), nil)
+	_, err := w.Mint(t.Context(), buildMintRequest(1))
+	requireEqual(t, "refusal of a hard link", err != nil, true)
+}
+
+func TestMintEndsAtItsDeadlineBehindAnotherMint(t *testing.T) {
+	w := createTestWallet(t, 0)
+	runWithoutQuorum(t, func(context.Context) {
+		firstCtx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		var first sync.WaitGroup
+		defer first.Wait()
+		defer cancel()
+		requireError(t, os.RemoveAll(getCounterPath()+".lock"), nil)
+		first.Go(func() { _, _ = w.Mint(firstCtx, buildMintRequest(1)) })
+		for _, err := os.Stat(getCounterPath() + ".lock"); err != nil; _, err = os.Stat(getCounterPath() + ".lock") {
+			requireError(t, firstCtx.Err(), nil)
+			time.Sleep(time.Millisecond)
+		}
+		_, err := w.Mint(startShortTimeout(t), buildMintRequest(1))
+		requireError(t, firstCtx.Err(), nil)
+		requireError(t, err, wallet.ErrNoQuorum)
+	})
+}
+
+func TestConcurrentMintsOfOneWalletGetDistinctIDs(t *testing.T) {
+	w := createTestWallet(t, 0)
+	var mints sync.WaitGroup
+	for range 8 {
+		mints.Go(func() { must(w.Mint(t.Context(), buildMintRequest(50))) })
+	}
+	mints.Wait()
+	requireEqual(t, "owned coins", w.Balance().Owned, 400)
+}
