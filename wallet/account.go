@@ -43,6 +43,7 @@ func (h *Host) CloseAccount(id string, options CloseAccountOptions) error {
 		if err == nil {
 			w.store.CloseAccount()
 			locked.Close(ErrAccountClosed)
+			w.events.close()
 		}
 	})
 	return w.syncAfter(err)

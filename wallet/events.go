@@ -38,8 +38,8 @@ type Progress struct {
 	Total int `json:"total"`
 }
 
-// Subscribe returns a channel of events, which is closed when ctx ends or the
-// wallet is closed. A subscriber that falls 64 events behind loses the oldest;
+// Subscribe returns a channel of events, which is closed when ctx ends, the wallet or its
+// account is closed, or [Host.RecoverWallet] replaces it. A subscriber that falls 64 events behind loses the oldest;
 // [Wallet.History] is the complete record. Subscribers must not modify an event.
 func (w *Wallet) Subscribe(ctx context.Context) <-chan Event {
 	events := make(chan Event, eventBufferSize)
@@ -61,11 +61,16 @@ func (w *Wallet) publishChange() {
 type eventBroadcaster struct {
 	mutex       sync.Mutex
 	subscribers map[chan Event]struct{}
+	isClosed    bool
 }
 
 func (b *eventBroadcaster) add(events chan Event) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.isClosed {
+		close(events)
+		return
+	}
 	if b.subscribers == nil {
 		b.subscribers = map[chan Event]struct{}{}
 	}
@@ -75,8 +80,20 @@ func (b *eventBroadcaster) add(events chan Event) {
 func (b *eventBroadcaster) remove(events chan Event) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	delete(b.subscribers, events)
-	close(events)
+	if !b.isClosed {
+		delete(b.subscribers, events)
+		close(events)
+	}
+}
+
+// close closes the channels of all present and later subscribers.
+func (b *eventBroadcaster) close() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for events := range b.subscribers {
+		close(events)
+	}
+	b.subscribers, b.isClosed = nil, true
 }
 
 func (b *eventBroadcaster) publish(event Event) {

@@ -168,6 +168,7 @@ func (h *Host) addWallet(id string, isRecovery bool) (*Wallet, error) {
 	case isRecovery && h.walletsByID[index].store.DamageErr() != nil:
 		identity = h.walletsByID[index].store.GetCurrentIdentity()
 		h.walletsByID[index].client.Close()
+		h.walletsByID[index].events.close()
 		h.walletsByID = slices.Delete(h.walletsByID, index, index+1)
 	case h.walletsByID[index].store.IsAccountClosed():
 		return nil, ErrAccountClosed

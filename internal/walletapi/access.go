@@ -42,11 +42,18 @@ func (c *call) checkAccess(required access) error {
 	if !isAllowed && !IsLoopback(host) {
 		return fmt.Errorf("%w: the Host header is %.64q, expected localhost, a loopback address or a name given to --allow-host", errForbiddenHost, host)
 	}
-	scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
-	if token = strings.TrimSpace(token); !strings.EqualFold(scheme, "Bearer") || token == "" {
+	if c.getToken() == "" {
 		return errTokenRequired
 	}
-	return c.checkToken(token, required)
+	return c.checkToken(c.getToken(), required)
+}
+
+// getToken returns the bearer token of the request, or "".
+func (c *call) getToken() string {
+	if scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	return ""
 }
 
 var errTokenRequired = fmt.Errorf("%w: expected the header 'Authorization: Bearer TOKEN' with a token for this route", errUnauthorized)

@@ -24,8 +24,8 @@ func (e walletExport) WriteBackup(ctx context.Context, output io.Writer, options
 // serveWalletBackup is serveBackup, except that a wallet of an encrypted host may be exported under another
 // passphrase. That closes its account first, so that no token learns a seed that the host will use again.
 func (c *call) serveWalletBackup() error {
-	var body backupRequest
-	if err := c.readJSON(maxBodySize, &body); err != nil {
+	body, err := c.readBackupRequest()
+	if err != nil {
 		return err
 	}
 	source := walletExport{c.host, c.request.PathValue(walletParameter)}
@@ -37,7 +37,7 @@ func (c *call) serveWalletBackup() error {
 		return err
 	}
 	digest := sha256.Sum256([]byte(body.Passphrase))
-	_, err := c.host.Wallet(source.id)
+	_, err = c.host.Wallet(source.id)
 	if err == nil {
 		c.exportDigests.LoadOrStore(source.id, digest)
 		err = wallet.ErrAccountClosed
@@ -45,7 +45,7 @@ func (c *call) serveWalletBackup() error {
 	if first, _ := c.exportDigests.Load(source.id); first != digest {
 		return convertMissingWallet(source.id, err)
 	}
-	if err := c.host.CloseAccount(source.id, wallet.CloseAccountOptions{AllowCoins: true}); err != nil {
+	if err := c.tokens.CloseAccount(c.host, source.id, wallet.CloseAccountOptions{AllowCoins: true}); err != nil {
 		return err
 	}
 	c.response.Header().Set(closedHeader, "true")
@@ -65,7 +65,7 @@ func (c *call) closeAccount() (ClosedAccount, error) {
 		return ClosedAccount{}, err
 	}
 	id := c.request.PathValue(walletParameter)
-	return ClosedAccount{id}, convertMissingWallet(id, c.host.CloseAccount(id, wallet.CloseAccountOptions{AllowCoins: body.AllowCoins}))
+	return ClosedAccount{id}, convertMissingWallet(id, c.tokens.CloseAccount(c.host, id, wallet.CloseAccountOptions{AllowCoins: body.AllowCoins}))
 }
 
 func (c *call) getHostBalance() (wallet.HostBalance, error) { return c.host.Balance(), nil }

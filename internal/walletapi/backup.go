@@ -5,7 +5,10 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"os"
 	"strconv"
+	"strings"
+	"unicode/utf8"
 
 	"example.com/lodestone/wallet"
 )
@@ -27,9 +30,17 @@ type backupSource interface {
 	WriteBackup(ctx context.Context, output io.Writer, options wallet.BackupOptions) error
 }
 
+// readBackupRequest refuses U+FFFD in the passphrase, because the decoders put it in place of invalid text.
+func (c *call) readBackupRequest() (body backupRequest, err error) {
+	if err = c.readJSON(maxBodySize, &body); err == nil && strings.ContainsRune(body.Passphrase, utf8.RuneError) {
+		err = buildRequestError("passphrase is not valid Unicode text; encode the body as UTF-8")
+	}
+	return body, err
+}
+
 func (c *call) serveBackup() error {
-	var body backupRequest
-	if err := c.readJSON(maxBodySize, &body); err != nil {
+	body, err := c.readBackupRequest()
+	if err != nil {
 		return err
 	}
 	return c.streamRequestedBackup(c.backend, body)
@@ -49,11 +60,49 @@ func (c *call) streamBackup(source backupSource, options wallet.BackupOptions) e
 	}
 	c.response.Header().Set("Content-Type", "text/plain")
 	c.response.Header().Set(encryptedHeader, strconv.FormatBool(options.Passphrase != ""))
+	if !c.request.ProtoAtLeast(1, 1) {
+		source = spooledBackup{source, c.options.Directory, c.response.Header()}
+	}
 	output := &streamWriter{response: c.response}
 	err := source.WriteBackup(c.request.Context(), output, options)
-	if err != nil && output.hasWritten {
+	if err != nil {
 		c.options.Logger.Warn("backup aborted", "error", err)
-		panic(http.ErrAbortHandler) // Without the last chunk, the client cannot take the part for the whole.
+	}
+	if err != nil && output.hasWritten {
+		panic(http.ErrAbortHandler) // Without the last chunk or the announced length, the client cannot take the part for the whole.
+	}
+	return err
+}
+
+// spooledBackup finishes the backup of source in a temporary file of directory, and sets Content-Length in header before it writes.
+// HTTP/1.0 has no chunks, so only that length distinguishes a whole response from an aborted one.
+type spooledBackup struct {
+	source    backupSource
+	directory string
+	header    http.Header
+}
+
+// WriteBackup implements backupSource.
+func (b spooledBackup) WriteBackup(ctx context.Context, output io.Writer, options wallet.BackupOptions) error {
+	file, err := os.CreateTemp(b.directory, "backup-*.tmp")
+	if err != nil {
+		return err
+	}
+	// A killed daemon leaves no unlinked file. Windows removes a file only after it is closed.
+	if os.Remove(file.Name()) != nil {
+		defer os.Remove(file.Name())
+	}
+	defer file.Close()
+	if err := b.source.WriteBackup(ctx, file, options); err != nil {
+		return err
+	}
+	size, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	b.header.Set("Content-Length", strconv.FormatInt(size, 10))
+	if _, err = io.Copy(output, io.NewSectionReader(file, 0, size)); err != nil {
+		b.header.Del("Content-Length") // An error response has another length.
 	}
 	return err
 }

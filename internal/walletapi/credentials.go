@@ -46,6 +46,10 @@ func (c *Credentials) reloadFiles() error {
 	return errors.Join(err, certificateErr)
 }
 
+func (c *Credentials) getTokens() [3]string {
+	return [...]string{*c.token.Load(), *c.metricsToken.Load(), *c.backupToken.Load()}
+}
+
 func reloadToken(current *atomic.Pointer[string], path string) error {
 	token, err := LoadOrCreateToken(path)
 	if err == nil {

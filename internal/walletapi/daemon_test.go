@@ -38,6 +38,9 @@ type testHost struct {
 	// clientTLS is nil for plain HTTP.
 	clientTLS *tls.Config
 	stop      func()
+	// closeTokens makes every later write of the token store fail. expectedErr is the result of the daemon.
+	closeTokens func() error
+	expectedErr error
 }
 
 func readFile(t *testing.T, path string) []byte {
@@ -96,9 +99,13 @@ func (h *testHost) start() {
 	ctx, cancel := context.WithCancel(h.t.Context())
 	result := make(chan error, 1)
 	go func() { result <- walletapi.ServeHost(ctx, listener, host, tokens, h.options) }()
+	h.closeTokens = sync.OnceValue(tokens.Close)
 	h.address, h.stop = listener.Addr().String(), sync.OnceFunc(func() {
 		cancel()
-		requireNoError(h.t, errors.Join(<-result, tokens.Close(), host.Close()))
+		if err := <-result; !errors.Is(err, h.expectedErr) {
+			h.t.Errorf("the daemon returned %v, expected %v", err, h.expectedErr)
+		}
+		requireNoError(h.t, errors.Join(h.closeTokens(), host.Close()))
 	})
 	h.t.Cleanup(h.stop)
 }

@@ -14,6 +14,7 @@ var (
 	errMethodNotAllowed = errors.New("method not allowed")
 	errKeyRequired      = errors.New("idempotency key required")
 	errShuttingDown     = errors.New("the daemon is shutting down; nothing is lost, repeat the request with the same idempotency key")
+	errTokenReplaced    = errors.New("the token was replaced while the request ran; repeat the request with the new token and the same idempotency key")
 )
 
 // errorKind is the response to the errors that wrap cause.
@@ -53,6 +54,7 @@ var errorKinds = []errorKind{
 	{context.DeadlineExceeded, http.StatusServiceUnavailable, "timeout"},
 	{wallet.ErrBusy, http.StatusServiceUnavailable, "busy"},
 	{errShuttingDown, http.StatusServiceUnavailable, "shutting_down"},
+	{errTokenReplaced, http.StatusServiceUnavailable, "token_replaced"},
 }
 
 // incompleteTransferError is a transfer that did not save every coin.

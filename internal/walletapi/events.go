@@ -13,7 +13,7 @@ import (
 const keepAliveInterval = 15 * time.Second
 
 // streamEvents writes the wallet's events as server-sent events, starting with
-// the current balance, until the client disconnects, its token is replaced or the shutdown begins.
+// the current balance, until the client disconnects, its token is replaced, the wallet is closed or the shutdown begins.
 func (c *call) streamEvents() error {
 	events := c.wallet.Subscribe(c.request.Context())
 	keepAlive := time.NewTicker(keepAliveInterval)
@@ -21,7 +21,7 @@ func (c *call) streamEvents() error {
 	c.response.Header().Set("Content-Type", "text/event-stream")
 	c.response.Header().Set("X-Accel-Buffering", "no") // nginx would hold events until its buffer is full.
 	message := formatEvent(wallet.Event{Kind: wallet.EventChange, Balance: new(c.wallet.Balance())})
-	for c.checkAccess(accessWallet) == nil && writeMessage(c.response, message) {
+	for c.checkRevocation() == nil && writeMessage(c.response, message) {
 		select {
 		case event, isOpen := <-events:
 			if !isOpen {

@@ -2,7 +2,9 @@ package walletapi
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -30,6 +32,8 @@ type service struct {
 	metrics     *metrics
 	// exportDigests maps the ID of each wallet that an export has closed to the SHA-256 of its passphrase, so that only that request can be repeated.
 	exportDigests sync.Map
+	// runningCalls maps each running *call to a function that ends it if its token was replaced.
+	runningCalls sync.Map
 	// stopping is closed when the shutdown begins.
 	stopping <-chan struct{}
 }
@@ -39,7 +43,7 @@ func newService(options Options) *service {
 		options.UpdateMemoryLimit = func() int64 { return math.MaxInt64 }
 	}
 	return &service{
-		options: options, memory: memoryBudget{semaphore.NewWeighted(totalWeight), maxQueueTime}, tenants: tenantTable{tenants: map[string]*tenant{}},
+		options: options, memory: memoryBudget{semaphore.NewWeighted(totalWeight), maxQueueTime}, tenants: tenantTable{tenants: map[tenantKey]*tenant{}},
 		connections: newConnectionTable(options.UpdateMemoryLimit()), metrics: newMetrics(),
 	}
 }
@@ -105,7 +109,9 @@ func (c *call) dispatch(routes []route) error {
 		// Some load balancers probe with HEAD.
 		return r.method == c.request.Method || r.path == healthPath && c.request.Method == http.MethodHead
 	})
-	if err := c.checkAccess(routes[max(index, 0)].access); err != nil {
+	route := routes[max(index, 0)]
+	defer c.trackCall(route.access)()
+	if err := c.checkAccess(route.access); err != nil {
 		return err
 	} else if index < 0 {
 		for _, route := range routes {
@@ -113,7 +119,6 @@ func (c *call) dispatch(routes []route) error {
 		}
 		return fmt.Errorf("%w: the method is %.16q, expected %s", errMethodNotAllowed, c.request.Method, strings.Join(c.response.Header()["Allow"], " or "))
 	}
-	route := routes[index]
 	err := checkQuery(c.request.URL.RawQuery, route.queryParameters)
 	if route.requiresKey {
 		err = cmp.Or(err, checkIdempotencyKey(c.request.Header.Values(keyHeader)))
@@ -124,7 +129,10 @@ func (c *call) dispatch(routes []route) error {
 	if route.path == healthPath {
 		return route.serve(c) // A probe has no token, and must not fail because of other requests.
 	}
-	return c.serveWithinLimits(route.serve)
+	if err = c.serveWithinLimits(route); errors.Is(err, context.Canceled) {
+		return cmp.Or(c.checkRevocation(), err)
+	}
+	return err
 }
 
 // writeJSON ignores a failed write: the client is gone, and its retry gets the same result.

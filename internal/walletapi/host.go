@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,11 @@ const (
 // ServeHost is [Serve] for the wallets of host. CredentialFiles.Token is the administrator's
 // token, and a token of tokens opens only its own wallet's routes.
 func ServeHost(ctx context.Context, listener net.Listener, host *wallet.Host, tokens *TokenStore, options Options) error {
+	if err := tokens.mergeClosures(context.WithoutCancel(ctx), host); errors.Is(err, wallet.ErrCorrupt) {
+		options.Logger.Error("the token store is damaged; the tokens that depend on the damaged rows are refused", "error", err)
+	} else if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	s := newService(options)
 	s.backend, s.host, s.tokens = host, host, tokens
 	s.metrics.addGauge("hosted_wallets", "Wallets of the host.", nil, host.WalletCount)
@@ -96,27 +102,26 @@ func (c *call) createWallet() (walletToken, error) {
 	if err := c.readJSON(maxBodySize, &body); err != nil {
 		return walletToken{}, err
 	}
-	_, existErr := c.host.Wallet(body.ID)
 	create := c.host.CreateWallet
 	if body.ShouldRecover {
 		create = c.host.RecoverWallet
 	}
-	if _, err := create(c.request.Context(), body.ID); errors.Is(err, wallet.ErrExists) {
+	created, err := create(c.request.Context(), body.ID)
+	if created != nil {
+		err = cmp.Or(c.tokens.closeAgain(c.host, body.ID), err)
+	}
+	if errors.Is(err, wallet.ErrExists) {
 		return walletToken{}, fmt.Errorf("%w; POST /v1/wallets/%s/token gives it a new token", err, body.ID)
 	} else if err != nil {
 		return walletToken{}, err
 	}
-	if existErr == nil {
-		if hasToken, err := c.tokens.hasToken(body.ID); hasToken || err != nil {
-			return walletToken{ID: body.ID}, err
-		}
-	}
-	token, err := c.tokens.issueToken(body.ID)
+	token, err := c.tokens.issueToken(body.ID, body.ShouldRecover)
 	return walletToken{body.ID, token}, err
 }
 
 func (c *call) replaceToken() (walletToken, error) {
 	id := c.request.PathValue(walletParameter)
-	token, err := c.tokens.issueToken(id)
+	token, err := c.tokens.issueToken(id, false)
+	c.endRevokedCalls(id)
 	return walletToken{id, token}, err
 }

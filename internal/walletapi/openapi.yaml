@@ -252,7 +252,7 @@ paths:
     servers: [{url: "http://127.0.0.1:7480"}]
     post:
       operationId: replaceToken
-      summary: Give a wallet a new token, which ends the previous one
+      summary: Give a wallet a new token, which ends the previous one and its running requests
       parameters:
         - {name: wallet, in: path, required: true, schema: {$ref: "#/components/schemas/WalletID"}}
       responses:
@@ -366,7 +366,7 @@ components:
           schema:
             type: object
             properties:
-              passphrase: {type: string, description: Encrypts the backup. A daemon that has a passphrase uses that and refuses this field.}
+              passphrase: {type: string, description: "Encrypts the backup. It must be valid Unicode text without U+FFFD. A daemon that has a passphrase uses that and refuses this field, except on the route of one hosted wallet, where the field exports the wallet and closes its account."}
               seed_only: {type: boolean, description: "Leaves out the fleet file, the coins and the history."}
     Payment:
       required: true
@@ -387,7 +387,7 @@ components:
       description: The wallet's token. The daemon stores only its digest, so it cannot show it again.
       content: {application/json: {schema: {$ref: "#/components/schemas/WalletToken"}}}
     Backup:
-      description: The content of a backup file. After an error, the connection closes before the end of the chunked body.
+      description: The content of a backup file. After an error, the connection closes before the end of the chunked body, or for HTTP/1.0 before its Content-Length.
       headers:
         Lodestone-Account-Closed: {schema: {type: boolean}, description: A passphrase for a wallet of an encrypted host has closed its account.}
         Lodestone-Encrypted: {schema: {type: boolean}}
@@ -649,4 +649,5 @@ components:
             - timeout
             - busy
             - shutting_down
+            - token_replaced
         result: {$ref: "#/components/schemas/TransferResult"}

@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,7 +15,8 @@ import (
 func servePayment(getPayment func(*call) (wallet.SendResult, error)) serveFunc {
 	return func(c *call) error {
 		sent, err := getPayment(c)
-		if err != nil {
+		// A send does not follow its context to the end, and a payment that is newer than a token's replacement must stay secret.
+		if err = cmp.Or(err, c.checkRevocation()); err != nil {
 			return err
 		}
 		fields, _ := json.Marshal(DescribePayment(sent)) // A PaymentResult has only strings, integers and a Boolean.

@@ -2,6 +2,7 @@ package walletapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -121,7 +122,7 @@ func (c *call) readBody(maxSize int64) ([]byte, error) {
 	} else if err != nil {
 		return nil, buildRequestError("read the body: %v", err)
 	}
-	return body.Bytes(), c.checkBodySize(int64(body.Len()), maxSize)
+	return body.Bytes(), cmp.Or(c.checkRevocation(), c.checkBodySize(int64(body.Len()), maxSize))
 }
 
 func (c *call) checkBodySize(size, maxSize int64) error {

@@ -35,6 +35,8 @@ type Options struct {
 	UpdateMemoryLimit func() int64
 	// Passphrase encrypts every backup, unless it is empty.
 	Passphrase string
+	// Directory holds the temporary file of a backup for an HTTP/1.0 client. It should be the wallet's, which holds the same secrets.
+	Directory string
 	// Control is nil, or a result of [ListenOnControlSocket].
 	Control net.Listener
 	// AllowedHosts lists the Host names to accept besides localhost and loopback addresses.
@@ -95,6 +97,16 @@ func (s *service) run(ctx context.Context, listener net.Listener, routes []route
 		startServer(s.options.Control, listControlRoutes())
 	}
 	group.Go(func() error { s.followConfiguration(ctx); return nil })
+	if s.tokens != nil {
+		group.Go(func() error {
+			select {
+			case err := <-s.tokens.failures:
+				return err
+			case <-ctx.Done():
+				return nil
+			}
+		})
+	}
 	group.Go(func() error { return s.backend.Run(workContext) })
 	group.Go(func() (err error) {
 		<-ctx.Done()
@@ -122,7 +134,12 @@ func (s *service) followConfiguration(ctx context.Context) {
 		case <-time.After(reloadInterval):
 		}
 		s.options.UpdateMemoryLimit()
-		if err := s.options.Credentials.reloadFiles(); err == nil {
+		tokens := s.options.Credentials.getTokens()
+		err := s.options.Credentials.reloadFiles()
+		if s.options.Credentials.getTokens() != tokens {
+			s.endRevokedCalls("")
+		}
+		if err == nil {
 			loggedCause = ""
 		} else if err.Error() != loggedCause {
 			loggedCause = err.Error()

@@ -12,7 +12,14 @@ import (
 // maxTenantRequests bounds the open requests and event streams of one hosted wallet.
 const maxTenantRequests = 256
 
-// tenant is the share of a host that the requests for one wallet, or for the host itself, may use.
+// tenantKey separates the tokens and the kinds of route, so that no requests for a wallet block its administration or its next token.
+type tenantKey struct {
+	// walletID is empty for the routes of the host itself.
+	walletID, token string
+	access          access
+}
+
+// tenant is the share of a host that the requests with one tenantKey may use.
 type tenant struct {
 	requestCount int
 	// memory admits maxTenantWeight.
@@ -22,42 +29,42 @@ type tenant struct {
 // tenantTable holds the tenants that have open requests. It is safe for concurrent use.
 type tenantTable struct {
 	mutex   sync.Mutex
-	tenants map[string]*tenant
+	tenants map[tenantKey]*tenant
 }
 
-// admitRequest counts a request for walletID until finishRequest, or returns wallet.ErrBusy.
-func (t *tenantTable) admitRequest(walletID string) (*tenant, error) {
+// admitRequest counts a request for key until finishRequest, or returns wallet.ErrBusy.
+func (t *tenantTable) admitRequest(key tenantKey) (*tenant, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	current := t.tenants[walletID]
+	current := t.tenants[key]
 	if current == nil {
 		current = &tenant{memory: semaphore.NewWeighted(maxTenantWeight)}
-		t.tenants[walletID] = current
+		t.tenants[key] = current
 	} else if current.requestCount == maxTenantRequests {
 		return nil, fmt.Errorf("%w: wallet %.64q has %d open requests and event streams, which is the limit; nothing was changed, repeat the request",
-			wallet.ErrBusy, walletID, maxTenantRequests)
+			wallet.ErrBusy, key.walletID, maxTenantRequests)
 	}
 	current.requestCount++
 	return current, nil
 }
 
-func (t *tenantTable) finishRequest(walletID string) {
+func (t *tenantTable) finishRequest(key tenantKey) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.tenants[walletID].requestCount--; t.tenants[walletID].requestCount == 0 {
-		delete(t.tenants, walletID)
+	if t.tenants[key].requestCount--; t.tenants[key].requestCount == 0 {
+		delete(t.tenants, key)
 	}
 }
 
-// serveWithinLimits runs serve for c, whose token is valid, within the share of its tenant.
-func (c *call) serveWithinLimits(serve serveFunc) (err error) {
-	if walletID := c.request.PathValue(walletParameter); c.host != nil {
-		if c.tenant, err = c.tenants.admitRequest(walletID); err != nil {
+// serveWithinLimits serves route for c, whose token is valid, within the share of its tenant.
+func (c *call) serveWithinLimits(route route) (err error) {
+	if key := (tenantKey{c.request.PathValue(walletParameter), c.getToken(), route.access}); c.host != nil {
+		if c.tenant, err = c.tenants.admitRequest(key); err != nil {
 			return err
 		}
-		defer c.tenants.finishRequest(walletID)
+		defer c.tenants.finishRequest(key)
 	}
 	defer c.connections.protectConnection(c.request.Context())()
 	defer c.releaseMemory()
-	return serve(c)
+	return route.serve(c)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
@@ -18,11 +19,18 @@ const (
 	tokenStoreFileName = "tokens.db"
 	// version1TokenBucket holds the rows of a token store of version 1, which is a bbolt file.
 	version1TokenBucket = "token-digests-1"
+	// The row of a closed account has closureKeyPrefix, with which no wallet ID starts, and the ID. Its value is closureVersion.
+	closureKeyPrefix = "closed/"
+	closureVersion   = 1
 )
 
-// TokenStore maps the ID of each hosted wallet to the SHA-256 of its token. A token has 130 random
-// bits, so its digest needs neither a salt nor a slow hash. It is safe for concurrent use.
-type TokenStore struct{ database *treefile.File }
+// TokenStore maps the ID of each hosted wallet to the SHA-256 of its token, and lists the closed accounts. A token has
+// 130 random bits, so its digest needs neither a salt nor a slow hash. It is safe for concurrent use.
+type TokenStore struct {
+	database *treefile.File
+	// failures gets the error of a failed write, after which no token can be replaced until the store is reopened.
+	failures chan error
+}
 
 // OpenTokenStore opens, migrates or creates the store in directory, whose lock the caller must hold.
 func OpenTokenStore(directory string) (*TokenStore, error) {
@@ -36,7 +44,7 @@ func OpenTokenStore(directory string) (*TokenStore, error) {
 	if err != nil {
 		return nil, addTokenStoreAdvice(err)
 	}
-	return &TokenStore{database}, nil
+	return &TokenStore{database, make(chan error, 1)}, nil
 }
 
 func createTokenStore(path string, replacesVersion1 bool) error {
@@ -60,28 +68,78 @@ func addTokenStoreAdvice(err error) error {
 // Close closes the store's file.
 func (s *TokenStore) Close() error { return s.database.Close() }
 
-// issueToken durably replaces the token of walletID with a random one, and returns that.
-func (s *TokenStore) issueToken(walletID string) (string, error) {
-	token := rand.Text()
-	digest := sha256.Sum256([]byte(token))
-	return token, addTokenStoreAdvice(s.database.Update(func(rows *treefile.Transaction) error { return rows.Put([]byte(walletID), digest[:]) }))
+// update commits the changes of write. After any failure but damage, which is wallet.ErrCorrupt, s.failures has an error.
+func (s *TokenStore) update(write func(*treefile.Transaction) error) error {
+	err := s.database.Update(write)
+	if err == nil || errors.Is(err, treefile.ErrDamaged) {
+		return addTokenStoreAdvice(err)
+	}
+	err = fmt.Errorf("%w: write %s: %w", wallet.ErrStorage, tokenStoreFileName, err)
+	select {
+	case s.failures <- err:
+	default:
+	}
+	return err
 }
 
-// checkToken reports whether token is the current one of walletID.
+// issueToken durably replaces the token of walletID with a random one, and returns that.
+// With keepsExisting, it returns "" instead if walletID has a token.
+func (s *TokenStore) issueToken(walletID string, keepsExisting bool) (token string, err error) {
+	err = s.update(func(rows *treefile.Transaction) error {
+		if keepsExisting && rows.Get([]byte(walletID)) != nil {
+			return nil
+		}
+		token = rand.Text()
+		digest := sha256.Sum256([]byte(token))
+		return rows.Put([]byte(walletID), digest[:])
+	})
+	return token, err
+}
+
+// checkToken reports whether token is the current one of walletID. For that of a closed account, it returns wallet.ErrAccountClosed.
 func (s *TokenStore) checkToken(walletID, token string) (isValid bool, err error) {
 	digest := sha256.Sum256([]byte(token))
 	err = s.database.View(func(rows *treefile.Transaction) error {
-		isValid = subtle.ConstantTimeCompare(rows.Get([]byte(walletID)), digest[:]) == 1
+		if isValid = subtle.ConstantTimeCompare(rows.Get([]byte(walletID)), digest[:]) == 1; isValid && rows.Get(buildClosureKey(walletID)) != nil {
+			return fmt.Errorf("wallet %q: %w", walletID, wallet.ErrAccountClosed)
+		}
 		return nil
 	})
 	return isValid, addTokenStoreAdvice(err)
 }
 
-// hasToken reports whether walletID has a token.
-func (s *TokenStore) hasToken(walletID string) (hasToken bool, err error) {
+func buildClosureKey(walletID string) []byte { return []byte(closureKeyPrefix + walletID) }
+
+func (s *TokenStore) addClosures(walletIDs ...string) error {
+	return s.update(func(rows *treefile.Transaction) (err error) {
+		for _, id := range walletIDs {
+			if key := buildClosureKey(id); err == nil && rows.Get(key) == nil {
+				err = rows.Put(key, []byte{closureVersion})
+			}
+		}
+		return err
+	})
+}
+
+func (s *TokenStore) hasClosure(walletID string) (hasClosure bool, err error) {
 	err = s.database.View(func(rows *treefile.Transaction) error {
-		hasToken = rows.Get([]byte(walletID)) != nil
+		hasClosure = rows.Get(buildClosureKey(walletID)) != nil
 		return nil
 	})
-	return hasToken, addTokenStoreAdvice(err)
+	return hasClosure, addTokenStoreAdvice(err)
+}
+
+// listWallets returns the IDs that have a token, and those that have a closure.
+func (s *TokenStore) listWallets() (tokenIDs, closedIDs []string, err error) {
+	err = s.database.View(func(rows *treefile.Transaction) error {
+		for key := range rows.Ascend([]byte{0}, []byte{0xff}) {
+			if id, isClosure := strings.CutPrefix(string(key), closureKeyPrefix); isClosure {
+				closedIDs = append(closedIDs, id)
+			} else {
+				tokenIDs = append(tokenIDs, id)
+			}
+		}
+		return nil
+	})
+	return tokenIDs, closedIDs, addTokenStoreAdvice(err)
 }

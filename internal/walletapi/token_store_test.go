@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"example.com/lodestone/internal/vfs/filedamage"
@@ -38,7 +39,7 @@ func TestDamagedTokenStoreNeverUndoesAReplacement(t *testing.T) {
 	var versions [][]byte
 	for index := 0; index < 80 && err == nil; index++ {
 		id := fmt.Sprintf("%064d", index%40)
-		tokens[id], err = store.issueToken(id)
+		tokens[id], err = store.issueToken(id, false)
 		content, readErr := os.ReadFile(filepath.Join(directory, tokenStoreFileName))
 		versions, err = append(versions, content), errors.Join(err, readErr)
 	}
@@ -56,5 +57,22 @@ func TestDamagedTokenStoreNeverUndoesAReplacement(t *testing.T) {
 	}
 	if len(refusedKinds) != 7 {
 		t.Errorf("refused kinds are %v, expected all 7", refusedKinds)
+	}
+}
+
+func TestOneOfConcurrentRecoveriesIssuesTheToken(t *testing.T) {
+	store, err := OpenTokenStore(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	var calls sync.WaitGroup
+	tokens := make([]string, 8)
+	for index := range tokens {
+		calls.Go(func() { tokens[index], _ = store.issueToken("alice", true) })
+	}
+	calls.Wait()
+	if isValid, err := store.checkToken("alice", strings.Join(tokens, "")); !isValid {
+		t.Errorf("the calls returned %q, and the check error %v; expected one token, which is valid", tokens, err)
 	}
 }

@@ -48,7 +48,7 @@ func newCloseAccountCommand() *cobra.Command {
 			if err := cli.Confirm(command, fmt.Sprintf("Close account %.64q? It cannot be opened again.", id)); err != nil {
 				return err
 			}
-			if err := host.CloseAccount(id, options); err != nil {
+			if err := closeAccount(command, host, id, options); err != nil {
 				return err
 			}
 			return cli.PrintResult(command, walletapi.ClosedAccount{ID: id}, func(text *bytes.Buffer) { fmt.Fprintf(text, "Account %s is closed.\n", id) })
@@ -57,6 +57,18 @@ func newCloseAccountCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.AllowCoins, "allow-coins", false, "also close a wallet with coins, which only an export can then spend")
 	cli.AddConfirmationFlag(command)
 	return command
+}
+
+func closeAccount(command *cobra.Command, host *wallet.Host, id string, options wallet.CloseAccountOptions) error {
+	directory, err := getDirectory(command)
+	if err != nil {
+		return err
+	}
+	tokens, err := walletapi.OpenTokenStore(directory)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(tokens.CloseAccount(host, id, options), tokens.Close())
 }
 
 func newExportAccountCommand() *cobra.Command {

@@ -102,6 +102,7 @@ func (f *serveFlags) serveDirectory(command *cobra.Command, opened walletOrHost)
 		return err
 	}
 	assignNewFiles := trackNewFiles(directory)
+	f.options.Directory = directory
 	f.files.Token = cmp.Or(f.files.Token, filepath.Join(directory, tokenFileName))
 	f.files.MetricsToken = cmp.Or(f.files.MetricsToken, filepath.Join(directory, metricsTokenFileName))
 	f.files.BackupToken = cmp.Or(f.files.BackupToken, filepath.Join(directory, backupTokenFileName))

@@ -356,8 +356,11 @@ class ApiTest(unittest.TestCase):
         self.addCleanup(host.kill)
         alice = host.select_wallet("alice", alice.token)
         self.wait_until(lambda: not self.get_balance(alice).get("restore_unfinished"))
-        bob = host.select_wallet("bob", self.require_success(host.post("/v1/wallets", {"id": "bob", "recover": True}))["token"])
-        self.assertEqual(self.require_success(host.post("/v1/wallets", {"id": "bob", "recover": True})), {"id": "bob"})
+        bob = host.select_wallet("bob", bob.token)
+        for _ in range(2):
+            self.assertEqual(self.require_success(host.post("/v1/wallets", {"id": "bob", "recover": True})), {"id": "bob"})
+        carol = host.select_wallet("carol", self.require_success(host.post("/v1/wallets", {"id": "carol", "recover": True}))["token"])
+        self.assertEqual(self.get_balance(carol)["owned"], 0)
         self.assertEqual([self.get_balance(wallet)["owned"] for wallet in (alice, bob)], [1, 2])
 
     def test_wallet_token_opens_only_its_own_routes(self):
