@@ -8,7 +8,7 @@ Mints through symbolic links each made a counter of their own.
 **Cause.** A reservation asked the fleet about its first ID only, trusted one number, and locked and replaced the link instead of the counter.
 
 **Fix.** It asks about every ID. The counter's path is resolved before it is locked, and hard links are refused. The new field
-`min_next_id` repeats `next_id`, and the higher counts. A checksum was the first idea, but the runbook tells the issuer to raise `next_id` by hand.
+`min_next_id` repeats `next_id`, and a lower `next_id` is refused. Taking the higher of the two came first, and hid the damage. A checksum was the first idea, but the runbook tells the issuer to raise `next_id` by hand.
 
 **Not fixable.** An intact old copy, while no server has seen the later reservation, equals the history without that mint. The servers still accept one owner.
 

@@ -25,7 +25,7 @@ const (
 )
 
 // ErrStaleMintCounter means that the fleet already has a coin with one of the counter's
-// next IDs, so the counter file is missing or is an old copy.
+// next IDs, so the counter file is missing or is an old copy, or that the file is damaged.
 var ErrStaleMintCounter = errors.New("stale mint counter")
 
 // mintCounter is the content of the counter file.
@@ -35,7 +35,7 @@ type mintCounter struct {
 	// LastID is the first ID of the last reservation, and LastTag the tag that it was reserved for.
 	LastID  coin.ID `json:"last_id"`
 	LastTag string  `json:"last_tag"`
-	// MinNextID is NextID as it was written, so that damage to one field frees no ID, and an issuer can still raise NextID.
+	// MinNextID is NextID as it was written, so that a lowered NextID is noticed, and an issuer can still raise NextID.
 	MinNextID uint64 `json:"min_next_id,omitempty"`
 }
 
@@ -76,7 +76,11 @@ func (w *Wallet) reserveIDs(ctx context.Context, keyPath string, count int) (fir
 	if err != nil {
 		return 0, err
 	}
-	nextID := max(counter.NextID, counter.MinNextID)
+	nextID := counter.NextID
+	if nextID < counter.MinNextID {
+		return 0, fmt.Errorf("%w: %s has next_id %d, expected at least its min_next_id %d; it is damaged, so raise next_id to that",
+			ErrStaleMintCounter, path, nextID, counter.MinNextID)
+	}
 	candidates := []uint64{nextID}
 	_, isRunning := w.runningMints.Load(counter.LastID)
 	mints, err := w.store.FindOperationsByFirstCoin(walletstore.KindMint, coin.Version{Coin: counter.LastID})

@@ -34,9 +34,12 @@ func TestMintRefusesAnEarlierCounterThatPointsIntoAGap(t *testing.T) {
 
 func TestLoweredNextIDFreesNoReservedID(t *testing.T) {
 	firstID := must(createTestWallet(t, 0).ReserveIDs(t.Context(), buildMintRequest(3)))
-	lowered := regexp.MustCompile(`"next_id":\d+`).ReplaceAll(must(os.ReadFile(getCounterPath())), fmt.Appendf(nil, `"next_id":%d`, firstID+1))
+	current := must(os.ReadFile(getCounterPath()))
+	defer os.WriteFile(getCounterPath(), current, 0o600)
+	lowered := regexp.MustCompile(`"next_id":\d+`).ReplaceAll(current, fmt.Appendf(nil, `"next_id":%d`, firstID+1))
 	requireError(t, os.WriteFile(getCounterPath(), lowered, 0o600), nil)
-	requireEqual(t, "next minted ID", must(createTestWallet(t, 0).Mint(t.Context(), buildMintRequest(3))).Coins[0].ID, firstID+3)
+	_, err := createTestWallet(t, 0).Mint(t.Context(), buildMintRequest(3))
+	requireError(t, err, wallet.ErrStaleMintCounter)
 }
 
 func TestMintsThroughLinksShareOneCounterAndLock(t *testing.T) {
