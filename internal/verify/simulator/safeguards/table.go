@@ -78,6 +78,12 @@ var protocolSafeguards = []safeguard{
 		exposedBy("no_rounds"),
 	remove("A round is dead only with the missing votes counted", reportFile, "+int(n)-decidedCount < n.Quorum()", " < n.Quorum() && decidedCount >= n.Quorum()").
 		exposedBy("round_advanced_while_undecided"),
+	remove("A corrupt round hides no vote from a complete query", reportFile, "r.Round-round != 1 ||", "r.Round == round ||").
+		exposedBy("corrupt_round_ends_certified_round"),
+	remove("A corrupt round hides no vote while a server is absent", reportFile, "|| !hasAllAttestations)", "|| hasAllAttestations && false)").
+		exposedBy("corrupt_round_ends_round_of_absent_holder"),
+	remove("A corrupt round is not assumed of a correct server", reportFile, "|| !hasAllAttestations)", "|| hasAllAttestations || true)").
+		exposedBy("lone_higher_round_vote_blocks_split"),
 	remove("A dead-round proof is for the current generation", reportFile, "r.Attests(record) && r.HasUsedRound(round)", "!r.Fenced && r.HasUsedRound(round)"),
 	remove("The request's round is not obeyed", transferFile, "	if s.Fenced || s.HasVote ||", "	s.advanceRound(ballot.Round)\n	if s.Fenced || s.HasVote ||").
 		exposedBy("request_round_obeyed"),

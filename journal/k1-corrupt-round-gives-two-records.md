@@ -1,0 +1,38 @@
+# One corrupt round gave two records
+
+Case: `k1-corrupt-round-gives-two-records`. The simulator found it as seed 5037985, and an independent tester, a model, repeated it on real processes at 23ae138.
+
+## How it showed
+
+Thirteen servers voted for one payee, and only one installed the record. While that server was down, one bit of another voter's round was set.
+The others ended the round, a rival saved the coin, and the correct servers held two owners.
+
+## Cause
+
+`IsRoundDead` counted the server with the higher round as decided, but not its vote, which it still reported. Twelve votes were left, so the round looked dead.
+
+## Fix
+
+A vote in a higher round counts for its tag. The one exception is a vote in the very next round while all 25 servers attest the spent record.
+
+| Rule | Result |
+|---|---|
+| Count every higher vote | Freezes a coin among correct servers: after a 12/12/1 split one server moves on alone, and a wallet votes there for a leading tag (`lone_higher_round_vote_blocks_split`). |
+| Count them only while a server is absent | Passes the script, but **seed 5037985 still failed**: all its servers answer. |
+| **Also count a vote that is two or more rounds ahead** | Passes both. No correct server is alone that far ahead, since the round in between ended with 13 servers in it. |
+
+## What remains
+
+A round that is corrupted by exactly 1, while all 25 attest the spent record, gives the same 25 states as the correct 12/12/1 history, which must end its round.
+No server holds the first record then. A second record needs a certificate that was collected before the corruption and arrives after its receiver's report.
+That, and a server that also loses its vote, fall under the limit of a 13-to-12 vote.
+
+## Cost
+
+A transfer that a corrupt round has hit waits until that disk is replaced, and the first payee then saves it.
+With a server absent, a split in which a wallet has voted in a lone higher round can wait for that server. No format or message changed.
+
+## Tests
+
+The traces `corrupt_round_ends_certified_round` (the seed's scenario) and `corrupt_round_ends_round_of_absent_holder` (the script's) each fail without their half of the rule.
+The reference of `TestIsRoundDeadMatchesReference` has the new rule, and `TestBoundariesWith25Servers` three more cases.
