@@ -127,10 +127,10 @@ func convertIDs(ids []CoinID) (converted []coin.ID) {
 }
 
 // selectCoins returns the coins in state, or ids, each of which must be in state, if there are any.
-// A coin counts as sent until its cancel is saved, because the payee can still claim it.
-func (w *Wallet) selectCoins(ids []coin.ID, state client.HoldingState) (versions []coin.Version, err error) {
+// With includesRotating, a coin keeps its state until its cancel or rotate is saved.
+func (w *Wallet) selectCoins(ids []coin.ID, state client.HoldingState, includesRotating bool) (versions []coin.Version, err error) {
 	isSelectable := func(holding client.Holding) bool {
-		return holding.State == state || state == client.StateSent && holding.IsCancelling
+		return holding.State == state || includesRotating && holding.State == client.StateRotating && holding.IsCancelling == (state == client.StateSent)
 	}
 	for _, id := range ids {
 		holding, isHeld := w.client.GetHolding(id)

@@ -65,6 +65,8 @@ type Operation struct {
 	Coins []CoinID `json:"coins"`
 	// Servers lists the servers that a KindRepair operation fixed.
 	Servers []int `json:"servers,omitempty"`
+	// IsUndelivered means that the [Delivery] of the request, which had no key, has not written the final result.
+	IsUndelivered bool `json:"-"`
 }
 
 // HistoryQuery selects a page of the history. The zero value selects all of it, newest first.
@@ -105,6 +107,7 @@ func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
 			return page, err
 		}
 	}
+	var unreported []*walletstore.Operation
 	for operation, err := range w.store.ListSummaries(uint64(cursor), isAscending) {
 		if err != nil {
 			return page, err
@@ -113,9 +116,11 @@ func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
 			page.Next = page.Operations[query.Limit-1].ID
 			break
 		}
-		page.Operations = append(page.Operations, w.reportOperation(operation))
+		if page.Operations = append(page.Operations, convertOperation(operation)); isUnreported(operation) {
+			unreported = append(unreported, operation)
+		}
 	}
-	return page, nil
+	return page, w.reportHistory(unreported...)
 }
 
 // Operation returns one item of the history. The error to expect is [ErrNotFound].
@@ -124,14 +129,14 @@ func (w *Wallet) Operation(id OperationID) (Operation, error) {
 	if operation == nil {
 		return Operation{}, cmp.Or(err, fmt.Errorf("%w: the history has no operation with ID %d", ErrNotFound, id))
 	}
-	return w.reportOperation(operation), nil
+	return convertOperation(operation), w.reportHistory(operation)
 }
 
 func convertOperation(operation *walletstore.Operation) Operation {
 	converted := Operation{
 		ID: OperationID(operation.ID), Kind: operationKinds[operation.Kind], Time: operation.Time,
 		IdempotencyKey: operation.Key, CoinCount: operation.CountCoins(), Servers: listServers(operation.Servers),
-		BalanceChange: operation.BalanceChange, ClaimTime: operation.ClaimTime,
+		BalanceChange: operation.BalanceChange, ClaimTime: operation.ClaimTime, IsUndelivered: operation.ReportState == walletstore.DeliveryDue,
 		AlreadyReceived: operation.StatusCounts[walletstore.StatusAdopted],
 		Pending:         operation.StatusCounts[walletstore.StatusOpen],
 		Saved:           operation.StatusCounts[walletstore.StatusSaved],

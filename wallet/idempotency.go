@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -22,8 +23,10 @@ import (
 // request with that key fails with [ErrKeyReused]. A request that changed nothing
 // does not use up its key, and neither does a receive that saved no coin and left none pending.
 //
-// While a receive, or a cancel or rotate of named coins, is pending without a key, the same
-// request continues it and reports all its coins, with IsRepeat set. It may add a key.
+// A receive, mint or cancel without a key is stored as unreported until a call has returned its final outcome: the same
+// request, [Wallet.Resume], [Wallet.History] or [Wallet.Operation]; see also [Delivery]. Until then, also after a restart, the
+// same request continues it and reports all its coins, with IsRepeat set, as it does for a pending rotate. The repeat
+// of a receive, or of a pending cancel or rotate of named coins, may add a key, and then only that key reports it.
 const MaxIdempotencyKeySize = 255
 
 // TemporaryKeyPrefix starts the idempotency keys that [Wallet.ListTemporaryOperations] finds.
@@ -34,21 +37,32 @@ const requestDigestSize = 16
 // keyLocks serializes the calls that share a key. The empty key locks nothing.
 type keyLocks struct{ released sync.Map }
 
+// acquire takes a free lock also after the deadline of ctx, which limits only the wait.
 func (k *keyLocks) acquire(ctx context.Context, key string) (release func(), err error) {
-	if key == "" {
-		return func() {}, ctx.Err()
-	}
-	for own := make(chan struct{}); ctx.Err() == nil; {
-		holder, isHeld := k.released.LoadOrStore(key, own)
-		if !isHeld {
-			return func() { k.released.Delete(key); close(own) }, nil
+	for !errors.Is(ctx.Err(), context.Canceled) {
+		release, released := k.tryAcquire(key)
+		if release != nil {
+			return release, nil
 		}
 		select {
-		case <-holder.(chan struct{}):
+		case <-released:
 		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// tryAcquire returns either release, or a channel that the holder closes.
+func (k *keyLocks) tryAcquire(key string) (release func(), released <-chan struct{}) {
+	if key == "" {
+		return func() {}, nil
+	}
+	own := make(chan struct{})
+	if holder, isHeld := k.released.LoadOrStore(key, own); isHeld {
+		return nil, holder.(chan struct{})
+	}
+	return func() { k.released.Delete(key); close(own) }, nil
 }
 
 // requestIdentity holds what decides whether a call repeats an earlier one.
@@ -56,8 +70,9 @@ type requestIdentity struct {
 	kind       walletstore.OperationKind
 	key        string
 	parameters []byte
-	// namesCoins means that parameters determine the coins to transfer, so that they identify a pending transfer without a key.
-	namesCoins bool
+	// namesCoins means that parameters determine the coins to transfer, so that a request with a key can take over one without.
+	namesCoins  bool
+	hasDelivery bool
 }
 
 // change is one call that may add an operation to the history.
@@ -65,6 +80,8 @@ type change struct {
 	// earlier is the stored operation that the call repeats. If it is nil, operation is the one to store.
 	earlier   *walletstore.Operation
 	operation walletstore.Operation
+	// unkeyed holds, oldest first, the operations that a call without a key continues. earlier is the last of them.
+	unkeyed []*walletstore.Operation
 	// paymentSize is the number of coins of the payment that the request names, or 0.
 	paymentSize int
 }
@@ -84,36 +101,53 @@ func runChange[Result any](ctx context.Context, w *Wallet, request requestIdenti
 		return result, err
 	}
 	defer releaseKey()
-	digest := sha256.Sum256(request.parameters)
-	c := change{operation: walletstore.Operation{Kind: request.kind, Time: time.Now(), Key: request.key, RequestDigest: digest[:requestDigestSize]}}
-	requestName := ""
-	if request.namesCoins {
-		requestName = string(digest[:])
-	}
-	// Two running calls must not report one operation.
-	releaseRequest, err := w.taskLocks.acquire(ctx, requestName)
-	if err != nil {
-		return result, err
-	}
-	releaseRequest = sync.OnceFunc(releaseRequest)
-	defer releaseRequest()
-	// A call syncs its operation before it releases the key. After a failed sync, the key may be on disk without being in the history.
+	c := change{operation: request.buildOperation()}
+	// A call syncs its operation before it releases its locks. After a failed sync, the operation may be on disk without being in the history.
 	if err := w.Err(); err != nil {
 		return result, err
 	}
 	if request.key != "" {
 		c.earlier, err = w.findKeyedOperation(&c.operation)
-	}
-	if c.earlier == nil && err == nil && request.namesCoins {
-		c.earlier, err = w.claimUnkeyedTransfer(&c.operation)
+		if err == nil && c.earlier == nil && request.namesCoins {
+			c.earlier, err = w.claimUnkeyedOperation(ctx, &c.operation)
+		} else if err == nil && c.earlier != nil && isUnreported(c.earlier) {
+			// The stored key looked like one of a command, and has turned out to be the caller's.
+			w.store.SetKey(c.earlier.ID, request.key)
+			err = w.store.Sync()
+		}
+	} else if request.kind != walletstore.KindSend || request.hasDelivery {
+		// Two running calls must not report one operation.
+		releaseRequest, lockErr := w.taskLocks.acquire(ctx, getRequestLockName(&c.operation))
+		if lockErr != nil {
+			return result, lockErr
+		}
+		defer releaseRequest()
+		if c.unkeyed, err = w.listUnkeyedOperations(&c.operation); len(c.unkeyed) > 0 {
+			c.earlier = c.unkeyed[len(c.unkeyed)-1]
+		}
 	}
 	if err != nil {
 		return result, err
 	}
-	if c.operation.HasCallerKey() {
-		releaseRequest() // No other call can claim its operation.
-	}
 	return run(c)
+}
+
+// buildOperation returns the operation that r stores unless it is a repeat.
+func (r requestIdentity) buildOperation() walletstore.Operation {
+	digest := sha256.Sum256(r.parameters)
+	operation := walletstore.Operation{Kind: r.kind, Time: time.Now(), Key: r.key, RequestDigest: digest[:requestDigestSize], ReportState: r.getReportState()}
+	if r.kind == walletstore.KindSend && isUnreported(&operation) {
+		operation.RequestDigest = digest[:walletstore.SendDigestSize]
+	}
+	return operation
+}
+
+// listUnkeyedOperations returns the operations without a key that request continues. The caller holds its request lock.
+func (w *Wallet) listUnkeyedOperations(request *walletstore.Operation) ([]*walletstore.Operation, error) {
+	if err := w.Err(); err != nil {
+		return nil, err
+	}
+	return w.store.ListUnkeyedOperations(request.Kind, request.RequestDigest)
 }
 
 // findKeyedOperation returns the operation that request repeats under its key, or nil if the key is free.
@@ -136,17 +170,21 @@ func isKeyHolder(operation *walletstore.Operation) bool {
 	return operation.Kind != walletstore.KindReceive || counts[walletstore.StatusOpen]+counts[walletstore.StatusSaved]+operation.BalanceChange > 0
 }
 
-// claimUnkeyedTransfer returns the pending or unreported transfer that request continues, or nil, and durably gives it the key of request.
-func (w *Wallet) claimUnkeyedTransfer(request *walletstore.Operation) (*walletstore.Operation, error) {
-	if id := w.unreported.findID(request); id != 0 {
-		return w.store.FindOperation(id)
+// claimUnkeyedOperation returns the pending transfer or unreported receive that request continues, or nil, and durably gives it the key of request.
+func (w *Wallet) claimUnkeyedOperation(ctx context.Context, request *walletstore.Operation) (*walletstore.Operation, error) {
+	release, err := w.taskLocks.acquire(ctx, getRequestLockName(request))
+	if err != nil {
+		return nil, err
 	}
-	earlier, err := w.store.FindUnkeyedTransfer(request.Kind, request.RequestDigest)
-	if earlier == nil || earlier.Key == request.Key {
-		return earlier, err
+	defer release()
+	operations, err := w.listUnkeyedOperations(request)
+	for _, earlier := range slices.Backward(operations) {
+		if earlier.Kind == walletstore.KindReceive || isPendingTransfer(earlier) {
+			w.store.SetKey(earlier.ID, request.Key)
+			return earlier, w.store.Sync()
+		}
 	}
-	w.store.SetKey(earlier.ID, request.Key)
-	return earlier, w.store.Sync()
+	return nil, err
 }
 
 // OperationByKey returns the operation that holds the idempotency key, or else the newest with it. The error to expect is [ErrNotFound].

@@ -22,6 +22,8 @@ type MintRequest struct {
 	Count int
 	// IdempotencyKey is optional; see [MaxIdempotencyKeySize].
 	IdempotencyKey string
+	// Delivery is optional.
+	Delivery *Delivery[TransferResult]
 }
 
 // Mint creates coins with the next unused IDs in this wallet. The IDs are
@@ -29,10 +31,15 @@ type MintRequest struct {
 // one ID. The errors to expect are [ErrOtherFleet], [ErrNoQuorum] and
 // [ErrStaleMintCounter], after which nothing was reserved.
 func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult, error) {
-	identity := requestIdentity{kind: walletstore.KindMint, key: request.IdempotencyKey, parameters: []byte(strconv.Itoa(request.Count))}
+	identity := requestIdentity{kind: walletstore.KindMint, key: request.IdempotencyKey, parameters: []byte(strconv.Itoa(request.Count)), hasDelivery: request.Delivery != nil}
 	return runChange(ctx, w, identity, func(c change) (TransferResult, error) {
 		if err := checkCoinCount(request.Count); err != nil {
 			return TransferResult{}, err
+		}
+		if c.earlier == nil {
+			if err := request.Delivery.confirmChange(); err != nil {
+				return TransferResult{}, err
+			}
 		}
 		key, err := fleet.LoadMintKey(request.KeyPath)
 		if err != nil {
@@ -60,7 +67,7 @@ func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult,
 				return client.Offer{Version: version, MintSignature: (*[ed25519.SignatureSize]byte)(signature)}
 			}), nil)
 		}
-		return w.runTransfer(ctx, c, request.Count, func() (transferPlan, error) { return plan, nil })
+		return w.runAndReportTransfer(ctx, c, request.Delivery, request.Count, func() (transferPlan, error) { return plan, nil })
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/walletstore"
 )
 
@@ -67,6 +68,23 @@ func buildTransferResult(operation *walletstore.Operation, isRepeat bool, cause 
 	}
 	slices.SortFunc(result.Coins, func(a, b CoinOutcome) int { return cmp.Compare(a.ID, b.ID) })
 	return result
+}
+
+// mergeOperations returns an operation without an ID that has each spent version of operations once. Of
+// the operations that share a transfer, the one that got the coin has its outcome, or else the last.
+func mergeOperations(operations []*walletstore.Operation) *walletstore.Operation {
+	var merged walletstore.Operation
+	indexes := map[coin.Version]int{}
+	for _, operation := range operations {
+		for _, item := range operation.Coins {
+			if index, isListed := indexes[item.Version]; !isListed {
+				indexes[item.Version], merged.Coins = len(merged.Coins), append(merged.Coins, item)
+			} else if merged.Coins[index].Status != walletstore.StatusSaved {
+				merged.Coins[index] = item
+			}
+		}
+	}
+	return &merged
 }
 
 // Err returns nil if every coin was saved. Otherwise it wraps the first that

@@ -15,14 +15,16 @@ type ReceiveRequest struct {
 	// RequiredCount is optional; see [Payment.CheckAmount].
 	RequiredCount int
 	// IdempotencyKey is optional; see [MaxIdempotencyKeySize]. Without one, a retry gets [OutcomeAlreadyReceived]
-	// if the transfer finished before the wallet was opened, or if [Wallet.Resume] or the history has reported it.
+	// once any call has reported the final outcome.
 	IdempotencyKey string
+	// Delivery is optional. Its Confirm is not used.
+	Delivery *Delivery[TransferResult]
 }
 
 // Receive takes ownership of a payment's coins. Only those with [OutcomeSaved]
 // are new money, so check the result's Err before delivering goods. Each coin of
 // a payment is credited to one operation, however often it is presented, and to one copy of the
-// wallet, unless it was copied while this receive was pending. The errors to expect are
+// wallet, unless its directory was copied while this receive was pending or unreported. The errors to expect are
 // [ErrOtherFleet], [ErrBusy], and [ErrPending] while a different payment of one of the coins is pending.
 func (w *Wallet) Receive(ctx context.Context, request ReceiveRequest) (TransferResult, error) {
 	if request.Payment == nil || request.Payment.body == nil {
@@ -31,13 +33,15 @@ func (w *Wallet) Receive(ctx context.Context, request ReceiveRequest) (TransferR
 	if err := request.Payment.CheckAmount(request.RequiredCount); err != nil {
 		return TransferResult{}, fmt.Errorf("receive: %w", err)
 	}
-	identity := requestIdentity{kind: walletstore.KindReceive, key: request.IdempotencyKey, parameters: request.Payment.body, namesCoins: true}
+	identity := requestIdentity{
+		kind: walletstore.KindReceive, key: request.IdempotencyKey, parameters: request.Payment.body, namesCoins: true, hasDelivery: request.Delivery != nil,
+	}
 	return runChange(ctx, w, identity, func(c change) (TransferResult, error) {
 		if err := checkFleetID("the payment", request.Payment.FleetID(), w.Fleet().ID); err != nil {
 			return TransferResult{}, err
 		}
 		c.paymentSize = request.Payment.CoinCount()
-		return w.runTransfer(ctx, c, c.paymentSize, func() (transferPlan, error) {
+		return w.runAndReportTransfer(ctx, c, request.Delivery, c.paymentSize, func() (transferPlan, error) {
 			offers := request.Payment.buildOffers()
 			isCredited, err := w.findCreditedOffers(offers)
 			return planOffers(offers, isCredited), err

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,6 +19,8 @@ type CancelRequest struct {
 	All bool
 	// IdempotencyKey is optional; see [MaxIdempotencyKeySize].
 	IdempotencyKey string
+	// Delivery is optional. Its Confirm is not used.
+	Delivery *Delivery[TransferResult]
 }
 
 // Cancel takes back sent coins, which voids their payment. A coin that a payee claimed first has
@@ -28,25 +31,23 @@ func (w *Wallet) Cancel(ctx context.Context, request CancelRequest) (TransferRes
 	identity := requestIdentity{
 		kind: walletstore.KindCancel, key: request.IdempotencyKey, parameters: fmt.Append(nil, request.PaymentID, ids, request.All),
 		// A coin that is sent now belongs to a later payment than any pending cancel.
-		namesCoins: request.PaymentID != 0 || ids != nil && !slices.ContainsFunc(ids, w.isSent),
+		namesCoins: request.PaymentID != 0 || ids != nil && !slices.ContainsFunc(ids, w.isSent), hasDelivery: request.Delivery != nil,
 	}
 	return runChange(ctx, w, identity, func(c change) (TransferResult, error) {
 		selectors := []bool{request.PaymentID != 0, ids != nil, request.All}
 		if len(slices.DeleteFunc(selectors, func(isSet bool) bool { return !isSet })) != 1 {
 			return TransferResult{}, fmt.Errorf("%w: expected exactly one of a payment, coins and all", ErrInvalidRequest)
 		}
-		if request.PaymentID != 0 && c.earlier != nil {
+		if request.PaymentID == 0 {
+			return w.runSelfTransfer(ctx, c, request.Delivery, ids, client.StateSent)
+		}
+		if c.earlier != nil {
 			send, err := w.Operation(request.PaymentID)
 			if c.paymentSize = send.CoinCount; err != nil {
 				return TransferResult{}, err
 			}
 		}
-		return w.runTransfer(ctx, c, w.countCoins(), func() (transferPlan, error) {
-			if request.PaymentID != 0 {
-				return w.planPaymentCancel(request.PaymentID)
-			}
-			return w.planSelfTransfer(ids, client.StateSent)
-		})
+		return w.runAndReportTransfer(ctx, c, request.Delivery, w.countCoins(), func() (transferPlan, error) { return w.planPaymentCancel(request.PaymentID) })
 	})
 }
 
@@ -82,20 +83,71 @@ func (w *Wallet) planPaymentCancel(id OperationID) (transferPlan, error) {
 	return transferPlan{coins: send.Coins}, nil
 }
 
-func (w *Wallet) planSelfTransfer(ids []coin.ID, state client.HoldingState) (plan transferPlan, err error) {
-	versions, err := w.selectCoins(ids, state)
+// runSelfTransfer cancels or rotates ids, or every coin in state. Without a key the same request may select other coins
+// than before, so it continues its unreported operations, stores a new one for the remaining coins, and reports them together.
+func (w *Wallet) runSelfTransfer(ctx context.Context, c change, delivery *Delivery[TransferResult], ids []coin.ID, state client.HoldingState) (TransferResult, error) {
+	buildPlan := func() (transferPlan, error) { return w.planSelfTransfer(ids, state, c.unkeyed) }
+	if len(c.unkeyed) == 0 {
+		return w.runAndReportTransfer(ctx, c, delivery, w.countCoins(), buildPlan)
+	}
+	added, cause, err := w.runTransfer(ctx, change{operation: c.operation}, w.countCoins(), buildPlan)
+	if err != nil {
+		return TransferResult{}, err
+	}
+	var versions []coin.Version
+	if !isPendingTransfer(added) { // Otherwise the call has used up its time.
+		versions = mergeOperations(c.unkeyed).ListOpenVersions()
+	}
+	operations, wait, err := w.finishOperations(ctx, c.unkeyed, versions)
+	if err != nil {
+		return TransferResult{}, err
+	}
+	operations = append(operations, added)
+	merged := mergeOperations(operations)
+	merged.ID = cmp.Or(added.ID, c.earlier.ID)
+	return w.reportTransfer(delivery, buildTransferResult(merged, added.ID == 0, cmp.Or(cause, wait.cause)), operations...)
+}
+
+// planSelfTransfer returns the coins of a cancel or rotate that the operations continued do not account for.
+func (w *Wallet) planSelfTransfer(ids []coin.ID, state client.HoldingState, continued []*walletstore.Operation) (plan transferPlan, err error) {
+	isCovered := map[coin.ID]bool{}
+	for _, item := range mergeOperations(continued).Coins {
+		isCovered[item.Coin] = isCovered[item.Coin] || w.isTransferCurrent(item, state)
+	}
+	remainingIDs := slices.DeleteFunc(slices.Clone(ids), func(id coin.ID) bool { return isCovered[id] })
+	if len(ids) > 0 && len(remainingIDs) == 0 {
+		return plan, nil
+	}
+	versions, err := w.selectCoins(remainingIDs, state, true)
 	for _, version := range versions {
-		plan.coins = append(plan.coins, walletstore.OperationCoin{Version: version})
+		if !isCovered[version.Coin] {
+			plan.coins = append(plan.coins, walletstore.OperationCoin{Version: version})
+		}
 	}
 	return plan, err
 }
 
+// isTransferCurrent reports whether item, from an earlier cancel or rotate of coins in state, still answers a request
+// for its coin. It does not if the coin has come back since, or was sent again after a cancel.
+func (w *Wallet) isTransferCurrent(item walletstore.OperationCoin, state client.HoldingState) bool {
+	switch holding, isHeld := w.client.GetHolding(item.Coin); {
+	case !isHeld:
+		return state == client.StateOwned || item.Status != walletstore.StatusSaved
+	case holding.Version == item.Next():
+		return state == client.StateOwned || holding.State != client.StateSent && !holding.IsCancelling
+	default:
+		return holding.Version == item.Version && item.Status == walletstore.StatusOpen
+	}
+}
+
 // RotateRequest is the argument of [Wallet.Rotate].
 type RotateRequest struct {
-	// Coins must be owned. If it is empty, every owned coin is rotated.
+	// Coins must be owned, or have a pending rotate. If it is empty, every such coin is rotated.
 	Coins []CoinID
 	// IdempotencyKey is optional; see [MaxIdempotencyKeySize].
 	IdempotencyKey string
+	// Delivery is optional. Its Confirm is not used.
+	Delivery *Delivery[TransferResult]
 }
 
 // Rotate transfers owned coins to this wallet, which replaces their secrets and
@@ -106,6 +158,6 @@ func (w *Wallet) Rotate(ctx context.Context, request RotateRequest) (TransferRes
 	ids := convertIDs(request.Coins)
 	identity := requestIdentity{kind: walletstore.KindRotate, key: request.IdempotencyKey, parameters: fmt.Append(nil, ids), namesCoins: ids != nil}
 	return runChange(ctx, w, identity, func(c change) (TransferResult, error) {
-		return w.runTransfer(ctx, c, w.countCoins(), func() (transferPlan, error) { return w.planSelfTransfer(ids, client.StateOwned) })
+		return w.runSelfTransfer(ctx, c, request.Delivery, ids, client.StateOwned)
 	})
 }

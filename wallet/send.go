@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/lodestone/fleet"
@@ -19,6 +20,9 @@ type SendRequest struct {
 	Coins []CoinID
 	// IdempotencyKey is optional; see [MaxIdempotencyKeySize].
 	IdempotencyKey string
+	// Delivery is optional. Without a key, the repeat of an undelivered payment never delivers a void one: it makes a new payment
+	// after a cancel, returns [ErrPending] during one, and after a claim calls DeliverClaim and returns [ErrSpent].
+	Delivery *Delivery[SendResult]
 }
 
 // SendResult is a result of [Wallet.Send].
@@ -42,16 +46,27 @@ func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, err
 	}
 	defer complete()
 	ids := convertIDs(request.Coins)
-	identity := requestIdentity{kind: walletstore.KindSend, key: request.IdempotencyKey, parameters: fmt.Append(nil, request.Count, ids)}
+	identity := requestIdentity{kind: walletstore.KindSend, key: request.IdempotencyKey, parameters: fmt.Append(nil, request.Count, ids), hasDelivery: request.Delivery != nil}
+	if identity.hasDelivery && identity.key == "" {
+		identity.parameters = fmt.Appendf(nil, "%d %v %s", request.Count, request.Coins, request.Delivery.Destination)
+	}
 	return runChange(ctx, w, identity, func(c change) (SendResult, error) {
+		if c.earlier != nil && identity.key != "" {
+			return reportResult(w, request.Delivery, w.buildRepeatedSend(c.earlier))
+		}
 		if c.earlier != nil {
-			return SendResult{OperationID(c.earlier.ID), w.derivePayment(c.earlier), true}, nil
+			if result, isCancelled, err := w.redeliverPayment(request.Delivery, c.earlier); !isCancelled || err != nil {
+				return result, err
+			}
 		}
 		if request.Count != 0 && ids != nil {
 			return SendResult{}, fmt.Errorf("%w: both count and coins are set, expected one of them", ErrInvalidRequest)
 		}
 		count := request.Count + len(ids)
 		if err := checkCoinCount(count); err != nil {
+			return SendResult{}, err
+		}
+		if err := request.Delivery.confirmChange(); err != nil {
 			return SendResult{}, err
 		}
 		if w.client.IsRestoring() && !w.hasRemovedSpentCoins.Load() {
@@ -76,13 +91,55 @@ func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, err
 			return SendResult{}, err
 		}
 		w.sends.addOffers(offers)
-		return SendResult{ID: OperationID(w.store.GetOperationID(reference)), Payment: buildPayment(w.Fleet().ID, offers)}, nil
+		c.operation.ID = w.store.GetOperationID(reference)
+		return reportResult(w, request.Delivery, SendResult{ID: OperationID(c.operation.ID), Payment: buildPayment(w.Fleet().ID, offers)}, &c.operation)
 	})
+}
+
+func (w *Wallet) buildRepeatedSend(send *walletstore.Operation) SendResult {
+	return SendResult{ID: OperationID(send.ID), Payment: w.derivePayment(send), IsRepeat: true}
+}
+
+// redeliverPayment repeats the unreported send. isCancelled means that it has ended send without a result, so that a new payment is due.
+func (w *Wallet) redeliverPayment(delivery *Delivery[SendResult], send *walletstore.Operation) (result SendResult, isCancelled bool, err error) {
+	hasPendingCancel := slices.ContainsFunc(send.Coins, func(item walletstore.OperationCoin) bool {
+		holding, _ := w.client.GetHolding(item.Coin)
+		return holding.Version == item.Version && holding.IsCancelling
+	})
+	// The ledger is ahead of the history by the running commit.
+	if send, err = w.readOutcomes(send.ID, false); err != nil {
+		return SendResult{}, false, err
+	}
+	result = w.buildRepeatedSend(send)
+	switch {
+	case send.StatusCounts[walletstore.StatusGone] > 0:
+		_, err = reportResult(w, &Delivery[SendResult]{Deliver: delivery.DeliverClaim}, result, send)
+		return SendResult{}, false, cmp.Or(err, fmt.Errorf("%w: payment %d, which an interrupted run of this request made, has been claimed, so its payee is paid; "+
+			"nothing was sent, and another run makes a new payment", ErrSpent, send.ID))
+	case hasPendingCancel:
+		return SendResult{}, false, fmt.Errorf("%w: payment %d, which an interrupted run of this request made, is being cancelled; "+
+			"nothing was sent, resume the cancel first", ErrPending, send.ID)
+	case send.StatusCounts[walletstore.StatusSaved] > 0:
+		_, err = reportResult(w, nil, SendResult{}, send)
+		return SendResult{}, true, err
+	default:
+		result, err = reportResult(w, delivery, result, send)
+		return result, false, err
+	}
+}
+
+// Resend is [Wallet.Payment] for a program that uses a [Delivery]. Afterwards the send of id counts as reported.
+func (w *Wallet) Resend(id OperationID, delivery *Delivery[SendResult]) (SendResult, error) {
+	send, err := w.findSend(id)
+	if err != nil {
+		return SendResult{}, err
+	}
+	return reportResult(w, delivery, w.buildRepeatedSend(send), send)
 }
 
 func (w *Wallet) checkSendable(ids []coin.ID, count int) (err error) {
 	if ids != nil {
-		_, err = w.selectCoins(ids, client.StateOwned)
+		_, err = w.selectCoins(ids, client.StateOwned, false)
 	} else if ownedCount := w.Balance().Owned; count > ownedCount {
 		err = w.addRestoreState(fmt.Errorf("%w: %d requested, %d owned", ErrInsufficientCoins, count, ownedCount))
 	}

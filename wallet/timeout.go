@@ -25,7 +25,7 @@ type startFunc[Result any] func(timeout time.Duration, done func(Result, error))
 
 // awaitResult runs an operation on coinCount coins within ctx, as the package comment describes.
 func awaitResult[Result any](ctx context.Context, coinCount int, start startFunc[Result]) (result Result, err error) {
-	if err := ctx.Err(); err != nil {
+	if err := ctx.Err(); errors.Is(err, context.Canceled) {
 		return result, err
 	}
 	finished := make(chan struct{})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/lodestone/internal/client"
@@ -26,22 +25,17 @@ type transferPlan struct {
 // transferDone receives the client's results.
 type transferDone = func([]client.TransferResult, error)
 
-// runTransfer finishes c.earlier, or else stores and runs the operation that buildPlan describes.
-// The client's results only end the wait: the answer is what the store then has.
-func (w *Wallet) runTransfer(ctx context.Context, c change, coinCount int, buildPlan func() (transferPlan, error)) (result TransferResult, err error) {
-	var id, reference uint64
-	defer func() { w.unreported.record(&c.operation, id, err == nil && result.Pending == 0) }()
+// runTransfer finishes c.earlier, or else stores and runs the operation that buildPlan describes. It returns the operation
+// as it is stored afterwards, and why coins are pending. The client's results only end the wait: the answer is what the store then has.
+func (w *Wallet) runTransfer(ctx context.Context, c change, coinCount int, buildPlan func() (transferPlan, error)) (*walletstore.Operation, string, error) {
 	if c.earlier != nil {
-		id = c.earlier.ID
 		operations, wait, err := w.finishOperations(ctx, []*walletstore.Operation{c.earlier}, c.earlier.ListOpenVersions())
 		if err == nil && len(c.earlier.Coins) < c.paymentSize {
 			err = addOmittedCoins(operations[0], buildPlan)
 		}
-		if err != nil {
-			return TransferResult{}, err
-		}
-		return buildTransferResult(operations[0], true, wait.cause), nil
+		return operations[0], wait.cause, err
 	}
+	var reference uint64
 	operation := &c.operation
 	wait, err := w.awaitTransfer(ctx, coinCount, func(timeout time.Duration, done transferDone) client.Cancel {
 		if operation.Kind == walletstore.KindCancel || operation.Kind == walletstore.KindRotate {
@@ -64,20 +58,27 @@ func (w *Wallet) runTransfer(ctx context.Context, c change, coinCount int, build
 			return cancel
 		}
 	})
-	id = w.store.GetOperationID(reference)
+	id := w.store.GetOperationID(reference)
 	if w.store.EndOperation(reference); err != nil {
-		return TransferResult{}, err
+		return nil, "", err
 	}
 	if reference == 0 {
 		// Every outcome was known, so nothing was stored. The commits that decided them may still be running.
-		err = w.store.Sync()
-	} else {
-		operation, err = w.readOutcomes(id, wait.decidedCount == len(operation.ListOpenVersions()))
+		operation.ReportState = walletstore.ReportNotDue
+		return operation, wait.cause, w.store.Sync()
 	}
+	operation, err = w.readOutcomes(id, wait.decidedCount == len(operation.ListOpenVersions()))
+	return operation, wait.cause, err
+}
+
+// runAndReportTransfer is runTransfer, followed by the report of its result.
+func (w *Wallet) runAndReportTransfer(ctx context.Context, c change, delivery *Delivery[TransferResult], coinCount int, buildPlan func() (transferPlan, error),
+) (TransferResult, error) {
+	operation, cause, err := w.runTransfer(ctx, c, coinCount, buildPlan)
 	if err != nil {
 		return TransferResult{}, err
 	}
-	return buildTransferResult(operation, false, wait.cause), nil
+	return w.reportTransfer(delivery, buildTransferResult(operation, c.earlier != nil, cause), operation)
 }
 
 // addOmittedCoins completes an operation from data of version 1 or 2, which lists only the coins whose transfer it started.
@@ -195,45 +196,6 @@ func (w *Wallet) finishOperations(ctx context.Context, operations []*walletstore
 		finished[index], err = w.readOutcomes(operations[index].ID, false)
 	}
 	return finished, wait, err
-}
-
-var intentStatuses = [...]walletstore.CoinStatus{
-	client.OutcomePending: walletstore.StatusOpen, client.OutcomeSaved: walletstore.StatusSaved, client.OutcomeAlreadyReceived: walletstore.StatusAdopted,
-	client.OutcomeTaken: walletstore.StatusGone, client.OutcomeInvalid: walletstore.StatusInvalid,
-}
-
-// Resume finishes every pending transfer, and reports the coins that were pending. [Wallet.Run] does the same in the background.
-func (w *Wallet) Resume(ctx context.Context) (TransferResult, error) {
-	open, err := w.store.ListOpenOperations()
-	if err != nil {
-		return TransferResult{}, fmt.Errorf("resume: %w", err)
-	}
-	open = slices.DeleteFunc(open, func(operation *walletstore.Operation) bool { return operation.Kind == walletstore.KindSend })
-	finished, wait, err := w.finishOperations(ctx, open, w.client.ListIntentVersions())
-	if err != nil {
-		return TransferResult{}, fmt.Errorf("resume: %w", err)
-	}
-	w.unreported.ids.Clear()
-	// Of the operations that share a transfer, the one that got the coin has its outcome.
-	statuses := map[coin.Version]walletstore.CoinStatus{}
-	for operationIndex, operation := range finished {
-		for index, item := range operation.Coins {
-			if open[operationIndex].Coins[index].Status == walletstore.StatusOpen && statuses[item.Version] != walletstore.StatusSaved {
-				statuses[item.Version] = item.Status
-			}
-		}
-	}
-	// Data of version 2 can have an intent whose operation has ended.
-	for _, result := range wait.results {
-		if _, hasOperation := statuses[result.Version]; !hasOperation {
-			statuses[result.Version] = intentStatuses[result.Outcome]
-		}
-	}
-	var resumed walletstore.Operation
-	for version, status := range statuses {
-		resumed.Coins = append(resumed.Coins, walletstore.OperationCoin{Version: version, Status: status})
-	}
-	return buildTransferResult(&resumed, false, wait.cause), nil
 }
 
 func (w *Wallet) countCoins() int {

@@ -54,7 +54,6 @@ type Wallet struct {
 	runningMints sync.Map
 	// keyLocks is by idempotency key. taskLocks, which is acquired after it, is by request digest or task name.
 	keyLocks, taskLocks keyLocks
-	unreported          unreportedReceives
 	sends               sendLog
 
 	// selectionMutex makes choosing coins and starting their send or self-transfer one step.

@@ -31,9 +31,9 @@
 //     header is damaged. A flags byte follows: 2 its account is closed.
 //
 // The index terms of an operation are "k" and its idempotency key; "t" if that key starts with "unfinished-"; "o"
-// while it has an open coin; "r", the kind byte and the request digest while it is an open transfer without a key of
-// its caller; for a send or mint, "c", the kind byte and the ID and generation varints of its first coin; and for each
-// coin of a receive, cancel or restore, "v" and the varints of ID / 64 and the spent generation.
+// while it has an open coin; "u" while its report state is not 0; "r", the kind byte and the request digest while it
+// has "u" or is an open transfer without a key; for a send or mint, "c", the kind byte and the ID and generation varints
+// of its first coin; and for each coin of a receive, cancel or restore, "v" and the varints of ID / 64 and the spent generation.
 //
 // An operation is in the same commit as its first entries, which makes an idempotency key atomic with its change.
 //
@@ -43,7 +43,8 @@
 //
 //   - 1 (Entry): kind byte, flags varint, coin varint, generation varint, then the fields that the flags select
 //
-//   - 4 (Operation): kind byte, ID varint, Unix time in ms varint, idempotency key bytes, request digest bytes, server
+//   - 4 (Operation): kind byte; if 128 is added to it, a report state byte;
+//     ID varint, Unix time in ms varint, idempotency key bytes, request digest bytes, server
 //     set varint, coin count varint; for each coin: ID varint, generation varint, status byte; claim time in ms or 0,
 //     varint; balance change as a varint of its 64-bit two's complement
 //
@@ -59,6 +60,11 @@
 //     stamp and repaired server set, varints
 //
 //   - Operation kind: 1 send, 2 receive, 3 mint, 4 cancel, 5 rotate, 6 repair, 7 restore, 8 spent by a copy
+//
+//   - Report state: 0 reported, or not due because of a key; 1 no call has returned the final outcome; 2 none has
+//     delivered it. Without that byte it is 2 for the keys that commands once gave themselves ("unfinished-", then
+//     "send-" and the request digest, "mint-" and the count, or "payment-sha256-" and a hash), 1 for an open receive,
+//     mint or cancel without a key, and otherwise 0. The index may lack "u" and "r" for such a row.
 //
 //   - Coin status: 0 open, 1 saved by this wallet, 2 gone to another, 3 saved by another operation or a copy of this
 //     wallet, 4 invalid

@@ -20,9 +20,11 @@ func (t transaction) readOperation(number walletNumber, id uint64) (*Operation, 
 	return t.decodeOperation(key, t.rows.Get(key))
 }
 
-// findOperations returns the operations with term, oldest first.
-func (t transaction) findOperations(number walletNumber, term string) (operations []*Operation, err error) {
-	for _, id := range t.listIndexedIDs(number, term) {
+// findOperations returns the operations with term, oldest first. The index may lack it for those of unindexedIDs.
+func (t transaction) findOperations(number walletNumber, term string, unindexedIDs ...uint64) (operations []*Operation, err error) {
+	ids := append(t.listIndexedIDs(number, term), unindexedIDs...)
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
 		operation, err := t.readOperation(number, id)
 		if err != nil {
 			return nil, err
@@ -90,9 +92,9 @@ func (s *Store) findOperation(id uint64, decode operationDecoder) (operation *Op
 	return operation, err
 }
 
-func (s *Store) findOperations(term string) (operations []*Operation, err error) {
+func (s *Store) findOperations(term string, unindexedIDs ...uint64) (operations []*Operation, err error) {
 	err = s.view(func(t transaction) (err error) {
-		operations, err = t.findOperations(s.number, term)
+		operations, err = t.findOperations(s.number, term, unindexedIDs...)
 		return err
 	})
 	return slices.DeleteFunc(operations, func(operation *Operation) bool { return operation.ID > s.syncedID.Load() }), err
@@ -117,11 +119,6 @@ func (s *Store) ListOperationsByKey(key string) ([]*Operation, error) {
 
 // ListOpenOperations returns, oldest first, the synced operations that have a coin with StatusOpen.
 func (s *Store) ListOpenOperations() ([]*Operation, error) { return s.findOperations(termOpen) }
-
-// FindUnkeyedTransfer returns the newest synced transfer of kind and digest that has an open coin and no key of its caller, or nil.
-func (s *Store) FindUnkeyedTransfer(kind OperationKind, digest []byte) (*Operation, error) {
-	return getNewest(s.findOperations(buildRequestTerm(kind, digest)))
-}
 
 // FindOperationsByFirstCoin returns, oldest first, the synced operations of kind that
 // start with version. kind is KindSend or KindMint.

@@ -121,7 +121,9 @@ func (i *importer) writeOperation(t transaction, operation *Operation) error {
 	if operation.ID <= i.header.lastID {
 		return fmt.Errorf("%w: operation %d follows operation %d", errInvalidContent, operation.ID, i.header.lastID)
 	}
-	i.header.lastID = operation.ID
+	if i.header.lastID = operation.ID; i.backup.IsRestore {
+		operation.leaveReportToOriginal()
+	}
 	for _, term := range operation.listTerms() {
 		i.indexKeys = append(i.indexKeys, [indexKeySize]byte(t.keys.buildIndexKey(i.getNumber(), term, operation.ID)))
 	}

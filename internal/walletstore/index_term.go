@@ -12,6 +12,7 @@ import (
 const (
 	termOpen         = "o"
 	termTemporaryKey = "t"
+	termUnreported   = "u"
 )
 
 // creditBlockSize is the number of consecutive coin IDs that share a credit term. It is part of the stored format.
@@ -52,11 +53,15 @@ func (o *Operation) listTerms() []string {
 
 // listHeadTerms returns listTerms without the credit terms, which are many and never change.
 func (o *Operation) listHeadTerms() (terms []string) {
-	if o.StatusCounts[StatusOpen] > 0 {
+	isOpen, isUnreported := o.StatusCounts[StatusOpen] > 0, o.ReportState != ReportNotDue
+	if isOpen {
 		terms = append(terms, termOpen)
-		if !o.HasCallerKey() && len(o.RequestDigest) > 0 && o.Kind != KindSend {
-			terms = append(terms, buildRequestTerm(o.Kind, o.RequestDigest))
-		}
+	}
+	if isUnreported {
+		terms = append(terms, termUnreported)
+	}
+	if len(o.RequestDigest) > 0 && (isUnreported || isOpen && o.Key == "" && o.Kind != KindSend) {
+		terms = append(terms, buildRequestTerm(o.Kind, o.RequestDigest))
 	}
 	if o.Key != "" {
 		terms = append(terms, buildKeyTerm(o.Key))

@@ -3,7 +3,6 @@ package walletstore
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -46,12 +45,8 @@ const (
 
 func (s CoinStatus) isCredit() bool { return s == StatusSaved || s == StatusAdopted }
 
-const (
-	// TemporaryKeyPrefix starts the idempotency keys that [Store.ListTemporaryOperations] finds.
-	TemporaryKeyPrefix = "unfinished-"
-	// PaymentKeyPrefix starts a temporary key that the receive command derives from the payment, for a user who gave none.
-	PaymentKeyPrefix = TemporaryKeyPrefix + "payment-sha256-"
-)
+// TemporaryKeyPrefix starts the idempotency keys that [Store.ListTemporaryOperations] finds.
+const TemporaryKeyPrefix = "unfinished-"
 
 // OperationCoin is one coin of an Operation. For a transfer, Version is the version spent.
 type OperationCoin struct {
@@ -69,6 +64,9 @@ type Operation struct {
 	// Key is the idempotency key, or empty. RequestDigest identifies the request; data of version 2 has it only with a key.
 	Key           string
 	RequestDigest []byte
+	ReportState   ReportState
+	// isStateInferred means that the record lacked the ReportState, and the index lacks the terms that follow from it.
+	isStateInferred bool
 	// Servers holds the servers that a KindRepair operation fixed.
 	Servers quorum.Set
 	Coins   []OperationCoin
@@ -112,11 +110,16 @@ func (o *Operation) getSpentVersion(index int) coin.Version {
 
 // HasCallerKey reports whether the caller chose a key, by which it can always read the outcome of o.
 func (o *Operation) HasCallerKey() bool {
-	return o.Key != "" && !strings.HasPrefix(o.Key, PaymentKeyPrefix)
+	return o.Key != "" && o.ReportState == ReportNotDue
 }
 
 func appendOperation(buffer []byte, operation *Operation) []byte {
-	buffer = binary.AppendUvarint(append(buffer, byte(operation.Kind)), operation.ID)
+	if operation.ReportState == ReportNotDue && operation.inferReportState() == ReportNotDue {
+		buffer = append(buffer, byte(operation.Kind))
+	} else {
+		buffer = append(buffer, byte(operation.Kind)|hasReportStateFlag, byte(operation.ReportState))
+	}
+	buffer = binary.AppendUvarint(buffer, operation.ID)
 	buffer = appendTime(buffer, operation.Time)
 	buffer = appendBytes(appendBytes(buffer, []byte(operation.Key)), operation.RequestDigest)
 	buffer = binary.AppendUvarint(buffer, uint64(operation.Servers))
@@ -127,10 +130,10 @@ func appendOperation(buffer []byte, operation *Operation) []byte {
 	return binary.AppendUvarint(appendTime(buffer, operation.ClaimTime), uint64(operation.BalanceChange))
 }
 
-// readVersion1Operation reads the fields that precede the claim time.
-func (d *decoder) readVersion1Operation() *Operation {
+// readVersion1Operation reads the fields from the ID up to the claim time.
+func (d *decoder) readVersion1Operation(kind OperationKind) *Operation {
 	operation := &Operation{
-		Kind:          OperationKind(d.readByte()),
+		Kind:          kind,
 		ID:            d.readUint64(),
 		Time:          d.readTime(),
 		Key:           string(d.readBytes()),
@@ -149,8 +152,16 @@ func (d *decoder) readVersion1Operation() *Operation {
 }
 
 func (d *decoder) readOperation() *Operation {
-	operation := d.readVersion1Operation()
-	operation.ClaimTime, operation.BalanceChange = d.readTime(), int(d.readUint64())
+	kindByte, state := d.readByte(), ReportNotDue
+	if kindByte&hasReportStateFlag != 0 {
+		state = ReportState(d.readByte())
+		d.require(state < reportStateLimit)
+	}
+	operation := d.readVersion1Operation(OperationKind(kindByte &^ hasReportStateFlag))
+	operation.ReportState, operation.ClaimTime, operation.BalanceChange = state, d.readTime(), int(d.readUint64())
+	if kindByte&hasReportStateFlag == 0 && d.err == nil {
+		operation.convertReportState()
+	}
 	return operation
 }
 

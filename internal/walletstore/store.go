@@ -33,6 +33,8 @@ type Store struct {
 	syncedID        atomic.Uint64
 	damageErr       atomic.Pointer[error]
 	isAccountClosed atomic.Bool
+	// inferredIDs holds the unreported operations whose rows had no ReportState when the wallet was loaded.
+	inferredIDs []uint64
 
 	// The mutex of database guards these fields.
 	queue        queue
@@ -89,7 +91,7 @@ func (s *Store) load(t transaction) (err error) {
 	for _, operation := range operations {
 		s.tracker.trackCoins(trackStored(operation), 0)
 	}
-	return err
+	return cmp.Or(err, s.loadInferredIDs(t, operations))
 }
 
 // Create queues the creation of the wallet of [Database.NewStore], with entries. It is durable after [Store.Sync].
@@ -260,7 +262,7 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 				return err
 			}
 			operation := s.tracker.findTracked(stored)
-			operation.Key = item.keyChange.key
+			operation.setKey(item.keyChange.key)
 			s.tracker.markChanged(operation)
 		}
 		for index := range item.entries {

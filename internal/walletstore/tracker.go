@@ -17,7 +17,7 @@ type trackedOperation struct {
 }
 
 func trackStored(stored *Operation) *trackedOperation {
-	return &trackedOperation{Operation: *stored, indexedTerms: stored.listHeadTerms(), isStored: true}
+	return &trackedOperation{Operation: *stored, indexedTerms: stored.listStoredTerms(), isStored: true}
 }
 
 type coinPosition struct {

@@ -78,7 +78,7 @@ func (s *version1State) replay(batch []byte) error {
 		case recordEntry:
 			s.applyEntry(input.readEntry())
 		case recordVersion1Operation:
-			operation := &trackedOperation{Operation: *input.readVersion1Operation()}
+			operation := &trackedOperation{Operation: *input.readVersion1Operation(OperationKind(input.readByte()))}
 			input.require(s.operations[operation.ID] == nil)
 			s.operations[operation.ID] = operation
 			s.tracker.trackCoins(operation, 0)
@@ -111,6 +111,7 @@ func (s *version1State) listRecords(key Key) records {
 	var operations []*Operation
 	for _, id := range slices.Sorted(maps.Keys(s.operations)) {
 		operation := &s.operations[id].Operation
+		operation.convertReportState()
 		switch operation.Kind {
 		case KindSend:
 			operation.BalanceChange = -operation.StatusCounts[StatusGone]

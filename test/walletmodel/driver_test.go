@@ -103,8 +103,11 @@ func (d commandDriver) attemptRequest(r *request, f fault) (result wallet.Transf
 	if r.isCancel() {
 		arguments = []string{"wallet", "cancel", "--yes", "--payment", fmt.Sprint(r.paymentID)}
 	}
+	if r.key != "" {
+		arguments = append(arguments, "--idempotency-key", r.key)
+	}
 	var stdout, stderr bytes.Buffer
-	command := exec.Command(os.Args[0], append(arguments, "--json", "--dir", d.directory, "--idempotency-key", r.key, "--timeout", (f.getTimeout()/4).String())...)
+	command := exec.Command(os.Args[0], append(arguments, "--json", "--dir", d.directory, "--timeout", (f.getTimeout()/4).String())...)
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(r.text), &stdout, &stderr
 	must(0, command.Start())
 	defer f.schedule(faultCancel, func() { _ = command.Process.Signal(os.Interrupt) })()

@@ -2,11 +2,8 @@
 package walletcmd
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,32 +41,28 @@ func addSection(group *cobra.Command, title string, commands ...*cobra.Command) 
 	}
 }
 
-func addIdempotencyKeyFlag(command *cobra.Command) {
-	command.Flags().String(idempotencyKeyFlag, "", "repeating the command with this `key` gives the first result and no second change")
-}
+// idempotencyKeyValue is the value of --idempotency-key. It refuses the empty string, which an unset shell variable gives.
+type idempotencyKeyValue string
 
-// ownKeyPrefix starts the idempotency key that a command without --idempotency-key
-// holds until it has delivered its result.
-const ownKeyPrefix = wallet.TemporaryKeyPrefix
+func (v *idempotencyKeyValue) String() string { return string(*v) }
+func (*idempotencyKeyValue) Type() string     { return "string" }
 
-// releaseOwnKey releases key if it has ownKeyPrefix, even after an interrupt.
-func releaseOwnKey(command *cobra.Command, w *wallet.Wallet, key string) error {
-	if !strings.HasPrefix(key, ownKeyPrefix) {
-		return nil
+func (v *idempotencyKeyValue) Set(key string) error {
+	if *v = idempotencyKeyValue(key); key == "" {
+		return fmt.Errorf("the key is empty, expected 1 to %d bytes", wallet.MaxIdempotencyKeySize)
 	}
-	return w.ReleaseIdempotencyKey(context.WithoutCancel(command.Context()), key)
+	return nil
 }
 
-// confirmUnlessRepeat calls confirm if key is unused. If an earlier run holds a key with ownKeyPrefix,
-// it tells the user: a run that was killed after its output looks the same as one killed before it.
-func confirmUnlessRepeat(command *cobra.Command, w *wallet.Wallet, key string, confirm func() error) error {
-	_, err := w.OperationByKey(key)
-	if errors.Is(err, wallet.ErrNotFound) {
-		return confirm()
-	} else if err == nil && strings.HasPrefix(key, ownKeyPrefix) && !cli.IsJSON(command) {
+func addIdempotencyKeyFlag(command *cobra.Command) {
+	command.Flags().Var(new(idempotencyKeyValue), idempotencyKeyFlag, "repeating the command with this `key` gives the first result and no second change")
+}
+
+// printRepeatNotice tells the user that a command without a key repeats an earlier run: one that was killed after its output looks the same as one killed before it.
+func printRepeatNotice(command *cobra.Command, isRepeat bool) {
+	if isRepeat && !command.Flags().Changed(idempotencyKeyFlag) && !cli.IsJSON(command) {
 		command.PrintErrf("This is the result of an interrupted command with the same arguments, not a new %s; for that, run the command again.\n", command.Name())
 	}
-	return err
 }
 
 func addTimeoutFlag(command *cobra.Command) {

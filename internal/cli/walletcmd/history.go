@@ -124,7 +124,7 @@ func describeOperation(operation wallet.Operation) string {
 	if !operation.ClaimTime.IsZero() {
 		parts = append(parts, "claim seen "+operation.ClaimTime.UTC().Format(time.DateTime))
 	}
-	if strings.HasPrefix(operation.IdempotencyKey, ownKeyPrefix) && operation.Pending > 0 {
+	if operation.IsUndelivered && operation.Pending > 0 {
 		parts = append(parts, "command did not finish")
 	}
 	return strings.Join(parts, ", ")

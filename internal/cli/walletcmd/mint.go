@@ -1,7 +1,7 @@
 package walletcmd
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -11,6 +11,8 @@ import (
 )
 
 const keyFlag = "key"
+
+var errUnconfirmed = errors.New("the mint is new and is not confirmed")
 
 // NewMintCommand returns the mint command.
 func NewMintCommand() *cobra.Command {
@@ -40,12 +42,21 @@ func runMint(command *cobra.Command, arguments []string, w *wallet.Wallet) error
 	if err != nil {
 		return err
 	}
-	key := cmp.Or(getString(command, idempotencyKeyFlag), fmt.Sprintf("%smint-%d", ownKeyPrefix, count))
-	err = confirmUnlessRepeat(command, w, key, func() error {
-		return cli.Confirm(command, fmt.Sprintf("Create %s? A coin cannot be destroyed.", formatCoinCount(count)))
-	})
-	if err != nil {
+	delivery := buildTransferDelivery(command, w, "Minted")
+	printResult := delivery.Deliver
+	delivery.Deliver = func(result wallet.TransferResult) error {
+		printRepeatNotice(command, result.IsRepeat)
+		return printResult(result)
+	}
+	// The prompt stands between two calls, so that it does not use up --timeout.
+	delivery.Confirm = func() error { return errUnconfirmed }
+	request := wallet.MintRequest{KeyPath: getString(command, keyFlag), Count: count, IdempotencyKey: getString(command, idempotencyKeyFlag), Delivery: delivery}
+	if err := runTransfer(command, w.Mint, request); !errors.Is(err, errUnconfirmed) {
 		return err
 	}
-	return runTransferWithOwnKey(command, w, key, "Minted", w.Mint, wallet.MintRequest{KeyPath: getString(command, keyFlag), Count: count, IdempotencyKey: key})
+	if err := cli.Confirm(command, fmt.Sprintf("Create %s? A coin cannot be destroyed.", formatCoinCount(count))); err != nil {
+		return err
+	}
+	delivery.Confirm = nil
+	return runTransfer(command, w.Mint, request)
 }

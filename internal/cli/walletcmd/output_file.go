@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"example.com/lodestone/internal/vfs"
 )
@@ -61,5 +62,14 @@ func publishFile(path string, acceptedContent []byte, write func(io.Writer) erro
 	if err != nil {
 		return err
 	}
-	return vfs.OS.SyncDirectory(filepath.Dir(path))
+	return explainSyncError(path, vfs.OS.SyncDirectory(filepath.Dir(path)))
+}
+
+// explainSyncError returns what the error of syncing the directory of path, which is in place, means for the user.
+// A directory that the user may not read, or whose file system has no such sync, is as durable as any program can make it.
+func explainSyncError(path string, err error) error {
+	if err == nil || errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) {
+		return nil
+	}
+	return fmt.Errorf("%s is written and usable, but may not survive a power loss: %w", path, err)
 }

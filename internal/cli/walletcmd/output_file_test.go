@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -20,5 +22,30 @@ func TestOutputDoesNotReplaceAFileCreatedDuringTheWrite(t *testing.T) {
 	entries, listErr := os.ReadDir(directory)
 	if !errors.Is(err, fs.ErrExist) || string(content) != "second writer" || len(entries) != 1 {
 		t.Errorf("error %v, content %q (%v), entries %v (%v); expected ErrExist and only the second writer's file", err, content, readErr, entries, listErr)
+	}
+}
+
+func TestFailedDirectorySyncDoesNotDenyTheFile(t *testing.T) {
+	for _, cause := range []error{syscall.EACCES, syscall.EINVAL, syscall.ENOTSUP} {
+		if err := explainSyncError("payment.txt", &fs.PathError{Op: "sync", Err: cause}); err != nil {
+			t.Errorf("error after %v is %v, expected nil", cause, err)
+		}
+	}
+	if err := explainSyncError("payment.txt", syscall.EIO); !errors.Is(err, syscall.EIO) || !strings.Contains(err.Error(), "payment.txt is written") {
+		t.Errorf("error is %v, expected one that wraps EIO and says that the file is written", err)
+	}
+}
+
+func TestOutputSucceedsInAnUnreadableDirectory(t *testing.T) {
+	directory := t.TempDir()
+	if err := os.Chmod(directory, 0o300); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = os.Chmod(directory, 0o700) }()
+	if _, err := os.ReadDir(directory); err == nil {
+		t.Skip("this user can read a directory of mode 0300")
+	}
+	if err := writeOutput(filepath.Join(directory, "payment.txt"), []byte("payment")); err != nil {
+		t.Errorf("error is %v, expected nil", err)
 	}
 }

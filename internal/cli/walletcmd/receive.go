@@ -3,13 +3,11 @@ package walletcmd
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/internal/cli"
-	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/wallet"
 )
 
@@ -33,14 +31,10 @@ If the command is killed or lacks a quorum, the same command finishes it and rep
 	return command
 }
 
-// runReceive holds a key of the payment until it has printed a final result, so that a rerun reports the same operation.
 func runReceive(command *cobra.Command, w *wallet.Wallet, payment *wallet.Payment) error {
-	key := getString(command, idempotencyKeyFlag)
-	if key == "" {
-		digest := sha256.Sum256(payment.Encode())
-		key = fmt.Sprintf("%s%x", walletstore.PaymentKeyPrefix, digest[:16])
-	}
-	return runTransferWithOwnKey(command, w, key, "Received", w.Receive, wallet.ReceiveRequest{Payment: payment, IdempotencyKey: key})
+	return runTransfer(command, w.Receive, wallet.ReceiveRequest{
+		Payment: payment, IdempotencyKey: getString(command, idempotencyKeyFlag), Delivery: buildTransferDelivery(command, w, "Received"),
+	})
 }
 
 func newPreviewCommand() *cobra.Command {

@@ -2,8 +2,6 @@ package walletcmd
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -58,41 +56,33 @@ func runSend(command *cobra.Command, arguments []string, w *wallet.Wallet) (err 
 		}
 	}
 	path := getString(command, outputFlag)
-	if request.IdempotencyKey == "" {
-		if request.IdempotencyKey, err = prepareSendKey(command, w, request, path); err != nil {
+	request.Delivery = &wallet.Delivery[wallet.SendResult]{
+		Destination:  path,
+		Confirm:      func() error { return confirmSend(command, request, path) },
+		DeliverClaim: func(sent wallet.SendResult) error { return printClaimedPayment(command, sent) },
+		Deliver: func(sent wallet.SendResult) error {
+			printRepeatNotice(command, sent.IsRepeat)
+			if err := deliverPayment(command, sent, path); err != nil {
+				return fmt.Errorf("payment %d is stored, and its coins are sent, but its output is incomplete; do not send them again: "+
+					"repeat this command, or run 'wallet resend %[1]d' or 'wallet cancel --payment %[1]d': %w", sent.ID, err)
+			}
+			return nil
+		},
+	}
+	if path != standardStreamPath {
+		if request.Delivery.Destination, err = filepath.Abs(path); err != nil {
 			return err
 		}
 	}
-	if err := confirmUnlessRepeat(command, w, request.IdempotencyKey, func() error { return confirmSend(command, request, path) }); err != nil {
-		return err
-	}
-	sent, err := w.Send(command.Context(), request)
-	if err != nil {
-		return err
-	}
-	if err := deliverPayment(command, sent, path); err != nil {
-		return fmt.Errorf("payment %d is stored but was not written; run 'wallet resend %[1]d' or 'wallet cancel --payment %[1]d': %w", sent.ID, err)
-	}
-	return releaseOwnKey(command, w, request.IdempotencyKey)
+	_, err = w.Send(command.Context(), request)
+	return err
 }
 
-// prepareSendKey returns the idempotency key of this command line. A send holds
-// it from its sync until the payment is written, so a rerun after a kill finds it.
-func prepareSendKey(command *cobra.Command, w *wallet.Wallet, request wallet.SendRequest, path string) (key string, err error) {
-	if path != standardStreamPath {
-		if path, err = filepath.Abs(path); err != nil {
-			return "", err
-		}
-	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "%d %v %s", request.Count, request.Coins, path))
-	key = fmt.Sprintf("%ssend-%x", ownKeyPrefix, digest[:8])
-	earlier, err := w.OperationByKey(key)
-	if errors.Is(err, wallet.ErrNotFound) {
-		return key, nil
-	} else if earlier.Saved > 0 {
-		err = releaseOwnKey(command, w, key) // The user has cancelled that payment.
-	}
-	return key, err
+// printClaimedPayment reports an earlier payment without its text. In plain text it leaves standard output, where a payment is expected, empty.
+func printClaimedPayment(command *cobra.Command, sent wallet.SendResult) error {
+	return cli.PrintResult(command, paymentOutput{PaymentResult: walletapi.DescribePayment(sent), IsClaimed: true}, func(*bytes.Buffer) {
+		command.PrintErrf("Payment %d of %s was made earlier and has been claimed.\n", sent.ID, formatCoinCount(sent.Payment.CoinCount()))
+	})
 }
 
 func confirmSend(command *cobra.Command, request wallet.SendRequest, path string) error {
@@ -109,7 +99,8 @@ func confirmSend(command *cobra.Command, request wallet.SendRequest, path string
 
 type paymentOutput struct {
 	walletapi.PaymentResult
-	File string `json:"file,omitempty"`
+	File      string `json:"file,omitempty"`
+	IsClaimed bool   `json:"is_claimed,omitempty"`
 }
 
 func deliverPayment(command *cobra.Command, sent wallet.SendResult, path string) error {
@@ -153,18 +144,12 @@ func newResendCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			operation, err := w.Operation(wallet.OperationID(id))
-			if err != nil {
-				return err
-			}
-			sent := wallet.SendResult{ID: operation.ID, IsRepeat: true}
-			if sent.Payment, err = w.Payment(sent.ID); err != nil {
-				return err
-			}
-			if err := deliverPayment(command, sent, getString(command, outputFlag)); err != nil {
-				return err
-			}
-			return releaseOwnKey(command, w, operation.IdempotencyKey)
+			_, err = w.Resend(wallet.OperationID(id), &wallet.Delivery[wallet.SendResult]{
+				Deliver: func(sent wallet.SendResult) error {
+					return deliverPayment(command, sent, getString(command, outputFlag))
+				},
+			})
+			return err
 		}),
 	}
 	addOutputFlag(command)

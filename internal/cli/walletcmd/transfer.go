@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -40,7 +39,8 @@ func newCancelCommand() *cobra.Command {
 			if err := cli.Confirm(command, describeCancel(request)); err != nil {
 				return err
 			}
-			return runTransfer(command, "Took back", w.Cancel, request)
+			request.Delivery = buildTransferDelivery(command, w, "Took back")
+			return runTransfer(command, w.Cancel, request)
 		}),
 	}
 	command.Flags().Uint64Var((*uint64)(&request.PaymentID), "payment", 0, "take back the payment with this `ID`")
@@ -77,7 +77,9 @@ seed: if the seed or a backup has leaked, send the coins to a new wallet instead
 			if err != nil {
 				return err
 			}
-			return runTransfer(command, "Rotated", w.Rotate, wallet.RotateRequest{Coins: ids, IdempotencyKey: getString(command, idempotencyKeyFlag)})
+			return runTransfer(command, w.Rotate, wallet.RotateRequest{
+				Coins: ids, IdempotencyKey: getString(command, idempotencyKeyFlag), Delivery: buildTransferDelivery(command, w, "Rotated"),
+			})
 		}),
 	}
 	addCoinsFlag(command, "rotate only the coins with these `IDs`")
@@ -94,68 +96,27 @@ func newResumeCommand() *cobra.Command {
 		Example: "  lodestone wallet resume",
 		Args:    cobra.NoArgs,
 		RunE: runWithWallet(func(command *cobra.Command, _ []string, w *wallet.Wallet) error {
-			resume := func(ctx context.Context, w *wallet.Wallet) (wallet.TransferResult, error) { return w.Resume(ctx) }
-			interrupted, err := w.ListTemporaryOperations()
-			if err != nil {
-				return err
-			}
-			err = runTransfer(command, "Saved", resume, w)
-			return cmp.Or(releaseResumedKeys(command, w, interrupted, err), resumeRestore(command, w), err)
+			err := runTransfer(command, w.ResumeWithDelivery, buildTransferDelivery(command, w, "Saved"))
+			return cmp.Or(resumeRestore(command, w), err)
 		}),
 	}
 	addTimeoutFlag(command)
 	return command
 }
 
-// isResultPrinted reports whether runTransfer, which returned err, has printed a result.
-func isResultPrinted(err error) bool { return isResultFinal(err) || errors.Is(err, wallet.ErrNoQuorum) }
-
-// isResultFinal reports whether runTransfer, which returned err, has printed a result without a pending coin.
-func isResultFinal(err error) bool {
-	return err == nil || errors.Is(err, wallet.ErrSpent) || errors.Is(err, wallet.ErrUnknownCoin) || errors.Is(err, wallet.ErrAlreadyReceived)
+// buildTransferDelivery returns the Delivery that prints a result under the past-tense verb.
+func buildTransferDelivery(command *cobra.Command, w *wallet.Wallet, verb string) *wallet.Delivery[wallet.TransferResult] {
+	return &wallet.Delivery[wallet.TransferResult]{Deliver: func(result wallet.TransferResult) error {
+		// A rerun after the report is a new request, so no wait may follow the report.
+		w.WaitIdle()
+		return cli.PrintResult(command, result, func(text *bytes.Buffer) { writeTransfer(text, verb, result) })
+	}}
 }
 
-// releaseResumedKeys follows a resume that returned resumeErr. It releases the keys of the interrupted mints that are finished, so that
-// the next mint creates new coins, and of the receives that resume has finished and reported, so that they are not new money twice.
-func releaseResumedKeys(command *cobra.Command, w *wallet.Wallet, interrupted []wallet.Operation, resumeErr error) error {
-	for _, before := range interrupted {
-		isReported := before.Kind == wallet.KindReceive && before.Pending > 0 && isResultPrinted(resumeErr)
-		if before.Kind != wallet.KindMint && !isReported {
-			continue
-		}
-		after, err := w.Operation(before.ID)
-		if err == nil && after.Pending == 0 {
-			err = releaseOwnKey(command, w, after.IdempotencyKey)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// runTransferWithOwnKey is runTransfer for a request with key, which it passes to releaseOwnKey after a final result.
-func runTransferWithOwnKey[Request any](command *cobra.Command, w *wallet.Wallet, key, verb string,
-	transfer func(context.Context, Request) (wallet.TransferResult, error), request Request,
-) error {
-	err := runTransfer(command, verb, func(ctx context.Context, request Request) (wallet.TransferResult, error) {
-		// A rerun after the key's release is a new request, so no wait may follow the release.
-		defer w.WaitIdle()
-		return transfer(ctx, request)
-	}, request)
-	if isResultFinal(err) {
-		return cmp.Or(releaseOwnKey(command, w, key), err)
-	}
-	return err
-}
-
-// runTransfer calls transfer, prints its result under the past-tense verb, and returns the result's error.
-func runTransfer[Request any](command *cobra.Command, verb string, transfer func(context.Context, Request) (wallet.TransferResult, error), request Request) error {
+// runTransfer calls transfer, whose Delivery prints the result, and returns the result's error.
+func runTransfer[Request any](command *cobra.Command, transfer func(context.Context, Request) (wallet.TransferResult, error), request Request) error {
 	result, err := callWithTimeout(command, transfer, request)
 	if err != nil {
-		return err
-	}
-	if err := cli.PrintResult(command, result, func(text *bytes.Buffer) { writeTransfer(text, verb, result) }); err != nil {
 		return err
 	}
 	if result.Pending > 0 {

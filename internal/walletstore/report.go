@@ -1,0 +1,131 @@
+package walletstore
+
+import (
+	"encoding/hex"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// ReportState says whether the outcome of an operation without a key has reached its caller. The values are part of the stored format.
+type ReportState uint8
+
+// The report states.
+const (
+	// ReportNotDue is the state after the report, and that of an operation whose caller can read it by its key.
+	ReportNotDue ReportState = iota
+	// ReportDue means that no call has returned the final outcome.
+	ReportDue
+	// DeliveryDue means that no call has written the final outcome to its output.
+	DeliveryDue
+	reportStateLimit
+)
+
+// hasReportStateFlag in the kind byte of an operation means that its ReportState follows.
+const hasReportStateFlag = 0x80
+
+// SendDigestSize is the size of the request digest of a send with DeliveryDue.
+const SendDigestSize = 8
+
+// commandKeyPatterns match the keys that commands gave themselves before a ReportState was stored. That of a send ends with its digest.
+var commandKeyPatterns = map[OperationKind]*regexp.Regexp{
+	KindSend:    regexp.MustCompile(`^unfinished-send-[0-9a-f]{16}$`),
+	KindReceive: regexp.MustCompile(`^unfinished-payment-sha256-[0-9a-f]{32}$`),
+	KindMint:    regexp.MustCompile(`^unfinished-mint-[1-9][0-9]*$`),
+}
+
+// inferReportState returns the state that a record of o without a ReportState stands for.
+func (o *Operation) inferReportState() ReportState {
+	switch pattern := commandKeyPatterns[o.Kind]; {
+	case pattern != nil && strings.HasPrefix(o.Key, TemporaryKeyPrefix) && pattern.MatchString(o.Key):
+		return DeliveryDue
+	case o.Key == "" && o.StatusCounts[StatusOpen] > 0 && o.Kind != KindSend && o.Kind != KindRotate:
+		return ReportDue
+	default:
+		return ReportNotDue
+	}
+}
+
+// convertReportState completes o, whose record has no ReportState.
+func (o *Operation) convertReportState() {
+	o.ReportState = o.inferReportState()
+	if o.isStateInferred = o.ReportState != ReportNotDue; o.isStateInferred && o.Kind == KindSend {
+		o.RequestDigest, _ = hex.DecodeString(o.Key[len(o.Key)-2*SendDigestSize:]) // The pattern admits only hexadecimal digits.
+	}
+}
+
+// listStoredTerms returns those of listHeadTerms that the index has for the row from which o was read.
+func (o *Operation) listStoredTerms() []string {
+	if !o.isStateInferred {
+		return o.listHeadTerms()
+	}
+	hasRequestTerm := o.StatusCounts[StatusOpen] > 0 && (o.Key == "" || o.Kind == KindReceive)
+	return slices.DeleteFunc(o.listHeadTerms(), func(term string) bool {
+		return term == termUnreported || !hasRequestTerm && term == buildRequestTerm(o.Kind, o.RequestDigest)
+	})
+}
+
+// loadInferredIDs sets s.inferredIDs. open holds the operations with an open coin.
+func (s *Store) loadInferredIDs(t transaction, open []*Operation) (err error) {
+	var temporary []*Operation
+	if s.Name == "" { // No command opens a hosted wallet.
+		temporary, err = t.findOperations(s.number, termTemporaryKey)
+	}
+	for _, operation := range slices.Concat(open, temporary) {
+		if operation.isStateInferred {
+			s.inferredIDs = append(s.inferredIDs, operation.ID)
+		}
+	}
+	return err
+}
+
+// setKey gives o a key of its caller, or none. Only a pending transfer then still awaits a report.
+func (o *Operation) setKey(key string) {
+	if o.Key, o.ReportState = key, ReportNotDue; key == "" {
+		o.ReportState = o.inferReportState()
+	}
+}
+
+// leaveReportToOriginal changes o, which comes from a backup, so that the restored wallet does not report
+// what the original may have reported since. The coins that are still open get new memos, and so go to only one of the two.
+func (o *Operation) leaveReportToOriginal() {
+	if o.ReportState == ReportNotDue {
+		return
+	}
+	if o.StatusCounts[StatusOpen] == 0 || o.Kind == KindSend {
+		o.setKey("")
+		return
+	}
+	for index, item := range o.Coins {
+		if o.Kind == KindReceive && item.Status == StatusSaved {
+			o.Coins[index].Status = StatusAdopted
+		}
+	}
+	o.recountStatuses()
+}
+
+// ListUnreportedOperations returns, oldest first, the synced operations whose ReportState is not ReportNotDue.
+func (s *Store) ListUnreportedOperations() ([]*Operation, error) {
+	return s.findOperations(termUnreported, s.inferredIDs...)
+}
+
+// ListUnkeyedOperations returns, oldest first, the synced operations of kind and digest that have
+// no key of their caller, and that are unreported or a pending transfer.
+func (s *Store) ListUnkeyedOperations(kind OperationKind, digest []byte) ([]*Operation, error) {
+	return s.findOperations(buildRequestTerm(kind, digest), s.inferredIDs...)
+}
+
+// MarkReported durably gives the operations ids, none of which is a pending transfer or has a key of its caller,
+// the state ReportNotDue. After [ErrClosed] it has changed nothing. A callback of Append must not call it.
+func (s *Store) MarkReported(ids []uint64) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	result := make(chan error, 1)
+	s.enqueue(func(err error) { result <- err }, func() {
+		for _, id := range ids {
+			s.queue.changes = append(s.queue.changes, change{keyChange: &keyChange{id: id}})
+		}
+	})
+	return <-result
+}

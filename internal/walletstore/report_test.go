@@ -1,0 +1,83 @@
+package walletstore
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+// requireUnreportedKinds compares the unreported operations of store with expected, and checks that each is found by its request.
+func requireUnreportedKinds(t *testing.T, store *Store, expected ...OperationKind) []*Operation {
+	t.Helper()
+	operations, err := store.ListUnreportedOperations()
+	requireSuccess(t, err)
+	var kinds []OperationKind
+	for _, operation := range operations {
+		kinds = append(kinds, operation.Kind)
+		found, err := store.ListUnkeyedOperations(operation.Kind, operation.RequestDigest)
+		if requireSuccess(t, err); len(found) != 1 || found[0].ID != operation.ID {
+			t.Errorf("the request of operation %d finds %+v, expected that operation", operation.ID, found)
+		}
+	}
+	if !slices.Equal(kinds, expected) {
+		t.Fatalf("kinds of the unreported operations are %v, expected %v", kinds, expected)
+	}
+	return operations
+}
+
+// The commands of 23ae138 wrote testdata/command-keys: a killed mint, receive and `send 3`,
+// two finished sends, and then a receive and a cancel that lacked a quorum.
+func TestCommandKeysAreUnreportedOperations(t *testing.T) {
+	config := buildConfig(t)
+	requireSuccess(t, os.CopyFS(config.Directory, os.DirFS("testdata/command-keys")))
+	store := openStore(t, config)
+	operations := requireUnreportedKinds(t, store, KindMint, KindReceive, KindSend, KindReceive, KindCancel)
+	if digest := sha256.Sum256([]byte("3 [] -")); !bytes.Equal(operations[2].RequestDigest, digest[:SendDigestSize]) {
+		t.Errorf("digest of the send is %x, expected the start of %x", operations[2].RequestDigest, digest)
+	}
+	for _, pending := range operations[3:] {
+		spent := pending.Coins[0].Version
+		requireSuccess(t, appendEntries(store, client.Entry{Kind: client.EntryRejected, Version: spent}))
+	}
+	requireSuccess(t, store.MarkReported([]uint64{operations[0].ID, operations[2].ID}))
+	store = reopenStore(t, store)
+	requireUnreportedKinds(t, store, KindReceive, KindReceive, KindCancel)
+	if findByKey(t, store, "unfinished-mint-5") != nil {
+		t.Error("the command's key remains after the report")
+	}
+}
+
+func TestCallerKeyThatLooksLikeACommandKeyStaysTheCallers(t *testing.T) {
+	store := createStore(t, buildConfig(t))
+	storeOperation(t, store, KindMint, "unfinished-mint-1", buildVersion(1, 0))
+	requireUnreportedKinds(t, reopenStore(t, store))
+}
+
+func TestRestoreLeavesSavedCoinsToTheOriginal(t *testing.T) {
+	store := createStore(t, buildConfig(t))
+	for index, statuses := range [][]CoinStatus{{StatusSaved}, {StatusSaved, StatusOpen}} {
+		operation := Operation{Kind: KindReceive, Time: time.Now(), RequestDigest: []byte{byte(index)}, ReportState: ReportDue}
+		for offset, status := range statuses {
+			operation.addCoin(OperationCoin{buildVersion(coin.ID(10*index+offset), 1), status})
+		}
+		store.QueueOperation(store.BeginOperation(operation))
+	}
+	text, err := store.Export(t.Context()).Encode("")
+	requireSuccess(t, err)
+	backup, err := ParseBackup(text, "")
+	requireSuccess(t, err)
+	config := buildConfig(t)
+	backup.IsRestore = true
+	requireSuccess(t, Create(t.Context(), config, backup))
+	requireUnreportedKinds(t, store, KindReceive, KindReceive)
+	pending := requireUnreportedKinds(t, openStore(t, config), KindReceive)[0]
+	if pending.Coins[0].Status != StatusAdopted || pending.Coins[1].Status != StatusOpen {
+		t.Errorf("coins of the pending receive are %v, expected one adopted and one open", pending.Coins)
+	}
+}

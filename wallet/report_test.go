@@ -1,0 +1,103 @@
+package wallet_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/lodestone/wallet"
+)
+
+// createPendingReceives returns shops that each have a pending receive, without a key, of a payment of one coin.
+func createPendingReceives(t *testing.T, count int, duringOutage func(shops []*testWallet, payments []*wallet.Payment)) (shops []*testWallet, payments []*wallet.Payment) {
+	payer := createTestWallet(t, count)
+	for range count {
+		shops, payments = append(shops, createTestWallet(t, 0)), append(payments, sendCoins(t, payer.Wallet, 1).Payment)
+	}
+	runWithoutQuorum(t, func(context.Context) {
+		for index, shop := range shops {
+			requireOutcomes(t, must(shop.Receive(startShortTimeout(t), wallet.ReceiveRequest{Payment: payments[index]})), "[pending]")
+		}
+		duringOutage(shops, payments)
+	})
+	return shops, payments
+}
+
+// runUntilOwned finishes the transfers of w in the background, so that no call reports them.
+func runUntilOwned(t *testing.T, w *testWallet, ownedCount int) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = w.Run(ctx) })
+	waitUntil(t, "the coins are saved", func() bool { return w.Balance().Owned == ownedCount })
+	cancel()
+	running.Wait()
+	must(w.Check(t.Context(), wallet.CheckRequest{})) // Syncs the outcome.
+}
+
+func TestUnreportedReceiveSurvivesRestartsAndResume(t *testing.T) {
+	shops, payments := createPendingReceives(t, 4, func(shops []*testWallet, _ []*wallet.Payment) {
+		shops[0].reopen(t)
+		requireOutcomes(t, must(shops[1].Resume(startShortTimeout(t))), "[pending]")
+	})
+	for _, shop := range shops {
+		runUntilOwned(t, shop, 1)
+	}
+	shops[2].reopen(t)
+	requireOutcomes(t, must(shops[3].Resume(t.Context())), "[]")
+	for index, shop := range shops {
+		requireOutcomes(t, receivePayment(t, shop.Wallet, payments[index]), "[saved]")
+		shop.reopen(t)
+		requireOutcomes(t, receivePayment(t, shop.Wallet, payments[index]), "[already_received]")
+	}
+}
+
+func TestConcurrentCallsReportOneReceiveOnce(t *testing.T) {
+	var calls sync.WaitGroup
+	var results [2][2]wallet.TransferResult
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	createPendingReceives(t, 2, func(shops []*testWallet, payments []*wallet.Payment) {
+		calls.Go(func() {
+			results[0][0] = must(shops[0].Receive(ctx, wallet.ReceiveRequest{Payment: payments[0], IdempotencyKey: "order"}))
+		})
+		calls.Go(func() { results[1][0] = must(shops[1].Resume(ctx)) })
+		waitUntil(t, "the key has the operation", func() bool { _, isFound := shops[0].FindOperation("order"); return isFound })
+		for index, shop := range shops {
+			calls.Go(func() { results[index][1] = must(shop.Receive(ctx, wallet.ReceiveRequest{Payment: payments[index]})) })
+		}
+	})
+	calls.Wait()
+	requireEqual(t, "saved count with a key and without", results[0][0].Saved+results[0][1].Saved, 1)
+	requireEqual(t, "saved count of Resume and Receive", results[1][0].Saved+results[1][1].Saved, 1)
+}
+
+func TestResumeReportsTheWholeOperation(t *testing.T) {
+	payer, shop := createTestWallet(t, 2), createTestWallet(t, 0)
+	twin := payer.copyDirectory(t)
+	receivePayment(t, shop.Wallet, must(twin.Send(t.Context(), wallet.SendRequest{Coins: []wallet.CoinID{getFirstCoin(twin.Wallet)}})).Payment)
+	payment := sendCoins(t, payer.Wallet, 2).Payment
+	runWithoutQuorum(t, func(ctx context.Context) {
+		requireOutcomes(t, must(shop.Receive(ctx, wallet.ReceiveRequest{Payment: payment})), "[already_received pending]")
+		shop.reopen(t)
+	})
+	requireOutcomes(t, must(shop.Resume(t.Context())), "[already_received saved]")
+	requireOutcomes(t, receivePayment(t, shop.Wallet, payment), "[already_received already_received]")
+}
+
+func startExpiredTimeout(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), -time.Second)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func TestExpiredDeadlineStoresThePendingTransfer(t *testing.T) {
+	shop, payment := createTestWallet(t, 0), sendCoins(t, createTestWallet(t, 1).Wallet, 1).Payment
+	request := wallet.ReceiveRequest{Payment: payment, IdempotencyKey: "order"}
+	runWithoutQuorum(t, func(context.Context) {
+		result, err := shop.Receive(startExpiredTimeout(t), request)
+		requireError(t, err, nil)
+		requireOutcomes(t, result, "[pending]")
+	})
+	requireOutcomes(t, must(shop.Receive(t.Context(), request)), "[saved]")
+}

@@ -1,0 +1,95 @@
+package wallet
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/walletstore"
+)
+
+var intentStatuses = [...]walletstore.CoinStatus{
+	client.OutcomePending: walletstore.StatusOpen, client.OutcomeSaved: walletstore.StatusSaved, client.OutcomeAlreadyReceived: walletstore.StatusAdopted,
+	client.OutcomeTaken: walletstore.StatusGone, client.OutcomeInvalid: walletstore.StatusInvalid,
+}
+
+// Resume finishes every pending transfer, as [Wallet.Run] does in the background. It reports all coins of each operation that
+// it finishes and of each unreported mint, and the pending coins of the others. An operation without an idempotency
+// key is reported once: Resume omits it if a concurrent call reports it, and otherwise the same request is new afterwards.
+func (w *Wallet) Resume(ctx context.Context) (TransferResult, error) {
+	return w.ResumeWithDelivery(ctx, nil)
+}
+
+// ResumeWithDelivery is [Wallet.Resume] with a [Delivery], which may be nil.
+func (w *Wallet) ResumeWithDelivery(ctx context.Context, delivery *Delivery[TransferResult]) (result TransferResult, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("resume: %w", err)
+		}
+	}()
+	// An intent that is listed first, and synced, has its operation in the list for as long as it is pending.
+	versions := w.client.ListIntentVersions()
+	if err := w.store.Sync(); err != nil {
+		return result, err
+	}
+	operations, err := w.listResumableOperations()
+	if err != nil {
+		return result, err
+	}
+	hasOperation := map[coin.Version]bool{}
+	for _, operation := range operations {
+		for _, version := range operation.ListOpenVersions() {
+			hasOperation[version] = true
+		}
+	}
+	versions = slices.DeleteFunc(versions, func(version coin.Version) bool { return hasOperation[version] })
+	operations, wait, err := w.finishOperations(ctx, operations, slices.AppendSeq(versions, maps.Keys(hasOperation)))
+	if err != nil {
+		return result, err
+	}
+	// Data of version 2 can have an intent whose operation has ended.
+	var orphans walletstore.Operation
+	for _, result := range wait.results {
+		if !hasOperation[result.Version] {
+			orphans.Coins = append(orphans.Coins, walletstore.OperationCoin{Version: result.Version, Status: intentStatuses[result.Outcome]})
+		}
+	}
+	listed := []*walletstore.Operation{&orphans}
+	var unreported []*walletstore.Operation
+	for _, operation := range operations {
+		switch {
+		case isPendingTransfer(operation):
+			operation.Coins = slices.DeleteFunc(operation.Coins, func(item walletstore.OperationCoin) bool { return item.Status != walletstore.StatusOpen })
+			listed = append(listed, operation)
+		case isUnreported(operation):
+			unreported = append(unreported, operation)
+		case operation.HasCallerKey() || operation.Kind == walletstore.KindRotate:
+			listed = append(listed, operation)
+		}
+	}
+	claimed, release, err := w.claimReports(unreported)
+	defer release()
+	if err != nil {
+		return result, err
+	}
+	merged := mergeOperations(append(listed, claimed...))
+	return reportResult(w, delivery, buildTransferResult(merged, false, wait.cause), claimed...)
+}
+
+// listResumableOperations returns, oldest first, the pending transfers and the unreported mints. Only its count
+// identifies a mint, so one that stayed unreported would pass for the result of a later one.
+func (w *Wallet) listResumableOperations() ([]*walletstore.Operation, error) {
+	open, err := w.store.ListOpenOperations()
+	if err != nil {
+		return nil, err
+	}
+	unreported, err := w.store.ListUnreportedOperations()
+	operations := slices.DeleteFunc(append(open, unreported...), func(operation *walletstore.Operation) bool {
+		return !isPendingTransfer(operation) && operation.Kind != walletstore.KindMint
+	})
+	slices.SortFunc(operations, compareOperationIDs)
+	return slices.CompactFunc(operations, func(a, b *walletstore.Operation) bool { return a.ID == b.ID }), err
+}
