@@ -25,10 +25,13 @@ type entry[T Message] struct {
 	sentAt  time.Duration
 }
 
+// IsObsolete implements fifo.Element.
+func (e entry[T]) IsObsolete() bool { return e.message.IsObsolete() }
+
 // Queue holds messages until they time out. The zero Queue is empty. It is not safe for concurrent use.
 type Queue[T Message] struct {
 	// Element i holds the messages that were sent i+1 times. They share a timeout, so the oldest is due first.
-	levels [MaxSendCount]fifo.Queue[entry[T]]
+	levels [MaxSendCount]fifo.CompactingQueue[entry[T]]
 }
 
 // Push adds message, whose transmission number sendCount, from 1 to MaxSendCount, was at now.

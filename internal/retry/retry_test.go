@@ -41,3 +41,18 @@ func TestPopDuePrefersFewTransmissionsAndSkipsObsoleteMessages(t *testing.T) {
 		}
 	}
 }
+
+func TestAnsweredMessagesDoNotAccumulateWithoutPopDue(t *testing.T) {
+	var queue Queue[*testMessage]
+	awaited := &testMessage{}
+	queue.Push(awaited, 1, 0)
+	for range 10_000 {
+		message := &testMessage{}
+		queue.Push(message, 1, 0)
+		message.isObsolete = true
+	}
+	length := queue.levels[0].Len()
+	if message, _ := queue.PopDue(1, 0, 0); length > 100 || message != awaited {
+		t.Errorf("the queue had %d entries and returned %p, expected at most 100 and %p", length, message, awaited)
+	}
+}

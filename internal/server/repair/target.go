@@ -18,7 +18,7 @@ const (
 	checkTimeout = 3 * time.Second
 	// batchInterval is the least time between two batches, since each costs a message each way on every link.
 	batchInterval = 25 * time.Millisecond
-	// maxPendingCoins bounds the coins of the fixes that wait for their issuers.
+	// maxPendingCoins bounds the coins of the fixes that wait for Submit or for their issuers.
 	maxPendingCoins = 3 << 17
 )
 
@@ -65,12 +65,13 @@ func (t *Target) DeriveShares(shares *channel.Shares, header *channel.Header, vi
 	return true
 }
 
-// VerifyFix returns the Fix of request, for Submit, or nil if too many are pending. claims is scratch space.
+// VerifyFix returns the Fix of request, which must be passed to Submit, or nil if too many are pending. claims is scratch space.
 func (t *Target) VerifyFix(request *wire.Request, view *membership.View, claims *ticket.Claims) *Fix {
 	if t.pendingCoinCount.Load() >= maxPendingCoins {
 		return nil
 	}
 	fix := newFix(request, t.self, view, claims)
+	t.pendingCoinCount.Add(int64(len(fix.coins)))
 	if invalidCount := len(request.Tickets) - fix.issuers.Len(); invalidCount > 0 {
 		t.invalidTicketCount.Add(int64(invalidCount))
 	}
@@ -81,11 +82,11 @@ func (t *Target) VerifyFix(request *wire.Request, view *membership.View, claims 
 func (t *Target) Submit(decided, fixes []*Fix, now time.Duration) []*Fix {
 	for _, fix := range fixes {
 		if fix.issuers.Len() < t.size.Quorum() {
+			t.pendingCoinCount.Add(-int64(len(fix.coins)))
 			decided = append(decided, fix)
 			continue
 		}
 		fix.waiting, t.queued = fix.issuers, append(t.queued, fix)
-		t.pendingCoinCount.Add(int64(len(fix.coins)))
 	}
 	t.sendQueued(now)
 	return decided
@@ -163,7 +164,7 @@ func (t *Target) Tick(decided []*Fix, live quorum.Set, now time.Duration) []*Fix
 	return decided
 }
 
-// GetCounts returns the coins that wait for their issuers, and the total of tickets that failed verification.
+// GetCounts returns the coins that wait for Submit or for their issuers, and the total of tickets that failed verification.
 func (t *Target) GetCounts() (pendingCoinCount int, invalidTicketCount uint64) {
 	return int(t.pendingCoinCount.Load()), uint64(t.invalidTicketCount.Load())
 }

@@ -71,3 +71,20 @@ func TestPendingFixesAreBoundedAndTimeOut(t *testing.T) {
 		t.Errorf("result = %v, expected %v", results[0], replica.ResultIssuerTimeout)
 	}
 }
+
+func TestFixesThatAwaitSubmitCountAsPending(t *testing.T) {
+	request, view := buildFixRequest()
+	request.Tickets = nil
+	target, claims := NewTarget(0, 3, nil, 0), new(ticket.Claims)
+	var fixes []*Fix
+	for range maxPendingCoins / len(request.Coins) {
+		fixes = append(fixes, target.VerifyFix(request, view, claims))
+	}
+	if target.VerifyFix(request, view, claims) != nil {
+		t.Fatalf("a fix was accepted while %d coins awaited Submit, expected a refusal", maxPendingCoins)
+	}
+	decided := target.Submit(nil, fixes, 0)
+	if pendingCount, _ := target.GetCounts(); len(decided) != len(fixes) || pendingCount != 0 {
+		t.Errorf("%d of %d fixes without tickets are decided and %d coins pending, expected all and 0", len(decided), len(fixes), pendingCount)
+	}
+}

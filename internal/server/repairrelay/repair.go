@@ -86,7 +86,7 @@ type entry struct {
 func (e entry) IsObsolete() bool { return e.changeCount != e.repair.changeCount }
 
 // queue holds repairs of one state, oldest first. A change of state removes a repair.
-type queue struct{ fifo.Queue[entry] }
+type queue struct{ fifo.CompactingQueue[entry] }
 
 // peek returns the oldest repair, or nil.
 func (q *queue) peek() *repair {

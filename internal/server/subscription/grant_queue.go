@@ -42,7 +42,7 @@ func (s *subscription) getPriority(highest priority) priority {
 
 // grantQueue holds the unsent grants of one target, among some that were removed or sent in the answer to a poll.
 type grantQueue struct {
-	levels [priorityCount]fifo.Queue[*grant]
+	levels [priorityCount]fifo.CompactingQueue[*grant]
 	// recovery is the target's latest one.
 	recovery wire.Recovery
 }

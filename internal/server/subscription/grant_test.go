@@ -207,3 +207,19 @@ func TestWalletsThatAskForEveryTargetDoNotDelayAnotherOne(t *testing.T) {
 	s.requestGrant(honest)
 	s.awaitAnswers(5*tickInterval, honest)
 }
+
+func TestRemovedGrantsDoNotAccumulateBehindAWaitingOne(t *testing.T) {
+	const pollCount, maxQueueLength = 10_000, 100
+	s := newTestServer(t)
+	s.setServing(fleetSize.All().Without(testTarget))
+	s.requestGrant(s.addWallet())
+	w := s.addWallet()
+	for range pollCount {
+		s.requestGrant(w)
+		w.poll.Pending = 0
+		s.sendPoll(w)
+	}
+	if count := s.unsent[testTarget].countWaiting(priorityUncertain); count == 0 || count > maxQueueLength {
+		t.Errorf("the queue has %d grants for 2 subscriptions, expected 1 to %d", count, maxQueueLength)
+	}
+}
