@@ -118,7 +118,9 @@ func runChange[Result any](ctx context.Context, w *Wallet, request requestIdenti
 	} else if request.kind != walletstore.KindSend || request.hasDelivery {
 		// Two running calls must not report one operation.
 		releaseRequest, lockErr := w.taskLocks.acquire(ctx, getRequestLockName(&c.operation))
-		if lockErr != nil {
+		if errors.Is(lockErr, context.DeadlineExceeded) {
+			return result, fmt.Errorf("%w: another call of the same request was still running (%w); this call changed nothing, try again later", ErrNoQuorum, lockErr)
+		} else if lockErr != nil {
 			return result, lockErr
 		}
 		defer releaseRequest()
