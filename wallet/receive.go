@@ -3,11 +3,16 @@ package wallet
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/walletstore"
 )
+
+// ballotRepeatTimeout bounds the wait for the servers in a receive whose result is already stored.
+const ballotRepeatTimeout = 2 * time.Second
 
 // ReceiveRequest is the argument of [Wallet.Receive].
 type ReceiveRequest struct {
@@ -26,6 +31,9 @@ type ReceiveRequest struct {
 // a payment is credited to one operation, however often it is presented, and to one copy of the
 // wallet, unless its directory was copied while this receive was pending or unreported. The errors to expect are
 // [ErrOtherFleet], [ErrBusy], and [ErrPending] while a different payment of one of the coins is pending.
+//
+// A repeat sends the ballots of the credited coins that the wallet still holds once more. That brings back
+// coins that a check calls [HealthUnknown] after more than 6 rollbacks, unless someone else has taken them since.
 func (w *Wallet) Receive(ctx context.Context, request ReceiveRequest) (TransferResult, error) {
 	if request.Payment == nil || request.Payment.body == nil {
 		return TransferResult{}, fmt.Errorf("receive: %w: no payment", ErrInvalidRequest)
@@ -41,12 +49,45 @@ func (w *Wallet) Receive(ctx context.Context, request ReceiveRequest) (TransferR
 			return TransferResult{}, err
 		}
 		c.paymentSize = request.Payment.CoinCount()
-		return w.runAndReportTransfer(ctx, c, request.Delivery, c.paymentSize, func() (transferPlan, error) {
+		var isCredited map[coin.Version]bool
+		operation, cause, err := w.runTransfer(ctx, c, c.paymentSize, func() (plan transferPlan, err error) {
 			offers := request.Payment.buildOffers()
-			isCredited, err := w.findCreditedOffers(offers)
+			isCredited, err = w.findCreditedOffers(offers)
 			return planOffers(offers, isCredited), err
 		})
+		if err == nil && !isPendingTransfer(operation) {
+			err = w.repeatBallots(ctx, request.Payment, c.earlier, isCredited)
+		}
+		if err != nil {
+			return TransferResult{}, err
+		}
+		return w.reportTransfer(request.Delivery, buildTransferResult(operation, c.earlier != nil, cause), operation)
 	})
+}
+
+// repeatBallots presents again the coins of payment that were credited before this call, by isCredited or by the
+// operation earlier, which may be nil. That brings them back if too many servers have lost their transfer.
+// The call's result does not depend on it, so an outage delays the call by only ballotRepeatTimeout plus 1 ms for each coin.
+func (w *Wallet) repeatBallots(ctx context.Context, payment *Payment, earlier *walletstore.Operation, isCredited map[coin.Version]bool) error {
+	if earlier != nil {
+		isCredited = map[coin.Version]bool{}
+		for _, item := range earlier.Coins {
+			isCredited[item.Version] = item.Status == walletstore.StatusSaved || item.Status == walletstore.StatusAdopted
+		}
+	}
+	if len(isCredited) == 0 {
+		return nil
+	}
+	offers := slices.DeleteFunc(payment.buildOffers(), func(offer client.Offer) bool { return !isCredited[offer.Version] })
+	ctx, cancel := context.WithTimeout(ctx, ballotRepeatTimeout+time.Duration(len(offers))*time.Millisecond)
+	defer cancel()
+	results, err := awaitResult(ctx, len(offers), func(timeout time.Duration, done transferDone) client.Cancel {
+		return w.client.RepeatBallots(offers, timeout, done)
+	})
+	if len(results) > 0 {
+		w.lastTransferSize.Store(int64(len(results)))
+	}
+	return err
 }
 
 // planOffers returns the plan to take the offers that are not in isCredited.

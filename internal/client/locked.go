@@ -62,6 +62,14 @@ func (c *Client) ListIntentVersions() []coin.Version {
 	return c.engine.Ledger.ListIntentVersions()
 }
 
+// RepeatBallots sends again the ballots of those of offers whose coins the wallet has credited and still holds.
+// It stores nothing. done receives one result for each of them.
+func (c *Client) RepeatBallots(offers []Offer, timeout time.Duration, done func([]TransferResult, error)) Cancel {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.transfers.RepeatBallots(offers, timeout, done)
+}
+
 // Await is Resume for the stored intents that spend one of versions.
 func (c *Client) Await(versions []coin.Version, timeout time.Duration, done func([]TransferResult, error)) Cancel {
 	c.engine.Lock()

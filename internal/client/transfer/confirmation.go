@@ -32,7 +32,7 @@ func (t *transfer) setConfirmation(entry *ledger.Entry, item *transferItem) {
 // servers have confirmed. A server that has the record takes the AN only in a fix. A later pass sees the result.
 func (t *transfer) repairProvisionalCoins() {
 	e := t.manager.engine
-	if t.cancelRepair != nil {
+	if t.cancelRepair != nil || t.isRepeat {
 		return
 	}
 	var ids []coin.ID
@@ -69,7 +69,9 @@ func (t *transfer) releaseSavedCoins(lastPass int) {
 		if item.outcome != OutcomeSaved || item.isReleased || item.decidingPass > lastPass {
 			continue
 		}
-		item.isReleased = true
+		if item.isReleased = true; t.isRepeat {
+			continue // The coin was never excluded from repair.
+		}
 		entry := ledger.Entry{Kind: ledger.EntryUnconfirmed, Version: item.intent.entry.Version.Next()}
 		t.setConfirmation(&entry, item)
 		previous := m.engine.Ledger.GetUnconfirmedServers(entry.Version.Coin)

@@ -110,7 +110,7 @@ func (q *queue) release(t *transfer) {
 // or name a coin twice. other must not have started.
 func (t *transfer) absorb(other *transfer) bool {
 	compareCoins := func(a, b *intent) int { return cmp.Compare(a.entry.Version.Coin, b.entry.Version.Coin) }
-	if t.hasStarted || len(t.intents)+len(other.intents) > MaxCoins || slices.ContainsFunc(other.intents, func(pending *intent) bool {
+	if t.hasStarted || t.isRepeat != other.isRepeat || len(t.intents)+len(other.intents) > MaxCoins || slices.ContainsFunc(other.intents, func(pending *intent) bool {
 		_, isFound := slices.BinarySearchFunc(t.intents, pending, compareCoins)
 		return isFound
 	}) {

@@ -31,6 +31,8 @@ type transfer struct {
 	// serving server has answered, or when a later pass ends. Without the wait for all servers,
 	// the backlog of the slowest would grow until its ballots are dropped.
 	sequence *sequence
+	// isRepeat means that the intents are not stored, because their coins are credited; see RepeatBallots.
+	isRepeat bool
 	// isInWindow means that the queue counts this transfer as active.
 	isInWindow bool
 	// hasAdmission means that a server has admitted the transfer since it last stalled.
@@ -73,7 +75,7 @@ func (t *transfer) resume() {
 
 // isAbandoned reports whether neither an operation nor a started wallet waits for t.
 func (t *transfer) isAbandoned() bool {
-	return !t.manager.engine.IsStarted && !slices.ContainsFunc(t.intents, func(pending *intent) bool {
+	return (t.isRepeat || !t.manager.engine.IsStarted) && !slices.ContainsFunc(t.intents, func(pending *intent) bool {
 		return slices.ContainsFunc(pending.waiters, func(w waiter) bool { return !w.hasEnded() })
 	})
 }
@@ -184,6 +186,9 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 }
 
 func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []ledger.Entry {
+	if t.isRepeat {
+		return entries
+	}
 	spent, reference := item.intent.entry.Version, item.intent.entry.Reference
 	if item.outcome == OutcomeSaved {
 		if t.manager.engine.Ledger.IsCredited(spent.Next()) {
