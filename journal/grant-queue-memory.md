@@ -16,4 +16,4 @@ I read the server's other queues. Reply groups, stalls, the journal's list, seal
 **Cost.** A compaction holds the subscription lock for one pass over a queue. Fixes with invalid tickets can get valid ones refused as busy while the installer is behind.
 
 **Tests.** `TestRemovedGrantsDoNotAccumulateBehindAWaitingOne`, `TestAnsweredMessagesDoNotAccumulateWithoutPopDue` and `TestFixesThatAwaitSubmitCountAsPending`.
-My first version of the first read `Counts.WaitingWallets`, which only a tick updates, and passed without the fix.
+The first one initially passed without the fix, and I blamed a stale counter. It had run no tick, so the target was still open and no grant waited.

@@ -212,6 +212,7 @@ func TestRemovedGrantsDoNotAccumulateBehindAWaitingOne(t *testing.T) {
 	const pollCount, maxQueueLength = 10_000, 100
 	s := newTestServer(t)
 	s.setServing(fleetSize.All().Without(testTarget))
+	s.runFor(tickInterval)
 	s.requestGrant(s.addWallet())
 	w := s.addWallet()
 	for range pollCount {
@@ -219,7 +220,7 @@ func TestRemovedGrantsDoNotAccumulateBehindAWaitingOne(t *testing.T) {
 		w.poll.Pending = 0
 		s.sendPoll(w)
 	}
-	if count := s.unsent[testTarget].countWaiting(priorityUncertain); count == 0 || count > maxQueueLength {
-		t.Errorf("the queue has %d grants for 2 subscriptions, expected 1 to %d", count, maxQueueLength)
+	if count := s.GetCounts().WaitingWallets; count < 2 || count > maxQueueLength {
+		t.Errorf("the queue has %d grants for 2 subscriptions, expected 2 to %d", count, maxQueueLength)
 	}
 }
