@@ -23,7 +23,8 @@ var (
 	ErrPassphraseRequired = walletstore.ErrPassphraseRequired
 	// ErrWrongPassphrase means that the passphrase does not decrypt the wallet or backup.
 	ErrWrongPassphrase = walletstore.ErrWrongPassphrase
-	// ErrCorrupt means that the wallet's database is truncated, damaged or missing. Use [Restore] with a new directory.
+	// ErrCorrupt means that the wallet's database is truncated, damaged or missing. Use [Restore] with a new directory;
+	// a backup from [OpenDamaged] keeps the readable history. A read that fails is another error.
 	ErrCorrupt = walletstore.ErrCorrupt
 	// ErrStorage means that a write or sync failed, so the outcome of the call is
 	// unknown. Every later change fails; close the wallet and open it again.

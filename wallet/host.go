@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -40,6 +41,9 @@ type Host struct {
 	isRestored bool
 	// restoreSignal has an element if a restore was begun since Run last looked.
 	restoreSignal chan struct{}
+
+	// replacementMutex admits one replacement of a damaged wallet.
+	replacementMutex sync.Mutex
 
 	// mutex guards the fields below, and additions to wallets.
 	mutex               sync.RWMutex
@@ -93,12 +97,18 @@ func openHost(ctx context.Context, config walletstore.Config) (h *Host, err erro
 	return h, nil
 }
 
-func (h *Host) connect() error {
-	servers, err := fleet.Load(h.fleetPath)
+// loadFleet returns the fleet in the file path, which must have expectedID.
+func loadFleet(path string, expectedID fleet.ID) (*fleet.Fleet, error) {
+	servers, err := fleet.Load(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := checkFleetID(h.fleetPath, servers.ID, h.database.FleetID); err != nil {
+	return servers, checkFleetID(path, servers.ID, expectedID)
+}
+
+func (h *Host) connect() error {
+	servers, err := loadFleet(h.fleetPath, h.database.FleetID)
+	if err != nil {
 		return err
 	}
 	h.connection, err = walletnet.Open(servers, h.database.IsHost, func(envelope wire.Envelope) {
@@ -147,6 +157,11 @@ func (h *Host) createWallet(ctx context.Context, id string, isRecovery bool) (w 
 	} else if err = ctx.Err(); err == nil {
 		w, err = h.addWallet(id, isRecovery)
 	}
+	if isRecovery && (errors.Is(err, ErrExists) || errors.Is(err, ErrAccountClosed)) {
+		if replacement, replacementErr := h.replaceIfDamaged(id); replacement != nil || replacementErr != nil {
+			w, err = replacement, replacementErr
+		}
+	}
 	if err == nil {
 		err = cmp.Or(w.store.Sync(), w.Err()) // The replacement of a closed account is closed, and serves only for an export.
 	}
@@ -160,16 +175,10 @@ func (h *Host) addWallet(id string, isRecovery bool) (*Wallet, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	index, exists := slices.BinarySearchFunc(h.walletsByID, id, compareID)
-	identity := h.database.DeriveIdentity(id)
 	switch {
 	case h.isClosed:
 		return nil, ErrClosed
 	case !exists:
-	case isRecovery && h.walletsByID[index].store.DamageErr() != nil:
-		identity = h.walletsByID[index].store.GetCurrentIdentity()
-		h.walletsByID[index].client.Close()
-		h.walletsByID[index].events.close()
-		h.walletsByID = slices.Delete(h.walletsByID, index, index+1)
 	case h.walletsByID[index].store.IsAccountClosed():
 		return nil, ErrAccountClosed
 	default:
@@ -179,15 +188,21 @@ func (h *Host) addWallet(id string, isRecovery bool) (*Wallet, error) {
 	if isRecovery || h.isRestored || h.getUnidentifiedDamage() != nil {
 		entries = []client.Entry{{Kind: client.EntryRecreated}}
 	}
+	store := h.database.NewStore(h.database.DeriveIdentity(id))
+	store.Create(entries)
+	return h.insertWallet(index, store, slices.Values(entries)), nil
+}
+
+// insertWallet adds the wallet of store, which has entries, at index of walletsByID. The caller holds mutex.
+func (h *Host) insertWallet(index int, store *walletstore.Store, entries iter.Seq[client.Entry]) *Wallet {
 	wallets := *h.wallets.Load()
-	w := newWallet(h, uint32(len(wallets)), h.database.NewStore(identity), slices.Values(entries))
-	w.store.Create(entries)
+	w := newWallet(h, uint32(len(wallets)), store, entries)
 	h.wallets.Store(new(append(wallets, w)))
 	h.walletsByID = slices.Insert(h.walletsByID, index, w)
 	if h.isRunning {
 		w.client.Start()
 	}
-	return w, nil
+	return w
 }
 
 // Wallet returns the wallet with id. The errors are [ErrNotExist], [ErrAccountClosed], and [ErrCorrupt] for a damaged wallet.

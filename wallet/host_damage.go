@@ -18,7 +18,8 @@ func readUndamagedEntries(store *walletstore.Store) (iter.Seq[client.Entry], err
 }
 
 // ListDamagedWallets returns, ascending, the IDs of the wallets in whose stored data the host has met damage
-// since it was opened. An ID that is itself unreadable is empty. [Host.RecoverWallet] replaces such a wallet.
+// since it was opened. An ID that is itself unreadable is empty. [Host.RecoverWallet] replaces such a wallet
+// with one that has every row that the damage has not hit.
 func (h *Host) ListDamagedWallets() []string {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
@@ -29,6 +30,34 @@ func (h *Host) ListDamagedWallets() []string {
 		}
 	}
 	return ids
+}
+
+// replaceIfDamaged returns the durable replacement of the existing wallet id, or nil if that wallet is intact.
+// No call reaches the replacement before its history is stored, so none misses an idempotency key.
+func (h *Host) replaceIfDamaged(id string) (*Wallet, error) {
+	h.replacementMutex.Lock()
+	defer h.replacementMutex.Unlock()
+	h.mutex.RLock()
+	index, _ := slices.BinarySearchFunc(h.walletsByID, id, compareID)
+	damaged := h.walletsByID[index]
+	h.mutex.RUnlock()
+	if damaged.store.DamageErr() == nil {
+		return nil, nil //nolint:nilnil // An intact wallet is no error.
+	}
+	store, entries, err := damaged.store.Replace()
+	if err != nil {
+		return nil, err
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.isClosed {
+		return nil, ErrClosed
+	}
+	damaged.client.Close()
+	damaged.events.close()
+	index, _ = slices.BinarySearchFunc(h.walletsByID, id, compareID)
+	h.walletsByID = slices.Delete(h.walletsByID, index, index+1)
+	return h.insertWallet(index, store, entries), nil
 }
 
 // getUnidentifiedDamage returns the error of a wallet whose ID is unreadable, or nil.

@@ -2,6 +2,8 @@ package wallet_test
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -32,6 +34,46 @@ func TestRecoverWalletReplacesADamagedOne(t *testing.T) {
 	receivePayment(t, must(host.Wallet("alice")), sendCoins(t, must(host.Wallet("bob")), 5).Payment)
 }
 
+func TestRecoveredWalletRepeatsItsKeyedSend(t *testing.T) {
+	directory := createDirectory()
+	host := createTestHost(t, directory)
+	must(host.CreateWallet(t.Context(), "alice"))
+	bob := must(host.CreateWallet(t.Context(), "bob"))
+	receivePayment(t, bob, sendCoins(t, createTestWallet(t, 5).Wallet, 5).Payment)
+	request := wallet.SendRequest{Count: 2, IdempotencyKey: "order"}
+	first := must(bob.Send(t.Context(), request))
+	requireError(t, host.Close(), nil)
+	damageSecondWallet(t, directory)
+
+	host = must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
+	defer host.Close()
+	requireError(t, host.WriteBackup(t.Context(), io.Discard, wallet.BackupOptions{}), wallet.ErrCorrupt)
+	bob = must(host.RecoverWallet(t.Context(), "bob"))
+	requireEqual(t, "ID of the repeat", must(bob.Send(t.Context(), request)).ID, first.ID)
+	requireEqual(t, "owned coins", bob.Balance().Owned, 3)
+	requireError(t, must(bob.Cancel(t.Context(), wallet.CancelRequest{PaymentID: first.ID})).Err(), nil)
+	requireEqual(t, "owned coins after the cancel", bob.Balance().Owned, 5)
+	requireError(t, host.WriteBackup(t.Context(), io.Discard, wallet.BackupOptions{}), nil)
+}
+
+func TestBackupOfADamagedWalletKeepsItsKeys(t *testing.T) {
+	w, request := createTestWallet(t, 5), wallet.SendRequest{Count: 2, IdempotencyKey: "order"}
+	first := must(w.Send(t.Context(), request))
+	requireError(t, w.Close(), nil)
+	damageLedger(t, w.directory, 0)
+	_, err := wallet.Open(t.Context(), w.directory, wallet.Options{})
+	requireError(t, err, wallet.ErrCorrupt)
+
+	var backup bytes.Buffer
+	damaged := must(wallet.OpenDamaged(t.Context(), w.directory, wallet.Options{}))
+	requireError(t, errors.Join(damaged.WriteBackup(t.Context(), &backup, wallet.BackupOptions{}), damaged.Close()), nil)
+	directory := createDirectory()
+	must(wallet.Restore(t.Context(), directory, backup.Bytes(), wallet.RestoreOptions{}))
+	w.Wallet = must(wallet.Open(t.Context(), directory, wallet.Options{}))
+	requireEqual(t, "ID of the repeat", must(w.Send(t.Context(), request)).ID, first.ID)
+	requireEqual(t, "owned coins", w.Balance().Owned, 3)
+}
+
 func TestClosedAccountStaysClosedAndExportableAfterDamage(t *testing.T) {
 	directory := createDirectory()
 	host := createTestHost(t, directory)
@@ -59,9 +101,11 @@ func TestClosedAccountStaysClosedAndExportableAfterDamage(t *testing.T) {
 	}
 }
 
-// damageSecondWallet overwrites the key of a ledger row, whose page also holds the header of a small wallet.
-func damageSecondWallet(t *testing.T, directory string) {
+func damageSecondWallet(t *testing.T, directory string) { damageLedger(t, directory, 1) }
+
+// damageLedger overwrites the key of a ledger row, whose page also holds the header of a small wallet.
+func damageLedger(t *testing.T, directory string, walletNumber byte) {
 	t.Helper()
-	path, ledgerPrefix := filepath.Join(directory, "wallet.db"), []byte{0, 0, 0, 1, 2, 11: 0}
+	path, ledgerPrefix := filepath.Join(directory, "wallet.db"), []byte{0, 0, 0, walletNumber, 2, 11: 0}
 	requireError(t, os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), ledgerPrefix, make([]byte, len(ledgerPrefix))), 0o600), nil)
 }

@@ -50,10 +50,12 @@ func (r *boltReader) readMeta() error {
 	for page := range int64(metaPageCount) {
 		var candidate boltMeta
 		record, digest := make([]byte, binary.Size(candidate)), fnv.New64a()
-		_, err := r.file.ReadAt(record, page*int64(r.meta.PageSize)+pageHeaderSize)
+		if err := readFull(r.file, r.path, record, page*int64(r.meta.PageSize)+pageHeaderSize); err != nil {
+			return err
+		}
 		_, _ = binary.Decode(record, byteOrder, &candidate) // record has its size.
-		if digest.Write(record[:len(record)-8]); err != nil || digest.Sum64() != candidate.Checksum {
-			return describeDamage(r.path, "meta page %d is unreadable or fails its checksum", page)
+		if digest.Write(record[:len(record)-8]); digest.Sum64() != candidate.Checksum {
+			return describeDamage(r.path, "meta page %d fails its checksum", page)
 		}
 		if candidate.CommitCount >= r.meta.CommitCount {
 			r.meta = candidate
@@ -71,16 +73,19 @@ func (r *boltReader) readNode(page uint64) (*node, error) {
 		return nil, describeDamage(r.path, "a link names page %d, expected one below %d", page, r.meta.PageCount)
 	}
 	data, offset := make([]byte, pageHeaderSize), int64(page)*int64(r.meta.PageSize)
-	_, err := r.file.ReadAt(data, offset)
-	if header := decodePageHeader(data); err == nil && header.page == page && page+uint64(header.additionalPageCount) < r.meta.PageCount {
+	if err := readFull(r.file, r.path, data, offset); err != nil {
+		return nil, err
+	}
+	if header := decodePageHeader(data); header.page == page && page+uint64(header.additionalPageCount) < r.meta.PageCount {
 		data = make([]byte, (int(header.additionalPageCount)+1)*int(r.meta.PageSize))
-		if size, _ := r.file.ReadAt(data, offset); size == len(data) {
-			if decoded := decodeNode(data, 0); decoded != nil && len(decoded.entries) > 0 {
-				return decoded, nil
-			}
+		if err := readFull(r.file, r.path, data, offset); err != nil {
+			return nil, err
+		}
+		if decoded := decodeNode(data, 0); decoded != nil && len(decoded.entries) > 0 {
+			return decoded, nil
 		}
 	}
-	return nil, describeDamage(r.path, "page %d is unreadable or malformed", page)
+	return nil, describeDamage(r.path, "page %d is malformed", page)
 }
 
 func (r *boltReader) visitBucket(name string, visit func(key, value []byte) error) error {

@@ -3,6 +3,7 @@ package treefile
 import (
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -16,7 +17,7 @@ import (
 const maxCachedNodes = 512
 
 var (
-	// ErrDamaged means that a page is missing, unreadable, altered or of another commit.
+	// ErrDamaged means that a page is missing, altered or of another commit. A read that fails is not damage, since a later one may succeed.
 	ErrDamaged = errors.New("damaged database")
 	// ErrBoltFormat means that the file is a bbolt database, which [ReadBoltBucket] reads.
 	ErrBoltFormat = errors.New("the database has the bbolt format")
@@ -120,10 +121,20 @@ func describeDamage(path, format string, arguments ...any) error {
 
 func (f *File) readPages(page uint64, pageCount uint32) ([]byte, error) {
 	data := make([]byte, int(pageCount)*PageSize)
-	if size, err := f.file.ReadAt(data, int64(page)*PageSize); size < len(data) {
-		return nil, describeDamage(f.path, "page %d is truncated or unreadable: %v", page, err)
+	return data, readFull(f.file, f.path, data, int64(page)*PageSize)
+}
+
+// readFull fills data from offset of file, which is at path. Only the end of the file is [ErrDamaged].
+func readFull(file vfs.File, path string, data []byte, offset int64) error {
+	switch size, err := file.ReadAt(data, offset); {
+	case size == len(data):
+		return nil
+	case errors.Is(err, io.EOF):
+		return describeDamage(path, "it is truncated before byte %d", offset+int64(len(data)))
+	default:
+		return fmt.Errorf("%w; repeat the request when the disk works. If byte %d stays unreadable, "+
+			"replace the file with a copy from 'dd bs=4096 conv=noerror,sync', which turns that page into damage", err, offset)
 	}
-	return data, nil
 }
 
 func (f *File) readNode(stored reference) (*node, error) {
@@ -157,7 +168,7 @@ func (f *File) Close() error {
 }
 
 // View runs read on the last durable commit. It neither waits for a writer nor delays one.
-// It returns [ErrDamaged] if read met a damaged page, and otherwise the error of read.
+// It returns [ErrDamaged] if read met a damaged page, the error of a failed file read, or else that of read.
 func (f *File) View(read func(*Transaction) error) error {
 	base, err := f.acquireSnapshot()
 	if err != nil {

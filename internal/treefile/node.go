@@ -162,21 +162,47 @@ func decodeNode(data []byte, trailerSize uint64) *node {
 	n := &node{entries: make([]entry, header.entryCount), isBranch: header.kind == kindBranch}
 	for index := range n.entries {
 		slotOffset := pageHeaderSize + slotSize*uint64(index)
-		readField := func(field uint64) uint64 { return uint64(byteOrder.Uint32(data[slotOffset+4*field:])) }
-		distance, keySize, valueSize := readField(1), readField(2), readField(3)
-		if n.isBranch {
-			distance, keySize, valueSize = readField(0), readField(1), trailerSize
-		}
-		if slotOffset+distance != bodyOffset || bodyOffset+keySize+valueSize > uint64(len(data)) {
+		item := &n.entries[index]
+		key, value, page := decodeSlot(data, slotOffset, n.isBranch, trailerSize)
+		if key == nil || slotOffset+decodeDistance(data[slotOffset:], n.isBranch) != bodyOffset {
 			return nil
 		}
-		item, value := &n.entries[index], slices.Clip(data[bodyOffset+keySize:][:valueSize])
-		item.key, bodyOffset = slices.Clip(data[bodyOffset:][:keySize]), bodyOffset+keySize+valueSize
-		if !n.isBranch {
+		if item.key, bodyOffset = key, bodyOffset+uint64(len(key)+len(value)); n.isBranch {
+			item.storedChild = decodeReference(page, value)
+		} else {
 			item.value = value
-		} else if item.storedChild.page = byteOrder.Uint64(data[slotOffset+8:]); trailerSize > 0 {
-			item.storedChild.pageCount, item.storedChild.checksum = byteOrder.Uint32(value), byteOrder.Uint32(value[4:])
 		}
 	}
 	return n
+}
+
+// decodeDistance returns the offset of the key of slot from that slot.
+func decodeDistance(slot []byte, isBranch bool) uint64 {
+	if !isBranch {
+		slot = slot[4:]
+	}
+	return uint64(byteOrder.Uint32(slot))
+}
+
+// decodeSlot returns the key and value of the slot at slotOffset of data, or nil for both if they exceed data.
+// In a branch, value is the link's trailer and page is its child.
+func decodeSlot(data []byte, slotOffset uint64, isBranch bool, trailerSize uint64) (key, value []byte, page uint64) {
+	slot := data[slotOffset:]
+	keySize, valueSize := uint64(byteOrder.Uint32(slot[8:])), uint64(byteOrder.Uint32(slot[12:]))
+	if isBranch {
+		keySize, valueSize, page = uint64(byteOrder.Uint32(slot[4:])), trailerSize, byteOrder.Uint64(slot[8:])
+	}
+	distance := decodeDistance(slot, isBranch)
+	if distance+keySize+valueSize > uint64(len(slot)) {
+		return nil, nil, page
+	}
+	return slices.Clip(slot[distance:][:keySize]), slices.Clip(slot[distance+keySize:][:valueSize]), page
+}
+
+// decodeReference returns the link to page. trailer is empty if it is unreadable, or in a bbolt file.
+func decodeReference(page uint64, trailer []byte) reference {
+	if len(trailer) == 0 {
+		return reference{page: page}
+	}
+	return reference{page, byteOrder.Uint32(trailer), byteOrder.Uint32(trailer[4:])}
 }

@@ -3,6 +3,7 @@ package treefile
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -10,8 +11,8 @@ import (
 
 // Transaction reads one commit and, within [File.Update], changes it. It is for one goroutine.
 //
-// After it meets a damaged page, every read finds nothing, and the enclosing View, Update or
-// RunAtomically returns [ErrDamaged]: discard what was read. Keys and values are shared, and must not be modified.
+// After it meets a damaged page or a read error, every read finds nothing, and the enclosing View, Update or
+// RunAtomically returns [ErrDamaged] or that error: discard what was read. Keys and values are shared, and must not be modified.
 type Transaction struct {
 	file *File
 	base *snapshot
@@ -21,6 +22,8 @@ type Transaction struct {
 	replaced  []reference
 	savepoint int
 	damageErr error
+	// isStartingPartition is set during StartPartition.
+	isStartingPartition bool
 }
 
 // RunAtomically calls access. If that fails or meets damage, it undoes the changes of access and returns the error. t stays usable.
@@ -123,6 +126,14 @@ func (t *Transaction) Put(key, value []byte) error {
 	return t.damageErr
 }
 
+// StartPartition is Put for the lowest key of a new partition, and also succeeds if a damaged branch would take key.
+// It then adds a branch after that one, whose rows above key are absent from then on.
+func (t *Transaction) StartPartition(key, value []byte) error {
+	t.isStartingPartition = true
+	defer func() { t.isStartingPartition = false }()
+	return t.Put(key, value)
+}
+
 // Delete removes key, if it exists.
 func (t *Transaction) Delete(key []byte) error {
 	t.setRoot(t.replaceRow(t.root, t.meta.Height, key, nil))
@@ -158,6 +169,10 @@ func (t *Transaction) replaceRow(link entry, height uint32, key []byte, rows []e
 		}
 		rows = t.replaceRow(next, height-1, key, rows)
 	}
+	if height > 1 && exists && index+1 < len(child.entries) {
+		// A branch that StartPartition has cut off may be readable again, and must not split into the range of its successor.
+		rows = slices.DeleteFunc(rows, func(row entry) bool { return bytes.Compare(row.key, child.entries[index+1].key) >= 0 })
+	}
 	if exists {
 		child.entries = slices.Replace(child.entries, index, index+1, rows...)
 	} else {
@@ -169,10 +184,21 @@ func (t *Transaction) replaceRow(link entry, height uint32, key []byte, rows []e
 // selectChild returns the index of the one of links, at height, that takes key; or else that of a new leaf for its partition.
 func (t *Transaction) selectChild(links []entry, height uint32, key []byte) (index int, exists bool) {
 	index = findFloor(links, key)
+	if height > 1 && t.isStartingPartition && (len(links) == 0 || t.isDamaged(&links[max(index, 0)])) {
+		return index + 1, false
+	}
 	if height > 1 || index >= 0 && t.isSamePartition(links[index].key, key) {
 		return max(index, 0), true
 	}
 	return index + 1, index+1 < len(links) && t.isSamePartition(links[index+1].key, key)
+}
+
+func (t *Transaction) isDamaged(link *entry) bool {
+	if link.changedChild != nil {
+		return false
+	}
+	_, err := t.file.readNode(link.storedChild)
+	return errors.Is(err, ErrDamaged)
 }
 
 // makeWritable returns the child of link, at height, or a copy if it is stored or an earlier savepoint holds it.

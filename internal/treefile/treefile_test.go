@@ -290,3 +290,34 @@ func TestNoPageUnderADamagedBranchIsReused(t *testing.T) {
 		t.Errorf("a commit overwrote earlier pages of a tree of height %d, expected only new pages", file.current.Height)
 	}
 }
+
+func TestPartitionAfterADamagedBranchSurvivesThatBranchsReturn(t *testing.T) {
+	fileSystem, file := createFile(t)
+	putRows := func(prefix string, count int) {
+		requireSuccess(t, file.Update(func(rows *Transaction) (err error) {
+			for index := 0; index < count && err == nil; index++ {
+				err = rows.Put(fmt.Appendf(nil, "%s%03d%0240d", prefix, index, 0), make([]byte, PageSize/2))
+			}
+			return err
+		}))
+	}
+	putRows("a", 14)
+	putRows("z", 10)
+	branchOffset := file.current.root.entries[len(file.current.root.entries)-1].storedChild.page * PageSize
+	flipBit := func() {
+		content := readContent(t, fileSystem)
+		content[branchOffset] ^= 1
+		requireSuccess(t, vfs.WriteFile(fileSystem, testPath, content))
+		file = openFile(t, fileSystem)
+	}
+	flipBit()
+	if err := file.Update(func(rows *Transaction) error { return rows.Put([]byte("b"), nil) }); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("error of Put is %v, expected ErrDamaged", err)
+	}
+	requireSuccess(t, file.Update(func(rows *Transaction) error { return rows.StartPartition([]byte("b"), []byte("new")) }))
+	flipBit()
+	putRows("aa", 5)
+	if actual, err := viewRows(file, "ab"); err != nil || len(actual) != 20 || actual["b"] != "new" {
+		t.Errorf("%d rows with error %v, expected 19 of partition a and the one of b", len(actual), err)
+	}
+}

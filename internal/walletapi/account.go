@@ -49,7 +49,7 @@ func (c *call) serveWalletBackup() error {
 		return err
 	}
 	c.response.Header().Set(closedHeader, "true")
-	return c.streamBackup(source, wallet.BackupOptions{Passphrase: body.Passphrase, SeedOnly: body.SeedOnly})
+	return c.streamBackup(source, wallet.BackupOptions{Passphrase: body.Passphrase, SeedOnly: body.SeedOnly, SkipDamaged: body.SkipDamaged})
 }
 
 // ClosedAccount is the result of closing an account, in the API and the CLI.

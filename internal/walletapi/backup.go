@@ -21,8 +21,9 @@ const (
 )
 
 type backupRequest struct {
-	Passphrase string `json:"passphrase"`
-	SeedOnly   bool   `json:"seed_only"`
+	Passphrase  string `json:"passphrase"`
+	SeedOnly    bool   `json:"seed_only"`
+	SkipDamaged bool   `json:"skip_damaged"`
 }
 
 // backupSource is a wallet or a host.
@@ -51,7 +52,7 @@ func (c *call) streamRequestedBackup(source backupSource, body backupRequest) er
 	if c.options.Passphrase != "" && body.Passphrase != "" {
 		return buildRequestError("passphrase is set, but the daemon encrypts every backup under its own")
 	}
-	return c.streamBackup(source, wallet.BackupOptions{Passphrase: cmp.Or(c.options.Passphrase, body.Passphrase), SeedOnly: body.SeedOnly})
+	return c.streamBackup(source, wallet.BackupOptions{Passphrase: cmp.Or(c.options.Passphrase, body.Passphrase), SeedOnly: body.SeedOnly, SkipDamaged: body.SkipDamaged})
 }
 
 func (c *call) streamBackup(source backupSource, options wallet.BackupOptions) error {

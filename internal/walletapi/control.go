@@ -42,8 +42,9 @@ func listControlRoutes() []route {
 
 // controlBackupRequest carries the passphrase as bytes, because a passphrase file need not be UTF-8.
 type controlBackupRequest struct {
-	Passphrase []byte `json:"passphrase"`
-	SeedOnly   bool   `json:"seed_only"`
+	Passphrase  []byte `json:"passphrase"`
+	SeedOnly    bool   `json:"seed_only"`
+	SkipDamaged bool   `json:"skip_damaged,omitempty"`
 }
 
 // serveControlBackup differs from serveBackup in that it accepts the daemon's own passphrase, as the command does.
@@ -56,7 +57,7 @@ func (c *call) serveControlBackup() error {
 	if len(body.Passphrase) > 0 && string(body.Passphrase) != passphrase {
 		return errUnauthorized
 	}
-	return c.streamBackup(c.backend, wallet.BackupOptions{Passphrase: passphrase, SeedOnly: body.SeedOnly})
+	return c.streamBackup(c.backend, wallet.BackupOptions{Passphrase: passphrase, SeedOnly: body.SeedOnly, SkipDamaged: body.SkipDamaged})
 }
 
 // Daemon is the client of a running daemon's control socket.
@@ -76,7 +77,7 @@ func (d Daemon) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 // WriteBackup copies a backup to output. If the daemon has a passphrase, that encrypts
 // the backup, and any other options.Passphrase is [wallet.ErrWrongPassphrase].
 func (d Daemon) WriteBackup(ctx context.Context, output io.Writer, options wallet.BackupOptions) (isEncrypted bool, err error) {
-	body, _ := json.Marshal(controlBackupRequest{[]byte(options.Passphrase), options.SeedOnly}) // Bytes and a Boolean always encode.
+	body, _ := json.Marshal(controlBackupRequest{[]byte(options.Passphrase), options.SeedOnly, options.SkipDamaged}) // Bytes and Booleans always encode.
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+backupPath, bytes.NewReader(body))
 	if err != nil {
 		return false, err

@@ -26,7 +26,8 @@ func TestDamagedHostedWalletIsRefusedWhileItsHostServes(t *testing.T) {
 	h.requireResponse(administratorToken, `POST /v1/wallets {"id":"bob"}`, http.StatusConflict, "wallet_exists")
 	h.requireResponse(administratorToken, `POST /v1/wallets {"id":"dave"}`, http.StatusOK, "token")
 
-	backup := h.requireResponse(backupToken, "POST /v1/backup", http.StatusOK, "")
+	h.requireResponse(backupToken, "POST /v1/backup", http.StatusInternalServerError, `"code":"data_damaged"`)
+	backup := h.requireResponse(backupToken, `POST /v1/backup {"skip_damaged":true}`, http.StatusOK, "")
 	restored, err := wallet.RestoreHost(t.Context(), t.TempDir(), strings.NewReader(backup), wallet.RestoreOptions{})
 	requireNoError(t, err)
 	defer restored.Close()

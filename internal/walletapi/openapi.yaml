@@ -368,6 +368,7 @@ components:
             properties:
               passphrase: {type: string, description: "Encrypts the backup. It must be valid Unicode text without U+FFFD. A daemon that has a passphrase uses that and refuses this field, except on the route of one hosted wallet, where the field exports the wallet and closes its account."}
               seed_only: {type: boolean, description: "Leaves out the fleet file, the coins and the history."}
+              skip_damaged: {type: boolean, description: "Leaves out the rows that damage has hit. Without it, damage fails the backup."}
     Payment:
       required: true
       content:

@@ -60,7 +60,7 @@ func TestBackupOfSeveralLinesIsOneInstantAndDoesNotBlockCommits(t *testing.T) {
 	storeOperation(t, store, KindSend, "unclaimed", buildVersion(1, 1))
 	expected := listOperations(t, store)
 	var text []byte
-	requireSuccess(t, store.Export(t.Context()).Write(writerFunc(func(line []byte) (int, error) {
+	requireSuccess(t, store.Export(t.Context(), false).Write(writerFunc(func(line []byte) (int, error) {
 		if text == nil {
 			requireSuccess(t, appendEntries(store, client.Entry{Kind: client.EntrySpent, Version: buildVersion(1, 1), HeldGeneration: 1}))
 			storeOperation(t, store, KindSend, "later", buildVersion(2, 1))

@@ -50,7 +50,7 @@ func BenchmarkLongHistory(b *testing.B) {
 	b.Run("Backup", func(b *testing.B) {
 		for b.Loop() {
 			output, err := os.Create(backupPath)
-			requireSuccess(b, err, store.Export(b.Context()).Write(output, ""), output.Close())
+			requireSuccess(b, err, store.Export(b.Context(), false).Write(output, ""), output.Close())
 		}
 	})
 	b.Run("Restore", func(b *testing.B) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+
+	"example.com/lodestone/internal/treefile"
 )
 
 // catalogNumber is the partition that holds a second copy of each hosted
@@ -18,7 +20,8 @@ func (c *Config) addRecoveryAdvice(err error) error {
 	if !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	return fmt.Errorf("%w; the file was left as it is and the coins are not lost: restore a backup, or %s with %s, into a new directory",
+	return fmt.Errorf("%w; the file was left as it is and the coins are not lost: restore a backup, or %s with %s, into a new directory; "+
+		"unless the root page is damaged, 'lodestone wallet backup --skip-damaged' writes a backup with the readable history",
 		err, c.getKeyPath(), c.getPath(FleetFileName))
 }
 
@@ -27,32 +30,32 @@ func buildNameKey(number walletNumber) []byte {
 }
 
 // registerWallet includes number in the wallet count and, if identity has a name, writes its row of the catalog.
-func (t transaction) registerWallet(number walletNumber, identity *Identity) {
+func (t transaction) registerWallet(number walletNumber, identity *Identity) error {
 	t.rows.SetSequence(max(t.rows.Sequence(), uint64(number)+1))
-	if identity.Name != "" {
-		row := append(appendBytes(nil, []byte(identity.Name)), encodeFlag(identity.isClosed, walletFlagClosed))
-		// The header has the name too, so a damaged page of the catalog need not prevent new wallets.
-		_ = t.rows.RunAtomically(func() error { return t.putRow(buildNameKey(number), row) })
+	if identity.Name == "" {
+		return nil
 	}
+	row := append(appendBytes(nil, []byte(identity.Name)), encodeFlag(identity.isClosed, walletFlagClosed))
+	// The header has the name too, so a damaged page of the catalog need not prevent new wallets.
+	if err := t.rows.RunAtomically(func() error { return t.putRow(buildNameKey(number), row) }); !errors.Is(err, treefile.ErrDamaged) {
+		return err
+	}
+	return nil
 }
 
 // loadStore returns the Store of a wallet. One of a host may be damaged, and then has only its
-// Identity, which is empty if the catalog is damaged too.
+// Identity, which is empty if the rows of its header and of the catalog are both lost.
 func (d *Database) loadStore(number walletNumber) (*Store, error) {
 	store := &Store{database: d, number: number}
 	err := d.file.view(store.load)
 	if !d.isIsolatedDamage(err) {
 		return store, d.config.addRecoveryAdvice(err)
 	}
-	_ = d.file.view(func(t transaction) error { // err already reports the damage.
-		return t.readRow(buildNameKey(number), func(input *decoder) {
-			store.Identity = d.DeriveIdentity(string(input.readBytes()))
-			if input.readByte()&walletFlagClosed != 0 {
-				store.isAccountClosed.Store(true)
-			}
-		})
-	})
-	store.markDamaged(err)
+	store = &Store{database: d, number: number}
+	if err := d.file.view(store.salvageIdentity); err != nil {
+		return store, err
+	}
+	store.damageErr.Store(new(store.describeDamage(err)))
 	return store, nil
 }
 
@@ -69,9 +72,19 @@ func (s *Store) DamageErr() error {
 }
 
 func (s *Store) markDamaged(cause error) {
-	err := fmt.Errorf("hosted wallet %q: %w; its rows were left as they are and its coins are not lost: "+
-		"the administrator can create the wallet again with the option \"recover\", which finds its coins but not its history", s.Name, cause)
-	if s.damageErr.CompareAndSwap(nil, &err) {
+	if s.damageErr.CompareAndSwap(nil, new(s.describeDamage(cause))) {
+		s.logDamage()
+	}
+}
+
+func (s *Store) describeDamage(cause error) error {
+	return fmt.Errorf("hosted wallet %q: %w; its rows were left as they are and its coins are not lost: "+
+		"the administrator can create the wallet again with the option \"recover\", which finds its coins and keeps its readable history. "+
+		"Until then the host's backup needs the option \"skip_damaged\"", s.Name, cause)
+}
+
+func (s *Store) logDamage() {
+	if err := s.DamageErr(); err != nil {
 		slog.Error("hosted wallet is damaged", "wallet", s.Name, "error", err)
 	}
 }

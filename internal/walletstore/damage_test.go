@@ -131,14 +131,7 @@ func TestDamagedDatabaseIsReadWholeOrRefusedAndKept(t *testing.T) {
 }
 
 func TestDamagedHostedWalletLeavesTheOthersInService(t *testing.T) {
-	config, backup := buildConfig(t), sampleBackup
-	config.IsHost, backup.IsHost = true, true
-	requireSuccess(t, Create(t.Context(), config, &backup))
-	database, stores := openStores(t, config)
-	for _, name := range []string{"alice", "bob", "carol"} {
-		stores = append(stores, database.NewStore(database.DeriveIdentity(name)))
-		stores[len(stores)-1].Create(nil)
-	}
+	config, stores := createHost(t, "alice", "bob", "carol")
 	if counts := checkDamagedCopies(t, config, storeKeyedSends(t, 20, stores...)); counts[2] < 10 {
 		t.Error("expected at least 10 copies with one damaged wallet")
 	}

@@ -66,11 +66,15 @@ func (d *Database) LoadStores() (stores []*Store, err error) {
 	if err == nil && d.IsHost && len(stores) > 0 && len(newestByName) == 0 {
 		err = d.config.addRecoveryAdvice(errNoReadableWallet)
 	}
-	return slices.DeleteFunc(stores, func(store *Store) bool { return store.Name != "" && newestByName[store.Name] != store }), err
+	stores = slices.DeleteFunc(stores, func(store *Store) bool { return store.Name != "" && newestByName[store.Name] != store })
+	for _, store := range stores {
+		store.logDamage()
+	}
+	return stores, err
 }
 
-// NewStore returns the Store of a new wallet of a host. The caller reuses only the
-// name of a damaged wallet, and calls [Store.Create] before any other method.
+// NewStore returns the Store of a new wallet of a host. The caller
+// reuses no name, and calls [Store.Create] before any other method.
 func (d *Database) NewStore(identity Identity) *Store {
 	store := &Store{Identity: identity, database: d, header: header{Identity: identity}}
 	store.isAccountClosed.Store(identity.isClosed)

@@ -3,7 +3,6 @@ package walletstore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
 
 	"example.com/lodestone/internal/client"
@@ -11,34 +10,49 @@ import (
 
 // Export returns the backup of s as a wallet of its own, also if it is in a host. The
 // backup reads s when it is written, and ends with the error of ctx if that ends first.
-func (s *Store) Export(ctx context.Context) *Backup {
+// Damage ends it with [ErrCorrupt], or with skipsDamage costs the rows that it hit.
+func (s *Store) Export(ctx context.Context, skipsDamage bool) *Backup {
 	identity := Identity{Seed: s.Seed, HasLabels: s.HasLabels}
 	return &Backup{
 		Key:     Key{FleetID: s.database.FleetID, Seed: s.Seed, HasLabels: s.HasLabels},
-		records: func(yield func(record, error) bool) { s.export(ctx, identity, yield) },
+		records: func(yield func(record, error) bool) { s.selectExport(skipsDamage)(ctx, identity, yield) },
 	}
 }
 
 // Export is [Store.Export] for a host with the wallets of stores. Each wallet is read at another instant.
-// Of a damaged one it has what precedes the damage, and at least the identity, from which a restore finds the coins.
-func (d *Database) Export(ctx context.Context, stores []*Store) *Backup {
+func (d *Database) Export(ctx context.Context, stores []*Store, skipsDamage bool) *Backup {
 	return &Backup{Key: d.Key, records: func(yield func(record, error) bool) {
 		for _, store := range stores {
-			if store.Name != "" && !store.exportReadableRecords(ctx, yield) {
+			if err := store.DamageErr(); err != nil && !skipsDamage {
+				yield(record{}, err)
+				return
+			}
+			if store.Name != "" && !store.selectExport(skipsDamage)(ctx, store.GetCurrentIdentity(), yield) {
 				return
 			}
 		}
 	}}
 }
 
-func (s *Store) exportReadableRecords(ctx context.Context, yield func(record, error) bool) bool {
-	hasIdentity, isDamaged := false, false
-	identity := s.GetCurrentIdentity()
-	isComplete := s.export(ctx, identity, func(item record, err error) bool {
-		isDamaged, hasIdentity = errors.Is(err, ErrCorrupt), hasIdentity || item.identity != nil
-		return !isDamaged && yield(item, err)
-	})
-	return isComplete || isDamaged && (hasIdentity || yield(record{identity: &identity}, nil))
+// ExportSalvage is [Store.Export] with skipsDamage for the wallet of d, which is no host and need not load.
+func (d *Database) ExportSalvage(ctx context.Context) *Backup {
+	return d.NewStore(Identity{Seed: d.Seed, HasLabels: d.HasLabels}).Export(ctx, true)
+}
+
+func (s *Store) selectExport(skipsDamage bool) func(context.Context, Identity, func(record, error) bool) bool {
+	if skipsDamage {
+		return s.exportSalvage
+	}
+	return s.export
+}
+
+func (s *Store) exportSalvage(ctx context.Context, identity Identity, yield func(record, error) bool) bool {
+	salvaged, err := s.salvage()
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		yield(record{}, err)
+		return false
+	}
+	return salvaged.yieldRecords(yield, identity)
 }
 
 // export yields the records of s as of one commit. Only the ledger and the open operations need that
@@ -47,7 +61,7 @@ func (s *Store) export(ctx context.Context, identity Identity, yield func(record
 	var h header
 	var entries iter.Seq[client.Entry]
 	var open []*Operation
-	err := s.syncUnlessDamaged()
+	err := s.Sync()
 	if err == nil {
 		err = s.view(func(t transaction) (err error) {
 			if h, err = t.readHeader(s.number); err != nil {
@@ -61,7 +75,7 @@ func (s *Store) export(ctx context.Context, identity Identity, yield func(record
 		})
 	}
 	if err == nil {
-		err = s.syncUnlessDamaged() // The transaction may have seen a commit before syncedID did.
+		err = s.Sync() // The transaction may have seen a commit before syncedID did.
 	}
 	if err != nil || ctx.Err() != nil {
 		yield(record{}, cmp.Or(err, ctx.Err()))
@@ -80,11 +94,4 @@ func (s *Store) export(ctx context.Context, identity Identity, yield func(record
 			}
 		}
 	})
-}
-
-func (s *Store) syncUnlessDamaged() error {
-	if s.DamageErr() != nil {
-		return nil
-	}
-	return s.Sync()
 }

@@ -72,8 +72,7 @@ func (i *importer) writeRecords(batch []record) error {
 		for index := 0; index < len(batch) && err == nil; index++ {
 			switch item := batch[index]; {
 			case item.isUnreadableWallet:
-				err = i.finishWallet(t)
-				i.addWallet(t, &Identity{})
+				err = errors.Join(i.finishWallet(t), i.addWallet(t, &Identity{}))
 			case item.isDamaged:
 				i.isWalletOpen = false // It gets no header, so it loads as damaged.
 			case item.identity != nil:
@@ -95,13 +94,12 @@ func (i *importer) startWallet(t transaction, identity *Identity) error {
 		return fmt.Errorf("%w: wallet %.64q is repeated or misplaced", errInvalidContent, identity.Name)
 	}
 	i.names[identity.Name], i.header, i.entries, i.isWalletOpen = true, header{Identity: *identity}, nil, true
-	i.addWallet(t, identity)
-	return nil
+	return i.addWallet(t, identity)
 }
 
-func (i *importer) addWallet(t transaction, identity *Identity) {
-	t.registerWallet(i.walletCount, identity)
+func (i *importer) addWallet(t transaction, identity *Identity) error {
 	i.walletCount++
+	return t.registerWallet(i.getNumber(), identity)
 }
 
 func (i *importer) finishWallet(t transaction) error {

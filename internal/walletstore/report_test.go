@@ -68,7 +68,7 @@ func TestRestoreLeavesSavedCoinsToTheOriginal(t *testing.T) {
 		}
 		store.QueueOperation(store.BeginOperation(operation))
 	}
-	text, err := store.Export(t.Context()).Encode("")
+	text, err := store.Export(t.Context(), false).Encode("")
 	requireSuccess(t, err)
 	backup, err := ParseBackup(text, "")
 	requireSuccess(t, err)

@@ -2,6 +2,7 @@ package walletstore
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"sync/atomic"
 	"time"
@@ -61,10 +62,12 @@ type queue struct {
 
 // change has one of its fields set.
 type change struct {
-	entries               []client.Entry
-	started               *startedOperation
-	keyChange             *keyChange
-	isCreation, isClosure bool
+	entries   []client.Entry
+	started   *startedOperation
+	keyChange *keyChange
+	// creation is the initial content of a new wallet.
+	creation  *content
+	isClosure bool
 }
 
 // keyChange replaces the idempotency key of the stored operation id.
@@ -95,10 +98,12 @@ func (s *Store) load(t transaction) (err error) {
 }
 
 // Create queues the creation of the wallet of [Database.NewStore], with entries. It is durable after [Store.Sync].
-func (s *Store) Create(entries []client.Entry) {
+func (s *Store) Create(entries []client.Entry) { s.create(&content{entries: entries}) }
+
+func (s *Store) create(initial *content) {
 	// The callback puts the wallet into the next commit, so that a crash leaves no gap in the numbers.
 	s.enqueue(func(error) {}, func() {
-		s.number, s.queue.changes = s.database.storeCount, []change{{isCreation: true}, {entries: entries}}
+		s.number, s.queue.changes = s.database.storeCount, []change{{creation: initial}}
 		s.database.storeCount++
 	})
 }
@@ -248,9 +253,14 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 	now := time.Now()
 	var entries []client.Entry
 	for _, item := range changes {
-		s.header.isClosed = s.header.isClosed || item.isClosure
-		if item.isCreation || item.isClosure {
-			t.registerWallet(s.number, &s.header.Identity)
+		if item.creation != nil {
+			err = s.writeContent(t, item.creation)
+		} else if item.isClosure {
+			s.header.isClosed = true
+			err = t.registerWallet(s.number, &s.header.Identity)
+		}
+		if err != nil {
+			return err
 		}
 		if item.started != nil {
 			s.tracker.markChanged(&item.started.trackedOperation)
@@ -286,6 +296,22 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 		return err
 	}
 	return t.putHeader(s.number, &s.header)
+}
+
+// writeContent writes the rows of a new wallet, except for its header.
+func (s *Store) writeContent(t transaction, initial *content) error {
+	if err := t.rows.StartPartition(buildTablePrefix(s.number, tableHeader), nil); err != nil {
+		return err
+	}
+	for _, stored := range initial.operations {
+		operation := &trackedOperation{Operation: *stored}
+		if err := t.putOperation(s.number, operation); err != nil {
+			return err
+		}
+		s.tracker.trackCoins(operation, 0)
+	}
+	s.header.lastID, s.header.baseSize = initial.lastID, computeBaseSize(initial.entries)
+	return errors.Join(t.registerWallet(s.number, &s.header.Identity), t.appendEntries(s.number, &s.header, initial.entries))
 }
 
 // complete publishes the commit of committed, which failed with err unless that is nil. It

@@ -106,9 +106,7 @@ func (s *version1State) applyEntry(entry client.Entry) {
 // coins that another copy spent, so one operation without coins accounts for them.
 func (s *version1State) listRecords(key Key) records {
 	replayed := replayEntries(&key.Seed, slices.Values(s.entries))
-	balance := replayed.GetBalance()
-	remainder := Operation{Kind: KindSpent, Time: time.Now(), BalanceChange: balance.Owned + balance.Sent + balance.Rotating}
-	var operations []*Operation
+	wallet := content{entries: replayed.GetEntries()}
 	for _, id := range slices.Sorted(maps.Keys(s.operations)) {
 		operation := &s.operations[id].Operation
 		operation.convertReportState()
@@ -119,22 +117,10 @@ func (s *version1State) listRecords(key Key) records {
 			operation.BalanceChange = operation.StatusCounts[StatusSaved] + operation.StatusCounts[StatusAdopted]
 		default:
 		}
-		operations, remainder.ID = append(operations, operation), id
-		remainder.BalanceChange -= operation.BalanceChange
+		wallet.operations, wallet.lastID = append(wallet.operations, operation), id
 	}
-	if remainder.BalanceChange > 0 {
-		remainder.Kind = KindRestore
-	}
-	if remainder.ID = new(idGenerator).generateID(remainder.Time, remainder.ID); remainder.BalanceChange != 0 {
-		operations = append(operations, &remainder)
-	}
+	wallet.addRemainder(replayed.GetBalance())
 	return func(yield func(record, error) bool) {
-		yieldWallet(yield, Identity{Seed: key.Seed, HasLabels: key.HasLabels}, replayed.GetEntries(), func(yield func(*Operation, error) bool) {
-			for _, operation := range operations {
-				if !yield(operation, nil) {
-					return
-				}
-			}
-		})
+		wallet.yieldRecords(yield, Identity{Seed: key.Seed, HasLabels: key.HasLabels})
 	}
 }

@@ -2,6 +2,7 @@ package walletcmd
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 
@@ -35,6 +36,7 @@ While 'wallet serve' runs, that daemon makes the backup.`,
 		}),
 	}
 	command.Flags().BoolVar(&options.SeedOnly, "seed-only", false, "write only the seed, as one short line; restoring it needs the fleet file")
+	command.Flags().BoolVar(&options.SkipDamaged, "skip-damaged", false, "leave out the rows that damage has hit, instead of failing")
 	addEncryptFlag(command)
 	return command
 }
@@ -57,12 +59,17 @@ func writeBackup(command *cobra.Command, output io.Writer, options wallet.Backup
 		}
 		return daemon.WriteBackup(command.Context(), output, options)
 	}
-	err = useWalletOrHost(command, func(opened walletOrHost, passphrase string) (err error) {
+	write := func(writeBackup func(context.Context, io.Writer, wallet.BackupOptions) error, passphrase string) (err error) {
 		if options.Passphrase, err = choosePassphrase(command, passphrase); err != nil {
 			return err
 		}
-		return opened.WriteBackup(command.Context(), output, options)
-	})
+		return writeBackup(command.Context(), output, options)
+	}
+	if options.SkipDamaged && !isHost(command) {
+		err = useOpened(command, wallet.OpenDamaged, func(w *wallet.DamagedWallet, passphrase string) error { return write(w.WriteBackup, passphrase) })
+	} else {
+		err = useWalletOrHost(command, func(opened walletOrHost, passphrase string) error { return write(opened.WriteBackup, passphrase) })
+	}
 	return options.Passphrase != "", err
 }
 

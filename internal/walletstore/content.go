@@ -1,0 +1,41 @@
+package walletstore
+
+import (
+	"time"
+
+	"example.com/lodestone/internal/client"
+)
+
+// content is a whole wallet in memory.
+type content struct {
+	entries []client.Entry
+	// operations ascend by ID, up to at most lastID.
+	operations []*Operation
+	lastID     uint64
+}
+
+// addRemainder adds an operation without coins if the balance changes of the others do not sum to balance.
+func (c *content) addRemainder(balance client.Balance) {
+	remainder := &Operation{Kind: KindSpent, Time: time.Now(), BalanceChange: balance.Owned + balance.Sent + balance.Rotating}
+	for _, operation := range c.operations {
+		remainder.BalanceChange -= operation.BalanceChange
+	}
+	if remainder.BalanceChange > 0 {
+		remainder.Kind = KindRestore
+	}
+	if remainder.BalanceChange != 0 {
+		remainder.ID = new(idGenerator).generateID(remainder.Time, c.lastID)
+		c.operations, c.lastID = append(c.operations, remainder), remainder.ID
+	}
+}
+
+// yieldRecords is yieldWallet for c.
+func (c *content) yieldRecords(yield func(record, error) bool, identity Identity) bool {
+	return yieldWallet(yield, identity, c.entries, func(yield func(*Operation, error) bool) {
+		for _, operation := range c.operations {
+			if !yield(operation, nil) {
+				return
+			}
+		}
+	})
+}

@@ -1,0 +1,152 @@
+package walletstore
+
+import (
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// salvageRows returns, by row ID, the authentic rows from start up to end, also those of damaged pages.
+func salvageRows[Row any](t transaction, start, end []byte, decode func(*decoder) Row) (rows map[uint64]Row, isDamaged bool, err error) {
+	rows = map[uint64]Row{}
+	isDamaged, err = t.rows.Salvage(start, end, func(key, value []byte, isVerified bool) {
+		var row Row
+		if t.keys.decodeRow(key, value, func(input *decoder) { row = decode(input) }) != nil {
+			return
+		}
+		id := uint64(0)
+		if len(key) > tablePrefixSize {
+			id = parseRowID(key)
+		}
+		if _, exists := rows[id]; isVerified || !exists {
+			rows[id] = row
+		}
+	})
+	return rows, isDamaged, err
+}
+
+func salvageTable[Row any](t transaction, number walletNumber, table byte, decode func(*decoder) Row) (rows []Row, isDamaged bool, err error) {
+	rowsByID, isDamaged, err := salvageRows(t, buildTablePrefix(number, table), buildTablePrefix(number, table+1), decode)
+	for _, id := range slices.Sorted(maps.Keys(rowsByID)) {
+		rows = append(rows, rowsByID[id])
+	}
+	return rows, isDamaged, err
+}
+
+// salvageIdentity sets the Identity of s from what remains of its header and of its row in the catalog.
+func (s *Store) salvageIdentity(t transaction) error {
+	headers, _, headerErr := salvageTable(t, s.number, tableHeader, (*decoder).readHeader)
+	names, _, catalogErr := salvageRows(t, buildNameKey(s.number), buildNameKey(s.number+1), func(input *decoder) Identity {
+		identity := s.database.DeriveIdentity(string(input.readBytes()))
+		identity.isClosed = input.readByte()&walletFlagClosed != 0
+		return identity
+	})
+	s.Identity = names[uint64(s.number)]
+	isClosed := s.isClosed
+	if len(headers) > 0 {
+		s.Identity = headers[0].Identity
+	}
+	s.isAccountClosed.Store(isClosed || s.isClosed)
+	return errors.Join(headerErr, catalogErr)
+}
+
+// Replace durably creates a wallet with what remains of the damaged hosted wallet s, and with an unfinished restore.
+// It returns that wallet's Store and entries. It holds the history in memory, and writes it in one commit.
+func (s *Store) Replace() (*Store, iter.Seq[client.Entry], error) {
+	salvaged, err := s.salvage()
+	if err != nil {
+		return nil, nil, err
+	}
+	salvaged.entries = append(salvaged.entries, client.Entry{Kind: client.EntryRecreated})
+	replacement := s.database.NewStore(s.GetCurrentIdentity())
+	replacement.lastReference = salvaged.lastID
+	replacement.create(salvaged)
+	return replacement, slices.Values(salvaged.entries), replacement.Sync()
+}
+
+// salvage returns the rows of s that no damage has hit, made consistent with each other. Without damage that is the whole wallet.
+func (s *Store) salvage() (*content, error) {
+	if err := s.Sync(); err != nil && !errors.Is(err, ErrCorrupt) {
+		return nil, err
+	}
+	var salvaged content
+	var ledgerRows [][]client.Entry
+	var isLedgerDamaged, isHistoryDamaged bool
+	err := s.database.file.view(func(t transaction) error {
+		var ledgerErr, historyErr error
+		headers, _, headerErr := salvageTable(t, s.number, tableHeader, (*decoder).readHeader)
+		ledgerRows, isLedgerDamaged, ledgerErr = salvageTable(t, s.number, tableLedger, (*decoder).readLedgerRow)
+		salvaged.operations, isHistoryDamaged, historyErr = salvageTable(t, s.number, tableOperation, (*decoder).readOperation)
+		if len(headers) > 0 {
+			salvaged.lastID = headers[0].lastID
+		}
+		isLedgerDamaged = isLedgerDamaged || len(headers) == 0 || headers[0].ledgerRowCount != uint64(len(ledgerRows))
+		return errors.Join(headerErr, ledgerErr, historyErr)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if count := len(salvaged.operations); count > 0 {
+		salvaged.lastID = max(salvaged.lastID, salvaged.operations[count-1].ID)
+	}
+	entries := slices.Concat(ledgerRows...)
+	if isLedgerDamaged {
+		entries = completeEntries(entries, salvaged.operations)
+	}
+	replayed := replayEntries(&s.Seed, slices.Values(entries))
+	if salvaged.entries = replayed.GetEntries(); isLedgerDamaged || isHistoryDamaged {
+		salvaged.removeOperationsWithoutIntents()
+		salvaged.addRemainder(replayed.GetBalance())
+	}
+	return &salvaged, nil
+}
+
+func (d *decoder) readLedgerRow() (entries []client.Entry) {
+	for len(d.data) > 0 {
+		entries = append(entries, d.readEntry())
+	}
+	return entries
+}
+
+// completeEntries returns entries, of which some are lost, followed by those that operations imply.
+// The restore then removes any coin whose spend is in neither.
+func completeEntries(entries []client.Entry, operations []*Operation) []client.Entry {
+	sent := slices.DeleteFunc(slices.Clone(entries), func(entry client.Entry) bool { return entry.Kind != client.EntrySent })
+	addHolding := func(version coin.Version) {
+		entries = append(entries, client.Entry{Kind: client.EntryAdopted, Version: version, UnconfirmedServers: quorum.Size(coin.MaxServers).All()})
+	}
+	for _, operation := range operations {
+		isIncoming := operation.Kind == KindReceive || operation.Kind == KindMint
+		for index, item := range operation.Coins {
+			switch {
+			case operation.Kind == KindRepair:
+			case item.Status.isCredit():
+				addHolding(operation.getSpentVersion(index).Next())
+			case item.Status == StatusGone && !isIncoming:
+				entries = append(entries, client.Entry{Kind: client.EntrySpent, Version: item.Version})
+			case item.Status == StatusOpen && operation.Kind == KindSend:
+				addHolding(item.Version)
+				sent = append(sent, client.Entry{Kind: client.EntrySent, Version: item.Version})
+			}
+		}
+	}
+	return append(entries, sent...)
+}
+
+// removeOperationsWithoutIntents removes the transfers that could never finish. Their keys are then free for a repeat of the request.
+func (c *content) removeOperationsWithoutIntents() {
+	hasIntent := map[coin.Version]bool{}
+	for index := range c.entries {
+		if c.entries[index].Kind == client.EntryIntent {
+			hasIntent[c.entries[index].Version] = true
+		}
+	}
+	c.operations = slices.DeleteFunc(c.operations, func(operation *Operation) bool {
+		return operation.Kind != KindSend && slices.ContainsFunc(operation.ListOpenVersions(), func(version coin.Version) bool { return !hasIntent[version] })
+	})
+}
