@@ -3,6 +3,7 @@
 package test
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -11,6 +12,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/localfleet"
@@ -153,5 +156,51 @@ func TestInterruptedRestoreContinuesThroughANewFleetFile(t *testing.T) {
 	}
 	if repeated := open.findMessages(isScanBelow); len(repeated) > 0 {
 		t.Errorf("the second restore has %d scan messages below coin %d, expected none", len(repeated), firstBlockedID)
+	}
+}
+
+func TestConcurrentSendsDuringARestoreShareOneCheck(t *testing.T) {
+	const coinCount = 20
+	f := acquireFleet(t)
+	original, p := f.newProxiedWallet()
+	original.mintCoins(coinCount)
+	backup, err := original.Backup(wallet.BackupOptions{})
+	requireNoError(t, err)
+	restored := &testWallet{Wallet: original.Wallet, f: f, directory: t.TempDir()}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	original.closeWallet()
+	p.setFilter(func(m message) bool {
+		if m.request.Op == wire.OpScan {
+			cancel()
+		}
+		return m.request.Op != wire.OpScan
+	})
+	if _, err := wallet.Restore(ctx, restored.directory, backup, wallet.RestoreOptions{}); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the restore ended with %v, expected it to be cancelled", err)
+	}
+	restored.Wallet, err = wallet.Open(t.Context(), restored.directory, wallet.Options{})
+	requireNoError(t, err)
+	defer restored.closeWallet()
+
+	// A retransmission has the frame of the first request.
+	countChecks := func() int {
+		frames := map[string]bool{}
+		for _, m := range p.findMessages(func(m message) bool { return m.request.Op == wire.OpCheck && !m.isReply && m.server == 0 }) {
+			frames[string(m.frame)] = true
+		}
+		return len(frames)
+	}
+	earlierCount := countChecks()
+	var sends errgroup.Group
+	for range coinCount {
+		sends.Go(func() error {
+			_, err := restored.Send(t.Context(), wallet.SendRequest{Count: 1})
+			return err
+		})
+	}
+	requireNoError(t, sends.Wait())
+	if checkCount := countChecks() - earlierCount; checkCount != 1 {
+		t.Errorf("%d sends made %d checks, expected 1", coinCount, checkCount)
 	}
 }

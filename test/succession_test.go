@@ -6,22 +6,25 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/localfleet"
 	"example.com/lodestone/internal/serverdir"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/wallet"
 )
 
-// replaceOperator gives the running server index new keys and an empty directory.
-func (f *testFleet) replaceOperator(index int) {
-	t, identity, addresses := f.t, fleet.GenerateIdentity(), f.Description.Servers[index].Addresses
+// signSuccession changes f.Description, and no file, so that identity replaces server index.
+func (f *testFleet) signSuccession(index int, identity *fleet.Identity) {
+	t, addresses := f.t, f.Description.Servers[index].Addresses
 	proposal, err := f.Description.ProposeServer(index, identity.DescribeServer(addresses))
 	requireNoError(t, err)
 	for _, signer := range listServersExcept(index)[:fleet.SignatureThreshold] {
@@ -33,6 +36,12 @@ func (f *testFleet) replaceOperator(index int) {
 	}
 	f.Description, err = f.Description.Apply(proposal)
 	requireNoError(t, err)
+}
+
+// replaceOperator gives the running server index new keys and an empty directory.
+func (f *testFleet) replaceOperator(index int) {
+	t, identity, addresses := f.t, fleet.GenerateIdentity(), f.Description.Servers[index].Addresses
+	f.signSuccession(index, identity)
 	requireNoError(t, vfs.WriteFile(vfs.OS, f.GetFleetPath(), f.Description.Encode()))
 	waitUntil(t, func() error {
 		if log, _ := os.ReadFile(f.GetLogPath(index)); f.IsRunning(index) || !strings.Contains(string(log), "was replaced") {
@@ -118,5 +127,63 @@ func TestOperatorsAreReplacedUnderLoad(t *testing.T) {
 	}
 	if report, err := wallet.CheckWatchOnly(t.Context(), export, nil); err != nil || report.Healthy != 5 {
 		t.Errorf("watch-only report is %+v with error %v, expected 5 healthy coins", report, err)
+	}
+}
+
+func TestReplacedServerWithAnOldFleetFileStops(t *testing.T) {
+	const replaced = 7
+	f := acquireDisposableFleet(t)
+	f.killServers(replaced)
+	f.signSuccession(replaced, fleet.GenerateIdentity())
+	requireNoError(t, vfs.WriteFile(vfs.OS, f.GetFleetPath(), f.Description.Encode()))
+	// A peer that had not yet read the succession would later pass it on over its link.
+	for _, peer := range listServersExcept(replaced) {
+		waitUntil(t, func() error {
+			if log, _ := os.ReadFile(f.GetLogPath(peer)); !strings.Contains(string(log), "adopted a succession") {
+				return fmt.Errorf("server %d has not adopted the succession", peer)
+			}
+			return nil
+		})
+	}
+	// Without --fleet the server reads the file in its own directory, which lacks the succession.
+	output, err := exec.CommandContext(f.newContext(30*time.Second), binaryPath, "server", "run", "--dir", f.GetServerDirectory(replaced)).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "was replaced") {
+		t.Fatalf("the replaced server ended with %v, expected it to stop because it was replaced:\n%s", err, output)
+	}
+}
+
+func TestRestoreStartsOverAfterItLearnsASuccession(t *testing.T) {
+	f := acquireDisposableFleet(t)
+	first, original := f.Description, f.newWallet()
+	seed, err := original.Backup(wallet.BackupOptions{SeedOnly: true})
+	requireNoError(t, err)
+	original.mintCoins(3)
+	f.replaceOperator(7)
+	countScanSteps := func(servers *fleet.Fleet) int64 {
+		var count atomic.Int64
+		report, err := wallet.Restore(t.Context(), t.TempDir(), seed, wallet.RestoreOptions{Fleet: servers, OnProgress: func(wallet.Progress) { count.Add(1) }})
+		if err != nil || report.Found != 3 {
+			t.Fatalf("report = %+v with error %v, expected 3 found coins", report, err)
+		}
+		return count.Load()
+	}
+	if outdated, current := countScanSteps(first), countScanSteps(f.Description); outdated != 2*current {
+		t.Errorf("the restore has %d steps with the outdated fleet file, expected twice the %d with the current one", outdated, current)
+	}
+}
+
+func TestRestoreIgnoresAFleetThatIsOlderThanItsBackup(t *testing.T) {
+	f := createOwnFleet(t, localfleet.Create)
+	first := f.Description
+	f.signSuccession(7, fleet.GenerateIdentity())
+	backup, err := f.newWallet().Backup(wallet.BackupOptions{})
+	requireNoError(t, err)
+	directory := t.TempDir()
+	if _, err := wallet.Restore(f.newContext(2*time.Second), directory, backup, wallet.RestoreOptions{Fleet: first}); !errors.Is(err, wallet.ErrNoQuorum) {
+		t.Fatalf("the restore without servers ended with %v, expected no quorum", err)
+	}
+	stored, err := fleet.Load(filepath.Join(directory, serverdir.FleetFileName))
+	if requireNoError(t, err); stored.GetSequence() != 1 {
+		t.Errorf("the restored wallet has fleet sequence %d, expected 1", stored.GetSequence())
 	}
 }

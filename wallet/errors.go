@@ -83,6 +83,8 @@ func convertError(err error) error {
 	switch {
 	case errors.Is(err, client.ErrClosed):
 		return ErrClosed
+	case errors.Is(err, client.ErrUndecided):
+		return fmt.Errorf("%w: %w; try again later", ErrNoQuorum, err)
 	case errors.Is(err, client.ErrInvalidOffer): // ParsePayment has excluded every other cause.
 		return fmt.Errorf("%w: %w", ErrPending, err)
 	}

@@ -39,8 +39,7 @@ func (h *Host) RecoverWallet(ctx context.Context, id string) (*Wallet, error) {
 	w, err := h.createWallet(ctx, id, true)
 	if errors.Is(err, ErrExists) {
 		if w, err = h.Wallet(id); err == nil {
-			w.hasRemovedSpentCoins.Store(false)
-			w.client.BeginRestore()
+			w.beginRestore()
 			err = w.store.Sync()
 		}
 	}
@@ -59,11 +58,15 @@ func (h *Host) signalRestore() {
 
 // continueRestores finishes the restores of the wallets, also those that begin later, until ctx ends.
 func (h *Host) continueRestores(ctx context.Context) {
+	// The wallets of a backup share a scan however few they are, since separate scans miss a coin that one pays to another meanwhile.
+	minSharedCount := 2
 	for {
 		var retry <-chan time.Time
 		restoring := slices.DeleteFunc(h.listOpenAccounts(), func(w *Wallet) bool { return !w.client.IsRestoring() || w.store.DamageErr() != nil })
-		if err := h.resumeRestores(ctx, restoring); err != nil {
+		if err := h.resumeRestores(ctx, restoring, minSharedCount); err != nil {
 			retry = time.After(restoreRetryInterval)
+		} else {
+			minSharedCount = minSharedScanWallets
 		}
 		select {
 		case <-ctx.Done():
@@ -74,9 +77,9 @@ func (h *Host) continueRestores(ctx context.Context) {
 	}
 }
 
-// resumeRestores makes one attempt for each of wallets, and returns the first error.
-func (h *Host) resumeRestores(ctx context.Context, wallets []*Wallet) error {
-	if len(wallets) >= minSharedScanWallets && h.database.HasLabels {
+// resumeRestores makes one attempt for each of wallets, in one scan if they are at least minSharedCount, and returns the first error.
+func (h *Host) resumeRestores(ctx context.Context, wallets []*Wallet, minSharedCount int) error {
+	if len(wallets) >= minSharedCount && h.database.HasLabels {
 		return h.restoreBySharedScan(ctx, wallets)
 	}
 	var restores errgroup.Group

@@ -86,3 +86,23 @@ func TestManyHostedWalletsAreRestoredByOneScan(t *testing.T) {
 		requireEqual(t, "owned count of "+w.ID(), w.Balance().Owned, 2*(1-index%2)+index%3)
 	}
 }
+
+func TestSharedScanFollowsCoinsThatTheOldHostMovesMeanwhile(t *testing.T) {
+	payer, host := createTestWallet(t, 6), createTestHost(t, createDirectory())
+	alice, bob := must(host.CreateWallet(t.Context(), "alice")), must(host.CreateWallet(t.Context(), "bob"))
+	receivePayment(t, alice, sendCoins(t, payer.Wallet, 2).Payment)
+	restored := restoreHost(t, writeHostBackup(t, host))
+	receivePayment(t, alice, sendCoins(t, payer.Wallet, 4).Payment)
+	requireError(t, restored.RestoreBySharedScan(t.Context(), func() {
+		// The payment has coins that the backup lists, and coins that it lacks.
+		requireError(t, receivePayment(t, bob, sendCoins(t, alice, 5).Payment).Err(), nil)
+		for _, w := range []*wallet.Wallet{alice, alice, bob} {
+			requireError(t, must(w.Rotate(t.Context(), wallet.RotateRequest{})).Err(), nil)
+		}
+	}), nil)
+	for id, expected := range map[string]int{"alice": 1, "bob": 5} {
+		w := must(restored.Wallet(id))
+		requireError(t, w.RestoreErr(), nil)
+		requireEqual(t, "owned count of "+id, w.Balance().Owned, expected)
+	}
+}

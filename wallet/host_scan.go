@@ -1,15 +1,19 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/restore"
 	"example.com/lodestone/internal/protocol/coin"
 )
 
@@ -22,39 +26,113 @@ const (
 	matchTaskSize = 64
 	// maxConcurrentAdoptions bounds the wallets that check their matches at once.
 	maxConcurrentAdoptions = 64
+	// maxAdoptionRounds bounds how often one attempt follows a coin to another wallet.
+	maxAdoptionRounds = 8
 )
+
+// searchingWallet is the state of one wallet in a shared scan.
+type searchingWallet struct {
+	*Wallet
+	key coin.FindKey
+	// matches holds the versions with the wallet's label that it has yet to check.
+	matches []coin.Version
+	// err keeps the restore unfinished.
+	err error
+}
 
 // restoreBySharedScan makes one attempt to finish the restores of wallets from one download of the fleet's labels.
 func (h *Host) restoreBySharedScan(ctx context.Context, wallets []*Wallet) error {
-	matches, err := h.matchLabels(ctx, buildInParallel(len(wallets), func(index int) coin.FindKey { return wallets[index].store.Seed.DeriveFindKey() }))
-	if err != nil {
-		return err
+	for {
+		sequence, searches := h.Fleet().GetSequence(), buildSearches(wallets)
+		scanErr := h.matchLabels(ctx, searches)
+		if checkMatches(ctx, searches); h.hasFleetSequence(sequence) { // See findCoins.
+			if err := cmp.Or(scanErr, ctx.Err()); err != nil {
+				return err
+			}
+			return finishSearches(ctx, searches)
+		}
 	}
-	var adoptions errgroup.Group
-	adoptions.SetLimit(maxConcurrentAdoptions)
-	for index, w := range wallets {
-		adoptions.Go(func() error {
-			_, err := w.resumeRestore(ctx, func(timeout time.Duration, done func([]coin.Version, error)) client.Cancel {
-				return w.client.AdoptMatches(matches[index], timeout, done)
-			})
-			return err
-		})
-	}
-	return adoptions.Wait()
 }
 
-// matchLabels returns, for each of keys, the fleet's versions with its label. The only error is that of ctx.
-func (h *Host) matchLabels(ctx context.Context, keys []coin.FindKey) ([][]coin.Version, error) {
+func buildSearches(wallets []*Wallet) []*searchingWallet {
+	return buildInParallel(len(wallets), func(index int) *searchingWallet {
+		return &searchingWallet{Wallet: wallets[index], key: wallets[index].store.Seed.DeriveFindKey()}
+	})
+}
+
+// checkMatches makes searches check their held coins and their matches. A coin that one of them has
+// lost since the download may be another's by now, so all then match the labels of its later owners.
+func checkMatches(ctx context.Context, searches []*searchingWallet) {
+	runSearches(searches, func(s *searchingWallet) error { return s.runRestoreCheck(ctx, true, new(RestoreReport)) })
+	for round := 0; round < maxAdoptionRounds && ctx.Err() == nil; round++ {
+		laterOwners := adoptMatches(ctx, searches)
+		if len(laterOwners) == 0 {
+			break
+		}
+		runInParallel(len(searches), func(index int) { searches[index].matches = restore.SelectMatches(laterOwners, searches[index].key) })
+	}
+}
+
+// finishSearches ends the restore of each of searches that is complete, and returns the first error of any.
+func finishSearches(ctx context.Context, searches []*searchingWallet) error {
+	runSearches(searches, func(s *searchingWallet) error {
+		if len(s.matches) > 0 {
+			return client.ScanError("its coins kept moving")
+		}
+		return s.finishRestore(ctx, new(RestoreReport))
+	})
+	return cmp.Or(buildInParallel(len(searches), func(index int) error { return searches[index].err })...)
+}
+
+// runSearches calls step for each of searches that has no error, and stores its result there.
+func runSearches(searches []*searchingWallet, step func(*searchingWallet) error) {
+	var steps errgroup.Group
+	steps.SetLimit(maxConcurrentAdoptions)
+	for _, s := range searches {
+		steps.Go(func() error {
+			if s.err == nil {
+				s.err = step(s)
+			}
+			return nil
+		})
+	}
+	_ = steps.Wait() // No step returns an error.
+}
+
+// adoptMatches makes searches check and store their matches, and returns the later owners of those that they did not get.
+func adoptMatches(ctx context.Context, searches []*searchingWallet) map[restore.LabeledVersion]struct{} {
+	var mutex sync.Mutex
+	laterOwners := map[restore.LabeledVersion]struct{}{}
+	runSearches(searches, func(s *searchingWallet) error {
+		if len(s.matches) == 0 {
+			return nil
+		}
+		adoption, err := runSearch(ctx, s.Wallet, func(timeout time.Duration, done func(client.Adoption, error)) client.Cancel {
+			return s.client.AdoptMatches(s.matches, timeout, done)
+		})
+		mutex.Lock()
+		defer mutex.Unlock()
+		s.matches = nil
+		maps.Copy(laterOwners, adoption.LaterOwners)
+		return err
+	})
+	return laterOwners
+}
+
+// matchLabels sets the matches of searches to the fleet's versions with their labels. After an error some may be missing.
+func (h *Host) matchLabels(ctx context.Context, searches []*searchingWallet) error {
+	keys := buildInParallel(len(searches), func(index int) coin.FindKey { return searches[index].key })
 	tables := make(chan *client.LabelTable)
-	go h.downloadTables(ctx, tables)
-	matches, coveredCount := make([][]coin.Version, len(keys)), uint64(0)
+	var download errgroup.Group
+	download.Go(func() error { return h.downloadTables(ctx, tables) })
+	coveredCount := uint64(0)
 	for table := range tables {
 		var tasks errgroup.Group
 		tasks.SetLimit(runtime.GOMAXPROCS(0))
 		for start := 0; start < len(keys) && ctx.Err() == nil; start += matchTaskSize {
 			tasks.Go(func() error {
 				for offset, versions := range table.FindMatches(keys[start:min(start+matchTaskSize, len(keys))]) {
-					matches[start+offset] = append(matches[start+offset], versions...)
+					searches[start+offset].matches = append(searches[start+offset].matches, versions...)
 				}
 				return nil
 			})
@@ -64,14 +142,19 @@ func (h *Host) matchLabels(ctx context.Context, keys []coin.FindKey) ([][]coin.V
 			slog.Info("searching for the coins of restored wallets", "wallets", len(keys), "covered_ids", min(coveredCount, table.Limit), "all_ids", table.Limit)
 		}
 	}
-	return matches, ctx.Err()
+	return cmp.Or(download.Wait(), ctx.Err())
 }
 
-// downloadTables sends the tables of all coin IDs, unless ctx ends first, and closes tables. An outage only delays it.
-func (h *Host) downloadTables(ctx context.Context, tables chan<- *client.LabelTable) {
+// downloadTables sends the tables of all coin IDs, unless ctx ends first, and closes tables. An outage only delays
+// it. If a quorum answers and does not cover some ID, it sends that table too, and returns the client.ScanError.
+func (h *Host) downloadTables(ctx context.Context, tables chan<- *client.LabelTable) (gapErr error) {
 	defer close(tables)
 	for start, limit := uint64(0), uint64(1); start < limit && ctx.Err() == nil; {
 		table, err := h.downloadTable(ctx, start)
+		if _, hasGap := errors.AsType[client.ScanError](err); hasGap {
+			slog.Warn("the search for the coins of restored wallets is incomplete, and will be repeated", "first_id", start, "error", err)
+			gapErr, err = err, nil
+		}
 		if err == nil {
 			start, limit = start+labelTableSize, max(limit, table.Limit)
 			tables <- table
@@ -83,6 +166,7 @@ func (h *Host) downloadTables(ctx context.Context, tables chan<- *client.LabelTa
 			slog.Warn("repeating a part of the search for the coins of restored wallets", "first_id", start, "error", err)
 		}
 	}
+	return gapErr
 }
 
 // downloadTable uses connections of its own, so that no payment waits behind the download.
@@ -94,5 +178,9 @@ func (h *Host) downloadTable(ctx context.Context, start uint64) (*client.LabelTa
 	table, err := awaitResult(ctx, scanCoinCount, func(timeout time.Duration, done func(*client.LabelTable, error)) client.Cancel {
 		return w.client.ListLabels(start, start+labelTableSize, timeout, done)
 	})
+	learned := w.answers.follower.AwaitFleet()
+	for sequence := h.Fleet().GetSequence() + 1; sequence <= learned.GetSequence(); sequence++ {
+		err = cmp.Or(h.follower.AdoptSuccession(learned.GetSuccession(sequence).Encode()), err)
+	}
 	return table, errors.Join(err, w.close())
 }

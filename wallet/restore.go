@@ -6,23 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"example.com/lodestone/fleet"
-	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/walletstore"
 )
-
-// scanCoinCount is the number of coins for which a scan of the fleet gets time by default: 5 minutes.
-const scanCoinCount = 290_000
 
 // RestoreOptions configures [Restore].
 type RestoreOptions struct {
 	// Passphrase decrypts the backup if it is encrypted, and encrypts the new wallet unless it is empty.
 	Passphrase string
-	// Fleet replaces the fleet file in the backup, and the one that an earlier call stored.
+	// Fleet replaces the fleet file in the backup, and the one that an earlier call stored, unless it lacks one of their successions.
 	// A seed-only backup requires it.
 	Fleet *fleet.Fleet
 	// OnProgress may be nil. It runs on other goroutines and must not block.
@@ -42,7 +36,7 @@ type RestoreReport struct {
 // wallet.key file, finds on the servers the coins received since, and removes the
 // coins spent since. It starts no transfer, so it never takes back a payment.
 // A coin sent after the backup and still unclaimed appears as owned, though, and
-// spending it voids that payment.
+// spending it voids that payment. It succeeds only once 13 servers have shown of each coin that it is unspent, or that it is spent.
 //
 // After [ErrNoQuorum] or a crash the wallet exists, and reports [ErrRestoreUnfinished]. Call
 // Restore again: if directory holds the same wallet, it keeps that wallet's state and continues
@@ -72,7 +66,8 @@ func RestoreFrom(ctx context.Context, directory string, input io.Reader, options
 		return report, err
 	}
 	defer func() { err = errors.Join(err, w.Close()) }()
-	return w.findCoins(ctx, w.buildScan(options.OnProgress))
+	w.beginRestore()
+	return w.ResumeRestore(ctx, options.OnProgress)
 }
 
 // openRestored opens the wallet of backup in directory. If an earlier call created it
@@ -108,61 +103,17 @@ func readBackup(input io.Reader, options RestoreOptions) (*walletstore.Backup, e
 	return backup, nil
 }
 
-// selectFleet returns override, or else the fleet in fleetFile, if it has the ID that the input called name states.
-func selectFleet(name string, id fleet.ID, fleetFile []byte, override *fleet.Fleet) (servers *fleet.Fleet, err error) {
-	if servers = override; servers == nil {
-		if len(fleetFile) == 0 {
-			return nil, fmt.Errorf("%w: %s has no fleet file; supply the one of fleet %x", ErrInvalidRequest, name, id)
-		}
-		if servers, err = fleet.Parse(fleetFile); err != nil {
-			return nil, fmt.Errorf("%w: the fleet file in %s: %w", ErrMalformed, name, err)
-		}
+// selectFleet returns override, or the fleet in fleetFile if override is nil or has fewer successions, and
+// so retired keys. The fleet must have the ID that the input called name states.
+func selectFleet(name string, id fleet.ID, fleetFile []byte, override *fleet.Fleet) (*fleet.Fleet, error) {
+	embedded, err := fleet.Parse(fleetFile)
+	switch {
+	case override != nil && (err != nil || override.ID != id || override.GetSequence() >= embedded.GetSequence()):
+		return override, checkFleetID(name, id, override.ID)
+	case len(fleetFile) == 0:
+		return nil, fmt.Errorf("%w: %s has no fleet file; supply the one of fleet %x", ErrInvalidRequest, name, id)
+	case err != nil:
+		return nil, fmt.Errorf("%w: the fleet file in %s: %w", ErrMalformed, name, err)
 	}
-	return servers, checkFleetID(name, id, servers.ID)
-}
-
-// removeSpentCoins removes the coins of a backup that have a new owner, and returns their number.
-func (w *Wallet) removeSpentCoins(ctx context.Context) (removedCount int, err error) {
-	checked, err := w.checkHeldCoins(ctx, nil)
-	if err == nil && checked.NoQuorum > 0 {
-		err = buildRestoreError(checked.cause)
-	} else if err == nil {
-		w.hasRemovedSpentCoins.Store(true)
-	}
-	return checked.Spent + checked.Claimed, err
-}
-
-func buildRestoreError(cause string) error {
-	return fmt.Errorf("%w: the wallet may lack coins or list spent ones%s; resume or repeat the restore later to continue it", ErrNoQuorum, formatCause(cause))
-}
-
-func (w *Wallet) findCoins(ctx context.Context, search startFunc[[]coin.Version]) (report RestoreReport, err error) {
-	if report.Removed, err = w.removeSpentCoins(ctx); err == nil {
-		report.Found, err = w.runSearch(ctx, search)
-	}
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = buildRestoreError("the timeout ended before the search began")
-	}
-	report.Balance = w.Balance()
-	return report, err
-}
-
-// buildScan returns the search in which the servers select the coins of w.
-func (w *Wallet) buildScan(onProgress func(Progress)) startFunc[[]coin.Version] {
-	return func(timeout time.Duration, done func([]coin.Version, error)) client.Cancel {
-		return w.client.Scan(!w.store.HasLabels, timeout, func(done, total int) { reportProgress(onProgress, done, total) }, done)
-	}
-}
-
-func (w *Wallet) runSearch(ctx context.Context, search startFunc[[]coin.Version]) (foundCount int, err error) {
-	diagnosis := w.startDiagnosis(ctx, scanCoinCount)
-	found, err := awaitResult(ctx, scanCoinCount, search)
-	cause := diagnosis.finish(errors.Is(err, ErrNoQuorum))
-	if shortfall, ok := errors.AsType[client.ScanError](err); ok {
-		cause = string(shortfall)
-	}
-	if errors.Is(err, ErrNoQuorum) {
-		err = buildRestoreError(cause)
-	}
-	return len(found), err
+	return embedded, checkFleetID(name, id, embedded.ID)
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"example.com/lodestone/internal/protocol/coin"
 )
 
 // restoreRetryInterval is the time between the attempts of Run to finish a restore.
@@ -32,25 +30,32 @@ func (w *Wallet) addRestoreState(err error) error {
 	return fmt.Errorf("%w; %s", err, ErrRestoreUnfinished.Error())
 }
 
-// ResumeRestore continues an unfinished [Restore] from its stored progress, and does nothing
-// if there is none. onProgress is as in [RestoreOptions]. The error to expect is [ErrNoQuorum].
-func (w *Wallet) ResumeRestore(ctx context.Context, onProgress func(Progress)) (RestoreReport, error) {
-	return w.resumeRestore(ctx, w.buildScan(onProgress))
+// beginRestore starts a restore, unless one is unfinished.
+func (w *Wallet) beginRestore() {
+	if !w.client.IsRestoring() {
+		w.restartRestore()
+	}
 }
 
-func (w *Wallet) resumeRestore(ctx context.Context, search startFunc[[]coin.Version]) (RestoreReport, error) {
-	if w.client.IsRestoring() {
-		release, err := w.taskLocks.acquire(ctx, "restore")
-		if errors.Is(err, context.DeadlineExceeded) {
-			err = buildRestoreError("the timeout ended before the search did")
-		}
-		if err != nil {
-			return RestoreReport{Balance: w.Balance()}, err
-		}
-		defer release()
-	}
+// restartRestore starts a restore that relies on no earlier answer of the servers.
+func (w *Wallet) restartRestore() {
+	w.client.BeginRestore()
+	w.hasRemovedSpentCoins.Store(false)
+}
+
+// ResumeRestore continues an unfinished [Restore] from its stored progress, and does nothing
+// if there is none. onProgress is as in [RestoreOptions]. The error to expect is [ErrNoQuorum].
+func (w *Wallet) ResumeRestore(ctx context.Context, onProgress func(Progress)) (report RestoreReport, err error) {
+	defer func() { report.Balance = w.Balance() }()
 	if !w.client.IsRestoring() {
-		return RestoreReport{Balance: w.Balance()}, nil
+		return report, nil
 	}
-	return w.findCoins(ctx, search)
+	release, err := w.taskLocks.acquire(ctx, "restore")
+	if err == nil {
+		defer release()
+		if w.client.IsRestoring() {
+			err = w.findCoins(ctx, onProgress, &report)
+		}
+	}
+	return report, convertRestoreError(err)
 }

@@ -89,7 +89,7 @@ func (c *Client) HandleEnvelope(envelope wire.Envelope) {
 
 // Send marks coins as sent and, once that is synced, passes their offers to done
 // in ascending order. The coins are ids or, if ids is nil, the count newest owned
-// coins. It fails with ErrNotOwned or ErrInsufficientCoins and changes nothing.
+// coins. It fails with ErrNotOwned, ErrInsufficientCoins or ErrUndecided and changes nothing.
 func (c *Client) Send(ids []coin.ID, count int, reference uint64, done func([]Offer, error)) {
 	c.engine.Lock()
 	defer c.engine.Unlock()
@@ -152,9 +152,9 @@ func (c *Client) Repair(ids []coin.ID, timeout time.Duration, progress func(done
 
 // Scan stores as owned, and passes to done, each coin that the seed owns and the wallet
 // does not know. includesUnlabeled must be true if the seed may own a coin with the zero
-// memo; the scan then reads every such coin of the fleet. It changes no known coin and
-// transfers nothing. If it could not cover every ID in time, it fails with ErrNoQuorum,
-// IsRestoring stays true, and the next Scan continues it. progress may be nil.
+// memo; the scan then reads every such coin of the fleet. It transfers nothing, and makes IsRestoring
+// true until FinishRestore. If it could not cover every ID in time, it fails with ErrNoQuorum,
+// and the next Scan continues it. progress may be nil.
 func (c *Client) Scan(includesUnlabeled bool, timeout time.Duration, progress func(done, total int), done func([]coin.Version, error)) Cancel {
 	c.engine.Lock()
 	defer c.engine.Unlock()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -24,7 +25,7 @@ func TestScanWaitsForRateLimitedServers(t *testing.T) {
 		return true
 	}
 	f.client.Scan(false, 2*deferral, nil, func(_ []coin.Version, err error) {
-		if err != nil {
+		if err = cmp.Or(err, f.client.FinishRestore()); err != nil {
 			t.Errorf("the scan failed at %v: %v", f.now, err)
 		}
 	})

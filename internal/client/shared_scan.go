@@ -3,20 +3,15 @@ package client
 import (
 	"time"
 
-	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/client/restore"
 	"example.com/lodestone/internal/protocol/coin"
 )
 
-// LabelTable is a result of ListLabels.
-type LabelTable = restore.LabelTable
-
-// BeginRestore makes IsRestoring true until a Scan or AdoptMatches succeeds. It does not wait for the sync.
-func (c *Client) BeginRestore() {
-	c.engine.Lock()
-	defer c.engine.Unlock()
-	c.engine.Commit([]Entry{ledger.BuildRestoringEntry(c.engine.Ledger.GetRestoreStart())}, nil)
-}
+// The results of ListLabels and AdoptMatches.
+type (
+	LabelTable = restore.LabelTable
+	Adoption   = restore.Adoption
+)
 
 // ListLabels passes to done the labels of the coin IDs from start up to end, or ErrNoQuorum. c must have no unfinished restore.
 func (c *Client) ListLabels(start, end uint64, timeout time.Duration, done func(*LabelTable, error)) Cancel {
@@ -26,7 +21,7 @@ func (c *Client) ListLabels(start, end uint64, timeout time.Duration, done func(
 }
 
 // AdoptMatches is Scan for a seed whose matches in the LabelTables of all coin IDs are known.
-func (c *Client) AdoptMatches(matches []coin.Version, timeout time.Duration, done func([]coin.Version, error)) Cancel {
+func (c *Client) AdoptMatches(matches []coin.Version, timeout time.Duration, done func(Adoption, error)) Cancel {
 	c.engine.Lock()
 	defer c.engine.Unlock()
 	return restore.AdoptMatches(&c.rpc, &c.repairs, matches, timeout, done)

@@ -19,6 +19,7 @@ var (
 	ErrNoQuorum          = restore.ErrNoQuorum
 	ErrInsufficientCoins = ledger.ErrInsufficientCoins
 	ErrNotOwned          = ledger.ErrNotOwned
+	ErrUndecided         = ledger.ErrUndecided
 	ErrInvalidOffer      = transfer.ErrInvalidOffer
 )
 

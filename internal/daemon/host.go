@@ -66,6 +66,7 @@ func (p *process) runLoops(ctx context.Context, running *runningNode) error {
 	})
 	loops.Go(func() { p.runSelfChecks(ctx) })
 	loops.Go(func() { p.runHealthChecks(ctx, running) })
+	loops.Go(func() { p.pollSuccessions(ctx, running.peers) })
 	if p.FleetPath != "" {
 		loops.Go(func() { p.tracker.WatchFile(ctx) })
 	}

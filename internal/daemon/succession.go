@@ -1,13 +1,23 @@
 package daemon
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
+	"math"
+	"slices"
+	"time"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/transport"
+)
+
+const (
+	successionPollInterval = time.Second
+	// successionDownloadTimeout bounds the downloads from one peer, so that a silent one does not keep the others from being asked.
+	successionDownloadTimeout = 5 * time.Second
 )
 
 func (p *process) buildPeerConfig(current *fleet.Fleet) transport.PeerConfig {
@@ -32,6 +42,34 @@ func (p *process) listIdentityKeys(server coin.ServerIndex) []ed25519.PublicKey 
 func (p *process) handleSuccession(peer coin.ServerIndex, text []byte) {
 	if err := p.tracker.AdoptSuccession(text); err != nil {
 		p.Logger.Error("refused a peer's succession", "peer", peer, "error", err)
+	}
+}
+
+// pollSuccessions asks the peers without a link, in turn, for the next succession, until ctx ends. A replaced server learns
+// of its replacement only so, since the peers that know of it refuse its key. A succession needs 19 signatures, whoever sends it.
+func (p *process) pollSuccessions(ctx context.Context, peers *transport.Peers) {
+	ticker := time.NewTicker(successionPollInterval)
+	defer ticker.Stop()
+	for pollCount := 0; waitForValue(ctx, ticker.C); pollCount++ {
+		unlinked := slices.Collect((p.tracker.GetFleet().Size().All().Without(p.self) &^ peers.GetConnectedPeers()).Members())
+		if len(unlinked) > 0 {
+			p.downloadSuccessions(ctx, unlinked[pollCount%len(unlinked)])
+		}
+	}
+}
+
+// downloadSuccessions adopts the successions that peer has and this server lacks.
+func (p *process) downloadSuccessions(ctx context.Context, peer coin.ServerIndex) {
+	ctx, cancel := context.WithTimeout(ctx, successionDownloadTimeout)
+	defer cancel()
+	for sequence := p.tracker.GetFleet().GetSequence() + 1; sequence <= math.MaxUint8; sequence++ {
+		text, err := transport.FetchSuccession(ctx, p.tracker.GetFleet().Servers[peer].Address, uint8(sequence))
+		if err != nil || len(text) == 0 {
+			return
+		}
+		if p.handleSuccession(peer, text); p.tracker.GetFleet().GetSequence() < sequence {
+			return
+		}
 	}
 }
 

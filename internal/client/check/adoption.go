@@ -1,43 +1,62 @@
 package check
 
 import (
+	"slices"
+
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
-// followOwnSuccessor replaces s with the status of the next version, and reports true, if s is a held
-// coin that a copy of the wallet has cancelled or rotated. It may run in parallel.
-func (s *CoinStatus) followOwnSuccessor(e *engine.Engine, set *ReportSet) bool {
-	if s.Health != HealthSpent || !e.Ledger.IsHeld(s.Version) || e.Ledger.FindIntent(s.Version) != nil {
-		return false
+// followOwnSuccessor handles a spent version whose coin the seed has got again, in this wallet or a copy. It replaces s with
+// the status of the newest such version, or makes s pending while that version is neither saved nor refuted. It may run in parallel.
+func (s *CoinStatus) followOwnSuccessor(e *engine.Engine, set *ReportSet) {
+	if s.Health != HealthSpent {
+		return
 	}
-	successor := CoinStatus{Version: s.Next(), acknowledgements: s.acknowledgements}
-	if !hasOwnLabel(&e.Config.Seed, successor.Version, set) {
-		return false
+	isHeld := e.Ledger.IsHeld(s.Version)
+	for _, version := range slices.Backward(listOwnSuccessors(&e.Config.Seed, s.Version, set)) {
+		successor := CoinStatus{Version: version, acknowledgements: s.acknowledgements, isOwnSuccessor: isHeld}
+		successor.classify(e.Size, set, coin.ComputeRoot(version, e.Config.Seed.DeriveTokens(version, int(e.Size))), nil)
+		switch {
+		case successor.Health == HealthUnknownCoin:
+			continue
+		case successor.Health == HealthSpent:
+		case isHeld && e.Ledger.FindIntent(coin.Version{Coin: version.Coin, Generation: version.Generation - 1}) != nil:
+			// The wallet's own transfer credits that version, and reports it.
+		case successor.isSaved:
+			*s = successor
+		default:
+			s.Health = HealthPending
+		}
+		return
 	}
-	successor.classify(e.Size, set, coin.ComputeRoot(successor.Version, e.Config.Seed.DeriveTokens(successor.Version, int(e.Size))), nil)
-	if !successor.isSaved || successor.Health == HealthSpent {
-		return false
-	}
-	*s = successor
-	return true
 }
 
-// hasOwnLabel reports whether a record or vote of version in set may be that of seed. It spares a claimed coin the 100 hashes of a root.
-func hasOwnLabel(seed *coin.Seed, version coin.Version, set *ReportSet) bool {
+// listOwnSuccessors returns, ascending, the versions after version of which a record or vote
+// in set has the label of seed, or none. It spares a claimed coin the 100 hashes of a root.
+func listOwnSuccessors(seed *coin.Seed, version coin.Version, set *ReportSet) (successors []coin.Version) {
 	label := coin.NewLabeler(seed.DeriveFindKey()).BuildMemo(version.Coin, 0).GetLabel()
 	for server := range set.Answered.Members() {
-		report := &set.Reports[server]
-		record := report.Record
-		if report.HasVote && record.Generation < version.Generation {
-			record = report.GetVotedRecord()
-		}
-		if memo := record.Tag.GetMemo(); record.Generation == version.Generation && (memo.GetLabel() == label || memo == coin.Memo{}) {
-			return true
-		}
+		visitLaterRecords(&set.Reports[server], version.Generation, func(record quorum.Record) {
+			if memo := record.Tag.GetMemo(); memo.GetLabel() == label || memo == (coin.Memo{}) {
+				successors = append(successors, coin.Version{Coin: version.Coin, Generation: record.Generation})
+			}
+		})
 	}
-	return false
+	slices.SortFunc(successors, ledger.CompareVersions)
+	return slices.Compact(successors)
+}
+
+// visitLaterRecords calls visit with the record of report and the one that it has voted for, if they are after generation.
+func visitLaterRecords(report *quorum.Report, generation coin.Generation, visit func(quorum.Record)) {
+	if report.Record.Generation > generation {
+		visit(report.Record)
+	}
+	if voted := report.GetVotedRecord(); report.HasVote && voted.Generation > generation {
+		visit(voted)
+	}
 }
 
 // adoptSuccessors makes the wallet hold the statuses that followOwnSuccessor has replaced.
@@ -51,4 +70,17 @@ func adoptSuccessors(e *engine.Engine, statuses []CoinStatus) {
 		}
 	}
 	e.Commit(entries, nil)
+}
+
+// updateUndecided records in l which held coins statuses decide, during a restore. A spent one is undecided until it is
+// removed. A coin that is not owned needs only a quorum of answers, since no send takes it.
+func updateUndecided(l *ledger.Ledger, statuses []CoinStatus) {
+	if !l.TracksUndecided() {
+		return
+	}
+	for index := range statuses {
+		if status := &statuses[index]; status.Health != HealthNoQuorum && l.IsHeld(status.Version) {
+			l.SetUndecided(status.Version, status.Health == HealthSpent || status.IsUndecided() && l.IsOwned(status.Coin))
+		}
+	}
 }

@@ -26,6 +26,8 @@ type Check struct {
 	TrustsMemos bool
 	// LateBudget is nil for a background check, which does not wait for a late server beyond its grace period.
 	LateBudget *LateBudget
+	// OnLaterOwner, which may be nil, receives the later records and votes that the servers show of each spent or undecided coin.
+	OnLaterOwner func(coin.Version, coin.Label)
 	// isWatching means that the check changes no holding.
 	isWatching bool
 	// isStopped is polled before each batch.
@@ -90,9 +92,17 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 			}
 			status.acknowledgements = acknowledgements
 			status.classify(c.Engine.Size, &coinSet, k.findRoot(start+index, &coinSet), findOwnSuccessor(c, status.Version))
-			status.isOwnSuccessor = !k.isWatching && status.followOwnSuccessor(c.Engine, &coinSet)
+			if !k.isWatching {
+				status.followOwnSuccessor(c.Engine, &coinSet)
+			}
 		})
-		adoptSuccessors(c.Engine, statuses)
+		if !k.isWatching {
+			adoptSuccessors(c.Engine, statuses)
+			updateUndecided(&c.Engine.Ledger, statuses)
+		}
+		for server := range set.Answered.Members() {
+			k.reportLaterOwners(statuses, replies[server].Reports)
+		}
 		k.Servers &= set.Answered
 		k.batches.finish()
 		k.Advance()
@@ -104,6 +114,17 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 		e.Start(rpc.Path{})
 	} else {
 		e.Start(k.Via)
+	}
+}
+
+// reportLaterOwners calls OnLaterOwner for one server's reports on statuses.
+func (k *Check) reportLaterOwners(statuses []CoinStatus, reports []quorum.Report) {
+	for index := 0; index < len(statuses) && k.OnLaterOwner != nil; index++ {
+		if status := &statuses[index]; status.Health == HealthSpent || status.IsUndecided() {
+			visitLaterRecords(&reports[index], status.Generation, func(record quorum.Record) {
+				k.OnLaterOwner(coin.Version{Coin: status.Coin, Generation: record.Generation}, record.Tag.GetMemo().GetLabel())
+			})
+		}
 	}
 }
 

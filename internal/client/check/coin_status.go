@@ -66,6 +66,9 @@ type CoinStatus struct {
 	memo coin.Memo
 	// isSaved means that the attestations show this version as saved.
 	isSaved bool
+	// isUnspent means that this version is saved, and a quorum attests neither a later record nor a vote for one.
+	// That quorum shares a server with every certificate, so the coin has no later owner.
+	isUnspent bool
 	// isOwnSuccessor means that this version replaces the held one that was checked.
 	isOwnSuccessor bool
 	// acknowledgements holds those of the servers' replies. It is nil if none replied.
@@ -101,7 +104,7 @@ func (s *CoinStatus) classify(size quorum.Size, set *ReportSet, root coin.Root, 
 		}
 	}
 	if passCount == int(size) {
-		s.Health, s.isSaved = HealthHealthy, true
+		s.Health, s.isSaved, s.isUnspent = HealthHealthy, true, true
 		return
 	}
 	var buffer [coin.MaxServers]quorum.Report
@@ -109,6 +112,7 @@ func (s *CoinStatus) classify(size quorum.Size, set *ReportSet, root coin.Root, 
 	voteCount := quorum.Count(reports, func(r *quorum.Report) bool { return r.Record == record && r.HasVote })
 	newerCount := quorum.Count(reports, func(r *quorum.Report) bool { return r.Record.Generation > record.Generation })
 	s.isSaved = size.IsSaved(reports, record)
+	s.isUnspent = s.isSaved && len(reports)-voteCount-newerCount >= size.Quorum()
 	switch {
 	case len(reports) < size.Quorum():
 		s.Health = HealthNoQuorum
@@ -123,6 +127,12 @@ func (s *CoinStatus) classify(size quorum.Size, set *ReportSet, root coin.Root, 
 	default:
 		s.Health = HealthNoQuorum
 	}
+}
+
+// IsUndecided reports whether the attestations show the coin neither as unspent, nor as spent or unknown.
+// A restore takes such a coin neither for owned nor for gone.
+func (s *CoinStatus) IsUndecided() bool {
+	return !s.isUnspent && s.Health != HealthSpent && s.Health != HealthUnknownCoin
 }
 
 // FindServers returns the servers in state.

@@ -76,15 +76,15 @@ type Ledger struct {
 	// sent indexes the holdings in StateSent.
 	sent map[coin.ID]struct{}
 	// order lists the owned coins from oldest to newest, among stale and repeated IDs.
-	order         []coin.ID
-	rotatingCount int
-	index         *coinIndex
+	order []coin.ID
+	index *coinIndex
 	// handled holds each server's highest incarnation number whose horizon has been applied.
 	handled [coin.MaxServers]uint32
 	// newestStamps covers every coin that the wallet holds.
-	newestStamps wire.Stamps
-	auditStamp   replica.Stamp
-	restore      restoreProgress
+	newestStamps  wire.Stamps
+	auditStamp    replica.Stamp
+	rotatingCount int32
+	restore       restoreProgress
 }
 
 // New returns an empty Ledger.

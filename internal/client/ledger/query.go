@@ -163,8 +163,9 @@ func (l *Ledger) GetHolding(id coin.ID) (Holding, bool) {
 
 // GetBalance returns the current Balance.
 func (l *Ledger) GetBalance() Balance {
+	rotatingCount := int(l.rotatingCount)
 	return Balance{
-		Owned: len(l.holdings) - len(l.sent) - l.rotatingCount, Sent: len(l.sent),
-		Incoming: len(l.intents) - l.rotatingCount, Rotating: l.rotatingCount, Suspect: len(l.unconfirmedServers),
+		Owned: len(l.holdings) - len(l.sent) - rotatingCount, Sent: len(l.sent),
+		Incoming: len(l.intents) - rotatingCount, Rotating: rotatingCount, Suspect: len(l.unconfirmedServers),
 	}
 }

@@ -6,13 +6,15 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 )
 
-// restoreProgress is the stored state of a restore.
+// restoreProgress is the state of a restore.
 type restoreProgress struct {
 	isUnfinished bool
 	// isFirst means that the restore created the wallet.
 	isFirst bool
 	// nextID is the lowest coin ID that the restore has not covered.
 	nextID coin.ID
+	// undecided holds the versions that no check has decided, or is nil before MarkHeldUndecided. It is not stored.
+	undecided map[coin.Version]struct{}
 }
 
 // BuildRestoringEntry returns the entry of a restore that has covered the IDs below nextID.
@@ -39,7 +41,7 @@ func (l *Ledger) applyRestoreEntry(entry *Entry) {
 		l.restore.isUnfinished, l.restore.nextID = true, entry.Version.Coin
 	default:
 		if l.restore.isFirst {
-			// Send takes the newest coins, which are the likeliest to be in a payment that the backup lacks.
+			// Send goes on taking the oldest coins; see SelectOwnedCoins.
 			l.order = l.listOwnedByAge()
 			slices.Reverse(l.order)
 		}

@@ -31,8 +31,13 @@ func (l *Ledger) SelectHeldCoins(ids []coin.ID) ([]coin.Version, error) {
 	return l.ListVersions(slices.Clone(ids)), nil
 }
 
-// SelectOwnedCoins returns a copy of ids or, if ids is nil, the count newest owned coins. The caller must mark them as sent.
+// SelectOwnedCoins returns a copy of ids or, if ids is nil, the count newest owned coins that are not undecided.
+// A wallet that a restore has just created takes the oldest, since the newest are the likeliest
+// to be in a payment that the backup lacks. The caller must mark the coins as sent.
 func (l *Ledger) SelectOwnedCoins(ids []coin.ID, count int) ([]coin.ID, error) {
+	if err := l.checkDecided(ids, count); err != nil {
+		return nil, err
+	}
 	if ids != nil {
 		if index := slices.IndexFunc(ids, func(id coin.ID) bool { return !l.IsOwned(id) }); index >= 0 {
 			return nil, fmt.Errorf("send coin %d: %w", ids[index], ErrNotOwned)
@@ -43,14 +48,33 @@ func (l *Ledger) SelectOwnedCoins(ids []coin.ID, count int) ([]coin.ID, error) {
 		return nil, fmt.Errorf("send %d coins: %w: %d can be sent", count, ErrInsufficientCoins, ownedCount)
 	}
 	selected := make(map[coin.ID]struct{}, count)
-	for len(selected) < count {
-		last := len(l.order) - 1
-		if l.IsOwned(l.order[last]) {
-			selected[l.order[last]] = struct{}{}
-		}
-		l.order = l.order[:last]
+	candidates := slices.Backward(l.order)
+	if l.restore.isFirst {
+		candidates = slices.All(l.order)
 	}
+	for _, id := range candidates {
+		if l.IsOwned(id) && !l.IsUndecided(id) {
+			if selected[id] = struct{}{}; len(selected) == count {
+				break
+			}
+		}
+	}
+	l.trimOrder(selected)
 	return listKeys(selected), nil
+}
+
+// trimOrder removes from both ends of order the coins that are in selected or not owned.
+func (l *Ledger) trimOrder(selected map[coin.ID]struct{}) {
+	isStale := func(id coin.ID) bool {
+		_, isSelected := selected[id]
+		return isSelected || !l.IsOwned(id)
+	}
+	for len(l.order) > 0 && isStale(l.order[len(l.order)-1]) {
+		l.order = l.order[:len(l.order)-1]
+	}
+	for l.restore.isFirst && len(l.order) > 0 && isStale(l.order[0]) {
+		l.order = l.order[1:]
+	}
 }
 
 // SelectKeyCoin returns preferred, if hasPreferred and it is owned, and otherwise one of the oldest owned coins that server

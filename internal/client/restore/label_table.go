@@ -27,10 +27,11 @@ type labelSegment struct {
 	// generations has the version of each label, or 0 for an ID without one.
 	generations *[segmentSize]coin.Generation
 	// alternatives holds what differs from the first version listed of a coin: votes, and the records of other servers.
-	alternatives []labeledVersion
+	alternatives []LabeledVersion
 }
 
-type labeledVersion struct {
+// LabeledVersion is a record or vote of any owner.
+type LabeledVersion struct {
 	coin.Version
 	label coin.Label
 }
@@ -41,10 +42,10 @@ type LabelTable struct {
 	Limit    uint64
 	segments map[coin.ID]*labelSegment
 	// isAlternative indexes the alternatives of all segments.
-	isAlternative map[labeledVersion]bool
+	isAlternative map[LabeledVersion]bool
 }
 
-func (t *LabelTable) addVersion(item labeledVersion) {
+func (t *LabelTable) addVersion(item LabeledVersion) {
 	offset := item.Coin % segmentSize
 	segment := t.segments[item.Coin-offset]
 	if segment == nil {
@@ -78,6 +79,17 @@ func (t *LabelTable) FindMatches(keys []coin.FindKey) [][]coin.Version {
 				streams[index-start].XORKeyStream(differences[:], segment.labels[:])
 				matches[index] = segment.appendMatches(matches[index], differences)
 			}
+		}
+	}
+	return matches
+}
+
+// SelectMatches returns those of versions that have the label of key.
+func SelectMatches(versions map[LabeledVersion]struct{}, key coin.FindKey) (matches []coin.Version) {
+	labeler := coin.NewLabeler(key)
+	for item := range versions {
+		if labeler.BuildMemo(item.Coin, 0).GetLabel() == item.label {
+			matches = append(matches, item.Version)
 		}
 	}
 	return matches

@@ -24,7 +24,7 @@ func TestFindMatchesReturnsTheVersionsOfEachKey(t *testing.T) {
 	// Most segments have no match of a key, some IDs have several versions, and the segments have gaps.
 	for generation := range coin.Generation(6000) {
 		first := []coin.ID{0, segmentSize, 2 * segmentSize, 9 * segmentSize, 1<<32 - segmentSize}[random.IntN(5)]
-		item := labeledVersion{coin.Version{Coin: first + coin.ID(random.IntN(segmentSize)), Generation: generation + 1}, coin.Label(random.IntN(1 << 24))}
+		item := LabeledVersion{coin.Version{Coin: first + coin.ID(random.IntN(segmentSize)), Generation: generation + 1}, coin.Label(random.IntN(1 << 24))}
 		if owner := random.IntN(30 * len(keys)); owner < len(keys) {
 			item.label, expected[owner] = coin.NewLabeler(keys[owner]).BuildMemo(item.Coin, 0).GetLabel(), append(expected[owner], item.Version)
 		}
@@ -44,7 +44,7 @@ func BenchmarkFindMatches(b *testing.B) {
 	keys := buildKeys(4 * matchGroupSize)
 	var table LabelTable
 	for id := range coin.ID(60_000_000) {
-		table.addVersion(labeledVersion{coin.Version{Coin: id, Generation: 1}, rand.N(coin.Label(1 << 24))})
+		table.addVersion(LabeledVersion{coin.Version{Coin: id, Generation: 1}, rand.N(coin.Label(1 << 24))})
 	}
 	for b.Loop() {
 		table.FindMatches(keys)

@@ -16,18 +16,21 @@ import (
 const (
 	// maxScanCandidates is the number of candidates from which a range verifies them before it reads on.
 	maxScanCandidates = 1 << 15
-	// A candidate in mid-transfer is checked up to maxCandidateRetries more times.
-	maxCandidateRetries = 3
-	candidateRetryDelay = 100 * time.Millisecond
+	// MaxRecheckCount is how many more times an undecided coin is checked, since it may be in mid-transfer.
+	MaxRecheckCount = 3
+	// RecheckDelay precedes the first of those checks, and doubles for each.
+	RecheckDelay = 100 * time.Millisecond
 )
 
 // scanRange reads the IDs from next up to end, one page at a time, and verifies its candidates.
 type scanRange struct {
 	scan *scan
-	// Every coin of the seed below covered is stored. The candidates are from covered up to next.
+	// Every coin of the seed below covered is stored. The candidates are below next.
 	covered, next, end uint64
 	// candidates holds, for each coin, the ascending generations that some server shows with the seed's root.
 	candidates map[coin.ID][]coin.Generation
+	// hasGap means that a page was not covered or a candidate stayed undecided, so that covered no longer advances.
+	hasGap bool
 }
 
 func (r *scanRange) addCandidate(version coin.Version) {
@@ -37,12 +40,14 @@ func (r *scanRange) addCandidate(version coin.Version) {
 	}
 }
 
-// endPage continues r after a page that covered count IDs.
-func (r *scanRange) endPage(count uint32) {
-	if r.next += uint64(count); r.next < r.end && len(r.candidates) < maxScanCandidates {
+// endPage continues the scan after page, with the servers that answered it.
+func (r *scanRange) endPage(page *scanPage) {
+	r.scan.servers = page.answered
+	r.scan.advance()
+	if r.next += uint64(page.count); r.next < r.end && len(r.candidates) < maxScanCandidates {
 		r.readPage()
 	} else {
-		r.verifyCandidates(0)
+		r.verifyCandidates(0, r.markCovered)
 	}
 }
 
@@ -53,54 +58,73 @@ func (r *scanRange) fail(err error) {
 	r.scan.advance()
 }
 
-// verifyCandidates checks the newest candidate of each coin on all servers, until none is left.
-func (r *scanRange) verifyCandidates(retryCount int) {
+// addGap leaves r uncovered because of cause. r continues, so that one coin hides no other.
+func (r *scanRange) addGap(cause Error) {
+	r.hasGap, r.scan.hasGap, r.scan.failure = true, true, cause
+}
+
+// verifyCandidates checks the newest candidate of each coin on all servers until none is left, and then calls then.
+func (r *scanRange) verifyCandidates(retryCount int, then func()) {
 	s, c := r.scan, r.scan.caller
 	var versions []coin.Version
 	for _, id := range slices.Sorted(maps.Keys(r.candidates)) {
-		if version := (coin.Version{Coin: id, Generation: slices.Max(r.candidates[id])}); c.Engine.Ledger.IsCredited(version) {
+		if version := (coin.Version{Coin: id, Generation: slices.Max(r.candidates[id])}); c.Engine.Ledger.IsHeld(version) && !c.Engine.Ledger.IsUndecided(id) {
 			delete(r.candidates, id)
 		} else {
 			versions = append(versions, version)
 		}
 	}
 	if len(versions) == 0 {
-		r.markCovered()
+		then()
 		return
 	}
-	check.New(c, versions, func() bool { return s.IsEnded }, func(statuses []check.CoinStatus) {
+	k := check.New(c, versions, func() bool { return s.IsEnded }, func(statuses []check.CoinStatus) {
 		if s.IsEnded {
 			return
 		}
 		switch undecided := r.settleCandidates(statuses); {
 		case len(undecided) == 0:
-			r.verifyCandidates(retryCount)
-		case retryCount < maxCandidateRetries:
-			c.Engine.StartTimer(c.Engine.AddJitter(candidateRetryDelay<<retryCount), func() { r.verifyCandidates(retryCount + 1) })
+			r.verifyCandidates(retryCount, then)
+		case retryCount < MaxRecheckCount:
+			c.Engine.StartTimer(c.Engine.AddJitter(RecheckDelay<<retryCount), func() { r.verifyCandidates(retryCount+1, then) })
 		default:
-			r.fail(Error(fmt.Sprintf("%d coins, such as coin %d, may be its own, and fewer than %d servers agree on their owner",
-				len(undecided), undecided[0], c.Engine.Size.Quorum())))
+			r.addGap(buildUndecidedError(undecided, c.Engine.Size))
+			for _, id := range undecided {
+				delete(r.candidates, id)
+			}
+			r.verifyCandidates(retryCount, then)
 		}
-	}).Advance()
+	})
+	k.OnLaterOwner = s.onLaterOwner
+	k.Advance()
 }
 
+func buildUndecidedError(undecided []coin.ID, size quorum.Size) Error {
+	return Error(fmt.Sprintf("%d coins, such as coin %d, may be its own, and fewer than %d servers agree on their owner",
+		len(undecided), slices.Min(undecided), size.Quorum()))
+}
+
+// markCovered continues r once its candidates are verified.
 func (r *scanRange) markCovered() {
 	s := r.scan
 	if s.IsEnded {
 		return
 	}
-	if r.covered = r.next; r.next < r.end {
+	if !r.hasGap {
+		r.covered = r.next
+	}
+	if r.next < r.end {
 		s.storeProgress()
 		r.readPage()
 		return
 	}
-	s.ranges = slices.DeleteFunc(s.ranges, func(other *scanRange) bool { return other == r })
+	s.ranges = slices.DeleteFunc(s.ranges, func(other *scanRange) bool { return other == r && !r.hasGap })
 	s.activeCount--
 	s.storeProgress()
 	s.advance()
 }
 
-// settleCandidates stores the candidates that statuses show as saved, drops those that they refute, and returns the others.
+// settleCandidates stores the candidates that statuses show as unspent, drops those that they refute, and returns the others.
 func (r *scanRange) settleCandidates(statuses []check.CoinStatus) (undecided []coin.ID) {
 	s, c := r.scan, r.scan.caller
 	var entries []ledger.Entry
@@ -113,13 +137,13 @@ func (r *scanRange) settleCandidates(statuses []check.CoinStatus) (undecided []c
 		case (status.Health == check.HealthUnknownCoin || hasIntent) && len(generations) > 1:
 			r.candidates[status.Coin] = generations[:len(generations)-1]
 			continue
-		case status.Health == check.HealthUnknownCoin || hasIntent || status.Health == check.HealthSpent || c.Engine.Ledger.IsCredited(status.Version):
+		case status.Health == check.HealthUnknownCoin || hasIntent || status.Health == check.HealthSpent || c.Engine.Ledger.IsHeld(status.Version):
+		case status.IsUndecided():
+			undecided = append(undecided, status.Coin)
+			continue
+		case c.Engine.Ledger.IsCredited(status.Version):
 		default:
-			entry, isSaved := status.BuildAdoption(c.Engine)
-			if !isSaved {
-				undecided = append(undecided, status.Coin)
-				continue
-			}
+			entry, _ := status.BuildAdoption(c.Engine)
 			entries, s.found, allUnconfirmed = append(entries, entry), append(s.found, status.Version), allUnconfirmed|entry.UnconfirmedServers
 		}
 		delete(r.candidates, status.Coin)

@@ -48,15 +48,18 @@ type scan struct {
 	// ranges holds the started ranges that are not covered, of which activeCount are still running.
 	ranges      []*scanRange
 	activeCount int
-	// servers holds the servers that covered the latest page.
+	// servers holds the servers that answered the latest page.
 	servers quorum.Set
 	found   []coin.Version
+	// onLaterOwner, which may be nil, is the check.Check.OnLaterOwner of the candidates.
+	onLaterOwner func(coin.Version, coin.Label)
 	// failure is the error of a scan that is not complete.
-	failure    error
-	isComplete bool
+	failure error
+	// hasGap means that some range has one.
+	hasGap, isComplete bool
 }
 
-// Scan starts or continues a restore, and has repairs complete the coins that it finds.
+// Scan starts or continues a restore, and has repairs complete the coins that it finds. [Finish] ends the restore.
 func Scan(c *rpc.Caller, repairs rpc.RepairScheduler, includesUnlabeled bool, timeout time.Duration, progress func(done, total int), done func([]coin.Version, error)) engine.Cancel {
 	start := c.Engine.Ledger.GetRestoreStart()
 	s := &scan{caller: c, repairs: repairs, progress: progress, nextStart: uint64(start), limit: uint64(start) + 1, end: 1 << 32}
@@ -90,19 +93,21 @@ func (s *scan) advance() {
 		s.activeCount++
 		r.readPage()
 	}
-	switch {
-	case s.activeCount > 0 || s.IsEnded:
-	case len(s.ranges) > 0:
+	if s.activeCount == 0 && !s.IsEnded {
+		s.isComplete = len(s.ranges) == 0
 		s.End(nil)
-	case s.labels != nil:
-		s.isComplete = true
-		s.End(nil)
-	default:
-		s.caller.Engine.Commit([]ledger.Entry{{Kind: ledger.EntryRestored}}, func() {
-			s.isComplete = true
-			s.End(nil)
-		})
 	}
+}
+
+// Finish ends the restore of e after a complete scan, unless a held coin is undecided. It does not wait for the sync.
+func Finish(e *engine.Engine) error {
+	if undecided := e.Ledger.ListUndecided(); len(undecided) > 0 {
+		return buildUndecidedError(undecided, e.Size)
+	}
+	if e.Ledger.IsRestoring() && e.GetCloseError() == nil {
+		e.Commit([]ledger.Entry{{Kind: ledger.EntryRestored}}, nil)
+	}
+	return e.GetCloseError()
 }
 
 func (s *scan) findFirstUncovered() uint64 {

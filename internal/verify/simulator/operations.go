@@ -102,6 +102,9 @@ func (a *wallet) scan() {
 			expected = a.world.checker.listSavedVersions(a.index)
 		}
 		c.Scan(a.hasUnlabeledCoins(), operationTimeout, func(int, int) {}, func(found []coin.Version, err error) {
+			if err == nil {
+				err = c.FinishRestore()
+			}
 			if errors.Is(err, client.ErrNoQuorum) {
 				finish("no quorum", nil)
 			} else if finish(fmt.Sprintf("%d found", len(found)), err) {
