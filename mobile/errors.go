@@ -2,6 +2,7 @@ package mobile
 
 import (
 	"errors"
+	"io/fs"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/wallet"
@@ -33,6 +34,7 @@ var errorCodes = []struct {
 	{wallet.ErrUnknownCoin, "unknown_coin"},
 	{wallet.ErrAlreadyReceived, "already_received"},
 	{wallet.ErrNoQuorum, "no_quorum"},
+	{wallet.ErrBusy, "busy"},
 	{wallet.ErrRestoreUnfinished, "restore_unfinished"},
 }
 
@@ -43,6 +45,10 @@ func GetErrorCode(cause error) string {
 		if errors.Is(cause, item.cause) {
 			return item.code
 		}
+	}
+	// The files of a new or restored wallet are written before there is a database that could fail.
+	if _, isFileError := errors.AsType[*fs.PathError](cause); isFileError {
+		return "storage_failed"
 	}
 	return "internal"
 }

@@ -12,9 +12,10 @@ var errKeyRequired = fmt.Errorf("%w: idempotencyKey is empty, expected a new one
 
 // Balance counts a wallet's coins.
 type Balance struct {
-	// Owned coins can be sent, Sent ones are in unclaimed payments, and Incoming ones in unfinished receives.
+	// Owned coins can be sent, Sent ones are in unclaimed payments, and Incoming ones in unfinished receives,
+	// also of the wallet's own payment, or in another unfinished transfer to it.
 	Owned, Sent, Incoming int
-	// Suspect counts the coins that are spendable but await a repair.
+	// Suspect counts the coins in any of these states that are not known to pass on every server.
 	Suspect int
 	// RestoreUnfinished means that the wallet is still searching for coins.
 	RestoreUnfinished bool
@@ -23,7 +24,7 @@ type Balance struct {
 // GetBalance asks no server, and also works while the wallet is suspended.
 func (w *Wallet) GetBalance() *Balance {
 	balance := w.getOpened().Balance()
-	return &Balance{balance.Owned, balance.Sent, balance.Incoming, balance.Suspect, balance.RestoreUnfinished}
+	return &Balance{balance.Owned, balance.Sent, balance.Incoming + balance.Rotating, balance.Suspect, balance.RestoreUnfinished}
 }
 
 // SendCoins returns the text of a payment of count coins. Whoever has it can take them. Store
@@ -40,7 +41,7 @@ func (w *Wallet) SendCoins(count int, idempotencyKey string) (string, error) {
 }
 
 // ReceivePayment takes the coins of payment and returns their number. It fails unless all are saved, or if requiredCount
-// is neither 0 nor their number. After the code "no_quorum", "transfer_pending" or "suspended", repeat it with the same idempotencyKey.
+// is neither 0 nor their number. After the code "no_quorum", "transfer_pending", "busy" or "suspended", repeat it with the same idempotencyKey.
 func (w *Wallet) ReceivePayment(payment string, requiredCount int, idempotencyKey string) (int, error) {
 	if idempotencyKey == "" {
 		return 0, errKeyRequired

@@ -3,6 +3,9 @@ package wallet_test
 // These tests of package mobile share this package's fleet.
 
 import (
+	"context"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"example.com/lodestone/internal/walletnet"
@@ -57,4 +60,23 @@ func TestOnlyTheWalletsOfAHostSpreadTheirFirstPolls(t *testing.T) {
 		requireEqual(t, "DisablePollSpread", connection.BuildConfig(0, [32]byte{}).DisablePollSpread, !isHost)
 		requireError(t, connection.Close(), nil)
 	}
+}
+
+func TestMobileErrorCodesOfLimitsAndStorage(t *testing.T) {
+	requireEqual(t, "code of ErrBusy", mobile.GetErrorCode(wallet.ErrBusy), "busy")
+	file := filepath.Join(createDirectory(), "file")
+	requireError(t, os.WriteFile(file, nil, 0o600), nil)
+	requireErrorCode[*mobile.Wallet](t, "storage_failed")(mobile.CreateWallet(filepath.Join(file, "wallet"), string(localFleet.Description.Encode()), ""))
+}
+
+func TestMobileBalanceCountsThePendingReceiveOfItsOwnPayment(t *testing.T) {
+	w := createTestWallet(t, 2)
+	payment := sendCoins(t, w.Wallet, 2).Payment
+	runWithoutQuorum(t, func(ctx context.Context) {
+		requireOutcomes(t, must(w.Receive(ctx, wallet.ReceiveRequest{Payment: payment})), "[pending pending]")
+		requireError(t, w.Close(), nil)
+		phone := must(mobile.OpenWallet(w.directory, ""))
+		defer phone.Suspend()
+		requireEqual(t, "incoming count", phone.GetBalance().Incoming, 2)
+	})
 }
