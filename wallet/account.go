@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/walletstore"
 )
 
 var (
@@ -21,24 +22,52 @@ var (
 type CloseAccountOptions struct {
 	// AllowCoins also closes a wallet that has coins, which only an export can then spend or repair.
 	AllowCoins bool
+	// AllowPending, with AllowCoins, does not wait for pending transfers. Nothing then reports their outcomes, so it is for an account that was closed before a restore.
+	AllowPending bool
 }
 
 // CloseAccount durably and permanently ends all calls and background work of the wallet id. The host keeps its
 // history and seed for [Host.ExportWallet], and never reuses id, from which that seed derives. A repeat
-// succeeds. The errors to expect are [ErrNotEmpty] and those of [Host.Wallet].
+// succeeds. With AllowCoins it first finishes the pending transfers, for up to [DefaultTimeout] plus 1 ms for each coin, and meanwhile
+// refuses new changes with [ErrBusy]. The errors to expect are [ErrNotEmpty], [ErrNoQuorum] and those of [Host.Wallet].
 func (h *Host) CloseAccount(id string, options CloseAccountOptions) error {
 	w, err := h.findAccount(id)
 	if err != nil {
 		return err
 	}
+	if options.AllowCoins {
+		w.closingCount.Add(1)
+		defer w.closingCount.Add(-1)
+	}
+	// A call that has passed the check of closingCount may still start a transfer.
+	for err = w.markClosed(options); errors.Is(err, errTransferPending); err = w.markClosed(options) {
+		versions := w.client.ListIntentVersions()
+		_, wait, err := w.finishOperations(context.Background(), nil, versions)
+		if err != nil {
+			return err
+		} else if pendingCount := len(wait.results) - wait.decidedCount; pendingCount > 0 && !w.store.IsAccountClosed() {
+			return buildQuorumError(fmt.Sprintf("%d coins of wallet %q are pending", pendingCount, id), wait.cause, "the account is still open")
+		}
+	}
+	return w.syncAfter(err)
+}
+
+var errTransferPending = errors.New("the account has a pending transfer")
+
+// markClosed queues the closure of the account if options allow it in the present state.
+func (w *Wallet) markClosed(options CloseAccountOptions) (err error) {
 	w.client.RunLocked(func(locked client.Locked) {
 		switch balance := locked.GetBalance(); {
-		case options.AllowCoins || w.store.IsAccountClosed():
+		case w.store.IsAccountClosed():
+		case options.AllowCoins:
+			if !options.AllowPending && locked.HasIntents() {
+				err = errTransferPending
+			}
 		case locked.IsRestoring():
-			err = fmt.Errorf("%w: the restore of wallet %q is unfinished, and may find coins", ErrNotEmpty, id)
+			err = fmt.Errorf("%w: the restore of wallet %q is unfinished, and may find coins", ErrNotEmpty, w.ID())
 		case balance != client.Balance{}:
 			err = fmt.Errorf("%w: wallet %q has %d owned coins, %d in a pending transfer, and %d sent that no check has seen claimed",
-				ErrNotEmpty, id, balance.Owned, balance.Incoming+balance.Rotating, balance.Sent)
+				ErrNotEmpty, w.ID(), balance.Owned, balance.Incoming+balance.Rotating, balance.Sent)
 		}
 		if err == nil {
 			w.store.CloseAccount()
@@ -46,7 +75,31 @@ func (h *Host) CloseAccount(id string, options CloseAccountOptions) error {
 			w.events.close()
 		}
 	})
-	return w.syncAfter(err)
+	return err
+}
+
+// checkAccount returns the error with which a closed or closing account refuses c, or nil.
+// It still answers the repeat of a transfer, whose caller must learn whether the coins were taken.
+func (w *Wallet) checkAccount(c *change) error {
+	switch isRepeat := c.earlier != nil; {
+	case w.store.IsAccountClosed() && (!isRepeat || c.earlier.Kind == walletstore.KindSend):
+		return ErrAccountClosed
+	case w.closingCount.Load() > 0 && !isRepeat:
+		return delayRefusal(fmt.Errorf("%w: an account that is being closed admits none; nothing was changed", ErrBusy))
+	default:
+		return nil
+	}
+}
+
+// WalletForRepeat is [Host.Wallet] that also returns a closed account if it has an operation with the idempotency key.
+// That wallet gives the results of its stored transfers, and refuses every change.
+func (h *Host) WalletForRepeat(id, key string) (*Wallet, error) {
+	if w, err := h.findAccount(id); err == nil && w.store.IsAccountClosed() {
+		if _, err := w.OperationByKey(key); !errors.Is(err, ErrNotFound) {
+			return w, err
+		}
+	}
+	return h.Wallet(id)
 }
 
 // ExportWallet is [Wallet.WriteBackup] for the wallet id, also if its account is closed.

@@ -2,8 +2,12 @@ package wallet_test
 
 import (
 	"bytes"
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"example.com/lodestone/wallet"
 )
@@ -48,4 +52,40 @@ func TestClosedAccountStaysClosedAndKeepsItsCoinsForAnExport(t *testing.T) {
 	}
 	must(restored.CreateWallet(t.Context(), "unsearched"))
 	requireError(t, restored.CloseAccount("unsearched", wallet.CloseAccountOptions{}), wallet.ErrNotEmpty)
+}
+
+func TestClosureFinishesTransfersAndKeepsTheirResults(t *testing.T) {
+	payer, host := createTestWallet(t, 3), createTestHost(t, createDirectory())
+	shop := must(host.CreateWallet(t.Context(), "shop"))
+	var requests [3]wallet.ReceiveRequest
+	for index := range requests {
+		requests[index] = wallet.ReceiveRequest{Payment: sendCoins(t, payer.Wallet, 1).Payment, IdempotencyKey: fmt.Sprint("order-", index)}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	runningErr, closeErr := make(chan error, 1), make(chan error, 1)
+	runWithoutQuorum(t, func(outage context.Context) {
+		requireOutcomes(t, must(shop.Receive(outage, requests[0])), "[pending]")
+		go func() {
+			result, err := shop.Receive(ctx, requests[1])
+			runningErr <- cmp.Or(err, result.Err())
+		}()
+		waitUntil(t, "both receives are stored", func() bool { return shop.Balance().Incoming == 2 })
+		go func() {
+			err := wallet.ErrNoQuorum
+			for errors.Is(err, wallet.ErrNoQuorum) && ctx.Err() == nil {
+				err = host.CloseAccount("shop", wallet.CloseAccountOptions{AllowCoins: true})
+			}
+			closeErr <- err
+		}()
+		waitUntil(t, "the closure refuses new changes", func() bool {
+			_, err := shop.Send(t.Context(), wallet.SendRequest{Count: 1})
+			return errors.Is(err, wallet.ErrBusy) || errors.Is(err, wallet.ErrAccountClosed)
+		})
+	})
+	requireError(t, <-runningErr, nil)
+	requireError(t, <-closeErr, nil)
+	requireOutcomes(t, must(shop.Receive(t.Context(), requests[0])), "[saved]")
+	_, err := shop.Receive(t.Context(), requests[2])
+	requireError(t, err, wallet.ErrAccountClosed)
 }

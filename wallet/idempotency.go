@@ -103,7 +103,7 @@ func runChange[Result any](ctx context.Context, w *Wallet, request requestIdenti
 	defer releaseKey()
 	c := change{operation: request.buildOperation()}
 	// A call syncs its operation before it releases its locks. After a failed sync, the operation may be on disk without being in the history.
-	if err := w.Err(); err != nil {
+	if err := w.host.Err(); err != nil {
 		return result, err
 	}
 	if request.key != "" {
@@ -128,7 +128,7 @@ func runChange[Result any](ctx context.Context, w *Wallet, request requestIdenti
 			c.earlier = c.unkeyed[len(c.unkeyed)-1]
 		}
 	}
-	if err != nil {
+	if err = cmp.Or(err, w.checkAccount(&c)); err != nil {
 		return result, err
 	}
 	return run(c)
@@ -146,7 +146,7 @@ func (r requestIdentity) buildOperation() walletstore.Operation {
 
 // listUnkeyedOperations returns the operations without a key that request continues. The caller holds its request lock.
 func (w *Wallet) listUnkeyedOperations(request *walletstore.Operation) ([]*walletstore.Operation, error) {
-	if err := w.Err(); err != nil {
+	if err := w.host.Err(); err != nil {
 		return nil, err
 	}
 	return w.store.ListUnkeyedOperations(request.Kind, request.RequestDigest)

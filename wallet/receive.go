@@ -87,7 +87,7 @@ func (w *Wallet) repeatBallots(ctx context.Context, payment *Payment, earlier *w
 	if len(results) > 0 {
 		w.lastTransferSize.Store(int64(len(results)))
 	}
-	return err
+	return w.ignoreClosure(err)
 }
 
 // planOffers returns the plan to take the offers that are not in isCredited.

@@ -30,6 +30,9 @@ func (w *Wallet) ResumeWithDelivery(ctx context.Context, delivery *Delivery[Tran
 			err = fmt.Errorf("resume: %w", err)
 		}
 	}()
+	if err := w.Err(); err != nil {
+		return result, err
+	}
 	// An intent that is listed first, and synced, has its operation in the list for as long as it is pending.
 	versions := w.client.ListIntentVersions()
 	if err := w.store.Sync(); err != nil {

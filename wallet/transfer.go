@@ -59,7 +59,10 @@ func (w *Wallet) runTransfer(ctx context.Context, c change, coinCount int, build
 		}
 	})
 	id := w.store.GetOperationID(reference)
-	if w.store.EndOperation(reference); err != nil {
+	if w.store.EndOperation(reference); id != 0 {
+		err = w.ignoreClosure(err)
+	}
+	if err != nil {
 		return nil, "", err
 	}
 	if reference == 0 {
@@ -170,6 +173,14 @@ func (w *Wallet) awaitTransfer(ctx context.Context, coinCount int, start startFu
 	return wait, err
 }
 
+// ignoreClosure returns nil if err ended a wait only because the account was closed. The stored operation is then the answer.
+func (w *Wallet) ignoreClosure(err error) error {
+	if errors.Is(err, ErrAccountClosed) {
+		return w.store.Sync()
+	}
+	return err
+}
+
 // readOutcomes returns operation id with durable statuses. isSynced means that the client has reported
 // all its outcomes, so that a sync would only wait for the commits of other calls.
 func (w *Wallet) readOutcomes(id uint64, isSynced bool) (*walletstore.Operation, error) {
@@ -191,7 +202,7 @@ func (w *Wallet) finishOperations(ctx context.Context, operations []*walletstore
 	wait, err = w.awaitTransfer(ctx, len(versions), func(timeout time.Duration, done transferDone) client.Cancel {
 		return w.client.Await(versions, timeout, done)
 	})
-	finished = make([]*walletstore.Operation, len(operations))
+	finished, err = make([]*walletstore.Operation, len(operations)), w.ignoreClosure(err)
 	for index := 0; index < len(operations) && err == nil; index++ {
 		finished[index], err = w.readOutcomes(operations[index].ID, false)
 	}

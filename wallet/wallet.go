@@ -59,6 +59,8 @@ type Wallet struct {
 	// selectionMutex makes choosing coins and starting their send or self-transfer one step.
 	selectionMutex   sync.Mutex
 	lastTransferSize atomic.Int64
+	// closingCount counts the running calls of Host.CloseAccount that wait for the transfers.
+	closingCount atomic.Int32
 	// hasRemovedSpentCoins means that a quorum has answered for every held coin since the wallet was opened.
 	hasRemovedSpentCoins atomic.Bool
 }

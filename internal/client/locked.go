@@ -33,6 +33,9 @@ func (l Locked) HasIntent(version coin.Version) bool {
 	return l.client.engine.Ledger.FindIntent(version) != nil
 }
 
+// HasIntents reports whether any transfer is pending.
+func (l Locked) HasIntents() bool { return len(l.client.engine.Ledger.ListIntentVersions()) > 0 }
+
 // GetBalance is Client.GetBalance.
 func (l Locked) GetBalance() Balance { return l.client.engine.Ledger.GetBalance() }
 

@@ -27,7 +27,7 @@ func (s *TokenStore) mergeClosures(ctx context.Context, host *wallet.Host) error
 			_, err = host.CreateWallet(ctx, id) // The closed wallet reserves its ID, and can be exported.
 		}
 		if err == nil {
-			err = host.CloseAccount(id, wallet.CloseAccountOptions{AllowCoins: true})
+			err = host.CloseAccount(id, wallet.CloseAccountOptions{AllowCoins: true, AllowPending: true})
 		}
 		if err != nil && !errors.Is(err, wallet.ErrAccountClosed) && !errors.Is(err, wallet.ErrCorrupt) {
 			return fmt.Errorf("close account %q, as %s records: %w", id, tokenStoreFileName, err)
@@ -48,7 +48,7 @@ func (s *TokenStore) closeAgain(host *wallet.Host, walletID string) error {
 	if isClosed, err := s.hasClosure(walletID); !isClosed {
 		return err
 	}
-	if err := host.CloseAccount(walletID, wallet.CloseAccountOptions{AllowCoins: true}); err != nil {
+	if err := host.CloseAccount(walletID, wallet.CloseAccountOptions{AllowCoins: true, AllowPending: true}); err != nil {
 		return err
 	}
 	return fmt.Errorf("wallet %q: %w", walletID, wallet.ErrAccountClosed)

@@ -38,7 +38,7 @@ func listHostRoutes() []route {
 	routes = append(routes, route{http.MethodGet, descriptionPath, accessDaemon, nil, false, (*call).serveDescription})
 	routes = append(routes, route{http.MethodPost, walletPrefix + backupPath, accessBackup, nil, false, (*call).serveWalletBackup})
 	for _, item := range listWalletRoutes() {
-		item.path, item.serve = walletPrefix+item.path, selectWallet(item.serve)
+		item.path, item.serve = walletPrefix+item.path, selectWallet(item.requiresKey, item.serve)
 		routes = append(routes, item)
 	}
 	return routes
@@ -48,17 +48,22 @@ func listAdministrationRoutes() []route {
 	return []route{
 		{http.MethodGet, "/v1/wallets", accessDaemon, []string{"after", "limit"}, false, serveJSON((*call).listWallets)},
 		{http.MethodPost, "/v1/wallets", accessDaemon, nil, false, serveJSON((*call).createWallet)},
-		{http.MethodPost, "/v1" + walletPrefix + "/token", accessDaemon, nil, false, selectWallet(serveJSON((*call).replaceToken))},
+		{http.MethodPost, "/v1" + walletPrefix + "/token", accessDaemon, nil, false, selectWallet(false, serveJSON((*call).replaceToken))},
 		{http.MethodPost, "/v1" + walletPrefix + "/close", accessDaemon, nil, false, serveJSON((*call).closeAccount)},
 		{http.MethodGet, "/v1/host/balance", accessDaemon, nil, false, serveJSON((*call).getHostBalance)},
 	}
 }
 
-// selectWallet returns serve for the wallet in the request's path.
-func selectWallet(serve serveFunc) serveFunc {
+// selectWallet returns serve for the wallet in the request's path. With hasKey, a closed account still answers a repeat.
+func selectWallet(hasKey bool, serve serveFunc) serveFunc {
 	return func(c *call) (err error) {
 		id := c.request.PathValue(walletParameter)
-		if c.wallet, err = c.host.Wallet(id); err != nil {
+		if hasKey {
+			c.wallet, err = c.host.WalletForRepeat(id, c.getKey())
+		} else {
+			c.wallet, err = c.host.Wallet(id)
+		}
+		if err != nil {
 			return convertMissingWallet(id, err)
 		}
 		return serve(c)

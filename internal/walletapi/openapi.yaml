@@ -265,7 +265,7 @@ paths:
     post:
       operationId: closeAccount
       summary: Close a wallet permanently
-      description: Afterwards only its backup route works, and its ID cannot be used again. A repeat succeeds.
+      description: With allow_coins it first finishes the pending transfers, or answers no_quorum. Afterwards only its backup route and the repeat of a stored transfer work, and its ID cannot be used again. A repeat succeeds.
       parameters:
         - {name: wallet, in: path, required: true, schema: {$ref: "#/components/schemas/WalletID"}}
       requestBody:
