@@ -21,7 +21,8 @@ const (
 	// OutcomePending means that too few servers answered in time. The transfer is stored;
 	// [Wallet.Run], [Wallet.Resume] or the same request finishes it.
 	OutcomePending Outcome = "pending"
-	// OutcomeTaken means that someone else got the coin.
+	// OutcomeTaken means that the coin has another owner. The servers keep only its newest record, so the wallet
+	// cannot tell a rival's claim from a transfer that won and that a copy of the wallet has spent since.
 	OutcomeTaken Outcome = "taken"
 	// OutcomeInvalid means that the spend tokens do not match the fleet's record.
 	OutcomeInvalid Outcome = "invalid"
@@ -94,7 +95,7 @@ func (r TransferResult) Err() error {
 	case r.Pending > 0:
 		return buildQuorumError(fmt.Sprintf("%d of %d coins are pending", r.Pending, total), r.cause, "the transfer is stored")
 	case r.Taken > 0:
-		return fmt.Errorf("%w: %d of %d coins were taken by someone else", ErrSpent, r.Taken, total)
+		return fmt.Errorf("%w: %d of %d coins have another owner", ErrSpent, r.Taken, total)
 	case r.Invalid > 0:
 		return fmt.Errorf("%w: %d of %d coins have spend tokens that match no record", ErrUnknownCoin, r.Invalid, total)
 	case r.AlreadyReceived > 0:

@@ -140,7 +140,7 @@ func writeTransfer(text *bytes.Buffer, verb string, result wallet.TransferResult
 		label   string
 	}{
 		{wallet.OutcomeSaved, "saved"}, {wallet.OutcomeAlreadyReceived, "already received"}, {wallet.OutcomePending, "pending"},
-		{wallet.OutcomeTaken, "taken by someone else"}, {wallet.OutcomeInvalid, "invalid"},
+		{wallet.OutcomeTaken, "with another owner"}, {wallet.OutcomeInvalid, "invalid"},
 	} {
 		if len(ids[row.outcome]) > 0 {
 			fmt.Fprintf(text, "  %s: %s\n", row.label, formatRanges(ids[row.outcome]))
