@@ -24,6 +24,21 @@ func readBootID() (string, error) {
 	return strings.TrimSpace(string(id)), err
 }
 
+// readDirectoryID returns the device and inode of path. A copy of its files has another inode, and a clone of its block device another device.
+func readDirectoryID(path string) (string, error) {
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil {
+		return "", fmt.Errorf("stat %s: %w", path, err)
+	}
+	return fmt.Sprintf("%d:%d", status.Dev, status.Ino), nil
+}
+
+// isUnchangedSinceWrite reports whether the last change of the inode at path was a write. That is false for a copy that preserves times.
+func isUnchangedSinceWrite(path string) bool {
+	var status unix.Stat_t
+	return unix.Stat(path, &status) == nil && status.Ctim == status.Mtim
+}
+
 // readProcessNamespace identifies the kernel and the PID namespace in which this process's ID is valid.
 func readProcessNamespace() string {
 	bootID, _ := readBootID() // Without /proc, the result still differs from that of every process with /proc.

@@ -25,3 +25,7 @@ func checkPrivateDirectory(string) error { return nil }
 func readResourceUsage() (cpuSeconds float64, peakRSSBytes int64) { return 0, 0 }
 
 func readProcessNamespace() string { return "" }
+
+func readDirectoryID(string) (string, error) { return "", nil }
+
+func isUnchangedSinceWrite(string) bool { return false }

@@ -8,15 +8,37 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+
+	"example.com/lodestone/internal/store"
 )
+
+// claimWitnessScope records this start, and returns store.Options.BootID: the result of
+// claimBootScope, bound to the device and inode of the data and the runtime directory.
+func (p *process) claimWitnessScope() (string, error) {
+	bootScope, scopeErr := p.claimBootScope()
+	dataID, dataErr := readDirectoryID(p.DataDirectory)
+	runtimeID, runtimeErr := readDirectoryID(p.RuntimeDirectory)
+	if err := errors.Join(scopeErr, dataErr, runtimeErr); err != nil {
+		return "", err
+	}
+	scope := store.BindBootID(bootScope, dataID+" "+runtimeID)
+	// A witness of 23ae138 or earlier names no directory. It passes where it was written: the name of
+	// the default runtime directory covers the path of the data directory.
+	if p.hasDefaultRuntimeDirectory && isUnchangedSinceWrite(store.GetWitnessPath(p.RuntimeDirectory)) {
+		if err := store.RebindWitness(store.Options{FS: p.FS, RuntimeDirectory: p.RuntimeDirectory, BootID: scope}, bootScope); err != nil {
+			return "", fmt.Errorf("upgrade the witness: %w", err)
+		}
+	}
+	return scope, nil
+}
 
 // A run of the server by another user makes this user's witness stale, and neither user can read or
 // remove the other's runtime directory. So each start replaces a marker that all users can see: a
 // symbolic link to the default runtime directory ROOT/NAME, at ROOT-NAME.
 
-// claimWitnessScope records this start, and returns store.Options.BootID: a
-// value that changes at each reboot, and at each start of this server by another user.
-func (p *process) claimWitnessScope() (string, error) {
+// claimBootScope records this start, and returns a value that changes
+// at each reboot, and at each start of this server by another user.
+func (p *process) claimBootScope() (string, error) {
 	bootID, err := readBootID()
 	if err != nil || !p.hasDefaultRuntimeDirectory || runtime.GOOS != "linux" {
 		return bootID, err

@@ -22,7 +22,7 @@ type witnessFile struct {
 	buffer    []byte
 }
 
-func (w *witnessFile) getPath() string { return filepath.Join(w.options.RuntimeDirectory, witnessName) }
+func (w *witnessFile) getPath() string { return GetWitnessPath(w.options.RuntimeDirectory) }
 
 // update writes the witness, or removes it if incarnation is 0.
 func (w *witnessFile) update(incarnation uint64, end logMark) error {
@@ -77,10 +77,41 @@ func (w *witnessFile) readIncarnation(end logMark) (uint64, error) {
 }
 
 func matchWitness(content []byte, bootID string, end logMark) uint64 {
-	body, err := parseEnvelope(content, witnessMagic)
-	incarnation := body.readUint(8)
-	if err != nil || body.readLogMark() != end || body.isInvalid || string(body.rest) != bootID {
-		return 0
+	if incarnation, mark := parseWitness(content, bootID); mark == end {
+		return incarnation
 	}
-	return incarnation
+	return 0
+}
+
+// parseWitness returns zero values unless content is a valid witness with bootID.
+func parseWitness(content []byte, bootID string) (incarnation uint64, end logMark) {
+	body, err := parseEnvelope(content, witnessMagic)
+	incarnation, end = body.readUint(8), body.readLogMark()
+	if err != nil || body.isInvalid || string(body.rest) != bootID {
+		return 0, logMark{}
+	}
+	return incarnation, end
+}
+
+// BindBootID returns the Options.BootID under which a witness passes only in the directories that directoryID
+// identifies. A copy of both directories then recovers, and the incarnations that it takes mark its disk as foreign.
+func BindBootID(bootID, directoryID string) string { return bootID + " " + directoryID }
+
+// RebindWitness gives the witness in options.RuntimeDirectory the ID options.BootID, if it has previousBootID.
+func RebindWitness(options Options, previousBootID string) error {
+	w := witnessFile{options: &options}
+	content, err := vfs.ReadFile(options.FS, w.getPath())
+	if err != nil {
+		return err
+	}
+	incarnation, end := parseWitness(content, previousBootID)
+	if incarnation == 0 {
+		return nil
+	}
+	return errors.Join(w.update(incarnation, end), w.close())
+}
+
+// GetWitnessPath returns the path of the witness in runtimeDirectory.
+func GetWitnessPath(runtimeDirectory string) string {
+	return filepath.Join(runtimeDirectory, witnessName)
 }
