@@ -30,7 +30,8 @@ That, and a server that also loses its vote, fall under the limit of a 13-to-12 
 ## Cost
 
 A transfer that a corrupt round has hit waits until that disk is replaced, and the first payee then saves it.
-With a server absent, a split in which a wallet has voted in a lone higher round can wait for that server. No format or message changed.
+With a server absent, a split in which a wallet has voted in a lone higher round can wait for that server.
+Seed 1944 reached that state beside the stopped faulty server. It equals the script's, so the checker now counts it among the transfers that need every server. No format or message changed.
 
 ## Tests
 

@@ -34,6 +34,8 @@ Two high-numbered entries also made two servers start each other's recoveries wi
 ## Tests
 
 `TestProcessRecoversAfterAnotherServedUnderAnEqualNumber`, `TestNoViewServesInTheEpochOfAnUnknownOwnID` and `TestScanIsNotCoveredBy13ServersInTwoEpochs` fail without their part of the fix.
+The simulator had passed 400,000 seeds because it never ran two machines of one identity. It now has failovers, and the traces
+`paused_process_votes_after_failover` and `earlier_witness_votes_after_failover` fail without the fix.
 `TestUnvouchedOwnIDCausesAtMostOneRecovery` guards against the first proposal.
 
 Three tests expected no recovery after one peer showed a correctly signed ID. They now expect exactly one, and still no discard and no vouch.

@@ -135,7 +135,7 @@ func addToTally(tallies *[]tally, key tallyKey, server coin.ServerIndex) quorum.
 
 // observeAttestation records that server can attest report during epoch.
 func (c *checker) observeAttestation(server coin.ServerIndex, id coin.ID, epoch quorum.Epoch, report *quorum.Report) {
-	size, history := c.world.layout.Size, &c.coins[getCoinIndex(id)]
+	history := &c.coins[getCoinIndex(id)]
 	if saved, ok := history.findSaved(report.Record.Generation); ok && saved.record != report.Record {
 		c.world.fail(ErrSafety, "S%d attests %s for coin %d, but %s was saved",
 			server, c.describeRecord(id, report.Record), id, c.describeRecord(id, saved.record))
@@ -146,6 +146,12 @@ func (c *checker) observeAttestation(server coin.ServerIndex, id coin.ID, epoch 
 			c.failConflict(id, "two servers hold the final records", rival.Record, report.Record)
 		}
 	}
+	c.countAttestation(server, id, epoch, report)
+}
+
+// countAttestation adds report to the tallies of epoch.
+func (c *checker) countAttestation(server coin.ServerIndex, id coin.ID, epoch quorum.Epoch, report *quorum.Report) {
+	size := c.world.layout.Size
 	if report.Record.Generation > 0 {
 		c.addAttestation(server, id, tallyKey{record: report.Record, epoch: epoch}, getQuorum(size))
 	}

@@ -90,9 +90,9 @@ func (m *machine) canVote(id coin.ID) bool {
 }
 
 // needsFaultyServer reports whether a transfer of id is in a state that waits for the last server, whichever that is:
-// one tag lacks one voter or holder, or so many votes exist that a fenced server must hear every peer.
+// one tag lacks one voter or holder, also if a lone higher round were corrupt, or so many votes exist that a fenced server must hear every peer.
 func (w *world) needsFaultyServer(id coin.ID) bool {
-	var votes, supporters []tally
+	var votes, supporters, higherRoundVoters []tally
 	var voteCount, fencedCount int
 	for _, m := range w.machines {
 		state := &m.history.states[getCoinIndex(id)]
@@ -108,8 +108,15 @@ func (w *world) needsFaultyServer(id coin.ID) bool {
 			fencedCount++
 		}
 	}
+	for _, lower := range votes {
+		for _, higher := range votes {
+			if higher.record == lower.record && higher.round > lower.round && countServers(higher.servers) == 1 {
+				higherRoundVoters = append(higherRoundVoters, tally{lower.tallyKey, lower.servers | higher.servers})
+			}
+		}
+	}
 	latest := w.checker.coins[getCoinIndex(id)].latest
-	votes = append(votes, slices.DeleteFunc(supporters, func(t tally) bool { return !latest.owns(t.record) })...)
+	votes = slices.Concat(votes, higherRoundVoters, slices.DeleteFunc(supporters, func(t tally) bool { return !latest.owns(t.record) }))
 	return fencedCount > 0 && voteCount >= getRollbackBound(w.layout.Size) ||
 		slices.ContainsFunc(votes, func(t tally) bool { return countServers(t.servers) == getQuorum(w.layout.Size)-1 })
 }

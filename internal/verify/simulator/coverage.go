@@ -15,6 +15,7 @@ const (
 	pathSaved path = iota
 	pathRoundAdvance
 	pathRollback
+	pathStaleProcessServed
 	pathReplacement
 	pathBoundRequest
 	pathIncarnation
@@ -50,7 +51,8 @@ const (
 )
 
 var pathNames = [pathCount]string{
-	"transfer saved", "round advanced", "disk restored or wiped", "operator replaced", "request bound to a successor's key",
+	"transfer saved", "round advanced", "disk restored or wiped", "stale process served after a failback",
+	"operator replaced", "request bound to a successor's key",
 	"incarnation taken", "disk that had served discarded",
 	"record adopted", "fence cleared while serving", "missed record learned", "abstention cast",
 	"recovery with a horizon above 0 reported", "grant received", "grant received from a backup", "grant declined",

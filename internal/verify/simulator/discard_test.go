@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,4 +67,31 @@ func TestForeignDisksThatAreAheadWaitForTheirReplacement(t *testing.T) {
 		crash(crashPower, allOf9), restoreForeign(s7|s8), start(allOf9&^(s0|s1)), wait(time.Second), start(allOf9),
 		expectStatesAfter(10*time.Second, repeatState("recovering", 9)),
 		wipe(s7|s8), start(allOf9), awaitStates("P1 P1 P1 P1 P1 P1 P1 P1? P1?")))
+}
+
+// newMemoryCloneTrace gives S7 and S8 disks from a copy of the fleet that was resumed from memory images, and so took no IDs.
+func newMemoryCloneTrace() Schedule {
+	return newTrace("memory_clone", 9,
+		Step{Action: actionRestoreForeign, Servers: s7 | s8, Count: int(copyOfMemory)}, healNetwork(), start(s7|s8))
+}
+
+// This is an expected failure. The same states arise if S0 to S6 are the clones, and S7 and S8 the last holders of a saved record.
+func TestDisksOfAMemoryCloneTakeACoinAfterAPowerLoss(t *testing.T) {
+	w := startWorld(t, newMemoryCloneTrace())
+	w.executeAll([]Step{wait(time.Second), crash(crashPower, allOf9), start(allOf9), wait(10 * time.Second)})
+	if expected := "stores A2 for coin 0, for which no quorum voted"; !errors.Is(w.err, ErrSafety) || !strings.Contains(w.err.Error(), expected) {
+		t.Fatalf("the run gave %v, expected the known violation %q", w.err, expected)
+	}
+}
+
+func TestDisksOfAMemoryCloneAreReportedAndCanBeWiped(t *testing.T) {
+	w := startWorld(t, newMemoryCloneTrace())
+	isReported := func() bool { return w.machines[0].process.node.GetStatus().Counters.RollbackConflicts > 0 }
+	if !w.runUntil(time.Minute, isReported) {
+		t.Fatalf("S0 reports no conflict after 1m; error: %v", w.err)
+	}
+	w.executeAll([]Step{wipe(s7 | s8), crash(crashPower, allOf9), start(allOf9), awaitStates("P1 P1 P1 P1 P1 P1 P1 P1? P1?")})
+	if w.err != nil {
+		t.Fatal(w.err)
+	}
 }

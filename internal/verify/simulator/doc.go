@@ -13,7 +13,9 @@
 //   - Server: Pause; slow syncs, during which messages keep arriving; forward steps of the boot clock; a crash at any
 //     disk operation that loses memory, also tears unsynced writes, or also loses the witness; a reboot of the whole
 //     fleet.
-//   - Disk: Restore of any earlier snapshot, a wipe, a foreign disk or a new operator, within the rollback bound.
+//   - Disk: Restore of any earlier snapshot, a wipe, a foreign disk or a new operator, within the rollback bound. A foreign
+//     disk comes from a copy of the fleet that was rebooted, or cloned with its witnesses.
+//   - Failover: A second machine takes a server's identity. The first may return, with its paused process or its witness.
 //   - One faulty server: In a fifth of the random schedules: any change to its coins, lineage and stamp; changed or
 //     invented peer messages of every kind; changed replies to wallets.
 //   - Honest wallet: A crash at any append; compaction; the restore of a backup.
@@ -49,7 +51,8 @@
 //     and not discarded. A wallet syncs an intent before its first ballot. A notice may show an incarnation that
 //     only a peer has synced.
 //   - The right disks are discarded: A disk that is older than a served incarnation is discarded, an intact one never
-//     is, and none serves without recovery behind a position that was written.
+//     is, and none serves without recovery behind a position that was written. A process that another has replaced
+//     never serves in that one's epoch.
 //
 // Honest wallets converge by their background work alone. For a coin that a dishonest wallet has voted on, and after
 // the restore of a wallet backup or the replacement of a faulty server, the simulator also runs the owner's scan and

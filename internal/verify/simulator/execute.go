@@ -129,7 +129,14 @@ func (m *machine) execute(step *Step) {
 	case actionReplace:
 		m.replaceOperator(step.Duration)
 	case actionRestoreForeign:
-		m.restoreForeignDisk()
+		m.restoreForeignDisk(copyKind(step.Count))
+	case actionFailOver:
+		if step.Count >= snapshotSlotCount {
+			slot = new(*snapshot)
+		}
+		m.failOver(*slot)
+	case actionFailBack:
+		m.failBack()
 	case actionSlowDisk:
 		m.flushDelay = step.Duration
 	default:

@@ -64,6 +64,7 @@ var moves = []struct {
 	{3, (*generator).drawLinkRule}, {2, (*generator).drawPartition}, {1, (*generator).drawDegradation}, {3, (*generator).drawHeal},
 	{3, (*generator).drawCrash}, {2, (*generator).drawArmedCrash}, {1, (*generator).drawFleetReboot}, {1, (*generator).drawTimingFault},
 	{2, (*generator).drawSnapshot}, {4, (*generator).drawRollback}, {2, (*generator).drawCopyOperation}, {1, (*generator).drawReplacement},
+	{2, (*generator).drawFailover},
 }
 
 func (g *generator) chooseWeights() {
@@ -241,7 +242,7 @@ func (g *generator) drawFleetReboot() []Step {
 		return steps
 	}
 	bound := getRollbackBound(g.size)
-	return slices.Insert(steps, 1, restoreForeign(g.drawServers(choose(g, bound, 1+g.random.IntN(bound)))), start(g.drawSubset()), g.drawWait())
+	return slices.Insert(steps, 1, choose(g, restoreForeign, restoreClone)(g.drawServers(choose(g, bound, 1+g.random.IntN(bound)))), start(g.drawSubset()), g.drawWait())
 }
 
 func (g *generator) drawTimingFault() []Step {
@@ -268,6 +269,9 @@ func (g *generator) drawSnapshot() []Step {
 }
 
 func (g *generator) drawRollback() []Step {
+	if g.random.IntN(8) == 0 {
+		return g.addStart(restoreClone(g.drawFaultyServers()))
+	}
 	action := choose(g, actionWipe, actionRestore, actionRestore)
 	return g.addStart(Step{Action: action, Servers: g.drawFaultyServers(), Count: g.random.IntN(snapshotSlotCount)})
 }

@@ -67,6 +67,13 @@ type machine struct {
 	// subscriptionRecords stands for both copies of the subscription journal.
 	subscriptionRecords []byte
 
+	// standby is nil before the first failover.
+	standby *standby
+	// resumedID is the incarnation of the machine that the last failback returned to, or 0.
+	// isResumedIDStale means that the other machine had served under an ID that this one lacked.
+	resumedID        uint64
+	isResumedIDStale bool
+
 	// succession is nil unless the server has been replaced.
 	succession *succession
 	// peerKeys holds the latest key that each peer has sent for its tickets.
@@ -87,7 +94,7 @@ type machine struct {
 
 func (m *machine) getStoreOptions() store.Options {
 	return store.Options{
-		FS: m.fs, DataDirectory: dataDirectory, RuntimeDirectory: runtimeDirectory, BootID: strconv.Itoa(m.bootCount),
+		FS: m.fs, DataDirectory: dataDirectory, RuntimeDirectory: runtimeDirectory, BootID: store.BindBootID(strconv.Itoa(m.bootCount), m.world.directoryID),
 		Fleet: fleetID, Server: m.index, CheckpointLogBytes: checkpointLogBytes,
 	}
 }

@@ -95,6 +95,10 @@ func restoreForeign(servers quorum.Set) Step {
 	return Step{Action: actionRestoreForeign, Servers: servers}
 }
 
+func restoreClone(servers quorum.Set) Step {
+	return Step{Action: actionRestoreForeign, Servers: servers, Count: int(copyWithWitnesses)}
+}
+
 func pay(payer, payee WalletIndex) Step { return Step{Action: actionPay, Wallet: payer, Payee: payee} }
 
 // leakTokens hands the tokens of generation 1 to payee, whose client claims the coin.

@@ -50,8 +50,12 @@ const (
 	actionSnapshot
 	actionRestore
 	actionWipe
-	// actionRestoreForeign restores Servers from an isolated copy of the fleet.
+	// actionRestoreForeign restores Servers from an isolated copy of the fleet, of the copyKind Count.
 	actionRestoreForeign
+	// actionFailOver moves Servers to new machines with the disks of slot Count, or with empty ones if Count is no slot.
+	// The old machines keep their witnesses and their processes, paused. actionFailBack exchanges the two machines.
+	actionFailOver
+	actionFailBack
 	// actionReplace wipes Servers and gives them new keys. Each wallet learns of that within Duration.
 	actionReplace
 	// actionSlowDisk delays the flushes of Servers by up to Duration.
@@ -103,7 +107,8 @@ const (
 var actionNames = [actionCount]string{
 	"wait", "await_states", "expect_states", "await_outcome", "await_fix_result",
 	"drop", "delay", "hold", "release", "degrade_network", "drop_reply", "heal_network",
-	"crash", "arm_crash", "start", "pause", "snapshot", "restore", "wipe", "restore_foreign", "replace", "slow_disk", "step_clock",
+	"crash", "arm_crash", "start", "pause", "snapshot", "restore", "wipe", "restore_foreign",
+	"fail_over", "fail_back", "replace", "slow_disk", "step_clock",
 	"corrupt_coin", "corrupt_lineage", "falsify", "forge",
 	"pay", "leak_tokens", "receive_again", "mint", "rotate", "check", "repair", "scan", "receive_in_copy", "rotate_in_copy",
 	"crash_wallet", "start_wallet", "back_up_wallet", "open_backup",

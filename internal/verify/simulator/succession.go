@@ -63,7 +63,7 @@ func (m *machine) replaceOperator(maxDelay time.Duration) {
 	w.coverage[pathReplacement]++
 	m.succession = &succession{m.countSuccessions() + 1, key, m.getChannelKey(), m.history.states, m.peerKeys}
 	m.rollBack(nil)
-	m.subscriptionRecords = nil
+	m.subscriptionRecords, m.standby = nil, nil
 	for _, peer := range w.machines {
 		peer.receive(func(p *process) {
 			p.node.ApplySuccession(uint8(w.coverage[pathReplacement]), mintKey.Public().(ed25519.PublicKey), quorum.Set(0).With(m.index))

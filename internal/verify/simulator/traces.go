@@ -12,7 +12,7 @@ func GetTraces() []Schedule { return getTraces() }
 var getTraces = sync.OnceValue(func() []Schedule {
 	return slices.Concat(buildTransferTraces(), buildRepairTraces(), buildFenceTraces(), buildIncarnationTraces(), buildVouchingTraces(),
 		buildConvergenceTraces(), buildHorizonTraces(), buildGrantTraces(), buildWalletTraces(),
-		buildFaultyServerTraces(), buildRelayTraces(), buildSuccessionTraces())
+		buildFaultyServerTraces(), buildRelayTraces(), buildSuccessionTraces(), buildFailoverTraces())
 })
 
 // Each trace is named after the mistake that it exposes, and its expectations

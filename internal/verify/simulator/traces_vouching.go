@@ -26,6 +26,11 @@ func buildVouchingTraces() []Schedule {
 			expectStatesAfter(time.Second, "down down recovering recovering recovering recovering recovering recovering recovering"),
 			start(s0), awaitStates("P1 down P1 P1 P1 P1 P1 P1? P1?")),
 
+		newTrace("cloned_disks_take_coin", 9,
+			// The clones have their witnesses. Were they kept, their record would spread once every server is fenced.
+			restoreClone(s7|s8), start(s7|s8), wait(time.Second), allowQueries(allOf9), crash(crashPower, allOf9), start(allOf9),
+			expectStatesAfter(5*time.Second, "P1 P1 P1 P1 P1 P1 P1 P1? P1?")),
+
 		newTrace("faulty_server_vouches_for_foreign_disk", 9,
 			// S7 completes the serving quorum of S8, and vouches for the IDs of the copy that both disks ran in.
 			falsifyServing(s7), drop(kindSetReply, allOf9, s7), drop(kindSetReply, s0|s1|s2, s8), restoreForeign(s7|s8), start(s7|s8),

@@ -24,6 +24,9 @@ type world struct {
 	faulty   faultyServer
 	checker  checker
 
+	// directoryID identifies the data and runtime directories of every server. It differs in a clone of the fleet.
+	directoryID string
+
 	// deadline is the time up to which the current step runs events.
 	deadline            time.Duration
 	ignoresExpectations bool

@@ -23,6 +23,10 @@ var lineageSafeguards = []safeguard{
 		exposedBy("serving_with_one_voucher"),
 	remove("Vouching by a recovery quorum precedes an announcement", membershipLineageFile, "ComputeNumbers(replica.TrustEstablished)", "ComputeNumbers(replica.TrustVouched)").
 		testedBy("server", "TestIncarnationIsAnnouncedBeforeCatchUpEvenWithoutItsHeartbeats"),
+	remove("An unknown own ID stops a paused process", membershipLineageFile, "(hasUnknownOwnID ||", "(hasUnknownOwnID && false ||").
+		exposedBy("paused_process_votes_after_failover"),
+	remove("An unknown own ID stops a process with an earlier witness", membershipLineageFile, "(hasUnknownOwnID ||", "(hasUnknownOwnID && false ||").
+		exposedBy("earlier_witness_votes_after_failover"),
 	remove("An unknown own ID starts a recovery, whatever its number", membershipLineageFile, "(hasUnknownOwnID ||", "(hasUnknownOwnID && false ||").
 		testedBy("server", "TestProcessRecoversAfterAnotherServedUnderAnEqualNumber"),
 	remove("An unknown own ID stops the service before the epoch changes", membershipLineageFile, "	// BeginRecovery precedes storeLineage", "	t.storeLineage()\n	//").
@@ -33,6 +37,8 @@ var lineageSafeguards = []safeguard{
 		testedBy(replicaPackage, "TestEpochCoversEveryFieldButTrust"),
 	remove("A foreign disk is discarded", membershipLineageFile, "		t.discardForeignDisk(now)\n", "").
 		exposedBy("foreign_disk_trusted"),
+	remove("A foreign disk's witness fails in a clone", "store/witness.go", `return bootID + " " + directoryID`, "return bootID").
+		exposedBy("cloned_disks_take_coin"),
 	remove("A foreign disk is not confirmed by other foreign disks", foreignFile, "(incarnation)].Len() > size.RollbackBound()", "(incarnation)].Len() > 1").
 		exposedBy("foreign_disks_vouch_for_each_other"),
 	remove("A foreign disk is not confirmed by one peer", foreignFile, "return vouchers.Len() >= 2", "return vouchers.Len() >= 1").
