@@ -3,6 +3,7 @@ package deploy_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -80,7 +81,7 @@ func (f *testFleet) runScript(server int, script string) string {
 	command := exec.CommandContext(ctx, "bash", "-euc", readFile(f.t, "testdata/stand-ins.sh")+script)
 	var stderr strings.Builder
 	command.Dir, command.Stderr, command.WaitDelay = f.root, &stderr, time.Second
-	command.Env = append(os.Environ(), "PATH="+f.root+":"+os.Getenv("PATH"), "GOMAXPROCS=2", "no_proxy=*",
+	command.Env = append(os.Environ(), "PATH="+machine+"/bin:"+f.root+":"+os.Getenv("PATH"), "GOMAXPROCS=2", "no_proxy=*",
 		"server="+strconv.Itoa(server), "host="+f.hosts[server])
 	if f.Fleet != nil {
 		command.Env = append(command.Env, "runtime_directory="+f.GetRuntimeDirectory(server))
@@ -116,8 +117,20 @@ func (f *testFleet) runTwiceOnAllServers(heading string) {
 	}
 }
 
-// setUpFleet follows "Install" and "Set up a fleet", and mints 20 coins into the wallet payer.
-func setUpFleet(t *testing.T) *testFleet {
+// release is the binary and the deploy directory of a release archive.
+type release struct{ binaryPath, deployDirectory string }
+
+func getCurrentRelease() release { return release{binaryPath, "."} }
+
+// unpackRelease makes the working directory of the scripts that of the archive of r.
+func (f *testFleet) unpackRelease(r release) {
+	f.t.Helper()
+	binary, deploy := filepath.Join(f.root, "lodestone"), filepath.Join(f.root, "deploy")
+	requireNoError(f.t, errors.Join(os.RemoveAll(binary), os.RemoveAll(deploy), os.Symlink(r.binaryPath, binary), os.CopyFS(deploy, os.DirFS(r.deployDirectory))))
+}
+
+// setUpFleet follows "Install" and "Set up a fleet", starts the servers of installed, and mints 20 coins into the wallet payer.
+func setUpFleet(t *testing.T, installed release) *testFleet {
 	f := &testFleet{t: t, root: t.TempDir(), runbook: readFile(t, "../docs/runbook.md")}
 	addresses, err := localfleet.FindFreeAddresses()
 	requireNoError(t, err)
@@ -126,14 +139,17 @@ func setUpFleet(t *testing.T) *testFleet {
 	for server := range f.hosts {
 		f.hosts[server] = fmt.Sprintf("127.0.0.%d", server+1)
 	}
-	requireNoError(t, os.Symlink(binaryPath, filepath.Join(f.root, "lodestone")))
-	requireNoError(t, os.CopyFS(filepath.Join(f.root, "deploy"), os.DirFS(".")))
+	f.unpackRelease(getCurrentRelease())
 	f.runOnAllServers("mkdir -p public /usr/local/bin /etc/systemd/system /etc/sysctl.d\n" +
 		strings.Repeat(f.getCommands("Install", "Generate an identity"), 2) + `cp /var/lib/lodestone/server.toml public/$(printf %02d $server).toml`)
 	f.runTwice(0, "Assemble the fleet file")
 	f.Fleet, err = localfleet.Open(f.root, localfleet.Options{})
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = f.Close() })
+	if installed != getCurrentRelease() {
+		f.unpackRelease(installed)
+		f.runOnAllServers("install lodestone /usr/local/bin/lodestone; install -m 644 deploy/lodestone* /etc/systemd/system/")
+	}
 	f.runTwiceOnAllServers("Start")
 	f.runScript(0, "lodestone wallet init --dir payer --fleet fleet.toml; lodestone mint 20 --key mint/mint-key.toml --dir payer --yes")
 	f.repairCoins()
@@ -180,9 +196,9 @@ func (f *testFleet) cutPower() {
 }
 
 func TestRunbook(t *testing.T) {
-	f := setUpFleet(t)
+	f := setUpFleet(t, getCurrentRelease())
 	for _, procedure := range []func(*testFleet){
-		testSnapshotAndRestore, testDiskReplacement, testRestartAfterPanic, testUpgrades, testPowerLoss, testFencedCoins, testMove,
+		testSnapshotAndRestore, testDiskReplacement, testRestartAfterPanic, testRollingUpgrade, testPowerLoss, testFencedCoins, testMove,
 		testDeparture, testLeakedServerKey, testLeakedMintKey, testRestoreFromBeforeSuccessions,
 	} {
 		procedure(f)
@@ -242,7 +258,7 @@ func testRestartAfterPanic(f *testFleet) {
 	f.runScript(2, f.getCommands(waitSection))
 }
 
-func testUpgrades(f *testFleet) {
+func testRollingUpgrade(f *testFleet) {
 	for _, server := range []int{0, 24, 24} {
 		before := f.fetchReport(server)
 		f.runScript(server, f.getCommands("Upgrade one server at a time", waitSection))
@@ -250,11 +266,6 @@ func testUpgrades(f *testFleet) {
 			f.t.Fatalf("server %d kept its process or recovered, expected a plain restart", server)
 		}
 	}
-	f.runTwiceOnAllServers("Upgrade all servers together")
-	f.runScript(0, `systemctl stop lodestone
-		lodestone server restore --dir /var/lib/lodestone --yes /var/backups/lodestone/before-*
-		systemctl start lodestone
-		`+f.getCommands(waitSection))
 }
 
 func testPowerLoss(f *testFleet) {

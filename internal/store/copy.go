@@ -100,7 +100,8 @@ func (p *copyPlan) copyFiles(destination string) error {
 		}
 		remainingBytes -= p.sizes[name]
 	}
-	return p.manifest.write(p.fileSystem, destination)
+	// The copy keeps its format version, so that the release that wrote the source can open it.
+	return writeManifest(p.fileSystem, destination, p.manifest.parsedContent)
 }
 
 func (p *copyPlan) copyFile(name, destination string, buffer []byte) error {

@@ -25,6 +25,8 @@ type manifest struct {
 	segments         []segmentReference // in ascending order of index
 	// version is the format version that was parsed. encode writes formatVersion.
 	version uint32
+	// parsedContent is the file that was parsed.
+	parsedContent []byte
 }
 
 type segmentReference struct {
@@ -51,7 +53,7 @@ func parseManifest(content []byte) (*manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed := &manifest{version: body.version}
+	parsed := &manifest{version: body.version, parsedContent: content}
 	body.readInto(parsed.fleet[:])
 	parsed.server = coin.ServerIndex(body.readUint(1))
 	parsed.start = body.readLogMark()
@@ -85,10 +87,14 @@ func readManifest(fileSystem vfs.FS, directory string) (*manifest, error) {
 
 // write makes the files in directory durable, and then the manifest that refers to them.
 func (m *manifest) write(fileSystem vfs.FS, directory string) error {
+	return writeManifest(fileSystem, directory, m.encode())
+}
+
+func writeManifest(fileSystem vfs.FS, directory string, content []byte) error {
 	if err := fileSystem.SyncDirectory(directory); err != nil {
 		return err
 	}
-	return vfs.WriteFile(fileSystem, filepath.Join(directory, manifestName), m.encode())
+	return vfs.WriteFile(fileSystem, filepath.Join(directory, manifestName), content)
 }
 
 func (m *manifest) checkIdentity(fleet coin.FleetID, server coin.ServerIndex) error {

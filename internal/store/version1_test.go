@@ -95,6 +95,9 @@ func TestVersion1SnapshotRestoresWhole(t *testing.T) {
 	options := newOptions(loadVersion1Files(t))
 	before := string(dumpDirectory(t, options.FS, "/snapshot"))
 	requireNoError(t, Restore(options, "/snapshot"))
+	if restored, err := readManifest(options.FS, "/data"); err != nil || restored.version != 1 {
+		t.Errorf("manifest %+v with error %v, expected version 1 until Open", restored, err)
+	}
 	s := mustOpen(t, options)
 	if readVersion1Model(t, "snapshot").requireEqual(t, s); s.GetDamage() != nil || s.GetIntactIncarnation() != 0 {
 		t.Errorf("damage %v and incarnation %d, expected none and 0", s.GetDamage(), s.GetIntactIncarnation())

@@ -19,6 +19,14 @@ func RequireProgram(t testing.TB, name string) string {
 	return path
 }
 
+// RequireCommit requires a Git checkout whose history has commit.
+func RequireCommit(t testing.TB, commit string) {
+	t.Helper()
+	if err := exec.Command(RequireProgram(t, "git"), "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
+		t.Skipf("the test needs commit %s in the Git history: %v", commit, err)
+	}
+}
+
 func skipUnlessCI(t testing.TB, cause error) {
 	t.Helper()
 	if os.Getenv("CI") != "" {

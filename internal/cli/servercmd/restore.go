@@ -35,6 +35,7 @@ func newRestoreCommand() *cobra.Command {
 directory of 'server snapshot --keep', use this server's newest snapshot in it.
 At its next start the server catches up from its peers, and wallets repair the
 coins that changed since. Run by root, it gives the files to the server's user.
+SNAPSHOT may be a stopped server's data directory, and keeps its format version.
 
 At most 6 servers may have lost state at one time. The command first asks the
 fleet, and refuses if 6 others are unreachable, recovering or have fenced coins.

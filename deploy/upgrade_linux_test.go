@@ -1,0 +1,104 @@
+package deploy_test
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/testenv"
+)
+
+const (
+	upgradeSection = "Upgrade all servers together"
+	revertSection  = "Revert an upgrade"
+)
+
+// buildRelease builds the release at commit from the Git history.
+func buildRelease(t *testing.T, commit string) release {
+	testenv.RequireCommit(t, commit)
+	directory := t.TempDir()
+	build := exec.CommandContext(t.Context(), "sh", "-ec", `git -C .. archive "$0" | tar -x -C "$1"; go -C "$1" build -trimpath -o lodestone ./cmd/lodestone`, commit, directory)
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("build %s: %v\n%s", commit, err, output)
+	}
+	return release{filepath.Join(directory, "lodestone"), filepath.Join(directory, "deploy")}
+}
+
+// savePayment makes the new wallet payee save 2 coins of the wallet payer.
+func (f *testFleet) savePayment(payee string) {
+	f.t.Helper()
+	f.runScript(0, fmt.Sprintf(`lodestone wallet init --dir %[1]s --fleet fleet.toml
+		lodestone wallet send 2 --dir payer --out %[1]s.payment --yes; lodestone wallet receive %[1]s.payment --dir %[1]s`, payee))
+}
+
+// requirePayments requires that each of payees owns its 2 coins on all 25 servers.
+func (f *testFleet) requirePayments(payees ...string) {
+	f.t.Helper()
+	for _, payee := range payees {
+		f.runScript(0, fmt.Sprintf(`lodestone wallet repair --dir %[1]s; lodestone wallet check --dir %[1]s
+			lodestone wallet rotate --dir %[1]s | grep -w '2 of 2'`, payee))
+	}
+}
+
+// upgradeAllServers runs the upgrade twice. The first run calls saveLastPayment when every operator has reached the stop.
+func (f *testFleet) upgradeAllServers(saveLastPayment func()) {
+	f.t.Helper()
+	f.unpackRelease(getCurrentRelease())
+	beforeStop, afterStop, _ := strings.Cut(f.getCommands(upgradeSection), "systemctl stop lodestone\n")
+	f.runOnAllServers(beforeStop + `declare -p snapshot >variables-$server`)
+	saveLastPayment()
+	f.runOnAllServers(". ./variables-$server; systemctl stop lodestone\n" + afterStop)
+	f.runOnAllServers(f.getCommands(upgradeSection))
+	f.runOnAllServers(f.getCommands(waitSection) + "cmp lodestone /usr/local/bin/lodestone")
+}
+
+// revertAllServers runs commands from the archive of old.
+func (f *testFleet) revertAllServers(old release, commands string) {
+	f.t.Helper()
+	f.unpackRelease(old)
+	f.runOnAllServers(commands)
+	f.runOnAllServers(f.getCommands(waitSection) + "cmp lodestone /usr/local/bin/lodestone")
+}
+
+func TestRevertedUpgradeKeepsEveryPayment(t *testing.T) {
+	for _, commit := range []string{"5d13407", "3ef1663"} {
+		t.Run(commit, func(t *testing.T) {
+			old := buildRelease(t, commit)
+			f := setUpFleet(t, old)
+			f.upgradeAllServers(func() { f.savePayment("first") })
+			f.revertAllServers(old, f.getCommands(revertSection))
+			f.requirePayments("first")
+
+			// Neither a repeated revert nor a second attempt may use the first attempt's copy.
+			f.revertAllServers(old, f.getCommands(revertSection))
+			f.upgradeAllServers(func() { f.savePayment("second") })
+			f.revertAllServers(old, f.getCommands(revertSection))
+			f.requirePayments("first", "second")
+
+			f.upgradeAllServers(func() { f.savePayment("third") })
+			f.requirePayments("first", "second", "third")
+		})
+	}
+}
+
+func TestRevertWithinAWireVersionKeepsEveryPayment(t *testing.T) {
+	old := buildRelease(t, "23ae138")
+	f := setUpFleet(t, old)
+	// The new release fails to start, so the restore undoes nothing.
+	f.unpackRelease(getCurrentRelease())
+	f.savePayment("first")
+	f.runOnAllServers(strings.Replace(f.getCommands(upgradeSection), "systemctl start lodestone\n", "", 1))
+	f.revertAllServers(old, f.getCommands(revertSection))
+	f.requirePayments("first")
+
+	f.upgradeAllServers(func() { f.savePayment("second") })
+	// A wallet of the old release saves a payment on the new servers, one of which has recovered.
+	f.runScript(fleet.ServerCount-1, "systemctl reboot\n"+f.getCommands(waitSection))
+	f.runScript(0, fmt.Sprintf("%[1]s wallet rotate --dir first; %[1]s wallet rotate --dir second", old.binaryPath))
+	f.revertAllServers(old, regexp.MustCompile(`cmp .*\n.* restore .*\n`).ReplaceAllString(f.getCommands(revertSection), ""))
+	f.requirePayments("first", "second")
+}
