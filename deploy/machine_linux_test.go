@@ -292,3 +292,23 @@ func TestRunningServerDialsTheAddressesOfAReplacedFleetFile(t *testing.T) {
 	m.runScript(nil, 0, "install -m 644 fleet.toml server-00/fleet.toml")
 	waitUntil(t, "server 0 has connected to server 1", func() bool { return countPeers() == 1 })
 }
+
+func TestDamagedDataIsNeitherCopiedNorTrusted(t *testing.T) {
+	m := createMachine(t)
+	const snapshot, damage = "lodestone server snapshot --dir server-03 --keep 1 backups", "echo >>server-03/data/manifest"
+	server := m.startServer(nil, "--dir server-03")
+	listing := m.runScript(nil, 0, snapshot+" >/dev/null; ls -R backups")
+	requireSubstring(t, m.runScript(nil, 1, damage+"; "+snapshot), "damaged")
+	if actual := m.runScript(nil, 0, "ls -R backups"); actual != listing {
+		t.Fatalf("after the failed snapshot, the directory holds:\n%s\nexpected:\n%s", actual, listing)
+	}
+	metrics := m.runScript(nil, 0, "curl --silent --noproxy '*' http://"+m.Description.Servers[3].StatusAddress+"/metrics")
+	requireSubstring(t, metrics, "\nlodestone_store_damaged 1\n")
+	m.waitForLog(server.logPath, "checkpoint written")
+	m.runScript(nil, 0, snapshot)
+	server.stop()
+
+	m.runScript(nil, 7, damage+"; cp -r server-03/data before; lodestone server trust --dir server-03 --yes")
+	m.runScript(nil, 7, "lodestone server trust --dir server-03 --data-dir mistyped --yes")
+	m.runScript(nil, 0, "diff -r before server-03/data; test ! -e mistyped")
+}

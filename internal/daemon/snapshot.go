@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/serverdir"
+	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/vfs"
 )
 
@@ -40,6 +41,10 @@ func (p *process) writeSnapshot(request SnapshotRequest) (path string, err error
 		path, err = request.Destination, running.store.Snapshot(request.Destination)
 	}
 	switch {
+	case errors.Is(err, store.ErrDamaged):
+		p.metrics.StoreDamaged.Set(1)
+		signal(running.activity) // An active period ends with a checkpoint, if one is due.
+		return "", fmt.Errorf("%w; the server now rewrites its files from memory; check the disks, and try again", err)
 	case slices.ContainsFunc([]error{fs.ErrPermission, syscall.EROFS}, func(cause error) bool { return errors.Is(err, cause) }):
 		return "", fmt.Errorf("%w; the server, as user %d, writes the snapshot, and under systemd only to the unit's ReadWritePaths", err, os.Geteuid())
 	case errors.Is(err, fs.ErrExist) && request.KeepCount == 0:

@@ -20,10 +20,10 @@ const (
 	maxCheckpointPause = time.Minute
 )
 
-// NeedsCheckpoint reports whether the log has reached Options.CheckpointLogBytes.
+// NeedsCheckpoint reports whether the log has reached Options.CheckpointLogBytes, or a Snapshot has found damaged files.
 func (s *Store) NeedsCheckpoint() bool {
 	size, limit := s.getLogSize()
-	return size >= limit
+	return size >= limit || s.isRewriteRequested.Load()
 }
 
 func (s *Store) getLogSize() (size, limit int64) {
@@ -83,6 +83,7 @@ func (s *Store) writeCheckpoint(ctx context.Context, next *manifest, isRateLimit
 	if err := next.write(s.options.FS, s.options.DataDirectory); err != nil {
 		return err
 	}
+	s.isRewriteRequested.Store(false)
 	s.mutex.Lock()
 	s.checkpointPosition = next.start.position
 	s.mutex.Unlock()

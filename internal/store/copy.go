@@ -25,6 +25,8 @@ type copyPlan struct {
 	sizes map[string]int64
 	// reservedBytes is the space that the copy must leave free.
 	reservedBytes int64
+	// verify, if not nil, checks the copied files before the manifest completes the copy.
+	verify func() error
 }
 
 func planCopy(fileSystem vfs.FS, source string) (*copyPlan, error) {
@@ -99,6 +101,11 @@ func (p *copyPlan) copyFiles(destination string) error {
 			return err
 		}
 		remainingBytes -= p.sizes[name]
+	}
+	if p.verify != nil {
+		if err := p.verify(); err != nil {
+			return err
+		}
 	}
 	// The copy keeps its format version, so that the release that wrote the source can open it.
 	return writeManifest(p.fileSystem, destination, p.manifest.parsedContent)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -15,10 +14,16 @@ import (
 // Open locks, and if necessary creates, the data directory and loads the table.
 // Everything that a read returns from the files is durable.
 //
-// Damage is not an error: Open durably drops what is damaged, and reports it in
+// Without Options.RequiresIntact, damage is not an error: Open durably drops what is damaged, and reports it in
 // GetDamage. An error that wraps [vfs.ErrLocked], [ErrWrongIdentity] or
 // [ErrUnsupportedVersion] leaves every stored change in place.
 func Open(options Options) (*Store, error) {
+	if options.RequiresIntact {
+		options.LoadsAsync = false
+		if _, err := readManifest(options.FS, options.DataDirectory); isDamage(err) {
+			return nil, fmt.Errorf("open store %s: %w", options.DataDirectory, markDamaged(err))
+		}
+	}
 	lock, err := lockDirectory(options.FS, options.DataDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
@@ -42,7 +47,7 @@ func (s *Store) open() error {
 	}
 	s.logSequence = findLastLogSequence(names)
 	current, err := readManifest(options.FS, options.DataDirectory)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+	if isDamage(err) && !options.RequiresIntact {
 		return s.openEmpty(names, err)
 	}
 	if err != nil {
@@ -66,7 +71,9 @@ func (s *Store) openExisting(names []string, current *manifest) error {
 	}
 	isAsync := options.LoadsAsync && incarnation == 0 && l.logDamage == nil
 	if !isAsync {
-		if s.finishLoad(l); s.loaded.err != nil {
+		if s.finishLoad(l); s.loaded.err != nil && options.RequiresIntact {
+			return fmt.Errorf("loading it would give: %w", s.loaded.err)
+		} else if s.loaded.err != nil {
 			return s.DropDamage()
 		}
 	}

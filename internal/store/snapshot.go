@@ -13,6 +13,9 @@ import (
 // It returns [ErrNoSpace] unless the copy fits beside the space that the store needs to
 // keep running. After any error it has removed what it wrote. A copy that a crash
 // interrupted has no manifest, and Restore refuses it.
+//
+// It reads the copy back, and returns [ErrDamaged] if a file is corrupt or missing. The next
+// Checkpoint is then due, and replaces all files from memory.
 func (s *Store) Snapshot(destination string) error {
 	s.lockFiles()
 	defer s.checkpointMutex.Unlock()
@@ -37,16 +40,21 @@ func (s *Store) snapshotLocked(destination string) (err error) {
 		return err
 	}
 	plan, err := s.planSnapshot(destination)
-	if err != nil {
-		return err
+	if err == nil {
+		err = plan.run(destination)
 	}
-	return plan.run(destination)
+	// A missing destination says nothing about the store's files.
+	if _, listErr := fileSystem.List(destination); isDamage(err) && listErr == nil {
+		s.requestRewrite()
+		return markDamaged(err)
+	}
+	return err
 }
 
 func (s *Store) planSnapshot(destination string) (*copyPlan, error) {
 	s.flushMutex.Lock()
 	_, _, err := s.flushLocked()
-	logSize := s.log.Size()
+	logSize, end := s.log.Size(), s.durable
 	s.flushMutex.Unlock()
 	if err != nil {
 		return nil, err
@@ -56,6 +64,7 @@ func (s *Store) planSnapshot(destination string) (*copyPlan, error) {
 		return nil, err
 	}
 	plan.sizes[formatFileName(logPrefix, s.logSequence)] = logSize
+	plan.verify = func() error { return s.verifyCopy(destination, plan.manifest, end) }
 	own, ownErr := s.options.FS.GetSpace(s.options.DataDirectory)
 	target, err := s.options.FS.GetSpace(destination)
 	// Device numbers would not do: subvolumes with different ones share their free space.

@@ -37,6 +37,8 @@ type Options struct {
 	// to a segment that is not loaded yet loads it first. Until WaitLoaded returns nil, GetCounts
 	// is partial, and GetStamp and GetDamage do not account for damaged segments.
 	LoadsAsync bool
+	// RequiresIntact makes Open return [ErrDamaged] for a missing or damaged store, which it then neither creates nor changes.
+	RequiresIntact bool
 
 	// pendingBytesLimit replaces maxPendingBytes in tests.
 	pendingBytesLimit int
@@ -66,6 +68,8 @@ type Store struct {
 	checkpointMutex sync.Mutex // guards logSequence and the set of files
 	logSequence     uint64     // of the newest log file
 
+	// isRewriteRequested means that a Snapshot has found damaged files since the last checkpoint.
+	isRewriteRequested atomic.Bool
 	isArchiveRequested atomic.Bool
 	// archiveLogEnd is 0, or the first log that an unfinished archive excludes.
 	archiveLogEnd atomic.Uint64

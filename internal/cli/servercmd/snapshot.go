@@ -22,11 +22,11 @@ func newSnapshotCommand() *cobra.Command {
 		Long: `Make the running server write a consistent copy of its data to DESTINATION, which
 must be missing or empty. With --keep, write it to a new subdirectory of
 DESTINATION, then remove this server's oldest snapshots there. The server keeps
-serving meanwhile, and refuses a snapshot that does not fit. Run this on the
-server's machine, as its user or as root. The copy holds authenticity numbers:
-keep it secret.
+serving meanwhile, and refuses a snapshot that does not fit or is damaged. Run
+this on the server's machine, as its user or as root. The copy holds authenticity
+numbers: keep it secret.
 
-Exit codes: 0 written and synced; 1 not running, or not written; 2 usage;
+Exit codes: 0 written, synced and verified; 1 not running, or not written; 2 usage;
 7 invalid fleet file or identity.`,
 		Example: "  lodestone server snapshot --dir /var/lib/lodestone --keep 2 /var/backups/lodestone",
 		Args: cobra.MatchAll(cobra.ExactArgs(1), func(command *cobra.Command, _ []string) error {

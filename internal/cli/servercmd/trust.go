@@ -2,12 +2,14 @@ package servercmd
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/store"
 )
 
 func newTrustCommand() *cobra.Command {
@@ -21,7 +23,8 @@ have discarded their data or were rolled back.
 Trusting outdated data can undo a saved payment.
 
 Exit codes: 0 trusted; 1 failed, run it again; 2 usage or not confirmed;
-7 data of another server, or invalid fleet file or identity; 8 the server is running.`,
+7 the data is missing, damaged or of another server, or invalid fleet file or
+identity; 8 the server is running.`,
 		Example: "  lodestone server trust --dir /var/lib/lodestone --yes",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -32,7 +35,11 @@ Exit codes: 0 trusted; 1 failed, run it again; 2 usage or not confirmed;
 			if err := cli.Confirm(command, fmt.Sprintf("Trust the data in %s, even if it is outdated?", options.DataDirectory)); err != nil {
 				return err
 			}
-			if err := membership.TrustDisk(paths.buildStoreOptions(options.Fleet.ID, self)); err != nil {
+			storeOptions := paths.buildStoreOptions(options.Fleet.ID, self)
+			storeOptions.RequiresIntact = true
+			if err := membership.TrustDisk(storeOptions); errors.Is(err, store.ErrDamaged) {
+				return ClassifyError(fmt.Errorf("nothing trusted: %w; check the path, restore an intact copy, or start the server once, which drops the damaged part", err))
+			} else if err != nil {
 				return ClassifyError(err)
 			}
 			return cli.PrintResult(command, map[string]string{"data_directory": options.DataDirectory}, func(text *bytes.Buffer) {
