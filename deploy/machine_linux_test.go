@@ -168,6 +168,26 @@ func TestMountedVolumesAndSecrets(t *testing.T) {
 
 		m.runScript(nil, 0, "mount -o remount,ro backups; lodestone server restore --yes --ignore-rollback-bound "+paths+" backups; test -d volume/lost+found")
 		m.startServer(nil, paths).stop()
+
+		// The data directory holds the records of signatures, and the adopted succession.
+		m.runScript(nil, 0, `for name in first second; do
+				lodestone fleet mint-key $name
+				lodestone fleet propose --mint-public $name/mint-public.toml --output $name/proposal.toml | sed -n 's/^Fingerprint: //p' >$name/fingerprint
+			done
+			sign() { lodestone server sign --fingerprint $(cat $1/fingerprint) --output $1/signature-$2.toml $3 $1/proposal.toml; }
+			sign first 03 "`+paths+`"
+			sign second 03 "`+paths+`" 2>&1 | grep 'this server has signed'
+			for index in $(seq -w 4 21); do sign first $index "--dir server-$index"; done
+			lodestone fleet amend --output successor.toml first/signature-*.toml
+			cp fleet.toml secrets/..2/; cp successor.toml server-04/fleet.toml`)
+		server, peer := m.startServer(nil, paths), m.startServer(nil, "--dir server-04")
+		m.waitForLog(server.logPath, "adopted a succession")
+		peer.stop()
+		server.stop()
+		m.startServer(nil, paths)
+		if report, err := m.FetchReport(m.t.Context(), 3); err != nil || report.FleetSequence != 1 {
+			m.t.Fatalf("report %+v with error %v after the restart, expected sequence 1", report, err)
+		}
 	})
 }
 

@@ -199,7 +199,7 @@ func TestRunbook(t *testing.T) {
 	f := setUpFleet(t, getCurrentRelease())
 	for _, procedure := range []func(*testFleet){
 		testSnapshotAndRestore, testDiskReplacement, testRestartAfterPanic, testRollingUpgrade, testPowerLoss, testFencedCoins, testMove,
-		testDeparture, testLeakedServerKey, testLeakedMintKey, testRestoreFromBeforeSuccessions,
+		testDeparture, testLeakedServerKey, testLeakedMintKey, testRestoreFromBeforeSuccessions, testOutdatedFleetFiles, testSecondProposal,
 	} {
 		procedure(f)
 		f.repairCoins()
@@ -224,27 +224,30 @@ func testSnapshotAndRestore(f *testFleet) {
 	}
 }
 
-func testDiskReplacement(f *testFleet) {
+// replaceDisk follows "Replace a disk", and runs the commands beforeStart before it starts the server.
+func (f *testFleet) replaceDisk(server int, beforeStart string) {
+	f.t.Helper()
 	blocks := f.getBlocks("Replace a disk")
-	replaceDisk := func(server int, beforeStart string) {
-		f.runScript(server, blocks[0]+"cp /var/lib/lodestone/identity.toml .; rm -r /var/lib/lodestone; mkdir -p /var/lib/lodestone/lost+found\n"+
-			strings.Replace(blocks[1], "systemctl start", beforeStart+"\nsystemctl start", 1)+f.getCommands(waitSection))
-	}
+	f.runScript(server, blocks[0]+"cp /var/lib/lodestone/identity.toml .; rm -r /var/lib/lodestone; mkdir -p /var/lib/lodestone/lost+found\n"+
+		strings.Replace(blocks[1], "systemctl start", beforeStart+"\nsystemctl start", 1)+f.getCommands(waitSection))
+}
+
+func testDiskReplacement(f *testFleet) {
 	// An empty disk refuses another server's snapshot, and then takes its own.
 	f.runScript(4, f.getCommands("Take a snapshot"))
-	replaceDisk(4, `status=0; lodestone server restore --dir /var/lib/lodestone --yes "$(ls -d machine-03/backups/lodestone/* | tail -1)" || status=$?
+	f.replaceDisk(4, `status=0; lodestone server restore --dir /var/lib/lodestone --yes "$(ls -d machine-03/backups/lodestone/* | tail -1)" || status=$?
 		test $status = 7
 		lodestone server restore --dir /var/lib/lodestone --yes /var/backups/lodestone`)
 	f.waitForFracturedCoins(0)
 
 	servers := []int{4, 4, 5, 6, 7, 8, 9, 10}
 	for _, server := range servers[:7] {
-		replaceDisk(server, "")
+		f.replaceDisk(server, "")
 	}
 	if report := f.waitForFracturedCoins(20, servers[:7]...); report.AtRiskCoins != 0 || report.FewestANs != 19 {
 		f.t.Fatalf("after 6 wipes, %d coins are at risk and the fewest ANs are %d, expected 0 and 19", report.AtRiskCoins, report.FewestANs)
 	}
-	replaceDisk(servers[7], "")
+	f.replaceDisk(servers[7], "")
 	f.waitForFracturedCoins(20, servers...)
 	f.runScript(0, `until curl --silent "http://$host:7402/metrics/fleet" | grep -x 'lodestone_fleet_at_risk_coins 20'; do sleep 0.2; done`)
 }

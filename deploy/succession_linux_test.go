@@ -11,12 +11,14 @@ import (
 	"example.com/lodestone/internal/monitor"
 )
 
+var fingerprintPattern = regexp.MustCompile(`Fingerprint: (\w+)`)
+
 // runSuccession follows the section heading on the machine of server, and then signs and enacts its proposal.
 func (f *testFleet) runSuccession(server int, heading string) {
 	f.t.Helper()
 	output := f.runScript(server, "rm -f proposal.toml successor.toml signature-*.toml; index=$server\n"+f.getCommands(heading, heading))
-	sign := "fingerprint=" + regexp.MustCompile(`Fingerprint: (\w+)`).FindStringSubmatch(output)[1] + "\n" + f.getCommands("Sign a proposal", "Sign a proposal")
-	f.runScript(0, "fingerprint=00 status=0; ("+f.getCommands("Sign a proposal")+") || status=$?; test $status = 7; test ! -e signature-$host.toml")
+	sign := "fingerprint=" + fingerprintPattern.FindStringSubmatch(output)[1] + "\n" + f.getCommands("Sign a proposal", "Sign a proposal")
+	f.runScript(0, "fingerprint=00; set +e; (set -e; "+f.getCommands("Sign a proposal")+"); status=$?; set -e; test $status = 7; test ! -e signature-$host.toml")
 	for signer := range fleet.SignatureThreshold {
 		if signer == fleet.SignatureThreshold-1 {
 			f.runScript(0, "lodestone fleet amend --output successor.toml signature-*.toml 2>&1 | grep 'of 18 servers'; test ! -e successor.toml")
@@ -80,8 +82,43 @@ func testLeakedMintKey(f *testFleet) {
 		curl --silent "http://$host:7402/metrics" | grep -x 'lodestone_mint_votes_total 3'`)
 }
 
+// testSecondProposal asks for a second signature after a disk's replacement: with the runbook's copy of the first, and with a snapshot's.
+func testSecondProposal(f *testFleet) {
+	const server = 20
+	propose := func(name string) string {
+		output := f.runScript(server, fmt.Sprintf(`lodestone fleet mint-key %[1]s
+			lodestone fleet propose --mint-public %[1]s/mint-public.toml --output %[1]s/proposal.toml`, name))
+		return "fingerprint=" + fingerprintPattern.FindStringSubmatch(output)[1] + "; cd " + name + "\n" + f.getCommands("Sign a proposal")
+	}
+	signFirst, signSecond := propose("first"), propose("second")
+	f.runScript(server, signFirst)
+	f.runScript(server, f.getCommands("Take a snapshot"))
+	for _, restore := range []string{"", "rm /var/lib/lodestone/signed-*; lodestone server restore --dir /var/lib/lodestone --yes /var/backups/lodestone"} {
+		f.replaceDisk(server, restore)
+		requireSubstring(f.t, f.runScript(server, "set +e; (set -e; "+signSecond+") 2>&1; test $? = 7"), "this server has signed")
+	}
+	f.runScript(server, signFirst)
+}
+
+// testOutdatedFleetFiles restarts all servers on a fleet file from before the successions.
+func testOutdatedFleetFiles(f *testFleet) {
+	f.cutPower()
+	// The two successors are not in that file, and stay down so that they teach nobody.
+	const predecessorCount = fleet.ServerCount - 2
+	for server := range predecessorCount {
+		f.runScript(server, "cp first-fleet.toml /var/lib/lodestone/fleet.toml; systemctl start lodestone")
+	}
+	f.runScript(0, f.getCommands(waitSection))
+	if sequence := f.fetchReport(0).FleetSequence; sequence != 3 {
+		f.t.Fatalf("server 0 serves at sequence %d, expected 3", sequence)
+	}
+	f.runScript(predecessorCount, "cp first-fleet.toml /var/lib/lodestone/fleet.toml")
+	f.runOnAllServers("systemctl start lodestone")
+	f.runOnAllServers(f.getCommands(waitSection))
+}
+
 func testRestoreFromBeforeSuccessions(f *testFleet) {
-	f.runScript(22, "systemctl stop lodestone; cp first-fleet.toml /var/lib/lodestone/fleet.toml\n"+f.getCommands("Restore a snapshot", waitSection))
+	f.runScript(22, "systemctl stop lodestone; rm /var/lib/lodestone/data/adopted-fleet.toml; cp first-fleet.toml /var/lib/lodestone/fleet.toml\n"+f.getCommands("Restore a snapshot", waitSection))
 	for server := range fleet.ServerCount {
 		if text := readFile(f.t, filepath.Join(f.root, fmt.Sprintf("server-%02d", server), "fleet.toml")); !strings.Contains(text, "sequence = 3") {
 			f.t.Errorf("server %d has not stored succession 3", server)

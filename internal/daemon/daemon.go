@@ -38,7 +38,9 @@ type Options struct {
 	Identity *fleet.Identity
 	// FleetPath, if not empty, is the file of Fleet. The server follows its changes, and stores successions in it.
 	FleetPath string
-	// DataDirectory holds the coin table.
+	// Directory, if not empty, is the server directory. Snapshots include its records of signatures.
+	Directory string
+	// DataDirectory holds the coin table, and the copy of Fleet that fleetwatch.Load reads.
 	DataDirectory string
 	// RuntimeDirectory holds the witness and the control socket; if empty, it is
 	// GetDefaultRuntimeDirectory. A restore of DataDirectory must not change it,
@@ -133,6 +135,7 @@ func (p *process) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.tracker.Persist(p.DataDirectory)
 	if err := cmp.Or(p.runStore(ctx, coins), coins.Close()); err != nil {
 		return err
 	}

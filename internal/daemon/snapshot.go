@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,6 +27,11 @@ type SnapshotRequest struct {
 	KeepCount int `json:"keep_count"`
 }
 
+// GetSignatureRecords returns the server's records of the proposals that it has signed.
+func (o *Options) GetSignatureRecords() serverdir.SignatureRecords {
+	return serverdir.SignatureRecords{Directory: cmp.Or(o.Directory, o.DataDirectory), DataDirectory: o.DataDirectory}
+}
+
 // writeSnapshot returns the path of the new snapshot.
 func (p *process) writeSnapshot(request SnapshotRequest) (path string, err error) {
 	running := p.running.Load()
@@ -34,11 +40,21 @@ func (p *process) writeSnapshot(request SnapshotRequest) (path string, err error
 	}
 	p.snapshotMutex.Lock()
 	defer p.snapshotMutex.Unlock()
+	write := func(directory string) error {
+		if err := running.store.Snapshot(directory); err != nil {
+			return err
+		}
+		// The records may belong to root, which must not end all snapshots of the coins.
+		if err := p.GetSignatureRecords().CopyTo(directory); err != nil {
+			p.Logger.Warn("the snapshot lacks a record of a signature; back that file up by other means", "error", err)
+		}
+		return nil
+	}
 	if request.KeepCount > 0 {
 		series := serverdir.SnapshotSeries{Directory: request.Destination, Fleet: p.Fleet.ID, Server: p.self}
-		path, err = series.Add(time.Now(), request.KeepCount, running.store.Snapshot)
+		path, err = series.Add(time.Now(), request.KeepCount, write)
 	} else {
-		path, err = request.Destination, running.store.Snapshot(request.Destination)
+		path, err = request.Destination, write(request.Destination)
 	}
 	switch {
 	case errors.Is(err, store.ErrDamaged):

@@ -32,6 +32,9 @@ type Tracker struct {
 	// parsedText is the file's content at the previous read, or nil after a read error. Parsing costs far more than reading.
 	parsedText  []byte
 	loggedCause string
+	// adoptedPath is empty until Persist.
+	adoptedPath    string
+	hasStoreFailed bool
 }
 
 // NewTracker returns a Tracker for initial, whose file is at path, or nowhere if path is empty.
@@ -57,7 +60,9 @@ func (t *Tracker) WatchFile(ctx context.Context) {
 		case <-ticker.C:
 		}
 		t.mutex.Lock()
-		t.reloadFile()
+		if t.reloadFile(); t.hasStoreFailed {
+			t.storeAdopted(t.GetFleet())
+		}
 		t.mutex.Unlock()
 	}
 }
@@ -99,6 +104,7 @@ func (t *Tracker) parseDescendant(text []byte) (*fleet.Fleet, error) {
 }
 
 func (t *Tracker) setFleet(next *fleet.Fleet) {
+	t.storeAdopted(next)
 	t.apply(next)
 	t.current.Store(next)
 }
@@ -119,11 +125,16 @@ func (t *Tracker) AdoptSuccession(text []byte) error {
 	if err != nil || successor == t.GetFleet() {
 		return err
 	}
-	if t.path != "" {
-		if err := vfs.WriteFile(vfs.OS, t.path, successor.Encode()); err != nil {
-			t.logger.Error("the succession is in use but not stored; install the new fleet file", "path", t.path, "error", err)
-		}
-	}
+	t.writeFleetFile(successor)
 	t.setFleet(successor)
 	return nil
+}
+
+func (t *Tracker) writeFleetFile(next *fleet.Fleet) {
+	if t.path == "" {
+		return
+	}
+	if err := vfs.WriteFile(vfs.OS, t.path, next.Encode()); err != nil {
+		t.logger.Warn("the fleet file lacks a succession and cannot be written; install the new one", "path", t.path, "error", err)
+	}
 }

@@ -97,3 +97,33 @@ func TestFetcherPassesServersThatStallOrLie(t *testing.T) {
 		t.Fatalf("sequence is %d, expected 2 before the stalled download times out", tracker.GetFleet().GetSequence())
 	}
 }
+
+func TestRestartKeepsAdoptedSuccessions(t *testing.T) {
+	first, secrets := generateFleet(t)
+	second, rival := replaceMintKey(t, first, secrets), replaceMintKey(t, first, secrets)
+	third := replaceMintKey(t, second, secrets)
+	other, _ := generateFleet(t)
+	for source, adopt := range map[string]func(tracker *Tracker){
+		"a peer": func(tracker *Tracker) { requireNoError(t, tracker.AdoptSuccession(second.GetSuccession(1).Encode())) },
+		"the running process's file": func(tracker *Tracker) {
+			requireNoError(t, os.WriteFile(tracker.path, second.Encode(), 0o600))
+			tracker.reloadFile()
+		},
+		"the file at a start": func(tracker *Tracker) {
+			NewTracker(tracker.path, second, tracker.logger, tracker.apply).Persist(filepath.Dir(tracker.adoptedPath))
+		},
+	} {
+		path, stateDirectory := filepath.Join(t.TempDir(), "fleet.toml"), t.TempDir()
+		requireNoError(t, first.Save(path))
+		tracker := NewTracker(path, first, slog.New(slog.DiscardHandler), func(*fleet.Fleet) {})
+		tracker.Persist(stateDirectory)
+		adopt(tracker)
+		for index, step := range []struct{ installed, expected *fleet.Fleet }{{first, second}, {rival, second}, {third, third}, {other, other}} {
+			requireNoError(t, os.WriteFile(path, step.installed.Encode(), 0o600))
+			loaded, err := Load(path, stateDirectory)
+			if requireNoError(t, err); !loaded.MintKey.Equal(step.expected.MintKey) {
+				t.Errorf("succession from %s, step %d: Load returned another mint key than expected, at sequence %d", source, index, loaded.GetSequence())
+			}
+		}
+	}
+}

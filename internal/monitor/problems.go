@@ -45,6 +45,11 @@ func listProblems(report *FleetReport) []Problem {
 	if indexes := report.ListServers(func(server ServerSummary) bool { return server.FleetSequence > report.Sequence }); len(indexes) > 0 {
 		addWarning("Servers %v report a later fleet file than sequence %d: use theirs", indexes, report.Sequence)
 	}
+	if indexes := report.ListServers(func(server ServerSummary) bool {
+		return slices.Contains(reportedStates, server.State) && server.FleetSequence < report.Sequence
+	}); len(indexes) > 0 {
+		addWarning("Servers %v have not adopted succession %d, and accept retired keys: install this fleet file there", indexes, report.Sequence)
+	}
 	if stalled := report.ListServers(func(server ServerSummary) bool { return server.State == StateStalled }); len(stalled) > 0 {
 		addCritical("Stalled disks, whose syncs do not return: servers %v", stalled)
 	}

@@ -2,37 +2,120 @@ package serverdir
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/fileowner"
 	"example.com/lodestone/internal/vfs"
 )
 
-// SignSuccession returns proposal with the signature of identity, after it has durably recorded that in directory.
+const signatureRecordFormat = "signed-%d.toml"
+
+// SignatureRecords holds the proposal that a server has signed for each sequence number. A
+// record is a file in Directory or, if that was read-only, in DataDirectory.
+type SignatureRecords struct{ Directory, DataDirectory string }
+
+// Sign returns proposal with the signature of identity, after it has durably recorded that.
 // It returns an error wrapping fleet.ErrFork if the server has signed another proposal with that sequence number.
-func SignSuccession(fileSystem vfs.FS, directory string, current *fleet.Fleet, identity *fleet.Identity, proposal *fleet.Succession) (signed *fleet.Succession, err error) {
-	if signed, err = current.Sign(proposal, identity); err != nil {
-		return nil, err
-	}
-	lock, err := fileSystem.Lock(filepath.Join(directory, "signed.lock"))
+func (r SignatureRecords) Sign(current *fleet.Fleet, identity *fleet.Identity, proposal *fleet.Succession) (*fleet.Succession, error) {
+	signed, err := current.Sign(proposal, identity)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, lock.Close()) }()
-	path := filepath.Join(directory, fmt.Sprintf("signed-%d.toml", proposal.GetSequence()))
-	if earlier, err := fleet.LoadSuccession(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	} else if err == nil && earlier.GetFingerprint() != proposal.GetFingerprint() {
-		return nil, fmt.Errorf("%w: %s shows that this server has signed %s with fingerprint %s; finish that one first", fleet.ErrFork, path, earlier, earlier.GetFingerprint())
-	}
-	if err := vfs.WriteFile(fileSystem, path, signed.Encode()); err != nil {
+	err = r.writeRecord(fmt.Sprintf(signatureRecordFormat, proposal.GetSequence()), signed.Encode(), func(path string) error {
+		earlier, err := fleet.LoadSuccession(path)
+		if err == nil && earlier.GetFingerprint() != proposal.GetFingerprint() {
+			return fmt.Errorf("%w: %s shows that this server has signed %s with fingerprint %s; finish that one first", fleet.ErrFork, path, earlier, earlier.GetFingerprint())
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	return signed, nil
+}
+
+// writeRecord durably writes the record name, unless checkExisting returns an error other than fs.ErrNotExist for one of its two paths.
+func (r SignatureRecords) writeRecord(name string, content []byte, checkExisting func(path string) error) (err error) {
+	directory := r.Directory
+	fileSystem, lock, err := lockRecords(directory)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		directory = r.DataDirectory
+		fileSystem, lock, err = lockRecords(directory)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; expected a writable server directory or data directory", err)
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	for _, candidate := range []string{r.Directory, r.DataDirectory} {
+		if err := checkExisting(filepath.Join(candidate, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return vfs.WriteFile(fileSystem, filepath.Join(directory, name), content)
+}
+
+// lockRecords also returns an error if directory is read-only, which an existing lock file would not show.
+func lockRecords(directory string) (vfs.FS, io.Closer, error) {
+	fileSystem := fileowner.Find(directory).NewFS(directory)
+	lock, err := fileSystem.Lock(filepath.Join(directory, "signed.lock"))
+	if err != nil {
+		return nil, nil, err
+	}
+	probePath := filepath.Join(directory, "signed"+vfs.TemporarySuffix)
+	probe, err := fileSystem.Create(probePath)
+	if err == nil {
+		err = errors.Join(probe.Close(), fileSystem.Remove(probePath))
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
+	}
+	return fileSystem, lock, nil
+}
+
+// CopyTo durably copies every record to snapshotDirectory.
+func (r SignatureRecords) CopyTo(snapshotDirectory string) error {
+	write := func(name string, content []byte) error {
+		return vfs.WriteFile(vfs.OS, filepath.Join(snapshotDirectory, name), content)
+	}
+	return errors.Join(forEachRecord(r.DataDirectory, write), forEachRecord(r.Directory, write))
+}
+
+// RestoreFrom durably adds the records of snapshotDirectory. An existing record is the later one, and stays.
+func (r SignatureRecords) RestoreFrom(snapshotDirectory string) error {
+	return forEachRecord(snapshotDirectory, func(name string, content []byte) error {
+		err := r.writeRecord(name, content, func(path string) error {
+			_, err := os.Stat(path)
+			return cmp.Or(err, fs.ErrExist)
+		})
+		if errors.Is(err, fs.ErrExist) {
+			return nil
+		}
+		return err
+	})
+}
+
+func forEachRecord(directory string, visit func(name string, content []byte) error) error {
+	names, err := vfs.OS.List(directory)
+	for _, name := range names {
+		var sequence int
+		if _, scanErr := fmt.Sscanf(name, signatureRecordFormat, &sequence); scanErr != nil || name != fmt.Sprintf(signatureRecordFormat, sequence) {
+			continue
+		}
+		content, recordErr := vfs.ReadFile(vfs.OS, filepath.Join(directory, name))
+		if recordErr == nil {
+			recordErr = visit(name, content)
+		}
+		err = errors.Join(err, recordErr)
+	}
+	return err
 }
 
 // Document is a public file of package fleet.

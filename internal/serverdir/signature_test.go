@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.com/lodestone/fleet"
-	"example.com/lodestone/internal/vfs"
 )
 
 func TestServerSignsOneProposalForEachSequence(t *testing.T) {
@@ -22,12 +21,12 @@ func TestServerSignsOneProposalForEachSequence(t *testing.T) {
 	if err := errors.Join(firstErr, secondErr); err != nil {
 		t.Fatal(err)
 	}
-	directory := t.TempDir()
+	records := SignatureRecords{Directory: t.TempDir(), DataDirectory: t.TempDir()}
 	for index, step := range []struct {
 		proposal *fleet.Succession
 		expected error
 	}{{first, nil}, {second, fleet.ErrFork}, {first, nil}} {
-		signed, err := SignSuccession(vfs.OS, directory, current, secrets.Identities[0], step.proposal)
+		signed, err := records.Sign(current, secrets.Identities[0], step.proposal)
 		if !errors.Is(err, step.expected) || (signed == nil) == (err == nil) {
 			t.Errorf("step %d: result %v with error %v, expected error %v", index, signed, err, step.expected)
 		}

@@ -75,6 +75,9 @@ another server, or invalid fleet file or identity; 8 the server is running.`,
 			if err := store.Restore(paths.buildStoreOptions(options.Fleet.ID, self), snapshot); err != nil {
 				return ClassifyError(err)
 			}
+			if err := options.GetSignatureRecords().RestoreFrom(snapshot); err != nil {
+				return err
+			}
 			return cli.PrintResult(command, map[string]string{"snapshot": snapshot, "data_directory": dataDirectory}, func(text *bytes.Buffer) {
 				fmt.Fprintf(text, "Restored %s from %s. Start the server to catch up.\n", dataDirectory, snapshot)
 			})

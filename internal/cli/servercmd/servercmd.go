@@ -13,6 +13,7 @@ import (
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/daemon"
 	"example.com/lodestone/internal/fileowner"
+	"example.com/lodestone/internal/fleetwatch"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/serverdir"
 	"example.com/lodestone/internal/store"
@@ -50,13 +51,9 @@ func (p *pathFlags) addDirectoryFlag(command *cobra.Command) {
 	_ = command.MarkFlagDirname("dir")
 }
 
-func (p *pathFlags) addFleetFlags(command *cobra.Command) {
+func (p *pathFlags) addDataFlags(command *cobra.Command) {
 	p.addDirectoryFlag(command)
 	command.Flags().StringVar(&p.fleetFile, "fleet", "", "fleet `file` (default DIR/fleet.toml)")
-}
-
-func (p *pathFlags) addDataFlags(command *cobra.Command) {
-	p.addFleetFlags(command)
 	command.Flags().StringVar(&p.dataDirectory, "data-dir", "", "data `directory` (default DIR/data)")
 	_ = command.MarkFlagDirname("data-dir")
 }
@@ -84,12 +81,13 @@ func (p *pathFlags) buildStoreOptions(fleetID coin.FleetID, self coin.ServerInde
 // loadOptions also returns the index of the server in its fleet.
 func (p *pathFlags) loadOptions() (options daemon.Options, self coin.ServerIndex, err error) {
 	options = daemon.Options{
-		FleetPath: cmp.Or(p.fleetFile, filepath.Join(p.directory, serverdir.FleetFileName)), DataDirectory: p.getDataDirectory(), RuntimeDirectory: p.runtimeDirectory,
+		FleetPath: cmp.Or(p.fleetFile, filepath.Join(p.directory, serverdir.FleetFileName)),
+		Directory: p.directory, DataDirectory: p.getDataDirectory(), RuntimeDirectory: p.runtimeDirectory,
 	}
 	if options.Identity, err = fleet.LoadIdentity(filepath.Join(p.directory, serverdir.IdentityFileName)); err != nil {
 		return options, 0, ClassifyError(err)
 	}
-	if options.Fleet, err = fleet.Load(options.FleetPath); err == nil {
+	if options.Fleet, err = fleetwatch.Load(options.FleetPath, options.DataDirectory); err == nil {
 		self, err = options.Fleet.FindServer(options.Identity)
 	}
 	return options, self, ClassifyError(err)

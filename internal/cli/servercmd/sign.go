@@ -8,7 +8,6 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
-	"example.com/lodestone/internal/fileowner"
 	"example.com/lodestone/internal/serverdir"
 )
 
@@ -20,7 +19,8 @@ func newSignCommand() *cobra.Command {
 		Short: "Approve the replacement of a server or of the mint key",
 		Long: `Sign a file from 'fleet propose' with this server's identity. Get its fingerprint
 from the proposer by another channel than the file. The signature is recorded in
-DIR, and the server then signs no other proposal with that sequence number.
+DIR, or in the data directory if DIR is read-only. The server then signs no other
+proposal with that sequence number.
 
 Exit codes: 0 signed; 1 the output has other content; 2 usage; 7 the proposal is
 invalid, has another fingerprint, or conflicts with one that this server has signed.`,
@@ -38,14 +38,14 @@ invalid, has another fingerprint, or conflicts with one that this server has sig
 			if proposal.GetFingerprint() != fingerprint {
 				return ClassifyError(fmt.Errorf("%w: %s does not have fingerprint %.80q; nothing was signed", fleet.ErrInvalid, arguments[0], fingerprint))
 			}
-			signed, err := serverdir.SignSuccession(fileowner.Find(paths.directory).NewFS(paths.directory), paths.directory, options.Fleet, options.Identity, proposal)
+			signed, err := options.GetSignatureRecords().Sign(options.Fleet, options.Identity, proposal)
 			if err != nil {
 				return ClassifyError(err)
 			}
 			return WriteSuccession(command, "Signed", outputPath, signed)
 		},
 	}
-	paths.addFleetFlags(command)
+	paths.addDataFlags(command)
 	command.Flags().StringVar(&fingerprint, "fingerprint", "", "the proposal's fingerprint in `hex`, as 'fleet propose' printed it")
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "new `file` for the signature")
 	_ = command.MarkFlagRequired("fingerprint")
