@@ -16,6 +16,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/fleetwatch"
 	"example.com/lodestone/internal/walletnet"
 	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/internal/wire"
@@ -99,7 +100,7 @@ func openHost(ctx context.Context, config walletstore.Config) (h *Host, err erro
 
 // loadFleet returns the fleet in the file path, which must have expectedID.
 func loadFleet(path string, expectedID fleet.ID) (*fleet.Fleet, error) {
-	servers, err := fleet.Load(path)
+	servers, err := fleetwatch.Load(path, filepath.Dir(path))
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +118,7 @@ func (h *Host) connect() error {
 		}
 	})
 	h.follower = walletnet.NewFollower(h.fleetPath, servers, h.connection.SetFleet)
+	h.follower.Persist(filepath.Dir(h.fleetPath))
 	h.answers.follower = h.follower
 	return err
 }
