@@ -61,7 +61,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} coins have fewer than 19 ANs"}
       - alert: LodestoneSnapshotsFailing
-        expr: lodestone_snapshot_age_seconds > 24 * 3600 or increase(lodestone_snapshot_failures_total[1h]) > 0
+        # The age is absent before the first snapshot on a disk.
+        expr: >-
+          lodestone_snapshot_age_seconds > 24 * 3600 or increase(lodestone_snapshot_failures_total[1h]) > 0
+          or (lodestone_snapshot_failures_total and last_over_time(lodestone_snapshot_failures_total[1d] offset 1d)
+          unless last_over_time(lodestone_snapshot_age_seconds[1d]))
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} failed a snapshot, or has written none for a day"}
       - alert: LodestoneCoinsFenced
@@ -82,6 +86,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Over 1% of fixes reach {{ $labels.instance }} with expired tickets"}
       - alert: LodestoneSlowSync
+        # The quantile is exact at this threshold, because a bucket ends there.
         expr: histogram_quantile(0.99, rate(lodestone_sync_duration_seconds_bucket[5m])) > 0.1
         for: 10m
         labels: {severity: ticket}

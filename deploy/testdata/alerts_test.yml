@@ -30,6 +30,16 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{alertname="LodestoneManyServersDown"}', value: 1}]
+  - name: a day without a first snapshot raises the alert, and a replaced disk gets that day too
+    interval: 5m
+    input_series:
+      - {series: 'lodestone_snapshot_failures_total{instance="never"}', values: 0x600}
+      - {series: 'lodestone_snapshot_failures_total{instance="replaced"}', values: 0x600}
+      - {series: 'lodestone_snapshot_age_seconds{instance="replaced"}', values: 100x280 stale}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 23h, exp_samples: []}
+      - {expr: count by (instance) (ALERTS), eval_time: 25h, exp_samples: [{labels: '{instance="never"}', value: 1}]}
+      - {expr: count(ALERTS), eval_time: 49h, exp_samples: [{labels: '{}', value: 2}]}
   - name: a stalled disk is not a stuck recovery
     interval: 1m
     input_series:

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -24,19 +25,23 @@ type Metrics struct {
 	CheckpointFailures prometheus.Counter
 	// SnapshotFailures counts snapshot requests that returned an error.
 	SnapshotFailures prometheus.Counter
-	// StoreDamaged is 1 if this process dropped damaged data when it started.
+	// StoreDamaged is 1 if this process dropped damaged data when it started, or a snapshot found some.
 	StoreDamaged prometheus.Gauge
 
 	ticketAge   prometheus.Histogram
 	peerLatency *prometheus.HistogramVec
 }
 
+// slowSyncSeconds is the threshold of the alert LodestoneSlowSync. Prometheus interpolates within a bucket, so one must end there.
+const slowSyncSeconds = 0.1
+
 // NewMetrics returns empty metrics.
 func NewMetrics() *Metrics {
 	latencyBuckets := prometheus.ExponentialBuckets(0.00025, 2, 15)
 	return &Metrics{
 		SyncDuration: prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: metricPrefix + "sync_duration_seconds", Help: "Time to write and sync one group commit and send its replies.", Buckets: latencyBuckets,
+			Name: metricPrefix + "sync_duration_seconds", Help: "Time to write and sync one group commit and send its replies.",
+			Buckets: slices.Sorted(slices.Values(append([]float64{slowSyncSeconds}, latencyBuckets...))),
 		}),
 		CheckpointFailures: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: metricPrefix + "checkpoint_failures_total", Help: "Checkpoints that failed and will be retried.",
@@ -45,7 +50,7 @@ func NewMetrics() *Metrics {
 			Name: metricPrefix + "snapshot_failures_total", Help: "Snapshot requests that failed.",
 		}),
 		StoreDamaged: prometheus.NewGauge(prometheus.GaugeOpts{
-			Name: metricPrefix + "store_damaged", Help: "1 if this process dropped damaged data at start.",
+			Name: metricPrefix + "store_damaged", Help: "1 if this process found damaged data at start or in a snapshot.",
 		}),
 		ticketAge: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "ticket_age_seconds", Help: "Age of the oldest ticket of each accepted fix.",

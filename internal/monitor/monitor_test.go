@@ -187,3 +187,15 @@ func TestTimeLeftIgnoresTheWaitAndTheRampBeforeARepair(t *testing.T) {
 		t.Errorf("%d samples have an estimate, expected at least 3", estimateCount)
 	}
 }
+
+func TestSlowSyncThresholdEndsABucket(t *testing.T) {
+	rules, err := os.ReadFile("../../deploy/alerts.yml")
+	threshold := regexp.MustCompile(`sync_duration_seconds_bucket.* > (\S+)`).FindSubmatch(rules)
+	if threshold == nil {
+		t.Fatalf("alerts.yml has no threshold for the sync duration, with error %v", err)
+	}
+	_, body := sendRequest(t, startStatusListeners(t, NewMetrics(), returnReport(Report{State: StateServing})), http.MethodGet, "/metrics")
+	if expected := `sync_duration_seconds_bucket{le="` + string(threshold[1]) + `"}`; !strings.Contains(body, expected) {
+		t.Errorf("/metrics has no %s", expected)
+	}
+}
