@@ -22,7 +22,7 @@ const (
 // StartServiceLog returns the logger of a long-running command: JSON lines on standard error with --json, and
 // key=value lines otherwise. From now on no write to the command's output blocks or fails, whatever its reader does.
 func StartServiceLog(command *cobra.Command, isVerbose bool) *slog.Logger {
-	signal.Ignore(syscall.SIGPIPE)
+	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP) // SIGHUP asks for a reload, which each service does by itself.
 	results, log := newQueuedWriter(), newQueuedWriter()
 	options := &slog.HandlerOptions{Level: slog.LevelInfo}
 	if isVerbose {

@@ -25,6 +25,7 @@ Exit codes: 0 stopped by a signal; 1 a sync failed or a port is in use; 2 usage;
 		Example: "  lodestone server run --dir /var/lib/lodestone --listen-host 0.0.0.0",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			logger := cli.StartServiceLog(command, isVerbose)
 			options, _, err := paths.loadOptions()
 			if err != nil {
 				return err
@@ -32,7 +33,7 @@ Exit codes: 0 stopped by a signal; 1 a sync failed or a port is in use; 2 usage;
 			if err := fileowner.Find(options.DataDirectory).Assume(); err != nil {
 				return err
 			}
-			options.ListenHost, options.Logger = listenHost, cli.StartServiceLog(command, isVerbose)
+			options.ListenHost, options.Logger = listenHost, logger
 			return ClassifyError(daemon.Run(command.Context(), options))
 		},
 	}

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os/signal"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -109,7 +107,6 @@ func (f *serveFlags) serveDirectory(command *cobra.Command, opened walletOrHost)
 	if f.options.Credentials, err = walletapi.LoadCredentials(f.files); err != nil {
 		return err
 	}
-	signal.Ignore(syscall.SIGHUP) // It asks a service to reload, which the daemon does by itself.
 	host, isHost := opened.(*wallet.Host)
 	var tokens *walletapi.TokenStore
 	if isHost {
