@@ -243,6 +243,17 @@ func TestOwnHostNameOnLoopback(t *testing.T) {
 	})
 }
 
+func TestHostNameWithAnotherMachinesAddress(t *testing.T) {
+	runInNamespace(t, func(m machine) {
+		// The resolver puts the routable address first, which is not this machine's.
+		m.runScript(nil, 0, `ip address add 192.0.2.3/32 dev lo; ip route add 192.0.2.2/32 dev lo src 192.0.2.3
+			printf '192.0.2.2 server3\n192.0.2.3 server3\n' >hosts; mount --bind hosts /etc/hosts
+			sed -i s/127.0.0.1:/server3:/ server-03/fleet.toml`)
+		m.startServer(nil, "--dir server-03")
+		m.runScript(nil, 0, "curl --silent --fail --noproxy '*' http://"+strings.Replace(m.Description.Servers[3].StatusAddress, "127.0.0.1", "192.0.2.3", 1)+"/healthz")
+	})
+}
+
 func TestFirewallThatDropsUDPIsNamed(t *testing.T) {
 	testenv.RequireProgram(t, "nft")
 	runInNamespace(t, func(m machine) {

@@ -43,7 +43,8 @@ func TestServicesDoNotDependOnTheReaderOfTheirOutput(t *testing.T) {
 				command.Stderr = command.Stdout
 				requireNoError(t, command.Start())
 				waitUntil(t, service.request+" succeeds", func() bool { return m.buildCommand(t.Context(), nil, service.request).Run() == nil })
-				requireNoError(t, errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait()))
+				// Of two pending signals, Linux delivers SIGHUP first. Wait returns an error if that ends the service.
+				requireNoError(t, errors.Join(command.Process.Signal(syscall.SIGHUP), command.Process.Signal(syscall.SIGTERM), command.Wait()))
 			}
 		})
 	}
@@ -68,4 +69,13 @@ func TestProcessIDFromAContainerGetsNoSignal(t *testing.T) {
 		_, _ = unrelated.Process.Kill(), unrelated.Wait()
 		requireSubstring(t, unrelated.ProcessState.String(), "killed") // 'fleet down' would have sent SIGTERM.
 	})
+}
+
+func TestSetUpFilesAreAtomicAndDurable(t *testing.T) {
+	testenv.RequireProgram(t, "strace")
+	m := createMachine(t)
+	const assemble = "lodestone fleet assemble --mint-public mint/mint-public.toml --output output/fleet.toml server-*/server.toml"
+	m.runScript(nil, 0, "mkdir output; lodestone fleet mint-key mint")
+	m.runScript(nil, 0, "strace -f -o trace -e trace=write -e inject=write:signal=KILL "+assemble+" || true; grep 'killed by SIGKILL' trace")
+	requireSubstring(t, m.runScript(nil, 0, "strace -f -qq -y -e trace=fsync -e signal=none "+assemble), "/output>")
 }

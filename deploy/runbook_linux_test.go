@@ -199,7 +199,7 @@ func TestRunbook(t *testing.T) {
 	f := setUpFleet(t, getCurrentRelease())
 	for _, procedure := range []func(*testFleet){
 		testSnapshotAndRestore, testDiskReplacement, testRestartAfterPanic, testRollingUpgrade, testPowerLoss, testFencedCoins, testMove,
-		testDeparture, testLeakedServerKey, testLeakedMintKey, testRestoreFromBeforeSuccessions, testOutdatedFleetFiles, testSecondProposal,
+		testDeparture, testLeakedServerKey, testLeakedMintKey, testRestoreFromBeforeSuccessions, testOutdatedFleetFiles, testSecondProposal, testMoveOfSuccessor,
 	} {
 		procedure(f)
 		f.repairCoins()
@@ -318,20 +318,38 @@ func testFencedCoins(f *testFleet) {
 	f.waitForReport("no coin is fenced", func(report *monitor.FleetReport) bool { return report.IsComplete && report.FencedCoins == 0 })
 }
 
-func testMove(f *testFleet) {
+func testMove(f *testFleet) { f.moveServer(5, "127.0.0.100", "127.0.0.101") }
+
+// testMoveOfSuccessor moves a server whose addresses are also in a signed succession.
+func testMoveOfSuccessor(f *testFleet) { f.moveServer(fleet.ServerCount-1, "127.0.0.125") }
+
+func (f *testFleet) moveServer(server int, newHosts ...string) {
 	// No unit may stay enabled on the old machine, and both must be on the new one.
 	blocks := f.getBlocks("Move a server to a new address")
 	move := blocks[0] + `test -z "$(find $units -name '*.enabled')"` + "\n" + blocks[1] + "ls $units/lodestone{,-snapshot.timer}.enabled\n"
-	for _, newHost := range []string{"127.0.0.100", "127.0.0.101"} {
-		f.runScript(5, "new_host="+newHost+"\n"+move+f.getCommands(waitSection)+`
+	for _, newHost := range newHosts {
+		f.runScript(server, "new_host="+newHost+"\n"+move+f.getCommands(waitSection)+`
 			status=0; lodestone wallet check --dir payer --timeout 2s || status=$?; test $status = 5
 			cp /var/lib/lodestone/fleet.toml .
 			cp fleet.toml payer/fleet.toml`)
-		f.hosts[5] = newHost
+		f.hosts[server] = newHost
 		f.runOnAllServers(f.getCommands("Install a new fleet file"))
 		f.runScript(0, `until curl --silent "http://$host:7402/fleet.json" | grep '"problems":\[\].*"address":"`+newHost+`:'; do sleep 0.2; done
 			lodestone wallet rotate --dir payer`)
 		f.repairCoins()
+	}
+}
+
+func TestMoveEditsOnlyTheAddressesOfItsHost(t *testing.T) {
+	f := &testFleet{t: t, root: t.TempDir(), runbook: readFile(t, "../docs/runbook.md")}
+	edit := regexp.MustCompile(`sed -i .*\n`).FindString(f.getCommands("Move a server to a new address"))
+	for host, other := range map[string]string{"[2001:db8::1]": "2", "a.example": "a-example"} {
+		const format = "address = '%s:1'\naddress = '%s:1'\n[[successions]]\naddress = '%s:1'\n"
+		actual := f.runScript(0, fmt.Sprintf(`mkdir -p /var/lib/lodestone; printf %%s "%s" >/var/lib/lodestone/fleet.toml
+			host='%s' new_host='[::2]'; %s cat /var/lib/lodestone/fleet.toml`, fmt.Sprintf(format, host, other, host), host, edit))
+		if expected := fmt.Sprintf(format, "[::2]", other, host); actual != expected {
+			t.Errorf("the edit gave:\n%s\nexpected:\n%s", actual, expected)
+		}
 	}
 }
 

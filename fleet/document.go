@@ -2,16 +2,22 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/rand"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"example.com/lodestone/internal/textinput"
+	"example.com/lodestone/internal/vfs"
 )
 
 // MaxFileSize is the largest fleet, succession, server or key file, in bytes.
@@ -124,15 +130,30 @@ func loadFile[Value any](path string, parse func(text []byte) (Value, error)) (v
 	return value, nil
 }
 
-// createFile writes and syncs a file that must not exist. It leaves no file after an error.
+// createFile durably creates a file that must not exist. After an error or a crash, path is missing or complete.
 func createFile(path string, text []byte, mode os.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	temporaryPath := path + "." + rand.Text()[:8] + vfs.TemporarySuffix
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(text)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = renameExclusively(temporaryPath, path)
 	}
-	return nil
+	if err != nil {
+		return errors.Join(err, os.Remove(temporaryPath))
+	}
+	return vfs.OS.SyncDirectory(filepath.Dir(path))
+}
+
+// renameExclusively renames oldPath unless newPath exists. That is atomic on a file system with hard links.
+func renameExclusively(oldPath, newPath string) error {
+	if os.Link(oldPath, newPath) == nil {
+		return os.Remove(oldPath)
+	}
+	if _, err := os.Lstat(newPath); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or[error](err, &fs.PathError{Op: "create", Path: newPath, Err: syscall.EEXIST})
+	}
+	return os.Rename(oldPath, newPath)
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -125,11 +124,11 @@ func (p *process) run(ctx context.Context) error {
 	}
 	defer releaseProcessFile() // Last, because FindProcess reports the process until then.
 	defer p.control.Close()
-	statusListener, err := net.Listen("tcp", p.getListenAddress(ctx, p.Fleet.Servers[p.self].StatusAddress))
+	statusListeners, err := transport.ListenTCP(p.getListenAddress(ctx, p.Fleet.Servers[p.self].StatusAddress))
 	if err != nil {
 		return fmt.Errorf("status address: %w", err)
 	}
-	defer serveStatus(statusListener, monitor.NewHandler(p.buildMonitorSource())).Close()
+	defer serveStatus(statusListeners, monitor.NewHandler(p.buildMonitorSource())).Close()
 
 	coins, err := p.openStore()
 	if err != nil {

@@ -30,9 +30,12 @@ var getVersion = sync.OnceValue(func() string {
 })
 
 // serveStatus serves handler on listener until the result is closed.
-func serveStatus(listener net.Listener, handler http.Handler) io.Closer {
+func serveStatus(listeners []net.Listener, handler http.Handler) io.Closer {
 	httpServer := &http.Server{Handler: handler, ReadTimeout: statusTimeout, WriteTimeout: statusTimeout, IdleTimeout: 2 * statusTimeout, MaxHeaderBytes: 16 << 10}
-	return serveHTTP(httpServer, netutil.LimitListener(listener, maxStatusConnections))
+	for index, listener := range listeners {
+		listeners[index] = netutil.LimitListener(listener, maxStatusConnections)
+	}
+	return serveHTTP(httpServer, listeners...)
 }
 
 type httpService struct {
@@ -40,13 +43,15 @@ type httpService struct {
 	serving sync.WaitGroup
 }
 
-func serveHTTP(httpServer *http.Server, listener net.Listener) io.Closer {
+func serveHTTP(httpServer *http.Server, listeners ...net.Listener) io.Closer {
 	service := &httpService{Server: httpServer}
-	service.serving.Go(func() { _ = httpServer.Serve(listener) }) // Serve retries temporary errors, and otherwise ends with Close.
+	for _, listener := range listeners {
+		service.serving.Go(func() { _ = httpServer.Serve(listener) }) // Serve retries temporary errors, and otherwise ends with Close.
+	}
 	return service
 }
 
-// Close returns once the listener is closed, even if Serve had not started.
+// Close returns once the listeners are closed, even if Serve had not started.
 func (s *httpService) Close() error {
 	defer s.serving.Wait()
 	return s.Server.Close()

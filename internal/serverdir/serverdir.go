@@ -3,11 +3,15 @@
 package serverdir
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
 	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/fileowner"
 	"example.com/lodestone/internal/vfs"
 )
 
@@ -20,30 +24,39 @@ const (
 	DataDirectoryName = "data"
 )
 
-// Create creates directory, if it is missing, with the files of identity. It
-// never replaces an identity.
+// Create creates directory, if it is missing, with the files of identity, for its owner. It never replaces an
+// identity: if an interrupted call left one without its public file, it writes that file.
 func Create(directory string, identity *fleet.Identity, addresses fleet.Addresses) error {
-	public := identity.DescribeServer(addresses)
-	if err := public.Validate(); err != nil {
+	if err := identity.DescribeServer(addresses).Validate(); err != nil {
 		return err
 	}
-	identityPath := filepath.Join(directory, IdentityFileName)
-	return SaveKeyPair(directory, identityPath,
-		func() error { return identity.Save(identityPath) },
-		func() error { return public.Save(filepath.Join(directory, PublicFileName)) })
+	return SaveKeyPair(filepath.Join(directory, IdentityFileName), filepath.Join(directory, PublicFileName), identity.Save,
+		func(privatePath, publicPath string) error {
+			stored, err := fleet.LoadIdentity(privatePath)
+			if err != nil {
+				return err
+			}
+			// The public file comes after the change of owner, because it marks the pair as complete.
+			owner := fileowner.Find(directory)
+			if err := owner.Assign(privatePath); err != nil {
+				return err
+			}
+			return cmp.Or(stored.DescribeServer(addresses).Save(publicPath), owner.Assign(publicPath))
+		})
 }
 
-// SaveKeyPair creates directory, calls savePrivate and savePublic, and makes
-// both files durable. If savePublic fails, it removes the new privatePath.
-func SaveKeyPair(directory, privatePath string, savePrivate, savePublic func() error) error {
+// SaveKeyPair calls savePrivate unless privatePath exists, and then derivePublic, which writes the public half of that file.
+// Both paths are in one directory, which it creates. If publicPath exists, it returns fs.ErrExist.
+func SaveKeyPair(privatePath, publicPath string, savePrivate func(path string) error, derivePublic func(privatePath, publicPath string) error) error {
+	directory := filepath.Dir(privatePath)
 	if err := vfs.OS.MkdirAll(directory); err != nil {
 		return err
 	}
-	if err := savePrivate(); err != nil {
+	if _, err := os.Lstat(publicPath); err == nil {
+		return fmt.Errorf("%w: %s; a key is never replaced", fs.ErrExist, publicPath)
+	}
+	if err := savePrivate(privatePath); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if err := savePublic(); err != nil {
-		return errors.Join(err, os.Remove(privatePath))
-	}
-	return vfs.OS.SyncDirectory(directory)
+	return derivePublic(privatePath, publicPath)
 }

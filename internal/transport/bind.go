@@ -14,6 +14,9 @@ import (
 // listenConfig has no TCP keepalive: idle timeouts and link keepalives find dead connections.
 var listenConfig = net.ListenConfig{KeepAlive: -1}
 
+// ListenTCP binds address for another protocol, on the same IP addresses as [Listen].
+func ListenTCP(address string) ([]net.Listener, error) { return listenStreams(address) }
+
 // listenStreams binds address, a host:port, for TCP. For a host name it binds
 // each of the name's addresses that this machine has, and requires one of its
 // IPv4 addresses if it has any.

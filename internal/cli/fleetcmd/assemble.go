@@ -22,22 +22,30 @@ func newMintKeyCommand() *cobra.Command {
 		Short: "Generate the key that may mint a new fleet's coins",
 		Long: `Generate the private mint-key.toml and its public half mint-public.toml in
 DIRECTORY. Send only mint-public.toml to whoever runs 'fleet assemble'.
+If only mint-key.toml exists, keep it and write its public half.
 
-Exit codes: 0 created; 1 a key exists or cannot be written; 2 usage.`,
+Exit codes: 0 created; 1 mint-public.toml exists, or a file cannot be written;
+2 usage.`,
 		Example: "  lodestone fleet mint-key mint",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			directory, key := arguments[0], fleet.GenerateMintKey()
+			directory := arguments[0]
 			privatePath, publicPath := filepath.Join(directory, localfleet.MintKeyFileName), filepath.Join(directory, mintPublicFileName)
-			err := serverdir.SaveKeyPair(directory, privatePath,
-				func() error { return fleet.SaveMintKey(privatePath, key) },
-				func() error { return fleet.SaveMintPublicKey(publicPath, fleet.GetPublicKey(key)) })
+			err := serverdir.SaveKeyPair(privatePath, publicPath, func(path string) error { return fleet.SaveMintKey(path, fleet.GenerateMintKey()) }, deriveMintPublicFile)
 			if err != nil {
 				return err
 			}
 			return servercmd.PrintKeyFiles(command, privatePath, publicPath)
 		},
 	}
+}
+
+func deriveMintPublicFile(privatePath, publicPath string) error {
+	key, err := fleet.LoadMintKey(privatePath)
+	if err != nil {
+		return err
+	}
+	return fleet.SaveMintPublicKey(publicPath, fleet.GetPublicKey(key))
 }
 
 func newAssembleCommand() *cobra.Command {

@@ -11,7 +11,6 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
-	"example.com/lodestone/internal/fileowner"
 	"example.com/lodestone/internal/serverdir"
 )
 
@@ -25,8 +24,9 @@ func newInitCommand() *cobra.Command {
 		Short: "Generate this server's identity",
 		Long: `Generate this server's private keys in DIR/identity.toml, and their public half
 in DIR/server.toml. Send only server.toml to whoever runs 'fleet assemble'.
+If only identity.toml exists, keep it and write its public half.
 
-Exit codes: 0 created; 1 an identity exists or cannot be written; 2 usage.`,
+Exit codes: 0 created; 1 server.toml exists, or a file cannot be written; 2 usage.`,
 		Example: "  lodestone server init --dir /var/lib/lodestone --host server7.example.net",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -38,12 +38,7 @@ Exit codes: 0 created; 1 an identity exists or cannot be written; 2 usage.`,
 			} else if err != nil {
 				return err
 			}
-			privatePath, publicPath := filepath.Join(paths.directory, serverdir.IdentityFileName), filepath.Join(paths.directory, serverdir.PublicFileName)
-			owner := fileowner.Find(paths.directory)
-			if err := errors.Join(owner.Assign(privatePath), owner.Assign(publicPath)); err != nil {
-				return err
-			}
-			return PrintKeyFiles(command, privatePath, publicPath)
+			return PrintKeyFiles(command, filepath.Join(paths.directory, serverdir.IdentityFileName), filepath.Join(paths.directory, serverdir.PublicFileName))
 		},
 	}
 	paths.addDirectoryFlag(command)
