@@ -24,7 +24,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/vfs"
+	"example.com/lodestone/internal/fileowner"
 	"example.com/lodestone/internal/walletnet"
 	"example.com/lodestone/internal/walletstore"
 )
@@ -98,7 +98,7 @@ func generateSecret() (secret [32]byte) {
 }
 
 func buildStoreConfig(directory string, options Options) walletstore.Config {
-	return walletstore.Config{FS: vfs.OS, Directory: directory, Passphrase: options.Passphrase}
+	return walletstore.Config{FS: fileowner.Find(directory).NewFS(directory), Directory: directory, Passphrase: options.Passphrase}
 }
 
 // Open opens the wallet in directory, with the server addresses in its

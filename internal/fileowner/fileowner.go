@@ -5,7 +5,6 @@ package fileowner
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -43,8 +42,8 @@ func (o Owner) Assign(path string) error {
 	return os.Lchown(filepath.Clean(path), o.UserID, o.GroupID)
 }
 
-// NewFS returns vfs.OS, except that o owns directory, once MkdirAll has been
-// called for it, and every file that is created or locked in it.
+// NewFS returns vfs.OS, except that MkdirAll gives o the directories that it creates, and directory.
+// Their files then go to o too.
 func (o Owner) NewFS(directory string) vfs.FS { return ownedFS{vfs.OS, o, filepath.Clean(directory)} }
 
 type ownedFS struct {
@@ -54,7 +53,15 @@ type ownedFS struct {
 }
 
 func (f ownedFS) MkdirAll(directory string) error {
-	if err := f.FS.MkdirAll(directory); err != nil || filepath.Clean(directory) != f.directory {
+	directory = filepath.Clean(directory)
+	_, err := os.Lstat(directory)
+	isMissing := errors.Is(err, fs.ErrNotExist)
+	if parent := filepath.Dir(directory); isMissing && parent != directory {
+		if err := f.MkdirAll(parent); err != nil {
+			return err
+		}
+	}
+	if err := f.FS.MkdirAll(directory); err != nil || !isMissing && directory != f.directory || Find(directory).UserID == f.owner.UserID {
 		return err
 	}
 	if err := f.owner.Assign(directory); err != nil {
@@ -62,32 +69,6 @@ func (f ownedFS) MkdirAll(directory string) error {
 	}
 	if actual := Find(directory); actual.UserID != f.owner.UserID {
 		return fmt.Errorf("%s links to a directory of user %d, expected user %d; change its owner", directory, actual.UserID, f.owner.UserID)
-	}
-	return nil
-}
-
-func (f ownedFS) Create(path string) (vfs.File, error) {
-	file, err := f.FS.Create(path)
-	if err != nil {
-		return nil, err
-	}
-	return file, f.assignOrClose(path, file)
-}
-
-func (f ownedFS) Lock(path string) (io.Closer, error) {
-	lock, err := f.FS.Lock(path)
-	if err != nil {
-		return nil, err
-	}
-	return lock, f.assignOrClose(path, lock)
-}
-
-func (f ownedFS) assignOrClose(path string, file io.Closer) error {
-	if filepath.Dir(path) != f.directory {
-		return nil
-	}
-	if err := f.owner.Assign(path); err != nil {
-		return errors.Join(err, file.Close())
 	}
 	return nil
 }

@@ -12,7 +12,6 @@ import (
 	"syscall"
 
 	"example.com/lodestone/fleet"
-	"example.com/lodestone/internal/fileowner"
 	"example.com/lodestone/internal/vfs"
 )
 
@@ -45,10 +44,10 @@ func (r SignatureRecords) Sign(current *fleet.Fleet, identity *fleet.Identity, p
 // writeRecord durably writes the record name, unless checkExisting returns an error other than fs.ErrNotExist for one of its two paths.
 func (r SignatureRecords) writeRecord(name string, content []byte, checkExisting func(path string) error) (err error) {
 	directory := r.Directory
-	fileSystem, lock, err := lockRecords(directory)
+	lock, err := lockRecords(directory)
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
 		directory = r.DataDirectory
-		fileSystem, lock, err = lockRecords(directory)
+		lock, err = lockRecords(directory)
 	}
 	if err != nil {
 		return fmt.Errorf("%w; expected a writable server directory or data directory", err)
@@ -59,25 +58,24 @@ func (r SignatureRecords) writeRecord(name string, content []byte, checkExisting
 			return err
 		}
 	}
-	return vfs.WriteFile(fileSystem, filepath.Join(directory, name), content)
+	return vfs.WriteFile(vfs.OS, filepath.Join(directory, name), content)
 }
 
 // lockRecords also returns an error if directory is read-only, which an existing lock file would not show.
-func lockRecords(directory string) (vfs.FS, io.Closer, error) {
-	fileSystem := fileowner.Find(directory).NewFS(directory)
-	lock, err := fileSystem.Lock(filepath.Join(directory, "signed.lock"))
+func lockRecords(directory string) (io.Closer, error) {
+	lock, err := vfs.OS.Lock(filepath.Join(directory, "signed.lock"))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	probePath := filepath.Join(directory, "signed"+vfs.TemporarySuffix)
-	probe, err := fileSystem.Create(probePath)
+	probe, err := vfs.OS.Create(probePath)
 	if err == nil {
-		err = errors.Join(probe.Close(), fileSystem.Remove(probePath))
+		err = errors.Join(probe.Close(), vfs.OS.Remove(probePath))
 	}
 	if err != nil {
-		return nil, nil, errors.Join(err, lock.Close())
+		return nil, errors.Join(err, lock.Close())
 	}
-	return fileSystem, lock, nil
+	return lock, nil
 }
 
 // CopyTo durably copies every record to snapshotDirectory.

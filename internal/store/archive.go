@@ -48,12 +48,17 @@ func (s *Store) BeginArchive() error {
 }
 
 // resumeArchive finds, among the names of the data directory, an archive that an earlier process began.
-func (s *Store) resumeArchive(names []string) {
+// It removes a marker whose log was never created, which a later log of that number would make valid.
+func (s *Store) resumeArchive(names []string) (err error) {
+	fileSystem, directory := s.options.FS, s.options.DataDirectory
 	for _, name := range names {
 		if sequence, isMarker := parseFileName(name, archiveMarkerPrefix); isMarker && sequence <= s.logSequence {
 			s.archiveLogEnd.Store(sequence)
+		} else if isMarker {
+			err = errors.Join(err, fileSystem.Remove(filepath.Join(directory, name)), fileSystem.SyncDirectory(directory))
 		}
 	}
+	return err
 }
 
 // FinishArchive waits for the load, and replaces the archive with hard links to the content that BeginArchive

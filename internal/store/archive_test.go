@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/vfs/memfs"
 )
 
@@ -55,4 +56,16 @@ func TestRestoreDoesNotCountArchivedFilesAsFreeSpace(t *testing.T) {
 		t.Fatalf("Restore returned %v, expected %v", err, ErrNoSpace)
 	}
 	current.requireEqual(t, mustOpen(t, s.options))
+}
+
+func TestMarkerWithoutItsLogReplacesNoArchive(t *testing.T) {
+	fileSystem := memfs.New()
+	s, archived, _ := openArchived(t, fileSystem)
+	requireNoError(t, errors.Join(s.Close(), vfs.WriteFile(fileSystem, "/data/"+formatFileName(archiveMarkerPrefix, s.logSequence+1), nil)))
+	for range 2 {
+		s = mustOpen(t, s.options)
+		requireNoError(t, errors.Join(s.Checkpoint(t.Context()), s.Close()))
+	}
+	requireNoError(t, Restore(s.options, s.GetArchiveDirectory()))
+	archived.requireEqual(t, mustOpen(t, s.options))
 }

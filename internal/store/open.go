@@ -61,7 +61,9 @@ func (s *Store) open() error {
 
 func (s *Store) openExisting(names []string, current *manifest) error {
 	options, l := &s.options, newLoader(s, current)
-	s.resumeArchive(names)
+	if err := s.resumeArchive(names); err != nil {
+		return err
+	}
 	if err := l.readLogs(s.openLog); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/gofrs/flock"
 )
@@ -37,6 +38,12 @@ func (l osLock) acquire() error {
 	} else if !isLocked {
 		return ErrLocked
 	}
+	inheritOwner(l.file.Path(), func(userID, groupID int) error {
+		if err := CheckSingleName(OS, l.file.Path()); err != nil {
+			return err
+		}
+		return os.Lchown(l.file.Path(), userID, groupID)
+	})
 	return l.name.acquire()
 }
 

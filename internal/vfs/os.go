@@ -8,7 +8,8 @@ import (
 	"runtime"
 )
 
-// OS is the file system of the operating system.
+// OS is the file system of the operating system. A file that root creates
+// or locks goes to the owner of its directory at once, who could not open it otherwise.
 var OS FS = osFS{}
 
 type osFS struct{}
@@ -19,6 +20,9 @@ func openOSFile(path string, flags int) (File, error) {
 	file, err := os.OpenFile(filepath.Clean(path), flags, 0o600)
 	if err != nil {
 		return nil, err
+	}
+	if flags&os.O_EXCL != 0 {
+		inheritOwner(path, file.Chown)
 	}
 	return osFile{file}, nil
 }

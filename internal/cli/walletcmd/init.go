@@ -2,7 +2,6 @@ package walletcmd
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -46,8 +45,6 @@ func runInit(command *cobra.Command, _ []string) (err error) {
 	if err != nil {
 		return err
 	}
-	assignNewFiles := trackNewFiles(directory)
-	defer func() { err = cmp.Or(err, assignNewFiles()) }()
 	passphrase, err := chooseNewPassphrase(command)
 	if err != nil {
 		return err

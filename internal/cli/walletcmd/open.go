@@ -127,13 +127,9 @@ func useOpened[Opened io.Closer](command *cobra.Command, open func(context.Conte
 	if errors.Is(err, wallet.ErrNotExist) {
 		return fmt.Errorf("%w; pass --%s, or create one with 'lodestone wallet init'", err, directoryFlag)
 	} else if err != nil {
-		return cmp.Or(err, assignNewFiles())
+		return err
 	}
-	// Opening may have migrated the wallet, and the command may be killed.
-	if err = assignNewFiles(); err == nil {
-		err = use(opened, passphrase)
-	}
-	return cmp.Or(err, opened.Close(), assignNewFiles())
+	return cmp.Or(use(opened, passphrase), opened.Close(), assignNewFiles())
 }
 
 func addWalletFlags(command *cobra.Command) {

@@ -2,7 +2,6 @@ package walletcmd
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -36,8 +35,6 @@ func runRestore(command *cobra.Command, arguments []string) (err error) {
 	if err != nil {
 		return err
 	}
-	assignNewFiles := trackNewFiles(directory)
-	defer func() { err = cmp.Or(err, assignNewFiles()) }()
 	servers, err := loadFleetFlag(command)
 	if err != nil {
 		return err
