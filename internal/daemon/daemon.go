@@ -105,7 +105,7 @@ func Run(ctx context.Context, options Options) error {
 	tuneGarbageCollector()
 	ctx, p.stop = context.WithCancelCause(ctx)
 	defer p.stop(nil)
-	err = explainStartError(p.run(ctx))
+	err = ExplainStartError(p.run(ctx))
 	if cause := context.Cause(ctx); errors.Is(cause, fleet.ErrInvalid) {
 		return cause
 	}

@@ -36,8 +36,8 @@ func isLoopbackAlias(ctx context.Context, host string) bool {
 	return slices.ContainsFunc(addresses, netip.Addr.IsLoopback)
 }
 
-// explainStartError adds the operator's next step to the errors that a machine's configuration causes.
-func explainStartError(err error) error {
+// ExplainStartError adds the operator's next step to the errors that a machine's configuration causes.
+func ExplainStartError(err error) error {
 	if pathError, isPathError := errors.AsType[*fs.PathError](err); isPathError && errors.Is(err, fs.ErrPermission) {
 		return fmt.Errorf("%w; the server runs as user %d, who must own %s and its directory: correct that with chown -R", err, os.Geteuid(), pathError.Path)
 	}

@@ -28,7 +28,7 @@ Exit codes: 0 stopped by a signal; 1 a sync failed or a port is in use; 2 usage;
 			logger := cli.StartServiceLog(command, isVerbose)
 			options, _, err := paths.loadOptions()
 			if err != nil {
-				return err
+				return daemon.ExplainStartError(err)
 			}
 			if err := fileowner.Find(options.DataDirectory).Assume(); err != nil {
 				return err
