@@ -2,6 +2,7 @@ package walletcmd
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -24,12 +25,17 @@ While 'wallet serve' runs, that daemon makes the backup.`,
 		Example: "  lodestone wallet backup payer.backup --encrypt\n  lodestone wallet backup seed.txt --seed-only",
 		Args:    cobra.ExactArgs(1),
 		RunE: mapErrors(func(command *cobra.Command, arguments []string) error {
+			directory, err := getDirectory(command)
+			if err != nil {
+				return err
+			}
 			var isEncrypted bool
-			err := publishFile(arguments[0], nil, func(output io.Writer) (err error) {
+			assignNewFiles := trackNewFiles(directory)
+			err = publishFile(arguments[0], nil, func(output io.Writer) (err error) {
 				isEncrypted, err = writeBackup(command, output, options)
 				return err
 			})
-			if err != nil {
+			if err = cmp.Or(err, assignNewFiles()); err != nil {
 				return err
 			}
 			return printBackupResult(command, arguments[0], isEncrypted)

@@ -20,8 +20,8 @@ func trackNewFiles(directory string) (assignNewFiles func() error) {
 		return func() error { return nil }
 	}
 	before, _ := vfs.OS.List(directory) // The command reports a directory that it cannot read.
-	return func() error {
-		names, err := vfs.OS.List(directory)
+	return func() (err error) {
+		names, _ := vfs.OS.List(directory)
 		for _, name := range names {
 			path := filepath.Join(directory, name)
 			// A socket replaces the one that a killed daemon left.
