@@ -14,7 +14,8 @@ import (
 const (
 	// A sent coin is checked for its claim after minClaimDelay, then at four times the last delay.
 	minClaimDelay = 5 * time.Second
-	maxClaimDelay = 10 * time.Minute
+	// With its jitter and the duration of a check, maxClaimDelay stays within the documented 10 minutes.
+	maxClaimDelay = 6 * time.Minute
 	// auditInterval is the shortest time between checks of every coin on every server.
 	auditInterval = 6 * time.Hour
 )
