@@ -13,7 +13,7 @@ import (
 )
 
 // ReturnDuration is how long after its return a server that lacks records counts as behind.
-// Later, transfers in progress explain a difference.
+// Later, transfers in progress explain a difference that does not last.
 const ReturnDuration = 15 * time.Second
 
 // ServerSummary is one row of a FleetReport.
@@ -49,12 +49,14 @@ type ServerSummary struct {
 	AddressError string `json:"address_error,omitempty"`
 	// DuplicateHosts holds the IP addresses of the processes with the server's identity, if any server sees several.
 	DuplicateHosts []string `json:"duplicate_hosts,omitempty"`
-	// IsBehind means that the server has just returned, and has yet to learn of transfers that it missed.
+	// IsBehind means that the server has yet to learn of transfers that it missed.
 	IsBehind bool `json:"is_behind,omitempty"`
 
 	acceptedFixes            uint64
 	generationSum, voteCount int64
 	hasJustReturned          bool
+	// isConnecting means that any lack of LivePeers is too recent to report.
+	isConnecting bool
 }
 
 // FleetReport is the state of every server at one moment.
@@ -105,21 +107,6 @@ func FetchSummaries(ctx context.Context, description *fleet.Fleet, timeout time.
 	}
 	markServersBehind(summaries)
 	return summaries
-}
-
-// markServersBehind sets IsBehind for a returned server that has fewer records than two others,
-// or fewer records and votes than a quorum. One faulty server can raise neither threshold.
-func markServersBehind(summaries []ServerSummary) {
-	var recordCounts, transferCounts []int64
-	for _, summary := range summaries {
-		recordCounts, transferCounts = append(recordCounts, summary.generationSum), append(transferCounts, summary.generationSum+summary.voteCount)
-	}
-	slices.Sort(recordCounts)
-	slices.Sort(transferCounts)
-	for index, summary := range summaries {
-		lacksTransfers := summary.generationSum < recordCounts[max(len(summaries)-2, 0)] || summary.generationSum+summary.voteCount < transferCounts[len(summaries)/2]
-		summaries[index].IsBehind = summary.State == StateServing && summary.hasJustReturned && lacksTransfers
-	}
 }
 
 // ListServers returns the indexes of the servers that satisfy isListed.

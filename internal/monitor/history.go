@@ -57,7 +57,8 @@ func (h *History) add(report *FleetReport) {
 	}
 	// While repairs ramp up, their past rate would overstate the time left by orders of magnitude.
 	first, previous := samples[0], samples[len(samples)-2]
-	if rate := computeHealRate(first, latest); rate > 0 && computeHealRate(previous, latest) <= maxRateGrowth*computeHealRate(first, previous) {
+	rate, latestRate := computeHealRate(first, latest), computeHealRate(previous, latest)
+	if latestRate > 0 && latestRate <= maxRateGrowth*computeHealRate(first, previous) {
 		report.HealRate, report.SecondsLeft = rate, float64(latest.missingANs)/rate
 	}
 }

@@ -80,7 +80,7 @@ func TestPageInBrowser(t *testing.T) {
 			p.servers[7].Close()
 			p.addSamples(t, 9, 1)
 			p.view.sampler.sampledAt = time.Now().Add(time.Hour) // The page stays open while the browser starts.
-		}, []string{`"warning">Degraded`, `"fractured">≥ 2,000<`, "last seen with 2,000 fractured", `class="lower-bound"`}},
+		}, []string{`"warning">Degraded`, `"fractured">≥ 0<`, "last seen with 2,000 fractured", `class="lower-bound"`}},
 		{"gap", func(t *testing.T, p *pageTest) {
 			putCoins(p.servers[7:8], 0, 2000, fractured)
 			p.addSamples(t, 90, 60)
@@ -91,7 +91,7 @@ func TestPageInBrowser(t *testing.T) {
 			putCoins(p.servers[7:8], 0, 2000, fractured)
 			p.addSamples(t, 20, 1)
 			p.answerCount.Store(1)
-		}, []string{`id="stale" class="bad">`, `are (9|10|11) s old`, `href="http://127.0.0.1:\d+/">Open server 1<`, "!Open server 0", `"fractured">2,000<`}},
+		}, []string{`id="stale" class="bad">`, `are (9|10|11) s old`, `href="http://127.0.0.1:\d+/">Open server 1<`, "!Open server 0", "!<span>serving", "<span>was serving", `"fractured">2,000<`}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			p := &pageTest{testFleet: startTestFleet(t)}

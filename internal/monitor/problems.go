@@ -54,7 +54,7 @@ func listProblems(report *FleetReport) []Problem {
 		addCritical("Stalled disks, whose syncs do not return: servers %v", stalled)
 	}
 	if index := slices.IndexFunc(report.Servers, func(server ServerSummary) bool {
-		return server.State == StateServing && server.LivePeers < report.ServingCount-1
+		return server.lacksPeers(report.ServingCount) && !server.isConnecting
 	}); index >= 0 {
 		addWarning("Server %d hears only %d of the %d others that serve: check the peer ports",
 			index, report.Servers[index].LivePeers, report.ServingCount-1)

@@ -23,9 +23,11 @@ const (
 // use. It is not safe for concurrent use.
 type Sampler struct {
 	History History
-	// servers holds what each server reported when it last served. The coins of a
-	// server that has stopped serving are thus still counted: nobody can repair them.
+	// servers holds what each server reported when it last served. The totals omit
+	// a server that has stopped serving, because it may have been repaired after that report.
 	servers [fleet.ServerCount]serverCoins
+	// observations holds the recent summaries, oldest first.
+	observations []observation
 	// sampledAt is the end of the last sample.
 	sampledAt time.Time
 	// countDuration is how long the last comparison of the lists took.
@@ -47,7 +49,7 @@ func (s *Sampler) Sample(ctx context.Context, description *fleet.Fleet, timeout 
 	}
 	report := &FleetReport{
 		Fleet: formatFleetID(description), Sequence: description.GetSequence(), Time: time.Now(), Quorum: description.Size().Quorum(), SafeANCount: description.Size().FastQuorum(),
-		Servers: FetchSummaries(ctx, description, timeout),
+		Servers: s.fetchSummaries(ctx, description, timeout),
 	}
 	for index, summary := range report.Servers {
 		if summary.State == StateServing {
@@ -97,12 +99,15 @@ func (s *Sampler) countCoins(report *FleetReport) {
 	var fractured, fenced distinctCounter
 	for index := range report.Servers {
 		summary, server := &report.Servers[index], s.servers[index]
-		if summary.State == StateUnreachable {
+		switch summary.State {
+		case StateUnreachable:
 			summary.FracturedCoins, summary.FencedCoins = server.fracturedCount, server.fencedCount
+		case StateServing:
+			fractured.add(server.fracturedCount, server.lists.fractured)
+			fenced.add(server.fencedCount, server.lists.fenced)
+		default:
+			fractured.add(summary.FracturedCoins, nil) // A server in catch-up has found at least these.
 		}
-		fractured.add(server.fracturedCount, server.lists.fractured)
-		fenced.add(server.fencedCount, server.lists.fenced)
-		fractured.add(summary.FracturedCoins, nil) // A server in catch-up has found at least these.
 	}
 	report.FracturedCoins, report.FencedCoins = fractured.getCount(), fenced.getCount()
 	report.FewestANs = len(report.Servers) - max(len(fractured.levels), min(report.FracturedCoins, 1))
@@ -118,7 +123,7 @@ type distinctCounter struct {
 	// levels[i] holds the coins that are in more than i lists. None is empty.
 	levels       []*roaring.Bitmap
 	largestCount int
-	// change is the sum of each set's current count minus the length of its list, which may be some seconds older.
+	// change is the sum of what the sets have lost since their lists, which may be some seconds old. What they have gained may be in other lists.
 	change int
 }
 
@@ -128,7 +133,7 @@ func (c *distinctCounter) add(count int, list *roaring.Bitmap) {
 	if list == nil || count == 0 {
 		return
 	}
-	c.change += count - int(list.GetCardinality())
+	c.change += min(count-int(list.GetCardinality()), 0)
 	for level, carry := 0, list; !carry.IsEmpty(); level++ {
 		if level == len(c.levels) {
 			c.levels = append(c.levels, roaring.New())

@@ -28,6 +28,8 @@ type testServer struct {
 
 	mutex  sync.Mutex
 	report Report
+	// unheardPeers is missing from the live peers of the report.
+	unheardPeers quorum.Set
 	// failingPath answers with an error.
 	failingPath string
 	// listBytes counts the bytes of the lists that were downloaded.
@@ -64,7 +66,7 @@ func (s *testServer) getReport() *Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	report := s.report
-	report.Node.Coins, report.Node.LivePeers = s.coins.GetCounts(), quorum.Size(fleet.ServerCount).All().Without(coin.ServerIndex(report.Server))
+	report.Node.Coins, report.Node.LivePeers = s.coins.GetCounts(), quorum.Size(fleet.ServerCount).All().Without(coin.ServerIndex(report.Server))&^s.unheardPeers
 	return &report
 }
 
@@ -147,6 +149,7 @@ func TestTotalsMatchACountOfEachCoin(t *testing.T) {
 
 func TestTotalsThroughFaults(t *testing.T) {
 	f := startTestFleet(t)
+	putCoins(f.servers, 0, 2500, buildState(true, false))
 	var sampler Sampler
 	for _, step := range []struct {
 		name                           string
@@ -159,7 +162,7 @@ func TestTotalsThroughFaults(t *testing.T) {
 		{"no change", func() {}, 2000, true, false},
 		{"other coins on a third", func() { putCoins(f.servers[2:3], 2000, 500, buildState(false, false)) }, 2500, true, true},
 		{"no list from the third", func() { f.servers[2].update(func() { f.servers[2].failingPath = coinListsPath }) }, 2000, false, false},
-		{"the first two stop", func() { f.servers[0].Close(); f.servers[1].Close() }, 2000, false, false},
+		{"the first two stop", func() { f.servers[0].Close(); f.servers[1].Close() }, 500, false, false},
 	} {
 		step.change()
 		report := sampler.Sample(t.Context(), f.description, testTimeout)
@@ -172,6 +175,7 @@ func TestTotalsThroughFaults(t *testing.T) {
 func TestCoinsRepairedBetweenDistantSamplesAreNotCounted(t *testing.T) {
 	f := startTestFleet(t)
 	var sampler Sampler
+	putCoins(f.servers, 0, 2000, buildState(true, false))
 	putCoins(f.servers[:1], 0, 2000, buildState(false, false))
 	sampler.Sample(t.Context(), f.description, testTimeout)
 	putCoins(f.servers[:1], 0, 2000, buildState(true, false))

@@ -51,7 +51,7 @@ func newStatusCommand() *cobra.Command {
 once, on however many servers it is fractured. Coins with fewer than 19 ANs are
 at risk; --json lists the first 100. With --watch, repeat every second until
 interrupted, and estimate the time until all coins are healed. Without it, wait
-while servers that have just returned learn which transfers they missed.
+up to 16 s while servers learn which transfers they missed.
 
 Exit codes: 0 all 25 serve, or --watch was interrupted; 5 from 13 to 24 serve, or
 one is behind, duplicated or unreachable at its address; 3 fewer than 13 serve;

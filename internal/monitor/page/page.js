@@ -40,7 +40,7 @@ function describeServer(server) {
   return counts.length > 0 ? ["warning", counts.join(", ")] : ["good", `${formatCount(server.coins)} coins`];
 }
 
-function drawServer(server) {
+function drawServer(server, statePrefix) {
   const list = document.getElementById("servers");
   const item = list.children[server.server] ??
     list.appendChild(document.getElementById("server").content.firstElementChild.cloneNode(true));
@@ -48,7 +48,7 @@ function drawServer(server) {
   item.className = level;
   item.title = `${server.address} ${server.error ?? server.version}`;
   Object.assign(item.querySelector("a"), { textContent: server.server, href: getPageURL(server) });
-  item.querySelector("span").textContent = STATE_NAMES[server.state] ?? server.state;
+  item.querySelector("span").textContent = statePrefix + (STATE_NAMES[server.state] ?? server.state);
   item.querySelector("small").textContent = detail;
   Object.assign(item.querySelector("progress"), { hidden: server.state !== "catch_up", value: server.catch_up_progress });
 }
@@ -66,7 +66,7 @@ function drawReport(report) {
   setText("fenced", formatCoins(report.fenced_coins));
   setText("rate", report.heal_rate ? formatCount(report.heal_rate) : "–");
   setText("time-left", report.seconds_left ? formatDuration(report.seconds_left) : "–");
-  report.servers.forEach(drawServer);
+  report.servers.forEach((server) => drawServer(server, ""));
   drawPlot(document.getElementById("plot"), report, "now");
 }
 
@@ -75,6 +75,7 @@ function drawStaleView({ report, receivedAt }) {
   setText("stale-age", `The figures below are ${formatDuration((Date.now() - receivedAt) / 1000)} old.`);
   const others = report.servers.filter((server) => server.state === "serving" && server.server !== report.observer).slice(0, OTHER_PAGE_COUNT);
   setChildren("other-pages", others.map((server) => createElement("a", { textContent: `Open server ${server.server}`, href: getPageURL(server) })));
+  report.servers.forEach((server) => drawServer(server, "was "));
   setText("rate", "–");
   setText("time-left", "–");
   drawPlot(document.getElementById("plot"), { ...report, seconds_left: 0 }, "last");
