@@ -29,7 +29,7 @@ type connectionTable struct {
 type connectionKey struct{}
 
 func newConnectionTable(memoryLimit int64) *connectionTable {
-	limit := int(max(min(maxIdleConnections, int64(transport.GetDescriptorLimit()/4), memoryLimit/memoryPerIdleConnection), 1))
+	limit := int(max(min(maxIdleConnections, memoryLimit/memoryPerIdleConnection), 1))
 	idle, _ := simplelru.NewLRU[net.Conn, struct{}](limit+1, nil) // The size is positive.
 	return &connectionTable{idle: idle, limit: limit}
 }
@@ -57,7 +57,8 @@ func (t *connectionTable) protectConnection(ctx context.Context) (release func()
 func (t *connectionTable) addIdleConnection(connection net.Conn) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.idle.Add(connection, struct{}{}); t.idle.Len() > t.limit {
+	t.idle.Add(connection, struct{}{})
+	for limit := max(min(t.limit, transport.GetDescriptorLimit()/4), 1); t.idle.Len() > limit; {
 		oldest, _, _ := t.idle.RemoveOldest()
 		if encrypted, isTLS := oldest.(*tls.Conn); isTLS {
 			oldest = encrypted.NetConn() // Closing the TLS layer could wait for the peer.

@@ -9,15 +9,18 @@ import (
 
 func (c *call) getBalance() (wallet.Balance, error) { return c.wallet.Balance(), nil }
 
-// getPage returns the request's cursor, which is named cursorName, and its page size.
-func (c *call) getPage(cursorName string, maxCursor uint64) (cursor uint64, limit int, err error) {
+// getPage returns the request's cursor, which is named cursorName, and its page size. It reserves itemSize for each item.
+func (c *call) getPage(cursorName string, maxCursor uint64, itemSize int64) (cursor uint64, limit int, err error) {
 	cursor, cursorErr := c.getQueryInteger(cursorName, 0, 0, maxCursor)
 	pageSize, limitErr := c.getQueryInteger("limit", defaultPageSize, 1, maxPageSize)
-	return cursor, int(pageSize), cmp.Or(cursorErr, limitErr)
+	if err := cmp.Or(cursorErr, limitErr); err != nil {
+		return 0, 0, err
+	}
+	return cursor, int(pageSize), c.reserveMemory(int64(pageSize) * itemSize)
 }
 
 func (c *call) listCoins() (wallet.CoinPage, error) {
-	from, limit, err := c.getPage("from", math.MaxUint32)
+	from, limit, err := c.getPage("from", math.MaxUint32, sizePerListedCoin)
 	if err != nil {
 		return wallet.CoinPage{}, err
 	}
@@ -25,7 +28,7 @@ func (c *call) listCoins() (wallet.CoinPage, error) {
 }
 
 func (c *call) listHistory() (wallet.HistoryPage, error) {
-	before, limit, err := c.getPage("before", math.MaxInt64)
+	before, limit, err := c.getPage("before", math.MaxInt64, sizePerOperation)
 	after, afterErr := c.getQueryInteger("after", 0, 0, math.MaxInt64)
 	if err := cmp.Or(err, afterErr); err != nil {
 		return wallet.HistoryPage{}, err

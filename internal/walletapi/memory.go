@@ -26,6 +26,8 @@ const (
 	paymentSizePerCoin = 544
 	// workSizePerCoin is the size of a check, repair, rotation or cancellation.
 	workSizePerCoin = 192
+	// sizePerOperation and sizePerListedCoin are the sizes of a page's items. A page of the default length needs no reservation.
+	sizePerOperation, sizePerListedCoin = 640, 128
 	// maxWorkSize keeps the check of a very large wallet from stopping its payments.
 	maxWorkSize = maxBudgetSize / 4
 

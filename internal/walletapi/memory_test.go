@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -43,5 +44,37 @@ func TestLargeBodyIsNotReadWhileTheBudgetIsUsed(t *testing.T) {
 	first.releaseMemory()
 	if _, _, err := readBody(1<<20, false); err != nil {
 		t.Errorf("error after a release is %v, expected none", err)
+	}
+}
+
+func TestLargePagesReserveMemory(t *testing.T) {
+	for query, isReserved := range map[string]bool{"": false, "?limit=10000": true} {
+		c := &call{service: newService(Options{}), request: httptest.NewRequest(http.MethodGet, "/"+query, nil)}
+		if _, _, err := c.getPage("before", 1, sizePerOperation); err != nil || (c.reserved.size > 0) != isReserved {
+			t.Errorf("the query %q reserves %d bytes with error %v, expected a reservation: %t", query, c.reserved.size, err, isReserved)
+		}
+	}
+}
+
+func TestTenantsLeaveDescriptorsForOthers(t *testing.T) {
+	const descriptorLimit = 256
+	table := &newService(Options{}).tenants
+	countAdmitted := func(key tenantKey) (count int) {
+		for ; count < 1000; count++ {
+			if _, err := table.admitRequest(key, descriptorLimit); err != nil {
+				break
+			}
+		}
+		return count
+	}
+	total := 0
+	for index := range 100 {
+		count := countAdmitted(tenantKey{walletID: strconv.Itoa(index), access: accessWallet})
+		if total += count; count == 0 && index < 4 {
+			t.Errorf("tenant %d got no request, expected some", index)
+		}
+	}
+	if administratorCount := countAdmitted(tenantKey{access: accessDaemon}); total > descriptorLimit/2 || administratorCount == 0 {
+		t.Errorf("the wallets got %d requests and the administrator %d, expected at most %d and some", total, administratorCount, descriptorLimit/2)
 	}
 }

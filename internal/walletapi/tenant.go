@@ -6,11 +6,16 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"example.com/lodestone/internal/transport"
 	"example.com/lodestone/wallet"
 )
 
-// maxTenantRequests bounds the open requests and event streams of one hosted wallet.
-const maxTenantRequests = 256
+const (
+	// maxTenantRequests bounds the open requests and event streams of one hosted wallet.
+	maxTenantRequests = 256
+	// minOperatorRequests are admitted for administration, backups and metrics, however many the wallets have open.
+	minOperatorRequests = 8
+)
 
 // tenantKey separates the tokens and the kinds of route, so that no requests for a wallet block its administration or its next token.
 type tenantKey struct {
@@ -30,27 +35,37 @@ type tenant struct {
 type tenantTable struct {
 	mutex   sync.Mutex
 	tenants map[tenantKey]*tenant
+	// requestCount is the sum over tenants.
+	requestCount int
 }
 
-// admitRequest counts a request for key until finishRequest, or returns wallet.ErrBusy.
-func (t *tenantTable) admitRequest(key tenantKey) (*tenant, error) {
+// admitRequest counts a request for key until finishRequest, or returns wallet.ErrBusy. Requests share half
+// of descriptorLimit, and a tenant gets no more of them than it leaves free.
+func (t *tenantTable) admitRequest(key tenantKey, descriptorLimit int) (*tenant, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	limit := max(min(maxTenantRequests, descriptorLimit/2-t.requestCount), 0)
+	if key.access != accessWallet {
+		limit = max(limit, minOperatorRequests)
+	}
 	current := t.tenants[key]
 	if current == nil {
 		current = &tenant{memory: semaphore.NewWeighted(maxTenantWeight)}
-		t.tenants[key] = current
-	} else if current.requestCount == maxTenantRequests {
-		return nil, fmt.Errorf("%w: wallet %.64q has %d open requests and event streams, which is the limit; nothing was changed, repeat the request",
-			wallet.ErrBusy, key.walletID, maxTenantRequests)
 	}
+	if current.requestCount >= limit {
+		return nil, fmt.Errorf("%w: wallet %.64q has %d open requests and event streams, and the daemon %d, which is the limit; nothing was changed, repeat the request",
+			wallet.ErrBusy, key.walletID, current.requestCount, t.requestCount)
+	}
+	t.tenants[key] = current
 	current.requestCount++
+	t.requestCount++
 	return current, nil
 }
 
 func (t *tenantTable) finishRequest(key tenantKey) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.requestCount--
 	if t.tenants[key].requestCount--; t.tenants[key].requestCount == 0 {
 		delete(t.tenants, key)
 	}
@@ -59,7 +74,7 @@ func (t *tenantTable) finishRequest(key tenantKey) {
 // serveWithinLimits serves route for c, whose token is valid, within the share of its tenant.
 func (c *call) serveWithinLimits(route route) (err error) {
 	if key := (tenantKey{c.request.PathValue(walletParameter), c.getToken(), route.access}); c.host != nil {
-		if c.tenant, err = c.tenants.admitRequest(key); err != nil {
+		if c.tenant, err = c.tenants.admitRequest(key, transport.GetDescriptorLimit()); err != nil {
 			return err
 		}
 		defer c.tenants.finishRequest(key)

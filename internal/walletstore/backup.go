@@ -108,7 +108,7 @@ func (b *Backup) Write(output io.Writer, passphrase string) error {
 	}
 	recipient.SetWorkFactor(scryptWorkFactor)
 	return writeAndClose(parts, func(output io.Writer) error {
-		encrypted, err := age.Encrypt(output, recipient)
+		encrypted, err := startEncryption(output, recipient)
 		if err != nil {
 			return err
 		}
