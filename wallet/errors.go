@@ -51,8 +51,9 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrBusy means that the wallet, or its [Host], has too many unfinished payments. Repeat the call later.
 	ErrBusy = client.ErrBusy
-	// ErrKeyReused means that the idempotency key belongs to a different request.
-	ErrKeyReused = errors.New("idempotency key reused")
+	// ErrKeyReused means that the idempotency key belongs to a different request, or to a
+	// send or mint that was lost when wallet.db was replaced by an older copy.
+	ErrKeyReused = walletstore.ErrKeyReused
 )
 
 // Errors that describe coins. The Err method of a result returns them.

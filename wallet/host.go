@@ -84,11 +84,11 @@ func OpenHost(ctx context.Context, directory string, options Options) (*Host, er
 func openHost(ctx context.Context, config walletstore.Config) (h *Host, err error) {
 	h = &Host{fleetPath: filepath.Join(config.Directory, walletstore.FleetFileName), closed: make(chan struct{})}
 	h.wallets.Store(new([]*Wallet))
-	_, err = os.Stat(filepath.Join(config.Directory, walletstore.RestoredFileName))
-	h.isRestored, h.restoreSignal = !errors.Is(err, os.ErrNotExist), make(chan struct{}, 1)
 	if h.database, err = walletstore.Open(ctx, config); err != nil {
 		return nil, err
 	}
+	_, err = os.Stat(filepath.Join(config.Directory, walletstore.RestoredFileName))
+	h.isRestored, h.restoreSignal = !errors.Is(err, os.ErrNotExist), make(chan struct{}, 1)
 	if err := h.connect(); err != nil {
 		return nil, errors.Join(err, h.database.Close())
 	}

@@ -85,6 +85,7 @@ func newWallet(h *Host, clientID uint32, store *walletstore.Store, entries iter.
 
 // Create makes an empty wallet for servers in directory, which it creates if
 // needed, and opens it. It sends nothing. It returns [ErrExists] if directory holds a wallet.
+// It restricts an existing directory to its owner, and refuses one that is sticky or that it cannot restrict.
 func Create(ctx context.Context, directory string, servers *fleet.Fleet, options Options) (*Wallet, error) {
 	if err := createDirectory(ctx, buildStoreConfig(directory, options), servers); err != nil {
 		return nil, fmt.Errorf("create wallet: %w", err)
@@ -104,6 +105,7 @@ func buildStoreConfig(directory string, options Options) walletstore.Config {
 // Open opens the wallet in directory, with the server addresses in its
 // fleet.toml. It sends nothing. The errors to expect are [ErrNotExist],
 // [ErrLocked], [ErrPassphraseRequired], [ErrWrongPassphrase] and [ErrCorrupt].
+// If wallet.db is an older copy, it logs a warning, and the wallet reports [ErrRestoreUnfinished].
 func Open(ctx context.Context, directory string, options Options) (*Wallet, error) {
 	h, err := openHost(ctx, buildStoreConfig(directory, options))
 	if err != nil {

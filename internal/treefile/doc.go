@@ -11,13 +11,19 @@
 //
 //   - Page header: page number 8, kind 2 (1 branch, 2 leaf, 4 meta), entry count 2, further pages 4
 //   - Meta, pages 0 and 1: magic 0x4C6F6465 4, version (1) 4, page size 4, partition size 4, root page 8, sequence 8,
-//     zero 8, page count 8, commit count 8, root checksum 4, branch levels 4, checksum of the page so far 4
+//     file ID 8, page count 8, commit count 8, root checksum 4, branch levels 4, checksum of the page so far 4
 //   - Branch: For each link: offset of its key from this slot 4, key size 4, page 8. Then for each: the child's first
 //     key, page count 4, checksum 4.
 //   - Leaf: For each row: zero 4, offset 4, key size 4, value size 4. Then each key and value.
 //
 // A commit syncs its nodes, writes and syncs both meta pages, and then erases the old root. A power loss must leave
-// one meta page intact. Opening takes the newest intact one and rewrites the other. An older copy of the whole file
-// goes unnoticed. A page that no branch links is free. The file never shrinks; a backup and restore makes a compact
-// one.
+// one meta page intact. Opening takes the newest intact one and rewrites the other. A page that no branch links is
+// free. The file never shrinks; a backup and restore makes a compact one.
+//
+// # Commit log
+//
+// A second file, with .commits appended to the name, reveals an older copy of the whole database. Its records have a
+// commit count 8, a tag 12, and a checksum 4 of the file ID and those fields. The first has the last commit's count and
+// the tag "lodestone c1"; the others, by ascending count, have the tags of [Transaction.AddTag]. It is written after a
+// commit and never synced, so it can only lag. A record that fails its checksum is ignored.
 package treefile

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -33,10 +34,12 @@ type File struct {
 	// transactions counts those that are running.
 	transactions sync.WaitGroup
 
-	// writerMutex admits one Update, and guards allocator and commitErr.
+	// writerMutex admits one Update, and guards the fields of this group.
 	writerMutex sync.Mutex
 	allocator   *allocator
 	commitErr   error
+	// log is nil before OpenCommitLog.
+	log *commitLog
 
 	// mutex guards current and isClosed.
 	mutex    sync.Mutex
@@ -69,6 +72,7 @@ func Create(fileSystem vfs.FS, path string, partitionSize int, fill func(*File) 
 		f := newFile(unsyncedFile{file}, path)
 		f.allocator = newAllocator()
 		first := &Transaction{file: f, meta: meta{Magic: formatMagic, Version: formatVersion, PageSize: PageSize, PartitionSize: uint32(partitionSize)}}
+		first.meta.FileID = rand.Uint64()
 		first.setRoot(nil)
 		if err := f.commit(first); err != nil {
 			return err
@@ -163,7 +167,9 @@ func (f *File) Close() error {
 	f.mutex.Lock()
 	f.isClosed = true
 	f.mutex.Unlock()
-	f.transactions.Wait()
+	if f.transactions.Wait(); f.log != nil {
+		return errors.Join(f.file.Close(), f.log.file.Close())
+	}
 	return f.file.Close()
 }
 
@@ -206,7 +212,10 @@ func (f *File) Update(write func(*Transaction) error) error {
 		if err := t.RunAtomically(func() error { return write(t) }); err != nil || len(t.replaced) == 0 && t.meta == t.base.meta {
 			return err
 		}
-		if f.commitErr = f.commit(t); f.commitErr == nil && len(t.replaced) > 0 {
+		if f.commitErr = f.commit(t); f.commitErr == nil && f.log != nil {
+			f.log.recordCommit(t.meta.CommitCount+1, t.tags)
+		}
+		if f.commitErr == nil && len(t.replaced) > 0 {
 			f.commitErr = f.eraseRoot(t.base)
 		}
 		return f.commitErr

@@ -19,7 +19,9 @@ type Transaction struct {
 	meta meta
 	root entry
 	// replaced lists the stored nodes that have a changed copy.
-	replaced  []reference
+	replaced []reference
+	// tags go into the commit log.
+	tags      []Tag
 	savepoint int
 	damageErr error
 	// isStartingPartition is set during StartPartition.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"strings"
 
@@ -33,6 +34,7 @@ type TokenStore struct {
 }
 
 // OpenTokenStore opens, migrates or creates the store in directory, whose lock the caller must hold.
+// If the file is an older copy, a wallet whose token was replaced since has none.
 func OpenTokenStore(directory string) (*TokenStore, error) {
 	path := filepath.Join(directory, tokenStoreFileName)
 	database, err := treefile.Open(vfs.OS, path)
@@ -44,7 +46,25 @@ func OpenTokenStore(directory string) (*TokenStore, error) {
 	if err != nil {
 		return nil, addTokenStoreAdvice(err)
 	}
+	if err := database.OpenCommitLog(vfs.OS, revokeReplacedTokens); err != nil {
+		return nil, errors.Join(addTokenStoreAdvice(err), database.Close())
+	}
 	return &TokenStore{database, make(chan error, 1)}, nil
+}
+
+// revokeReplacedTokens deletes from an older copy of the store the tokens that were replaced later.
+func revokeReplacedTokens(rows *treefile.Transaction, lostTags map[treefile.Tag]bool) (err error) {
+	var walletIDs [][]byte
+	for key := range rows.Ascend([]byte{0}, []byte{0xff}) {
+		if lostTags[treefile.ComputeTag(key)] {
+			walletIDs = append(walletIDs, key)
+		}
+	}
+	slog.Warn("the token store is an older copy; issue again the tokens that were issued since", "file", tokenStoreFileName, "lost_tokens", len(lostTags))
+	for index := 0; index < len(walletIDs) && err == nil; index++ {
+		err = rows.Delete(walletIDs[index])
+	}
+	return err
 }
 
 func createTokenStore(path string, replacesVersion1 bool) error {
@@ -91,6 +111,7 @@ func (s *TokenStore) issueToken(walletID string, keepsExisting bool) (token stri
 		}
 		token = rand.Text()
 		digest := sha256.Sum256([]byte(token))
+		rows.AddTag(treefile.ComputeTag([]byte(walletID)))
 		return rows.Put([]byte(walletID), digest[:])
 	})
 	return token, err

@@ -76,3 +76,23 @@ func TestOneOfConcurrentRecoveriesIssuesTheToken(t *testing.T) {
 		t.Errorf("the calls returned %q, and the check error %v; expected one token, which is valid", tokens, err)
 	}
 }
+
+func TestOlderTokenStoreRevivesNoReplacedToken(t *testing.T) {
+	directory := t.TempDir()
+	store, err := OpenTokenStore(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	replaced, aliceErr := store.issueToken("alice", false)
+	current, bobErr := store.issueToken("bob", false)
+	older, readErr := os.ReadFile(filepath.Join(directory, tokenStoreFileName))
+	_, err = store.issueToken("alice", false)
+	if err := errors.Join(aliceErr, bobErr, readErr, err, store.Close()); err != nil {
+		t.Fatal(err)
+	}
+	for expected, tokens := range []map[string]string{{"alice": replaced}, {"bob": current}} {
+		if count, err := countValidTokens(directory, older, tokens); count != expected || err != nil {
+			t.Errorf("%d valid tokens with error %v, expected %d", count, err, expected)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
 )
 
@@ -30,6 +31,8 @@ type Database struct {
 	config Config
 	lock   io.Closer
 	file   *file
+	// lostKeys holds the tags of the idempotency keys that a rollback removed. It does not change after Open.
+	lostKeys map[treefile.Tag]bool
 	// workers counts the goroutines that commit or run callbacks. An idle Database has none.
 	workers sync.WaitGroup
 	failed  chan struct{}

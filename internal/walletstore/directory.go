@@ -21,7 +21,7 @@ const (
 	FleetFileName    = "fleet.toml"
 	databaseFileName = "wallet.db"
 	lockFileName     = "wallet.lock"
-	// RestoredFileName is an empty file in a host that was created from a backup, and so may lack wallets that own coins.
+	// RestoredFileName is an empty file in a host that was created from a backup or an older database, and so may lack wallets that own coins.
 	RestoredFileName = "host.restored"
 )
 
@@ -164,6 +164,7 @@ func readKeyFile(config *Config) (Key, error) {
 // Open locks the directory, migrates one of version 1 or 2, and returns its Database. The
 // errors to expect are [ErrNotExist], [vfs.ErrLocked], [ErrPassphraseRequired],
 // [ErrWrongPassphrase] and [ErrCorrupt]; none of them changes a file.
+// If the database is an older copy, each wallet gets an unfinished restore, and the keys of the lost payments are refused.
 func Open(ctx context.Context, config Config) (*Database, error) {
 	key, err := readKeyFile(&config)
 	if err != nil {
@@ -176,6 +177,9 @@ func Open(ctx context.Context, config Config) (*Database, error) {
 	d := &Database{Key: key, config: config, lock: lock, failed: make(chan struct{})}
 	if d.file, err = migrateAndOpenFile(ctx, &config, key); err != nil {
 		return nil, errors.Join(config.addRecoveryAdvice(err), lock.Close())
+	}
+	if err := d.handleRollback(); err != nil {
+		return nil, errors.Join(config.addRecoveryAdvice(err), d.Close())
 	}
 	return d, nil
 }

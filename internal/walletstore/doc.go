@@ -72,6 +72,13 @@
 // A server set has bit *i* for server *i*. An operation ID is the Unix time of its commit in microseconds, or the next
 // free number. If the clock is behind the history, IDs skip ahead by a random part of a second.
 //
+// # Rollback
+//
+// The commit log of wallet.db has a tag for the idempotency key of each send and mint: 12 bytes of the SHA-256 of the
+// index prefix, under wallet number 2^32 − 1, of the wallet's ID, "/" and the key. When the log shows wallet.db to be an older
+// copy, the lost tags go into wallet.rollback, a JSON object: version 1; lost_keys, the tags in base64; restore_due, true
+// until every wallet has an unfinished restore.
+//
 // # Version 2
 //
 // In version 2, wallet.db is a bbolt file with tables 1 to 5 in the bucket wallets-2. Opening it builds a tree file,

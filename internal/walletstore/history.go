@@ -113,8 +113,13 @@ func getNewest(operations []*Operation, err error) (*Operation, error) {
 }
 
 // ListOperationsByKey returns, oldest first, the synced operations with the idempotency key.
+// If a rollback has removed its send or mint, the error wraps [ErrKeyReused].
 func (s *Store) ListOperationsByKey(key string) ([]*Operation, error) {
-	return s.findOperations(buildKeyTerm(key))
+	operations, err := s.findOperations(buildKeyTerm(key))
+	if err == nil && len(operations) == 0 {
+		err = s.checkKeyNotLost(key)
+	}
+	return operations, err
 }
 
 // ListOpenOperations returns, oldest first, the synced operations that have a coin with StatusOpen.

@@ -285,6 +285,7 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 			operation.ID = s.ids.generateID(now, s.header.lastID)
 			s.header.lastID = operation.ID
 		}
+		s.tagNewKey(t, operation)
 		if err := t.putOperation(s.number, operation); err != nil {
 			return err
 		}

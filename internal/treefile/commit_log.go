@@ -1,0 +1,118 @@
+package treefile
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"log/slog"
+
+	"example.com/lodestone/internal/vfs"
+)
+
+const (
+	// CommitLogSuffix ends the name of the commit log of a database.
+	CommitLogSuffix = ".commits"
+	logRecordSize   = 8 + len(Tag{}) + 4
+)
+
+// Tag names a change whose loss its owner must know of.
+type Tag [12]byte
+
+// headerTag is the tag of the first record of a commit log, and has the version of its format.
+var headerTag = Tag([]byte("lodestone c1"))
+
+// ComputeTag returns the tag of name.
+func ComputeTag(name []byte) Tag {
+	digest := sha256.Sum256(name)
+	return Tag(digest[:])
+}
+
+// AddTag records tag in the commit log, if there is one, with the commit of t.
+func (t *Transaction) AddTag(tag Tag) { t.tags = append(t.tags, tag) }
+
+type commitLog struct {
+	file   vfs.File
+	path   string
+	fileID uint64
+	// recordCount includes the header.
+	recordCount int64
+	hasFailed   bool
+}
+
+// OpenCommitLog starts the commit log of f, and must precede every Update. If the log has later commits than f,
+// it first commits what onRollback changes for their tags. After a crash before that commit, the next call does so again.
+// A log that is missing, invalid or of another database is replaced, and one that cannot be written is only reported.
+func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transaction, lostTags map[Tag]bool) error) error {
+	log := &commitLog{path: f.path + CommitLogSuffix, fileID: f.current.FileID}
+	var err error
+	if log.file, err = fileSystem.OpenVolatile(log.path); err != nil {
+		log.reportFailure(err)
+		return nil
+	}
+	f.log = log
+	lastCount, lostTags, err := log.readAfter(f.current.CommitCount)
+	if err != nil || lastCount <= f.current.CommitCount {
+		return err
+	}
+	return f.Update(func(rows *Transaction) error {
+		// No count is used twice, so a later change to the replaced file is a rollback too.
+		rows.meta.CommitCount = lastCount
+		return onRollback(rows, lostTags)
+	})
+}
+
+// readAfter returns the highest commit count in l, and the tags of the commits after commitCount.
+func (l *commitLog) readAfter(commitCount uint64) (lastCount uint64, tags map[Tag]bool, err error) {
+	size, err := l.file.Size()
+	if l.recordCount = size / int64(logRecordSize); err != nil {
+		return 0, nil, err
+	}
+	tags = map[Tag]bool{}
+	record := make([]byte, logRecordSize)
+	for index := l.recordCount - 1; index >= 0; index-- {
+		if err := readFull(l.file, l.path, record, index*int64(logRecordSize)); err != nil {
+			return 0, nil, err
+		}
+		count, tag := byteOrder.Uint64(record), Tag(record[8:])
+		if !bytes.Equal(record, l.appendRecord(nil, count, tag)) {
+			continue
+		}
+		if lastCount = max(lastCount, count); count <= commitCount {
+			index = min(index, 1) // Only the header can have a higher count.
+		} else if index > 0 {
+			tags[tag] = true
+		}
+	}
+	if lastCount == 0 && size > 0 {
+		l.recordCount = 0
+		l.reportFailure(l.file.Truncate(0))
+	}
+	return lastCount, tags, nil
+}
+
+func (l *commitLog) appendRecord(buffer []byte, commitCount uint64, tag Tag) []byte {
+	fields := append(byteOrder.AppendUint64(byteOrder.AppendUint64(nil, l.fileID), commitCount), tag[:]...)
+	return byteOrder.AppendUint32(append(buffer, fields[8:]...), computeChecksum(fields))
+}
+
+// recordCommit appends tags and updates the header. The commit is durable, so a failure does not fail it.
+func (l *commitLog) recordCommit(commitCount uint64, tags []Tag) {
+	var records []byte
+	for _, tag := range tags {
+		records = l.appendRecord(records, commitCount, tag)
+	}
+	if l.recordCount = max(l.recordCount, 1); len(tags) > 0 {
+		_, err := l.file.WriteAt(records, l.recordCount*int64(logRecordSize))
+		l.recordCount += int64(len(tags))
+		l.reportFailure(err)
+	}
+	_, err := l.file.WriteAt(l.appendRecord(nil, commitCount, headerTag), 0)
+	l.reportFailure(err)
+}
+
+// reportFailure logs the first err that is not nil.
+func (l *commitLog) reportFailure(err error) {
+	if err != nil && !l.hasFailed {
+		l.hasFailed = true
+		slog.Warn("the commit log cannot be written, so an older copy of the database may go unnoticed", "path", l.path, "error", err)
+	}
+}
