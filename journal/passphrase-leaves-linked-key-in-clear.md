@@ -8,7 +8,7 @@ Cases: `passphrase-leaves-linked-key-in-clear`, `init-keeps-open-directory`. Fou
 **Cause.** `vfs.ReplaceFile` renamed over the link that every reader follows. `MkdirAll` keeps an existing mode.
 
 **Fix.** `ReplaceFile` replaces the link's target, so key files, counters, fleet files and tokens are handled alike. It refuses a link without a
-regular target, whose volume may be unmounted, and root follows no other user's link. Each link has its own temporary file, because processes that
+regular target, whose volume may be unmounted, and root follows no other user's link and keeps the target's owner, which the first version forgot. Each link has its own temporary file, because processes that
 share one fleet file share no lock. A rename cannot update hard links, so a passphrase change refuses a key file that has any.
 Creating a wallet or host restricts its directory, or fails; a sticky directory such as `/tmp` is refused, not changed.
 A server restricts its data directory if it may, and still starts on a volume of another user, as it did before.

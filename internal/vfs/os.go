@@ -16,6 +16,9 @@ type osFS struct{}
 
 type osFile struct{ *os.File }
 
+// fileStatus holds the fields of a file's status that only Unix reports.
+type fileStatus struct{ userID, groupID, linkCount int }
+
 func openOSFile(path string, flags int) (File, error) {
 	file, err := os.OpenFile(filepath.Clean(path), flags, 0o600)
 	if err != nil {
@@ -94,7 +97,7 @@ func (osFS) ResolveLink(path string) (string, error) {
 		return "", err
 	}
 	// The owner of the link could otherwise make root overwrite any file.
-	if userID, _ := getOwnerAndLinkCount(link); os.Geteuid() == 0 && userID != 0 {
+	if userID := getStatus(link).userID; os.Geteuid() == 0 && userID != 0 {
 		return "", fmt.Errorf("%w: %s is a symbolic link of user %d; run the command as that user", os.ErrPermission, path, userID)
 	}
 	target, err := os.Stat(path)
@@ -109,8 +112,16 @@ func (osFS) CountHardLinks(path string) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	_, linkCount := getOwnerAndLinkCount(info)
-	return linkCount, nil
+	return getStatus(info).linkCount, nil
+}
+
+func (osFS) CopyOwner(source, path string) error {
+	info, err := os.Stat(source)
+	if err != nil || os.Geteuid() != 0 {
+		return err
+	}
+	status := getStatus(info)
+	return os.Lchown(path, status.userID, status.groupID)
 }
 
 func (osFS) SyncDirectory(directory string) error {

@@ -4,6 +4,6 @@ package vfs
 
 import "io/fs"
 
-func getOwnerAndLinkCount(fs.FileInfo) (userID, linkCount int) { return 0, 1 }
+func getStatus(fs.FileInfo) fileStatus { return fileStatus{linkCount: 1} }
 
 func inheritOwner(string, func(userID, groupID int) error) {}

@@ -113,3 +113,20 @@ func TestRestrictDirectoryLeavesASharedOneUnchanged(t *testing.T) {
 		t.Errorf("Stat returned %v and %v, expected mode 0777", info, err)
 	}
 }
+
+func TestRootKeepsTheOwnerOfALinksTargetAndFollowsOnlyItsOwnLinks(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a file to another user")
+	}
+	const userID = 12345
+	target, path := filepath.Join(t.TempDir(), "target"), filepath.Join(t.TempDir(), "link")
+	requireError(t, errors.Join(os.WriteFile(target, nil, 0o600), os.Chown(target, userID, userID), os.Symlink(target, path)), nil)
+	requireError(t, vfs.WriteFile(vfs.OS, path, []byte("new")), nil)
+	info, err := os.Stat(target)
+	requireError(t, err, nil)
+	if status, _ := info.Sys().(*syscall.Stat_t); status.Uid != userID {
+		t.Errorf("the target belongs to user %d, expected %d", status.Uid, userID)
+	}
+	requireError(t, os.Lchown(path, userID, userID), nil)
+	requireError(t, vfs.WriteFile(vfs.OS, path, nil), os.ErrPermission)
+}

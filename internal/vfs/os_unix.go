@@ -9,9 +9,9 @@ import (
 	"syscall"
 )
 
-func getOwnerAndLinkCount(info fs.FileInfo) (userID, linkCount int) {
+func getStatus(info fs.FileInfo) fileStatus {
 	status, _ := info.Sys().(*syscall.Stat_t)
-	return int(status.Uid), int(status.Nlink)
+	return fileStatus{int(status.Uid), int(status.Gid), int(status.Nlink)}
 }
 
 // inheritOwner calls changeOwner with the owner of the directory of path, if root works in another user's directory.

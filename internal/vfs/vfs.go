@@ -49,6 +49,8 @@ type FS interface {
 	// ResolveLink returns the regular file to which the symbolic link path leads, or path if that is no symbolic link.
 	// A link without such a target is an error that does not match fs.ErrNotExist: its volume may be unmounted.
 	ResolveLink(path string) (string, error)
+	// CopyOwner gives path the owner and group of source if the process runs as root, and otherwise does nothing.
+	CopyOwner(source, path string) error
 	// CountHardLinks returns the number of names of the file path, or 1 on a system that does not report it.
 	CountHardLinks(path string) (int, error)
 	// SyncDirectory makes the entries of directory durable.
@@ -131,7 +133,11 @@ func ReplaceFile(fs FS, path string, write func(File) error) error {
 		return err
 	}
 	temporaryPath := fmt.Sprintf("%s.%08x%s", target, crc32.ChecksumIEEE([]byte(link)), TemporarySuffix)
-	if err := writeAndRename(fs, temporaryPath, target, write); err != nil {
+	err = writeAndRename(fs, temporaryPath, target, func(file File) error {
+		// Callers assign only the files of their own directory to its owner.
+		return errors.Join(fs.CopyOwner(target, temporaryPath), write(file))
+	})
+	if err != nil {
 		return err
 	}
 	return fs.SyncDirectory(filepath.Dir(target))

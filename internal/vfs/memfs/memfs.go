@@ -207,6 +207,9 @@ func (m *FS) RestrictDirectory(string) error { return nil }
 // ResolveLink implements [vfs.FS]. An FS has no symbolic links.
 func (m *FS) ResolveLink(path string) (string, error) { return path, nil }
 
+// CopyOwner implements [vfs.FS].
+func (m *FS) CopyOwner(_, _ string) error { return nil }
+
 // CountHardLinks implements [vfs.FS].
 func (m *FS) CountHardLinks(path string) (count int, err error) {
 	m.mutex.Lock()
