@@ -38,7 +38,7 @@ const (
 
 // Options configures [Create], [Open], [CreateHost] and [OpenHost].
 type Options struct {
-	// Passphrase encrypts a new wallet, unless it is empty, and opens an encrypted one.
+	// Passphrase encrypts a new wallet, unless it is empty, and opens an encrypted one. Line ends around it do not count.
 	Passphrase string
 }
 

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/wallet"
 )
 
@@ -54,7 +55,7 @@ func (c *call) serveControlBackup() error {
 		return err
 	}
 	passphrase := cmp.Or(c.options.Passphrase, string(body.Passphrase))
-	if len(body.Passphrase) > 0 && string(body.Passphrase) != passphrase {
+	if len(body.Passphrase) > 0 && walletstore.NormalizePassphrase(string(body.Passphrase)) != walletstore.NormalizePassphrase(passphrase) {
 		return errUnauthorized
 	}
 	return c.streamBackup(c.backend, wallet.BackupOptions{Passphrase: passphrase, SeedOnly: body.SeedOnly, SkipDamaged: body.SkipDamaged})

@@ -3,11 +3,14 @@ package walletstore
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"filippo.io/age"
 	"golang.org/x/text/unicode/norm"
@@ -102,7 +105,7 @@ func (b *Backup) Write(output io.Writer, passphrase string) error {
 	if passphrase == "" {
 		return writeAndClose(parts, b.writePlaintext)
 	}
-	recipient, err := age.NewScryptRecipient(norm.NFC.String(passphrase))
+	recipient, err := age.NewScryptRecipient(NormalizePassphrase(passphrase))
 	if err != nil {
 		return err
 	}
@@ -239,16 +242,27 @@ func readStream(compressed io.Reader, parts *partReader) (records, error) {
 	}, nil
 }
 
+// NormalizePassphrase returns passphrase in NFC and, unless nothing else remains, without the
+// line ends around it, which neither a prompt nor a passphrase file can supply.
+func NormalizePassphrase(passphrase string) string {
+	return norm.NFC.String(cmp.Or(strings.Trim(passphrase, "\r\n"), passphrase))
+}
+
 func decrypt(ciphertext io.Reader, passphrase string) (io.Reader, error) {
 	if passphrase == "" {
 		return nil, ErrPassphraseRequired
 	}
-	identity, err := age.NewScryptIdentity(norm.NFC.String(passphrase))
-	if err != nil {
-		return nil, err
+	var identities []age.Identity
+	// Earlier releases kept a line end in the passphrase.
+	for _, candidate := range slices.Compact([]string{NormalizePassphrase(passphrase), norm.NFC.String(passphrase)}) {
+		identity, err := age.NewScryptIdentity(candidate)
+		if err != nil {
+			return nil, err
+		}
+		identity.SetMaxWorkFactor(maxScryptWorkFactor)
+		identities = append(identities, identity)
 	}
-	identity.SetMaxWorkFactor(maxScryptWorkFactor)
-	plaintext, err := age.Decrypt(ciphertext, identity)
+	plaintext, err := age.Decrypt(ciphertext, identities...)
 	if _, isMismatch := errors.AsType[*age.NoIdentityMatchError](err); isMismatch {
 		return nil, ErrWrongPassphrase
 	}

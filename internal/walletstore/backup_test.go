@@ -123,3 +123,16 @@ func FuzzRestoreBackup(f *testing.F) {
 		}
 	})
 }
+
+// An earlier release encrypted testdata/line-end.key under a passphrase with its line end.
+func TestLineEndIsNoPartOfANewPassphrase(t *testing.T) {
+	const passphrase = "correct horse\r\n"
+	earlier, err := ParseBackup(readFile(t, "testdata/line-end.key"), passphrase)
+	requireSuccess(t, err)
+	text, err := earlier.Encode(passphrase)
+	requireSuccess(t, err)
+	for _, supplied := range []string{passphrase, "correct horse"} {
+		_, err = ParseBackup(text, supplied)
+		requireSuccess(t, err)
+	}
+}

@@ -13,6 +13,7 @@ import (
 
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/textinput"
+	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/wallet"
 )
 
@@ -106,7 +107,8 @@ func runWithPassphrase(command *cobra.Command, run func(passphrase string) error
 	if err != nil {
 		return "", err
 	}
-	if err = run(passphrase); errors.Is(err, wallet.ErrWrongPassphrase) && strings.TrimSpace(passphrase) != passphrase {
+	normalized := walletstore.NormalizePassphrase(passphrase)
+	if err = run(passphrase); errors.Is(err, wallet.ErrWrongPassphrase) && strings.TrimSpace(normalized) != normalized {
 		return "", fmt.Errorf("%w; the supplied one starts or ends with white space, which is part of it", err)
 	} else if !errors.Is(err, wallet.ErrPassphraseRequired) {
 		return passphrase, err
