@@ -29,6 +29,9 @@ The commands pass a `Delivery` and hold no keys. A key that takes over an operat
 | What if the payment of a killed `send` is claimed? | Exit 4 without a payment; the run after that is new. | This replaces the last row of [killed-commands.md](killed-commands.md): neither a void payment nor an unasked second one. |
 | How are old command keys converted? | When their row is decoded; the key stays until the report. | Rewriting at open would make `balance` fail on a full disk, and would take the key from a Go program that chose the same text. |
 
+The first version let a key take over any unreported receive. `test/walletmodel` then had a command killed after its output, and a second order credited with the same payment.
+A key now takes over a command's receive only while it is pending.
+
 A first draft had `IsClaimed` in `SendResult`. A `Deliver` that ignored it would have handed over the void payment, so the claim has a function of its own.
 
 ## Cost
@@ -41,3 +44,6 @@ Still open: a kill between the last sync and the return looks like a success, an
 ## Tests
 
 `wallet/report_test.go`, `internal/walletstore/report_test.go` (with a wallet that 23ae138 wrote), and `killed.txtar` and `repeats.txtar` of the commands.
+
+`TestRetriesTakeEffectAndAreReportedOnce` in `test/walletmodel` mixes retries with `resume`, `--all`, restarts, backups and concurrent calls. On 23ae138 its default seed
+finds payments reported 0, 2 and 3 times, repeated mints and sends, hidden claims, unfinished rotations, and restored backups that report again.

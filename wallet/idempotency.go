@@ -181,7 +181,8 @@ func (w *Wallet) claimUnkeyedOperation(ctx context.Context, request *walletstore
 	defer release()
 	operations, err := w.listUnkeyedOperations(request)
 	for _, earlier := range slices.Backward(operations) {
-		if earlier.Kind == walletstore.KindReceive || isPendingTransfer(earlier) {
+		// An interrupted Delivery may have written the outcome of a finished receive.
+		if isPendingTransfer(earlier) || earlier.Kind == walletstore.KindReceive && earlier.ReportState == walletstore.ReportDue {
 			w.store.SetKey(earlier.ID, request.Key)
 			return earlier, w.store.Sync()
 		}
