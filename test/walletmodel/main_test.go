@@ -22,12 +22,13 @@ import (
 var (
 	seed            = flag.Uint64("seed", 1, "seed of the random choices")
 	minPaymentCount = flag.Int("payments", 40, "fewest payments for each interface")
+	scenarioCount   = flag.Int("scenarios", 72, "number of retry scenarios for each interface")
 )
 
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && (os.Args[1] == "server" || os.Args[1] == "wallet") {
+	if len(os.Args) > 1 && (os.Args[1] == "server" || os.Args[1] == "wallet" || os.Args[1] == "mint") {
 		ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt)
-		os.Exit(int(cli.Execute(ctx, cli.NewRootCommand(servercmd.NewCommand(), walletcmd.NewCommand()), os.Args[1:])))
+		os.Exit(int(cli.Execute(ctx, cli.NewRootCommand(servercmd.NewCommand(), walletcmd.NewCommand(), walletcmd.NewMintCommand()), os.Args[1:])))
 	}
 	m.Run()
 }
@@ -40,12 +41,17 @@ func must[Value any](value Value, err error) Value {
 	return value
 }
 
-func TestAnswersMatchTheModel(t *testing.T) {
+func startFleet(t *testing.T) *localfleet.Fleet {
 	servers := must(localfleet.Create(filepath.Join(t.TempDir(), "fleet"), localfleet.Options{}))
-	defer servers.Close()
+	t.Cleanup(func() { _ = servers.Close() })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	must(0, errors.Join(servers.Start(), servers.WaitUntilServing(ctx)))
+	return servers
+}
+
+func TestAnswersMatchTheModel(t *testing.T) {
+	servers := startFleet(t)
 	for name, newDriver := range map[string]func(directory string) driver{
 		"library": func(directory string) driver { return &libraryDriver{directory: directory} },
 		"command": func(directory string) driver { return commandDriver{directory} },

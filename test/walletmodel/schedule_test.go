@@ -164,11 +164,6 @@ func (s *schedule) attemptRequest(m *paymentModel, r *request, f fault) {
 	if r.key == "" && r.isFinal() {
 		return
 	}
-	// The library needs a key for an outcome that it stores between the call's return and a restart.
-	if _, isLibrary := s.drivers[0].(*libraryDriver); isLibrary && f.kind == faultKill &&
-		slices.ContainsFunc(m.requests, func(other *request) bool { return other.key == "" && !other.isFinal() }) {
-		f.kind = faultCancel
-	}
 	s.attemptCount++
 	result, err := s.drivers[r.walletIndex].attemptRequest(r, f)
 	if errors.Is(err, errNoAnswer) || result.Pending > 0 {
