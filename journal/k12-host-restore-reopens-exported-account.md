@@ -12,7 +12,7 @@ is refused by itself, and `recover` closes the replacement. The token's own row 
 
 **Not fixable.** If `tokens.db` is lost too, nothing records the closure. No old token works then.
 
-**Also fixed.** An event stream outlived its account, and went silent after `recover`. `Subscribe` now closes its channel in both cases (`TestEventStreamEndsWithItsAccount`).
+**Also fixed.** An event stream outlived its account, and went silent after `recover` (`event-stream-outlives-account`, `event-stream-silent-after-recover`; shown by another tester). `Subscribe` now closes its channel in both cases (`TestEventStreamEndsWithItsAccount`).
 
 **Cost.** The daemon reads all of `tokens.db` at its start.
 

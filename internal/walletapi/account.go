@@ -36,6 +36,10 @@ func (c *call) serveWalletBackup() error {
 	if err := c.checkAccess(accessDaemon); err != nil {
 		return err
 	}
+	// A refusal must precede the closure.
+	if err := c.reserveMemory(backupMemorySize); err != nil {
+		return err
+	}
 	digest := sha256.Sum256([]byte(body.Passphrase))
 	_, err = c.host.Wallet(source.id)
 	if err == nil {

@@ -56,15 +56,17 @@ func (c *call) streamRequestedBackup(source backupSource, body backupRequest) er
 }
 
 func (c *call) streamBackup(source backupSource, options wallet.BackupOptions) error {
-	if err := c.reserveMemory(backupMemorySize); err != nil {
-		return err
+	if options.Passphrase != "" {
+		if err := c.reserveMemory(backupMemorySize); err != nil {
+			return err
+		}
 	}
 	c.response.Header().Set("Content-Type", "text/plain")
 	c.response.Header().Set(encryptedHeader, strconv.FormatBool(options.Passphrase != ""))
 	if !c.request.ProtoAtLeast(1, 1) {
 		source = spooledBackup{source, c.options.Directory, c.response.Header()}
 	}
-	output := &streamWriter{response: c.response}
+	output := &streamWriter{call: c}
 	err := source.WriteBackup(c.request.Context(), output, options)
 	if err != nil {
 		c.options.Logger.Warn("backup aborted", "error", err)
@@ -108,15 +110,16 @@ func (b spooledBackup) WriteBackup(ctx context.Context, output io.Writer, option
 	return err
 }
 
-// streamWriter gives each write its own deadline.
+// streamWriter gives each write its own deadline. The key is derived before the first, so a slow client holds no reservation.
 type streamWriter struct {
-	response   http.ResponseWriter
+	*call
 	hasWritten bool
 }
 
 // Write implements io.Writer.
 func (w *streamWriter) Write(data []byte) (int, error) {
 	w.hasWritten = true
+	w.releaseMemory()
 	setWriteDeadline(w.response)
 	return w.response.Write(data)
 }

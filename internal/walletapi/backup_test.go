@@ -55,3 +55,25 @@ func TestBackupRefusesAPassphraseThatIsNotUnicode(t *testing.T) {
 		}
 	}
 }
+
+// observedWriter calls observe before each write.
+type observedWriter struct {
+	http.ResponseWriter
+	observe func()
+}
+
+func (w observedWriter) Write(data []byte) (int, error) {
+	w.observe()
+	return w.ResponseWriter.Write(data)
+}
+
+func TestDownloadOfABackupHoldsNoReservation(t *testing.T) {
+	for _, passphrase := range []string{"", "passphrase"} {
+		c := &call{service: newService(Options{}), request: httptest.NewRequest(http.MethodPost, backupPath, nil)}
+		reservedSize := int64(-1)
+		c.response = observedWriter{httptest.NewRecorder(), func() { reservedSize = c.reserved.size }}
+		if err := c.streamBackup(stubBackend{}, wallet.BackupOptions{Passphrase: passphrase}); err != nil || reservedSize != 0 {
+			t.Errorf("with passphrase %q, the download held %d bytes and returned %v; expected 0 and no error", passphrase, reservedSize, err)
+		}
+	}
+}
