@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"unicode"
 	"unicode/utf8"
 
@@ -61,34 +62,34 @@ func ContainsPrefix(text string) bool { return prefixPattern.MatchString(text) }
 // and quoted-printable line breaks within it. An error wraps [ErrMalformed] or
 // [ErrTooLarge] and never quotes the body.
 func Decode(kind string, text []byte) ([]byte, error) {
+	bodies, err := DecodeAll(kind, text)
+	if len(bodies) > 0 && (err != nil || slices.ContainsFunc(bodies, func(body []byte) bool { return !bytes.Equal(body, bodies[0]) })) {
+		// Choosing one would silently drop the others.
+		return nil, fmt.Errorf("%w: the text holds more than one %s, and they differ; pass one at a time", ErrMalformed, kind)
+	} else if err != nil {
+		return nil, err
+	}
+	return bodies[0], nil
+}
+
+// DecodeAll is [Decode] for one or more strings, which may differ. It returns the bodies of the valid ones in order, and the error of the first other.
+func DecodeAll(kind string, text []byte) (bodies [][]byte, err error) {
 	if len(text) > MaxTextSize {
 		return nil, fmt.Errorf("%w: more than %d bytes, the limit for a %s", ErrTooLarge, MaxTextSize, kind)
 	}
-	body, err := findBody(kind, normalizeText(text))
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	text, prefix := normalizeText(text), []byte(buildPrefix(kind))
+	_, rest, hasPrefix := bytes.Cut(text, prefix)
+	if !hasPrefix {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, describeMissingPrefix(kind, text))
 	}
-	return body, nil
-}
-
-func findBody(kind string, text []byte) (body []byte, err error) {
-	prefix := []byte(buildPrefix(kind))
-	_, rest, hasMore := bytes.Cut(text, prefix)
-	if !hasMore {
-		return nil, describeMissingPrefix(kind, text)
-	}
-	for isFirst := true; hasMore; isFirst = false {
-		var candidate []byte
-		candidate, rest, hasMore = bytes.Cut(rest, prefix)
-		if candidate, err = decodeBody(kind, candidate); isFirst && !hasMore {
-			return candidate, err
-		} else if err != nil || !isFirst && !bytes.Equal(candidate, body) {
-			// Choosing one would silently drop the others.
-			return nil, fmt.Errorf("the text holds more than one %s, and they differ; pass one at a time", kind)
+	for encoded := range bytes.SplitSeq(rest, prefix) {
+		if body, bodyErr := decodeBody(kind, encoded); bodyErr == nil {
+			bodies = append(bodies, body)
+		} else if err == nil {
+			err = fmt.Errorf("%w: %w", ErrMalformed, bodyErr)
 		}
-		body = candidate
 	}
-	return body, nil
+	return bodies, err
 }
 
 // decodeBody decodes the start of encoded, the text after a prefix.

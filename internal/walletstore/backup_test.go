@@ -86,6 +86,9 @@ func TestBackupOfSeveralLinesIsOneInstantAndDoesNotBlockCommits(t *testing.T) {
 		t.Errorf("balance %+v, expected the coins, history and keys from before the backup", balance)
 	}
 
+	requireSuccess(t, restoreText(t, buildConfig(t), slices.Concat(text, []byte("On Monday, the owner wrote:\n> "), text)))
+	requireSuccess(t, restoreText(t, buildConfig(t), slices.Concat(lines[0], lines[1][:5], []byte("\n> "), lines[1][5:])))
+
 	for name, damaged := range map[string][]byte{"last line missing": lines[0], "first line missing": lines[1], "cut": text[:len(text)-10], "swapped": slices.Concat(lines[1], lines[0]), "empty": nil} {
 		config := buildConfig(t)
 		if err := restoreText(t, config, damaged); !errors.Is(err, armor.ErrMalformed) {

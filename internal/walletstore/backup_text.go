@@ -3,6 +3,7 @@ package walletstore
 import (
 	"bufio"
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -41,8 +42,10 @@ func (w *partWriter) writeLine(part []byte) error {
 // partReader reads the bytes that a partWriter wrote.
 type partReader struct {
 	lines *bufio.Scanner
-	// unread is the end of part, the last one decoded.
-	part, unread []byte
+	// unread holds the decoded bytes that Read has yet to return.
+	unread []byte
+	// digests holds the SHA-256 of each part so far.
+	digests map[[sha256.Size]byte]bool
 	// err is io.EOF, or the cause that the decryption and decompression of its bytes may obscure.
 	err error
 }
@@ -68,15 +71,20 @@ func newPartReader(input io.Reader) *partReader {
 		}
 		return 0, nil, nil
 	})
-	return &partReader{lines: lines}
+	return &partReader{lines: lines, digests: map[[sha256.Size]byte]bool{}}
 }
 
 func (r *partReader) Read(buffer []byte) (int, error) {
 	for len(r.unread) == 0 && r.err == nil {
-		previous := r.part
-		// A reply to a mail repeats its text. Parts of one backup are compressed, and so never equal.
-		if r.part, r.err = r.readPart(); !bytes.Equal(r.part, previous) {
-			r.unread = r.part
+		var parts [][]byte
+		if parts, r.err = r.readParts(); r.err != nil {
+			break
+		}
+		for _, part := range parts {
+			// A reply to a mail repeats its text. Parts of one backup are compressed, and so never equal.
+			if digest := sha256.Sum256(part); !r.digests[digest] {
+				r.digests[digest], r.unread = true, append(r.unread, part...)
+			}
 		}
 	}
 	if len(r.unread) == 0 {
@@ -87,7 +95,8 @@ func (r *partReader) Read(buffer []byte) (int, error) {
 	return size, nil
 }
 
-func (r *partReader) readPart() ([]byte, error) {
+// readParts returns the next part, and any that follow it under a prefix that is itself wrapped.
+func (r *partReader) readParts() ([][]byte, error) {
 	switch isPart, err := r.lines.Scan(), r.lines.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
 		return nil, fmt.Errorf("%w: more than %d bytes, the limit for one line of a backup", armor.ErrTooLarge, armor.MaxTextSize)
@@ -96,7 +105,7 @@ func (r *partReader) readPart() ([]byte, error) {
 	case !isPart:
 		return nil, io.EOF
 	}
-	return armor.Decode(backupKind, r.lines.Bytes())
+	return armor.DecodeAll(backupKind, r.lines.Bytes())
 }
 
 // explainFailure returns the cause of a failure to decode the bytes of r.
