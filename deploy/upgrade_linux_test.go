@@ -80,6 +80,9 @@ func TestRevertedUpgradeKeepsEveryPayment(t *testing.T) {
 			f.requirePayments("first", "second")
 
 			f.upgradeAllServers(func() { f.savePayment("third") })
+			if commit == "5d13407" { // The conversion of its wallets begins a restore.
+				f.runScript(0, "for name in first second third; do lodestone wallet resume --dir $name; done")
+			}
 			f.requirePayments("first", "second", "third")
 		})
 	}

@@ -37,6 +37,7 @@ func TestVersion1DirectoryAndBackupOpenWhole(t *testing.T) {
 		for index := range operations {
 			operations[index].BalanceChange = 0
 		}
+		coins.RestoreUnfinished = directory == copied
 		if actual := must(w.Coins(wallet.CoinQuery{})); !reflect.DeepEqual(operations[1:], history.Operations) || !reflect.DeepEqual(actual, coins) {
 			t.Errorf("history %+v and coins %+v, expected %+v and %+v", operations[1:], actual, history.Operations, coins)
 		}

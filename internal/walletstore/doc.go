@@ -94,6 +94,6 @@
 //
 // Opening such a directory builds wallet.db and keeps the log as wallet.log.v1; one with both files is refused.
 // Operations keep their IDs and have no claim time. One more operation, without coins, accounts for those that a copy
-// spent. A log that ends within its first entry is refused. One that ends within a later entry may be torn or
-// truncated, so its wallet gets an unfinished restore, which finds any lost coins.
+// spent. A log that ends within its first entry is refused. The wallet gets an unfinished restore, which finds the
+// coins that a truncated log or an interrupted restore of version 1 has left out.
 package walletstore

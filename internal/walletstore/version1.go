@@ -1,7 +1,6 @@
 package walletstore
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -20,9 +19,6 @@ const (
 	migratedLogFileName = "wallet.log.v1"
 )
 
-// logTrailerSize is the number of bytes that follow a whole batch in the log.
-const logTrailerSize = 5
-
 // migrateLog converts the log of a directory of version 1.
 func migrateLog(ctx context.Context, config *Config, key Key) error {
 	state, err := readLog(config.FS, config.getPath(logFileName), key)
@@ -35,10 +31,10 @@ func migrateLog(ctx context.Context, config *Config, key Key) error {
 // readLog returns the wallet in the log at path.
 func readLog(fileSystem vfs.FS, path string, key Key) (*version1State, error) {
 	state, aead := newVersion1State(), deriveAEAD(&key.Seed, "lodestone wallet log v1")
-	var lastBatch []byte
+	hasBatch := false
 	err := wal.Read(fileSystem, path, func(sealed []byte) error {
 		batch, isAuthentic := unseal(aead, sealed, nil)
-		if lastBatch = append(lastBatch[:0], sealed...); !isAuthentic {
+		if hasBatch = true; !isAuthentic {
 			return fmt.Errorf("%w: it was not written with the seed in %s", ErrCorrupt, KeyFileName)
 		}
 		return state.replay(batch)
@@ -48,15 +44,12 @@ func readLog(fileSystem vfs.FS, path string, key Key) (*version1State, error) {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	case err != nil:
 		return nil, err
-	case lastBatch == nil: // The first batch is written before the log gets its name, so it is never torn.
+	case !hasBatch: // The first batch is written before the log gets its name, so it is never torn.
 		return nil, fmt.Errorf("%w: %s is truncated within its first batch", ErrCorrupt, path)
 	}
-	// Version 1 cannot tell a torn append from a truncation, so the servers must tell whether coins are missing.
-	content, err := vfs.ReadFile(fileSystem, path)
-	if _, tail, _ := bytes.Cut(content, lastBatch); len(bytes.TrimRight(tail, "\x00")) > logTrailerSize {
-		state.entries = append(state.entries, client.Entry{Kind: client.EntryRestoring})
-	}
-	return state, err
+	// A log does not show the loss of whole batches at its end, or an interrupted restore, so the servers must tell whether coins are missing.
+	state.entries = append(state.entries, client.Entry{Kind: client.EntryRestoring})
+	return state, nil
 }
 
 // version1State is the wallet that the records of a log or backup of version 1 describe.

@@ -23,9 +23,10 @@ func copyFixture(t *testing.T, path, passphrase string) Config {
 
 // requireSampleWallet expects the content of testdata/version1 and version2: coins 1 and 2, the
 // send of coin 1 with key "order-1", a repair of coin 2, and the operation that accounts for both coins.
-func requireSampleWallet(t *testing.T, store *Store) {
+func requireSampleWallet(t *testing.T, store *Store, laterEntries ...client.Entry) {
 	t.Helper()
 	expectedEntries := []client.Entry{buildSaved(2), buildSaved(1), {Kind: client.EntrySent, Version: buildVersion(1, 1)}}
+	expectedEntries = append(expectedEntries, laterEntries...)
 	if entries := readEntries(t, store); store.database.Key != sampleBackup.Key || !reflect.DeepEqual(entries, expectedEntries) {
 		t.Errorf("entries are %+v, expected %+v and the sample key", entries, expectedEntries)
 	}
@@ -43,7 +44,7 @@ func requireSampleWallet(t *testing.T, store *Store) {
 
 func TestOpenMigratesVersion1DirectoryAndKeepsItsLog(t *testing.T) {
 	config := copyFixture(t, "testdata/version1", "correct horse")
-	requireSampleWallet(t, openStore(t, config))
+	requireSampleWallet(t, openStore(t, config), client.Entry{Kind: client.EntryRestoring})
 	if !bytes.Equal(readFile(t, config.getPath(migratedLogFileName)), readFile(t, "testdata/version1/wallet.log")) {
 		t.Error("the kept log differs from the original")
 	}
@@ -72,14 +73,18 @@ func TestOpenRefusesTruncatedVersion1LogAndKeepsIt(t *testing.T) {
 	}
 }
 
-func TestVersion1LogThatEndsWithinALaterBatchNeedsARestore(t *testing.T) {
-	log := readFile(t, "testdata/version1/wallet.log")
-	for _, size := range []int{len(log) + 100, len(log) - 20} {
-		config := copyFixture(t, "testdata/version1", "")
-		requireSuccess(t, writeKeyFile(&config, sampleBackup.Key, ""), os.Truncate(config.getPath(logFileName), int64(size)))
-		store := openStore(t, config)
-		if isRestoring := replayEntries(&store.Seed, slices.Values(readEntries(t, store))).IsRestoring(); isRestoring != (size < len(log)) {
-			t.Errorf("%d of %d bytes: IsRestoring is %t", size, len(log), isRestoring)
+func TestVersion1LogNeedsARestoreWhereverItEnds(t *testing.T) {
+	const firstBatchEnd = 70
+	source, log := copyFixture(t, "testdata/version1", ""), readFile(t, "testdata/version1/wallet.log")
+	requireSuccess(t, writeKeyFile(&source, sampleBackup.Key, ""))
+	for size := firstBatchEnd; size <= len(log); size++ {
+		for _, paddingSize := range []int{0, len(log) + 100 - size} {
+			config := buildMemoryConfig(t, source, nil)
+			requireSuccess(t, config.FS.Remove(config.getPath(databaseFileName)),
+				vfs.WriteFile(config.FS, config.getPath(logFileName), slices.Concat(log[:size], make([]byte, paddingSize))))
+			if store := openStore(t, config); !replayEntries(&store.Seed, slices.Values(readEntries(t, store))).IsRestoring() {
+				t.Fatalf("%d of %d bytes and %d zeros: the wallet has no unfinished restore", size, len(log), paddingSize)
+			}
 		}
 	}
 }
@@ -135,7 +140,9 @@ func TestInterruptedMigrationIsRepeated(t *testing.T) {
 	}, func(config Config) error {
 		_, _, err := readAll(t, config)
 		return err
-	}, func(config Config) { requireSampleWallet(t, openStore(t, config)) })
+	}, func(config Config) {
+		requireSampleWallet(t, openStore(t, config), client.Entry{Kind: client.EntryRestoring})
+	})
 }
 
 func TestInterruptedCreateLeavesTheWholeWalletOrNone(t *testing.T) {
