@@ -10,7 +10,8 @@ After one in the last branch page, `recover` and every new wallet failed.
 **Fix.** Every row is sealed with its key, so it needs no page checksum to be trusted. `Transaction.Salvage` decodes damaged pages slot by slot and follows
 what links remain; the authentic rows become the replacement, in one commit and before any call can reach it. Lost ledger entries are derived from the history,
 above all the marks of sent coins, and the restore checks the result on the servers. One operation without coins makes the balance changes add up.
-A transfer that has lost its intent is dropped, so that its repeat can run. A new partition gets a branch of its own after a damaged one.
+A transfer that has lost intents loses those coins and its key, so that its repeat can run; a mint keeps its key, and calls them invalid.
+The first version dropped the whole operation, and a review by a model showed that a mint then ran twice. A new partition gets a branch of its own after a damaged one.
 
 A backup that meets damage fails. Failing alone would have ended all backups of a host with one wallet whose ID is lost, so `SkipDamaged` writes the salvaged rows,
 also for a single wallet that no longer opens.

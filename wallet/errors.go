@@ -52,7 +52,7 @@ var (
 	// ErrBusy means that the wallet, or its [Host], has too many unfinished payments. Repeat the call later.
 	ErrBusy = client.ErrBusy
 	// ErrKeyReused means that the idempotency key belongs to a different request, or to a
-	// send or mint that was lost when wallet.db was replaced by an older copy.
+	// send or mint that was lost when wallet.db was replaced by an older copy. Such a key cannot be released.
 	ErrKeyReused = walletstore.ErrKeyReused
 )
 

@@ -116,8 +116,11 @@ func getNewest(operations []*Operation, err error) (*Operation, error) {
 // If a rollback has removed its send or mint, the error wraps [ErrKeyReused].
 func (s *Store) ListOperationsByKey(key string) ([]*Operation, error) {
 	operations, err := s.findOperations(buildKeyTerm(key))
-	if err == nil && len(operations) == 0 {
-		err = s.checkKeyNotLost(key)
+	// A receive that saved nothing has the key too, but has left it free for the lost operation.
+	if err == nil && !slices.ContainsFunc(operations, (*Operation).isSendOrMint) {
+		if err := s.checkKeyNotLost(key); err != nil {
+			return nil, err
+		}
 	}
 	return operations, err
 }

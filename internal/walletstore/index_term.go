@@ -69,7 +69,7 @@ func (o *Operation) listHeadTerms() (terms []string) {
 	if strings.HasPrefix(o.Key, TemporaryKeyPrefix) {
 		terms = append(terms, termTemporaryKey)
 	}
-	if len(o.Coins) > 0 && (o.Kind == KindSend || o.Kind == KindMint) {
+	if len(o.Coins) > 0 && o.isSendOrMint() {
 		terms = append(terms, buildFirstCoinTerm(o.Kind, o.Coins[0].Version))
 	}
 	return terms

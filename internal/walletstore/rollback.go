@@ -35,9 +35,11 @@ func (s *Store) computeKeyTag(key string) treefile.Tag {
 	return treefile.ComputeTag(s.database.file.keys.buildIndexPrefix(catalogNumber, s.Name+"/"+key))
 }
 
+func (o *Operation) isSendOrMint() bool { return o.Kind == KindSend || o.Kind == KindMint }
+
 // tagNewKey records the key of operation in the commit log, if the key is new and a repeat would pay again without it.
 func (s *Store) tagNewKey(t transaction, operation *trackedOperation) {
-	if (operation.Kind == KindSend || operation.Kind == KindMint) && operation.HasCallerKey() && !slices.Contains(operation.indexedTerms, buildKeyTerm(operation.Key)) {
+	if operation.isSendOrMint() && operation.HasCallerKey() && !slices.Contains(operation.indexedTerms, buildKeyTerm(operation.Key)) {
 		t.rows.AddTag(s.computeKeyTag(operation.Key))
 	}
 }

@@ -33,6 +33,8 @@ func TestRollbackIsHandledWhereverTheOpenCrashes(t *testing.T) {
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError))
 	source, stores := createHost(t, "alice", "bob")
 	storeOperation(t, stores[0], KindSend, "a", buildVersion(1, 1))
+	stores[0].AddOperation(Operation{Kind: KindReceive, Key: "b"}, []OperationCoin{{buildVersion(9, 1), StatusGone}})
+	requireSuccess(t, stores[0].Sync())
 	older := readFile(t, source.getPath(databaseFileName))
 	storeOperation(t, stores[0], KindSend, "b", buildVersion(2, 1))
 	storeOperation(t, stores[1], KindMint, "c", buildVersion(3, 0))

@@ -100,7 +100,7 @@ func (s *Store) salvage() (*content, error) {
 	}
 	replayed := replayEntries(&s.Seed, slices.Values(entries))
 	if salvaged.entries = replayed.GetEntries(); isLedgerDamaged || isHistoryDamaged {
-		salvaged.removeOperationsWithoutIntents()
+		salvaged.endTransfersWithoutIntents()
 		salvaged.addRemainder(replayed.GetBalance())
 	}
 	return &salvaged, nil
@@ -138,15 +138,29 @@ func completeEntries(entries []client.Entry, operations []*Operation) []client.E
 	return append(entries, sent...)
 }
 
-// removeOperationsWithoutIntents removes the transfers that could never finish. Their keys are then free for a repeat of the request.
-func (c *content) removeOperationsWithoutIntents() {
+// endTransfersWithoutIntents ends the open coins that could never finish. A mint keeps its key, so that its repeat mints nothing.
+// Any other transfer loses those coins and its key, so that its repeat starts them again.
+func (c *content) endTransfersWithoutIntents() {
 	hasIntent := map[coin.Version]bool{}
 	for index := range c.entries {
 		if c.entries[index].Kind == client.EntryIntent {
 			hasIntent[c.entries[index].Version] = true
 		}
 	}
+	isOrphan := func(item OperationCoin) bool { return item.Status == StatusOpen && !hasIntent[item.Version] }
 	c.operations = slices.DeleteFunc(c.operations, func(operation *Operation) bool {
-		return operation.Kind != KindSend && slices.ContainsFunc(operation.ListOpenVersions(), func(version coin.Version) bool { return !hasIntent[version] })
+		if operation.Kind == KindSend || !slices.ContainsFunc(operation.Coins, isOrphan) {
+			return false
+		}
+		if operation.Kind != KindMint {
+			operation.Coins, operation.Key, operation.RequestDigest = slices.DeleteFunc(operation.Coins, isOrphan), "", nil
+		}
+		for index, item := range operation.Coins {
+			if isOrphan(item) {
+				operation.Coins[index].Status = StatusInvalid
+			}
+		}
+		operation.recountStatuses()
+		return len(operation.Coins) == 0
 	})
 }

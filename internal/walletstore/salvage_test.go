@@ -197,3 +197,23 @@ func TestDamagedBranchBlocksNeitherReplacementNorCreation(t *testing.T) {
 	}
 	requireSalvagedSends(t, stores[walletCount-1], sendCount, 0)
 }
+
+func TestLostIntentsFreeTheKeyOfAReceiveButNotOfAMint(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
+	source, stores := createHost(t, "alice", "bob")
+	storeOperation(t, stores[1], KindMint, "mint", buildVersion(1, 0), buildVersion(2, 0))
+	receiveID := storeOperation(t, stores[1], KindReceive, "receive", buildVersion(3, 1), buildVersion(4, 1))
+	requireSuccess(t, appendEntries(stores[1], buildSaved(1), client.Entry{Kind: client.EntrySaved, Version: buildVersion(3, 2)}))
+	ledgerPrefix := append(buildTablePrefix(1, tableLedger), make([]byte, 7)...)
+	content := bytes.ReplaceAll(readFile(t, source.getPath(databaseFileName)), ledgerPrefix, make([]byte, len(ledgerPrefix)))
+	_, stores = openStores(t, buildMemoryConfig(t, source, content))
+	replacement, _, err := stores[1].Replace()
+	requireSuccess(t, err)
+	mint, mintErr := replacement.FindOperationByKey("mint")
+	receive, receiveErr := replacement.FindOperation(receiveID)
+	open, openErr := replacement.ListOpenOperations()
+	requireSuccess(t, mintErr, receiveErr, openErr)
+	if mint == nil || mint.StatusCounts[StatusSaved] != 1 || receive == nil || receive.Key != "" || receive.StatusCounts[StatusSaved] != 1 || len(open) > 0 {
+		t.Errorf("mint %+v, receive %+v and %d open operations, expected each with its saved coin, only the mint's key, and none open", mint, receive, len(open))
+	}
+}
