@@ -84,7 +84,9 @@ type Ledger struct {
 	newestStamps  wire.Stamps
 	auditStamp    replica.Stamp
 	rotatingCount int32
-	restore       restoreProgress
+	// lostCount counts the intents that isLost.
+	lostCount int32
+	restore   restoreProgress
 }
 
 // New returns an empty Ledger.
@@ -97,6 +99,40 @@ func CompareVersions(a, b coin.Version) int {
 
 // Apply makes the change that entry describes.
 func (l *Ledger) Apply(entry *Entry) {
+	heldGeneration := l.holdings[entry.Version.Coin].generation
+	l.lostCount -= l.countLostIntents(entry.Version, heldGeneration)
+	l.applyEntry(entry)
+	l.lostCount += l.countLostIntents(entry.Version, heldGeneration)
+}
+
+// isLost reports whether a cancel or rotate of version is pending although the coin has left the wallet. It can bring no coin.
+func (l *Ledger) isLost(version coin.Version) bool {
+	pending := l.intents[version]
+	if pending == nil || len(pending.Tokens) > 0 || version.Generation == 0 {
+		return false
+	}
+	_, isHeld := l.find(version)
+	return !isHeld
+}
+
+// countLostIntents counts among the versions that an entry for version can affect, if the coin was held in heldGeneration before it.
+func (l *Ledger) countLostIntents(version coin.Version, heldGeneration coin.Generation) (count int32) {
+	generations := [...]coin.Generation{version.Generation, version.Generation - 1, heldGeneration}
+	for index, generation := range generations {
+		if l.isLost(coin.Version{Coin: version.Coin, Generation: generation}) && !slices.Contains(generations[:index], generation) {
+			count++
+		}
+	}
+	return count
+}
+
+// isIncoming reports whether version, which has an intent, is a coin on its way to the wallet.
+func (l *Ledger) isIncoming(version coin.Version) bool {
+	_, isHeld := l.find(version)
+	return !isHeld && !l.isLost(version)
+}
+
+func (l *Ledger) applyEntry(entry *Entry) {
 	version := entry.Version
 	held, isHeld := l.find(version)
 	l.updateProvisional(entry)

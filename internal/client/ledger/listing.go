@@ -69,7 +69,7 @@ func (l *Ledger) ListHoldings(from coin.ID, limit int, states ...HoldingState) (
 	}
 	if slices.Contains(states, StateIncoming) {
 		for version := range l.intents {
-			if _, isHeld := l.find(version); !isHeld && version.Coin >= from {
+			if l.isIncoming(version) && version.Coin >= from {
 				page = append(page, Holding{Version: version, State: StateIncoming})
 			}
 		}

@@ -144,7 +144,7 @@ func (l *Ledger) GetHoldings() []Holding {
 		holdings = append(holdings, l.describe(coin.Version{Coin: id, Generation: held.generation}))
 	}
 	for version := range l.intents {
-		if _, isHeld := l.find(version); !isHeld {
+		if l.isIncoming(version) {
 			holdings = append(holdings, Holding{Version: version, State: StateIncoming})
 		}
 	}
@@ -166,6 +166,6 @@ func (l *Ledger) GetBalance() Balance {
 	rotatingCount := int(l.rotatingCount)
 	return Balance{
 		Owned: len(l.holdings) - len(l.sent) - rotatingCount, Sent: len(l.sent),
-		Incoming: len(l.intents) - rotatingCount, Rotating: rotatingCount, Suspect: len(l.unconfirmedServers),
+		Incoming: len(l.intents) - rotatingCount - int(l.lostCount), Rotating: rotatingCount, Suspect: len(l.unconfirmedServers),
 	}
 }

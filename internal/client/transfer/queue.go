@@ -22,8 +22,8 @@ const (
 // Those that arrive meanwhile wait and share one transfer, so that a busy
 // merchant's requests grow in size, not in number. The zero value is empty.
 type queue struct {
-	activeCount int
 	waiting     fifo.Queue[*transfer]
+	activeCount int32
 	// awaitsSlot means that the oldest waiting transfer waits for the shared window.
 	awaitsSlot bool
 }
@@ -66,7 +66,7 @@ func (q *queue) startWaiting() {
 	for q.waiting.Len() > 0 && !q.awaitsSlot {
 		m := (*q.waiting.At(0)).manager
 		minRoundTrip := m.rpc.GetMinRoundTrip()
-		if q.activeCount >= q.getWindow(minRoundTrip) {
+		if int(q.activeCount) >= q.getWindow(minRoundTrip) {
 			return
 		}
 		onAcquired := func() { m.engine.Config.Host.AfterFunc(0, m.handleSlot) }
@@ -124,4 +124,4 @@ func (t *transfer) absorb(other *transfer) bool {
 }
 
 // CountActive returns the number of transfers in the payment window.
-func (m *Manager) CountActive() int { return m.queue.activeCount }
+func (m *Manager) CountActive() int { return int(m.queue.activeCount) }
