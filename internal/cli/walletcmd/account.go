@@ -84,13 +84,13 @@ host's passphrase. Close the account before its user spends from that copy.`,
 			if err != nil {
 				return err
 			}
-			err = publishFile(arguments[1], nil, func(output io.Writer) error {
-				return host.ExportWallet(command.Context(), arguments[0], output, wallet.BackupOptions{Passphrase: passphrase})
-			})
-			if err != nil {
-				return err
-			}
-			return printBackupResult(command, arguments[1], true)
+			return backupFile{
+				path: arguments[1], parameters: []any{arguments[0]},
+				getPassphrase: func() (string, error) { return passphrase, nil },
+				write: func(output io.Writer) (bool, error) {
+					return true, host.ExportWallet(command.Context(), arguments[0], output, wallet.BackupOptions{Passphrase: passphrase})
+				},
+			}.publish(command)
 		}),
 	}
 	command.Flags().String(newPassphraseFileFlag, "", "`file` that holds the passphrase of the export (default a prompt)")

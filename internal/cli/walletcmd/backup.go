@@ -2,7 +2,6 @@ package walletcmd
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -25,20 +24,11 @@ While 'wallet serve' runs, that daemon makes the backup.`,
 		Example: "  lodestone wallet backup payer.backup --encrypt\n  lodestone wallet backup seed.txt --seed-only",
 		Args:    cobra.ExactArgs(1),
 		RunE: mapErrors(func(command *cobra.Command, arguments []string) error {
-			directory, err := getDirectory(command)
-			if err != nil {
-				return err
-			}
-			var isEncrypted bool
-			assignNewFiles := trackNewFiles(directory)
-			err = publishFile(arguments[0], nil, func(output io.Writer) (err error) {
-				isEncrypted, err = writeBackup(command, output, options)
-				return err
-			})
-			if err = cmp.Or(err, assignNewFiles()); err != nil {
-				return err
-			}
-			return printBackupResult(command, arguments[0], isEncrypted)
+			return backupFile{
+				path: arguments[0], parameters: []any{options.SeedOnly, options.SkipDamaged, command.Flags().Changed(encryptFlag)},
+				getPassphrase: func() (string, error) { return getSuppliedPassphrase(command) },
+				write:         func(output io.Writer) (bool, error) { return writeBackup(command, output, options) },
+			}.publish(command)
 		}),
 	}
 	command.Flags().BoolVar(&options.SeedOnly, "seed-only", false, "write only the seed, as one short line; restoring it needs the fleet file")

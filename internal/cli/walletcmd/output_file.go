@@ -45,6 +45,11 @@ func writeOutput(path string, content []byte) error {
 // publishFile calls write with a temporary file of a unique name and mode 0600, syncs
 // it and moves it to path, which checkOutputPath must accept with acceptedContent.
 func publishFile(path string, acceptedContent []byte, write func(io.Writer) error) error {
+	return publishMarkedFile(path, "", acceptedContent, write)
+}
+
+// publishMarkedFile is publishFile that first gives the file the second name markerPath, unless that is empty or the file system has no hard links.
+func publishMarkedFile(path, markerPath string, acceptedContent []byte, write func(io.Writer) error) error {
 	if err := checkOutputPath(path, acceptedContent); err != nil {
 		return err
 	}
@@ -52,7 +57,10 @@ func publishFile(path string, acceptedContent []byte, write func(io.Writer) erro
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil && os.Link(file.Name(), path) != nil {
+	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil && markerPath != "" {
+		_, _ = os.Remove(markerPath), os.Link(file.Name(), markerPath) // Without the marker, a rerun is refused.
+	}
+	if err == nil && os.Link(file.Name(), path) != nil {
 		// Either path exists, perhaps since the first check, or the file system has no hard links.
 		if err = checkOutputPath(path, acceptedContent); err == nil {
 			err = os.Rename(file.Name(), path)
@@ -60,6 +68,7 @@ func publishFile(path string, acceptedContent []byte, write func(io.Writer) erro
 	}
 	_ = os.Remove(file.Name()) // It is missing after a rename.
 	if err != nil {
+		_ = os.Remove(markerPath) // There may be none.
 		return err
 	}
 	return explainSyncError(path, vfs.OS.SyncDirectory(filepath.Dir(path)))

@@ -2,6 +2,7 @@ package walletcmd
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -34,7 +35,20 @@ func newPassphraseCommand() *cobra.Command {
 		Example: "  lodestone wallet passphrase\n  lodestone wallet passphrase --passphrase-file old.txt --new-passphrase-file new.txt",
 		Args:    cobra.NoArgs,
 		RunE: mapErrors(func(command *cobra.Command, _ []string) error {
-			return useWalletOrHost(command, func(opened walletOrHost, _ string) error { return changePassphrase(command, opened, shouldRemove) })
+			isOpened := false
+			change := func(opened walletOrHost, _ string) error {
+				isOpened = true
+				return changePassphrase(command, opened, shouldRemove)
+			}
+			err := useWalletOrHost(command, change)
+			// After an interrupted run, the new passphrase is the one that opens the wallet.
+			newPath := getString(command, newPassphraseFileFlag)
+			if !isOpened && newPath != "" && (errors.Is(err, wallet.ErrWrongPassphrase) || errors.Is(err, wallet.ErrPassphraseRequired)) {
+				if rerunErr := cmp.Or(command.Flags().Set(passphraseFileFlag, newPath), useWalletOrHost(command, change)); isOpened {
+					return rerunErr
+				}
+			}
+			return err
 		}),
 	}
 	command.Flags().String(newPassphraseFileFlag, "", "`file` that holds the new passphrase (default a prompt)")
