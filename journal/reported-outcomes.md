@@ -26,6 +26,7 @@ The commands pass a `Delivery` and hold no keys. A key that takes over an operat
 | Does a read of the history report? | Yes for a Go call, as documented before. Never for a command. | A program that polls `Operation` after `pending` would otherwise be told of a replayed payment as new money. |
 | What does a repeated `cancel --all` or `rotate` cover? | Its unreported operations and a new one for the other coins. | Repeating only the old one would exit 0 and leave later payments claimable. |
 | What does a restored backup report? | Only coins that were pending, under new memos. | The original may have reported the rest. |
+| What does an older copy of `wallet.db` report? | The same. | Its lost commits may have held the report. A review of the rollback check found that it kept the old states and memos. |
 | What if the payment of a killed `send` is claimed? | Exit 4 without a payment; the run after that is new. | This replaces the last row of [killed-commands.md](killed-commands.md): neither a void payment nor an unasked second one. |
 | How are old command keys converted? | When their row is decoded; the key stays until the report. | Rewriting at open would make `balance` fail on a full disk, and would take the key from a Go program that chose the same text. |
 

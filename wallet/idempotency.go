@@ -166,10 +166,10 @@ func (w *Wallet) findKeyedOperation(request *walletstore.Operation) (*walletstor
 	return repeated, err
 }
 
-// isKeyHolder reports whether operation has used up its key. A receive that adopted a copy's coin has a balance change.
+// isKeyHolder reports whether operation has used up its key.
 func isKeyHolder(operation *walletstore.Operation) bool {
 	counts := &operation.StatusCounts
-	return operation.Kind != walletstore.KindReceive || counts[walletstore.StatusOpen]+counts[walletstore.StatusSaved]+operation.BalanceChange > 0
+	return operation.Kind != walletstore.KindReceive || counts[walletstore.StatusOpen]+counts[walletstore.StatusSaved] > 0
 }
 
 // claimUnkeyedOperation returns the pending transfer or unreported receive that request continues, or nil, and durably gives it the key of request.

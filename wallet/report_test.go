@@ -2,6 +2,9 @@ package wallet_test
 
 import (
 	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -100,4 +103,46 @@ func TestExpiredDeadlineStoresThePendingTransfer(t *testing.T) {
 		requireOutcomes(t, result, "[pending]")
 	})
 	requireOutcomes(t, must(shop.Receive(t.Context(), request)), "[saved]")
+}
+
+func TestReplayedPaymentOfACopyLeavesItsKeyFree(t *testing.T) {
+	payer, shop := createTestWallet(t, 2), createTestWallet(t, 0)
+	twin, replayed := shop.copyDirectory(t), sendCoins(t, payer.Wallet, 1).Payment
+	receivePayment(t, twin.Wallet, replayed)
+	requireOutcomes(t, must(shop.Receive(t.Context(), wallet.ReceiveRequest{Payment: replayed, IdempotencyKey: "order"})), "[already_received]")
+	result, err := shop.Receive(t.Context(), wallet.ReceiveRequest{Payment: sendCoins(t, payer.Wallet, 1).Payment, IdempotencyKey: "order"})
+	requireError(t, err, nil)
+	requireOutcomes(t, result, "[saved]")
+}
+
+func TestClaimedCoinOfAPendingCancelIsNotIncoming(t *testing.T) {
+	payer, payee := createTestWallet(t, 1), createTestWallet(t, 0)
+	receivePayment(t, payee.Wallet, sendCoins(t, payer.Wallet, 1).Payment)
+	runWithoutQuorum(t, func(ctx context.Context) {
+		requireOutcomes(t, must(payer.Cancel(ctx, wallet.CancelRequest{All: true})), "[pending]")
+		payer.reopen(t)
+	})
+	requireEqual(t, "claimed count", must(payer.Check(t.Context(), wallet.CheckRequest{})).Claimed, 1)
+	for _, w := range []*testWallet{payer, restoreBackup(t, must(payer.Backup(wallet.BackupOptions{})))} {
+		requireEqual(t, "balance", w.Balance(), wallet.Balance{})
+		requireEqual(t, "number of listed coins", len(must(w.Coins(wallet.CoinQuery{})).Coins), 0)
+		requireOutcomes(t, must(w.Cancel(t.Context(), wallet.CancelRequest{All: true})), "[taken]")
+		requireEqual(t, "balance after the cancel", w.Balance(), wallet.Balance{})
+	}
+}
+
+func TestOlderDatabaseDoesNotReportAReceiveAgain(t *testing.T) {
+	shops, payments := createPendingReceives(t, 2, func(shops []*testWallet, _ []*wallet.Payment) { shops[0].reopen(t) })
+	runUntilOwned(t, shops[1], 1)
+	for index, shop := range shops {
+		shop.reopen(t)
+		path := filepath.Join(shop.directory, "wallet.db")
+		older := must(os.ReadFile(path))
+		requireOutcomes(t, receivePayment(t, shop.Wallet, payments[index]), "[saved]")
+		sendCoins(t, shop.Wallet, 1)
+		requireError(t, errors.Join(shop.Close(), os.WriteFile(path, older, 0o600)), nil)
+		shop.Wallet = must(wallet.Open(t.Context(), shop.directory, wallet.Options{}))
+		requireError(t, shop.RestoreErr(), wallet.ErrRestoreUnfinished)
+		requireOutcomes(t, receivePayment(t, shop.Wallet, payments[index]), "[already_received]")
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/treefile"
 )
 
@@ -35,6 +36,7 @@ type importer struct {
 	isWalletOpen bool
 	header       header
 	entries      []client.Entry
+	ownReceives  ownReceives
 	indexKeys    [][indexKeySize]byte
 }
 
@@ -94,6 +96,7 @@ func (i *importer) startWallet(t transaction, identity *Identity) error {
 		return fmt.Errorf("%w: wallet %.64q is repeated or misplaced", errInvalidContent, identity.Name)
 	}
 	i.names[identity.Name], i.header, i.entries, i.isWalletOpen = true, header{Identity: *identity}, nil, true
+	i.ownReceives = ownReceives{map[coin.Version]uint64{}}
 	return i.addWallet(t, identity)
 }
 
@@ -118,6 +121,9 @@ func (i *importer) finishWallet(t transaction) error {
 func (i *importer) writeOperation(t transaction, operation *Operation) error {
 	if operation.ID <= i.header.lastID {
 		return fmt.Errorf("%w: operation %d follows operation %d", errInvalidContent, operation.ID, i.header.lastID)
+	}
+	if err := i.ownReceives.addOperation(t, i.getNumber(), operation); err != nil {
+		return err
 	}
 	if i.header.lastID = operation.ID; i.backup.IsRestore {
 		operation.leaveReportToOriginal()

@@ -1,10 +1,14 @@
 package walletstore
 
 import (
+	"cmp"
 	"encoding/hex"
 	"regexp"
 	"slices"
 	"strings"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // ReportState says whether the outcome of an operation without a key has reached its caller. The values are part of the stored format.
@@ -102,6 +106,32 @@ func (o *Operation) leaveReportToOriginal() {
 		}
 	}
 	o.recountStatuses()
+}
+
+// leaveReportsToLostCommits applies leaveReportToOriginal to an older copy of the database. It returns the intents of
+// the unreported receives with new memos. A receive with a key keeps its memos, since only that key reports it.
+func (t transaction) leaveReportsToLostCommits(number walletNumber, h *header) ([]client.Entry, error) {
+	ids := slices.Concat(t.listIndexedIDs(number, termOpen), t.listIndexedIDs(number, termTemporaryKey))
+	operations, err := t.findOperations(number, termUnreported, ids...)
+	isReceived := map[coin.Version]bool{}
+	for _, stored := range operations {
+		operation := trackStored(stored)
+		operation.leaveReportToOriginal()
+		for _, version := range operation.ListOpenVersions() {
+			isReceived[version] = isReceived[version] || operation.Kind == KindReceive
+		}
+		err = cmp.Or(err, t.putOperation(number, operation))
+	}
+	if err != nil || len(isReceived) == 0 {
+		return nil, err
+	}
+	entries, err := t.readEntries(number, h)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(replayEntries(&h.Seed, entries).BuildRecreationEntries(), func(entry client.Entry) bool {
+		return entry.Kind != client.EntryIntent || !isReceived[entry.Version]
+	}), nil
 }
 
 // ListUnreportedOperations returns, oldest first, the synced operations whose ReportState is not ReportNotDue.

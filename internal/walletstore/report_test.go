@@ -81,3 +81,19 @@ func TestRestoreLeavesSavedCoinsToTheOriginal(t *testing.T) {
 		t.Errorf("coins of the pending receive are %v, expected one adopted and one open", pending.Coins)
 	}
 }
+
+func TestImportShowsAnOwnReceiveOfVersion2AsAClaim(t *testing.T) {
+	received, cancelled := OperationCoin{buildVersion(1, 1), StatusSaved}, OperationCoin{buildVersion(2, 1), StatusSaved}
+	old := content{operations: []*Operation{{ID: 1, Kind: KindSend}, {ID: 2, Kind: KindReceive, Time: time.UnixMilli(5).UTC()}}}
+	old.operations[0].addCoin(received)
+	old.operations[0].addCoin(cancelled)
+	old.operations[1].addCoin(received)
+	backup, config := sampleBackup, buildConfig(t)
+	backup.records = func(yield func(record, error) bool) { old.yieldRecords(yield, Identity{Seed: backup.Seed}) }
+	requireSuccess(t, Create(t.Context(), config, &backup))
+	operations := listOperations(t, openStore(t, config))
+	send, receive := operations[0], operations[1]
+	if send.Coins[0].Status != StatusGone || send.Coins[1] != cancelled || send.BalanceChange != -1 || receive.BalanceChange != 1 || !send.ClaimTime.Equal(receive.Time) {
+		t.Errorf("history is %+v, expected that the receive has claimed the first coin of the send", operations)
+	}
+}

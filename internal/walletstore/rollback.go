@@ -131,5 +131,9 @@ func (t transaction) beginRestore(number walletNumber) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(t.appendEntries(number, &h, []client.Entry{{Kind: client.EntryRecreated}}), t.putHeader(number, &h))
+	entries, err := t.leaveReportsToLostCommits(number, &h)
+	if err != nil {
+		return err
+	}
+	return errors.Join(t.appendEntries(number, &h, append(entries, client.Entry{Kind: client.EntryRecreated})), t.putHeader(number, &h))
 }
