@@ -13,6 +13,6 @@ would fail until a restart, which drops the segment's 65,536 coins.
 
 **Rejected.** The restore's verification loads a second table: 2.6 GB at 60 million coins, on a machine with 4 GB.
 
-**Cost.** A snapshot reads its copy once more, and checkpoints wait for that too. Damage on the backup disk is reported like that of the data disk.
+**Cost.** A snapshot reads its copy once more. Damage on the backup disk is reported like that of the data disk.
 
 **Tests.** `TestSnapshotOfDamagedFilesFailsUntilTheNextCheckpoint` in `internal/store`, and `TestDamagedDataIsNeitherCopiedNorTrusted` in `deploy`.

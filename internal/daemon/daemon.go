@@ -79,7 +79,8 @@ type process struct {
 
 	hasDefaultRuntimeDirectory bool
 	control                    controlServer
-	snapshotMutex              sync.Mutex
+	// snapshotSlot has an element while a snapshot runs.
+	snapshotSlot chan struct{}
 }
 
 // Run serves until ctx ends, then syncs, closes everything and returns nil. It
@@ -91,7 +92,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	p := &process{Options: options, self: self, startedAt: readBootClock(), metrics: monitor.NewMetrics()}
+	p := &process{Options: options, self: self, startedAt: readBootClock(), metrics: monitor.NewMetrics(), snapshotSlot: make(chan struct{}, 1)}
 	p.Logger = limitLogger(cmp.Or(p.Logger, slog.New(slog.DiscardHandler))).With("server", self)
 	p.FS = cmp.Or(p.FS, vfs.OS)
 	if p.WallClock == nil {

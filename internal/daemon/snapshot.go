@@ -19,6 +19,9 @@ import (
 // snapshotMarkerName is an empty file in the data directory. Its modification time is that of the last snapshot.
 const snapshotMarkerName = "last-snapshot"
 
+// snapshotStallTimeout is when a running snapshot counts as failed. A system call on its disk cannot be interrupted.
+const snapshotStallTimeout = 15 * time.Minute
+
 // SnapshotRequest says where a server writes a snapshot.
 type SnapshotRequest struct {
 	// Destination must be missing or empty, unless KeepCount is above 0.
@@ -38,8 +41,16 @@ func (p *process) writeSnapshot(request SnapshotRequest) (path string, err error
 	if running == nil {
 		return "", errors.New("the server is still loading its data directory; try again")
 	}
-	p.snapshotMutex.Lock()
-	defer p.snapshotMutex.Unlock()
+	select {
+	case p.snapshotSlot <- struct{}{}:
+		defer func() { <-p.snapshotSlot }()
+	case <-time.After(snapshotStallTimeout):
+		return "", fmt.Errorf("an earlier snapshot has not ended after %v; check its disk", snapshotStallTimeout)
+	}
+	defer time.AfterFunc(snapshotStallTimeout, func() {
+		p.metrics.SnapshotFailures.Inc()
+		p.Logger.Error("a snapshot has not ended; check its disk", "destination", request.Destination, "seconds", snapshotStallTimeout.Seconds())
+	}).Stop()
 	write := func(directory string) error {
 		if err := running.store.Snapshot(directory); err != nil {
 			return err

@@ -28,7 +28,7 @@ func (s *Store) RequestArchive() { s.isArchiveRequested.Store(true) }
 func (s *Store) IsArchiveRequested() bool { return s.isArchiveRequested.Load() }
 
 // BeginArchive durably reserves the flushed content for the archive, if one is requested.
-// It does not wait for a background load. During a Checkpoint or Snapshot it does nothing; call it again.
+// It does not wait for a background load. During a Checkpoint, or the start of a Snapshot, it does nothing; call it again.
 func (s *Store) BeginArchive() error {
 	if !s.IsArchiveRequested() || !s.checkpointMutex.TryLock() {
 		return nil

@@ -43,7 +43,9 @@ func (s *Store) getLogSize() (size, limit int64) {
 // An error, including that of ctx, loses nothing: the older logs remain, and a
 // later call continues with the segments that are still changed.
 func (s *Store) Checkpoint(ctx context.Context) error {
-	s.lockFiles()
+	if err := s.lockFilesAfterSnapshots(ctx); err != nil {
+		return err
+	}
 	defer s.checkpointMutex.Unlock()
 	next, err := s.rotateLog()
 	if err == nil {
@@ -57,6 +59,7 @@ func (s *Store) Checkpoint(ctx context.Context) error {
 
 // writeCheckpoint saves the dirty segments, then next, the result of rotateLog.
 func (s *Store) writeCheckpoint(ctx context.Context, next *manifest, isRateLimited bool) (err error) {
+	s.checkpointCount++
 	if err := s.finishArchiveLocked(); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -112,15 +113,26 @@ func (p *copyPlan) copyFiles(destination string) error {
 }
 
 func (p *copyPlan) copyFile(name, destination string, buffer []byte) error {
-	source, err := p.fileSystem.Open(filepath.Join(p.source, name))
-	if err != nil {
-		return err
-	}
-	err = vfs.ReplaceFile(p.fileSystem, filepath.Join(destination, name), func(file vfs.File) error {
+	source := reopenedFile{p.fileSystem, filepath.Join(p.source, name)}
+	return vfs.ReplaceFile(p.fileSystem, filepath.Join(destination, name), func(file vfs.File) error {
 		_, err := io.CopyBuffer(io.NewOffsetWriter(file, 0), io.NewSectionReader(source, 0, p.sizes[name]), buffer)
 		return err
 	})
-	return errors.Join(err, source.Close())
+}
+
+// reopenedFile is open only during each read. A copy that stalls thus keeps no removed file's space in use.
+type reopenedFile struct {
+	fileSystem vfs.FS
+	path       string
+}
+
+func (f reopenedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	file, err := f.fileSystem.Open(f.path)
+	if err != nil {
+		return 0, err
+	}
+	byteCount, err := file.ReadAt(buffer, offset)
+	return byteCount, cmp.Or(file.Close(), err)
 }
 
 // removeStore durably removes the store in directory, the manifest first.

@@ -53,7 +53,7 @@ func (s *Store) flushLocked() (meta []byte, stamp uint32, err error) {
 	return meta, stamp, nil
 }
 
-// Close waits for a running Checkpoint or Snapshot, flushes if entries are
+// Close waits for a running Checkpoint, flushes if entries are
 // buffered, and releases the data directory. A second call does nothing.
 func (s *Store) Close() error {
 	s.lockFiles()

@@ -1,14 +1,23 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
+
+	"example.com/lodestone/internal/vfs"
 )
 
+// ErrSnapshotTooSlow means that a checkpoint could not wait any longer, and replaced the files that a snapshot was copying.
+var ErrSnapshotTooSlow = errors.New("the destination was too slow, and a checkpoint replaced the files to copy")
+
 // Snapshot writes a durable copy of the store, with every change made before the
-// call, to the directory destination, which must be missing or empty. Puts and
-// flushes continue meanwhile; a Checkpoint waits. The copy holds ANs and is secret.
+// call, to the directory destination, which must be missing or empty. The copy holds ANs and is secret.
+//
+// It holds no lock and no file of the store while it uses destination, which may stall. A Checkpoint waits
+// for it only until the log has 1.5 times its limit; Snapshot may then return [ErrSnapshotTooSlow].
 //
 // It returns [ErrNoSpace] unless the copy fits beside the space that the store needs to
 // keep running. After any error it has removed what it wrote. A copy that a crash
@@ -17,15 +26,13 @@ import (
 // It reads the copy back, and returns [ErrDamaged] if a file is corrupt or missing. The next
 // Checkpoint is then due, and replaces all files from memory.
 func (s *Store) Snapshot(destination string) error {
-	s.lockFiles()
-	defer s.checkpointMutex.Unlock()
-	if err := s.snapshotLocked(destination); err != nil {
+	if err := s.writeSnapshot(destination); err != nil {
 		return fmt.Errorf("snapshot store %s: %w", s.options.DataDirectory, err)
 	}
 	return nil
 }
 
-func (s *Store) snapshotLocked(destination string) (err error) {
+func (s *Store) writeSnapshot(destination string) (err error) {
 	fileSystem := s.options.FS
 	if err = checkEmpty(fileSystem, destination); errors.Is(err, fs.ErrNotExist) {
 		defer func() {
@@ -39,19 +46,34 @@ func (s *Store) snapshotLocked(destination string) (err error) {
 	if err := fileSystem.MkdirAll(destination); err != nil {
 		return err
 	}
-	plan, err := s.planSnapshot(destination)
+	target, err := fileSystem.GetSpace(destination)
+	if err != nil {
+		return err
+	}
+	s.lockFiles()
+	s.snapshotCount.Add(1)
+	defer s.snapshotCount.Add(-1)
+	checkpointCount := s.checkpointCount
+	plan, err := s.planSnapshot(destination, target)
+	s.checkpointMutex.Unlock()
 	if err == nil {
 		err = plan.run(destination)
 	}
 	// A missing destination says nothing about the store's files.
-	if _, listErr := fileSystem.List(destination); isDamage(err) && listErr == nil {
-		s.requestRewrite()
-		return markDamaged(err)
+	if _, listErr := fileSystem.List(destination); !isDamage(err) || listErr != nil {
+		return err
 	}
-	return err
+	s.lockFiles()
+	defer s.checkpointMutex.Unlock()
+	if s.checkpointCount != checkpointCount {
+		return ErrSnapshotTooSlow
+	}
+	s.requestRewrite()
+	return markDamaged(err)
 }
 
-func (s *Store) planSnapshot(destination string) (*copyPlan, error) {
+// planSnapshot does no I/O on destination, whose file system is target. The caller holds checkpointMutex.
+func (s *Store) planSnapshot(destination string, target vfs.Space) (*copyPlan, error) {
 	s.flushMutex.Lock()
 	_, _, err := s.flushLocked()
 	logSize, end := s.log.Size(), s.durable
@@ -64,14 +86,30 @@ func (s *Store) planSnapshot(destination string) (*copyPlan, error) {
 		return nil, err
 	}
 	plan.sizes[formatFileName(logPrefix, s.logSequence)] = logSize
-	plan.verify = func() error { return s.verifyCopy(destination, plan.manifest, end) }
-	own, ownErr := s.options.FS.GetSpace(s.options.DataDirectory)
-	target, err := s.options.FS.GetSpace(destination)
+	expected := s.describeFiles(plan.manifest, end)
+	plan.verify = func() error { return expected.verify(plan.fileSystem, destination) }
+	own, err := s.options.FS.GetSpace(s.options.DataDirectory)
 	// Device numbers would not do: subvolumes with different ones share their free space.
 	if own.TotalBytes == target.TotalBytes {
 		plan.reservedBytes = s.computeGrowthBytes(plan)
 	}
-	return plan, errors.Join(ownErr, err)
+	return plan, err
+}
+
+// lockFilesAfterSnapshots is lockFiles, once no Snapshot runs or the log has 1.5 times its limit. It holds no lock after an error of ctx.
+func (s *Store) lockFilesAfterSnapshots(ctx context.Context) error {
+	for {
+		s.lockFiles()
+		if size, limit := s.getLogSize(); s.snapshotCount.Load() == 0 || size >= limit+limit/2 {
+			return nil
+		}
+		s.checkpointMutex.Unlock()
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(busyPollInterval):
+		}
+	}
 }
 
 // computeGrowthBytes returns by how much the files of plan can grow without a new coin: the log

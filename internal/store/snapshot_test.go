@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/vfs/memfs"
@@ -214,4 +216,45 @@ func TestUnsyncedCopySurvivesPowerLossOnceOpened(t *testing.T) {
 	reopened := mustOpen(t, options)
 	requireNoError(t, reopened.GetDamage())
 	source.batches.getLast().requireEqual(t, reopened)
+}
+
+// stalledFS blocks the creation of a log file in /snapshot until isResumed is closed.
+type stalledFS struct {
+	vfs.FS
+	isStalled, isResumed chan struct{}
+}
+
+func (f stalledFS) Create(path string) (vfs.File, error) {
+	if strings.HasPrefix(path, "/snapshot/"+logPrefix) {
+		close(f.isStalled)
+		<-f.isResumed
+	}
+	return f.FS.Create(path)
+}
+
+func TestStalledSnapshotBlocksNeitherAnOverdueCheckpointNorClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newServedStore(t)
+		size, _ := f.store.getLogSize()
+		stalled := stalledFS{f.fs, make(chan struct{}), make(chan struct{})}
+		f.options.FS, f.options.CheckpointLogBytes = stalled, size
+		s, snapshotResult, checkpointResult := f.restart(t), make(chan error), make(chan error, 1)
+		go func() { snapshotResult <- s.Snapshot("/snapshot") }()
+		<-stalled.isStalled
+		if !s.checkpointMutex.TryLock() {
+			t.Fatal("the stalled snapshot holds checkpointMutex")
+		}
+		s.checkpointMutex.Unlock()
+		go func() { checkpointResult <- s.Checkpoint(t.Context()) }()
+		if time.Sleep(time.Minute); len(checkpointResult) > 0 {
+			t.Fatal("a checkpoint at the log's limit did not wait for the snapshot")
+		}
+		f.batches.commitBatches(t, s, newRandom(3), 20)
+		requireNoError(t, errors.Join(<-checkpointResult, s.Close()))
+		close(stalled.isResumed)
+		if err := <-snapshotResult; !errors.Is(err, ErrSnapshotTooSlow) || len(listDataFiles(t, f.fs, "/snapshot")) > 0 {
+			t.Fatalf("error %v, expected ErrSnapshotTooSlow and no file", err)
+		}
+		f.batches.getLast().requireEqual(t, f.restart(t))
+	})
 }

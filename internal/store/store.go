@@ -65,8 +65,11 @@ type Store struct {
 	loaded            loadResult
 
 	// The locks are acquired in this order: checkpointMutex, flushMutex, a segment's mutex, mutex.
-	checkpointMutex sync.Mutex // guards logSequence and the set of files
+	checkpointMutex sync.Mutex // guards the next two fields and the set of files
 	logSequence     uint64     // of the newest log file
+	checkpointCount uint64     // of those that have begun to replace files
+	// snapshotCount is the number of Snapshots that are copying. It rises only under checkpointMutex.
+	snapshotCount atomic.Int32
 
 	// isRewriteRequested means that a Snapshot has found damaged files since the last checkpoint.
 	isRewriteRequested atomic.Bool
