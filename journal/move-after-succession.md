@@ -1,6 +1,6 @@
-# move-after-succession
+# move-after-succession, move-misses-ipv6-address
 
-**Found by** a tester, a model, of the operator's tools, at 23ae138.
+**Found by** two testers, both models, at 23ae138.
 
 **Symptom.** A server that had once been replaced followed "Move a server to a new address", and then refused its fleet file. So did wallets.
 

@@ -1,6 +1,6 @@
-# upgrade-snapshot-loses-payments, upgrade-from-first-release-stops
+# upgrade-snapshot-loses-payments, upgrade-from-first-release-stops, first-release-refuses-way-back
 
-**Found by** a tester, a model, of the operator's tools, at 23ae138.
+**Found by** two testers, both models, at 23ae138.
 
 **Symptom.** After "Upgrade all servers together" and a restore of its snapshots, a payment saved just before the stop was gone, and a second wallet
 saved it. On 5d13407 the procedure stopped at its snapshot, because that release cannot be asked for one by root.
@@ -13,7 +13,7 @@ checks the space and syncs. It now copies the manifest unchanged; before, it rai
 The copy is replaced whenever the installed binary is not the new one, and is named by the old binary's checksum, so a second release cannot overwrite it.
 The new "Revert an upgrade" restores only while the installed binary is not the old one, so a rerun undoes nothing.
 
-**Rejected.** `cp -a` verifies nothing. The old binary's `server restore` has other flags in 5d13407, and leaves root's files there.
+**Rejected.** `cp -a` verifies nothing. The old binary's `server restore` has other flags in 5d13407, leaves root's files there, and refuses to replace a newer format.
 Within one wire version, wallets save payments on the new servers at once, so that revert restores nothing.
 
 **Limit.** A restore still undoes what the new release has saved. Wallets are now upgraded after all 25 serve, so there is nothing to undo until then.
