@@ -69,13 +69,14 @@ func encodeDocument(document any) []byte {
 }
 
 var (
-	// firstLinePattern matches the start of a line that holds a statement, quoted or not.
-	firstLinePattern = regexp.MustCompile(`(?m)(?:^|\r)[>\s\p{Z}\p{Cf}]*(?:\[\[servers|[a-z_]+[\s\p{Z}]*=)`)
+	// firstLinePattern matches the start of a line that holds a document's first statement, quoted or not.
+	firstLinePattern = regexp.MustCompile(`(?m)(?:^|\r)[>\s\p{Z}\p{Cf}]*(?:\[\[servers|(?:format|version|id|sequence|mint_key)[\s\p{Z}]*=)`)
 	// ignoredPattern matches comments, Markdown fences, mail quoting, white space and invisible characters. No value contains any of them.
-	ignoredPattern   = regexp.MustCompile(`#[^\r\n]*|\x60{3}\w*|[>\s\p{Z}\p{Cf}]+`)
-	statementPattern = regexp.MustCompile(`\[\[(?:servers|successions)\]\]|[a-z_]+=(?:'[^']*'|"[^"]*"|\d+)`)
-	// closingPattern matches prose after the last statement.
-	closingPattern   = regexp.MustCompile(`\n[^=\[\n]*\z`)
+	ignoredPattern    = regexp.MustCompile(`#[^\r\n]*|\x60{3}\w*|[>\s\p{Z}\p{Cf}]+`)
+	statementPattern  = regexp.MustCompile(`\[\[(?:servers|successions)\]\]|[a-z_]+=(?:'[^']*'|"[^"]*"|\d+)`)
+	statementsPattern = regexp.MustCompile(`\A(?:` + statementPattern.String() + `)+`)
+	// nonProsePattern matches a remainder that starts with a malformed statement, or holds a second document.
+	nonProsePattern  = regexp.MustCompile(`\A(?:[a-z_]+=|\[\[)|format=.lodestone-`)
 	straightenQuotes = strings.NewReplacer("‘", "'", "’", "'", "“", `"`, "”", `"`).Replace
 )
 
@@ -86,7 +87,10 @@ func extractStatements(text []byte) []byte {
 		text = text[location[0]:]
 	}
 	text = ignoredPattern.ReplaceAll([]byte(straightenQuotes(string(text))), nil)
-	return closingPattern.ReplaceAll(statementPattern.ReplaceAll(text, []byte("$0\n")), nil)
+	if statements := statementsPattern.Find(text); statements != nil && !nonProsePattern.Match(text[len(statements):]) {
+		text = statements
+	}
+	return statementPattern.ReplaceAll(text, []byte("$0\n"))
 }
 
 // decodeDocument decodes text into document, whose header must name format. Its

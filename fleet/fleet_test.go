@@ -82,6 +82,8 @@ func TestParseIgnoresPasteArtifacts(t *testing.T) {
 		"CR":                strings.ReplaceAll("# Comment\n"+text, "\n", "\r"),
 		"curly quotes":      regexp.MustCompile(`'(.*)'`).ReplaceAllString(text, "‘$1’"),
 		"quoted mail":       "Hi, here's the file:\n\n> " + strings.ReplaceAll(text, "\n", "\n> ") + "\nThanks,\nOperations\n",
+		"mail header":       "Content-Type: text/plain;\n\tcharset=\"us-ascii\"\n\n" + text,
+		"mail signature":    text + "[cid:image001.png]\n=====\nhttps://example.net/?lang=en&page=2\n",
 		"no final line end": strings.TrimSpace(text),
 	} {
 		if parsed, err := fleet.Parse([]byte(variant)); err != nil || !reflect.DeepEqual(parsed, expected) {
@@ -115,6 +117,7 @@ func TestParseNamesAlteration(t *testing.T) {
 		{"server3.example:7400", "server3.example", "server 3: invalid description: address"},
 		{"peer_address", "pear_address", "unknown field"},
 		{text, text + "address = server:7400", "not TOML"},
+		{text, text + "Or this one:\n" + text, "not TOML"},
 		{"format", strings.Repeat(" ", fleet.MaxFileSize), "more than"},
 	} {
 		_, err := fleet.Parse([]byte(strings.Replace(text, test.old, test.replacement, 1)))
