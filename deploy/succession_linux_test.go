@@ -25,7 +25,10 @@ func (f *testFleet) runSuccession(server int, heading string) {
 		}
 		f.runScript(signer, sign)
 	}
+	// The working directory's copy predates a move of server 1.
+	f.runScript(0, "sed -i s/"+f.hosts[1]+":/former.example:/ fleet.toml")
 	f.runTwice(0, "Enact a proposal")
+	f.runScript(0, "test $(grep -c former.example successor.toml) = 0")
 	f.runScript(0, "cp successor.toml fleet.toml")
 	var err error
 	f.Description, err = fleet.Load(f.GetFleetPath())

@@ -70,6 +70,23 @@ func (f *Fleet) Apply(succession *Succession) (*Fleet, error) {
 	return successor, nil
 }
 
+// Adopt is [Fleet.Apply] for a fleet that may have missed a server's move. If the successor takes the
+// address that f lists for another server, that server has moved, and gets the unresolvable host moved-INDEX.invalid.
+func (f *Fleet) Adopt(succession *Succession) (*Fleet, error) {
+	change := &succession.fields
+	if change.Server == nil || change.Sequence <= f.GetSequence() {
+		return f.Apply(succession)
+	}
+	updated, takenAddresses := *f, []string{change.Address, change.PeerAddress}
+	updated.Servers = slices.Clone(f.Servers)
+	for index, server := range f.Servers {
+		if slices.Contains(takenAddresses, server.Address) || slices.Contains(takenAddresses, server.PeerAddress) {
+			updated.Servers[index].Addresses = BuildAddresses(fmt.Sprintf("moved-%d.invalid", index), DefaultPort)
+		}
+	}
+	return updated.Apply(succession)
+}
+
 // CheckDescent returns an error wrapping [ErrInvalid] unless f includes every succession of ancestor, a fleet with the same ID.
 func (f *Fleet) CheckDescent(ancestor *Fleet) error {
 	if f.GetSequence() < ancestor.GetSequence() {

@@ -121,7 +121,7 @@ func (t *Tracker) AdoptSuccession(text []byte) error {
 	if succession.GetSequence() > t.GetFleet().GetSequence() {
 		t.reloadFile() // The write below must not undo an edit of the addresses.
 	}
-	successor, err := t.GetFleet().Apply(succession)
+	successor, err := t.GetFleet().Adopt(succession)
 	if err != nil || successor == t.GetFleet() {
 		return err
 	}

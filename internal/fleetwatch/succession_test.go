@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -125,5 +127,27 @@ func TestRestartKeepsAdoptedSuccessions(t *testing.T) {
 				t.Errorf("succession from %s, step %d: Load returned another mint key than expected, at sequence %d", source, index, loaded.GetSequence())
 			}
 		}
+	}
+}
+
+func TestTrackerThatMissedAMoveAdoptsTheSuccessorAtThatAddress(t *testing.T) {
+	stale, secrets := generateFleet(t)
+	current := *stale
+	current.Servers = slices.Clone(stale.Servers)
+	current.Servers[7].Addresses = fleet.BuildAddresses("127.0.0.2", 20000)
+	successor := fleet.GenerateIdentity().DescribeServer(stale.Servers[7].Addresses)
+	proposal, err := current.ProposeServer(5, successor)
+	requireNoError(t, err)
+	for _, identity := range secrets.Identities {
+		signed, err := current.Sign(proposal, identity)
+		requireNoError(t, err)
+		requireNoError(t, proposal.AddSignatures(signed))
+	}
+	path := filepath.Join(t.TempDir(), "fleet.toml")
+	requireNoError(t, NewTracker(path, stale, slog.New(slog.DiscardHandler), func(*fleet.Fleet) {}).AdoptSuccession(proposal.Encode()))
+	stored, err := fleet.Load(path)
+	requireNoError(t, err)
+	if !reflect.DeepEqual(stored.Servers[5], successor) || stored.Servers[7].Address != "moved-7.invalid:7400" {
+		t.Errorf("servers 5 and 7 are at %s and %s, expected the successor and an unresolvable host", stored.Servers[5].Address, stored.Servers[7].Address)
 	}
 }
