@@ -54,6 +54,9 @@ type Operation struct {
 	Taken int `json:"taken"`
 	// Invalid counts those of Taken whose spend tokens matched no record.
 	Invalid int `json:"invalid,omitempty"`
+	// Uncertain counts those of Saved and Taken of a KindSend that were decided after a backup, or by a copy of the wallet, and of
+	// which the servers no longer show whether they were claimed or taken back. Ask the payee before paying again.
+	Uncertain int `json:"uncertain,omitempty"`
 	// AlreadyReceived counts the coins that another operation, or another copy of this wallet, got.
 	AlreadyReceived int `json:"already_received,omitempty"`
 	// BalanceChange is the number of coins that the operation has added to the wallet so far; a send
@@ -86,12 +89,15 @@ type HistoryPage struct {
 	Operations []Operation `json:"operations"`
 	// Next is the Before or After of the next page, or 0 after the last page.
 	Next OperationID `json:"next,omitempty"`
+	// AfterNotFound means that the history lacks the operation After, as after a restore. If the restored backup is newer than one
+	// that the reader has followed, it has operations below After that the reader has not got: read from the start, and skip the known IDs.
+	AfterNotFound bool `json:"after_not_found,omitempty"`
 	// RestoreUnfinished means that the history may lack the coins that the restore finds; see [ErrRestoreUnfinished].
 	RestoreUnfinished bool `json:"restore_unfinished,omitempty"`
 }
 
 // History returns a page of operations. It asks no server. A reader that always passes the last
-// ID that it got as After misses no operation, also if a restore has lost that one. The errors to expect are [ErrInvalidRequest],
+// ID that it got as After misses no operation that is added later, also if a restore has lost that one; see [HistoryPage.AfterNotFound]. The errors to expect are [ErrInvalidRequest],
 // and [ErrNotFound] for an After that the history lacks and that is ahead of the clock, so that a new ID could be below it.
 func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
 	page := HistoryPage{Operations: []Operation{}, RestoreUnfinished: w.client.IsRestoring()}
@@ -102,9 +108,10 @@ func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
 	if err := checkLimit(query.Limit); err != nil {
 		return page, err
 	}
-	if walletstore.IsFutureID(uint64(query.After), time.Now()) {
-		if _, err := w.Operation(cursor); err != nil {
-			return page, err
+	if query.After != 0 {
+		last, err := w.store.FindSummary(uint64(cursor))
+		if page.AfterNotFound = last == nil; err != nil || last == nil && walletstore.IsFutureID(uint64(cursor), time.Now()) {
+			return page, cmp.Or(err, buildOperationError(cursor))
 		}
 	}
 	var unreported []*walletstore.Operation
@@ -127,9 +134,13 @@ func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
 func (w *Wallet) Operation(id OperationID) (Operation, error) {
 	operation, err := w.store.FindSummary(uint64(id))
 	if operation == nil {
-		return Operation{}, cmp.Or(err, fmt.Errorf("%w: the history has no operation with ID %d", ErrNotFound, id))
+		return Operation{}, cmp.Or(err, buildOperationError(id))
 	}
 	return convertOperation(operation), w.reportHistory(operation)
+}
+
+func buildOperationError(id OperationID) error {
+	return fmt.Errorf("%w: the history has no operation with ID %d", ErrNotFound, id)
 }
 
 func convertOperation(operation *walletstore.Operation) Operation {
@@ -142,6 +153,7 @@ func convertOperation(operation *walletstore.Operation) Operation {
 		Saved:           operation.StatusCounts[walletstore.StatusSaved],
 		Taken:           operation.StatusCounts[walletstore.StatusGone] + operation.StatusCounts[walletstore.StatusInvalid],
 		Invalid:         operation.StatusCounts[walletstore.StatusInvalid],
+		Uncertain:       operation.UncertainCount,
 		Coins:           make([]CoinID, min(len(operation.Coins), MaxOperationCoins)),
 	}
 	for index := range converted.Coins {

@@ -69,6 +69,13 @@ const (
 	EntryKindLimit   = ledger.EntryKindLimit
 )
 
+// The values of Entry.Fate.
+const (
+	FateRetained  = ledger.FateRetained
+	FateClaimed   = ledger.FateClaimed
+	FateUncertain = ledger.FateUncertain
+)
+
 // The values of HoldingState.
 const (
 	StateOwned    = ledger.StateOwned

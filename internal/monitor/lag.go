@@ -75,7 +75,9 @@ func (s *Sampler) fetchSummaries(ctx context.Context, description *fleet.Fleet, 
 	earlier := s.observations[0]
 	if delay := confirmationDelay - time.Since(earlier.fetchedAt); delay > 0 {
 		expected, servingCount := computeTransferCounts(summaries), countServing(summaries)
-		if !slices.ContainsFunc(summaries, func(server ServerSummary) bool { return server.lacksTransfers(expected) || server.lacksPeers(servingCount) }) {
+		if !slices.ContainsFunc(summaries, func(server ServerSummary) bool {
+			return server.lacksTransfers(expected) || server.lacksPeers(servingCount)
+		}) {
 			return summaries
 		}
 		select {

@@ -502,6 +502,7 @@ components:
         taken: {$ref: "#/components/schemas/Count"}
         already_received: {$ref: "#/components/schemas/Count"}
         invalid: {$ref: "#/components/schemas/Count"}
+        uncertain: {type: integer, minimum: 0, description: "Of a send's `saved` and `taken`, the coins of which a restored wallet cannot tell whether they were claimed or taken back."}
         balance_change: {type: integer}
         claim_time: {type: string, format: date-time}
         coins: {type: array, maxItems: 100, description: The first 100 coins., items: {$ref: "#/components/schemas/CoinID"}}
@@ -513,6 +514,7 @@ components:
       properties:
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
         next: {$ref: "#/components/schemas/OperationID"}
+        after_not_found: {type: boolean, description: "The history lacks the operation `after`, as after a restore, and may have older ones that the reader has not got."}
         restore_unfinished: {$ref: "#/components/schemas/RestoreUnfinished"}
 
     Payment:

@@ -74,6 +74,8 @@ type Operation struct {
 	StatusCounts [statusLimit]int
 	// BalanceChange is the operation's share of the number of held coins. The Store computes it.
 	BalanceChange int
+	// UncertainCount counts the coins of a KindSend whose StatusSaved or StatusGone says only whether the wallet has them.
+	UncertainCount int
 }
 
 func (o *Operation) addCoin(item OperationCoin) {
@@ -113,11 +115,18 @@ func (o *Operation) HasCallerKey() bool {
 	return o.Key != "" && o.ReportState == ReportNotDue
 }
 
+// hasUncertainCountFlag in the kind byte of an operation means that its UncertainCount ends the record.
+const hasUncertainCountFlag = 0x40
+
 func appendOperation(buffer []byte, operation *Operation) []byte {
+	kindByte := byte(operation.Kind)
+	if operation.UncertainCount > 0 {
+		kindByte |= hasUncertainCountFlag
+	}
 	if operation.ReportState == ReportNotDue && operation.inferReportState() == ReportNotDue {
-		buffer = append(buffer, byte(operation.Kind))
+		buffer = append(buffer, kindByte)
 	} else {
-		buffer = append(buffer, byte(operation.Kind)|hasReportStateFlag, byte(operation.ReportState))
+		buffer = append(buffer, kindByte|hasReportStateFlag, byte(operation.ReportState))
 	}
 	buffer = binary.AppendUvarint(buffer, operation.ID)
 	buffer = appendTime(buffer, operation.Time)
@@ -127,7 +136,11 @@ func appendOperation(buffer []byte, operation *Operation) []byte {
 	for _, item := range operation.Coins {
 		buffer = append(appendVersion(buffer, item.Version), byte(item.Status))
 	}
-	return binary.AppendUvarint(appendTime(buffer, operation.ClaimTime), uint64(operation.BalanceChange))
+	buffer = binary.AppendUvarint(appendTime(buffer, operation.ClaimTime), uint64(operation.BalanceChange))
+	if operation.UncertainCount > 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(operation.UncertainCount))
+	}
+	return buffer
 }
 
 // readVersion1Operation reads the fields from the ID up to the claim time.
@@ -157,8 +170,11 @@ func (d *decoder) readOperation() *Operation {
 		state = ReportState(d.readByte())
 		d.require(state < reportStateLimit)
 	}
-	operation := d.readVersion1Operation(OperationKind(kindByte &^ hasReportStateFlag))
+	operation := d.readVersion1Operation(OperationKind(kindByte &^ (hasReportStateFlag | hasUncertainCountFlag)))
 	operation.ReportState, operation.ClaimTime, operation.BalanceChange = state, d.readTime(), int(d.readUint64())
+	if kindByte&hasUncertainCountFlag != 0 {
+		operation.UncertainCount = int(d.readUint32())
+	}
 	if kindByte&hasReportStateFlag == 0 && d.err == nil {
 		operation.convertReportState()
 	}

@@ -98,7 +98,7 @@ func (t *tracker) applyEntry(entry *client.Entry, now time.Time) {
 			t.recordDeparture(payer, held, now)
 		}
 	case client.EntrySaved, client.EntryAdopted:
-		if held == version || held.Generation > 0 && held.Next() == version {
+		if held == version || isRetained(entry) || entry.Fate == client.FateUncertain && payer == nil && payee == nil {
 			if payee == nil && held != version { // A copy has cancelled or rotated the coin.
 				t.addToImplicitOperation(&t.found, KindRestore, OperationCoin{version, StatusSaved}, now)
 			} else if payer != nil && payee != nil { // The wallet has received its own payment.
@@ -149,12 +149,17 @@ func (t *tracker) settleCoins(entry *client.Entry, now time.Time) (payer, payee 
 		}
 		operation.StatusCounts[StatusOpen]--
 		operation.StatusCounts[item.Status]++
+		if entry.Fate == client.FateUncertain && operation.Kind == KindSend {
+			operation.UncertainCount++
+		}
 		t.markChanged(operation)
 		switch {
 		case operation.Kind != KindSend:
 			t.intentCount--
 		case item.Status == StatusGone:
-			payer, operation.ClaimTime = operation, now
+			if payer = operation; entry.Fate != client.FateUncertain {
+				operation.ClaimTime = now
+			}
 		}
 		return true
 	})
@@ -168,6 +173,11 @@ func (t *tracker) settleCoins(entry *client.Entry, now time.Time) (payer, payee 
 
 func isCredit(entry *client.Entry) bool {
 	return entry.Kind == client.EntrySaved || entry.Kind == client.EntryAdopted
+}
+
+// isRetained reports whether the credit entry replaces the held version with no other owner in between.
+func isRetained(entry *client.Entry) bool {
+	return entry.Fate == client.FateRetained || entry.Fate != client.FateClaimed && entry.HeldGeneration > 0 && entry.HeldGeneration+1 == entry.Version.Generation
 }
 
 // selectPayee returns the one operation that gets the coin of entry, or nil. That is the operation that started the
@@ -188,7 +198,12 @@ func (t *tracker) selectPayee(entry *client.Entry) (payee *trackedOperation) {
 // decideStatus returns the status after entry of the open coin of operation that spends spent. payee is the result of selectPayee.
 func decideStatus(entry *client.Entry, operation, payee *trackedOperation, spent coin.Version) CoinStatus {
 	isRejected := entry.Kind == client.EntryRejected && operation.Kind != KindSend && spent == entry.Version
+	isSentAndHeld := operation.Kind == KindSend && spent.Generation == entry.HeldGeneration
 	switch {
+	case isSentAndHeld && entry.Fate == client.FateRetained:
+		return StatusSaved
+	case isSentAndHeld && entry.Fate == client.FateClaimed:
+		return StatusGone
 	case isCredit(entry) && spent.Next() == entry.Version:
 		return decideCreditStatus(entry, operation, payee)
 	case isRejected && entry.IsInvalid:

@@ -47,7 +47,7 @@ balance. It asks no server.`,
 				return err
 			}
 			return cli.PrintResult(command, page, func(text *bytes.Buffer) {
-				writeOperations(text, page.Operations)
+				writePage(text, page)
 				if page.Next != 0 && query.IsAscending {
 					fmt.Fprintf(text, "More follow: pass --after %d, or --limit 0.\n", page.Next)
 				} else if page.Next != 0 {
@@ -75,12 +75,15 @@ func printWholeHistory(command *cobra.Command, w *wallet.Wallet, query wallet.Hi
 		var text bytes.Buffer
 		if cli.IsJSON(command) {
 			array, _ := json.Marshal(page.Operations) // An Operation has only strings, integers and times.
+			if page.AfterNotFound {                   // Only the first page can have it.
+				separator = `{"after_not_found":true,"operations":[`
+			}
 			text.WriteString(separator)
 			if text.Write(array[1 : len(array)-1]); page.Next == 0 {
 				text.WriteString("]}\n")
 			}
 		} else {
-			writeOperations(&text, page.Operations)
+			writePage(&text, page)
 		}
 		if _, err := text.WriteTo(command.OutOrStdout()); err != nil || page.Next == 0 {
 			return err
@@ -91,6 +94,13 @@ func printWholeHistory(command *cobra.Command, w *wallet.Wallet, query wallet.Hi
 			query.Before = page.Next
 		}
 	}
+}
+
+func writePage(text *bytes.Buffer, page wallet.HistoryPage) {
+	if page.AfterNotFound {
+		text.WriteString("The history lacks the ID of --after. If a backup was restored, it may have older operations that you have not seen.\n")
+	}
+	writeOperations(text, page.Operations)
 }
 
 func writeOperations(text *bytes.Buffer, operations []wallet.Operation) {
@@ -120,6 +130,9 @@ func describeOperation(operation wallet.Operation) string {
 	}
 	if operation.AlreadyReceived > 0 {
 		parts = append(parts, fmt.Sprintf("%d already received", operation.AlreadyReceived))
+	}
+	if operation.Uncertain > 0 {
+		parts = append(parts, fmt.Sprintf("%d of these may have been either claimed or taken back", operation.Uncertain))
 	}
 	if !operation.ClaimTime.IsZero() {
 		parts = append(parts, "claim seen "+operation.ClaimTime.UTC().Format(time.DateTime))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/wallet"
 )
 
@@ -24,7 +25,11 @@ func reportUnfinishedRestore(command *cobra.Command, w *wallet.Wallet, err error
 	if err == nil && slices.Contains(contentCommands, command.Name()) {
 		return unfinished
 	}
-	command.PrintErrf("lodestone: warning: %v\n", unfinished)
+	if cli.IsJSON(command) {
+		_ = cli.WriteJSON(command.ErrOrStderr(), map[string]string{"warning": unfinished.Error()}) // The command's result does not depend on it.
+	} else {
+		command.PrintErrf("lodestone: warning: %v\n", unfinished)
+	}
 	return err
 }
 
@@ -38,7 +43,7 @@ func resumeRestore(command *cobra.Command, w *wallet.Wallet) error {
 		return w.ResumeRestore(ctx, bar.update)
 	}, w)
 	bar.close()
-	if err == nil {
+	if err == nil && !cli.IsJSON(command) {
 		command.PrintErrf("Finished the restore: %s added from the servers, %d removed as spent.\n", formatCoinCount(report.Found), report.Removed)
 	}
 	return err

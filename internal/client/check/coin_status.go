@@ -69,6 +69,8 @@ type CoinStatus struct {
 	// isUnspent means that this version is saved, and a quorum attests neither a later record nor a vote for one.
 	// That quorum shares a server with every certificate, so the coin has no later owner.
 	isUnspent bool
+	// hasMovedOn means that a server attests a record after that of the next generation.
+	hasMovedOn bool
 	// isOwnSuccessor means that this version replaces the held one that was checked.
 	isOwnSuccessor bool
 	// acknowledgements holds those of the servers' replies. It is nil if none replied.
@@ -112,6 +114,7 @@ func (s *CoinStatus) classify(size quorum.Size, set *ReportSet, root coin.Root, 
 	voteCount := quorum.Count(reports, func(r *quorum.Report) bool { return r.Record == record && r.HasVote })
 	newerCount := quorum.Count(reports, func(r *quorum.Report) bool { return r.Record.Generation > record.Generation })
 	s.isSaved = size.IsSaved(reports, record)
+	s.hasMovedOn = quorum.Count(reports, func(r *quorum.Report) bool { return r.Record.Generation > record.Generation+1 }) > 0
 	s.isUnspent = s.isSaved && len(reports)-voteCount-newerCount >= size.Quorum()
 	switch {
 	case len(reports) < size.Quorum():
@@ -173,5 +176,19 @@ func (s *CoinStatus) BuildAdoption(e *engine.Engine) (ledger.Entry, bool) {
 		e.SkipHarmlessRecoveries(server, s.acknowledgements[server].Incarnation)
 	}
 	confirmed, stamp := s.FindConfirmedServers(&e.Ledger)
-	return ledger.Entry{Kind: ledger.EntryAdopted, Version: s.Version, Memo: s.memo, UnconfirmedServers: e.Size.All() &^ confirmed, Stamp: uint32(stamp)}, true
+	entry := ledger.Entry{Kind: ledger.EntryAdopted, Version: s.Version, Memo: s.memo, UnconfirmedServers: e.Size.All() &^ confirmed, Stamp: uint32(stamp)}
+	if held, isHeld := e.Ledger.GetHolding(s.Coin); isHeld {
+		entry.Fate = ledger.DeriveFate(held.Generation, s.Generation, e.Config.Seed.GetTenure(s.memo, s.Version))
+	}
+	return entry, true
+}
+
+// BuildRemoval returns the entry that removes the spent coin. During a restore, a coin that has moved
+// on from its next owner may have been taken back and spent by the wallet that wrote the backup.
+func (s *CoinStatus) BuildRemoval(l *ledger.Ledger) ledger.Entry {
+	entry := ledger.Entry{Kind: ledger.EntrySpent, Version: s.Version}
+	if s.hasMovedOn && l.IsRestoring() {
+		entry.Fate = ledger.FateUncertain
+	}
+	return entry
 }

@@ -42,6 +42,33 @@ const (
 	EntryKindLimit
 )
 
+// Fate is how a held version ended when the wallet itself did not transfer it. The Host derives the history from it.
+type Fate uint8
+
+// The fates. The zero value leaves the history to the entry's kind and generations.
+const (
+	// FateRetained means that a copy of the wallet cancelled or rotated the version, and has only done that since.
+	FateRetained Fate = iota + 1
+	// FateClaimed means that a copy of the wallet received the version as a payment.
+	FateClaimed
+	// FateUncertain means that the servers' records no longer show whether the version was claimed or taken back.
+	FateUncertain
+)
+
+// DeriveFate returns the Fate of generation held, given that the seed has the later generation adopted with tenure.
+func DeriveFate(held, adopted coin.Generation, tenure coin.Tenure) Fate {
+	switch {
+	case held == 0 || held >= adopted:
+		return 0
+	case adopted-held <= tenure.Count:
+		return FateRetained
+	case tenure.IsExact && adopted-held == tenure.Count+1:
+		return FateClaimed
+	default:
+		return FateUncertain
+	}
+}
+
 // Entry is one change to a wallet's durable state. Replaying all entries in
 // order through Apply restores the state.
 type Entry struct {
@@ -51,6 +78,8 @@ type Entry struct {
 	// HeldGeneration is the generation of the coin that the wallet held before an EntrySaved,
 	// EntryAdopted or EntrySpent, or 0. The Host derives the history's balance changes from it. It is not stored.
 	HeldGeneration coin.Generation
+	// Fate is what became of the held generation, for an EntryAdopted or EntrySpent without an intent. It is not stored.
+	Fate Fate
 	// IsInvalid means that the offer of an EntryRejected was invalid, not taken. The Host derives the history from it. It is not stored.
 	IsInvalid bool
 	// UnconfirmedServers holds the servers on which the coin is not known to pass.

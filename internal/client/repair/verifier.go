@@ -103,7 +103,7 @@ func (v *verifier) storeStatuses(statuses []check.CoinStatus, then func()) {
 		failing := status.FindFailingServers()
 		switch status.Health {
 		case check.HealthSpent:
-			entries = append(entries, ledger.Entry{Kind: ledger.EntrySpent, Version: status.Version})
+			entries = append(entries, status.BuildRemoval(&v.rpc.Engine.Ledger))
 			continue
 		case check.HealthFractured:
 		default:

@@ -151,11 +151,17 @@ func (m *Manager) storeIntents(entries []ledger.Entry, then func()) error {
 	return nil
 }
 
-// assignMemos gives each intent a memo with the seed's label and a new random nonce.
+// assignMemos gives each intent a memo with the seed's label, a new random nonce and the coin's tenure.
 func (m *Manager) assignMemos(intents []ledger.Entry) {
-	labeler := coin.NewLabeler(m.engine.Config.Seed.DeriveFindKey())
+	seed := &m.engine.Config.Seed
+	labeler := coin.NewLabeler(seed.DeriveFindKey())
 	for index := range intents {
-		intents[index].Memo = labeler.BuildMemo(intents[index].Version.Coin, m.engine.DrawSecret())
+		entry, tenure := &intents[index], coin.Tenure{IsExact: true}
+		if len(entry.Tokens) == 0 && entry.Version.Generation > 0 {
+			tenure = seed.GetTenure(m.engine.Ledger.GetMemo(entry.Version.Coin), entry.Version).Next()
+		}
+		entry.Memo = labeler.BuildMemo(entry.Version.Coin, m.engine.DrawSecret())
+		seed.SetTenure(&entry.Memo, entry.Version.Next(), tenure)
 	}
 }
 

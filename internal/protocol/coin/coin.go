@@ -56,6 +56,7 @@ const (
 	labelFindKey
 	labelBoundRequestKey
 	labelBoundReplyKey
+	labelTenure
 )
 
 // DeriveNumber returns the AN of version on server.

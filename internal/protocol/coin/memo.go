@@ -7,8 +7,8 @@ import (
 	"fmt"
 )
 
-// A Memo is a 24-bit Label, by which a restore finds a seed's coins, followed by a
-// 40-bit nonce, by which copies of one wallet tell whose transfer won. A coin that
+// A Memo is a 24-bit Label, by which a restore finds a seed's coins, followed by a 28-bit nonce, by which
+// copies of one wallet tell whose transfer won, and a masked 12-bit Tenure. A coin that
 // was last transferred under wire version 1 has the zero Memo.
 const (
 	labelSize = 3
