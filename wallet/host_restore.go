@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"example.com/lodestone/internal/walletstore"
 )
 
 // maxConcurrentRestores bounds the scans of one host, each of which reads every coin on 13 servers.
@@ -19,17 +17,13 @@ const maxConcurrentRestores = 4
 // RestoreHost creates a host in directory from a result of [Host.WriteBackup] or a host.key
 // file, and opens it. It asks no server: each wallet has an unfinished restore, which
 // [Host.Run] or [Wallet.ResumeRestore] finishes. [Host.RecoverWallet] adds the wallets that
-// were created after the backup. The error to expect, besides those of the input, is [ErrExists].
+// were created after the backup. It can be repeated, like [Restore]. The error to expect, besides those of the input, is [ErrExists].
 func RestoreHost(ctx context.Context, directory string, input io.Reader, options RestoreOptions) (*Host, error) {
-	openOptions := Options{Passphrase: options.Passphrase}
-	backup, err := readBackup(input, options)
-	if err == nil {
-		err = walletstore.Create(ctx, buildHostConfig(directory, openOptions), backup)
-	}
+	h, err := createRestored(ctx, buildHostConfig(directory, Options{Passphrase: options.Passphrase}), input, options)
 	if err != nil {
 		return nil, fmt.Errorf("restore host: %w", err)
 	}
-	return OpenHost(ctx, directory, openOptions)
+	return h, nil
 }
 
 // RecoverWallet creates the wallet id, unless it exists, and finds its coins on the servers. After [ErrNoQuorum]

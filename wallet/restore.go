@@ -40,7 +40,8 @@ type RestoreReport struct {
 //
 // After [ErrNoQuorum] or a crash the wallet exists, and reports [ErrRestoreUnfinished]. Call
 // Restore again: if directory holds the same wallet, it keeps that wallet's state and continues
-// the search. If it holds another wallet the error is [ErrExists]. Without a deadline
+// the search. If it holds another wallet, or a copy that lacks operations of the backup, the error is [ErrExists].
+// Without a deadline
 // the search may take 5 minutes.
 func Restore(ctx context.Context, directory string, text []byte, options RestoreOptions) (RestoreReport, error) {
 	return RestoreFrom(ctx, directory, bytes.NewReader(text), options)
@@ -53,40 +54,102 @@ func RestoreFrom(ctx context.Context, directory string, input io.Reader, options
 			err = fmt.Errorf("restore: %w", err)
 		}
 	}()
-	backup, err := readBackup(input, options)
+	h, err := createRestored(ctx, buildStoreConfig(directory, Options{Passphrase: options.Passphrase}), input, options)
 	if err != nil {
 		return report, err
 	}
-	openOptions := Options{Passphrase: options.Passphrase}
-	if err := walletstore.Create(ctx, buildStoreConfig(directory, openOptions), backup); err != nil && !errors.Is(err, ErrExists) {
-		return report, err
-	}
-	w, err := openRestored(ctx, directory, backup, options)
-	if err != nil {
-		return report, err
-	}
-	defer func() { err = errors.Join(err, w.Close()) }()
-	w.beginRestore()
-	return w.ResumeRestore(ctx, options.OnProgress)
+	defer func() { err = errors.Join(err, h.Close()) }()
+	return h.walletsByID[0].ResumeRestore(ctx, options.OnProgress)
 }
 
-// openRestored opens the wallet of backup in directory. If an earlier call created it
-// with another fleet file than options.Fleet, it replaces that file, unless a succession would be lost.
-func openRestored(ctx context.Context, directory string, backup *walletstore.Backup, options RestoreOptions) (*Wallet, error) {
-	openOptions := Options{Passphrase: options.Passphrase}
-	w, err := Open(ctx, directory, openOptions)
-	switch {
+// createRestored creates and opens the directory of config from the backup in input, or
+// opens what an earlier call left there. Each wallet of the result has an unfinished restore.
+func createRestored(ctx context.Context, config walletstore.Config, input io.Reader, options RestoreOptions) (*Host, error) {
+	backup, err := readBackup(input, options)
+	if err != nil {
+		return nil, err
+	}
+	switch err := walletstore.Create(ctx, config, backup); {
+	case errors.Is(err, ErrExists):
+		if err := prepareExisting(ctx, config, backup, options); err != nil {
+			return nil, err
+		}
 	case err != nil:
 		return nil, err
-	case w.store.Seed != backup.Seed || w.Fleet().ID != backup.FleetID:
-		return nil, errors.Join(fmt.Errorf("%w in %s, and it is not the wallet of the backup; use another directory", ErrExists, directory), w.Close())
-	case options.Fleet == nil || bytes.Equal(w.Fleet().Encode(), backup.FleetFile) || options.Fleet.CheckDescent(w.Fleet()) != nil:
-		return w, nil
 	}
-	if err := errors.Join(vfs.WriteFile(vfs.OS, w.host.fleetPath, backup.FleetFile), w.Close()); err != nil {
+	h, err := openHost(ctx, config)
+	if err != nil {
 		return nil, err
 	}
-	return Open(ctx, directory, openOptions)
+	for _, w := range h.listOpenAccounts() {
+		if w.store.DamageErr() == nil {
+			w.beginRestore()
+		}
+	}
+	return h, nil
+}
+
+// prepareExisting returns ErrExists unless the directory of config has everything that backup has. Otherwise it applies
+// options: it encrypts a directory that is not encrypted, and replaces the fleet file unless a succession would be lost.
+func prepareExisting(ctx context.Context, config walletstore.Config, backup *walletstore.Backup, options RestoreOptions) (err error) {
+	plainConfig := config
+	plainConfig.Passphrase = ""
+	h, err := openHost(ctx, plainConfig)
+	isEncrypted := errors.Is(err, ErrPassphraseRequired)
+	if isEncrypted {
+		h, err = openHost(ctx, config)
+	}
+	switch {
+	case errors.Is(err, ErrNotExist): // It holds a host instead of a wallet, or the reverse.
+		return buildExistsError(config, "it is not the wallet of the backup")
+	case errors.Is(err, ErrWrongPassphrase):
+		return buildExistsError(config, "it has another passphrase")
+	case errors.Is(err, ErrPassphraseRequired):
+		return fmt.Errorf("%w in %s, and it is encrypted; use another directory, or continue its restore: %w", ErrExists, config.Directory, err)
+	case err != nil:
+		return err
+	}
+	defer func() { err = errors.Join(err, h.Close()) }()
+	if err := h.checkIncludes(config, backup); err != nil {
+		return err
+	}
+	if options.Fleet != nil && !bytes.Equal(h.Fleet().Encode(), backup.FleetFile) && options.Fleet.CheckDescent(h.Fleet()) == nil {
+		if err := vfs.WriteFile(vfs.OS, h.fleetPath, backup.FleetFile); err != nil {
+			return err
+		}
+	}
+	if !isEncrypted && options.Passphrase != "" {
+		return h.SetPassphrase(options.Passphrase)
+	}
+	return nil
+}
+
+// checkIncludes returns ErrExists unless h has each wallet of backup, up to its last operation. Since operation IDs
+// never repeat, h then has every earlier one too, with its idempotency key. config is that of h.
+func (h *Host) checkIncludes(config walletstore.Config, backup *walletstore.Backup) error {
+	if h.database.Seed != backup.Seed || h.Fleet().ID != backup.FleetID {
+		return buildExistsError(config, "it is not the wallet of the backup")
+	} else if config.IsHost && !h.isRestored {
+		return buildExistsError(config, "it is not a host that is being restored")
+	}
+	lastIDs, err := backup.ReadLastOperationIDs()
+	for name, lastID := range lastIDs {
+		w, err := h.findAccount(name)
+		var last *walletstore.Operation
+		if err == nil && lastID != 0 {
+			last, err = w.store.FindSummary(lastID)
+		}
+		if errors.Is(err, ErrNotExist) || err == nil && lastID != 0 && last == nil {
+			return buildExistsError(config, "it is a copy that lacks history and idempotency keys of the backup")
+		} else if err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func buildExistsError(config walletstore.Config, cause string) error {
+	return fmt.Errorf("%w in %s, and %s; use another directory", ErrExists, config.Directory, cause)
 }
 
 // readBackup returns the backup in input, prepared for walletstore.Create.
