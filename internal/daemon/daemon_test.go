@@ -200,3 +200,18 @@ func TestStalledSyncIsReportedUntilItReturns(t *testing.T) {
 	endStall()
 	waitForState(t, options[0], monitor.StateServing)
 }
+
+func TestStalledDiskOfAnIdleServerIsReported(t *testing.T) {
+	options, disk := createFleet(t), &failingFS{FS: vfs.OS}
+	options[0].FS = disk
+	startServer(t, options[0])
+	// Without peers the server commits nothing.
+	waitForState(t, options[0], monitor.StateIncarnation)
+	time.Sleep(time.Second)
+	disk.stall.Lock()
+	endStall := sync.OnceFunc(disk.stall.Unlock)
+	defer endStall()
+	waitForState(t, options[0], monitor.StateStalled)
+	endStall()
+	waitForState(t, options[0], monitor.StateIncarnation)
+}

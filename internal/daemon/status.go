@@ -72,7 +72,7 @@ func (p *process) buildReport() *monitor.Report {
 	report := &monitor.Report{
 		Fleet: fmt.Sprintf("%x", p.Fleet.ID), Server: int(p.self), Version: getVersion(), State: monitor.StateLoading,
 		Time: p.WallClock(), UptimeSeconds: (readBootClock() - p.startedAt).Seconds(), ProcessID: os.Getpid(),
-		SnapshotAgeSeconds: p.readSnapshotAge(), WireVersion: wire.Version, FleetSequence: p.tracker.GetFleet().GetSequence(),
+		SnapshotAgeSeconds: p.health.snapshotAge.get(p.readSnapshotAge), WireVersion: wire.Version, FleetSequence: p.tracker.GetFleet().GetSequence(),
 	}
 	report.CPUSeconds, report.PeakRSSBytes = readResourceUsage()
 	if running := p.running.Load(); running != nil {
