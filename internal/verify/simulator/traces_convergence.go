@@ -26,6 +26,11 @@ func buildConvergenceTraces() []Schedule {
 			// A pass finds the record within a second, and the ballot arrives less than 2 s later.
 			wait(1900*time.Millisecond), vote(walletA, 0, s4), expectStatesAfter(4*time.Second, "A2 A2 A2 A2 A2")),
 
+		newTrace("saved_record_frozen_by_two_outages", 9,
+			// Three of the five holders remain, with the four servers that missed the transfer.
+			vote(walletA, 0, s0|s1|s2|s3|s4), wait(settleTime), allowQueries(allOf9), resolve(s0|s1|s2|s3|s4), awaitStates("A2 A2 A2 A2 A2 P1 P1 P1 P1"),
+			crash(crashProcess, s3|s4), allow(kindDiff, allOf9, allOf9), expectStatesAfter(10*time.Second, "A2 A2 A2 down down A2? A2? A2? A2?")),
+
 		newTrace("missed_record_needs_no_certificate", 5,
 			// Only S0 has the record, and the other voters are out of S4's reach.
 			vote(walletA, 0, s0|s1|s2), wait(settleTime), allowQueries(s0), resolve(s0), awaitStates("A2 P1>A P1>A P1 P1"),

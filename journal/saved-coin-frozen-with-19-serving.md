@@ -1,0 +1,26 @@
+# Two overlapping outages froze saved coins
+
+Case: `saved-coin-frozen-with-19-serving`. An independent tester, a model, found it at 23ae138, and a second model added the guard.
+
+## How it showed
+
+A payment was saved on 18 servers. Six of them stopped, and the 7 that had missed it returned. With 19 serving and no data lost, the coins could be neither spent nor restored.
+
+## Cause
+
+A serving server adopted a record only on 13 attestations, and 12 holders were left. A recovering server already adopts one from 7.
+
+## Fix
+
+A query also adopts the newest record that 7 servers attest as final. A correct server's final record had a certificate, and at most 6 disks are foreign or corrupt.
+
+Without a guard, 7 cloned disks that are restored in turn would overwrite the fleet with no alert. A record is therefore not adopted while 13 attestations
+neither hold it, vote for it nor are past it, since no certificate permits that. The wallet is unchanged.
+
+## Cost
+
+None in format or messages. With 6 or fewer reachable holders the coin still waits, because those could be the 6 bad disks.
+
+## Tests
+
+The trace `saved_record_frozen_by_two_outages` fails without the rule, and `TestFindAttestedRecordBoundaries` without its threshold or its guard.
