@@ -28,6 +28,9 @@ type transferItem struct {
 	voters quorum.Set
 	// latestVoters holds the servers whose latest report is a vote for record.
 	latestVoters quorum.Set
+	// mintRefusers holds the servers whose latest reply refused the mint signature. A bad signature also voids the later
+	// ones of its request, so a server in needsOwnRequest, which ignored such a later one, gets this ballot alone.
+	mintRefusers, needsOwnRequest quorum.Set
 	check.ReportSet
 	acknowledgements [coin.MaxServers]ledger.Acknowledgement
 	outcome          Outcome
@@ -84,7 +87,7 @@ func (item *transferItem) findCurrentRound() quorum.Round {
 
 func (item *transferItem) addReport(server coin.ServerIndex, reply *wire.Reply, report quorum.Report) {
 	item.Add(server, reply.Epoch, report)
-	item.acknowledgements[server] = ledger.GetAcknowledgement(reply)
+	item.acknowledgements[server], item.mintRefusers = ledger.GetAcknowledgement(reply), item.mintRefusers.Without(server)
 	if item.latestVoters = item.latestVoters.Without(server); report.IsVoteFor(item.record) {
 		item.latestVoters = item.latestVoters.With(server)
 	}
@@ -97,6 +100,17 @@ func (item *transferItem) addReport(server coin.ServerIndex, reply *wire.Reply, 
 		if latest := &item.Reports[voter]; latest.Round == item.round && latest.IsVoteFor(item.record) {
 			item.voters = item.voters.With(voter)
 		}
+	}
+}
+
+// noteMintRefusal follows addReport for the reply of server to ballot, which has a mint signature. isFirst means that no earlier ballot of the request has one.
+func (item *transferItem) noteMintRefusal(server coin.ServerIndex, ballot *wire.Ballot, isFirst bool) {
+	switch report := &item.Reports[server]; {
+	case report.Record.Generation != 0 || report.HasVote || report.Fenced || report.Round != ballot.Round:
+	case isFirst:
+		item.mintRefusers = item.mintRefusers.With(server)
+	default:
+		item.needsOwnRequest = item.needsOwnRequest.With(server)
 	}
 }
 
@@ -158,7 +172,7 @@ func (item *transferItem) decide(size quorum.Size) Outcome {
 	if check.IsSuperseded(size, reports, item.record.Generation-1, &root) {
 		return OutcomeTaken
 	}
-	if quorum.Count(reports, item.refutesOffer) >= size.Quorum() {
+	if quorum.Count(reports, item.refutesOffer) >= size.Quorum() || rpc.FindLargestEpoch(item.mintRefusers, &item.Epochs).Len() >= size.Quorum() {
 		return OutcomeInvalid
 	}
 	return OutcomePending
@@ -181,7 +195,7 @@ func (item *transferItem) getReportedOutcome() Outcome {
 func (item *transferItem) refutesOffer(report *quorum.Report) bool {
 	generation := item.intent.entry.Version.Generation
 	if generation == 0 {
-		return report.Record.Generation == 0 && report.IsIdle()
+		return false // Only mintRefusers refute a mint.
 	}
 	// A payment does not state the memo, so each report is compared under its own.
 	return check.RefutesRecord(report, check.FindRecord([]quorum.Report{*report}, generation, item.getSpentTree().Root()))

@@ -108,6 +108,10 @@ func (t *transfer) addRequests(p *pass, server coin.ServerIndex, resolve bool) {
 		if ballot.TokenPath != nil || ballot.MintSignature != nil {
 			requestSize = datagramLargeBallots
 		}
+		if item.needsOwnRequest.Has(server) {
+			p.Add(server, &wire.Request{Op: wire.OpVote, Resolve: resolve, IsAdmitted: p.isAdmitted, Coins: []coin.Version{item.intent.entry.Version}, Ballots: []wire.Ballot{ballot}})
+			continue
+		}
 		versions, ballots = append(versions, item.intent.entry.Version), append(ballots, ballot)
 	}
 	if len(ballots) > requestSize*maxDatagramsPerServer {
@@ -146,13 +150,17 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 	if reply.CoveredStamp != 0 {
 		m.repairs.ExtendSubscription(k.Server, reply.CoveredStamp)
 	}
-	itemIndex := 0
+	itemIndex, isFirstMint := 0, true
 	for index, version := range k.Request.Coins {
 		for t.items[itemIndex].intent.entry.Version != version {
 			itemIndex++
 		}
 		item := &t.items[itemIndex]
 		item.addReport(k.Server, reply, reply.Reports[index])
+		if k.Request.Op == wire.OpVote && version.Generation == 0 {
+			item.noteMintRefusal(k.Server, &k.Request.Ballots[index], isFirstMint)
+			isFirstMint = false
+		}
 		if item.outcome != OutcomePending {
 			continue
 		}
