@@ -57,8 +57,9 @@ func (a *admission) admitEntry(incarnation replica.Incarnation) bool {
 	}
 	if isOwn {
 		a.senderNumber = max(a.senderNumber, incarnation.Number)
-	} else if incarnation.Server != t.Self {
+	} else if incarnation.Server != t.Self && int(incarnation.KeyNumber) == len(t.listIdentityKeys(incarnation.Server)) {
 		// A server that sends each peer other entries would otherwise have the quotas of all of them.
+		// A retired key is exempt, so that its holder cannot keep the successor from recovering.
 		a.takeQuota(incarnation.Server)
 	}
 	return true

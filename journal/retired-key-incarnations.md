@@ -1,0 +1,19 @@
+# A retired key could keep its successor from recovering
+
+The [limits of the incarnation bound](incarnation-bound.md#limits) recorded that retired keys still sign incarnations. A model read the code for its effects, and reproduced one in a test.
+
+## Cause and fix
+
+A forwarded entry uses the quota of the server that it names, whichever key signed it. A faulty server with another server's retired key could
+use that quota up, and peers then refused the successor's own IDs. Only entries under the current key now use it.
+`TestIncarnationsOfARetiredKeyDoNotUseTheSuccessorsQuota` fails without that. It has no cost.
+
+## What remains
+
+Such a server can still change the epoch without a quota, which delays payments while it runs. It evicts only the retired key's entries, and starts no recovery.
+Both options were rejected by reasoning:
+
+| Option | Objection |
+|---|---|
+| Refuse or ration a retired key's entries from one peer | A correct server that alone holds one stays in its own epoch, also after the faulty server has stopped. |
+| Leave them out of the epoch | A fleet that has had a succession would compute two epochs during a rolling upgrade. |
