@@ -52,7 +52,7 @@ func newWriter(config Config, members *membership.Table, router *relay.Relay, bo
 	w.antiEntropy = recovery.NewAntiEntropy(w.catchUp, w.conflicts)
 	w.transfers = transfer.New(transfer.Config{
 		Fleet: config.Fleet, MintKey: config.MintKey, Members: members, Store: w.store, Random: random, Relay: router,
-		Reporter: w.reporter, AntiEntropy: w.antiEntropy, Conflicts: w.conflicts, ObserveLatency: config.Observer.PeerLatency,
+		Reporter: w.reporter, AntiEntropy: w.antiEntropy, Conflicts: w.conflicts, ObserveLatency: config.Observer.PeerLatency, Logger: config.Logger,
 	})
 	return w
 }
@@ -112,9 +112,11 @@ func (w *writer) tick() (bool, time.Duration) {
 	switch w.members.GetPhase() {
 	case PhaseIncarnation:
 		w.members.TickSetRead(s)
+		w.members.LogRecoveryWait(s.Now)
 	case PhaseCatchUp:
 		switch w.catchUp.Tick(s) {
 		case recovery.OutcomePending:
+			w.members.LogRecoveryWait(s.Now)
 		case recovery.OutcomeFinished:
 			w.beginServing(s)
 		case recovery.OutcomeHorizonTooHigh:

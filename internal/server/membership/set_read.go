@@ -1,8 +1,6 @@
 package membership
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -50,7 +48,7 @@ type setRead struct {
 // BeginRecovery stops serving and starts the set read. The caller must request a flush, which clears the witness.
 func (t *Table) BeginRecovery(s *step.Step, reason string) {
 	t.logger.Info("recovering", "reason", reason)
-	t.phase = PhaseIncarnation
+	t.phase, t.nextWaitLogAt = PhaseIncarnation, s.Now+minLoggedWait
 	t.store.SetWitness(0)
 	t.process = max(t.random.Uint64(), 1)
 	t.publishView()
@@ -60,6 +58,7 @@ func (t *Table) BeginRecovery(s *step.Step, reason string) {
 	t.startPass(s)
 	if t.lineage.UnservedCount > 0 {
 		t.setRead.retryAt += min(minIncarnationDelay<<min(t.lineage.UnservedCount-1, 10), maxIncarnationDelay)
+		t.nextWaitLogAt = t.setRead.retryAt + minLoggedWait
 	}
 }
 
@@ -182,7 +181,7 @@ func (t *Table) checkIsAmbiguous() bool {
 	case ahead != read.loggedAhead:
 		read.loggedAhead = ahead
 		t.logger.Error("waiting for operators: replace the disks of these servers if they ran in another copy of this fleet, "+
-			"or run 'lodestone server trust' on them if all other servers were rolled back", "servers", fmt.Sprintf("%d", slices.Collect(ahead.Members())))
+			"or run 'lodestone server trust' on them if all other servers were rolled back", "servers", formatServers(ahead))
 	}
 	return true
 }

@@ -61,6 +61,8 @@ type Table struct {
 	storedStamp   replica.Stamp
 	stampPosition uint64
 	hasServed     bool
+	// nextWaitLogAt is when LogRecoveryWait next logs, unless the recovery has its quorum by then.
+	nextWaitLogAt time.Duration
 
 	peers   peerTable
 	setRead setRead

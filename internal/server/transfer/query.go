@@ -61,6 +61,7 @@ type resolver struct {
 	budget                     queryBudget
 	schedule                   querySchedule
 	stalls                     stallTable
+	waitLog                    waitLog
 	createdBlockCounts         [coin.MaxServers]int
 	// servingPeers is the set of serving peers at the last tick.
 	servingPeers quorum.Set
@@ -217,6 +218,7 @@ func (r *resolver) finishQuery(s *step.Step, q *query) {
 	r.resolveOpenCoins(s, q, true)
 	if r.isQueryCurrent(q) {
 		r.reportStalledVotes(s, q)
+		r.logWaitingCoin(q, s.Now)
 	}
 	r.releaseWaiters(s, q)
 }

@@ -4,6 +4,7 @@ package transfer
 
 import (
 	"crypto/ed25519"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,7 @@ type Config struct {
 	Reporter    *recovery.Reporter
 	AntiEntropy *recovery.AntiEntropy
 	Conflicts   *recovery.Conflicts
+	Logger      *slog.Logger
 	// ObserveLatency receives the round-trip time of each query. It may be nil.
 	ObserveLatency func(peer coin.ServerIndex, latency time.Duration)
 }
@@ -55,6 +57,7 @@ type environment struct {
 	antiEntropy    *recovery.AntiEntropy
 	conflicts      *recovery.Conflicts
 	observeLatency func(coin.ServerIndex, time.Duration)
+	logger         *slog.Logger
 	counters       Counters
 }
 
@@ -72,7 +75,7 @@ type Service struct {
 func New(config Config) *Service {
 	v := &Service{fleet: config.Fleet, environment: environment{
 		members: config.Members, store: config.Store, random: config.Random, replies: replyTracker{relay: config.Relay}, reporter: config.Reporter,
-		antiEntropy: config.AntiEntropy, conflicts: config.Conflicts, observeLatency: config.ObserveLatency,
+		antiEntropy: config.AntiEntropy, conflicts: config.Conflicts, observeLatency: config.ObserveLatency, logger: config.Logger,
 	}}
 	v.SetMintKey(config.MintKey)
 	v.Reset()

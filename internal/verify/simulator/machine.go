@@ -125,6 +125,7 @@ func (m *machine) start() {
 		Self: m.index, Size: w.layout.Size, Fleet: fleetID, MintKey: mintKey.Public().(ed25519.PublicKey),
 		IdentityKey: m.getSigner().Key, ListIdentityKeys: w.listIdentityKeys,
 		ChannelKey: m.getChannelKey(), Store: opened, Host: p, Random: rand.NewChaCha8(w.drawSeed()), HeartbeatInterval: heartbeatInterval,
+		Logger: w.serverLogger,
 	})
 	if err != nil {
 		m.process = nil

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -37,6 +38,9 @@ type world struct {
 
 	// syncCount grows whenever the result of describeFleet may have changed.
 	syncCount int
+
+	// serverLogger, which may be nil, receives the log of each server that starts.
+	serverLogger *slog.Logger
 
 	log      io.Writer
 	err      error
