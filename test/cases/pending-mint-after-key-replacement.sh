@@ -6,10 +6,10 @@ case_directory=$(realpath "$(dirname "$0")")
 source "$(dirname "$0")/common.bash"
 source "$case_directory/daemon.bash"
 source "$case_directory/faults.bash"
-# block_tcp FIRST_SERVER_INDEX drops wallets' large TCP packets, which carry ballots, to that server and all later ones. A mint's check of its IDs passes.
+# block_tcp FIRST_SERVER_INDEX rejects wallets' large TCP packets, which carry ballots, to that server and all later ones. A mint's check of its IDs passes.
 block_tcp() {
 	local ports=$(sed -n "s/^address = '.*:\(.*\)'/\1/p" fleet/fleet.toml | tail -n +$(($1 + 1)) | paste -sd,)
-	nft "add table ip outage; add chain ip outage input { type filter hook input priority 0; }; add rule ip outage input tcp dport { $ports } meta length gt 4000 drop" || abort_case "nft failed"
+	nft "add table ip outage; add chain ip outage input { type filter hook input priority 0; }; add rule ip outage input tcp dport { $ports } meta length gt 4000 reject with tcp reset" || abort_case "nft failed"
 }
 # leave_mint_pending KEY_FILE FIRST_BLOCKED_SERVER_INDEX
 leave_mint_pending() {
