@@ -17,4 +17,4 @@ Cases: `restore-misses-coins-rotated-meanwhile`, `host-restore-misses-coins-move
 
 **Cost.** A restored host of 2 to 15 wallets downloads all labels, 7 bytes for each coin of the fleet. Its wallets finish together, and a crash before that repeats their checks. No format changes.
 
-**Tests.** `TestRestoreFollowsACoinThatACopyRotatesAfterTheScan`, `TestRestoreWaitsForAnOwnSuccessorThatIsNotSaved`, `TestCheckFollowsACoinThatTheWalletRotatesTwiceMeanwhile`, `TestSharedScanFollowsCoinsThatTheOldHostMovesMeanwhile`.
+**Tests.** `TestRestoreFollowsACoinThatACopyRotatesAfterTheScan`, `TestRestoreWaitsForAnOwnSuccessorThatIsNotSaved`, `TestCheckFollowsACoinThatTheWalletRotatesTwiceMeanwhile`, `TestSharedScanFollowsCoinsThatTheOldHostMovesMeanwhile`, `TestRestoredHostOfTwoWalletsSharesOneScan`.

@@ -3,6 +3,7 @@
 package test
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -202,5 +203,32 @@ func TestConcurrentSendsDuringARestoreShareOneCheck(t *testing.T) {
 	requireNoError(t, sends.Wait())
 	if checkCount := countChecks() - earlierCount; checkCount != 1 {
 		t.Errorf("%d sends made %d checks, expected 1", coinCount, checkCount)
+	}
+}
+
+// Separate scans would miss a coin that one wallet pays to the other between them.
+func TestRestoredHostOfTwoWalletsSharesOneScan(t *testing.T) {
+	f := acquireFleet(t)
+	p := f.startProxy()
+	original, err := wallet.CreateHost(t.Context(), t.TempDir(), p.description, wallet.Options{})
+	requireNoError(t, err)
+	_, aliceErr := original.CreateWallet(t.Context(), "alice")
+	_, bobErr := original.CreateWallet(t.Context(), "bob")
+	var backup bytes.Buffer
+	requireNoError(t, errors.Join(aliceErr, bobErr, original.WriteBackup(t.Context(), &backup, wallet.BackupOptions{}), original.Close()))
+	restored, err := wallet.RestoreHost(t.Context(), t.TempDir(), &backup, wallet.RestoreOptions{})
+	requireNoError(t, err)
+	var running errgroup.Group
+	running.Go(func() error { return restored.Run(t.Context()) })
+	defer func() { _, _ = restored.Close(), running.Wait() }()
+	var scans []message
+	waitUntil(t, func() error {
+		if scans = p.findMessages(func(m message) bool { return m.request.Op == wire.OpScan }); len(scans) == 0 {
+			return errors.New("the host has sent no scan")
+		}
+		return nil
+	})
+	if !scans[0].request.Scan.ListsLabels {
+		t.Error("the host scans for one wallet, expected it to list all labels")
 	}
 }

@@ -105,12 +105,16 @@ type scanner struct {
 	selectedCount  int
 }
 
-// scanRange scans the IDs from start up to end, and returns how many it left unread because the reply was full.
+// scanRange scans the IDs from start up to end, and returns how many it left unread because they were never written or the reply was full.
 func (s *scanner) scanRange(start, end uint64) (unreadCount int) {
 	labeler := coin.NewLabeler(s.request.Key)
 	for next := start; next < end; next += store.BlockSize - next%store.BlockSize {
 		if s.selectedCount > wire.MaxScanEntries-store.BlockSize {
-			s.reply.Count, unreadCount = uint32(next-start), int(end-next)
+			s.reply.Count, unreadCount = uint32(next-start), unreadCount+int(end-next)
+			break
+		}
+		written := min(max(uint64(s.store.FindNextBlock(int(next/store.BlockSize)))*store.BlockSize, next), end)
+		if unreadCount, next = unreadCount+int(written-next), written; next == end {
 			break
 		}
 		if s.request.ListsLabels {

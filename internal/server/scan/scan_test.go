@@ -129,6 +129,18 @@ func TestFullScanRepliesCoverEachCoinOnce(t *testing.T) {
 	}
 }
 
+func TestScanSkipsBlocksThatWereNeverWritten(t *testing.T) {
+	const start, labeled = 100, wire.MaxScanCoins / 2
+	coins := storetest.OpenBuilt(t, memfs.New(), "/data", 10, buildForeignState)
+	coins.Put(labeled, buildIdleState(coin.NewLabeler(testFindKey).BuildMemo(labeled, 7)))
+	coins.Put(labeled+2*store.BlockSize, replica.State{Report: quorum.Report{Fenced: true}})
+	s := scanner{store: coins, request: &wire.ScanRequest{Start: start, Count: wire.MaxScanCoins, Key: testFindKey}, reply: &wire.ScanReply{}}
+	readCount := wire.MaxScanCoins - s.scanRange(start, start+wire.MaxScanCoins)
+	if ids := listScannedCoins(s.reply.Records); readCount != 3*store.BlockSize-start || !s.reply.HasFence || !slices.Equal(ids, []coin.ID{labeled}) {
+		t.Errorf("the scan read %d IDs and listed %v with fence %t, expected three blocks, coin %d and a fence", readCount, ids, s.reply.HasFence, labeled)
+	}
+}
+
 func TestScanBudgetAdmitsABurstAndThenItsRate(t *testing.T) {
 	const duration, expected = 10 * time.Second, scanBurst + 10*scanRate
 	var budget scanBudget
