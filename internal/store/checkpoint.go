@@ -98,10 +98,11 @@ func (s *Store) writeCheckpoint(ctx context.Context, next *manifest, isRateLimit
 }
 
 // throttleCheckpoint sleeps after a write of byteCount bytes, and then while Options.IsBusy,
-// which it adds to pause. It returns at once if the log has reached twice its limit.
+// which it adds to pause. It returns at once if the log has reached twice its limit,
+// or a recovery waits for BeginArchive, which waits for the checkpoint.
 func (s *Store) throttleCheckpoint(ctx context.Context, byteCount int, pause *time.Duration) {
 	for delay := time.Duration(byteCount) * time.Second / checkpointBytesPerSecond; ctx.Err() == nil; delay = busyPollInterval {
-		if size, limit := s.getLogSize(); size >= 2*limit {
+		if size, limit := s.getLogSize(); size >= 2*limit || s.IsArchiveRequested() {
 			return
 		}
 		if time.Sleep(delay); *pause >= maxCheckpointPause || s.options.IsBusy == nil || !s.options.IsBusy() {

@@ -13,11 +13,13 @@ func TestCheckpointPausesWhileBusyWithinBounds(t *testing.T) {
 	for name, c := range map[string]struct {
 		logLimit                    int64
 		busyDuration, expectedPause time.Duration
+		isArchiveRequested          bool
 	}{
-		"not busy":               {1 << 20, 0, 0},
-		"busy for a while":       {1 << 20, 20 * time.Second, 20 * time.Second},
-		"always busy":            {1 << 20, time.Hour, maxCheckpointPause},
-		"log at twice its limit": {1, time.Hour, 0},
+		"not busy":               {1 << 20, 0, 0, false},
+		"busy for a while":       {1 << 20, 20 * time.Second, 20 * time.Second, false},
+		"always busy":            {1 << 20, time.Hour, maxCheckpointPause, false},
+		"log at twice its limit": {1, time.Hour, 0, false},
+		"archive requested":      {1 << 20, time.Hour, 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -28,6 +30,9 @@ func TestCheckpointPausesWhileBusyWithinBounds(t *testing.T) {
 				defer s.Close()
 				for _, id := range testIDs {
 					transferCoin(s, id)
+				}
+				if c.isArchiveRequested {
+					s.RequestArchive()
 				}
 				requireNoError(t, s.Checkpoint(t.Context()))
 				if pause := time.Since(start).Round(time.Second); pause != c.expectedPause {
