@@ -46,7 +46,8 @@
 //   - 4 (Operation): kind byte; if 128 is added to it, a report state byte;
 //     ID varint, Unix time in ms varint, idempotency key bytes, request digest bytes, server
 //     set varint, coin count varint; for each coin: ID varint, generation varint, status byte; claim time in ms or 0,
-//     varint; balance change as a varint of its 64-bit two's complement
+//     varint; balance change as a varint of its 64-bit two's complement; if 64 is added to the kind byte, the count of
+//     uncertain coins as a varint
 //
 //   - 5 (Wallet): ID bytes, empty outside a host; seed, 32 bytes; flags byte: 1 its coins have labels, 2 its account
 //     is closed
