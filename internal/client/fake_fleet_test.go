@@ -109,7 +109,8 @@ func (f *fakeFleet) Send(_ coin.ServerIndex, packet []byte, _ bool) {
 			f.AfterFunc(fakeRoundTrip, func() { f.client.HandleEnvelope(envelope) })
 			continue
 		}
-		number := f.client.engine.Config.Seed.DeriveNumber(coin.Version{Coin: header.KeyCoin, Generation: 1}, envelope.Server)
+		held, _ := f.client.engine.Ledger.GetHolding(header.KeyCoin)
+		number := f.client.engine.Config.Seed.DeriveNumber(coin.Version{Coin: header.KeyCoin, Generation: max(held.Generation, 1)}, envelope.Server)
 		session, plaintext, err := channel.OpenKeyedRequest(nil, envelope.Frame, number)
 		if header.Kind == channel.KindPublicKey {
 			session, plaintext, err = channel.OpenPublicKeyRequest(envelope.Frame, f.channelKey)

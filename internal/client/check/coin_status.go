@@ -167,13 +167,9 @@ func (s *CoinStatus) FindConfirmedServers(l *ledger.Ledger) (confirmed quorum.Se
 }
 
 // BuildAdoption returns the entry that makes the coin owned, or false if the reports do not show it as saved.
-// It first skips the recoveries in which the wallet had nothing to lose.
 func (s *CoinStatus) BuildAdoption(e *engine.Engine) (ledger.Entry, bool) {
 	if !s.isSaved {
 		return ledger.Entry{}, false
-	}
-	for server := range s.FindServers(ServerPass).Members() {
-		e.SkipHarmlessRecoveries(server, s.acknowledgements[server].Incarnation)
 	}
 	confirmed, stamp := s.FindConfirmedServers(&e.Ledger)
 	entry := ledger.Entry{Kind: ledger.EntryAdopted, Version: s.Version, Memo: s.memo, UnconfirmedServers: e.Size.All() &^ confirmed, Stamp: uint32(stamp)}

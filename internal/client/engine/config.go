@@ -38,13 +38,13 @@ type Config struct {
 	Host  Host
 	// ID is the wire.Envelope.Client of this wallet's frames.
 	ID uint32
-	// Random supplies nonces and memos. If nil, it is crypto/rand.Reader, which
-	// unlike a seeded generator does not repeat in a resumed memory image.
-	Random io.Reader
 	// DisablePollSpread sends the first poll at once, which suits a wallet that does not start together with others.
 	DisablePollSpread bool
 	// SharesDatagrams means that the Host merges the packets of many wallets, so that a relay would only add work to their checks.
 	SharesDatagrams bool
+	// Random supplies nonces and memos. If nil, it is crypto/rand.Reader, which
+	// unlike a seeded generator does not repeat in a resumed memory image.
+	Random io.Reader
 	// ForEach, if not nil, calls task for each index below count, in parallel, and
 	// waits for them. The Client uses it to derive the secrets of many coins.
 	ForEach func(count int, task func(index int))

@@ -131,13 +131,6 @@ func (e *Engine) Commit(entries []ledger.Entry, then func()) {
 	}
 }
 
-// SkipHarmlessRecoveries marks the recoveries of server up to incarnation as handled if the wallet had nothing to lose there.
-func (e *Engine) SkipHarmlessRecoveries(server coin.ServerIndex, incarnation uint32) {
-	if incarnation > e.Ledger.GetHandled(server) && !e.Ledger.HasConfirmedCoin(server) {
-		e.Commit([]ledger.Entry{{Kind: ledger.EntryChecked, Server: server, Incarnations: incarnation}}, nil)
-	}
-}
-
 // GetSlowStreams returns the servers whose silence a slow TCP transfer explains.
 func (e *Engine) GetSlowStreams() quorum.Set {
 	if e.Config.GetSlowStreams == nil {

@@ -62,16 +62,7 @@ func (l *Ledger) applyRecovery(server coin.ServerIndex, horizon replica.Stamp) {
 
 // IsCurrent reports whether ack is not from before a recovery of server that the ledger has applied.
 func (l *Ledger) IsCurrent(server coin.ServerIndex, ack Acknowledgement) bool {
-	return ack.Incarnation >= l.handled[server]
-}
-
-// CorrectHandled returns the entry, if any, that follows from server reporting its incarnation number in the reply to a request made
-// while handledAtRequest was handled. A lower number shows that one to be false, so that it may have hidden any recovery.
-func (l *Ledger) CorrectHandled(server coin.ServerIndex, handledAtRequest, reported uint32) []Entry {
-	if reported >= handledAtRequest || l.handled[server] != handledAtRequest {
-		return nil
-	}
-	return []Entry{{Kind: EntryRecovery, Server: server, Incarnations: reported}}
+	return ack.Incarnation >= l.GetHandled(server)
 }
 
 // HasConfirmedCoin reports whether the wallet relies on server for any AN.
@@ -99,12 +90,6 @@ func (l *Ledger) AppendConfirmation(entries []Entry, version coin.Version, serve
 	}
 	return append(entries, entry)
 }
-
-// GetHandled returns the highest incarnation number of server whose horizon has been applied.
-func (l *Ledger) GetHandled(server coin.ServerIndex) uint32 { return l.handled[server] }
-
-// ListHandled returns GetHandled of every server.
-func (l *Ledger) ListHandled() [coin.MaxServers]uint32 { return l.handled }
 
 // GetNewestStamps returns stamps that cover every held coin.
 func (l *Ledger) GetNewestStamps() wire.Stamps { return l.newestStamps }

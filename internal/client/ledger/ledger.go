@@ -64,7 +64,7 @@ func (h holding) getState() HoldingState {
 	}
 }
 
-// Ledger is a wallet's durable state, which only Apply changes, and its provisional coins.
+// Ledger is a wallet's durable state, which only Apply changes, and its provisional coins and tentative recoveries.
 // Every map but holdings is nil until it is needed, since most wallets need none.
 type Ledger struct {
 	holdings           map[coin.ID]holding
@@ -78,8 +78,10 @@ type Ledger struct {
 	// order lists the owned coins from oldest to newest, among stale and repeated IDs.
 	order []coin.ID
 	index *coinIndex
-	// handled holds each server's highest incarnation number whose horizon has been applied.
+	// handled holds each server's highest incarnation number whose horizon has been applied, as two servers stated it.
 	handled [coin.MaxServers]uint32
+	// tentative holds higher numbers, and is not stored.
+	tentative map[coin.ServerIndex]tentativeRecovery
 	// newestStamps covers every coin that the wallet holds.
 	newestStamps  wire.Stamps
 	auditStamp    replica.Stamp

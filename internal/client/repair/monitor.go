@@ -22,16 +22,16 @@ const (
 
 // monitor runs the periodic checks of a started wallet: for claims of sent coins, and the audit.
 type monitor struct {
-	verifier        *verifier
-	claimTimer      *engine.Timer
-	claimCheckCount int32
+	verifier   *verifier
+	claimTimer *engine.Timer
 	// dueServers holds the servers whose latest stamp makes the audit due.
-	dueServers quorum.Set
-	isAuditing bool
+	dueServers      quorum.Set
+	isAuditing      bool
+	claimCheckCount uint8
 }
 
 // scheduleClaimCheck checks the sent coins after the delay for the given number of earlier checks, or after an overload.
-func (m *monitor) scheduleClaimCheck(checkCount int32) {
+func (m *monitor) scheduleClaimCheck(checkCount uint8) {
 	caller, e := m.verifier.rpc, m.verifier.rpc.Engine
 	if !e.IsStarted || e.Ledger.CountSent() == 0 || m.claimTimer.IsPending() && m.claimCheckCount <= checkCount {
 		return
@@ -47,7 +47,7 @@ func (m *monitor) scheduleClaimCheck(checkCount int32) {
 		if checkCount == 0 && caller.Serving.Len() > e.Size.Quorum() {
 			servers = caller.ChooseKeyedServers(e.Size.Quorum() + 1)
 		}
-		m.verifier.checkCoins(e.Ledger.ListSentIDs(), servers, caller.ChooseRelay(0), func() { m.scheduleClaimCheck(checkCount + 1) })
+		m.verifier.checkCoins(e.Ledger.ListSentIDs(), servers, caller.ChooseRelay(0), func() { m.scheduleClaimCheck(min(checkCount+1, maxFailureCount)) })
 	})
 }
 

@@ -124,9 +124,9 @@ func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 
 // isQueued reports whether a serving server of targets awaits the result of one of its first minRunCount runs.
 func (r *repairOperation) isQueued(targets quorum.Set) bool {
-	targets &= r.manager.scheduler.findTargets(stateAwaitingGrant, stateRunning) & r.manager.subscriber.servingAtPrimary
+	targets &= r.manager.scheduler.findTargets(stateAwaitingGrant, stateRunning) & r.manager.subscriber.findServing()
 	for server := range targets.Members() {
-		if r.runCounts[server] < minRunCount {
+		if r.manager.subscriber.hasPrimaryAnswered && r.runCounts[server] < minRunCount {
 			return true
 		}
 	}

@@ -113,7 +113,6 @@ func (r *scheduler) selectCoins(server coin.ServerIndex) []coin.ID {
 // storeResults confirms those of coins that the reply of server to their fix shows to pass, and returns the others.
 func (r *scheduler) storeResults(server coin.ServerIndex, coins []coin.Version, reply *wire.Reply) (refused []coin.ID) {
 	e := r.rpc.Engine
-	e.SkipHarmlessRecoveries(server, reply.Incarnations)
 	entries, fixed := make([]ledger.Entry, 0, len(coins)), make([]coin.Version, 0, len(coins))
 	for index, version := range coins {
 		if reply.Results[index] != replica.ResultPass {
@@ -132,21 +131,20 @@ func (r *scheduler) storeResults(server coin.ServerIndex, coins []coin.Version, 
 	return refused
 }
 
-// applyRecoveries marks the coins that recoveries put at risk. It returns false
-// if one starts from another incarnation than the ledger's, so that the wallet must poll.
-func (r *scheduler) applyRecoveries(recoveries []wire.Recovery) (isComplete bool) {
-	isComplete = true
-	for _, recovery := range recoveries {
-		switch handled := r.rpc.Engine.Ledger.GetHandled(recovery.Server); {
-		case recovery.To <= handled || !r.rpc.Engine.Size.All().Has(recovery.Server):
-		case recovery.From != handled:
-			isComplete = false
-		default:
-			r.rpc.Engine.Commit([]ledger.Entry{{Kind: ledger.EntryRecovery, Server: recovery.Server, Incarnations: recovery.To, Stamp: uint32(recovery.Horizon)}}, nil)
-			if r.rpc.Engine.Ledger.GetNewestStamps().IsAtRisk(recovery.Server, recovery.Horizon) {
-				r.schedule(quorum.Set(0).With(recovery.Server))
-			}
+// applyRecoveries marks the coins that the recoveries in the notice of reporter put at risk. It returns
+// false if one starts from another incarnation than the ledger's, so that the wallet must poll.
+func (r *scheduler) applyRecoveries(reporter coin.ServerIndex, reply *wire.Reply) (isComplete bool) {
+	e, isComplete := r.rpc.Engine, true
+	for _, recovery := range reply.Notice.Recoveries {
+		if !e.Size.All().Has(recovery.Server) {
+			continue
 		}
+		entries, isAccepted := e.Ledger.AcceptRecovery(recovery, reporter, reply.Epoch)
+		isAtRisk := len(entries) > 0 && entries[0].Kind == ledger.EntryRecovery && e.Ledger.GetNewestStamps().IsAtRisk(recovery.Server, recovery.Horizon)
+		if e.Commit(entries, nil); isAtRisk {
+			r.schedule(quorum.Set(0).With(recovery.Server))
+		}
+		isComplete = isComplete && isAccepted
 	}
 	return isComplete
 }

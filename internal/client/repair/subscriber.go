@@ -34,6 +34,8 @@ const (
 	grantRoundTrips                      = 3
 	// After maxGrantTimeouts such polls, or twice as many behind a queue, the wallet asks a relay without a grant.
 	maxGrantTimeouts = 3
+	// A subscription leaves a server that hears no quorum after minIsolationDelay, then at four times the last delay, since all may be in that state.
+	minIsolationDelay = time.Second
 	// maxSupersededPolls bounds the earlier polls of one subscription that stay open.
 	maxSupersededPolls = 8
 )
@@ -53,6 +55,13 @@ type subscription struct {
 	isHealing bool
 	// coveredStamp is the newest vote stamp that the server knows the wallet may have.
 	coveredStamp replica.Stamp
+	// serving is that of the server's latest notice. It is empty before the first.
+	serving quorum.Set
+}
+
+// isIsolated reports whether the server of sub hears fewer than a quorum, so that it learns of no recovery and sends no grant.
+func (sub *subscription) isIsolated(size quorum.Size) bool {
+	return sub.serving != 0 && sub.serving.Len() < size.Quorum()
 }
 
 // subscriber keeps a primary and a backup subscription, through which the servers tell the wallet when to repair.
@@ -72,12 +81,14 @@ type subscriber struct {
 	disruptedAt time.Duration
 	// reportedPending is what the servers take the wallet to await.
 	reportedPending quorum.Set
-	// servingAtPrimary is empty until the primary answers the latest poll. A wait for one of these targets ends in a run, with or without a grant.
-	servingAtPrimary quorum.Set
 	// grantTimeoutCount counts the polls since the last grant.
 	grantTimeoutCount uint8
+	// isolationCount counts the polls in a row that have left an isolated server.
+	isolationCount uint8
 	// isPollRequested means that a restarted server asked for the latest poll.
 	isPollRequested bool
+	// hasPrimaryAnswered refers to the latest poll. A wait for a target of findServing then ends in a run, with or without a grant.
+	hasPrimaryAnswered bool
 }
 
 // start sends the first poll after delay, unless the subscriber runs.
@@ -128,13 +139,18 @@ func (s *subscriber) update() {
 
 // poll renews both subscriptions. A periodic poll that has no news needs no reply from the backup.
 func (s *subscriber) poll(isPeriodic bool) {
-	s.isPollRequested, s.servingAtPrimary = false, 0
+	s.isPollRequested, s.hasPrimaryAnswered = false, false
 	s.pollTimer.Stop()
 	s.schedulePoll(wire.PollInterval - s.rpc.Engine.DrawDuration(maxPollJitter))
 	if s.rpc.Engine.Ledger.CountHoldings() == 0 {
 		return
 	}
 	primary, backup := &s.subscriptions[0], &s.subscriptions[1]
+	if size := s.rpc.Engine.Size; primary.isIsolated(size) || backup.isIsolated(size) {
+		s.isolationCount = min(s.isolationCount+1, maxFailureCount)
+	} else if primary.serving != 0 && backup.serving != 0 {
+		s.isolationCount = 0
+	}
 	hasNews := s.isOutdated()
 	hasNews = s.choosePollServer(primary, backup) || hasNews
 	hasNews = s.choosePollServer(backup, primary) || hasNews
@@ -143,26 +159,34 @@ func (s *subscriber) poll(isPeriodic bool) {
 	poll := wire.Poll{
 		Subscriber: s.id, Sequence: s.sequence, Partner: backup.server,
 		IsLarge: s.rpc.Engine.Ledger.CountHoldings() > wire.MaxSmallRepairCoins, Pending: s.reportedPending, Busy: s.scheduler.findTargets(stateRunning),
-		Handled: s.rpc.Engine.Ledger.ListHandled(), Stamps: s.rpc.Engine.Ledger.GetNewestStamps(),
+		Handled: s.rpc.Engine.Ledger.ListHandledFor(primary.server), Stamps: s.rpc.Engine.Ledger.GetNewestStamps(),
 	}
 	s.sendPoll(primary, poll)
-	poll.Partner = primary.server
+	poll.Partner, poll.Handled = primary.server, s.rpc.Engine.Ledger.ListHandledFor(backup.server)
+	hasNews = hasNews || poll.Handled != s.rpc.Engine.Ledger.ListHandled()
 	poll.IsBackup, poll.IsKeepalive = true, isPeriodic && !hasNews && backup.isConfirmed && s.reportedPending == 0 && s.sequence%keepalivePeriod != 0
 	s.sendPoll(backup, poll)
 }
 
-// choosePollServer moves sub to another server than that of other if its own does not serve, and reports
+// choosePollServer moves sub to another server than that of other if its own does not serve or is isolated, and reports
 // whether it did. It prefers a server that has a key coin, since only that proves a coin.
 func (s *subscriber) choosePollServer(sub, other *subscription) bool {
 	hasKey := func(server coin.ServerIndex) bool {
 		_, ok := s.rpc.ChooseKeyCoin(server)
 		return ok
 	}
-	if sub.current != nil && !sub.isHealing && s.rpc.Serving.Has(sub.server) && sub.server != other.server && hasKey(sub.server) {
+	isIsolated := sub.isIsolated(s.rpc.Engine.Size)
+	if sub.current != nil && !sub.isHealing && !isIsolated && s.rpc.Serving.Has(sub.server) && sub.server != other.server && hasKey(sub.server) {
 		return false
 	}
 	candidates := s.rpc.Serving
-	sub.isHealing = false
+	if isIsolated {
+		candidates &^= sub.serving
+		if candidates.Len() < len(s.subscriptions) {
+			candidates = s.rpc.Engine.Size.All() &^ sub.serving
+		}
+	}
+	sub.isHealing, sub.serving = false, 0
 	if candidates.Len() < len(s.subscriptions) {
 		candidates = s.rpc.Engine.Size.All()
 	}
@@ -250,11 +274,11 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		}
 		k.ReleaseRequest()
 	}
-	s.rpc.Serving = notice.Serving & s.rpc.Engine.Size.All()
+	s.noteServing(sub, k.Server, notice)
 	if !isAnswer {
 		s.noteHealingServers(notice.Recoveries)
 	}
-	isComplete := s.scheduler.applyRecoveries(notice.Recoveries)
+	isComplete := s.scheduler.applyRecoveries(k.Server, reply)
 	if notice.IsSubscribed && notice.Sequence == s.sequence {
 		// The server has queued the wallet for the recoveries that it reported.
 		for _, recovery := range notice.Recoveries {
@@ -262,11 +286,17 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		}
 	}
 	if !isComplete {
+		// A primary whose every answer is incomplete must not prevent a repair without a grant.
+		if isAnswer {
+			s.handlePollAnswer(sub, notice)
+		}
 		s.poll(false)
 		return
 	}
 	for _, grant := range notice.Grants {
-		s.grantTimeoutCount, s.reportedPending = 0, s.reportedPending.Without(grant.Target)
+		if s.reportedPending = s.reportedPending.Without(grant.Target); s.getAwaited().Has(grant.Target) || s.getAwaited() == 0 {
+			s.grantTimeoutCount = 0
+		}
 		s.scheduler.handleGrant(grant, k.Server)
 	}
 	if isAnswer {
@@ -277,6 +307,22 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		s.schedulePoll(absentTargetTimeout)
 	}
 	s.update()
+}
+
+// noteServing applies the serving servers in a notice of server. Fewer than a quorum do not replace a quorum that a subscription's server hears.
+func (s *subscriber) noteServing(sub *subscription, server coin.ServerIndex, notice *wire.Notice) {
+	size := s.rpc.Engine.Size
+	if server == sub.server {
+		sub.serving = notice.Serving.With(server) & size.All()
+	}
+	if notice.Serving.Len() >= size.Quorum() || max(s.subscriptions[0].serving.Len(), s.subscriptions[1].serving.Len()) < size.Quorum() {
+		s.rpc.Serving = notice.Serving & size.All()
+	}
+}
+
+// findServing returns the servers that serve by the word of either subscription's server.
+func (s *subscriber) findServing() quorum.Set {
+	return s.subscriptions[0].serving | s.subscriptions[1].serving
 }
 
 // noteHealingServers makes the next poll leave the servers of pushed recoveries that the wallet has not handled yet.
@@ -307,13 +353,15 @@ func (s *subscriber) handlePollRequest(server coin.ServerIndex, notice *wire.Not
 // handlePollAnswer moves a subscription whose server is lost, and bounds the wait for the awaited grants.
 func (s *subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 	primary, backup := &s.subscriptions[0], &s.subscriptions[1]
-	if s.rpc.Serving.Len() > 1 && (!s.rpc.Serving.Has(primary.server) || !s.rpc.Serving.Has(backup.server)) {
+	if sub.isIsolated(s.rpc.Engine.Size) {
+		s.schedulePoll(s.rpc.Engine.ComputeBackoff(minIsolationDelay, wire.PollInterval, 2*int(s.isolationCount)))
+	} else if s.rpc.Serving.Len() > 1 && (!s.rpc.Serving.Has(primary.server) || !s.rpc.Serving.Has(backup.server)) {
 		s.schedulePoll(0)
 	}
 	if sub != primary {
 		return
 	}
-	s.servingAtPrimary = notice.Serving
+	s.hasPrimaryAnswered = true
 	// A target that has a queue grants only after all other relays have finished, since their fixes load it.
 	if awaited := s.getAwaited(); awaited.Has(primary.server) && notice.QueueDelay > 0 && s.rpc.Serving.Without(backup.server)&^awaited != 0 {
 		primary.isHealing = true
@@ -323,7 +371,7 @@ func (s *subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 	// that a second poll does not subscribe either, because the server has no room, and one whose primary withholds grants.
 	_, hasKey := s.rpc.ChooseKeyCoin(sub.server)
 	if !notice.IsSubscribed && (!hasKey || s.grantTimeoutCount > 0) || s.grantTimeoutCount >= maxGrantTimeouts && (notice.QueueDelay < time.Second || s.grantTimeoutCount >= 2*maxGrantTimeouts) {
-		for target := range (s.getAwaited() & s.rpc.Serving).Members() {
+		for target := range (s.getAwaited() & s.findServing()).Members() {
 			s.reportedPending = s.reportedPending.Without(target)
 			s.scheduler.handleGrant(wire.Grant{Target: target}, backup.server)
 		}
@@ -335,7 +383,7 @@ func (s *subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 func (s *subscriber) awaitGrants(queueDelay time.Duration) {
 	if s.pollTimer.IsPending() && s.getAwaited() != 0 {
 		timeout := minGrantTimeout + grantRoundTrips*s.rpc.GetTimeout() + 2*queueDelay
-		if s.getAwaited()&s.rpc.Serving == 0 {
+		if s.getAwaited()&s.findServing() == 0 {
 			timeout = absentTargetTimeout
 		}
 		s.schedulePoll(s.rpc.Engine.ComputeBackoff(timeout, wire.PollInterval, int(s.grantTimeoutCount)))

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -179,11 +181,16 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 	if c.Engine.Config.Observer != nil {
 		c.Engine.Config.Observer.ObserveReply(k.Server, k.Request, &reply, original.SentAt)
 	}
+	var entries []ledger.Entry
 	if c.Serving = c.Serving.Without(k.Server); reply.Status == wire.StatusOK {
 		c.Serving = c.Serving.With(k.Server)
-		c.Engine.Commit(c.Engine.Ledger.CorrectHandled(k.Server, original.handled, reply.Incarnations), nil)
+		entries = c.Engine.Ledger.AcceptIncarnation(k.Server, original.handled, &reply)
 	}
-	original.OnReply(original, &reply)
+	needsRepair := len(entries) > 0 && entries[0].Kind == ledger.EntryRecovery
+	c.Engine.Commit(entries, nil)
+	if original.OnReply(original, &reply); needsRepair {
+		c.Repairs.ScheduleRepair(quorum.Set(0).With(k.Server))
+	}
 }
 
 // replaceKey repeats k under the next key, once. Key shares have no next key: an epoch or an issuer has changed, which voids the tickets too.

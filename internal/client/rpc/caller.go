@@ -10,7 +10,7 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// RepairScheduler is told of the servers that could not open a request under a key coin.
+// RepairScheduler is told of the servers that could not open a request under a key coin, or have refuted a handled incarnation number.
 type RepairScheduler interface{ ScheduleRepair(targets quorum.Set) }
 
 // Caller holds a wallet's open calls, and what their replies have shown. Its methods run under the Engine's lock.

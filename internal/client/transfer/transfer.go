@@ -146,7 +146,6 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 	var entries []ledger.Entry
 	var decided []decision
 	t.answered = t.answered.With(k.Server)
-	m.engine.SkipHarmlessRecoveries(k.Server, reply.Incarnations)
 	if reply.CoveredStamp != 0 {
 		m.repairs.ExtendSubscription(k.Server, reply.CoveredStamp)
 	}

@@ -50,8 +50,6 @@ func (w *world) checkCoinsMoveWithoutFaultyServer() {
 	m.rollBack(nil)
 	w.faulty.servers, m.subscriptionRecords = 0, nil
 	m.start()
-	// Wallets may have handled a false incarnation with the number that it takes now, and would then wait for their audit.
-	w.requireManualRepair()
 }
 
 func (w *world) checkCoinMoves(id coin.ID) {

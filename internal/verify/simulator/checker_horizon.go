@@ -35,7 +35,7 @@ func (r *walletRun) checkHorizon() {
 		}
 		owner := deriveOwnership(w.layout.Size, a.index, holding.Version)
 		for _, m := range w.machines {
-			if !m.isServing() || m.isStale(m.process.view) || (w.faulty.everFaulty | w.faulty.misreported).Has(m.index) || holding.UnconfirmedServers.Has(m.index) || r.handled[m.index] < m.process.view.lineage.Number {
+			if !m.isServing() || m.isStale(m.process.view) || m.isFaulty() || holding.UnconfirmedServers.Has(m.index) || r.handled[m.index] < m.process.view.lineage.Number {
 				continue
 			}
 			if state := &m.process.view.states[getCoinIndex(id)]; !owner.isStoredOrSpent(m.index, state) {

@@ -19,8 +19,6 @@ type faultyServer struct {
 	falsifier           falsifier
 	// rules holds the steps with actionFalsify.
 	rules []*Step
-	// misreported holds the servers whose recoveries it has falsified in a notice. Only an audit then finds their lost ANs.
-	misreported quorum.Set
 }
 
 func (m *machine) isFaulty() bool { return m.world.faulty.servers.Has(m.index) }
@@ -185,13 +183,6 @@ func (f *faultyServer) falsifyReply(reply *wire.Reply) {
 	if err == nil && len(changed.Reports) == len(reply.Reports) && len(changed.Results) == len(reply.Results) {
 		f.world.logf("S%d falsifies that reply: incarnation %d stamp %d %+v %+v %+v",
 			f.servers.First(), changed.Incarnations, changed.Stamp, changed.Reports, changed.Notice, changed.Scan)
-		if changed.Notice != nil {
-			for _, recovery := range changed.Notice.Recoveries {
-				if !slices.Contains(reply.Notice.Recoveries, recovery) {
-					f.misreported = f.misreported.With(recovery.Server)
-				}
-			}
-		}
 		*reply = changed
 	}
 }

@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"example.com/lodestone/internal/client/lazymap"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/wire"
+)
+
+// tentativeRecovery is a server's incarnation number that only reporter has stated. The wallet acts on
+// it at once, but stores it only after a second server's notice, since a false one would hide lost ANs.
+type tentativeRecovery struct {
+	// epoch is that of the reply that stated number.
+	epoch  quorum.Epoch
+	number uint32
+	// horizon is the lowest that was applied since the wallet learned of number.
+	horizon  replica.Stamp
+	reporter coin.ServerIndex
+}
+
+// GetHandled returns the highest incarnation number of server whose horizon has been applied, even on one server's word.
+func (l *Ledger) GetHandled(server coin.ServerIndex) uint32 {
+	return max(l.handled[server], l.tentative[server].number)
+}
+
+// ListHandled returns GetHandled of every server.
+func (l *Ledger) ListHandled() [coin.MaxServers]uint32 {
+	handled := l.handled
+	for server := range l.tentative {
+		handled[server] = l.GetHandled(server)
+	}
+	return handled
+}
+
+// ListHandledFor returns the numbers for a poll of reporter. They omit what only another server has stated, so that the answer verifies that.
+func (l *Ledger) ListHandledFor(reporter coin.ServerIndex) [coin.MaxServers]uint32 {
+	handled := l.handled
+	for server, tentative := range l.tentative {
+		if tentative.reporter == reporter {
+			handled[server] = tentative.number
+		}
+	}
+	return handled
+}
+
+// AcceptRecovery returns the entry, if any, for recovery in a notice of reporter in epoch. It returns
+// false if recovery does not start at the number for a poll of reporter, so that the wallet must poll.
+func (l *Ledger) AcceptRecovery(recovery wire.Recovery, reporter coin.ServerIndex, epoch quorum.Epoch) (entries []Entry, isComplete bool) {
+	server := recovery.Server
+	stored, known := l.handled[server], l.ListHandledFor(reporter)[server]
+	if recovery.To <= known {
+		return nil, true
+	}
+	if recovery.From != known && recovery.From != stored {
+		return nil, false
+	}
+	entry := Entry{Kind: EntryRecovery, Server: server, Incarnations: stored, Stamp: uint32(recovery.Horizon)}
+	tentative, exists := l.tentative[server]
+	if exists && tentative.reporter != reporter {
+		entry.Incarnations = min(tentative.number, recovery.To)
+	}
+	switch {
+	case recovery.To > tentative.number:
+		tentative = tentativeRecovery{epoch: epoch, number: recovery.To, horizon: recovery.Horizon, reporter: reporter}
+	case recovery.Horizon < tentative.horizon:
+		tentative.horizon = recovery.Horizon
+	// A faulty server may state as its own the number that its replacement takes later, but cannot know that epoch.
+	case tentative.reporter != server || tentative.epoch == epoch:
+		entry.Kind, entry.Stamp = EntryChecked, 0
+	}
+	if lazymap.Put(&l.tentative, server, tentative); tentative.number == entry.Incarnations {
+		lazymap.Delete(&l.tentative, server)
+	}
+	return []Entry{entry}, true
+}
+
+// AcceptIncarnation returns the entry, if any, that follows from the incarnation number in a reply of server to
+// a request made while handledAtRequest was handled. A lower number shows that one to be false, so that it may
+// have hidden any recovery. A higher one counts as handled if the wallet has nothing to lose on server.
+func (l *Ledger) AcceptIncarnation(server coin.ServerIndex, handledAtRequest uint32, reply *wire.Reply) []Entry {
+	switch handled := l.GetHandled(server); {
+	case reply.Incarnations < handledAtRequest && handled == handledAtRequest:
+		lazymap.Delete(&l.tentative, server)
+		return []Entry{{Kind: EntryRecovery, Server: server, Incarnations: min(reply.Incarnations, l.handled[server])}}
+	case reply.Incarnations <= handled || l.HasConfirmedCoin(server):
+	// Every server that serves has taken incarnation 1.
+	case reply.Incarnations == 1:
+		return []Entry{{Kind: EntryChecked, Server: server, Incarnations: 1}}
+	default:
+		lazymap.Put(&l.tentative, server, tentativeRecovery{epoch: reply.Epoch, number: reply.Incarnations, reporter: server})
+	}
+	return nil
+}
