@@ -30,3 +30,14 @@ func TestSetPassphraseLeavesNoLinkedKeyUnencrypted(t *testing.T) {
 	_, err := wallet.Restore(t.Context(), createDirectory(), must(os.ReadFile(target)), wallet.RestoreOptions{Fleet: w.Fleet()})
 	requireError(t, err, wallet.ErrPassphraseRequired)
 }
+
+func TestLinkedDatabaseHasOneWriter(t *testing.T) {
+	w, directory := createTestWallet(t, 0), createDirectory()
+	for _, name := range []string{"wallet.key", "wallet.db", "fleet.toml"} {
+		requireError(t, os.Symlink(filepath.Join(w.directory, name), filepath.Join(directory, name)), nil)
+	}
+	_, err := wallet.Open(t.Context(), directory, wallet.Options{})
+	requireError(t, err, wallet.ErrLocked)
+	requireError(t, w.Close(), nil)
+	requireError(t, must(wallet.Open(t.Context(), directory, wallet.Options{})).Close(), nil)
+}

@@ -174,7 +174,7 @@ func (w *Wallet) listUsedIDs(ctx context.Context, firstID coin.ID, count int) (u
 				isUsed = true
 			}
 		}
-		if id := statuses[index].Version.Coin; isUsed {
+		if id := statuses[index].Coin; isUsed {
 			usedIDs = append(usedIDs, id)
 		} else if answerCount < w.Fleet().Size().Quorum() {
 			unconfirmedIDs = append(unconfirmedIDs, id)

@@ -16,6 +16,10 @@ import (
 
 func getCounterPath() string { return localFleet.GetMintKeyPath() + ".counter" }
 
+func writeCounter(t *testing.T, content []byte) {
+	requireError(t, os.WriteFile(getCounterPath(), content, 0o600), nil)
+}
+
 func buildMintRequest(count int) wallet.MintRequest {
 	return wallet.MintRequest{KeyPath: localFleet.GetMintKeyPath(), Count: count}
 }
@@ -25,9 +29,9 @@ func TestMintRefusesAnEarlierCounterThatPointsIntoAGap(t *testing.T) {
 	earlier := must(os.ReadFile(getCounterPath()))
 	must(createTestWallet(t, 0).ReserveIDs(t.Context(), buildMintRequest(3)))
 	must(w.Mint(t.Context(), buildMintRequest(2)))
-	defer os.WriteFile(getCounterPath(), must(os.ReadFile(getCounterPath())), 0o600)
+	defer writeCounter(t, must(os.ReadFile(getCounterPath())))
 
-	requireError(t, os.WriteFile(getCounterPath(), earlier, 0o600), nil)
+	writeCounter(t, earlier)
 	_, err := createTestWallet(t, 0).Mint(t.Context(), buildMintRequest(4))
 	requireError(t, err, wallet.ErrStaleMintCounter)
 }
@@ -35,9 +39,9 @@ func TestMintRefusesAnEarlierCounterThatPointsIntoAGap(t *testing.T) {
 func TestLoweredNextIDFreesNoReservedID(t *testing.T) {
 	firstID := must(createTestWallet(t, 0).ReserveIDs(t.Context(), buildMintRequest(3)))
 	current := must(os.ReadFile(getCounterPath()))
-	defer os.WriteFile(getCounterPath(), current, 0o600)
+	defer writeCounter(t, current)
 	lowered := regexp.MustCompile(`"next_id":\d+`).ReplaceAll(current, fmt.Appendf(nil, `"next_id":%d`, firstID+1))
-	requireError(t, os.WriteFile(getCounterPath(), lowered, 0o600), nil)
+	writeCounter(t, lowered)
 	_, err := createTestWallet(t, 0).Mint(t.Context(), buildMintRequest(3))
 	requireError(t, err, wallet.ErrStaleMintCounter)
 }

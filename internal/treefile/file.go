@@ -26,9 +26,11 @@ var (
 	ErrClosed = errors.New("the database is closed")
 )
 
-// File is an open database. It is safe for concurrent use. The caller keeps other processes from opening it.
+// File is an open database. It is safe for concurrent use. The caller keeps other processes from replacing it.
 type File struct {
-	file  vfs.File
+	file vfs.File
+	// lock excludes a process that reaches the file through a link in another directory.
+	lock  io.Closer
 	path  string
 	cache *lru.Cache[reference, *node]
 	// transactions counts those that are running.
@@ -85,16 +87,21 @@ func Create(fileSystem vfs.FS, path string, partitionSize int, fill func(*File) 
 	return fileSystem.SyncDirectory(filepath.Dir(path))
 }
 
-// Open opens the existing database at path. The errors to expect
-// are [ErrDamaged] and [ErrBoltFormat]; neither changes the file.
+// Open locks and opens the existing database at path. The errors to expect
+// are [ErrDamaged], [ErrBoltFormat] and [vfs.ErrLocked]; none changes the file.
 func Open(fileSystem vfs.FS, path string) (*File, error) {
-	file, err := fileSystem.OpenReadWrite(path)
+	lock, err := fileSystem.LockExisting(path)
 	if err != nil {
 		return nil, err
 	}
+	file, err := fileSystem.OpenReadWrite(path)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
 	f := newFile(file, path)
+	f.lock = lock
 	if err := f.loadLastCommit(); err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
 }
@@ -167,10 +174,12 @@ func (f *File) Close() error {
 	f.mutex.Lock()
 	f.isClosed = true
 	f.mutex.Unlock()
-	if f.transactions.Wait(); f.log != nil {
-		return errors.Join(f.file.Close(), f.log.file.Close())
+	f.transactions.Wait()
+	err := f.file.Close()
+	if f.log != nil {
+		err = errors.Join(err, f.log.file.Close())
 	}
-	return f.file.Close()
+	return errors.Join(err, f.lock.Close())
 }
 
 // View runs read on the last durable commit. It neither waits for a writer nor delays one.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 
 	"github.com/gofrs/flock"
 )
@@ -33,10 +34,8 @@ func (l osLock) acquire() error {
 	if err := l.name.checkFree(); err != nil {
 		return err
 	}
-	if isLocked, err := l.file.TryLock(); err != nil {
+	if err := tryLock(l.file); err != nil {
 		return err
-	} else if !isLocked {
-		return ErrLocked
 	}
 	inheritOwner(l.file.Path(), func(userID, groupID int) error {
 		if err := CheckSingleName(OS, l.file.Path()); err != nil {
@@ -45,6 +44,25 @@ func (l osLock) acquire() error {
 		return os.Lchown(l.file.Path(), userID, groupID)
 	})
 	return l.name.acquire()
+}
+
+func (osFS) LockExisting(path string) (io.Closer, error) {
+	lock := flock.New(path, flock.SetFlag(os.O_RDWR))
+	if runtime.GOOS == "windows" { // Its locks would also fail the holder's own reads.
+		return lock, nil
+	}
+	if err := tryLock(lock); err != nil {
+		return nil, fmt.Errorf("lock %s: %w", path, err)
+	}
+	return lock, nil
+}
+
+func tryLock(lock *flock.Flock) error {
+	isLocked, err := lock.TryLock()
+	if err == nil && !isLocked {
+		return ErrLocked
+	}
+	return err
 }
 
 func (l osLock) Close() error { return errors.Join(l.name.release(), l.file.Close()) }

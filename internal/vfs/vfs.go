@@ -61,6 +61,8 @@ type FS interface {
 	// of the process. It does not wait: its error then wraps [ErrLocked].
 	// Removing or replacing the file does not release the lock.
 	Lock(path string) (io.Closer, error)
+	// LockExisting is Lock for the existing file path under all its names and links. On Windows it does nothing.
+	LockExisting(path string) (io.Closer, error)
 }
 
 // Space is the size of a file system, and how much of it an unprivileged process can still use.

@@ -266,6 +266,9 @@ func (m *FS) Lock(path string) (io.Closer, error) {
 	return &file{fs: m, node: node, path: path, processNumber: m.processNumber, holdsLock: true}, nil
 }
 
+// LockExisting implements [vfs.FS]. It only requires path to exist, since an FS has no second process.
+func (m *FS) LockExisting(path string) (io.Closer, error) { return m.Open(path) }
+
 // GetSpace reports a file system of Capacity bytes. Writes beyond it do not fail.
 func (m *FS) GetSpace(directory string) (vfs.Space, error) {
 	m.mutex.Lock()
