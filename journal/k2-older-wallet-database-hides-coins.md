@@ -13,6 +13,8 @@ then gets an unfinished restore, exactly the lost keys are refused from then on,
 **Rejected.** Refusing the file locks out a copy of a live directory, whose two files are read at different times, and sends the user to `restore`, which forgets the keys.
 A count alone can only refuse payments until the scan ends, which a daemon reaches within seconds, and a client's retry then pays again.
 
+**Mistake.** The first version left a log that root created as root's, and followed a link in its place; `TestScripts/root` showed the former.
+
 **Not fixed.** A rollback of the whole directory looks like a history in which nothing happened. A power loss can drop the log's last writes. As after any
 restore, the coins of a lost payment that is still unclaimed count as owned, and an outcome that was unreported in the copy can be reported once more.
 

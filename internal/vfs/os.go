@@ -42,7 +42,18 @@ func (osFS) Open(path string) (File, error) { return openOSFile(path, os.O_RDONL
 
 func (osFS) OpenReadWrite(path string) (File, error) { return openOSFile(path, os.O_RDWR) }
 
-func (osFS) OpenVolatile(path string) (File, error) { return openOSFile(path, os.O_RDWR|os.O_CREATE) }
+// OpenVolatile follows no link for root, whom the owner of the directory could otherwise make overwrite any file.
+func (osFS) OpenVolatile(path string) (File, error) {
+	file, err := openOSFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+	switch {
+	case !errors.Is(err, os.ErrExist):
+		return file, err
+	case os.Geteuid() == 0:
+		return openOSFile(path, os.O_RDWR|noFollowFlag)
+	default:
+		return openOSFile(path, os.O_RDWR)
+	}
+}
 
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 

@@ -129,4 +129,6 @@ func TestRootKeepsTheOwnerOfALinksTargetAndFollowsOnlyItsOwnLinks(t *testing.T) 
 	}
 	requireError(t, os.Lchown(path, userID, userID), nil)
 	requireError(t, vfs.WriteFile(vfs.OS, path, nil), os.ErrPermission)
+	_, err = vfs.OS.OpenVolatile(path)
+	requireError(t, err, syscall.ELOOP)
 }

@@ -9,6 +9,8 @@ import (
 	"syscall"
 )
 
+const noFollowFlag = syscall.O_NOFOLLOW
+
 func getStatus(info fs.FileInfo) fileStatus {
 	status, _ := info.Sys().(*syscall.Stat_t)
 	return fileStatus{int(status.Uid), int(status.Gid), int(status.Nlink)}
