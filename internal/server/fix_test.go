@@ -108,3 +108,18 @@ func BenchmarkRepair(b *testing.B) {
 	b.ReportMetric(float64(f.hosts[repairTarget].getBusyTime())/float64(repairCount), "target-ns/repair")
 	b.ReportMetric(float64(f.hosts[1].getBusyTime())/float64(repairCount), "peer-ns/repair")
 }
+
+func TestFixReplacesAWrongNumber(t *testing.T) {
+	f, ids := newRepairFleet(t, 2), []coin.ID{1}
+	coins := f.hosts[repairTarget].node.store
+	state := coins.Get(ids[0])
+	state.HasNumber, state.Number = true, coin.AuthenticityNumber{1}
+	coins.Put(ids[0], state)
+	tickets := f.requestTickets(ids, chooseIssuers(13, 0))
+	f.awaitReplies()
+	reply := f.requestFix(ids, tickets)
+	f.awaitReplies()
+	if isStored := coins.Get(ids[0]).Number.Equal(f.deriveNumber(ids[0], repairTarget)); !isStored || reply.Results[0] != replica.ResultPass {
+		t.Errorf("the result is %v, and the fix's AN is stored: %t; expected a pass with that AN", reply.Results[0], isStored)
+	}
+}

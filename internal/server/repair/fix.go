@@ -208,7 +208,7 @@ func (f *Fix) Apply(results []replica.Result, start, end int, coins *store.Store
 		if claimed.approved.Len() >= size.Quorum() && !isExpired && !isOtherEpoch {
 			previous := coins.Get(claimed.id)
 			state := previous
-			if result = state.ApplyFix(claimed.record, claimed.number); state.Report != previous.Report {
+			if result = state.ApplyFix(claimed.record, claimed.number); state != previous {
 				coins.Put(claimed.id, state)
 			}
 			outcome.TicketAge = max(ticket.TTL-(f.deadline-now), 1)
