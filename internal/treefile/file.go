@@ -221,12 +221,16 @@ func (f *File) Update(write func(*Transaction) error) error {
 		if err := t.RunAtomically(func() error { return write(t) }); err != nil || len(t.replaced) == 0 && t.meta == t.base.meta {
 			return err
 		}
-		if f.commitErr = f.commit(t); f.commitErr == nil && f.log != nil {
+		if f.commitErr = f.commit(t); f.commitErr != nil {
+			return f.commitErr
+		}
+		if f.log != nil {
 			f.log.recordCommit(t.meta.CommitCount+1, t.tags)
 		}
-		if f.commitErr == nil && len(t.replaced) > 0 {
+		// The commit is durable, and its caller must not take it for undone, so a failed erasure fails only the later ones.
+		if len(t.replaced) > 0 {
 			f.commitErr = f.eraseRoot(t.base)
 		}
-		return f.commitErr
+		return nil
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -129,7 +130,25 @@ func useOpened[Opened io.Closer](command *cobra.Command, open func(context.Conte
 	} else if err != nil {
 		return err
 	}
-	return cmp.Or(use(opened, passphrase), opened.Close(), assignNewFiles())
+	err = use(opened, passphrase)
+	closeErr := cmp.Or(opened.Close(), assignNewFiles())
+	if err == nil && closeErr != nil && slices.Contains(reportingCommands, command.Name()) {
+		printWarning(command, fmt.Errorf("the result is stored, but closing the wallet failed: %w", closeErr))
+		return nil
+	}
+	return cmp.Or(err, closeErr)
+}
+
+// reportingCommands store that they have reported their result. A failure after that would lead the user to a rerun, which is a new request.
+var reportingCommands = []string{"send", "resend", "mint", "receive", "cancel", "resume"}
+
+// printWarning ignores a failed write, since the command's result does not depend on it.
+func printWarning(command *cobra.Command, warning error) {
+	if cli.IsJSON(command) {
+		_ = cli.WriteJSON(command.ErrOrStderr(), map[string]string{"warning": warning.Error()})
+	} else {
+		command.PrintErrf("lodestone: warning: %v\n", warning)
+	}
 }
 
 func addWalletFlags(command *cobra.Command) {

@@ -25,11 +25,7 @@ func reportUnfinishedRestore(command *cobra.Command, w *wallet.Wallet, err error
 	if err == nil && slices.Contains(contentCommands, command.Name()) {
 		return unfinished
 	}
-	if cli.IsJSON(command) {
-		_ = cli.WriteJSON(command.ErrOrStderr(), map[string]string{"warning": unfinished.Error()}) // The command's result does not depend on it.
-	} else {
-		command.PrintErrf("lodestone: warning: %v\n", unfinished)
-	}
+	printWarning(command, unfinished)
 	return err
 }
 
