@@ -76,7 +76,7 @@ func TestMobileBalanceCountsThePendingReceiveOfItsOwnPayment(t *testing.T) {
 		requireOutcomes(t, must(w.Receive(ctx, wallet.ReceiveRequest{Payment: payment})), "[pending pending]")
 		requireError(t, w.Close(), nil)
 		phone := must(mobile.OpenWallet(w.directory, ""))
-		defer phone.Suspend()
+		defer func() { requireError(t, phone.Suspend(), nil) }()
 		requireEqual(t, "incoming count", phone.GetBalance().Incoming, 2)
 	})
 }

@@ -108,7 +108,7 @@ func (s *scenario) makeCall(c call) {
 
 // drawCall returns a resume or a retry. A payment may be presented at any time, with any key. Another request is
 // repeated with its own key, and without one only until it is reported, since it is then a new request.
-func (s *scenario) drawCall(timeout time.Duration) call {
+func (s *scenario) drawCall() call {
 	c := s.request
 	if c.kind == wallet.KindReceive && s.random.IntN(3) == 0 {
 		c.key = new(fmt.Sprint("order-", s.random.IntN(2)))
@@ -116,7 +116,7 @@ func (s *scenario) drawCall(timeout time.Duration) call {
 	if s.random.IntN(4) == 0 || c.kind != wallet.KindReceive && c.key == nil && len(s.reports) > 0 {
 		c = call{kind: kindResume}
 	}
-	c.timeout = timeout
+	c.timeout = time.Minute
 	return c
 }
 
@@ -129,7 +129,7 @@ func (s *scenario) runWithoutQuorum(run func()) {
 
 // runConcurrentCalls starts calls one after another in an outage, so that all of them are running when it ends.
 func (s *scenario) runConcurrentCalls() {
-	calls := []call{s.drawCall(time.Minute), s.drawCall(time.Minute), s.drawCall(time.Minute)}
+	calls := []call{s.drawCall(), s.drawCall(), s.drawCall()}
 	var group sync.WaitGroup
 	s.runWithoutQuorum(func() {
 		for _, c := range calls {
@@ -155,7 +155,7 @@ func (s *scenario) finishInBackground(w *wallet.Wallet) {
 
 func (s *scenario) runStep(isFirst bool) {
 	_, isLibrary := s.driver.(*concurrentDriver)
-	c, choice := s.drawCall(time.Minute), s.random.IntN(7)
+	c, choice := s.drawCall(), s.random.IntN(7)
 	if isFirst {
 		c, choice = s.request, s.random.IntN(2)
 	}
