@@ -10,7 +10,6 @@ import (
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
@@ -49,6 +48,7 @@ type part struct {
 	// echo is the SentAt of the latest copy of the tickets.
 	echo         uint16
 	timeoutCount uint8
+	proofState   proofState
 	// isOpen means that the part counts in its run's window.
 	usesStream, isOpen, isClosed bool
 }
@@ -94,9 +94,12 @@ func (p *part) startTimer(wait time.Duration) {
 
 func (p *part) handleTimeout() {
 	e := p.run.rpc.Engine
-	if e.GetSlowStreams().Has(p.relay) {
+	if e.GetSlowStreams().Has(p.relay) || p.proofState == proofsSending {
 		p.startTimer(0)
-	} else if p.timeoutCount++; p.timeoutCount > maxTimeoutCount {
+		return
+	}
+	p.cancelReservation()
+	if p.timeoutCount++; p.timeoutCount > maxTimeoutCount {
 		p.run.target.timeoutDoublings = min(p.run.target.timeoutDoublings+1, maxTimeoutDoublings)
 		p.run.keepRelays(e.Size.All().Without(p.relay))
 	} else {
@@ -118,6 +121,7 @@ func (p *part) handleRelayReply(_ *rpc.Call, reply *wire.Reply) {
 	case progress.State == wire.CollectUnreachable:
 		p.run.keepRelays(progress.Relays.Without(p.relay))
 	case progress.State != wire.CollectTicketed:
+		p.cancelReservation()
 	case header != p.header:
 		p.discardTickets()
 		p.header, p.ticketCount, p.ticketedAt = header, len(progress.Tickets), cmp.Or(p.ticketedAt, e.Now())
@@ -140,46 +144,9 @@ func (p *part) openTickets(progress *wire.CollectReply) {
 	})
 }
 
-// completeTickets presents tickets. If they leave a coin uncovered, it first sends Merkle paths to the issuers that may have its record without the AN.
-func (p *part) completeTickets(tickets *ticketSet, progress *wire.CollectReply) {
-	caller, header := p.run.rpc, p.header
-	var issuers quorum.Set
-	for _, id := range tickets.findUncovered() {
-		issuers |= caller.Engine.Ledger.GetUnconfirmedServers(id) & progress.Answered & caller.Engine.Size.All().Without(p.run.target.server)
-	}
-	if issuers == 0 {
-		p.presentTickets(tickets)
-		return
-	}
-	var requests [coin.MaxServers]*wire.Request
-	p.run.derive(p, func() { requests = tickets.buildProofRequests(issuers) }, func() {
-		if p.header != header {
-			return
-		}
-		p.proofs = &rpc.Exchange{Caller: caller}
-		p.proofs.OnReply = func(k *rpc.Call, reply *wire.Reply) {
-			if reply.Epoch == progress.Epoch {
-				tickets.replaceTicket(k.Server, reply)
-			}
-			if tickets.findUncovered() == nil {
-				p.proofs.End()
-			}
-		}
-		p.proofs.OnEnd = func() {
-			p.proofs.Close()
-			p.presentTickets(tickets)
-		}
-		for issuer := range issuers.Members() {
-			p.proofs.Add(issuer, requests[issuer])
-		}
-		// Doubled timeouts for one silent issuer would delay all coins of the run.
-		p.proofs.MaxTimeout = p.proofs.Timeout
-		p.proofs.Start(rpc.Path{})
-	})
-}
-
 func (p *part) presentTickets(tickets *ticketSet) {
 	caller, t := p.run.rpc, p.run.target
+	t.proofWindow.setState(p, proofsNone)
 	if uncovered := tickets.findUncovered(); len(uncovered) == len(p.coins) {
 		p.ticketCount = 0
 		t.scheduler.verifier.checkRefusedCoins(uncovered, rpc.Path{})
@@ -227,12 +194,15 @@ func (p *part) discardTickets() {
 		observer.ObserveExpiredTickets(p.ticketCount)
 	}
 	p.run.rpc.CloseCall(p.fix)
-	p.proofs.Close()
+	if p.proofs.Close(); p.proofState == proofsSending {
+		p.run.target.proofWindow.setState(p, proofsNone)
+	}
 	p.fix, p.proofs, p.ticketCount = nil, nil, 0
 }
 
 func (p *part) close() {
 	p.discardTickets()
+	p.run.target.proofWindow.setState(p, proofsNone)
 	p.run.rpc.CloseCall(p.request)
 	p.timer.Stop()
 	p.isClosed = true

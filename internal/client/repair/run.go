@@ -33,6 +33,8 @@ type run struct {
 	// there may be more, and hasSkipped that there may be once the parts have ended.
 	backlog                                    []coin.ID
 	isOutdated, hasSkipped, isLarge, hasFailed bool
+	// needsProofs means that a part has needed proofs unexpectedly, and awaitsProofWindow that the backlog waits for the proofWindow.
+	needsProofs, awaitsProofWindow bool
 	// relays holds those that have not failed. A small run uses only the first.
 	relays []coin.ServerIndex
 	parts  []*part
@@ -87,12 +89,12 @@ func (r *run) addCoins() {
 	}
 }
 
-// advance fills the window, and ends r once it has no part.
+// advance fills the window, and ends r once it has no part and awaits none.
 func (r *run) advance() {
 	if len(r.parts) == 0 && r.hasSkipped {
 		r.isOutdated, r.hasSkipped = true, false
 	}
-	if r.fillWindow(); len(r.parts) == 0 {
+	if r.fillWindow(); len(r.parts) == 0 && !r.awaitsProofWindow {
 		r.target.endRun(r.hasFailed || len(r.backlog) > 0)
 	}
 }
@@ -116,6 +118,7 @@ func (r *run) refillBacklog() {
 
 // startPart reports whether there were a relay and coins for another part.
 func (r *run) startPart(grant uint32) bool {
+	r.awaitsProofWindow = false
 	for {
 		r.refillBacklog()
 		if len(r.backlog) == 0 || len(r.relays) == 0 {
@@ -125,11 +128,21 @@ func (r *run) startPart(grant uint32) bool {
 		if r.isLarge {
 			size, relay = min(streamPartCoins, len(r.backlog)), r.relays[r.startedCount%len(r.relays)]
 		}
+		proofWindow, expectsProofs := r.target.proofWindow, r.expectsProofs(r.backlog[:size])
+		if expectsProofs {
+			size = min(size, proofWindow.getPartSize())
+			if r.awaitsProofWindow = !proofWindow.canReserve(size); r.awaitsProofWindow {
+				return false
+			}
+		}
 		coins := r.rpc.Engine.Ledger.ListVersions(r.backlog[:size])
 		coins = slices.DeleteFunc(coins, func(version coin.Version) bool { return !r.target.scheduler.needsRepair(version.Coin, r.target.server) })
 		if r.backlog = r.backlog[size:]; len(coins) > 0 {
 			p := &part{run: r, coins: coins, relay: relay, usesStream: r.isLarge, isOpen: true}
 			r.parts, r.openCount, r.startedCount = append(r.parts, p), r.openCount+1, r.startedCount+1
+			if expectsProofs {
+				proofWindow.setState(p, proofsReserved)
+			}
 			p.start(grant)
 			return true
 		}
@@ -169,13 +182,20 @@ func (r *run) keepRelays(usable quorum.Set) {
 	r.relays = slices.DeleteFunc(r.relays, func(relay coin.ServerIndex) bool { return !usable.Has(relay) })
 	for _, p := range slices.Clone(r.parts) {
 		if !usable.Has(p.relay) {
-			r.removePart(p)
-			for _, version := range p.coins {
-				r.backlog = append(r.backlog, version.Coin)
-			}
+			r.returnCoins(p)
 		}
 	}
 	r.advance()
+}
+
+// returnCoins removes p, and puts its coins back into the backlog.
+func (r *run) returnCoins(p *part) {
+	r.removePart(p)
+	for _, version := range p.coins {
+		r.backlog = append(r.backlog, version.Coin)
+	}
+	// A later part may have another size, and its coins must be ascending too.
+	slices.Sort(r.backlog)
 }
 
 // handleGrant reports whether a part answers grant. A copy of the latest grant shows only that its answer may be lost.
@@ -183,6 +203,9 @@ func (r *run) handleGrant(grant wire.Grant) bool {
 	if grant.ID != r.grant {
 		r.grant = grant.ID
 		r.probeRelays(grant.Relays)
+		return false
+	}
+	if len(r.parts) == 0 {
 		return false
 	}
 	first := r.parts[0]

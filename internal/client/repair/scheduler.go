@@ -33,7 +33,13 @@ type scheduler struct {
 func (r *scheduler) findOrAddTarget(server coin.ServerIndex) *target {
 	index := slices.IndexFunc(r.targets, func(t *target) bool { return t.server == server })
 	if index < 0 {
-		index, r.targets = len(r.targets), append(r.targets, &target{scheduler: r, server: server})
+		t := &target{scheduler: r, server: server}
+		if len(r.targets) > 0 {
+			t.proofWindow = r.targets[0].proofWindow
+		} else {
+			t.proofWindow = &proofWindow{scheduler: r, size: initialProofWindow}
+		}
+		index, r.targets = len(r.targets), append(r.targets, t)
 	}
 	return r.targets[index]
 }

@@ -34,8 +34,10 @@ const (
 // target is the state machine of the repairs on one server.
 type target struct {
 	scheduler *scheduler
-	server    coin.ServerIndex
-	state     targetState
+	// proofWindow is shared by all targets of scheduler.
+	proofWindow *proofWindow
+	server      coin.ServerIndex
+	state       targetState
 	// failureCount counts the runs that have failed in a row.
 	failureCount uint8
 	// timeoutDoublings counts the relays that have timed out since the last result.

@@ -93,20 +93,32 @@ func (t *ticketSet) replaceTicket(issuer coin.ServerIndex, reply *wire.Reply) {
 	}
 }
 
+// countTickets returns how many tickets cover the coin at index.
+func (t *ticketSet) countTickets(index int) (ticketCount int) {
+	for ticketIndex := range t.tickets {
+		if _, isOmitted := slices.BinarySearch(t.tickets[ticketIndex].Omitted, uint16(index)); !isOmitted {
+			ticketCount++
+		}
+	}
+	return ticketCount
+}
+
 // findUncovered returns the coins that fewer than a quorum of tickets cover.
 func (t *ticketSet) findUncovered() (uncovered []coin.ID) {
 	for index, version := range t.coins {
-		ticketCount := 0
-		for ticketIndex := range t.tickets {
-			if _, isOmitted := slices.BinarySearch(t.tickets[ticketIndex].Omitted, uint16(index)); !isOmitted {
-				ticketCount++
-			}
-		}
-		if ticketCount < t.engine.Size.Quorum() {
+		if t.countTickets(index) < t.engine.Size.Quorum() {
 			uncovered = append(uncovered, version.Coin)
 		}
 	}
 	return uncovered
+}
+
+// countMissing returns the most tickets that any coin lacks for a quorum.
+func (t *ticketSet) countMissing() (missingCount int) {
+	for index := range t.coins {
+		missingCount = max(missingCount, t.engine.Size.Quorum()-t.countTickets(index))
+	}
+	return missingCount
 }
 
 // findShares returns the shares that a quorum gave for the same coin, or nil. Each share is for its ticket's first coin.

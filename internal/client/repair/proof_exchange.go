@@ -1,0 +1,83 @@
+package repair
+
+import (
+	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+// maxProofSendCount transmissions, with doubling timeouts, take most of a ticket's life.
+const maxProofSendCount = 6
+
+// completeTickets presents tickets. If they leave a coin uncovered, it first sends Merkle paths to the issuers that may have its record without the AN.
+func (p *part) completeTickets(tickets *ticketSet, progress *wire.CollectReply) {
+	caller, window, header := p.run.rpc, p.run.target.proofWindow, p.header
+	var issuers quorum.Set
+	for _, id := range tickets.findUncovered() {
+		issuers |= caller.Engine.Ledger.GetUnconfirmedServers(id) & progress.Answered & caller.Engine.Size.All().Without(p.run.target.server)
+	}
+	if issuers == 0 {
+		p.presentTickets(tickets)
+		return
+	}
+	if p.proofState != proofsReserved && !window.canSend(len(p.coins)) {
+		p.run.needsProofs = true
+		p.run.returnCoins(p)
+		p.run.advance()
+		return
+	}
+	window.setState(p, proofsSending)
+	var requests [coin.MaxServers]*wire.Request
+	p.run.derive(p, func() { requests = tickets.buildProofRequests(issuers) }, func() {
+		if p.header == header {
+			p.sendProofs(tickets, progress, issuers, &requests)
+		}
+	})
+}
+
+// sendProofs asks as many of issuers as the tickets lack, and the others after a refusal or a timeout.
+func (p *part) sendProofs(tickets *ticketSet, progress *wire.CollectReply, issuers quorum.Set, requests *[coin.MaxServers]*wire.Request) {
+	caller, window := p.run.rpc, p.run.target.proofWindow
+	e := &rpc.Exchange{Caller: caller, MaxSendCount: maxProofSendCount, Timeout: 2 * window.firstReplyDelay}
+	asked := caller.ChooseServers(issuers, tickets.countMissing())
+	addCalls := func(servers quorum.Set) {
+		for issuer := range servers.Members() {
+			e.Add(issuer, requests[issuer])
+		}
+		asked |= servers
+	}
+	e.OnReply = func(k *rpc.Call, reply *wire.Reply) {
+		if e.Replied.Len() == 1 {
+			window.firstReplyDelay = caller.Engine.Now() - k.SentAt
+		}
+		if reply.Epoch == progress.Epoch {
+			tickets.replaceTicket(k.Server, reply)
+		}
+		// Once a quorum has spoken, the link is not the cause, and doubled timeouts for one silent issuer would delay all coins of the run.
+		if (e.Replied | progress.Answered&^issuers).Len() >= caller.Engine.Size.Quorum() {
+			e.MaxTimeout, e.MaxSendCount = e.Timeout, rpc.DefaultSendCount
+		}
+		if tickets.countMissing() == 0 {
+			e.End()
+		}
+	}
+	e.EndsAtTimeout = func() bool {
+		// A first timeout without any reply suggests a queue, which further proofs would lengthen.
+		if e.Replied != 0 || e.GetElapsed() > e.GetSendAge() {
+			addCalls(issuers &^ asked)
+		}
+		return false
+	}
+	e.OnEnd = func() {
+		if e.Close(); tickets.countMissing() > 0 && asked != issuers {
+			p.sendProofs(tickets, progress, issuers&^asked, requests)
+			return
+		}
+		window.resize(len(p.coins), e.GetElapsed())
+		p.presentTickets(tickets)
+	}
+	p.proofs = e
+	addCalls(asked)
+	e.Start(rpc.Path{})
+}
