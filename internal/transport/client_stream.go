@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -25,6 +26,9 @@ const (
 	// maxTimeoutExtensions is how often that timeout restarts while other connections
 	// fill the network link, which can starve one of them for many seconds.
 	maxTimeoutExtensions = 5
+	// maxIncompleteAge is how long a packet may be incomplete before its connection carries no further
+	// request. If its length prefix is corrupt, only those add bytes to it, so the connection then times out.
+	maxIncompleteAge = 3 * time.Second
 	// A connection that awaits a reply is checked for a dead path after staleStreamSilence, and then every staleCheckInterval.
 	staleStreamSilence = time.Second
 	staleCheckInterval = 250 * time.Millisecond
@@ -56,6 +60,8 @@ type clientStream struct {
 	isAwaitingReply bool
 	// incompleteSince is when the reply that is now arriving started, or 0.
 	incompleteSince monotonicTime
+	// incompleteRequestSince is when a receipt first showed that the server awaits the rest of a request, or 0.
+	incompleteRequestSince monotonicTime
 	// slowProgressAt is when a packet that took over receiptInterval last advanced, or 0.
 	slowProgressAt monotonicTime
 }
@@ -83,7 +89,8 @@ func (s *clientStream) resetConnection() (packets []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	packets, s.unanswered, s.repliedAt = append(s.unanswered, s.queue.discard()...), nil, 0
-	s.unacknowledged, s.acknowledgedCount, s.isAwaitingReply, s.incompleteSince, s.slowProgressAt = nil, 0, false, 0, 0
+	s.unacknowledged, s.acknowledgedCount, s.isAwaitingReply, s.slowProgressAt = nil, 0, false, 0
+	s.incompleteSince, s.incompleteRequestSince = 0, 0
 	return packets
 }
 
@@ -146,9 +153,15 @@ func (s *clientStream) useConnection(connection net.Conn) (hasReply bool, err er
 	c, connectedAt := s.client, readClock()
 	selectCongestionControl(connection)
 	defer context.AfterFunc(c.aborted, func() { _ = connection.Close() })()
-	write := writerFunc(func(batch []byte) error { return s.writeBatch(connection, batch) })
+	reading, endReading := context.WithCancel(c.draining)
+	defer endReading()
+	write := writerFunc(func(batch []byte) error {
+		s.awaitOverduePacket(reading)
+		return s.writeBatch(connection, batch)
+	})
 	read := readerFunc(func(buffer []byte) (int, error) { return s.readBytes(connection, buffer, hasReply, connectedAt) })
 	c.runStream(c.draining, connection, s.queue, write, func() {
+		defer endReading()
 		err = c.readMessages(read, idleReadSize, wire.MaxPacketSize, func(messages [][]byte, heldSize int) {
 			hasReply = true
 			s.server.clearError(false)
@@ -163,6 +176,23 @@ func (s *clientStream) useConnection(connection net.Conn) (hasReply bool, err er
 		})
 	})
 	return hasReply, err
+}
+
+// awaitOverduePacket returns once no packet in either direction has been incomplete for maxIncompleteAge, or ctx has ended.
+func (s *clientStream) awaitOverduePacket(ctx context.Context) {
+	for ctx.Err() == nil && s.hasOverduePacket() {
+		select {
+		case <-time.After(staleCheckInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *clientStream) hasOverduePacket() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isOverdue := func(since monotonicTime) bool { return since != 0 && !isRecent(since, maxIncompleteAge) }
+	return isOverdue(s.incompleteSince) || isOverdue(s.incompleteRequestSince)
 }
 
 func (s *clientStream) writeBatch(connection net.Conn, batch []byte) error {
@@ -222,10 +252,14 @@ func (s *clientStream) recordProgress(connection net.Conn, messages [][]byte, is
 	s.repliedAt, s.unanswered = now, nil
 	isSlow := s.incompleteSince != 0 && now-s.incompleteSince >= receiptInterval
 	for _, message := range messages {
-		if count, ok := parseReceipt(message); ok {
-			isSlow = isSlow || count == s.acknowledgedCount
+		if count, ok := parseReceipt(message); ok && count == s.acknowledgedCount {
+			isSlow, s.incompleteRequestSince = true, cmp.Or(s.incompleteRequestSince, now)
+		} else if ok {
 			s.unacknowledged = s.unacknowledged[min(count-s.acknowledgedCount, uint64(len(s.unacknowledged))):]
-			s.acknowledgedCount = count
+			s.acknowledgedCount, s.incompleteRequestSince = count, 0
+		} else {
+			// No receipt shows that a small request is complete, but its reply does.
+			s.incompleteRequestSince = 0
 		}
 	}
 	if isSlow {
@@ -238,7 +272,7 @@ func (s *clientStream) recordProgress(connection net.Conn, messages [][]byte, is
 		s.incompleteSince = now
 	}
 	var deadline time.Time
-	if s.isAwaitingReply = isIncomplete || len(s.unacknowledged) > 0; s.isAwaitingReply {
+	if s.isAwaitingReply = isIncomplete || len(s.unacknowledged) > 0 || s.incompleteRequestSince != 0; s.isAwaitingReply {
 		deadline = time.Now().Add(staleStreamSilence)
 	}
 	_ = connection.SetReadDeadline(deadline)

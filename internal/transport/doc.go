@@ -25,6 +25,7 @@
 //   - Time without a received byte: The server closes the connection.
 //   - Time in which no byte of a reply can be written: The server closes the connection.
 //   - Time without a receipt or reply: The wallet closes the connection.
+//   - Time for which a packet is incomplete: The wallet sends nothing more until it is complete, so a corrupt length times out.
 //
 // A packet above 1,232 bytes is never repeated on its connection before its receipt.
 //
