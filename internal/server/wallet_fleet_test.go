@@ -67,6 +67,8 @@ type testWallet struct {
 	entries []client.Entry
 	// isOffline makes the wallet lose the packets that it sends.
 	isOffline bool
+	// mtu, if not 0, is the size above which a datagram is lost in either direction. oversizedCount counts those.
+	mtu, oversizedCount int
 	// requestCounts counts the transmissions by operation.
 	requestCounts [wire.OpCount]int
 	polledServers quorum.Set
@@ -165,9 +167,16 @@ func (w *testWallet) Send(server coin.ServerIndex, packet []byte, useStream bool
 	if w.onSend != nil {
 		w.onSend(packet)
 	}
-	if !w.isOffline {
+	if !w.isOffline && (useStream || !w.dropOversized(packet)) {
 		w.carryPacket(server, len(packet), func() { w.deliverPacket(server, packet, useStream) })
 	}
+}
+
+func (w *testWallet) dropOversized(datagram []byte) (isDropped bool) {
+	if isDropped = w.mtu > 0 && len(datagram) > w.mtu; isDropped {
+		w.oversizedCount++
+	}
+	return isDropped
 }
 
 func (w *testWallet) deliverPacket(server coin.ServerIndex, packet []byte, useStream bool) {
@@ -268,8 +277,9 @@ func (f *walletFleet) carryOutput(host *testHost) {
 	for _, packet := range host.packets {
 		f.startTimer(f.delay, func() {
 			for envelope := range wire.ParseEnvelopes(packet.Data) {
-				w := f.wallets[envelope.Client]
-				w.carryPacket(host.self, len(envelope.Frame), func() { w.HandleEnvelope(envelope) })
+				if w := f.wallets[envelope.Client]; packet.Endpoint.Stream != 0 || !w.dropOversized(packet.Data) {
+					w.carryPacket(host.self, len(envelope.Frame), func() { w.HandleEnvelope(envelope) })
+				}
 			}
 		})
 	}

@@ -24,6 +24,9 @@ const (
 	// maxUnmonitoredWait bounds the announced wait where nothing else would reveal a loss: at a relay outside
 	// run.monitoredRelays, and over TCP, where the relay repeats nothing and a closed connection loses the results of many parts.
 	maxUnmonitoredWait = time.Second
+	// A path may drop only large datagrams, which the Host does not notice. A part therefore moves to TCP for its last
+	// request to a relay, and once the relay still lacks its fix after maxFixDatagramCount transmissions and minFixLossTime.
+	maxFixDatagramCount, minFixLossTime = 3, time.Second
 )
 
 // part repairs some coins through one relay, with one set of tickets and one fix. The relay recovers
@@ -46,9 +49,9 @@ type part struct {
 	// firstReplyDelay runs from the first request to the relay's first reply. It bounds every queue on the way.
 	firstReplyDelay time.Duration
 	// echo is the SentAt of the latest copy of the tickets.
-	echo         uint16
-	timeoutCount uint8
-	proofState   proofState
+	echo                       uint16
+	timeoutCount, fixSendCount uint8
+	proofState                 proofState
 	// isOpen means that the part counts in its run's window.
 	usesStream, isOpen, isClosed bool
 }
@@ -103,6 +106,7 @@ func (p *part) handleTimeout() {
 		p.run.target.timeoutDoublings = min(p.run.target.timeoutDoublings+1, maxTimeoutDoublings)
 		p.run.keepRelays(e.Size.All().Without(p.relay))
 	} else {
+		p.usesStream = p.usesStream || p.timeoutCount == maxTimeoutCount
 		p.sendRequest()
 	}
 }
@@ -127,6 +131,7 @@ func (p *part) handleRelayReply(_ *rpc.Call, reply *wire.Reply) {
 		p.header, p.ticketCount, p.ticketedAt = header, len(progress.Tickets), cmp.Or(p.ticketedAt, e.Now())
 		p.openTickets(progress)
 	case p.fix != nil && e.Now()-p.fixSentAt > p.run.rpc.GetMinRoundTrip():
+		p.usesStream = p.usesStream || p.fixSendCount >= maxFixDatagramCount && e.Now()-p.ticketedAt > minFixLossTime
 		p.sendFix()
 	}
 }
@@ -168,7 +173,7 @@ func (p *part) presentTickets(tickets *ticketSet) {
 func (p *part) sendFix() {
 	if p.fixSentAt = p.run.rpc.Engine.Now(); p.fixSentAt-p.ticketedAt < ticket.TTL {
 		header := p.header
-		header.SentAt = p.echo
+		header.SentAt, p.fixSendCount = p.echo, min(p.fixSendCount+1, maxFixDatagramCount)
 		p.run.rpc.Transmit([]*rpc.Call{p.fix}, rpc.Path{UseRelay: true, Relay: p.relay, Header: header, UseStream: p.usesStream})
 	}
 }

@@ -19,6 +19,8 @@ const (
 	defaultMaxTimeout = time.Minute
 	// DefaultSendCount is how often an exchange transmits a request.
 	DefaultSendCount = 4
+	// One in streamSendPeriod transmissions of a large request goes by TCP. The Host does not notice a path that drops only large datagrams.
+	streamSendPeriod = 3
 	// No timeout is shorter than latencyFactor times the latency of a reply of its exchange, so a longer queue gets fewer retransmissions.
 	latencyFactor = 4
 )
@@ -86,7 +88,13 @@ func (e *Exchange) Start(via Path) {
 
 func (e *Exchange) transmit() {
 	c, via := e.Caller, e.via
-	c.Transmit(e.calls, via)
+	if e.sendCount%streamSendPeriod == streamSendPeriod-1 && !via.UseRelay {
+		for index, k := range e.calls {
+			c.Transmit(e.calls[index:index+1], Path{UseStream: via.UseStream || k.mayExceedMTU()})
+		}
+	} else {
+		c.Transmit(e.calls, via)
+	}
 	e.retryTimer, e.sentAt = c.Engine.StartTimer(c.Engine.ComputeBackoff(e.Timeout, e.MaxTimeout, e.sendCount), e.retry), c.Engine.Now()
 	e.sendCount++
 }

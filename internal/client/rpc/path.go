@@ -79,6 +79,13 @@ func (k *Call) needsStream() bool {
 		bundleOverhead+wire.MaxEnvelopeOverhead+len(k.frame) > wire.MaxDatagramSize
 }
 
+// mayExceedMTU reports whether the request or its reply may be too large for a path with the least MTU of IPv4.
+func (k *Call) mayExceedMTU() bool {
+	const maxSafeDatagramSize = 576 - 28
+	return wire.PacketHeaderSize+wire.MaxEnvelopeOverhead+len(k.getLatest().frame) > maxSafeDatagramSize ||
+		len(k.Request.Coins) >= wire.MaxDatagramReports*maxSafeDatagramSize/wire.MaxDatagramSize
+}
+
 // bundleOverhead is the size of a packet to a relay before its first request.
 const bundleOverhead = wire.PacketHeaderSize + wire.MinEnvelopeOverhead + wire.BundleHeaderSize
 

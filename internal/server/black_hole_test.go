@@ -1,0 +1,45 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+// The path drops only the datagrams above its MTU, so no server is silent and the Host does not fall back to TCP.
+// An MTU of 900 bytes drops the fix, and one of 400 the tickets too.
+func TestRepairUsesTCPOnAPathThatDropsLargeDatagrams(t *testing.T) {
+	t.Parallel()
+	const coinCount = 8
+	f := newWalletFleet(t, coinCount+1, time.Millisecond)
+	for _, mtu := range []int{900, 400} {
+		w := f.openFracturedWallet(coinCount, 1<<repairTarget)
+		w.mtu = mtu
+		f.awaitRepair(w, 10*time.Second)
+		if w.Close(); w.oversizedCount == 0 {
+			t.Errorf("mtu = %d: no datagram was dropped", mtu)
+		}
+	}
+}
+
+func TestTransferAndCheckUseTCPOnAPathThatDropsLargeDatagrams(t *testing.T) {
+	t.Parallel()
+	ids := []coin.ID{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17}
+	f := newWalletFleet(t, len(ids), time.Millisecond)
+	w := f.openWallet(f.listSavedEntries(ids...))
+	w.mtu = 400
+	isHealthy := false
+	w.Repair(ids, 0, nil, func(report client.RepairReport, err error) { isHealthy = err == nil && len(report.Unhealthy) == 0 })
+	f.waitUntil("the check has passed", 10*time.Second, func() bool { return isHealthy })
+	checkDropCount := w.oversizedCount
+	w.Rotate(ids[:8], 0, 0, func([]client.TransferResult, error) {})
+	f.waitUntil("the transfer is saved", 10*time.Second, func() bool {
+		held, _ := w.GetHolding(0)
+		return held.Generation == 2
+	})
+	if checkDropCount == 0 || w.oversizedCount == checkDropCount {
+		t.Errorf("the check lost %d datagrams and the transfer %d, expected some of each", checkDropCount, w.oversizedCount-checkDropCount)
+	}
+}
