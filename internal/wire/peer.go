@@ -55,8 +55,11 @@ type Heartbeat struct {
 	Live quorum.Set
 	// MergedRevision identifies the receiver's latest set that the sender has merged.
 	MergedRevision uint64
-	// Set is the sender's replica.IncarnationSet. It is empty if the receiver has merged it.
+	// Set is the sender's replica.IncarnationSet. It is empty if the receiver has merged it, or a copy is in flight.
 	Set []replica.Incarnation
+	// Sequence counts the sender's heartbeats to the receiver from 1, and Echo is the receiver's
+	// latest Sequence that the sender has seen. Both are 0, and not encoded, up to 23ae138.
+	Sequence, Echo uint64
 }
 
 // Ping measures the round trip of a peer link. Times are in microseconds on the

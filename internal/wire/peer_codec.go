@@ -133,7 +133,8 @@ func (c *codec) codeSet(set *[]replica.Incarnation) {
 func (m *Heartbeat) code(c *codec) {
 	codeFixed(c, &m.Process, 8)
 	codeFixed(c, &m.Epoch, 8)
-	c.codeFlags(&m.HasIncarnation, &m.Serving, &m.IsDiscarded)
+	hasSequence := m.Sequence != 0
+	c.codeFlags(&m.HasIncarnation, &m.Serving, &m.IsDiscarded, &hasSequence)
 	c.codeBytes(m.MACKey[:])
 	m.Own.code(c)
 	m.Seen.code(c)
@@ -146,6 +147,11 @@ func (m *Heartbeat) code(c *codec) {
 	codeVarint(c, &m.Live)
 	codeFixed(c, &m.MergedRevision, 8)
 	c.codeSet(&m.Set)
+	if hasSequence {
+		codeVarint(c, &m.Sequence)
+		codeVarint(c, &m.Echo)
+		c.require(m.Sequence != 0)
+	}
 }
 
 func (m *Ping) code(c *codec) {

@@ -32,6 +32,7 @@ type peerTable struct {
 	sets            replica.PeerSets
 	mergedRevisions [coin.MaxServers]uint64
 	entryQuotas     [coin.MaxServers]*rate.Limiter
+	windows         [coin.MaxServers]setWindow
 
 	heartbeatsDue   quorum.Set
 	nextHeartbeatAt time.Duration
@@ -60,7 +61,9 @@ func (t *Table) SendDueHeartbeats(s *step.Step) {
 			Incarnations: t.CountIncarnations(), Clock: t.shared.Clock.GetTime(s.Now),
 			BlockCount: uint32(t.store.BlockCount()),
 		}
-		heartbeat.Live = t.peers.live
+		window := &t.peers.windows[peer]
+		window.sequence++
+		heartbeat.Live, heartbeat.Sequence, heartbeat.Echo = t.peers.live, window.sequence, t.peers.heartbeats[peer].Sequence
 		if known := &t.peers.heartbeats[peer]; t.peers.live.Has(peer) && (!known.Serving || known.Epoch != t.epoch) {
 			if emptyRanges == nil {
 				emptyRanges = findEmptyRanges(t.store)
@@ -71,7 +74,7 @@ func (t *Table) SendDueHeartbeats(s *step.Step) {
 			heartbeat.Own = wire.LogPosition{Incarnation: t.lineage.Current, Position: t.store.Position()}
 		}
 		// Before the set read has ended, the disk may be foreign.
-		if heartbeat.HasIncarnation && t.peers.heartbeats[peer].MergedRevision != t.setRevision {
+		if heartbeat.HasIncarnation && t.peers.heartbeats[peer].MergedRevision != t.setRevision && window.admitSet(t.setRevision) {
 			heartbeat.Set = t.lineage.Set
 		}
 		s.SendTo(peer, heartbeat, step.SendAfterSync|step.SendUrgent)
@@ -82,7 +85,11 @@ func (t *Table) SendDueHeartbeats(s *step.Step) {
 // HandleHeartbeat records heartbeat. If that shows the own state to be stale, it begins a recovery and returns true.
 func (t *Table) HandleHeartbeat(s *step.Step, from coin.ServerIndex, heartbeat *wire.Heartbeat) (hasBegunRecovery bool) {
 	peers, process := &t.peers, t.process
-	if known := &peers.heartbeats[from]; known.Process != heartbeat.Process || known.MACKey != heartbeat.MACKey {
+	isNewProcess := peers.heartbeats[from].Process != heartbeat.Process || peers.heartbeats[from].MACKey != heartbeat.MACKey
+	if isDue := peers.windows[from].settle(heartbeat, isNewProcess); isDue {
+		peers.heartbeatsDue = peers.heartbeatsDue.With(from)
+	}
+	if isNewProcess {
 		peers.members.Processes[from], peers.members.Keys[from] = heartbeat.Process, ticket.NewKey(heartbeat.MACKey)
 		peers.heartbeatsDue = peers.heartbeatsDue.With(from)
 		peers.sets[from], peers.mergedRevisions[from] = nil, 0

@@ -13,6 +13,7 @@ import (
 const (
 	setReadRetryInterval = 50 * time.Millisecond
 	// passTimeout restarts a read whose second pass lacks a peer of the first, or whose replies include too many unconfirmed sets.
+	// It counts from the last new answer, so that a slow link restarts none.
 	passTimeout = 3 * time.Second
 	// minIncarnationDelay doubles, up to maxIncarnationDelay, with each ID that never served.
 	// A server in a crash loop thus takes IDs no faster than its peers admit them.
@@ -23,11 +24,12 @@ const (
 // setRead is the first step of recovery: reading the incarnation set from a recovery quorum.
 type setRead struct {
 	// request is the current pass. processes holds the process of each peer that has answered it.
-	request   *wire.SetRead
-	startedAt time.Duration
-	retryAt   time.Duration
-	answered  quorum.Set
-	processes [coin.MaxServers]uint64
+	request *wire.SetRead
+	// progressAt is the start of the pass, or the latest first answer of a peer to it.
+	progressAt time.Duration
+	retryAt    time.Duration
+	answered   quorum.Set
+	processes  [coin.MaxServers]uint64
 	// reliable holds the peers that were serving when they answered either pass.
 	reliable quorum.Set
 	// sets holds the set of each peer's reply that counts: its first while serving, or else its latest.
@@ -65,13 +67,13 @@ func (t *Table) BeginRecovery(s *step.Step, reason string) {
 func (t *Table) startPass(s *step.Step) {
 	read := &t.setRead
 	read.request = &wire.SetRead{Exchange: wire.Exchange{ID: t.NewExchange().ID}}
-	read.startedAt, read.retryAt, read.answered = s.Now, s.Now, 0
+	read.progressAt, read.retryAt, read.answered = s.Now, s.Now, 0
 }
 
 // TickSetRead repeats the unanswered requests of the set read.
 func (t *Table) TickSetRead(s *step.Step) {
 	read := &t.setRead
-	if (read.firstAnswered != 0 || t.Size.IsRecoveryQuorum(0, read.answered.Len())) && s.Now-read.startedAt > passTimeout {
+	if (read.firstAnswered != 0 || t.Size.IsRecoveryQuorum(0, read.answered.Len())) && s.Now-read.progressAt > passTimeout {
 		read.firstAnswered, read.hasTimedOut = 0, true
 		t.startPass(s)
 	}
@@ -81,8 +83,11 @@ func (t *Table) TickSetRead(s *step.Step) {
 	}
 }
 
-// AnswerSetRead sends the own incarnation set to a recovering peer.
+// AnswerSetRead sends the own incarnation set to a recovering peer, unless an answer to request is in flight.
 func (t *Table) AnswerSetRead(s *step.Step, from coin.ServerIndex, request *wire.SetRead) {
+	if !t.peers.windows[from].admitReply(request.ID) {
+		return
+	}
 	s.SendTo(from, &wire.SetReply{
 		Exchange: t.AnswerExchange(request.Exchange), Process: t.process, Serving: t.phase == PhaseServing, Set: t.lineage.Set,
 	}, step.SendAfterSync|step.SendUrgent)
@@ -96,6 +101,9 @@ func (t *Table) HandleSetReply(s *step.Step, from coin.ServerIndex, reply *wire.
 	}
 	if !read.reliable.Has(from) {
 		read.sets[from] = reply.Set
+	}
+	if !read.answered.Has(from) {
+		read.progressAt = s.Now
 	}
 	read.answered, read.processes[from] = read.answered.With(from), reply.Process
 	if read.everAnswered |= read.answered; reply.Serving {

@@ -55,6 +55,12 @@ var lineageSafeguards = []safeguard{
 		testedBy(simulatorPackage, "TestArchiveHoldsTheDataThatCatchUpHasOverwritten"),
 	remove("One peer's log position starts no recovery", "server/membership/heartbeat.go", "ahead.Len() >= 2", "ahead.Len() >= 1").
 		testedBy("server", "TestOnePeersLogPositionStartsNoRecovery"),
+	remove("Window: a set is in one heartbeat at a time", "server/membership/heartbeat.go", " && window.admitSet(t.setRevision)", "").
+		testedBy("server", "TestSlowLinkQueuesNoRepeatedIncarnationSet"),
+	remove("Window: a set read has one answer at a time", incarnationFile, "!t.peers.windows[from].admitReply(request.ID)", "false").
+		testedBy("server", "TestSlowLinkQueuesNoRepeatedIncarnationSet"),
+	remove("Window: an echo releases a lost set", "server/membership/set_window.go", "max(previous, heartbeat.Echo)", "previous").
+		testedBy("server", "TestLostIncarnationSetsAreSentAgain"),
 	remove("Bound: a lone entry needs its server's signature", admissionFile, "!incarnation.VerifySignature(t.signer.Fleet, t.listIdentityKeys(incarnation.Server))", "false").
 		testedBy("server", "TestIncarnationsWithoutTheirServersSignatureAreIgnored"),
 	remove("Bound: the set evicts entries", setFile, "len(union) <= MaxIncarnationsPerKey", "true").
