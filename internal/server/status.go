@@ -41,7 +41,8 @@ type Counters struct {
 	RelayedFrames, DroppedFrames   uint64
 	CoinsAdopted, CatchUpBytes     uint64
 
-	// RollbackConflicts counts the coins of which a peer held a record that only a faulty server or too many rollbacks explain.
+	// RollbackConflicts counts the coins of which a peer held a record that only a faulty server or too many rollbacks explain,
+	// and the times that peers have recovered without transfers that this server had stored.
 	RollbackConflicts uint64
 }
 
@@ -92,5 +93,5 @@ func (w *writer) fillStatus(status *Status) {
 	counters := &status.Counters
 	counters.TransferCounters, status.PendingQueryCoins = w.transfers.GetCounts()
 	counters.CoinsAdopted, counters.CatchUpBytes = w.catchUp.GetCounts()
-	counters.FixResults, counters.TicketsExpired, counters.RollbackConflicts = w.fixResults, w.expiredTicketCount, w.conflicts.GetCount()
+	counters.FixResults, counters.TicketsExpired, counters.RollbackConflicts = w.fixResults, w.expiredTicketCount, w.conflicts.GetCount()+w.members.CountRollbackAlerts()
 }

@@ -118,6 +118,7 @@ func (w *writer) tick() (bool, time.Duration) {
 		case recovery.OutcomePending:
 			w.members.LogRecoveryWait(s.Now)
 		case recovery.OutcomeFinished:
+			w.members.EndCatchUp(w.catchUp.GetSums())
 			w.beginServing(s)
 		case recovery.OutcomeHorizonTooHigh:
 			w.beginRecovery(s, "catch-up discarded an AN whose record it could not decide")

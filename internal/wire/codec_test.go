@@ -99,7 +99,7 @@ var peerFormat = format{
 	examples: []any{
 		&Heartbeat{Process: 1, Epoch: 2, HasIncarnation: true, Serving: true, MACKey: [32]byte{3}, Own: LogPosition{4, 5}, Seen: LogPosition{6, 7},
 			Incarnations: 8, Clock: 9 * time.Second, BlockCount: 10, EmptyRanges: []byte{6}, Live: 12, IsDiscarded: true, MergedRevision: 13, Set: exampleSet},
-		&Heartbeat{Process: 1, Sequence: 300, Echo: 2},
+		&Heartbeat{Process: 1, Sequence: 300, Echo: 2, GenerationCeiling: 3},
 		&SetRead{Exchange: exchange},
 		&SetReply{Exchange: exchange, Process: 1, Serving: true, Set: exampleSet},
 		&Query{Exchange: exchange, Coins: []coin.ID{0, 1, math.MaxUint32}},

@@ -60,6 +60,8 @@ type Heartbeat struct {
 	// Sequence counts the sender's heartbeats to the receiver from 1, and Echo is the receiver's
 	// latest Sequence that the sender has seen. Both are 0, and not encoded, up to 23ae138.
 	Sequence, Echo uint64
+	// GenerationCeiling is the replica.Lineage.GenerationCeiling of Own.Incarnation, or 0. It is encoded only with Sequence.
+	GenerationCeiling uint64
 }
 
 // Ping measures the round trip of a peer link. Times are in microseconds on the

@@ -150,6 +150,7 @@ func (m *Heartbeat) code(c *codec) {
 	if hasSequence {
 		codeVarint(c, &m.Sequence)
 		codeVarint(c, &m.Echo)
+		codeVarint(c, &m.GenerationCeiling)
 		c.require(m.Sequence != 0)
 	}
 }

@@ -29,6 +29,9 @@ type Lineage struct {
 	Number uint32 `json:"number"`
 	// UnservedCount is the number of IDs taken since the server last began to serve.
 	UnservedCount int `json:"unserved_count"`
+	// GenerationCeiling bounds the sum of all coins' generations before LastServed was taken, by what its catch-up
+	// found. It is 0 if it is unknown. It only raises alerts, so a release that drops the field needs no other Version.
+	GenerationCeiling uint64 `json:"generation_ceiling,omitempty"`
 	// Discarded means that no stored record, round or vote may be trusted or reported.
 	Discarded bool `json:"discarded"`
 	// NeedsArchive means that the discarded data must not be overwritten, because it has no copy yet.

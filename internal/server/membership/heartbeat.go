@@ -72,6 +72,7 @@ func (t *Table) SendDueHeartbeats(s *step.Step) {
 		}
 		if heartbeat.Serving {
 			heartbeat.Own = wire.LogPosition{Incarnation: t.lineage.Current, Position: t.store.Position()}
+			heartbeat.GenerationCeiling = t.lineage.GenerationCeiling
 		}
 		// Before the set read has ended, the disk may be foreign.
 		if heartbeat.HasIncarnation && t.peers.heartbeats[peer].MergedRevision != t.setRevision && window.admitSet(t.setRevision) {
@@ -114,6 +115,7 @@ func (t *Table) HandleHeartbeat(s *step.Step, from coin.ServerIndex, heartbeat *
 	}
 	t.publishView()
 	t.checkSeenPosition(s, from, heartbeat.Seen)
+	t.checkGenerationCeiling(from, heartbeat)
 	return t.process != process
 }
 

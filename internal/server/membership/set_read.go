@@ -52,6 +52,7 @@ func (t *Table) BeginRecovery(s *step.Step, reason string) {
 	t.logger.Info("recovering", "reason", reason)
 	t.phase, t.nextWaitLogAt = PhaseIncarnation, s.Now+minLoggedWait
 	t.store.SetWitness(0)
+	t.rollbacks.resolvePendingFloors(0) // An aborted catch-up may have changed the disk since.
 	t.process = max(t.random.Uint64(), 1)
 	t.publishView()
 	t.peers.heartbeatsDue, t.peers.ahead = t.Others, 0

@@ -64,8 +64,9 @@ type Table struct {
 	// nextWaitLogAt is when LogRecoveryWait next logs, unless the recovery has its quorum by then.
 	nextWaitLogAt time.Duration
 
-	peers   peerTable
-	setRead setRead
+	peers     peerTable
+	setRead   setRead
+	rollbacks rollbackCheck
 }
 
 // Shared is the part of a Table that needs no lock.

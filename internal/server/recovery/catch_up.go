@@ -84,6 +84,7 @@ type progress struct {
 	epochWaitEndsAt time.Duration
 	// isHorizonTooHigh means that the incarnation must not serve, because it has lost an AN below its horizon.
 	isHorizonTooHigh bool
+	generations      generationTally
 }
 
 // NewCatchUp returns an idle CatchUp.

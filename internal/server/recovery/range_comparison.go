@@ -196,6 +196,7 @@ func (c *CatchUp) applyBlock(b *blockComparison, newer []uint16, irregular *offs
 		irregular.add(uint16(id - firstID))
 	}
 	newer = slices.DeleteFunc(newer, irregular.has)
+	c.generations.addAdopted(&b.own, b.baseline, newer)
 	c.store.AdoptRecords(b.block, newer, b.baseline)
 	c.adoptedCount += uint64(len(newer))
 	var reports [coin.MaxServers]quorum.Report
@@ -203,7 +204,9 @@ func (c *CatchUp) applyBlock(b *blockComparison, newer []uint16, irregular *offs
 		id := firstID + coin.ID(offset)
 		stored := c.store.Get(id)
 		state := stored
-		state.CatchUp(c.members.Size, b.takeReports(reports[:0], offset), c.isDiscarded(b.block))
+		peerReports := b.takeReports(reports[:0], offset)
+		state.CatchUp(c.members.Size, peerReports, c.isDiscarded(b.block))
+		c.generations.addDecided(c.members.Size, &stored, &state, peerReports)
 		isReverted := stored.Record.Generation > state.Record.Generation
 		if (isReverted || state.Fenced && stored.HasChangedAfter(state.Record.Generation)) && c.isDiscarded(b.block) && c.members.ResetHorizon() {
 			c.isHorizonTooHigh = true

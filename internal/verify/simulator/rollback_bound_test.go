@@ -94,3 +94,35 @@ func TestRecoveryDoesNotWaitForAPeerThatIsDown(t *testing.T) {
 		operate(actionCrashWallet, walletP), crash(crashProcess, s0), wait(8*heartbeatInterval),
 		wipe(s4), start(s4), expectStatesAfter(recoveryTime, "down P1 P1 P1 P1?")))
 }
+
+// S2 to S8 lose A's record while its last holders are down. B saves the payment and rotates the coin, so that no record conflicts.
+func TestDoubleSpendIsReportedAfterTheCoinHasMovedOn(t *testing.T) {
+	const holders = s0 | s1
+	for name, kind := range map[string]CrashKind{"holders restart": crashProcess, "holders reboot": crashPower} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := startWorld(t, newSituation(9,
+				pay(walletP, walletA), awaitOutcome(walletA, "saved"), wait(time.Second), operate(actionCrashWallet, walletA), crash(kind, holders)))
+			w.exceedsRollbackBound = true
+			w.executeAll([]Step{restore(allOf9&^holders, 0)})
+			// The checks would end the run at the second save, so they forget the first.
+			history := &w.checker.coins[0]
+			history.saved, history.attestations = history.saved[:1], nil
+			w.machines[0].isLost[0], w.machines[1].isLost[0] = true, true
+			w.executeAll([]Step{
+				start(allOf9 &^ holders), wait(5 * time.Second), leakTokens(walletB), awaitOutcome(walletB, "saved"),
+				operate(actionRotate, walletB), awaitOutcome(walletB, "saved"), wait(time.Second),
+			})
+			history.saved = history.saved[:1]
+			w.executeAll([]Step{start(holders), wait(10 * time.Second)})
+			if w.err != nil {
+				t.Fatal(w.err)
+			}
+			for server := range holders.Members() {
+				if count := w.machines[server].process.node.GetStatus().Counters.RollbackConflicts; count != 1 {
+					t.Errorf("S%d counts %d rollback conflicts, expected 1; states: %s", server, count, w.describeFleet(0))
+				}
+			}
+		})
+	}
+}

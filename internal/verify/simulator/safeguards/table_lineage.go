@@ -55,6 +55,10 @@ var lineageSafeguards = []safeguard{
 		testedBy(simulatorPackage, "TestArchiveHoldsTheDataThatCatchUpHasOverwritten"),
 	remove("One peer's log position starts no recovery", "server/membership/heartbeat.go", "ahead.Len() >= 2", "ahead.Len() >= 1").
 		testedBy("server", "TestOnePeersLogPositionStartsNoRecovery"),
+	remove("Ceiling: a catch-up below a peer's sum raises an alert", "server/membership/heartbeat.go", "	t.checkGenerationCeiling(from, heartbeat)\n", "").
+		testedBy(simulatorPackage, "TestDoubleSpendIsReportedAfterTheCoinHasMovedOn"),
+	remove("Ceiling: a fenced coin raises no alert", "server/recovery/generation_tally.go", "int64(highest) + 1 - int64(state.Record.Generation)", "0 * int64(highest)").
+		exposedBy("unreliable_reports_clear_fence"),
 	remove("Window: a set is in one heartbeat at a time", "server/membership/heartbeat.go", " && window.admitSet(t.setRevision)", "").
 		testedBy("server", "TestSlowLinkQueuesNoRepeatedIncarnationSet"),
 	remove("Window: a set read has one answer at a time", incarnationFile, "!t.peers.windows[from].admitReply(request.ID)", "false").
