@@ -14,6 +14,7 @@ then gets an unfinished restore, exactly the lost keys are refused from then on,
 A count alone can only refuse payments until the scan ends, which a daemon reaches within seconds, and a client's retry then pays again.
 
 **Mistake.** The first version left a log that root created as root's, and followed a link in its place; `TestScripts/root` showed the former.
+`TestWalletSyncsBeforeItSendsOrReports` paired early databases with the final log; it now replays the log too, and so checks that the log never leads.
 
 **Not fixed.** A rollback of the whole directory looks like a history in which nothing happened. A power loss can drop the log's last writes. As after any
 restore, the coins of a lost payment that is still unclaimed count as owned, and an outcome that was unreported in the copy can be reported once more.

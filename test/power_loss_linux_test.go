@@ -14,6 +14,8 @@ import (
 	"example.com/lodestone/wallet"
 )
 
+const commitLogName = "wallet.db.commits"
+
 var (
 	// callPattern captures the thread, name, descriptor, descriptor's path and remaining text of a call in a log of strace.
 	callPattern    = regexp.MustCompile(`^(\d+) +(\w+)\((\d+)<([^>]*)>(.*)`)
@@ -23,24 +25,39 @@ var (
 	writePattern = regexp.MustCompile(`^, (".*"), \d+, (\d+)`)
 )
 
-// syncedImages holds the contents of wallet.db that a power loss during one command would leave.
+// diskImage is the synced content of wallet.db, with the newest commit log that can reach the disk before the next sync.
+type diskImage struct{ database, commitLog []byte }
+
+// syncedImages holds what a power loss during one command would leave.
 type syncedImages struct {
 	// afterSyncs starts with the content before the command.
-	afterSyncs                   [][]byte
-	atFirstPacket, atFirstOutput []byte
+	afterSyncs                   []*diskImage
+	atFirstPacket, atFirstOutput *diskImage
 }
 
-// replayTrace applies the calls of trace to a copy of initial. A write is durable once a sync that began after it has returned.
-func replayTrace(t *testing.T, trace string, initial []byte) syncedImages {
-	images, written := syncedImages{afterSyncs: [][]byte{initial}}, slices.Clone(initial)
+// applyWrite returns a copy of content after the pwrite64 whose remaining text is arguments.
+func applyWrite(t *testing.T, content []byte, arguments string) []byte {
+	fields := writePattern.FindStringSubmatch(arguments)
+	data, err := strconv.Unquote(fields[1])
+	requireNoError(t, err)
+	offset, err := strconv.Atoi(fields[2])
+	requireNoError(t, err)
+	content = slices.Concat(content, make([]byte, max(offset+len(data)-len(content), 0)))
+	copy(content[offset:], data)
+	return content
+}
+
+// replayTrace applies the calls of trace to initial. A write is durable once a sync that began after it has returned.
+func replayTrace(t *testing.T, trace string, initial diskImage) syncedImages {
+	images, written := syncedImages{afterSyncs: []*diskImage{new(initial)}}, initial
 	syncingImages := map[string][]byte{} // By thread.
 	for line := range strings.Lines(trace) {
 		if resumed := resumedPattern.FindStringSubmatch(line); resumed != nil && syncingImages[resumed[1]] != nil {
-			images.afterSyncs = append(images.afterSyncs, syncingImages[resumed[1]])
+			images.afterSyncs = append(images.afterSyncs, &diskImage{syncingImages[resumed[1]], written.commitLog})
 			delete(syncingImages, resumed[1])
 		}
 		synced := images.afterSyncs[len(images.afterSyncs)-1]
-		if renamePattern.MatchString(line) && !slices.Equal(synced, written) {
+		if renamePattern.MatchString(line) && !slices.Equal(synced.database, written.database) {
 			t.Errorf("the database has unsynced writes at %s", line)
 		}
 		call := callPattern.FindStringSubmatch(line)
@@ -48,20 +65,18 @@ func replayTrace(t *testing.T, trace string, initial []byte) syncedImages {
 			continue
 		}
 		thread, name, descriptor, path, rest := call[1], call[2], call[3], call[4], call[5]
-		isDatabase := strings.HasPrefix(filepath.Base(path), "wallet.db")
+		isCommitLog := filepath.Base(path) == commitLogName
+		isDatabase := strings.HasPrefix(filepath.Base(path), "wallet.db") && !isCommitLog
 		switch {
+		case isCommitLog && name == "pwrite64":
+			written.commitLog = applyWrite(t, written.commitLog, rest)
+			synced.commitLog = written.commitLog
 		case isDatabase && name == "pwrite64":
-			fields := writePattern.FindStringSubmatch(rest)
-			data, err := strconv.Unquote(fields[1])
-			requireNoError(t, err)
-			offset, err := strconv.Atoi(fields[2])
-			requireNoError(t, err)
-			written = append(written, make([]byte, max(offset+len(data)-len(written), 0))...)
-			copy(written[offset:], data)
+			written.database = applyWrite(t, written.database, rest)
 		case isDatabase && strings.HasSuffix(name, "sync") && strings.Contains(rest, "<unfinished"):
-			syncingImages[thread] = slices.Clone(written)
+			syncingImages[thread] = written.database
 		case isDatabase && strings.HasSuffix(name, "sync"):
-			images.afterSyncs = append(images.afterSyncs, slices.Clone(written))
+			images.afterSyncs = append(images.afterSyncs, new(written))
 		case strings.HasPrefix(path, "socket:") && images.atFirstPacket == nil:
 			images.atFirstPacket = synced
 		case descriptor == "1" && images.atFirstOutput == nil:
@@ -74,10 +89,14 @@ func replayTrace(t *testing.T, trace string, initial []byte) syncedImages {
 // traceCommand runs a wallet command that must succeed. Each fdatasync is delayed, so that a caller that does not wait overtakes it.
 func (w *testWallet) traceCommand(arguments ...string) syncedImages {
 	t := w.f.t.(*testing.T)
-	initial, err := os.ReadFile(filepath.Join(w.directory, "wallet.db"))
-	if !os.IsNotExist(err) {
-		requireNoError(t, err)
+	readInitial := func(name string) []byte {
+		content, err := os.ReadFile(filepath.Join(w.directory, name))
+		if !os.IsNotExist(err) {
+			requireNoError(t, err)
+		}
+		return content
 	}
+	initial := diskImage{readInitial("wallet.db"), readInitial(commitLogName)}
 	tracePath := filepath.Join(t.TempDir(), "trace")
 	output, err := exec.CommandContext(w.f.newContext(2*longTimeout), testenv.RequireProgram(t, "strace"), slices.Concat([]string{
 		"--follow-forks", "--decode-fds=path", "--strings-in-hex=non-ascii", "--string-limit=1048576", "--output=" + tracePath,
@@ -91,12 +110,13 @@ func (w *testWallet) traceCommand(arguments ...string) syncedImages {
 	return replayTrace(t, string(trace), initial)
 }
 
-// readImage opens a copy of the wallet whose database is image, and returns its balance and whether it holds key.
-func (w *testWallet) readImage(image []byte, key string) (balance wallet.Balance, hasKey bool) {
+// readImage opens a copy of the wallet with the files of image, and returns its balance and whether it holds key.
+func (w *testWallet) readImage(image *diskImage, key string) (balance wallet.Balance, hasKey bool) {
 	t, directory := w.f.t, w.f.t.TempDir()
 	t.Helper()
 	requireNoError(t, os.CopyFS(directory, os.DirFS(w.directory)))
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "wallet.db"), image, 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "wallet.db"), image.database, 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(directory, commitLogName), image.commitLog, 0o600))
 	opened, err := wallet.Open(t.Context(), directory, wallet.Options{})
 	requireNoError(t, err)
 	balance = opened.Balance()
@@ -127,7 +147,7 @@ func TestWalletSyncsBeforeItSendsOrReports(t *testing.T) {
 	} {
 		name := step.arguments[0]
 		images := w.traceCommand(append(step.arguments, "--idempotency-key", name)...)
-		requireBalance := func(point string, image []byte, expected wallet.Balance) {
+		requireBalance := func(point string, image *diskImage, expected wallet.Balance) {
 			if image == nil {
 				t.Fatalf("the trace of %s lacks its %s", name, point)
 			}
