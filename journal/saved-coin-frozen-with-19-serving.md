@@ -17,6 +17,10 @@ A query also adopts the newest record that 7 servers attest as final. A correct 
 Without a guard, 7 cloned disks that are restored in turn would overwrite the fleet with no alert. A record is therefore not adopted while 13 attestations
 neither hold it, vote for it nor are past it, since no certificate permits that. The wallet is unchanged.
 
+**The first guard was incomplete** (`seven-cloned-disks-overwrite-fleet`, found by a third model). It counted only the replies so far, so a query whose first 13 reports included
+the 7 disks adopted their record. Each reachable peer that has not answered in the epoch now counts against the record.
+A recovering server's adoption has no such guard, as before: 7 bad disks exceed the bound.
+
 ## Cost
 
 None in format or messages. With 6 or fewer reachable holders the coin still waits, because those could be the 6 bad disks.
@@ -24,3 +28,4 @@ None in format or messages. With 6 or fewer reachable holders the coin still wai
 ## Tests
 
 The trace `saved_record_frozen_by_two_outages` fails without the rule, and `TestFindAttestedRecordBoundaries` without its threshold or its guard.
+`TestRecordThatAQuorumRefutesIsNotAdoptedFromTheFirstReplies` fails with the first guard.

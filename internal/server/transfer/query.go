@@ -38,6 +38,8 @@ type query struct {
 	reports           [coin.MaxServers][]quorum.Report
 	waiters           []waiter
 	charge            queryCharge
+	// awaitedCount is the number of reachable peers that are not in current.
+	awaitedCount int
 	// isForCheck means that a waiter is a check that asks to resolve votes.
 	isForCheck bool
 	// isScheduled means that the query counts toward maxScheduledQueries.
@@ -160,6 +162,7 @@ func (r *resolver) resolveOpenCoins(s *step.Step, q *query, isComplete bool) {
 		return
 	}
 	openCount := len(q.open)
+	q.awaitedCount = (r.members.FindReachablePeers() &^ q.current).Len()
 	q.open = slices.DeleteFunc(q.open, func(index int) bool { return q.before[index].Fenced == isComplete && r.resolveCoin(s, q, index) })
 	if len(q.open) < openCount {
 		r.budget.refund(&q.charge, openCount-len(q.open))
@@ -174,6 +177,7 @@ func (r *resolver) resolveCoin(s *step.Step, q *query, index int) bool {
 	previous := r.store.Get(id)
 	state := previous
 	reports := q.appendReports(r.reports[:0], index)
+	state.ConfirmAttested(r.members.Size, reports, q.awaitedCount)
 	state.Resolve(r.members.Size, reports)
 	if r.isConflictRepeated(s, q, index, &state, reports) {
 		state.AdoptSurvivingRecord(r.members.Size, reports)

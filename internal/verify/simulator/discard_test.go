@@ -95,3 +95,20 @@ func TestDisksOfAMemoryCloneAreReportedAndCanBeWiped(t *testing.T) {
 		t.Fatal(w.err)
 	}
 }
+
+// Three disks of a memory clone exceed the bound of nine servers. Their reports arrive first, but six peers contradict them.
+func TestRecordThatAQuorumRefutesIsNotAdoptedFromTheFirstReplies(t *testing.T) {
+	const clones = s6 | s7 | s8
+	w := startWorld(t, newTrace("memory_clones", 9))
+	w.exceedsRollbackBound = true
+	for server := range clones.Members() {
+		w.executeAll([]Step{{Action: actionRestoreForeign, Servers: newSet(server), Count: int(copyOfMemory)}, start(newSet(server)), wait(time.Second)})
+	}
+	w.executeAll([]Step{
+		healNetwork(), {Action: actionDelay, Kinds: kindQueryReply, Servers: allOf9 &^ clones, Peers: allOf9, Duration: settleTime},
+		expectStatesAfter(10*time.Second, "P1 P1 P1 P1 P1 P1 A2 A2 A2"),
+	})
+	if w.err != nil {
+		t.Fatal(w.err)
+	}
+}

@@ -78,10 +78,12 @@ var protocolSafeguards = []safeguard{
 		exposedBy("no_rounds"),
 	remove("A round is dead only with the missing votes counted", reportFile, "+int(n)-decidedCount < n.Quorum()", " < n.Quorum() && decidedCount >= n.Quorum()").
 		exposedBy("round_advanced_while_undecided"),
-	remove("An attested record is adopted without a certificate", transferFile, "size.FindAttestedRecord(reports, s.Record.Generation); ok", "size.FindAttestedRecord(reports, s.Record.Generation); ok && false").
+	remove("An attested record is adopted without a certificate", transferFile, "awaitedCount, s.Record.Generation); ok", "awaitedCount, s.Record.Generation); ok && false").
 		exposedBy("saved_record_frozen_by_two_outages"),
-	remove("An attested record that a quorum refutes is not adopted", reportFile, "Count(reports, isRefuting) < n.Quorum()", "Count(reports, isRefuting) >= 0").
+	remove("An attested record that a quorum refutes is not adopted", reportFile, "Count(reports, isRefuting)+awaitedCount < n.Quorum()", "Count(reports, isRefuting) >= 0").
 		testedBy("protocol/quorum", "TestFindAttestedRecordBoundaries"),
+	remove("An attested record awaits the peers that may refute it", queryFile, "reports, q.awaitedCount)", "reports, 0)").
+		testedBy(simulatorPackage, "TestRecordThatAQuorumRefutesIsNotAdoptedFromTheFirstReplies"),
 	remove("An attested record needs more holders than the rollback bound", reportFile, "countAttestedRecords(reports, record) >= n.AdoptionThreshold()", "countAttestedRecords(reports, record) >= n.RollbackBound()").
 		testedBy("protocol/quorum", "TestFindAttestedRecordBoundaries"),
 	remove("A corrupt round hides no vote from a complete query", reportFile, "r.Round-round != 1 ||", "r.Round == round ||").
