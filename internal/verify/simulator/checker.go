@@ -174,7 +174,7 @@ func (c *checker) addAttestation(server coin.ServerIndex, id coin.ID, key tallyK
 		if rival.isVote && key.isVote && rival.round == key.round && rival.servers.Has(server) {
 			c.failConflict(id, "one server voted in one round and epoch for", rival.record, key.record)
 		}
-		if isCertified && c.isCertified(id, rival.record, key.epoch) {
+		if isCertified && c.isCertified(id, rival.record, key.epoch) && !c.restsOnRaisedVote(id, rival.record) {
 			c.failConflict(id, "one epoch has certificates for", rival.record, key.record)
 		}
 	}

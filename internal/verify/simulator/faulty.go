@@ -19,6 +19,8 @@ type faultyServer struct {
 	falsifier           falsifier
 	// rules holds the steps with actionFalsify.
 	rules []*Step
+	// raisedVotes holds the records of its votes whose round alone was corrupted, by exactly 1.
+	raisedVotes []coinRecord
 }
 
 func (m *machine) isFaulty() bool { return m.world.faulty.servers.Has(m.index) }
@@ -83,7 +85,11 @@ func (f *faultyServer) signIncarnations(set []replica.Incarnation) {
 
 func (f *faultyServer) corruptCoin(p *process, step *Step) {
 	state := p.store.Get(step.Coin)
-	f.edit(step, &state)
+	raised := state.Report
+	raised.Round++
+	if f.edit(step, &state); state.HasVote && state.Report == raised {
+		f.raisedVotes = append(f.raisedVotes, coinRecord{step.Coin, getVotedRecord(&raised)})
+	}
 	f.world.logf("S%d stores %s for coin %d", p.machine.index, f.world.checker.describeState(step.Coin, &state), step.Coin)
 	f.world.coverage[pathDiskCorrupted]++
 	p.store.Put(step.Coin, state)
