@@ -28,25 +28,26 @@ func (s safeguard) testedBy(testPackage, test string) safeguard {
 const simulatorPackage = "verify/simulator"
 
 const (
-	reportFile       = "protocol/quorum/report.go"
-	transferFile     = "protocol/replica/transfer.go"
-	repairFile       = "protocol/replica/repair.go"
-	recoveryFile     = "protocol/replica/recovery.go"
-	lineageFile      = "protocol/replica/lineage.go"
-	membershipFile   = "server/membership/table.go"
-	reporterFile     = "server/recovery/reporter.go"
-	fixFile          = "server/repair/fix.go"
-	issuerFile       = "server/repair/issuer.go"
-	targetFile       = "server/repair/target.go"
-	ticketFile       = "protocol/ticket/ticket.go"
-	horizonFile      = "client/ledger/horizon.go"
-	subscriptionFile = "server/subscription/service.go"
-	queryFile        = "server/transfer/query.go"
-	incarnationFile  = "server/membership/set_read.go"
-	catchUpFile      = "server/recovery/catch_up.go"
-	abstentionFile   = "server/transfer/abstention.go"
-	stallFile        = "server/transfer/stall.go"
-	antiEntropyFile  = "server/recovery/anti_entropy.go"
+	reportFile         = "protocol/quorum/report.go"
+	transferFile       = "protocol/replica/transfer.go"
+	repairFile         = "protocol/replica/repair.go"
+	recoveryFile       = "protocol/replica/recovery.go"
+	lineageFile        = "protocol/replica/lineage.go"
+	membershipFile     = "server/membership/table.go"
+	reporterFile       = "server/recovery/reporter.go"
+	fixFile            = "server/repair/fix.go"
+	issuerFile         = "server/repair/issuer.go"
+	targetFile         = "server/repair/target.go"
+	ticketFile         = "protocol/ticket/ticket.go"
+	horizonFile        = "client/ledger/horizon.go"
+	ledgerRecoveryFile = "client/ledger/recovery.go"
+	subscriptionFile   = "server/subscription/service.go"
+	queryFile          = "server/transfer/query.go"
+	incarnationFile    = "server/membership/set_read.go"
+	catchUpFile        = "server/recovery/catch_up.go"
+	abstentionFile     = "server/transfer/abstention.go"
+	stallFile          = "server/transfer/stall.go"
+	antiEntropyFile    = "server/recovery/anti_entropy.go"
 )
 
 var safeguards = slices.Concat(protocolSafeguards, lineageSafeguards, relaySafeguards, successionSafeguards, loadSafeguards)
@@ -179,13 +180,13 @@ var protocolSafeguards = []safeguard{
 	remove("The lowest unhandled horizon applies", "protocol/replica/stamp.go", "incarnation.Number > from && incarnation.Number <= to", "incarnation.Number > from && incarnation.Number == to").
 		and("protocol/replica/stamp.go", "isFound[:to-from]", "isFound[:0]").
 		exposedBy("only_latest_horizon_applied"),
-	remove("A recovery applies only after the handled one", "client/repair/scheduler.go", "case recovery.From != handled:", "case false:").
+	remove("A recovery applies only after the handled one", ledgerRecoveryFile, "recovery.From != known && recovery.From != stored", "false").
 		exposedBy("pushed_recovery_skips_earlier_one"),
-	remove("Only a wallet with nothing to lose skips a recovery", "client/engine/engine.go", " && !e.Ledger.HasConfirmedCoin(server)", "").
+	remove("Only a wallet with nothing to lose skips a recovery", ledgerRecoveryFile, " || l.HasConfirmedCoin(server)", "").
 		exposedBy("reply_skips_recovery"),
 	remove("An abandoned timeline lowers the horizon", lineageFile, "horizon = min(horizon, incarnation.Horizon)", "").
 		exposedBy("horizon_of_abandoned_timeline"),
-	remove("An acknowledgement from before a recovery confirms nothing", horizonFile, "return ack.Incarnation >= l.handled[server]", "return true").
+	remove("An acknowledgement from before a recovery confirms nothing", horizonFile, "return ack.Incarnation >= l.GetHandled(server)", "return true").
 		exposedBy("old_acknowledgement_confirms"),
 	remove("A discarded, undecided AN resets the horizon", "server/membership/horizon.go", "if t.getHorizon() == 0 {", "if true {").
 		exposedBy("undecided_vote_below_horizon"),
