@@ -181,7 +181,7 @@ var protocolSafeguards = []safeguard{
 		and("protocol/replica/stamp.go", "isFound[:to-from]", "isFound[:0]").
 		exposedBy("only_latest_horizon_applied"),
 	remove("A recovery applies only after the handled one", ledgerRecoveryFile, "recovery.From != known && recovery.From != stored", "false").
-		exposedBy("pushed_recovery_skips_earlier_one"),
+		testedBy("client/ledger", "TestRecoveryThatSkipsAnIncarnationIsRefused"),
 	remove("Only a wallet with nothing to lose skips a recovery", ledgerRecoveryFile, " || l.HasConfirmedCoin(server)", "").
 		exposedBy("reply_skips_recovery"),
 	remove("An abandoned timeline lowers the horizon", lineageFile, "horizon = min(horizon, incarnation.Horizon)", "").
