@@ -16,17 +16,19 @@ type expiredTimer struct {
 	time     time.Time
 }
 
-// timerQueue runs the expired timers of many wallets on few goroutines, after the datagrams that
+// TimerQueue runs the expired timers of many wallets on few goroutines, after the datagrams that
 // have arrived. An overloaded host would otherwise retransmit requests whose replies it already has.
-type timerQueue struct {
-	isBacklogged func() bool
+type TimerQueue struct {
+	// IsBacklogged reports whether received datagrams wait. It must be set before the first Add.
+	IsBacklogged func() bool
 
 	mutex       sync.Mutex
 	expired     fifo.Queue[expiredTimer]
 	workerCount int
 }
 
-func (q *timerQueue) add(callback func()) {
+// Add runs the callback of an expired timer on another goroutine.
+func (q *TimerQueue) Add(callback func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.expired.Push(expiredTimer{callback, time.Now()}); q.workerCount < runtime.GOMAXPROCS(0) {
@@ -35,13 +37,13 @@ func (q *timerQueue) add(callback func()) {
 	}
 }
 
-func (q *timerQueue) runWorker() {
+func (q *TimerQueue) runWorker() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for q.expired.Len() > 0 {
 		timer := q.expired.Pop()
 		q.mutex.Unlock()
-		for q.isBacklogged() && time.Since(timer.time) < maxTimerDelay {
+		for q.IsBacklogged() && time.Since(timer.time) < maxTimerDelay {
 			time.Sleep(time.Millisecond)
 		}
 		timer.callback()

@@ -12,11 +12,11 @@ func TestExpiredTimersWaitForTheBacklogAtMostMaxTimerDelay(t *testing.T) {
 		const timerCount = 1000
 		var isBacklogged atomic.Bool
 		var runCount atomic.Int32
-		queue := timerQueue{isBacklogged: isBacklogged.Load}
+		queue := TimerQueue{IsBacklogged: isBacklogged.Load}
 		addTimers := func() {
 			isBacklogged.Store(true)
 			for range timerCount {
-				queue.add(func() { runCount.Add(1) })
+				queue.Add(func() { runCount.Add(1) })
 			}
 		}
 		requireRunCount := func(delay time.Duration, expected int32) {

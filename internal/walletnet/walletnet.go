@@ -32,7 +32,7 @@ type Connection struct {
 	startTime time.Time
 	transport atomic.Pointer[transport.Client]
 
-	timers timerQueue
+	timers TimerQueue
 
 	// mutex orders SetFleet and Close.
 	mutex     sync.Mutex
@@ -44,7 +44,7 @@ type Connection struct {
 // envelope that it receives. If isShared, it merges the packets of its wallets into shared datagrams.
 func Open(servers *fleet.Fleet, isShared bool, handle func(wire.Envelope)) (c *Connection, err error) {
 	c = &Connection{isShared: isShared, handle: handle, startTime: time.Now()}
-	c.timers.isBacklogged = func() bool { return c.GetTransport().IsBacklogged() }
+	c.timers.IsBacklogged = func() bool { return c.GetTransport().IsBacklogged() }
 	if c.fleet, err = servers.BuildClientFleet(); err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func (c *Connection) AfterFunc(delay time.Duration, callback func()) client.Time
 	if !c.isShared {
 		return time.AfterFunc(delay, callback)
 	}
-	return time.AfterFunc(delay, func() { c.timers.add(callback) })
+	return time.AfterFunc(delay, func() { c.timers.Add(callback) })
 }
 
 // Send implements client.Host.

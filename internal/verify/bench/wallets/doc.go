@@ -4,9 +4,9 @@
 //
 // A shard has separate sockets for votes, so that no payment queues behind other wallets' repairs. Other datagrams
 // wait up to 1 ms to share a system call, and timers of 100 ms or more fire up to 5 ms late. While a shard's cores
-// cannot keep up with its repairs, its wallets' notices wait; that counts in the heal and notice times. A wallet that
-// reaches 256 coins gets goroutines of its own. The checks run on another goroutine, from a queue of timestamped
-// events.
+// cannot keep up with its repairs, started repairs go first, and other wallets' notices and those timers wait; that
+// counts in the heal and notice times. A wallet that reaches 256 coins gets goroutines of its own. The checks run on
+// another goroutine, from a queue of timestamped events.
 //
 // An independent wallet dials its own TCP connection to a server for the packets that need one. A shard holds as many
 // as its descriptor limit allows, less 1,000, and then closes the least recently used. The transport's fallback from

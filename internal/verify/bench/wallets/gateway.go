@@ -98,3 +98,5 @@ func (g *gatewayStorage) remove() {
 	_ = g.database.Close()
 	_ = os.RemoveAll(g.directory)
 }
+
+func (g gatewaySockets) runTimer(callback func()) { g.connection.AfterFunc(0, callback) }

@@ -27,6 +27,8 @@ type request struct {
 // sharedSockets carries packets for all wallets of a shard.
 type sharedSockets interface {
 	send(request)
+	// runTimer runs the callback of a wallet's expired timer.
+	runTimer(callback func())
 	getStats() transport.Stats
 	// takeMaxLag returns the longest that a received envelope waited since its last call.
 	takeMaxLag() time.Duration

@@ -7,6 +7,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/verify/bench/record"
 	"example.com/lodestone/internal/wire"
 )
@@ -14,6 +15,9 @@ import (
 func (w *wallet) ObserveRequest(server coin.ServerIndex, request *wire.Request) {
 	if w.isSendingVote = request.Op == wire.OpVote || request.Op == wire.OpAdmit; !w.isSendingVote {
 		w.isAwaitingReply.Store(true)
+	}
+	if request.Op == wire.OpCollect {
+		w.repairingUntil.Store(int64(w.Now() + ticket.TTL))
 	}
 	if w.shard.recorder.IsRequestRecorded(request.Op) {
 		w.queueEvent("request", server, func(e *record.Event) { e.SetRequest(request) })

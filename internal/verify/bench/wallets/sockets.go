@@ -7,11 +7,16 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/transport"
+	"example.com/lodestone/internal/walletnet"
 	"example.com/lodestone/internal/wire"
 )
 
-// queuedEnvelopesPerWallet is two pushed notices for each of a wallet's two subscriptions.
-const queuedEnvelopesPerWallet = 4
+const (
+	// queuedEnvelopesPerWallet is two pushed notices for each of a wallet's two subscriptions.
+	queuedEnvelopesPerWallet = 4
+	// minReplyBacklog is the number of queued replies at which expired timers wait for them.
+	minReplyBacklog = 32
+)
 
 // sockets keeps apart the queues that separate phones would not share. A payment does not wait
 // behind other wallets' repairs. If the shard's cores cannot keep up with a storm, envelopes wait
@@ -20,9 +25,11 @@ type sockets struct {
 	// background carries all but the votes. A relay honors a grant only from the address of its subscription.
 	payments, background *transport.Client
 	// prelude carries the votes while isInPrelude is set, in shared datagrams.
-	prelude          *transport.Client
-	isInPrelude      *atomic.Bool
-	replies, notices chan queuedEnvelope
+	prelude     *transport.Client
+	isInPrelude *atomic.Bool
+	// repairs holds the envelopes of repairing wallets, replies those of others that await one, and notices the rest. They are handled in that order.
+	repairs, replies, notices chan queuedEnvelope
+	timers                    walletnet.TimerQueue
 	// maxLag is a time.Duration.
 	maxLag atomic.Int64
 }
@@ -32,10 +39,18 @@ type queuedEnvelope struct {
 	queuedAt time.Time
 }
 
+// newSockets returns sockets without a transport, whose queues each hold capacity envelopes.
+func newSockets(capacity int) *sockets {
+	s := &sockets{repairs: make(chan queuedEnvelope, capacity), replies: make(chan queuedEnvelope, capacity), notices: make(chan queuedEnvelope, capacity)}
+	s.timers.IsBacklogged = s.isBacklogged
+	return s
+}
+
 // openSockets returns sockets that call receive with each envelope, from several goroutines.
 func openSockets(s *shard, addresses []string, receive func(wire.Envelope)) (opened *sockets, err error) {
 	capacity := max(queuedEnvelopesPerWallet*len(s.wallets), taskQueueSize)
-	opened = &sockets{isInPrelude: &s.isInPrelude, replies: make(chan queuedEnvelope, capacity), notices: make(chan queuedEnvelope, capacity)}
+	opened = newSockets(capacity)
+	opened.isInPrelude = &s.isInPrelude
 	if opened.payments, err = transport.NewClient(addresses, transport.ClientOptions{SocketCount: getCoreCount(), KeepsPorts: true}, receive); err != nil {
 		return nil, err
 	}
@@ -48,15 +63,7 @@ func openSockets(s *shard, addresses []string, receive func(wire.Envelope)) (ope
 		go opened.deliverEnvelopes(s.ctx, receive)
 	}
 	opened.background, err = transport.NewClient(addresses, transport.ClientOptions{SocketCount: workerCount, IsBatched: true, KeepsPorts: true}, func(envelope wire.Envelope) {
-		queue := opened.notices
-		if w := s.findWallet(envelope.Client); w != nil && w.isAwaitingReply.Load() {
-			queue = opened.replies
-		}
-		envelope.Frame = bytes.Clone(envelope.Frame)
-		select {
-		case queue <- queuedEnvelope{envelope, time.Now()}:
-		default:
-		}
+		opened.queueEnvelope(s.findWallet(envelope.Client), envelope)
 	})
 	return opened, err
 }
@@ -72,21 +79,59 @@ func (s *sockets) send(r request) {
 	}
 }
 
-func (s *sockets) deliverEnvelopes(ctx context.Context, receive func(wire.Envelope)) {
-	for {
-		var next queuedEnvelope
+// queueEnvelope queues a copy of envelope for w, which may be nil. It drops the envelope if that queue is full.
+func (s *sockets) queueEnvelope(w *wallet, envelope wire.Envelope) {
+	queue := s.notices
+	switch {
+	case w == nil:
+	case w.Now() < time.Duration(w.repairingUntil.Load()):
+		queue = s.repairs
+	case w.isAwaitingReply.Load():
+		queue = s.replies
+	}
+	envelope.Frame = bytes.Clone(envelope.Frame)
+	select {
+	case queue <- queuedEnvelope{envelope, time.Now()}:
+	default:
+	}
+}
+
+// takeEnvelope waits for the next envelope. It returns false once ctx has ended.
+func (s *sockets) takeEnvelope(ctx context.Context) (next queuedEnvelope, ok bool) {
+	for _, queue := range [...]chan queuedEnvelope{s.repairs, s.replies} {
 		select {
-		case next = <-s.replies:
+		case next = <-queue:
+			return next, true
 		default:
-			select {
-			case next = <-s.replies:
-			case next = <-s.notices:
-			case <-ctx.Done():
-				return
-			}
 		}
+	}
+	select {
+	case next = <-s.repairs:
+	case next = <-s.replies:
+	case next = <-s.notices:
+	case <-ctx.Done():
+		return next, false
+	}
+	return next, true
+}
+
+func (s *sockets) deliverEnvelopes(ctx context.Context, receive func(wire.Envelope)) {
+	for next, ok := s.takeEnvelope(ctx); ok; next, ok = s.takeEnvelope(ctx) {
 		s.maxLag.Store(max(s.maxLag.Load(), int64(time.Since(next.queuedAt))))
 		receive(next.envelope)
+	}
+}
+
+func (s *sockets) isBacklogged() bool {
+	return len(s.repairs)+len(s.replies) >= minReplyBacklog
+}
+
+// runTimer defers callback behind a backlog of replies, since its timeout would repeat a request whose reply is waiting.
+func (s *sockets) runTimer(callback func()) {
+	if s.isBacklogged() {
+		s.timers.Add(callback)
+	} else {
+		callback()
 	}
 }
 

@@ -44,6 +44,8 @@ type wallet struct {
 
 	// isAwaitingReply means that the wallet has sent a request other than a vote since its last poll or fix was answered.
 	isAwaitingReply, isSubscribed atomic.Bool
+	// repairingUntil is the time.Duration until which the tickets of the wallet's latest request may be valid.
+	repairingUntil atomic.Int64
 	// The Client's lock guards isSendingVote, which describes the last observed request.
 	isSendingVote bool
 
@@ -196,7 +198,7 @@ func (w *wallet) AfterFunc(delay time.Duration, callback func()) client.Timer {
 	if delay < minCoarseDelay || w.isLarge.Load() {
 		return time.AfterFunc(delay, callback)
 	}
-	return w.shard.timers[int(w.clientID)%len(w.shard.timers)].AfterFunc(delay, callback)
+	return w.shard.timers[int(w.clientID)%len(w.shard.timers)].AfterFunc(delay, func() { w.shard.network.sockets.runTimer(callback) })
 }
 
 func (w *wallet) Send(server coin.ServerIndex, packet []byte, useStream bool) {
