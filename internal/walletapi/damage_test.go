@@ -26,6 +26,10 @@ func TestDamagedHostedWalletIsRefusedWhileItsHostServes(t *testing.T) {
 	h.requireResponse(administratorToken, `POST /v1/wallets {"id":"bob"}`, http.StatusConflict, "wallet_exists")
 	h.requireResponse(administratorToken, `POST /v1/wallets {"id":"dave"}`, http.StatusOK, "token")
 
+	h.requireResponse(administratorToken, "POST /v1/wallets/bob/token", http.StatusOK, "token")
+	h.requireResponse(h.tokens["bob"], "GET /wallets/bob/v1/balance", http.StatusUnauthorized, "unauthorized")
+	h.requireResponse(administratorToken, "POST /v1/wallets/erin/token", http.StatusNotFound, "not_found")
+
 	h.requireResponse(backupToken, "POST /v1/backup", http.StatusInternalServerError, `"code":"data_damaged"`)
 	backup := h.requireResponse(backupToken, `POST /v1/backup {"skip_damaged":true}`, http.StatusOK, "")
 	restored, err := wallet.RestoreHost(t.Context(), t.TempDir(), strings.NewReader(backup), wallet.RestoreOptions{})

@@ -48,7 +48,7 @@ func listAdministrationRoutes() []route {
 	return []route{
 		{http.MethodGet, "/v1/wallets", accessDaemon, []string{"after", "limit"}, false, serveJSON((*call).listWallets)},
 		{http.MethodPost, "/v1/wallets", accessDaemon, nil, false, serveJSON((*call).createWallet)},
-		{http.MethodPost, "/v1" + walletPrefix + "/token", accessDaemon, nil, false, selectWallet(false, serveJSON((*call).replaceToken))},
+		{http.MethodPost, "/v1" + walletPrefix + "/token", accessDaemon, nil, false, serveJSON((*call).replaceToken)},
 		{http.MethodPost, "/v1" + walletPrefix + "/close", accessDaemon, nil, false, serveJSON((*call).closeAccount)},
 		{http.MethodGet, "/v1/host/balance", accessDaemon, nil, false, serveJSON((*call).getHostBalance)},
 	}
@@ -124,8 +124,14 @@ func (c *call) createWallet() (walletToken, error) {
 	return walletToken{body.ID, token}, err
 }
 
+// replaceToken also replaces the token of a wallet that is damaged or missing, because its recovery keeps the token.
 func (c *call) replaceToken() (walletToken, error) {
 	id := c.request.PathValue(walletParameter)
+	if _, walletErr := c.host.Wallet(id); walletErr != nil {
+		if hasToken, err := c.tokens.hasToken(id); !hasToken || errors.Is(walletErr, wallet.ErrAccountClosed) {
+			return walletToken{}, cmp.Or(err, convertMissingWallet(id, walletErr))
+		}
+	}
 	token, err := c.tokens.issueToken(id, false)
 	c.endRevokedCalls(id)
 	return walletToken{id, token}, err

@@ -142,12 +142,24 @@ func (s *TokenStore) addClosures(walletIDs ...string) error {
 	})
 }
 
-func (s *TokenStore) hasClosure(walletID string) (hasClosure bool, err error) {
+func (s *TokenStore) hasClosure(walletID string) (bool, error) {
+	return s.hasRow(buildClosureKey(walletID))
+}
+
+// hasToken reports whether walletID, which may be any text, has a token.
+func (s *TokenStore) hasToken(walletID string) (bool, error) {
+	if strings.HasPrefix(walletID, closureKeyPrefix) {
+		return false, nil
+	}
+	return s.hasRow([]byte(walletID))
+}
+
+func (s *TokenStore) hasRow(key []byte) (exists bool, err error) {
 	err = s.database.View(func(rows *treefile.Transaction) error {
-		hasClosure = rows.Get(buildClosureKey(walletID)) != nil
+		exists = rows.Get(key) != nil
 		return nil
 	})
-	return hasClosure, addTokenStoreAdvice(err)
+	return exists, addTokenStoreAdvice(err)
 }
 
 // listWallets returns the IDs that have a token, and those that have a closure.
