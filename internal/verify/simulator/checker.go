@@ -36,6 +36,9 @@ type checker struct {
 	// queries and proposals hold what each peer exchange asked, by its ID.
 	queries   map[uint64][]coin.ID
 	proposals map[uint64][]quorum.Proposal
+	// hiddenVotes holds those of faultyServer.raisedVotes that a query with all answers has shown.
+	hiddenVotes map[coinRecord]bool
+	answers     map[queriedVersion]queryAnswers
 }
 
 type handover struct {
@@ -79,6 +82,7 @@ func (c *checker) initialize() {
 	c.replyOrigins, c.tickets = map[replyID]replyOrigin{}, map[ticketID]issuedTicket{}
 	c.relayed = newRelayHistory()
 	c.queries, c.proposals = map[uint64][]coin.ID{}, map[uint64][]quorum.Proposal{}
+	c.hiddenVotes, c.answers = map[coinRecord]bool{}, map[queriedVersion]queryAnswers{}
 	size := c.world.layout.Size
 	for _, id := range c.world.layout.getCoins() {
 		history := &c.coins[getCoinIndex(id)]

@@ -39,15 +39,6 @@ func (c *checker) checkFaultyServerDecided(server coin.ServerIndex, id coin.ID, 
 	}
 }
 
-// restsOnRaisedVote reports whether record has a quorum of votes only with one whose round was later raised by exactly 1. Correct servers
-// reach the same states after a split, and must end that round. A rival may then be certified, but still no two servers may store rival records.
-func (c *checker) restsOnRaisedVote(id coin.ID, record quorum.Record) bool {
-	w := c.world
-	return slices.Contains(w.faulty.raisedVotes, coinRecord{id, record}) && !slices.ContainsFunc(c.coins[getCoinIndex(id)].voters, func(t tally) bool {
-		return t.record == record && countServers(t.servers&^w.faulty.everFaulty) >= getQuorum(w.layout.Size)
-	})
-}
-
 // checkCoinsMoveWithoutFaultyServer requires, while the faulty server is stopped, that the owner of each coin
 // can transfer it. It then gives that server an empty disk, which makes it correct.
 func (w *world) checkCoinsMoveWithoutFaultyServer() {

@@ -108,5 +108,11 @@ func buildFailoverTraces() []Schedule {
 	return []Schedule{
 		newFailoverTrace("paused_process_votes_after_failover", Step{Action: actionPause, Servers: s0}),
 		newFailoverTrace("earlier_witness_votes_after_failover", crash(crashProcess, s0)),
+
+		newTrace("set_read_outlasts_failover", 5,
+			// The first process takes an ID on replies from before its replacement, and must discard its disk before it serves.
+			hold(kindSetReply, allOf5, s0), crash(crashPower, s0), start(s0), wait(settleTime), allow(kindSetReply, allOf5, s0),
+			failOver(s0), start(s0), awaitStates("P1? P1 P1 P1 P1"), drop(kindHeartbeat|kindSetReply, allOf5, s0), wait(settleTime),
+			failBack(s0), start(s0), release(kindSetReply, s0), expectStatesAfter(time.Second, "recovering P1 P1 P1 P1")),
 	}
 }
