@@ -18,12 +18,13 @@ Without a guard, 7 cloned disks that are restored in turn would overwrite the fl
 neither hold it, vote for it nor are past it, since no certificate permits that. The wallet is unchanged.
 
 **The first guard was incomplete** (`seven-cloned-disks-overwrite-fleet`, found by a third model). It counted only the replies so far, so a query whose first 13 reports included
-the 7 disks adopted their record. Each reachable peer that has not answered in the epoch now counts against the record.
-A recovering server's adoption has no such guard, as before: 7 bad disks exceed the bound.
+the 7 disks adopted their record. Each reachable peer that has not answered in the epoch now counts against the record, unless it is recovering
+(`recovering_peer_counts_against_saved_record`). A recovering server's adoption has no such guard, as before: 7 bad disks exceed the bound.
 
 ## Cost
 
 None in format or messages. With 6 or fewer reachable holders the coin still waits, because those could be the 6 bad disks.
+Seven unrecognized cloned disks now also spread their record while 6 other servers are down, which at 23ae138 took a recovery. That state equals the one that this fix must resolve.
 
 ## Tests
 

@@ -38,7 +38,7 @@ type query struct {
 	reports           [coin.MaxServers][]quorum.Report
 	waiters           []waiter
 	charge            queryCharge
-	// awaitedCount is the number of reachable peers that are not in current.
+	// awaitedCount is the number of reachable peers that are not in current, and not known to recover, since those attest nothing.
 	awaitedCount int
 	// isForCheck means that a waiter is a check that asks to resolve votes.
 	isForCheck bool
@@ -162,7 +162,8 @@ func (r *resolver) resolveOpenCoins(s *step.Step, q *query, isComplete bool) {
 		return
 	}
 	openCount := len(q.open)
-	q.awaitedCount = (r.members.FindReachablePeers() &^ q.current).Len()
+	recovering := r.members.GetLivePeers() &^ r.members.GetServingPeers()
+	q.awaitedCount = (r.members.FindReachablePeers() &^ recovering &^ q.current).Len()
 	q.open = slices.DeleteFunc(q.open, func(index int) bool { return q.before[index].Fenced == isComplete && r.resolveCoin(s, q, index) })
 	if len(q.open) < openCount {
 		r.budget.refund(&q.charge, openCount-len(q.open))

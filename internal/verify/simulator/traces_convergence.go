@@ -31,6 +31,12 @@ func buildConvergenceTraces() []Schedule {
 			vote(walletA, 0, s0|s1|s2|s3|s4), wait(settleTime), allowQueries(allOf9), resolve(s0|s1|s2|s3|s4), awaitStates("A2 A2 A2 A2 A2 P1 P1 P1 P1"),
 			crash(crashProcess, s3|s4), allow(kindDiff, allOf9, allOf9), expectStatesAfter(10*time.Second, "A2 A2 A2 down down A2? A2? A2? A2?")),
 
+		newTrace("recovering_peer_counts_against_saved_record", 9,
+			// As before, but S4 runs and stays in its set read.
+			vote(walletA, 0, s0|s1|s2|s3|s4), wait(settleTime), allowQueries(allOf9), resolve(s0|s1|s2|s3|s4), awaitStates("A2 A2 A2 A2 A2 P1 P1 P1 P1"),
+			crash(crashPower, s3|s4), drop(kindSetReply, allOf9, s4), start(s4), allow(kindDiff, allOf9, allOf9),
+			expectStatesAfter(10*time.Second, "A2 A2 A2 down recovering A2? A2? A2? A2?")),
+
 		newTrace("missed_record_needs_no_certificate", 5,
 			// Only S0 has the record, and the other voters are out of S4's reach.
 			vote(walletA, 0, s0|s1|s2), wait(settleTime), allowQueries(s0), resolve(s0), awaitStates("A2 P1>A P1>A P1 P1"),
