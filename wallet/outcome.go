@@ -54,6 +54,8 @@ type TransferResult struct {
 	// Coins is ascending by ID.
 	Coins []CoinOutcome `json:"coins"`
 	cause string
+	// isAccountClosed means that nothing will finish the pending coins.
+	isAccountClosed bool
 }
 
 // buildTransferResult is the only source of a TransferResult, so that a first answer, its repeats and the history agree.
@@ -89,9 +91,11 @@ func mergeOperations(operations []*walletstore.Operation) *walletstore.Operation
 }
 
 // Err returns nil if every coin was saved. Otherwise it wraps the first that
-// applies of [ErrNoQuorum], [ErrSpent], [ErrUnknownCoin] and [ErrAlreadyReceived].
+// applies of [ErrAccountClosed] or [ErrNoQuorum] for pending coins, [ErrSpent], [ErrUnknownCoin] and [ErrAlreadyReceived].
 func (r TransferResult) Err() error {
 	switch total := len(r.Coins); {
+	case r.Pending > 0 && r.isAccountClosed:
+		return fmt.Errorf("%w: %d of %d coins were pending then, and may have been transferred; restore the account's export and resume it to find out", ErrAccountClosed, r.Pending, total)
 	case r.Pending > 0:
 		return buildQuorumError(fmt.Sprintf("%d of %d coins are pending", r.Pending, total), r.cause, "the transfer is stored")
 	case r.Taken > 0:

@@ -50,6 +50,15 @@ func isUnreported(operation *walletstore.Operation) bool {
 	return operation.ReportState != walletstore.ReportNotDue
 }
 
+func listUnreportedIDs(operations []*walletstore.Operation) (ids []uint64) {
+	for _, operation := range operations {
+		if isUnreported(operation) {
+			ids = append(ids, operation.ID)
+		}
+	}
+	return ids
+}
+
 // reportResult is the only place where an operation without a key ends. It delivers result, which has the final outcomes
 // of operations, and then stores that they are reported. The caller holds the request lock of each that is unreported.
 func reportResult[Result any](w *Wallet, delivery *Delivery[Result], result Result, operations ...*walletstore.Operation) (Result, error) {
@@ -57,14 +66,8 @@ func reportResult[Result any](w *Wallet, delivery *Delivery[Result], result Resu
 	if delivery != nil && delivery.Deliver != nil {
 		err = delivery.Deliver(result)
 	}
-	var ids []uint64
-	for _, operation := range operations {
-		if isUnreported(operation) {
-			ids = append(ids, operation.ID)
-		}
-	}
 	if err == nil {
-		err = w.store.MarkReported(ids)
+		err = w.store.MarkReported(listUnreportedIDs(operations))
 	}
 	if err != nil {
 		return *new(Result), err
@@ -75,7 +78,7 @@ func reportResult[Result any](w *Wallet, delivery *Delivery[Result], result Resu
 // reportTransfer is reportResult for a transfer, whose operations end only if no coin is pending.
 func (w *Wallet) reportTransfer(delivery *Delivery[TransferResult], result TransferResult, operations ...*walletstore.Operation) (TransferResult, error) {
 	if result.Pending > 0 {
-		operations = nil
+		operations, result.isAccountClosed = nil, w.store.IsAccountClosed()
 	}
 	return reportResult(w, delivery, result, operations...)
 }

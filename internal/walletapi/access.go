@@ -3,11 +3,14 @@ package walletapi
 import (
 	"crypto/sha256"
 	"crypto/subtle"
+	"errors"
 	"fmt"
 	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
+
+	"example.com/lodestone/wallet"
 )
 
 // IsLoopback reports whether host, which has no port, is localhost or a loopback address.
@@ -68,7 +71,15 @@ func (c *call) checkToken(token string, required access) error {
 		required == accessMetrics && isSameSecret(token, *c.options.Credentials.metricsToken.Load()):
 		return nil
 	case required == accessWallet && c.tokens != nil:
-		if isValid, err := c.tokens.checkToken(c.request.PathValue(walletParameter), token); isValid || err != nil {
+		id := c.request.PathValue(walletParameter)
+		isValid, err := c.tokens.checkToken(id, token)
+		// A wallet that is closed in the host too refuses every request itself, except for the repeat of a stored transfer.
+		if errors.Is(err, wallet.ErrAccountClosed) {
+			if _, hostErr := c.host.Wallet(id); errors.Is(hostErr, wallet.ErrAccountClosed) {
+				return nil
+			}
+		}
+		if isValid || err != nil {
 			return err
 		}
 	}

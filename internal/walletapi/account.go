@@ -3,6 +3,7 @@ package walletapi
 import (
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"io"
 
 	"example.com/lodestone/wallet"
@@ -44,12 +45,15 @@ func (c *call) serveWalletBackup() error {
 	_, err = c.host.Wallet(source.id)
 	if err == nil {
 		c.exportDigests.LoadOrStore(source.id, digest)
-		err = wallet.ErrAccountClosed
+		err = fmt.Errorf("%w: an export of wallet %q under another passphrase is running; nothing was changed", wallet.ErrBusy, source.id)
 	}
 	if first, _ := c.exportDigests.Load(source.id); first != digest {
 		return convertMissingWallet(source.id, err)
 	}
 	if err := c.tokens.CloseAccount(c.host, source.id, wallet.CloseAccountOptions{AllowCoins: true}); err != nil {
+		if _, openErr := c.host.Wallet(source.id); openErr == nil {
+			c.exportDigests.CompareAndDelete(source.id, digest)
+		}
 		return err
 	}
 	c.response.Header().Set(closedHeader, "true")

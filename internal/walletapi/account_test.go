@@ -49,3 +49,34 @@ func TestEventStreamEndsWithItsAccount(t *testing.T) {
 	_, err := io.ReadAll(stream)
 	requireNoError(t, err)
 }
+
+const pendingRotateRequest = "POST /wallets/alice/v1/rotate?timeout_ms=50 {}"
+
+func TestClosedAccountGivesARepeatAFinalAnswerWithItsResult(t *testing.T) {
+	h := startTestHost(t)
+	h.idempotencyKey = "rotation"
+	h.requireResponse(h.tokens["alice"], pendingRotateRequest, http.StatusServiceUnavailable, `"pending":8`)
+	h.stop()
+	host, err := wallet.OpenHost(t.Context(), h.directory, wallet.Options{})
+	requireNoError(t, err)
+	requireNoError(t, host.CloseAccount("alice", wallet.CloseAccountOptions{AllowCoins: true, AllowPending: true}))
+	requireNoError(t, host.Close())
+	h.start()
+	for _, token := range []string{h.tokens["alice"], administratorToken} {
+		h.requireResponse(token, pendingRotateRequest, http.StatusGone, `"pending":8`)
+		h.requireResponse(token, "GET /wallets/alice/v1/balance", http.StatusGone, "account_closed")
+	}
+	h.idempotencyKey = "payment"
+	h.requireResponse(h.tokens["alice"], `POST /wallets/alice/v1/send {"count":1}`, http.StatusGone, "account_closed")
+}
+
+// Each export waits for wallet.DefaultTimeout.
+func TestFailedExportLeavesTheAccountOpenForAnother(t *testing.T) {
+	h := createTestHost(t)
+	h.options.Passphrase, h.idempotencyKey = "host passphrase", "rotation"
+	h.start()
+	h.requireResponse(administratorToken, pendingRotateRequest, http.StatusServiceUnavailable, `"pending":8`)
+	for _, passphrase := range []string{"first", "second"} {
+		h.requireResponse(administratorToken, `POST /wallets/alice/v1/backup {"passphrase":"`+passphrase+`"}`, http.StatusServiceUnavailable, "the account is still open")
+	}
+}

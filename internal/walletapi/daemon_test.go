@@ -35,6 +35,8 @@ type testHost struct {
 	tokens             map[string]string
 	files              walletapi.CredentialFiles
 	options            walletapi.Options
+	// idempotencyKey, unless it is empty, is sent with each request.
+	idempotencyKey string
 	// clientTLS is nil for plain HTTP.
 	clientTLS *tls.Config
 	stop      func()
@@ -116,6 +118,9 @@ func (h *testHost) sendRequest(token, request string) (status int, body string, 
 	message, err := http.NewRequest(fields[0], scheme+h.address+fields[1], strings.NewReader(strings.TrimSpace(fields[2])))
 	requireNoError(h.t, err)
 	message.Header.Set("Authorization", "Bearer "+token)
+	if h.idempotencyKey != "" {
+		message.Header.Set("Idempotency-Key", h.idempotencyKey)
+	}
 	transport := &http.Transport{TLSClientConfig: h.clientTLS}
 	defer transport.CloseIdleConnections()
 	response, err := transport.RoundTrip(message)
