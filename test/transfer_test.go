@@ -137,6 +137,8 @@ func TestRepeatedCancelFinishesThePendingOne(t *testing.T) {
 
 	result, err = payer.Cancel(f.newContext(longTimeout), wallet.CancelRequest{Coins: []wallet.CoinID{wallet.CoinID(coins[0].Coin)}})
 	payer.checkTransfer(result, err, 1, wallet.OutcomeSaved)
-	payer.cancelPayments(1, wallet.OutcomeSaved)
+	// The repeat of the first request reports its whole operation, and ends it.
+	payer.cancelPayments(2, wallet.OutcomeSaved)
+	payer.cancelPayments(0, wallet.OutcomeSaved)
 	f.newWallet().receivePayment(payment, wallet.OutcomeTaken)
 }

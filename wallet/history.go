@@ -147,7 +147,7 @@ func convertOperation(operation *walletstore.Operation) Operation {
 	converted := Operation{
 		ID: OperationID(operation.ID), Kind: operationKinds[operation.Kind], Time: operation.Time,
 		IdempotencyKey: operation.Key, CoinCount: operation.CountCoins(), Servers: listServers(operation.Servers),
-		BalanceChange: operation.BalanceChange, ClaimTime: operation.ClaimTime, IsUndelivered: operation.ReportState == walletstore.DeliveryDue,
+		BalanceChange: operation.BalanceChange, ClaimTime: operation.ClaimTime, IsUndelivered: operation.ReportState >= walletstore.DeliveryDue,
 		AlreadyReceived: operation.StatusCounts[walletstore.StatusAdopted],
 		Pending:         operation.StatusCounts[walletstore.StatusOpen],
 		Saved:           operation.StatusCounts[walletstore.StatusSaved],

@@ -3,6 +3,7 @@ package wallet_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -145,4 +146,16 @@ func TestOlderDatabaseDoesNotReportAReceiveAgain(t *testing.T) {
 		requireError(t, shop.RestoreErr(), wallet.ErrRestoreUnfinished)
 		requireOutcomes(t, receivePayment(t, shop.Wallet, payments[index]), "[already_received]")
 	}
+}
+
+func TestRepeatedCancelOmitsCoinsThatWerePaidAgain(t *testing.T) {
+	payer, payee := createTestWallet(t, 2), createTestWallet(t, 0)
+	sendCoins(t, payer.Wallet, 2)
+	runWithoutQuorum(t, func(ctx context.Context) {
+		requireOutcomes(t, must(payer.Cancel(ctx, wallet.CancelRequest{All: true})), "[pending pending]")
+	})
+	runUntilOwned(t, payer, 2)
+	receivePayment(t, payee.Wallet, sendCoins(t, payer.Wallet, 1).Payment)
+	result := must(payer.Cancel(t.Context(), wallet.CancelRequest{All: true}))
+	requireEqual(t, "saved and taken counts", fmt.Sprint(result.Saved, result.Taken), "1 1")
 }

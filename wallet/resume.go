@@ -39,6 +39,9 @@ func (w *Wallet) ResumeWithDelivery(ctx context.Context, delivery *Delivery[Tran
 		return result, err
 	}
 	operations, err := w.listResumableOperations()
+	if err == nil && delivery != nil {
+		err = w.store.MarkResumed(listUnreportedIDs(operations))
+	}
 	if err != nil {
 		return result, err
 	}
@@ -78,12 +81,13 @@ func (w *Wallet) ResumeWithDelivery(ctx context.Context, delivery *Delivery[Tran
 	if err != nil {
 		return result, err
 	}
+	w.omitResentCoins(claimed)
 	merged := mergeOperations(append(listed, claimed...))
 	return reportResult(w, delivery, buildTransferResult(merged, false, wait.cause), claimed...)
 }
 
-// listResumableOperations returns, oldest first, the pending transfers and the unreported mints. Only its count
-// identifies a mint, so one that stayed unreported would pass for the result of a later one.
+// listResumableOperations returns, oldest first, the pending transfers, those that an interrupted resume took up, and the
+// unreported mints. Only its count identifies a mint, so one that stayed unreported would pass for the result of a later one.
 func (w *Wallet) listResumableOperations() ([]*walletstore.Operation, error) {
 	open, err := w.store.ListOpenOperations()
 	if err != nil {
@@ -91,7 +95,7 @@ func (w *Wallet) listResumableOperations() ([]*walletstore.Operation, error) {
 	}
 	unreported, err := w.store.ListUnreportedOperations()
 	operations := slices.DeleteFunc(append(open, unreported...), func(operation *walletstore.Operation) bool {
-		return !isPendingTransfer(operation) && operation.Kind != walletstore.KindMint
+		return !isPendingTransfer(operation) && operation.Kind != walletstore.KindMint && operation.ReportState != walletstore.ResumeDue
 	})
 	slices.SortFunc(operations, compareOperationIDs)
 	return slices.CompactFunc(operations, func(a, b *walletstore.Operation) bool { return a.ID == b.ID }), err

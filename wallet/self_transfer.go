@@ -102,6 +102,7 @@ func (w *Wallet) runSelfTransfer(ctx context.Context, c change, delivery *Delive
 	if err != nil {
 		return TransferResult{}, err
 	}
+	w.omitResentCoins(operations)
 	operations = append(operations, added)
 	merged := mergeOperations(operations)
 	merged.ID = cmp.Or(added.ID, c.earlier.ID)
@@ -125,6 +126,16 @@ func (w *Wallet) planSelfTransfer(ids []coin.ID, state client.HoldingState, cont
 		}
 	}
 	return plan, err
+}
+
+// omitResentCoins removes from the cancels among operations the coins that were taken back and then
+// sent again. In a late report they would pass for a cancel of that later payment.
+func (w *Wallet) omitResentCoins(operations []*walletstore.Operation) {
+	for _, operation := range operations {
+		operation.Coins = slices.DeleteFunc(operation.Coins, func(item walletstore.OperationCoin) bool {
+			return operation.Kind == walletstore.KindCancel && item.Status == walletstore.StatusSaved && !w.isTransferCurrent(item, client.StateSent)
+		})
+	}
 }
 
 // isTransferCurrent reports whether item, from an earlier cancel or rotate of coins in state, still answers a request

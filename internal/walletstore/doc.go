@@ -63,7 +63,8 @@
 //   - Operation kind: 1 send, 2 receive, 3 mint, 4 cancel, 5 rotate, 6 repair, 7 restore, 8 spent by a copy
 //
 //   - Report state: 0 reported, or not due because of a key; 1 no call has returned the final outcome; 2 none has
-//     delivered it. Without that byte it is 2 for the keys that commands once gave themselves ("unfinished-", then
+//     delivered it; 3 as 2, and a resume has taken it up.
+//     Without that byte it is 2 for the keys that commands once gave themselves ("unfinished-", then
 //     "send-" and the request digest, "mint-" and the count, or "payment-sha256-" and a hash), 1 for an open receive,
 //     mint or cancel without a key, and otherwise 0. The index may lack "u" and "r" for such a row.
 //

@@ -22,6 +22,8 @@ const (
 	ReportDue
 	// DeliveryDue means that no call has written the final outcome to its output.
 	DeliveryDue
+	// ResumeDue is DeliveryDue for a transfer that a resume has taken up, so that its rerun reports it too.
+	ResumeDue
 	reportStateLimit
 )
 
@@ -81,6 +83,14 @@ func (s *Store) loadInferredIDs(t transaction, open []*Operation) (err error) {
 		}
 	}
 	return err
+}
+
+func (c *keyChange) apply(operation *Operation) {
+	if !c.isResume {
+		operation.setKey(c.key)
+	} else if operation.ReportState != ReportNotDue {
+		operation.ReportState = ResumeDue
+	}
 }
 
 // setKey gives o a key of its caller, or none. Only a pending transfer then still awaits a report.
@@ -147,14 +157,21 @@ func (s *Store) ListUnkeyedOperations(kind OperationKind, digest []byte) ([]*Ope
 
 // MarkReported durably gives the operations ids, none of which is a pending transfer or has a key of its caller,
 // the state ReportNotDue. After [ErrClosed] it has changed nothing. A callback of Append must not call it.
-func (s *Store) MarkReported(ids []uint64) error {
+func (s *Store) MarkReported(ids []uint64) error { return s.changeKeys(ids, keyChange{}) }
+
+// MarkResumed durably gives the state ResumeDue to those of the operations ids that are still unreported.
+func (s *Store) MarkResumed(ids []uint64) error { return s.changeKeys(ids, keyChange{isResume: true}) }
+
+// changeKeys commits template for each of ids. Unlike a later Sync, its one callback cannot return ErrClosed for a change that Close commits.
+func (s *Store) changeKeys(ids []uint64, template keyChange) error {
 	if len(ids) == 0 {
 		return nil
 	}
 	result := make(chan error, 1)
 	s.enqueue(func(err error) { result <- err }, func() {
 		for _, id := range ids {
-			s.queue.changes = append(s.queue.changes, change{keyChange: &keyChange{id: id}})
+			template.id = id
+			s.queue.changes = append(s.queue.changes, change{keyChange: new(template)})
 		}
 	})
 	return <-result

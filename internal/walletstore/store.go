@@ -74,6 +74,8 @@ type change struct {
 type keyChange struct {
 	id  uint64
 	key string
+	// isResume means that only the report state changes; see MarkResumed.
+	isResume bool
 }
 
 // startedOperation is a new operation. It belongs to the writer once it is queued.
@@ -211,7 +213,7 @@ func (s *Store) AddOperation(operation Operation, coins []OperationCoin) {
 
 // SetKey queues the replacement of the idempotency key of the stored operation id. An empty key releases it.
 func (s *Store) SetKey(id uint64, key string) {
-	s.enqueue(nil, func() { s.queue.changes = append(s.queue.changes, change{keyChange: &keyChange{id, key}}) })
+	s.enqueue(nil, func() { s.queue.changes = append(s.queue.changes, change{keyChange: &keyChange{id: id, key: key}}) })
 }
 
 // CloseAccount queues the mark that a hosted wallet is closed permanently. It is durable after [Store.Sync].
@@ -272,7 +274,7 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 				return err
 			}
 			operation := s.tracker.findTracked(stored)
-			operation.setKey(item.keyChange.key)
+			item.keyChange.apply(&operation.Operation)
 			s.tracker.markChanged(operation)
 		}
 		for index := range item.entries {
