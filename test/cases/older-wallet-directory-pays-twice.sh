@@ -1,0 +1,15 @@
+#!/usr/bin/env bash
+# The whole wallet directory is replaced with an earlier copy. A repeated send with the same idempotency key must not pay again.
+# CONTROL=1 keeps the directory.
+case_directory=$(realpath "$(dirname "$0")"); . "$case_directory/common.bash"; . "$case_directory/daemon.bash"; . "$case_directory/faults.bash"
+create_wallets payer shop; mint_coins payer 10
+cp -a payer earlier
+run_setup wallet send 3 --dir payer --out first --yes --idempotency-key invoice-1
+run_setup wallet receive first --dir shop
+is_control || { rm -r payer; mv earlier payer; }
+"$lodestone" wallet check --dir payer | tail -n 1
+"$lodestone" wallet send 3 --dir payer --out second --yes --idempotency-key invoice-1 || { echo "PASS: the repeated send is refused"; exit 0; }
+"$lodestone" wallet receive second --dir shop
+owned_count=$(get_owned_count shop)
+[ "$owned_count" = 3 ] || fail "the payee got $owned_count coins under one idempotency key for 3 coins"
+echo "PASS: the idempotency key paid once"
