@@ -1,0 +1,43 @@
+# Open bugs, and why they are open
+
+Testers, which are models, found all of these at 23ae138, and a second model reviewed the arguments. None is proved by machine.
+Each name is a script in [test/cases](../test/cases) that is expected to fail.
+
+## Two histories that look the same
+
+In each row the deciding party sees the same state after both histories, and the right answers differ.
+
+| Case | One history | The other | Considered |
+|---|---|---|---|
+| `k1-corrupt-server-double-spend` | Servers 0 to 12 save a payment, and server 0 forgets it with a matching witness. 1 to 12 are down. | No payment was made, and 1 to 12 are down. The rival must win. | A quorum of 14 removes it, but then 13 servers no longer suffice. |
+| `last-holder-reverts-coin` | 24 servers lose a payment. | One corrupt server invents it. Nothing irreversible may follow from its word. | The coin reverts with an alert. If the payer has not spent it, the payee's repeated `receive` gets it back. |
+| `k10-restored-wallet-repeats-keyed-send`, `older-wallet-directory-pays-twice`, `destroyed-operation-frees-key` | The lost send had this key. | It had another, so this is a new payment. | Refusing every unknown key would stop the wallet for good. For a destroyed row, the digests in `wallet.db.commits` could name the key; not tried. |
+| `k10-restored-rotate-voids-payment` | An offline `send` followed the backup. | None did, and every coin must be spendable. | A mark on the servers would cover online sends only, at a write for each. |
+| `k11-kill-after-release-repeats-mint` | The command was killed after its last write. | It exited, and the user mints again. | Keeping the operation for one more run only moves the window. |
+| `k8-copy-while-pending-saves-twice` | The directory was copied, and the original reports the payment. | It was moved, and nobody else will. | New memos after a change of inode would leave a moved wallet's order unpaid. Not tried: a new memo only while no server shows the old one. |
+| `k8-winner-reports-taken` | This wallet's ballots won, and a copy spent the coin. | A rival won and spent it. | Servers keep only the newest record. The message now says "another owner", not that someone else took the payment. |
+| `k8-lost-winner-never-reports` | The winner was lost before it reported. | It reported first. | A memo derived from the key would let two running copies both report. |
+
+## Fixes that do more harm
+
+- `k12-host-keeps-exported-seed`: the seed derives from the host's key. Moving the coins to a new seed during the restore would leave them without a backup, and a trial restore would drain an open account.
+- `k20-repair-with-13-servers`, `k20-payment-pending-with-13-servers`: a fix needs 13 tickets, and the coin passes on only 12 reachable servers.
+
+## Waits whose fix changes the voting or recovery rules
+
+These lose nothing, and each wait is logged with its way out. No rule change has been tried since the reports.
+
+| Case | Cause | Candidate |
+|---|---|---|
+| `k15-absent-server-freezes-coins` | A fence clears only with 18 peers that have not voted, or all 24. | Vote for the only tag that can have won. A prototype broke two invariants of the simulator. |
+| `k16-split-vote-with-one-possible-winner` | The round is not dead while the absent server could complete it. | A locked round for the only possible winner. |
+| `power-loss-waits-within-bound` | Six vouchers of seven IDs look like foreign disks. | None. |
+| `k3-recognized-disks-halt-fleet` | Two foreign disks look like the last holders after 23 rollbacks. | Fence only the coins on which they differ. |
+
+## Not yet fixed
+
+| Case | Cause |
+|---|---|
+| `catch-up-on-slow-link`, `missed-transfers-on-slow-link` | A fixed timeout discards the late reply, and the repeated request adds load. |
+| `outage-exceeds-memory-limit` | Each pending payment above 256 coins keeps a started transfer, outside the wallet's and the host's window. |
+| `catch-up-fills-data-disk` | Catch-up logs every adopted record, and a checkpoint frees logs only at its end. The script's volume is too small for any checkpoint, so a fix needs a test with at least 8 million coins. |
