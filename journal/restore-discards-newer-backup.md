@@ -15,3 +15,5 @@ Cases: `restore-discards-newer-backup`, `repeated-restore-ignores-passphrase`, `
 **Cost.** A repeated restore reads the whole backup, and opens the directory twice.
 
 **Tests.** `TestRestoreRefusesADirectoryWithAnOlderCopy`, `TestRepeatedRestoreAppliesItsPassphrase`, `TestRestoreIntoAnOccupiedDirectoryReturnsErrExists`, `TestRestoreHostIsRepeatableWithTheSameBackupOnly`, `unfinished_restore.txtar`.
+
+With `--json`, a failed command first printed that warning as a second object. The load checker expects one, so the warning is now part of the error's text (`unfinished_restore.txtar`).

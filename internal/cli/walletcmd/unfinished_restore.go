@@ -25,6 +25,9 @@ func reportUnfinishedRestore(command *cobra.Command, w *wallet.Wallet, err error
 	if err == nil && slices.Contains(contentCommands, command.Name()) {
 		return unfinished
 	}
+	if err != nil && cli.IsJSON(command) {
+		return fmt.Errorf("%w; warning: %s", err, unfinished.Error()) // Standard error is one object, with the exit code of err.
+	}
 	printWarning(command, unfinished)
 	return err
 }
