@@ -41,3 +41,6 @@ These lose nothing, and each wait is logged with its way out. No rule change has
 | `catch-up-on-slow-link`, `missed-transfers-on-slow-link` | A fixed timeout discards the late reply, and the repeated request adds load. |
 | `outage-exceeds-memory-limit` | Each pending payment above 256 coins keeps a started transfer, outside the wallet's and the host's window. |
 | `catch-up-fills-data-disk` | Catch-up logs every adopted record, and a checkpoint frees logs only at its end. The script's volume is too small for any checkpoint, so a fix needs a test with at least 8 million coins. |
+| `history-reader-misses-newer-backup` | A cursor from another restore looks like one from the original wallet ([details](k10-restored-history-misreports-payments.md)). |
+
+[Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix) have an expected failure in Go instead of a script.
