@@ -191,15 +191,20 @@ func (h *Host) addWallet(id string, isRecovery bool) (*Wallet, error) {
 		entries = []client.Entry{{Kind: client.EntryRecreated}}
 	}
 	store := h.database.NewStore(h.database.DeriveIdentity(id))
+	// The commit calls the wallet from another goroutine, so the wallet must exist first.
+	w := h.buildWallet(store, slices.Values(entries))
 	store.Create(entries)
-	return h.insertWallet(index, store, slices.Values(entries)), nil
+	return h.insertWallet(index, w), nil
 }
 
-// insertWallet adds the wallet of store, which has entries, at index of walletsByID. The caller holds mutex.
-func (h *Host) insertWallet(index int, store *walletstore.Store, entries iter.Seq[client.Entry]) *Wallet {
-	wallets := *h.wallets.Load()
-	w := newWallet(h, uint32(len(wallets)), store, entries)
-	h.wallets.Store(new(append(wallets, w)))
+// buildWallet returns the wallet of store, which has entries, for the next call of insertWallet. The caller holds mutex.
+func (h *Host) buildWallet(store *walletstore.Store, entries iter.Seq[client.Entry]) *Wallet {
+	return newWallet(h, uint32(len(*h.wallets.Load())), store, entries)
+}
+
+// insertWallet adds w at index of walletsByID. The caller holds mutex.
+func (h *Host) insertWallet(index int, w *Wallet) *Wallet {
+	h.wallets.Store(new(append(*h.wallets.Load(), w)))
 	h.walletsByID = slices.Insert(h.walletsByID, index, w)
 	if h.isRunning {
 		w.client.Start()

@@ -57,7 +57,7 @@ func (h *Host) replaceIfDamaged(id string) (*Wallet, error) {
 	damaged.events.close()
 	index, _ = slices.BinarySearchFunc(h.walletsByID, id, compareID)
 	h.walletsByID = slices.Delete(h.walletsByID, index, index+1)
-	return h.insertWallet(index, store, entries), nil
+	return h.insertWallet(index, h.buildWallet(store, entries)), nil
 }
 
 // getUnidentifiedDamage returns the error of a wallet whose ID is unreadable, or nil.
