@@ -28,6 +28,9 @@ const (
 // next IDs, so the counter file is missing or is an old copy, or that the file is damaged.
 var ErrStaleMintCounter = errors.New("stale mint counter")
 
+// mintCounterLockSuffix ends the name of the lock file of a counter.
+const mintCounterLockSuffix = ".lock"
+
 // mintCounter is the content of the counter file.
 type mintCounter struct {
 	Version int    `json:"version"`
@@ -40,7 +43,8 @@ type mintCounter struct {
 }
 
 // findMintCounter returns the real path of the counter of the key file keyPath. If
-// keyPath is a symbolic link without a counter beside it, the counter beside its target applies.
+// keyPath is a symbolic link without a counter beside it, the counter beside its target applies,
+// unless there is none and that directory is read-only.
 func findMintCounter(keyPath string) (string, error) {
 	path := keyPath + mintCounterSuffix
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
@@ -48,7 +52,7 @@ func findMintCounter(keyPath string) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		if _, err := os.Lstat(target + mintCounterSuffix); err == nil {
+		if _, err := os.Lstat(target + mintCounterSuffix); err == nil || canLockMintCounter(target+mintCounterSuffix) {
 			path = target + mintCounterSuffix
 		}
 	}
@@ -56,6 +60,15 @@ func findMintCounter(keyPath string) (string, error) {
 		return "", err
 	}
 	return vfs.OS.ResolveLink(path)
+}
+
+func canLockMintCounter(path string) bool {
+	lock, err := vfs.OS.Lock(path + mintCounterLockSuffix)
+	if err != nil {
+		return errors.Is(err, vfs.ErrLocked)
+	}
+	_ = lock.Close() // The caller's own lock reports any lasting failure.
+	return true
 }
 
 // reserveIDs durably reserves count IDs of the key file keyPath for this wallet and returns the first.
@@ -122,7 +135,7 @@ func (w *Wallet) lockMintCounter(ctx context.Context, path string, count int) (u
 	} else if err != nil {
 		return nil, err
 	}
-	lock, err := walletstore.AcquireLock(ctx, vfs.OS, path+".lock")
+	lock, err := walletstore.AcquireLock(ctx, vfs.OS, path+mintCounterLockSuffix)
 	if err != nil {
 		release()
 		return nil, err
