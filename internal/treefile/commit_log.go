@@ -17,6 +17,9 @@ const (
 // Tag names a change whose loss its owner must know of.
 type Tag [12]byte
 
+// TagCounts maps tags to the count of the last commit that has each, which is never 0.
+type TagCounts map[Tag]uint64
+
 // headerTag is the tag of the first record of a commit log, and has the version of its format.
 var headerTag = Tag([]byte("lodestone c1"))
 
@@ -41,7 +44,7 @@ type commitLog struct {
 // OpenCommitLog starts the commit log of f, and must precede every Update. If the log has later commits than f,
 // it first commits what onRollback changes for their tags. After a crash before that commit, the next call does so again.
 // A log that is missing, invalid or of another database is replaced, and one that cannot be written is only reported.
-func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transaction, lostTags map[Tag]bool) error) error {
+func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transaction, lostTags TagCounts) error) error {
 	log := &commitLog{path: f.path + CommitLogSuffix, fileID: f.current.FileID}
 	var err error
 	if log.file, err = fileSystem.OpenVolatile(log.path); err != nil {
@@ -50,6 +53,10 @@ func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transactio
 	}
 	f.log = log
 	lastCount, lostTags, err := log.readAfter(f.current.CommitCount)
+	if err == nil && lastCount == 0 && log.recordCount > 0 {
+		log.recordCount = 0
+		log.reportFailure(log.file.Truncate(0))
+	}
 	if err != nil || lastCount <= f.current.CommitCount {
 		return err
 	}
@@ -60,13 +67,33 @@ func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transactio
 	})
 }
 
+// MarkConverted ends the fill of a [Create] whose source has an earlier format. That source is older than every commit
+// in the log of an earlier conversion, so f gets the file ID of all conversions, 0, and the lowest commit count.
+func (f *File) MarkConverted() error {
+	return f.Update(func(rows *Transaction) error {
+		rows.meta.FileID, rows.meta.CommitCount = 0, 0
+		return nil
+	})
+}
+
+// ListTags returns the tags in the commit log, each of which is of a durable commit. It does not delay a writer.
+func (f *File) ListTags() (tags TagCounts, err error) {
+	err = f.View(func(*Transaction) (err error) {
+		if f.log != nil {
+			_, tags, err = (&commitLog{file: f.log.file, path: f.log.path, fileID: f.log.fileID}).readAfter(0)
+		}
+		return err
+	})
+	return tags, err
+}
+
 // readAfter returns the highest commit count in l, and the tags of the commits after commitCount.
-func (l *commitLog) readAfter(commitCount uint64) (lastCount uint64, tags map[Tag]bool, err error) {
+func (l *commitLog) readAfter(commitCount uint64) (lastCount uint64, tags TagCounts, err error) {
 	size, err := l.file.Size()
 	if l.recordCount = size / int64(logRecordSize); err != nil {
 		return 0, nil, err
 	}
-	tags = map[Tag]bool{}
+	tags = TagCounts{}
 	record := make([]byte, logRecordSize)
 	for index := l.recordCount - 1; index >= 0; index-- {
 		if err := readFull(l.file, l.path, record, index*int64(logRecordSize)); err != nil {
@@ -79,12 +106,8 @@ func (l *commitLog) readAfter(commitCount uint64) (lastCount uint64, tags map[Ta
 		if lastCount = max(lastCount, count); count <= commitCount {
 			index = min(index, 1) // Only the header can have a higher count.
 		} else if index > 0 {
-			tags[tag] = true
+			tags[tag] = max(tags[tag], count)
 		}
-	}
-	if lastCount == 0 && size > 0 {
-		l.recordCount = 0
-		l.reportFailure(l.file.Truncate(0))
 	}
 	return lastCount, tags, nil
 }

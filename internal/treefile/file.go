@@ -40,7 +40,7 @@ type File struct {
 	writerMutex sync.Mutex
 	allocator   *allocator
 	commitErr   error
-	// log is nil before OpenCommitLog.
+	// log is nil before OpenCommitLog. Its file, path and fileID do not change, and need no mutex.
 	log *commitLog
 
 	// mutex guards current and isClosed.

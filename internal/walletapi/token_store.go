@@ -53,10 +53,10 @@ func OpenTokenStore(directory string) (*TokenStore, error) {
 }
 
 // revokeReplacedTokens deletes from an older copy of the store the tokens that were replaced later.
-func revokeReplacedTokens(rows *treefile.Transaction, lostTags map[treefile.Tag]bool) (err error) {
+func revokeReplacedTokens(rows *treefile.Transaction, lostTags treefile.TagCounts) (err error) {
 	var walletIDs [][]byte
 	for key := range rows.Ascend([]byte{0}, []byte{0xff}) {
-		if lostTags[treefile.ComputeTag(key)] {
+		if lostTags[treefile.ComputeTag(key)] > 0 {
 			walletIDs = append(walletIDs, key)
 		}
 	}
@@ -72,9 +72,13 @@ func createTokenStore(path string, replacesVersion1 bool) error {
 		if !replacesVersion1 {
 			return nil
 		}
-		return database.Update(func(rows *treefile.Transaction) error {
+		err := database.Update(func(rows *treefile.Transaction) error {
 			return treefile.ReadBoltBucket(vfs.OS, path, version1TokenBucket, rows.Put)
 		})
+		if err != nil {
+			return err
+		}
+		return database.MarkConverted()
 	})
 }
 

@@ -96,3 +96,23 @@ func TestOlderTokenStoreRevivesNoReplacedToken(t *testing.T) {
 		}
 	}
 }
+
+func TestVersion1TokenStoreRevivesNoReplacedToken(t *testing.T) {
+	const fixtures = "../../wallet/testdata/version2/"
+	directory, tokens := t.TempDir(), map[string]string{}
+	version1, readErr := os.ReadFile(fixtures + "host/" + tokenStoreFileName)
+	tokenLines, err := os.ReadFile(fixtures + "host-tokens.txt")
+	for line := range strings.Lines(string(tokenLines)) {
+		tokens[strings.Fields(line)[0]] = strings.Fields(line)[1]
+	}
+	initialCount, countErr := countValidTokens(directory, version1, tokens)
+	store, openErr := OpenTokenStore(directory)
+	if err := errors.Join(readErr, err, countErr, openErr); err != nil || initialCount != 3 {
+		t.Fatalf("%d valid tokens with error %v, expected 3", initialCount, err)
+	}
+	_, issueErr := store.issueToken("alice", false)
+	closeErr := store.Close()
+	if count, err := countValidTokens(directory, version1, tokens); count != 2 || errors.Join(issueErr, closeErr, err) != nil {
+		t.Errorf("%d valid tokens with error %v, expected 2", count, errors.Join(issueErr, closeErr, err))
+	}
+}

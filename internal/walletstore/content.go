@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/treefile"
 )
 
 // content is a whole wallet in memory.
@@ -12,6 +13,8 @@ type content struct {
 	// operations ascend by ID, up to at most lastID.
 	operations []*Operation
 	lastID     uint64
+	// lostKeys holds the tags of the keys of the sends and mints that damage has removed from operations.
+	lostKeys []treefile.Tag
 }
 
 // addRemainder adds an operation without coins if the balance changes of the others do not sum to balance.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -31,12 +32,12 @@ type Database struct {
 	config Config
 	lock   io.Closer
 	file   *file
-	// lostKeys holds the tags of the idempotency keys that a rollback removed. It does not change after Open.
-	lostKeys map[treefile.Tag]bool
+	// lostKeys holds the tags of the idempotency keys that a rollback or damage removed. Its map is replaced, never changed.
+	lostKeys atomic.Pointer[map[treefile.Tag]bool]
 	// workers counts the goroutines that commit or run callbacks. An idle Database has none.
 	workers sync.WaitGroup
 	failed  chan struct{}
-	// keyFileMutex keeps the directory locked while the key file is replaced.
+	// keyFileMutex keeps the directory locked while the key file or the rollback record is replaced.
 	keyFileMutex sync.Mutex
 
 	// mutex guards the fields below, and the queue of each Store.

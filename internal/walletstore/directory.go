@@ -107,7 +107,7 @@ func Create(ctx context.Context, config Config, backup *Backup) (err error) {
 	if err := preserveFiles(&config, databaseFileName, logFileName, FleetFileName); err != nil {
 		return err
 	}
-	if err := importBackup(ctx, &config, databaseFileName, backup); err != nil {
+	if err := importBackup(ctx, &config, databaseFileName, backup, func(i *importer) error { return config.addLostKeys(i.lostKeys) }); err != nil {
 		return err
 	}
 	if err := vfs.WriteFile(config.FS, config.getPath(FleetFileName), backup.FleetFile); err != nil {

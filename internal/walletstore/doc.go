@@ -9,6 +9,7 @@
 //
 //   - "lodestone wallet rows v2": Seals the rows.
 //   - "lodestone wallet index v2": Hashes the index terms.
+//   - "lodestone wallet tag", "lodestone key tag KEY": From each wallet's own seed; see Rollback.
 //   - "lodestone hosted wallet ID": The seed of the host's wallet with that ID.
 //
 // # Database
@@ -52,6 +53,8 @@
 //   - 5 (Wallet): ID bytes, empty outside a host; seed, 32 bytes; flags byte: 1 its coins have labels, 2 its account
 //     is closed
 //
+//   - 6 (Lost keys): their tags as bytes; only in a backup, and only if there are any
+//
 //   - Entry kind: 1 intent, 2 saved, 3 rejected, 4 sent, 5 spent, 6 unconfirmed servers, 7 checked, 8 adopted from a
 //     copy or a scan, 9 recreated from a backup, 10 restore progress, 11 restored, 12 server recovery with its horizon
 //     as the stamp, 13 audit due at the stamp
@@ -76,15 +79,18 @@
 //
 // # Rollback
 //
-// The commit log of wallet.db has a tag for the idempotency key of each send and mint: 12 bytes of the SHA-256 of the
-// index prefix, under wallet number 2^32 − 1, of the wallet's ID, "/" and the key. When the log shows wallet.db to be an older
-// copy, the lost tags go into wallet.rollback, a JSON object: version 1; lost_keys, the tags in base64; restore_due, true
-// until every wallet has an unfinished restore.
+// The commit log of wallet.db has a tag for the idempotency key of each send and mint: the first 4 bytes of the wallet
+// tag, then the first 8 of the key tag. With the lowest bit of its last byte inverted, it records the key's release.
+// When the log shows wallet.db to be an older copy, the lost tags go into wallet.rollback, a JSON object: version 1;
+// lost_keys, the tags in base64; restore_due, true until every wallet has an unfinished restore. So do those of the
+// operations that a replacement of a damaged wallet lacks, and those in a restored backup. A converted database has file
+// ID 0 and commit count 1, so a second conversion is a rollback of every commit since the first.
 //
 // # Version 2
 //
 // In version 2, wallet.db is a bbolt file with tables 1 to 5 in the bucket wallets-2. Opening it builds a tree file,
-// with a new index, and keeps the original as wallet.db.v2. A bbolt tokens.db, with the bucket token-digests-1, is
+// with a new index, and keeps the original as wallet.db.v2. If wallet.db is a symbolic link, its target is
+// replaced, under the lock TARGET.conversion.lock. A bbolt tokens.db, with the bucket token-digests-1, is
 // replaced.
 //
 // # Version 1

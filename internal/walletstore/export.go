@@ -14,14 +14,21 @@ import (
 func (s *Store) Export(ctx context.Context, skipsDamage bool) *Backup {
 	identity := Identity{Seed: s.Seed, HasLabels: s.HasLabels}
 	return &Backup{
-		Key:     Key{FleetID: s.database.FleetID, Seed: s.Seed, HasLabels: s.HasLabels},
-		records: func(yield func(record, error) bool) { s.selectExport(skipsDamage)(ctx, identity, yield) },
+		Key: Key{FleetID: s.database.FleetID, Seed: s.Seed, HasLabels: s.HasLabels},
+		records: func(yield func(record, error) bool) {
+			if yieldLostKeys(yield, s.selectOwnTags(s.database.listLostKeys())) {
+				s.selectExport(skipsDamage)(ctx, identity, yield)
+			}
+		},
 	}
 }
 
 // Export is [Store.Export] for a host with the wallets of stores. Each wallet is read at another instant.
 func (d *Database) Export(ctx context.Context, stores []*Store, skipsDamage bool) *Backup {
 	return &Backup{Key: d.Key, records: func(yield func(record, error) bool) {
+		if !yieldLostKeys(yield, d.listLostKeys()) {
+			return
+		}
 		for _, store := range stores {
 			if err := store.DamageErr(); err != nil && !skipsDamage {
 				yield(record{}, err)
@@ -52,7 +59,7 @@ func (s *Store) exportSalvage(ctx context.Context, identity Identity, yield func
 		yield(record{}, err)
 		return false
 	}
-	return salvaged.yieldRecords(yield, identity)
+	return yieldLostKeys(yield, salvaged.lostKeys) && salvaged.yieldRecords(yield, identity)
 }
 
 // export yields the records of s as of one commit. Only the ledger and the open operations need that

@@ -113,7 +113,7 @@ func getNewest(operations []*Operation, err error) (*Operation, error) {
 }
 
 // ListOperationsByKey returns, oldest first, the synced operations with the idempotency key.
-// If a rollback has removed its send or mint, the error wraps [ErrKeyReused].
+// If a rollback or damage has removed its send or mint, the error wraps [ErrKeyReused].
 func (s *Store) ListOperationsByKey(key string) ([]*Operation, error) {
 	operations, err := s.findOperations(buildKeyTerm(key))
 	// A receive that saved nothing has the key too, but has left it free for the lost operation.

@@ -20,9 +20,14 @@ const (
 )
 
 // importBackup durably and atomically creates the database fileName with the content of backup.
-func importBackup(ctx context.Context, config *Config, fileName string, backup *Backup) error {
+// It calls finish when the content is complete, before the file gets its name.
+func importBackup(ctx context.Context, config *Config, fileName string, backup *Backup, finish func(*importer) error) error {
 	return treefile.Create(config.FS, config.getPath(fileName), walletNumberSize, func(tree *treefile.File) error {
-		return (&importer{file: &file{tree, deriveFileKeys(&backup.Seed)}, backup: backup, names: map[string]bool{}}).run(ctx)
+		i := &importer{file: &file{tree, deriveFileKeys(&backup.Seed)}, backup: backup, names: map[string]bool{}}
+		if err := i.run(ctx); err != nil {
+			return err
+		}
+		return finish(i)
 	})
 }
 
@@ -38,6 +43,7 @@ type importer struct {
 	entries      []client.Entry
 	ownReceives  ownReceives
 	indexKeys    [][indexKeySize]byte
+	lostKeys     []treefile.Tag
 }
 
 func (i *importer) getNumber() walletNumber { return i.walletCount - 1 }
@@ -73,6 +79,8 @@ func (i *importer) writeRecords(batch []record) error {
 	return i.file.update(func(t transaction) (err error) {
 		for index := 0; index < len(batch) && err == nil; index++ {
 			switch item := batch[index]; {
+			case item.lostKeys != nil:
+				i.lostKeys = append(i.lostKeys, item.lostKeys...)
 			case item.isUnreadableWallet:
 				err = errors.Join(i.finishWallet(t), i.addWallet(t, &Identity{}))
 			case item.isDamaged:

@@ -7,11 +7,15 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/treefile"
+	"example.com/lodestone/internal/vfs"
 )
 
 // convertedFileName is a complete database that takes the name databaseFileName once its source is renamed.
 // A source and its result thus never both have their usual names, even after a crash.
 const convertedFileName = databaseFileName + ".converted"
+
+// conversionLockSuffix ends the name of the lock file beside the target of a linked database of version 2.
+const conversionLockSuffix = ".conversion.lock"
 
 // migrateAndOpenFile opens the database of config, which it first builds from one of version 1 or 2.
 func migrateAndOpenFile(ctx context.Context, config *Config, key Key) (*file, error) {
@@ -32,15 +36,54 @@ func migrateAndOpenFile(ctx context.Context, config *Config, key Key) (*file, er
 	if !errors.Is(err, treefile.ErrBoltFormat) {
 		return opened, err
 	}
-	if err := migrateFile(ctx, config, databaseFileName, version2FileName, &Backup{Key: key, records: listVersion2Records(config, key)}); err != nil {
+	path := config.getPath(databaseFileName)
+	target, err := config.FS.ResolveLink(path)
+	if content := (&Backup{Key: key, records: listVersion2Records(config, key)}); err == nil && target == path {
+		err = migrateFile(ctx, config, databaseFileName, version2FileName, content)
+	} else if err == nil {
+		err = migrateLinkTarget(ctx, config, target, content)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return openFile(config, &key.Seed)
 }
 
+// migrateLinkTarget replaces target, a database of version 2 to which that of config is a symbolic link, with content.
+// It keeps a copy of the original, since a rename would leave the link dangling after a crash.
+func migrateLinkTarget(ctx context.Context, config *Config, target string, content *Backup) (err error) {
+	// The directory's lock does not exclude a conversion through another link, whose result this one must not replace.
+	lock, err := AcquireLock(ctx, config.FS, target+conversionLockSuffix)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	if converted, err := treefile.Open(config.FS, target); err == nil {
+		return converted.Close()
+	} else if !errors.Is(err, treefile.ErrBoltFormat) {
+		return convertTreeError(err)
+	}
+	err = importBackup(ctx, config, databaseFileName, content, func(i *importer) error {
+		source, err := vfs.ReadFile(config.FS, target)
+		if err = errors.Join(err, i.markConverted()); err != nil {
+			return err
+		}
+		if err := preserveFiles(config, version2FileName); err != nil {
+			return err
+		}
+		return vfs.WriteFile(config.FS, config.getPath(version2FileName), source)
+	})
+	if err != nil {
+		return fmt.Errorf("migrate %s: %w", target, err)
+	}
+	return nil
+}
+
+func (i *importer) markConverted() error { return i.file.tree.MarkConverted() }
+
 // migrateFile makes content, which comes from the file sourceName, the database, and keeps the source as keptName.
 func migrateFile(ctx context.Context, config *Config, sourceName, keptName string, content *Backup) error {
-	if err := importBackup(ctx, config, convertedFileName, content); err != nil {
+	if err := importBackup(ctx, config, convertedFileName, content, (*importer).markConverted); err != nil {
 		return fmt.Errorf("migrate %s: %w", config.getPath(sourceName), err)
 	}
 	if err := preserveFiles(config, keptName); err != nil {

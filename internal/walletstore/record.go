@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/treefile"
 )
 
 // The record types of a backup. The values are part of the stored format.
@@ -13,6 +14,7 @@ const (
 	recordVersion1KeyRelease
 	recordOperation
 	recordWallet
+	recordLostKeys
 )
 
 // record is one item of the content of a backup. One field is set. The entries
@@ -21,6 +23,8 @@ type record struct {
 	identity  *Identity
 	entry     *client.Entry
 	operation *Operation
+	// lostKeys may be anywhere in the content, and may belong to a wallet that it lacks.
+	lostKeys []treefile.Tag
 	// Only the migration of a host has these: isDamaged ends a wallet whose rows
 	// are incomplete, and isUnreadableWallet stands for one without an identity.
 	isDamaged, isUnreadableWallet bool
@@ -33,6 +37,8 @@ func appendRecord(buffer []byte, item record) []byte {
 	switch {
 	case item.identity != nil:
 		return appendIdentity(append(buffer, recordWallet), item.identity)
+	case item.lostKeys != nil:
+		return appendBytes(append(buffer, recordLostKeys), joinTags(item.lostKeys))
 	case item.entry != nil:
 		return AppendEntry(append(buffer, recordEntry), item.entry)
 	default:
@@ -48,6 +54,9 @@ func (d *decoder) readRecord() (item record) {
 		item.entry = new(d.readEntry())
 	case recordOperation:
 		item.operation = d.readOperation()
+	case recordLostKeys:
+		item.lostKeys = splitTags(d.readBytes())
+		d.require(item.lostKeys != nil)
 	default:
 		d.require(false)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"slices"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/treefile"
@@ -18,9 +17,6 @@ const (
 	rollbackFileVersion = 1
 )
 
-// ErrKeyReused means that an idempotency key is not free.
-var ErrKeyReused = errors.New("idempotency key reused")
-
 // rollbackRecord is the content of the file rollbackFileName.
 type rollbackRecord struct {
 	Version int `json:"version"`
@@ -30,50 +26,23 @@ type rollbackRecord struct {
 	LostKeys []byte `json:"lost_keys"`
 }
 
-// computeKeyTag uses the name, because a wallet that is created again after a rollback may get another number.
-func (s *Store) computeKeyTag(key string) treefile.Tag {
-	return treefile.ComputeTag(s.database.file.keys.buildIndexPrefix(catalogNumber, s.Name+"/"+key))
-}
-
-func (o *Operation) isSendOrMint() bool { return o.Kind == KindSend || o.Kind == KindMint }
-
-// tagNewKey records the key of operation in the commit log, if the key is new and a repeat would pay again without it.
-func (s *Store) tagNewKey(t transaction, operation *trackedOperation) {
-	if operation.isSendOrMint() && operation.HasCallerKey() && !slices.Contains(operation.indexedTerms, buildKeyTerm(operation.Key)) {
-		t.rows.AddTag(s.computeKeyTag(operation.Key))
-	}
-}
-
-func (s *Store) checkKeyNotLost(key string) error {
-	if lostKeys := s.database.lostKeys; len(lostKeys) == 0 || !lostKeys[s.computeKeyTag(key)] {
-		return nil
-	}
-	return fmt.Errorf("%w: it has already paid or minted, and that operation was lost when %s was replaced by an older copy; "+
-		"use a new key only to pay again", ErrKeyReused, databaseFileName)
-}
-
 // handleRollback starts the commit log and sets d.lostKeys. If the database is an older copy, it begins a restore in every wallet.
 func (d *Database) handleRollback() error {
-	record, err := d.readRollbackRecord()
+	record, err := d.config.readRollbackRecord()
 	if err != nil {
 		return err
 	}
-	err = d.file.tree.OpenCommitLog(d.config.FS, func(_ *treefile.Transaction, lostTags map[treefile.Tag]bool) error {
+	err = d.file.tree.OpenCommitLog(d.config.FS, func(_ *treefile.Transaction, lostTags treefile.TagCounts) error {
 		slog.Warn("the database is an older copy: later history is lost, its idempotency keys are refused, and a restore will find the coins",
 			"path", d.config.getPath(databaseFileName), "lost_keys", len(lostTags))
-		for tag := range lostTags {
-			record.LostKeys = append(record.LostKeys, tag[:]...)
-		}
+		record.LostKeys = append(record.LostKeys, joinTags(listUnreleasedTags(lostTags))...)
 		record.IsRestoreDue = true
-		return d.writeRollbackRecord(record)
+		return d.config.writeRollbackRecord(record)
 	})
 	if err != nil {
 		return convertTreeError(err)
 	}
-	d.lostKeys = map[treefile.Tag]bool{}
-	for tag := range slices.Chunk(record.LostKeys, len(treefile.Tag{})) {
-		d.lostKeys[treefile.Tag(tag)] = true
-	}
+	d.setLostKeys(splitTags(record.LostKeys))
 	if !record.IsRestoreDue {
 		return nil
 	}
@@ -81,12 +50,12 @@ func (d *Database) handleRollback() error {
 		return err
 	}
 	record.IsRestoreDue = false
-	return d.writeRollbackRecord(record)
+	return d.config.writeRollbackRecord(record)
 }
 
-func (d *Database) readRollbackRecord() (record rollbackRecord, err error) {
-	path := d.config.getPath(rollbackFileName)
-	text, err := vfs.ReadFile(d.config.FS, path)
+func (c *Config) readRollbackRecord() (record rollbackRecord, err error) {
+	path := c.getPath(rollbackFileName)
+	text, err := vfs.ReadFile(c.FS, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return rollbackRecord{Version: rollbackFileVersion}, nil
 	}
@@ -96,9 +65,22 @@ func (d *Database) readRollbackRecord() (record rollbackRecord, err error) {
 	return record, err
 }
 
-func (d *Database) writeRollbackRecord(record rollbackRecord) error {
+func (c *Config) writeRollbackRecord(record rollbackRecord) error {
 	text, _ := json.Marshal(record) // Its field types always encode.
-	return vfs.WriteFile(d.config.FS, d.config.getPath(rollbackFileName), append(text, '\n'))
+	return vfs.WriteFile(c.FS, c.getPath(rollbackFileName), append(text, '\n'))
+}
+
+// addLostKeys durably adds tags to the rollback record. The caller holds the directory's lock.
+func (c *Config) addLostKeys(tags []treefile.Tag) error {
+	if len(tags) == 0 {
+		return nil
+	}
+	record, err := c.readRollbackRecord()
+	if err != nil {
+		return err
+	}
+	record.LostKeys = append(record.LostKeys, joinTags(tags)...)
+	return c.writeRollbackRecord(record)
 }
 
 // beginRestores gives each wallet an unfinished restore, as [Create] does for a backup. A damaged one gets it with its replacement.

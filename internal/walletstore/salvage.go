@@ -59,6 +59,9 @@ func (s *Store) salvageIdentity(t transaction) error {
 // It returns that wallet's Store and entries. It holds the history in memory, and writes it in one commit.
 func (s *Store) Replace() (*Store, iter.Seq[client.Entry], error) {
 	salvaged, err := s.salvage()
+	if err == nil {
+		err = s.database.refuseKeys(salvaged.lostKeys)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -74,10 +77,15 @@ func (s *Store) salvage() (*content, error) {
 	if err := s.Sync(); err != nil && !errors.Is(err, ErrCorrupt) {
 		return nil, err
 	}
+	// The log is read first, so that each of its tags is of a commit that the view includes.
+	loggedTags, err := s.database.file.tree.ListTags()
+	if err != nil {
+		return nil, convertTreeError(err)
+	}
 	var salvaged content
 	var ledgerRows [][]client.Entry
 	var isLedgerDamaged, isHistoryDamaged bool
-	err := s.database.file.view(func(t transaction) error {
+	err = s.database.file.view(func(t transaction) error {
 		var ledgerErr, historyErr error
 		headers, _, headerErr := salvageTable(t, s.number, tableHeader, (*decoder).readHeader)
 		ledgerRows, isLedgerDamaged, ledgerErr = salvageTable(t, s.number, tableLedger, (*decoder).readLedgerRow)
@@ -93,6 +101,9 @@ func (s *Store) salvage() (*content, error) {
 	}
 	if count := len(salvaged.operations); count > 0 {
 		salvaged.lastID = max(salvaged.lastID, salvaged.operations[count-1].ID)
+	}
+	if isHistoryDamaged {
+		salvaged.lostKeys = s.selectMissingTags(loggedTags, salvaged.operations)
 	}
 	entries := slices.Concat(ledgerRows...)
 	if isLedgerDamaged {

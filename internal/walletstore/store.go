@@ -274,6 +274,9 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 				return err
 			}
 			operation := s.tracker.findTracked(stored)
+			if !item.keyChange.isResume {
+				s.tagReleasedKey(t, &operation.Operation, item.keyChange.key)
+			}
 			item.keyChange.apply(&operation.Operation)
 			s.tracker.markChanged(operation)
 		}

@@ -1,0 +1,135 @@
+package walletstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/lodestone/internal/treefile"
+)
+
+const (
+	tagSize = len(treefile.Tag{})
+	// walletPrefixSize is the number of bytes at the start of a tag that identify its wallet.
+	walletPrefixSize = tagSize - termHashSize
+	// maxRecordTags is the most tags in one record of a backup.
+	maxRecordTags = 4096
+)
+
+// ErrKeyReused means that an idempotency key is not free.
+var ErrKeyReused = errors.New("idempotency key reused")
+
+// computeKeyTag depends only on the seed of s and on key, so that the tag stays valid in a replacement, a backup or an export of s.
+func (s *Store) computeKeyTag(key string) treefile.Tag {
+	return treefile.Tag(append(s.computeTagPrefix(), deriveKey(&s.Seed, "lodestone key tag "+key)[:termHashSize]...))
+}
+
+func (s *Store) computeTagPrefix() []byte {
+	return deriveKey(&s.Seed, "lodestone wallet tag")[:walletPrefixSize]
+}
+
+func (o *Operation) isSendOrMint() bool { return o.Kind == KindSend || o.Kind == KindMint }
+
+// tagNewKey records the key of operation in the commit log, if the key is new and a repeat would pay again without it.
+func (s *Store) tagNewKey(t transaction, operation *trackedOperation) {
+	if operation.isSendOrMint() && operation.HasCallerKey() && !slices.Contains(operation.indexedTerms, buildKeyTerm(operation.Key)) {
+		t.rows.AddTag(s.computeKeyTag(operation.Key))
+	}
+}
+
+// tagReleasedKey records in the commit log that operation loses its key, if newKey is another one.
+func (s *Store) tagReleasedKey(t transaction, operation *Operation, newKey string) {
+	if operation.isSendOrMint() && operation.HasCallerKey() && operation.Key != newKey {
+		t.rows.AddTag(buildReleaseTag(s.computeKeyTag(operation.Key)))
+	}
+}
+
+func buildReleaseTag(tag treefile.Tag) treefile.Tag {
+	tag[tagSize-1] ^= 1
+	return tag
+}
+
+// listUnreleasedTags omits the tags that a later commit released. The tag of that release remains, and matches no key.
+func listUnreleasedTags(counts treefile.TagCounts) []treefile.Tag {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(counts)), func(tag treefile.Tag) bool { return counts[buildReleaseTag(tag)] > counts[tag] })
+}
+
+func (s *Store) checkKeyNotLost(key string) error {
+	if lostKeys := *s.database.lostKeys.Load(); len(lostKeys) == 0 || !lostKeys[s.computeKeyTag(key)] {
+		return nil
+	}
+	return fmt.Errorf("%w: it has already paid or minted, and that operation was lost when %s was damaged or replaced by an older copy; "+
+		"use a new key only to pay again", ErrKeyReused, databaseFileName)
+}
+
+// selectOwnTags deletes from tags those with the prefix of another wallet, and returns the rest.
+func (s *Store) selectOwnTags(tags []treefile.Tag) []treefile.Tag {
+	prefix := s.computeTagPrefix()
+	return slices.DeleteFunc(tags, func(tag treefile.Tag) bool { return !bytes.HasPrefix(tag[:], prefix) })
+}
+
+// selectMissingTags returns the tags of s in loggedTags that no send or mint in operations has. It changes loggedTags.
+func (s *Store) selectMissingTags(loggedTags treefile.TagCounts, operations []*Operation) []treefile.Tag {
+	for _, operation := range operations {
+		if operation.isSendOrMint() {
+			delete(loggedTags, s.computeKeyTag(operation.Key))
+		}
+	}
+	return s.selectOwnTags(listUnreleasedTags(loggedTags))
+}
+
+func (d *Database) listLostKeys() []treefile.Tag {
+	return slices.Collect(maps.Keys(*d.lostKeys.Load()))
+}
+
+func (d *Database) setLostKeys(tags []treefile.Tag) {
+	lostKeys := make(map[treefile.Tag]bool, len(tags))
+	for _, tag := range tags {
+		lostKeys[tag] = true
+	}
+	d.lostKeys.Store(&lostKeys)
+}
+
+// refuseKeys durably adds tags to the lost keys of d.
+func (d *Database) refuseKeys(tags []treefile.Tag) error {
+	d.keyFileMutex.Lock()
+	defer d.keyFileMutex.Unlock()
+	if err := d.Err(); err != nil {
+		return err
+	}
+	if err := d.config.addLostKeys(tags); err != nil {
+		return err
+	}
+	d.setLostKeys(append(d.listLostKeys(), tags...))
+	return nil
+}
+
+// yieldLostKeys yields tags as records, none if it is empty, and reports whether the consumer expects more.
+func yieldLostKeys(yield func(record, error) bool, tags []treefile.Tag) bool {
+	for chunk := range slices.Chunk(tags, maxRecordTags) {
+		if !yield(record{lostKeys: chunk}, nil) {
+			return false
+		}
+	}
+	return true
+}
+
+func joinTags(tags []treefile.Tag) (joined []byte) {
+	for _, tag := range tags {
+		joined = append(joined, tag[:]...)
+	}
+	return joined
+}
+
+// splitTags reverses joinTags. It returns nil if the length of joined is not a multiple of tagSize.
+func splitTags(joined []byte) (tags []treefile.Tag) {
+	if len(joined)%tagSize != 0 {
+		return nil
+	}
+	for tag := range slices.Chunk(joined, tagSize) {
+		tags = append(tags, treefile.Tag(tag))
+	}
+	return tags
+}

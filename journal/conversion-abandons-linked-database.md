@@ -1,0 +1,13 @@
+# conversion-abandons-linked-database
+
+An independent tester, a model, linked a version 2 `wallet.db` from a persistent volume into a temporary directory. After the upgrade, coins vanished and a key paid again at the next start.
+
+**Cause.** The conversion renamed the link and put the new database in its place, so the target stayed as it was.
+
+**Fix.** The target is replaced atomically, under a lock beside it, and `wallet.db.v2` is a copy. Two renames, as for a regular file, would leave the link dangling after a crash.
+
+**Not fixed.** A linked `wallet.log` has no target that could become `wallet.db`, which is created in the directory.
+
+**Cost.** The conversion of a linked file needs a writable target directory, and holds the original in memory once.
+
+**Test.** `TestConversionReplacesTheTargetOfALink`.
