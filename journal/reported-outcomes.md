@@ -27,11 +27,14 @@ The commands pass a `Delivery` and hold no keys. A key that takes over an operat
 | What does a repeated `cancel --all` or `rotate` cover? | Its unreported operations and a new one for the other coins. | Repeating only the old one would exit 0 and leave later payments claimable. |
 | What does a restored backup report? | Only coins that were pending, under new memos. | The original may have reported the rest. |
 | What does an older copy of `wallet.db` report? | The same. | Its lost commits may have held the report. A review of the rollback check found that it kept the old states and memos. |
-| What if the payment of a killed `send` is claimed? | Exit 4 without a payment; the run after that is new. | This replaces the last row of [killed-commands.md](killed-commands.md): neither a void payment nor an unasked second one. |
+| What if the payment of a killed `send` is claimed? | Exit 4 without a payment, until `resend` ends it. | This replaces the last row of [killed-commands.md](killed-commands.md): neither a void payment nor an unasked second one. |
 | How are old command keys converted? | When their row is decoded; the key stays until the report. | Rewriting at open would make `balance` fail on a full disk, and would take the key from a Go program that chose the same text. |
 
 The first version let a key take over any unreported receive. `test/walletmodel` then had a command killed after its output, and a second order credited with the same payment.
 A key now takes over a command's receive only while it is pending.
+
+An independent tester, a model, read two more ways to pay twice in that version. The run after exit 4 was a new `send`, which a loop until success reaches; and one cancelled coin counted as a cancel
+of the whole payment. Both now refuse, so a scheduled `send` with fixed arguments stops there until someone acts.
 
 A first draft had `IsClaimed` in `SendResult`. A `Deliver` that ignored it would have handed over the void payment, so the claim has a function of its own.
 

@@ -21,7 +21,7 @@ type SendRequest struct {
 	// IdempotencyKey is optional; see [MaxIdempotencyKeySize].
 	IdempotencyKey string
 	// Delivery is optional. Without a key, the repeat of an undelivered payment never delivers a void one: it makes a new payment
-	// after a cancel, returns [ErrPending] during one, and after a claim calls DeliverClaim and returns [ErrSpent].
+	// after a whole cancel, and returns [ErrPending] before that. After a claim it calls DeliverClaim and returns [ErrSpent], until [Wallet.Resend].
 	Delivery *Delivery[SendResult]
 }
 
@@ -113,12 +113,16 @@ func (w *Wallet) redeliverPayment(delivery *Delivery[SendResult], send *walletst
 	result = w.buildRepeatedSend(send)
 	switch {
 	case send.StatusCounts[walletstore.StatusGone] > 0:
-		_, err = reportResult(w, &Delivery[SendResult]{Deliver: delivery.DeliverClaim}, result, send)
+		// send stays unreported, or a loop that repeats every failure would pay again.
+		_, err = reportResult(w, &Delivery[SendResult]{Deliver: delivery.DeliverClaim}, result)
 		return SendResult{}, false, cmp.Or(err, fmt.Errorf("%w: payment %d, which an interrupted run of this request made, has been claimed, so its payee is paid; "+
-			"nothing was sent, and another run makes a new payment", ErrSpent, send.ID))
+			"nothing was sent; for a new payment, add an idempotency key, or first end that one with resend", ErrSpent, send.ID))
 	case hasPendingCancel:
 		return SendResult{}, false, fmt.Errorf("%w: payment %d, which an interrupted run of this request made, is being cancelled; "+
 			"nothing was sent, resume the cancel first", ErrPending, send.ID)
+	case send.StatusCounts[walletstore.StatusSaved] > 0 && send.StatusCounts[walletstore.StatusOpen] > 0:
+		return SendResult{}, false, fmt.Errorf("%w: payment %d, which an interrupted run of this request made, is cancelled only in part; "+
+			"nothing was sent, cancel the rest first", ErrPending, send.ID)
 	case send.StatusCounts[walletstore.StatusSaved] > 0:
 		_, err = reportResult(w, nil, SendResult{}, send)
 		return SendResult{}, true, err
