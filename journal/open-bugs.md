@@ -18,6 +18,8 @@ In each row the deciding party sees the same state after both histories, and the
 | `k8-winner-reports-taken` | This wallet's ballots won, and a copy spent the coin. | A rival won and spent it. | Servers keep only the newest record. The message now says "another owner", not that someone else took the payment. |
 | `k8-lost-winner-never-reports` | The winner was lost before it reported. | It reported first. | A memo derived from the key would let two running copies both report. |
 
+The first script used to replace the data directory, which the witness now notices. It replaces the content instead.
+
 ## Fixes that do more harm
 
 - `k12-host-keeps-exported-seed`: the seed derives from the host's key. Moving the coins to a new seed during the restore would leave them without a backup, and a trial restore would drain an open account.

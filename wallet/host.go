@@ -100,7 +100,7 @@ func openHost(ctx context.Context, config walletstore.Config) (h *Host, err erro
 
 // loadFleet returns the fleet in the file path, which must have expectedID.
 func loadFleet(path string, expectedID fleet.ID) (*fleet.Fleet, error) {
-	servers, err := fleetwatch.Load(path, filepath.Dir(path))
+	servers, err := fleetwatch.Load(path, filepath.Dir(path), "")
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +118,7 @@ func (h *Host) connect() error {
 		}
 	})
 	h.follower = walletnet.NewFollower(h.fleetPath, servers, h.connection.SetFleet)
-	h.follower.Persist(filepath.Dir(h.fleetPath))
+	h.follower.Persist(filepath.Dir(h.fleetPath), "")
 	h.answers.follower = h.follower
 	return err
 }

@@ -135,7 +135,7 @@ func (p *process) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p.tracker.Persist(p.DataDirectory)
+	p.tracker.Persist(p.DataDirectory, ReadCreationID(p.DataDirectory))
 	if err := cmp.Or(p.runStore(ctx, coins), coins.Close()); err != nil {
 		return err
 	}

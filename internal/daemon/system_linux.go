@@ -33,6 +33,16 @@ func readDirectoryID(path string) (string, error) {
 	return fmt.Sprintf("%d:%d", status.Dev, status.Ino), nil
 }
 
+// ReadCreationID returns a value that differs in a copy of the directory at path and survives a reboot, or "" if there is none.
+// A copy may come from a rehearsal, whose successions are valid in production and cannot be undone.
+func ReadCreationID(path string) string {
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status) != nil {
+		return ""
+	}
+	return fmt.Sprintf("%d:%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec)
+}
+
 // isUnchangedSinceWrite reports whether the last change of the inode at path was a write. That is false for a copy that preserves times.
 func isUnchangedSinceWrite(path string) bool {
 	var status unix.Stat_t

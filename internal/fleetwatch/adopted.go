@@ -3,6 +3,7 @@ package fleetwatch
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 
@@ -15,30 +16,34 @@ import (
 const AdoptedFileName = "adopted-fleet.toml"
 
 // Load returns the fleet of the file at path, unless that lacks a succession of the copy that
-// [Tracker.Persist] stored in stateDirectory: then it returns the copy. It ignores a copy that is invalid or of another fleet.
-func Load(path, stateDirectory string) (*fleet.Fleet, error) {
+// [Tracker.Persist] stored in stateDirectory: then it returns the copy. It ignores a copy that is invalid or of another fleet,
+// or was stored under another directoryID.
+func Load(path, stateDirectory, directoryID string) (*fleet.Fleet, error) {
 	installed, err := fleet.Load(path)
 	if err != nil {
 		return nil, err
 	}
-	adopted, err := fleet.Load(filepath.Join(stateDirectory, AdoptedFileName))
-	switch {
-	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, fleet.ErrInvalid):
-	case err != nil:
+	text, err := vfs.ReadFile(vfs.OS, filepath.Join(stateDirectory, AdoptedFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
-	case adopted.ID == installed.ID && installed.CheckDescent(adopted) != nil:
+	}
+	if adopted, err := fleet.Parse(text); err == nil && bytes.HasPrefix(text, formatHeader(directoryID)) && adopted.ID == installed.ID && installed.CheckDescent(adopted) != nil {
 		return adopted, nil
 	}
 	return installed, nil
 }
 
+func formatHeader(directoryID string) []byte {
+	return fmt.Appendf(nil, "# directory %q\n", directoryID)
+}
+
 // Persist makes t keep its fleet in stateDirectory, which the caller has locked, now and before each change.
-// If the fleet file is outdated, Persist replaces it.
-func (t *Tracker) Persist(stateDirectory string) {
+// If the fleet file is outdated, Persist replaces it. directoryID is empty if a copy of stateDirectory may use that fleet too.
+func (t *Tracker) Persist(stateDirectory, directoryID string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	current := t.GetFleet()
-	t.adoptedPath = filepath.Join(stateDirectory, AdoptedFileName)
+	t.adoptedPath, t.directoryID = filepath.Join(stateDirectory, AdoptedFileName), directoryID
 	if t.storeAdopted(current); current.GetSequence() == 0 {
 		return
 	}
@@ -53,7 +58,7 @@ func (t *Tracker) storeAdopted(next *fleet.Fleet) {
 	if t.adoptedPath == "" || next.GetSequence() == 0 {
 		return
 	}
-	text := next.Encode()
+	text := append(formatHeader(t.directoryID), next.Encode()...)
 	if stored, _ := vfs.ReadFile(vfs.OS, t.adoptedPath); bytes.Equal(stored, text) && !t.hasStoreFailed {
 		return
 	}

@@ -32,9 +32,9 @@ type Tracker struct {
 	// parsedText is the file's content at the previous read, or nil after a read error. Parsing costs far more than reading.
 	parsedText  []byte
 	loggedCause string
-	// adoptedPath is empty until Persist.
-	adoptedPath    string
-	hasStoreFailed bool
+	// adoptedPath and directoryID are empty until Persist.
+	adoptedPath, directoryID string
+	hasStoreFailed           bool
 }
 
 // NewTracker returns a Tracker for initial, whose file is at path, or nowhere if path is empty.

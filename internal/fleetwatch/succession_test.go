@@ -112,17 +112,21 @@ func TestRestartKeepsAdoptedSuccessions(t *testing.T) {
 			tracker.reloadFile()
 		},
 		"the file at a start": func(tracker *Tracker) {
-			NewTracker(tracker.path, second, tracker.logger, tracker.apply).Persist(filepath.Dir(tracker.adoptedPath))
+			NewTracker(tracker.path, second, tracker.logger, tracker.apply).Persist(filepath.Dir(tracker.adoptedPath), "original")
 		},
 	} {
 		path, stateDirectory := filepath.Join(t.TempDir(), "fleet.toml"), t.TempDir()
 		requireNoError(t, first.Save(path))
 		tracker := NewTracker(path, first, slog.New(slog.DiscardHandler), func(*fleet.Fleet) {})
-		tracker.Persist(stateDirectory)
+		tracker.Persist(stateDirectory, "original")
 		adopt(tracker)
+		requireNoError(t, os.WriteFile(path, first.Encode(), 0o600))
+		if loaded, err := Load(path, stateDirectory, "copy"); err != nil || loaded.GetSequence() != 0 {
+			t.Errorf("succession from %s: Load in a copy of the directory returned it, or the error %v; expected the installed fleet", source, err)
+		}
 		for index, step := range []struct{ installed, expected *fleet.Fleet }{{first, second}, {rival, second}, {third, third}, {other, other}} {
 			requireNoError(t, os.WriteFile(path, step.installed.Encode(), 0o600))
-			loaded, err := Load(path, stateDirectory)
+			loaded, err := Load(path, stateDirectory, "original")
 			if requireNoError(t, err); !loaded.MintKey.Equal(step.expected.MintKey) {
 				t.Errorf("succession from %s, step %d: Load returned another mint key than expected, at sequence %d", source, index, loaded.GetSequence())
 			}

@@ -4,6 +4,7 @@
 package testenv
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"testing"
@@ -23,7 +24,7 @@ func RequireProgram(t testing.TB, name string) string {
 func RequireCommit(t testing.TB, commit string) {
 	t.Helper()
 	if err := exec.Command(RequireProgram(t, "git"), "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
-		t.Skipf("the test needs commit %s in the Git history: %v", commit, err)
+		skipUnlessCI(t, fmt.Errorf("the test needs commit %s in the Git history: %w", commit, err))
 	}
 }
 

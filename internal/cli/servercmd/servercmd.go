@@ -87,7 +87,7 @@ func (p *pathFlags) loadOptions() (options daemon.Options, self coin.ServerIndex
 	if options.Identity, err = fleet.LoadIdentity(filepath.Join(p.directory, serverdir.IdentityFileName)); err != nil {
 		return options, 0, ClassifyError(err)
 	}
-	if options.Fleet, err = fleetwatch.Load(options.FleetPath, options.DataDirectory); err == nil {
+	if options.Fleet, err = fleetwatch.Load(options.FleetPath, options.DataDirectory, daemon.ReadCreationID(options.DataDirectory)); err == nil {
 		self, err = options.Fleet.FindServer(options.Identity)
 	}
 	return options, self, ClassifyError(err)
