@@ -155,8 +155,8 @@ func TestInterruptedRestoreContinuesThroughANewFleetFile(t *testing.T) {
 	if second := f.restoreWallet(directory, text, open.description, ownCoinCount); second.Found != ownCoinCount-expectedCount {
 		t.Errorf("the second restore found %d coins, expected %d", second.Found, ownCoinCount-expectedCount)
 	}
-	if repeated := open.findMessages(isScanBelow); len(repeated) > 0 {
-		t.Errorf("the second restore has %d scan messages below coin %d, expected none", len(repeated), firstBlockedID)
+	if repeated := open.findMessages(func(m message) bool { return isScanBelow(m) && m.request.Scan.IncludesUnlabeled }); len(repeated) > 0 {
+		t.Errorf("the second restore has %d scan messages for unlabeled coins below coin %d, expected none", len(repeated), firstBlockedID)
 	}
 }
 

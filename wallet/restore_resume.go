@@ -43,7 +43,7 @@ func (w *Wallet) restartRestore() {
 	w.hasRemovedSpentCoins.Store(false)
 }
 
-// ResumeRestore continues an unfinished [Restore] from its stored progress, and does nothing
+// ResumeRestore continues an unfinished [Restore], and does nothing
 // if there is none. onProgress is as in [RestoreOptions]. The error to expect is [ErrNoQuorum].
 func (w *Wallet) ResumeRestore(ctx context.Context, onProgress func(Progress)) (report RestoreReport, err error) {
 	defer func() { report.Balance = w.Balance() }()

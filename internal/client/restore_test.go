@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
@@ -191,5 +192,27 @@ func TestCheckFollowsACoinThatTheWalletRotatesTwiceMeanwhile(t *testing.T) {
 	f.client.RunLocked(func(Locked) { f.client.engine.Commit([]Entry{{Kind: EntrySaved, Version: rotated}}, nil) })
 	if f.runFor(time.Minute); len(statuses) != 1 || statuses[0].Version != rotated || statuses[0].Health != HealthHealthy {
 		t.Fatalf("statuses are %+v, expected %v to be healthy", statuses, rotated)
+	}
+}
+
+func TestContinuedScanFindsCoinsSavedBelowItsProgress(t *testing.T) {
+	const progress = wire.MaxScanCoins + 9
+	for _, includesUnlabeled := range []bool{false, true} {
+		f := startFakeFleet(t, 1)
+		f.setRestoreScript(restoreScript{listed: []coin.ID{5, progress - 1, progress}, serverCount: 25})
+		f.client.RunLocked(func(Locked) { f.client.engine.Commit([]Entry{ledger.BuildRestoringEntry(progress)}, nil) })
+		editReply := f.editReply
+		f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+			if scan := request.Scan; request.Op == wire.OpScan && scan.IncludesUnlabeled != (includesUnlabeled && scan.Start+coin.ID(scan.Count) > progress) {
+				t.Errorf("the scan of %d IDs from %d has IncludesUnlabeled %t, expected the opposite", scan.Count, scan.Start, scan.IncludesUnlabeled)
+			}
+			return editReply(server, request, reply)
+		}
+		err := errors.New("the scan has not ended")
+		f.client.Scan(includesUnlabeled, time.Minute, nil, func(_ []coin.Version, scanErr error) { err = scanErr })
+		if f.runFor(2 * time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		f.requireHeldVersions(buildVersion(0, 1), buildVersion(5, 1), buildVersion(progress-1, 1), buildVersion(progress, 1))
 	}
 }

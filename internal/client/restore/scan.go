@@ -39,6 +39,9 @@ type scan struct {
 	progress func(done, total int)
 	// template has the selection of every request, and the size of a range as its Count.
 	template wire.ScanRequest
+	// labeledEnd is above the IDs whose unlabeled coins an earlier scan has covered. They are read
+	// again by label, since a copy of the wallet may have saved coins there since, each with a label.
+	labeledEnd uint64
 	// limit is the highest wire.ScanReply.Limit so far.
 	limit, nextStart uint64
 	// end is above the last ID to read.
@@ -60,12 +63,13 @@ type scan struct {
 }
 
 // Scan starts or continues a restore, and has repairs complete the coins that it finds. [Finish] ends the restore.
+// It reads the labels of all IDs each time; the stored progress only saves listing unlabeled coins again.
 func Scan(c *rpc.Caller, repairs rpc.RepairScheduler, includesUnlabeled bool, timeout time.Duration, progress func(done, total int), done func([]coin.Version, error)) engine.Cancel {
 	start := c.Engine.Ledger.GetRestoreStart()
-	s := &scan{caller: c, repairs: repairs, progress: progress, nextStart: uint64(start), limit: uint64(start) + 1, end: 1 << 32}
+	s := &scan{caller: c, repairs: repairs, progress: progress, limit: 1, end: 1 << 32}
 	s.template = wire.ScanRequest{Count: wire.MaxScanCoins, Key: c.Engine.Config.Seed.DeriveFindKey(), IncludesUnlabeled: includesUnlabeled}
 	if includesUnlabeled {
-		s.template.Count = unlabeledRangeSize
+		s.template.Count, s.labeledEnd = unlabeledRangeSize, uint64(start)
 	}
 	s.startOperation(timeout, done)
 	if !s.IsEnded {
@@ -89,6 +93,9 @@ func (s *scan) startOperation(timeout time.Duration, done func([]coin.Version, e
 func (s *scan) advance() {
 	for s.nextStart < min(s.limit, s.end) && s.activeCount < scanWindow && !s.IsEnded {
 		r := &scanRange{scan: s, covered: s.nextStart, next: s.nextStart, end: min(s.nextStart+uint64(s.template.Count), s.end)}
+		if s.nextStart < s.labeledEnd {
+			r.end = min(s.nextStart+wire.MaxScanCoins, s.labeledEnd)
+		}
 		s.ranges, s.nextStart = append(s.ranges, r), r.end
 		s.activeCount++
 		r.readPage()
