@@ -116,3 +116,13 @@ The timeout was 180 s, and no schedule reached it.
 has its round corrupted to the highest value. The others count it as abstaining and end the round, and the payer wins the next. The checker sees two certificates in one epoch.
 No server had installed the first, and no wallet had reported it saved. Had one server done so, the same corruption could give two owners.
 The checker was left as strict as it is, so the seed still fails. Not counting a lone higher round would instead let one server block a split vote (`lone_higher_round_blocks_split`).
+
+## Searches with failovers and cloned disks
+
+These faults changed every generated schedule, so earlier seed numbers name other runs now. [The corrupt round](k1-corrupt-round-gives-two-records.md) of seed 5037985 is fixed, and has a trace.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| Before de388f5 | 7,000,000 to 7,024,999 | Nine [false alarms](k5-earlier-witness-double-spend.md#tests) on heartbeats |
+| Before 2accdef | 7,100,000 to 7,119,999 | No failure |
+| b7a75df | 7,300,000 to 7,329,999 | No failure |
