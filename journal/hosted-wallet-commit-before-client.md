@@ -6,5 +6,5 @@ A model that ran the wallet's tests on overloaded cores saw a nil dereference tw
 
 **Fix.** The wallet is built first, then its creation is queued, and then it is registered and started. No cost.
 
-**Test.** None shows it reliably: 1,280 concurrent creations under the race detector passed without the fix, so that test was not kept. With a temporary 30 ms delay in `newWallet`, the host tests crashed without the fix and passed with it.
+**Test.** `TestCreationIsNotQueuedBeforeItsWalletIsBuilt` stops `newWallet` with a panic and requires that nothing was stored. With the old order it crashes in the same callback. Load did not show the fault: 1,280 concurrent creations under the race detector passed without the fix, so that test was not kept. With a temporary 30 ms delay in `newWallet`, the host tests crashed without the fix and passed with it.
 The first guesses, the repeated ballots and the transport, were wrong.
