@@ -39,11 +39,14 @@ type commitLog struct {
 	// recordCount includes the header.
 	recordCount int64
 	hasFailed   bool
+	// isUnread means that a read failed at the start. Nothing is written then, so that a later start can still find a rollback.
+	isUnread bool
 }
 
 // OpenCommitLog starts the commit log of f, and must precede every Update. If the log has later commits than f,
 // it first commits what onRollback changes for their tags. After a crash before that commit, the next call does so again.
-// A log that is missing, invalid or of another database is replaced, and one that cannot be written is only reported.
+// A log that is missing, invalid or of another database is replaced. One that cannot be read or written is only reported,
+// unless its readable part has later commits than f: the read error is then returned, because lost tags may be missing.
 func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transaction, lostTags TagCounts) error) error {
 	log := &commitLog{path: f.path + CommitLogSuffix, fileID: f.current.FileID}
 	var err error
@@ -53,7 +56,12 @@ func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transactio
 	}
 	f.log = log
 	lastCount, lostTags, err := log.readAfter(f.current.CommitCount)
-	if err == nil && lastCount == 0 && log.recordCount > 0 {
+	if err != nil && lastCount <= f.current.CommitCount {
+		log.isUnread = true
+		log.reportFailure(err)
+		return nil
+	}
+	if lastCount == 0 && log.recordCount > 0 {
 		log.recordCount = 0
 		log.reportFailure(log.file.Truncate(0))
 	}
@@ -88,6 +96,7 @@ func (f *File) ListTags() (tags TagCounts, err error) {
 }
 
 // readAfter returns the highest commit count in l, and the tags of the commits after commitCount.
+// With an error, the count is that of the header and of the records after the unreadable one.
 func (l *commitLog) readAfter(commitCount uint64) (lastCount uint64, tags TagCounts, err error) {
 	size, err := l.file.Size()
 	if l.recordCount = size / int64(logRecordSize); err != nil {
@@ -96,8 +105,9 @@ func (l *commitLog) readAfter(commitCount uint64) (lastCount uint64, tags TagCou
 	tags = TagCounts{}
 	record := make([]byte, logRecordSize)
 	for index := l.recordCount - 1; index >= 0; index-- {
-		if err := readFull(l.file, l.path, record, index*int64(logRecordSize)); err != nil {
-			return 0, nil, err
+		if readErr := readFull(l.file, l.path, record, index*int64(logRecordSize)); readErr != nil {
+			err, index = readErr, min(index, 1)
+			continue
 		}
 		count, tag := byteOrder.Uint64(record), Tag(record[8:])
 		if !bytes.Equal(record, l.appendRecord(nil, count, tag)) {
@@ -109,7 +119,7 @@ func (l *commitLog) readAfter(commitCount uint64) (lastCount uint64, tags TagCou
 			tags[tag] = max(tags[tag], count)
 		}
 	}
-	return lastCount, tags, nil
+	return lastCount, tags, err
 }
 
 func (l *commitLog) appendRecord(buffer []byte, commitCount uint64, tag Tag) []byte {
@@ -119,6 +129,9 @@ func (l *commitLog) appendRecord(buffer []byte, commitCount uint64, tag Tag) []b
 
 // recordCommit appends tags and updates the header. The commit is durable, so a failure does not fail it.
 func (l *commitLog) recordCommit(commitCount uint64, tags []Tag) {
+	if l.isUnread {
+		return
+	}
 	var records []byte
 	for _, tag := range tags {
 		records = l.appendRecord(records, commitCount, tag)
@@ -136,6 +149,6 @@ func (l *commitLog) recordCommit(commitCount uint64, tags []Tag) {
 func (l *commitLog) reportFailure(err error) {
 	if err != nil && !l.hasFailed {
 		l.hasFailed = true
-		slog.Warn("the commit log cannot be written, so an older copy of the database may go unnoticed", "path", l.path, "error", err)
+		slog.Warn("the commit log cannot be read or written, so an older copy of the database may go unnoticed", "path", l.path, "error", err)
 	}
 }

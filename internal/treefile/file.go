@@ -177,7 +177,7 @@ func (f *File) Close() error {
 	f.transactions.Wait()
 	err := f.file.Close()
 	if f.log != nil {
-		err = errors.Join(err, f.log.file.Close())
+		f.log.reportFailure(f.log.file.Close())
 	}
 	return errors.Join(err, f.lock.Close())
 }

@@ -78,14 +78,11 @@ func (s *Store) salvage() (*content, error) {
 		return nil, err
 	}
 	// The log is read first, so that each of its tags is of a commit that the view includes.
-	loggedTags, err := s.database.file.tree.ListTags()
-	if err != nil {
-		return nil, convertTreeError(err)
-	}
+	loggedTags, logErr := s.database.file.tree.ListTags()
 	var salvaged content
 	var ledgerRows [][]client.Entry
 	var isLedgerDamaged, isHistoryDamaged bool
-	err = s.database.file.view(func(t transaction) error {
+	err := s.database.file.view(func(t transaction) error {
 		var ledgerErr, historyErr error
 		headers, _, headerErr := salvageTable(t, s.number, tableHeader, (*decoder).readHeader)
 		ledgerRows, isLedgerDamaged, ledgerErr = salvageTable(t, s.number, tableLedger, (*decoder).readLedgerRow)
@@ -103,6 +100,9 @@ func (s *Store) salvage() (*content, error) {
 		salvaged.lastID = max(salvaged.lastID, salvaged.operations[count-1].ID)
 	}
 	if isHistoryDamaged {
+		if logErr != nil {
+			return nil, convertTreeError(logErr)
+		}
 		salvaged.lostKeys = s.selectMissingTags(loggedTags, salvaged.operations)
 	}
 	entries := slices.Concat(ledgerRows...)
