@@ -1,9 +1,9 @@
 # Gaps in the refusal of lost idempotency keys
 
-Cases: `earlier-format-database-hides-rollback`, `backup-frees-lost-idempotency-key`, `destroyed-operation-frees-key`. Independent testers, models, found the first two
-by attacking [the detection of an older database](k2-older-wallet-database-hides-coins.md); the third was a known limit of `recover`.
+Cases: `earlier-format-database-hides-rollback`, `backup-frees-lost-idempotency-key`, `zeroed-branch-loses-intact-keys`, `destroyed-operation-frees-key`. Independent testers, models, found the first three
+by attacking salvage and [the detection of an older database](k2-older-wallet-database-hides-coins.md); the last was a known limit of `recover`.
 
-**Symptom.** A key paid twice: after `wallet.db.v2` was put back; after a wallet that refused the key was backed up and restored; after `recover` dropped the send's row.
+**Symptom.** A key paid twice: after `wallet.db.v2` was put back; after a wallet that refused the key was backed up and restored; after `recover` dropped the send's row, which was destroyed or under a zeroed branch.
 
 **Cause.** Each conversion drew a new file ID, so the commit log looked foreign and was truncated. The refused keys were only in `wallet.rollback`. Salvage ignored the commit log.
 
@@ -15,6 +15,7 @@ A salvage of a damaged history adds the wallet's logged tags that no remaining o
 
 **Not fixed.** A directory that `init` or `restore` created has a random file ID, so a database from another directory goes unnoticed in it.
 The commit log knows only the keys used in this directory since the upgrade; an earlier key whose row is destroyed is free again.
+The intact history under a zeroed branch is still lost: an unlinked leaf may be a stale copy, and nothing tells which is current.
 
 **Cost.** Earlier releases refuse a backup that has lost keys; any other backup is unchanged. Two key derivations for each keyed send or mint. A salvage reads the whole commit log.
 The tags in the golden commit log and `wallet.rollback` changed; no release wrote the former ones.

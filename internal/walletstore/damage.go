@@ -43,6 +43,18 @@ func (t transaction) registerWallet(number walletNumber, identity *Identity) err
 	return nil
 }
 
+// registerSalvagedStores writes the catalog rows of d.salvagedStores again. A new partition after a damaged
+// last branch removes the catalog under that branch, which may have had the only readable copy of their names.
+func (d *Database) registerSalvagedStores(t transaction) error {
+	for _, store := range d.salvagedStores {
+		if err := t.registerWallet(store.number, new(store.GetCurrentIdentity())); err != nil {
+			return err
+		}
+	}
+	d.salvagedStores = nil
+	return nil
+}
+
 // loadStore returns the Store of a wallet. One of a host may be damaged, and then has only its
 // Identity, which is empty if the rows of its header and of the catalog are both lost.
 func (d *Database) loadStore(number walletNumber) (*Store, error) {
@@ -56,6 +68,9 @@ func (d *Database) loadStore(number walletNumber) (*Store, error) {
 		return store, err
 	}
 	store.damageErr.Store(new(store.describeDamage(err)))
+	if store.Name != "" {
+		d.salvagedStores = append(d.salvagedStores, store)
+	}
 	return store, nil
 }
 

@@ -34,6 +34,8 @@ type Database struct {
 	file   *file
 	// lostKeys holds the tags of the idempotency keys that a rollback or damage removed. Its map is replaced, never changed.
 	lostKeys atomic.Pointer[map[treefile.Tag]bool]
+	// salvagedStores holds the named wallets that loaded as damaged, until the first creation. It then belongs to the writer.
+	salvagedStores []*Store
 	// workers counts the goroutines that commit or run callbacks. An idle Database has none.
 	workers sync.WaitGroup
 	failed  chan struct{}

@@ -217,3 +217,38 @@ func TestLostIntentsFreeTheKeyOfAReceiveButNotOfAMint(t *testing.T) {
 		t.Errorf("mint %+v, receive %+v and %d open operations, expected each with its saved coin, only the mint's key, and none open", mint, receive, len(open))
 	}
 }
+
+func TestNewWalletKeepsTheNameOfOneUnderABrokenLink(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
+	const walletCount, sixthLinkOffset = 200, 16 + 5*16 + 8
+	var names []string
+	for index := range walletCount {
+		names = append(names, fmt.Sprint("user-", index))
+	}
+	source, _ := createHost(t, names...)
+	content := readFile(t, source.getPath(databaseFileName))
+	for page := range slices.Chunk(content, 4096) {
+		if page[8] == 1 && bytes.Contains(page, buildTablePrefix(walletCount-1, tableHeader)) {
+			page[sixthLinkOffset+1] ^= 64
+		}
+	}
+	config := buildMemoryConfig(t, source, content)
+	database, _ := openStores(t, config)
+	created := database.NewStore(database.DeriveIdentity("new"))
+	created.Create(nil)
+	requireSuccess(t, created.Sync(), database.Close())
+
+	database, stores := openStores(t, config)
+	stores = slices.DeleteFunc(stores, func(store *Store) bool { return store.DamageErr() == nil })
+	if len(stores) == 0 || slices.ContainsFunc(stores, func(store *Store) bool { return store.Name == "" }) {
+		t.Fatalf("%d wallets are damaged, expected at least 1 and each with its name", len(stores))
+	}
+	for _, store := range stores {
+		_, _, err := store.Replace()
+		requireSuccess(t, err)
+	}
+	requireSuccess(t, database.Close())
+	database, stores = openStores(t, config)
+	_, err := database.Export(t.Context(), stores, false).Encode("")
+	requireSuccess(t, err)
+}

@@ -309,6 +309,9 @@ func (s *Store) writeContent(t transaction, initial *content) error {
 	if err := t.rows.StartPartition(buildTablePrefix(s.number, tableHeader), nil); err != nil {
 		return err
 	}
+	if err := s.database.registerSalvagedStores(t); err != nil {
+		return err
+	}
 	for _, stored := range initial.operations {
 		operation := &trackedOperation{Operation: *stored}
 		if err := t.putOperation(s.number, operation); err != nil {
