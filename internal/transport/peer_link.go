@@ -27,11 +27,13 @@ const (
 
 // peerConnection is an authenticated connection.
 type peerConnection struct {
-	raw             *bufferedConnection
-	secure          *tls.Conn
-	state           tls.ConnectionState
-	establishedAt   time.Time
-	silentIntervals atomic.Int32
+	raw           *bufferedConnection
+	secure        *tls.Conn
+	state         tls.ConnectionState
+	establishedAt time.Time
+	// handshakeStartedAt precedes this end's first flight. The peer has answered that, so its process ran later.
+	handshakeStartedAt time.Time
+	silentIntervals    atomic.Int32
 	// hasWritten is cleared once per keepalive interval.
 	hasWritten atomic.Bool
 }
@@ -70,6 +72,7 @@ func newPeerLink(peers *Peers, peer coin.ServerIndex) *peerLink {
 // it proves to be, or closes it. The end with the lower index decides: it sends
 // an empty message on each connection that it keeps, and the other end waits for that.
 func (p *Peers) establishLink(connection net.Conn, startTLS func(net.Conn, *tls.Config) *tls.Conn) {
+	startedAt := time.Now()
 	ctx, cancel := context.WithTimeout(p.ctx, handshakeTimeout)
 	defer cancel()
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
@@ -93,7 +96,7 @@ func (p *Peers) establishLink(connection net.Conn, startTLS func(net.Conn, *tls.
 			return
 		}
 	}
-	if stopClosing() && !link.replaceConnection(&peerConnection{raw: raw, secure: secure, state: secure.ConnectionState(), establishedAt: time.Now()}) {
+	if stopClosing() && !link.replaceConnection(&peerConnection{raw: raw, secure: secure, state: secure.ConnectionState(), establishedAt: time.Now(), handshakeStartedAt: startedAt}) {
 		_ = connection.Close()
 	}
 }
@@ -120,7 +123,7 @@ func (l *peerLink) replaceConnection(connection *peerConnection) bool {
 	}
 	l.isUnreachable.Store(false)
 	l.current.Store(connection)
-	l.processes.addConnection(connection.secure)
+	l.processes.addConnection(connection)
 	signal(l.connected)
 	return true
 }

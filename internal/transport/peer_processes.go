@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"crypto/tls"
 	"net"
 	"slices"
 	"time"
@@ -19,18 +18,24 @@ type peerProcess struct {
 	// serialNumber is that of its certificate, which each process generates at random.
 	serialNumber string
 	host         string
+	// connectedAt is when it became the last of its processHistory.
+	connectedAt time.Time
 	// reconnectedAt is when it last replaced another process that had replaced it.
 	reconnectedAt time.Time
 }
 
 // processHistory holds the processes of one peer, the most recently connected
-// last. After a restart the old process never connects again, so two processes
+// last. After a restart the old process answers no new handshake, so two processes
 // that each reconnect after the other run at the same time.
 type processHistory []peerProcess
 
-func (h *processHistory) addConnection(connection *tls.Conn) {
-	process := peerProcess{serialNumber: connection.ConnectionState().PeerCertificates[0].SerialNumber.String()}
-	process.host, _, _ = net.SplitHostPort(connection.RemoteAddr().String())
+func (h *processHistory) addConnection(connection *peerConnection) {
+	// The kernel of a process that has exited may still complete a handshake that started before its successor connected.
+	if len(*h) > 0 && connection.handshakeStartedAt.Before((*h)[len(*h)-1].connectedAt) {
+		return
+	}
+	process := peerProcess{serialNumber: connection.state.PeerCertificates[0].SerialNumber.String(), connectedAt: connection.establishedAt}
+	process.host, _, _ = net.SplitHostPort(connection.secure.RemoteAddr().String())
 	if index := slices.IndexFunc(*h, func(known peerProcess) bool { return known.serialNumber == process.serialNumber }); index >= 0 {
 		if index == len(*h)-1 {
 			return

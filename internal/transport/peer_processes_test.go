@@ -1,9 +1,13 @@
 package transport
 
 import (
+	"crypto/tls"
+	"io"
 	"maps"
+	"net"
 	"slices"
 	"testing"
+	"time"
 )
 
 // listenTestCopy returns another process with the identity of original, at an address that no peer knows.
@@ -29,6 +33,62 @@ func TestConcurrentProcessesAreDuplicatesAndRestartsAreNot(t *testing.T) {
 		waitUntil(t, "server 1 is reported as a duplicate", func() bool {
 			return maps.EqualFunc(observer.GetDuplicateHosts(), map[int][]string{1: {"127.0.0.1", "127.0.0.1"}}, slices.Equal)
 		})
+	}
+}
+
+// delayedFlightConnection keeps in delayed what is written after the first read.
+type delayedFlightConnection struct {
+	net.Conn
+	hasRead bool
+	delayed []byte
+}
+
+func (c *delayedFlightConnection) Read(buffer []byte) (int, error) {
+	c.hasRead = true
+	return c.Conn.Read(buffer)
+}
+
+func (c *delayedFlightConnection) Write(data []byte) (int, error) {
+	if !c.hasRead {
+		return c.Conn.Write(data)
+	}
+	c.delayed = append(c.delayed, data...)
+	return len(data), nil
+}
+
+// The last flight of the old process's handshake arrives after the new process has connected.
+func TestDelayedHandshakeOfAnExitedProcessIsNoDuplicate(t *testing.T) {
+	peers := startTestPeers(t, 2, PeerConfig{})
+	link := peers[0].links[1]
+	_ = peers[1].Close()
+	raw, err := net.Dial("tcp", peers[0].config.Addresses[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	connection := &delayedFlightConnection{Conn: raw}
+	secure := tls.Client(connection, peers[1].tlsConfig)
+	if err := secure.Handshake(); err != nil {
+		t.Fatal(err)
+	}
+	peers[1] = listenTestCopy(t, peers[1])
+	peers[1].start()
+	waitForLinks(t, peers)
+	time.Sleep(settleTime)
+	if _, err := raw.Write(connection.delayed); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := io.ReadFull(secure, make([]byte, prefixSize)); err != nil {
+		t.Fatalf("the delayed handshake did not replace the connection: %v", err)
+	}
+	_ = raw.Close()
+	waitUntil(t, "the new process has reconnected", func() bool {
+		link.mutex.Lock()
+		defer link.mutex.Unlock()
+		current := link.current.Load()
+		return current != nil && current.raw.RemoteAddr().String() != raw.LocalAddr().String()
+	})
+	if actual := peers[0].GetDuplicateHosts(); len(actual) != 0 {
+		t.Errorf("duplicates are %v, expected none", actual)
 	}
 }
 
