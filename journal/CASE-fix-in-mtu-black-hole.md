@@ -14,6 +14,6 @@ The transport cannot tell which datagram a reply answers, so the fix belongs to 
 - Every third transmission of an exchange sends by TCP those requests that, or whose replies, may exceed 548 bytes. That covers ballots, checks and proofs.
 
 **Cost.** Nothing is remembered, so on such a path each repair and each payment of many coins takes a second or two longer. Heavy loss or an overload opens some more TCP connections.
-Polls and relayed exchanges are unchanged.
+Polls are unchanged. For relayed exchanges, see [claim-unnoticed-in-mtu-black-hole](claim-unnoticed-in-mtu-black-hole.md).
 
 **Tests.** `TestRepairUsesTCPOnAPathThatDropsLargeDatagrams` and `TestTransferAndCheckUseTCPOnAPathThatDropsLargeDatagrams` failed before.

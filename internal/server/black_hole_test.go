@@ -43,3 +43,23 @@ func TestTransferAndCheckUseTCPOnAPathThatDropsLargeDatagrams(t *testing.T) {
 		t.Errorf("the check lost %d datagrams and the transfer %d, expected some of each", checkDropCount, w.oversizedCount-checkDropCount)
 	}
 }
+
+// A claim check goes through a relay, in bundles that fill a datagram.
+func TestClaimCheckUsesTCPOnAPathThatDropsLargeDatagrams(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 4, time.Millisecond)
+	entries := f.listSavedEntries(0, 1, 2, 3)
+	claimer := f.openWallet(entries)
+	claimer.Rotate([]coin.ID{2, 3}, 0, 0, func([]client.TransferResult, error) {})
+	f.waitUntil("the transfer is saved", 10*time.Second, func() bool { return claimer.GetBalance().Rotating == 0 })
+	for _, id := range []coin.ID{2, 3} {
+		entries = append(entries, client.Entry{Kind: client.EntrySent, Version: coin.Version{Coin: id, Generation: 1}})
+	}
+	w := f.openWallet(entries)
+	w.mtu = 600
+	w.Start()
+	f.waitUntil("the wallet has no sent coin", 15*time.Second, func() bool { return w.GetBalance().Sent == 0 })
+	if w.oversizedCount == 0 {
+		t.Errorf("mtu = %d: no datagram was dropped", w.mtu)
+	}
+}

@@ -90,7 +90,7 @@ func (e *Exchange) transmit() {
 	c, via := e.Caller, e.via
 	if e.sendCount%streamSendPeriod == streamSendPeriod-1 && !via.UseRelay {
 		for index, k := range e.calls {
-			c.Transmit(e.calls[index:index+1], Path{UseStream: via.UseStream || k.mayExceedMTU()})
+			c.Transmit(e.calls[index:index+1], Path{UseStream: via.UseStream || mayExceedMTU(k)})
 		}
 	} else {
 		c.Transmit(e.calls, via)
@@ -116,6 +116,9 @@ func (e *Exchange) retry() {
 	}
 	if e.via.UseRelay {
 		e.via = cmp.Or(c.ChooseRelay(quorum.Set(0).With(e.via.Relay)), e.via)
+		// The last transmission of a large bundle goes by TCP, unless an overload or servers that do not serve explain the timeout.
+		missing := slices.DeleteFunc(slices.Clone(e.calls), func(k *Call) bool { return k.isAnswered || !c.Serving.Has(k.Server) })
+		e.via.UseStream = e.via.UseStream || !c.Load.NeedsAdmission && mayExceedMTU(missing...)
 	}
 	e.transmit()
 }

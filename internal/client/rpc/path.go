@@ -79,11 +79,14 @@ func (k *Call) needsStream() bool {
 		bundleOverhead+wire.MaxEnvelopeOverhead+len(k.frame) > wire.MaxDatagramSize
 }
 
-// mayExceedMTU reports whether the request or its reply may be too large for a path with the least MTU of IPv4.
-func (k *Call) mayExceedMTU() bool {
+// mayExceedMTU reports whether one datagram with the requests of calls, or with their replies, may be too large for a path with the least MTU of IPv4.
+func mayExceedMTU(calls ...*Call) bool {
 	const maxSafeDatagramSize = 576 - 28
-	return wire.PacketHeaderSize+wire.MaxEnvelopeOverhead+len(k.getLatest().frame) > maxSafeDatagramSize ||
-		len(k.Request.Coins) >= wire.MaxDatagramReports*maxSafeDatagramSize/wire.MaxDatagramSize
+	size, coinCount := wire.PacketHeaderSize, 0
+	for _, k := range calls {
+		size, coinCount = size+wire.MaxEnvelopeOverhead+len(k.getLatest().frame), coinCount+len(k.Request.Coins)
+	}
+	return size > maxSafeDatagramSize || coinCount >= wire.MaxDatagramReports*maxSafeDatagramSize/wire.MaxDatagramSize
 }
 
 // bundleOverhead is the size of a packet to a relay before its first request.
