@@ -27,8 +27,7 @@ Rejected: storing a number only after two notices without a tentative one. A vot
 ## Costs
 
 - After a recovery, the backup answers one more poll.
-- A wallet that stops between the two notices repairs those coins again. So does one whose first payment came from a command that exited
-  before any poll: its first `serve` or `repair` checks or repairs those coins on the servers that have ever recovered.
+- A wallet that stops between the two notices repairs those coins again. See also [new-wallet-repairs-intact-coins](new-wallet-repairs-intact-coins.md).
 - Without a quorum in the fleet, each poll interval costs a few more polls.
 
 ## Tests

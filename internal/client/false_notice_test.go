@@ -102,3 +102,31 @@ func TestWalletBacksOffWhileNoServerHearsAQuorum(t *testing.T) {
 		t.Errorf("pollCount = %d in %d intervals, expected at most %d", pollCount, intervalCount, maxPollCount)
 	}
 }
+
+// A command saves the wallet's first coin with a vote of fakeTarget in incarnation 2 and epoch 1, and exits before any poll.
+func TestServersOwnIncarnationNumberSurvivesARestart(t *testing.T) {
+	for noticeEpoch, expectedSuspectCount := range map[quorum.Epoch]int{1: 0, 2: 1} {
+		f := startFakeFleet(t, 1)
+		f.restartWith(nil)
+		isRestarted := false
+		f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+			if reply.Epoch = 1; server == fakeTarget {
+				reply.Incarnations = 2
+			}
+			if request.Op == wire.OpPoll {
+				reply.Epoch = noticeEpoch
+				addRecovery(request, reply, 2, 0)
+			}
+			return isRestarted == (request.Op == wire.OpPoll)
+		}
+		f.receiveCoin(5)
+		f.runFor(time.Second)
+		isRestarted = true
+		f.restartWith(f.client.GetEntries())
+		f.runFor(2 * wire.PollInterval)
+		stored := New(f.client.engine.Config, slices.Values(f.client.GetEntries()))
+		if balance, handled := stored.GetBalance(), stored.engine.Ledger.ListHandledFor(fakeTarget + 1)[fakeTarget]; balance.Owned != 1 || balance.Suspect != expectedSuspectCount || handled != 2 {
+			t.Errorf("noticeEpoch = %d: balance %+v and verified incarnation %d, expected 1 coin, %d suspect and incarnation 2", noticeEpoch, balance, handled, expectedSuspectCount)
+		}
+	}
+}

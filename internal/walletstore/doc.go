@@ -57,7 +57,8 @@
 //
 //   - Entry kind: 1 intent, 2 saved, 3 rejected, 4 sent, 5 spent, 6 unconfirmed servers, 7 checked, 8 adopted from a
 //     copy or a scan, 9 recreated from a backup, 10 restore progress, 11 restored, 12 server recovery with its horizon
-//     as the stamp, 13 audit due at the stamp
+//     as the stamp, 13 audit due at the stamp. In kind 7, a stamp is an incarnation number that only the server itself
+//     has stated, and the reference is the epoch of that reply.
 //
 //   - Entry flags: 1 unconfirmed server set varint; 2 reference varint; 4 token count byte and 16 bytes each; 8 mint
 //     signature, 64 bytes; 16 server byte and incarnation count varint; 32 memo, 8 bytes; 64 stamp varint; 128 repair

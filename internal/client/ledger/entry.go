@@ -25,6 +25,7 @@ const (
 	// EntryUnconfirmed replaces the UnconfirmedServers of Version, and raises its stamps.
 	EntryUnconfirmed
 	// EntryChecked records that no recovery of Server up to its Incarnations count concerns a confirmed coin.
+	// A Stamp above that count is the number that Server alone has stated, in the epoch Reference.
 	EntryChecked
 	// EntryAdopted is EntrySaved for a version that another copy of the wallet saved. It is not new money.
 	EntryAdopted

@@ -80,7 +80,7 @@ type Ledger struct {
 	index *coinIndex
 	// handled holds each server's highest incarnation number whose horizon has been applied, as two servers stated it.
 	handled [coin.MaxServers]uint32
-	// tentative holds higher numbers, and is not stored.
+	// tentative holds higher numbers. Those from notices are not stored.
 	tentative map[coin.ServerIndex]tentativeRecovery
 	// newestStamps covers every coin that the wallet holds.
 	newestStamps  wire.Stamps
@@ -167,7 +167,7 @@ func (l *Ledger) applyEntry(entry *Entry) {
 		if entry.Kind == EntryRecovery {
 			l.applyRecovery(entry.Server%coin.MaxServers, replica.Stamp(entry.Stamp))
 		}
-		l.handled[entry.Server%coin.MaxServers] = entry.Incarnations
+		l.applyIncarnations(entry)
 		return
 	case EntryAuditDue:
 		l.auditStamp = replica.Stamp(entry.Stamp)
@@ -283,7 +283,9 @@ func (l *Ledger) GetEntries(size quorum.Size) []Entry {
 		entries = append(entries, Entry{Kind: EntryAuditDue, Stamp: uint32(l.auditStamp)})
 	}
 	for server := range size.All().Members() {
-		if l.handled[server] > 0 {
+		if tentative := l.tentative[server]; tentative.isStored {
+			entries = append(entries, l.buildTentativeEntry(server, tentative.number, tentative.epoch))
+		} else if l.handled[server] > 0 {
 			entries = append(entries, Entry{Kind: EntryChecked, Server: server, Incarnations: l.handled[server]})
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // tentativeRecovery is a server's incarnation number that only reporter has stated. The wallet acts on
-// it at once, but stores it only after a second server's notice, since a false one would hide lost ANs.
+// it at once, but has a second server's notice verify it, since a false one would hide lost ANs.
 type tentativeRecovery struct {
 	// epoch is that of the reply that stated number.
 	epoch  quorum.Epoch
@@ -17,6 +17,24 @@ type tentativeRecovery struct {
 	// horizon is the lowest that was applied since the wallet learned of number.
 	horizon  replica.Stamp
 	reporter coin.ServerIndex
+	// isStored means that number is from the server's own reply, at a time when the wallet had nothing to lose there.
+	isStored bool
+}
+
+// buildTentativeEntry returns the entry that stores the number which server has stated as its own in epoch.
+func (l *Ledger) buildTentativeEntry(server coin.ServerIndex, number uint32, epoch quorum.Epoch) Entry {
+	return Entry{Kind: EntryChecked, Server: server, Incarnations: l.handled[server], Stamp: number, Reference: uint64(epoch)}
+}
+
+// applyIncarnations applies the numbers in an EntryChecked or EntryRecovery, which replace a stored tentative one.
+func (l *Ledger) applyIncarnations(entry *Entry) {
+	server := entry.Server % coin.MaxServers
+	l.handled[server] = entry.Incarnations
+	if entry.Kind == EntryChecked && entry.Stamp > entry.Incarnations {
+		lazymap.Put(&l.tentative, server, tentativeRecovery{epoch: quorum.Epoch(entry.Reference), number: entry.Stamp, reporter: server, isStored: true})
+	} else if l.tentative[server].isStored {
+		lazymap.Delete(&l.tentative, server)
+	}
 }
 
 // GetHandled returns the highest incarnation number of server whose horizon has been applied, even on one server's word.
@@ -88,7 +106,7 @@ func (l *Ledger) AcceptIncarnation(server coin.ServerIndex, handledAtRequest uin
 	case reply.Incarnations == 1:
 		return []Entry{{Kind: EntryChecked, Server: server, Incarnations: 1}}
 	default:
-		lazymap.Put(&l.tentative, server, tentativeRecovery{epoch: reply.Epoch, number: reply.Incarnations, reporter: server})
+		return []Entry{l.buildTentativeEntry(server, reply.Incarnations, reply.Epoch)}
 	}
 	return nil
 }
