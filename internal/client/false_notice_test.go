@@ -130,3 +130,25 @@ func TestServersOwnIncarnationNumberSurvivesARestart(t *testing.T) {
 		}
 	}
 }
+
+// Each move from a running server leads to a stopped one, and its timeout leads back.
+func TestWalletBacksOffWhileMostServersAreStopped(t *testing.T) {
+	const runningCount, intervalCount, maxPollCount = 10, 10, 50
+	f := startFakeFleet(t, 2)
+	running := f.client.engine.Size.All().Select(runningCount, 0)
+	answeredCount, unansweredCount := 0, 0
+	f.editReply = func(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply) bool {
+		if reply.Notice.Serving = running; running.Has(server) {
+			answeredCount++
+		} else {
+			unansweredCount++
+		}
+		return running.Has(server)
+	}
+	f.runFor(4 * wire.PollInterval)
+	answeredCount, unansweredCount = 0, 0
+	f.runFor(intervalCount * wire.PollInterval)
+	if answeredCount > maxPollCount || unansweredCount == 0 {
+		t.Errorf("%d polls of running servers and %d of stopped ones in %d intervals, expected at most %d and at least 1", answeredCount, unansweredCount, intervalCount, maxPollCount)
+	}
+}

@@ -40,6 +40,16 @@ const (
 	maxSupersededPolls = 8
 )
 
+// pollCause is the event that renews the subscriptions.
+type pollCause uint8
+
+const (
+	causeNews pollCause = iota
+	causeTimer
+	// causeTimeout leaves no isolated server. The servers that one does not hear may be stopped, so each move would cause the next.
+	causeTimeout
+)
+
 // subscription is the wallet's standing poll at one server.
 type subscription struct {
 	// current is the latest poll. A server may push under one of superseded until it receives
@@ -116,7 +126,7 @@ func (s *subscriber) shutDown() {
 func (s *subscriber) schedulePoll(delay time.Duration) {
 	if !s.pollTimer.IsPending() || s.rpc.Engine.Now()+delay < s.pollAt {
 		s.pollTimer.Stop()
-		s.pollTimer, s.pollAt = s.rpc.Engine.StartTimer(delay, func() { s.poll(true) }), s.rpc.Engine.Now()+delay
+		s.pollTimer, s.pollAt = s.rpc.Engine.StartTimer(delay, func() { s.poll(causeTimer) }), s.rpc.Engine.Now()+delay
 	}
 }
 
@@ -133,12 +143,12 @@ func (s *subscriber) isOutdated() bool {
 func (s *subscriber) update() {
 	primary := &s.subscriptions[0]
 	if s.pollTimer.IsPending() && (!primary.retryTimer.IsPending() || primary.failureCount >= pollsPerServer) && s.isOutdated() {
-		s.poll(false)
+		s.poll(causeNews)
 	}
 }
 
 // poll renews both subscriptions. A periodic poll that has no news needs no reply from the backup.
-func (s *subscriber) poll(isPeriodic bool) {
+func (s *subscriber) poll(cause pollCause) {
 	s.isPollRequested, s.hasPrimaryAnswered = false, false
 	s.pollTimer.Stop()
 	s.schedulePoll(wire.PollInterval - s.rpc.Engine.DrawDuration(maxPollJitter))
@@ -147,13 +157,15 @@ func (s *subscriber) poll(isPeriodic bool) {
 	}
 	primary, backup := &s.subscriptions[0], &s.subscriptions[1]
 	if size := s.rpc.Engine.Size; primary.isIsolated(size) || backup.isIsolated(size) {
-		s.isolationCount = min(s.isolationCount+1, maxFailureCount)
+		if cause != causeTimeout {
+			s.isolationCount = min(s.isolationCount+1, maxFailureCount)
+		}
 	} else if primary.serving != 0 && backup.serving != 0 {
 		s.isolationCount = 0
 	}
 	hasNews := s.isOutdated()
-	hasNews = s.choosePollServer(primary, backup) || hasNews
-	hasNews = s.choosePollServer(backup, primary) || hasNews
+	hasNews = s.choosePollServer(primary, backup, cause) || hasNews
+	hasNews = s.choosePollServer(backup, primary, cause) || hasNews
 	s.sequence++
 	s.reportedPending = s.getAwaited()
 	poll := wire.Poll{
@@ -164,18 +176,18 @@ func (s *subscriber) poll(isPeriodic bool) {
 	s.sendPoll(primary, poll)
 	poll.Partner, poll.Handled = primary.server, s.rpc.Engine.Ledger.ListHandledFor(backup.server)
 	hasNews = hasNews || poll.Handled != s.rpc.Engine.Ledger.ListHandled()
-	poll.IsBackup, poll.IsKeepalive = true, isPeriodic && !hasNews && backup.isConfirmed && s.reportedPending == 0 && s.sequence%keepalivePeriod != 0
+	poll.IsBackup, poll.IsKeepalive = true, cause == causeTimer && !hasNews && backup.isConfirmed && s.reportedPending == 0 && s.sequence%keepalivePeriod != 0
 	s.sendPoll(backup, poll)
 }
 
 // choosePollServer moves sub to another server than that of other if its own does not serve or is isolated, and reports
 // whether it did. It prefers a server that has a key coin, since only that proves a coin.
-func (s *subscriber) choosePollServer(sub, other *subscription) bool {
+func (s *subscriber) choosePollServer(sub, other *subscription, cause pollCause) bool {
 	hasKey := func(server coin.ServerIndex) bool {
 		_, ok := s.rpc.ChooseKeyCoin(server)
 		return ok
 	}
-	isIsolated := sub.isIsolated(s.rpc.Engine.Size)
+	isIsolated := cause != causeTimeout && sub.isIsolated(s.rpc.Engine.Size)
 	if sub.current != nil && !sub.isHealing && !isIsolated && s.rpc.Serving.Has(sub.server) && sub.server != other.server && hasKey(sub.server) {
 		return false
 	}
@@ -249,7 +261,7 @@ func (s *subscriber) transmitPoll(sub *subscription) {
 			return
 		}
 		s.rpc.Serving, s.disruptedAt = s.rpc.Serving.Without(sub.server), s.rpc.Engine.Now()
-		s.poll(false)
+		s.poll(causeTimeout)
 	})
 }
 
@@ -290,7 +302,7 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		if isAnswer {
 			s.handlePollAnswer(sub, notice)
 		}
-		s.poll(false)
+		s.poll(causeNews)
 		return
 	}
 	for _, grant := range notice.Grants {
@@ -345,7 +357,7 @@ func (s *subscriber) handlePollRequest(server coin.ServerIndex, notice *wire.Not
 	if latest := s.subscriptions[0].current; !s.isPollRequested || s.rpc.Engine.Now()-latest.SentAt > s.rpc.GetTimeout() {
 		s.rpc.Serving = notice.Serving & s.rpc.Engine.Size.All()
 		s.scheduler.probeRelays()
-		s.poll(false)
+		s.poll(causeNews)
 		s.isPollRequested = true
 	}
 }
