@@ -1,7 +1,7 @@
 # Open bugs, and why they are open
 
 Testers, which are models, found all of these at 23ae138, and a second model reviewed the arguments. None is proved by machine.
-Each name is a script in [test/cases](../test/cases) that is expected to fail.
+Each name is a script in `test/cases` that is expected to fail.
 
 ## Two histories that look the same
 
@@ -43,6 +43,8 @@ These lose nothing, and each wait is logged with its way out. No rule change has
 | `catch-up-on-slow-link`, `missed-transfers-on-slow-link` | A fixed timeout discards the late reply, and the repeated request adds load. |
 | `outage-exceeds-memory-limit` | Each pending payment above 256 coins keeps a started transfer, outside the wallet's and the host's window. |
 | `catch-up-fills-data-disk` | Catch-up logs every adopted record, and a checkpoint frees logs only at its end. The script's volume is too small for any checkpoint, so a fix needs a test with at least 8 million coins. |
+| `zeroed-branch-loses-history` | Salvage reaches leaves only through their branch's links, and scans no unlinked page. |
 | `history-reader-misses-newer-backup` | A cursor from another restore looks like one from the original wallet ([details](k10-restored-history-misreports-payments.md)). |
 
-[Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix) have an expected failure in Go instead of a script.
+[Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix) and [a round that is raised by 1](k1-corrupt-round-gives-two-records.md) have expected failures in Go instead of scripts.
+[A retired key in a faulty server](retired-key-incarnations.md) has no test.

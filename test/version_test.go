@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,15 +16,21 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// startOtherRelease answers the datagrams at the address of a stopped server that start with prefix with reply.
-func (f *testFleet) startOtherRelease(server int, prefix byte, reply []byte) (stop func() error) {
+// otherRelease answers the datagrams that start with prefix with reply.
+type otherRelease struct {
+	prefix byte
+	reply  []byte
+}
+
+// startOtherRelease runs the current value of release at the address of a stopped server.
+func (f *testFleet) startOtherRelease(server int, release *atomic.Pointer[otherRelease]) (stop func() error) {
 	socket, err := net.ListenPacket("udp", f.Description.Servers[server].Address)
 	requireNoError(f.t, err)
 	go func() {
 		packet := make([]byte, wire.MaxDatagramSize)
 		for _, source, err := socket.ReadFrom(packet); err == nil; _, source, err = socket.ReadFrom(packet) {
-			if packet[0] == prefix {
-				_, _ = socket.WriteTo(reply, source)
+			if current := release.Load(); packet[0] == current.prefix {
+				_, _ = socket.WriteTo(current.reply, source)
 			}
 		}
 	}()
@@ -36,6 +43,20 @@ func TestWalletNamesAnotherWireVersion(t *testing.T) {
 	w.mintCoins(1)
 	w.closeWallet()
 	f.killServers()
+	// No address is bound twice: a process that a parallel test forks holds a closed socket until its exec.
+	var release atomic.Pointer[otherRelease]
+	release.Store(new(otherRelease))
+	var stops []func() error
+	for server := range f.Description.Servers {
+		stops = append(stops, f.startOtherRelease(server, &release))
+	}
+	keepServers := func(count int) {
+		for _, stop := range stops[count:] {
+			requireNoError(t, stop())
+		}
+		stops = stops[:count]
+	}
+	defer keepServers(0)
 	for _, test := range []struct {
 		serverCount int
 		prefix      byte
@@ -46,15 +67,10 @@ func TestWalletNamesAnotherWireVersion(t *testing.T) {
 		{13, wire.Version, []byte{0, 2, 4}, "13 of 25 servers use wire version 4 and this wallet uses version 3, so this wallet's"},
 		{1, wire.Version, []byte{0, 2, 4}, "fewer than 13 servers were reachable"},
 	} {
-		var stops []func() error
-		for server := range test.serverCount {
-			stops = append(stops, f.startOtherRelease(server, test.prefix, test.reply))
-		}
+		keepServers(test.serverCount)
+		release.Store(&otherRelease{test.prefix, test.reply})
 		if output := f.runCommand(cli.ExitNoQuorum, w.buildArguments("check", "--timeout", refusalTimeout.String())...); !strings.Contains(output, test.expected) {
 			t.Errorf("output = %q, expected %q", output, test.expected)
-		}
-		for _, stop := range stops {
-			requireNoError(t, stop())
 		}
 	}
 }
