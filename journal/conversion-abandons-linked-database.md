@@ -6,7 +6,7 @@ An independent tester, a model, linked a version 2 `wallet.db` from a persistent
 
 **Fix.** The target is replaced atomically, under a lock beside it, and `wallet.db.v2` is a copy. Two renames, as for a regular file, would leave the link dangling after a crash.
 
-**Not fixed.** A linked `wallet.log` has no target that could become `wallet.db`, which is created in the directory.
+A linked `wallet.log` has no target that could become `wallet.db`, so its conversion is refused, with advice (`conversion-abandons-linked-log`, `TestLinkedVersion1LogIsNotConverted`). A tester, a model, had shown a key paying twice there.
 
 **Cost.** The conversion of a linked file needs a writable target directory, and holds the original in memory once.
 

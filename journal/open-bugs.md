@@ -1,6 +1,6 @@
 # Open bugs, and why they are open
 
-Testers, which are models, found all of these at 23ae138, and a second model reviewed the arguments. None is proved by machine.
+Testers, which are models, found all of these, and a second model reviewed the arguments for those of 23ae138. None is proved by machine.
 Each name is a script in `test/cases` that is expected to fail.
 
 ## Two histories that look the same
@@ -43,6 +43,12 @@ These lose nothing, and each wait is logged with its way out. No rule change has
 | `catch-up-on-slow-link`, `missed-transfers-on-slow-link` | A fixed timeout discards the late reply, and the repeated request adds load. |
 | `outage-exceeds-memory-limit` | Each pending payment above 256 coins keeps a started transfer, outside the wallet's and the host's window. |
 | `catch-up-fills-data-disk` | Catch-up logs every adopted record, and a checkpoint frees logs only at its end. The script's volume is too small for any checkpoint, so a fix needs a test with at least 8 million coins. |
+| `restored-key-is-freed-by-damage` | A restore or upgrade starts the commit log empty, so it cannot name the earlier keys that a salvage drops. |
+| `repeated-restore-makes-no-progress` | Each attempt scans from ID 0, since a stored position hid coins that were saved in between. The script depends on a measured time, so CI leaves it out. |
+| `root-mint-locks-out-linked-key` | A linked key's first counter goes beside its target if the caller can write there, which root always can. |
+| `linked-database-conversion-locks-out` | A linked database is converted at its target, which needs a writable directory. The error says so. |
+| `rotate-empties-killed-cancel-report` | `omitResentCoins` drops every coin with a later generation, not only those sent again. |
+| `json-output-has-log-lines` | The storage packages warn through the default logger, which only `serve` replaces. |
 | `zeroed-branch-loses-history` | Salvage reaches leaves only through their branch's links, and scans no unlinked page. |
 | `history-reader-misses-newer-backup` | A cursor from another restore looks like one from the original wallet ([details](k10-restored-history-misreports-payments.md)). |
 

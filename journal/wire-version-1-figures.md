@@ -204,3 +204,11 @@ repair. The repair follows the loss of one server's disk, and **meets its target
 | `wallet send` | 0.52, 0.47, 0.47 | 1.3 |
 | `wallet receive` | 3.9, 3.7, 4.2 | 5.7 |
 | `wallet repair` | 0.84, 0.85, 0.88 | 2.3 |
+
+## Commands
+
+| Subject | Command |
+|---|---|
+| Payments while servers are killed or paused | The workloads `peak-kill` and `peak-pause` |
+| Mint, payment and repair of 100,000 coins in one wallet | `benchmarks/merchant/time_repair.sh bin/lodestone` |
+| Repair goodput of a target that is short of CPU | `benchmarks/repair_overload/measure_goodput.py bin/lodestone-bench WAKE_SECONDS [NICENESS]` |

@@ -25,7 +25,9 @@ func migrateAndOpenFile(ctx context.Context, config *Config, key Key) (*file, er
 		err = fmt.Errorf("%s holds both %s and %s, which an earlier release wrote; no file was changed. "+
 			"Move %[3]s out of the directory, or %[2]s if that release used the wallet last", config.Directory, databaseFileName, logFileName)
 	case hasLog:
-		err = migrateLog(ctx, config, key)
+		if err = refuseLinkedLog(config); err == nil {
+			err = migrateLog(ctx, config, key)
+		}
 	case !hasDatabase && slices.Contains(names, convertedFileName):
 		err = renameDurably(config, convertedFileName, databaseFileName)
 	}
@@ -49,13 +51,23 @@ func migrateAndOpenFile(ctx context.Context, config *Config, key Key) (*file, er
 	return openFile(config, &key.Seed)
 }
 
+// refuseLinkedLog returns an error if the log is a symbolic link. Its conversion has another name, so the link's target would stay behind.
+func refuseLinkedLog(config *Config) error {
+	path := config.getPath(logFileName)
+	target, err := config.FS.ResolveLink(path)
+	if err != nil || target == path {
+		return err
+	}
+	return fmt.Errorf("%s is a symbolic link; no file was changed. Put %s in its place, open the wallet once, and then link %s instead", path, target, databaseFileName)
+}
+
 // migrateLinkTarget replaces target, a database of version 2 to which that of config is a symbolic link, with content.
 // It keeps a copy of the original, since a rename would leave the link dangling after a crash.
 func migrateLinkTarget(ctx context.Context, config *Config, target string, content *Backup) (err error) {
 	// The directory's lock does not exclude a conversion through another link, whose result this one must not replace.
 	lock, err := AcquireLock(ctx, config.FS, target+conversionLockSuffix)
 	if err != nil {
-		return err
+		return fmt.Errorf("migrate %s, whose directory must be writable for that: %w", target, err)
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
 	if converted, err := treefile.Open(config.FS, target); err == nil {

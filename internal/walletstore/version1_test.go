@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -153,4 +154,16 @@ func TestInterruptedCreateLeavesTheWholeWalletOrNone(t *testing.T) {
 		}
 		requireSampleWallet(t, openStore(t, config))
 	})
+}
+
+func TestLinkedVersion1LogIsNotConverted(t *testing.T) {
+	config := copyFixture(t, "testdata/version1", "correct horse")
+	path, target := config.getPath(logFileName), filepath.Join(t.TempDir(), logFileName)
+	requireSuccess(t, os.Rename(path, target), os.Symlink(target, path))
+	if database, err := Open(t.Context(), config); err == nil {
+		requireSuccess(t, database.Close())
+		t.Fatal("the wallet opened, expected a refusal of the link")
+	}
+	requireSuccess(t, os.Rename(target, path))
+	requireSampleWallet(t, openStore(t, config), client.Entry{Kind: client.EntryRestoring})
 }
