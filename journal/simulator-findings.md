@@ -126,3 +126,7 @@ These faults changed every generated schedule, so earlier seed numbers name othe
 | Before de388f5 | 7,000,000 to 7,024,999 | Nine [false alarms](k5-earlier-witness-double-spend.md#tests) on heartbeats |
 | Before 2accdef | 7,100,000 to 7,119,999 | No failure |
 | b7a75df | 7,300,000 to 7,329,999 | No failure |
+
+## Search with failovers and cloned disks
+
+Seeds 8,000,000 to 8,299,999 ran at 177532c. Two failed the horizon check, and [are open](open-bugs.md#not-yet-fixed).
