@@ -47,7 +47,6 @@ These lose nothing, and each wait is logged with its way out. No rule change has
 | `repeated-restore-makes-no-progress` | Each attempt scans from ID 0, since a stored position hid coins that were saved in between. The script depends on a measured time, so CI leaves it out. |
 | `root-mint-locks-out-linked-key` | A linked key's first counter goes beside its target if the caller can write there, which root always can. |
 | `linked-database-conversion-locks-out` | A linked database is converted at its target, which needs a writable directory. The error says so. |
-| `rotate-empties-killed-cancel-report` | `omitResentCoins` drops every coin with a later generation, not only those sent again. |
 | `json-output-has-log-lines` | The storage packages warn through the default logger, which only `serve` replaces. |
 | `copied-data-revives-mint-key` | A copy of a data directory ignores its adopted fleet, [because it may be a rehearsal's](foreign-data-enacts-succession.md). Not tried: refuse to start if the ignored fleet is newer. |
 | Simulator seed 8170324 | A paused process finishes its set read after its replacement took an ID, and takes the same number with a lower horizon. A wallet that has handled that number skips the second recovery. |

@@ -159,3 +159,28 @@ func TestRepeatedCancelOmitsCoinsThatWerePaidAgain(t *testing.T) {
 	result := must(payer.Cancel(t.Context(), wallet.CancelRequest{All: true}))
 	requireEqual(t, "saved and taken counts", fmt.Sprint(result.Saved, result.Taken), "1 1")
 }
+
+func TestRepeatedCancelReportsCoinsThatWereOnlyRotatedSince(t *testing.T) {
+	errOutput := errors.New("closed output")
+	failingDelivery := &wallet.Delivery[wallet.TransferResult]{Deliver: func(wallet.TransferResult) error { return errOutput }}
+	for _, selector := range []string{"all", "coins", "returned"} {
+		payer, payee := createTestWallet(t, 2), createTestWallet(t, 0)
+		request := wallet.CancelRequest{All: true, Delivery: failingDelivery}
+		if ids := must(payer.Operation(sendCoins(t, payer.Wallet, 2).ID)).Coins; selector == "coins" {
+			request.All, request.Coins = false, ids
+		}
+		_, err := payer.Cancel(t.Context(), request)
+		requireError(t, err, errOutput)
+		requireOutcomes(t, must(payer.Rotate(t.Context(), wallet.RotateRequest{})), "[saved saved]")
+		expected := "[saved saved]"
+		if selector == "returned" {
+			receivePayment(t, payee.Wallet, sendCoins(t, payer.Wallet, 1).Payment)
+			receivePayment(t, payer.Wallet, sendCoins(t, payee.Wallet, 1).Payment)
+			expected = "[saved]"
+		}
+		request.Delivery = &wallet.Delivery[wallet.TransferResult]{}
+		result, err := payer.Cancel(t.Context(), request)
+		requireError(t, err, nil)
+		requireOutcomes(t, result, expected)
+	}
+}

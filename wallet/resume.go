@@ -81,7 +81,9 @@ func (w *Wallet) ResumeWithDelivery(ctx context.Context, delivery *Delivery[Tran
 	if err != nil {
 		return result, err
 	}
-	w.omitResentCoins(claimed)
+	if err := w.omitResentCoins(claimed); err != nil {
+		return result, err
+	}
 	merged := mergeOperations(append(listed, claimed...))
 	return reportResult(w, delivery, buildTransferResult(merged, false, wait.cause), claimed...)
 }

@@ -102,7 +102,9 @@ func (w *Wallet) runSelfTransfer(ctx context.Context, c change, delivery *Delive
 	if err != nil {
 		return TransferResult{}, err
 	}
-	w.omitResentCoins(operations)
+	if err := w.omitResentCoins(operations); err != nil {
+		return TransferResult{}, err
+	}
 	operations = append(operations, added)
 	merged := mergeOperations(operations)
 	merged.ID = cmp.Or(added.ID, c.earlier.ID)
@@ -111,9 +113,13 @@ func (w *Wallet) runSelfTransfer(ctx context.Context, c change, delivery *Delive
 
 // planSelfTransfer returns the coins of a cancel or rotate that the operations continued do not account for.
 func (w *Wallet) planSelfTransfer(ids []coin.ID, state client.HoldingState, continued []*walletstore.Operation) (plan transferPlan, err error) {
+	isRotated, err := w.findRotatedCoins(continued)
+	if err != nil {
+		return plan, err
+	}
 	isCovered := map[coin.ID]bool{}
 	for _, item := range mergeOperations(continued).Coins {
-		isCovered[item.Coin] = isCovered[item.Coin] || w.isTransferCurrent(item, state)
+		isCovered[item.Coin] = isCovered[item.Coin] || isRotated[item.Version] || w.isTransferCurrent(item, state)
 	}
 	remainingIDs := slices.DeleteFunc(slices.Clone(ids), func(id coin.ID) bool { return isCovered[id] })
 	if len(ids) > 0 && len(remainingIDs) == 0 {
@@ -126,29 +132,6 @@ func (w *Wallet) planSelfTransfer(ids []coin.ID, state client.HoldingState, cont
 		}
 	}
 	return plan, err
-}
-
-// omitResentCoins removes from the cancels among operations the coins that were taken back and then
-// sent again. In a late report they would pass for a cancel of that later payment.
-func (w *Wallet) omitResentCoins(operations []*walletstore.Operation) {
-	for _, operation := range operations {
-		operation.Coins = slices.DeleteFunc(operation.Coins, func(item walletstore.OperationCoin) bool {
-			return operation.Kind == walletstore.KindCancel && item.Status == walletstore.StatusSaved && !w.isTransferCurrent(item, client.StateSent)
-		})
-	}
-}
-
-// isTransferCurrent reports whether item, from an earlier cancel or rotate of coins in state, still answers a request
-// for its coin. It does not if the coin has come back since, or was sent again after a cancel.
-func (w *Wallet) isTransferCurrent(item walletstore.OperationCoin, state client.HoldingState) bool {
-	switch holding, isHeld := w.client.GetHolding(item.Coin); {
-	case !isHeld:
-		return state == client.StateOwned || item.Status != walletstore.StatusSaved
-	case holding.Version == item.Next():
-		return state == client.StateOwned || holding.State != client.StateSent && !holding.IsCancelling
-	default:
-		return holding.Version == item.Version && item.Status == walletstore.StatusOpen
-	}
 }
 
 // RotateRequest is the argument of [Wallet.Rotate].
