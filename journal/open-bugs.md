@@ -45,7 +45,6 @@ These lose nothing, and each wait is logged with its way out. No rule change has
 | `catch-up-fills-data-disk` | Catch-up logs every adopted record, and a checkpoint frees logs only at its end. The script's volume is too small for any checkpoint, so a fix needs a test with at least 8 million coins. |
 | `restored-key-is-freed-by-damage` | A restore or upgrade starts the commit log empty, so it cannot name the earlier keys that a salvage drops. |
 | `repeated-restore-makes-no-progress` | Each attempt scans from ID 0, since a stored position hid coins that were saved in between. The script depends on a measured time, so CI leaves it out. |
-| `root-mint-locks-out-linked-key` | A linked key's first counter goes beside its target if the caller can write there, which root always can. |
 | `linked-database-conversion-locks-out` | A linked database is converted at its target, which needs a writable directory. The error says so. |
 | `json-output-has-log-lines` | The storage packages warn through the default logger, which only `serve` replaces. |
 | `copied-data-revives-mint-key` | A copy of a data directory ignores its adopted fleet, [because it may be a rehearsal's](foreign-data-enacts-succession.md). Not tried: refuse to start if the ignored fleet is newer. |

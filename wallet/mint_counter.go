@@ -3,18 +3,13 @@ package wallet
 import (
 	"context"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/textinput"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/walletstore"
 )
@@ -42,35 +37,6 @@ type mintCounter struct {
 	MinNextID uint64 `json:"min_next_id,omitempty"`
 }
 
-// findMintCounter returns the real path of the counter of the key file keyPath. If
-// keyPath is a symbolic link without a counter beside it, the counter beside its target applies,
-// unless there is none and that directory is read-only.
-func findMintCounter(keyPath string) (string, error) {
-	path := keyPath + mintCounterSuffix
-	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		target, err := filepath.EvalSymlinks(keyPath)
-		if err != nil {
-			return "", err
-		}
-		if _, err := os.Lstat(target + mintCounterSuffix); err == nil || canLockMintCounter(target+mintCounterSuffix) {
-			path = target + mintCounterSuffix
-		}
-	}
-	if err := vfs.CheckSingleName(vfs.OS, path); err != nil {
-		return "", err
-	}
-	return vfs.OS.ResolveLink(path)
-}
-
-func canLockMintCounter(path string) bool {
-	lock, err := vfs.OS.Lock(path + mintCounterLockSuffix)
-	if err != nil {
-		return errors.Is(err, vfs.ErrLocked)
-	}
-	_ = lock.Close() // The caller's own lock reports any lasting failure.
-	return true
-}
-
 // reserveIDs durably reserves count IDs of the key file keyPath for this wallet and returns the first.
 // If this wallet made the last reservation and was killed before it stored its
 // intents, it gets those IDs again, for which it derives the same tags.
@@ -85,6 +51,7 @@ func (w *Wallet) reserveIDs(ctx context.Context, keyPath string, count int) (fir
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, unlock()) }()
+	shareWithKeyReaders(path+mintCounterLockSuffix, keyPath)
 	counter, err := readMintCounter(path)
 	if err != nil {
 		return 0, err
@@ -115,8 +82,7 @@ func (w *Wallet) reserveIDs(ctx context.Context, keyPath string, count int) (fir
 			continue
 		}
 		nextID = max(nextID, candidate+uint64(count))
-		text, _ := json.Marshal(mintCounter{mintCounterVersion, nextID, firstID, w.formatFirstTag(firstID), nextID})
-		if err = vfs.WriteFile(vfs.OS, path, append(text, '\n')); err == nil {
+		if err = writeMintCounter(path, keyPath, mintCounter{mintCounterVersion, nextID, firstID, w.formatFirstTag(firstID), nextID}); err == nil {
 			w.runningMints.Store(firstID, nil)
 		}
 		return firstID, err
@@ -144,19 +110,6 @@ func (w *Wallet) lockMintCounter(ctx context.Context, path string, count int) (u
 		defer release()
 		return lock.Close()
 	}, nil
-}
-
-func readMintCounter(path string) (counter mintCounter, err error) {
-	text, err := vfs.ReadFile(vfs.OS, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return counter, nil
-	} else if err != nil {
-		return counter, err
-	}
-	if json.Unmarshal(textinput.Decode(text), &counter) != nil || counter.Version != mintCounterVersion {
-		return counter, fmt.Errorf("%w: %s is not a mint counter of version %d", ErrMalformed, path, mintCounterVersion)
-	}
-	return counter, nil
 }
 
 func (w *Wallet) formatFirstTag(id coin.ID) string {
