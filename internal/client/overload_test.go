@@ -135,3 +135,60 @@ func TestHostedWalletChecksClaimsWithoutARelay(t *testing.T) {
 		}
 	}
 }
+
+// receiveCoins starts one payment of count coins from firstID.
+func (f *fakeFleet) receiveCoins(firstID coin.ID, count int) {
+	var offers []Offer
+	for id := range coin.ID(count) {
+		offers = append(offers, buildOffers(firstID+id, 1)...)
+	}
+	f.client.Receive(offers, 0, 0, func([]TransferResult, error) {})
+}
+
+func TestOutageStartsBoundedCoinsOfLargePayments(t *testing.T) {
+	const paymentCount, paymentSize = 24, transfer.MaxCoins + 4
+	// Busy servers end each pass, so that the transfers leave the wallet's window and return to it.
+	for _, isBusy := range []bool{false, true} {
+		f, limiter := startFakeFleet(t, 1), new(admission.Limiter)
+		f.client.engine.Config.Limiter = limiter
+		isStarted := map[coin.ID]bool{}
+		f.editReply = func(_ coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+			for _, version := range request.Coins {
+				isStarted[version.Coin] = true
+			}
+			*reply = wire.Reply{Op: reply.Op, Status: wire.StatusBusy}
+			return isBusy
+		}
+		for index := range coin.ID(paymentCount) {
+			f.receiveCoins(firstReceivedCoin+index*paymentSize, paymentSize)
+		}
+		if f.runFor(3 * time.Second); len(isStarted) == 0 || len(isStarted) > admission.CoinWindow {
+			t.Fatalf("the servers got ballots for %d coins, expected 1 to %d", len(isStarted), admission.CoinWindow)
+		}
+		f.editReply = nil
+		f.runFor(20 * time.Second)
+		f.requireOwnedCount(1 + paymentCount*paymentSize)
+		if !limiter.AcquireCoins(admission.CoinWindow, nil) {
+			t.Error("a finished transfer holds a part of the coin window")
+		}
+	}
+}
+
+func TestFullCoinWindowDelaysNoSmallPaymentAndOutlivesNoWallet(t *testing.T) {
+	f, limiter := startFakeFleet(t, 1), new(admission.Limiter)
+	f.client.engine.Config.Limiter = limiter
+	const otherCount = admission.CoinWindow - transfer.MaxCoins
+	limiter.AcquireCoins(otherCount, nil)
+	f.editReply = func(_ coin.ServerIndex, request *wire.Request, _ *wire.Reply) bool { return len(request.Coins) <= 1 }
+	for index := range coin.ID(fakeWindow + transfer.MaxWindow) {
+		f.receiveCoins(firstReceivedCoin+(index+1)*transfer.MaxCoins, transfer.MaxCoins)
+	}
+	f.receiveCoin(firstReceivedCoin)
+	f.runFor(time.Second)
+	f.requireOwnedCount(2)
+	f.client.Close()
+	f.runFor(time.Second)
+	if limiter.ReleaseCoins(otherCount); !limiter.AcquireCoins(admission.CoinWindow, nil) {
+		t.Error("the closed wallet holds a part of the coin window")
+	}
+}

@@ -8,20 +8,21 @@ func (m *Manager) admit(coinCount int, limit admission.Limit) (int, error) {
 	if err := m.engine.Config.Limiter.Admit(cost, limit); err != nil {
 		return 0, err
 	}
-	m.backlogCost += cost
+	m.backlogCost += int32(cost)
 	return cost, nil
 }
 
 // complete removes cost from the backlog, unless ReleaseLimiter has done so.
 func (m *Manager) complete(cost int) {
-	cost = min(cost, m.backlogCost)
-	m.backlogCost -= cost
+	cost = min(cost, int(m.backlogCost))
+	m.backlogCost -= int32(cost)
 	m.engine.Config.Limiter.Complete(cost)
 }
 
-// ReleaseLimiter leaves the backlog and the slots of a wallet that has closed to the others.
+// ReleaseLimiter leaves the backlog, slots and coin window of a wallet that has closed to the others.
 func (m *Manager) ReleaseLimiter() {
-	m.complete(m.backlogCost)
+	m.complete(int(m.backlogCost))
+	m.releaseCoins(int(m.windowCoinCount))
 	for ; m.queue.activeCount > 0; m.queue.activeCount-- {
 		m.engine.Config.Limiter.ReleaseSlot()
 	}

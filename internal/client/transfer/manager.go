@@ -26,8 +26,8 @@ type Manager struct {
 	// deliveringCount is the number of running transfers; idleWaiters wait for it to reach 0.
 	deliveringCount int
 	idleWaiters     []*engine.Operation
-	// backlogCost is the wallet's part of the Limiter's backlog.
-	backlogCost int
+	// backlogCost and windowCoinCount are the wallet's parts of the Limiter's backlog and coin window.
+	backlogCost, windowCoinCount int32
 }
 
 // intent is a stored transfer to this wallet, with those that drive and await it.

@@ -148,6 +148,8 @@ func (t *transfer) endPass() {
 	m := t.manager
 	m.queue.release(t)
 	if t.passCount >= 2 && t.pass.hasQuorum() {
+		// Coins that a quorum leaves undecided may wait for one server, and must not stop other payments.
+		t.releaseCoins()
 		t.startSuccessor()
 	}
 	if t.isFinalPass || t.undecidedCount > 0 && t.isAbandoned() {

@@ -35,6 +35,8 @@ type transfer struct {
 	isRepeat bool
 	// isInWindow means that the queue counts this transfer as active.
 	isInWindow bool
+	// isInCoinWindow means that admission.CoinWindow counts its coins.
+	isInCoinWindow bool
 	// hasAdmission means that a server has admitted the transfer since it last stalled.
 	hasStarted, hasAdmission bool
 
@@ -66,6 +68,7 @@ func (t *transfer) resume() {
 	switch {
 	case t.isAbandoned():
 		t.finish()
+	case !t.acquireCoins():
 	case t.needsAdmission():
 		t.requestAdmission()
 	default:
@@ -180,6 +183,7 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 			t.pass.LimitRetransmissions()
 			t.skipBackoff()
 			t.sequence.adjustWindow(m.engine.GetSlowStreams() != 0)
+			t.releaseCoins()
 			m.queue.release(t)
 		}
 	}
@@ -233,6 +237,7 @@ func (t *transfer) finish() {
 		m.engine.QueueCallback(t.cancelRepair)
 	}
 	t.items, t.pass, t.previousPass = nil, nil, nil
+	t.releaseCoins()
 	t.startSuccessor()
 	m.queue.release(t)
 	m.deliveringCount--
