@@ -47,16 +47,11 @@ These lose nothing, and each wait is logged with its way out. No rule change has
 | `linked-database-conversion-locks-out` | A linked database is converted at its target, which needs a writable directory. The error says so. |
 | `json-output-has-log-lines` | The storage packages warn through the default logger, which only `serve` replaces. |
 | `copied-data-revives-mint-key` | A copy of a data directory ignores its adopted fleet, [because it may be a rehearsal's](foreign-data-enacts-succession.md). Not tried: refuse to start if the ignored fleet is newer. |
-| Simulator seed 8170324 | A paused process finishes its set read after its replacement took an ID, and takes the same number with a lower horizon. A wallet that has handled that number skips the second recovery. |
-| Simulator seed 8221497 | A pending transfer keeps a lying server's vote, which states a very high incarnation number, and counts it as the AN of that server's replacement. |
 | `zeroed-branch-loses-history` | Salvage reaches leaves only through their branch's links, and scans no unlinked page. |
 | `history-reader-misses-newer-backup` | A cursor from another restore looks like one from the original wallet ([details](k10-restored-history-misreports-payments.md)). |
 
 [Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix) and [a round that is raised by 1](k1-corrupt-round-gives-two-records.md) have expected failures in Go instead of scripts.
 [A retired key in a faulty server](retired-key-incarnations.md) has no test.
-
-The two seeds are the only failures among 8,000,000 to 8,299,999 at 177532c, and `TestKnownSeedsHideALostNumber` replays them. Their causes come from reading the traces.
-Neither loses a coin: one AN stays unrepaired until the wallet's audit.
 
 ## Weak checks
 

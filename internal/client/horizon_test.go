@@ -52,13 +52,16 @@ func TestRecoveryMarksTheCoinsAtItsHorizonAfterReplayAndCompaction(t *testing.T)
 }
 
 func TestAcknowledgementFromBeforeAHandledRecoveryConfirmsNothing(t *testing.T) {
-	const stamp = 77
+	const stamp, epoch = 77, 9
 	for incarnation, expected := range map[uint32]quorum.Set{1: 1 << fakeTarget, 2: 0} {
 		f := startFakeFleet(t, 2)
 		f.editReply = func(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply) bool {
-			if reply.Stamp = stamp; server == fakeTarget {
+			if reply.Stamp, reply.Epoch = stamp, epoch; server == fakeTarget {
 				// The wallet handles a recovery while its request is in flight.
-				f.client.engine.Ledger.Apply(&Entry{Kind: EntryChecked, Server: server, Incarnations: 2})
+				entries, _ := f.client.engine.Ledger.AcceptRecovery(wire.Recovery{Server: server, From: 1, To: 2, Horizon: stamp}, 0, epoch)
+				for index := range entries {
+					f.client.engine.Ledger.Apply(&entries[index])
+				}
 				reply.Incarnations = incarnation
 			}
 			return true

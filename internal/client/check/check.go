@@ -73,7 +73,7 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 	e := &rpc.Exchange{Caller: c}
 	wait := lateWait{batch: e, asked: k.Servers, set: &set, budget: k.LateBudget}
 	e.OnReply = func(answered *rpc.Call, reply *wire.Reply) {
-		replies[answered.Server], acknowledgements[answered.Server] = reply, ledger.GetAcknowledgement(reply)
+		replies[answered.Server], acknowledgements[answered.Server] = reply, answered.Baseline.GetAcknowledgement(reply)
 		if set.Add(answered.Server, reply.Epoch, quorum.Report{}); set.Answered.Len() == c.Engine.Size.Quorum() {
 			wait.start(2*e.Timeout + 2*e.GetElapsed())
 		}

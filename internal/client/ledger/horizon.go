@@ -11,13 +11,15 @@ import (
 
 // Acknowledgement is the part of a reply that says when its server held an AN.
 type Acknowledgement struct {
+	Epoch       quorum.Epoch
 	Incarnation uint32
 	Stamp       replica.Stamp
+	baseline    Baseline
 }
 
-// GetAcknowledgement returns that part of reply.
-func GetAcknowledgement(reply *wire.Reply) Acknowledgement {
-	return Acknowledgement{reply.Incarnations, reply.Stamp}
+// GetAcknowledgement returns that part of reply, which answers a request made at b.
+func (b Baseline) GetAcknowledgement(reply *wire.Reply) Acknowledgement {
+	return Acknowledgement{reply.Epoch, reply.Incarnations, reply.Stamp, b}
 }
 
 // maxStampLead is how far one server's stamp may be ahead of the others' and still stand for them all.
@@ -60,9 +62,12 @@ func (l *Ledger) applyRecovery(server coin.ServerIndex, horizon replica.Stamp) {
 	}
 }
 
-// IsCurrent reports whether ack is not from before a recovery of server that the ledger has applied.
+// IsCurrent reports whether ack is not from before a recovery of server that the ledger has applied. A faulty server may state any
+// number, but cannot know its replacement's epoch. So if the ledger has learned of a recovery since the request, ack needs the epoch of that message.
 func (l *Ledger) IsCurrent(server coin.ServerIndex, ack Acknowledgement) bool {
-	return ack.Incarnation >= l.GetHandled(server)
+	current, epoch := l.GetBaseline(server), uint32(ack.Epoch)
+	hasKnownEpoch := epoch != 0 && (epoch == current.claimEpoch || epoch == l.noticeEpoch)
+	return ack.Incarnation >= current.handled && (ack.baseline == current || current.handled <= 1 || hasKnownEpoch)
 }
 
 // HasConfirmedCoin reports whether the wallet relies on server for any AN.

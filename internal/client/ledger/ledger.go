@@ -80,6 +80,8 @@ type Ledger struct {
 	index *coinIndex
 	// handled holds each server's highest incarnation number whose horizon has been applied, as two servers stated it.
 	handled [coin.MaxServers]uint32
+	// noticeEpoch is the low half of the epoch of the latest notice that gave an entry. It is not stored.
+	noticeEpoch uint32
 	// tentative holds higher numbers. Those from notices are not stored.
 	tentative map[coin.ServerIndex]tentativeRecovery
 	// newestStamps covers every coin that the wallet holds.

@@ -21,6 +21,22 @@ type tentativeRecovery struct {
 	isStored bool
 }
 
+// Baseline is what the ledger knew of one server's recoveries when a request to that server was made.
+type Baseline struct {
+	handled uint32
+	// claimEpoch is the low half of the epoch in which that server alone has stated handled, or 0.
+	claimEpoch uint32
+}
+
+// GetBaseline returns the Baseline of a new request to server.
+func (l *Ledger) GetBaseline(server coin.ServerIndex) Baseline {
+	baseline := Baseline{handled: l.GetHandled(server)}
+	if tentative := l.tentative[server]; tentative.reporter == server {
+		baseline.claimEpoch = uint32(tentative.epoch)
+	}
+	return baseline
+}
+
 // buildTentativeEntry returns the entry that stores the number which server has stated as its own in epoch.
 func (l *Ledger) buildTentativeEntry(server coin.ServerIndex, number uint32, epoch quorum.Epoch) Entry {
 	return Entry{Kind: EntryChecked, Server: server, Incarnations: l.handled[server], Stamp: number, Reference: uint64(epoch)}
@@ -87,21 +103,22 @@ func (l *Ledger) AcceptRecovery(recovery wire.Recovery, reporter coin.ServerInde
 	case tentative.reporter != server || tentative.epoch == epoch:
 		entry.Kind, entry.Stamp = EntryChecked, 0
 	}
+	l.noticeEpoch = uint32(epoch)
 	if lazymap.Put(&l.tentative, server, tentative); tentative.number == entry.Incarnations {
 		lazymap.Delete(&l.tentative, server)
 	}
 	return []Entry{entry}, true
 }
 
-// AcceptIncarnation returns the entry, if any, that follows from the incarnation number in a reply of server to
-// a request made while handledAtRequest was handled. A lower number shows that one to be false, so that it may
-// have hidden any recovery. A higher one counts as handled if the wallet has nothing to lose on server.
-func (l *Ledger) AcceptIncarnation(server coin.ServerIndex, handledAtRequest uint32, reply *wire.Reply) []Entry {
+// AcceptIncarnation returns the entry, if any, that follows from the incarnation number in a reply of server to a request made
+// at baseline. A lower number shows the handled one to be false, so that it may have hidden any recovery. A higher one counts
+// as handled if the wallet has nothing to lose on server, unless the reply may be from before a recovery that it has applied.
+func (l *Ledger) AcceptIncarnation(server coin.ServerIndex, baseline Baseline, reply *wire.Reply) []Entry {
 	switch handled := l.GetHandled(server); {
-	case reply.Incarnations < handledAtRequest && handled == handledAtRequest:
+	case reply.Incarnations < baseline.handled && handled == baseline.handled:
 		lazymap.Delete(&l.tentative, server)
 		return []Entry{{Kind: EntryRecovery, Server: server, Incarnations: min(reply.Incarnations, l.handled[server])}}
-	case reply.Incarnations <= handled || l.HasConfirmedCoin(server):
+	case reply.Incarnations <= handled || baseline != l.GetBaseline(server) || l.HasConfirmedCoin(server):
 	// Every server that serves has taken incarnation 1.
 	case reply.Incarnations == 1:
 		return []Entry{{Kind: EntryChecked, Server: server, Incarnations: 1}}

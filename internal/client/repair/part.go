@@ -7,7 +7,6 @@ import (
 
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/client/engine"
-	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
@@ -179,9 +178,9 @@ func (p *part) sendFix() {
 }
 
 // handleFixReply stores the target's results. reply is nil if the target could not open the fix.
-func (p *part) handleFixReply(_ *rpc.Call, reply *wire.Reply) {
+func (p *part) handleFixReply(k *rpc.Call, reply *wire.Reply) {
 	t := p.run.target
-	if p.ticketCount, t.timeoutDoublings = 0, 0; reply == nil || reply.Status != wire.StatusOK || !p.run.rpc.Engine.Ledger.IsCurrent(t.server, ledger.GetAcknowledgement(reply)) {
+	if p.ticketCount, t.timeoutDoublings = 0, 0; reply == nil || reply.Status != wire.StatusOK || !p.run.rpc.Engine.Ledger.IsCurrent(t.server, k.Baseline.GetAcknowledgement(reply)) {
 		p.run.endPart(p, true)
 		return
 	}

@@ -33,8 +33,8 @@ type Call struct {
 	keyCoin   coin.Version
 	hasShares bool
 
-	// handled is the handled incarnation number of Server when the call was made.
-	handled uint32
+	// Baseline dates the call among the recoveries of Server.
+	Baseline ledger.Baseline
 
 	isAnswered bool
 	sendCount  uint8
@@ -62,7 +62,7 @@ func (c *Caller) ChooseKey(server coin.ServerIndex) Key {
 
 // NewCall seals request for server under key and registers it. The caller transmits and closes it.
 func (c *Caller) NewCall(server coin.ServerIndex, request *wire.Request, key *Key, onReply func(*Call, *wire.Reply)) *Call {
-	k := &Call{Server: server, Request: request, OnReply: onReply, handled: c.Engine.Ledger.GetHandled(server)}
+	k := &Call{Server: server, Request: request, OnReply: onReply, Baseline: c.Engine.Ledger.GetBaseline(server)}
 	k.original = k
 	c.sealCall(k, key)
 	return k
@@ -184,7 +184,7 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 	var entries []ledger.Entry
 	if c.Serving = c.Serving.Without(k.Server); reply.Status == wire.StatusOK {
 		c.Serving = c.Serving.With(k.Server)
-		entries = c.Engine.Ledger.AcceptIncarnation(k.Server, original.handled, &reply)
+		entries = c.Engine.Ledger.AcceptIncarnation(k.Server, original.Baseline, &reply)
 	}
 	needsRepair := len(entries) > 0 && entries[0].Kind == ledger.EntryRecovery
 	c.Engine.Commit(entries, nil)

@@ -85,9 +85,9 @@ func (item *transferItem) findCurrentRound() quorum.Round {
 	})
 }
 
-func (item *transferItem) addReport(server coin.ServerIndex, reply *wire.Reply, report quorum.Report) {
-	item.Add(server, reply.Epoch, report)
-	item.acknowledgements[server], item.mintRefusers = ledger.GetAcknowledgement(reply), item.mintRefusers.Without(server)
+func (item *transferItem) addReport(server coin.ServerIndex, ack ledger.Acknowledgement, report quorum.Report) {
+	item.Add(server, ack.Epoch, report)
+	item.acknowledgements[server], item.mintRefusers = ack, item.mintRefusers.Without(server)
 	if item.latestVoters = item.latestVoters.Without(server); report.IsVoteFor(item.record) {
 		item.latestVoters = item.latestVoters.With(server)
 	}

@@ -6,7 +6,6 @@ import (
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/wire"
 )
 
 func TestVoteCountsAsDeliveredOnlyWithAQuorumOfItsRound(t *testing.T) {
@@ -14,11 +13,11 @@ func TestVoteCountsAsDeliveredOnlyWithAQuorumOfItsRound(t *testing.T) {
 	for voterCount, expected := range map[coin.ServerIndex]bool{2: false, 3: true} {
 		item := &transferItem{intent: &intent{entry: &ledger.Entry{Version: coin.Version{Generation: 1}}}, record: quorum.Record{Generation: 2, Tag: coin.Tag{1}}}
 		for server := range voterCount {
-			item.addReport(server, &wire.Reply{}, quorum.Report{Record: quorum.Record{Generation: 1}, HasVote: true, Vote: item.record.Tag})
+			item.addReport(server, ledger.Acknowledgement{}, quorum.Report{Record: quorum.Record{Generation: 1}, HasVote: true, Vote: item.record.Tag})
 		}
 		// The wallet does not see in which round the other servers certified the record.
 		for server := coin.ServerIndex(1); server < coin.ServerIndex(size); server++ {
-			item.addReport(server, &wire.Reply{}, quorum.Report{Record: item.record, HasNumber: true})
+			item.addReport(server, ledger.Acknowledgement{}, quorum.Report{Record: item.record, HasNumber: true})
 		}
 		if outcome, isDelivered := item.decide(size), item.hasDelivered(0, size); outcome != OutcomeSaved || isDelivered != expected {
 			t.Errorf("%d voters: outcome = %v and hasDelivered = %t, expected saved and %t", voterCount, outcome, isDelivered, expected)

@@ -158,7 +158,7 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 			itemIndex++
 		}
 		item := &t.items[itemIndex]
-		item.addReport(k.Server, reply, reply.Reports[index])
+		item.addReport(k.Server, k.Baseline.GetAcknowledgement(reply), reply.Reports[index])
 		if k.Request.Op == wire.OpVote && version.Generation == 0 {
 			item.noteMintRefusal(k.Server, &k.Request.Ballots[index], isFirstMint)
 			isFirstMint = false

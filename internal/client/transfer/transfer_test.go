@@ -7,7 +7,6 @@ import (
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/wire"
 )
 
 // A notice tells a wallet of a recovery without any reply from the recovered server.
@@ -18,7 +17,7 @@ func TestVoteFromBeforeAHandledRecoveryConfirmsNothing(t *testing.T) {
 	m.initializeItem(&item, &intent{entry: &ledger.Entry{Kind: ledger.EntryIntent, Version: coin.Version{Coin: 1, Generation: 1}}})
 	vote := quorum.Report{Record: quorum.Record{Generation: 1}, HasVote: true, Vote: item.record.Tag}
 	for server := range m.engine.Size.All().Members() {
-		item.addReport(server, &wire.Reply{Incarnations: 1}, vote)
+		item.addReport(server, ledger.Acknowledgement{Incarnation: 1}, vote)
 	}
 	driver, entry := &transfer{manager: m}, ledger.Entry{}
 	if driver.setConfirmation(&entry, &item); entry.UnconfirmedServers != 0 {

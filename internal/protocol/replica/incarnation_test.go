@@ -258,3 +258,18 @@ func TestSetGrowsLinearlyAndStillRevealsAnOldDisk(t *testing.T) {
 		t.Error("the disk from before the reboots was not discarded")
 	}
 }
+
+func TestLateIDOfAnEqualNumberKeepsTheLowerHorizon(t *testing.T) {
+	var wiped, disk, rebooted Lineage
+	first := wiped.TakeIncarnation(signer, 10, 0)
+	// disk has a stamp that is far ahead, so only the horizon of first shows what it lacks.
+	disk.Set, rebooted = disk.Set.Add(first), serveDisk(wiped)
+	disk.TakeIncarnation(signer, 20, 3600)
+	late := rebooted.TakeIncarnation(signer, 30, 200)
+	if disk.Set = disk.Set.Add(late); late.Number != disk.Number || !disk.IsSuperseded(signer) {
+		t.Fatalf("numbers are %d and %d and IsSuperseded is %t, expected equal numbers and true", late.Number, disk.Number, disk.IsSuperseded(signer))
+	}
+	if next := disk.TakeIncarnation(signer, 40, 3600); next.Number != 3 || next.Horizon != 0 || disk.IsSuperseded(signer) {
+		t.Errorf("next ID has number %d and horizon %d, and IsSuperseded is %t, expected 3, 0 and false", next.Number, next.Horizon, disk.IsSuperseded(signer))
+	}
+}

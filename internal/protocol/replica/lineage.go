@@ -83,19 +83,21 @@ func (l *Lineage) listOwn(self coin.ServerIndex) IncarnationSet {
 	return l.Set.SelectVouched(quorum.Set(0).With(self))
 }
 
+func (l *Lineage) isUnaccounted(incarnation Incarnation) bool {
+	return !slices.Contains(l.Accounted, incarnation.ID)
+}
+
 // hasUnaccountedGap reports whether the set has a vouched ID of self that this disk never accounted
 // for, and may have evicted the IDs that would show whether that one descends from LastServed.
 func (l *Lineage) hasUnaccountedGap(self coin.ServerIndex) bool {
 	var servedNumber, evictedNumber uint32
-	var hasUnaccountedID bool
 	for _, incarnation := range l.listOwn(self) {
 		if incarnation.ID == l.LastServed {
 			servedNumber = incarnation.Number
 		}
 		evictedNumber = max(evictedNumber, l.Set.getEvictedNumber(self, incarnation.KeyNumber))
-		hasUnaccountedID = hasUnaccountedID || !slices.Contains(l.Accounted, incarnation.ID)
 	}
-	return hasUnaccountedID && evictedNumber > servedNumber
+	return evictedNumber > servedNumber && slices.ContainsFunc(l.listOwn(self), l.isUnaccounted)
 }
 
 // IsAbandoned reports whether the set shows that server self recovered after this
@@ -118,11 +120,11 @@ func (l *Lineage) IsAbandoned(self coin.ServerIndex) bool {
 	return slices.Contains(ancestors, l.LastServed) || l.hasUnaccountedGap(self)
 }
 
-// IsSuperseded reports whether the server of signer must take another ID before it serves: the disk that it trusts is abandoned,
-// wallets hear of a higher number than its replies would have, or its next ID could be evicted and so leave the epoch unchanged.
+// IsSuperseded reports whether the server of signer must take another ID before it serves: Current does not account for a vouched own ID,
+// which may have the same Number, wallets hear of a higher number than its replies would have, or its next ID could be evicted and so leave the epoch unchanged.
 func (l *Lineage) IsSuperseded(signer Signer) bool {
 	self := signer.Server
-	return !l.Discarded && l.IsAbandoned(self) || l.Set.ComputeNumbers(TrustEstablished)[self] > l.Number ||
+	return slices.ContainsFunc(l.listOwn(self), l.isUnaccounted) || l.Set.ComputeNumbers(TrustEstablished)[self] > l.Number ||
 		l.Set.getEvictedNumber(self, signer.KeyNumber) >= l.Number
 }
 
@@ -145,10 +147,13 @@ func (l *Lineage) TakeIncarnation(signer Signer, id uint64, horizon Stamp) Incar
 	}
 	own := l.listOwn(self)
 	slices.SortStableFunc(own, func(a, b Incarnation) int { return cmp.Compare(b.Number, a.Number) })
+	unaccounted := slices.DeleteFunc(slices.Clone(own), func(incarnation Incarnation) bool { return !l.isUnaccounted(incarnation) })
 	var known []uint64
 	hasSuccessor := map[uint64]bool{}
 	for _, incarnation := range own {
-		if known = append(known, incarnation.ID); !slices.Contains(l.Accounted, incarnation.ID) {
+		// A wallet that has handled the Number of an unaccounted ID may have skipped the horizon of any ID from that Number on.
+		isAffected := slices.ContainsFunc(unaccounted, func(other Incarnation) bool { return other.Number <= incarnation.Number })
+		if known = append(known, incarnation.ID); isAffected {
 			horizon = min(horizon, incarnation.Horizon)
 		}
 		for _, predecessor := range incarnation.Predecessors {

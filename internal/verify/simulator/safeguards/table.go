@@ -186,8 +186,12 @@ var protocolSafeguards = []safeguard{
 		exposedBy("reply_skips_recovery"),
 	remove("An abandoned timeline lowers the horizon", lineageFile, "horizon = min(horizon, incarnation.Horizon)", "").
 		exposedBy("horizon_of_abandoned_timeline"),
-	remove("An acknowledgement from before a recovery confirms nothing", horizonFile, "return ack.Incarnation >= l.GetHandled(server)", "return true").
+	remove("An acknowledgement from before a recovery confirms nothing", horizonFile, "return ack.Incarnation >= current.handled &&", "return true ||").
 		exposedBy("old_acknowledgement_confirms"),
+	remove("An acknowledgement's number alone does not date it", horizonFile, "ack.baseline == current ||", "true ||").
+		testedBy("verify/simulator", "TestVoteWithAFalseIncarnationNumberConfirmsNothingOnTheReplacement"),
+	remove("A server accounts for every vouched own ID", lineageFile, "return slices.ContainsFunc(l.listOwn(self), l.isUnaccounted) ||", "return !l.Discarded && l.IsAbandoned(self) ||").
+		testedBy("verify/simulator", "TestSecondIncarnationOfOneNumberHidesNoLostNumber"),
 	remove("A discarded, undecided AN resets the horizon", "server/membership/horizon.go", "if t.getHorizon() == 0 {", "if true {").
 		exposedBy("undecided_vote_below_horizon"),
 	remove("A discarded record without an AN resets the horizon", recoveryFile, "return s.Record.Generation > generation ||", "return s.HasNumber && s.Record.Generation > generation ||").

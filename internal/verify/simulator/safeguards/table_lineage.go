@@ -113,6 +113,6 @@ var lineageSafeguards = []safeguard{
 		testedBy("server", "TestSourceOfARangeNeverLearnsItsDigestKey"),
 	remove("A discarded record resets the horizon after a rejoin too", "server/recovery/range_comparison.go", "(isReverted ||", "(isReverted && false ||").
 		exposedBy("rejoined_record_below_horizon"),
-	remove("A wallet lowers a false incarnation number", ledgerRecoveryFile, "case reply.Incarnations < handledAtRequest &&", "case false &&").
+	remove("A wallet lowers a false incarnation number", ledgerRecoveryFile, "case reply.Incarnations < baseline.handled &&", "case false &&").
 		testedBy("server", "TestWalletLowersAFalseHandledIncarnation"),
 }
