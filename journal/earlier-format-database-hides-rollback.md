@@ -14,7 +14,7 @@ A salvage of a damaged history adds the wallet's logged tags that no remaining o
 **Rejected.** A file ID derived from the source misses the files that earlier releases converted, and a source from another day.
 
 **Not fixed.** A directory that `init` or `restore` created has a random file ID, so a database from another directory goes unnoticed in it.
-The commit log knows only the keys used in this directory since the upgrade; an earlier key whose row is destroyed is free again.
+The commit log knew only the keys used in this directory since the upgrade ([fixed later](restored-key-is-freed-by-damage.md)).
 The intact history under a zeroed branch is still lost: an unlinked leaf may be a stale copy, and nothing tells which is current.
 
 **Cost.** Earlier releases refuse a backup that has lost keys; any other backup is unchanged. Two key derivations for each keyed send or mint. A salvage reads the whole commit log.

@@ -89,8 +89,9 @@ func createRestored(ctx context.Context, config walletstore.Config, input io.Rea
 	return h, nil
 }
 
-// prepareExisting returns ErrExists unless the directory of config has everything that backup has. Otherwise it applies
-// options: it encrypts a directory that is not encrypted, and replaces the fleet file unless a succession would be lost.
+// prepareExisting returns ErrExists unless the directory of config has everything that backup has. Otherwise it adds the
+// backup's lost keys and applies options: it encrypts a directory that is not encrypted, and replaces the fleet file
+// unless a succession would be lost.
 func prepareExisting(ctx context.Context, config walletstore.Config, backup *walletstore.Backup, options RestoreOptions) (err error) {
 	plainConfig := config
 	plainConfig.Passphrase = ""
@@ -110,7 +111,11 @@ func prepareExisting(ctx context.Context, config walletstore.Config, backup *wal
 		return err
 	}
 	defer func() { err = errors.Join(err, h.Close()) }()
-	if err := h.checkIncludes(config, backup); err != nil {
+	head, err := h.checkIncludes(config, backup)
+	if err != nil {
+		return err
+	}
+	if err := h.database.RefuseKeys(head.LostKeys); err != nil {
 		return err
 	}
 	if options.Fleet != nil && !bytes.Equal(h.Fleet().Encode(), backup.FleetFile) && options.Fleet.CheckDescent(h.Fleet()) == nil {
@@ -126,26 +131,26 @@ func prepareExisting(ctx context.Context, config walletstore.Config, backup *wal
 
 // checkIncludes returns ErrExists unless h has each wallet of backup, up to its last operation. Since operation IDs
 // never repeat, h then has every earlier one too, with its idempotency key. config is that of h.
-func (h *Host) checkIncludes(config walletstore.Config, backup *walletstore.Backup) error {
+func (h *Host) checkIncludes(config walletstore.Config, backup *walletstore.Backup) (head walletstore.BackupHead, err error) {
 	if h.database.Seed != backup.Seed || h.Fleet().ID != backup.FleetID {
-		return buildExistsError(config, "it is not the wallet of the backup")
+		return head, buildExistsError(config, "it is not the wallet of the backup")
 	} else if config.IsHost && !h.isRestored {
-		return buildExistsError(config, "it is not a host that is being restored")
+		return head, buildExistsError(config, "it is not a host that is being restored")
 	}
-	lastIDs, err := backup.ReadLastOperationIDs()
-	for name, lastID := range lastIDs {
+	head, err = backup.ReadHead()
+	for name, lastID := range head.LastIDs {
 		w, err := h.findAccount(name)
 		var last *walletstore.Operation
 		if err == nil && lastID != 0 {
 			last, err = w.store.FindSummary(lastID)
 		}
 		if errors.Is(err, ErrNotExist) || err == nil && lastID != 0 && last == nil {
-			return buildExistsError(config, "it is a copy that lacks history and idempotency keys of the backup")
+			return head, buildExistsError(config, "it is a copy that lacks history and idempotency keys of the backup")
 		} else if err != nil {
-			return err
+			return head, err
 		}
 	}
-	return err
+	return head, err
 }
 
 func buildExistsError(config walletstore.Config, cause string) error {

@@ -1,12 +1,27 @@
 package wallet_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"example.com/lodestone/wallet"
 )
+
+func TestRestoreIntoAnExistingDirectoryAddsTheLostKeys(t *testing.T) {
+	w := createTestWallet(t, 10)
+	existing := w.copyDirectory(t)
+	path, request := filepath.Join(w.directory, "wallet.db"), wallet.SendRequest{Count: 3, IdempotencyKey: "invoice-1"}
+	older := must(os.ReadFile(filepath.Join(existing.directory, "wallet.db")))
+	must(w.Send(t.Context(), request))
+	requireError(t, errors.Join(w.Close(), existing.Close(), os.WriteFile(path, older, 0o600)), nil)
+
+	backup := must(openTestWallet(t, w.directory).Backup(wallet.BackupOptions{}))
+	must(wallet.Restore(t.Context(), existing.directory, backup, wallet.RestoreOptions{}))
+	_, err := openTestWallet(t, existing.directory).Send(t.Context(), request)
+	requireError(t, err, wallet.ErrKeyReused)
+}
 
 func TestOlderDatabaseFindsItsCoinsAndPaysNoKeyAgain(t *testing.T) {
 	w, payee := createTestWallet(t, 10), createTestWallet(t, 5)

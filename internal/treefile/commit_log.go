@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"log/slog"
+	"time"
 
 	"example.com/lodestone/internal/vfs"
 )
@@ -19,9 +20,6 @@ type Tag [12]byte
 
 // TagCounts maps tags to the count of the last commit that has each, which is never 0.
 type TagCounts map[Tag]uint64
-
-// headerTag is the tag of the first record of a commit log, and has the version of its format.
-var headerTag = Tag([]byte("lodestone c1"))
 
 // ComputeTag returns the tag of name.
 func ComputeTag(name []byte) Tag {
@@ -39,6 +37,9 @@ type commitLog struct {
 	// recordCount includes the header.
 	recordCount int64
 	hasFailed   bool
+	// isComplete means that the log has the tags of every commit. Until then, it has those of the commits before completeUntil.
+	isComplete    bool
+	completeUntil time.Time
 	// isUnread means that a read failed at the start. Nothing is written then, so that a later start can still find a rollback.
 	isUnread bool
 }
@@ -65,8 +66,12 @@ func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transactio
 		log.recordCount = 0
 		log.reportFailure(log.file.Truncate(0))
 	}
-	if err != nil || lastCount <= f.current.CommitCount {
+	if err != nil {
 		return err
+	}
+	if lastCount <= f.current.CommitCount {
+		log.readCompleteness(f.current.CommitCount)
+		return nil
 	}
 	return f.Update(func(rows *Transaction) error {
 		// No count is used twice, so a later change to the replaced file is a rollback too.
@@ -141,7 +146,7 @@ func (l *commitLog) recordCommit(commitCount uint64, tags []Tag) {
 		l.recordCount += int64(len(tags))
 		l.reportFailure(err)
 	}
-	_, err := l.file.WriteAt(l.appendRecord(nil, commitCount, headerTag), 0)
+	_, err := l.file.WriteAt(l.appendRecord(nil, commitCount, l.buildHeaderTag(time.Now())), 0)
 	l.reportFailure(err)
 }
 

@@ -1,19 +1,30 @@
 package walletstore
 
-// ReadLastOperationIDs returns the highest operation ID, or 0, of each wallet of b, by name. It consumes the content of b.
-// It omits operations without coins, since each reading of a version 1 backup may add one with a new ID.
-func (b *Backup) ReadLastOperationIDs() (map[string]uint64, error) {
-	lastIDs, name := map[string]uint64{}, ""
+import "example.com/lodestone/internal/treefile"
+
+// BackupHead is what a directory needs in order to stand for a backup.
+type BackupHead struct {
+	// LastIDs holds the highest operation ID, or 0, of each wallet, by name. It omits operations
+	// without coins, since each reading of a version 1 backup may add one with a new ID.
+	LastIDs map[string]uint64
+	// LostKeys is for [Database.RefuseKeys].
+	LostKeys []treefile.Tag
+}
+
+// ReadHead consumes the content of b.
+func (b *Backup) ReadHead() (BackupHead, error) {
+	head, name := BackupHead{LastIDs: map[string]uint64{}}, ""
 	for item, err := range b.listRecords() {
 		switch {
 		case err != nil:
-			return nil, err
+			return BackupHead{}, err
 		case item.identity != nil:
 			name = item.identity.Name
-			lastIDs[name] = 0
+			head.LastIDs[name] = 0
 		case item.operation != nil && len(item.operation.Coins) > 0:
-			lastIDs[name] = item.operation.ID
+			head.LastIDs[name] = item.operation.ID
 		}
+		head.LostKeys = append(head.LostKeys, item.lostKeys...)
 	}
-	return lastIDs, nil
+	return head, nil
 }

@@ -82,6 +82,8 @@
 //
 // The commit log of wallet.db has a tag for the idempotency key of each send and mint: the first 4 bytes of the wallet
 // tag, then the first 8 of the key tag. With the lowest bit of its last byte inverted, it records the key's release.
+// Opening adds the stored keys that the log lacks: it reads the whole history if the log is new or cut short, and
+// otherwise, if the log missed commits, the operations since its last write.
 // When the log shows wallet.db to be an older copy, the lost tags go into wallet.rollback, a JSON object: version 1;
 // lost_keys, the tags in base64; restore_due, true until every wallet has an unfinished restore. So do those of the
 // operations that a replacement of a damaged wallet lacks, and those in a restored backup. A converted database has file

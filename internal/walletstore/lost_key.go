@@ -92,13 +92,15 @@ func (d *Database) setLostKeys(tags []treefile.Tag) {
 	d.lostKeys.Store(&lostKeys)
 }
 
-// refuseKeys durably adds tags to the lost keys of d.
-func (d *Database) refuseKeys(tags []treefile.Tag) error {
+// RefuseKeys durably adds tags to the lost keys of d. It changes tags.
+func (d *Database) RefuseKeys(tags []treefile.Tag) error {
 	d.keyFileMutex.Lock()
 	defer d.keyFileMutex.Unlock()
 	if err := d.Err(); err != nil {
 		return err
 	}
+	lostKeys := *d.lostKeys.Load()
+	tags = slices.DeleteFunc(tags, func(tag treefile.Tag) bool { return lostKeys[tag] })
 	if err := d.config.addLostKeys(tags); err != nil {
 		return err
 	}

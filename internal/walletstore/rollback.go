@@ -32,7 +32,15 @@ func (d *Database) handleRollback() error {
 	if err != nil {
 		return err
 	}
-	err = d.file.tree.OpenCommitLog(d.config.FS, func(_ *treefile.Transaction, lostTags treefile.TagCounts) error {
+	err = d.file.tree.OpenCommitLog(d.config.FS, func(rows *treefile.Transaction, lostTags treefile.TagCounts) error {
+		// A backfill gives a key the count of a later commit than its own.
+		storedTags, err := d.listStoredKeyTags(rows, 0)
+		if err != nil {
+			return err
+		}
+		for _, tag := range storedTags {
+			delete(lostTags, tag)
+		}
 		slog.Warn("the database is an older copy: later history is lost, its idempotency keys are refused, and a restore will find the coins",
 			"path", d.config.getPath(databaseFileName), "lost_keys", len(lostTags))
 		record.LostKeys = append(record.LostKeys, joinTags(listUnreleasedTags(lostTags))...)
@@ -41,6 +49,9 @@ func (d *Database) handleRollback() error {
 	})
 	if err != nil {
 		return convertTreeError(err)
+	}
+	if err := d.backfillCommitLog(); err != nil {
+		return err
 	}
 	d.setLostKeys(splitTags(record.LostKeys))
 	if !record.IsRestoreDue {

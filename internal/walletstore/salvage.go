@@ -60,7 +60,7 @@ func (s *Store) salvageIdentity(t transaction) error {
 func (s *Store) Replace() (*Store, iter.Seq[client.Entry], error) {
 	salvaged, err := s.salvage()
 	if err == nil {
-		err = s.database.refuseKeys(salvaged.lostKeys)
+		err = s.database.RefuseKeys(salvaged.lostKeys)
 	}
 	if err != nil {
 		return nil, nil, err

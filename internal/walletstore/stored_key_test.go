@@ -1,0 +1,77 @@
+package walletstore
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"slices"
+	"testing"
+	"time"
+)
+
+// destroyOperations closes the database of store, and zeroes every copy of the current rows of its operations.
+func destroyOperations(t *testing.T, store *Store) {
+	t.Helper()
+	path := store.database.config.getPath(databaseFileName)
+	content := readFile(t, path)
+	requireSuccess(t, store.view(func(rows transaction) error {
+		for _, row := range rows.rows.Ascend(buildTablePrefix(store.number, tableOperation), buildTablePrefix(store.number, tableOperation+1)) {
+			content = bytes.ReplaceAll(content, row, make([]byte, len(row)))
+		}
+		return nil
+	}), store.database.Close(), os.WriteFile(path, content, 0o600))
+}
+
+func TestSalvageRefusesKeysThatTheCommitLogHadMissed(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
+	for _, cause := range []string{"restore", "upgrade", "kill", "power loss"} {
+		t.Run(cause, func(t *testing.T) {
+			config, stores := createHost(t, "alice", "bob")
+			logPath := config.getPath(commitLogName)
+			storeOperation(t, stores[1], KindMint, "a", buildVersion(1, 0))
+			stores[1].SetKey(storeOperation(t, stores[1], KindSend, "c", buildVersion(3, 1)), "")
+			requireSuccess(t, stores[1].Sync())
+			earlierLog := readFile(t, logPath)
+			storeOperation(t, stores[1], KindSend, "b", buildVersion(2, 1))
+			if database := stores[1].database; cause == "restore" {
+				database, stores = restoreBackup(t, database.Export(t.Context(), stores, false))
+				config = database.config
+			} else {
+				log := map[string][]byte{"upgrade": nil, "kill": earlierLog, "power loss": readFile(t, logPath)[:24]}[cause]
+				requireSuccess(t, database.Close(), os.WriteFile(logPath, log, 0o600))
+				_, stores = openStores(t, config)
+			}
+			destroyOperations(t, stores[1])
+			_, stores = openStores(t, config)
+			replacement, _, err := stores[1].Replace()
+			requireSuccess(t, err)
+			requireRollbackState(t, replacement, true, "a", "b")
+		})
+	}
+}
+
+func TestRollbackAfterABackfillLosesOnlyTheLaterKeys(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError))
+	config := buildConfig(t)
+	store, path := createStore(t, config), config.getPath(databaseFileName)
+	id := storeOperation(t, store, KindSend, "a", buildVersion(1, 1))
+	older := readFile(t, path)
+	storeOperation(t, store, KindSend, "b", buildVersion(2, 1))
+	requireSuccess(t, store.database.Close(), os.Remove(config.getPath(commitLogName)))
+	requireSuccess(t, openStore(t, config).database.Close(), os.WriteFile(path, older, 0o600))
+	store = openStore(t, config)
+	store.SetKey(id, "")
+	requireSuccess(t, store.Sync())
+	requireRollbackState(t, store, true, "b")
+}
+
+func TestOpenLeavesACompleteCommitLogUnchanged(t *testing.T) {
+	config := buildConfig(t)
+	store := createStore(t, config)
+	storeKeyedSends(t, 10, store)
+	expected := readFile(t, config.getPath(commitLogName))
+	time.Sleep(2 * time.Millisecond) // A backfill would write a later time.
+	if reopenStore(t, store); !slices.Equal(readFile(t, config.getPath(commitLogName)), expected) {
+		t.Error("the commit log has changed, expected no backfill")
+	}
+}
