@@ -54,7 +54,6 @@ These lose nothing, and each wait is logged with its way out. No rule change has
 
 ## Weak checks
 
-- Some scripts, such as `k10-restored-rotate-voids-payment`, print their FAIL line after any error of their last command. `CONTROL=1` would reveal that, and CI does not run it.
 - The simulator's `restsOnRaisedVote` never expires and ignores epoch and round, and `selectDurableView` accepts any earlier epoch of a process. Both could be narrower.
 
 ## Load without a broken promise
