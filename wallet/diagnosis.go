@@ -25,13 +25,18 @@ const (
 type answerLog struct {
 	// The times are durations since processStartTime. serviceTimes counts only answers with wire.StatusOK.
 	answerTimes, serviceTimes [fleet.ServerCount]atomic.Int64
+	// requestTime is when a wallet of the host last sent a request.
+	requestTime atomic.Int64
 	// follower is told the fleet sequence of each answer.
 	follower *walletnet.Follower
 }
 
 var processStartTime = time.Now()
 
-func (*answerLog) ObserveRequest(coin.ServerIndex, *wire.Request) {}
+func (l *answerLog) ObserveRequest(coin.ServerIndex, *wire.Request) {
+	l.requestTime.Store(int64(time.Since(processStartTime)))
+}
+
 func (*answerLog) ObserveRepair(coin.ServerIndex, []coin.Version) {}
 func (*answerLog) ObserveExpiredTickets(int)                      {}
 
@@ -110,6 +115,8 @@ func (d *diagnosis) finish(lacksQuorum bool) string {
 		return fmt.Sprintf("the timeout of %v ended while data was still in transit on a slow network connection", timeout)
 	case answerCount < quorumSize && isTimeout && d.timeout < minSilence:
 		return fmt.Sprintf("the timeout of %v ended when %d of %d servers had answered", timeout, answerCount, fleet.ServerCount)
+	case isTimeout && d.answers.requestTime.Load() < int64(d.startTime.Sub(processStartTime)):
+		return fmt.Sprintf("the timeout of %v ended before this wallet had sent a request, as on a slow disk", timeout)
 	case answerCount < quorumSize:
 		return fmt.Sprintf("fewer than %d servers were reachable (%d of %d answered within %v)",
 			quorumSize, answerCount, fleet.ServerCount, time.Since(since).Round(time.Millisecond))

@@ -4,6 +4,7 @@ package wallet_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -78,7 +79,12 @@ func TestErrorNamesExhaustedFileDescriptors(t *testing.T) {
 	payment, w := sendCoins(t, createTestWallet(t, 200).Wallet, 200).Payment, createTestWallet(t, 0)
 	w.reopen(t)
 	exhaustFileDescriptors(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-	defer cancel()
-	requireCause(t, must(w.Receive(ctx, wallet.ReceiveRequest{Payment: payment})).Err(), "too many open files")
+	var err error
+	waitUntil(t, "the intent is synced within the timeout", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		err = must(w.Receive(ctx, wallet.ReceiveRequest{Payment: payment})).Err()
+		return !strings.Contains(fmt.Sprint(err), "before this wallet had sent a request")
+	})
+	requireCause(t, err, "too many open files")
 }
