@@ -21,6 +21,8 @@ var (
 	callPattern    = regexp.MustCompile(`^(\d+) +(\w+)\((\d+)<([^>]*)>(.*)`)
 	resumedPattern = regexp.MustCompile(`^(\d+) +<\.\.\. f(?:data)?sync resumed>`)
 	renamePattern  = regexp.MustCompile(`^\d+ +rename\w*\(.*/wallet\.db"`)
+	// newNamePattern captures the new path of a rename or link that has not failed.
+	newNamePattern = regexp.MustCompile(`^\d+ +(?:rename|link)\w*\(.*"([^"]*)"(?:, 0)?(?:\) += 0| <unfinished)`)
 	// writePattern captures the data and offset of a pwrite64.
 	writePattern = regexp.MustCompile(`^, (".*"), \d+, (\d+)`)
 )
@@ -33,6 +35,8 @@ type syncedImages struct {
 	// afterSyncs starts with the content before the command.
 	afterSyncs                   []*diskImage
 	atFirstPacket, atFirstOutput *diskImage
+	// newNames are the files that the command renamed or linked into place.
+	newNames []string
 }
 
 // applyWrite returns a copy of content after the pwrite64 whose remaining text is arguments.
@@ -86,7 +90,24 @@ func replayTrace(t *testing.T, trace string, initial diskImage) syncedImages {
 	return images
 }
 
-// traceCommand runs a wallet command that must succeed. Each fdatasync is delayed, so that a caller that does not wait overtakes it.
+// requireSyncedDirectories checks that trace syncs the directory of each new name before its next commit or output.
+// It returns the last elements of those names.
+func requireSyncedDirectories(t *testing.T, trace string) (names []string) {
+	unsyncedPaths := map[string]string{} // By directory.
+	for line := range strings.Lines(trace) {
+		if link := newNamePattern.FindStringSubmatch(line); link != nil {
+			unsyncedPaths[filepath.Dir(link[1])] = link[1]
+			names = append(names, filepath.Base(link[1]))
+		} else if call := callPattern.FindStringSubmatch(line); call != nil && call[2] == "fsync" {
+			delete(unsyncedPaths, call[4])
+		} else if call != nil && (call[3] == "1" || call[2] == "fdatasync" && filepath.Base(call[4]) == "wallet.db") && len(unsyncedPaths) > 0 {
+			t.Fatalf("the names %v are not synced at %s", unsyncedPaths, line)
+		}
+	}
+	return names
+}
+
+// traceCommand runs a command that must succeed. Each fdatasync is delayed, so that a caller that does not wait overtakes it.
 func (w *testWallet) traceCommand(arguments ...string) syncedImages {
 	t := w.f.t.(*testing.T)
 	readInitial := func(name string) []byte {
@@ -100,14 +121,16 @@ func (w *testWallet) traceCommand(arguments ...string) syncedImages {
 	tracePath := filepath.Join(t.TempDir(), "trace")
 	output, err := exec.CommandContext(w.f.newContext(2*longTimeout), testenv.RequireProgram(t, "strace"), slices.Concat([]string{
 		"--follow-forks", "--decode-fds=path", "--strings-in-hex=non-ascii", "--string-limit=1048576", "--output=" + tracePath,
-		"--trace=pwrite64,fsync,fdatasync,write,sendto,sendmsg,sendmmsg,/^rename", "--inject=fdatasync:delay_enter=50ms", binaryPath,
-	}, w.buildArguments(arguments...))...).CombinedOutput()
+		"--trace=pwrite64,fsync,fdatasync,write,sendto,sendmsg,sendmmsg,/^rename,/^link", "--inject=fdatasync:delay_enter=50ms", binaryPath,
+	}, arguments, []string{"--dir", w.directory})...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v: %v; output:\n%s", arguments, err, output)
 	}
 	trace, err := os.ReadFile(tracePath)
 	requireNoError(t, err)
-	return replayTrace(t, string(trace), initial)
+	images := replayTrace(t, string(trace), initial)
+	images.newNames = requireSyncedDirectories(t, string(trace))
+	return images
 }
 
 // readImage opens a copy of the wallet with the files of image, and returns its balance and whether it holds key.
@@ -132,21 +155,30 @@ func TestWalletSyncsBeforeItSendsOrReports(t *testing.T) {
 	payer.mintCoins(3)
 	requireNoError(t, os.WriteFile(paymentPath, payer.sendCoins(3).Encode(), 0o600))
 	w := &testWallet{f: f, directory: t.TempDir()}
-	previous, _ := w.readImage(w.traceCommand("init", "--fleet", f.GetFleetPath()).atFirstOutput, "")
+	previous, _ := w.readImage(w.traceCommand("wallet", "init", "--fleet", f.GetFleetPath()).atFirstOutput, "")
 
 	timeout := "--timeout=" + longTimeout.String()
 	for _, step := range []struct {
+		name      string
 		arguments []string
 		// pending is the balance with the stored intents, or zero for a command that asks no server.
 		pending, final wallet.Balance
+		newName        string
 	}{
-		{[]string{"receive", paymentPath, timeout}, wallet.Balance{Incoming: 3}, wallet.Balance{Owned: 3}},
-		{[]string{"send", "2", "--yes"}, wallet.Balance{}, wallet.Balance{Owned: 1, Sent: 2}},
-		{[]string{"cancel", "--all", "--yes", timeout}, wallet.Balance{Owned: 1, Rotating: 2}, wallet.Balance{Owned: 3}},
-		{[]string{"rotate", timeout}, wallet.Balance{Rotating: 3}, wallet.Balance{Owned: 3}},
+		{"receive", []string{paymentPath, timeout}, wallet.Balance{Incoming: 3}, wallet.Balance{Owned: 3}, ""},
+		{"send", []string{"2", "--yes", "--out", paymentPath + "-2"}, wallet.Balance{}, wallet.Balance{Owned: 1, Sent: 2}, "payment-2"},
+		{"cancel", []string{"--all", "--yes", timeout}, wallet.Balance{Owned: 1, Rotating: 2}, wallet.Balance{Owned: 3}, ""},
+		{"rotate", []string{timeout}, wallet.Balance{Rotating: 3}, wallet.Balance{Owned: 3}, ""},
+		{"mint", []string{"2", "--yes", "--key", f.GetMintKeyPath(), timeout}, wallet.Balance{Owned: 3, Incoming: 2}, wallet.Balance{Owned: 5}, filepath.Base(f.GetMintKeyPath()) + ".counter"},
 	} {
-		name := step.arguments[0]
-		images := w.traceCommand(append(step.arguments, "--idempotency-key", name)...)
+		name, command := step.name, []string{"wallet", step.name}
+		if name == "mint" {
+			command = command[1:]
+		}
+		images := w.traceCommand(slices.Concat(command, step.arguments, []string{"--idempotency-key", name})...)
+		if step.newName != "" && !slices.Contains(images.newNames, step.newName) {
+			t.Errorf("%s created the names %v, expected %s", name, images.newNames, step.newName)
+		}
 		requireBalance := func(point string, image *diskImage, expected wallet.Balance) {
 			if image == nil {
 				t.Fatalf("the trace of %s lacks its %s", name, point)
@@ -155,7 +187,8 @@ func TestWalletSyncsBeforeItSendsOrReports(t *testing.T) {
 				t.Errorf("a power loss at the %s of %s leaves %+v with hasKey = %t, expected %+v and the key", point, name, balance, hasKey, expected)
 			}
 		}
-		if step.pending != (wallet.Balance{}) {
+		// The first packets of a mint only ask whether its IDs are free.
+		if step.pending != (wallet.Balance{}) && name != "mint" {
 			requireBalance("first packet", images.atFirstPacket, step.pending)
 		}
 		requireBalance("first output", images.atFirstOutput, step.final)

@@ -76,3 +76,21 @@ func TestConnectionThatLosesItsFlowBeforeItsFirstReplyIsReplaced(t *testing.T) {
 		}
 	})
 }
+
+// With TCP blocked, only a new UDP port restores the path.
+func TestWalletChangesItsPortAfterTheNATLosesItsFlows(t *testing.T) {
+	runBehindRouter(t, func(r *router) {
+		r.runShell(`nft 'add chain filter block { type filter hook forward priority filter; }
+			add rule filter block meta l4proto tcp drop'`)
+		payer, w := r.newWallet(), r.createWallet(r.description)
+		payer.mintCoins(1)
+		payment := payer.sendCoins(1)
+		_, err := w.PreviewPayment(r.newContext(longTimeout), payment)
+		requireNoError(t, err)
+		r.dropEstablishedFlows(1)
+		w.receivePayment(payment, wallet.OutcomeSaved)
+		if r.countFilteredPackets() == 0 {
+			t.Error("the receive used no stale flow")
+		}
+	})
+}
