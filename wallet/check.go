@@ -32,8 +32,9 @@ type CheckReport struct {
 // Err is [HealthCounts.Err], with the cause of [ErrNoQuorum].
 func (r CheckReport) Err() error { return r.buildError(r.cause) }
 
-// Check asks all 25 servers about coins and changes nothing on them. It removes from the wallet the coins that a
-// quorum shows with a new owner. An incoming coin has [HealthPending]. The error to expect is [ErrNotOwned].
+// Check asks all 25 servers about coins. It moves and repairs none, but makes the servers settle split or abandoned
+// votes on them sooner. It removes from the wallet the coins that a quorum shows with a new owner.
+// An incoming coin has [HealthPending]. The error to expect is [ErrNotOwned].
 func (w *Wallet) Check(ctx context.Context, request CheckRequest) (report CheckReport, err error) {
 	isRestoring := w.client.IsRestoring()
 	incoming, err := w.checkIncomingCoins(ctx, request.Coins, func(held []CoinID) (err error) {
