@@ -17,6 +17,7 @@ In each row the deciding party sees the same state after both histories, and the
 | `k8-copy-while-pending-saves-twice` | The directory was copied, and the original reports the payment. | It was moved, and nobody else will. | New memos after a change of inode would leave a moved wallet's order unpaid. Not tried: a new memo only while no server shows the old one. |
 | `k8-winner-reports-taken` | This wallet's ballots won, and a copy spent the coin. | A rival won and spent it. | Servers keep only the newest record. The message now says "another owner", not that someone else took the payment. |
 | `k8-lost-winner-never-reports` | The winner was lost before it reported. | It reported first. | A memo derived from the key would let two running copies both report. |
+| `preview-calls-receivable-payment-invalid` | One spend token was altered, so `receive` saves the coin. | 13 were. `preview` reveals none, and sees only another root. | [A check before every `receive`](invalid-receive-moves-coin.md) costs each payment a round trip. |
 
 The first script used to replace the data directory, which the witness now notices. It replaces the content instead.
 

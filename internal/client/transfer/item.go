@@ -28,9 +28,9 @@ type transferItem struct {
 	voters quorum.Set
 	// latestVoters holds the servers whose latest report is a vote for record.
 	latestVoters quorum.Set
-	// mintRefusers holds the servers whose latest reply refused the mint signature. A bad signature also voids the later
+	// refusers holds the servers whose latest reply refused the spend token or mint signature. A bad signature also voids the later
 	// ones of its request, so a server in needsOwnRequest, which ignored such a later one, gets this ballot alone.
-	mintRefusers, needsOwnRequest quorum.Set
+	refusers, needsOwnRequest quorum.Set
 	check.ReportSet
 	acknowledgements [coin.MaxServers]ledger.Acknowledgement
 	outcome          Outcome
@@ -87,7 +87,7 @@ func (item *transferItem) findCurrentRound() quorum.Round {
 
 func (item *transferItem) addReport(server coin.ServerIndex, ack ledger.Acknowledgement, report quorum.Report) {
 	item.Add(server, ack.Epoch, report)
-	item.acknowledgements[server], item.mintRefusers = ack, item.mintRefusers.Without(server)
+	item.acknowledgements[server], item.refusers = ack, item.refusers.Without(server)
 	if item.latestVoters = item.latestVoters.Without(server); report.IsVoteFor(item.record) {
 		item.latestVoters = item.latestVoters.With(server)
 	}
@@ -103,14 +103,16 @@ func (item *transferItem) addReport(server coin.ServerIndex, ack ledger.Acknowle
 	}
 }
 
-// noteMintRefusal follows addReport for the reply of server to ballot, which has a mint signature. isFirst means that no earlier ballot of the request has one.
-func (item *transferItem) noteMintRefusal(server coin.ServerIndex, ballot *wire.Ballot, isFirst bool) {
-	switch report := &item.Reports[server]; {
-	case report.Record.Generation != 0 || report.HasVote || report.Fenced || report.Round != ballot.Round:
-	case isFirst:
-		item.mintRefusers = item.mintRefusers.With(server)
-	default:
+// noteRefusal follows addReport for the reply of server to ballot. isFirstMint means that no earlier ballot of the request has a mint signature.
+func (item *transferItem) noteRefusal(server coin.ServerIndex, ballot *wire.Ballot, isFirstMint bool) {
+	switch report, spent := &item.Reports[server], item.intent.entry.Version.Generation; {
+	case report.Fenced || report.Record.Generation > spent:
+	// A copy of the ballot, or one for a later round, may still get this server's vote.
+	case report.HasVote && report.Record.Generation+1 >= spent, report.Record.Generation == spent && report.Round != ballot.Round:
+	case spent == 0 && !isFirstMint:
 		item.needsOwnRequest = item.needsOwnRequest.With(server)
+	case spent == 0 || item.refutesOffer(report):
+		item.refusers = item.refusers.With(server)
 	}
 }
 
@@ -172,7 +174,7 @@ func (item *transferItem) decide(size quorum.Size) Outcome {
 	if check.IsSuperseded(size, reports, item.record.Generation-1, &root) {
 		return OutcomeTaken
 	}
-	if quorum.Count(reports, item.refutesOffer) >= size.Quorum() || rpc.FindLargestEpoch(item.mintRefusers, &item.Epochs).Len() >= size.Quorum() {
+	if rpc.FindLargestEpoch(item.refusers, &item.Epochs).Len() >= size.Quorum() {
 		return OutcomeInvalid
 	}
 	return OutcomePending
@@ -191,12 +193,9 @@ func (item *transferItem) getReportedOutcome() Outcome {
 	return item.outcome
 }
 
-// refutesOffer reports whether report, a reply to a ballot, shows that the offer is not for a saved version.
+// refutesOffer reports whether report shows that the offer's spend tokens, taken together, are not those of a saved version.
+// That alone makes no offer invalid, since a server that has the AN checks only its own token.
 func (item *transferItem) refutesOffer(report *quorum.Report) bool {
-	generation := item.intent.entry.Version.Generation
-	if generation == 0 {
-		return false // Only mintRefusers refute a mint.
-	}
 	// A payment does not state the memo, so each report is compared under its own.
-	return check.RefutesRecord(report, check.FindRecord([]quorum.Report{*report}, generation, item.getSpentTree().Root()))
+	return check.RefutesRecord(report, check.FindRecord([]quorum.Report{*report}, item.intent.entry.Version.Generation, item.getSpentTree().Root()))
 }

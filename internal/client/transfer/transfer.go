@@ -159,9 +159,9 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 		}
 		item := &t.items[itemIndex]
 		item.addReport(k.Server, k.Baseline.GetAcknowledgement(reply), reply.Reports[index])
-		if k.Request.Op == wire.OpVote && version.Generation == 0 {
-			item.noteMintRefusal(k.Server, &k.Request.Ballots[index], isFirstMint)
-			isFirstMint = false
+		if k.Request.Op == wire.OpVote {
+			item.noteRefusal(k.Server, &k.Request.Ballots[index], isFirstMint)
+			isFirstMint = isFirstMint && version.Generation > 0
 		}
 		if item.outcome != OutcomePending {
 			continue
