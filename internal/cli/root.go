@@ -55,6 +55,7 @@ func Execute(ctx context.Context, root *cobra.Command, arguments []string) ExitC
 	defer drainServiceOutput(root)
 	hasStarted := false
 	observeStart(root, &hasStarted)
+	useDecimalFlags(root)
 	root.SetArgs(arguments)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {

@@ -22,6 +22,9 @@ const (
 
 var rangePattern = regexp.MustCompile(`^(?:coins? )?(\d+)(?: ?[-–] ?(\d+))?$`)
 
+// groupedNumberPattern matches a number such as 1,000, which would otherwise name coins 1 and 0. 1,234 is a valid list.
+var groupedNumberPattern = regexp.MustCompile(`\b[1-9]\d{0,2},0\d\d\b`)
+
 func addCoinsFlag(command *cobra.Command, usage string) {
 	command.Flags().StringArray(coinsFlag, nil, usage+", such as 0-9,12")
 }
@@ -32,6 +35,9 @@ func getCoins(command *cobra.Command) (ids []wallet.CoinID, err error) {
 		return nil, nil
 	}
 	values, _ := command.Flags().GetStringArray(coinsFlag)
+	if number := groupedNumberPattern.FindString(strings.Join(values, " ")); number != "" {
+		return nil, buildUsageError("--%s has %q, expected IDs without a digit separator; a comma separates two IDs", coinsFlag, number)
+	}
 	for item := range strings.SplitSeq(strings.Join(values, ","), ",") {
 		first, last, err := parseRange(strings.Join(strings.Fields(item), " "))
 		if err != nil {
