@@ -58,7 +58,8 @@ var (
 
 // Errors that describe coins. The Err method of a result returns them.
 var (
-	// ErrNoQuorum means that fewer than 13 servers gave one answer in time. The message says why. Nothing is lost; retry later.
+	// ErrNoQuorum means that too few servers gave one answer in time: fewer than 13, or up to 19 in a restore. The message says why. Nothing is lost; retry later.
+	// From [TransferResult.Err] it means that the transfer is stored. As the error of a send or transfer call, it means that this call stored none.
 	ErrNoQuorum = client.ErrNoQuorum
 	// ErrSpent means that a quorum shows another owner. A retry does not help.
 	ErrSpent = errors.New("spent")

@@ -17,7 +17,7 @@ import (
 // MaxIdempotencyKeySize is the longest idempotency key in bytes.
 //
 // A request that changes the wallet may have an IdempotencyKey, which is stored
-// atomically with the change and kept until [Wallet.ReleaseIdempotencyKey].
+// atomically with the change and kept permanently, unless [Wallet.ReleaseIdempotencyKey] frees it.
 // Repeating the request, concurrently or after a crash, makes no second change:
 // it finishes the first one and returns its result with IsRepeat set. A different
 // request with that key fails with [ErrKeyReused]. A request that changed nothing

@@ -618,7 +618,7 @@ components:
 
     Error:
       type: object
-      description: "`result` gives each coin's outcome when a transfer did not save all of them."
+      description: "`result` gives each coin's outcome when a transfer did not save all of them. `no_quorum` with `result` means that the transfer is stored; from a send, which needs a quorum only during a restore, it means that no payment was made."
       required: [error, code]
       properties:
         error: {type: string, description: A message for people. Its wording may change.}

@@ -89,8 +89,8 @@ func writeHealthCounts(text *bytes.Buffer, counts wallet.HealthCounts) {
 func newRepairCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "repair",
-		Short:   "Make every coin pass on all 25 servers",
-		Long:    "Repair fractured coins with tickets from the servers on which they pass. It changes no owner, so payments stay valid.",
+		Short:   "Make every coin pass on every reachable server",
+		Long:    "Repair fractured coins with tickets from the servers on which they pass. It changes no owner, so payments stay valid.\nIt exits with 0 only if every coin then passes on all 25 servers.",
 		Example: "  lodestone wallet repair",
 		Args:    cobra.NoArgs,
 		RunE: runWithWallet(func(command *cobra.Command, _ []string, w *wallet.Wallet) error {
