@@ -15,7 +15,7 @@ A salvage of a damaged history adds the wallet's logged tags that no remaining o
 
 **Not fixed.** A directory that `init` or `restore` created has a random file ID, so a database from another directory goes unnoticed in it.
 The commit log knew only the keys used in this directory since the upgrade ([fixed later](restored-key-is-freed-by-damage.md)).
-The intact history under a zeroed branch is still lost: an unlinked leaf may be a stale copy, and nothing tells which is current.
+The intact history under a zeroed branch was still lost, since an unlinked leaf may be a stale copy ([fixed later](zeroed-branch-loses-history.md)).
 
 **Cost.** Earlier releases refuse a backup that has lost keys; any other backup is unchanged. Two key derivations for each keyed send or mint. A salvage reads the whole commit log.
 The tags in the golden commit log and `wallet.rollback` changed; no release wrote the former ones.

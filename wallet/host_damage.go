@@ -19,8 +19,8 @@ func readUndamagedEntries(store *walletstore.Store) (iter.Seq[client.Entry], err
 
 // ListDamagedWallets returns, ascending, the IDs of the wallets in whose stored data the host has met damage
 // since it was opened. An ID that is itself unreadable is empty. [Host.RecoverWallet] replaces such a wallet
-// with one that has every row that is intact and still linked.
-// It refuses the idempotency keys of the other sends and mints, as far as its commit log has them.
+// with one that has every intact row, except under a destroyed branch of a database that an earlier release wrote last.
+// It refuses the idempotency keys of the other sends and mints, unless wallet.db.commits was lost too.
 func (h *Host) ListDamagedWallets() []string {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()

@@ -1,6 +1,7 @@
 package treefile
 
 import (
+	"errors"
 	"sync"
 
 	"github.com/bits-and-blooms/bitset"
@@ -14,6 +15,8 @@ const maxConcurrentBranchReads = 16
 // the verified branches and never stored, so no damage can make it name a live page.
 type allocator struct {
 	used bitset.BitSet
+	// live holds the pages of the newest nodes, for the page map. It is nil if damage hides some.
+	live *bitset.BitSet
 	// searchStarts maps a page count to a page below which no unused run has that length.
 	searchStarts map[uint32]uint
 	// retired is in commit order.
@@ -26,42 +29,68 @@ type retiredPages struct {
 	nodes        []reference
 }
 
-func newAllocator() *allocator {
-	a := &allocator{searchStarts: map[uint32]uint{}}
-	a.markPages(0, metaPageCount, true)
+// newAllocator returns the allocator of an empty tree whose first reservedCount pages are not for nodes.
+func newAllocator(reservedCount uint64) *allocator {
+	a := &allocator{live: new(bitset.BitSet), searchStarts: map[uint32]uint{}}
+	a.used.FlipRange(0, uint(reservedCount))
 	return a
 }
 
-// findUsedPages reads every branch of commit, which is about 1% of the file.
-func (f *File) findUsedPages(commit *meta) *allocator {
-	a := newAllocator()
-	a.markPages(uint(commit.RootPage), 1, true)
+func (f *File) findUsedPages(commit *snapshot) *allocator {
+	linked, isDamaged, err := f.findLinkedPages(commit, reference{})
+	if err != nil || isDamaged {
+		a := newAllocator(commit.PageCount) // Any page may be under the damaged branch.
+		a.live, _ = f.readLivePages(commit) // After an error, the commits have no page map.
+		return a
+	}
+	a := newAllocator(metaPageCount)
+	a.live = linked
+	a.used.InPlaceUnion(linked)
+	markPages(&a.used, commit.pageMap.getOverflow(), true)
+	return a
+}
+
+// findLinkedPages returns the root of commit and the pages that its intact branches link, except for the links
+// of skipped. It reads every branch, which is about 1% of the file. Its only errors are those of reading the file.
+func (f *File) findLinkedPages(commit *snapshot, skipped reference) (linked *bitset.BitSet, isDamaged bool, err error) {
+	linked = new(bitset.BitSet).Set(uint(commit.RootPage))
 	var mutex sync.Mutex
 	var readers errgroup.Group
 	readers.SetLimit(maxConcurrentBranchReads)
-	var visit func(stored reference, height uint32) error
-	visit = func(stored reference, height uint32) error {
+	var visitLinks func(branch *node, height uint32) error
+	visitBranch := func(stored reference, height uint32) error {
 		branch, err := f.readNode(stored)
+		if err == nil {
+			return visitLinks(branch, height)
+		} else if !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		isDamaged = true
+		return nil
+	}
+	visitLinks = func(branch *node, height uint32) (err error) {
 		for index := 0; err == nil && index < len(branch.entries); index++ {
 			child := branch.entries[index].storedChild
 			mutex.Lock()
-			a.markPages(uint(child.page), uint(child.pageCount), true)
+			markPages(linked, child, true)
 			mutex.Unlock()
-			if height > 1 && !readers.TryGo(func() error { return visit(child, height-1) }) {
-				err = visit(child, height-1)
+			if height > 1 && child != skipped && !readers.TryGo(func() error { return visitBranch(child, height-1) }) {
+				err = visitBranch(child, height-1)
 			}
 		}
 		return err
 	}
-	if readers.Go(func() error { return visit(commit.getRoot(), commit.Height) }); readers.Wait() != nil {
-		a.markPages(0, uint(commit.PageCount), true) // Any page may be under the damaged branch.
-	}
-	return a
+	readers.Go(func() error { return visitLinks(commit.root, commit.Height) })
+	err = readers.Wait()
+	return linked, isDamaged, err
 }
 
-func (a *allocator) markPages(page, pageCount uint, isUsed bool) {
-	for offset := range pageCount {
-		a.used.SetTo(page+offset, isUsed)
+// markPages sets the bits of the pages of stored to value, unless pages is nil.
+func markPages(pages *bitset.BitSet, stored reference, value bool) {
+	for offset := uint(0); pages != nil && offset < uint(stored.pageCount); offset++ {
+		pages.SetTo(uint(stored.page)+offset, value)
 	}
 }
 
@@ -81,7 +110,7 @@ func (a *allocator) allocatePages(pageCount uint32) uint64 {
 		start = end
 	}
 	a.searchStarts[pageCount] = start
-	a.markPages(start, uint(pageCount), true)
+	markPages(&a.used, reference{page: uint64(start), pageCount: pageCount}, true)
 	return uint64(start)
 }
 
@@ -93,7 +122,7 @@ func (a *allocator) retirePages(lastSnapshot *snapshot, nodes []reference) {
 func (a *allocator) releasePages(onRelease func(reference)) {
 	for ; len(a.retired) > 0 && a.retired[0].lastSnapshot.readerCount.Load() == 0; a.retired = a.retired[1:] {
 		for _, stored := range a.retired[0].nodes {
-			a.markPages(uint(stored.page), uint(stored.pageCount), false)
+			markPages(&a.used, stored, false)
 			onRelease(stored)
 		}
 		clear(a.searchStarts)

@@ -11,6 +11,13 @@ func (f *File) commit(t *Transaction) error {
 	if err := t.storeChild(&t.root); err != nil {
 		return err
 	}
+	for _, stored := range t.replaced {
+		markPages(f.allocator.live, stored, false)
+	}
+	next := &snapshot{meta: t.meta}
+	if err := f.storePageMap(next); err != nil {
+		return err
+	}
 	if err := f.file.Sync(); err != nil {
 		return err
 	}
@@ -18,8 +25,7 @@ func (f *File) commit(t *Transaction) error {
 	if err != nil {
 		return err
 	}
-	next := &snapshot{meta: t.meta, root: root}
-	next.RootPage, next.RootChecksum = t.root.storedChild.page, t.root.storedChild.checksum
+	next.root, next.RootPage, next.RootChecksum = root, t.root.storedChild.page, t.root.storedChild.checksum
 	next.CommitCount++
 	if err := f.writeAndSync(next.encodePages(), 0); err != nil {
 		// A failed sync leaves the new meta pages readable but clean. The next process
@@ -29,7 +35,7 @@ func (f *File) commit(t *Transaction) error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.allocator.retirePages(f.current, t.replaced)
+	f.allocator.retirePages(f.current, append(slices.Clip(t.replaced), f.current.pageMap.getOverflow()))
 	f.current = next
 	return nil
 }
@@ -57,6 +63,7 @@ func (t *Transaction) storeChild(link *entry) error {
 	page := t.file.allocator.allocatePages(pageCount)
 	data := child.encode(page)
 	link.changedChild, link.storedChild = nil, reference{page, pageCount, computeChecksum(data)}
+	markPages(t.file.allocator.live, link.storedChild, true)
 	t.meta.PageCount = max(t.meta.PageCount, page+uint64(pageCount))
 	_, err := t.file.file.WriteAt(data, int64(page)*PageSize)
 	return err

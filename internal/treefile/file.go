@@ -33,6 +33,8 @@ type File struct {
 	lock  io.Closer
 	path  string
 	cache *lru.Cache[reference, *node]
+	// orphansByBranch maps the reference of a damaged branch to its orphanIndex.
+	orphansByBranch sync.Map
 	// transactions counts those that are running.
 	transactions sync.WaitGroup
 
@@ -52,6 +54,7 @@ type File struct {
 // snapshot is a commit, and the number of running transactions that started from it.
 type snapshot struct {
 	meta
+	pageMap pageMap
 	// root is kept in memory, because the next commit erases its page.
 	root        *node
 	readerCount atomic.Int64
@@ -72,7 +75,7 @@ func (unsyncedFile) Sync() error { return nil }
 func Create(fileSystem vfs.FS, path string, partitionSize int, fill func(*File) error) error {
 	err := vfs.ReplaceFile(fileSystem, path, func(file vfs.File) error {
 		f := newFile(unsyncedFile{file}, path)
-		f.allocator = newAllocator()
+		f.allocator = newAllocator(metaPageCount)
 		first := &Transaction{file: f, meta: meta{Magic: formatMagic, Version: formatVersion, PageSize: PageSize, PartitionSize: uint32(partitionSize)}}
 		first.meta.FileID = rand.Uint64()
 		first.setRoot(nil)
@@ -114,6 +117,7 @@ func (f *File) loadLastCommit() error {
 	if f.current.meta, err = selectMeta(pages); err != nil {
 		return fmt.Errorf("%s: %w", f.path, err)
 	}
+	f.current.pageMap = selectPageMap(pages, &f.current.meta)
 	// A commit syncs its pages before it writes their count, so a crash cannot cause a shorter file.
 	if size, err := f.file.Size(); err != nil {
 		return err
@@ -148,16 +152,21 @@ func readFull(file vfs.File, path string, data []byte, offset int64) error {
 	}
 }
 
+func (f *File) readVerifiedPages(stored reference) ([]byte, error) {
+	data, err := f.readPages(stored.page, stored.pageCount)
+	if checksum := computeChecksum(data); err == nil && checksum != stored.checksum {
+		err = describeDamage(f.path, "page %d has checksum %08x, expected %08x", stored.page, checksum, stored.checksum)
+	}
+	return data, err
+}
+
 func (f *File) readNode(stored reference) (*node, error) {
 	if cached, exists := f.cache.Get(stored); exists {
 		return cached, nil
 	}
-	data, err := f.readPages(stored.page, stored.pageCount)
+	data, err := f.readVerifiedPages(stored)
 	if err != nil {
 		return nil, err
-	}
-	if checksum := computeChecksum(data); checksum != stored.checksum {
-		return nil, describeDamage(f.path, "page %d has checksum %08x, expected %08x", stored.page, checksum, stored.checksum)
 	}
 	decoded := decodeNode(data, linkTrailerSize)
 	if decoded == nil {
@@ -216,7 +225,7 @@ func (f *File) Update(write func(*Transaction) error) error {
 	}
 	return f.View(func(t *Transaction) error {
 		if f.allocator == nil {
-			f.allocator = f.findUsedPages(&t.meta)
+			f.allocator = f.findUsedPages(t.base)
 		}
 		if err := t.RunAtomically(func() error { return write(t) }); err != nil || len(t.replaced) == 0 && t.meta == t.base.meta {
 			return err

@@ -24,17 +24,21 @@ type meta struct {
 	RootChecksum, Height uint32
 }
 
-var metaChecksumOffset = pageHeaderSize + binary.Size(meta{})
+var (
+	metaChecksumOffset = pageHeaderSize + binary.Size(meta{})
+	pageMapOffset      = metaChecksumOffset + 4
+)
 
 func (m *meta) getRoot() reference { return reference{m.RootPage, 1, m.RootChecksum} }
 
 // encodePages returns all meta pages.
-func (m *meta) encodePages() []byte {
-	pages := make([]byte, metaPageCount*PageSize)
+func (s *snapshot) encodePages() []byte {
+	pages, encodedMap := make([]byte, metaPageCount*PageSize), s.pageMap.encode(&s.meta)
 	for page := range uint64(metaPageCount) {
 		record := appendPageHeader(pages[page*PageSize:][:0], pageHeader{page: page, kind: kindMeta})
-		record, _ = binary.Append(record, byteOrder, m) // A meta has a fixed size.
+		record, _ = binary.Append(record, byteOrder, &s.meta) // A meta has a fixed size.
 		byteOrder.AppendUint32(record, computeChecksum(record))
+		copy(pages[page*PageSize:][pageMapOffset:], encodedMap)
 	}
 	return pages
 }

@@ -9,54 +9,91 @@ import (
 // may be altered, stale, repeated or out of order, so the visitor must authenticate it.
 type SalvageVisitor func(key, value []byte, isVerified bool)
 
-// Salvage passes to visit the committed rows that [Transaction.Ascend] would yield without damage, as far as
-// their bytes remain. It reports whether it met damage. Its only errors are those of reading the file.
+// Salvage passes to visit the committed rows that [Transaction.Ascend] would yield without damage, as far as their bytes
+// remain. Under a damaged branch it reads the pages that the page map lists, and so no free page. If the commit has no
+// map, it follows that branch's remaining links. It reports whether it met damage. Its only errors are those of reading the file.
 func (t *Transaction) Salvage(start, end []byte, visit SalvageVisitor) (isDamaged bool, err error) {
-	s := salvager{transaction: t, start: start, end: end, visit: visit}
-	err = s.visitEntries(t.base.root.entries, t.base.Height, true, true)
+	s := salvager{transaction: t, visit: visit}
+	err = s.visitEntries(t.base.root.entries, t.base.Height, keyRange{start, end}, true, true)
 	return s.isDamaged, err
 }
 
 type salvager struct {
 	transaction *Transaction
-	start, end  []byte
 	visit       SalvageVisitor
 	isDamaged   bool
 }
 
+// keyRange is the keys from start up to, but excluding, end.
+type keyRange struct{ start, end []byte }
+
+// selectChild returns the part of r that belongs to links[index].
+func (r keyRange) selectChild(links []entry, index int) keyRange {
+	if bytes.Compare(links[index].key, r.start) > 0 {
+		r.start = links[index].key
+	}
+	if index+1 < len(links) && bytes.Compare(links[index+1].key, r.end) < 0 {
+		r.end = links[index+1].key
+	}
+	return r
+}
+
 // visitEntries visits the entries of a node at height. isIntact means that the node has its link's checksum, so that its keys are reliable.
-func (s *salvager) visitEntries(entries []entry, height uint32, isIntact, isVerified bool) error {
-	startIndex := findFloor(entries, s.start)
-	for index, item := range entries {
-		isBeforeEnd := bytes.Compare(item.key, s.end) < 0
-		switch {
+func (s *salvager) visitEntries(entries []entry, height uint32, keys keyRange, isIntact, isVerified bool) (err error) {
+	for index := 0; index < len(entries) && err == nil; index++ {
+		switch item := entries[index]; {
 		case height == 0:
-			if isBeforeEnd && bytes.Compare(item.key, s.start) >= 0 {
+			if bytes.Compare(item.key, keys.start) >= 0 && bytes.Compare(item.key, keys.end) < 0 {
 				s.visit(item.key, item.value, isVerified)
 			}
-		case !isIntact || index >= startIndex && isBeforeEnd && (height > 1 || s.transaction.isSamePartition(item.key, s.start)):
-			if err := s.visitNode(item.storedChild, height-1, isVerified); err != nil {
-				return err
+		case !isIntact:
+			err = s.visitNode(item.storedChild, height-1, keys, isVerified)
+		case height > 1 || s.transaction.isSamePartition(item.key, keys.start):
+			if childKeys := keys.selectChild(entries, index); bytes.Compare(childKeys.start, childKeys.end) < 0 {
+				err = s.visitNode(item.storedChild, height-1, childKeys, isVerified)
 			}
 		}
 	}
-	return nil
+	return err
 }
 
-func (s *salvager) visitNode(stored reference, height uint32, isVerified bool) error {
-	file := s.transaction.file
-	intact, err := file.readNode(stored)
+func (s *salvager) visitNode(stored reference, height uint32, keys keyRange, isVerified bool) error {
+	t := s.transaction
+	intact, err := t.file.readNode(stored)
 	if err == nil && intact.isBranch == (height > 0) {
-		return s.visitEntries(intact.entries, height, true, isVerified)
+		return s.visitEntries(intact.entries, height, keys, true, isVerified)
 	} else if err != nil && !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	s.isDamaged = true
-	data, err := file.readPages(stored.page, stored.pageCount)
-	if err != nil && !errors.Is(err, ErrDamaged) {
+	if s.isDamaged = true; height == 0 {
+		return s.visitDamagedNode(stored, 0, keys)
+	}
+	orphans, err := t.findOrphans(stored)
+	if err == nil && orphans == nil {
+		return s.visitDamagedNode(stored, height, keys)
+	}
+	for _, orphan := range orphans[string(keys.start[:t.meta.PartitionSize])] {
+		if err := s.visitDamagedNode(orphan, 0, keys); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (s *salvager) visitDamagedNode(stored reference, height uint32, keys keyRange) error {
+	entries, err := s.transaction.readDamagedNode(stored, height > 0)
+	if err != nil {
 		return err
 	}
-	return s.visitEntries(decodeDamagedNode(data, height > 0, s.transaction.base.PageCount), height, false, false)
+	return s.visitEntries(entries, height, keys, false, false)
+}
+
+func (t *Transaction) readDamagedNode(stored reference, isBranch bool) ([]entry, error) {
+	data, err := t.file.readPages(stored.page, stored.pageCount)
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return nil, err
+	}
+	return decodeDamagedNode(data, isBranch, t.base.PageCount), nil
 }
 
 // decodeDamagedNode returns an entry for each possible slot of data that is in bounds, since the
