@@ -14,7 +14,7 @@ In each row the deciding party sees the same state after both histories, and the
 | `k10-restored-wallet-repeats-keyed-send`, `older-wallet-directory-pays-twice` | The lost send had this key. | It had another, so this is a new payment. | Refusing every unknown key would stop the wallet for good. |
 | `k10-restored-rotate-voids-payment` | An offline `send` followed the backup. | None did, and every coin must be spendable. | A mark on the servers would cover online sends only, at a write for each. |
 | `k11-kill-after-release-repeats-mint` | The command was killed after its last write. | It exited, and the user mints again. | Keeping the operation for one more run only moves the window. |
-| `k8-copy-while-pending-saves-twice` | The directory was copied, and the original reports the payment. | It was moved, and nobody else will. | New memos after a change of inode would leave a moved wallet's order unpaid. Not tried: a new memo only while no server shows the old one. |
+| `k8-copy-while-pending-saves-twice` | The directory was copied, and the original reports the payment. | It was moved, and nobody else will. | New memos after a change of inode would leave a moved wallet's order unpaid. [So does a new memo only while no server shows the old one](k8-copy-while-pending-saves-twice.md), if the original is lost. |
 | `k8-winner-reports-taken` | This wallet's ballots won, and a copy spent the coin. | A rival won and spent it. | Servers keep only the newest record. The message now says "another owner", not that someone else took the payment. |
 | `k8-lost-winner-never-reports` | The winner was lost before it reported. | It reported first. | A memo derived from the key would let two running copies both report. |
 | `preview-calls-receivable-payment-invalid` | One spend token was altered, so `receive` saves the coin. | 13 were. `preview` reveals none, and sees only another root. | [A check before every `receive`](invalid-receive-moves-coin.md) costs each payment a round trip. |

@@ -131,9 +131,6 @@ func (m *Manager) driveIntents(o *outcomeOperation, entries []ledger.Entry) {
 	}
 	transfers = m.planTransfers(undriven)
 	if len(newEntries) == 0 {
-		for _, t := range transfers {
-			t.isInherited = true
-		}
 		start()
 	}
 	if o.pendingCount == 0 {

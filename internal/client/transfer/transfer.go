@@ -33,8 +33,6 @@ type transfer struct {
 	sequence *sequence
 	// isRepeat means that the intents are not stored, because their coins are credited; see RepeatBallots.
 	isRepeat bool
-	// isInherited means that the intents were stored before this transfer was planned.
-	isInherited bool
 	// isInWindow means that the queue counts this transfer as active.
 	isInWindow bool
 	// isInCoinWindow means that admission.CoinWindow counts its coins.
@@ -70,8 +68,6 @@ func (t *transfer) resume() {
 	switch {
 	case t.isAbandoned():
 		t.finish()
-	case t.isInherited:
-		t.renewMemos()
 	case !t.acquireCoins():
 	case t.needsAdmission():
 		t.requestAdmission()
