@@ -23,6 +23,15 @@ func TestRestoreIntoAnExistingDirectoryAddsTheLostKeys(t *testing.T) {
 	requireError(t, err, wallet.ErrKeyReused)
 }
 
+func TestRestoreKeepsTheDatabaseOfALostKeyFile(t *testing.T) {
+	w, request := createTestWallet(t, 10), wallet.SendRequest{Count: 3, IdempotencyKey: "invoice-1"}
+	seed, first := must(w.Backup(wallet.BackupOptions{SeedOnly: true})), must(w.Send(t.Context(), request))
+	requireError(t, errors.Join(w.Close(), os.Remove(filepath.Join(w.directory, "wallet.key"))), nil)
+	report := must(wallet.Restore(t.Context(), w.directory, seed, wallet.RestoreOptions{Fleet: localFleet.Description}))
+	requireEqual(t, "sent coins", report.Balance.Sent, 3)
+	requireEqual(t, "ID of the repeat", must(openTestWallet(t, w.directory).Send(t.Context(), request)).ID, first.ID)
+}
+
 func TestOlderDatabaseFindsItsCoinsAndPaysNoKeyAgain(t *testing.T) {
 	w, payee := createTestWallet(t, 10), createTestWallet(t, 5)
 	path, request := filepath.Join(w.directory, "wallet.db"), wallet.SendRequest{Count: 3, IdempotencyKey: "invoice-1"}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
 )
 
@@ -82,6 +83,9 @@ func AcquireLock(ctx context.Context, fileSystem vfs.FS, path string) (io.Closer
 // Create durably writes the wallet or host of backup, or returns [ErrExists]. After
 // an error or a crash the directory holds all of it or none. It reads a backup
 // from [ReadBackup] to its end, and so also returns that function's errors.
+//
+// A restore keeps a database of the backup's seed that has lost its key file. It then
+// writes that file, leaves the content of backup unread, and returns [ErrExists].
 func Create(ctx context.Context, config Config, backup *Backup) (err error) {
 	if err := backup.checkKind(config.IsHost); err != nil {
 		return err
@@ -104,13 +108,17 @@ func Create(ctx context.Context, config Config, backup *Backup) (err error) {
 	if err := config.FS.RestrictDirectory(config.Directory); err != nil {
 		return err
 	}
-	if err := preserveFiles(&config, databaseFileName, logFileName, FleetFileName); err != nil {
-		return err
+	hasDatabase := false
+	if backup.IsRestore {
+		hasDatabase, err = config.hasDatabaseOf(backup.Key, names)
 	}
-	if err := importBackup(ctx, &config, databaseFileName, backup, func(i *importer) error { return config.addLostKeys(i.lostKeys) }); err != nil {
-		return err
+	if err == nil && !hasDatabase {
+		err = replaceDatabase(ctx, &config, backup)
 	}
-	if err := vfs.WriteFile(config.FS, config.getPath(FleetFileName), backup.FleetFile); err != nil {
+	if err == nil && (!hasDatabase || !slices.Contains(names, FleetFileName)) {
+		err = vfs.WriteFile(config.FS, config.getPath(FleetFileName), backup.FleetFile)
+	}
+	if err != nil {
 		return err
 	}
 	if backup.IsRestore && config.IsHost {
@@ -118,7 +126,18 @@ func Create(ctx context.Context, config Config, backup *Backup) (err error) {
 			return err
 		}
 	}
-	return writeKeyFile(&config, backup.Key, config.Passphrase)
+	if err := writeKeyFile(&config, backup.Key, config.Passphrase); err != nil || !hasDatabase {
+		return err
+	}
+	return fmt.Errorf("%w in %s", ErrExists, config.Directory)
+}
+
+// replaceDatabase imports backup, after it has renamed the files of any other wallet that would be overwritten.
+func replaceDatabase(ctx context.Context, config *Config, backup *Backup) error {
+	if err := preserveFiles(config, databaseFileName, databaseFileName+treefile.CommitLogSuffix, logFileName, FleetFileName); err != nil {
+		return err
+	}
+	return importBackup(ctx, config, databaseFileName, backup, func(i *importer) error { return config.addLostKeys(i.lostKeys) })
 }
 
 // preserveFiles renames those of names that exist. They are from an interrupted

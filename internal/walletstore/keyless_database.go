@@ -1,0 +1,54 @@
+package walletstore
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"slices"
+
+	"example.com/lodestone/internal/treefile"
+)
+
+// hasDatabaseOf reports whether the directory of c, whose files are names, has a database of
+// any version that key opens. One that is too damaged to show that counts as another key's.
+func (c *Config) hasDatabaseOf(key Key, names []string) (isOwn bool, err error) {
+	switch {
+	case slices.Contains(names, databaseFileName):
+		isOwn, err = c.hasWalletHeaderOf(key)
+	case slices.Contains(names, logFileName):
+		_, err = readLog(c.FS, c.getPath(logFileName), key)
+		isOwn = err == nil
+	default:
+		return false, nil
+	}
+	if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	if !isOwn {
+		slog.Warn("the directory has a database that is damaged or another wallet's; it gets the suffix .old-*, and its history is not restored", "directory", c.Directory)
+	}
+	return isOwn, nil
+}
+
+func (c *Config) hasWalletHeaderOf(key Key) (hasHeader bool, err error) {
+	opened, err := openFile(c, &key.Seed)
+	if errors.Is(err, treefile.ErrBoltFormat) {
+		for item, err := range listVersion2Records(c, key) {
+			if item.identity != nil || err != nil {
+				return err == nil, err
+			}
+		}
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	err = opened.view(func(t transaction) (err error) {
+		var headers []header
+		for number := walletNumber(0); number < walletNumber(t.rows.Sequence()) && len(headers) == 0 && err == nil; number++ {
+			headers, _, err = salvageTable(t, number, tableHeader, (*decoder).readHeader)
+		}
+		hasHeader = len(headers) > 0
+		return err
+	})
+	return hasHeader, errors.Join(err, opened.tree.Close())
+}
