@@ -71,7 +71,7 @@ func (t *Table) startPass(s *step.Step) {
 	read.progressAt, read.retryAt, read.answered = s.Now, s.Now, 0
 }
 
-// TickSetRead repeats the unanswered requests of the set read.
+// TickSetRead repeats the unanswered requests of the set read, and those that a serving peer answered before it served.
 func (t *Table) TickSetRead(s *step.Step) {
 	read := &t.setRead
 	if (read.firstAnswered != 0 || t.Size.IsRecoveryQuorum(0, read.answered.Len())) && s.Now-read.progressAt > passTimeout {
@@ -79,7 +79,7 @@ func (t *Table) TickSetRead(s *step.Step) {
 		t.startPass(s)
 	}
 	if s.Now >= read.retryAt {
-		s.Send(t.Others&^read.answered, read.request, step.SendUrgent)
+		s.Send(t.Others&^read.answered|t.peers.serving&^read.reliable, read.request, step.SendUrgent)
 		read.retryAt = s.Now + setReadRetryInterval
 	}
 }
