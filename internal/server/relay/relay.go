@@ -91,12 +91,15 @@ func (r *Relay) RoutePackets(in *Inbound, packets []wire.Packet, live quorum.Set
 			}
 			if next, isHeader := wire.ParseBundleHeader(envelope.Frame); isHeader {
 				r.routeBundle(&out, in, packet.Endpoint, header, bundle)
-				header, bundle, bundleClient, isInBundle = next, bundle[:0], envelope.Client, true
+				header, bundle, bundleClient, isInBundle = next, bundle[:0], envelope.Client, next.Declined == 0
 				continue
 			}
+			// A decline has no frame, and a repair one. Later frames are from packets that the host has merged.
+			isBundled := isInBundle && envelope.Client == bundleClient
+			isInBundle = isInBundle && (!isBundled || header.Repair == 0)
 			switch {
 			case !channel.IsRequest(envelope.Frame) || !live.With(r.self).Has(envelope.Server):
-			case isInBundle && envelope.Client == bundleClient:
+			case isBundled:
 				bundle = append(bundle, envelope)
 			default:
 				unbundled = append(unbundled, envelope)

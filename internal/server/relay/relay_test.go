@@ -337,12 +337,35 @@ func TestRepairBundlesAreReturnedAndNotForwarded(t *testing.T) {
 	for _, header := range []wire.BundleHeader{{Declined: 5}, {Repair: 6, Collection: 7}} {
 		f := newTestFleet(t)
 		var in Inbound
-		f.servers[0].RoutePackets(&in, []wire.Packet{{Endpoint: tcpEndpoint, Data: buildPacket(&header, frameSize, 1)}}, fleetSize.All())
+		packet := buildPacket(&header, frameSize, 1)
+		if header.Declined != 0 {
+			packet = buildPacket(&header, frameSize)
+		}
+		f.servers[0].RoutePackets(&in, []wire.Packet{{Endpoint: tcpEndpoint, Data: packet}}, fleetSize.All())
 		if len(in.Bundles) != 1 || in.Bundles[0].Header != header || in.Bundles[0].Endpoint != tcpEndpoint || (in.Bundles[0].Envelope.Frame != nil) != (header.Repair != 0) {
 			t.Errorf("header %+v: bundles = %+v", header, in.Bundles)
 		}
 		if requestCount := len(f.deliverMessages(0, 1)); requestCount != 0 {
 			t.Errorf("header %+v: %d requests were forwarded, expected 0", header, requestCount)
+		}
+	}
+}
+
+// A host merges the packets of one wallet, so a direct request can follow either header.
+func TestRequestAfterADeclineOrAFixIsServed(t *testing.T) {
+	decline, fix := &wire.BundleHeader{Declined: 5}, &wire.BundleHeader{Repair: 6}
+	for name, test := range map[string]struct {
+		packet      []byte
+		bundleCount int
+	}{
+		"decline":                  {buildPacket(decline, frameSize, 0), 1},
+		"fix":                      {buildPacket(fix, frameSize, 1, 0), 1},
+		"fix for a stopped target": {buildPacket(fix, frameSize, 2, 0), 0},
+	} {
+		var in Inbound
+		newTestFleet(t).servers[0].RoutePackets(&in, []wire.Packet{{Endpoint: udpEndpoint, Data: test.packet}}, fleetSize.All().Without(2))
+		if len(in.Requests) != 1 || len(in.Bundles) != test.bundleCount {
+			t.Errorf("%s: %d requests and %d bundles, expected 1 and %d", name, len(in.Requests), len(in.Bundles), test.bundleCount)
 		}
 	}
 }
