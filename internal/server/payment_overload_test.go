@@ -45,3 +45,33 @@ func TestPaymentsAtThreeTimesTheCapacityFractureFewCoins(t *testing.T) {
 			paymentCount, requests[wire.OpAdmit], requests[wire.OpFix], requests[wire.OpVote])
 	}
 }
+
+func TestRefusedWalletHearsOfTheOverloadFromAnyQuorum(t *testing.T) {
+	t.Parallel()
+	const period = 8
+	for residue := range coin.ServerIndex(period) {
+		f := newWalletFleet(t, 1, time.Millisecond)
+		// Every server hears that its peers limit admissions.
+		f.isDropped = func(from, to coin.ServerIndex, data []byte) bool {
+			ping := parseAs[*wire.Ping](data)
+			if ping != nil {
+				ping.Overload.IsLimiting = true
+				f.hosts[to].queues[from] = append(f.hosts[to].queues[from], wire.EncodePeerMessage(ping))
+			}
+			return ping != nil
+		}
+		f.runFor(time.Second)
+		w := f.openWallet(f.listSavedEntries(0))
+		w.carryPacket = func(server coin.ServerIndex, _ int, deliver func()) {
+			if server%period != residue {
+				deliver()
+			}
+		}
+		var results []client.TransferResult
+		w.Rotate([]coin.ID{0}, 0, 10*time.Second, func(r []client.TransferResult, _ error) { results = r })
+		f.waitUntil("the rotation ends", 20*time.Second, func() bool { return results != nil })
+		if refusalCount := f.hosts[(residue+1)%period].node.GetStatus().Counters.BusyReplies; refusalCount == 0 || results[0].Outcome != client.OutcomeSaved {
+			t.Errorf("without servers %d modulo %d: outcome %v after %d refusals, expected saved and a refusal", residue, period, results[0].Outcome, refusalCount)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/overload"
 	"example.com/lodestone/internal/wire"
 )
@@ -29,7 +30,8 @@ func (f *Frontend) tickOverload(b *requestBatch) {
 	f.gate.Update(sample, b.now)
 }
 
-// answersRefusal reports whether this server is one of those that answer the refused ballots of request.
-func (f *Frontend) answersRefusal(request *wire.Request) bool {
-	return (uint32(request.Coins[0].Coin)+uint32(f.config.Self))%min(refusalReplyPeriod, uint32(f.config.Size)) == 0
+// answersRefusal reports whether this server is one of those that answer the refused ballots of request at stamp.
+// They change with the stamp, so that a retransmission gets an answer from any servers that the wallet reaches.
+func (f *Frontend) answersRefusal(request *wire.Request, stamp replica.Stamp) bool {
+	return (uint32(request.Coins[0].Coin)+uint32(f.config.Self)+uint32(stamp))%min(refusalReplyPeriod, uint32(f.config.Size)) == 0
 }

@@ -241,7 +241,7 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 	case f.config.Outbox.IsFull():
 		reply.Status = wire.StatusBusy
 	case request.Op == wire.OpVote && !request.IsAdmitted && reply.Load.NeedsAdmission:
-		if reply.Status = wire.StatusBusy; !f.answersRefusal(request) {
+		if reply.Status = wire.StatusBusy; !f.answersRefusal(request, reply.Stamp) {
 			b.counters.BusyReplies++
 			return
 		}
