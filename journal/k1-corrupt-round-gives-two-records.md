@@ -29,7 +29,9 @@ That, and a server that also loses its vote, fall under the limit of a 13-to-12 
 `TestRoundRaisedBy1GivesTwoRecordsWithADelayedCertificate` shows it as an expected failure.
 
 Seed 4340 reached these states without the delayed certificate, and the checker reported two certificates, of which the first was never installed.
-**That check now has an exemption** for a certificate that needs a vote whose round alone was raised by 1, once a query has shown that vote with all servers attesting. Two final records or two saves still fail such a run.
+**That check now has an exemption** for a certificate that needs a vote whose round alone was raised by 1, once a query has shown that vote with all servers attesting. It holds only in that query's epoch,
+for the round before the raised one, against a rival of a later round, and until a server attests the first record. Two final records or two saves still fail such a run.
+`TestRaisedVoteExemptsOnlyItsOwnUninstalledCertificate` tests those limits.
 
 A server could refuse to vote in a round until it has seen a peer there. That was not built: one rollback of that peer gives the same states again, and every later round would cost a query.
 

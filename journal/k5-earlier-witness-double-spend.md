@@ -41,4 +41,5 @@ The simulator had passed 400,000 seeds because it never ran two machines of one 
 Three tests expected no recovery after one peer showed a correctly signed ID. They now expect exactly one, and still no discard and no vouch.
 The simulator's checker rejected a valid reply whose sync also covered the start of the next recovery (seed 17722). With failovers, 9 of 25,000 seeds showed the same for a heartbeat.
 Seed 7201894 showed it for an endorsement whose sync also covered a discard. While the synced state does not serve,
-the checker now judges each message by the last synced state of the message's epoch.
+the checker now judges each message by the last synced state of the message's epoch. That state must be from the sync that released the message,
+or from the last three ticks for a wallet's reply, which a relay may hold that long (`TestMessageOfAnEarlierEpochIsNotExcusedOnceItsSyncIsReleased`).

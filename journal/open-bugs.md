@@ -49,12 +49,8 @@ These lose nothing, and each wait is logged with its way out. No rule change has
 | `copied-data-revives-mint-key` | A copy of a data directory ignores its adopted fleet, [because it may be a rehearsal's](foreign-data-enacts-succession.md). Not tried: refuse to start if the ignored fleet is newer. |
 | `history-reader-misses-newer-backup` | A cursor from another restore looks like one from the original wallet ([details](k10-restored-history-misreports-payments.md)). |
 
-[Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix) and [a round that is raised by 1](k1-corrupt-round-gives-two-records.md) have expected failures in Go instead of scripts.
-[A retired key in a faulty server](retired-key-incarnations.md) has no test.
-
-## Weak checks
-
-- The simulator's `restsOnRaisedVote` never expires and ignores epoch and round, and `selectDurableView` accepts any earlier epoch of a process. Both could be narrower.
+[Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix), [a round that is raised by 1](k1-corrupt-round-gives-two-records.md)
+and [a retired key in a faulty server](retired-key-incarnations.md) have expected failures in Go instead of scripts.
 
 ## Load without a broken promise
 

@@ -37,7 +37,7 @@ type checker struct {
 	queries   map[uint64][]coin.ID
 	proposals map[uint64][]quorum.Proposal
 	// hiddenVotes holds those of faultyServer.raisedVotes that a query with all answers has shown.
-	hiddenVotes map[coinRecord]bool
+	hiddenVotes map[hiddenVote]bool
 	answers     map[queriedVersion]queryAnswers
 }
 
@@ -82,7 +82,7 @@ func (c *checker) initialize() {
 	c.replyOrigins, c.tickets = map[replyID]replyOrigin{}, map[ticketID]issuedTicket{}
 	c.relayed = newRelayHistory()
 	c.queries, c.proposals = map[uint64][]coin.ID{}, map[uint64][]quorum.Proposal{}
-	c.hiddenVotes, c.answers = map[coinRecord]bool{}, map[queriedVersion]queryAnswers{}
+	c.hiddenVotes, c.answers = map[hiddenVote]bool{}, map[queriedVersion]queryAnswers{}
 	size := c.world.layout.Size
 	for _, id := range c.world.layout.getCoins() {
 		history := &c.coins[getCoinIndex(id)]
@@ -178,7 +178,7 @@ func (c *checker) addAttestation(server coin.ServerIndex, id coin.ID, key tallyK
 		if rival.isVote && key.isVote && rival.round == key.round && rival.servers.Has(server) {
 			c.failConflict(id, "one server voted in one round and epoch for", rival.record, key.record)
 		}
-		if isCertified && c.isCertified(id, rival.record, key.epoch) && !c.restsOnRaisedVote(id, rival.record) {
+		if isCertified && c.isCertified(id, rival.record, key.epoch) && !c.restsOnRaisedVote(id, rival.record, key.record, key.epoch) {
 			c.failConflict(id, "one epoch has certificates for", rival.record, key.record)
 		}
 	}

@@ -17,7 +17,13 @@ type queriedVersion struct {
 // queryAnswers holds the asker and the servers that have attested the version to it. raisedVote is the faulty server's vote among them, if any.
 type queryAnswers struct {
 	servers    quorum.Set
-	raisedVote coinRecord
+	raisedVote quorum.Proposal
+}
+
+// hiddenVote is a raised vote that a query in epoch has shown.
+type hiddenVote struct {
+	quorum.Proposal
+	epoch quorum.Epoch
 }
 
 // noteQueryReply adds to c.hiddenVotes each raised vote that a query has shown together with every other server's attestation of the spent record.
@@ -33,22 +39,33 @@ func (c *checker) noteQueryReply(server, asker coin.ServerIndex, data []byte) {
 			continue
 		}
 		key := queriedVersion{reply.Exchange, coin.Version{Coin: id, Generation: report.Record.Generation}}
-		answers, vote := c.answers[key], coinRecord{id, getVotedRecord(report)}
+		answers, vote := c.answers[key], quorum.Proposal{Coin: id, Record: getVotedRecord(report), Round: report.Round}
 		if c.world.faulty.servers.Has(server) && report.HasVote && slices.Contains(c.world.faulty.raisedVotes, vote) {
 			answers.raisedVote = vote
 		}
 		answers.servers |= newSet(server, asker)
-		if c.answers[key] = answers; answers.servers == c.world.layout.Size.All() && answers.raisedVote != (coinRecord{}) {
-			c.hiddenVotes[answers.raisedVote] = true
+		if c.answers[key] = answers; answers.servers == c.world.layout.Size.All() && answers.raisedVote != (quorum.Proposal{}) {
+			c.hiddenVotes[hiddenVote{answers.raisedVote, reply.Epoch}] = true
 		}
 	}
 }
 
-// restsOnRaisedVote reports whether record has a quorum of votes only with one of c.hiddenVotes. Correct servers give
-// the same reports after a split, and must end that round. A rival may then be certified, but still no two servers may store rival records.
-func (c *checker) restsOnRaisedVote(id coin.ID, record quorum.Record) bool {
-	w := c.world
-	return c.hiddenVotes[coinRecord{id, record}] && !slices.ContainsFunc(c.coins[getCoinIndex(id)].voters, func(t tally) bool {
-		return t.record == record && countServers(t.servers&^w.faulty.everFaulty) >= getQuorum(w.layout.Size)
+// restsOnRaisedVote reports whether the only certificate of first in epoch needs one of c.hiddenVotes of that epoch, no server has
+// attested first as its record, and second has its quorum in a later round. Correct servers give the same reports after a split, and must end that round.
+func (c *checker) restsOnRaisedVote(id coin.ID, first, second quorum.Record, epoch quorum.Epoch) bool {
+	history, quorumSize := &c.coins[getCoinIndex(id)], getQuorum(c.world.layout.Size)
+	var certificates []tally
+	for _, t := range history.attestations {
+		if t.record == first && (!t.isVote || t.epoch == epoch && countServers(t.servers) >= quorumSize) {
+			certificates = append(certificates, t)
+		}
+	}
+	if len(certificates) != 1 || !certificates[0].isVote {
+		return false
+	}
+	round := certificates[0].round
+	return c.hiddenVotes[hiddenVote{quorum.Proposal{Coin: id, Record: first, Round: round + 1}, epoch}] && !slices.ContainsFunc(history.voters, func(t tally) bool {
+		return t.record == first && countServers(t.servers&^c.world.faulty.everFaulty) >= quorumSize ||
+			t.record == second && t.round <= round && countServers(t.servers) >= quorumSize
 	})
 }

@@ -66,7 +66,7 @@ func (c *checker) observeIssueMessage(p *process, receiver coin.ServerIndex, mes
 		c.checkSetIsSynced(server, p.syncedView, message.Epoch, nil)
 		coins := c.relayed.requests[collectionID{receiver, uint32(message.ID)}].coins
 		for index := range wire.ListCovered(len(coins), message.Refused) {
-			c.checkPassIsSynced(server, selectDurableView(p.syncedView, p.syncedViews, message.Epoch), wire.OpCollect, coins[index])
+			c.checkPassIsSynced(server, p.selectDurableView(message.Epoch), wire.OpCollect, coins[index])
 		}
 	}
 }

@@ -19,8 +19,8 @@ type faultyServer struct {
 	falsifier           falsifier
 	// rules holds the steps with actionFalsify.
 	rules []*Step
-	// raisedVotes holds the records of its votes whose round alone was corrupted, by exactly 1.
-	raisedVotes []coinRecord
+	// raisedVotes holds its votes whose round alone was corrupted, by exactly 1. Each has the raised round.
+	raisedVotes []quorum.Proposal
 }
 
 func (m *machine) isFaulty() bool { return m.world.faulty.servers.Has(m.index) }
@@ -88,7 +88,7 @@ func (f *faultyServer) corruptCoin(p *process, step *Step) {
 	raised := state.Report
 	raised.Round++
 	if f.edit(step, &state); state.HasVote && state.Report == raised {
-		f.raisedVotes = append(f.raisedVotes, coinRecord{step.Coin, getVotedRecord(&raised)})
+		f.raisedVotes = append(f.raisedVotes, quorum.Proposal{Coin: step.Coin, Record: getVotedRecord(&raised), Round: raised.Round})
 	}
 	f.world.logf("S%d stores %s for coin %d", p.machine.index, f.world.checker.describeState(step.Coin, &state), step.Coin)
 	f.world.coverage[pathDiskCorrupted]++
