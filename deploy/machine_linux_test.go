@@ -184,10 +184,21 @@ func TestMountedVolumesAndSecrets(t *testing.T) {
 		m.waitForLog(server.logPath, "adopted a succession")
 		peer.stop()
 		server.stop()
-		m.startServer(nil, paths)
+		server = m.startServer(nil, paths)
 		if report, err := m.FetchReport(m.t.Context(), 3); err != nil || report.FleetSequence != 1 {
 			m.t.Fatalf("report %+v with error %v after the restart, expected sequence 1", report, err)
 		}
+
+		// A copy or a snapshot of that directory needs a fleet file with the succession.
+		m.runScript(nil, 0, "lodestone server snapshot "+paths+" snapshot")
+		server.stop()
+		m.runScript(nil, 0, "cp -a volume copy")
+		const restore = "lodestone server restore --dir mounted --data-dir restored --yes --ignore-rollback-bound "
+		for _, command := range []string{"lodestone server run --dir mounted --data-dir copy", restore + "snapshot", restore + "volume"} {
+			requireSubstring(m.t, m.runScript(nil, 7, command), "install the current fleet file")
+		}
+		m.runScript(nil, 0, "test ! -e restored; cp successor.toml secrets/..2/fleet.toml; "+restore+"snapshot")
+		m.startServer(nil, "--dir mounted --data-dir copy").stop()
 	})
 }
 

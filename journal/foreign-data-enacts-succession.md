@@ -6,7 +6,7 @@ Cases: `foreign-data-enacts-succession`, `copy-ignores-own-fleet-file`. A tester
 
 **Cause.** A start preferred the file in the data directory, before peers could tell whether that directory was foreign.
 
-**Fix.** The file's first line names the inode and birth time of its directory, and a copy ignores it. Such a server uses its fleet file and learns from peers, as before. Wallets teach no server, so their copies keep the file.
+**Fix.** The file's first line names the inode and birth time of its directory, and a copy never uses it. At first a copy ignored it, which [revived retired keys](copied-data-revives-mint-key.md); now it refuses to start. Wallets teach no server, so their copies keep the file.
 Refusing to start with an outdated fleet file was the alternative; after each succession it would stop every server with a read-only `--dir` at its next start.
 
 **Limit.** A block-level clone or a rename keeps both values. A rehearsal's signatures are valid wherever they go, so the runbook forbids signing in one.

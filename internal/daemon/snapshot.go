@@ -59,7 +59,7 @@ func (p *process) writeSnapshot(request SnapshotRequest) (path string, err error
 		if err := p.GetSignatureRecords().CopyTo(directory); err != nil {
 			p.Logger.Warn("the snapshot lacks a record of a signature; back that file up by other means", "error", err)
 		}
-		return nil
+		return p.tracker.CopyTo(directory)
 	}
 	if request.KeepCount > 0 {
 		series := serverdir.SnapshotSeries{Directory: request.Destination, Fleet: p.Fleet.ID, Server: p.self}

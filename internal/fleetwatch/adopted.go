@@ -16,21 +16,60 @@ import (
 const AdoptedFileName = "adopted-fleet.toml"
 
 // Load returns the fleet of the file at path, unless that lacks a succession of the copy that
-// [Tracker.Persist] stored in stateDirectory: then it returns the copy. It ignores a copy that is invalid or of another fleet,
-// or was stored under another directoryID.
+// [Tracker.Persist] stored in stateDirectory: then it returns the copy. It ignores a copy that is invalid or of another fleet.
+// If that copy was stored under another directoryID, Load returns the error of [CheckCopy].
 func Load(path, stateDirectory, directoryID string) (*fleet.Fleet, error) {
 	installed, err := fleet.Load(path)
 	if err != nil {
 		return nil, err
 	}
-	text, err := vfs.ReadFile(vfs.OS, filepath.Join(stateDirectory, AdoptedFileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	adopted, text, err := readNewerFleet(installed, stateDirectory)
+	switch {
+	case err != nil:
 		return nil, err
+	case adopted == nil:
+		return installed, nil
+	case !bytes.HasPrefix(text, formatHeader(directoryID)):
+		return nil, newCopyError(adopted, path, stateDirectory)
 	}
-	if adopted, err := fleet.Parse(text); err == nil && bytes.HasPrefix(text, formatHeader(directoryID)) && adopted.ID == installed.ID && installed.CheckDescent(adopted) != nil {
-		return adopted, nil
+	return adopted, nil
+}
+
+// CheckCopy returns an error wrapping fleet.ErrInvalid if directory, a snapshot or a copy of a state directory, has a succession
+// that current, the fleet of the file at path, lacks. Using it could enact a rehearsal's succession, and ignoring it could revive a retired key.
+func CheckCopy(current *fleet.Fleet, path, directory string) error {
+	adopted, _, err := readNewerFleet(current, directory)
+	if adopted == nil {
+		return err
 	}
-	return installed, nil
+	return newCopyError(adopted, path, directory)
+}
+
+// readNewerFleet returns the fleet in directory and its text if it has a succession that current lacks, and otherwise nil.
+func readNewerFleet(current *fleet.Fleet, directory string) (*fleet.Fleet, []byte, error) {
+	text, err := vfs.ReadFile(vfs.OS, filepath.Join(directory, AdoptedFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
+	if adopted, err := fleet.Parse(text); err == nil && adopted.ID == current.ID && current.CheckDescent(adopted) != nil {
+		return adopted, text, nil
+	}
+	return nil, nil, nil
+}
+
+func newCopyError(adopted *fleet.Fleet, path, directory string) error {
+	return fmt.Errorf("%w: the copied data in %s has %s, which %s lacks; install the current fleet file from another operator; "+
+		"if that lacks it too and the data is a rehearsal's, delete %s",
+		fleet.ErrInvalid, directory, adopted.GetSuccession(adopted.GetSequence()), path, filepath.Join(directory, AdoptedFileName))
+}
+
+// CopyTo durably writes the fleet to snapshotDirectory for [CheckCopy], if it has a succession.
+func (t *Tracker) CopyTo(snapshotDirectory string) error {
+	current := t.GetFleet()
+	if current.GetSequence() == 0 {
+		return nil
+	}
+	return vfs.WriteFile(vfs.OS, filepath.Join(snapshotDirectory, AdoptedFileName), current.Encode())
 }
 
 func formatHeader(directoryID string) []byte {

@@ -120,15 +120,17 @@ func TestRestartKeepsAdoptedSuccessions(t *testing.T) {
 		tracker := NewTracker(path, first, slog.New(slog.DiscardHandler), func(*fleet.Fleet) {})
 		tracker.Persist(stateDirectory, "original")
 		adopt(tracker)
-		requireNoError(t, os.WriteFile(path, first.Encode(), 0o600))
-		if loaded, err := Load(path, stateDirectory, "copy"); err != nil || loaded.GetSequence() != 0 {
-			t.Errorf("succession from %s: Load in a copy of the directory returned it, or the error %v; expected the installed fleet", source, err)
-		}
 		for index, step := range []struct{ installed, expected *fleet.Fleet }{{first, second}, {rival, second}, {third, third}, {other, other}} {
 			requireNoError(t, os.WriteFile(path, step.installed.Encode(), 0o600))
 			loaded, err := Load(path, stateDirectory, "original")
 			if requireNoError(t, err); !loaded.MintKey.Equal(step.expected.MintKey) {
 				t.Errorf("succession from %s, step %d: Load returned another mint key than expected, at sequence %d", source, index, loaded.GetSequence())
+			}
+			loaded, err = Load(path, stateDirectory, "copy")
+			if step.installed != step.expected && !errors.Is(err, fleet.ErrInvalid) {
+				t.Errorf("succession from %s, step %d: Load in a copy of the directory returned error %v, expected ErrInvalid", source, index, err)
+			} else if step.installed == step.expected && (err != nil || !loaded.MintKey.Equal(step.installed.MintKey)) {
+				t.Errorf("succession from %s, step %d: Load in a copy of the directory returned error %v, expected the installed fleet", source, index, err)
 			}
 		}
 	}

@@ -28,9 +28,20 @@ for index in $(seq 0 24); do stop_server "$index"; done
 if [ "${CONTROL:-0}" = 1 ]; then mv old-volume/* new-volume/; else cp -a old-volume/* new-volume/; rm -r old-volume; fi
 rm server-1.log
 for index in $(seq 1 24); do start_server "$index" --data-dir "new-volume/$index"; done
+wait_for_start $(seq 1 24)
+grep -v level=INFO server-1.log
+mint_with_retired_key() { "$lodestone" mint 5 --dir "$1" --key fleet/mint-key.toml --yes --timeout 5s; }
+mint_with_retired_key thief && fail "the retired mint key minted 5 coins after the data directories were copied"
+
+# The operators of the servers that refused to start follow the message.
+for index in $(seq 1 24); do
+	has_exited "$index" || continue
+	tail -n 1 "server-$index.log" | grep -q 'install the current fleet file' || fail "server $index exited without naming a way out"
+	umount "$(get_server_directory "$index")"; install -m 644 successor.toml "$(get_server_directory "$index")/fleet.toml"
+	start_server "$index" --data-dir "new-volume/$index"
+done
 wait_for_servers $(seq 1 24)
-echo "server 1 has sequence $(fetch_route 1 /status.json | jq .fleet_sequence)"; grep -v level=INFO server-1.log
-"$lodestone" mint 5 --dir thief --key fleet/mint-key.toml --yes || { echo "PASS: the retired mint key stays refused"; exit 0; }
-start_server 0 --data-dir new-volume/0; wait_for_servers 0; wait_until 20 has_sequence 1 1
-send_payment thief 5 payment; "$lodestone" wallet receive payment --dir issuer
-fail "the retired mint key minted 5 coins after the data directories were copied; after server 0's return, their receive exits $?"
+create_wallets second-thief
+mint_with_retired_key second-thief && fail "the retired mint key minted 5 coins after the fleet file was installed"
+run_setup wallet rotate --dir issuer
+echo "PASS: the retired mint key stays refused"

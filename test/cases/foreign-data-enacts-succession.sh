@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A copy of the fleet rehearses the replacement of server 24. One production server then starts on its copy's data directory.
-# Expected: that server discards the foreign data, and production keeps its fleet file and its server 24.
+# Expected: production keeps its fleet file and its server 24. That server discards the foreign data, at the latest
+# after its operator has deleted the file that its refusal to start names.
 # CONTROL=1 leaves the succession out of the rehearsal.
 case_directory=$(realpath "$(dirname "$0")")
 source "$case_directory/common.bash"; source "$case_directory/machines.bash"
@@ -21,7 +22,13 @@ start_all_servers
 
 stop_server 3
 rm -rf fleet/server-03/data; cp -a rehearsal/fleet/server-03/data fleet/server-03/data
-start_server 3; wait_for_servers 3
+start_server 3; wait_for_start 3
+if has_exited 3; then
+	tail -n 1 server-3.log | grep 'rehearsal.*delete fleet/server-03/data/adopted-fleet.toml' || fail "server 3 exited without naming a way out"
+	rm fleet/server-03/data/adopted-fleet.toml
+	start_server 3
+fi
+wait_for_servers 3
 sleep 5
 echo "server 3: $(fetch_route 3 /metrics | grep '^lodestone_discarded_disk' | tr '\n' ' ')"
 changed_count=$(grep -l '^sequence = 1' fleet/server-*/fleet.toml | wc -l)

@@ -13,6 +13,7 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/daemon"
+	"example.com/lodestone/internal/fleetwatch"
 	"example.com/lodestone/internal/monitor"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/serverdir"
@@ -42,7 +43,8 @@ fleet, and refuses if 6 others are unreachable, recovering or have fenced coins.
 
 Exit codes: 0 restored; 1 failed, run it again; 2 usage or not confirmed;
 3 too many other servers may have lost state; 7 the snapshot is damaged or of
-another server, or invalid fleet file or identity; 8 the server is running.`,
+another server, invalid or outdated fleet file, or invalid identity;
+8 the server is running.`,
 		Example: "  lodestone server restore --dir /var/lib/lodestone --yes /var/backups/lodestone",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -57,6 +59,9 @@ another server, or invalid fleet file or identity; 8 the server is running.`,
 			}
 			if len(series) > 0 {
 				snapshot = series[len(series)-1]
+			}
+			if err := fleetwatch.CheckCopy(options.Fleet, options.FleetPath, snapshot); err != nil {
+				return ClassifyError(err)
 			}
 			if processID, err := daemon.FindProcess(dataDirectory); err == nil {
 				return ClassifyError(fmt.Errorf("%w: process %d is running on %s; stop the server first", vfs.ErrLocked, processID, dataDirectory))

@@ -21,7 +21,8 @@ It follows a replaced fleet file. Started by root, it runs as the owner of its d
 Logs go to standard error as key=value lines, or as JSON lines with --json.
 
 Exit codes: 0 stopped by a signal; 1 a sync failed or a port is in use; 2 usage;
-7 invalid fleet file or identity, or another server's data; 8 already running.`,
+7 invalid fleet file or identity, another server's data, or copied data with a
+succession that the fleet file lacks; 8 already running.`,
 		Example: "  lodestone server run --dir /var/lib/lodestone --listen-host 0.0.0.0",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
