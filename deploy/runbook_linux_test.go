@@ -200,6 +200,7 @@ func TestRunbook(t *testing.T) {
 	for _, procedure := range []func(*testFleet){
 		testSnapshotAndRestore, testDiskReplacement, testRestartAfterPanic, testRollingUpgrade, testPowerLoss, testFencedCoins, testMove,
 		testDeparture, testLeakedServerKey, testLeakedMintKey, testRestoreFromBeforeSuccessions, testOutdatedFleetFiles, testSecondProposal, testMoveOfSuccessor,
+		testMoveWithOutdatedFleetFile,
 	} {
 		procedure(f)
 		f.repairCoins()
@@ -322,6 +323,12 @@ func testMove(f *testFleet) { f.moveServer(5, "127.0.0.100", "127.0.0.101") }
 
 // testMoveOfSuccessor moves a server whose addresses are also in a signed succession.
 func testMoveOfSuccessor(f *testFleet) { f.moveServer(fleet.ServerCount-1, "127.0.0.125") }
+
+// testMoveWithOutdatedFleetFile moves a server that has ignored a fleet file from before the successions.
+func testMoveWithOutdatedFleetFile(f *testFleet) {
+	f.runScript(7, "install -m 644 first-fleet.toml /var/lib/lodestone/fleet.toml")
+	f.moveServer(7, "127.0.0.107")
+}
 
 func (f *testFleet) moveServer(server int, newHosts ...string) {
 	// No unit may stay enabled on the old machine, and both must be on the new one.

@@ -136,6 +136,7 @@ func (p *process) run(ctx context.Context) error {
 		return err
 	}
 	p.tracker.Persist(p.DataDirectory, ReadCreationID(p.DataDirectory))
+	defer p.tracker.ReplaceOutdatedFile() // The next start would discard a move's edit of an outdated file.
 	if err := cmp.Or(p.runStore(ctx, coins), coins.Close()); err != nil {
 		return err
 	}

@@ -81,9 +81,21 @@ func formatHeader(directoryID string) []byte {
 func (t *Tracker) Persist(stateDirectory, directoryID string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	current := t.GetFleet()
 	t.adoptedPath, t.directoryID = filepath.Join(stateDirectory, AdoptedFileName), directoryID
-	if t.storeAdopted(current); current.GetSequence() == 0 {
+	t.storeAdopted(t.GetFleet())
+	t.replaceOutdatedFileLocked()
+}
+
+// ReplaceOutdatedFile writes the fleet to the fleet file if that has a lower sequence number.
+func (t *Tracker) ReplaceOutdatedFile() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.replaceOutdatedFileLocked()
+}
+
+func (t *Tracker) replaceOutdatedFileLocked() {
+	current := t.GetFleet()
+	if current.GetSequence() == 0 {
 		return
 	}
 	if installed, err := fleet.Load(t.path); err == nil && installed.ID == current.ID && installed.GetSequence() < current.GetSequence() {
