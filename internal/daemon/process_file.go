@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -31,7 +32,7 @@ func FindProcess(dataDirectory string) (int, error) {
 	if err != nil || processID == 0 {
 		return 0, cmp.Or(err, ErrNotRunning)
 	}
-	if err := checkProcessNamespace(getProcessFilePath(dataDirectory, processID)); err != nil {
+	if err := checkProcessNamespace(dataDirectory, processID); err != nil {
 		return 0, err
 	}
 	return processID, nil
@@ -41,9 +42,9 @@ func getProcessFilePath(dataDirectory string, processID int) string {
 	return filepath.Join(dataDirectory, fmt.Sprintf(processFileFormat, processID))
 }
 
-// checkProcessNamespace returns ErrOtherNamespace if the process file at path names another namespace than this process's.
-func checkProcessNamespace(path string) error {
-	ownNamespace := readProcessNamespace()
+// checkProcessNamespace returns ErrOtherNamespace if processID, which has locked its file in dataDirectory, is of another namespace than this process's.
+func checkProcessNamespace(dataDirectory string, processID int) error {
+	path, ownNamespace := getProcessFilePath(dataDirectory, processID), readProcessNamespace()
 	if ownNamespace == "" {
 		return nil
 	}
@@ -54,7 +55,24 @@ func checkProcessNamespace(path string) error {
 	if len(namespace) > 0 && string(namespace) != ownNamespace {
 		return ErrOtherNamespace
 	}
-	return err
+	// A server of 3ef1663 leaves the file empty.
+	if err != nil || len(namespace) > 0 || hasOpenFile(processID, path) {
+		return err
+	}
+	if lockingID, _, err := scanProcessFiles(dataDirectory); err != nil || lockingID != processID {
+		return cmp.Or(err, ErrNotRunning)
+	}
+	return ErrOtherNamespace
+}
+
+// hasOpenFile reports whether /proc shows that processID has the file at path open.
+func hasOpenFile(processID int, path string) bool {
+	expected, err := os.Stat(path)
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", processID)) // It fails only for an invalid pattern.
+	return err == nil && slices.ContainsFunc(descriptors, func(descriptor string) bool {
+		actual, err := os.Stat(descriptor)
+		return err == nil && os.SameFile(actual, expected)
+	})
 }
 
 // scanProcessFiles returns the process ID of a locked process file, or else 0 and the paths of all process files.
