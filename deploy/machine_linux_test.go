@@ -180,8 +180,12 @@ func TestMountedVolumesAndSecrets(t *testing.T) {
 			for index in $(seq -w 4 21); do sign first $index "--dir server-$index"; done
 			lodestone fleet amend --output successor.toml first/signature-*.toml
 			cp fleet.toml secrets/..2/; cp successor.toml server-04/fleet.toml`)
-		server, peer := m.startServer(nil, paths), m.startServer(nil, "--dir server-04")
+		const status, warning = "lodestone fleet status --fleet successor.toml", "have not adopted succession 1"
+		server = m.startServer(nil, paths)
+		requireSubstring(m.t, m.runScript(nil, 3, status), "Servers [3] "+warning)
+		peer := m.startServer(nil, "--dir server-04")
 		m.waitForLog(server.logPath, "adopted a succession")
+		waitUntil(m.t, "'fleet status' names no outdated server", func() bool { return !strings.Contains(m.runScript(nil, 3, status), warning) })
 		peer.stop()
 		server.stop()
 		server = m.startServer(nil, paths)

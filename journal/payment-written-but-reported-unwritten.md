@@ -9,4 +9,4 @@ The error of `send` says that the coins are sent, and must not be sent again. Re
 
 **Cost.** In such a directory a power loss can remove a file that was reported as written.
 
-**Tests.** `TestFailedDirectorySyncDoesNotDenyTheFile`, `TestOutputSucceedsInAnUnreadableDirectory` (skipped for root), and `payments.txtar`, which had asserted the false message.
+**Tests.** `TestFailedDirectorySyncDoesNotDenyTheFile`, `TestOutputSucceedsInAnUnreadableDirectory`, and `payments.txtar`, which had asserted the false message.

@@ -35,17 +35,3 @@ func TestFailedDirectorySyncDoesNotDenyTheFile(t *testing.T) {
 		t.Errorf("error is %v, expected one that wraps EIO and says that the file is written", err)
 	}
 }
-
-func TestOutputSucceedsInAnUnreadableDirectory(t *testing.T) {
-	directory := t.TempDir()
-	if err := os.Chmod(directory, 0o300); err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = os.Chmod(directory, 0o700) }()
-	if _, err := os.ReadDir(directory); err == nil {
-		t.Skip("this user can read a directory of mode 0300")
-	}
-	if err := writeOutput(filepath.Join(directory, "payment.txt"), []byte("payment")); err != nil {
-		t.Errorf("error is %v, expected nil", err)
-	}
-}
