@@ -41,7 +41,7 @@ groups:
         # Not increase(): the counter rises during recovery, which may end before the first scrape.
         expr: lodestone_rollback_conflicts_total > 0
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} found {{ $value }} coins that more than 6 servers had lost"}
+        annotations: {summary: "{{ $labels.instance }} found {{ $value }} coins with a conflicting record: one server is faulty, or more than 6 lost state"}
       - alert: LodestoneForeignDisk
         expr: lodestone_discarded_disk{cause="foreign"} == 1
         labels: {severity: page}

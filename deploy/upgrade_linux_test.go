@@ -64,6 +64,22 @@ func (f *testFleet) revertAllServers(old release, commands string) {
 	f.runOnAllServers(f.getCommands(waitSection) + "cmp lodestone /usr/local/bin/lodestone")
 }
 
+// The name of an upgrade's copy is a digest of the installed binary, and a revert runs that binary.
+func TestInterruptedInstallKeepsTheInstalledBinary(t *testing.T) {
+	f := &testFleet{t: t, root: t.TempDir(), runbook: readFile(t, "../docs/runbook.md")}
+	f.unpackRelease(getCurrentRelease())
+	for _, section := range []string{upgradeSection, revertSection, "Upgrade one server at a time"} {
+		commands := strings.Join(regexp.MustCompile(`(?m)^(install|mv) .*/usr/local/bin/.*\n`).FindAllString(f.getCommands(section), -1), "")
+		actual := f.runScript(0, fmt.Sprintf(`mkdir -p /usr/local/bin; echo installed >/usr/local/bin/lodestone
+			set +e; (set -e; ulimit -f 1; trap '' XFSZ; %[1]s); status=$?; set -e; test $status != 0
+			head -c 10 /usr/local/bin/lodestone
+			%[1]s cmp lodestone /usr/local/bin/lodestone`, commands))
+		if actual != "installed\n" {
+			t.Errorf("after a failed write in %q, the binary starts with %q, expected the installed one", section, actual)
+		}
+	}
+}
+
 func TestRevertedUpgradeKeepsEveryPayment(t *testing.T) {
 	for _, commit := range []string{"5d13407", "3ef1663"} {
 		t.Run(commit, func(t *testing.T) {

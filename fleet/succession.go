@@ -51,8 +51,8 @@ func (f *Fleet) proposeChange(fields successionFields) (*Succession, error) {
 	return &Succession{fields}, f.checkAddresses(&fields)
 }
 
-// Sign returns proposal with the signature of identity alone. The caller must
-// never sign two proposals with one sequence number.
+// Sign returns proposal with the signature of identity alone. A fork needs 13 servers that sign two proposals with
+// one sequence number, so the caller must refuse a second one, unless the operator ends a split as docs/runbook.md describes.
 func (f *Fleet) Sign(proposal *Succession, identity *Identity) (*Succession, error) {
 	signer, err := f.FindServer(identity)
 	if err != nil {

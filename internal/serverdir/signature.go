@@ -31,7 +31,7 @@ func (r SignatureRecords) Sign(current *fleet.Fleet, identity *fleet.Identity, p
 	err = r.writeRecord(fmt.Sprintf(signatureRecordFormat, proposal.GetSequence()), signed.Encode(), func(path string) error {
 		earlier, err := fleet.LoadSuccession(path)
 		if err == nil && earlier.GetFingerprint() != proposal.GetFingerprint() {
-			return fmt.Errorf("%w: %s shows that this server has signed %s with fingerprint %s; finish that one first", fleet.ErrFork, path, earlier, earlier.GetFingerprint())
+			return fmt.Errorf("%w: %s shows that this server has signed %s with fingerprint %s; finish that one first, or delete the record if it is a rehearsal's", fleet.ErrFork, path, earlier, earlier.GetFingerprint())
 		}
 		return err
 	})
