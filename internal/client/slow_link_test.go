@@ -67,3 +67,31 @@ func TestSlowLinkStartsATransferAfterAQuorumHasAnsweredThePrevious(t *testing.T)
 		}
 	}
 }
+
+func TestTimeoutOutlastsAStallOfASlowLink(t *testing.T) {
+	const timeout = 11 * time.Second
+	for name, test := range map[string]struct {
+		slowDuration, stallDuration time.Duration
+		expected                    Outcome
+	}{
+		"stall at the timeout":     {9 * time.Second, 8 * time.Second, OutcomeSaved},
+		"stall in an extension":    {19 * time.Second, 8 * time.Second, OutcomeSaved},
+		"outage after a slow link": {9 * time.Second, 30 * time.Second, OutcomePending},
+		"outage of a fast link":    {0, timeout + time.Second, OutcomePending},
+	} {
+		f := startFakeFleet(t, 1)
+		stallsAt := f.now + test.slowDuration
+		f.client.engine.Config.GetSlowStreams = func() quorum.Set {
+			if f.now >= stallsAt {
+				return 0
+			}
+			return f.client.engine.Size.All()
+		}
+		f.editReply = func(coin.ServerIndex, *wire.Request, *wire.Reply) bool { return f.now >= stallsAt+test.stallDuration }
+		var results []TransferResult
+		f.client.Receive(buildOffers(firstReceivedCoin, 1), 0, timeout, func(reported []TransferResult, _ error) { results = reported })
+		if f.runFor(time.Minute); len(results) != 1 || results[0].Outcome != test.expected {
+			t.Errorf("%s: the results are %v, expected %v", name, results, test.expected)
+		}
+	}
+}

@@ -6,10 +6,12 @@ import (
 )
 
 const (
-	// While a slow transfer advances, an operation's timeout is extended in steps of timeoutExtension, to at most
-	// maxTimeoutFactor times its length. For a payment, that is enough at about 100 kbit/s.
-	timeoutExtension = 5 * time.Second
+	// An operation outlasts the last sign of a slow transfer by timeoutExtension, in which a stalled connection recovers or is
+	// replaced. It lasts at most maxTimeoutFactor times its timeout. For a payment, that is enough at about 100 kbit/s.
+	timeoutExtension = 10 * time.Second
 	maxTimeoutFactor = 25
+	// slowStreamPollInterval is shorter than the time for which Config.GetSlowStreams shows a transfer that has stalled.
+	slowStreamPollInterval = 2 * time.Second
 )
 
 // Cancel ends an operation early, as its timeout would.
@@ -33,17 +35,24 @@ func (e *Engine) StartOperation(timeout time.Duration, report func(err error)) *
 	if e.closeError != nil {
 		o.End(e.closeError)
 	} else if timeout > 0 {
-		o.scheduleTimeout(timeout, e.Now()+maxTimeoutFactor*timeout)
+		o.scheduleTimeout(e.Now()+timeout, e.Now()+maxTimeoutFactor*timeout)
 	}
 	return o
 }
 
-// scheduleTimeout ends o after delay. Slow transfers postpone that until limit.
-func (o *Operation) scheduleTimeout(delay, limit time.Duration) {
+// scheduleTimeout ends o at deadline. Slow transfers postpone that until limit.
+func (o *Operation) scheduleTimeout(deadline, limit time.Duration) {
 	e := o.engine
+	delay := deadline - e.Now()
+	if e.Config.GetSlowStreams != nil {
+		delay = min(delay, slowStreamPollInterval)
+	}
 	o.timer = e.StartTimer(delay, func() {
-		if e.GetSlowStreams() != 0 && e.Now() < limit {
-			o.scheduleTimeout(min(timeoutExtension, limit-e.Now()), limit)
+		if e.GetSlowStreams() != 0 {
+			deadline = min(max(deadline, e.Now()+timeoutExtension), limit)
+		}
+		if e.Now() < deadline {
+			o.scheduleTimeout(deadline, limit)
 		} else {
 			o.End(nil)
 		}
