@@ -93,6 +93,7 @@ func (n *Node) ApplySuccession(sequence uint8, mintKey ed25519.PublicKey, replac
 // Tick runs timeouts and periodic work.
 func (n *Node) Tick() {
 	n.frontend.Tick(n.writer.tick())
+	n.writer.catchUp.ResumeComparisons()
 }
 
 // Flush syncs all changes, then sends the messages that waited for them. Only

@@ -33,7 +33,6 @@ type peerConnection struct {
 	establishedAt time.Time
 	// handshakeStartedAt precedes this end's first flight. The peer has answered that, so its process ran later.
 	handshakeStartedAt time.Time
-	silentIntervals    atomic.Int32
 	// hasWritten is cleared once per keepalive interval.
 	hasWritten atomic.Bool
 }
@@ -177,7 +176,6 @@ func (l *peerLink) serveConnection(connection *peerConnection) (readError error)
 	})
 	p.runStream(p.ctx, connection.raw, l.queue, write, func() {
 		readError = p.readMessages(connection.secure, retainedBufferSize, wire.MaxPeerMessageSize, func(messages [][]byte, _ int) {
-			connection.silentIntervals.Store(0)
 			if messages = l.takeSuccessions(messages); len(messages) > 0 {
 				p.handle(l.peer, messages)
 			}
@@ -219,7 +217,7 @@ func (l *peerLink) checkLiveness() {
 	connection := l.current.Load()
 	switch {
 	case connection == nil:
-	case connection.silentIntervals.Add(1) > maxSilentIntervals:
+	case connection.raw.silentIntervals.Add(1) > maxSilentIntervals:
 		_ = connection.raw.Close()
 	case !connection.hasWritten.Swap(false):
 		l.peers.Send(l.peer, nil, false)

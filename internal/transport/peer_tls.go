@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"example.com/lodestone/internal/wire"
 )
@@ -88,6 +89,8 @@ const systemCallSize = 256 << 10
 type bufferedConnection struct {
 	net.Conn
 	reader *bufio.Reader
+	// silentIntervals counts the keepalive intervals since the last byte. A whole TLS record can take longer on a slow link.
+	silentIntervals atomic.Int32
 	// refusedProtocol is the ALPN name that the dialing end offered instead of this server's.
 	refusedProtocol string
 
@@ -105,7 +108,10 @@ func newBufferedConnection(connection net.Conn) *bufferedConnection {
 	}
 }
 
-func (c *bufferedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+func (c *bufferedConnection) Read(buffer []byte) (int, error) {
+	defer c.silentIntervals.Store(0)
+	return c.reader.Read(buffer)
+}
 
 func (c *bufferedConnection) Write(buffer []byte) (int, error) {
 	c.mutex.Lock()

@@ -5,6 +5,9 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/binary"
+	"io"
+	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -161,6 +164,45 @@ func TestStalledPeerBlocksNothingAndIsDisconnected(t *testing.T) {
 		return len(peers[1].messages) > 0
 	})
 	waitUntil(t, "the silent link closes", func() bool { return !peers[0].GetConnectedPeers().Has(2) })
+}
+
+// chunkedConnection writes 100 bytes at a time, and calls afterChunk, if set, after each write.
+type chunkedConnection struct {
+	net.Conn
+	afterChunk func()
+}
+
+func (c *chunkedConnection) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, 100) {
+		if _, err := c.Conn.Write(chunk); err != nil {
+			return 0, err
+		}
+		if c.afterChunk != nil {
+			c.afterChunk()
+		}
+	}
+	return len(data), nil
+}
+
+func TestLinkStaysOpenWhileATLSRecordArrives(t *testing.T) {
+	peers := listenTestPeers(t, 2, PeerConfig{KeepaliveInterval: time.Hour})
+	_ = peers[1].Close()
+	peers[0].start()
+	near, far := net.Pipe()
+	defer func() { _ = far.Close() }()
+	go peers[0].establishLink(near, tls.Server)
+	chunked := &chunkedConnection{Conn: far}
+	secure := tls.Client(chunked, peers[1].tlsConfig)
+	go func() { _, _ = io.Copy(io.Discard, secure) }()
+	waitUntil(t, "the link is connected", func() bool { return peers[0].GetConnectedPeers().Has(1) })
+	chunked.afterChunk = peers[0].links[1].checkLiveness
+	message := bytes.Repeat([]byte("1"), 10_000)
+	if _, err := secure.Write(appendMessage(nil, message)); err != nil {
+		t.Fatalf("the link closed although each keepalive interval carried bytes: %v", err)
+	}
+	if actual := receiveValue(t, peers[0].messages).data; !bytes.Equal(actual, message) {
+		t.Errorf("received %d bytes, expected the message of %d", len(actual), len(message))
+	}
 }
 
 func TestPeersBoundUnauthenticatedConnections(t *testing.T) {

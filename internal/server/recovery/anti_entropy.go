@@ -23,8 +23,6 @@ const (
 	diffPassInterval    = time.Second
 	maxDiffPassInterval = 10 * time.Second
 	diffPassChangeRate  = 1000
-	// diffTimeout is how long a pass waits for a reply before it asks another peer.
-	diffTimeout = 2 * time.Second
 	// LateBallotDelay is how long a server keeps a record that a peer has replaced. Until
 	// then a delayed or retransmitted ballot can bring the new AN, which saves a repair.
 	LateBallotDelay = 2 * time.Second
@@ -57,15 +55,20 @@ type passState struct {
 	checksums checksumCache
 	// nextBlock is where the pass continues. It is 0 between passes.
 	nextBlock uint32
-	peer      coin.ServerIndex
-	// request was sent to peer at sentAt. It is nil once it is answered.
-	request    *wire.Diff
-	sentAt     time.Duration
+	// attempts holds the unanswered requests for the part at nextBlock, oldest first. The first reply to any of them counts.
+	attempts   []diffAttempt
+	retries    retryTimer
 	nextPassAt time.Duration
 	missed     fifo.Queue[missedVersion]
 	// The latest pass ended at endedAt, when the store had generationSum. endedAt is 0 before the first.
 	endedAt       time.Duration
 	generationSum int64
+}
+
+type diffAttempt struct {
+	request *wire.Diff
+	peer    coin.ServerIndex
+	sentAt  time.Duration
 }
 
 // missedVersion is a coin of which a peer had another record. It needs no query once this server is past Generation.
@@ -97,7 +100,7 @@ func (c checksumCache) getChecksum(coins *store.Store, block int) uint32 {
 
 // Tick starts or continues a pass.
 func (a *AntiEntropy) Tick(s *step.Step) {
-	if a.request != nil && a.members.GetServingPeers().Has(a.peer) && s.Now-a.sentAt <= diffTimeout {
+	if a.isAwaitingReply(s.Now) {
 		return
 	}
 	// A server without a quorum of peers probably misses records, so it does not wait for a lengthened interval.
@@ -107,8 +110,26 @@ func (a *AntiEntropy) Tick(s *step.Step) {
 	}
 	// A new pass would find again whatever is still queued.
 	if a.nextBlock != 0 || s.Now >= a.nextPassAt && a.missed.Len() == 0 {
+		if len(a.attempts) > 0 {
+			a.retries.noteRetry(s.Now, a.isPeerBlocked(a.attempts[len(a.attempts)-1].peer))
+		}
 		a.sendDiff(s)
 	}
+}
+
+// isPeerBlocked reports whether only other servers hear the heartbeats of peer.
+func (a *AntiEntropy) isPeerBlocked(peer coin.ServerIndex) bool {
+	return (a.members.FindReachablePeers() &^ a.members.GetLivePeers()).Has(peer)
+}
+
+// isAwaitingReply reports whether the latest attempt has not timed out, and its peer is reachable and not known to recover.
+func (a *AntiEntropy) isAwaitingReply(now time.Duration) bool {
+	if len(a.attempts) == 0 {
+		return false
+	}
+	latest := a.attempts[len(a.attempts)-1]
+	isBlocked := a.isPeerBlocked(latest.peer)
+	return (isBlocked || a.members.GetServingPeers().Has(latest.peer)) && !a.retries.isDue(latest.sentAt, now, isBlocked)
 }
 
 // endPass schedules the next pass by the rate of changes since the previous one ended.
@@ -118,12 +139,13 @@ func (a *AntiEntropy) endPass(now time.Duration) {
 		changeRate := float64(generationSum-a.generationSum) / max(now-a.endedAt, diffPassInterval).Seconds()
 		interval = max(interval, time.Duration(min(changeRate/diffPassChangeRate*float64(time.Second), float64(maxDiffPassInterval))))
 	}
-	a.request, a.nextBlock, a.nextPassAt, a.endedAt, a.generationSum = nil, 0, now+interval, now, generationSum
+	a.nextBlock, a.nextPassAt, a.endedAt, a.generationSum = 0, now+interval, now, generationSum
 }
 
 // sendDiff asks a new peer for each part of a pass, so that none can hold up or skip the rest.
 func (a *AntiEntropy) sendDiff(s *step.Step) {
-	if a.request = nil; a.missed.Len() >= maxMissedVersions {
+	// While a reply fills the link, no heartbeat may arrive.
+	if a.missed.Len() >= maxMissedVersions || a.members.GetServingPeers() == 0 {
 		return
 	}
 	request := &wire.Diff{Exchange: a.members.NewExchange(), FirstBlock: a.nextBlock}
@@ -135,9 +157,10 @@ func (a *AntiEntropy) sendDiff(s *step.Step) {
 	for index := range min(len(request.Checksums), wire.MaxDiffDigests) {
 		request.Digests = append(request.Digests, a.computeDigest(request.Exchange, request.Checksums[(firstIndex+index)%len(request.Checksums)].Block))
 	}
-	request.EndBlock, a.request, a.sentAt = uint32(block), request, s.Now
-	a.peer = a.members.GetServingPeers().Select(1, int(a.random.Uint64()>>33)).First()
-	s.SendTo(a.peer, request, step.SendBulk)
+	request.EndBlock = uint32(block)
+	peer := a.members.GetServingPeers().Select(1, int(a.random.Uint64()>>33)).First()
+	a.attempts = append(a.attempts[max(len(a.attempts)+1-maxOpenAttempts, 0):], diffAttempt{request, peer, s.Now})
+	s.SendTo(peer, request, step.SendBulk)
 }
 
 // computeDigest is keyed by exchange, which no wallet sees. A peer that forges a match only hides its own records.
@@ -182,13 +205,17 @@ func findChecksum(checksums []wire.BlockChecksum, block uint32) uint32 {
 
 // HandleDiffReply queues the newer and the rival records of reply, and continues the pass.
 func (a *AntiEntropy) HandleDiffReply(s *step.Step, from coin.ServerIndex, reply *wire.DiffReply) {
-	if a.request == nil || reply.ID != a.request.ID || from != a.peer {
+	position := slices.IndexFunc(a.attempts, func(attempt diffAttempt) bool { return attempt.request.ID == reply.ID && attempt.peer == from })
+	if position < 0 {
 		return
 	}
+	request := a.attempts[position].request
+	a.retries.noteReply(s.Now - a.attempts[position].sentAt)
+	a.attempts = nil
 	for index := range reply.Blocks {
 		a.queueDifferences(&reply.Blocks[index], s.Now+LateBallotDelay)
 	}
-	if nextBlock := min(max(reply.NextBlock, a.request.FirstBlock+1), a.request.EndBlock); nextBlock < wire.BlockLimit {
+	if nextBlock := min(max(reply.NextBlock, request.FirstBlock+1), request.EndBlock); nextBlock < wire.BlockLimit {
 		a.nextBlock = nextBlock
 		a.sendDiff(s)
 		return
@@ -212,9 +239,9 @@ func (a *AntiEntropy) queueDifferences(block *wire.BlockGenerations, dueAt time.
 	}
 }
 
-// AppendMissedCoins appends the due coins that the store has not moved past, until ids fills a query.
-func (a *AntiEntropy) AppendMissedCoins(ids []coin.ID, now time.Duration) []coin.ID {
-	for len(ids) < wire.MaxRequestCoins && a.missed.Len() > 0 && a.missed.At(0).dueAt <= now {
+// AppendMissedCoins appends the due coins that the store has not moved past, until ids has limit elements.
+func (a *AntiEntropy) AppendMissedCoins(ids []coin.ID, limit int, now time.Duration) []coin.ID {
+	for len(ids) < limit && a.missed.Len() > 0 && a.missed.At(0).dueAt <= now {
 		missed := a.missed.Pop()
 		if generation, _, _ := a.store.GetSummary(missed.Coin); generation <= missed.Generation {
 			ids = append(ids, missed.Coin)

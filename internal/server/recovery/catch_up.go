@@ -19,17 +19,15 @@ import (
 )
 
 const (
-	// minComparisonTimeout doubles with each attempt at a range, up to maxComparisonTimeout.
-	minComparisonTimeout = 2 * time.Second
-	maxComparisonTimeout = 8 * time.Second
-	// StragglerTimeout is how long catch-up waits, once it has a recovery quorum, for a
+	// StragglerTimeout is how long catch-up waits at least, once it has a recovery quorum, for a
 	// reachable peer to learn the epoch or to answer. That peer may alone hold a newer record.
 	StragglerTimeout = time.Second
 	// The window of ranges in flight grows by windowIncrement with each one that has a quorum
-	// within targetComparisonTime, and shrinks by one with each slower one.
+	// within targetComparisonTime, and shrinks by one with each slower one. Only a
+	// timeout, or a range that takes longer than minRetryTimeout, takes it below minWindow.
 	minWindow, initialWindow, maxWindow = 32, 128, 256
 	windowIncrement                     = 4
-	targetComparisonTime                = minComparisonTimeout / 4
+	targetComparisonTime                = minRetryTimeout / 4
 	// A range in which more than listedCoinsPerRange coins differ counts as several.
 	listedCoinsPerRange = 4096
 	// maxBufferedBytes stops new comparisons while the log lags.
@@ -74,7 +72,12 @@ type progress struct {
 	comparisons []*rangeComparison
 	// exchanges holds the exchange of each element of comparisons, so that a search reads contiguous memory.
 	exchanges []wire.Exchange
-	window    int
+	// superseded holds the earlier attempts at those ranges, and resumable the attempts that wait for ResumeComparisons.
+	superseded, resumable []*rangeComparison
+	retries               retryTimer
+	// retryAllowance is how many retries the next tick may start without a backoff, because earlier ones have succeeded.
+	retryAllowance int
+	window         int
 	// meanListedCount is a moving average of the differing coins in a range.
 	meanListedCount float64
 	// stragglers holds the peers that exceeded StragglerTimeout. Nothing waits for one until it answers in time.
@@ -145,8 +148,9 @@ func (c *CatchUp) choosePeers(now time.Duration) quorum.Set {
 	return peers
 }
 
-// Tick starts and restarts comparisons.
+// Tick starts and retries comparisons. ResumeComparisons must follow it.
 func (c *CatchUp) Tick(s *step.Step) Outcome {
+	c.skipStragglers(s.Now)
 	peers := c.choosePeers(s.Now)
 	if peers == 0 {
 		return OutcomePending
@@ -165,21 +169,7 @@ func (c *CatchUp) Tick(s *step.Step) Outcome {
 		c.logger.Info("caught up", "blocks", blockCount, "adopted_coins", c.adoptedCount, "duration", s.Now-c.startedAt)
 		return OutcomeFinished
 	}
-	for index, old := range c.comparisons {
-		if c.isRangeFinished(old.blockRange) {
-			continue // The handler that finished it is about to end it.
-		}
-		timeout := min(minComparisonTimeout<<min(old.attempt, 8), maxComparisonTimeout)
-		if s.Now-old.quorumAt > StragglerTimeout {
-			c.stragglers |= old.missing
-		}
-		if old.exchange.Epoch != c.members.GetEpoch() || old.missing.With(old.source)&old.awaited&c.stragglers != 0 {
-			c.comparisons[index] = c.startComparison(s, old.blockRange, old.attempt, peers)
-		} else if s.Now-old.startedAt > timeout || !peers.Has(old.source) {
-			c.comparisons[index] = c.startComparison(s, old.blockRange, old.attempt+1, peers)
-		}
-		c.exchanges[index] = c.comparisons[index].exchange
-	}
+	c.retryComparisons(s, peers)
 	c.startNewComparisons(s, peers)
 	return OutcomePending
 }
@@ -210,10 +200,17 @@ func (c *CatchUp) startNewComparisons(s *step.Step, peers quorum.Set) {
 			return
 		}
 		blocks := &blockRange{firstBlock: c.nextBlock, endBlock: endBlock}
-		started := c.startComparison(s, blocks, 0, peers)
-		c.comparisons, c.exchanges = append(c.comparisons, started), append(c.exchanges, started.exchange)
+		c.addComparison(c.startComparison(s, blocks, 0, peers))
 		c.nextBlock = blocks.endBlock
 	}
+}
+
+func (c *progress) addComparison(r *rangeComparison) {
+	c.comparisons, c.exchanges = append(c.comparisons, r), append(c.exchanges, r.exchange)
+}
+
+func (c *progress) removeComparison(index int) {
+	c.comparisons, c.exchanges = slices.Delete(c.comparisons, index, index+1), slices.Delete(c.exchanges, index, index+1)
 }
 
 // isRangeEmpty reports whether neither this server nor any of peers stores a coin in range index.
@@ -228,17 +225,26 @@ func (c *CatchUp) isRangeEmpty(index int, peers quorum.Set) bool {
 
 // endComparisonIfFinished replaces ended with new ranges if all its blocks are finished.
 func (c *CatchUp) endComparisonIfFinished(s *step.Step, ended *rangeComparison) {
-	index := slices.Index(c.exchanges, ended.exchange)
+	isSameRange := func(r *rangeComparison) bool { return r.blockRange == ended.blockRange }
+	index := slices.IndexFunc(c.comparisons, isSameRange)
 	if index < 0 || !c.isRangeFinished(ended.blockRange) {
 		return
 	}
-	c.comparisons, c.exchanges = slices.Delete(c.comparisons, index, index+1), slices.Delete(c.exchanges, index, index+1)
+	c.removeComparison(index)
+	c.superseded = slices.DeleteFunc(c.superseded, isSameRange)
 	c.meanListedCount += (float64(ended.listedCount) - c.meanListedCount) / 4
 	// The wait for the last peers is no sign of queueing here, and a smaller window would multiply it.
-	if ended.attempt == 0 && cmp.Or(ended.quorumAt, s.Now)-ended.startedAt <= targetComparisonTime {
+	delay := cmp.Or(ended.quorumAt, s.Now) - ended.startedAt
+	switch {
+	case delay <= targetComparisonTime:
 		c.window = min(c.window+windowIncrement, maxWindow)
-	} else {
-		c.window = max(c.window-1, minWindow)
+	case delay > minRetryTimeout || c.window > minWindow:
+		c.window = max(c.window-1, 1)
+	default:
+		c.window = min(c.window+1, minWindow)
+	}
+	if c.retries.noteReply(delay); ended.attempt > 0 && delay <= minRetryTimeout {
+		c.retryAllowance++
 	}
 	if peers := c.choosePeers(s.Now); peers != 0 {
 		c.startNewComparisons(s, peers)

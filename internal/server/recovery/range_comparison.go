@@ -36,16 +36,20 @@ type rangeComparison struct {
 	rule      replica.RecoveryQuorum
 	startedAt time.Duration
 	source    coin.ServerIndex
-	// awaited holds the peers without whose report no block finishes.
-	awaited quorum.Set
 
 	// The writer lock guards quorumAt, when the source and a recovery quorum had
 	// answered or a peer was last asked again, and missing, the awaited peers that a block has lacked since then.
 	quorumAt time.Duration
 	missing  quorum.Set
+	// It also guards quorumDelay, the time until they first had answered, unanswered, the peers that
+	// have not replied since their latest request, and skipped, the stragglers that are no longer awaited.
+	quorumDelay         time.Duration
+	unanswered, skipped quorum.Set
 
 	// The range's mutex guards the fields below.
 	blocks []blockComparison
+	// awaited holds the peers without whose report no block finishes.
+	awaited quorum.Set
 	// answered holds the peers that have replied, and reliable those that were serving.
 	answered, reliable quorum.Set
 	// listedCount is the number of idle coins that the source has listed.
@@ -83,12 +87,18 @@ func (c *CatchUp) startComparison(s *step.Step, blocks *blockRange, attempt int,
 	return r
 }
 
-// findComparison returns the index of the attempt with exchange, or -1 if it has ended or is of another epoch.
-func (c *CatchUp) findComparison(exchange wire.Exchange) int {
+// findComparison returns the attempt with exchange, or nil if it has ended or is of another epoch.
+func (c *CatchUp) findComparison(exchange wire.Exchange) *rangeComparison {
 	if exchange.Epoch != c.members.GetEpoch() {
-		return -1
+		return nil
 	}
-	return slices.Index(c.exchanges, exchange)
+	if index := slices.Index(c.exchanges, exchange); index >= 0 {
+		return c.comparisons[index]
+	}
+	if index := slices.IndexFunc(c.superseded, func(r *rangeComparison) bool { return r.exchange == exchange }); index >= 0 {
+		return c.superseded[index]
+	}
+	return nil
 }
 
 // acceptReply counts reply, and returns its attempt, or nil if that has ended.
@@ -98,22 +108,32 @@ func (c *CatchUp) acceptReply(from coin.ServerIndex, reply *wire.CompareReply) *
 		c.receivedBytes += uint64(len(report.Digest) + (len(report.Idle)+len(report.Active))*blockRecordSize)
 	}
 	c.backlogs[from] = max(c.backlogs[from]-1, 0)
-	index := c.findComparison(reply.Exchange)
-	if index < 0 {
-		return nil
+	r := c.findComparison(reply.Exchange)
+	if r != nil {
+		c.stragglers, r.unanswered = c.stragglers.Without(from), r.unanswered.Without(from)
 	}
-	c.stragglers = c.stragglers.Without(from)
-	return c.comparisons[index]
+	return r
 }
 
-func (c *CatchUp) isComparisonCurrent(r *rangeComparison) (isCurrent bool) {
-	c.runner.RunLocked(func() { isCurrent = c.findComparison(r.exchange) >= 0 })
+// refreshComparison reports whether r has not ended. If so, it removes from r the skipped peers,
+// and the blocks that another attempt has finished, whose views have ended. It acquires the writer lock.
+func (c *CatchUp) refreshComparison(r *rangeComparison) (isCurrent bool) {
+	c.runner.RunLocked(func() {
+		if isCurrent = c.findComparison(r.exchange) != nil; !isCurrent {
+			return
+		}
+		r.awaited &^= r.skipped
+		for index := range r.blocks {
+			b := &r.blocks[index]
+			if b.awaited &^= r.skipped; !b.isFinished && c.finished[b.block] {
+				*b = blockComparison{block: b.block, isFinished: true}
+			}
+		}
+	})
 	return isCurrent
 }
 
 // HandleReply collects reply. The caller does not hold the writer lock.
-// Once the source, a recovery quorum and the awaited peers
-// have answered, it verifies each block outside the writer lock, and applies it while it is in the CPU cache.
 func (c *CatchUp) HandleReply(from coin.ServerIndex, reply *wire.CompareReply) {
 	var r *rangeComparison
 	c.runner.RunLocked(func() { r = c.acceptReply(from, reply) })
@@ -123,8 +143,13 @@ func (c *CatchUp) HandleReply(from coin.ServerIndex, reply *wire.CompareReply) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.addReply(from, reply)
-	// A later attempt may have finished blocks since the search above, which ends their views.
-	if !r.answered.Has(r.source) || !r.rule.IsReached(r.answered, r.reliable) || !c.isComparisonCurrent(r) {
+	c.advanceComparison(r)
+}
+
+// advanceComparison runs under the range's mutex. Once the source, a recovery quorum and the awaited peers
+// have answered, it verifies each block outside the writer lock, and applies it while it is in the CPU cache.
+func (c *CatchUp) advanceComparison(r *rangeComparison) {
+	if !r.answered.Has(r.source) || !r.rule.IsReached(r.answered, r.reliable) || !c.refreshComparison(r) {
 		return
 	}
 	var retries compareRequests
@@ -149,7 +174,7 @@ func (c *CatchUp) HandleReply(from coin.ServerIndex, reply *wire.CompareReply) {
 		if hasAsked := retries.send(s, r, &c.backlogs); hasAsked || missing&^r.missing != 0 {
 			r.quorumAt = s.Now
 		}
-		r.missing = missing
+		r.missing, r.quorumDelay = missing, cmp.Or(r.quorumDelay, s.Now-r.startedAt)
 		c.endComparisonIfFinished(s, r)
 	})
 }
@@ -183,7 +208,7 @@ func (c *CatchUp) finishBlock(r *rangeComparison, b *blockComparison) {
 	newer = slices.DeleteFunc(newer, irregular.has)
 	c.store.ReserveRecords(b.block, newer)
 	c.runner.RunLocked(func() {
-		if c.findComparison(r.exchange) >= 0 {
+		if c.findComparison(r.exchange) != nil {
 			c.applyBlock(b, newer, &irregular)
 		}
 	})

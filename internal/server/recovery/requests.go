@@ -42,7 +42,7 @@ func (r *compareRequests) send(s *step.Step, comparison *rangeComparison, unansw
 			if len(blocks) > 0 {
 				s.SendTo(peer, &wire.Compare{Exchange: comparison.exchange, Mode: wire.CompareMode(mode), Key: key, Blocks: blocks}, step.SendBulk)
 				unanswered[peer]++
-				hasAsked = true
+				comparison.unanswered, hasAsked = comparison.unanswered.With(peer), true
 			}
 		}
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// queryTimeout is how long a query accepts late replies. Nothing but a fence waits for them.
+	// queryTimeout is how long a query accepts late replies, unless isAwaitingLateReplies. Nothing but a fence waits for them.
 	queryTimeout = 2 * time.Second
 	// maxEagerQueries is the largest burst of queries that start without waiting for a tick. Each tick without a
 	// query allows one more. A query costs two messages for each peer, so under load the calls of a tick share one.
@@ -44,6 +44,10 @@ type query struct {
 	isForCheck bool
 	// isScheduled means that the query counts toward maxScheduledQueries.
 	isScheduled bool
+	// isInWindow means that it counts toward the queryWindow, and isLate that it has left that without a quorum.
+	isInWindow, isLate bool
+	// quorumDelay is the time until a quorum had answered, or 0 before.
+	quorumDelay time.Duration
 }
 
 // resolver queries the peers about the coins that the own state cannot decide.
@@ -60,6 +64,8 @@ type resolver struct {
 	sent                       []*query
 	eagerCount, scheduledCount int
 	coinCount                  int
+	lateCount                  int
+	window                     queryWindow
 	budget                     queryBudget
 	schedule                   querySchedule
 	stalls                     stallTable
@@ -128,6 +134,10 @@ func (r *resolver) handleQueryReply(s *step.Step, from coin.ServerIndex, reply *
 		r.observeLatency(from, s.Now-q.sentAt)
 	}
 	q.answered, q.current, q.reports[from] = q.answered.With(from), q.current.Without(from), reply.Reports
+	if q.quorumDelay == 0 && q.answered.Len()+1 >= r.members.Size.Quorum() {
+		q.quorumDelay = max(s.Now-q.sentAt, 1)
+		r.releaseWindow(q, s.Now)
+	}
 	if reply.Epoch == q.request.Epoch {
 		q.current = q.current.With(from)
 		r.resolveOpenCoins(s, q, false)
@@ -220,6 +230,9 @@ func (r *resolver) countResolution(previous, state *replica.State) {
 
 func (r *resolver) finishQuery(s *step.Step, q *query) {
 	r.sent = slices.DeleteFunc(r.sent, func(other *query) bool { return other == q })
+	if r.releaseWindow(q, s.Now); q.isLate {
+		r.lateCount--
+	}
 	r.resolveOpenCoins(s, q, true)
 	if r.isQueryCurrent(q) {
 		r.reportStalledVotes(s, q)
@@ -228,14 +241,34 @@ func (r *resolver) finishQuery(s *step.Step, q *query) {
 	r.releaseWaiters(s, q)
 }
 
+func (r *resolver) releaseWindow(q *query, now time.Duration) {
+	if q.isInWindow {
+		q.isInWindow = false
+		r.window.release(len(q.request.Coins), now-q.sentAt)
+	}
+}
+
+// isAwaitingLateReplies reports whether q lacks a quorum, or its other peers have not had the quorum's time again.
+func (q *query) isAwaitingLateReplies(elapsed time.Duration) bool {
+	return q.isLate && q.quorumDelay == 0 && elapsed <= lateQueryTimeout || elapsed <= 2*q.quorumDelay
+}
+
 // advanceQuery finishes q or releases its waiters, if no reply that they need is missing.
 // Only a fence needs the peers that do not serve or are silent.
 func (r *resolver) advanceQuery(s *step.Step, q *query) {
 	missing, elapsed := r.findAnsweringPeers()&^q.answered, s.Now-q.sentAt
+	isOverdue := elapsed > queryTimeout
+	if isOverdue && q.isInWindow && r.lateCount < maxLateQueries {
+		r.releaseWindow(q, s.Now)
+		q.isLate = true
+		r.lateCount++
+	}
+	// Without a quorum, the peers seem unreachable if all their heartbeats are queued behind their replies.
+	isAnswered := r.members.FindReachablePeers()&^q.answered == 0 && !q.isInWindow && (!q.isLate || q.quorumDelay != 0)
 	switch {
-	case !r.isQueryCurrent(q) || len(q.open) == 0 || elapsed > queryTimeout || r.members.FindReachablePeers()&^q.answered == 0:
+	case !r.isQueryCurrent(q) || len(q.open) == 0 || isOverdue && !q.isAwaitingLateReplies(elapsed) || isAnswered:
 		r.finishQuery(s, q)
-	case missing == 0 && q.answered.Len()+1 >= r.members.Size.Quorum() || elapsed > minReplyTimeout && elapsed > r.replies.computeTimeout(missing):
+	case isOverdue || missing == 0 && q.answered.Len()+1 >= r.members.Size.Quorum() || elapsed > minReplyTimeout && elapsed > r.replies.computeTimeout(missing):
 		r.releaseWaiters(s, q)
 	}
 }
@@ -256,12 +289,15 @@ func (r *resolver) tick(s *step.Step) {
 	}
 	r.servingPeers = r.members.GetServingPeers()
 	for r.scheduledCount < maxScheduledQueries && r.hasLiveQuorum() && s.Now >= min(r.overloadEndsAt, r.nextScheduledAt) {
-		ids := r.antiEntropy.AppendMissedCoins(r.schedule.takeDueCoins(r.store, s.Now), s.Now)
+		limit := r.window.getQueryLimit()
+		ids := r.antiEntropy.AppendMissedCoins(r.schedule.takeDueCoins(r.store, limit, s.Now), limit, s.Now)
 		if len(ids) == 0 {
 			return
 		}
 		r.scheduledCount++
 		r.nextScheduledAt = s.Now + time.Duration(len(ids))*overloadQuerySpacing
-		r.startQuery(s, &query{request: wire.Query{Coins: ids}, isScheduled: true})
+		q := &query{request: wire.Query{Coins: ids}, isScheduled: true, isInWindow: true}
+		r.startQuery(s, q)
+		r.window.inFlightCount += len(q.request.Coins)
 	}
 }

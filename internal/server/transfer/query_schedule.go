@@ -58,14 +58,14 @@ func (s *querySchedule) addOnce(id coin.ID, state *replica.State, now time.Durat
 	s.levels[0].Push(scheduledQuery{getVotingRound(id, state), false, now})
 }
 
-// takeDueCoins returns up to one query's worth of due coins that still have their vote or
+// takeDueCoins returns up to limit due coins that still have their vote or
 // a fence in coins, and schedules them again.
-func (s *querySchedule) takeDueCoins(coins *store.Store, now time.Duration) []coin.ID {
+func (s *querySchedule) takeDueCoins(coins *store.Store, limit int, now time.Duration) []coin.ID {
 	var ids []coin.ID
 	for level := range s.levels {
 		queue := &s.levels[level]
 		prefetchAddedBefore(coins, queue, now-minQueryDelay<<level)
-		for len(ids) < wire.MaxRequestCoins && queue.Len() > 0 {
+		for len(ids) < limit && queue.Len() > 0 {
 			nextLevel := level + 1
 			if addedAt := queue.At(0).addedAt; addedAt < s.resetAt {
 				nextLevel = 0

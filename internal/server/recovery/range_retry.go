@@ -1,0 +1,81 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/server/step"
+)
+
+// maxResumedPerTick bounds the time that ResumeComparisons takes from the caller's other timers.
+const maxResumedPerTick = 32
+
+// isAwaitingPeers reports whether r has a quorum, and its missing peers have had neither StragglerTimeout nor the quorum's time again.
+func (r *rangeComparison) isAwaitingPeers(now time.Duration) bool {
+	return r.missing != 0 && now-r.quorumAt <= max(StragglerTimeout, r.quorumDelay)
+}
+
+// skipStragglers ends the wait of each attempt for the peers that lag behind its quorum. The replies so far remain valid.
+func (c *CatchUp) skipStragglers(now time.Duration) {
+	for _, attempts := range [][]*rangeComparison{c.superseded, c.comparisons} {
+		for _, r := range attempts {
+			if !r.isAwaitingPeers(now) {
+				c.stragglers |= r.missing &^ r.skipped
+			}
+			if r.missing&c.stragglers&^r.skipped != 0 && now-r.quorumAt > r.quorumDelay {
+				r.skipped |= c.stragglers
+				c.resumable = append(c.resumable, r)
+			}
+		}
+	}
+}
+
+// ResumeComparisons continues the attempts that Tick has freed from stragglers. The caller does not hold the writer lock.
+func (c *CatchUp) ResumeComparisons() {
+	var resumed []*rangeComparison
+	c.runner.RunLocked(func() {
+		count := min(len(c.resumable), maxResumedPerTick)
+		resumed = slices.Clone(c.resumable[:count])
+		c.resumable = slices.Delete(c.resumable, 0, count)
+	})
+	for _, r := range resumed {
+		r.mutex.Lock()
+		c.advanceComparison(r)
+		r.mutex.Unlock()
+	}
+}
+
+// retryComparisons starts another attempt at each range whose latest one is of another epoch, has lost its source or has timed out.
+func (c *CatchUp) retryComparisons(s *step.Step, peers quorum.Set) {
+	epoch, live, reachable := c.members.GetEpoch(), c.members.GetLivePeers(), c.members.FindReachablePeers()
+	c.superseded = slices.DeleteFunc(c.superseded, func(r *rangeComparison) bool { return r.exchange.Epoch != epoch })
+	for _, old := range slices.Clone(c.comparisons) {
+		isBlocked := old.unanswered&reachable&^live != 0
+		switch {
+		case c.isRangeFinished(old.blockRange): // The handler that finished it is about to end it.
+		case old.exchange.Epoch != epoch:
+			c.replaceComparison(s, old, old.attempt, peers)
+		case old.unanswered.Has(old.source) && (!reachable.Has(old.source) || old.attempt == 0 && (live&c.stragglers).Has(old.source)):
+			c.replaceComparison(s, old, old.attempt+1, peers)
+		case old.isAwaitingPeers(s.Now) || slices.Contains(c.resumable, old):
+		case c.retryAllowance > 0 && c.retries.isDue(old.startedAt, s.Now, isBlocked):
+			c.retryAllowance--
+			c.replaceComparison(s, old, old.attempt+1, peers)
+		case c.retries.isDue(old.startedAt, s.Now, isBlocked):
+			c.retries.noteRetry(s.Now, isBlocked)
+			c.window = max(c.window/2, 1)
+			c.replaceComparison(s, old, old.attempt+1, peers)
+		}
+	}
+	c.retryAllowance = 0
+}
+
+// replaceComparison starts attempt at the range of old, which still accepts replies. The range moves behind the others, which thus are retried first.
+func (c *CatchUp) replaceComparison(s *step.Step, old *rangeComparison, attempt int, peers quorum.Set) {
+	c.removeComparison(slices.Index(c.comparisons, old))
+	c.superseded = slices.DeleteFunc(append(c.superseded, old), func(r *rangeComparison) bool {
+		return r.blockRange == old.blockRange && r.attempt <= attempt-maxOpenAttempts
+	})
+	c.addComparison(c.startComparison(s, old.blockRange, attempt, peers))
+}
