@@ -14,6 +14,7 @@ const (
 	// maxCheckpointJitter spreads the checkpoints of a fleet, whose logs all
 	// grow alike, so that they do not slow a quorum at once.
 	maxCheckpointJitter  = 10 * time.Second
+	urgencyPollInterval  = 50 * time.Millisecond
 	checkpointRetryDelay = 10 * time.Second
 	// stormRequestRate is the number of issued tickets and fixes a second from which checkpoints pause.
 	stormRequestRate    = 2000
@@ -49,7 +50,10 @@ func (p *process) runCheckpoints(ctx context.Context, coins *store.Store, reques
 			p.metrics.CheckpointFailures.Inc()
 			p.Logger.Error("cannot archive the discarded data; checkpoints fail until then", "error", err)
 		}
-		for delay := rand.N(maxCheckpointJitter); coins.NeedsCheckpoint() && waitForValue(ctx, time.After(delay)); delay = checkpointRetryDelay {
+		if coins.NeedsCheckpoint() {
+			waitForJitter(ctx, rand.N(maxCheckpointJitter), coins.IsCheckpointUrgent)
+		}
+		for delay := time.Duration(0); coins.NeedsCheckpoint() && waitForValue(ctx, time.After(delay)); delay = checkpointRetryDelay {
 			start := time.Now()
 			if err := coins.Checkpoint(ctx); err == nil {
 				p.Logger.Info("checkpoint written", "seconds", time.Since(start).Seconds())
@@ -59,6 +63,13 @@ func (p *process) runCheckpoints(ctx context.Context, coins *store.Store, reques
 				p.Logger.Error("checkpoint failed; the log grows until one succeeds", "error", err)
 			}
 		}
+	}
+}
+
+// waitForJitter returns after jitter, or once isUrgent returns true or ctx ends.
+func waitForJitter(ctx context.Context, jitter time.Duration, isUrgent func() bool) {
+	for jitter > 0 && !isUrgent() && waitForValue(ctx, time.After(urgencyPollInterval)) {
+		jitter -= urgencyPollInterval
 	}
 }
 

@@ -2,11 +2,24 @@ package daemon
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/wire"
 )
+
+func TestJitterEndsOnceTheCheckpointIsUrgent(t *testing.T) {
+	for urgentAfter, expected := range map[time.Duration]time.Duration{0: 0, time.Second: time.Second, time.Hour: maxCheckpointJitter} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			waitForJitter(t.Context(), maxCheckpointJitter, func() bool { return time.Since(start) >= urgentAfter })
+			if actual := time.Since(start); actual != expected {
+				t.Errorf("the checkpoint was urgent after %v and waited for %v, expected %v", urgentAfter, actual, expected)
+			}
+		})
+	}
+}
 
 func TestStormIsARecoveryOrAHighRepairRate(t *testing.T) {
 	var detector stormDetector

@@ -79,9 +79,9 @@ func (l *slowLink) runUntil(neededBytes int, isDone func(Status) bool) {
 	f.tb.Logf("finished after %v of %v, and %d offered bytes", f.now-startedAt, timeout, l.offeredBytes)
 }
 
-// newSharedStoreFleet starts the peers of server 0 on one store with coinCount coins of computeCurrentState.
-func newSharedStoreFleet(t *testing.T, size quorum.Size, coinCount int) *testFleet {
-	coins := storetest.OpenBuilt(t, memfs.New(), "/", coinCount, computeCurrentState)
+// newSharedStoreFleet starts the peers of server 0 on one store with coinCount coins of getState.
+func newSharedStoreFleet(t *testing.T, size quorum.Size, coinCount int, getState func(coin.ID) replica.State) *testFleet {
+	coins := storetest.OpenBuilt(t, memfs.New(), "/", coinCount, getState)
 	return newCatchUpFleet(t, size, func(coin.ServerIndex) *store.Store {
 		coins.PutMeta(nil) // The previous peer's lineage.
 		return coins
@@ -98,7 +98,7 @@ func TestCatchUpEndsOnASlowLink(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
 			coinCount := test.rangeCount * rangeCoins
-			f := newSharedStoreFleet(t, 9, coinCount)
+			f := newSharedStoreFleet(t, 9, coinCount, computeCurrentState)
 			link := f.limitLink(test.bytesPerSecond, test.isUplink)
 			storedCount, neededBytes := 0, coinCount*recordSize
 			if test.isUplink { // It carries a sketch of four bits for each stored coin.
@@ -122,7 +122,7 @@ func TestBackgroundQueriesEndOnASlowLink(t *testing.T) {
 		for _, bytesPerSecond := range []int{125_000, 400_000} {
 			t.Run(fmt.Sprintf("%s at %d bytes a second", name, bytesPerSecond), func(t *testing.T) {
 				t.Parallel()
-				f := newSharedStoreFleet(t, coin.MaxServers, coinCount)
+				f := newSharedStoreFleet(t, coin.MaxServers, coinCount, computeCurrentState)
 				own := f.openEmptyStore(0)
 				for id := range coin.ID(coinCount) {
 					own.Put(id, state)
@@ -139,7 +139,7 @@ func TestBackgroundQueriesEndOnASlowLink(t *testing.T) {
 func TestAntiEntropyAcceptsALateReply(t *testing.T) {
 	t.Parallel()
 	const delay, maxRequestCount = 11 * time.Second, 3
-	f := newSharedStoreFleet(t, 5, 1)
+	f := newSharedStoreFleet(t, 5, 1, computeCurrentState)
 	target, delayed, requestCount := f.startServingNode(0, f.openEmptyStore(0)), map[time.Duration]func(){}, 0
 	f.isDropped = func(from, to coin.ServerIndex, data []byte) bool {
 		isDelayed := to == 0 && parseAs[*wire.DiffReply](data) != nil

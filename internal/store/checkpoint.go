@@ -33,7 +33,7 @@ func (s *Store) getLogSize() (size, limit int64) {
 	if limit <= 0 {
 		limit = min(max(int64(s.counts.Coins)*bytesPerCoin, minDefaultCheckpointLogBytes), maxDefaultCheckpointLogBytes)
 	}
-	return int64(s.Position() - s.checkpointPosition), limit
+	return int64(s.Position() - s.checkpointPosition), min(limit, s.getLogBudget()/2)
 }
 
 // Checkpoint starts a new log file, rewrites the changed segment files one at a
@@ -87,22 +87,25 @@ func (s *Store) writeCheckpoint(ctx context.Context, next *manifest, isRateLimit
 		return err
 	}
 	s.isRewriteRequested.Store(false)
-	s.mutex.Lock()
-	s.checkpointPosition = next.start.position
-	s.mutex.Unlock()
 	names, err := s.options.FS.List(s.options.DataDirectory)
-	if err != nil {
-		return err
+	if err == nil {
+		err = removeUnusedFiles(s.options.FS, s.options.DataDirectory, names, next)
 	}
-	return removeUnusedFiles(s.options.FS, s.options.DataDirectory, names, next)
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	s.mutex.Lock()
+	s.checkpointPosition, s.isCheckpointAwaited = next.start.position, false
+	s.mutex.Unlock()
+	s.measureLogBudget()
+	return err
 }
 
 // throttleCheckpoint sleeps after a write of byteCount bytes, and then while Options.IsBusy,
 // which it adds to pause. It returns at once if the log has reached twice its limit,
-// or a recovery waits for BeginArchive, which waits for the checkpoint.
+// the checkpoint is urgent, or a recovery waits for BeginArchive, which waits for the checkpoint.
 func (s *Store) throttleCheckpoint(ctx context.Context, byteCount int, pause *time.Duration) {
 	for delay := time.Duration(byteCount) * time.Second / checkpointBytesPerSecond; ctx.Err() == nil; delay = busyPollInterval {
-		if size, limit := s.getLogSize(); size >= 2*limit || s.IsArchiveRequested() {
+		if size, limit := s.getLogSize(); size >= 2*limit || s.IsCheckpointUrgent() || s.IsArchiveRequested() {
 			return
 		}
 		if time.Sleep(delay); *pause >= maxCheckpointPause || s.options.IsBusy == nil || !s.options.IsBusy() {

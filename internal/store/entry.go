@@ -78,10 +78,11 @@ func appendCoinEntry(buffer []byte, id coin.ID, previous, state *replica.State) 
 }
 
 // appendAdoptionEntry appends the entry that makes id idle at a record, without an AN.
+const adoptionEntrySize = entryHeaderSize + 4 + len(coin.Tag{})
+
 func appendAdoptionEntry(buffer []byte, id coin.ID, generation coin.Generation, tag *coin.Tag) []byte {
-	const size = entryHeaderSize + 4 + len(tag)
-	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
-	entry := (*[size]byte)(buffer[len(buffer)-size:])
+	buffer = slices.Grow(buffer, adoptionEntrySize)[:len(buffer)+adoptionEntrySize]
+	entry := (*[adoptionEntrySize]byte)(buffer[len(buffer)-adoptionEntrySize:])
 	entry[0] = entrySetsRecord | entryClearsNumber
 	binary.LittleEndian.PutUint32(entry[1:], uint32(id))
 	binary.LittleEndian.PutUint32(entry[entryHeaderSize:], uint32(generation))

@@ -46,7 +46,9 @@ func (s *Store) flushLocked() (meta []byte, stamp uint32, err error) {
 		s.flushErr = fmt.Errorf("flush store %s: %w", s.options.DataDirectory, err)
 		return nil, 0, s.flushErr
 	}
-	s.durable = end
+	if s.durable = end; end.position >= s.nextSpaceCheck {
+		s.measureLogBudget()
+	}
 	if wal.IsWorthReusing(entries) {
 		s.spareBuffer = entries
 	}

@@ -96,11 +96,12 @@ func (s *Store) planSnapshot(destination string, target vfs.Space) (*copyPlan, e
 	return plan, err
 }
 
-// lockFilesAfterSnapshots is lockFiles, once no Snapshot runs or the log has 1.5 times its limit. It holds no lock after an error of ctx.
+// lockFilesAfterSnapshots is lockFiles, once no Snapshot runs, the log has 1.5 times its limit or the checkpoint is urgent.
+// It holds no lock after an error of ctx.
 func (s *Store) lockFilesAfterSnapshots(ctx context.Context) error {
 	for {
 		s.lockFiles()
-		if size, limit := s.getLogSize(); s.snapshotCount.Load() == 0 || size >= limit+limit/2 {
+		if size, limit := s.getLogSize(); s.snapshotCount.Load() == 0 || size >= limit+limit/2 || s.IsCheckpointUrgent() {
 			return nil
 		}
 		s.checkpointMutex.Unlock()

@@ -26,6 +26,7 @@ type Options struct {
 	Server coin.ServerIndex
 	// CheckpointLogBytes is the log size at which NeedsCheckpoint becomes true.
 	// If 0, it is the size of the table, but at least 8 MiB and at most 256 MiB.
+	// It never exceeds a sixth of the free space and the log's size, or 1 MiB if that is more.
 	CheckpointLogBytes int64
 	// Parallelism is the number of cores that load or build a table. If at
 	// most 1, the store starts no goroutine and reads no clock.
@@ -77,20 +78,23 @@ type Store struct {
 	// archiveLogEnd is 0, or the first log that an unfinished archive excludes.
 	archiveLogEnd atomic.Uint64
 
-	flushMutex  sync.Mutex // guards the next five fields
-	log         *wal.Log
-	durable     logMark
-	spareBuffer []byte
-	witness     witnessFile
-	flushErr    error
+	flushMutex     sync.Mutex // guards the next six fields
+	log            *wal.Log
+	durable        logMark
+	spareBuffer    []byte
+	witness        witnessFile
+	flushErr       error
+	nextSpaceCheck uint64 // the position from which a flush measures the free space
 
-	mutex              sync.Mutex // guards the next six fields, and additions to table.segments
-	counts             Counts
-	meta               []byte
-	stamp              uint32
-	buffer             []byte // entries that no Flush has taken yet
-	checkpointPosition uint64 // where replay would start
-	witnessIncarnation uint64
+	mutex               sync.Mutex // guards the next eight fields, and additions to table.segments
+	counts              Counts
+	meta                []byte
+	stamp               uint32
+	buffer              []byte // entries that no Flush has taken yet
+	checkpointPosition  uint64 // where replay would start
+	witnessIncarnation  uint64
+	logBudget           int64 // 0 until the first flush
+	isCheckpointAwaited bool  // by AdmitAdoptions
 	// position advances before the write's segment is unlocked.
 	position atomic.Uint64
 

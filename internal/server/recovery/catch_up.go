@@ -30,6 +30,7 @@ const (
 	targetComparisonTime                = minRetryTimeout / 4
 	// A range in which more than listedCoinsPerRange coins differ counts as several.
 	listedCoinsPerRange = 4096
+	rangeCoinCount      = wire.MaxComparedBlocks * wire.BlockSize
 	// maxBufferedBytes stops new comparisons while the log lags.
 	maxBufferedBytes = 32 << 20
 )
@@ -98,7 +99,7 @@ func NewCatchUp(members *membership.Table, coins *store.Store, runner step.Runne
 // Start begins a catch-up under a new incarnation.
 func (c *CatchUp) Start(now time.Duration) {
 	// Until the first replies, a quarter of the coins count as differing, so that an old snapshot cannot flood a slow link.
-	c.progress = progress{startedAt: now, window: initialWindow, meanListedCount: wire.MaxComparedBlocks * wire.BlockSize / 4}
+	c.progress = progress{startedAt: now, window: initialWindow, meanListedCount: rangeCoinCount / 4}
 }
 
 // Reset forgets the latest catch-up.
@@ -194,9 +195,13 @@ func (c *CatchUp) startNewComparisons(s *step.Step, peers quorum.Set) {
 		}
 		listedCount := c.meanListedCount
 		if c.store.GetBlockRevision(c.nextBlock) == 0 {
-			listedCount = wire.MaxComparedBlocks * wire.BlockSize
+			listedCount = rangeCoinCount
 		}
 		if float64(len(c.comparisons))*listedCount >= float64(c.window*listedCoinsPerRange) {
+			return
+		}
+		// Any coin may differ, whatever the earlier ranges showed.
+		if !c.store.AdmitAdoptions(len(c.comparisons)*rangeCoinCount, rangeCoinCount) {
 			return
 		}
 		blocks := &blockRange{firstBlock: c.nextBlock, endBlock: endBlock}
