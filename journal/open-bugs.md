@@ -41,8 +41,6 @@ These lose nothing, and each wait is logged with its way out. No rule change has
 
 | Case | Cause |
 |---|---|
-| `catch-up-on-slow-link`, `missed-transfers-on-slow-link` | A fixed timeout discards the late reply, and the repeated request adds load. |
-| `catch-up-fills-data-disk` | Catch-up logs every adopted record, and a checkpoint frees logs only at its end. The script's volume is too small for any checkpoint, so a fix needs a test with at least 8 million coins. |
 | `repeated-restore-makes-no-progress` | Each attempt scans from ID 0, since a stored position hid coins that were saved in between. The script depends on a measured time, so CI leaves it out. |
 | `linked-database-conversion-locks-out` | A linked database is converted at its target, which needs a writable directory. The error says so. |
 | `json-output-has-log-lines` | The storage packages warn through the default logger, which only `serve` replaces. |

@@ -1,0 +1,44 @@
+# A server on a slow link never caught up
+
+Cases: `catch-up-on-slow-link` and `missed-transfers-on-slow-link`. An independent tester, a model, found both at 23ae138.
+
+## How it showed
+
+Behind 8 Mbit/s, an empty server had no coin after 150 s and 144 MB, for a table of 6 MB. Behind 4 Mbit/s, a serving one knew 4,096 of 20,000 missed coins after 150 s.
+
+## Cause and fix
+
+Each loop discarded a reply after a fixed time and asked again at full size. A peer's heartbeats queue behind its reply, so the peer also seemed dead.
+
+| Loop | Before | Now |
+|---|---|---|
+| A range of the catch-up | Restarted after 2 to 8 s, or after 1 s without its source's heartbeat. | Its last 4 attempts accept replies. All ranges share one backoff, from twice the measured time. A timeout halves the window, down to one range. |
+| The wait for a straggler | Restarted the range, and so discarded the source's list. | The same attempt finishes without that peer, after 1 s or the quorum's time, whichever is longer. |
+| Anti-entropy | Asked another peer after 1 or 2 s. | The same timer, and the first reply to any of the last 4 requests counts. |
+| Background queries | 2 of 1,024 coins, with a new one about every 100 ms, each discarded after 2 s. | A window of 64 to 2,048 coins follows the time to a quorum. A query without one accepts replies for a minute. |
+| A peer link | Closed after 4 s without a whole TLS record. | Any byte counts. |
+
+The backoff stays below 8 s while the asked peers' heartbeats arrive, since the request or its reply is then lost. It grows eightfold while only other servers hear such a peer.
+Which replies form a quorum, and in which epoch, is unchanged, and so is every message.
+
+The scripts now pass in 8 s with 6 MB, and in 30 s with 13 MB (one run each).
+
+## What failed
+
+With a backoff that only doubled, one range at 1 Mbit/s was requested four times, and the copies slowed the first.
+
+## Loops that were read and left
+
+- A proposal is discarded after 1 s, and repeated at most 4 times. Backup coordinators and background queries then confirm its votes.
+- A query for a wallet ends after 2 s, or twice its quorum's time. The wallet repeats it, within the query budget.
+- A ticket check ends after 3 s. The target's allowance limits the fixes that cause it.
+- The set read was [fixed earlier](incarnation-set-floods-slow-link.md).
+
+## Cost
+
+A source that is cut off from this server alone is replaced after 2 s instead of 1 s. After lost messages, retries start with one range and double with each success.
+A new epoch still restarts every range in flight.
+
+## Tests
+
+`TestCatchUpEndsOnASlowLink` (both directions), `TestBackgroundQueriesEndOnASlowLink` (missed and fenced coins), `TestAntiEntropyAcceptsALateReply` and `TestLinkStaysOpenWhileATLSRecordArrives` fail without the fix.
