@@ -30,3 +30,9 @@ Seven unrecognized cloned disks now also spread their record while 6 other serve
 
 The trace `saved_record_frozen_by_two_outages` fails without the rule, and `TestFindAttestedRecordBoundaries` without its threshold or its guard.
 `TestRecordThatAQuorumRefutesIsNotAdoptedFromTheFirstReplies` fails with the first guard.
+
+## With exactly 13 servers
+
+Case: `missed-transfers-unlearned-with-13-servers`. Another tester, a model, found at faa68d2 that a server with 12 serving peers learned no missed transfer without a wallet.
+Anti-entropy still waited for 13 peers, which only a certificate needs. It now counts the server itself, as a query does. That costs the usual passes in that state.
+`TestServerLearnsAMissedTransferFromABareQuorum` fails without the fix.

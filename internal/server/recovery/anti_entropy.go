@@ -103,8 +103,8 @@ func (a *AntiEntropy) Tick(s *step.Step) {
 	if a.isAwaitingReply(s.Now) {
 		return
 	}
-	// A server without a quorum of peers probably misses records, so it does not wait for a lengthened interval.
-	if a.members.GetServingPeers().Len() < a.members.Size.Quorum() {
+	// A server whose peers and itself are no quorum probably misses records, so it does not wait for a lengthened interval.
+	if a.members.GetServingPeers().Len() < max(a.members.Size.Quorum()-1, 1) {
 		a.nextPassAt = min(a.nextPassAt, a.endedAt+diffPassInterval)
 		return
 	}

@@ -28,3 +28,9 @@ func TestPaymentOnThirteenServersTakesTwoRoundTrips(t *testing.T) { requireSaved
 func TestQueryThatOvertakesABallotIsRepeated(t *testing.T) {
 	requireSavedWithin(t, 3.3, Step{Action: actionDelay, Kinds: kindWalletRequest, Servers: allOf25, Peers: s0 << 24, Duration: degradedRoundTrip + settleTime})
 }
+
+func TestServerLearnsAMissedTransferFromABareQuorum(t *testing.T) {
+	requireSuccess(t, newTrace("bare_quorum", 5,
+		crash(crashProcess, s0), vote(walletA, 0, allOf5&^s0), wait(settleTime), allowQueries(allOf5), resolve(allOf5&^s0), awaitStates("down A2 A2 A2 A2"),
+		crash(crashProcess, s3|s4), start(s0), allow(kindDiff, allOf5, allOf5), awaitStates("A2? A2 A2 down down")))
+}
