@@ -59,7 +59,7 @@ type runFunc = func(command *cobra.Command, arguments []string) error
 // mapErrors returns run with an exit code on each error of package wallet.
 func mapErrors(run runFunc) runFunc {
 	return func(command *cobra.Command, arguments []string) error {
-		err := run(command, arguments)
+		err := convertLogsToWarnings(command, func() error { return run(command, arguments) })
 		if errors.Is(err, context.Canceled) {
 			return fmt.Errorf("interrupted (%w); nothing is lost, run the command again to finish", err)
 		}
