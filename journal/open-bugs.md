@@ -42,7 +42,6 @@ These lose nothing, and each wait is logged with its way out. No rule change has
 | Case | Cause |
 |---|---|
 | `repeated-restore-makes-no-progress` | Each attempt scans from ID 0, since a stored position hid coins that were saved in between. The script depends on a measured time, so CI leaves it out. |
-| `linked-database-conversion-locks-out` | A linked database is converted at its target, which needs a writable directory. The error says so. |
 | `history-reader-misses-newer-backup` | A cursor from another restore looks like one from the original wallet ([details](k10-restored-history-misreports-payments.md)). |
 
 [Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix), [a round that is raised by 1](k1-corrupt-round-gives-two-records.md)

@@ -74,15 +74,7 @@ func (unsyncedFile) Sync() error { return nil }
 // that holds what fill commits. fill must not close or keep its argument.
 func Create(fileSystem vfs.FS, path string, partitionSize int, fill func(*File) error) error {
 	err := vfs.ReplaceFile(fileSystem, path, func(file vfs.File) error {
-		f := newFile(unsyncedFile{file}, path)
-		f.allocator = newAllocator(metaPageCount)
-		first := &Transaction{file: f, meta: meta{Magic: formatMagic, Version: formatVersion, PageSize: PageSize, PartitionSize: uint32(partitionSize)}}
-		first.meta.FileID = rand.Uint64()
-		first.setRoot(nil)
-		if err := f.commit(first); err != nil {
-			return err
-		}
-		return fill(f)
+		return newFile(unsyncedFile{file}, path).buildTree(metaPageCount, partitionSize, fill)
 	})
 	if err != nil {
 		return err
@@ -90,9 +82,32 @@ func Create(fileSystem vfs.FS, path string, partitionSize int, fill func(*File) 
 	return fileSystem.SyncDirectory(filepath.Dir(path))
 }
 
+// buildTree commits an empty tree whose nodes start at firstPage, and then calls fill.
+func (f *File) buildTree(firstPage uint64, partitionSize int, fill func(*File) error) error {
+	f.allocator = newAllocator(firstPage)
+	first := &Transaction{file: f, meta: meta{Magic: formatMagic, Version: formatVersion, PageSize: PageSize, PartitionSize: uint32(partitionSize)}}
+	first.meta.FileID = rand.Uint64()
+	first.setRoot(nil)
+	if err := f.commit(first); err != nil {
+		return err
+	}
+	return fill(f)
+}
+
 // Open locks and opens the existing database at path. The errors to expect
 // are [ErrDamaged], [ErrBoltFormat] and [vfs.ErrLocked]; none changes the file.
 func Open(fileSystem vfs.FS, path string) (*File, error) {
+	f, err := openLocked(fileSystem, path)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.loadLastCommit(); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+func openLocked(fileSystem vfs.FS, path string) (*File, error) {
 	lock, err := fileSystem.LockExisting(path)
 	if err != nil {
 		return nil, err
@@ -103,9 +118,6 @@ func Open(fileSystem vfs.FS, path string) (*File, error) {
 	}
 	f := newFile(file, path)
 	f.lock = lock
-	if err := f.loadLastCommit(); err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
 	return f, nil
 }
 

@@ -68,10 +68,10 @@ func revokeReplacedTokens(rows *treefile.Transaction, lostTags treefile.TagCount
 }
 
 func createTokenStore(path string, replacesVersion1 bool) error {
-	return treefile.Create(vfs.OS, path, 0, func(database *treefile.File) error {
-		if !replacesVersion1 {
-			return nil
-		}
+	if !replacesVersion1 {
+		return treefile.Create(vfs.OS, path, 0, func(*treefile.File) error { return nil })
+	}
+	return treefile.ConvertInPlace(vfs.OS, path, 0, func(database *treefile.File) error {
 		err := database.Update(func(rows *treefile.Transaction) error {
 			return treefile.ReadBoltBucket(vfs.OS, path, version1TokenBucket, rows.Put)
 		})

@@ -93,8 +93,7 @@
 //
 // In version 2, wallet.db is a bbolt file with tables 1 to 5 in the bucket wallets-2. Opening it builds a tree file,
 // with a new index, and keeps the original as wallet.db.v2. If wallet.db is a symbolic link, its target is
-// replaced, under the lock TARGET.conversion.lock. A bbolt tokens.db, with the bucket token-digests-1, is
-// replaced.
+// converted in place. A bbolt tokens.db, with the bucket token-digests-1, is always converted in place.
 //
 // # Version 1
 //

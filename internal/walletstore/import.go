@@ -22,13 +22,18 @@ const (
 // importBackup durably and atomically creates the database fileName with the content of backup.
 // It calls finish when the content is complete, before the file gets its name.
 func importBackup(ctx context.Context, config *Config, fileName string, backup *Backup, finish func(*importer) error) error {
-	return treefile.Create(config.FS, config.getPath(fileName), walletNumberSize, func(tree *treefile.File) error {
+	return treefile.Create(config.FS, config.getPath(fileName), walletNumberSize, buildImport(ctx, backup, finish))
+}
+
+// buildImport returns a function that fills an empty tree with the content of backup, and then calls finish.
+func buildImport(ctx context.Context, backup *Backup, finish func(*importer) error) func(*treefile.File) error {
+	return func(tree *treefile.File) error {
 		i := &importer{file: &file{tree, deriveFileKeys(&backup.Seed)}, backup: backup, names: map[string]bool{}}
 		if err := i.run(ctx); err != nil {
 			return err
 		}
 		return finish(i)
-	})
+	}
 }
 
 // importer writes the records of a backup to an empty file.

@@ -14,9 +14,6 @@ import (
 // A source and its result thus never both have their usual names, even after a crash.
 const convertedFileName = databaseFileName + ".converted"
 
-// conversionLockSuffix ends the name of the lock file beside the target of a linked database of version 2.
-const conversionLockSuffix = ".conversion.lock"
-
 // migrateAndOpenFile opens the database of config, which it first builds from one of version 1 or 2.
 func migrateAndOpenFile(ctx context.Context, config *Config, key Key) (*file, error) {
 	names, err := config.FS.List(config.Directory)
@@ -61,32 +58,20 @@ func refuseLinkedLog(config *Config) error {
 	return fmt.Errorf("%s is a symbolic link; no file was changed. Put %s in its place, open the wallet once, and then link %s instead", path, target, databaseFileName)
 }
 
-// migrateLinkTarget replaces target, a database of version 2 to which that of config is a symbolic link, with content.
-// It keeps a copy of the original, since a rename would leave the link dangling after a crash.
-func migrateLinkTarget(ctx context.Context, config *Config, target string, content *Backup) (err error) {
-	// The directory's lock does not exclude a conversion through another link, whose result this one must not replace.
-	lock, err := AcquireLock(ctx, config.FS, target+conversionLockSuffix)
-	if err != nil {
-		return fmt.Errorf("migrate %s, whose directory must be writable for that: %w", target, err)
+// migrateLinkTarget converts target, a database of version 2 to which that of config is a symbolic link, to content.
+// It does so in place, since the target's directory may not be writable, and keeps a copy of the original.
+func migrateLinkTarget(ctx context.Context, config *Config, target string, content *Backup) error {
+	source, err := vfs.ReadFile(config.FS, target)
+	if err == nil {
+		err = treefile.ConvertInPlace(config.FS, target, walletNumberSize, buildImport(ctx, content, func(i *importer) error {
+			if err := errors.Join(i.markConverted(), preserveFiles(config, version2FileName)); err != nil {
+				return err
+			}
+			return vfs.WriteFile(config.FS, config.getPath(version2FileName), source)
+		}))
 	}
-	defer func() { err = errors.Join(err, lock.Close()) }()
-	if converted, err := treefile.Open(config.FS, target); err == nil {
-		return converted.Close()
-	} else if !errors.Is(err, treefile.ErrBoltFormat) {
-		return convertTreeError(err)
-	}
-	err = importBackup(ctx, config, databaseFileName, content, func(i *importer) error {
-		source, err := vfs.ReadFile(config.FS, target)
-		if err = errors.Join(err, i.markConverted()); err != nil {
-			return err
-		}
-		if err := preserveFiles(config, version2FileName); err != nil {
-			return err
-		}
-		return vfs.WriteFile(config.FS, config.getPath(version2FileName), source)
-	})
 	if err != nil {
-		return fmt.Errorf("migrate %s: %w", target, err)
+		return fmt.Errorf("migrate %s: %w", target, convertTreeError(err))
 	}
 	return nil
 }
