@@ -41,7 +41,7 @@ These lose nothing, and each wait is logged with its way out. No rule change has
 
 | Case | Cause |
 |---|---|
-| `repeated-restore-makes-no-progress` | Each attempt scans from ID 0, since a stored position hid coins that were saved in between. The script depends on a measured time, so CI leaves it out. |
+| `repeated-restore-makes-no-progress` | An attempt [must read every ID](repeated-restore-makes-no-progress.md), so an explicit timeout shorter than that never suffices. The default one is fixed. The script depends on a measured time, so CI leaves it out. |
 | `history-reader-misses-newer-backup` | A cursor from another restore looks like one from the original wallet ([details](k10-restored-history-misreports-payments.md)). |
 
 [Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix), [a round that is raised by 1](k1-corrupt-round-gives-two-records.md)

@@ -41,8 +41,7 @@ type RestoreReport struct {
 // After [ErrNoQuorum] or a crash the wallet exists, and reports [ErrRestoreUnfinished]. Call
 // Restore again: if directory holds the same wallet, it keeps that wallet's state and continues
 // the search. If it holds another wallet, or a copy that lacks operations of the backup, the error is [ErrExists].
-// Without a deadline
-// the search may take 5 minutes.
+// Each call searches all coin IDs. Without a deadline it fails only after 5 minutes without progress.
 func Restore(ctx context.Context, directory string, text []byte, options RestoreOptions) (RestoreReport, error) {
 	return RestoreFrom(ctx, directory, bytes.NewReader(text), options)
 }

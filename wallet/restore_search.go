@@ -10,7 +10,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 )
 
-// scanCoinCount is the number of coins for which a scan of the fleet gets time by default: 5 minutes.
+// scanCoinCount is the number of coins for which a scan of the fleet gets time by default: 5 minutes without progress.
 const scanCoinCount = 290_000
 
 // findCoins makes one attempt to finish the restore, and adds to the counts of report. It starts over
@@ -78,5 +78,5 @@ func convertRestoreError(err error) error {
 	if !hasCause {
 		return err
 	}
-	return fmt.Errorf("%w: the wallet may lack coins or list spent ones%s; resume or repeat the restore later to continue it", ErrNoQuorum, formatCause(string(cause)))
+	return fmt.Errorf("%w: the wallet may lack coins or list spent ones%s; resume or repeat the restore later, with no timeout or one that suffices for a whole search", ErrNoQuorum, formatCause(string(cause)))
 }

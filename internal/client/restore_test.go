@@ -195,6 +195,34 @@ func TestCheckFollowsACoinThatTheWalletRotatesTwiceMeanwhile(t *testing.T) {
 	}
 }
 
+func TestScanThatAdvancesOutlastsItsTimeout(t *testing.T) {
+	const timeout, limit = 2 * time.Second, 1 << 32
+	for _, stallID := range []uint64{limit, limit / 2} {
+		f := startFakeFleet(t, 1)
+		f.setRestoreScript(restoreScript{listed: []coin.ID{5, limit - 1}, serverCount: 25})
+		editReply := f.editReply
+		f.queueDelay = 100 * time.Millisecond
+		f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+			isDelivered := editReply(server, request, reply)
+			if request.Op == wire.OpScan {
+				if reply.Scan.Limit = limit; uint64(request.Scan.Start) >= stallID {
+					reply.Scan.Count = 0 // A rate limit defers the page, which the scan repeats until its timeout.
+				}
+			}
+			return isDelivered
+		}
+		var err error
+		startTime, duration := f.now, time.Duration(0)
+		f.client.Scan(false, timeout, nil, func(_ []coin.Version, scanErr error) { err, duration = scanErr, f.now-startTime })
+		if f.runFor(time.Minute); duration < 3*timeout || (err == nil) != (stallID == limit) {
+			t.Fatalf("with stallID %d the scan ended after %v with error %v, expected at least %v, and an error only after a stall", stallID, duration, err, 3*timeout)
+		}
+		if err == nil {
+			f.requireHeldVersions(buildVersion(0, 1), buildVersion(5, 1), buildVersion(limit-1, 1))
+		}
+	}
+}
+
 func TestContinuedScanFindsCoinsSavedBelowItsProgress(t *testing.T) {
 	const progress = wire.MaxScanCoins + 9
 	for _, includesUnlabeled := range []bool{false, true} {

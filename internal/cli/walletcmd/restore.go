@@ -26,7 +26,7 @@ remove those spent since. It takes back no payment. If it is interrupted, run it
 	command.Flags().String(fleetFlag, "", "fleet `file` to use instead of the one in the backup")
 	command.Flags().Bool(hostedFlag, false, "restore the backup of a host; 'wallet serve' then searches for its wallets' coins")
 	addTimeoutFlag(command)
-	command.Flag(timeoutFlag).Usage = "longest wait for the servers, such as 30s (default 5m)"
+	command.Flag(timeoutFlag).Usage = "longest wait for the servers, such as 30s (default: until the search has not advanced for 5m)"
 	return command
 }
 

@@ -21,6 +21,8 @@ type Cancel func()
 type Operation struct {
 	engine *Engine
 	timer  *Timer
+	// timeout is 0 if there is none.
+	timeout time.Duration
 	// IsEnded means that the operation has reported.
 	IsEnded bool
 	// report queues the caller's done function. err is nil on completion, timeout and Cancel.
@@ -30,14 +32,21 @@ type Operation struct {
 // StartOperation registers an operation, with no timeout if timeout is 0. On a
 // closed Engine the operation has already ended.
 func (e *Engine) StartOperation(timeout time.Duration, report func(err error)) *Operation {
-	o := &Operation{engine: e, report: report}
+	o := &Operation{engine: e, timeout: timeout, report: report}
 	e.operations = append(e.operations, o)
 	if e.closeError != nil {
 		o.End(e.closeError)
-	} else if timeout > 0 {
-		o.scheduleTimeout(e.Now()+timeout, e.Now()+maxTimeoutFactor*timeout)
 	}
+	o.RestartTimeout()
 	return o
+}
+
+// RestartTimeout gives o its whole timeout from now on, unless it has ended.
+func (o *Operation) RestartTimeout() {
+	if o.timeout > 0 && !o.IsEnded {
+		o.timer.Stop()
+		o.scheduleTimeout(o.engine.Now()+o.timeout, o.engine.Now()+maxTimeoutFactor*o.timeout)
+	}
 }
 
 // scheduleTimeout ends o at deadline. Slow transfers postpone that until limit.

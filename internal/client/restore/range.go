@@ -113,6 +113,9 @@ func (r *scanRange) markCovered() {
 	if !r.hasGap {
 		r.covered = r.next
 	}
+	if !s.hasGap {
+		s.RestartTimeout()
+	}
 	if r.next < r.end {
 		s.storeProgress()
 		r.readPage()

@@ -64,6 +64,7 @@ type scan struct {
 
 // Scan starts or continues a restore, and has repairs complete the coins that it finds. [Finish] ends the restore.
 // It reads the labels of all IDs each time; the stored progress only saves listing unlabeled coins again.
+// An attempt must therefore be able to finish, so timeout restarts whenever more IDs are covered.
 func Scan(c *rpc.Caller, repairs rpc.RepairScheduler, includesUnlabeled bool, timeout time.Duration, progress func(done, total int), done func([]coin.Version, error)) engine.Cancel {
 	start := c.Engine.Ledger.GetRestoreStart()
 	s := &scan{caller: c, repairs: repairs, progress: progress, limit: 1, end: 1 << 32}
