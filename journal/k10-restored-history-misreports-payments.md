@@ -29,3 +29,17 @@ is missing: both are unknown IDs above its last one. Refusing every unknown curs
 The page now has `after_not_found`, and the manual says when to read from the start. `TestHistoryTellsAReaderThatItsCursorIsMissing` shows it. A reader that ignores the field still misses those operations, so the case's script still fails.
 
 Considered and not built: a tag of the restored backup in the low bits of each ID. An ID has room for about 7 bits, so 1 in 64 such cursors would still pass, and nearly all lost cursors of earlier releases would be refused.
+
+### No choice of IDs fixes the rest
+
+A reader of 23ae138 sends only its last ID, processes each operation that it gets, and expects no error. Take one history with two such readers:
+
+1. The wallet is backed up, receives payment X, and is backed up again. Reader A reads X, and reader B has not asked yet.
+2. The older backup is restored and gets a new operation, with ID C. Both readers must get it, and then both hold C, since an operation has one ID.
+3. The newer backup is restored, and both send `after=C`.
+
+The requests are equal, so the answers are. An answer with X makes A credit X twice, one without X makes B miss it, and an error stops A, which has missed nothing.
+The argument assumes nothing about how IDs are chosen. It needs a second field in the request or the reply, which `after_not_found` is, and which an older reader ignores.
+
+- Renumbering the operations of each restore above every earlier cursor is the first answer. It would give every reader the whole history again after every restore, under IDs that it cannot recognize.
+- An error for the cursors of other restores is the third. It stops reader A, the common one, and the second wallet can recognize such cursors only by a short hash.

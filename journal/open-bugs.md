@@ -11,7 +11,8 @@ In each row the deciding party sees the same state after both histories, and the
 |---|---|---|---|
 | `k1-corrupt-server-double-spend` | Servers 0 to 12 save a payment, and server 0 forgets it with a matching witness. 1 to 12 are down. | No payment was made, and 1 to 12 are down. The rival must win. | A quorum of 14 removes it, but then 13 servers no longer suffice. |
 | `last-holder-reverts-coin` | 24 servers lose a payment. | One corrupt server invents it. Nothing irreversible may follow from its word. | The coin reverts with an alert. If the payer has not spent it, the payee's repeated `receive` gets it back. |
-| `k10-restored-wallet-repeats-keyed-send`, `older-wallet-directory-pays-twice` | The lost send had this key. | It had another, so this is a new payment. | Refusing every unknown key would stop the wallet for good. |
+| `k10-restored-wallet-repeats-keyed-send`, `older-wallet-directory-pays-twice` | The lost send had this key. | It had another, so this is a new payment. | Refusing every unknown key would stop the wallet for good ([details](older-wallet-directory-pays-twice.md)). |
+| `history-reader-misses-newer-backup` | The reader had the newer backup's operations before it followed the older one. | It had not, and holds the same cursor. | [No choice of IDs helps](k10-restored-history-misreports-payments.md#no-choice-of-ids-fixes-the-rest). The page has `after_not_found`. |
 | `k10-restored-rotate-voids-payment` | An offline `send` followed the backup. | None did, and every coin must be spendable. | A mark on the servers would cover online sends only, at a write for each. |
 | `k11-kill-after-release-repeats-mint` | The command was killed after its last write. | It exited, and the user mints again. | Keeping the operation for one more run only moves the window. |
 | `k8-copy-while-pending-saves-twice` | The directory was copied, and the original reports the payment. | It was moved, and nobody else will. | New memos after a change of inode would leave a moved wallet's order unpaid. [So does a new memo only while no server shows the old one](k8-copy-while-pending-saves-twice.md), if the original is lost. |
@@ -42,7 +43,6 @@ These lose nothing, and each wait is logged with its way out. No rule change has
 | Case | Cause |
 |---|---|
 | `repeated-restore-makes-no-progress` | An attempt [must read every ID](repeated-restore-makes-no-progress.md), so an explicit timeout shorter than that never suffices. The default one is fixed. The script depends on a measured time, so CI leaves it out. |
-| `history-reader-misses-newer-backup` | A cursor from another restore looks like one from the original wallet ([details](k10-restored-history-misreports-payments.md)). |
 
 [Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix), [a round that is raised by 1](k1-corrupt-round-gives-two-records.md)
 and [a retired key in a faulty server](retired-key-incarnations.md) have expected failures in Go instead of scripts.
