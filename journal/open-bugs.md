@@ -29,14 +29,14 @@ The first script used to replace the data directory, which the witness now notic
 
 ## Waits whose fix changes the voting or recovery rules
 
-These lose nothing, and each wait is logged with its way out. No rule change has been tried since the reports.
+These lose nothing, and each wait is logged with its way out. [The attempts](waits-for-absent-servers.md) have the history that refutes each candidate.
 
 | Case | Cause | Candidate |
 |---|---|---|
-| `k15-absent-server-freezes-coins` | A fence clears only with 18 peers that have not voted, or all 24. | Vote for the only tag that can have won. A prototype broke two invariants of the simulator. |
-| `k16-split-vote-with-one-possible-winner` | The round is not dead while the absent server could complete it. | A locked round for the only possible winner. |
-| `power-loss-waits-within-bound` | Six vouchers of seven IDs look like foreign disks. | None. |
-| `k3-recognized-disks-halt-fleet` | Two foreign disks look like the last holders after 23 rollbacks. | Fence only the coins on which they differ. |
+| `k15-absent-server-freezes-coins` | A fence clears only with 18 peers that have not voted, or all 24. | Accept a ballot for the only tag that can have won. It has an argument, and awaits an independent review. |
+| `k16-split-vote-with-one-possible-winner` | The round is not dead while the absent server could complete it. | A second, binding vote, in a new coin format. |
+| `power-loss-waits-within-bound` | Six vouchers of seven IDs look like foreign disks. | None: a higher threshold admits cloned disks. |
+| `k3-recognized-disks-halt-fleet` | Two foreign disks look like the last holders after 23 rollbacks. | A stored mark for the coins on which they differ. |
 
 ## Not yet fixed
 
