@@ -48,3 +48,14 @@ func (w *Wallet) FillBacklog() (empty func(), err error) {
 
 // GetSeed returns the seed.
 func (w *Wallet) GetSeed() *coin.Seed { return &w.store.Seed }
+
+// ReceiveWithoutDigest starts a receive of payment without a key, as version 2 of the data stored it. It takes the coins from firstOpenIndex on, and lists the others as saved.
+func (w *Wallet) ReceiveWithoutDigest(ctx context.Context, payment *Payment, firstOpenIndex int) error {
+	plan := planOffers(payment.buildOffers(), nil)
+	for index := range firstOpenIndex {
+		plan.coins[index].Status = walletstore.StatusSaved
+	}
+	c := change{operation: walletstore.Operation{Kind: walletstore.KindReceive, ReportState: walletstore.ReportDue}}
+	_, _, err := w.runTransfer(ctx, c, payment.CoinCount(), func() (transferPlan, error) { return plan, nil })
+	return err
+}

@@ -78,6 +78,12 @@ func reportResult[Result any](w *Wallet, delivery *Delivery[Result], result Resu
 // reportTransfer is reportResult for a transfer, whose operations end only if no coin is pending.
 func (w *Wallet) reportTransfer(delivery *Delivery[TransferResult], result TransferResult, operations ...*walletstore.Operation) (TransferResult, error) {
 	if result.Pending > 0 {
+		// The reader of a pending result turns to a resume, which must report it also if Run has finished it by then.
+		if delivery != nil {
+			if err := w.store.MarkResumed(listUnreportedIDs(operations)); err != nil {
+				return TransferResult{}, err
+			}
+		}
 		operations, result.isAccountClosed = nil, w.store.IsAccountClosed()
 	}
 	return reportResult(w, delivery, result, operations...)

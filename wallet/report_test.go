@@ -184,3 +184,27 @@ func TestRepeatedCancelReportsCoinsThatWereOnlyRotatedSince(t *testing.T) {
 		requireOutcomes(t, result, expected)
 	}
 }
+
+func TestResumeReportsWhatADeliveryLeftPending(t *testing.T) {
+	shop, delivery := createTestWallet(t, 0), &wallet.Delivery[wallet.TransferResult]{}
+	request := wallet.ReceiveRequest{Payment: sendCoins(t, createTestWallet(t, 1).Wallet, 1).Payment, Delivery: delivery}
+	runWithoutQuorum(t, func(ctx context.Context) { requireOutcomes(t, must(shop.Receive(ctx, request)), "[pending]") })
+	runUntilOwned(t, shop, 1)
+	requireOutcomes(t, must(shop.ResumeWithDelivery(t.Context(), delivery)), "[saved]")
+	requireOutcomes(t, must(shop.Receive(t.Context(), request)), "[already_received]")
+}
+
+func TestPendingReceiveOfVersion2IsReportedOnce(t *testing.T) {
+	payer, shop := createTestWallet(t, 4), createTestWallet(t, 0)
+	whole, partial := sendCoins(t, payer.Wallet, 2).Payment, sendCoins(t, payer.Wallet, 2).Payment
+	runWithoutQuorum(t, func(context.Context) {
+		requireError(t, errors.Join(shop.ReceiveWithoutDigest(startShortTimeout(t), whole, 0), shop.ReceiveWithoutDigest(startShortTimeout(t), partial, 1)), nil)
+		shop.reopen(t)
+	})
+	runUntilOwned(t, shop, 3)
+	shop.reopen(t)
+	requireOutcomes(t, receivePayment(t, shop.Wallet, whole), "[saved saved]")
+	requireOutcomes(t, receivePayment(t, shop.Wallet, whole), "[already_received already_received]")
+	requireOutcomes(t, must(shop.Resume(t.Context())), "[saved saved]")
+	requireOutcomes(t, must(shop.Resume(t.Context())), "[]")
+}

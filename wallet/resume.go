@@ -17,8 +17,9 @@ var intentStatuses = [...]walletstore.CoinStatus{
 }
 
 // Resume finishes every pending transfer, as [Wallet.Run] does in the background. It reports all coins of each operation that
-// it finishes and of each unreported mint, and the pending coins of the others. An operation without an idempotency
-// key is reported once: Resume omits it if a concurrent call reports it, and otherwise the same request is new afterwards.
+// it finishes, that a [Delivery] last wrote as pending, and of each unreported mint, and the pending coins of the others.
+// An operation without an idempotency key is reported once: Resume omits it if a concurrent call reports it,
+// and otherwise the same request is new afterwards.
 func (w *Wallet) Resume(ctx context.Context) (TransferResult, error) {
 	return w.ResumeWithDelivery(ctx, nil)
 }
@@ -88,7 +89,7 @@ func (w *Wallet) ResumeWithDelivery(ctx context.Context, delivery *Delivery[Tran
 	return reportResult(w, delivery, buildTransferResult(merged, false, wait.cause), claimed...)
 }
 
-// listResumableOperations returns, oldest first, the pending transfers, those that an interrupted resume took up, and the
+// listResumableOperations returns, oldest first, the pending transfers, those with ResumeDue, the unreported receives that no repeat can find, and the
 // unreported mints. Only its count identifies a mint, so one that stayed unreported would pass for the result of a later one.
 func (w *Wallet) listResumableOperations() ([]*walletstore.Operation, error) {
 	open, err := w.store.ListOpenOperations()
@@ -97,7 +98,8 @@ func (w *Wallet) listResumableOperations() ([]*walletstore.Operation, error) {
 	}
 	unreported, err := w.store.ListUnreportedOperations()
 	operations := slices.DeleteFunc(append(open, unreported...), func(operation *walletstore.Operation) bool {
-		return !isPendingTransfer(operation) && operation.Kind != walletstore.KindMint && operation.ReportState != walletstore.ResumeDue
+		hasNoOtherReport := lacksRequestDigest(operation) && operation.StatusCounts[walletstore.StatusSaved] > 0
+		return !isPendingTransfer(operation) && operation.Kind != walletstore.KindMint && operation.ReportState != walletstore.ResumeDue && !hasNoOtherReport
 	})
 	slices.SortFunc(operations, compareOperationIDs)
 	return slices.CompactFunc(operations, func(a, b *walletstore.Operation) bool { return a.ID == b.ID }), err

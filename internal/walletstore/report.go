@@ -22,7 +22,7 @@ const (
 	ReportDue
 	// DeliveryDue means that no call has written the final outcome to its output.
 	DeliveryDue
-	// ResumeDue is DeliveryDue for a transfer that a resume has taken up, so that its rerun reports it too.
+	// ResumeDue is DeliveryDue for a transfer that was delivered as pending, or that a resume has taken up. A resume reports it too.
 	ResumeDue
 	reportStateLimit
 )
@@ -86,9 +86,12 @@ func (s *Store) loadInferredIDs(t transaction, open []*Operation) (err error) {
 }
 
 func (c *keyChange) apply(operation *Operation) {
-	if !c.isResume {
+	switch {
+	case c.requestDigest != nil:
+		operation.RequestDigest = c.requestDigest
+	case !c.isResume:
 		operation.setKey(c.key)
-	} else if operation.ReportState != ReportNotDue {
+	case operation.ReportState != ReportNotDue:
 		operation.ReportState = ResumeDue
 	}
 }
@@ -161,6 +164,11 @@ func (s *Store) MarkReported(ids []uint64) error { return s.changeKeys(ids, keyC
 
 // MarkResumed durably gives the state ResumeDue to those of the operations ids that are still unreported.
 func (s *Store) MarkResumed(ids []uint64) error { return s.changeKeys(ids, keyChange{isResume: true}) }
+
+// SetRequestDigest durably gives operation id the request digest that data of version 1 or 2 lacks.
+func (s *Store) SetRequestDigest(id uint64, digest []byte) error {
+	return s.changeKeys([]uint64{id}, keyChange{requestDigest: digest})
+}
 
 // changeKeys commits template for each of ids. Unlike a later Sync, its one callback cannot return ErrClosed for a change that Close commits.
 func (s *Store) changeKeys(ids []uint64, template keyChange) error {

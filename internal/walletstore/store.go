@@ -76,6 +76,8 @@ type keyChange struct {
 	key string
 	// isResume means that only the report state changes; see MarkResumed.
 	isResume bool
+	// requestDigest, unless it is nil, is all that changes.
+	requestDigest []byte
 }
 
 // startedOperation is a new operation. It belongs to the writer once it is queued.
@@ -274,7 +276,7 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 				return err
 			}
 			operation := s.tracker.findTracked(stored)
-			if !item.keyChange.isResume {
+			if !item.keyChange.isResume && item.keyChange.requestDigest == nil {
 				s.tagReleasedKey(t, &operation.Operation, item.keyChange.key)
 			}
 			item.keyChange.apply(&operation.Operation)
