@@ -43,3 +43,4 @@ The simulator's checker rejected a valid reply whose sync also covered the start
 Seed 7201894 showed it for an endorsement whose sync also covered a discard. While the synced state does not serve,
 the checker now judges each message by the last synced state of the message's epoch. That state must be from the sync that released the message,
 or from the last three ticks for a wallet's reply, which a relay may hold that long (`TestMessageOfAnEarlierEpochIsNotExcusedOnceItsSyncIsReleased`).
+Seed 10109712 was the same false alarm within one epoch, since [a vouch can start a recovery](incarnation-number-hides-lost-an.md). The checker now prefers a serving state of that sync.

@@ -20,3 +20,14 @@ func TestMessageOfAnEarlierEpochIsNotExcusedOnceItsSyncIsReleased(t *testing.T) 
 		t.Error("a serving heartbeat of the earlier epoch was accepted, expected a violation")
 	}
 }
+
+// A vouch for an own ID starts a recovery without a change of epoch.
+func TestMessageIsJudgedByTheServingStateThatItsSyncCovered(t *testing.T) {
+	serving, recovering := &serverView{epoch: 7, isServing: true}, &serverView{epoch: 7}
+	if selectDurableView(recovering, []*serverView{serving, recovering}, 7) != serving {
+		t.Error("the recovering state was selected, expected the serving state of the same sync")
+	}
+	if selectDurableView(recovering, []*serverView{recovering}, 7) != recovering {
+		t.Error("a released state was selected, expected the recovering state")
+	}
+}
