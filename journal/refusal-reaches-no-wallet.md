@@ -1,6 +1,6 @@
 # In an overload, a wallet could miss every refusal
 
-A tester, a model, read this in the code at 23ae138. It has no script.
+Case: `overload-refusal-never-reaches-wallet`. A tester, a model, read this in the code at 23ae138, and another showed it on real processes at faa68d2.
 
 One server in 8 answers a ballot that it refuses, and the coin ID alone chose them. A wallet that could not reach those 3 or 4 servers never learned that it needs an admission.
 It retransmitted to the other 21 until its timeout, the end of the overload, or a reply to another request.
