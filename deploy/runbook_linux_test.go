@@ -254,10 +254,10 @@ func testDiskReplacement(f *testFleet) {
 }
 
 func testRestartAfterPanic(f *testFleet) {
-	// The Go runtime handles SIGQUIT like a panic: it prints the stacks and exits with 2.
+	// The Go runtime handles SIGQUIT like a panic: it prints the stacks and raises SIGABRT.
 	requireNoError(f.t, syscall.Kill(f.fetchReport(2).ProcessID, syscall.SIGQUIT))
 	waitUntil(f.t, "the unit restarts the server", func() bool {
-		return strings.Contains(readFile(f.t, filepath.Join(f.root, "unit-2.log")), "restart after exit status 2\n")
+		return strings.Contains(readFile(f.t, filepath.Join(f.root, "unit-2.log")), "restart after exit status 134\n")
 	})
 	f.runScript(2, f.getCommands(waitSection))
 }

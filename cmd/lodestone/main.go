@@ -15,6 +15,7 @@ import (
 )
 
 func main() {
+	abortOnCrash()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// After the first signal, a second one terminates the process at once.
 	context.AfterFunc(ctx, stop)
