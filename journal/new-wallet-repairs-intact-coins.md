@@ -12,7 +12,8 @@ Case: `new-wallet-repairs-intact-coins`, found by an independent tester, a model
 
 **Cost.** An entry of kind 7 uses its stamp and reference fields, which earlier programs read and ignore.
 
-**What remains.** If any server recovers between the wallet's first payment and its first poll, the wallet still repairs those coins once.
-It cannot tell a true number from one that a faulty server stated before its replacement took it.
+**A later gap.** If any server recovered between the wallet's first payment and its first poll, the wallet still repaired those coins once.
+It cannot tell a true number from one that a faulty server stated before its replacement took it. It now checks those coins first, and repairs only those that fail.
+That costs one check on all servers. A wallet that is killed before the check ends repairs them as before.
 
-**Tests.** `TestServersOwnIncarnationNumberSurvivesARestart` and `TestReplayKeepsAServersOwnNumberUntilItIsRefuted` fail without the fix.
+**Tests.** `TestCoinsUnderAnUnverifiedIncarnationAreCheckedBeforeTheirRepair`, `TestServersOwnIncarnationNumberSurvivesARestart` and `TestReplayKeepsAServersOwnNumberUntilItIsRefuted` fail without the fix.

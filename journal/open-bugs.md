@@ -46,8 +46,3 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 
 [Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix), [a round that is raised by 1](k1-corrupt-round-gives-two-records.md)
 and [a retired key in a faulty server](retired-key-incarnations.md) have expected failures in Go instead of scripts.
-
-## Load without a broken promise
-
-- Without a quorum, a wallet whose repair target serves sends about 1.2 requests a second, and does not back off.
-- If a server recovers between a wallet's first payment and its first poll, the wallet repairs those coins once on every server that has ever recovered.

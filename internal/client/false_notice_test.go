@@ -76,6 +76,9 @@ func TestServersOwnIncarnationNumberCountsOnlyInTheEpochOfItsReply(t *testing.T)
 				reply.Epoch = noticeEpoch
 				addRecovery(request, reply, 2, 0)
 			}
+			if request.Op == wire.OpCheck && server == fakeTarget {
+				reply.Reports[0].HasNumber = false
+			}
 			return request.Op != wire.OpCollect
 		}
 		f.receiveCoin(5)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
@@ -71,6 +72,26 @@ func TestRepairSucceedsDespiteARelayThatForwardsNoFix(t *testing.T) {
 		}
 		return isRelayed
 	})
+}
+
+// The target confirms each fix, and then loses the AN. Repair has no timeout, so it must end by itself.
+func TestRepairEndsDespiteATargetThatKeepsNoNumber(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 2, time.Millisecond)
+	w, coins := f.openFracturedWallet(1, 1<<repairTarget), f.hosts[repairTarget].node.store
+	fractured := coins.Get(0)
+	w.carryPacket = func(_ coin.ServerIndex, _ int, deliver func()) {
+		coins.Put(0, fractured)
+		deliver()
+	}
+	var report *client.RepairReport
+	w.Repair(nil, 0, nil, func(result client.RepairReport, err error) {
+		f.requireNoError(err)
+		report = &result
+	})
+	if f.waitUntil("Repair has ended", 30*time.Second, func() bool { return report != nil }); len(report.Unhealthy) != 1 || w.requestCounts[wire.OpFix] < 2 {
+		t.Errorf("%d unhealthy coins after %d fixes, expected 1 after several", len(report.Unhealthy), w.requestCounts[wire.OpFix])
+	}
 }
 
 // An unanswered fix would use its relay's allowance until its tickets expire.

@@ -49,15 +49,15 @@ func (m *Manager) updateRunning(firstPollDelay time.Duration) {
 // isRequested holds for every coin of a started wallet, and otherwise for those that a running Repair has selected.
 func (m *Manager) isRequested(id coin.ID) bool {
 	return m.scheduler.rpc.Engine.IsStarted || slices.ContainsFunc(m.operations, func(o *repairOperation) bool {
-		_, isSelected := o.isFixed[id]
+		_, isSelected := o.fixedServers[id]
 		return isSelected
 	})
 }
 
-func (m *Manager) handleProgress(fixed []coin.Version) {
+func (m *Manager) handleProgress(target coin.ServerIndex, fixed []coin.Version) {
 	m.subscriber.update()
 	for _, operation := range m.operations {
-		operation.handleProgress(fixed)
+		operation.handleProgress(target, fixed)
 	}
 }
 
@@ -88,7 +88,7 @@ func (m *Manager) Stop() {
 func (m *Manager) ScheduleRepair(targets quorum.Set) {
 	if m.verifier.isRunning {
 		m.scheduler.schedule(targets)
-		m.handleProgress(nil)
+		m.handleProgress(0, nil)
 	}
 }
 

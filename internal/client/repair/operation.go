@@ -18,7 +18,8 @@ const (
 	minRunCount   = failuresBeforeOtherRelay + 1
 	minRoundDelay = 100 * time.Millisecond
 	// roundTimeout ends a round in which no run is in progress, because no grant has come.
-	roundTimeout = 3 * time.Second
+	// It doubles, up to maxRoundDoublings times, with each round in a row that only waits in a queue.
+	roundTimeout, maxRoundDoublings = 3 * time.Second, 3
 )
 
 // Report is the result of Repair.
@@ -36,17 +37,17 @@ type repairOperation struct {
 	manager   *Manager
 	progress  func(done, total int)
 	coinCount int
-	// isFixed has an element for each coin that has been open.
-	isFixed    map[coin.ID]bool
-	fixedCount int
+	// fixedServers has an element for each coin that has been open.
+	fixedServers map[coin.ID]quorum.Set
+	fixedCount   int
 	// open holds the coins of the current round, with HealthNoQuorum until they are checked.
 	open []check.CoinStatus
 	// settled holds the unhealthy coins that no further round can change.
 	settled []check.CoinStatus
 	// targets holds the servers on which a coin of open fails. It is empty during a check.
-	targets        quorum.Set
-	roundTimer     *engine.Timer
-	idleRoundCount int
+	targets                          quorum.Set
+	roundTimer                       *engine.Timer
+	idleRoundCount, queuedRoundCount int
 	// runCounts counts the runs that have ended on each server.
 	runCounts  [coin.MaxServers]int
 	lateBudget *check.LateBudget
@@ -55,7 +56,7 @@ type repairOperation struct {
 // Repair starts an operation that brings ids, or all held coins if ids is nil, to every reachable server.
 func (m *Manager) Repair(ids []coin.ID, timeout time.Duration, progress func(done, total int), done func(Report, error)) engine.Cancel {
 	versions, err := m.scheduler.rpc.Engine.Ledger.SelectHeldCoins(ids)
-	r := &repairOperation{manager: m, progress: progress, coinCount: len(versions), isFixed: map[coin.ID]bool{}, lateBudget: check.NewLateBudget(m.scheduler.rpc.Engine.Now(), timeout)}
+	r := &repairOperation{manager: m, progress: progress, coinCount: len(versions), fixedServers: map[coin.ID]quorum.Set{}, lateBudget: check.NewLateBudget(m.scheduler.rpc.Engine.Now(), timeout)}
 	r.Operation = m.scheduler.rpc.Engine.StartOperation(timeout, func(err error) {
 		r.roundTimer.Stop()
 		m.operations = slices.DeleteFunc(slices.Clone(m.operations), func(other *repairOperation) bool { return other == r })
@@ -70,7 +71,7 @@ func (m *Manager) Repair(ids []coin.ID, timeout time.Duration, progress func(don
 	if !r.IsEnded {
 		r.open = make([]check.CoinStatus, len(versions))
 		for index, version := range versions {
-			r.open[index].Version, r.isFixed[version.Coin] = version, false
+			r.open[index].Version, r.fixedServers[version.Coin] = version, 0
 		}
 		m.operations = append(m.operations, r)
 		// The first poll applies past recoveries while the check runs, so that the check confirms what they left.
@@ -109,8 +110,10 @@ func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 	}
 	r.reportProgress(r.coinCount - len(r.open))
 	r.manager.verifier.storeStatuses(statuses, func() {
-		if !r.isQueued(targets) {
-			r.idleRoundCount++
+		if r.isQueued(targets) {
+			r.queuedRoundCount++
+		} else {
+			r.idleRoundCount, r.queuedRoundCount = r.idleRoundCount+1, 0
 		}
 		if len(r.open) == 0 || r.idleRoundCount > maxIdleRounds {
 			r.End(nil)
@@ -124,7 +127,7 @@ func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 
 // isQueued reports whether a serving server of targets awaits the result of one of its first minRunCount runs.
 func (r *repairOperation) isQueued(targets quorum.Set) bool {
-	targets &= r.manager.scheduler.findTargets(stateAwaitingGrant, stateRunning) & r.manager.subscriber.findServing()
+	targets &= r.manager.scheduler.findTargets(stateAwaitingGrant, stateRunning) & r.manager.subscriber.findRepairable()
 	for server := range targets.Members() {
 		if r.manager.subscriber.hasPrimaryAnswered && r.runCounts[server] < minRunCount {
 			return true
@@ -135,7 +138,7 @@ func (r *repairOperation) isQueued(targets quorum.Set) bool {
 
 // scheduleCheck ends the round soon once the scheduler has no work on the targets, and otherwise if it makes no progress.
 func (r *repairOperation) scheduleCheck() {
-	delay := roundTimeout
+	delay := roundTimeout << min(max(r.queuedRoundCount-1, 0), maxRoundDoublings)
 	if r.isSchedulerIdle() {
 		delay = minRoundDelay * (1<<r.idleRoundCount - 1)
 	}
@@ -159,18 +162,19 @@ func (r *repairOperation) isSchedulerIdle() bool {
 	return r.manager.scheduler.findTargets(stateAwaitingGrant, stateRunning, stateBackingOff)&r.targets == 0
 }
 
-// handleProgress follows a fix, or a change of the scheduler's work.
-func (r *repairOperation) handleProgress(fixed []coin.Version) {
+// handleProgress follows a fix on target, or a change of the scheduler's work.
+// A coin's second fix on one server is no progress, since a faulty server can ask for any number.
+func (r *repairOperation) handleProgress(target coin.ServerIndex, fixed []coin.Version) {
 	hasProgress := false
 	for _, version := range fixed {
-		isFixed, isSelected := r.isFixed[version.Coin]
-		if hasProgress = hasProgress || isSelected; isSelected && !isFixed {
-			r.isFixed[version.Coin] = true
-			r.fixedCount++
+		if servers, isSelected := r.fixedServers[version.Coin]; isSelected && !servers.Has(target) {
+			if r.fixedServers[version.Coin], hasProgress = servers.With(target), true; servers == 0 {
+				r.fixedCount++
+			}
 		}
 	}
 	if hasProgress {
-		r.idleRoundCount = 0
+		r.idleRoundCount, r.queuedRoundCount = 0, 0
 		r.reportProgress(min(r.coinCount-len(r.open)+r.fixedCount, r.coinCount))
 	}
 	if r.targets != 0 && (hasProgress || r.isSchedulerIdle()) {

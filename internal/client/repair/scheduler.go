@@ -15,8 +15,8 @@ import (
 type requester interface {
 	// isRequested reports whether coin id is to be repaired.
 	isRequested(id coin.ID) bool
-	// handleProgress follows a fix of coins, or a change of a target's state.
-	handleProgress(fixed []coin.Version)
+	// handleProgress follows a fix of coins on target, or, with no coins, a change of any target's state.
+	handleProgress(target coin.ServerIndex, fixed []coin.Version)
 	// handleRunEnd follows a run on target, whatever its result.
 	handleRunEnd(target coin.ServerIndex)
 }
@@ -78,7 +78,7 @@ func (r *scheduler) probeRelays() {
 
 func (r *scheduler) handleTransition() {
 	r.targets = slices.DeleteFunc(r.targets, func(t *target) bool { return t.state == stateIdle })
-	r.requester.handleProgress(nil)
+	r.requester.handleProgress(0, nil)
 }
 
 func (r *scheduler) shutDown() {
@@ -133,7 +133,7 @@ func (r *scheduler) storeResults(server coin.ServerIndex, coins []coin.Version, 
 	if len(fixed) > 0 && e.Config.Observer != nil {
 		e.Config.Observer.ObserveRepair(server, fixed)
 	}
-	r.requester.handleProgress(fixed)
+	r.requester.handleProgress(server, fixed)
 	return refused
 }
 
@@ -141,16 +141,37 @@ func (r *scheduler) storeResults(server coin.ServerIndex, coins []coin.Version, 
 // false if one starts from another incarnation than the ledger's, so that the wallet must poll.
 func (r *scheduler) applyRecoveries(reporter coin.ServerIndex, reply *wire.Reply) (isComplete bool) {
 	e, isComplete := r.rpc.Engine, true
+	var doubtful quorum.Set
 	for _, recovery := range reply.Notice.Recoveries {
 		if !e.Size.All().Has(recovery.Server) {
 			continue
 		}
+		wasHandled := recovery.To <= e.Ledger.GetHandled(recovery.Server)
 		entries, isAccepted := e.Ledger.AcceptRecovery(recovery, reporter, reply.Epoch)
 		isAtRisk := len(entries) > 0 && entries[0].Kind == ledger.EntryRecovery && e.Ledger.GetNewestStamps().IsAtRisk(recovery.Server, recovery.Horizon)
+		// The wallet had taken this number on one server's word. That is usually true, and the coins then still pass.
+		if isAtRisk && wasHandled {
+			doubtful = doubtful.With(recovery.Server)
+		}
 		if e.Commit(entries, nil); isAtRisk {
 			r.schedule(quorum.Set(0).With(recovery.Server))
 		}
 		isComplete = isComplete && isAccepted
 	}
+	if doubtful != 0 {
+		r.checkUnconfirmedCoins(doubtful)
+	}
 	return isComplete
+}
+
+// checkUnconfirmedCoins keeps the coins that are unconfirmed on any of servers out of repairs until a check has shown where they fail.
+func (r *scheduler) checkUnconfirmedCoins(servers quorum.Set) {
+	var ids []coin.ID
+	for id, unconfirmed := range r.rpc.Engine.Ledger.ListUnconfirmed() {
+		if unconfirmed&servers != 0 && r.requester.isRequested(id) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	r.verifier.checkRefusedCoins(ids, rpc.Path{})
 }

@@ -97,7 +97,7 @@ type subscriber struct {
 	isolationCount uint8
 	// isPollRequested means that a restarted server asked for the latest poll.
 	isPollRequested bool
-	// hasPrimaryAnswered refers to the latest poll. A wait for a target of findServing then ends in a run, with or without a grant.
+	// hasPrimaryAnswered refers to the latest poll. A wait for a target of findRepairable then ends in a run, with or without a grant.
 	hasPrimaryAnswered bool
 }
 
@@ -337,6 +337,20 @@ func (s *subscriber) findServing() quorum.Set {
 	return s.subscriptions[0].serving | s.subscriptions[1].serving
 }
 
+// findRepairable returns the servers of findServing that a run without a grant may have as its target. While they are
+// too few for a repair, it omits those whose runs have recently failed. The wallet's view may be wrong, so it omits none for good.
+func (s *subscriber) findRepairable() quorum.Set {
+	servers := s.findServing()
+	if servers.Len() <= s.rpc.Engine.Size.Quorum() {
+		for _, t := range s.scheduler.targets {
+			if t.state == stateAwaitingGrant && t.failureCount >= minRunCount && s.rpc.Engine.Now()-t.awaitedAt < quorumlessRunDelay {
+				servers = servers.Without(t.server)
+			}
+		}
+	}
+	return servers
+}
+
 // noteHealingServers makes the next poll leave the servers of pushed recoveries that the wallet has not handled yet.
 func (s *subscriber) noteHealingServers(recoveries []wire.Recovery) {
 	for _, recovery := range recoveries {
@@ -382,8 +396,10 @@ func (s *subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 	// A wallet without a key coin on any server gets no grant, and must repair to have one again. So must one
 	// that a second poll does not subscribe either, because the server has no room, and one whose primary withholds grants.
 	_, hasKey := s.rpc.ChooseKeyCoin(sub.server)
-	if !notice.IsSubscribed && (!hasKey || s.grantTimeoutCount > 0) || s.grantTimeoutCount >= maxGrantTimeouts && (notice.QueueDelay < time.Second || s.grantTimeoutCount >= 2*maxGrantTimeouts) {
-		for target := range (s.getAwaited() & s.findServing()).Members() {
+	expectsNoGrant := !notice.IsSubscribed && (!hasKey || s.grantTimeoutCount > 0) ||
+		s.grantTimeoutCount >= maxGrantTimeouts && (notice.QueueDelay < time.Second || s.grantTimeoutCount >= 2*maxGrantTimeouts)
+	for target := range (s.getAwaited() & s.findRepairable()).Members() {
+		if expectsNoGrant || s.rpc.Engine.Now()-s.scheduler.findOrAddTarget(target).awaitedAt > maxGrantWait {
 			s.reportedPending = s.reportedPending.Without(target)
 			s.scheduler.handleGrant(wire.Grant{Target: target}, backup.server)
 		}

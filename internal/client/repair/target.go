@@ -15,6 +15,10 @@ const (
 	// After one failed run, a fix carries every issuer's ticket. After two, it is no longer sealed under key shares, of which one may be wrong.
 	failuresBeforeAllIssuers, failuresBeforeOtherKey = 1, 2
 	failuresBeforeOtherRelay                         = 2
+	// While too few servers serve for a repair, a target whose runs fail waits quorumlessRunDelay before each run without a grant.
+	quorumlessRunDelay = 2 * wire.PollInterval
+	// maxGrantWait ends the wait for a target's grant, however many grants for other targets arrive.
+	maxGrantWait = 2 * maxGrantTimeouts * wire.PollInterval
 )
 
 // targetState is the stage of the repairs on one server.
@@ -42,6 +46,8 @@ type target struct {
 	failureCount uint8
 	// timeoutDoublings counts the relays that have timed out since the last result.
 	timeoutDoublings uint8
+	// awaitedAt is when the target last entered stateAwaitingGrant.
+	awaitedAt time.Duration
 	// run is set in stateRunning, and backoffTimer in stateBackingOff.
 	run          *run
 	backoffTimer *engine.Timer
@@ -51,7 +57,7 @@ type target struct {
 func (t *target) schedule() {
 	switch t.state {
 	case stateIdle:
-		t.state = stateAwaitingGrant
+		t.state, t.awaitedAt = stateAwaitingGrant, t.scheduler.rpc.Engine.Now()
 	case stateRunning:
 		t.run.addCoins()
 	default:
@@ -96,7 +102,10 @@ func (t *target) endRun(hasFailed bool) {
 		return
 	}
 	e := t.scheduler.rpc.Engine
-	t.backoffTimer = e.StartTimer(computeBackoff(e, t.failureCount, maxTargetBackoff), func() { t.setState(stateAwaitingGrant) })
+	t.backoffTimer = e.StartTimer(computeBackoff(e, t.failureCount, maxTargetBackoff), func() {
+		t.awaitedAt = e.Now()
+		t.setState(stateAwaitingGrant)
+	})
 	t.failureCount = min(t.failureCount+1, maxFailureCount)
 	t.setState(stateBackingOff)
 }
