@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -130,5 +131,27 @@ func TestCoinsUnderAnUnverifiedIncarnationAreCheckedBeforeTheirRepair(t *testing
 		if balance := f.client.GetBalance(); balance.Owned != 1 || hasCollected != isWiped || (balance.Suspect == 1) != isWiped {
 			t.Errorf("isWiped = %t: balance %+v and hasCollected = %t, expected 1 coin that is suspect and repaired only after a wipe", isWiped, balance, hasCollected)
 		}
+	}
+}
+
+func TestWalletPollsWhenItsPrimaryTimesOutAsARelay(t *testing.T) {
+	f := startFakeFleet(t, 2)
+	var silent quorum.Set
+	var silentAt, polledAt time.Duration
+	f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+		switch {
+		case request.Op != wire.OpPoll:
+			return false
+		case silent != 0 && f.now > silentAt:
+			polledAt = cmp.Or(polledAt, f.now)
+		case !request.Poll.IsBackup:
+			addRecovery(request, reply, 2, 0)
+			reply.Notice.Grants, silent, silentAt = []wire.Grant{{ID: 1, Target: fakeTarget}}, silent.With(server), f.now
+		}
+		return true
+	}
+	f.runFor(3 * wire.PollInterval)
+	if collectCount := f.requestCounts[wire.OpCollect][silent.First()]; collectCount < 2 || polledAt == 0 || polledAt-silentAt > 5*time.Second {
+		t.Errorf("the primary lost %d requests from %v, and the next poll was at %v; expected several, and a poll within 5 s", collectCount, silentAt, polledAt)
 	}
 }

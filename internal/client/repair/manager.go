@@ -67,6 +67,8 @@ func (m *Manager) handleRunEnd(target coin.ServerIndex) {
 	}
 }
 
+func (m *Manager) handleRelayTimeout(relay coin.ServerIndex) { m.subscriber.renewAfterSilence(relay) }
+
 // Start marks the Engine as started, subscribes to grants, and repairs the unconfirmed coins.
 func (m *Manager) Start() {
 	m.scheduler.rpc.Engine.IsStarted = true

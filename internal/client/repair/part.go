@@ -103,6 +103,7 @@ func (p *part) handleTimeout() {
 	p.cancelReservation()
 	if p.timeoutCount++; p.timeoutCount > maxTimeoutCount {
 		p.run.target.timeoutDoublings = min(p.run.target.timeoutDoublings+1, maxTimeoutDoublings)
+		p.run.target.scheduler.requester.handleRelayTimeout(p.relay)
 		p.run.keepRelays(e.Size.All().Without(p.relay))
 	} else {
 		p.usesStream = p.usesStream || p.timeoutCount == maxTimeoutCount

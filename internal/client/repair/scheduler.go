@@ -19,6 +19,8 @@ type requester interface {
 	handleProgress(target coin.ServerIndex, fixed []coin.Version)
 	// handleRunEnd follows a run on target, whatever its result.
 	handleRunEnd(target coin.ServerIndex)
+	// handleRelayTimeout precedes a run's move away from relay, which has stopped answering.
+	handleRelayTimeout(relay coin.ServerIndex)
 }
 
 // scheduler repairs the ledger's unconfirmed coins, with one state machine for each target.

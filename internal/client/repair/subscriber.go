@@ -130,6 +130,14 @@ func (s *subscriber) schedulePoll(delay time.Duration) {
 	}
 }
 
+// renewAfterSilence polls if server is the primary, and no poll of it is in flight. While
+// the wallet did not hear it, its pushes may have used up the amplification limit.
+func (s *subscriber) renewAfterSilence(server coin.ServerIndex) {
+	if primary := &s.subscriptions[0]; s.pollTimer.IsPending() && primary.isConfirmed && primary.server == server {
+		s.schedulePoll(0)
+	}
+}
+
 // getAwaited returns the targets for which the wallet needs a grant.
 func (s *subscriber) getAwaited() quorum.Set { return s.scheduler.findTargets(stateAwaitingGrant) }
 
