@@ -192,3 +192,21 @@ func TestFullCoinWindowDelaysNoSmallPaymentAndOutlivesNoWallet(t *testing.T) {
 		t.Error("the closed wallet holds a part of the coin window")
 	}
 }
+
+func TestHostedWalletsLeaveRoomInTheBacklog(t *testing.T) {
+	limiter, cost := new(admission.Limiter), admission.ComputeCost(transfer.MaxCoins)
+	for _, expectedCount := range []int{64, 32, 16} {
+		f := startFakeFleet(t, 1)
+		f.client.engine.Config.Limiter, f.client.engine.Config.SharesDatagrams, f.editReply = limiter, true, dropAllReplies
+		for index := range coin.ID(int(admission.TransferLimit) / cost) {
+			f.receiveCoins(firstReceivedCoin+index*transfer.MaxCoins, transfer.MaxCoins)
+		}
+		if count := f.client.GetBalance().Incoming / transfer.MaxCoins; count != expectedCount {
+			t.Errorf("the wallet has stored %d payments, expected %d", count, expectedCount)
+		}
+		if err := limiter.Admit(cost, admission.SendLimit); err != nil {
+			t.Fatalf("a send of another wallet fails with %v, expected nil", err)
+		}
+		limiter.Complete(cost)
+	}
+}

@@ -12,13 +12,7 @@ import (
 )
 
 // receiveLargePayment starts one payment of coinCount coins, from firstReceivedCoin on.
-func (f *fakeFleet) receiveLargePayment(coinCount int) {
-	var offers []Offer
-	for index := range coin.ID(coinCount) {
-		offers = append(offers, buildOffers(firstReceivedCoin+index, 1)...)
-	}
-	f.client.Receive(offers, 0, 0, func([]TransferResult, error) {})
-}
+func (f *fakeFleet) receiveLargePayment(coinCount int) { f.receiveCoins(firstReceivedCoin, coinCount) }
 
 // A server that has not yet answered the first transfer of a new wallet has no key coin either.
 func TestLargePaymentGuessesNoTokenPaths(t *testing.T) {

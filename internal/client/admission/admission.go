@@ -24,10 +24,22 @@ const (
 	TransferLimit Limit = 6144
 )
 
+// maxCost is the cost of the largest call.
+const maxCost = 32
+
+// ComputeShareLimit returns the limit for a transfer of cost by a wallet of a host, which has walletCost in the backlog. The wallet may take
+// as much as it leaves below SendLimit, and at least maxCost, so that its undecidable transfers do not stop the other wallets.
+func ComputeShareLimit(walletCost, cost int) Limit {
+	if walletCost+cost <= maxCost {
+		return TransferLimit
+	}
+	return SendLimit - Limit(walletCost+cost)
+}
+
 // ComputeCost returns the share of the backlog that a call on coinCount coins takes.
 // It is bounded, because a large call runs only a few transfers at once.
 func ComputeCost(coinCount int) int {
-	const coinsPerUnit, maxCost = 8, 32
+	const coinsPerUnit = 8
 	return min(1+coinCount/coinsPerUnit, maxCost)
 }
 

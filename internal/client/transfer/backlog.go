@@ -3,8 +3,11 @@ package transfer
 import "example.com/lodestone/internal/client/admission"
 
 // admit adds a call on coinCount coins to the backlog. It returns the cost for complete, or 0 and the refusal.
-func (m *Manager) admit(coinCount int, limit admission.Limit) (int, error) {
-	cost := admission.ComputeCost(coinCount)
+func (m *Manager) admit(coinCount int) (int, error) {
+	cost, limit := admission.ComputeCost(coinCount), admission.TransferLimit
+	if isHosted := m.engine.Config.SharesDatagrams; isHosted {
+		limit = admission.ComputeShareLimit(int(m.backlogCost), cost)
+	}
 	if err := m.engine.Config.Limiter.Admit(cost, limit); err != nil {
 		return 0, err
 	}

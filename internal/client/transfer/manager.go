@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/client/admission"
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/lazymap"
 	"example.com/lodestone/internal/client/ledger"
@@ -140,7 +139,7 @@ func (m *Manager) driveIntents(o *outcomeOperation, entries []ledger.Entry) {
 
 // storeIntents stores entries, unless the backlog is full, and calls then once they are synced.
 func (m *Manager) storeIntents(entries []ledger.Entry, then func()) error {
-	cost, err := m.admit(len(entries), admission.TransferLimit)
+	cost, err := m.admit(len(entries))
 	if err != nil {
 		return err
 	}
