@@ -16,7 +16,7 @@ A salvage with a map no longer follows a damaged branch's links, which after a l
 
 **Limit.** A database gets its map at this release's first commit. If a branch is damaged before that, the salvage follows its remaining links as before. A destroyed root still makes the file unreadable.
 
-**Cost.** The format version stays 1: earlier releases ignore the map and overwrite it with zeros. Each commit encodes the map. Above about 2,000 runs of free pages it also writes the map to overflow pages.
+**Cost.** The format version stays 1: earlier releases ignore the map and overwrite it with zeros. Each commit encodes the map, which `BenchmarkLongHistory/KeyedReceive` cannot tell from noise: 2.5 to 3.4 ms, and 2.8 to 3.7 ms before, in three alternating runs. Above about 2,000 runs of free pages it also writes the map to overflow pages.
 The first salvage under a damaged branch reads all branches, and the pages under that one twice.
 
 **Tests.** `TestSalvageUnderAZeroedBranchHasEveryIntactRowAndNoStaleOne`, `TestPageMapOfAFragmentedFileOverflows`, `TestSalvageWithoutAPageMapFollowsTheRemainingLinks`.

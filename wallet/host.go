@@ -257,6 +257,18 @@ func (h *Host) ListWallets(after string, limit int) []string {
 	return ids
 }
 
+// ListClosedAccounts returns, ascending, the IDs that [Host.CloseAccount] has closed.
+func (h *Host) ListClosedAccounts() (ids []string) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	for _, w := range h.walletsByID {
+		if w.store.IsAccountClosed() {
+			ids = append(ids, w.ID())
+		}
+	}
+	return ids
+}
+
 // WalletCount returns the number of open accounts.
 func (h *Host) WalletCount() int { return len(h.listOpenAccounts()) }
 

@@ -28,18 +28,35 @@ func TestAccountStaysClosedInAHostFromAnEarlierBackup(t *testing.T) {
 	}
 	h.stop()
 
-	tokenStore := readFile(t, filepath.Join(h.directory, "tokens.db"))
-	h.directory = t.TempDir()
-	host, err = wallet.RestoreHost(t.Context(), h.directory, strings.NewReader(backup), wallet.RestoreOptions{})
-	requireNoError(t, err)
-	requireNoError(t, host.Close())
-	requireNoError(t, os.WriteFile(filepath.Join(h.directory, "tokens.db"), tokenStore, 0o600))
-	h.start()
+	h.restoreWithTokenStore(t, backup)
 	for _, id := range []string{"alice", "bob", "dave"} {
 		h.requireResponse(h.tokens[id], "GET /wallets/"+id+"/v1/balance", http.StatusGone, "account_closed")
 		h.requireResponse(administratorToken, `POST /v1/wallets {"id":"`+id+`"}`, http.StatusGone, "account_closed")
 	}
 	h.requireResponse(administratorToken, "GET /v1/wallets", http.StatusOK, `["carol"]`)
+}
+
+func TestRecreatedTokenStoreLearnsTheClosedAccounts(t *testing.T) {
+	h := startTestHost(t)
+	backup := h.requireResponse(backupToken, "POST /v1/backup", http.StatusOK, "")
+	h.requireResponse(administratorToken, `POST /v1/wallets/alice/close {"allow_coins":true}`, http.StatusOK, "alice")
+	h.stop()
+	requireNoError(t, os.Remove(filepath.Join(h.directory, "tokens.db")))
+	h.start()
+	h.stop()
+	h.restoreWithTokenStore(t, backup)
+	h.requireResponse(administratorToken, "GET /wallets/alice/v1/balance", http.StatusGone, "account_closed")
+}
+
+// restoreWithTokenStore starts the stopped h in a new directory, with backup and its current token store.
+func (h *testHost) restoreWithTokenStore(t *testing.T, backup string) {
+	tokenStore := readFile(t, filepath.Join(h.directory, "tokens.db"))
+	h.directory = t.TempDir()
+	host, err := wallet.RestoreHost(t.Context(), h.directory, strings.NewReader(backup), wallet.RestoreOptions{})
+	requireNoError(t, err)
+	requireNoError(t, host.Close())
+	requireNoError(t, os.WriteFile(filepath.Join(h.directory, "tokens.db"), tokenStore, 0o600))
+	h.start()
 }
 
 func TestEventStreamEndsWithItsAccount(t *testing.T) {

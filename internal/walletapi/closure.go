@@ -17,10 +17,10 @@ func (s *TokenStore) CloseAccount(host *wallet.Host, walletID string, options wa
 	return s.addClosures(walletID)
 }
 
-// mergeClosures gives each of s and host the closures that only the other has. It skips damaged wallets.
+// mergeClosures gives each of s and host the closures that only the other has. It closes no damaged wallet.
 // If s is damaged, it merges the rows before the damage and returns wallet.ErrCorrupt.
 func (s *TokenStore) mergeClosures(ctx context.Context, host *wallet.Host) error {
-	tokenIDs, closedIDs, listErr := s.listWallets()
+	closedIDs, listErr := s.listClosures()
 	for _, id := range closedIDs {
 		_, err := host.Wallet(id)
 		if errors.Is(err, wallet.ErrNotExist) {
@@ -33,13 +33,7 @@ func (s *TokenStore) mergeClosures(ctx context.Context, host *wallet.Host) error
 			return fmt.Errorf("close account %q, as %s records: %w", id, tokenStoreFileName, err)
 		}
 	}
-	var unrecordedIDs []string
-	for _, id := range tokenIDs {
-		if _, err := host.Wallet(id); errors.Is(err, wallet.ErrAccountClosed) {
-			unrecordedIDs = append(unrecordedIDs, id)
-		}
-	}
-	return cmp.Or(listErr, s.addClosures(unrecordedIDs...))
+	return cmp.Or(listErr, s.addClosures(host.ListClosedAccounts()...))
 }
 
 // closeAgain closes the wallet walletID of host, which was just created or replaced, if s records its closure.

@@ -166,17 +166,15 @@ func (s *TokenStore) hasRow(key []byte) (exists bool, err error) {
 	return exists, addTokenStoreAdvice(err)
 }
 
-// listWallets returns the IDs that have a token, and those that have a closure.
-func (s *TokenStore) listWallets() (tokenIDs, closedIDs []string, err error) {
+// listClosures returns the IDs that have a closure.
+func (s *TokenStore) listClosures() (closedIDs []string, err error) {
 	err = s.database.View(func(rows *treefile.Transaction) error {
 		for key := range rows.Ascend([]byte{0}, []byte{0xff}) {
 			if id, isClosure := strings.CutPrefix(string(key), closureKeyPrefix); isClosure {
 				closedIDs = append(closedIDs, id)
-			} else {
-				tokenIDs = append(tokenIDs, id)
 			}
 		}
 		return nil
 	})
-	return tokenIDs, closedIDs, addTokenStoreAdvice(err)
+	return closedIDs, addTokenStoreAdvice(err)
 }
