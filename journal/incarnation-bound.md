@@ -73,6 +73,8 @@ The slow three still have a few hundred epochs, each of which costs 600 heartbea
 ## Limits
 
 - A faulty server can still change the epoch 256 times, and then once a minute; up to 24 times as often if it times its messages to all peers. That delays payments while it runs.
+  In one run of 25 servers in memory, with 1 ms links and a new entry every 10 ms, a payment took 10 ms. A wiped server had its ANs after 2.3 s, once the quota had run out.
+  The quota was left as it is: a smaller one would also delay a correct server in a crash loop.
 - A retired key stays valid for incarnations. A faulty server that holds another server's can change the epoch without a quota, but evicts only that key's entries.
 - A faulty server can evict its own history, after which its old disks are not recognized. It must return with an empty one.
 - If 128 aborted IDs of a server reach the fleet only after it has served again, it discards its intact disk, and keeps a copy.
