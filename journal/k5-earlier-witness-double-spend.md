@@ -44,3 +44,7 @@ Seed 7201894 showed it for an endorsement whose sync also covered a discard. Whi
 the checker now judges each message by the last synced state of the message's epoch. That state must be from the sync that released the message,
 or from the last three ticks for a wallet's reply, which a relay may hold that long (`TestMessageOfAnEarlierEpochIsNotExcusedOnceItsSyncIsReleased`).
 Seed 10109712 was the same false alarm within one epoch, since [a vouch can start a recovery](incarnation-number-hides-lost-an.md). The checker now prefers a serving state of that sync.
+
+In seed 11012664 a resumed process synced a vote that completed a quorum in its old epoch, after a rival was saved in the new one. The replacement had rejoined on all peers' reports,
+so no peer could still accept that certificate, and a wallet needs 19 votes. The checker already allowed the same votes if they were synced before the save.
+**It now exempts such a late vote** while every other server has durably left its epoch and the voters are fewer than 19. The two tests in `stale_vote_test.go` show both sides.

@@ -184,7 +184,7 @@ func (c *checker) addAttestation(server coin.ServerIndex, id coin.ID, key tallyK
 	}
 	saved, wasSaved := history.findSaved(key.record.Generation)
 	switch {
-	case wasSaved && saved.record != key.record && isCertified:
+	case wasSaved && saved.record != key.record && isCertified && !c.isUnusableVote(server, key, servers):
 		c.failConflict(id, "a late rival was certified:", saved.record, key.record)
 	case !wasSaved && countServers(servers|c.findFaultyWitness(id, key.record)) >= savedThreshold:
 		c.world.logf("coin %d is saved as %s", id, c.describeRecord(id, key.record))

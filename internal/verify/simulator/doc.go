@@ -29,8 +29,8 @@
 // whatever a serving server has synced, whether or not a wallet asked for it.
 //
 //   - No saved coin is lost, and no generation is saved twice: A quorum holds each saved record, a vote for it or a
-//     later one, or is recovering. No rival is certified after a save or in the same epoch, and no two servers hold
-//     rival records. A wallet credits a version once, and drops one only after a saved transfer.
+//     later one, or is recovering. No rival is certified in the same epoch, or after a save except by a replaced process's
+//     vote in an epoch that all its peers have left. No two servers hold rival records. A wallet credits a version once, and drops one only after a saved transfer.
 //   - A fix needs 13 fresh tickets of the current owner: Each AN that no vote brought has a fix request behind it,
 //     sent before a later generation was saved, with a quorum of distinct issuers' tickets at most 30 s old in true
 //     time. No key share leaves without a ticket. A trusted disk never returns to an earlier owner, round or vote.

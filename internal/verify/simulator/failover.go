@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/vfs/memfs"
@@ -75,6 +76,14 @@ func (c *checker) observeStaleView(m *machine, view *serverView) {
 			c.countAttestation(m.index, id, view.epoch, report)
 		}
 	}
+}
+
+// isUnusableVote reports whether key is a vote of a stale process of server, voters are too few for a wallet to count the
+// record as saved, and every other server has durably left the epoch. No other server accepts such a certificate.
+func (c *checker) isUnusableVote(server coin.ServerIndex, key tallyKey, voters quorum.Set) bool {
+	w, m := c.world, c.world.machines[server]
+	return key.isVote && m.isStale(m.process.syncedView) && countServers(voters|w.faulty.everFaulty) < getFastQuorum(w.layout.Size) &&
+		!slices.ContainsFunc(w.machines, func(other *machine) bool { return other != m && other.history.lineage.Set.ComputeEpoch() == key.epoch })
 }
 
 // failOver gives servers empty disks on new machines.
