@@ -183,12 +183,20 @@ func (c *Client) hasSlowProgress(maxAge time.Duration) bool {
 
 // GetSlowStreams returns the servers whose silence the bandwidth explains: some
 // TCP transfer is advancing slowly, and theirs is unfinished or has only just ended.
-func (c *Client) GetSlowStreams() (servers quorum.Set) {
+func (c *Client) GetSlowStreams() quorum.Set {
 	if !c.hasSlowProgress(saturationMemory) {
 		return 0
 	}
+	return c.findStreams((*clientStream).isTransferring)
+}
+
+// GetLiveStreams returns the servers with an open TCP connection on which they have sent a reply or a receipt.
+// A connection closes within streamReplyTimeout of a packet that its server does not read.
+func (c *Client) GetLiveStreams() quorum.Set { return c.findStreams((*clientStream).isLive) }
+
+func (c *Client) findStreams(isSelected func(*clientStream) bool) (servers quorum.Set) {
 	for _, shard := range c.shards {
-		servers |= shard.findTransferringStreams()
+		servers |= shard.findStreams(isSelected)
 	}
 	return servers
 }

@@ -126,11 +126,11 @@ func (s *clientShard) enqueueStreamPacket(server coin.ServerIndex, packet []byte
 	s.streams[server].startIfIdle()
 }
 
-func (s *clientShard) findTransferringStreams() (servers quorum.Set) {
+func (s *clientShard) findStreams(isSelected func(*clientStream) bool) (servers quorum.Set) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for server, stream := range s.streams {
-		if stream != nil && stream.isTransferring() {
+		if stream != nil && isSelected(stream) {
 			servers = servers.With(coin.ServerIndex(server))
 		}
 	}

@@ -101,6 +101,12 @@ func (s *clientStream) isTransferring() bool {
 	return len(s.unacknowledged) > 0 || s.incompleteSince != 0 || isRecent(s.slowProgressAt, saturationMemory)
 }
 
+func (s *clientStream) isLive() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.repliedAt != 0
+}
+
 // startIfIdle makes a goroutine run maintainConnection, unless one does.
 func (s *clientStream) startIfIdle() {
 	s.mutex.Lock()

@@ -48,6 +48,7 @@ func Open(servers *fleet.Fleet, isShared bool, handle func(wire.Envelope)) (c *C
 	if c.fleet, err = servers.BuildClientFleet(); err != nil {
 		return nil, err
 	}
+	c.fleet.GetLiveStreams = func() quorum.Set { return c.GetTransport().GetLiveStreams() }
 	return c, c.SetFleet(servers)
 }
 

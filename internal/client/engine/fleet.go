@@ -15,6 +15,8 @@ type Fleet struct {
 	Size quorum.Size
 	// ChannelKeys holds each server's pinned HPKE key, unless ReplaceServer has given it another.
 	ChannelKeys []hpke.PublicKey
+	// GetLiveStreams, if not nil, returns the servers that read their TCP connections. It must not block.
+	GetLiveStreams func() quorum.Set
 
 	bindings [coin.MaxServers]atomic.Pointer[channel.Binding]
 }

@@ -35,6 +35,8 @@ type Exchange struct {
 	OnEnd func()
 	// EndsAtTimeout, if not nil, runs at each timeout, and returns true to end instead of retransmitting.
 	EndsAtTimeout func() bool
+	// PostponesTimeout, if not nil, runs before that, and returns true to wait for another Timeout.
+	PostponesTimeout func() bool
 	// MaxSendCount is DefaultSendCount if zero.
 	MaxSendCount int
 	// MaxTimeout ends the doubling of the timeout, but never lowers it. It is defaultMaxTimeout if zero.
@@ -106,7 +108,7 @@ func (e *Exchange) retry() {
 		e.retryTimer = c.Engine.StartTimer(remaining, e.retry)
 		return
 	}
-	if slow := c.Engine.GetSlowStreams(); slow != 0 && slices.ContainsFunc(e.calls, func(k *Call) bool { return !k.isAnswered && k.getLatest().isOnStream(slow) }) {
+	if e.FindUnansweredStreams(c.Engine.GetSlowStreams()) != 0 || e.PostponesTimeout != nil && e.PostponesTimeout() {
 		e.retryTimer = c.Engine.StartTimer(e.Timeout, e.retry)
 		return
 	}
@@ -133,6 +135,16 @@ func (e *Exchange) handleReply(k *Call, reply *wire.Reply) {
 	if e.missingCount == 0 {
 		e.End()
 	}
+}
+
+// FindUnansweredStreams returns the servers that owe a reply to a request on the TCP connection to one of streams.
+func (e *Exchange) FindUnansweredStreams(streams quorum.Set) (servers quorum.Set) {
+	for _, k := range e.calls {
+		if !k.isAnswered && k.getLatest().isOnStream(streams) {
+			servers = servers.With(k.Server)
+		}
+	}
+	return servers
 }
 
 // CountCalls returns the number of added requests.

@@ -89,6 +89,9 @@ func (t *transfer) runPass() {
 		hasOthersToAsk := servers != m.engine.Size.All() || p.Replied.Len() >= m.engine.Size.Quorum() || m.rpc.Load.NeedsAdmission && !p.isAdmitted
 		return !p.hasQuorum() && hasOthersToAsk || t.isAbandoned()
 	}
+	if t.usesStream() && m.engine.Config.Fleet.GetLiveStreams != nil {
+		p.PostponesTimeout = t.awaitSlowServers
+	}
 	switch {
 	case t.isFinalPass:
 		p.MaxSendCount = 1

@@ -1,6 +1,6 @@
 package transfer
 
-// One operation runs up to MaxWindow transfers at once. Until the first is decided, and while the link is slow, it runs
+// One operation runs up to MaxWindow transfers at once. Until the first is decided, and while the link or the fleet is slow, it runs
 // up to slowTransferWindow, and starts each only when a quorum has answered the one before. On a slow link some servers'
 // connections run far ahead of the others, and an earlier start leaves votes without a quorum until the servers take them to be abandoned.
 const MaxWindow, slowTransferWindow = 8, 2

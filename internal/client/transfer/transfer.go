@@ -37,6 +37,8 @@ type transfer struct {
 	isInWindow bool
 	// isInCoinWindow means that admission.CoinWindow counts its coins.
 	isInCoinWindow bool
+	// hasSlowServers means that awaitSlowServers has postponed a timeout.
+	hasSlowServers bool
 	// hasAdmission means that a server has admitted the transfer since it last stalled.
 	hasStarted, hasAdmission bool
 
@@ -45,6 +47,8 @@ type transfer struct {
 	passCount, quorumPassCount int
 	// lossCount counts the passes since the last that a quorum answered.
 	lossCount int
+	// slowReplyWait is how long the latest transmission waits for servers that have read it.
+	slowReplyWait time.Duration
 	// refusedUntil is when the latest refusal of admission allows the next request.
 	refusedUntil time.Duration
 	// pass is the current one; previousPass still accepts late replies.
@@ -182,7 +186,7 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 		if t.undecidedCount == 0 {
 			t.pass.LimitRetransmissions()
 			t.skipBackoff()
-			t.sequence.adjustWindow(m.engine.GetSlowStreams() != 0)
+			t.sequence.adjustWindow(m.engine.GetSlowStreams() != 0 || t.hasSlowServers)
 			t.releaseCoins()
 			m.queue.release(t)
 		}
