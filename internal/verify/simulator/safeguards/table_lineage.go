@@ -27,7 +27,10 @@ var lineageSafeguards = []safeguard{
 		exposedBy("paused_process_votes_after_failover"),
 	remove("An unknown own ID stops a process with an earlier witness", membershipLineageFile, "(hasUnknownOwnID ||", "(hasUnknownOwnID && false ||").
 		exposedBy("earlier_witness_votes_after_failover"),
-	remove("An unknown own ID starts a recovery, whatever its number", membershipLineageFile, "(hasUnknownOwnID ||", "(hasUnknownOwnID && false ||").
+	remove("An unknown own ID starts a recovery, whatever its number", membershipLineageFile, "return !isKnown &&", "return !isKnown && incarnation.Number > t.lineage.Number &&").
+		testedBy("server", "TestNoViewServesInTheEpochOfAnUnknownOwnID"),
+	remove("An unknown own ID, or the vouch for it, stops a process of an equal number", membershipLineageFile, "(hasUnknownOwnID ||", "(hasUnknownOwnID && false ||").
+		and(lineageFile, "return slices.ContainsFunc(l.listOwn(self), l.isUnaccounted) ||", "return !l.Discarded && l.IsAbandoned(self) ||").
 		testedBy("server", "TestProcessRecoversAfterAnotherServedUnderAnEqualNumber"),
 	remove("An unknown own ID stops the service before the epoch changes", membershipLineageFile, "	// BeginRecovery precedes storeLineage", "	t.storeLineage()\n	//").
 		testedBy("server", "TestNoViewServesInTheEpochOfAnUnknownOwnID"),
