@@ -11,13 +11,13 @@ A server with an intact disk serves at once, and learns what it missed 2 s later
 | Compare the sums of all generations at all times | Not built. Under load they always differ. |
 | **Compare the sums for 15 s after a return** | Chosen. The first version failed its test: the transfer was saved on votes, and no server had the record yet. Votes now count too. |
 
-Under heavy load, transfers in progress can hide a small deficit, or make a returned server look behind for those 15 s.
+Under heavy load, transfers in progress can hide a small deficit, or make a returned server look behind for those 15 s. The first was [fixed later](operator-signals-retried.md).
 
 ## A process ID from a container
 
 `/proc/locks` and `F_GETLK` both translate the ID into the reader's namespace. The first is not read atomically, and the second needs
 a POSIX lock, which any close of the file drops. The lock file names its namespace instead, and `fleet down` refuses another one.
-A server of an earlier release leaves that file empty, and its ID is still trusted.
+A server of an earlier release leaves that file empty, so its ID is [checked in `/proc`](operator-signals-retried.md#the-process-id).
 
 ## The replacement server that exited with 1
 

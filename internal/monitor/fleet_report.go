@@ -12,7 +12,7 @@ import (
 	"example.com/lodestone/internal/server/membership"
 )
 
-// ReturnDuration is how long after its return a server that lacks records counts as behind.
+// ReturnDuration is how long after its return a server that lacks records, or still gains them, counts as behind.
 // Later, transfers in progress explain a difference that does not last.
 const ReturnDuration = 15 * time.Second
 

@@ -52,19 +52,25 @@ func markServersBehind(summaries []ServerSummary) {
 	}
 }
 
-// markLastingLag sets IsBehind for each server that still lacks the transfers of earlier, and isConnecting for each that had its peers then.
+// mayHideDeficit reports whether s has just returned and its counts differ from those of earlier.
+// Servers answer at different times, so new transfers can then make up for those that s missed.
+func (s *ServerSummary) mayHideDeficit(earlier ServerSummary) bool {
+	return s.State == StateServing && s.hasJustReturned && (s.generationSum != earlier.generationSum || s.voteCount != earlier.voteCount)
+}
+
+// markLastingLag sets IsBehind for each server that still lacks the transfers of earlier or may hide a deficit, and isConnecting for each that had its peers then.
 func markLastingLag(summaries, earlier []ServerSummary) {
 	expected, expectedEarlier := computeTransferCounts(summaries), computeTransferCounts(earlier)
 	earlierServingCount := countServing(earlier)
 	for index := range summaries {
 		summary := &summaries[index]
-		summary.IsBehind = summary.IsBehind || summary.lacksTransfers(expected) && summary.lacksTransfers(expectedEarlier)
+		summary.IsBehind = summary.IsBehind || summary.mayHideDeficit(earlier[index]) || summary.lacksTransfers(expected) && summary.lacksTransfers(expectedEarlier)
 		summary.isConnecting = !earlier[index].lacksPeers(earlierServingCount)
 	}
 }
 
 // fetchSummaries is FetchSummaries that compares its result with one that is at least confirmationDelay old.
-// If it has none, and a server lacks transfers or peers, it waits that long and fetches again.
+// If it has none, and a server lacks transfers or peers or has just returned with coins, it waits that long and fetches again.
 func (s *Sampler) fetchSummaries(ctx context.Context, description *fleet.Fleet, timeout time.Duration) []ServerSummary {
 	summaries := FetchSummaries(ctx, description, timeout)
 	s.observations = slices.DeleteFunc(s.observations, func(old observation) bool { return time.Since(old.fetchedAt) > maxSampleInterval })
@@ -76,7 +82,7 @@ func (s *Sampler) fetchSummaries(ctx context.Context, description *fleet.Fleet, 
 	if delay := confirmationDelay - time.Since(earlier.fetchedAt); delay > 0 {
 		expected, servingCount := computeTransferCounts(summaries), countServing(summaries)
 		if !slices.ContainsFunc(summaries, func(server ServerSummary) bool {
-			return server.lacksTransfers(expected) || server.lacksPeers(servingCount)
+			return server.lacksTransfers(expected) || server.lacksPeers(servingCount) || server.mayHideDeficit(ServerSummary{})
 		}) {
 			return summaries
 		}

@@ -18,6 +18,24 @@ func TestServerIsBehindHoweverLongAgoItReturned(t *testing.T) {
 	}
 }
 
+// Server 0 has missed 3 transfers. It answers last, so each of its reports has 3 new transfers that the others' reports lack.
+func TestNewTransfersDoNotHideTheDeficitOfAReturnedServer(t *testing.T) {
+	f := startTestFleet(t)
+	putCoins(f.servers[1:], 0, 3, buildState(true, false))
+	putCoins(f.servers[:1], 3, 3, buildState(true, false))
+	f.servers[0].update(func() { f.servers[0].report.ContactSeconds = 1 })
+	var sampler Sampler
+	sampler.Sample(t.Context(), f.description, testTimeout)
+	if len(sampler.observations) == 0 || time.Since(sampler.observations[0].fetchedAt) < confirmationDelay {
+		t.Error("the first sample did not wait for a second observation of the returned server")
+	}
+	putCoins(f.servers[1:], 3, 3, buildState(true, false))
+	putCoins(f.servers[:1], 6, 3, buildState(true, false))
+	if report := sampler.Sample(t.Context(), f.description, testTimeout); report.IsComplete || !slices.Equal(report.ListServersBehind(), []int{0}) {
+		t.Errorf("servers %v are behind and IsComplete is %t, expected [0] and false", report.ListServersBehind(), report.IsComplete)
+	}
+}
+
 func TestTransfersInProgressAndNewConnectionsAreNoProblem(t *testing.T) {
 	f := startTestFleet(t)
 	var sampler Sampler
