@@ -44,14 +44,20 @@ func (f *testFleet) requirePayments(payees ...string) {
 	}
 }
 
-// upgradeAllServers runs the upgrade twice. The first run calls saveLastPayment when every operator has reached the stop.
-func (f *testFleet) upgradeAllServers(saveLastPayment func()) {
+// runUpgradeCommands runs commands from the current archive, and calls saveLastPayment when every operator has reached the stop.
+func (f *testFleet) runUpgradeCommands(commands string, saveLastPayment func()) {
 	f.t.Helper()
 	f.unpackRelease(getCurrentRelease())
-	beforeStop, afterStop, _ := strings.Cut(f.getCommands(upgradeSection), "systemctl stop lodestone\n")
+	beforeStop, afterStop, _ := strings.Cut(commands, "systemctl stop lodestone\n")
 	f.runOnAllServers(beforeStop + `declare -p snapshot >variables-$server`)
 	saveLastPayment()
 	f.runOnAllServers(". ./variables-$server; systemctl stop lodestone\n" + afterStop)
+}
+
+// upgradeAllServers runs the upgrade twice, the first time with saveLastPayment.
+func (f *testFleet) upgradeAllServers(saveLastPayment func()) {
+	f.t.Helper()
+	f.runUpgradeCommands(f.getCommands(upgradeSection), saveLastPayment)
 	f.runOnAllServers(f.getCommands(upgradeSection))
 	f.runOnAllServers(f.getCommands(waitSection) + "cmp lodestone /usr/local/bin/lodestone")
 }
@@ -108,9 +114,7 @@ func TestRevertWithinAWireVersionKeepsEveryPayment(t *testing.T) {
 	old := buildRelease(t, "23ae138")
 	f := setUpFleet(t, old)
 	// The new release fails to start, so the restore undoes nothing.
-	f.unpackRelease(getCurrentRelease())
-	f.savePayment("first")
-	f.runOnAllServers(strings.Replace(f.getCommands(upgradeSection), "systemctl start lodestone\n", "", 1))
+	f.runUpgradeCommands(strings.Replace(f.getCommands(upgradeSection), "systemctl start lodestone\n", "", 1), func() { f.savePayment("first") })
 	f.revertAllServers(old, f.getCommands(revertSection))
 	f.requirePayments("first")
 
