@@ -16,4 +16,4 @@ so the copy reopens its source for each megabyte.
 **Cost.** A snapshot on a slow disk can now fail instead of delaying a checkpoint. It gets at least the time in which the log grows by half its limit,
 128 MiB at full size, unless a checkpoint was already overdue. A stop no longer waits for a snapshot.
 
-**Test.** `TestStalledSnapshotBlocksNeitherAnOverdueCheckpointNorClose` in `internal/store`. No test covers the 15 minutes.
+**Test.** `TestStalledSnapshotBlocksNeitherAnOverdueCheckpointNorClose` in `internal/store`. `TestStalledSnapshotCountsAsFailedAfter15Minutes` in `internal/daemon` covers the report.
