@@ -22,6 +22,12 @@ The backoff stays below 8 s while the asked peers' heartbeats arrive, since the 
 Which replies form a quorum, and in which epoch, is unchanged, and so is every message.
 
 The scripts now pass in 8 s with 6 MB, and in 30 s with 13 MB (one run each).
+With built tables, 25 real servers on three cores and one run each, an empty disk of 200,000 coins served after 13 s at 5 Mbit/s and 143 s at 1 Mbit/s. One of a million took 16 s at 20 Mbit/s and 58 s at 5.
+
+| Unlimited link, 4 million coins, alternating runs | Before, s | After, s |
+|---|---|---|
+| Empty disk | 3.7, 4.6, 4.8, 4.2 | 3.2, 3.4, 3.6, 3.2 |
+| 4% of the coins changed | 0.8, 1.4, 1.2, 1.6 | 1.1, 1.1, 1.0, 1.1 |
 
 ## What failed
 

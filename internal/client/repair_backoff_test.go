@@ -117,7 +117,8 @@ func TestCoinsUnderAnUnverifiedIncarnationAreCheckedBeforeTheirRepair(t *testing
 			}
 			if request.Op == wire.OpVote {
 				tag = reply.Reports[0].Vote
-			} else if request.Op == wire.OpCheck {
+			}
+			if request.Op == wire.OpCheck {
 				reply.Reports[0].Record.Tag, reply.Reports[0].HasNumber = tag, !isWiped || server != fakeTarget
 			}
 			hasCollected = hasCollected || request.Op == wire.OpCollect
