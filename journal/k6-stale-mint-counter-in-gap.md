@@ -15,3 +15,6 @@ Mints through symbolic links each made a counter of their own.
 **Cost.** A mint first checks all its IDs on the servers. The file keeps version 1, and earlier releases ignore the field.
 
 **Tests.** `TestMintRefusesAnEarlierCounterThatPointsIntoAGap`, `TestLoweredNextIDFreesNoReservedID`, `TestMintsThroughLinksShareOneCounterAndLock`.
+
+**A suspicion that did not hold.** A cancelled `Mint` seemed able to free its reservation before its operation was stored. It syncs first.
+Of 900 mints in three goroutines with random cancellation, 123 were cancelled after they had stored their operation, and no ID was in two operations.
