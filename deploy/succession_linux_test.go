@@ -85,7 +85,7 @@ func testLeakedMintKey(f *testFleet) {
 		curl --silent "http://$host:7402/metrics" | grep -x 'lodestone_mint_votes_total 3'`)
 }
 
-// testSecondProposal asks for a second signature after a disk's replacement: with the runbook's copy of the first, and with a snapshot's.
+// testSecondProposal asks for a second signature after a disk's replacement: with the runbook's copy of the first, with a snapshot's, and after a move.
 func testSecondProposal(f *testFleet) {
 	const server = 20
 	propose := func(name string) string {
@@ -96,8 +96,13 @@ func testSecondProposal(f *testFleet) {
 	signFirst, signSecond := propose("first"), propose("second")
 	f.runScript(server, signFirst)
 	f.runScript(server, f.getCommands("Take a snapshot"))
-	for _, restore := range []string{"", "rm /var/lib/lodestone/signed-*; lodestone server restore --dir /var/lib/lodestone --yes /var/backups/lodestone"} {
-		f.replaceDisk(server, restore)
+	for _, step := range []struct{ beforeLoss, beforeStart string }{
+		{},
+		{beforeStart: "rm /var/lib/lodestone/signed-*; lodestone server restore --dir /var/lib/lodestone --yes /var/backups/lodestone"},
+		{beforeLoss: "rm -r /var/backups/lodestone/*; new_host=$host\n" + f.getBlocks("Move a server to a new address")[1]},
+	} {
+		f.runScript(server, step.beforeLoss)
+		f.replaceDisk(server, step.beforeStart)
 		requireSubstring(f.t, f.runScript(server, "set +e; (set -e; "+signSecond+") 2>&1; test $? = 7"), "this server has signed")
 	}
 	f.runScript(server, signFirst)

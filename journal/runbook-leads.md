@@ -1,6 +1,7 @@
 # Leads in the runbook's upgrade, move and signatures
 
-Testers and reviewers, which are models, named these without a script.
+Testers and reviewers, which are models, named these. A tester later showed three with the scripts `interrupted-install-blocks-revert`,
+`move-edits-outdated-fleet-file` and `moved-server-signs-second-proposal`.
 
 ## An interrupted upgrade left a partial binary
 
@@ -13,6 +14,11 @@ A running server ignores an outdated `fleet.toml`. The move edited that file, an
 A stop now replaces the outdated file, as a start does. Replacing it while the server runs was rejected: a half-copied file can parse as an outdated one.
 After a kill the edit is still discarded, with a warning. `testMoveWithOutdatedFleetFile` in `TestRunbook` shows it.
 `outdated-fleet-file-revives-mint-key` now kills its servers, so that they still start on the outdated file.
+
+## A move dropped the second copy of `signed-N.toml`
+
+The new machine's backup disk had no record until its first snapshot, so a server that lost its data disk before then signed a second proposal.
+The move now copies and syncs the records there. `testSecondProposal` in `TestRunbook` shows it.
 
 ## A rehearsal's snapshot brings its `signed-N.toml`
 
