@@ -35,12 +35,12 @@ func convertLogsToWarnings(command *cobra.Command, run func() error) error {
 		log.SetOutput(output)
 		log.SetFlags(flags)
 	}
-	for _, warning := range collector.warnings { // The logger has ended its last Write before SetOutput returns.
-		if err != nil {
-			err = fmt.Errorf("%w; warning: %s", err, warning)
-		} else {
-			printWarning(command, errors.New(warning))
-		}
+	// The logger has ended its last Write before SetOutput returns.
+	if err != nil && len(collector.warnings) > 0 {
+		return fmt.Errorf("%w; warning: %s", err, strings.Join(collector.warnings, "; warning: "))
+	}
+	for _, warning := range collector.warnings {
+		printWarning(command, errors.New(warning))
 	}
 	return err
 }
