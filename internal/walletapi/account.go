@@ -38,7 +38,8 @@ func (c *call) serveWalletBackup() error {
 		return err
 	}
 	// A refusal must precede the closure.
-	if err := c.reserveMemory(backupMemorySize); err != nil {
+	options := wallet.BackupOptions{Passphrase: body.Passphrase, SeedOnly: body.SeedOnly, SkipDamaged: body.SkipDamaged}
+	if err := c.reserveBackup(options); err != nil {
 		return err
 	}
 	digest := sha256.Sum256([]byte(body.Passphrase))
@@ -57,7 +58,7 @@ func (c *call) serveWalletBackup() error {
 		return err
 	}
 	c.response.Header().Set(closedHeader, "true")
-	return c.streamBackup(source, wallet.BackupOptions{Passphrase: body.Passphrase, SeedOnly: body.SeedOnly, SkipDamaged: body.SkipDamaged})
+	return c.streamBackup(source, options)
 }
 
 // ClosedAccount is the result of closing an account, in the API and the CLI.

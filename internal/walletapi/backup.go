@@ -18,6 +18,8 @@ const (
 	encryptedHeader = "Lodestone-Encrypted"
 	// backupMemorySize covers the 128 MiB that deriving a backup's key takes.
 	backupMemorySize = (128 << 20) / memoryAmplification
+	// A running backup holds its buffers, of downloadBaseSize, and the coins of one wallet at a time.
+	downloadBaseSize, downloadSizePerCoin = 3 << 19, 128
 )
 
 type backupRequest struct {
@@ -55,11 +57,39 @@ func (c *call) streamRequestedBackup(source backupSource, body backupRequest) er
 	return c.streamBackup(source, wallet.BackupOptions{Passphrase: cmp.Or(c.options.Passphrase, body.Passphrase), SeedOnly: body.SeedOnly, SkipDamaged: body.SkipDamaged})
 }
 
-func (c *call) streamBackup(source backupSource, options wallet.BackupOptions) error {
-	if options.Passphrase != "" {
-		if err := c.reserveMemory(backupMemorySize); err != nil {
-			return err
+// reserveBackup reserves the memory of a download, and that of its key's derivation.
+func (c *call) reserveBackup(options wallet.BackupOptions) error {
+	if err := c.reservePooledMemory(c.computeDownloadSize(options)); err != nil || options.Passphrase == "" {
+		return err
+	}
+	return c.reserveMemory(backupMemorySize)
+}
+
+// computeDownloadSize returns maxBudgetSize if the size is unknown: for a closed account, or with SkipDamaged, which holds a whole history.
+func (c *call) computeDownloadSize(options wallet.BackupOptions) int64 {
+	if options.SeedOnly {
+		return 0
+	} else if options.SkipDamaged {
+		return maxBudgetSize
+	}
+	var balance wallet.Balance
+	if id := c.request.PathValue(walletParameter); id != "" {
+		source, err := c.host.Wallet(id)
+		if err != nil {
+			return maxBudgetSize
 		}
+		balance = source.Balance()
+	} else if c.host != nil {
+		balance = c.host.Balance().Balance
+	} else if c.wallet != nil {
+		balance = c.wallet.Balance()
+	}
+	return downloadBaseSize + int64(countCoins(balance))*downloadSizePerCoin
+}
+
+func (c *call) streamBackup(source backupSource, options wallet.BackupOptions) error {
+	if err := c.reserveBackup(options); err != nil {
+		return err
 	}
 	c.response.Header().Set("Content-Type", "text/plain")
 	c.response.Header().Set(encryptedHeader, strconv.FormatBool(options.Passphrase != ""))
@@ -110,7 +140,7 @@ func (b spooledBackup) WriteBackup(ctx context.Context, output io.Writer, option
 	return err
 }
 
-// streamWriter gives each write its own deadline. The key is derived before the first, so a slow client holds no reservation.
+// streamWriter gives each write its own deadline. The key is derived before the first, so a slow client delays no large request.
 type streamWriter struct {
 	*call
 	hasWritten bool

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -27,6 +28,8 @@ type service struct {
 	host        *wallet.Host
 	tokens      *TokenStore
 	memory      memoryBudget
+	pool        *memoryPool
+	memoryLimit atomic.Int64
 	tenants     tenantTable
 	connections *connectionTable
 	metrics     *metrics
@@ -42,10 +45,12 @@ func newService(options Options) *service {
 	if options.UpdateMemoryLimit == nil {
 		options.UpdateMemoryLimit = func() int64 { return math.MaxInt64 }
 	}
-	return &service{
+	s := &service{
 		options: options, memory: memoryBudget{semaphore.NewWeighted(totalWeight), maxQueueTime}, tenants: tenantTable{tenants: map[tenantKey]*tenant{}},
-		connections: newConnectionTable(options.UpdateMemoryLimit()), metrics: newMetrics(),
+		pool: newMemoryPool(), metrics: newMetrics(),
 	}
+	s.connections = newConnectionTable(s.updateMemoryLimit())
+	return s
 }
 
 // call is one request and its response.
@@ -54,10 +59,11 @@ type call struct {
 	response http.ResponseWriter
 	request  *http.Request
 	// wallet is the wallet that the route acts on, if any.
-	wallet *wallet.Wallet
-	// tenant is nil unless the daemon serves a host.
-	tenant   *tenant
-	reserved reservation
+	wallet    *wallet.Wallet
+	tenantKey tenantKey
+	tenant    *tenant
+	reserved  reservation
+	pooled    poolReservation
 }
 
 // serveFunc answers a call with the status 200, or returns an error before it writes anything.

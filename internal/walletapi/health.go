@@ -18,8 +18,11 @@ func (c *call) readAndReserveCoins() ([]wallet.CoinID, error) {
 	if err != nil {
 		return nil, err
 	}
-	balance := c.wallet.Balance()
-	return ids, c.reserveWork(ids, balance.Owned+balance.Sent+balance.Incoming+balance.Rotating)
+	return ids, c.reserveWork(ids, countCoins(c.wallet.Balance()))
+}
+
+func countCoins(balance wallet.Balance) int {
+	return balance.Owned + balance.Sent + balance.Incoming + balance.Rotating
 }
 
 func (c *call) checkCoins() (wallet.CheckReport, error) {

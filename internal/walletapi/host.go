@@ -84,6 +84,9 @@ type walletPage struct {
 
 func (c *call) listWallets() (walletPage, error) {
 	limit, err := c.getQueryInteger("limit", defaultPageSize, 1, maxPageSize)
+	if err == nil {
+		err = c.reservePooledMemory(int64(limit) * sizePerListedWallet)
+	}
 	if err != nil {
 		return walletPage{}, err
 	}

@@ -20,14 +20,20 @@ const (
 	// A request takes at most memoryAmplification times its size, and an idle daemon baseMemory (journal/request-memory.md).
 	memoryAmplification = 4
 	baseMemory          = 16 << 20
-	// maxUnreservedSize lets a payment of up to 100 coins pass the queue.
+	// maxUnreservedSize lets a payment of up to 100 coins pass the queue of the large requests. It uses the memoryPool instead.
 	maxUnreservedSize = 64 << 10
+	// maxUnpooledSize is covered by memoryPerRequest.
+	maxUnpooledSize = 4 << 10
+	// minPoolBytes is the capacity of the memoryPool under the lowest memory limits.
+	minPoolBytes = 4 << 20
 	// paymentSizePerCoin is the number of characters that each coin adds to a payment.
 	paymentSizePerCoin = 544
 	// workSizePerCoin is the size of a check, repair, rotation or cancellation.
 	workSizePerCoin = 192
-	// sizePerOperation and sizePerListedCoin are the sizes of a page's items. A page of the default length needs no reservation.
-	sizePerOperation, sizePerListedCoin = 640, 128
+	// Such a request has up to maxActiveCoins in flight, each of activeSizePerCoin. Its messages to the servers add workBaseSize.
+	activeSizePerCoin, maxActiveCoins, workBaseSize = 640, 16 << 10, 8 << 10
+	// sizePerOperation and sizePerListedCoin are the sizes of a page's items. A page of the default length is a small request.
+	sizePerOperation, sizePerListedCoin, sizePerListedWallet = 640, 128, 128
 	// maxWorkSize keeps the check of a very large wallet from stopping its payments.
 	maxWorkSize = maxBudgetSize / 4
 
@@ -50,10 +56,27 @@ type reservation struct {
 	queues       []*semaphore.Weighted
 }
 
+// poolReservation is what one call holds of the memoryPool.
+type poolReservation struct {
+	size    int64
+	release func()
+}
+
+// updateMemoryLimit reads the memory limit, which is too slow for every request, and stores it in s.memoryLimit.
+func (s *service) updateMemoryLimit() int64 {
+	limit := s.options.UpdateMemoryLimit()
+	s.memoryLimit.Store(limit)
+	return limit
+}
+
+func computeBudgetSize(memoryLimit int64) int64 {
+	return min(max((memoryLimit-baseMemory)/memoryAmplification, 2*maxUnreservedSize), maxBudgetSize)
+}
+
 // getMemoryShare returns the largest reservation that c can get.
 func (c *call) getMemoryShare() reservation {
-	size := min(max((c.options.UpdateMemoryLimit()-baseMemory)/memoryAmplification, 2*maxUnreservedSize), maxBudgetSize)
-	if c.tenant == nil {
+	size := computeBudgetSize(c.updateMemoryLimit())
+	if c.host == nil {
 		return reservation{size, totalWeight, []*semaphore.Weighted{c.memory.Weighted}}
 	}
 	return reservation{size / (totalWeight / maxTenantWeight), maxTenantWeight, []*semaphore.Weighted{c.tenant.memory, c.memory.Weighted}}
@@ -62,8 +85,10 @@ func (c *call) getMemoryShare() reservation {
 // reserveMemory waits until size bytes, or else c's whole share, are free, and holds them until the
 // response is written. It replaces c's earlier reservation, so that two calls never wait for each other.
 func (c *call) reserveMemory(size int64) error {
-	if size <= max(maxUnreservedSize, c.reserved.size) {
+	if size <= c.reserved.size {
 		return nil
+	} else if size <= maxUnreservedSize {
+		return c.reservePooledMemory(size)
 	}
 	c.releaseMemory()
 	ctx, cancel := context.WithTimeout(c.request.Context(), c.memory.maxQueueTime)
@@ -72,18 +97,44 @@ func (c *call) reserveMemory(size int64) error {
 	defer c.metrics.queuedRequests.Dec()
 	share := c.getMemoryShare()
 	size = min(size, share.size)
-	c.reserved.weight = size * share.weight / share.size
+	// The memory of the open and the small requests is not available, so fewer large ones run beside them.
+	availableMemory := c.memoryLimit.Load() - int64(c.tenants.countRequests())*memoryPerRequest - c.pool.getUsedBytes()
+	c.reserved.weight = min(size*totalWeight/computeBudgetSize(availableMemory), share.weight)
 	for _, queue := range share.queues {
-		if err := queue.Acquire(ctx, c.reserved.weight); errors.Is(err, context.DeadlineExceeded) {
-			return fmt.Errorf("%w: other large requests held the memory for %v; nothing was changed, repeat the request", wallet.ErrBusy, c.memory.maxQueueTime)
-		} else if err != nil {
-			return err
+		if err := queue.Acquire(ctx, c.reserved.weight); err != nil {
+			return c.convertQueueError(err)
 		}
 		c.reserved.queues = append(c.reserved.queues, queue)
 	}
 	c.reserved.size = size
 	c.metrics.reservedBytes.Add(float64(size))
 	return nil
+}
+
+// reservePooledMemory is reserveMemory for the memoryPool, which has a quarter of the memory limit. Each
+// route of a tenant is a holder of its own, so that checks during an outage do not delay its payments.
+func (c *call) reservePooledMemory(size int64) error {
+	if size <= max(maxUnpooledSize, c.pooled.size) {
+		return nil
+	}
+	c.releasePooledMemory()
+	ctx, cancel := context.WithTimeout(c.request.Context(), c.memory.maxQueueTime)
+	defer cancel()
+	key := c.tenantKey
+	key.route = c.request.Pattern
+	release, err := c.pool.acquireBytes(ctx, key, size*memoryAmplification, max((c.memoryLimit.Load()-baseMemory)/4, minPoolBytes))
+	if err != nil {
+		return c.convertQueueError(err)
+	}
+	c.pooled = poolReservation{size, release}
+	return nil
+}
+
+func (c *call) convertQueueError(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%w: other requests held the memory for %v; nothing was changed, repeat the request", wallet.ErrBusy, c.memory.maxQueueTime)
+	}
+	return err
 }
 
 // checkTextSize returns an error that wraps wallet.ErrTooLarge if a text of size bytes exceeds c's share.
@@ -109,7 +160,19 @@ func (c *call) reservePayment(coinCount int) error {
 
 // reserveWork reserves the memory to ask the servers about ids or, if there are none, about defaultCount coins.
 func (c *call) reserveWork(ids []wallet.CoinID, defaultCount int) error {
-	return c.reserveMemory(min(int64(cmp.Or(len(ids), defaultCount))*workSizePerCoin, maxWorkSize))
+	coinCount := int64(cmp.Or(len(ids), defaultCount))
+	activeSize := workBaseSize + min(coinCount, maxActiveCoins)*activeSizePerCoin
+	if coinCount*workSizePerCoin <= maxUnreservedSize && c.reserved.size == 0 {
+		return c.reservePooledMemory(activeSize)
+	}
+	return c.reserveMemory(min(max(coinCount*workSizePerCoin, activeSize), maxWorkSize))
+}
+
+func (c *call) releasePooledMemory() {
+	if c.pooled.release != nil {
+		c.pooled.release()
+	}
+	c.pooled = poolReservation{}
 }
 
 func (c *call) releaseMemory() {

@@ -2,6 +2,7 @@ package walletapi
 
 import (
 	"errors"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -61,7 +62,7 @@ func TestTenantsLeaveDescriptorsForOthers(t *testing.T) {
 	table := &newService(Options{}).tenants
 	countAdmitted := func(key tenantKey) (count int) {
 		for ; count < 1000; count++ {
-			if _, err := table.admitRequest(key, descriptorLimit); err != nil {
+			if _, err := table.admitRequest(key, computeRequestLimit(descriptorLimit, math.MaxInt64)); err != nil {
 				break
 			}
 		}

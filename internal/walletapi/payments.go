@@ -72,6 +72,12 @@ func (c *call) previewPayment() (wallet.PaymentPreview, error) {
 	if err != nil {
 		return wallet.PaymentPreview{}, err
 	}
+	// The reservation of a longer text covers its preview.
+	if c.reserved.size == 0 && c.pooled.size == 0 {
+		if err := c.reserveWork(nil, payment.CoinCount()); err != nil {
+			return wallet.PaymentPreview{}, err
+		}
+	}
 	return callWithTimeout(c, c.wallet.PreviewPayment, payment)
 }
 

@@ -99,7 +99,7 @@ func callWithTimeout[Argument, Result any](c *call, run func(context.Context, Ar
 }
 
 // readBody returns a body of at most maxSize bytes. It refuses a larger Content-Length
-// without reading, and reserves memory before it reads more than maxUnreservedSize.
+// without reading, and reserves memory before it reads more than maxUnpooledSize.
 func (c *call) readBody(maxSize int64) ([]byte, error) {
 	size := c.request.ContentLength
 	if err := c.checkBodySize(size, maxSize); err != nil {
@@ -108,8 +108,15 @@ func (c *call) readBody(maxSize int64) ([]byte, error) {
 		size = maxSize
 	}
 	var body bytes.Buffer
-	_, err := body.ReadFrom(io.LimitReader(c.request.Body, maxUnreservedSize+1))
-	if err == nil && body.Len() > maxUnreservedSize {
+	_, err := body.ReadFrom(io.LimitReader(c.request.Body, maxUnpooledSize+1))
+	isLarge := c.request.ContentLength > maxUnreservedSize
+	if err == nil && body.Len() > maxUnpooledSize && !isLarge {
+		if err := c.reservePooledMemory(min(size, maxUnreservedSize)); err != nil {
+			return nil, err
+		}
+		_, err = body.ReadFrom(io.LimitReader(c.request.Body, maxUnreservedSize+1-int64(body.Len())))
+	}
+	if err == nil && (isLarge || body.Len() > maxUnreservedSize) {
 		if err := c.reserveMemory(size); err != nil {
 			return nil, err
 		}

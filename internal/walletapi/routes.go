@@ -7,6 +7,7 @@ import (
 
 const (
 	descriptionPath = "/openapi.yaml"
+	eventsPath      = "/v1/events"
 	healthPath      = "/healthz"
 	metricsPath     = "/metrics"
 )
@@ -40,7 +41,7 @@ func listWalletRoutes() []route {
 		{http.MethodPost, "/v1/rotate", accessWallet, timeout, true, serveTransfer((*call).rotateCoins)},
 		{http.MethodPost, "/v1/check", accessWallet, timeout, false, serveJSON((*call).checkCoins)},
 		{http.MethodPost, "/v1/repair", accessWallet, timeout, false, serveJSON((*call).repairCoins)},
-		{http.MethodGet, "/v1/events", accessWallet, nil, false, (*call).streamEvents},
+		{http.MethodGet, eventsPath, accessWallet, nil, false, (*call).streamEvents},
 		{http.MethodGet, descriptionPath, accessWallet, nil, false, (*call).serveDescription},
 	}
 }

@@ -133,7 +133,7 @@ func (s *service) followConfiguration(ctx context.Context) {
 			return
 		case <-time.After(reloadInterval):
 		}
-		s.options.UpdateMemoryLimit()
+		s.updateMemoryLimit()
 		tokens := s.options.Credentials.getTokens()
 		err := s.options.Credentials.reloadFiles()
 		if s.options.Credentials.getTokens() != tokens {

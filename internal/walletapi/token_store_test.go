@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	"example.com/lodestone/internal/treefile"
+	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/vfs/filedamage"
 	"example.com/lodestone/wallet"
 )
@@ -97,17 +99,49 @@ func TestOlderTokenStoreRevivesNoReplacedToken(t *testing.T) {
 	}
 }
 
-func TestVersion1TokenStoreRevivesNoReplacedToken(t *testing.T) {
+// readVersion1TokenStore returns the store that release 3ef1663 wrote, and its tokens by wallet ID.
+func readVersion1TokenStore(t *testing.T) (version1 []byte, tokens map[string]string) {
 	const fixtures = "../../wallet/testdata/version2/"
-	directory, tokens := t.TempDir(), map[string]string{}
+	tokens = map[string]string{}
 	version1, readErr := os.ReadFile(fixtures + "host/" + tokenStoreFileName)
 	tokenLines, err := os.ReadFile(fixtures + "host-tokens.txt")
 	for line := range strings.Lines(string(tokenLines)) {
 		tokens[strings.Fields(line)[0]] = strings.Fields(line)[1]
 	}
+	if err := errors.Join(readErr, err); err != nil {
+		t.Fatal(err)
+	}
+	return version1, tokens
+}
+
+func TestLinkedVersion1TokenStoreIsConvertedInPlace(t *testing.T) {
+	version1, tokens := readVersion1TokenStore(t)
+	directory, volume := t.TempDir(), t.TempDir()
+	path, target := filepath.Join(directory, tokenStoreFileName), filepath.Join(volume, tokenStoreFileName)
+	writeErr, linkErr := os.WriteFile(target, nil, 0o600), os.Symlink(target, path)
+	original, statErr := os.Lstat(target)
+	count, err := countValidTokens(directory, version1, tokens)
+	if err := errors.Join(writeErr, linkErr, statErr, err); err != nil || count != 3 {
+		t.Fatalf("%d valid tokens with error %v, expected 3", count, err)
+	}
+	if converted, err := os.Stat(path); err != nil || !os.SameFile(original, converted) {
+		t.Errorf("the link leads to another file after the conversion, with error %v; expected its original target", err)
+	}
+	if files, err := os.ReadDir(volume); err != nil || len(files) != 1 {
+		t.Errorf("the target's directory has %v with error %v, expected only the target", files, err)
+	}
+	database, err := treefile.Open(vfs.OS, target)
+	if err != nil || database.Close() != nil {
+		t.Errorf("the target opens with error %v, expected the current format", err)
+	}
+}
+
+func TestVersion1TokenStoreRevivesNoReplacedToken(t *testing.T) {
+	directory := t.TempDir()
+	version1, tokens := readVersion1TokenStore(t)
 	initialCount, countErr := countValidTokens(directory, version1, tokens)
 	store, openErr := OpenTokenStore(directory)
-	if err := errors.Join(readErr, err, countErr, openErr); err != nil || initialCount != 3 {
+	if err := errors.Join(countErr, openErr); err != nil || initialCount != 3 {
 		t.Fatalf("%d valid tokens with error %v, expected 3", initialCount, err)
 	}
 	_, issueErr := store.issueToken("alice", false)

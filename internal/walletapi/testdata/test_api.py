@@ -389,12 +389,12 @@ class ApiTest(unittest.TestCase):
         self.require_error(alice.post("/v1/send", {"count": 500}), 413, "too_large", "memory limit")
         coin_ids = [coin["id"] for coin in self.require_success(alice.get("/v1/coins?limit=450"))["coins"]]
         with concurrent.futures.ThreadPoolExecutor(8) as pool, stop_servers(range(13)):
-            # Without a quorum, a rotation and its repeats keep their memory until the servers return.
+            # Without a quorum, a rotation and its repeats keep their memory until the servers return. Each takes the whole share.
             for _ in range(8):
                 pool.submit(alice.post, "/v1/rotate?timeout_ms=100000", {"coins": coin_ids}, "rotation")
-            self.wait_until(lambda: self.get_metrics(host)["queued_requests"] == 5)
+            self.wait_until(lambda: self.get_metrics(host)["queued_requests"] == 7)
             self.assertEqual(self.require_success(bob.post("/v1/check?timeout_ms=300"))["no_quorum"], 450)
-            self.assertEqual(self.get_metrics(host)["queued_requests"], 5)
+            self.assertEqual(self.get_metrics(host)["queued_requests"], 7)
 
     def test_daemon_survives_sighup_and_replaces_a_deleted_token(self) -> None:
         daemon = self.start_daemon()

@@ -1,0 +1,121 @@
+package walletapi
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/lodestone/wallet"
+)
+
+const testMemoryLimit = 128 << 20
+
+func newLimitedService() *service {
+	s := newService(Options{UpdateMemoryLimit: func() int64 { return testMemoryLimit }})
+	s.memory.maxQueueTime = 50 * time.Millisecond
+	return s
+}
+
+// holdRequest serves a request for path of walletID, which runs reserve and then stays open until the test ends.
+func holdRequest(t *testing.T, s *service, walletID, path string, required access, reserve serveFunc) error {
+	c := &call{service: s, response: httptest.NewRecorder()}
+	c.request = httptest.NewRequestWithContext(context.WithValue(t.Context(), connectionKey{}, &net.TCPConn{}), http.MethodPost, path, nil)
+	c.request.Pattern = path
+	c.request.SetPathValue(walletParameter, walletID)
+	result := make(chan error, 2)
+	go func() {
+		result <- c.serveWithinLimits(route{path: path, access: required, serve: func(c *call) error {
+			if err := reserve(c); err != nil {
+				return err
+			}
+			result <- nil
+			<-t.Context().Done()
+			return nil
+		}})
+	}()
+	return <-result
+}
+
+// countHeldRequests calls hold until it returns wallet.ErrBusy, which must happen within maxCount calls.
+func countHeldRequests(t *testing.T, maxCount int, hold func(index int) error) int {
+	t.Helper()
+	for index := range maxCount + 1 {
+		if err := hold(index); errors.Is(err, wallet.ErrBusy) {
+			return index
+		} else if err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Fatalf("more than %d requests were admitted, expected wallet.ErrBusy", maxCount)
+	return 0
+}
+
+func reserveNothing(*call) error { return nil }
+
+func TestEventStreamsLeaveMemoryForOtherRequests(t *testing.T) {
+	const memoryPerStream = 40 << 10
+	for name, getWalletID := range map[string]func(int) string{"one wallet": func(int) string { return "" }, "host": strconv.Itoa} {
+		t.Run(name, func(t *testing.T) {
+			s := newLimitedService()
+			count := countHeldRequests(t, testMemoryLimit/2/memoryPerStream, func(index int) error {
+				return holdRequest(t, s, getWalletID(index), "/v1/events", accessWallet, reserveNothing)
+			})
+			if count <= maxTenantRequests {
+				t.Errorf("%d streams were admitted, expected more than %d", count, maxTenantRequests)
+			}
+			if countHeldRequests(t, count, func(int) error { return holdRequest(t, s, getWalletID(0), "/v1/send", accessWallet, reserveNothing) }) == 0 {
+				t.Error("a send was refused beside the streams, expected it to be admitted")
+			}
+		})
+	}
+}
+
+func TestOperatorRequestsForManyWalletsAreBounded(t *testing.T) {
+	s := newLimitedService()
+	countHeldRequests(t, 2000, func(index int) error {
+		return holdRequest(t, s, strconv.Itoa(index), "/close", accessDaemon, reserveNothing)
+	})
+	if err := holdRequest(t, s, "0", "/token", accessDaemon, reserveNothing); err != nil {
+		t.Errorf("error of another route is %v, expected none", err)
+	}
+}
+
+func TestSmallRequestsAreBoundedAndDelayNoOtherTenant(t *testing.T) {
+	for name, item := range map[string]struct {
+		// memorySize is about what one request was measured to take.
+		memorySize int
+		reserve    serveFunc
+	}{
+		"check": {500 << 10, func(c *call) error { return c.reserveWork(nil, 340) }},
+		"page":  {256 << 10, func(c *call) error { _, _, err := c.getPage("before", 1, sizePerOperation); return err }},
+		"body": {128 << 10, func(c *call) error {
+			c.request = httptest.NewRequest(http.MethodPost, "/", strings.NewReader(strings.Repeat(" ", maxUnreservedSize)))
+			_, err := c.readBody(maxBodySize)
+			return err
+		}},
+		"backup": {14 << 20, func(c *call) error {
+			c.request.SetPathValue(walletParameter, "")
+			return c.streamBackup(stubBackend{}, wallet.BackupOptions{})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLimitedService()
+			for _, id := range []string{"alice", "bob"} {
+				if countHeldRequests(t, min(testMemoryLimit/4/item.memorySize, maxTenantRequests-1), func(int) error {
+					return holdRequest(t, s, id, "/"+name, accessWallet, item.reserve)
+				}) == 0 {
+					t.Errorf("no request of %s was admitted, expected some", id)
+				}
+				if err := holdRequest(t, s, id, "/v1/send", accessWallet, func(c *call) error { return c.reservePayment(100) }); err != nil {
+					t.Errorf("error of a send of %s is %v, expected none", id, err)
+				}
+			}
+		})
+	}
+}
