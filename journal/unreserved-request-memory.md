@@ -18,7 +18,7 @@ In the pool, each route of each tenant gets no more than it leaves free. Refusin
 A limit of 256 requests for the daemon of one wallet would do so too.
 
 **Cost.** A limit of 128 MiB admits 1,170 open requests, of which 878 may be streams, and two downloads at once for each backup route and token.
-The others wait for up to 2 minutes, which `timeout_ms` does not shorten. Without a memory limit, no small request waits.
+The others wait for up to 2 minutes, or for their `timeout_ms`. Without a memory limit, no small request waits.
 
 **Not bounded.** One payment of the largest admitted size still runs beside full pools, and the sum can then exceed the limit. A backup counts
 as at most a quarter of the pool, whatever it takes. Many tenants together can take all open requests, or all streams.

@@ -102,7 +102,7 @@ func (c *call) reserveMemory(size int64) error {
 	c.reserved.weight = min(size*totalWeight/computeBudgetSize(availableMemory), share.weight)
 	for _, queue := range share.queues {
 		if err := queue.Acquire(ctx, c.reserved.weight); err != nil {
-			return c.convertQueueError(err)
+			return convertQueueError(err, c.memory.maxQueueTime)
 		}
 		c.reserved.queues = append(c.reserved.queues, queue)
 	}
@@ -112,27 +112,33 @@ func (c *call) reserveMemory(size int64) error {
 }
 
 // reservePooledMemory is reserveMemory for the memoryPool, which has a quarter of the memory limit. Each
-// route of a tenant is a holder of its own, so that checks during an outage do not delay its payments.
+// route of a tenant is a holder of its own, so that checks during an outage do not delay its payments. It waits no longer than timeout_ms.
 func (c *call) reservePooledMemory(size int64) error {
 	if size <= max(maxUnpooledSize, c.pooled.size) {
 		return nil
 	}
 	c.releasePooledMemory()
-	ctx, cancel := context.WithTimeout(c.request.Context(), c.memory.maxQueueTime)
+	queueTime := c.memory.maxQueueTime
+	if timeout, err := c.getTimeout(); err != nil {
+		return err
+	} else if timeout > 0 {
+		queueTime = min(queueTime, timeout)
+	}
+	ctx, cancel := context.WithTimeout(c.request.Context(), queueTime)
 	defer cancel()
 	key := c.tenantKey
 	key.route = c.request.Pattern
 	release, err := c.pool.acquireBytes(ctx, key, size*memoryAmplification, max((c.memoryLimit.Load()-baseMemory)/4, minPoolBytes))
 	if err != nil {
-		return c.convertQueueError(err)
+		return convertQueueError(err, queueTime)
 	}
 	c.pooled = poolReservation{size, release}
 	return nil
 }
 
-func (c *call) convertQueueError(err error) error {
+func convertQueueError(err error, queueTime time.Duration) error {
 	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("%w: other requests held the memory for %v; nothing was changed, repeat the request", wallet.ErrBusy, c.memory.maxQueueTime)
+		return fmt.Errorf("%w: other requests held the memory for %v; nothing was changed, repeat the request", wallet.ErrBusy, queueTime)
 	}
 	return err
 }

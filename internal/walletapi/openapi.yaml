@@ -347,7 +347,7 @@ components:
     Timeout:
       name: timeout_ms
       in: query
-      description: The longest wait for the servers. The default is 10 s plus 1 ms for each coin.
+      description: The longest wait for the servers. The default is 10 s plus 1 ms for each coin. A small request that waits this long for memory answers `busy`.
       schema: {type: integer, minimum: 1, maximum: 600000}
     RequiredCount:
       name: required_count

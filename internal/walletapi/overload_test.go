@@ -119,3 +119,16 @@ func TestSmallRequestsAreBoundedAndDelayNoOtherTenant(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallRequestWaitsForMemoryNoLongerThanItsTimeout(t *testing.T) {
+	s := newLimitedService()
+	s.memory.maxQueueTime = time.Second
+	var err error
+	countHeldRequests(t, maxTenantRequests-1, func(int) error {
+		err = holdRequest(t, s, "alice", "/v1/check?timeout_ms=20", accessWallet, func(c *call) error { return c.reserveWork(nil, 340) })
+		return err
+	})
+	if !strings.Contains(err.Error(), "for 20ms") {
+		t.Errorf("error is %v, expected a wait of 20ms", err)
+	}
+}

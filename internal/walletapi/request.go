@@ -83,16 +83,22 @@ func (c *call) getQueryInteger(name string, defaultValue, minimum, maximum uint6
 	return defaultValue, nil
 }
 
+// getTimeout returns the request's timeout_ms, or 0 if it has none.
+func (c *call) getTimeout() (time.Duration, error) {
+	milliseconds, err := c.getQueryInteger(timeoutParameter, 0, 1, uint64(maxTimeout.Milliseconds()))
+	return time.Duration(milliseconds) * time.Millisecond, err
+}
+
 // callWithTimeout calls run with argument under the request's context and its timeout_ms.
 func callWithTimeout[Argument, Result any](c *call, run func(context.Context, Argument) (Result, error), argument Argument) (Result, error) {
 	ctx := c.request.Context()
-	milliseconds, err := c.getQueryInteger(timeoutParameter, 0, 1, uint64(maxTimeout.Milliseconds()))
+	timeout, err := c.getTimeout()
 	if err != nil {
 		return *new(Result), err
 	}
-	if milliseconds > 0 {
+	if timeout > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Duration(milliseconds)*time.Millisecond)
+		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
 	return run(ctx, argument)

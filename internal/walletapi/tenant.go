@@ -100,15 +100,15 @@ func (c *call) serveWithinLimits(route route) (err error) {
 		c.tenantKey.walletID, c.tenantKey.route = c.request.PathValue(walletParameter), ""
 	}
 	requestLimit := computeRequestLimit(transport.GetDescriptorLimit(), c.memoryLimit.Load())
-	// Event streams do not end, so they leave a quarter of the limit to the other requests.
-	if strings.HasSuffix(route.path, eventsPath) && c.tenants.countRequests() >= requestLimit-requestLimit/4 {
-		return fmt.Errorf("%w: the daemon's memory and descriptor limits admit no event stream beyond %d open requests; close unused streams, or raise the limits",
-			wallet.ErrBusy, requestLimit-requestLimit/4)
-	}
 	if c.tenant, err = c.tenants.admitRequest(c.tenantKey, requestLimit); err != nil {
 		return err
 	}
 	defer c.tenants.finishRequest(c.tenantKey)
+	// Event streams do not end, so they leave a quarter of the limit to the other requests.
+	if strings.HasSuffix(route.path, eventsPath) && c.tenants.countRequests() > requestLimit-requestLimit/4 {
+		return fmt.Errorf("%w: the daemon's memory and descriptor limits admit no event stream beyond %d open requests; close unused streams, or raise the limits",
+			wallet.ErrBusy, requestLimit-requestLimit/4)
+	}
 	defer c.connections.protectConnection(c.request.Context())()
 	defer c.releasePooledMemory()
 	defer c.releaseMemory()
