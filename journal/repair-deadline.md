@@ -15,3 +15,8 @@ All were shown in virtual time, not on real processes.
 
 **Left.** `Repair` still waits for minutes if all relays stall, since that looks like a queue. The tails of 17 s in `overlapping-faults` and the minute on a saturated disk were not reproduced.
 The last row gives a tail of that length, but nothing shows that it was their cause. A wallet that sends its primary nothing during such a partition can still wait for its next poll.
+
+## Load that amplifies itself
+
+In an outage, idle wallets and [those with a fractured coin](CASE-fractured-wallets-retry-without-backoff.md) now back off, and both scripts pass.
+The [step to 2.5 times the capacity](payment-overload.md) and `empty-disk` were not run again, since three cores cannot carry those workloads. They remain open as load.
