@@ -13,6 +13,9 @@ Found by an independent tester, a model. Only large requests reserved memory, an
 operator always gets were counted for each wallet ID, and so had no bound; they now count for each route (`TestOperatorRequestsForManyWalletsAreBounded`).
 Fewer large requests run at once while open and small ones hold memory.
 
+**A failed first version.** Of 2,000 previews during an outage, 1,884 ended with a connection reset instead of `busy`, because their bodies were
+unread. The daemon now discards the body first (`TestBusyResponseFollowsTheWholeBody`).
+
 **Rejected, by reasoning.** In the queue of the large requests, the checks of two tenants during an outage would delay every small payment.
 In the pool, each route of each tenant gets no more than it leaves free. Refusing at once would fail bursts that succeeded before.
 A limit of 256 requests for the daemon of one wallet would do so too.

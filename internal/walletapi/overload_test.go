@@ -3,6 +3,7 @@ package walletapi
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -130,5 +131,18 @@ func TestSmallRequestWaitsForMemoryNoLongerThanItsTimeout(t *testing.T) {
 	})
 	if !strings.Contains(err.Error(), "for 20ms") {
 		t.Errorf("error is %v, expected a wait of 20ms", err)
+	}
+}
+
+func TestBusyResponseFollowsTheWholeBody(t *testing.T) {
+	s := newService(Options{Logger: slog.New(slog.DiscardHandler)})
+	handler := s.buildHandler([]route{{http.MethodPost, healthPath, accessPublic, nil, false, func(*call) error { return wallet.ErrBusy }}})
+	for expectHeader, expectedUnreadSize := range map[string]int{"": 0, "100-continue": 1 << 20} {
+		body, response := strings.NewReader(strings.Repeat(" ", 1<<20)), httptest.NewRecorder()
+		request := httptest.NewRequest(http.MethodPost, healthPath, body)
+		request.Header.Set("Expect", expectHeader)
+		if handler.ServeHTTP(response, request); response.Code != http.StatusServiceUnavailable || body.Len() != expectedUnreadSize {
+			t.Errorf("Expect %q: status %d with %d unread bytes, expected 503 with %d", expectHeader, response.Code, body.Len(), expectedUnreadSize)
+		}
 	}
 }

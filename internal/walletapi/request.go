@@ -138,6 +138,14 @@ func (c *call) readBody(maxSize int64) ([]byte, error) {
 	return body.Bytes(), cmp.Or(c.checkRevocation(), c.checkBodySize(int64(body.Len()), maxSize))
 }
 
+// discardBody reads the rest of the body, unless the client waits for permission to send it. Closing
+// a connection with unread data resets it, and the client would then not see the response.
+func (c *call) discardBody() {
+	if c.request.ContentLength != 0 && c.request.Header.Get("Expect") == "" {
+		_, _ = io.CopyN(io.Discard, uploadReader{c, time.Now().Add(transferTimeout)}, wallet.MaxTextSize) // The response is sent in any case.
+	}
+}
+
 func (c *call) checkBodySize(size, maxSize int64) error {
 	if size > maxSize {
 		return fmt.Errorf("%w: the body has more than %d bytes, the limit of this route", wallet.ErrTooLarge, maxSize)
@@ -145,7 +153,7 @@ func (c *call) checkBodySize(size, maxSize int64) error {
 	return c.checkTextSize(size)
 }
 
-// uploadReader reads the body of a call that holds memory. It fails at deadline, or if one read takes longer than maxUploadStall.
+// uploadReader reads the body of a call that holds memory or was refused. It fails at deadline, or if one read takes longer than maxUploadStall.
 type uploadReader struct {
 	call     *call
 	deadline time.Time
