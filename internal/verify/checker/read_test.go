@@ -30,6 +30,7 @@ func TestCheckRecord(t *testing.T) {
 	}{
 		{"complete", complete, 0, "<nil>"},
 		{"unhealed", compressText(buildCompleteRecord(24)), 1, "<nil>"},
+		{"lost server", appendLine(`{"type":"lost_server","server":24}`), 0, "lacks a lost server"},
 		{"truncated", complete[:len(complete)-100], 0, "unexpected EOF"},
 		{"no audit", compressText(newRecordBuilder().text.Bytes()), 0, "expected a final audit"},
 		{"load after the audit", appendLine(`{"type":"phase","details":{"name":"load"}}`), 0, "expected a final audit"},

@@ -164,6 +164,10 @@ func TestFixRules(t *testing.T) {
 		buildPaidCase("12 collected tickets", func(b *recordBuilder) { b.addFixReply(2, b.addCollectedTickets(12)) }, "fix_without_13_tickets"),
 		ruleCase{name: "payee with 13 records, before its save", build: fixBeforeSave(13)},
 		ruleCase{name: "payee with 12 records", build: fixBeforeSave(12), expected: []string{"fix_for_earlier_owner"}},
+		ruleCase{name: "rival of a payee with 13 records", expected: []string{"fix_for_earlier_owner"}, build: func(b *recordBuilder) {
+			b.addVoteReplies(0, 13, buildReport(2, payeeTag))
+			b.addFixReply(2, b.addTickets(0, 13, 2, fields{"wallet": rival}), fields{"wallet": rival})
+		}},
 		ruleCase{name: "concurrent with a transfer", build: fixEarlierOwner(false)},
 		ruleCase{name: "after a transfer", build: fixEarlierOwner(true), expected: []string{"fix_for_earlier_owner"}},
 	)

@@ -2,7 +2,9 @@ package simulator
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/lodestone/internal/client"
@@ -94,13 +96,26 @@ func (m *machine) hasDisagreement() bool {
 	return !m.isServing()
 }
 
-// checkNoConflictWasReported requires that no running server has raised the alert that is meant for rollbacks beyond the bound.
+// checkNoConflictWasReported requires that no running server has raised the alert that is meant for rollbacks beyond the bound,
+// except about the faulty server.
 func (w *world) checkNoConflictWasReported() {
 	for _, m := range w.machines {
-		if count := m.process.node.GetStatus().Counters.RollbackConflicts; count > 0 && !w.exceedsRollbackBound && w.faulty.everFaulty == 0 {
-			w.fail(ErrSafety, "S%d reports %d rollback conflicts within the bound", m.index, count)
+		if count := m.process.node.GetStatus().Counters.RollbackConflicts; count > 0 && !w.exceedsRollbackBound && !m.process.blamesFaultyServer() {
+			w.fail(ErrSafety, "S%d reports %d rollback conflicts within the bound:\n%s", m.index, count, &m.process.errorLog)
 		}
 	}
+}
+
+// alertPattern captures the peers that a rollback alert names.
+var alertPattern = regexp.MustCompile(`rollback bound exceeded.* peers="?\[([\d ]*)\]`)
+
+// blamesFaultyServer reports whether p has logged rollback alerts, and each names the faulty server.
+func (p *process) blamesFaultyServer() bool {
+	faulty, alerts := p.machine.world.faulty.everFaulty, alertPattern.FindAllStringSubmatch(p.errorLog.String(), -1)
+	return faulty != 0 && len(alerts) > 0 &&
+		!slices.ContainsFunc(alerts, func(alert []string) bool {
+			return !slices.Contains(strings.Fields(alert[1]), fmt.Sprint(faulty.First()))
+		})
 }
 
 // findProblem says why id has not converged, or returns "".

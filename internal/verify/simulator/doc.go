@@ -41,7 +41,7 @@
 //     wallet, and every 200 ms after the faults end.
 //   - Servers agree without wallets: In half of the schedules, wallets that are down stay down until all servers hold
 //     the same records, with no vote and no fence. No server drops the AN of the record that it keeps or adopts, or
-//     reports a rollback conflict.
+//     reports a rollback conflict that does not name the faulty server.
 //   - One faulty server destroys no coin: Every other check holds for the correct servers. With the faulty one
 //     stopped, each owner can transfer its coin, unless an earlier transfer needs every server. It then gets an empty
 //     disk.
@@ -55,8 +55,7 @@
 //     never serves in that one's epoch.
 //
 // Honest wallets converge by their background work alone. For a coin that a dishonest wallet has voted on, and after
-// the restore of a wallet backup or the replacement of a faulty server, the simulator also runs the owner's scan and
-// repair.
+// the restore of a wallet backup, the simulator also runs the owner's scan and repair.
 //
 // # Traces
 //

@@ -1,7 +1,9 @@
 package simulator
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"log/slog"
 	"math/rand/v2"
 	"strconv"
 	"time"
@@ -125,7 +127,7 @@ func (m *machine) start() {
 		Self: m.index, Size: w.layout.Size, Fleet: fleetID, MintKey: mintKey.Public().(ed25519.PublicKey),
 		IdentityKey: m.getSigner().Key, ListIdentityKeys: w.listIdentityKeys,
 		ChannelKey: m.getChannelKey(), Store: opened, Host: p, Random: rand.NewChaCha8(w.drawSeed()), HeartbeatInterval: heartbeatInterval,
-		Logger: w.serverLogger,
+		Logger: cmp.Or(w.serverLogger, slog.New(slog.NewTextHandler(&p.errorLog, &slog.HandlerOptions{Level: slog.LevelError}))),
 	})
 	if err != nil {
 		m.process = nil

@@ -57,6 +57,17 @@ func TestFigures(t *testing.T) {
 	}
 }
 
+func TestAuditWithoutAServerNeverPasses(t *testing.T) {
+	for serverCount, expected := range []string{VerdictPassed, VerdictIncomplete} {
+		r := buildExample(func(shard *control.ShardResult) {
+			shard.Findings.Counts = map[string]int64{"unaudited_servers": int64(serverCount)}
+		})
+		if r.Verdict != expected {
+			t.Errorf("verdict with %d unaudited servers = %s, expected %s", serverCount, r.Verdict, expected)
+		}
+	}
+}
+
 func TestFailuresAreInfinitelySlow(t *testing.T) {
 	r := buildExample(func(shard *control.ShardResult) {
 		shard.Payments[298].SavedAt, shard.Payments[299].SavedAt = 0, 0
