@@ -30,7 +30,9 @@ func TestRepairWithProofsEndsOnASlowLink(t *testing.T) {
 	for _, test := range []struct {
 		coinCount, targetCount int
 		bytesPerSecond         time.Duration
-	}{{60, 25, 125_000}, {300, 25, 125_000}, {1000, 13, 125_000}, {24, 25, 12_500}} {
+		// timeFactor is the timeout as a multiple of the time that the needed bytes take.
+		timeFactor int
+	}{{60, 25, 125_000, 3}, {300, 25, 125_000, 3}, {1000, 13, 125_000, 3}, {24, 25, 12_500, 4}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
 			f := newWalletFleet(t, test.coinCount+1, time.Millisecond)
@@ -39,7 +41,7 @@ func TestRepairWithProofsEndsOnASlowLink(t *testing.T) {
 			// Each target costs a fix, and the first ones a proof for each ticket that the boxes lack.
 			shortfall := test.targetCount - f.size.Quorum() + 1
 			neededBytes := test.coinCount * (120*test.targetCount + 110*shortfall*(shortfall+1)/2)
-			f.awaitRepair(w, 4*time.Duration(neededBytes)*time.Second/test.bytesPerSecond)
+			f.awaitRepair(w, time.Duration(test.timeFactor*neededBytes)*time.Second/test.bytesPerSecond)
 			if w.requestCounts[wire.OpTicket] == 0 {
 				t.Error("the wallet sent no Merkle path")
 			}

@@ -10,6 +10,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -83,4 +84,15 @@ func TestStaleProcessThatStoresTheRivalIsAViolation(t *testing.T) {
 	})
 	w.runFor(settleTime)
 	requireViolation(t, w, "the rival record on the stale process")
+}
+
+// Later log positions in heartbeats start a recovery, which writes nothing until its set read ends.
+func TestCheckerSeesARecoveryThatHasWrittenNothing(t *testing.T) {
+	w := startWorld(t, newTrace("voted", 5, takeSnapshot(s4, 1), vote(walletA, 0, s0|s4), wait(2*heartbeatInterval), drop(kindSetReply, allOf5, s4)))
+	m := w.machines[4]
+	m.returnToImage(m.snapshots[1])
+	w.executeAll([]Step{start(s4), wait(4 * heartbeatInterval)})
+	if phase := m.process.node.GetStatus().Phase; w.err != nil || phase == server.PhaseServing || m.process.syncedView.isServing {
+		t.Errorf("phase is %v, the synced view serves: %t, error %v; expected a recovery in both", phase, m.process.syncedView.isServing, w.err)
+	}
 }
