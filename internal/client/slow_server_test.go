@@ -55,3 +55,21 @@ func TestLargePaymentResumesSoonAfterAnOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestHungServerDoesNotDelayALargePaymentAfterAnOutage(t *testing.T) {
+	const hungServer = 12
+	// The outages end at different points of the longest wait for slow servers, which is a minute.
+	for outage := 2 * time.Minute; outage < 3*time.Minute; outage += 10 * time.Second {
+		f := startFakeFleet(t, 1)
+		f.client.engine.Config.Fleet.GetLiveStreams = quorum.Size(hungServer + 1).All
+		endsAt := f.now + outage
+		f.editReply = func(server coin.ServerIndex, _ *wire.Request, _ *wire.Reply) bool {
+			return server < hungServer || server > hungServer && f.now >= endsAt
+		}
+		f.receiveLargePayment(100)
+		f.runFor(outage)
+		f.requireOwnedCount(1)
+		f.runFor(3 * transfer.MaxRetryInterval)
+		f.requireOwnedCount(101)
+	}
+}

@@ -8,13 +8,13 @@ const (
 	maxSlowReplyWait = time.Minute
 )
 
-// awaitSlowServers runs at each timeout of a pass by TCP. It reports whether to keep waiting, because the servers that
-// a quorum lacks have read their requests. A retransmission would only lengthen their queues, and a later pass would
-// close the calls before their replies come. An outage ends the connections, and with them the wait.
+// awaitSlowServers runs at each timeout of a pass by TCP. It reports whether to keep waiting, because 13 silent servers
+// have read their requests, so that the others are no quorum. A retransmission would only lengthen their queues, and
+// a later pass would close the calls before their replies come. An outage ends the connections, and with them the wait.
 func (t *transfer) awaitSlowServers() bool {
 	p, e := t.pass, t.manager.engine
 	slowServers := p.FindUnansweredStreams(e.Config.Fleet.GetLiveStreams())
-	if t.undecidedCount == 0 || p.hasQuorum() || (slowServers|p.answered).Len() < e.Size.Quorum() || t.isAbandoned() {
+	if t.undecidedCount == 0 || p.hasQuorum() || slowServers.Len() < e.Size.Quorum() || t.isAbandoned() {
 		t.slowReplyWait = 0
 		return false
 	}
