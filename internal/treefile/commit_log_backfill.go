@@ -51,6 +51,9 @@ func (l *commitLog) readCompleteness(commitCount uint64) {
 		return
 	}
 	count, tag := byteOrder.Uint64(record), Tag(record[8:])
+	if l.fileID == 0 && count == 1 {
+		return // Every result of MarkConverted has these values, so the header may be that of an earlier conversion.
+	}
 	fields, hasPrefix := bytes.CutPrefix(tag[:], []byte(completeHeaderPrefix))
 	if hasPrefix && bytes.Equal(record, l.appendRecord(nil, count, tag)) && int64(byteOrder.Uint32(fields)) <= l.recordCount {
 		l.isComplete = count == commitCount
