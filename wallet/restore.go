@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/vfs"
@@ -68,29 +69,47 @@ func createRestored(ctx context.Context, config walletstore.Config, input io.Rea
 	if err != nil {
 		return nil, err
 	}
-	switch err := walletstore.Create(ctx, config, backup); {
+	switch err = walletstore.Create(ctx, config, backup); {
 	case errors.Is(err, ErrExists):
-		if err := prepareExisting(ctx, config, backup, options); err != nil {
-			return nil, err
-		}
-	case err != nil:
+		err = prepareExisting(ctx, config, backup, options)
+	case errors.Is(err, walletstore.ErrKeyFileMissing):
+		keylessConfig := config
+		keylessConfig.Key = &backup.Key
+		err = prepareExisting(ctx, keylessConfig, backup, options)
+	}
+	if err != nil {
 		return nil, err
 	}
 	h, err := openHost(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	for _, w := range h.listOpenAccounts() {
-		if w.store.DamageErr() == nil {
-			w.beginRestore()
+	h.beginRestores()
+	return h, nil
+}
+
+// beginRestores gives each open and intact wallet of h an unfinished restore, and returns those wallets.
+func (h *Host) beginRestores() []*Wallet {
+	wallets := slices.DeleteFunc(h.listOpenAccounts(), func(w *Wallet) bool { return w.store.DamageErr() != nil })
+	for _, w := range wallets {
+		w.beginRestore()
+	}
+	return wallets
+}
+
+// createKeyFile makes h, which was opened without a key file, usable. Its restores are durable first, since its coins may be outdated.
+func (h *Host) createKeyFile(passphrase string) error {
+	for _, w := range h.beginRestores() {
+		if err := w.store.Sync(); err != nil && w.store.DamageErr() == nil {
+			return err
 		}
 	}
-	return h, nil
+	return h.database.SetPassphrase(passphrase)
 }
 
 // prepareExisting returns ErrExists unless the directory of config has everything that backup has. Otherwise it adds the
 // backup's lost keys and applies options: it encrypts a directory that is not encrypted, and replaces the fleet file
-// unless a succession would be lost.
+// unless a succession would be lost. If config has a Key, its last step creates the key file.
 func prepareExisting(ctx context.Context, config walletstore.Config, backup *walletstore.Backup, options RestoreOptions) (err error) {
 	plainConfig := config
 	plainConfig.Passphrase = ""
@@ -122,7 +141,9 @@ func prepareExisting(ctx context.Context, config walletstore.Config, backup *wal
 			return err
 		}
 	}
-	if !isEncrypted && options.Passphrase != "" {
+	if config.Key != nil {
+		return h.createKeyFile(options.Passphrase)
+	} else if !isEncrypted && options.Passphrase != "" {
 		return h.SetPassphrase(options.Passphrase)
 	}
 	return nil

@@ -53,3 +53,24 @@ func TestOlderDatabaseFindsItsCoinsAndPaysNoKeyAgain(t *testing.T) {
 	requireError(t, err, wallet.ErrKeyReused)
 	receivePayment(t, payee.Wallet, must(w.Send(t.Context(), wallet.SendRequest{Count: 12, IdempotencyKey: "invoice-2"})).Payment)
 }
+
+func TestRefusedRestoreCreatesNoKeyFile(t *testing.T) {
+	w := createTestWallet(t, 10)
+	retired := w.copyDirectory(t)
+	must(w.Send(t.Context(), wallet.SendRequest{Count: 3, IdempotencyKey: "invoice-1"}))
+	backup := must(w.Backup(wallet.BackupOptions{}))
+	requireError(t, errors.Join(retired.Close(), os.Remove(filepath.Join(retired.directory, "wallet.key"))), nil)
+	_, err := wallet.Restore(t.Context(), retired.directory, backup, wallet.RestoreOptions{})
+	requireError(t, err, wallet.ErrExists)
+	_, err = wallet.Open(t.Context(), retired.directory, wallet.Options{})
+	requireError(t, err, wallet.ErrNotExist)
+}
+
+func TestRestoreEncryptsTheKeyFileOfAKeptDatabase(t *testing.T) {
+	w := createTestWallet(t, 1)
+	backup := must(w.Backup(wallet.BackupOptions{}))
+	requireError(t, errors.Join(w.Close(), os.Remove(filepath.Join(w.directory, "wallet.key"))), nil)
+	must(wallet.Restore(t.Context(), w.directory, backup, wallet.RestoreOptions{Passphrase: "correct horse"}))
+	_, err := wallet.Open(t.Context(), w.directory, wallet.Options{})
+	requireError(t, err, wallet.ErrPassphraseRequired)
+}

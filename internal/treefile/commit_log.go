@@ -3,6 +3,8 @@ package treefile
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"time"
 
@@ -97,6 +99,22 @@ func (f *File) ListTags() (tags TagCounts, err error) {
 		}
 		return err
 	})
+	return tags, err
+}
+
+// ReadOrphanedTags returns the tags in the commit log, if there is one, of a lost database at path.
+// The checksums need that database's file ID and are not verified, so a damaged record gives an arbitrary tag or count.
+func ReadOrphanedTags(fileSystem vfs.FS, path string) (TagCounts, error) {
+	log, err := vfs.ReadFile(fileSystem, path+CommitLogSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	tags := TagCounts{}
+	for offset := logRecordSize; offset+logRecordSize <= len(log); offset += logRecordSize {
+		if count, tag := byteOrder.Uint64(log[offset:]), Tag(log[offset+8:]); count > tags[tag] {
+			tags[tag] = count
+		}
+	}
 	return tags, err
 }
 

@@ -34,6 +34,8 @@ const (
 var (
 	// ErrExists means that the directory already holds a wallet or a host.
 	ErrExists = errors.New("wallet already exists")
+	// ErrKeyFileMissing means that the directory holds a database of the backup's seed, and no key file.
+	ErrKeyFileMissing = errors.New("wallet database has no key file")
 	// ErrNotExist means that the directory holds no wallet, or no host.
 	ErrNotExist = errors.New("no wallet")
 	// ErrStorage means that a write or sync failed. The Database accepts no more writes.
@@ -50,6 +52,8 @@ type Config struct {
 	Passphrase string
 	// IsHost selects a directory of many named wallets.
 	IsHost bool
+	// Key, unless it is nil, replaces the key file in Open. [Database.SetPassphrase] then creates that file.
+	Key *Key
 }
 
 func (c *Config) getPath(name string) string { return filepath.Join(c.Directory, name) }
@@ -84,8 +88,8 @@ func AcquireLock(ctx context.Context, fileSystem vfs.FS, path string) (io.Closer
 // an error or a crash the directory holds all of it or none. It reads a backup
 // from [ReadBackup] to its end, and so also returns that function's errors.
 //
-// A restore keeps a database of the backup's seed that has lost its key file. It then
-// writes that file, leaves the content of backup unread, and returns [ErrExists].
+// A restore keeps a database of the backup's seed that has lost its key file. It then leaves
+// the content of backup unread, writes no key file, and returns [ErrKeyFileMissing].
 func Create(ctx context.Context, config Config, backup *Backup) (err error) {
 	if err := backup.checkKind(config.IsHost); err != nil {
 		return err
@@ -126,18 +130,28 @@ func Create(ctx context.Context, config Config, backup *Backup) (err error) {
 			return err
 		}
 	}
-	if err := writeKeyFile(&config, backup.Key, config.Passphrase); err != nil || !hasDatabase {
-		return err
+	if hasDatabase {
+		return fmt.Errorf("%w in %s", ErrKeyFileMissing, config.Directory)
 	}
-	return fmt.Errorf("%w in %s", ErrExists, config.Directory)
+	return writeKeyFile(&config, backup.Key, config.Passphrase)
 }
 
 // replaceDatabase imports backup, after it has renamed the files of any other wallet that would be overwritten.
+// The commit log keeps its name until its keys are durably refused, so that a repeat after a crash reads it again.
 func replaceDatabase(ctx context.Context, config *Config, backup *Backup) error {
-	if err := preserveFiles(config, databaseFileName, databaseFileName+treefile.CommitLogSuffix, logFileName, FleetFileName); err != nil {
+	if err := preserveFiles(config, databaseFileName, logFileName, FleetFileName); err != nil {
 		return err
 	}
-	return importBackup(ctx, config, databaseFileName, backup, func(i *importer) error { return config.addLostKeys(i.lostKeys) })
+	return importBackup(ctx, config, databaseFileName, backup, func(i *importer) error {
+		loggedKeys, err := i.listKeysOfReplacedLog(config)
+		if err == nil {
+			err = config.addLostKeys(append(i.lostKeys, loggedKeys...))
+		}
+		if err != nil {
+			return err
+		}
+		return preserveFiles(config, databaseFileName+treefile.CommitLogSuffix)
+	})
 }
 
 // preserveFiles renames those of names that exist. They are from an interrupted
@@ -161,6 +175,9 @@ func writeKeyFile(config *Config, key Key, passphrase string) error {
 }
 
 func readKeyFile(config *Config) (Key, error) {
+	if config.Key != nil {
+		return *config.Key, nil
+	}
 	text, err := vfs.ReadFile(config.FS, config.getKeyPath())
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && config.IsHost:

@@ -86,7 +86,7 @@
 // otherwise, if the log missed commits, the operations since its last write.
 // When the log shows wallet.db to be an older copy, the lost tags go into wallet.rollback, a JSON object: version 1;
 // lost_keys, the tags in base64; restore_due, true until every wallet has an unfinished restore. So do those of the
-// operations that a replacement of a damaged wallet lacks, and those in a restored backup. A converted database has file
+// operations that a replacement of a damaged wallet lacks, those in a restored backup, and those that it lacks of the log in its directory. A converted database has file
 // ID 0 and commit count 1, so a second conversion is a rollback of every commit since the first.
 //
 // # Version 2

@@ -52,3 +52,28 @@ func (c *Config) hasWalletHeaderOf(key Key) (hasHeader bool, err error) {
 	})
 	return hasHeader, errors.Join(err, opened.tree.Close())
 }
+
+// listKeysOfReplacedLog returns the tags in the commit log of config of the keys that the imported backup lacks.
+// Those of a host are not filtered by wallet, because the wallets that were created after the backup are unknown.
+func (i *importer) listKeysOfReplacedLog(config *Config) ([]treefile.Tag, error) {
+	if !i.backup.IsRestore {
+		return nil, nil
+	}
+	logged, err := treefile.ReadOrphanedTags(config.FS, config.getPath(databaseFileName))
+	if err != nil || len(logged) == 0 {
+		return nil, err
+	}
+	d := &Database{Key: i.backup.Key, config: *config, file: i.file}
+	tags := listUnreleasedTags(logged)
+	if !d.IsHost {
+		tags = (&Store{Identity: Identity{Seed: d.Seed}}).selectOwnTags(tags)
+	}
+	err = i.file.view(func(t transaction) error {
+		storedTags, err := d.listStoredKeyTags(t.rows, 0)
+		for _, tag := range storedTags {
+			delete(logged, tag)
+		}
+		return err
+	})
+	return slices.DeleteFunc(tags, func(tag treefile.Tag) bool { return logged[tag] == 0 }), err
+}

@@ -20,10 +20,46 @@ func TestRestoreKeepsOnlyADatabaseOfItsSeed(t *testing.T) {
 			requireSuccess(t, os.WriteFile(config.getPath(name), original, 0o600))
 			err := Create(t.Context(), config, &backup)
 			content, _ := os.ReadFile(config.getPath(name))
-			if isKept := bytes.Equal(content, original); isKept != isOwn || isOwn && !errors.Is(err, ErrExists) || !isOwn && err != nil {
-				t.Fatalf("%s: error %v and isKept %t, expected isKept and ErrExists only if isOwn, which is %t", directory, err, isKept, isOwn)
+			if isKept := bytes.Equal(content, original); isKept != isOwn || isOwn && !errors.Is(err, ErrKeyFileMissing) || !isOwn && err != nil {
+				t.Fatalf("%s: error %v and isKept %t, expected isKept and ErrKeyFileMissing only if isOwn, which is %t", directory, err, isKept, isOwn)
+			}
+			if isOwn {
+				config.Key = &backup.Key
 			}
 			openStore(t, config)
 		}
+	}
+}
+
+func TestRestoreRefusesTheKeysInTheCommitLogOfALostDatabase(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError))
+	for _, isHost := range []bool{false, true} {
+		config := buildConfig(t)
+		stores := []*Store{nil}
+		if isHost {
+			config, stores = createHost(t, "alice")
+		} else {
+			stores[0] = createStore(t, config)
+		}
+		database := stores[0].database
+		id := storeOperation(t, stores[0], KindSend, "a", buildVersion(1, 1))
+		source := stores[0].Export(t.Context(), false)
+		if isHost {
+			source = database.Export(t.Context(), stores, false)
+		}
+		text, err := source.Encode("")
+		requireSuccess(t, err)
+		storeOperation(t, stores[0], KindSend, "b", buildVersion(2, 1))
+		stores[0].SetKey(storeOperation(t, stores[0], KindSend, "c", buildVersion(3, 1)), "")
+		requireSuccess(t, stores[0].Sync(), database.Close(), os.Remove(config.getKeyPath()), os.Remove(config.getPath(databaseFileName)))
+
+		backup, err := ParseBackup(text, "")
+		requireSuccess(t, err)
+		backup.IsRestore = true
+		requireSuccess(t, Create(t.Context(), config, backup))
+		_, stores = openStores(t, config)
+		stores[0].SetKey(id, "") // A key of the backup is not lost, so its release frees it.
+		requireSuccess(t, stores[0].Sync())
+		requireRollbackState(t, stores[0], true, "b")
 	}
 }
