@@ -21,6 +21,7 @@ func readUndamagedEntries(store *walletstore.Store) (iter.Seq[client.Entry], err
 // since it was opened. An ID that is itself unreadable is empty. [Host.RecoverWallet] replaces such a wallet
 // with one that has every intact row, except under a destroyed branch of a database that an earlier release wrote last.
 // It refuses the idempotency keys of the other sends and mints, unless wallet.db.commits was lost too.
+// A wallet with an unreadable ID is created again without its history, and all such keys are refused.
 func (h *Host) ListDamagedWallets() []string {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()

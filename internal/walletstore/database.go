@@ -76,6 +76,9 @@ func (d *Database) LoadStores() (stores []*Store, err error) {
 	for _, store := range stores {
 		store.logDamage()
 	}
+	if err == nil && d.IsHost {
+		err = d.refuseKeysOfUnnamedWallets(stores)
+	}
 	return stores, err
 }
 

@@ -80,6 +80,23 @@ func (s *Store) selectMissingTags(loggedTags treefile.TagCounts, operations []*O
 	return s.selectOwnTags(listUnreleasedTags(loggedTags))
 }
 
+// refuseKeysOfUnnamedWallets refuses the logged keys that belong to none of the named stores, if another one has lost its name.
+// The ID of that wallet is free, so a wallet with its seed can be created without [Store.Replace].
+func (d *Database) refuseKeysOfUnnamedWallets(stores []*Store) error {
+	if !slices.ContainsFunc(stores, func(store *Store) bool { return store.Name == "" }) {
+		return nil
+	}
+	loggedTags, err := d.file.tree.ListTags()
+	if err != nil {
+		return convertTreeError(err)
+	}
+	isNamed := map[string]bool{}
+	for _, store := range stores {
+		isNamed[string(store.computeTagPrefix())] = store.Name != ""
+	}
+	return d.RefuseKeys(slices.DeleteFunc(listUnreleasedTags(loggedTags), func(tag treefile.Tag) bool { return isNamed[string(tag[:walletPrefixSize])] }))
+}
+
 func (d *Database) listLostKeys() []treefile.Tag {
 	return slices.Collect(maps.Keys(*d.lostKeys.Load()))
 }

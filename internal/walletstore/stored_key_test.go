@@ -2,6 +2,7 @@ package walletstore
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"slices"
@@ -73,5 +74,30 @@ func TestOpenLeavesACompleteCommitLogUnchanged(t *testing.T) {
 	time.Sleep(2 * time.Millisecond) // A backfill would write a later time.
 	if reopenStore(t, store); !slices.Equal(readFile(t, config.getPath(commitLogName)), expected) {
 		t.Error("the commit log has changed, expected no backfill")
+	}
+}
+
+func TestKeysOfAWalletWithoutANameStayRefused(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
+	config, stores := createHost(t, "alice", "bob")
+	storeOperation(t, stores[0], KindSend, "a", buildVersion(1, 1))
+	storeOperation(t, stores[1], KindSend, "b", buildVersion(2, 1))
+	requireSuccess(t, stores[0].database.file.update(func(rows transaction) error {
+		return errors.Join(rows.rows.Put(buildTablePrefix(0, tableHeader), []byte("damaged")), rows.rows.Put(buildNameKey(0), []byte("damaged")))
+	}), stores[0].database.Close())
+
+	database, stores := openStores(t, config)
+	if stores[0].Name != "" {
+		t.Fatalf("the damaged wallet has the name %q, expected none", stores[0].Name)
+	}
+	restored, _ := restoreBackup(t, database.Export(t.Context(), stores, true))
+	for _, host := range []*Database{database, restored} {
+		alice := host.NewStore(host.DeriveIdentity("alice"))
+		alice.Create(nil)
+		requireSuccess(t, alice.Sync())
+		requireRollbackState(t, alice, false, "a")
+		if count := len(host.listLostKeys()); count != 1 {
+			t.Errorf("the host refuses %d keys, expected 1", count)
+		}
 	}
 }
