@@ -208,3 +208,15 @@ func TestPendingReceiveOfVersion2IsReportedOnce(t *testing.T) {
 	requireOutcomes(t, must(shop.Resume(t.Context())), "[saved saved]")
 	requireOutcomes(t, must(shop.Resume(t.Context())), "[]")
 }
+
+func TestResumeReportsAPendingReceiveOfVersion2ThatADaemonFinished(t *testing.T) {
+	payment, shop := sendCoins(t, createTestWallet(t, 2).Wallet, 2).Payment, createTestWallet(t, 0)
+	runWithoutQuorum(t, func(ctx context.Context) {
+		requireError(t, shop.ReceiveWithoutDigest(ctx, payment, 0), nil)
+		shop.reopen(t)
+	})
+	runUntilOwned(t, shop, 2)
+	shop.reopen(t)
+	requireOutcomes(t, must(shop.ResumeWithDelivery(t.Context(), &wallet.Delivery[wallet.TransferResult]{})), "[saved saved]")
+	requireOutcomes(t, receivePayment(t, shop.Wallet, payment), "[already_received already_received]")
+}

@@ -25,6 +25,7 @@ func (w *Wallet) Resume(ctx context.Context) (TransferResult, error) {
 }
 
 // ResumeWithDelivery is [Wallet.Resume] with a [Delivery], which may be nil.
+// With one, it also reports the finished, unreported operations of calls that had none.
 func (w *Wallet) ResumeWithDelivery(ctx context.Context, delivery *Delivery[TransferResult]) (result TransferResult, err error) {
 	defer func() {
 		if err != nil {
@@ -39,7 +40,7 @@ func (w *Wallet) ResumeWithDelivery(ctx context.Context, delivery *Delivery[Tran
 	if err := w.store.Sync(); err != nil {
 		return result, err
 	}
-	operations, err := w.listResumableOperations()
+	operations, err := w.listResumableOperations(delivery != nil)
 	if err == nil && delivery != nil {
 		err = w.store.MarkResumed(listUnreportedIDs(operations))
 	}
@@ -91,7 +92,8 @@ func (w *Wallet) ResumeWithDelivery(ctx context.Context, delivery *Delivery[Tran
 
 // listResumableOperations returns, oldest first, the pending transfers, those with ResumeDue, the unreported receives that no repeat can find, and the
 // unreported mints. Only its count identifies a mint, so one that stayed unreported would pass for the result of a later one.
-func (w *Wallet) listResumableOperations() ([]*walletstore.Operation, error) {
+// With hasDelivery it adds those with ReportDue, which is also the state of a command's transfer from data of version 1 or 2.
+func (w *Wallet) listResumableOperations(hasDelivery bool) ([]*walletstore.Operation, error) {
 	open, err := w.store.ListOpenOperations()
 	if err != nil {
 		return nil, err
@@ -99,7 +101,8 @@ func (w *Wallet) listResumableOperations() ([]*walletstore.Operation, error) {
 	unreported, err := w.store.ListUnreportedOperations()
 	operations := slices.DeleteFunc(append(open, unreported...), func(operation *walletstore.Operation) bool {
 		hasNoOtherReport := lacksRequestDigest(operation) && operation.StatusCounts[walletstore.StatusSaved] > 0
-		return !isPendingTransfer(operation) && operation.Kind != walletstore.KindMint && operation.ReportState != walletstore.ResumeDue && !hasNoOtherReport
+		isDue := operation.ReportState == walletstore.ResumeDue || hasDelivery && operation.ReportState == walletstore.ReportDue
+		return !isPendingTransfer(operation) && operation.Kind != walletstore.KindMint && !isDue && !hasNoOtherReport
 	})
 	slices.SortFunc(operations, compareOperationIDs)
 	return slices.CompactFunc(operations, func(a, b *walletstore.Operation) bool { return a.ID == b.ID }), err
