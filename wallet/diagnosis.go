@@ -77,12 +77,24 @@ func (w *Wallet) startDiagnosis(ctx context.Context, coinCount int) *diagnosis {
 // its answers before an outage, so one that is about to time out is accompanied by a probe.
 func startDiagnosis(timeout time.Duration, prober *client.Client, connection *walletnet.Connection, answers *answerLog) *diagnosis {
 	d := &diagnosis{connection: connection, answers: answers, startTime: time.Now(), timeout: timeout}
+	sendProbe := func() {
+		prober.Watch([]client.Claim{{Version: coin.Version{Generation: 1}}}, probeDuration, func([]client.CoinStatus, error) {})
+	}
 	if timeout > probeDuration {
-		d.probeTimer = time.AfterFunc(timeout-probeDuration, func() {
-			prober.Watch([]client.Claim{{Version: coin.Version{Generation: 1}}}, probeDuration, func([]client.CoinStatus, error) {})
+		d.probeTimer = time.AfterFunc(timeout-probeDuration, sendProbe)
+	} else if timeout >= minSilence && answers.requestTime.Load() != 0 {
+		// A short call can lie between two requests of an earlier transfer that it awaits.
+		d.probeTimer = time.AfterFunc(timeout/2, func() {
+			if !d.hasSentRequest() {
+				sendProbe()
+			}
 		})
 	}
 	return d
+}
+
+func (d *diagnosis) hasSentRequest() bool {
+	return d.answers.requestTime.Load() >= int64(d.startTime.Sub(processStartTime))
 }
 
 // finish ends d. If lacksQuorum, it returns the cause as a clause, and otherwise only a failure of this machine.
@@ -115,7 +127,7 @@ func (d *diagnosis) finish(lacksQuorum bool) string {
 		return fmt.Sprintf("the timeout of %v ended while data was still in transit on a slow network connection", timeout)
 	case answerCount < quorumSize && isTimeout && d.timeout < minSilence:
 		return fmt.Sprintf("the timeout of %v ended when %d of %d servers had answered", timeout, answerCount, fleet.ServerCount)
-	case isTimeout && d.answers.requestTime.Load() < int64(d.startTime.Sub(processStartTime)):
+	case isTimeout && !d.hasSentRequest():
 		return fmt.Sprintf("the timeout of %v ended before this wallet had sent a request, as on a slow disk", timeout)
 	case answerCount < quorumSize:
 		return fmt.Sprintf("fewer than %d servers were reachable (%d of %d answered within %v)",

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/wallet"
 )
 
@@ -87,4 +88,18 @@ func TestErrorNamesExhaustedFileDescriptors(t *testing.T) {
 		return !strings.Contains(fmt.Sprint(err), "before this wallet had sent a request")
 	})
 	requireCause(t, err, "too many open files")
+}
+
+func TestRepeatBetweenRetransmissionsNamesUnreachableServers(t *testing.T) {
+	w, payment := createTestWallet(t, 0), sendCoins(t, createTestWallet(t, 1).Wallet, 1).Payment
+	defer startServers()
+	for server := range fleet.ServerCount {
+		requireError(t, localFleet.Kill(server), nil)
+	}
+	// The first call lasts until the retransmissions are further apart than the timeout of a repeat.
+	for _, timeoutMilliseconds := range []time.Duration{2000, 250, 250, 250, 250} {
+		ctx, cancel := context.WithTimeout(t.Context(), timeoutMilliseconds*time.Millisecond)
+		requireCause(t, must(w.Receive(ctx, wallet.ReceiveRequest{Payment: payment})).Err(), unreachableText)
+		cancel()
+	}
 }
