@@ -210,3 +210,27 @@ func TestHostedWalletsLeaveRoomInTheBacklog(t *testing.T) {
 		limiter.Complete(cost)
 	}
 }
+
+func TestPendingCoinsOfLargePaymentsFitTheMemoryLimit(t *testing.T) {
+	const paymentSize = 300
+	f, limiter := startFakeFleet(t, 1), &admission.Limiter{GetMemoryLimit: func() int64 { return 2 * paymentSize * 3072 }}
+	f.client.engine.Config.Limiter = limiter
+	for round := range coin.ID(2) {
+		f.editReply = dropAllReplies
+		for index := range coin.ID(3) {
+			f.receiveCoins(firstReceivedCoin+(4*round+index)*paymentSize, paymentSize)
+		}
+		f.receiveCoin(firstReceivedCoin + (4*round+3)*paymentSize)
+		if count := f.client.GetBalance().Incoming; count != 2*paymentSize+1 {
+			t.Fatalf("round %d has %d pending coins, expected two large payments and the small one", round, count)
+		}
+		if round == 0 {
+			f.editReply = nil
+			f.runFor(time.Minute)
+		}
+	}
+	f.client.Close()
+	if err := limiter.CheckPendingCoins(10 * paymentSize); err != nil {
+		t.Errorf("a payment after the wallet has closed fails with %v, expected nil", err)
+	}
+}

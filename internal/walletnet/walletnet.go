@@ -3,6 +3,7 @@ package walletnet
 
 import (
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,7 @@ type Connection struct {
 // envelope that it receives. If isShared, it merges the packets of its wallets into shared datagrams.
 func Open(servers *fleet.Fleet, isShared bool, handle func(wire.Envelope)) (c *Connection, err error) {
 	c = &Connection{isShared: isShared, handle: handle, startTime: time.Now()}
+	c.Limiter.GetMemoryLimit = func() int64 { return debug.SetMemoryLimit(-1) } // A negative argument only reads the limit.
 	c.timers.IsBacklogged = func() bool { return c.GetTransport().IsBacklogged() }
 	if c.fleet, err = servers.BuildClientFleet(); err != nil {
 		return nil, err

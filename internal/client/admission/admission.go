@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"example.com/lodestone/internal/fifo"
 )
@@ -45,6 +46,10 @@ func ComputeCost(coinCount int) int {
 
 // Limiter is safe for concurrent use. The zero value is empty, and a nil Limiter limits nothing.
 type Limiter struct {
+	// GetMemoryLimit returns the bytes that the process may use. It is nil without a limit, and set before the first call.
+	GetMemoryLimit   func() int64
+	pendingCoinCount atomic.Int64
+
 	mutex       sync.Mutex
 	backlogCost int
 	slotCount   int

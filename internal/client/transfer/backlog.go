@@ -8,6 +8,9 @@ func (m *Manager) admit(coinCount int) (int, error) {
 	if isHosted := m.engine.Config.SharesDatagrams; isHosted {
 		limit = admission.ComputeShareLimit(int(m.backlogCost), cost)
 	}
+	if err := m.engine.Config.Limiter.CheckPendingCoins(coinCount); err != nil {
+		return 0, err
+	}
 	if err := m.engine.Config.Limiter.Admit(cost, limit); err != nil {
 		return 0, err
 	}
@@ -22,9 +25,20 @@ func (m *Manager) complete(cost int) {
 	m.engine.Config.Limiter.Complete(cost)
 }
 
+// completeIntent removes pending from the backlog and from the Limiter's pending coins.
+func (m *Manager) completeIntent(pending *intent) {
+	if m.complete(pending.cost); pending.isCounted {
+		pending.isCounted = false
+		m.engine.Config.Limiter.AddPendingCoins(-1)
+	}
+}
+
 // ReleaseLimiter leaves the backlog, slots and coin window of a wallet that has closed to the others.
 func (m *Manager) ReleaseLimiter() {
 	m.complete(int(m.backlogCost))
+	for _, pending := range m.intents {
+		m.completeIntent(pending)
+	}
 	m.releaseCoins(int(m.windowCoinCount))
 	for ; m.queue.activeCount > 0; m.queue.activeCount-- {
 		m.engine.Config.Limiter.ReleaseSlot()

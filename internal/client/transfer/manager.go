@@ -37,6 +37,8 @@ type intent struct {
 	waiters  []waiter
 	// cost is that of the call that stored the intent, if this is its last coin. It outlasts the call's timeout.
 	cost int
+	// isCounted means that the intent is among the Limiter's pending coins.
+	isCounted bool
 }
 
 // Init prepares m.
@@ -59,7 +61,8 @@ func (m *Manager) StartIntents() {
 func (m *Manager) trackIntent(stored *ledger.Entry) *intent {
 	pending := m.intents[stored]
 	if pending == nil {
-		pending = &intent{entry: stored}
+		pending = &intent{entry: stored, isCounted: true}
+		m.engine.Config.Limiter.AddPendingCoins(1)
 		lazymap.Put(&m.intents, stored, pending)
 	}
 	return pending

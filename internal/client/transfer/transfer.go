@@ -179,7 +179,7 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 		t.undecidedCount, t.decidedAt = t.undecidedCount-len(decided), m.engine.Now()
 		m.engine.Commit(entries, func() {
 			for _, d := range decided {
-				m.complete(d.intent.cost)
+				m.completeIntent(d.intent)
 				reportOutcome(d.intent, d.outcome)
 			}
 		})
@@ -233,7 +233,7 @@ func (t *transfer) finish() {
 		lazymap.Delete(&m.intents, pending.entry)
 		// An outcome stays in the backlog until it is synced.
 		if t.items == nil || t.items[index].outcome == OutcomePending {
-			m.complete(pending.cost)
+			m.completeIntent(pending)
 		}
 	}
 	t.releaseSavedCoins(t.passCount)
