@@ -43,6 +43,10 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | Case | Cause |
 |---|---|
 | `repeated-restore-makes-no-progress` | An attempt [must read every ID](repeated-restore-makes-no-progress.md), so an explicit timeout shorter than that never suffices. The default one is fixed. The script depends on a measured time, so CI leaves it out. |
+| `undecided-payment-exceeds-memory-limit`, `undecidable-transfers-exceed-memory-limit` | A transfer that a quorum cannot decide [leaves the coin window and keeps 14 KB for each coin](outage-exceeds-memory-limit.md). Not tried: drop that state between passes. It holds the servers' reports, from which the ballots are built. |
+| `several-tenants-fill-host-backlog` | Each such wallet takes [half of what is left](tenant-fills-host-backlog.md), and at least 32. A refusal of the eighth would hit honest wallets alike. |
+| `unwritable-key-directory-has-two-counters` | The first counter goes beside the link, and [nothing beside the key shows it](root-mint-locks-out-linked-key.md). A refusal would stop the first mint from every read-only mount. |
+| `crash-of-process-1-exits-2` | Process 1 ignores its own SIGABRT, and the Go runtime [then exits with 2](panic-exit-code.md). Not tried: run as the child of a built-in init process. |
 
 [Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix), [a round that is raised by 1](k1-corrupt-round-gives-two-records.md)
 and [a retired key in a faulty server](retired-key-incarnations.md) have expected failures in Go instead of scripts.

@@ -11,7 +11,8 @@ It returns that part with its last outcome, or after a second pass that a quorum
 A transfer that waits for coins must leave the wallet's window, which the stalled holders of those coins need.
 
 **Not bounded.** Transfers that a quorum answers and cannot decide, as with an absent server after a split vote, leave the window and keep their state. Otherwise 16 of them would stop every large payment.
-The backlog bounds their number, as it does that of small transfers.
+The backlog bounds their calls but not their coins: one payment of 16,000 coins exceeds a limit of 128 MiB (`undecided-payment-exceeds-memory-limit`),
+and 109 of 248 coins took a host to 336 MiB (`undecidable-transfers-exceed-memory-limit`).
 
 **Cost.** A host moves at most 4,096 coins of large payments in each round trip. One payment used at most 2,048 before.
 

@@ -11,6 +11,7 @@ A process that may not write the directory overwrites the counter. Spaces pad it
 A link from the target's directory to the user's counter: root would follow a path that the user controls.
 
 **Not fixed.** If the user mints first, the counter is beside the link, since nothing can be created beside the target. Another name of the key then has another counter, and is refused as stale once the first coin exists.
+Until then both can sign the same IDs. In `unwritable-key-directory-has-two-counters` two simultaneous mints did so for 50: one saved them, and the other reported another owner.
 
 **Cost.** The overwrite relies on the disk writing a sector whole. The padding is white space, which earlier releases read.
 

@@ -8,7 +8,7 @@ An independent tester, a model, stopped one server and let one hosted wallet pos
 
 **Rejected.** Taking undecidable transfers out of the backlog: [they keep their memory](outage-exceeds-memory-limit.md), which nothing else bounds.
 
-**Not fixed.** By calculation, eight wallets together still fill the limit for sends while a server is absent. A host has no quota for a customer with several wallets.
+**Not fixed.** Eight wallets together still fill the limit for sends while a server is absent (`several-tenants-fill-host-backlog`). A host has no quota for a customer with several wallets.
 
 **Cost.** One hosted wallet has at most 2,048 unfinished transfers instead of 6,144. A wallet with its own directory is unchanged.
 
