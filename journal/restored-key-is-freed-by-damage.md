@@ -9,6 +9,8 @@ It also lacked the keys of the last commits after a kill or a power loss, since 
 Those get the current commit count, so a later rollback would take them for lost; it therefore omits the keys that the older database has.
 A restore into an existing directory dropped the backup's lost keys, and now adds them.
 
+A log that existed but could not be opened counted as empty, as the tester later noted. A salvage of a damaged history now fails then (`TestSalvageFailsIfAnExistingCommitLogCannotBeOpened`).
+
 **Rejected.** Logging in the importer covers a restore, but neither 23ae138's databases nor a kill. Reading the whole history after every kill would delay a large host's restart.
 
 **Limit.** A row that was destroyed before this release first opened the database, or together with the log, has no tag.

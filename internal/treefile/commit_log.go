@@ -55,6 +55,9 @@ func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transactio
 	var err error
 	if log.file, err = fileSystem.OpenVolatile(log.path); err != nil {
 		log.reportFailure(err)
+		if _, statErr := fileSystem.CountHardLinks(log.path); !errors.Is(statErr, fs.ErrNotExist) {
+			f.logOpenErr = err
+		}
 		return nil
 	}
 	f.log = log
@@ -92,12 +95,13 @@ func (f *File) MarkConverted() error {
 }
 
 // ListTags returns the tags in the commit log, each of which is of a durable commit. It does not delay a writer.
+// It fails if the log exists and could not be opened.
 func (f *File) ListTags() (tags TagCounts, err error) {
 	err = f.View(func(*Transaction) (err error) {
 		if f.log != nil {
 			_, tags, err = (&commitLog{file: f.log.file, path: f.log.path, fileID: f.log.fileID}).readAfter(0)
 		}
-		return err
+		return errors.Join(err, f.logOpenErr)
 	})
 	return tags, err
 }

@@ -44,6 +44,8 @@ type File struct {
 	commitErr   error
 	// log is nil before OpenCommitLog. Its file, path and fileID do not change, and need no mutex.
 	log *commitLog
+	// logOpenErr is why OpenCommitLog could not open an existing log.
+	logOpenErr error
 
 	// mutex guards current and isClosed.
 	mutex    sync.Mutex

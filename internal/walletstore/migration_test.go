@@ -48,6 +48,9 @@ func TestLinkedDatabaseIsConvertedWithoutANewFileBesideIt(t *testing.T) {
 		config.FS = readOnlyDirectoryFS{config.FS, volume}
 		if !isDamaged {
 			requireSampleWallet(t, openStore(t, config))
+			if !bytes.Equal(readFile(t, config.getPath(version2FileName)), original) {
+				t.Errorf("%s differs from the original database, expected a copy", version2FileName)
+			}
 		} else if _, err := Open(t.Context(), config); !errors.Is(err, ErrCorrupt) || !bytes.Equal(readFile(t, target), original) {
 			t.Errorf("error %v, expected ErrCorrupt and an unchanged target", err)
 		}

@@ -3,11 +3,14 @@ package walletstore
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/lodestone/internal/vfs"
 )
 
 // destroyOperations closes the database of store, and zeroes every copy of the current rows of its operations.
@@ -98,6 +101,35 @@ func TestKeysOfAWalletWithoutANameStayRefused(t *testing.T) {
 		requireRollbackState(t, alice, false, "a")
 		if count := len(host.listLostKeys()); count != 1 {
 			t.Errorf("the host refuses %d keys, expected 1", count)
+		}
+	}
+}
+
+func TestBackfillMarksTheCommitLogAsComplete(t *testing.T) {
+	config := buildConfig(t)
+	storeKeyedSends(t, 10, createStore(t, config))
+	if tag := readFile(t, config.getPath(commitLogName))[8:20]; !bytes.HasPrefix(tag, []byte("c2")) {
+		t.Errorf("the header has the tag %q, expected the prefix c2", tag)
+	}
+}
+
+type unopenableLogFS struct{ vfs.FS }
+
+func (unopenableLogFS) OpenVolatile(string) (vfs.File, error) { return nil, fs.ErrPermission }
+
+func TestSalvageFailsIfAnExistingCommitLogCannotBeOpened(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
+	for _, expected := range []error{fs.ErrPermission, nil} {
+		config, stores := createHost(t, "alice", "bob")
+		storeOperation(t, stores[1], KindSend, "a", buildVersion(1, 1))
+		destroyOperations(t, stores[1])
+		if expected == nil {
+			requireSuccess(t, os.Remove(config.getPath(commitLogName)))
+		}
+		config.FS = unopenableLogFS{config.FS}
+		_, stores = openStores(t, config)
+		if _, _, err := stores[1].Replace(); !errors.Is(err, expected) {
+			t.Errorf("Replace returns %v, expected %v", err, expected)
 		}
 	}
 }
