@@ -58,7 +58,7 @@ func (c *call) serveWalletBackup() error {
 		return err
 	}
 	c.response.Header().Set(closedHeader, "true")
-	return c.streamBackup(source, options)
+	return c.streamReservedBackup(source, options)
 }
 
 // ClosedAccount is the result of closing an account, in the API and the CLI.

@@ -91,6 +91,11 @@ func (c *call) streamBackup(source backupSource, options wallet.BackupOptions) e
 	if err := c.reserveBackup(options); err != nil {
 		return err
 	}
+	return c.streamReservedBackup(source, options)
+}
+
+// streamReservedBackup is streamBackup for a caller that has called reserveBackup with options.
+func (c *call) streamReservedBackup(source backupSource, options wallet.BackupOptions) error {
 	c.response.Header().Set("Content-Type", "text/plain")
 	c.response.Header().Set(encryptedHeader, strconv.FormatBool(options.Passphrase != ""))
 	if !c.request.ProtoAtLeast(1, 1) {

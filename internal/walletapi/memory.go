@@ -117,6 +117,8 @@ func (c *call) reservePooledMemory(size int64) error {
 	if size <= max(maxUnpooledSize, c.pooled.size) {
 		return nil
 	}
+	// A holder of the pool may wait in the queue of the large requests, so the reverse order would deadlock.
+	c.releaseMemory()
 	c.releasePooledMemory()
 	queueTime := c.memory.maxQueueTime
 	if timeout, err := c.getTimeout(); err != nil {

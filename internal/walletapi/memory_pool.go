@@ -8,11 +8,14 @@ import (
 )
 
 // memoryPool bounds the memory of small requests and of running backups. A holder gets no more of it than it
-// leaves free, so one that is slow or has many requests delays only itself. It is safe for concurrent use.
+// leaves free, and the holders of a hosted wallet share a third of what all others leave. So a client that is
+// slow or has many requests delays only itself. It is safe for concurrent use.
 type memoryPool struct {
 	mutex     sync.Mutex
 	usedBytes int64
 	holders   map[tenantKey]*poolHolder
+	// usedBytesByWallet has the sum over the holders of each walletID, unless that is 0.
+	usedBytesByWallet map[string]int64
 	// released is closed and replaced at each release.
 	released chan struct{}
 }
@@ -26,7 +29,7 @@ type poolHolder struct {
 }
 
 func newMemoryPool() *memoryPool {
-	return &memoryPool{holders: map[tenantKey]*poolHolder{}, released: make(chan struct{})}
+	return &memoryPool{holders: map[tenantKey]*poolHolder{}, usedBytesByWallet: map[string]int64{}, released: make(chan struct{})}
 }
 
 // acquireBytes waits until key may hold byteCount more bytes of capacity, or returns the error of ctx. A request
@@ -44,7 +47,7 @@ func (p *memoryPool) acquireBytes(ctx context.Context, key tenantKey, byteCount,
 	}
 	defer holder.queue.Release(1)
 	for {
-		released, isAcquired := p.tryAcquireBytes(holder, byteCount, capacity)
+		released, isAcquired := p.tryAcquireBytes(key, byteCount, capacity)
 		if isAcquired {
 			return func() { p.removeRequest(key, byteCount) }, nil
 		}
@@ -56,15 +59,27 @@ func (p *memoryPool) acquireBytes(ctx context.Context, key tenantKey, byteCount,
 	}
 }
 
-func (p *memoryPool) tryAcquireBytes(holder *poolHolder, byteCount, capacity int64) (released <-chan struct{}, isAcquired bool) {
+func (p *memoryPool) tryAcquireBytes(key tenantKey, byteCount, capacity int64) (released <-chan struct{}, isAcquired bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if holder.usedBytes+byteCount > capacity-p.usedBytes-byteCount {
+	minFreeBytes := p.holders[key].usedBytes
+	if key.walletID != "" {
+		// The wallet leaves twice its bytes to the others, and each route leaves its own bytes of that third to the other routes.
+		minFreeBytes = 2*p.usedBytesByWallet[key.walletID] + 3*p.holders[key].usedBytes
+	}
+	if minFreeBytes+byteCount > capacity-p.usedBytes-byteCount {
 		return p.released, false
 	}
-	holder.usedBytes += byteCount
-	p.usedBytes += byteCount
+	p.addUsedBytesLocked(key, byteCount)
 	return nil, true
+}
+
+func (p *memoryPool) addUsedBytesLocked(key tenantKey, byteCount int64) {
+	p.usedBytes += byteCount
+	p.holders[key].usedBytes += byteCount
+	if p.usedBytesByWallet[key.walletID] += byteCount; p.usedBytesByWallet[key.walletID] == 0 {
+		delete(p.usedBytesByWallet, key.walletID)
+	}
 }
 
 func (p *memoryPool) addRequest(key tenantKey) *poolHolder {
@@ -80,9 +95,8 @@ func (p *memoryPool) addRequest(key tenantKey) *poolHolder {
 func (p *memoryPool) removeRequest(key tenantKey, heldBytes int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.addUsedBytesLocked(key, -heldBytes)
 	holder := p.holders[key]
-	holder.usedBytes -= heldBytes
-	p.usedBytes -= heldBytes
 	if holder.requestCount--; holder.requestCount == 0 {
 		delete(p.holders, key)
 	}

@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/lodestone/wallet"
@@ -122,16 +124,18 @@ func TestSmallRequestsAreBoundedAndDelayNoOtherTenant(t *testing.T) {
 }
 
 func TestSmallRequestWaitsForMemoryNoLongerThanItsTimeout(t *testing.T) {
-	s := newLimitedService()
-	s.memory.maxQueueTime = time.Second
-	var err error
-	countHeldRequests(t, maxTenantRequests-1, func(int) error {
-		err = holdRequest(t, s, "alice", "/v1/check?timeout_ms=20", accessWallet, func(c *call) error { return c.reserveWork(nil, 340) })
-		return err
+	synctest.Test(t, func(t *testing.T) {
+		s, startTime := newLimitedService(), time.Now()
+		s.memory.maxQueueTime = time.Second
+		var err error
+		countHeldRequests(t, maxTenantRequests-1, func(int) error {
+			err = holdRequest(t, s, "alice", "/v1/check?timeout_ms=20", accessWallet, func(c *call) error { return c.reserveWork(nil, 340) })
+			return err
+		})
+		if waitTime := time.Since(startTime); waitTime != 20*time.Millisecond || !strings.Contains(err.Error(), "for 20ms") {
+			t.Errorf("error is %v after %v of virtual time, expected a wait of 20ms", err, waitTime)
+		}
 	})
-	if !strings.Contains(err.Error(), "for 20ms") {
-		t.Errorf("error is %v, expected a wait of 20ms", err)
-	}
 }
 
 func TestBusyResponseFollowsTheWholeBody(t *testing.T) {
@@ -144,5 +148,44 @@ func TestBusyResponseFollowsTheWholeBody(t *testing.T) {
 		if handler.ServeHTTP(response, request); response.Code != http.StatusServiceUnavailable || body.Len() != expectedUnreadSize {
 			t.Errorf("Expect %q: status %d with %d unread bytes, expected 503 with %d", expectHeader, response.Code, body.Len(), expectedUnreadSize)
 		}
+	}
+}
+
+func TestWalletWithRequestsOnEveryRouteDelaysNoOtherTenant(t *testing.T) {
+	s := newLimitedService()
+	s.memory.maxQueueTime = time.Millisecond
+	reserveSize := func(size int64) serveFunc {
+		return func(c *call) error { return c.reservePooledMemory(size) }
+	}
+	for _, route := range listWalletRoutes() {
+		for _, size := range []int64{maxUnreservedSize, maxUnreservedSize / 4} {
+			for holdRequest(t, s, "alice", route.path, accessWallet, reserveSize(size)) == nil {
+			}
+		}
+	}
+	if s.pool.getUsedBytes() == 0 {
+		t.Fatal("alice holds no memory, expected some")
+	}
+	s.memory.maxQueueTime = time.Second
+	if err := holdRequest(t, s, "bob", "/v1/check", accessWallet, func(c *call) error { return c.reserveWork(nil, 340) }); err != nil {
+		t.Errorf("error of a check of bob is %v, expected none", err)
+	}
+	if err := holdRequest(t, s, "", "/v1/backup", accessDaemon, reserveSize(maxBudgetSize)); err != nil {
+		t.Errorf("error of the largest backup is %v, expected none", err)
+	}
+}
+
+func TestRequestWaitsForThePoolWithoutALargeReservation(t *testing.T) {
+	s := newLimitedService()
+	reserveDownload := func(c *call) error { return c.reservePooledMemory(maxBudgetSize) }
+	countHeldRequests(t, 4, func(int) error { return holdRequest(t, s, "", "/v1/backup", accessDaemon, reserveDownload) })
+	var reservedSize int64
+	err := holdRequest(t, s, "", "/v1/backup", accessDaemon, func(c *call) error {
+		err := cmp.Or(c.reserveMemory(maxBodySize), reserveDownload(c))
+		reservedSize = c.reserved.size
+		return err
+	})
+	if !errors.Is(err, wallet.ErrBusy) || reservedSize != 0 {
+		t.Errorf("error %v with %d reserved bytes, expected wallet.ErrBusy with 0", err, reservedSize)
 	}
 }
