@@ -10,5 +10,7 @@ Cases: `foreign-data-enacts-succession`, `copy-ignores-own-fleet-file`. A tester
 Refusing to start with an outdated fleet file was the alternative; after each succession it would stop every server with a read-only `--dir` at its next start.
 
 **Limit.** A block-level clone or a rename keeps both values. A rehearsal's signatures are valid wherever they go, so the runbook forbids signing in one.
+The open case `renamed-data-enacts-succession` shows it with `mv`: all 25 fleet files were rewritten, and server 24 was retired. A block-level clone was not run.
+Binding the file to its path too was considered, and not tried. It misses a clone or a container's volume at the same path, and would refuse a directory that is reached through a second mount.
 
 **Test.** `TestRestartKeepsAdoptedSuccessions`, and both scripts.
