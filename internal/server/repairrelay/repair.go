@@ -30,9 +30,6 @@ const (
 	stateCount
 )
 
-// isOpen reports whether a repair in s counts towards maxOpenCount.
-func (s state) isOpen() bool { return s >= stateQueued && s <= stateTicketed }
-
 // sender is the key coin that a request has proved. All requests without one share the zero sender.
 type sender struct {
 	keyCoin coin.ID
@@ -66,6 +63,20 @@ type repair struct {
 	tickets *wire.CollectReply
 	// frame is the fix, or in stateAnswered the target's reply.
 	frame []byte
+}
+
+// isOpen reports whether r counts towards maxOpenCount in state s. Without a key coin that
+// ends with the tickets, or one wallet could hold the shared count by sending no fix.
+func (r *repair) isOpen(s state) bool {
+	return s == stateQueued || s == stateCollecting || s == stateTicketed && r.sender.isKeyed
+}
+
+// getKeylessWeight returns what r counts towards maxKeylessWeight in state s.
+func (r *repair) getKeylessWeight(s state) int {
+	if s != stateTicketed || r.sender.isKeyed {
+		return 0
+	}
+	return max(len(r.coins), wire.MaxSmallRepairCoins)
 }
 
 // getActiveTime returns the time from which r counts as abandoned. Repeated requests keep only a queued repair alive.
@@ -103,9 +114,10 @@ func (s *Service) setState(r *repair, next state, now time.Duration) entry {
 	coinCounts := &s.targets[r.target].coinCounts
 	coinCounts[r.state] -= len(r.coins)
 	coinCounts[next] += len(r.coins)
+	s.keylessWeight += r.getKeylessWeight(next) - r.getKeylessWeight(r.state)
 	switch {
-	case next.isOpen() == r.state.isOpen():
-	case next.isOpen():
+	case r.isOpen(next) == r.isOpen(r.state):
+	case r.isOpen(next):
 		s.openCounts[r.sender]++
 	case s.openCounts[r.sender] > 1:
 		s.openCounts[r.sender]--
@@ -123,7 +135,9 @@ func (s *Service) setState(r *repair, next state, now time.Duration) entry {
 		r.frame = nil
 	}
 	r.state, r.changedAt = next, now
-	r.changeCount++
+	if r.changeCount++; r.getKeylessWeight(next) > 0 {
+		s.keyless.Push(entry{r, r.changeCount})
+	}
 	return entry{r, r.changeCount}
 }
 

@@ -19,10 +19,12 @@ import (
 )
 
 const (
-	// maxRepairCount bounds the repairs of a relay. maxOpenCount bounds those of one sender that have no fix yet.
+	// maxRepairCount bounds the repairs of a relay. maxOpenCount bounds the open ones of one sender.
 	maxRepairCount, maxOpenCount = 1 << 19, 256
 	// Above maxCoinCount coins in all, a relay accepts only repairs of up to wire.MaxSmallRepairCoins.
 	maxCoinCount = 1 << 22
+	// maxKeylessWeight bounds the sum of getKeylessWeight. Beyond it, the oldest of those repairs are removed.
+	maxKeylessWeight = maxOpenCount * wire.MaxRequestCoins
 	// Each fix pays for one repetition of tickets, and so does each Tick. maxRepeatBudget are kept.
 	maxRepeatBudget = 1024
 	// A waiting wallet doubles the interval of its requests, up to maxRequestBackoff.
@@ -78,6 +80,9 @@ type Service struct {
 	// ticketed holds the repairs that await their fix, until they have timed out for the last time and move to silent.
 	ticketed         retry.Queue[entry]
 	silent, answered queue
+	// keyless holds the repairs without a key coin that await their fix, and keylessWeight is the sum of their weights.
+	keyless       queue
+	keylessWeight int
 	// repeatCount is the used part of the budget of repetitions.
 	repeatCount int
 	// fixDelay runs from the tickets to the wallet's fix.
@@ -162,6 +167,10 @@ func (s *Service) Tick(out *Output, view *membership.View, links *flowcontrol.Li
 	s.admitRepairs(now)
 	s.endLateCollections(out, links, now)
 	s.sendCollections(out, now)
+	for r := s.keyless.peek(); r != nil && s.keylessWeight > maxKeylessWeight; r = s.keyless.peek() {
+		s.counts.AbandonedRepairs++
+		s.setState(r, stateRemoved, now)
+	}
 	for r := s.answered.peek(); r != nil && now-r.changedAt > resultLifetime; r = s.answered.peek() {
 		s.setState(r, stateRemoved, now)
 	}

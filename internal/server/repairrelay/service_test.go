@@ -191,3 +191,33 @@ func TestCoinsOfLargeRepairsAreBounded(t *testing.T) {
 	}
 	r.finishRepair(r.startRepair(wire.MaxSmallRepairCoins))
 }
+
+// addKeylessWallet returns a wallet that seals its request under the public key.
+func (r *testRelay) addKeylessWallet(coinCount int) *testWallet {
+	w := r.addWallet(coinCount)
+	w.origin.IsKeyed, w.origin.KeyCoin, w.origin.Route.Endpoint.Stream = false, 0, 1
+	return w
+}
+
+func TestUnusedTicketsWithoutAKeyCoinStopNoOtherRepair(t *testing.T) {
+	for _, coinCount := range []int{1, wire.MaxRequestCoins} {
+		r := newTestRelay(t)
+		keyed := r.startRepair(1)
+		capacity := maxKeylessWeight / max(coinCount, wire.MaxSmallRepairCoins)
+		for range capacity/maxOpenCount + 1 {
+			for range maxOpenCount {
+				r.sendRequest(r.addKeylessWallet(coinCount), true)
+			}
+			r.runFor(stepTime)
+		}
+		honest := r.addKeylessWallet(coinCount)
+		r.sendRequest(honest, true)
+		r.runFor(stepTime)
+		requireEqual(t, "whether the last wallet has tickets", honest.tickets != nil, true)
+		requireEqual(t, "the number of repairs", len(r.repairs), capacity+1)
+		r.finishRepair(honest)
+		r.finishRepair(keyed)
+		r.requireNoState()
+		requireEqual(t, "keylessWeight", r.keylessWeight, 0)
+	}
+}
