@@ -4,7 +4,7 @@ info:
   version: "1"
   description: |
     The API of `lodestone wallet serve`. Every coin is worth 1. Responses may gain
-    fields; a request with an unknown field or query parameter is refused.
+    fields; a request with an unknown or repeated field or query parameter is refused.
     A request body has at most 2 MiB, or 64 MiB for /v1/receive and /v1/preview.
 servers:
   - url: http://127.0.0.1:7480

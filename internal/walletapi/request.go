@@ -16,6 +16,8 @@ import (
 	"strconv"
 	"time"
 
+	strictjson "sigs.k8s.io/json"
+
 	"example.com/lodestone/internal/textinput"
 	"example.com/lodestone/wallet"
 )
@@ -171,24 +173,23 @@ func (r uploadReader) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// readJSON decodes the request's body into the struct at target. An empty body equals {}.
+// readJSON decodes the request's body into the struct at target. An empty body equals {}. It refuses an unknown or repeated field.
 func (c *call) readJSON(maxSize int64, target any) error {
 	body, err := c.readBody(maxSize)
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(textinput.NewReader(bytes.NewReader(body)))
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(target)
+	text := bytes.Trim(textinput.Decode(body), " \t\r\n")
+	if len(text) == 0 {
+		return nil
+	}
+	fieldErrs, err := strictjson.UnmarshalStrict(text, target, strictjson.DisallowDuplicateFields, strictjson.DisallowUnknownFields)
 	if typeErr, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && typeErr.Field != "" {
 		return buildRequestError("field %q has a JSON %.32s, expected a value of type %s", typeErr.Field, typeErr.Value, typeErr.Type.Kind())
 	} else if ok {
 		return buildRequestError("the body is a JSON %.32s, expected an object", typeErr.Value)
-	} else if err != nil && !errors.Is(err, io.EOF) {
+	} else if err = cmp.Or(err, cmp.Or(fieldErrs...)); err != nil {
 		return buildRequestError("the body is not a JSON object of this route: %.60v", err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return buildRequestError("the body continues after its JSON object")
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"example.com/lodestone/wallet"
@@ -26,4 +27,18 @@ func FuzzReadCoins(f *testing.F) {
 			t.Fatalf("body %q has no number but selects coins %v", body, ids)
 		}
 	})
+}
+
+func TestBodyWithARepeatedFieldIsRefused(t *testing.T) {
+	s := newService(Options{})
+	for body, expectedMessage := range map[string]string{
+		`{"payment":"first","payment":"second"}`:      `duplicate field "payment"`,
+		`{"payment":"first","p\u0061yment":"second"}`: `duplicate field "payment"`,
+		`{"payment":"first","Payment":"second"}`:      `unknown field "Payment"`,
+	} {
+		c := &call{service: s, response: httptest.NewRecorder(), request: httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body))}
+		if _, err := c.parsePayment(); !errors.Is(err, wallet.ErrInvalidRequest) || !strings.Contains(err.Error(), expectedMessage) {
+			t.Errorf("error of %s is %v, expected wallet.ErrInvalidRequest with %s", body, err, expectedMessage)
+		}
+	}
 }

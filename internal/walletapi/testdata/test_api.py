@@ -198,7 +198,7 @@ class ApiTest(unittest.TestCase):
         for body, message in [
             ({}, "count is 0"), ({"count": -1}, "count is -1"), ({"count": "1"}, '"count"'), ({"count": 1.5}, '"count"'),
             ({"amount": 1}, '"amount"'), ({"count": 1, "coins": [1]}, "both"), ({"coins": []}, "empty"), ({"coins": [None]}, "null"),
-            ({"coins": [1 << 32]}, '"coins"'), ([1], "expected an object"), (b'{"count": 1', "JSON"), (b'{"count": 1} {}', "continues"),
+            ({"coins": [1 << 32]}, '"coins"'), ([1], "expected an object"), (b'{"count": 1', "JSON"), (b'{"count": 1} {}', "after top-level value"),
         ]:
             self.require_error(daemon.post("/v1/send", body), 400, "invalid_request", message)
         for path in "coins?limit=0", "coins?limit=10001", "coins?from=-1", "coins?state=lost", "coins?page=2", "coins?limit=1&limit=2", "coins?from=%zz", "history/x":
