@@ -16,7 +16,7 @@ Fewer large requests run at once while open and small ones hold memory.
 **A failed first version.** Of 2,000 previews during an outage, 1,884 ended with a connection reset instead of `busy`, because their bodies were
 unread. The daemon now discards the body first (`TestBusyResponseFollowsTheWholeBody`).
 
-The pool itself had [two bugs](memory-pool-stops-other-requests.md).
+The pool itself had [four bugs](memory-pool-stops-other-requests.md).
 
 **Rejected, by reasoning.** In the queue of the large requests, the checks of two tenants during an outage would delay every small payment.
 In the pool, each route of each tenant gets no more than it leaves free. Refusing at once would fail bursts that succeeded before.

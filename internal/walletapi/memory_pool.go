@@ -14,6 +14,8 @@ type memoryPool struct {
 	mutex     sync.Mutex
 	usedBytes int64
 	holders   map[tenantKey]*poolHolder
+	// operatorBytes is the sum over the holders whose access is not accessWallet.
+	operatorBytes int64
 	// usedBytesByWallet has the sum over the holders of each walletID, unless that is 0.
 	usedBytesByWallet map[string]int64
 	// released is closed and replaced at each release.
@@ -67,7 +69,9 @@ func (p *memoryPool) tryAcquireBytes(key tenantKey, byteCount, capacity int64) (
 		// The wallet leaves twice its bytes to the others, and each route leaves its own bytes of that third to the other routes.
 		minFreeBytes = 2*p.usedBytesByWallet[key.walletID] + 3*p.holders[key].usedBytes
 	}
-	if minFreeBytes+byteCount > capacity-p.usedBytes-byteCount {
+	// Steady small requests would take each release before a backup fits, so the operator's first quarter may exceed capacity.
+	isGuaranteed := key.access != accessWallet && p.operatorBytes+byteCount <= capacity/4
+	if !isGuaranteed && minFreeBytes+byteCount > capacity-p.usedBytes-byteCount {
 		return p.released, false
 	}
 	p.addUsedBytesLocked(key, byteCount)
@@ -77,6 +81,9 @@ func (p *memoryPool) tryAcquireBytes(key tenantKey, byteCount, capacity int64) (
 func (p *memoryPool) addUsedBytesLocked(key tenantKey, byteCount int64) {
 	p.usedBytes += byteCount
 	p.holders[key].usedBytes += byteCount
+	if key.access != accessWallet {
+		p.operatorBytes += byteCount
+	}
 	if p.usedBytesByWallet[key.walletID] += byteCount; p.usedBytesByWallet[key.walletID] == 0 {
 		delete(p.usedBytesByWallet, key.walletID)
 	}

@@ -29,7 +29,7 @@ func TestPoolPassesReleasedMemoryToAWaitingRequest(t *testing.T) {
 		err := <-errs
 		(<-releases)()
 		(<-releases)()
-		if !errors.Is(err, context.Canceled) || pool.usedBytes != 0 || len(pool.holders) != 0 || len(pool.usedBytesByWallet) != 0 {
+		if !errors.Is(err, context.Canceled) || pool.usedBytes != 0 || pool.operatorBytes != 0 || len(pool.holders) != 0 || len(pool.usedBytesByWallet) != 0 {
 			t.Errorf("error %v, %d used bytes and %d holders; expected context.Canceled and an empty pool", err, pool.usedBytes, len(pool.holders))
 		}
 	})

@@ -189,3 +189,16 @@ func TestRequestWaitsForThePoolWithoutALargeReservation(t *testing.T) {
 		t.Errorf("error %v with %d reserved bytes, expected wallet.ErrBusy with 0", err, reservedSize)
 	}
 }
+
+func TestBackupStartsWhileWalletsFillThePool(t *testing.T) {
+	s := newLimitedService()
+	s.memory.maxQueueTime = time.Second
+	countHeldRequests(t, 100, func(index int) error {
+		return holdRequest(t, s, strconv.Itoa(index), "/v1/check", accessWallet, func(c *call) error { return c.reserveWork(nil, 340) })
+	})
+	if count := countHeldRequests(t, 1, func(index int) error {
+		return holdRequest(t, s, "", "/v1/backup/"+strconv.Itoa(index), accessDaemon, func(c *call) error { return c.reservePooledMemory(maxBudgetSize) })
+	}); count != 1 {
+		t.Errorf("%d backups were admitted, expected 1", count)
+	}
+}
