@@ -97,8 +97,8 @@ func TestRepeatBetweenRetransmissionsNamesUnreachableServers(t *testing.T) {
 		requireError(t, localFleet.Kill(server), nil)
 	}
 	// The first call lasts until the retransmissions are further apart than the timeout of a repeat.
-	for _, timeoutMilliseconds := range []time.Duration{2000, 250, 250, 250, 250} {
-		ctx, cancel := context.WithTimeout(t.Context(), timeoutMilliseconds*time.Millisecond)
+	for _, timeoutMilliseconds := range []int{2000, 250, 250, 250, 250} {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(timeoutMilliseconds)*time.Millisecond)
 		requireCause(t, must(w.Receive(ctx, wallet.ReceiveRequest{Payment: payment})).Err(), unreachableText)
 		cancel()
 	}
