@@ -55,6 +55,8 @@ type resolver struct {
 	*environment
 	// resume serves a call again after its query.
 	resume func(*step.Step, *step.Call)
+	// storeVote is Service.StoreVote.
+	storeVote func(*step.Step, coin.ID, *replica.State)
 	// reports is scratch space.
 	reports [coin.MaxServers]quorum.Report
 
@@ -235,6 +237,7 @@ func (r *resolver) finishQuery(s *step.Step, q *query) {
 	}
 	r.resolveOpenCoins(s, q, true)
 	if r.isQueryCurrent(q) {
+		r.castFencedVotes(s, q)
 		r.reportStalledVotes(s, q)
 		r.logWaitingCoin(q, s.Now)
 	}
