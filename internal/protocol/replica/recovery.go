@@ -50,31 +50,6 @@ func (s *State) canClearFence(size quorum.Size, peerReports []quorum.Report) boo
 	return s.CountNewerRecords(peerReports) < MinHolderCount && s.hasCleanQuorum(size, peerReports)
 }
 
-// hasOnlyCandidate reports whether s votes in the recovery round, and a recovery quorum is clean but for the same vote. No other tag
-// can then have had a certificate, and the round was never dead, so that vote contradicts nothing that s has forgotten.
-func (s *State) hasOnlyCandidate(size quorum.Size, peerReports []quorum.Report) bool {
-	if !s.HasVote || s.Round != s.findRecoveryRound(peerReports) || s.CountNewerRecords(peerReports) >= MinHolderCount {
-		return false
-	}
-	isCompatible := func(r *quorum.Report) bool {
-		return s.isClean(r, s.Round) || r.Record == s.Record && r.Round == s.Round && r.IsVoteFor(s.GetVotedRecord())
-	}
-	return isRecoveryQuorum(size, peerReports, isCompatible)
-}
-
-// CastFencedVote clears the fence of s by a vote for ballot, if that is for the only tag that can have won. It reports whether s changed.
-// peerReports is as for Recover.
-func (s *State) CastFencedVote(size quorum.Size, peerReports []quorum.Report, ballot *Ballot) bool {
-	next := *s
-	next.Fenced = false
-	next.advanceRound(s.findRecoveryRound(peerReports))
-	if !s.Fenced || !(next.CastVote(ballot) || next.IsVoteFor(quorum.Record{Generation: ballot.Generation + 1, Tag: ballot.Tag})) || !next.hasOnlyCandidate(size, peerReports) {
-		return false
-	}
-	*s = next
-	return true
-}
-
 // CountNewerRecords returns the number of reports whose record has a later generation than that of s.
 func (s *State) CountNewerRecords(reports []quorum.Report) int {
 	return quorum.Count(reports, func(r *quorum.Report) bool { return r.Record.Generation > s.Record.Generation })
@@ -89,16 +64,11 @@ func (s *State) findRecoveryRound(peerReports []quorum.Report) quorum.Round {
 // left it. No certificate and no dead round can then rest on a vote that s has forgotten.
 func (s *State) hasCleanQuorum(size quorum.Size, peerReports []quorum.Report) bool {
 	round := s.findRecoveryRound(peerReports)
-	return isRecoveryQuorum(size, peerReports, func(r *quorum.Report) bool { return s.isClean(r, round) })
-}
-
-func (s *State) isClean(r *quorum.Report, round quorum.Round) bool {
-	return r.Record.Generation < s.Record.Generation || r.Record.Generation == s.Record.Generation && !r.HasUsedRound(round)
-}
-
-func isRecoveryQuorum(size quorum.Size, peerReports []quorum.Report, predicate func(*quorum.Report) bool) bool {
-	reliableCount := quorum.Count(peerReports, func(r *quorum.Report) bool { return !r.Fenced && predicate(r) })
-	return size.IsRecoveryQuorum(reliableCount, quorum.Count(peerReports, predicate))
+	isClean := func(r *quorum.Report) bool {
+		return r.Record.Generation < s.Record.Generation || r.Record.Generation == s.Record.Generation && !r.HasUsedRound(round)
+	}
+	reliableCount := quorum.Count(peerReports, func(r *quorum.Report) bool { return !r.Fenced && isClean(r) })
+	return size.IsRecoveryQuorum(reliableCount, quorum.Count(peerReports, isClean))
 }
 
 func hasAllReports(size quorum.Size, peerReports []quorum.Report) bool {

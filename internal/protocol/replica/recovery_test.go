@@ -80,31 +80,3 @@ func TestDiscardedVoteKeepsItsNumberOnlyForItsRecord(t *testing.T) {
 		checkState(t, "discarded disk", state, expected)
 	}
 }
-
-func TestFenceClearsOnlyWithAVoteForTheOnlyCandidate(t *testing.T) {
-	idle := makePassing(secondRecord)
-	fenced, voted, rival := idle.withFence(), idle.withVote(thirdRecord), idle.withVote(rivalRecord)
-	ballot := &Ballot{Generation: 2, Tag: thirdRecord.Tag, Number: getNumber(thirdRecord), Token: idle.Number.DeriveToken()}
-	type groups = [][]quorum.Report
-	for name, test := range map[string]struct {
-		reports   groups
-		isCleared bool
-	}{
-		"18 fenced peers":         {groups{voted.withFence().repeatReport(11), fenced.repeatReport(7), rival.repeatReport(5)}, true},
-		"17 fenced peers":         {groups{voted.withFence().repeatReport(11), fenced.repeatReport(6), rival.repeatReport(6)}, false},
-		"13 unfenced peers":       {groups{voted.repeatReport(11), idle.repeatReport(2), rival.repeatReport(10)}, true},
-		"12 unfenced peers":       {groups{voted.repeatReport(11), idle.repeatReport(1), rival.repeatReport(11)}, false},
-		"a vote in a later round": {groups{voted.repeatReport(11), idle.repeatReport(1), voted.withRound(1).repeatReport(1)}, false},
-		"two newer records":       {groups{voted.repeatReport(3), idle.repeatReport(10), makePassing(rivalRecord).repeatReport(2)}, false},
-	} {
-		voter, other := voted.withFence(), fenced
-		expectedVoter, expectedOther := voter, other
-		if test.isCleared {
-			expectedVoter, expectedOther = voted, voted
-		}
-		voter.Recover(fleetSize, slices.Concat(test.reports...))
-		other.CastFencedVote(fleetSize, slices.Concat(test.reports...), ballot)
-		checkState(t, name+", own vote", voter, expectedVoter)
-		checkState(t, name+", ballot", other, expectedOther)
-	}
-}

@@ -28,9 +28,6 @@ func (t *generationTally) addAdopted(own, baseline *store.Records, offsets []uin
 // A recovery quorum includes a voter for each final record, and that voter holds at least the generation before.
 func (t *generationTally) addDecided(size quorum.Size, stored, state *replica.State, peerReports []quorum.Report) {
 	if t.adopted += int64(state.Record.Generation) - int64(stored.Record.Generation); !state.Fenced {
-		if state.HasVote && len(peerReports) < int(size)-1 {
-			t.undecided++ // A peer without a report may hold the record of that vote.
-		}
 		return
 	}
 	highest := state.Record.Generation

@@ -55,8 +55,6 @@ type resolver struct {
 	*environment
 	// resume serves a call again after its query.
 	resume func(*step.Step, *step.Call)
-	// storeVote is Service.StoreVote.
-	storeVote func(*step.Step, coin.ID, *replica.State)
 	// reports is scratch space.
 	reports [coin.MaxServers]quorum.Report
 
@@ -237,7 +235,6 @@ func (r *resolver) finishQuery(s *step.Step, q *query) {
 	}
 	r.resolveOpenCoins(s, q, true)
 	if r.isQueryCurrent(q) {
-		r.castFencedVotes(s, q)
 		r.reportStalledVotes(s, q)
 		r.logWaitingCoin(q, s.Now)
 	}

@@ -89,7 +89,7 @@ func (v *Service) SetMintKey(key ed25519.PublicKey) { v.mintKey.Store(&key) }
 func (v *Service) Reset() {
 	v.certifier = certifier{environment: &v.environment, onCertificate: v.handleCertificate}
 	v.certificateWait = certificateWait{}
-	v.resolver = resolver{environment: &v.environment, resume: v.ServeVote, storeVote: v.StoreVote, stalls: stallTable{stalls: map[votingRound]*stall{}}}
+	v.resolver = resolver{environment: &v.environment, resume: v.ServeVote, stalls: stallTable{stalls: map[votingRound]*stall{}}}
 }
 
 // BeginServing schedules a query of every stored vote and fence.

@@ -7,18 +7,8 @@ func buildFenceTraces() []Schedule {
 		newTrace("recovery_drops_own_vote", 5,
 			vote(walletA, 0, s0|s1|s2|s3), wait(settleTime),
 			restore(s0, 0), crash(crashPower, s1), start(s0), awaitStates("P1! down P1>A P1>A P1"),
-			drop(kindCompare, s1, s4), start(s1), awaitStates("P1! P1>A P1>A P1>A P1")),
-
-		newTrace("absent_server_freezes_only_candidate", 5,
-			vote(walletA, 0, s0|s1), wait(settleTime), crash(crashPower, allOf5), start(allOf5&^s4), allowQueries(allOf5), wait(time.Second),
-			vote(walletB, 0, s2|s3), expectStatesAfter(3*time.Second, "P1>A P1>A P1! P1! down"),
-			vote(walletA, 0, s2|s3), awaitStates("A2 A2 A2 A2 down")),
-
-		newTrace("fenced_vote_contradicts_absent_holder", 5,
-			// S4 holds A's record, with the vote that S1 forgets. B has more visible votes than A.
-			vote(walletA, 0, s0|s1|s4), vote(walletB, 0, s2|s3), wait(settleTime), allowQueries(s4), resolve(s4), awaitStates("P1>A P1>A P1>B P1>B A2"),
-			crash(crashProcess, s4), restore(s1, 0), start(s1), allowQueries(allOf5), wait(8*heartbeatInterval),
-			vote(walletB, 0, s1), expectStatesAfter(3*time.Second, "P1>A P1! P1>B P1>B down")),
+			drop(kindCompare, s1, s4), start(s1), awaitStates("P1! P1>A! P1>A P1>A P1"),
+			allowQueries(s1), awaitStates("P1! P1>A P1>A P1>A P1")),
 
 		newTrace("rule_a_readopts_own_generation", 5,
 			vote(walletA, 0, s0|s1|s2), wait(settleTime),
@@ -32,8 +22,8 @@ func buildFenceTraces() []Schedule {
 			vote(walletB, 0, s0|s3|s4), expectStatesAfter(settleTime, "P1>B A2 A2 P1>B P1!")),
 
 		newTrace("fenced_vote_counts_as_attestation", 5,
-			vote(walletA, 0, s0|s1|s2), vote(walletB, 0, s3), wait(settleTime), drop(kindCompare, s0, s4), crash(crashPower, s0), start(s0), awaitStates("P1>A! P1>A P1>A P1>B P1"),
-			allowQueries(s1), resolve(s1), expectStatesAfter(settleTime, "P1>A! P1>A P1>A P1>B P1")),
+			vote(walletA, 0, s0|s1|s2), wait(settleTime), drop(kindCompare, s0, s4), crash(crashPower, s0), start(s0), awaitStates("P1>A! P1>A P1>A P1 P1"),
+			allowQueries(s1), resolve(s1), expectStatesAfter(settleTime, "P1>A! P1>A P1>A P1 P1")),
 
 		newTrace("fix_clears_fence", 9,
 			vote(walletA, 0, s0|s1|s2), vote(walletB, 0, s3|s4|s5), vote(walletC, 0, s6|s7), wait(settleTime),

@@ -31,7 +31,7 @@ func TestEachWaitIsLoggedWithItsRemedy(t *testing.T) {
 			`too many servers have discarded their data: start.* absent_servers="\[7 8\]" discarded_servers="\[0 1 2\]"`,
 		},
 		"fenced coin": {
-			newTrace("", 5, vote(walletA, 0, s0), vote(walletB, 0, s1), wait(settleTime), crash(crashPower, allOf5), start(allOf5&^s4)),
+			newTrace("", 5, vote(walletA, 0, s0|s1), wait(settleTime), crash(crashPower, allOf5), start(allOf5&^s4)),
 			`a fenced coin waits for absent servers: start.* coin=0 servers=\[4\]`,
 		},
 		"split vote": {

@@ -231,9 +231,7 @@ var protocolSafeguards = []safeguard{
 		testedBy("protocol/replica", "TestResolveFencedCoin"),
 	remove("Rule B applies in any round", recoveryFile, "r.HasUsedRound(round)", "r.HasUsedRound(round&0)").
 		exposedBy("ended_round_keeps_fence"),
-	remove("Rule B counts fenced reports as unreliable", recoveryFile, "!r.Fenced && predicate(r)", "predicate(r)"),
-	remove("A fenced server votes only for the only candidate", recoveryFile, " || !next.hasOnlyCandidate(size, peerReports)", "").
-		exposedBy("fenced_vote_contradicts_absent_holder"),
+	remove("Rule B counts fenced reports as unreliable", recoveryFile, "!r.Fenced && isClean(r)", "isClean(r)"),
 	remove("Rule C needs every peer", recoveryFile, "len(peerReports) == int(size)-1", "len(peerReports) >= size.Quorum()"),
 	remove("Recovery takes the shared round", recoveryFile, "s.advanceRound(s.findRecoveryRound(peerReports))", "").
 		exposedBy("rejoin_ignores_higher_round"),
