@@ -1,11 +1,19 @@
 # What the fixes cost in time
 
-`lodestone-bench run --workload workloads/storm-tenth.json` ran alternately at 23ae138 and bfd8ecc, on one virtual machine with 32 AMD EPYC cores. Every run passed its checks.
+`lodestone-bench run --workload workloads/NAME.json` ran alternately at 23ae138 and a later commit, on a virtual machine with 32 AMD EPYC cores. Each pair of rows is one series. Every run passed its checks.
 
-| Commit | `settle_seconds` | Quiet p99, ms | Storm p99, ms | CPU time, s | Wait for the host's CPUs, s |
+| `storm-tenth` | `settle_seconds` | Quiet p99, ms | Storm p99, ms | CPU time, s | Wait for the host's CPUs, s |
 |---|---|---|---|---|---|
 | 23ae138 | 4.4, 3.7, 2.6 | 44, 14, 8 | 166, 106, 53 | 2,188, 1,964, 1,874 | 1,034, 299, 41 |
 | bfd8ecc | 3.2, 2.5, 2.4 | 15, 9, 114 | 94, 62, 58 | 1,960, 1,907, 1,865 | 260, 55, 10 |
+| 23ae138 | 2.5, 2.3, 2.3 | 8, 8, 8 | 54, 59, 41 | 2,139, 1,821, 1,802 | 41, 11, 4 |
+| 601cee8 | 2.4, 2.2, 2.3 | 8, 8, 67 | 43, 58, 41 | 1,860, 1,819, 1,868 | 8, 4, 21 |
 
-The host grew quieter during the series, which favors the second commit, so the figures show no cost and no gain. The quiet p99 of 114 ms was not traced.
-The simulated wallets have no database, so the fixes of the wallet's storage are not measured here.
+| `peak`, at its 4,000 changes a second | p50, ms | p99, ms | CPU time, s | Wait for the host's CPUs, s |
+|---|---|---|---|---|
+| 23ae138 | 11.2, 10.0, 9.4 | 21, 20, 19 | 1,602, 1,316, 1,336 | 80, 15, 14 |
+| 83a4ec8 | 9.2, 9.6, 7.1 | 17, 17, 13 | 1,264, 1,332, 1,236 | 17, 8, 2 |
+
+The host mostly grew quieter during a series, which favors the second commit, so the figures show no cost and no gain.
+The quiet p99 values of 114 and 67 ms were not traced. Both are from the newer code, in 2 of its 6 runs of `storm-tenth`; 23ae138 had one of 44 ms, on a contended host.
+The search for the highest sustained rate was not repeated. The simulated wallets have no database, so the fixes of the wallet's storage are not measured here.

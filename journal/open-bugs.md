@@ -51,3 +51,11 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 
 [Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix), [a round that is raised by 1](k1-corrupt-round-gives-two-records.md)
 and [a retired key in a faulty server](retired-key-incarnations.md) have expected failures in Go instead of scripts.
+
+## Delays and leads without a test
+
+- A flood of requests without a key coin delays larger repairs while it lasts, and two slow uploaders delay a third tenant's large request by up to 2 minutes ([trials](keyless-repairs-hold-all-slots.md)). The trust model allows both.
+- By reading, many tenants together can fill the daemon's memory pool, and a largest payment beside full pools can exceed its limit.
+- By reading, the UDP receiver for other systems than Linux spins on a permanent read error.
+- Seen once each: a coin stayed unrepaired for 100 s while its target and its wallet each reached only about 14 servers, and a catch-up slowed to a crawl at 3% loss and a round trip of 150 ms.
+- `check` labels the record of the wallet's own pending `rotate` or `cancel` "another owner".
