@@ -1,5 +1,8 @@
 # Usage: alter_payment.py FIRST_SERVER LAST_SERVER <payment >altered. Inverts one byte of those servers' spend tokens, and recomputes the checksum.
-import base64, hashlib, sys
+import base64
+import hashlib
+import sys
+
 prefix, encoded = sys.stdin.read().strip().split(":")
 data = bytearray(base64.urlsafe_b64decode(encoded + "=" * (-len(encoded) % 4))[:-8])
 for coin_offset in range(20, len(data), 408):

@@ -3,15 +3,22 @@
 Posts up to PAYMENT_COUNT payments of 248 coins to each hosted wallet, until it refuses one. UNDECIDABLE_COUNT coins of each are from
 the payment in COIN_FILE, with wrong tokens for servers 0 to 11, so that they stay pending while server 24 is down. The others are invented.
 """
-import base64, collections, hashlib, http.client, json, struct, sys
+import base64
+import collections
+import hashlib
+import http.client
+import json
+import pathlib
+import struct
+import sys
 
 COIN_SIZE, TOKEN_SIZE = 408, 16
 port, payment_count, undecidable_count = int(sys.argv[1]), int(sys.argv[3]), int(sys.argv[4])
-prefix, encoded = open(sys.argv[2]).read().strip().split(":")
+prefix, encoded = pathlib.Path(sys.argv[2]).read_text().strip().split(":")
 body = base64.urlsafe_b64decode(encoded + "=" * (-len(encoded) % 4))[4:-8]
 unused_coins = (body[offset:offset + COIN_SIZE] for offset in range(16, len(body), COIN_SIZE))
 for wallet_id, token in (argument.split(":") for argument in sys.argv[5:]):
-    codes = collections.Counter()
+    codes: collections.Counter[str] = collections.Counter()
     for index in range(payment_count):
         coins = b"".join(struct.pack(">II", id, 1000 + index) + bytes(COIN_SIZE - 8) for id in range(248 - undecidable_count))
         for _, coin in zip(range(undecidable_count), unused_coins):
