@@ -12,7 +12,7 @@ The alert compared records. A holder that finds a later generation cannot tell t
 
 ## Fix
 
-The alert now also compares sums of generations, which count transfers. A catch-up stores a **ceiling**: its sum, with each fenced coin one generation above the highest report.
+The alert now also compares sums of generations, which count transfers. A catch-up stores a **ceiling**: its sum, with each fenced coin one generation above the highest report, and [some votes](false-rollback-alert.md) counted as records.
 Within the bound, no server can have had a higher sum before it learned of that incarnation. Each server notes its own sum when it first merges a peer's ID,
 and raises the alert when two peers' heartbeats show a ceiling below that.
 

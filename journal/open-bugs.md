@@ -34,7 +34,7 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 
 | Case | Cause | Candidate |
 |---|---|---|
-| `k15-absent-server-freezes-coins` | A fence clears only with 18 peers that have not voted, or all 24. | Accept a ballot for the only tag that can have won. It has an argument, and awaits an independent review. |
+| `k15-absent-server-freezes-coins` | A fence clears only with 18 peers that have not voted, or all 24. | Accept a ballot for the only tag that can have won. [A review](fenced-vote-review.md) found no loss, but two new waits, and a remedy for one. |
 | `k16-split-vote-with-one-possible-winner` | The round is not dead while the absent server could complete it. | A second, binding vote, in a new coin format. |
 | `power-loss-waits-within-bound` | Six vouchers of seven IDs look like foreign disks. | None: a higher threshold admits cloned disks. |
 | `k3-recognized-disks-halt-fleet` | Two foreign disks look like the last holders after 23 rollbacks. | A stored mark for the coins on which they differ. |

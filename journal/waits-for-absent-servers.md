@@ -12,9 +12,10 @@ A payment has 12 votes, all servers reboot, and one stays away. A fence needs 18
 |---|---|
 | Rejoin with 23 reports | A has votes on 7 servers, on the absent one, and on 5 that then roll back. The absent one holds A's record. The 17 without a vote rejoin and save B. |
 | A fenced server votes by itself for the only candidate | That vote has no AN, but a wallet counts each vote as a stored AN. 7 real votes and 12 such votes are `saved` with 7 ANs. |
-| **A fenced server keeps or accepts a vote for the only candidate** | None found. |
+| A fenced server keeps or accepts a vote for the only candidate | No loss found, but [a review](fenced-vote-review.md) found two new waits, one of a saved coin. |
+| The same, only when the ballot arrives | One of those waits remains. Built in fafbc92 and reverted: this variant has had no review of its own. |
 
-The last rule: a fenced server clears its fence if it has a vote for tag T in the recovery round r, or casts one for an authorized ballot in the same step, and each peer of a
+The reviewed rule: a fenced server clears its fence if it has a vote for tag T in the recovery round r, or casts one for an authorized ballot in the same step, and each peer of a
 recovery quorum is clean or has the same vote. Clean means, as before, an older record, or the same record and no use of r. Two newer records still keep the fence.
 
 Its argument:
@@ -26,7 +27,8 @@ Its argument:
 5. A reporter that lost state and has since cleared its fence does not count as opposed: by induction, its own clearing showed that nothing but T rests on that loss, or that all 24 peers had left those epochs.
 
 Each vote has the payee's AN and the payer's token, so no format, message or wallet changes, and servers of 23ae138 can run beside it.
-One lying server counts among the 6, as for a clean quorum. The coin still waits if its payee never returns, or if too many servers have voted for rivals.
+The argument assumes correct servers. Among 18 reporters a lying one counts toward the 6, but 13 unfenced reporters have no margin for it.
+The coin still waits if its payee never returns, if too many servers have voted for rivals, or beside a peer that sends heartbeats and no replies.
 
 ## A split vote with one possible winner
 

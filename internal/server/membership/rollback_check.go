@@ -11,7 +11,7 @@ import (
 type CatchUpSums struct {
 	// Initial is the sum of the own disk before the catch-up.
 	Initial uint64
-	// Ceiling is the result's sum, with each fenced coin at the highest generation that it may have.
+	// Ceiling is the result's sum, with each fenced or voting coin at the highest generation that it may have.
 	// Within the rollback bound, no server had a higher sum before it learned of the incarnation.
 	Ceiling uint64
 }

@@ -25,6 +25,16 @@ func buildFenceTraces() []Schedule {
 			vote(walletA, 0, s0|s1|s2), wait(settleTime), drop(kindCompare, s0, s4), crash(crashPower, s0), start(s0), awaitStates("P1>A! P1>A P1>A P1 P1"),
 			allowQueries(s1), resolve(s1), expectStatesAfter(settleTime, "P1>A! P1>A P1>A P1 P1")),
 
+		// In both traces S2 and S3 see a clean quorum, and keep their votes for the record that only S8 holds.
+		newTrace("lone_holder_raises_false_alert", 9,
+			vote(walletA, 0, s0|s1|s2|s3|s8), wait(settleTime), allowQueries(s8), resolve(s8), awaitStates("P1>A P1>A P1>A P1>A P1 P1 P1 P1 A2"),
+			restore(s0|s1, 0), crash(crashPower, s2|s3), start(s0|s1|s2|s3), healNetwork(), wait(3*time.Second)),
+
+		newTrace("absent_holder_raises_false_alert", 9,
+			vote(walletA, 0, s0|s1|s2|s3|s8), wait(settleTime), allowQueries(s8), resolve(s8), awaitStates("P1>A P1>A P1>A P1>A P1 P1 P1 P1 A2"),
+			crash(crashProcess, s8), restore(s0|s1, 0), crash(crashPower, s2|s3), start(s0|s1|s2|s3),
+			expectStatesAfter(3*time.Second, "P1! P1! P1>A P1>A P1 P1 P1 P1 down")),
+
 		newTrace("fix_clears_fence", 9,
 			vote(walletA, 0, s0|s1|s2), vote(walletB, 0, s3|s4|s5), vote(walletC, 0, s6|s7), wait(settleTime),
 			allowQueries(s3), resolve(s3), wait(settleTime), allowQueries(s4|s5|s6), resolve(s4|s5|s6), wait(settleTime), dropQueries(allOf9),

@@ -62,6 +62,10 @@ var lineageSafeguards = []safeguard{
 		testedBy(simulatorPackage, "TestDoubleSpendIsReportedAfterTheCoinHasMovedOn"),
 	remove("Ceiling: a fenced coin raises no alert", "server/recovery/generation_tally.go", "int64(highest) + 1 - int64(state.Record.Generation)", "0 * int64(highest)").
 		exposedBy("unreliable_reports_clear_fence"),
+	remove("Ceiling: a vote that an absent peer may hold raises no alert", "server/recovery/generation_tally.go", "len(peerReports) < int(size)-1 || ", "").
+		exposedBy("absent_holder_raises_false_alert"),
+	remove("Ceiling: a vote that one peer holds raises no alert", "server/recovery/generation_tally.go", " || state.CountNewerRecords(peerReports) > 0", "").
+		exposedBy("lone_holder_raises_false_alert"),
 	remove("Window: a set is in one heartbeat at a time", "server/membership/heartbeat.go", " && window.admitSet(t.setRevision)", "").
 		testedBy("server", "TestSlowLinkQueuesNoRepeatedIncarnationSet"),
 	remove("Window: a set read has one answer at a time", incarnationFile, "!t.peers.windows[from].admitReply(request.ID)", "false").
