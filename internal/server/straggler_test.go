@@ -49,3 +49,35 @@ func TestOneSlowPeerDelaysCatchUpByAFewOfItsReplies(t *testing.T) {
 		}
 	}
 }
+
+// A quorum's replies wait in the socket buffers during the pause, and that of one peer is lost.
+func TestPauseDoesNotExtendTheWaitForALostReply(t *testing.T) {
+	const lostPeer, pause, limit = 2, time.Minute, 10 * time.Second
+	f := newSharedStoreFleet(t, 9, 1, computeCurrentState)
+	var resumedAt time.Duration
+	var held messageQueues
+	f.isDropped = func(from, _ coin.ServerIndex, data []byte) bool {
+		isHeld := resumedAt == 0 && parseAs[*wire.CompareReply](data) != nil
+		if isHeld {
+			held[from] = append(held[from], data)
+		}
+		return isHeld
+	}
+	target := f.startNode(0, f.openEmptyStore(0))
+	for startedAt := f.now; len(held[lostPeer]) == 0; f.runSteps(1) {
+		if f.now-startedAt > limit {
+			t.Fatal("no reply was held")
+		}
+	}
+	f.now += pause
+	resumedAt, held[lostPeer] = f.now, nil
+	for peer, messages := range held[:f.size] {
+		target.HandlePeerMessages(coin.ServerIndex(peer), messages)
+	}
+	for target.GetStatus().Phase != PhaseServing && f.now-resumedAt < 2*pause {
+		f.runSteps(1)
+	}
+	if duration := f.now - resumedAt; duration > limit {
+		t.Errorf("catch-up ended %v after a pause of %v, expected at most %v", duration, pause, limit)
+	}
+}

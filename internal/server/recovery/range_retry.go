@@ -11,19 +11,34 @@ import (
 // maxResumedPerTick bounds the time that ResumeComparisons takes from the caller's other timers.
 const maxResumedPerTick = 32
 
-// isAwaitingPeers reports whether r has a quorum, and its missing peers have had neither StragglerTimeout nor the quorum's time again.
-func (r *rangeComparison) isAwaitingPeers(now time.Duration) bool {
-	return r.missing != 0 && now-r.quorumAt <= max(StragglerTimeout, r.quorumDelay)
+// findBlockedPeers returns the peers that only other servers hear, so that their heartbeats may be queued behind a reply.
+func (c *CatchUp) findBlockedPeers() quorum.Set {
+	return c.members.FindReachablePeers() &^ c.members.GetLivePeers()
+}
+
+// getPeerTimeout returns how long r waits for its missing peers after its quorum. quorumDelay
+// includes any pause of this process, so it exceeds maxRetryTimeout only for a peer in blocked.
+func (r *rangeComparison) getPeerTimeout(blocked quorum.Set) time.Duration {
+	if r.missing&blocked != 0 {
+		return r.quorumDelay
+	}
+	return min(r.quorumDelay, maxRetryTimeout)
+}
+
+// isAwaitingPeers reports whether r has a quorum, and its missing peers have had neither StragglerTimeout nor getPeerTimeout.
+func (r *rangeComparison) isAwaitingPeers(now time.Duration, blocked quorum.Set) bool {
+	return r.missing != 0 && now-r.quorumAt <= max(StragglerTimeout, r.getPeerTimeout(blocked))
 }
 
 // skipStragglers ends the wait of each attempt for the peers that lag behind its quorum. The replies so far remain valid.
 func (c *CatchUp) skipStragglers(now time.Duration) {
+	blocked := c.findBlockedPeers()
 	for _, attempts := range [][]*rangeComparison{c.superseded, c.comparisons} {
 		for _, r := range attempts {
-			if !r.isAwaitingPeers(now) {
+			if !r.isAwaitingPeers(now, blocked) {
 				c.stragglers |= r.missing &^ r.skipped
 			}
-			if r.missing&c.stragglers&^r.skipped != 0 && now-r.quorumAt > r.quorumDelay {
+			if r.missing&c.stragglers&^r.skipped != 0 && now-r.quorumAt > r.getPeerTimeout(blocked) {
 				r.skipped |= c.stragglers
 				c.resumable = append(c.resumable, r)
 			}
@@ -49,16 +64,17 @@ func (c *CatchUp) ResumeComparisons() {
 // retryComparisons starts another attempt at each range whose latest one is of another epoch, has lost its source or has timed out.
 func (c *CatchUp) retryComparisons(s *step.Step, peers quorum.Set) {
 	epoch, live, reachable := c.members.GetEpoch(), c.members.GetLivePeers(), c.members.FindReachablePeers()
+	blocked := c.findBlockedPeers()
 	c.superseded = slices.DeleteFunc(c.superseded, func(r *rangeComparison) bool { return r.exchange.Epoch != epoch })
 	for _, old := range slices.Clone(c.comparisons) {
-		isBlocked := old.unanswered&reachable&^live != 0
+		isBlocked := old.unanswered&blocked != 0
 		switch {
 		case c.isRangeFinished(old.blockRange): // The handler that finished it is about to end it.
 		case old.exchange.Epoch != epoch:
 			c.replaceComparison(s, old, old.attempt, peers)
 		case old.unanswered.Has(old.source) && (!reachable.Has(old.source) || old.attempt == 0 && (live&c.stragglers).Has(old.source)):
 			c.replaceComparison(s, old, old.attempt+1, peers)
-		case old.isAwaitingPeers(s.Now) || slices.Contains(c.resumable, old):
+		case old.isAwaitingPeers(s.Now, blocked) || slices.Contains(c.resumable, old):
 		case c.retryAllowance > 0 && c.retries.isDue(old.startedAt, s.Now, isBlocked):
 			c.retryAllowance--
 			c.replaceComparison(s, old, old.attempt+1, peers)

@@ -1,0 +1,13 @@
+# A pause stalled a catch-up for as long again
+
+Case: `pause-stalls-catch-up-again`. An independent tester, a model, found it in the [fix for slow links](CASE-catch-up-on-slow-link.md). No release has the bug.
+
+**How it showed.** A server that was stopped with SIGSTOP for 30 s in mid-catch-up served only 31 s after SIGCONT.
+
+**Cause.** A range waits for its missing peers as long as its quorum took. The quorum's replies were read after the pause, and the others were lost with their connections.
+
+**Fix.** That wait is at most 8 s, like a retry's, unless only other servers hear a missing peer: its reply may then be filling the link.
+
+**Cost.** A pause can still add 8 s. A peer that sends heartbeats is skipped 8 s after the quorum, even if the quorum took longer.
+
+**Test.** `TestPauseDoesNotExtendTheWaitForALostReply` took 60 s of simulated time after a pause of 60 s without the fix.
