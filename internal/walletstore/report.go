@@ -44,6 +44,9 @@ var commandKeyPatterns = map[OperationKind]*regexp.Regexp{
 func (o *Operation) inferReportState() ReportState {
 	switch pattern := commandKeyPatterns[o.Kind]; {
 	case pattern != nil && strings.HasPrefix(o.Key, TemporaryKeyPrefix) && pattern.MatchString(o.Key):
+		if o.Kind == KindReceive && o.StatusCounts[StatusOpen] > 0 {
+			return ResumeDue // Its command may have printed it as pending.
+		}
 		return DeliveryDue
 	case o.Key == "" && o.StatusCounts[StatusOpen] > 0 && o.Kind != KindSend && o.Kind != KindRotate:
 		return ReportDue

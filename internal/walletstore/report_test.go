@@ -47,7 +47,10 @@ func TestCommandKeysAreUnreportedOperations(t *testing.T) {
 	}
 	requireSuccess(t, store.MarkReported([]uint64{operations[0].ID, operations[2].ID}))
 	store = reopenStore(t, store)
-	requireUnreportedKinds(t, store, KindReceive, KindReceive, KindCancel)
+	operations = requireUnreportedKinds(t, store, KindReceive, KindReceive, KindCancel)
+	if killed, pending := operations[0].ReportState, operations[1].ReportState; killed != DeliveryDue || pending != ResumeDue {
+		t.Errorf("the killed receive has state %d and the formerly pending one %d, expected DeliveryDue and ResumeDue", killed, pending)
+	}
 	if findByKey(t, store, "unfinished-mint-5") != nil {
 		t.Error("the command's key remains after the report")
 	}
