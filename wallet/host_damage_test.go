@@ -109,3 +109,33 @@ func damageLedger(t *testing.T, directory string, walletNumber byte) {
 	path, ledgerPrefix := filepath.Join(directory, "wallet.db"), []byte{0, 0, 0, walletNumber, 2, 11: 0}
 	requireError(t, os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), ledgerPrefix, make([]byte, len(ledgerPrefix))), 0o600), nil)
 }
+
+func TestRestoreCreatesTheKeyFileOfAHostWithADamagedWallet(t *testing.T) {
+	directory, olderDirectory := createDirectory(), createDirectory()
+	host := createTestHost(t, directory)
+	receivePayment(t, must(host.CreateWallet(t.Context(), "alice")), sendCoins(t, createTestWallet(t, 1).Wallet, 1).Payment)
+	receivePayment(t, must(host.CreateWallet(t.Context(), "bob")), sendCoins(t, createTestWallet(t, 5).Wallet, 5).Payment)
+	requireError(t, errors.Join(host.Close(), os.CopyFS(olderDirectory, os.DirFS(directory)), os.Remove(filepath.Join(olderDirectory, "host.key"))), nil)
+	damageSecondWallet(t, olderDirectory)
+	host = must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
+	request := wallet.SendRequest{Count: 2, IdempotencyKey: "order"}
+	must(must(host.Wallet("bob")).Send(t.Context(), request))
+	var backup, laterBackup bytes.Buffer
+	requireError(t, host.WriteBackup(t.Context(), &backup, wallet.BackupOptions{}), nil)
+	sendCoins(t, must(host.Wallet("alice")), 1)
+	requireError(t, errors.Join(host.WriteBackup(t.Context(), &laterBackup, wallet.BackupOptions{}), host.Close()), nil)
+
+	_, err := wallet.RestoreHost(t.Context(), olderDirectory, &laterBackup, wallet.RestoreOptions{})
+	requireError(t, err, wallet.ErrExists) // The intact wallet shows that the directory is older.
+	_, err = wallet.OpenHost(t.Context(), olderDirectory, wallet.Options{})
+	requireError(t, err, wallet.ErrNotExist)
+
+	_, err = wallet.RestoreHost(t.Context(), olderDirectory, &backup, wallet.RestoreOptions{})
+	requireError(t, err, wallet.ErrCorrupt)
+	host, err = wallet.OpenHost(t.Context(), olderDirectory, wallet.Options{})
+	requireError(t, err, nil)
+	defer host.Close()
+	requireEqual(t, "owned coins of the intact wallet", must(host.Wallet("alice")).Balance().Owned, 1)
+	_, err = must(host.RecoverWallet(t.Context(), "bob")).Send(t.Context(), request)
+	requireError(t, err, wallet.ErrKeyReused)
+}

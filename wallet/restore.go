@@ -97,19 +97,19 @@ func (h *Host) beginRestores() []*Wallet {
 	return wallets
 }
 
-// createKeyFile makes h, which was opened without a key file, usable. Its restores are durable first, since its coins may be outdated.
-func (h *Host) createKeyFile(passphrase string) error {
+// syncRestores is beginRestores that waits until the restores are durable.
+func (h *Host) syncRestores() error {
 	for _, w := range h.beginRestores() {
 		if err := w.store.Sync(); err != nil && w.store.DamageErr() == nil {
 			return err
 		}
 	}
-	return h.database.SetPassphrase(passphrase)
+	return nil
 }
 
 // prepareExisting returns ErrExists unless the directory of config has everything that backup has. Otherwise it adds the
 // backup's lost keys and applies options: it encrypts a directory that is not encrypted, and replaces the fleet file
-// unless a succession would be lost. If config has a Key, its last step creates the key file.
+// unless a succession would be lost. If config has a Key, its last step creates the key file, also if it then reports a damaged wallet.
 func prepareExisting(ctx context.Context, config walletstore.Config, backup *walletstore.Backup, options RestoreOptions) (err error) {
 	plainConfig := config
 	plainConfig.Passphrase = ""
@@ -129,7 +129,16 @@ func prepareExisting(ctx context.Context, config walletstore.Config, backup *wal
 		return err
 	}
 	defer func() { err = errors.Join(err, h.Close()) }()
-	head, err := h.checkIncludes(config, backup)
+	// The coins of a database without a key file may be outdated. The comparison can mark a wallet as damaged, which then accepts no write.
+	if config.Key != nil {
+		if err := h.syncRestores(); err != nil {
+			return err
+		}
+	}
+	head, damageErr, err := h.checkIncludes(config, backup)
+	if err == nil && config.Key == nil {
+		err = damageErr
+	}
 	if err != nil {
 		return err
 	}
@@ -141,21 +150,23 @@ func prepareExisting(ctx context.Context, config walletstore.Config, backup *wal
 			return err
 		}
 	}
-	if config.Key != nil {
-		return h.createKeyFile(options.Passphrase)
-	} else if !isEncrypted && options.Passphrase != "" {
-		return h.SetPassphrase(options.Passphrase)
+	if config.Key != nil || !isEncrypted && options.Passphrase != "" {
+		err = h.SetPassphrase(options.Passphrase)
 	}
-	return nil
+	if err == nil && damageErr != nil {
+		return fmt.Errorf("the key file is restored, but the backup does not replace damaged data in this directory: %w", damageErr)
+	}
+	return err
 }
 
 // checkIncludes returns ErrExists unless h has each wallet of backup, up to its last operation. Since operation IDs
 // never repeat, h then has every earlier one too, with its idempotency key. config is that of h.
-func (h *Host) checkIncludes(config walletstore.Config, backup *walletstore.Backup) (head walletstore.BackupHead, err error) {
+// A wallet that is too damaged for that comparison sets damageErr instead. It may be older than backup, so its keys in backup join head.LostKeys.
+func (h *Host) checkIncludes(config walletstore.Config, backup *walletstore.Backup) (head walletstore.BackupHead, damageErr, err error) {
 	if h.database.Seed != backup.Seed || h.Fleet().ID != backup.FleetID {
-		return head, buildExistsError(config, "it is not the wallet of the backup")
+		return head, nil, buildExistsError(config, "it is not the wallet of the backup")
 	} else if config.IsHost && !h.isRestored {
-		return head, buildExistsError(config, "it is not a host that is being restored")
+		return head, nil, buildExistsError(config, "it is not a host that is being restored")
 	}
 	head, err = backup.ReadHead()
 	for name, lastID := range head.LastIDs {
@@ -165,12 +176,14 @@ func (h *Host) checkIncludes(config walletstore.Config, backup *walletstore.Back
 			last, err = w.store.FindSummary(lastID)
 		}
 		if errors.Is(err, ErrNotExist) || err == nil && lastID != 0 && last == nil {
-			return head, buildExistsError(config, "it is a copy that lacks history and idempotency keys of the backup")
+			return head, nil, buildExistsError(config, "it is a copy that lacks history and idempotency keys of the backup")
+		} else if errors.Is(err, ErrCorrupt) {
+			head.LostKeys, damageErr = append(head.LostKeys, head.StoredKeys[name]...), err
 		} else if err != nil {
-			return head, err
+			return head, nil, err
 		}
 	}
-	return head, err
+	return head, damageErr, err
 }
 
 func buildExistsError(config walletstore.Config, cause string) error {

@@ -9,20 +9,25 @@ type BackupHead struct {
 	LastIDs map[string]uint64
 	// LostKeys is for [Database.RefuseKeys].
 	LostKeys []treefile.Tag
+	// StoredKeys holds the tags of the keys of the sends and mints of each wallet, by name.
+	StoredKeys map[string][]treefile.Tag
 }
 
 // ReadHead consumes the content of b.
 func (b *Backup) ReadHead() (BackupHead, error) {
-	head, name := BackupHead{LastIDs: map[string]uint64{}}, ""
+	head, wallet := BackupHead{LastIDs: map[string]uint64{}, StoredKeys: map[string][]treefile.Tag{}}, &Store{}
 	for item, err := range b.listRecords() {
 		switch {
 		case err != nil:
 			return BackupHead{}, err
 		case item.identity != nil:
-			name = item.identity.Name
-			head.LastIDs[name] = 0
+			wallet.Identity = *item.identity
+			head.LastIDs[wallet.Name] = 0
 		case item.operation != nil && len(item.operation.Coins) > 0:
-			head.LastIDs[name] = item.operation.ID
+			head.LastIDs[wallet.Name] = item.operation.ID
+			if item.operation.isSendOrMint() && item.operation.HasCallerKey() {
+				head.StoredKeys[wallet.Name] = append(head.StoredKeys[wallet.Name], wallet.computeKeyTag(item.operation.Key))
+			}
 		}
 		head.LostKeys = append(head.LostKeys, item.lostKeys...)
 	}
