@@ -4,10 +4,10 @@ An independent tester, a model, zeroed a hosted wallet's leaf and the leaf of na
 
 **Cause.** Without either copy of its ID the wallet was created empty instead of replaced, and only a replacement read the log.
 
-**Fix.** A host that loads a wallet without an ID durably refuses the logged keys of no named wallet. That covers a plain creation and a backup with `skip_damaged` too.
+**Fix.** A host that loads a wallet without an ID durably refuses the logged keys that [no named wallet has](unnamed-replacement-revives-older-wallet.md). That covers a plain creation and a backup with `skip_damaged` too.
 Reading the log at each creation was rejected: it would hold the host's lock, and miss the backup.
 
-**Limits.** That wallet's intact history rows are still not recovered. Its keys are missed if an earlier release has already created it again, or if another wallet has the same 4-byte tag prefix.
+**Limits.** That wallet's intact history rows are still not recovered.
 
 **Cost.** Each open of such a host reads the whole log, and fails if it cannot.
 

@@ -20,7 +20,8 @@ func (c *Config) addRecoveryAdvice(err error) error {
 	if !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	return fmt.Errorf("%w; the file was left as it is and the coins are not lost: restore a backup, or %s with %s, into a new directory; "+
+	return fmt.Errorf("%w; the file was left as it is and the coins are not lost: restore a backup, or %s with %s, into a new directory "+
+		"that has copies of wallet.db.commits and any wallet.rollback; "+
 		"unless the root page is damaged, 'lodestone wallet backup --skip-damaged' writes a backup with the readable history",
 		err, c.getKeyPath(), c.getPath(FleetFileName))
 }

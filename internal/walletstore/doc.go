@@ -69,8 +69,8 @@
 //   - Report state: 0 reported, or not due because of a key; 1 no call has returned the final outcome; 2 none has
 //     delivered it; 3 as 2, and a resume has taken it up.
 //     Without that byte it is 2 for the keys that commands once gave themselves ("unfinished-", then
-//     "send-" and the request digest, "mint-" and the count, or "payment-sha256-" and a hash), 1 for an open receive,
-//     mint or cancel without a key, and otherwise 0. The index may lack "u" and "r" for such a row.
+//     "send-" and the request digest, "mint-" and the count, or "payment-sha256-" and a hash), but 3 for such a receive
+//     that is open; 1 for an open receive, mint or cancel without a key; and otherwise 0. The index may lack "u" and "r" for such a row.
 //
 //   - Coin status: 0 open, 1 saved by this wallet, 2 gone to another, 3 saved by another operation or a copy of this
 //     wallet, 4 invalid
@@ -82,7 +82,7 @@
 //
 // The commit log of wallet.db has a tag for the idempotency key of each send and mint: the first 4 bytes of the wallet
 // tag, then the first 8 of the key tag. With the lowest bit of its last byte inverted, it records the key's release.
-// Opening adds the stored keys that the log lacks: it reads the whole history if the log is new or cut short, and
+// Opening adds the stored and the lost keys that the log lacks: it reads the whole history if the log is new or cut short, and
 // otherwise, if the log missed commits, the operations since its last write.
 // When the log shows wallet.db to be an older copy, the lost tags go into wallet.rollback, a JSON object: version 1;
 // lost_keys, the tags in base64; restore_due, true until every wallet has an unfinished restore. So do those of the

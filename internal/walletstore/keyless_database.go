@@ -64,16 +64,9 @@ func (i *importer) listKeysOfReplacedLog(config *Config) ([]treefile.Tag, error)
 		return nil, err
 	}
 	d := &Database{Key: i.backup.Key, config: *config, file: i.file}
-	tags := listUnreleasedTags(logged)
+	tags, err := d.listUnstoredTags(logged)
 	if !d.IsHost {
 		tags = (&Store{Identity: Identity{Seed: d.Seed}}).selectOwnTags(tags)
 	}
-	err = i.file.view(func(t transaction) error {
-		storedTags, err := d.listStoredKeyTags(t.rows, 0)
-		for _, tag := range storedTags {
-			delete(logged, tag)
-		}
-		return err
-	})
-	return slices.DeleteFunc(tags, func(tag treefile.Tag) bool { return logged[tag] == 0 }), err
+	return tags, err
 }

@@ -63,3 +63,22 @@ func TestRestoreRefusesTheKeysInTheCommitLogOfALostDatabase(t *testing.T) {
 		requireRollbackState(t, stores[0], true, "b")
 	}
 }
+
+func TestCommitLogCarriesRefusedKeysThroughRepeatedRestores(t *testing.T) {
+	store := createStore(t, buildConfig(t))
+	text, err := store.Export(t.Context(), false).Encode("")
+	requireSuccess(t, err)
+	storeOperation(t, store, KindSend, "a", buildVersion(1, 1))
+	store.SetKey(storeOperation(t, store, KindSend, "b", buildVersion(2, 1)), "")
+	requireSuccess(t, store.Sync())
+	for range 3 {
+		config := buildConfig(t)
+		log := readFile(t, store.database.config.getPath(commitLogName))
+		backup, err := ParseBackup(text, "")
+		requireSuccess(t, err, os.MkdirAll(config.Directory, 0o700), os.WriteFile(config.getPath(commitLogName), log, 0o600))
+		backup.IsRestore = true
+		requireSuccess(t, Create(t.Context(), config, backup))
+		store = openStore(t, config)
+		requireRollbackState(t, store, true, "a")
+	}
+}

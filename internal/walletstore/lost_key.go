@@ -80,8 +80,8 @@ func (s *Store) selectMissingTags(loggedTags treefile.TagCounts, operations []*O
 	return s.selectOwnTags(listUnreleasedTags(loggedTags))
 }
 
-// refuseKeysOfUnnamedWallets refuses the logged keys that belong to none of the named stores, if another one has lost its name.
-// The ID of that wallet is free, so a wallet with its seed can be created without [Store.Replace].
+// refuseKeysOfUnnamedWallets refuses the logged keys that no named wallet has stored, if one of stores has lost its name.
+// The ID of that wallet is then free, or names an older wallet that it had replaced. Neither has its keys.
 func (d *Database) refuseKeysOfUnnamedWallets(stores []*Store) error {
 	if !slices.ContainsFunc(stores, func(store *Store) bool { return store.Name == "" }) {
 		return nil
@@ -90,11 +90,11 @@ func (d *Database) refuseKeysOfUnnamedWallets(stores []*Store) error {
 	if err != nil {
 		return convertTreeError(err)
 	}
-	isNamed := map[string]bool{}
-	for _, store := range stores {
-		isNamed[string(store.computeTagPrefix())] = store.Name != ""
+	tags, err := d.listUnstoredTags(loggedTags)
+	if err != nil {
+		return err
 	}
-	return d.RefuseKeys(slices.DeleteFunc(listUnreleasedTags(loggedTags), func(tag treefile.Tag) bool { return isNamed[string(tag[:walletPrefixSize])] }))
+	return d.RefuseKeys(tags)
 }
 
 func (d *Database) listLostKeys() []treefile.Tag {

@@ -50,10 +50,10 @@ func (d *Database) handleRollback() error {
 	if err != nil {
 		return convertTreeError(err)
 	}
+	d.setLostKeys(splitTags(record.LostKeys))
 	if err := d.backfillCommitLog(); err != nil {
 		return err
 	}
-	d.setLostKeys(splitTags(record.LostKeys))
 	if !record.IsRestoreDue {
 		return nil
 	}

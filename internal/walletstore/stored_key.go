@@ -9,11 +9,14 @@ import (
 )
 
 // backfillCommitLog logs the keys that the commit log lacks after a restore, an upgrade, a crash or its own loss,
-// so that a salvage can name every key that it drops.
+// so that a salvage can name every key that it drops. That includes the lost keys, so that a restore from this log refuses them too.
 func (d *Database) backfillCommitLog() error {
 	return convertTreeError(d.file.tree.BackfillTags(func(rows *treefile.Transaction, since time.Time, logged treefile.TagCounts) ([]treefile.Tag, error) {
 		tags, err := d.listStoredKeyTags(rows, uint64(max(since.UnixMicro(), 0)))
-		return slices.DeleteFunc(tags, func(tag treefile.Tag) bool { return logged[tag] > logged[buildReleaseTag(tag)] }), err
+		tags = slices.DeleteFunc(tags, func(tag treefile.Tag) bool { return logged[tag] > logged[buildReleaseTag(tag)] })
+		// A lost tag may be that of a release, which must not get a later count than its key.
+		lostTags := slices.DeleteFunc(d.listLostKeys(), func(tag treefile.Tag) bool { return logged[tag] > 0 || logged[buildReleaseTag(tag)] > 0 })
+		return append(tags, lostTags...), err
 	}))
 }
 
@@ -38,4 +41,17 @@ func (d *Database) listStoredKeyTags(rows *treefile.Transaction, minID uint64) (
 		})
 	}
 	return tags, err
+}
+
+// listUnstoredTags returns the unreleased tags in logged that [Database.listStoredKeyTags] does not find.
+func (d *Database) listUnstoredTags(logged treefile.TagCounts) (tags []treefile.Tag, err error) {
+	isStored := map[treefile.Tag]bool{}
+	err = d.file.view(func(t transaction) error {
+		storedTags, err := d.listStoredKeyTags(t.rows, 0)
+		for _, tag := range storedTags {
+			isStored[tag] = true
+		}
+		return err
+	})
+	return slices.DeleteFunc(listUnreleasedTags(logged), func(tag treefile.Tag) bool { return isStored[tag] }), err
 }

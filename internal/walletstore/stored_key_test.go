@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
 )
 
@@ -132,4 +133,41 @@ func TestSalvageFailsIfAnExistingCommitLogCannotBeOpened(t *testing.T) {
 			t.Errorf("Replace returns %v, expected %v", err, expected)
 		}
 	}
+}
+
+func TestKeysOfAReplacementWithoutANameStayRefused(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
+	config, stores := createHost(t, "alice", "bob")
+	storeOperation(t, stores[0], KindSend, "a", buildVersion(1, 1))
+	replacement, _, err := stores[0].Replace()
+	requireSuccess(t, err)
+	storeOperation(t, replacement, KindSend, "b", buildVersion(2, 1))
+	replacement.SetKey(storeOperation(t, replacement, KindSend, "c", buildVersion(3, 1)), "")
+	requireSuccess(t, replacement.Sync(), replacement.database.file.update(func(rows transaction) error {
+		return errors.Join(rows.rows.Put(buildTablePrefix(2, tableHeader), []byte("damaged")), rows.rows.Put(buildNameKey(2), []byte("damaged")))
+	}), replacement.database.Close())
+
+	_, stores = openStores(t, config)
+	if stores[0].Name != "alice" || stores[0].number != 0 {
+		t.Fatalf("the first wallet is %q with number %d, expected the replaced one", stores[0].Name, stores[0].number)
+	}
+	stores[0].SetKey(findByKey(t, stores[0], "a").ID, "") // A stored key is not lost, so its release frees it.
+	requireSuccess(t, stores[0].Sync())
+	requireRollbackState(t, stores[0], false, "b")
+}
+
+func TestBackfillOfALostReleaseFreesNoLaterUseOfItsKey(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
+	config, stores := createHost(t, "alice", "bob")
+	storeOperation(t, stores[1], KindSend, "a", buildVersion(1, 1))
+	requireSuccess(t, config.addLostKeys([]treefile.Tag{buildReleaseTag(stores[1].computeKeyTag("a"))}))
+	earlierLog := readFile(t, config.getPath(commitLogName))
+	storeOperation(t, stores[1], KindSend, "b", buildVersion(2, 1))
+	requireSuccess(t, stores[1].database.Close(), os.WriteFile(config.getPath(commitLogName), earlierLog, 0o600))
+	_, stores = openStores(t, config)
+	destroyOperations(t, stores[1])
+	_, stores = openStores(t, config)
+	replacement, _, err := stores[1].Replace()
+	requireSuccess(t, err)
+	requireRollbackState(t, replacement, true, "a", "b")
 }
