@@ -234,3 +234,24 @@ func TestPendingCoinsOfLargePaymentsFitTheMemoryLimit(t *testing.T) {
 		t.Errorf("a payment after the wallet has closed fails with %v, expected nil", err)
 	}
 }
+
+func TestClosedWalletReleasesCoinsWhoseOutcomeIsNotSynced(t *testing.T) {
+	const paymentSize = 300
+	f, limiter := startFakeFleet(t, 1), &admission.Limiter{GetMemoryLimit: func() int64 { return 1 }}
+	f.client.engine.Config.Limiter = limiter
+	f.receiveCoins(firstReceivedCoin, paymentSize)
+	f.syncDelay = time.Hour
+	f.runFor(time.Minute)
+	f.requireOwnedCount(1 + paymentSize)
+	if err := limiter.CheckPendingCoins(paymentSize); !errors.Is(err, ErrBusy) {
+		t.Fatalf("a payment before the sync fails with %v, expected ErrBusy", err)
+	}
+	f.client.Close()
+	f.runFor(2 * time.Hour)
+	if err := limiter.CheckPendingCoins(paymentSize); err != nil {
+		t.Errorf("a payment after the wallet has closed fails with %v, expected nil", err)
+	}
+	if limiter.AddPendingCoins(1); limiter.CheckPendingCoins(paymentSize) == nil {
+		t.Error("the count of pending coins is negative, expected 0")
+	}
+}

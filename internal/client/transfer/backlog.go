@@ -29,16 +29,21 @@ func (m *Manager) complete(cost int) {
 func (m *Manager) completeIntent(pending *intent) {
 	if m.complete(pending.cost); pending.isCounted {
 		pending.isCounted = false
-		m.engine.Config.Limiter.AddPendingCoins(-1)
+		m.addPendingCoins(-1)
 	}
 }
 
-// ReleaseLimiter leaves the backlog, slots and coin window of a wallet that has closed to the others.
+// addPendingCoins adds count to the Limiter's pending coins. A negative count removes none that ReleaseLimiter has removed.
+func (m *Manager) addPendingCoins(count int32) {
+	count = max(count, -m.pendingCoinCount)
+	m.pendingCoinCount += count
+	m.engine.Config.Limiter.AddPendingCoins(int(count))
+}
+
+// ReleaseLimiter leaves the backlog, pending coins, slots and coin window of a wallet that has closed to the others.
 func (m *Manager) ReleaseLimiter() {
 	m.complete(int(m.backlogCost))
-	for _, pending := range m.intents {
-		m.completeIntent(pending)
-	}
+	m.addPendingCoins(-m.pendingCoinCount)
 	m.releaseCoins(int(m.windowCoinCount))
 	for ; m.queue.activeCount > 0; m.queue.activeCount-- {
 		m.engine.Config.Limiter.ReleaseSlot()

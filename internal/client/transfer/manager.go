@@ -22,11 +22,11 @@ type Manager struct {
 	// intents holds those of the ledger's intents that a transfer drives.
 	intents map[*ledger.Entry]*intent
 	queue   queue
-	// deliveringCount is the number of running transfers; idleWaiters wait for it to reach 0.
-	deliveringCount int
+	// idleWaiters wait for deliveringCount, the number of running transfers, to reach 0.
 	idleWaiters     []*engine.Operation
-	// backlogCost and windowCoinCount are the wallet's parts of the Limiter's backlog and coin window.
-	backlogCost, windowCoinCount int32
+	deliveringCount int32
+	// backlogCost, windowCoinCount and pendingCoinCount are the wallet's parts of the Limiter's backlog, coin window and pending coins.
+	backlogCost, windowCoinCount, pendingCoinCount int32
 }
 
 // intent is a stored transfer to this wallet, with those that drive and await it.
@@ -62,7 +62,7 @@ func (m *Manager) trackIntent(stored *ledger.Entry) *intent {
 	pending := m.intents[stored]
 	if pending == nil {
 		pending = &intent{entry: stored, isCounted: true}
-		m.engine.Config.Limiter.AddPendingCoins(1)
+		m.addPendingCoins(1)
 		lazymap.Put(&m.intents, stored, pending)
 	}
 	return pending
