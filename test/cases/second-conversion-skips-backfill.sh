@@ -13,7 +13,7 @@ fi
 run_setup wallet send 3 --dir payer --out first.txt --yes --idempotency-key order-17
 run_setup wallet receive first.txt --dir payee
 run_setup fleet down --dir fleet; lodestone=$current_binary; run_setup fleet up --dir fleet
-run_setup wallet check --dir payee
+run_setup wallet repair --dir payee
 "$lodestone" wallet check --dir payer >/dev/null
 echo "commit log: $(stat -c %s payer/wallet.db.commits) bytes"
 # It flips a bit in each copy, current or stale, of each history row (docs: go doc ./internal/treefile).

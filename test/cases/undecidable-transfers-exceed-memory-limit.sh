@@ -3,7 +3,7 @@
 # Expected: the daemon's resident size stays near the limit. CONTROL=1 leaves all servers running.
 case_directory=$(dirname "$(realpath "$0")"); . "$case_directory/common.bash"; . "$case_directory/faults.bash"; . "$case_directory/database.bash"
 limit_mib=128 payment_count=30 coin_count=$((4 * 30 * 248))
-create_wallets payer; mint_coins payer $coin_count; send_payment payer $coin_count coins.txt; create_host host
+create_wallets payer; run_setup mint $coin_count --dir payer --key fleet/mint-key.toml --yes --timeout 10m; send_payment payer $coin_count coins.txt; create_host host
 GOMEMLIMIT=${limit_mib}MiB start_daemon host || abort_case "the host did not start"
 tenants=(); for index in {1..4}; do tenants+=("tenant$index:$(create_hosted_wallet "tenant$index")"); done
 is_control || stop_servers 24
