@@ -8,7 +8,7 @@ import (
 )
 
 // memoryPool bounds the memory of small requests and of running backups. A holder gets no more of it than it
-// leaves free, and the holders of a hosted wallet share a third of what all others leave. So a client that is
+// leaves free, and the holders of a hosted wallet's token share a third of what all others leave. So a client that is
 // slow or has many requests delays only itself. It is safe for concurrent use.
 type memoryPool struct {
 	mutex     sync.Mutex
@@ -16,8 +16,8 @@ type memoryPool struct {
 	holders   map[tenantKey]*poolHolder
 	// operatorBytes is the sum over the holders whose access is not accessWallet.
 	operatorBytes int64
-	// usedBytesByWallet has the sum over the holders of each walletID, unless that is 0.
-	usedBytesByWallet map[string]int64
+	// usedBytesByTenant has the sum over the routes of each tenant, unless that is 0.
+	usedBytesByTenant map[tenantKey]int64
 	// released is closed and replaced at each release.
 	released chan struct{}
 }
@@ -30,8 +30,13 @@ type poolHolder struct {
 	queue *semaphore.Weighted
 }
 
+func (k tenantKey) omitRoute() tenantKey {
+	k.route = ""
+	return k
+}
+
 func newMemoryPool() *memoryPool {
-	return &memoryPool{holders: map[tenantKey]*poolHolder{}, usedBytesByWallet: map[string]int64{}, released: make(chan struct{})}
+	return &memoryPool{holders: map[tenantKey]*poolHolder{}, usedBytesByTenant: map[tenantKey]int64{}, released: make(chan struct{})}
 }
 
 // acquireBytes waits until key may hold byteCount more bytes of capacity, or returns the error of ctx. A request
@@ -67,7 +72,7 @@ func (p *memoryPool) tryAcquireBytes(key tenantKey, byteCount, capacity int64) (
 	minFreeBytes := p.holders[key].usedBytes
 	if key.walletID != "" {
 		// The wallet leaves twice its bytes to the others, and each route leaves its own bytes of that third to the other routes.
-		minFreeBytes = 2*p.usedBytesByWallet[key.walletID] + 3*p.holders[key].usedBytes
+		minFreeBytes = 2*p.usedBytesByTenant[key.omitRoute()] + 3*p.holders[key].usedBytes
 	}
 	// Steady small requests would take each release before a backup fits, so the operator's first quarter may exceed capacity.
 	isGuaranteed := key.access != accessWallet && p.operatorBytes+byteCount <= capacity/4
@@ -84,8 +89,8 @@ func (p *memoryPool) addUsedBytesLocked(key tenantKey, byteCount int64) {
 	if key.access != accessWallet {
 		p.operatorBytes += byteCount
 	}
-	if p.usedBytesByWallet[key.walletID] += byteCount; p.usedBytesByWallet[key.walletID] == 0 {
-		delete(p.usedBytesByWallet, key.walletID)
+	if p.usedBytesByTenant[key.omitRoute()] += byteCount; p.usedBytesByTenant[key.omitRoute()] == 0 {
+		delete(p.usedBytesByTenant, key.omitRoute())
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestPoolPassesReleasedMemoryToAWaitingRequest(t *testing.T) {
@@ -29,8 +30,31 @@ func TestPoolPassesReleasedMemoryToAWaitingRequest(t *testing.T) {
 		err := <-errs
 		(<-releases)()
 		(<-releases)()
-		if !errors.Is(err, context.Canceled) || pool.usedBytes != 0 || pool.operatorBytes != 0 || len(pool.holders) != 0 || len(pool.usedBytesByWallet) != 0 {
+		if !errors.Is(err, context.Canceled) || pool.usedBytes != 0 || pool.operatorBytes != 0 || len(pool.holders) != 0 || len(pool.usedBytesByTenant) != 0 {
 			t.Errorf("error %v, %d used bytes and %d holders; expected context.Canceled and an empty pool", err, pool.usedBytes, len(pool.holders))
+		}
+	})
+}
+
+func TestReplacedTokenLeavesTheNextItsShareOfThePool(t *testing.T) {
+	const capacity, requestSize = 1 << 20, 1 << 14
+	synctest.Test(t, func(t *testing.T) {
+		pool := newMemoryPool()
+		acquireBytes := func(token, route string) error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			_, err := pool.acquireBytes(ctx, tenantKey{walletID: "shop", token: token, access: accessWallet, route: route}, requestSize, capacity)
+			return err
+		}
+		for _, route := range listWalletRoutes() {
+			for acquireBytes("old", route.path) == nil {
+			}
+		}
+		if acquireBytes("old", "/unused") == nil {
+			t.Fatal("the old token has not used up its share")
+		}
+		if err := acquireBytes("new", "/v1/send"); err != nil {
+			t.Errorf("error of the new token is %v, expected none", err)
 		}
 	})
 }

@@ -184,6 +184,9 @@ func (c *call) readJSON(maxSize int64, target any) error {
 		return nil
 	}
 	fieldErrs, err := strictjson.UnmarshalStrict(text, target, strictjson.DisallowDuplicateFields, strictjson.DisallowUnknownFields)
+	if fieldErr, ok := errors.AsType[strictjson.FieldError](cmp.Or(fieldErrs...)); ok {
+		fieldErr.SetFieldPath(fmt.Sprintf("%.40s", fieldErr.FieldPath())) // Its message would quote the whole name, at up to 4 times its size.
+	}
 	if typeErr, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && typeErr.Field != "" {
 		return buildRequestError("field %q has a JSON %.32s, expected a value of type %s", typeErr.Field, typeErr.Value, typeErr.Type.Kind())
 	} else if ok {
