@@ -7,7 +7,7 @@ A model collected these from the project's records.
 | The stale-flow test passes with the UDP port change disabled. | True: the wallet falls back to TCP. `TestWalletChangesItsPortAfterTheNATLosesItsFlows` blocks TCP, and fails with the change disabled. |
 | The wallet's sync test omits mint and directory syncs. | `TestWalletSyncsBeforeItSendsOrReports` now traces `mint` and `send --out`, and requires each new name to be synced before the next commit or output. It fails without the directory sync of `vfs.WriteFile`, and without that of a payment file. It does not check a mint's first ballot, which follows a query. |
 | It omits compaction. | A ledger's compaction is part of an ordinary commit, with no sync of its own. |
-| Six expected failures accepted any error of their last command. | Their FAIL lines now have the exit code, which the list of expected failures names. CI also runs every expected failure without its trigger. |
+| Six expected failures accepted any error of their last command. | Their FAIL lines now have the exit code, which the list of expected failures names. CI also runs its expected failures without their triggers. |
 | `.ci/run` fails on two cores. | The failing test had found [a real hang](large-payment-on-slow-servers.md). The whole of `.ci/run` was not repeated on two cores. |
 | Parallel fleets collide on ports. | c01bb74 and c724805 had fixed that: a block stays reserved, outside the ephemeral range. The tests that use `fleet up` keep some server running, which other callers' probes notice. A fleet that is wholly down and has no creating process can lose its block to a new fleet. |
 | `TestHonestWalletsProgressBesideAMisbehavingOne` has little margin on one core. | Not settled: on one core of a loaded machine, a run was stopped after 6 minutes. |

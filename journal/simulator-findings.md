@@ -129,4 +129,5 @@ These faults changed every generated schedule, so earlier seed numbers name othe
 
 ## Search with failovers and cloned disks
 
-Seeds 8,000,000 to 8,299,999 ran at 177532c. Two failed the horizon check, and [are open](open-bugs.md#not-yet-fixed).
+Seeds 8,000,000 to 8,299,999 ran at 177532c. Two failed the horizon check, and [are fixed](incarnation-number-hides-lost-an.md).
+Seeds 14,000,000 to 14,299,999 ran at d662258, with the [narrowed checks](loosened-checks.md), and none failed.
