@@ -1,6 +1,6 @@
 # A pause stalled a catch-up for as long again
 
-Case: `pause-stalls-catch-up-again`. An independent tester, a model, found it in the [fix for slow links](CASE-catch-up-on-slow-link.md). No release has the bug.
+Case: `pause-stalls-catch-up-again`. An independent tester, a model, found it in the [fix for slow links](catch-up-on-slow-link.md). No release has the bug.
 
 **How it showed.** A server that was stopped with SIGSTOP for 30 s in mid-catch-up served only 31 s after SIGCONT.
 
