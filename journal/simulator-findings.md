@@ -130,4 +130,4 @@ These faults changed every generated schedule, so earlier seed numbers name othe
 ## Search with failovers and cloned disks
 
 Seeds 8,000,000 to 8,299,999 ran at 177532c. Two failed the horizon check, and [are fixed](incarnation-number-hides-lost-an.md).
-Seeds 14,000,000 to 14,299,999 ran at d662258, with the [narrowed checks](loosened-checks.md), and none failed.
+With the [narrowed checks](loosened-checks.md), seeds 14,000,000 to 14,299,999 ran at d662258, and 16,000,000 to 16,299,999 at 89ba039. None failed.
