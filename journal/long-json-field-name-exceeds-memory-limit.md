@@ -6,6 +6,7 @@
 
 **Cause.** The decoder's error quoted the whole name, at 4 bytes for each unprintable one, before the daemon shortened the message.
 
-**Fix.** The name is cut to 40 characters before the message is built. It costs nothing.
+**Fix.** The name is cut to 40 characters before the message is built.
+A second tester showed that this was incomplete: the decoder triples each invalid byte, and repeated requests reached 300 MiB (`invalid-utf8-field-name-exceeds-memory-limit`). A JSON body that is not valid UTF-8 is now refused.
 
-**Test.** The case with this file's name fails without the fix.
+**Tests.** Each of the two cases fails without its fix.

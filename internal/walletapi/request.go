@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	strictjson "sigs.k8s.io/json"
 
@@ -182,6 +183,9 @@ func (c *call) readJSON(maxSize int64, target any) error {
 	text := bytes.Trim(textinput.Decode(body), " \t\r\n")
 	if len(text) == 0 {
 		return nil
+	} else if !utf8.Valid(text) {
+		// The decoder would replace each invalid byte by 3, beyond the request's reserved memory.
+		return buildRequestError("the body is not valid UTF-8")
 	}
 	fieldErrs, err := strictjson.UnmarshalStrict(text, target, strictjson.DisallowDuplicateFields, strictjson.DisallowUnknownFields)
 	if fieldErr, ok := errors.AsType[strictjson.FieldError](cmp.Or(fieldErrs...)); ok {
