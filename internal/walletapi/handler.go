@@ -64,6 +64,8 @@ type call struct {
 	tenant    *tenant
 	reserved  reservation
 	pooled    poolReservation
+	// hasRequestedBody means that a read has sent "100 Continue", if the client expects it.
+	hasRequestedBody bool
 }
 
 // serveFunc answers a call with the status 200, or returns an error before it writes anything.

@@ -151,6 +151,21 @@ func TestBusyResponseFollowsTheWholeBody(t *testing.T) {
 	}
 }
 
+func TestBusyResponseFollowsTheBodyOfAContinuedRequest(t *testing.T) {
+	s := newLimitedService()
+	s.options.Logger = slog.New(slog.DiscardHandler)
+	if !s.memory.TryAcquire(totalWeight) {
+		t.Fatal("the budget is in use, expected it to be free")
+	}
+	handler := s.buildHandler([]route{{http.MethodPost, healthPath, accessPublic, nil, false, func(c *call) error { return c.readJSON(maxBodySize, nil) }}})
+	body, response := strings.NewReader(strings.Repeat(" ", 1<<20)), httptest.NewRecorder()
+	request := httptest.NewRequest(http.MethodPost, healthPath, body)
+	request.Header.Set("Expect", "100-continue")
+	if handler.ServeHTTP(response, request); response.Code != http.StatusServiceUnavailable || body.Len() != 0 {
+		t.Errorf("status %d with %d unread bytes, expected 503 with 0", response.Code, body.Len())
+	}
+}
+
 func TestWalletWithRequestsOnEveryRouteDelaysNoOtherTenant(t *testing.T) {
 	s := newLimitedService()
 	s.memory.maxQueueTime = time.Millisecond

@@ -117,6 +117,7 @@ func (c *call) readBody(maxSize int64) ([]byte, error) {
 		size = maxSize
 	}
 	var body bytes.Buffer
+	c.hasRequestedBody = true
 	_, err := body.ReadFrom(io.LimitReader(c.request.Body, maxUnpooledSize+1))
 	isLarge := c.request.ContentLength > maxUnreservedSize
 	if err == nil && body.Len() > maxUnpooledSize && !isLarge {
@@ -144,7 +145,7 @@ func (c *call) readBody(maxSize int64) ([]byte, error) {
 // discardBody reads the rest of the body, unless the client waits for permission to send it. Closing
 // a connection with unread data resets it, and the client would then not see the response.
 func (c *call) discardBody() {
-	if c.request.ContentLength != 0 && c.request.Header.Get("Expect") == "" {
+	if c.request.ContentLength != 0 && (c.hasRequestedBody || c.request.Header.Get("Expect") == "") {
 		_, _ = io.CopyN(io.Discard, uploadReader{c, time.Now().Add(transferTimeout)}, wallet.MaxTextSize) // The response is sent in any case.
 	}
 }
