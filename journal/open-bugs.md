@@ -46,6 +46,7 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | `repeated-restore-makes-no-progress` | An attempt [must read every ID](repeated-restore-makes-no-progress.md), so an explicit timeout shorter than that never suffices. The default one is fixed. The script depends on a measured time, so CI leaves it out. |
 | `undecided-payment-exceeds-memory-limit`, `undecidable-transfers-exceed-memory-limit` | A transfer that a quorum cannot decide [leaves the coin window and keeps 14 KB for each coin](outage-exceeds-memory-limit.md). Not tried: drop that state between passes. It holds the servers' reports, from which the ballots are built. |
 | `several-tenants-fill-host-backlog` | Each such wallet takes [half of what is left](tenant-fills-host-backlog.md), and at least 32. A refusal of the eighth would hit honest wallets alike. |
+| `slow-uploads-delay-other-tenant` | An upload [reserves its announced size](slow-uploads-delay-other-tenant.md) before it arrives. |
 | `unwritable-key-directory-has-two-counters` | The first counter goes beside the link, and [nothing beside the key shows it](root-mint-locks-out-linked-key.md). A refusal would stop the first mint from every read-only mount. |
 | `silent-relays-delay-repair` | A wallet [picks the same silent relays again](silent-relays-delay-repair.md), and each doubles its timeouts. No fix has been tried. |
 | `crash-of-process-1-exits-2` | Process 1 ignores its own SIGABRT, and the Go runtime [then exits with 2](panic-exit-code.md). Not tried: run as the child of a built-in init process. |
@@ -55,7 +56,7 @@ and [a retired key in a faulty server](retired-key-incarnations.md) have expecte
 
 ## Delays and leads without a test
 
-- A flood of requests without a key coin delays larger repairs while it lasts, and two slow uploaders delay a third tenant's large request by up to 2 minutes ([trials](keyless-repairs-hold-all-slots.md)). The trust model allows both.
+- A flood of requests without a key coin delays larger repairs while it lasts ([trials](keyless-repairs-hold-all-slots.md)). The trust model allows it.
 - By reading, many tenants together can fill the daemon's memory pool, and a largest payment beside full pools can exceed its limit.
 - By reading, the UDP receiver for other systems than Linux spins on a permanent read error.
 - Seen once each: a catch-up made little progress at 3% loss and a round trip of 150 ms, `pause-stalls-catch-up-again` took 36 s on shared cores, a second restore of the same snapshots on 23 servers left one waiting for over 60 s, and a daemon that resumed 100,000 coins reached 261 MiB with a limit of 230.
