@@ -4,10 +4,6 @@ An independent tester, a model, minted with a new key through a symbolic link an
 
 **Cause.** The target's counter applied only if it existed, so the first mint through the link created a second one.
 
-**Fix.** The first counter is created beside the target. Only where no lock file can be created there, as on a read-only mount, does it go beside the link.
-
-**Not fixed.** Two links to a key in a read-only directory have two counters, unless the counter is linked too.
-
-**Cost.** None.
+**Fix.** The first counter is created beside the target. Where that is impossible, [the mint is refused](unwritable-key-directory-has-two-counters.md).
 
 **Test.** `TestFirstReservationThroughALinkCreatesTheCounterBesideItsTarget`.

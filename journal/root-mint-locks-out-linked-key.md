@@ -10,8 +10,8 @@ A process that may not write the directory overwrites the counter. Spaces pad it
 **Rejected.** Putting root's first counter beside the link, as the user's would be: root's mint under the real name would then start a second counter.
 A link from the target's directory to the user's counter: root would follow a path that the user controls.
 
-**Not fixed.** If the user mints first, the counter is beside the link, since nothing can be created beside the target. Another name of the key then has another counter, and is refused as stale once the first coin exists.
-Until then both can sign the same IDs. In `unwritable-key-directory-has-two-counters` two simultaneous mints did so for 50: one saved them, and the other reported another owner.
+**Still needs root.** The user cannot open a counter that 23ae138 left to root in root's directory, or recreate a deleted lock file there. Both were tried:
+the error names the remedy, and after one mint by root the user mints again. Root's mint with 23ae138 through the user's link locked nobody out.
 
 **Cost.** The overwrite relies on the disk writing a sector whole. The padding is white space, which earlier releases read.
 

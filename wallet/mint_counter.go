@@ -48,13 +48,13 @@ func (w *Wallet) reserveIDs(ctx context.Context, keyPath string, count int) (fir
 	}
 	unlock, err := w.lockMintCounter(ctx, path, count)
 	if err != nil {
-		return 0, err
+		return 0, explainCounterError(err, path)
 	}
 	defer func() { err = errors.Join(err, unlock()) }()
 	shareWithKeyReaders(path+mintCounterLockSuffix, keyPath)
 	counter, err := readMintCounter(path)
 	if err != nil {
-		return 0, err
+		return 0, explainCounterError(err, path)
 	}
 	nextID := counter.NextID
 	if nextID < counter.MinNextID {
@@ -85,7 +85,7 @@ func (w *Wallet) reserveIDs(ctx context.Context, keyPath string, count int) (fir
 		if err = writeMintCounter(path, keyPath, mintCounter{mintCounterVersion, nextID, firstID, w.formatFirstTag(firstID), nextID}); err == nil {
 			w.runningMints.Store(firstID, nil)
 		}
-		return firstID, err
+		return firstID, explainCounterError(err, path)
 	}
 	return 0, fmt.Errorf("%w: %s gives next_id %d, but coin %d exists; put the current counter file beside the key",
 		ErrStaleMintCounter, path, nextID, slices.Max(usedIDs))

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"example.com/lodestone/internal/fileowner"
 	"example.com/lodestone/internal/textinput"
@@ -20,7 +21,7 @@ const mintCounterSize = 256
 
 // findMintCounter returns the real path of the counter of the key file keyPath. If
 // keyPath is a symbolic link without a counter beside it, the counter beside its target applies,
-// unless there is none and that directory is read-only.
+// also if this process cannot create it: the key's other names would not find a counter beside this link.
 func findMintCounter(keyPath string) (string, error) {
 	path := keyPath + mintCounterSuffix
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
@@ -28,9 +29,7 @@ func findMintCounter(keyPath string) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		if _, err := os.Lstat(target + mintCounterSuffix); err == nil || canCreateMintCounter(target+mintCounterSuffix) {
-			path = target + mintCounterSuffix
-		}
+		path = target + mintCounterSuffix
 	}
 	if err := vfs.CheckSingleName(vfs.OS, path); err != nil {
 		return "", err
@@ -38,21 +37,14 @@ func findMintCounter(keyPath string) (string, error) {
 	return vfs.OS.ResolveLink(path)
 }
 
-// canCreateMintCounter reports whether this process can create the counter path, or another process holds its lock in order to.
-func canCreateMintCounter(path string) bool {
-	lock, err := vfs.OS.Lock(path + mintCounterLockSuffix)
-	if err != nil {
-		return errors.Is(err, vfs.ErrLocked)
+// explainCounterError adds the remedies to err if it denies access to the counter path or its lock file. err may be nil.
+func explainCounterError(err error, path string) error {
+	if !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
+		return err
 	}
-	defer lock.Close()
-	// A failed mint of root leaves a lock file that the key's readers can open.
-	probe, err := vfs.OS.Create(path + vfs.TemporarySuffix)
-	if err == nil {
-		_ = errors.Join(probe.Close(), vfs.OS.Remove(path+vfs.TemporarySuffix)) // The next write replaces a remaining file.
-		return true
-	}
-	_, err = os.Lstat(path) // Its creator may have released the lock just now.
-	return err == nil
+	return fmt.Errorf("%w; nothing was minted. This user needs write access to %s and its %s file, which one mint by root gives the key's owner. "+
+		`For a key on a read-only mount, use a single symbolic link LINK in a writable directory, and write the key's current counter, or {"version":%d} if it has none, to LINK%s`,
+		err, path, mintCounterLockSuffix, mintCounterVersion, mintCounterSuffix)
 }
 
 func readMintCounter(path string) (counter mintCounter, err error) {

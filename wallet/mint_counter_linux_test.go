@@ -2,12 +2,16 @@ package wallet_test
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/lodestone/wallet"
 )
 
 // runAsUser calls run with the file permissions of the user and group id. Without root it only calls run.
@@ -40,4 +44,26 @@ func TestReaderOfAKeySharesItsCounterInAnUnwritableDirectory(t *testing.T) {
 		})
 		requireEqual(t, "ID of the next reservation", must(w.ReserveIDs(t.Context(), request)), firstID+4)
 	}
+}
+
+func TestLinkToAnUnwritableDirectoryStartsNoSecondCounter(t *testing.T) {
+	const userID = 65534
+	w := createTestWallet(t, 1)
+	targetDirectory, linkDirectory := must(os.MkdirTemp("", "keys-")), must(os.MkdirTemp("", "links-"))
+	t.Cleanup(func() {
+		requireError(t, errors.Join(os.Chmod(targetDirectory, 0o700), os.RemoveAll(targetDirectory), os.RemoveAll(linkDirectory)), nil)
+	})
+	target, request := filepath.Join(targetDirectory, "key"), wallet.MintRequest{KeyPath: filepath.Join(linkDirectory, "key"), Count: 1}
+	requireError(t, errors.Join(os.WriteFile(target, nil, 0o600), os.Symlink(target, request.KeyPath), os.Chmod(targetDirectory, 0o555), os.Chmod(linkDirectory, 0o777)), nil)
+	counter := must(os.ReadFile(getCounterPath()))
+	runAsUser(userID, func() {
+		_, err := w.ReserveIDs(t.Context(), request)
+		requireError(t, err, fs.ErrPermission)
+		requireEqual(t, "remedy in the error", strings.Contains(err.Error(), "LINK.counter"), true)
+		requireEqual(t, "files beside the link", len(must(os.ReadDir(linkDirectory))), 1)
+
+		requireError(t, os.WriteFile(request.KeyPath+".counter", counter, 0o600), nil)
+		firstID := must(w.ReserveIDs(t.Context(), request))
+		requireEqual(t, "ID of the next reservation", must(w.ReserveIDs(t.Context(), request)), firstID+1)
+	})
 }

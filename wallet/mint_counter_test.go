@@ -97,18 +97,10 @@ func TestConcurrentMintsOfOneWalletGetDistinctIDs(t *testing.T) {
 
 func TestFirstReservationThroughALinkCreatesTheCounterBesideItsTarget(t *testing.T) {
 	w := createTestWallet(t, 0)
-	for _, isTargetLockable := range []bool{true, false} {
-		target, link := filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "key")
-		requireError(t, os.WriteFile(target, nil, 0o600), nil)
-		requireError(t, os.Symlink(target, link), nil)
-		expectedPath := target + ".counter"
-		if !isTargetLockable {
-			// Unlike a read-only directory, a link into a missing one stops root too.
-			requireError(t, os.Symlink("missing/lock", expectedPath+".lock"), nil)
-			expectedPath = link + ".counter"
-		}
-		_, _ = w.ReserveIDs(t.Context(), wallet.MintRequest{KeyPath: link, Count: 1}) // Another test may have minted coin 0.
-		_, err := os.Stat(expectedPath + ".lock")
-		requireError(t, err, nil)
-	}
+	target, link := filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "key")
+	requireError(t, os.WriteFile(target, nil, 0o600), nil)
+	requireError(t, os.Symlink(target, link), nil)
+	_, _ = w.ReserveIDs(t.Context(), wallet.MintRequest{KeyPath: link, Count: 1}) // Another test may have minted coin 0.
+	_, err := os.Stat(target + ".counter.lock")
+	requireError(t, err, nil)
 }
