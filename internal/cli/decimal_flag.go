@@ -9,7 +9,7 @@ import (
 
 var (
 	integerTypePattern  = regexp.MustCompile(`^u?int\d*$`)
-	leadingZerosPattern = regexp.MustCompile(`^([-+]?)0+(\d)`)
+	leadingZerosPattern = regexp.MustCompile(`^([-+]?)0[0_]*(\d)`)
 )
 
 // decimalValue is an integer flag that reads 010 as 10, as the arguments do. Package pflag reads it as octal.
