@@ -45,7 +45,8 @@ const (
 	ServerNoSecret = 'N'
 	// ServerVoted means that the server has voted for a next owner.
 	ServerVoted = 'V'
-	// ServerSuperseded means that the server holds another owner's record.
+	// ServerSuperseded means that the server holds a newer record, or a rival one of the same generation.
+	// For a rotating coin, the newer record may be this wallet's own.
 	ServerSuperseded = 'S'
 	// ServerFenced means that the server has not finished recovering the coin.
 	ServerFenced = 'F'

@@ -569,7 +569,8 @@ components:
           pattern: "^[.ONVSF?]{25}$"
           description: |
             One character for each server: `.` passes, `O` older record, `N` record without its secret,
-            `V` voted for a new owner, `S` another owner's record, `F` still recovering, `?` no answer.
+            `V` voted for a new owner, `S` newer record (perhaps this wallet's) or rival record,
+            `F` still recovering, `?` no answer.
     CheckReport:
       type: object
       required: [healthy, fractured, pending, claimed, spent, no_quorum, unknown, coins]

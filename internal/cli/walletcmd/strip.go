@@ -18,7 +18,7 @@ var stripLegend = []struct {
 	meaning   string
 }{
 	{wallet.ServerPass, "passes"}, {wallet.ServerOlder, "older record"}, {wallet.ServerNoSecret, "record without secret"},
-	{wallet.ServerVoted, "voted for a new owner"}, {wallet.ServerSuperseded, "another owner"},
+	{wallet.ServerVoted, "voted for a new owner"}, {wallet.ServerSuperseded, "newer or rival record"},
 	{wallet.ServerFenced, "recovering"}, {wallet.ServerUnreachable, "unreachable"},
 }
 
