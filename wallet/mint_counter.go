@@ -10,6 +10,8 @@ import (
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/walletstore"
 )
@@ -117,12 +119,11 @@ func (w *Wallet) formatFirstTag(id coin.ID) string {
 	return hex.EncodeToString(tag[:])
 }
 
-// listUsedIDs returns those of the count IDs from firstID for which a server has a record or vote.
-// It returns none only if a quorum has answered for each.
+// listUsedIDs returns those of the count IDs from firstID that the fleet has. It returns none only if each is confirmed to be unused.
 func (w *Wallet) listUsedIDs(ctx context.Context, firstID coin.ID, count int) (usedIDs []coin.ID, err error) {
 	claims := make([]client.Claim, count)
 	for index := range claims {
-		claims[index].Version = coin.Version{Coin: firstID + coin.ID(index), Generation: 1}
+		claims[index].Coin = firstID + coin.ID(index) // Only a check of generation 0 shows the votes for a mint.
 	}
 	diagnosis := w.startDiagnosis(ctx, count)
 	defer diagnosis.finish(false)
@@ -132,17 +133,9 @@ func (w *Wallet) listUsedIDs(ctx context.Context, firstID coin.ID, count int) (u
 	}
 	var unconfirmedIDs []coin.ID
 	for index := range statuses {
-		answerCount, isUsed := 0, false
-		for _, state := range statuses[index].Servers {
-			if state == client.ServerOlder {
-				answerCount++
-			} else if state != client.ServerUnreachable && state != client.ServerFenced {
-				isUsed = true
-			}
-		}
-		if id := statuses[index].Coin; isUsed {
+		if id := statuses[index].Coin; isIDUsed(&statuses[index]) {
 			usedIDs = append(usedIDs, id)
-		} else if answerCount < w.Fleet().Size().Quorum() {
+		} else if !isIDUnused(&statuses[index], w.Fleet().Size()) {
 			unconfirmedIDs = append(unconfirmedIDs, id)
 		}
 	}
@@ -150,4 +143,16 @@ func (w *Wallet) listUsedIDs(ctx context.Context, firstID coin.ID, count int) (u
 		return nil, buildQuorumError(fmt.Sprintf("coin ID %d is not confirmed to be unused", unconfirmedIDs[0]), diagnosis.finish(true), "nothing was minted")
 	}
 	return usedIDs, nil
+}
+
+// isIDUsed reports whether status, which is of generation 0, shows a record on more servers than the one that may be faulty.
+func isIDUsed(status *client.CoinStatus) bool {
+	return status.FindServers(client.ServerSuperseded).Len() >= replica.MinHolderCount
+}
+
+// isIDUnused reports whether status, which is of generation 0, shows a record or vote on at most one server,
+// and neither on a quorum. That quorum shares a server with every certificate, so a single record is false.
+func isIDUnused(status *client.CoinStatus, size quorum.Size) bool {
+	claimants := status.FindServers(client.ServerSuperseded) | status.FindServers(client.ServerVoted)
+	return claimants.Len() < replica.MinHolderCount && (status.FindServers(client.ServerNoNumber)|status.FindServers(client.ServerPass)).Len() >= size.Quorum()
 }

@@ -1,0 +1,38 @@
+package wallet
+
+import (
+	"testing"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/client"
+)
+
+func TestOneServerMakesNoCoinIDUsed(t *testing.T) {
+	for _, test := range []struct {
+		recordCount, voteCount, emptyCount int
+		isUsed, isUnused                   bool
+	}{
+		{0, 0, 13, false, true},
+		{0, 0, 12, false, false},
+		{1, 0, 13, false, true},
+		{0, 1, 24, false, true},
+		{1, 0, 12, false, false},
+		{1, 12, 12, false, false},
+		{0, 2, 23, false, false},
+		{2, 0, 23, true, false},
+	} {
+		var status client.CoinStatus
+		index := 0
+		for state, count := range map[client.ServerState]int{
+			client.ServerSuperseded: test.recordCount, client.ServerVoted: test.voteCount, client.ServerNoNumber: test.emptyCount,
+		} {
+			for range count {
+				status.Servers[index] = state
+				index++
+			}
+		}
+		if isUsed, isUnused := isIDUsed(&status), isIDUnused(&status, fleet.ServerCount); isUsed != test.isUsed || isUnused != test.isUnused {
+			t.Errorf("isUsed is %t and isUnused is %t, expected %+v", isUsed, isUnused, test)
+		}
+	}
+}
