@@ -12,10 +12,10 @@ An independent tester, a model, damaged one hosted wallet, deleted `host.key` an
 | A readable wallet is older than the backup | Refused, no key file. |
 | No wallet is older | Writes the key file. |
 | No readable wallet is older, and one cannot be compared | Writes the key file, and exits 1. |
-| A single wallet that has its header but does not open | Exits 1, no key file. A restore into a new directory gives the one that `backup --skip-damaged` needs. |
+| A single wallet that has its header but does not open | Writes the key file, which `backup --skip-damaged` needs, and exits 1. |
 
-Writing the key in the last row was rejected: nothing that opens shows that the database is still this seed's, so it could overwrite the key of a concurrent `init`.
+The last row at first got no key file, for fear of overwriting that of a concurrent `init`. It is now written under the lock, and only if there is still none.
 
 **Cost.** The unfinished restores are stored before the comparison, so a refused directory gets them too. A key of such a wallet stays refused after its release.
 
-**Test.** `TestRestoreCreatesTheKeyFileOfAHostWithADamagedWallet`.
+**Tests.** `TestRestoreCreatesTheKeyFileOfAHostWithADamagedWallet`, `TestRestoreCreatesTheKeyFileOfADamagedWallet`.

@@ -6,8 +6,10 @@ An independent tester, a model, destroyed both copies of the ID of a wallet that
 
 **Fix.** Such a host refuses every logged key that it does not find in a named wallet's history, with the comparison that a restore uses.
 
-**Limit.** The replaced wallet still returns, with its older history. If its damage does not show at the open, its coins are outdated until `recover`.
+At first the replaced wallet returned with outdated coins, if its damage did not show at the open. The commit that creates a replacement now also gives the replaced wallet an unfinished restore.
+
+**Limit.** It still returns with its older history, and without that restore if 23ae138 replaced it.
 
 **Cost.** Each open of a host with an unnamed wallet reads the whole history, and fails if a read does.
 
-**Test.** `TestKeysOfAReplacementWithoutANameStayRefused`.
+**Tests.** `TestKeysOfAReplacementWithoutANameStayRefused`, `TestReplacedWalletWithADamagedUnreportedOperationGetsARestore`.

@@ -74,6 +74,29 @@ func TestBackupOfADamagedWalletKeepsItsKeys(t *testing.T) {
 	requireEqual(t, "owned coins", w.Balance().Owned, 3)
 }
 
+func TestRestoreCreatesTheKeyFileOfADamagedWallet(t *testing.T) {
+	w, olderDirectory := createTestWallet(t, 5), createDirectory()
+	storedRequest, laterRequest := wallet.SendRequest{Count: 2, IdempotencyKey: "stored"}, wallet.SendRequest{Count: 1, IdempotencyKey: "later"}
+	first := must(w.Send(t.Context(), storedRequest))
+	requireError(t, errors.Join(w.Close(), os.CopyFS(olderDirectory, os.DirFS(w.directory)), os.Remove(filepath.Join(olderDirectory, "wallet.key"))), nil)
+	damageLedger(t, olderDirectory, 0)
+	w.Wallet = must(wallet.Open(t.Context(), w.directory, wallet.Options{}))
+	must(w.Send(t.Context(), laterRequest))
+
+	_, err := wallet.Restore(t.Context(), olderDirectory, must(w.Backup(wallet.BackupOptions{})), wallet.RestoreOptions{})
+	requireError(t, err, wallet.ErrCorrupt)
+	damaged, err := wallet.OpenDamaged(t.Context(), olderDirectory, wallet.Options{})
+	requireError(t, err, nil)
+	var salvage bytes.Buffer
+	requireError(t, errors.Join(damaged.WriteBackup(t.Context(), &salvage, wallet.BackupOptions{}), damaged.Close()), nil)
+	directory := createDirectory()
+	must(wallet.Restore(t.Context(), directory, salvage.Bytes(), wallet.RestoreOptions{}))
+	restored := openTestWallet(t, directory)
+	requireEqual(t, "ID of the repeat", must(restored.Send(t.Context(), storedRequest)).ID, first.ID)
+	_, err = restored.Send(t.Context(), laterRequest)
+	requireError(t, err, wallet.ErrKeyReused)
+}
+
 func TestClosedAccountStaysClosedAndExportableAfterDamage(t *testing.T) {
 	directory := createDirectory()
 	host := createTestHost(t, directory)

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -125,6 +126,8 @@ func prepareExisting(ctx context.Context, config walletstore.Config, backup *wal
 		return buildExistsError(config, "it has another passphrase")
 	case errors.Is(err, ErrPassphraseRequired):
 		return fmt.Errorf("%w in %s, and it is encrypted; use another directory, or continue its restore: %w", ErrExists, config.Directory, err)
+	case errors.Is(err, ErrCorrupt) && config.Key != nil:
+		return cmp.Or(walletstore.CreateKeyFile(ctx, config, backup), buildDamagedDataError(err))
 	case err != nil:
 		return err
 	}
@@ -154,9 +157,13 @@ func prepareExisting(ctx context.Context, config walletstore.Config, backup *wal
 		err = h.SetPassphrase(options.Passphrase)
 	}
 	if err == nil && damageErr != nil {
-		return fmt.Errorf("the key file is restored, but the backup does not replace damaged data in this directory: %w", damageErr)
+		return buildDamagedDataError(damageErr)
 	}
 	return err
+}
+
+func buildDamagedDataError(damageErr error) error {
+	return fmt.Errorf("the key file is restored, but the backup does not replace damaged data in this directory: %w", damageErr)
 }
 
 // checkIncludes returns ErrExists unless h has each wallet of backup, up to its last operation. Since operation IDs

@@ -57,6 +57,8 @@ func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transactio
 		log.reportFailure(err)
 		if _, statErr := fileSystem.CountHardLinks(log.path); !errors.Is(statErr, fs.ErrNotExist) {
 			f.logOpenErr = err
+		} else {
+			_, f.logOpenErr = fileSystem.ResolveLink(log.path) // The log of a dangling link may be on a volume that is not mounted.
 		}
 		return nil
 	}
@@ -95,7 +97,7 @@ func (f *File) MarkConverted() error {
 }
 
 // ListTags returns the tags in the commit log, each of which is of a durable commit. It does not delay a writer.
-// It fails if the log exists and could not be opened.
+// It fails if the log exists, or is a dangling link, and could not be opened.
 func (f *File) ListTags() (tags TagCounts, err error) {
 	err = f.View(func(*Transaction) (err error) {
 		if f.log != nil {
@@ -111,7 +113,7 @@ func (f *File) ListTags() (tags TagCounts, err error) {
 func ReadOrphanedTags(fileSystem vfs.FS, path string) (TagCounts, error) {
 	log, err := vfs.ReadFile(fileSystem, path+CommitLogSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		_, err = fileSystem.ResolveLink(path + CommitLogSuffix) // It fails for a dangling link.
 	}
 	tags := TagCounts{}
 	for offset := logRecordSize; offset+logRecordSize <= len(log); offset += logRecordSize {

@@ -15,6 +15,8 @@ type content struct {
 	lastID     uint64
 	// lostKeys holds the tags of the keys of the sends and mints that damage has removed from operations.
 	lostKeys []treefile.Tag
+	// replaced is the damaged wallet that this content replaces, or nil.
+	replaced *Store
 }
 
 // addRemainder adds an operation without coins if the balance changes of the others do not sum to balance.

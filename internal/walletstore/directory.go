@@ -22,6 +22,8 @@ const (
 	FleetFileName    = "fleet.toml"
 	databaseFileName = "wallet.db"
 	lockFileName     = "wallet.lock"
+	// importedFileName is a new database until the files that it replaces are renamed. The next import overwrites it.
+	importedFileName = databaseFileName + ".imported"
 	// RestoredFileName is an empty file in a host that was created from a backup or an older database, and so may lack wallets that own coins.
 	RestoredFileName = "host.restored"
 )
@@ -65,6 +67,14 @@ func (c *Config) getKeyPath() string {
 	return c.getPath(KeyFileName)
 }
 
+// checkNoKeyFile returns [ErrExists] if names, the files of the directory, include a key file.
+func (c *Config) checkNoKeyFile(names []string) error {
+	if slices.Contains(names, KeyFileName) || slices.Contains(names, HostKeyFileName) {
+		return fmt.Errorf("%w in %s", ErrExists, c.Directory)
+	}
+	return nil
+}
+
 // AcquireLock locks path. It waits up to 2 s for another holder, and then
 // returns an error that wraps [vfs.ErrLocked].
 func AcquireLock(ctx context.Context, fileSystem vfs.FS, path string) (io.Closer, error) {
@@ -106,8 +116,8 @@ func Create(ctx context.Context, config Config, backup *Backup) (err error) {
 	if err != nil {
 		return err
 	}
-	if slices.Contains(names, KeyFileName) || slices.Contains(names, HostKeyFileName) {
-		return fmt.Errorf("%w in %s", ErrExists, config.Directory)
+	if err := config.checkNoKeyFile(names); err != nil {
+		return err
 	}
 	if err := config.FS.RestrictDirectory(config.Directory); err != nil {
 		return err
@@ -136,22 +146,23 @@ func Create(ctx context.Context, config Config, backup *Backup) (err error) {
 	return writeKeyFile(&config, backup.Key, config.Passphrase)
 }
 
-// replaceDatabase imports backup, after it has renamed the files of any other wallet that would be overwritten.
+// replaceDatabase imports backup, and only then renames the files of any other wallet that would be overwritten.
 // The commit log keeps its name until its keys are durably refused, so that a repeat after a crash reads it again.
 func replaceDatabase(ctx context.Context, config *Config, backup *Backup) error {
-	if err := preserveFiles(config, databaseFileName, logFileName, FleetFileName); err != nil {
-		return err
-	}
-	return importBackup(ctx, config, databaseFileName, backup, func(i *importer) error {
+	err := importBackup(ctx, config, importedFileName, backup, func(i *importer) error {
 		loggedKeys, err := i.listKeysOfReplacedLog(config)
-		if err == nil {
-			err = config.addLostKeys(append(i.lostKeys, loggedKeys...))
-		}
 		if err != nil {
 			return err
 		}
-		return preserveFiles(config, databaseFileName+treefile.CommitLogSuffix)
+		return config.addLostKeys(append(i.lostKeys, loggedKeys...))
 	})
+	if err == nil {
+		err = preserveFiles(config, databaseFileName, logFileName, FleetFileName, databaseFileName+treefile.CommitLogSuffix)
+	}
+	if err != nil {
+		return err
+	}
+	return renameDurably(config, importedFileName, databaseFileName)
 }
 
 // preserveFiles renames those of names that exist. They are from an interrupted

@@ -1,6 +1,8 @@
 package walletstore
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -25,7 +27,7 @@ func (c *Config) hasDatabaseOf(key Key, names []string) (isOwn bool, err error) 
 		return false, err
 	}
 	if !isOwn {
-		slog.Warn("the directory has a database that is damaged or another wallet's; it gets the suffix .old-*, and its history is not restored", "directory", c.Directory)
+		slog.Warn("the directory has a database that is damaged or another wallet's; a successful restore gives it the suffix .old-*, and its history is not restored", "directory", c.Directory)
 	}
 	return isOwn, nil
 }
@@ -69,4 +71,31 @@ func (i *importer) listKeysOfReplacedLog(config *Config) ([]treefile.Tag, error)
 		tags = (&Store{Identity: Identity{Seed: d.Seed}}).selectOwnTags(tags)
 	}
 	return tags, err
+}
+
+// CreateKeyFile gives a key file to the directory of config, whose database has the seed of backup and does not load.
+// That database may be older than backup, so the keys of backup are refused unless it has them.
+func CreateKeyFile(ctx context.Context, config Config, backup *Backup) (err error) {
+	head, err := backup.ReadHead()
+	if err != nil {
+		return err
+	}
+	config.Key = &backup.Key
+	d, err := Open(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.Close()) }()
+	// Another process may have created a wallet since the caller held the lock.
+	names, err := config.FS.List(config.Directory)
+	if err = cmp.Or(err, config.checkNoKeyFile(names)); err != nil {
+		return err
+	}
+	for _, tags := range head.StoredKeys {
+		head.LostKeys = append(head.LostKeys, tags...)
+	}
+	if err := d.RefuseKeys(head.LostKeys); err != nil {
+		return err
+	}
+	return d.SetPassphrase(config.Passphrase)
 }

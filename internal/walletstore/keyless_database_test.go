@@ -3,8 +3,10 @@ package walletstore
 import (
 	"bytes"
 	"errors"
+	"io"
 	"log/slog"
 	"os"
+	"strings"
 	"testing"
 )
 
@@ -81,4 +83,53 @@ func TestCommitLogCarriesRefusedKeysThroughRepeatedRestores(t *testing.T) {
 		store = openStore(t, config)
 		requireRollbackState(t, store, true, "a")
 	}
+}
+
+func TestTruncatedBackupLeavesAnotherDatabaseInPlace(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError))
+	config, other := buildConfig(t), sampleBackup
+	store := createStore(t, config)
+	storeOperation(t, store, KindSend, "a", buildVersion(1, 1))
+	requireSuccess(t, store.database.Close(), os.Remove(config.getKeyPath()))
+	other.Seed[0]++
+	other.IsRestore, other.records = true, func(yield func(record, error) bool) { yield(record{}, io.ErrUnexpectedEOF) }
+	if err := Create(t.Context(), config, &other); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Fatalf("error %v, expected that of the backup", err)
+	}
+	config.Key = &sampleBackup.Key
+	readFile(t, config.getPath(FleetFileName))
+	findByKey(t, openStore(t, config), "a")
+}
+
+func TestRestoreKeepsTheLinkedDatabaseOfAnotherWallet(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError))
+	config, volume, other := buildConfig(t), buildConfig(t), sampleBackup
+	requireSuccess(t, createStore(t, volume).database.Close(), os.Symlink(volume.getPath(databaseFileName), config.getPath(databaseFileName)))
+	other.Seed[0]++
+	other.IsRestore = true
+	requireSuccess(t, Create(t.Context(), config, &other))
+	openStore(t, volume)
+	openStore(t, config)
+}
+
+func TestDanglingCommitLogLinkIsNotAnEmptyLog(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError))
+	config, backup := buildConfig(t), sampleBackup
+	store := createStore(t, config)
+	storeOperation(t, store, KindSend, "a", buildVersion(1, 1))
+	destroyOperations(t, store)
+	logPath := config.getPath(commitLogName)
+	requireSuccess(t, os.Remove(logPath), os.Symlink(config.getPath("unmounted/log"), logPath))
+
+	database, err := Open(t.Context(), config)
+	requireSuccess(t, err)
+	if _, err := database.ExportSalvage(t.Context()).Encode(""); err == nil || !strings.Contains(err.Error(), "symbolic link") {
+		t.Errorf("the salvage has error %v, expected one about the link", err)
+	}
+	requireSuccess(t, database.Close(), os.Remove(config.getKeyPath()), os.Remove(config.getPath(databaseFileName)))
+	backup.IsRestore = true
+	if err := Create(t.Context(), config, &backup); err == nil || !strings.Contains(err.Error(), "symbolic link") {
+		t.Errorf("the restore has error %v, expected one about the link", err)
+	}
+	requireSuccess(t, os.Remove(logPath), Create(t.Context(), config, &backup))
 }

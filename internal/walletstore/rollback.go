@@ -128,5 +128,10 @@ func (t transaction) beginRestore(number walletNumber) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(t.appendEntries(number, &h, append(entries, client.Entry{Kind: client.EntryRecreated})), t.putHeader(number, &h))
+	return t.appendRestoreStart(number, &h, entries)
+}
+
+// appendRestoreStart appends entries and then the entry that starts a restore, and writes h.
+func (t transaction) appendRestoreStart(number walletNumber, h *header, entries []client.Entry) error {
+	return errors.Join(t.appendEntries(number, h, append(entries, client.Entry{Kind: client.EntryRecreated})), t.putHeader(number, h))
 }

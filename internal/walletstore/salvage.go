@@ -66,10 +66,30 @@ func (s *Store) Replace() (*Store, iter.Seq[client.Entry], error) {
 		return nil, nil, err
 	}
 	salvaged.entries = append(salvaged.entries, client.Entry{Kind: client.EntryRecreated})
+	salvaged.replaced = s
 	replacement := s.database.NewStore(s.GetCurrentIdentity())
 	replacement.lastReference = salvaged.lastID
 	replacement.create(salvaged)
 	return replacement, slices.Values(salvaged.entries), replacement.Sync()
+}
+
+// markReplaced gives the wallet number an unfinished restore, since it returns to service if its replacement loses its name.
+// It ignores damage of the header or the ledger, since a load of that wallet meets it too.
+func (t transaction) markReplaced(number walletNumber) error {
+	err := convertTreeError(t.rows.RunAtomically(func() error { return t.beginRestore(number) }))
+	if errors.Is(err, ErrCorrupt) {
+		err = convertTreeError(t.rows.RunAtomically(func() error {
+			h, err := t.readHeader(number)
+			if err != nil {
+				return err
+			}
+			return t.appendRestoreStart(number, &h, nil)
+		}))
+	}
+	if errors.Is(err, ErrCorrupt) {
+		return nil
+	}
+	return err
 }
 
 // salvage returns the rows of s that no damage has hit, made consistent with each other. Without damage that is the whole wallet.

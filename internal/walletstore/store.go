@@ -314,6 +314,11 @@ func (s *Store) writeContent(t transaction, initial *content) error {
 	if err := s.database.registerSalvagedStores(t); err != nil {
 		return err
 	}
+	if initial.replaced != nil {
+		if err := t.markReplaced(initial.replaced.number); err != nil {
+			return err
+		}
+	}
 	for _, stored := range initial.operations {
 		operation := &trackedOperation{Operation: *stored}
 		if err := t.putOperation(s.number, operation); err != nil {

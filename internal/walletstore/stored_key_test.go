@@ -153,7 +153,7 @@ func TestKeysOfAReplacementWithoutANameStayRefused(t *testing.T) {
 	}
 	stores[0].SetKey(findByKey(t, stores[0], "a").ID, "") // A stored key is not lost, so its release frees it.
 	requireSuccess(t, stores[0].Sync())
-	requireRollbackState(t, stores[0], false, "b")
+	requireRollbackState(t, stores[0], true, "b") // Its coins are outdated.
 }
 
 func TestBackfillOfALostReleaseFreesNoLaterUseOfItsKey(t *testing.T) {
@@ -170,4 +170,26 @@ func TestBackfillOfALostReleaseFreesNoLaterUseOfItsKey(t *testing.T) {
 	replacement, _, err := stores[1].Replace()
 	requireSuccess(t, err)
 	requireRollbackState(t, replacement, true, "a", "b")
+}
+
+func TestReplacedWalletWithADamagedUnreportedOperationGetsARestore(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
+	config, stores := createHost(t, "alice", "bob")
+	database := stores[0].database
+	damageRows := func(keys ...[]byte) error {
+		return database.file.update(func(rows transaction) (err error) {
+			for _, key := range keys {
+				err = errors.Join(err, rows.rows.Put(key, []byte("damaged")))
+			}
+			return err
+		})
+	}
+	stores[0].AddOperation(Operation{Kind: KindMint, ReportState: ReportDue}, []OperationCoin{{Version: buildVersion(1, 1), Status: StatusSaved}})
+	requireSuccess(t, stores[0].Sync(), damageRows(buildRowKey(0, tableOperation, stores[0].syncedID.Load())))
+	if _, err := stores[0].ListUnreportedOperations(); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("error %v, expected ErrCorrupt", err)
+	}
+	_, _, err := stores[0].Replace()
+	requireSuccess(t, err, damageRows(buildTablePrefix(2, tableHeader), buildNameKey(2)), database.Close())
+	requireRollbackState(t, openStore(t, config), true)
 }
