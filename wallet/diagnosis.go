@@ -67,6 +67,8 @@ type diagnosis struct {
 	startTime  time.Time
 	timeout    time.Duration
 	probeTimer *time.Timer
+	// isPageUnanswered means that a search ended in an outage, which the answers before it do not show.
+	isPageUnanswered bool
 }
 
 func (w *Wallet) startDiagnosis(ctx context.Context, coinCount int) *diagnosis {
@@ -134,6 +136,8 @@ func (d *diagnosis) finish(lacksQuorum bool) string {
 			quorumSize, answerCount, fleet.ServerCount, time.Since(since).Round(time.Millisecond))
 	case serviceCount < quorumSize:
 		return fmt.Sprintf("%d of the %d servers that answered are still recovering", answerCount-serviceCount, answerCount)
+	case d.isPageUnanswered:
+		return fmt.Sprintf("fewer than %d servers were reachable at the end of the search (%d of %d had answered earlier)", quorumSize, answerCount, fleet.ServerCount)
 	case isTimeout:
 		return fmt.Sprintf("the timeout of %v ended while %d of %d servers were answering", timeout, answerCount, fleet.ServerCount)
 	default:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/client/restore"
 	"example.com/lodestone/wallet"
 )
 
@@ -44,6 +45,10 @@ func TestErrorsNameUnreachableServers(t *testing.T) {
 			cancel()
 		}
 	})
+}
+
+func TestErrorNamesAnOutageThatBeginsDuringASearch(t *testing.T) {
+	requireCause(t, createTestWallet(t, 0).FailSearchAfterAnswers(t.Context(), restore.ErrPageUnanswered), unreachableText)
 }
 
 func TestErrorNamesATimeoutWhileServersAnswer(t *testing.T) {

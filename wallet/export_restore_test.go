@@ -3,6 +3,10 @@ package wallet
 import (
 	"cmp"
 	"context"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // RestoreBySharedScan makes one attempt for all wallets of h, and calls afterDownload between the download of the labels and the checks.
@@ -12,4 +16,12 @@ func (h *Host) RestoreBySharedScan(ctx context.Context, afterDownload func()) er
 	afterDownload()
 	checkMatches(ctx, searches)
 	return cmp.Or(err, finishSearches(ctx, searches))
+}
+
+// FailSearchAfterAnswers runs a search that the servers answer at first, and that then ends with searchErr.
+func (w *Wallet) FailSearchAfterAnswers(ctx context.Context, searchErr error) error {
+	_, err := runSearch(ctx, w, func(timeout time.Duration, done func([]coin.Version, error)) client.Cancel {
+		return w.client.Scan(false, timeout, nil, func(found []coin.Version, err error) { done(found, cmp.Or(err, searchErr)) })
+	})
+	return convertRestoreError(err)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/restore"
 	"example.com/lodestone/internal/protocol/coin"
 )
 
@@ -46,6 +47,7 @@ func (h *Host) hasFleetSequence(sequence int) bool {
 func runSearch[Result any](ctx context.Context, w *Wallet, search startFunc[Result]) (Result, error) {
 	diagnosis := w.startDiagnosis(ctx, scanCoinCount)
 	result, err := awaitResult(ctx, scanCoinCount, search)
+	diagnosis.isPageUnanswered = errors.Is(err, restore.ErrPageUnanswered)
 	cause := diagnosis.finish(errors.Is(err, ErrNoQuorum))
 	switch _, hasCause := errors.AsType[client.ScanError](err); {
 	case !errors.Is(err, ErrNoQuorum):

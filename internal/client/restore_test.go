@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/client/restore"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
@@ -157,6 +158,16 @@ func TestUndecidedHeldCoinKeepsTheRestoreUnfinishedAndIsNotSent(t *testing.T) {
 			f.requireRestoreError(nil)
 		})
 	}
+}
+
+func TestScanReportsAnOutageAfterItsFirstPage(t *testing.T) {
+	f := startFakeFleet(t, 1)
+	f.setRestoreScript(restoreScript{serverCount: 25})
+	answer := f.editReply
+	f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+		return answer(server, request, reply) && (request.Op != wire.OpScan || request.Scan.Start == 0 || server >= 15)
+	}
+	f.requireRestoreError(restore.ErrPageUnanswered)
 }
 
 func TestAbandonedVotesOfAMinorityDoNotBlockARestore(t *testing.T) {

@@ -3,6 +3,7 @@ package restore
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"example.com/lodestone/internal/client/engine"
@@ -22,6 +23,9 @@ const (
 
 // ErrNoQuorum means that a scan could not cover every coin ID.
 var ErrNoQuorum = errors.New("quorum not reached")
+
+// ErrPageUnanswered is the ErrNoQuorum of a scan that gave up because fewer than a quorum answered one of its requests.
+var ErrPageUnanswered = fmt.Errorf("%w", ErrNoQuorum)
 
 // Error is an ErrNoQuorum of a scan that enough servers answered. Its value is the cause, as a clause.
 type Error string
