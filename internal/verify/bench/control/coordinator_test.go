@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/verify/checker"
 )
 
 // hookWorker is a Worker that only calls its hook.
@@ -194,4 +195,25 @@ func TestSilentServerIsDroppedEarlyFromTheAuditOn(t *testing.T) {
 			t.Errorf("the failures in phase %s are %v, expected %v", phase, c.failures, expected)
 		}
 	}
+}
+
+// Without a role, a lost machine looks like a server that the outside faults have hung, which such a run must find.
+// The audit therefore requires every coin on it, and the run fails.
+func TestAuditNeverSkipsAPlainServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &testRun{t: t, listener: make(pipeListener), shardCount: 1}
+		var lostServers checker.ServerSet
+		r.startRole(Role{KindServer, 0}, "<nil>", nil)
+		r.startRole(Role{KindServer, 1}, "disk is full", failInLoad)
+		r.startRole(Role{KindWallets, 0}, "<nil>", func(_ context.Context, phase Phase) error {
+			if phase.Name == PhaseAudit {
+				time.Sleep(10 * time.Minute)
+				lostServers = phase.Progress.GetLostServers()
+			}
+			return nil
+		})
+		if _, err := r.coordinate(time.Minute); err != nil || lostServers != 1<<1 {
+			t.Errorf("the lost servers are %#x with error %v, expected server 1 and none of the 23 silent plain servers", lostServers, err)
+		}
+	})
 }
