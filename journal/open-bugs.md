@@ -48,7 +48,6 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | `several-tenants-fill-host-backlog` | Each such wallet takes [half of what is left](tenant-fills-host-backlog.md), and at least 32. A refusal of the eighth would hit honest wallets alike. |
 | `slow-uploads-delay-other-tenant` | An upload [reserves its announced size](slow-uploads-delay-other-tenant.md) before it arrives. |
 | `silent-relays-delay-repair` | A wallet [picks the same silent relays again](silent-relays-delay-repair.md), and each doubles its timeouts. No fix has been tried. |
-| `crash-of-process-1-exits-2` | Process 1 ignores its own SIGABRT, and the Go runtime [then exits with 2](panic-exit-code.md). Not tried: run as the child of a built-in init process. |
 
 [Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix), [a round that is raised by 1](k1-corrupt-round-gives-two-records.md)
 and [a retired key in a faulty server](retired-key-incarnations.md) have expected failures in Go instead of scripts.

@@ -5,8 +5,12 @@ A model that listed the project's promises noticed that the unit file expects a 
 **Fix.** `lodestone` sets the runtime's traceback mode `crash`, so a panic or fatal error in any goroutine raises SIGABRT. `recover` in `main` would cover one goroutine only.
 It first limits core dumps, which would hold seeds, unless `GOTRACEBACK=crash` asks for them.
 
-**Not fixed.** On Windows the runtime gives a panic code 2 in that mode too, by its source. So does a process with ID 1, which ignores its own signal (`crash-of-process-1-exits-2`).
+**Process 1** (`crash-of-process-1-exits-2`). The kernel discards its own signal, and the runtime then exits with 2. SIGHUP, a second SIGINT or SIGTERM, and a closed output ended the same way.
+It now handles those signals with three instructions that exit with 128 plus the number, and ignores SIGPIPE. The arm64 handler ran only under an emulator.
+A built-in init process was rejected without a trial: every container would get a second process, and a terminal's SIGINT would arrive twice, which ends the command at once.
 
-**Cost.** A crash prints the stacks of all goroutines.
+**Not fixed.** On Windows the runtime gives a panic code 2 in that mode too, by its source. So does process 1 on other processors than amd64 and arm64.
 
-**Tests.** `TestCrashEndsWithSIGABRTAndNoCoreDump`. `testRestartAfterPanic` of the runbook now expects status 134 instead of 2.
+**Cost.** A crash prints the stacks of all goroutines. A SIGABRT that is sent to process 1 prints none; SIGQUIT does.
+
+**Tests.** `TestCrashEndsWithSIGABRTAndNoCoreDump`, `TestFatalSignalOfProcess1GivesItsUsualExitCode`, `TestClosedOutputOfProcess1IsAFailedWrite`. `testRestartAfterPanic` of the runbook now expects status 134 instead of 2.

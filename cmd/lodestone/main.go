@@ -16,9 +16,13 @@ import (
 
 func main() {
 	abortOnCrash()
+	exitOnSignals(syscall.SIGABRT, syscall.SIGHUP, syscall.SIGPIPE)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// After the first signal, a second one terminates the process at once.
-	context.AfterFunc(ctx, stop)
+	context.AfterFunc(ctx, func() {
+		exitOnSignals(syscall.SIGINT, syscall.SIGTERM)
+		stop()
+	})
 	root := cli.NewRootCommand(democmd.NewCommand(), walletcmd.NewCommand(), walletcmd.NewMintCommand(), servercmd.NewCommand(), fleetcmd.NewCommand())
 	os.Exit(int(cli.Execute(ctx, root, os.Args[1:])))
 }
