@@ -47,7 +47,6 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | `undecided-payment-exceeds-memory-limit`, `undecidable-transfers-exceed-memory-limit` | A transfer that a quorum cannot decide [leaves the coin window and keeps 14 KB for each coin](outage-exceeds-memory-limit.md). Not tried: drop that state between passes. It holds the servers' reports, from which the ballots are built. |
 | `several-tenants-fill-host-backlog` | Each such wallet takes [half of what is left](tenant-fills-host-backlog.md), and at least 32. A refusal of the eighth would hit honest wallets alike. |
 | `slow-uploads-delay-other-tenant` | An upload [reserves its announced size](slow-uploads-delay-other-tenant.md) before it arrives. |
-| `silent-relays-delay-repair` | A wallet [picks the same silent relays again](silent-relays-delay-repair.md), and each doubles its timeouts. No fix has been tried. |
 
 [Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix), [a round that is raised by 1](k1-corrupt-round-gives-two-records.md)
 and [a retired key in a faulty server](retired-key-incarnations.md) have expected failures in Go instead of scripts.

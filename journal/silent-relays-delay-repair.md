@@ -1,12 +1,20 @@
-# Four silent relays delay a repair by minutes
+# Four silent relays delayed a repair by minutes
 
-**Found** by a tester, a model, from one slow round of a load with partial partitions. It is open, and no fix has been tried.
+**Found** by a tester, a model, from one slow round of a load with partial partitions.
 
-**How it shows.** A wiped server has 13 relays, and a host of 20 wallets cannot reach the first 4. In two runs, 3 and 8 coins were fractured after 60 s, and one still was after 261 s.
-If the last 4 are unreachable instead, all heal within 23 s. The coins stay spendable.
+**How it showed.** A wiped server had 13 relays, and a host of 20 wallets could not reach the first 4. In three runs, 3 to 8 coins were fractured after 60 s, and one still was after 261 s.
+On a scripted fleet, a wallet that reached one relay of 13 took up to 43 minutes to try it.
 
-**Cause, by reading.** A run takes the first 4 of its grant's relays, and no later run remembers that they were silent. Each silent relay also doubles the timeouts of all later runs.
+**Cause.** A run tried 4 relays in turn, and the next run took the same 4, or 4 at random. Each silent relay doubled the timeouts of all later runs, up to 40 s for one relay.
+A run without a grant used the list of relays in a refusal only to shorten its own 4.
 
-**Candidates.** Try the relays that have not timed out first, and do not double the timeouts while other servers answer promptly.
+**Fix.** After two relays in a row have timed out, a run sends a check of one coin to all servers that it could use, at most twice. If any answers, there is no queue at the wallet:
+the timeouts return to their first value, and servers that answered replace the silent relays. If none does, the doubling continues as before. A run whose grant names no relays, or that ignores its grant, prefers those that the previous run's refusal named.
+With 12 of the 13 relays silent, the script's coins healed in 11 s.
 
-**Test.** The case with this file's name is an expected failure. It measures time, so CI leaves it out.
+**Not built.** Remembering silent relays across runs still costs 12 timeouts in turn, and the memory needs an expiry. A probe after the first timeout would make all wallets of a lost relay send to every server.
+
+**Cost.** Up to 48 small requests, once in a run that has lost two relays. A wallet without a key coin sends them by TCP.
+
+**Tests.** `TestWalletFindsItsOnlyReachableRelay` fails without the fix, and so does the script. `TestRelayTimeoutsStillDoubleBehindAQueue` guards the backoff.
+`TestWipedServerGetsFewPublicKeyFrames` counted every check as a claim check while all relays were silent. It now also expects one probe for each probed server.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -13,9 +14,14 @@ func TestWipedServerGetsFewPublicKeyFrames(t *testing.T) {
 	f := startFakeFleet(t, 20)
 	f.wipedServers = f.wipedServers.With(fakeTarget)
 	var hasTokenPaths []bool
+	var probed quorum.Set
 	f.editReply = func(server coin.ServerIndex, request *wire.Request, _ *wire.Reply) bool {
 		if server == fakeTarget && request.Op == wire.OpVote {
 			hasTokenPaths = append(hasTokenPaths, request.Ballots[0].TokenPath != nil)
+		}
+		// The relays are silent, so the repair of coin 0 probes each of them once. That coin is never sent.
+		if request.Op == wire.OpCheck && len(request.Coins) == 1 && request.Coins[0].Coin == 0 {
+			probed = probed.With(server)
 		}
 		return request.Op != wire.OpCollect
 	}
@@ -33,7 +39,7 @@ func TestWipedServerGetsFewPublicKeyFrames(t *testing.T) {
 		f.client.Send([]coin.ID{10 + id}, 0, 0, func([]Offer, error) {})
 		f.runFor(10 * time.Second)
 	}
-	if f.requireRequestCount(wire.OpCheck, 6*14); f.requestCounts[wire.OpCheck][fakeTarget] != 0 {
+	if f.requireRequestCount(wire.OpCheck, 6*14+probed.Len()); f.requestCounts[wire.OpCheck][fakeTarget] != 0 {
 		t.Errorf("the wiped server got %d claim checks, expected 0", f.requestCounts[wire.OpCheck][fakeTarget])
 	}
 }

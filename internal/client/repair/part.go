@@ -104,6 +104,9 @@ func (p *part) handleTimeout() {
 	if p.timeoutCount++; p.timeoutCount > maxTimeoutCount {
 		p.run.target.timeoutDoublings = min(p.run.target.timeoutDoublings+1, maxTimeoutDoublings)
 		p.run.target.scheduler.requester.handleRelayTimeout(p.relay)
+		if p.run.target.timeoutDoublings >= timeoutsBeforeProbe {
+			p.run.startProbe(p.coins[0])
+		}
 		p.run.keepRelays(e.Size.All().Without(p.relay))
 	} else {
 		p.usesStream = p.usesStream || p.timeoutCount == maxTimeoutCount
@@ -123,7 +126,8 @@ func (p *part) handleRelayReply(_ *rpc.Call, reply *wire.Reply) {
 	p.startTimer(min(progress.Wait, 2*wire.MaxRepairWait))
 	switch header := (wire.BundleHeader{Repair: progress.Repair, Collection: progress.Collection}); {
 	case progress.State == wire.CollectUnreachable:
-		p.run.keepRelays(progress.Relays.Without(p.relay))
+		p.run.target.referredRelays = progress.Relays.Without(p.relay)
+		p.run.keepRelays(p.run.target.referredRelays)
 	case progress.State != wire.CollectTicketed:
 		p.cancelReservation()
 	case header != p.header:

@@ -15,7 +15,7 @@ import (
 const (
 	// The fix of datagramPartCoins fits a datagram. More than wire.MaxSmallRepairCoins go by TCP, in larger parts.
 	datagramPartCoins, streamPartCoins = 8, 256
-	// relayCount is how many relays one run uses or tries.
+	// relayCount is how many relays one run uses or tries, before and after its probe.
 	relayCount = 4
 	// The window grows with each part whose fix leaves within maxPartDelay, and shrinks otherwise, so that tickets do not expire on a slow link.
 	minWindow, initialWindow, maxWindow = 2, wire.MaxSmallRepairCoins / datagramPartCoins, 256
@@ -37,7 +37,12 @@ type run struct {
 	needsProofs, awaitsProofWindow bool
 	// relays holds those that have not failed. A small run uses only the first.
 	relays []coin.ServerIndex
-	parts  []*part
+	// usableRelays holds the servers that may join relays, those of preferredRelays first.
+	usableRelays, preferredRelays quorum.Set
+	// probe is nil unless one is in progress.
+	probe     *rpc.Exchange
+	hasProbed bool
+	parts     []*part
 	// monitoredRelays holds the sender of the first grant, if any. Should it fail, the wallet's other subscription sends another grant.
 	monitoredRelays quorum.Set
 	// grant is the ID of the latest one.
@@ -54,15 +59,24 @@ type run struct {
 // newRun returns a run through some of relays, starting at first or its successor. If they are too few, any serving server may do.
 func newRun(t *target, relays quorum.Set, first coin.ServerIndex) *run {
 	caller := t.scheduler.rpc
-	r := &run{target: t, rpc: caller, isOutdated: true, window: initialWindow, relays: make([]coin.ServerIndex, 0, relayCount)}
-	for _, candidates := range [...]quorum.Set{relays, caller.Serving &^ relays} {
-		for offset := range int(caller.Engine.Size) {
-			if relay := coin.ServerIndex((int(first) + offset) % int(caller.Engine.Size)); candidates.Has(relay) && relay != t.server && len(r.relays) < relayCount {
+	r := &run{
+		target: t, rpc: caller, isOutdated: true, window: initialWindow,
+		relays: make([]coin.ServerIndex, 0, relayCount), usableRelays: (relays | caller.Serving) & caller.Engine.Size.All().Without(t.server), preferredRelays: relays,
+	}
+	r.addRelays(first)
+	return r
+}
+
+// addRelays adds usable relays up to relayCount, starting at first or its successor.
+func (r *run) addRelays(first coin.ServerIndex) {
+	size := int(r.rpc.Engine.Size)
+	for _, candidates := range [...]quorum.Set{r.usableRelays & r.preferredRelays, r.usableRelays} {
+		for offset := range size {
+			if relay := coin.ServerIndex((int(first) + offset) % size); candidates.Has(relay) && len(r.relays) < relayCount && !slices.Contains(r.relays, relay) {
 				r.relays = append(r.relays, relay)
 			}
 		}
 	}
-	return r
 }
 
 // start begins r under a grant of server from, and reports whether a part uses that.
@@ -94,7 +108,8 @@ func (r *run) advance() {
 	if len(r.parts) == 0 && r.hasSkipped {
 		r.isOutdated, r.hasSkipped = true, false
 	}
-	if r.fillWindow(); len(r.parts) == 0 && !r.awaitsProofWindow {
+	if r.fillWindow(); len(r.parts) == 0 && !r.awaitsProofWindow && (r.probe == nil || len(r.backlog) == 0) {
+		r.probe.Close()
 		r.target.endRun(r.hasFailed || len(r.backlog) > 0)
 	}
 }
@@ -179,13 +194,18 @@ func (r *run) endPart(p *part, hasFailed bool) {
 
 // keepRelays moves the coins of every relay outside usable to the others.
 func (r *run) keepRelays(usable quorum.Set) {
-	r.relays = slices.DeleteFunc(r.relays, func(relay coin.ServerIndex) bool { return !usable.Has(relay) })
+	r.removeRelays(^usable)
+	r.advance()
+}
+
+// removeRelays gives up failed, and returns the coins of their parts to the backlog.
+func (r *run) removeRelays(failed quorum.Set) {
+	r.relays, r.usableRelays = slices.DeleteFunc(r.relays, failed.Has), r.usableRelays&^failed
 	for _, p := range slices.Clone(r.parts) {
-		if !usable.Has(p.relay) {
+		if failed.Has(p.relay) {
 			r.returnCoins(p)
 		}
 	}
-	r.advance()
 }
 
 // returnCoins removes p, and puts its coins back into the backlog.
@@ -249,6 +269,7 @@ func (r *run) derive(p *part, work, done func()) {
 }
 
 func (r *run) close() {
+	r.probe.Close()
 	for _, p := range r.parts {
 		p.close()
 	}

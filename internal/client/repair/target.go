@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/lodestone/internal/client/engine"
@@ -44,8 +45,10 @@ type target struct {
 	state       targetState
 	// failureCount counts the runs that have failed in a row.
 	failureCount uint8
-	// timeoutDoublings counts the relays that have timed out since the last result.
+	// timeoutDoublings counts the relays that have timed out since the last result or answered probe.
 	timeoutDoublings uint8
+	// referredRelays is what a relay of the latest run named when it could not reach server.
+	referredRelays quorum.Set
 	// awaitedAt is when the target last entered stateAwaitingGrant.
 	awaitedAt time.Duration
 	// run is set in stateRunning, and backoffTimer in stateBackingOff.
@@ -70,7 +73,7 @@ func (t *target) handleGrant(grant wire.Grant, from coin.ServerIndex) {
 	switch t.state {
 	case stateIdle, stateAwaitingGrant:
 		relays, first := t.chooseRelays(grant, from)
-		t.state, t.run = stateRunning, newRun(t, relays, first)
+		t.state, t.run, t.referredRelays = stateRunning, newRun(t, cmp.Or(relays, t.referredRelays), first), 0
 		isUsed = t.run.start(grant, from)
 	case stateRunning:
 		isUsed = t.run.handleGrant(grant)
