@@ -201,8 +201,21 @@ func TestMountedVolumesAndSecrets(t *testing.T) {
 		for _, command := range []string{"lodestone server run --dir mounted --data-dir copy", restore + "snapshot", restore + "volume"} {
 			requireSubstring(m.t, m.runScript(nil, 7, command), "install the current fleet file")
 		}
+		// Under another path, as after a rename, only a start is refused: a second mount must serve the other commands.
+		m.mount("--bind volume", "renamed")
+		requireSubstring(m.t, m.runScript(nil, 7, "timeout 30 lodestone server run --dir mounted --data-dir renamed"), "install the current fleet file")
+		m.runScript(nil, 0, "lodestone server restore --dir mounted --data-dir renamed --yes --ignore-rollback-bound snapshot")
+		m.startServer(nil, paths).stop()
 		m.runScript(nil, 0, "test ! -e restored; cp successor.toml secrets/..2/fleet.toml; "+restore+"snapshot")
 		m.startServer(nil, "--dir mounted --data-dir copy").stop()
+		m.startServer(nil, "--dir mounted --data-dir renamed").stop()
+
+		// Restored data keeps the succession if an outdated fleet file returns before its first start.
+		m.runScript(nil, 0, "cp fleet.toml secrets/..2/")
+		m.startServer(nil, "--dir mounted --data-dir restored")
+		if report, err := m.FetchReport(m.t.Context(), 3); err != nil || report.FleetSequence != 1 {
+			m.t.Errorf("report %+v with error %v on the restored data, expected sequence 1", report, err)
+		}
 	})
 }
 

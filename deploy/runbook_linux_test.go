@@ -352,9 +352,11 @@ func TestMoveEditsOnlyTheAddressesOfItsHost(t *testing.T) {
 	edit := regexp.MustCompile(`sed -i .*\n`).FindString(f.getCommands("Move a server to a new address"))
 	for host, other := range map[string]string{"[2001:db8::1]": "2", "a.example": "a-example"} {
 		const format = "address = '%s:1'\naddress = '%s:1'\n[[successions]]\naddress = '%s:1'\n"
-		actual := f.runScript(0, fmt.Sprintf(`mkdir -p /var/lib/lodestone; printf %%s "%s" >/var/lib/lodestone/fleet.toml
-			host='%s' new_host='[::2]'; %s cat /var/lib/lodestone/fleet.toml`, fmt.Sprintf(format, host, other, host), host, edit))
-		if expected := fmt.Sprintf(format, "[::2]", other, host); actual != expected {
+		// A start prefers the adopted fleet to an outdated fleet file, so both need the edit.
+		const paths = "/var/lib/lodestone/fleet.toml /var/lib/lodestone/data/adopted-fleet.toml"
+		actual := f.runScript(0, fmt.Sprintf(`mkdir -p /var/lib/lodestone/data; printf %%s "%s" | tee %s >/dev/null
+			host='%s' new_host='[::2]'; %s cat %[2]s`, fmt.Sprintf(format, host, other, host), paths, host, edit))
+		if expected := strings.Repeat(fmt.Sprintf(format, "[::2]", other, host), 2); actual != expected {
 			t.Errorf("the edit gave:\n%s\nexpected:\n%s", actual, expected)
 		}
 	}

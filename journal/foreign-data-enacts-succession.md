@@ -1,6 +1,6 @@
 # A copied data directory brought its fleet along
 
-Cases: `foreign-data-enacts-succession`, `copy-ignores-own-fleet-file`. A tester, a model, found both in the fix that keeps successions in `data/adopted-fleet.toml`.
+Cases: `foreign-data-enacts-succession`, `copy-ignores-own-fleet-file`, `renamed-data-enacts-succession`. Testers, which are models, found them in the fix that keeps successions in `data/adopted-fleet.toml`.
 
 **Symptom.** One server on a rehearsal's data spread the rehearsal's succession, which retired a production server. A drill copy dropped its test addresses and joined production.
 
@@ -9,8 +9,12 @@ Cases: `foreign-data-enacts-succession`, `copy-ignores-own-fleet-file`. A tester
 **Fix.** The file's first line names the inode and birth time of its directory, and a copy never uses it. At first a copy ignored it, which [revived retired keys](copied-data-revives-mint-key.md); now it refuses to start. Wallets teach no server, so their copies keep the file.
 Refusing to start with an outdated fleet file was the alternative; after each succession it would stop every server with a read-only `--dir` at its next start.
 
-**Limit.** A block-level clone or a rename keeps both values. A rehearsal's signatures are valid wherever they go, so the runbook forbids signing in one.
-The open case `renamed-data-enacts-succession` shows it with `mv`: all 25 fleet files were rewritten, and server 24 was retired. A block-level clone was not run.
-Binding the file to its path too was considered, and not tried. It misses a clone or a container's volume at the same path, and would refuse a directory that is reached through a second mount.
+**A rename** keeps both values: after `mv`, all 25 fleet files were rewritten, and server 24 was retired. The file's second line therefore names the directory's absolute path, and a start under another path is refused like a copy.
+It never ignores the file, so a legitimately moved directory revives no key. Only `server run` compares the path, since other commands may use a second mount.
 
-**Test.** `TestRestartKeepsAdoptedSuccessions`, and both scripts.
+**Cost.** A moved data directory, or one that is named through another link, needs a current fleet file for its next start.
+
+**Limit.** A block-level clone or a volume at the same path keeps all three values (`cloned-data-enacts-succession`, open; it renames the directory back, and no real clone was run).
+A rehearsal's signatures are valid wherever they go, so the runbook forbids signing in one.
+
+**Tests.** `TestRestartKeepsAdoptedSuccessions`, `TestMountedVolumesAndSecrets`, and the scripts.

@@ -15,6 +15,9 @@ import (
 // fleet file cannot be the only record of retired keys: others replace it, and it may be read-only.
 const AdoptedFileName = "adopted-fleet.toml"
 
+// locationPrefix starts the second line of that file, once a process with a directoryID has used it.
+const locationPrefix = "# path "
+
 // Load returns the fleet of the file at path, unless that lacks a succession of the copy that
 // [Tracker.Persist] stored in stateDirectory: then it returns the copy. It ignores a copy that is invalid or of another fleet.
 // If that copy was stored under another directoryID, Load returns the error of [CheckCopy].
@@ -33,6 +36,17 @@ func Load(path, stateDirectory, directoryID string) (*fleet.Fleet, error) {
 		return nil, newCopyError(adopted, path, stateDirectory)
 	}
 	return adopted, nil
+}
+
+// CheckLocation returns the error of [CheckCopy] if [Load] would use a copy that was stored while stateDirectory had another path.
+// A rename keeps the directoryID. Only a start calls it, since other commands may reach the directory through a second mount.
+func CheckLocation(path, stateDirectory string) error {
+	text, _ := vfs.ReadFile(vfs.OS, filepath.Join(stateDirectory, AdoptedFileName)) // Load reports its errors.
+	if _, rest, _ := bytes.Cut(text, []byte{'\n'}); !bytes.HasPrefix(rest, []byte(locationPrefix)) || bytes.HasPrefix(rest, formatLocation(stateDirectory)) {
+		return nil
+	}
+	_, err := Load(path, stateDirectory, "") // A copy with a path has another directoryID.
+	return err
 }
 
 // CheckCopy returns an error wrapping fleet.ErrInvalid if directory, a snapshot or a copy of a state directory, has a succession
@@ -58,7 +72,7 @@ func readNewerFleet(current *fleet.Fleet, directory string) (*fleet.Fleet, []byt
 }
 
 func newCopyError(adopted *fleet.Fleet, path, directory string) error {
-	return fmt.Errorf("%w: the copied data in %s has %s, which %s lacks; install the current fleet file from another operator; "+
+	return fmt.Errorf("%w: the copied or moved data in %s has %s, which %s lacks; install the current fleet file from another operator; "+
 		"if that lacks it too and the data is a rehearsal's, delete %s",
 		fleet.ErrInvalid, directory, adopted.GetSuccession(adopted.GetSequence()), path, filepath.Join(directory, AdoptedFileName))
 }
@@ -74,6 +88,25 @@ func (t *Tracker) CopyTo(snapshotDirectory string) error {
 
 func formatHeader(directoryID string) []byte {
 	return fmt.Appendf(nil, "# directory %q\n", directoryID)
+}
+
+func formatLocation(stateDirectory string) []byte {
+	absolutePath, _ := filepath.Abs(stateDirectory) // It fails only in a deleted working directory, where no relative path opens.
+	return fmt.Appendf(nil, "%s%q\n", locationPrefix, absolutePath)
+}
+
+// StoreRestored durably keeps current in stateDirectory, which no process uses, unless that already has its successions.
+// It omits the path, which the server may see differently.
+func StoreRestored(current *fleet.Fleet, stateDirectory, directoryID string) error {
+	path := filepath.Join(stateDirectory, AdoptedFileName)
+	text, err := vfs.ReadFile(vfs.OS, path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if stored, err := fleet.Parse(text); current.GetSequence() == 0 || err == nil && stored.CheckDescent(current) == nil {
+		return nil
+	}
+	return vfs.WriteFile(vfs.OS, path, append(formatHeader(directoryID), current.Encode()...))
 }
 
 // Persist makes t keep its fleet in stateDirectory, which the caller has locked, now and before each change.
@@ -109,7 +142,11 @@ func (t *Tracker) storeAdopted(next *fleet.Fleet) {
 	if t.adoptedPath == "" || next.GetSequence() == 0 {
 		return
 	}
-	text := append(formatHeader(t.directoryID), next.Encode()...)
+	text := formatHeader(t.directoryID)
+	if t.directoryID != "" {
+		text = append(text, formatLocation(filepath.Dir(t.adoptedPath))...)
+	}
+	text = append(text, next.Encode()...)
 	if stored, _ := vfs.ReadFile(vfs.OS, t.adoptedPath); bytes.Equal(stored, text) && !t.hasStoreFailed {
 		return
 	}

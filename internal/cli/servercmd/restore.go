@@ -80,6 +80,9 @@ another server, invalid or outdated fleet file, or invalid identity;
 			if err := store.Restore(paths.buildStoreOptions(options.Fleet.ID, self), snapshot); err != nil {
 				return ClassifyError(err)
 			}
+			if err := fleetwatch.StoreRestored(options.Fleet, dataDirectory, daemon.ReadCreationID(dataDirectory)); err != nil {
+				return err
+			}
 			if err := options.GetSignatureRecords().RestoreFrom(snapshot); err != nil {
 				return err
 			}

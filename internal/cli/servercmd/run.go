@@ -6,6 +6,7 @@ import (
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/daemon"
 	"example.com/lodestone/internal/fileowner"
+	"example.com/lodestone/internal/fleetwatch"
 )
 
 func newRunCommand() *cobra.Command {
@@ -21,8 +22,8 @@ It follows a replaced fleet file. Started by root, it runs as the owner of its d
 Logs go to standard error as key=value lines, or as JSON lines with --json.
 
 Exit codes: 0 stopped by a signal; 1 a sync failed or a port is in use; 2 usage;
-7 invalid fleet file or identity, another server's data, or copied data with a
-succession that the fleet file lacks; 8 already running.`,
+7 invalid fleet file or identity, another server's data, or copied or moved data
+with a succession that the fleet file lacks; 8 already running.`,
 		Example: "  lodestone server run --dir /var/lib/lodestone --listen-host 0.0.0.0",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -30,6 +31,9 @@ succession that the fleet file lacks; 8 already running.`,
 			options, _, err := paths.loadOptions()
 			if err != nil {
 				return daemon.ExplainStartError(err)
+			}
+			if err := fleetwatch.CheckLocation(options.FleetPath, options.DataDirectory); err != nil {
+				return ClassifyError(err)
 			}
 			if err := fileowner.Find(options.DataDirectory).Assume(); err != nil {
 				return err
