@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -148,5 +149,23 @@ func TestVersion1TokenStoreRevivesNoReplacedToken(t *testing.T) {
 	closeErr := store.Close()
 	if count, err := countValidTokens(directory, version1, tokens); count != 2 || errors.Join(issueErr, closeErr, err) != nil {
 		t.Errorf("%d valid tokens with error %v, expected 2", count, errors.Join(issueErr, closeErr, err))
+	}
+}
+
+// The commit log never sees the token of the older copy. It looks like one that the earlier release issued after a return to it.
+func TestVersion1TokenStoreRevivesNoTokenThatWasReplacedBeforeAndAfterTheUpgrade(t *testing.T) {
+	directory := t.TempDir()
+	version1, tokens := readVersion1TokenStore(t)
+	_, countErr := countValidTokens(directory, version1, tokens)
+	store, openErr := OpenTokenStore(directory)
+	if err := errors.Join(countErr, openErr); err != nil {
+		t.Fatal(err)
+	}
+	unloggedErr := store.update(func(rows *treefile.Transaction) error { return rows.Put([]byte("alice"), make([]byte, sha256.Size)) })
+	_, issueErr := store.issueToken("alice", false)
+	closeErr := store.Close()
+	count, err := countValidTokens(directory, version1, tokens)
+	if err := errors.Join(unloggedErr, issueErr, closeErr, err); count != 2 || err != nil {
+		t.Errorf("%d valid tokens with error %v, expected 2", count, err)
 	}
 }
