@@ -56,5 +56,4 @@ and [a retired key in a faulty server](retired-key-incarnations.md) have expecte
 
 - A flood of requests without a key coin delays larger repairs while it lasts ([trials](keyless-repairs-hold-all-slots.md)). The trust model allows it.
 - By reading, many tenants together can fill the daemon's memory pool, and a largest payment beside full pools can exceed its limit.
-- By reading, the UDP receiver for other systems than Linux spins on a permanent read error.
 - Seen once each: a catch-up made little progress at 3% loss and a round trip of 150 ms, `pause-stalls-catch-up-again` took 36 s on shared cores, a second restore of the same snapshots on 23 servers left one waiting for over 60 s, and a daemon that resumed 100,000 coins reached 261 MiB with a limit of 230.

@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"net/netip"
+	"time"
 
 	"example.com/lodestone/internal/wire"
 )
@@ -12,7 +13,24 @@ const (
 	socketBufferSize = 4 << 20
 	// receiveBufferSize has one spare byte, which reveals an oversized datagram.
 	receiveBufferSize = wire.MaxDatagramSize + 1
+	// maxPromptReadRetries failed reads in a row are repeated at once, since one may only report an ICMP message.
+	maxPromptReadRetries = 16
 )
+
+// readFailures counts the failed reads in a row of one goroutine.
+type readFailures int
+
+// recordRead counts a read, and sleeps if its error seems permanent.
+func (f *readFailures) recordRead(hasFailed bool) {
+	switch {
+	case !hasFailed:
+		*f = 0
+	case *f < maxPromptReadRetries:
+		*f++
+	default:
+		time.Sleep(minBackoff)
+	}
+}
 
 // udpSocket sends and receives datagrams in batches.
 type udpSocket struct {

@@ -138,9 +138,10 @@ func (b *datagramBatch) transfer(systemCall, descriptor uintptr, start, end int)
 
 // datagramReader is the storage of one receiving goroutine.
 type datagramReader struct {
-	batch   *datagramBatch
-	buffers [batchSize][receiveBufferSize]byte
-	packets [batchSize]wire.Packet
+	batch    *datagramBatch
+	buffers  [batchSize][receiveBufferSize]byte
+	packets  [batchSize]wire.Packet
+	failures readFailures
 }
 
 func newDatagramReader() *datagramReader {
@@ -156,7 +157,7 @@ func newDatagramReader() *datagramReader {
 // more may be queued. If so, it first wakes a receiver of backlog.
 func (s *udpSocket) receiveBatch(reader *datagramReader, descriptor uintptr, backlog chan<- struct{}, handle func([]wire.Packet)) bool {
 	count, errno := reader.batch.transfer(unix.SYS_RECVMMSG, descriptor, 0, batchSize)
-	if count == 0 {
+	if reader.failures.recordRead(errno != 0 && errno != unix.EAGAIN); count == 0 {
 		return errno != unix.EAGAIN
 	}
 	if count == batchSize {

@@ -5,9 +5,13 @@ package transport
 import (
 	"errors"
 	"net"
+	"syscall"
 
 	"example.com/lodestone/internal/wire"
 )
+
+// errOversizedDatagram is WSAEMSGSIZE of Windows. Any sender can cause it, so it must not slow the receiver.
+const errOversizedDatagram = syscall.Errno(10040)
 
 type systemSocket struct{ *net.UDPConn }
 
@@ -19,11 +23,13 @@ func (s *udpSocket) reportLocalAddresses() error { return nil }
 // receive calls handle for each datagram until the socket is closed.
 func (s *udpSocket) receive(_ int, handle func([]wire.Packet)) {
 	buffer, packets := make([]byte, receiveBufferSize), make([]wire.Packet, 1)
+	var failures readFailures
 	for {
 		size, source, err := s.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
+		failures.recordRead(err != nil && !errors.Is(err, errOversizedDatagram))
 		if err == nil && size <= wire.MaxDatagramSize {
 			s.counters.datagramsReceived.Add(1)
 			s.counters.datagramBatches.Add(1)
