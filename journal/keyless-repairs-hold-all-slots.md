@@ -37,9 +37,23 @@ A large request names 1,024 coins and has 8 KB. Three honest wallets then repair
 | 50; 10 | 80 s | 2.3 s | 28 s | 30 s |
 | 0; 40, two runs | 17 s | 2.0 s, 2.4 s | not in 60 s, 40 s | not in 60 s, 40 s |
 
-The last row is a flood of 8 MB and a million coins a second. **While it lasts, a repair advances only by its granted parts.** By the code, the others wait in the relay's queue,
-which a wallet leaves after 29 s, while the flood's requests stay for 30 s. Both repairs ended 30 s after the flood. Only a share of the queue for each wallet would help,
-and the trust model has no quota.
+The last row is a flood of 8 MB and a million coins a second. **While it lasted, a repair advanced only by its granted parts.** By the code, the others waited in the relay's queue,
+which a wallet leaves after 29 s, while the flood's requests stay for 30 s. Both repairs ended 30 s after the flood.
+
+## keyless-flood-blocks-large-repair: fixed for wallets with a key coin
+
+The last row above, as a script. On three idle cores, `wallet repair` of 300 coins took 21 s, and exited with 5 at a timeout of 10 s.
+
+**Cause.** Requests without a grant shared one queue for each target, in which anyone could keep 256 requests of 1,024 coins.
+
+**Fix.** Requests with and without a key coin have a queue each, and take turns. The repair took 1 s and 2 s. Strict priority would starve wallets that have sent all their coins.
+
+**Cost.** Beside such a flood, each request with a key coin still waits for one of the flood's.
+
+**Open.** A flood still delays requests of its own kind: one without a key coin fills the shared 256 slots, and one with key coins the other queue.
+Turns for each key coin would not help against a wallet with many coins, and senders without one cannot be told apart.
+
+**Tests.** `TestRequestsWithAndWithoutAKeyCoinTakeTurns` and the script fail without the fix. `TestFloodDelaysRequestsOfItsOwnKind` is the expected failure.
 
 ## Unverified admissions: no stop
 

@@ -49,11 +49,10 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | `several-tenants-fill-host-backlog` | Each such wallet takes [half of what is left](tenant-fills-host-backlog.md), and at least 32. A refusal of the eighth would hit honest wallets alike. |
 | `slow-uploads-delay-other-tenant` | An upload [reserves its announced size](slow-uploads-delay-other-tenant.md) before it arrives. |
 
-[Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix), [a round that is raised by 1](k1-corrupt-round-gives-two-records.md)
-and [a retired key in a faulty server](retired-key-incarnations.md) have expected failures in Go instead of scripts.
+[Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix), [a round that is raised by 1](k1-corrupt-round-gives-two-records.md),
+[a flood of ticket requests](keyless-repairs-hold-all-slots.md) and [a retired key in a faulty server](retired-key-incarnations.md) have expected failures in Go instead of scripts.
 
 ## Delays and leads without a test
 
-- A flood of requests without a key coin delays larger repairs while it lasts ([trials](keyless-repairs-hold-all-slots.md)). The trust model allows it.
 - By reading, many tenants together can fill the daemon's memory pool, and a largest payment beside full pools can exceed its limit.
 - Seen once each: a catch-up made little progress at 3% loss and a round trip of 150 ms, `pause-stalls-catch-up-again` took 36 s on shared cores, a second restore of the same snapshots on 23 servers left one waiting for over 60 s, and a daemon that resumed 100,000 coins reached 261 MiB with a limit of 230.

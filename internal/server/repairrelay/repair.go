@@ -1,6 +1,7 @@
 package repairrelay
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/lodestone/internal/channel"
@@ -107,6 +108,30 @@ func (q *queue) peek() *repair {
 		}
 	}
 	return nil
+}
+
+// admissionQueue holds the queued repairs for one target. Those with and without a key coin take turns, since anyone can send the latter.
+type admissionQueue struct {
+	keyed, keyless queue
+	isKeyedNext    bool
+}
+
+func (q *admissionQueue) getQueue(isKeyed bool) *queue {
+	if isKeyed {
+		return &q.keyed
+	}
+	return &q.keyless
+}
+
+// peek returns the repair whose turn it is, or nil.
+func (q *admissionQueue) peek() *repair {
+	return cmp.Or(q.getQueue(q.isKeyedNext).peek(), q.getQueue(!q.isKeyedNext).peek())
+}
+
+// countAhead returns the most repairs that start before r.
+func (q *admissionQueue) countAhead(r *repair) int {
+	ownCount := q.getQueue(r.sender.isKeyed).Len()
+	return ownCount + min(ownCount, q.getQueue(!r.sender.isKeyed).Len())
 }
 
 // setState moves r to next, updates every count, and returns the entry for the queue of that state.

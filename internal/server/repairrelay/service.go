@@ -123,7 +123,7 @@ func (s *Service) HandleRequest(out *Output, id uint64, request *wire.Request, o
 	case r.state == stateTicketed:
 		s.sendTickets(out, r)
 	case isKnown:
-		out.addPush(r, &wire.CollectReply{Wait: s.estimateWait(t) + s.pacer.EstimateDelay(t.queued.Len()) + min(now-r.changedAt, maxRequestBackoff)})
+		out.addPush(r, &wire.CollectReply{Wait: s.estimateWait(t) + s.pacer.EstimateDelay(t.queued.countAhead(r)) + min(now-r.changedAt, maxRequestBackoff)})
 	case len(s.repairs) >= maxRepairCount || s.openCounts[r.sender] >= maxOpenCount ||
 		len(r.coins) > wire.MaxSmallRepairCoins && s.coinCount+len(r.coins) > maxCoinCount:
 		out.addPush(r, &wire.CollectReply{Wait: s.estimateWait(t)})
@@ -136,7 +136,7 @@ func (s *Service) HandleRequest(out *Output, id uint64, request *wire.Request, o
 }
 
 func (s *Service) queueRepair(r *repair, now time.Duration) {
-	s.targets[r.target].queued.Push(s.setState(r, stateQueued, now))
+	s.targets[r.target].queued.getQueue(r.sender.isKeyed).Push(s.setState(r, stateQueued, now))
 }
 
 // sendTickets announces twice the expected wait, since an early timeout of many wallets costs more than a late one of few.
@@ -183,8 +183,10 @@ func (s *Service) admitRepairs(now time.Duration) {
 		hasCredit := s.pacer.HasCredit()
 		for server := range targets.Members() {
 			t := &s.targets[server]
-			s.removeAbandoned(&t.queued, now)
+			s.removeAbandoned(&t.queued.keyed, now)
+			s.removeAbandoned(&t.queued.keyless, now)
 			if r := t.queued.peek(); r != nil && hasCredit && s.hasRoom(t) {
+				t.queued.isKeyedNext = !r.sender.isKeyed
 				s.pacer.Spend(1, len(r.coins))
 				s.collect(r, r.asksAll, now)
 			} else {

@@ -53,9 +53,10 @@ type target struct {
 	// issuerLostAt is when issuers last lost a member.
 	issuerLostAt time.Duration
 	// isReachable means that the target will soon accept fixes from here, and isReady that it also shares the epoch.
-	isReachable, isReady    bool
-	queued, held, forwarded queue
-	coinCounts              [stateCount]int
+	isReachable, isReady bool
+	queued               admissionQueue
+	held, forwarded      queue
+	coinCounts           [stateCount]int
 	// replyDelay runs from forwarding a fix to its reply.
 	replyDelay rtt.Estimator
 	// rate is the number of coins a second that the target answers while fixes wait. It has answered answeredCount since measuredAt.
