@@ -45,7 +45,6 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | Case | Cause |
 |---|---|
 | `repeated-restore-makes-no-progress` | An attempt [must read every ID](repeated-restore-makes-no-progress.md), so an explicit timeout shorter than that never suffices. The default one is fixed. The script depends on a measured time, so CI leaves it out. |
-| `undecided-payment-exceeds-memory-limit`, `undecidable-transfers-exceed-memory-limit` | A transfer that a quorum cannot decide [leaves the coin window and keeps 14 KB for each coin](outage-exceeds-memory-limit.md). Not tried: drop that state between passes. It holds the servers' reports, from which the ballots are built. |
 | `several-tenants-fill-host-backlog` | Each such wallet takes [half of what is left](tenant-fills-host-backlog.md), and at least 32. A refusal of the eighth would hit honest wallets alike. |
 | `slow-uploads-delay-other-tenant` | An upload [reserves its announced size](slow-uploads-delay-other-tenant.md) before it arrives. |
 

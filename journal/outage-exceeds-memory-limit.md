@@ -5,14 +5,10 @@ An independent tester, a model, offered a daemon with a limit of 128 MiB 180 pay
 **Cause.** A started transfer keeps about 14 KB for each coin until its outcome, and outlasts its request. Each payment above 256 coins started one, outside every window.
 
 **Fix.** The wallets of a host share a window of 4,096 coins. A transfer above 32 coins takes its part before it builds its state, and waits in order without it.
-It returns that part with its last outcome, or after a second pass that a quorum answered. The script's peak is now 135 MiB.
+It returns that part with its last outcome, or [when a quorum leaves it undecided](undecided-payment-exceeds-memory-limit.md). The script's peak is now 135 MiB.
 
 **Rejected.** Passing these transfers through the existing windows. Those count transfers, 512 or more for a host, and a stalled transfer leaves them between passes and keeps its state.
 A transfer that waits for coins must leave the wallet's window, which the stalled holders of those coins need.
-
-**Not bounded.** Transfers that a quorum answers and cannot decide, as with an absent server after a split vote, leave the window and keep their state. Otherwise 16 of them would stop every large payment.
-The backlog bounds their calls but not their coins: one payment of 16,000 coins exceeds a limit of 128 MiB (`undecided-payment-exceeds-memory-limit`),
-and 109 of 248 coins took a host to 336 MiB (`undecidable-transfers-exceed-memory-limit`).
 
 **Cost.** A host moves at most 4,096 coins of large payments in each round trip. One payment used at most 2,048 before.
 

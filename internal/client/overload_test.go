@@ -168,7 +168,7 @@ func TestOutageStartsBoundedCoinsOfLargePayments(t *testing.T) {
 		f.editReply = nil
 		f.runFor(20 * time.Second)
 		f.requireOwnedCount(1 + paymentCount*paymentSize)
-		if !limiter.AcquireCoins(admission.CoinWindow, nil) {
+		if !limiter.AcquireCoins(admission.WindowLargeNew, admission.CoinWindow, nil) {
 			t.Error("a finished transfer holds a part of the coin window")
 		}
 	}
@@ -178,7 +178,7 @@ func TestFullCoinWindowDelaysNoSmallPaymentAndOutlivesNoWallet(t *testing.T) {
 	f, limiter := startFakeFleet(t, 1), new(admission.Limiter)
 	f.client.engine.Config.Limiter = limiter
 	const otherCount = admission.CoinWindow - transfer.MaxCoins
-	limiter.AcquireCoins(otherCount, nil)
+	limiter.AcquireCoins(admission.WindowLargeNew, otherCount, nil)
 	f.editReply = func(_ coin.ServerIndex, request *wire.Request, _ *wire.Reply) bool { return len(request.Coins) <= 1 }
 	for index := range coin.ID(fakeWindow + transfer.MaxWindow) {
 		f.receiveCoins(firstReceivedCoin+(index+1)*transfer.MaxCoins, transfer.MaxCoins)
@@ -188,7 +188,7 @@ func TestFullCoinWindowDelaysNoSmallPaymentAndOutlivesNoWallet(t *testing.T) {
 	f.requireOwnedCount(2)
 	f.client.Close()
 	f.runFor(time.Second)
-	if limiter.ReleaseCoins(otherCount); !limiter.AcquireCoins(admission.CoinWindow, nil) {
+	if limiter.ReleaseCoins(admission.WindowLargeNew, otherCount); !limiter.AcquireCoins(admission.WindowLargeNew, admission.CoinWindow, nil) {
 		t.Error("the closed wallet holds a part of the coin window")
 	}
 }

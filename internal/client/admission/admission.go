@@ -55,9 +55,8 @@ type Limiter struct {
 	slotCount   int
 	// waiters receive the slots that are released, in order.
 	waiters fifo.Queue[func()]
-	// coinCount is the taken part of CoinWindow, for which coinWaiters wait in order.
-	coinCount   int
-	coinWaiters fifo.Queue[coinWaiter]
+
+	coinWindows [WindowKindCount]coinWindow
 }
 
 // Admit adds cost to the backlog, or returns an error that wraps ErrBusy if the sum would exceed limit.

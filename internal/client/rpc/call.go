@@ -132,7 +132,7 @@ func (k *Call) GetKeyCoin() coin.Version { return k.getLatest().keyCoin }
 
 var emptyPoll = &wire.Request{Op: wire.OpPoll}
 
-// ReleaseRequest frees what a poll that stays open for pushed notices no longer needs. k is not sent again.
+// ReleaseRequest frees what an answered call, or a poll that stays open for pushed notices, no longer needs. k is not sent again.
 func (k *Call) ReleaseRequest() {
 	for k.isAnswered = true; k != nil; k = k.replacement {
 		k.Request, k.frame = emptyPoll, nil

@@ -40,11 +40,13 @@ func (m *Manager) addPendingCoins(count int32) {
 	m.engine.Config.Limiter.AddPendingCoins(int(count))
 }
 
-// ReleaseLimiter leaves the backlog, pending coins, slots and coin window of a wallet that has closed to the others.
+// ReleaseLimiter leaves the backlog, pending coins, slots and coin windows of a wallet that has closed to the others.
 func (m *Manager) ReleaseLimiter() {
 	m.complete(int(m.backlogCost))
 	m.addPendingCoins(-m.pendingCoinCount)
-	m.releaseCoins(int(m.windowCoinCount))
+	for kind := range admission.WindowKindCount {
+		m.releaseCoins(kind, int(m.windowCoinCounts[kind]))
+	}
 	for ; m.queue.activeCount > 0; m.queue.activeCount-- {
 		m.engine.Config.Limiter.ReleaseSlot()
 	}

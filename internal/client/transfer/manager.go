@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestone/internal/client/admission"
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/lazymap"
 	"example.com/lodestone/internal/client/ledger"
@@ -25,8 +26,9 @@ type Manager struct {
 	// idleWaiters wait for deliveringCount, the number of running transfers, to reach 0.
 	idleWaiters     []*engine.Operation
 	deliveringCount int32
-	// backlogCost, windowCoinCount and pendingCoinCount are the wallet's parts of the Limiter's backlog, coin window and pending coins.
-	backlogCost, windowCoinCount, pendingCoinCount int32
+	// backlogCost, pendingCoinCount and windowCoinCounts are the wallet's parts of the Limiter's backlog, pending coins and coin windows.
+	backlogCost, pendingCoinCount int32
+	windowCoinCounts              [admission.WindowKindCount]int32
 }
 
 // intent is a stored transfer to this wallet, with those that drive and await it.

@@ -70,7 +70,10 @@ func (t *transfer) runPass() {
 	if keyed := m.rpc.FindKeyedServers(); keyed != 0 && !t.usesStream() {
 		p.wipedServers = m.engine.Size.All() &^ keyed
 	}
-	p.OnReply = func(k *rpc.Call, reply *wire.Reply) { t.handleReply(p, k, reply) }
+	p.OnReply = func(k *rpc.Call, reply *wire.Reply) {
+		t.handleReply(p, k, reply)
+		k.ReleaseRequest() // The ballots of two passes are larger than the items.
+	}
 	// The second pass adds no load to the servers that were too slow for the first. Behind a queue it
 	// asks for no query either, since the coordinator's batch has probably confirmed the votes by now.
 	servers := m.engine.Size.All()
@@ -152,7 +155,6 @@ func (t *transfer) endPass() {
 	m.queue.release(t)
 	if t.passCount >= 2 && t.pass.hasQuorum() {
 		// Coins that a quorum leaves undecided may wait for one server, and must not stop other payments.
-		t.releaseCoins()
 		t.startSuccessor()
 	}
 	if t.isFinalPass || t.undecidedCount > 0 && t.isAbandoned() {
@@ -177,7 +179,10 @@ func (t *transfer) endPass() {
 	case t.passCount == 1 || !t.pass.hasQuorum():
 		t.runPass()
 	default:
-		t.repairProvisionalCoins()
+		if t.repairProvisionalCoins(); !t.yieldCoins() {
+			t.resume()
+			return
+		}
 		t.backOff(m.engine.ComputeBackoff(minPassDelay, MaxRetryInterval, max(t.quorumPassCount-2, 0)))
 	}
 }

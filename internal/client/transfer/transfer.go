@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestone/internal/client/admission"
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/lazymap"
 	"example.com/lodestone/internal/client/ledger"
@@ -35,8 +36,11 @@ type transfer struct {
 	isRepeat bool
 	// isInWindow means that the queue counts this transfer as active.
 	isInWindow bool
-	// isInCoinWindow means that admission.CoinWindow counts its coins.
+	// isInCoinWindow means that the window windowKind counts its coins.
 	isInCoinWindow bool
+	windowKind     admission.WindowKind
+	// isLongRun means that it keeps that window for twice minPassCount.
+	isLongRun bool
 	// hasSlowServers means that awaitSlowServers has postponed a timeout.
 	hasSlowServers bool
 	// hasAdmission means that a server has admitted the transfer since it last stalled.
@@ -63,7 +67,7 @@ type transfer struct {
 	cancelRepair engine.Cancel
 }
 
-// resume starts the first pass, or the next one of a stalled transfer, once the fleet admits it.
+// resume starts the first pass, or the next one of a transfer that is stalled or has dropped its items, once the fleet admits it.
 func (t *transfer) resume() {
 	if !t.hasStarted {
 		t.hasStarted, t.undecidedCount = true, len(t.intents)

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/client/admission"
+	"example.com/lodestone/internal/client/transfer"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+// splitVotes silences fakeTarget, and gives a rival half of the other votes on each coin for which isSplit is true.
+func (f *fakeFleet) splitVotes(isSplit func(coin.ID) bool) {
+	f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+		for index := range request.Ballots {
+			if server > 12 && isSplit(request.Coins[index].Coin) {
+				reply.Reports[index].Vote = coin.Tag{1}
+			}
+		}
+		reply.Notice.Serving = reply.Notice.Serving.Without(fakeTarget)
+		return server != fakeTarget && request.Op != wire.OpCollect
+	}
+}
+
+// startUndecidedPayments receives count payments of size coins whose votes are split, until each has had its first passes.
+func startUndecidedPayments(t *testing.T, count, size int, isSplit func(coin.ID) bool) (*fakeFleet, *admission.Limiter) {
+	t.Helper()
+	f, limiter := startFakeFleet(t, 1), new(admission.Limiter)
+	f.client.engine.Config.Limiter = limiter
+	f.splitVotes(isSplit)
+	for index := range count {
+		f.receiveCoins(firstReceivedCoin+coin.ID(index*size), size)
+		f.runFor(2 * fakeRoundTrip) // Payments that wait together would share a transfer.
+	}
+	f.runFor(3 * time.Second)
+	return f, limiter
+}
+
+func (f *fakeFleet) requireEmptyWindows(limiter *admission.Limiter) {
+	f.t.Helper()
+	for kind := range admission.WindowKindCount {
+		if !limiter.AcquireCoins(kind, kind.GetCapacity(), nil) {
+			f.t.Errorf("a part of coin window %d is still taken", kind)
+		}
+	}
+}
+
+func TestUndecidedTransfersKeepTheStateOfBoundedCoins(t *testing.T) {
+	for _, size := range []int{32, transfer.MaxCoins} {
+		const coinCount = admission.UndecidedCoinWindow + 2*transfer.MaxCoins
+		const otherCoin = firstReceivedCoin + coinCount
+		f, limiter := startUndecidedPayments(t, coinCount/size, size, func(id coin.ID) bool { return id < otherCoin })
+		f.requireOwnedCount(1)
+		if count := f.client.transfers.CountItems(); count == 0 || count > admission.UndecidedCoinWindow {
+			t.Fatalf("payments of %d coins keep the state of %d, expected 1 to %d", size, count, admission.UndecidedCoinWindow)
+		}
+		f.receiveCoins(otherCoin, size)
+		f.runFor(fakeRoundTrip)
+		f.requireOwnedCount(1 + size)
+
+		f.editReply = nil
+		f.runFor(3 * time.Second)
+		f.requireOwnedCount(1 + size + coinCount)
+		f.requireEmptyWindows(limiter)
+	}
+}
+
+func TestUndecidableTransfersYieldTheirWindow(t *testing.T) {
+	const undecidableCount, lastCoin = admission.UndecidedCoinWindow, firstReceivedCoin + admission.UndecidedCoinWindow + transfer.MaxCoins
+	splitEnd := coin.ID(lastCoin)
+	f, limiter := startUndecidedPayments(t, 1+undecidableCount/transfer.MaxCoins, transfer.MaxCoins, func(id coin.ID) bool { return id < splitEnd })
+	f.requireOwnedCount(1)
+	splitEnd -= transfer.MaxCoins
+	f.runFor(10 * time.Second)
+	f.requireOwnedCount(1 + transfer.MaxCoins)
+	f.client.Close()
+	f.runFor(time.Second)
+	f.requireEmptyWindows(limiter)
+}
+
+func TestRebuiltTransferReportsEachOutcomeOnce(t *testing.T) {
+	const coinCount, takenCoin, splitCoin = 40, firstReceivedCoin, firstReceivedCoin + 1
+	f, limiter := startUndecidedPayments(t, 0, 0, func(id coin.ID) bool { return id == splitCoin })
+	for _, kind := range []admission.WindowKind{admission.WindowLargeUndecided, admission.WindowSmallUndecided} {
+		limiter.AcquireCoins(kind, kind.GetCapacity(), nil)
+	}
+	splitVotes := f.editReply
+	f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+		if request.Op == wire.OpVote && request.Coins[0].Coin == takenCoin {
+			reply.Reports[0] = quorum.Report{Record: quorum.Record{Generation: 2}}
+		}
+		return splitVotes(server, request, reply)
+	}
+	var offers []Offer
+	for index := range coin.ID(coinCount) {
+		offers = append(offers, buildOffers(firstReceivedCoin+index, 1)...)
+	}
+	counts := map[Outcome]int{}
+	f.client.Receive(offers, 0, 0, func(results []TransferResult, _ error) {
+		for _, result := range results {
+			counts[result.Outcome]++
+		}
+	})
+	if f.runFor(5 * time.Second); f.client.transfers.CountItems() != 0 || len(counts) != 0 {
+		t.Fatalf("the transfer has %d items and the outcomes %v, expected none", f.client.transfers.CountItems(), counts)
+	}
+	f.editReply = nil
+	limiter.ReleaseCoins(admission.WindowSmallUndecided, admission.UndecidedCoinWindow)
+	if f.runFor(2 * fakeRoundTrip); counts[OutcomeSaved] != coinCount-1 || counts[OutcomeTaken] != 1 {
+		t.Errorf("the outcomes are %v, expected %d saved and 1 taken", counts, coinCount-1)
+	}
+	if err := limiter.Admit(int(admission.TransferLimit), admission.TransferLimit); err != nil {
+		t.Errorf("the backlog is not empty: %v", err)
+	}
+}
