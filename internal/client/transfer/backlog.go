@@ -14,14 +14,14 @@ func (m *Manager) admit(coinCount int) (int, error) {
 	if err := m.engine.Config.Limiter.Admit(cost, limit); err != nil {
 		return 0, err
 	}
-	m.backlogCost += int32(cost)
+	m.backlogCost += int16(cost)
 	return cost, nil
 }
 
 // complete removes cost from the backlog, unless ReleaseLimiter has done so.
 func (m *Manager) complete(cost int) {
 	cost = min(cost, int(m.backlogCost))
-	m.backlogCost -= int32(cost)
+	m.backlogCost -= int16(cost)
 	m.engine.Config.Limiter.Complete(cost)
 }
 

@@ -33,7 +33,7 @@ func (t *transfer) acquireCoins() bool {
 
 func (t *transfer) enterCoinWindow() {
 	t.isInCoinWindow = true
-	t.manager.windowCoinCounts[t.windowKind] += int32(len(t.intents))
+	t.manager.windowCoinCounts[t.windowKind] += int16(len(t.intents))
 }
 
 // handleCoins uses the part of the coin window that other transfers have released. The caller does not hold the lock.
@@ -100,7 +100,7 @@ func (t *transfer) releaseCoins() {
 // releaseCoins frees count of the window kind, unless ReleaseLimiter has done so.
 func (m *Manager) releaseCoins(kind admission.WindowKind, count int) {
 	count = min(count, int(m.windowCoinCounts[kind]))
-	m.windowCoinCounts[kind] -= int32(count)
+	m.windowCoinCounts[kind] -= int16(count)
 	m.engine.Config.Limiter.ReleaseCoins(kind, count)
 }
 

@@ -26,9 +26,10 @@ type Manager struct {
 	// idleWaiters wait for deliveringCount, the number of running transfers, to reach 0.
 	idleWaiters     []*engine.Operation
 	deliveringCount int32
-	// backlogCost, pendingCoinCount and windowCoinCounts are the wallet's parts of the Limiter's backlog, pending coins and coin windows.
-	backlogCost, pendingCoinCount int32
-	windowCoinCounts              [admission.WindowKindCount]int32
+	// backlogCost, windowCoinCounts and pendingCoinCount are the wallet's parts of the Limiter's backlog, coin windows and pending coins.
+	backlogCost      int16
+	windowCoinCounts [admission.WindowKindCount]int16
+	pendingCoinCount int32
 }
 
 // intent is a stored transfer to this wallet, with those that drive and await it.
