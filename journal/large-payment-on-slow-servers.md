@@ -16,6 +16,6 @@ A second waited whenever those servers and the ones that had answered were 13. A
 My first guess, that verifying 17,500 signatures under the race detector takes the whole minute, was wrong: it takes 11 s of CPU.
 
 **Cost.** A request that live servers drop, at their limit for the public key or with a full outbox, is repeated later than before. Payments of up to 32 coins are unchanged, and rely on admission.
-Servers that take over 30 s for each request can still fall behind, and so can up to 12 slow servers on which a quorum depends because others are down.
+Servers that take over 30 s for each request can still fall behind. Fewer than 13 slow servers have [their own entry](slow-quorum-member-starves-payment.md).
 
 **Tests.** `TestLargePaymentEndsOnSlowServers` fails without the fix. `TestLargePaymentResumesSoonAfterAnOutage` fails if the wait ignores which servers are live, and `TestHungServerDoesNotDelayALargePaymentAfterAnOutage` with the second version.

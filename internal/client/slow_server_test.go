@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -71,5 +72,60 @@ func TestHungServerDoesNotDelayALargePaymentAfterAnOutage(t *testing.T) {
 		f.requireOwnedCount(1)
 		f.runFor(3 * transfer.MaxRetryInterval)
 		f.requireOwnedCount(101)
+	}
+}
+
+// 12 servers answer at once, slowCount are slow, and the others are down.
+func TestLargePaymentEndsOnSlowServersThatTheQuorumNeeds(t *testing.T) {
+	const promptCount, coinCount = 12, 3 * transfer.MaxCoins
+	for _, slowCount := range []int{1, 12} {
+		for _, serviceTime := range []time.Duration{4 * time.Second, 20 * time.Second} {
+			t.Run(fmt.Sprint(slowCount, " servers take ", serviceTime), func(t *testing.T) {
+				f, running := startFakeFleet(t, 1), quorum.Size(promptCount+slowCount).All()
+				f.client.engine.Config.Fleet.GetLiveStreams = func() quorum.Set { return running }
+				var idleAt [coin.MaxServers]time.Duration
+				f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+					if f.queueDelay, reply.Notice.Serving = 0, running; request.Op == wire.OpVote && server >= promptCount {
+						idleAt[server] = max(idleAt[server], f.now) + serviceTime
+						f.queueDelay = idleAt[server] - f.now
+					}
+					confirmVotes(request, reply)
+					return running.Has(server)
+				}
+				f.receiveLargePayment(coinCount)
+				for f.now < 40*serviceTime && f.client.GetBalance().Owned <= coinCount {
+					f.runFor(time.Second)
+				}
+				f.requireOwnedCount(1 + coinCount)
+			})
+		}
+	}
+}
+
+// confirmVotes makes the votes of reply final, as fewer than a fast quorum must.
+func confirmVotes(request *wire.Request, reply *wire.Reply) {
+	for index := range request.Ballots {
+		reply.Reports[index] = quorum.Report{Record: quorum.Record{Generation: request.Coins[index].Generation + 1, Tag: reply.Reports[index].Vote}, HasNumber: true}
+	}
+}
+
+// 12 servers are down, and the 13th answers every request after a long sync.
+func TestPaymentAcceptsLateRepliesThatTheQuorumNeeds(t *testing.T) {
+	const slowServer, replyDelay = 12, 22 * time.Second
+	for _, coinCount := range []int{1, 100} {
+		t.Run(fmt.Sprint(coinCount, " coins"), func(t *testing.T) {
+			f, running := startFakeFleet(t, 1), quorum.Size(slowServer+1).All()
+			f.client.engine.Config.Fleet.GetLiveStreams = func() quorum.Set { return running }
+			f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+				if f.queueDelay, reply.Notice.Serving = 0, running; server == slowServer {
+					f.queueDelay = replyDelay
+				}
+				confirmVotes(request, reply)
+				return running.Has(server)
+			}
+			f.receiveLargePayment(coinCount)
+			f.runFor(2 * replyDelay)
+			f.requireOwnedCount(1 + coinCount)
+		})
 	}
 }

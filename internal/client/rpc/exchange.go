@@ -147,6 +147,21 @@ func (e *Exchange) FindUnansweredStreams(streams quorum.Set) (servers quorum.Set
 	return servers
 }
 
+// RetransmitOutside sends the unanswered requests again by TCP, except to excluded. It neither counts as a transmission nor restarts the timeout.
+func (e *Exchange) RetransmitOutside(excluded quorum.Set) {
+	e.Caller.Transmit(slices.DeleteFunc(slices.Clone(e.calls), func(k *Call) bool { return excluded.Has(k.Server) }), Path{UseStream: true})
+}
+
+// FindUnanswered returns the servers that owe a reply.
+func (e *Exchange) FindUnanswered() (servers quorum.Set) {
+	for _, k := range e.calls {
+		if !k.isAnswered {
+			servers = servers.With(k.Server)
+		}
+	}
+	return servers
+}
+
 // CountCalls returns the number of added requests.
 func (e *Exchange) CountCalls() int { return len(e.calls) }
 

@@ -10,8 +10,10 @@ import (
 // isAdmitted reports whether an overloaded fleet should serve the next pass: a server has admitted it, over a tenth
 // of the servers already have its votes, or it travels by TCP, which its window and the connections limit.
 func (t *transfer) isAdmitted() bool {
-	return t.hasAdmission || t.answered.Len() > int(t.manager.engine.Size)/10 || t.usesStream()
+	return t.hasAdmission || t.isPartlyAnswered() || t.usesStream()
 }
+
+func (t *transfer) isPartlyAnswered() bool { return t.answered.Len() > int(t.manager.engine.Size)/10 }
 
 func (t *transfer) needsAdmission() bool { return t.manager.rpc.Load.NeedsAdmission && !t.isAdmitted() }
 

@@ -101,7 +101,9 @@ func (t *transfer) runPass() {
 	case previous == nil:
 		p.Timeout = max(p.Timeout, minFirstTimeout)
 	case t.isStalled():
-		p.Timeout = max(p.Timeout, MaxRetryInterval)
+		if p.Timeout = max(p.Timeout, MaxRetryInterval); t.isPartlyAnswered() {
+			p.MaxSendCount = stalledSendCount
+		}
 	}
 	t.previousPass, t.pass = previous, p
 	t.passCount++

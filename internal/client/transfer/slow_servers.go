@@ -8,13 +8,20 @@ const (
 	maxSlowReplyWait = time.Minute
 )
 
-// awaitSlowServers runs at each timeout of a pass by TCP. It reports whether to keep waiting, because 13 silent servers
-// have read their requests, so that the others are no quorum. A retransmission would only lengthen their queues, and
+// stalledSendCount transmissions keep the calls of a stalled, partly answered transfer open for about a minute, since
+// the missing servers may only be slow. A transfer that may need admission asks for it again after the usual number.
+const stalledSendCount = 64
+
+// awaitSlowServers runs at each timeout of a pass by TCP. It reports whether to keep waiting, because the quorum
+// needs silent servers that have read their requests. A retransmission would only lengthen their queues, and
 // a later pass would close the calls before their replies come. An outage ends the connections, and with them the wait.
 func (t *transfer) awaitSlowServers() bool {
 	p, e := t.pass, t.manager.engine
 	slowServers := p.FindUnansweredStreams(e.Config.Fleet.GetLiveStreams())
-	if t.undecidedCount == 0 || p.hasQuorum() || slowServers.Len() < e.Size.Quorum() || t.isAbandoned() {
+	// Fewer than 13 may hang for good while the others return. Those must then all be in this pass, and still get their requests.
+	isMinority := slowServers.Len() < e.Size.Quorum()
+	isNeeded := !isMinority || (slowServers|p.answered).Len() >= e.Size.Quorum() && p.answered|p.FindUnanswered() == e.Size.All()
+	if t.undecidedCount == 0 || p.hasQuorum() || !isNeeded || t.isAbandoned() {
 		t.slowReplyWait = 0
 		return false
 	}
@@ -22,6 +29,8 @@ func (t *transfer) awaitSlowServers() bool {
 		t.slowReplyWait = min(slowWaitFactor*age, maxSlowReplyWait)
 		return false
 	}
-	t.hasSlowServers = true
+	if t.hasSlowServers = true; isMinority {
+		p.RetransmitOutside(slowServers)
+	}
 	return true
 }
