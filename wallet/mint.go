@@ -16,7 +16,7 @@ import (
 // MintRequest is the argument of [Wallet.Mint].
 type MintRequest struct {
 	// KeyPath is the fleet's private mint key file. The next coin ID is kept in
-	// KeyPath + ".counter"; the two files must stay together.
+	// KeyPath + ".counter"; the two files must stay together. A repeat reads neither.
 	KeyPath string
 	// Count is at most MaxPaymentCoins.
 	Count int
@@ -36,23 +36,15 @@ func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult,
 		if err := checkCoinCount(request.Count); err != nil {
 			return TransferResult{}, err
 		}
+		var plan transferPlan
 		if c.earlier == nil {
 			if err := request.Delivery.confirmChange(); err != nil {
 				return TransferResult{}, err
 			}
-		}
-		key, err := fleet.LoadMintKey(request.KeyPath)
-		if err != nil {
-			return TransferResult{}, err
-		}
-		if !w.Fleet().MintKey.Equal(key.Public()) {
-			w.probeFleet(ctx)
-		}
-		if err := w.checkMintKey(key, request.KeyPath); err != nil {
-			return TransferResult{}, err
-		}
-		var plan transferPlan
-		if c.earlier == nil {
+			key, err := w.loadMintKey(ctx, request.KeyPath)
+			if err != nil {
+				return TransferResult{}, err
+			}
 			firstID, err := w.reserveIDs(ctx, request.KeyPath, request.Count)
 			if err == nil {
 				defer w.runningMints.Delete(firstID)
@@ -69,6 +61,18 @@ func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult,
 		}
 		return w.runAndReportTransfer(ctx, c, request.Delivery, request.Count, func() (transferPlan, error) { return plan, nil })
 	})
+}
+
+// loadMintKey reads the key file path, which must hold the fleet's current mint key.
+func (w *Wallet) loadMintKey(ctx context.Context, path string) (ed25519.PrivateKey, error) {
+	key, err := fleet.LoadMintKey(path)
+	if err != nil {
+		return nil, err
+	}
+	if !w.Fleet().MintKey.Equal(key.Public()) {
+		w.probeFleet(ctx)
+	}
+	return key, w.checkMintKey(key, path)
 }
 
 // probeFleet asks the servers about one coin, so that their replies show any succession.

@@ -104,3 +104,15 @@ func TestFirstReservationThroughALinkCreatesTheCounterBesideItsTarget(t *testing
 	_, err := os.Stat(target + ".counter.lock")
 	requireError(t, err, nil)
 }
+
+func TestRepeatedMintNeedsNoKey(t *testing.T) {
+	w, request := createTestWallet(t, 0), buildMintRequest(2)
+	request.IdempotencyKey = "batch"
+	first := must(w.Mint(t.Context(), request))
+	request.KeyPath = filepath.Join(t.TempDir(), "deleted")
+	repeat, err := w.Mint(t.Context(), request)
+	requireError(t, err, nil)
+	requireEqual(t, "ID of the repeat", repeat.ID, first.ID)
+	requireEqual(t, "coins of the repeat", repeat.Saved, 2)
+	requireEqual(t, "IsRepeat", repeat.IsRepeat, true)
+}
