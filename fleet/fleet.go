@@ -120,8 +120,9 @@ func (f *Fleet) BuildClientFleet() (*client.Fleet, error) {
 	return built, f.UpdateClientFleet(built)
 }
 
-// UpdateClientFleet gives the keys of f to built, a result of [Fleet.BuildClientFleet] for f or a predecessor.
+// UpdateClientFleet gives the keys and the sequence number of f to built, a result of [Fleet.BuildClientFleet] for f or a predecessor.
 func (f *Fleet) UpdateClientFleet(built *client.Fleet) error {
+	built.Sequence.Store(uint32(f.GetSequence()))
 	for _, entry := range f.chain {
 		if entry.Server == nil {
 			continue

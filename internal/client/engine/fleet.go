@@ -17,6 +17,8 @@ type Fleet struct {
 	ChannelKeys []hpke.PublicKey
 	// GetLiveStreams, if not nil, returns the servers that read their TCP connections. It must not block.
 	GetLiveStreams func() quorum.Set
+	// Sequence is the number of successions that the wallet knows.
+	Sequence atomic.Uint32
 
 	bindings [coin.MaxServers]atomic.Pointer[channel.Binding]
 }

@@ -39,6 +39,9 @@ type pass struct {
 	// wipedServers lack all of the wallet's key coins, and so probably the payer's ANs too. It is empty for a transfer
 	// by TCP: a server that is merely behind on a slow link has no key coin either, and token paths add two thirds to the bytes.
 	wipedServers quorum.Set
+	// updatedServers are the transfer's before this pass. Any other server may have verified a mint
+	// with an earlier key, and still vote for a copy of that ballot, so its refusal does not count.
+	updatedServers quorum.Set
 	// expectedLatency is that of the slowest server, by the replies before this pass.
 	expectedLatency time.Duration
 }
@@ -66,7 +69,7 @@ func (t *transfer) runPass() {
 	t.isFinalPass = t.undecidedCount == 0
 	resolve := !t.isFinalPass && previous != nil && (previous.hasQuorum() || previous.assumesLoss)
 	p := &pass{Exchange: rpc.Exchange{Caller: m.rpc, OnEnd: t.endPass, MaxTimeout: MaxRetryInterval}, expectedLatency: m.rpc.GetTimeout(), isAdmitted: t.isAdmitted()}
-	p.includesSilent = t.isFinalPass && !previous.isAdmitted
+	p.includesSilent, p.updatedServers = t.isFinalPass && !previous.isAdmitted, t.updatedServers
 	if keyed := m.rpc.FindKeyedServers(); keyed != 0 && !t.usesStream() {
 		p.wipedServers = m.engine.Size.All() &^ keyed
 	}

@@ -60,6 +60,8 @@ type transfer struct {
 	// answered holds the servers that have answered any pass.
 	answered    quorum.Set
 	isFinalPass bool
+	// updatedServers have shown all successions that the wallet knew.
+	updatedServers quorum.Set
 	// decidedAt is the time of the latest outcome.
 	decidedAt    time.Duration
 	backoffTimer *engine.Timer
@@ -160,6 +162,9 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 	if reply.CoveredStamp != 0 {
 		m.repairs.ExtendSubscription(k.Server, reply.CoveredStamp)
 	}
+	if uint32(reply.FleetSequence) >= m.engine.Config.Fleet.Sequence.Load() {
+		t.updatedServers = t.updatedServers.With(k.Server)
+	}
 	itemIndex, isFirstMint := 0, true
 	for index, version := range k.Request.Coins {
 		for t.items[itemIndex].intent.entry.Version != version {
@@ -167,7 +172,7 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 		}
 		item := &t.items[itemIndex]
 		item.addReport(k.Server, k.Baseline.GetAcknowledgement(reply), reply.Reports[index])
-		if k.Request.Op == wire.OpVote {
+		if k.Request.Op == wire.OpVote && (version.Generation > 0 || p.updatedServers.Has(k.Server)) {
 			item.noteRefusal(k.Server, &k.Request.Ballots[index], isFirstMint)
 			isFirstMint = isFirstMint && version.Generation > 0
 		}
