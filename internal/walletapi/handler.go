@@ -64,6 +64,8 @@ type call struct {
 	tenant    *tenant
 	reserved  reservation
 	pooled    poolReservation
+	// minLargeBodySize is the least size that a body above maxUnreservedSize reserves.
+	minLargeBodySize int64
 	// hasRequestedBody means that a read has sent "100 Continue", if the client expects it.
 	hasRequestedBody bool
 }

@@ -9,7 +9,7 @@ func (c *call) readCoins() ([]wallet.CoinID, error) {
 	var body struct {
 		Coins coinList `json:"coins"`
 	}
-	err := c.readJSON(maxBodySize, &body)
+	err := c.readCoinRequest(&body)
 	return body.Coins, err
 }
 

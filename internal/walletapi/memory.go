@@ -90,13 +90,15 @@ func (c *call) reserveMemory(size int64) error {
 	} else if size <= maxUnreservedSize {
 		return c.reservePooledMemory(size)
 	}
+	share := c.getMemoryShare()
+	if size = min(size, share.size); size <= c.reserved.size {
+		return nil
+	}
 	c.releaseMemory()
 	ctx, cancel := context.WithTimeout(c.request.Context(), c.memory.maxQueueTime)
 	defer cancel()
 	c.metrics.queuedRequests.Inc()
 	defer c.metrics.queuedRequests.Dec()
-	share := c.getMemoryShare()
-	size = min(size, share.size)
 	// The memory of the open and the small requests is not available, so fewer large ones run beside them.
 	availableMemory := c.memoryLimit.Load() - int64(c.tenants.countRequests())*memoryPerRequest - c.pool.getUsedBytes()
 	c.reserved.weight = min(size*totalWeight/computeBudgetSize(availableMemory), share.weight)

@@ -5,6 +5,8 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -77,5 +79,46 @@ func TestTenantsLeaveDescriptorsForOthers(t *testing.T) {
 	}
 	if administratorCount := countAdmitted(tenantKey{access: accessDaemon}); total > descriptorLimit/2 || administratorCount == 0 {
 		t.Errorf("the wallets got %d requests and the administrator %d, expected at most %d and some", total, administratorCount, descriptorLimit/2)
+	}
+}
+
+func TestLargeCoinListKeepsItsReservationForTheWork(t *testing.T) {
+	s := newLimitedService()
+	readCoins := func() (*call, []wallet.CoinID, error) {
+		body := `{"coins":[` + strings.Repeat("2,1,", 500_000) + "3]}"
+		c := &call{service: s, response: httptest.NewRecorder(), request: httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body))}
+		ids, err := c.readCoins()
+		return c, ids, err
+	}
+	first, ids, err := readCoins()
+	if err != nil || !slices.Equal(ids, []wallet.CoinID{1, 2, 3}) || cap(ids) > 8 {
+		t.Fatalf("read %d IDs with capacity %d and error %v, expected 1, 2 and 3", len(ids), cap(ids), err)
+	}
+	if _, _, err := readCoins(); !errors.Is(err, wallet.ErrBusy) {
+		t.Errorf("error of a second list is %v, expected wallet.ErrBusy", err)
+	}
+	queuedWeight := make(chan struct{})
+	go func() { _ = s.memory.Acquire(t.Context(), totalWeight); close(queuedWeight) }()
+	for s.memory.TryAcquire(0) { // It fails once a request waits.
+		runtime.Gosched()
+	}
+	if err := first.reserveWork(nil, 1_000_000); err != nil {
+		t.Errorf("error of the list's work is %v, expected it to pass the queue", err)
+	}
+	first.releaseMemory()
+	<-queuedWeight
+}
+
+func TestLargeBodyMayNotGrowInUTF8(t *testing.T) {
+	for _, item := range []struct {
+		character  string
+		count      int
+		isAccepted bool
+	}{{"a\x00", 1 << 20, true}, {"\x00\x4e", 1 << 10, true}, {"\x00\x4e", 1 << 20, false}} {
+		body := "\xff\xfe\"\x00" + strings.Repeat(item.character, item.count) + "\"\x00"
+		c := &call{service: newService(Options{}), response: httptest.NewRecorder(), request: httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body))}
+		if err := c.readJSON(wallet.MaxTextSize, new(string)); (err == nil) != item.isAccepted {
+			t.Errorf("%d characters %q: error is %v, expected acceptance: %t", item.count, item.character, err, item.isAccepted)
+		}
 	}
 }

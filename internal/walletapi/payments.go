@@ -21,7 +21,7 @@ func (c *call) sendCoins() (wallet.SendResult, error) {
 		Count int      `json:"count"`
 		Coins coinList `json:"coins"`
 	}
-	if err := c.readJSON(maxBodySize, &body); err != nil {
+	if err := c.readCoinRequest(&body); err != nil {
 		return wallet.SendResult{}, err
 	}
 	if err := c.reservePayment(max(body.Count, len(body.Coins))); err != nil {
@@ -95,7 +95,7 @@ func (c *call) cancelPayment() (wallet.TransferResult, error) {
 		Coins     coinList           `json:"coins"`
 		All       bool               `json:"all"`
 	}
-	if err := c.readJSON(maxBodySize, &body); err != nil {
+	if err := c.readCoinRequest(&body); err != nil {
 		return wallet.TransferResult{}, err
 	}
 	coinCount := c.wallet.Balance().Sent

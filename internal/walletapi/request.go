@@ -127,10 +127,10 @@ func (c *call) readBody(maxSize int64) ([]byte, error) {
 		_, err = body.ReadFrom(io.LimitReader(c.request.Body, maxUnreservedSize+1-int64(body.Len())))
 	}
 	if err == nil && (isLarge || body.Len() > maxUnreservedSize) {
-		if err := c.reserveMemory(size); err != nil {
+		if err := c.reserveMemory(max(size, c.minLargeBodySize)); err != nil {
 			return nil, err
 		}
-		maxSize = c.reserved.size
+		maxSize = min(size, c.reserved.size)
 		body.Grow(int(maxSize) + bytes.MinRead)
 		_, err = body.ReadFrom(io.LimitReader(uploadReader{c, time.Now().Add(transferTimeout)}, maxSize+1-int64(body.Len())))
 	}
@@ -187,6 +187,9 @@ func (c *call) readJSON(maxSize int64, target any) error {
 	} else if !utf8.Valid(text) {
 		// The decoder would replace each invalid byte by 3, beyond the request's reserved memory.
 		return buildRequestError("the body is not valid UTF-8")
+	} else if len(body) > maxUnreservedSize && len(text) > len(body) {
+		// No route takes that much text outside ASCII, and its copies would exceed the reserved memory.
+		return buildRequestError("the body has %d bytes in UTF-16 and more in UTF-8, expected mostly ASCII", len(body))
 	}
 	fieldErrs, err := strictjson.UnmarshalStrict(text, target, strictjson.DisallowDuplicateFields, strictjson.DisallowUnknownFields)
 	if fieldErr, ok := errors.AsType[strictjson.FieldError](cmp.Or(fieldErrs...)); ok {
@@ -198,26 +201,6 @@ func (c *call) readJSON(maxSize int64, target any) error {
 		return buildRequestError("the body is a JSON %.32s, expected an object", typeErr.Value)
 	} else if err = cmp.Or(err, cmp.Or(fieldErrs...)); err != nil {
 		return buildRequestError("the body is not a JSON object of this route: %.60v", err)
-	}
-	return nil
-}
-
-// coinList is a JSON array of coin IDs. It refuses an empty array, which package wallet
-// would take as every coin, and a null element, which encoding/json would take as coin 0.
-type coinList []wallet.CoinID
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (l *coinList) UnmarshalJSON(data []byte) error {
-	var ids []*wallet.CoinID
-	if err := json.Unmarshal(data, &ids); err != nil {
-		return err
-	}
-	if ids != nil && len(ids) == 0 || slices.Contains(ids, nil) {
-		return errors.New("coins is empty or contains null, expected coin IDs")
-	}
-	*l = nil
-	for _, id := range ids {
-		*l = append(*l, *id)
 	}
 	return nil
 }
