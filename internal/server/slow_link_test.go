@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -20,7 +21,9 @@ type slowLink struct {
 	fleet          *testFleet
 	bytesPerSecond int
 	isUplink       bool
-	queues         messageQueues
+	// maxPeerBytesPerSecond is 0, or the rate to which packet loss limits each peer's connection.
+	maxPeerBytesPerSecond int
+	queues                messageQueues
 	// progress holds the bytes of each queue's first message that have crossed the link.
 	progress [coin.MaxServers]int
 	// offeredBytes counts the bytes that have entered the queues.
@@ -43,7 +46,9 @@ func (f *testFleet) limitLink(bytesPerSecond int, isUplink bool) *slowLink {
 // carryMessages delivers the bytes of one tick.
 func (l *slowLink) carryMessages() {
 	const segmentSize = 16
-	for budget, previous := l.bytesPerSecond/int(time.Second/TickInterval), 0; budget > 0 && budget != previous; {
+	const tickRate = int(time.Second / TickInterval)
+	peerBudget := cmp.Or(l.maxPeerBytesPerSecond, l.bytesPerSecond) / tickRate
+	for budget, previous := l.bytesPerSecond/tickRate, 0; budget > 0 && budget != previous && peerBudget > 0; peerBudget -= segmentSize {
 		previous = budget
 		for peer, queue := range l.queues {
 			if len(queue) == 0 {
@@ -113,6 +118,17 @@ func TestCatchUpEndsOnASlowLink(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each range takes 18 s, however few are in flight, so runUntil requires an average of 4 busy connections.
+func TestCatchUpUsesSeveralPeersOnALossyLink(t *testing.T) {
+	t.Parallel()
+	const coinCount, recordSize, peerBytesPerSecond = 32 * wire.MaxComparedBlocks * wire.BlockSize, 28, 100_000
+	f := newSharedStoreFleet(t, 17, coinCount, computeCurrentState)
+	link := f.limitLink(12*peerBytesPerSecond, false)
+	link.maxPeerBytesPerSecond = peerBytesPerSecond
+	f.startNode(0, f.openEmptyStore(0))
+	link.runUntil(coinCount*recordSize, func(status Status) bool { return status.Phase == PhaseServing })
 }
 
 func TestBackgroundQueriesEndOnASlowLink(t *testing.T) {

@@ -28,6 +28,10 @@ const (
 	minWindow, initialWindow, maxWindow = 32, 128, 256
 	windowIncrement                     = 4
 	targetComparisonTime                = minRetryTimeout / 4
+	// Packet loss limits each connection, not the link, so a smaller window may shorten no range. Up to maxRangeFloor
+	// ranges thus stay in flight while each takes at most maxParallelRangeTime, which bounds what a new epoch wastes.
+	maxRangeFloor        = 8
+	maxParallelRangeTime = 45 * time.Second
 	// A range in which more than listedCoinsPerRange coins differ counts as several.
 	listedCoinsPerRange = 4096
 	rangeCoinCount      = wire.MaxComparedBlocks * wire.BlockSize
@@ -79,6 +83,8 @@ type progress struct {
 	// retryAllowance is how many retries the next tick may start without a backoff, because earlier ones have succeeded.
 	retryAllowance int
 	window         int
+	// rangeFloor is how many ranges may be in flight, whatever window is.
+	rangeFloor int
 	// meanListedCount is a moving average of the differing coins in a range.
 	meanListedCount float64
 	// stragglers holds the peers that exceeded StragglerTimeout. Nothing waits for one until it answers in time.
@@ -180,7 +186,7 @@ func (c *progress) isRangeFinished(blocks *blockRange) bool {
 }
 
 func (c *CatchUp) startNewComparisons(s *step.Step, peers quorum.Set) {
-	for c.nextBlock < len(c.finished) && len(c.comparisons) < c.window && c.store.BufferedBytes() < maxBufferedBytes {
+	for c.nextBlock < len(c.finished) && len(c.comparisons) < max(c.window, c.rangeFloor) && c.store.BufferedBytes() < maxBufferedBytes {
 		endBlock := min((c.nextBlock/wire.MaxComparedBlocks+1)*wire.MaxComparedBlocks, len(c.finished))
 		if c.isRangeEmpty(c.nextBlock/wire.MaxComparedBlocks, peers) {
 			for ; c.nextBlock < endBlock; c.nextBlock++ {
@@ -197,7 +203,7 @@ func (c *CatchUp) startNewComparisons(s *step.Step, peers quorum.Set) {
 		if c.store.GetBlockRevision(c.nextBlock) == 0 {
 			listedCount = rangeCoinCount
 		}
-		if float64(len(c.comparisons))*listedCount >= float64(c.window*listedCoinsPerRange) {
+		if len(c.comparisons) >= c.rangeFloor && float64(len(c.comparisons))*listedCount >= float64(c.window*listedCoinsPerRange) {
 			return
 		}
 		// Any coin may differ, whatever the earlier ranges showed.
@@ -247,6 +253,11 @@ func (c *CatchUp) endComparisonIfFinished(s *step.Step, ended *rangeComparison) 
 		c.window = max(c.window-1, 1)
 	default:
 		c.window = min(c.window+1, minWindow)
+	}
+	if delay <= maxParallelRangeTime {
+		c.rangeFloor = min(c.rangeFloor+1, maxRangeFloor)
+	} else {
+		c.rangeFloor /= 2
 	}
 	if c.retries.noteReply(delay); ended.attempt > 0 && delay <= minRetryTimeout {
 		c.retryAllowance++
