@@ -18,3 +18,11 @@ The other two thirds let an empty disk's checkpoint write 41 bytes for each logg
 It now builds tables of a million coins, with the same 67 bytes a coin, and also requires the first start to succeed with every changed coin. It fails without the fix.
 
 **Tests.** `TestCatchUpWaitsForCheckpointsOnASmallDisk` covers a stale and an empty disk, and `TestJitterEndsOnceTheCheckpointIsUrgent` the jitter.
+
+## A disk below 10 MB of spare space
+
+Case: `catch-up-fills-tiny-disk`, which has the tester's original sizes and stays open.
+
+The smallest unit of a catch-up logs 2.2 MB, and that of a checkpoint copies 2.7 MB. Smaller ranges would not suffice, and smaller segments need a new format.
+The manual now states a minimum of 10 MB beside 41 bytes a coin, and a commit that finds the disk full names it. The case requires that error, and its control passes at exactly that minimum.
+The server exits at each start until the disk has that space. It has answered nothing, so nothing is lost.

@@ -11,7 +11,7 @@ Commit fafbc92 has it, and the next commit reverts it. It compiles, but its test
 In the review's runs, the variant ended the histories of finding 1 as today's rule does, and passed the case. With the fix of finding 3, the earlier traces and logged waits passed unchanged, as did seeds 0 to 1,999.
 It still needs:
 
-- a decision on finding 2, and fixes for 4 and 5;
+- a remedy for finding 2, which [rejects it](#decision-on-finding-2), and fixes for 4 and 5;
 - the three scenarios that fafbc92 changes, as they were: its `recovery_drops_own_vote` is weaker, and misses a dropped vote;
 - tests for two guards of `castFencedVotes`, whose removal the simulator's tests do not notice: newer records in another epoch, and `isQueryCurrent`;
 - a review of its own, and 1,000,000 seeds.
@@ -28,6 +28,18 @@ The histories have 9 servers.
 | 4 | `castFencedVotes` bypasses `MintVotes`, which the alert for a leaked mint key reads, and `certifier.noteVote`. | Two fenced servers completed a mint, and counted 0. |
 | 5 | The wait remains beside a peer that sends heartbeats and no replies. | A running payee had no further vote after 120 s. By reading, `advanceQuery` releases the waiters before `finishQuery`. |
 | 6 | A quorum of 13 unfenced reporters has no margin for a lying server. | A has 5 votes and an absent holder, and B has 4. One voter of A hides its vote, and another rolls back and then accepts B: two records. This is the stated limit of a vote of 13 to 12, which a lying voter for B reaches today. |
+
+## Decision on finding 2
+
+The variant stays out: today's wait is logged and loses nothing, and the variant would move it to another payee. A model looked for a rule without that cost, by reasoning alone.
+
+| Candidate | Why not |
+|---|---|
+| Count a fenced vote as clean | It can be part of a certificate, which a clean quorum must rule out. |
+| Let a fenced vote expire | Its server cannot know that no absent peer has counted it. |
+| Accept the ballot only if 12 peers show that vote, so that it is the 13th | It removes finding 2's history, but 7 to 11 votes still wait. It also adds a wait: all 25 meet only long enough for the other 12 to rejoin, the 12 voters leave, and a rival gets 12 votes where today it gets 13. |
+
+Any accepted ballot takes a vote from a rival whom today's rule may let win, so no such rule can promise to add no wait. The last row is the narrowest, and the place to start.
 
 ## Searches of the reviewed rule
 

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"example.com/lodestone/internal/wal"
 )
@@ -41,6 +42,9 @@ func (s *Store) flushLocked() (meta []byte, stamp uint32, err error) {
 	if err = s.witness.update(incarnation, end); err == nil && len(entries) > 0 {
 		var start [logMarkSize + 1]byte
 		err = s.log.Append(append(s.durable.appendTo(start[:0]), formatVersion), entries)
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		err = fmt.Errorf("%w; the data disk needs %d bytes for each coin and at least %d MB more", err, bytesPerCoin, minSpareMegabytes)
 	}
 	if err != nil {
 		s.flushErr = fmt.Errorf("flush store %s: %w", s.options.DataDirectory, err)

@@ -8,6 +8,8 @@ const (
 	logSpaceDivisor = 3
 	// minLogBudget keeps a full disk from causing continuous checkpoints.
 	minLogBudget = 2 << 20
+	// minSpareMegabytes holds half of minLogBudget, the log of one range of a catch-up, and a checkpoint's copy of one segment.
+	minSpareMegabytes = 10
 	// spaceCheckBytes is how much the log grows between two measurements of the free space.
 	spaceCheckBytes = 256 << 10
 )
