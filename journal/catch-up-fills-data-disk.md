@@ -24,5 +24,5 @@ It now builds tables of a million coins, with the same 67 bytes a coin, and also
 Case: `catch-up-fills-tiny-disk`, which has the tester's original sizes and stays open.
 
 The smallest unit of a catch-up logs 2.2 MB, and that of a checkpoint copies 2.7 MB. Smaller ranges would not suffice, and smaller segments need a new format.
-The manual now states a minimum of 10 MB beside 41 bytes a coin, and a commit that finds the disk full names it. The case requires that error, and its control passes at exactly that minimum.
-The server exits at each start until the disk has that space. It has answered nothing, so nothing is lost.
+The manual now states a minimum of 10 MB beside 41 bytes a coin, and a commit or checkpoint that finds the disk full names it. The case requires that error, and its control passes at exactly that minimum.
+Until the disk has that space, the server exits or waits, and does not serve.

@@ -45,6 +45,19 @@ With a backoff that only doubled, one range at 1 Mbit/s was requested four times
 A source that is cut off from this server alone is replaced after 2 s instead of 1 s. After lost messages, retries start with one range and double with each success.
 A new epoch still restarts every range in flight.
 
+## A lossy link
+
+A model saw a catch-up make little progress at 3% loss and a round trip of 150 ms. It never stopped: each connection carried about 70 KB/s, so a range took 26 s however few were in flight.
+Every range over 2 s shrank the window, until one connection of 24 was in use. Now each range within 45 s raises a floor of ranges in flight, up to 8, and a slower one halves it.
+
+| Empty disk, real processes | Before | After |
+|---|---|---|
+| That link, 3 million coins: progress after 230 s, one run each | 35% | 72% |
+| [A pause](pause-stalls-catch-up-again.md#a-slow-catch-up-after-the-pause) of 15 s, all 25 servers on one core: seconds after SIGCONT, alternating | 25, 17, 19 | 7, 9, 7 |
+
+On a link that is slow as a whole, a new epoch can now waste 45 s of transfers instead of one range. Up to 8 peers are busy with a list, and later ranges skip them as stragglers.
+`TestCatchUpUsesSeveralPeersOnALossyLink` fails without the floor.
+
 ## Tests
 
 `TestCatchUpEndsOnASlowLink` (both directions), `TestBackgroundQueriesEndOnASlowLink` (missed and fenced coins), `TestAntiEntropyAcceptsALateReply` and `TestLinkStaysOpenWhileATLSRecordArrives` fail without the fix.

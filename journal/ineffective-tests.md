@@ -10,7 +10,7 @@ A model collected these from the project's records.
 | Six expected failures accepted any error of their last command. | Their FAIL lines now have the exit code, which the list of expected failures names. CI also runs its expected failures without their triggers. |
 | `.ci/run` fails on two cores. | The failing test had found [a real hang](large-payment-on-slow-servers.md). The whole of `.ci/run` was not repeated on two cores. |
 | Parallel fleets collide on ports. | c01bb74 and c724805 had fixed that: a block stays reserved, outside the ephemeral range. The tests that use `fleet up` keep some server running, which other callers' probes notice. A fleet that is wholly down and has no creating process can lose its block to a new fleet. |
-| `TestHonestWalletsProgressBesideAMisbehavingOne` has little margin on one core. | Not settled: on one core of a loaded machine, a run was stopped after 6 minutes. |
+| `TestHonestWalletsProgressBesideAMisbehavingOne` has little margin on one core. | It passes on one core, and that run was stopped too early. Four misbehaviors took 13 to 31 s. With 5,000 polls a second, two runs took 341 and 326 s: the servers use 96% of the core, and the two steps with over 100 sequential probes take two minutes each. No timeout expired, and the test is unchanged. |
 
 Four scripts failed in their set-up in CI. Their assertions are unchanged.
 

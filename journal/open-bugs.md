@@ -55,4 +55,4 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 ## Delays and leads without a test
 
 - By reading, many tenants together can fill the daemon's memory pool, and a largest payment beside full pools can exceed its limit.
-- Seen once each: a catch-up made little progress at 3% loss and a round trip of 150 ms, `pause-stalls-catch-up-again` took 36 s on shared cores, a second restore of the same snapshots on 23 servers left one waiting for over 60 s, and a daemon that resumed 100,000 coins reached 261 MiB with a limit of 230.
+- Seen once: a daemon that resumed 100,000 coins reached 261 MiB with a limit of 230.

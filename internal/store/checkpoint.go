@@ -52,7 +52,7 @@ func (s *Store) Checkpoint(ctx context.Context) error {
 		err = s.writeCheckpoint(ctx, next, s.options.Parallelism > 1)
 	}
 	if err != nil {
-		return fmt.Errorf("checkpoint store %s: %w", s.options.DataDirectory, err)
+		return fmt.Errorf("checkpoint store %s: %w", s.options.DataDirectory, explainFullDisk(err))
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"syscall"
 
 	"example.com/lodestone/internal/wal"
 )
@@ -43,11 +42,8 @@ func (s *Store) flushLocked() (meta []byte, stamp uint32, err error) {
 		var start [logMarkSize + 1]byte
 		err = s.log.Append(append(s.durable.appendTo(start[:0]), formatVersion), entries)
 	}
-	if errors.Is(err, syscall.ENOSPC) {
-		err = fmt.Errorf("%w; the data disk needs %d bytes for each coin and at least %d MB more", err, bytesPerCoin, minSpareMegabytes)
-	}
 	if err != nil {
-		s.flushErr = fmt.Errorf("flush store %s: %w", s.options.DataDirectory, err)
+		s.flushErr = fmt.Errorf("flush store %s: %w", s.options.DataDirectory, explainFullDisk(err))
 		return nil, 0, s.flushErr
 	}
 	if s.durable = end; end.position >= s.nextSpaceCheck {

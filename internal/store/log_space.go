@@ -1,6 +1,11 @@
 package store
 
-import "math"
+import (
+	"errors"
+	"fmt"
+	"math"
+	"syscall"
+)
 
 const (
 	// The log may take one part in logSpaceDivisor of its own size and the free space. The rest is for the checkpoint
@@ -13,6 +18,14 @@ const (
 	// spaceCheckBytes is how much the log grows between two measurements of the free space.
 	spaceCheckBytes = 256 << 10
 )
+
+// explainFullDisk adds the smallest size of a data disk to err if that is ENOSPC.
+func explainFullDisk(err error) error {
+	if !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return fmt.Errorf("%w; the data disk needs %d bytes for each coin and at least %d MB more", err, bytesPerCoin, minSpareMegabytes)
+}
 
 // measureLogBudget follows a flush or a checkpoint. The caller holds flushMutex.
 func (s *Store) measureLogBudget() {
