@@ -17,7 +17,7 @@ const (
 type meta struct {
 	Magic, Version, PageSize, PartitionSize uint32
 	RootPage, Sequence                      uint64
-	// FileID is random, and the same in every copy of the file. It is 0 after MarkConverted, or if a release without commit logs wrote the file last.
+	// FileID is random, and the same in every copy of the file. It is 0 after MarkConverted, or once a release without commit logs has written the file or a later copy.
 	FileID                 uint64
 	PageCount, CommitCount uint64
 	// Height is the number of branches on the path to a leaf: at least 1.
