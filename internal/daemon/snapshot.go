@@ -52,14 +52,13 @@ func (p *process) writeSnapshot(request SnapshotRequest) (path string, err error
 		p.Logger.Error("a snapshot has not ended; check its disk", "destination", request.Destination, "seconds", snapshotStallTimeout.Seconds())
 	}).Stop()
 	write := func(directory string) error {
-		if err := running.store.Snapshot(directory); err != nil {
-			return err
-		}
 		// The records may belong to root, which must not end all snapshots of the coins.
-		if err := p.GetSignatureRecords().CopyTo(directory); err != nil {
+		files, err := p.GetSignatureRecords().ReadAll()
+		if err != nil {
 			p.Logger.Warn("the snapshot lacks a record of a signature; back that file up by other means", "error", err)
 		}
-		return p.tracker.CopyTo(directory)
+		p.tracker.AddToSnapshot(files)
+		return running.store.SnapshotWithFiles(directory, files)
 	}
 	if request.KeepCount > 0 {
 		series := serverdir.SnapshotSeries{Directory: request.Destination, Fleet: p.Fleet.ID, Server: p.self}

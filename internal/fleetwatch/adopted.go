@@ -77,13 +77,11 @@ func newCopyError(adopted *fleet.Fleet, path, directory string) error {
 		fleet.ErrInvalid, directory, adopted.GetSuccession(adopted.GetSequence()), path, filepath.Join(directory, AdoptedFileName))
 }
 
-// CopyTo durably writes the fleet to snapshotDirectory for [CheckCopy], if it has a succession.
-func (t *Tracker) CopyTo(snapshotDirectory string) error {
-	current := t.GetFleet()
-	if current.GetSequence() == 0 {
-		return nil
+// AddToSnapshot adds the fleet to files, the contents of a snapshot by name, for [CheckCopy], if it has a succession.
+func (t *Tracker) AddToSnapshot(files map[string][]byte) {
+	if current := t.GetFleet(); current.GetSequence() > 0 {
+		files[AdoptedFileName] = current.Encode()
 	}
-	return vfs.WriteFile(vfs.OS, filepath.Join(snapshotDirectory, AdoptedFileName), current.Encode())
 }
 
 func formatHeader(directoryID string) []byte {

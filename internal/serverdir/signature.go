@@ -78,12 +78,15 @@ func lockRecords(directory string) (io.Closer, error) {
 	return lock, nil
 }
 
-// CopyTo durably copies every record to snapshotDirectory.
-func (r SignatureRecords) CopyTo(snapshotDirectory string) error {
-	write := func(name string, content []byte) error {
-		return vfs.WriteFile(vfs.OS, filepath.Join(snapshotDirectory, name), content)
+// ReadAll returns the records by file name, for a snapshot. With an error it returns the readable ones.
+func (r SignatureRecords) ReadAll() (map[string][]byte, error) {
+	records := map[string][]byte{}
+	add := func(name string, content []byte) error {
+		records[name] = content
+		return nil
 	}
-	return errors.Join(forEachRecord(r.DataDirectory, write), forEachRecord(r.Directory, write))
+	err := errors.Join(forEachRecord(r.DataDirectory, add), forEachRecord(r.Directory, add))
+	return records, err
 }
 
 // RestoreFrom durably adds the records of snapshotDirectory. An existing record is the later one, and stays.

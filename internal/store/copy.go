@@ -24,6 +24,8 @@ type copyPlan struct {
 	manifest   *manifest
 	// sizes holds the number of bytes to copy from each file but the manifest, by name.
 	sizes map[string]int64
+	// extraFiles holds, by name, the contents of the other files that precede the manifest.
+	extraFiles map[string][]byte
 	// reservedBytes is the space that the copy must leave free.
 	reservedBytes int64
 	// verify, if not nil, checks the copied files before the manifest completes the copy.
@@ -85,8 +87,14 @@ func (p *copyPlan) checkSpace(destination string, byteCount int64) error {
 // run copies the files to destination, which has no store, and then the manifest. After an error it removes them.
 func (p *copyPlan) run(destination string) error {
 	err := p.copyFiles(destination)
-	if err != nil {
-		err = errors.Join(err, removeStore(p.fileSystem, destination))
+	if err == nil {
+		return nil
+	}
+	if removalErr := removeStore(p.fileSystem, destination); removalErr != nil {
+		return errors.Join(err, removalErr)
+	}
+	for name := range p.extraFiles {
+		_ = p.fileSystem.Remove(filepath.Join(destination, name)) // It may not exist yet, and err names the cause.
 	}
 	return err
 }
@@ -105,6 +113,11 @@ func (p *copyPlan) copyFiles(destination string) error {
 	}
 	if p.verify != nil {
 		if err := p.verify(); err != nil {
+			return err
+		}
+	}
+	for name, content := range p.extraFiles {
+		if err := vfs.WriteFile(p.fileSystem, filepath.Join(destination, name), content); err != nil {
 			return err
 		}
 	}

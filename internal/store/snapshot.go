@@ -25,14 +25,17 @@ var ErrSnapshotTooSlow = errors.New("the destination was too slow, and a checkpo
 //
 // It reads the copy back, and returns [ErrDamaged] if a file is corrupt or missing. The next
 // Checkpoint is then due, and replaces all files from memory.
-func (s *Store) Snapshot(destination string) error {
-	if err := s.writeSnapshot(destination); err != nil {
+func (s *Store) Snapshot(destination string) error { return s.SnapshotWithFiles(destination, nil) }
+
+// SnapshotWithFiles is [Store.Snapshot] for a copy that is complete only with extraFiles, which maps names to contents.
+func (s *Store) SnapshotWithFiles(destination string, extraFiles map[string][]byte) error {
+	if err := s.writeSnapshot(destination, extraFiles); err != nil {
 		return fmt.Errorf("snapshot store %s: %w", s.options.DataDirectory, err)
 	}
 	return nil
 }
 
-func (s *Store) writeSnapshot(destination string) (err error) {
+func (s *Store) writeSnapshot(destination string, extraFiles map[string][]byte) (err error) {
 	fileSystem := s.options.FS
 	if err = checkEmpty(fileSystem, destination); errors.Is(err, fs.ErrNotExist) {
 		defer func() {
@@ -57,6 +60,7 @@ func (s *Store) writeSnapshot(destination string) (err error) {
 	plan, err := s.planSnapshot(destination, target)
 	s.checkpointMutex.Unlock()
 	if err == nil {
+		plan.extraFiles = extraFiles
 		err = plan.run(destination)
 	}
 	// A missing destination says nothing about the store's files.

@@ -164,7 +164,7 @@ func TestFailedSnapshotLeavesNoFile(t *testing.T) {
 			}
 			return nil
 		})
-		err := f.store.Snapshot("/snapshot")
+		err := f.store.SnapshotWithFiles("/snapshot", map[string][]byte{"first.toml": {1}, "second.toml": {2}})
 		if operationCount < operationNumber && operationNumber > 1 {
 			requireNoError(t, err)
 			return
@@ -186,13 +186,15 @@ func TestInterruptedSnapshotIsRefusedOrComplete(t *testing.T) {
 	for operationNumber, isFinished := 1, false; !isFinished; operationNumber++ {
 		f := newServedStore(t)
 		f.fs.CrashAt(operationNumber)
-		err := f.store.Snapshot("/snapshot")
+		err := f.store.SnapshotWithFiles("/snapshot", map[string][]byte{"extra.toml": {1}})
 		if isFinished = err == nil; !isFinished && !errors.Is(err, memfs.ErrCrashed) {
 			t.Fatal(err)
 		}
 		f.fs.Crash(newRandom(operationNumber))
 		if err := Restore(f.options, "/snapshot"); err != nil && (isFinished || !errors.Is(err, ErrDamaged)) {
 			t.Fatalf("operation %d: %v", operationNumber, err)
+		} else if _, readErr := vfs.ReadFile(f.fs, "/snapshot/extra.toml"); err == nil && readErr != nil {
+			t.Fatalf("operation %d: a snapshot without its extra file was restored: %v", operationNumber, readErr)
 		}
 		f.batches.getLast().requireEqual(t, f.restart(t))
 	}
