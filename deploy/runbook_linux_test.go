@@ -385,3 +385,19 @@ func TestUnitsAreValid(t *testing.T) {
 		t.Errorf("systemd-analyze: %v\n%s", err, output)
 	}
 }
+
+// A power loss can leave a file empty that install or sed has replaced, until it is synced.
+func TestRunbookSyncsEveryInstalledFile(t *testing.T) {
+	writePattern, writeCount := regexp.MustCompile(`(?m)^(?:install [^\n]* |sed -i [^\n]*" )(/var/lib/lodestone/|/usr/local/bin/|/etc/systemd/system/)`), 0
+	for _, block := range strings.Split(readFile(t, "../docs/runbook.md"), "```") {
+		for _, match := range writePattern.FindAllStringSubmatchIndex(block, -1) {
+			writeCount++
+			if directory := block[match[2]:match[3]]; !regexp.MustCompile(`\nsync .*` + directory).MatchString(block[match[1]:]) {
+				t.Errorf("no sync of %s follows %q", directory, block[match[0]:match[1]])
+			}
+		}
+	}
+	if writeCount == 0 {
+		t.Error("the runbook installs no file")
+	}
+}

@@ -1,0 +1,14 @@
+# power-loss-empties-installed-fleet-file
+
+An independent tester, a model, followed "Enact a proposal" on ext4 and cut the power before the kernel's writeback. `fleet.toml` was empty, and the server exited with 7.
+
+**Cause.** `install` removes the old file and does not sync the new one.
+
+**Fix.** The runbook syncs every fleet file, identity, unit and binary that it installs or edits.
+
+**Limit.** A power loss between the two commands still leaves an empty file, which must be installed again. Starting from `adopted-fleet.toml` instead was not tried: it exists only after a succession.
+
+**Cost.** None.
+
+**Test.** `TestRunbookSyncsEveryInstalledFile`. The script needs a loop device, so CI leaves it out.
+`upgrade-from-first-release-stops` installs no binary or unit, so it now has a stand-in for `sync` too.
