@@ -2,8 +2,10 @@ package walletapi
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
+	"strconv"
 
 	"example.com/lodestone/wallet"
 )
@@ -96,6 +98,9 @@ func writeError(response http.ResponseWriter, err error) errorKind {
 	case http.StatusServiceUnavailable:
 		response.Header().Set("Retry-After", "1")
 	}
-	writeJSON(response, kind.status, body)
+	// With its length, the response is complete while the request's body is still being discarded.
+	text, _ := json.Marshal(body) // An errorResponse has no value that JSON cannot encode.
+	response.Header().Set("Content-Length", strconv.Itoa(len(text)+len("\n")))
+	writeJSON(response, kind.status, json.RawMessage(text))
 	return kind
 }

@@ -95,8 +95,9 @@ func (c *call) serve(routes []route) {
 	c.response.Header().Set("X-Content-Type-Options", "nosniff")
 	level, code, attributes := slog.LevelInfo, "ok", []any{"route", c.request.Pattern, "status", http.StatusOK}
 	if err := c.dispatch(routes); err != nil {
-		if errors.Is(err, wallet.ErrBusy) {
-			c.discardBody()
+		if size := c.request.ContentLength; size < 0 || size > maxUnreservedSize { // net/http discards a smaller body.
+			c.response.Header().Set("Connection", "close")
+			defer c.discardBody()
 		}
 		kind := writeError(c.response, err)
 		code, attributes = kind.code, []any{"route", c.request.Pattern, "status", kind.status, "code", kind.code}

@@ -35,6 +35,8 @@ const (
 	maxUploadStall  = 10 * time.Second
 	defaultPageSize = 100
 	maxPageSize     = 10_000
+	// maxDiscardedSize exceeds wallet.MaxTextSize, so that a client also learns that its body is too large.
+	maxDiscardedSize = 4 * wallet.MaxTextSize
 	// maxUploadReadSize keeps a slow upload from counting as stalled: the read of a chunk returns only with a full buffer.
 	maxUploadReadSize = 8 << 10
 )
@@ -142,11 +144,11 @@ func (c *call) readBody(maxSize int64) ([]byte, error) {
 	return body.Bytes(), cmp.Or(c.checkRevocation(), c.checkBodySize(int64(body.Len()), maxSize))
 }
 
-// discardBody reads the rest of the body, unless the client waits for permission to send it. Closing
-// a connection with unread data resets it, and the client would then not see the response.
+// discardBody sends the written response, and then reads the rest of the body, unless the client waits for permission to
+// send it. Closing a connection with unread data resets it, and the client would then not see the response.
 func (c *call) discardBody() {
-	if c.request.ContentLength != 0 && (c.hasRequestedBody || c.request.Header.Get("Expect") == "") {
-		_, _ = io.CopyN(io.Discard, uploadReader{c, time.Now().Add(transferTimeout)}, wallet.MaxTextSize) // The response is sent in any case.
+	if http.NewResponseController(c.response).Flush() == nil && (c.hasRequestedBody || c.request.Header.Get("Expect") == "") {
+		_, _ = io.CopyN(io.Discard, uploadReader{c, time.Now().Add(transferTimeout)}, maxDiscardedSize) // The connection closes in any case.
 	}
 }
 

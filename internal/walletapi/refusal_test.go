@@ -1,0 +1,24 @@
+package walletapi_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+func TestRefusalPrecedesALargeBodyAndDoesNotResetIt(t *testing.T) {
+	const bodySize = 32 << 20
+	h := startTestHost(t)
+	h.tokens["bob"] = "wrong"
+	for walletID, expectedStatus := range map[string]int{"alice": http.StatusBadRequest, "bob": http.StatusUnauthorized} {
+		connection := h.openConnection()
+		h.startRequest(connection, walletID, "POST /v1/receive", fmt.Sprintf("Content-Length: %d\r\n\r\n", bodySize))
+		_, err := io.ReadAll(readResponse(t, connection, expectedStatus))
+		requireNoError(t, err)
+		if _, err := io.WriteString(connection, strings.Repeat(" ", bodySize)); err != nil {
+			t.Errorf("the upload after status %d fails with %v, expected no error", expectedStatus, err)
+		}
+	}
+}

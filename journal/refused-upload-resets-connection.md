@@ -1,0 +1,13 @@
+# refused-upload-resets-connection
+
+An independent tester, a model, posted a payment of 20,000 coins with the manual's Python client and a replaced token. It got a connection reset instead of 401, and the retry rule then repeats for ever. Behind nginx a 400 became a 502.
+
+**Cause.** The daemon [discarded an unread body](unreserved-request-memory.md) only for `busy`. Every other refusal closed the connection with unread data.
+
+**Fix.** Any error for a body above 64 KiB, or of unknown length, is sent at once with its length and `Connection: close`. The daemon then discards up to 256 MiB of the body, within the limits of an upload.
+
+**Rejected.** Discarding first, as `busy` did: a body past a limit would no longer be refused quickly.
+
+**Cost.** A client without a token can make the daemon read that much. Its connection counts as idle meanwhile, and so is closed first.
+
+**Test.** `TestRefusalPrecedesALargeBodyAndDoesNotResetIt`, and the case.
