@@ -6,9 +6,7 @@ An independent tester, a model, stopped one server and let one hosted wallet pos
 
 **Fix.** A hosted wallet may hold only as much of the backlog as it leaves free below the limit for sends, and always the cost of one large payment. The first such wallet gets half, the next a quarter.
 
-**Rejected.** Taking undecidable transfers out of the backlog: [they keep their memory](outage-exceeds-memory-limit.md), which nothing else bounds.
-
-**Not fixed.** Eight wallets together still fill the limit for sends while a server is absent (`several-tenants-fill-host-backlog`). A host has no quota for a customer with several wallets.
+Eight wallets together [could still fill it](several-tenants-fill-host-backlog.md).
 
 **Cost.** One hosted wallet has at most 2,048 unfinished transfers instead of 6,144. A wallet with its own directory is unchanged.
 

@@ -115,3 +115,32 @@ func TestRebuiltTransferReportsEachOutcomeOnce(t *testing.T) {
 		t.Errorf("the backlog is not empty: %v", err)
 	}
 }
+
+func TestUndecidedTransfersFillNoOtherWalletsBacklog(t *testing.T) {
+	const size = 32
+	cost := admission.ComputeCost(size)
+	for name, end := range map[string]func(*fakeFleet){"outcome": func(f *fakeFleet) { f.editReply = nil }, "close": func(f *fakeFleet) { f.client.Close() }} {
+		f, limiter := startUndecidedPayments(t, 1, size, func(coin.ID) bool { return true })
+		f.requireOwnedCount(1)
+		if err := limiter.Admit(int(admission.TransferLimit)-1, admission.TransferLimit); err != nil {
+			t.Fatalf("%s: other work fails with %v beside an undecided transfer, expected nil", name, err)
+		}
+		for _, item := range []struct {
+			isHosted      bool
+			expectedCount int
+		}{{false, size}, {true, size + 1}} {
+			f.client.engine.Config.SharesDatagrams = item.isHosted
+			f.receiveCoin(firstReceivedCoin + size)
+			if count := f.client.GetBalance().Incoming; count != item.expectedCount {
+				t.Errorf("%s: hosted %t: %d coins are pending, expected %d", name, item.isHosted, count, item.expectedCount)
+			}
+		}
+		f.client.engine.Config.SharesDatagrams = false
+		limiter.Complete(int(admission.TransferLimit) - 1)
+		end(f)
+		f.runFor(10 * time.Second)
+		if limiter.Admit(int(admission.TransferLimit), admission.TransferLimit) != nil || limiter.Admit(1, admission.TransferLimit) == nil {
+			t.Errorf("%s: the transfer of cost %d has changed the capacity of the backlog", name, cost)
+		}
+	}
+}

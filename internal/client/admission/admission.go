@@ -28,13 +28,24 @@ const (
 // maxCost is the cost of the largest call.
 const maxCost = 32
 
-// ComputeShareLimit returns the limit for a transfer of cost by a wallet of a host, which has walletCost in the backlog. The wallet may take
-// as much as it leaves below SendLimit, and at least maxCost, so that its undecidable transfers do not stop the other wallets.
-func ComputeShareLimit(walletCost, cost int) Limit {
-	if walletCost+cost <= maxCost {
+// ComputeTransferLimit returns the limit for a transfer of cost by a wallet that has walletCost in the backlog. A hosted wallet may take as
+// much as it leaves below SendLimit, and at least maxCost. Undecided transfers count against all but that minimum, so that they stop no other wallet.
+func (l *Limiter) ComputeTransferLimit(isHosted bool, walletCost, cost int) Limit {
+	if l == nil || isHosted && walletCost+cost <= maxCost {
 		return TransferLimit
 	}
-	return SendLimit - Limit(walletCost+cost)
+	limit := TransferLimit
+	if isHosted {
+		limit = SendLimit - Limit(walletCost+cost)
+	}
+	return limit - Limit(l.undecidedCost.Load())
+}
+
+// AddUndecidedCost adds cost, which may be negative, to the part of the backlog that a quorum has left undecided.
+func (l *Limiter) AddUndecidedCost(cost int) {
+	if l != nil {
+		l.undecidedCost.Add(int64(cost))
+	}
 }
 
 // ComputeCost returns the share of the backlog that a call on coinCount coins takes.
@@ -49,6 +60,8 @@ type Limiter struct {
 	// GetMemoryLimit returns the bytes that the process may use. It is nil without a limit, and set before the first call.
 	GetMemoryLimit   func() int64
 	pendingCoinCount atomic.Int64
+	// undecidedCost is the part of backlogCost that may wait for one server.
+	undecidedCost atomic.Int64
 
 	mutex       sync.Mutex
 	backlogCost int
@@ -59,14 +72,14 @@ type Limiter struct {
 	coinWindows [WindowKindCount]coinWindow
 }
 
-// Admit adds cost to the backlog, or returns an error that wraps ErrBusy if the sum would exceed limit.
+// Admit adds cost to the backlog, or returns an error that wraps ErrBusy if the sum without the undecided cost would exceed limit.
 func (l *Limiter) Admit(cost int, limit Limit) error {
 	if l == nil {
 		return nil
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.backlogCost+cost > int(limit) {
+	if l.backlogCost-int(l.undecidedCost.Load())+cost > int(limit) {
 		return errBacklogFull
 	}
 	l.backlogCost += cost

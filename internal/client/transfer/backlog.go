@@ -4,10 +4,8 @@ import "example.com/lodestone/internal/client/admission"
 
 // admit adds a call on coinCount coins to the backlog. It returns the cost for complete, or 0 and the refusal.
 func (m *Manager) admit(coinCount int) (int, error) {
-	cost, limit := admission.ComputeCost(coinCount), admission.TransferLimit
-	if isHosted := m.engine.Config.SharesDatagrams; isHosted {
-		limit = admission.ComputeShareLimit(int(m.backlogCost), cost)
-	}
+	cost, isHosted := admission.ComputeCost(coinCount), m.engine.Config.SharesDatagrams
+	limit := m.engine.Config.Limiter.ComputeTransferLimit(isHosted, int(m.backlogCost), cost)
 	if err := m.engine.Config.Limiter.CheckPendingCoins(coinCount); err != nil {
 		return 0, err
 	}
@@ -25,8 +23,21 @@ func (m *Manager) complete(cost int) {
 	m.engine.Config.Limiter.Complete(cost)
 }
 
+// setUndecided sets whether the Limiter counts the cost of pending as undecided.
+func (m *Manager) setUndecided(pending *intent, isUndecided bool) {
+	if pending.isUndecided == isUndecided {
+		return
+	}
+	if pending.isUndecided = isUndecided; isUndecided {
+		m.engine.Config.Limiter.AddUndecidedCost(pending.cost)
+	} else {
+		m.engine.Config.Limiter.AddUndecidedCost(-pending.cost)
+	}
+}
+
 // completeIntent removes pending from the backlog and from the Limiter's pending coins.
 func (m *Manager) completeIntent(pending *intent) {
+	m.setUndecided(pending, false)
 	if m.complete(pending.cost); pending.isCounted {
 		pending.isCounted = false
 		m.addPendingCoins(-1)
@@ -42,6 +53,9 @@ func (m *Manager) addPendingCoins(count int32) {
 
 // ReleaseLimiter leaves the backlog, pending coins, slots and coin windows of a wallet that has closed to the others.
 func (m *Manager) ReleaseLimiter() {
+	for _, pending := range m.intents {
+		m.setUndecided(pending, false)
+	}
 	m.complete(int(m.backlogCost))
 	m.addPendingCoins(-m.pendingCoinCount)
 	for kind := range admission.WindowKindCount {

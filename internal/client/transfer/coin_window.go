@@ -55,6 +55,9 @@ func (t *transfer) yieldCoins() bool {
 	if t.isRepeat || t.quorumPassCount < minPassCount || t.isLongRun && t.quorumPassCount < 2*minPassCount {
 		return true
 	}
+	for index, pending := range t.intents {
+		t.manager.setUndecided(pending, t.items[index].outcome == OutcomePending)
+	}
 	t.releaseCoins()
 	t.selectUndecidedWindow()
 	if t.manager.engine.Config.Limiter.AcquireCoins(t.windowKind, len(t.intents), nil) {

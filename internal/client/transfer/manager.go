@@ -42,6 +42,8 @@ type intent struct {
 	cost int
 	// isCounted means that the intent is among the Limiter's pending coins.
 	isCounted bool
+	// isUndecided means that cost is part of the Limiter's undecided cost. The intent is then in Manager.intents.
+	isUndecided bool
 }
 
 // Init prepares m.

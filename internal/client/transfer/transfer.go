@@ -181,6 +181,7 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 		}
 		if item.outcome = item.decide(m.engine.Size); item.outcome != OutcomePending {
 			entries, item.decidingPass = t.appendOutcome(entries, item), t.passCount
+			m.setUndecided(item.intent, false)
 			decided = append(decided, decision{item.intent, item.getReportedOutcome()})
 		}
 	}
