@@ -11,13 +11,14 @@ On a scripted fleet whose slow servers also queued each copy, a large payment sa
 **Fix.**
 
 - By TCP, a pass also waits for fewer slow servers if they complete a quorum with those that have answered. It keeps retransmitting to the others at the usual interval, so a hung server delays nothing.
-- A stalled transfer that 3 servers have answered transmits 64 times in a pass instead of 4, so replies count for one to two minutes. This also covers datagrams.
+- A stalled transfer that 3 servers have answered transmits 64 times instead of 4 in each pass after the third, so replies count for one to two minutes. This also covers datagrams.
 
 The payment of 40 coins then took 60 s, and that of 1 coin 26 s.
 
 **What failed.** Longer passes for every stalled transfer moved a retransmission past the deadline in `TestTimeoutOutlastsAStallOfASlowLink`. By reading, they would also let one admission pay for 64 transmissions in an overload.
+Long passes from the second on failed the trace `wallet_keeps_rolled_back_round`: the wallet sent no ballots for the new round to the few servers that it reached.
 
-**Cost.** Without a quorum, such a transfer keeps its slot of the payment window for a minute instead of 4 s. A request that a needed live server drops is repeated later, after up to a minute.
+**Cost.** Without a quorum, such a transfer keeps its slot of the payment window for a minute instead of 4 s, and repeats its ballots to the servers that answer only that often. A request that a needed live server drops is repeated later, after up to a minute.
 
 **Limits,** by reading. A payment by datagrams still ignores replies after 8 s if fewer than 3 servers are faster, and does not retransmit less often to a slow server. While a server that could replace a slow one answers that it recovers, a pass does not wait.
 

@@ -104,7 +104,7 @@ func (t *transfer) runPass() {
 	case previous == nil:
 		p.Timeout = max(p.Timeout, minFirstTimeout)
 	case t.isStalled():
-		if p.Timeout = max(p.Timeout, MaxRetryInterval); t.isPartlyAnswered() {
+		if p.Timeout = max(p.Timeout, MaxRetryInterval); t.isPartlyAnswered() && t.lossCount > maxLossCount {
 			p.MaxSendCount = stalledSendCount
 		}
 	}

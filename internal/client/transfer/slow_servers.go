@@ -10,6 +10,7 @@ const (
 
 // stalledSendCount transmissions keep the calls of a stalled, partly answered transfer open for about a minute, since
 // the missing servers may only be slow. A transfer that may need admission asks for it again after the usual number.
+// The first passes of a stall are short too, since only a new pass takes a new round's ballots to the servers that answer.
 const stalledSendCount = 64
 
 // awaitSlowServers runs at each timeout of a pass by TCP. It reports whether to keep waiting, because the quorum
