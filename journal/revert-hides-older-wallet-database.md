@@ -4,11 +4,12 @@ An independent tester, a model, copied a new wallet's `wallet.db`, ran one comma
 
 **Cause.** 23ae138 writes the file ID as 0, so the commit log was rebuilt under that ID. The copy had the original random ID, and the log looked like another database's.
 
-**Fix.** A log of ID 0 with later commits is a rollback for a database of any ID, which then takes ID 0. `tokens.db` uses the same code.
+**Fix.** A log of ID 0 with later commits is a rollback for a database of any ID, which then takes ID 0.
+`revert-hides-older-token-database` showed the same for `tokens.db`. The return also discarded its log, which no history refills, so a token that was replaced before going back revived too. A new `tokens.db` therefore has ID 0 from the start.
 
-**Limit.** By reading: 23ae138 logs nothing, and the return starts a new log, which only `wallet.db` fills from its history. An older `tokens.db` therefore drops only the tokens that were replaced after the return.
-A copy that is put back while 23ae138 runs goes unnoticed, as in that release.
+**Limit.** 23ae138 logs nothing, so an older `tokens.db` keeps the tokens that only that release replaced, as after a first upgrade. A copy that is put back while 23ae138 runs can go unnoticed, as in that release.
 
 **Cost.** An unrelated database with fewer commits that is put beside such a log counts as an older copy. So does the new `tokens.db` after a removal, which logs one warning and has no token to lose.
+Another host's `tokens.db` with fewer commits, copied in after this one has issued tokens, loses the tokens of those wallets.
 
-**Test.** `TestCopyFromBeforeTheLossOfTheFileIDIsARollback`.
+**Tests.** `TestCopyFromBeforeTheLossOfTheFileIDIsARollback`, `TestReplacedTokenStaysRevokedAfterAReleaseWithoutCommitLogs`.

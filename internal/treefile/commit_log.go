@@ -95,7 +95,7 @@ func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transactio
 	})
 }
 
-// MarkConverted ends the fill of a [Create] whose source has an earlier format. That source is older than every commit
+// MarkConverted ends the fill of a [Create] whose source is empty or has an earlier format. That source is older than every commit
 // in the log of an earlier conversion, so f gets the file ID of all conversions, 0, and the lowest commit count.
 func (f *File) MarkConverted() error {
 	return f.Update(func(rows *Transaction) error {

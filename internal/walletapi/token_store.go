@@ -69,7 +69,8 @@ func revokeReplacedTokens(rows *treefile.Transaction, lostTags treefile.TagCount
 
 func createTokenStore(path string, replacesVersion1 bool) error {
 	if !replacesVersion1 {
-		return treefile.Create(vfs.OS, path, 0, func(*treefile.File) error { return nil })
+		// A release without commit logs resets the file ID to 0. With that ID from the start, the log outlasts a return to it.
+		return treefile.Create(vfs.OS, path, 0, (*treefile.File).MarkConverted)
 	}
 	return treefile.ConvertInPlace(vfs.OS, path, 0, func(database *treefile.File) error {
 		err := database.Update(func(rows *treefile.Transaction) error {

@@ -169,3 +169,34 @@ func TestVersion1TokenStoreRevivesNoTokenThatWasReplacedBeforeAndAfterTheUpgrade
 		t.Errorf("%d valid tokens with error %v, expected 2", count, err)
 	}
 }
+
+func TestReplacedTokenStaysRevokedAfterAReleaseWithoutCommitLogs(t *testing.T) {
+	directory := t.TempDir()
+	store, err := OpenTokenStore(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	replaced, firstErr := store.issueToken("alice", false)
+	older, readErr := os.ReadFile(filepath.Join(directory, tokenStoreFileName))
+	_, secondErr := store.issueToken("alice", false)
+	if err := errors.Join(firstErr, readErr, secondErr, store.Close()); err != nil {
+		t.Fatal(err)
+	}
+	// Like a commit of that release, this leaves file ID 0 and an unchanged log. The further commits restore the count.
+	database, err := treefile.Open(vfs.OS, filepath.Join(directory, tokenStoreFileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = database.MarkConverted()
+	for index := range 10 {
+		err = errors.Join(err, database.Update(func(rows *treefile.Transaction) error { return rows.Put([]byte("bob"), []byte{byte(index)}) }))
+	}
+	closeErr := database.Close()
+	store, openErr := OpenTokenStore(directory)
+	if err := errors.Join(err, closeErr, openErr); err != nil || store.Close() != nil {
+		t.Fatal(err)
+	}
+	if count, err := countValidTokens(directory, older, map[string]string{"alice": replaced}); count != 0 || err != nil {
+		t.Errorf("%d valid tokens with error %v, expected 0", count, err)
+	}
+}
