@@ -54,4 +54,4 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 ## Delays and leads without a test
 
 - By reading, many tenants together can fill the daemon's memory pool, and a largest payment beside full pools can exceed its limit.
-- Seen once: a daemon that resumed 100,000 coins reached 261 MiB with a limit of 230.
+- Seen once: a daemon that resumed 100,000 coins reached 261 MiB with a limit of 230. One rerun, since passes free their answered requests, reached 239 MiB, 16 of them the binary's pages.
