@@ -71,9 +71,13 @@ func testDeparture(f *testFleet) {
 
 func testLeakedServerKey(f *testFleet) {
 	const server = 23
-	f.runScript(server, "mkdir leaked; cp /var/lib/lodestone/identity.toml leaked/")
+	f.runScript(server, "mkdir leaked; cp /var/lib/lodestone/identity.toml leaked/; cp fleet.toml earlier-fleet.toml")
 	f.runSuccession(server, "A server key has leaked")
 	f.startSuccessor(server)
+	f.runScript(server, f.getCommands("Take a snapshot"))
+	f.runScript(server, "index=$server; cp earlier-fleet.toml fleet.toml\n"+f.getCommands("A server key has leaked")+
+		"\ncp successor.toml fleet.toml; ls /var/lib/lodestone/data /var/backups/lodestone/*/manifest")
+	f.runTwice(server, "Start", waitSection)
 	f.runScript(server, "lodestone server run --dir leaked --fleet fleet.toml 2>&1 | grep 'belongs to no server.*at sequence 2'")
 }
 

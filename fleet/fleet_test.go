@@ -135,6 +135,14 @@ func TestMovingServerKeepsID(t *testing.T) {
 	}
 }
 
+func TestHostMayHaveIPv6Brackets(t *testing.T) {
+	for _, host := range []string{"::1", "[::1]"} {
+		if address := fleet.BuildAddresses(host, 7400).Address; address != "[::1]:7400" {
+			t.Errorf("host %s gives the address %s, expected [::1]:7400", host, address)
+		}
+	}
+}
+
 func TestFindServer(t *testing.T) {
 	built := buildFleet(t)
 	if index, err := built.FindServer(buildIdentity(7)); err != nil || index != 7 {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"regexp"
 	"strconv"
+	"strings"
 )
 
 // keySize is the size of every public key and private seed, in bytes.
@@ -25,9 +26,9 @@ type Addresses struct {
 const DefaultPort = 7400
 
 // BuildAddresses returns the addresses of a server on host, with wallets at
-// port, peers at port+1 and status at port+2.
+// port, peers at port+1 and status at port+2. An IPv6 host may have brackets.
 func BuildAddresses(host string, port int) Addresses {
-	joinPort := func(offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+offset)) }
+	joinPort := func(offset int) string { return net.JoinHostPort(strings.Trim(host, "[]"), strconv.Itoa(port+offset)) }
 	return Addresses{joinPort(0), joinPort(1), joinPort(2)}
 }
 

@@ -34,7 +34,7 @@ Each recovered once, and had no fenced coin when first seen serving. No rotation
 
 `Fleet.Sign` forbade a second signature for one sequence number, and the runbook prescribed it after a split. Without it, two groups of 7 would block successions for good.
 A fork needs 13 servers that sign both, and honest operators who switch count among them: with groups of 9 and 7 undecided, 4 dishonest ones sufficed.
-The undecided now sign the leading proposal first. It then has 13 signatures, or 12 with one server lost, and a fork needs 7 or 6 of those signers. This is argued, not tested.
+The undecided now sign the leading proposal first. It then has 13 signatures, or 12 with one server lost, and a fork needs 7 or 6 of those signers. With the real commands, a second model found that 12 and 6 more signatures are refused, and 12 and 7 make a fork.
 
 ## Tests that could not fail
 
