@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -58,6 +59,32 @@ func TestExplicitOperationWaitsOnlyForALateServerThatServes(t *testing.T) {
 				})
 				if f.runFor(test.maxDuration); !isDone || droppedCount == 0 {
 					t.Errorf("after %v: isDone = %t with %d dropped replies, expected true and some", test.maxDuration, isDone, droppedCount)
+				}
+			})
+		}
+	}
+}
+
+func TestTimeoutKeepsTheRepliesOfAnActiveBatch(t *testing.T) {
+	const coinCount, timeout = 5, 2 * fakeRoundTrip
+	for silentCount, expected := range map[int]check.Health{1: check.HealthFractured, 12: check.HealthFractured, 13: check.HealthNoQuorum, 25: check.HealthNoQuorum} {
+		for _, operationName := range []string{"check", "repair"} {
+			t.Run(fmt.Sprint(operationName, "/", silentCount), func(t *testing.T) {
+				f := startFakeFleet(t, coinCount)
+				f.editReply = func(server coin.ServerIndex, _ *wire.Request, _ *wire.Reply) bool { return int(server) >= silentCount }
+				var statuses []CoinStatus
+				if operationName == "check" {
+					f.client.Check(nil, timeout, func(result []CoinStatus, _ error) { statuses = result })
+				} else {
+					f.client.Repair(nil, timeout, nil, func(report RepairReport, _ error) { statuses = report.Unhealthy })
+				}
+				if f.runFor(timeout); len(statuses) != coinCount {
+					t.Fatalf("%d statuses at the timeout, expected %d", len(statuses), coinCount)
+				}
+				for _, status := range statuses {
+					if count := status.FindServers(check.ServerUnreachable).Len(); status.Health != expected || count != silentCount {
+						t.Errorf("coin %d is %s with %d unreachable servers, expected %s with %d", status.Coin, status.Health, count, expected, silentCount)
+					}
 				}
 			})
 		}

@@ -35,6 +35,8 @@ type Check struct {
 	onDone    func([]CoinStatus)
 
 	batches batchWindow
+	// exchanges holds those of the active batches.
+	exchanges []*rpc.Exchange
 }
 
 // New returns a check of versions against the roots that the seed derives.
@@ -60,6 +62,14 @@ func (k *Check) Advance() {
 	}
 }
 
+// EndBatches classifies the active batches from the replies that they have, as the end of their grace periods would.
+// isStopped must already return true. If a batch was active, onDone runs.
+func (k *Check) EndBatches() {
+	for _, e := range slices.Clone(k.exchanges) {
+		e.End()
+	}
+}
+
 // runBatch checks statuses, which start at index start of k.statuses.
 func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 	c := k.caller
@@ -71,6 +81,7 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 	var replies [coin.MaxServers]*wire.Reply
 	acknowledgements := new([coin.MaxServers]ledger.Acknowledgement)
 	e := &rpc.Exchange{Caller: c}
+	k.exchanges = append(k.exchanges, e)
 	wait := lateWait{batch: e, asked: k.Servers, set: &set, budget: k.LateBudget}
 	e.OnReply = func(answered *rpc.Call, reply *wire.Reply) {
 		replies[answered.Server], acknowledgements[answered.Server] = reply, answered.Baseline.GetAcknowledgement(reply)
@@ -81,6 +92,7 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 	e.OnEnd = func() {
 		e.Close()
 		wait.stop()
+		k.exchanges = slices.DeleteFunc(k.exchanges, func(other *rpc.Exchange) bool { return other == e })
 		if mayRepeat && k.Servers != 0 && rpc.FindLargestEpoch(set.Answered, &set.Epochs) != set.Answered && !k.isStopped() {
 			k.runBatch(start, statuses, false)
 			return
@@ -197,6 +209,9 @@ func startOperation(c *rpc.Caller, versions []coin.Version, timeout time.Duratio
 	k := New(c, versions, func() bool { return o.IsEnded }, nil)
 	k.LateBudget = NewLateBudget(c.Engine.Now(), timeout)
 	o = c.Engine.StartOperation(timeout, func(err error) {
+		if err == nil {
+			k.EndBatches()
+		}
 		statuses := slices.Clone(k.statuses)
 		c.Engine.QueueCallback(func() { done(statuses, err) })
 	})

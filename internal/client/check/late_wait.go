@@ -12,7 +12,7 @@ import (
 
 const (
 	// An operation waits for late servers for 1/lateTimeoutDivisor of its timeout in all, and at most maxLateTimeout.
-	// It does not wait in the last such part, because a batch that the timeout interrupts counts as unanswered.
+	// It does not wait in the last such part, which is left for the later batches and for repairs.
 	lateTimeoutDivisor = 3
 	maxLateTimeout     = 5 * time.Second
 	// A wait asks servingPollCount servers who serves, again servingPollInterval after their answers.

@@ -51,6 +51,8 @@ type repairOperation struct {
 	// runCounts counts the runs that have ended on each server.
 	runCounts  [coin.MaxServers]int
 	lateBudget *check.LateBudget
+	// latestCheck is nil before the first round.
+	latestCheck *check.Check
 }
 
 // Repair starts an operation that brings ids, or all held coins if ids is nil, to every reachable server.
@@ -58,6 +60,9 @@ func (m *Manager) Repair(ids []coin.ID, timeout time.Duration, progress func(don
 	versions, err := m.scheduler.rpc.Engine.Ledger.SelectHeldCoins(ids)
 	r := &repairOperation{manager: m, progress: progress, coinCount: len(versions), fixedServers: map[coin.ID]quorum.Set{}, lateBudget: check.NewLateBudget(m.scheduler.rpc.Engine.Now(), timeout)}
 	r.Operation = m.scheduler.rpc.Engine.StartOperation(timeout, func(err error) {
+		if err == nil && r.latestCheck != nil {
+			r.latestCheck.EndBatches()
+		}
 		r.roundTimer.Stop()
 		m.operations = slices.DeleteFunc(slices.Clone(m.operations), func(other *repairOperation) bool { return other == r })
 		m.updateRunning(0)
@@ -90,11 +95,13 @@ func (r *repairOperation) checkOpenCoins() {
 	}
 	k := check.New(r.manager.scheduler.rpc, versions, func() bool { return r.IsEnded }, r.startRound)
 	k.TrustsMemos, k.LateBudget = true, r.lateBudget
+	r.latestCheck = k
 	k.Advance()
 }
 
 func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 	if r.IsEnded {
+		r.mergeInterruptedCheck(statuses)
 		return
 	}
 	r.open = nil
@@ -123,6 +130,17 @@ func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 			r.scheduleCheck()
 		}
 	})
+}
+
+// mergeInterruptedCheck updates open from statuses, which is parallel to it. A coin that they leave without a quorum keeps its earlier status.
+func (r *repairOperation) mergeInterruptedCheck(statuses []check.CoinStatus) {
+	for index, status := range statuses {
+		if status.Health != check.HealthNoQuorum || r.open[index].Health == check.HealthNoQuorum {
+			r.open[index] = status
+		}
+	}
+	r.open = slices.DeleteFunc(r.open, func(status check.CoinStatus) bool { return status.Health == check.HealthHealthy })
+	r.manager.verifier.storeStatuses(statuses, func() {})
 }
 
 // isQueued reports whether a serving server of targets awaits the result of one of its first minRunCount runs.
