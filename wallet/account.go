@@ -31,6 +31,12 @@ type CloseAccountOptions struct {
 // succeeds. With AllowCoins it first finishes the pending transfers, for up to [DefaultTimeout] plus 1 ms for each coin, and meanwhile
 // refuses new changes with [ErrBusy]. The errors to expect are [ErrNotEmpty], [ErrNoQuorum] and those of [Host.Wallet].
 func (h *Host) CloseAccount(id string, options CloseAccountOptions) error {
+	return h.CloseAccountContext(context.Background(), id, options)
+}
+
+// CloseAccountContext is [Host.CloseAccount] that waits only until the deadline of ctx, if it has one.
+// If ctx is cancelled first, it returns the context's error and leaves the account open.
+func (h *Host) CloseAccountContext(ctx context.Context, id string, options CloseAccountOptions) error {
 	w, err := h.findAccount(id)
 	if err != nil {
 		return err
@@ -40,9 +46,9 @@ func (h *Host) CloseAccount(id string, options CloseAccountOptions) error {
 		defer w.closingCount.Add(-1)
 	}
 	// A call that has passed the check of closingCount may still start a transfer.
-	for err = w.markClosed(options); errors.Is(err, errTransferPending); err = w.markClosed(options) {
+	for err = w.markClosed(ctx, options); errors.Is(err, errTransferPending); err = w.markClosed(ctx, options) {
 		versions := w.client.ListIntentVersions()
-		_, wait, err := w.finishOperations(context.Background(), nil, versions)
+		_, wait, err := w.finishOperations(ctx, nil, versions)
 		if err != nil {
 			return err
 		} else if pendingCount := len(wait.results) - wait.decidedCount; pendingCount > 0 && !w.store.IsAccountClosed() {
@@ -54,11 +60,13 @@ func (h *Host) CloseAccount(id string, options CloseAccountOptions) error {
 
 var errTransferPending = errors.New("the account has a pending transfer")
 
-// markClosed queues the closure of the account if options allow it in the present state.
-func (w *Wallet) markClosed(options CloseAccountOptions) (err error) {
+// markClosed queues the closure of the account if options allow it in the present state, and ctx is not cancelled.
+func (w *Wallet) markClosed(ctx context.Context, options CloseAccountOptions) (err error) {
 	w.client.RunLocked(func(locked client.Locked) {
 		switch balance := locked.GetBalance(); {
 		case w.store.IsAccountClosed():
+		case errors.Is(ctx.Err(), context.Canceled):
+			err = ctx.Err()
 		case options.AllowCoins:
 			if !options.AllowPending && locked.HasIntents() {
 				err = errTransferPending

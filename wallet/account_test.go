@@ -89,3 +89,24 @@ func TestClosureFinishesTransfersAndKeepsTheirResults(t *testing.T) {
 	_, err := shop.Receive(t.Context(), requests[2])
 	requireError(t, err, wallet.ErrAccountClosed)
 }
+
+func TestCancelledClosureLeavesTheAccountOpen(t *testing.T) {
+	payer, host := createTestWallet(t, 1), createTestHost(t, createDirectory())
+	shop, payment := must(host.CreateWallet(t.Context(), "shop")), sendCoins(t, payer.Wallet, 1).Payment
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	options, closeErr := wallet.CloseAccountOptions{AllowCoins: true}, make(chan error, 1)
+	runWithoutQuorum(t, func(outage context.Context) {
+		requireOutcomes(t, must(shop.Receive(outage, wallet.ReceiveRequest{Payment: payment})), "[pending]")
+		go func() { closeErr <- host.CloseAccountContext(ctx, "shop", options) }()
+		waitUntil(t, "the closure refuses new changes", func() bool {
+			_, err := shop.Send(t.Context(), wallet.SendRequest{Count: 1})
+			return errors.Is(err, wallet.ErrBusy)
+		})
+		cancel()
+		requireError(t, <-closeErr, context.Canceled)
+	})
+	requireOutcomes(t, must(shop.Receive(t.Context(), wallet.ReceiveRequest{Payment: payment})), "[saved]")
+	requireError(t, host.CloseAccountContext(ctx, "shop", options), context.Canceled)
+	sendCoins(t, shop, 1)
+}

@@ -51,7 +51,7 @@ func (c *call) serveWalletBackup() error {
 	if first, _ := c.exportDigests.Load(source.id); first != digest {
 		return convertMissingWallet(source.id, err)
 	}
-	if err := c.tokens.CloseAccount(c.host, source.id, wallet.CloseAccountOptions{AllowCoins: true}); err != nil {
+	if err := c.tokens.CloseAccount(c.request.Context(), c.host, source.id, wallet.CloseAccountOptions{AllowCoins: true}); err != nil {
 		if _, openErr := c.host.Wallet(source.id); openErr == nil {
 			c.exportDigests.CompareAndDelete(source.id, digest)
 		}
@@ -74,7 +74,7 @@ func (c *call) closeAccount() (ClosedAccount, error) {
 		return ClosedAccount{}, err
 	}
 	id := c.request.PathValue(walletParameter)
-	return ClosedAccount{id}, convertMissingWallet(id, c.tokens.CloseAccount(c.host, id, wallet.CloseAccountOptions{AllowCoins: body.AllowCoins}))
+	return ClosedAccount{id}, convertMissingWallet(id, c.tokens.CloseAccount(c.request.Context(), c.host, id, wallet.CloseAccountOptions{AllowCoins: body.AllowCoins}))
 }
 
 func (c *call) getHostBalance() (wallet.HostBalance, error) { return c.host.Balance(), nil }

@@ -9,9 +9,9 @@ import (
 	"example.com/lodestone/wallet"
 )
 
-// CloseAccount is [wallet.Host.CloseAccount] that also records the closure in s, which outlasts a restore of host.
-func (s *TokenStore) CloseAccount(host *wallet.Host, walletID string, options wallet.CloseAccountOptions) error {
-	if err := host.CloseAccount(walletID, options); err != nil {
+// CloseAccount is [wallet.Host.CloseAccountContext] that also records the closure in s, which outlasts a restore of host.
+func (s *TokenStore) CloseAccount(ctx context.Context, host *wallet.Host, walletID string, options wallet.CloseAccountOptions) error {
+	if err := host.CloseAccountContext(ctx, walletID, options); err != nil {
 		return err
 	}
 	return s.addClosures(walletID)

@@ -68,7 +68,7 @@ func closeAccount(command *cobra.Command, host *wallet.Host, id string, options 
 	if err != nil {
 		return err
 	}
-	return cmp.Or(tokens.CloseAccount(host, id, options), tokens.Close())
+	return cmp.Or(tokens.CloseAccount(command.Context(), host, id, options), tokens.Close())
 }
 
 func newExportAccountCommand() *cobra.Command {
