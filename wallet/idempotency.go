@@ -73,6 +73,8 @@ type requestIdentity struct {
 	// namesCoins means that parameters determine the coins to transfer, so that a request with a key can take over one without.
 	namesCoins  bool
 	hasDelivery bool
+	// coinCount sets the default timeout of the wait for other calls.
+	coinCount int
 }
 
 // change is one call that may add an operation to the history.
@@ -86,8 +88,8 @@ type change struct {
 	paymentSize int
 }
 
-// runChange calls run under the idempotency rules.
-func runChange[Result any](ctx context.Context, w *Wallet, request requestIdentity, run func(change) (Result, error)) (result Result, err error) {
+// runChange calls run under the idempotency rules. The wait for other calls with the key or request counts against the timeout of run's context.
+func runChange[Result any](ctx context.Context, w *Wallet, request requestIdentity, run func(context.Context, change) (Result, error)) (result Result, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("%s: %w", operationKinds[request.kind], err)
@@ -96,9 +98,12 @@ func runChange[Result any](ctx context.Context, w *Wallet, request requestIdenti
 	if len(request.key) > MaxIdempotencyKeySize {
 		return result, fmt.Errorf("%w: the idempotency key has %d bytes, expected at most %d", ErrInvalidRequest, len(request.key), MaxIdempotencyKeySize)
 	}
-	releaseKey, err := w.keyLocks.acquire(ctx, request.key)
+	startTime := time.Now()
+	waitCtx, cancel := context.WithTimeout(ctx, computeTimeout(ctx, request.coinCount))
+	defer cancel()
+	releaseKey, err := w.keyLocks.acquire(waitCtx, request.key)
 	if err != nil {
-		return result, err
+		return result, explainKeyWait(ctx, err)
 	}
 	defer releaseKey()
 	c := change{operation: request.buildOperation()}
@@ -109,7 +114,8 @@ func runChange[Result any](ctx context.Context, w *Wallet, request requestIdenti
 	if request.key != "" {
 		c.earlier, err = w.findKeyedOperation(&c.operation)
 		if err == nil && c.earlier == nil && request.namesCoins {
-			c.earlier, err = w.claimUnkeyedOperation(ctx, &c.operation)
+			c.earlier, err = w.claimUnkeyedOperation(waitCtx, &c.operation)
+			err = explainKeyWait(ctx, err)
 		} else if err == nil && c.earlier != nil && isUnreported(c.earlier) {
 			// The stored key looked like one of a command, and has turned out to be the caller's.
 			w.store.SetKey(c.earlier.ID, request.key)
@@ -117,9 +123,9 @@ func runChange[Result any](ctx context.Context, w *Wallet, request requestIdenti
 		}
 	} else if request.kind != walletstore.KindSend || request.hasDelivery {
 		// Two running calls must not report one operation.
-		releaseRequest, lockErr := w.taskLocks.acquire(ctx, getRequestLockName(&c.operation))
+		releaseRequest, lockErr := w.taskLocks.acquire(waitCtx, getRequestLockName(&c.operation))
 		if errors.Is(lockErr, context.DeadlineExceeded) {
-			return result, fmt.Errorf("%w: another call of the same request was still running (%w); this call changed nothing, try again later", ErrNoQuorum, lockErr)
+			return result, buildLockTimeoutError(lockErr)
 		} else if lockErr != nil {
 			return result, lockErr
 		}
@@ -131,7 +137,19 @@ func runChange[Result any](ctx context.Context, w *Wallet, request requestIdenti
 	if err = cmp.Or(err, w.checkAccount(&c)); err != nil {
 		return result, err
 	}
-	return run(c)
+	return run(withLockWait(ctx, time.Since(startTime)), c)
+}
+
+// explainKeyWait returns err, which ended the wait of a call with a key, as [ErrNoQuorum] if it is the default timeout.
+func explainKeyWait(ctx context.Context, err error) error {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline && errors.Is(err, context.DeadlineExceeded) {
+		return buildLockTimeoutError(err)
+	}
+	return err
+}
+
+func buildLockTimeoutError(cause error) error {
+	return fmt.Errorf("%w: another call of the same request was still running (%w); this call changed nothing, try again later", ErrNoQuorum, cause)
 }
 
 // buildOperation returns the operation that r stores unless it is a repeat.

@@ -32,7 +32,8 @@ type MintRequest struct {
 // [ErrStaleMintCounter], after which nothing was reserved.
 func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult, error) {
 	identity := requestIdentity{kind: walletstore.KindMint, key: request.IdempotencyKey, parameters: []byte(strconv.Itoa(request.Count)), hasDelivery: request.Delivery != nil}
-	return runChange(ctx, w, identity, func(c change) (TransferResult, error) {
+	identity.coinCount = request.Count
+	return runChange(ctx, w, identity, func(ctx context.Context, c change) (TransferResult, error) {
 		if err := checkCoinCount(request.Count); err != nil {
 			return TransferResult{}, err
 		}

@@ -43,8 +43,9 @@ func (w *Wallet) Receive(ctx context.Context, request ReceiveRequest) (TransferR
 	}
 	identity := requestIdentity{
 		kind: walletstore.KindReceive, key: request.IdempotencyKey, parameters: request.Payment.body, namesCoins: true, hasDelivery: request.Delivery != nil,
+		coinCount: request.Payment.CoinCount(),
 	}
-	return runChange(ctx, w, identity, func(c change) (TransferResult, error) {
+	return runChange(ctx, w, identity, func(ctx context.Context, c change) (TransferResult, error) {
 		if err := checkFleetID("the payment", request.Payment.FleetID(), w.Fleet().ID); err != nil {
 			return TransferResult{}, err
 		}
@@ -79,7 +80,7 @@ func (w *Wallet) repeatBallots(ctx context.Context, payment *Payment, earlier *w
 		return nil
 	}
 	offers := slices.DeleteFunc(payment.buildOffers(), func(offer client.Offer) bool { return !isCredited[offer.Version] })
-	ctx, cancel := context.WithTimeout(ctx, ballotRepeatTimeout+time.Duration(len(offers))*time.Millisecond)
+	ctx, cancel := context.WithTimeout(ctx, ballotRepeatTimeout+time.Duration(len(offers))*time.Millisecond-getLockWait(ctx))
 	defer cancel()
 	results, err := awaitResult(ctx, len(offers), func(timeout time.Duration, done transferDone) client.Cancel {
 		return w.client.RepeatBallots(offers, timeout, done)

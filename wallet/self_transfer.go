@@ -32,8 +32,9 @@ func (w *Wallet) Cancel(ctx context.Context, request CancelRequest) (TransferRes
 		kind: walletstore.KindCancel, key: request.IdempotencyKey, parameters: fmt.Append(nil, request.PaymentID, ids, request.All),
 		// A coin that is sent now belongs to a later payment than any pending cancel.
 		namesCoins: request.PaymentID != 0 || ids != nil && !slices.ContainsFunc(ids, w.isSent), hasDelivery: request.Delivery != nil,
+		coinCount: w.countCoins(),
 	}
-	return runChange(ctx, w, identity, func(c change) (TransferResult, error) {
+	return runChange(ctx, w, identity, func(ctx context.Context, c change) (TransferResult, error) {
 		selectors := []bool{request.PaymentID != 0, ids != nil, request.All}
 		if len(slices.DeleteFunc(selectors, func(isSet bool) bool { return !isSet })) != 1 {
 			return TransferResult{}, fmt.Errorf("%w: expected exactly one of a payment, coins and all", ErrInvalidRequest)
@@ -150,8 +151,8 @@ type RotateRequest struct {
 // The error to expect is [ErrNotOwned].
 func (w *Wallet) Rotate(ctx context.Context, request RotateRequest) (TransferResult, error) {
 	ids := convertIDs(request.Coins)
-	identity := requestIdentity{kind: walletstore.KindRotate, key: request.IdempotencyKey, parameters: fmt.Append(nil, ids), namesCoins: ids != nil}
-	return runChange(ctx, w, identity, func(c change) (TransferResult, error) {
+	identity := requestIdentity{kind: walletstore.KindRotate, key: request.IdempotencyKey, parameters: fmt.Append(nil, ids), namesCoins: ids != nil, coinCount: w.countCoins()}
+	return runChange(ctx, w, identity, func(ctx context.Context, c change) (TransferResult, error) {
 		return w.runSelfTransfer(ctx, c, request.Delivery, ids, client.StateOwned)
 	})
 }

@@ -47,10 +47,11 @@ func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, err
 	defer complete()
 	ids := convertIDs(request.Coins)
 	identity := requestIdentity{kind: walletstore.KindSend, key: request.IdempotencyKey, parameters: fmt.Append(nil, request.Count, ids), hasDelivery: request.Delivery != nil}
+	identity.coinCount = request.Count + len(ids)
 	if identity.hasDelivery && identity.key == "" {
 		identity.parameters = fmt.Appendf(nil, "%d %v %s", request.Count, request.Coins, request.Delivery.Destination)
 	}
-	return runChange(ctx, w, identity, func(c change) (SendResult, error) {
+	return runChange(ctx, w, identity, func(ctx context.Context, c change) (SendResult, error) {
 		if c.earlier != nil && identity.key != "" {
 			return reportResult(w, request.Delivery, w.buildRepeatedSend(c.earlier))
 		}

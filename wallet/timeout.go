@@ -17,7 +17,21 @@ func computeTimeout(ctx context.Context, coinCount int) time.Duration {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		return max(time.Until(deadline), time.Nanosecond) // The client takes 0 as no timeout.
 	}
-	return DefaultTimeout + time.Duration(coinCount)*time.Millisecond
+	return max(DefaultTimeout+time.Duration(coinCount)*time.Millisecond-getLockWait(ctx), time.Nanosecond)
+}
+
+type lockWaitKey struct{}
+
+// withLockWait returns ctx for a call that has waited for locks for duration, which counts against its default timeout.
+// A deadline in ctx would do that too, but would end the extension on a slow connection.
+func withLockWait(ctx context.Context, duration time.Duration) context.Context {
+	return context.WithValue(ctx, lockWaitKey{}, duration)
+}
+
+// getLockWait returns the duration of withLockWait, or 0.
+func getLockWait(ctx context.Context) time.Duration {
+	duration, _ := ctx.Value(lockWaitKey{}).(time.Duration)
+	return duration
 }
 
 // startFunc starts a client operation that calls done exactly once.
