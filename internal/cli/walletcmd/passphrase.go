@@ -36,14 +36,22 @@ func newPassphraseCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: mapErrors(func(command *cobra.Command, _ []string) error {
 			isOpened := false
-			change := func(opened walletOrHost, _ string) error {
+			err := useWalletOrHost(command, func(opened walletOrHost, _ string) error {
 				isOpened = true
-				return changePassphrase(command, opened, shouldRemove)
-			}
-			err := useWalletOrHost(command, change)
+				passphrase, err := chooseChangedPassphrase(command, shouldRemove)
+				if err != nil {
+					return err
+				}
+				return changePassphrase(command, opened, passphrase)
+			})
 			// After an interrupted run, the new passphrase is the one that opens the wallet.
 			newPath := getString(command, newPassphraseFileFlag)
 			if !isOpened && newPath != "" && (errors.Is(err, wallet.ErrWrongPassphrase) || errors.Is(err, wallet.ErrPassphraseRequired)) {
+				// newPath may be a pipe, which can be read only once.
+				change := func(opened walletOrHost, newPassphrase string) error {
+					isOpened = true
+					return changePassphrase(command, opened, newPassphrase)
+				}
 				if rerunErr := cmp.Or(command.Flags().Set(passphraseFileFlag, newPath), useWalletOrHost(command, change)); isOpened {
 					return rerunErr
 				}
@@ -58,16 +66,15 @@ func newPassphraseCommand() *cobra.Command {
 	return command
 }
 
-func changePassphrase(command *cobra.Command, opened walletOrHost, shouldRemove bool) (err error) {
-	var passphrase string
+// chooseChangedPassphrase returns the new passphrase, or "" for a confirmed removal.
+func chooseChangedPassphrase(command *cobra.Command, shouldRemove bool) (string, error) {
 	if shouldRemove {
-		err = cli.Confirm(command, "Store the wallet's secrets without encryption?")
-	} else {
-		passphrase, err = readNewPassphrase(command)
+		return "", cli.Confirm(command, "Store the wallet's secrets without encryption?")
 	}
-	if err != nil {
-		return err
-	}
+	return readNewPassphrase(command)
+}
+
+func changePassphrase(command *cobra.Command, opened walletOrHost, passphrase string) error {
 	if err := opened.SetPassphrase(passphrase); err != nil {
 		return err
 	}
