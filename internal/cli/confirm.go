@@ -38,8 +38,8 @@ func Confirm(command *cobra.Command, question string) error {
 	return WithExitCode(ExitUsage, errors.New("not confirmed; nothing was changed"))
 }
 
-// ReadInterruptibly returns the result of read, a blocking read of standard
-// input, or ctx.Err() if ctx ends first. In that case read keeps running.
+// ReadInterruptibly returns the result of read, which may block on a pipe
+// or terminal, or ctx.Err() if ctx ends first. In that case read keeps running.
 func ReadInterruptibly[T any](ctx context.Context, read func() (T, error)) (T, error) {
 	var value, zero T
 	done := make(chan error, 1)

@@ -37,6 +37,6 @@ func WriteJSON(output io.Writer, value any) error {
 
 // IsTerminal reports whether stream, one of a command's standard streams, is a terminal.
 func IsTerminal(stream any) bool {
-	file, ok := stream.(*os.File)
+	file, ok := unwrapStream(stream).(*os.File)
 	return ok && term.IsTerminal(int(file.Fd()))
 }

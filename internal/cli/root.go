@@ -74,11 +74,12 @@ func Execute(ctx context.Context, root *cobra.Command, arguments []string) ExitC
 	return code
 }
 
-// observeStart makes the RunE of command and of its descendants set hasStarted.
+// observeStart makes the RunE of command and of its descendants set hasStarted, and use interruptible output.
 func observeStart(command *cobra.Command, hasStarted *bool) {
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			*hasStarted = true
+			useInterruptibleOutput(command)
 			return run(command, arguments)
 		}
 	}

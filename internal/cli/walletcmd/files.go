@@ -20,7 +20,8 @@ func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
 	if armor.ContainsPrefix(path) {
 		return nil, buildUsageError("the argument is the text itself, which other users of this machine can see; pass a file, or - for standard input")
 	} else if path != standardStreamPath {
-		return os.Open(path)
+		// Opening a named pipe waits for its writer.
+		return cli.ReadInterruptibly(command.Context(), func() (io.ReadCloser, error) { return os.Open(path) })
 	} else if cli.IsTerminal(command.InOrStdin()) {
 		command.PrintErrln("Paste the text, then press Enter and Ctrl-D:")
 	}

@@ -189,5 +189,6 @@ func loadFleetFlag(command *cobra.Command) (*fleet.Fleet, error) {
 	if !command.Flags().Changed(fleetFlag) {
 		return nil, nil
 	}
-	return fleet.Load(getString(command, fleetFlag))
+	path := getString(command, fleetFlag)
+	return cli.ReadInterruptibly(command.Context(), func() (*fleet.Fleet, error) { return fleet.Load(path) })
 }

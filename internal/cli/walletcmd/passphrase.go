@@ -3,6 +3,7 @@ package walletcmd
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -52,7 +53,7 @@ func newPassphraseCommand() *cobra.Command {
 					isOpened = true
 					return changePassphrase(command, opened, newPassphrase)
 				}
-				if rerunErr := cmp.Or(command.Flags().Set(passphraseFileFlag, newPath), useWalletOrHost(command, change)); isOpened {
+				if rerunErr := cmp.Or(command.Flags().Set(passphraseFileFlag, newPath), useWalletOrHost(command, change)); isOpened || errors.Is(rerunErr, context.Canceled) {
 					return rerunErr
 				}
 			}
@@ -86,7 +87,7 @@ func changePassphrase(command *cobra.Command, opened walletOrHost, passphrase st
 // readNewPassphrase returns the passphrase of --new-passphrase-file, or else one from a prompt.
 func readNewPassphrase(command *cobra.Command) (string, error) {
 	if path := getString(command, newPassphraseFileFlag); path != "" {
-		return readPassphraseFile(path)
+		return readPassphraseFile(command, path)
 	}
 	return promptNewPassphrase(command, newPassphraseFileFlag)
 }
@@ -101,13 +102,13 @@ func describeEncryption(isEncrypted bool) string {
 // getSuppliedPassphrase returns the passphrase of --passphrase-file or the environment, or "".
 func getSuppliedPassphrase(command *cobra.Command) (string, error) {
 	if command.Flags().Changed(passphraseFileFlag) {
-		return readPassphraseFile(getString(command, passphraseFileFlag))
+		return readPassphraseFile(command, getString(command, passphraseFileFlag))
 	}
 	return os.Getenv(passphraseVariable), nil
 }
 
-func readPassphraseFile(path string) (string, error) {
-	text, err := textinput.ReadFile(path, maxPassphraseFileSize)
+func readPassphraseFile(command *cobra.Command, path string) (string, error) {
+	text, err := cli.ReadInterruptibly(command.Context(), func() ([]byte, error) { return textinput.ReadFile(path, maxPassphraseFileSize) })
 	if err != nil {
 		return "", err
 	}
