@@ -20,7 +20,8 @@ func newCancelCommand() *cobra.Command {
 		Long:    "Take back sent coins that the payee has not claimed. Their payment becomes worthless.",
 		Example: "  lodestone wallet cancel payment.txt\n  lodestone wallet cancel --payment 1799424000123456 --yes",
 		Args:    cobra.MaximumNArgs(1),
-		RunE: runWithWallet(func(command *cobra.Command, arguments []string, w *wallet.Wallet) (err error) {
+		RunE: mapErrors(func(command *cobra.Command, arguments []string) (err error) {
+			var payment *wallet.Payment
 			request.IdempotencyKey = getString(command, idempotencyKeyFlag)
 			if request.Coins, err = getCoins(command); err != nil {
 				return err
@@ -28,19 +29,12 @@ func newCancelCommand() *cobra.Command {
 			if hasSelectorFlag := request.PaymentID != 0 || request.Coins != nil || request.All; hasSelectorFlag == (len(arguments) == 1) {
 				return buildUsageError("expected exactly one of FILE, --payment, --%s and --all", coinsFlag)
 			} else if !hasSelectorFlag {
-				payment, err := readPayment(command, arguments[0])
-				if err != nil {
-					return err
-				}
-				if request.PaymentID, err = w.FindPayment(payment); err != nil {
+				// Reading first leaves the wallet unlocked for the command that writes the payment.
+				if payment, err = readPayment(command, arguments[0]); err != nil {
 					return err
 				}
 			}
-			if err := cli.Confirm(command, describeCancel(request)); err != nil {
-				return err
-			}
-			request.Delivery = buildTransferDelivery(command, w, "Took back")
-			return runTransfer(command, w.Cancel, request)
+			return useWallet(command, func(w *wallet.Wallet, _ string) error { return runCancel(command, w, request, payment) })
 		}),
 	}
 	command.Flags().Uint64Var((*uint64)(&request.PaymentID), "payment", 0, "take back the payment with this `ID`")
@@ -51,6 +45,20 @@ func newCancelCommand() *cobra.Command {
 	addTimeoutFlag(command)
 	cli.AddConfirmationFlag(command)
 	return command
+}
+
+// runCancel confirms and runs request. payment, which may be nil, supplies its PaymentID.
+func runCancel(command *cobra.Command, w *wallet.Wallet, request wallet.CancelRequest, payment *wallet.Payment) (err error) {
+	if payment != nil {
+		if request.PaymentID, err = w.FindPayment(payment); err != nil {
+			return err
+		}
+	}
+	if err := cli.Confirm(command, describeCancel(request)); err != nil {
+		return err
+	}
+	request.Delivery = buildTransferDelivery(command, w, "Took back")
+	return runTransfer(command, w.Cancel, request)
 }
 
 func describeCancel(request wallet.CancelRequest) string {
