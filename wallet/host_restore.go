@@ -28,6 +28,7 @@ func RestoreHost(ctx context.Context, directory string, input io.Reader, options
 
 // RecoverWallet creates the wallet id, unless it exists, and finds its coins on the servers. After [ErrNoQuorum]
 // the wallet has an unfinished restore, which [Host.Run], [Wallet.ResumeRestore] or the same call finishes.
+// An existing wallet is treated as outdated, so a sent coin that its payee has passed on may count as [Operation.Uncertain].
 func (h *Host) RecoverWallet(ctx context.Context, id string) (*Wallet, error) {
 	defer h.signalRestore()
 	w, err := h.createWallet(ctx, id, true)
