@@ -35,7 +35,7 @@ With a backoff that only doubled, one range at 1 Mbit/s was requested four times
 
 ## Loops that were read and left
 
-- A proposal is discarded after 1 s, and repeated at most 4 times. Backup coordinators and background queries then confirm its votes.
+- A proposal is discarded after 1 s, and repeated at most 4 times ([later](large-payment-floods-peer-links.md) only if it was answered). Backup coordinators and background queries then confirm its votes.
 - A query for a wallet ends after 2 s, or twice its quorum's time. The wallet repeats it, within the query budget.
 - A ticket check ends after 3 s. The target's allowance limits the fixes that cause it.
 - The set read was [fixed earlier](incarnation-set-floods-slow-link.md).

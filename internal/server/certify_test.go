@@ -7,6 +7,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/server/transfer"
+	"example.com/lodestone/internal/wire"
 )
 
 // requireBatchConfirmation gives every server outside silent a vote for each of coinCount
@@ -121,5 +122,22 @@ func TestLateVoteIsNotConfirmedOnACertificateOfAnEarlierEpoch(t *testing.T) {
 	f.runServer(lateServer, nil)
 	if counters := f.hosts[lateServer].node.GetStatus().Counters; counters.Votes != 1 || counters.Confirms != 0 {
 		t.Errorf("the late server cast %d votes and confirmed %d, expected 1 and 0", counters.Votes, counters.Confirms)
+	}
+}
+
+// Only the coordinator has the vote, so no batch confirms it.
+func TestCoordinatorRepeatsOnlyBatchesThatAQuorumAnswered(t *testing.T) {
+	for isAnswered, expectedCount := range map[bool]int{true: 5, false: 1} {
+		f, proposalCount := newRepairFleet(t, 1), 0
+		f.isDropped = func(from, to coin.ServerIndex, data []byte) bool {
+			if from == 0 && to == 1 && parseAs[*wire.Propose](data) != nil {
+				proposalCount++
+			}
+			return !isAnswered && parseAs[*wire.Endorse](data) != nil
+		}
+		f.castVote(0, 0)
+		if f.runFor(6 * time.Second); proposalCount != expectedCount {
+			t.Errorf("isAnswered = %t: %d proposals, expected %d", isAnswered, proposalCount, expectedCount)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"testing"
+	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server/transfer"
@@ -53,5 +54,31 @@ func TestUsefulQueriesCostNoBudget(t *testing.T) {
 		if !f.checkSecondGeneration(firstID, wire.MaxRequestCoins) {
 			t.Fatalf("check %d caused no query, although each earlier one brought newer records", batch)
 		}
+	}
+}
+
+func TestLargeCallsCauseNoQueryWhilePeerLinksAreCongested(t *testing.T) {
+	const largeCount, firstID = transfer.MaxSmallQueryCoins + 1, 2
+	f, droppedCount := newRepairFleet(t, 1), 0
+	f.isDropped = func(_, _ coin.ServerIndex, data []byte) bool {
+		isReply := parseAs[*wire.QueryReply](data) != nil
+		if isReply {
+			droppedCount++
+		}
+		return isReply
+	}
+	f.castVote(budgetTestServer, 1)
+	if f.runFor(4 * time.Second); droppedCount == 0 {
+		t.Fatal("no reply to a background query was dropped")
+	}
+	f.isDropped = nil
+	if f.checkSecondGeneration(firstID, largeCount) {
+		t.Error("a large check caused a query after a background query had timed out")
+	}
+	if !f.checkSecondGeneration(firstID, transfer.MaxSmallQueryCoins) {
+		t.Error("a small check caused no query")
+	}
+	if f.runFor(13 * time.Second); !f.checkSecondGeneration(firstID, largeCount) {
+		t.Error("a large check caused no query after the congestion")
 	}
 }

@@ -67,6 +67,7 @@ type proposalBatch struct {
 	answered     quorum.Set
 	endorsements [coin.MaxServers]*wire.Endorse
 	coverage     coverage
+	repeat       repeatedBatch
 }
 
 func (c *certifier) proposeIfCoordinator(s *step.Step, id coin.ID) {
@@ -136,12 +137,10 @@ func (c *certifier) proposeVotes(s *step.Step, ids []coin.ID, repeatCount int) {
 		return
 	}
 	batch := &proposalBatch{request: wire.Propose{Exchange: c.members.NewExchange(), Proposals: proposals}, sentAt: s.Now}
+	batch.repeat = repeatedBatch{ids, repeatCount, s.Now + repeatDelay}
 	batch.addEndorsement(c.members.Self, c.buildEndorsement(&batch.request))
 	if c.inFlight = append(c.inFlight, batch); repeatCount == 0 {
 		c.nextBatchAt = s.Now + ProposalInterval
-	}
-	if repeatCount < maxRepeatCount {
-		c.repeats.Push(repeatedBatch{ids, repeatCount, s.Now + repeatDelay})
 	}
 	c.replies.noteRequest(c.members.GetServingPeers(), s.Now)
 	s.Send(c.members.GetServingPeers(), &batch.request, step.SendAfterSync|step.SendUrgent)
@@ -214,6 +213,10 @@ func (c *certifier) isFinished(batch *proposalBatch, now time.Duration) bool {
 // sendCertify ends batch and gives each server the endorsements that it can verify.
 func (c *certifier) sendCertify(s *step.Step, batch *proposalBatch) {
 	c.inFlight = slices.DeleteFunc(c.inFlight, func(other *proposalBatch) bool { return other == batch })
+	// A batch without a quorum of replies may still be queued on the links, where a repetition would only wait behind it.
+	if batch.answered.Len()+1 >= c.members.Size.Quorum() && batch.repeat.repeatCount < maxRepeatCount {
+		c.repeats.Push(batch.repeat)
+	}
 	issuers := batch.coverage.issuers
 	if issuers.Len() < c.members.Size.Quorum() {
 		return

@@ -244,7 +244,7 @@ func (r *resolver) finishQuery(s *step.Step, q *query) {
 func (r *resolver) releaseWindow(q *query, now time.Duration) {
 	if q.isInWindow {
 		q.isInWindow = false
-		r.window.release(len(q.request.Coins), now-q.sentAt)
+		r.window.release(len(q.request.Coins), q.sentAt, now)
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	// A scheduled query without a quorum accepts replies for lateQueryTimeout, while at most maxLateQueries do.
 	lateQueryTimeout = time.Minute
 	maxLateQueries   = 64
+	// congestionHoldTime is how long large calls cause no query after a scheduled one has exceeded targetQuorumDelay.
+	congestionHoldTime = 10 * time.Second
 )
 
 // queryWindow limits the coins of the scheduled queries that have neither a quorum
@@ -21,6 +23,7 @@ const (
 type queryWindow struct {
 	// reduction is how far the window is below maxWindowCoins.
 	reduction, inFlightCount int
+	congestedUntil           time.Duration
 }
 
 // getQueryLimit returns the most coins of the next query, which is 0 if it must wait.
@@ -29,12 +32,19 @@ func (w *queryWindow) getQueryLimit() int {
 	return max(min(size/maxScheduledQueries, size-w.inFlightCount), 0)
 }
 
-// release removes a query of coinCount coins that was in flight for elapsed. A window of such queries doubles or halves its size.
-func (w *queryWindow) release(coinCount int, elapsed time.Duration) {
+// admitCall reports whether a call may query coinCount coins outside the window. On congested links, the
+// replies to a large call's query would come too late, and delay those of the scheduled queries, which decide its coins.
+func (w *queryWindow) admitCall(coinCount int, now time.Duration) bool {
+	return coinCount <= MaxSmallQueryCoins || now >= w.congestedUntil
+}
+
+// release removes a query of coinCount coins that was in flight from sentAt to now. A window of such queries doubles or halves its size.
+func (w *queryWindow) release(coinCount int, sentAt, now time.Duration) {
 	w.inFlightCount -= coinCount
-	if elapsed <= targetQuorumDelay {
+	if now-sentAt <= targetQuorumDelay {
 		w.reduction = max(w.reduction-coinCount, 0)
 	} else {
 		w.reduction = min(w.reduction+coinCount/2, maxWindowCoins-minWindowCoins)
+		w.congestedUntil = now + congestionHoldTime
 	}
 }

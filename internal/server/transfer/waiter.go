@@ -27,7 +27,7 @@ func (r *resolver) queryBeforeReply(s *step.Step, c *step.Call, ids []coin.ID) b
 
 // addWaiter adds w to the next query, unless that exceeds a limit, and reports whether it did.
 func (r *resolver) addWaiter(s *step.Step, w waiter) bool {
-	if r.coinCount > maxQueryCoins || !r.hasLiveQuorum() || !r.budget.hasRoom(len(w.ids), s.Now) {
+	if r.coinCount > maxQueryCoins || !r.hasLiveQuorum() || !r.window.admitCall(len(w.ids), s.Now) || !r.budget.hasRoom(len(w.ids), s.Now) {
 		return false
 	}
 	w.call.HasQueried = true
