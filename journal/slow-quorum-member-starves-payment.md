@@ -18,7 +18,7 @@ The payment of 40 coins then took 60 s, and that of 1 coin 26 s.
 **What failed.** Longer passes for every stalled transfer moved a retransmission past the deadline in `TestTimeoutOutlastsAStallOfASlowLink`. By reading, they would also let one admission pay for 64 transmissions in an overload.
 Long passes from the second on failed the trace `wallet_keeps_rolled_back_round`: the wallet sent no ballots for the new round to the few servers that it reached.
 
-**Cost.** Without a quorum, such a transfer keeps its slot of the payment window for a minute instead of 4 s, and repeats its ballots to the servers that answer only that often. A request that a needed live server drops is repeated later, after up to a minute.
+**Cost.** Without a quorum, such a transfer keeps its slot of the payment window for a minute instead of 4 s, [unless it goes by TCP](stalled-large-payments-block-small-ones.md), and repeats its ballots to the servers that answer only that often. A request that a needed live server drops is repeated later, after up to a minute.
 
 **Limits,** by reading. A payment by datagrams still ignores replies after 8 s if fewer than 3 servers are faster, and does not retransmit less often to a slow server. While a server that could replace a slow one answers that it recovers, a pass does not wait.
 

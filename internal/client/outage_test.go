@@ -143,3 +143,19 @@ func TestLargePaymentAsksForItsConfirmationSoonAfterAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestStalledLargePaymentsDelayNoSmallOne(t *testing.T) {
+	const largeSize, answeringCount = 40, 12
+	f := startFakeFleet(t, 1)
+	f.editReply = func(server coin.ServerIndex, request *wire.Request, _ *wire.Reply) bool {
+		return server < answeringCount || len(request.Coins) < largeSize
+	}
+	for index := range coin.ID(fakeWindow) {
+		f.receiveCoins(firstReceivedCoin+(index+1)*largeSize, largeSize)
+	}
+	f.runFor(20 * time.Second)
+	f.requireOwnedCount(1)
+	f.receiveCoin(firstReceivedCoin)
+	f.runFor(5 * time.Second)
+	f.requireOwnedCount(2)
+}

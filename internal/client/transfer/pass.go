@@ -119,6 +119,10 @@ func (t *transfer) runPass() {
 		via = m.rpc.ChooseRelay(0)
 	}
 	p.Start(via)
+	if p.MaxSendCount == stalledSendCount && t.usesStream() {
+		// Payments by datagrams may still reach a quorum. The coin window bounds the retransmissions of this long pass.
+		m.queue.release(t)
+	}
 }
 
 // isStalled reports whether the latest pass has ended without a quorum, and not for an assumed loss.
