@@ -36,3 +36,33 @@ func TestScanWaitsForRateLimitedServers(t *testing.T) {
 		t.Error("the restore is unfinished 2 s after the servers admitted it")
 	}
 }
+
+func TestOneServersShortRepliesDoNotStallAScan(t *testing.T) {
+	for name, shorten := range map[string]func(count uint32) uint32{
+		"one ID":       func(uint32) uint32 { return 1 },
+		"half the IDs": func(count uint32) uint32 { return (count + 1) / 2 },
+	} {
+		for _, includesUnlabeled := range []bool{false, true} {
+			for _, silentCount := range []coin.ServerIndex{0, 6} {
+				f := startFakeFleet(t, 1)
+				shortCount, isComplete := 0, false
+				f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+					if request.Op == wire.OpScan {
+						reply.Scan = &wire.ScanReply{Count: request.Scan.Count, Limit: 1 << 20}
+						// The faulty server answers first, so that it is among those that cover each page.
+						if f.queueDelay = time.Millisecond; server == fakeTarget {
+							reply.Scan.Count, f.queueDelay = shorten(reply.Scan.Count), 0
+							shortCount++
+						}
+					}
+					return server >= silentCount
+				}
+				f.client.Scan(includesUnlabeled, time.Minute, nil, func(_ []coin.Version, err error) { isComplete = err == nil })
+				if f.runFor(time.Minute); !isComplete || shortCount == 0 {
+					t.Errorf("%s, includesUnlabeled %t, %d silent servers: isComplete is %t after a minute and %d short replies, expected true after some",
+						name, includesUnlabeled, silentCount, isComplete, shortCount)
+				}
+			}
+		}
+	}
+}

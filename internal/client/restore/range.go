@@ -40,9 +40,9 @@ func (r *scanRange) addCandidate(version coin.Version) {
 	}
 }
 
-// endPage continues the scan after page, with the servers that answered it.
+// endPage continues the scan after page, with the servers that it selects.
 func (r *scanRange) endPage(page *scanPage) {
-	r.scan.servers = page.answered
+	r.scan.servers = page.selectNextServers()
 	r.scan.advance()
 	if r.next += uint64(page.count); r.next < r.end && len(r.candidates) < maxScanCandidates {
 		r.readPage()

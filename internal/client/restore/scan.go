@@ -55,7 +55,7 @@ type scan struct {
 	// ranges holds the started ranges that are not covered, of which activeCount are still running.
 	ranges      []*scanRange
 	activeCount int
-	// servers holds the servers that answered the latest page.
+	// servers is the result of selectNextServers for the latest page.
 	servers quorum.Set
 	found   []coin.Version
 	// onLaterOwner, which may be nil, is the check.Check.OnLaterOwner of the candidates.
