@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -17,5 +18,33 @@ func TestClaimChecksAreAtMostTenMinutesApart(t *testing.T) {
 		if f.runFor(maxInterval); f.requestCounts[wire.OpCheck][0] == initialCount {
 			t.Fatalf("interval %d of %v has no check, expected at least one", index, maxInterval)
 		}
+	}
+}
+
+func TestOneServerPostponesClaimChecksOnlyBriefly(t *testing.T) {
+	f := startFakeFleet(t, 2)
+	// The first server to be polled answers after the other one, so that its load is the latest.
+	faultyServer, checkCount := coin.ServerIndex(coin.MaxServers), 0
+	f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+		if request.Op == wire.OpPoll && faultyServer == coin.MaxServers {
+			faultyServer = server
+		} else if request.Op == wire.OpCheck {
+			checkCount++
+		}
+		if f.queueDelay = 0; server == faultyServer {
+			reply.Load.NeedsAdmission, f.queueDelay = true, time.Millisecond
+		}
+		return true
+	}
+	f.runFor(time.Minute)
+	f.client.Send(nil, 1, 0, func([]Offer, error) {})
+	if f.runFor(time.Minute); checkCount != 0 {
+		t.Fatalf("%d check requests in the first minute of an overload, expected 0", checkCount)
+	}
+	for index := range 20 {
+		if f.runFor(9 * time.Minute); checkCount == 0 {
+			t.Fatalf("interval %d of 9 minutes has no check, expected at least one", index)
+		}
+		checkCount = 0
 	}
 }

@@ -16,6 +16,8 @@ const (
 	minClaimDelay = 5 * time.Second
 	// With its jitter and the duration of a check, maxClaimDelay stays within the documented 10 minutes.
 	maxClaimDelay = 6 * time.Minute
+	// maxClaimPostponementSeconds ends the postponement of a check in an overload, which may be the word of one server.
+	maxClaimPostponementSeconds = 120
 	// auditInterval is the shortest time between checks of every coin on every server.
 	auditInterval = 6 * time.Hour
 )
@@ -28,9 +30,11 @@ type monitor struct {
 	dueServers      quorum.Set
 	isAuditing      bool
 	claimCheckCount uint8
+	// claimWaitSeconds is the sum of the delays that have expired since the last check for claims.
+	claimWaitSeconds uint16
 }
 
-// scheduleClaimCheck checks the sent coins after the delay for the given number of earlier checks, or after an overload.
+// scheduleClaimCheck checks the sent coins after the delay for the given number of earlier checks, or later in an overload.
 func (m *monitor) scheduleClaimCheck(checkCount uint8) {
 	caller, e := m.verifier.rpc, m.verifier.rpc.Engine
 	if !e.IsStarted || e.Ledger.CountSent() == 0 || m.claimTimer.IsPending() && m.claimCheckCount <= checkCount {
@@ -38,11 +42,13 @@ func (m *monitor) scheduleClaimCheck(checkCount uint8) {
 	}
 	m.claimTimer.Stop()
 	m.claimCheckCount = checkCount
-	m.claimTimer = e.StartTimer(e.ComputeBackoff(minClaimDelay, maxClaimDelay, 2*int(checkCount)), func() {
-		if caller.Load.NeedsAdmission {
+	delay := e.ComputeBackoff(minClaimDelay, maxClaimDelay, 2*int(checkCount))
+	m.claimTimer = e.StartTimer(delay, func() {
+		if m.claimWaitSeconds += uint16(delay / time.Second); caller.Load.NeedsAdmission && m.claimWaitSeconds < maxClaimPostponementSeconds {
 			m.scheduleClaimCheck(checkCount)
 			return
 		}
+		m.claimWaitSeconds = 0
 		servers := e.Size.All()
 		if checkCount == 0 && caller.Serving.Len() > e.Size.Quorum() {
 			servers = caller.ChooseKeyedServers(e.Size.Quorum() + 1)
