@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -198,7 +200,11 @@ func (c *call) readJSON(maxSize int64, target any) error {
 		fieldErr.SetFieldPath(fmt.Sprintf("%.40s", fieldErr.FieldPath())) // Its message would quote the whole name, at up to 4 times its size.
 	}
 	if typeErr, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && typeErr.Field != "" {
-		return buildRequestError("field %q has a JSON %.32s, expected a value of type %s", typeErr.Field, typeErr.Value, typeErr.Type.Kind())
+		kind := typeErr.Type.Kind()
+		if typeErr.Type.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()) {
+			kind = reflect.String
+		}
+		return buildRequestError("field %q has a JSON %.32s, expected a value of type %s", typeErr.Field, typeErr.Value, kind)
 	} else if ok {
 		return buildRequestError("the body is a JSON %.32s, expected an object", typeErr.Value)
 	} else if err = cmp.Or(err, cmp.Or(fieldErrs...)); err != nil {

@@ -29,6 +29,15 @@ func FuzzReadCoins(f *testing.F) {
 	})
 }
 
+func TestPaymentOfAnotherTypeIsReportedAsNotAString(t *testing.T) {
+	for _, body := range []string{`{"payment":1}`, `{"payment":true}`, `{"payment":[]}`, `{"payment":{}}`} {
+		c := &call{service: newService(Options{}), response: httptest.NewRecorder(), request: httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body))}
+		if _, err := c.parsePayment(); !errors.Is(err, wallet.ErrInvalidRequest) || !strings.Contains(err.Error(), "expected a value of type string") {
+			t.Errorf("error of %s is %v, expected wallet.ErrInvalidRequest that asks for a string", body, err)
+		}
+	}
+}
+
 func TestBodyWithARepeatedFieldIsRefused(t *testing.T) {
 	s := newService(Options{})
 	for body, expectedMessage := range map[string]string{
