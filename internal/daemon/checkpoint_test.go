@@ -1,11 +1,17 @@
 package daemon
 
 import (
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"example.com/lodestone/internal/monitor"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/vfs/memfs"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -19,6 +25,33 @@ func TestJitterEndsOnceTheCheckpointIsUrgent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUrgentCheckpointStartsWithoutJitter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := memfs.New()
+		disk.Capacity = 1 << 20
+		coins, err := store.Open(store.Options{FS: disk, DataDirectory: "/data", RuntimeDirectory: "/runtime", BootID: "boot"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer coins.Close()
+		var state replica.State
+		for range 200_000 {
+			state.Record.Generation++
+			coins.Put(coin.ID(0), state)
+		}
+		if _, err := coins.Flush(); err != nil || !coins.IsCheckpointUrgent() {
+			t.Fatalf("Flush returned %v and IsCheckpointUrgent %t, expected nil and true", err, coins.IsCheckpointUrgent())
+		}
+		p := &process{Options: Options{Logger: slog.New(slog.DiscardHandler)}, metrics: monitor.NewMetrics()}
+		requests := make(chan struct{})
+		go p.runCheckpoints(t.Context(), coins, requests)
+		requests <- struct{}{}
+		if synctest.Wait(); coins.NeedsCheckpoint() {
+			t.Error("the urgent checkpoint waits for a timer, expected it to be written")
+		}
+	})
 }
 
 func TestStormIsARecoveryOrAHighRepairRate(t *testing.T) {
