@@ -148,15 +148,29 @@ func convertQueueError(err error, queueTime time.Duration) error {
 }
 
 // checkTextSize returns an error that wraps wallet.ErrTooLarge if a text of size bytes exceeds c's share.
+// It wraps wallet.ErrBusy instead if c may repeat a stored request, since a client takes a 4xx status as final.
 func (c *call) checkTextSize(size int64) error {
 	if size <= maxUnreservedSize {
 		return nil
 	}
 	if share := c.getMemoryShare(); size > share.size {
+		if id, isHeld := c.findKeyHolder(); isHeld {
+			return fmt.Errorf("%w: the idempotency key belongs to operation %d, but the daemon's memory limit admits a body or payment of only %d bytes; "+
+				"raise the limit, and repeat the request", wallet.ErrBusy, id, share.size)
+		}
 		return fmt.Errorf("%w: the daemon's memory limit admits a body or payment of %d bytes, about %d coins; nothing was changed: "+
 			"use smaller payments, or raise the limit", wallet.ErrTooLarge, share.size, share.size/paymentSizePerCoin)
 	}
 	return nil
+}
+
+// findKeyHolder returns the stored operation that holds c's idempotency key. A receive without a saved or pending coin holds none.
+func (c *call) findKeyHolder() (id wallet.OperationID, isHeld bool) {
+	if c.wallet == nil || c.getKey() == "" {
+		return 0, false
+	}
+	operation, isFound := c.wallet.FindOperation(c.getKey())
+	return operation.ID, isFound && (operation.Kind != wallet.KindReceive || operation.Saved+operation.Pending > 0)
 }
 
 // reservePayment reserves the memory to return a payment of coinCount coins.

@@ -58,3 +58,20 @@ func TestRequestsFollowAChangedMemoryLimit(t *testing.T) {
 	limit.Store(17 << 20)
 	h.requireResponse(h.tokens["bob"], largeRequest[:200_000], http.StatusRequestEntityTooLarge, "about 240 coins")
 }
+
+func TestRepeatAboveALoweredMemoryLimitIsNotRefusedForGood(t *testing.T) {
+	h := createTestHost(t)
+	var limit atomic.Int64
+	limit.Store(1 << 30)
+	h.options.UpdateMemoryLimit, h.idempotencyKey = limit.Load, "stored"
+	h.start()
+	request := `POST /wallets/alice/v1/send {"count":` + strings.Repeat(" ", 200_000) + "1}"
+	h.requireResponse(h.tokens["alice"], request, http.StatusOK, `"coin_count":1`)
+	limit.Store(17 << 20)
+	h.requireResponse(h.tokens["alice"], request, http.StatusServiceUnavailable, "idempotency key belongs to operation")
+	h.idempotencyKey = "unused"
+	h.requireResponse(h.tokens["alice"], request, http.StatusRequestEntityTooLarge, "nothing was changed")
+	limit.Store(1 << 30)
+	h.idempotencyKey = "stored"
+	h.requireResponse(h.tokens["alice"], request, http.StatusOK, `"is_repeat":true`)
+}
