@@ -15,7 +15,7 @@ import (
 // fleet file cannot be the only record of retired keys: others replace it, and it may be read-only.
 const AdoptedFileName = "adopted-fleet.toml"
 
-// locationPrefix starts the second line of that file, once a process with a directoryID has used it.
+// locationPrefix starts the second line of that file, if it was written with a directoryID.
 const locationPrefix = "# path "
 
 // Load returns the fleet of the file at path, unless that lacks a succession of the copy that
@@ -93,8 +93,17 @@ func formatLocation(stateDirectory string) []byte {
 	return fmt.Appendf(nil, "%s%q\n", locationPrefix, absolutePath)
 }
 
+// encodeAdopted returns the content of AdoptedFileName in stateDirectory.
+func encodeAdopted(adopted *fleet.Fleet, stateDirectory, directoryID string) []byte {
+	text := formatHeader(directoryID)
+	if directoryID != "" {
+		text = append(text, formatLocation(stateDirectory)...)
+	}
+	return append(text, adopted.Encode()...)
+}
+
 // StoreRestored durably keeps current in stateDirectory, which no process uses, unless that already has its successions.
-// It omits the path, which the server may see differently.
+// A server that sees the directory under another path needs a current fleet file for its first start.
 func StoreRestored(current *fleet.Fleet, stateDirectory, directoryID string) error {
 	path := filepath.Join(stateDirectory, AdoptedFileName)
 	text, err := vfs.ReadFile(vfs.OS, path)
@@ -104,7 +113,7 @@ func StoreRestored(current *fleet.Fleet, stateDirectory, directoryID string) err
 	if stored, err := fleet.Parse(text); current.GetSequence() == 0 || err == nil && stored.CheckDescent(current) == nil {
 		return nil
 	}
-	return vfs.WriteFile(vfs.OS, path, append(formatHeader(directoryID), current.Encode()...))
+	return vfs.WriteFile(vfs.OS, path, encodeAdopted(current, stateDirectory, directoryID))
 }
 
 // Persist makes t keep its fleet in stateDirectory, which the caller has locked, now and before each change.
@@ -140,11 +149,7 @@ func (t *Tracker) storeAdopted(next *fleet.Fleet) {
 	if t.adoptedPath == "" || next.GetSequence() == 0 {
 		return
 	}
-	text := formatHeader(t.directoryID)
-	if t.directoryID != "" {
-		text = append(text, formatLocation(filepath.Dir(t.adoptedPath))...)
-	}
-	text = append(text, next.Encode()...)
+	text := encodeAdopted(next, filepath.Dir(t.adoptedPath), t.directoryID)
 	if stored, _ := vfs.ReadFile(vfs.OS, t.adoptedPath); bytes.Equal(stored, text) && !t.hasStoreFailed {
 		return
 	}

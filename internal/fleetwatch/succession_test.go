@@ -157,3 +157,18 @@ func TestTrackerThatMissedAMoveAdoptsTheSuccessorAtThatAddress(t *testing.T) {
 		t.Errorf("servers 5 and 7 are at %s and %s, expected the successor and an unresolvable host", stored.Servers[5].Address, stored.Servers[7].Address)
 	}
 }
+
+func TestRestoredDirectoryIsRefusedAfterARename(t *testing.T) {
+	first, secrets := generateFleet(t)
+	second, path := replaceMintKey(t, first, secrets), filepath.Join(t.TempDir(), "fleet.toml")
+	restored, renamed := t.TempDir(), filepath.Join(t.TempDir(), "renamed")
+	requireNoError(t, os.WriteFile(path, first.Encode(), 0o600))
+	requireNoError(t, StoreRestored(second, restored, "id"))
+	requireNoError(t, CheckLocation(path, restored))
+	requireNoError(t, os.Rename(restored, renamed))
+	if err := CheckLocation(path, renamed); !errors.Is(err, fleet.ErrInvalid) {
+		t.Errorf("an outdated fleet file gave error %v, expected ErrInvalid", err)
+	}
+	requireNoError(t, os.WriteFile(path, second.Encode(), 0o600))
+	requireNoError(t, CheckLocation(path, renamed))
+}
