@@ -19,6 +19,7 @@ import (
 	"example.com/lodestone/internal/daemon"
 	"example.com/lodestone/internal/monitor"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/serverdir"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/vfs"
@@ -199,7 +200,7 @@ func (f *Fleet) Snapshot(ctx context.Context, server int, destination string) er
 
 // Restore replaces the data of server, which must be down, with snapshotDirectory.
 func (f *Fleet) Restore(server int, snapshotDirectory string) error {
-	return store.Restore(store.Options{FS: vfs.OS, DataDirectory: f.GetDataDirectory(server), Fleet: f.Description.ID, Server: coin.ServerIndex(server)}, snapshotDirectory)
+	return membership.RestoreDisk(store.Options{FS: vfs.OS, DataDirectory: f.GetDataDirectory(server), Fleet: f.Description.ID, Server: coin.ServerIndex(server)}, snapshotDirectory)
 }
 
 // Close kills every server and removes the runtime directories. It leaves Directory.

@@ -30,6 +30,8 @@ type copyPlan struct {
 	reservedBytes int64
 	// verify, if not nil, checks the copied files before the manifest completes the copy.
 	verify func() error
+	// finish, if not nil, changes the copied files before the manifest completes the copy.
+	finish func() error
 }
 
 func planCopy(fileSystem vfs.FS, source string) (*copyPlan, error) {
@@ -113,6 +115,11 @@ func (p *copyPlan) copyFiles(destination string) error {
 	}
 	if p.verify != nil {
 		if err := p.verify(); err != nil {
+			return err
+		}
+	}
+	if p.finish != nil {
+		if err := p.finish(); err != nil {
 			return err
 		}
 	}

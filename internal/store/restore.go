@@ -1,12 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
 
+	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/wal"
 )
 
@@ -17,13 +19,19 @@ import (
 // that of the old store ([ErrNoSpace]). After any other error or a crash, the directory
 // holds the old store, the snapshot or no store; call it again.
 func Restore(options Options, snapshotDirectory string) error {
-	if err := restore(&options, snapshotDirectory); err != nil {
+	return RestoreWithMeta(options, snapshotDirectory, func(meta []byte) []byte { return meta })
+}
+
+// RestoreWithMeta is [Restore] with the metadata that editMeta returns for the snapshot's. No crash leaves a store without the edit.
+// editMeta must not modify its argument, and must return it for a snapshot of an earlier format version.
+func RestoreWithMeta(options Options, snapshotDirectory string, editMeta func(meta []byte) []byte) error {
+	if err := restore(&options, snapshotDirectory, editMeta); err != nil {
 		return fmt.Errorf("restore %s from %s: %w", options.DataDirectory, snapshotDirectory, err)
 	}
 	return nil
 }
 
-func restore(options *Options, snapshotDirectory string) (err error) {
+func restore(options *Options, snapshotDirectory string, editMeta func([]byte) []byte) (err error) {
 	fileSystem, dataDirectory := options.FS, options.DataDirectory
 	if filepath.Clean(snapshotDirectory) == filepath.Clean(dataDirectory) {
 		return fmt.Errorf("%w: the snapshot directory is the data directory", fs.ErrInvalid)
@@ -49,13 +57,27 @@ func restore(options *Options, snapshotDirectory string) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := verifySnapshot(plan, options.Parallelism, findLastLogSequence(snapshotNames)); err != nil {
+	loaded, err := verifySnapshot(plan, options.Parallelism, findLastLogSequence(snapshotNames))
+	if err != nil {
 		return err
+	}
+	if meta := editMeta(loaded.meta); !bytes.Equal(meta, loaded.meta) {
+		logPath, start := options.getLogPath(loaded.logSequence), loaded.durable
+		plan.finish = func() error { return appendMetaBatch(fileSystem, logPath, start, meta) }
 	}
 	if err := removeStore(fileSystem, dataDirectory); err != nil {
 		return err
 	}
 	return plan.run(dataDirectory)
+}
+
+// appendMetaBatch durably appends meta to the log file at path, which ends at start.
+func appendMetaBatch(fileSystem vfs.FS, path string, start logMark, meta []byte) error {
+	log, err := wal.Open(fileSystem, path, func([]byte) error { return nil })
+	if err != nil {
+		return err
+	}
+	return errors.Join(log.Append(append(start.appendTo(nil), formatVersion), appendMetaEntry(nil, meta)), log.Close())
 }
 
 // planRestore checks the identity of both stores, and the free space.
@@ -88,15 +110,15 @@ func planRestore(options *Options, snapshotDirectory string) (*copyPlan, error) 
 }
 
 // verifySnapshot loads the source of plan without changing it.
-func verifySnapshot(plan *copyPlan, parallelism int, logSequence uint64) error {
+func verifySnapshot(plan *copyPlan, parallelism int, logSequence uint64) (*Store, error) {
 	loaded := &Store{options: Options{FS: plan.fileSystem, DataDirectory: plan.source, Parallelism: parallelism}, logSequence: logSequence}
 	l := newLoader(loaded, plan.manifest)
 	l.isReadOnly = true
 	if err := l.readLogs(func(path string, visit func([]byte) error) error { return wal.Read(plan.fileSystem, path, visit) }); err != nil {
-		return err
+		return nil, err
 	}
 	if _, err := l.loadSegments(); err != nil {
-		return fmt.Errorf("nothing restored, because loading the snapshot would give: %w", err)
+		return nil, fmt.Errorf("nothing restored, because loading the snapshot would give: %w", err)
 	}
-	return nil
+	return loaded, nil
 }

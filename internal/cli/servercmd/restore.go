@@ -16,8 +16,8 @@ import (
 	"example.com/lodestone/internal/fleetwatch"
 	"example.com/lodestone/internal/monitor"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/serverdir"
-	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/vfs"
 )
 
@@ -77,7 +77,7 @@ another server, invalid or outdated fleet file, or invalid identity;
 					return err
 				}
 			}
-			if err := store.Restore(paths.buildStoreOptions(options.Fleet.ID, self), snapshot); err != nil {
+			if err := membership.RestoreDisk(paths.buildStoreOptions(options.Fleet.ID, self), snapshot); err != nil {
 				return ClassifyError(err)
 			}
 			if err := fleetwatch.StoreRestored(options.Fleet, dataDirectory, daemon.ReadCreationID(dataDirectory)); err != nil {

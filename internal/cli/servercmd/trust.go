@@ -20,7 +20,7 @@ func newTrustCommand() *cobra.Command {
 		Long: `Make the server's next recovery use its present data, even if peers know of a
 later disk. Use this when the fleet does not recover because more than 6 servers
 have discarded their data or were rolled back.
-Trusting outdated data can undo a saved payment.
+Trusting outdated data can undo a saved payment. 'server restore' ends the trust.
 
 Exit codes: 0 trusted; 1 failed, run it again; 2 usage or not confirmed;
 7 the data is missing, damaged or of another server, or invalid fleet file or

@@ -20,3 +20,16 @@ func TrustDisk(options store.Options) error {
 	}
 	return errors.Join(err, coins.Close())
 }
+
+// RestoreDisk is [store.Restore] without the mark of [TrustDisk], which covers one recovery of the marked disk and none of a copy.
+func RestoreDisk(options store.Options, snapshotDirectory string) error {
+	return store.RestoreWithMeta(options, snapshotDirectory, func(meta []byte) []byte {
+		// A start reports an invalid lineage. One without the mark keeps its version, for the release that wrote it.
+		lineage, err := replica.ParseLineage(meta)
+		if err != nil || !lineage.IsTrusted {
+			return meta
+		}
+		lineage.IsTrusted = false
+		return lineage.Encode()
+	})
+}
