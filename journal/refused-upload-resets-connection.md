@@ -6,6 +6,9 @@ An independent tester, a model, posted a payment of 20,000 coins with the manual
 
 **Fix.** Any error for a body above 64 KiB, or of unknown length, is sent at once with its length and `Connection: close`. The daemon then discards up to 256 MiB of the body, within the limits of an upload.
 
+A second tester showed that smaller bodies were reset too, in 52 of 200 posts over TLS (`refused-small-upload-resets-connection`). The wrong guess was that net/http discards them:
+it does so only to keep a connection. They are now discarded too if the request closes it (`TestRefusalOfAClosingRequestAwaitsItsSmallBody`).
+
 **Rejected.** Discarding first, as `busy` did: a body past a limit would no longer be refused quickly.
 
 **Cost.** A client without a token can make the daemon read that much. Its connection counts as idle meanwhile, and so is closed first.

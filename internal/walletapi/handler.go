@@ -95,7 +95,8 @@ func (c *call) serve(routes []route) {
 	c.response.Header().Set("X-Content-Type-Options", "nosniff")
 	level, code, attributes := slog.LevelInfo, "ok", []any{"route", c.request.Pattern, "status", http.StatusOK}
 	if err := c.dispatch(routes); err != nil {
-		if size := c.request.ContentLength; size < 0 || size > maxUnreservedSize { // net/http discards a smaller body.
+		// net/http discards only a small body, and only to keep the connection.
+		if size := c.request.ContentLength; size < 0 || size > maxUnreservedSize || size > 0 && c.request.Close {
 			c.response.Header().Set("Connection", "close")
 			defer c.discardBody()
 		}
