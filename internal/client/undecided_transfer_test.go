@@ -144,3 +144,20 @@ func TestUndecidedTransfersFillNoOtherWalletsBacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestTransfersBeyondTheUndecidedWindowBackOff(t *testing.T) {
+	const transferCount, duration = 1 + admission.UndecidedCoinWindow/transfer.MaxCoins, 8 * time.Second
+	f, _ := startUndecidedPayments(t, transferCount, transfer.MaxCoins, func(coin.ID) bool { return true })
+	f.runFor(duration)
+	splitVotes, requestCount := f.editReply, 0
+	f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+		if server == 0 && request.Op == wire.OpVote {
+			requestCount++
+		}
+		return splitVotes(server, request, reply)
+	}
+	f.runFor(duration)
+	if maxCount := int(transferCount * duration / transfer.MaxRetryInterval); requestCount == 0 || requestCount > maxCount {
+		t.Errorf("one server got %d requests in %v, expected 1 to %d", requestCount, duration, maxCount)
+	}
+}

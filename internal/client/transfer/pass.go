@@ -189,7 +189,9 @@ func (t *transfer) endPass() {
 		t.runPass()
 	default:
 		if t.repairProvisionalCoins(); !t.yieldCoins() {
-			t.resume()
+			// Each run has minPassCount passes in quick succession, so the delay between runs grows to as many intervals.
+			t.backOff(m.engine.ComputeBackoff(MaxRetryInterval/2, minPassCount*MaxRetryInterval, t.dropCount))
+			t.dropCount++
 			return
 		}
 		t.backOff(m.engine.ComputeBackoff(minPassDelay, MaxRetryInterval, max(t.quorumPassCount-2, 0)))
@@ -201,9 +203,12 @@ func (t *transfer) backOff(delay time.Duration) {
 }
 
 func (t *transfer) endBackoff() {
-	if t.undecidedCount > 0 && t.isStalled() {
+	switch {
+	case t.items == nil:
+		t.resume()
+	case t.undecidedCount > 0 && t.isStalled():
 		t.manager.queue.resubmit(t)
-	} else {
+	default:
 		t.runPass()
 	}
 }

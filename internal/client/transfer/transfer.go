@@ -49,6 +49,8 @@ type transfer struct {
 	undecidedCount int
 	// quorumPassCount counts the passes that a quorum answered. Only those lengthen the waits for a split vote.
 	passCount, quorumPassCount int
+	// dropCount counts the calls of dropItems.
+	dropCount int
 	// lossCount counts the passes since the last that a quorum answered.
 	lossCount int
 	// slowReplyWait is how long the latest transmission waits for servers that have read it.
