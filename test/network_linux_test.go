@@ -123,7 +123,7 @@ func (r *router) openMapping() (sendReply func()) {
 	requireNoError(r.t, err)
 	r.t.Cleanup(func() { sender.Close() })
 	_, err = sender.Write([]byte{1})
-	requireNoError(r.t, errors.Join(err, receiver.SetDeadline(time.Now().Add(longTimeout))))
+	requireNoError(r.t, errors.Join(err, receiver.SetReadDeadline(time.Now().Add(longTimeout))))
 	_, mapped, err := receiver.ReadFrom(make([]byte, 1))
 	requireNoError(r.t, err)
 	return func() {
