@@ -360,6 +360,8 @@ func TestMoveEditsOnlyTheAddressesOfItsHost(t *testing.T) {
 			t.Errorf("the edit gave:\n%s\nexpected:\n%s", actual, expected)
 		}
 	}
+	syncCommand := regexp.MustCompile(`sed -i .*\n(.*)`).FindStringSubmatch(f.getCommands("Move a server to a new address"))[1]
+	requireSubstring(t, f.runScript(0, `sync() { echo "$@"; }; `+syncCommand), "data/adopted-fleet.toml")
 }
 
 func TestAlertRules(t *testing.T) {
