@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -44,6 +45,40 @@ func TestRepairGivesUpOnAServingTargetOnlyAfterAnAttempt(t *testing.T) {
 		})
 		if f.runFor(time.Hour); !hasEnded {
 			t.Errorf("%s: Repair did not end", name)
+		}
+	}
+}
+
+// A server that syncs a fix sends nothing meanwhile, so its peers do not report it as serving.
+func TestRepairWaitsForATargetThatBecomesSilent(t *testing.T) {
+	const timeout = time.Minute
+	for silence, expectedUnhealthyCount := range map[time.Duration]int{7 * time.Second: 0, time.Hour: 2} {
+		f := startFakeFleet(t, 2)
+		var silentUntil time.Duration
+		f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+			if request.Op == wire.OpPoll && request.Poll.Pending.Has(fakeTarget) && silentUntil == 0 {
+				reply.Notice.Grants = []wire.Grant{{ID: request.Poll.Sequence, Target: fakeTarget}}
+			}
+			if request.Op == wire.OpCollect {
+				silentUntil, reply.Collect = cmp.Or(silentUntil, f.now+silence), &wire.CollectReply{State: wire.CollectUnreachable}
+			}
+			for index := range reply.Reports {
+				reply.Reports[index].HasNumber = server != fakeTarget || silentUntil != 0
+			}
+			if f.now < silentUntil {
+				reply.Notice.Serving = reply.Notice.Serving.Without(fakeTarget)
+			}
+			return server != fakeTarget || f.now >= silentUntil
+		}
+		startTime, hasEnded := f.now, false
+		f.client.Repair(nil, timeout, nil, func(report RepairReport, err error) {
+			if hasEnded = true; err != nil || silentUntil == 0 || len(report.Unhealthy) != expectedUnhealthyCount {
+				t.Errorf("silence of %v until %v: Repair ended after %v with error %v and %d unhealthy coins, expected nil and %d",
+					silence, silentUntil, f.now-startTime, err, len(report.Unhealthy), expectedUnhealthyCount)
+			}
+		})
+		if f.runFor(timeout / 2); !hasEnded {
+			t.Errorf("silence of %v: Repair did not end within half of its timeout", silence)
 		}
 	}
 }

@@ -48,6 +48,8 @@ type repairOperation struct {
 	targets                          quorum.Set
 	roundTimer                       *engine.Timer
 	idleRoundCount, queuedRoundCount int
+	// earlierTargets holds the targets of all rounds. One that becomes silent may be syncing a fix, so it stays a target.
+	earlierTargets quorum.Set
 	// runCounts counts the runs that have ended on each server.
 	runCounts  [coin.MaxServers]int
 	lateBudget *check.LateBudget
@@ -107,7 +109,7 @@ func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 	r.open = nil
 	var targets quorum.Set
 	for _, status := range statuses {
-		switch failing := status.FindFailingServers(); {
+		switch failing := status.FindFailingServers() | status.FindServers(check.ServerUnreachable)&r.earlierTargets; {
 		case status.Health == check.HealthHealthy:
 		case (status.Health == check.HealthFractured || status.Health == check.HealthPending) && failing != 0:
 			r.open, targets = append(r.open, status), targets|failing
@@ -115,6 +117,7 @@ func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 			r.settled = append(r.settled, status)
 		}
 	}
+	r.earlierTargets |= targets
 	r.reportProgress(r.coinCount - len(r.open))
 	r.manager.verifier.storeStatuses(statuses, func() {
 		if r.isQueued(targets) {
