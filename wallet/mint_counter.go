@@ -131,18 +131,31 @@ func (w *Wallet) listUsedIDs(ctx context.Context, firstID coin.ID, count int) (u
 	if err != nil {
 		return nil, err
 	}
-	var unconfirmedIDs []coin.ID
+	var unconfirmed *client.CoinStatus
 	for index := range statuses {
 		if id := statuses[index].Coin; isIDUsed(&statuses[index]) {
 			usedIDs = append(usedIDs, id)
-		} else if !isIDUnused(&statuses[index], w.Fleet().Size()) {
-			unconfirmedIDs = append(unconfirmedIDs, id)
+		} else if unconfirmed == nil && !isIDUnused(&statuses[index], w.Fleet().Size()) {
+			unconfirmed = &statuses[index]
 		}
 	}
-	if len(usedIDs) == 0 && len(unconfirmedIDs) > 0 {
-		return nil, buildQuorumError(fmt.Sprintf("coin ID %d is not confirmed to be unused", unconfirmedIDs[0]), diagnosis.finish(true), "nothing was minted")
+	if len(usedIDs) == 0 && unconfirmed != nil {
+		return nil, buildUnconfirmedIDError(unconfirmed, diagnosis.finish(true))
 	}
 	return usedIDs, nil
+}
+
+// buildUnconfirmedIDError returns the error for an ID that is neither used nor unused. Votes for an earlier mint replace cause.
+func buildUnconfirmedIDError(status *client.CoinStatus, cause string) error {
+	if count := findClaimants(status).Len(); count >= replica.MinHolderCount {
+		cause = fmt.Sprintf("%d servers show an unfinished mint of it, so the counter file may be an old copy", count)
+	}
+	return buildQuorumError(fmt.Sprintf("coin ID %d is not confirmed to be unused", status.Coin), cause, "nothing was minted")
+}
+
+// findClaimants returns the servers on which status, which is of generation 0, shows a record or a vote.
+func findClaimants(status *client.CoinStatus) quorum.Set {
+	return status.FindServers(client.ServerSuperseded) | status.FindServers(client.ServerVoted)
 }
 
 // isIDUsed reports whether status, which is of generation 0, shows a record on more servers than the one that may be faulty.
@@ -153,6 +166,5 @@ func isIDUsed(status *client.CoinStatus) bool {
 // isIDUnused reports whether status, which is of generation 0, shows a record or vote on at most one server,
 // and neither on a quorum. That quorum shares a server with every certificate, so a single record is false.
 func isIDUnused(status *client.CoinStatus, size quorum.Size) bool {
-	claimants := status.FindServers(client.ServerSuperseded) | status.FindServers(client.ServerVoted)
-	return claimants.Len() < replica.MinHolderCount && (status.FindServers(client.ServerNoNumber)|status.FindServers(client.ServerPass)).Len() >= size.Quorum()
+	return findClaimants(status).Len() < replica.MinHolderCount && (status.FindServers(client.ServerNoNumber)|status.FindServers(client.ServerPass)).Len() >= size.Quorum()
 }

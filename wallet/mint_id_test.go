@@ -1,6 +1,8 @@
 package wallet
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"example.com/lodestone/fleet"
@@ -33,6 +35,16 @@ func TestOneServerMakesNoCoinIDUsed(t *testing.T) {
 		}
 		if isUsed, isUnused := isIDUsed(&status), isIDUnused(&status, fleet.ServerCount); isUsed != test.isUsed || isUnused != test.isUnused {
 			t.Errorf("isUsed is %t and isUnused is %t, expected %+v", isUsed, isUnused, test)
+		}
+	}
+}
+
+func TestVotesForAnEarlierMintAreNamedAsTheCause(t *testing.T) {
+	var status client.CoinStatus
+	for index, expected := range []string{"an outage", "2 servers show an unfinished mint"} {
+		status.Servers[index] = client.ServerVoted
+		if err := buildUnconfirmedIDError(&status, "an outage"); !errors.Is(err, ErrNoQuorum) || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error with %d votes is %v, expected ErrNoQuorum with %q", index+1, err, expected)
 		}
 	}
 }
