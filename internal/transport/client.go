@@ -192,7 +192,8 @@ func (c *Client) GetSlowStreams() quorum.Set {
 
 // GetLiveStreams returns the servers with an open TCP connection on which they have sent a reply or a receipt.
 // A connection closes within streamReplyTimeout of a packet that its server does not read.
-func (c *Client) GetLiveStreams() quorum.Set { return c.findStreams((*clientStream).isLive) }
+// A caller that waits for these servers writes nothing, so its calls keep TCP keepalive enabled. An idle Client sends none.
+func (c *Client) GetLiveStreams() quorum.Set { return c.findStreams((*clientStream).startKeepalive) }
 
 func (c *Client) findStreams(isSelected func(*clientStream) bool) (servers quorum.Set) {
 	for _, shard := range c.shards {

@@ -32,6 +32,11 @@ const (
 	// A connection that awaits a reply is checked for a dead path after staleStreamSilence, and then every staleCheckInterval.
 	staleStreamSilence = time.Second
 	staleCheckInterval = 250 * time.Millisecond
+	// keepaliveInterval is the silence before each TCP keepalive. With less than streamReplyTimeout,
+	// isRetransmitting could take a probe in flight for a dead path while a slow server owes a reply.
+	keepaliveInterval = streamReplyTimeout
+	// keepaliveDuration is how long one call of startKeepalive lasts.
+	keepaliveDuration = 3 * keepaliveInterval
 )
 
 var packetHashSeed = maphash.MakeSeed()
@@ -48,6 +53,9 @@ type clientStream struct {
 
 	mutex     sync.Mutex
 	isRunning bool
+	// connection is nil unless one is open. hasKeepalive is set while TCP keepalive is enabled on it.
+	connection   *net.TCPConn
+	hasKeepalive bool
 	// unacknowledged holds the hashes of the large packets that no receipt has counted, oldest first.
 	unacknowledged []uint64
 	// acknowledgedCount is the count of the connection's last receipt.
@@ -90,7 +98,7 @@ func (s *clientStream) resetConnection() (packets []byte) {
 	defer s.mutex.Unlock()
 	packets, s.unanswered, s.repliedAt = append(s.unanswered, s.queue.discard()...), nil, 0
 	s.unacknowledged, s.acknowledgedCount, s.isAwaitingReply, s.slowProgressAt = nil, 0, false, 0
-	s.incompleteSince, s.incompleteRequestSince = 0, 0
+	s.incompleteSince, s.incompleteRequestSince, s.connection, s.hasKeepalive = 0, 0, nil, false
 	return packets
 }
 
@@ -101,9 +109,23 @@ func (s *clientStream) isTransferring() bool {
 	return len(s.unacknowledged) > 0 || s.incompleteSince != 0 || isRecent(s.slowProgressAt, saturationMemory)
 }
 
-func (s *clientStream) isLive() bool {
+// startKeepalive enables TCP keepalive for keepaliveDuration, unless it is enabled, and reports whether the connection is live.
+// The kernel of a slow server answers the probes, and that of a restarted machine resets the connection.
+func (s *clientStream) startKeepalive() (isLive bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if connection := s.connection; connection != nil && s.repliedAt != 0 && !s.hasKeepalive {
+		s.hasKeepalive = true
+		_ = connection.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepaliveInterval, Interval: keepaliveInterval})
+		time.AfterFunc(keepaliveDuration, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if s.connection == connection {
+				s.hasKeepalive = false
+				_ = connection.SetKeepAlive(false)
+			}
+		})
+	}
 	return s.repliedAt != 0
 }
 
@@ -158,6 +180,9 @@ func (s *clientStream) maintainConnection() {
 func (s *clientStream) useConnection(connection net.Conn) (hasReply bool, err error) {
 	c, connectedAt := s.client, readClock()
 	selectCongestionControl(connection)
+	s.mutex.Lock()
+	s.connection, _ = connection.(*net.TCPConn)
+	s.mutex.Unlock()
 	defer context.AfterFunc(c.aborted, func() { _ = connection.Close() })()
 	reading, endReading := context.WithCancel(c.draining)
 	defer endReading()

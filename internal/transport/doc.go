@@ -27,6 +27,7 @@
 //   - Time without a receipt or reply: The wallet closes the connection.
 //   - Time for which a packet is incomplete: The wallet sends nothing more until it is complete, so a corrupt length times out.
 //
+// A wallet uses TCP keepalive only while a payment is overdue, and for at most 15 s afterwards.
 // A packet above 1,232 bytes is never repeated on its connection before its receipt.
 //
 // # Addresses

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -76,5 +77,36 @@ func TestDeadConnectionEndsThePreferenceForTCP(t *testing.T) {
 		if elapsed := time.Since(start); elapsed >= streamDialTimeout {
 			t.Errorf("the reply came after %v, expected it before the dial's timeout of %v", elapsed, streamDialTimeout)
 		}
+	})
+}
+
+func TestWaitForALiveStreamEndsAfterItsServerLosesPower(t *testing.T) {
+	testenv.RunInNamespace(t, func() {
+		testenv.RequireProgram(t, "ss")
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		client, replies := startClient(t, listener.Addr().String(), ClientOptions{})
+		client.Send(0, buildPacket(1, 10), true)
+		connection, err := listener.AcceptTCP()
+		if err != nil {
+			t.Fatal(err)
+		}
+		buffer := make([]byte, 100)
+		size, _ := connection.Read(buffer)
+		_, _ = connection.Write(buffer[:size])
+		receiveValue(t, replies)
+		if socket := testenv.RunShell(t, "ss --tcp --options dst "+listener.Addr().String()); !strings.Contains(socket, "ESTAB") || strings.Contains(socket, "keepalive") {
+			t.Errorf("the idle connection is %s, expected it open without keepalive", socket)
+		}
+		setFirewall(t, "meta l4proto tcp drop")
+		_, _ = connection.SetLinger(0), connection.Close()
+		setFirewall(t)
+		if client.GetLiveStreams() == 0 {
+			t.Fatal("the reset passed the firewall")
+		}
+		waitUntil(t, "the stream is not live", func() bool { return client.GetLiveStreams() == 0 })
 	})
 }
