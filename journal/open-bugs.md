@@ -27,6 +27,7 @@ The first script used to replace the data directory, which the witness now notic
 ## Fixes that do more harm
 
 - `k12-host-keeps-exported-seed`: the seed derives from the host's key. Moving the coins to a new seed during the restore would leave them without a backup, and a trial restore would drain an open account.
+- `mint-counter-needs-root`: the user [can neither open root's counter nor create its lock](root-mint-locks-out-linked-key.md). A counter or lock elsewhere would let root and the user sign one ID twice.
 - `k20-repair-with-13-servers`, `k20-payment-pending-with-13-servers`: a fix needs 13 tickets, and the coin passes on only 12 reachable servers.
 
 ## Waits whose fix changes the voting or recovery rules

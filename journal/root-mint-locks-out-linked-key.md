@@ -11,7 +11,8 @@ A process that may not write the directory overwrites the counter. Spaces pad it
 A link from the target's directory to the user's counter: root would follow a path that the user controls.
 
 **Still needs root.** The user cannot open a counter that 23ae138 left to root in root's directory, or recreate a deleted lock file there. Both were tried:
-the error names the remedy, and after one mint by root the user mints again. Root's mint with 23ae138 through the user's link locked nobody out.
+the error names the remedy, and after one mint by root the user mints again. The expected failure `mint-counter-needs-root` shows both, and checks the remedy; it imitates 23ae138's files with `chown`.
+Root's mint with 23ae138 through the user's link locked nobody out.
 
 **Cost.** The overwrite relies on the disk writing a sector whole. The padding is white space, which earlier releases read.
 
