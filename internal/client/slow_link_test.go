@@ -89,3 +89,18 @@ func TestTimeoutOutlastsAStallOfASlowLink(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowLinkDoesNotExtendWaitIdle(t *testing.T) {
+	const timeout = time.Second
+	f, isDone := startFakeFleet(t, 1), false
+	f.client.engine.Config.GetSlowStreams, f.editReply = f.client.engine.Size.All, dropAllReplies
+	f.receiveCoin(firstReceivedCoin)
+	f.runFor(fakeRoundTrip)
+	f.client.WaitIdle(timeout, func() { isDone = true })
+	if f.runFor(timeout / 2); isDone {
+		t.Fatal("WaitIdle has returned before its timeout, expected a running transfer")
+	}
+	if f.runFor(timeout); !isDone {
+		t.Errorf("WaitIdle still waits after its timeout of %v", timeout)
+	}
+}

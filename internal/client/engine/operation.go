@@ -23,6 +23,8 @@ type Operation struct {
 	timer  *Timer
 	// timeout is 0 if there is none.
 	timeout time.Duration
+	// isFixed means that slow transfers do not extend timeout.
+	isFixed bool
 	// IsEnded means that the operation has reported.
 	IsEnded bool
 	// report queues the caller's done function. err is nil on completion, timeout and Cancel.
@@ -49,6 +51,9 @@ func (o *Operation) RestartTimeout() {
 	}
 }
 
+// ForbidExtension makes o end at its timeout, also on a slow link.
+func (o *Operation) ForbidExtension() { o.isFixed = true }
+
 // scheduleTimeout ends o at deadline. Slow transfers postpone that until limit.
 func (o *Operation) scheduleTimeout(deadline, limit time.Duration) {
 	e := o.engine
@@ -57,7 +62,7 @@ func (o *Operation) scheduleTimeout(deadline, limit time.Duration) {
 		delay = min(delay, slowStreamPollInterval)
 	}
 	o.timer = e.StartTimer(delay, func() {
-		if e.GetSlowStreams() != 0 {
+		if !o.isFixed && e.GetSlowStreams() != 0 {
 			deadline = min(max(deadline, e.Now()+timeoutExtension), limit)
 		}
 		if e.Now() < deadline {

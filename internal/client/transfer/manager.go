@@ -209,7 +209,9 @@ func reportOutcome(pending *intent, outcome Outcome) {
 
 // WaitIdle calls done once no transfer is delivering to servers, or after timeout.
 func (m *Manager) WaitIdle(timeout time.Duration, done func()) {
-	m.idleWaiters = append(m.idleWaiters, m.engine.StartOperation(timeout, func(error) { m.engine.QueueCallback(done) }))
+	o := m.engine.StartOperation(timeout, func(error) { m.engine.QueueCallback(done) })
+	o.ForbidExtension()
+	m.idleWaiters = append(m.idleWaiters, o)
 	m.notifyIdleWaiters()
 }
 
