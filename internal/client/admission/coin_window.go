@@ -1,6 +1,9 @@
 package admission
 
-import "example.com/lodestone/internal/fifo"
+import (
+	"example.com/lodestone/internal/client/lazymap"
+	"example.com/lodestone/internal/fifo"
+)
 
 // A transfer's state takes about 14 KB for each coin.
 const (
@@ -32,36 +35,46 @@ func (k WindowKind) GetCapacity() int {
 }
 
 type coinWindow struct {
-	// count is the taken part, for which waiters wait in order.
-	count   int
-	waiters fifo.Queue[coinWaiter]
+	// count is the taken part.
+	count int
+	// owners holds each key of waiters once. They take turns, so that one wallet's many transfers delay another's by one.
+	owners  fifo.Queue[any]
+	waiters map[any]*fifo.Queue[CoinWaiter]
 }
 
-type coinWaiter struct {
+// CoinWaiter is a transfer that waits for its part of a window.
+type CoinWaiter struct {
+	// Owner identifies its wallet, and must be comparable.
+	Owner any
+	// OnAcquired must not block.
+	OnAcquired func()
 	count      int
-	onAcquired func()
 }
 
 // AcquireCoins takes count of the window kind and returns true if that fits and nobody waits. Otherwise, unless
-// onAcquired is nil, a later ReleaseCoins takes it for the caller and calls onAcquired, which must not block.
-func (l *Limiter) AcquireCoins(kind WindowKind, count int, onAcquired func()) bool {
+// waiter is nil, a later ReleaseCoins takes it for waiter and calls its OnAcquired.
+func (l *Limiter) AcquireCoins(kind WindowKind, count int, waiter *CoinWaiter) bool {
 	if l == nil {
 		return true
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	window := &l.coinWindows[kind]
-	if window.waiters.Len() == 0 && window.count+count <= kind.GetCapacity() {
+	if window.owners.Len() == 0 && window.count+count <= kind.GetCapacity() {
 		window.count += count
 		return true
 	}
-	if onAcquired != nil {
-		window.waiters.Push(coinWaiter{count, onAcquired})
+	if waiter != nil {
+		if window.waiters[waiter.Owner] == nil {
+			lazymap.Put(&window.waiters, waiter.Owner, new(fifo.Queue[CoinWaiter]))
+			window.owners.Push(waiter.Owner)
+		}
+		window.waiters[waiter.Owner].Push(CoinWaiter{waiter.Owner, waiter.OnAcquired, count})
 	}
 	return false
 }
 
-// ReleaseCoins frees count of the window kind, and passes it to the oldest waiters.
+// ReleaseCoins frees count of the window kind, and passes it to the oldest waiter of each owner in turn.
 func (l *Limiter) ReleaseCoins(kind WindowKind, count int) {
 	if l == nil || count == 0 {
 		return
@@ -69,9 +82,18 @@ func (l *Limiter) ReleaseCoins(kind WindowKind, count int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	window := &l.coinWindows[kind]
-	for window.count -= count; window.waiters.Len() > 0 && window.count+window.waiters.At(0).count <= kind.GetCapacity(); {
-		waiter := window.waiters.Pop()
+	for window.count -= count; window.owners.Len() > 0; {
+		queue := window.waiters[*window.owners.At(0)]
+		if window.count+queue.At(0).count > kind.GetCapacity() {
+			return
+		}
+		owner, waiter := window.owners.Pop(), queue.Pop()
+		if queue.Len() > 0 {
+			window.owners.Push(owner)
+		} else {
+			lazymap.Delete(&window.waiters, owner)
+		}
 		window.count += waiter.count
-		waiter.onAcquired()
+		waiter.OnAcquired()
 	}
 }

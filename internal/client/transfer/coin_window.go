@@ -22,7 +22,8 @@ func (t *transfer) acquireCoins() bool {
 	if t.items != nil || t.isInCoinWindow || t.isRepeat || t.windowKind == admission.WindowLargeNew && !t.usesStream() {
 		return true
 	}
-	if m.engine.Config.Limiter.AcquireCoins(t.windowKind, len(t.intents), func() { m.engine.Config.Host.AfterFunc(0, t.handleCoins) }) {
+	waiter := admission.CoinWaiter{Owner: m, OnAcquired: func() { m.engine.Config.Host.AfterFunc(0, t.handleCoins) }}
+	if m.engine.Config.Limiter.AcquireCoins(t.windowKind, len(t.intents), &waiter) {
 		t.enterCoinWindow()
 		return true
 	}
