@@ -93,6 +93,15 @@ func newSharedStoreFleet(t *testing.T, size quorum.Size, coinCount int, getState
 	})
 }
 
+func requireCurrentRecords(t *testing.T, target *Node, coinCount int) {
+	t.Helper()
+	for id := range coin.ID(coinCount) {
+		if actual := target.store.Get(id); actual.Record != computeCurrentState(id).Record || actual.Fenced {
+			t.Fatalf("coin %d is %+v, expected %+v", id, actual.Report, computeCurrentState(id).Report)
+		}
+	}
+}
+
 func TestCatchUpEndsOnASlowLink(t *testing.T) {
 	t.Parallel()
 	const rangeCoins, recordSize = wire.MaxComparedBlocks * wire.BlockSize, 28
@@ -111,11 +120,7 @@ func TestCatchUpEndsOnASlowLink(t *testing.T) {
 			}
 			target := f.startNode(0, storetest.OpenBuilt(t, memfs.New(), "/", storedCount, computeStaleState))
 			link.runUntil(neededBytes, func(status Status) bool { return status.Phase == PhaseServing })
-			for id := range coin.ID(coinCount) {
-				if actual := target.store.Get(id); actual.Record != computeCurrentState(id).Record || actual.Fenced {
-					t.Fatalf("coin %d is %+v, expected %+v", id, actual.Report, computeCurrentState(id).Report)
-				}
-			}
+			requireCurrentRecords(t, target, coinCount)
 		})
 	}
 }
@@ -129,6 +134,34 @@ func TestCatchUpUsesSeveralPeersOnALossyLink(t *testing.T) {
 	link.maxPeerBytesPerSecond = peerBytesPerSecond
 	f.startNode(0, f.openEmptyStore(0))
 	link.runUntil(coinCount*recordSize, func(status Status) bool { return status.Phase == PhaseServing })
+}
+
+// One range crosses the link in 0.5 s, and 8 of them take longer than an epoch lasts.
+func TestCatchUpEndsOnASlowLinkWhileEpochsChange(t *testing.T) {
+	t.Parallel()
+	const coinCount, recordSize, epochDuration = 24 * wire.MaxComparedBlocks * wire.BlockSize, 28, 3 * time.Second
+	for _, firstRecoveryDelay := range []time.Duration{epochDuration, 2 * epochDuration} {
+		t.Run(firstRecoveryDelay.String(), func(t *testing.T) {
+			t.Parallel()
+			f := newSharedStoreFleet(t, 9, coinCount, computeCurrentState)
+			link := f.limitLink(4_000_000, false)
+			target := f.startNode(0, f.openEmptyStore(0))
+			recoverAt, epochs := f.now+firstRecoveryDelay, map[quorum.Epoch]bool{}
+			link.runUntil(coinCount*recordSize, func(status Status) bool {
+				if epochs[status.Epoch] = true; f.now >= recoverAt {
+					peer := f.hosts[1].node.writer
+					peer.RunStep(peer.beginCatchUp)
+					peer.RunStep(peer.beginServing)
+					recoverAt += epochDuration
+				}
+				return status.Phase == PhaseServing
+			})
+			if len(epochs) < 5 {
+				t.Errorf("the target saw %d epochs, expected at least 5", len(epochs))
+			}
+			requireCurrentRecords(t, target, coinCount)
+		})
+	}
 }
 
 func TestBackgroundQueriesEndOnASlowLink(t *testing.T) {

@@ -29,9 +29,11 @@ const (
 	windowIncrement                     = 4
 	targetComparisonTime                = minRetryTimeout / 4
 	// Packet loss limits each connection, not the link, so a smaller window may shorten no range. Up to maxRangeFloor
-	// ranges thus stay in flight while each takes at most maxParallelRangeTime, which bounds what a new epoch wastes.
+	// ranges thus stay in flight while each takes at most maxParallelRangeTime.
 	maxRangeFloor        = 8
 	maxParallelRangeTime = 45 * time.Second
+	// A new epoch halves window and floor. The floor rises again once the epoch has lasted stableEpochFactor times a range's delay.
+	stableEpochFactor = 4
 	// A range in which more than listedCoinsPerRange coins differ counts as several.
 	listedCoinsPerRange = 4096
 	rangeCoinCount      = wire.MaxComparedBlocks * wire.BlockSize
@@ -79,7 +81,12 @@ type progress struct {
 	exchanges []wire.Exchange
 	// superseded holds the earlier attempts at those ranges, and resumable the attempts that wait for ResumeComparisons.
 	superseded, resumable []*rangeComparison
-	retries               retryTimer
+	// interrupted holds the last attempt at each range that a new epoch took out of flight. It accepts no
+	// replies. The next attempt shares its blockRange, whose mutex a handler of the old epoch may still hold.
+	interrupted []*rangeComparison
+	// interruptedAt is 0, or when interrupted last grew.
+	interruptedAt time.Duration
+	retries       retryTimer
 	// retryAllowance is how many retries the next tick may start without a backoff, because earlier ones have succeeded.
 	retryAllowance int
 	window         int
@@ -176,6 +183,7 @@ func (c *CatchUp) Tick(s *step.Step) Outcome {
 		c.logger.Info("caught up", "blocks", blockCount, "adopted_coins", c.adoptedCount, "duration", s.Now-c.startedAt)
 		return OutcomeFinished
 	}
+	c.interruptComparisons(s.Now)
 	c.retryComparisons(s, peers)
 	c.startNewComparisons(s, peers)
 	return OutcomePending
@@ -185,8 +193,17 @@ func (c *progress) isRangeFinished(blocks *blockRange) bool {
 	return !slices.Contains(c.finished[blocks.firstBlock:blocks.endBlock], false)
 }
 
+// startNewComparisons fills the window, first with the interrupted ranges.
 func (c *CatchUp) startNewComparisons(s *step.Step, peers quorum.Set) {
-	for c.nextBlock < len(c.finished) && len(c.comparisons) < max(c.window, c.rangeFloor) && c.store.BufferedBytes() < maxBufferedBytes {
+	for len(c.interrupted) > 0 {
+		old := c.interrupted[0]
+		if !c.hasWindowSpace() || !c.admitRange(old.firstBlock) {
+			return
+		}
+		c.interrupted = slices.Delete(c.interrupted, 0, 1)
+		c.addComparison(c.startComparison(s, old.blockRange, old.attempt, peers))
+	}
+	for c.nextBlock < len(c.finished) && c.hasWindowSpace() {
 		endBlock := min((c.nextBlock/wire.MaxComparedBlocks+1)*wire.MaxComparedBlocks, len(c.finished))
 		if c.isRangeEmpty(c.nextBlock/wire.MaxComparedBlocks, peers) {
 			for ; c.nextBlock < endBlock; c.nextBlock++ {
@@ -195,25 +212,34 @@ func (c *CatchUp) startNewComparisons(s *step.Step, peers quorum.Set) {
 			}
 			continue
 		}
-		// Reading the range now would hold the writer lock during disk I/O.
-		if c.store.IsBlockLoading(c.nextBlock) {
-			return
-		}
-		listedCount := c.meanListedCount
-		if c.store.GetBlockRevision(c.nextBlock) == 0 {
-			listedCount = rangeCoinCount
-		}
-		if len(c.comparisons) >= c.rangeFloor && float64(len(c.comparisons))*listedCount >= float64(c.window*listedCoinsPerRange) {
-			return
-		}
-		// Any coin may differ, whatever the earlier ranges showed.
-		if !c.store.AdmitAdoptions(len(c.comparisons)*rangeCoinCount, rangeCoinCount) {
+		if !c.admitRange(c.nextBlock) {
 			return
 		}
 		blocks := &blockRange{firstBlock: c.nextBlock, endBlock: endBlock}
 		c.addComparison(c.startComparison(s, blocks, 0, peers))
 		c.nextBlock = blocks.endBlock
 	}
+}
+
+func (c *CatchUp) hasWindowSpace() bool {
+	return len(c.comparisons) < max(c.window, c.rangeFloor) && c.store.BufferedBytes() < maxBufferedBytes
+}
+
+// admitRange reports whether the window and the store have capacity for the coins that the range at firstBlock may list.
+func (c *CatchUp) admitRange(firstBlock int) bool {
+	// Reading the range now would hold the writer lock during disk I/O.
+	if c.store.IsBlockLoading(firstBlock) {
+		return false
+	}
+	listedCount := c.meanListedCount
+	if c.store.GetBlockRevision(firstBlock) == 0 {
+		listedCount = rangeCoinCount
+	}
+	if len(c.comparisons) >= c.rangeFloor && float64(len(c.comparisons))*listedCount >= float64(c.window*listedCoinsPerRange) {
+		return false
+	}
+	// Any coin may differ, whatever the earlier ranges showed.
+	return c.store.AdmitAdoptions(len(c.comparisons)*rangeCoinCount, rangeCoinCount)
 }
 
 func (c *progress) addComparison(r *rangeComparison) {
@@ -254,10 +280,10 @@ func (c *CatchUp) endComparisonIfFinished(s *step.Step, ended *rangeComparison) 
 	default:
 		c.window = min(c.window+1, minWindow)
 	}
-	if delay <= maxParallelRangeTime {
-		c.rangeFloor = min(c.rangeFloor+1, maxRangeFloor)
-	} else {
+	if delay > maxParallelRangeTime {
 		c.rangeFloor /= 2
+	} else if c.interruptedAt == 0 || s.Now-c.interruptedAt >= stableEpochFactor*delay {
+		c.rangeFloor = min(c.rangeFloor+1, maxRangeFloor)
 	}
 	if c.retries.noteReply(delay); ended.attempt > 0 && delay <= minRetryTimeout {
 		c.retryAllowance++

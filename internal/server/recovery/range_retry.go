@@ -61,17 +61,29 @@ func (c *CatchUp) ResumeComparisons() {
 	}
 }
 
-// retryComparisons starts another attempt at each range whose latest one is of another epoch, has lost its source or has timed out.
-func (c *CatchUp) retryComparisons(s *step.Step, peers quorum.Set) {
-	epoch, live, reachable := c.members.GetEpoch(), c.members.GetLivePeers(), c.members.FindReachablePeers()
-	blocked := c.findBlockedPeers()
+// interruptComparisons takes the unfinished ranges of other epochs out of flight, and then halves the window and its floor.
+// Ranges that share a slow link finish together, so restarting all of them in each epoch could finish none.
+func (c *CatchUp) interruptComparisons(now time.Duration) {
+	epoch, previousCount := c.members.GetEpoch(), len(c.interrupted)
 	c.superseded = slices.DeleteFunc(c.superseded, func(r *rangeComparison) bool { return r.exchange.Epoch != epoch })
+	for _, old := range slices.Clone(c.comparisons) {
+		if old.exchange.Epoch != epoch && !c.isRangeFinished(old.blockRange) {
+			c.removeComparison(slices.Index(c.comparisons, old))
+			c.interrupted = append(c.interrupted, old)
+		}
+	}
+	if len(c.interrupted) > previousCount {
+		c.window, c.rangeFloor, c.interruptedAt = max(c.window/2, 1), c.rangeFloor/2, now
+	}
+}
+
+// retryComparisons starts another attempt at each range whose latest one has lost its source or has timed out.
+func (c *CatchUp) retryComparisons(s *step.Step, peers quorum.Set) {
+	live, reachable, blocked := c.members.GetLivePeers(), c.members.FindReachablePeers(), c.findBlockedPeers()
 	for _, old := range slices.Clone(c.comparisons) {
 		isBlocked := old.unanswered&blocked != 0
 		switch {
 		case c.isRangeFinished(old.blockRange): // The handler that finished it is about to end it.
-		case old.exchange.Epoch != epoch:
-			c.replaceComparison(s, old, old.attempt, peers)
 		case old.unanswered.Has(old.source) && (!reachable.Has(old.source) || old.attempt == 0 && (live&c.stragglers).Has(old.source)):
 			c.replaceComparison(s, old, old.attempt+1, peers)
 		case old.isAwaitingPeers(s.Now, blocked) || slices.Contains(c.resumable, old):
