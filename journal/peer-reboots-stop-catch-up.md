@@ -13,8 +13,9 @@ The floor rises again only once the epoch has lasted four times as long as a ran
 |---|---|---|---|
 | 8 Mbit/s, a reboot every 10 s from second 30 | stays at 33% | 171 s, 157 MB | 113 s, 92 MB |
 | The same from the start | stays at 0 | 230 s, 186 MB | 128 s, 104 MB |
+| 4 Mbit/s, every 20 s from second 80 | stays at 56% | not run | 244 s, 108 MB |
 
-Without reboots the tester measured 71 s.
+The tester measured 71 s without reboots, and 111 s and 193 s for the first and last rows before the floor existed.
 
 **What failed.** With halving alone, each finished range started two more, which the next epoch discarded.
 
