@@ -49,7 +49,7 @@ var (
 	ErrNotOwned = client.ErrNotOwned
 	// ErrNotFound means that the history has no such operation or payment.
 	ErrNotFound = errors.New("not found")
-	// ErrBusy means that the wallet, or its [Host], has too many unfinished payments. Repeat the call later.
+	// ErrBusy means that the wallet, or its [Host], has too many unfinished payments, or that another call held the idempotency key until the timeout. Repeat the call later.
 	ErrBusy = client.ErrBusy
 	// ErrKeyReused means that the idempotency key belongs to a different request, or to a
 	// send or mint that was lost when wallet.db was replaced by an older copy. Such a key cannot be released.

@@ -103,7 +103,7 @@ func runChange[Result any](ctx context.Context, w *Wallet, request requestIdenti
 	defer cancel()
 	releaseKey, err := w.keyLocks.acquire(waitCtx, request.key)
 	if err != nil {
-		return result, explainKeyWait(ctx, err)
+		return result, explainKeyWait(err)
 	}
 	defer releaseKey()
 	c := change{operation: request.buildOperation()}
@@ -115,7 +115,7 @@ func runChange[Result any](ctx context.Context, w *Wallet, request requestIdenti
 		c.earlier, err = w.findKeyedOperation(&c.operation)
 		if err == nil && c.earlier == nil && request.namesCoins {
 			c.earlier, err = w.claimUnkeyedOperation(waitCtx, &c.operation)
-			err = explainKeyWait(ctx, err)
+			err = explainKeyWait(err)
 		} else if err == nil && c.earlier != nil && isUnreported(c.earlier) {
 			// The stored key looked like one of a command, and has turned out to be the caller's.
 			w.store.SetKey(c.earlier.ID, request.key)
@@ -125,7 +125,7 @@ func runChange[Result any](ctx context.Context, w *Wallet, request requestIdenti
 		// Two running calls must not report one operation.
 		releaseRequest, lockErr := w.taskLocks.acquire(waitCtx, getRequestLockName(&c.operation))
 		if errors.Is(lockErr, context.DeadlineExceeded) {
-			return result, buildLockTimeoutError(lockErr)
+			return result, buildLockTimeoutError(ErrNoQuorum, lockErr)
 		} else if lockErr != nil {
 			return result, lockErr
 		}
@@ -140,16 +140,17 @@ func runChange[Result any](ctx context.Context, w *Wallet, request requestIdenti
 	return run(withLockWait(ctx, time.Since(startTime)), c)
 }
 
-// explainKeyWait returns err, which ended the wait of a call with a key, as [ErrNoQuorum] if it is the default timeout.
-func explainKeyWait(ctx context.Context, err error) error {
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline && errors.Is(err, context.DeadlineExceeded) {
-		return buildLockTimeoutError(err)
+// explainKeyWait returns err, which ended the wait of a call with a key, and wraps [ErrBusy] around a timeout.
+// [ErrNoQuorum] would imply that a send made no payment, which only the other call knows.
+func explainKeyWait(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return buildLockTimeoutError(ErrBusy, err)
 	}
 	return err
 }
 
-func buildLockTimeoutError(cause error) error {
-	return fmt.Errorf("%w: another call of the same request was still running (%w); this call changed nothing, try again later", ErrNoQuorum, cause)
+func buildLockTimeoutError(kind, cause error) error {
+	return fmt.Errorf("%w: another call with the same key or request was still running (%w), and may have stored its change; repeat this call for the result", kind, cause)
 }
 
 // buildOperation returns the operation that r stores unless it is a repeat.

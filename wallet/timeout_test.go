@@ -2,6 +2,8 @@ package wallet_test
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +20,11 @@ func TestDefaultTimeoutEndsTheWaitForAnotherCall(t *testing.T) {
 		defer cancel()
 		defer time.AfterFunc(time.Minute, cancel).Stop()
 		_, err := payee.Receive(ctx, request)
-		requireError(t, err, wallet.ErrNoQuorum)
+		requireError(t, err, context.DeadlineExceeded)
+		requireError(t, err, wallet.ErrBusy)
+		if errors.Is(err, wallet.ErrNoQuorum) || !strings.Contains(err.Error(), "may have stored its change") {
+			t.Errorf("the repeat returned %q, expected no ErrNoQuorum and a mention of the first call's change", err)
+		}
 		return nil
 	}}
 	requireOutcomes(t, must(payee.Receive(t.Context(), first)), "[saved]")

@@ -142,7 +142,7 @@ func (c *call) reservePooledMemory(size int64) error {
 
 func convertQueueError(err error, queueTime time.Duration) error {
 	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("%w: other requests held the memory for %v; nothing was changed, repeat the request", wallet.ErrBusy, queueTime)
+		return fmt.Errorf("%w: other requests held the memory for %v; repeat the request", wallet.ErrBusy, queueTime)
 	}
 	return err
 }

@@ -69,7 +69,7 @@ func (t *tenantTable) admitRequest(key tenantKey, requestLimit int) (*tenant, er
 		limit = min(limit, maxTenantRequests)
 	}
 	if current.requestCount >= limit {
-		return nil, fmt.Errorf("%w: this client has %d open requests and event streams, and the daemon %d of at most %d; nothing was changed, repeat the request",
+		return nil, fmt.Errorf("%w: this client has %d open requests and event streams, and the daemon %d of at most %d; repeat the request",
 			wallet.ErrBusy, current.requestCount, t.requestCount, requestLimit)
 	}
 	t.tenants[key] = current

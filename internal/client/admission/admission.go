@@ -14,7 +14,7 @@ import (
 // ErrBusy means that a call was refused, and changed nothing, because the backlog is full.
 var ErrBusy = errors.New("busy")
 
-var errBacklogFull = fmt.Errorf("%w: the limit of unfinished payments is reached; nothing was changed, repeat the request later", ErrBusy)
+var errBacklogFull = fmt.Errorf("%w: the limit of unfinished payments is reached; repeat the request later", ErrBusy)
 
 // Limit is a bound on the total cost of the backlog.
 type Limit int
