@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"sync"
 
 	"example.com/lodestone/wallet"
 )
@@ -20,6 +21,44 @@ type walletExport struct {
 // WriteBackup implements backupSource.
 func (e walletExport) WriteBackup(ctx context.Context, output io.Writer, options wallet.BackupOptions) error {
 	return convertMissingWallet(e.id, e.host.ExportWallet(ctx, e.id, output, options))
+}
+
+// exportDigestTable holds, by wallet ID, the SHA-256 of the passphrase of the exports that are closing the account or have closed it.
+type exportDigestTable struct {
+	mutex   sync.Mutex
+	entries map[string]*exportDigest
+}
+
+type exportDigest struct {
+	digest         [sha256.Size]byte
+	referenceCount int
+}
+
+// acquire reports whether digest is that of the wallet id, and then adds a reference. Only a wallet that isOpen can get a new digest.
+func (t *exportDigestTable) acquire(id string, digest [sha256.Size]byte, isOpen bool) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.entries == nil {
+		t.entries = map[string]*exportDigest{}
+	}
+	if t.entries[id] == nil && isOpen {
+		t.entries[id] = &exportDigest{digest: digest}
+	}
+	entry := t.entries[id]
+	if entry == nil || entry.digest != digest {
+		return false
+	}
+	entry.referenceCount++
+	return true
+}
+
+// release drops the reference of an export that has left the account open. Every other export keeps its reference.
+func (t *exportDigestTable) release(id string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.entries[id].referenceCount--; t.entries[id].referenceCount == 0 {
+		delete(t.entries, id)
+	}
 }
 
 // serveWalletBackup is serveBackup, except that a wallet of an encrypted host may be exported under another
@@ -44,16 +83,15 @@ func (c *call) serveWalletBackup() error {
 	}
 	digest := sha256.Sum256([]byte(body.Passphrase))
 	_, err = c.host.Wallet(source.id)
-	if err == nil {
-		c.exportDigests.LoadOrStore(source.id, digest)
-		err = fmt.Errorf("%w: an export of wallet %q under another passphrase is running; nothing was changed", wallet.ErrBusy, source.id)
-	}
-	if first, _ := c.exportDigests.Load(source.id); first != digest {
+	if !c.exportDigests.acquire(source.id, digest, err == nil) {
+		if err == nil {
+			err = fmt.Errorf("%w: an export of wallet %q under another passphrase is running; nothing was changed", wallet.ErrBusy, source.id)
+		}
 		return convertMissingWallet(source.id, err)
 	}
 	if err := c.tokens.CloseAccount(c.request.Context(), c.host, source.id, wallet.CloseAccountOptions{AllowCoins: true}); err != nil {
 		if _, openErr := c.host.Wallet(source.id); openErr == nil {
-			c.exportDigests.CompareAndDelete(source.id, digest)
+			c.exportDigests.release(source.id)
 		}
 		return err
 	}

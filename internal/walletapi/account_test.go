@@ -2,11 +2,13 @@ package walletapi_test
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/lodestone/wallet"
 )
@@ -96,4 +98,24 @@ func TestFailedExportLeavesTheAccountOpenForAnother(t *testing.T) {
 	for _, passphrase := range []string{"first", "second"} {
 		h.requireResponse(administratorToken, `POST /wallets/alice/v1/backup {"passphrase":"`+passphrase+`"}`, http.StatusServiceUnavailable, "the account is still open")
 	}
+}
+
+func TestDisconnectedExportLeavesThePassphraseOfARunningOne(t *testing.T) {
+	h := createTestHost(t)
+	h.options.Passphrase, h.idempotencyKey, h.tokens["alice"] = "host passphrase", "rotation", administratorToken
+	h.start()
+	h.requireResponse(administratorToken, pendingRotateRequest, http.StatusServiceUnavailable, `"pending":8`)
+	const export = "Content-Length: 22\r\n\r\n" + `{"passphrase":"first"}`
+	running, disconnected := h.openConnection(), h.openConnection()
+	defer running.Close()
+	h.startRequest(running, "alice", "POST /v1/backup", export)
+	h.idempotencyKey = "payment"
+	h.waitForResponse(administratorToken, `POST /wallets/alice/v1/send {"count":1}`, "being closed")
+	h.startRequest(disconnected, "alice", "POST /v1/backup", export)
+	time.Sleep(200 * time.Millisecond) // An earlier disconnect could end the request before it registers its passphrase.
+	requireNoError(t, disconnected.(*net.TCPConn).CloseWrite())
+	if response, err := io.ReadAll(disconnected); !strings.Contains(string(response), "shutting_down") {
+		t.Fatalf("the disconnected export got %q and error %v, expected its cancellation", response, err)
+	}
+	h.requireResponse(administratorToken, `POST /wallets/alice/v1/backup {"passphrase":"second"}`, http.StatusServiceUnavailable, "under another passphrase is running")
 }

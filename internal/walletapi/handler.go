@@ -33,8 +33,8 @@ type service struct {
 	tenants     tenantTable
 	connections *connectionTable
 	metrics     *metrics
-	// exportDigests maps the ID of each wallet that an export has closed to the SHA-256 of its passphrase, so that only that request can be repeated.
-	exportDigests sync.Map
+	// exportDigests lets only the export that has closed a wallet be repeated.
+	exportDigests exportDigestTable
 	// runningCalls maps each running *call to a function that ends it if its token was replaced.
 	runningCalls sync.Map
 	// stopping is closed when the shutdown begins.
