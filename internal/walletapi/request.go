@@ -134,16 +134,20 @@ func (c *call) readBody(maxSize int64) ([]byte, error) {
 		if err := c.reserveMemory(max(size, c.minLargeBodySize)); err != nil {
 			return nil, err
 		}
-		maxSize = min(size, c.reserved.size)
-		body.Grow(int(maxSize) + bytes.MinRead)
-		_, err = body.ReadFrom(io.LimitReader(uploadReader{c, time.Now().Add(transferTimeout)}, maxSize+1-int64(body.Len())))
+		size = min(size, c.reserved.size)
+		body.Grow(int(size) + bytes.MinRead)
+		_, err = body.ReadFrom(io.LimitReader(uploadReader{c, time.Now().Add(transferTimeout)}, size+1-int64(body.Len())))
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return nil, fmt.Errorf("read the body: %w after %d bytes", context.DeadlineExceeded, body.Len())
 	} else if err != nil {
 		return nil, buildRequestError("read the body: %v", err)
 	}
-	return body.Bytes(), cmp.Or(c.checkRevocation(), c.checkBodySize(int64(body.Len()), maxSize))
+	err = cmp.Or(c.checkRevocation(), c.checkBodySize(int64(body.Len()), maxSize))
+	if err == nil && int64(body.Len()) > size {
+		return nil, fmt.Errorf("%w: the body exceeds the %d bytes that were reserved before the memory limit rose; repeat the request", wallet.ErrBusy, size)
+	}
+	return body.Bytes(), err
 }
 
 // discardBody sends the written response, and then reads the rest of the body, unless the client waits for permission to

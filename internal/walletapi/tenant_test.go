@@ -3,6 +3,7 @@ package walletapi_test
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -74,4 +75,23 @@ func TestRepeatAboveALoweredMemoryLimitIsNotRefusedForGood(t *testing.T) {
 	limit.Store(1 << 30)
 	h.idempotencyKey = "stored"
 	h.requireResponse(h.tokens["alice"], request, http.StatusOK, `"is_repeat":true`)
+}
+
+func TestChunkedRepeatAboveALoweredMemoryLimitIsBusy(t *testing.T) {
+	h := createTestHost(t)
+	h.options.UpdateMemoryLimit, h.idempotencyKey = func() int64 { return 17 << 20 }, "stored"
+	h.start()
+	h.requireResponse(h.tokens["alice"], `POST /wallets/alice/v1/send {"count":1}`, http.StatusOK, `"coin_count":1`)
+	body := `{"count":` + strings.Repeat(" ", 200_000) + "1}"
+	for key, expectedStatus := range map[string]int{"stored": http.StatusServiceUnavailable, "unused": http.StatusRequestEntityTooLarge} {
+		connection := h.openConnection()
+		h.startRequest(connection, "alice", "POST /v1/send", fmt.Sprintf("Idempotency-Key: %s\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", key, len(body), body))
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		requireNoError(t, err)
+		content, err := io.ReadAll(response.Body)
+		requireNoError(t, errors.Join(err, response.Body.Close()))
+		if response.StatusCode != expectedStatus || !strings.Contains(string(content), "memory limit") {
+			t.Errorf("key %q: status %d and body %q, expected %d with the memory limit", key, response.StatusCode, content, expectedStatus)
+		}
+	}
 }
