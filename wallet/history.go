@@ -54,8 +54,8 @@ type Operation struct {
 	Taken int `json:"taken"`
 	// Invalid counts those of Taken whose spend tokens matched no record.
 	Invalid int `json:"invalid,omitempty"`
-	// Uncertain counts those of Saved and Taken of a KindSend that were decided after a backup, or by a copy of the wallet, and of
-	// which the servers no longer show whether they were claimed or taken back. Ask the payee before paying again.
+	// Uncertain counts those of Saved and Taken of a KindSend that a restore or [Host.RecoverWallet] found decided, also in an intact wallet, or that a copy of the wallet
+	// decided, and of which the servers no longer show whether they were claimed or taken back. Ask the payee before paying again.
 	Uncertain int `json:"uncertain,omitempty"`
 	// AlreadyReceived counts the coins that another operation, or another copy of this wallet, got.
 	AlreadyReceived int `json:"already_received,omitempty"`
