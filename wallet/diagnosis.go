@@ -127,6 +127,8 @@ func (d *diagnosis) finish(lacksQuorum bool) string {
 		return localCause
 	case isTimeout && d.connection.GetTransport().GetSlowStreams().Len()+serviceCount >= quorumSize && serviceCount < quorumSize:
 		return fmt.Sprintf("the timeout of %v ended while data was still in transit on a slow network connection", timeout)
+	case answerCount < quorumSize && timeout == 0:
+		return "the timeout ended before this step could wait for the servers"
 	case answerCount < quorumSize && isTimeout && d.timeout < minSilence:
 		return fmt.Sprintf("the timeout of %v ended when %d of %d servers had answered", timeout, answerCount, fleet.ServerCount)
 	case isTimeout && !d.hasSentRequest():

@@ -62,6 +62,15 @@ func TestErrorNamesATimeoutWhileServersAnswer(t *testing.T) {
 	requireCause(t, must(w.Rotate(ctx, wallet.RotateRequest{})).Err(), "the timeout of")
 }
 
+func TestErrorNamesATimeoutThatEndedBeforeTheTransfer(t *testing.T) {
+	w := createTestWallet(t, 1)
+	runWithoutQuorum(t, func(context.Context) {
+		ctx, cancel := context.WithTimeout(t.Context(), 0)
+		defer cancel()
+		requireCause(t, must(w.Rotate(ctx, wallet.RotateRequest{})).Err(), "the timeout ended before this step")
+	})
+}
+
 // exhaustFileDescriptors makes every new descriptor fail until the test ends.
 func exhaustFileDescriptors(t *testing.T) {
 	var limit syscall.Rlimit
