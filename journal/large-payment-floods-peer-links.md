@@ -6,7 +6,7 @@ Case: `large-payment-floods-peer-links`. An independent tester, a model, found i
 
 **Cause.** Two loops sent more when replies were late. Each ballot caused a query whose replies were discarded after 2 s. Three coordinators proposed each vote five times, and discarded endorsements after 1 s.
 
-**Fix.** For 10 s after a background query has taken over 1 s to reach a quorum, a call with over 16 undecided coins is answered from local state, as when the query budget is empty.
+**Fix.** For 10 s after a background query has taken [2 s](high-latency-peer-throttles-large-payment.md) to reach a quorum, a call with over 16 undecided coins is answered from local state, as when the query budget is empty.
 The background queries, whose window follows the links, decide those coins. A coordinator repeats a batch only if a quorum has answered it. No rule about a coin and no message changed.
 
 **What failed.** With the first change alone, one of two runs still failed: the first two coordinators had queued 184 and 147 MB. With both, two of two saved every coin within 35 s, and server 0 queued at most 9 MB. The second was not tried alone.

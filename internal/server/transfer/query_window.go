@@ -14,7 +14,7 @@ const (
 	// A scheduled query without a quorum accepts replies for lateQueryTimeout, while at most maxLateQueries do.
 	lateQueryTimeout = time.Minute
 	maxLateQueries   = 64
-	// congestionHoldTime is how long large calls cause no query after a scheduled one has exceeded targetQuorumDelay.
+	// congestionHoldTime is how long large calls cause no query after a scheduled one has lasted queryTimeout, after which theirs end.
 	congestionHoldTime = 10 * time.Second
 )
 
@@ -45,6 +45,8 @@ func (w *queryWindow) release(coinCount int, sentAt, now time.Duration) {
 		w.reduction = max(w.reduction-coinCount, 0)
 	} else {
 		w.reduction = min(w.reduction+coinCount/2, maxWindowCoins-minWindowCoins)
+	}
+	if now-sentAt >= queryTimeout {
 		w.congestedUntil = now + congestionHoldTime
 	}
 }
