@@ -66,8 +66,6 @@ type call struct {
 	pooled    poolReservation
 	// minLargeBodySize is the least size that a body above maxUnreservedSize reserves.
 	minLargeBodySize int64
-	// hasRequestedBody means that a read has sent "100 Continue", if the client expects it.
-	hasRequestedBody bool
 }
 
 // serveFunc answers a call with the status 200, or returns an error before it writes anything.
@@ -96,7 +94,8 @@ func (c *call) serve(routes []route) {
 	level, code, attributes := slog.LevelInfo, "ok", []any{"route", c.request.Pattern, "status", http.StatusOK}
 	if err := c.dispatch(routes); err != nil {
 		// net/http discards only a small body, and only to keep the connection.
-		if size := c.request.ContentLength; size < 0 || size > maxUnreservedSize || size > 0 && c.request.Close {
+		size, isClosing := c.request.ContentLength, c.request.Close || c.request.Header.Get("Expect") != ""
+		if size < 0 || size > maxUnreservedSize || size > 0 && isClosing {
 			c.response.Header().Set("Connection", "close")
 			defer c.discardBody()
 		}

@@ -141,7 +141,7 @@ func TestSmallRequestWaitsForMemoryNoLongerThanItsTimeout(t *testing.T) {
 func TestBusyResponseFollowsTheWholeBody(t *testing.T) {
 	s := newService(Options{Logger: slog.New(slog.DiscardHandler)})
 	handler := s.buildHandler([]route{{http.MethodPost, healthPath, accessPublic, nil, false, func(*call) error { return wallet.ErrBusy }}})
-	for expectHeader, expectedUnreadSize := range map[string]int{"": 0, "100-continue": 1 << 20} {
+	for expectHeader, expectedUnreadSize := range map[string]int{"": 0, "100-continue": 0} {
 		body, response := strings.NewReader(strings.Repeat(" ", 1<<20)), httptest.NewRecorder()
 		request := httptest.NewRequest(http.MethodPost, healthPath, body)
 		request.Header.Set("Expect", expectHeader)

@@ -121,7 +121,6 @@ func (c *call) readBody(maxSize int64) ([]byte, error) {
 		size = maxSize
 	}
 	var body bytes.Buffer
-	c.hasRequestedBody = true
 	_, err := body.ReadFrom(io.LimitReader(c.request.Body, maxUnpooledSize+1))
 	isLarge := c.request.ContentLength > maxUnreservedSize
 	if err == nil && body.Len() > maxUnpooledSize && !isLarge {
@@ -150,10 +149,10 @@ func (c *call) readBody(maxSize int64) ([]byte, error) {
 	return body.Bytes(), err
 }
 
-// discardBody sends the written response, and then reads the rest of the body, unless the client waits for permission to
-// send it. Closing a connection with unread data resets it, and the client would then not see the response.
+// discardBody sends the written response, and then reads the rest of the body, without sending "100 Continue".
+// Closing a connection with unread data resets it, and the client would then not see the response.
 func (c *call) discardBody() {
-	if http.NewResponseController(c.response).Flush() == nil && (c.hasRequestedBody || c.request.Header.Get("Expect") == "") {
+	if http.NewResponseController(c.response).Flush() == nil {
 		_, _ = io.CopyN(io.Discard, uploadReader{c, time.Now().Add(transferTimeout)}, maxDiscardedSize) // The connection closes in any case.
 	}
 }
