@@ -13,4 +13,7 @@ Case: `short-timeout-checks-only-128-coins`. A tester, which is a model, found i
 
 **Cost.** With more than 128 coins and a timeout under about 1.3 s on a fast link, a server that needs over half of the timeout can count as unreachable for all coins.
 
+**Still open** (`short-timeout-checks-only-128-coins-with-latency`). A second tester showed that the part that follows the latency uses up a timeout of less than 10 to 14 round trips.
+Capping it too is the rejected cap, which calls slow, healthy servers unreachable. The answer is `no_quorum`, and a longer timeout works.
+
 **Test.** `TestShortTimeoutChecksEveryBatchWithASilentServer`, and the script.
