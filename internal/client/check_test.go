@@ -90,19 +90,3 @@ func TestTimeoutKeepsTheRepliesOfAnActiveBatch(t *testing.T) {
 		}
 	}
 }
-
-func TestShortTimeoutChecksEveryBatchWithASilentServer(t *testing.T) {
-	const coinCount, timeout = 5000, 12 * fakeRoundTrip
-	f := startFakeFleet(t, coinCount)
-	f.editReply = func(server coin.ServerIndex, _ *wire.Request, _ *wire.Reply) bool { return server != 0 }
-	var statuses []CoinStatus
-	f.client.Check(nil, timeout, func(result []CoinStatus, _ error) { statuses = result })
-	if f.runFor(timeout); len(statuses) != coinCount {
-		t.Fatalf("%d statuses at the timeout, expected %d", len(statuses), coinCount)
-	}
-	for _, status := range statuses {
-		if count := status.FindServers(check.ServerUnreachable).Len(); status.Health != check.HealthFractured || count != 1 {
-			t.Fatalf("coin %d is %s with %d unreachable servers, expected fractured with 1", status.Coin, status.Health, count)
-		}
-	}
-}

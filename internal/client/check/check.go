@@ -86,11 +86,7 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 	e.OnReply = func(answered *rpc.Call, reply *wire.Reply) {
 		replies[answered.Server], acknowledgements[answered.Server] = reply, answered.Baseline.GetAcknowledgement(reply)
 		if set.Add(answered.Server, reply.Epoch, quorum.Report{}); set.Answered.Len() == c.Engine.Size.Quorum() {
-			grace := 2 * e.Timeout
-			if k.LateBudget != nil && start == 0 && len(statuses) < len(k.statuses) {
-				grace = min(grace, k.LateBudget.maxFirstGrace)
-			}
-			wait.start(grace + 2*e.GetElapsed())
+			wait.start(2*e.Timeout + 2*e.GetElapsed())
 		}
 	}
 	e.OnEnd = func() {

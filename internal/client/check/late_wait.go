@@ -22,18 +22,14 @@ const (
 
 // LateBudget is how much longer the checks of one operation may wait, beyond
 // their grace periods, for silent servers that their peers report as serving.
-type LateBudget struct {
-	remaining, expiresAt time.Duration
-	// maxFirstGrace bounds the fixed part of the grace period of a first batch for which other batches wait.
-	maxFirstGrace time.Duration
-}
+type LateBudget struct{ remaining, expiresAt time.Duration }
 
 // NewLateBudget returns the budget of an operation that starts at now with timeout, which is 0 if it has none.
 func NewLateBudget(now, timeout time.Duration) *LateBudget {
 	if timeout == 0 {
-		return &LateBudget{maxLateTimeout, math.MaxInt64, math.MaxInt64}
+		return &LateBudget{maxLateTimeout, math.MaxInt64}
 	}
-	return &LateBudget{min(timeout/lateTimeoutDivisor, maxLateTimeout), now + timeout - timeout/lateTimeoutDivisor, timeout / 2}
+	return &LateBudget{min(timeout/lateTimeoutDivisor, maxLateTimeout), now + timeout - timeout/lateTimeoutDivisor}
 }
 
 // getRemaining returns how long a wait that starts at now may take.
