@@ -13,6 +13,8 @@
 |---|---|---|---|---|
 | 23ae138 | 11.2, 10.0, 9.4 | 21, 20, 19 | 1,602, 1,316, 1,336 | 80, 15, 14 |
 | 83a4ec8 | 9.2, 9.6, 7.1 | 17, 17, 13 | 1,264, 1,332, 1,236 | 17, 8, 2 |
+| 23ae138 | not recorded | 20, 19, 15 | 1,519, 1,288, 1,175 | 80, 34, 13 |
+| d3306fa | not recorded | 28, 17, 13 | 1,297, 1,220, 1,136 | 109, 20, 3 |
 
 The host mostly grew quieter during a series, which favors the second commit, so the figures show no cost and no gain.
 The quiet p99 values of 114 and 67 ms were not traced. Both are from the newer code, in 2 of its 6 runs of `storm-tenth`; 23ae138 had one of 44 ms, on a contended host.

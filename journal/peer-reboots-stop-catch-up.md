@@ -29,3 +29,7 @@ The tester measured 71 s without reboots, and 111 s and 193 s for the first and 
 On an empty disk a range has 1.8 MB, which takes 7 s at 2 Mbit/s, and 26 s at 3% loss and a round trip of 150 ms.
 The case's control needed 22 s and 5 MB for one range at 2 Mbit/s, so the limit can be higher.
 Smaller ranges would lower that limit, and were not tried. Counting a reply of an earlier epoch would be unsafe.
+
+`peer-reboots-throttle-lossy-catch-up`: a second tester, a model, rebooted a peer every 40 s beside a link with 1% loss. The halvings accumulate, so 2 million coins were 56% and 75% done after 249 s.
+That is the pace from before the floor (49%); with the floor and no halving they took 207 and 97 s. The fix stays, because without it a slow link made no progress at all.
+Not tried: halving only after an epoch in which no range finished.
