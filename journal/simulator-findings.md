@@ -131,3 +131,13 @@ These faults changed every generated schedule, so earlier seed numbers name othe
 
 Seeds 8,000,000 to 8,299,999 ran at 177532c. Two failed the horizon check, and [are fixed](incarnation-number-hides-lost-an.md).
 With the [narrowed checks](loosened-checks.md), seeds 14,000,000 to 14,299,999 ran at d662258, and 16,000,000 to 16,299,999 at 89ba039. None failed.
+
+## A false alarm at the restart of a catch-up
+
+Seeds 18,000,000 to 18,199,999 ran at d3306fa. Three failed, 18014368, 18070233 and 18104783, and each fails at a25c163 too: "a message shows ... but its synced and trusted state is 0".
+
+In each, a server with a discarded disk compared a block, and built a reply from its new state. Its catch-up restarted in the same epoch before the sync released that reply.
+The checker judged the reply by the last synced state, in which the block is untrusted again. But the reply was true when it was built, and its state is durable, so it equals one that the network delayed.
+
+**Change.** The checker takes such a coin's last compared state among those of the same sync, epoch and incarnation (`TestRestartedCatchUpDistrustsOnlyLaterSyncsAndOtherEpochs`). The product is unchanged.
+Within that one sync it can no longer tell a reply from before the restart from one after it.
