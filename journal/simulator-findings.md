@@ -139,5 +139,7 @@ Seeds 18,000,000 to 18,199,999 ran at d3306fa. Three failed, 18014368, 18070233 
 In each, a server with a discarded disk compared a block, and built a reply from its new state. Its catch-up restarted in the same epoch before the sync released that reply.
 The checker judged the reply by the last synced state, in which the block is untrusted again. But the reply was true when it was built, and its state is durable, so it equals one that the network delayed.
 
-**Change.** The checker takes such a coin's last compared state among those of the same sync, epoch and incarnation (`TestRestartedCatchUpDistrustsOnlyLaterSyncsAndOtherEpochs`). The product is unchanged.
-Within that one sync it can no longer tell a reply from before the restart from one after it.
+**Change.** The checker judges such a reply by the compared state in which its request arrived, if one sync covers both (`TestRestartedCatchUpDistrustsOnlyLaterSyncsAndOtherEpochs`). The product is unchanged.
+
+**What failed.** The first version, 80f5c2d, accepted any compared state of that sync, and overwrote two tests by mistake. A second model agreed that the checker was wrong, restored the tests and wrote the stricter version.
+It tried six mutations that report discarded or unsynced state on 150 schedules. The stricter version failed as many of them as the original checker; the first missed two for a server that reports until its restart is synced.

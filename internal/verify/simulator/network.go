@@ -93,7 +93,10 @@ func (n *network) sendPeer(from, to coin.ServerIndex, message []byte) {
 		if w.log != nil {
 			w.logf("S%d > S%d %s", from, to, describePeerMessage(message))
 		}
-		w.machines[to].receive(func(p *process) { p.node.HandlePeerMessages(from, [][]byte{message}) })
+		w.machines[to].receive(func(p *process) {
+			p.recordPeerRequest(message)
+			p.node.HandlePeerMessages(from, [][]byte{message})
+		})
 	})
 }
 
