@@ -14,11 +14,8 @@ A probe before 5 s could, while in flight, make a connection that awaits a reply
 **The script was wrong too.** It still failed with the fix, after 28 s. It only killed the process and dropped the FIN, and a kernel keeps such a socket and answers keepalives from it, which a restarted machine cannot.
 It now waits until the socket is gone, with the same limit of 15 s. It then failed 4 of 5 runs without the fix, after 34 to 42 s, and passed 5 of 5 with it.
 
-**In a partition** (`restart-in-partition-delays-payment`). A second tester killed the server during a partition of 27 s. Its socket then answered the probes, and the payment waited 20 s more.
-The default of 9 probes had outlasted the partition. Three unanswered ones, 2 s apart, now close the connection (`TestWaitForALiveStreamEndsInAPartition`).
-
 **Cost.** A probe every 5 s on each silent connection while a payment by TCP is overdue, and for up to 15 s afterwards. The payment resumes about 5 s later than after a delivered reset.
 
-**Limit.** A path that drops a killed server's FIN, and is cut for less than 11 s, still delays the payment by up to a minute.
+**Limit.** A path that drops a killed server's FIN, and passes its other packets, still delays the payment by up to a minute.
 
 **Test.** `TestWaitForALiveStreamEndsAfterItsServerLosesPower`, and the script.

@@ -35,8 +35,6 @@ const (
 	// keepaliveInterval is the silence before each TCP keepalive. With less than streamReplyTimeout,
 	// isRetransmitting could take a probe in flight for a dead path while a slow server owes a reply.
 	keepaliveInterval = streamReplyTimeout
-	// A connection closes after keepaliveCount unanswered probes, keepaliveRetryInterval apart.
-	keepaliveCount, keepaliveRetryInterval = 3, 2 * time.Second
 	// keepaliveDuration is how long one call of startKeepalive lasts.
 	keepaliveDuration = 3 * keepaliveInterval
 )
@@ -118,7 +116,7 @@ func (s *clientStream) startKeepalive() (isLive bool) {
 	defer s.mutex.Unlock()
 	if connection := s.connection; connection != nil && s.repliedAt != 0 && !s.hasKeepalive {
 		s.hasKeepalive = true
-		_ = connection.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepaliveInterval, Interval: keepaliveRetryInterval, Count: keepaliveCount})
+		_ = connection.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepaliveInterval, Interval: keepaliveInterval})
 		time.AfterFunc(keepaliveDuration, func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()

@@ -83,8 +83,22 @@ func TestDeadConnectionEndsThePreferenceForTCP(t *testing.T) {
 func TestWaitForALiveStreamEndsAfterItsServerLosesPower(t *testing.T) {
 	testenv.RunInNamespace(t, func() {
 		testenv.RequireProgram(t, "ss")
-		client, connection := openLiveStream(t)
-		if socket := testenv.RunShell(t, "ss --tcp --options dst "+connection.LocalAddr().String()); !strings.Contains(socket, "ESTAB") || strings.Contains(socket, "keepalive") {
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		client, replies := startClient(t, listener.Addr().String(), ClientOptions{})
+		client.Send(0, buildPacket(1, 10), true)
+		connection, err := listener.AcceptTCP()
+		if err != nil {
+			t.Fatal(err)
+		}
+		buffer := make([]byte, 100)
+		size, _ := connection.Read(buffer)
+		_, _ = connection.Write(buffer[:size])
+		receiveValue(t, replies)
+		if socket := testenv.RunShell(t, "ss --tcp --options dst "+listener.Addr().String()); !strings.Contains(socket, "ESTAB") || strings.Contains(socket, "keepalive") {
 			t.Errorf("the idle connection is %s, expected it open without keepalive", socket)
 		}
 		setFirewall(t, "meta l4proto tcp drop")
@@ -92,39 +106,6 @@ func TestWaitForALiveStreamEndsAfterItsServerLosesPower(t *testing.T) {
 		setFirewall(t)
 		if client.GetLiveStreams() == 0 {
 			t.Fatal("the reset passed the firewall")
-		}
-		waitUntil(t, "the stream is not live", func() bool { return client.GetLiveStreams() == 0 })
-	})
-}
-
-// openLiveStream returns a client whose TCP connection has had a reply, and the server's end of it.
-func openLiveStream(t *testing.T) (*Client, *net.TCPConn) {
-	t.Helper()
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { listener.Close() })
-	client, replies := startClient(t, listener.Addr().String(), ClientOptions{})
-	client.Send(0, buildPacket(1, 10), true)
-	connection, err := listener.AcceptTCP()
-	if err != nil {
-		t.Fatal(err)
-	}
-	buffer := make([]byte, 100)
-	size, _ := connection.Read(buffer)
-	_, _ = connection.Write(buffer[:size])
-	receiveValue(t, replies)
-	return client, connection
-}
-
-func TestWaitForALiveStreamEndsInAPartition(t *testing.T) {
-	testenv.RunInNamespace(t, func() {
-		client, connection := openLiveStream(t)
-		defer connection.Close()
-		setFirewall(t, "meta l4proto tcp drop")
-		if client.GetLiveStreams() == 0 {
-			t.Fatal("the stream is not live before its first probe")
 		}
 		waitUntil(t, "the stream is not live", func() bool { return client.GetLiveStreams() == 0 })
 	})

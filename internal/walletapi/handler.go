@@ -94,8 +94,7 @@ func (c *call) serve(routes []route) {
 	level, code, attributes := slog.LevelInfo, "ok", []any{"route", c.request.Pattern, "status", http.StatusOK}
 	if err := c.dispatch(routes); err != nil {
 		// net/http discards only a small body, and only to keep the connection.
-		size, isClosing := c.request.ContentLength, c.request.Close || c.request.Header.Get("Expect") != ""
-		if size < 0 || size > maxUnreservedSize || size > 0 && isClosing {
+		if size := c.request.ContentLength; size < 0 || size > maxUnreservedSize || size > 0 && c.request.Close {
 			c.response.Header().Set("Connection", "close")
 			defer c.discardBody()
 		}

@@ -30,17 +30,19 @@ func TestRefusalPrecedesALargeBodyAndDoesNotResetIt(t *testing.T) {
 func TestRefusalOfAClosingRequestAwaitsItsSmallBody(t *testing.T) {
 	const bodySize = 60 << 10
 	h := startTestHost(t)
-	connection := h.openConnection()
-	h.startRequest(connection, "alice", "POST /v1/receive", fmt.Sprintf("Connection: close\r\nContent-Length: %d\r\n\r\n", bodySize))
-	_, err := io.ReadAll(readResponse(t, connection, http.StatusBadRequest))
-	requireNoError(t, err)
-	for sentSize := 0; sentSize < bodySize && err == nil; sentSize++ {
-		_, err = io.WriteString(connection, " ")
-	}
-	if err == nil {
-		_, err = io.ReadAll(connection)
-	}
-	if err != nil {
-		t.Errorf("the upload fails with %v, expected an orderly close", err)
+	for _, header := range []string{"Connection: close", "Expect: 100-continue"} {
+		connection := h.openConnection()
+		h.startRequest(connection, "alice", "POST /v1/receive", fmt.Sprintf("%s\r\nContent-Length: %d\r\n\r\n", header, bodySize))
+		_, err := io.ReadAll(readResponse(t, connection, http.StatusBadRequest))
+		requireNoError(t, err)
+		for sentSize := 0; sentSize < bodySize && err == nil; sentSize++ {
+			_, err = io.WriteString(connection, " ")
+		}
+		if err == nil {
+			_, err = io.ReadAll(connection)
+		}
+		if err != nil {
+			t.Errorf("%s: the upload fails with %v, expected an orderly close", header, err)
+		}
 	}
 }
