@@ -47,6 +47,7 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 |---|---|
 | `catch-up-fills-tiny-disk` | A checkpoint writes a segment's copy before it frees the log, and [6.7 MB hold no such copy](catch-up-fills-data-disk.md#a-disk-below-10-mb-of-spare-space) beside 100,000 coins. Overwriting a segment in place would not survive a crash. |
 | `repeated-restore-makes-no-progress` | An attempt [must read every ID](repeated-restore-makes-no-progress.md), so an explicit timeout shorter than that never suffices. The default one is fixed. The script depends on a measured time, so CI leaves it out. |
+| `restart-in-partition-delays-payment` | The killed server's socket [answers keepalives](power-cycled-server-delays-payment.md), for up to a minute. The script takes as long, so CI leaves it out. |
 | `short-epochs-stop-catch-up` | Replies count only in their epoch, and [a range has a fixed size](peer-reboots-stop-catch-up.md#what-stays-open), 1.8 MB on an empty disk. The script takes a minute, so CI leaves it out. |
 | `large-payment-floods-30-mbit-peer-links` | [Replies that are already queued](large-payment-floods-peer-links.md) stay ahead of other messages. It failed in 2 of 4 runs, so CI leaves it out. |
 | `peer-reboots-throttle-lossy-catch-up` | [Each epoch halves the ranges in flight](peer-reboots-stop-catch-up.md#what-stays-open), also on an idle link. The script takes 5 minutes and failed in 2 of 3 runs, so CI leaves it out. |
@@ -63,4 +64,4 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 - By reading: a send during an overload can put two checks for claims 11 minutes apart; damage during a waiting export makes other passphrases `busy` until a restart; `ResumeRestore` and `ReleaseIdempotencyKey` wait for their locks without a default timeout; a pipe as the mint key needs a second signal; a keepalive probe could make a connection with a round trip above 1 s look dead; data that returns without `server restore` keeps its trust mark.
 - Seen, and not traced: a restored issuer whose lost mint has 12 votes cannot mint while a server is down; a short call can say "0 of 25 answered" while 12 run; two servers logged `waiting for operators` for under a second after two power losses; with syncs of 1.2 s on one of exactly 13 servers, under 1,000 of 10,000 coins were saved in 80 s.
 - With 75 servers and two large mints on four cores, a start after a total power loss took 14 to 50 s, and once over 60. On cores without those mints, about 130 starts took 2 to 22 s.
-- The limits of single fixes are in their files: [slow servers](slow-quorum-member-starves-payment.md), [a wallet's own undecidable coins](undecidable-payment-delays-other-tenant.md) and [a killed server's socket](power-cycled-server-delays-payment.md).
+- The limits of single fixes are in their files: [slow servers](slow-quorum-member-starves-payment.md) and [a wallet's own undecidable coins](undecidable-payment-delays-other-tenant.md).

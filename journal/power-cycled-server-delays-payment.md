@@ -18,4 +18,8 @@ It now waits until the socket is gone, with the same limit of 15 s. It then fail
 
 **Limit.** A path that drops a killed server's FIN, and passes its other packets, still delays the payment by up to a minute.
 
+**Open in a partition** (`restart-in-partition-delays-payment`). A second tester killed the server during a partition of 27 s. Its socket then answered the probes, and the payment waited 20 s more.
+Commit b0f8a80 closed the connection after three unanswered probes, and passed that script. But with a slow 13th server whose link failed for 12 s of every 20, a third tester's payment starved in 1 of 8 runs, against 0 of 7 without it.
+A closed connection loses that server's reply. The commit was undone, since the delay that it removed is bounded.
+
 **Test.** `TestWaitForALiveStreamEndsAfterItsServerLosesPower`, and the script.
