@@ -132,7 +132,7 @@ The test now runs in virtual time, where a timeout of 6 s proved less strict: th
 
 In a run with 140 shards, p99 rose from about 30 to 200 ms for the last 14 s of the load, long after the heal. The collector's trace showed nearly all shards
 collecting then. Go collects two minutes after the last collection, and every shard had collected just before the load.
-Two earlier runs with 28 shards had their worst p99 after the heal too. A shard now has only a memory limit, which disables that timer; in the next run, with 400 shards, p99 stayed near 15 ms to the end.
+Two earlier runs with 28 shards had their worst p99 after the heal too, so the storm p99 of `storm-full`'s published runs 1 and 2 probably has this cause. A shard now has only a memory limit, which disables that timer; in the next run, with 400 shards, p99 stayed near 15 ms to the end.
 
 ## The prelude on many machines
 
