@@ -1,6 +1,8 @@
 package wallet_test
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"testing"
 
@@ -39,6 +41,32 @@ func TestRestoredHistoryTellsWhatBecameOfEachPayment(t *testing.T) {
 			requireEqual(t, "whether a copy is said to have spent a coin", operation.Kind == wallet.KindSpent, false)
 		}
 	}
+}
+
+func TestRestoredCancelCallsOnlyAProvenClaimCertain(t *testing.T) {
+	host, shop := createTestHost(t, createDirectory()), createTestWallet(t, 2)
+	payer := must(host.CreateWallet(t.Context(), "payer"))
+	receivePayment(t, payer, sendCoins(t, shop.Wallet, 2).Payment)
+	cancelled, claimed := sendCoins(t, payer, 1), sendCoins(t, payer, 1)
+	receivePayment(t, shop.Wallet, claimed.Payment)
+	shop.WaitIdle()
+	var backup *bytes.Buffer
+	runWithoutQuorum(t, func(ctx context.Context) {
+		requireEqual(t, "pending count", must(payer.Cancel(ctx, wallet.CancelRequest{All: true})).Pending, 2)
+		backup = writeHostBackup(t, host)
+	})
+	requireEqual(t, "cancelled count", must(payer.Cancel(t.Context(), wallet.CancelRequest{PaymentID: cancelled.ID})).Saved, 1)
+	receivePayment(t, shop.Wallet, sendCoins(t, payer, 1).Payment)
+	shop.WaitIdle()
+
+	restored := must(restoreHost(t, backup).Wallet("payer"))
+	requireEqual(t, "taken count of the restored cancel", must(restored.Resume(t.Context())).Taken, 2)
+	must(restored.ResumeRestore(t.Context(), nil))
+	for id, expected := range map[wallet.OperationID]string{cancelled.ID: "1 1 false", claimed.ID: "1 0 true"} {
+		send := must(restored.Operation(id))
+		requireEqual(t, "taken, uncertain and presence of a claim time", fmt.Sprint(send.Taken, send.Uncertain, !send.ClaimTime.IsZero()), expected)
+	}
+	requireHistoryAddsUp(t, restored, 0)
 }
 
 func TestHistoryTellsAReaderThatItsCursorIsMissing(t *testing.T) {

@@ -114,7 +114,7 @@ func (s *CoinStatus) classify(size quorum.Size, set *ReportSet, root coin.Root, 
 	voteCount := quorum.Count(reports, func(r *quorum.Report) bool { return r.Record == record && r.HasVote })
 	newerCount := quorum.Count(reports, func(r *quorum.Report) bool { return r.Record.Generation > record.Generation })
 	s.isSaved = size.IsSaved(reports, record)
-	s.hasMovedOn = quorum.Count(reports, func(r *quorum.Report) bool { return r.Record.Generation > record.Generation+1 }) > 0
+	s.hasMovedOn = hasMovedOn(reports, record.Generation)
 	s.isUnspent = s.isSaved && len(reports)-voteCount-newerCount >= size.Quorum()
 	switch {
 	case len(reports) < size.Quorum():
@@ -130,6 +130,11 @@ func (s *CoinStatus) classify(size quorum.Size, set *ReportSet, root coin.Root, 
 	default:
 		s.Health = HealthNoQuorum
 	}
+}
+
+// hasMovedOn reports whether one of attestations has a record after that of the generation that follows generation.
+func hasMovedOn(attestations []quorum.Report, generation coin.Generation) bool {
+	return quorum.Count(attestations, func(r *quorum.Report) bool { return r.Record.Generation > generation+1 }) > 0
 }
 
 // IsUndecided reports whether the attestations show the coin neither as unspent, nor as spent or unknown.
@@ -187,4 +192,11 @@ func (s *CoinStatus) BuildRemoval(l *ledger.Ledger) ledger.Entry {
 		entry.Fate = ledger.FateUncertain
 	}
 	return entry
+}
+
+// BuildRemoval is CoinStatus.BuildRemoval for the held version, which s shows as spent.
+func (s *ReportSet) BuildRemoval(l *ledger.Ledger, version coin.Version) ledger.Entry {
+	var buffer [coin.MaxServers]quorum.Report
+	status := CoinStatus{Version: version, hasMovedOn: hasMovedOn(s.AppendAttestations(buffer[:0]), version.Generation)}
+	return status.BuildRemoval(l)
 }

@@ -232,7 +232,7 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 	}
 	entries = append(entries, ledger.Entry{Kind: ledger.EntryRejected, Version: spent, Reference: reference, IsInvalid: item.outcome == OutcomeInvalid})
 	if held, ok := t.manager.engine.Ledger.GetHolding(spent.Coin); ok && held.Version == spent && item.outcome == OutcomeTaken {
-		entries = append(entries, ledger.Entry{Kind: ledger.EntrySpent, Version: spent})
+		entries = append(entries, item.BuildRemoval(&t.manager.engine.Ledger, spent))
 	}
 	return entries
 }
