@@ -9,3 +9,10 @@ A tester, a model, saw by reading that one server could postpone a payer's check
 **Cost.** In a real overload, a wallet with unclaimed payments checks them at most once in 2 minutes instead of never.
 
 **Test.** `TestOneServerPostponesClaimChecksOnlyBriefly`.
+
+## A send restarted the wait
+
+A model saw by reading that a send replaces a timer of up to 9 minutes, whose elapsed part was not counted. An overload then added 2 minutes.
+Each delay now counts in full when it starts. In an overload, a check can thus follow such a send after 5 s, and those of a wallet that keeps sending can be about 90 s apart.
+
+`TestSendInAnOverloadKeepsClaimChecksTenMinutesApart` shows it in virtual time.

@@ -21,6 +21,37 @@ func TestClaimChecksAreAtMostTenMinutesApart(t *testing.T) {
 	}
 }
 
+func TestSendInAnOverloadKeepsClaimChecksTenMinutesApart(t *testing.T) {
+	const maxInterval, sendDelay = 10 * time.Minute, 8*time.Minute + 30*time.Second
+	f := startFakeFleet(t, 2)
+	checkCount, isOverloaded := 0, false
+	f.editReply = func(_ coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+		if reply.Load.NeedsAdmission = isOverloaded; request.Op == wire.OpCheck {
+			checkCount++
+		}
+		return true
+	}
+	f.client.Send(nil, 1, 0, func([]Offer, error) {})
+	f.runFor(time.Hour)
+	isOverloaded = true
+	// The jitter makes about one interval in six longer than sendDelay.
+	for elapsed, interval := time.Duration(0), time.Duration(0); interval < sendDelay; elapsed += time.Second {
+		if elapsed > 4*time.Hour {
+			t.Fatalf("no interval between checks reached %v", sendDelay)
+		}
+		checkCount = 0
+		if f.runFor(time.Second); checkCount > 0 {
+			interval = 0
+		} else {
+			interval += time.Second
+		}
+	}
+	f.client.Send(nil, 1, 0, func([]Offer, error) {})
+	if f.runFor(maxInterval - sendDelay); checkCount == 0 {
+		t.Fatalf("no check within %v of the last one, expected at least one", maxInterval)
+	}
+}
+
 func TestOneServerPostponesClaimChecksOnlyBriefly(t *testing.T) {
 	f := startFakeFleet(t, 2)
 	// The first server to be polled answers after the other one, so that its load is the latest.

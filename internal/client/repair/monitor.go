@@ -30,7 +30,7 @@ type monitor struct {
 	dueServers      quorum.Set
 	isAuditing      bool
 	claimCheckCount uint8
-	// claimWaitSeconds is the sum of the delays that have expired since the last check for claims.
+	// claimWaitSeconds is the sum of the delays that have started since the last check for claims, also those that a send has cut short.
 	claimWaitSeconds uint16
 }
 
@@ -43,8 +43,9 @@ func (m *monitor) scheduleClaimCheck(checkCount uint8) {
 	m.claimTimer.Stop()
 	m.claimCheckCount = checkCount
 	delay := e.ComputeBackoff(minClaimDelay, maxClaimDelay, 2*int(checkCount))
+	m.claimWaitSeconds += uint16(delay / time.Second)
 	m.claimTimer = e.StartTimer(delay, func() {
-		if m.claimWaitSeconds += uint16(delay / time.Second); caller.Load.NeedsAdmission && m.claimWaitSeconds < maxClaimPostponementSeconds {
+		if caller.Load.NeedsAdmission && m.claimWaitSeconds < maxClaimPostponementSeconds {
 			m.scheduleClaimCheck(checkCount)
 			return
 		}
