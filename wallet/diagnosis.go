@@ -85,9 +85,9 @@ func startDiagnosis(timeout time.Duration, prober *client.Client, connection *wa
 	if timeout > probeDuration {
 		d.probeTimer = time.AfterFunc(timeout-probeDuration, sendProbe)
 	} else if timeout >= minSilence && answers.requestTime.Load() != 0 {
-		// A short call can lie between two requests of an earlier transfer that it awaits.
+		// A short call can lie between two requests of an earlier transfer that it awaits, and those go only to the servers that have not answered.
 		d.probeTimer = time.AfterFunc(timeout/2, func() {
-			if !d.hasSentRequest() {
+			if !d.hasSentRequest() || countSince(&answers.answerTimes, d.startTime) < quorum.Size(fleet.ServerCount).Quorum() {
 				sendProbe()
 			}
 		})

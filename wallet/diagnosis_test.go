@@ -117,3 +117,13 @@ func TestRepeatBetweenRetransmissionsNamesUnreachableServers(t *testing.T) {
 		cancel()
 	}
 }
+
+func TestRepeatCountsTheServersThatAnsweredTheFirstCall(t *testing.T) {
+	w, payment := createTestWallet(t, 0), sendCoins(t, createTestWallet(t, 1).Wallet, 1).Payment
+	runWithoutQuorum(t, func(context.Context) {
+		// The transfer is retransmitted only to the 13 servers that have not answered.
+		for range 6 {
+			requireCause(t, must(w.Receive(startShortTimeout(t), wallet.ReceiveRequest{Payment: payment})).Err(), unreachableText+" (12 of 25 answered")
+		}
+	})
+}

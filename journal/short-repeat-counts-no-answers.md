@@ -1,0 +1,15 @@
+# A short repeat said that 0 servers had answered
+
+A tester, which is a model, noted it as a lead.
+
+**Symptom.** While 12 servers ran, a running wallet's repeat of a pending transfer with a timeout of 500 ms said "0 of 25 answered", in 2 of 6 calls.
+
+**Cause.** A call of up to 2 s sent its probe only if the host had sent no request meanwhile. A retransmission of the awaited transfer is such a request, but goes only to the servers that have not answered.
+
+**Fix.** The call also probes if fewer than 13 servers have answered by half of its timeout.
+
+**Cost.** One more check of one coin for such a call, as each longer call has. On a slow link, the message can now be "the timeout ended while 25 of 25 servers were answering", as for those calls.
+
+**Limit.** A timeout below 200 ms has no probe. Its message names the timeout, and counts only the answers within it.
+
+**Test.** `TestRepeatCountsTheServersThatAnsweredTheFirstCall`.
