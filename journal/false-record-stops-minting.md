@@ -6,7 +6,7 @@ An independent tester, a model, flipped a bit of an unminted coin's generation o
 
 **Fix.** It asks about generation 0, which shows those votes. Two records make an ID used. It is unused if 13 servers have neither a record nor a vote, and at most one has either;
 those 13 share a server with every certificate, so the single record is false. Anything else is `no_quorum`, and nothing is signed.
-With votes on two servers, that message said that fewer than 13 servers agreed. It now names the unfinished mint and the counter (`TestVotesForAnEarlierMintAreNamedAsTheCause`).
+With votes on two servers, that message said that fewer than 13 servers agreed. It now names the unfinished mint and the counter (`TestMintWithAnEarlierCounterNamesTheVotesForItsNextID`).
 
 **Rejected.** Skipping the ID: a server that lies about every ID would stop the mint as before, and use up the IDs.
 

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 
 	"example.com/lodestone/internal/client"
@@ -58,4 +59,22 @@ func (w *Wallet) ReceiveWithoutDigest(ctx context.Context, payment *Payment, fir
 	c := change{operation: walletstore.Operation{Kind: walletstore.KindReceive, ReportState: walletstore.ReportDue}}
 	_, _, err := w.runTransfer(ctx, c, payment.CoinCount(), func() (transferPlan, error) { return plan, nil })
 	return err
+}
+
+// MintReservedID does the part of Mint that follows ReserveIDs, for one coin.
+func (w *Wallet) MintReservedID(ctx context.Context, key ed25519.PrivateKey, id CoinID) error {
+	version := coin.Version{Coin: coin.ID(id)}
+	signature := ed25519.Sign(key, coin.BuildMintMessage(w.Fleet().ID, version.Coin, w.deriveRoot(version.Next())))
+	plan := planOffers([]client.Offer{{Version: version, MintSignature: (*[ed25519.SignatureSize]byte)(signature)}}, nil)
+	_, _, err := w.runTransfer(ctx, change{operation: walletstore.Operation{Kind: walletstore.KindMint}}, 1, func() (transferPlan, error) { return plan, nil })
+	return err
+}
+
+// CountMintVotes returns the number of servers that show a vote for a mint of id.
+func (w *Wallet) CountMintVotes(ctx context.Context, id CoinID) (int, error) {
+	statuses, err := watchClaims(ctx, w.client, []client.Claim{{Version: coin.Version{Coin: coin.ID(id)}}})
+	if err != nil {
+		return 0, err
+	}
+	return statuses[0].FindServers(client.ServerVoted).Len(), nil
 }

@@ -78,7 +78,7 @@ func (w *Wallet) reserveIDs(ctx context.Context, keyPath string, count int) (fir
 			return 0, fmt.Errorf("%w: next_id %d plus count %d exceeds the largest coin ID", ErrTooLarge, candidate, count)
 		}
 		firstID = coin.ID(candidate)
-		if usedIDs, err = w.listUsedIDs(ctx, firstID, count); err != nil {
+		if usedIDs, err = w.listUsedIDs(ctx, firstID, count, candidate < nextID); err != nil {
 			return 0, err
 		} else if len(usedIDs) > 0 {
 			continue
@@ -120,7 +120,8 @@ func (w *Wallet) formatFirstTag(id coin.ID) string {
 }
 
 // listUsedIDs returns those of the count IDs from firstID that the fleet has. It returns none only if each is confirmed to be unused.
-func (w *Wallet) listUsedIDs(ctx context.Context, firstID coin.ID, count int) (usedIDs []coin.ID, err error) {
+// isReserved means that the counter is past firstID, so votes do not show it to be stale, and count as a use.
+func (w *Wallet) listUsedIDs(ctx context.Context, firstID coin.ID, count int, isReserved bool) (usedIDs []coin.ID, err error) {
 	claims := make([]client.Claim, count)
 	for index := range claims {
 		claims[index].Coin = firstID + coin.ID(index) // Only a check of generation 0 shows the votes for a mint.
@@ -133,7 +134,7 @@ func (w *Wallet) listUsedIDs(ctx context.Context, firstID coin.ID, count int) (u
 	}
 	var unconfirmed *client.CoinStatus
 	for index := range statuses {
-		if id := statuses[index].Coin; isIDUsed(&statuses[index]) {
+		if id := statuses[index].Coin; isIDUsed(&statuses[index]) || isReserved && hasUnfinishedMint(&statuses[index]) {
 			usedIDs = append(usedIDs, id)
 		} else if unconfirmed == nil && !isIDUnused(&statuses[index], w.Fleet().Size()) {
 			unconfirmed = &statuses[index]
@@ -147,8 +148,8 @@ func (w *Wallet) listUsedIDs(ctx context.Context, firstID coin.ID, count int) (u
 
 // buildUnconfirmedIDError returns the error for an ID that is neither used nor unused. Votes for an earlier mint replace cause.
 func buildUnconfirmedIDError(status *client.CoinStatus, cause string) error {
-	if count := findClaimants(status).Len(); count >= replica.MinHolderCount {
-		cause = fmt.Sprintf("%d servers show an unfinished mint of it, so the counter file may be an old copy", count)
+	if hasUnfinishedMint(status) {
+		cause = fmt.Sprintf("%d servers show an unfinished mint of it, so the counter file may be an old copy", findClaimants(status).Len())
 	}
 	return buildQuorumError(fmt.Sprintf("coin ID %d is not confirmed to be unused", status.Coin), cause, "nothing was minted")
 }
@@ -156,6 +157,11 @@ func buildUnconfirmedIDError(status *client.CoinStatus, cause string) error {
 // findClaimants returns the servers on which status, which is of generation 0, shows a record or a vote.
 func findClaimants(status *client.CoinStatus) quorum.Set {
 	return status.FindServers(client.ServerSuperseded) | status.FindServers(client.ServerVoted)
+}
+
+// hasUnfinishedMint reports whether status, which is of an ID that is not used, has more claimants than the one server that may be faulty.
+func hasUnfinishedMint(status *client.CoinStatus) bool {
+	return findClaimants(status).Len() >= replica.MinHolderCount
 }
 
 // isIDUsed reports whether status, which is of generation 0, shows a record on more servers than the one that may be faulty.
@@ -166,5 +172,5 @@ func isIDUsed(status *client.CoinStatus) bool {
 // isIDUnused reports whether status, which is of generation 0, shows a record or vote on at most one server,
 // and neither on a quorum. That quorum shares a server with every certificate, so a single record is false.
 func isIDUnused(status *client.CoinStatus, size quorum.Size) bool {
-	return findClaimants(status).Len() < replica.MinHolderCount && (status.FindServers(client.ServerNoNumber)|status.FindServers(client.ServerPass)).Len() >= size.Quorum()
+	return !hasUnfinishedMint(status) && (status.FindServers(client.ServerNoNumber)|status.FindServers(client.ServerPass)).Len() >= size.Quorum()
 }

@@ -6,10 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/wallet"
 )
@@ -115,4 +117,47 @@ func TestRepeatedMintNeedsNoKey(t *testing.T) {
 	requireEqual(t, "ID of the repeat", repeat.ID, first.ID)
 	requireEqual(t, "coins of the repeat", repeat.Saved, 2)
 	requireEqual(t, "IsRepeat", repeat.IsRepeat, true)
+}
+
+// abandonMint leaves a mint of coin id with 12 votes, which stay because server 0 is down. It returns a copy of the issuer from before that mint.
+func abandonMint(t *testing.T) (earlierCopy *testWallet, id wallet.CoinID) {
+	issuer, earlierCopy := createTestWallet(t, 0), &testWallet{directory: createDirectory()}
+	requireError(t, os.CopyFS(earlierCopy.directory, os.DirFS(issuer.directory)), nil)
+	id = must(issuer.ReserveIDs(t.Context(), buildMintRequest(1)))
+	t.Cleanup(startServers)
+	restarted := []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}
+	requireError(t, localFleet.Kill(append(restarted, 0)...), nil)
+	requireError(t, issuer.MintReservedID(startShortTimeout(t), must(fleet.LoadMintKey(localFleet.GetMintKeyPath())), id), nil)
+	waitUntil(t, "12 servers have voted", func() bool {
+		return must(issuer.CountMintVotes(startShortTimeout(t), id)) == 12
+	})
+	requireError(t, issuer.Close(), nil)
+	requireError(t, localFleet.Start(restarted...), nil)
+	requireError(t, localFleet.WaitUntilServing(t.Context(), restarted...), nil)
+	earlierCopy.Wallet = must(wallet.Open(t.Context(), earlierCopy.directory, wallet.Options{}))
+	t.Cleanup(func() { _ = earlierCopy.Close() })
+	return earlierCopy, id
+}
+
+func TestMintSkipsItsLostReservationThatHasVotes(t *testing.T) {
+	w, lostID := abandonMint(t)
+	result, err := w.Mint(t.Context(), buildMintRequest(1))
+	requireError(t, err, nil)
+	requireError(t, result.Err(), nil)
+	requireEqual(t, "minted ID", result.Coins[0].ID, lostID+1)
+	requireEqual(t, "votes for the lost mint", must(w.CountMintVotes(t.Context(), lostID)), 12)
+}
+
+func TestMintWithAnEarlierCounterNamesTheVotesForItsNextID(t *testing.T) {
+	createTestWallet(t, 1)
+	earlier := must(os.ReadFile(getCounterPath()))
+	w, _ := abandonMint(t)
+	defer writeCounter(t, must(os.ReadFile(getCounterPath())))
+	writeCounter(t, earlier)
+	_, err := w.Mint(t.Context(), buildMintRequest(1))
+	requireError(t, err, wallet.ErrNoQuorum)
+	if expected := "12 servers show an unfinished mint of it, so the counter file may be an old copy"; !strings.Contains(err.Error(), expected) {
+		t.Errorf("error is %q, expected the cause %q", err, expected)
+	}
+	requireEqual(t, "counter", string(must(os.ReadFile(getCounterPath()))), string(earlier))
 }
