@@ -11,6 +11,8 @@ Failing at once would lose the result of a command that finished just as the sig
 
 **Cost.** One goroutine and one copy for each write. A service whose log reader stalls for 1 s during its shutdown loses the remaining lines.
 
-**Limit.** By reading, a pipe as the mint key, or one that stalls in the middle of a large backup that `restore` reads, still needs a second signal.
+**The mint key.** A named pipe as `--key` also outlasted the first signal. `Mint` now reads the key until its context ends, and a deadline gives `ErrNoQuorum` with that cause (`TestContextEndsTheWaitForAPipeAsMintKey`).
+
+**Limit.** By reading, a pipe that stalls in the middle of a large backup that `restore` reads still needs a second signal.
 
 **Tests.** `TestSignalEndsABlockedOutputWithoutDeliveringThePayment`, `TestSignalEndsTheWaitForANamedPipe`, and the script.

@@ -3,6 +3,7 @@ package wallet
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/textinput"
 	"example.com/lodestone/internal/walletstore"
 )
 
@@ -66,8 +68,10 @@ func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult,
 
 // loadMintKey reads the key file path, which must hold the fleet's current mint key.
 func (w *Wallet) loadMintKey(ctx context.Context, path string) (ed25519.PrivateKey, error) {
-	key, err := fleet.LoadMintKey(path)
-	if err != nil {
+	key, err := textinput.ReadInterruptibly(ctx, func() (ed25519.PrivateKey, error) { return fleet.LoadMintKey(path) })
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, buildQuorumError("no coin ID is confirmed to be unused", "the timeout ended before "+path+" was read", "nothing was minted")
+	} else if err != nil {
 		return nil, err
 	}
 	if !w.Fleet().MintKey.Equal(key.Public()) {

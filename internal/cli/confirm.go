@@ -2,12 +2,13 @@ package cli
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"example.com/lodestone/internal/textinput"
 )
 
 const yesFlag = "yes"
@@ -27,7 +28,7 @@ func Confirm(command *cobra.Command, question string) error {
 		return WithExitCode(ExitUsage, fmt.Errorf("%s Standard input is not a terminal; pass --%s to confirm", question, yesFlag))
 	}
 	command.PrintErr(question, " [y/N] ")
-	answer, err := ReadInterruptibly(command.Context(), func() (string, error) {
+	answer, err := textinput.ReadInterruptibly(command.Context(), func() (string, error) {
 		// End of input is an empty answer.
 		line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n')
 		return strings.ToLower(strings.TrimSpace(line)), nil
@@ -36,22 +37,4 @@ func Confirm(command *cobra.Command, question string) error {
 		return err
 	}
 	return WithExitCode(ExitUsage, errors.New("not confirmed; nothing was changed"))
-}
-
-// ReadInterruptibly returns the result of read, which may block on a pipe
-// or terminal, or ctx.Err() if ctx ends first. In that case read keeps running.
-func ReadInterruptibly[T any](ctx context.Context, read func() (T, error)) (T, error) {
-	var value, zero T
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		value, err = read()
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return value, err
-	case <-ctx.Done():
-		return zero, ctx.Err()
-	}
 }

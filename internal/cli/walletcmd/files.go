@@ -21,7 +21,7 @@ func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
 		return nil, buildUsageError("the argument is the text itself, which other users of this machine can see; pass a file, or - for standard input")
 	} else if path != standardStreamPath {
 		// Opening a named pipe waits for its writer.
-		return cli.ReadInterruptibly(command.Context(), func() (io.ReadCloser, error) { return os.Open(path) })
+		return textinput.ReadInterruptibly(command.Context(), func() (io.ReadCloser, error) { return os.Open(path) })
 	} else if cli.IsTerminal(command.InOrStdin()) {
 		command.PrintErrln("Paste the text, then press Enter and Ctrl-D:")
 	}
@@ -35,7 +35,7 @@ func readInput(command *cobra.Command, path string) ([]byte, error) {
 		return nil, err
 	}
 	defer input.Close()
-	return cli.ReadInterruptibly(command.Context(), func() ([]byte, error) { return textinput.Read(input, wallet.MaxTextSize) })
+	return textinput.ReadInterruptibly(command.Context(), func() ([]byte, error) { return textinput.Read(input, wallet.MaxTextSize) })
 }
 
 func readPayment(command *cobra.Command, path string) (*wallet.Payment, error) {

@@ -14,6 +14,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/textinput"
 	"example.com/lodestone/internal/walletapi"
 	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/wallet"
@@ -190,5 +191,5 @@ func loadFleetFlag(command *cobra.Command) (*fleet.Fleet, error) {
 		return nil, nil
 	}
 	path := getString(command, fleetFlag)
-	return cli.ReadInterruptibly(command.Context(), func() (*fleet.Fleet, error) { return fleet.Load(path) })
+	return textinput.ReadInterruptibly(command.Context(), func() (*fleet.Fleet, error) { return fleet.Load(path) })
 }

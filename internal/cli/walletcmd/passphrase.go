@@ -108,7 +108,7 @@ func getSuppliedPassphrase(command *cobra.Command) (string, error) {
 }
 
 func readPassphraseFile(command *cobra.Command, path string) (string, error) {
-	text, err := cli.ReadInterruptibly(command.Context(), func() ([]byte, error) { return textinput.ReadFile(path, maxPassphraseFileSize) })
+	text, err := textinput.ReadInterruptibly(command.Context(), func() ([]byte, error) { return textinput.ReadFile(path, maxPassphraseFileSize) })
 	if err != nil {
 		return "", err
 	}
@@ -182,7 +182,7 @@ func promptPassphrase(command *cobra.Command, prompt, fileFlag string) (string, 
 		return "", fmt.Errorf("%w, and standard input is not a terminal; pass --%s", wallet.ErrPassphraseRequired, fileFlag)
 	}
 	command.PrintErr(prompt)
-	passphrase, err := cli.ReadInterruptibly(command.Context(), func() ([]byte, error) { return term.ReadPassword(descriptor) })
+	passphrase, err := textinput.ReadInterruptibly(command.Context(), func() ([]byte, error) { return term.ReadPassword(descriptor) })
 	command.PrintErrln()
 	if err == nil && len(passphrase) == 0 {
 		err = wallet.ErrPassphraseRequired

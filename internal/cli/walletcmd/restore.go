@@ -10,6 +10,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/textinput"
 	"example.com/lodestone/wallet"
 )
 
@@ -45,7 +46,7 @@ func runRestore(command *cobra.Command, arguments []string) (err error) {
 	}
 	defer input.Close()
 	// A restore that needs a passphrase says so within the head, and is then started again.
-	head, err := cli.ReadInterruptibly(command.Context(), func() ([]byte, error) { return io.ReadAll(io.LimitReader(input, wallet.MaxTextSize)) })
+	head, err := textinput.ReadInterruptibly(command.Context(), func() ([]byte, error) { return io.ReadAll(io.LimitReader(input, wallet.MaxTextSize)) })
 	if err != nil {
 		return err
 	}
