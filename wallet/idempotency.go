@@ -238,6 +238,7 @@ func (w *Wallet) ListTemporaryOperations() (operations []Operation, err error) {
 }
 
 // ReleaseIdempotencyKey durably frees key, so that the next request with it is a new change.
+// It asks no server and has no default timeout: it waits for a running call with key until ctx ends.
 func (w *Wallet) ReleaseIdempotencyKey(ctx context.Context, key string) error {
 	release, err := w.keyLocks.acquire(ctx, key)
 	if err != nil {

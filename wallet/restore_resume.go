@@ -45,17 +45,34 @@ func (w *Wallet) restartRestore() {
 
 // ResumeRestore continues an unfinished [Restore], and does nothing
 // if there is none. onProgress is as in [RestoreOptions]. The error to expect is [ErrNoQuorum].
+// Concurrent calls run one at a time. Those without a deadline share the ErrNoQuorum of an attempt that began while they waited.
 func (w *Wallet) ResumeRestore(ctx context.Context, onProgress func(Progress)) (report RestoreReport, err error) {
 	defer func() { report.Balance = w.Balance() }()
 	if !w.client.IsRestoring() {
 		return report, nil
 	}
+	callTime := time.Now()
 	release, err := w.taskLocks.acquire(ctx, "restore")
-	if err == nil {
-		defer release()
-		if w.client.IsRestoring() {
-			err = w.findCoins(ctx, onProgress, &report)
-		}
+	if err != nil {
+		return report, convertRestoreError(err)
 	}
-	return report, convertRestoreError(err)
+	defer release()
+	if !w.client.IsRestoring() {
+		return report, nil
+	}
+	_, hasDeadline := ctx.Deadline()
+	if failure := w.restoreFailure; !hasDeadline && failure != nil && failure.startTime.After(callTime) {
+		return report, failure.err
+	}
+	startTime := time.Now()
+	if err = convertRestoreError(w.findCoins(ctx, onProgress, &report)); !hasDeadline && ctx.Err() == nil && errors.Is(err, ErrNoQuorum) {
+		w.restoreFailure = &restoreFailure{startTime, err}
+	}
+	return report, err
+}
+
+// restoreFailure is an attempt of ResumeRestore that had no deadline, and ended with ErrNoQuorum.
+type restoreFailure struct {
+	startTime time.Time
+	err       error
 }

@@ -2,7 +2,9 @@ package wallet_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"sync"
 	"testing"
 
 	"example.com/lodestone/wallet"
@@ -77,4 +79,30 @@ func TestHistoryOfAFinishedRestoreHasItsCoins(t *testing.T) {
 		}
 		requireEqual(t, "sum of the first history without RestoreUnfinished", sum, coinCount)
 	}
+}
+
+func TestConcurrentRestoresInAnOutageShareAnAttempt(t *testing.T) {
+	host := createTestHost(t, createDirectory())
+	receivePayment(t, must(host.CreateWallet(t.Context(), "alice")), sendCoins(t, createTestWallet(t, 1).Wallet, 1).Payment)
+	alice := must(restoreHost(t, writeHostBackup(t, host)).Wallet("alice"))
+	errs := make([]error, 4)
+	runWithoutQuorum(t, func(context.Context) {
+		var calls sync.WaitGroup
+		for index := range errs {
+			calls.Go(func() { _, errs[index] = alice.ResumeRestore(t.Context(), nil) })
+		}
+		calls.Wait()
+	})
+	// Each attempt builds an error of its own.
+	attemptErrs := map[error]bool{}
+	for _, err := range errs {
+		requireError(t, err, wallet.ErrNoQuorum)
+		attemptErrs[err] = true
+	}
+	if len(attemptErrs) > 2 {
+		t.Errorf("%d calls made %d attempts, expected at most 2", len(errs), len(attemptErrs))
+	}
+	_, err := alice.ResumeRestore(t.Context(), nil)
+	requireError(t, err, nil)
+	requireError(t, alice.RestoreErr(), nil)
 }

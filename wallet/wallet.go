@@ -63,6 +63,8 @@ type Wallet struct {
 	closingCount atomic.Int32
 	// hasRemovedSpentCoins means that a quorum has answered for every held coin since the wallet was opened.
 	hasRemovedSpentCoins atomic.Bool
+	// restoreFailure is the latest one, or nil. The task lock "restore" guards it.
+	restoreFailure *restoreFailure
 }
 
 // clientHost implements client.Host.
