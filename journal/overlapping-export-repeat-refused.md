@@ -13,3 +13,8 @@ Case: `overlapping-export-repeat-refused`. A tester, which is a model, found it.
 **Cost.** None known.
 
 **Test.** `TestDisconnectedExportLeavesThePassphraseOfARunningOne`, and the script.
+
+## Damage during the wait
+
+A model saw by reading that an export kept its reference if the wallet was found damaged while it waited. After `recover`, an export under another passphrase got `busy` until a restart.
+The export took any error of `Host.Wallet` for a closure. It now asks for the closed accounts, which include damaged ones. `TestDamageDuringAnExportFreesItsPassphrase` shows it.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"example.com/lodestone/wallet"
@@ -90,7 +91,8 @@ func (c *call) serveWalletBackup() error {
 		return convertMissingWallet(source.id, err)
 	}
 	if err := c.tokens.CloseAccount(c.request.Context(), c.host, source.id, wallet.CloseAccountOptions{AllowCoins: true}); err != nil {
-		if _, openErr := c.host.Wallet(source.id); openErr == nil {
+		// Host.Wallet does not tell whether a damaged account is closed.
+		if !slices.Contains(c.host.ListClosedAccounts(), source.id) {
 			c.exportDigests.release(source.id)
 		}
 		return err

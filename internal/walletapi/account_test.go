@@ -1,6 +1,7 @@
 package walletapi_test
 
 import (
+	"encoding/binary"
 	"io"
 	"net"
 	"net/http"
@@ -10,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/armor"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/wallet"
 )
 
@@ -118,4 +122,45 @@ func TestDisconnectedExportLeavesThePassphraseOfARunningOne(t *testing.T) {
 		t.Fatalf("the disconnected export got %q and error %v, expected its cancellation", response, err)
 	}
 	h.requireResponse(administratorToken, `POST /wallets/alice/v1/backup {"passphrase":"second"}`, http.StatusServiceUnavailable, "under another passphrase is running")
+}
+
+// buildUnspendablePayment returns a payment of the fleet of h with coinCount coins and zero tokens.
+func buildUnspendablePayment(t *testing.T, h *testHost, coinCount uint32) string {
+	servers, err := fleet.Load(filepath.Join(h.directory, "fleet.toml"))
+	requireNoError(t, err)
+	body := servers.ID[:]
+	for index := range coinCount {
+		body = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(body, 1000+index), 1)
+		body = append(body, make([]byte, fleet.ServerCount*len(coin.SpendToken{}))...)
+	}
+	return string(armor.Encode("payment", body))
+}
+
+func TestDamageDuringAnExportFreesItsPassphrase(t *testing.T) {
+	h := createTestHost(t)
+	h.options.Passphrase, h.idempotencyKey, h.tokens["alice"] = "host passphrase", "receipt", administratorToken
+	h.start()
+	// The ledger row of this payment has several pages, so it is not cached.
+	h.requireResponse(administratorToken, `POST /wallets/alice/v1/receive?timeout_ms=50 {"payment":"`+buildUnspendablePayment(t, h, 100)+`"}`, http.StatusServiceUnavailable, `"pending":100`)
+	h.idempotencyKey = "payment"
+	export := h.openConnection()
+	h.startRequest(export, "alice", "POST /v1/backup", "Content-Length: 22\r\n\r\n"+`{"passphrase":"first"}`)
+	h.waitForResponse(administratorToken, `POST /wallets/alice/v1/send {"count":9}`, "being closed") // alice has 8 coins.
+
+	path := filepath.Join(h.directory, "wallet.db")
+	intact := readFile(t, path)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	requireNoError(t, err)
+	defer file.Close()
+	_, err = file.WriteAt(make([]byte, len(intact)), 0)
+	requireNoError(t, err)
+	h.requireResponse(administratorToken, "POST /wallets/alice/v1/backup", http.StatusInternalServerError, "data_damaged")
+	_, err = file.WriteAt(intact, 0)
+	requireNoError(t, err)
+	requireNoError(t, export.(*net.TCPConn).CloseWrite())
+	_, err = io.ReadAll(export)
+	requireNoError(t, err)
+
+	h.requireResponse(administratorToken, `POST /v1/wallets {"id":"alice","recover":true}`, http.StatusServiceUnavailable, "no_quorum")
+	h.requireResponse(administratorToken, `POST /wallets/alice/v1/backup {"passphrase":"second"}`, http.StatusServiceUnavailable, "the account is still open")
 }
