@@ -1,6 +1,7 @@
 package walletcmd
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -23,7 +24,8 @@ func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
 		// Opening a named pipe waits for its writer.
 		return textinput.ReadInterruptibly(command.Context(), func() (io.ReadCloser, error) { return os.Open(path) })
 	} else if cli.IsTerminal(command.InOrStdin()) {
-		command.PrintErrln("Paste the text, then press Enter and Ctrl-D:")
+		text, err := cli.ReadPaste(command, wallet.MaxTextSize)
+		return io.NopCloser(bytes.NewReader(text)), err
 	}
 	return io.NopCloser(command.InOrStdin()), nil
 }

@@ -1,0 +1,13 @@
+# terminal-truncates-pasted-payment
+
+An independent tester, a model, pasted a payment of 8 coins at the prompt of `receive -`, and a backup at that of `restore -`. Both exited with 7, and called the intact text truncated. 23ae138 has the bug too.
+
+**Cause.** Linux keeps 4,095 bytes of a line in canonical mode. `send` knew that, but wrapped only a payment that it printed to a terminal.
+
+**Fix.** The prompt reads in raw mode until Ctrl-D. `term.Terminal` was no help, since it has the same line limit.
+
+**Cost.** The text is not echoed and cannot be edited. Ctrl-C ends the command with 130 but sends no signal, and Ctrl-Z does nothing. After SIGKILL the terminal stays raw.
+
+**Limit.** Text that arrives before the prompt is still truncated by the terminal.
+
+**Tests.** The script, and `TestReadPasteReadsLongLinesAndRestoresTheTerminal`.
