@@ -21,6 +21,7 @@ It now waits until the socket is gone, with the same limit of 15 s. It then fail
 **Open in a partition** (`restart-in-partition-delays-payment`). A second tester killed the server during a partition of 27 s. Its socket then answered the probes, and the payment waited 20 s more.
 Commit b0f8a80 closed the connection after three unanswered probes, and passed that script. But with a slow 13th server whose link failed for 12 s of every 20, a third tester's payment starved in 1 of 8 runs, against 0 of 7 without it.
 A closed connection loses that server's reply. The commit was undone, since the delay that it removed is bounded.
-Without it the script then passed 17 of 17 runs, with hangs of 14 to 56 s, so its pass with that commit showed nothing. Why it failed for its finder is not traced.
+Without it the first script then passed 17 of 17 runs. A fourth tester traced that to the jitter of the wallet's retransmissions, and replaced its fixed sleep by a wait for a retransmission.
+The new script failed 3 of 3 runs, with a delay of 26 s in two more, and passed 2 of 2 at b0f8a80.
 
 **Test.** `TestWaitForALiveStreamEndsAfterItsServerLosesPower`, and the script.
