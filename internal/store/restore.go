@@ -45,8 +45,10 @@ func restore(options *Options, snapshotDirectory string, editMeta func([]byte) [
 	if err != nil {
 		return err
 	}
-	// A directory with a lock file may be in use, or be dataDirectory under another name.
+	readLog := wal.ReadComplete
+	// A directory with a lock file may be in use, or be dataDirectory under another name. Only its logs can end in a crash.
 	if slices.Contains(snapshotNames, lockName) {
+		readLog = wal.Read
 		snapshotLock, lockErr := lockDirectory(fileSystem, snapshotDirectory)
 		if lockErr != nil {
 			return lockErr
@@ -57,7 +59,7 @@ func restore(options *Options, snapshotDirectory string, editMeta func([]byte) [
 	if err != nil {
 		return err
 	}
-	loaded, err := verifySnapshot(plan, options.Parallelism, findLastLogSequence(snapshotNames))
+	loaded, err := verifySnapshot(plan, options.Parallelism, findLastLogSequence(snapshotNames), readLog)
 	if err != nil {
 		return err
 	}
@@ -110,11 +112,11 @@ func planRestore(options *Options, snapshotDirectory string) (*copyPlan, error) 
 }
 
 // verifySnapshot loads the source of plan without changing it.
-func verifySnapshot(plan *copyPlan, parallelism int, logSequence uint64) (*Store, error) {
+func verifySnapshot(plan *copyPlan, parallelism int, logSequence uint64, readLog func(vfs.FS, string, func([]byte) error) error) (*Store, error) {
 	loaded := &Store{options: Options{FS: plan.fileSystem, DataDirectory: plan.source, Parallelism: parallelism}, logSequence: logSequence}
 	l := newLoader(loaded, plan.manifest)
 	l.isReadOnly = true
-	if err := l.readLogs(func(path string, visit func([]byte) error) error { return wal.Read(plan.fileSystem, path, visit) }); err != nil {
+	if err := l.readLogs(func(path string, visit func([]byte) error) error { return readLog(plan.fileSystem, path, visit) }); err != nil {
 		return nil, err
 	}
 	if _, err := l.loadSegments(); err != nil {

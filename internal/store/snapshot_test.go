@@ -59,6 +59,7 @@ func TestRefusedRestoreChangesNothing(t *testing.T) {
 		"same directory":  {"/data/", func(*testing.T, *servedStore) {}, fs.ErrInvalid},
 		"corrupt segment": {"/snapshot", func(t *testing.T, f *servedStore) { flipByte(t, f.fs, "/snapshot/segment-00000001", 30) }, ErrDamaged},
 		"corrupt log":     {"/snapshot", func(t *testing.T, f *servedStore) { flipByte(t, f.fs, "/snapshot/log-00000003", 30) }, ErrDamaged},
+		"truncated log":   {"/snapshot", func(t *testing.T, f *servedStore) { truncateLastBatch(t, f.fs, "/snapshot/log-00000003") }, ErrDamaged},
 		"running source": {"/other", func(t *testing.T, f *servedStore) {
 			f.options.DataDirectory = "/other"
 			f.restart(t)
@@ -98,6 +99,22 @@ func TestRefusedRestoreChangesNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// truncateLastBatch removes the end of the last batch of the log at path, which has no padding.
+func truncateLastBatch(t *testing.T, fileSystem vfs.FS, path string) {
+	t.Helper()
+	content := mustReadFile(t, fileSystem, path)
+	requireNoError(t, vfs.WriteFile(fileSystem, path, content[:len(content)-2]))
+}
+
+func TestRestoreAcceptsTheTornTailOfACrashedServer(t *testing.T) {
+	f, _ := newStoreWithSnapshot(t)
+	truncateLastBatch(t, f.fs, "/snapshot/log-00000003")
+	requireNoError(t, vfs.WriteFile(f.fs, "/snapshot/"+lockName, nil))
+	requireNoError(t, Restore(f.options, "/snapshot"))
+	restored := f.restart(t)
+	f.batches.find(t, restored.Position()).requireEqual(t, restored)
 }
 
 func setAvailableBytes(t *testing.T, fileSystem *memfs.FS, byteCount int64) {

@@ -1,9 +1,12 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 
 	"example.com/lodestone/internal/vfs"
 )
@@ -16,15 +19,36 @@ const readAheadSize = 1 << 20
 // An error that wraps [ErrCorrupt] comes after the records that precede the
 // corruption. An error of visit stops the read and is returned wrapped.
 func Read(fs vfs.FS, path string, visit func(record []byte) error) error {
+	return readLog(fs, path, visit, true)
+}
+
+// ReadComplete is [Read] for a log whose last append was not interrupted. A torn tail gives [ErrCorrupt].
+func ReadComplete(fs vfs.FS, path string, visit func(record []byte) error) error {
+	return readLog(fs, path, visit, false)
+}
+
+func readLog(fs vfs.FS, path string, visit func(record []byte) error, isTornTailAllowed bool) error {
 	file, err := fs.Open(path)
 	if err != nil {
 		return err
 	}
-	_, err = readRecords(file, visit)
+	offset, err := readRecords(file, visit)
+	if err == nil && !isTornTailAllowed {
+		err = checkPadding(file, offset)
+	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return fmt.Errorf("read log %s: %w", path, err)
 	}
 	return nil
+}
+
+// checkPadding returns ErrCorrupt unless file has only zeros from offset on.
+func checkPadding(file vfs.File, offset int64) error {
+	tail, err := io.ReadAll(io.NewSectionReader(file, offset, math.MaxInt64-offset))
+	if err == nil && len(bytes.TrimRight(tail, "\x00")) > 0 {
+		return fmt.Errorf("%w: the batch at byte %d is incomplete", ErrCorrupt, offset)
+	}
+	return err
 }
 
 // readRecords returns the offset at which the valid frames of file end.
