@@ -3,6 +3,7 @@ package walletapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -103,7 +104,8 @@ func (c *call) streamReservedBackup(source backupSource, options wallet.BackupOp
 	}
 	output := &streamWriter{call: c}
 	err := source.WriteBackup(c.request.Context(), output, options)
-	if err != nil {
+	// The error for an unknown wallet quotes the request's ID, which could be a misplaced token.
+	if err != nil && !errors.Is(err, wallet.ErrNotFound) {
 		c.options.Logger.Warn("backup aborted", "error", err)
 	}
 	if err != nil && output.hasWritten {
