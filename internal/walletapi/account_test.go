@@ -3,6 +3,7 @@ package walletapi_test
 import (
 	"encoding/binary"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -118,7 +119,7 @@ func TestDisconnectedExportLeavesThePassphraseOfARunningOne(t *testing.T) {
 	h.startRequest(disconnected, "alice", "POST /v1/backup", export)
 	time.Sleep(200 * time.Millisecond) // An earlier disconnect could end the request before it registers its passphrase.
 	requireNoError(t, disconnected.(*net.TCPConn).CloseWrite())
-	if response, err := io.ReadAll(disconnected); !strings.Contains(string(response), "shutting_down") {
+	if response, err := io.ReadAll(disconnected); !strings.Contains(string(response), "the client closed its side") {
 		t.Fatalf("the disconnected export got %q and error %v, expected its cancellation", response, err)
 	}
 	h.requireResponse(administratorToken, `POST /wallets/alice/v1/backup {"passphrase":"second"}`, http.StatusServiceUnavailable, "under another passphrase is running")
@@ -163,4 +164,17 @@ func TestDamageDuringAnExportFreesItsPassphrase(t *testing.T) {
 
 	h.requireResponse(administratorToken, `POST /v1/wallets {"id":"alice","recover":true}`, http.StatusServiceUnavailable, "no_quorum")
 	h.requireResponse(administratorToken, `POST /wallets/alice/v1/backup {"passphrase":"second"}`, http.StatusServiceUnavailable, "the account is still open")
+}
+
+func TestBackupOfAnUnknownWalletLogsNoID(t *testing.T) {
+	h := createTestHost(t)
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	requireNoError(t, err)
+	defer logFile.Close()
+	h.options.Logger = slog.New(slog.NewTextHandler(logFile, nil))
+	h.start()
+	h.requireResponse(backupToken, "POST /wallets/misplaced-token/v1/backup {}", http.StatusNotFound, "not_found")
+	if log := string(readFile(t, logFile.Name())); strings.Contains(log, "misplaced-token") {
+		t.Errorf("the log has the unknown wallet ID: %s", log)
+	}
 }

@@ -16,6 +16,7 @@ var (
 	errMethodNotAllowed = errors.New("method not allowed")
 	errKeyRequired      = errors.New("idempotency key required")
 	errShuttingDown     = errors.New("the daemon is shutting down; nothing is lost, repeat the request with the same idempotency key")
+	errDisconnected     = errors.New("the client closed its side of the connection before the request finished; nothing is lost, repeat the request with the same idempotency key")
 	errTokenReplaced    = errors.New("the token was replaced while the request ran; repeat the request with the new token and the same idempotency key")
 )
 
@@ -54,6 +55,7 @@ var errorKinds = []errorKind{
 	{wallet.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"},
 	{wallet.ErrNoQuorum, http.StatusServiceUnavailable, "no_quorum"},
 	{context.DeadlineExceeded, http.StatusServiceUnavailable, "timeout"},
+	{errDisconnected, http.StatusServiceUnavailable, "timeout"},
 	{wallet.ErrBusy, http.StatusServiceUnavailable, "busy"},
 	{errShuttingDown, http.StatusServiceUnavailable, "shutting_down"},
 	{errTokenReplaced, http.StatusServiceUnavailable, "token_replaced"},
@@ -82,11 +84,20 @@ func classifyError(err error) errorKind {
 	return internalErrorKind
 }
 
-func writeError(response http.ResponseWriter, err error) errorKind {
-	// The other cause of a cancellation is a closed connection, which gets no response.
-	if errors.Is(err, context.Canceled) {
-		err = errShuttingDown
+// explainCancellation returns the cause of err if that is a cancellation, and otherwise err.
+func (s *service) explainCancellation(err error) error {
+	if !errors.Is(err, context.Canceled) {
+		return err
 	}
+	select {
+	case <-s.stopping:
+		return errShuttingDown
+	default:
+		return errDisconnected
+	}
+}
+
+func writeError(response http.ResponseWriter, err error) errorKind {
 	kind := classifyError(err)
 	body := errorResponse{Message: err.Error(), Code: kind.code}
 	if incomplete, ok := errors.AsType[incompleteTransferError](err); ok {

@@ -98,7 +98,7 @@ func (c *call) serve(routes []route) {
 			c.response.Header().Set("Connection", "close")
 			defer c.discardBody()
 		}
-		kind := writeError(c.response, err)
+		kind := writeError(c.response, c.explainCancellation(err))
 		code, attributes = kind.code, []any{"route", c.request.Pattern, "status", kind.status, "code", kind.code}
 		if kind.status == http.StatusInternalServerError {
 			level, attributes = slog.LevelError, append(attributes, "error", err)
