@@ -390,7 +390,7 @@ func TestUnitsAreValid(t *testing.T) {
 
 // A power loss can leave a file empty that install or sed has replaced, until it is synced.
 func TestRunbookSyncsEveryInstalledFile(t *testing.T) {
-	writePattern, writeCount := regexp.MustCompile(`(?m)^(?:install [^\n]* |sed -i [^\n]*" )(/var/lib/lodestone/|/usr/local/bin/|/etc/systemd/system/)`), 0
+	writePattern, writeCount := regexp.MustCompile(`(?m)^(?:(?:install|mv) [^\n]* |sed -i [^\n]*" )(/var/lib/lodestone/|/usr/local/bin/|/etc/systemd/system/)`), 0
 	for _, block := range strings.Split(readFile(t, "../docs/runbook.md"), "```") {
 		for _, match := range writePattern.FindAllStringSubmatchIndex(block, -1) {
 			writeCount++
