@@ -110,3 +110,24 @@ func TestWaitForALiveStreamEndsAfterItsServerLosesPower(t *testing.T) {
 		waitUntil(t, "the stream is not live", func() bool { return client.GetLiveStreams() == 0 })
 	})
 }
+
+// With a round trip above staleStreamSilence, a request can be checked before an earlier keepalive is answered.
+func TestKeepaliveAheadOfARequestIsNoRetransmission(t *testing.T) {
+	testenv.RunInNamespace(t, func() {
+		testenv.RunShell(t, "ip route replace table local local 127.0.0.1 dev lo rto_min 60s")
+		dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 100}}
+		connection, err := dialer.Dial("tcp", startEchoListener(t, ListenerOptions{}).GetAddress())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer connection.Close()
+		setFirewall(t, "meta l4proto tcp drop")
+		waitUntil(t, "a keepalive is unanswered", func() bool { return isRetransmitting(connection) })
+		if _, err := connection.Write([]byte{0}); err != nil {
+			t.Fatal(err)
+		}
+		if isRetransmitting(connection) {
+			t.Error("isRetransmitting is true before the request's retransmission timeout, expected false")
+		}
+	})
+}

@@ -27,14 +27,14 @@ func limitUnsentBytes(connection net.Conn) {
 }
 
 // isRetransmitting reports whether the kernel's retransmission timer has expired since the peer last acknowledged data.
-// The kernel of a busy or paused server still acknowledges.
+// The kernel of a busy or paused server still acknowledges. Beside data in flight, a probe is an earlier keepalive, which may be in flight too.
 func isRetransmitting(connection net.Conn) bool {
 	var info *unix.TCPInfo
 	socket, ok := connection.(syscall.Conn)
 	return ok && controlSocket(socket, func(descriptor int) (err error) {
 		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		return err
-	}) == nil && info.Retransmits+info.Probes > 0
+	}) == nil && (info.Retransmits > 0 || info.Probes > 0 && info.Unacked == 0)
 }
 
 // selectCongestionControl makes connection use a loss-based algorithm. BBR sizes its window by the lowest round trip,
