@@ -1,6 +1,9 @@
 package server
 
 import (
+	"cmp"
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,4 +33,35 @@ func TestSetReadAsksAgainAPeerThatHasBegunToServe(t *testing.T) {
 	}
 	isLatePeerBlocked = false
 	f.waitUntil("the server serves", 10*time.Second, f.getMembers(repairTarget).IsServing)
+}
+
+// 16 peers answer the second pass before the fleet has new IDs, and two afterwards. Those two then seem to hold foreign disks.
+func TestLateSetRepliesCauseNoRequestForOperators(t *testing.T) {
+	t.Parallel()
+	const lastEarlyPeer, lastLatePeer coin.ServerIndex = 16, 18
+	f, log := newTestFleet(t, coin.MaxServers), new(strings.Builder)
+	var firstPassID uint64
+	var latePeers quorum.Set
+	f.isDropped = func(from, to coin.ServerIndex, data []byte) bool {
+		reply := parseAs[*wire.SetReply](data)
+		if reply == nil || to != 0 {
+			return false
+		}
+		if firstPassID = cmp.Or(firstPassID, reply.ID); reply.Serving && from > lastEarlyPeer && from <= lastLatePeer {
+			latePeers = latePeers.With(from)
+			return false
+		}
+		return reply.Serving || from > lastEarlyPeer && reply.ID != firstPassID
+	}
+	target := f.startProcess(Config{Store: f.openEmptyStore(0), Logger: slog.New(slog.NewTextHandler(log, nil))})
+	for server := range f.size.All().Without(0).Members() {
+		f.startNode(server, f.openEmptyStore(server))
+	}
+	if f.runFor(2 * time.Second); latePeers.Len() != 2 || target.GetStatus().Phase != PhaseIncarnation {
+		t.Fatalf("the target is in phase %v after the late replies of peers %b, expected it to wait after two", target.GetStatus().Phase, latePeers)
+	}
+	f.isDropped = nil
+	if f.runUntilServing(5 * time.Second); strings.Contains(log.String(), "waiting for operators") {
+		t.Errorf("the target recovered by itself, but logged:\n%s", log)
+	}
 }

@@ -187,7 +187,8 @@ func (t *Table) checkIsAmbiguous() bool {
 	case ahead.Len() == 1:
 		// The reply of a second such disk may be in flight.
 		return !read.hasTimedOut && t.FindReachablePeers()&^read.everAnswered != 0
-	case ahead != read.loggedAhead:
+	case ahead != read.loggedAhead && read.hasTimedOut:
+		// Until the read is repeated, these peers may only have answered later than the others.
 		read.loggedAhead = ahead
 		t.logger.Error("waiting for operators: replace the disks of these servers if they ran in another copy of this fleet, "+
 			"or run 'lodestone server trust' on them if all other servers were rolled back", "servers", formatServers(ahead))
