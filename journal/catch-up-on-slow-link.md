@@ -43,7 +43,7 @@ With a backoff that only doubled, one range at 1 Mbit/s was requested four times
 ## Cost
 
 A source that is cut off from this server alone is replaced after 2 s instead of 1 s. After lost messages, retries start with one range and double with each success.
-A new epoch still discards every range in flight, and [halves their number](peer-reboots-stop-catch-up.md).
+A new epoch still discards every range in flight, and [can halve their number](peer-reboots-stop-catch-up.md).
 
 ## A lossy link
 

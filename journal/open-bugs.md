@@ -51,7 +51,6 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | `restore-accepts-log-cut-between-batches` | A snapshot [does not store where its log ends](restore-accepts-truncated-snapshot.md). That would extend its format, and no coin is lost. |
 | `short-epochs-stop-catch-up` | Replies count only in their epoch, and [a range has a fixed size](peer-reboots-stop-catch-up.md#what-stays-open), 1.8 MB on an empty disk. The script takes a minute, so CI leaves it out. |
 | `large-payment-floods-30-mbit-peer-links` | [Replies that are already queued](large-payment-floods-peer-links.md) stay ahead of other messages. It failed in 5 of 7 runs, so CI leaves it out. |
-| `peer-reboots-throttle-lossy-catch-up` | [Each epoch halves the ranges in flight](peer-reboots-stop-catch-up.md#what-stays-open), also on an idle link. The script takes 5 minutes and failed in 2 of 3 runs, so CI leaves it out. |
 | `short-timeout-checks-only-128-coins`, `short-timeout-checks-only-128-coins-with-latency` | The first batch [waits for the silent server](short-timeout-checks-only-128-coins.md), and the others for it. The scripts depend on measured times, so CI leaves them out. |
 | `slow-uploads-delay-other-tenant` | An upload [reserves its announced size](slow-uploads-delay-other-tenant.md) before it arrives. |
 

@@ -6,7 +6,7 @@ Case: `peer-reboots-stop-catch-up`. An independent tester, a model, found it in 
 
 **Cause.** Eight ranges shared the link, so each took 15 s. Each new epoch restarted all eight, and only a finished range or a timeout could lower their number.
 
-**Fix.** A new epoch takes the unfinished ranges out of flight, and halves the window and its floor. They restart as the window admits them, before any new range.
+**Fix.** A new epoch takes the unfinished ranges out of flight, and halves the window and its floor ([later](peer-reboots-throttle-lossy-catch-up.md) only if they outnumber the finished ones). They restart as the window admits them, before any new range.
 The floor rises again only once the epoch has lasted four times as long as a range. Which replies count, and in which epoch, is unchanged.
 
 | 2 million coins (56 MB), real processes, one run each | Before (the tester's runs) | Halving alone | Fix |
@@ -28,8 +28,5 @@ The tester measured 71 s without reboots, and 111 s and 193 s for the first and 
 `short-epochs-stop-catch-up`: if every epoch is shorter than one range takes, no range finishes until the reboots pause.
 On an empty disk a range has 1.8 MB, which takes 7 s at 2 Mbit/s, and 26 s at 3% loss and a round trip of 150 ms.
 The case's control needed 22 s and 5 MB for one range at 2 Mbit/s, so the limit can be higher.
-Smaller ranges would lower that limit, and were not tried. Counting a reply of an earlier epoch would be unsafe.
-
-`peer-reboots-throttle-lossy-catch-up`: a second tester, a model, rebooted a peer every 40 s beside a link with 1% loss. The halvings accumulate, so 2 million coins were 56% and 75% done after 249 s.
-That is the pace from before the floor (49%); with the floor and no halving they took 207 and 97 s. The fix stays, because without it a slow link made no progress at all.
-Not tried: halving only after an epoch in which no range finished.
+Smaller ranges would lower that limit, and were not tried: an interrupted range cannot simply be split, because its next attempt must share its mutex with the old epoch's handlers.
+Counting a reply of an earlier epoch would be unsafe.

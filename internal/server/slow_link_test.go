@@ -84,6 +84,25 @@ func (l *slowLink) runUntil(neededBytes int, isDone func(Status) bool) {
 	f.tb.Logf("finished after %v of %v, and %d offered bytes", f.now-startedAt, timeout, l.offeredBytes)
 }
 
+// runWhileEpochsChange is runUntil the target serves, with a recovery of server 1 after firstRecoveryDelay and then every epochDuration.
+func (l *slowLink) runWhileEpochsChange(neededBytes int, firstRecoveryDelay, epochDuration time.Duration, minEpochCount int) {
+	f := l.fleet
+	f.tb.Helper()
+	recoverAt, epochs := f.now+firstRecoveryDelay, map[quorum.Epoch]bool{}
+	l.runUntil(neededBytes, func(status Status) bool {
+		if epochs[status.Epoch] = true; f.now >= recoverAt {
+			peer := f.hosts[1].node.writer
+			peer.RunStep(peer.beginCatchUp)
+			peer.RunStep(peer.beginServing)
+			recoverAt += epochDuration
+		}
+		return status.Phase == PhaseServing
+	})
+	if len(epochs) < minEpochCount {
+		f.tb.Errorf("the target saw %d epochs, expected at least %d", len(epochs), minEpochCount)
+	}
+}
+
 // newSharedStoreFleet starts the peers of server 0 on one store with coinCount coins of getState.
 func newSharedStoreFleet(t *testing.T, size quorum.Size, coinCount int, getState func(coin.ID) replica.State) *testFleet {
 	coins := storetest.OpenBuilt(t, memfs.New(), "/", coinCount, getState)
@@ -146,22 +165,22 @@ func TestCatchUpEndsOnASlowLinkWhileEpochsChange(t *testing.T) {
 			f := newSharedStoreFleet(t, 9, coinCount, computeCurrentState)
 			link := f.limitLink(4_000_000, false)
 			target := f.startNode(0, f.openEmptyStore(0))
-			recoverAt, epochs := f.now+firstRecoveryDelay, map[quorum.Epoch]bool{}
-			link.runUntil(coinCount*recordSize, func(status Status) bool {
-				if epochs[status.Epoch] = true; f.now >= recoverAt {
-					peer := f.hosts[1].node.writer
-					peer.RunStep(peer.beginCatchUp)
-					peer.RunStep(peer.beginServing)
-					recoverAt += epochDuration
-				}
-				return status.Phase == PhaseServing
-			})
-			if len(epochs) < 5 {
-				t.Errorf("the target saw %d epochs, expected at least 5", len(epochs))
-			}
+			link.runWhileEpochsChange(coinCount*recordSize, firstRecoveryDelay, epochDuration, 5)
 			requireCurrentRecords(t, target, coinCount)
 		})
 	}
+}
+
+// Each range takes 4.6 s, however few are in flight. The epochs discard half a table, and runUntil requires an average of 4 busy connections.
+func TestCatchUpUsesSeveralPeersOnALossyLinkWhileEpochsChange(t *testing.T) {
+	t.Parallel()
+	const coinCount, recordSize, peerBytesPerSecond, epochDuration = 32 * wire.MaxComparedBlocks * wire.BlockSize, 28, 400_000, 10 * time.Second
+	f := newSharedStoreFleet(t, 17, coinCount, computeCurrentState)
+	link := f.limitLink(12*peerBytesPerSecond, false)
+	link.maxPeerBytesPerSecond = peerBytesPerSecond
+	target := f.startNode(0, f.openEmptyStore(0))
+	link.runWhileEpochsChange(coinCount*recordSize*3/2, epochDuration, epochDuration, 4)
+	requireCurrentRecords(t, target, coinCount)
 }
 
 func TestBackgroundQueriesEndOnASlowLink(t *testing.T) {

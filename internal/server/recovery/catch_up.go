@@ -32,7 +32,7 @@ const (
 	// ranges thus stay in flight while each takes at most maxParallelRangeTime.
 	maxRangeFloor        = 8
 	maxParallelRangeTime = 45 * time.Second
-	// A new epoch halves window and floor. The floor rises again once the epoch has lasted stableEpochFactor times a range's delay.
+	// After a new epoch, the floor rises again once that has lasted stableEpochFactor times a range's delay.
 	stableEpochFactor = 4
 	// A range in which more than listedCoinsPerRange coins differ counts as several.
 	listedCoinsPerRange = 4096
@@ -84,8 +84,9 @@ type progress struct {
 	// interrupted holds the last attempt at each range that a new epoch took out of flight. It accepts no
 	// replies. The next attempt shares its blockRange, whose mutex a handler of the old epoch may still hold.
 	interrupted []*rangeComparison
-	// interruptedAt is 0, or when interrupted last grew.
+	// interruptedAt is 0, or when interrupted last grew. endedCount ranges have finished since then.
 	interruptedAt time.Duration
+	endedCount    int
 	retries       retryTimer
 	// retryAllowance is how many retries the next tick may start without a backoff, because earlier ones have succeeded.
 	retryAllowance int
@@ -268,6 +269,7 @@ func (c *CatchUp) endComparisonIfFinished(s *step.Step, ended *rangeComparison) 
 		return
 	}
 	c.removeComparison(index)
+	c.endedCount++
 	c.superseded = slices.DeleteFunc(c.superseded, isSameRange)
 	c.meanListedCount += (float64(ended.listedCount) - c.meanListedCount) / 4
 	// The wait for the last peers is no sign of queueing here, and a smaller window would multiply it.

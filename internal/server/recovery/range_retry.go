@@ -61,8 +61,8 @@ func (c *CatchUp) ResumeComparisons() {
 	}
 }
 
-// interruptComparisons takes the unfinished ranges of other epochs out of flight, and then halves the window and its floor.
-// Ranges that share a slow link finish together, so restarting all of them in each epoch could finish none.
+// interruptComparisons takes the unfinished ranges of other epochs out of flight. If they outnumber the ranges that finished, it halves
+// the window and its floor: ranges that share a slow link finish together, so restarting all of them in each epoch could finish none.
 func (c *CatchUp) interruptComparisons(now time.Duration) {
 	epoch, previousCount := c.members.GetEpoch(), len(c.interrupted)
 	c.superseded = slices.DeleteFunc(c.superseded, func(r *rangeComparison) bool { return r.exchange.Epoch != epoch })
@@ -72,8 +72,11 @@ func (c *CatchUp) interruptComparisons(now time.Duration) {
 			c.interrupted = append(c.interrupted, old)
 		}
 	}
-	if len(c.interrupted) > previousCount {
-		c.window, c.rangeFloor, c.interruptedAt = max(c.window/2, 1), c.rangeFloor/2, now
+	if interruptedCount := len(c.interrupted) - previousCount; interruptedCount > 0 {
+		if interruptedCount > c.endedCount {
+			c.window, c.rangeFloor = max(c.window/2, 1), c.rangeFloor/2
+		}
+		c.interruptedAt, c.endedCount = now, 0
 	}
 }
 
