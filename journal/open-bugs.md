@@ -13,6 +13,7 @@ In each row the deciding party sees the same state after both histories, and the
 | `last-holder-reverts-coin` | 24 servers lose a payment. | One corrupt server invents it. Nothing irreversible may follow from its word. | The coin reverts with an alert. If the payer has not spent it, the payee's repeated `receive` gets it back. |
 | `cloned-data-enacts-succession` | A rehearsal signed the succession, and its data directory returns with the same inode and path. | Production signed it, and the fleet file is outdated. Ignoring it revives a retired key. | [The path is bound too](foreign-data-enacts-succession.md), which catches only a rename. |
 | `k10-restored-wallet-repeats-keyed-send`, `older-wallet-directory-pays-twice` | The lost send had this key. | It had another, so this is a new payment. | Refusing every unknown key would stop the wallet for good ([details](older-wallet-directory-pays-twice.md)). |
+| `copied-data-keeps-trust-mark` | The disk was trusted, copied and abandoned, and the copy returns. | It was abandoned and then trusted, so it must not be discarded. | [Binding the mark to the directory](snapshot-keeps-trust-mark.md#a-copy-that-bypasses-restore) misses block-level copies. |
 | `history-reader-misses-newer-backup` | The reader had the newer backup's operations before it followed the older one. | It had not, and holds the same cursor. | [No choice of IDs helps](k10-restored-history-misreports-payments.md#no-choice-of-ids-fixes-the-rest). The page has `after_not_found`. |
 | `second-upgrade-revokes-current-tokens`, `upgrade-revokes-tokens-reissued-by-23ae138` | An earlier release issued the token after a return to it. | It issued and replaced the token before the first upgrade, and an older file is back. | [Logging the replaced digests](second-upgrade-revokes-current-tokens.md) revives that token. |
 | `k10-restored-rotate-voids-payment` | An offline `send` followed the backup. | None did, and every coin must be spendable. | A mark on the servers would cover online sends only, at a write for each. |
@@ -61,7 +62,6 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 
 - By reading, many tenants together can fill the daemon's memory pool, and a largest payment beside full pools can exceed its limit.
 - Seen once: a daemon that resumed 100,000 coins reached 261 MiB with a limit of 230. One rerun, since passes free their answered requests, reached 239 MiB, 16 of them the binary's pages.
-- By reading: data that returns without `server restore` keeps its trust mark.
 - Seen, and not traced: with syncs of 1.2 s on one of exactly 13 servers, under 1,000 of 10,000 coins were saved in 80 s.
 - With 75 servers and two large mints on four cores, a start after a total power loss took 14 to 50 s, and once over 60. On cores without those mints, about 130 starts took 2 to 22 s.
 - The limits of single fixes are in their files: [slow servers](slow-quorum-member-starves-payment.md) and [a wallet's own undecidable coins](undecidable-payment-delays-other-tenant.md).

@@ -13,6 +13,12 @@ Data without the mark is copied unchanged, so the release that wrote it still op
 
 **Cost.** An operator who restores after `server trust` must trust again; the runbook has that order.
 
-**Limit.** A copy that returns without `server restore`, such as a block-level snapshot, or by the restore of 23ae138, keeps the mark.
-
 **Tests.** `TestRestoreDropsTheTrustMarkDespiteACrash`, `TestRestoreKeepsTheVersionOfAnUntrustedLineage`, and the script.
+
+## A copy that bypasses restore
+
+`copied-data-keeps-trust-mark` is open. A model reproduced it with `cp -a`; a block-level snapshot, or the restore of 23ae138, keeps the mark too.
+The copy must date from between `server trust` and the end of that recovery. It then recovers like a disk that an operator has just trusted. No wrong answer was shown.
+
+No fix was built. `server trust` runs offline and stores the same bytes before and after the disk is abandoned, so the server cannot tell the order.
+A mark in the runtime directory would not survive a reboot, after which the last copy of a record could be discarded. One bound to the directory's inode changes the stored format, and misses block-level copies.
