@@ -220,3 +220,21 @@ func TestResumeReportsAPendingReceiveOfVersion2ThatADaemonFinished(t *testing.T)
 	requireOutcomes(t, must(shop.ResumeWithDelivery(t.Context(), &wallet.Delivery[wallet.TransferResult]{})), "[saved saved]")
 	requireOutcomes(t, receivePayment(t, shop.Wallet, payment), "[already_received already_received]")
 }
+
+func TestResumeEndsOnlyAWhollyCancelledUndeliveredSend(t *testing.T) {
+	w, errOutput := createTestWallet(t, 6), errors.New("output failed")
+	var sends []wallet.Operation
+	for count := 1; count <= 3; count++ {
+		_, err := w.Send(t.Context(), wallet.SendRequest{Count: count, Delivery: &wallet.Delivery[wallet.SendResult]{Deliver: func(sent wallet.SendResult) error {
+			sends = append(sends, must(w.Operation(sent.ID)))
+			return errOutput
+		}}})
+		requireError(t, err, errOutput)
+	}
+	requireOutcomes(t, must(w.Cancel(t.Context(), wallet.CancelRequest{Coins: []wallet.CoinID{sends[0].Coins[0], sends[1].Coins[0]}})), "[saved saved]")
+	requireOutcomes(t, must(w.Resume(t.Context())), "[]")
+	w.reopen(t)
+	for index, expected := range []bool{false, true, true} {
+		requireEqual(t, fmt.Sprint("IsUndelivered of send ", index), must(w.Operation(sends[index].ID)).IsUndelivered, expected)
+	}
+}

@@ -58,6 +58,9 @@ func (w *Wallet) ResumeWithDelivery(ctx context.Context, delivery *Delivery[Tran
 	if err != nil {
 		return result, err
 	}
+	if err := w.endCancelledSends(); err != nil {
+		return result, err
+	}
 	// Data of version 2 can have an intent whose operation has ended.
 	var orphans walletstore.Operation
 	for _, result := range wait.results {
@@ -88,6 +91,22 @@ func (w *Wallet) ResumeWithDelivery(ctx context.Context, delivery *Delivery[Tran
 	}
 	merged := mergeOperations(append(listed, claimed...))
 	return reportResult(w, delivery, buildTransferResult(merged, false, wait.cause), claimed...)
+}
+
+// endCancelledSends stores as reported the undelivered sends whose coins were all taken back. Their repeat would do that too, and make a new payment.
+func (w *Wallet) endCancelledSends() error {
+	unreported, err := w.store.ListUnreportedOperations()
+	if err != nil {
+		return err
+	}
+	claimed, release, err := w.claimReports(slices.DeleteFunc(unreported, func(operation *walletstore.Operation) bool {
+		return operation.Kind != walletstore.KindSend || slices.ContainsFunc(operation.Coins, func(item walletstore.OperationCoin) bool { return item.Status != walletstore.StatusSaved })
+	}))
+	defer release()
+	if err == nil {
+		_, err = reportResult(w, nil, struct{}{}, claimed...)
+	}
+	return err
 }
 
 // listResumableOperations returns, oldest first, the pending transfers, those with ResumeDue, the unreported receives that no repeat can find, and the
