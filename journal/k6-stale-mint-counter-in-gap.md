@@ -10,7 +10,7 @@ Mints through symbolic links each made a counter of their own.
 **Fix.** It asks about every ID. The counter's path is resolved before it is locked, and hard links are refused. The new field
 `min_next_id` repeats `next_id`, and a lower `next_id` is refused. Taking the higher of the two came first, and hid the damage. A checksum was the first idea, but the runbook tells the issuer to raise `next_id` by hand.
 
-**Not fixable.** An intact old copy, while no server has seen the later reservation, equals the history without that mint. The servers still accept one owner.
+**Not fixable.** An intact old copy, while no server has a record or [a vote](mint-retry-accepts-stale-counter.md) of the later reservation, equals the history without that mint. The servers still accept one owner.
 
 **Cost.** A mint first checks all its IDs on the servers. The file keeps version 1, and earlier releases ignore the field.
 

@@ -148,10 +148,13 @@ func (w *Wallet) listUsedIDs(ctx context.Context, firstID coin.ID, count int, is
 
 // buildUnconfirmedIDError returns the error for an ID that is neither used nor unused. Votes for an earlier mint replace cause.
 func buildUnconfirmedIDError(status *client.CoinStatus, cause string) error {
-	if hasUnfinishedMint(status) {
-		cause = fmt.Sprintf("%d servers show an unfinished mint of it, so the counter file may be an old copy", findClaimants(status).Len())
+	subject := fmt.Sprintf("coin ID %d is not confirmed to be unused", status.Coin)
+	if !hasUnfinishedMint(status) {
+		return buildQuorumError(subject, cause, "nothing was minted")
 	}
-	return buildQuorumError(fmt.Sprintf("coin ID %d is not confirmed to be unused", status.Coin), cause, "nothing was minted")
+	return fmt.Errorf("%w: %s because %d servers show an unfinished mint of it, so the counter file may be an old copy; nothing was minted; "+
+		"before any retry, make sure that the current counter file is beside the key, since the servers drop abandoned votes and a retry then takes the ID",
+		ErrNoQuorum, subject, findClaimants(status).Len())
 }
 
 // findClaimants returns the servers on which status, which is of generation 0, shows a record or a vote.

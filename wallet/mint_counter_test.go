@@ -156,7 +156,7 @@ func TestMintWithAnEarlierCounterNamesTheVotesForItsNextID(t *testing.T) {
 	writeCounter(t, earlier)
 	_, err := w.Mint(t.Context(), buildMintRequest(1))
 	requireError(t, err, wallet.ErrNoQuorum)
-	if expected := "12 servers show an unfinished mint of it, so the counter file may be an old copy"; !strings.Contains(err.Error(), expected) {
+	if expected := "12 servers show an unfinished mint of it, so the counter file may be an old copy; nothing was minted; before any retry"; !strings.Contains(err.Error(), expected) {
 		t.Errorf("error is %q, expected the cause %q", err, expected)
 	}
 	requireEqual(t, "counter", string(must(os.ReadFile(getCounterPath()))), string(earlier))
