@@ -57,10 +57,11 @@ func TestRestoredCancelCallsOnlyAProvenClaimCertain(t *testing.T) {
 	})
 	requireEqual(t, "cancelled count", must(payer.Cancel(t.Context(), wallet.CancelRequest{PaymentID: cancelled.ID})).Saved, 1)
 	receivePayment(t, shop.Wallet, sendCoins(t, payer, 1).Payment)
-	shop.WaitIdle()
+	// Until the servers replace the votes of that receive with its record, they still show the cancel as saved. A rotate needs that record.
+	requireError(t, must(shop.Rotate(t.Context(), wallet.RotateRequest{Coins: must(payer.Operation(cancelled.ID)).Coins})).Err(), nil)
 
 	restored := must(restoreHost(t, backup).Wallet("payer"))
-	requireEqual(t, "taken count of the restored cancel", must(restored.Resume(t.Context())).Taken, 2)
+	requireOutcomes(t, must(restored.Resume(t.Context())), "[taken taken]")
 	must(restored.ResumeRestore(t.Context(), nil))
 	for id, expected := range map[wallet.OperationID]string{cancelled.ID: "1 1 false", claimed.ID: "1 0 true"} {
 		send := must(restored.Operation(id))
