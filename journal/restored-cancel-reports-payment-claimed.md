@@ -8,6 +8,9 @@ Case: `restored-cancel-reports-payment-claimed`. A tester, which is a model, fou
 
 **Fix.** The transfer builds its removal as the check does. A claim that the servers still show stays certain.
 
+A `receive` during the restore of a coin's later generation settled its earlier send in the same way, and now marks it too (`TestReceiveDuringARestoreProvesNoClaimOfAnEarlierSend`).
+So does a won transfer that still lacks 13 ANs, which has no test.
+
 **Rejected, by reading.** Leaving the coin to the check, which can also recognize the seed's own later rotation. The check may have passed the coin already, and the restore would then end with a spent coin.
 
 **Limit.** The restored cancel itself still ends as `taken`, also if the original only rotated the coins, which the restore then finds. It is the answer of `k8-winner-reports-taken`, and the send is `uncertain`.

@@ -70,6 +70,22 @@ func TestRestoredCancelCallsOnlyAProvenClaimCertain(t *testing.T) {
 	requireHistoryAddsUp(t, restored, 0)
 }
 
+func TestReceiveDuringARestoreProvesNoClaimOfAnEarlierSend(t *testing.T) {
+	host, shop := createTestHost(t, createDirectory()), createTestWallet(t, 1)
+	payer := must(host.CreateWallet(t.Context(), "payer"))
+	receivePayment(t, payer, sendCoins(t, shop.Wallet, 1).Payment)
+	cancelled, backup := sendCoins(t, payer, 1), writeHostBackup(t, host)
+	requireError(t, must(payer.Cancel(t.Context(), wallet.CancelRequest{PaymentID: cancelled.ID})).Err(), nil)
+	receivePayment(t, shop.Wallet, sendCoins(t, payer, 1).Payment)
+
+	restored := must(restoreHost(t, backup).Wallet("payer"))
+	receivePayment(t, restored, sendCoins(t, shop.Wallet, 1).Payment)
+	must(restored.ResumeRestore(t.Context(), nil))
+	send := must(restored.Operation(cancelled.ID))
+	requireEqual(t, "taken, uncertain and presence of a claim time", fmt.Sprint(send.Taken, send.Uncertain, !send.ClaimTime.IsZero()), "1 1 false")
+	requireHistoryAddsUp(t, restored, 1)
+}
+
 func TestHistoryTellsAReaderThatItsCursorIsMissing(t *testing.T) {
 	original := createTestWallet(t, 2)
 	older := must(original.Backup(wallet.BackupOptions{}))

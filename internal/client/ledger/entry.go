@@ -79,7 +79,7 @@ type Entry struct {
 	// HeldGeneration is the generation of the coin that the wallet held before an EntrySaved,
 	// EntryAdopted or EntrySpent, or 0. The Host derives the history's balance changes from it. It is not stored.
 	HeldGeneration coin.Generation
-	// Fate is what became of the held generation, for an EntryAdopted without an intent, or an EntrySpent. It is not stored.
+	// Fate is what became of the held generation, for an EntrySaved, EntryAdopted or EntrySpent. It is not stored.
 	Fate Fate
 	// IsInvalid means that the offer of an EntryRejected was invalid, not taken. The Host derives the history from it. It is not stored.
 	IsInvalid bool

@@ -43,7 +43,7 @@ func (t *transfer) repairProvisionalCoins() {
 		}
 		created := item.intent.entry.Version.Next()
 		if held, ok := e.Ledger.GetHolding(created.Coin); ok && held.Generation < created.Generation && held.State != ledger.StateRotating {
-			e.Commit([]ledger.Entry{{Kind: ledger.EntrySpent, Version: held.Version}}, nil)
+			e.Commit([]ledger.Entry{{Kind: ledger.EntrySpent, Version: held.Version, Fate: t.findHeldFate(item.intent.entry.Version)}}, nil)
 		}
 		if e.Ledger.PutProvisional(created, item.record.Tag.GetMemo(), e.Size.All()&^item.findNumberHolders(e.Size)) {
 			ids = append(ids, created.Coin)

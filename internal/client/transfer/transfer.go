@@ -223,6 +223,7 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 			return append(entries, ledger.Entry{Kind: ledger.EntryRejected, Version: spent, Reference: reference})
 		}
 		saved := ledger.Entry{Kind: ledger.EntrySaved, Version: spent.Next(), Memo: item.record.Tag.GetMemo(), Reference: reference}
+		saved.Fate = t.findHeldFate(spent)
 		t.setConfirmation(&saved, item)
 		t.manager.repairs.ExcludeCoin(spent.Coin)
 		if item.isAdopted() {
@@ -235,6 +236,19 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 		entries = append(entries, item.BuildRemoval(&t.manager.engine.Ledger, spent))
 	}
 	return entries
+}
+
+// findHeldFate returns the Fate of the held version that a won transfer of spent replaces. During
+// a restore, the wallet that wrote the backup may have taken back a version before spent.
+func (t *transfer) findHeldFate(spent coin.Version) ledger.Fate {
+	l := &t.manager.engine.Ledger
+	if !l.IsRestoring() {
+		return 0
+	}
+	if held, isHeld := l.GetHolding(spent.Coin); isHeld && held.Generation < spent.Generation {
+		return ledger.FateUncertain
+	}
+	return 0
 }
 
 func (t *transfer) finish() {
