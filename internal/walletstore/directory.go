@@ -1,6 +1,7 @@
 package walletstore
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -23,7 +24,8 @@ const (
 	databaseFileName = "wallet.db"
 	lockFileName     = "wallet.lock"
 	// importedFileName is a new database until the files that it replaces are renamed. The next import overwrites it.
-	importedFileName = databaseFileName + ".imported"
+	importedFileName      = databaseFileName + ".imported"
+	importedFleetFileName = FleetFileName + ".imported"
 	// RestoredFileName is an empty file in a host that was created from a backup or an older database, and so may lack wallets that own coins.
 	RestoredFileName = "host.restored"
 )
@@ -129,7 +131,7 @@ func Create(ctx context.Context, config Config, backup *Backup) (err error) {
 	if err == nil && !hasDatabase {
 		err = replaceDatabase(ctx, &config, backup)
 	}
-	if err == nil && (!hasDatabase || !slices.Contains(names, FleetFileName)) {
+	if err == nil && hasDatabase && !slices.Contains(names, FleetFileName) {
 		err = vfs.WriteFile(config.FS, config.getPath(FleetFileName), backup.FleetFile)
 	}
 	if err != nil {
@@ -157,7 +159,10 @@ func replaceDatabase(ctx context.Context, config *Config, backup *Backup) error 
 		return config.addLostKeys(append(i.lostKeys, loggedKeys...))
 	})
 	if err == nil {
-		err = preserveFiles(config, databaseFileName, logFileName, FleetFileName, databaseFileName+treefile.CommitLogSuffix)
+		err = preserveFiles(config, databaseFileName, logFileName, databaseFileName+treefile.CommitLogSuffix)
+	}
+	if err == nil {
+		err = replaceFleetFile(config, backup.FleetFile)
 	}
 	if err != nil {
 		return err
@@ -165,11 +170,33 @@ func replaceDatabase(ctx context.Context, config *Config, backup *Backup) error 
 	return renameDurably(config, importedFileName, databaseFileName)
 }
 
+// replaceFleetFile keeps a copy of a different fleet file, and does not follow a link. The
+// name never disappears, because the repeat of an interrupted command may read its fleet from it.
+func replaceFleetFile(config *Config, content []byte) error {
+	previous, err := vfs.ReadFile(config.FS, config.getPath(FleetFileName))
+	if err == nil && !bytes.Equal(previous, content) {
+		err = vfs.WriteFile(config.FS, config.buildPreservedPath(FleetFileName), previous)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	if err == nil {
+		err = vfs.WriteFile(config.FS, config.getPath(importedFleetFileName), content)
+	}
+	if err != nil {
+		return err
+	}
+	return renameDurably(config, importedFleetFileName, FleetFileName)
+}
+
+func (c *Config) buildPreservedPath(name string) string {
+	return c.getPath(name + ".old-" + rand.Text()[:8])
+}
+
 // preserveFiles renames those of names that exist. They are from an interrupted
 // run, or the user's own, so none is overwritten.
 func preserveFiles(config *Config, names ...string) error {
 	for _, name := range names {
-		err := config.FS.Rename(config.getPath(name), config.getPath(name+".old-"+rand.Text()[:8]))
+		err := config.FS.Rename(config.getPath(name), config.buildPreservedPath(name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

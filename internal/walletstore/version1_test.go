@@ -156,6 +156,34 @@ func TestInterruptedCreateLeavesTheWholeWalletOrNone(t *testing.T) {
 	})
 }
 
+// The repeat of the command may read its fleet from that file.
+func TestInterruptedCreateLeavesAFleetFile(t *testing.T) {
+	text, original := readFile(t, "testdata/version2/wallet.backup"), []byte("the user's fleet")
+	for _, isLink := range []bool{false, true} {
+		target := filepath.Join(t.TempDir(), FleetFileName)
+		requireSuccess(t, os.WriteFile(target, original, 0o600))
+		interruptEachStep(t, func() Config {
+			config := buildConfig(t)
+			if isLink {
+				requireSuccess(t, os.Symlink(target, config.getPath(FleetFileName)))
+			} else {
+				requireSuccess(t, os.WriteFile(config.getPath(FleetFileName), original, 0o600))
+			}
+			return config
+		}, func(config Config) error { return restoreText(t, config, text) }, func(config Config) {
+			readFile(t, config.getPath(FleetFileName))
+			if err := restoreText(t, config, text); !errors.Is(err, ErrExists) {
+				requireSuccess(t, err)
+			}
+			preservedPaths, _ := filepath.Glob(config.getPath(FleetFileName + ".old-????????"))
+			if len(preservedPaths) == 0 || !bytes.Equal(readFile(t, preservedPaths[0]), original) || !bytes.Equal(readFile(t, target), original) ||
+				bytes.Equal(readFile(t, config.getPath(FleetFileName)), original) {
+				t.Fatalf("link %t: the preserved files are %q, expected the user's fleet there and in the link's target, and the backup's in %s", isLink, preservedPaths, FleetFileName)
+			}
+		})
+	}
+}
+
 func TestLinkedVersion1LogIsNotConverted(t *testing.T) {
 	config := copyFixture(t, "testdata/version1", "correct horse")
 	path, target := config.getPath(logFileName), filepath.Join(t.TempDir(), logFileName)
