@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -97,6 +98,38 @@ func TestOlderTokenStoreRevivesNoReplacedToken(t *testing.T) {
 		if count, err := countValidTokens(directory, older, tokens); count != expected || err != nil {
 			t.Errorf("%d valid tokens with error %v, expected %d", count, err, expected)
 		}
+	}
+}
+
+func TestHostRestoreCopiesWhatRevokesAReplacedToken(t *testing.T) {
+	original, restored := t.TempDir(), t.TempDir()
+	store, err := OpenTokenStore(original)
+	if err != nil {
+		t.Fatal(err)
+	}
+	replaced, firstErr := store.issueToken("alice", false)
+	older, readErr := os.ReadFile(filepath.Join(original, tokenStoreFileName))
+	current, secondErr := store.issueToken("alice", false)
+	newer, rereadErr := os.ReadFile(filepath.Join(original, tokenStoreFileName))
+	manual, err := os.ReadFile("../../docs/http-api.md")
+	if err := errors.Join(firstErr, readErr, secondErr, rereadErr, err, store.Close()); err != nil {
+		t.Fatal(err)
+	}
+	match := regexp.MustCompile("Copy `\\*.token` and `(.*?)`").FindSubmatch(manual)
+	if match == nil {
+		t.Fatal("http-api.md names no files to copy")
+	}
+	paths, _ := filepath.Glob(filepath.Join(original, string(match[1])))
+	for _, path := range paths {
+		if err := os.Rename(path, filepath.Join(restored, filepath.Base(path))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if count, err := countValidTokens(restored, newer, map[string]string{"alice": current}); count != 1 || err != nil {
+		t.Errorf("%d current tokens are valid with error %v, expected 1", count, err)
+	}
+	if count, err := countValidTokens(restored, older, map[string]string{"alice": replaced}); count != 0 || err != nil {
+		t.Errorf("%d replaced tokens are valid with error %v, expected 0", count, err)
 	}
 }
 
