@@ -24,6 +24,8 @@ const (
 	pollSlack = 100 * time.Millisecond
 	// pollsPerServer is how many polls a server may leave unanswered before the subscription moves.
 	pollsPerServer = 2
+	// After preferredServerAttempts silent servers, a subscription also tries targets and servers without a key coin, since the others may all be stopped.
+	preferredServerAttempts = 2
 	// Each move doubles the timeout, except for the first promptMoveCount while the other subscription's answers rule out an outage.
 	promptMoveCount = 2
 	// One in keepalivePeriod polls of the backup asks for a reply, so that the Host does not take UDP to be blocked.
@@ -212,6 +214,10 @@ func (s *subscriber) choosePollServer(sub, other *subscription, cause pollCause)
 	}
 	if other.current != nil || other.isConfirmed || sub != &s.subscriptions[0] {
 		candidates = candidates.Without(other.server)
+	}
+	if sub.failureCount >= preferredServerAttempts*pollsPerServer {
+		sub.server = s.rpc.ChooseServers(candidates, 1).First()
+		return true
 	}
 	candidates = cmp.Or(candidates&^s.getAwaited(), candidates)
 	for sub.server = s.rpc.ChooseServers(candidates, 1).First(); candidates.Len() > 1 && !hasKey(sub.server); {
