@@ -18,3 +18,8 @@ So does a won transfer that still lacks 13 ANs, which has no test.
 **Cost.** A payment that was claimed and spent on before such a cancel is now `uncertain` too.
 
 **Tests.** `TestRestoredCancelCallsOnlyAProvenClaimCertain`, and the script.
+
+## Two outputs during a restore
+
+The same tester noted both. `check` and `repair` printed "claimed by the payee" for a coin that the history marks `uncertain`, and now print "claimed, or taken back after the backup" during a restore.
+`history --limit 0 --json` omitted `restore_unfinished`. `unfinished_restore.txtar` shows both.

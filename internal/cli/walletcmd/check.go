@@ -71,16 +71,20 @@ func runCheck[Request any](command *cobra.Command, check func(context.Context, R
 	shouldListAll, _ := command.Flags().GetBool(allFlag)
 	err = cli.PrintResult(command, report, func(text *bytes.Buffer) {
 		WriteStrips(text, report.Coins, shouldListAll)
-		writeHealthCounts(text, report.HealthCounts)
+		writeHealthCounts(text, report.HealthCounts, report.RestoreUnfinished)
 	})
 	return cmp.Or(err, report.Err())
 }
 
-func writeHealthCounts(text *bytes.Buffer, counts wallet.HealthCounts) {
+func writeHealthCounts(text *bytes.Buffer, counts wallet.HealthCounts, isRestoring bool) {
+	claimedText := "claimed by the payee"
+	if isRestoring {
+		claimedText = "claimed, or taken back after the backup"
+	}
 	fmt.Fprintf(text, "%s healthy on all 25 servers\n", formatCoinCount(counts.Healthy))
 	writeNonzero(text, counts.Fractured, "fractured but spendable")
 	writeNonzero(text, counts.Pending, "with a transfer in progress")
-	writeNonzero(text, counts.Claimed, "claimed by the payee")
+	writeNonzero(text, counts.Claimed, claimedText)
 	writeNonzero(text, counts.Spent, "spent")
 	writeNonzero(text, counts.Unknown, "unknown to the fleet")
 	writeNonzero(text, counts.NoQuorum, "undetermined: no quorum")
@@ -107,7 +111,7 @@ func newRepairCommand() *cobra.Command {
 			err = cli.PrintResult(command, report, func(text *bytes.Buffer) {
 				WriteStrips(text, report.Unhealthy, false)
 				fmt.Fprintf(text, "Repaired %s.\n", formatCoinCount(report.Fixed))
-				writeHealthCounts(text, report.HealthCounts)
+				writeHealthCounts(text, report.HealthCounts, report.RestoreUnfinished)
 			})
 			return cmp.Or(err, report.Err())
 		}),

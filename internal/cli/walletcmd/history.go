@@ -79,7 +79,9 @@ func printWholeHistory(command *cobra.Command, w *wallet.Wallet, query wallet.Hi
 				separator = `{"after_not_found":true,"operations":[`
 			}
 			text.WriteString(separator)
-			if text.Write(array[1 : len(array)-1]); page.Next == 0 {
+			if text.Write(array[1 : len(array)-1]); page.Next == 0 && page.RestoreUnfinished {
+				text.WriteString(`],"restore_unfinished":true}` + "\n")
+			} else if page.Next == 0 {
 				text.WriteString("]}\n")
 			}
 		} else {
