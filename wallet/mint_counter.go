@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -78,7 +79,7 @@ func (w *Wallet) reserveIDs(ctx context.Context, keyPath string, count int) (fir
 			return 0, fmt.Errorf("%w: next_id %d plus count %d exceeds the largest coin ID", ErrTooLarge, candidate, count)
 		}
 		firstID = coin.ID(candidate)
-		if usedIDs, err = w.listUsedIDs(ctx, firstID, count, candidate < nextID); err != nil {
+		if usedIDs, err = w.listUsedIDs(ctx, firstID, count, nextID); err != nil {
 			return 0, err
 		} else if len(usedIDs) > 0 {
 			continue
@@ -120,8 +121,8 @@ func (w *Wallet) formatFirstTag(id coin.ID) string {
 }
 
 // listUsedIDs returns those of the count IDs from firstID that the fleet has. It returns none only if each is confirmed to be unused.
-// isReserved means that the counter is past firstID, so votes do not show it to be stale, and count as a use.
-func (w *Wallet) listUsedIDs(ctx context.Context, firstID coin.ID, count int, isReserved bool) (usedIDs []coin.ID, err error) {
+// nextID is that of the counter.
+func (w *Wallet) listUsedIDs(ctx context.Context, firstID coin.ID, count int, nextID uint64) (usedIDs []coin.ID, err error) {
 	claims := make([]client.Claim, count)
 	for index := range claims {
 		claims[index].Coin = firstID + coin.ID(index) // Only a check of generation 0 shows the votes for a mint.
@@ -132,18 +133,35 @@ func (w *Wallet) listUsedIDs(ctx context.Context, firstID coin.ID, count int, is
 	if err != nil {
 		return nil, err
 	}
-	var unconfirmed *client.CoinStatus
-	for index := range statuses {
-		if id := statuses[index].Coin; isIDUsed(&statuses[index]) || isReserved && hasUnfinishedMint(&statuses[index]) {
-			usedIDs = append(usedIDs, id)
-		} else if unconfirmed == nil && !isIDUnused(&statuses[index], w.Fleet().Size()) {
-			unconfirmed = &statuses[index]
-		}
-	}
-	if len(usedIDs) == 0 && unconfirmed != nil {
+	usedIDs, unconfirmed := classifyIDs(statuses, nextID, w.Fleet().Size())
+	if unconfirmed != nil {
 		return nil, buildUnconfirmedIDError(unconfirmed, diagnosis.finish(true))
 	}
 	return usedIDs, nil
+}
+
+// classifyIDs returns the used IDs of statuses, which ascend, or else a status that stops the mint, or neither. Votes below nextID
+// count as a use. Those from nextID on stop the mint unless a record there does, because this check makes the servers drop them.
+func classifyIDs(statuses []client.CoinStatus, nextID uint64, size quorum.Size) (usedIDs []coin.ID, unconfirmed *client.CoinStatus) {
+	var voted *client.CoinStatus
+	for index := range statuses {
+		switch status := &statuses[index]; {
+		case isIDUsed(status) || uint64(status.Coin) < nextID && hasUnfinishedMint(status):
+			usedIDs = append(usedIDs, status.Coin)
+		case hasUnfinishedMint(status):
+			voted = cmp.Or(voted, status)
+		case !isIDUnused(status, size):
+			unconfirmed = cmp.Or(unconfirmed, status)
+		}
+	}
+	switch {
+	case len(usedIDs) == 0:
+		return nil, cmp.Or(voted, unconfirmed)
+	case voted != nil && uint64(slices.Max(usedIDs)) < nextID:
+		return nil, voted
+	default:
+		return usedIDs, nil
+	}
 }
 
 // buildUnconfirmedIDError returns the error for an ID that is neither used nor unused. Votes for an earlier mint replace cause.

@@ -2,11 +2,13 @@ package wallet
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 func TestOneServerMakesNoCoinIDUsed(t *testing.T) {
@@ -45,6 +47,31 @@ func TestVotesForAnEarlierMintAreNamedAsTheCause(t *testing.T) {
 		status.Servers[index] = client.ServerVoted
 		if err := buildUnconfirmedIDError(&status, "an outage"); !errors.Is(err, ErrNoQuorum) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error with %d votes is %v, expected ErrNoQuorum with %q", index+1, err, expected)
+		}
+	}
+}
+
+func TestSkippedReservationHidesNoVotesAtTheNextID(t *testing.T) {
+	const nextID = 1
+	const empty, voted, recorded = client.ServerNoNumber, client.ServerVoted, client.ServerSuperseded
+	for states, expected := range map[[3]client.ServerState]string{
+		{empty, empty, empty}: "[]", {voted, empty, empty}: "[0]", {voted, voted, recorded}: "[0 2]",
+		{voted, voted, empty}: "stop at 1", {recorded, empty, voted}: "stop at 2", {client.ServerUnreachable, empty, empty}: "stop at 0",
+	} {
+		statuses := make([]client.CoinStatus, len(states))
+		for index, state := range states {
+			statuses[index].Coin = coin.ID(index)
+			for server := range fleet.ServerCount {
+				statuses[index].Servers[server] = state
+			}
+		}
+		usedIDs, unconfirmed := classifyIDs(statuses, nextID, fleet.ServerCount)
+		actual := fmt.Sprint(usedIDs)
+		if unconfirmed != nil {
+			actual = fmt.Sprint("stop at ", unconfirmed.Coin)
+		}
+		if actual != expected {
+			t.Errorf("states %v give %q, expected %q", states, actual, expected)
 		}
 	}
 }
