@@ -18,6 +18,7 @@ In each row the deciding party sees the same state after both histories, and the
 | `second-upgrade-revokes-current-tokens`, `upgrade-revokes-tokens-reissued-by-23ae138` | An earlier release issued the token after a return to it. | It issued and replaced the token before the first upgrade, and an older file is back. | [Logging the replaced digests](second-upgrade-revokes-current-tokens.md) revives that token. |
 | `k10-restored-rotate-voids-payment` | An offline `send` followed the backup. | None did, and every coin must be spendable. | A mark on the servers would cover online sends only, at a write for each. |
 | `k11-kill-after-release-repeats-mint` | The command was killed after its last write. | It exited, and the user mints again. | Keeping the operation for one more run only moves the window. |
+| `mint-retry-accepts-stale-counter` | A pending mint's votes were dropped, and the counter is an old copy. | One server's false vote was dropped, and the counter is current. | [Refusing an ID with a higher round](mint-retry-accepts-stale-counter.md) lets one server stop minting. The script depends on timing, so CI leaves it out. |
 | `k8-copy-while-pending-saves-twice` | The directory was copied, and the original reports the payment. | It was moved, and nobody else will. | New memos after a change of inode would leave a moved wallet's order unpaid. [So does a new memo only while no server shows the old one](k8-copy-while-pending-saves-twice.md), if the original is lost. |
 | `k8-winner-reports-taken` | This wallet's ballots won, and a copy spent the coin. | A rival won and spent it. | Servers keep only the newest record. The message now says "another owner", not that someone else took the payment. |
 | `k8-lost-winner-never-reports` | The winner was lost before it reported. | It reported first. | A memo derived from the key would let two running copies both report. |
