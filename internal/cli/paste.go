@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -35,23 +36,23 @@ func ReadPaste(command *cobra.Command, maxSize int) ([]byte, error) {
 	return text, err
 }
 
-// readRawText reads up to Ctrl-D. It reads single bytes, so that later input stays for the next prompt.
+// readRawText reads up to Ctrl-D. It discards the input that arrived with it, since the next prompt would take a second Ctrl-D for text.
 func readRawText(input io.Reader, maxSize int) ([]byte, error) {
 	var text []byte
-	for character := make([]byte, 1); len(text) <= maxSize; {
-		if _, err := io.ReadFull(input, character); err != nil {
+	for reader := bufio.NewReader(input); len(text) <= maxSize; {
+		character, err := reader.ReadByte()
+		if err != nil {
 			return nil, fmt.Errorf("read the terminal: %w", err)
 		}
-		switch character[0] {
+		switch character {
 		case controlC:
 			return nil, context.Canceled
 		case controlD, typedAheadEndOfInput:
 			return text, nil
 		case '\r':
-			text = append(text, '\n')
-		default:
-			text = append(text, character[0])
+			character = '\n'
 		}
+		text = append(text, character)
 	}
 	return nil, WithExitCode(ExitUsage, fmt.Errorf("the pasted text exceeds %d bytes; pass a file", maxSize))
 }
