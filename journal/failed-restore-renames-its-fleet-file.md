@@ -4,8 +4,13 @@ An independent tester, a model, ran `restore --fleet DIR/fleet.toml --dir DIR` o
 
 **Cause.** `init` and `restore` renamed an existing fleet file, and wrote the new one several steps later.
 
-**Fix.** They copy a different fleet file, and then rename the new one over it. Writing to the name itself would have overwritten the target of a link.
+**Fix.** They preserve the file by a hard link, and then rename the new one over it. Writing to the name itself would have overwritten the target of a symbolic link.
 
-**Cost.** A linked fleet file is preserved as a copy, not as a link. An unreadable one is now an error.
+**What failed.** The first version copied the file, and a second tester broke it twice. Root followed a user's link, and gave that user a copy of the mint key (`root-copies-linked-fleet-file`).
+An unreadable file failed the restore after it had renamed another wallet's database (`unreadable-fleet-file-renames-database`).
 
-**Tests.** `TestInterruptedCreateLeavesAFleetFile`, and the script.
+**Limit.** Without hard links the file is renamed, and a kill between the two renames still leaves none.
+
+**Cost.** None.
+
+**Tests.** `TestInterruptedCreateLeavesAFleetFile`, and the scripts.

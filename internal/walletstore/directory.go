@@ -1,7 +1,6 @@
 package walletstore
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -159,10 +158,13 @@ func replaceDatabase(ctx context.Context, config *Config, backup *Backup) error 
 		return config.addLostKeys(append(i.lostKeys, loggedKeys...))
 	})
 	if err == nil {
+		err = vfs.WriteFile(config.FS, config.getPath(importedFleetFileName), backup.FleetFile)
+	}
+	if err == nil {
 		err = preserveFiles(config, databaseFileName, logFileName, databaseFileName+treefile.CommitLogSuffix)
 	}
 	if err == nil {
-		err = replaceFleetFile(config, backup.FleetFile)
+		err = replaceFleetFile(config)
 	}
 	if err != nil {
 		return err
@@ -170,20 +172,13 @@ func replaceDatabase(ctx context.Context, config *Config, backup *Backup) error 
 	return renameDurably(config, importedFileName, databaseFileName)
 }
 
-// replaceFleetFile keeps a copy of a different fleet file, and does not follow a link. The
-// name never disappears, because the repeat of an interrupted command may read its fleet from it.
-func replaceFleetFile(config *Config, content []byte) error {
-	previous, err := vfs.ReadFile(config.FS, config.getPath(FleetFileName))
-	if err == nil && !bytes.Equal(previous, content) {
-		err = vfs.WriteFile(config.FS, config.buildPreservedPath(FleetFileName), previous)
-	} else if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	if err == nil {
-		err = vfs.WriteFile(config.FS, config.getPath(importedFleetFileName), content)
-	}
-	if err != nil {
-		return err
+// replaceFleetFile renames the imported fleet file. It preserves an existing one by a hard link where
+// that is possible, because the repeat of an interrupted command may read its fleet from that name.
+func replaceFleetFile(config *Config) error {
+	if config.FS.Link(config.getPath(FleetFileName), config.buildPreservedPath(FleetFileName)) != nil {
+		if err := preserveFiles(config, FleetFileName); err != nil {
+			return err
+		}
 	}
 	return renameDurably(config, importedFleetFileName, FleetFileName)
 }

@@ -176,8 +176,8 @@ func TestInterruptedCreateLeavesAFleetFile(t *testing.T) {
 				requireSuccess(t, err)
 			}
 			preservedPaths, _ := filepath.Glob(config.getPath(FleetFileName + ".old-????????"))
-			if len(preservedPaths) == 0 || !bytes.Equal(readFile(t, preservedPaths[0]), original) || !bytes.Equal(readFile(t, target), original) ||
-				bytes.Equal(readFile(t, config.getPath(FleetFileName)), original) {
+			isOriginal := func(path string) bool { return bytes.Equal(readFile(t, path), original) }
+			if !slices.ContainsFunc(preservedPaths, isOriginal) || !isOriginal(target) || isOriginal(config.getPath(FleetFileName)) {
 				t.Fatalf("link %t: the preserved files are %q, expected the user's fleet there and in the link's target, and the backup's in %s", isLink, preservedPaths, FleetFileName)
 			}
 		})
