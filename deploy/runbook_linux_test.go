@@ -402,14 +402,18 @@ func TestRunbookSyncsEveryInstalledFile(t *testing.T) {
 	if writeCount == 0 {
 		t.Error("the runbook installs no file")
 	}
+	runbook, rename := readFile(t, "../docs/runbook.md"), "\nmv /usr/local/bin/lodestone.new "
+	if syncedCount, renameCount := strings.Count(runbook, "\nsync /usr/local/bin/lodestone.new"+rename), strings.Count(runbook, rename); syncedCount != renameCount {
+		t.Errorf("%d of %d renames of the new binary follow its sync", syncedCount, renameCount)
+	}
 }
 
 // Without a sync, a power loss can bring back the snapshots of a leaked key, or empty the copy of the mint counter.
 func TestRunbookSyncsKeyReplacements(t *testing.T) {
 	runbook := readFile(t, "../docs/runbook.md")
 	for _, pattern := range []string{
-		"rm -rf .*/var/backups/lodestone/\\*[^`]*\nsync .*/var/backups/lodestone",
-		"cp .*\\.counter new-mint/[^`]*\nsync new-mint new-mint/\\*",
+		"rm -rf .*/var/backups/lodestone/\\*\nsync .*/var/backups/lodestone",
+		"test -s .*cp .*\\.counter new-mint/[^`]*\nsync new-mint new-mint/\\*",
 	} {
 		if !regexp.MustCompile(pattern).MatchString(runbook) {
 			t.Errorf("no command block of the runbook matches %q", pattern)

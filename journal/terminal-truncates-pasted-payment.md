@@ -8,7 +8,7 @@ An independent tester, a model, pasted a payment of 8 coins at the prompt of `re
 
 **What failed.** The first version read single bytes, to leave later input for the next prompt. A second tester pressed Ctrl-D twice, and the second became part of the passphrase (`paste-leaves-ctrl-d-in-passphrase`).
 
-**Cost.** Input that arrives together with the Ctrl-D is discarded. The text is not echoed and cannot be edited. Ctrl-C ends the command with 130 but sends no signal, and Ctrl-Z does nothing. After SIGKILL the terminal stays raw.
+**Cost.** Input that arrives together with the Ctrl-D is discarded. The text is not echoed and cannot be edited. Ctrl-C ends the command with 130 but sends no signal, and Ctrl-Z, Ctrl-S and Ctrl-Q become part of the text. After SIGKILL, SIGHUP or SIGQUIT the terminal stays raw.
 
 **Limit.** Text that arrives before the prompt is still truncated by the terminal.
 

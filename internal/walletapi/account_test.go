@@ -119,7 +119,7 @@ func TestDisconnectedExportLeavesThePassphraseOfARunningOne(t *testing.T) {
 	h.startRequest(disconnected, "alice", "POST /v1/backup", export)
 	time.Sleep(200 * time.Millisecond) // An earlier disconnect could end the request before it registers its passphrase.
 	requireNoError(t, disconnected.(*net.TCPConn).CloseWrite())
-	if response, err := io.ReadAll(disconnected); !strings.Contains(string(response), "the client closed its side") {
+	if response, err := io.ReadAll(disconnected); !strings.Contains(string(response), "the client closed its side") || !strings.Contains(string(response), `"code":"timeout"`) {
 		t.Fatalf("the disconnected export got %q and error %v, expected its cancellation", response, err)
 	}
 	h.requireResponse(administratorToken, `POST /wallets/alice/v1/backup {"passphrase":"second"}`, http.StatusServiceUnavailable, "under another passphrase is running")

@@ -32,7 +32,7 @@
 //     last fault.
 //   - repair_requests: Transmissions to one server, from the first fault until the coins have settled, other than
 //     votes, polls and checks of sent coins. Both ends are rounded outwards to 100 ms.
-//   - woken_heal_seconds, woken_heal_p99_seconds: The same for offline wallets, from when each was woken.
+//   - woken_heal_seconds, woken_heal_p99_seconds: The heal times of offline wallets, from when each was woken.
 //   - serving_seconds: From that process start until the server serves.
 //   - restores: One element for each restore or wipe: servers, the process start at_s, and the figures of the same
 //     names for the coins that fractured, and the payments that arrived, before the next one. heal_seconds is the sum
