@@ -67,4 +67,5 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 - With 75 servers and two large mints on four cores, a start after a total power loss took 14 to 50 s, and once over 60. On cores without those mints, about 130 starts took 2 to 22 s.
 - By reading: an expired snapshot that belongs to root makes every later snapshot fail, with its path in the error, until it is removed; two server pauses within 15 s could make `fleet status` say that a server lacks transfers; undecidable coins in hundreds of hosted wallets still delay the others.
 - By reading: a check drops a server after one missed batch, so a long one during rolling restarts could end with `no_quorum`; many stuck votes could delay the queries for missed transfers. Seen once: for a coin that one corrupt server kept fenced, `fleet status` advised to start all servers, not to replace that one.
+- Seen once: in an outage, [the probes of 500 concurrent calls](short-repeat-counts-no-answers.md#the-probes-of-many-calls-added-up) of 2.5 s made their errors blame a slow network.
 - The limits of single fixes are in their files: [slow servers](slow-quorum-member-starves-payment.md) and [a wallet's own undecidable coins](undecidable-payment-delays-other-tenant.md).

@@ -13,3 +13,12 @@ A tester, which is a model, noted it as a lead.
 **Limit.** A timeout below 200 ms has no probe. Its message names the timeout, and counts only the answers within it. In the first second of an outage, six of 100 `preview` runs of a pending payment counted 0 in 100 ms; runs of 400 ms counted 12.
 
 **Test.** `TestRepeatCountsTheServersThatAnsweredTheFirstCall`.
+
+## The probes of many calls added up
+
+Case: `short-calls-blame-slow-network`. A tester, which is a model, found this regression of the fix above.
+
+In an outage, each of 100 clients' calls of 400 ms sent its own probe, which lasts 2 s. Most replies then blamed a slow network, and the daemon's memory tripled.
+A short call now sends none if the host has sent one since that call began, so a host sends at most about 10 a second. `TestOverlappingShortCallsShareOneProbe` checks that rule, and the script, which depends on load and is left out of CI, the effect.
+
+A call above 2 s still has its own probe. The tester saw the same message once with 500 clients and 2.5 s, before either change.

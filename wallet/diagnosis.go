@@ -27,6 +27,8 @@ type answerLog struct {
 	answerTimes, serviceTimes [fleet.ServerCount]atomic.Int64
 	// requestTime is when a wallet of the host last sent a request.
 	requestTime atomic.Int64
+	// probeTime is when a short call last sent a probe.
+	probeTime atomic.Int64
 	// follower is told the fleet sequence of each answer.
 	follower *walletnet.Follower
 }
@@ -49,6 +51,12 @@ func (l *answerLog) ObserveReply(server coin.ServerIndex, _ *wire.Request, reply
 	if l.answerTimes[server].Store(now); reply.Status == wire.StatusOK {
 		l.serviceTimes[server].Store(now)
 	}
+}
+
+// claimProbe reports whether the short call that began at startTime may send a probe. It shares the answers to any that was sent since.
+func (l *answerLog) claimProbe(startTime time.Time) bool {
+	last := l.probeTime.Load()
+	return last < int64(startTime.Sub(processStartTime)) && l.probeTime.CompareAndSwap(last, int64(time.Since(processStartTime)))
 }
 
 func countSince(times *[fleet.ServerCount]atomic.Int64, since time.Time) (count int) {
@@ -87,7 +95,8 @@ func startDiagnosis(timeout time.Duration, prober *client.Client, connection *wa
 	} else if timeout >= minSilence && answers.requestTime.Load() != 0 {
 		// A short call can lie between two requests of an earlier transfer that it awaits, and those go only to the servers that have not answered.
 		d.probeTimer = time.AfterFunc(timeout/2, func() {
-			if !d.hasSentRequest() || countSince(&answers.answerTimes, d.startTime) < quorum.Size(fleet.ServerCount).Quorum() {
+			needsProbe := !d.hasSentRequest() || countSince(&answers.answerTimes, d.startTime) < quorum.Size(fleet.ServerCount).Quorum()
+			if needsProbe && answers.claimProbe(d.startTime) {
 				sendProbe()
 			}
 		})
