@@ -143,3 +143,10 @@ The checker judged the reply by the last synced state, in which the block is unt
 
 **What failed.** The first version, 80f5c2d, accepted any compared state of that sync, and overwrote two tests by mistake. A second model agreed that the checker was wrong, restored the tests and wrote the stricter version.
 It tried six mutations that report discarded or unsynced state on 150 schedules. The stricter version failed as many of them as the original checker; the first missed two for a server that reports until its restart is synced.
+
+## A false alarm after a lost, unsaved record
+
+Seed 20125510 failed at 83a9947, and also at 221f25c: "coin 0 has not moved". A model that had written none of the code traced it.
+One server alone installed a payment's record, which no wallet saved, and then lost its disk, while another voter's data was corrupted. The coin rightly stayed the payer's, but the checker kept asking the payee to move it.
+
+**Change.** It asks the payer if no wallet has saved the record and no correct server has it (`TestOnlyAnUnsavedRecordThatNoServerHasIsIgnoredAsOwner`). The coin must still move in the same time. The product is unchanged.

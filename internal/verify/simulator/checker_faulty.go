@@ -75,11 +75,22 @@ func (w *world) checkCoinMoves(id coin.ID) {
 			}
 			// An earlier transfer could itself lead to a state that needs every server.
 			if !slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.isFaulty() && !m.canVote(id) }) {
-				w.getWallet(history.latest.wallet).rotate([]coin.ID{id})
+				w.getWallet(w.findCurrentOwner(id).wallet).rotate([]coin.ID{id})
 			}
 		}
 		w.runFor(convergenceInterval)
 	}
+}
+
+// findCurrentOwner returns the latest owner of id, or the one before it if no wallet has saved its record and no correct server has it any more.
+func (w *world) findCurrentOwner(id coin.ID) *ownership {
+	history := &w.checker.coins[getCoinIndex(id)]
+	latest, previous := history.latest, history.owners[history.latest.version.Generation-1]
+	if previous == nil || slices.ContainsFunc(history.saved, func(s savedRecord) bool { return latest.owns(s.record) }) ||
+		slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.isFaulty() && latest.owns(m.history.states[getCoinIndex(id)].Record) }) {
+		return latest
+	}
+	return previous
 }
 
 func (m *machine) canVote(id coin.ID) bool {

@@ -1,0 +1,28 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+func TestOnlyAnUnsavedRecordThatNoServerHasIsIgnoredAsOwner(t *testing.T) {
+	w, id := startWorld(t, newTrace("lost_record", 5, wait(time.Second))), coinIDs[0]
+	history := &w.checker.coins[getCoinIndex(id)]
+	payer, payee := history.latest, deriveOwnership(5, walletA, coin.Version{Coin: id, Generation: 2})
+	record := quorum.Record{Generation: 2, Tag: coin.BuildTag(payee.tree.Root(), coin.Memo{})}
+	if history.latest = payee; w.findCurrentOwner(id) != payer {
+		t.Error("the owner is that of a lost, unsaved record, expected the payer")
+	}
+	stored := &w.machines[0].history.states[getCoinIndex(id)].Record
+	original := *stored
+	if *stored = record; w.findCurrentOwner(id) != payee {
+		t.Error("the owner is the payer, expected the payee, whose record S0 has")
+	}
+	*stored, history.saved = original, append(history.saved, savedRecord{record: record})
+	if w.findCurrentOwner(id) != payee {
+		t.Error("the owner is the payer, expected the payee, who has saved the record")
+	}
+}
