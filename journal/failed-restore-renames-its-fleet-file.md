@@ -9,7 +9,7 @@ An independent tester, a model, ran `restore --fleet DIR/fleet.toml --dir DIR` o
 **What failed.** The first version copied the file, and a second tester broke it twice. Root followed a user's link, and gave that user a copy of the mint key (`root-copies-linked-fleet-file`).
 An unreadable file failed the restore after it had renamed another wallet's database (`unreadable-fleet-file-renames-database`).
 
-**Limit.** Without hard links the file is renamed, and a kill between the two renames still leaves none.
+**Limit.** Without hard links, or if the kernel refuses a link to another user's file, the file is renamed, and a kill between the two renames still leaves none.
 
 **Cost.** None.
 

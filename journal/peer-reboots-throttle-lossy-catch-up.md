@@ -26,7 +26,7 @@ A tester, a model, found this regression of [the halving at each epoch](peer-reb
 | 0.4 MB/s a connection, 10 s | 90 | 39 | 39 | 39 |
 | 0.1 MB/s a connection, 40 s | 354 | 137 | 137 | 137 |
 
-**Cost.** While peers keep rebooting, a catch-up on a link that is slow as a whole took 4 to 13% longer, and up to 21% in that model.
+**Cost.** While peers keep rebooting, a catch-up on a link that is slow as a whole took 4 to 13% longer, and up to 21% in that model. A tester measured 23% in one run at 4 Mbit/s with a reboot every 15 s.
 
 **Limit.** An epoch that is little longer than one range still halves them, as the fourth row shows.
 
