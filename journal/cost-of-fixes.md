@@ -8,6 +8,8 @@
 | bfd8ecc | 3.2, 2.5, 2.4 | 15, 9, 114 | 94, 62, 58 | 1,960, 1,907, 1,865 | 260, 55, 10 |
 | 23ae138 | 2.5, 2.3, 2.3 | 8, 8, 8 | 54, 59, 41 | 2,139, 1,821, 1,802 | 41, 11, 4 |
 | 601cee8 | 2.4, 2.2, 2.3 | 8, 8, 67 | 43, 58, 41 | 1,860, 1,819, 1,868 | 8, 4, 21 |
+| 23ae138 | 2.5, 2.2, 2.1 | 17, 8, 7 | 48, 50, 41 | 2,150, 1,795, 1,720 | 327, 10, 2 |
+| 703385a | 2.2, 2.2, 2.2 | 10, 8, 29 | 47, 56, 46 | 1,833, 1,771, 1,780 | 18, 4, 3 |
 
 | `peak`, at its 4,000 changes a second | p50, ms | p99, ms | CPU time, s | Wait for the host's CPUs, s |
 |---|---|---|---|---|
@@ -15,6 +17,8 @@
 | 83a4ec8 | 9.2, 9.6, 7.1 | 17, 17, 13 | 1,264, 1,332, 1,236 | 17, 8, 2 |
 | 23ae138 | not recorded | 20, 19, 15 | 1,519, 1,288, 1,175 | 80, 34, 13 |
 | d3306fa | not recorded | 28, 17, 13 | 1,297, 1,220, 1,136 | 109, 20, 3 |
+| 23ae138 | 7.8, 9.3, 8.6 | 13, 23, 17 | 1,414, 1,201, 1,180 | 4, 55, 20 |
+| 703385a | 10.7, 7.8, 9.3 | 36, 15, 65 | 1,207, 1,163, 1,164 | 81, 13, 27 |
 
 The host mostly grew quieter during a series, which favors the second commit, so the figures show no cost and no gain.
 The quiet p99 values of 114 and 67 ms were not traced. Both are from the newer code, in 2 of its 6 runs of `storm-tenth`; 23ae138 had one of 44 ms, on a contended host.
