@@ -8,7 +8,10 @@ An independent tester, a model, pasted a payment of 8 coins at the prompt of `re
 
 **What failed.** The first version read single bytes, to leave later input for the next prompt. A second tester pressed Ctrl-D twice, and the second became part of the passphrase (`paste-leaves-ctrl-d-in-passphrase`).
 
-**Cost.** Input that arrives together with the Ctrl-D is discarded. The text is not echoed and cannot be edited. Ctrl-C ends the command with 130 but sends no signal, and Ctrl-Z, Ctrl-S and Ctrl-Q become part of the text. After SIGKILL, SIGHUP or SIGQUIT the terminal stays raw.
+**Open** (`paste-discards-typed-ahead-passphrase`). A third tester wrote a passphrase together with the Ctrl-D, and it was discarded. That worked before. The fix stays, since no backup could be pasted without it.
+Leaving that input would not help: in raw mode its Enter has become no line end. Turning off only canonical mode needs code for each system, and was not tried.
+
+**Cost.** The text is not echoed and cannot be edited. Ctrl-C ends the command with 130 but sends no signal, and Ctrl-Z, Ctrl-S and Ctrl-Q become part of the text. After SIGKILL, SIGHUP or SIGQUIT the terminal stays raw.
 
 **Limit.** Text that arrives before the prompt is still truncated by the terminal.
 
