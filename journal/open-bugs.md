@@ -1,6 +1,6 @@
 # Open bugs, and why they are open
 
-Testers, which are models, found all of these, and a second model reviewed the arguments for those of 23ae138. None is proved by machine.
+Testers, which are models, and the simulator found these, and a second model reviewed the arguments for those of 23ae138. None is proved by machine.
 Each name is a script in `test/cases` that is expected to fail.
 
 ## Two histories that look the same
@@ -58,7 +58,8 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | `slow-uploads-delay-other-tenant` | An upload [reserves its announced size](slow-uploads-delay-other-tenant.md) before it arrives. |
 
 [Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix), [a round that is raised by 1](k1-corrupt-round-gives-two-records.md),
-[a flood of ticket requests](keyless-repairs-hold-all-slots.md) and [a retired key in a faulty server](retired-key-incarnations.md) have expected failures in Go instead of scripts.
+[a flood of ticket requests](keyless-repairs-hold-all-slots.md), [a retired key in a faulty server](retired-key-incarnations.md)
+and [a restore that misses a coin behind an unsaved record](restore-misses-coin-behind-unsaved-record.md) have expected failures in Go instead of scripts.
 
 ## Delays and leads without a test
 

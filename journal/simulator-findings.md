@@ -150,3 +150,11 @@ Seed 20125510 failed at 83a9947, and also at 221f25c: "coin 0 has not moved". A 
 One server alone installed a payment's record, which no wallet saved, and then lost its disk, while another voter's data was corrupted. The coin rightly stayed the payer's, but the checker kept asking the payee to move it.
 
 **Change.** It asks the payer if no wallet has saved the record and no correct server has it (`TestOnlyAnUnsavedRecordThatNoServerHasIsIgnoredAsOwner`). The coin must still move in the same time. The product is unchanged.
+
+A second model checked that change and agreed. It alters only which wallet is asked; a lost saved record and a server that goes back fail other checks, which are unchanged.
+The two removed safeguards that "has not moved" had noticed are still noticed. The first test passed with the old caller too, so `TestPayerMovesACoinWhoseUnsavedRecordWasWiped` runs the whole history, and fails with it.
+
+## A million seeds, and a restore that misses a coin
+
+Seeds 20,000,000 to 20,999,999 ran at 83a9947. Two failed: 20125510, above, and 20542126, "the scan of B succeeded without its saved coin {0 2}", which fails at 221f25c too.
+The second is [an open bug](restore-misses-coin-behind-unsaved-record.md): the coin's holders that answered had a later, unsaved record, which one rollback can undo. The checker is unchanged, so the seed still fails.
