@@ -19,7 +19,13 @@
 | d3306fa | not recorded | 28, 17, 13 | 1,297, 1,220, 1,136 | 109, 20, 3 |
 | 23ae138 | 7.8, 9.3, 8.6 | 13, 23, 17 | 1,414, 1,201, 1,180 | 4, 55, 20 |
 | 703385a | 10.7, 7.8, 9.3 | 36, 15, 65 | 1,207, 1,163, 1,164 | 81, 13, 27 |
+| 703385a, run first | 9.0, 8.0, 8.5, 8.5 | 25, 14, 18, 26 | 1,489, 1,188, 1,167, 1,201 | 24, 6, 8, 19 |
+| 23ae138 | 7.9, 7.8, 7.9, 7.8 | 16, 18, 16, 15 | 1,164, 1,198, 1,158, 1,171 | 7, 4, 6, 8 |
 
-The host mostly grew quieter during a series, which favors the second commit, so the figures show no cost and no gain.
-The quiet p99 values of 114 and 67 ms were not traced. Both are from the newer code, in 2 of its 6 runs of `storm-tenth`; 23ae138 had one of 44 ms, on a contended host.
+The host mostly grew quieter during a series, which favors the second commit. 703385a has the round's last change of product code; the last series reversed the order, because its first one had two high values.
+
+- **Heal time** shows no cost.
+- **`peak` may be slower.** Over its seven runs, 703385a has a median p50 of 8.5 ms against 7.9, and a median p99 of 25 ms against 16. It also waited longer for the host's CPUs, so the cause is not shown.
+- The quiet p99 values of 114, 67 and 29 ms were not traced. All are from the newer code, in 3 of its 9 runs of `storm-tenth`; 23ae138 had one of 44 ms, on a contended host.
+
 The search for the highest sustained rate was not repeated. The simulated wallets have no database, so the fixes of the wallet's storage are not measured here.

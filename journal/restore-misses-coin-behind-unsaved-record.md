@@ -34,7 +34,9 @@ Repeating the `restore` scans again. Once the servers agree, that finds the coin
 
 ## Fixes considered
 
-None was built; these are arguments.
+S0, S3 and S4 hold the same bytes if another wallet owned generation 2 and paid B. That restore is promised to succeed with a bare quorum, so no rule can tell the two apart without a new coin format.
+
+None of these was built; they are arguments.
 
 | Fix | Why not |
 |---|---|
