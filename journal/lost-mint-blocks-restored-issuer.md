@@ -19,6 +19,6 @@ A tester, which is a model, noted it as a lead.
 Case: `skipped-reservation-hides-stale-counter`. A tester, which is a model, found that the fix above widened a race.
 
 With an old counter and a count above that of the lost reservation, the first check also covered IDs from `next_id` on. Their votes only caused the skip, and that check made the servers drop them, so the second found the IDs unused and the key signed them again.
-Such votes now refuse the mint at the first check, also beside records below `next_id`. [A retry can still take them](mint-retry-accepts-stale-counter.md).
+Such votes now refuse the mint at the first check, also beside records below `next_id`. [A retry can still take them](mint-retry-accepts-stale-counter.md). One of six reruns of the script still failed, probably because the servers had already dropped the votes, which is that open bug; it was not traced.
 
 `TestSkippedReservationHidesNoVotesAtTheNextID` shows it. The script depends on when the servers drop the votes, so CI leaves it out.
