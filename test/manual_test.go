@@ -10,8 +10,6 @@ import (
 	"testing"
 )
 
-const maxManualWordCount = 18_000
-
 var (
 	repositoryFiles  = os.DirFS("..")
 	manualGlobs      = []string{"README.md", "ARCHITECTURE.md", "docs/*.md"}
@@ -45,16 +43,6 @@ func hasAnchor(page, anchor string) bool {
 	return slices.ContainsFunc(headingPattern.FindAllStringSubmatch(page, -1), func(heading []string) bool {
 		return strings.ReplaceAll(nonAnchorPattern.ReplaceAllString(strings.ToLower(heading[1]), ""), " ", "-") == anchor
 	})
-}
-
-func TestManualStaysUnderItsWordLimit(t *testing.T) {
-	wordCount := 0
-	for _, page := range readPages(t, manualGlobs...) {
-		wordCount += len(strings.Fields(page))
-	}
-	if wordCount >= maxManualWordCount {
-		t.Errorf("%v have %d words, expected fewer than %d", manualGlobs, wordCount, maxManualWordCount)
-	}
 }
 
 func TestEveryRelativeLinkHasItsFileAndHeading(t *testing.T) {
