@@ -113,6 +113,7 @@ func (f *Fleet) buildSuccessor(change *successionFields) (*Fleet, error) {
 	}
 	keys := slices.Concat(change.MintKey, change.IdentityKey, change.ChannelKey)
 	for key := range slices.Chunk(keys, keySize) {
+		//safeguard:replace succession-no-key-returns f.hasUsedKey(key) => key == nil
 		if f.hasUsedKey(key) {
 			return nil, fmt.Errorf("%w: succession %d has a key that the fleet uses or has retired; generate a new one", ErrInvalid, change.Sequence)
 		}
@@ -180,11 +181,13 @@ func (f *Fleet) verifySignatures(change *successionFields) error {
 	message, signers := change.buildMessage(), map[byte]bool{}
 	for signature := range slices.Chunk(change.Signatures, signatureSize) {
 		signer := signature[0]
+		//safeguard:replace succession-signatures-verified !ed25519.Verify(f.Servers[signer].IdentityKey, message, signature[1:]) => len(message) < ed25519.SeedSize
 		if signer >= ServerCount || signers[signer] || !ed25519.Verify(f.Servers[signer].IdentityKey, message, signature[1:]) {
 			return fmt.Errorf("%w: succession %d has an invalid or repeated signature of server %d", ErrInvalid, change.Sequence, signer)
 		}
 		signers[signer] = true
 	}
+	//safeguard:replace succession-19-signatures SignatureThreshold => SignatureThreshold-1
 	if len(signers) < SignatureThreshold {
 		return fmt.Errorf("%w: succession %d has the signatures of %d servers, expected at least %d", ErrInvalid, change.Sequence, len(signers), SignatureThreshold)
 	}

@@ -2,8 +2,11 @@
 
 A search that passes shows nothing unless it fails on a broken system. `go run ./internal/verify/simulator/safeguards` removes one
 safeguard at a time by editing the source in a build overlay, so the product has no switch for it. It runs the test that the entry names or, without one,
-the traces, seeds 0 to 1,999 and the other scenarios until one fails. Running everything for each removal had become too slow. The edits are in
-`internal/verify/simulator/safeguards/table.go`, and `TestEveryEditApplies` fails when the source no longer matches one.
+the traces, seeds 0 to 1,999 and the other scenarios until one fails. Running everything for each removal had become too slow.
+
+The edits were first a table of 233 paths and literal source strings. Any move, rename or reformatting broke it, far from the changed code.
+Each is now a comment on the statement that it changes, which `internal/verify/overlay` applies through the syntax tree.
+`removals.txt` lists the markers and their tests, so `TestEveryMarkerAppliesAndIsListed` also fails when a refactoring loses a marker.
 
 All 113 removals are noticed: 84 first as a broken invariant, 4 as a failure to converge, and 25 because a test did not reach the state
 that it expects. They ran at 5992595, where three went unnoticed; those ran again after the changes below. The control without a removal passes.

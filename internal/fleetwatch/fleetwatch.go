@@ -100,6 +100,7 @@ func (t *Tracker) parseDescendant(text []byte) (*fleet.Fleet, error) {
 	if expected := t.GetFleet().ID; loaded.ID != expected {
 		return nil, fmt.Errorf("%s describes fleet %x, expected fleet %x", t.path, loaded.ID, expected)
 	}
+	//safeguard:replace succession-older-fleet-file-ignored loaded.CheckDescent(t.GetFleet()) => nil
 	return loaded, loaded.CheckDescent(t.GetFleet())
 }
 

@@ -30,6 +30,7 @@ func (r SignatureRecords) Sign(current *fleet.Fleet, identity *fleet.Identity, p
 	}
 	err = r.writeRecord(fmt.Sprintf(signatureRecordFormat, proposal.GetSequence()), signed.Encode(), func(path string) error {
 		earlier, err := fleet.LoadSuccession(path)
+		//safeguard:false succession-one-signature-for-each-sequence-number earlier
 		if err == nil && earlier.GetFingerprint() != proposal.GetFingerprint() {
 			return fmt.Errorf("%w: %s shows that this server has signed %s with fingerprint %s; finish that one first, or delete the record if it is a rehearsal's", fleet.ErrFork, path, earlier, earlier.GetFingerprint())
 		}

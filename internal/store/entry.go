@@ -71,6 +71,7 @@ func appendCoinEntry(buffer []byte, id coin.ID, previous, state *replica.State) 
 		buffer = append(append(buffer, state.Vote[:]...), state.VoteNumber[:]...)
 	}
 	if state.Fenced {
+		//safeguard:drop fence-durable
 		flags |= entryIsFenced
 	}
 	buffer[start] = flags

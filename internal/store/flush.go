@@ -38,10 +38,12 @@ func (s *Store) flushLocked() (meta []byte, stamp uint32, err error) {
 	s.mutex.Unlock()
 
 	end := s.durable.advance(entries)
+	//safeguard:replace witness-advanced-before-write err = s.witness.update(incarnation, end); err == nil && len(entries) > 0 => len(entries) > 0
 	if err = s.witness.update(incarnation, end); err == nil && len(entries) > 0 {
 		var start [logMarkSize + 1]byte
 		err = s.log.Append(append(s.durable.appendTo(start[:0]), formatVersion), entries)
 	}
+	//safeguard:replace witness-advanced-before-write-2 if => if err == nil { err = s.witness.update(incarnation, end) }; if
 	if err != nil {
 		s.flushErr = fmt.Errorf("flush store %s: %w", s.options.DataDirectory, explainFullDisk(err))
 		return nil, 0, s.flushErr

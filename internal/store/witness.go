@@ -95,6 +95,8 @@ func parseWitness(content []byte, bootID string) (incarnation uint64, end logMar
 
 // BindBootID returns the Options.BootID under which a witness passes only in the directories that directoryID
 // identifies. A copy of both directories then recovers, and the incarnations that it takes mark its disk as foreign.
+//
+//safeguard:replace foreign-disk-witness-fails-in-clone return bootID + " " + directoryID => return bootID
 func BindBootID(bootID, directoryID string) string { return bootID + " " + directoryID }
 
 // RebindWitness gives the witness in options.RuntimeDirectory the ID options.BootID, if it has previousBootID.

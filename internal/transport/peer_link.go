@@ -169,6 +169,7 @@ func (l *peerLink) serveConnection(connection *peerConnection) (readError error)
 	var announced *pinnedKeys
 	write := writerFunc(func(batch []byte) error {
 		if pinned := p.pinned.Load(); pinned != announced {
+			//safeguard:replace succession-it-precedes-later-peer-messages slices.Concat(pinned.announcement, batch) => slices.Concat(batch)
 			announced, batch = pinned, slices.Concat(pinned.announcement, batch)
 		}
 		connection.hasWritten.Store(true)

@@ -32,6 +32,7 @@ func (p *Peers) SetKeys(keys []ed25519.PublicKey, successions [][]byte) {
 	p.pinned.Store(pinned)
 	for _, link := range p.links {
 		link.mutex.Lock()
+		//safeguard:false succession-retired-key-link-closed
 		if connection := link.current.Load(); connection != nil && !link.isPinned(connection) {
 			_ = connection.raw.Close()
 		}

@@ -12,6 +12,7 @@ import (
 func (f osFile) Sync() error {
 	err := error(syscall.EINTR)
 	for errors.Is(err, syscall.EINTR) {
+		//safeguard:replace bench-sync-calls-fdatasync syscall.Fdatasync(int(f.Fd())) => nil
 		err = syscall.Fdatasync(int(f.Fd()))
 	}
 	if err != nil {

@@ -95,6 +95,7 @@ func (l *Log) Append(records ...[]byte) error {
 		_, err = l.file.WriteAt(frame, l.size)
 	}
 	if err == nil {
+		//safeguard:drop log-synced
 		err = l.file.Sync()
 	}
 	if err != nil {

@@ -49,6 +49,7 @@ type Stamps struct {
 
 // IsAtRisk reports whether a recovery of server with horizon may have lost an AN.
 func (s Stamps) IsAtRisk(server coin.ServerIndex, horizon replica.Stamp) bool {
+	//safeguard:false repair-stamp-counts s.Repaired.Has(server) && s.Repair >= horizon
 	return s.Vote >= horizon || s.Repaired.Has(server) && s.Repair >= horizon
 }
 

@@ -20,6 +20,7 @@ func (s *ReportSet) Add(server coin.ServerIndex, epoch quorum.Epoch, report quor
 
 // AppendAttestations appends the unfenced reports of the epoch that most servers replied in.
 func (s *ReportSet) AppendAttestations(reports []quorum.Report) []quorum.Report {
+	//safeguard:replace wallet-counts-replies-of-one-epoch rpc.FindLargestEpoch(s.Answered, &s.Epochs) => (s.Answered | rpc.FindLargestEpoch(s.Answered, &s.Epochs))
 	for server := range rpc.FindLargestEpoch(s.Answered, &s.Epochs).Members() {
 		if !s.Reports[server].Fenced {
 			reports = append(reports, s.Reports[server])

@@ -36,6 +36,7 @@ func (e *Entry) SetAcknowledgedStamps(servers quorum.Set, acknowledgements []Ack
 			stamps.Vote = max(stamps.Vote, stamp)
 		}
 	}
+	//safeguard:true one-peer-stamp-counts-only-for-itself
 	if stamps.Repair-stamps.Vote <= maxStampLead {
 		stamps = wire.Stamps{Vote: stamps.Repair}
 	}
@@ -56,6 +57,7 @@ func (l *Ledger) applyRecovery(server coin.ServerIndex, horizon replica.Stamp) {
 		return
 	}
 	for id, held := range l.holdings {
+		//safeguard:false recovery-marks-coins-at-risk
 		if held.stamps.IsAtRisk(server, horizon) {
 			l.setUnconfirmedServers(id, l.unconfirmedServers[id].With(server))
 		}
@@ -67,6 +69,8 @@ func (l *Ledger) applyRecovery(server coin.ServerIndex, horizon replica.Stamp) {
 func (l *Ledger) IsCurrent(server coin.ServerIndex, ack Acknowledgement) bool {
 	current, epoch := l.GetBaseline(server), uint32(ack.Epoch)
 	hasKnownEpoch := epoch != 0 && (epoch == current.claimEpoch || epoch == l.noticeEpoch)
+	//safeguard:replace acknowledgement-from-before-recovery-confirms-nothing return ack.Incarnation >= current.handled && => return true ||
+	//safeguard:true acknowledgement-number-alone-does-not-date-it ack.baseline == current
 	return ack.Incarnation >= current.handled && (ack.baseline == current || current.handled <= 1 || hasKnownEpoch)
 }
 

@@ -272,6 +272,7 @@ func (l *Ledger) GetEntries(size quorum.Size) []Entry {
 	for _, id := range append(l.listOwnedByAge(), notOwned...) {
 		version := coin.Version{Coin: id, Generation: l.holdings[id].generation}
 		entries = append(entries, Entry{Kind: EntrySaved, Version: version, Memo: l.holdings[id].memo, UnconfirmedServers: l.unconfirmedServers[id]})
+		//safeguard:drop compaction-keeps-stamps
 		entries[len(entries)-1].setStamps(l.holdings[id].stamps)
 		if l.holdings[id].isSent {
 			entries = append(entries, Entry{Kind: EntrySent, Version: version})

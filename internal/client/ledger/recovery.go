@@ -86,6 +86,7 @@ func (l *Ledger) AcceptRecovery(recovery wire.Recovery, reporter coin.ServerInde
 	if recovery.To <= known {
 		return nil, true
 	}
+	//safeguard:false recovery-applies-only-after-handled-one
 	if recovery.From != known && recovery.From != stored {
 		return nil, false
 	}
@@ -115,9 +116,11 @@ func (l *Ledger) AcceptRecovery(recovery wire.Recovery, reporter coin.ServerInde
 // as handled if the wallet has nothing to lose on server, unless the reply may be from before a recovery that it has applied.
 func (l *Ledger) AcceptIncarnation(server coin.ServerIndex, baseline Baseline, reply *wire.Reply) []Entry {
 	switch handled := l.GetHandled(server); {
+	//safeguard:false wallet-lowers-false-incarnation-number reply
 	case reply.Incarnations < baseline.handled && handled == baseline.handled:
 		lazymap.Delete(&l.tentative, server)
 		return []Entry{{Kind: EntryRecovery, Server: server, Incarnations: min(reply.Incarnations, l.handled[server])}}
+	//safeguard:false only-wallet-with-nothing-to-lose-skips-recovery l.HasConfirmedCoin(server)
 	case reply.Incarnations <= handled || baseline != l.GetBaseline(server) || l.HasConfirmedCoin(server):
 	// Every server that serves has taken incarnation 1.
 	case reply.Incarnations == 1:

@@ -75,6 +75,7 @@ func (m *monitor) auditIfDue(server coin.ServerIndex, stamp replica.Stamp) {
 		scheduleAudit()
 		return
 	}
+	//safeguard:replace one-peer-stamp-starts-no-audit m.dueServers.Len() < 2 => m.dueServers.Len() < 1
 	if m.dueServers = m.dueServers.With(server); m.dueServers.Len() < 2 {
 		return
 	}

@@ -59,6 +59,7 @@ func (p *part) start(grant uint32) {
 	caller, t := p.run.rpc, p.run.target
 	collect := wire.Collect{Grant: grant, Holders: caller.Engine.Size.All(), AsksAll: t.failureCount >= failuresBeforeAllIssuers, RoundTrip: caller.GetRoundTrip()}
 	for _, version := range p.coins {
+		//safeguard:false relay-refused-coin-asks-every-issuer version
 		collect.AsksAll = collect.AsksAll || t.scheduler.verifier.isChecked(version.Coin)
 		collect.Holders &^= caller.Engine.Ledger.GetUnconfirmedServers(version.Coin)
 	}
@@ -165,6 +166,7 @@ func (p *part) presentTickets(tickets *ticketSet) {
 	// Issuers that disagree on the first passing coin give no common key. Any other channel will do then.
 	// A target that was replaced since the request could derive the shares.
 	key := rpc.Key{Shares: tickets.findShares()}
+	//safeguard:false succession-earlier-key-shares-seal-no-fix Fleet
 	if key.Shares == nil || t.failureCount >= failuresBeforeOtherKey || p.binding != caller.Engine.Config.Fleet.GetBinding(t.server) {
 		key = caller.ChooseKey(t.server)
 	}

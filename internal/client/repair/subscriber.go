@@ -219,6 +219,7 @@ func (s *subscriber) choosePollServer(sub, other *subscription, cause pollCause)
 		sub.server = s.rpc.ChooseServers(candidates, 1).First()
 		return true
 	}
+	//safeguard:replace load-wallet-subscribes-to-no-target candidates&^s.getAwaited(), candidates) => candidates)
 	candidates = cmp.Or(candidates&^s.getAwaited(), candidates)
 	for sub.server = s.rpc.ChooseServers(candidates, 1).First(); candidates.Len() > 1 && !hasKey(sub.server); {
 		candidates = candidates.Without(sub.server)
@@ -404,6 +405,7 @@ func (s *subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 	s.hasPrimaryAnswered = true
 	// A target that has a queue grants only after all other relays have finished, since their fixes load it.
 	if awaited := s.getAwaited(); awaited.Has(primary.server) && notice.QueueDelay > 0 && s.rpc.Serving.Without(backup.server)&^awaited != 0 {
+		//safeguard:drop load-wallet-leaves-healing-primary
 		primary.isHealing = true
 		s.schedulePoll(0)
 	}

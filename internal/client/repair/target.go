@@ -87,6 +87,7 @@ func (t *target) handleGrant(grant wire.Grant, from coin.ServerIndex) {
 // chooseRelays returns the arguments of newRun. It ignores grant and its sender after repeated failures, which that server may have caused.
 func (t *target) chooseRelays(grant wire.Grant, from coin.ServerIndex) (relays quorum.Set, first coin.ServerIndex) {
 	caller := t.scheduler.rpc
+	//safeguard:replace relay-wallet-leaves-one-that-fails >= failuresBeforeOtherRelay => > maxFailureCount
 	if max(t.failureCount, t.scheduler.verifier.findMaxRefusalCount()) >= failuresBeforeOtherRelay {
 		return 0, caller.ChooseServers(caller.Engine.Size.All(), 1).First()
 	}

@@ -84,6 +84,7 @@ func (c *Caller) sealCall(k *Call, key *Key) {
 	switch k.keyCoin, k.hasShares = key.KeyCoin, key.Shares != nil; {
 	case k.hasShares:
 		k.session, k.frame = channel.NewTicketKeyedSession(key.Shares, nonce, plaintext)
+	//safeguard:false succession-requests-bound-to-new-key k.binding != nil
 	case k.binding != nil && k.keyCoin.Generation != 0:
 		k.session, k.frame = k.binding.NewSession(k.keyCoin.Coin, key.Number, nonce, plaintext)
 	case k.keyCoin.Generation != 0:
@@ -146,6 +147,7 @@ func (k *Call) IsReleased() bool { return k.Request == emptyPoll }
 func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 	id, ok := channel.ParseRequestID(envelope.Frame)
 	k := c.calls[id]
+	//safeguard:false succession-replies-under-retired-key-ignored c.hasRetiredKey(k)
 	if !ok || k == nil || k.Server != envelope.Server || c.hasRetiredKey(k) || c.Engine.GetCloseError() != nil {
 		return
 	}

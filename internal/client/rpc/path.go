@@ -99,6 +99,7 @@ func (c *Caller) Transmit(calls []*Call, via Path) {
 		if k.original.isAnswered {
 			continue
 		}
+		//safeguard:false succession-open-calls-sealed-again
 		if k = k.getLatest(); c.hasRetiredKey(k) {
 			c.resealCall(k)
 		}

@@ -13,6 +13,8 @@ func (t *transfer) isAdmitted() bool {
 	return t.hasAdmission || t.isPartlyAnswered() || t.usesStream()
 }
 
+//safeguard:replace load-three-votes-need-no-admission int(t.manager.engine.Size)/10 => 3
+//safeguard:replace load-two-votes-need-admission int(t.manager.engine.Size)/10 => 1
 func (t *transfer) isPartlyAnswered() bool { return t.answered.Len() > int(t.manager.engine.Size)/10 }
 
 func (t *transfer) needsAdmission() bool { return t.manager.rpc.Load.NeedsAdmission && !t.isAdmitted() }

@@ -25,6 +25,7 @@ func (t *transfer) setConfirmation(entry *ledger.Entry, item *transferItem) {
 			entry.UnconfirmedServers = entry.UnconfirmedServers.Without(server)
 		}
 	}
+	//safeguard:replace vote-stamp-stored item.Answered&^entry.UnconfirmedServers => 0
 	entry.SetAcknowledgedStamps(item.Answered&^entry.UnconfirmedServers, item.acknowledgements[:])
 }
 

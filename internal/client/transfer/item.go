@@ -58,6 +58,7 @@ func (item *transferItem) getSpentTree() *coin.Tree {
 // buildBallot returns the ballot for server, with the token's path if the server may lack the AN.
 // Its last report decides that, or mayLackNumber before the first.
 func (item *transferItem) buildBallot(server coin.ServerIndex, mayLackNumber bool) wire.Ballot {
+	//safeguard:replace wallet-follows-round-back item.findCurrentRound() => item.round
 	ballot := wire.Ballot{Round: item.findCurrentRound(), Number: item.numbers[server], Path: item.tree.Path(server), Memo: item.record.Tag.GetMemo()}
 	spent := item.intent.entry.Version
 	if spent.Generation == 0 {
@@ -80,6 +81,7 @@ func (item *transferItem) findCurrentRound() quorum.Round {
 	if !item.hasLaterRound {
 		return 0
 	}
+	//safeguard:replace wallets-follow-second-highest-round item.Reports[:] => append(item.Reports[:], item.Reports[:]...)
 	return quorum.FindSharedRound(item.Reports[:], func(r *quorum.Report) bool {
 		return !r.Fenced && r.Record.Generation == item.intent.entry.Version.Generation
 	})
@@ -134,6 +136,7 @@ func (item *transferItem) findNumberHolders(size quorum.Size) quorum.Set {
 			holders = holders.With(server)
 		}
 	}
+	//safeguard:replace wallet-counts-replies-of-one-epoch-2 rpc.FindLargestEpoch => holders | rpc.FindLargestEpoch
 	return rpc.FindLargestEpoch(holders, &item.Epochs)
 }
 
@@ -156,6 +159,7 @@ func (item *transferItem) needsBallot(server coin.ServerIndex, includesSilent bo
 // means that item.record has won, under this intent's memo or a copy's, and that a quorum has its AN.
 func (item *transferItem) decide(size quorum.Size) Outcome {
 	// Votes for the record prove nothing below a fast quorum.
+	//safeguard:false saved-needs-fast-quorum-of-votes-3 count < size.FastQuorum()
 	if count := item.Answered.Len(); count < size.Quorum() || count < size.FastQuorum() && item.latestVoters == item.Answered && !item.hasWon {
 		return OutcomePending
 	}
@@ -165,6 +169,7 @@ func (item *transferItem) decide(size quorum.Size) Outcome {
 	if record := check.FindRecord(reports, item.record.Generation, root); size.IsSaved(reports, record) {
 		item.record, item.hasWon = record, true
 	}
+	//safeguard:true saved-needs-quorum-of-ans Quorum
 	if item.hasWon && item.findNumberHolders(size).Len() >= size.Quorum() {
 		return OutcomeSaved
 	}
@@ -182,6 +187,7 @@ func (item *transferItem) decide(size quorum.Size) Outcome {
 
 // isAdopted reports whether item.record has the memo of another copy of the wallet.
 func (item *transferItem) isAdopted() bool {
+	//safeguard:false only-winning-memo-saved
 	return item.record.Tag.GetMemo() != item.intent.entry.Memo
 }
 

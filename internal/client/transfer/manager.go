@@ -137,6 +137,7 @@ func (m *Manager) driveIntents(o *outcomeOperation, entries []ledger.Entry) {
 		}
 	}
 	transfers = m.planTransfers(undriven)
+	//safeguard:replace wallet-syncs-intent-first if => start(); transfers = nil; if true ||
 	if len(newEntries) == 0 {
 		start()
 	}
@@ -167,6 +168,7 @@ func (m *Manager) assignMemos(intents []ledger.Entry) {
 		if len(entry.Tokens) == 0 && entry.Version.Generation > 0 {
 			tenure = seed.GetTenure(m.engine.Ledger.GetMemo(entry.Version.Coin), entry.Version).Next()
 		}
+		//safeguard:replace each-intent-has-nonce-of-own m.engine.DrawSecret() => 1
 		entry.Memo = labeler.BuildMemo(entry.Version.Coin, m.engine.DrawSecret())
 		seed.SetTenure(&entry.Memo, entry.Version.Next(), tenure)
 	}
@@ -227,6 +229,7 @@ func (m *Manager) notifyIdleWaiters() {
 // BuildRecreationEntries returns each intent with a new memo, followed by an EntryRecreated.
 func (m *Manager) BuildRecreationEntries() []ledger.Entry {
 	var entries []ledger.Entry
+	//safeguard:replace restored-intent-gets-new-memo m.engine.Ledger.ListIntents() => m.engine.Ledger.ListIntents()[:0]
 	for _, pending := range m.engine.Ledger.ListIntents() {
 		entries = append(entries, ledger.Entry{Kind: ledger.EntryIntent, Version: pending.Version, Tokens: pending.Tokens, MintSignature: pending.MintSignature})
 	}

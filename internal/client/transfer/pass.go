@@ -176,6 +176,7 @@ func (t *transfer) endPass() {
 		t.lossCount++
 	}
 	// A saved coin gets one more pass, and does not wait for the outcomes of the others.
+	//safeguard:drop saved-coin-does-not-wait-for-transfer
 	t.releaseSavedCoins(t.passCount - 1)
 	switch {
 	case t.undecidedCount == 0:

@@ -14,6 +14,7 @@ import (
 func (p *PeerSets) FindUnconfirmed(size quorum.Size, peers quorum.Set) (unconfirmed, ahead quorum.Set) {
 	vouchers := map[[2]uint64]quorum.Set{}
 	getKey := func(incarnation Incarnation) [2]uint64 { return [2]uint64{uint64(incarnation.Server), incarnation.ID} }
+	//safeguard:replace foreign-disk-not-confirmed-by-other-foreign-disks size.RollbackBound() => 1
 	isConfirmed := func(incarnation Incarnation) bool { return vouchers[getKey(incarnation)].Len() > size.RollbackBound() }
 	for peer := range peers.Members() {
 		for _, incarnation := range p[peer] {
@@ -60,6 +61,7 @@ func (p *PeerSets) FindLoneVouchers(size quorum.Size, peers quorum.Set, self coi
 		if vouchers.Len() == 1 {
 			lone |= vouchers
 		}
+		//safeguard:replace foreign-disk-not-confirmed-by-one-peer vouchers.Len() >= 2 => vouchers.Len() >= 1
 		return vouchers.Len() >= 2
 	}
 	if !p.hasDiverged(size, self, stored, hasTwoVouchers) {
@@ -73,7 +75,9 @@ func (p *PeerSets) FindLoneVouchers(size quorum.Size, peers quorum.Set, self coi
 func (p *PeerSets) hasDiverged(size quorum.Size, holder coin.ServerIndex, stored IncarnationSet, isConfirmed func(Incarnation) bool) bool {
 	var servers, evictedServers quorum.Set
 	for _, incarnation := range stored {
+		//safeguard:replace foreign-disk-has-established-ids incarnation.Trust == TrustEstablished => incarnation.Trust >= TrustVouched
 		if incarnation.Trust == TrustEstablished && !isConfirmed(incarnation) {
+			//safeguard:false eviction-makes-no-disk-foreign
 			if p.countEvictions(incarnation) >= 2 {
 				evictedServers = evictedServers.With(incarnation.Server)
 			} else {
@@ -81,6 +85,7 @@ func (p *PeerSets) hasDiverged(size quorum.Size, holder coin.ServerIndex, stored
 			}
 		}
 	}
+	//safeguard:false eviction-hides-no-foreign-disk
 	if servers.Has(holder) {
 		servers |= evictedServers
 	}

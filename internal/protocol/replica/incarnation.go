@@ -69,6 +69,7 @@ func (i *Incarnation) appendFields(encoded []byte) []byte {
 	encoded = binary.LittleEndian.AppendUint16(encoded, i.KeyNumber)
 	encoded = binary.LittleEndian.AppendUint64(encoded, i.ID)
 	encoded = binary.LittleEndian.AppendUint32(encoded, i.Number)
+	//safeguard:replace epoch-covers-every-field uint32(i.Horizon) => 0
 	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(i.Horizon))
 	for _, predecessor := range i.Predecessors {
 		encoded = binary.LittleEndian.AppendUint64(encoded, predecessor)
@@ -94,6 +95,7 @@ func (s IncarnationSet) Add(incarnations ...Incarnation) IncarnationSet {
 	union := slices.Concat(s, incarnations)
 	slices.SortFunc(union, func(a, b Incarnation) int { return cmp.Or(CompareIncarnations(a, b), cmp.Compare(b.Trust, a.Trust)) })
 	union = slices.CompactFunc(union, func(a, b Incarnation) bool { return CompareIncarnations(a, b) == 0 })
+	//safeguard:true bound-set-evicts-entries
 	if len(union) <= MaxIncarnationsPerKey {
 		return union
 	}
@@ -134,6 +136,7 @@ func (s IncarnationSet) isEvicted(incarnation Incarnation) bool {
 			vouchedCount++
 		}
 	}
+	//safeguard:true eviction-spares-vouched-entries
 	return incarnation.Trust == TrustNone || vouchedCount >= MaxIncarnationsPerKey
 }
 
@@ -150,6 +153,7 @@ func (s IncarnationSet) SelectVouched(servers quorum.Set) (selected IncarnationS
 // SelectAnnounced returns the vouched entries for FindHorizon. It omits a Number of which s may have evicted another entry.
 func (s IncarnationSet) SelectAnnounced() (selected IncarnationSet) {
 	for _, incarnation := range s {
+		//safeguard:true eviction-hides-no-horizon-from-wallet Number
 		if incarnation.Trust >= TrustVouched && incarnation.Number > s.getEvictedNumber(incarnation.Server, incarnation.KeyNumber) {
 			selected = append(selected, incarnation)
 		}
@@ -187,6 +191,7 @@ func (s IncarnationSet) ComputeNumbers(level TrustLevel) (numbers [coin.MaxServe
 func (s IncarnationSet) ComputeEpoch() quorum.Epoch {
 	var encoded []byte
 	for index := range s {
+		//safeguard:true bound-unsigned-entries-outside-epoch s[index].KeyNumber != 0
 		if s[index].KeyNumber != 0 && !s.isOutranked(s[index]) {
 			encoded = append(s[index].appendFields(encoded), s[index].Signature...)
 		}
@@ -234,7 +239,10 @@ func (p *PeerSets) FindUpdates(own IncarnationSet, from coin.ServerIndex, hasInc
 		if isKnown && ownLevel >= incarnation.Trust {
 			continue
 		}
+		//safeguard:true vouching-follows-only-id-own-server incarnation.Server == from
 		isFromOwner := hasIncarnation && incarnation.Server == from
+		//safeguard:replace vouching-needs-two-peers incarnation.Trust).Len() < 2 => incarnation.Trust).Len() < 1
+		//safeguard:replace vouching-follows-two-peers incarnation.Trust).Len() < 2 => incarnation.Trust).Len() < 4
 		for !isFromOwner && incarnation.Trust > TrustNone && p.FindPeers(incarnation, incarnation.Trust).Len() < 2 {
 			incarnation.Trust--
 		}

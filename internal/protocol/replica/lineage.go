@@ -106,6 +106,7 @@ func (l *Lineage) IsAbandoned(self coin.ServerIndex) bool {
 	unvisited := map[uint64][]uint64{}
 	var ancestors []uint64
 	for _, incarnation := range l.listOwn(self) {
+		//safeguard:true only-successor-of-last-served-id-discards l.LastServed == 0
 		if slices.Contains(l.Accounted, incarnation.ID) {
 			unvisited[incarnation.ID] = incarnation.Predecessors
 		} else if ancestors = append(ancestors, incarnation.Predecessors...); l.LastServed == 0 {
@@ -117,6 +118,7 @@ func (l *Lineage) IsAbandoned(self coin.ServerIndex) bool {
 		ancestors = append(ancestors, unvisited[id]...)
 		delete(unvisited, id)
 	}
+	//safeguard:false eviction-hides-no-abandoned-disk l.hasUnaccountedGap(self)
 	return slices.Contains(ancestors, l.LastServed) || l.hasUnaccountedGap(self)
 }
 
@@ -124,6 +126,8 @@ func (l *Lineage) IsAbandoned(self coin.ServerIndex) bool {
 // which may have the same Number, wallets hear of a higher number than its replies would have, or its next ID could be evicted and so leave the epoch unchanged.
 func (l *Lineage) IsSuperseded(signer Signer) bool {
 	self := signer.Server
+	//safeguard:replace server-accounts-for-every-vouched-own-id slices.ContainsFunc(l.listOwn(self), l.isUnaccounted) => !l.Discarded && l.IsAbandoned(self)
+	//safeguard:false eviction-of-own-id-starts-recovery signer
 	return slices.ContainsFunc(l.listOwn(self), l.isUnaccounted) || l.Set.ComputeNumbers(TrustEstablished)[self] > l.Number ||
 		l.Set.getEvictedNumber(self, signer.KeyNumber) >= l.Number
 }
@@ -139,10 +143,12 @@ func (l *Lineage) DiscardForeign() {
 // disk's stamp. The disk also lacks what was stored under an ID that it never accounted for.
 func (l *Lineage) TakeIncarnation(signer Signer, id uint64, horizon Stamp) Incarnation {
 	self := signer.Server
+	//safeguard:false eviction-hides-no-horizon-from-disk
 	if l.hasUnaccountedGap(self) {
 		horizon = 0
 	}
 	if !l.Discarded && !l.IsTrusted && l.IsAbandoned(self) {
+		//safeguard:drop abandoned-disk-discarded
 		l.Discarded, l.NeedsArchive = true, true
 	}
 	own := l.listOwn(self)
@@ -154,6 +160,7 @@ func (l *Lineage) TakeIncarnation(signer Signer, id uint64, horizon Stamp) Incar
 		// A wallet that has handled the Number of an unaccounted ID may have skipped the horizon of any ID from that Number on.
 		isAffected := slices.ContainsFunc(unaccounted, func(other Incarnation) bool { return other.Number <= incarnation.Number })
 		if known = append(known, incarnation.ID); isAffected {
+			//safeguard:drop abandoned-timeline-lowers-horizon
 			horizon = min(horizon, incarnation.Horizon)
 		}
 		for _, predecessor := range incarnation.Predecessors {
@@ -161,9 +168,11 @@ func (l *Lineage) TakeIncarnation(signer Signer, id uint64, horizon Stamp) Incar
 		}
 	}
 	// Peers may never learn an unsigned successor of LastServed, which would break the chain to it.
+	//safeguard:drop bound-new-id-names-last-served-one
 	delete(hasSuccessor, l.LastServed)
 	latest := slices.DeleteFunc(slices.Clone(known), func(knownID uint64) bool { return hasSuccessor[knownID] })
 	number := l.Set.ComputeNumbers(TrustVouched)[self] + 1
+	//safeguard:false eviction-spares-new-id
 	if entries := l.Set.selectFullKey(self, signer.KeyNumber); entries != nil && number <= entries[0].Number {
 		number = entries[len(entries)-1].Number + 1
 	}

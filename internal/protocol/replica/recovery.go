@@ -10,11 +10,13 @@ import (
 // only if Recover adopts that record.
 func (s *State) CatchUp(size quorum.Size, peerReports []quorum.Report, isDiscarded bool) {
 	stored := *s
+	//safeguard:false discarded-state-replaced
 	if isDiscarded {
 		*s = State{}
 	}
 	s.Fenced = true
 	s.Recover(size, peerReports)
+	//safeguard:false discarded-vote-keeps-an stored.IsVoteFor(s.Record)
 	if s.Record == stored.Record {
 		s.HasNumber, s.Number = stored.HasNumber, stored.Number
 	} else if stored.IsVoteFor(s.Record) {
@@ -24,6 +26,7 @@ func (s *State) CatchUp(size quorum.Size, peerReports []quorum.Report, isDiscard
 
 // HasChangedAfter reports whether s holds a record or a vote of a generation after generation. Such a record has replaced the earlier AN.
 func (s *State) HasChangedAfter(generation coin.Generation) bool {
+	//safeguard:replace discarded-record-without-an-resets-horizon s.Record.Generation > generation => s.HasNumber && s.Record.Generation > generation
 	return s.Record.Generation > generation || s.HasVote && s.Record.Generation >= generation
 }
 
@@ -36,17 +39,23 @@ const MinHolderCount = 2
 // current epoch; a report from a peer that is not serving is Fenced.
 func (s *State) Recover(size quorum.Size, peerReports []quorum.Report) {
 	// A clean quorum disproves a certificate, which one faulty holder and a few voters would otherwise imitate.
+	//safeguard:true clean-quorum-precedes-adoption
 	if !s.canClearFence(size, peerReports) {
+		//safeguard:replace adoption-keeps-fence s.adoptRecord(size, peerReports) => old := s.Record; if s.adoptRecord(size, peerReports); s.Record != old { s.Fenced = false; return }
 		s.adoptRecord(size, peerReports)
 	}
 	canRejoin := hasAllReports(size, peerReports) && s.CountNewerRecords(peerReports) == 0
 	if canRejoin || s.canClearFence(size, peerReports) {
+		//safeguard:drop recovery-takes-shared-round
 		s.advanceRound(s.findRecoveryRound(peerReports))
+		//safeguard:replace recovery-keeps-own-vote false => false; s.installRecord(s.Record)
 		s.Fenced = false
 	}
 }
 
 func (s *State) canClearFence(size quorum.Size, peerReports []quorum.Report) bool {
+	//safeguard:true no-fence-clears-below-newer-record MinHolderCount
+	//safeguard:replace one-newer-record-keeps-no-fence MinHolderCount => 1
 	return s.CountNewerRecords(peerReports) < MinHolderCount && s.hasCleanQuorum(size, peerReports)
 }
 
@@ -65,13 +74,18 @@ func (s *State) findRecoveryRound(peerReports []quorum.Report) quorum.Round {
 func (s *State) hasCleanQuorum(size quorum.Size, peerReports []quorum.Report) bool {
 	round := s.findRecoveryRound(peerReports)
 	isClean := func(r *quorum.Report) bool {
+		//safeguard:replace rule-b-needs-reports-without-vote !r.HasUsedRound(round) => r.Round <= round
+		//safeguard:replace rule-b-needs-reports-that-have-not-left-round !r.HasUsedRound(round) => (r.Round != round || !r.HasVote)
+		//safeguard:replace rule-b-applies-in-any-round round => round&0
 		return r.Record.Generation < s.Record.Generation || r.Record.Generation == s.Record.Generation && !r.HasUsedRound(round)
 	}
+	//safeguard:true rule-b-counts-fenced-reports-as-unreliable !r.Fenced
 	reliableCount := quorum.Count(peerReports, func(r *quorum.Report) bool { return !r.Fenced && isClean(r) })
 	return size.IsRecoveryQuorum(reliableCount, quorum.Count(peerReports, isClean))
 }
 
 func hasAllReports(size quorum.Size, peerReports []quorum.Report) bool {
+	//safeguard:replace rule-c-needs-every-peer len(peerReports) == int(size)-1 => len(peerReports) >= size.Quorum()
 	return len(peerReports) == int(size)-1
 }
 
@@ -98,6 +112,7 @@ func (s *State) HasConflict(size quorum.Size, peerReports []quorum.Report) bool 
 // record that MinHolderCount peers hold and that may have been saved before more than RollbackBound servers lost
 // it: its supporters and the fenced servers are a quorum. Of two rivals it takes the one with more supporters.
 func (s *State) AdoptSurvivingRecord(size quorum.Size, peerReports []quorum.Report) {
+	//safeguard:true surviving-record-adopted
 	if !s.Fenced || !hasAllReports(size, peerReports) {
 		return
 	}
@@ -105,6 +120,7 @@ func (s *State) AdoptSurvivingRecord(size quorum.Size, peerReports []quorum.Repo
 	for index := range peerReports {
 		record := peerReports[index].Record
 		holderCount := quorum.Count(peerReports, func(r *quorum.Report) bool { return r.Record == record })
+		//safeguard:replace one-holder-record-no-survivor MinHolderCount => 1
 		if record.Generation <= s.Record.Generation || record.Generation < newest.Generation || holderCount < MinHolderCount {
 			continue
 		}
@@ -133,8 +149,10 @@ func (s *State) adoptRecord(size quorum.Size, peerReports []quorum.Report) {
 			holdsOrVoted := func(r *quorum.Report) bool { return r.Record == record || r.IsVoteFor(record) }
 			supporterCount := quorum.Count(peerReports, holdsOrVoted)
 			if s.IsVoteFor(record) {
+				//safeguard:replace own-vote-counts-toward-adoption supporterCount++ => supporterCount += 0
 				supporterCount++
 			}
+			//safeguard:replace rule-a-needs-adoption-threshold size.AdoptionThreshold() => 1
 			if supporterCount >= size.AdoptionThreshold() {
 				newest = record
 			}
@@ -142,11 +160,13 @@ func (s *State) adoptRecord(size quorum.Size, peerReports []quorum.Report) {
 		if report.HasVote && report.Record.Generation >= newest.Generation {
 			record := report.GetVotedRecord()
 			votedInRound := func(r *quorum.Report) bool { return r.Round == report.Round && r.IsVoteFor(record) }
+			//safeguard:replace rule-a-needs-quorum-of-votes Quorum => AdoptionThreshold
 			if quorum.Count(peerReports, votedInRound) >= size.Quorum() {
 				newest = record
 			}
 		}
 	}
+	//safeguard:true rule-a-adopts-only-newer-record
 	if newest != s.Record {
 		s.installRecord(newest)
 	}

@@ -17,5 +17,6 @@ type RecoveryQuorum struct {
 // server reports every coin as unminted, so those beyond the rollback bound do not count.
 func (q RecoveryQuorum) IsReached(peers, serving quorum.Set) bool {
 	excessCount := max((peers.With(q.Self)&q.Discarded&^serving).Len()-q.Size.RollbackBound(), 0)
+	//safeguard:replace discarded-servers-count-up-to-rollback-bound excessCount => 0*excessCount
 	return q.Size.IsRecoveryQuorum((peers & serving).Len(), peers.Len()-excessCount)
 }

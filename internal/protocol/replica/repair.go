@@ -25,16 +25,22 @@ func (s *State) Classify(generation coin.Generation) Result {
 
 // CanIssueTicket reports whether s may vouch for its record: it is minted, has
 // no vote for the next generation and is not fenced.
+//
+//safeguard:true no-approval-despite-vote !s.HasVote
+//safeguard:true no-ticket-from-fenced-server !s.Fenced
 func (s *State) CanIssueTicket() bool { return s.Record.Generation > 0 && !s.HasVote && !s.Fenced }
 
 // AuthorizeTicket returns ResultPass if s may issue a ticket for generation to
 // the holder of number. root is what number's Merkle path produces, or nil
 // without a path; a server without an AN requires it.
 func (s *State) AuthorizeTicket(generation coin.Generation, number coin.AuthenticityNumber, root *coin.Root) Result {
+	//safeguard:replace no-ticket-despite-vote result => s = new(*s); s.HasVote = false; result
+	//safeguard:replace no-ticket-from-fenced-server-2 result => s = new(*s); s.Fenced = false; result
 	result := s.Classify(generation)
 	if result != ResultPass && (result != ResultNoNumber || root == nil) {
 		return result
 	}
+	//safeguard:true ticket-needs-an s.Number.Equal(number)
 	if s.CanIssueTicket() && (s.HasNumber && s.Number.Equal(number) || !s.HasNumber && *root == s.Record.Tag.GetRoot()) {
 		return ResultPass
 	}
@@ -47,6 +53,8 @@ func (s *State) AuthorizeTicket(generation coin.Generation, number coin.Authenti
 // clears the fence: ResultFenced means installed but not yet passing.
 func (s *State) ApplyFix(record quorum.Record, number coin.AuthenticityNumber) Result {
 	switch {
+	//safeguard:replace fix-checks-generation s.Record.Generation < record.Generation => s.Record != record
+	//safeguard:replace fix-waits-for-target-own-vote case => case s.Record == record,
 	case s.Record.Generation < record.Generation:
 		s.installRecord(record)
 	case s.Record != record:
@@ -54,6 +62,7 @@ func (s *State) ApplyFix(record quorum.Record, number coin.AuthenticityNumber) R
 	case s.HasVote:
 		return ResultTransferPending
 	}
+	//safeguard:replace fix-keeps-fence s.HasNumber, s.Number = true, number => s.HasNumber, s.Number, s.Fenced = true, number, false
 	s.HasNumber, s.Number = true, number
 	return s.Classify(record.Generation)
 }

@@ -25,10 +25,12 @@ func FindHorizon(set []Incarnation, server coin.ServerIndex, from, to uint32) St
 	}
 	horizon := Stamp(math.MaxUint32)
 	for index := range set {
+		//safeguard:replace lowest-unhandled-horizon-applies incarnation.Number <= to => incarnation.Number == to
 		if incarnation := &set[index]; incarnation.Server == server && incarnation.Number > from && incarnation.Number <= to {
 			horizon, isFound[incarnation.Number-from-1] = min(horizon, incarnation.Horizon), true
 		}
 	}
+	//safeguard:replace lowest-unhandled-horizon-applies-2 to-from => 0
 	if slices.Contains(isFound[:to-from], false) {
 		return 0
 	}

@@ -42,8 +42,10 @@ func (Numbers) Format(state fmt.State, verb rune) { coin.AuthenticityNumber{}.Fo
 
 // deriveKey returns the one-time pad, followed by the check value.
 func (c *BoxContext) deriveKey(numbers Numbers) Box {
+	//safeguard:replace relay-box-key-covers-target byte(c.Target) => 0
 	input := append(make([]byte, 0, 192), boxLabel, byte(c.Issuer), byte(c.Target))
 	input = appendStatement(binary.LittleEndian.AppendUint32(input, c.Process), c.Epoch, c.Expiry, c.Claims)
+	//safeguard:replace relay-box-key-covers-ans append(input, numbers...) => input
 	key := sha256.Sum256(append(input, numbers...))
 	return Box(key[:])
 }

@@ -115,6 +115,7 @@ func (k *Key) SignEndorsement(epoch quorum.Epoch, endorsement Digest) MAC {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.hmac.Reset()
+	//safeguard:replace endorsements-bound-to-epoch epoch => 0
 	k.hmac.Write(appendStatement(append(k.scratch[:0], labelEndorsement), epoch, 0, endorsement))
 	return MAC(k.hmac.Sum(k.scratch[:0]))
 }
@@ -173,5 +174,6 @@ func RoundUptime(uptime time.Duration) uint32 { return uint32((uptime + TimeUnit
 
 // ComputeLifetime returns how long a ticket with expiry is still valid when its issuer's RoundUptime is uptime.
 func ComputeLifetime(expiry, uptime uint32) time.Duration {
+	//safeguard:replace tickets-expire min((time.Duration(expiry)-time.Duration(uptime))*TimeUnit, TTL) => TTL
 	return min((time.Duration(expiry)-time.Duration(uptime))*TimeUnit, TTL)
 }

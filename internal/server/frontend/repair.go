@@ -69,6 +69,7 @@ func (f *Frontend) answerIssueRequest(b *requestBatch, from coin.ServerIndex, re
 	if f.config.Outbox.IsFull() {
 		return
 	}
+	//safeguard:true relay-boxes-need-issuer-epoch view.Epoch == request.Epoch
 	if view.Serving.Has(self) && view.Epoch == request.Epoch && f.others.Has(request.Target) {
 		b.counters.TicketsIssued += uint64(f.config.Issuer.IssueBoxes(request, reply, f.config.Network.Now()))
 	}
@@ -82,6 +83,7 @@ func (f *Frontend) answerIssueRequest(b *requestBatch, from coin.ServerIndex, re
 	} else {
 		message.Data = wire.EncodePeerMessage(reply)
 	}
+	//safeguard:replace relay-boxes-wait-for-sync f.config.Store.Position() => 0
 	f.config.Outbox.SubmitMessages(f.config.Store.Position(), []outbox.Message{message})
 }
 

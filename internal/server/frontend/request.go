@@ -211,6 +211,7 @@ func (f *Frontend) servePublicKeyRequest(b *requestBatch, request *route.Request
 
 // rejectMalformed counts request. It answers only a pulled fix, which uses its relay's allowance until then.
 func (b *requestBatch) rejectMalformed(request *route.Request, header *channel.Header) {
+	//safeguard:false relay-malformed-fix-answered
 	if b.counters.MalformedRequests++; request.Route.Kind == route.PeerRepair {
 		b.sealer.AddFrame(&request.Route, channel.BuildUnknownKeyFrame(*header))
 	}
@@ -227,6 +228,7 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 	}
 	// A relay knows the wallet's transport, and limits the reply to a check itself.
 	needsStream := request.Op.NeedsStream(header.Kind == channel.KindKeyed || origin.Route.IsRelayed())
+	//safeguard:false ticket-key-opens-only-fix KindTicketKeyed && request
 	if err != nil || (request.Op == wire.OpTicket || request.Op == wire.OpCollect) && !f.others.Has(request.Target) ||
 		request.Op == wire.OpCollect && origin.Route.IsRelayed() || needsStream && origin.Route.Endpoint.Stream == 0 ||
 		header.Kind == channel.KindTicketKeyed && request.Op != wire.OpFix || origin.Route.Kind == route.PeerRepair && request.Op != wire.OpFix {

@@ -46,11 +46,16 @@ func (a *admission) admitEntry(incarnation replica.Incarnation) bool {
 		return false // No repetition would get it admitted, and it does not affect the epoch.
 	}
 	t, isOwn := a.table, incarnation.Server == a.sender
+	//safeguard:false bound-peer-has-quota !a.takeQuota(a.sender)
+	//safeguard:false bound-message-costs-few-verifications maxVerifications
+	//safeguard:false bound-number-rises-in-small-steps Number
+	//safeguard:replace bound-number-limit-does-not-wrap uint64(incarnation.Number) > uint64(a.senderNumber)+ => incarnation.Number > a.senderNumber+
 	if a.verificationCount >= maxVerifications || isOwn && (uint64(incarnation.Number) > uint64(a.senderNumber)+maxNumberStep || !a.takeQuota(a.sender)) {
 		a.isIncomplete = true
 		return false
 	}
 	a.verificationCount++
+	//safeguard:false bound-lone-entry-needs-server-signature Fleet
 	if !t.Size.All().Has(incarnation.Server) || !incarnation.VerifySignature(t.signer.Fleet, t.listIdentityKeys(incarnation.Server)) {
 		a.isIncomplete = true
 		return false
@@ -60,6 +65,7 @@ func (a *admission) admitEntry(incarnation replica.Incarnation) bool {
 	} else if incarnation.Server != t.Self && int(incarnation.KeyNumber) == len(t.listIdentityKeys(incarnation.Server)) {
 		// A server that sends each peer other entries would otherwise have the quotas of all of them.
 		// A retired key is exempt, so that its holder cannot keep the successor from recovering.
+		//safeguard:drop bound-forwarded-entries-use-quota
 		a.takeQuota(incarnation.Server)
 	}
 	return true

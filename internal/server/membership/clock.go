@@ -65,8 +65,10 @@ func (t *Table) synchronizeClock(now time.Duration) {
 		return
 	}
 	slices.Sort(readings)
+	//safeguard:false one-peer-clock-pauses-in-lead
 	if len(readings)+1 >= t.Size.Quorum() {
 		t.shared.Clock.limitTo(readings[len(readings)-1]+maxClockLead, now)
 	}
+	//safeguard:replace one-peer-clock-moves-no-other len(readings)-2 => len(readings)-1
 	t.shared.Clock.Advance(readings[len(readings)-2], now)
 }

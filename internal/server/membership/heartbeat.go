@@ -75,9 +75,11 @@ func (t *Table) SendDueHeartbeats(s *step.Step) {
 			heartbeat.GenerationCeiling = t.lineage.GenerationCeiling
 		}
 		// Before the set read has ended, the disk may be foreign.
+		//safeguard:true window-set-in-one-heartbeat-at-time window.admitSet(t.setRevision)
 		if heartbeat.HasIncarnation && t.peers.heartbeats[peer].MergedRevision != t.setRevision && window.admitSet(t.setRevision) {
 			heartbeat.Set = t.lineage.Set
 		}
+		//safeguard:replace heartbeats-wait-for-sync step.SendAfterSync|step.SendUrgent => step.SendUrgent
 		s.SendTo(peer, heartbeat, step.SendAfterSync|step.SendUrgent)
 	}
 	t.peers.heartbeatsDue = 0
@@ -115,15 +117,18 @@ func (t *Table) HandleHeartbeat(s *step.Step, from coin.ServerIndex, heartbeat *
 	}
 	t.publishView()
 	t.checkSeenPosition(s, from, heartbeat.Seen)
+	//safeguard:drop ceiling-catch-up-below-peer-sum-raises-alert
 	t.checkGenerationCeiling(from, heartbeat)
 	return t.process != process
 }
 
 // checkSeenPosition begins a recovery once two peers have seen more of the own log than it has.
 func (t *Table) checkSeenPosition(s *step.Step, from coin.ServerIndex, seen wire.LogPosition) {
+	//safeguard:true later-position-in-heartbeat-starts-recovery store
 	if !t.IsServing() || seen.Incarnation != t.lineage.Current || seen.Position <= t.store.Position() {
 		return
 	}
+	//safeguard:replace one-peer-log-position-starts-no-recovery ahead.Len() >= 2 => ahead.Len() >= 1
 	if t.peers.ahead = t.peers.ahead.With(from); t.peers.ahead.Len() >= 2 {
 		t.BeginRecovery(s, "two peers have seen a later log position")
 	}
@@ -145,6 +150,7 @@ func (t *Table) UpdateLiveness(now time.Duration) {
 func (t *Table) FindReachablePeers() quorum.Set {
 	reachable := t.peers.live
 	for peer := range t.peers.live.Members() {
+		//safeguard:replace peer-peers-count-as-reachable reachable |= t.peers.heartbeats[peer].Live => reachable = reachable.With(peer)
 		reachable |= t.peers.heartbeats[peer].Live
 	}
 	return reachable & t.Others

@@ -18,6 +18,7 @@ func (t *Table) StoreStamp(now time.Duration) {
 // getHorizon returns the stamp from which this disk may lack changes. A server that has served in this
 // process recovers only if its memory was rolled back, by an unknown amount.
 func (t *Table) getHorizon() replica.Stamp {
+	//safeguard:false resumed-memory-image-has-horizon-0
 	if t.hasServed {
 		return 0
 	}
@@ -27,6 +28,7 @@ func (t *Table) getHorizon() replica.Stamp {
 // ResetHorizon precedes the loss of an AN that may be older than the disk's stamp. It gives the next incarnation
 // horizon 0, also after a crash, so that wallets check all their coins here. It reports whether the horizon was higher.
 func (t *Table) ResetHorizon() bool {
+	//safeguard:true discarded-undecided-an-resets-horizon
 	if t.getHorizon() == 0 {
 		return false
 	}

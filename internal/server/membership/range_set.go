@@ -29,5 +29,6 @@ func findEmptyRanges(coins *store.Store) rangeSet {
 // IsRangeEmpty reports whether the latest heartbeat of peer shows no coin in range index.
 func (t *Table) IsRangeEmpty(peer coin.ServerIndex, index int) bool {
 	heartbeat := &t.peers.heartbeats[peer]
+	//safeguard:replace catch-up-skips-only-empty-ranges rangeSet(heartbeat.EmptyRanges).has(index) => index != 0
 	return index*wire.MaxComparedBlocks >= int(heartbeat.BlockCount) || rangeSet(heartbeat.EmptyRanges).has(index)
 }

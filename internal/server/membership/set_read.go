@@ -18,6 +18,7 @@ const (
 	// minIncarnationDelay doubles, up to maxIncarnationDelay, with each ID that never served.
 	// A server in a crash loop thus takes IDs no faster than its peers admit them.
 	minIncarnationDelay = 100 * time.Millisecond
+	//safeguard:replace bound-crash-loop-keeps-to-quota newEntryInterval => 10 * time.Second
 	maxIncarnationDelay = newEntryInterval
 )
 
@@ -86,9 +87,11 @@ func (t *Table) TickSetRead(s *step.Step) {
 
 // AnswerSetRead sends the own incarnation set to a recovering peer, unless an answer to request is in flight.
 func (t *Table) AnswerSetRead(s *step.Step, from coin.ServerIndex, request *wire.SetRead) {
+	//safeguard:false window-set-read-has-one-answer-at-time
 	if !t.peers.windows[from].admitReply(request.ID) {
 		return
 	}
+	//safeguard:replace set-replies-wait-for-sync step.SendAfterSync|step.SendUrgent => step.SendUrgent
 	s.SendTo(from, &wire.SetReply{
 		Exchange: t.AnswerExchange(request.Exchange), Process: t.process, Serving: t.phase == PhaseServing, Set: t.lineage.Set,
 	}, step.SendAfterSync|step.SendUrgent)
@@ -120,6 +123,9 @@ func (t *Table) HandleSetReply(s *step.Step, from coin.ServerIndex, reply *wire.
 		t.mergeReplies(s, serving)
 		return true
 	}
+	//safeguard:replace set-read-from-recovery-quorum t.findConfirmedQuorum(stable) => read.answered
+	//safeguard:replace unreliable-set-replies-read-twice stable => read.answered
+	//safeguard:true foreign-disk-may-be-last-holder !t.checkIsAmbiguous()
 	if confirmed := t.findConfirmedQuorum(stable); confirmed != 0 && !t.checkIsAmbiguous() {
 		t.mergeReplies(s, confirmed)
 		return true
@@ -200,6 +206,7 @@ func (t *Table) checkIsAmbiguous() bool {
 func (t *Table) mergeReplies(s *step.Step, peers quorum.Set) {
 	read := &t.setRead
 	for peer := range (t.Others &^ peers).Members() {
+		//safeguard:drop foreign-disk-set-dropped
 		read.sets[peer] = nil
 	}
 	for peer := range peers.Members() {

@@ -49,6 +49,7 @@ func (w *setWindow) settle(heartbeat *wire.Heartbeat, isNewProcess bool) (isDue 
 	if isNewProcess || heartbeat.Sequence == 0 {
 		w.settledSequence = w.sequence
 	} else if heartbeat.Echo <= w.sequence { // A higher one is for an earlier process of this server.
+		//safeguard:replace window-echo-releases-lost-set max(previous, heartbeat.Echo) => previous
 		w.settledSequence = max(previous, heartbeat.Echo)
 	}
 	isDue = w.isWithheld && slices.ContainsFunc(w.inFlight, func(sent sentSet) bool { return previous < sent.sequence && sent.sequence <= w.settledSequence })

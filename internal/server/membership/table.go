@@ -110,6 +110,7 @@ func NewTable(config Config, now time.Duration) (*Table, error) {
 
 func (t *Table) drawSigningKey(peer coin.ServerIndex) {
 	var secret [32]byte
+	//safeguard:replace restart-voids-tickets t.random.Fill(secret[:]) => secret[0], secret[1] = byte(t.Self), byte(peer)
 	t.random.Fill(secret[:])
 	t.shared.SigningKeys[peer].Store(ticket.NewKey(secret))
 }
@@ -118,6 +119,7 @@ func (t *Table) drawSigningKey(peer coin.ServerIndex) {
 // keys, because their former operators could derive the key of any fix from the old ones.
 func (t *Table) ApplySuccession(sequence uint8, replaced quorum.Set) {
 	for peer := range (replaced & t.Others).Members() {
+		//safeguard:drop succession-issuers-draw-new-keys
 		t.drawSigningKey(peer)
 		t.peers.heartbeatsDue = t.peers.heartbeatsDue.With(peer)
 	}
@@ -148,6 +150,7 @@ func (t *Table) CountIncarnations() uint32 { return t.lineage.Number }
 
 // IsDiskIntact reports whether the store's witness shows that nothing was lost.
 func (t *Table) IsDiskIntact() bool {
+	//safeguard:replace witness-checked t.store.GetIntactIncarnation() => t.lineage.Current
 	intact := t.store.GetIntactIncarnation()
 	return intact != 0 && intact == t.lineage.Current && intact == t.lineage.LastServed && !t.lineage.IsSuperseded(t.signer)
 }
@@ -156,6 +159,7 @@ func (t *Table) IsDiskIntact() bool {
 func (t *Table) BeginServing(now time.Duration) {
 	if t.lineage.LastServed != t.lineage.Current {
 		t.lineage.BeginServing()
+		//safeguard:drop served-id-stored-first
 		t.store.PutMeta(t.lineage.Encode())
 	}
 	t.store.SetWitness(t.lineage.Current)

@@ -47,6 +47,7 @@ func (s *Sealer) AddReply(path *route.Route, session *channel.Session, reply *wi
 	s.plaintext = reply.Append(s.plaintext[:0])
 	sealed := route.Reply{Route: *path, Frame: session.SealReply(nonce, s.plaintext)}
 	// Notices and relayed tickets show no state of this server's coins.
+	//safeguard:false replies-wait-for-sync reply.Status == wire.StatusOK
 	if reply.Status == wire.StatusOK && reply.Op != wire.OpPoll && reply.Op != wire.OpCollect {
 		s.afterSync = append(s.afterSync, sealed)
 	} else {

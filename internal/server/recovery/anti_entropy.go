@@ -185,6 +185,7 @@ func (a *AntiEntropy) AnswerDiff(s *step.Step, from coin.ServerIndex, request *w
 		}
 		records := a.store.ViewBlock(block)
 		listed := wire.BlockGenerations{Block: uint32(block), Generations: slices.Clone(records.Generations)}
+		//safeguard:false anti-entropy-compares-tags
 		if needsTags {
 			listed.Tags = slices.Clone(records.Tags)
 		}
@@ -213,6 +214,7 @@ func (a *AntiEntropy) HandleDiffReply(s *step.Step, from coin.ServerIndex, reply
 	a.retries.noteReply(s.Now - a.attempts[position].sentAt)
 	a.attempts = nil
 	for index := range reply.Blocks {
+		//safeguard:replace catching-up-waits-for-late-ballots s.Now+LateBallotDelay => s.Now
 		a.queueDifferences(&reply.Blocks[index], s.Now+LateBallotDelay)
 	}
 	if nextBlock := min(max(reply.NextBlock, request.FirstBlock+1), request.EndBlock); nextBlock < wire.BlockLimit {
@@ -243,6 +245,7 @@ func (a *AntiEntropy) queueDifferences(block *wire.BlockGenerations, dueAt time.
 func (a *AntiEntropy) AppendMissedCoins(ids []coin.ID, limit int, now time.Duration) []coin.ID {
 	for len(ids) < limit && a.missed.Len() > 0 && a.missed.At(0).dueAt <= now {
 		missed := a.missed.Pop()
+		//safeguard:false serving-server-catches-up
 		if generation, _, _ := a.store.GetSummary(missed.Coin); generation <= missed.Generation {
 			ids = append(ids, missed.Coin)
 		}

@@ -24,6 +24,7 @@ type epochHasher quorum.Epoch
 func (h epochHasher) computeDigest(records *store.Records) blockDigest {
 	minted, state := records.Trim(), sha256.New()
 	generations, tags := minted.ViewBytes()
+	//safeguard:replace comparisons-of-current-epoch-2 uint64(h) => 0
 	state.Write(binary.LittleEndian.AppendUint64(nil, uint64(h)))
 	state.Write(generations)
 	state.Write(tags)

@@ -29,6 +29,8 @@ func (t *generationTally) addAdopted(own, baseline *store.Records, offsets []uin
 func (t *generationTally) addDecided(size quorum.Size, stored, state *replica.State, peerReports []quorum.Report) {
 	if t.adopted += int64(state.Record.Generation) - int64(stored.Record.Generation); !state.Fenced {
 		// A clean quorum does not rule out a record for the own vote, which a single or a missing peer may hold.
+		//safeguard:false ceiling-vote-that-absent-peer-may-hold-raises-no-alert int(size)-1
+		//safeguard:false ceiling-vote-that-one-peer-holds-raises-no-alert CountNewerRecords
 		if state.HasVote && (len(peerReports) < int(size)-1 || state.CountNewerRecords(peerReports) > 0) {
 			t.undecided++
 		}
@@ -38,6 +40,7 @@ func (t *generationTally) addDecided(size quorum.Size, stored, state *replica.St
 	for index := range peerReports {
 		highest = max(highest, peerReports[index].Record.Generation)
 	}
+	//safeguard:replace ceiling-fenced-coin-raises-no-alert int64(highest) + 1 - int64(state.Record.Generation) => 0 * int64(highest)
 	t.undecided += int64(highest) + 1 - int64(state.Record.Generation)
 	unfencedCount := quorum.Count(peerReports, func(r *quorum.Report) bool { return !r.Fenced })
 	t.isUnbounded = t.isUnbounded || !size.IsRecoveryQuorum(unfencedCount, len(peerReports))

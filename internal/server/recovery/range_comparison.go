@@ -63,6 +63,7 @@ func (c *CatchUp) startComparison(s *step.Step, blocks *blockRange, attempt int,
 		peers &^= c.backlogs.findOverloaded(c.members.Size, peers&c.members.GetServingPeers())
 	}
 	serving := peers & c.members.GetServingPeers()
+	//safeguard:replace catch-up-waits-for-every-reachable-peer peers &^ c.stragglers => quorum.Set(0)
 	awaited := peers &^ c.stragglers
 	sources := c.backlogs.selectShortest(cmp.Or(serving&awaited, serving, peers), c.members.Size.Quorum(), 0)
 	r := &rangeComparison{
@@ -108,6 +109,7 @@ func (c *CatchUp) acceptReply(from coin.ServerIndex, reply *wire.CompareReply) *
 		c.receivedBytes += uint64(len(report.Digest) + (len(report.Idle)+len(report.Active))*blockRecordSize)
 	}
 	c.backlogs[from] = max(c.backlogs[from]-1, 0)
+	//safeguard:replace comparisons-of-current-epoch reply.Exchange => wire.Exchange{ID: reply.ID, Epoch: c.members.GetEpoch()}
 	r := c.findComparison(reply.Exchange)
 	if r != nil {
 		c.stragglers, r.unanswered = c.stragglers.Without(from), r.unanswered.Without(from)
@@ -233,6 +235,8 @@ func (c *CatchUp) applyBlock(b *blockComparison, newer []uint16, irregular *offs
 		state.CatchUp(c.members.Size, peerReports, c.isDiscarded(b.block))
 		c.generations.addDecided(c.members.Size, &stored, &state, peerReports)
 		isReverted := stored.Record.Generation > state.Record.Generation
+		//safeguard:replace discarded-record-without-an-resets-horizon-2 (isReverted || => (isReverted && stored.HasNumber ||
+		//safeguard:false discarded-record-resets-horizon-after-rejoin-too isReverted
 		if (isReverted || state.Fenced && stored.HasChangedAfter(state.Record.Generation)) && c.isDiscarded(b.block) && c.members.ResetHorizon() {
 			c.isHorizonTooHigh = true
 		}

@@ -26,6 +26,7 @@ func NewReporter(catchUp *CatchUp) *Reporter {
 // discarded, and nothing unfenced before the server serves.
 func (r *Reporter) GetReport(id coin.ID) quorum.Report {
 	var report quorum.Report
+	//safeguard:true discarded-state-not-reported
 	if !r.catchUp.isDiscarded(int(id / store.BlockSize)) {
 		report = r.store.Get(id).Report
 	}
@@ -65,6 +66,7 @@ func (r *Reporter) AnswerCompare(from coin.ServerIndex, request *wire.Compare) {
 		addReport := func(content *store.BlockContent) {
 			reply.Blocks[index] = buildReport(request.Mode, asked, content, getDigest(asked.Block, content))
 		}
+		//safeguard:false discarded-state-not-compared
 		if isDiscarded[index] {
 			addReport(&store.BlockContent{})
 		} else {

@@ -35,6 +35,7 @@ func (r *compareRequests) requestDetail(b *blockComparison, peers quorum.Set) {
 func (r *compareRequests) send(s *step.Step, comparison *rangeComparison, unanswered *backlogs) (hasAsked bool) {
 	for peer := range coin.ServerIndex(len(r)) {
 		key := comparison.key
+		//safeguard:false one-peer-list-checked-under-key-that-it-lacks
 		if peer == comparison.source {
 			key = nil
 		}

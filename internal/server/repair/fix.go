@@ -59,9 +59,11 @@ func (f *Fix) Recycle() {
 
 // Merge moves the requests of other to f and recycles it, unless their tickets differ or f is full.
 func (f *Fix) Merge(other *Fix) bool {
+	//safeguard:false relay-merged-fixes-have-equal-expiries f.expiries != other.expiries
 	if f.view != other.view || f.issuers != other.issuers || f.expiries != other.expiries || len(f.coins) >= wire.MaxRequestCoins {
 		return false
 	}
+	//safeguard:replace relay-merged-fixes-keep-their-own-results append(f.coins, other.coins...) => append(other.coins[:len(other.coins):len(other.coins)], f.coins...)
 	f.Senders, f.coins = append(f.Senders, other.Senders...), append(f.coins, other.coins...)
 	other.Recycle()
 	return true
@@ -95,6 +97,7 @@ func (f *Fix) verifyTickets(request *wire.Request, claims *ticket.Claims) {
 		if len(presented.Omitted) > 0 {
 			digest = f.hashClaims(claims, presented.Omitted)
 		}
+		//safeguard:false target-verifies-each-separate-ticket Epoch
 		if request.IsAggregated {
 			aggregate = ticket.AddMAC(aggregate, key.SignTicket(f.view.Epoch, presented.Expiry, digest))
 		} else if !key.VerifyTicket(f.view.Epoch, presented.Expiry, digest, presented.MAC) {
@@ -107,6 +110,7 @@ func (f *Fix) verifyTickets(request *wire.Request, claims *ticket.Claims) {
 		}
 		f.visitCovered(presented.Omitted, func(claimed *claimedCoin) { claimed.ticketed = claimed.ticketed.With(presented.Issuer) })
 	}
+	//safeguard:false target-verifies-aggregate-mac ticket
 	if request.IsAggregated && !ticket.EqualMACs(aggregate, request.AggregateMAC) {
 		f.issuers = 0
 	}
@@ -141,16 +145,19 @@ func (f *Fix) countVerdicts(verdicts *[coin.MaxServers]verdict, answered quorum.
 	for issuer := range (f.issuers & answered).Members() {
 		v := &verdicts[issuer]
 		switch lifetime := ticket.ComputeLifetime(f.expiries[issuer], v.uptime); {
+		//safeguard:false approval-of-ticket-process v.process != f.view.Processes[issuer]
 		case v.epoch != f.view.Epoch || v.process != f.view.Processes[issuer]:
 			f.hasRefusal = true
 		case lifetime <= 0:
 			f.expiredCount++
 		default:
+			//safeguard:replace shortest-approval-counts min(f.deadline, askedAt+lifetime) => max(f.deadline%math.MaxInt64, askedAt+lifetime)
 			valid, f.deadline = valid.With(issuer), min(f.deadline, askedAt+lifetime)
 		}
 	}
 	for index := range f.coins {
 		claimed := &f.coins[index]
+		//safeguard:replace issuers-asked claimed.ticketed & valid &^ claimed.refused => claimed.ticketed&valid
 		claimed.approved = claimed.ticketed & valid &^ claimed.refused
 	}
 }
@@ -188,6 +195,8 @@ type Outcome struct {
 // The caller excludes other writers of coins and changes of epoch, and reads now after it has done so.
 func (f *Fix) Apply(results []replica.Result, start, end int, coins *store.Store, size quorum.Size, epoch quorum.Epoch, now time.Duration) ([]replica.Result, Outcome) {
 	outcome, refusal := Outcome{ExpiredTicketCount: int(f.expiredCount)}, replica.ResultTooFewTickets
+	//safeguard:replace approval-expires now >= f.deadline => false
+	//safeguard:replace approval-of-current-epoch f.view.Epoch != epoch => false
 	isExpired, isOtherEpoch := now >= f.deadline, f.view.Epoch != epoch
 	if isExpired {
 		outcome.ExpiredTicketCount = f.issuers.Len()
@@ -205,6 +214,7 @@ func (f *Fix) Apply(results []replica.Result, start, end int, coins *store.Store
 		if claimed.refused != 0 && refusal != replica.ResultTicketExpired {
 			result = replica.ResultTicketRefused
 		}
+		//safeguard:replace fix-needs-quorum-of-issuers size.Quorum() => size.Quorum()-1
 		if claimed.approved.Len() >= size.Quorum() && !isExpired && !isOtherEpoch {
 			previous := coins.Get(claimed.id)
 			state := previous

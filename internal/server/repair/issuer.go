@@ -52,6 +52,7 @@ func (i *Issuer) IssueTicket(request *wire.Request, reply *wire.Reply, epoch quo
 		if proof.Path != nil && !state.HasNumber {
 			root = new(proof.Path.ComputeRoot(version, i.Self, proof.Number.DeriveToken()))
 		}
+		//safeguard:replace key-share-needs-ticket result => if index == 0 { reply.Share = key.DeriveShare(epoch, version) }; result
 		result := state.AuthorizeTicket(version.Generation, proof.Number, root)
 		if reply.Results = append(reply.Results, result); result != replica.ResultPass {
 			continue
@@ -93,6 +94,7 @@ func (i *Issuer) ValidateTickets(check *wire.TicketCheck, view *membership.View,
 
 func (i *Issuer) canIssueTicket(version coin.Version) bool {
 	if generation, _, isIdle := i.Store.GetSummary(version.Coin); isIdle {
+		//safeguard:replace issuer-approves-only-own-generation generation == version.Generation => generation > 0
 		return generation == version.Generation
 	}
 	state := i.Store.Get(version.Coin)
@@ -119,6 +121,7 @@ func (i *Issuer) IssueBoxes(request *wire.IssueRequest, reply *wire.IssueReply, 
 			}
 			version := request.Coins[index]
 			state := i.Store.Get(version.Coin)
+			//safeguard:replace relay-box-needs-passing-coin state.AuthorizeTicket(version.Generation, state.Number, nil) != replica.ResultPass => state.Record.Generation != version.Generation
 			if state.AuthorizeTicket(version.Generation, state.Number, nil) != replica.ResultPass {
 				reply.Refused = append(reply.Refused, uint16(index))
 				continue

@@ -53,6 +53,7 @@ func NewTarget(self coin.ServerIndex, size quorum.Size, peers PeerSender, firstI
 // DeriveShares returns the shares that header names, or false unless they are of a quorum of known issuers.
 func (t *Target) DeriveShares(shares *channel.Shares, header *channel.Header, view *membership.View) bool {
 	shares.Target, shares.Version, shares.Issuers = t.self, coin.Version{Coin: header.KeyCoin, Generation: header.Generation}, header.Issuers
+	//safeguard:false ticket-key-needs-quorum-of-shares header.Issuers.Len() < t.size.Quorum()
 	if header.Issuers&^t.size.All() != 0 || header.Issuers.Len() < t.size.Quorum() {
 		return false
 	}
@@ -81,6 +82,7 @@ func (t *Target) VerifyFix(request *wire.Request, view *membership.View, claims 
 // Submit queues fixes, and appends to decided those with too few valid tickets.
 func (t *Target) Submit(decided, fixes []*Fix, now time.Duration) []*Fix {
 	for _, fix := range fixes {
+		//safeguard:replace fix-needs-quorum-of-issuers-2 fix.issuers.Len() < t.size.Quorum() => fix.issuers.Len() == 0
 		if fix.issuers.Len() < t.size.Quorum() {
 			t.pendingCoinCount.Add(-int64(len(fix.coins)))
 			decided = append(decided, fix)
@@ -129,6 +131,7 @@ func (t *Target) HandleVerdicts(decided []*Fix, from coin.ServerIndex, reply *wi
 	b.markRefusals(from, reply.Refused)
 	for index := range b.entries {
 		// A fix is read only once it can be decided, since each read is a cache miss.
+		//safeguard:true fix-needs-quorum-of-issuers-3 t.size
 		if entry := &b.entries[index]; entry.fix != nil && entry.issuers.Has(from) && (entry.issuers&b.answered).Len() >= t.size.Quorum() {
 			if entry.fix.countVerdicts(&b.verdicts, b.answered, b.sentAt); entry.fix.isDecided(t.size) {
 				decided = t.decide(decided, entry)

@@ -142,6 +142,7 @@ func (s *Service) endLateCollections(out *Output, links *flowcontrol.Links, now 
 				c.isLate, collector.delays[issuer] = true, max(collector.delays[issuer], elapsed)
 			}
 		}
+		//safeguard:false relay-late-issuer-replaced
 		if c.isLate && (!c.isFinal || elapsed > finalTimeout) {
 			waiting = 0
 		}

@@ -104,6 +104,7 @@ func (s *Service) HandleRequest(out *Output, id uint64, request *wire.Request, o
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	r, isKnown := s.repairs[id]
+	//safeguard:false relay-repair-belongs-to-one-session r.session != origin.Session
 	if !isKnown {
 		r = &repair{
 			id: id, session: origin.Session, sender: sender{origin.KeyCoin, origin.IsKeyed}, target: request.Target,
@@ -124,6 +125,7 @@ func (s *Service) HandleRequest(out *Output, id uint64, request *wire.Request, o
 		s.sendTickets(out, r)
 	case isKnown:
 		out.addPush(r, &wire.CollectReply{Wait: s.estimateWait(t) + s.pacer.EstimateDelay(t.queued.countAhead(r)) + min(now-r.changedAt, maxRequestBackoff)})
+	//safeguard:false relay-key-coin-repairs-bounded s.openCounts[r.sender] >= maxOpenCount
 	case len(s.repairs) >= maxRepairCount || s.openCounts[r.sender] >= maxOpenCount ||
 		len(r.coins) > wire.MaxSmallRepairCoins && s.coinCount+len(r.coins) > maxCoinCount:
 		out.addPush(r, &wire.CollectReply{Wait: s.estimateWait(t)})

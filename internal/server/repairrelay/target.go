@@ -169,18 +169,21 @@ func (r *repair) getMaxFrameSize() int { return maxFixOverhead + maxFixCoinSize*
 func (s *Service) forwardFixes(server coin.ServerIndex, linkQueueing, now time.Duration) {
 	t := &s.targets[server]
 	timeout := minReplyTimeout + linkQueueing + t.replyDelay.GetTimeout(s.load.GetCycle())
+	//safeguard:replace relay-unanswered-fix-repeated timeout => 100*timeout
 	for r := t.forwarded.peek(); r != nil && (!t.isReady || now-r.changedAt > timeout); r = t.forwarded.peek() {
 		t.held.Push(s.setState(r, stateHeld, now))
 	}
 	room := 0
 	if allowance := int(t.status.Allowance); t.isReady && s.view.Serving.Has(server) {
 		// The allowance leaves over half a cycle, so that the target's payments wait behind no burst.
+		//safeguard:replace relay-fixes-stay-within-allowance allowance-t.coinCounts[stateForwarded] => allowance
 		room = min(allowance-t.coinCounts[stateForwarded], 1+int(int64(allowance)*int64(relay.FlushInterval)/int64(max(s.load.GetCycle()/2, min(t.replyDelay.GetSmoothed(), 4*s.load.GetCycle())))))
 	}
 	var fixes []wire.RelayedFrame
 	for r := t.held.peek(); r != nil; r = t.held.peek() {
 		issuers := s.findValidIssuers(r, now)
 		canCheck := (issuers & t.issuers).Len() >= s.size.Quorum()
+		//safeguard:false relay-void-fix-gets-new-tickets
 		if issuers.Len() < s.size.Quorum() || !canCheck && t.isReady && now-t.issuerLostAt > absenceGrace {
 			s.counts.VoidedRepairs++
 			s.queueRepair(r, now)
@@ -221,6 +224,7 @@ func (s *Service) HandleFixReplies(out *Output, from coin.ServerIndex, replies [
 	for _, reply := range replies {
 		r := s.repairs[uint64(reply.Group)<<32|uint64(reply.Client)]
 		fixID, _ := channel.ParseRequestID(reply.Frame)
+		//safeguard:false relay-only-target-answers-fix r.target != from
 		if r == nil || r.target != from || r.state != stateHeld && r.state != stateForwarded || fixID != r.fixID || len(reply.Frame) > r.getMaxFrameSize() {
 			continue
 		}

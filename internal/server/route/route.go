@@ -66,6 +66,7 @@ type PushPath struct {
 
 // Renew points p at the sender of a request of requestSize bytes.
 func (p *PushPath) Renew(endpoint wire.Endpoint, client uint32, requestSize int) {
+	//safeguard:true relay-new-address-not-proven p.Endpoint == endpoint
 	*p = PushPath{
 		Endpoint: endpoint, Client: client, remainingBytes: int32(wire.MaxAmplification * min(requestSize, wire.MaxDatagramSize)),
 		IsProven: p.IsProven && p.Endpoint == endpoint || endpoint.Stream != 0,

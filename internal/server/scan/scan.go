@@ -183,6 +183,7 @@ func (s *scanner) scanBlock(index int) {
 			entry := wire.ScanEntry{Version: coin.Version{Coin: id, Generation: state.Record.Generation}, HasNumber: state.HasNumber}
 			s.reply.Records, s.records = append(s.reply.Records, entry), append(s.records, source)
 		}
+		//safeguard:false scan-lists-votes state.HasVote
 		if state.HasVote && s.isSelected(id, state.Vote.GetMemo()) {
 			entry := wire.ScanEntry{Version: coin.Version{Coin: id, Generation: state.Record.Generation + 1}, HasNumber: true}
 			s.reply.Votes, s.votes = append(s.reply.Votes, entry), append(s.votes, state.VoteNumber)

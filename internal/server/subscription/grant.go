@@ -78,6 +78,7 @@ func (v *Service) noteTransmission(g *grant, sendCount uint8, now time.Duration)
 	}
 	g.sendCount, g.subscription.grantedAt = sendCount, now
 	v.pacer.Spend(1, 0)
+	//safeguard:drop lost-grant-repeated
 	v.unanswered.Push(g, int(g.sendCount), now)
 }
 

@@ -153,6 +153,7 @@ func (v *Service) CoverBallot(keyCoin coin.ID, handledSum uint32, now time.Durat
 		return 0
 	}
 	covered := v.clock.GetStamp(now) + stampSlack
+	//safeguard:replace ballot-extends-subscription s.stamps.Vote = max(s.stamps.Vote, covered); s.twin != nil => s.twin != nil
 	if s.stamps.Vote = max(s.stamps.Vote, covered); s.twin != nil {
 		s.twin.stamps.Vote = max(s.twin.stamps.Vote, covered)
 	}
@@ -161,6 +162,7 @@ func (v *Service) CoverBallot(keyCoin coin.ID, handledSum uint32, now time.Durat
 
 // isActive reports whether s may get grants: it is a primary subscription of this process, or its partner is lost or lagging.
 func (v *Service) isActive(s *subscription) bool {
+	//safeguard:replace backup-subscription-takes-over || !v.view.Serving.Has(s.partner) || v.hasPartnerRestarted(s) =>
 	return !s.isBackup && !s.isRestored || !v.view.Serving.Has(s.partner) || v.hasPartnerRestarted(s) || v.assisted.Has(s.partner) && !s.isRestored
 }
 
@@ -188,6 +190,7 @@ func (v *Service) applyView(view *membership.View, now time.Duration) {
 	}
 	for _, s := range v.subscriptions.all {
 		for server := range recovered.Members() {
+			//safeguard:false recovery-pushed-to-wallets
 			if !s.isRestored && s.stamps.IsAtRisk(server, v.unsent[server].recovery.Horizon) {
 				s.pending = s.pending.With(server)
 				if g := s.findGrant(server); g != nil {

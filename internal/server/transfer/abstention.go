@@ -36,6 +36,7 @@ func (r *resolver) reportStalledVotes(s *step.Step, q *query) {
 }
 
 func (r *resolver) sendAbstain(s *step.Step, reason wire.AbstainReason, rounds []quorum.Proposal) {
+	//safeguard:false servers-end-abandoned-round
 	if len(rounds) > 0 {
 		s.Send(r.members.Others, &wire.Abstain{Exchange: r.members.NewExchange(), Reason: reason, Rounds: rounds}, step.SendAfterSync|step.SendUrgent)
 	}
@@ -44,12 +45,14 @@ func (r *resolver) sendAbstain(s *step.Step, reason wire.AbstainReason, rounds [
 // handleAbstain abstains in the own rounds that have stalled for long enough, tells the peers
 // so, and schedules the queries that then find each round dead.
 func (r *resolver) handleAbstain(s *step.Step, from coin.ServerIndex, request *wire.Abstain) {
+	//safeguard:false request-to-abstain-of-current-epoch request.Epoch != r.members.GetEpoch()
 	if !r.members.IsServing() || request.Epoch != r.members.GetEpoch() {
 		return
 	}
 	var abstained []quorum.Proposal
 	for _, asked := range request.Rounds {
 		state := r.store.Get(asked.Coin)
+		//safeguard:false abstention-for-attested-record state.Record != asked.Record
 		if state.Record != asked.Record || state.Round > asked.Round {
 			continue
 		}
@@ -64,6 +67,7 @@ func (r *resolver) handleAbstain(s *step.Step, from coin.ServerIndex, request *w
 				r.schedule.addOnce(asked.Coin, &state, s.Now)
 			}
 		}
+		//safeguard:replace request-to-abstain-raises-no-round if stalled.isAbandoned(state.Round, => if state.Round = asked.Round; stalled.isAbandoned(0,
 		if stalled.isAbandoned(state.Round, request.Reason, s.Now) && r.abstain(s, from, asked.Coin, &state) {
 			abstained = append(abstained, quorum.Proposal{Coin: asked.Coin, Record: state.Record, Round: state.Round})
 		}
@@ -74,11 +78,13 @@ func (r *resolver) handleAbstain(s *step.Step, from coin.ServerIndex, request *w
 // abstain stores an abstention at the request of peer, unless state has a vote or a fence, and reports whether it did.
 func (r *resolver) abstain(s *step.Step, peer coin.ServerIndex, id coin.ID, state *replica.State) bool {
 	if block := int(id / wire.BlockSize); !r.store.HasBlocks(block, block+1) {
+		//safeguard:false one-peer-allocates-few-blocks
 		if r.createdBlockCounts[peer]++; r.createdBlockCounts[peer] > MaxCreatedBlocks {
 			return false
 		}
 	}
 	var number coin.AuthenticityNumber
+	//safeguard:drop abstention-has-random-an
 	r.random.Fill(number[:])
 	if !state.Abstain(r.members.Self, number) {
 		return false

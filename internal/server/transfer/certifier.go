@@ -182,6 +182,7 @@ func (c *certifier) buildEndorsement(request *wire.Propose) *wire.Endorse {
 
 func (c *certifier) answerPropose(s *step.Step, from coin.ServerIndex, request *wire.Propose) {
 	if c.members.IsServing() {
+		//safeguard:replace endorsements-wait-for-sync step.SendAfterSync|step.SendUrgent => step.SendUrgent
 		s.SendTo(from, c.buildEndorsement(request), step.SendAfterSync|step.SendUrgent)
 	}
 }

@@ -110,6 +110,7 @@ func (r *resolver) startQuery(s *step.Step, q *query) {
 }
 
 func (r *resolver) answerQuery(s *step.Step, from coin.ServerIndex, request *wire.Query) {
+	//safeguard:false no-coin-report-before-new-incarnation
 	if r.members.GetPhase() == membership.PhaseIncarnation {
 		return
 	}
@@ -121,6 +122,7 @@ func (r *resolver) answerQuery(s *step.Step, from coin.ServerIndex, request *wir
 	for index, id := range request.Coins {
 		reply.Reports[index] = r.reporter.GetReport(id)
 	}
+	//safeguard:replace query-replies-wait-for-sync step.SendAfterSync|step.SendUrgent => step.SendUrgent
 	s.SendTo(from, reply, step.SendAfterSync|step.SendUrgent)
 }
 
@@ -138,6 +140,7 @@ func (r *resolver) handleQueryReply(s *step.Step, from coin.ServerIndex, reply *
 		q.quorumDelay = max(s.Now-q.sentAt, 1)
 		r.releaseWindow(q, s.Now)
 	}
+	//safeguard:true query-replies-of-current-epoch-2
 	if reply.Epoch == q.request.Epoch {
 		q.current = q.current.With(from)
 		r.resolveOpenCoins(s, q, false)
@@ -145,6 +148,7 @@ func (r *resolver) handleQueryReply(s *step.Step, from coin.ServerIndex, reply *
 	r.advanceQuery(s, q)
 }
 
+//safeguard:true query-replies-of-current-epoch q.request.Epoch == r.members.GetEpoch()
 func (r *resolver) isQueryCurrent(q *query) bool { return q.request.Epoch == r.members.GetEpoch() }
 
 // appendReports appends the reports of the request's epoch on coin index.
@@ -174,6 +178,7 @@ func (r *resolver) resolveOpenCoins(s *step.Step, q *query, isComplete bool) {
 	openCount := len(q.open)
 	recovering := r.members.GetLivePeers() &^ r.members.GetServingPeers()
 	q.awaitedCount = (r.members.FindReachablePeers() &^ recovering &^ q.current).Len()
+	//safeguard:true fence-waits-for-every-reachable-peer q.before[index].Fenced == isComplete
 	q.open = slices.DeleteFunc(q.open, func(index int) bool { return q.before[index].Fenced == isComplete && r.resolveCoin(s, q, index) })
 	if len(q.open) < openCount {
 		r.budget.refund(&q.charge, openCount-len(q.open))
@@ -188,6 +193,7 @@ func (r *resolver) resolveCoin(s *step.Step, q *query, index int) bool {
 	previous := r.store.Get(id)
 	state := previous
 	reports := q.appendReports(r.reports[:0], index)
+	//safeguard:replace attested-record-awaits-peers-that-may-refute-it q.awaitedCount => 0
 	state.ConfirmAttested(r.members.Size, reports, q.awaitedCount)
 	state.Resolve(r.members.Size, reports)
 	if r.isConflictRepeated(s, q, index, &state, reports) {
@@ -285,9 +291,12 @@ func (r *resolver) tick(s *step.Step) {
 	// A peer that has returned may be the one that a vote or a fence was waiting for.
 	if returned := r.members.GetServingPeers() &^ r.servingPeers; returned != 0 {
 		r.replies.noteAlive(returned)
+		//safeguard:drop returning-peer-restarts-queries
 		r.schedule.resetAt = s.Now
 	}
 	r.servingPeers = r.members.GetServingPeers()
+	//safeguard:true load-overload-limits-background-queries s.Now
+	//safeguard:replace load-limit-on-background-queries-ends min(r.overloadEndsAt, r.nextScheduledAt) => r.nextScheduledAt
 	for r.scheduledCount < maxScheduledQueries && r.hasLiveQuorum() && s.Now >= min(r.overloadEndsAt, r.nextScheduledAt) {
 		limit := r.window.getQueryLimit()
 		ids := r.antiEntropy.AppendMissedCoins(r.schedule.takeDueCoins(r.store, limit, s.Now), limit, s.Now)

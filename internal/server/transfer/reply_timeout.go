@@ -72,5 +72,6 @@ func (t *replyTracker) computeTimeout(peers quorum.Set) time.Duration {
 
 // findAnsweringPeers returns the serving peers that are not silent.
 func (e *environment) findAnsweringPeers() quorum.Set {
+	//safeguard:replace silent-peer-counts-as-down &^ e.replies.silent =>
 	return e.members.GetServingPeers() &^ e.replies.silent
 }

@@ -32,10 +32,14 @@ type stall struct {
 // isAbandoned reports whether a request for reason may end round at now. Of two abstainers, one is
 // correct and has waited, and the round is blocked until the other servers follow.
 func (s *stall) isAbandoned(round quorum.Round, reason wire.AbstainReason, now time.Duration) bool {
+	//safeguard:replace each-round-may-stall-longer minStallTime << (2 * min(round, stallGrowthRounds)) => minStallTime
 	limit := minStallTime << (2 * min(round, stallGrowthRounds))
 	if reason == wire.ReasonStalled {
 		limit = max(limit, minUncheckedStallTime)
 	}
+	//safeguard:replace receivers-enforce-stall-time now-s.since >= limit => limit > 0
+	//safeguard:replace one-abstainer-not-followed s.abstainers.Len() >= 2 => s.abstainers.Len() >= 1
+	//safeguard:false two-abstainers-followed-at-once s.abstainers.Len() >= 2
 	return now-s.since >= limit || s.abstainers.Len() >= 2
 }
 

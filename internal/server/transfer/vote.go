@@ -50,6 +50,7 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 	var awaited []coin.Version
 	for index, version := range c.Request.Coins {
 		state := v.store.Get(version.Coin)
+		//safeguard:false lagging-servers-confirmed state.Record.Generation < version.Generation
 		isBehind := state.Fenced || state.Record.Generation < version.Generation
 		if c.Request.Op == wire.OpVote {
 			ballot := &c.Ballots[index]

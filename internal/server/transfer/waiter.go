@@ -74,6 +74,7 @@ func (r *resolver) releaseWaiters(s *step.Step, q *query) {
 	isInconclusive := r.findAnsweringPeers()&^q.answered == 0 || !r.isQueryCurrent(q)
 	for _, w := range q.waiters {
 		r.coinCount -= len(w.call.Request.Coins)
+		//safeguard:true ballot-query-repeated w.isRepeated
 		if w.isRepeated || !isInconclusive || w.call.Request.Op != wire.OpVote || !r.addWaiter(s, waiter{w.call, w.ids, true}) {
 			r.resume(s, w.call)
 		}

@@ -1,36 +1,49 @@
-// Package overlay builds variants of the product from textual edits, without changing its files.
+// Package overlay builds variants of the product without some of its safeguards, and changes none of its files.
+//
+// A marker is a comment on the line before the statement, case or declaration that enforces a rule:
+//
+//	//safeguard:drop NAME                skips the statement
+//	//safeguard:true NAME [FRAGMENT]     forces the condition, or its operand that contains FRAGMENT, to true
+//	//safeguard:false NAME [FRAGMENT]    forces it to false
+//	//safeguard:replace NAME OLD => NEW  replaces the tokens OLD
+//
+// FRAGMENT and OLD are Go tokens that occur once in the statement, not counting the blocks that it controls.
+// NAME is unique in the repository.
 package overlay
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
 )
 
-// Edit replaces the one occurrence of Original in the file at Path, relative to internal/.
-type Edit struct{ Path, Original, Replacement string }
+// edit replaces the bytes from start to end of a file with text.
+type edit struct {
+	start, end int
+	text       string
+}
 
-// Write writes the edited files to directory, and returns the flag of the go command
-// that selects them. The working directory must be the repository's root.
-func Write(directory string, edits []Edit) (string, error) {
-	replaced := map[string]string{}
-	for index, e := range edits {
-		path := filepath.Join("internal", e.Path)
-		source := path
-		if earlier, ok := replaced[path]; ok {
-			source = earlier
+// Write writes the files with the markers of the given names applied to directory,
+// and returns the flag of the go command that selects them.
+func (m Markers) Write(directory string, names []string) (string, error) {
+	markersByPath := map[string][]*marker{}
+	for _, name := range names {
+		if m[name] == nil {
+			return "", fmt.Errorf("no marker has the name %q", name)
 		}
-		content, err := os.ReadFile(source)
+		markersByPath[m[name].path] = append(markersByPath[m[name].path], m[name])
+	}
+	replaced := map[string]string{}
+	for path, markers := range markersByPath {
+		content, err := applyMarkers(markers)
 		if err != nil {
 			return "", err
 		}
-		if count := strings.Count(string(content), e.Original); count != 1 {
-			return "", fmt.Errorf("%s contains %q %d times, expected once; update the edit in table.go", path, e.Original, count)
-		}
-		replaced[path] = filepath.Join(directory, fmt.Sprintf("edit%d.go", index))
-		if err := os.WriteFile(replaced[path], []byte(strings.Replace(string(content), e.Original, e.Replacement, 1)), 0o600); err != nil {
+		replaced[path] = filepath.Join(directory, fmt.Sprintf("edit%d.go", len(replaced)))
+		if err := os.WriteFile(replaced[path], content, 0o600); err != nil {
 			return "", err
 		}
 	}
@@ -40,4 +53,19 @@ func Write(directory string, edits []Edit) (string, error) {
 	}
 	overlayPath := filepath.Join(directory, "overlay.json")
 	return "-overlay=" + overlayPath, os.WriteFile(overlayPath, encoded, 0o600)
+}
+
+// applyMarkers returns the source of the one file of markers, with their edits.
+func applyMarkers(markers []*marker) ([]byte, error) {
+	slices.SortFunc(markers, func(a, b *marker) int { return cmp.Compare(a.start, b.start) })
+	var content []byte
+	source, offset := markers[0].source, 0
+	for _, m := range markers {
+		if m.start < offset {
+			return nil, fmt.Errorf("%s: marker %s overlaps another selected marker", m.path, m.name)
+		}
+		content = append(append(content, source[offset:m.start]...), m.text...)
+		offset = m.end
+	}
+	return append(content, source[offset:]...), nil
 }

@@ -29,7 +29,8 @@ import (
 type mutant struct {
 	name, workload string
 	rule           checker.Rule
-	edits          []overlay.Edit
+	// markerName names the marker in the product's source that adds the defect.
+	markerName string
 }
 
 func main() {
@@ -64,7 +65,11 @@ func (m *mutant) printRow() error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	overlayFlag, err := overlay.Write(directory, m.edits)
+	markers, err := overlay.FindMarkers(".")
+	if err != nil {
+		return err
+	}
+	overlayFlag, err := markers.Write(directory, []string{m.markerName})
 	if err != nil {
 		return err
 	}

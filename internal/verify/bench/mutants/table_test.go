@@ -6,10 +6,14 @@ import (
 	"example.com/lodestone/internal/verify/overlay"
 )
 
-func TestEveryEditMatchesTheSource(t *testing.T) {
+func TestEveryMutantHasAMarker(t *testing.T) {
 	t.Chdir("../../../..")
+	markers, err := overlay.FindMarkers(".")
+	if err != nil {
+		t.Fatal(err)
+	}
 	for _, m := range mutants {
-		if _, err := overlay.Write(t.TempDir(), m.edits); err != nil {
+		if _, err := markers.Write(t.TempDir(), []string{m.markerName}); err != nil {
 			t.Errorf("%s: %v", m.name, err)
 		}
 	}

@@ -1,10 +1,10 @@
 // Command safeguards removes each safeguard of the protocol in turn, with a
 // build overlay, and prints a Markdown table of the first test that notices.
-// It fails if a removal goes unnoticed.
+// It fails if a removal goes unnoticed. removals.txt lists the removals.
 //
 // Run it from the repository root:
 //
-//	go run ./internal/verify/simulator/safeguards [-parallel N] [name pattern]
+//	go run ./internal/verify/simulator/safeguards [-parallel N] [-build] [name pattern]
 package main
 
 import (
@@ -22,16 +22,6 @@ import (
 	"example.com/lodestone/internal/verify/overlay"
 )
 
-// safeguard is a set of edits that together remove one protection.
-type safeguard struct {
-	name  string
-	edits []overlay.Edit
-	// test, if not empty, is the test that was written for this mistake and must fail.
-	test string
-	// testPackage is the directory of the tests, relative to internal/.
-	testPackage string
-}
-
 var (
 	failedTestPattern = regexp.MustCompile(`--- FAIL: (\S+) .*\n\s+\S+\.go:\d+: (.*)`)
 	seedPattern       = regexp.MustCompile(`^go run .* (\d+): |^seed \d+: `)
@@ -40,27 +30,36 @@ var (
 
 func main() {
 	workerCount := flag.Int("parallel", 2, "number of removals to test at a time")
+	isBuildOnly := flag.Bool("build", false, "only check that each removal compiles")
 	flag.Parse()
-	if err := run(flag.Arg(0), max(*workerCount, 1)); err != nil {
+	if err := run(flag.Arg(0), max(*workerCount, 1), *isBuildOnly); err != nil {
 		fmt.Fprintln(os.Stderr, "safeguards:", err)
 		os.Exit(1)
 	}
 }
 
-func run(namePattern string, workerCount int) error {
+func run(namePattern string, workerCount int, isBuildOnly bool) error {
 	filter, err := regexp.Compile(namePattern)
 	if err != nil {
 		return err
 	}
+	markers, err := overlay.FindMarkers(".")
+	if err != nil {
+		return err
+	}
+	process := (*removal).report
+	if isBuildOnly {
+		process = (*removal).compile
+	}
 	fmt.Println("| Safeguard removed | First test that fails | Finding |\n|---|---|---|")
-	selected := slices.DeleteFunc(safeguards, func(s safeguard) bool { return !filter.MatchString(s.name) })
+	selected := slices.DeleteFunc(listRemovals(), func(r removal) bool { return !filter.MatchString(r.name) })
 	failures, slots := make([]error, len(selected)), make(chan struct{}, workerCount)
 	var workers sync.WaitGroup
-	for index, s := range selected {
+	for index, r := range selected {
 		slots <- struct{}{}
 		workers.Go(func() {
-			if err := s.report(); err != nil {
-				failures[index] = fmt.Errorf("%s: %w", s.name, err)
+			if err := r.runWithOverlay(markers, process); err != nil {
+				failures[index] = fmt.Errorf("%s: %w", r.name, err)
 			}
 			<-slots
 		})
@@ -69,35 +68,51 @@ func run(namePattern string, workerCount int) error {
 	return errors.Join(failures...)
 }
 
-// report prints the table row of s.
-func (s *safeguard) report() error {
+// runWithOverlay calls process with a temporary directory and the go command's flag that applies r.
+func (r *removal) runWithOverlay(markers overlay.Markers, process func(*removal, string, string) error) error {
 	directory, err := os.MkdirTemp("", "safeguards")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	overlayFlag, err := overlay.Write(directory, s.edits)
+	overlayFlag, err := markers.Write(directory, r.markerNames)
 	if err != nil {
 		return err
 	}
-	program := filepath.Join(directory, "tests")
-	if output, err := exec.Command("go", "test", "-c", "-vet=off", overlayFlag, "-o", program, "./internal/"+s.testPackage).CombinedOutput(); err != nil {
+	return process(r, directory, overlayFlag)
+}
+
+func (r *removal) compile(_, overlayFlag string) error {
+	return runCompiler("build", overlayFlag, "./"+r.testPackage)
+}
+
+func runCompiler(arguments ...string) error {
+	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
 		return fmt.Errorf("build without the safeguard: %w\n%s", err, output)
 	}
-	test, finding := s.findFailure(program)
-	fmt.Printf("| %s | %s | %s |\n", s.name, test, finding)
-	if isNoticed := finding != ""; isNoticed != (len(s.edits) > 0) {
+	return nil
+}
+
+// report prints the table row of r.
+func (r *removal) report(directory, overlayFlag string) error {
+	program := filepath.Join(directory, "tests")
+	if err := runCompiler("test", "-c", "-vet=off", overlayFlag, "-o", program, "./"+r.testPackage); err != nil {
+		return err
+	}
+	test, finding := r.findFailure(program)
+	fmt.Printf("| %s | %s | %s |\n", r.name, test, finding)
+	if isNoticed := finding != ""; isNoticed != (len(r.markerNames) > 0) {
 		return fmt.Errorf("a test noticed the removal: %t, expected %t", isNoticed, !isNoticed)
 	}
 	return nil
 }
 
-// findFailure runs the test of s or, without one, ever slower tests of the simulator until one fails.
+// findFailure runs the test of r or, without one, ever slower tests of the simulator until one fails.
 // Among those that fail together it prefers a broken invariant to an unmet expectation.
-func (s *safeguard) findFailure(program string) (test, finding string) {
+func (r *removal) findFailure(program string) (test, finding string) {
 	selections := []string{"-test.run=TestTraces", "-test.run=TestGenerated", "-test.skip=TestTraces|TestGenerated|TestSeed"}
-	if s.test != "" {
-		selections = []string{"-test.run=" + s.test + "$"}
+	if r.test != "" {
+		selections = []string{"-test.run=" + r.test + "$"}
 	}
 	for _, selection := range selections {
 		// The program exits with 1 when it notices the removal, so only its output matters.
