@@ -37,7 +37,10 @@ func (s *Store) BeginArchive() error {
 	marker, err := s.options.FS.Create(filepath.Join(s.options.DataDirectory, formatFileName(archiveMarkerPrefix, s.logSequence+1)))
 	if err == nil {
 		// Creating the log syncs the directory.
-		err = errors.Join(marker.Close(), s.switchLog(func() error { return s.flushErr }))
+		err = errors.Join(marker.Close(), s.switchLog(func() error {
+			s.archiveEnd = s.durable
+			return s.flushErr
+		}))
 	}
 	if err != nil {
 		return fmt.Errorf("reserve the discarded data of %s: %w", s.options.DataDirectory, err)
@@ -112,6 +115,9 @@ func (s *Store) linkFiles(destination string, logEnd uint64) error {
 		if err := fileSystem.Link(filepath.Join(source, name), filepath.Join(destination, name)); err != nil {
 			return err
 		}
+	}
+	if err := writeLogEnd(fileSystem, destination, current, s.archiveEnd); err != nil {
+		return err
 	}
 	return current.write(fileSystem, destination)
 }

@@ -22,6 +22,8 @@ type copyPlan struct {
 	fileSystem vfs.FS
 	source     string
 	manifest   *manifest
+	// end is the mark at which the copied log ends.
+	end logMark
 	// sizes holds the number of bytes to copy from each file but the manifest, by name.
 	sizes map[string]int64
 	// extraFiles holds, by name, the contents of the other files that precede the manifest.
@@ -127,6 +129,9 @@ func (p *copyPlan) copyFiles(destination string) error {
 		if err := vfs.WriteFile(p.fileSystem, filepath.Join(destination, name), content); err != nil {
 			return err
 		}
+	}
+	if err := writeLogEnd(p.fileSystem, destination, p.manifest, p.end); err != nil {
+		return err
 	}
 	// The copy keeps its format version, so that the release that wrote the source can open it.
 	return writeManifest(p.fileSystem, destination, p.manifest.parsedContent)

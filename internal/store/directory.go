@@ -33,13 +33,13 @@ func parseFileName(name, prefix string) (number uint64, isMatch bool) {
 	return number, err == nil && name == formatFileName(prefix, number)
 }
 
-// isDataFile reports whether name is a manifest, log or segment, or a temporary file for one.
+// isDataFile reports whether name is a manifest, log, log end or segment, or a temporary file for one.
 func isDataFile(name string) bool {
 	// Directories of earlier releases may hold temporary files that end in ".tmp".
 	name = strings.TrimSuffix(strings.TrimSuffix(name, vfs.TemporarySuffix), ".tmp")
 	_, isLog := parseFileName(name, logPrefix)
 	_, isSegment := parseFileName(name, segmentPrefix)
-	return isLog || isSegment || name == manifestName
+	return isLog || isSegment || name == manifestName || name == logEndName
 }
 
 func (o *Options) getLogPath(sequence uint64) string {

@@ -58,7 +58,7 @@ func (s *Store) flushLocked() (meta []byte, stamp uint32, err error) {
 }
 
 // Close waits for a running Checkpoint, flushes if entries are
-// buffered, and releases the data directory. A second call does nothing.
+// buffered, records the end of the log, and releases the data directory. A second call does nothing.
 func (s *Store) Close() error {
 	s.lockFiles()
 	defer s.checkpointMutex.Unlock()
@@ -70,6 +70,9 @@ func (s *Store) Close() error {
 	var err error
 	if s.BufferedBytes() > 0 {
 		_, _, err = s.flushLocked()
+	}
+	if s.flushErr == nil {
+		_ = s.recordLogEnd() // Without the record, as on a full disk, the directory is that of a crashed server.
 	}
 	s.flushErr = ErrClosed
 	return errors.Join(err, s.finishArchiveLocked(), s.closeFiles())

@@ -85,6 +85,9 @@ func (l *loader) readLogs(readLog logReader) error {
 		} else if err != nil {
 			return err
 		}
+		if sequence < s.archiveLogEnd.Load() {
+			s.archiveEnd = s.durable
+		}
 	}
 	s.position.Store(s.durable.position)
 	segments := make([]*segment, len(l.loads))

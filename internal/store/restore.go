@@ -45,10 +45,8 @@ func restore(options *Options, snapshotDirectory string, editMeta func([]byte) [
 	if err != nil {
 		return err
 	}
-	readLog := wal.ReadComplete
-	// A directory with a lock file may be in use, or be dataDirectory under another name. Only its logs can end in a crash.
+	// A directory with a lock file may be in use, or be dataDirectory under another name.
 	if slices.Contains(snapshotNames, lockName) {
-		readLog = wal.Read
 		snapshotLock, lockErr := lockDirectory(fileSystem, snapshotDirectory)
 		if lockErr != nil {
 			return lockErr
@@ -59,12 +57,14 @@ func restore(options *Options, snapshotDirectory string, editMeta func([]byte) [
 	if err != nil {
 		return err
 	}
-	loaded, err := verifySnapshot(plan, options.Parallelism, findLastLogSequence(snapshotNames), readLog)
+	loaded, err := verifySnapshot(plan, options.Parallelism, snapshotNames)
 	if err != nil {
 		return err
 	}
+	plan.end = loaded.durable
 	if meta := editMeta(loaded.meta); !bytes.Equal(meta, loaded.meta) {
 		logPath, start := options.getLogPath(loaded.logSequence), loaded.durable
+		plan.end = start.advance(appendMetaEntry(nil, meta))
 		plan.finish = func() error { return appendMetaBatch(fileSystem, logPath, start, meta) }
 	}
 	if err := removeStore(fileSystem, dataDirectory); err != nil {
@@ -111,16 +111,26 @@ func planRestore(options *Options, snapshotDirectory string) (*copyPlan, error) 
 	return plan, plan.checkSpace(options.DataDirectory, sumSizes(plan.sizes)-sumSizes(replacedSizes))
 }
 
-// verifySnapshot loads the source of plan without changing it.
-func verifySnapshot(plan *copyPlan, parallelism int, logSequence uint64, readLog func(vfs.FS, string, func([]byte) error) error) (*Store, error) {
-	loaded := &Store{options: Options{FS: plan.fileSystem, DataDirectory: plan.source, Parallelism: parallelism}, logSequence: logSequence}
+// verifySnapshot loads the source of plan, which has the files names, without changing it.
+func verifySnapshot(plan *copyPlan, parallelism int, names []string) (*Store, error) {
+	options := Options{FS: plan.fileSystem, DataDirectory: plan.source, Parallelism: parallelism}
+	loaded := &Store{options: options, logSequence: findLastLogSequence(names)}
 	l := newLoader(loaded, plan.manifest)
 	l.isReadOnly = true
-	if err := l.readLogs(func(path string, visit func([]byte) error) error { return readLog(plan.fileSystem, path, visit) }); err != nil {
+	// Only the log of a directory with a lock file can end in a crash.
+	readLog, mayHaveCrashed := wal.ReadComplete, slices.Contains(names, lockName)
+	if mayHaveCrashed {
+		readLog = wal.Read
+	}
+	err := l.readLogs(func(path string, visit func([]byte) error) error { return readLog(plan.fileSystem, path, visit) })
+	if err != nil {
 		return nil, err
 	}
 	if _, err := l.loadSegments(); err != nil {
 		return nil, fmt.Errorf("nothing restored, because loading the snapshot would give: %w", err)
+	}
+	if err := l.checkLogEnd(!mayHaveCrashed && plan.manifest.version == formatVersion); err != nil {
+		return nil, fmt.Errorf("nothing restored: %w", err)
 	}
 	return loaded, nil
 }

@@ -90,6 +90,7 @@ func (s *Store) planSnapshot(destination string, target vfs.Space) (*copyPlan, e
 		return nil, err
 	}
 	plan.sizes[formatFileName(logPrefix, s.logSequence)] = logSize
+	plan.end = end
 	expected := s.describeFiles(plan.manifest, end)
 	plan.verify = func() error { return expected.verify(plan.fileSystem, destination) }
 	own, err := s.options.FS.GetSpace(s.options.DataDirectory)

@@ -112,6 +112,7 @@ func TestRestoreAcceptsTheTornTailOfACrashedServer(t *testing.T) {
 	f, _ := newStoreWithSnapshot(t)
 	truncateLastBatch(t, f.fs, "/snapshot/log-00000003")
 	requireNoError(t, vfs.WriteFile(f.fs, "/snapshot/"+lockName, nil))
+	requireNoError(t, f.fs.Remove("/snapshot/"+logEndName))
 	requireNoError(t, Restore(f.options, "/snapshot"))
 	restored := f.restart(t)
 	f.batches.find(t, restored.Position()).requireEqual(t, restored)

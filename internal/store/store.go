@@ -66,7 +66,8 @@ type Store struct {
 	loaded            loadResult
 
 	// The locks are acquired in this order: checkpointMutex, flushMutex, a segment's mutex, mutex.
-	checkpointMutex sync.Mutex // guards the next two fields and the set of files
+	checkpointMutex sync.Mutex // guards the next three fields and the set of files
+	archiveEnd      logMark    // where the log of an unfinished archive ends
 	logSequence     uint64     // of the newest log file
 	checkpointCount uint64     // of those that have begun to replace files
 	// snapshotCount is the number of Snapshots that are copying. It rises only under checkpointMutex.
