@@ -123,7 +123,7 @@ func (s *Store) rotateLog() (*manifest, error) {
 	}
 	next := &manifest{fleet: s.options.Fleet, server: s.options.Server, firstLogSequence: s.logSequence + 1}
 	err := s.switchLog(func() (err error) {
-		next.meta, next.stamp, err = s.flushLocked()
+		next.properties, err = s.flushLocked()
 		next.start = s.durable
 		return err
 	})

@@ -14,7 +14,8 @@ import (
 func computeWrittenState(writeNumber coin.Generation) replica.State {
 	state := computeMintedState(coin.ID(writeNumber))
 	state.Record.Generation = writeNumber
-	state.HasVote, state.Vote, state.VoteNumber = true, state.Record.Tag, state.Number
+	state.HasVote, state.Vote = true, state.Record.Tag
+	state.SetVoteNumber(state.Number)
 	return state
 }
 

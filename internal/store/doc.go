@@ -8,16 +8,17 @@
 // writers of a coin out between a Get and the Put that depends on it. A Flush may end
 // its batch after any write, so a crash keeps a prefix of the writes.
 //
-// # Format version 2
+// # Format version 3
 //
 // Integers are little-endian, and only little-endian machines are supported. Sizes are in bytes. A mark is position
-// (8) and checksum (4). internal/store/testdata/version2.golden holds an example of each file.
+// (8) and checksum (4). internal/store/testdata/version3.golden holds an example of each file.
 //
-// Manifest, segment and witness are: magic (8), version (4), body, CRC-32C of all before it (4).
+// Manifest, segment, log end and witness are: magic (8), version (4), body, CRC-32C of all before it (4).
 //
-//   - LODE-MAN: fleet (16), server (1), mark, first log number (8), stamp (4), metadata length (4), metadata, segment
-//     count (4), index (4) and checksum (4) of each segment
+//   - LODE-MAN: fleet (16), server (1), mark, first log number (8), stamp (4), migration mark (1), metadata
+//     length (4), metadata, segment count (4), index (4) and checksum (4) of each segment
 //   - LODE-SEG: index (4), block count (4), blocks, mark
+//   - LODE-END: the mark of the manifest, and the mark at which the log of a copy or a closed store ends
 //   - LODE-WIT: incarnation (8), mark, boot ID
 //
 // A block of up to 4,096 coins is: coin count (4), has-AN bitmap (8 per 64 coins), generations (1 each; FF from 255
@@ -34,18 +35,17 @@
 //   - 02 (Sets the AN): AN (16)
 //   - 04 (Clears the AN)
 //   - 08 (Round above 0): round (4)
-//   - 10 (Has a vote): tag (24), AN (16)
+//   - 10 (Has a vote, or a permit for one tag): tag (24), AN (16)
 //   - 20 (Fenced)
-//   - 40 (Replaces the metadata; a length (4) stands in place of the ID): metadata
-//   - 80 (Replaces the stamp, which stands in place of the ID)
+//   - 40 (Has details): detail flags (1), round of the vote (4), round of the lock (4)
 //
-// After a start, every write made before the stored stamp is present. The stamp is 0 in an empty or version-1
-// directory, and once damaged data has been dropped.
+// The detail flags are 01 (has a vote), 02 (the vote has an AN), 04 (has a lock), 08 (rejoined), 10 (permits no tag)
+// and 20 (permits one tag). Without details, the coin permits any tag, and flag 10 is a vote of its round with an AN.
 //
-// # Format version 1
+// Three other entries have a value in place of the ID: 80 the stamp, 81 the length of the metadata, which follows, and
+// 82 the migration mark. After a start, every write made before the stored stamp is present. The stamp is 0 in an
+// empty directory, and once damaged data has been dropped.
 //
-// Version 1 has tags of 16 bytes, which are read as roots with a memo of 0. It has generations of 4 bytes, no stamp,
-// and no version after a batch's mark. Its directories, snapshots and witnesses open as they are; testdata/version1
-// holds examples. The first start rewrites only the manifest, after which an older program refuses the directory.
-// Checkpoints convert the segments that change, each of which grows by 14%.
+// Package migrate/storeformat converts the files of earlier versions as they are read. The first start on such a
+// directory rewrites its manifest, after which an earlier release refuses it.
 package store

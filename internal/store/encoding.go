@@ -19,7 +19,7 @@ var (
 // In every format version, a manifest, segment or witness file is an envelope: an
 // 8-byte magic string, the version, a body, and the CRC-32C of all that.
 const (
-	formatVersion = 2
+	formatVersion = 3
 	checksumSize  = 4
 	logMarkSize   = 12
 )
@@ -50,6 +50,14 @@ func parseEnvelope(content []byte, magic string) (decoder, error) {
 		return decoder{}, fmt.Errorf("%w %d, expected 1 to %d; upgrade this program", ErrUnsupportedVersion, version, formatVersion)
 	}
 	return decoder{rest: content[bodyStart:bodyEnd], version: version}, nil
+}
+
+// convert replaces the input, if it has an earlier format version, with the result of convertBody.
+func (d *decoder) convert(convertBody func(version uint32, body []byte) (converted []byte, isValid bool)) {
+	if d.version < formatVersion {
+		converted, isValid := convertBody(d.version, d.rest)
+		d.rest, d.isInvalid = converted, !isValid
+	}
 }
 
 // decoder reads little-endian fields. Past the end of its input it yields zeros and is invalid.

@@ -18,25 +18,47 @@ const (
 	entrySetsNumber
 	entryClearsNumber
 	entryHasRound
-	entryHasVote
+	// entryHasTag selects Report.Vote and the AN of a vote for it.
+	entryHasTag
 	entryIsFenced
-	// entryIsMeta is the whole flags byte of an entry that has a length and metadata instead.
-	entryIsMeta
-	// entryIsStamp is the whole flags byte of an entry that has a stamp instead of a coin ID.
-	entryIsStamp
+	// entryHasDetails selects the detail flags, the vote's round and the lock's. Without it, the coin permits
+	// any tag, has no lock and has not rejoined, and entryHasTag means a vote of the current round with its AN.
+	entryHasDetails
+	// coinEntryLimit is above the flags byte of every coin entry.
+	coinEntryLimit
+)
 
+// The flags bytes of the other entries, whose headers have a value instead of a coin ID.
+const (
+	entryIsStamp = coinEntryLimit + iota
+	// entryIsMeta has the length of the metadata, which follows.
+	entryIsMeta
+	entryIsMigrationMark
+)
+
+// The detail flags.
+const (
+	detailHasVote = 1 << iota
+	detailHasVoteNumber
+	detailHasLock
+	detailIsRejoined
+	detailPermitsNone
+	detailPermitsOne
+)
+
+const (
 	entryHeaderSize = 5
+	detailsSize     = 1 + 4 + 4
 	tagSize         = len(coin.Tag{})
 	numberSize      = len(coin.AuthenticityNumber{})
 )
 
-// entrySizes maps the flags byte of a coin entry to the entry's size.
-type entrySizes [entryIsMeta]uint8
-
-var coinEntrySizes = computeEntrySizes(tagSize)
-
-func computeEntrySizes(tagSize int) (sizes entrySizes) {
-	fieldSizes := map[int]int{entrySetsRecord: 4 + tagSize, entrySetsNumber: numberSize, entryHasRound: 4, entryHasVote: tagSize + numberSize}
+// coinEntrySizes maps the flags byte of a coin entry to the entry's size.
+var coinEntrySizes = func() (sizes [coinEntryLimit]uint8) {
+	fieldSizes := map[int]int{
+		entrySetsRecord: 4 + tagSize, entrySetsNumber: numberSize, entryHasRound: 4, entryHasTag: tagSize + numberSize,
+		entryHasDetails: detailsSize,
+	}
 	for flags := range sizes {
 		sizes[flags] = entryHeaderSize
 		for flag, size := range fieldSizes {
@@ -46,7 +68,7 @@ func computeEntrySizes(tagSize int) (sizes entrySizes) {
 		}
 	}
 	return sizes
-}
+}()
 
 func appendCoinEntry(buffer []byte, id coin.ID, previous, state *replica.State) []byte {
 	start, flags := len(buffer), byte(0)
@@ -66,21 +88,55 @@ func appendCoinEntry(buffer []byte, id coin.ID, previous, state *replica.State) 
 		flags |= entryHasRound
 		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(state.Round))
 	}
-	if state.HasVote {
-		flags |= entryHasVote
-		buffer = append(append(buffer, state.Vote[:]...), state.VoteNumber[:]...)
+	if state.HasVote || state.Permit == quorum.PermitOne {
+		flags |= entryHasTag
+		number, _ := state.GetVoteNumber() // The details mark an absent one.
+		buffer = append(append(buffer, state.Vote[:]...), number[:]...)
 	}
 	if state.Fenced {
 		//safeguard:drop fence-durable
 		flags |= entryIsFenced
 	}
+	if needsDetails(state) {
+		flags |= entryHasDetails
+		buffer = appendDetails(buffer, state)
+	}
 	buffer[start] = flags
 	return buffer
 }
 
-// appendAdoptionEntry appends the entry that makes id idle at a record, without an AN.
+func needsDetails(state *replica.State) bool {
+	return state.Permit != quorum.PermitAny || state.HasLock || state.Rejoined ||
+		state.HasVote && (!state.HasVoteNumber || state.VoteRound != state.Round)
+}
+
+func appendDetails(buffer []byte, state *replica.State) []byte {
+	flags := detailHasVote*encodeBool(state.HasVote) | detailHasVoteNumber*encodeBool(state.HasVoteNumber) |
+		detailHasLock*encodeBool(state.HasLock) | detailIsRejoined*encodeBool(state.Rejoined) |
+		detailPermitsNone*encodeBool(state.Permit == quorum.PermitNone) |
+		detailPermitsOne*encodeBool(state.Permit == quorum.PermitOne)
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, flags), uint32(state.VoteRound))
+	return binary.LittleEndian.AppendUint32(buffer, uint32(state.LockRound))
+}
+
+// parseDetails fills v from the result of appendDetails.
+func (v *voting) parseDetails(details []byte) {
+	flags := details[0]
+	v.hasVote, v.hasVoteNumber = flags&detailHasVote != 0, flags&detailHasVoteNumber != 0
+	v.hasLock, v.isRejoined = flags&detailHasLock != 0, flags&detailIsRejoined != 0
+	v.voteRound = quorum.Round(binary.LittleEndian.Uint32(details[1:]))
+	v.lockRound = quorum.Round(binary.LittleEndian.Uint32(details[5:]))
+	switch {
+	case flags&detailPermitsNone != 0:
+		v.permit = quorum.PermitNone
+	case flags&detailPermitsOne != 0:
+		v.permit = quorum.PermitOne
+	}
+}
+
 const adoptionEntrySize = entryHeaderSize + 4 + len(coin.Tag{})
 
+// appendAdoptionEntry appends the entry that makes id idle at a record, without an AN.
 func appendAdoptionEntry(buffer []byte, id coin.ID, generation coin.Generation, tag *coin.Tag) []byte {
 	buffer = slices.Grow(buffer, adoptionEntrySize)[:len(buffer)+adoptionEntrySize]
 	entry := (*[adoptionEntrySize]byte)(buffer[len(buffer)-adoptionEntrySize:])
@@ -100,17 +156,17 @@ func appendStampEntry(buffer []byte, stamp uint32) []byte {
 }
 
 // parseEntrySize returns the size of the entry that starts data, or 0 if it is invalid or incomplete.
-func (sizes *entrySizes) parseEntrySize(data []byte) int {
+func parseEntrySize(data []byte) int {
 	if len(data) < entryHeaderSize {
 		return 0
 	}
 	var size uint64
 	switch flags := data[0]; {
-	case flags < entryIsMeta:
-		size = uint64(sizes[flags])
+	case flags < coinEntryLimit:
+		size = uint64(coinEntrySizes[flags])
 	case flags == entryIsMeta:
 		size = entryHeaderSize + uint64(binary.LittleEndian.Uint32(data[1:]))
-	case flags == entryIsStamp:
+	case flags == entryIsStamp || flags == entryIsMigrationMark:
 		size = entryHeaderSize
 	}
 	if size > uint64(len(data)) {
@@ -119,12 +175,9 @@ func (sizes *entrySizes) parseEntrySize(data []byte) int {
 	return int(size)
 }
 
-// readEntry returns the next entry in the current format, or nil if it is invalid or incomplete.
+// readEntry returns the next entry, or nil if it is invalid or incomplete.
 func (d *decoder) readEntry() []byte {
-	if d.version == 1 {
-		return d.appendVersion1Entry(nil)
-	}
-	if size := coinEntrySizes.parseEntrySize(d.rest); size > 0 {
+	if size := parseEntrySize(d.rest); size > 0 {
 		return d.readBytes(size)
 	}
 	d.isInvalid = true
@@ -137,7 +190,7 @@ func parseEntryID(entry []byte) coin.ID { return coin.ID(binary.LittleEndian.Uin
 func (s *segment) applyCoinEntry(entries []byte, allocator *arena) []byte {
 	flags, id, rest := entries[0], parseEntryID(entries), entries[entryHeaderSize:]
 	var state replica.State
-	s.get(id, &state)
+	s.getRecord(id, &state)
 	if flags&entrySetsRecord != 0 {
 		state.Record = quorum.Record{Generation: coin.Generation(binary.LittleEndian.Uint32(rest)), Tag: coin.Tag(rest[4:])}
 		rest = rest[4+tagSize:]
@@ -148,13 +201,20 @@ func (s *segment) applyCoinEntry(entries []byte, allocator *arena) []byte {
 	if flags&entryClearsNumber != 0 {
 		state.HasNumber = false
 	}
-	state.Round, state.HasVote, state.Fenced = 0, flags&entryHasVote != 0, flags&entryIsFenced != 0
+	state.Fenced = flags&entryIsFenced != 0
+	var parsed voting
 	if flags&entryHasRound != 0 {
-		state.Round, rest = quorum.Round(binary.LittleEndian.Uint32(rest)), rest[4:]
+		parsed.round, rest = quorum.Round(binary.LittleEndian.Uint32(rest)), rest[4:]
 	}
-	if state.HasVote {
-		state.Vote, state.VoteNumber, rest = coin.Tag(rest), coin.AuthenticityNumber(rest[tagSize:]), rest[tagSize+numberSize:]
+	if flags&entryHasTag != 0 {
+		parsed.hasVote, parsed.hasVoteNumber, parsed.voteRound = true, true, parsed.round
+		parsed.tag, parsed.number, rest = coin.Tag(rest), coin.AuthenticityNumber(rest[tagSize:]), rest[tagSize+numberSize:]
 	}
+	if flags&entryHasDetails != 0 {
+		parsed.parseDetails(rest)
+		rest = rest[detailsSize:]
+	}
+	parsed.copyTo(&state)
 	s.set(id, &state, allocator)
 	return rest
 }

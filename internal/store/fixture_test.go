@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/vfs"
 )
@@ -69,25 +70,42 @@ func mutateState(state replica.State, random *rand.Rand) replica.State {
 	case 1:
 		state.HasNumber, state.Number = true, generateBytes(random)
 	}
-	state.HasVote, state.Vote, state.VoteNumber = false, coin.Tag{}, coin.AuthenticityNumber{}
+	next := replica.State{Report: quorum.Report{Record: state.Record, HasNumber: state.HasNumber}, Number: state.Number}
 	if random.IntN(3) == 0 {
-		state.HasVote, state.Vote, state.VoteNumber = true, generateTag(random), generateBytes(random)
+		next.Round, next.Permit = state.Round+1, quorum.Permit(random.IntN(int(quorum.PermitCount)))
 	}
-	if state.Round++; random.IntN(3) > 0 {
-		state.Round = 0
+	next.HasVote = random.IntN(3) == 0
+	if next.HasVote || next.Permit == quorum.PermitOne {
+		next.Vote = generateTag(random)
 	}
-	state.Fenced = random.IntN(4) == 0
-	return state
+	if next.HasVote {
+		fillVote(&next, random)
+	}
+	next.Fenced = random.IntN(4) == 0
+	next.Rejoined = next.Fenced && random.IntN(2) == 0
+	return next
+}
+
+// fillVote gives the vote of state a random round, AN and lock.
+func fillVote(state *replica.State, random *rand.Rand) {
+	state.VoteRound = quorum.Round(random.IntN(int(state.Round) + 1))
+	if random.IntN(4) > 0 {
+		state.SetVoteNumber(generateBytes(random))
+	}
+	if random.IntN(4) == 0 {
+		state.HasLock, state.LockRound = true, quorum.Round(random.IntN(int(state.VoteRound)+1))
+	}
 }
 
 type stateMap map[coin.ID]replica.State
 
 // model is the expected content of a store at one position.
 type model struct {
-	states   stateMap
-	meta     []byte
-	stamp    uint32
-	position uint64
+	states         stateMap
+	meta           []byte
+	stamp          uint32
+	position       uint64
+	needsMigration bool
 }
 
 // applyRandomBatch makes random changes to s, and returns m with the same changes. It
@@ -111,7 +129,12 @@ func (m model) applyRandomBatch(s *Store, random *rand.Rand) model {
 		m.stamp++
 		s.PutStamp(m.stamp)
 	}
-	return model{states: states, meta: m.meta, stamp: m.stamp, position: s.Position()}
+	if random.IntN(4) == 0 {
+		m.needsMigration = !m.needsMigration
+		s.PutNeedsMigration(m.needsMigration)
+	}
+	m.states, m.position = states, s.Position()
+	return m
 }
 
 // dropDamage returns m with stamp 0, and without the coins of the segments for which isDropped is true.
@@ -125,6 +148,9 @@ func (m model) requireEqual(t testing.TB, s *Store) {
 	t.Helper()
 	if s.Position() != m.position || !bytes.Equal(s.GetMeta(), m.meta) || s.GetStamp() != m.stamp {
 		t.Fatalf("position %d, meta %x and stamp %d, expected %d, %x and %d", s.Position(), s.GetMeta(), s.GetStamp(), m.position, m.meta, m.stamp)
+	}
+	if s.NeedsMigration() != m.needsMigration {
+		t.Fatalf("migration mark %t at position %d, expected %t", s.NeedsMigration(), m.position, m.needsMigration)
 	}
 	var counts Counts
 	increment := func(count *int, condition bool) {

@@ -23,17 +23,17 @@ func (s *Store) Flush() (durablePosition uint64, err error) {
 func (s *Store) flush() (logMark, error) {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
-	_, _, err := s.flushLocked()
+	_, err := s.flushLocked()
 	return s.durable, err
 }
 
-// flushLocked flushes, and returns the metadata and the stamp as of the end of the batch.
-func (s *Store) flushLocked() (meta []byte, stamp uint32, err error) {
+// flushLocked flushes, and returns the properties as of the end of the batch.
+func (s *Store) flushLocked() (flushed properties, err error) {
 	if s.flushErr != nil {
-		return nil, 0, s.flushErr
+		return properties{}, s.flushErr
 	}
 	s.mutex.Lock()
-	entries, incarnation, meta, stamp := s.buffer, s.witnessIncarnation, s.meta, s.stamp
+	entries, incarnation, flushed := s.buffer, s.witnessIncarnation, s.properties
 	s.buffer, s.spareBuffer = s.spareBuffer[:0], nil
 	s.mutex.Unlock()
 
@@ -46,7 +46,7 @@ func (s *Store) flushLocked() (meta []byte, stamp uint32, err error) {
 	//safeguard:replace witness-advanced-before-write-2 if => if err == nil { err = s.witness.update(incarnation, end) }; if
 	if err != nil {
 		s.flushErr = fmt.Errorf("flush store %s: %w", s.options.DataDirectory, explainFullDisk(err))
-		return nil, 0, s.flushErr
+		return properties{}, s.flushErr
 	}
 	if s.durable = end; end.position >= s.nextSpaceCheck {
 		s.measureLogBudget()
@@ -54,7 +54,7 @@ func (s *Store) flushLocked() (meta []byte, stamp uint32, err error) {
 	if wal.IsWorthReusing(entries) {
 		s.spareBuffer = entries
 	}
-	return meta, stamp, nil
+	return flushed, nil
 }
 
 // Close waits for a running Checkpoint, flushes if entries are
@@ -69,7 +69,7 @@ func (s *Store) Close() error {
 	}
 	var err error
 	if s.BufferedBytes() > 0 {
-		_, _, err = s.flushLocked()
+		_, err = s.flushLocked()
 	}
 	if s.flushErr == nil {
 		_ = s.recordLogEnd() // Without the record, as on a full disk, the directory is that of a crashed server.

@@ -73,7 +73,7 @@ func (l *loader) findOrAddLoad(index int) *segmentLoad {
 // leaves the store at that position with a table of segments that are not loaded.
 func (l *loader) readLogs(readLog logReader) error {
 	s, current := l.store, l.manifest
-	s.meta, s.stamp, s.durable, s.checkpointPosition = current.meta, current.stamp, current.start, current.start.position
+	s.properties, s.durable, s.checkpointPosition = current.properties, current.start, current.start.position
 	// A worker waits for the disk half of the time. Parallelism 1 still starts no goroutine.
 	s.table.loaderArenas = make([]arena, max(2*s.options.Parallelism-1, 1))
 	s.logSequence = max(s.logSequence, current.firstLogSequence)

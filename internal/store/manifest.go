@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"example.com/lodestone/internal/migrate/storeformat"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/vfs"
 )
@@ -20,13 +21,20 @@ type manifest struct {
 	// start is where replay begins, at the start of log file firstLogSequence.
 	start            logMark
 	firstLogSequence uint64
-	meta             []byte             // as of start
-	stamp            uint32             // as of start
-	segments         []segmentReference // in ascending order of index
+	// properties is as of start.
+	properties
+	segments []segmentReference // in ascending order of index
 	// version is the format version that was parsed. encode writes formatVersion.
 	version uint32
 	// parsedContent is the file that was parsed.
 	parsedContent []byte
+}
+
+// properties holds the stored values that belong to no coin.
+type properties struct {
+	meta           []byte
+	stamp          uint32
+	needsMigration bool
 }
 
 type segmentReference struct {
@@ -38,7 +46,7 @@ func (m *manifest) encode() []byte {
 	content := append(beginEnvelope(make([]byte, 0, 64), manifestMagic), m.fleet[:]...)
 	content = m.start.appendTo(append(content, byte(m.server)))
 	content = binary.LittleEndian.AppendUint64(content, m.firstLogSequence)
-	content = binary.LittleEndian.AppendUint32(content, m.stamp)
+	content = append(binary.LittleEndian.AppendUint32(content, m.stamp), encodeBool(m.needsMigration))
 	content = append(binary.LittleEndian.AppendUint32(content, uint32(len(m.meta))), m.meta...)
 	content = binary.LittleEndian.AppendUint32(content, uint32(len(m.segments)))
 	for _, reference := range m.segments {
@@ -53,14 +61,14 @@ func parseManifest(content []byte) (*manifest, error) {
 	if err != nil {
 		return nil, err
 	}
+	body.convert(storeformat.ConvertManifest)
 	parsed := &manifest{version: body.version, parsedContent: content}
 	body.readInto(parsed.fleet[:])
 	parsed.server = coin.ServerIndex(body.readUint(1))
 	parsed.start = body.readLogMark()
 	parsed.firstLogSequence = body.readUint(8)
-	if body.version > 1 {
-		parsed.stamp = uint32(body.readUint(4))
-	}
+	parsed.stamp = uint32(body.readUint(4))
+	parsed.needsMigration = body.readUint(1) != 0
 	parsed.meta = extendTo(parsed.meta, body.readCount(len(content)))
 	body.readInto(parsed.meta)
 	previousIndex := -1

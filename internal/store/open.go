@@ -79,7 +79,7 @@ func (s *Store) openExisting(names []string, current *manifest) error {
 			return s.DropDamage()
 		}
 	}
-	// The manifest of a copied directory may not be durable yet. And a version-1 program
+	// The manifest of a copied directory may not be durable yet. And an earlier release
 	// must refuse the directory before the log has a batch that it would drop as damaged.
 	if current.version < formatVersion {
 		err = current.write(options.FS, options.DataDirectory)

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"example.com/lodestone/internal/migrate/storeformat"
 )
 
 // maxPendingBytes limits the memory of entries that wait for their segments. It is more than a log normally has.
@@ -16,7 +18,7 @@ type replayer struct {
 	*loader
 	stopReadAhead func()
 	hasStartMark  bool // the next record holds entries
-	batchVersion  uint64
+	batchVersion  uint32
 	converted     []byte
 	pendingBytes  int
 }
@@ -27,13 +29,11 @@ func (r *replayer) visitRecord(record []byte) error {
 	}
 	fields := decoder{rest: record}
 	start := fields.readLogMark()
-	if r.batchVersion = 1; len(fields.rest) > 0 {
-		r.batchVersion = fields.readUint(1)
-	}
+	r.batchVersion = storeformat.ParseBatchVersion(fields.rest)
 	if r.batchVersion > formatVersion {
 		return fmt.Errorf("%w %d of a batch, expected 1 to %d; upgrade this program", ErrUnsupportedVersion, r.batchVersion, formatVersion)
 	}
-	if fields.finish() != nil || start != r.store.durable {
+	if fields.isInvalid || r.batchVersion == 0 || start != r.store.durable {
 		return fmt.Errorf("%w: a batch at position %d does not continue the log", ErrDamaged, start.position)
 	}
 	return nil
@@ -41,12 +41,12 @@ func (r *replayer) visitRecord(record []byte) error {
 
 // checkEntries returns the entries of record in the current format, and whether all are valid.
 func (r *replayer) checkEntries(record []byte) (entries []byte, isValid bool) {
-	if r.batchVersion == 1 {
-		r.converted, isValid = convertVersion1Entries(r.converted, record)
+	if r.batchVersion < formatVersion {
+		r.converted, isValid = storeformat.ConvertEntries(r.batchVersion, r.converted, record)
 		return r.converted, isValid
 	}
 	for rest := record; len(rest) > 0; {
-		size := coinEntrySizes.parseEntrySize(rest)
+		size := parseEntrySize(rest)
 		if size == 0 {
 			return nil, false
 		}
@@ -62,12 +62,14 @@ func (r *replayer) addBatch(record []byte) error {
 		return fmt.Errorf("%w: invalid entry in the batch at position %d", ErrDamaged, s.durable.position)
 	}
 	for rest := entries; len(rest) > 0; {
-		entry := rest[:coinEntrySizes.parseEntrySize(rest)]
+		entry := rest[:parseEntrySize(rest)]
 		switch rest = rest[len(entry):]; entry[0] {
 		case entryIsMeta:
 			s.meta = slices.Clone(entry[entryHeaderSize:])
 		case entryIsStamp:
 			s.stamp = binary.LittleEndian.Uint32(entry[1:])
+		case entryIsMigrationMark:
+			s.needsMigration = entry[1] != 0
 		default:
 			r.addCoinEntry(entry)
 		}

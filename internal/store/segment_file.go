@@ -6,6 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"example.com/lodestone/internal/migrate/storeformat"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/vfs"
@@ -82,6 +83,7 @@ func (s *segment) parseFile(content []byte, index int, allocator *arena) (logMar
 	if err != nil {
 		return logMark{}, err
 	}
+	body.convert(storeformat.ConvertSegment)
 	if body.readUint(4) != uint64(index) {
 		body.isInvalid = true
 	}
@@ -91,7 +93,7 @@ func (s *segment) parseFile(content []byte, index int, allocator *arena) (logMar
 		s.blocks[blockIndex].parseArrays(&body)
 		for range body.readCount(BlockSize) {
 			entry := body.readEntry()
-			if entry == nil || entry[0] >= entryIsMeta || int(parseEntryID(entry)/BlockSize) != index*segmentBlockCount+blockIndex {
+			if entry == nil || entry[0] >= coinEntryLimit || int(parseEntryID(entry)/BlockSize) != index*segmentBlockCount+blockIndex {
 				body.isInvalid = true
 				break
 			}
@@ -110,13 +112,8 @@ func (b *block) parseArrays(body *decoder) {
 		b.flags[wordIndex].hasNumber = body.readUint(8)
 		anyHasNumber |= b.flags[wordIndex].hasNumber
 	}
-	if body.version == 1 {
-		body.readInto(viewBytes(b.generations))
-		body.readVersion1Tags(b.tags)
-	} else {
-		body.readGenerations(b.generations)
-		body.readInto(viewBytes(b.tags))
-	}
+	body.readGenerations(b.generations)
+	body.readInto(viewBytes(b.tags))
 	if anyHasNumber != 0 {
 		body.readInto(viewBytes(b.numbers))
 	}

@@ -79,7 +79,7 @@ func (s *Store) writeSnapshot(destination string, extraFiles map[string][]byte) 
 // planSnapshot does no I/O on destination, whose file system is target. The caller holds checkpointMutex.
 func (s *Store) planSnapshot(destination string, target vfs.Space) (*copyPlan, error) {
 	s.flushMutex.Lock()
-	_, _, err := s.flushLocked()
+	_, err := s.flushLocked()
 	logSize, end := s.log.Size(), s.durable
 	s.flushMutex.Unlock()
 	if err != nil {

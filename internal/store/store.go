@@ -87,10 +87,9 @@ type Store struct {
 	flushErr       error
 	nextSpaceCheck uint64 // the position from which a flush measures the free space
 
-	mutex               sync.Mutex // guards the next eight fields, and additions to table.segments
-	counts              Counts
-	meta                []byte
-	stamp               uint32
+	mutex  sync.Mutex // guards the next seven fields, and additions to table.segments
+	counts Counts
+	properties
 	buffer              []byte // entries that no Flush has taken yet
 	checkpointPosition  uint64 // where replay would start
 	witnessIncarnation  uint64

@@ -63,7 +63,7 @@ type block struct {
 // flagWords holds the flags of 64 coins, adjacent so that a lookup reads one cache line.
 type flagWords struct {
 	hasNumber, isFenced uint64
-	// isVoting means that the coin has a vote or a round above 0.
+	// isVoting means that the coin has an entry in its segment's votings.
 	isVoting uint64
 	// The padding keeps the words within one cache line.
 	_ uint64
@@ -168,16 +168,21 @@ func getFlagMask(id coin.ID) uint64 { return 1 << (id % wordBits) }
 
 // get sets state, which is zero, to the state of id.
 func (s *segment) get(id coin.ID, state *replica.State) {
+	isVoting := s.getRecord(id, state)
+	if isVoting {
+		s.votings.get(id).copyTo(state)
+	}
+}
+
+// getRecord is get for the record, the AN and the fence. It reports whether id has a voting.
+func (s *segment) getRecord(id coin.ID, state *replica.State) (isVoting bool) {
 	source, mask := s.findCell(id), getFlagMask(id)
 	if source.generation == nil {
-		return
+		return false
 	}
 	state.Record.Generation, state.Record.Tag, state.Number = *source.generation, *source.tag, *source.number
 	state.HasNumber, state.Fenced = source.flags.hasNumber&mask != 0, source.flags.isFenced&mask != 0
-	if source.flags.isVoting&mask != 0 {
-		found := s.votings.get(id)
-		state.Round, state.HasVote, state.Vote, state.VoteNumber = found.round, found.hasVote, found.tag, found.number
-	}
+	return source.flags.isVoting&mask != 0
 }
 
 // findOrAddBlock returns the block of id, long enough to hold id.
@@ -206,7 +211,7 @@ func (s *segment) set(id coin.ID, state *replica.State, allocator *arena) {
 		*target.number = state.Number
 	}
 	flags, mask := target.flags, getFlagMask(id)
-	isVoting := state.HasVote || state.Round != 0
+	isVoting := hasVoting(state)
 	if isVoting {
 		s.setVoting(id, state)
 	} else if flags.isVoting&mask != 0 {
@@ -219,10 +224,8 @@ func (s *segment) set(id coin.ID, state *replica.State, allocator *arena) {
 }
 
 func (s *segment) setVoting(id coin.ID, state *replica.State) {
-	value := voting{id: id, round: state.Round}
-	if state.HasVote {
-		value.hasVote, value.tag, value.number = true, state.Vote, state.VoteNumber
-	}
+	value := voting{id: id}
+	value.copyFrom(state)
 	s.votings.put(value)
 }
 

@@ -35,7 +35,7 @@ func loadVersion1Files(t *testing.T) *memfs.FS {
 func readVersion1Model(t *testing.T, name string) model {
 	t.Helper()
 	text := strings.NewReader(string(mustReadFile(t, vfs.OS, path.Join(version1Directory, name+".txt"))))
-	expected := model{states: stateMap{}}
+	expected := model{states: stateMap{}, needsMigration: true}
 	_, err := fmt.Fscanf(text, "%d %x\n", &expected.position, &expected.meta)
 	requireNoError(t, err)
 	for range testIDs {
@@ -46,7 +46,11 @@ func readVersion1Model(t *testing.T, name string) model {
 			&state.HasNumber, &number, &state.Round, &state.HasVote, &voteRoot, &voteNumber, &state.Fenced)
 		requireNoError(t, err)
 		state.Record.Tag, state.Vote = coin.BuildTag(coin.Root(root), coin.Memo{}), coin.BuildTag(coin.Root(voteRoot), coin.Memo{})
-		state.Number, state.VoteNumber = coin.AuthenticityNumber(number), coin.AuthenticityNumber(voteNumber)
+		state.Number = coin.AuthenticityNumber(number)
+		if state.HasVote {
+			state.VoteRound = state.Round
+			state.SetVoteNumber(coin.AuthenticityNumber(voteNumber))
+		}
 		expected.states[id] = state
 	}
 	return expected

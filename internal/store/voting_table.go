@@ -6,19 +6,42 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 )
 
 // minVotingSlotCount is the size of the smallest votingTable.
 const minVotingSlotCount = 8
 
-// voting is the round and the vote of one coin. It fills one cache line.
+// voting is the state of one coin apart from its record, AN and fence. It fills one cache line.
 type voting struct {
-	id              coin.ID
-	round           quorum.Round
-	isUsed, hasVote bool
-	tag             coin.Tag
-	number          coin.AuthenticityNumber
-	_               [14]byte
+	id                              coin.ID
+	round, voteRound, lockRound     quorum.Round
+	isUsed, isRejoined              bool
+	hasVote, hasVoteNumber, hasLock bool
+	permit                          quorum.Permit
+	tag                             coin.Tag
+	number                          coin.AuthenticityNumber
+	_                               [2]byte
+}
+
+// hasVoting reports whether state needs a voting.
+func hasVoting(state *replica.State) bool {
+	return state.HasVote || state.Round != 0 || state.Permit != quorum.PermitAny || state.Rejoined
+}
+
+func (v *voting) copyFrom(state *replica.State) {
+	v.round, v.voteRound, v.lockRound, v.permit = state.Round, state.VoteRound, state.LockRound, state.Permit
+	v.hasVote, v.hasLock, v.isRejoined, v.tag = state.HasVote, state.HasLock, state.Rejoined, state.Vote
+	v.number, v.hasVoteNumber = state.GetVoteNumber()
+}
+
+// copyTo fills the voting fields of state, which are zero.
+func (v *voting) copyTo(state *replica.State) {
+	state.Round, state.VoteRound, state.LockRound, state.Permit = v.round, v.voteRound, v.lockRound, v.permit
+	state.HasVote, state.HasLock, state.Rejoined, state.Vote = v.hasVote, v.hasLock, v.isRejoined, v.tag
+	if v.hasVoteNumber {
+		state.SetVoteNumber(v.number)
+	}
 }
 
 // votingTable is a hash table with linear probing, at most half full. A lookup in a Go map takes several dependent

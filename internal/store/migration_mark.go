@@ -1,0 +1,27 @@
+package store
+
+import "encoding/binary"
+
+// NeedsMigration reports whether the rounds and votes of the table are of the earlier voting rules,
+// so that only package migrate/votes may use them. It is true for the data of an earlier format version.
+func (s *Store) NeedsMigration() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.needsMigration
+}
+
+// PutNeedsMigration replaces the result of NeedsMigration, in order with the Puts.
+func (s *Store) PutNeedsMigration(needsMigration bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.needsMigration = needsMigration
+	entry := binary.LittleEndian.AppendUint32(append(s.buffer, entryIsMigrationMark), uint32(encodeBool(needsMigration)))
+	s.extendBuffer(entry)
+}
+
+func encodeBool(value bool) byte {
+	if value {
+		return 1
+	}
+	return 0
+}
