@@ -12,7 +12,6 @@ import (
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/walletstore"
 )
@@ -182,12 +181,12 @@ func findClaimants(status *client.CoinStatus) quorum.Set {
 
 // hasUnfinishedMint reports whether status, which is of an ID that is not used, has more claimants than the one server that may be faulty.
 func hasUnfinishedMint(status *client.CoinStatus) bool {
-	return findClaimants(status).Len() >= replica.MinHolderCount
+	return findClaimants(status).Len() >= quorum.Size(coin.MaxServers).Thresholds().HolderCount
 }
 
 // isIDUsed reports whether status, which is of generation 0, shows a record on more servers than the one that may be faulty.
 func isIDUsed(status *client.CoinStatus) bool {
-	return status.FindServers(client.ServerSuperseded).Len() >= replica.MinHolderCount
+	return status.FindServers(client.ServerSuperseded).Len() >= quorum.Size(coin.MaxServers).Thresholds().HolderCount
 }
 
 // isIDUnused reports whether status, which is of generation 0, shows a record or vote on at most one server,

@@ -6,6 +6,7 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/tally"
 )
 
 // CoinCondition is the most serious finding about a coin.
@@ -47,8 +48,7 @@ func explainCoin(servers []ServerCoin) (CoinCondition, []string) {
 			e.answering, e.reports = append(e.answering, server.Server), append(e.reports, server.buildReport())
 		}
 	}
-	current, isMinted := e.size.FindCertificate(e.reports, 0)
-	if isMinted || len(e.listServers(func(r *quorum.Report) bool { return r.Attests(current) })) >= e.size.Quorum() {
+	if current, exists := tally.FindNewestFinalRecord(e.size.Thresholds(), e.reports); exists {
 		e.explainRecord(current)
 	} else {
 		e.explainMissingQuorum()
@@ -75,7 +75,7 @@ func (e *coinExplainer) listServers(isListed func(*quorum.Report) bool) (servers
 
 func (e *coinExplainer) explainMissingQuorum() {
 	if len(e.reports) < e.size.Quorum() {
-		e.addFinding(CoinUnknown, "Only %d servers answered. No coin can move until %d serve.", len(e.reports), e.size.Quorum())
+		e.addFinding(CoinUnknown, "Only %d servers answered. No coin can move until %d serve.", len(e.reports), e.size.PaymentQuorum())
 		return
 	}
 	e.addFinding("", "No %d servers without a fence agree on the owner, so the coin cannot move.", e.size.Quorum())
@@ -88,7 +88,7 @@ func (e *coinExplainer) explainMissingQuorum() {
 	}
 }
 
-// explainRecord explains how servers differ from current, which a quorum supports.
+// explainRecord explains how servers differ from current, which is final.
 func (e *coinExplainer) explainRecord(current quorum.Record) {
 	normal := CoinUnminted
 	if current.Generation == 0 {
@@ -127,7 +127,7 @@ func (e *coinExplainer) explainFences() {
 	if len(e.missing) > 0 {
 		remedy = "The fence can stay until all servers answer: start or replace the missing ones."
 	}
-	e.addFinding(CoinFenced, "Servers %v have fenced the coin: after a recovery they may have forgotten a vote, so they take no part in its transfers. %s", fenced, remedy)
+	e.addFinding(CoinFenced, "Servers %v have fenced the coin: after a recovery they may have forgotten a vote, so they vouch for no owner. %s", fenced, remedy)
 }
 
 func (e *coinExplainer) explainVotes(current quorum.Record) {
@@ -142,11 +142,16 @@ func (e *coinExplainer) explainVotes(current quorum.Record) {
 		}
 		return isVoter
 	})
-	if len(tags) == 1 {
+	restricted := e.listServers(func(r *quorum.Report) bool { return r.Record == current && r.Permit != quorum.PermitAny })
+	switch {
+	case len(tags) == 1:
 		e.addFinding(CoinPending, "A transfer is half-finished: servers %v have voted for a next owner, who needs %d votes of one round. "+
-			"That wallet finishes it with 'wallet resume'; otherwise the servers drop the votes once enough of them answer, and the payment stays valid.", voters, e.size.Quorum())
-	} else if len(tags) > 1 {
-		e.addFinding(CoinPending, "The votes of servers %v are split among %d claimants or abstentions. "+
-			"The servers begin a new round once none can reach %d, which may need the answers of all.", voters, len(tags), e.size.Quorum())
+			"That wallet finishes it with 'wallet resume'. Otherwise, once enough servers answer, they complete it if %d have voted, "+
+			"or else drop the votes, and the payment stays valid.", voters, e.size.PaymentQuorum(), e.size.Thresholds().AuthorizingVoteCount)
+	case len(tags) > 1:
+		e.addFinding(CoinPending, "The votes of servers %v are split among %d claimants. The servers begin a new round "+
+			"that keeps any possible winner. That needs at least %d of them, and may need more.", voters, len(tags), e.size.PaymentQuorum())
+	case len(restricted) > 0:
+		e.addFinding(CoinPending, "Servers %v have left a round, and accept any claimant once enough peers show that it had no winner.", restricted)
 	}
 }

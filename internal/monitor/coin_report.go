@@ -38,15 +38,28 @@ type CoinState struct {
 	OwnerTag   HexTag          `json:"owner_tag,omitzero"`
 	HasAN      bool            `json:"has_an"`
 	Round      quorum.Round    `json:"round"`
-	// VoteTag is nil without a vote.
-	VoteTag  *HexTag `json:"vote_tag,omitempty"`
-	IsFenced bool    `json:"is_fenced"`
+	// VoteTag and VoteRound are nil without a vote, and LockRound without a lock.
+	VoteTag   *HexTag       `json:"vote_tag,omitempty"`
+	VoteRound *quorum.Round `json:"vote_round,omitempty"`
+	LockRound *quorum.Round `json:"lock_round,omitempty"`
+	// IsRestricted means that the server permits no tag in its round, or only one.
+	IsRestricted bool `json:"is_restricted,omitempty"`
+	IsFenced     bool `json:"is_fenced"`
 }
 
 func (s *CoinState) buildReport() quorum.Report {
 	report := quorum.Report{Record: quorum.Record{Generation: s.Generation, Tag: coin.Tag(s.OwnerTag)}, Round: s.Round, HasNumber: s.HasAN, Fenced: s.IsFenced}
 	if s.VoteTag != nil {
 		report.HasVote, report.Vote = true, coin.Tag(*s.VoteTag)
+	}
+	if s.VoteRound != nil {
+		report.VoteRound = *s.VoteRound
+	}
+	if s.LockRound != nil {
+		report.HasLock, report.LockRound = true, *s.LockRound
+	}
+	if s.IsRestricted {
+		report.Permit = quorum.PermitNone
 	}
 	return report
 }
@@ -82,8 +95,12 @@ func (s Source) serveCoin(response http.ResponseWriter, request *http.Request) {
 	}
 	report := coins.Get(coin.ID(id)).Report
 	state := CoinState{Generation: report.Record.Generation, OwnerTag: HexTag(report.Record.Tag), HasAN: report.HasNumber, Round: report.Round, IsFenced: report.Fenced}
+	state.IsRestricted = report.Permit != quorum.PermitAny
 	if report.HasVote {
-		state.VoteTag = new(HexTag(report.Vote))
+		state.VoteTag, state.VoteRound = new(HexTag(report.Vote)), &report.VoteRound
+	}
+	if report.HasLock {
+		state.LockRound = &report.LockRound
 	}
 	writeJSON(response, encodeJSON(state))
 }

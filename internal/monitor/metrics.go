@@ -167,7 +167,8 @@ func collectCounters(output chan<- prometheus.Metric, report *Report) {
 		"vote": totals.Votes, "confirm": totals.Confirms, "query": totals.Queries, "round_advance": totals.RoundAdvances,
 		"grant_issued": grants.GrantsIssued, "grant_completed": grants.GrantsCompleted, "grant_lapsed": grants.GrantsLapsed,
 		"frame_relayed": totals.RelayedFrames, "notice_pushed": grants.NoticesPushed,
-		"coin_adopted": totals.CoinsAdopted, "missed_record": totals.MissedRecords, "abstention": totals.Abstentions,
+		"coin_adopted": totals.CoinsAdopted, "missed_record": totals.MissedRecords, "lock": totals.Locks,
+		"completion": totals.Completions,
 	})
 	collect("rollback_conflicts", "Coins of which a peer held a record that only corrupt data or too many rollbacks explain.", "", values{"": totals.RollbackConflicts})
 	collect("catch_up_bytes", "Bytes exchanged by catch-up.", "", values{"": totals.CatchUpBytes})

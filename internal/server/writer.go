@@ -51,7 +51,7 @@ func newWriter(config Config, members *membership.Table, router *relay.Relay, bo
 	w.reporter = recovery.NewReporter(w.catchUp)
 	w.antiEntropy = recovery.NewAntiEntropy(w.catchUp, w.conflicts)
 	w.transfers = transfer.New(transfer.Config{
-		Fleet: config.Fleet, MintKey: config.MintKey, Members: members, Store: w.store, Random: random, Relay: router,
+		Fleet: config.Fleet, MintKey: config.MintKey, Members: members, Store: w.store, Relay: router,
 		Reporter: w.reporter, AntiEntropy: w.antiEntropy, Conflicts: w.conflicts, ObserveLatency: config.Observer.PeerLatency, Logger: config.Logger,
 	})
 	return w

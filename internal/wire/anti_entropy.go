@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/quorum"
 )
 
 const (
@@ -53,32 +52,8 @@ type DiffReply struct {
 	Blocks    []BlockGenerations
 }
 
-// AbstainReason says why a server asks its peers to abstain.
-type AbstainReason uint8
-
-// The reasons.
-const (
-	// ReasonStalled means that a background query could not resolve the sender's vote.
-	ReasonStalled AbstainReason = iota
-	// ReasonChecked means the same of a query for a wallet's check.
-	ReasonChecked
-	// ReasonAbstained means that the sender's vote is an abstention.
-	ReasonAbstained
-	// AbstainReasonCount is the number of reasons.
-	AbstainReasonCount
-)
-
-// Abstain says, for each of Rounds, that the sender holds its Record and has a stalled vote in its
-// Round. It asks the receiver to abstain, unless that is in a higher round. Rounds is ascending by coin.
-type Abstain struct {
-	Exchange
-	Reason AbstainReason
-	Rounds []quorum.Proposal
-}
-
 func (*Diff) getKind() uint8      { return kindDiff }
 func (*DiffReply) getKind() uint8 { return kindDiffReply }
-func (*Abstain) getKind() uint8   { return kindAbstain }
 
 func (m *Diff) code(c *codec) {
 	m.Exchange.code(c)
@@ -114,11 +89,4 @@ func (m *DiffReply) code(c *codec) {
 			c.codeBytes(block.Tags[offset][:])
 		}
 	}
-}
-
-func (m *Abstain) code(c *codec) {
-	m.Exchange.code(c)
-	codeVarint(c, &m.Reason)
-	c.require(m.Reason < AbstainReasonCount)
-	c.codeProposals(&m.Rounds)
 }

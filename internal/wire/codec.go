@@ -152,15 +152,20 @@ func (c *codec) codeRecord(record *quorum.Record) {
 	}
 }
 
-func (c *codec) codeReport(report *quorum.Report) {
-	hasRound := report.Round != 0
-	c.codeFlags(&report.HasVote, &report.HasNumber, &report.Fenced, &hasRound)
-	c.codeRecord(&report.Record)
-	if hasRound {
-		codeVarint(c, &report.Round)
+func (c *codec) codeReport(r *quorum.Report) {
+	hasRounds := r.Round|r.VoteRound|r.LockRound != 0 || r.Permit != quorum.PermitAny
+	c.codeFlags(&r.HasVote, &r.HasNumber, &r.Fenced, &hasRounds, &r.HasVoteNumber, &r.HasLock, &r.Rejoined)
+	c.require(r.HasVote || !r.HasVoteNumber && !r.HasLock)
+	c.codeRecord(&r.Record)
+	if hasRounds {
+		codeVarint(c, &r.Round)
+		codeVarint(c, &r.VoteRound)
+		codeVarint(c, &r.LockRound)
+		codeVarint(c, &r.Permit)
+		c.require(r.Permit < quorum.PermitCount)
 	}
-	if report.HasVote {
-		c.codeBytes(report.Vote[:])
+	if r.HasVote || r.Permit == quorum.PermitOne {
+		c.codeBytes(r.Vote[:])
 	}
 }
 

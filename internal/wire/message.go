@@ -13,7 +13,8 @@ import (
 const (
 	// MaxRequestCoins is the most coins that one request may name.
 	MaxRequestCoins = 1024
-	// MaxDatagramReports is the most reports that surely fit a reply datagram. A server drops a larger reply.
+	// MaxDatagramReports is the most reports that fit a reply datagram, with rounds below 2^14.
+	// A server drops a larger reply.
 	MaxDatagramReports = 18
 )
 
@@ -98,7 +99,7 @@ type Ballot struct {
 	Number coin.AuthenticityNumber
 	Path   coin.Path
 	Memo   coin.Memo
-	// Token authorizes the vote. It is unused for generation 0.
+	// Token authorizes the vote. It is unused for generation 0, and bound to the spent root unless TokenPath is set.
 	Token coin.SpendToken
 	// TokenPath proves Token to a server that holds the record without an AN. It may be nil.
 	TokenPath *coin.Path

@@ -87,18 +87,6 @@ type SetReply struct {
 	Set     []replica.Incarnation
 }
 
-// Query asks for a report on each of the ascending Coins.
-type Query struct {
-	Exchange
-	Coins []coin.ID
-}
-
-// QueryReply answers Query. A server that is not serving reports every coin as fenced.
-type QueryReply struct {
-	Exchange
-	Reports []quorum.Report
-}
-
 // TicketCheck asks an issuer whether it would issue tickets for Coins again now. Coins ascends by GetCheckOrder.
 type TicketCheck struct {
 	ID    uint64
@@ -114,30 +102,4 @@ type TicketCheckReply struct {
 	Uptime uint32
 	// Refused lists, ascending, the indexes of the coins for which the answer is no.
 	Refused []uint16
-}
-
-// Propose asks for an endorsement of Proposals, which are ascending by coin.
-type Propose struct {
-	Exchange
-	Proposals []quorum.Proposal
-}
-
-// Endorse attests every proposal but the Omitted indexes, with one MAC per receiving server.
-type Endorse struct {
-	Exchange
-	Omitted []uint16
-	MACs    [coin.MaxServers][8]byte
-}
-
-// Endorsement is the part of an Endorse that one server can verify.
-type Endorsement struct {
-	Issuer  coin.ServerIndex
-	Omitted []uint16
-	MAC     [8]byte
-}
-
-// Certify is a certificate for each proposal that a quorum of Endorsements covers.
-type Certify struct {
-	Proposals    []quorum.Proposal
-	Endorsements []Endorsement
 }

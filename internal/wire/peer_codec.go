@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 )
 
@@ -30,7 +29,7 @@ const (
 	kindCompareReply
 	kindDiff
 	kindDiffReply
-	kindAbstain
+	kindClose
 	kindIssueRequest
 	kindIssueReply
 )
@@ -54,7 +53,7 @@ var peerMessageConstructors = [...]func() PeerMessage{
 	kindPing:             func() PeerMessage { return new(Ping) },
 	kindDiff:             func() PeerMessage { return new(Diff) },
 	kindDiffReply:        func() PeerMessage { return new(DiffReply) },
-	kindAbstain:          func() PeerMessage { return new(Abstain) },
+	kindClose:            func() PeerMessage { return new(Close) },
 	kindIssueRequest:     func() PeerMessage { return new(IssueRequest) },
 	kindIssueReply:       func() PeerMessage { return new(IssueReply) },
 }
@@ -88,13 +87,8 @@ func ParsePeerMessage(data []byte) (PeerMessage, error) {
 func (*Heartbeat) getKind() uint8        { return kindHeartbeat }
 func (*SetRead) getKind() uint8          { return kindSetRead }
 func (*SetReply) getKind() uint8         { return kindSetReply }
-func (*Query) getKind() uint8            { return kindQuery }
-func (*QueryReply) getKind() uint8       { return kindQueryReply }
 func (*TicketCheck) getKind() uint8      { return kindTicketCheck }
 func (*TicketCheckReply) getKind() uint8 { return kindTicketCheckReply }
-func (*Propose) getKind() uint8          { return kindPropose }
-func (*Endorse) getKind() uint8          { return kindEndorse }
-func (*Certify) getKind() uint8          { return kindCertify }
 func (*Ping) getKind() uint8             { return kindPing }
 
 func (e *Exchange) code(c *codec) {
@@ -170,16 +164,6 @@ func (m *SetReply) code(c *codec) {
 	c.codeSet(&m.Set)
 }
 
-func (m *Query) code(c *codec) {
-	m.Exchange.code(c)
-	codeAscendingSlice(c, &m.Coins, MaxRequestCoins)
-}
-
-func (m *QueryReply) code(c *codec) {
-	m.Exchange.code(c)
-	c.codeReports(&m.Reports)
-}
-
 // GetCheckOrder returns the sort key of version in a TicketCheck, which codes the differences of these keys.
 func GetCheckOrder(version coin.Version) uint64 {
 	return uint64(version.Generation)<<32 | uint64(version.Coin)
@@ -210,40 +194,4 @@ func (m *TicketCheckReply) code(c *codec) {
 	codeFixed(c, &m.Process, 8)
 	codeVarint(c, &m.Uptime)
 	c.codeIndexes(&m.Refused, MaxCheckedCoins)
-}
-
-func (c *codec) codeProposals(proposals *[]quorum.Proposal) {
-	codeLength(c, proposals, MaxRequestCoins)
-	var next uint64
-	for index := range *proposals {
-		proposal := &(*proposals)[index]
-		codeAscending(c, &proposal.Coin, &next)
-		codeVarint(c, &proposal.Record.Generation)
-		c.codeBytes(proposal.Record.Tag[:])
-		codeVarint(c, &proposal.Round)
-	}
-}
-
-func (m *Propose) code(c *codec) {
-	m.Exchange.code(c)
-	c.codeProposals(&m.Proposals)
-}
-
-func (m *Endorse) code(c *codec) {
-	m.Exchange.code(c)
-	c.codeIndexes(&m.Omitted, MaxRequestCoins)
-	for server := range m.MACs {
-		c.codeBytes(m.MACs[server][:])
-	}
-}
-
-func (m *Certify) code(c *codec) {
-	c.codeProposals(&m.Proposals)
-	codeLength(c, &m.Endorsements, len(Endorse{}.MACs))
-	for index := range m.Endorsements {
-		endorsement := &m.Endorsements[index]
-		c.codeServer(&endorsement.Issuer)
-		c.codeIndexes(&endorsement.Omitted, len(m.Proposals))
-		c.codeBytes(endorsement.MAC[:])
-	}
 }

@@ -7,11 +7,12 @@ import (
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/tally"
 )
 
 // followOwnSuccessor handles a spent version whose coin the seed has got again, in this wallet or a copy. It replaces s with
 // the status of the newest such version, or makes s pending while that version is neither saved nor refuted. It may run in parallel.
-func (s *CoinStatus) followOwnSuccessor(e *engine.Engine, set *ReportSet) {
+func (s *CoinStatus) followOwnSuccessor(e *engine.Engine, set *tally.ReportSet) {
 	if s.Health != HealthSpent {
 		return
 	}
@@ -36,7 +37,7 @@ func (s *CoinStatus) followOwnSuccessor(e *engine.Engine, set *ReportSet) {
 
 // listOwnSuccessors returns, ascending, the versions after version of which a record or vote
 // in set has the label of seed, or none. It spares a claimed coin the 100 hashes of a root.
-func listOwnSuccessors(seed *coin.Seed, version coin.Version, set *ReportSet) (successors []coin.Version) {
+func listOwnSuccessors(seed *coin.Seed, version coin.Version, set *tally.ReportSet) (successors []coin.Version) {
 	label := coin.NewLabeler(seed.DeriveFindKey()).BuildMemo(version.Coin, 0).GetLabel()
 	for server := range set.Answered.Members() {
 		visitLaterRecords(&set.Reports[server], version.Generation, func(record quorum.Record) {

@@ -10,6 +10,7 @@ import (
 	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/tally"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -77,7 +78,7 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 	for index := range statuses {
 		request.Coins[index] = statuses[index].Version
 	}
-	var set ReportSet
+	var set tally.ReportSet
 	var replies [coin.MaxServers]*wire.Reply
 	acknowledgements := new([coin.MaxServers]ledger.Acknowledgement)
 	e := &rpc.Exchange{Caller: c}
@@ -93,7 +94,7 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 		e.Close()
 		wait.stop()
 		k.exchanges = slices.DeleteFunc(k.exchanges, func(other *rpc.Exchange) bool { return other == e })
-		if mayRepeat && k.Servers != 0 && rpc.FindLargestEpoch(set.Answered, &set.Epochs) != set.Answered && !k.isStopped() {
+		if mayRepeat && k.Servers != 0 && quorum.FindLargestEpoch(set.Answered, &set.Epochs) != set.Answered && !k.isStopped() {
 			k.runBatch(start, statuses, false)
 			return
 		}
@@ -141,7 +142,7 @@ func (k *Check) reportLaterOwners(statuses []CoinStatus, reports []quorum.Report
 }
 
 // findRoot returns the root with which to classify k.statuses[index] from set. It avoids getRoot, which costs 100 hashes, where it can.
-func (k *Check) findRoot(index int, set *ReportSet) coin.Root {
+func (k *Check) findRoot(index int, set *tally.ReportSet) coin.Root {
 	version, l := k.statuses[index].Version, &k.caller.Engine.Ledger
 	isSuperseded, isUnanimous := true, set.Answered.Len() >= k.caller.Engine.Size.Quorum()
 	var record quorum.Record

@@ -6,6 +6,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/protocol/tally"
 )
 
 // Health is the state of a coin in the fleet.
@@ -96,8 +97,8 @@ func classifyReport(report *quorum.Report, record quorum.Record) ServerState {
 
 // classify sets s from the reports in set, which supply the memo of root. The
 // root ownSuccessor, which may be nil, does not count as a later owner.
-func (s *CoinStatus) classify(size quorum.Size, set *ReportSet, root coin.Root, ownSuccessor *coin.Root) {
-	record := FindRecord(set.Reports[:size], s.Generation, root)
+func (s *CoinStatus) classify(size quorum.Size, set *tally.ReportSet, root coin.Root, ownSuccessor *coin.Root) {
+	record := tally.FindRecord(set.Reports[:size], s.Generation, root)
 	s.memo = record.Tag.GetMemo()
 	passCount := 0
 	for server := range set.Answered.Members() {
@@ -111,19 +112,18 @@ func (s *CoinStatus) classify(size quorum.Size, set *ReportSet, root coin.Root, 
 	}
 	var buffer [coin.MaxServers]quorum.Report
 	reports := set.AppendAttestations(buffer[:0])
-	voteCount := quorum.Count(reports, func(r *quorum.Report) bool { return r.Record == record && r.HasVote })
-	newerCount := quorum.Count(reports, func(r *quorum.Report) bool { return r.Record.Generation > record.Generation })
-	s.isSaved = size.IsSaved(reports, record)
+	thresholds := size.Thresholds()
+	s.isSaved = tally.IsFinal(thresholds, reports, record)
 	s.hasMovedOn = hasMovedOn(reports, record.Generation)
-	s.isUnspent = s.isSaved && len(reports)-voteCount-newerCount >= size.Quorum()
+	s.isUnspent = s.isSaved && tally.IsUnspent(thresholds, reports, record)
 	switch {
 	case len(reports) < size.Quorum():
 		s.Health = HealthNoQuorum
-	case IsSuperseded(size, reports, s.Generation, ownSuccessor):
+	case tally.IsSuperseded(thresholds, reports, s.Generation, ownSuccessor):
 		s.Health = HealthSpent
-	case quorum.Count(reports, func(r *quorum.Report) bool { return RefutesRecord(r, record) }) >= size.Quorum():
+	case tally.IsRefuted(thresholds, reports, record):
 		s.Health = HealthUnknownCoin
-	case voteCount > 0 || newerCount >= replica.MinHolderCount:
+	case tally.IsMoving(thresholds, reports, record):
 		s.Health = HealthPending
 	case s.isSaved:
 		s.Health = HealthFractured
@@ -194,9 +194,9 @@ func (s *CoinStatus) BuildRemoval(l *ledger.Ledger) ledger.Entry {
 	return entry
 }
 
-// BuildRemoval is CoinStatus.BuildRemoval for the held version, which s shows as spent.
-func (s *ReportSet) BuildRemoval(l *ledger.Ledger, version coin.Version) ledger.Entry {
+// BuildRemoval is CoinStatus.BuildRemoval for the held version, which set shows as spent.
+func BuildRemoval(l *ledger.Ledger, version coin.Version, set *tally.ReportSet) ledger.Entry {
 	var buffer [coin.MaxServers]quorum.Report
-	status := CoinStatus{Version: version, hasMovedOn: hasMovedOn(s.AppendAttestations(buffer[:0]), version.Generation)}
+	status := CoinStatus{Version: version, hasMovedOn: hasMovedOn(set.AppendAttestations(buffer[:0]), version.Generation)}
 	return status.BuildRemoval(l)
 }

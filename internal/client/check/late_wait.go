@@ -7,6 +7,7 @@ import (
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/tally"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -42,7 +43,7 @@ type lateWait struct {
 	batch *rpc.Exchange
 	// asked holds the servers of batch, and set has their replies.
 	asked  quorum.Set
-	set    *ReportSet
+	set    *tally.ReportSet
 	budget *LateBudget
 
 	// startedAt is the end of the grace period, or 0 before it.

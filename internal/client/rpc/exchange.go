@@ -205,21 +205,3 @@ func (e *Exchange) Close() {
 		e.Caller.CloseCall(k)
 	}
 }
-
-// FindLargestEpoch returns the largest subset of servers that share an element of epochs.
-func FindLargestEpoch(servers quorum.Set, epochs *[coin.MaxServers]quorum.Epoch) quorum.Set {
-	var largest quorum.Set
-	for servers.Len() > largest.Len() {
-		var same quorum.Set
-		epoch := epochs[servers.First()]
-		for server := range servers.Members() {
-			if epochs[server] == epoch {
-				same = same.With(server)
-			}
-		}
-		if servers &^= same; same.Len() > largest.Len() {
-			largest = same
-		}
-	}
-	return largest
-}

@@ -21,7 +21,7 @@ const (
 func (t *transfer) setConfirmation(entry *ledger.Entry, item *transferItem) {
 	entry.UnconfirmedServers = t.manager.engine.Size.All()
 	for server := range item.Answered.Members() {
-		if ack := item.acknowledgements[server]; item.hasDelivered(server, t.manager.engine.Size) && t.manager.engine.Ledger.IsCurrent(server, ack) {
+		if ack := item.acknowledgements[server]; item.HasDelivered(server) && t.manager.engine.Ledger.IsCurrent(server, ack) {
 			entry.UnconfirmedServers = entry.UnconfirmedServers.Without(server)
 		}
 	}
@@ -39,14 +39,14 @@ func (t *transfer) repairProvisionalCoins() {
 	var ids []coin.ID
 	for index := range t.items {
 		item := &t.items[index]
-		if item.outcome != OutcomePending || !item.hasWon {
+		if item.outcome != OutcomePending || !item.HasWon {
 			continue
 		}
 		created := item.intent.entry.Version.Next()
 		if held, ok := e.Ledger.GetHolding(created.Coin); ok && held.Generation < created.Generation && held.State != ledger.StateRotating {
 			e.Commit([]ledger.Entry{{Kind: ledger.EntrySpent, Version: held.Version, Fate: t.findHeldFate(item.intent.entry.Version)}}, nil)
 		}
-		if e.Ledger.PutProvisional(created, item.record.Tag.GetMemo(), e.Size.All()&^item.findNumberHolders(e.Size)) {
+		if e.Ledger.PutProvisional(created, item.Record.Tag.GetMemo(), e.Size.All()&^item.FindNumberHolders()) {
 			ids = append(ids, created.Coin)
 		}
 	}

@@ -53,12 +53,13 @@ func (p *pass) close() {
 	}
 }
 
-func (p *pass) hasQuorum() bool { return p.answered.Len() >= p.Caller.Engine.Size.Quorum() }
+// hasQuorum reports whether enough servers have answered to decide a transfer.
+func (p *pass) hasQuorum() bool { return p.answered.Len() >= p.Caller.Engine.Size.PaymentQuorum() }
 
 func computeThird(size quorum.Size) int { return max(int(size)/3, 1) }
 
 // runPass starts the next pass. The first is the fast path. One that follows enough replies also asks
-// the servers to collect each other's attestations, which confirms a certificate or ends a dead round.
+// the servers to collect each other's attestations, which locks or decides their votes, or ends a blocked round.
 func (t *transfer) runPass() {
 	m, previous := t.manager, t.pass
 	if t.items == nil {
@@ -92,7 +93,7 @@ func (t *transfer) runPass() {
 		if t.undecidedCount == 0 {
 			return !p.isAdmitted
 		}
-		hasOthersToAsk := servers != m.engine.Size.All() || p.Replied.Len() >= m.engine.Size.Quorum() || m.rpc.Load.NeedsAdmission && !p.isAdmitted
+		hasOthersToAsk := servers != m.engine.Size.All() || p.Replied.Len() >= m.engine.Size.PaymentQuorum() || m.rpc.Load.NeedsAdmission && !p.isAdmitted
 		return !p.hasQuorum() && hasOthersToAsk || t.isAbandoned()
 	}
 	if t.usesStream() && m.engine.Config.Fleet.GetLiveStreams != nil {
@@ -136,7 +137,7 @@ func (t *transfer) countAnswer(k *rpc.Call) {
 		return
 	}
 	p.answered = p.answered.With(k.Server)
-	if count := p.answered.Len(); count != size.Quorum() && (count != computeThird(size) || t.lossCount >= maxLossCount) {
+	if count := p.answered.Len(); count != size.PaymentQuorum() && (count != computeThird(size) || t.lossCount >= maxLossCount) {
 		return
 	}
 	elapsed, isOverloaded := p.GetSendAge(), t.manager.rpc.Load.NeedsAdmission

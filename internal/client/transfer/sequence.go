@@ -22,7 +22,7 @@ func (s *sequence) canStart() bool {
 		return s.activeCount < MaxWindow
 	}
 	t := s.latest
-	return s.activeCount < slowTransferWindow && (t == nil || t.sequence == nil || t.answered.Len() >= t.manager.engine.Size.Quorum())
+	return s.activeCount < slowTransferWindow && (t == nil || t.sequence == nil || t.answered.Len() >= t.manager.engine.Size.PaymentQuorum())
 }
 
 // startWaiting starts transfers of s, which may be nil, while the window has room.

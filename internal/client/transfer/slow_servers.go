@@ -20,8 +20,8 @@ func (t *transfer) awaitSlowServers() bool {
 	p, e := t.pass, t.manager.engine
 	slowServers := p.FindUnansweredStreams(e.Config.Fleet.GetLiveStreams())
 	// Fewer than 13 may hang for good while the others return. Those must then all be in this pass, and still get their requests.
-	isMinority := slowServers.Len() < e.Size.Quorum()
-	isNeeded := !isMinority || (slowServers|p.answered).Len() >= e.Size.Quorum() && p.answered|p.FindUnanswered() == e.Size.All()
+	isMinority := slowServers.Len() < e.Size.PaymentQuorum()
+	isNeeded := !isMinority || (slowServers|p.answered).Len() >= e.Size.PaymentQuorum() && p.answered|p.FindUnanswered() == e.Size.All()
 	if t.undecidedCount == 0 || p.hasQuorum() || !isNeeded || t.isAbandoned() {
 		t.slowReplyWait = 0
 		return false

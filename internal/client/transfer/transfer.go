@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client/admission"
+	"example.com/lodestone/internal/client/check"
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/lazymap"
 	"example.com/lodestone/internal/client/ledger"
@@ -118,8 +119,8 @@ func (t *transfer) addRequests(p *pass, server coin.ServerIndex, resolve bool) {
 		if versions == nil {
 			versions, ballots = make([]coin.Version, 0, len(t.items)-index), make([]wire.Ballot, 0, len(t.items)-index)
 		}
-		ballot := item.buildBallot(server, p.wipedServers.Has(server))
-		needsNoBallot = needsNoBallot && (item.Reports[server].Record == item.record || item.hasDelivered(server, t.manager.engine.Size))
+		ballot := item.buildBallot(t.manager.engine.Size, server, p.wipedServers.Has(server))
+		needsNoBallot = needsNoBallot && item.hasTakenBallot(server)
 		if ballot.TokenPath != nil || ballot.MintSignature != nil {
 			requestSize = datagramLargeBallots
 		}
@@ -174,14 +175,15 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 		}
 		item := &t.items[itemIndex]
 		item.addReport(k.Server, k.Baseline.GetAcknowledgement(reply), reply.Reports[index])
-		if k.Request.Op == wire.OpVote && (version.Generation > 0 || p.updatedServers.Has(k.Server)) {
-			item.noteRefusal(k.Server, &k.Request.Ballots[index], isFirstMint)
-			isFirstMint = isFirstMint && version.Generation > 0
+		if k.Request.Op == wire.OpVote && version.Generation == 0 && p.updatedServers.Has(k.Server) {
+			item.noteMintReply(k.Server, &k.Request.Ballots[index], isFirstMint)
+			isFirstMint = false
 		}
 		if item.outcome != OutcomePending {
 			continue
 		}
-		if item.outcome = item.decide(m.engine.Size); item.outcome != OutcomePending {
+		item.outcome = outcomesByVerdict[item.Decide(m.engine.Size.Thresholds())]
+		if item.outcome != OutcomePending {
 			entries, item.decidingPass = t.appendOutcome(entries, item), t.passCount
 			m.setUndecided(item.intent, false)
 			decided = append(decided, decision{item.intent, item.getReportedOutcome()})
@@ -222,7 +224,7 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 			item.outcome = OutcomeAlreadyReceived
 			return append(entries, ledger.Entry{Kind: ledger.EntryRejected, Version: spent, Reference: reference})
 		}
-		saved := ledger.Entry{Kind: ledger.EntrySaved, Version: spent.Next(), Memo: item.record.Tag.GetMemo(), Reference: reference}
+		saved := ledger.Entry{Kind: ledger.EntrySaved, Version: spent.Next(), Memo: item.Record.Tag.GetMemo(), Reference: reference}
 		saved.Fate = t.findHeldFate(spent)
 		t.setConfirmation(&saved, item)
 		t.manager.repairs.ExcludeCoin(spent.Coin)
@@ -233,7 +235,7 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 	}
 	entries = append(entries, ledger.Entry{Kind: ledger.EntryRejected, Version: spent, Reference: reference, IsInvalid: item.outcome == OutcomeInvalid})
 	if held, ok := t.manager.engine.Ledger.GetHolding(spent.Coin); ok && held.Version == spent && item.outcome == OutcomeTaken {
-		entries = append(entries, item.BuildRemoval(&t.manager.engine.Ledger, spent))
+		entries = append(entries, check.BuildRemoval(&t.manager.engine.Ledger, spent, &item.ReportSet))
 	}
 	return entries
 }

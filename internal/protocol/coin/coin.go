@@ -79,6 +79,13 @@ func (n AuthenticityNumber) DeriveToken() SpendToken {
 	return SpendToken(key[:16])
 }
 
+// BindToRoot returns the form of t in a ballot without a token path. A server accepts it only
+// if root is that of its record, so a payment with any altered token gets no vote at all.
+func (t SpendToken) BindToRoot(root Root) (bound SpendToken) {
+	subtle.XORBytes(bound[:], t[:], root[:])
+	return bound
+}
+
 // DeriveRequestKey returns the channel key for frames from the wallet to the server.
 func (n AuthenticityNumber) DeriveRequestKey() [32]byte { return n.deriveKey(labelRequestKey) }
 

@@ -21,9 +21,6 @@ func (n Size) RollbackBound() int { return (n.Quorum() - 1) / 2 }
 // FastQuorum returns how many votes remain a quorum after RollbackBound losses: 19 of 25.
 func (n Size) FastQuorum() int { return n.Quorum() + n.RollbackBound() }
 
-// AdoptionThreshold returns how many members of a quorum survive RollbackBound losses: 7 of 25.
-func (n Size) AdoptionThreshold() int { return n.Quorum() - n.RollbackBound() }
-
 // All returns the set of every server.
 func (n Size) All() Set { return 1<<n - 1 }
 
@@ -31,7 +28,7 @@ func (n Size) All() Set { return 1<<n - 1 }
 // server. reliableCount of the peerCount peers are serving and not fenced. The
 // recovering server counts as one more unreliable reply.
 func (n Size) IsRecoveryQuorum(reliableCount, peerCount int) bool {
-	return reliableCount >= n.Quorum() || peerCount+1 >= n.FastQuorum()
+	return n.Thresholds().RecoveryCover.IsReached(reliableCount, peerCount)
 }
 
 // Set is a set of servers, with bit i for server i.

@@ -147,9 +147,12 @@ func (c Claims) Add(id coin.ID, record quorum.Record) Claims {
 // Sum returns the digest of c.
 func (c Claims) Sum() Digest { return sha256.Sum256(c) }
 
-// HashProposals returns the digest of proposals.
-func HashProposals(proposals []quorum.Proposal) Digest {
-	claims := make(Claims, 0, len(proposals)*(12+len(coin.Tag{})))
+// HashProposals returns the digest of proposals. It covers isLock, so that no coordinator can present votes as locks.
+func HashProposals(proposals []quorum.Proposal, isLock bool) Digest {
+	claims := make(Claims, 1, 1+len(proposals)*(12+len(coin.Tag{})))
+	if isLock {
+		claims[0] = 1
+	}
 	for _, proposal := range proposals {
 		claims = binary.LittleEndian.AppendUint32(claims.Add(proposal.Coin, proposal.Record), uint32(proposal.Round))
 	}

@@ -160,8 +160,8 @@ func (f *Frontend) openKeyedRequest(b *requestBatch, request *route.Request, hea
 	if state.HasNumber {
 		session, plaintext, err = f.bindings.OpenRequest(b.plaintext[:0], request.Frame, state.Number, f.config.ChannelKey)
 	}
-	if err != nil && state.HasVote {
-		session, plaintext, err = f.bindings.OpenRequest(b.plaintext[:0], request.Frame, state.VoteNumber, f.config.ChannelKey)
+	if number, exists := state.GetVoteNumber(); err != nil && exists {
+		session, plaintext, err = f.bindings.OpenRequest(b.plaintext[:0], request.Frame, number, f.config.ChannelKey)
 	}
 	return session, plaintext, err
 }

@@ -152,7 +152,7 @@ func (b *blockComparison) classifyCoins(size quorum.Size, source coin.ServerInde
 		for index := range report.Idle {
 			switch listed := &report.Idle[index]; {
 			case peer != source:
-				if listed.Record != b.baseline.GetRecord(listed.Offset) && (currentCount < size.AdoptionThreshold() || !isOlder(*listed)) {
+				if listed.Record != b.baseline.GetRecord(listed.Offset) && (currentCount < size.Thresholds().AdoptionCount || !isOlder(*listed)) {
 					irregular.add(listed.Offset)
 				}
 			case int(listed.Offset) < len(b.own.Generations) && listed.Record.Generation <= b.own.Generations[listed.Offset]:
@@ -179,7 +179,9 @@ func (b *blockComparison) takeReports(reports []quorum.Report, offset uint16) []
 		} else if len(listed.Idle) > 0 && listed.Idle[0].Offset == offset {
 			report.Record = listed.Idle[0].Record
 		}
-		report.Fenced = report.Fenced || !b.serving.Has(peer)
+		if !b.serving.Has(peer) {
+			report.Fence()
+		}
 		reports = append(reports, report)
 	}
 	return reports

@@ -232,7 +232,7 @@ func (c *CatchUp) applyBlock(b *blockComparison, newer []uint16, irregular *offs
 		stored := c.store.Get(id)
 		state := stored
 		peerReports := b.takeReports(reports[:0], offset)
-		state.CatchUp(c.members.Size, peerReports, c.isDiscarded(b.block))
+		state.CatchUp(c.members.Size.Thresholds(), peerReports, c.isDiscarded(b.block))
 		c.generations.addDecided(c.members.Size, &stored, &state, peerReports)
 		isReverted := stored.Record.Generation > state.Record.Generation
 		//safeguard:replace discarded-record-without-an-resets-horizon-2 (isReverted || => (isReverted && stored.HasNumber ||

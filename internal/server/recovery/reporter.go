@@ -30,7 +30,9 @@ func (r *Reporter) GetReport(id coin.ID) quorum.Report {
 	if !r.catchUp.isDiscarded(int(id / store.BlockSize)) {
 		report = r.store.Get(id).Report
 	}
-	report.Fenced = report.Fenced || !r.members.IsServing()
+	if !r.members.IsServing() {
+		report.Fence()
+	}
 	return report
 }
 

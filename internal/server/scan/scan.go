@@ -176,19 +176,24 @@ func (s *scanner) scanBlock(index int) {
 		}
 		s.reply.HasFence = s.reply.HasFence || state.Fenced
 		if state.Record.Generation > 0 && s.isSelected(id, state.Record.Tag.GetMemo()) {
-			source := [16]byte(state.Record.Tag.GetRoot())
-			if state.HasNumber {
-				source = state.Number
-			}
-			entry := wire.ScanEntry{Version: coin.Version{Coin: id, Generation: state.Record.Generation}, HasNumber: state.HasNumber}
+			entry, source := buildEntry(id, state.Record, state.Number, state.HasNumber)
 			s.reply.Records, s.records = append(s.reply.Records, entry), append(s.records, source)
 		}
-		//safeguard:false scan-lists-votes state.HasVote
 		if state.HasVote && s.isSelected(id, state.Vote.GetMemo()) {
-			entry := wire.ScanEntry{Version: coin.Version{Coin: id, Generation: state.Record.Generation + 1}, HasNumber: true}
-			s.reply.Votes, s.votes = append(s.reply.Votes, entry), append(s.votes, state.VoteNumber)
+			number, hasNumber := state.GetVoteNumber()
+			entry, source := buildEntry(id, state.GetVotedRecord(), number, hasNumber)
+			s.reply.Votes, s.votes = append(s.reply.Votes, entry), append(s.votes, source)
 		}
 	}
+}
+
+// buildEntry returns the entry of record, and the source of its fingerprint: number, or else the root.
+func buildEntry(id coin.ID, record quorum.Record, number coin.AuthenticityNumber, hasNumber bool) (wire.ScanEntry, [16]byte) {
+	entry := wire.ScanEntry{Version: coin.Version{Coin: id, Generation: record.Generation}, HasNumber: hasNumber}
+	if hasNumber {
+		return entry, number
+	}
+	return entry, record.Tag.GetRoot()
 }
 
 func (s *scanner) setFingerprints(entries []wire.ScanEntry, sources [][16]byte) {

@@ -23,8 +23,11 @@ type Call struct {
 	Ballots []replica.Ballot
 	// ScanEpoch is the epoch in which a scan began.
 	ScanEpoch quorum.Epoch
-	// HasQueried means that the peers' reports have been applied for this call.
-	HasQueried bool
+	// QueryCount is the number of queries that the call has waited for. After the first, it needs MayQueryAgain for another.
+	QueryCount    int
+	MayQueryAgain bool
+	// WasQueryIneffective means that the latest query has changed none of its coins.
+	WasQueryIneffective bool
 	// CertificateDeadline ends the wait for a certificate that may replace the query. It is 0 before that wait.
 	CertificateDeadline time.Duration
 }

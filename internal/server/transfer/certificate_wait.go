@@ -42,7 +42,7 @@ func (v *Service) awaitCertificate(s *step.Step, c *step.Call, versions []coin.V
 	if c.CertificateDeadline == 0 && s.Now < w.expectedUntil {
 		c.CertificateDeadline = s.Now + min(v.replies.computeTimeout(v.findAnsweringPeers()), proposalTimeout)
 	}
-	if s.Now >= c.CertificateDeadline || c.HasQueried || w.coinCount > maxQueryCoins {
+	if s.Now >= c.CertificateDeadline || c.QueryCount > 0 || w.coinCount > maxQueryCoins {
 		return false
 	}
 	w.waiters, w.coinCount = append(w.waiters, certificateWaiter{c, versions}), w.coinCount+len(c.Request.Coins)

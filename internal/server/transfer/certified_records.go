@@ -3,6 +3,7 @@ package transfer
 import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 )
 
 // certifiedGenerationSize bounds each of the two maps of certifiedRecords.
@@ -10,9 +11,9 @@ const certifiedGenerationSize = 1 << 16
 
 // certifiedRecord is a verified certificate. It counts only in its epoch, since a voter that recovers may vote again.
 type certifiedRecord struct {
-	id     coin.ID
-	record quorum.Record
-	epoch  quorum.Epoch
+	id          coin.ID
+	certificate replica.Certificate
+	epoch       quorum.Epoch
 }
 
 // certifiedRecords holds the latest records whose certificates arrived before their ballots, as they do behind a

@@ -9,7 +9,6 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
-	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/wire"
 )
@@ -30,8 +29,8 @@ const (
 )
 
 // certifier confirms votes in batches. A coordinator proposes its own votes,
-// collects a quorum of endorsements and sends them to every server. Each server
-// verifies them itself, so the coordinator is not trusted. Backup coordinators
+// collects the endorsements and sends them to every server. Each server verifies them
+// itself, so the coordinator is not trusted. Votes that suffice only for a lock are proposed again as locks. Backup coordinators
 // propose the votes that remain, and a background query confirms what they miss.
 type certifier struct {
 	*environment
@@ -129,21 +128,41 @@ func (c *certifier) proposeVotes(s *step.Step, ids []coin.ID, repeatCount int) {
 	c.store.PrefetchVotes(ids)
 	var proposals []quorum.Proposal
 	for _, id := range ids {
-		if state := c.store.Get(id); state.HasVote {
+		if state := c.store.Get(id); state.HasCurrentVote() {
 			proposals = append(proposals, quorum.Proposal{Coin: id, Record: state.GetVotedRecord(), Round: state.Round})
 		}
 	}
 	if len(proposals) == 0 {
 		return
 	}
-	batch := &proposalBatch{request: wire.Propose{Exchange: c.members.NewExchange(), Proposals: proposals}, sentAt: s.Now}
-	batch.repeat = repeatedBatch{ids, repeatCount, s.Now + repeatDelay}
-	batch.addEndorsement(c.members.Self, c.buildEndorsement(&batch.request))
-	if c.inFlight = append(c.inFlight, batch); repeatCount == 0 {
+	if repeatCount == 0 {
 		c.nextBatchAt = s.Now + ProposalInterval
 	}
+	c.startBatch(s, proposals, false).repeat = repeatedBatch{ids, repeatCount, s.Now + repeatDelay}
+}
+
+func (c *certifier) startBatch(s *step.Step, proposals []quorum.Proposal, isLock bool) *proposalBatch {
+	batch := &proposalBatch{sentAt: s.Now}
+	batch.request = wire.Propose{Exchange: c.members.NewExchange(), IsLock: isLock, Proposals: proposals}
+	batch.addEndorsement(c.members.Self, c.buildEndorsement(&batch.request))
+	c.inFlight = append(c.inFlight, batch)
 	c.replies.noteRequest(c.members.GetServingPeers(), s.Now)
 	s.Send(c.members.GetServingPeers(), &batch.request, step.SendAfterSync|step.SendUrgent)
+	return batch
+}
+
+// proposeLocks starts a batch for the votes of batch whose certificate, which precedes it on each link, allows only a lock.
+func (c *certifier) proposeLocks(s *step.Step, batch *proposalBatch) {
+	var proposals []quorum.Proposal
+	for index, proposal := range batch.request.Proposals {
+		votes := buildCertificate(proposal, false, batch.coverage.countIssuers(index))
+		if votes.AllowsLock(c.thresholds) && !votes.IsDecision(c.thresholds) {
+			proposals = append(proposals, proposal)
+		}
+	}
+	if len(proposals) > 0 {
+		c.startBatch(s, proposals, true)
+	}
 }
 
 func (b *proposalBatch) addEndorsement(issuer coin.ServerIndex, endorsement *wire.Endorse) {
@@ -158,33 +177,6 @@ func (e *environment) prefetchProposals(proposals []quorum.Proposal) {
 		ids = append(ids, proposals[index].Coin)
 	}
 	e.store.PrefetchVotes(ids)
-}
-
-// findUnsupported returns the indexes of the proposals that this server, which must serve, does not attest.
-func (c *certifier) findUnsupported(proposals []quorum.Proposal) []uint16 {
-	var indexes []uint16
-	for index, proposal := range proposals {
-		if state := c.store.Get(proposal.Coin); !state.Supports(proposal.Record, proposal.Round) {
-			indexes = append(indexes, uint16(index))
-		}
-	}
-	return indexes
-}
-
-func (c *certifier) buildEndorsement(request *wire.Propose) *wire.Endorse {
-	endorsement := &wire.Endorse{Exchange: c.members.AnswerExchange(request.Exchange), Omitted: c.findUnsupported(request.Proposals)}
-	digest := ticket.HashEndorsement(ticket.HashProposals(request.Proposals), endorsement.Omitted)
-	for peer := range c.members.Others.Members() {
-		endorsement.MACs[peer] = c.members.GetShared().SigningKeys[peer].Load().SignEndorsement(c.members.GetEpoch(), digest)
-	}
-	return endorsement
-}
-
-func (c *certifier) answerPropose(s *step.Step, from coin.ServerIndex, request *wire.Propose) {
-	if c.members.IsServing() {
-		//safeguard:replace endorsements-wait-for-sync step.SendAfterSync|step.SendUrgent => step.SendUrgent
-		s.SendTo(from, c.buildEndorsement(request), step.SendAfterSync|step.SendUrgent)
-	}
 }
 
 func (c *certifier) handleEndorse(s *step.Step, from coin.ServerIndex, endorsement *wire.Endorse) {
@@ -202,28 +194,30 @@ func (c *certifier) handleEndorse(s *step.Step, from coin.ServerIndex, endorseme
 	}
 }
 
-// isFinished reports whether batch has a quorum for each proposal, or can expect no further endorsement.
+// isFinished reports whether batch decides each proposal, or can expect no further endorsement.
 func (c *certifier) isFinished(batch *proposalBatch, now time.Duration) bool {
 	missing, elapsed := c.findAnsweringPeers()&^batch.answered, now-batch.sentAt
-	if batch.coverage.issuers.Len() < c.members.Size.Quorum() {
+	if batch.coverage.issuers.Len() < c.thresholds.LockQuorum {
 		return elapsed > proposalTimeout
 	}
-	return batch.coverage.isComplete(c.members.Size) || missing == 0 || elapsed > min(c.replies.computeTimeout(missing), proposalTimeout)
+	isDecided := batch.coverage.countFewestIssuers() >= replica.GetDecidingCount(c.thresholds, batch.request.IsLock)
+	return isDecided || missing == 0 || elapsed > min(c.replies.computeTimeout(missing), proposalTimeout)
 }
 
 // sendCertify ends batch and gives each server the endorsements that it can verify.
 func (c *certifier) sendCertify(s *step.Step, batch *proposalBatch) {
 	c.inFlight = slices.DeleteFunc(c.inFlight, func(other *proposalBatch) bool { return other == batch })
 	// A batch without a quorum of replies may still be queued on the links, where a repetition would only wait behind it.
-	if batch.answered.Len()+1 >= c.members.Size.Quorum() && batch.repeat.repeatCount < maxRepeatCount {
+	if !batch.request.IsLock && batch.answered.Len()+1 >= c.thresholds.LockQuorum && batch.repeat.repeatCount < maxRepeatCount {
 		c.repeats.Push(batch.repeat)
 	}
 	issuers := batch.coverage.issuers
-	if issuers.Len() < c.members.Size.Quorum() {
+	if issuers.Len() < c.thresholds.LockQuorum {
 		return
 	}
 	for receiver := range c.members.GetServingPeers().With(c.members.Self).Members() {
-		certify := &wire.Certify{Proposals: batch.request.Proposals, Endorsements: make([]wire.Endorsement, 0, issuers.Len())}
+		certify := &wire.Certify{IsLock: batch.request.IsLock, Proposals: batch.request.Proposals}
+		certify.Endorsements = make([]wire.Endorsement, 0, issuers.Len())
 		for issuer := range issuers.Without(receiver).Members() {
 			endorsement := batch.endorsements[issuer]
 			certify.Endorsements = append(certify.Endorsements, wire.Endorsement{Issuer: issuer, Omitted: endorsement.Omitted, MAC: endorsement.MACs[receiver]})
@@ -234,59 +228,7 @@ func (c *certifier) sendCertify(s *step.Step, batch *proposalBatch) {
 			s.SendTo(receiver, certify, step.SendAfterSync|step.SendUrgent)
 		}
 	}
-}
-
-func (c *certifier) handleCertify(s *step.Step, certify *wire.Certify) {
-	if !c.members.IsServing() {
-		return
-	}
-	var attested coverage
-	digest := ticket.HashProposals(certify.Proposals)
-	for _, endorsement := range certify.Endorsements {
-		key := c.members.GetPeerKey(endorsement.Issuer)
-		if key != nil && endorsement.Issuer != c.members.Self &&
-			key.VerifyEndorsement(c.members.GetEpoch(), ticket.HashEndorsement(digest, endorsement.Omitted), endorsement.MAC) {
-			attested.add(endorsement.Issuer, endorsement.Omitted, len(certify.Proposals))
-		}
-	}
-	for index, proposal := range certify.Proposals {
-		// A server without a vote keeps its record, so that a late ballot can still bring it the AN. Otherwise anti-entropy finds it.
-		state := c.store.Get(proposal.Coin)
-		supporterCount := attested.countIssuers(index)
-		if state.Supports(proposal.Record, proposal.Round) {
-			supporterCount++
-		}
-		switch {
-		case supporterCount < c.members.Size.Quorum():
-		case state.HasVote:
-			c.confirmRecord(proposal.Coin, &state, proposal.Record)
-		case state.Record.Generation < proposal.Record.Generation:
-			c.certified.add(certifiedRecord{proposal.Coin, proposal.Record, c.members.GetEpoch()})
-		}
-	}
-	c.onCertificate(s)
-}
-
-// noteVote has the next tick confirm the new vote on coin id, if its certificate has already arrived.
-// The reply thus shows the vote, since a record does not count toward the wallet's fast quorum.
-func (c *certifier) noteVote(id coin.ID) {
-	if record, exists := c.certified.take(id); exists {
-		c.lateVotes.Push(record)
-	}
-}
-
-func (c *certifier) confirmLateVotes() {
-	for c.lateVotes.Len() > 0 {
-		late := c.lateVotes.Pop()
-		if state := c.store.Get(late.id); late.epoch == c.members.GetEpoch() && state.IsVoteFor(late.record) {
-			c.confirmRecord(late.id, &state, late.record)
-		}
-	}
-}
-
-func (c *certifier) confirmRecord(id coin.ID, state *replica.State, record quorum.Record) {
-	if state.Confirm(record) {
-		c.store.Put(id, *state)
-		c.counters.Confirms++
+	if !batch.request.IsLock {
+		c.proposeLocks(s, batch)
 	}
 }

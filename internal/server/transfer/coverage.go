@@ -37,10 +37,10 @@ func (c coverage) countIssuers(index int) int {
 	return count
 }
 
-// isComplete reports whether a quorum covers every element.
-func (c coverage) isComplete(size quorum.Size) bool {
+// countFewestIssuers returns the least result of countIssuers.
+func (c coverage) countFewestIssuers() int {
 	if c.omittedCounts == nil {
-		return c.issuers.Len() >= size.Quorum()
+		return c.issuers.Len()
 	}
-	return c.issuers.Len()-int(slices.Max(c.omittedCounts)) >= size.Quorum()
+	return c.issuers.Len() - int(slices.Max(c.omittedCounts))
 }

@@ -6,7 +6,6 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/wire"
@@ -30,7 +29,7 @@ const (
 type query struct {
 	request wire.Query
 	sentAt  time.Duration
-	// open holds the indexes of the coins that the query has not changed yet.
+	// open holds the indexes of the coins that the query has not resolved yet.
 	open   []int
 	before []quorum.Report
 	// current is the subset of answered whose reports are of the request's epoch.
@@ -55,6 +54,8 @@ type resolver struct {
 	*environment
 	// resume serves a call again after its query.
 	resume func(*step.Step, *step.Call)
+	// onCompletion runs after a vote without a ballot.
+	onCompletion func(*step.Step, coin.ID)
 	// reports is scratch space.
 	reports [coin.MaxServers]quorum.Report
 
@@ -151,97 +152,15 @@ func (r *resolver) handleQueryReply(s *step.Step, from coin.ServerIndex, reply *
 //safeguard:true query-replies-of-current-epoch q.request.Epoch == r.members.GetEpoch()
 func (r *resolver) isQueryCurrent(q *query) bool { return q.request.Epoch == r.members.GetEpoch() }
 
-// appendReports appends the reports of the request's epoch on coin index.
-func (q *query) appendReports(reports []quorum.Report, index int) []quorum.Report {
-	for peer := range q.current.Members() {
-		reports = append(reports, q.reports[peer][index])
-	}
-	return reports
-}
-
-// findPeers returns those of peers whose report on coin index satisfies predicate.
-func (q *query) findPeers(peers quorum.Set, index int, predicate func(*quorum.Report) bool) quorum.Set {
-	for peer := range peers.Members() {
-		if !predicate(&q.reports[peer][index]) {
-			peers = peers.Without(peer)
-		}
-	}
-	return peers
-}
-
-// resolveOpenCoins applies the reports of q. A fenced coin waits until isComplete,
-// when every reachable peer has answered or timed out, since any of them may hold a newer record.
-func (r *resolver) resolveOpenCoins(s *step.Step, q *query, isComplete bool) {
-	if !r.isQueryCurrent(q) || q.current.Len()+1 < r.members.Size.Quorum() {
-		return
-	}
-	openCount := len(q.open)
-	recovering := r.members.GetLivePeers() &^ r.members.GetServingPeers()
-	q.awaitedCount = (r.members.FindReachablePeers() &^ recovering &^ q.current).Len()
-	//safeguard:true fence-waits-for-every-reachable-peer q.before[index].Fenced == isComplete
-	q.open = slices.DeleteFunc(q.open, func(index int) bool { return q.before[index].Fenced == isComplete && r.resolveCoin(s, q, index) })
-	if len(q.open) < openCount {
-		r.budget.refund(&q.charge, openCount-len(q.open))
-		r.releaseResolvedWaiters(s, q)
-	}
-}
-
-// resolveCoin applies the reports on coin index of q. It returns true if the
-// coin is unfenced and has a new record or round since q was sent.
-func (r *resolver) resolveCoin(s *step.Step, q *query, index int) bool {
-	id := q.request.Coins[index]
-	previous := r.store.Get(id)
-	state := previous
-	reports := q.appendReports(r.reports[:0], index)
-	//safeguard:replace attested-record-awaits-peers-that-may-refute-it q.awaitedCount => 0
-	state.ConfirmAttested(r.members.Size, reports, q.awaitedCount)
-	state.Resolve(r.members.Size, reports)
-	if r.isConflictRepeated(s, q, index, &state, reports) {
-		state.AdoptSurvivingRecord(r.members.Size, reports)
-	}
-	// Newer records keep the fence even if their holders are in another epoch.
-	isNewer := func(report *quorum.Report) bool { return report.Record.Generation > state.Record.Generation }
-	if previous.Fenced && q.findPeers(q.answered, index, isNewer).Len() >= replica.MinHolderCount {
-		state.Fenced = true
-	}
-	if state.Report != previous.Report {
-		r.store.Put(id, state)
-		r.countResolution(&previous, &state)
-	}
-	before := &q.before[index]
-	return !state.Fenced && (state.Record != before.Record || state.Round != before.Round || before.Fenced && !state.HasVote)
-}
-
-// isConflictRepeated passes on whether reports conflict with state, and returns true if those of an earlier query did too.
-func (r *resolver) isConflictRepeated(s *step.Step, q *query, index int, state *replica.State, reports []quorum.Report) bool {
-	version := coin.Version{Coin: q.request.Coins[index], Generation: state.Record.Generation}
-	dissenters := q.findPeers(q.current, index, state.IsContradictedBy)
-	if dissenters != 0 && state.HasConflict(r.members.Size, reports) {
-		return r.conflicts.Confirm(version, dissenters, state.Fenced, q.sentAt, s.Now)
-	}
-	r.conflicts.Withdraw(version, q.current&^dissenters)
-	return false
-}
-
-func (r *resolver) countResolution(previous, state *replica.State) {
-	switch {
-	case state.Record != previous.Record && !state.HasNumber && !previous.Fenced:
-		r.counters.MissedRecords++
-	case state.Record != previous.Record:
-		r.counters.Confirms++
-	case state.Round != previous.Round:
-		r.counters.RoundAdvances++
-	}
-}
-
 func (r *resolver) finishQuery(s *step.Step, q *query) {
 	r.sent = slices.DeleteFunc(r.sent, func(other *query) bool { return other == q })
 	if r.releaseWindow(q, s.Now); q.isLate {
 		r.lateCount--
 	}
 	r.resolveOpenCoins(s, q, true)
+	r.budget.refund(&q.charge, r.countChangedCoins(q))
 	if r.isQueryCurrent(q) {
-		r.reportStalledVotes(s, q)
+		r.requestClosing(s, q)
 		r.logWaitingCoin(q, s.Now)
 	}
 	r.releaseWaiters(s, q)

@@ -12,16 +12,18 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// A coin with a vote or a fence is queried in the background after
+// A coin that is not settled is queried in the background after
 // minQueryDelay << level, and again at the next level while it stays so.
 const (
 	minQueryDelay       = 125 * time.Millisecond
 	queryLevelCount     = 7
 	voteQueryLevel      = 3
 	maxFencedQueryLevel = 4
+	// maxEarlyQueryCoins bounds the single queries that wait, since a peer can ask for any number.
+	maxEarlyQueryCoins = 1 << 17
 )
 
-// querySchedule holds the votes and fences that wait for a background query.
+// querySchedule holds the coins that wait for a background query.
 type querySchedule struct {
 	levels [queryLevelCount]fifo.Queue[scheduledQuery]
 	// resetAt makes every earlier entry due, and restarts its backoff.
@@ -44,7 +46,8 @@ type scheduledQuery struct {
 	addedAt    time.Duration
 }
 
-// add schedules queries of id from level on, for as long as it has the vote of state or a fence.
+// add schedules queries of id from level on, for as long as it is not settled in the round of state.
+// Whoever changes the round, or the record of an unfenced coin, adds it again.
 func (s *querySchedule) add(id coin.ID, state *replica.State, level int, now time.Duration) {
 	level = min(level, queryLevelCount-1)
 	if state.Fenced {
@@ -53,13 +56,14 @@ func (s *querySchedule) add(id coin.ID, state *replica.State, level int, now tim
 	s.levels[level].Push(scheduledQuery{getVotingRound(id, state), true, now})
 }
 
-// addOnce schedules one early query of id, which is already scheduled.
+// addOnce schedules one early query of id, even if it is settled, unless it leaves the round of state before.
 func (s *querySchedule) addOnce(id coin.ID, state *replica.State, now time.Duration) {
-	s.levels[0].Push(scheduledQuery{getVotingRound(id, state), false, now})
+	if s.levels[0].Len() < maxEarlyQueryCoins {
+		s.levels[0].Push(scheduledQuery{getVotingRound(id, state), false, now})
+	}
 }
 
-// takeDueCoins returns up to limit due coins that still have their vote or
-// a fence in coins, and schedules them again.
+// takeDueCoins returns up to limit due coins that still need their query, and schedules them again.
 func (s *querySchedule) takeDueCoins(coins *store.Store, limit int, now time.Duration) []coin.ID {
 	var ids []coin.ID
 	for level := range s.levels {
@@ -74,8 +78,8 @@ func (s *querySchedule) takeDueCoins(coins *store.Store, limit int, now time.Dur
 			}
 			due := queue.Pop()
 			id := due.version.Coin
-			state, isUnresolved := due.readState(coins)
-			if !isUnresolved {
+			state, isNeeded := due.readState(coins)
+			if !isNeeded {
 				continue
 			}
 			if ids = append(ids, id); due.isRepeated {
@@ -95,16 +99,19 @@ func prefetchAddedBefore(coins *store.Store, queue *fifo.Queue[scheduledQuery], 
 	coins.PrefetchSummaries(versions)
 }
 
-// readState returns the state of the coin if it still has the scheduled vote, or a fence.
-func (q *scheduledQuery) readState(coins *store.Store) (state replica.State, isUnresolved bool) {
-	if _, _, isIdle := coins.GetSummary(q.version.Coin); isIdle {
-		return state, false
+// readState returns the state of the coin, if it still needs q.
+func (q *scheduledQuery) readState(coins *store.Store) (state replica.State, isNeeded bool) {
+	if generation, _, isIdle := coins.GetSummary(q.version.Coin); isIdle {
+		return state, !q.isRepeated && generation == q.version.Generation
 	}
 	state = coins.Get(q.version.Coin)
-	return state, state.Fenced || state.HasVote && state.Record.Generation == q.version.Generation && state.Round == q.round
+	if state.Record.Generation != q.version.Generation {
+		return state, state.Fenced
+	}
+	return state, state.Round == q.round && (!q.isRepeated || !state.IsSettled())
 }
 
-// scheduleActiveCoins schedules every stored vote and fence when the server begins to serve.
+// scheduleActiveCoins schedules every coin that is not idle when the server begins to serve.
 func (r *resolver) scheduleActiveCoins(s *step.Step) {
 	var ids []coin.ID
 	for block := r.store.FindNextBlock(0); block < wire.BlockLimit; block = r.store.FindNextBlock(block + 1) {

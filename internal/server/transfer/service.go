@@ -1,5 +1,5 @@
-// Package transfer is a server's part in moving a coin to a new owner. It casts votes, confirms them in
-// certified batches, queries the peers about what remains undecided, and ends abandoned rounds.
+// Package transfer is a server's part in moving a coin to a new owner. It casts votes, locks and confirms them in
+// certified batches, queries the peers about what remains undecided, and closes stalled rounds.
 package transfer
 
 import (
@@ -10,7 +10,6 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/server/entropy"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/recovery"
 	"example.com/lodestone/internal/server/relay"
@@ -25,7 +24,6 @@ type Config struct {
 	MintKey ed25519.PublicKey
 	Members *membership.Table
 	Store   *store.Store
-	Random  entropy.Source
 	// Relay supplies the round-trip time of each peer.
 	Relay       *relay.Relay
 	Reporter    *recovery.Reporter
@@ -38,11 +36,11 @@ type Config struct {
 
 // Counters are totals since the process started.
 type Counters struct {
-	Votes, Confirms, Queries, RoundAdvances uint64
+	Votes, Locks, Confirms, Queries, RoundAdvances uint64
 	// MissedRecords counts the records that the server learned from its peers while serving, without their ANs.
 	MissedRecords uint64
-	// Abstentions counts the votes that the server cast to end an abandoned round.
-	Abstentions uint64
+	// Completions counts the votes that the server cast without a ballot.
+	Completions uint64
 	// MintVotes counts the votes that the mint key authorized.
 	MintVotes uint64
 }
@@ -51,7 +49,7 @@ type Counters struct {
 type environment struct {
 	members        *membership.Table
 	store          *store.Store
-	random         entropy.Source
+	thresholds     *quorum.Thresholds
 	replies        replyTracker
 	reporter       *recovery.Reporter
 	antiEntropy    *recovery.AntiEntropy
@@ -74,7 +72,8 @@ type Service struct {
 // New returns a Service without open exchanges.
 func New(config Config) *Service {
 	v := &Service{fleet: config.Fleet, environment: environment{
-		members: config.Members, store: config.Store, random: config.Random, replies: replyTracker{relay: config.Relay}, reporter: config.Reporter,
+		members: config.Members, store: config.Store, thresholds: config.Members.Size.Thresholds(),
+		replies: replyTracker{relay: config.Relay}, reporter: config.Reporter,
 		antiEntropy: config.AntiEntropy, conflicts: config.Conflicts, observeLatency: config.ObserveLatency, logger: config.Logger,
 	}}
 	v.SetMintKey(config.MintKey)
@@ -89,10 +88,13 @@ func (v *Service) SetMintKey(key ed25519.PublicKey) { v.mintKey.Store(&key) }
 func (v *Service) Reset() {
 	v.certifier = certifier{environment: &v.environment, onCertificate: v.handleCertificate}
 	v.certificateWait = certificateWait{}
-	v.resolver = resolver{environment: &v.environment, resume: v.ServeVote, stalls: stallTable{stalls: map[votingRound]*stall{}}}
+	v.resolver = resolver{
+		environment: &v.environment, resume: v.ServeVote, onCompletion: v.certifier.proposeIfCoordinator,
+		stalls: stallTable{stalls: map[votingRound]*stall{}},
+	}
 }
 
-// BeginServing schedules a query of every stored vote and fence.
+// BeginServing schedules a query of every coin that is not settled.
 func (v *Service) BeginServing(s *step.Step) { v.resolver.scheduleActiveCoins(s) }
 
 // Tick runs the timeouts of a serving server, and starts the due proposals and queries.
@@ -126,8 +128,8 @@ func (v *Service) HandleMessage(s *step.Step, from coin.ServerIndex, message wir
 	case *wire.QueryReply:
 		v.replies.noteAlive(quorum.Set(0).With(from))
 		v.resolver.handleQueryReply(s, from, message)
-	case *wire.Abstain:
-		v.resolver.handleAbstain(s, from, message)
+	case *wire.Close:
+		v.resolver.handleClose(s, from, message)
 	case *wire.Propose:
 		v.certifier.answerPropose(s, from, message)
 	case *wire.Endorse:

@@ -6,7 +6,6 @@ import (
 	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/wire"
 )
 
 const (
@@ -26,24 +25,20 @@ const (
 type stall struct {
 	// since is the time of the first request. No request causes a query before nextQueryAt.
 	since, nextQueryAt time.Duration
-	abstainers         quorum.Set
 }
 
-// isAbandoned reports whether a request for reason may end round at now. Of two abstainers, one is
-// correct and has waited, and the round is blocked until the other servers follow.
-func (s *stall) isAbandoned(round quorum.Round, reason wire.AbstainReason, now time.Duration) bool {
+// isAbandoned reports whether a request may end round at now. isChecked is wire.Close.IsChecked.
+func (s *stall) isAbandoned(round quorum.Round, isChecked bool, now time.Duration) bool {
 	//safeguard:replace each-round-may-stall-longer minStallTime << (2 * min(round, stallGrowthRounds)) => minStallTime
 	limit := minStallTime << (2 * min(round, stallGrowthRounds))
-	if reason == wire.ReasonStalled {
+	if !isChecked {
 		limit = max(limit, minUncheckedStallTime)
 	}
 	//safeguard:replace receivers-enforce-stall-time now-s.since >= limit => limit > 0
-	//safeguard:replace one-abstainer-not-followed s.abstainers.Len() >= 2 => s.abstainers.Len() >= 1
-	//safeguard:false two-abstainers-followed-at-once s.abstainers.Len() >= 2
-	return now-s.since >= limit || s.abstainers.Len() >= 2
+	return now-s.since >= limit
 }
 
-// stallTable holds the rounds in which peers have asked this server to abstain.
+// stallTable holds the rounds that peers have asked this server to leave.
 type stallTable struct {
 	stalls map[votingRound]*stall
 	// begunBy holds the keys of stalls, oldest first, by the peer that asked first.

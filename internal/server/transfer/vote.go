@@ -40,7 +40,7 @@ func (v *Service) EvaluateBallots(c *step.Call) {
 func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 	c.Reply.Reports = make([]quorum.Report, len(c.Request.Coins))
 	// Without a fast quorum the votes alone cannot save a coin, so waiting for the wallet to ask would waste a round trip.
-	hasFastQuorum := v.findAnsweringPeers().Len()+1 >= v.members.Size.FastQuorum()
+	hasFastQuorum := v.findAnsweringPeers().Len()+1 >= v.thresholds.FastQuorum
 	resolvesVotes := c.Request.Resolve || c.Request.Op == wire.OpVote && !hasFastQuorum
 	// A query costs several ballots. In an overload, the coordinator's batches and the background queries decide the votes.
 	if c.Reply.Load.NeedsAdmission && c.Request.Op == wire.OpVote {
@@ -55,7 +55,8 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 		if c.Request.Op == wire.OpVote {
 			ballot := &c.Ballots[index]
 			if state.CastVote(ballot) {
-				if v.StoreVote(s, version.Coin, &state); version.Generation == 0 {
+				v.StoreVote(s, version.Coin, &state)
+				if version.Generation == 0 {
 					v.counters.MintVotes++
 				}
 				v.certifier.noteVote(version.Coin)
@@ -64,9 +65,9 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 				v.certifier.proposeIfCoordinator(s, version.Coin)
 			}
 			isCurrent := state.Record.Generation == version.Generation
-			isBehind = isBehind || isCurrent && (c.Request.Resolve || state.Round < ballot.Round)
+			isBehind = isBehind || isCurrent && (c.Request.Resolve || state.Round < ballot.Round || state.Permit == quorum.PermitNone)
 		}
-		if isBehind || resolvesVotes && state.HasVote {
+		if isBehind || resolvesVotes && !state.IsSettled() {
 			unresolved = append(unresolved, version.Coin)
 			if c.Request.Op == wire.OpVote && hasFastQuorum && canAwaitCertificate(&state, &c.Ballots[index]) {
 				awaited = append(awaited, coin.Version{Coin: version.Coin, Generation: state.Record.Generation})

@@ -29,20 +29,17 @@ type waitLog struct {
 // findBlockingPeers returns the peers for which coin index of q waits, and the message that tells operators what to do.
 func (r *resolver) findBlockingPeers(q *query, index int, state *replica.State) (peers quorum.Set, message string) {
 	absent, reports := r.members.Others&^q.current, q.appendReports(r.reports[:0], index)
+	isInLowerRound := func(report *quorum.Report) bool { return report.Attests(state.Record) && report.Round < state.Round }
+	isClosing := len(reports)+1 >= r.thresholds.RoundQuorum && (state.HasCurrentVote() || quorum.Count(reports, isInLowerRound) > 0)
 	switch {
-	case state.Fenced:
+	case !state.CanVote():
 		return absent, "a fenced coin waits for absent servers: start them, or replace their disks"
-	case absent != 0 && state.CountNewerRecords(reports) >= replica.MinHolderCount:
+	case state.CountNewerRecords(reports) >= r.thresholds.HolderCount:
 		return absent, "a coin's newest record waits for absent servers that may hold it: start them"
-	case !state.HasVote || r.members.Size.CanAbstentionsEndRound(append(reports, state.Report), state.Record, state.Round):
+	case state.IsSettled(), isClosing:
 		return 0, ""
-	case absent != 0:
-		return absent, "a split vote waits for absent servers: start them, or replace their disks"
 	default:
-		hasVoteAhead := func(report *quorum.Report) bool {
-			return report.Attests(state.Record) && report.HasVote && report.Round > state.Round
-		}
-		return q.findPeers(q.current, index, hasVoteAhead), "a split vote waits for a server whose round is corrupt: replace its disk"
+		return absent, "an undecided transfer waits for its payee or for absent servers: start them, or replace their disks"
 	}
 }
 

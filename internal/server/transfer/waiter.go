@@ -8,21 +8,23 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// maxQueryCoins bounds the coins of the calls that wait; beyond it, calls are answered from local state.
-const maxQueryCoins = 32 * wire.MaxRequestCoins
+const (
+	// maxQueryCoins bounds the coins of the calls that wait; beyond it, calls are answered from local state.
+	maxQueryCoins = 32 * wire.MaxRequestCoins
+	// maxCallQueries is the most queries before one reply. A lock and a decision take one each, and a new round two more.
+	maxCallQueries = 6
+)
 
 // waiter is a call that waits for a query to change its coins ids.
 type waiter struct {
 	call *step.Call
 	ids  []coin.ID
-	// isRepeated means that this is its second query.
-	isRepeated bool
 }
 
 // queryBeforeReply defers c until the peers have been queried about ids, then
 // dispatches it again. It returns false if c is to be answered now.
 func (r *resolver) queryBeforeReply(s *step.Step, c *step.Call, ids []coin.ID) bool {
-	return len(ids) > 0 && !c.HasQueried && r.addWaiter(s, waiter{call: c, ids: ids})
+	return len(ids) > 0 && (c.QueryCount == 0 || c.MayQueryAgain) && r.addWaiter(s, waiter{call: c, ids: ids})
 }
 
 // addWaiter adds w to the next query, unless that exceeds a limit, and reports whether it did.
@@ -30,7 +32,7 @@ func (r *resolver) addWaiter(s *step.Step, w waiter) bool {
 	if r.coinCount > maxQueryCoins || !r.hasLiveQuorum() || !r.window.admitCall(len(w.ids), s.Now) || !r.budget.hasRoom(len(w.ids), s.Now) {
 		return false
 	}
-	w.call.HasQueried = true
+	w.call.QueryCount, w.call.MayQueryAgain = w.call.QueryCount+1, false
 	r.coinCount += len(w.call.Request.Coins)
 	if next := r.next; next != nil && len(next.request.Coins)+len(w.ids) > wire.MaxRequestCoins {
 		r.startNextQuery(s)
@@ -57,14 +59,20 @@ func (r *resolver) releaseResolvedWaiters(s *step.Step, q *query) {
 	})
 }
 
-func (q *query) isOpen(id coin.ID) bool {
+// findIndex returns the index of id, which is one of the coins of q.
+func (q *query) findIndex(id coin.ID) int {
 	index, _ := slices.BinarySearch(q.request.Coins, id)
-	_, isOpen := slices.BinarySearch(q.open, index)
+	return index
+}
+
+func (q *query) isOpen(id coin.ID) bool {
+	_, isOpen := slices.BinarySearch(q.open, q.findIndex(id))
 	return isOpen
 }
 
-// releaseWaiters ends the wait for q, and makes room for another query. A ballot gets a second
-// query if the first may have overtaken it or met a change of epoch, which is quicker than its wallet's retry.
+// releaseWaiters ends the wait for q, and makes room for another query. A call gets another query if
+// this one has advanced an open coin, which is quicker than its wallet's retry. So does a ballot after one ineffective
+// query, which may have overtaken the other servers' ballots or locks, or met a change of epoch.
 func (r *resolver) releaseWaiters(s *step.Step, q *query) {
 	if q.isScheduled {
 		q.isScheduled = false
@@ -74,10 +82,12 @@ func (r *resolver) releaseWaiters(s *step.Step, q *query) {
 	isInconclusive := r.findAnsweringPeers()&^q.answered == 0 || !r.isQueryCurrent(q)
 	for _, w := range q.waiters {
 		r.coinCount -= len(w.call.Request.Coins)
-		//safeguard:true ballot-query-repeated w.isRepeated
-		if w.isRepeated || !isInconclusive || w.call.Request.Op != wire.OpVote || !r.addWaiter(s, waiter{w.call, w.ids, true}) {
-			r.resume(s, w.call)
-		}
+		c := w.call
+		hasAdvanced := slices.ContainsFunc(w.ids, func(id coin.ID) bool { return q.isOpen(id) && r.hasChanged(q, q.findIndex(id)) })
+		//safeguard:false ballot-query-repeated isInconclusive
+		isRetried := isInconclusive && c.Request.Op == wire.OpVote && !c.WasQueryIneffective
+		c.MayQueryAgain, c.WasQueryIneffective = c.QueryCount < maxCallQueries && (hasAdvanced || isRetried), !hasAdvanced
+		r.resume(s, c)
 	}
 	q.waiters = nil
 }

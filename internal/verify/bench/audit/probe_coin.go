@@ -74,7 +74,8 @@ func (p *probeCoin) sendVotes(ctx context.Context, owner *probeOwner, servers []
 		proof := owner.buildProof(server)
 		ballot := wire.Ballot{Number: proof.Number, Path: *proof.Path, MintSignature: signature}
 		if signature == nil {
-			ballot.Token = p.first.seed.DeriveNumber(spent, server).DeriveToken()
+			tokens := p.first.seed.DeriveTokens(spent, coin.MaxServers)
+			ballot.Token = tokens[server].BindToRoot(coin.ComputeRoot(spent, tokens))
 		}
 		return &wire.Request{Op: wire.OpVote, Coins: []coin.Version{spent}, Ballots: []wire.Ballot{ballot}}
 	}) {

@@ -95,7 +95,7 @@ func (e *Event) complete() *checker.Event {
 func DescribeReport(report quorum.Report) checker.Report {
 	described := checker.Report{
 		Generation: uint32(report.Record.Generation), Tag: checker.Tag(report.Record.Tag),
-		Round: uint32(report.Round), HasNumber: report.HasNumber, IsFenced: report.Fenced,
+		Round: uint32(report.VoteRound), HasNumber: report.HasNumber, IsFenced: report.Fenced,
 	}
 	if report.HasVote {
 		described.Vote = checker.Tag(report.Vote)
