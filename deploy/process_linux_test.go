@@ -66,11 +66,9 @@ func TestProcessIDFromAContainerGetsNoSignal(t *testing.T) {
 		m.runScript(nil, 0, fmt.Sprintf("test -e server-00/data/process-%d.lock", unrelated.Process.Pid))
 		requireSubstring(t, m.runScript(nil, 1, "lodestone fleet down --dir . --server 0"), "another container")
 		m.runScript(nil, 8, "lodestone server restore --dir server-00 --yes snapshot")
-		// A server of 3ef1663 leaves its process file empty.
-		m.startServer(nil, "--dir server-01")
-		m.runScript(nil, 0, "truncate -s 0 server-0[01]/data/process-*.lock")
+		// A process file that names no namespace identifies no process here.
+		m.runScript(nil, 0, "truncate -s 0 server-00/data/process-*.lock")
 		requireSubstring(t, m.runScript(nil, 1, "lodestone fleet down --dir . --server 0"), "another container")
-		requireSubstring(t, m.runScript(nil, 0, "lodestone fleet down --dir . --server 1"), "Stopped 1")
 		_, _ = unrelated.Process.Kill(), unrelated.Wait()
 		requireSubstring(t, unrelated.ProcessState.String(), "killed") // 'fleet down' would have sent SIGTERM.
 	})

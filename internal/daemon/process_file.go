@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -52,27 +51,10 @@ func checkProcessNamespace(dataDirectory string, processID int) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return ErrNotRunning
 	}
-	if len(namespace) > 0 && string(namespace) != ownNamespace {
+	if err == nil && string(namespace) != ownNamespace {
 		return ErrOtherNamespace
 	}
-	// A server of 3ef1663 leaves the file empty.
-	if err != nil || len(namespace) > 0 || hasOpenFile(processID, path) {
-		return err
-	}
-	if lockingID, _, err := scanProcessFiles(dataDirectory); err != nil || lockingID != processID {
-		return cmp.Or(err, ErrNotRunning)
-	}
-	return ErrOtherNamespace
-}
-
-// hasOpenFile reports whether /proc shows that processID has the file at path open.
-func hasOpenFile(processID int, path string) bool {
-	expected, err := os.Stat(path)
-	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", processID)) // It fails only for an invalid pattern.
-	return err == nil && slices.ContainsFunc(descriptors, func(descriptor string) bool {
-		actual, err := os.Stat(descriptor)
-		return err == nil && os.SameFile(actual, expected)
-	})
+	return err
 }
 
 // scanProcessFiles returns the process ID of a locked process file, or else 0 and the paths of all process files.

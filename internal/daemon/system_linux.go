@@ -43,12 +43,6 @@ func ReadCreationID(path string) string {
 	return fmt.Sprintf("%d:%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec)
 }
 
-// isUnchangedSinceWrite reports whether the last change of the inode at path was a write. That is false for a copy that preserves times.
-func isUnchangedSinceWrite(path string) bool {
-	var status unix.Stat_t
-	return unix.Stat(path, &status) == nil && status.Ctim == status.Mtim
-}
-
 // readProcessNamespace identifies the kernel and the PID namespace in which this process's ID is valid.
 func readProcessNamespace() string {
 	bootID, _ := readBootID() // Without /proc, the result still differs from that of every process with /proc.

@@ -30,5 +30,3 @@ func readDirectoryID(string) (string, error) { return "", nil }
 
 // ReadCreationID returns "", because only Linux servers recognize a copy of a directory.
 func ReadCreationID(string) string { return "" }
-
-func isUnchangedSinceWrite(string) bool { return false }

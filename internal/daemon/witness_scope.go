@@ -21,15 +21,7 @@ func (p *process) claimWitnessScope() (string, error) {
 	if err := errors.Join(scopeErr, dataErr, runtimeErr); err != nil {
 		return "", err
 	}
-	scope := store.BindBootID(bootScope, dataID+" "+runtimeID)
-	// A witness of 23ae138 or earlier names no directory. It passes where it was written: the name of
-	// the default runtime directory covers the path of the data directory.
-	if p.hasDefaultRuntimeDirectory && isUnchangedSinceWrite(store.GetWitnessPath(p.RuntimeDirectory)) {
-		if err := store.RebindWitness(store.Options{FS: p.FS, RuntimeDirectory: p.RuntimeDirectory, BootID: scope}, bootScope); err != nil {
-			return "", fmt.Errorf("upgrade the witness: %w", err)
-		}
-	}
-	return scope, nil
+	return store.BindBootID(bootScope, dataID+" "+runtimeID), nil
 }
 
 // A run of the server by another user makes this user's witness stale, and neither user can read or

@@ -2,9 +2,10 @@ package daemon_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,12 +16,19 @@ import (
 	"example.com/lodestone/internal/vfs"
 )
 
-// writeServedDisk gives server 0 a disk that has served, and a witness as 23ae138 wrote it, without directories.
-func writeServedDisk(t *testing.T, options daemon.Options, runtimeDirectory string) {
-	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	requireNoError(t, errors.Join(err, os.MkdirAll(runtimeDirectory, 0o700)))
+// writeServedDisk gives server 0 a disk that has served, and a witness for the directories in boundPaths.
+func writeServedDisk(t *testing.T, options daemon.Options, boundPaths ...string) {
+	content, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	requireNoError(t, errors.Join(err, os.MkdirAll(getRuntimeDirectory(options), 0o700), os.MkdirAll(options.DataDirectory, 0o700)))
+	bootID := strings.TrimSpace(string(content))
+	for _, path := range boundPaths {
+		var status syscall.Stat_t
+		requireNoError(t, syscall.Stat(path, &status))
+		bootID = store.BindBootID(bootID, fmt.Sprintf("%d:%d", status.Dev, status.Ino))
+	}
 	coins, err := store.Open(store.Options{
-		FS: vfs.OS, DataDirectory: options.DataDirectory, RuntimeDirectory: runtimeDirectory, BootID: strings.TrimSpace(string(bootID)), Fleet: options.Fleet.ID,
+		FS: vfs.OS, DataDirectory: options.DataDirectory, RuntimeDirectory: getRuntimeDirectory(options),
+		BootID: bootID, Fleet: options.Fleet.ID,
 	})
 	requireNoError(t, err)
 	lineage := replica.Lineage{Version: replica.LineageVersion, Accounted: []uint64{7}, Current: 7, LastServed: 7, Number: 1}
@@ -60,7 +68,7 @@ func TestWitnessFailsInACopyOfEitherDirectory(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			options := createFleet(t)[0]
-			writeServedDisk(t, options, getRuntimeDirectory(options))
+			writeServedDisk(t, options, options.DataDirectory, getRuntimeDirectory(options))
 			requireStartState(t, options, monitor.StateServing)
 			requireStartState(t, options, monitor.StateServing)
 			replaceWithCopy(t, getPath(options))
@@ -69,17 +77,8 @@ func TestWitnessFailsInACopyOfEitherDirectory(t *testing.T) {
 	}
 }
 
-func TestWitnessWithoutDirectoriesFailsInACopy(t *testing.T) {
-	t.Run("other runtime directory", func(t *testing.T) {
-		options := createFleet(t)[0]
-		options.RuntimeDirectory = filepath.Join(t.TempDir(), "runtime")
-		writeServedDisk(t, options, options.RuntimeDirectory)
-		requireStartState(t, options, monitor.StateIncarnation)
-	})
-	t.Run("preserved modification time", func(t *testing.T) {
-		options := createFleet(t)[0]
-		writeServedDisk(t, options, getRuntimeDirectory(options))
-		requireNoError(t, os.Chtimes(store.GetWitnessPath(getRuntimeDirectory(options)), time.Time{}, time.Now().Add(-time.Second)))
-		requireStartState(t, options, monitor.StateIncarnation)
-	})
+func TestWitnessWithoutDirectoriesFails(t *testing.T) {
+	options := createFleet(t)[0]
+	writeServedDisk(t, options)
+	requireStartState(t, options, monitor.StateIncarnation)
 }

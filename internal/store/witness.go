@@ -22,7 +22,7 @@ type witnessFile struct {
 	buffer    []byte
 }
 
-func (w *witnessFile) getPath() string { return GetWitnessPath(w.options.RuntimeDirectory) }
+func (w *witnessFile) getPath() string { return filepath.Join(w.options.RuntimeDirectory, witnessName) }
 
 // update writes the witness, or removes it if incarnation is 0.
 func (w *witnessFile) update(incarnation uint64, end logMark) error {
@@ -98,22 +98,3 @@ func parseWitness(content []byte, bootID string) (incarnation uint64, end logMar
 //
 //safeguard:replace foreign-disk-witness-fails-in-clone return bootID + " " + directoryID => return bootID
 func BindBootID(bootID, directoryID string) string { return bootID + " " + directoryID }
-
-// RebindWitness gives the witness in options.RuntimeDirectory the ID options.BootID, if it has previousBootID.
-func RebindWitness(options Options, previousBootID string) error {
-	w := witnessFile{options: &options}
-	content, err := vfs.ReadFile(options.FS, w.getPath())
-	if err != nil {
-		return err
-	}
-	incarnation, end := parseWitness(content, previousBootID)
-	if incarnation == 0 {
-		return nil
-	}
-	return errors.Join(w.update(incarnation, end), w.close())
-}
-
-// GetWitnessPath returns the path of the witness in runtimeDirectory.
-func GetWitnessPath(runtimeDirectory string) string {
-	return filepath.Join(runtimeDirectory, witnessName)
-}
