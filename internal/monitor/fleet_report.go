@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/migrate/votes"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/membership"
 )
@@ -45,6 +46,9 @@ type ServerSummary struct {
 	HasConflict bool `json:"has_conflict,omitempty"`
 	// HadForeignDisk means that this process discarded data that had run in another copy of the fleet.
 	HadForeignDisk bool `json:"had_foreign_disk,omitempty"`
+	// MigrationWait is empty unless the migration of an earlier release's data waits, for MigrationServers.
+	MigrationWait    votes.Wait `json:"migration_wait,omitempty"`
+	MigrationServers []int      `json:"migration_servers,omitempty"`
 	// AddressError says why peers cannot connect to the server's published addresses.
 	AddressError string `json:"address_error,omitempty"`
 	// DuplicateHosts holds the IP addresses of the processes with the server's identity, if any server sees several.
@@ -145,6 +149,10 @@ func (s *ServerSummary) fetch(ctx context.Context, fleetID string) map[int][]str
 		s.CatchUpProgress, s.acceptedFixes = report.getCatchUpProgress(), node.Counters.FixResults[replica.ResultPass]
 		s.RollbackConflicts, s.HasConflict = node.Counters.RollbackConflicts, node.HasConflict
 		s.HadForeignDisk = node.DiscardCause == membership.DiscardForeign
+		s.MigrationWait = node.Migration.Wait
+		for server := range node.Migration.Servers.Members() {
+			s.MigrationServers = append(s.MigrationServers, int(server))
+		}
 		return report.DuplicateHosts
 	}
 	return nil

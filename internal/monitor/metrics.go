@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"example.com/lodestone/internal/migrate/votes"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server"
@@ -129,6 +130,15 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 		causes[string(node.DiscardCause)] = 1
 	}
 	collectMetric(output, prometheus.GaugeValue, "discarded_disk", "1 if this process discarded its data.", "cause", causes)
+	waits := map[string]int{}
+	for _, wait := range votes.Waits {
+		waits[string(wait)] = 0
+	}
+	if node.Migration.Wait != "" {
+		waits[string(node.Migration.Wait)] = node.Migration.Servers.Len()
+	}
+	collectMetric(output, prometheus.GaugeValue, "migration_awaited_servers",
+		"Servers for which the migration of an earlier release's data waits.", "reason", waits)
 	if report.SnapshotAgeSeconds != nil {
 		collect("snapshot_age_seconds", "Time since the last snapshot of the data directory.", *report.SnapshotAgeSeconds)
 	}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
 
+	"example.com/lodestone/internal/migrate/votes"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -49,6 +50,13 @@ func listProblems(report *FleetReport) []Problem {
 		return slices.Contains(reportedStates, server.State) && server.FleetSequence < report.Sequence
 	}); len(indexes) > 0 {
 		addWarning("Servers %v have not adopted succession %d, and accept retired keys: install this fleet file there", indexes, report.Sequence)
+	}
+	for _, wait := range votes.Waits {
+		index := slices.IndexFunc(report.Servers, func(server ServerSummary) bool { return server.MigrationWait == wait })
+		if index >= 0 {
+			addWarning("The migration on server %d waits for servers %v, because %s",
+				index, report.Servers[index].MigrationServers, wait.Describe())
+		}
 	}
 	if stalled := report.ListServers(func(server ServerSummary) bool { return server.State == StateStalled }); len(stalled) > 0 {
 		addCritical("Stalled disks, whose syncs do not return: servers %v", stalled)

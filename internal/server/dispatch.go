@@ -100,6 +100,18 @@ func (w *writer) handleMessage(s *step.Step, from coin.ServerIndex, message wire
 		if isComplete := w.members.HandleSetReply(s, from, message); isComplete {
 			w.beginCatchUp(s)
 		}
+	case *wire.MigrationStatus:
+		w.migration.HandleStatus(s, from, message)
+	default:
+		// These messages would show or change the votes of an earlier release.
+		if !w.migration.IsRunning() {
+			w.handleCoinMessage(s, from, message)
+		}
+	}
+}
+
+func (w *writer) handleCoinMessage(s *step.Step, from coin.ServerIndex, message wire.PeerMessage) {
+	switch message := message.(type) {
 	case *wire.Diff:
 		w.antiEntropy.AnswerDiff(s, from, message)
 	case *wire.DiffReply:

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"example.com/lodestone/internal/migrate/votes"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
@@ -56,6 +57,8 @@ type Status struct {
 	DiscardCause membership.DiscardCause
 	// ComparedBlocks of TotalBlocks is the progress of PhaseCatchUp.
 	ComparedBlocks, TotalBlocks int
+	// Migration says what the migration of an earlier release's data waits for.
+	Migration votes.Status
 	// LivePeers sent a recent heartbeat; ServingPeers is the subset that serves.
 	LivePeers, ServingPeers quorum.Set
 	// Coins.WithoutNumber counts the coins that the server knows to be fractured.
@@ -88,7 +91,7 @@ func (w *writer) fillStatus(status *Status) {
 	status.LivePeers, status.ServingPeers = w.members.GetLivePeers(), w.members.GetServingPeers()
 	status.ComparedBlocks, status.TotalBlocks = w.catchUp.GetProgress()
 	status.Coins, status.HasConflict = w.store.GetCounts(), w.conflicts.IsOpen()
-	status.DiscardCause = w.members.GetDiscardCause()
+	status.DiscardCause, status.Migration = w.members.GetDiscardCause(), w.migration.GetStatus()
 
 	counters := &status.Counters
 	counters.TransferCounters, status.PendingQueryCoins = w.transfers.GetCounts()

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/lodestone/internal/migrate/votes"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/entropy"
 	"example.com/lodestone/internal/server/membership"
@@ -31,6 +32,7 @@ type writer struct {
 	mutex       sync.Mutex
 	members     *membership.Table
 	catchUp     *recovery.CatchUp
+	migration   *votes.Migration
 	reporter    *recovery.Reporter
 	antiEntropy *recovery.AntiEntropy
 	conflicts   *recovery.Conflicts
@@ -48,6 +50,7 @@ func newWriter(config Config, members *membership.Table, router *relay.Relay, bo
 		members: members, conflicts: recovery.NewConflicts(config.Logger),
 	}
 	w.catchUp = recovery.NewCatchUp(members, w.store, w, random, config.Logger)
+	w.migration = votes.New(members, w.store, w.catchUp, config.Logger)
 	w.reporter = recovery.NewReporter(w.catchUp)
 	w.antiEntropy = recovery.NewAntiEntropy(w.catchUp, w.conflicts)
 	w.transfers = transfer.New(transfer.Config{
@@ -97,7 +100,9 @@ func (w *writer) RequestFlush() { w.host.RequestFlush() }
 func (w *writer) start() {
 	s := w.beginStep()
 	defer w.endStep(s)
-	if w.members.IsDiskIntact() {
+	if w.migration.IsRunning() {
+		w.beginRecovery(s, "the data is of an earlier release")
+	} else if w.members.IsDiskIntact() {
 		w.beginServing(s)
 	} else {
 		w.beginRecovery(s, "no witness matches the disk")
@@ -114,6 +119,11 @@ func (w *writer) tick() (bool, time.Duration) {
 		w.members.TickSetRead(s)
 		w.members.LogRecoveryWait(s.Now)
 	case PhaseCatchUp:
+		w.migration.LogWait(s.Now)
+		if w.migration.IsRunning() {
+			w.tickMigration(s)
+			break
+		}
 		switch w.catchUp.Tick(s) {
 		case recovery.OutcomePending:
 			w.members.LogRecoveryWait(s.Now)
@@ -129,6 +139,16 @@ func (w *writer) tick() (bool, time.Duration) {
 		w.members.StoreStamp(s.Now)
 	}
 	return w.members.TickHeartbeats(s.Now), w.estimateServingDelay(s.Now)
+}
+
+func (w *writer) tickMigration(s *step.Step) {
+	switch w.migration.Tick(s) {
+	case recovery.OutcomePending:
+	case recovery.OutcomeFinished:
+		w.startCatchUp(s)
+	case recovery.OutcomeHorizonTooHigh:
+		w.beginRecovery(s, "the migration discarded the ANs of votes that it did not settle")
+	}
 }
 
 // estimateServingDelay extrapolates the progress of the catch-up. Its start says little, so
@@ -156,6 +176,7 @@ func (w *writer) beginRecovery(s *step.Step, reason string) {
 func (w *writer) resetComponents() {
 	w.host.RequestFlush()
 	w.catchUp.Reset()
+	w.migration.Reset()
 	w.antiEntropy.Reset()
 	w.conflicts.Reset()
 	w.transfers.Reset()
@@ -163,6 +184,12 @@ func (w *writer) resetComponents() {
 
 func (w *writer) beginCatchUp(s *step.Step) {
 	w.members.TakeIncarnation(s.Now)
+	if !w.migration.IsRunning() {
+		w.startCatchUp(s)
+	}
+}
+
+func (w *writer) startCatchUp(s *step.Step) {
 	w.catchUp.Start(s.Now)
 	w.catchUpStartedAt = s.Now
 }

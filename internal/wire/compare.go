@@ -69,9 +69,10 @@ type BlockReport struct {
 // CompareReply answers Compare.
 type CompareReply struct {
 	Exchange
-	Mode    CompareMode
-	Serving bool
-	Blocks  []BlockReport
+	Mode CompareMode
+	// IsMigrating is as in Heartbeat. Serving then means that the sender's disk has lost nothing.
+	Serving, IsMigrating bool
+	Blocks               []BlockReport
 }
 
 func (*Compare) getKind() uint8      { return kindCompare }
@@ -106,7 +107,7 @@ func (m *Compare) code(c *codec) {
 func (m *CompareReply) code(c *codec) {
 	m.Exchange.code(c)
 	c.codeCompareMode(&m.Mode)
-	c.codeFlags(&m.Serving)
+	c.codeFlags(&m.Serving, &m.IsMigrating)
 	codeLength(c, &m.Blocks, MaxComparedBlocks)
 	for index := range m.Blocks {
 		m.Blocks[index].code(c)

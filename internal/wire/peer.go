@@ -39,6 +39,8 @@ type Heartbeat struct {
 	Serving        bool
 	// IsDiscarded means that the sender has discarded its disk and does not serve yet.
 	IsDiscarded bool
+	// IsMigrating means that the sender has votes of an earlier release, so that no recovery may use its reports.
+	IsMigrating bool
 	// MACKey is the key of the tickets and endorsements that this process issues for the receiver.
 	MACKey [32]byte
 	// Own is the sender's position; Seen is the receiver's latest position that the sender saw.
@@ -58,9 +60,9 @@ type Heartbeat struct {
 	// Set is the sender's replica.IncarnationSet. It is empty if the receiver has merged it, or a copy is in flight.
 	Set []replica.Incarnation
 	// Sequence counts the sender's heartbeats to the receiver from 1, and Echo is the receiver's
-	// latest Sequence that the sender has seen. Both are 0, and not encoded, up to 23ae138.
+	// latest Sequence that the sender has seen.
 	Sequence, Echo uint64
-	// GenerationCeiling is the replica.Lineage.GenerationCeiling of Own.Incarnation, or 0. It is encoded only with Sequence.
+	// GenerationCeiling is the replica.Lineage.GenerationCeiling of Own.Incarnation, or 0.
 	GenerationCeiling uint64
 }
 

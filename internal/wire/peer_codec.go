@@ -32,6 +32,7 @@ const (
 	kindClose
 	kindIssueRequest
 	kindIssueReply
+	kindMigrationStatus
 )
 
 // PeerKindCount is the number of peer message kinds, and the highest first byte of a peer message.
@@ -56,6 +57,7 @@ var peerMessageConstructors = [...]func() PeerMessage{
 	kindClose:            func() PeerMessage { return new(Close) },
 	kindIssueRequest:     func() PeerMessage { return new(IssueRequest) },
 	kindIssueReply:       func() PeerMessage { return new(IssueReply) },
+	kindMigrationStatus:  func() PeerMessage { return new(MigrationStatus) },
 }
 
 // EncodePeerMessage returns the encoding of message.
@@ -127,8 +129,7 @@ func (c *codec) codeSet(set *[]replica.Incarnation) {
 func (m *Heartbeat) code(c *codec) {
 	codeFixed(c, &m.Process, 8)
 	codeFixed(c, &m.Epoch, 8)
-	hasSequence := m.Sequence != 0
-	c.codeFlags(&m.HasIncarnation, &m.Serving, &m.IsDiscarded, &hasSequence)
+	c.codeFlags(&m.HasIncarnation, &m.Serving, &m.IsDiscarded, &m.IsMigrating)
 	c.codeBytes(m.MACKey[:])
 	m.Own.code(c)
 	m.Seen.code(c)
@@ -141,12 +142,9 @@ func (m *Heartbeat) code(c *codec) {
 	codeVarint(c, &m.Live)
 	codeFixed(c, &m.MergedRevision, 8)
 	c.codeSet(&m.Set)
-	if hasSequence {
-		codeVarint(c, &m.Sequence)
-		codeVarint(c, &m.Echo)
-		codeVarint(c, &m.GenerationCeiling)
-		c.require(m.Sequence != 0)
-	}
+	codeVarint(c, &m.Sequence)
+	codeVarint(c, &m.Echo)
+	codeVarint(c, &m.GenerationCeiling)
 }
 
 func (m *Ping) code(c *codec) {

@@ -34,7 +34,7 @@ func (p *PeerSets) FindUnconfirmed(size quorum.Size, peers quorum.Set) (unconfir
 			}
 		}
 	}
-	// An incarnation of lineage version 1 has Number 0.
+	// An unsigned incarnation may have no Number.
 	isConflicting := func(incarnation Incarnation) bool {
 		return incarnation.Trust == TrustEstablished && !isConfirmed(incarnation) &&
 			incarnation.Number != 0 && incarnation.Number <= confirmedNumbers[incarnation.Server]

@@ -45,7 +45,7 @@ type Incarnation struct {
 	// Horizon is the lowest stamp of an AN that Server may have lost before it took ID.
 	Horizon Stamp `json:",omitempty"`
 	// KeyNumber says which identity key of Server made Signature, counted from 1. It is 0 for an
-	// unsigned entry, which a lineage before version 4 has stored.
+	// unsigned entry, which only a converted lineage has.
 	KeyNumber uint16     `json:",omitempty"`
 	Signature []byte     `json:",omitempty"`
 	Trust     TrustLevel `json:",omitempty"`
@@ -164,7 +164,7 @@ func (s IncarnationSet) SelectAnnounced() (selected IncarnationSet) {
 // ComputeNumbers returns each server's highest Number among the entries with at least level.
 // The Number of an unsigned entry counts up to the count of that server's unsigned entries.
 func (s IncarnationSet) ComputeNumbers(level TrustLevel) (numbers [coin.MaxServers]uint32) {
-	var unsignedCounts, unsignedNumbers, version1Counts [coin.MaxServers]uint32
+	var unsignedCounts, unsignedNumbers, unnumberedCounts [coin.MaxServers]uint32
 	for _, incarnation := range s {
 		server := incarnation.Server
 		if incarnation.KeyNumber == 0 {
@@ -175,13 +175,13 @@ func (s IncarnationSet) ComputeNumbers(level TrustLevel) (numbers [coin.MaxServe
 		case incarnation.KeyNumber != 0:
 			numbers[server] = max(numbers[server], incarnation.Number)
 		case incarnation.Number == 0:
-			version1Counts[server]++
+			unnumberedCounts[server]++
 		default:
 			unsignedNumbers[server] = max(unsignedNumbers[server], incarnation.Number)
 		}
 	}
 	for server := range numbers {
-		numbers[server] = max(numbers[server], version1Counts[server], min(unsignedNumbers[server], unsignedCounts[server]))
+		numbers[server] = max(numbers[server], unnumberedCounts[server], min(unsignedNumbers[server], unsignedCounts[server]))
 	}
 	return numbers
 }

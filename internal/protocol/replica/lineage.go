@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/lodestone/internal/migrate/storeformat"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
-// LineageVersion is the version of the stored form of a Lineage. Version 3 has no signatures and no Lineage.Number. Version 2
-// also has no Trust, which reads as TrustEstablished. Version 1 also has no Incarnation.Number and no Horizon, which read as 0.
+// LineageVersion is the version of the stored form of a Lineage. Package migrate/storeformat converts the earlier ones.
 const LineageVersion = 4
 
 // Lineage is what a server durably knows about incarnations: the fleet's
@@ -52,17 +52,19 @@ func ParseLineage(data []byte) (Lineage, error) {
 	if lineage.Version < 1 || lineage.Version > LineageVersion {
 		return Lineage{}, fmt.Errorf("incarnation lineage has version %d, expected %d; run a newer release", lineage.Version, LineageVersion)
 	}
-	for index := range lineage.Set {
-		incarnation := &lineage.Set[index]
+	if lineage.Version < LineageVersion {
+		converted, err := storeformat.ConvertLineage(lineage.Version, data)
+		if err == nil {
+			err = json.Unmarshal(converted, &lineage)
+		}
+		if err != nil {
+			return Lineage{}, fmt.Errorf("convert incarnation lineage: %w", err)
+		}
+	}
+	for _, incarnation := range lineage.Set {
 		if incarnation.Server >= coin.MaxServers {
 			return Lineage{}, fmt.Errorf("incarnation lineage names server %d, expected less than %d; restore a snapshot", incarnation.Server, coin.MaxServers)
 		}
-		if lineage.Version < 3 {
-			incarnation.Trust = TrustEstablished
-		}
-	}
-	if lineage.Version < 4 {
-		lineage.Number = uint32(len(lineage.Accounted))
 	}
 	slices.SortFunc(lineage.Set, CompareIncarnations)
 	lineage.Version = LineageVersion

@@ -50,6 +50,9 @@ func (t *Table) TickHeartbeats(now time.Duration) bool {
 	return true
 }
 
+// RequestHeartbeats makes heartbeats due at the end of the step.
+func (t *Table) RequestHeartbeats() { t.peers.heartbeatsDue = t.Others }
+
 // SendDueHeartbeats sends the heartbeats that became due during s.
 func (t *Table) SendDueHeartbeats(s *step.Step) {
 	var emptyRanges rangeSet
@@ -59,7 +62,7 @@ func (t *Table) SendDueHeartbeats(s *step.Step) {
 			HasIncarnation: t.phase != PhaseIncarnation, Serving: t.phase == PhaseServing, IsDiscarded: t.lineage.Discarded,
 			MACKey: t.shared.SigningKeys[peer].Load().GetSecret(), Seen: t.peers.seen[peer], MergedRevision: t.peers.mergedRevisions[peer],
 			Incarnations: t.CountIncarnations(), Clock: t.shared.Clock.GetTime(s.Now),
-			BlockCount: uint32(t.store.BlockCount()),
+			BlockCount: uint32(t.store.BlockCount()), IsMigrating: t.store.NeedsMigration(),
 		}
 		window := &t.peers.windows[peer]
 		window.sequence++
@@ -154,6 +157,16 @@ func (t *Table) FindReachablePeers() quorum.Set {
 		reachable |= t.peers.heartbeats[peer].Live
 	}
 	return reachable & t.Others
+}
+
+// FindMigratingPeers returns the live peers that have votes of an earlier release.
+func (t *Table) FindMigratingPeers() (peers quorum.Set) {
+	for peer := range t.peers.live.Members() {
+		if t.peers.heartbeats[peer].IsMigrating {
+			peers = peers.With(peer)
+		}
+	}
+	return peers
 }
 
 // GetLivePeers returns the peers with a recent heartbeat.

@@ -43,10 +43,10 @@ func (w *setWindow) admitReply(id uint64) bool {
 }
 
 // settle applies the echo of heartbeat, and reports whether a withheld set should be sent now.
-// Nothing is in flight to a new process, and a peer of an earlier release echoes nothing.
+// Nothing is in flight to a new process.
 func (w *setWindow) settle(heartbeat *wire.Heartbeat, isNewProcess bool) (isDue bool) {
 	previous := w.settledSequence
-	if isNewProcess || heartbeat.Sequence == 0 {
+	if isNewProcess {
 		w.settledSequence = w.sequence
 	} else if heartbeat.Echo <= w.sequence { // A higher one is for an earlier process of this server.
 		//safeguard:replace window-echo-releases-lost-set max(previous, heartbeat.Echo) => previous

@@ -45,12 +45,13 @@ const (
 // a recovery quorum and applying the recovery rules to each coin. Nothing else
 // changes a coin meanwhile.
 type CatchUp struct {
-	members *membership.Table
-	store   *store.Store
-	runner  step.Runner
-	random  entropy.Source
-	logger  *slog.Logger
-	digests *digestCache
+	members   *membership.Table
+	store     *store.Store
+	runner    step.Runner
+	random    entropy.Source
+	logger    *slog.Logger
+	digests   *digestCache
+	migration Migration
 	// adoptedCount and receivedBytes are totals of the process.
 	adoptedCount, receivedBytes uint64
 	progress
@@ -142,7 +143,10 @@ func (c *progress) isFinished(block int) bool { return block < len(c.finished) &
 // choosePeers returns the peers to compare with, or 0 while they are no recovery
 // quorum or a reachable peer may still join them.
 func (c *CatchUp) choosePeers(now time.Duration) quorum.Set {
-	peers := c.members.FindVouchers()
+	if c.migration.IsRunning() {
+		return c.migration.ChoosePeers()
+	}
+	peers := c.members.FindVouchers() &^ c.members.FindMigratingPeers()
 	missing := c.members.FindReachablePeers() &^ peers &^ c.stragglers
 	switch {
 	case !c.members.GetRecoveryQuorum().IsReached(peers, c.members.GetServingPeers()):

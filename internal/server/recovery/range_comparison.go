@@ -71,6 +71,9 @@ func (c *CatchUp) startComparison(s *step.Step, blocks *blockRange, attempt int,
 		startedAt: s.Now, awaited: awaited, source: sources.Select(1, int(c.random.Uint64()>>33)).First(),
 		rule: c.members.GetRecoveryQuorum(), blocks: make([]blockComparison, 0, blocks.endBlock-blocks.firstBlock),
 	}
+	if c.migration.IsRunning() {
+		r.rule.Required = peers
+	}
 	// While most of the fleet recovers, a key for each asker would make every server hash its table 24 times.
 	if r.rule.IsReached(serving, serving) {
 		r.key = new([16]byte)
@@ -109,6 +112,9 @@ func (c *CatchUp) acceptReply(from coin.ServerIndex, reply *wire.CompareReply) *
 		c.receivedBytes += uint64(len(report.Digest) + (len(report.Idle)+len(report.Active))*blockRecordSize)
 	}
 	c.backlogs[from] = max(c.backlogs[from]-1, 0)
+	if reply.IsMigrating != c.migration.IsRunning() {
+		return nil
+	}
 	//safeguard:replace comparisons-of-current-epoch reply.Exchange => wire.Exchange{ID: reply.ID, Epoch: c.members.GetEpoch()}
 	r := c.findComparison(reply.Exchange)
 	if r != nil {
@@ -232,7 +238,11 @@ func (c *CatchUp) applyBlock(b *blockComparison, newer []uint16, irregular *offs
 		stored := c.store.Get(id)
 		state := stored
 		peerReports := b.takeReports(reports[:0], offset)
-		state.CatchUp(c.members.Size.Thresholds(), peerReports, c.isDiscarded(b.block))
+		if c.migration.IsRunning() {
+			c.migration.SettleCoin(id, &state, peerReports)
+		} else {
+			state.CatchUp(c.members.Size.Thresholds(), peerReports, c.isDiscarded(b.block))
+		}
 		c.generations.addDecided(c.members.Size, &stored, &state, peerReports)
 		isReverted := stored.Record.Generation > state.Record.Generation
 		//safeguard:replace discarded-record-without-an-resets-horizon-2 (isReverted || => (isReverted && stored.HasNumber ||

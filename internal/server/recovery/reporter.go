@@ -50,6 +50,9 @@ func (r *Reporter) AnswerCompare(from coin.ServerIndex, request *wire.Compare) {
 			return
 		}
 		reply = &wire.CompareReply{Exchange: r.members.AnswerExchange(request.Exchange), Mode: request.Mode, Serving: r.members.IsServing()}
+		if r.catchUp.migration.IsRunning() {
+			reply.IsMigrating, reply.Serving = true, r.catchUp.migration.IsAttesting()
+		}
 		process, cache = r.members.GetProcess(), r.catchUp.getDigestCache()
 		for index, asked := range request.Blocks {
 			isDiscarded[index] = r.catchUp.isDiscarded(int(asked.Block))
@@ -77,7 +80,8 @@ func (r *Reporter) AnswerCompare(from coin.ServerIndex, request *wire.Compare) {
 	}
 	r.runner.RunStep(func(s *step.Step) {
 		// Otherwise the reply's header does not describe every block; the peer asks again.
-		if r.members.GetProcess() == process && r.members.GetEpoch() == reply.Epoch {
+		if r.members.GetProcess() == process && r.members.GetEpoch() == reply.Epoch &&
+			r.catchUp.migration.IsRunning() == reply.IsMigrating {
 			s.SendTo(from, reply, step.SendAfterSync)
 		}
 	})

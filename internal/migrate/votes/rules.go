@@ -1,0 +1,103 @@
+package votes
+
+import (
+	"bytes"
+	"cmp"
+
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+)
+
+// Under the earlier rules, a majority of votes in one round made a record final. A wallet counted it as saved
+// once a majority held it, or once it had so many votes that a majority was left after the most rollbacks.
+
+// minHolderCount is the fewest holders of a record among which one is correct.
+const minHolderCount = 2
+
+func getMajority(size quorum.Size) int { return (int(size) + 1) / 2 }
+
+// support counts the reports on one record.
+type support struct {
+	record      quorum.Record
+	holderCount int
+	// supporterCount includes the holders and the voters of every round.
+	supporterCount int
+	// refuterCount is the number of unfenced reports that neither support record nor are past it.
+	refuterCount int
+}
+
+func countSupport(record quorum.Record, reports []quorum.Report) support {
+	counts := support{record: record}
+	for index := range reports {
+		switch report := &reports[index]; {
+		case report.Record == record:
+			counts.holderCount++
+			counts.supporterCount++
+		case report.IsVoteFor(record):
+			counts.supporterCount++
+		case !report.Fenced && report.Record.Generation <= record.Generation:
+			counts.refuterCount++
+		}
+	}
+	return counts
+}
+
+// isFinal reports whether the earlier rules make s.record final, given the reports that s counts.
+func (s *support) isFinal(size quorum.Size, reports []quorum.Report) bool {
+	majority := getMajority(size)
+	isAdopted, isRefuted := s.supporterCount >= majority-size.RollbackBound(), s.refuterCount >= majority
+	switch {
+	case s.holderCount >= minHolderCount:
+		// A record that is not adopted and not refuted has survived more rollbacks than the bound.
+		return isAdopted || !isRefuted
+	case s.holderCount > 0:
+		// One faulty holder and a few voters would otherwise imitate a certificate.
+		return isAdopted && !isRefuted
+	default:
+		return s.supporterCount >= majority && countVotesOfLeadingRound(s.record, reports) >= majority
+	}
+}
+
+// countVotesOfLeadingRound returns the most votes that record has in one round.
+func countVotesOfLeadingRound(record quorum.Record, reports []quorum.Report) (leadingCount int) {
+	voteCounts := map[quorum.Round]int{}
+	for index := range reports {
+		if report := &reports[index]; report.IsVoteFor(record) {
+			voteCounts[report.VoteRound]++
+			leadingCount = max(leadingCount, voteCounts[report.VoteRound])
+		}
+	}
+	return leadingCount
+}
+
+// compareSupport orders records by generation, and rivals by their supporters. Every server gets the same order.
+func compareSupport(a, b *support) int {
+	return cmp.Or(cmp.Compare(a.record.Generation, b.record.Generation), cmp.Compare(a.supporterCount, b.supporterCount),
+		bytes.Compare(a.record.Tag[:], b.record.Tag[:]))
+}
+
+// findFinalRecord returns the newest final record of one coin, which is the zero Record if there is none.
+// reports has the report of every server that has data. The result does not depend on their order.
+func findFinalRecord(size quorum.Size, reports []quorum.Report) (newest support) {
+	consider := func(record quorum.Record) {
+		if record.Generation < newest.record.Generation || record == newest.record {
+			return
+		}
+		if counts := countSupport(record, reports); compareSupport(&counts, &newest) > 0 && counts.isFinal(size, reports) {
+			newest = counts
+		}
+	}
+	for index := range reports {
+		consider(reports[index].Record)
+		if reports[index].HasVote {
+			consider(reports[index].GetVotedRecord())
+		}
+	}
+	return newest
+}
+
+// discardVote returns state in round 0, without a vote.
+func discardVote(state *replica.State) replica.State {
+	report := quorum.Report{Record: state.Record, HasNumber: state.HasNumber, Fenced: state.Fenced}
+	return replica.State{Report: report, Number: state.Number}
+}
