@@ -37,6 +37,7 @@ func TestCoinReportExplainsEachCondition(t *testing.T) {
 		{[]group{{1, quorum.Report{Record: old}}, {24, passing}}, CoinFractured, "[0] have missed the last transfer"},
 		{[]group{{3, buildVote(current, 3)}, {22, passing}}, CoinPending, "half-finished: servers [0 1 2]"},
 		{[]group{{12, buildVote(current, 3)}, {12, buildVote(current, 4)}}, CoinPending, "split among 2"},
+		{[]group{{1, quorum.Report{Record: current, HasNumber: true, Round: 1, Permit: quorum.PermitNone}}, {24, passing}}, CoinPending, "[0] have left a round"},
 		{[]group{{25, buildVote(old, 2)}}, CoinPending, "Generation 2 belongs to owner tag 02"},
 		{[]group{{1, fenced}, {24, passing}}, CoinFenced, "[0] have fenced"},
 		{[]group{{12, fenced}, {12, passing}}, CoinFenced, "cannot move"},
@@ -65,7 +66,8 @@ func TestCoinRouteDoesNotDependOnAnyAN(t *testing.T) {
 	var bodies [2]string
 	for index := range bodies {
 		state := buildState(true, false)
-		state.HasVote, state.Number[0], state.VoteNumber[0] = true, byte(index), byte(index)
+		state.HasVote, state.Number[0] = true, byte(index)
+		state.SetVoteNumber(state.Number)
 		f.servers[0].coins.Put(1<<32-1, state)
 		_, bodies[index] = sendRequest(t, f.description, "GET", "/coin.json?id=4294967295")
 	}

@@ -54,7 +54,7 @@ func requireRecoveryRules(t *testing.T, f *testFleet, getStoredState func(coin.I
 			reports = append(reports, f.hosts[peer].node.store.Get(id).Report)
 		}
 		expected := getStoredState(id)
-		expected.CatchUp(f.size, reports, isDiscarded)
+		expected.CatchUp(f.size.Thresholds(), reports, isDiscarded)
 		if actual := f.hosts[0].node.store.Get(id); actual != expected {
 			t.Fatalf("coin %d is %+v, expected %+v from %+v", id, actual.Report, expected.Report, reports)
 		}
@@ -108,7 +108,8 @@ func drawIrregularState(server coin.ServerIndex, id coin.ID) replica.State {
 	case 6:
 		state.Record.Tag[15]++
 	case 7, 8, 9:
-		state.HasVote, state.Vote, state.VoteNumber = true, next.Record.Tag, next.Number
+		state.HasVote, state.Vote = true, next.Record.Tag
+		state.SetVoteNumber(next.Number)
 	case 10:
 		state.Round = 2
 	case 11:

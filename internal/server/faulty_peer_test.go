@@ -70,9 +70,9 @@ func TestConflictEndsWhenTheCorruptDiskIsReplaced(t *testing.T) {
 
 func TestOnePeerNeitherRaisesARoundNorEndsItAtOnce(t *testing.T) {
 	f := newWalletFleet(t, 2, time.Millisecond)
-	for reason := range wire.AbstainReasonCount {
-		request := wire.EncodePeerMessage(&wire.Abstain{
-			Exchange: f.hosts[corruptPeer].node.writer.members.NewExchange(), Reason: reason,
+	for flags := range 4 {
+		request := wire.EncodePeerMessage(&wire.Close{
+			Exchange: f.hosts[corruptPeer].node.writer.members.NewExchange(), HasLeft: flags&1 != 0, IsChecked: flags&2 != 0,
 			Rounds: []quorum.Proposal{{Record: f.records[0], Round: math.MaxUint32}},
 		})
 		for _, host := range f.hosts[:corruptPeer] {
@@ -82,9 +82,9 @@ func TestOnePeerNeitherRaisesARoundNorEndsItAtOnce(t *testing.T) {
 	f.requireSpendable()
 }
 
-func TestOnePeerCannotFillTheStoreWithAbstentions(t *testing.T) {
+func TestOnePeerCannotFillTheStoreWithRounds(t *testing.T) {
 	f := newWalletFleet(t, 2, time.Millisecond)
-	request := &wire.Abstain{Exchange: f.hosts[corruptPeer].node.writer.members.NewExchange(), Reason: wire.ReasonChecked}
+	request := &wire.Close{Exchange: f.hosts[corruptPeer].node.writer.members.NewExchange(), IsChecked: true}
 	for block := range coin.ID(wire.MaxRequestCoins) {
 		request.Rounds = append(request.Rounds, quorum.Proposal{Coin: (block + 1) * wire.BlockSize})
 	}
@@ -92,7 +92,7 @@ func TestOnePeerCannotFillTheStoreWithAbstentions(t *testing.T) {
 		f.runFor(time.Second / 2)
 		f.hosts[0].node.HandlePeerMessages(corruptPeer, [][]byte{wire.EncodePeerMessage(request)})
 	}
-	if count := f.hosts[0].node.GetStatus().Counters.Abstentions; count != transfer.MaxCreatedBlocks {
-		t.Errorf("the server abstained in %d empty blocks, expected %d", count, transfer.MaxCreatedBlocks)
+	if count := f.hosts[0].node.GetStatus().Counters.RoundAdvances; count != transfer.MaxCreatedBlocks {
+		t.Errorf("the server closed a round in %d empty blocks, expected %d", count, transfer.MaxCreatedBlocks)
 	}
 }

@@ -14,9 +14,11 @@ import (
 func (f *repairFleet) queueBallots(version coin.Version, keyCoin coin.ID) {
 	var tree coin.Tree
 	tree.Build(version.Next(), f.seed.DeriveTokens(version.Next(), coin.MaxServers))
+	tokens := f.seed.DeriveTokens(version, coin.MaxServers)
+	root := coin.ComputeRoot(version, tokens)
 	for server := range f.size.All().Members() {
 		request := wire.Request{Op: wire.OpVote, Coins: []coin.Version{version}, Ballots: []wire.Ballot{{
-			Number: f.seed.DeriveNumber(version.Next(), server), Path: tree.Path(server), Token: f.seed.DeriveNumber(version, server).DeriveToken(),
+			Number: f.seed.DeriveNumber(version.Next(), server), Path: tree.Path(server), Token: tokens[server].BindToRoot(root),
 		}}}
 		_, frame := channel.NewKeyedSession(keyCoin, f.deriveNumber(keyCoin, server), channel.Nonce{}, request.Append(nil))
 		f.requests[server] = append(f.requests[server], wire.Packet{Data: wire.AppendEnvelope(nil, wire.Envelope{Server: server, Frame: frame})})

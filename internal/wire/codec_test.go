@@ -32,7 +32,11 @@ type format struct {
 var (
 	exampleCoins   = []coin.Version{{Coin: 0, Generation: 1}, {Coin: 1, Generation: 300}, {Coin: math.MaxUint32, Generation: 2}}
 	exampleRecord  = quorum.Record{Generation: 2, Tag: coin.Tag{3, 23: 1}}
-	exampleReports = []quorum.Report{{}, {Record: exampleRecord, HasNumber: true}, {Record: exampleRecord, Round: 4, Vote: coin.Tag{5, 23: 2}, HasVote: true, Fenced: true}}
+	exampleReports = []quorum.Report{
+		{}, {Record: exampleRecord, HasNumber: true}, {Record: exampleRecord, Round: 4, Vote: coin.Tag{5, 23: 2}, HasVote: true, Fenced: true},
+		{Round: 4, VoteRound: 3, LockRound: 2, Permit: quorum.PermitNone, Vote: coin.Tag{5}, HasVote: true, HasVoteNumber: true, HasLock: true},
+		{Round: 1, Permit: quorum.PermitOne, Vote: coin.Tag{6}, Fenced: true, Rejoined: true},
+	}
 	exampleResults = []replica.Result{replica.ResultPass, replica.ResultOlder, replica.ResultPass, replica.ResultIssuerTimeout}
 	examplePath    = coin.Path{{1}, {2}, {3}, {4}, {5}}
 	exampleProof   = Proof{Number: coin.AuthenticityNumber{6}, Path: &examplePath}
@@ -106,9 +110,9 @@ var peerFormat = format{
 		&QueryReply{Exchange: exchange, Reports: exampleReports},
 		&TicketCheck{ID: 8, Coins: []coin.Version{exampleCoins[2], exampleCoins[0]}},
 		&TicketCheckReply{Exchange: exchange, Process: 1, Uptime: 121, Refused: []uint16{1}},
-		&Propose{Exchange: exchange, Proposals: proposals},
+		&Propose{Exchange: exchange, IsLock: true, Proposals: proposals},
 		&Endorse{Exchange: exchange, Omitted: []uint16{1}, MACs: [25][8]byte{24: {1}}},
-		&Certify{Proposals: proposals, Endorsements: []Endorsement{{Issuer: 24, Omitted: []uint16{1}, MAC: [8]byte{2}}}},
+		&Certify{IsLock: true, Proposals: proposals, Endorsements: []Endorsement{{Issuer: 24, Omitted: []uint16{1}, MAC: [8]byte{2}}}},
 		&Compare{Exchange: exchange, Key: &[16]byte{9}, Mode: CompareSketch, Blocks: []BlockSketch{{Block: 3, Sketch: []byte{0x21, 0, 0, 0}}, {Block: 5}}},
 		&CompareReply{Exchange: exchange, Mode: CompareFull, Serving: true, Blocks: []BlockReport{{
 			Block: 3, Digest: [16]byte{1}, Idle: []BlockRecord{{Offset: 1}, {Offset: 7, Record: exampleReports[2].Record}},
@@ -116,7 +120,7 @@ var peerFormat = format{
 		}}},
 		&Diff{Exchange: exchange, FirstBlock: 2, EndBlock: BlockLimit, Checksums: []BlockChecksum{{Block: 3, Checksum: 4}}, Digests: []BlockDigest{{Block: 3, Digest: [16]byte{5}}}},
 		&DiffReply{Exchange: exchange, NextBlock: 5, Blocks: []BlockGenerations{{Block: 3, Generations: []coin.Generation{0, 200}, Tags: []coin.Tag{{}, {1}}}}},
-		&Abstain{Exchange: exchange, Reason: ReasonAbstained, Rounds: proposals},
+		&Close{Exchange: exchange, HasLeft: true, IsChecked: true, Rounds: proposals},
 		&IssueRequest{Exchange: exchange, Target: 24, Coins: []coin.Version{exampleCoins[2], exampleCoins[0], exampleCoins[1]}, Lengths: []uint16{1, 2}},
 		&IssueReply{Exchange: exchange, Process: 1, Expiry: 70000, Boxes: []ticket.Box{{}, {2, 27: 3}}, Refused: []uint16{0}},
 		&Ping{SentAt: 1, Echo: 2, Queueing: 3, Overload: OverloadStatus{IsLimiting: true}, Repair: RepairStatus{Process: 4, Epoch: 5, Issuers: 6, ServingDelay: 7 * time.Second, Allowance: 8, Targets: 9, HeldCoins: 10, IsBacklogged: true}},

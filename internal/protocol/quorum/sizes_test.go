@@ -9,10 +9,22 @@ import (
 
 func TestThresholdsMatchTheProtocol(t *testing.T) {
 	for size, expected := range map[Size][5]int{25: {13, 6, 19, 7, 25}, 9: {5, 2, 7, 3, 9}, 5: {3, 1, 4, 2, 5}} {
-		actual := [5]int{size.Quorum(), size.RollbackBound(), size.FastQuorum(), size.AdoptionThreshold(), size.All().Len()}
+		actual := [5]int{size.Quorum(), size.RollbackBound(), size.FastQuorum(), size.Thresholds().AdoptionCount, size.All().Len()}
 		if actual != expected {
 			t.Errorf("thresholds of %d servers = %v, expected %v", size, actual, expected)
 		}
+	}
+}
+
+func TestVotingThresholdsOf25Servers(t *testing.T) {
+	expected := Thresholds{
+		Size: 25, FastQuorum: 19, LockQuorum: 14, DecisionQuorum: 14, RoundQuorum: 14,
+		VoteCover: Cover{8, 13}, LockCover: Cover{13, 19}, Cover: Cover{13, 19}, RecoveryCover: Cover{13, 18},
+		FollowedCount: 2, SupersedingCount: 2, AuthorizingVoteCount: 13, AuthorizingLockCount: 2,
+		HolderCount: 2, AdoptionCount: 7, NumberQuorum: 13, RefusalQuorum: 14,
+	}
+	if actual := *Size(25).Thresholds(); actual != expected {
+		t.Errorf("thresholds = %+v, expected %+v", actual, expected)
 	}
 }
 

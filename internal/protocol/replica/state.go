@@ -3,6 +3,8 @@
 package replica
 
 import (
+	"fmt"
+
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 )
@@ -14,6 +16,11 @@ type State struct {
 	Number coin.AuthenticityNumber
 	// voteNumber is this server's AN under Vote. It is zero unless HasVoteNumber.
 	voteNumber coin.AuthenticityNumber
+}
+
+// Format prints only the public part for every verb. Package fmt would not redact an unexported AN.
+func (s State) Format(output fmt.State, verb rune) {
+	fmt.Fprintf(output, fmt.FormatString(output, verb), s.Report)
 }
 
 // GetVoteNumber returns this server's AN under Vote. A vote that no ballot has caused has none.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -9,6 +10,8 @@ import (
 )
 
 const fleetSize = quorum.Size(25)
+
+var thresholds = fleetSize.Thresholds()
 
 // One coin's history, and two rivals for its third generation.
 var (
@@ -29,8 +32,36 @@ func makePassing(record quorum.Record) State {
 	return State{Report: quorum.Report{Record: record, HasNumber: true}, Number: getNumber(record)}
 }
 
+// withVote adds a ballot's vote in the round of s.
 func (s State) withVote(record quorum.Record) State {
-	s.HasVote, s.Vote, s.VoteNumber = true, record.Tag, getNumber(record)
+	s.SetVoteNumber(getNumber(record))
+	return s.withCompletion(record)
+}
+
+// withCompletion adds a vote without a ballot in the round of s.
+func (s State) withCompletion(record quorum.Record) State {
+	s.HasVote, s.Vote, s.VoteRound = true, record.Tag, s.Round
+	return s
+}
+
+func (s State) withLock() State {
+	s.HasLock, s.LockRound = true, s.Round
+	return s
+}
+
+// withPendingRound moves s to round, without a permit.
+func (s State) withPendingRound(round quorum.Round) State {
+	s.Round, s.Permit = round, quorum.PermitNone
+	return s
+}
+
+func (s State) withPermit(round quorum.Round, record quorum.Record) State {
+	s.Round, s.Permit, s.Vote = round, quorum.PermitOne, record.Tag
+	return s
+}
+
+func (s State) withRejoinedFence() State {
+	s.Fenced, s.Rejoined = true, true
 	return s
 }
 
@@ -55,10 +86,21 @@ func checkState(t *testing.T, name string, actual, expected State) {
 	}
 }
 
+type groups = [][]quorum.Report
+
+func TestFormattedStateShowsNoNumber(t *testing.T) {
+	state := makePassing(secondRecord).withVote(thirdRecord)
+	for _, verb := range []string{"%v", "%+v", "%#v", "%x"} {
+		if actual, expected := fmt.Sprintf(verb, &state), fmt.Sprintf(verb, state.Report); actual != expected {
+			t.Errorf("%s prints %s, expected %s", verb, actual, expected)
+		}
+	}
+}
+
 // resolveCase is a state before and after Resolve with the concatenated reports.
 type resolveCase struct {
 	before   State
-	reports  [][]quorum.Report
+	reports  groups
 	expected State
 }
 
@@ -66,7 +108,7 @@ func checkResolveCases(t *testing.T, cases map[string]resolveCase) {
 	t.Helper()
 	for name, test := range cases {
 		state := test.before
-		state.Resolve(fleetSize, slices.Concat(test.reports...))
+		state.Resolve(thresholds, &Evidence{PeerReports: slices.Concat(test.reports...)})
 		checkState(t, name, state, test.expected)
 	}
 }

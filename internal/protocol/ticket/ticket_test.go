@@ -63,7 +63,7 @@ func FuzzTicketVerifiesOnlyItsOwnContent(f *testing.F) {
 func TestEndorsementVerifiesOnlyItsOwnContent(t *testing.T) {
 	key := goldenContent.newKey()
 	hashProposal := func(round quorum.Round, omitted ...uint16) Digest {
-		return HashEndorsement(HashProposals([]quorum.Proposal{{Coin: 1}, {Coin: 2, Round: round}}), omitted)
+		return HashEndorsement(HashProposals([]quorum.Proposal{{Coin: 1}, {Coin: 2, Round: round}}, false), omitted)
 	}
 	digest := hashProposal(0, 0)
 	mac := key.SignEndorsement(9, digest)
@@ -73,6 +73,7 @@ func TestEndorsementVerifiesOnlyItsOwnContent(t *testing.T) {
 	for name, isAccepted := range map[string]bool{
 		"other epoch":    key.VerifyEndorsement(10, digest, mac),
 		"other round":    key.VerifyEndorsement(9, hashProposal(1, 0), mac),
+		"as locks":       key.VerifyEndorsement(9, HashEndorsement(HashProposals([]quorum.Proposal{{Coin: 1}, {Coin: 2}}, true), []uint16{0}), mac),
 		"no omission":    key.VerifyEndorsement(9, hashProposal(0), mac),
 		"other omission": key.VerifyEndorsement(9, hashProposal(0, 1), mac),
 		"other receiver": NewKey([32]byte{2}).VerifyEndorsement(9, digest, mac),

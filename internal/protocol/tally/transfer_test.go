@@ -1,0 +1,119 @@
+package tally
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+var (
+	thresholds  = quorum.Size(25).Thresholds()
+	spentRecord = quorum.Record{Generation: 2, Tag: coin.BuildTag(coin.Root{1}, coin.Memo{1})}
+	ownRecord   = quorum.Record{Generation: 3, Tag: coin.BuildTag(coin.Root{2}, coin.Memo{2})}
+	rivalRecord = quorum.Record{Generation: 3, Tag: coin.BuildTag(coin.Root{3}, coin.Memo{3})}
+)
+
+func buildVote(record quorum.Record, round quorum.Round) quorum.Report {
+	return quorum.Report{Record: spentRecord, Round: round, VoteRound: round, Vote: record.Tag, HasVote: true, HasVoteNumber: true}
+}
+
+func repeatReport(report quorum.Report, count int) []quorum.Report {
+	return slices.Repeat([]quorum.Report{report}, count)
+}
+
+func TestTransferVerdicts(t *testing.T) {
+	vote, rival, idle := buildVote(ownRecord, 0), buildVote(rivalRecord, 0), quorum.Report{Record: spentRecord}
+	holder, fractured := quorum.Report{Record: ownRecord, HasNumber: true}, quorum.Report{Record: ownRecord}
+	completed, fenced, rivalLock := vote, vote, rival
+	completed.HasVoteNumber, fenced.Fenced, rivalLock.HasLock = false, true, true
+	otherRoot := quorum.Report{Record: quorum.Record{Generation: 2, Tag: rivalRecord.Tag}}
+	older := quorum.Report{Record: quorum.Record{Generation: 1}}
+	creating := quorum.Report{Record: older.Record, HasVote: true, Vote: spentRecord.Tag}
+	type groups = [][]quorum.Report
+	for name, test := range map[string]struct {
+		reports  groups
+		expected Verdict
+	}{
+		"18 votes":                       {groups{repeatReport(vote, 18), repeatReport(idle, 7)}, VerdictPending},
+		"19 votes":                       {groups{repeatReport(vote, 19)}, VerdictSaved},
+		"19 votes, one fenced":           {groups{repeatReport(vote, 18), {fenced}}, VerdictPending},
+		"19 votes of two rounds":         {groups{repeatReport(vote, 18), {buildVote(ownRecord, 1)}}, VerdictPending},
+		"19 votes with 13 ANs":           {groups{repeatReport(completed, 6), repeatReport(vote, 13)}, VerdictSaved},
+		"19 votes with 12 ANs":           {groups{repeatReport(completed, 7), repeatReport(vote, 12)}, VerdictPending},
+		"12 holders and 13 older votes":  {groups{repeatReport(holder, 12), repeatReport(vote, 13)}, VerdictPending},
+		"13 holders":                     {groups{repeatReport(holder, 13)}, VerdictSaved},
+		"25 holders with 12 ANs":         {groups{repeatReport(holder, 12), repeatReport(fractured, 13)}, VerdictPending},
+		"18 rival votes":                 {groups{repeatReport(rival, 18), repeatReport(vote, 7)}, VerdictPending},
+		"19 rival votes":                 {groups{repeatReport(rival, 19)}, VerdictTaken},
+		"13 rival locks":                 {groups{repeatReport(rivalLock, 13), {rival}}, VerdictPending},
+		"14 rival locks":                 {groups{repeatReport(rivalLock, 14)}, VerdictTaken},
+		"12 rival holders":               {groups{repeatReport(quorum.Report{Record: rivalRecord}, 12), {idle}}, VerdictPending},
+		"13 rival holders":               {groups{repeatReport(quorum.Report{Record: rivalRecord}, 13)}, VerdictTaken},
+		"25 servers that did not vote":   {groups{repeatReport(idle, 25)}, VerdictPending},
+		"12 servers with another root":   {groups{repeatReport(otherRoot, 12), repeatReport(idle, 13)}, VerdictPending},
+		"13 servers with another root":   {groups{repeatReport(otherRoot, 13)}, VerdictInvalid},
+		"13 servers without the version": {groups{repeatReport(older, 13)}, VerdictInvalid},
+		"a vote may create the version":  {groups{repeatReport(older, 12), {creating}}, VerdictPending},
+	} {
+		transfer := Transfer{Record: ownRecord, SpentRoot: spentRecord.Tag.GetRoot()}
+		for server, report := range slices.Concat(test.reports...) {
+			transfer.AddReport(coin.ServerIndex(server), 1, report)
+		}
+		if actual := transfer.Decide(thresholds); actual != test.expected {
+			t.Errorf("%s: verdict = %d, expected %d", name, actual, test.expected)
+		}
+	}
+}
+
+func TestVotesOfTwoEpochsSaveNothing(t *testing.T) {
+	transfer := Transfer{Record: ownRecord}
+	for server := range coin.ServerIndex(25) {
+		transfer.AddReport(server, quorum.Epoch(server/18), buildVote(ownRecord, 0))
+	}
+	if actual := transfer.Decide(thresholds); actual != VerdictPending {
+		t.Errorf("verdict = %d with 18 and 7 votes, expected pending", actual)
+	}
+}
+
+func TestVoteBelowTheDecidingRoundDeliversNoNumber(t *testing.T) {
+	transfer := Transfer{Record: ownRecord}
+	for server := range coin.ServerIndex(21) {
+		transfer.AddReport(server, 1, buildVote(ownRecord, quorum.Round(min(server, 1))))
+	}
+	if verdict := transfer.Decide(thresholds); verdict != VerdictSaved || transfer.HasDelivered(0) || !transfer.HasDelivered(1) {
+		t.Errorf("verdict = %d and holders = %b, expected saved on servers 1 to 20", verdict, transfer.FindNumberHolders())
+	}
+}
+
+func TestMintIsInvalidOnlyIfNoServerCanCompleteIt(t *testing.T) {
+	minted := quorum.Record{Generation: 1, Tag: ownRecord.Tag}
+	refuser, laterRefuser := quorum.Report{}, quorum.Report{Round: 1}
+	voter := quorum.Report{HasVote: true, Vote: minted.Tag}
+	for name, test := range map[string]struct {
+		reports  []quorum.Report
+		expected Verdict
+	}{
+		"13 refusals and 12 votes":      {append(repeatReport(refuser, 13), repeatReport(voter, 12)...), VerdictPending},
+		"14 refusals in round 0":        {repeatReport(refuser, 14), VerdictInvalid},
+		"24 refusals in round 1":        {repeatReport(laterRefuser, 24), VerdictPending},
+		"24 of those and a vote":        {append(repeatReport(laterRefuser, 24), voter), VerdictPending},
+		"25 refusals in round 1":        {repeatReport(laterRefuser, 25), VerdictInvalid},
+		"no permit":                     {repeatReport(quorum.Report{Round: 1, Permit: quorum.PermitNone}, 25), VerdictPending},
+		"a permit for a rival":          {repeatReport(quorum.Report{Round: 1, Permit: quorum.PermitOne}, 25), VerdictPending},
+		"fenced servers refuse nothing": {repeatReport(quorum.Report{Fenced: true}, 25), VerdictPending},
+	} {
+		transfer := Transfer{Record: minted}
+		for index, report := range test.reports {
+			server := coin.ServerIndex(index)
+			transfer.AddReport(server, 1, report)
+			if transfer.HasIgnoredMint(server, report.Round) {
+				transfer.AddRefusal(server)
+			}
+		}
+		if actual := transfer.Decide(thresholds); actual != test.expected {
+			t.Errorf("%s: verdict = %d, expected %d", name, actual, test.expected)
+		}
+	}
+}
