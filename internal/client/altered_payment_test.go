@@ -9,18 +9,22 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// The root of these spend tokens matches no record, as if one token were altered. The others can still win the coin.
-func TestOnlyRefusedTokensMakeAPaymentInvalid(t *testing.T) {
-	spent := quorum.Record{Generation: 1}
+// A payment's ballots are bound to its root, so the records alone decide whether it is invalid.
+func TestOnlyARefutedRootMakesAPaymentInvalid(t *testing.T) {
+	offer := buildOffers(firstReceivedCoin, 1)[0]
+	spent := quorum.Record{Generation: 1, Tag: coin.BuildTag(coin.ComputeRoot(offer.Version, offer.Tokens), coin.Memo{})}
+	other := quorum.Record{Generation: 1}
 	for name, test := range map[string]struct {
 		firstReport quorum.Report
 		expected    Outcome
 	}{
-		"ballot of another round": {quorum.Report{Record: spent, HasNumber: true, Round: 1}, OutcomeSaved},
-		"votes of rivals":         {quorum.Report{Record: spent, HasNumber: true, HasVote: true, Vote: coin.Tag{1}}, OutcomeSaved},
-		"unconfirmed record":      {quorum.Report{HasVote: true}, OutcomeSaved},
-		"refused token":           {quorum.Report{Record: spent, HasNumber: true}, OutcomeInvalid},
-		"missing record":          {quorum.Report{}, OutcomeInvalid},
+		"ballot of another round":     {quorum.Report{Record: spent, HasNumber: true, Round: 1}, OutcomeSaved},
+		"no permit":                   {quorum.Report{Record: spent, HasNumber: true, Round: 1, Permit: quorum.PermitNone}, OutcomeSaved},
+		"votes of rivals":             {quorum.Report{Record: spent, HasNumber: true, HasVote: true, Vote: coin.Tag{1}}, OutcomeSaved},
+		"unconfirmed record":          {quorum.Report{HasVote: true}, OutcomeSaved},
+		"other root":                  {quorum.Report{Record: other, HasNumber: true}, OutcomeInvalid},
+		"other root, in mid-transfer": {quorum.Report{Record: other, HasNumber: true, HasVote: true, Vote: coin.Tag{1}}, OutcomeInvalid},
+		"missing record":              {quorum.Report{}, OutcomeInvalid},
 	} {
 		f := startFakeFleet(t, 1)
 		f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
@@ -28,7 +32,7 @@ func TestOnlyRefusedTokensMakeAPaymentInvalid(t *testing.T) {
 				reply.Reports[0] = test.firstReport
 				reply.Reports[0].Vote[0] *= byte(server) // No rival has a quorum.
 			} else if request.Op == wire.OpVote {
-				reply.Reports[0].Round = request.Ballots[0].Round
+				reply.Reports[0].Record = spent
 			}
 			return true
 		}

@@ -137,7 +137,10 @@ func (f *fakeFleet) buildReply(server coin.ServerIndex, request *wire.Request) *
 	for index, ballot := range request.Ballots {
 		version := request.Coins[index]
 		tag := coin.BuildTag(ballot.Path.ComputeRoot(version.Next(), server, ballot.Number.DeriveToken()), ballot.Memo)
-		reply.Reports = append(reply.Reports, quorum.Report{Record: quorum.Record{Generation: version.Generation}, HasNumber: true, HasVote: true, Vote: tag})
+		reply.Reports = append(reply.Reports, quorum.Report{
+			Record: quorum.Record{Generation: version.Generation}, HasNumber: true,
+			Round: ballot.Round, VoteRound: ballot.Round, HasVote: true, HasVoteNumber: true, Vote: tag,
+		})
 	}
 	if request.Op == wire.OpCheck {
 		for _, version := range request.Coins {

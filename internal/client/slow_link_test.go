@@ -39,8 +39,8 @@ func TestSlowLinkStartsATransferAfterAQuorumHasAnsweredThePrevious(t *testing.T)
 		answeringCount coin.ServerIndex
 		expectedCount  int
 	}{
-		"slow link, 12 replies": {true, 12, 1},
-		"slow link, 13 replies": {true, 13, 2},
+		"slow link, 13 replies": {true, 13, 1},
+		"slow link, 14 replies": {true, 14, 2},
 		"slow link, 24 replies": {true, 24, 2},
 		"fast link, 24 replies": {false, 24, transferCount},
 	} {

@@ -75,10 +75,10 @@ func TestHungServerDoesNotDelayALargePaymentAfterAnOutage(t *testing.T) {
 	}
 }
 
-// 12 servers answer at once, slowCount are slow, and the others are down.
+// 13 servers answer at once, slowCount are slow, and the others are down.
 func TestLargePaymentEndsOnSlowServersThatTheQuorumNeeds(t *testing.T) {
-	const promptCount, coinCount = 12, 3 * transfer.MaxCoins
-	for _, slowCount := range []int{1, 12} {
+	const promptCount, coinCount = 13, 3 * transfer.MaxCoins
+	for _, slowCount := range []int{1, 11} {
 		for _, serviceTime := range []time.Duration{4 * time.Second, 20 * time.Second} {
 			t.Run(fmt.Sprint(slowCount, " servers take ", serviceTime), func(t *testing.T) {
 				f, running := startFakeFleet(t, 1), quorum.Size(promptCount+slowCount).All()

@@ -15,6 +15,8 @@ import (
 func (f *fakeFleet) splitVotes(isSplit func(coin.ID) bool) {
 	f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
 		for index := range request.Ballots {
+			offer := buildOffers(request.Coins[index].Coin, 1)[0]
+			reply.Reports[index].Record.Tag = coin.BuildTag(coin.ComputeRoot(offer.Version, offer.Tokens), coin.Memo{})
 			if server > 12 && isSplit(request.Coins[index].Coin) {
 				reply.Reports[index].Vote = coin.Tag{1}
 			}

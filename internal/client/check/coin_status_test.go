@@ -6,6 +6,7 @@ import (
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/tally"
 )
 
 func TestCheckFromBeforeAHandledRecoveryConfirmsNothing(t *testing.T) {
@@ -23,7 +24,7 @@ func TestCheckFromBeforeAHandledRecoveryConfirmsNothing(t *testing.T) {
 
 func TestOneNewerRecordDoesNotMakeACoinPending(t *testing.T) {
 	for newerCount, expected := range []Health{HealthHealthy, HealthFractured, HealthPending} {
-		var set ReportSet
+		var set tally.ReportSet
 		for server := range coin.ServerIndex(coin.MaxServers) {
 			set.Add(server, 0, quorum.Report{Record: quorum.Record{Generation: 1}, HasNumber: true})
 		}

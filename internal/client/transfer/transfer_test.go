@@ -15,10 +15,11 @@ func TestVoteFromBeforeAHandledRecoveryConfirmsNothing(t *testing.T) {
 	m := &Manager{engine: &engine.Engine{Size: 5, Ledger: ledger.New()}}
 	var item transferItem
 	m.initializeItem(&item, &intent{entry: &ledger.Entry{Kind: ledger.EntryIntent, Version: coin.Version{Coin: 1, Generation: 1}}})
-	vote := quorum.Report{Record: quorum.Record{Generation: 1}, HasVote: true, Vote: item.record.Tag}
+	vote := quorum.Report{Record: quorum.Record{Generation: 1}, HasVote: true, HasVoteNumber: true, Vote: item.Record.Tag}
 	for server := range m.engine.Size.All().Members() {
 		item.addReport(server, ledger.Acknowledgement{Incarnation: 1}, vote)
 	}
+	item.Decide(m.engine.Size.Thresholds())
 	driver, entry := &transfer{manager: m}, ledger.Entry{}
 	if driver.setConfirmation(&entry, &item); entry.UnconfirmedServers != 0 {
 		t.Fatalf("unconfirmedServers are %05b after five votes, expected none", entry.UnconfirmedServers)
