@@ -33,6 +33,7 @@ func (s *State) HasChangedAfter(generation coin.Generation) bool {
 
 // rejoin moves the fenced s to a round in which no vote that it has forgotten matters, and reports whether it did.
 // That is the shared round if a RecoveryCover has neither voted in it nor left it, or the next if one has not left it.
+// Failing that, it tries the following round likewise: a peer that has rejoined there alone would block all others.
 func (s *State) rejoin(t *quorum.Thresholds, e *Evidence) bool {
 	generation := s.Record.Generation
 	round := max(s.Round, t.FindSharedRound(e.PeerReports, generation))
@@ -48,6 +49,9 @@ func (s *State) rejoin(t *quorum.Thresholds, e *Evidence) bool {
 		if other > generation {
 			newerCount++
 		}
+	}
+	if !t.RecoveryCover.IsReachedBy(e.PeerReports, hasNotLeft) {
+		round++
 	}
 	if newerCount >= t.HolderCount || !t.RecoveryCover.IsReachedBy(e.PeerReports, hasNotLeft) {
 		return false

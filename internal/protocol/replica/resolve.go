@@ -48,15 +48,17 @@ func (s *State) decide(t *quorum.Thresholds, e *Evidence) {
 
 // canAdopt reports whether HolderCount reports hold record, and AdoptionCount hold it or voted for it.
 //
-// Disks from a copy of the fleet can show that too. So a server that is not fenced counts only attestations, and
-// skips a record that a Cover of them refutes. Each of the awaitedCount missing reports counts as refuting.
+// Disks from a copy of the fleet can show that too. So a server that is not fenced counts only servers that can vote,
+// and skips a record that a Cover of attestations refutes. Each of the awaitedCount missing reports counts as refuting.
+// Rejoined holders must count, since their fences may clear only once the servers behind them have joined their round.
 func (s *State) canAdopt(t *quorum.Thresholds, reports []quorum.Report, awaitedCount int, record quorum.Record) bool {
 	count := func(predicate func(*quorum.Report) bool) int {
-		return quorum.Count(reports, func(r *quorum.Report) bool { return (s.Fenced || !r.Fenced) && predicate(r) })
+		return quorum.Count(reports, func(r *quorum.Report) bool { return (s.Fenced || r.CanVote()) && predicate(r) })
 	}
+	isRefuting := func(r *quorum.Report) bool { return !r.Fenced && r.Refutes(record) }
 	return count(func(r *quorum.Report) bool { return r.Record == record }) >= t.HolderCount &&
 		count(func(r *quorum.Report) bool { return r.Supports(record) }) >= t.AdoptionCount &&
-		(s.Fenced || count(func(r *quorum.Report) bool { return r.Refutes(record) })+awaitedCount < t.Cover.Unfenced)
+		(s.Fenced || count(isRefuting)+awaitedCount < t.Cover.Unfenced)
 }
 
 // advanceVoting follows the shared round, locks, closes, selects a permit and completes a vote. s.CanVote must be true.
