@@ -9,6 +9,8 @@ import (
 	"os/user"
 	"strconv"
 	"syscall"
+
+	"example.com/lodestone/internal/coredump"
 )
 
 func getOwner(info fs.FileInfo) Owner {
@@ -36,5 +38,6 @@ func (o Owner) Assume() error {
 	if err := cmp.Or(syscall.Setgroups(groupIDs), syscall.Setgid(o.GroupID), syscall.Setuid(o.UserID)); err != nil {
 		return fmt.Errorf("change to user %d, who owns the directory: %w", o.UserID, err)
 	}
+	coredump.Disable() // Linux has reset the dumpable flag to fs.suid_dumpable.
 	return nil
 }
