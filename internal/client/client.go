@@ -26,14 +26,26 @@ type Client struct {
 	rpc       rpc.Caller
 	repairs   repair.Manager
 	transfers transfer.Manager
+	// claimWatch is nil unless restore.NeedsClaimWatch.
+	claimWatch *restore.ClaimWatch
 }
 
-// stopper implements engine.Stopper.
-type stopper Client
+// owner implements engine.Owner.
+type owner Client
 
-func (s *stopper) Stop() {
-	s.repairs.Stop()
-	s.transfers.ReleaseLimiter()
+func (o *owner) Stop() {
+	o.repairs.Stop()
+	o.transfers.ReleaseLimiter()
+	o.HandleChange()
+}
+
+func (o *owner) HandleChange() {
+	if !restore.NeedsClaimWatch(&o.engine) {
+		o.claimWatch.Stop()
+		o.claimWatch = nil
+	} else if o.claimWatch == nil {
+		o.claimWatch = restore.StartClaimWatch(&o.rpc, &o.repairs)
+	}
 }
 
 // New returns a Client in the state that entries describe. It sends nothing.
@@ -41,7 +53,7 @@ func New(config Config, entries iter.Seq[Entry]) *Client {
 	c := &Client{}
 	c.engine.Lock()
 	defer c.engine.Unlock()
-	c.engine.Init(config, (*stopper)(c))
+	c.engine.Init(config, (*owner)(c))
 	c.rpc.Init(&c.engine, &c.repairs)
 	c.repairs.Init(&c.rpc)
 	c.transfers.Init(&c.rpc, &c.repairs)
@@ -54,7 +66,7 @@ func New(config Config, entries iter.Seq[Entry]) *Client {
 }
 
 // Start begins background work: finishing stored intents, subscribing to grants,
-// repairing unconfirmed coins, noticing claims of sent coins, and auditing.
+// repairing unconfirmed coins, noticing claims of sent and restored coins, and auditing.
 func (c *Client) Start() {
 	c.engine.Lock()
 	defer c.engine.Unlock()
@@ -64,6 +76,7 @@ func (c *Client) Start() {
 	c.repairs.Start()
 	c.transfers.StartIntents()
 	c.repairs.ScheduleClaimCheck()
+	(*owner)(c).HandleChange()
 }
 
 // Stop ends background work. Operations keep running.
@@ -71,6 +84,7 @@ func (c *Client) Stop() {
 	c.engine.Lock()
 	defer c.engine.Unlock()
 	c.repairs.Stop()
+	(*owner)(c).HandleChange()
 }
 
 // Close stops all work. Running operations end with ErrClosed; their intents stay stored.
@@ -89,7 +103,7 @@ func (c *Client) HandleEnvelope(envelope wire.Envelope) {
 
 // Send marks coins as sent and, once that is synced, passes their offers to done
 // in ascending order. The coins are ids or, if ids is nil, the count newest owned
-// coins. It fails with ErrNotOwned, ErrInsufficientCoins or ErrUndecided and changes nothing.
+// coins. It fails with ErrNotOwned, ErrInsufficientCoins, ErrRestoredCoins or ErrUndecided and changes nothing.
 func (c *Client) Send(ids []coin.ID, count int, reference uint64, done func([]Offer, error)) {
 	c.engine.Lock()
 	defer c.engine.Unlock()

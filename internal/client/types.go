@@ -20,6 +20,7 @@ var (
 	ErrInsufficientCoins = ledger.ErrInsufficientCoins
 	ErrNotOwned          = ledger.ErrNotOwned
 	ErrUndecided         = ledger.ErrUndecided
+	ErrRestoredCoins     = ledger.ErrRestoredCoins
 	ErrInvalidOffer      = transfer.ErrInvalidOffer
 )
 

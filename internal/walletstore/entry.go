@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 )
@@ -18,6 +19,8 @@ const (
 	flagMemo
 	flagStamp
 	flagRepair
+	flagRestored
+	flagCopied
 	flagLimit
 )
 
@@ -36,6 +39,8 @@ func computeFlags(entry *client.Entry) (flags uint64) {
 	set(flagMemo, entry.Memo != coin.Memo{})
 	set(flagStamp, entry.Stamp != 0)
 	set(flagRepair, entry.RepairStamp != 0 || entry.RepairedServers != 0)
+	set(flagRestored, entry.Mark == ledger.MarkRestored)
+	set(flagCopied, entry.Mark == ledger.MarkCopied)
 	return flags
 }
 
@@ -117,6 +122,11 @@ func (d *decoder) readEntry() client.Entry {
 	}
 	if flags&flagRepair != 0 {
 		entry.RepairStamp, entry.RepairedServers = d.readUint32(), quorum.Set(d.readUint32())
+	}
+	if flags&flagRestored != 0 {
+		entry.Mark = ledger.MarkRestored
+	} else if flags&flagCopied != 0 {
+		entry.Mark = ledger.MarkCopied
 	}
 	return entry
 }

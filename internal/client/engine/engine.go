@@ -18,8 +18,13 @@ import (
 // MinParallelCount is the fewest coins whose derivations repay starting goroutines.
 const MinParallelCount = 64
 
-// Stopper is the work that ends when an Engine closes, before its operations do.
-type Stopper interface{ Stop() }
+// Owner is the background work of an Engine's wallet.
+type Owner interface {
+	// Stop runs when the Engine closes, before its operations end.
+	Stop()
+	// HandleChange runs after each change of the Ledger.
+	HandleChange()
+}
 
 // Engine is what the components of one wallet share. Its lock guards it and all of them, and every
 // method runs under that lock, except Lock, ForEach and DeriveTree.
@@ -34,8 +39,8 @@ type Engine struct {
 	// Jitter supplies the random values that need not be secret.
 	Jitter rand.PCG
 
-	mutex   sync.Mutex
-	stopper Stopper
+	mutex sync.Mutex
+	owner Owner
 	// callbacks run after the next Unlock.
 	callbacks []func()
 	// closeError is nil until Close.
@@ -46,8 +51,8 @@ type Engine struct {
 }
 
 // Init prepares e, whose lock the caller holds, with an empty Ledger.
-func (e *Engine) Init(config Config, stopper Stopper) {
-	e.Config, e.Size, e.stopper, e.Ledger = config, config.Fleet.Size, stopper, ledger.New()
+func (e *Engine) Init(config Config, owner Owner) {
+	e.Config, e.Size, e.owner, e.Ledger = config, config.Fleet.Size, owner, ledger.New()
 	e.Config.Random = cmp.Or(config.Random, cryptorand.Reader)
 	e.Jitter.Seed(e.DrawSecret(), e.DrawSecret())
 }
@@ -78,7 +83,7 @@ func (e *Engine) Close(err error) {
 		return
 	}
 	e.closeError = err
-	e.stopper.Stop()
+	e.owner.Stop()
 	for len(e.operations) > 0 {
 		e.operations[0].End(err)
 	}
@@ -112,6 +117,7 @@ func (e *Engine) Commit(entries []ledger.Entry, then func()) {
 		}
 		e.Ledger.Apply(entry)
 	}
+	e.owner.HandleChange()
 	switch {
 	case len(entries) == 0 && then != nil:
 		then()

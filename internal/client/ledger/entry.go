@@ -29,7 +29,7 @@ const (
 	EntryChecked
 	// EntryAdopted is EntrySaved for a version that another copy of the wallet saved. It is not new money.
 	EntryAdopted
-	// EntryRecreated starts the restore of a wallet that was just created from a backup.
+	// EntryRecreated starts the restore that belongs to a gap, as EntryGap does.
 	EntryRecreated
 	// EntryRestoring records an unfinished restore, which has covered the coin IDs below Version.Coin.
 	EntryRestoring
@@ -39,6 +39,13 @@ const (
 	EntryRecovery
 	// EntryAuditDue sets the Stamp at which every coin is next checked on every server.
 	EntryAuditDue
+	// EntryGap begins the gap with the RestoreID Reference and the GapCause Stamp. It marks
+	// the intents and the coins that are not sent, and starts a restore.
+	EntryGap
+	// EntryGapState replaces the Gap and nothing else; see Gap.BuildStateEntry.
+	EntryGapState
+	// EntryMoveConfirmed takes back the latest EntryGap, which has CauseCopy, except for its RestoreID.
+	EntryMoveConfirmed
 	// EntryKindLimit is one more than the highest kind.
 	EntryKindLimit
 )
@@ -83,6 +90,8 @@ type Entry struct {
 	Fate Fate
 	// IsInvalid means that the offer of an EntryRejected was invalid, not taken. The Host derives the history from it. It is not stored.
 	IsInvalid bool
+	// Mark is that of the coin which an EntrySaved or EntryAdopted credits, or which an EntryIntent will.
+	Mark Mark
 	// UnconfirmedServers holds the servers on which the coin is not known to pass.
 	UnconfirmedServers quorum.Set
 	// Reference is the caller's label for the operation. EntrySaved, EntryAdopted

@@ -38,12 +38,15 @@ type Holding struct {
 	State HoldingState
 	// IsCancelling means that the coin is in StateRotating and was sent.
 	IsCancelling bool
+	// IsRestored means that a forgotten payment may contain the coin; see Mark.
+	IsRestored bool
 	// UnconfirmedServers holds the servers on which the coin is known or feared not to pass.
 	UnconfirmedServers quorum.Set
 }
 
-// Balance counts a wallet's coins by state. Suspect counts the coins with any unconfirmed server.
-type Balance struct{ Owned, Sent, Incoming, Rotating, Suspect int }
+// Balance counts a wallet's coins by state. Suspect counts the coins with any unconfirmed server,
+// and Restored the owned coins with a Mark.
+type Balance struct{ Owned, Sent, Incoming, Rotating, Suspect, Restored int }
 
 type holding struct {
 	generation coin.Generation
@@ -51,6 +54,7 @@ type holding struct {
 	stamps     wire.Stamps
 	isSent     bool
 	isRotating bool
+	mark       Mark
 }
 
 func (h holding) getState() HoldingState {
@@ -90,7 +94,8 @@ type Ledger struct {
 	rotatingCount int32
 	// lostCount counts the intents that isLost.
 	lostCount int32
-	restore   restoreProgress
+	// restore is nil in most wallets.
+	restore *restoreState
 }
 
 // New returns an empty Ledger.
@@ -142,7 +147,11 @@ func (l *Ledger) applyEntry(entry *Entry) {
 	l.updateProvisional(entry)
 	switch entry.Kind {
 	case EntryIntent:
-		lazymap.Put(&l.intents, version, new(*entry))
+		intent := *entry
+		if replaced := l.intents[version]; replaced != nil && intent.Mark == MarkNone {
+			intent.Mark = replaced.Mark
+		}
+		lazymap.Put(&l.intents, version, &intent)
 		held.isRotating = true
 	case EntryRejected:
 		delete(l.intents, version)
@@ -151,6 +160,9 @@ func (l *Ledger) applyEntry(entry *Entry) {
 		held.isSent = true
 	case EntryRecreated, EntryRestoring, EntryRestored:
 		l.applyRestoreEntry(entry)
+		return
+	case EntryGap, EntryGapState, EntryMoveConfirmed:
+		l.applyGapEntry(entry)
 		return
 	case EntrySaved, EntryAdopted:
 		l.applySaved(entry)
@@ -194,7 +206,10 @@ func (l *Ledger) applySaved(entry *Entry) {
 		l.retire(coin.Version{Coin: version.Coin, Generation: held.generation})
 	}
 	l.indexCoin(version.Coin)
-	l.putHolding(version.Coin, holding{generation: version.Generation, memo: entry.Memo, stamps: entry.getStamps(), isRotating: l.intents[version] != nil})
+	l.putHolding(version.Coin, holding{
+		generation: version.Generation, memo: entry.Memo, stamps: entry.getStamps(),
+		isRotating: l.intents[version] != nil, mark: entry.Mark,
+	})
 	l.setUnconfirmedServers(version.Coin, entry.UnconfirmedServers)
 	l.newestStamps = l.newestStamps.Merge(entry.getStamps())
 }
@@ -206,8 +221,10 @@ func (l *Ledger) find(version coin.Version) (holding, bool) {
 }
 
 func (l *Ledger) removeHolding(id coin.ID) {
-	if l.holdings[id].isRotating {
+	if held := l.holdings[id]; held.isRotating {
 		l.rotatingCount--
+	} else if held.isRestored() {
+		l.editRestore().restoredCount--
 	}
 	delete(l.holdings, id)
 	delete(l.sent, id)
@@ -222,6 +239,9 @@ func (l *Ledger) putHolding(id coin.ID, held holding) {
 	case StateSent:
 		lazymap.Put(&l.sent, id, struct{}{})
 	default:
+		if held.isRestored() {
+			l.editRestore().restoredCount++
+		}
 		if len(l.order) > 2*len(l.holdings)+8 {
 			l.order = l.listOwnedByAge()
 		}
@@ -274,6 +294,7 @@ func (l *Ledger) GetEntries(size quorum.Size) []Entry {
 		entries = append(entries, Entry{Kind: EntrySaved, Version: version, Memo: l.holdings[id].memo, UnconfirmedServers: l.unconfirmedServers[id]})
 		//safeguard:drop compaction-keeps-stamps
 		entries[len(entries)-1].setStamps(l.holdings[id].stamps)
+		entries[len(entries)-1].Mark = l.holdings[id].mark
 		if l.holdings[id].isSent {
 			entries = append(entries, Entry{Kind: EntrySent, Version: version})
 		}
@@ -281,7 +302,7 @@ func (l *Ledger) GetEntries(size quorum.Size) []Entry {
 	for _, pending := range l.ListIntents() {
 		entries = append(entries, *pending)
 	}
-	entries = l.restore.appendEntries(entries)
+	entries = l.getRestore().appendEntries(entries)
 	if l.auditStamp != 0 {
 		entries = append(entries, Entry{Kind: EntryAuditDue, Stamp: uint32(l.auditStamp)})
 	}

@@ -52,7 +52,7 @@ func TestGetEntriesRestoresStateAndBalanceMatchesHoldings(t *testing.T) {
 			for _, held := range original.GetHoldings() {
 				counts[held.State]++
 			}
-			expected := Balance{counts[StateOwned], counts[StateSent], counts[StateIncoming], counts[StateRotating], len(original.unconfirmedServers)}
+			expected := Balance{counts[StateOwned], counts[StateSent], counts[StateIncoming], counts[StateRotating], len(original.unconfirmedServers), 0}
 			if balance := original.GetBalance(); balance != expected || len(original.listOwnedByAge()) != expected.Owned {
 				t.Fatalf("seed %d, step %d: balance %+v with order %v, expected %+v", seed, step, balance, original.order, expected)
 			}

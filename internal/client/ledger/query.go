@@ -134,7 +134,10 @@ func (l *Ledger) ListIntentVersions() []coin.Version {
 
 func (l *Ledger) describe(version coin.Version) Holding {
 	held := l.holdings[version.Coin]
-	return Holding{Version: version, State: held.getState(), IsCancelling: held.isRotating && held.isSent, UnconfirmedServers: l.unconfirmedServers[version.Coin]}
+	return Holding{
+		Version: version, State: held.getState(), IsCancelling: held.isRotating && held.isSent,
+		IsRestored: held.mark != MarkNone, UnconfirmedServers: l.unconfirmedServers[version.Coin],
+	}
 }
 
 // GetHoldings returns every held and incoming coin, ascending.
@@ -167,5 +170,6 @@ func (l *Ledger) GetBalance() Balance {
 	return Balance{
 		Owned: len(l.holdings) - len(l.sent) - rotatingCount, Sent: len(l.sent),
 		Incoming: len(l.intents) - rotatingCount - int(l.lostCount), Rotating: rotatingCount, Suspect: len(l.unconfirmedServers),
+		Restored: l.CountRestored(),
 	}
 }

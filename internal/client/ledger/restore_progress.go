@@ -1,16 +1,36 @@
 package ledger
 
-import (
-	"slices"
+import "example.com/lodestone/internal/protocol/coin"
 
-	"example.com/lodestone/internal/protocol/coin"
-)
+// restoreState is the state of a wallet that has had a restore or a gap.
+type restoreState struct {
+	restoreProgress
+	gap Gap
+	// restoredCount counts the holdings that isRestored.
+	restoredCount int
+}
+
+// getRestore returns a copy of the restoreState, or the zero value.
+func (l *Ledger) getRestore() restoreState {
+	if l.restore == nil {
+		return restoreState{}
+	}
+	return *l.restore
+}
+
+// editRestore returns the restoreState, which it creates if necessary.
+func (l *Ledger) editRestore() *restoreState {
+	if l.restore == nil {
+		l.restore = &restoreState{}
+	}
+	return l.restore
+}
 
 // restoreProgress is the state of a restore.
 type restoreProgress struct {
 	isUnfinished bool
-	// isFirst means that the restore created the wallet.
-	isFirst bool
+	// isForGap means that the restore belongs to a gap, which explains the coins that it finds.
+	isForGap bool
 	// nextID is the lowest coin ID that the restore has not covered.
 	nextID coin.ID
 	// undecided holds the versions that no check has decided, or is nil before MarkHeldUndecided. It is not stored.
@@ -22,37 +42,36 @@ func BuildRestoringEntry(nextID coin.ID) Entry {
 	return Entry{Kind: EntryRestoring, Version: coin.Version{Coin: nextID}}
 }
 
-// appendEntries appends the entries that restore p.
-func (p restoreProgress) appendEntries(entries []Entry) []Entry {
-	if p.isFirst {
+// appendEntries appends the entries that restore s.
+func (s restoreState) appendEntries(entries []Entry) []Entry {
+	if s.gap != (Gap{}) {
+		entries = append(entries, s.gap.BuildStateEntry())
+	}
+	if s.isForGap {
 		entries = append(entries, Entry{Kind: EntryRecreated})
 	}
-	if p.isUnfinished {
-		entries = append(entries, BuildRestoringEntry(p.nextID))
+	if s.isUnfinished {
+		entries = append(entries, BuildRestoringEntry(s.nextID))
 	}
 	return entries
 }
 
 func (l *Ledger) applyRestoreEntry(entry *Entry) {
-	switch entry.Kind {
+	switch state := l.editRestore(); entry.Kind {
 	case EntryRecreated:
-		l.restore = restoreProgress{isUnfinished: true, isFirst: true}
+		state.restoreProgress = restoreProgress{isUnfinished: true, isForGap: true}
 	case EntryRestoring:
-		l.restore.isUnfinished, l.restore.nextID = true, entry.Version.Coin
+		state.isUnfinished, state.nextID = true, entry.Version.Coin
 	default:
-		if l.restore.isFirst {
-			// Send goes on taking the oldest coins; see SelectOwnedCoins.
-			l.order = l.listOwnedByAge()
-			slices.Reverse(l.order)
-		}
-		l.restore = restoreProgress{}
+		state.restoreProgress = restoreProgress{}
 	}
 }
 
 // IsRestoring reports whether a restore has started and not finished, so that the wallet may lack coins.
-func (l *Ledger) IsRestoring() bool {
-	return l.restore.isUnfinished
-}
+func (l *Ledger) IsRestoring() bool { return l.getRestore().isUnfinished }
+
+// IsGapMissing reports whether an EntryRecreated has started the unfinished restore, and no EntryGap has followed.
+func (l *Ledger) IsGapMissing() bool { return l.getRestore().isForGap && l.GetGap() == Gap{} }
 
 // GetRestoreStart returns the lowest coin ID that the unfinished restore has not covered, or 0.
-func (l *Ledger) GetRestoreStart() coin.ID { return l.restore.nextID }
+func (l *Ledger) GetRestoreStart() coin.ID { return l.getRestore().nextID }

@@ -31,10 +31,12 @@ func (l *Ledger) SelectHeldCoins(ids []coin.ID) ([]coin.Version, error) {
 	return l.ListVersions(slices.Clone(ids)), nil
 }
 
-// SelectOwnedCoins returns a copy of ids or, if ids is nil, the count newest owned coins that are not undecided.
-// A wallet that a restore has just created takes the oldest, since the newest are the likeliest
-// to be in a payment that the backup lacks. The caller must mark the coins as sent.
+// SelectOwnedCoins returns a copy of ids or, if ids is nil, the count newest owned coins
+// that are neither restored nor undecided. The caller must mark the coins as sent.
 func (l *Ledger) SelectOwnedCoins(ids []coin.ID, count int) ([]coin.ID, error) {
+	if err := l.checkNotRestored(ids, count); err != nil {
+		return nil, err
+	}
 	if err := l.checkDecided(ids, count); err != nil {
 		return nil, err
 	}
@@ -48,12 +50,8 @@ func (l *Ledger) SelectOwnedCoins(ids []coin.ID, count int) ([]coin.ID, error) {
 		return nil, fmt.Errorf("send %d coins: %w: %d can be sent", count, ErrInsufficientCoins, ownedCount)
 	}
 	selected := make(map[coin.ID]struct{}, count)
-	candidates := slices.Backward(l.order)
-	if l.restore.isFirst {
-		candidates = slices.All(l.order)
-	}
-	for _, id := range candidates {
-		if l.IsOwned(id) && !l.IsUndecided(id) {
+	for _, id := range slices.Backward(l.order) {
+		if l.IsOwned(id) && !l.IsRestored(id) && !l.IsUndecided(id) {
 			if selected[id] = struct{}{}; len(selected) == count {
 				break
 			}
@@ -63,7 +61,7 @@ func (l *Ledger) SelectOwnedCoins(ids []coin.ID, count int) ([]coin.ID, error) {
 	return listKeys(selected), nil
 }
 
-// trimOrder removes from both ends of order the coins that are in selected or not owned.
+// trimOrder removes from the end of order the coins that are in selected or not owned.
 func (l *Ledger) trimOrder(selected map[coin.ID]struct{}) {
 	isStale := func(id coin.ID) bool {
 		_, isSelected := selected[id]
@@ -71,9 +69,6 @@ func (l *Ledger) trimOrder(selected map[coin.ID]struct{}) {
 	}
 	for len(l.order) > 0 && isStale(l.order[len(l.order)-1]) {
 		l.order = l.order[:len(l.order)-1]
-	}
-	for l.restore.isFirst && len(l.order) > 0 && isStale(l.order[0]) {
-		l.order = l.order[1:]
 	}
 }
 
