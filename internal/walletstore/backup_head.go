@@ -25,7 +25,7 @@ func (b *Backup) ReadHead() (BackupHead, error) {
 			head.LastIDs[wallet.Name] = 0
 		case item.operation != nil && len(item.operation.Coins) > 0:
 			head.LastIDs[wallet.Name] = item.operation.ID
-			if item.operation.isSendOrMint() && item.operation.HasCallerKey() {
+			if item.operation.IsSendOrMint() && item.operation.HasCallerKey() {
 				head.StoredKeys[wallet.Name] = append(head.StoredKeys[wallet.Name], wallet.computeKeyTag(item.operation.Key))
 			}
 		}

@@ -31,7 +31,7 @@ func buildMerchantBackup(operationCount int) *Backup {
 				key, id := fmt.Sprint("order-", index), 1_700_000_000_000_000+uint64(index)*8641
 				digest := sha256.Sum256([]byte(key))
 				operation := &Operation{ID: id, Kind: KindReceive, Time: time.UnixMicro(int64(id)), Key: key, RequestDigest: digest[:16], BalanceChange: 1}
-				if operation.addCoin(OperationCoin{buildVersion(coin.ID(index), 1), StatusSaved}); !yield(operation, nil) {
+				if operation.AddCoin(OperationCoin{Version: buildVersion(coin.ID(index), 1), Status: StatusSaved}); !yield(operation, nil) {
 					return
 				}
 			}

@@ -29,7 +29,7 @@ func (t transaction) findOperations(number walletNumber, term string, unindexedI
 		if err != nil {
 			return nil, err
 		}
-		if slices.Contains(operation.listHeadTerms(), term) {
+		if slices.Contains(listHeadTerms(operation), term) {
 			operations = append(operations, operation)
 		}
 	}
@@ -43,31 +43,31 @@ func (t transaction) putOperationRow(number walletNumber, operation *Operation) 
 	return t.putRow(buildRowKey(number, tableOperation, operation.ID), appendOperation(nil, operation))
 }
 
-// putOperation writes operation and brings its index rows up to date.
-func (t transaction) putOperation(number walletNumber, operation *trackedOperation) error {
-	headTerms := operation.listHeadTerms()
-	terms := headTerms
-	if !operation.isStored {
-		terms = operation.listTerms()
+// putOperation writes operation and brings its index rows up to date. previous is its stored state, or nil.
+func (t transaction) putOperation(number walletNumber, operation, previous *Operation) error {
+	var terms, indexedTerms []string
+	if previous == nil {
+		terms = listTerms(operation)
+	} else {
+		terms, indexedTerms = listHeadTerms(operation), listStoredTerms(previous)
 	}
 	for _, term := range terms {
-		if slices.Contains(operation.indexedTerms, term) {
+		if slices.Contains(indexedTerms, term) {
 			continue
 		}
 		if err := t.rows.Put(t.keys.buildIndexKey(number, term, operation.ID), nil); err != nil {
 			return err
 		}
 	}
-	for _, term := range operation.indexedTerms {
-		if slices.Contains(headTerms, term) {
+	for _, term := range indexedTerms {
+		if slices.Contains(terms, term) {
 			continue
 		}
 		if err := t.rows.Delete(t.keys.buildIndexKey(number, term, operation.ID)); err != nil {
 			return err
 		}
 	}
-	operation.indexedTerms, operation.isStored = headTerms, true
-	return t.putOperationRow(number, &operation.Operation)
+	return t.putOperationRow(number, operation)
 }
 
 // FindOperation returns the synced operation id, or nil. Like every read of the
@@ -117,7 +117,7 @@ func getNewest(operations []*Operation, err error) (*Operation, error) {
 func (s *Store) ListOperationsByKey(key string) ([]*Operation, error) {
 	operations, err := s.findOperations(buildKeyTerm(key))
 	// A receive that saved nothing has the key too, but has left it free for the lost operation.
-	if err == nil && !slices.ContainsFunc(operations, (*Operation).isSendOrMint) {
+	if err == nil && !slices.ContainsFunc(operations, (*Operation).IsSendOrMint) {
 		if err := s.checkKeyNotLost(key); err != nil {
 			return nil, err
 		}

@@ -139,9 +139,9 @@ func (i *importer) writeOperation(t transaction, operation *Operation) error {
 		return err
 	}
 	if i.header.lastID = operation.ID; i.backup.IsRestore {
-		operation.leaveReportToOriginal()
+		operation.LeaveReportToOriginal()
 	}
-	for _, term := range operation.listTerms() {
+	for _, term := range listTerms(operation) {
 		i.indexKeys = append(i.indexKeys, [indexKeySize]byte(t.keys.buildIndexKey(i.getNumber(), term, operation.ID)))
 	}
 	return t.putOperationRow(i.getNumber(), operation)

@@ -40,27 +40,26 @@ func listCreditTerms(versions []coin.Version) (terms []string) {
 }
 
 // listTerms returns the terms under which the index finds o.
-func (o *Operation) listTerms() []string {
+func listTerms(o *Operation) []string {
 	if o.Kind != KindReceive && o.Kind != KindCancel && o.Kind != KindRestore {
-		return o.listHeadTerms()
+		return listHeadTerms(o)
 	}
 	versions := make([]coin.Version, len(o.Coins))
 	for index := range versions {
-		versions[index] = o.getSpentVersion(index)
+		versions[index] = o.GetSpentVersion(index)
 	}
-	return append(o.listHeadTerms(), listCreditTerms(versions)...)
+	return append(listHeadTerms(o), listCreditTerms(versions)...)
 }
 
 // listHeadTerms returns listTerms without the credit terms, which are many and never change.
-func (o *Operation) listHeadTerms() (terms []string) {
-	isOpen, isUnreported := o.StatusCounts[StatusOpen] > 0, o.ReportState != ReportNotDue
-	if isOpen {
+func listHeadTerms(o *Operation) (terms []string) {
+	if o.StatusCounts[StatusOpen] > 0 {
 		terms = append(terms, termOpen)
 	}
-	if isUnreported {
+	if o.IsUnreported() {
 		terms = append(terms, termUnreported)
 	}
-	if len(o.RequestDigest) > 0 && (isUnreported || isOpen && o.Key == "" && o.Kind != KindSend) {
+	if o.HasAutomaticKey() {
 		terms = append(terms, buildRequestTerm(o.Kind, o.RequestDigest))
 	}
 	if o.Key != "" {
@@ -69,7 +68,7 @@ func (o *Operation) listHeadTerms() (terms []string) {
 	if strings.HasPrefix(o.Key, TemporaryKeyPrefix) {
 		terms = append(terms, termTemporaryKey)
 	}
-	if len(o.Coins) > 0 && o.isSendOrMint() {
+	if len(o.Coins) > 0 && o.IsSendOrMint() {
 		terms = append(terms, buildFirstCoinTerm(o.Kind, o.Coins[0].Version))
 	}
 	return terms
@@ -93,8 +92,8 @@ func (s *Store) FindCredits(versions []coin.Version) (map[coin.Version]bool, err
 				return err
 			}
 			for index, item := range operation.Coins {
-				version := operation.getSpentVersion(index)
-				if _, isSelected := isCredited[version]; isSelected && item.Status.isCredit() {
+				version := operation.GetSpentVersion(index)
+				if _, isSelected := isCredited[version]; isSelected && item.Status.IsCredit() {
 					isCredited[version] = true
 				}
 			}

@@ -30,19 +30,17 @@ func (s *Store) computeTagPrefix() []byte {
 	return deriveKey(&s.Seed, "lodestone wallet tag")[:walletPrefixSize]
 }
 
-func (o *Operation) isSendOrMint() bool { return o.Kind == KindSend || o.Kind == KindMint }
-
-// tagNewKey records the key of operation in the commit log, if the key is new and a repeat would pay again without it.
-func (s *Store) tagNewKey(t transaction, operation *trackedOperation) {
-	if operation.isSendOrMint() && operation.HasCallerKey() && !slices.Contains(operation.indexedTerms, buildKeyTerm(operation.Key)) {
-		t.rows.AddTag(s.computeKeyTag(operation.Key))
+// tagKeyChange records in the commit log that a send or mint loses or gains a key, without which its repeat would pay
+// again. previous is the stored state of operation, or nil.
+func (s *Store) tagKeyChange(t transaction, operation, previous *Operation) {
+	if !operation.IsSendOrMint() || previous != nil && previous.Key == operation.Key {
+		return
 	}
-}
-
-// tagReleasedKey records in the commit log that operation loses its key, if newKey is another one.
-func (s *Store) tagReleasedKey(t transaction, operation *Operation, newKey string) {
-	if operation.isSendOrMint() && operation.HasCallerKey() && operation.Key != newKey {
-		t.rows.AddTag(buildReleaseTag(s.computeKeyTag(operation.Key)))
+	if previous != nil && previous.HasCallerKey() {
+		t.rows.AddTag(buildReleaseTag(s.computeKeyTag(previous.Key)))
+	}
+	if operation.HasCallerKey() {
+		t.rows.AddTag(s.computeKeyTag(operation.Key))
 	}
 }
 
@@ -73,7 +71,7 @@ func (s *Store) selectOwnTags(tags []treefile.Tag) []treefile.Tag {
 // selectMissingTags returns the tags of s in loggedTags that no send or mint in operations has. It changes loggedTags.
 func (s *Store) selectMissingTags(loggedTags treefile.TagCounts, operations []*Operation) []treefile.Tag {
 	for _, operation := range operations {
-		if operation.isSendOrMint() {
+		if operation.IsSendOrMint() {
 			delete(loggedTags, s.computeKeyTag(operation.Key))
 		}
 	}

@@ -2,118 +2,55 @@ package walletstore
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
-	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
-// OperationKind is the type of an Operation. The values are part of the stored format.
-type OperationKind uint8
-
-// The operation kinds.
-const (
-	KindSend OperationKind = iota + 1
-	KindReceive
-	KindMint
-	KindCancel
-	KindRotate
-	KindRepair
-	KindRestore
-	KindSpent
-	kindLimit
+// The types of the history. Package operation documents them.
+type (
+	Operation     = operation.Record
+	OperationKind = operation.Kind
+	OperationCoin = operation.Coin
+	CoinStatus    = operation.Status
+	ReportState   = operation.ReportState
 )
 
-// CoinStatus is what became of one coin of an Operation. The values are part of the stored format.
-type CoinStatus uint8
-
-// The coin statuses.
+// The values of OperationKind.
 const (
-	// StatusOpen is an unfinished transfer, or a sent coin without a known claim.
-	StatusOpen CoinStatus = iota
-	// StatusSaved means that this wallet got the coin: for KindSend, that it took the coin back.
-	StatusSaved
-	// StatusGone means that this wallet did not get the coin: for KindSend, that it was claimed.
-	StatusGone
-	// StatusAdopted means that another operation, or another copy of this wallet, got the coin for it.
-	StatusAdopted
-	// StatusInvalid means that a quorum does not accept the spend tokens.
-	StatusInvalid
-	statusLimit
+	KindSend    = operation.KindSend
+	KindReceive = operation.KindReceive
+	KindMint    = operation.KindMint
+	KindCancel  = operation.KindCancel
+	KindRotate  = operation.KindRotate
+	KindRepair  = operation.KindRepair
+	KindRestore = operation.KindRestore
+	KindSpent   = operation.KindSpent
+	kindLimit   = operation.KindLimit
 )
 
-func (s CoinStatus) isCredit() bool { return s == StatusSaved || s == StatusAdopted }
+// The values of CoinStatus.
+const (
+	StatusOpen    = operation.StatusOpen
+	StatusSaved   = operation.StatusSaved
+	StatusGone    = operation.StatusGone
+	StatusAdopted = operation.StatusAdopted
+	StatusInvalid = operation.StatusInvalid
+	statusLimit   = operation.StatusLimit
+)
+
+// The values of ReportState.
+const (
+	ReportNotDue     = operation.ReportNotDue
+	ReportDue        = operation.ReportDue
+	DeliveryDue      = operation.DeliveryDue
+	ResumeDue        = operation.ResumeDue
+	reportStateLimit = operation.ReportStateLimit
+)
 
 // TemporaryKeyPrefix starts the idempotency keys that [Store.ListTemporaryOperations] finds.
 const TemporaryKeyPrefix = "unfinished-"
-
-// OperationCoin is one coin of an Operation. For a transfer, Version is the version spent.
-type OperationCoin struct {
-	coin.Version
-	Status CoinStatus
-}
-
-// Operation is one item of a wallet's history.
-type Operation struct {
-	// ID is assigned by the Store. IDs ascend in the order of storage.
-	ID   uint64
-	Kind OperationKind
-	// Time is stored in milliseconds, as is ClaimTime, at which a coin of a KindSend was last seen claimed.
-	Time, ClaimTime time.Time
-	// Key is the idempotency key, or empty. RequestDigest identifies the request; data of version 2 has it only with a key.
-	Key           string
-	RequestDigest []byte
-	ReportState   ReportState
-	// isStateInferred means that the record lacked the ReportState, and the index lacks the terms that follow from it.
-	isStateInferred bool
-	// Servers holds the servers that a KindRepair operation fixed.
-	Servers quorum.Set
-	Coins   []OperationCoin
-	// StatusCounts holds the number of coins with each status. The Store computes it.
-	StatusCounts [statusLimit]int
-	// BalanceChange is the operation's share of the number of held coins. The Store computes it.
-	BalanceChange int
-	// UncertainCount counts the coins of a KindSend whose StatusSaved or StatusGone says only whether the wallet has them.
-	UncertainCount int
-}
-
-func (o *Operation) addCoin(item OperationCoin) {
-	o.Coins = append(o.Coins, item)
-	o.StatusCounts[item.Status]++
-}
-
-// recountStatuses gives o a copy of its coins, and computes StatusCounts.
-func (o *Operation) recountStatuses() {
-	o.Coins, o.StatusCounts = slices.Clone(o.Coins), [statusLimit]int{}
-	for _, item := range o.Coins {
-		o.StatusCounts[item.Status]++
-	}
-}
-
-// ListOpenVersions returns the coins with StatusOpen.
-func (o *Operation) ListOpenVersions() (versions []coin.Version) {
-	for _, item := range o.Coins {
-		if item.Status == StatusOpen {
-			versions = append(versions, item.Version)
-		}
-	}
-	return versions
-}
-
-// getSpentVersion returns the version from which the coin at index was transferred. A restore lists the versions that it found.
-func (o *Operation) getSpentVersion(index int) coin.Version {
-	version := o.Coins[index].Version
-	if o.Kind == KindRestore {
-		version.Generation--
-	}
-	return version
-}
-
-// HasCallerKey reports whether the caller chose a key, by which it can always read the outcome of o.
-func (o *Operation) HasCallerKey() bool {
-	return o.Key != "" && o.ReportState == ReportNotDue
-}
 
 // hasUncertainCountFlag in the kind byte of an operation means that its UncertainCount ends the record.
 const hasUncertainCountFlag = 0x40
@@ -123,7 +60,7 @@ func appendOperation(buffer []byte, operation *Operation) []byte {
 	if operation.UncertainCount > 0 {
 		kindByte |= hasUncertainCountFlag
 	}
-	if operation.ReportState == ReportNotDue && operation.inferReportState() == ReportNotDue {
+	if operation.ReportState == ReportNotDue && inferReportState(operation) == ReportNotDue {
 		buffer = append(buffer, kindByte)
 	} else {
 		buffer = append(buffer, kindByte|hasReportStateFlag, byte(operation.ReportState))
@@ -155,11 +92,11 @@ func (d *decoder) readVersion1Operation(kind OperationKind) *Operation {
 	}
 	d.require(operation.Kind >= KindSend && operation.Kind < kindLimit && operation.ID != 0)
 	for range d.readCount() {
-		item := OperationCoin{d.readVersion(), CoinStatus(d.readByte())}
+		item := OperationCoin{Version: d.readVersion(), Status: CoinStatus(d.readByte())}
 		if d.require(item.Status < statusLimit); d.err != nil {
 			break
 		}
-		operation.addCoin(item)
+		operation.AddCoin(item)
 	}
 	return operation
 }
@@ -176,7 +113,7 @@ func (d *decoder) readOperation() *Operation {
 		operation.UncertainCount = int(d.readUint32())
 	}
 	if kindByte&hasReportStateFlag == 0 && d.err == nil {
-		operation.convertReportState()
+		convertReportState(operation)
 	}
 	return operation
 }

@@ -36,7 +36,7 @@ func (r *ownReceives) addOperation(t transaction, number walletNumber, operation
 				send.Coins[index].Status = StatusGone
 			}
 		}
-		send.recountStatuses()
+		send.RecountStatuses()
 		send.ClaimTime, send.BalanceChange = operation.Time, send.BalanceChange-len(isClaimed)
 		operation.BalanceChange += len(isClaimed)
 		if err := t.putOperationRow(number, send); err != nil {

@@ -67,7 +67,7 @@ func TestRestoreLeavesSavedCoinsToTheOriginal(t *testing.T) {
 	for index, statuses := range [][]CoinStatus{{StatusSaved}, {StatusSaved, StatusOpen}} {
 		operation := Operation{Kind: KindReceive, Time: time.Now(), RequestDigest: []byte{byte(index)}, ReportState: ReportDue}
 		for offset, status := range statuses {
-			operation.addCoin(OperationCoin{buildVersion(coin.ID(10*index+offset), 1), status})
+			operation.AddCoin(OperationCoin{Version: buildVersion(coin.ID(10*index+offset), 1), Status: status})
 		}
 		store.QueueOperation(store.BeginOperation(operation))
 	}
@@ -86,11 +86,11 @@ func TestRestoreLeavesSavedCoinsToTheOriginal(t *testing.T) {
 }
 
 func TestImportShowsAnOwnReceiveOfVersion2AsAClaim(t *testing.T) {
-	received, cancelled := OperationCoin{buildVersion(1, 1), StatusSaved}, OperationCoin{buildVersion(2, 1), StatusSaved}
+	received, cancelled := OperationCoin{Version: buildVersion(1, 1), Status: StatusSaved}, OperationCoin{Version: buildVersion(2, 1), Status: StatusSaved}
 	old := content{operations: []*Operation{{ID: 1, Kind: KindSend}, {ID: 2, Kind: KindReceive, Time: time.UnixMilli(5).UTC()}}}
-	old.operations[0].addCoin(received)
-	old.operations[0].addCoin(cancelled)
-	old.operations[1].addCoin(received)
+	old.operations[0].AddCoin(received)
+	old.operations[0].AddCoin(cancelled)
+	old.operations[1].AddCoin(received)
 	backup, config := sampleBackup, buildConfig(t)
 	backup.records = func(yield func(record, error) bool) { old.yieldRecords(yield, Identity{Seed: backup.Seed}) }
 	requireSuccess(t, Create(t.Context(), config, &backup))

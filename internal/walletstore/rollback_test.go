@@ -33,7 +33,7 @@ func TestRollbackIsHandledWhereverTheOpenCrashes(t *testing.T) {
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError))
 	source, stores := createHost(t, "alice", "bob")
 	storeOperation(t, stores[0], KindSend, "a", buildVersion(1, 1))
-	stores[0].AddOperation(Operation{Kind: KindReceive, Key: "b"}, []OperationCoin{{buildVersion(9, 1), StatusGone}})
+	stores[0].AddOperation(Operation{Kind: KindReceive, Key: "b"}, []OperationCoin{{Version: buildVersion(9, 1), Status: StatusGone}})
 	requireSuccess(t, stores[0].Sync())
 	older := readFile(t, source.getPath(databaseFileName))
 	storeOperation(t, stores[0], KindSend, "b", buildVersion(2, 1))

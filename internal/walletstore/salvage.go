@@ -156,8 +156,8 @@ func completeEntries(entries []client.Entry, operations []*Operation) []client.E
 		for index, item := range operation.Coins {
 			switch {
 			case operation.Kind == KindRepair:
-			case item.Status.isCredit():
-				addHolding(operation.getSpentVersion(index).Next())
+			case item.Status.IsCredit():
+				addHolding(operation.GetSpentVersion(index).Next())
 			case item.Status == StatusGone && !isIncoming:
 				entries = append(entries, client.Entry{Kind: client.EntrySpent, Version: item.Version})
 			case item.Status == StatusOpen && operation.Kind == KindSend:
@@ -191,7 +191,7 @@ func (c *content) endTransfersWithoutIntents() {
 				operation.Coins[index].Status = StatusInvalid
 			}
 		}
-		operation.recountStatuses()
+		operation.RecountStatuses()
 		return len(operation.Coins) == 0
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/coin"
 )
 
@@ -49,7 +50,7 @@ type Store struct {
 
 	// These fields belong to the writer.
 	header  header
-	tracker tracker
+	tracker operation.Tracker
 	ids     idGenerator
 }
 
@@ -62,27 +63,16 @@ type queue struct {
 
 // change has one of its fields set.
 type change struct {
-	entries   []client.Entry
-	started   *startedOperation
-	keyChange *keyChange
+	operation.Change
+	started *startedOperation
 	// creation is the initial content of a new wallet.
 	creation  *content
 	isClosure bool
 }
 
-// keyChange replaces the idempotency key of the stored operation id.
-type keyChange struct {
-	id  uint64
-	key string
-	// isResume means that only the report state changes; see MarkResumed.
-	isResume bool
-	// requestDigest, unless it is nil, is all that changes.
-	requestDigest []byte
-}
-
 // startedOperation is a new operation. It belongs to the writer once it is queued.
 type startedOperation struct {
-	trackedOperation
+	Operation
 	isQueued bool
 	storedID atomic.Uint64
 }
@@ -96,7 +86,7 @@ func (s *Store) load(t transaction) (err error) {
 	s.isAccountClosed.Store(s.header.isClosed)
 	operations, err := t.findOperations(s.number, termOpen)
 	for _, operation := range operations {
-		s.tracker.trackCoins(trackStored(operation), 0)
+		s.tracker.TrackCoins(operation, 0)
 	}
 	return cmp.Or(err, s.loadInferredIDs(t, operations))
 }
@@ -145,10 +135,10 @@ func (s *Store) Append(entries []client.Entry, done func(error)) {
 				continue
 			}
 			if started.Kind == KindSend {
-				started.addCoin(OperationCoin{Version: entry.Version})
+				started.AddCoin(OperationCoin{Version: entry.Version})
 			}
 		}
-		s.queue.changes = append(s.queue.changes, change{entries: entries})
+		s.queue.changes = append(s.queue.changes, change{Change: operation.Change{Entries: entries}})
 	})
 }
 
@@ -169,14 +159,14 @@ func (s *Store) Sync() error {
 // BeginOperation returns a new reference. operation is stored atomically with the first call of
 // Append whose entries carry it; a KindSend gets its coins from them. Call [Store.EndOperation] afterwards.
 func (s *Store) BeginOperation(operation Operation) (reference uint64) {
-	operation.recountStatuses()
+	operation.RecountStatuses()
 	s.database.mutex.Lock()
 	defer s.database.mutex.Unlock()
 	if s.started == nil {
 		s.started = map[uint64]*startedOperation{}
 	}
 	s.lastReference++
-	s.started[s.lastReference] = &startedOperation{trackedOperation: trackedOperation{Operation: operation}}
+	s.started[s.lastReference] = &startedOperation{Operation: operation}
 	return s.lastReference
 }
 
@@ -206,16 +196,18 @@ func (s *Store) EndOperation(reference uint64) {
 
 // AddOperation queues operation, with coins, none of which is open, and no entries.
 func (s *Store) AddOperation(operation Operation, coins []OperationCoin) {
-	started := &startedOperation{trackedOperation: trackedOperation{Operation: operation}}
+	started := &startedOperation{Operation: operation}
 	for _, item := range coins {
-		started.addCoin(item)
+		started.AddCoin(item)
 	}
 	s.enqueue(nil, func() { s.queue.changes = append(s.queue.changes, change{started: started}) })
 }
 
 // SetKey queues the replacement of the idempotency key of the stored operation id. An empty key releases it.
 func (s *Store) SetKey(id uint64, key string) {
-	s.enqueue(nil, func() { s.queue.changes = append(s.queue.changes, change{keyChange: &keyChange{id: id, key: key}}) })
+	s.enqueue(nil, func() {
+		s.queue.changes = append(s.queue.changes, change{Change: operation.Change{ID: id, NewKey: &key}})
+	})
 }
 
 // CloseAccount queues the mark that a hosted wallet is closed permanently. It is durable after [Store.Sync].
@@ -255,8 +247,8 @@ func (s *Store) enqueue(done func(error), addChanges func()) {
 // write applies changes within t.
 func (s *Store) write(t transaction, changes []change) (err error) {
 	now := time.Now()
-	var entries []client.Entry
-	for _, item := range changes {
+	updates := make([]operation.Change, len(changes))
+	for index, item := range changes {
 		if item.creation != nil {
 			err = s.writeContent(t, item.creation)
 		} else if item.isClosure {
@@ -266,38 +258,29 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 		if err != nil {
 			return err
 		}
+		updates[index] = item.Change
 		if item.started != nil {
-			s.tracker.markChanged(&item.started.trackedOperation)
-			s.tracker.trackCoins(&item.started.trackedOperation, 0)
+			updates[index].Started = &item.started.Operation
 		}
-		if item.keyChange != nil {
-			stored, err := t.readOperation(s.number, item.keyChange.id)
-			if err != nil {
-				return err
-			}
-			operation := s.tracker.findTracked(stored)
-			if !item.keyChange.isResume && item.keyChange.requestDigest == nil {
-				s.tagReleasedKey(t, &operation.Operation, item.keyChange.key)
-			}
-			item.keyChange.apply(&operation.Operation)
-			s.tracker.markChanged(operation)
-		}
-		for index := range item.entries {
-			s.tracker.applyEntry(&item.entries[index], now)
-		}
-		entries = append(entries, item.entries...)
 	}
-	for _, operation := range s.tracker.takeChanged() {
-		if operation.ID == 0 {
-			operation.ID = s.ids.generateID(now, s.header.lastID)
-			s.header.lastID = operation.ID
+	batch, err := s.tracker.BuildBatch(updates, now, func(id uint64) (*Operation, error) {
+		return t.readOperation(s.number, id)
+	})
+	if err != nil {
+		return err
+	}
+	for _, write := range batch.Writes {
+		if write.Previous == nil {
+			write.Record.ID = s.ids.generateID(now, s.header.lastID)
+			s.header.lastID = write.Record.ID
 		}
-		s.tagNewKey(t, operation)
-		if err := t.putOperation(s.number, operation); err != nil {
+		s.tagKeyChange(t, write.Record, write.Previous)
+		if err := t.putOperation(s.number, write.Record, write.Previous); err != nil {
 			return err
 		}
 	}
-	if err = t.appendEntries(s.number, &s.header, entries); err == nil && s.header.needsCompaction(s.tracker.intentCount) {
+	err = t.appendEntries(s.number, &s.header, batch.Entries)
+	if err == nil && s.header.needsCompaction(s.tracker.CountIntents()) {
 		err = t.compactLedger(s.number, &s.header)
 	}
 	if err != nil {
@@ -320,11 +303,11 @@ func (s *Store) writeContent(t transaction, initial *content) error {
 		}
 	}
 	for _, stored := range initial.operations {
-		operation := &trackedOperation{Operation: *stored}
-		if err := t.putOperation(s.number, operation); err != nil {
+		operation := new(*stored)
+		if err := t.putOperation(s.number, operation, nil); err != nil {
 			return err
 		}
-		s.tracker.trackCoins(operation, 0)
+		s.tracker.TrackCoins(operation, 0)
 	}
 	s.header.lastID, s.header.baseSize = initial.lastID, computeBaseSize(initial.entries)
 	return errors.Join(t.registerWallet(s.number, &s.header.Identity), t.appendEntries(s.number, &s.header, initial.entries))

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
@@ -80,7 +81,7 @@ func storeOperation(t testing.TB, store *Store, kind OperationKind, key string, 
 	operation := Operation{Kind: kind, Key: key, Time: time.Now()}
 	for _, version := range versions {
 		if kind != KindSend {
-			operation.addCoin(OperationCoin{Version: version})
+			operation.AddCoin(OperationCoin{Version: version})
 		}
 	}
 	reference := store.BeginOperation(operation)
@@ -256,7 +257,8 @@ func TestBalanceChangesAddUpToTheHeldCoins(t *testing.T) {
 	kindCounts := map[OperationKind]int{}
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		var history tracker
+		var tracker operation.Tracker
+		var history []*Operation
 		var entries []client.Entry
 		for step := range 40 {
 			version := buildVersion(coin.ID(random.IntN(2)), coin.Generation(step+1+random.IntN(3)))
@@ -274,15 +276,21 @@ func TestBalanceChangesAddUpToTheHeldCoins(t *testing.T) {
 			}):
 				continue // A Client credits a version once.
 			}
+			change := operation.Change{Entries: []client.Entry{entry}}
 			if kind := map[client.EntryKind]OperationKind{client.EntryIntent: KindReceive, client.EntrySent: KindSend}[entry.Kind]; kind != 0 {
-				operation := &trackedOperation{Operation: Operation{Kind: kind, Coins: []OperationCoin{{Version: entry.Version}}}}
-				history.markChanged(operation)
-				history.trackCoins(operation, 0)
+				change.Started = &Operation{Kind: kind, Coins: []OperationCoin{{Version: entry.Version}}}
 			}
-			history.applyEntry(&entry, time.Now())
+			batch, err := tracker.BuildBatch([]operation.Change{change}, time.Now(), nil)
+			requireSuccess(t, err)
+			for _, write := range batch.Writes {
+				if write.Previous == nil {
+					history = append(history, write.Record)
+					write.Record.ID = uint64(len(history))
+				}
+			}
 			entries = append(entries, entry)
 			total, balance := 0, replayEntries(&sampleBackup.Seed, slices.Values(entries)).GetBalance()
-			for _, operation := range history.changed {
+			for _, operation := range history {
 				if total += operation.BalanceChange; operation.BalanceChange != 0 {
 					kindCounts[operation.Kind]++
 				}
@@ -412,7 +420,7 @@ func TestTornCommitOpensAsThePreviousOne(t *testing.T) {
 func TestListingsCoverALongHistoryInBothDirections(t *testing.T) {
 	store := createStore(t, buildConfig(t))
 	for id := range coin.ID(500) {
-		store.AddOperation(Operation{Kind: KindRepair}, []OperationCoin{{buildVersion(id, 1), StatusSaved}})
+		store.AddOperation(Operation{Kind: KindRepair}, []OperationCoin{{Version: buildVersion(id, 1), Status: StatusSaved}})
 	}
 	requireSuccess(t, store.Sync())
 	operations := listOperations(t, store)

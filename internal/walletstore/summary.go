@@ -7,14 +7,6 @@ import "encoding/binary"
 // The value is part of the stored format.
 const MaxSummaryCoins = 100
 
-// CountCoins returns the number of coins of o, which may be a summary.
-func (o *Operation) CountCoins() (count int) {
-	for _, statusCount := range o.StatusCounts {
-		count += statusCount
-	}
-	return count
-}
-
 // putSummaryRow writes the summary of operation, unless the operation's own row is one.
 func (t transaction) putSummaryRow(number walletNumber, operation *Operation) error {
 	if len(operation.Coins) <= MaxSummaryCoins {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/wal"
 )
@@ -55,12 +56,12 @@ func readLog(fileSystem vfs.FS, path string, key Key) (*version1State, error) {
 // version1State is the wallet that the records of a log or backup of version 1 describe.
 type version1State struct {
 	entries    []client.Entry
-	operations map[uint64]*trackedOperation
-	tracker    tracker
+	operations map[uint64]*Operation
+	tracker    operation.Tracker
 }
 
 func newVersion1State() *version1State {
-	return &version1State{operations: map[uint64]*trackedOperation{}}
+	return &version1State{operations: map[uint64]*Operation{}}
 }
 
 // replay applies the records of batch. The only error is ErrCorrupt.
@@ -71,10 +72,10 @@ func (s *version1State) replay(batch []byte) error {
 		case recordEntry:
 			s.applyEntry(input.readEntry())
 		case recordVersion1Operation:
-			operation := &trackedOperation{Operation: *input.readVersion1Operation(OperationKind(input.readByte()))}
+			operation := input.readVersion1Operation(OperationKind(input.readByte()))
 			input.require(s.operations[operation.ID] == nil)
 			s.operations[operation.ID] = operation
-			s.tracker.trackCoins(operation, 0)
+			s.tracker.TrackCoins(operation, 0)
 		case recordVersion1KeyRelease:
 			if operation := s.operations[input.readUint64()]; operation != nil {
 				operation.Key, operation.RequestDigest = "", nil
@@ -89,10 +90,10 @@ func (s *version1State) replay(batch []byte) error {
 func (s *version1State) applyEntry(entry client.Entry) {
 	s.entries = append(s.entries, entry)
 	if operation := s.operations[entry.Reference]; operation != nil && (entry.Kind == client.EntryIntent || entry.Kind == client.EntrySent) {
-		operation.addCoin(OperationCoin{Version: entry.Version})
-		s.tracker.trackCoins(operation, len(operation.Coins)-1)
+		operation.AddCoin(OperationCoin{Version: entry.Version})
+		s.tracker.TrackCoins(operation, len(operation.Coins)-1)
 	}
-	s.tracker.settleCoins(&entry, time.Time{})
+	s.tracker.SettleCoins(&entry, time.Time{})
 }
 
 // listRecords returns the wallet in the current format. Version 1 did not record the
@@ -101,8 +102,8 @@ func (s *version1State) listRecords(key Key) records {
 	replayed := replayEntries(&key.Seed, slices.Values(s.entries))
 	wallet := content{entries: replayed.GetEntries()}
 	for _, id := range slices.Sorted(maps.Keys(s.operations)) {
-		operation := &s.operations[id].Operation
-		operation.convertReportState()
+		operation := s.operations[id]
+		convertReportState(operation)
 		switch operation.Kind {
 		case KindSend:
 			operation.BalanceChange = -operation.StatusCounts[StatusGone]

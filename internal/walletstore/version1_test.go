@@ -33,9 +33,9 @@ func requireSampleWallet(t *testing.T, store *Store, laterEntries ...client.Entr
 	}
 	expected := []Operation{
 		{ID: 1, Kind: KindSend, Time: time.UnixMilli(1000).UTC(), Key: "order-1", RequestDigest: []byte{5},
-			Coins: []OperationCoin{{buildVersion(1, 1), StatusOpen}}, StatusCounts: [statusLimit]int{StatusOpen: 1}},
+			Coins: []OperationCoin{{Version: buildVersion(1, 1), Status: StatusOpen}}, StatusCounts: [statusLimit]int{StatusOpen: 1}},
 		{ID: 2, Kind: KindRepair, Time: time.UnixMilli(2000).UTC(), Servers: 1 << 7,
-			Coins: []OperationCoin{{buildVersion(2, 1), StatusSaved}}, StatusCounts: [statusLimit]int{StatusSaved: 1}},
+			Coins: []OperationCoin{{Version: buildVersion(2, 1), Status: StatusSaved}}, StatusCounts: [statusLimit]int{StatusSaved: 1}},
 	}
 	actual := listOperations(t, store)
 	if len(actual) != 3 || !reflect.DeepEqual(actual[:2], expected) || actual[2].BalanceChange != 2 || findByKey(t, store, "order-1").ID != 1 {

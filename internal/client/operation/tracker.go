@@ -1,4 +1,4 @@
-package walletstore
+package operation
 
 import (
 	"slices"
@@ -8,56 +8,53 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 )
 
-// trackedOperation is an operation in memory, with the state of its rows.
-type trackedOperation struct {
-	Operation
-	// indexedTerms are the head terms that the index has for it.
-	indexedTerms        []string
-	isStored, isChanged bool
-}
-
-func trackStored(stored *Operation) *trackedOperation {
-	return &trackedOperation{Operation: *stored, indexedTerms: stored.listStoredTerms(), isStored: true}
-}
-
 type coinPosition struct {
-	operation *trackedOperation
+	operation *Record
 	index     int
 }
 
-// tracker derives the history from a wallet's entries. It holds only the
-// operations with open coins, and those that have changed since the last commit.
-type tracker struct {
+// Tracker derives the history from a wallet's entries. It holds only the
+// operations with open coins, and those that have changed since the last batch.
+type Tracker struct {
 	// openCoins is nil while it is empty, as in most wallets of a host.
 	openCoins map[coin.ID][]coinPosition
 	// intentCount counts the open coins that are not sent.
 	intentCount int
-	// changed is in the order of the first change. A new operation has ID 0.
-	changed []*trackedOperation
+	writes      []Write
 	// found and spent collect the changes of the balance that belong to no other operation.
-	found, spent *trackedOperation
+	found, spent *Record
 }
 
-func (t *tracker) markChanged(operation *trackedOperation) {
-	if !operation.isChanged {
-		operation.isChanged, t.changed = true, append(t.changed, operation)
+// CountIntents returns the number of open coins that are not sent.
+func (t *Tracker) CountIntents() int { return t.intentCount }
+
+// markChanged adds operation to the next batch. It must precede the change.
+func (t *Tracker) markChanged(operation *Record) {
+	if operation.isChanged {
+		return
 	}
+	write := Write{Record: operation}
+	if operation.ID != 0 {
+		write.Previous = new(*operation)
+	}
+	operation.isChanged, t.writes = true, append(t.writes, write)
 }
 
-// takeChanged returns the operations that have changed since the last call.
-func (t *tracker) takeChanged() []*trackedOperation {
-	changed := t.changed
-	for _, operation := range changed {
-		operation.isChanged = false
+// takeWrites returns the operations that have changed since the last call.
+func (t *Tracker) takeWrites() []Write {
+	writes := t.writes
+	for _, write := range writes {
+		write.Record.isChanged, write.Record.IsStateInferred = false, false
 	}
-	if t.changed, t.found, t.spent = nil, nil, nil; len(t.openCoins) == 0 {
+	t.writes, t.found, t.spent = nil, nil, nil
+	if len(t.openCoins) == 0 {
 		t.openCoins = nil
 	}
-	return changed
+	return writes
 }
 
-// trackCoins follows the open coins of operation, from startIndex on.
-func (t *tracker) trackCoins(operation *trackedOperation, startIndex int) {
+// TrackCoins follows the open coins of operation, from startIndex on.
+func (t *Tracker) TrackCoins(operation *Record, startIndex int) {
 	for index := startIndex; index < len(operation.Coins); index++ {
 		item := operation.Coins[index]
 		if item.Status != StatusOpen {
@@ -73,10 +70,10 @@ func (t *tracker) trackCoins(operation *trackedOperation, startIndex int) {
 	}
 }
 
-// findTracked returns the instance in memory of stored, or else a new one.
-func (t *tracker) findTracked(stored *Operation) *trackedOperation {
-	if index := slices.IndexFunc(t.changed, func(operation *trackedOperation) bool { return operation.ID == stored.ID }); index >= 0 {
-		return t.changed[index]
+// findTracked returns the instance in memory of stored, or else stored.
+func (t *Tracker) findTracked(stored *Record) *Record {
+	if index := slices.IndexFunc(t.writes, func(write Write) bool { return write.Record.ID == stored.ID }); index >= 0 {
+		return t.writes[index].Record
 	}
 	for _, item := range stored.Coins {
 		for _, position := range t.openCoins[item.Coin] {
@@ -85,13 +82,13 @@ func (t *tracker) findTracked(stored *Operation) *trackedOperation {
 			}
 		}
 	}
-	return trackStored(stored)
+	return stored
 }
 
 // applyEntry settles the open coins that entry decides, and accounts for its change of the balance.
-func (t *tracker) applyEntry(entry *client.Entry, now time.Time) {
+func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
 	version, held := entry.Version, coin.Version{Coin: entry.Version.Coin, Generation: entry.HeldGeneration}
-	payer, payee := t.settleCoins(entry, now)
+	payer, payee := t.SettleCoins(entry, now)
 	switch entry.Kind {
 	case client.EntrySpent:
 		if held == version {
@@ -100,7 +97,7 @@ func (t *tracker) applyEntry(entry *client.Entry, now time.Time) {
 	case client.EntrySaved, client.EntryAdopted:
 		if held == version || isRetained(entry) || entry.Fate == client.FateUncertain && payer == nil && payee == nil {
 			if payee == nil && held != version { // A copy has cancelled or rotated the coin.
-				t.addToImplicitOperation(&t.found, KindRestore, OperationCoin{version, StatusSaved}, now)
+				t.addToImplicitOperation(&t.found, KindRestore, Coin{version, StatusSaved}, now)
 			} else if payer != nil && payee != nil { // The wallet has received its own payment.
 				payer.BalanceChange--
 				payee.BalanceChange++
@@ -108,7 +105,7 @@ func (t *tracker) applyEntry(entry *client.Entry, now time.Time) {
 			return
 		}
 		if payee == nil {
-			payee = t.addToImplicitOperation(&t.found, KindRestore, OperationCoin{version, StatusSaved}, now)
+			payee = t.addToImplicitOperation(&t.found, KindRestore, Coin{version, StatusSaved}, now)
 		}
 		payee.BalanceChange++
 		if held.Generation > version.Generation {
@@ -121,38 +118,39 @@ func (t *tracker) applyEntry(entry *client.Entry, now time.Time) {
 }
 
 // recordDeparture charges version to payer, or to another copy of the wallet if payer is nil.
-func (t *tracker) recordDeparture(payer *trackedOperation, version coin.Version, now time.Time) {
+func (t *Tracker) recordDeparture(payer *Record, version coin.Version, now time.Time) {
 	if payer == nil {
-		payer = t.addToImplicitOperation(&t.spent, KindSpent, OperationCoin{version, StatusGone}, now)
+		payer = t.addToImplicitOperation(&t.spent, KindSpent, Coin{version, StatusGone}, now)
 	}
 	payer.BalanceChange--
 }
 
-func (t *tracker) addToImplicitOperation(operation **trackedOperation, kind OperationKind, item OperationCoin, now time.Time) *trackedOperation {
+func (t *Tracker) addToImplicitOperation(operation **Record, kind Kind, item Coin, now time.Time) *Record {
 	if *operation == nil {
-		*operation = &trackedOperation{Operation: Operation{Kind: kind, Time: now}}
+		*operation = &Record{Kind: kind, Time: now}
 		t.markChanged(*operation)
 	}
-	(*operation).addCoin(item)
+	(*operation).AddCoin(item)
 	return *operation
 }
 
-// settleCoins gives the open coins that entry decides their status. It returns the send that
+// SettleCoins gives the open coins that entry decides their status. It returns the send that
 // lost the coin and the transfer that got it, either of which may be nil.
-func (t *tracker) settleCoins(entry *client.Entry, now time.Time) (payer, payee *trackedOperation) {
+func (t *Tracker) SettleCoins(entry *client.Entry, now time.Time) (payer, payee *Record) {
 	id, payee := entry.Version.Coin, t.selectPayee(entry)
 	positions := slices.DeleteFunc(t.openCoins[id], func(position coinPosition) bool {
 		operation := position.operation
 		item := &operation.Coins[position.index]
-		if item.Status = decideStatus(entry, operation, payee, item.Version); item.Status == StatusOpen {
+		item.Status = decideStatus(entry, operation, payee, item.Version)
+		if item.Status == StatusOpen {
 			return false
 		}
+		t.markChanged(operation)
 		operation.StatusCounts[StatusOpen]--
 		operation.StatusCounts[item.Status]++
 		if entry.Fate == client.FateUncertain && operation.Kind == KindSend {
 			operation.UncertainCount++
 		}
-		t.markChanged(operation)
 		switch {
 		case operation.Kind != KindSend:
 			t.intentCount--
@@ -182,7 +180,7 @@ func isRetained(entry *client.Entry) bool {
 
 // selectPayee returns the one operation that gets the coin of entry, or nil. That is the operation that started the
 // transfer. Without a key its caller may never read the outcome, so it yields to a later request of its kind.
-func (t *tracker) selectPayee(entry *client.Entry) (payee *trackedOperation) {
+func (t *Tracker) selectPayee(entry *client.Entry) (payee *Record) {
 	for _, position := range t.openCoins[entry.Version.Coin] {
 		operation := position.operation
 		if !isCredit(entry) || operation.Kind == KindSend || operation.Coins[position.index].Next() != entry.Version {
@@ -196,7 +194,7 @@ func (t *tracker) selectPayee(entry *client.Entry) (payee *trackedOperation) {
 }
 
 // decideStatus returns the status after entry of the open coin of operation that spends spent. payee is the result of selectPayee.
-func decideStatus(entry *client.Entry, operation, payee *trackedOperation, spent coin.Version) CoinStatus {
+func decideStatus(entry *client.Entry, operation, payee *Record, spent coin.Version) Status {
 	isRejected := entry.Kind == client.EntryRejected && operation.Kind != KindSend && spent == entry.Version
 	isSentAndHeld := operation.Kind == KindSend && spent.Generation == entry.HeldGeneration
 	switch {
@@ -221,7 +219,7 @@ func decideStatus(entry *client.Entry, operation, payee *trackedOperation, spent
 }
 
 // decideCreditStatus is decideStatus for an entry that transfers the coin to this wallet.
-func decideCreditStatus(entry *client.Entry, operation, payee *trackedOperation) CoinStatus {
+func decideCreditStatus(entry *client.Entry, operation, payee *Record) Status {
 	isOutgoing := operation.Kind == KindSend || operation.Kind == KindCancel
 	switch {
 	case isOutgoing && payee != nil && payee.Kind == KindReceive:

@@ -1,0 +1,81 @@
+package operation
+
+import (
+	"time"
+
+	"example.com/lodestone/internal/client"
+)
+
+// Change is one atomic update of a wallet. Its parts apply in the order of the fields, and each may be absent.
+type Change struct {
+	// Started is a new operation, which belongs to the Storage afterwards. Its ID may be read once it is synced.
+	Started *Record
+	// ID selects the stored operation for NewKey, IsResumed and AddedCoins, or is 0.
+	ID uint64
+	// NewKey replaces the key. The empty key releases the caller's key, or the automatic one.
+	NewKey *string
+	// IsResumed gives an unreported operation the state ResumeDue.
+	IsResumed bool
+	// NewDigest replaces the RequestDigest.
+	NewDigest  []byte
+	AddedCoins []Coin
+	Entries    []client.Entry
+}
+
+// Write is the new state of one operation.
+type Write struct {
+	// Record has ID 0 if it is new. The Storage then assigns the ID. It must not retain or otherwise modify Record.
+	Record *Record
+	// Previous is the stored state, or nil for a new operation. The statuses in its Coins may be newer.
+	Previous *Record
+}
+
+// Batch is what a Storage writes atomically for some changes.
+type Batch struct {
+	Entries []client.Entry
+	// Writes is in the order of each operation's first change.
+	Writes []Write
+}
+
+// BuildBatch applies changes at the time now, and returns their effect. The caller must store it before the next
+// call. readRecord returns a stored operation; after its error t must not be used again.
+func (t *Tracker) BuildBatch(changes []Change, now time.Time, readRecord func(id uint64) (*Record, error)) (Batch, error) {
+	var batch Batch
+	for index := range changes {
+		change := &changes[index]
+		if change.Started != nil {
+			t.markChanged(change.Started)
+			t.TrackCoins(change.Started, 0)
+		}
+		if change.ID != 0 {
+			stored, err := readRecord(change.ID)
+			if err != nil {
+				return Batch{}, err
+			}
+			t.updateRecord(t.findTracked(stored), change)
+		}
+		for index := range change.Entries {
+			t.applyEntry(&change.Entries[index], now)
+		}
+		batch.Entries = append(batch.Entries, change.Entries...)
+	}
+	batch.Writes = t.takeWrites()
+	return batch, nil
+}
+
+func (t *Tracker) updateRecord(record *Record, change *Change) {
+	t.markChanged(record)
+	if change.NewKey != nil {
+		record.setKey(*change.NewKey)
+	}
+	if change.IsResumed && record.IsUnreported() {
+		record.ReportState = ResumeDue
+	}
+	if change.NewDigest != nil {
+		record.RequestDigest = change.NewDigest
+	}
+	for _, item := range change.AddedCoins {
+		record.AddCoin(item)
+	}
+	t.TrackCoins(record, len(record.Coins)-len(change.AddedCoins))
+}

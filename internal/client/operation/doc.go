@@ -1,0 +1,2 @@
+// Package operation decides what a wallet has paid and reported.
+package operation

@@ -1,0 +1,195 @@
+package operation
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+)
+
+// Kind is the type of a Record. The values are part of the stored format.
+type Kind uint8
+
+// The operation kinds.
+const (
+	KindSend Kind = iota + 1
+	KindReceive
+	KindMint
+	KindCancel
+	KindRotate
+	KindRepair
+	KindRestore
+	KindSpent
+	// KindLimit is one more than the highest kind.
+	KindLimit
+)
+
+// String returns the lower-case name of k.
+func (k Kind) String() string {
+	return [...]string{"", "send", "receive", "mint", "cancel", "rotate", "repair", "restore", "spent"}[k]
+}
+
+// Status is what became of one coin of a Record. The values are part of the stored format.
+type Status uint8
+
+// The coin statuses.
+const (
+	// StatusOpen is an unfinished transfer, or a sent coin without a known claim.
+	StatusOpen Status = iota
+	// StatusSaved means that this wallet got the coin: for KindSend, that it took the coin back.
+	StatusSaved
+	// StatusGone means that this wallet did not get the coin: for KindSend, that it was claimed.
+	StatusGone
+	// StatusAdopted means that another operation, or another copy of this wallet, got the coin for it.
+	StatusAdopted
+	// StatusInvalid means that a quorum does not accept the spend tokens.
+	StatusInvalid
+	// StatusLimit is one more than the highest status.
+	StatusLimit
+)
+
+// IsCredit reports whether s means that the coin was transferred to this wallet.
+func (s Status) IsCredit() bool { return s == StatusSaved || s == StatusAdopted }
+
+// ReportState says whether an operation still holds its automatic key. The values are part of the stored format.
+type ReportState uint8
+
+// The report states.
+const (
+	// ReportNotDue is the state after the report, and that of an operation with a key of its caller.
+	ReportNotDue ReportState = iota
+	// ReportDue means that no call has returned the final outcome.
+	ReportDue
+	// DeliveryDue means that the caller has not confirmed that it has the final outcome.
+	DeliveryDue
+	// ResumeDue is DeliveryDue for a transfer that a call returned as pending, or that a resume has taken up.
+	// A resume reports it too.
+	ResumeDue
+	// ReportStateLimit is one more than the highest state.
+	ReportStateLimit
+)
+
+// Coin is one coin of a Record. For a transfer, Version is the version spent.
+type Coin struct {
+	coin.Version
+	Status Status
+}
+
+// Record is one operation of a wallet's history.
+type Record struct {
+	// ID is assigned by the Storage. IDs ascend in the order of storage.
+	ID   uint64
+	Kind Kind
+	// Time is stored in milliseconds, as is ClaimTime, at which a coin of a KindSend was last seen claimed.
+	Time, ClaimTime time.Time
+	// Key is the caller's idempotency key, or empty. RequestDigest identifies the request.
+	Key           string
+	RequestDigest []byte
+	ReportState   ReportState
+	// IsStateInferred means that the row lacked the ReportState, and the index lacks the terms that follow from it.
+	IsStateInferred bool
+	// Servers holds the servers that a KindRepair operation fixed.
+	Servers quorum.Set
+	Coins   []Coin
+	// StatusCounts holds the number of coins with each status.
+	StatusCounts [StatusLimit]int
+	// BalanceChange is the operation's share of the number of held coins. The Tracker computes it.
+	BalanceChange int
+	// UncertainCount counts the coins of a KindSend whose status says only whether the wallet has them.
+	UncertainCount int
+	// isChanged means that the record is in the next batch of a Tracker.
+	isChanged bool
+}
+
+// AddCoin appends item to the coins of r.
+func (r *Record) AddCoin(item Coin) {
+	r.Coins = append(r.Coins, item)
+	r.StatusCounts[item.Status]++
+}
+
+// RecountStatuses gives r a copy of its coins, and computes StatusCounts.
+func (r *Record) RecountStatuses() {
+	r.Coins, r.StatusCounts = slices.Clone(r.Coins), [StatusLimit]int{}
+	for _, item := range r.Coins {
+		r.StatusCounts[item.Status]++
+	}
+}
+
+// CountCoins returns the number of coins of r, whose Coins may list only the first ones.
+func (r *Record) CountCoins() (count int) {
+	for _, statusCount := range r.StatusCounts {
+		count += statusCount
+	}
+	return count
+}
+
+// ListOpenVersions returns the coins with StatusOpen.
+func (r *Record) ListOpenVersions() (versions []coin.Version) {
+	for _, item := range r.Coins {
+		if item.Status == StatusOpen {
+			versions = append(versions, item.Version)
+		}
+	}
+	return versions
+}
+
+// GetSpentVersion returns the version from which the coin at index was transferred.
+// A restore lists the versions that it found.
+func (r *Record) GetSpentVersion(index int) coin.Version {
+	version := r.Coins[index].Version
+	if r.Kind == KindRestore {
+		version.Generation--
+	}
+	return version
+}
+
+// IsSendOrMint reports whether a repeat of r that is not recognized would pay again.
+func (r *Record) IsSendOrMint() bool { return r.Kind == KindSend || r.Kind == KindMint }
+
+// IsPendingTransfer reports whether r is a receive, mint, cancel or rotate with an open coin.
+func (r *Record) IsPendingTransfer() bool {
+	return r.Kind != KindSend && r.StatusCounts[StatusOpen] > 0
+}
+
+// IsUnreported reports whether the final outcome of r is still due to a caller without a key.
+func (r *Record) IsUnreported() bool { return r.ReportState != ReportNotDue }
+
+// HasCallerKey reports whether the caller chose a key, by which it can always read the outcome of r.
+func (r *Record) HasCallerKey() bool { return r.Key != "" && r.ReportState == ReportNotDue }
+
+// HasAutomaticKey reports whether a request without a key continues r, if it has the same kind and digest.
+func (r *Record) HasAutomaticKey() bool {
+	return len(r.RequestDigest) > 0 && (r.IsUnreported() || r.Key == "" && r.IsPendingTransfer())
+}
+
+// IsKeyHolder reports whether r has used up its Key. A receive without a saved or open coin has not.
+func (r *Record) IsKeyHolder() bool {
+	return r.Kind != KindReceive || r.StatusCounts[StatusOpen]+r.StatusCounts[StatusSaved] > 0
+}
+
+// setKey gives r a key of its caller, or none. Only a pending transfer without one then awaits a report.
+func (r *Record) setKey(key string) {
+	r.Key, r.ReportState = key, ReportNotDue
+	if key == "" && r.IsPendingTransfer() && r.Kind != KindRotate {
+		r.ReportState = ReportDue
+	}
+}
+
+// LeaveReportToOriginal changes r, which comes from a backup or an older copy, so that this wallet does not report
+// what the original may have reported since. The open coins get new memos, and so go to only one of the two.
+func (r *Record) LeaveReportToOriginal() {
+	if !r.IsUnreported() {
+		return
+	}
+	if !r.IsPendingTransfer() {
+		r.setKey("")
+		return
+	}
+	for index, item := range r.Coins {
+		if r.Kind == KindReceive && item.Status == StatusSaved {
+			r.Coins[index].Status = StatusAdopted
+		}
+	}
+	r.RecountStatuses()
+}
