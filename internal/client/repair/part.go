@@ -9,7 +9,6 @@ import (
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
 )
@@ -38,6 +37,8 @@ type part struct {
 	request, fix *rpc.Call
 	// binding is the target's when the request was made.
 	binding *channel.Binding
+	// deferredCoins holds, ascending, the coins whose proofs a later part sends. The fix of this one is refused for them.
+	deferredCoins []coin.ID
 	// proofs asks the issuers that lack an AN.
 	proofs *rpc.Exchange
 	// header names the latest tickets, of which ticketCount are unused. The first ones arrived at ticketedAt.
@@ -51,6 +52,8 @@ type part struct {
 	echo                       uint16
 	timeoutCount, fixSendCount uint8
 	proofState                 proofState
+	// expectsProofs means that the part has the backlog's proofCoins.
+	expectsProofs bool
 	// isOpen means that the part counts in its run's window.
 	usesStream, isOpen, isClosed bool
 }
@@ -71,6 +74,11 @@ func (p *part) start(grant uint32) {
 
 func (p *part) hasCoin(id coin.ID) bool {
 	_, isFound := slices.BinarySearchFunc(p.coins, id, func(version coin.Version, id coin.ID) int { return cmp.Compare(version.Coin, id) })
+	return isFound
+}
+
+func (p *part) isDeferred(id coin.ID) bool {
+	_, isFound := slices.BinarySearch(p.deferredCoins, id)
 	return isFound
 }
 
@@ -159,7 +167,7 @@ func (p *part) presentTickets(tickets *ticketSet) {
 	t.proofWindow.setState(p, proofsNone)
 	if uncovered := tickets.findUncovered(); len(uncovered) == len(p.coins) {
 		p.ticketCount = 0
-		t.scheduler.verifier.checkRefusedCoins(uncovered, rpc.Path{})
+		t.scheduler.verifier.checkRefusedCoins(slices.DeleteFunc(uncovered, p.isDeferred), rpc.Path{})
 		p.run.endPart(p, false)
 		return
 	}
@@ -192,12 +200,22 @@ func (p *part) handleFixReply(k *rpc.Call, reply *wire.Reply) {
 		return
 	}
 	// A lost issuer fails many wallets' fixes at once. Their next runs are paced, which checks on every server are not.
-	isRetried := t.failureCount == 0 && slices.ContainsFunc(reply.Results, replica.Result.IsTicketFailure)
-	refused := t.scheduler.storeResults(t.server, p.coins, reply)
+	isRetried := t.failureCount == 0 && p.hasTicketFailure(reply)
+	refused := slices.DeleteFunc(t.scheduler.storeResults(t.server, p.coins, reply), p.isDeferred)
 	if !isRetried {
 		t.scheduler.verifier.checkRefusedCoins(refused, rpc.Path{})
 	}
 	p.run.endPart(p, isRetried)
+}
+
+// hasTicketFailure reports whether the target's reply refuses the tickets of a coin that is not deferred.
+func (p *part) hasTicketFailure(reply *wire.Reply) bool {
+	for index, version := range p.coins {
+		if reply.Results[index].IsTicketFailure() && !p.isDeferred(version.Coin) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *part) discardTickets() {

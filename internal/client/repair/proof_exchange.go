@@ -10,23 +10,32 @@ import (
 // maxProofSendCount transmissions, with doubling timeouts, take most of a ticket's life.
 const maxProofSendCount = 6
 
-// completeTickets presents tickets. If they leave a coin uncovered, it first sends Merkle paths to the issuers that may have its record without the AN.
+// completeTickets presents tickets. If they leave a coin uncovered, it first sends Merkle paths to the issuers that may
+// have its record without the AN. If the proofWindow has no capacity for p, it defers that coin to a later part.
 func (p *part) completeTickets(tickets *ticketSet, progress *wire.CollectReply) {
-	caller, window, header := p.run.rpc, p.run.target.proofWindow, p.header
+	e, window, header := p.run.rpc.Engine, p.run.target.proofWindow, p.header
+	answered := progress.Answered & e.Size.All().Without(p.run.target.server)
 	var issuers quorum.Set
-	for _, id := range tickets.findUncovered() {
-		issuers |= caller.Engine.Ledger.GetUnconfirmedServers(id) & progress.Answered & caller.Engine.Size.All().Without(p.run.target.server)
+	var provableCoins []coin.ID
+	for index, version := range p.coins {
+		missingCount := e.Size.Quorum() - tickets.countTickets(index)
+		if missingCount <= 0 {
+			continue
+		}
+		// With fewer such issuers, the coin is spent or has votes, and only a check helps.
+		if unconfirmed := e.Ledger.GetUnconfirmedServers(version.Coin) & answered; unconfirmed.Len() >= missingCount {
+			issuers, provableCoins = issuers|unconfirmed, append(provableCoins, version.Coin)
+		}
 	}
-	if issuers == 0 {
+	if issuers == 0 && p.expectsProofs {
+		p.run.backlog.releaseProofCoins()
+	}
+	if issuers == 0 || p.proofState != proofsReserved && !window.canSend(len(p.coins)) {
+		p.deferredCoins = provableCoins
 		p.presentTickets(tickets)
 		return
 	}
-	if p.proofState != proofsReserved && !window.canSend(len(p.coins)) {
-		p.run.needsProofs = true
-		p.run.returnCoins(p)
-		p.run.advance()
-		return
-	}
+	p.deferredCoins = nil
 	window.setState(p, proofsSending)
 	var requests [coin.MaxServers]*wire.Request
 	p.run.derive(p, func() { requests = tickets.buildProofRequests(issuers) }, func() {

@@ -74,10 +74,10 @@ func (w *proofWindow) resize(coinCount int, delay time.Duration) {
 	}
 }
 
-// expectsProofs reports whether one of ids probably needs proofs, because fewer than a quorum of the serving issuers have confirmed it.
-func (r *run) expectsProofs(ids []coin.ID) bool {
+// expectsProofs reports whether fewer than a quorum of the serving issuers have confirmed coin id.
+func (r *run) expectsProofs(id coin.ID) bool {
 	e, issuers := r.rpc.Engine, r.rpc.Serving.Without(r.target.server)
-	return r.needsProofs || slices.ContainsFunc(ids, func(id coin.ID) bool { return (issuers &^ e.Ledger.GetUnconfirmedServers(id)).Len() < e.Size.Quorum() })
+	return (issuers &^ e.Ledger.GetUnconfirmedServers(id)).Len() < e.Size.Quorum()
 }
 
 // cancelReservation follows a delay at the relay of p, which must not stop the runs for other targets.

@@ -27,14 +27,13 @@ const (
 // run repairs all unconfirmed coins of one target, as a stream of parts. A part
 // leaves the window when its fix is sent, since the relay and the target regulate the rest.
 type run struct {
-	target *target
-	rpc    *rpc.Caller
-	// backlog holds, ascending, the coins that no part has taken. isOutdated means that
-	// there may be more, and hasSkipped that there may be once the parts have ended.
-	backlog                                    []coin.ID
+	target  *target
+	rpc     *rpc.Caller
+	backlog backlog
+	// isOutdated means that there may be coins beyond the backlog, and hasSkipped that there may be once the parts end.
 	isOutdated, hasSkipped, isLarge, hasFailed bool
-	// needsProofs means that a part has needed proofs unexpectedly, and awaitsProofWindow that the backlog waits for the proofWindow.
-	needsProofs, awaitsProofWindow bool
+	// awaitsProofWindow means that the backlog waits for the proofWindow.
+	awaitsProofWindow bool
 	// relays holds those that have not failed. A small run uses only the first.
 	relays []coin.ServerIndex
 	// usableRelays holds the servers that may join relays, those of preferredRelays first.
@@ -108,25 +107,29 @@ func (r *run) advance() {
 	if len(r.parts) == 0 && r.hasSkipped {
 		r.isOutdated, r.hasSkipped = true, false
 	}
-	if r.fillWindow(); len(r.parts) == 0 && !r.awaitsProofWindow && (r.probe == nil || len(r.backlog) == 0) {
+	if r.fillWindow(); len(r.parts) == 0 && !r.awaitsProofWindow && (r.probe == nil || r.backlog.isEmpty()) {
 		r.probe.Close()
-		r.target.endRun(r.hasFailed || len(r.backlog) > 0)
+		r.target.endRun(r.hasFailed || !r.backlog.isEmpty())
 	}
 }
 
 // refillBacklog lists the coins again once few parts remain, so that new coins do not wait for a lost result.
 func (r *run) refillBacklog() {
-	if len(r.backlog) > 0 || r.openCount > 0 || len(r.parts) >= initialWindow || !r.isOutdated || r.hasFailed {
+	if !r.backlog.isEmpty() || r.openCount > 0 || len(r.parts) >= initialWindow || !r.isOutdated || r.hasFailed {
 		return
 	}
 	r.isOutdated = false
-	r.backlog = slices.DeleteFunc(r.target.scheduler.selectCoins(r.target.server), func(id coin.ID) bool {
+	ids := slices.DeleteFunc(r.target.scheduler.selectCoins(r.target.server), func(id coin.ID) bool {
 		isInPart := slices.ContainsFunc(r.parts, func(p *part) bool { return p.hasCoin(id) })
 		// The coin may have changed since its part began.
 		r.hasSkipped = r.hasSkipped || isInPart
 		return isInPart
 	})
-	if r.isLarge, r.window = len(r.backlog) > wire.MaxSmallRepairCoins, initialWindow; r.isLarge {
+	for _, id := range ids {
+		r.backlog.addCoins(r.expectsProofs(id), id)
+	}
+	r.isLarge, r.window = len(ids) > wire.MaxSmallRepairCoins, initialWindow
+	if r.isLarge {
 		r.window = minWindow
 	}
 }
@@ -136,27 +139,26 @@ func (r *run) startPart(grant uint32) bool {
 	r.awaitsProofWindow = false
 	for {
 		r.refillBacklog()
-		if len(r.backlog) == 0 || len(r.relays) == 0 {
+		if r.backlog.isEmpty() || len(r.relays) == 0 {
 			return false
 		}
-		size, relay := min(datagramPartCoins, len(r.backlog)), r.relays[0]
+		size, relay := datagramPartCoins, r.relays[0]
 		if r.isLarge {
-			size, relay = min(streamPartCoins, len(r.backlog)), r.relays[r.startedCount%len(r.relays)]
+			size, relay = streamPartCoins, r.relays[r.startedCount%len(r.relays)]
 		}
-		proofWindow, expectsProofs := r.target.proofWindow, r.expectsProofs(r.backlog[:size])
-		if expectsProofs {
-			size = min(size, proofWindow.getPartSize())
-			if r.awaitsProofWindow = !proofWindow.canReserve(size); r.awaitsProofWindow {
-				return false
-			}
+		ids, expectsProofs := r.backlog.takeCoins(size, r.target.proofWindow)
+		if len(ids) == 0 {
+			r.awaitsProofWindow = true
+			return false
 		}
-		coins := r.rpc.Engine.Ledger.ListVersions(r.backlog[:size])
-		coins = slices.DeleteFunc(coins, func(version coin.Version) bool { return !r.target.scheduler.needsRepair(version.Coin, r.target.server) })
-		if r.backlog = r.backlog[size:]; len(coins) > 0 {
-			p := &part{run: r, coins: coins, relay: relay, usesStream: r.isLarge, isOpen: true}
+		coins := slices.DeleteFunc(r.rpc.Engine.Ledger.ListVersions(ids), func(version coin.Version) bool {
+			return !r.target.scheduler.needsRepair(version.Coin, r.target.server)
+		})
+		if len(coins) > 0 {
+			p := &part{run: r, coins: coins, relay: relay, expectsProofs: expectsProofs, usesStream: r.isLarge, isOpen: true}
 			r.parts, r.openCount, r.startedCount = append(r.parts, p), r.openCount+1, r.startedCount+1
 			if expectsProofs {
-				proofWindow.setState(p, proofsReserved)
+				r.target.proofWindow.setState(p, proofsReserved)
 			}
 			p.start(grant)
 			return true
@@ -185,9 +187,10 @@ func (r *run) removePart(p *part) {
 	r.parts = slices.Delete(r.parts, index, index+1)
 }
 
-// endPart removes p. If it hasFailed, the next run takes its coins.
+// endPart removes p, and returns its deferredCoins to the backlog. If it hasFailed, the next run takes the others.
 func (r *run) endPart(p *part, hasFailed bool) {
 	r.removePart(p)
+	r.backlog.addCoins(true, p.deferredCoins...)
 	r.hasFailed = r.hasFailed || hasFailed
 	r.advance()
 }
@@ -212,10 +215,8 @@ func (r *run) removeRelays(failed quorum.Set) {
 func (r *run) returnCoins(p *part) {
 	r.removePart(p)
 	for _, version := range p.coins {
-		r.backlog = append(r.backlog, version.Coin)
+		r.backlog.addCoins(p.expectsProofs, version.Coin)
 	}
-	// A later part may have another size, and its coins must be ascending too.
-	slices.Sort(r.backlog)
 }
 
 // handleGrant reports whether a part answers grant. A copy of the latest grant shows only that its answer may be lost.

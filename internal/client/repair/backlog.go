@@ -1,0 +1,47 @@
+package repair
+
+import (
+	"slices"
+
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+// backlog holds the coins of a run that no part has taken. Coins that probably need proofs get
+// parts of their own, so that the proofWindow delays no other coin (journal/contested-merchant.md).
+type backlog struct {
+	plainCoins, proofCoins []coin.ID
+}
+
+func (b *backlog) isEmpty() bool { return len(b.plainCoins) == 0 && len(b.proofCoins) == 0 }
+
+func (b *backlog) addCoins(expectsProofs bool, ids ...coin.ID) {
+	if expectsProofs {
+		b.proofCoins = append(b.proofCoins, ids...)
+	} else {
+		b.plainCoins = append(b.plainCoins, ids...)
+	}
+}
+
+// takeCoins removes up to maxCount coins of one kind, and returns them ascending. It
+// prefers proofCoins, which take more round trips, and returns none while those await window.
+func (b *backlog) takeCoins(maxCount int, window *proofWindow) (ids []coin.ID, expectsProofs bool) {
+	proofCount := min(maxCount, len(b.proofCoins), window.getPartSize())
+	if proofCount > 0 && window.canReserve(proofCount) {
+		return takeAscending(&b.proofCoins, proofCount), true
+	}
+	return takeAscending(&b.plainCoins, min(maxCount, len(b.plainCoins))), false
+}
+
+// releaseProofCoins follows a part of proofCoins that needed no proofs. Such parts do not grow
+// the proofWindow, so the others leave it too. Those whose tickets do not suffice are deferred again.
+func (b *backlog) releaseProofCoins() {
+	b.plainCoins, b.proofCoins = append(b.plainCoins, b.proofCoins...), nil
+}
+
+// takeAscending removes the first count coins of queue, and returns them ascending.
+func takeAscending(queue *[]coin.ID, count int) []coin.ID {
+	ids := (*queue)[:count]
+	*queue = (*queue)[count:]
+	slices.Sort(ids)
+	return ids
+}
