@@ -84,7 +84,7 @@ func (m *machine) endFault() {
 
 // runPayments pays a random coin to a random wallet at each paymentInterval.
 func (w *world) runPayments() {
-	id := coin.ID(w.random.IntN(len(w.coins)))
+	id := coin.ID(w.random.IntN(w.tradedCoinCount))
 	w.coins[id].owner.pay(id, w.wallets[w.random.IntN(walletCount)])
 	if w.now < warmUpTime+w.workload.Duration.Duration() {
 		w.startTimer(paymentInterval, w.runPayments)
@@ -119,6 +119,9 @@ func checkSettleTime(t *testing.T, load *workload.Workload) {
 		w.scheduleFault(index)
 	}
 	w.runPayments()
+	if w.merchant != nil {
+		w.merchant.schedulePayments()
+	}
 	faultEnd, _ := load.GetLastFaultEnd()
 	target := load.GetSettleTarget()
 	faultEnd += warmUpTime
@@ -130,6 +133,9 @@ func checkSettleTime(t *testing.T, load *workload.Workload) {
 	for unsettled := w.findUnsettledCoin(faultEnd); unsettled != "" && w.now < faultEnd+settleTimeout; unsettled = w.findUnsettledCoin(faultEnd) {
 		last = unsettled
 		w.runUntil(w.now + 50*time.Millisecond)
+	}
+	if w.merchant != nil && w.merchant.contestedCount == 0 {
+		t.Error("no payment of the merchant had a rival")
 	}
 	report := t.Logf
 	if w.now-faultEnd > target {
@@ -159,9 +165,22 @@ func TestKnownCausesOfLateRepairs(t *testing.T) {
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
-			checkSettleTime(t, workload.Generate(seed))
+			load := workload.Generate(seed)
+			// A merchant's traffic would change the timing that exposes cause.
+			load.PayeeZipf = 0
+			checkSettleTime(t, load)
 		})
 	}
+}
+
+// One coin without enough tickets once limited its owner's whole run to 16 coins a round trip.
+func TestContestedMerchantSettlesWithinTheTarget(t *testing.T) {
+	t.Parallel()
+	load := workload.Generate(32)
+	if !load.HasContestedMerchant() {
+		t.Fatalf("%s has no contested merchant", load.Name)
+	}
+	checkSettleTime(t, load)
 }
 
 func TestRacesSettlesWithinTheTarget(t *testing.T) {

@@ -36,6 +36,10 @@ type world struct {
 	machines   []*machine
 	wallets    []*wallet
 	coins      []coinState
+	// tradedCoinCount is the number of coins, from 0, that runPayments moves.
+	tradedCoinCount int
+	// merchant is nil unless the workload has a contested merchant.
+	merchant *merchant
 	// activeFaults holds whether each fault of the workload has begun and not ended.
 	activeFaults []bool
 	// disruptionCount counts the killed processes and the peer messages that a partition dropped.
@@ -76,6 +80,10 @@ func newWorld(t *testing.T, load *workload.Workload) *world {
 			w.addCoin(owner)
 		}
 		w.wallets = append(w.wallets, owner)
+	}
+	w.tradedCoinCount = len(w.coins)
+	if load.HasContestedMerchant() {
+		w.merchant = newMerchant(w)
 	}
 	for _, m := range w.machines {
 		m.runNode()

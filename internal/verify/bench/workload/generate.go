@@ -20,6 +20,8 @@ const (
 	// Faults begin between these times. The load continues for finalLoadSeconds after the last one has ended.
 	firstFaultSeconds, lastFaultSeconds = 3, 7
 	finalLoadSeconds                    = 6
+	// From minMerchantZipf on, the first payee receives about a tenth of all payments or more.
+	minMerchantZipf = 1
 )
 
 type generator struct {
@@ -38,6 +40,7 @@ func Generate(seed int64) *Workload {
 	g.drawNetwork()
 	g.drawFaults()
 	g.drawPopulation()
+	g.drawContestedMerchant()
 	return w
 }
 
@@ -144,4 +147,16 @@ func (g *generator) drawPopulation() {
 	if g.drawBool(0.2) {
 		g.DoubleSpendFraction = float64(g.drawLogUniform(2, 20)) / 1000
 	}
+}
+
+// drawContestedMerchant gives some workloads a payee with many fractured coins, of which a few had a rival.
+func (g *generator) drawContestedMerchant() {
+	if g.drawBool(0.25) {
+		g.PayeeZipf, g.DoubleSpendFraction = g.drawUniform(minMerchantZipf, 1.4), float64(g.drawLogUniform(2, 20))/1000
+	}
+}
+
+// HasContestedMerchant reports whether one payee receives a large share of the payments, and some payments have a rival.
+func (w *Workload) HasContestedMerchant() bool {
+	return w.PayeeZipf >= minMerchantZipf && w.DoubleSpendFraction > 0
 }
