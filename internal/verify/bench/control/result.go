@@ -51,6 +51,9 @@ type Payment struct {
 	AnsweredBy checker.ServerSet
 }
 
+// RequestTime is when a wallet first sent a request, and when it had the answer.
+type RequestTime struct{ SentAt, AnsweredAt time.Duration }
+
 // Counts are totals from the wallets' record.
 type Counts struct {
 	Requests, QuietPolls          int64
@@ -65,6 +68,10 @@ type ShardResult struct {
 	Findings  checker.Findings
 	Fractures fracture.Fractures
 	Payments  []Payment
+	// LoadStart is the start of the load on the shard's wall clock.
+	LoadStart time.Time
+	// TicketRequests and Fixes hold the answered requests of repairs.
+	TicketRequests, Fixes []RequestTime
 	// NoticeTimes holds, per online wallet, when it learnt of the last recovery after a loss of data.
 	NoticeTimes []time.Duration
 	// FinalWakeAt is when the final checks woke the offline wallets, or 0.

@@ -40,6 +40,8 @@
 //     99% have healed) and tail_seconds. peak_coins_per_s and peak_fixes_per_s are those of the best second, and
 //     healed_per_250_ms counts coins from the process start. wallet_garbage_collections counts those of all shards
 //     during the heal.
+//   - restores[].breakdown: The input of benchmarks/time_breakdown: the process start as Unix time, the latency of
+//     single requests during the heal, and when each shard's wallets asked for tickets, had them, and were healed.
 //   - notice_p50_seconds, notice_p99_seconds: From that process start until an online wallet first saw a sign of the
 //     recovery. A wallet with nothing to repair sees none before its next poll or payment.
 //   - transfers_per_s: Changes saved within the timed load, a second. A contested coin counts once.

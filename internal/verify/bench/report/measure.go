@@ -20,7 +20,9 @@ const (
 
 // timeline is the events of all roles. Times count from the start of the load.
 type timeline struct {
-	starts      map[int][]control.ProcessStart
+	starts map[int][]control.ProcessStart
+	// shards is ordered by index.
+	shards      []*control.ShardResult
 	payments    []control.Payment
 	healings    []fracture.Healing
 	noticeTimes []time.Duration
@@ -35,6 +37,7 @@ type timeline struct {
 }
 
 func (t *timeline) addShard(shard *control.ShardResult) {
+	t.shards = append(t.shards, shard)
 	t.payments = append(t.payments, shard.Payments...)
 	t.noticeTimes = append(t.noticeTimes, shard.NoticeTimes...)
 	t.quietPolls += shard.Counts.QuietPolls

@@ -35,6 +35,8 @@ type Restore struct {
 	WalletSaturatedSeconds float64  `json:"wallet_saturated_seconds"`
 	WalletCollections      int      `json:"wallet_garbage_collections"`
 	HealedPerStep          []int    `json:"healed_per_250_ms"`
+
+	Breakdown Breakdown `json:"breakdown"`
 }
 
 // measureRestores needs the payments as measurePayments leaves them.
@@ -57,6 +59,7 @@ func (r *Report) measureRestores(t *timeline) {
 		}
 		healTime := restore.measureHealing(t.getHealTimes(start.At, end), subtract(start.ServingAt, start.At))
 		healedAt := start.At + min(healTime, end-start.At)
+		restore.Breakdown = t.measureBreakdown(start.At, healedAt)
 		samples := selectSamples(r.samples, start.At, healedAt)
 		saturatedTime, _ := t.sumSaturatedTime(bottleneckShard, start.At, healedAt)
 		restore.RepairRequests, restore.WalletSaturatedSeconds = countRepairRequests(samples), saturatedTime.Seconds()

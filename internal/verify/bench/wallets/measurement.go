@@ -46,6 +46,8 @@ type measurement struct {
 
 	mutex    sync.Mutex
 	expected map[coin.Version]expectedVote
+	// ticketRequests and fixes are in run time.
+	ticketRequests, fixes []control.RequestTime
 }
 
 // expectedVote is one coin of a payment, for which the restored servers should vote.
@@ -141,6 +143,16 @@ func (m *measurement) observeVoteReply(w *wallet, server coin.ServerIndex, reque
 	}
 }
 
+// addRequestTime appends to requests, a field of m, unless no load is measured.
+func (m *measurement) addRequestTime(requests *[]control.RequestTime, sentAt, answeredAt time.Duration) {
+	if m.start == 0 {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	*requests = append(*requests, control.RequestTime{SentAt: m.toRunTime(sentAt), AnsweredAt: m.toRunTime(answeredAt)})
+}
+
 // toRunTime converts a shard time to a time since the start of the load, and keeps 0 for "never".
 func (m *measurement) toRunTime(shardTime time.Duration) time.Duration {
 	if shardTime == 0 {
@@ -172,6 +184,7 @@ func (s *shard) buildResult() *control.Result {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	result.LoadStart, result.TicketRequests, result.Fixes = s.origin.Add(m.start), m.ticketRequests, m.fixes
 	for _, p := range m.payments {
 		sample := control.Payment{
 			Arrival: m.toRunTime(p.arrival), PresentedAt: m.toRunTime(time.Duration(p.presentedAt.Load())),

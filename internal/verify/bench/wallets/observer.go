@@ -52,6 +52,8 @@ func (w *wallet) ObserveReply(server coin.ServerIndex, request *wire.Request, re
 		w.observeNotice(reply.Notice)
 	case wire.OpVote:
 		m.observeVoteReply(w, server, request)
+	case wire.OpFix:
+		m.addRequestTime(&m.fixes, sentAt, w.Now())
 	case wire.OpTicket:
 		if slices.Contains(reply.Results, replica.ResultPass) {
 			m.ticketCount.Add(1)
@@ -61,7 +63,9 @@ func (w *wallet) ObserveReply(server coin.ServerIndex, request *wire.Request, re
 }
 
 func (w *wallet) ObserveTickets(target coin.ServerIndex, coins []coin.Version, epoch quorum.Epoch, tickets []wire.Ticket, requestedAt time.Duration) {
-	w.shard.measurement.Load().ticketCount.Add(int64(len(tickets)))
+	m := w.shard.measurement.Load()
+	m.ticketCount.Add(int64(len(tickets)))
+	m.addRequestTime(&m.ticketRequests, requestedAt, w.Now())
 	for first, end := 0, 1; end <= len(tickets); end++ {
 		if end == len(tickets) || !slices.Equal(tickets[end].Omitted, tickets[first].Omitted) {
 			w.queueEvent("tickets", 0, func(e *record.Event) { e.SetTickets(target, coins, epoch, tickets[first:end], requestedAt) })
