@@ -34,3 +34,6 @@ their owner had won them in a race, and spent them again after the run had liste
 A quarter of the generated workloads now get a merchant with rivals. In virtual time it holds 3,000 coins, and during its repair it races for 200 and spends others.
 Races alone did not reproduce the defect there, because an idle relay repairs a contested coin before it is spent. With two lost servers any spent coin does.
 Seed 32 took 29.4 s before and takes 5.7 s, against a target of 14.6 s. `TestRepairWithProofsEndsOnASlowLink` is unchanged.
+
+The changed timing exposed an older defect in seed 420. A backup's grant announced a wait of 5.3 s, the wallet's request was lost, and the backup
+never repeated the grant, because it heard the primary again. Only the primary's grant may now announce more than 1 s.

@@ -324,6 +324,10 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		if s.reportedPending = s.reportedPending.Without(grant.Target); s.getAwaited().Has(grant.Target) || s.getAwaited() == 0 {
 			s.grantTimeoutCount = 0
 		}
+		// A backup stops repeating its grant once it hears the primary again, so only a timeout reveals a lost request.
+		if k.Server != s.subscriptions[0].server {
+			grant.Wait = min(grant.Wait, maxUnmonitoredWait)
+		}
 		s.scheduler.handleGrant(grant, k.Server)
 	}
 	if isAnswer {
