@@ -108,7 +108,8 @@ func TestCommandsRunAsRootLeaveTheServiceUsersFiles(t *testing.T) {
 			t.Fatalf("files that the service user does not own:\n%s", output)
 		}
 	}
-	m.runScript(nil, 0, "install -d -o 65534 -g 65534 -m 700 new backups; chown -R 65534:65534 server-03; lodestone server init --dir new --host localhost")
+	m.runScript(nil, 0, "install -d -o 65534 -g 65534 -m 700 new backups; chown -R 65534:65534 server-03")
+	m.runScript(nil, 0, "lodestone server init --dir new --host localhost --operator-public operators/03/operator-public.toml")
 	checkOwners("new")
 
 	// The identity is a link to root's file, which only the service user's group can read.
@@ -149,6 +150,12 @@ func (m machine) mount(arguments, directory string) {
 
 func TestMountedVolumesAndSecrets(t *testing.T) {
 	runInNamespace(t, func(m machine) {
+		// A server signs only in a fleet without operator keys.
+		m.runScript(nil, 0, "rm fleet.toml; lodestone fleet mint-key .; "+removeOperatorKeys+` server-*/server.toml
+			lodestone fleet assemble --mint-public mint-public.toml server-*/server.toml; tee server-*/fleet.toml <fleet.toml`)
+		var err error
+		m.Description, err = fleet.Load(m.GetFleetPath())
+		requireNoError(m.t, err)
 		// The server directory is read-only, and its files are links into a versioned subdirectory, as in Kubernetes.
 		m.runScript(nil, 0, `mkdir -p secrets/..1; install -m 440 server-03/identity.toml fleet.toml secrets/..1
 			ln -s ..1 secrets/..data; ln -s ..data/identity.toml ..data/fleet.toml secrets`)
@@ -171,12 +178,16 @@ func TestMountedVolumesAndSecrets(t *testing.T) {
 
 		// The data directory holds the records of signatures, and the adopted succession.
 		m.runScript(nil, 0, `for name in first second; do
-				lodestone fleet mint-key $name
-				lodestone fleet propose --mint-public $name/mint-public.toml --output $name/proposal.toml | sed -n 's/^Fingerprint: //p' >$name/fingerprint
+				lodestone fleet operator-key $name
+				keys="$(ls operators/*/operator-public.toml | head -n 24) $name/operator-public.toml"
+				lodestone fleet register --output $name/proposal.toml $keys | sed -n 's/^Fingerprint: //p' >$name/fingerprint
 			done
-			sign() { lodestone server sign --fingerprint $(cat $1/fingerprint) --output $1/signature-$2.toml $3 $1/proposal.toml; }
+			sign() {
+				lodestone server sign --operator-public operators/$2/operator-public.toml \
+					--fingerprint $(cat $1/fingerprint) --output $1/signature-$2.toml $3 $1/proposal.toml
+			}
 			sign first 03 "`+paths+`"
-			sign second 03 "`+paths+`" 2>&1 | grep 'this server has signed'
+			sign second 03 "`+paths+`" 2>&1 | grep 'this key has signed'
 			for index in $(seq -w 4 21); do sign first $index "--dir server-$index"; done
 			lodestone fleet amend --output successor.toml first/signature-*.toml
 			cp fleet.toml secrets/..2/; cp successor.toml server-04/fleet.toml`)

@@ -26,6 +26,10 @@ import (
 const (
 	scriptTimeout = time.Minute
 	waitSection   = "Wait until the server serves"
+	// removeOperatorKeys turns the server files that follow it into those of a release without operator keys.
+	removeOperatorKeys = "sed -i '/^operator_key/d; s/^version = 2/version = 1/'"
+	// copyOperatorKey brings the public half of the operator's key to the working directory, which all machines share.
+	copyOperatorKey = "cp $operator_directory/operator-public.toml .\n"
 )
 
 // testFleet is 25 machines, each a server directory and a loopback host of its own.
@@ -67,6 +71,10 @@ func (f *testFleet) getCommands(headings ...string) (script string) {
 	return script
 }
 
+func (f *testFleet) getCommandsOfNewOperator() string {
+	return f.getCommands("Install", "Generate an operator key") + copyOperatorKey + f.getCommands("Generate an identity")
+}
+
 // runScript runs script on the machine of server, with its paths and ports, and returns the standard output.
 func (f *testFleet) runScript(server int, script string) string {
 	f.t.Helper()
@@ -82,7 +90,7 @@ func (f *testFleet) runScript(server int, script string) string {
 	var stderr strings.Builder
 	command.Dir, command.Stderr, command.WaitDelay = f.root, &stderr, time.Second
 	command.Env = append(os.Environ(), "PATH="+machine+"/bin:"+f.root+":"+os.Getenv("PATH"), "GOMAXPROCS=2", "no_proxy=*",
-		"server="+strconv.Itoa(server), "host="+f.hosts[server])
+		"server="+strconv.Itoa(server), "host="+f.hosts[server], fmt.Sprintf("operator_directory=operator-%02d", server))
 	if f.Fleet != nil {
 		command.Env = append(command.Env, "runtime_directory="+f.GetRuntimeDirectory(server))
 	}
@@ -131,6 +139,10 @@ func (f *testFleet) unpackRelease(r release) {
 
 // setUpFleet follows "Install" and "Set up a fleet", starts the servers of installed, and mints 20 coins into the wallet payer.
 func setUpFleet(t *testing.T, installed release) *testFleet {
+	return setUpFleetWithKeys(t, installed, installed == getCurrentRelease())
+}
+
+func setUpFleetWithKeys(t *testing.T, installed release, hasOperatorKeys bool) *testFleet {
 	f := &testFleet{t: t, root: t.TempDir(), runbook: readFile(t, "../docs/runbook.md")}
 	addresses, err := localfleet.FindFreeAddresses()
 	requireNoError(t, err)
@@ -141,7 +153,10 @@ func setUpFleet(t *testing.T, installed release) *testFleet {
 	}
 	f.unpackRelease(getCurrentRelease())
 	f.runOnAllServers("mkdir -p public /usr/local/bin /etc/systemd/system /etc/sysctl.d\n" +
-		strings.Repeat(f.getCommands("Install", "Generate an identity"), 2) + `cp /var/lib/lodestone/server.toml public/$(printf %02d $server).toml`)
+		strings.Repeat(f.getCommandsOfNewOperator(), 2) + `cp /var/lib/lodestone/server.toml public/$(printf %02d $server).toml`)
+	if !hasOperatorKeys {
+		f.runScript(0, removeOperatorKeys+" public/*.toml")
+	}
 	f.runTwice(0, "Assemble the fleet file")
 	f.Fleet, err = localfleet.Open(f.root, localfleet.Options{})
 	requireNoError(t, err)
@@ -199,8 +214,8 @@ func TestRunbook(t *testing.T) {
 	f := setUpFleet(t, getCurrentRelease())
 	for _, procedure := range []func(*testFleet){
 		testSnapshotAndRestore, testDiskReplacement, testRestartAfterPanic, testRollingUpgrade, testPowerLoss, testFencedCoins, testMove,
-		testDeparture, testLeakedServerKey, testLeakedMintKey, testRestoreFromBeforeSuccessions, testOutdatedFleetFiles, testSecondProposal, testMoveOfSuccessor,
-		testMoveWithOutdatedFleetFile,
+		testDeparture, testLeakedServerKey, testLeakedMintKey, testRestoreFromBeforeSuccessions, testOutdatedFleetFiles, testLostOperatorKey,
+		testSecondProposal, testMoveOfSuccessor, testMoveWithOutdatedFleetFile,
 	} {
 		procedure(f)
 		f.repairCoins()

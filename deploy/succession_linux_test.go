@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"testing"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/monitor"
@@ -16,8 +17,8 @@ var fingerprintPattern = regexp.MustCompile(`Fingerprint: (\w+)`)
 // runSuccession follows the section heading on the machine of server, and then signs and enacts its proposal.
 func (f *testFleet) runSuccession(server int, heading string) {
 	f.t.Helper()
-	output := f.runScript(server, "rm -f proposal.toml successor.toml signature-*.toml; index=$server\n"+f.getCommands(heading, heading))
-	sign := "fingerprint=" + fingerprintPattern.FindStringSubmatch(output)[1] + "\n" + f.getCommands("Sign a proposal", "Sign a proposal")
+	output := f.runScript(server, "rm -f proposal.toml successor.toml signature-*.toml; index=$server\n"+copyOperatorKey+f.getCommands(heading, heading))
+	sign := formatFingerprint(output) + f.getCommands("Sign a proposal", "Sign a proposal")
 	f.runScript(0, "fingerprint=00; set +e; (set -e; "+f.getCommands("Sign a proposal")+"); status=$?; set -e; test $status = 7; test ! -e signature-$host.toml")
 	for signer := range fleet.SignatureThreshold {
 		if signer == fleet.SignatureThreshold-1 {
@@ -25,6 +26,12 @@ func (f *testFleet) runSuccession(server int, heading string) {
 		}
 		f.runScript(signer, sign)
 	}
+	f.enactProposal(server)
+}
+
+// enactProposal waits until all servers but exceptedServer have adopted the signed proposal.
+func (f *testFleet) enactProposal(exceptedServer int) {
+	f.t.Helper()
 	// The working directory's copy predates a move of server 1.
 	f.runScript(0, "sed -i s/"+f.hosts[1]+":/former.example:/ fleet.toml")
 	f.runTwice(0, "Enact a proposal")
@@ -35,7 +42,7 @@ func (f *testFleet) runSuccession(server int, heading string) {
 	requireNoError(f.t, err)
 	f.waitForReport("the other servers have adopted the succession", func(report *monitor.FleetReport) bool {
 		return !slices.ContainsFunc(report.Servers, func(summary monitor.ServerSummary) bool {
-			return summary.Server != server && summary.FleetSequence != f.Description.GetSequence()
+			return summary.Server != exceptedServer && summary.FleetSequence != f.Description.GetSequence()
 		})
 	})
 }
@@ -62,8 +69,9 @@ func testDeparture(f *testFleet) {
 		return report.ServingCount == departed && report.FencedCoins == 20
 	})
 	f.hosts[departed] = "127.0.0.124"
-	f.runScript(departed, "rm -r /var/lib/lodestone /var/backups/lodestone\n"+f.getCommands("Install", "Generate an identity"))
+	f.runScript(departed, "rm -r /var/lib/lodestone /var/backups/lodestone; mv $operator_directory departed\n"+f.getCommandsOfNewOperator())
 	f.runSuccession(departed, "An operator leaves")
+	f.requireRefusal(0, "operator_directory=departed\n"+f.proposeMintKey("after-departure"), "belongs to no operator")
 	f.runTwice(departed, "Start", waitSection)
 	f.waitForReport("no coin is fenced", func(report *monitor.FleetReport) bool { return report.IsComplete && report.FencedCoins == 0 })
 	f.runScript(0, "lodestone wallet resume --dir payer; cmp fleet.toml payer/fleet.toml")
@@ -75,7 +83,7 @@ func testLeakedServerKey(f *testFleet) {
 	f.runSuccession(server, "A server key has leaked")
 	f.startSuccessor(server)
 	f.runScript(server, f.getCommands("Take a snapshot"))
-	f.runScript(server, "index=$server; cp earlier-fleet.toml fleet.toml\n"+f.getCommands("A server key has leaked")+
+	f.runScript(server, "index=$server; cp earlier-fleet.toml fleet.toml\n"+copyOperatorKey+f.getCommands("A server key has leaked")+
 		"\ncp successor.toml fleet.toml; ls /var/lib/lodestone/data /var/backups/lodestone/*/manifest")
 	f.runTwice(server, "Start", waitSection)
 	f.runScript(server, "lodestone server run --dir leaked --fleet fleet.toml 2>&1 | grep 'belongs to no server.*at sequence 2'")
@@ -89,15 +97,70 @@ func testLeakedMintKey(f *testFleet) {
 		curl --silent "http://$host:7402/metrics" | grep -x 'lodestone_mint_votes_total 3'`)
 }
 
-// testSecondProposal asks for a second signature after a disk's replacement: with the runbook's copy of the first, with a snapshot's, and after a move.
-func testSecondProposal(f *testFleet) {
-	const server = 20
-	propose := func(name string) string {
-		output := f.runScript(server, fmt.Sprintf(`lodestone fleet mint-key %[1]s
-			lodestone fleet propose --mint-public %[1]s/mint-public.toml --output %[1]s/proposal.toml`, name))
-		return "fingerprint=" + fingerprintPattern.FindStringSubmatch(output)[1] + "; cd " + name + "\n" + f.getCommands("Sign a proposal")
+// proposeMintKey writes a proposal to the new directory name, and returns the commands that sign it.
+func (f *testFleet) proposeMintKey(name string) string {
+	output := f.runScript(0, fmt.Sprintf(`lodestone fleet mint-key %[1]s; cp fleet.toml %[1]s
+		lodestone fleet propose --mint-public %[1]s/mint-public.toml --output %[1]s/proposal.toml`, name))
+	return formatFingerprint(output) + "operator_directory=../$operator_directory; cd " + name + "\n" +
+		f.getCommands("Sign a proposal")
+}
+
+// formatFingerprint returns the command that sets $fingerprint to the one in output.
+func formatFingerprint(output string) string {
+	return "fingerprint=" + fingerprintPattern.FindStringSubmatch(output)[1] + "\n"
+}
+
+// requireRefusal requires that script exits with 7, and prints expected.
+func (f *testFleet) requireRefusal(server int, script, expected string) {
+	f.t.Helper()
+	requireSubstring(f.t, f.runScript(server, "set +e; (set -e; "+script+") 2>&1; test $? = 7"), expected)
+}
+
+func testLostOperatorKey(f *testFleet) {
+	const server = 21
+	before := f.fetchReport(server)
+	f.runSuccession(server, "An operator key is lost or has leaked")
+	sign := f.proposeMintKey("after-loss")
+	f.requireRefusal(server, sign, "belongs to no operator")
+	f.runScript(server, "operator_directory=new-operator\n"+sign)
+	if after := f.fetchReport(server); after.ProcessID != before.ProcessID || after.Node.Epoch != before.Node.Epoch {
+		f.t.Fatalf("server %d has another process or epoch, expected it to keep running", server)
 	}
-	signFirst, signSecond := propose("first"), propose("second")
+}
+
+func testSecondProposal(f *testFleet) {
+	signFirst, signSecond := f.proposeMintKey("first"), f.proposeMintKey("second")
+	f.runScript(20, signFirst)
+	f.requireRefusal(20, signSecond, "this key has signed")
+	f.runScript(20, signFirst)
+}
+
+func TestRegistrationOfOperatorKeys(t *testing.T) {
+	f := setUpFleetWithKeys(t, getCurrentRelease(), false)
+	blocks := f.getBlocks("Register operator keys")
+	f.requireRefusal(0, "lodestone fleet propose --mint-public mint/mint-public.toml --output proposal.toml", "fleet register")
+	f.runOnAllServers("mkdir -p operators; cp $operator_directory/operator-public.toml operators/$(printf %02d $server).toml")
+	sign := formatFingerprint(f.runScript(0, blocks[0]+blocks[0])) + copyOperatorKey + blocks[1]
+	// This proposal gives server 0 a key that is not its operator's.
+	output := f.runScript(0, `mkdir rival; cp -r fleet.toml operators rival; cd rival
+		lodestone fleet operator-key key; cp key/operator-public.toml operators/00.toml`+"\n"+blocks[0])
+	signRival := formatFingerprint(output) + "cd rival; operator_directory=../$operator_directory\n" + copyOperatorKey + blocks[1]
+	f.requireRefusal(0, signRival, "does not give server 0 the key")
+	f.requireRefusal(0, strings.Replace(signRival, "--operator-public operator-public.toml", "", 1), "does not give server 0 the key")
+	f.checkSecondRegistration(sign, signRival)
+	for signer := range fleet.SignatureThreshold - 1 {
+		f.runScript(signer, sign)
+	}
+	f.enactProposal(-1)
+	f.requireRefusal(1, signRival, "no server's identity signs")
+	f.runScript(0, "lodestone wallet rotate --dir payer; cmp fleet.toml payer/fleet.toml")
+	testLeakedMintKey(f)
+}
+
+// checkSecondRegistration asks a server for a second signature after a disk's replacement:
+// with the runbook's copy of the first, with a snapshot's, and after a move.
+func (f *testFleet) checkSecondRegistration(signFirst, signSecond string) {
+	const server = 20
 	f.runScript(server, signFirst)
 	f.runScript(server, f.getCommands("Take a snapshot"))
 	for _, step := range []struct{ beforeLoss, beforeStart string }{
@@ -107,7 +170,7 @@ func testSecondProposal(f *testFleet) {
 	} {
 		f.runScript(server, step.beforeLoss)
 		f.replaceDisk(server, step.beforeStart)
-		requireSubstring(f.t, f.runScript(server, "set +e; (set -e; "+signSecond+") 2>&1; test $? = 7"), "this server has signed")
+		f.requireRefusal(server, signSecond, "this key has signed")
 	}
 	f.runScript(server, signFirst)
 }

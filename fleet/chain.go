@@ -6,15 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"reflect"
 	"slices"
 
-	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/protocol/coin"
 )
 
 const (
-	// SignatureThreshold is the number of servers that must sign a succession. Any two such sets share 13 servers.
+	// SignatureThreshold is the number of operators that must sign a succession. Any two such sets share 13.
 	SignatureThreshold = 19
 	// MaxSequence is the most successions of one fleet.
 	MaxSequence = math.MaxUint8
@@ -26,8 +24,8 @@ var ErrFork = fmt.Errorf("%w: conflicting successions", ErrInvalid)
 // chainEntry is a succession with the keys that it replaced.
 type chainEntry struct {
 	successionFields
-	// RetiredKeys is the earlier mint key, or the earlier identity key and channel key.
-	RetiredKeys base64Key `toml:"retired_keys"`
+	// RetiredKeys holds the earlier value of each key that the succession sets. It is empty for a registration.
+	RetiredKeys base64Key `toml:"retired_keys,omitempty"`
 }
 
 // GetSequence returns the number of successions since the fleet was assembled.
@@ -44,7 +42,7 @@ func (f *Fleet) GetSuccession(sequence int) *Succession {
 // ListIdentityKeys returns the retired identity keys of server, oldest first, and then its current one.
 func (f *Fleet) ListIdentityKeys(server coin.ServerIndex) (keys []ed25519.PublicKey) {
 	for _, entry := range f.chain {
-		if entry.Server != nil && *entry.Server == int(server) {
+		if entry.replacesServer() && *entry.Server == int(server) {
 			keys = append(keys, ed25519.PublicKey(entry.RetiredKeys[:keySize:keySize]))
 		}
 	}
@@ -74,7 +72,7 @@ func (f *Fleet) Apply(succession *Succession) (*Fleet, error) {
 // address that f lists for another server, that server has moved, and gets the unresolvable host moved-INDEX.invalid.
 func (f *Fleet) Adopt(succession *Succession) (*Fleet, error) {
 	change := &succession.fields
-	if change.Server == nil || change.Sequence <= f.GetSequence() {
+	if !change.replacesServer() || change.Sequence <= f.GetSequence() {
 		return f.Apply(succession)
 	}
 	updated, takenAddresses := *f, []string{change.Address, change.PeerAddress}
@@ -111,78 +109,42 @@ func (f *Fleet) buildSuccessor(change *successionFields) (*Fleet, error) {
 	if err := change.validateFields(); err != nil {
 		return nil, err
 	}
-	keys := slices.Concat(change.MintKey, change.IdentityKey, change.ChannelKey)
-	for key := range slices.Chunk(keys, keySize) {
-		//safeguard:replace succession-no-key-returns f.hasUsedKey(key) => key == nil
-		if f.hasUsedKey(key) {
-			return nil, fmt.Errorf("%w: succession %d has a key that the fleet uses or has retired; generate a new one", ErrInvalid, change.Sequence)
-		}
+	if err := f.checkNewKeys(change); err != nil {
+		return nil, err
 	}
 	successor := &Fleet{ID: f.ID, MintKey: f.MintKey, Servers: slices.Clone(f.Servers)}
-	successor.chain = append(slices.Clip(f.chain), chainEntry{*change, successor.swapKeys(change.Server, keys)})
-	if change.Server != nil {
+	successor.chain = append(slices.Clip(f.chain), chainEntry{*change, successor.swapKeys(change, change.joinKeys())})
+	if change.replacesServer() {
 		successor.Servers[*change.Server].Addresses = change.buildServer().Addresses
 	}
 	return successor, nil
 }
 
-// swapKeys sets the two keys of server, or the mint key if server is nil, and returns the previous ones.
-func (f *Fleet) swapKeys(server *int, keys []byte) (previous []byte) {
-	if server == nil {
-		previous, f.MintKey = f.MintKey, keys
-		return previous
-	}
-	replaced := &f.Servers[*server]
-	previous = slices.Concat([]byte(replaced.IdentityKey), replaced.ChannelKey)
-	replaced.IdentityKey, replaced.ChannelKey = keys[:keySize:keySize], keys[keySize:]
-	return previous
-}
-
-func (s *successionFields) validateFields() error {
-	switch {
-	case s.Server == nil && reflect.ValueOf(s.serverFields).IsZero():
-		return checkKeySize("mint_key", s.MintKey)
-	case s.Server == nil || len(s.MintKey) > 0:
-		return fmt.Errorf("%w: succession %d must replace either one server or the mint key", ErrInvalid, s.Sequence)
-	case *s.Server < 0 || *s.Server >= ServerCount:
-		return fmt.Errorf("%w: server is %d, expected 0 to %d", ErrInvalid, *s.Server, ServerCount-1)
-	}
-	if err := s.buildServer().Validate(); err != nil {
-		return err
-	}
-	// No wallet could open a fleet with a successor to whose key it cannot bind.
-	key, err := channel.ParsePublicKey(s.ChannelKey)
-	if err == nil {
-		_, err = channel.NewBinding(key)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: channel_key: %w", ErrInvalid, err)
-	}
-	return nil
-}
-
-func (f *Fleet) hasUsedKey(key []byte) bool {
-	return bytes.Equal(key, f.MintKey) ||
-		slices.ContainsFunc(f.Servers, func(s Server) bool { return bytes.Equal(key, s.IdentityKey) || bytes.Equal(key, s.ChannelKey) }) ||
-		slices.ContainsFunc(f.chain, func(entry chainEntry) bool { return bytes.Contains(entry.RetiredKeys, key) })
-}
-
 // checkAddresses returns an error if the valid change gives its server the address of another.
 func (f *Fleet) checkAddresses(change *successionFields) error {
 	servers := slices.Clone(f.Servers)
-	if change.Server != nil {
-		servers[*change.Server] = change.buildServer()
+	if change.replacesServer() {
+		servers[*change.Server].Addresses = change.buildServer().Addresses
 	}
 	_, err := New(f.MintKey, servers)
 	return err
+}
+
+// getSignerKey returns the key that signs the next succession for the server at index.
+func (f *Fleet) getSignerKey(index int) ed25519.PublicKey {
+	//safeguard:false succession-needs-operator-keys
+	if f.HasOperatorKeys() {
+		return f.Servers[index].OperatorKey
+	}
+	return f.Servers[index].IdentityKey
 }
 
 func (f *Fleet) verifySignatures(change *successionFields) error {
 	message, signers := change.buildMessage(), map[byte]bool{}
 	for signature := range slices.Chunk(change.Signatures, signatureSize) {
 		signer := signature[0]
-		//safeguard:replace succession-signatures-verified !ed25519.Verify(f.Servers[signer].IdentityKey, message, signature[1:]) => len(message) < ed25519.SeedSize
-		if signer >= ServerCount || signers[signer] || !ed25519.Verify(f.Servers[signer].IdentityKey, message, signature[1:]) {
+		//safeguard:replace succession-signatures-verified !ed25519.Verify(f.getSignerKey(int(signer)), message, signature[1:]) => len(message) < ed25519.SeedSize
+		if signer >= ServerCount || signers[signer] || !ed25519.Verify(f.getSignerKey(int(signer)), message, signature[1:]) {
 			return fmt.Errorf("%w: succession %d has an invalid or repeated signature of server %d", ErrInvalid, change.Sequence, signer)
 		}
 		signers[signer] = true
@@ -198,12 +160,14 @@ func (f *Fleet) verifySignatures(change *successionFields) error {
 func (f *Fleet) verifyChain(chain []chainEntry) (err error) {
 	replayed := &Fleet{MintKey: f.MintKey, Servers: slices.Clone(f.Servers)}
 	for _, entry := range slices.Backward(chain) {
-		isMint := entry.Server == nil && len(entry.RetiredKeys) == keySize
-		isServer := entry.Server != nil && *entry.Server >= 0 && *entry.Server < ServerCount && len(entry.RetiredKeys) == 2*keySize
-		if !isMint && !isServer {
-			return fmt.Errorf("%w: succession %d has an invalid server or retired_keys; the file is truncated or altered", ErrInvalid, entry.Sequence)
+		retiredSize := len(entry.joinKeys()) - len(entry.OperatorKeys)
+		if entry.validateFields() != nil || len(entry.RetiredKeys) != retiredSize {
+			return fmt.Errorf("%w: succession %d has an invalid field; the file is truncated or altered", ErrInvalid, entry.Sequence)
 		}
-		replayed.swapKeys(entry.Server, entry.RetiredKeys)
+		replayed.swapKeys(&entry.successionFields, entry.RetiredKeys)
+	}
+	if err := checkOperatorKeyCount(replayed.Servers); err != nil {
+		return err
 	}
 	replayed.ID = ID(replayed.hashKeys())
 	for index := range chain {

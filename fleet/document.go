@@ -27,6 +27,10 @@ const (
 	formatVersion = 1
 	// chainedFleetVersion is that of a fleet file with successions.
 	chainedFleetVersion = 2
+	// operatorFleetVersion is that of a fleet file with operator keys.
+	operatorFleetVersion = 3
+	// operatorKeyVersion is that of a server file or a succession with an operator key.
+	operatorKeyVersion = 2
 
 	formatFleet         = "lodestone-fleet"
 	formatSuccession    = "lodestone-succession"
@@ -35,9 +39,17 @@ const (
 	formatMintKey       = "lodestone-private-mint-key"
 	formatMintPublicKey = "lodestone-public-mint-key"
 
+	formatOperatorKey       = "lodestone-private-operator-key"
+	formatOperatorPublicKey = "lodestone-public-operator-key"
+
 	publicFileMode  = 0o644
 	privateFileMode = 0o600
 )
+
+// latestVersions holds the formats that have several versions. A document has the lowest that can express it.
+var latestVersions = map[string]int64{
+	formatFleet: operatorFleetVersion, formatServer: operatorKeyVersion, formatSuccession: operatorKeyVersion,
+}
 
 // header starts every document.
 type header struct {
@@ -104,14 +116,16 @@ func decodeDocument(text []byte, format string, document any) error {
 	if err := toml.Unmarshal(text, &actual); err != nil {
 		return fmt.Errorf("%w: not TOML; the file is truncated or altered, or is not a %s file", ErrInvalid, format)
 	}
-	isChained := format == formatFleet && actual.Version == int64(chainedFleetVersion)
+	version, _ := actual.Version.(int64)
+	latestVersion := max(latestVersions[format], formatVersion)
 	switch {
 	case actual.Format == nil || actual.Version == nil:
 		return fmt.Errorf("%w: no format or version; the file is empty or truncated, or is not a %s file", ErrInvalid, format)
 	case actual.Format != format:
 		return fmt.Errorf("%w: format is %.40q, expected %q", ErrInvalid, fmt.Sprint(actual.Format), format)
-	case actual.Version != int64(formatVersion) && !isChained:
-		return fmt.Errorf("%w: version is %.40s, expected the number %d; a later version needs a later lodestone", ErrInvalid, fmt.Sprintf("%#v", actual.Version), formatVersion)
+	case version < formatVersion || version > latestVersion:
+		return fmt.Errorf("%w: version is %.40s, expected a number from 1 to %d; a later version needs a later lodestone",
+			ErrInvalid, fmt.Sprintf("%#v", actual.Version), latestVersion)
 	}
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(document)
 	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {

@@ -59,6 +59,9 @@ func (f *Fleet) Encode() []byte {
 	if document.Sequence, document.Successions = f.GetSequence(), f.chain; document.Sequence > 0 {
 		document.Version = chainedFleetVersion
 	}
+	if f.HasOperatorKeys() {
+		document.Version = operatorFleetVersion
+	}
 	for _, server := range f.Servers {
 		document.Servers = append(document.Servers, server.buildFields())
 	}

@@ -2,8 +2,9 @@
 // their pinned public keys, and the key that may mint coins.
 //
 // Wallets need only [Load] or [Parse]. Each operator creates an [Identity] with
-// [GenerateIdentity] and publishes its [Server]; [New] assembles the fleet from
-// those public halves, and a [Succession] later replaces one. Every file is TOML with a format name and a version.
+// [GenerateIdentity] and a key with [GenerateOperatorKey], and publishes its [Server]. [New] assembles the fleet from
+// those public halves, and a [Succession] later replaces one.
+// Every file is TOML with a format name and a version.
 package fleet
 
 import (
@@ -43,12 +44,15 @@ type Fleet struct {
 
 // New returns the fleet of servers, in that order. It returns an error wrapping
 // [ErrInvalid] unless there are ServerCount valid servers with distinct keys
-// and addresses.
+// and addresses, of which all or none have an operator key.
 func New(mintKey ed25519.PublicKey, servers []Server) (*Fleet, error) {
 	if len(servers) != ServerCount {
 		return nil, fmt.Errorf("%w: %d servers, expected %d", ErrInvalid, len(servers), ServerCount)
 	}
 	if err := checkKeySize("mint_key", mintKey); err != nil {
+		return nil, err
+	}
+	if err := checkOperatorKeyCount(servers); err != nil {
 		return nil, err
 	}
 	owners := map[string]int{}
@@ -58,9 +62,9 @@ func New(mintKey ed25519.PublicKey, servers []Server) (*Fleet, error) {
 		}
 		for _, field := range [][2]string{
 			{"identity_key", string(server.IdentityKey)}, {"channel_key", string(server.ChannelKey)},
-			{"address", server.Address}, {"peer_address", server.PeerAddress},
+			{"operator_key", string(server.OperatorKey)}, {"address", server.Address}, {"peer_address", server.PeerAddress},
 		} {
-			if owner, exists := owners[field[1]]; exists {
+			if owner, exists := owners[field[1]]; exists && field[1] != "" {
 				return nil, fmt.Errorf("%w: the %s of server %d is already used by server %d", ErrInvalid, field[0], index, owner)
 			}
 			owners[field[1]] = index
@@ -73,14 +77,20 @@ func New(mintKey ed25519.PublicKey, servers []Server) (*Fleet, error) {
 
 // hashKeys returns the SHA-256 of the current keys. No key is ever reused, so it differs at each sequence number.
 func (f *Fleet) hashKeys() []byte {
-	digest := sha256.New()
-	digest.Write([]byte("lodestone fleet v1"))
-	digest.Write(f.MintKey)
+	digest := sha256.Sum256(append([]byte("lodestone fleet v1"), f.joinKeys()...))
+	return digest[:]
+}
+
+// joinKeys returns all current keys. The operator keys come last, if f has any.
+func (f *Fleet) joinKeys() []byte {
+	keys := slices.Clone([]byte(f.MintKey))
 	for _, server := range f.Servers {
-		digest.Write(server.IdentityKey)
-		digest.Write(server.ChannelKey)
+		keys = append(append(keys, server.IdentityKey...), server.ChannelKey...)
 	}
-	return digest.Sum(nil)
+	for _, server := range f.Servers {
+		keys = append(keys, server.OperatorKey...)
+	}
+	return keys
 }
 
 // Size returns the number of servers, with the thresholds that follow from it.
@@ -124,7 +134,7 @@ func (f *Fleet) BuildClientFleet() (*client.Fleet, error) {
 func (f *Fleet) UpdateClientFleet(built *client.Fleet) error {
 	built.Sequence.Store(uint32(f.GetSequence()))
 	for _, entry := range f.chain {
-		if entry.Server == nil {
+		if !entry.replacesServer() {
 			continue
 		}
 		key, err := channel.ParsePublicKey(f.Servers[*entry.Server].ChannelKey)
@@ -140,9 +150,10 @@ func (f *Fleet) UpdateClientFleet(built *client.Fleet) error {
 
 // Secrets holds every private key of a fleet that one party generated.
 type Secrets struct {
-	// Identities has one element per server, by index.
-	Identities []*Identity
-	MintKey    ed25519.PrivateKey
+	// Identities and OperatorKeys have one element per server, by index.
+	Identities   []*Identity
+	OperatorKeys []ed25519.PrivateKey
+	MintKey      ed25519.PrivateKey
 }
 
 // Generate creates new keys for a whole fleet at the given ServerCount
@@ -152,9 +163,11 @@ func Generate(addresses []Addresses) (*Fleet, *Secrets, error) {
 	secrets := &Secrets{MintKey: GenerateMintKey()}
 	servers := make([]Server, len(addresses))
 	for index := range addresses {
-		identity := GenerateIdentity()
+		identity, operatorKey := GenerateIdentity(), GenerateOperatorKey()
+		secrets.OperatorKeys = append(secrets.OperatorKeys, operatorKey)
 		secrets.Identities = append(secrets.Identities, identity)
 		servers[index] = identity.DescribeServer(addresses[index])
+		servers[index].OperatorKey = GetPublicKey(operatorKey)
 	}
 	generated, err := New(GetPublicKey(secrets.MintKey), servers)
 	if err != nil {

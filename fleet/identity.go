@@ -48,9 +48,9 @@ func (i *Identity) GetChannelKey() hpke.PrivateKey {
 	return key
 }
 
-// DescribeServer returns the public half of i for a server at addresses.
+// DescribeServer returns the public half of i for a server at addresses, without an operator key.
 func (i *Identity) DescribeServer(addresses Addresses) Server {
-	return Server{addresses, GetPublicKey(i.SigningKey), i.GetChannelKey().PublicKey().Bytes()}
+	return Server{addresses, GetPublicKey(i.SigningKey), i.GetChannelKey().PublicKey().Bytes(), nil}
 }
 
 // Format prints a placeholder for every verb, so that the keys cannot reach a log.

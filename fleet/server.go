@@ -39,6 +39,8 @@ type Server struct {
 	IdentityKey ed25519.PublicKey
 	// ChannelKey is the X25519 key to which wallets seal requests with HPKE.
 	ChannelKey []byte
+	// OperatorKey verifies the operator's signatures of successions. See [Fleet.HasOperatorKeys].
+	OperatorKey ed25519.PublicKey
 }
 
 var hostPattern = regexp.MustCompile(`^[0-9A-Za-z_.:%-]{1,253}$`)
@@ -55,6 +57,11 @@ func (s Server) Validate() error {
 	if err := checkKeySize("identity_key", s.IdentityKey); err != nil {
 		return err
 	}
+	if len(s.OperatorKey) > 0 {
+		if err := checkKeySize("operator_key", s.OperatorKey); err != nil {
+			return err
+		}
+	}
 	return checkKeySize("channel_key", s.ChannelKey)
 }
 
@@ -66,21 +73,25 @@ func checkKeySize(name string, key []byte) error {
 }
 
 // serverFields is the stored form of a Server. The keys come last, so that a
-// truncated file never ends in a shorter valid address.
+// truncated file never ends in a shorter valid address, and the optional key first among them.
 type serverFields struct {
 	Address       string    `toml:"address,omitempty"`
 	PeerAddress   string    `toml:"peer_address,omitempty"`
 	StatusAddress string    `toml:"status_address,omitempty"`
+	OperatorKey   base64Key `toml:"operator_key,omitempty"`
 	IdentityKey   base64Key `toml:"identity_key,omitempty"`
 	ChannelKey    base64Key `toml:"channel_key,omitempty"`
 }
 
 func (s Server) buildFields() serverFields {
-	return serverFields{s.Address, s.PeerAddress, s.StatusAddress, base64Key(s.IdentityKey), s.ChannelKey}
+	return serverFields{
+		s.Address, s.PeerAddress, s.StatusAddress, base64Key(s.OperatorKey), base64Key(s.IdentityKey), s.ChannelKey,
+	}
 }
 
 func (f serverFields) buildServer() Server {
-	return Server{Addresses{f.Address, f.PeerAddress, f.StatusAddress}, ed25519.PublicKey(f.IdentityKey), f.ChannelKey}
+	addresses := Addresses{f.Address, f.PeerAddress, f.StatusAddress}
+	return Server{addresses, ed25519.PublicKey(f.IdentityKey), f.ChannelKey, ed25519.PublicKey(f.OperatorKey)}
 }
 
 type serverDocument struct {
@@ -90,7 +101,11 @@ type serverDocument struct {
 
 // Save writes s to a new file at path, for the party that assembles the fleet.
 func (s Server) Save(path string) error {
-	return createFile(path, encodeDocument(serverDocument{newHeader(formatServer), s.buildFields()}), publicFileMode)
+	document := serverDocument{newHeader(formatServer), s.buildFields()}
+	if len(s.OperatorKey) > 0 {
+		document.Version = operatorKeyVersion
+	}
+	return createFile(path, encodeDocument(document), publicFileMode)
 }
 
 // LoadServer reads a file that [Server.Save] wrote.

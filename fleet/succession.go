@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"slices"
 )
@@ -12,30 +11,40 @@ import (
 // A signature is stored as the signer's index, then the Ed25519 signature.
 const signatureSize = 1 + ed25519.SignatureSize
 
-// successionFields is the stored form of a Succession. It has either MintKey, or Server and serverFields.
-type successionFields struct {
-	Sequence int `toml:"sequence"`
-	// Predecessor is Fleet.hashKeys of the fleet to which the succession applies.
-	Predecessor base64Key `toml:"predecessor"`
-	MintKey     base64Key `toml:"mint_key,omitempty"`
-	Server      *int      `toml:"server,omitempty"`
-	serverFields
-	// Signatures is ascending by signer.
-	Signatures base64Key `toml:"signatures,omitempty"`
-}
-
 type successionDocument struct {
 	header
 	successionFields
 }
 
-// Succession replaces one server's keys and addresses, or the mint key. It takes
-// effect through [Fleet.Apply] once [SignatureThreshold] servers have signed it.
+// Succession replaces one server's keys and addresses, one operator key or the mint key, or registers the
+// first operator keys. It takes effect through [Fleet.Apply] once [SignatureThreshold] operators have signed it.
 type Succession struct{ fields successionFields }
 
 // ProposeServer returns the unsigned succession that puts server at index.
+// The operator stays if server.OperatorKey is empty or the current one.
 func (f *Fleet) ProposeServer(index int, server Server) (*Succession, error) {
+	if index >= 0 && index < len(f.Servers) && server.OperatorKey.Equal(f.Servers[index].OperatorKey) {
+		server.OperatorKey = nil
+	}
+	if err := server.Validate(); err != nil {
+		return nil, err
+	}
 	return f.proposeChange(successionFields{Server: &index, serverFields: server.buildFields()})
+}
+
+// ProposeOperatorKey returns the unsigned succession that replaces the operator key of the server at index.
+// The server keeps its identity and data.
+func (f *Fleet) ProposeOperatorKey(index int, key ed25519.PublicKey) (*Succession, error) {
+	return f.proposeChange(successionFields{Server: &index, serverFields: serverFields{OperatorKey: base64Key(key)}})
+}
+
+// ProposeRegistration returns the unsigned succession that gives a fleet without operator keys one for each
+// server, by index. It is the last one that identity keys sign.
+func (f *Fleet) ProposeRegistration(keys []ed25519.PublicKey) (*Succession, error) {
+	if len(keys) != ServerCount {
+		return nil, fmt.Errorf("%w: %d operator keys, expected %d", ErrInvalid, len(keys), ServerCount)
+	}
+	return f.proposeChange(successionFields{OperatorKeys: base64Key(slices.Concat(keys...))})
 }
 
 // ProposeMintKey returns the unsigned succession that makes key the mint key.
@@ -51,13 +60,31 @@ func (f *Fleet) proposeChange(fields successionFields) (*Succession, error) {
 	return &Succession{fields}, f.checkAddresses(&fields)
 }
 
-// Sign returns proposal with the signature of identity alone. A fork needs 13 servers that sign two proposals with
-// one sequence number, so the caller must refuse a second one, unless the operator ends a split as docs/runbook.md describes.
+// SignAsOperator returns proposal with the signature of the operator key alone. A fork needs 13 operators that sign
+// two proposals with one sequence number, so the caller must refuse a second one, unless the operator ends a split
+// as docs/runbook.md describes.
+func (f *Fleet) SignAsOperator(proposal *Succession, key ed25519.PrivateKey) (*Succession, error) {
+	signer := slices.IndexFunc(f.Servers, func(server Server) bool { return server.OperatorKey.Equal(key.Public()) })
+	if signer < 0 {
+		return nil, fmt.Errorf("%w: the key belongs to no operator of fleet %x at sequence %d", ErrInvalid, f.ID, f.GetSequence())
+	}
+	return f.signProposal(proposal, signer, key)
+}
+
+// Sign is [Fleet.SignAsOperator] for a fleet without operator keys, in which the identity of a server signs.
+// For a registration, the caller first checks [Succession.GetRegisteredKey].
 func (f *Fleet) Sign(proposal *Succession, identity *Identity) (*Succession, error) {
+	if f.HasOperatorKeys() {
+		return nil, fmt.Errorf("%w: fleet %x has operator keys, so no server's identity signs; use 'fleet sign'", ErrInvalid, f.ID)
+	}
 	signer, err := f.FindServer(identity)
 	if err != nil {
 		return nil, err
 	}
+	return f.signProposal(proposal, int(signer), identity.SigningKey)
+}
+
+func (f *Fleet) signProposal(proposal *Succession, signer int, key ed25519.PrivateKey) (*Succession, error) {
 	fields := proposal.fields
 	if _, err := f.buildSuccessor(&fields); err != nil {
 		return nil, err
@@ -65,21 +92,16 @@ func (f *Fleet) Sign(proposal *Succession, identity *Identity) (*Succession, err
 	if err := f.checkAddresses(&fields); err != nil {
 		return nil, err
 	}
-	fields.Signatures = append([]byte{byte(signer)}, ed25519.Sign(identity.SigningKey, fields.buildMessage())...)
+	fields.Signatures = append([]byte{byte(signer)}, ed25519.Sign(key, fields.buildMessage())...)
 	return &Succession{fields}, nil
 }
 
-// buildMessage returns the bytes that operators sign.
-func (s *successionFields) buildMessage() []byte {
-	server := ServerCount
-	if s.Server != nil {
-		server = *s.Server
+// GetRegisteredKey returns the operator key that s registers for the server at index, or nil if s is no registration.
+func (s *Succession) GetRegisteredKey(index int) ed25519.PublicKey {
+	if index < 0 || (index+1)*keySize > len(s.fields.OperatorKeys) {
+		return nil
 	}
-	message := binary.AppendVarint(binary.AppendVarint([]byte("lodestone succession v1"), int64(s.Sequence)), int64(server))
-	for _, field := range [][]byte{s.Predecessor, s.MintKey, s.IdentityKey, s.ChannelKey, []byte(s.Address), []byte(s.PeerAddress), []byte(s.StatusAddress)} {
-		message = append(binary.AppendUvarint(message, uint64(len(field))), field...)
-	}
-	return message
+	return ed25519.PublicKey(s.fields.OperatorKeys[index*keySize:][:keySize:keySize])
 }
 
 // GetSequence returns the sequence number of the fleet that s creates.
@@ -92,10 +114,19 @@ func (s *Succession) GetFingerprint() string {
 
 // String describes the change.
 func (s *Succession) String() string {
-	if s.fields.Server == nil {
-		return fmt.Sprintf("succession %d (a new mint key)", s.fields.Sequence)
+	fields, change := &s.fields, "a new mint key"
+	switch {
+	case fields.isRegistration():
+		change = "the first operator keys"
+	case fields.Server == nil:
+	case !fields.replacesServer():
+		change = fmt.Sprintf("a new operator key for server %d", *fields.Server)
+	case fields.setsOperatorKey():
+		change = fmt.Sprintf("a new operator and new keys for server %d at %.300q", *fields.Server, fields.Address)
+	default:
+		change = fmt.Sprintf("new keys for server %d at %.300q", *fields.Server, fields.Address)
 	}
-	return fmt.Sprintf("succession %d (new keys for server %d at %.300q)", s.fields.Sequence, *s.fields.Server, s.fields.Address)
+	return fmt.Sprintf("succession %d (%s)", fields.Sequence, change)
 }
 
 // AddSignatures adds those of other, which must be the same proposal. [Fleet.Apply] verifies them.
@@ -110,7 +141,11 @@ func (s *Succession) AddSignatures(other *Succession) error {
 
 // Encode returns the text that [ParseSuccession] decodes.
 func (s *Succession) Encode() []byte {
-	return encodeDocument(successionDocument{newHeader(formatSuccession), s.fields})
+	document := successionDocument{newHeader(formatSuccession), s.fields}
+	if s.fields.setsOperatorKey() {
+		document.Version = operatorKeyVersion
+	}
+	return encodeDocument(document)
 }
 
 // Save writes s to a new file at path. It never replaces a file.

@@ -120,7 +120,11 @@ func TestSecondSuccessorOfOneFileIsAFork(t *testing.T) {
 }
 
 func TestParseRefusesAnAlteredOrTruncatedChain(t *testing.T) {
-	text := bytes.TrimSpace(buildChainedFleet(t).Encode())
+	checkAlterationsAreRefused(t, buildChainedFleet(t))
+}
+
+func checkAlterationsAreRefused(t *testing.T, valid *fleet.Fleet) {
+	text := bytes.TrimSpace(valid.Encode())
 	for _, match := range regexp.MustCompile(`(?:_keys?|predecessor|signatures) = '...|(?:sequence|server) = `).FindAllIndex(text, -1) {
 		altered := bytes.Clone(text)
 		altered[match[1]] ^= 1

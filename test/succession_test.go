@@ -28,9 +28,9 @@ func (f *testFleet) signSuccession(index int, identity *fleet.Identity) {
 	proposal, err := f.Description.ProposeServer(index, identity.DescribeServer(addresses))
 	requireNoError(t, err)
 	for _, signer := range listServersExcept(index)[:fleet.SignatureThreshold] {
-		signerIdentity, err := fleet.LoadIdentity(filepath.Join(f.GetServerDirectory(signer), serverdir.IdentityFileName))
+		key, err := fleet.LoadOperatorKey(filepath.Join(f.GetOperatorDirectory(signer), serverdir.OperatorKeyFileName))
 		requireNoError(t, err)
-		signed, err := f.Description.Sign(proposal, signerIdentity)
+		signed, err := f.Description.SignAsOperator(proposal, key)
 		requireNoError(t, err)
 		requireNoError(t, proposal.AddSignatures(signed))
 	}
@@ -49,7 +49,7 @@ func (f *testFleet) replaceOperator(index int) {
 		}
 		return nil
 	})
-	requireNoError(t, errors.Join(os.RemoveAll(f.GetServerDirectory(index)), serverdir.Create(f.GetServerDirectory(index), identity, addresses)))
+	requireNoError(t, errors.Join(os.RemoveAll(f.GetServerDirectory(index)), serverdir.Create(f.GetServerDirectory(index), identity, addresses, nil)))
 	f.startServers(index)
 }
 

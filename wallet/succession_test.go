@@ -21,8 +21,8 @@ func generateSuccession(t *testing.T) (first, successor *fleet.Fleet) {
 		t.Fatal(err)
 	}
 	proposal := must(first.ProposeMintKey(fleet.GetPublicKey(fleet.GenerateMintKey())))
-	for _, identity := range secrets.Identities {
-		if err := proposal.AddSignatures(must(first.Sign(proposal, identity))); err != nil {
+	for _, key := range secrets.OperatorKeys {
+		if err := proposal.AddSignatures(must(first.SignAsOperator(proposal, key))); err != nil {
 			t.Fatal(err)
 		}
 	}

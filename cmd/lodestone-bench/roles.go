@@ -103,7 +103,7 @@ func newPlainServerCommand() *cobra.Command {
 			}
 			options.Identity, options.Logger = w.DeriveIdentity(index), newServerLogger(command)
 			if serverDirectory != "" {
-				if err := useServerDirectory(&options, serverDirectory, index); err != nil {
+				if err := useServerDirectory(&options, w, serverDirectory, index); err != nil {
 					return err
 				}
 			}
@@ -124,11 +124,18 @@ func newPlainServerCommand() *cobra.Command {
 }
 
 // useServerDirectory replaces the identity and fleet of options with those in directory, after it has stored them there if it has none.
-func useServerDirectory(options *daemon.Options, directory string, index int) error {
+// The stored fleet has the workload's operator keys, and the subdirectory operator has that of index.
+func useServerDirectory(options *daemon.Options, w *workload.Workload, directory string, index int) error {
 	options.FleetPath = filepath.Join(directory, serverdir.FleetFileName)
-	err := serverdir.Create(directory, options.Identity, options.Fleet.Servers[index].Addresses)
+	registered, err := w.RegisterOperators(options.Fleet)
+	if err != nil {
+		return err
+	}
+	server := registered.Servers[index]
+	err = serverdir.Create(directory, options.Identity, server.Addresses, server.OperatorKey)
 	if err == nil {
-		err = options.Fleet.Save(options.FleetPath)
+		operatorErr := serverdir.CreateOperatorKey(filepath.Join(directory, "operator"), w.DeriveOperatorKey(index))
+		err = errors.Join(operatorErr, registered.Save(options.FleetPath))
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err

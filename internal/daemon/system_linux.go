@@ -34,7 +34,7 @@ func readDirectoryID(path string) (string, error) {
 }
 
 // ReadCreationID returns a value that differs in a copy of the directory at path and survives a reboot, or "" if there is none.
-// A copy may come from a rehearsal, whose successions are valid in production and cannot be undone.
+// A copy may come from a rehearsal, whose successions, if it had the keys to sign any, cannot be undone.
 func ReadCreationID(path string) string {
 	var status unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status) != nil {

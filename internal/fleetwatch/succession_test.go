@@ -28,8 +28,8 @@ func requireNoError(t *testing.T, err error) {
 func replaceMintKey(t *testing.T, current *fleet.Fleet, secrets *fleet.Secrets) *fleet.Fleet {
 	proposal, err := current.ProposeMintKey(fleet.GetPublicKey(fleet.GenerateMintKey()))
 	requireNoError(t, err)
-	for _, identity := range secrets.Identities {
-		signed, err := current.Sign(proposal, identity)
+	for _, key := range secrets.OperatorKeys {
+		signed, err := current.SignAsOperator(proposal, key)
 		requireNoError(t, err)
 		requireNoError(t, proposal.AddSignatures(signed))
 	}
@@ -142,10 +142,11 @@ func TestTrackerThatMissedAMoveAdoptsTheSuccessorAtThatAddress(t *testing.T) {
 	current.Servers = slices.Clone(stale.Servers)
 	current.Servers[7].Addresses = fleet.BuildAddresses("127.0.0.2", 20000)
 	successor := fleet.GenerateIdentity().DescribeServer(stale.Servers[7].Addresses)
+	successor.OperatorKey = fleet.GetPublicKey(fleet.GenerateOperatorKey())
 	proposal, err := current.ProposeServer(5, successor)
 	requireNoError(t, err)
-	for _, identity := range secrets.Identities {
-		signed, err := current.Sign(proposal, identity)
+	for _, key := range secrets.OperatorKeys {
+		signed, err := current.SignAsOperator(proposal, key)
 		requireNoError(t, err)
 		requireNoError(t, proposal.AddSignatures(signed))
 	}

@@ -1,6 +1,6 @@
 // Package localfleet creates a fleet in one directory and runs its 25 servers
-// as processes on this machine. The directory holds fleet.toml, mint-key.toml
-// and one server directory per server, server-00 to server-24.
+// as processes on this machine. The directory holds fleet.toml, mint-key.toml, the server
+// directories server-00 to server-24, and their operators' keys in operators/00 to operators/24.
 package localfleet
 
 import (
@@ -82,7 +82,12 @@ func CreateAt(directory string, addresses []fleet.Addresses, options Options) (*
 	}
 	err = forEachServer(nil, func(server int) error {
 		serverDirectory := created.GetServerDirectory(server)
-		if err := serverdir.Create(serverDirectory, secrets.Identities[server], addresses[server]); err != nil {
+		operatorKey := secrets.OperatorKeys[server]
+		err := cmp.Or(
+			serverdir.CreateOperatorKey(created.GetOperatorDirectory(server), operatorKey),
+			serverdir.Create(serverDirectory, secrets.Identities[server], addresses[server], fleet.GetPublicKey(operatorKey)),
+		)
+		if err != nil {
 			return err
 		}
 		return description.Save(filepath.Join(serverDirectory, serverdir.FleetFileName))
@@ -124,6 +129,11 @@ func (f *Fleet) GetMintKeyPath() string { return filepath.Join(f.Directory, Mint
 // GetServerDirectory returns the --dir of server's commands.
 func (f *Fleet) GetServerDirectory(server int) string {
 	return filepath.Join(f.Directory, fmt.Sprintf("server-%02d", server))
+}
+
+// GetOperatorDirectory returns the directory of the operator key of server, which the server never reads.
+func (f *Fleet) GetOperatorDirectory(server int) string {
+	return filepath.Join(f.Directory, "operators", fmt.Sprintf("%02d", server))
 }
 
 // GetDataDirectory returns the directory of server's coin table.

@@ -4,6 +4,7 @@ package serverdir
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,7 +27,7 @@ const (
 
 // Create creates directory, if it is missing, with the files of identity, for its owner. It never replaces an
 // identity: if an interrupted call left one without its public file, it writes that file.
-func Create(directory string, identity *fleet.Identity, addresses fleet.Addresses) error {
+func Create(directory string, identity *fleet.Identity, addresses fleet.Addresses, operatorKey ed25519.PublicKey) error {
 	if err := identity.DescribeServer(addresses).Validate(); err != nil {
 		return err
 	}
@@ -41,7 +42,9 @@ func Create(directory string, identity *fleet.Identity, addresses fleet.Addresse
 			if err := owner.Assign(privatePath); err != nil {
 				return err
 			}
-			return cmp.Or(stored.DescribeServer(addresses).Save(publicPath), owner.Assign(publicPath))
+			server := stored.DescribeServer(addresses)
+			server.OperatorKey = operatorKey
+			return cmp.Or(server.Save(publicPath), owner.Assign(publicPath))
 		})
 }
 

@@ -17,29 +17,23 @@ import (
 
 const signatureRecordFormat = "signed-%d.toml"
 
-// SignatureRecords holds the proposal that a server has signed for each sequence number. A
-// record is a file in Directory or, if that was read-only, in DataDirectory.
+// SignatureRecords holds the proposal that an operator key or a server's identity has signed for each
+// sequence number. A record is a file in Directory or, if that was read-only, in DataDirectory.
 type SignatureRecords struct{ Directory, DataDirectory string }
 
-// Sign returns proposal with the signature of identity, after it has durably recorded that.
-// It returns an error wrapping fleet.ErrFork if the server has signed another proposal with that sequence number.
-func (r SignatureRecords) Sign(current *fleet.Fleet, identity *fleet.Identity, proposal *fleet.Succession) (*fleet.Succession, error) {
-	signed, err := current.Sign(proposal, identity)
-	if err != nil {
-		return nil, err
-	}
-	err = r.writeRecord(fmt.Sprintf(signatureRecordFormat, proposal.GetSequence()), signed.Encode(), func(path string) error {
+// Add durably records the signed proposal, which may be published only afterwards.
+// It returns an error wrapping fleet.ErrFork if there is a record of another proposal with that sequence number.
+func (r SignatureRecords) Add(proposal *fleet.Succession) error {
+	name := fmt.Sprintf(signatureRecordFormat, proposal.GetSequence())
+	return r.writeRecord(name, proposal.Encode(), func(path string) error {
 		earlier, err := fleet.LoadSuccession(path)
 		//safeguard:false succession-one-signature-for-each-sequence-number earlier
 		if err == nil && earlier.GetFingerprint() != proposal.GetFingerprint() {
-			return fmt.Errorf("%w: %s shows that this server has signed %s with fingerprint %s; finish that one first, or delete the record if it is a rehearsal's", fleet.ErrFork, path, earlier, earlier.GetFingerprint())
+			return fmt.Errorf("%w: %s shows that this key has signed %s with fingerprint %s; finish that one first",
+				fleet.ErrFork, path, earlier, earlier.GetFingerprint())
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return signed, nil
 }
 
 // writeRecord durably writes the record name, unless checkExisting returns an error other than fs.ErrNotExist for one of its two paths.
@@ -51,7 +45,7 @@ func (r SignatureRecords) writeRecord(name string, content []byte, checkExisting
 		lock, err = lockRecords(directory)
 	}
 	if err != nil {
-		return fmt.Errorf("%w; expected a writable server directory or data directory", err)
+		return fmt.Errorf("%w; expected a writable directory for the record of the signature", err)
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
 	for _, candidate := range []string{r.Directory, r.DataDirectory} {

@@ -12,7 +12,7 @@ func TestServerSignsOneProposalForEachSequence(t *testing.T) {
 	for index := range addresses {
 		addresses[index] = fleet.BuildAddresses("127.0.0.1", 20000+3*index)
 	}
-	current, secrets, err := fleet.Generate(addresses)
+	current, _, err := fleet.Generate(addresses)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -26,9 +26,8 @@ func TestServerSignsOneProposalForEachSequence(t *testing.T) {
 		proposal *fleet.Succession
 		expected error
 	}{{first, nil}, {second, fleet.ErrFork}, {first, nil}} {
-		signed, err := records.Sign(current, secrets.Identities[0], step.proposal)
-		if !errors.Is(err, step.expected) || (signed == nil) == (err == nil) {
-			t.Errorf("step %d: result %v with error %v, expected error %v", index, signed, err, step.expected)
+		if err := records.Add(step.proposal); !errors.Is(err, step.expected) {
+			t.Errorf("step %d: error %v, expected %v", index, err, step.expected)
 		}
 	}
 }

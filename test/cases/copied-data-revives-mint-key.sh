@@ -9,7 +9,7 @@ create_wallets issuer thief; mint_coins issuer 5
 run_setup fleet mint-key new-mint
 write_proposal work --mint-public new-mint/mint-public.toml
 for index in $(list_signers 24); do
-	run_setup server sign --dir "$(get_server_directory "$index")" --fingerprint "$(jq -r .fingerprint work/proposal.json)" --output "work/signature-$index.toml" work/proposal.toml
+	sign_as_operator "$index" "$(jq -r .fingerprint work/proposal.json)" work/proposal.toml "work/signature-$index.toml"
 done
 run_setup fleet amend --fleet fleet/fleet.toml --output successor.toml work/signature-*.toml
 mkdir old-volume new-volume

@@ -17,7 +17,7 @@ run_setup fleet mint-key new-mint
 write_proposal work --mint-public new-mint/mint-public.toml; cp fleet/fleet.toml work/
 [ "${CONTROL:-0}" = 1 ] || move_server
 for index in $(seq 0 18); do
-	run_setup server sign --dir "$(get_server_directory "$index")" --fingerprint "$(jq -r .fingerprint work/proposal.json)" --output "work/signature-$index.toml" work/proposal.toml
+	sign_as_operator "$index" "$(jq -r .fingerprint work/proposal.json)" work/proposal.toml "work/signature-$index.toml"
 done
 (cd work; set -e; eval "${enact_block//\/var\/lib\/lodestone/$directory/fleet/server-00}") || { echo "ERROR: the runbook's commands failed"; exit 2; }
 publish_fleet_file work/successor.toml

@@ -27,7 +27,7 @@ run_setup fleet mint-key new-mint
 cp fleet/mint-key.toml.counter new-mint/
 run_setup fleet propose --json --fleet fleet/fleet.toml --mint-public new-mint/mint-public.toml --output proposal.toml
 fingerprint=$(jq -r .fingerprint setup.log)
-for index in $(seq 0 18); do run_setup server sign --dir "$(get_server_directory "$index")" --fingerprint "$fingerprint" --output "signature-$index.toml" proposal.toml; done
+for index in $(seq 0 18); do sign_as_operator "$index" "$fingerprint" proposal.toml "signature-$index.toml"; done
 run_setup fleet amend --fleet fleet/fleet.toml --output successor.toml signature-*.toml
 install -m 644 successor.toml fleet/fleet.toml
 install -m 644 successor.toml issuer/fleet.toml

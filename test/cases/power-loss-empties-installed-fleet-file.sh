@@ -13,7 +13,7 @@ truncate -s 64M disk.img && mkfs.ext4 -q disk.img && mount -o loop disk.img "$se
 cp -a original/. "$server_directory"; sync -f "$server_directory"; start_server 0; wait_for_servers 0
 run_setup fleet mint-key new-mint; write_proposal work --mint-public new-mint/mint-public.toml
 for index in $(seq 1 19); do
-	run_setup server sign --dir "$(get_server_directory "$index")" --fingerprint "$(jq -r .fingerprint work/proposal.json)" --output "work/signature-$index.toml" work/proposal.toml
+	sign_as_operator "$index" "$(jq -r .fingerprint work/proposal.json)" work/proposal.toml "work/signature-$index.toml"
 done
 (cd work; set -e; eval "${enact_block//\/var\/lib\/lodestone/$server_directory}") || { echo "ERROR: the runbook's commands failed"; exit 2; }
 for index in $(seq 0 24); do wait_until 20 has_sequence "$index" 1 || { echo "ERROR: server $index has not adopted the succession"; exit 2; }; done

@@ -18,7 +18,7 @@ const defaultDirectory = "lodestone-fleet"
 func NewCommand() *cobra.Command {
 	group := cli.NewGroupCommand("fleet", "Create, run and inspect a fleet of 25 servers",
 		newInitCommand(), newUpCommand(), newStatusCommand(), newCoinCommand(), newFencedCommand(), newDownCommand(), newMintKeyCommand(), newAssembleCommand(),
-		newProposeCommand(), newAmendCommand())
+		newOperatorKeyCommand(), newRegisterCommand(), newProposeCommand(), newSignCommand(), newAmendCommand())
 	group.Example = "  lodestone fleet up\n  lodestone fleet status --watch\n  lodestone fleet down"
 	return group
 }

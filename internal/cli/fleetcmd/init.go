@@ -20,8 +20,9 @@ func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create all keys and files of a fleet that one party operates",
-		Long: `Create fleet.toml, mint-key.toml and the directories server-00 to server-24. The
-servers use free loopback ports, or with --hosts one machine each: copy each
+		Long: `Create fleet.toml, mint-key.toml, the directories server-00 to server-24, and
+the operator keys in operators/, which belong on no server and in no rehearsal.
+The servers use free loopback ports, or with --hosts one machine each: copy each
 server directory to its machine. Independent operators use 'server init' and
 'fleet assemble' instead, so that nobody sees another's private key.
 

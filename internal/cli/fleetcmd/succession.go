@@ -24,20 +24,22 @@ func (f *successionFlags) addFlags(command *cobra.Command) {
 
 type proposeFlags struct {
 	successionFlags
-	server                     int
-	serverPath, mintPublicPath string
+	server                                         int
+	serverPath, mintPublicPath, operatorPublicPath string
 }
 
 func newProposeCommand() *cobra.Command {
 	var flags proposeFlags
 	command := &cobra.Command{
-		Use:   "propose (--server INDEX --public FILE | --mint-public FILE) --output FILE",
-		Short: "Propose to replace one server or the mint key",
-		Long: `Write a proposal to replace one server's keys and addresses, or the mint key.
-19 operators sign it with 'server sign', and 'fleet amend' then applies it.
+		Use:   "propose (--server INDEX (--public | --operator-public) FILE | --mint-public FILE) --output FILE",
+		Short: "Propose to replace one server, one operator key or the mint key",
+		Long: `Write a proposal to replace one server's keys and addresses, its operator's key,
+or the mint key. A server's file names its operator, who may be the present one.
+19 operators sign it with 'fleet sign', and 'fleet amend' then applies it.
 
 Exit codes: 0 written; 1 the output has other content, or a file is unreadable;
-2 usage; 7 a file or the index is invalid, or the fleet has used a key before.`,
+2 usage; 7 a file or the index is invalid, the fleet has used a key before, or it
+needs 'fleet register' first.`,
 		Example: "  lodestone fleet propose --server 7 --public server.toml --output proposal.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -52,7 +54,10 @@ Exit codes: 0 written; 1 the output has other content, or a file is unreadable;
 	command.Flags().IntVar(&flags.server, "server", 0, "`index` of the server to replace")
 	command.Flags().StringVar(&flags.serverPath, "public", "", "`file` with the new server's public half, from 'server init'")
 	command.Flags().StringVar(&flags.mintPublicPath, "mint-public", "", "`file` with the new mint key's public half, from 'fleet mint-key'")
-	command.MarkFlagsRequiredTogether("server", "public")
+	command.Flags().StringVar(&flags.operatorPublicPath, "operator-public", "",
+		"`file` with the new operator key's public half, from 'fleet operator-key'")
+	command.MarkFlagsOneRequired("public", "operator-public", "mint-public")
+	command.MarkFlagsMutuallyExclusive("public", "operator-public", "mint-public")
 	command.MarkFlagsOneRequired("server", "mint-public")
 	command.MarkFlagsMutuallyExclusive("server", "mint-public")
 	return command
@@ -62,6 +67,16 @@ func (f *proposeFlags) buildProposal() (*fleet.Succession, error) {
 	current, err := fleet.Load(f.fleetPath)
 	if err != nil {
 		return nil, err
+	}
+	if !current.HasOperatorKeys() {
+		return nil, fmt.Errorf("%w: %s has no operator keys; run 'fleet register' first", fleet.ErrInvalid, f.fleetPath)
+	}
+	if f.operatorPublicPath != "" {
+		key, err := fleet.LoadOperatorPublicKey(f.operatorPublicPath)
+		if err != nil {
+			return nil, err
+		}
+		return current.ProposeOperatorKey(f.server, key)
 	}
 	if f.mintPublicPath != "" {
 		key, err := fleet.LoadMintPublicKey(f.mintPublicPath)
@@ -74,6 +89,10 @@ func (f *proposeFlags) buildProposal() (*fleet.Succession, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A departing operator would otherwise keep its vote.
+	if len(server.OperatorKey) == 0 {
+		return nil, fmt.Errorf("%w: %s has no operator_key; delete it and repeat 'server init'", fleet.ErrInvalid, f.serverPath)
+	}
 	return current.ProposeServer(f.server, server)
 }
 
@@ -82,7 +101,7 @@ func newAmendCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "amend --output FILE SIGNATURE_FILE...",
 		Short: "Build the next fleet file from 19 operators' signatures",
-		Long: `Apply the proposal that at least 19 operators have signed with 'server sign'.
+		Long: `Apply the proposal that at least 19 operators have signed.
 The result has the same fleet ID and the next sequence number. Install it on one
 running server: the other servers and all wallets learn it from there.
 

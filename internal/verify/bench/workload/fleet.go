@@ -33,6 +33,35 @@ func (w *Workload) DeriveFleet(hosts []string, basePort int) (*fleet.Fleet, erro
 	return fleet.New(fleet.GetPublicKey(w.DeriveMintKey()), servers)
 }
 
+// DeriveOperatorKey returns the operator key of the server at index.
+func (w *Workload) DeriveOperatorKey(index int) ed25519.PrivateKey {
+	seed := w.DeriveSecret("operator key", index)
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// RegisterOperators returns derived, a result of DeriveFleet, after the succession that registers its operator keys.
+// DeriveFleet omits them, so that a workload has one fleet ID in all releases.
+func (w *Workload) RegisterOperators(derived *fleet.Fleet) (*fleet.Fleet, error) {
+	keys := make([]ed25519.PublicKey, fleet.ServerCount)
+	for index := range keys {
+		keys[index] = fleet.GetPublicKey(w.DeriveOperatorKey(index))
+	}
+	proposal, err := derived.ProposeRegistration(keys)
+	if err != nil {
+		return nil, err
+	}
+	for index := range fleet.SignatureThreshold {
+		signed, err := derived.Sign(proposal, w.DeriveIdentity(index))
+		if err == nil {
+			err = proposal.AddSignatures(signed)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return derived.Apply(proposal)
+}
+
 // DeriveMintKey returns the mint key of the fleet.
 func (w *Workload) DeriveMintKey() ed25519.PrivateKey {
 	seed := w.DeriveSecret("mint key", 0)
