@@ -238,6 +238,17 @@ func testSnapshotAndRestore(f *testFleet) {
 	if cause := f.fetchReport(3).Node.DiscardCause; cause != "" {
 		f.t.Fatalf("server 3 discarded its trusted data as %s", cause)
 	}
+	// A fleet file with other status ports hides the peers, so the mark has only the incarnation in the arguments.
+	for flags, isDiscarded := range map[string]bool{"": true, "--incarnation $latest": false} {
+		f.runScript(3, `systemctl stop lodestone; latest=$(grep -o '"incarnation":"[0-9a-f]*' unit-3.log | tail -n 1 | cut -d'"' -f4)
+			lodestone server restore --dir /var/lib/lodestone --yes /var/backups/lodestone
+			sed '/^status_address/s/:7402/:7401/' fleet.toml >hidden.toml
+			lodestone server trust --dir /var/lib/lodestone --fleet hidden.toml --yes `+flags+` | grep ' 0 peers answered'
+			systemctl start lodestone`+"\n"+f.getCommands(waitSection))
+		if cause := f.fetchReport(3).Node.DiscardCause; (cause != "") != isDiscarded {
+			f.t.Fatalf("after trust with the flags %q the discard cause is %q, expected a discard: %t", flags, cause, isDiscarded)
+		}
+	}
 }
 
 // replaceDisk follows "Replace a disk", and runs the commands beforeStart before it starts the server.

@@ -17,8 +17,25 @@ Data without the mark is copied unchanged, so the release that wrote it still op
 
 ## A copy that bypasses restore
 
-`copied-data-keeps-trust-mark` is open. A model reproduced it with `cp -a`; a block-level snapshot, or the restore of 23ae138, keeps the mark too.
-The copy must date from between `server trust` and the end of that recovery. It then recovers like a disk that an operator has just trusted. No wrong answer was shown.
+A model reproduced `copied-data-keeps-trust-mark` with `cp -a`; a block-level snapshot keeps the mark too. The copy recovered like a disk that an operator has just trusted.
 
-No fix was built. `server trust` runs offline and stores the same bytes before and after the disk is abandoned, so the server cannot tell the order.
-A mark in the runtime directory would not survive a reboot, after which the last copy of a record could be discarded. One bound to the directory's inode changes the stored format, and misses block-level copies.
+I first thought that no fix exists: `server trust` ran offline, and stored the same bytes before and after the disk was abandoned. The order can be seen if the command stores
+something that only exists afterwards, and an incarnation's random ID is that.
+
+| Option | Result |
+|---|---|
+| A mark in the runtime directory | It would not survive a reboot, after which the last copy of a record could be discarded. |
+| A mark bound to the directory's inode | It misses block-level copies. |
+| Name the highest incarnation number | Two timelines share numbers, and a lying peer could name a future one. |
+| Name every ID | Up to 128 for each server, which no operator can type. |
+| **Name the latest IDs, which cover their predecessors** | Built. Usually one ID. |
+
+The IDs come from any peer's `/status.json`, or from `--incarnation`. One peer's word suffices, because a false ID overrides nothing.
+Too few names are safe too: the disk is discarded with a copy and a warning, as it would be without the mark. So the command does not fail when no peer answers.
+
+The field is optional, so the lineage keeps version 4, and an earlier mark overrides nothing.
+
+**Limits.** The mark is judged at the end of the set read, so an outdated one still skips that read's wait for operators, before its disk is discarded.
+A disk that was marked in a rehearsal skips the check for foreign disks in production, if that server has not recovered there since.
+
+**Tests.** `TestTrustMarkOverridesOnlyTheNamedIDsAndTheirPredecessors`, `testSnapshotAndRestore` of the runbook, and the script.

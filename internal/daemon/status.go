@@ -77,6 +77,7 @@ func (p *process) buildReport() *monitor.Report {
 	report.CPUSeconds, report.PeakRSSBytes = readResourceUsage()
 	if running := p.running.Load(); running != nil {
 		report.Node = running.node.GetStatus()
+		report.SetLatestIncarnations(running.node.GetIncarnationSet())
 		report.State = monitor.State(report.Node.Phase.String())
 		if p.health.isStalled(readBootClock()) {
 			report.State = monitor.StateStalled

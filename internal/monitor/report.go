@@ -70,6 +70,8 @@ type Report struct {
 	AddressError string `json:"address_error,omitempty"`
 	// DuplicateHosts maps each server whose identity several processes use, this one included, to their IP addresses.
 	DuplicateHosts map[int][]string `json:"duplicate_hosts,omitempty"`
+	// LatestIncarnations holds the latest IDs of each server for which this one vouches. It is nil in StateLoading.
+	LatestIncarnations map[int][]IncarnationID `json:"latest_incarnations"`
 
 	WalletTraffic transport.Stats `json:"wallet_traffic"`
 	PeerTraffic   transport.Stats `json:"peer_traffic"`

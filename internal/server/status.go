@@ -80,6 +80,13 @@ func (n *Node) GetStatus() Status {
 	return status
 }
 
+// GetIncarnationSet returns the incarnations that the server knows.
+func (n *Node) GetIncarnationSet() replica.IncarnationSet {
+	n.writer.mutex.Lock()
+	defer n.writer.mutex.Unlock()
+	return n.writer.members.GetLineage().Set
+}
+
 // fillStatus sets the fields of status that need the lock.
 func (w *writer) fillStatus(status *Status) {
 	w.mutex.Lock()

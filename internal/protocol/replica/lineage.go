@@ -38,6 +38,8 @@ type Lineage struct {
 	NeedsArchive bool `json:"needs_archive,omitempty"`
 	// IsTrusted is an operator's order not to discard this disk before it serves.
 	IsTrusted bool `json:"is_trusted,omitempty"`
+	// Overridden holds the own IDs that the order covers, with their predecessors. A mark without the field covers none.
+	Overridden []uint64 `json:"overridden,omitempty"`
 }
 
 // ParseLineage decodes the result of Encode. Empty data is the lineage of an empty disk.
@@ -113,13 +115,8 @@ func (l *Lineage) IsAbandoned(self coin.ServerIndex) bool {
 			return true
 		}
 	}
-	for index := 0; index < len(ancestors); index++ {
-		id := ancestors[index]
-		ancestors = append(ancestors, unvisited[id]...)
-		delete(unvisited, id)
-	}
 	//safeguard:false eviction-hides-no-abandoned-disk l.hasUnaccountedGap(self)
-	return slices.Contains(ancestors, l.LastServed) || l.hasUnaccountedGap(self)
+	return slices.Contains(listAncestors(ancestors, unvisited), l.LastServed) || l.hasUnaccountedGap(self)
 }
 
 // IsSuperseded reports whether the server of signer must take another ID before it serves: Current does not account for a vouched own ID,
@@ -146,6 +143,10 @@ func (l *Lineage) TakeIncarnation(signer Signer, id uint64, horizon Stamp) Incar
 	//safeguard:false eviction-hides-no-horizon-from-disk
 	if l.hasUnaccountedGap(self) {
 		horizon = 0
+	}
+	//safeguard:false trust-mark-names-incarnations
+	if l.HasOutdatedTrustMark(self) {
+		l.ClearTrustMark()
 	}
 	if !l.Discarded && !l.IsTrusted && l.IsAbandoned(self) {
 		//safeguard:drop abandoned-disk-discarded
@@ -182,10 +183,8 @@ func (l *Lineage) TakeIncarnation(signer Signer, id uint64, horizon Stamp) Incar
 	return taken
 }
 
-// TrustDisk undoes a discard, and prevents another until the disk serves.
-func (l *Lineage) TrustDisk() { l.Discarded, l.NeedsArchive, l.IsTrusted = false, false, true }
-
 // BeginServing records that catch-up has replaced all discarded state and that Current serves.
 func (l *Lineage) BeginServing() {
-	l.LastServed, l.UnservedCount, l.Discarded, l.IsTrusted = l.Current, 0, false, false
+	l.LastServed, l.UnservedCount, l.Discarded = l.Current, 0, false
+	l.ClearTrustMark()
 }

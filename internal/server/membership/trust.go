@@ -7,15 +7,16 @@ import (
 	"example.com/lodestone/internal/store"
 )
 
-// TrustDisk durably marks the store of a stopped server, so that its next recovery does not discard it.
-func TrustDisk(options store.Options) error {
+// TrustDisk durably marks the store of a stopped server, so that its next recovery does not discard it
+// for the incarnations in overridden or their predecessors.
+func TrustDisk(options store.Options, overridden ...uint64) error {
 	coins, err := store.Open(options)
 	if err != nil {
 		return err
 	}
 	lineage, err := replica.ParseLineage(coins.GetMeta())
 	if err == nil {
-		lineage.TrustDisk()
+		lineage.TrustDisk(overridden)
 		coins.PutMeta(lineage.Encode())
 	}
 	return errors.Join(err, coins.Close())
@@ -29,7 +30,7 @@ func RestoreDisk(options store.Options, snapshotDirectory string) error {
 		if err != nil || !lineage.IsTrusted {
 			return meta
 		}
-		lineage.IsTrusted = false
+		lineage.ClearTrustMark()
 		return lineage.Encode()
 	})
 }

@@ -59,7 +59,11 @@ func TestRollbackAcrossAFleetRebootWaitsForTrustedDisks(t *testing.T) {
 		if !m.isServing() {
 			m.crash(crashProcess)
 			w.runFor(5 * time.Second)
-			w.err = errors.Join(w.err, membership.TrustDisk(m.getStoreOptions()))
+			var overridden []uint64
+			for _, peer := range w.machines {
+				overridden = append(overridden, peer.history.lineage.Set.ListLatestIDs()[m.index]...)
+			}
+			w.err = errors.Join(w.err, membership.TrustDisk(m.getStoreOptions(), overridden...))
 			m.start()
 			w.runFor(5 * time.Second)
 		}

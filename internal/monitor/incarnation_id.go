@@ -1,0 +1,60 @@
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/protocol/replica"
+)
+
+// IncarnationID is the ID of an incarnation. Its text is hexadecimal, as in a server's log.
+type IncarnationID uint64
+
+// MarshalText returns 16 hexadecimal digits.
+func (id IncarnationID) MarshalText() ([]byte, error) {
+	return fmt.Appendf(nil, "%016x", uint64(id)), nil
+}
+
+// UnmarshalText decodes the result of MarshalText.
+func (id *IncarnationID) UnmarshalText(text []byte) error {
+	value, err := strconv.ParseUint(string(text), 16, 64)
+	if err != nil || len(text) != 16 {
+		return fmt.Errorf("incarnation ID is %.40q, expected 16 hexadecimal digits", text)
+	}
+	*id = IncarnationID(value)
+	return nil
+}
+
+// SetLatestIncarnations fills r.LatestIncarnations from set.
+func (r *Report) SetLatestIncarnations(set replica.IncarnationSet) {
+	r.LatestIncarnations = map[int][]IncarnationID{}
+	for server, ids := range set.ListLatestIDs() {
+		for _, id := range ids {
+			r.LatestIncarnations[server] = append(r.LatestIncarnations[server], IncarnationID(id))
+		}
+	}
+}
+
+// FetchLatestIncarnations returns the latest IDs of server that any of its peers reports, and the number of peers
+// that answered before ctx ended. One peer's word suffices, because none can name an ID that is not yet drawn.
+func FetchLatestIncarnations(ctx context.Context, description *fleet.Fleet, server int) (ids []IncarnationID, peerCount int) {
+	reports := make([]*Report, len(description.Servers))
+	var requests sync.WaitGroup
+	for index, peer := range description.Servers {
+		if index != server {
+			requests.Go(func() { reports[index], _ = FetchReport(ctx, peer.StatusAddress) }) // peerCount shows a failure.
+		}
+	}
+	requests.Wait()
+	for _, report := range reports {
+		if report != nil && report.Fleet == formatFleetID(description) && report.LatestIncarnations != nil {
+			ids = append(ids, report.LatestIncarnations[server]...)
+			peerCount++
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(ids))), peerCount
+}
