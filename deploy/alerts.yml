@@ -1,6 +1,5 @@
 # Prometheus alert rules for servers scraped under the job name "lodestone".
-# They work with one server as a target, or all 25. LodestoneCoinsAtRisk needs a second job, which
-# scrapes /metrics/fleet from one or two servers. docs/runbook.md has the response to each alert.
+# They work with one server as a target, or all 25. docs/runbook.md has the response to each alert.
 groups:
   - name: lodestone
     rules:
@@ -55,11 +54,6 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "Peers cannot connect to {{ $labels.instance }} at its published address"}
-      - alert: LodestoneCoinsAtRisk
-        expr: max(lodestone_fleet_at_risk_coins) > 0
-        for: 15m
-        labels: {severity: ticket}
-        annotations: {summary: "{{ $value }} coins have fewer than 19 ANs"}
       - alert: LodestoneSnapshotsFailing
         # The age is absent before the first snapshot on a disk.
         expr: >-

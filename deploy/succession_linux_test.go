@@ -154,7 +154,8 @@ func TestRegistrationOfOperatorKeys(t *testing.T) {
 	f.enactProposal(-1)
 	f.requireRefusal(1, signRival, "no server's identity signs")
 	f.runScript(0, "lodestone wallet rotate --dir payer; cmp fleet.toml payer/fleet.toml")
-	testLeakedMintKey(f)
+	f.runSuccession(0, "The mint key has leaked")
+	f.runScript(0, "lodestone mint 3 --key new-mint/mint-key.toml --dir payer --yes")
 }
 
 // checkSecondRegistration asks a server for a second signature after a disk's replacement:

@@ -18,3 +18,9 @@ it at each of the page's samples, every 400 ms. The sampling interval now grows 
 
 The totals are a separate route, `/metrics/fleet`. In `/metrics`, each of 25 scraped servers would download every list,
 and one silent peer would delay every scrape.
+
+## Coins with few ANs are in no danger
+
+I had called coins under 19 ANs "at risk", and the message said that a repair needs 13. That dated from before issuers accepted an owner's proof in place of a stored AN.
+A model wiped all 25 servers in turn under an offline wallet (`dormant-coins-called-unrepairable`): its coins, with no AN anywhere, were spendable, and one repair healed them.
+The alert told operators to replace no disk until wallets came online, which some never do. It is deleted, not reworded, because it has no response. The counts keep their names for scripts.

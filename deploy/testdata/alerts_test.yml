@@ -16,7 +16,7 @@ tests:
       - {series: 'lodestone_rollback_conflicts_total{instance="a"}', values: 0x30}
       - {series: 'lodestone_duplicate_identities{instance="a"}', values: 0x30}
       - {series: 'lodestone_address_unreachable{instance="a"}', values: 0x30}
-      - {series: 'lodestone_fleet_at_risk_coins{instance="a"}', values: 0x30}
+      - {series: 'lodestone_fleet_at_risk_coins{instance="a"}', values: 4x30}
       - {series: 'lodestone_snapshot_age_seconds{instance="a"}', values: 25000x30}
       - {series: 'lodestone_snapshot_failures_total{instance="a"}', values: 1x30}
     promql_expr_test:
@@ -60,7 +60,6 @@ tests:
       - {series: 'lodestone_rollback_conflicts_total{instance="a"}', values: 3x30}
       - {series: 'lodestone_duplicate_identities{instance="a"}', values: 1x30}
       - {series: 'lodestone_address_unreachable{instance="a"}', values: 1x30}
-      - {series: 'lodestone_fleet_at_risk_coins{instance="a"}', values: 4x30}
       - {series: 'lodestone_snapshot_age_seconds{instance="a"}', values: 90000x30}
       - {series: 'lodestone_snapshot_failures_total{instance="c"}', values: 0x10 1x20}
       - {series: 'lodestone_evicted_streams_total{instance="c"}', values: 0+600x30}
@@ -95,5 +94,4 @@ tests:
           - {labels: '{alertname="LodestoneForeignDisk"}', value: 1}
           - {labels: '{alertname="LodestoneDuplicateIdentity"}', value: 1}
           - {labels: '{alertname="LodestoneAddressUnreachable"}', value: 1}
-          - {labels: '{alertname="LodestoneCoinsAtRisk"}', value: 1}
           - {labels: '{alertname="LodestoneSnapshotsFailing"}', value: 2}

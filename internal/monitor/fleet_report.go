@@ -53,6 +53,7 @@ type ServerSummary struct {
 	IsBehind bool `json:"is_behind,omitempty"`
 
 	acceptedFixes            uint64
+	waitingWallets           int
 	generationSum, voteCount int64
 	hasJustReturned          bool
 	// isConnecting means that any lack of LivePeers is too recent to report.
@@ -71,16 +72,20 @@ type FleetReport struct {
 	// FracturedCoins and FencedCoins count a coin once, on however many servers it is fractured or fenced.
 	FracturedCoins int `json:"fractured_coins"`
 	FencedCoins    int `json:"fenced_coins"`
-	// SafeANCount is the number of ANs with which a coin keeps a quorum through the most rollbacks that a fleet allows.
+	// SafeANCount is the number of ANs of which a quorum outlasts the most rollbacks that a fleet allows.
 	SafeANCount int `json:"safe_an_count"`
 	// AtRiskCoins have fewer than SafeANCount ANs. AtRiskCoinIDs holds the lowest 100 of them.
+	// Only their repair may be slower: an owner proves its coin to a server that has the record and no AN.
 	AtRiskCoins   int      `json:"at_risk_coins"`
 	AtRiskCoinIDs []uint32 `json:"at_risk_coin_ids,omitempty"`
 	// FewestANs is the lowest number of servers that are not known to lack a coin's AN.
 	FewestANs int `json:"fewest_ans"`
-	// HealRate, in ANs a second, and SecondsLeft cover the serving servers. They are 0 unless wallets are repairing.
-	HealRate    float64 `json:"heal_rate,omitempty"`
-	SecondsLeft float64 `json:"seconds_left,omitempty"`
+	// HealRate, in ANs a second, covers the serving servers. It is 0 unless wallets are repairing.
+	HealRate float64 `json:"heal_rate,omitempty"`
+	// SecondsLeft is the time until the online wallets that await a grant have one, or 0 if there is no estimate.
+	// ForecastCoins is FracturedCoins at that time, which still includes the coins of offline owners.
+	SecondsLeft   float64 `json:"seconds_left,omitempty"`
+	ForecastCoins int     `json:"forecast_fractured_coins,omitempty"`
 	// Problems is empty in a healthy fleet. The critical ones come first.
 	Problems []Problem       `json:"problems"`
 	Servers  []ServerSummary `json:"servers"`
@@ -143,6 +148,7 @@ func (s *ServerSummary) fetch(ctx context.Context, fleetID string) map[int][]str
 		s.Epoch, s.LivePeers = fmt.Sprintf("%016x", node.Epoch), node.LivePeers.Len()
 		s.Coins, s.FracturedCoins, s.FencedCoins = node.Coins.Coins, node.Coins.WithoutNumber, node.Coins.Fenced
 		s.CatchUpProgress, s.acceptedFixes = report.getCatchUpProgress(), node.Counters.FixResults[replica.ResultPass]
+		s.waitingWallets = node.Grants.WaitingWallets
 		s.RollbackConflicts, s.HasConflict = node.Counters.RollbackConflicts, node.HasConflict
 		s.HadForeignDisk = node.DiscardCause == membership.DiscardForeign
 		return report.DuplicateHosts

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -28,22 +29,24 @@ type Sample struct {
 	// FollowsGap means that nothing is known about the time since the previous sample.
 	FollowsGap bool `json:"follows_gap,omitempty"`
 
-	// missingANs and acceptedFixes are sums over the servers in serving.
-	serving       quorum.Set
-	missingANs    int
-	acceptedFixes uint64
+	// missingANs, waitingWallets and acceptedFixes are sums over the servers in serving.
+	serving        quorum.Set
+	missingANs     int
+	waitingWallets int
+	acceptedFixes  uint64
 }
 
 // History holds the samples of the last ten minutes, oldest first.
 type History []Sample
 
-// add appends a sample of report, and sets its HealRate and SecondsLeft if wallets are repairing.
+// add appends a sample of report, and sets its HealRate and forecast if wallets are repairing.
 func (h *History) add(report *FleetReport) {
 	latest := Sample{Time: report.Time, FracturedCoins: report.FracturedCoins, IsLowerBound: !report.IsComplete}
 	for _, server := range report.Servers {
 		if server.State == StateServing {
 			latest.serving = latest.serving.With(coin.ServerIndex(server.Server))
 			latest.missingANs += server.FracturedCoins
+			latest.waitingWallets += server.waitingWallets
 			latest.acceptedFixes += server.acceptedFixes
 		}
 	}
@@ -59,8 +62,23 @@ func (h *History) add(report *FleetReport) {
 	first, previous := samples[0], samples[len(samples)-2]
 	rate, latestRate := computeHealRate(first, latest), computeHealRate(previous, latest)
 	if latestRate > 0 && latestRate <= maxRateGrowth*computeHealRate(first, previous) {
-		report.HealRate, report.SecondsLeft = rate, float64(latest.missingANs)/rate
+		report.HealRate = rate
+		setForecast(report, first, latest)
 	}
+}
+
+// setForecast extrapolates the relays' queues from first to latest, if they shrink. A server cannot tell whether a
+// coin's owner is online, but only online wallets are in those queues.
+func setForecast(report *FleetReport, first, latest Sample) {
+	servedCount := first.waitingWallets - latest.waitingWallets
+	if latest.waitingWallets == 0 || servedCount <= 0 {
+		return
+	}
+	queueSeconds := latest.Time.Sub(first.Time).Seconds() * float64(latest.waitingWallets) / float64(servedCount)
+	// Large wallets go first, so the queues shrink slowly at the start. The time for all coins bounds that error.
+	totalSeconds := float64(latest.missingANs) / report.HealRate
+	report.SecondsLeft = min(queueSeconds, totalSeconds)
+	report.ForecastCoins = int(math.Round(float64(report.FracturedCoins) * (1 - report.SecondsLeft/totalSeconds)))
 }
 
 // computeHealRate returns the ANs a second that were healed from first to last.

@@ -155,7 +155,7 @@ func TestHistoryEstimatesTimeLeftOnlyDuringRepairs(t *testing.T) {
 		{101, 350, 550, StateServing, 0, 0}, {102, 300, 600, StateServing, 50, 6}, {103, 0, 900, StateServing, 0, 0}, {1000, 0, 900, StateServing, 0, 0},
 	} {
 		report := &FleetReport{Time: time.Unix(int64(step.second), 0), Servers: []ServerSummary{
-			{State: step.state, FracturedCoins: step.fracturedCoins, acceptedFixes: uint64(step.acceptedFixes)},
+			{State: step.state, FracturedCoins: step.fracturedCoins, acceptedFixes: uint64(step.acceptedFixes), waitingWallets: step.fracturedCoins / 10},
 		}}
 		history.add(report)
 		if report.HealRate != step.expectedRate || report.SecondsLeft != step.expectedSecondsLeft || history[len(history)-1].FollowsGap != (step.second == 100) {
@@ -173,7 +173,7 @@ func TestTimeLeftIgnoresTheWaitAndTheRampBeforeARepair(t *testing.T) {
 	estimateCount := 0
 	for index, healedCount := range healedCounts {
 		report := &FleetReport{Time: time.UnixMilli(int64(500 * index)), Servers: []ServerSummary{
-			{State: StateServing, FracturedCoins: 240_000 - healedCount, acceptedFixes: uint64(healedCount)},
+			{State: StateServing, FracturedCoins: 240_000 - healedCount, acceptedFixes: uint64(healedCount), waitingWallets: (240_000 - healedCount) / 10},
 		}}
 		history.add(report)
 		if actual := float64(len(healedCounts)-1-index) / 2; report.SecondsLeft > 2*actual {
@@ -185,6 +185,27 @@ func TestTimeLeftIgnoresTheWaitAndTheRampBeforeARepair(t *testing.T) {
 	}
 	if estimateCount < 3 {
 		t.Errorf("%d samples have an estimate, expected at least 3", estimateCount)
+	}
+}
+
+// Of 100,000 fractured coins, 10,000 belong to 1,000 online wallets, which heal 1,000 a second.
+func TestTimeLeftOmitsTheCoinsOfOfflineOwners(t *testing.T) {
+	var history History
+	for second := range 11 {
+		server := ServerSummary{
+			State: StateServing, FracturedCoins: 100_000 - 1000*second,
+			acceptedFixes: uint64(1000 * second), waitingWallets: 1000 - 100*second,
+		}
+		report := &FleetReport{
+			Time: time.Unix(int64(second), 0), FracturedCoins: server.FracturedCoins, Servers: []ServerSummary{server},
+		}
+		history.add(report)
+		if second >= 2 && report.SecondsLeft != float64(10-second) {
+			t.Errorf("second %d: %v s left, expected %d", second, report.SecondsLeft, 10-second)
+		}
+		if report.SecondsLeft > 0 && report.ForecastCoins != 90_000 {
+			t.Errorf("second %d: the forecast ends at %d coins, expected 90,000", second, report.ForecastCoins)
+		}
 	}
 }
 

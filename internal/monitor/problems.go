@@ -76,14 +76,12 @@ func listProblems(report *FleetReport) []Problem {
 	} else if index := slices.IndexFunc(report.Servers, func(server ServerSummary) bool { return server.HasConflict }); index >= 0 {
 		addCritical("Servers disagree on a coin's owner: the log of server %d names them", index)
 	}
-	if report.AtRiskCoins > 0 {
-		addCritical("Coins at risk, with fewer than %d ANs: %d; the fewest is %d, and a repair needs %d", report.SafeANCount, report.AtRiskCoins, report.FewestANs, report.Quorum)
-	}
 	if report.FencedCoins > 0 {
 		addWarning("Fenced coins, which recovery has not cleared: %d; 'fleet fenced' lists them", report.FencedCoins)
 	}
 	if report.FracturedCoins > 0 {
-		addWarning("Fractured coins, which only their wallets can repair: %d", report.FracturedCoins)
+		addWarning("Fractured coins, which stay spendable and heal when their wallets are online: %d; the fewest ANs are %d",
+			report.FracturedCoins, report.FewestANs)
 	}
 	if behind := report.ListServersBehind(); len(behind) > 0 {
 		addWarning("Servers %v are still learning which transfers they missed, so the counts of coins are lower bounds", behind)

@@ -61,7 +61,7 @@ function drawReport(report) {
   setText("fleet", report.fleet);
   setText("serving", `${report.serving_count} of ${report.servers.length}`);
   setText("fractured", formatCoins(report.fractured_coins));
-  setText("at-risk-label", `At risk: under ${report.safe_an_count} ANs`);
+  setText("at-risk-label", `Coins under ${report.safe_an_count} ANs`);
   setText("at-risk", formatCoins(report.at_risk_coins));
   setText("fenced", formatCoins(report.fenced_coins));
   setText("rate", report.heal_rate ? formatCount(report.heal_rate) : "–");

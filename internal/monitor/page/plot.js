@@ -64,6 +64,7 @@ export function drawPlot(svg, report, presentLabel) {
     addPolyline(isLowerBound ? "lower-bound" : "line", [points[0], ...points]);
   }
   if (futureSeconds > 0) {
-    addPolyline("forecast", [[0, report.fractured_coins], [futureSeconds, report.fractured_coins * (1 - futureSeconds / report.seconds_left)]]);
+    const healedCount = (report.fractured_coins - (report.forecast_fractured_coins ?? 0)) * futureSeconds / report.seconds_left;
+    addPolyline("forecast", [[0, report.fractured_coins], [futureSeconds, report.fractured_coins - healedCount]]);
   }
 }
