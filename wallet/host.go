@@ -135,11 +135,6 @@ func (h *Host) loadWallets() error {
 	})
 	h.wallets.Store(&wallets)
 	h.walletsByID = slices.SortedFunc(slices.Values(wallets), func(a, b *Wallet) int { return compareID(a, b.ID()) })
-	for index, w := range wallets {
-		if errs[index] == nil {
-			errs[index] = w.addRequestDigests()
-		}
-	}
 	return cmp.Or(errs...)
 }
 

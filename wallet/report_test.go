@@ -194,17 +194,15 @@ func TestResumeReportsWhatADeliveryLeftPending(t *testing.T) {
 	requireOutcomes(t, must(shop.Receive(t.Context(), request)), "[already_received]")
 }
 
-func TestPendingReceiveOfVersion2IsReportedOnce(t *testing.T) {
-	payer, shop := createTestWallet(t, 4), createTestWallet(t, 0)
-	whole, partial := sendCoins(t, payer.Wallet, 2).Payment, sendCoins(t, payer.Wallet, 2).Payment
-	runWithoutQuorum(t, func(context.Context) {
-		requireError(t, errors.Join(shop.ReceiveWithoutDigest(startShortTimeout(t), whole, 0), shop.ReceiveWithoutDigest(startShortTimeout(t), partial, 1)), nil)
+// The migration cannot give a partly saved receive its digest, so only a resume can report it.
+func TestPartlySavedReceiveOfVersion2IsReportedOnce(t *testing.T) {
+	partial, shop := sendCoins(t, createTestWallet(t, 2).Wallet, 2).Payment, createTestWallet(t, 0)
+	runWithoutQuorum(t, func(ctx context.Context) {
+		requireError(t, shop.ReceiveWithoutDigest(ctx, partial, 1), nil)
 		shop.reopen(t)
 	})
-	runUntilOwned(t, shop, 3)
+	runUntilOwned(t, shop, 1)
 	shop.reopen(t)
-	requireOutcomes(t, receivePayment(t, shop.Wallet, whole), "[saved saved]")
-	requireOutcomes(t, receivePayment(t, shop.Wallet, whole), "[already_received already_received]")
 	requireOutcomes(t, must(shop.Resume(t.Context())), "[saved saved]")
 	requireOutcomes(t, must(shop.Resume(t.Context())), "[]")
 }

@@ -61,7 +61,7 @@ func (w *Wallet) ResumeWithDelivery(ctx context.Context, delivery *Delivery[Tran
 	if err := w.endCancelledSends(); err != nil {
 		return result, err
 	}
-	// Data of version 2 can have an intent whose operation has ended.
+	// Migrated data can have an intent whose operation has ended.
 	var orphans walletstore.Operation
 	for _, result := range wait.results {
 		if !hasOperation[result.Version] {
@@ -111,7 +111,7 @@ func (w *Wallet) endCancelledSends() error {
 
 // listResumableOperations returns, oldest first, the pending transfers, those with ResumeDue, the unreported receives that no repeat can find, and the
 // unreported mints. Only its count identifies a mint, so one that stayed unreported would pass for the result of a later one.
-// With hasDelivery it adds those with ReportDue, which is also the state of a command's transfer from data of version 1 or 2.
+// With hasDelivery it adds those with ReportDue, which is also the state of a command's migrated transfer.
 func (w *Wallet) listResumableOperations(hasDelivery bool) ([]*walletstore.Operation, error) {
 	open, err := w.store.ListOpenOperations()
 	if err != nil {
@@ -119,7 +119,8 @@ func (w *Wallet) listResumableOperations(hasDelivery bool) ([]*walletstore.Opera
 	}
 	unreported, err := w.store.ListUnreportedOperations()
 	operations := slices.DeleteFunc(append(open, unreported...), func(operation *walletstore.Operation) bool {
-		hasNoOtherReport := lacksRequestDigest(operation) && operation.StatusCounts[walletstore.StatusSaved] > 0
+		hasNoOtherReport := operation.Kind == walletstore.KindReceive && len(operation.RequestDigest) == 0 &&
+			operation.StatusCounts[walletstore.StatusSaved] > 0
 		isDue := operation.ReportState == walletstore.ResumeDue || hasDelivery && operation.ReportState == walletstore.ReportDue
 		return !isPendingTransfer(operation) && operation.Kind != walletstore.KindMint && !isDue && !hasNoOtherReport
 	})

@@ -84,7 +84,7 @@ func (w *Wallet) runAndReportTransfer(ctx context.Context, c change, delivery *D
 	return w.reportTransfer(delivery, buildTransferResult(operation, c.earlier != nil, cause), operation)
 }
 
-// addOmittedCoins completes an operation from data of version 1 or 2, which lists only the coins whose transfer it started.
+// addOmittedCoins completes a migrated operation, which may list only the coins whose transfer it started.
 func addOmittedCoins(operation *walletstore.Operation, buildPlan func() (transferPlan, error)) error {
 	plan, err := buildPlan()
 	isListed := map[coin.Version]bool{}

@@ -48,6 +48,7 @@ func TestVersion1DirectoryAndBackupOpenWhole(t *testing.T) {
 		requireError(t, must(w.Receive(t.Context(), request)).Err(), wallet.ErrAlreadyReceived)
 		request.IdempotencyKey = "order-1"
 		requireEqual(t, "saved count of the repeat", must(w.Receive(t.Context(), request)).Saved, 1)
+		requirePendingRepeat(t, w, readFixture("pending.txt"), "order-2")
 		requireError(t, w.Close(), nil)
 	}
 }

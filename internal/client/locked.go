@@ -65,18 +65,6 @@ func (c *Client) ListIntentVersions() []coin.Version {
 	return c.engine.Ledger.ListIntentVersions()
 }
 
-// ListPendingOffers returns the offers of the stored intents that spend one of versions. That of a cancel or rotate has no tokens.
-func (c *Client) ListPendingOffers(versions []coin.Version) (offers []Offer) {
-	c.engine.Lock()
-	defer c.engine.Unlock()
-	for _, version := range versions {
-		if intent := c.engine.Ledger.FindIntent(version); intent != nil {
-			offers = append(offers, Offer{Version: version, Tokens: intent.Tokens, MintSignature: intent.MintSignature})
-		}
-	}
-	return offers
-}
-
 // RepeatBallots sends again the ballots of those of offers whose coins the wallet has credited and still holds.
 // It stores nothing. done receives one result for each of them.
 func (c *Client) RepeatBallots(offers []Offer, timeout time.Duration, done func([]TransferResult, error)) Cancel {

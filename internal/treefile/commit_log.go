@@ -48,7 +48,7 @@ type commitLog struct {
 
 // OpenCommitLog starts the commit log of f, and must precede every Update. If the log has later commits than f,
 // it first commits what onRollback changes for their tags. After a crash before that commit, the next call does so again.
-// A log that is missing, invalid or of another database is replaced; one of file ID 0 counts for every database.
+// A log that is missing, invalid or of another database is replaced.
 // One that cannot be read or written is only reported,
 // unless its readable part has later commits than f: the read error is then returned, because lost tags may be missing.
 func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transaction, lostTags TagCounts) error) error {
@@ -65,13 +65,6 @@ func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transactio
 	}
 	f.log = log
 	lastCount, lostTags, err := log.readAfter(f.current.CommitCount)
-	if err == nil && lastCount == 0 && log.fileID != 0 {
-		// A release without commit logs resets the file ID to 0, so f may be a copy from before that.
-		log.fileID = 0
-		if lastCount, lostTags, err = log.readAfter(f.current.CommitCount); lastCount <= f.current.CommitCount {
-			log.fileID, lastCount = f.current.FileID, 0
-		}
-	}
 	if err != nil && lastCount <= f.current.CommitCount {
 		log.isUnread = true
 		log.reportFailure(err)
@@ -90,7 +83,7 @@ func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transactio
 	}
 	return f.Update(func(rows *Transaction) error {
 		// No count is used twice, so a later change to the replaced file is a rollback too.
-		rows.meta.FileID, rows.meta.CommitCount = log.fileID, lastCount
+		rows.meta.CommitCount = lastCount
 		return onRollback(rows, lostTags)
 	})
 }

@@ -10,12 +10,12 @@
 // Pages have 4,096 bytes, integers are little-endian, and checksums are CRC-32C. Each field below has its size in bytes.
 //
 //   - Page header: page number 8, kind 2 (1 branch, 2 leaf, 4 meta), entry count 2, further pages 4
-//   - Meta, pages 0 and 1: magic 0x4C6F6465 4, version (1) 4, page size 4, partition size 4, root page 8, sequence 8,
+//   - Meta, pages 0 and 1: magic 0x4C6F6465 4, version (2) 4, page size 4, partition size 4, root page 8, sequence 8,
 //     file ID 8, page count 8, commit count 8, root checksum 4, branch levels 4, checksum of the page so far 4
 //   - Page map, the rest of each meta page: version (1) 4, overflow page 8, overflow page count 4, overflow checksum 4,
 //     runs 3,988, checksum of the meta's fields from magic to branch levels and of these 4. The runs are varints, padded
 //     with zeros: from page 0, the numbers of pages alternately without and with nodes. If they do not fit, they are in
-//     the overflow pages. Earlier releases write zeros instead of a map. Only [Transaction.Salvage] relies on it.
+//     the overflow pages. Zeros mean no map. Only [Transaction.Salvage] relies on it.
 //   - Branch: For each link: offset of its key from this slot 4, key size 4, page 8. Then for each: the child's first
 //     key, page count 4, checksum 4.
 //   - Leaf: For each row: zero 4, offset 4, key size 4, value size 4. Then each key and value.

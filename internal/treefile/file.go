@@ -20,8 +20,8 @@ const maxCachedNodes = 512
 var (
 	// ErrDamaged means that a page is missing, altered or of another commit. A read that fails is not damage, since a later one may succeed.
 	ErrDamaged = errors.New("damaged database")
-	// ErrBoltFormat means that the file is a bbolt database, which [ReadBoltBucket] reads.
-	ErrBoltFormat = errors.New("the database has the bbolt format")
+	// ErrNoMetaPage is ErrDamaged for a file without an intact meta page, which may also have another format.
+	ErrNoMetaPage = fmt.Errorf("%w: both meta pages fail their checksums", ErrDamaged)
 	// ErrClosed means that Close was called.
 	ErrClosed = errors.New("the database is closed")
 )
@@ -97,7 +97,7 @@ func (f *File) buildTree(firstPage uint64, partitionSize int, fill func(*File) e
 }
 
 // Open locks and opens the existing database at path. The errors to expect
-// are [ErrDamaged], [ErrBoltFormat] and [vfs.ErrLocked]; none changes the file.
+// are [ErrDamaged] and [vfs.ErrLocked]; none changes the file.
 func Open(fileSystem vfs.FS, path string) (*File, error) {
 	f, err := openLocked(fileSystem, path)
 	if err != nil {
@@ -182,7 +182,7 @@ func (f *File) readNode(stored reference) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	decoded := decodeNode(data, linkTrailerSize)
+	decoded := decodeNode(data)
 	if decoded == nil {
 		return nil, describeDamage(f.path, "page %d is malformed", stored.page)
 	}

@@ -10,14 +10,15 @@ const (
 	// metaPageCount is the number of copies of the meta record. They are the first pages.
 	metaPageCount = 2
 	formatMagic   = 0x4C6F6465
-	formatVersion = 1
+	// formatVersion covers the layout of the pages and the meaning of the rows.
+	formatVersion = 2
 )
 
 // meta describes one commit. Its fields are in stored order, and their checksum follows them.
 type meta struct {
 	Magic, Version, PageSize, PartitionSize uint32
 	RootPage, Sequence                      uint64
-	// FileID is random, and the same in every copy of the file. It is 0 after MarkConverted, or once a release without commit logs has written the file or a later copy.
+	// FileID is random, and the same in every copy of the file. It is 0 after MarkConverted.
 	FileID                 uint64
 	PageCount, CommitCount uint64
 	// Height is the number of branches on the path to a leaf: at least 1.
@@ -46,23 +47,34 @@ func (s *snapshot) encodePages() []byte {
 // selectMeta returns the newest intact record of pages. Every commit writes all copies before it
 // returns, so they differ only if one is damaged, or if the newer commit was never acknowledged.
 func selectMeta(pages []byte) (newest meta, err error) {
-	err = fmt.Errorf("%w: both meta pages fail their checksums", ErrDamaged)
+	err = ErrNoMetaPage
 	for page := range metaPageCount {
 		data := pages[page*PageSize:]
 		var candidate meta
 		_, _ = binary.Decode(data[pageHeaderSize:], byteOrder, &candidate) // A page holds a meta.
-		if computeChecksum(data[:metaChecksumOffset]) != byteOrder.Uint32(data[metaChecksumOffset:]) {
-			if candidate.Magic == boltMagic && err != nil {
-				err = ErrBoltFormat
-			}
-		} else if candidate.CommitCount >= newest.CommitCount {
+		isIntact := computeChecksum(data[:metaChecksumOffset]) == byteOrder.Uint32(data[metaChecksumOffset:])
+		if isIntact && candidate.CommitCount >= newest.CommitCount {
 			newest, err = candidate, nil
 		}
 	}
-	if err == nil && newest.Version != formatVersion {
+	if err == nil && newest.Version > formatVersion {
 		err = fmt.Errorf("the format has version %d, expected %d; use the newer program that wrote it", newest.Version, formatVersion)
 	}
 	return newest, err
+}
+
+// Upgrade does nothing if f has the current format. Otherwise it commits the changes of convertRows together with the
+// current version, which earlier releases refuse. It must precede OpenCommitLog. The commit count stays as it is,
+// because a higher one would hide that f is an older copy.
+func (f *File) Upgrade(convertRows func(*Transaction) error) error {
+	if f.current.Version == formatVersion {
+		return nil
+	}
+	return f.Update(func(rows *Transaction) error {
+		rows.meta.Version = formatVersion
+		rows.meta.CommitCount--
+		return convertRows(rows)
+	})
 }
 
 // repairMetaPages makes the current commit durable in every meta page. stored is their content.

@@ -149,8 +149,7 @@ func (n *node) encode(page uint64) []byte {
 }
 
 // decodeNode returns the node in data, which it aliases, or nil if data is malformed.
-// trailerSize is linkTrailerSize, or 0 for a bbolt file.
-func decodeNode(data []byte, trailerSize uint64) *node {
+func decodeNode(data []byte) *node {
 	if len(data) < pageHeaderSize {
 		return nil
 	}
@@ -163,7 +162,7 @@ func decodeNode(data []byte, trailerSize uint64) *node {
 	for index := range n.entries {
 		slotOffset := pageHeaderSize + slotSize*uint64(index)
 		item := &n.entries[index]
-		key, value, page := decodeSlot(data, slotOffset, n.isBranch, trailerSize)
+		key, value, page := decodeSlot(data, slotOffset, n.isBranch)
 		if key == nil || slotOffset+decodeDistance(data[slotOffset:], n.isBranch) != bodyOffset {
 			return nil
 		}
@@ -186,11 +185,11 @@ func decodeDistance(slot []byte, isBranch bool) uint64 {
 
 // decodeSlot returns the key and value of the slot at slotOffset of data, or nil for both if they exceed data.
 // In a branch, value is the link's trailer and page is its child.
-func decodeSlot(data []byte, slotOffset uint64, isBranch bool, trailerSize uint64) (key, value []byte, page uint64) {
+func decodeSlot(data []byte, slotOffset uint64, isBranch bool) (key, value []byte, page uint64) {
 	slot := data[slotOffset:]
 	keySize, valueSize := uint64(byteOrder.Uint32(slot[8:])), uint64(byteOrder.Uint32(slot[12:]))
 	if isBranch {
-		keySize, valueSize, page = uint64(byteOrder.Uint32(slot[4:])), trailerSize, byteOrder.Uint64(slot[8:])
+		keySize, valueSize, page = uint64(byteOrder.Uint32(slot[4:])), linkTrailerSize, byteOrder.Uint64(slot[8:])
 	}
 	distance := decodeDistance(slot, isBranch)
 	if distance+keySize+valueSize > uint64(len(slot)) {
@@ -199,7 +198,7 @@ func decodeSlot(data []byte, slotOffset uint64, isBranch bool, trailerSize uint6
 	return slices.Clip(slot[distance:][:keySize]), slices.Clip(slot[distance+keySize:][:valueSize]), page
 }
 
-// decodeReference returns the link to page. trailer is empty if it is unreadable, or in a bbolt file.
+// decodeReference returns the link to page. trailer is empty if it is unreadable.
 func decodeReference(page uint64, trailer []byte) reference {
 	if len(trailer) == 0 {
 		return reference{page: page}

@@ -100,7 +100,7 @@ func (t *Transaction) readDamagedNode(stored reference, isBranch bool) ([]entry,
 // entry count may be damaged too. A link names pages below filePageCount.
 func decodeDamagedNode(data []byte, isBranch bool, filePageCount uint64) (entries []entry) {
 	for slotOffset := pageHeaderSize; slotOffset < PageSize; slotOffset += slotSize {
-		key, value, page := decodeSlot(data, uint64(slotOffset), isBranch, linkTrailerSize)
+		key, value, page := decodeSlot(data, uint64(slotOffset), isBranch)
 		if !isBranch && len(key) > 0 {
 			entries = append(entries, entry{key: key, value: value})
 		} else if isBranch && page >= metaPageCount && page < filePageCount {

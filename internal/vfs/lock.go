@@ -10,7 +10,7 @@ import (
 	"github.com/gofrs/flock"
 )
 
-// osLock locks a file, which excludes earlier releases and the other clients of a network
+// osLock locks a file, which excludes the other clients of a network
 // file system, and the file's name in its directory, which outlasts the removal of the file.
 type osLock struct {
 	file *flock.Flock

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"example.com/lodestone/internal/migrate/walletformat"
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/wallet"
@@ -18,8 +19,6 @@ import (
 
 const (
 	tokenStoreFileName = "tokens.db"
-	// version1TokenBucket holds the rows of a token store of version 1, which is a bbolt file.
-	version1TokenBucket = "token-digests-1"
 	// The row of a closed account has closureKeyPrefix, with which no wallet ID starts, and the ID. Its value is closureVersion.
 	closureKeyPrefix = "closed/"
 	closureVersion   = 1
@@ -37,11 +36,9 @@ type TokenStore struct {
 // If the file is an older copy, a wallet whose token was replaced since has none.
 func OpenTokenStore(directory string) (*TokenStore, error) {
 	path := filepath.Join(directory, tokenStoreFileName)
-	database, err := treefile.Open(vfs.OS, path)
-	if isVersion1 := errors.Is(err, treefile.ErrBoltFormat); isVersion1 || errors.Is(err, fs.ErrNotExist) {
-		if err = createTokenStore(path, isVersion1); err == nil {
-			database, err = treefile.Open(vfs.OS, path)
-		}
+	database, err := walletformat.OpenTokenStore(vfs.OS, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		database, err = createTokenStore(path)
 	}
 	if err != nil {
 		return nil, addTokenStoreAdvice(err)
@@ -67,20 +64,12 @@ func revokeReplacedTokens(rows *treefile.Transaction, lostTags treefile.TagCount
 	return err
 }
 
-func createTokenStore(path string, replacesVersion1 bool) error {
-	if !replacesVersion1 {
-		// A release without commit logs resets the file ID to 0. With that ID from the start, the log outlasts a return to it.
-		return treefile.Create(vfs.OS, path, 0, (*treefile.File).MarkConverted)
+// createTokenStore gives every store the same file ID, so that the commit log outlasts the removal of the file.
+func createTokenStore(path string) (*treefile.File, error) {
+	if err := treefile.Create(vfs.OS, path, 0, (*treefile.File).MarkConverted); err != nil {
+		return nil, err
 	}
-	return treefile.ConvertInPlace(vfs.OS, path, 0, func(database *treefile.File) error {
-		err := database.Update(func(rows *treefile.Transaction) error {
-			return treefile.ReadBoltBucket(vfs.OS, path, version1TokenBucket, rows.Put)
-		})
-		if err != nil {
-			return err
-		}
-		return database.MarkConverted()
-	})
+	return treefile.Open(vfs.OS, path)
 }
 
 func addTokenStoreAdvice(err error) error {

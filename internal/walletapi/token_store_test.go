@@ -185,7 +185,7 @@ func TestVersion1TokenStoreRevivesNoReplacedToken(t *testing.T) {
 	}
 }
 
-// The commit log never sees the token of the older copy. It looks like one that the earlier release issued after a return to it.
+// The commit log never sees the token of the older copy.
 func TestVersion1TokenStoreRevivesNoTokenThatWasReplacedBeforeAndAfterTheUpgrade(t *testing.T) {
 	directory := t.TempDir()
 	version1, tokens := readVersion1TokenStore(t)
@@ -203,33 +203,22 @@ func TestVersion1TokenStoreRevivesNoTokenThatWasReplacedBeforeAndAfterTheUpgrade
 	}
 }
 
-func TestReplacedTokenStaysRevokedAfterAReleaseWithoutCommitLogs(t *testing.T) {
-	directory := t.TempDir()
-	store, err := OpenTokenStore(directory)
-	if err != nil {
-		t.Fatal(err)
-	}
-	replaced, firstErr := store.issueToken("alice", false)
-	older, readErr := os.ReadFile(filepath.Join(directory, tokenStoreFileName))
-	_, secondErr := store.issueToken("alice", false)
-	if err := errors.Join(firstErr, readErr, secondErr, store.Close()); err != nil {
-		t.Fatal(err)
-	}
-	// Like a commit of that release, this leaves file ID 0 and an unchanged log. The further commits restore the count.
-	database, err := treefile.Open(vfs.OS, filepath.Join(directory, tokenStoreFileName))
-	if err != nil {
-		t.Fatal(err)
-	}
-	err = database.MarkConverted()
-	for index := range 10 {
-		err = errors.Join(err, database.Update(func(rows *treefile.Transaction) error { return rows.Put([]byte("bob"), []byte{byte(index)}) }))
-	}
-	closeErr := database.Close()
-	store, openErr := OpenTokenStore(directory)
-	if err := errors.Join(err, closeErr, openErr); err != nil || store.Close() != nil {
-		t.Fatal(err)
-	}
-	if count, err := countValidTokens(directory, older, map[string]string{"alice": replaced}); count != 0 || err != nil {
-		t.Errorf("%d valid tokens with error %v, expected 0", count, err)
+func TestTokenStoresOfEarlierReleasesKeepTheirTokens(t *testing.T) {
+	for _, release := range []string{"23ae138", "4fc1787"} {
+		fixture, directory := "../../wallet/testdata/release-"+release, t.TempDir()
+		copyErr := os.CopyFS(directory, os.DirFS(fixture+"/host"))
+		content, readErr := os.ReadFile(filepath.Join(directory, tokenStoreFileName))
+		lines, linesErr := os.ReadFile(fixture + "/host-tokens.txt")
+		if err := errors.Join(copyErr, readErr, linesErr); err != nil {
+			t.Fatal(err)
+		}
+		fields := strings.Fields(string(lines))
+		tokens := map[string]string{fields[0]: fields[1], fields[2]: fields[3]}
+		// The second pass puts the earlier release's file back.
+		for range 2 {
+			if count, err := countValidTokens(directory, content, tokens); count != 2 || err != nil {
+				t.Errorf("%s: %d valid tokens with error %v, expected 2", release, count, err)
+			}
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strings"
 
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"example.com/lodestone/internal/armor"
+	"example.com/lodestone/internal/migrate/walletformat"
 	"example.com/lodestone/internal/protocol/coin"
 )
 
@@ -34,6 +36,8 @@ const (
 	backupHasLabels
 	backupHasStream
 	backupIsHost
+	// backupIsCurrent means that the records of the stream have the current format.
+	backupIsCurrent
 	backupFlagLimit
 )
 
@@ -100,7 +104,7 @@ func (b *Backup) Encode(passphrase string) ([]byte, error) {
 // [Create] refuses the text that a failed call leaves.
 func (b *Backup) Write(output io.Writer, passphrase string) error {
 	flags := encodeFlag(passphrase != "", backupIsEncrypted) | encodeFlag(b.HasLabels, backupHasLabels) |
-		encodeFlag(b.records != nil, backupHasStream) | encodeFlag(b.IsHost, backupIsHost)
+		encodeFlag(b.records != nil, backupHasStream|backupIsCurrent) | encodeFlag(b.IsHost, backupIsHost)
 	parts := &partWriter{output: output, part: append(bytes.Clone(b.FleetID[:]), flags)}
 	if passphrase == "" {
 		return writeAndClose(parts, b.writePlaintext)
@@ -189,16 +193,54 @@ func readBackup(parts *partReader, passphrase string) (*Backup, error) {
 	if backup.FleetFile, err = readField(plaintext); err != nil {
 		return nil, err
 	}
-	if flags&backupHasStream != 0 {
-		backup.records, err = readStream(plaintext, parts)
-		return backup, err
-	}
-	batch, err := io.ReadAll(io.LimitReader(plaintext, armor.MaxTextSize))
-	if state := newVersion1State(); err == nil && len(batch) > 0 {
-		err = state.replay(batch)
-		backup.records = state.listRecords(backup.Key)
-	}
+	backup.records, err = readContent(backup.Key, flags, plaintext, parts)
 	return backup, err
+}
+
+// readContent returns the records in content, which comes from parts, or nil if it is empty. They can be listed once.
+func readContent(key Key, flags byte, content io.Reader, parts *partReader) (records, error) {
+	explainFailure := func(error) error { return parts.explainFailure() }
+	if flags&backupHasStream == 0 {
+		uncompressed, err := io.ReadAll(io.LimitReader(content, armor.MaxTextSize))
+		if err != nil || len(uncompressed) == 0 {
+			return nil, err
+		}
+		earlier, err := newEarlierReader(key).ParseUncompressedBackup(uncompressed)
+		return convertRecords(earlier, explainFailure), err
+	}
+	decompressed, err := gzip.NewReader(content)
+	if err != nil {
+		return nil, err
+	}
+	fields := listFields(bufio.NewReader(decompressed))
+	if flags&backupIsCurrent == 0 {
+		return convertRecords(newEarlierReader(key).ParseBackupStream(fields), explainFailure), nil
+	}
+	return func(yield func(record, error) bool) {
+		for field, err := range fields {
+			input := decoder{data: field}
+			item := input.readRecord()
+			if err != nil || input.err != nil || len(input.data) > 0 {
+				yield(record{}, parts.explainFailure())
+				return
+			}
+			if !yield(item, nil) {
+				return
+			}
+		}
+	}, nil
+}
+
+// listFields yields the results of readField up to the end of input.
+func listFields(input *bufio.Reader) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for {
+			field, err := readField(input)
+			if errors.Is(err, io.EOF) || !yield(field, err) {
+				return
+			}
+		}
+	}
 }
 
 // readField reads a length and that many bytes. It returns io.EOF only before the length.
@@ -217,31 +259,6 @@ func readField(input *bufio.Reader) ([]byte, error) {
 	return field, nil
 }
 
-// readStream returns the records in compressed, which comes from parts. They can be listed once.
-func readStream(compressed io.Reader, parts *partReader) (records, error) {
-	decompressed, err := gzip.NewReader(compressed)
-	if err != nil {
-		return nil, err
-	}
-	return func(yield func(record, error) bool) {
-		for fields := bufio.NewReader(decompressed); ; {
-			field, err := readField(fields)
-			if errors.Is(err, io.EOF) {
-				return
-			}
-			input := decoder{data: field}
-			item := input.readRecord()
-			if err != nil || input.err != nil || len(input.data) > 0 {
-				yield(record{}, parts.explainFailure())
-				return
-			}
-			if !yield(item, nil) {
-				return
-			}
-		}
-	}, nil
-}
-
 // NormalizePassphrase returns passphrase in NFC and, unless nothing else remains, without the
 // line ends around it, which neither a prompt nor a passphrase file can supply.
 func NormalizePassphrase(passphrase string) string {
@@ -253,8 +270,8 @@ func decrypt(ciphertext io.Reader, passphrase string) (io.Reader, error) {
 		return nil, ErrPassphraseRequired
 	}
 	var identities []age.Identity
-	// Earlier releases kept a line end in the passphrase.
-	for _, candidate := range slices.Compact([]string{NormalizePassphrase(passphrase), norm.NFC.String(passphrase)}) {
+	candidates := []string{NormalizePassphrase(passphrase), walletformat.NormalizePassphrase(passphrase)}
+	for _, candidate := range slices.Compact(candidates) {
 		identity, err := age.NewScryptIdentity(candidate)
 		if err != nil {
 			return nil, err

@@ -5,7 +5,7 @@ import "example.com/lodestone/internal/treefile"
 // BackupHead is what a directory needs in order to stand for a backup.
 type BackupHead struct {
 	// LastIDs holds the highest operation ID, or 0, of each wallet, by name. It omits operations
-	// without coins, since each reading of a version 1 backup may add one with a new ID.
+	// without coins, since each reading of an earlier format may add one with a new ID.
 	LastIDs map[string]uint64
 	// LostKeys is for [Database.RefuseKeys].
 	LostKeys []treefile.Tag

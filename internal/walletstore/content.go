@@ -21,17 +21,24 @@ type content struct {
 
 // addRemainder adds an operation without coins if the balance changes of the others do not sum to balance.
 func (c *content) addRemainder(balance client.Balance) {
-	remainder := &Operation{Kind: KindSpent, Time: time.Now(), BalanceChange: balance.Owned + balance.Sent + balance.Rotating}
+	balanceChange := balance.Owned + balance.Sent + balance.Rotating
 	for _, operation := range c.operations {
-		remainder.BalanceChange -= operation.BalanceChange
+		balanceChange -= operation.BalanceChange
 	}
-	if remainder.BalanceChange > 0 {
-		remainder.Kind = KindRestore
-	}
-	if remainder.BalanceChange != 0 {
-		remainder.ID = new(idGenerator).generateID(remainder.Time, c.lastID)
+	if balanceChange != 0 {
+		remainder := buildRemainder(balanceChange, c.lastID)
 		c.operations, c.lastID = append(c.operations, remainder), remainder.ID
 	}
+}
+
+// buildRemainder returns an operation without coins that follows lastID and accounts for balanceChange.
+func buildRemainder(balanceChange int, lastID uint64) *Operation {
+	remainder := &Operation{Kind: KindSpent, Time: time.Now(), BalanceChange: balanceChange}
+	if balanceChange > 0 {
+		remainder.Kind = KindRestore
+	}
+	remainder.ID = new(idGenerator).generateID(remainder.Time, lastID)
+	return remainder
 }
 
 // yieldRecords is yieldWallet for c.

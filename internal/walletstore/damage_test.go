@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/lodestone/internal/migrate/walletformat"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/vfs/filedamage"
@@ -159,7 +160,7 @@ func TestPowerLossDuringVersion2MigrationLosesNothing(t *testing.T) {
 		}
 		fileSystem.Crash(rand.New(rand.NewPCG(uint64(seed), 0)))
 		actual, err := formatDirectory(t, config)
-		if kept, _ := vfs.ReadFile(fileSystem, config.getPath(version2FileName)); err != nil || !maps.Equal(actual, expected) || !bytes.Equal(kept, original) {
+		if kept, _ := vfs.ReadFile(fileSystem, config.getPath(walletformat.KeptBoltFileName)); err != nil || !maps.Equal(actual, expected) || !bytes.Equal(kept, original) {
 			t.Fatalf("seed %d: %d wallets with error %v, expected the %d of the original, and that file kept", seed, len(actual), err, len(expected))
 		}
 	}
@@ -169,11 +170,11 @@ func TestVersion1LogBesideADatabaseIsRefused(t *testing.T) {
 	config := buildConfig(t)
 	store := createStore(t, config)
 	requireSuccess(t, appendEntries(store, buildSaved(7)), store.database.Close(),
-		os.WriteFile(config.getPath(logFileName), readFile(t, "testdata/version1/wallet.log"), 0o600))
+		os.WriteFile(config.getPath(walletformat.LogFileName), readFile(t, "testdata/version1/wallet.log"), 0o600))
 	if _, err := Open(t.Context(), config); err == nil || !strings.Contains(err.Error(), "Move wallet.log out of the directory") {
 		t.Fatalf("error %v, expected the conflict and the way back", err)
 	}
-	requireSuccess(t, os.Remove(config.getPath(logFileName)))
+	requireSuccess(t, os.Remove(config.getPath(walletformat.LogFileName)))
 	if entries := readEntries(t, openStore(t, config)); len(entries) != 1 || entries[0].Version.Coin != 7 {
 		t.Errorf("entries are %+v, expected coin 7", entries)
 	}

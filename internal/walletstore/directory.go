@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestone/internal/migrate/walletformat"
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
 )
@@ -161,7 +162,7 @@ func replaceDatabase(ctx context.Context, config *Config, backup *Backup) error 
 		err = vfs.WriteFile(config.FS, config.getPath(importedFleetFileName), backup.FleetFile)
 	}
 	if err == nil {
-		err = preserveFiles(config, databaseFileName, logFileName, databaseFileName+treefile.CommitLogSuffix)
+		err = preserveFiles(config, databaseFileName, walletformat.LogFileName, databaseFileName+treefile.CommitLogSuffix)
 	}
 	if err == nil {
 		err = replaceFleetFile(config)
@@ -199,6 +200,13 @@ func preserveFiles(config *Config, names ...string) error {
 	return nil
 }
 
+func renameDurably(config *Config, oldName, newName string) error {
+	if err := config.FS.Rename(config.getPath(oldName), config.getPath(newName)); err != nil {
+		return err
+	}
+	return config.FS.SyncDirectory(config.Directory)
+}
+
 func writeKeyFile(config *Config, key Key, passphrase string) error {
 	text, err := (&Backup{Key: key}).Encode(passphrase)
 	if err != nil {
@@ -230,7 +238,7 @@ func readKeyFile(config *Config) (Key, error) {
 	return backup.Key, nil
 }
 
-// Open locks the directory, migrates one of version 1 or 2, and returns its Database. The
+// Open locks the directory, migrates one of an earlier release, and returns its Database. The
 // errors to expect are [ErrNotExist], [vfs.ErrLocked], [ErrPassphraseRequired],
 // [ErrWrongPassphrase] and [ErrCorrupt]; none of them changes a file.
 // If the database is an older copy, each wallet gets an unfinished restore, and the keys of the lost payments are refused.

@@ -68,9 +68,7 @@
 //
 //   - Report state: 0 reported, or not due because of a key; 1 no call has returned the final outcome; 2 none has
 //     delivered it; 3 as 2, and a resume has taken it up.
-//     Without that byte it is 2 for the keys that commands once gave themselves ("unfinished-", then
-//     "send-" and the request digest, "mint-" and the count, or "payment-sha256-" and a hash), but 3 for such a receive
-//     that is open; 1 for an open receive, mint or cancel without a key; and otherwise 0. The index may lack "u" and "r" for such a row.
+//     Without that byte it is 0.
 //
 //   - Coin status: 0 open, 1 saved by this wallet, 2 gone to another, 3 saved by another operation or a copy of this
 //     wallet, 4 invalid
@@ -87,23 +85,9 @@
 // When the log shows wallet.db to be an older copy, the lost tags go into wallet.rollback, a JSON object: version 1;
 // lost_keys, the tags in base64; restore_due, true until every wallet has an unfinished restore. So do those of the
 // operations that a replacement of a damaged wallet lacks, those in a restored backup, and those that it lacks of the log in its directory. A converted database has file
-// ID 0 and commit count 1, so a second conversion is a rollback of every commit since the first.
+// ID 0 and commit count 1, so the return of its source is a rollback of every commit since the first.
 //
-// # Version 2
+// # Earlier formats
 //
-// In version 2, wallet.db is a bbolt file with tables 1 to 5 in the bucket wallets-2. Opening it builds a tree file,
-// with a new index, and keeps the original as wallet.db.v2. If wallet.db is a symbolic link, its target is
-// converted in place. A bbolt tokens.db, with the bucket token-digests-1, is always converted in place.
-//
-// # Version 1
-//
-// A directory of version 1 has wallet.log instead of wallet.db: the checksummed log of package wal, each entry of
-// which is a nonce and records sealed under the key with info lodestone wallet log v1. Its records are entries,
-// operations (type 2, which ends after the coins) and key releases (type 3, an ID varint). An intent or sent entry
-// adds its coin to the operation whose ID is its reference.
-//
-// Opening such a directory builds wallet.db and keeps the log as wallet.log.v1; one with both files is refused.
-// Operations keep their IDs and have no claim time. One more operation, without coins, accounts for those that a copy
-// spent. A log that ends within its first entry is refused. The wallet gets an unfinished restore, which finds the
-// coins that a truncated log or an interrupted restore of version 1 has left out.
+// Package walletformat reads them. [Open] converts a directory for good.
 package walletstore

@@ -17,10 +17,16 @@ type file struct {
 
 // openFile opens the existing database of config. After an error that wraps ErrCorrupt, the file is unchanged.
 func openFile(config *Config, seed *coin.Seed) (*file, error) {
-	path := config.getPath(databaseFileName)
-	tree, err := treefile.Open(config.FS, path)
+	return wrapTree(config, seed, func() (*treefile.File, error) {
+		return treefile.Open(config.FS, config.getPath(databaseFileName))
+	})
+}
+
+// wrapTree is openFile for the tree that open returns.
+func wrapTree(config *Config, seed *coin.Seed, open func() (*treefile.File, error)) (*file, error) {
+	tree, err := open()
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %s is missing", ErrCorrupt, path)
+		return nil, fmt.Errorf("%w: %s is missing", ErrCorrupt, config.getPath(databaseFileName))
 	} else if err != nil {
 		return nil, convertTreeError(err)
 	}

@@ -20,11 +20,9 @@ func (t transaction) readOperation(number walletNumber, id uint64) (*Operation, 
 	return t.decodeOperation(key, t.rows.Get(key))
 }
 
-// findOperations returns the operations with term, oldest first. The index may lack it for those of unindexedIDs.
-func (t transaction) findOperations(number walletNumber, term string, unindexedIDs ...uint64) (operations []*Operation, err error) {
-	ids := append(t.listIndexedIDs(number, term), unindexedIDs...)
-	slices.Sort(ids)
-	for _, id := range slices.Compact(ids) {
+// findOperations returns the operations with term, oldest first.
+func (t transaction) findOperations(number walletNumber, term string) (operations []*Operation, err error) {
+	for _, id := range t.listIndexedIDs(number, term) {
 		operation, err := t.readOperation(number, id)
 		if err != nil {
 			return nil, err
@@ -49,7 +47,7 @@ func (t transaction) putOperation(number walletNumber, operation, previous *Oper
 	if previous == nil {
 		terms = listTerms(operation)
 	} else {
-		terms, indexedTerms = listHeadTerms(operation), listStoredTerms(previous)
+		terms, indexedTerms = listHeadTerms(operation), listHeadTerms(previous)
 	}
 	for _, term := range terms {
 		if slices.Contains(indexedTerms, term) {
@@ -92,9 +90,9 @@ func (s *Store) findOperation(id uint64, decode operationDecoder) (operation *Op
 	return operation, err
 }
 
-func (s *Store) findOperations(term string, unindexedIDs ...uint64) (operations []*Operation, err error) {
+func (s *Store) findOperations(term string) (operations []*Operation, err error) {
 	err = s.view(func(t transaction) (err error) {
-		operations, err = t.findOperations(s.number, term, unindexedIDs...)
+		operations, err = t.findOperations(s.number, term)
 		return err
 	})
 	return slices.DeleteFunc(operations, func(operation *Operation) bool { return operation.ID > s.syncedID.Load() }), err

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/treefile"
 )
 
@@ -46,7 +45,6 @@ type importer struct {
 	isWalletOpen bool
 	header       header
 	entries      []client.Entry
-	ownReceives  ownReceives
 	indexKeys    [][indexKeySize]byte
 	lostKeys     []treefile.Tag
 }
@@ -96,6 +94,8 @@ func (i *importer) writeRecords(batch []record) error {
 				err = errInvalidContent
 			case item.entry != nil:
 				i.entries = append(i.entries, *item.entry)
+			case item.revision != nil:
+				err = i.reviseOperation(t, item.revision)
 			default:
 				err = i.writeOperation(t, item.operation)
 			}
@@ -109,7 +109,6 @@ func (i *importer) startWallet(t transaction, identity *Identity) error {
 		return fmt.Errorf("%w: wallet %.64q is repeated or misplaced", errInvalidContent, identity.Name)
 	}
 	i.names[identity.Name], i.header, i.entries, i.isWalletOpen = true, header{Identity: *identity}, nil, true
-	i.ownReceives = ownReceives{map[coin.Version]uint64{}}
 	return i.addWallet(t, identity)
 }
 
@@ -135,15 +134,23 @@ func (i *importer) writeOperation(t transaction, operation *Operation) error {
 	if operation.ID <= i.header.lastID {
 		return fmt.Errorf("%w: operation %d follows operation %d", errInvalidContent, operation.ID, i.header.lastID)
 	}
-	if err := i.ownReceives.addOperation(t, i.getNumber(), operation); err != nil {
-		return err
-	}
 	if i.header.lastID = operation.ID; i.backup.IsRestore {
 		operation.LeaveReportToOriginal()
 	}
 	for _, term := range listTerms(operation) {
 		i.indexKeys = append(i.indexKeys, [indexKeySize]byte(t.keys.buildIndexKey(i.getNumber(), term, operation.ID)))
 	}
+	return t.putOperationRow(i.getNumber(), operation)
+}
+
+// reviseOperation gives a written operation the statuses, claim time and balance change of revision.
+func (i *importer) reviseOperation(t transaction, revision *Operation) error {
+	operation, err := t.readOperation(i.getNumber(), revision.ID)
+	if err != nil {
+		return err
+	}
+	operation.Coins, operation.StatusCounts = revision.Coins, revision.StatusCounts
+	operation.ClaimTime, operation.BalanceChange = revision.ClaimTime, revision.BalanceChange
 	return t.putOperationRow(i.getNumber(), operation)
 }
 

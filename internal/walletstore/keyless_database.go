@@ -8,20 +8,20 @@ import (
 	"log/slog"
 	"slices"
 
+	"example.com/lodestone/internal/migrate/walletformat"
 	"example.com/lodestone/internal/treefile"
 )
 
 // hasDatabaseOf reports whether the directory of c, whose files are names, has a database of
-// any version that key opens. One that is too damaged to show that counts as another key's.
+// any format that key opens. One that is too damaged to show that counts as another key's.
 func (c *Config) hasDatabaseOf(key Key, names []string) (isOwn bool, err error) {
-	switch {
-	case slices.Contains(names, databaseFileName):
-		isOwn, err = c.hasWalletHeaderOf(key)
-	case slices.Contains(names, logFileName):
-		_, err = readLog(c.FS, c.getPath(logFileName), key)
-		isOwn = err == nil
-	default:
+	if !slices.Contains(names, databaseFileName) && !slices.Contains(names, walletformat.LogFileName) {
 		return false, nil
+	}
+	isOwn, err = c.hasWalletHeaderOf(key)
+	if errors.Is(err, treefile.ErrNoMetaPage) || !slices.Contains(names, databaseFileName) {
+		isOwn, err = c.newEarlierDirectory(key).HasWallet(names)
+		err = convertTreeError(err)
 	}
 	if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
@@ -34,14 +34,7 @@ func (c *Config) hasDatabaseOf(key Key, names []string) (isOwn bool, err error) 
 
 func (c *Config) hasWalletHeaderOf(key Key) (hasHeader bool, err error) {
 	opened, err := openFile(c, &key.Seed)
-	if errors.Is(err, treefile.ErrBoltFormat) {
-		for item, err := range listVersion2Records(c, key) {
-			if item.identity != nil || err != nil {
-				return err == nil, err
-			}
-		}
-		return false, nil
-	} else if err != nil {
+	if err != nil {
 		return false, err
 	}
 	err = opened.view(func(t transaction) (err error) {

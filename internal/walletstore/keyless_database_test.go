@@ -8,11 +8,13 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"example.com/lodestone/internal/migrate/walletformat"
 )
 
 func TestRestoreKeepsOnlyADatabaseOfItsSeed(t *testing.T) {
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError))
-	for directory, name := range map[string]string{"version1": logFileName, "version2": databaseFileName, "rollback": databaseFileName} {
+	for directory, name := range map[string]string{"version1": walletformat.LogFileName, "version2": databaseFileName, "rollback": databaseFileName} {
 		for _, isOwn := range []bool{true, false} {
 			config, backup := buildConfig(t), sampleBackup
 			if backup.IsRestore = true; !isOwn {

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"example.com/lodestone/internal/migrate/walletformat"
 )
 
 // restoreBackup returns the stores of a new directory that is restored from the text of source.
@@ -22,11 +24,11 @@ func restoreBackup(t *testing.T, source *Backup) (*Database, []*Store) {
 }
 
 func TestDatabaseOfAnEarlierFormatIsARollback(t *testing.T) {
-	for keptName, sourceName := range map[string]string{version2FileName: databaseFileName, migratedLogFileName: logFileName} {
+	for keptName, sourceName := range map[string]string{walletformat.KeptBoltFileName: databaseFileName, walletformat.KeptLogFileName: walletformat.LogFileName} {
 		config := copyFixture(t, "testdata/version"+keptName[len(keptName)-1:], "")
 		requireSuccess(t, writeKeyFile(&config, sampleBackup.Key, ""))
 		store := openStore(t, config)
-		requireRollbackState(t, store, sourceName == logFileName)
+		requireRollbackState(t, store, sourceName == walletformat.LogFileName)
 		storeOperation(t, store, KindSend, "a", buildVersion(2, 1))
 		requireSuccess(t, store.database.Close(), os.Remove(config.getPath(databaseFileName)), os.Rename(config.getPath(keptName), config.getPath(sourceName)))
 		requireRollbackState(t, openStore(t, config), true, "a")
@@ -44,7 +46,7 @@ func TestConversionReplacesTheTargetOfALink(t *testing.T) {
 	if operation := findByKey(t, openStore(t, config), "a"); operation == nil || operation.ID != id {
 		t.Errorf("the target has operation %v, expected %d", operation, id)
 	}
-	if !bytes.Equal(readFile(t, config.getPath(version2FileName)), readFile(t, "testdata/version2/wallet.db")) {
+	if !bytes.Equal(readFile(t, config.getPath(walletformat.KeptBoltFileName)), readFile(t, "testdata/version2/wallet.db")) {
 		t.Error("the kept database differs from the original")
 	}
 }

@@ -1,100 +1,185 @@
 package walletstore
 
 import (
+	"bytes"
 	"context"
+	"crypto/cipher"
 	"errors"
-	"fmt"
+	"iter"
 	"slices"
+	"time"
 
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/migrate/walletformat"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/treefile"
-	"example.com/lodestone/internal/vfs"
 )
 
-// convertedFileName is a complete database that takes the name databaseFileName once its source is renamed.
-// A source and its result thus never both have their usual names, even after a crash.
-const convertedFileName = databaseFileName + ".converted"
+func newEarlierReader(key Key) *walletformat.Reader {
+	return &walletformat.Reader{
+		FleetID: key.FleetID, Seed: key.Seed, HasLabels: key.HasLabels, IsHost: key.IsHost, ParseEntry: ParseEntry,
+		DeriveAEAD: func(info string) cipher.AEAD { return deriveAEAD(&key.Seed, info) },
+	}
+}
 
-// migrateAndOpenFile opens the database of config, which it first builds from one of version 1 or 2.
+func (c *Config) newEarlierDirectory(key Key) *walletformat.Directory {
+	return &walletformat.Directory{
+		Reader: newEarlierReader(key), FS: c.FS, Path: c.Directory,
+		Preserve: func(name string) error { return preserveFiles(c, name) },
+	}
+}
+
+// migrateAndOpenFile opens the database of config, which it first gives the current format.
 func migrateAndOpenFile(ctx context.Context, config *Config, key Key) (*file, error) {
-	names, err := config.FS.List(config.Directory)
-	switch hasLog, hasDatabase := slices.Contains(names, logFileName), slices.Contains(names, databaseFileName); {
-	case hasLog && hasDatabase:
-		err = fmt.Errorf("%s holds both %s and %s, which an earlier release wrote; no file was changed. "+
-			"Move %[3]s out of the directory, or %[2]s if that release used the wallet last", config.Directory, databaseFileName, logFileName)
-	case hasLog:
-		if err = refuseLinkedLog(config); err == nil {
-			err = migrateLog(ctx, config, key)
-		}
-	case !hasDatabase && slices.Contains(names, convertedFileName):
-		err = renameDurably(config, convertedFileName, databaseFileName)
+	directory := config.newEarlierDirectory(key)
+	directory.Import = func(tree *treefile.File, earlier walletformat.Records) error {
+		content := &Backup{Key: key, records: convertRecords(earlier, convertTreeError)}
+		return buildImport(ctx, content, func(*importer) error { return nil })(tree)
 	}
+	opened, err := wrapTree(config, &key.Seed, directory.OpenDatabase)
 	if err != nil {
 		return nil, err
 	}
-	opened, err := openFile(config, &key.Seed)
-	if !errors.Is(err, treefile.ErrBoltFormat) {
-		return opened, err
+	err = opened.tree.Upgrade(func(rows *treefile.Transaction) error {
+		return transaction{rows, opened.keys}.upgradeWallets(directory.Reader)
+	})
+	// The file may be another key's, so it keeps its format. Loading or salvaging it reports the damage.
+	if err != nil && !errors.Is(err, errNoReadableWallet) {
+		return nil, errors.Join(convertTreeError(err), opened.tree.Close())
 	}
-	path := config.getPath(databaseFileName)
-	target, err := config.FS.ResolveLink(path)
-	if content := (&Backup{Key: key, records: listVersion2Records(config, key)}); err == nil && target == path {
-		err = migrateFile(ctx, config, databaseFileName, version2FileName, content)
-	} else if err == nil {
-		err = migrateLinkTarget(ctx, config, target, content)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return openFile(config, &key.Seed)
+	return opened, nil
 }
 
-// refuseLinkedLog returns an error if the log is a symbolic link. Its conversion has another name, so the link's target would stay behind.
-func refuseLinkedLog(config *Config) error {
-	path := config.getPath(logFileName)
-	target, err := config.FS.ResolveLink(path)
-	if err != nil || target == path {
-		return err
-	}
-	return fmt.Errorf("%s is a symbolic link; no file was changed. Put %s in its place, open the wallet once, and then link %s instead", path, target, databaseFileName)
-}
-
-// migrateLinkTarget converts target, a database of version 2 to which that of config is a symbolic link, to content.
-// It does so in place, since the target's directory may not be writable, and keeps a copy of the original.
-func migrateLinkTarget(ctx context.Context, config *Config, target string, content *Backup) error {
-	source, err := vfs.ReadFile(config.FS, target)
-	if err == nil {
-		err = treefile.ConvertInPlace(config.FS, target, walletNumberSize, buildImport(ctx, content, func(i *importer) error {
-			if err := errors.Join(i.markConverted(), preserveFiles(config, version2FileName)); err != nil {
-				return err
+// upgradeWallets rewrites the rows of an earlier release's tree file that the current format would misread.
+// It leaves damaged rows as they are.
+func (t transaction) upgradeWallets(reader *walletformat.Reader) error {
+	walletCount := walletNumber(t.rows.Sequence())
+	isKeyConfirmed := walletCount == 0
+	for number := range walletCount {
+		var h header
+		var ids []uint64
+		err := t.runUnlessDamaged(func() (err error) {
+			h, err = t.readHeader(number)
+			isKeyConfirmed = isKeyConfirmed || err == nil
+			for _, term := range walletformat.UnfinishedTerms {
+				ids = append(ids, t.listIndexedIDs(number, term)...)
 			}
-			return vfs.WriteFile(config.FS, config.getPath(version2FileName), source)
-		}))
+			return err
+		})
+		slices.Sort(ids)
+		for _, id := range slices.Compact(ids) {
+			err = errors.Join(err, t.runUnlessDamaged(func() error { return t.upgradeOperation(reader, number, &h, id) }))
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return fmt.Errorf("migrate %s: %w", target, convertTreeError(err))
+	if !isKeyConfirmed {
+		return errNoReadableWallet
 	}
 	return nil
 }
 
-func (i *importer) markConverted() error { return i.file.tree.MarkConverted() }
-
-// migrateFile makes content, which comes from the file sourceName, the database, and keeps the source as keptName.
-func migrateFile(ctx context.Context, config *Config, sourceName, keptName string, content *Backup) error {
-	if err := importBackup(ctx, config, convertedFileName, content, (*importer).markConverted); err != nil {
-		return fmt.Errorf("migrate %s: %w", config.getPath(sourceName), err)
-	}
-	if err := preserveFiles(config, keptName); err != nil {
+// runUnlessDamaged calls change. If that meets damage, it undoes the change and returns nil.
+func (t transaction) runUnlessDamaged(change func() error) error {
+	if err := convertTreeError(t.rows.RunAtomically(change)); !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	if err := renameDurably(config, sourceName, keptName); err != nil {
-		return err
-	}
-	return renameDurably(config, convertedFileName, databaseFileName)
+	return nil
 }
 
-func renameDurably(config *Config, oldName, newName string) error {
-	if err := config.FS.Rename(config.getPath(oldName), config.getPath(newName)); err != nil {
+// upgradeOperation rewrites operation id and its index rows, unless they already have the current format.
+func (t transaction) upgradeOperation(reader *walletformat.Reader, number walletNumber, h *header, id uint64) error {
+	var row []byte
+	err := t.readRow(buildRowKey(number, tableOperation, id), func(input *decoder) { row, input.data = input.data, nil })
+	if err != nil {
 		return err
 	}
-	return config.FS.SyncDirectory(config.Directory)
+	earlier, err := reader.ParseOperation(row, func() (iter.Seq[client.Entry], error) { return t.readEntries(number, h) })
+	if err != nil {
+		return err
+	}
+	operation := convertOperation(earlier)
+	terms := listHeadTerms(operation)
+	for _, term := range slices.Concat(terms, earlier.StoredTerms) {
+		switch key, isExpected := t.keys.buildIndexKey(number, term, id), slices.Contains(terms, term); {
+		case isExpected == t.hasRow(key):
+		case isExpected:
+			err = errors.Join(err, t.rows.Put(key, nil))
+		default:
+			err = errors.Join(err, t.rows.Delete(key))
+		}
+	}
+	if err != nil || bytes.Equal(row, appendOperation(nil, operation)) {
+		return err
+	}
+	return t.putOperationRow(number, operation)
+}
+
+func (t transaction) hasRow(key []byte) bool {
+	for range t.rows.Ascend(key, append(slices.Clip(key), 0)) {
+		return true
+	}
+	return false
+}
+
+// convertRecords returns the records of an earlier format in the current one. It passes their error to convertError.
+func convertRecords(earlier walletformat.Records, convertError func(error) error) records {
+	return func(yield func(record, error) bool) {
+		var lastID uint64
+		for source, err := range earlier {
+			if err != nil {
+				yield(record{}, convertError(err))
+				return
+			}
+			item := convertRecord(source)
+			if item.operation != nil {
+				lastID = item.operation.ID
+			} else if source.Remainder != 0 {
+				item.operation = buildRemainder(source.Remainder, lastID)
+			}
+			if !yield(item, nil) {
+				return
+			}
+		}
+	}
+}
+
+func convertRecord(source walletformat.Record) record {
+	item := record{entry: source.Entry, isDamaged: source.IsDamaged, isUnreadableWallet: source.IsUnreadableWallet}
+	switch identity := source.Identity; {
+	case identity != nil:
+		item.identity = &Identity{
+			Name: identity.Name, Seed: identity.Seed, HasLabels: identity.HasLabels, isClosed: identity.IsClosed,
+		}
+	case source.Operation != nil:
+		item.operation = convertOperation(source.Operation)
+	case source.Revision != nil:
+		item.revision = convertOperation(source.Revision)
+	case source.LostKeys != nil:
+		item.lostKeys = splitTags(source.LostKeys)
+	}
+	return item
+}
+
+// convertOperation returns an operation of any earlier release in the current format.
+func convertOperation(earlier *walletformat.Operation) *Operation {
+	operation := &Operation{
+		ID: earlier.ID, Kind: OperationKind(earlier.Kind), ReportState: ReportState(earlier.ReportState),
+		Time: convertTime(earlier.Time), ClaimTime: convertTime(earlier.ClaimTime),
+		Key: earlier.Key, RequestDigest: earlier.RequestDigest, Servers: quorum.Set(earlier.Servers),
+		BalanceChange: earlier.BalanceChange, UncertainCount: earlier.UncertainCount,
+	}
+	for _, item := range earlier.Coins {
+		operation.AddCoin(OperationCoin{Version: item.Version, Status: CoinStatus(item.Status)})
+	}
+	return operation
+}
+
+// convertTime returns the zero time for 0.
+func convertTime(unixMilliseconds int64) time.Time {
+	if unixMilliseconds == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(unixMilliseconds).UTC()
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"example.com/lodestone/internal/migrate/walletformat"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/vfs/memfs"
 )
@@ -48,8 +49,8 @@ func TestLinkedDatabaseIsConvertedWithoutANewFileBesideIt(t *testing.T) {
 		config.FS = readOnlyDirectoryFS{config.FS, volume}
 		if !isDamaged {
 			requireSampleWallet(t, openStore(t, config))
-			if !bytes.Equal(readFile(t, config.getPath(version2FileName)), original) {
-				t.Errorf("%s differs from the original database, expected a copy", version2FileName)
+			if !bytes.Equal(readFile(t, config.getPath(walletformat.KeptBoltFileName)), original) {
+				t.Errorf("%s differs from the original database, expected a copy", walletformat.KeptBoltFileName)
 			}
 		} else if _, err := Open(t.Context(), config); !errors.Is(err, ErrCorrupt) || !bytes.Equal(readFile(t, target), original) {
 			t.Errorf("error %v, expected ErrCorrupt and an unchanged target", err)
@@ -73,5 +74,31 @@ func TestConversionInPlaceSurvivesEveryCrash(t *testing.T) {
 		}
 		fileSystem.Crash(rand.New(rand.NewPCG(uint64(seed), 0)))
 		requireSampleWallet(t, openStore(t, config))
+	}
+}
+
+func TestUpgradeOfATreeFileSurvivesEveryCrash(t *testing.T) {
+	source := copyFixture(t, "testdata/command-keys", "")
+	for seed, isInterrupted := 0, true; isInterrupted; seed++ {
+		config := buildMemoryConfig(t, source, readFile(t, source.getPath(databaseFileName)))
+		fileSystem := config.FS.(*memfs.FS)
+		fileSystem.CrashAt(1 + seed/8)
+		_, _ = Open(t.Context(), config)
+		isInterrupted = fileSystem.IsCrashed()
+		if !isInterrupted && seed < 8*5 {
+			t.Fatalf("the open took %d file operations, expected at least 5", seed/8)
+		}
+		fileSystem.Crash(rand.New(rand.NewPCG(uint64(seed), 0)))
+		requireUnreportedKinds(t, openStore(t, config), KindMint, KindReceive, KindSend, KindReceive, KindCancel)
+	}
+}
+
+func TestAnotherKeyDoesNotUpgradeATreeFile(t *testing.T) {
+	config := copyFixture(t, "testdata/command-keys", "")
+	original := readFile(t, config.getPath(databaseFileName))
+	config.Key = &sampleBackup.Key
+	_, _, err := readAll(t, config)
+	if !errors.Is(err, ErrCorrupt) || !bytes.Equal(readFile(t, config.getPath(databaseFileName)), original) {
+		t.Errorf("error %v, expected ErrCorrupt and an unchanged database", err)
 	}
 }

@@ -60,7 +60,7 @@ func appendOperation(buffer []byte, operation *Operation) []byte {
 	if operation.UncertainCount > 0 {
 		kindByte |= hasUncertainCountFlag
 	}
-	if operation.ReportState == ReportNotDue && inferReportState(operation) == ReportNotDue {
+	if operation.ReportState == ReportNotDue {
 		buffer = append(buffer, kindByte)
 	} else {
 		buffer = append(buffer, kindByte|hasReportStateFlag, byte(operation.ReportState))
@@ -80,8 +80,8 @@ func appendOperation(buffer []byte, operation *Operation) []byte {
 	return buffer
 }
 
-// readVersion1Operation reads the fields from the ID up to the claim time.
-func (d *decoder) readVersion1Operation(kind OperationKind) *Operation {
+// readOperationHead reads the fields from the ID up to the claim time.
+func (d *decoder) readOperationHead(kind OperationKind) *Operation {
 	operation := &Operation{
 		Kind:          kind,
 		ID:            d.readUint64(),
@@ -107,13 +107,10 @@ func (d *decoder) readOperation() *Operation {
 		state = ReportState(d.readByte())
 		d.require(state < reportStateLimit)
 	}
-	operation := d.readVersion1Operation(OperationKind(kindByte &^ (hasReportStateFlag | hasUncertainCountFlag)))
+	operation := d.readOperationHead(OperationKind(kindByte &^ (hasReportStateFlag | hasUncertainCountFlag)))
 	operation.ReportState, operation.ClaimTime, operation.BalanceChange = state, d.readTime(), int(d.readUint64())
 	if kindByte&hasUncertainCountFlag != 0 {
 		operation.UncertainCount = int(d.readUint32())
-	}
-	if kindByte&hasReportStateFlag == 0 && d.err == nil {
-		convertReportState(operation)
 	}
 	return operation
 }
@@ -123,9 +120,4 @@ func appendTime(buffer []byte, value time.Time) []byte {
 	return binary.AppendUvarint(buffer, uint64(max(value.UnixMilli(), 0)))
 }
 
-func (d *decoder) readTime() time.Time {
-	if milliseconds := d.readUint64(); milliseconds != 0 {
-		return time.UnixMilli(int64(milliseconds)).UTC()
-	}
-	return time.Time{}
-}
+func (d *decoder) readTime() time.Time { return convertTime(int64(d.readUint64())) }

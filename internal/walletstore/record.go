@@ -9,12 +9,10 @@ import (
 
 // The record types of a backup. The values are part of the stored format.
 const (
-	recordEntry = iota + 1
-	recordVersion1Operation
-	recordVersion1KeyRelease
-	recordOperation
-	recordWallet
-	recordLostKeys
+	recordEntry     = 1
+	recordOperation = 4
+	recordWallet    = 5
+	recordLostKeys  = 6
 )
 
 // record is one item of the content of a backup. One field is set. The entries
@@ -25,6 +23,8 @@ type record struct {
 	operation *Operation
 	// lostKeys may be anywhere in the content, and may belong to a wallet that it lacks.
 	lostKeys []treefile.Tag
+	// revision, which only an earlier format has, corrects the preceding operation with its ID.
+	revision *Operation
 	// Only the migration of a host has these: isDamaged ends a wallet whose rows
 	// are incomplete, and isUnreadableWallet stands for one without an identity.
 	isDamaged, isUnreadableWallet bool

@@ -91,8 +91,15 @@ func TestImportShowsAnOwnReceiveOfVersion2AsAClaim(t *testing.T) {
 	old.operations[0].AddCoin(received)
 	old.operations[0].AddCoin(cancelled)
 	old.operations[1].AddCoin(received)
+	var encoded [][]byte
+	old.yieldRecords(func(item record, _ error) bool {
+		encoded = append(encoded, appendRecord(nil, item))
+		return true
+	}, Identity{Seed: sampleBackup.Seed})
 	backup, config := sampleBackup, buildConfig(t)
-	backup.records = func(yield func(record, error) bool) { old.yieldRecords(yield, Identity{Seed: backup.Seed}) }
+	backup.records = convertRecords(newEarlierReader(backup.Key).ParseBackupStream(func(yield func([]byte, error) bool) {
+		_ = slices.ContainsFunc(encoded, func(field []byte) bool { return !yield(field, nil) })
+	}), convertTreeError)
 	requireSuccess(t, Create(t.Context(), config, &backup))
 	operations := listOperations(t, openStore(t, config))
 	send, receive := operations[0], operations[1]

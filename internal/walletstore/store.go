@@ -35,8 +35,6 @@ type Store struct {
 	syncedID        atomic.Uint64
 	damageErr       atomic.Pointer[error]
 	isAccountClosed atomic.Bool
-	// inferredIDs holds the unreported operations whose rows had no ReportState when the wallet was loaded.
-	inferredIDs []uint64
 
 	// The mutex of database guards these fields.
 	queue        queue
@@ -88,7 +86,7 @@ func (s *Store) load(t transaction) (err error) {
 	for _, operation := range operations {
 		s.tracker.TrackCoins(operation, 0)
 	}
-	return cmp.Or(err, s.loadInferredIDs(t, operations))
+	return err
 }
 
 // Create queues the creation of the wallet of [Database.NewStore], with entries. It is durable after [Store.Sync].

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/migrate/walletformat"
 	"example.com/lodestone/internal/vfs"
 )
 
@@ -46,7 +47,7 @@ func requireSampleWallet(t *testing.T, store *Store, laterEntries ...client.Entr
 func TestOpenMigratesVersion1DirectoryAndKeepsItsLog(t *testing.T) {
 	config := copyFixture(t, "testdata/version1", "correct horse")
 	requireSampleWallet(t, openStore(t, config), client.Entry{Kind: client.EntryRestoring})
-	if !bytes.Equal(readFile(t, config.getPath(migratedLogFileName)), readFile(t, "testdata/version1/wallet.log")) {
+	if !bytes.Equal(readFile(t, config.getPath(walletformat.KeptLogFileName)), readFile(t, "testdata/version1/wallet.log")) {
 		t.Error("the kept log differs from the original")
 	}
 }
@@ -69,7 +70,7 @@ func TestOpenRefusesTruncatedVersion1LogAndKeepsIt(t *testing.T) {
 	if _, err := Open(t.Context(), config); !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "truncated") || !strings.Contains(err.Error(), "restore a backup") {
 		t.Errorf("error %v, expected ErrCorrupt with the cause and the way back", err)
 	}
-	if size := len(readFile(t, config.getPath(logFileName))); size != 10_000 {
+	if size := len(readFile(t, config.getPath(walletformat.LogFileName))); size != 10_000 {
 		t.Errorf("the log has %d bytes, expected 10000", size)
 	}
 }
@@ -82,7 +83,7 @@ func TestVersion1LogNeedsARestoreWhereverItEnds(t *testing.T) {
 		for _, paddingSize := range []int{0, len(log) + 100 - size} {
 			config := buildMemoryConfig(t, source, nil)
 			requireSuccess(t, config.FS.Remove(config.getPath(databaseFileName)),
-				vfs.WriteFile(config.FS, config.getPath(logFileName), slices.Concat(log[:size], make([]byte, paddingSize))))
+				vfs.WriteFile(config.FS, config.getPath(walletformat.LogFileName), slices.Concat(log[:size], make([]byte, paddingSize))))
 			if store := openStore(t, config); !replayEntries(&store.Seed, slices.Values(readEntries(t, store))).IsRestoring() {
 				t.Fatalf("%d of %d bytes and %d zeros: the wallet has no unfinished restore", size, len(log), paddingSize)
 			}
@@ -186,7 +187,7 @@ func TestInterruptedCreateLeavesAFleetFile(t *testing.T) {
 
 func TestLinkedVersion1LogIsNotConverted(t *testing.T) {
 	config := copyFixture(t, "testdata/version1", "correct horse")
-	path, target := config.getPath(logFileName), filepath.Join(t.TempDir(), logFileName)
+	path, target := config.getPath(walletformat.LogFileName), filepath.Join(t.TempDir(), walletformat.LogFileName)
 	requireSuccess(t, os.Rename(path, target), os.Symlink(target, path))
 	if database, err := Open(t.Context(), config); err == nil {
 		requireSuccess(t, database.Close())

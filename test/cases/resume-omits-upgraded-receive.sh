@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # A receive of release 3ef1663 exits 3 and names `wallet resume`. The wallet is upgraded, and `wallet serve` finishes the transfer.
-# Expected: resume reports the coins, and 23ae138 then reads the history. CONTROL=1 starts the receive with the current release.
+# Expected: resume reports the coins. CONTROL=1 starts the receive with the current release.
 case_directory=$(realpath "$(dirname "$0")")
 source "$case_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
-previous_binary=$(build_release 23ae138) && LODESTONE=$(build_release 3ef1663) || { echo "ERROR: cannot build the earlier releases"; exit 2; }
+LODESTONE=$(build_release 3ef1663) || { echo "ERROR: cannot build 3ef1663"; exit 2; }
 source "$case_directory/common.bash"; source "$case_directory/daemon.bash"
 create_wallets payer payee; mint_coins payer 3; send_payment payer 3 payment
 run_setup fleet down --dir fleet
@@ -18,6 +18,5 @@ is_saved() { [ "$(call_api /v1/balance | jq .owned)" = 3 ]; }
 wait_until 60 is_saved || { echo "ERROR: the daemon did not finish the transfer"; exit 2; }
 stop_daemon
 saved_count=$("$lodestone" wallet resume --dir payee --json | jq .saved)
-"$previous_binary" wallet history --dir payee; exit_code=$?
-[ "$saved_count $exit_code" = "3 0" ] || fail "resume reports $saved_count of 3 coins as saved, and the history of 23ae138 then exits $exit_code"
+[ "$saved_count" = 3 ] || fail "resume reports $saved_count of 3 coins as saved"
 echo "PASS: resume reports the payment"

@@ -15,9 +15,7 @@ type Change struct {
 	// NewKey replaces the key. The empty key releases the caller's key, or the automatic one.
 	NewKey *string
 	// IsResumed gives an unreported operation the state ResumeDue.
-	IsResumed bool
-	// NewDigest replaces the RequestDigest.
-	NewDigest  []byte
+	IsResumed  bool
 	AddedCoins []Coin
 	Entries    []client.Entry
 }
@@ -70,9 +68,6 @@ func (t *Tracker) updateRecord(record *Record, change *Change) {
 	}
 	if change.IsResumed && record.IsUnreported() {
 		record.ReportState = ResumeDue
-	}
-	if change.NewDigest != nil {
-		record.RequestDigest = change.NewDigest
 	}
 	for _, item := range change.AddedCoins {
 		record.AddCoin(item)

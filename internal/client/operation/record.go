@@ -87,8 +87,6 @@ type Record struct {
 	Key           string
 	RequestDigest []byte
 	ReportState   ReportState
-	// IsStateInferred means that the row lacked the ReportState, and the index lacks the terms that follow from it.
-	IsStateInferred bool
 	// Servers holds the servers that a KindRepair operation fixed.
 	Servers quorum.Set
 	Coins   []Coin

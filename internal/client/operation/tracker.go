@@ -44,7 +44,7 @@ func (t *Tracker) markChanged(operation *Record) {
 func (t *Tracker) takeWrites() []Write {
 	writes := t.writes
 	for _, write := range writes {
-		write.Record.isChanged, write.Record.IsStateInferred = false, false
+		write.Record.isChanged = false
 	}
 	t.writes, t.found, t.spent = nil, nil, nil
 	if len(t.openCoins) == 0 {

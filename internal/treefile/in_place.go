@@ -6,7 +6,7 @@ import (
 	"example.com/lodestone/internal/vfs"
 )
 
-// appendedFile is a bbolt file to which a tree is being appended. It drops the tree's meta pages.
+// appendedFile is a file of another format to which a tree is being appended. It drops the tree's meta pages.
 type appendedFile struct{ unsyncedFile }
 
 func (f appendedFile) WriteAt(data []byte, offset int64) (int, error) {
@@ -16,16 +16,16 @@ func (f appendedFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
-// ConvertInPlace is [Create] for the bbolt file at path, and needs no write access to its directory. It appends the tree
-// and then replaces the meta pages, so fill can read the bbolt file, whose pages are free afterwards.
+// CreateInPlace is [Create] for a file of another format, and needs no write access to its directory. It appends the
+// tree and then replaces the first pages, so fill can read the original content, whose pages are free afterwards.
 // It does nothing if another process has converted the file. The error to expect is [vfs.ErrLocked].
-func ConvertInPlace(fileSystem vfs.FS, path string, partitionSize int, fill func(*File) error) (err error) {
+func CreateInPlace(fileSystem vfs.FS, path string, partitionSize int, fill func(*File) error) (err error) {
 	source, err := openLocked(fileSystem, path)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
-	if err := source.loadLastCommit(); !errors.Is(err, ErrBoltFormat) {
+	if err := source.loadLastCommit(); !errors.Is(err, ErrNoMetaPage) {
 		return err
 	}
 	size, err := source.file.Size()

@@ -1,13 +1,14 @@
 #!/usr/bin/env bash
-# wallet.db of a new wallet is copied. The wallet goes back to 23ae138 for one command, returns to this release, pays under a key, and receives 4 coins.
-# The copy is then put back. Expected: it is noticed, so the key pays once and the 4 coins are found. CONTROL=1 runs that one command with this release.
+# wallet.db of a 4fc1787 wallet is copied. The wallet is upgraded, pays under a key, and mints 4 coins. The copy is then put back.
+# Expected: it is noticed, so the key pays once and the 4 coins are found. CONTROL=1 takes the copy after the upgrade.
 case_directory=$(realpath "$(dirname "$0")"); . "$case_directory/earlier_release.bash"
-earlier_binary=$(build_release 23ae138) || { echo "ERROR: cannot build 23ae138"; exit 2; }
+current_binary=$(realpath "${LODESTONE:?}")
+LODESTONE=$(build_release 4fc1787) || { echo "ERROR: cannot build 4fc1787"; exit 2; }
 . "$case_directory/common.bash"; . "$case_directory/daemon.bash"; . "$case_directory/faults.bash"
 create_wallets payer shop; mint_coins payer 10
+run_setup fleet down --dir fleet; lodestone=$current_binary; run_setup fleet up --dir fleet
+! is_control || run_setup wallet balance --dir payer
 cp payer/wallet.db earlier.db
-is_control && earlier_binary=$lodestone
-"$earlier_binary" wallet send 1 --dir payer --out unrelated --yes >/dev/null || abort_case "send fails in the earlier release"
 run_setup wallet send 3 --dir payer --out first --yes --idempotency-key invoice-1
 run_setup wallet receive first --dir shop; mint_coins payer 4
 cp earlier.db payer/wallet.db
