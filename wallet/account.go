@@ -151,6 +151,7 @@ func (h *Host) Balance() (total HostBalance) {
 		total.Incoming += balance.Incoming
 		total.Rotating += balance.Rotating
 		total.Suspect += balance.Suspect
+		total.Restored += balance.Restored
 		if balance.RestoreUnfinished {
 			total.RestoreUnfinished = true
 			total.RestoringCount++

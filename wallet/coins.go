@@ -40,6 +40,9 @@ type Balance struct {
 	Rotating int `json:"rotating"`
 	// Suspect counts the coins, in any state, that are not known to pass on every server.
 	Suspect int `json:"suspect"`
+	// Restored counts the owned coins that a payment may contain which the wallet has forgotten in a [Gap].
+	// No send takes them. A running wallet watches them for a claim, and [RotateRequest.Restored] makes them spendable.
+	Restored int `json:"restored,omitempty"`
 	// RestoreUnfinished means that the counts may be wrong; see [ErrRestoreUnfinished].
 	RestoreUnfinished bool `json:"restore_unfinished,omitempty"`
 }
@@ -48,7 +51,7 @@ type Balance struct {
 func (w *Wallet) Balance() Balance {
 	isRestoring := w.client.IsRestoring() // Read first, so that counts without the flag are complete.
 	counts := w.client.GetBalance()
-	return Balance{counts.Owned, counts.Sent, counts.Incoming, counts.Rotating, counts.Suspect, isRestoring}
+	return Balance{counts.Owned, counts.Sent, counts.Incoming, counts.Rotating, counts.Suspect, counts.Restored, isRestoring}
 }
 
 // Coin is one coin as the wallet last knew it.
@@ -59,6 +62,8 @@ type Coin struct {
 	State      CoinState `json:"state"`
 	// SuspectServers lists the servers on which the coin is not known to pass.
 	SuspectServers []int `json:"suspect_servers,omitempty"`
+	// IsRestored means that a forgotten payment may contain the coin; see [Balance.Restored].
+	IsRestored bool `json:"is_restored,omitempty"`
 }
 
 // CoinQuery selects a page of coins. The zero value selects all.
@@ -97,7 +102,10 @@ func (w *Wallet) Coins(query CoinQuery) (CoinPage, error) {
 	}
 	holdings, next := w.client.ListHoldings(coin.ID(query.From), query.Limit, states...)
 	for _, holding := range holdings {
-		page.Coins = append(page.Coins, Coin{CoinID(holding.Coin), uint32(holding.Generation), coinStates[holding.State], listServers(holding.UnconfirmedServers)})
+		page.Coins = append(page.Coins, Coin{
+			CoinID(holding.Coin), uint32(holding.Generation), coinStates[holding.State],
+			listServers(holding.UnconfirmedServers), holding.IsRestored,
+		})
 	}
 	page.Next = CoinID(next)
 	return page, nil

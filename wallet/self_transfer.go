@@ -40,7 +40,7 @@ func (w *Wallet) Cancel(ctx context.Context, request CancelRequest) (TransferRes
 			return TransferResult{}, fmt.Errorf("%w: expected exactly one of a payment, coins and all", ErrInvalidRequest)
 		}
 		if request.PaymentID == 0 {
-			return w.runSelfTransfer(ctx, c, request.Delivery, ids, client.StateSent)
+			return w.runSelfTransfer(ctx, c, request.Delivery, ids, client.StateSent, false)
 		}
 		if c.earlier != nil {
 			send, err := w.Operation(request.PaymentID)
@@ -86,8 +86,10 @@ func (w *Wallet) planPaymentCancel(id OperationID) (transferPlan, error) {
 
 // runSelfTransfer cancels or rotates ids, or every coin in state. Without a key the same request may select other coins
 // than before, so it continues its unreported operations, stores a new one for the remaining coins, and reports them together.
-func (w *Wallet) runSelfTransfer(ctx context.Context, c change, delivery *Delivery[TransferResult], ids []coin.ID, state client.HoldingState) (TransferResult, error) {
-	buildPlan := func() (transferPlan, error) { return w.planSelfTransfer(ids, state, c.unkeyed) }
+func (w *Wallet) runSelfTransfer(ctx context.Context, c change, delivery *Delivery[TransferResult], ids []coin.ID,
+	state client.HoldingState, takesRestored bool,
+) (TransferResult, error) {
+	buildPlan := func() (transferPlan, error) { return w.planSelfTransfer(ids, state, takesRestored, c.unkeyed) }
 	if len(c.unkeyed) == 0 {
 		return w.runAndReportTransfer(ctx, c, delivery, w.countCoins(), buildPlan)
 	}
@@ -113,7 +115,9 @@ func (w *Wallet) runSelfTransfer(ctx context.Context, c change, delivery *Delive
 }
 
 // planSelfTransfer returns the coins of a cancel or rotate that the operations continued do not account for.
-func (w *Wallet) planSelfTransfer(ids []coin.ID, state client.HoldingState, continued []*walletstore.Operation) (plan transferPlan, err error) {
+func (w *Wallet) planSelfTransfer(ids []coin.ID, state client.HoldingState, takesRestored bool,
+	continued []*walletstore.Operation,
+) (plan transferPlan, err error) {
 	isRotated, err := w.findRotatedCoins(continued)
 	if err != nil {
 		return plan, err
@@ -127,6 +131,9 @@ func (w *Wallet) planSelfTransfer(ids []coin.ID, state client.HoldingState, cont
 		return plan, nil
 	}
 	versions, err := w.selectCoins(remainingIDs, state, true)
+	if err == nil && state == client.StateOwned {
+		versions, err = w.client.SelectRotation(versions, len(ids) > 0, takesRestored)
+	}
 	for _, version := range versions {
 		if !isCovered[version.Coin] {
 			plan.coins = append(plan.coins, walletstore.OperationCoin{Version: version})
@@ -137,8 +144,12 @@ func (w *Wallet) planSelfTransfer(ids []coin.ID, state client.HoldingState, cont
 
 // RotateRequest is the argument of [Wallet.Rotate].
 type RotateRequest struct {
-	// Coins must be owned, or have a pending rotate. If it is empty, every such coin is rotated.
+	// Coins must be owned, or have a pending rotate. If it is empty, every such coin that is not restored is rotated.
 	Coins []CoinID
+	// Restored is the user's consent to void the payments that the wallet has forgotten in a [Gap]. Coins may then name
+	// restored coins. Without Coins, the call first finishes an unfinished restore, and rotates exactly the restored coins.
+	// One that its payee has claimed first has [OutcomeTaken].
+	Restored bool
 	// IdempotencyKey is optional; see [MaxIdempotencyKeySize].
 	IdempotencyKey string
 	// Delivery is optional. Its Confirm is not used.
@@ -148,11 +159,19 @@ type RotateRequest struct {
 // Rotate transfers owned coins to this wallet, which replaces their secrets and
 // clears the votes of an abandoned transfer. The new secrets derive from the same
 // seed, so after a leak of the seed, send the coins to a new wallet instead.
-// The error to expect is [ErrNotOwned].
+// The errors to expect are [ErrNotOwned] and [ErrRestoredCoins].
 func (w *Wallet) Rotate(ctx context.Context, request RotateRequest) (TransferResult, error) {
 	ids := convertIDs(request.Coins)
 	identity := requestIdentity{kind: walletstore.KindRotate, key: request.IdempotencyKey, parameters: fmt.Append(nil, ids), namesCoins: ids != nil, coinCount: w.countCoins()}
+	if request.Restored {
+		identity.parameters = append(identity.parameters, " restored"...)
+	}
+	if request.Restored && ids == nil {
+		if _, err := w.ResumeRestore(ctx, nil); err != nil {
+			return TransferResult{}, fmt.Errorf("rotate: nothing was rotated: %w", err)
+		}
+	}
 	return runChange(ctx, w, identity, func(ctx context.Context, c change) (TransferResult, error) {
-		return w.runSelfTransfer(ctx, c, request.Delivery, ids, client.StateOwned)
+		return w.runSelfTransfer(ctx, c, request.Delivery, ids, client.StateOwned, request.Restored)
 	})
 }

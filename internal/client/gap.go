@@ -1,6 +1,9 @@
 package client
 
-import "example.com/lodestone/internal/client/ledger"
+import (
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/protocol/coin"
+)
 
 // The description of a gap. Package ledger documents these types.
 type (
@@ -52,8 +55,17 @@ func (c *Client) AcknowledgeGap(id RestoreID) error {
 	return c.commitIfOpen(func(l *ledger.Ledger) ([]Entry, error) { return l.BuildAcknowledgement(id) })
 }
 
-// ConfirmMove takes back the gap of a copied directory, or returns ledger.ErrNotMoved. It does not wait for the sync.
-func (c *Client) ConfirmMove() error { return c.commitIfOpen((*ledger.Ledger).BuildMoveConfirmation) }
+// ConfirmMove takes back a gap with ledger.CauseCopy, and leaves any other. It does not wait for the sync.
+func (c *Client) ConfirmMove() {
+	_ = c.commitIfOpen(func(l *ledger.Ledger) ([]Entry, error) { return l.BuildMoveConfirmation(), nil })
+}
+
+// SelectRotation is ledger.Ledger.SelectRotation.
+func (c *Client) SelectRotation(versions []coin.Version, namesCoins, hasConsent bool) ([]coin.Version, error) {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.engine.Ledger.SelectRotation(versions, namesCoins, hasConsent)
+}
 
 // commitIfOpen commits the result of buildEntries, unless c is closed.
 func (c *Client) commitIfOpen(buildEntries func(*ledger.Ledger) ([]Entry, error)) error {

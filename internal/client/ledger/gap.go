@@ -12,7 +12,7 @@ import (
 var (
 	// ErrOtherGap means that a RestoreID is not the current one.
 	ErrOtherGap = errors.New("the restore ID is not the current one")
-	// ErrNotMoved means that the wallet has a gap that a move of its directory does not explain.
+	// ErrNotMoved means that the wallet's files are known not to be the newest copy.
 	ErrNotMoved = errors.New("a move does not explain the gap")
 )
 
@@ -89,6 +89,9 @@ func (l *Ledger) applyGapEntry(entry *Entry) {
 	state, gap := l.editRestore(), Gap{RestoreID: RestoreID(entry.Reference), Cause: GapCause(entry.Stamp)}
 	switch entry.Kind {
 	case EntryGap:
+		if gap.RestoreID == state.gap.RestoreID {
+			return // After a crash, a host begins its gap again in every wallet.
+		}
 		gap.IsOpen, gap.wasOpen, gap.wasRestoring = true, l.GetGap().IsOpen, l.IsRestoring()
 		l.markRestoredCoins(gap.Cause)
 		state.restoreProgress = restoreProgress{isUnfinished: true, isForGap: true, undecided: state.undecided}
@@ -129,17 +132,23 @@ func (l *Ledger) BuildAcknowledgement(id RestoreID) ([]Entry, error) {
 	return []Entry{gap.BuildStateEntry()}, nil
 }
 
-// BuildMoveConfirmation returns the entry, if any, that takes back a gap with CauseCopy.
-// It returns ErrNotMoved if a gap with another cause is open.
-func (l *Ledger) BuildMoveConfirmation() ([]Entry, error) {
-	switch gap := l.GetGap(); {
-	case gap.Cause == CauseCopy:
-		return []Entry{{Kind: EntryMoveConfirmed}}, nil
-	case gap.IsOpen && gap.Cause != CauseMove:
-		return nil, ErrNotMoved
-	default:
-		return nil, nil
+// IsUnexplained reports whether the wallet has noticed g by itself, from the servers' reports.
+func (g Gap) IsUnexplained() bool { return g.Cause == CauseUnexplainedTransfer }
+
+// CheckMove returns ErrNotMoved if g shows that the wallet's files are not the newest copy.
+func (g Gap) CheckMove() error {
+	if g.Cause != CauseOlderCopy && !g.IsUnexplained() {
+		return nil
 	}
+	return fmt.Errorf("%w: the wallet is known to have forgotten operations, so gap %s stays", ErrNotMoved, g.RestoreID)
+}
+
+// BuildMoveConfirmation returns the entry, if any, that takes back a gap with CauseCopy.
+func (l *Ledger) BuildMoveConfirmation() []Entry {
+	if l.GetGap().Cause != CauseCopy {
+		return nil
+	}
+	return []Entry{{Kind: EntryMoveConfirmed}}
 }
 
 // Evidence is what an entry shows about operations that the wallet has forgotten. The values ascend by strength.

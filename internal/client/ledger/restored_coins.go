@@ -11,6 +11,8 @@ import (
 // ErrRestoredCoins means that a request needs a restored coin, which a forgotten payment may contain.
 var ErrRestoredCoins = errors.New("restored coins may have been sent")
 
+const restoredCoinsAdvice = "rotating the restored coins voids such a payment and makes them spendable"
+
 // Mark says whether a forgotten payment may contain a coin. A held coin with
 // a mark is restored: it counts as owned, and no send takes it. A transfer ends the mark.
 type Mark uint8
@@ -98,27 +100,29 @@ func (l *Ledger) checkNotRestored(ids []coin.ID, count int) error {
 		return buildRestoredCoinError(ids[index])
 	}
 	if ownedCount := l.GetBalance().Owned; ids == nil && count <= ownedCount && count > ownedCount-l.CountRestored() {
-		return fmt.Errorf("%w: %d requested, but a forgotten payment may contain %d of the %d owned coins",
-			ErrRestoredCoins, count, l.CountRestored(), ownedCount)
+		return fmt.Errorf("%w: %d requested, but a forgotten payment may contain %d of the %d owned coins; %s",
+			ErrRestoredCoins, count, l.CountRestored(), ownedCount, restoredCoinsAdvice)
 	}
 	return nil
 }
 
 func buildRestoredCoinError(id coin.ID) error {
-	return fmt.Errorf("%w: a forgotten payment may contain coin %d", ErrRestoredCoins, id)
+	return fmt.Errorf("%w: a forgotten payment may contain coin %d; %s", ErrRestoredCoins, id, restoredCoinsAdvice)
 }
 
-// SelectRotation returns those of holdings that a rotate takes. hasConsent means that the user agrees to void
-// forgotten payments. If the request names its coins, it takes all, or fails with ErrRestoredCoins.
-// Otherwise it takes the restored coins with that consent, and the others without it.
-func SelectRotation(holdings []Holding, namesCoins, hasConsent bool) ([]Holding, error) {
+// SelectRotation returns those of the held versions that a rotate takes, and changes versions. hasConsent means that
+// the user agrees to void forgotten payments. If the request names its coins, it takes all, or fails
+// with ErrRestoredCoins. Otherwise it takes the marked coins with that consent, and the others without it.
+func (l *Ledger) SelectRotation(versions []coin.Version, namesCoins, hasConsent bool) ([]coin.Version, error) {
 	if !namesCoins {
-		return slices.DeleteFunc(holdings, func(held Holding) bool { return held.IsRestored != hasConsent }), nil
+		return slices.DeleteFunc(versions, func(version coin.Version) bool {
+			return (l.holdings[version.Coin].mark != MarkNone) != hasConsent
+		}), nil
 	}
-	for _, held := range holdings {
-		if held.IsRestored && held.State == StateOwned && !hasConsent {
-			return nil, buildRestoredCoinError(held.Coin)
+	for _, version := range versions {
+		if l.IsRestored(version.Coin) && !hasConsent {
+			return nil, buildRestoredCoinError(version.Coin)
 		}
 	}
-	return holdings, nil
+	return versions, nil
 }
