@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/store"
@@ -25,6 +26,8 @@ type runningNode struct {
 	activity chan struct{}
 	// successions holds the text of each succession of the fleet, oldest first.
 	successions atomic.Pointer[[][]byte]
+	// appliedFleet is nil until a succession. It has the new keys during Node.ApplySuccession, before the tracker has.
+	appliedFleet atomic.Pointer[fleet.Fleet]
 }
 
 func (r *runningNode) Now() time.Duration { return readBootClock() }

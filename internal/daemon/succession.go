@@ -34,6 +34,9 @@ func (p *process) buildPeerConfig(current *fleet.Fleet) transport.PeerConfig {
 }
 
 func (p *process) listIdentityKeys(server coin.ServerIndex) []ed25519.PublicKey {
+	if running := p.running.Load(); running != nil && running.appliedFleet.Load() != nil {
+		return running.appliedFleet.Load().ListIdentityKeys(server)
+	}
 	return p.tracker.GetFleet().ListIdentityKeys(server)
 }
 
@@ -102,6 +105,7 @@ func (p *process) applyFleet(next *fleet.Fleet) {
 	}
 	running.successions.Store(&config.Successions)
 	running.peers.SetKeys(config.Keys, config.Successions)
+	running.appliedFleet.Store(next)
 	running.node.ApplySuccession(uint8(next.GetSequence()), next.MintKey, replaced)
 	p.Logger.Info("adopted a succession", "sequence", next.GetSequence(), "fingerprint", next.GetSuccession(next.GetSequence()).GetFingerprint())
 }

@@ -48,22 +48,45 @@ func TestIncarnationsOfARetiredKeyDoNotUseTheSuccessorsQuota(t *testing.T) {
 	}
 }
 
-// This is an expected failure, which journal/retired-key-incarnations.md describes.
-func TestRetiredKeyChangesTheEpochWithoutAQuota(t *testing.T) {
-	t.Parallel()
-	const quota, entryCount = 256, 400
-	node := startNodeAfterSuccession(t)
-	countEpochChanges := func(signer replica.Signer) (changeCount int) {
-		for id := range uint64(entryCount) {
-			epoch := node.writer.members.GetEpoch()
-			if offerIncarnation(node, forgingServer, signer.Sign(replica.Incarnation{ID: id + 1})); node.writer.members.GetEpoch() != epoch {
-				changeCount++
-			}
-		}
-		return changeCount
+// offerFromTwoPeers makes node merge incarnation without a check of its signature.
+func offerFromTwoPeers(t *testing.T, node *Node, incarnation replica.Incarnation) {
+	t.Helper()
+	offerIncarnation(node, forgingServer, incarnation)
+	if !offerIncarnation(node, successor, incarnation) {
+		t.Fatalf("entry %d of two peers was refused, expected it to be merged", incarnation.ID)
 	}
-	if ownCount, retiredCount := countEpochChanges(getSigner(forgingServer)), countEpochChanges(retiredSigner); ownCount != quota || retiredCount != entryCount {
-		t.Errorf("a server changed the epoch %d times with its own key and %d times with a retired one, expected %d and the known excess of %d",
-			ownCount, retiredCount, quota, entryCount)
+}
+
+func TestRetiredKeyChangesNothingOnceItsSuccessorHasAnID(t *testing.T) {
+	t.Parallel()
+	informed, other := startNodeAfterSuccession(t), startNodeAfterSuccession(t)
+	if !offerIncarnation(informed, forgingServer, retiredSigner.Sign(replica.Incarnation{ID: 1})) {
+		t.Fatal("an entry of the retired key was refused before the successor's first ID")
+	}
+	current := replica.Signer{Server: successor, KeyNumber: 2, Key: identityKeys[2]}
+	for _, node := range []*Node{informed, other} {
+		offerIncarnation(node, successor, current.Sign(replica.Incarnation{ID: 1000, Number: 1}))
+	}
+	for id := range uint64(400) {
+		if offerIncarnation(informed, forgingServer, retiredSigner.Sign(replica.Incarnation{ID: id + 2})) {
+			t.Fatalf("entry %d of the retired key was admitted from one peer", id+2)
+		}
+	}
+	offerFromTwoPeers(t, informed, retiredSigner.Sign(replica.Incarnation{ID: 500}))
+	if actual, expected := informed.writer.members.GetEpoch(), other.writer.members.GetEpoch(); actual != expected {
+		t.Errorf("the only holder of two retired entries has epoch %x, expected its peer's %x", actual, expected)
+	}
+}
+
+// Two disks of a rehearsal can bring an entry under a key that the fleet never had.
+func TestUnknownKeyOfTwoPeersHidesNoRecovery(t *testing.T) {
+	t.Parallel()
+	node := startNodeAfterSuccession(t)
+	unknown := replica.Signer{Server: successor, KeyNumber: 3, Key: identityKeys[0]}
+	offerFromTwoPeers(t, node, unknown.Sign(replica.Incarnation{ID: 1, Number: 1}))
+	epoch, current := node.writer.members.GetEpoch(), replica.Signer{Server: successor, KeyNumber: 2, Key: identityKeys[2]}
+	offerIncarnation(node, successor, current.Sign(replica.Incarnation{ID: 2, Number: 2}))
+	if node.writer.members.GetEpoch() == epoch {
+		t.Error("a recovery under the current key left the epoch unchanged")
 	}
 }

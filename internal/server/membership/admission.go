@@ -42,7 +42,8 @@ func (t *Table) newAdmission(sender coin.ServerIndex, now time.Duration) admissi
 
 // admitEntry reports whether incarnation may join the set. The entries must come in the set's order.
 func (a *admission) admitEntry(incarnation replica.Incarnation) bool {
-	if incarnation.KeyNumber == 0 {
+	//safeguard:false retired-key-needs-two-peers IsRetired
+	if incarnation.KeyNumber == 0 || a.table.activeKeys.IsRetired(incarnation) {
 		return false // No repetition would get it admitted, and it does not affect the epoch.
 	}
 	t, isOwn := a.table, incarnation.Server == a.sender

@@ -57,6 +57,8 @@ type Table struct {
 	// taken is the incarnation that this process took last.
 	taken        replica.Incarnation
 	discardCause DiscardCause
+	// activeKeys holds the oldest key of each server that the epoch covers.
+	activeKeys replica.KeyNumbers
 	// storedStamp is the last logged stamp, and stampPosition the log position behind it.
 	storedStamp   replica.Stamp
 	stampPosition uint64
@@ -124,6 +126,7 @@ func (t *Table) ApplySuccession(sequence uint8, replaced quorum.Set) {
 		t.peers.heartbeatsDue = t.peers.heartbeatsDue.With(peer)
 	}
 	t.peers.members.FleetSequence = sequence
+	t.deriveFromSet() // The set may already have an ID of a successor.
 	t.publishView()
 }
 

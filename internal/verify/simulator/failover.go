@@ -83,7 +83,7 @@ func (c *checker) observeStaleView(m *machine, view *serverView) {
 func (c *checker) isUnusableVote(server coin.ServerIndex, key tallyKey, voters quorum.Set) bool {
 	w, m := c.world, c.world.machines[server]
 	return key.isVote && m.isStale(m.process.syncedView) && countServers(voters|w.faulty.everFaulty) < getFastQuorum(w.layout.Size) &&
-		!slices.ContainsFunc(w.machines, func(other *machine) bool { return other != m && other.history.lineage.Set.ComputeEpoch() == key.epoch })
+		!slices.ContainsFunc(w.machines, func(other *machine) bool { return other != m && other.computeStoredEpoch() == key.epoch })
 }
 
 // failOver gives servers empty disks on new machines.

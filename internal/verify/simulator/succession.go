@@ -50,6 +50,13 @@ func (w *world) listIdentityKeys(server coin.ServerIndex) (keys []ed25519.Public
 	return keys
 }
 
+// computeStoredEpoch returns the epoch of the incarnation set in the history of m.
+func (m *machine) computeStoredEpoch() quorum.Epoch {
+	set := m.history.lineage.Set
+	countKeys := func(server coin.ServerIndex) int { return m.world.machines[server].countSuccessions() + 1 }
+	return set.ComputeActiveEpoch(set.FindActiveKeys(m.world.layout.Size, countKeys))
+}
+
 // replaceOperator wipes the server and gives it a new key, which its peers learn at once and each wallet within maxDelay.
 func (m *machine) replaceOperator(maxDelay time.Duration) {
 	w := m.world
@@ -107,7 +114,7 @@ func (m *machine) canFormerOperatorOpen(header *channel.Header, frame []byte) bo
 	// Epochs are public, so the former operator tries that of each server.
 	for _, peer := range m.world.machines {
 		shares := channel.Shares{Target: m.index, Issuers: header.Issuers}
-		epoch, version := peer.history.lineage.Set.ComputeEpoch(), coin.Version{Coin: header.KeyCoin, Generation: header.Generation}
+		epoch, version := peer.computeStoredEpoch(), coin.Version{Coin: header.KeyCoin, Generation: header.Generation}
 		for issuer := range header.Issuers.Members() {
 			shares.Values[issuer] = ticket.NewKey(former.formerPeerKeys[issuer]).DeriveShare(epoch, version)
 		}
