@@ -40,6 +40,15 @@ images of it, they are the last holders of saved records. Every disk, witness an
 | Only if the disk is ahead of the machine's witness | Sound, but a busy production is always ahead of a rehearsal. |
 | Servers keep a history of random markers, and check those that a disk has seen | Shows a fork, but not which side is production. It needs a new message and format. |
 
+New messages and formats do not change this, since a memory image copies them too. Nor do [operator keys](operator-keys.md), which sign nothing between two payments.
+What is left is to wait instead of choosing:
+
+- **With 7 or more cloned disks, waiting breaks a promise.** If production was idle, they look like the 7 holders that a record keeps within the rollback bound, and that record must be adopted.
+- **With 2 to 6, waiting would be sound.** Only the rule for more than 6 rollbacks adopts their records. If it needed an operator's order, the coin would stay fenced in both histories,
+  and every such rollback would need operators. That is not built.
+
+Operators can break the symmetry: rebooting the clone's servers before the rehearsal gives them incarnations that production lacks, so its disks are foreign.
+
 Such disks raise the conflict alert while the fleet serves, and wiping them keeps the coins (`TestDisksOfAMemoryCloneAreReportedAndCanBeWiped`).
 `TestDisksOfAMemoryCloneTakeACoinAfterAPowerLoss` shows the loss as an expected failure.
 

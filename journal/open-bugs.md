@@ -10,7 +10,7 @@ In each row the deciding party sees the same state after both histories, and the
 | Case | One history | The other | Considered |
 |---|---|---|---|
 | `k1-corrupt-server-double-spend` | Servers 0 to 12 save a payment, and server 0 forgets it with a matching witness. 1 to 12 are down. | No payment was made, and 1 to 12 are down. The rival must win. | A quorum of 14 removes it, but then 13 servers no longer suffice. |
-| `last-holder-reverts-coin` | 24 servers lose a payment. | One corrupt server invents it. Nothing irreversible may follow from its word. | The coin reverts with an alert. If the payer has not spent it, the payee's repeated `receive` gets it back. |
+| `last-holder-reverts-coin` | 24 servers lose a payment. | One corrupt server invents it. Nothing irreversible may follow from its word. | [The coin reverts](last-holder-reverts-coin.md) with an alert. If the payer has not spent it, the payee's repeated `receive` gets it back. |
 | `k10-restored-wallet-repeats-keyed-send`, `older-wallet-directory-pays-twice` | The lost send had this key. | It had another, so this is a new payment. | Refusing every unknown key would stop the wallet for good ([details](older-wallet-directory-pays-twice.md)). |
 | `history-reader-misses-newer-backup` | The reader had the newer backup's operations before it followed the older one. | It had not, and holds the same cursor. | [No choice of IDs helps](k10-restored-history-misreports-payments.md#no-choice-of-ids-fixes-the-rest). The page has `after_not_found`. |
 | `second-upgrade-revokes-current-tokens`, `upgrade-revokes-tokens-reissued-by-23ae138` | An earlier release issued the token after a return to it. | It issued and replaced the token before the first upgrade, and an older file is back. | [Logging the replaced digests](second-upgrade-revokes-current-tokens.md) revives that token. |
@@ -56,7 +56,7 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | `slow-uploads-delay-other-tenant` | An upload [reserves its announced size](slow-uploads-delay-other-tenant.md) before it arrives. |
 
 [Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix), [a round that is raised by 1](k1-corrupt-round-gives-two-records.md),
-[a flood of ticket requests](keyless-repairs-hold-all-slots.md), [a retired key in a faulty server](retired-key-incarnations.md)
+[a flood of ticket requests](keyless-repairs-hold-all-slots.md)
 and [a restore that misses a coin behind an unsaved record](restore-misses-coin-behind-unsaved-record.md) have expected failures in Go instead of scripts.
 
 ## Delays and leads without a test
