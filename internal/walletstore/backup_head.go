@@ -5,7 +5,7 @@ import "example.com/lodestone/internal/treefile"
 // BackupHead is what a directory needs in order to stand for a backup.
 type BackupHead struct {
 	// LastIDs holds the highest operation ID, or 0, of each wallet, by name. It omits operations
-	// without coins, since each reading of a version 1 backup may add one with a new ID.
+	// without coins, since each reading of an earlier format may add one with a new ID.
 	LastIDs map[string]uint64
 	// LostKeys is for [Database.RefuseKeys].
 	LostKeys []treefile.Tag
@@ -25,7 +25,7 @@ func (b *Backup) ReadHead() (BackupHead, error) {
 			head.LastIDs[wallet.Name] = 0
 		case item.operation != nil && len(item.operation.Coins) > 0:
 			head.LastIDs[wallet.Name] = item.operation.ID
-			if item.operation.isSendOrMint() && item.operation.HasCallerKey() {
+			if item.operation.IsSendOrMint() && item.operation.HasCallerKey() {
 				head.StoredKeys[wallet.Name] = append(head.StoredKeys[wallet.Name], wallet.computeKeyTag(item.operation.Key))
 			}
 		}

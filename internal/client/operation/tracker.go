@@ -1,0 +1,232 @@
+package operation
+
+import (
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+type coinPosition struct {
+	operation *Record
+	index     int
+}
+
+// Tracker derives the history from a wallet's entries. It holds only the
+// operations with open coins, and those that have changed since the last batch.
+type Tracker struct {
+	// openCoins is nil while it is empty, as in most wallets of a host.
+	openCoins map[coin.ID][]coinPosition
+	// intentCount counts the open coins that are not sent.
+	intentCount int
+	writes      []Write
+	// found and spent collect the changes of the balance that belong to no other operation.
+	found, spent *Record
+}
+
+// CountIntents returns the number of open coins that are not sent.
+func (t *Tracker) CountIntents() int { return t.intentCount }
+
+// markChanged adds operation to the next batch. It must precede the change.
+func (t *Tracker) markChanged(operation *Record) {
+	if operation.isChanged {
+		return
+	}
+	write := Write{Record: operation}
+	if operation.ID != 0 {
+		write.Previous = new(*operation)
+	}
+	operation.isChanged, t.writes = true, append(t.writes, write)
+}
+
+// takeWrites returns the operations that have changed since the last call.
+func (t *Tracker) takeWrites() []Write {
+	writes := t.writes
+	for _, write := range writes {
+		write.Record.isChanged = false
+	}
+	t.writes, t.found, t.spent = nil, nil, nil
+	if len(t.openCoins) == 0 {
+		t.openCoins = nil
+	}
+	return writes
+}
+
+// TrackCoins follows the open coins of operation, from startIndex on.
+func (t *Tracker) TrackCoins(operation *Record, startIndex int) {
+	for index := startIndex; index < len(operation.Coins); index++ {
+		item := operation.Coins[index]
+		if item.Status != StatusOpen {
+			continue
+		}
+		if t.openCoins == nil {
+			t.openCoins = map[coin.ID][]coinPosition{}
+		}
+		t.openCoins[item.Coin] = append(t.openCoins[item.Coin], coinPosition{operation, index})
+		if operation.Kind != KindSend {
+			t.intentCount++
+		}
+	}
+}
+
+// findTracked returns the instance in memory of stored, or else stored.
+func (t *Tracker) findTracked(stored *Record) *Record {
+	if index := slices.IndexFunc(t.writes, func(write Write) bool { return write.Record.ID == stored.ID }); index >= 0 {
+		return t.writes[index].Record
+	}
+	for _, item := range stored.Coins {
+		for _, position := range t.openCoins[item.Coin] {
+			if position.operation.ID == stored.ID {
+				return position.operation
+			}
+		}
+	}
+	return stored
+}
+
+// applyEntry settles the open coins that entry decides, and accounts for its change of the balance.
+func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
+	version, held := entry.Version, coin.Version{Coin: entry.Version.Coin, Generation: entry.HeldGeneration}
+	payer, payee := t.SettleCoins(entry, now)
+	switch entry.Kind {
+	case client.EntrySpent:
+		if held == version {
+			t.recordDeparture(payer, held, now)
+		}
+	case client.EntrySaved, client.EntryAdopted:
+		if held == version || isRetained(entry) || entry.Fate == client.FateUncertain && payer == nil && payee == nil {
+			if payee == nil && held != version { // A copy has cancelled or rotated the coin.
+				t.addToImplicitOperation(&t.found, KindRestore, Coin{version, StatusSaved}, now)
+			} else if payer != nil && payee != nil { // The wallet has received its own payment.
+				payer.BalanceChange--
+				payee.BalanceChange++
+			}
+			return
+		}
+		if payee == nil {
+			payee = t.addToImplicitOperation(&t.found, KindRestore, Coin{version, StatusSaved}, now)
+		}
+		payee.BalanceChange++
+		if held.Generation > version.Generation {
+			t.recordDeparture(nil, version, now)
+		} else if held.Generation > 0 {
+			t.recordDeparture(payer, held, now)
+		}
+	default:
+	}
+}
+
+// recordDeparture charges version to payer, or to another copy of the wallet if payer is nil.
+func (t *Tracker) recordDeparture(payer *Record, version coin.Version, now time.Time) {
+	if payer == nil {
+		payer = t.addToImplicitOperation(&t.spent, KindSpent, Coin{version, StatusGone}, now)
+	}
+	payer.BalanceChange--
+}
+
+func (t *Tracker) addToImplicitOperation(operation **Record, kind Kind, item Coin, now time.Time) *Record {
+	if *operation == nil {
+		*operation = &Record{Kind: kind, Time: now}
+		t.markChanged(*operation)
+	}
+	(*operation).AddCoin(item)
+	return *operation
+}
+
+// SettleCoins gives the open coins that entry decides their status. It returns the send that
+// lost the coin and the transfer that got it, either of which may be nil.
+func (t *Tracker) SettleCoins(entry *client.Entry, now time.Time) (payer, payee *Record) {
+	id, payee := entry.Version.Coin, t.selectPayee(entry)
+	positions := slices.DeleteFunc(t.openCoins[id], func(position coinPosition) bool {
+		operation := position.operation
+		item := &operation.Coins[position.index]
+		item.Status = decideStatus(entry, operation, payee, item.Version)
+		if item.Status == StatusOpen {
+			return false
+		}
+		t.markChanged(operation)
+		operation.StatusCounts[StatusOpen]--
+		operation.StatusCounts[item.Status]++
+		if entry.Fate == client.FateUncertain && operation.Kind == KindSend {
+			operation.UncertainCount++
+		}
+		switch {
+		case operation.Kind != KindSend:
+			t.intentCount--
+		case item.Status == StatusGone:
+			if payer = operation; entry.Fate != client.FateUncertain {
+				operation.ClaimTime = now
+			}
+		}
+		return true
+	})
+	if len(positions) == 0 {
+		delete(t.openCoins, id)
+	} else {
+		t.openCoins[id] = positions
+	}
+	return payer, payee
+}
+
+func isCredit(entry *client.Entry) bool {
+	return entry.Kind == client.EntrySaved || entry.Kind == client.EntryAdopted
+}
+
+// isRetained reports whether the credit entry replaces the held version with no other owner in between.
+func isRetained(entry *client.Entry) bool {
+	return entry.Fate == client.FateRetained || entry.Fate != client.FateClaimed && entry.HeldGeneration > 0 && entry.HeldGeneration+1 == entry.Version.Generation
+}
+
+// selectPayee returns the one operation that gets the coin of entry, or nil. That is the operation that started the
+// transfer. Without a key its caller may never read the outcome, so it yields to a later request of its kind.
+func (t *Tracker) selectPayee(entry *client.Entry) (payee *Record) {
+	for _, position := range t.openCoins[entry.Version.Coin] {
+		operation := position.operation
+		if !isCredit(entry) || operation.Kind == KindSend || operation.Coins[position.index].Next() != entry.Version {
+			continue
+		}
+		if payee == nil || !payee.HasCallerKey() && payee.Kind == operation.Kind {
+			payee = operation
+		}
+	}
+	return payee
+}
+
+// decideStatus returns the status after entry of the open coin of operation that spends spent. payee is the result of selectPayee.
+func decideStatus(entry *client.Entry, operation, payee *Record, spent coin.Version) Status {
+	isRejected := entry.Kind == client.EntryRejected && operation.Kind != KindSend && spent == entry.Version
+	isSentAndHeld := operation.Kind == KindSend && spent.Generation == entry.HeldGeneration
+	switch {
+	case isSentAndHeld && entry.Fate == client.FateRetained:
+		return StatusSaved
+	case isSentAndHeld && entry.Fate == client.FateClaimed:
+		return StatusGone
+	case isCredit(entry) && spent.Next() == entry.Version:
+		return decideCreditStatus(entry, operation, payee)
+	case isRejected && entry.IsInvalid:
+		return StatusInvalid
+	case isRejected:
+		return StatusGone
+	case operation.Kind != KindSend:
+		return StatusOpen // The ledger keeps the intent until the servers decide it, also after a credit of a later generation.
+	case isCredit(entry) && spent.Generation < entry.Version.Generation,
+		entry.Kind == client.EntrySpent && spent.Generation <= entry.Version.Generation:
+		return StatusGone
+	default:
+		return StatusOpen
+	}
+}
+
+// decideCreditStatus is decideStatus for an entry that transfers the coin to this wallet.
+func decideCreditStatus(entry *client.Entry, operation, payee *Record) Status {
+	isOutgoing := operation.Kind == KindSend || operation.Kind == KindCancel
+	switch {
+	case isOutgoing && payee != nil && payee.Kind == KindReceive:
+		return StatusGone
+	case operation.Kind == KindReceive && operation != payee, operation.Kind != KindSend && entry.Kind == client.EntryAdopted:
+		return StatusAdopted
+	default:
+		return StatusSaved
+	}
+}
