@@ -347,6 +347,7 @@ func TestMigrationKeepsEverySavedRecordUnderRandomFaults(t *testing.T) {
 				f.restoreDisk(server, []*memfs.FS{memfs.New(), snapshots.disks[server]}[random.IntN(2)])
 				f.startServers(crashed)
 			}
+			f.runUntil("no server migrates", func() bool { return f.findServers(isMigrating) == 0 })
 			f.requireServing(f.size.All())
 			for id, h := range histories {
 				expected := h.spent

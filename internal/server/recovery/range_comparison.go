@@ -45,6 +45,8 @@ type rangeComparison struct {
 	// have not replied since their latest request, and skipped, the stragglers that are no longer awaited.
 	quorumDelay         time.Duration
 	unanswered, skipped quorum.Set
+	// openRequests, which it guards too, is nil unless rule has required peers.
+	openRequests *openRequests
 
 	// The range's mutex guards the fields below.
 	blocks []blockComparison
@@ -72,7 +74,7 @@ func (c *CatchUp) startComparison(s *step.Step, blocks *blockRange, attempt int,
 		rule: c.members.GetRecoveryQuorum(), blocks: make([]blockComparison, 0, blocks.endBlock-blocks.firstBlock),
 	}
 	if c.migration.IsRunning() {
-		r.rule.Required = peers
+		r.rule.Required, r.openRequests = peers, new(openRequests)
 	}
 	// While most of the fleet recovers, a key for each asker would make every server hash its table 24 times.
 	if r.rule.IsReached(serving, serving) {
@@ -119,6 +121,7 @@ func (c *CatchUp) acceptReply(from coin.ServerIndex, reply *wire.CompareReply) *
 	r := c.findComparison(reply.Exchange)
 	if r != nil {
 		c.stragglers, r.unanswered = c.stragglers.Without(from), r.unanswered.Without(from)
+		r.openRequests.remove(from, reply.Mode)
 	}
 	return r
 }

@@ -87,6 +87,8 @@ func (c *CatchUp) retryComparisons(s *step.Step, peers quorum.Set) {
 		isBlocked := old.unanswered&blocked != 0
 		switch {
 		case c.isRangeFinished(old.blockRange): // The handler that finished it is about to end it.
+		case old.rule.Required == peers && !old.openRequests.isEmpty():
+			old.openRequests.retransmit(s)
 		case old.unanswered.Has(old.source) && (!reachable.Has(old.source) || old.attempt == 0 && (live&c.stragglers).Has(old.source)):
 			c.replaceComparison(s, old, old.attempt+1, peers)
 		case old.isAwaitingPeers(s.Now, blocked) || slices.Contains(c.resumable, old):

@@ -41,7 +41,9 @@ func (r *compareRequests) send(s *step.Step, comparison *rangeComparison, unansw
 		}
 		for mode, blocks := range r[peer] {
 			if len(blocks) > 0 {
-				s.SendTo(peer, &wire.Compare{Exchange: comparison.exchange, Mode: wire.CompareMode(mode), Key: key, Blocks: blocks}, step.SendBulk)
+				request := &wire.Compare{Exchange: comparison.exchange, Mode: wire.CompareMode(mode), Key: key, Blocks: blocks}
+				s.SendTo(peer, request, step.SendBulk)
+				comparison.openRequests.add(peer, request, s.Now)
 				unanswered[peer]++
 				comparison.unanswered, hasAsked = comparison.unanswered.With(peer), true
 			}
