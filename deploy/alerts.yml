@@ -9,12 +9,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
       - alert: LodestoneNoQuorum
-        expr: max(lodestone_peers{condition="serving"} + on (instance) lodestone_state{state="serving"}) < 13
+        expr: max(lodestone_peers{condition="serving"} + on (instance) lodestone_state{state="serving"}) < 14
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} servers serve; payments need 13"}
+        annotations: {summary: "{{ $value }} servers serve; payments need 14"}
       - alert: LodestoneManyServersDown
-        expr: max(lodestone_peers{condition="serving"} + on (instance) lodestone_state{state="serving"}) < 19 >= 13
+        expr: max(lodestone_peers{condition="serving"} + on (instance) lodestone_state{state="serving"}) < 19 >= 14
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} servers serve; restore or replace no disk until more return"}

@@ -77,18 +77,20 @@ func TestRepairAfterRollback(t *testing.T) {
 	}
 }
 
-func TestCoinSavedOn13ServersSurvivesARollback(t *testing.T) {
+func TestCoinSavedOn14ServersSurvivesTwoRollbacks(t *testing.T) {
 	f := acquireFleet(t)
 	payer, payee := f.newWallet(), f.newWallet()
 	payer.mintCoins(1)
-	restore := prepareSnapshotRestore(f, 0)
-	f.killServers(listServers(13, 25)...)
+	restores := []func(){prepareSnapshotRestore(f, 0), prepareSnapshotRestore(f, 13)}
+	f.killServers(listServers(14, 25)...)
 	payee.receivePayment(payer.sendCoins(1), wallet.OutcomeSaved)
 	payee.reopenWallet()
 
 	// 13 disks now show the payer as the owner, and only 12 the payee.
-	f.killServers(0)
-	restore()
+	f.killServers(0, 13)
+	for _, restore := range restores {
+		restore()
+	}
 	f.startServers()
 	f.requireNotPassing(listServersExcept(listServers(1, 13)...), payee.listOwnedCoins()...)
 	payer.cancelPayments(1, wallet.OutcomeTaken)

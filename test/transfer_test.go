@@ -71,18 +71,18 @@ func TestHalfFinishedTransfer(t *testing.T) {
 	}
 }
 
-func TestPaymentNeeds13Servers(t *testing.T) {
+func TestPaymentNeeds14Servers(t *testing.T) {
 	f := acquireFleet(t)
 	payer, payee := f.newWallet(), f.newWallet()
 	payer.mintCoins(2)
 
-	f.killServers(listServers(13, 25)...)
+	f.killServers(listServers(14, 25)...)
 	payee.receivePayment(payer.sendCoins(1), wallet.OutcomeSaved)
 
-	f.killServers(12)
+	f.killServers(13)
 	payee.receivePayment(payer.sendCoins(1), wallet.OutcomePending)
 	if balance := payee.Balance(); balance.Owned != 1 || balance.Incoming != 1 {
-		t.Fatalf("balance with 13 servers down = %+v, expected 1 owned and 1 incoming", balance)
+		t.Fatalf("balance with 12 servers down = %+v, expected 1 owned and 1 incoming", balance)
 	}
 
 	// The server that returns is not the last one that was killed.

@@ -63,9 +63,10 @@ func TestWalletNamesAnotherWireVersion(t *testing.T) {
 		reply       []byte
 		expected    string
 	}{
-		{25, 0, []byte{0, 2}, "25 of 25 servers use wire version 2 and this wallet uses version 3, so those servers"},
-		{13, wire.Version, []byte{0, 2, 4}, "13 of 25 servers use wire version 4 and this wallet uses version 3, so this wallet's"},
-		{1, wire.Version, []byte{0, 2, 4}, "fewer than 13 servers were reachable"},
+		{25, 0, []byte{0, 2}, "25 of 25 servers use wire version 2 and this wallet uses version 4, so those servers"},
+		{25, 3, []byte{0, 2, 3}, "25 of 25 servers use wire version 3 and this wallet uses version 4, so those servers"},
+		{13, wire.Version, []byte{0, 2, 5}, "13 of 25 servers use wire version 5 and this wallet uses version 4, so this wallet's"},
+		{1, wire.Version, []byte{0, 2, 5}, "fewer than 13 servers were reachable"},
 	} {
 		keepServers(test.serverCount)
 		release.Store(&otherRelease{test.prefix, test.reply})

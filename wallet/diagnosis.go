@@ -95,7 +95,7 @@ func startDiagnosis(timeout time.Duration, prober *client.Client, connection *wa
 	} else if timeout >= minSilence && answers.requestTime.Load() != 0 {
 		// A short call can lie between two requests of an earlier transfer that it awaits, and those go only to the servers that have not answered.
 		d.probeTimer = time.AfterFunc(timeout/2, func() {
-			needsProbe := !d.hasSentRequest() || countSince(&answers.answerTimes, d.startTime) < quorum.Size(fleet.ServerCount).Quorum()
+			needsProbe := !d.hasSentRequest() || countSince(&answers.answerTimes, d.startTime) < quorum.Size(fleet.ServerCount).PaymentQuorum()
 			if needsProbe && answers.claimProbe(d.startTime) {
 				sendProbe()
 			}
@@ -126,7 +126,8 @@ func (d *diagnosis) finish(lacksQuorum bool) string {
 		since = since.Add(max(d.timeout-probeDuration, 0))
 	}
 	answerCount, serviceCount := countSince(&d.answers.answerTimes, since), countSince(&d.answers.serviceTimes, since)
-	quorumSize, timeout := quorum.Size(fleet.ServerCount).Quorum(), d.timeout.Round(time.Millisecond)
+	size := quorum.Size(fleet.ServerCount)
+	quorumSize, timeout := size.PaymentQuorum(), d.timeout.Round(time.Millisecond)
 	otherVersion, otherCount := d.connection.GetTransport().GetOtherVersion(d.startTime)
 	switch {
 	case answerCount < quorumSize && (answerCount+otherCount >= quorumSize || otherCount > max(answerCount, 1)):
@@ -142,17 +143,19 @@ func (d *diagnosis) finish(lacksQuorum bool) string {
 		return fmt.Sprintf("the timeout of %v ended when %d of %d servers had answered", timeout, answerCount, fleet.ServerCount)
 	case isTimeout && !d.hasSentRequest():
 		return fmt.Sprintf("the timeout of %v ended before this wallet had sent a request, as on a slow disk", timeout)
-	case answerCount < quorumSize:
+	case answerCount < size.Quorum():
 		return fmt.Sprintf("fewer than %d servers were reachable (%d of %d answered within %v)",
-			quorumSize, answerCount, fleet.ServerCount, time.Since(since).Round(time.Millisecond))
+			size.Quorum(), answerCount, fleet.ServerCount, time.Since(since).Round(time.Millisecond))
+	case answerCount < quorumSize:
+		return fmt.Sprintf("only %d of %d servers were reachable, and a transfer or repair needs %d", answerCount, fleet.ServerCount, quorumSize)
 	case serviceCount < quorumSize:
 		return fmt.Sprintf("%d of the %d servers that answered are still recovering", answerCount-serviceCount, answerCount)
 	case d.isPageUnanswered:
-		return fmt.Sprintf("fewer than %d servers were reachable at the end of the search (%d of %d had answered earlier)", quorumSize, answerCount, fleet.ServerCount)
+		return fmt.Sprintf("fewer than %d servers were reachable at the end of the search (%d of %d had answered earlier)", size.Quorum(), answerCount, fleet.ServerCount)
 	case isTimeout:
 		return fmt.Sprintf("the timeout of %v ended while %d of %d servers were answering", timeout, answerCount, fleet.ServerCount)
 	default:
-		return fmt.Sprintf("%d of %d servers answered, but fewer than %d of them agreed", answerCount, fleet.ServerCount, quorumSize)
+		return fmt.Sprintf("%d of %d servers answered, but fewer than %d of them agreed", answerCount, fleet.ServerCount, size.Quorum())
 	}
 }
 

@@ -34,7 +34,7 @@ type PaymentPreview struct {
 	Pending int `json:"pending"`
 	// Taken counts the coins that have a new owner.
 	Taken int `json:"taken"`
-	// Invalid counts the coins whose spend tokens match no record. Receive can still save such a coin if 13 of its tokens are intact.
+	// Invalid counts the coins whose spend tokens match no record.
 	Invalid int `json:"invalid"`
 	// NoQuorum counts the coins about which too few servers answered.
 	NoQuorum int `json:"no_quorum"`

@@ -21,11 +21,20 @@ tests:
       - {series: 'lodestone_snapshot_failures_total{instance="a"}', values: 1x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 30m, exp_samples: []}
-  - name: 13 serving servers are a quorum without slack
+  - name: 13 serving servers cannot decide a payment
     interval: 1m
     input_series:
       - {series: 'lodestone_state{instance="a", state="serving"}', values: 1x30}
       - {series: 'lodestone_peers{instance="a", condition="serving"}', values: 12x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="LodestoneNoQuorum"}', value: 1}]
+  - name: 14 serving servers are a quorum without slack
+    interval: 1m
+    input_series:
+      - {series: 'lodestone_state{instance="a", state="serving"}', values: 1x30}
+      - {series: 'lodestone_peers{instance="a", condition="serving"}', values: 13x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m

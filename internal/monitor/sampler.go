@@ -48,7 +48,7 @@ func (s *Sampler) Sample(ctx context.Context, description *fleet.Fleet, timeout 
 		clear(s.servers[:])
 	}
 	report := &FleetReport{
-		Fleet: formatFleetID(description), Sequence: description.GetSequence(), Time: time.Now(), Quorum: description.Size().Quorum(), SafeANCount: description.Size().FastQuorum(),
+		Fleet: formatFleetID(description), Sequence: description.GetSequence(), Time: time.Now(), Quorum: description.Size().PaymentQuorum(), SafeANCount: description.Size().FastQuorum(),
 		Servers: s.fetchSummaries(ctx, description, timeout),
 	}
 	for index, summary := range report.Servers {

@@ -10,10 +10,12 @@ create_wallets payer payee rival
 mint_coins payer 4
 for id in "${coin_ids[@]}"; do
 	run_setup wallet send --coins "$id" --dir payer --out "payment-$id.txt" --yes
-	# 12 valid tokens leave 12 abandoned votes, which the servers clear by moving to round 1.
-	python3 "$case_directory/alter_payment.py" 0 12 <"payment-$id.txt" | "$lodestone" wallet receive - --dir rival >/dev/null 2>&1
 	if is_control; then cat; else python3 "$case_directory/alter_payment.py" 0 11; fi <"payment-$id.txt" >"presented-$id.txt"
 done
+# The servers drop 12 abandoned votes by moving to round 1.
+sleep 1; stop_servers $(seq 12 24)
+for id in "${coin_ids[@]}"; do "$lodestone" wallet receive "payment-$id.txt" --dir rival --timeout 1s >/dev/null 2>&1; done
+start_servers $(seq 12 24)
 has_first_round() { local id; for id in "${coin_ids[@]}"; do [ "$(get_coin_state 0 "$id" | jq .round)" = 1 ] || return 1; done; }
 wait_until 60 has_first_round || abort_case "the abandoned votes were not cleared in 60 s"
 sleep 2

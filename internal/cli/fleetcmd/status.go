@@ -90,8 +90,8 @@ func sampleFleet(ctx context.Context, description *fleet.Fleet, timeout time.Dur
 
 func checkServingCount(size quorum.Size, servingCount int) error {
 	switch {
-	case servingCount < size.Quorum():
-		return cli.WithExitCode(cli.ExitNoQuorum, fmt.Errorf("no quorum: %d servers serve, expected at least %d", servingCount, size.Quorum()))
+	case servingCount < size.PaymentQuorum():
+		return cli.WithExitCode(cli.ExitNoQuorum, fmt.Errorf("no quorum: %d servers serve, expected at least %d", servingCount, size.PaymentQuorum()))
 	case servingCount < int(size):
 		return cli.WithExitCode(cli.ExitDegraded, fmt.Errorf("degraded: %d servers serve, expected %d", servingCount, size))
 	}
