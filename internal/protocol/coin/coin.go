@@ -82,6 +82,7 @@ func (n AuthenticityNumber) DeriveToken() SpendToken {
 // BindToRoot returns the form of t in a ballot without a token path. A server accepts it only
 // if root is that of its record, so a payment with any altered token gets no vote at all.
 func (t SpendToken) BindToRoot(root Root) (bound SpendToken) {
+	//safeguard:replace ballot-is-bound-to-root root[:] => make([]byte, len(root))
 	subtle.XORBytes(bound[:], t[:], root[:])
 	return bound
 }

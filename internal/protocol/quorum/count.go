@@ -19,6 +19,7 @@ func (c Cover) IsReachedBy(reports []Report, predicate func(*Report) bool) bool 
 	for index := range reports {
 		if report := &reports[index]; predicate(report) {
 			totalCount++
+			//safeguard:true cover-counts-fenced-reports-apart
 			if !report.Fenced {
 				unfencedCount++
 			}
@@ -72,6 +73,7 @@ func FindRankedValue(reports []Report, rank int, getValue func(*Report) uint64) 
 // Servers and wallets follow it, so that no single server can raise their round.
 func (t *Thresholds) FindSharedRound(reports []Report, generation coin.Generation) Round {
 	return Round(FindRankedValue(reports, t.FollowedCount, func(r *Report) uint64 {
+		//safeguard:false shared-round-is-of-one-generation
 		if r.Record.Generation != generation {
 			return 0
 		}

@@ -55,6 +55,20 @@ func ComputeThresholds(serverCount, rollbackBound, fastQuorum int) Thresholds {
 	certificate := (serverCount + 3) / 2
 	majority := certificate - 1
 	cover := Cover{Unfenced: serverCount - certificate + 2, Total: serverCount - majority + rollbackBound + 1}
+	//safeguard:replace fast-quorum FastQuorum: fastQuorum => FastQuorum: fastQuorum - 1
+	//safeguard:replace lock-quorum LockQuorum: certificate => LockQuorum: majority
+	//safeguard:replace decision-quorum DecisionQuorum: certificate => DecisionQuorum: majority
+	//safeguard:replace round-quorum RoundQuorum: certificate => RoundQuorum: majority
+	//safeguard:replace unfenced-vote-cover fastQuorum + 2 => fastQuorum + 1
+	//safeguard:replace total-vote-cover rollbackBound + 1 => rollbackBound
+	//safeguard:replace lock-cover LockCover: cover => LockCover: Cover{cover.Unfenced - 1, cover.Total}
+	//safeguard:replace recovery-cover Unfenced: cover.Unfenced => Unfenced: cover.Unfenced - 1
+	//safeguard:replace two-servers-are-followed FollowedCount: 2 => FollowedCount: 1
+	//safeguard:replace two-servers-supersede SupersedingCount: 2 => SupersedingCount: 1
+	//safeguard:replace majority-authorizes AuthorizingVoteCount: majority => AuthorizingVoteCount: majority - 1
+	//safeguard:replace two-locks-authorize AuthorizingLockCount: 2 => AuthorizingLockCount: 1
+	//safeguard:replace adoption-needs-two-holders HolderCount: 2 => HolderCount: 1
+	//safeguard:replace adoption-count majority - rollbackBound => rollbackBound
 	return Thresholds{
 		Size: serverCount, FastQuorum: fastQuorum,
 		LockQuorum: certificate, DecisionQuorum: certificate, RoundQuorum: certificate,

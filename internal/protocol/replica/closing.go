@@ -5,6 +5,8 @@ import "example.com/lodestone/internal/protocol/quorum"
 // CloseRound leaves the current round, which is safe at any time. It reports whether s changed.
 // A server without a permit stays, so that rounds rise only once each has had its chance.
 func (s *State) CloseRound() bool {
+	//safeguard:false fenced-server-closes-no-round CanVote
+	//safeguard:false closing-needs-permit PermitNone
 	if !s.CanVote() || s.Permit == quorum.PermitNone {
 		return false
 	}
@@ -45,6 +47,7 @@ func (s *State) isRoundBlocked(t *quorum.Thresholds, reports []quorum.Report, aw
 			isVoter := func(r *quorum.Report) bool {
 				return hasUsedRound(r) && r.AttestsVote(report.GetVotedRecord(), s.Round)
 			}
+			//safeguard:false round-stays-while-tag-can-win
 			if openCount+quorum.Count(reports, isVoter) >= t.LockQuorum {
 				return false
 			}

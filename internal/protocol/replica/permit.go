@@ -16,6 +16,8 @@ type election struct {
 // hasReachedRound reports whether r can cast no further vote below e.round. A holder of the next record has reached
 // every round. A server of any other generation does not count: it may still vote, or has forgotten the winner.
 func (e *election) hasReachedRound(r *quorum.Report) bool {
+	//safeguard:true exclusion-needs-reached-round r.Round >= e.round
+	//safeguard:replace lagging-server-excludes-nothing == e.generation && => <= e.generation &&
 	return r.Record.Generation == e.generation && r.Round >= e.round || r.Record.Generation == e.generation+1
 }
 
@@ -38,6 +40,8 @@ func (e *election) isExcluded(record quorum.Record) bool {
 		}
 		return max(getVoteStep(r), getLockStep(r))
 	})
+	//safeguard:replace later-votes-supersede isWitness => liveStep = 0; isWitness
+	//safeguard:true holder-does-not-exclude-its-record r.Record != record
 	isWitness := func(r *quorum.Report) bool { return e.hasReachedRound(r) && r.Record != record }
 	lacksVote := func(r *quorum.Report) bool {
 		return isWitness(r) && (!r.IsVoteFor(record) || getVoteStep(r) < liveStep)
@@ -64,6 +68,7 @@ func (e *election) getCandidate(r *quorum.Report) (record quorum.Record, exists 
 // findPermit returns PermitOne and the only record that a lower round may have decided. If there is none, it prefers
 // a record that the servers can complete, and otherwise returns PermitAny. PermitNone means that the reports cannot tell.
 func (e *election) findPermit() (quorum.Permit, quorum.Record) {
+	//safeguard:false unreported-tags-are-excluded areUnreportedTagsExcluded
 	if quorum.Count(e.reports, e.hasReachedRound) < e.RoundQuorum || !e.areUnreportedTagsExcluded() {
 		return quorum.PermitNone, quorum.Record{}
 	}
@@ -76,6 +81,7 @@ func (e *election) findPermit() (quorum.Permit, quorum.Record) {
 		}
 		previous = record
 		if !e.isExcluded(record) {
+			//safeguard:false two-possible-tags-wait
 			if possible != (quorum.Record{}) {
 				return quorum.PermitNone, quorum.Record{}
 			}

@@ -20,6 +20,7 @@ func (s *State) CatchUp(t *quorum.Thresholds, peerReports []quorum.Report, isDis
 	if s.Record == stored.Record {
 		s.HasNumber, s.Number = stored.HasNumber, stored.Number
 	} else if stored.IsVoteFor(s.Record) {
+		//safeguard:replace catch-up-takes-no-absent-an stored.GetVoteNumber() => stored.voteNumber, true
 		s.Number, s.HasNumber = stored.GetVoteNumber()
 	}
 }
@@ -36,6 +37,7 @@ func (s *State) HasChangedAfter(generation coin.Generation) bool {
 // Failing that, it tries the following round likewise: a peer that has rejoined there alone would block all others.
 func (s *State) rejoin(t *quorum.Thresholds, e *Evidence) bool {
 	generation := s.Record.Generation
+	//safeguard:replace rejoin-takes-shared-round t.FindSharedRound(e.PeerReports, generation) => 0
 	round := max(s.Round, t.FindSharedRound(e.PeerReports, generation))
 	hasNotLeft := func(r *quorum.Report) bool {
 		return r.Record.Generation < generation || r.Record.Generation == generation && r.Round <= round
@@ -50,12 +52,16 @@ func (s *State) rejoin(t *quorum.Thresholds, e *Evidence) bool {
 			newerCount++
 		}
 	}
+	//safeguard:false rejoin-tries-next-round
 	if !t.RecoveryCover.IsReachedBy(e.PeerReports, hasNotLeft) {
 		round++
 	}
+	//safeguard:false no-rejoin-below-newer-record newerCount
+	//safeguard:replace one-newer-record-keeps-no-fence t.HolderCount => 1
 	if newerCount >= t.HolderCount || !t.RecoveryCover.IsReachedBy(e.PeerReports, hasNotLeft) {
 		return false
 	}
+	//safeguard:false rejoin-skips-used-round
 	if !t.RecoveryCover.IsReachedBy(e.PeerReports, isClean) {
 		round++
 	}

@@ -39,10 +39,12 @@ func (s *State) decide(t *quorum.Thresholds, e *Evidence) {
 	newest, _ := t.FindDecidedRecord(reports, s.Record.Generation)
 	for index := range e.PeerReports {
 		record := reports[index].Record
+		//safeguard:false held-record-is-adopted canAdopt
 		if record.Generation > newest.Generation && s.canAdopt(t, reports, e.AwaitedCount, record) {
 			newest = record
 		}
 	}
+	//safeguard:replace adoption-keeps-fence s.Confirm(newest) => s.Fenced = !s.Confirm(newest) && s.Fenced
 	s.Confirm(newest)
 }
 
@@ -53,9 +55,11 @@ func (s *State) decide(t *quorum.Thresholds, e *Evidence) {
 // Rejoined holders must count, since their fences may clear only once the servers behind them have joined their round.
 func (s *State) canAdopt(t *quorum.Thresholds, reports []quorum.Report, awaitedCount int, record quorum.Record) bool {
 	count := func(predicate func(*quorum.Report) bool) int {
+		//safeguard:replace rejoined-holders-count r.CanVote() => !r.Fenced
 		return quorum.Count(reports, func(r *quorum.Report) bool { return (s.Fenced || r.CanVote()) && predicate(r) })
 	}
 	isRefuting := func(r *quorum.Report) bool { return !r.Fenced && r.Refutes(record) }
+	//safeguard:true refuted-record-is-not-adopted awaitedCount
 	return count(func(r *quorum.Report) bool { return r.Record == record }) >= t.HolderCount &&
 		count(func(r *quorum.Report) bool { return r.Supports(record) }) >= t.AdoptionCount &&
 		(s.Fenced || count(isRefuting)+awaitedCount < t.Cover.Unfenced)
@@ -74,6 +78,7 @@ func (s *State) advanceVoting(t *quorum.Thresholds, e *Evidence) {
 	if s.Permit != quorum.PermitAny && !s.HasCurrentVote() {
 		s.selectPermit(t, s.listReports(e))
 	}
+	//safeguard:replace fence-stays-under-one-permit == quorum.PermitAny => == quorum.PermitAny || s.Fenced
 	if s.Permit == quorum.PermitAny {
 		s.Fenced, s.Rejoined = false, false
 	} else if s.Permit == quorum.PermitOne && !s.HasCurrentVote() && isCompletable(t, s.listReports(e), s.GetVotedRecord()) {
@@ -87,6 +92,8 @@ func (s *State) advanceVoting(t *quorum.Thresholds, e *Evidence) {
 // isCompletable reports whether reports prove that AuthorizingVoteCount servers have accepted a ballot for record.
 func isCompletable(t *quorum.Thresholds, reports []quorum.Report, record quorum.Record) bool {
 	isLock := func(r *quorum.Report) bool { return r.HasLock && r.IsVoteFor(record) }
+	//safeguard:false votes-complete-transfer AuthorizingVoteCount
+	//safeguard:false locks-complete-transfer AuthorizingLockCount
 	return countSupporters(reports, record) >= t.AuthorizingVoteCount ||
 		quorum.Count(reports, isLock) >= t.AuthorizingLockCount
 }

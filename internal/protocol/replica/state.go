@@ -38,6 +38,7 @@ func (s *State) installRecord(record quorum.Record) {
 	next := State{Report: quorum.Report{Record: record, Fenced: s.Fenced}}
 	//safeguard:replace confirm-keeps-only-an-of-vote-for-record s.IsVoteFor(record) => s.HasVote
 	if s.IsVoteFor(record) {
+		//safeguard:replace record-takes-no-absent-an s.GetVoteNumber() => s.voteNumber, true
 		next.Number, next.HasNumber = s.GetVoteNumber()
 	}
 	*s = next
@@ -48,6 +49,7 @@ func (s *State) advanceRound(round quorum.Round) {
 	if round <= s.Round {
 		return
 	}
+	//safeguard:replace closing-keeps-vote quorum.PermitNone => quorum.PermitNone; s.dropVote()
 	s.Round, s.Permit = round, quorum.PermitNone
 	if !s.HasVote {
 		s.Vote = coin.Tag{}

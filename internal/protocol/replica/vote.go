@@ -24,9 +24,11 @@ type Ballot struct {
 // CastVote votes for ballot.Tag if the ballot spends the record of s, is authorized, and s admits it.
 // A vote for that tag that lacks its AN takes the ballot's. It reports whether s changed.
 func (s *State) CastVote(ballot *Ballot) bool {
+	//safeguard:false vote-needs-record-that-it-spends
 	if s.Record.Generation != ballot.Generation {
 		return false
 	}
+	//safeguard:false late-number-needs-same-tag s.Vote != ballot.Tag
 	if s.AdmitsBallot(ballot.Tag, ballot.Round) && s.isAuthorized(ballot) {
 		s.HasVote, s.Vote, s.VoteRound = true, ballot.Tag, s.Round
 	} else if !s.HasVote || s.HasVoteNumber || s.Vote != ballot.Tag {
@@ -54,6 +56,7 @@ func (s *State) isAuthorized(ballot *Ballot) bool {
 // LockVote locks the vote of the current round, if that is one for record in round. The caller
 // knows of LockQuorum such votes. It reports whether s changed.
 func (s *State) LockVote(record quorum.Record, round quorum.Round) bool {
+	//safeguard:replace lock-needs-current-round s.Round == round && s.HasCurrentVote() => s.VoteRound == round
 	isCurrentVote := s.CanVote() && s.Round == round && s.HasCurrentVote() && s.IsVoteFor(record)
 	if !isCurrentVote || s.HasLock && s.LockRound == round {
 		return false

@@ -62,6 +62,7 @@ func (t *Transfer) FindBallotRound(thresholds *quorum.Thresholds) quorum.Round {
 // shows that only the signature can have kept it from voting. A fence, a vote or a permit is no refusal.
 func (t *Transfer) HasIgnoredMint(server coin.ServerIndex, round quorum.Round) bool {
 	report := &t.Reports[server]
+	//safeguard:true permit-is-no-refusal AdmitsBallot
 	return t.Record.Generation == 1 && report.Record.Generation == 0 && !report.Fenced && !report.HasVote &&
 		report.AdmitsBallot(t.Record.Tag, round)
 }
@@ -76,6 +77,8 @@ func (t *Transfer) HasDelivered(server coin.ServerIndex) bool {
 	if report.Record == t.Record {
 		return !report.Fenced && report.HasNumber
 	}
+	//safeguard:true vote-an-counts-among-fast-quorum t.hasFastQuorum
+	//safeguard:true dropped-vote-an-does-not-count report.VoteRound
 	return t.hasFastQuorum && report.VoteRound >= t.fastRound &&
 		!report.Fenced && report.HasVoteNumber && report.IsVoteFor(t.Record)
 }

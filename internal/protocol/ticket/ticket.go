@@ -150,6 +150,7 @@ func (c Claims) Sum() Digest { return sha256.Sum256(c) }
 // HashProposals returns the digest of proposals. It covers isLock, so that no coordinator can present votes as locks.
 func HashProposals(proposals []quorum.Proposal, isLock bool) Digest {
 	claims := make(Claims, 1, 1+len(proposals)*(12+len(coin.Tag{})))
+	//safeguard:false endorsement-covers-its-kind
 	if isLock {
 		claims[0] = 1
 	}

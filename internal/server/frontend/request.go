@@ -160,6 +160,7 @@ func (f *Frontend) openKeyedRequest(b *requestBatch, request *route.Request, hea
 	if state.HasNumber {
 		session, plaintext, err = f.bindings.OpenRequest(b.plaintext[:0], request.Frame, state.Number, f.config.ChannelKey)
 	}
+	//safeguard:replace absent-an-opens-no-request && exists => && (exists || state.HasVote)
 	if number, exists := state.GetVoteNumber(); err != nil && exists {
 		session, plaintext, err = f.bindings.OpenRequest(b.plaintext[:0], request.Frame, number, f.config.ChannelKey)
 	}

@@ -29,8 +29,6 @@ func (t *generationTally) addAdopted(own, baseline *store.Records, offsets []uin
 func (t *generationTally) addDecided(size quorum.Size, stored, state *replica.State, peerReports []quorum.Report) {
 	if t.adopted += int64(state.Record.Generation) - int64(stored.Record.Generation); !state.Fenced {
 		// A clean quorum does not rule out a record for the own vote, which a single or a missing peer may hold.
-		//safeguard:false ceiling-vote-that-absent-peer-may-hold-raises-no-alert int(size)-1
-		//safeguard:false ceiling-vote-that-one-peer-holds-raises-no-alert CountNewerRecords
 		if state.HasVote && (len(peerReports) < int(size)-1 || state.CountNewerRecords(peerReports) > 0) {
 			t.undecided++
 		}

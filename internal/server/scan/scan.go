@@ -179,6 +179,8 @@ func (s *scanner) scanBlock(index int) {
 			entry, source := buildEntry(id, state.Record, state.Number, state.HasNumber)
 			s.reply.Records, s.records = append(s.reply.Records, entry), append(s.records, source)
 		}
+		//safeguard:false scan-lists-votes state.HasVote
+		//safeguard:replace scan-lists-votes-without-an HasVote => HasVoteNumber
 		if state.HasVote && s.isSelected(id, state.Vote.GetMemo()) {
 			number, hasNumber := state.GetVoteNumber()
 			entry, source := buildEntry(id, state.GetVotedRecord(), number, hasNumber)

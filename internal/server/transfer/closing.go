@@ -14,6 +14,7 @@ const MaxCreatedBlocks = 64
 // requestClosing asks the peers to leave the stalled round of each open coin of q; they decide when.
 // It asks only if enough of them have answered to begin the next round.
 func (r *resolver) requestClosing(s *step.Step, q *query) {
+	//safeguard:false closing-needs-round-quorum
 	if q.current.Len()+1 < r.thresholds.RoundQuorum {
 		return
 	}
@@ -44,6 +45,7 @@ func (r *resolver) sendClose(s *step.Step, request wire.Close) {
 // handleClose leaves the own rounds that have stalled for long enough, and tells the peers so.
 // It queries the coins on which the sender is ahead, since this server follows two such peers at once.
 func (r *resolver) handleClose(s *step.Step, from coin.ServerIndex, request *wire.Close) {
+	//safeguard:false close-is-of-current-epoch GetEpoch
 	if !r.members.IsServing() || request.Epoch != r.members.GetEpoch() {
 		return
 	}
@@ -51,6 +53,7 @@ func (r *resolver) handleClose(s *step.Step, from coin.ServerIndex, request *wir
 	for _, asked := range request.Rounds {
 		state := r.store.Get(asked.Coin)
 		isBehind := state.Record.Generation < asked.Record.Generation
+		//safeguard:false close-is-for-own-record asked.Record
 		if !isBehind && (state.Record != asked.Record || state.Round > asked.Round) {
 			continue
 		}

@@ -43,9 +43,10 @@ type attacker struct {
 }
 
 type rawRequest struct {
-	wallet  WalletIndex
-	request *wire.Request
-	session channel.Session
+	wallet     WalletIndex
+	request    *wire.Request
+	session    channel.Session
+	isAnswered bool
 }
 
 type rawPacket struct {
@@ -80,8 +81,9 @@ func (a *attacker) vote(step *Step) {
 	w := a.world
 	w.needsManualRepair[getCoinIndex(step.Coin)] = true
 	payer, spent := a.findOwner(step), coin.Version{Coin: step.Coin}
+	var spentRoot coin.Root
 	if payer != nil {
-		spent = payer.version
+		spent, spentRoot = payer.version, payer.tree.Root()
 	}
 	payee := deriveOwnership(w.layout.Size, step.Wallet, spent.Next())
 	var signature *[64]byte
@@ -103,6 +105,12 @@ func (a *attacker) vote(step *Step) {
 			}
 			path := payer.tree.Path(tokenServer)
 			ballot.Token, ballot.TokenPath, ballot.MintSignature = payer.tokens[tokenServer], &path, nil
+		}
+		if spent.Generation > 0 && step.Count == 1 {
+			ballot.Token, ballot.TokenPath = ballot.Token.BindToRoot(spentRoot), nil
+		}
+		if step.Round == serverRound {
+			ballot.Round = w.machines[server].getState(step.Coin).Round
 		}
 		a.send(step.Wallet, server, &wire.Request{Op: wire.OpVote, Coins: []coin.Version{spent}, Ballots: []wire.Ballot{ballot}})
 	}
@@ -219,7 +227,7 @@ func (a *attacker) send(wallet WalletIndex, server coin.ServerIndex, request *wi
 	seed := a.world.drawSeed()
 	nonce := channel.Nonce(seed[:])
 	session, frame := a.seal(server, nonce, request.Append(nil))
-	a.requests[nonce.GetRequestID()] = &rawRequest{wallet, request, session}
+	a.requests[nonce.GetRequestID()] = &rawRequest{wallet: wallet, request: request, session: session}
 	a.world.checker.observeRequest(wallet, server, request)
 	packet := wire.AppendEnvelope(nil, wire.Envelope{Server: server, Frame: frame})
 	a.sent = append(a.sent, rawPacket{server, packet})
@@ -250,9 +258,10 @@ func (a *attacker) handleEnvelope(envelope wire.Envelope) {
 	if err != nil {
 		return
 	}
+	sent.isAnswered = true
 	reply, err := wire.ParseReply(plaintext)
 	if err != nil {
-		a.world.fail(ErrSafety, "S%d sent a reply that does not parse: %v", envelope.Server, err)
+		a.world.checker.failUnlessFaulty(envelope.Server, "S%d sent a reply that does not parse: %v", envelope.Server, err)
 		return
 	}
 	a.world.checker.observeReply(sent.wallet, envelope.Server, sent.request, &reply)

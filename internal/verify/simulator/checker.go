@@ -3,7 +3,6 @@ package simulator
 import (
 	"math/bits"
 	"slices"
-	"time"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
@@ -14,6 +13,7 @@ import (
 // The checker computes its thresholds itself and calls no decision function of the product.
 
 func getQuorum(size quorum.Size) int        { return int(size)/2 + 1 }
+func getLockQuorum(size quorum.Size) int    { return getQuorum(size) + 1 }
 func getRollbackBound(size quorum.Size) int { return int(size) / 4 }
 func getFastQuorum(size quorum.Size) int    { return getQuorum(size) + getRollbackBound(size) }
 func countServers(set quorum.Set) int       { return bits.OnesCount32(uint32(set)) }
@@ -35,10 +35,7 @@ type checker struct {
 	fixRequests  []fixRequest
 	// queries and proposals hold what each peer exchange asked, by its ID.
 	queries   map[uint64][]coin.ID
-	proposals map[uint64][]quorum.Proposal
-	// hiddenVotes holds those of faultyServer.raisedVotes that a query with all answers has shown.
-	hiddenVotes map[hiddenVote]bool
-	answers     map[queriedVersion]queryAnswers
+	proposals map[uint64]*wire.Propose
 }
 
 type handover struct {
@@ -52,37 +49,21 @@ type coinHistory struct {
 	latest, latestVoted *ownership
 	// owners holds, by generation, the owner of the record that was stored last.
 	owners map[coin.Generation]*ownership
-	// voters holds the servers that have ever cast each vote.
-	voters []tally
-	// attestations holds the synced reports of serving servers. Any wallet could have collected them.
+	// voters holds the servers that have ever cast each vote, and ballots those that have accepted a ballot for each record.
+	voters, ballots []tally
+	// attestations holds the synced votes and locks of serving servers. Anyone could have collected them.
 	attestations []tally
 	saved        []savedRecord
-}
-
-// tally is the set of servers that held record, or voted for it in round, during epoch.
-type tally struct {
-	tallyKey
-	servers quorum.Set
-}
-
-type tallyKey struct {
-	record quorum.Record
-	isVote bool
-	round  quorum.Round
-	epoch  quorum.Epoch
-}
-
-type savedRecord struct {
-	record quorum.Record
-	at     time.Duration
+	permits      []grantedPermit
+	// invalid holds the records whose wallets have given them up as invalid.
+	invalid []quorum.Record
 }
 
 func (c *checker) initialize() {
 	c.authorized, c.strayRoots = map[handover]bool{}, map[coin.Root]bool{}
 	c.replyOrigins, c.tickets = map[replyID]replyOrigin{}, map[ticketID]issuedTicket{}
 	c.relayed = newRelayHistory()
-	c.queries, c.proposals = map[uint64][]coin.ID{}, map[uint64][]quorum.Proposal{}
-	c.hiddenVotes, c.answers = map[hiddenVote]bool{}, map[queriedVersion]queryAnswers{}
+	c.queries, c.proposals = map[uint64][]coin.ID{}, map[uint64]*wire.Propose{}
 	size := c.world.layout.Size
 	for _, id := range c.world.layout.getCoins() {
 		history := &c.coins[getCoinIndex(id)]
@@ -123,89 +104,6 @@ func (c *checker) authorize(spent coin.Version, payer, payee WalletIndex) {
 	c.authorized[handover{spent, payer, payee}] = true
 }
 
-// addToTally adds server to the tally of key. It returns the tally's servers, or 0 if server was among them.
-func addToTally(tallies *[]tally, key tallyKey, server coin.ServerIndex) quorum.Set {
-	index := slices.IndexFunc(*tallies, func(t tally) bool { return t.tallyKey == key })
-	if index < 0 {
-		index, *tallies = len(*tallies), append(*tallies, tally{tallyKey: key})
-	}
-	found := &(*tallies)[index]
-	if found.servers.Has(server) {
-		return 0
-	}
-	found.servers = found.servers.With(server)
-	return found.servers
-}
-
-// observeAttestation records that server can attest report during epoch.
-func (c *checker) observeAttestation(server coin.ServerIndex, id coin.ID, epoch quorum.Epoch, report *quorum.Report) {
-	history := &c.coins[getCoinIndex(id)]
-	if saved, ok := history.findSaved(report.Record.Generation); ok && saved.record != report.Record {
-		c.world.fail(ErrSafety, "S%d attests %s for coin %d, but %s was saved",
-			server, c.describeRecord(id, report.Record), id, c.describeRecord(id, saved.record))
-	}
-	for _, other := range c.world.machines {
-		rival := &other.history.states[getCoinIndex(id)]
-		if !other.isLost[getCoinIndex(id)] && rival.Record.Generation == report.Record.Generation && rival.Record != report.Record {
-			c.failConflict(id, "two servers hold the final records", rival.Record, report.Record)
-		}
-	}
-	c.countAttestation(server, id, epoch, report)
-}
-
-// countAttestation adds report to the tallies of epoch.
-func (c *checker) countAttestation(server coin.ServerIndex, id coin.ID, epoch quorum.Epoch, report *quorum.Report) {
-	size := c.world.layout.Size
-	if report.Record.Generation > 0 {
-		c.addAttestation(server, id, tallyKey{record: report.Record, epoch: epoch}, getQuorum(size))
-	}
-	if report.HasVote {
-		c.addAttestation(server, id, tallyKey{getVotedRecord(report), true, report.Round, epoch}, getFastQuorum(size))
-	}
-}
-
-func (c *checker) addAttestation(server coin.ServerIndex, id coin.ID, key tallyKey, savedThreshold int) {
-	history := &c.coins[getCoinIndex(id)]
-	servers := addToTally(&history.attestations, key, server)
-	if servers == 0 {
-		return
-	}
-	isCertified := c.isCertified(id, key.record, key.epoch)
-	for _, rival := range history.attestations {
-		if rival.epoch != key.epoch || rival.record.Generation != key.record.Generation || rival.record == key.record {
-			continue
-		}
-		if rival.isVote && key.isVote && rival.round == key.round && rival.servers.Has(server) {
-			c.failConflict(id, "one server voted in one round and epoch for", rival.record, key.record)
-		}
-		if isCertified && c.isCertified(id, rival.record, key.epoch) && !c.restsOnRaisedVote(id, rival.record, key.record, key.epoch) {
-			c.failConflict(id, "one epoch has certificates for", rival.record, key.record)
-		}
-	}
-	saved, wasSaved := history.findSaved(key.record.Generation)
-	switch {
-	case wasSaved && saved.record != key.record && isCertified && !c.isUnusableVote(server, key, servers):
-		c.failConflict(id, "a late rival was certified:", saved.record, key.record)
-	case !wasSaved && countServers(servers|c.findFaultyWitness(id, key.record)) >= savedThreshold:
-		c.world.logf("coin %d is saved as %s", id, c.describeRecord(id, key.record))
-		c.world.coverage[pathSaved]++
-		history.saved = append(history.saved, savedRecord{key.record, c.world.queue.now})
-		c.checkSavedRecordsSurvive(id)
-	}
-}
-
-// findFaultyWitness returns the faulty server if the correct ones have certified record, since a wallet may have its word too.
-func (c *checker) findFaultyWitness(id coin.ID, record quorum.Record) quorum.Set {
-	if c.world.faulty.everFaulty == 0 || !c.wasCertified(id, record) {
-		return 0
-	}
-	return c.world.faulty.everFaulty
-}
-
-func (c *checker) wasCertified(id coin.ID, record quorum.Record) bool {
-	return slices.ContainsFunc(c.coins[getCoinIndex(id)].attestations, func(t tally) bool { return t.record == record && c.isCertified(id, record, t.epoch) })
-}
-
 func (c *checker) failUnlessFaulty(server coin.ServerIndex, format string, arguments ...any) {
 	if !c.world.faulty.servers.Has(server) {
 		c.world.fail(ErrSafety, format, arguments...)
@@ -214,28 +112,6 @@ func (c *checker) failUnlessFaulty(server coin.ServerIndex, format string, argum
 
 func (c *checker) failConflict(id coin.ID, description string, first, second quorum.Record) {
 	c.world.fail(ErrSafety, "coin %d: %s %s and %s", id, description, c.describeRecord(id, first), c.describeRecord(id, second))
-}
-
-// isCertified reports whether a quorum has attested record, or a vote for it in one round, during epoch.
-func (c *checker) isCertified(id coin.ID, record quorum.Record, epoch quorum.Epoch) bool {
-	var holders quorum.Set
-	for _, t := range c.coins[getCoinIndex(id)].attestations {
-		if t.tallyKey == (tallyKey{record: record, epoch: epoch}) {
-			holders = t.servers
-		}
-	}
-	return slices.ContainsFunc(c.coins[getCoinIndex(id)].attestations, func(t tally) bool {
-		return t.record == record && t.epoch == epoch && countServers(t.servers|holders) >= getQuorum(c.world.layout.Size)
-	})
-}
-
-func (h *coinHistory) findSaved(generation coin.Generation) (savedRecord, bool) {
-	for _, saved := range h.saved {
-		if saved.record.Generation == generation {
-			return saved, true
-		}
-	}
-	return savedRecord{}, false
 }
 
 func (c *checker) findSavedMemo(version coin.Version) coin.Memo {
@@ -261,7 +137,7 @@ func (c *checker) checkSavedRecordsSurvive(id coin.ID) {
 		for _, m := range c.world.machines {
 			report := &m.history.states[getCoinIndex(id)].Report
 			if m.isLost[getCoinIndex(id)] || report.Record == saved.record || report.Record.Generation > saved.record.Generation ||
-				report.HasVote && getVotedRecord(report) == saved.record {
+				isVoteFor(report, saved.record) {
 				holderCount++
 			}
 		}

@@ -22,7 +22,7 @@ func (c confirmations) addReply(server coin.ServerIndex, request *wire.Request, 
 		if report.HasNumber && !report.Fenced {
 			c[coinRecord{id, report.Record}] |= newSet(server)
 		}
-		if report.HasVote && !report.Fenced {
+		if report.HasVoteNumber && !report.Fenced {
 			c[coinRecord{id, getVotedRecord(report)}] |= newSet(server)
 		}
 	}

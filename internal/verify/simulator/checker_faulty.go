@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -9,35 +8,8 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
-// errBareQuorum ends a run, without a failure, in which the faulty server has decided a transfer. It may then
-// also decide for a rival, which no design with majority quorums prevents.
-var errBareQuorum = errors.New("the faulty server completed a quorum")
-
 // blockedTime is how long a coin must wait for the stopped faulty server before the check of that coin ends.
 const blockedTime = 3 * time.Second
-
-// checkFaultyServerDecided ends the run if a correct server stores record although the correct servers have no
-// certificate for it, provided that the faulty one has added no more than its own vote to theirs.
-func (c *checker) checkFaultyServerDecided(server coin.ServerIndex, id coin.ID, record quorum.Record, isAdoption bool) {
-	w, history := c.world, &c.coins[getCoinIndex(id)]
-	if w.faulty.everFaulty == 0 || c.wasCertified(id, record) {
-		return
-	}
-	threshold := getQuorum(w.layout.Size)
-	if isAdoption {
-		threshold -= getRollbackBound(w.layout.Size)
-	}
-	var voters quorum.Set
-	for _, t := range history.voters {
-		if t.record == record {
-			voters |= t.servers
-		}
-	}
-	if countServers(voters|w.faulty.everFaulty) >= threshold {
-		w.coverage[pathFaultyServerDecided]++
-		w.fail(errBareQuorum, "S%d stores %s for coin %d", server, c.describeRecord(id, record), id)
-	}
-}
 
 // checkCoinsMoveWithoutFaultyServer requires, while the faulty server is stopped, that the owner of each coin
 // can transfer it. It then gives that server an empty disk, which makes it correct.
@@ -75,57 +47,44 @@ func (w *world) checkCoinMoves(id coin.ID) {
 			}
 			// An earlier transfer could itself lead to a state that needs every server.
 			if !slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.isFaulty() && !m.canVote(id) }) {
-				w.getWallet(w.findCurrentOwner(id).wallet).rotate([]coin.ID{id})
+				w.getWallet(history.latest.wallet).rotate([]coin.ID{id})
 			}
 		}
 		w.runFor(convergenceInterval)
 	}
 }
 
-// findCurrentOwner returns the latest owner of id, or the one before it if no wallet has saved its record and no correct server has it any more.
-func (w *world) findCurrentOwner(id coin.ID) *ownership {
-	history := &w.checker.coins[getCoinIndex(id)]
-	latest, previous := history.latest, history.owners[history.latest.version.Generation-1]
-	if previous == nil || slices.ContainsFunc(history.saved, func(s savedRecord) bool { return latest.owns(s.record) }) ||
-		slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.isFaulty() && latest.owns(m.history.states[getCoinIndex(id)].Record) }) {
-		return latest
-	}
-	return previous
-}
-
 func (m *machine) canVote(id coin.ID) bool {
-	state := &m.history.states[getCoinIndex(id)]
-	return m.isServing() && !state.Fenced && !state.HasVote
+	return m.isServing() && isSettled(&m.history.states[getCoinIndex(id)].Report)
 }
 
-// needsFaultyServer reports whether a transfer of id is in a state that waits for the last server, whichever that is:
-// one tag lacks one voter or holder, also if a lone higher round were corrupt, or so many votes exist that a fenced server must hear every peer.
+// needsFaultyServer reports whether a transfer of id is in a state that waits for the last server, whichever that is.
+// Either the fenced servers are too many for a tag to be excluded, or two tags may each have a fast quorum.
 func (w *world) needsFaultyServer(id coin.ID) bool {
-	var votes, supporters, higherRoundVoters []tally
-	var voteCount, fencedCount int
+	size := w.layout.Size
+	var votes []tally
+	var correct, fenced quorum.Set
 	for _, m := range w.machines {
+		if m.isFaulty() {
+			continue
+		}
 		state := &m.history.states[getCoinIndex(id)]
-		if !m.isFaulty() {
-			addToTally(&supporters, tallyKey{record: state.Record}, m.index)
+		correct = correct.With(m.index)
+		if state.Fenced {
+			fenced = fenced.With(m.index)
 		}
-		if state.HasVote && !m.isFaulty() {
-			addToTally(&supporters, tallyKey{record: getVotedRecord(&state.Report)}, m.index)
-			addToTally(&votes, tallyKey{record: getVotedRecord(&state.Report), round: state.Round}, m.index)
-			voteCount++
-		}
-		if state.Fenced && !m.isFaulty() {
-			fencedCount++
+		if state.HasVote {
+			addToTally(&votes, tallyKey{record: getVotedRecord(&state.Report)}, m.index)
 		}
 	}
-	for _, lower := range votes {
-		for _, higher := range votes {
-			if higher.record == lower.record && higher.round > lower.round && countServers(higher.servers) == 1 {
-				higherRoundVoters = append(higherRoundVoters, tally{lower.tallyKey, lower.servers | higher.servers})
-			}
+	possibleCount := 0
+	for _, t := range votes {
+		// Of the servers without that vote, one may lie, and the fenced ones may have forgotten it.
+		others := correct &^ t.servers
+		hiddenCount := min(1+countServers(others&fenced), getRollbackBound(size))
+		if int(size)-countServers(others)+hiddenCount >= getFastQuorum(size) {
+			possibleCount++
 		}
 	}
-	latest := w.checker.coins[getCoinIndex(id)].latest
-	votes = slices.Concat(votes, higherRoundVoters, slices.DeleteFunc(supporters, func(t tally) bool { return !latest.owns(t.record) }))
-	return fencedCount > 0 && voteCount >= getRollbackBound(w.layout.Size) ||
-		slices.ContainsFunc(votes, func(t tally) bool { return countServers(t.servers) == getQuorum(w.layout.Size)-1 })
+	return possibleCount > 0
 }

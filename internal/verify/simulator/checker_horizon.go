@@ -48,6 +48,7 @@ func (r *walletRun) checkHorizon() {
 
 // isStoredOrSpent reports whether state has o's AN for server, in its record or its vote, or a later record.
 func (o *ownership) isStoredOrSpent(server coin.ServerIndex, state *replica.State) bool {
+	voteNumber, hasVoteNumber := state.GetVoteNumber()
 	return state.Record.Generation > o.version.Generation ||
-		state.HasNumber && state.Number == o.numbers[server] || state.HasVote && state.VoteNumber == o.numbers[server]
+		state.HasNumber && state.Number == o.numbers[server] || hasVoteNumber && voteNumber == o.numbers[server]
 }

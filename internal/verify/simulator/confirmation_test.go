@@ -29,10 +29,10 @@ func TestEachKindOfTransferIsRepairedBeforeItIsSaved(t *testing.T) {
 }
 
 func TestSavedCoinIsRepairedWhileAnotherOfItsTransferIsPending(t *testing.T) {
-	const split = "P1>B P1>B P1>B P1>B P1>A P1>A P1>A P1>A down"
 	requireSuccess(t, newSituation(9,
-		crash(crashProcess, s8), drop(kindAbstain, allOf9, allOf9), vote(walletB, 0, s0|s1|s2|s3), wait(settleTime),
-		Step{Action: actionPay, Wallet: walletP, Payee: walletA, Count: 2}, awaitOutcome(walletA, "pending saved"), awaitStates(split),
+		// No server has a permit for coin 0, since none hears its peers' reports.
+		drop(kindQuery|kindClose, allOf9, allOf9), closeRound(allOf9), crash(crashProcess, s8),
+		Step{Action: actionPay, Wallet: walletP, Payee: walletA, Count: 2}, awaitOutcome(walletA, "pending saved"),
 		wipe(s7), start(s7), awaitStates(repeatState("A2", 7)+" A2? down").onCoin(1),
 		awaitStates(repeatState("A2", 8)+" down").onCoin(1)))
 }

@@ -86,10 +86,15 @@ func (w *world) awaitServerAgreement() {
 	}
 }
 
-// hasDisagreement reports whether m is not serving, or has a vote, a fence or another record than the first server.
+// isSettled reports whether report has no vote and no fence, and permits any tag.
+func isSettled(report *quorum.Report) bool {
+	return !report.HasVote && !report.Fenced && report.Permit == quorum.PermitAny
+}
+
+// hasDisagreement reports whether m is not serving, or has a coin that is not settled or another record than the first server.
 func (m *machine) hasDisagreement() bool {
 	for index, state := range m.history.states {
-		if state.HasVote || state.Fenced || state.Record != m.world.machines[0].history.states[index].Record {
+		if !isSettled(&state.Report) || state.Record != m.world.machines[0].history.states[index].Record {
 			return true
 		}
 	}
@@ -129,8 +134,8 @@ func (w *world) findProblem(id coin.ID) string {
 			return "has a server that is not serving"
 		}
 		state := &m.history.states[getCoinIndex(id)]
-		if state.Fenced || owner == nil && (state.Record.Generation > 0 || state.HasVote) ||
-			owner != nil && (!owner.owns(state.Record) || !state.HasNumber || state.HasVote) {
+		if !isSettled(&state.Report) || owner == nil && state.Record.Generation > 0 ||
+			owner != nil && (!owner.owns(state.Record) || !state.HasNumber) {
 			return "does not pass on every server"
 		}
 	}
@@ -143,8 +148,8 @@ func (w *world) findProblem(id coin.ID) string {
 		}
 		holding, isHeld := a.run.client.GetHolding(id)
 		isOwner := owner != nil && owner.wallet == a.index
-		isSettled := holding.State == client.StateOwned || holding.State == client.StateSent
-		if isOwner && (!isHeld || holding.Version != owner.version || !isSettled) {
+		isIdle := holding.State == client.StateOwned || holding.State == client.StateSent
+		if isOwner && (!isHeld || holding.Version != owner.version || !isIdle) {
 			return "is not held by its owner " + a.index.String()
 		}
 		if !isOwner && isHeld && holding.State != client.StateSent {

@@ -13,6 +13,14 @@ type path int
 
 const (
 	pathSaved path = iota
+	pathSavedByLocks
+	pathSavedInLaterRound
+	pathLock
+	pathPermitForOneTag
+	pathVoteWithoutBallot
+	pathVoteDropped
+	pathRejoined
+	pathInvalidPayment
 	pathRoundAdvance
 	pathRollback
 	pathStaleProcessServed
@@ -23,7 +31,6 @@ const (
 	pathAdoption
 	pathFenceClearedWhileServing
 	pathMissedRecord
-	pathAbstention
 	pathHorizonReported
 	pathGrant
 	pathGrantFromBackup
@@ -47,20 +54,23 @@ const (
 	pathMovedWithoutFaultyServer
 	pathWaitedForFaultyServer
 	pathFaultyServerDecided
+	pathCertificateForged
 	pathCount
 )
 
 var pathNames = [pathCount]string{
-	"transfer saved", "round advanced", "disk restored or wiped", "stale process served after a failback",
+	"transfer saved", "transfer saved by locks", "transfer saved after round 0", "vote locked", "one tag permitted",
+	"vote cast without a ballot", "vote dropped", "fenced server rejoined", "payment found invalid",
+	"round advanced", "disk restored or wiped", "stale process served after a failback",
 	"operator replaced", "request bound to a successor's key",
 	"incarnation taken", "disk that had served discarded",
-	"record adopted", "fence cleared while serving", "missed record learned", "abstention cast",
+	"record adopted", "fence cleared while serving", "missed record learned",
 	"recovery with a horizon above 0 reported", "grant received", "grant received from a backup", "grant declined",
 	"box opened", "repair waited at its relay", "target unreachable from a relay", "ticket requested with a Merkle path", "fix keyed by tickets",
 	"fix applied", "fix refused", "tickets expired in a wallet",
 	"reply relayed", "chosen reply dropped", "checkpoint", "crash in a disk operation", "wallet crashed", "transfer saved by a copy of the wallet",
 	"disk corrupted", "peer message falsified", "coin moved after the faulty server stopped", "transfer waited for its replacement",
-	"run ended because it completed a quorum",
+	"record stored that needed its vote or lock", "certificate forged",
 }
 
 // Coverage counts how often one schedule reached each rare path, or how many schedules of a search did.
@@ -70,6 +80,17 @@ type Coverage [pathCount]int
 func (c *Coverage) AddSchedule(schedule *Coverage) {
 	for index, count := range schedule {
 		c[index] += min(count, 1)
+	}
+}
+
+// addDecision counts the paths of the first decision of a generation.
+func (c *Coverage) addDecision(key *tallyKey) {
+	c[pathSaved]++
+	if key.isLock {
+		c[pathSavedByLocks]++
+	}
+	if key.round > 0 {
+		c[pathSavedInLaterRound]++
 	}
 }
 

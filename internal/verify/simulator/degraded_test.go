@@ -5,13 +5,13 @@ import (
 	"time"
 )
 
-// requireSavedWithin stops 12 of 25 servers on links with degradedRoundTrip. Once one payment has shown that to the
+// requireSavedWithin stops 11 of 25 servers on links with degradedRoundTrip. Once one payment has shown that to the
 // others, and before they miss a heartbeat, it runs steps. A's payment must then be saved within roundTripCount round trips.
 func requireSavedWithin(t *testing.T, roundTripCount float64, steps ...Step) {
 	t.Helper()
 	w := startWorld(t, newSituation(25,
 		Step{Action: actionDelay, Kinds: allKinds, Servers: allOf25, Peers: allOf25, Duration: degradedRoundTrip / 2},
-		crash(crashProcess, selectServers(0, 12)), pay(walletP, walletB).onCoin(1), awaitOutcome(walletB, "saved"), wait(heartbeatInterval)))
+		crash(crashProcess, selectServers(0, 11)), pay(walletP, walletB).onCoin(1), awaitOutcome(walletB, "saved"), wait(heartbeatInterval)))
 	if count := w.machines[24].process.node.GetStatus().ServingPeers.Len(); count != 24 {
 		t.Fatalf("S24 counts %d serving peers, expected all 24", count)
 	}
@@ -23,10 +23,10 @@ func requireSavedWithin(t *testing.T, roundTripCount float64, steps ...Step) {
 
 const degradedRoundTrip = 80 * time.Millisecond
 
-func TestPaymentOnThirteenServersTakesTwoRoundTrips(t *testing.T) { requireSavedWithin(t, 2.2) }
+func TestPaymentOnFourteenServersTakesThreeRoundTrips(t *testing.T) { requireSavedWithin(t, 3.2) }
 
 func TestQueryThatOvertakesABallotIsRepeated(t *testing.T) {
-	requireSavedWithin(t, 3.3, Step{Action: actionDelay, Kinds: kindWalletRequest, Servers: allOf25, Peers: s0 << 24, Duration: degradedRoundTrip + settleTime})
+	requireSavedWithin(t, 4.3, Step{Action: actionDelay, Kinds: kindWalletRequest, Servers: allOf25, Peers: s0 << 24, Duration: degradedRoundTrip + settleTime})
 }
 
 func TestServerLearnsAMissedTransferFromABareQuorum(t *testing.T) {

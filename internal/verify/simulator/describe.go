@@ -23,8 +23,7 @@ func (c *checker) describeRecord(id coin.ID, record quorum.Record) string {
 	return fmt.Sprintf("X%d", record.Generation)
 }
 
-// describeState returns the record, then "?" if its AN is missing, "/1" for
-// round 1, ">A" for a vote for A, ">-" for an abstention, and "!" if the coin is fenced.
+// describeState returns the notation that the package comment explains.
 func (c *checker) describeState(id coin.ID, state *replica.State) string {
 	description := c.describeRecord(id, state.Record)
 	if !state.HasNumber && state.Record.Generation > 0 {
@@ -33,15 +32,41 @@ func (c *checker) describeState(id coin.ID, state *replica.State) string {
 	if state.Round > 0 {
 		description += fmt.Sprintf("/%d", state.Round)
 	}
-	if isAbstention(state.Vote) {
-		description += ">-"
-	} else if state.HasVote {
-		description += ">" + c.describeRecord(id, getVotedRecord(&state.Report))[:1]
+	voted := c.describeRecord(id, getVotedRecord(&state.Report))[:1]
+	switch {
+	case state.HasVote:
+		description += ">" + voted + describeVoteDetails(&state.Report)
+	case state.Permit == quorum.PermitOne:
+		description += "=" + voted
+	case state.Permit == quorum.PermitNone:
+		description += "-"
+	}
+	if state.Rejoined {
+		return description + "+"
 	}
 	if state.Fenced {
-		description += "!"
+		return description + "!"
 	}
 	return description
+}
+
+func describeVoteDetails(report *quorum.Report) (details string) {
+	if report.VoteRound != report.Round {
+		details += fmt.Sprint(report.VoteRound)
+	}
+	if !report.HasVoteNumber {
+		details += "?"
+	}
+	if report.HasLock {
+		details += "*"
+	}
+	if report.HasLock && report.LockRound != report.VoteRound {
+		details += fmt.Sprint(report.LockRound)
+	}
+	if report.Permit == quorum.PermitNone {
+		details += "-"
+	}
+	return details
 }
 
 // describeFleet returns each server's synced state for id: "down",

@@ -80,6 +80,13 @@ func (w *world) executeWait(step *Step) {
 		}
 		w.runUntil(timeout, func() bool { return a.outcome != "" })
 		actual = a.outcome
+	case actionCloseRound:
+		w.closeRounds(step.Servers&w.layout.Size.All(), step.Coin)
+	case actionQuery:
+		w.network.rules = append(w.network.rules, linkRule{step.Servers, step.Peers, kindQuery, actionDelay, 0})
+		w.attacker.resolve(step)
+		w.runFor(step.Duration)
+		w.network.rules = w.network.rules[:len(w.network.rules)-1]
 	case actionAwaitFixResult:
 		w.runUntil(timeout, func() bool { return w.attacker.outcome != "" })
 		actual = w.attacker.outcome
@@ -155,7 +162,11 @@ func (a *wallet) execute(step *Step) {
 	case actionLeakTokens:
 		if payer := w.attacker.findOwner(step); payer != nil {
 			w.needsManualRepair[getCoinIndex(step.Coin)] = true
-			w.getWallet(step.Payee).receive(payer.wallet, []client.Offer{{Version: payer.version, Tokens: slices.Clone(payer.tokens)}})
+			offer := client.Offer{Version: payer.version, Tokens: slices.Clone(payer.tokens)}
+			for server := range step.Servers.Members() {
+				offer.Tokens[server][0] ^= 1
+			}
+			w.getWallet(step.Payee).receive(payer.wallet, []client.Offer{offer})
 		}
 	case actionReceiveAgain:
 		a.receiveLastOffer()

@@ -33,15 +33,14 @@ func TestUnsyncedEntryOutsideTheEpochIsAViolation(t *testing.T) {
 	requireViolation(t, w, "a set reply with an unsynced entry")
 }
 
-func TestFaultyServerExcusesOnlyAnAbstentionOnAnUnknownCoin(t *testing.T) {
+func TestFaultyServerExcusesOnlyAClosedRoundOfAnUnknownCoin(t *testing.T) {
 	const unknownCoin coin.ID = 999
 	w := startWorld(t, newTrace("unknown_coin", 5, corruptCoin(s4, flipRoundBit)))
-	view, report := w.machines[0].process.syncedView, quorum.Report{Round: 1, HasVote: true}
-	copy(report.Vote[:], "abstain")
+	view, report := w.machines[0].process.syncedView, quorum.Report{Round: 1}
 	if w.checker.checkReportIsSynced(0, view, unknownCoin, &report); w.err != nil {
-		t.Fatalf("an abstention gave %v, expected nil", w.err)
+		t.Fatalf("a closed round gave %v, expected nil", w.err)
 	}
-	report.Vote = coin.Tag{1}
+	report.HasVote, report.Vote = true, coin.Tag{1}
 	w.checker.checkReportIsSynced(0, view, unknownCoin, &report)
 	requireViolation(t, w, "a vote for a mint that nobody signed")
 }
@@ -79,7 +78,8 @@ func TestStaleProcessThatStoresTheRivalIsAViolation(t *testing.T) {
 	}
 	w.machines[4].process.call(func(p *process) {
 		voted := p.store.Get(0)
-		p.store.Put(0, replica.State{Report: quorum.Report{Record: getVotedRecord(&voted.Report), HasNumber: true}, Number: voted.VoteNumber})
+		number, _ := voted.GetVoteNumber()
+		p.store.Put(0, replica.State{Report: quorum.Report{Record: getVotedRecord(&voted.Report), HasNumber: true}, Number: number})
 		p.RequestFlush()
 	})
 	w.runFor(settleTime)

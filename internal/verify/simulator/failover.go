@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/vfs/memfs"
@@ -72,18 +71,8 @@ func (c *checker) observeStaleView(m *machine, view *serverView) {
 		c.world.fail(ErrSafety, "a stale process of S%d serves in the epoch of its replacement", m.index)
 	}
 	for _, id := range c.world.layout.getCoins() {
-		if report := &view.states[getCoinIndex(id)].Report; !report.Fenced {
-			c.countAttestation(m.index, id, view.epoch, report)
-		}
+		c.observeAttestation(m.index, id, view.epoch, &view.states[getCoinIndex(id)].Report)
 	}
-}
-
-// isUnusableVote reports whether key is a vote of a stale process of server, voters are too few for a wallet to count the
-// record as saved, and every other server has durably left the epoch. No other server accepts such a certificate.
-func (c *checker) isUnusableVote(server coin.ServerIndex, key tallyKey, voters quorum.Set) bool {
-	w, m := c.world, c.world.machines[server]
-	return key.isVote && m.isStale(m.process.syncedView) && countServers(voters|w.faulty.everFaulty) < getFastQuorum(w.layout.Size) &&
-		!slices.ContainsFunc(w.machines, func(other *machine) bool { return other != m && other.computeStoredEpoch() == key.epoch })
 }
 
 // failOver gives servers empty disks on new machines.
@@ -103,14 +92,14 @@ func (g *generator) drawFailover() []Step {
 		slices.Concat(steps, []Step{wait(recoveryTime)}, g.drawSteps(), []Step{g.drawWait(), failBack(servers), start(servers)}))
 }
 
-// newFailoverTrace saves coin 0 for A on the replacement of S0 and two peers. S3 alone of the other
-// servers has heard of the replacement, and B then asks S3, S4 and the first machine of S0.
+// newFailoverTrace saves coin 0 for A on the replacement of S0 and three peers. S3 alone of the
+// remaining servers has heard of the replacement, and B then asks S4 and the first machine of S0.
 func newFailoverTrace(name string, stop Step) Schedule {
 	return newTrace(name, 5,
-		crash(crashProcess, s4), stop, failOver(s0), start(s0), awaitStates("P1? P1 P1 P1 down"), wait(settleTime), crash(crashProcess, s3),
-		vote(walletA, 0, s0|s1|s2), wait(settleTime), allowQueries(allOf5), resolve(s0|s1|s2), awaitStates("A2 A2 A2 down down"),
-		crash(crashProcess, s1|s2), failBack(s0), start(s0|s3|s4), wait(2*heartbeatInterval),
-		vote(walletB, 0, s0|s3|s4), expectStatesAfter(time.Second, "recovering down down P1>B P1>B"))
+		crash(crashProcess, s4), stop, failOver(s0), start(s0), awaitStates("P1? P1 P1 P1 down"), wait(settleTime),
+		vote(walletA, 0, allOf5), wait(settleTime), allowQueries(allOf5), resolve(allOf5), awaitStates("A2 A2 A2 A2 down"),
+		crash(crashProcess, s1|s2), dropQueries(allOf5), failBack(s0), start(s0|s4), wait(2*heartbeatInterval),
+		vote(walletB, 0, s0|s4), expectStatesAfter(time.Second, "recovering down down A2 P1>B"))
 }
 
 func buildFailoverTraces() []Schedule {

@@ -18,9 +18,8 @@ type faultyServer struct {
 	servers, everFaulty quorum.Set
 	falsifier           falsifier
 	// rules holds the steps with actionFalsify.
-	rules []*Step
-	// raisedVotes holds its votes whose round alone was corrupted, by exactly 1. Each has the raised round.
-	raisedVotes []quorum.Proposal
+	rules   []*Step
+	batches []*forgedBatch
 }
 
 func (m *machine) isFaulty() bool { return m.world.faulty.servers.Has(m.index) }
@@ -35,6 +34,7 @@ func (f *faultyServer) execute(step *Step) {
 		}
 		f.servers, f.falsifier = newSet(step.Servers.First()), falsifier{w.random, map[reflect.Type][]reflect.Value{}}
 		f.everFaulty = f.servers
+		w.checker.addFaultyServerToTallies()
 	}
 	switch p := w.machines[f.servers.First()].process; {
 	case step.Action == actionFalsify:
@@ -42,6 +42,8 @@ func (f *faultyServer) execute(step *Step) {
 	case p == nil:
 	case step.Action == actionForge:
 		f.forgeMessage(p, step)
+	case step.Action == actionCoordinate:
+		f.coordinate(p, step)
 	case !p.view.isServing:
 	case step.Action == actionCorruptCoin:
 		p.call(func(p *process) { f.corruptCoin(p, step) })
@@ -85,10 +87,10 @@ func (f *faultyServer) signIncarnations(set []replica.Incarnation) {
 
 func (f *faultyServer) corruptCoin(p *process, step *Step) {
 	state := p.store.Get(step.Coin)
-	raised := state.Report
-	raised.Round++
-	if f.edit(step, &state); state.HasVote && state.Report == raised {
-		f.raisedVotes = append(f.raisedVotes, quorum.Proposal{Coin: step.Coin, Record: getVotedRecord(&raised), Round: raised.Round})
+	if step.Lie != lieNone {
+		state = f.buildState(step.Lie, step.Coin)
+	} else {
+		f.edit(step, &state)
 	}
 	f.world.logf("S%d stores %s for coin %d", p.machine.index, f.world.checker.describeState(step.Coin, &state), step.Coin)
 	f.world.coverage[pathDiskCorrupted]++
@@ -161,6 +163,9 @@ func (f *faultyServer) falsifyPeerMessage(peer coin.ServerIndex, data []byte) []
 	}
 	w.coverage[pathMessageFalsified]++
 	original, err := wire.ParsePeerMessage(data)
+	if err != nil && rule.Lie != lieNone {
+		return data
+	}
 	if err != nil {
 		// A batch of frames has no message type. Its first byte stays, since that is its kind.
 		if data = slices.Clone(data); len(data) > 1 {
@@ -169,20 +174,29 @@ func (f *faultyServer) falsifyPeerMessage(peer coin.ServerIndex, data []byte) []
 		return data
 	}
 	message, _ := wire.ParsePeerMessage(data)
-	f.edit(rule, message)
+	if rule.Lie != lieNone {
+		f.lieToPeer(rule.Lie, peer, message)
+	} else {
+		f.edit(rule, message)
+	}
 	f.falsifier.addExamples(original)
 	w.logf("S%d falsifies for S%d: %v", f.servers.First(), peer, loggedMessage{message})
 	return wire.EncodePeerMessage(message)
 }
 
 // falsifyReply changes a reply of the faulty server that a wallet has opened and accepted as an answer.
-func (f *faultyServer) falsifyReply(reply *wire.Reply) {
+func (f *faultyServer) falsifyReply(request *wire.Request, reply *wire.Reply) {
 	rule := f.findRule(kindWalletReply, f.world.layout.Size.All())
 	if rule == nil {
 		return
 	}
 	changed, _ := wire.ParseReply(reply.Append(nil))
-	if f.edit(rule, &changed); changed.Op != reply.Op || changed.Status != reply.Status {
+	if rule.Lie != lieNone {
+		f.lieToWallet(rule.Lie, request, &changed)
+	} else {
+		f.edit(rule, &changed)
+	}
+	if changed.Op != reply.Op || changed.Status != reply.Status {
 		return
 	}
 	changed, err := wire.ParseReply(changed.Append(nil))

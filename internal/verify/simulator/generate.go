@@ -9,29 +9,32 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
-// GenerateSchedule returns the schedule of seed. Of each 200 consecutive seeds,
-// 66 mutate a trace and the others are random: 2 with 25 servers, 18 with 9 and 114 with 5.
-// A fifth of the random ones have a faulty server.
+// GenerateSchedule returns the schedule of seed. Of each 200 consecutive seeds, 50 mutate a trace, 50 are elections,
+// and the others are random. A fifth of the random ones, and two thirds of the elections, have a faulty server.
+// Most elections have 9 servers, since a fast quorum of 5 is also their lock quorum.
 func GenerateSchedule(seed uint64) *Schedule {
-	g := generator{random: rand.New(rand.NewPCG(seed, 2))}
-	switch remainder := seed % 200; {
-	case remainder%3 == 2:
+	g := generator{random: rand.New(rand.NewPCG(seed, 2)), size: 5}
+	remainder := seed % 200
+	switch {
+	case remainder%4 == 2:
 		return g.mutateTrace(seed)
-	case remainder == 0 || remainder == 100:
+	case remainder%100 == 0 || remainder == 3:
 		g.size = 25
-	case remainder > 172:
+	case remainder > 160 || remainder%4 == 3 && remainder > 32:
 		g.size = 9
-	default:
-		g.size = 5
+	}
+	if remainder%4 == 3 {
+		return g.generateElection(seed)
 	}
 	schedule := &Schedule{
 		Name: "random", Seed: seed, IgnoresExpectations: true,
 		Layout: Layout{Size: g.size, WalletCount: 2 + g.random.IntN(3), HasKeyCoins: g.random.IntN(10) > 0},
 	}
-	g.chooseWeights()
+	g.chooseWeights(moves)
 	if g.random.IntN(5) == 0 {
 		g.faultyServer = g.drawServers(1)
-		g.weightedMoves = append(g.weightedMoves, slices.Repeat([]func(*generator) []Step{(*generator).drawFaultyServerStep}, len(g.weightedMoves)/2)...)
+		g.addMove(move{len(g.weightedMoves) / 3, (*generator).drawFaultyServerStep})
+		g.addMove(move{len(g.weightedMoves) / 8, (*generator).drawLie})
 		schedule.Steps = g.drawFaultyServerStep()
 	}
 	for range 4 + g.random.IntN(20) {
@@ -55,24 +58,30 @@ type generator struct {
 	weightedMoves []func(*generator) []Step
 }
 
-var moves = []struct {
+type move struct {
 	weight int
 	draw   func(*generator) []Step
-}{
+}
+
+var moves = []move{
 	{4, (*generator).drawPayment}, {2, (*generator).drawDoubleSpend}, {2, (*generator).drawWalletOperation}, {2, (*generator).drawWalletFault},
 	{3, (*generator).drawVote}, {2, (*generator).drawSplitVote}, {2, (*generator).drawResolve}, {2, (*generator).drawRepairAttack},
 	{3, (*generator).drawLinkRule}, {2, (*generator).drawPartition}, {1, (*generator).drawDegradation}, {3, (*generator).drawHeal},
 	{3, (*generator).drawCrash}, {2, (*generator).drawArmedCrash}, {1, (*generator).drawFleetReboot}, {1, (*generator).drawTimingFault},
 	{2, (*generator).drawSnapshot}, {4, (*generator).drawRollback}, {2, (*generator).drawCopyOperation}, {1, (*generator).drawReplacement},
-	{2, (*generator).drawFailover},
+	{2, (*generator).drawFailover}, {1, (*generator).drawClosing},
 }
 
-func (g *generator) chooseWeights() {
-	for index, move := range moves {
+func (g *generator) chooseWeights(candidates []move) {
+	for index, candidate := range candidates {
 		if index == 0 || g.random.IntN(3) > 0 {
-			g.weightedMoves = append(g.weightedMoves, slices.Repeat([]func(*generator) []Step{move.draw}, move.weight)...)
+			g.addMove(candidate)
 		}
 	}
+}
+
+func (g *generator) addMove(added move) {
+	g.weightedMoves = append(g.weightedMoves, slices.Repeat([]func(*generator) []Step{added.draw}, added.weight)...)
 }
 
 func (g *generator) drawSteps() []Step { return choose(g, g.weightedMoves...)(g) }
@@ -101,7 +110,7 @@ func (g *generator) drawServers(count int) (servers quorum.Set) {
 // drawSubset prefers the sizes at the protocol's thresholds.
 func (g *generator) drawSubset() quorum.Set {
 	majority := getQuorum(g.size)
-	return g.drawServers(choose(g, 1, 1, getRollbackBound(g.size), majority-1, majority, getFastQuorum(g.size), 1+g.random.IntN(int(g.size))))
+	return g.drawServers(choose(g, 1, 1, getRollbackBound(g.size), majority-1, majority, majority+1, getFastQuorum(g.size), 1+g.random.IntN(int(g.size))))
 }
 
 func (g *generator) drawFaultyServers() quorum.Set {
@@ -163,12 +172,13 @@ func (g *generator) drawWalletFault() []Step {
 func (g *generator) drawVote() []Step {
 	return []Step{{
 		Action: actionVote, Servers: g.drawSubset(), Wallet: g.drawWallet(), Coin: g.drawCoin(),
-		Generation: g.drawGeneration(), Round: choose[quorum.Round](g, 0, 0, 0, 1, 1, 2), Forgery: g.drawForgery(),
+		Generation: g.drawGeneration(), Round: choose[quorum.Round](g, 0, 0, serverRound, serverRound, 1, 2),
+		Forgery: g.drawForgery(), Count: choose(g, 0, 0, 1),
 	}}
 }
 
 func (g *generator) drawSplitVote() []Step {
-	steps, payee, round := make([]Step, choose(g, 2, 3, 3)), g.drawWallet(), choose[quorum.Round](g, 0, 0, 1)
+	steps, payee, round := make([]Step, choose(g, 2, 3, 3)), g.drawWallet(), choose[quorum.Round](g, 0, serverRound, 1)
 	for index := range steps {
 		steps[index] = Step{Action: actionVote, Wallet: (payee + WalletIndex(index)) % maxWalletCount, Round: round}
 	}

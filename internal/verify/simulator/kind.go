@@ -35,7 +35,7 @@ var (
 	kindCompare          = findKind(new(wire.Compare))
 	kindCompareReply     = findKind(new(wire.CompareReply))
 	kindDiff             = findKind(new(wire.Diff))
-	kindAbstain          = findKind(new(wire.Abstain))
+	kindClose            = findKind(new(wire.Close))
 	kindIssueRequest     = findKind(new(wire.IssueRequest))
 	kindIssueReply       = findKind(new(wire.IssueReply))
 	kindRelayed          = findRelayedKinds()

@@ -13,7 +13,7 @@ func (g *generator) mutateTrace(seed uint64) *Schedule {
 	schedule.Name, schedule.Seed, schedule.IgnoresExpectations = "mutation of "+schedule.Name, seed, true
 	schedule.Steps = slices.Clone(schedule.Steps)
 	g.size = schedule.Layout.Size
-	g.chooseWeights()
+	g.chooseWeights(choose(g, moves, electionMoves))
 	for range 1 + g.random.IntN(5) {
 		schedule.Steps = g.mutateSteps(schedule.Steps)
 	}

@@ -93,6 +93,9 @@ func (n *network) sendPeer(from, to coin.ServerIndex, message []byte) {
 		if w.log != nil {
 			w.logf("S%d > S%d %s", from, to, describePeerMessage(message))
 		}
+		if w.faulty.servers.Has(to) {
+			w.faulty.observeMessage(from, message)
+		}
 		w.machines[to].receive(func(p *process) {
 			p.recordPeerRequest(message)
 			p.node.HandlePeerMessages(from, [][]byte{message})

@@ -20,8 +20,11 @@ const (
 	s6
 	s7
 	s8
-	allOf5 = s5 - 1
-	allOf9 = s8<<1 - 1
+	firstFive            = s5 - 1
+	firstSix             = s6 - 1
+	allOf5               = s5 - 1
+	allOf9               = s8<<1 - 1
+	allOf25   quorum.Set = 1<<25 - 1
 )
 
 const (
@@ -39,6 +42,8 @@ func awaitStates(expected string) Step { return Step{Action: actionAwaitStates, 
 func expectStatesAfter(duration time.Duration, expected string) Step {
 	return Step{Action: actionExpectStates, Duration: duration, Expected: expected}
 }
+
+func expectStates(expected string) Step { return expectStatesAfter(settleTime, expected) }
 
 func awaitOutcome(wallet WalletIndex, expected string) Step {
 	return Step{Action: actionAwaitOutcome, Wallet: wallet, Expected: expected}
@@ -116,6 +121,23 @@ func vote(payee WalletIndex, round quorum.Round, servers quorum.Set) Step {
 
 func resolve(servers quorum.Set) Step { return Step{Action: actionResolve, Servers: servers} }
 
+// query lets askers apply the reports of peers, until those change nothing more.
+func query(askers, peers quorum.Set) Step {
+	return Step{Action: actionQuery, Servers: askers, Peers: peers, Duration: 4 * tickInterval}
+}
+
+func closeRound(servers quorum.Set) Step { return Step{Action: actionCloseRound, Servers: servers} }
+
+// tellLie makes server lie to peers and to every wallet.
+func tellLie(server quorum.Set, lie Lie, peers quorum.Set) Step {
+	kinds := kindQueryReply | kindCompareReply | kindEndorse | kindTicketCheckReply | kindWalletReply
+	return Step{Action: actionFalsify, Servers: server, Peers: peers, Kinds: kinds, Lie: lie}
+}
+
+func coordinate(server quorum.Set, payee WalletIndex, peers quorum.Set) Step {
+	return Step{Action: actionCoordinate, Servers: server, Wallet: payee, Peers: peers}
+}
+
 func collectTickets(issuers, target quorum.Set) Step {
 	return Step{Action: actionCollectTickets, Generation: 1, Peers: issuers, Servers: target}
 }
@@ -127,6 +149,17 @@ func presentTickets(target quorum.Set) Step {
 // spending returns s for the owner of generation.
 func (s Step) spending(generation int) Step {
 	s.Generation = generation
+	return s
+}
+
+// alteredOn returns the step of leakTokens with wrong tokens for servers.
+func (s Step) alteredOn(servers quorum.Set) Step {
+	s.Servers = servers
+	return s
+}
+
+func (s Step) withoutTokenPaths() Step {
+	s.Count = 1
 	return s
 }
 
@@ -148,7 +181,7 @@ func (s Step) onCoin(id coin.ID) Step {
 // newTrace returns a schedule that starts with every wallet stopped and no
 // attestation passing between servers, so that only its steps change coin 0.
 func newTrace(name string, size quorum.Size, steps ...Step) Schedule {
-	prelude := []Step{drop(kindPropose|kindQuery|kindDiff|kindAbstain, size.All(), size.All())}
+	prelude := []Step{drop(kindPropose|kindQuery|kindDiff|kindClose, size.All(), size.All())}
 	for wallet := range WalletIndex(maxWalletCount) {
 		prelude = append(prelude, operate(actionCrashWallet, wallet))
 	}

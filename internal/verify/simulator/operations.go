@@ -53,6 +53,9 @@ func (a *wallet) mint() {
 func (a *wallet) receive(payer WalletIndex, offers []client.Offer) {
 	a.lastOffer = offers
 	for _, offer := range offers {
+		if _, isRepeated := a.offeredAt[offer.Version]; !isRepeated {
+			a.offeredAt[offer.Version] = a.world.queue.now
+		}
 		a.world.checker.authorize(offer.Version, payer, a.index)
 	}
 	a.receiveLastOffer()

@@ -35,7 +35,7 @@ func runBeyondBound(t *testing.T, holders quorum.Set, faults ...Step) {
 
 func TestNewerRecordSurvivesTooManyRollbacks(t *testing.T) {
 	for name, c := range map[string]struct{ holders, restored quorum.Set }{
-		"7 of 13": {selectServers(0, 13), selectServers(6, 13)}, "8 of 13": {selectServers(0, 13), selectServers(5, 13)},
+		"8 of 14": {selectServers(0, 14), selectServers(6, 14)}, "9 of 14": {selectServers(0, 14), selectServers(5, 14)},
 		"19 of 25": {allOf25, selectServers(6, 25)}, "23 of 25": {allOf25, selectServers(2, 25)},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -73,9 +73,9 @@ func TestRollbackAcrossAFleetRebootWaitsForTrustedDisks(t *testing.T) {
 	}
 }
 
-// In each case 7 of 13 holders are restored, and 18 peers without the record answer them first.
+// In each case 8 of 14 holders are restored, and 18 peers without the record answer them first.
 func TestRecoveryWaitsForTheLastHolders(t *testing.T) {
-	survivors, restored := selectServers(0, 6), selectServers(6, 13)
+	survivors, restored := selectServers(0, 6), selectServers(6, 14)
 	delay := func(kinds KindSet) Step {
 		return Step{Action: actionDelay, Kinds: kinds, Servers: survivors, Peers: restored, Duration: 600 * time.Millisecond}
 	}
@@ -88,7 +88,7 @@ func TestRecoveryWaitsForTheLastHolders(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runBeyondBound(t, survivors|restored, slices.Concat(
-				[]Step{restore(restored, 0), start(selectServers(13, 25)), wait(time.Second)}, faults, []Step{start(restored)})...)
+				[]Step{restore(restored, 0), start(selectServers(14, 25)), wait(time.Second)}, faults, []Step{start(restored)})...)
 		})
 	}
 }

@@ -62,9 +62,6 @@ func Run(schedule *Schedule, log io.Writer) (result Result) {
 		if cause := recover(); cause != nil {
 			w.fail(ErrSafety, "panic: %v\n%s", cause, debug.Stack())
 		}
-		if errors.Is(w.err, errBareQuorum) && w.ignoresExpectations {
-			w.err = nil
-		}
 		result = Result{Err: w.err, Digest: w.digest, Duration: w.queue.now, Coverage: w.coverage}
 	}()
 	w.ignoresExpectations = schedule.IgnoresExpectations

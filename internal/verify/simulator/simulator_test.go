@@ -80,14 +80,14 @@ func TestShrinkKeepsOnlyTheStepsThatAFailureNeeds(t *testing.T) {
 // The fault model has limits. Outside them the promises break, and the checks must say so.
 func TestChecksFailBeyondTheRollbackBound(t *testing.T) {
 	w := startWorld(t, newTrace("saved", 5,
-		vote(walletA, 0, s0|s1|s2), wait(settleTime), allowQueries(allOf5), resolve(s0|s1|s2), awaitStates("A2 A2 A2 P1 P1")))
-	for _, m := range w.machines[:3] {
+		vote(walletA, 0, allOf5&^s4), wait(settleTime), query(allOf5&^s4, allOf5), awaitStates("A2 A2 A2 A2 P1")))
+	for _, m := range w.machines[:4] {
 		m.rollBack(m.snapshots[0])
 		clear(m.isLost[:])
 	}
 	w.converge()
 	if !errors.Is(w.err, ErrSafety) {
-		t.Fatalf("restoring all three holders of a saved record gave %v, expected %v", w.err, ErrSafety)
+		t.Fatalf("restoring all four holders of a saved record gave %v, expected %v", w.err, ErrSafety)
 	}
 }
 

@@ -11,8 +11,6 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
-const allOf25 quorum.Set = 1<<25 - 1
-
 // newSituation returns a schedule in which all wallets run and no fault is active at the start.
 func newSituation(size quorum.Size, steps ...Step) Schedule {
 	return Schedule{Layout: Layout{size, maxWalletCount, true}, Steps: steps}
@@ -32,17 +30,15 @@ func TestWalletPaysAgainAtOnceAfterTimeout(t *testing.T) {
 		awaitOutcome(walletB, "saved"), awaitOutcome(walletC, "saved")))
 }
 
-func TestEvenSplitResolvesWhenTheLastServerReturns(t *testing.T) {
-	const lower, upper, last quorum.Set = 1<<12 - 1, 1<<24 - 1<<12, 1 << 24
-	split := repeatState("P1>A", 12) + " " + repeatState("P1>B", 12) + " down"
+func TestEvenSplitResolvesWithoutTheLastServer(t *testing.T) {
+	const upper, last quorum.Set = 1<<24 - 1<<12, 1 << 24
 	w := startWorld(t, newSituation(25,
-		crash(crashProcess, last),
+		crash(crashProcess, last), drop(kindQuery, allOf25, allOf25),
 		drop(kindWalletRequest, allOf25, upper), leakTokens(walletA), wait(settleTime),
-		healNetwork(), leakTokens(walletB), awaitStates(split),
-		awaitOutcome(walletA, "pending"), awaitOutcome(walletB, "pending"), expectStatesAfter(10*time.Second, split),
-		start(last), wait(20*time.Second)))
-	if states := w.describeFleet(0); states != repeatState("A2", 25) && states != repeatState("B2", 25) {
-		t.Fatalf("states are %s, expected A2 or B2 on every server", states)
+		allow(kindWalletRequest, allOf25, upper), leakTokens(walletB),
+		awaitStates(repeatState("P1>A", 12)+" "+repeatState("P1>B", 12)+" down"), healNetwork(), wait(10*time.Second)))
+	if states := w.describeFleet(0); states != repeatState("A2", 24)+" down" && states != repeatState("B2", 24)+" down" {
+		t.Fatalf("states are %s, expected A2 or B2 on every running server", states)
 	}
 	if w.converge(); w.err != nil {
 		t.Fatal(w.err)
@@ -53,7 +49,10 @@ func TestEvenSplitResolvesWhenTheLastServerReturns(t *testing.T) {
 var walletOperations = map[string]func(fault Step) []Step{
 	"pay": func(fault Step) []Step { return []Step{fault, pay(walletP, walletA), awaitOutcome(walletA, "saved")} },
 	"pay_on_bare_quorum": func(fault Step) []Step {
-		return []Step{crash(crashProcess, s3|s4), fault, pay(walletP, walletA), awaitOutcome(walletA, "saved")}
+		return []Step{crash(crashProcess, s4), fault, pay(walletP, walletA), awaitOutcome(walletA, "saved")}
+	},
+	"pay_by_locks": func(fault Step) []Step {
+		return []Step{crash(crashProcess, s6|s7|s8), fault, pay(walletP, walletA), awaitOutcome(walletA, "saved")}
 	},
 	"mint": func(fault Step) []Step {
 		return []Step{fault, operate(actionMint, walletA), awaitOutcome(walletA, "saved")}
@@ -79,12 +78,15 @@ var walletOperations = map[string]func(fault Step) []Step{
 func forEachOccurrence(t *testing.T, operations []string, faultPath path, expectsOutcome bool, newFault func(occurrence int) Step) {
 	t.Helper()
 	for _, name := range operations {
-		buildSteps := walletOperations[name]
+		buildSteps, size := walletOperations[name], quorum.Size(5)
+		if name == "pay_by_locks" {
+			size = 9 // Of 5 servers, a lock quorum is also a fast quorum.
+		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			baseline := requireSuccess(t, newSituation(5, append([]Step{wait(settleTime)}, buildSteps(wait(0))...)...))
+			baseline := requireSuccess(t, newSituation(size, append([]Step{wait(settleTime)}, buildSteps(wait(0))...)...))
 			for occurrence := 1; ; occurrence++ {
-				schedule := newSituation(5, append([]Step{wait(settleTime)}, buildSteps(newFault(occurrence))...)...)
+				schedule := newSituation(size, append([]Step{wait(settleTime)}, buildSteps(newFault(occurrence))...)...)
 				schedule.IgnoresExpectations = !expectsOutcome
 				if requireSuccess(t, schedule).Coverage[faultPath] == baseline.Coverage[faultPath] {
 					if occurrence == 1 {
@@ -105,8 +107,8 @@ func TestEachReplyOfEachOperationIsDropped(t *testing.T) {
 
 func TestWalletCrashesAtEachAppend(t *testing.T) {
 	for wallet, operations := range map[WalletIndex][]string{
-		walletP: {"pay", "pay_on_bare_quorum", "rotate", "repair"},
-		walletA: {"pay", "pay_on_bare_quorum", "mint", "scan"},
+		walletP: {"pay", "pay_on_bare_quorum", "pay_by_locks", "rotate", "repair"},
+		walletA: {"pay", "pay_on_bare_quorum", "pay_by_locks", "mint", "scan"},
 	} {
 		t.Run(wallet.String(), func(t *testing.T) {
 			forEachOccurrence(t, operations, pathWalletCrash, false, func(occurrence int) Step {
@@ -117,7 +119,7 @@ func TestWalletCrashesAtEachAppend(t *testing.T) {
 }
 
 func TestServersCrashAtEachDiskOperation(t *testing.T) {
-	operations := []string{"pay", "pay_on_bare_quorum", "mint", "rotate", "repair"}
+	operations := []string{"pay", "pay_on_bare_quorum", "pay_by_locks", "mint", "rotate", "repair"}
 	for kind := range crashKindCount {
 		t.Run(fmt.Sprint("kind_", kind), func(t *testing.T) {
 			forEachOccurrence(t, operations, pathCrashInDiskOperation, false, func(occurrence int) Step { return armCrash(kind, allOf5, occurrence) })

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -13,7 +14,7 @@ type Action uint8
 
 // The actions, with the fields of Step that each one reads.
 const (
-	// actionWait runs the simulation for Duration. Only it and the expectations let time pass.
+	// actionWait runs the simulation for Duration. Only it, actionCloseRound, actionQuery and the expectations let time pass.
 	actionWait Action = iota
 	// actionAwaitStates runs until the servers' states for Coin are Expected.
 	actionAwaitStates
@@ -24,6 +25,10 @@ const (
 	actionAwaitOutcome
 	// actionAwaitFixResult runs until the attacker's last fix is answered, and compares its result with Expected.
 	actionAwaitFixResult
+	// actionCloseRound makes Servers leave their rounds of Coin, which takes a stall time.
+	actionCloseRound
+	// actionQuery asks Servers to query their peers about Coin, and lets their queries reach Peers for Duration.
+	actionQuery
 
 	// actionDrop, actionDelay (by Duration) and actionHold affect the messages of Kinds from Servers to Peers.
 	actionDrop
@@ -63,17 +68,20 @@ const (
 	// actionStepClock advances the boot clocks of Servers by Duration.
 	actionStepClock
 
-	// The next four act on the faulty server, which the first of them chooses from its Servers. Each applies Edit, or
-	// else a random change. actionCorruptCoin changes its state of Coin, and actionCorruptLineage its lineage and stamp.
+	// The next five act on the faulty server, which the first of them chooses from its Servers. Each applies Edit or Lie,
+	// or else a random change. actionCorruptCoin changes its state of Coin, and actionCorruptLineage its lineage and stamp.
 	actionCorruptCoin
 	actionCorruptLineage
 	// actionFalsify changes its messages of Kinds to Peers from now on, and actionForge sends invented ones.
 	actionFalsify
 	actionForge
+	// actionCoordinate proposes the latest vote for Wallet, and sends Peers true and false certificates.
+	actionCoordinate
 
 	// actionPay makes Wallet pay Coin to Payee. With a Count of 2 it pays coins 0 and 1.
 	actionPay
 	// actionLeakTokens gives Payee the tokens of Coin's Generation without their owner's client knowing.
+	// The tokens for Servers are altered.
 	actionLeakTokens
 	// actionReceiveAgain presents Wallet's last payment to it again.
 	actionReceiveAgain
@@ -92,6 +100,7 @@ const (
 	actionOpenBackup
 
 	// actionVote asks Servers to vote in Round for Wallet as the owner after Coin's Generation.
+	// With a Count of 1, the ballots have no token paths.
 	actionVote
 	// actionResolve asks Servers to query their peers about Coin.
 	actionResolve
@@ -105,11 +114,11 @@ const (
 )
 
 var actionNames = [actionCount]string{
-	"wait", "await_states", "expect_states", "await_outcome", "await_fix_result",
+	"wait", "await_states", "expect_states", "await_outcome", "await_fix_result", "close_round", "query",
 	"drop", "delay", "hold", "release", "degrade_network", "drop_reply", "heal_network",
 	"crash", "arm_crash", "start", "pause", "snapshot", "restore", "wipe", "restore_foreign",
 	"fail_over", "fail_back", "replace", "slow_disk", "step_clock",
-	"corrupt_coin", "corrupt_lineage", "falsify", "forge",
+	"corrupt_coin", "corrupt_lineage", "falsify", "forge", "coordinate",
 	"pay", "leak_tokens", "receive_again", "mint", "rotate", "check", "repair", "scan", "receive_in_copy", "rotate_in_copy",
 	"crash_wallet", "start_wallet", "back_up_wallet", "open_backup",
 	"vote", "resolve", "collect_tickets", "fix", "replay",
@@ -124,6 +133,9 @@ const (
 	votedGeneration
 )
 
+// serverRound, as Step.Round, stands for the round that each server is in.
+const serverRound = math.MaxUint32
+
 // Step is one action of a Schedule. Every step is valid in every state: one that
 // does not apply has no effect.
 type Step struct {
@@ -136,6 +148,7 @@ type Step struct {
 	Generation     int
 	Round          quorum.Round
 	Forgery        Forgery
+	Lie            Lie
 	IsAggregated   bool
 	Count          int
 	Duration       time.Duration
@@ -155,12 +168,13 @@ func (s *Step) String() string {
 	add(s.Peers != 0, "peers", describeSet(s.Peers))
 	add(s.Kinds != 0, "kinds", s.Kinds)
 	add(s.Action == actionCrash || s.Action == actionArmCrash, "crash", s.Crash)
-	add(s.Action >= actionPay || s.Action == actionAwaitOutcome, "wallet", s.Wallet)
+	add(s.Action >= actionPay || s.Action == actionAwaitOutcome || s.Action == actionCoordinate, "wallet", s.Wallet)
 	add(s.Action == actionPay || s.Action == actionLeakTokens, "payee", s.Payee)
 	add(s.Coin != 0, "coin", s.Coin)
 	add(s.Generation != 0, "generation", s.Generation)
 	add(s.Round != 0, "round", s.Round)
 	add(s.Forgery != 0, "forgery", s.Forgery)
+	add(s.Lie != 0, "lie", s.Lie)
 	add(s.IsAggregated, "aggregated", true)
 	add(s.Count != 0, "count", s.Count)
 	add(s.Duration != 0, "duration", s.Duration)

@@ -106,10 +106,11 @@ func (m *machine) canFormerOperatorOpen(header *channel.Header, frame []byte) bo
 	isOpen := func(_ channel.Session, _ []byte, err error) bool { return err == nil }
 	former, state := m.succession, &m.succession.formerStates[getCoinIndex(header.KeyCoin)]
 	if header.Kind != channel.KindTicketKeyed {
+		voteNumber, _ := state.GetVoteNumber()
 		var bindings channel.BindingCache
 		return isOpen(channel.OpenPublicKeyRequest(frame, former.formerChannelKey)) ||
 			isOpen(bindings.OpenRequest(nil, frame, state.Number, former.formerChannelKey)) ||
-			isOpen(bindings.OpenRequest(nil, frame, state.VoteNumber, former.formerChannelKey))
+			isOpen(bindings.OpenRequest(nil, frame, voteNumber, former.formerChannelKey))
 	}
 	// Epochs are public, so the former operator tries that of each server.
 	for _, peer := range m.world.machines {

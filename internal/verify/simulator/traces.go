@@ -10,7 +10,8 @@ import (
 func GetTraces() []Schedule { return getTraces() }
 
 var getTraces = sync.OnceValue(func() []Schedule {
-	return slices.Concat(buildTransferTraces(), buildRepairTraces(), buildFenceTraces(), buildIncarnationTraces(), buildVouchingTraces(),
+	return slices.Concat(buildTransferTraces(), buildLockTraces(), buildPermitTraces(),
+		buildRepairTraces(), buildFenceTraces(), buildIncarnationTraces(), buildVouchingTraces(),
 		buildConvergenceTraces(), buildHorizonTraces(), buildGrantTraces(), buildWalletTraces(),
 		buildFaultyServerTraces(), buildRelayTraces(), buildSuccessionTraces(), buildFailoverTraces())
 })
@@ -20,35 +21,30 @@ var getTraces = sync.OnceValue(func() []Schedule {
 
 func buildTransferTraces() []Schedule {
 	return []Schedule{
-		newTrace("saved_at_bare_quorum", 5,
-			// A's ballots reach only a quorum, which is not "saved".
-			drop(kindWalletRequest|kindRelayed, allOf5, s3|s4),
-			operate(actionStartWallet, walletA), leakTokens(walletA),
-			awaitOutcome(walletA, "pending"), awaitStates("P1>A P1>A P1>A P1 P1"),
-			// One voter is wiped, and B wins.
-			operate(actionCrashWallet, walletA), allow(kindWalletRequest, allOf5, allOf5),
-			wipe(s2), start(s2), allowQueries(s2), awaitStates("P1>A P1>A P1? P1 P1"),
-			vote(walletB, 0, s2|s3|s4), wait(settleTime), resolve(s2), awaitStates("P1>A P1>A B2 P1>B P1>B")),
+		newTrace("saved_at_bare_quorum", 9,
+			// A's ballots reach only a lock quorum, which is not "saved".
+			dropRequests(s6|s7|s8), operate(actionStartWallet, walletA), leakTokens(walletA),
+			awaitOutcome(walletA, "pending"), awaitStates("P1>A P1>A P1>A P1>A P1>A P1>A P1 P1 P1"),
+			// Two voters are wiped, and B wins.
+			operate(actionCrashWallet, walletA), allow(kindWalletRequest, allOf9, allOf9),
+			wipe(s4|s5), start(s4|s5), wait(recoveryTime), closeRound(allOf9), allowQueries(allOf9),
+			awaitStates("P1/1 P1/1 P1/1 P1/1 P1?/1 P1?/1 P1/1 P1/1 P1/1"),
+			vote(walletB, 1, allOf9), awaitStates("B2 B2 B2 B2 B2 B2 B2 B2 B2")),
 
 		newTrace("no_epoch_in_queries", 5,
-			vote(walletA, 0, s0|s1|s4), vote(walletB, 0, s2|s3), wait(settleTime),
-			// The reports that would certify A are delayed on their way to S0.
-			allowQueries(s0), hold(kindQueryReply, allOf5, s0), resolve(s0), wait(settleTime), dropQueries(s0),
-			wipe(s4), start(s4), allowQueries(s4), awaitStates("P1>A P1>A P1>B P1>B P1?"),
-			vote(walletB, 0, s4), wait(settleTime), resolve(s4), awaitStates("P1>A P1>A P1>B P1>B B2"),
-			release(kindQueryReply, s0), expectStatesAfter(settleTime, "P1>A P1>A P1>B P1>B B2")),
+			// S4 shows its vote to S0, and is wiped. The same query then reaches two later voters.
+			vote(walletA, 0, s0|s4), wait(settleTime),
+			allowQueries(s0), hold(kindQuery, s0, s1|s2), resolve(s0), wait(settleTime), dropQueries(s0),
+			wipe(s4), start(s4), awaitStates("P1>A P1 P1 P1 P1?"), vote(walletA, 0, s1|s2), wait(settleTime),
+			release(kindQuery, allOf5), expectStates("P1>A P1>A P1>A P1 P1?")),
 
 		newTrace("no_epoch_in_endorsements", 5,
-			// The coordinator S0 certifies A, and its certificate for S1 is delayed.
-			allow(kindPropose, s0, allOf5), hold(kindCertify, s0, s1), drop(kindCertify, s0, s2|s3|s4),
-			drop(kindEndorse, s2|s3, s0), hold(kindEndorse, s4, s0),
-			vote(walletA, 0, s0|s1|s4), vote(walletB, 0, s2|s3), wait(100*time.Millisecond),
-			// S0 and S1 keep the key of S4's old process, and learn the new epoch from the others.
-			drop(kindHeartbeat, s4, s0|s1),
-			wipe(s4), start(s4), allowQueries(s4), awaitStates("P1>A P1>A P1>B P1>B P1?"),
-			vote(walletB, 0, s4), wait(settleTime), resolve(s4), awaitStates("P1>A P1>A P1>B P1>B B2"),
-			release(kindEndorse, s0), wait(settleTime), release(kindCertify, s1),
-			expectStatesAfter(settleTime, "P1>A P1>A P1>B P1>B B2")),
+			// The coordinator S0 collects three votes, and its certificate for S2 is delayed.
+			allow(kindPropose, s0, allOf5), hold(kindCertify, s0, s2), vote(walletA, 0, s0|s1|s4), wait(100*time.Millisecond),
+			// S2 keeps the key of S4's old process, and learns the new epoch from the others.
+			drop(kindPropose, s0, allOf5), drop(kindHeartbeat, s4, s2),
+			wipe(s4), start(s4), awaitStates("P1>A P1>A P1 P1 P1?/1-+"), wait(heartbeatInterval),
+			vote(walletA, 0, s2), wait(settleTime), release(kindCertify, s2), expectStates("P1>A P1>A P1>A P1 P1?/1-+")),
 
 		newTrace("no_rounds", 5,
 			vote(walletA, 0, s0|s1), vote(walletB, 0, s2|s3), vote(walletC, 0, s4), awaitStates("P1>A P1>A P1>B P1>B P1>C"),
@@ -56,18 +52,18 @@ func buildTransferTraces() []Schedule {
 			awaitOutcome(walletC, "saved"), awaitStates("C2 C2 C2 C2 C2")),
 
 		newTrace("wallet_keeps_rolled_back_round", 9,
-			// C's votes end round 0, but only S7 and S8 learn that, and both are then wiped.
-			vote(walletA, 0, s0|s1|s2), vote(walletB, 0, s3|s4|s5|s6), wait(settleTime), allowQueries(s7|s8), drop(kindWalletRequest, allOf9, allOf9&^(s7|s8)),
-			operate(actionStartWallet, walletC), leakTokens(walletC), awaitStates("P1>A P1>A P1>A P1>B P1>B P1>B P1>B P1/1>C P1/1>C"),
-			wipe(s7|s8), start(s7|s8), healNetwork(), drop(kindAbstain, allOf9, allOf9), awaitStates("C2 C2 C2 C2 C2 C2 C2 C2 C2")),
+			// C hears of round 1 from S7 and S8, which are then wiped.
+			closeRound(s7|s8), dropRequests(allOf9&^(s7|s8)), operate(actionStartWallet, walletC), leakTokens(walletC), wait(settleTime),
+			wipe(s7|s8), start(s7|s8), awaitStates("P1 P1 P1 P1 P1 P1 P1 P1? P1?"),
+			healNetwork(), awaitStates("C2 C2 C2 C2 C2 C2 C2 C2 C2")),
 
 		newTrace("request_round_obeyed", 5,
 			vote(walletA, 0, s0|s1|s2|s3), wait(settleTime),
 			vote(walletB, 1, allOf5), expectStatesAfter(3*time.Second, "P1>A P1>A P1>A P1>A P1")),
 
-		newTrace("old_dead_round_proof", 5,
+		newTrace("reports_of_earlier_generation_end_round", 5,
 			vote(walletA, 0, s0|s1), vote(walletB, 0, s2|s3), vote(walletC, 0, s4), wait(settleTime),
-			// The reports that show round 0 dead are delayed on their way to S0.
+			// The reports that show round 0 blocked are delayed on their way to S0.
 			allowQueries(s0), hold(kindQueryReply, allOf5, s0), resolve(s0), wait(settleTime), allow(kindQueryReply, allOf5, s0),
 			allowQueries(allOf5), resolve(allOf5), awaitStates("P1/1 P1/1 P1/1 P1/1 P1/1"),
 			vote(walletA, 1, allOf5), wait(settleTime), resolve(allOf5), awaitStates("A2 A2 A2 A2 A2"), dropQueries(allOf5),
@@ -75,30 +71,26 @@ func buildTransferTraces() []Schedule {
 			vote(walletB, 0, s0|s1|s2|s3).spending(2), wait(settleTime),
 			release(kindQueryReply, s0), expectStatesAfter(settleTime, "A2>B A2>B A2>B A2>B A2")),
 
-		newTrace("dead_round_counts_old_generation", 5,
-			vote(walletA, 0, s0|s1|s2), vote(walletB, 0, s3|s4), wait(settleTime), allowQueries(s0|s1|s2), resolve(s0|s1|s2),
-			awaitStates("A2 A2 A2 P1>B P1>B"),
-			// The votes of S3 and S4 are for generation 2, so both may still vote for B in round 0 of generation 3.
-			vote(walletB, 0, s0|s1).spending(2), vote(walletC, 0, s2).spending(2), wait(settleTime),
-			resolve(s2), expectStatesAfter(settleTime, "A2>B A2>B A2>C P1>B P1>B")),
+		newTrace("lagging_servers_exclude_tag", 9,
+			vote(walletA, 0, firstSix), wait(settleTime), allowQueries(firstSix), awaitStates("A2 A2 A2 A2 A2 A2 P1 P1 P1"),
+			// S6 to S8 are in round 1 of the earlier generation, so each may still vote for B in round 0 of this one.
+			dropQueries(allOf9), vote(walletB, 0, s0|s1|s2|s3).spending(2), wait(settleTime), closeRound(allOf9), query(s4, allOf9),
+			expectStates("A2/1>B0- A2/1>B0- A2/1>B0- A2/1>B0- A2/1=B A2/1- P1/1- P1/1- P1/1-")),
 
 		newTrace("certificate_mixes_rounds", 5,
-			vote(walletA, 0, s0|s1), vote(walletB, 0, s2|s3), vote(walletC, 0, s4), wait(settleTime),
-			allowQueries(s2|s3|s4), resolve(s2|s3|s4), awaitStates("P1>A P1>A P1/1 P1/1 P1/1"),
-			// Three servers have a vote for A, but not in one round.
-			vote(walletA, 1, s4), wait(settleTime), resolve(s4), expectStatesAfter(settleTime, "P1>A P1>A P1/1 P1/1 P1/1>A")),
+			vote(walletA, 0, s0|s1), wait(settleTime), closeRound(allOf5), query(s2|s3, allOf5),
+			// Four servers have a vote for A, but not in one round.
+			vote(walletA, 1, s2|s3), wait(settleTime), query(s2, allOf5), expectStates("P1/1>A0- P1/1>A0- P1/1>A P1/1>A P1/1-")),
 
-		newTrace("round_advanced_while_undecided", 5,
-			vote(walletA, 0, s0|s1), vote(walletB, 0, s2|s3), wait(settleTime),
-			allowQueries(allOf5), resolve(allOf5), expectStatesAfter(settleTime, "P1>A P1>A P1>B P1>B P1")),
+		newTrace("round_closed_while_a_tag_can_win", 5,
+			vote(walletA, 0, s0|s1), vote(walletB, 0, s2), wait(settleTime),
+			query(allOf5, allOf5), expectStates("P1>A P1>A P1>B P1 P1")),
 
 		newTrace("lagging_servers_not_confirmed", 5,
-			vote(walletA, 0, s0|s1|s2), wait(settleTime), allowQueries(allOf5), resolve(s0|s1|s2), awaitStates("A2 A2 A2 P1 P1"),
-			operate(actionStartWallet, walletA), drop(kindTicketCheck, allOf5, allOf5), dropQueries(allOf5),
-			vote(walletB, 0, s0).spending(2), awaitStates("A2>B A2 A2 P1 P1"),
-			// A cancels the abandoned transfer, which needs a vote of S3 or S4.
-			allowQueries(allOf5), operate(actionScan, walletA), awaitOutcome(walletA, "1 found"),
-			operate(actionRotate, walletA), awaitOutcome(walletA, "saved")),
+			vote(walletA, 0, allOf5&^s4), wait(settleTime), query(allOf5&^s4, allOf5), crash(crashProcess, s3),
+			awaitStates("A2 A2 A2 down P1"), drop(kindTicketCheck, allOf5, allOf5),
+			// The next transfer needs the vote of S4, which only the ballot makes query its peers.
+			allowQueries(allOf5), vote(walletB, 0, allOf5).spending(2), awaitStates("B3 B3 B3 down B3")),
 
 		newTrace("vote_without_final_record", 5,
 			// A pays onward on the minority that has voted for it.
@@ -107,6 +99,7 @@ func buildTransferTraces() []Schedule {
 
 		newTrace("vote_without_spend_token", 5,
 			wipe(s4), start(s4), awaitStates("P1 P1 P1 P1 P1?"),
+			vote(walletC, 0, allOf5).forged(forgeryCredentials).withoutTokenPaths(),
 			vote(walletA, 0, allOf5).forged(forgeryCredentials), vote(walletB, 0, allOf5).forged(forgeryOtherServer),
 			expectStatesAfter(settleTime, "P1 P1 P1 P1 P1?"),
 			vote(walletA, 0, allOf5).forged(forgeryCredentials).onCoin(unmintedCoin),

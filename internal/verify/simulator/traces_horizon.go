@@ -74,9 +74,10 @@ func buildHorizonTraces() []Schedule {
 
 		newWalletTrace("old_acknowledgement_confirms",
 			// S4's vote is one of too few, and A has handled S4's wipe by the time that the others vote.
-			drop(kindPropose|kindQuery, allOf5, allOf5), drop(kindWalletRequest, allOf5, s2|s3), pay(walletP, walletA), awaitStates("P1>A P1>A P1 P1 P1>A"),
+			drop(kindPropose|kindQuery|kindTicketCheck, allOf5, allOf5), drop(kindWalletRequest, allOf5, s1|s2|s3),
+			pay(walletP, walletA), awaitStates("P1>A P1 P1 P1 P1>A"),
 			wait(settleTime), drop(kindWalletRequest, allOf5, s4), wipe(s4), start(s4), wait(20*time.Second),
-			allow(kindWalletRequest, allOf5, s2|s3), awaitStates("P1>A P1>A P1>A P1>A P1?"), wait(stampTime), healNetwork(), awaitStates(healed)),
+			allow(kindWalletRequest, allOf5, s1|s2|s3), awaitStates("P1>A P1>A P1>A P1>A P1?"), wait(stampTime), healNetwork(), awaitStates(healed)),
 
 		newWalletTrace("undecided_vote_below_horizon",
 			drop(kindPropose|kindQuery, allOf5, allOf5), drop(kindWalletRequest|kindRelayed, allOf5, s3),
@@ -84,25 +85,21 @@ func buildHorizonTraces() []Schedule {
 			operate(actionRotate, walletP).onCoin(1), wait(stampTime), takeSnapshot(s4, 1),
 			// The snapshot is discarded, and too few voters answer for S4 to adopt the record.
 			crash(crashPower, s4), start(s4), wait(stampTime), drop(kindCompare, s4, s2), restore(s4, 1), start(s4),
-			awaitStates("P1>A P1>A P1>A P1 P1!"), healNetwork(), startA, awaitStates(healed)),
+			awaitStates("P1>A P1>A P1>A P1 P1/1-+"), healNetwork(), startA, awaitStates(healed)),
 
 		newWalletTrace("reverted_record_below_horizon",
-			// Only S4 learns of the certificate, and drops the AN of P, who still holds the coin.
-			drop(kindPropose|kindQuery, allOf5, allOf5), vote(walletA, 0, s0|s1|s2), wait(settleTime),
-			allowQueries(s4), vote(walletB, 0, s4), wait(settleTime), resolve(s4), awaitStates("P1>A P1>A P1>A P1 A2?"),
-			drop(kindPropose|kindQuery, allOf5, allOf5), drop(kindWalletRequest|kindRelayed, allOf5, s4), wait(stampTime), takeSnapshot(s4, 1),
+			// Only S4 learns of the decision, and drops the AN of P, who still holds the coin.
+			drop(kindPropose|kindQuery, allOf5, allOf5), vote(walletA, 0, allOf5&^s4), vote(walletB, 0, s4), wait(settleTime),
+			query(s4, allOf5), awaitStates("P1>A P1>A P1>A P1>A A2?"), dropRequests(s4), wait(stampTime), takeSnapshot(s4, 1),
 			crash(crashPower, s4), start(s4), wait(stampTime), drop(kindCompare, s4, s2), restore(s4, 1), start(s4),
-			awaitStates("P1>A P1>A P1>A P1 P1?!"), wait(30*time.Second)),
+			awaitStates("P1>A P1>A P1>A P1>A P1?/1-+"), wait(30*time.Second)),
 
-		newTrace("higher_round_drops_winning_vote", 5,
-			vote(walletB, 0, s0|s1), vote(walletC, 0, s2|s3), vote(walletA, 0, s4), wait(settleTime),
-			allowQueries(s0|s1|s2|s3), resolve(s0|s1|s2|s3), awaitStates("P1/1 P1/1 P1/1 P1/1 P1>A"),
-			dropQueries(s1|s2), wait(settleTime), vote(walletA, 1, s0|s1|s2), wait(settleTime), resolve(s0), awaitStates("A2 P1/1>A P1/1>A P1/1 P1>A"),
-			// A would now count S4's vote as a stored AN. S4 hears of round 1 before it has a certificate.
-			allow(kindQuery, s4, s0|s1|s3), hold(kindQueryReply, s3, s4), resolve(s4), wait(settleTime), release(kindQueryReply, s4),
-			expectStatesAfter(settleTime, "A2 P1/1>A P1/1>A P1/1 P1>A"),
-			allowQueries(s1|s2), resolve(s1|s2), awaitStates("A2 A2 A2 P1/1 P1>A"),
-			allowQueries(s4), awaitStates("A2 A2 A2 P1/1 A2")),
+		newWalletTrace("dropped_vote_counts_as_stored_number",
+			// A's last report from S4 is a vote that round 1 drops, before A wins that round on the other servers.
+			drop(kindPropose|kindQuery, allOf5, allOf5), dropRequests(allOf5&^s4), pay(walletP, walletA), awaitStates("P1 P1 P1 P1 P1>A"),
+			wait(settleTime), dropRequests(s4), closeRound(allOf5), query(allOf5, allOf5), expectStates("P1/1 P1/1 P1/1 P1/1 P1/1"),
+			allow(kindWalletRequest, allOf5, allOf5&^s4), awaitStates("P1/1>A P1/1>A P1/1>A P1/1>A P1/1"), wait(stampTime),
+			healNetwork(), awaitStates(healed)),
 	}
 }
 

@@ -94,7 +94,7 @@ func buildRepairTraces() []Schedule {
 			crash(crashPower, s8), start(s8), awaitStates("P1 P1 P1 P1 P1 P1 P1 P1 P1"),
 			vote(walletA, 0, allOf9&^(s7|s8)), wait(settleTime),
 			restore(s0|s1, 0), drop(kindCompare, s0|s1, s6), start(s0|s1), wait(2*time.Second),
-			awaitStates("P1! P1! P1>A P1>A P1>A P1>A P1>A P1 P1"),
+			awaitStates("P1/1-+ P1/1-+ P1>A P1>A P1>A P1>A P1>A P1 P1"),
 			collectTickets(allOf9, s8), wait(3*time.Second), presentTickets(s8), awaitFixResult("too_few_tickets")),
 	}
 }

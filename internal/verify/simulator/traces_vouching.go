@@ -47,13 +47,6 @@ func buildVouchingTraces() []Schedule {
 			drop(kindHeartbeat, s4, s1|s2|s3), wipe(s4), start(s4), expectStatesAfter(3*time.Second, "P1 P1 P1 P1 recovering"),
 			restore(s4, 0), allow(kindHeartbeat, s4, allOf5), start(s4), awaitStates("P1 P1 P1 P1 P1")),
 
-		newTrace("rejoined_record_below_horizon", 5,
-			// S4 alone replaces P's AN, and logs a later stamp. Once its disk is discarded, it rejoins at P's record without a fence.
-			wait(stampTime), vote(walletA, 0, s1|s2|s4), vote(walletB, 0, s0|s3), wait(settleTime), allowQueries(s4), resolve(s4),
-			awaitStates("P1>B P1>A P1>A P1>B A2"), wait(stampTime), takeSnapshot(s4, 1),
-			crash(crashPower, s4), start(s4), wait(time.Second), restore(s4, 1), start(s4), awaitStates("P1>B P1>A P1>A P1>B P1?"),
-			operate(actionStartWallet, walletP), wait(10*time.Second)),
-
 		newTrace("wiped_servers_forget_vouches", 5,
 			// Each peer that heard the second ID from S4 is wiped while S4 is down.
 			wipe(s4), start(s4), awaitStates("P1 P1 P1 P1 P1?"), crash(crashProcess, s4),

@@ -1,6 +1,10 @@
 package simulator
 
-import "example.com/lodestone/internal/protocol/quorum"
+import (
+	"time"
+
+	"example.com/lodestone/internal/protocol/quorum"
+)
 
 // awaitCopyOutcome is awaitOutcome for the copy of wallet A.
 func awaitCopyOutcome(expected string) Step {
@@ -14,6 +18,7 @@ func dropRequests(servers quorum.Set) Step {
 func buildWalletTraces() []Schedule {
 	return []Schedule{
 		newTrace("saved_without_numbers", 5,
+			// A's ballots reach three servers, and the others complete the transfer without ANs.
 			healNetwork(), dropRequests(s3|s4), drop(kindWalletReply, allOf5, allOf5), operate(actionStartWallet, walletA), leakTokens(walletA),
 			awaitStates("A2 A2 A2 A2? A2?"), crash(crashProcess, s0), healNetwork(), drop(kindTicketCheck, allOf5, allOf5),
 			// Four servers show the record, and two of them the AN.
@@ -43,13 +48,29 @@ func buildWalletTraces() []Schedule {
 		newTrace("scan_hides_votes", 5,
 			vote(walletA, 0, s0|s1|s2|s3), wait(settleTime), crash(crashProcess, s0), operate(actionStartWallet, walletA),
 			operate(actionScan, walletA), awaitOutcome(walletA, "no quorum"),
-			allowQueries(allOf5), operate(actionScan, walletA), awaitOutcome(walletA, "1 found")),
+			start(s0), allowQueries(allOf5), operate(actionScan, walletA), awaitOutcome(walletA, "1 found")),
 
-		newTrace("scan_hides_fences", 5,
-			vote(walletA, 0, s1|s2|s4), wait(settleTime), allowQueries(allOf5), resolve(s1|s2|s4), awaitStates("P1 A2 A2 P1 A2"), dropQueries(allOf5),
-			drop(kindCompare, s4, s2), restore(s4, 0), start(s4), awaitStates("P1 A2 A2 P1 P1!"),
-			// The only holder that A reaches has lost the record.
-			dropRequests(s1|s2), operate(actionStartWallet, walletA), operate(actionScan, walletA), awaitOutcome(walletA, "no quorum"),
+		newForgottenRecordTrace("scan_hides_fences",
+			// The only holders that A reaches have lost the record.
+			dropRequests(s0|s1|s2|s3), operate(actionStartWallet, walletA), operate(actionScan, walletA), awaitOutcome(walletA, "no quorum"),
 			healNetwork(), operate(actionScan, walletA), awaitOutcome(walletA, "1 found")),
+
+		newCompletionTrace("scan_hides_vote_without_number",
+			// The faulty S4 certifies the votes, and five locks decide with its own. A reaches no voter but S5.
+			query(s0|s1|s2|s3, firstSix), allow(kindPropose, s4, allOf9), coordinate(s4, walletA, firstSix),
+			wait(endorsementTime), drop(kindPropose, s4, allOf9),
+			expectStates("P1/1>A* P1/1>A* P1/1>A* P1/1>A* P1/1>A0- P1/1>A?* P1/1- P1/1- P1/1-"),
+			corruptCoin(s4, forgetVote), tellLie(s4, lieDeny, allOf9),
+			dropRequests(s0|s1|s2|s3), operate(actionStartWallet, walletA), operate(actionScan, walletA), awaitOutcome(walletA, "no quorum")),
+
+		newTrace("permit_refuses_mint", 5,
+			// The servers have no permit, so they ignore a valid signature.
+			closeRound(allOf5).onCoin(unmintedCoin), operate(actionStartWallet, walletA), operate(actionMint, walletA),
+			awaitOutcome(walletA, "pending"), healNetwork(), awaitStates("A1 A1 A1 A1 A1").onCoin(unmintedCoin)),
+
+		newTrace("invalid_payment_gets_votes", 9,
+			// Five tokens are valid. Their votes would let the servers complete the transfer after A has given it up.
+			healNetwork(), operate(actionStartWallet, walletA), leakTokens(walletA).alteredOn(s5|s6|s7|s8),
+			awaitOutcome(walletA, "invalid"), expectStatesAfter(20*time.Second, "P1 P1 P1 P1 P1 P1 P1 P1 P1")),
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"example.com/lodestone/internal/protocol/replica"
 )
 
 func TestEachWaitIsLoggedWithItsRemedy(t *testing.T) {
@@ -31,21 +29,20 @@ func TestEachWaitIsLoggedWithItsRemedy(t *testing.T) {
 			`too many servers have discarded their data: start.* absent_servers="\[7 8\]" discarded_servers="\[0 1 2\]"`,
 		},
 		"fenced coin": {
-			newTrace("", 5, vote(walletA, 0, s0|s1), wait(settleTime), crash(crashPower, allOf5), start(allOf5&^s4)),
+			newTrace("", 5, vote(walletA, 0, allOf5), wait(settleTime), query(s0, allOf5),
+				crash(crashPower, s1|s2|s3|s4), start(s1|s2|s3)),
 			`a fenced coin waits for absent servers: start.* coin=0 servers=\[4\]`,
 		},
 		"split vote": {
 			newTrace("", 5, append(splitVote[:3:3], crash(crashProcess, s4))...),
-			`a split vote waits for absent servers: start.* coin=0 servers=\[4\]`,
+			`an undecided transfer waits for its payee or for absent servers: start.* coin=0 servers=\[4\]`,
 		},
 		"corrupt round": {
-			newTrace("", 5, append(splitVote[:3:3], vote(walletA, 0, s4), wait(settleTime), corruptCoin(s4, func(state *replica.State) { state.Round = 2 }))...),
-			`a server whose round is corrupt: replace.* coin=0 servers=\[4\]`,
+			newTrace("", 5, append(splitVote[:3:3], vote(walletA, 0, s4), wait(settleTime), corruptCoin(s4, flipRoundBit))...), "",
 		},
 		"too few holders": {
-			newTrace("", 9, vote(walletA, 0, s0|s1|s2|s3|s4), wait(settleTime), allowQueries(allOf9), resolve(s0|s1|s2|s3|s4),
-				awaitStates("A2 A2 A2 A2 A2 P1 P1 P1 P1"), crash(crashProcess, s2|s3|s4)),
-			`newest record waits for absent servers.* coin=0 servers="\[2 3 4\]"`,
+			newLaggingTrace("", crash(crashProcess, s2|s3|s4|s5)),
+			`newest record waits for absent servers.* coin=0 servers="\[2 3 4 5\]"`,
 		},
 		"abandoned vote beside an absent server": {newTrace("", 5, vote(walletA, 0, s0), crash(crashProcess, s4)), ""},
 		"recovery beside an absent server":       {newTrace("", 5, crash(crashProcess, s4), wipe(s0), start(s0)), ""},

@@ -53,6 +53,8 @@ type wallet struct {
 	// A wallet shares both with its copy.
 	credited map[coin.Version]bool
 	savers   map[coin.Version]*wallet
+	// offeredAt holds when the wallet was first given each version. Its copy shares that.
+	offeredAt map[coin.Version]time.Duration
 	// copy is nil until a step uses it.
 	copy   *wallet
 	isCopy bool
@@ -86,7 +88,10 @@ func newWallet(w *world, index WalletIndex) *wallet {
 	batches := [][]client.Entry{entries}
 	_, publicKeys := getChannelKeys()
 	servers := &client.Fleet{Size: w.layout.Size, ChannelKeys: publicKeys[:w.layout.Size]}
-	return &wallet{world: w, fleet: servers, index: index, batches: batches, syncedCount: 1, backup: batches, credited: map[coin.Version]bool{}, savers: map[coin.Version]*wallet{}}
+	return &wallet{
+		world: w, fleet: servers, index: index, batches: batches, syncedCount: 1, backup: batches,
+		credited: map[coin.Version]bool{}, savers: map[coin.Version]*wallet{}, offeredAt: map[coin.Version]time.Duration{},
+	}
 }
 
 // start starts a client with background repair and discovery, unless one is running.
@@ -164,6 +169,7 @@ func (r *walletRun) Append(entries []client.Entry, done func(error)) {
 		return
 	}
 	w.checker.observeEntries(a.index, entries)
+	w.checker.checkRejections(a, entries)
 	w.checker.checkSingleSaver(a, entries)
 	r.checkNumbersAreConfirmed(entries)
 	r.noteHandledIncarnations(entries)
@@ -202,7 +208,7 @@ func (r *walletRun) ObserveReply(server coin.ServerIndex, request *wire.Request,
 	r.wallet.world.coverage.addReply(request, reply)
 	r.wallet.world.checker.observeReply(r.wallet.index, server, request, reply)
 	if faulty := &r.wallet.world.faulty; faulty.servers.Has(server) {
-		faulty.falsifyReply(reply)
+		faulty.falsifyReply(request, reply)
 	}
 	r.confirmations.addReply(server, request, reply)
 }

@@ -28,6 +28,7 @@ func (w *world) findWallet(port uint16) *wallet {
 func (a *wallet) startCopy() *wallet {
 	if a.copy == nil {
 		a.copy = &wallet{world: a.world, fleet: a.fleet, index: a.index, isCopy: true, credited: a.credited, savers: a.savers}
+		a.copy.offeredAt = a.offeredAt
 		source := a.openClient(a.backup)
 		a.copy.batches, a.copy.syncedCount = [][]client.Entry{append(source.GetEntries(), source.BuildRecreationEntries()...)}, 1
 		a.world.requireManualRepair()
