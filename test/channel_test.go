@@ -168,7 +168,8 @@ func TestUnauthenticatedPacketGetsNoLargerReply(t *testing.T) {
 			if op == wire.OpFix {
 				proofs = slices.Repeat(owned.buildProofs(server), len(coins))
 			}
-			_, frame := f.sealRequest(server, wire.Request{Op: op, Coins: coins, Ballots: make([]wire.Ballot, len(coins)), Proofs: proofs, Poll: &wire.Poll{}, Scan: &wire.ScanRequest{Count: 1}})
+			_, frame := f.sealRequest(server, wire.Request{Op: op, Coins: coins, Ballots: make([]wire.Ballot, len(coins)), Proofs: proofs, Poll: &wire.Poll{}, Scan: &wire.ScanRequest{Count: 1},
+				FreeIDs: wire.FreeIDsRequest{Count: wire.MaxFreeIDs}})
 			if packet := buildPacket(server, frame); len(packet) <= wire.MaxDatagramSize {
 				packets[fmt.Sprintf("public-key %s of %d coins", op, len(coins))] = packet
 			}

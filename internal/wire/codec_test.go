@@ -50,6 +50,7 @@ var requestFormat = format{
 		}},
 		Request{Op: OpCheck, Resolve: true, Coins: exampleCoins},
 		Request{Op: OpAdmit},
+		Request{Op: OpFreeIDs, FreeIDs: FreeIDsRequest{Start: 300, Count: MaxFreeIDs}},
 		Request{Op: OpVote, IsAdmitted: true, HandledSum: 25, Coins: []coin.Version{{Coin: 3}, {Coin: 4, Generation: 1}, {Coin: 9, Generation: 2}}, Ballots: []Ballot{
 			{Number: coin.AuthenticityNumber{1}, Path: examplePath, MintSignature: &[64]byte{2}},
 			{Number: coin.AuthenticityNumber{3}, Path: examplePath, Memo: coin.Memo{7}, Token: coin.SpendToken{4}},
@@ -71,6 +72,7 @@ var replyFormat = format{
 		Reply{Op: OpVote, Status: StatusRecovering},
 		Reply{Op: OpAdmit, Load: Load{NeedsAdmission: true, PrefersRelay: true}, AdmissionDelay: MaxAdmissionDelay},
 		Reply{Op: OpFix, Status: StatusBusy},
+		Reply{Op: OpFreeIDs, IDRuns: []uint32{0, 3, math.MaxUint32}},
 		Reply{Op: OpCheck, FleetSequence: 255},
 		Reply{Op: OpPoll, Epoch: 9, Incarnations: 2, Stamp: 700, Notice: &Notice{
 			Serving: 1<<25 - 2, IsSubscribed: true, Sequence: 2, Recoveries: []Recovery{{Server: 24, From: 1, To: 3, Horizon: 400}},
@@ -159,7 +161,7 @@ func TestTruncatedMessagesAreMalformed(t *testing.T) {
 		for _, message := range f.examples {
 			data := f.encode(message)
 			var variants [][]byte
-			if request, ok := message.(Request); ok && (request.Op == OpPoll || request.Op == OpCheck || request.Op == OpCollect) {
+			if request, ok := message.(Request); ok && (request.Op == OpPoll || request.Op == OpCheck || request.Op == OpCollect || request.Op == OpFreeIDs) {
 				// Padding of any length follows the last field, which is not 0 in the examples.
 				data = bytes.TrimRight(data, "\x00")
 			}

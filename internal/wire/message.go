@@ -38,13 +38,15 @@ const (
 	OpCollect
 	// OpAdmit asks whether a payment may start in an overloaded fleet.
 	OpAdmit
+	// OpFreeIDs lists the coin IDs that a mint may take.
+	OpFreeIDs
 	// OpCount is one more than the highest operation.
 	OpCount
 )
 
 // String returns the lower-case name of o.
 func (o Op) String() string {
-	return [...]string{"none", "poll", "check", "vote", "ticket", "fix", "scan", "collect", "admit"}[o]
+	return [...]string{"none", "poll", "check", "vote", "ticket", "fix", "scan", "collect", "admit", "free_ids"}[o]
 }
 
 // NeedsStream reports whether o is served over TCP only, because its reply can be much larger than its request
@@ -82,6 +84,8 @@ type Request struct {
 	Scan *ScanRequest
 	// Collect belongs to OpCollect.
 	Collect Collect
+	// FreeIDs belongs to OpFreeIDs.
+	FreeIDs FreeIDsRequest
 }
 
 // AggregateTickets makes r carry one MAC for all its Tickets, which are then valid only together.
@@ -168,6 +172,8 @@ type Reply struct {
 	Scan *ScanReply
 	// Collect belongs to OpCollect.
 	Collect *CollectReply
+	// IDRuns answers OpFreeIDs with the numbers of consecutive IDs that are alternately used and free, from its Start on.
+	IDRuns []uint32
 	// FleetSequence is the sequence number of the server's fleet file. A pushed notice and a reply to OpCollect omit it.
 	FleetSequence uint8
 }

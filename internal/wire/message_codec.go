@@ -134,6 +134,9 @@ func (r *Request) code(c *codec) {
 			r.Scan = new(ScanRequest)
 		}
 		r.Scan.code(c)
+	case OpFreeIDs:
+		r.FreeIDs.code(c)
+		c.codePadding(start, minFreeIDsSize)
 	default:
 	}
 }
@@ -274,6 +277,8 @@ func (r *Reply) code(c *codec) {
 			r.Scan = new(ScanReply)
 		}
 		r.Scan.code(c)
+	case OpFreeIDs:
+		c.codeIDRuns(&r.IDRuns)
 	default:
 	}
 }

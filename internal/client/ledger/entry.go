@@ -90,6 +90,8 @@ type Entry struct {
 	Fate Fate
 	// IsInvalid means that the offer of an EntryRejected was invalid, not taken. The Host derives the history from it. It is not stored.
 	IsInvalid bool
+	// IsLostRace means that another mint has created the coin of an EntryRejected. It is not stored either.
+	IsLostRace bool
 	// Mark is that of the coin which an EntrySaved or EntryAdopted credits, or which an EntryIntent will.
 	Mark Mark
 	// UnconfirmedServers holds the servers on which the coin is not known to pass.

@@ -181,7 +181,8 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 		if item.outcome != OutcomePending {
 			continue
 		}
-		if item.outcome = item.decide(m.engine.Size); item.outcome != OutcomePending {
+		item.outcome = item.deferUndecidedRace(m.engine.Size, item.decide(m.engine.Size))
+		if item.outcome != OutcomePending {
 			entries, item.decidingPass = t.appendOutcome(entries, item), t.passCount
 			m.setUndecided(item.intent, false)
 			decided = append(decided, decision{item.intent, item.getReportedOutcome()})
@@ -231,7 +232,10 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 		}
 		return append(entries, saved)
 	}
-	entries = append(entries, ledger.Entry{Kind: ledger.EntryRejected, Version: spent, Reference: reference, IsInvalid: item.outcome == OutcomeInvalid})
+	entries = append(entries, ledger.Entry{
+		Kind: ledger.EntryRejected, Version: spent, Reference: reference,
+		IsInvalid: item.outcome == OutcomeInvalid, IsLostRace: item.hasLostRace(t.manager.engine.Size),
+	})
 	if held, ok := t.manager.engine.Ledger.GetHolding(spent.Coin); ok && held.Version == spent && item.outcome == OutcomeTaken {
 		entries = append(entries, item.BuildRemoval(&t.manager.engine.Ledger, spent))
 	}

@@ -14,6 +14,7 @@ import (
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/entropy"
 	"example.com/lodestone/internal/server/flowcontrol"
+	"example.com/lodestone/internal/server/freeid"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/outbox"
 	"example.com/lodestone/internal/server/overload"
@@ -72,6 +73,7 @@ type Frontend struct {
 	fixes          fixPipeline
 	flow           repairFlow
 	publicKeyQueue requestQueue
+	freeIDs        freeid.Finder
 
 	congestion overload.Detector
 	gate       overload.Gate

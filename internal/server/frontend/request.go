@@ -249,6 +249,8 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 		}
 	case request.Op == wire.OpAdmit:
 		reply.AdmissionDelay = f.gate.Admit(b.now)
+	case request.Op == wire.OpFreeIDs:
+		reply.IDRuns = f.freeIDs.ListRuns(f.config.Store, request.FreeIDs)
 	case request.Op == wire.OpPoll:
 		sender.HasOpenRepair = request.Poll.Pending != 0 && f.config.Repairs.HasOpenRepair(sender.KeyCoin)
 		reply.Notice = f.config.Subscriptions.HandlePoll(request.Poll, &sender, b.view, b.now)

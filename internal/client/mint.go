@@ -1,0 +1,17 @@
+package client
+
+import (
+	"time"
+
+	"example.com/lodestone/internal/client/mint"
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+// FindMintIDs is [mint.FindIDs].
+func (c *Client) FindMintIDs(reservations *mint.Reservations, count int, timeout time.Duration,
+	done func([]coin.ID, error),
+) Cancel {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return mint.FindIDs(&c.rpc, reservations, count, timeout, done)
+}
