@@ -13,7 +13,6 @@ In each row the deciding party sees the same state after both histories, and the
 | `last-holder-reverts-coin` | 24 servers lose a payment. | One corrupt server invents it. Nothing irreversible may follow from its word. | [The coin reverts](last-holder-reverts-coin.md) with an alert. If the payer has not spent it, the payee's repeated `receive` gets it back. |
 | `k10-restored-wallet-repeats-keyed-send`, `older-wallet-directory-pays-twice` | The lost send had this key. | It had another, so this is a new payment. | Refusing every unknown key would stop the wallet for good ([details](older-wallet-directory-pays-twice.md)). |
 | `history-reader-misses-newer-backup` | The reader had the newer backup's operations before it followed the older one. | It had not, and holds the same cursor. | [No choice of IDs helps](k10-restored-history-misreports-payments.md#no-choice-of-ids-fixes-the-rest). The page has `after_not_found`. |
-| `second-upgrade-revokes-current-tokens`, `upgrade-revokes-tokens-reissued-by-23ae138` | An earlier release issued the token after a return to it. | It issued and replaced the token before the first upgrade, and an older file is back. | [Logging the replaced digests](second-upgrade-revokes-current-tokens.md) revives that token. |
 | `k10-restored-rotate-voids-payment` | An offline `send` followed the backup. | None did, and every coin must be spendable. | A mark on the servers would cover online sends only, at a write for each. |
 | `k11-kill-after-release-repeats-mint` | The command was killed after its last write. | It exited, and the user mints again. | Keeping the operation for one more run only moves the window. |
 | `mint-retry-accepts-stale-counter` | A pending mint's votes were dropped, and the counter is an old copy. | One server's false vote was dropped, and the counter is current. | [Refusing an ID with a higher round](mint-retry-accepts-stale-counter.md) lets one server stop minting. The script depends on timing, so CI leaves it out. |
