@@ -167,11 +167,11 @@ func createFile(path string, text []byte, mode os.FileMode) error {
 
 // renameExclusively renames oldPath unless newPath exists. That is atomic on a file system with hard links.
 func renameExclusively(oldPath, newPath string) error {
-	if os.Link(oldPath, newPath) == nil {
+	if vfs.OS.Link(oldPath, newPath) == nil {
 		return os.Remove(oldPath)
 	}
 	if _, err := os.Lstat(newPath); !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or[error](err, &fs.PathError{Op: "create", Path: newPath, Err: syscall.EEXIST})
 	}
-	return os.Rename(oldPath, newPath)
+	return vfs.OS.Rename(oldPath, newPath)
 }

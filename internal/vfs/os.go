@@ -55,10 +55,6 @@ func (osFS) OpenVolatile(path string) (File, error) {
 	}
 }
 
-func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
-
-func (osFS) Link(oldPath, newPath string) error { return os.Link(oldPath, newPath) }
-
 func (osFS) Remove(path string) error { return os.Remove(path) }
 
 func (osFS) List(directory string) ([]string, error) {

@@ -153,7 +153,7 @@ func printWarning(command *cobra.Command, warning error) {
 }
 
 func addWalletFlags(command *cobra.Command) {
-	command.PersistentFlags().String(directoryFlag, "", "wallet `directory` (default $"+directoryVariable+", or lodestone/wallet in the user's configuration directory)")
+	command.PersistentFlags().String(directoryFlag, "", "wallet `directory` (default $"+directoryVariable+", or lodestone/wallet in the user's local configuration directory)")
 	command.PersistentFlags().String(passphraseFileFlag, "", "`file` that holds the passphrase (default $"+passphraseVariable+", or a prompt)")
 	_ = command.MarkPersistentFlagDirname(directoryFlag) // It fails only for an unknown flag.
 }
@@ -165,11 +165,14 @@ func getDirectory(command *cobra.Command) (string, error) {
 	if directory := cmp.Or(getString(command, directoryFlag), os.Getenv(directoryVariable)); directory != "" {
 		return directory, nil
 	}
-	base, err := os.UserConfigDir()
+	directory, warning, err := findDefaultDirectory()
 	if err != nil {
 		return "", buildUsageError("no default wallet directory (%w); pass --%s", err, directoryFlag)
 	}
-	return filepath.Join(base, "lodestone", "wallet"), nil
+	if warning != nil {
+		printWarning(command, warning)
+	}
+	return directory, command.Flags().Set(directoryFlag, directory) // A later call then repeats no warning.
 }
 
 // callWithTimeout calls call with request under the command's context and its --timeout.

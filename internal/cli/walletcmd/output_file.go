@@ -60,10 +60,10 @@ func publishMarkedFile(path, markerPath string, acceptedContent []byte, write fu
 	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil && markerPath != "" {
 		_, _ = os.Remove(markerPath), os.Link(file.Name(), markerPath) // Without the marker, a rerun is refused.
 	}
-	if err == nil && os.Link(file.Name(), path) != nil {
+	if err == nil && vfs.OS.Link(file.Name(), path) != nil {
 		// Either path exists, perhaps since the first check, or the file system has no hard links.
 		if err = checkOutputPath(path, acceptedContent); err == nil {
-			err = os.Rename(file.Name(), path)
+			err = vfs.OS.Rename(file.Name(), path)
 		}
 	}
 	_ = os.Remove(file.Name()) // It is missing after a rename.
