@@ -1,6 +1,7 @@
 package mobile
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 
@@ -26,6 +27,7 @@ var errorCodes = []struct {
 	{fleet.ErrInvalid, "malformed_input"},
 	{wallet.ErrTooLarge, "too_large"},
 	{wallet.ErrOtherFleet, "other_fleet"},
+	{wallet.ErrOutcomeUnknown, "outcome_unknown"},
 	{wallet.ErrKeyReused, "idempotency_key_reused"},
 	{wallet.ErrInsufficientCoins, "insufficient_coins"},
 	{wallet.ErrWrongAmount, "wrong_amount"},
@@ -34,6 +36,7 @@ var errorCodes = []struct {
 	{wallet.ErrUnknownCoin, "unknown_coin"},
 	{wallet.ErrAlreadyReceived, "already_received"},
 	{wallet.ErrNoQuorum, "no_quorum"},
+	{context.DeadlineExceeded, "timeout"},
 	{wallet.ErrBusy, "busy"},
 	{wallet.ErrRestoreUnfinished, "restore_unfinished"},
 }

@@ -29,11 +29,27 @@ func (w *Wallet) GetBalance() *Balance {
 
 // SendCoins returns the text of a payment of count coins. Whoever has it can take them. Store
 // idempotencyKey first: after a suspension or a kill, a call with the same key returns the same payment.
+// The code "outcome_unknown" means that the wallet's files have returned to an earlier state, and that the
+// key may have paid since: ask the payee. A key from a later [Wallet.GenerateIdempotencyKey] never gets it.
 func (w *Wallet) SendCoins(count int, idempotencyKey string) (string, error) {
+	return w.SendCoinsWithRestoreID(count, idempotencyKey, "")
+}
+
+// GenerateIdempotencyKey returns a key for a new payment. It contains the current restore ID.
+func (w *Wallet) GenerateIdempotencyKey() string { return w.getOpened().GenerateIdempotencyKey() }
+
+// SendCoinsWithRestoreID is [Wallet.SendCoins] for an app that makes its own keys.
+// restoreID is the one that was current when it made idempotencyKey, or empty.
+func (w *Wallet) SendCoinsWithRestoreID(count int, idempotencyKey, restoreID string) (string, error) {
 	if idempotencyKey == "" {
 		return "", errKeyRequired
 	}
-	sent, err := w.getOpened().Send(context.Background(), wallet.SendRequest{Count: count, IdempotencyKey: idempotencyKey})
+	id, err := wallet.ParseRestoreID(restoreID)
+	if err != nil {
+		return "", err
+	}
+	request := wallet.SendRequest{Count: count, IdempotencyKey: idempotencyKey, RestoreID: id}
+	sent, err := w.getOpened().Send(context.Background(), request)
 	if err != nil {
 		return "", err
 	}
@@ -41,7 +57,8 @@ func (w *Wallet) SendCoins(count int, idempotencyKey string) (string, error) {
 }
 
 // ReceivePayment takes the coins of payment and returns their number. It fails unless all are saved, or if requiredCount
-// is neither 0 nor their number. After the code "no_quorum", "transfer_pending", "busy" or "suspended", repeat it with the same idempotencyKey.
+// is neither 0 nor their number. After the code "no_quorum", "transfer_pending", "busy", "timeout" or "suspended",
+// repeat it with the same idempotencyKey. Each repeat returns the number again, so credit once for each key.
 func (w *Wallet) ReceivePayment(payment string, requiredCount int, idempotencyKey string) (int, error) {
 	if idempotencyKey == "" {
 		return 0, errKeyRequired

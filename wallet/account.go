@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/walletstore"
 )
 
 var (
@@ -47,13 +47,30 @@ func (h *Host) CloseAccountContext(ctx context.Context, id string, options Close
 	}
 	// A call that has passed the check of closingCount may still start a transfer.
 	for err = w.markClosed(ctx, options); errors.Is(err, errTransferPending); err = w.markClosed(ctx, options) {
-		versions := w.client.ListIntentVersions()
-		_, wait, err := w.finishOperations(ctx, nil, versions)
-		if err != nil {
+		if err := w.finishIntents(ctx); err != nil {
 			return err
-		} else if pendingCount := len(wait.results) - wait.decidedCount; pendingCount > 0 && !w.store.IsAccountClosed() {
-			return buildQuorumError(fmt.Sprintf("%d coins of wallet %q are pending", pendingCount, id), wait.cause, "the account is still open")
 		}
+	}
+	return w.syncAfter(err)
+}
+
+// finishIntents drives the pending transfers of an account that is being closed, and reports none of them.
+func (w *Wallet) finishIntents(ctx context.Context) error {
+	versions := w.client.ListIntentVersions()
+	diagnosis := w.startDiagnosis(ctx, len(versions))
+	results, err := awaitResult(ctx, len(versions), func(timeout time.Duration, done func([]client.TransferResult, error)) client.Cancel {
+		return w.client.Await(versions, timeout, done)
+	})
+	w.lastTransferSize.Store(int64(len(results)))
+	pending := slices.DeleteFunc(results, func(result client.TransferResult) bool {
+		return result.Outcome != client.OutcomePending
+	})
+	cause := diagnosis.finish(len(pending) > 0)
+	if w.store.IsAccountClosed() {
+		return nil
+	}
+	if err == nil && len(pending) > 0 {
+		err = buildQuorumError(fmt.Sprintf("%d coins of wallet %q are pending", len(pending), w.ID()), cause, "the account is still open")
 	}
 	return w.syncAfter(err)
 }
@@ -86,14 +103,14 @@ func (w *Wallet) markClosed(ctx context.Context, options CloseAccountOptions) (e
 	return err
 }
 
-// checkAccount returns the error with which a closed or closing account refuses c, or nil.
+// checkAccount returns the error with which a closed or closing account refuses a new request, or nil.
 // It still answers the repeat of a transfer, whose caller must learn whether the coins were taken.
-func (w *Wallet) checkAccount(c *change) error {
-	switch isRepeat := c.earlier != nil; {
-	case w.store.IsAccountClosed() && (!isRepeat || c.earlier.Kind == walletstore.KindSend):
+func (w *Wallet) checkAccount() error {
+	switch {
+	case w.store.IsAccountClosed():
 		return ErrAccountClosed
-	case w.closingCount.Load() > 0 && !isRepeat:
-		return delayRefusal(fmt.Errorf("%w: an account that is being closed admits none; nothing was changed", ErrBusy))
+	case w.closingCount.Load() > 0:
+		return fmt.Errorf("%w: an account that is being closed admits none; nothing was changed", ErrBusy)
 	default:
 		return nil
 	}

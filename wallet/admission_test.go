@@ -26,5 +26,7 @@ func TestRefusedCallsChangeNothing(t *testing.T) {
 	must(w.Send(t.Context(), send))
 	requireError(t, must(w.Receive(t.Context(), receive)).Err(), nil)
 	// Only an empty backlog can be filled.
-	must(w.FillBacklog())
+	defer must(w.FillBacklog())()
+	requireEqual(t, "IsRepeat of the stored send", must(w.Send(t.Context(), send)).IsRepeat, true)
+	requireEqual(t, "IsRepeat of the stored receive", must(w.Receive(t.Context(), receive)).IsRepeat, true)
 }

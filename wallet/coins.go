@@ -134,28 +134,7 @@ func convertIDs(ids []CoinID) (converted []coin.ID) {
 	return slices.Compact(converted)
 }
 
-// selectCoins returns the coins in state, or ids, each of which must be in state, if there are any.
-// With includesRotating, a coin keeps its state until its cancel or rotate is saved.
-func (w *Wallet) selectCoins(ids []coin.ID, state client.HoldingState, includesRotating bool) (versions []coin.Version, err error) {
-	isSelectable := func(holding client.Holding) bool {
-		return holding.State == state || includesRotating && holding.State == client.StateRotating && holding.IsCancelling == (state == client.StateSent)
-	}
-	for _, id := range ids {
-		holding, isHeld := w.client.GetHolding(id)
-		if !isHeld {
-			return nil, w.addRestoreState(fmt.Errorf("%w: coin %d is not in the wallet", ErrNotOwned, id))
-		} else if !isSelectable(holding) {
-			return nil, fmt.Errorf("%w: coin %d is %s, expected %s", ErrNotOwned, id, coinStates[holding.State], coinStates[state])
-		}
-		versions = append(versions, holding.Version)
-	}
-	if len(ids) == 0 {
-		holdings, _ := w.client.ListHoldings(0, 0, state, client.StateRotating)
-		for _, holding := range holdings {
-			if isSelectable(holding) {
-				versions = append(versions, holding.Version)
-			}
-		}
-	}
-	return versions, nil
+func (w *Wallet) countCoins() int {
+	balance := w.Balance()
+	return balance.Owned + balance.Sent + balance.Incoming + balance.Rotating
 }

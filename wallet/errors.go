@@ -7,6 +7,7 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/armor"
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/walletstore"
 )
@@ -48,12 +49,17 @@ var (
 	// ErrNotOwned means that a named coin is not in the state that the call requires.
 	ErrNotOwned = client.ErrNotOwned
 	// ErrNotFound means that the history has no such operation or payment.
-	ErrNotFound = errors.New("not found")
-	// ErrBusy means that the wallet, or its [Host], has too many unfinished payments, or that another call held the idempotency key until the timeout. Repeat the call later.
+	ErrNotFound = operation.ErrNotFound
+	// ErrBusy means that the wallet, or its [Host], has too many unfinished payments. The
+	// request has changed nothing, now or earlier: a repeat of a stored one never gets it. Repeat the call later.
 	ErrBusy = client.ErrBusy
 	// ErrKeyReused means that the idempotency key belongs to a different request, or to a
 	// send or mint that was lost when wallet.db was replaced by an older copy. Such a key cannot be released.
-	ErrKeyReused = walletstore.ErrKeyReused
+	ErrKeyReused = operation.ErrKeyReused
+	// ErrOutcomeUnknown means that the wallet has an open [Gap] and lacks the key of a send or mint, so a forgotten
+	// request with that key may have paid. Do not pay under another key without asking the payee. The wallet accepts
+	// the key if the request names the current restore ID, or after [Wallet.AcknowledgeGap].
+	ErrOutcomeUnknown = operation.ErrOutcomeUnknown
 )
 
 // Errors that describe coins. The Err method of a result returns them.
@@ -85,6 +91,8 @@ func convertError(err error) error {
 	switch {
 	case errors.Is(err, client.ErrClosed):
 		return ErrClosed
+	case errors.Is(err, operation.ErrInconsistent):
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	case errors.Is(err, client.ErrUndecided):
 		return fmt.Errorf("%w: %w; try again later", ErrNoQuorum, err)
 	case errors.Is(err, client.ErrInvalidOffer): // ParsePayment has excluded every other cause.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"fmt"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/admission"
+	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/walletstore"
 )
@@ -29,7 +31,7 @@ func (w *Wallet) CountStoredTokens() (count int) {
 // StorePartialReceive stores a receive of payment as version 2 of the data did if only the first coin was new.
 func (w *Wallet) StorePartialReceive(payment *Payment, key string) error {
 	digest := sha256.Sum256(payment.body)
-	w.store.AddOperation(walletstore.Operation{Kind: walletstore.KindReceive, Key: key, RequestDigest: digest[:requestDigestSize]},
+	w.store.AddOperation(walletstore.Operation{Kind: walletstore.KindReceive, Key: key, RequestDigest: digest[:operation.DigestSize]},
 		[]walletstore.OperationCoin{{Version: payment.getVersion(0), Status: walletstore.StatusSaved}})
 	return w.store.Sync()
 }
@@ -37,7 +39,7 @@ func (w *Wallet) StorePartialReceive(payment *Payment, key string) error {
 // StoreIntentWithoutOperation stores an intent for the first coin of payment that no open operation has, as version 2 of the data could.
 func (w *Wallet) StoreIntentWithoutOperation(payment *Payment) error {
 	offer := payment.buildOffers()[0]
-	w.store.Append([]client.Entry{{Kind: client.EntryIntent, Version: offer.Version, Tokens: offer.Tokens}}, nil)
+	w.operations.Append([]client.Entry{{Kind: client.EntryIntent, Version: offer.Version, Tokens: offer.Tokens}}, nil)
 	return w.store.Sync()
 }
 
@@ -50,24 +52,34 @@ func (w *Wallet) FillBacklog() (empty func(), err error) {
 // GetSeed returns the seed.
 func (w *Wallet) GetSeed() *coin.Seed { return &w.store.Seed }
 
-// ReceiveWithoutDigest starts a receive of payment without a key, as version 2 of the data stored it. It takes the coins from firstOpenIndex on, and lists the others as saved.
-func (w *Wallet) ReceiveWithoutDigest(ctx context.Context, payment *Payment, firstOpenIndex int) error {
-	plan := planOffers(payment.buildOffers(), nil)
-	for index := range firstOpenIndex {
-		plan.coins[index].Status = walletstore.StatusSaved
+// StoreReceiveWithoutDigest stores a pending receive of payment without a key, as version 2 of the data did.
+// The coins before firstOpenIndex are saved. The wallet must be reopened.
+func (w *Wallet) StoreReceiveWithoutDigest(payment *Payment, firstOpenIndex int) error {
+	change := operation.Change{Started: &operation.Record{Kind: operation.KindReceive, ReportState: operation.ReportDue}}
+	for index, offer := range payment.buildOffers() {
+		item := operation.Coin{Version: offer.Version, Status: operation.StatusSaved}
+		if index >= firstOpenIndex {
+			item.Status = operation.StatusOpen
+			change.Entries = append(change.Entries, client.Entry{Kind: client.EntryIntent, Version: offer.Version, Tokens: offer.Tokens})
+		}
+		change.Started.AddCoin(item)
 	}
-	c := change{operation: walletstore.Operation{Kind: walletstore.KindReceive, ReportState: walletstore.ReportDue}}
-	_, _, err := w.runTransfer(ctx, c, payment.CoinCount(), func() (transferPlan, error) { return plan, nil })
-	return err
+	w.store.Commit([]operation.Change{change}, nil)
+	return w.store.Sync()
 }
 
 // MintReservedID does the part of Mint that follows ReserveIDs, for one coin.
 func (w *Wallet) MintReservedID(ctx context.Context, key ed25519.PrivateKey, id CoinID) error {
-	version := coin.Version{Coin: coin.ID(id)}
-	signature := ed25519.Sign(key, coin.BuildMintMessage(w.Fleet().ID, version.Coin, w.deriveRoot(version.Next())))
-	plan := planOffers([]client.Offer{{Version: version, MintSignature: (*[ed25519.SignatureSize]byte)(signature)}}, nil)
-	_, _, err := w.runTransfer(ctx, change{operation: walletstore.Operation{Kind: walletstore.KindMint}}, 1, func() (transferPlan, error) { return plan, nil })
+	request := operation.Request{Kind: operation.KindMint, Key: fmt.Sprint(id), Offers: w.signMints(key, coin.ID(id), 1)}
+	_, err := (&call{wallet: w, coinCount: 1}).runTransfer(ctx, request, nil)
 	return err
+}
+
+// HoldKey makes a new send with key wait for its approval until release is called, which refuses it.
+func (w *Wallet) HoldKey(key string) (release func()) {
+	started := w.operations.Start(operation.Request{Kind: operation.KindSend, Key: key}, nil)
+	started.Step(0)
+	return func() { started.Abort(ErrClosed) }
 }
 
 // CountMintVotes returns the number of servers that show a vote for a mint of id.

@@ -46,7 +46,7 @@ func TestPaymentMatchesGoldenVector(t *testing.T) {
 	if payment.FleetID() != (fleet.ID{1}) || len(offers) != 1 || offers[0].Version != offer.Version || !slices.Equal(offers[0].Tokens, offer.Tokens) {
 		t.Errorf("fleet %x with offers %v, expected fleet 01 with coin 258", payment.FleetID(), offers)
 	}
-	if printed := fmt.Sprintf("%v %x %+v", payment, *payment, SendResult{Payment: payment}); printed != "[payment] [payment] {ID:0 Payment:[payment] IsRepeat:false}" {
+	if printed := fmt.Sprintf("%v %x %+v", payment, *payment, SendResult{Payment: payment}); printed != "[payment] [payment] {ID:0 Payment:[payment] IsRepeat:false State:0}" {
 		t.Errorf("payment prints as %q", printed)
 	}
 }

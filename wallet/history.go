@@ -30,12 +30,6 @@ const (
 	KindSpent OperationKind = "spent"
 )
 
-var operationKinds = [...]OperationKind{
-	walletstore.KindSend: KindSend, walletstore.KindReceive: KindReceive, walletstore.KindMint: KindMint,
-	walletstore.KindCancel: KindCancel, walletstore.KindRotate: KindRotate, walletstore.KindRepair: KindRepair,
-	walletstore.KindRestore: KindRestore, walletstore.KindSpent: KindSpent,
-}
-
 // MaxOperationCoins is the most coins that an [Operation] lists.
 const MaxOperationCoins = walletstore.MaxSummaryCoins
 
@@ -68,7 +62,7 @@ type Operation struct {
 	Coins []CoinID `json:"coins"`
 	// Servers lists the servers that a KindRepair operation fixed.
 	Servers []int `json:"servers,omitempty"`
-	// IsUndelivered means that the [Delivery] of the request, which had no key, has not written the final result.
+	// IsUndelivered means that the request had a [Deferral] and no key, and is not marked as reported.
 	IsUndelivered bool `json:"-"`
 }
 
@@ -89,16 +83,13 @@ type HistoryPage struct {
 	Operations []Operation `json:"operations"`
 	// Next is the Before or After of the next page, or 0 after the last page.
 	Next OperationID `json:"next,omitempty"`
-	// AfterNotFound means that the history lacks the operation After, as after a restore. If the restored backup is newer than one
-	// that the reader has followed, it has operations below After that the reader has not got: read from the start, and skip the known IDs.
-	AfterNotFound bool `json:"after_not_found,omitempty"`
 	// RestoreUnfinished means that the history may lack the coins that the restore finds; see [ErrRestoreUnfinished].
 	RestoreUnfinished bool `json:"restore_unfinished,omitempty"`
 }
 
-// History returns a page of operations. It asks no server. A reader that always passes the last
-// ID that it got as After misses no operation that is added later, also if a restore has lost that one; see [HistoryPage.AfterNotFound]. The errors to expect are [ErrInvalidRequest],
-// and [ErrNotFound] for an After that the history lacks and that is ahead of the clock, so that a new ID could be below it.
+// History returns a page of operations. It asks no server and changes nothing. A reader that always passes the last
+// ID that it got as After misses no operation: if a restore has lost that one, the error is a [CursorError].
+// The other error to expect is [ErrInvalidRequest].
 func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
 	page := HistoryPage{Operations: []Operation{}, RestoreUnfinished: w.client.IsRestoring()}
 	cursor, isAscending := max(query.Before, query.After), query.IsAscending || query.After != 0
@@ -108,13 +99,9 @@ func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
 	if err := checkLimit(query.Limit); err != nil {
 		return page, err
 	}
-	if query.After != 0 {
-		last, err := w.store.FindSummary(uint64(cursor))
-		if page.AfterNotFound = last == nil; err != nil || last == nil && walletstore.IsFutureID(uint64(cursor), time.Now()) {
-			return page, cmp.Or(err, buildOperationError(cursor))
-		}
+	if err := w.checkCursor(query.After); err != nil {
+		return page, err
 	}
-	var unreported []*walletstore.Operation
 	for operation, err := range w.store.ListSummaries(uint64(cursor), isAscending) {
 		if err != nil {
 			return page, err
@@ -123,11 +110,9 @@ func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
 			page.Next = page.Operations[query.Limit-1].ID
 			break
 		}
-		if page.Operations = append(page.Operations, convertOperation(operation)); isUnreported(operation) {
-			unreported = append(unreported, operation)
-		}
+		page.Operations = append(page.Operations, convertOperation(operation))
 	}
-	return page, w.reportHistory(unreported...)
+	return page, nil
 }
 
 // Operation returns one item of the history. The error to expect is [ErrNotFound].
@@ -136,7 +121,7 @@ func (w *Wallet) Operation(id OperationID) (Operation, error) {
 	if operation == nil {
 		return Operation{}, cmp.Or(err, buildOperationError(id))
 	}
-	return convertOperation(operation), w.reportHistory(operation)
+	return convertOperation(operation), nil
 }
 
 func buildOperationError(id OperationID) error {
@@ -145,7 +130,7 @@ func buildOperationError(id OperationID) error {
 
 func convertOperation(operation *walletstore.Operation) Operation {
 	converted := Operation{
-		ID: OperationID(operation.ID), Kind: operationKinds[operation.Kind], Time: operation.Time,
+		ID: OperationID(operation.ID), Kind: OperationKind(operation.Kind.String()), Time: operation.Time,
 		IdempotencyKey: operation.Key, CoinCount: operation.CountCoins(), Servers: listServers(operation.Servers),
 		BalanceChange: operation.BalanceChange, ClaimTime: operation.ClaimTime, IsUndelivered: operation.ReportState >= walletstore.DeliveryDue,
 		AlreadyReceived: operation.StatusCounts[walletstore.StatusAdopted],

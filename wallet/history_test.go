@@ -2,6 +2,7 @@ package wallet_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -64,7 +65,10 @@ func TestPaymentIDsDoNotRepeatAfterARestoreOrRollback(t *testing.T) {
 		for _, id := range staleIDs {
 			_, err := w.Cancel(t.Context(), wallet.CancelRequest{PaymentID: id})
 			requireError(t, err, wallet.ErrNotFound)
-			later := must(w.History(wallet.HistoryQuery{After: id})).Operations
+			_, err = w.History(wallet.HistoryQuery{After: id})
+			cursor, isUnknown := errors.AsType[*wallet.CursorError](err)
+			requireEqual(t, "the lost ID is an unknown cursor", isUnknown, true)
+			later := must(w.History(wallet.HistoryQuery{After: cursor.Preceding, IsAscending: true})).Operations
 			sends := slices.DeleteFunc(later, func(operation wallet.Operation) bool { return operation.Kind != wallet.KindSend })
 			requireEqual(t, "number of sends after a lost ID", len(sends), 5)
 		}

@@ -5,14 +5,13 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"strconv"
 	"time"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/textinput"
-	"example.com/lodestone/internal/walletstore"
 )
 
 // MintRequest is the argument of [Wallet.Mint].
@@ -24,8 +23,10 @@ type MintRequest struct {
 	Count int
 	// IdempotencyKey is optional; see [MaxIdempotencyKeySize].
 	IdempotencyKey string
-	// Delivery is optional.
-	Delivery *Delivery[TransferResult]
+	// RestoreID is optional: the [Gap.RestoreID] that was current when the caller created IdempotencyKey.
+	RestoreID RestoreID
+	// Deferral is optional.
+	Deferral *Deferral
 }
 
 // Mint creates coins with the next unused IDs in this wallet. The IDs are
@@ -33,36 +34,39 @@ type MintRequest struct {
 // one ID. The errors to expect are [ErrOtherFleet], [ErrNoQuorum] and
 // [ErrStaleMintCounter], after which nothing was reserved.
 func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult, error) {
-	identity := requestIdentity{kind: walletstore.KindMint, key: request.IdempotencyKey, parameters: []byte(strconv.Itoa(request.Count)), hasDelivery: request.Delivery != nil}
-	identity.coinCount = request.Count
-	return runChange(ctx, w, identity, func(ctx context.Context, c change) (TransferResult, error) {
-		if err := checkCoinCount(request.Count); err != nil {
-			return TransferResult{}, err
+	if err := checkCoinCount(request.Count); err != nil {
+		return TransferResult{}, fmt.Errorf("mint: %w", err)
+	}
+	release := func() {}
+	defer func() { release() }()
+	c := call{wallet: w, coinCount: request.Count, approve: func(ctx context.Context, started *operation.Call) error {
+		key, err := w.loadMintKey(ctx, request.KeyPath)
+		if err != nil {
+			return err
 		}
-		var plan transferPlan
-		if c.earlier == nil {
-			if err := request.Delivery.confirmChange(); err != nil {
-				return TransferResult{}, err
-			}
-			key, err := w.loadMintKey(ctx, request.KeyPath)
-			if err != nil {
-				return TransferResult{}, err
-			}
-			firstID, err := w.reserveIDs(ctx, request.KeyPath, request.Count)
-			if err == nil {
-				defer w.runningMints.Delete(firstID)
-				err = w.checkMintKey(key, request.KeyPath) // The reservation's replies may have shown a succession.
-			}
-			if err != nil {
-				return TransferResult{}, err
-			}
-			plan = planOffers(buildInParallel(request.Count, func(index int) client.Offer {
-				version := coin.Version{Coin: firstID + coin.ID(index)}
-				signature := ed25519.Sign(key, coin.BuildMintMessage(w.Fleet().ID, version.Coin, w.deriveRoot(version.Next())))
-				return client.Offer{Version: version, MintSignature: (*[ed25519.SignatureSize]byte)(signature)}
-			}), nil)
+		firstID, err := w.reserveIDs(ctx, request.KeyPath, request.Count)
+		if err != nil {
+			return err
 		}
-		return w.runAndReportTransfer(ctx, c, request.Delivery, request.Count, func() (transferPlan, error) { return plan, nil })
+		release = func() { w.runningMints.Delete(firstID) }
+		// The reservation's replies may have shown a succession.
+		if err := w.checkMintKey(key, request.KeyPath); err != nil {
+			return err
+		}
+		started.Supply(w.signMints(key, firstID, request.Count))
+		return nil
+	}}
+	return c.runTransfer(ctx, operation.Request{
+		Kind: operation.KindMint, Count: request.Count,
+		Key: request.IdempotencyKey, RestoreID: findRestoreID(request.IdempotencyKey, request.RestoreID),
+	}, request.Deferral)
+}
+
+func (w *Wallet) signMints(key ed25519.PrivateKey, firstID coin.ID, count int) []client.Offer {
+	return buildInParallel(count, func(index int) client.Offer {
+		version := coin.Version{Coin: firstID + coin.ID(index)}
+		signature := ed25519.Sign(key, coin.BuildMintMessage(w.Fleet().ID, version.Coin, w.deriveRoot(version.Next())))
+		return client.Offer{Version: version, MintSignature: (*[ed25519.SignatureSize]byte)(signature)}
 	})
 }
 

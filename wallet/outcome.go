@@ -5,8 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/walletstore"
+	"example.com/lodestone/internal/client/operation"
 )
 
 // Outcome is the result of a transfer for one coin.
@@ -16,7 +15,8 @@ type Outcome string
 const (
 	// OutcomeSaved means that the wallet owns the coin, and that this survives the rollback of 6 servers.
 	OutcomeSaved Outcome = "saved"
-	// OutcomeAlreadyReceived means that an earlier call, or a copy of the wallet, credited the coin. It is not new money.
+	// OutcomeAlreadyReceived means that the wallet or a copy credited the coin under another key, or none.
+	// It is not new money.
 	OutcomeAlreadyReceived Outcome = "already_received"
 	// OutcomePending means that too few servers answered in time. The transfer is stored;
 	// [Wallet.Run], [Wallet.Resume] or the same request finishes it.
@@ -29,8 +29,8 @@ const (
 )
 
 var outcomes = [...]Outcome{
-	walletstore.StatusSaved: OutcomeSaved, walletstore.StatusAdopted: OutcomeAlreadyReceived,
-	walletstore.StatusOpen: OutcomePending, walletstore.StatusGone: OutcomeTaken, walletstore.StatusInvalid: OutcomeInvalid,
+	operation.StatusSaved: OutcomeSaved, operation.StatusAdopted: OutcomeAlreadyReceived,
+	operation.StatusOpen: OutcomePending, operation.StatusGone: OutcomeTaken, operation.StatusInvalid: OutcomeInvalid,
 }
 
 // CoinOutcome is one coin of a [TransferResult].
@@ -43,7 +43,8 @@ type CoinOutcome struct {
 type TransferResult struct {
 	// ID is the operation in [Wallet.History], or 0 if the call stored none.
 	ID OperationID `json:"id,omitempty"`
-	// IsRepeat means that an earlier call started the transfer. The counts include the coins that it reported.
+	// IsRepeat means that an earlier call, perhaps in a copy of the wallet, started the transfer.
+	// The counts include the coins that it reported.
 	IsRepeat bool `json:"is_repeat,omitempty"`
 	// The number of coins with each outcome.
 	Saved           int `json:"saved"`
@@ -53,41 +54,31 @@ type TransferResult struct {
 	Invalid         int `json:"invalid"`
 	// Coins is ascending by ID.
 	Coins []CoinOutcome `json:"coins"`
-	cause string
+	// Unreported is the argument of [Wallet.MarkReported] after a call with a [Deferral].
+	Unreported []OperationID `json:"-"`
+	cause      string
 	// isAccountClosed means that nothing will finish the pending coins.
 	isAccountClosed bool
 }
 
-// buildTransferResult is the only source of a TransferResult, so that a first answer, its repeats and the history agree.
-func buildTransferResult(operation *walletstore.Operation, isRepeat bool, cause string) TransferResult {
-	result := TransferResult{ID: OperationID(operation.ID), IsRepeat: isRepeat, Coins: make([]CoinOutcome, len(operation.Coins)), cause: cause}
-	counts := [...]*int{
-		walletstore.StatusSaved: &result.Saved, walletstore.StatusAdopted: &result.AlreadyReceived,
-		walletstore.StatusOpen: &result.Pending, walletstore.StatusGone: &result.Taken, walletstore.StatusInvalid: &result.Invalid,
+func (c *call) buildTransferResult(stored operation.Result) TransferResult {
+	result := TransferResult{
+		ID: OperationID(stored.ID), IsRepeat: stored.IsRepeat, Coins: make([]CoinOutcome, len(stored.Coins)),
+		cause: c.cause, isAccountClosed: c.wallet.store.IsAccountClosed(),
 	}
-	for index, item := range operation.Coins {
+	for _, id := range stored.Unreported {
+		result.Unreported = append(result.Unreported, OperationID(id))
+	}
+	counts := [...]*int{
+		operation.StatusSaved: &result.Saved, operation.StatusAdopted: &result.AlreadyReceived,
+		operation.StatusOpen: &result.Pending, operation.StatusGone: &result.Taken, operation.StatusInvalid: &result.Invalid,
+	}
+	for index, item := range stored.Coins {
 		result.Coins[index] = CoinOutcome{CoinID(item.Coin), outcomes[item.Status]}
 		*counts[item.Status]++
 	}
 	slices.SortFunc(result.Coins, func(a, b CoinOutcome) int { return cmp.Compare(a.ID, b.ID) })
 	return result
-}
-
-// mergeOperations returns an operation without an ID that has each spent version of operations once. Of
-// the operations that share a transfer, the one that got the coin has its outcome, or else the last.
-func mergeOperations(operations []*walletstore.Operation) *walletstore.Operation {
-	var merged walletstore.Operation
-	indexes := map[coin.Version]int{}
-	for _, operation := range operations {
-		for _, item := range operation.Coins {
-			if index, isListed := indexes[item.Version]; !isListed {
-				indexes[item.Version], merged.Coins = len(merged.Coins), append(merged.Coins, item)
-			} else if merged.Coins[index].Status != walletstore.StatusSaved {
-				merged.Coins[index] = item
-			}
-		}
-	}
-	return &merged
 }
 
 // Err returns nil if every coin was saved. Otherwise it wraps the first that

@@ -107,8 +107,8 @@ func TestPendingReceiveWithoutAKeyIsReportedOnce(t *testing.T) {
 		{func(shop *testWallet, _ wallet.OperationID, _ *wallet.Payment) { finishInBackground(shop) }, "[saved]"},
 		{func(shop *testWallet, id wallet.OperationID, _ *wallet.Payment) {
 			finishInBackground(shop)
-			requireEqual(t, "saved count in the history", must(shop.Operation(id)).Saved, 1)
-		}, "[already_received]"},
+			requireEqual(t, "saved count in the history", must(shop.Operation(id)).Saved, 1) // A read is no report.
+		}, "[saved]"},
 		{func(shop *testWallet, _ wallet.OperationID, payment *wallet.Payment) {
 			requireOutcomes(t, must(shop.Receive(t.Context(), wallet.ReceiveRequest{Payment: payment, IdempotencyKey: "order"})), "[saved]")
 		}, "[already_received]"},

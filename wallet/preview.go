@@ -73,7 +73,7 @@ func (w *Wallet) PreviewPayment(ctx context.Context, payment *Payment) (PaymentP
 		return PaymentPreview{}, fmt.Errorf("preview: %w", err)
 	}
 	offers := payment.buildOffers()
-	isCredited, err := w.findCreditedOffers(offers)
+	credits, err := w.operations.FindCredits(offers)
 	if err != nil {
 		return PaymentPreview{}, fmt.Errorf("preview: %w", err)
 	}
@@ -91,7 +91,8 @@ func (w *Wallet) PreviewPayment(ctx context.Context, payment *Payment) (PaymentP
 		client.HealthSpent: &preview.Taken, client.HealthUnknownCoin: &preview.Invalid, client.HealthNoQuorum: &preview.NoQuorum,
 	}
 	for _, status := range statuses {
-		if holding, isHeld := w.client.GetHolding(status.Coin); isCredited[status.Version] || isHeld && holding.Version == status.Next() {
+		_, isCredited := credits[status.Version]
+		if holding, isHeld := w.client.GetHolding(status.Coin); isCredited || isHeld && holding.Version == status.Next() {
 			preview.AlreadyReceived++
 		} else {
 			*counts[status.Health]++

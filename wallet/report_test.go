@@ -161,16 +161,13 @@ func TestRepeatedCancelOmitsCoinsThatWerePaidAgain(t *testing.T) {
 }
 
 func TestRepeatedCancelReportsCoinsThatWereOnlyRotatedSince(t *testing.T) {
-	errOutput := errors.New("closed output")
-	failingDelivery := &wallet.Delivery[wallet.TransferResult]{Deliver: func(wallet.TransferResult) error { return errOutput }}
 	for _, selector := range []string{"all", "coins", "returned"} {
 		payer, payee := createTestWallet(t, 2), createTestWallet(t, 0)
-		request := wallet.CancelRequest{All: true, Delivery: failingDelivery}
+		request := wallet.CancelRequest{All: true, Deferral: &wallet.Deferral{}}
 		if ids := must(payer.Operation(sendCoins(t, payer.Wallet, 2).ID)).Coins; selector == "coins" {
 			request.All, request.Coins = false, ids
 		}
-		_, err := payer.Cancel(t.Context(), request)
-		requireError(t, err, errOutput)
+		must(payer.Cancel(t.Context(), request))
 		requireOutcomes(t, must(payer.Rotate(t.Context(), wallet.RotateRequest{})), "[saved saved]")
 		expected := "[saved saved]"
 		if selector == "returned" {
@@ -178,29 +175,26 @@ func TestRepeatedCancelReportsCoinsThatWereOnlyRotatedSince(t *testing.T) {
 			receivePayment(t, payer.Wallet, sendCoins(t, payee.Wallet, 1).Payment)
 			expected = "[saved]"
 		}
-		request.Delivery = &wallet.Delivery[wallet.TransferResult]{}
 		result, err := payer.Cancel(t.Context(), request)
 		requireError(t, err, nil)
 		requireOutcomes(t, result, expected)
 	}
 }
 
-func TestResumeReportsWhatADeliveryLeftPending(t *testing.T) {
-	shop, delivery := createTestWallet(t, 0), &wallet.Delivery[wallet.TransferResult]{}
-	request := wallet.ReceiveRequest{Payment: sendCoins(t, createTestWallet(t, 1).Wallet, 1).Payment, Delivery: delivery}
+func TestResumeReportsWhatADeferredCallLeftPending(t *testing.T) {
+	shop := createTestWallet(t, 0)
+	request := wallet.ReceiveRequest{Payment: sendCoins(t, createTestWallet(t, 1).Wallet, 1).Payment, Deferral: &wallet.Deferral{}}
 	runWithoutQuorum(t, func(ctx context.Context) { requireOutcomes(t, must(shop.Receive(ctx, request)), "[pending]") })
 	runUntilOwned(t, shop, 1)
-	requireOutcomes(t, must(shop.ResumeWithDelivery(t.Context(), delivery)), "[saved]")
+	requireOutcomes(t, resumeAsCommand(t, shop), "[saved]")
 	requireOutcomes(t, must(shop.Receive(t.Context(), request)), "[already_received]")
 }
 
 // The migration cannot give a partly saved receive its digest, so only a resume can report it.
 func TestPartlySavedReceiveOfVersion2IsReportedOnce(t *testing.T) {
 	partial, shop := sendCoins(t, createTestWallet(t, 2).Wallet, 2).Payment, createTestWallet(t, 0)
-	runWithoutQuorum(t, func(ctx context.Context) {
-		requireError(t, shop.ReceiveWithoutDigest(ctx, partial, 1), nil)
-		shop.reopen(t)
-	})
+	requireError(t, shop.StoreReceiveWithoutDigest(partial, 1), nil)
+	shop.reopen(t)
 	runUntilOwned(t, shop, 1)
 	shop.reopen(t)
 	requireOutcomes(t, must(shop.Resume(t.Context())), "[saved saved]")
@@ -209,30 +203,42 @@ func TestPartlySavedReceiveOfVersion2IsReportedOnce(t *testing.T) {
 
 func TestResumeReportsAPendingReceiveOfVersion2ThatADaemonFinished(t *testing.T) {
 	payment, shop := sendCoins(t, createTestWallet(t, 2).Wallet, 2).Payment, createTestWallet(t, 0)
-	runWithoutQuorum(t, func(ctx context.Context) {
-		requireError(t, shop.ReceiveWithoutDigest(ctx, payment, 0), nil)
-		shop.reopen(t)
-	})
+	requireError(t, shop.StoreReceiveWithoutDigest(payment, 0), nil)
+	shop.reopen(t)
 	runUntilOwned(t, shop, 2)
 	shop.reopen(t)
-	requireOutcomes(t, must(shop.ResumeWithDelivery(t.Context(), &wallet.Delivery[wallet.TransferResult]{})), "[saved saved]")
+	requireOutcomes(t, resumeAsCommand(t, shop), "[saved saved]")
 	requireOutcomes(t, receivePayment(t, shop.Wallet, payment), "[already_received already_received]")
 }
 
-func TestResumeEndsOnlyAWhollyCancelledUndeliveredSend(t *testing.T) {
-	w, errOutput := createTestWallet(t, 6), errors.New("output failed")
-	var sends []wallet.Operation
-	for count := 1; count <= 3; count++ {
-		_, err := w.Send(t.Context(), wallet.SendRequest{Count: count, Delivery: &wallet.Delivery[wallet.SendResult]{Deliver: func(sent wallet.SendResult) error {
-			sends = append(sends, must(w.Operation(sent.ID)))
-			return errOutput
-		}}})
-		requireError(t, err, errOutput)
+// resumeAsCommand resumes under a deferral, and marks the result as reported.
+func resumeAsCommand(t *testing.T, w *testWallet) wallet.TransferResult {
+	result := must(w.ResumeDeferred(t.Context()))
+	requireError(t, w.MarkReported(result.Unreported...), nil)
+	return result
+}
+
+func TestDeferredSendIsRepeatedWithItsStateUntilItIsReported(t *testing.T) {
+	w := createTestWallet(t, 10)
+	send := func(count int, repeatsOnly bool) (wallet.SendResult, error) {
+		return w.Send(t.Context(), wallet.SendRequest{Count: count, Deferral: &wallet.Deferral{RepeatsOnly: repeatsOnly}})
 	}
-	requireOutcomes(t, must(w.Cancel(t.Context(), wallet.CancelRequest{Coins: []wallet.CoinID{sends[0].Coins[0], sends[1].Coins[0]}})), "[saved saved]")
+	var sends []wallet.SendResult
+	for count := 1; count <= 4; count++ {
+		sends = append(sends, must(send(count, false)))
+	}
+	cancelled := []wallet.CoinID{must(w.Operation(sends[0].ID)).Coins[0], must(w.Operation(sends[1].ID)).Coins[0]}
+	requireOutcomes(t, must(w.Cancel(t.Context(), wallet.CancelRequest{Coins: cancelled})), "[saved saved]")
+	receivePayment(t, w.Wallet, sends[2].Payment)
 	requireOutcomes(t, must(w.Resume(t.Context())), "[]")
 	w.reopen(t)
-	for index, expected := range []bool{false, true, true} {
-		requireEqual(t, fmt.Sprint("IsUndelivered of send ", index), must(w.Operation(sends[index].ID)).IsUndelivered, expected)
+	states := []wallet.PaymentState{wallet.PaymentCancelled, wallet.PaymentPartlyCancelled, wallet.PaymentClaimed, wallet.PaymentOpen}
+	for index, expected := range states {
+		repeat := must(send(index+1, true))
+		requireEqual(t, "ID of the repeat", repeat.ID, sends[index].ID)
+		requireEqual(t, "state of the repeat", repeat.State, expected)
+		requireError(t, w.MarkReported(repeat.ID), nil)
+		_, err := send(index+1, true)
+		requireError(t, err, wallet.ErrNoRepeat)
 	}
 }

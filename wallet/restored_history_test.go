@@ -3,7 +3,9 @@ package wallet_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"example.com/lodestone/wallet"
@@ -93,7 +95,12 @@ func TestHistoryTellsAReaderThatItsCursorIsMissing(t *testing.T) {
 	newer := must(original.Backup(wallet.BackupOptions{}))
 	cursor := sendCoins(t, restoreBackup(t, older).Wallet, 1).ID
 	restored := restoreBackup(t, newer)
-	for after, expected := range map[wallet.OperationID]bool{0: false, unread: false, cursor: true} {
-		requireEqual(t, fmt.Sprint("AfterNotFound for ", after), must(restored.History(wallet.HistoryQuery{After: after})).AfterNotFound, expected)
-	}
+	must(restored.History(wallet.HistoryQuery{After: unread}))
+	_, err := restored.History(wallet.HistoryQuery{After: cursor})
+	requireError(t, err, wallet.ErrUnknownCursor)
+	unknown, _ := errors.AsType[*wallet.CursorError](err)
+	requireEqual(t, "preceding operation", unknown.Preceding, unread)
+	page := must(restored.History(wallet.HistoryQuery{After: unknown.ResumeAfter, IsAscending: true}))
+	hasUnread := slices.ContainsFunc(page.Operations, func(operation wallet.Operation) bool { return operation.ID == unread })
+	requireEqual(t, "the resumed read has the unread send", hasUnread, true)
 }

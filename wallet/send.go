@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
-	"time"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/admission"
+	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/walletstore"
 )
@@ -20,9 +20,10 @@ type SendRequest struct {
 	Coins []CoinID
 	// IdempotencyKey is optional; see [MaxIdempotencyKeySize].
 	IdempotencyKey string
-	// Delivery is optional. Without a key, the repeat of an undelivered payment never delivers a void one: it makes a new payment
-	// after a whole cancel, and returns [ErrPending] before that. After a claim it calls DeliverClaim and returns [ErrSpent], until [Wallet.Resend].
-	Delivery *Delivery[SendResult]
+	// RestoreID is optional: the [Gap.RestoreID] that was current when the caller created IdempotencyKey.
+	RestoreID RestoreID
+	// Deferral is optional.
+	Deferral *Deferral
 }
 
 // SendResult is a result of [Wallet.Send].
@@ -31,134 +32,106 @@ type SendResult struct {
 	ID       OperationID
 	Payment  *Payment
 	IsRepeat bool
+	// State is what the wallet knows to have become of the payment. Only that of a repeat can differ from PaymentOpen.
+	State PaymentState
 }
+
+// PaymentState is what has become of a payment.
+type PaymentState uint8
+
+// The payment states. Of those that apply, a payment has the last.
+const (
+	// PaymentOpen means that no coin is known to be claimed or taken back.
+	PaymentOpen PaymentState = iota
+	// PaymentPartlyCancelled means that some coin was taken back.
+	PaymentPartlyCancelled
+	// PaymentCancelled means that every coin was taken back.
+	PaymentCancelled
+	// PaymentCancelling means that a coin has a pending cancel.
+	PaymentCancelling
+	// PaymentClaimed means that some coin was claimed.
+	PaymentClaimed
+)
 
 // Send marks coins as sent, durably, and returns their payment. It asks no
 // server. The coins stay in the wallet, and are repaired, until it sees them
 // claimed or [Wallet.Cancel] takes them back. The errors to expect are
-// [ErrInsufficientCoins], [ErrNotOwned], [ErrTooLarge] and [ErrBusy].
+// [ErrInsufficientCoins], [ErrNotOwned], [ErrTooLarge], [ErrBusy] and [ErrOutcomeUnknown].
 //
 // During an unfinished restore it first asks the servers which coins are spent, and may return [ErrNoQuorum].
 func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, error) {
-	complete, err := w.admitSend(request.Count + len(request.Coins))
+	result, err := w.runSend(ctx, request)
 	if err != nil {
-		return SendResult{}, err
+		return SendResult{}, fmt.Errorf("send: %w", err)
 	}
-	defer complete()
-	ids := convertIDs(request.Coins)
-	identity := requestIdentity{kind: walletstore.KindSend, key: request.IdempotencyKey, parameters: fmt.Append(nil, request.Count, ids), hasDelivery: request.Delivery != nil}
-	identity.coinCount = request.Count + len(ids)
-	if identity.hasDelivery && identity.key == "" {
-		identity.parameters = fmt.Appendf(nil, "%d %v %s", request.Count, request.Coins, request.Delivery.Destination)
+	if result.IsRepeat {
+		return SendResult{OperationID(result.ID), w.derivePayment(result.Coins), true, findPaymentState(result)}, nil
 	}
-	return runChange(ctx, w, identity, func(ctx context.Context, c change) (SendResult, error) {
-		if c.earlier != nil && identity.key != "" {
-			return reportResult(w, request.Delivery, w.buildRepeatedSend(c.earlier))
+	w.sends.addOffers(result.Offers)
+	return SendResult{ID: OperationID(result.ID), Payment: buildPayment(w.Fleet().ID, result.Offers)}, nil
+}
+
+func (w *Wallet) runSend(ctx context.Context, request SendRequest) (operation.Result, error) {
+	if request.Count != 0 && len(request.Coins) > 0 {
+		return operation.Result{}, fmt.Errorf("%w: both count and coins are set, expected one of them", ErrInvalidRequest)
+	}
+	count := request.Count + len(convertIDs(request.Coins))
+	if err := cmp.Or(checkCoinCount(count), w.Err()); err != nil {
+		return operation.Result{}, err
+	}
+	// The digest of a deferred send has the coins in the caller's order.
+	var ids []coin.ID
+	for _, id := range request.Coins {
+		ids = append(ids, coin.ID(id))
+	}
+	limiter, admittedCost := &w.host.connection.Limiter, 0
+	defer func() { limiter.Complete(admittedCost) }()
+	// The client admits the transfers, because they outlast their calls. A repeat needs no admission.
+	c := call{wallet: w, coinCount: count, approve: func(ctx context.Context, _ *operation.Call) error {
+		if err := limiter.Admit(admission.ComputeCost(count), admission.SendLimit); err != nil {
+			return err
 		}
-		if c.earlier != nil {
-			if result, isCancelled, err := w.redeliverPayment(request.Delivery, c.earlier); !isCancelled || err != nil {
-				return result, err
-			}
-		}
-		if request.Count != 0 && ids != nil {
-			return SendResult{}, fmt.Errorf("%w: both count and coins are set, expected one of them", ErrInvalidRequest)
-		}
-		count := request.Count + len(ids)
-		if err := checkCoinCount(count); err != nil {
-			return SendResult{}, err
-		}
-		if err := request.Delivery.confirmChange(); err != nil {
-			return SendResult{}, err
-		}
+		admittedCost = admission.ComputeCost(count)
 		if w.client.IsRestoring() && !w.hasRemovedSpentCoins.Load() {
 			if _, err := w.removeSpentCoins(ctx); err != nil {
-				return SendResult{}, fmt.Errorf("nothing was sent: %w", err)
+				return fmt.Errorf("nothing was sent: %w", err)
 			}
 		}
-		reference := w.store.BeginOperation(c.operation)
-		defer w.store.EndOperation(reference)
-		// A sync cannot be abandoned, so ctx does not apply.
-		offers, err := awaitResult(context.Background(), 0, func(_ time.Duration, done func([]client.Offer, error)) client.Cancel {
-			w.selectionMutex.Lock()
-			defer w.selectionMutex.Unlock()
-			if err := w.checkSendable(ids, count); err != nil {
-				done(nil, err)
-			} else {
-				w.client.Send(ids, count, reference, done)
-			}
-			return nil
-		})
-		if err != nil {
-			return SendResult{}, err
-		}
-		w.sends.addOffers(offers)
-		c.operation.ID = w.store.GetOperationID(reference)
-		return reportResult(w, request.Delivery, SendResult{ID: OperationID(c.operation.ID), Payment: buildPayment(w.Fleet().ID, offers)}, &c.operation)
-	})
+		return nil
+	}}
+	return c.runRequest(ctx, operation.Request{
+		Kind: operation.KindSend, Count: request.Count, IDs: ids,
+		Key: request.IdempotencyKey, RestoreID: findRestoreID(request.IdempotencyKey, request.RestoreID),
+	}, request.Deferral)
 }
 
-func (w *Wallet) buildRepeatedSend(send *walletstore.Operation) SendResult {
-	return SendResult{ID: OperationID(send.ID), Payment: w.derivePayment(send), IsRepeat: true}
-}
-
-// redeliverPayment repeats the unreported send. isCancelled means that it has ended send without a result, so that a new payment is due.
-func (w *Wallet) redeliverPayment(delivery *Delivery[SendResult], send *walletstore.Operation) (result SendResult, isCancelled bool, err error) {
-	hasPendingCancel := slices.ContainsFunc(send.Coins, func(item walletstore.OperationCoin) bool {
-		holding, _ := w.client.GetHolding(item.Coin)
-		return holding.Version == item.Version && holding.IsCancelling
-	})
-	// The ledger is ahead of the history by the running commit.
-	if send, err = w.readOutcomes(send.ID, false); err != nil {
-		return SendResult{}, false, err
+func findPaymentState(send operation.Result) PaymentState {
+	var counts [operation.StatusLimit]int
+	for _, item := range send.Coins {
+		counts[item.Status]++
 	}
-	result = w.buildRepeatedSend(send)
 	switch {
-	case send.StatusCounts[walletstore.StatusGone] > 0:
-		// send stays unreported, or a loop that repeats every failure would pay again.
-		_, err = reportResult(w, &Delivery[SendResult]{Deliver: delivery.DeliverClaim}, result)
-		return SendResult{}, false, cmp.Or(err, fmt.Errorf("%w: payment %d, which an interrupted run of this request made, has been claimed, so its payee is paid; "+
-			"nothing was sent; for a new payment, add an idempotency key, or first end that one with resend", ErrSpent, send.ID))
-	case hasPendingCancel:
-		return SendResult{}, false, fmt.Errorf("%w: payment %d, which an interrupted run of this request made, is being cancelled; "+
-			"nothing was sent, resume the cancel first", ErrPending, send.ID)
-	case send.StatusCounts[walletstore.StatusSaved] > 0 && send.StatusCounts[walletstore.StatusOpen] > 0:
-		return SendResult{}, false, fmt.Errorf("%w: payment %d, which an interrupted run of this request made, is cancelled only in part; "+
-			"nothing was sent, cancel the rest first", ErrPending, send.ID)
-	case send.StatusCounts[walletstore.StatusSaved] > 0:
-		_, err = reportResult(w, nil, SendResult{}, send)
-		return SendResult{}, true, err
+	case counts[operation.StatusGone] > 0:
+		return PaymentClaimed
+	case send.IsCancelling:
+		return PaymentCancelling
+	case counts[operation.StatusSaved] == 0:
+		return PaymentOpen
+	case counts[operation.StatusOpen] > 0:
+		return PaymentPartlyCancelled
 	default:
-		result, err = reportResult(w, delivery, result, send)
-		return result, false, err
+		return PaymentCancelled
 	}
-}
-
-// Resend is [Wallet.Payment] for a program that uses a [Delivery]. Afterwards the send of id counts as reported.
-func (w *Wallet) Resend(id OperationID, delivery *Delivery[SendResult]) (SendResult, error) {
-	send, err := w.findSend(id)
-	if err != nil {
-		return SendResult{}, err
-	}
-	return reportResult(w, delivery, w.buildRepeatedSend(send), send)
-}
-
-func (w *Wallet) checkSendable(ids []coin.ID, count int) (err error) {
-	if ids != nil {
-		_, err = w.selectCoins(ids, client.StateOwned, false)
-	} else if ownedCount := w.Balance().Owned; count > ownedCount {
-		err = w.addRestoreState(fmt.Errorf("%w: %d requested, %d owned", ErrInsufficientCoins, count, ownedCount))
-	}
-	return err
 }
 
 // Payment returns the payment that [Wallet.Send] returned with id, even if it
 // was claimed or cancelled since. The error to expect is [ErrNotFound].
 func (w *Wallet) Payment(id OperationID) (*Payment, error) {
-	operation, err := w.findSend(id)
+	send, err := w.operations.FindSend(uint64(id))
 	if err != nil {
 		return nil, err
 	}
-	return w.derivePayment(operation), nil
+	return w.derivePayment(send.Coins), nil
 }
 
 // FindPayment returns the ID that [Wallet.Send] returned with payment. The error to expect is [ErrNotFound].
@@ -180,17 +153,9 @@ func hasCoinsOf(operation *walletstore.Operation, payment *Payment) bool {
 	return isEqual
 }
 
-func (w *Wallet) findSend(id OperationID) (*walletstore.Operation, error) {
-	operation, err := w.store.FindOperation(uint64(id))
-	if operation == nil || operation.Kind != walletstore.KindSend {
-		return nil, cmp.Or(err, fmt.Errorf("%w: the history has no send with ID %d", ErrNotFound, id))
-	}
-	return operation, nil
-}
-
-func (w *Wallet) derivePayment(operation *walletstore.Operation) *Payment {
-	return buildPayment(w.Fleet().ID, buildInParallel(len(operation.Coins), func(index int) client.Offer {
-		return w.deriveOffer(operation.Coins[index].Version)
+func (w *Wallet) derivePayment(coins []operation.Coin) *Payment {
+	return buildPayment(w.Fleet().ID, buildInParallel(len(coins), func(index int) client.Offer {
+		return w.deriveOffer(coins[index].Version)
 	}))
 }
 

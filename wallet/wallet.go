@@ -24,6 +24,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/fileowner"
 	"example.com/lodestone/internal/walletnet"
 	"example.com/lodestone/internal/walletstore"
@@ -45,19 +46,18 @@ type Options struct {
 // Wallet is an open wallet directory, or a wallet of a [Host]. It is safe for concurrent
 // use, and only one Wallet at a time, in any process, can have a directory open.
 type Wallet struct {
-	host    *Host
-	store   *walletstore.Store
-	client  *client.Client
-	events  eventBroadcaster
-	repairs repairRecorder
+	host   *Host
+	store  *walletstore.Store
+	client *client.Client
+	// operations decides what is paid and reported.
+	operations operation.Machine
+	events     eventBroadcaster
+	repairs    repairRecorder
 	// runningMints holds the first ID of each reservation whose Mint has not returned.
 	runningMints sync.Map
-	// keyLocks is by idempotency key. taskLocks, which is acquired after it, is by request digest or task name.
-	keyLocks, taskLocks keyLocks
-	sends               sendLog
+	taskLocks    taskLocks
+	sends        sendLog
 
-	// selectionMutex makes choosing coins and starting their send or self-transfer one step.
-	selectionMutex   sync.Mutex
 	lastTransferSize atomic.Int64
 	// closingCount counts the running calls of Host.CloseAccount that wait for the transfers.
 	closingCount atomic.Int32
@@ -70,15 +70,16 @@ type Wallet struct {
 // clientHost implements client.Host.
 type clientHost struct {
 	*walletnet.Connection
-	*walletstore.Store
+	*operation.Machine
 }
 
 func newWallet(h *Host, clientID uint32, store *walletstore.Store, entries iter.Seq[client.Entry]) *Wallet {
 	w := &Wallet{host: h, store: store}
 	w.repairs.wallet, store.OnCommit = w, w.publishChange
 	config := h.connection.BuildConfig(clientID, store.Seed)
-	config.Host, config.Observer, config.ForEach = clientHost{h.connection, store}, walletObserver{&h.answers, &w.repairs}, runInParallel
+	config.Host, config.Observer, config.ForEach = clientHost{h.connection, &w.operations}, walletObserver{&h.answers, &w.repairs}, runInParallel
 	w.client = client.New(config, entries)
+	w.operations.Init(w.client, store)
 	if store.IsAccountClosed() {
 		w.client.RunLocked(func(locked client.Locked) { locked.Close(ErrAccountClosed) })
 	}

@@ -37,6 +37,10 @@ const (
 	ExitWrongAmount ExitCode = 12
 	// ExitRestoreUnfinished means that the result may lack coins, because a restore was interrupted.
 	ExitRestoreUnfinished ExitCode = 13
+	// ExitOutcomeUnknown means that the wallet may have forgotten a send or mint with the idempotency key.
+	ExitOutcomeUnknown ExitCode = 15
+	// ExitUnknownCursor means that the history lacks the operation after which it should be read.
+	ExitUnknownCursor ExitCode = 16
 	// ExitInterrupted means that SIGINT or SIGTERM ended the command.
 	ExitInterrupted ExitCode = 130
 )

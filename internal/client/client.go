@@ -115,7 +115,7 @@ func (c *Client) Send(ids []coin.ID, count int, reference uint64, done func([]Of
 func (c *Client) Receive(offers []Offer, reference uint64, timeout time.Duration, done func([]TransferResult, error)) Cancel {
 	c.engine.Lock()
 	defer c.engine.Unlock()
-	return c.transfers.Receive(offers, reference, timeout, done)
+	return c.transfers.Receive(offers, reference, "", timeout, done)
 }
 
 // Rotate transfers owned or sent coins to this wallet, which replaces their ANs,
@@ -124,7 +124,7 @@ func (c *Client) Receive(offers []Offer, reference uint64, timeout time.Duration
 func (c *Client) Rotate(ids []coin.ID, reference uint64, timeout time.Duration, done func([]TransferResult, error)) Cancel {
 	c.engine.Lock()
 	defer c.engine.Unlock()
-	return c.transfers.Rotate(ids, reference, timeout, done)
+	return c.transfers.Rotate(ids, reference, "", timeout, done)
 }
 
 // Resume drives every stored intent. done receives one result for each, ascending.
@@ -176,8 +176,8 @@ func (c *Client) Scan(includesUnlabeled bool, timeout time.Duration, progress fu
 }
 
 // BuildRecreationEntries returns the entries that turn c's state, read from a backup,
-// into a wallet with an unfinished restore. They give each intent a new memo, since
-// the original wallet may have reported it as saved.
+// into a wallet with an unfinished restore. They replace the random memo of each intent,
+// since the original wallet may have reported it as saved.
 func (c *Client) BuildRecreationEntries() []Entry {
 	c.engine.Lock()
 	defer c.engine.Unlock()

@@ -46,16 +46,35 @@ func (l Locked) IsRestoring() bool { return l.client.engine.Ledger.IsRestoring()
 func (l Locked) Close(err error) { l.client.engine.Close(err) }
 
 // CheckOffer returns the ErrInvalidOffer with which Receive would refuse offer, or nil.
-func (l Locked) CheckOffer(offer *Offer) error { return l.client.transfers.CheckOffer(offer) }
-
-// Receive is Client.Receive.
-func (l Locked) Receive(offers []Offer, reference uint64, timeout time.Duration, done func([]TransferResult, error)) Cancel {
-	return l.client.transfers.Receive(offers, reference, timeout, done)
+// An offer with only a version stands for the wallet's own coin.
+func (l Locked) CheckOffer(offer Offer) error {
+	if e := &l.client.engine; offer.Tokens == nil && offer.MintSignature == nil {
+		offer.Tokens = e.Config.Seed.DeriveTokens(offer.Version, int(e.Size))
+	}
+	return l.client.transfers.CheckOffer(&offer)
 }
 
-// Rotate is Client.Rotate.
-func (l Locked) Rotate(ids []coin.ID, reference uint64, timeout time.Duration, done func([]TransferResult, error)) Cancel {
-	return l.client.transfers.Rotate(ids, reference, timeout, done)
+// Send is Client.Send.
+func (l Locked) Send(ids []coin.ID, count int, done func([]Offer, error)) {
+	l.client.transfers.Send(ids, count, 0, done)
+}
+
+// Receive is Client.Receive. The memos derive from the idempotency key, unless that is empty.
+func (l Locked) Receive(offers []Offer, key string, timeout time.Duration, done func([]TransferResult, error)) Cancel {
+	return l.client.transfers.Receive(offers, 0, key, timeout, done)
+}
+
+// Rotate is Client.Rotate. key is as for Receive.
+func (l Locked) Rotate(ids []coin.ID, key string, timeout time.Duration, done func([]TransferResult, error)) Cancel {
+	return l.client.transfers.Rotate(ids, 0, key, timeout, done)
+}
+
+// BuildMemoMatcher returns a function that reports whether a transfer under the idempotency key gave version its memo.
+func (c *Client) BuildMemoMatcher(key string) func(version coin.Version, memo coin.Memo) bool {
+	if key == "" {
+		return func(coin.Version, coin.Memo) bool { return false }
+	}
+	return c.engine.Config.Seed.DeriveMemoKey(key).IsMemoOf
 }
 
 // ListIntentVersions returns, ascending, the version that each stored intent spends.

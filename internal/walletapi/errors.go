@@ -39,11 +39,13 @@ var errorKinds = []errorKind{
 	{wallet.ErrOtherFleet, http.StatusBadRequest, "other_fleet"},
 	{errUnauthorized, http.StatusUnauthorized, "unauthorized"},
 	{errForbiddenHost, http.StatusForbidden, "forbidden_host"},
+	{wallet.ErrUnknownCursor, http.StatusNotFound, "unknown_cursor"},
 	{wallet.ErrNotFound, http.StatusNotFound, "not_found"},
 	{errMethodNotAllowed, http.StatusMethodNotAllowed, "method_not_allowed"},
 	{wallet.ErrExists, http.StatusConflict, "wallet_exists"},
 	{wallet.ErrNotEmpty, http.StatusConflict, "account_not_empty"},
 	{wallet.ErrAccountClosed, http.StatusGone, "account_closed"},
+	{wallet.ErrOutcomeUnknown, http.StatusConflict, "outcome_unknown"},
 	{wallet.ErrKeyReused, http.StatusConflict, "idempotency_key_reused"},
 	{wallet.ErrInsufficientCoins, http.StatusConflict, "insufficient_coins"},
 	{wallet.ErrNotOwned, http.StatusConflict, "not_owned"},
@@ -56,6 +58,7 @@ var errorKinds = []errorKind{
 	{wallet.ErrNoQuorum, http.StatusServiceUnavailable, "no_quorum"},
 	{context.DeadlineExceeded, http.StatusServiceUnavailable, "timeout"},
 	{errDisconnected, http.StatusServiceUnavailable, "timeout"},
+	{errResultUnavailable, http.StatusServiceUnavailable, "result_unavailable"},
 	{wallet.ErrBusy, http.StatusServiceUnavailable, "busy"},
 	{errShuttingDown, http.StatusServiceUnavailable, "shutting_down"},
 	{errTokenReplaced, http.StatusServiceUnavailable, "token_replaced"},
@@ -73,6 +76,7 @@ type errorResponse struct {
 	Message string                 `json:"error"`
 	Code    string                 `json:"code"`
 	Result  *wallet.TransferResult `json:"result,omitempty"`
+	Cursor  *wallet.CursorError    `json:"cursor,omitempty"`
 }
 
 func classifyError(err error) errorKind {
@@ -103,6 +107,7 @@ func writeError(response http.ResponseWriter, err error) errorKind {
 	if incomplete, ok := errors.AsType[incompleteTransferError](err); ok {
 		body.Result = &incomplete.result
 	}
+	body.Cursor, _ = errors.AsType[*wallet.CursorError](err)
 	switch kind.status {
 	case http.StatusUnauthorized:
 		response.Header().Set("WWW-Authenticate", "Bearer")

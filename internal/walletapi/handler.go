@@ -35,6 +35,7 @@ type service struct {
 	metrics     *metrics
 	// exportDigests lets only the export that has closed a wallet be repeated.
 	exportDigests exportDigestTable
+	runningKeys   keyTable
 	// runningCalls maps each running *call to a function that ends it if its token was replaced.
 	runningCalls sync.Map
 	// stopping is closed when the shutdown begins.
@@ -142,7 +143,12 @@ func (c *call) dispatch(routes []route) error {
 	if route.path == healthPath {
 		return route.serve(c) // A probe has no token, and must not fail because of other requests.
 	}
-	if err = c.serveWithinLimits(route); errors.Is(err, context.Canceled) {
+	if route.requiresKey {
+		err = c.serveChange(route)
+	} else {
+		err = c.serveWithinLimits(route)
+	}
+	if errors.Is(err, context.Canceled) {
 		return cmp.Or(c.checkRevocation(), err)
 	}
 	return err

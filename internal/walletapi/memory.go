@@ -133,7 +133,9 @@ func (c *call) reservePooledMemory(size int64) error {
 	key := c.tenantKey
 	key.route = c.request.Pattern
 	release, err := c.pool.acquireBytes(ctx, key, size*memoryAmplification, max((c.memoryLimit.Load()-baseMemory)/4, minPoolBytes))
-	if err != nil {
+	if errors.Is(err, context.DeadlineExceeded) && queueTime < c.memory.maxQueueTime {
+		return fmt.Errorf("other requests held the memory until the timeout of %v (%w); repeat the request", queueTime, err)
+	} else if err != nil {
 		return convertQueueError(err, queueTime)
 	}
 	c.pooled = poolReservation{size, release}
@@ -148,29 +150,20 @@ func convertQueueError(err error, queueTime time.Duration) error {
 }
 
 // checkTextSize returns an error that wraps wallet.ErrTooLarge if a text of size bytes exceeds c's share.
-// It wraps wallet.ErrBusy instead if c may repeat a stored request, since a client takes a 4xx status as final.
+// It wraps errResultUnavailable instead if c may repeat a stored request, since a client takes a 4xx status as final.
 func (c *call) checkTextSize(size int64) error {
 	if size <= maxUnreservedSize {
 		return nil
 	}
 	if share := c.getMemoryShare(); size > share.size {
-		if id, isHeld := c.findKeyHolder(); isHeld {
-			return fmt.Errorf("%w: the idempotency key belongs to operation %d, but the daemon's memory limit admits a body or payment of only %d bytes; "+
-				"raise the limit, and repeat the request", wallet.ErrBusy, id, share.size)
+		if c.mayBeStored() {
+			return fmt.Errorf("%w: the idempotency key belongs to a stored operation, but the daemon's memory limit admits a body "+
+				"or payment of only %d bytes; raise the limit, and repeat the request", errResultUnavailable, share.size)
 		}
 		return fmt.Errorf("%w: the daemon's memory limit admits a body or payment of %d bytes, about %d coins; nothing was changed: "+
 			"use smaller payments, or raise the limit", wallet.ErrTooLarge, share.size, share.size/paymentSizePerCoin)
 	}
 	return nil
-}
-
-// findKeyHolder returns the stored operation that holds c's idempotency key. A receive without a saved or pending coin holds none.
-func (c *call) findKeyHolder() (id wallet.OperationID, isHeld bool) {
-	if c.wallet == nil || c.getKey() == "" {
-		return 0, false
-	}
-	operation, isFound := c.wallet.FindOperation(c.getKey())
-	return operation.ID, isFound && (operation.Kind != wallet.KindReceive || operation.Saved+operation.Pending > 0)
 }
 
 // reservePayment reserves the memory to return a payment of coinCount coins.

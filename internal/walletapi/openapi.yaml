@@ -97,6 +97,7 @@ paths:
       summary: Mark coins as sent and return their payment
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RestoreID"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SendRequest"}}}
@@ -344,10 +345,15 @@ components:
       required: true
       description: New for each change and the same for each retry, also after a restart of the daemon.
       schema: {type: string, pattern: "^[ -~]{1,255}$"}
+    RestoreID:
+      name: Restore-Id
+      in: header
+      description: The wallet's restore ID at the time when the caller created the idempotency key. While a gap is open, a key that the wallet lacks answers `outcome_unknown` unless this is the current one.
+      schema: {type: string, pattern: "^[0-9a-f]{16}$"}
     Timeout:
       name: timeout_ms
       in: query
-      description: The longest wait for the servers. The default is 10 s plus 1 ms for each coin. A small request that waits this long for memory answers `busy`.
+      description: The longest wait for the servers. The default is 10 s plus 1 ms for each coin. A small request that waits this long for memory answers `timeout`.
       schema: {type: integer, minimum: 1, maximum: 600000}
     RequiredCount:
       name: required_count
@@ -514,7 +520,6 @@ components:
       properties:
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
         next: {$ref: "#/components/schemas/OperationID"}
-        after_not_found: {type: boolean, description: "The history lacks the operation `after`, as after a restore, and may have older ones that the reader has not got."}
         restore_unfinished: {$ref: "#/components/schemas/RestoreUnfinished"}
 
     Payment:
@@ -633,9 +638,11 @@ components:
             - unauthorized
             - forbidden_host
             - not_found
+            - unknown_cursor
             - method_not_allowed
             - wallet_exists
             - idempotency_key_reused
+            - outcome_unknown
             - insufficient_coins
             - not_owned
             - transfer_pending
@@ -652,6 +659,17 @@ components:
             - no_quorum
             - timeout
             - busy
+            - result_unavailable
             - shutting_down
             - token_replaced
         result: {$ref: "#/components/schemas/TransferResult"}
+        cursor: {$ref: "#/components/schemas/CursorError"}
+
+    CursorError:
+      type: object
+      description: Comes with `unknown_cursor`. The history lacks the operation `after`, as after a restore.
+      required: [after, resume_after, preceding]
+      properties:
+        after: {$ref: "#/components/schemas/OperationID"}
+        resume_after: {type: integer, minimum: 0, description: The cursor with which no reader misses an operation. Skip the IDs that you have.}
+        preceding: {type: integer, minimum: 0, description: "The newest operation below `after`, or 0. A reader that has it may resume there instead."}

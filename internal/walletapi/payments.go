@@ -1,6 +1,13 @@
 package walletapi
 
-import "example.com/lodestone/wallet"
+import (
+	"fmt"
+	"strings"
+
+	"example.com/lodestone/wallet"
+)
+
+const restoreIDHeader = "Restore-Id"
 
 // PaymentResult is the JSON form of a wallet.SendResult, in the API and the CLI.
 type PaymentResult struct {
@@ -24,10 +31,16 @@ func (c *call) sendCoins() (wallet.SendResult, error) {
 	if err := c.readCoinRequest(&body); err != nil {
 		return wallet.SendResult{}, err
 	}
+	restoreID, err := wallet.ParseRestoreID(strings.Join(c.request.Header.Values(restoreIDHeader), ","))
+	if err != nil {
+		return wallet.SendResult{}, fmt.Errorf("header %s: %w", restoreIDHeader, err)
+	}
 	if err := c.reservePayment(max(body.Count, len(body.Coins))); err != nil {
 		return wallet.SendResult{}, err
 	}
-	return c.wallet.Send(c.request.Context(), wallet.SendRequest{Count: body.Count, Coins: body.Coins, IdempotencyKey: c.getKey()})
+	return c.wallet.Send(c.request.Context(), wallet.SendRequest{
+		Count: body.Count, Coins: body.Coins, IdempotencyKey: c.getKey(), RestoreID: restoreID,
+	})
 }
 
 func (c *call) getPayment() (wallet.SendResult, error) {

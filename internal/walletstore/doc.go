@@ -62,7 +62,7 @@
 //
 //   - Entry flags: 1 unconfirmed server set varint; 2 reference varint; 4 token count byte and 16 bytes each; 8 mint
 //     signature, 64 bytes; 16 server byte and incarnation count varint; 32 memo, 8 bytes; 64 stamp varint; 128 repair
-//     stamp and repaired server set, varints
+//     stamp and repaired server set, varints; 1024, without a field: the memo derives from an idempotency key
 //
 //   - Operation kind: 1 send, 2 receive, 3 mint, 4 cancel, 5 rotate, 6 repair, 7 restore, 8 spent by a copy
 //
@@ -71,7 +71,7 @@
 //     Without that byte it is 0.
 //
 //   - Coin status: 0 open, 1 saved by this wallet, 2 gone to another, 3 saved by another operation or a copy of this
-//     wallet, 4 invalid
+//     wallet, 4 invalid. If 128 is added to it, the 8-byte memo under which a copy saved the coin follows.
 //
 // A server set has bit *i* for server *i*. An operation ID is the Unix time of its commit in microseconds, or the next
 // free number. If the clock is behind the history, IDs skip ahead by a random part of a second.

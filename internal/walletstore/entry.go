@@ -21,6 +21,7 @@ const (
 	flagRepair
 	flagRestored
 	flagCopied
+	flagMemoDerived
 	flagLimit
 )
 
@@ -41,6 +42,7 @@ func computeFlags(entry *client.Entry) (flags uint64) {
 	set(flagRepair, entry.RepairStamp != 0 || entry.RepairedServers != 0)
 	set(flagRestored, entry.Mark == ledger.MarkRestored)
 	set(flagCopied, entry.Mark == ledger.MarkCopied)
+	set(flagMemoDerived, entry.IsMemoDerived)
 	return flags
 }
 
@@ -123,6 +125,7 @@ func (d *decoder) readEntry() client.Entry {
 	if flags&flagRepair != 0 {
 		entry.RepairStamp, entry.RepairedServers = d.readUint32(), quorum.Set(d.readUint32())
 	}
+	entry.IsMemoDerived = flags&flagMemoDerived != 0
 	if flags&flagRestored != 0 {
 		entry.Mark = ledger.MarkRestored
 	} else if flags&flagCopied != 0 {

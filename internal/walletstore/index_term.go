@@ -1,7 +1,6 @@
 package walletstore
 
 import (
-	"maps"
 	"slices"
 	"strings"
 
@@ -74,13 +73,9 @@ func listHeadTerms(o *Operation) (terms []string) {
 	return terms
 }
 
-// FindCredits returns those of versions whose transfer to this wallet a receive, cancel or restore has recorded.
-func (s *Store) FindCredits(versions []coin.Version) (map[coin.Version]bool, error) {
-	isCredited := make(map[coin.Version]bool, len(versions))
-	for _, version := range versions {
-		isCredited[version] = false
-	}
-	err := s.view(func(t transaction) error {
+// VisitCredits implements operation.Storage. visit must not call s.
+func (s *Store) VisitCredits(versions []coin.Version, visit func(*Operation)) error {
+	return s.view(func(t transaction) error {
 		var ids []uint64
 		for _, term := range listCreditTerms(versions) {
 			ids = append(ids, t.listIndexedIDs(s.number, term)...)
@@ -91,15 +86,8 @@ func (s *Store) FindCredits(versions []coin.Version) (map[coin.Version]bool, err
 			if err != nil {
 				return err
 			}
-			for index, item := range operation.Coins {
-				version := operation.GetSpentVersion(index)
-				if _, isSelected := isCredited[version]; isSelected && item.Status.IsCredit() {
-					isCredited[version] = true
-				}
-			}
+			visit(operation)
 		}
 		return nil
 	})
-	maps.DeleteFunc(isCredited, func(_ coin.Version, isFound bool) bool { return !isFound })
-	return isCredited, err
 }

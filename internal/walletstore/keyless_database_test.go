@@ -54,7 +54,7 @@ func TestRestoreRefusesTheKeysInTheCommitLogOfALostDatabase(t *testing.T) {
 		text, err := source.Encode("")
 		requireSuccess(t, err)
 		storeOperation(t, stores[0], KindSend, "b", buildVersion(2, 1))
-		stores[0].SetKey(storeOperation(t, stores[0], KindSend, "c", buildVersion(3, 1)), "")
+		releaseKey(stores[0], storeOperation(t, stores[0], KindSend, "c", buildVersion(3, 1)))
 		requireSuccess(t, stores[0].Sync(), database.Close(), os.Remove(config.getKeyPath()), os.Remove(config.getPath(databaseFileName)))
 
 		backup, err := ParseBackup(text, "")
@@ -62,7 +62,7 @@ func TestRestoreRefusesTheKeysInTheCommitLogOfALostDatabase(t *testing.T) {
 		backup.IsRestore = true
 		requireSuccess(t, Create(t.Context(), config, backup))
 		_, stores = openStores(t, config)
-		stores[0].SetKey(id, "") // A key of the backup is not lost, so its release frees it.
+		releaseKey(stores[0], id) // A key of the backup is not lost, so its release frees it.
 		requireSuccess(t, stores[0].Sync())
 		requireRollbackState(t, stores[0], true, "b")
 	}
@@ -73,7 +73,7 @@ func TestCommitLogCarriesRefusedKeysThroughRepeatedRestores(t *testing.T) {
 	text, err := store.Export(t.Context(), false).Encode("")
 	requireSuccess(t, err)
 	storeOperation(t, store, KindSend, "a", buildVersion(1, 1))
-	store.SetKey(storeOperation(t, store, KindSend, "b", buildVersion(2, 1)), "")
+	releaseKey(store, storeOperation(t, store, KindSend, "b", buildVersion(2, 1)))
 	requireSuccess(t, store.Sync())
 	for range 3 {
 		config := buildConfig(t)

@@ -2,11 +2,11 @@ package walletstore
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
+	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/treefile"
 )
 
@@ -19,7 +19,7 @@ const (
 )
 
 // ErrKeyReused means that an idempotency key is not free.
-var ErrKeyReused = errors.New("idempotency key reused")
+var ErrKeyReused = operation.ErrKeyReused
 
 // computeKeyTag depends only on the seed of s and on key, so that the tag stays valid in a replacement, a backup or an export of s.
 func (s *Store) computeKeyTag(key string) treefile.Tag {

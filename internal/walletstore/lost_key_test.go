@@ -73,7 +73,7 @@ func TestBackupsAndExportsKeepLostKeys(t *testing.T) {
 
 func TestDestroyedSendKeepsItsKeyUnlessItWasReleased(t *testing.T) {
 	config, stores := createHost(t, "alice", "bob")
-	stores[0].SetKey(storeOperation(t, stores[0], KindSend, "b", buildVersion(2, 1)), "")
+	releaseKey(stores[0], storeOperation(t, stores[0], KindSend, "b", buildVersion(2, 1)))
 	storeOperation(t, stores[1], KindSend, "c", buildVersion(3, 1))
 	id := storeOperation(t, stores[0], KindSend, "a", buildVersion(1, 1))
 	var row []byte

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client/operation"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
@@ -55,6 +56,9 @@ const TemporaryKeyPrefix = "unfinished-"
 // hasUncertainCountFlag in the kind byte of an operation means that its UncertainCount ends the record.
 const hasUncertainCountFlag = 0x40
 
+// hasMemoFlag in the status byte of a coin means that its Memo follows.
+const hasMemoFlag = 0x80
+
 func appendOperation(buffer []byte, operation *Operation) []byte {
 	kindByte := byte(operation.Kind)
 	if operation.UncertainCount > 0 {
@@ -71,7 +75,11 @@ func appendOperation(buffer []byte, operation *Operation) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(operation.Servers))
 	buffer = binary.AppendUvarint(buffer, uint64(len(operation.Coins)))
 	for _, item := range operation.Coins {
-		buffer = append(appendVersion(buffer, item.Version), byte(item.Status))
+		if item.Memo == (coin.Memo{}) {
+			buffer = append(appendVersion(buffer, item.Version), byte(item.Status))
+		} else {
+			buffer = append(append(appendVersion(buffer, item.Version), byte(item.Status)|hasMemoFlag), item.Memo[:]...)
+		}
 	}
 	buffer = binary.AppendUvarint(appendTime(buffer, operation.ClaimTime), uint64(operation.BalanceChange))
 	if operation.UncertainCount > 0 {
@@ -93,6 +101,10 @@ func (d *decoder) readOperationHead(kind OperationKind) *Operation {
 	d.require(operation.Kind >= KindSend && operation.Kind < kindLimit && operation.ID != 0)
 	for range d.readCount() {
 		item := OperationCoin{Version: d.readVersion(), Status: CoinStatus(d.readByte())}
+		if item.Status&hasMemoFlag != 0 {
+			item.Status &^= hasMemoFlag
+			d.readFull(item.Memo[:])
+		}
 		if d.require(item.Status < statusLimit); d.err != nil {
 			break
 		}

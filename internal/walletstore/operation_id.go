@@ -16,9 +16,6 @@ type idGenerator struct {
 	offset, lastTime int64
 }
 
-// IsFutureID reports whether an operation that is stored after now may get an ID below id.
-func IsFutureID(id uint64, now time.Time) bool { return id > uint64(max(now.UnixMicro(), 0)) }
-
 // generateID returns an ID above lastID.
 func (g *idGenerator) generateID(now time.Time, lastID uint64) uint64 {
 	microseconds := now.UnixMicro()

@@ -5,15 +5,11 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/coin"
 )
 
 // hasReportStateFlag in the kind byte of an operation means that its ReportState follows.
 const hasReportStateFlag = 0x80
-
-// SendDigestSize is the size of the request digest of a send with DeliveryDue.
-const SendDigestSize = 8
 
 // leaveReportsToLostCommits applies LeaveReportToOriginal to an older copy of the database. It returns the intents of
 // the unreported receives with new memos. A receive with a key keeps its memos, since only that key reports it.
@@ -49,30 +45,4 @@ func (s *Store) ListUnreportedOperations() ([]*Operation, error) {
 // no key of their caller, and that are unreported or a pending transfer.
 func (s *Store) ListUnkeyedOperations(kind OperationKind, digest []byte) ([]*Operation, error) {
 	return s.findOperations(buildRequestTerm(kind, digest))
-}
-
-// MarkReported durably gives the operations ids, none of which is a pending transfer or has a key of its caller,
-// the state ReportNotDue. After [ErrClosed] it has changed nothing. A callback of Append must not call it.
-func (s *Store) MarkReported(ids []uint64) error {
-	return s.changeKeys(ids, operation.Change{NewKey: new("")})
-}
-
-// MarkResumed durably gives the state ResumeDue to those of the operations ids that are still unreported.
-func (s *Store) MarkResumed(ids []uint64) error {
-	return s.changeKeys(ids, operation.Change{IsResumed: true})
-}
-
-// changeKeys commits template for each of ids. Unlike a later Sync, its one callback cannot return ErrClosed for a change that Close commits.
-func (s *Store) changeKeys(ids []uint64, template operation.Change) error {
-	if len(ids) == 0 {
-		return nil
-	}
-	result := make(chan error, 1)
-	s.enqueue(func(err error) { result <- err }, func() {
-		for _, id := range ids {
-			template.ID = id
-			s.queue.changes = append(s.queue.changes, change{Change: template})
-		}
-	})
-	return <-result
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/coin"
 )
 
@@ -38,14 +39,15 @@ func TestCommandKeysAreUnreportedOperations(t *testing.T) {
 	requireSuccess(t, os.CopyFS(config.Directory, os.DirFS("testdata/command-keys")))
 	store := openStore(t, config)
 	operations := requireUnreportedKinds(t, store, KindMint, KindReceive, KindSend, KindReceive, KindCancel)
-	if digest := sha256.Sum256([]byte("3 [] -")); !bytes.Equal(operations[2].RequestDigest, digest[:SendDigestSize]) {
+	if digest := sha256.Sum256([]byte("3 [] -")); !bytes.Equal(operations[2].RequestDigest, digest[:operation.DeferredSendDigestSize]) {
 		t.Errorf("digest of the send is %x, expected the start of %x", operations[2].RequestDigest, digest)
 	}
 	for _, pending := range operations[3:] {
 		spent := pending.Coins[0].Version
 		requireSuccess(t, appendEntries(store, client.Entry{Kind: client.EntryRejected, Version: spent}))
 	}
-	requireSuccess(t, store.MarkReported([]uint64{operations[0].ID, operations[2].ID}))
+	releaseKey(store, operations[0].ID)
+	releaseKey(store, operations[2].ID)
 	store = reopenStore(t, store)
 	operations = requireUnreportedKinds(t, store, KindReceive, KindReceive, KindCancel)
 	if killed, pending := operations[0].ReportState, operations[1].ReportState; killed != DeliveryDue || pending != ResumeDue {
@@ -69,7 +71,7 @@ func TestRestoreLeavesSavedCoinsToTheOriginal(t *testing.T) {
 		for offset, status := range statuses {
 			operation.AddCoin(OperationCoin{Version: buildVersion(coin.ID(10*index+offset), 1), Status: status})
 		}
-		store.QueueOperation(store.BeginOperation(operation))
+		store.AddOperation(operation, operation.Coins)
 	}
 	text, err := store.Export(t.Context(), false).Encode("")
 	requireSuccess(t, err)

@@ -68,7 +68,6 @@ func (s *Store) Replace() (*Store, iter.Seq[client.Entry], error) {
 	salvaged.entries = append(salvaged.entries, client.Entry{Kind: client.EntryRecreated})
 	salvaged.replaced = s
 	replacement := s.database.NewStore(s.GetCurrentIdentity())
-	replacement.lastReference = salvaged.lastID
 	replacement.create(salvaged)
 	return replacement, slices.Values(salvaged.entries), replacement.Sync()
 }

@@ -39,9 +39,6 @@ type Store struct {
 	// The mutex of database guards these fields.
 	queue        queue
 	isCommitting bool
-	// started holds the operations between BeginOperation and EndOperation, by reference.
-	started       map[uint64]*startedOperation
-	lastReference uint64
 	// callbacks are due. While isCallingBack, a goroutine runs them in order.
 	callbacks     []func()
 	isCallingBack bool
@@ -62,24 +59,16 @@ type queue struct {
 // change has one of its fields set.
 type change struct {
 	operation.Change
-	started *startedOperation
 	// creation is the initial content of a new wallet.
 	creation  *content
 	isClosure bool
-}
-
-// startedOperation is a new operation. It belongs to the writer once it is queued.
-type startedOperation struct {
-	Operation
-	isQueued bool
-	storedID atomic.Uint64
 }
 
 func (s *Store) load(t transaction) (err error) {
 	if s.header, err = t.readHeader(s.number); err != nil {
 		return err
 	}
-	s.Identity, s.lastReference = s.header.Identity, s.header.lastID
+	s.Identity = s.header.Identity
 	s.syncedID.Store(s.header.lastID)
 	s.isAccountClosed.Store(s.header.isClosed)
 	operations, err := t.findOperations(s.number, termOpen)
@@ -112,100 +101,44 @@ func (s *Store) ReadEntries() (entries iter.Seq[client.Entry], err error) {
 	return entries, err
 }
 
-// Append implements client.Host.Append: it queues entries without blocking, and
-// calls done, unless that is nil, on another goroutine once they and everything
-// queued earlier in s are synced. Calls that wait together share one commit.
+// Commit implements operation.Storage: it queues changes without blocking, and calls done, unless that is nil, once
+// they and everything queued earlier in s are synced. Calls that wait together share one commit. done runs on another
+// goroutine, or at once if there is nothing to sync. With [ErrClosed], changes were not queued.
 //
-// After an error that wraps [ErrStorage], the next Open finds all of entries or
-// none, and every later call fails.
-func (s *Store) Append(entries []client.Entry, done func(error)) {
+// After an error that wraps [ErrStorage], the next Open finds all of changes or none, and every later call fails.
+func (s *Store) Commit(changes []operation.Change, done func(error)) {
+	if len(changes) == 0 && done != nil && s.isSynced() {
+		done(s.Err())
+		return
+	}
 	s.enqueue(done, func() {
-		var started *startedOperation
-		for index := range entries {
-			entry := &entries[index]
-			if entry.Kind != client.EntryIntent && entry.Kind != client.EntrySent {
-				continue
-			}
-			if next := s.started[entry.Reference]; next != nil && !next.isQueued {
-				started, next.isQueued = next, true
-				s.queue.changes = append(s.queue.changes, change{started: started})
-			} else if next == nil || next != started {
-				continue
-			}
-			if started.Kind == KindSend {
-				started.AddCoin(OperationCoin{Version: entry.Version})
-			}
+		for _, item := range changes {
+			s.queue.changes = append(s.queue.changes, change{Change: item})
 		}
-		s.queue.changes = append(s.queue.changes, change{Change: operation.Change{Entries: entries}})
 	})
 }
 
-// Sync returns once everything queued earlier in s is synced. A callback of Append must not call it.
+func (s *Store) isSynced() bool {
+	s.database.mutex.Lock()
+	defer s.database.mutex.Unlock()
+	return !s.isCommitting && !s.queue.isAwaited && !s.queue.isHinted
+}
+
+// Err returns [Database.Err] or [Store.DamageErr].
+func (s *Store) Err() error { return cmp.Or(s.database.Err(), s.DamageErr()) }
+
+// Sync returns once everything queued earlier in s is synced. A callback of Commit must not call it.
 func (s *Store) Sync() error {
-	d := s.database
-	d.mutex.Lock()
-	isSynced := !s.isCommitting && !s.queue.isAwaited && !s.queue.isHinted
-	d.mutex.Unlock()
-	if isSynced {
-		return cmp.Or(d.Err(), s.DamageErr())
-	}
 	result := make(chan error, 1)
-	s.enqueue(func(err error) { result <- err }, func() {})
+	s.Commit(nil, func(err error) { result <- err })
 	return <-result
 }
 
-// BeginOperation returns a new reference. operation is stored atomically with the first call of
-// Append whose entries carry it; a KindSend gets its coins from them. Call [Store.EndOperation] afterwards.
-func (s *Store) BeginOperation(operation Operation) (reference uint64) {
-	operation.RecountStatuses()
-	s.database.mutex.Lock()
-	defer s.database.mutex.Unlock()
-	if s.started == nil {
-		s.started = map[uint64]*startedOperation{}
-	}
-	s.lastReference++
-	s.started[s.lastReference] = &startedOperation{Operation: operation}
-	return s.lastReference
-}
-
-// QueueOperation queues the operation of reference, which adds no entry because each of its open coins already has an intent.
-func (s *Store) QueueOperation(reference uint64) {
-	s.enqueue(nil, func() { s.queue.changes = append(s.queue.changes, change{started: s.started[reference]}) })
-}
-
-// GetOperationID returns the ID of the operation of reference after [Store.Sync], or 0 if no entry has stored it.
-func (s *Store) GetOperationID(reference uint64) uint64 {
-	s.database.mutex.Lock()
-	defer s.database.mutex.Unlock()
-	if started := s.started[reference]; started != nil {
-		return started.storedID.Load()
-	}
-	return 0
-}
-
-// EndOperation forgets reference.
-func (s *Store) EndOperation(reference uint64) {
-	s.database.mutex.Lock()
-	defer s.database.mutex.Unlock()
-	if delete(s.started, reference); len(s.started) == 0 {
-		s.started = nil
-	}
-}
-
-// AddOperation queues operation, with coins, none of which is open, and no entries.
-func (s *Store) AddOperation(operation Operation, coins []OperationCoin) {
-	started := &startedOperation{Operation: operation}
-	for _, item := range coins {
-		started.AddCoin(item)
-	}
-	s.enqueue(nil, func() { s.queue.changes = append(s.queue.changes, change{started: started}) })
-}
-
-// SetKey queues the replacement of the idempotency key of the stored operation id. An empty key releases it.
-func (s *Store) SetKey(id uint64, key string) {
-	s.enqueue(nil, func() {
-		s.queue.changes = append(s.queue.changes, change{Change: operation.Change{ID: id, NewKey: &key}})
-	})
+// AddOperation queues record, with coins, none of which is open, and no entries.
+func (s *Store) AddOperation(record Operation, coins []OperationCoin) {
+	record.Coins = coins
+	record.RecountStatuses()
+	s.Commit([]operation.Change{{Started: &record}}, nil)
 }
 
 // CloseAccount queues the mark that a hosted wallet is closed permanently. It is durable after [Store.Sync].
@@ -257,9 +190,6 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 			return err
 		}
 		updates[index] = item.Change
-		if item.started != nil {
-			updates[index].Started = &item.started.Operation
-		}
 	}
 	batch, err := s.tracker.BuildBatch(updates, now, func(id uint64) (*Operation, error) {
 		return t.readOperation(s.number, id)
@@ -321,11 +251,6 @@ func (s *Store) complete(committed queue, err error) {
 	}
 	if err == nil && len(committed.changes) > 0 {
 		s.syncedID.Store(s.header.lastID)
-		for _, item := range committed.changes {
-			if item.started != nil {
-				item.started.storedID.Store(item.started.ID)
-			}
-		}
 		if s.OnCommit != nil {
 			s.callbacks = append(s.callbacks, s.OnCommit)
 		}

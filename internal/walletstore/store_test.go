@@ -71,31 +71,46 @@ func reopenStore(t testing.TB, store *Store) *Store {
 
 func appendEntries(store *Store, entries ...client.Entry) error {
 	result := make(chan error, 1)
-	store.Append(entries, func(err error) { result <- err })
+	queueEntries(store, entries, func(err error) { result <- err })
 	return <-result
 }
 
 // storeOperation stores an operation of kind and key on versions, and returns its ID.
 func storeOperation(t testing.TB, store *Store, kind OperationKind, key string, versions ...coin.Version) uint64 {
 	t.Helper()
-	operation := Operation{Kind: kind, Key: key, Time: time.Now()}
+	change := buildStart(kind, key, versions...)
+	requireSuccess(t, commitChange(store, change))
+	return change.Started.ID
+}
+
+// buildStart returns the change that stores an operation with its first entries.
+func buildStart(kind OperationKind, key string, versions ...coin.Version) operation.Change {
+	change := operation.Change{Started: &Operation{Kind: kind, Key: key, Time: time.Now()}}
 	for _, version := range versions {
-		if kind != KindSend {
-			operation.AddCoin(OperationCoin{Version: version})
-		}
-	}
-	reference := store.BeginOperation(operation)
-	defer store.EndOperation(reference)
-	var entries []client.Entry
-	for _, version := range versions {
-		entry := client.Entry{Kind: client.EntryIntent, Version: version, Reference: reference}
+		entry := client.Entry{Kind: client.EntryIntent, Version: version}
 		if kind == KindSend {
 			entry.Kind = client.EntrySent
 		}
-		entries = append(entries, entry)
+		change.Started.AddCoin(OperationCoin{Version: version})
+		change.Entries = append(change.Entries, entry)
 	}
-	requireSuccess(t, appendEntries(store, entries...))
-	return store.GetOperationID(reference)
+	return change
+}
+
+func commitChange(store *Store, change operation.Change) error {
+	result := make(chan error, 1)
+	store.Commit([]operation.Change{change}, func(err error) { result <- err })
+	return <-result
+}
+
+// queueEntries is the client's Append.
+func queueEntries(store *Store, entries []client.Entry, done func(error)) {
+	store.Commit([]operation.Change{{Entries: entries}}, done)
+}
+
+// releaseKey queues the release of the key of operation id.
+func releaseKey(store *Store, id uint64) {
+	store.Commit([]operation.Change{{ID: id, NewKey: new("")}}, nil)
 }
 
 func readEntries(t testing.TB, store *Store) []client.Entry {
@@ -134,8 +149,8 @@ func TestFailedCommitIsFatalAndAtomic(t *testing.T) {
 	requireSuccess(t, appendEntries(store, buildSaved(1)))
 	database := store.database
 	fileSystem.SetHook(func(memfs.Operation, string) error { return errInterrupted })
-	reference := store.BeginOperation(Operation{Kind: KindReceive, Key: "key"})
-	firstErr := appendEntries(store, slices.Repeat([]client.Entry{{Kind: client.EntryIntent, Reference: reference, Tokens: make([]coin.SpendToken, 25)}}, 1000)...)
+	intents := slices.Repeat([]client.Entry{{Kind: client.EntryIntent, Tokens: make([]coin.SpendToken, 25)}}, 1000)
+	firstErr := commitChange(store, operation.Change{Started: &Operation{Kind: KindReceive, Key: "key"}, Entries: intents})
 	fileSystem.SetHook(nil)
 	<-database.Failed()
 	for index, err := range []error{firstErr, appendEntries(store, buildSaved(2)), store.Sync(), database.SetPassphrase(""), database.Close()} {
@@ -170,7 +185,7 @@ func TestWaitingWalletsShareOneCommit(t *testing.T) {
 		appended.Add(1)
 		store := database.NewStore(database.DeriveIdentity(fmt.Sprint(id)))
 		store.Create(nil)
-		store.Append([]client.Entry{buildSaved(id)}, func(error) { appended.Done() })
+		queueEntries(store, []client.Entry{buildSaved(id)}, func(error) { appended.Done() })
 	}
 	close(queued)
 	appended.Wait()
@@ -190,10 +205,10 @@ func TestHintsAreCommittedWithoutASync(t *testing.T) {
 	store := createStore(t, buildConfig(t))
 	committed := make(chan struct{})
 	store.OnCommit = func() { committed <- struct{}{} }
-	store.Append([]client.Entry{buildSaved(1)}, nil)
+	queueEntries(store, []client.Entry{buildSaved(1)}, nil)
 	<-committed
 	store.OnCommit = nil
-	store.Append([]client.Entry{buildSaved(2)}, nil)
+	queueEntries(store, []client.Entry{buildSaved(2)}, nil)
 	if entries := readEntries(t, reopenStore(t, store)); len(entries) != 2 {
 		t.Errorf("entries are %+v, expected one from the timer and one from Close", entries)
 	}
@@ -216,10 +231,7 @@ func TestHistoryFollowsEntriesAcrossCompactionAndReopening(t *testing.T) {
 	store := createStore(t, buildConfig(t))
 	received := storeOperation(t, store, KindReceive, "released", buildVersion(0, 4), buildVersion(1, 4), buildVersion(2, 4))
 	sent := storeOperation(t, store, KindSend, "kept", buildVersion(10, 4), buildVersion(11, 4), buildVersion(12, 4))
-	if id := storeOperation(t, store, KindRotate, "without entries"); id != 0 {
-		t.Errorf("an operation without entries has ID %d, expected 0", id)
-	}
-	store.SetKey(received, "")
+	releaseKey(store, received)
 	requireSuccess(t, appendEntries(store, slices.Repeat([]client.Entry{{Kind: client.EntryUnconfirmed}}, 10_000)...))
 	if store = reopenStore(t, store); len(readEntries(t, store)) != 3 {
 		t.Fatalf("%d entries, expected the 3 intents after a compaction", len(readEntries(t, store)))
@@ -385,17 +397,14 @@ func TestTornCommitOpensAsThePreviousOne(t *testing.T) {
 	store, keptPageCount := createStore(t, config), 0
 	for sendCount := range 40 {
 		expected, committedPages := readEntries(t, store), readPages()
-		reference := store.BeginOperation(Operation{Kind: KindSend, Key: fmt.Sprint(sendCount), Time: time.Now()})
 		var versions []coin.Version
-		var entries []client.Entry
 		for id := range coin.ID(100) {
 			versions = append(versions, buildVersion(coin.ID(100*sendCount)+id, 1))
-			entries = append(entries, client.Entry{Kind: client.EntrySent, Version: versions[id], Reference: reference})
 		}
 		fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
 			return map[memfs.Operation]error{memfs.OperationSync: errInterrupted}[operation]
 		})
-		if err := appendEntries(store, entries...); !errors.Is(err, errInterrupted) {
+		if err := commitChange(store, buildStart(KindSend, fmt.Sprint(sendCount), versions...)); !errors.Is(err, errInterrupted) {
 			t.Fatalf("error %v, expected an interrupted commit", err)
 		}
 		fileSystem.SetHook(nil)

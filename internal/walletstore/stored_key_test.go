@@ -34,7 +34,7 @@ func TestSalvageRefusesKeysThatTheCommitLogHadMissed(t *testing.T) {
 			config, stores := createHost(t, "alice", "bob")
 			logPath := config.getPath(commitLogName)
 			storeOperation(t, stores[1], KindMint, "a", buildVersion(1, 0))
-			stores[1].SetKey(storeOperation(t, stores[1], KindSend, "c", buildVersion(3, 1)), "")
+			releaseKey(stores[1], storeOperation(t, stores[1], KindSend, "c", buildVersion(3, 1)))
 			requireSuccess(t, stores[1].Sync())
 			earlierLog := readFile(t, logPath)
 			storeOperation(t, stores[1], KindSend, "b", buildVersion(2, 1))
@@ -65,7 +65,7 @@ func TestRollbackAfterABackfillLosesOnlyTheLaterKeys(t *testing.T) {
 	requireSuccess(t, store.database.Close(), os.Remove(config.getPath(commitLogName)))
 	requireSuccess(t, openStore(t, config).database.Close(), os.WriteFile(path, older, 0o600))
 	store = openStore(t, config)
-	store.SetKey(id, "")
+	releaseKey(store, id)
 	requireSuccess(t, store.Sync())
 	requireRollbackState(t, store, true, "b")
 }
@@ -142,7 +142,7 @@ func TestKeysOfAReplacementWithoutANameStayRefused(t *testing.T) {
 	replacement, _, err := stores[0].Replace()
 	requireSuccess(t, err)
 	storeOperation(t, replacement, KindSend, "b", buildVersion(2, 1))
-	replacement.SetKey(storeOperation(t, replacement, KindSend, "c", buildVersion(3, 1)), "")
+	releaseKey(replacement, storeOperation(t, replacement, KindSend, "c", buildVersion(3, 1)))
 	requireSuccess(t, replacement.Sync(), replacement.database.file.update(func(rows transaction) error {
 		return errors.Join(rows.rows.Put(buildTablePrefix(2, tableHeader), []byte("damaged")), rows.rows.Put(buildNameKey(2), []byte("damaged")))
 	}), replacement.database.Close())
@@ -151,7 +151,7 @@ func TestKeysOfAReplacementWithoutANameStayRefused(t *testing.T) {
 	if stores[0].Name != "alice" || stores[0].number != 0 {
 		t.Fatalf("the first wallet is %q with number %d, expected the replaced one", stores[0].Name, stores[0].number)
 	}
-	stores[0].SetKey(findByKey(t, stores[0], "a").ID, "") // A stored key is not lost, so its release frees it.
+	releaseKey(stores[0], findByKey(t, stores[0], "a").ID) // A stored key is not lost, so its release frees it.
 	requireSuccess(t, stores[0].Sync())
 	requireRollbackState(t, stores[0], true, "b") // Its coins are outdated.
 }

@@ -156,6 +156,8 @@ type Reply struct {
 	Load  Load
 	// AdmissionDelay answers OpAdmit with 0 for yes, or else with the time after which to ask again.
 	AdmissionDelay time.Duration
+	// WasSpent answers OpVote: the server had a later record of every coin before it read the ballots.
+	WasSpent bool
 	// Reports has one element per coin for OpCheck and OpVote.
 	Reports []quorum.Report
 	// Results has one element per coin for OpTicket and OpFix.

@@ -244,7 +244,7 @@ func (r *Reply) code(c *codec) {
 	codeVarint(c, &r.Incarnations)
 	codeVarint(c, &r.Stamp)
 	hasFleetSequence := r.FleetSequence != 0
-	if c.codeFlags(&r.Load.NeedsAdmission, &r.Load.PrefersRelay, &hasFleetSequence); hasFleetSequence {
+	if c.codeFlags(&r.Load.NeedsAdmission, &r.Load.PrefersRelay, &hasFleetSequence, &r.WasSpent); hasFleetSequence {
 		codeFixed(c, &r.FleetSequence, 1)
 	}
 	switch r.Op {

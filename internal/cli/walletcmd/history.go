@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -44,10 +45,10 @@ balance. It asks no server.`,
 			}
 			page, err := w.History(query)
 			if err != nil {
-				return err
+				return printCursor(command, err)
 			}
 			return cli.PrintResult(command, page, func(text *bytes.Buffer) {
-				writePage(text, page)
+				writeOperations(text, page.Operations)
 				if page.Next != 0 && query.IsAscending {
 					fmt.Fprintf(text, "More follow: pass --after %d, or --limit 0.\n", page.Next)
 				} else if page.Next != 0 {
@@ -70,14 +71,11 @@ func printWholeHistory(command *cobra.Command, w *wallet.Wallet, query wallet.Hi
 	for separator := `{"operations":[`; ; separator = "," {
 		page, err := w.History(query)
 		if err = cmp.Or(err, command.Context().Err()); err != nil {
-			return err
+			return printCursor(command, err)
 		}
 		var text bytes.Buffer
 		if cli.IsJSON(command) {
 			array, _ := json.Marshal(page.Operations) // An Operation has only strings, integers and times.
-			if page.AfterNotFound {                   // Only the first page can have it.
-				separator = `{"after_not_found":true,"operations":[`
-			}
 			text.WriteString(separator)
 			if text.Write(array[1 : len(array)-1]); page.Next == 0 && page.RestoreUnfinished {
 				text.WriteString(`],"restore_unfinished":true}` + "\n")
@@ -85,7 +83,7 @@ func printWholeHistory(command *cobra.Command, w *wallet.Wallet, query wallet.Hi
 				text.WriteString("]}\n")
 			}
 		} else {
-			writePage(&text, page)
+			writeOperations(&text, page.Operations)
 		}
 		if _, err := text.WriteTo(command.OutOrStdout()); err != nil || page.Next == 0 {
 			return err
@@ -98,11 +96,12 @@ func printWholeHistory(command *cobra.Command, w *wallet.Wallet, query wallet.Hi
 	}
 }
 
-func writePage(text *bytes.Buffer, page wallet.HistoryPage) {
-	if page.AfterNotFound {
-		text.WriteString("The history lacks the ID of --after. If a backup was restored, it may have older operations that you have not seen.\n")
+// printCursor returns err. With --json, it first prints the cursors that a [wallet.CursorError] names.
+func printCursor(command *cobra.Command, err error) error {
+	if cursor, isUnknown := errors.AsType[*wallet.CursorError](err); isUnknown {
+		return cmp.Or(cli.PrintResult(command, map[string]any{"cursor": cursor}, func(*bytes.Buffer) {}), err)
 	}
-	writeOperations(text, page.Operations)
+	return err
 }
 
 func writeOperations(text *bytes.Buffer, operations []wallet.Operation) {

@@ -1,6 +1,7 @@
 package walletcmd
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -11,8 +12,6 @@ import (
 )
 
 const keyFlag = "key"
-
-var errUnconfirmed = errors.New("the mint is new and is not confirmed")
 
 // NewMintCommand returns the mint command.
 func NewMintCommand() *cobra.Command {
@@ -32,6 +31,7 @@ If the command is killed or lacks a quorum, the same command line finishes that 
 	command.Flags().String(keyFlag, "", "private mint key `file` (required)")
 	_ = command.MarkFlagRequired(keyFlag) // It fails only for an unknown flag.
 	addIdempotencyKeyFlag(command)
+	addRestoreIDFlag(command)
 	addTimeoutFlag(command)
 	cli.AddConfirmationFlag(command)
 	return command
@@ -42,21 +42,26 @@ func runMint(command *cobra.Command, arguments []string, w *wallet.Wallet) error
 	if err != nil {
 		return err
 	}
-	delivery := buildTransferDelivery(command, w, "Minted")
-	printResult := delivery.Deliver
-	delivery.Deliver = func(result wallet.TransferResult) error {
+	request := wallet.MintRequest{
+		KeyPath: getString(command, keyFlag), Count: count,
+		IdempotencyKey: getString(command, idempotencyKeyFlag), Deferral: &wallet.Deferral{RepeatsOnly: true},
+	}
+	request.RestoreID, err = getRestoreID(command)
+	if err != nil {
+		return err
+	}
+	mint := func(ctx context.Context, request wallet.MintRequest) (wallet.TransferResult, error) {
+		result, err := w.Mint(ctx, request)
 		printRepeatNotice(command, result.IsRepeat)
-		return printResult(result)
+		return result, err
 	}
 	// The prompt stands between two calls, so that it does not use up --timeout.
-	delivery.Confirm = func() error { return errUnconfirmed }
-	request := wallet.MintRequest{KeyPath: getString(command, keyFlag), Count: count, IdempotencyKey: getString(command, idempotencyKeyFlag), Delivery: delivery}
-	if err := runTransfer(command, w.Mint, request); !errors.Is(err, errUnconfirmed) {
+	if err := runTransfer(command, w, "Minted", mint, request); !errors.Is(err, wallet.ErrNoRepeat) {
 		return err
 	}
 	if err := cli.Confirm(command, fmt.Sprintf("Create %s? A coin cannot be destroyed.", formatCoinCount(count))); err != nil {
 		return err
 	}
-	delivery.Confirm = nil
-	return runTransfer(command, w.Mint, request)
+	request.Deferral.RepeatsOnly = false
+	return runTransfer(command, w, "Minted", mint, request)
 }

@@ -50,6 +50,8 @@ var exitCodes = []struct {
 	{wallet.ErrInsufficientCoins, cli.ExitInsufficientCoins},
 	{wallet.ErrNotOwned, cli.ExitInsufficientCoins},
 	{wallet.ErrAlreadyReceived, cli.ExitAlreadyReceived},
+	{wallet.ErrOutcomeUnknown, cli.ExitOutcomeUnknown},
+	{wallet.ErrUnknownCursor, cli.ExitUnknownCursor},
 	{wallet.ErrWrongAmount, cli.ExitWrongAmount},
 	{wallet.ErrRestoreUnfinished, cli.ExitRestoreUnfinished},
 }

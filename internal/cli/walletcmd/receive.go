@@ -32,8 +32,8 @@ If the command is killed or lacks a quorum, the same command finishes it and rep
 }
 
 func runReceive(command *cobra.Command, w *wallet.Wallet, payment *wallet.Payment) error {
-	return runTransfer(command, w.Receive, wallet.ReceiveRequest{
-		Payment: payment, IdempotencyKey: getString(command, idempotencyKeyFlag), Delivery: buildTransferDelivery(command, w, "Received"),
+	return runTransfer(command, w, "Received", w.Receive, wallet.ReceiveRequest{
+		Payment: payment, IdempotencyKey: getString(command, idempotencyKeyFlag), Deferral: &wallet.Deferral{},
 	})
 }
 

@@ -35,6 +35,7 @@ If the command is killed, the same command line delivers the same payment.`,
 	addCoinsFlag(command, "send the coins with these `IDs`")
 	addOutputFlag(command)
 	addIdempotencyKeyFlag(command)
+	addRestoreIDFlag(command)
 	cli.AddConfirmationFlag(command)
 	return command
 }
@@ -56,33 +57,37 @@ func runSend(command *cobra.Command, arguments []string, w *wallet.Wallet) (err 
 		}
 	}
 	path := getString(command, outputFlag)
-	request.Delivery = &wallet.Delivery[wallet.SendResult]{
-		Destination:  path,
-		Confirm:      func() error { return confirmSend(command, request, path) },
-		DeliverClaim: func(sent wallet.SendResult) error { return printClaimedPayment(command, sent) },
-		Deliver: func(sent wallet.SendResult) error {
-			printRepeatNotice(command, sent.IsRepeat)
-			if err := deliverPayment(command, sent, path); err != nil {
-				return fmt.Errorf("payment %d is stored, and its coins are sent, but its output is incomplete; do not send them again: "+
-					"repeat this command, or run 'wallet resend %[1]d' or 'wallet cancel --payment %[1]d': %w", sent.ID, err)
-			}
-			return nil
-		},
+	request.Deferral = &wallet.Deferral{Destination: path}
+	request.RestoreID, err = getRestoreID(command)
+	if err == nil && path != standardStreamPath {
+		request.Deferral.Destination, err = filepath.Abs(path)
 	}
-	if path != standardStreamPath {
-		if request.Delivery.Destination, err = filepath.Abs(path); err != nil {
-			return err
-		}
+	if err != nil {
+		return err
 	}
-	_, err = w.Send(command.Context(), request)
-	return err
+	sent, err := obtainPayment(command, w, request, path)
+	if err != nil {
+		return err
+	}
+	printRepeatNotice(command, sent.IsRepeat)
+	if err := deliverPayment(command, sent, path); err != nil {
+		return fmt.Errorf("send: payment %d is stored, and its coins are sent, but its output is incomplete; "+
+			"do not send them again: repeat this command, or run 'wallet resend %[1]d' or 'wallet cancel --payment %[1]d': %w",
+			sent.ID, err)
+	}
+	return w.MarkReported(sent.ID)
 }
 
-// printClaimedPayment reports an earlier payment without its text. In plain text it leaves standard output, where a payment is expected, empty.
-func printClaimedPayment(command *cobra.Command, sent wallet.SendResult) error {
-	return cli.PrintResult(command, paymentOutput{PaymentResult: walletapi.DescribePayment(sent), IsClaimed: true}, func(*bytes.Buffer) {
-		command.PrintErrf("Payment %d of %s was made earlier and has been claimed.\n", sent.ID, formatCoinCount(sent.Payment.CoinCount()))
-	})
+// obtainPayment returns the payment that request repeats, or else asks the user and makes one.
+func obtainPayment(command *cobra.Command, w *wallet.Wallet, request wallet.SendRequest, path string,
+) (wallet.SendResult, error) {
+	if sent, isFound, err := findEarlierPayment(command, w, request); isFound || err != nil {
+		return sent, err
+	}
+	if err := confirmSend(command, request, path); err != nil {
+		return wallet.SendResult{}, fmt.Errorf("send: %w", err)
+	}
+	return w.Send(command.Context(), request)
 }
 
 func confirmSend(command *cobra.Command, request wallet.SendRequest, path string) error {
@@ -144,12 +149,15 @@ func newResendCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			_, err = w.Resend(wallet.OperationID(id), &wallet.Delivery[wallet.SendResult]{
-				Deliver: func(sent wallet.SendResult) error {
-					return deliverPayment(command, sent, getString(command, outputFlag))
-				},
-			})
-			return err
+			sent := wallet.SendResult{ID: wallet.OperationID(id), IsRepeat: true}
+			sent.Payment, err = w.Payment(sent.ID)
+			if err != nil {
+				return err
+			}
+			if err := deliverPayment(command, sent, getString(command, outputFlag)); err != nil {
+				return err
+			}
+			return w.MarkReported(sent.ID)
 		}),
 	}
 	addOutputFlag(command)

@@ -57,8 +57,8 @@ func runCancel(command *cobra.Command, w *wallet.Wallet, request wallet.CancelRe
 	if err := cli.Confirm(command, describeCancel(request)); err != nil {
 		return err
 	}
-	request.Delivery = buildTransferDelivery(command, w, "Took back")
-	return runTransfer(command, w.Cancel, request)
+	request.Deferral = &wallet.Deferral{}
+	return runTransfer(command, w, "Took back", w.Cancel, request)
 }
 
 func describeCancel(request wallet.CancelRequest) string {
@@ -85,8 +85,8 @@ seed: if the seed or a backup has leaked, send the coins to a new wallet instead
 			if err != nil {
 				return err
 			}
-			return runTransfer(command, w.Rotate, wallet.RotateRequest{
-				Coins: ids, IdempotencyKey: getString(command, idempotencyKeyFlag), Delivery: buildTransferDelivery(command, w, "Rotated"),
+			return runTransfer(command, w, "Rotated", w.Rotate, wallet.RotateRequest{
+				Coins: ids, IdempotencyKey: getString(command, idempotencyKeyFlag), Deferral: &wallet.Deferral{},
 			})
 		}),
 	}
@@ -104,33 +104,14 @@ func newResumeCommand() *cobra.Command {
 		Example: "  lodestone wallet resume",
 		Args:    cobra.NoArgs,
 		RunE: runWithWallet(func(command *cobra.Command, _ []string, w *wallet.Wallet) error {
-			err := runTransfer(command, w.ResumeWithDelivery, buildTransferDelivery(command, w, "Saved"))
+			err := runTransfer(command, w, "Saved", func(ctx context.Context, w *wallet.Wallet) (wallet.TransferResult, error) {
+				return w.ResumeDeferred(ctx)
+			}, w)
 			return cmp.Or(resumeRestore(command, w), err)
 		}),
 	}
 	addTimeoutFlag(command)
 	return command
-}
-
-// buildTransferDelivery returns the Delivery that prints a result under the past-tense verb.
-func buildTransferDelivery(command *cobra.Command, w *wallet.Wallet, verb string) *wallet.Delivery[wallet.TransferResult] {
-	return &wallet.Delivery[wallet.TransferResult]{Deliver: func(result wallet.TransferResult) error {
-		// A rerun after the report is a new request, so no wait may follow the report.
-		w.WaitIdle()
-		return cli.PrintResult(command, result, func(text *bytes.Buffer) { writeTransfer(text, verb, result) })
-	}}
-}
-
-// runTransfer calls transfer, whose Delivery prints the result, and returns the result's error.
-func runTransfer[Request any](command *cobra.Command, transfer func(context.Context, Request) (wallet.TransferResult, error), request Request) error {
-	result, err := callWithTimeout(command, transfer, request)
-	if err != nil {
-		return err
-	}
-	if result.Pending > 0 {
-		return fmt.Errorf("%w with 'lodestone wallet resume'", result.Err())
-	}
-	return result.Err()
 }
 
 func writeTransfer(text *bytes.Buffer, verb string, result wallet.TransferResult) {

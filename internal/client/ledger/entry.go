@@ -92,6 +92,8 @@ type Entry struct {
 	IsInvalid bool
 	// IsLostRace means that another mint has created the coin of an EntryRejected. It is not stored either.
 	IsLostRace bool
+	// IsMemoDerived means that the Memo of an EntryIntent derives from an idempotency key, so a restore keeps it.
+	IsMemoDerived bool
 	// Mark is that of the coin which an EntrySaved or EntryAdopted credits, or which an EntryIntent will.
 	Mark Mark
 	// UnconfirmedServers holds the servers on which the coin is not known to pass.

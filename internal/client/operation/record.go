@@ -74,6 +74,8 @@ const (
 type Coin struct {
 	coin.Version
 	Status Status
+	// Memo is that of the record which a copy of the wallet saved for this coin, or zero. It shows the copy's key.
+	Memo coin.Memo
 }
 
 // Record is one operation of a wallet's history.

@@ -97,7 +97,7 @@ func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
 	case client.EntrySaved, client.EntryAdopted:
 		if held == version || isRetained(entry) || entry.Fate == client.FateUncertain && payer == nil && payee == nil {
 			if payee == nil && held != version { // A copy has cancelled or rotated the coin.
-				t.addToImplicitOperation(&t.found, KindRestore, Coin{version, StatusSaved}, now)
+				t.addToImplicitOperation(&t.found, KindRestore, Coin{version, StatusSaved, entry.Memo}, now)
 			} else if payer != nil && payee != nil { // The wallet has received its own payment.
 				payer.BalanceChange--
 				payee.BalanceChange++
@@ -105,7 +105,7 @@ func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
 			return
 		}
 		if payee == nil {
-			payee = t.addToImplicitOperation(&t.found, KindRestore, Coin{version, StatusSaved}, now)
+			payee = t.addToImplicitOperation(&t.found, KindRestore, Coin{version, StatusSaved, entry.Memo}, now)
 		}
 		payee.BalanceChange++
 		if held.Generation > version.Generation {
@@ -120,7 +120,7 @@ func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
 // recordDeparture charges version to payer, or to another copy of the wallet if payer is nil.
 func (t *Tracker) recordDeparture(payer *Record, version coin.Version, now time.Time) {
 	if payer == nil {
-		payer = t.addToImplicitOperation(&t.spent, KindSpent, Coin{version, StatusGone}, now)
+		payer = t.addToImplicitOperation(&t.spent, KindSpent, Coin{Version: version, Status: StatusGone}, now)
 	}
 	payer.BalanceChange--
 }
@@ -146,6 +146,9 @@ func (t *Tracker) SettleCoins(entry *client.Entry, now time.Time) (payer, payee 
 			return false
 		}
 		t.markChanged(operation)
+		if entry.Kind == client.EntryAdopted && item.Status == StatusAdopted {
+			item.Memo = entry.Memo
+		}
 		operation.StatusCounts[StatusOpen]--
 		operation.StatusCounts[item.Status]++
 		if entry.Fate == client.FateUncertain && operation.Kind == KindSend {

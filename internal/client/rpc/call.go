@@ -45,6 +45,11 @@ type Call struct {
 	replacement, original *Call
 }
 
+// IsRetransmitted reports whether the request of k was sent more than once under one key.
+func (k *Call) IsRetransmitted() bool {
+	return k.sendCount > 1 || k.replacement != nil && k.replacement.IsRetransmitted()
+}
+
 // Key selects the key of a call: Shares if it is not nil, else the AN Number of KeyCoin if its generation is not 0, else the server's public key.
 type Key struct {
 	Shares  *channel.Shares

@@ -13,6 +13,7 @@ import (
 	"example.com/lodestone/internal/client/repair"
 	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // Manager drives a wallet's stored intents to their outcomes. Its methods run under the Engine's lock.
@@ -44,6 +45,10 @@ type intent struct {
 	isCounted bool
 	// isUndecided means that cost is part of the Limiter's undecided cost. The intent is then in Manager.intents.
 	isUndecided bool
+	// isNew means that this run stored the intent. wasSaved is Result.WasSaved.
+	isNew, wasSaved bool
+	// earlierHolders holds the servers that had the new record and its AN before the first ballot of a new intent.
+	earlierHolders quorum.Set
 }
 
 // Init prepares m.
@@ -78,6 +83,8 @@ type outcomeOperation struct {
 	*engine.Operation
 	results      []Result
 	pendingCount int
+	// key is the caller's idempotency key, or empty.
+	key string
 }
 
 type waiter struct {
@@ -114,7 +121,7 @@ func (m *Manager) driveIntents(o *outcomeOperation, entries []ledger.Entry) {
 	var transfers []*transfer
 	start := func() { m.queue.submit(transfers) }
 	if len(newEntries) > 0 {
-		if err := m.storeIntents(newEntries, start); err != nil {
+		if err := m.storeIntents(newEntries, o.key, start); err != nil {
 			o.results = nil
 			o.End(err)
 			return
@@ -147,31 +154,19 @@ func (m *Manager) driveIntents(o *outcomeOperation, entries []ledger.Entry) {
 }
 
 // storeIntents stores entries, unless the backlog is full, and calls then once they are synced.
-func (m *Manager) storeIntents(entries []ledger.Entry, then func()) error {
+func (m *Manager) storeIntents(entries []ledger.Entry, key string, then func()) error {
 	cost, err := m.admit(len(entries))
 	if err != nil {
 		return err
 	}
 	last := entries[len(entries)-1].Version
-	m.assignMemos(entries)
+	m.assignMemos(entries, key)
 	m.engine.Commit(entries, then)
 	m.trackIntent(m.engine.Ledger.FindIntent(last)).cost = cost
-	return nil
-}
-
-// assignMemos gives each intent a memo with the seed's label, a new random nonce and the coin's tenure.
-func (m *Manager) assignMemos(intents []ledger.Entry) {
-	seed := &m.engine.Config.Seed
-	labeler := coin.NewLabeler(seed.DeriveFindKey())
-	for index := range intents {
-		entry, tenure := &intents[index], coin.Tenure{IsExact: true}
-		if len(entry.Tokens) == 0 && entry.Version.Generation > 0 {
-			tenure = seed.GetTenure(m.engine.Ledger.GetMemo(entry.Version.Coin), entry.Version).Next()
-		}
-		//safeguard:replace each-intent-has-nonce-of-own m.engine.DrawSecret() => 1
-		entry.Memo = labeler.BuildMemo(entry.Version.Coin, m.engine.DrawSecret())
-		seed.SetTenure(&entry.Memo, entry.Version.Next(), tenure)
+	for index := range entries {
+		m.trackIntent(m.engine.Ledger.FindIntent(entries[index].Version)).isNew = true
 	}
+	return nil
 }
 
 func (w waiter) hasEnded() bool { return w.operation.IsEnded }
@@ -199,7 +194,7 @@ func reportOutcome(pending *intent, outcome Outcome) {
 			continue
 		}
 		o := w.operation
-		o.results[w.index].Outcome = outcome
+		o.results[w.index].Outcome, o.results[w.index].WasSaved = outcome, pending.wasSaved
 		if outcome == OutcomeSaved {
 			outcome = OutcomeAlreadyReceived
 		}
@@ -224,15 +219,4 @@ func (m *Manager) notifyIdleWaiters() {
 		}
 		m.idleWaiters = nil
 	}
-}
-
-// BuildRecreationEntries returns each intent with a new memo, followed by an EntryRecreated.
-func (m *Manager) BuildRecreationEntries() []ledger.Entry {
-	var entries []ledger.Entry
-	//safeguard:replace restored-intent-gets-new-memo m.engine.Ledger.ListIntents() => m.engine.Ledger.ListIntents()[:0]
-	for _, pending := range m.engine.Ledger.ListIntents() {
-		entries = append(entries, ledger.Entry{Kind: ledger.EntryIntent, Version: pending.Version, Tokens: pending.Tokens, MintSignature: pending.MintSignature})
-	}
-	m.assignMemos(entries)
-	return append(entries, ledger.Entry{Kind: ledger.EntryRecreated})
 }

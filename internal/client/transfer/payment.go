@@ -35,7 +35,7 @@ const (
 	// Client keeps trying; Resume or the same call again does too.
 	OutcomePending Outcome = iota
 	// OutcomeSaved means that the coin is now owned. It is reported once per version
-	// among all copies of a wallet, except those that share its stored intent.
+	// among all copies of a wallet, except those that share its stored intent or its idempotency key.
 	OutcomeSaved
 	// OutcomeAlreadyReceived means that this wallet, or a copy of it, credited the coin earlier.
 	OutcomeAlreadyReceived
@@ -54,6 +54,8 @@ func (o Outcome) String() string {
 type Result struct {
 	coin.Version
 	Outcome Outcome
+	// WasSaved means that the coin is saved, and that a copy of the wallet had transferred it under the same key.
+	WasSaved bool
 }
 
 // Send marks coins as sent and, once that is synced, passes their offers to done.
@@ -90,8 +92,12 @@ func (m *Manager) Send(ids []coin.ID, count int, reference uint64, done func([]O
 }
 
 // Receive stores the intent to take each offer, then transfers the coins.
-func (m *Manager) Receive(offers []Offer, reference uint64, timeout time.Duration, done func([]Result, error)) engine.Cancel {
+// Their memos derive from the idempotency key, unless that is empty.
+func (m *Manager) Receive(offers []Offer, reference uint64, key string, timeout time.Duration,
+	done func([]Result, error),
+) engine.Cancel {
 	o := m.startTransferOperation(timeout, done)
+	o.key = key
 	entries := make([]ledger.Entry, len(offers))
 	for index, offer := range offers {
 		if err := m.CheckOffer(&offer); err != nil {
@@ -129,9 +135,12 @@ func (m *Manager) getTokens(entry *ledger.Entry) []coin.SpendToken {
 	return m.engine.Config.Seed.DeriveTokens(entry.Version, int(m.engine.Size))
 }
 
-// Rotate transfers held coins to this wallet.
-func (m *Manager) Rotate(ids []coin.ID, reference uint64, timeout time.Duration, done func([]Result, error)) engine.Cancel {
+// Rotate transfers held coins to this wallet. key is as for Receive.
+func (m *Manager) Rotate(ids []coin.ID, reference uint64, key string, timeout time.Duration,
+	done func([]Result, error),
+) engine.Cancel {
 	o := m.startTransferOperation(timeout, done)
+	o.key = key
 	entries := make([]ledger.Entry, len(ids))
 	for index, id := range ids {
 		held, ok := m.engine.Ledger.GetHolding(id)

@@ -178,6 +178,7 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 			item.noteRefusal(k.Server, &k.Request.Ballots[index], isFirstMint)
 			isFirstMint = isFirstMint && version.Generation > 0
 		}
+		t.noteEarlierRecord(item, k, reply, &reply.Reports[index])
 		if item.outcome != OutcomePending {
 			continue
 		}
@@ -229,6 +230,8 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 		t.manager.repairs.ExcludeCoin(spent.Coin)
 		if item.isAdopted() {
 			saved.Kind = ledger.EntryAdopted
+		} else if item.intent.wasSaved {
+			saved.Mark = ledger.MarkRestored // The copy that saved the coin may have sent it.
 		}
 		return append(entries, saved)
 	}

@@ -57,6 +57,7 @@ const (
 	labelBoundRequestKey
 	labelBoundReplyKey
 	labelTenure
+	labelMemoNonce
 )
 
 // DeriveNumber returns the AN of version on server.

@@ -11,8 +11,9 @@ import (
 // copies of one wallet tell whose transfer won, and a masked 12-bit Tenure. A coin that
 // was last transferred under wire version 1 has the zero Memo.
 const (
-	labelSize = 3
-	labelMask = 1<<(8*labelSize) - 1
+	labelSize     = 3
+	nonceBitCount = 28
+	labelMask     = 1<<(8*labelSize) - 1
 	// LabelStride is the number of keystream bytes for each coin.
 	LabelStride = 4
 )

@@ -39,6 +39,7 @@ func (v *Service) EvaluateBallots(c *step.Call) {
 // before the reply, after a certificate or a query of the peers.
 func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 	c.Reply.Reports = make([]quorum.Report, len(c.Request.Coins))
+	c.Reply.WasSpent = c.Request.Op == wire.OpVote && v.areAllSpent(c.Request.Coins)
 	// Without a fast quorum the votes alone cannot save a coin, so waiting for the wallet to ask would waste a round trip.
 	hasFastQuorum := v.findAnsweringPeers().Len()+1 >= v.members.Size.FastQuorum()
 	resolvesVotes := c.Request.Resolve || c.Request.Op == wire.OpVote && !hasFastQuorum

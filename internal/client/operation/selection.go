@@ -1,0 +1,108 @@
+package operation
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+var stateNames = [...]string{
+	client.StateOwned: "owned", client.StateSent: "sent",
+	client.StateIncoming: "incoming", client.StateRotating: "rotating",
+}
+
+// checkSendable returns why the wallet cannot send ids or, if that is nil, count coins.
+func (m *Machine) checkSendable(ids []coin.ID, count int) error {
+	if ids != nil {
+		_, err := m.selectCoins(ids, client.StateOwned, false)
+		return err
+	}
+	if ownedCount := m.client.GetBalance().Owned; count > ownedCount {
+		return fmt.Errorf("%w: %d requested, %d owned", client.ErrInsufficientCoins, count, ownedCount)
+	}
+	return nil
+}
+
+// selectCoins returns the coins in state, or ids, each of which must be in state, if there are any.
+// With includesRotating, a coin keeps its state until its cancel or rotate is saved.
+func (m *Machine) selectCoins(ids []coin.ID, state client.HoldingState, includesRotating bool,
+) (versions []coin.Version, err error) {
+	isSelectable := func(holding client.Holding) bool {
+		isRotating := holding.State == client.StateRotating && holding.IsCancelling == (state == client.StateSent)
+		return holding.State == state || includesRotating && isRotating
+	}
+	for _, id := range ids {
+		holding, isHeld := m.client.GetHolding(id)
+		if !isHeld {
+			return nil, fmt.Errorf("%w: coin %d is not in the wallet", ErrNotHeld, id)
+		} else if !isSelectable(holding) {
+			return nil, fmt.Errorf("%w: coin %d is %s, expected %s",
+				client.ErrNotOwned, id, stateNames[holding.State], stateNames[state])
+		}
+		versions = append(versions, holding.Version)
+	}
+	if len(ids) == 0 {
+		holdings, _ := m.client.ListHoldings(0, 0, state, client.StateRotating)
+		for _, holding := range holdings {
+			if isSelectable(holding) {
+				versions = append(versions, holding.Version)
+			}
+		}
+	}
+	return versions, nil
+}
+
+// planPaymentCancel returns the coins of the request's send. Each status of a send means the same for its cancel.
+func (c *Call) planPaymentCancel() ([]Coin, error) {
+	var departed []coin.Version
+	send, err := c.machine.FindSend(c.request.PaymentID)
+	if err != nil {
+		return nil, err
+	}
+	for _, version := range send.ListOpenVersions() {
+		if holding, _ := c.machine.client.GetHolding(version.Coin); holding.Version != version {
+			departed = append(departed, version)
+		}
+	}
+	if len(departed) == 0 {
+		return send.Coins, nil
+	}
+	if slices.Equal(departed, c.departed) {
+		return nil, fmt.Errorf("%w: coin %d of payment %d is neither held nor settled",
+			ErrInconsistent, departed[0].Coin, send.ID)
+	}
+	c.departed = departed
+	return nil, errHistoryBehind
+}
+
+// planSelection returns the coins of a cancel or rotate that the continued operations do not account for.
+func (c *Call) planSelection() (coins []Coin, err error) {
+	m, state := c.machine, client.StateOwned
+	if c.request.Kind == KindCancel {
+		state = client.StateSent
+	}
+	isRotated, err := m.findRotatedCoins(c.continued)
+	if err != nil {
+		return nil, err
+	}
+	isCovered := map[coin.ID]bool{}
+	for _, item := range mergeRecords(c.continued).Coins {
+		isCovered[item.Coin] = isCovered[item.Coin] || isRotated[item.Version] || m.isTransferCurrent(item, state)
+	}
+	remainingIDs := slices.DeleteFunc(slices.Clone(c.ids), func(id coin.ID) bool { return isCovered[id] })
+	if len(c.ids) > 0 && len(remainingIDs) == 0 {
+		return nil, nil
+	}
+	versions, err := m.selectCoins(remainingIDs, state, true)
+	if err == nil && state == client.StateOwned {
+		versions, err = m.client.SelectRotation(versions, len(c.ids) > 0, c.request.TakesRestored)
+	}
+	for _, version := range versions {
+		if !isCovered[version.Coin] {
+			coins = append(coins, Coin{Version: version})
+		}
+	}
+	return coins, err
+}

@@ -1,0 +1,83 @@
+package operation
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"example.com/lodestone/internal/client"
+)
+
+// startSend marks the request's coins as sent. The caller holds the selection mutex.
+func (c *Call) startSend() State {
+	m, count := c.machine, c.request.Count+len(c.ids)
+	err := m.checkSendable(c.ids, count)
+	if err != nil {
+		return c.finish(err)
+	}
+	c.next = (*Call).reportSend
+	m.client.RunLocked(func(locked client.Locked) {
+		// The approval may have asked the servers, and found a gap.
+		err = c.checkGap(locked.AcceptsUnknownKey)
+		if err != nil {
+			return
+		}
+		c.isStored = m.storeWith(c.record, func() {
+			locked.Send(c.ids, count, func(offers []client.Offer, err error) {
+				c.result.Offers, c.transferErr = offers, err
+				c.wake()
+			})
+		})
+	})
+	if err != nil {
+		return c.finish(err)
+	}
+	return StateAwaitsStorage
+}
+
+func (c *Call) reportSend() State {
+	if c.transferErr != nil {
+		return c.failAfterSync(c.transferErr)
+	}
+	c.result.ID = c.record.ID
+	if c.request.getReportState() != ReportNotDue {
+		c.result.Unreported = []uint64{c.result.ID}
+	}
+	return c.succeed()
+}
+
+// repeatSend answers with the stored send, and with what has become of its coins.
+func (c *Call) repeatSend() State {
+	c.result.IsCancelling = slices.ContainsFunc(c.continued[0].Coins, func(item Coin) bool {
+		holding, _ := c.machine.client.GetHolding(item.Coin)
+		return holding.Version == item.Version && holding.IsCancelling
+	})
+	// The ledger is ahead of the history by the running commit.
+	return c.commit(nil, func(c *Call) State {
+		send, err := c.machine.readRecord(c.continued[0].ID)
+		if err != nil {
+			return c.finish(err)
+		}
+		c.result.ID, c.result.IsRepeat, c.result.Coins = send.ID, true, send.Coins
+		c.result.Unreported = listUnreportedIDs([]*Record{send})
+		return c.succeed()
+	})
+}
+
+// FindSend returns the send id. The error to expect is [ErrNotFound].
+func (m *Machine) FindSend(id uint64) (*Record, error) {
+	record, err := m.storage.FindOperation(id)
+	if record == nil || record.Kind != KindSend {
+		return nil, cmp.Or(err, fmt.Errorf("%w: the history has no send with ID %d", ErrNotFound, id))
+	}
+	return record, nil
+}
+
+// readRecord returns the operation id, which was stored.
+func (m *Machine) readRecord(id uint64) (*Record, error) {
+	record, err := m.storage.FindOperation(id)
+	if err == nil && record == nil {
+		err = fmt.Errorf("%w: it lacks operation %d", ErrInconsistent, id)
+	}
+	return record, err
+}

@@ -1,0 +1,59 @@
+package transfer
+
+import (
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+// assignMemos gives each intent a memo with the seed's label, a nonce and the coin's
+// tenure. The nonce derives from the caller's idempotency key, and is random if key is empty.
+func (m *Manager) assignMemos(intents []ledger.Entry, key string) {
+	seed := &m.engine.Config.Seed
+	labeler := coin.NewLabeler(seed.DeriveFindKey())
+	//safeguard:replace each-intent-has-nonce-of-own m.engine.DrawSecret() => 1
+	getNonce := func(coin.Version) uint64 { return m.engine.DrawSecret() }
+	//safeguard:false memo-derives-from-key
+	if key != "" {
+		getNonce = seed.DeriveMemoKey(key).DeriveNonce
+	}
+	for index := range intents {
+		entry, tenure := &intents[index], coin.Tenure{IsExact: true}
+		if len(entry.Tokens) == 0 && entry.Version.Generation > 0 {
+			tenure = seed.GetTenure(m.engine.Ledger.GetMemo(entry.Version.Coin), entry.Version).Next()
+		}
+		entry.Memo, entry.IsMemoDerived = labeler.BuildMemo(entry.Version.Coin, getNonce(entry.Version.Next())), key != ""
+		seed.SetTenure(&entry.Memo, entry.Version.Next(), tenure)
+	}
+}
+
+// BuildRecreationEntries returns each intent whose memo is random with a new one, followed by an EntryRecreated.
+func (m *Manager) BuildRecreationEntries() []ledger.Entry {
+	var entries []ledger.Entry
+	//safeguard:replace restored-intent-gets-new-memo m.engine.Ledger.ListIntents() => m.engine.Ledger.ListIntents()[:0]
+	for _, pending := range m.engine.Ledger.ListIntents() {
+		//safeguard:true restored-intent-keeps-derived-memo
+		if !pending.IsMemoDerived {
+			entries = append(entries, ledger.Entry{
+				Kind: ledger.EntryIntent, Version: pending.Version,
+				Tokens: pending.Tokens, MintSignature: pending.MintSignature, Mark: pending.Mark,
+			})
+		}
+	}
+	m.assignMemos(entries, "")
+	return append(entries, ledger.Entry{Kind: ledger.EntryRecreated})
+}
+
+// noteEarlierRecord follows report, of the reply to k, for item. A server that had the item's record and AN before the
+// intent's first ballot got them from a copy of the wallet, under the same key. One server's word does not suffice.
+func (t *transfer) noteEarlierRecord(item *transferItem, k *rpc.Call, reply *wire.Reply, report *quorum.Report) {
+	pending := item.intent
+	isFirstBallot := pending.isNew && t.passCount == 1 && !k.IsRetransmitted()
+	if isFirstBallot && pending.entry.IsMemoDerived && reply.WasSpent && report.Record == item.record && report.HasNumber {
+		pending.earlierHolders = pending.earlierHolders.With(k.Server)
+		//safeguard:replace found-record-is-repeat = pending => = false && pending
+		pending.wasSaved = pending.earlierHolders.Len() > 1 && !item.isAdopted()
+	}
+}
