@@ -191,6 +191,7 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 		}
 		updates[index] = item.Change
 	}
+	s.tracker.Seed = &s.Seed
 	batch, err := s.tracker.BuildBatch(updates, now, func(id uint64) (*Operation, error) {
 		return t.readOperation(s.number, id)
 	})

@@ -10,10 +10,12 @@ import (
 type Change struct {
 	// Started is a new operation, which belongs to the Storage afterwards. Its ID may be read once it is synced.
 	Started *Record
-	// ID selects the stored operation for NewKey, IsResumed and AddedCoins, or is 0.
+	// ID selects the stored operation for the fields up to AddedCoins, or is 0.
 	ID uint64
 	// NewKey replaces the key. The empty key releases the caller's key, or the automatic one.
 	NewKey *string
+	// IsDeferred gives an operation with ReportDue the state DeliveryDue.
+	IsDeferred bool
 	// IsResumed gives an unreported operation the state ResumeDue.
 	IsResumed  bool
 	AddedCoins []Coin
@@ -65,6 +67,9 @@ func (t *Tracker) updateRecord(record *Record, change *Change) {
 	t.markChanged(record)
 	if change.NewKey != nil {
 		record.setKey(*change.NewKey)
+	}
+	if change.IsDeferred && record.ReportState == ReportDue {
+		record.ReportState = DeliveryDue
 	}
 	if change.IsResumed && record.IsUnreported() {
 		record.ReportState = ResumeDue

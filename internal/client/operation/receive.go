@@ -58,7 +58,7 @@ func (c *Call) planReceive() ([]Coin, error) {
 		item.Status = StatusAdopted
 		//safeguard:false key-reports-transfer-of-lost-copy
 		if !credit.IsOwn && isOwnMemo(item.Next(), credit.Memo) {
-			item.Status, c.result.IsRepeat = StatusSaved, true
+			item.Status, item.Memo = StatusSaved, credit.Memo
 		}
 	}
 	c.credited = selectCreditedOffers(c.request.Offers, coins)

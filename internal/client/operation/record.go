@@ -78,6 +78,9 @@ type Coin struct {
 	Memo coin.Memo
 }
 
+// isSavedByCopy reports whether a copy of the wallet transferred c, of a receive, under the same key.
+func (c Coin) isSavedByCopy() bool { return c.Status == StatusSaved && c.Memo != coin.Memo{} }
+
 // Record is one operation of a wallet's history.
 type Record struct {
 	// ID is assigned by the Storage. IDs ascend in the order of storage.

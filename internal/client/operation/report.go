@@ -76,6 +76,7 @@ func (c *Call) readNewOutcomes() (err error) {
 	c.reported = append(c.continued, added)
 	if len(c.continued) == 0 {
 		c.result.ID, c.result.Coins = added.ID, added.Coins
+		c.result.IsRepeat = c.result.IsRepeat || slices.ContainsFunc(added.Coins, Coin.isSavedByCopy)
 		return nil
 	}
 	err = c.machine.omitResentCoins(c.continued)
@@ -98,14 +99,26 @@ func (c *Call) report() State {
 
 // reportFinalOutcomes releases the automatic keys of c.reported, whose locks c holds, or leaves that to its caller.
 func (c *Call) reportFinalOutcomes() State {
-	ids := listUnreportedIDs(c.reported)
-	//safeguard:false deferred-call-leaves-report-due c.request.IsDeferred
-	if c.request.IsDeferred || len(ids) == 0 {
-		c.result.Unreported = ids
+	var changes []Change
+	for _, record := range c.reported {
+		switch {
+		case !record.IsUnreported():
+		case !c.request.IsDeferred:
+			//safeguard:drop report-releases-automatic-key
+			changes = append(changes, Change{ID: record.ID, NewKey: new("")})
+		case record.ReportState == ReportDue:
+			// Its caller may write the outcome and be killed, so no key may take the operation over any more.
+			//safeguard:drop deferred-report-bars-takeover
+			changes = append(changes, Change{ID: record.ID, IsDeferred: true})
+		}
+	}
+	if c.request.IsDeferred {
+		c.result.Unreported = listUnreportedIDs(c.reported)
+	}
+	if len(changes) == 0 {
 		return c.succeed()
 	}
-	//safeguard:replace report-releases-automatic-key buildReportChanges(ids) => nil
-	return c.commit(buildReportChanges(ids), (*Call).succeed)
+	return c.commit(changes, (*Call).succeed)
 }
 
 // StartReport returns the Call that durably marks the operations ids as reported, which releases
@@ -152,13 +165,6 @@ func listUnreportedIDs(records []*Record) (ids []uint64) {
 		}
 	}
 	return ids
-}
-
-func buildReportChanges(ids []uint64) (changes []Change) {
-	for _, id := range ids {
-		changes = append(changes, Change{ID: id, NewKey: new("")})
-	}
-	return changes
 }
 
 func buildResumeChanges(records []*Record) (changes []Change) {

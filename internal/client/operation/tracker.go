@@ -16,6 +16,8 @@ type coinPosition struct {
 // Tracker derives the history from a wallet's entries. It holds only the
 // operations with open coins, and those that have changed since the last batch.
 type Tracker struct {
+	// Seed is the wallet's. It must be set before the first batch.
+	Seed *coin.Seed
 	// openCoins is nil while it is empty, as in most wallets of a host.
 	openCoins map[coin.ID][]coinPosition
 	// intentCount counts the open coins that are not sent.
@@ -148,6 +150,10 @@ func (t *Tracker) SettleCoins(entry *client.Entry, now time.Time) (payer, payee 
 		t.markChanged(operation)
 		if entry.Kind == client.EntryAdopted && item.Status == StatusAdopted {
 			item.Memo = entry.Memo
+			//safeguard:false waiting-key-reports-transfer-of-lost-copy
+			if t.isKeyOfMemo(operation, entry) {
+				item.Status = StatusSaved
+			}
 		}
 		operation.StatusCounts[StatusOpen]--
 		operation.StatusCounts[item.Status]++
@@ -170,6 +176,13 @@ func (t *Tracker) SettleCoins(entry *client.Entry, now time.Time) (payer, payee 
 		t.openCoins[id] = positions
 	}
 	return payer, payee
+}
+
+// isKeyOfMemo reports whether operation is a receive under whose key a copy of the wallet saved the coin of entry.
+// The transfer here may have started under another key, or none.
+func (t *Tracker) isKeyOfMemo(operation *Record, entry *client.Entry) bool {
+	return operation.Kind == KindReceive && operation.HasCallerKey() &&
+		t.Seed.DeriveMemoKey(operation.Key).IsMemoOf(entry.Version, entry.Memo)
 }
 
 func isCredit(entry *client.Entry) bool {

@@ -3,6 +3,7 @@ package operation
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
@@ -87,7 +88,7 @@ func (c *Call) startTransfer(locked client.Locked, coins []Coin) error {
 		c.isStored = c.machine.storeWith(c.record, start)
 		return nil
 	}
-	c.isStored = len(offers) > 0 || c.result.IsRepeat
+	c.isStored = len(offers) > 0 || slices.ContainsFunc(coins, Coin.isSavedByCopy)
 	if c.isStored {
 		c.machine.storage.Commit([]Change{{Started: c.record}}, nil)
 	}

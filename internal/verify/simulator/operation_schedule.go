@@ -1,0 +1,207 @@
+package simulator
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"example.com/lodestone/internal/client/operation"
+	"example.com/lodestone/internal/protocol/coin"
+)
+
+// The indexes of OperationCounts.
+const (
+	countCredit = iota
+	countRequiredReport
+	countRepeatedOrder
+	countForgottenKey
+	countReportOfCopy
+	countResumedReport
+	countKeyWait
+	countWalletCrash
+	countRestore
+	countTwin
+	countLimit
+)
+
+// OperationCounts says how often [RunOperations] reached each of OperationCountNames.
+type OperationCounts [countLimit]int
+
+// OperationCountNames describes each element of OperationCounts.
+var OperationCountNames = [countLimit]string{
+	"coin reported as saved", "received coin with its report", "repeated send or mint", "forgotten key refused",
+	"transfer of a copy reported under its key", "receive reported by a resume", "wait for a key",
+	"wallet crash", "wallet restored", "copy started",
+}
+
+// settleTimeout is how long the last repeats may take. The fleet is healthy by then.
+const settleTimeout = 4 * operationTimeout
+
+// RunOperations runs the application of seed: wallets that pay, mint, receive, cancel, rotate and resume through
+// operation.Machine, while they crash, are restored and copied, and while the network and servers fail.
+// Every check of [Run] applies too. If log is not nil, it receives every request, answer and message.
+func RunOperations(seed uint64, log io.Writer) (result Result, counts OperationCounts) {
+	g := &generator{random: rand.New(rand.NewPCG(seed, 3)), size: 5}
+	layout := Layout{Size: g.size, WalletCount: 2, HasKeyCoins: true}
+	image, err := getFleetImage(layout)
+	if err != nil {
+		return Result{Err: err}, counts
+	}
+	w := newWorld(layout, seed, log)
+	app := &application{world: w}
+	app.checker = reportChecker{
+		application: app, creditors: map[coin.Version]string{},
+		operationIDs: map[string]uint64{}, deferredSends: map[string]uint64{},
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.fail(ErrSafety, "panic: %v\n%s", cause, debug.Stack())
+		}
+		result, counts = Result{Err: w.err, Digest: w.digest, Duration: w.queue.now, Coverage: w.coverage}, app.counts
+	}()
+	w.ignoresExpectations = true
+	w.startFrom(image)
+	for _, base := range w.wallets {
+		app.wallets = append(app.wallets, newOperationWallet(app, base))
+		app.wallets[base.index].open()
+	}
+	forgets := g.random.IntN(3) > 0
+	for range 10 + g.random.IntN(50) {
+		app.runRandomMove(g, forgets)
+		w.runFor(g.drawDuration(choose(g, 0, time.Millisecond, 5*time.Millisecond, 20*time.Millisecond, 100*time.Millisecond)))
+	}
+	app.settle()
+	return result, counts
+}
+
+// runRandomMove makes one request or fault. Only with forgets does it restore or copy a wallet.
+func (app *application) runRandomMove(g *generator, forgets bool) {
+	a := choose(g, app.wallets...)
+	switch draw := g.random.IntN(100); {
+	case draw < 15:
+		request := operation.Request{Kind: operation.KindSend, Count: choose(g, 1, 1, 2)}
+		app.addOrder(a, choose(g, a, app.wallets[1-a.index], app.wallets[1-a.index]), request, g.random.IntN(4) > 0)
+	case draw < 17:
+		app.addOrder(a, a, operation.Request{Kind: operation.KindMint, Count: 1}, true)
+	case draw < 55 && len(app.orders) > 0:
+		app.repeatRandomRequest(g, choose(g, app.orders[max(len(app.orders)-4, 0):]...))
+	case draw < 62:
+		isDeferred := g.random.IntN(2) == 0
+		a.hasPlainResume = a.hasPlainResume || !isDeferred
+		app.resume(drawCopy(g, a), isDeferred)
+	case draw < 68:
+		request := operation.Request{Kind: choose(g, operation.KindRotate, operation.KindRotate, operation.KindCancel)}
+		request.TakesRestored, request.IsDeferred = request.Kind == operation.KindRotate && a.hasForgotten, g.random.IntN(2) == 0
+		app.transferToSelf(drawCopy(g, a), request)
+	case draw < 78:
+		app.crashOrOpen(g, drawCopy(g, a))
+	case draw < 90 && forgets:
+		app.runRandomRestore(g, a)
+	default:
+		move := choose(g, (*generator).drawLinkRule, (*generator).drawPartition, (*generator).drawDegradation,
+			(*generator).drawHeal, (*generator).drawHeal, (*generator).drawCrash)
+		app.world.executeAll(move(g))
+	}
+	for _, a := range app.wallets {
+		if g.random.IntN(2) == 0 {
+			drawCopy(g, a).open()
+		}
+	}
+}
+
+// drawCopy returns a or its twin.
+func drawCopy(g *generator, a *operationWallet) *operationWallet {
+	if a.twin != nil && g.random.IntN(3) == 0 {
+		return a.twin
+	}
+	return a
+}
+
+func (app *application) repeatRandomRequest(g *generator, o *order) {
+	for range choose(g, 1, 1, 2, 3) {
+		switch draw := g.random.IntN(10); {
+		case draw < 3 || o.offers == nil:
+			app.submitOrder(o, drawCopy(g, o.payer))
+		case draw < 9:
+			app.presentPayment(o, drawCopy(g, o.payee), app.drawReceiveMode(o))
+		default:
+			app.cancelPayment(o, drawCopy(g, o.payer), choose(g, "", fmt.Sprint("cancel-", o.name)))
+		}
+	}
+}
+
+// crashOrOpen crashes a now or during one of its next commits, or opens it if it is down.
+func (app *application) crashOrOpen(g *generator, a *operationWallet) {
+	if a.run == nil {
+		a.open()
+		return
+	}
+	app.counts[countWalletCrash]++
+	a.appendsUntilCrash = g.random.IntN(5)
+	if a.appendsUntilCrash == 0 {
+		a.crash()
+	}
+}
+
+func (app *application) runRandomRestore(g *generator, a *operationWallet) {
+	switch draw := g.random.IntN(12); {
+	case draw < 3:
+		a.image = a.takeImage()
+	case draw < 6:
+		app.restoreWallet(a)
+	case draw < 8:
+		app.world.logf("%v gets a copy", a.index)
+		a.startTwin(choose(g, a.image, a.takeImage()))
+		app.counts[countTwin]++
+	case draw < 11:
+		drawCopy(g, a).scan()
+	default:
+		app.acknowledgeGap(a)
+	}
+}
+
+// settle ends the faults, repeats every request, and requires the missing reports.
+func (app *application) settle() {
+	w := app.world
+	app.isSettling = true
+	for _, a := range app.wallets {
+		a.appendsUntilCrash = 0
+		a.open()
+		a.run.client.Start()
+	}
+	w.converge()
+	// The first round may return a payment, and each other repeats one way to present it.
+	for round := 0; round < 5 && w.err == nil; round++ {
+		for _, o := range app.orders {
+			if round == 0 {
+				app.submitOrder(o, o.payer)
+			} else if round <= len(o.receives) {
+				app.presentPayment(o, o.payee, o.receives[round-1])
+			}
+		}
+		if !w.runUntil(settleTimeout, func() bool { return app.countRunningCalls() == 0 }) {
+			w.fail(ErrLiveness, "%d calls have no answer after %v", app.countRunningCalls(), settleTimeout)
+		}
+	}
+	w.converge()
+	if w.err != nil {
+		return
+	}
+	for _, o := range app.orders {
+		app.checker.checkPaymentIsReported(o)
+	}
+	for _, a := range app.wallets {
+		app.checker.observeRecords(a)
+		app.checker.checkHistory(a)
+	}
+}
+
+// countRunningCalls returns the number of calls without an answer in the wallets that are running.
+func (app *application) countRunningCalls() (count int) {
+	for _, a := range app.wallets {
+		count += a.process.callCount
+	}
+	return count
+}

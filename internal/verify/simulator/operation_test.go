@@ -1,0 +1,57 @@
+package simulator
+
+import (
+	"flag"
+	"os"
+	"runtime"
+	"sync"
+	"testing"
+)
+
+var (
+	operationSeedCount = flag.Uint64("operation-seeds", 1000, "number of seeds of the wallets' operations")
+	logsOperations     = flag.Bool("log-operations", false, "print the log of the first seed of the wallets' operations")
+)
+
+func TestEachOrderTakesEffectOnceAndIsReportedOnce(t *testing.T) {
+	if *logsOperations {
+		RunOperations(*firstSeed, os.Stdout)
+	}
+	var mutex sync.Mutex
+	var total OperationCounts
+	var workers sync.WaitGroup
+	workerCount, failureCount := uint64(runtime.GOMAXPROCS(0)), 0
+	for worker := range workerCount {
+		workers.Go(func() {
+			for offset, isDone := worker, false; offset < *operationSeedCount && !isDone; offset += workerCount {
+				result, counts := RunOperations(*firstSeed+offset, nil)
+				mutex.Lock()
+				if result.Err != nil {
+					failureCount++
+					t.Errorf("-first-seed %d -operation-seeds 1 -log-operations: %v", *firstSeed+offset, result.Err)
+				}
+				for index, count := range counts {
+					total[index] += count
+				}
+				isDone = failureCount >= 10
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	for index, count := range total {
+		t.Logf("%8d %s", count, OperationCountNames[index])
+		if count == 0 && !t.Failed() && !*logsOperations {
+			t.Errorf("no seed reached %q", OperationCountNames[index])
+		}
+	}
+}
+
+func TestSeedOfTheOperationsReplaysExactly(t *testing.T) {
+	for seed := range uint64(20) {
+		first, firstCounts := RunOperations(seed, nil)
+		if second, secondCounts := RunOperations(seed, nil); first.Digest != second.Digest || firstCounts != secondCounts {
+			t.Fatalf("seed %d: two runs differ, with digests %x and %x", seed, first.Digest, second.Digest)
+		}
+	}
+}
