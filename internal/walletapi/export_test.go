@@ -8,12 +8,15 @@ import (
 // Description is the embedded openapi.yaml.
 var Description = description
 
-// ListOperations returns "METHOD PATH PARAMETER..." for each route, with its query parameters and required header.
+// ListOperations returns "METHOD PATH PARAMETER..." for each route, with its query parameters and headers.
 func ListOperations() (operations []string) {
 	for _, route := range slices.Concat(listWalletRoutes(), listDaemonRoutes(), listAdministrationRoutes()) {
 		fields := []string{route.method, route.path}
 		if route.requiresKey {
 			fields = append(fields, keyHeader)
+		}
+		if route.path == "/v1/send" {
+			fields = append(fields, restoreIDHeader)
 		}
 		operations = append(operations, strings.Join(append(fields, route.queryParameters...), " "))
 	}

@@ -49,7 +49,7 @@ func holdRequest(t *testing.T, s *service, walletID, path string, required acces
 func countHeldRequests(t *testing.T, maxCount int, hold func(index int) error) int {
 	t.Helper()
 	for index := range maxCount + 1 {
-		if err := hold(index); errors.Is(err, wallet.ErrBusy) {
+		if err := hold(index); errors.Is(err, wallet.ErrBusy) || errors.Is(err, context.DeadlineExceeded) {
 			return index
 		} else if err != nil {
 			t.Fatal(err)
@@ -132,8 +132,8 @@ func TestSmallRequestWaitsForMemoryNoLongerThanItsTimeout(t *testing.T) {
 			err = holdRequest(t, s, "alice", "/v1/check?timeout_ms=20", accessWallet, func(c *call) error { return c.reserveWork(nil, 340) })
 			return err
 		})
-		if waitTime := time.Since(startTime); waitTime != 20*time.Millisecond || !strings.Contains(err.Error(), "for 20ms") {
-			t.Errorf("error is %v after %v of virtual time, expected a wait of 20ms", err, waitTime)
+		if waitTime := time.Since(startTime); waitTime != 20*time.Millisecond || classifyError(err).code != "timeout" {
+			t.Errorf("error is %v after %v of virtual time, expected a timeout after 20ms", err, waitTime)
 		}
 	})
 }

@@ -69,7 +69,7 @@ func TestRepeatAboveALoweredMemoryLimitIsNotRefusedForGood(t *testing.T) {
 	request := `POST /wallets/alice/v1/send {"count":` + strings.Repeat(" ", 200_000) + "1}"
 	h.requireResponse(h.tokens["alice"], request, http.StatusOK, `"coin_count":1`)
 	limit.Store(17 << 20)
-	h.requireResponse(h.tokens["alice"], request, http.StatusServiceUnavailable, "idempotency key belongs to operation")
+	h.requireResponse(h.tokens["alice"], request, http.StatusServiceUnavailable, `"code":"result_unavailable"`)
 	h.idempotencyKey = "unused"
 	h.requireResponse(h.tokens["alice"], request, http.StatusRequestEntityTooLarge, "nothing was changed")
 	limit.Store(1 << 30)

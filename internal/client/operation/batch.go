@@ -67,6 +67,7 @@ func (t *Tracker) updateRecord(record *Record, change *Change) {
 	t.markChanged(record)
 	if change.NewKey != nil {
 		record.setKey(*change.NewKey)
+		t.reportCoinsOfKey(record)
 	}
 	if change.IsDeferred && record.ReportState == ReportDue {
 		record.ReportState = DeliveryDue
@@ -78,4 +79,16 @@ func (t *Tracker) updateRecord(record *Record, change *Change) {
 		record.AddCoin(item)
 	}
 	t.TrackCoins(record, len(record.Coins)-len(change.AddedCoins))
+}
+
+// reportCoinsOfKey gives record, which has just got its key, the coins that a copy of the wallet saved under that key.
+func (t *Tracker) reportCoinsOfKey(record *Record) {
+	for index := range record.Coins {
+		item := &record.Coins[index]
+		if item.Status == StatusAdopted && t.isKeyOfMemo(record, item) {
+			item.Status = StatusSaved
+			record.StatusCounts[StatusAdopted]--
+			record.StatusCounts[StatusSaved]++
+		}
+	}
 }

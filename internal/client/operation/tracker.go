@@ -151,7 +151,7 @@ func (t *Tracker) SettleCoins(entry *client.Entry, now time.Time) (payer, payee 
 		if entry.Kind == client.EntryAdopted && item.Status == StatusAdopted {
 			item.Memo = entry.Memo
 			//safeguard:false waiting-key-reports-transfer-of-lost-copy
-			if t.isKeyOfMemo(operation, entry) {
+			if t.isKeyOfMemo(operation, item) {
 				item.Status = StatusSaved
 			}
 		}
@@ -178,11 +178,11 @@ func (t *Tracker) SettleCoins(entry *client.Entry, now time.Time) (payer, payee 
 	return payer, payee
 }
 
-// isKeyOfMemo reports whether operation is a receive under whose key a copy of the wallet saved the coin of entry.
+// isKeyOfMemo reports whether operation is a receive under whose key a copy of the wallet saved the coin of item.
 // The transfer here may have started under another key, or none.
-func (t *Tracker) isKeyOfMemo(operation *Record, entry *client.Entry) bool {
+func (t *Tracker) isKeyOfMemo(operation *Record, item *Coin) bool {
 	return operation.Kind == KindReceive && operation.HasCallerKey() &&
-		t.Seed.DeriveMemoKey(operation.Key).IsMemoOf(entry.Version, entry.Memo)
+		t.Seed.DeriveMemoKey(operation.Key).IsMemoOf(item.Next(), item.Memo)
 }
 
 func isCredit(entry *client.Entry) bool {

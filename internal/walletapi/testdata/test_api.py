@@ -203,8 +203,11 @@ class ApiTest(unittest.TestCase):
             self.require_error(daemon.post("/v1/send", body), 400, "invalid_request", message)
         for path in "coins?limit=0", "coins?limit=10001", "coins?from=-1", "coins?state=lost", "coins?page=2", "coins?limit=1&limit=2", "coins?from=%zz", "history/x":
             self.require_error(daemon.get(f"/v1/{path}"), 400, "invalid_request")
-        for path in "/v1/history/999", f"/v1/history?after={2**53}", "/v1/payments/999", "/v1/mint":
+        for path in "/v1/history/999", "/v1/payments/999", "/v1/mint":
             self.require_error(daemon.get(path), 404, "not_found")
+        unknown = daemon.get(f"/v1/history?after={2**53 - 1}")
+        self.require_error(unknown, 404, "unknown_cursor")
+        self.assertEqual(unknown[1]["cursor"]["resume_after"], 0)
         self.require_error(daemon.post("/v1/rotate", {"coins": []}), 400, "invalid_request")
         self.require_error(daemon.post("/v1/cancel", {}), 400, "invalid_request")
         self.require_error(daemon.post("/v1/rotate?timeout_ms=0"), 400, "invalid_request")
