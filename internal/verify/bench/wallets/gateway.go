@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/transport"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/walletnet"
@@ -72,7 +73,7 @@ func (g *gatewayStorage) getStore(clientID uint32) *walletstore.Store {
 }
 
 func (g *gatewayStorage) append(w *wallet, entries []client.Entry, done func(error)) {
-	g.getStore(w.clientID).Append(entries, done)
+	g.getStore(w.clientID).Commit([]operation.Change{{Entries: entries}}, done)
 }
 
 // dropUnsynced drops nothing: a hosted wallet cannot lose its queue without the whole host.
