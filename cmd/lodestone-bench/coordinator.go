@@ -29,9 +29,9 @@ const (
 
 // planFlags are the flags that run and coordinator share.
 type planFlags struct {
-	plan                                      control.Plan
-	workloadPath, reportPath, walletTransport string
-	transfersPerSecond, durationSeconds       float64
+	plan                                control.Plan
+	workloadPath, reportPath            string
+	transfersPerSecond, durationSeconds float64
 	// finishedCount is the number of repetitions whose reports are written.
 	finishedCount int
 }
@@ -40,14 +40,14 @@ func (f *planFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.workloadPath, "workload", "", "workload `file`")
 	flags.StringVar(&f.reportPath, "report", "", "JSON report `file`; the HTML page is written beside it")
-	flags.StringVar(&f.walletTransport, "wallet-transport", "independent", "independent or gateway")
 	flags.Float64Var(&f.transfersPerSecond, "transfers-per-s", 0, "replace the workload's transfers_per_s")
 	flags.Float64Var(&f.durationSeconds, "duration-s", 0, "replace the workload's duration_s")
 	flags.BoolVar(&f.plan.DisablePollSpread, "disable-poll-spread", false, "let a wallet poll as soon as it wakes")
 	flags.BoolVar(&f.plan.IsRestoreWarm, "warm-restore", false, "leave a restored data directory in the page cache")
 	flags.BoolVar(&f.plan.SkipAudit, "skip-audit", false, "omit the final audit; the verdict is then at best INCOMPLETE")
 	flags.IntVar(&f.plan.RepeatCount, "repeat", 1, "run prelude, load and checks this many times on the same fleet, with one numbered report each")
-	flags.IntVar(&f.plan.PreludeWindow, "prelude-window", 0, "prelude payments in progress (default 1024, plus 40 per millisecond of rtt_ms)")
+	flags.IntVar(&f.plan.PreludeWindow, "prelude-window", 0,
+		"prelude payments of hosts in progress, or groups of 16 coins (default 1024, plus 40 per millisecond of rtt_ms)")
 	flags.DurationVar(&f.plan.HealTimeout, "heal-timeout", time.Minute, "how long the final checks wait without progress")
 	flags.IntSliceVar(&f.plan.ProfiledServers, "profile-servers", nil, "servers that write a CPU profile")
 	flags.IntSliceVar(&f.plan.ProfiledShards, "profile-shards", nil, "wallet shards that write a CPU profile")
@@ -57,9 +57,6 @@ func (f *planFlags) register(command *cobra.Command) {
 
 // loadWorkload completes the plan from the workload file.
 func (f *planFlags) loadWorkload(command *cobra.Command) error {
-	if f.walletTransport != "independent" && f.walletTransport != "gateway" {
-		return cli.WithExitCode(cli.ExitUsage, fmt.Errorf("--wallet-transport is %q, expected independent or gateway", f.walletTransport))
-	}
 	w, err := workload.Load(f.workloadPath)
 	if err != nil {
 		return cli.WithExitCode(cli.ExitInvalidInput, err)
@@ -72,9 +69,9 @@ func (f *planFlags) loadWorkload(command *cobra.Command) error {
 		f.plan.Overrides["duration_s"], w.Duration = float64(w.Duration), workload.Seconds(f.durationSeconds)
 	}
 	if f.plan.PreludeWindow == 0 {
-		f.plan.PreludeWindow = basePreludeWindow + int(w.Network.RoundTrip*preludeWindowPerMillisecond)
+		f.plan.PreludeWindow = basePreludeWindow + int(w.GetSlowestNetwork().RoundTrip*preludeWindowPerMillisecond)
 	}
-	f.plan.Workload, f.plan.IsGateway = *w, f.walletTransport == "gateway"
+	f.plan.Workload = *w
 	return nil
 }
 
@@ -160,6 +157,9 @@ func newCoordinatorCommand() *cobra.Command {
 	flags.register(command)
 	registerFleetFlags(command, &flags.plan.ServerHosts, &flags.plan.BasePort)
 	command.Flags().StringVar(&address, "listen", defaultCoordinator, "`address` at which the roles join")
+	flags.plan.HostsUseTLS = true // A host refuses plain HTTP on an address other than loopback.
+	command.Flags().StringSliceVar(&flags.plan.HostAddresses, "host-addresses", nil,
+		"`host:port` of the HTTP API of each of the workload's hosts")
 	command.Flags().IntVar(&flags.plan.ShardCount, "shards", 1, "number of wallet roles")
 	command.Flags().DurationVar(&flags.plan.RoleTimeout, "role-timeout", 2*time.Minute, "silence after which the run continues without a role; with 0, a failed role ends the run")
 	command.Flags().IntSliceVar(&flags.plan.PlainServers, "plain-servers", nil, "servers that run as plain-server and have no server role")

@@ -1,5 +1,5 @@
 // Command lodestone-bench runs a workload on 25 server processes and simulated
-// wallets, checks the record and writes a report. It runs on Linux only.
+// wallets or real hosts, checks the record and writes a report. It runs on Linux only.
 package main
 
 import (
@@ -12,17 +12,24 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/cli/walletcmd"
+	"example.com/lodestone/internal/verify/bench/hosts"
 )
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
-	os.Exit(int(cli.Execute(ctx, newRootCommand(), os.Args[1:])))
+	root := newRootCommand()
+	if os.Args[0] == hosts.ProgramName {
+		root = cli.NewRootCommand(walletcmd.NewCommand())
+	}
+	os.Exit(int(cli.Execute(ctx, root, os.Args[1:])))
 }
 
 func newRootCommand() *cobra.Command {
 	root := cli.NewGroupCommand("lodestone-bench", "Run workloads with faults on a Lodestone fleet, and check the record",
-		newRunCommand(), newGenerateCommand(), newCoordinatorCommand(), newServerCommand(), newWalletsCommand(), newPlainServerCommand(), newChildCommand())
+		newRunCommand(), newGenerateCommand(), newCoordinatorCommand(), newServerCommand(), newWalletsCommand(),
+		newHostCommand(), newPlainServerCommand(), newChildCommand())
 	root.Example = "  lodestone-bench run --workload workloads/smoke.json --report reports/smoke.json"
 	root.SilenceErrors, root.SilenceUsage = true, true
 	return root

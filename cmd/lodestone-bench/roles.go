@@ -15,6 +15,7 @@ import (
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/daemon"
 	"example.com/lodestone/internal/serverdir"
+	"example.com/lodestone/internal/verify/bench/hosts"
 	"example.com/lodestone/internal/verify/bench/servers"
 	"example.com/lodestone/internal/verify/bench/wallets"
 	"example.com/lodestone/internal/verify/bench/workload"
@@ -70,6 +71,18 @@ func newWalletsCommand() *cobra.Command {
 	return command
 }
 
+func newHostCommand() *cobra.Command {
+	var options hosts.Options
+	command := newRoleCommand("host", "Seed and run one 'lodestone wallet serve' host of the workload's accounts",
+		&options.Index, &options.Directory, &options.OutputDirectory,
+		func(command *cobra.Command, coordinator string) error {
+			return hosts.RunRole(command.Context(), coordinator, options)
+		})
+	command.Flags().StringVar(&options.ListenHost, "listen-host", "",
+		"`host` to bind, such as 0.0.0.0 (default: the one in --host-addresses)")
+	return command
+}
+
 func registerRecordDirectory(command *cobra.Command, directory *string) {
 	command.Flags().StringVar(directory, "record", "", "`directory` for the record of requests, replies and saves; writing it slows the wallets")
 }
@@ -77,7 +90,7 @@ func registerRecordDirectory(command *cobra.Command, directory *string) {
 func newPlainServerCommand() *cobra.Command {
 	var options daemon.Options
 	var workloadPath, serverDirectory string
-	var hosts []string
+	var serverHosts []string
 	var index, basePort int
 	var isSeeding bool
 	command := &cobra.Command{
@@ -93,7 +106,7 @@ func newPlainServerCommand() *cobra.Command {
 			if index < 0 || index >= fleet.ServerCount {
 				return cli.WithExitCode(cli.ExitUsage, fmt.Errorf("--index is %d, expected 0 to %d", index, fleet.ServerCount-1))
 			}
-			if options.Fleet, err = w.DeriveFleet(hosts, basePort); err != nil {
+			if options.Fleet, err = w.DeriveFleet(serverHosts, basePort); err != nil {
 				return err
 			}
 			if isSeeding {
@@ -118,7 +131,7 @@ func newPlainServerCommand() *cobra.Command {
 	flags.StringVar(&serverDirectory, "server-dir", "", "`directory` of identity.toml and fleet.toml, for successions; one without an identity gets the workload's")
 	flags.BoolVar(&isSeeding, "seed", false, "first write the workload's coins to --dir, which must be missing or empty")
 	registerListenHost(command, &options.ListenHost)
-	registerFleetFlags(command, &hosts, &basePort)
+	registerFleetFlags(command, &serverHosts, &basePort)
 	requireFlags(command, "workload", "index", "dir")
 	return command
 }

@@ -20,7 +20,9 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/localfleet"
+	"example.com/lodestone/internal/verify/bench/hosts"
 	"example.com/lodestone/internal/verify/bench/servers"
+	"example.com/lodestone/internal/verify/bench/workload"
 )
 
 const (
@@ -32,7 +34,7 @@ const (
 	defaultServerNiceness = 10
 )
 
-// localRun runs the coordinator and the server roles in this process, and each wallet shard in a process of its own.
+// localRun runs the coordinator and the server and host roles in this process, and each wallet shard in a process of its own.
 type localRun struct {
 	planFlags
 	directory, outputDirectory, recordDirectory string
@@ -69,6 +71,9 @@ func (r *localRun) seedAndRun(command *cobra.Command) (err error) {
 	if r.plan.BasePort, err = localfleet.ReservePorts(); err != nil {
 		return err
 	}
+	if r.plan.HostAddresses, err = reserveHostAddresses(r.plan.Workload.Hosts); err != nil {
+		return err
+	}
 	if err := r.plan.Validate(); err != nil {
 		return cli.WithExitCode(cli.ExitUsage, err)
 	}
@@ -103,6 +108,18 @@ func (r *localRun) seedAndRun(command *cobra.Command) (err error) {
 	}
 	logger.Printf("seeded %d coins on %d servers in %.1f s", r.plan.Workload.Coins, fleet.ServerCount, time.Since(startedAt).Seconds())
 	return r.runRoles(command)
+}
+
+// reserveHostAddresses returns count loopback addresses, which stay reserved while a host is down.
+func reserveHostAddresses(count int) (addresses []string, err error) {
+	for basePort := 0; len(addresses) < count && err == nil; {
+		offset := len(addresses) % workload.PortCount
+		if offset == 0 {
+			basePort, err = localfleet.ReservePorts()
+		}
+		addresses = append(addresses, net.JoinHostPort(loopbackHost, strconv.Itoa(basePort+offset)))
+	}
+	return addresses, err
 }
 
 func (r *localRun) getServerOptions(index int) servers.Options {
@@ -148,6 +165,10 @@ func (r *localRun) runRoles(command *cobra.Command) error {
 	}
 	for index := range r.plan.ShardCount {
 		startRole(func() error { return r.runShardProcess(ctx, command, address, index) })
+	}
+	for index := range r.plan.Workload.Hosts {
+		options := hosts.Options{Index: index, Directory: r.directory, OutputDirectory: r.outputDirectory}
+		startRole(func() error { return hosts.RunRole(ctx, address, options) })
 	}
 	return r.coordinate(ctx, command, listener)
 }

@@ -59,6 +59,8 @@ type Options struct {
 	// WrapHost and WrapHandler, if not nil, decorate the Node's outbound and inbound traffic.
 	WrapHost    func(server.Host) server.Host
 	WrapHandler func(Handler) Handler
+	// OnTableLoaded, if not nil, is called on another goroutine once the whole coin table is in memory.
+	OnTableLoaded func()
 }
 
 // process is the state of one call of Run.
@@ -134,6 +136,12 @@ func (p *process) run(ctx context.Context) error {
 	coins, err := p.openStore()
 	if err != nil {
 		return err
+	}
+	if p.OnTableLoaded != nil {
+		go func() {
+			_ = coins.WaitLoaded() // runStore handles the error.
+			p.OnTableLoaded()
+		}()
 	}
 	p.tracker.Persist(p.DataDirectory, ReadCreationID(p.DataDirectory))
 	defer p.tracker.ReplaceOutdatedFile() // The next start would discard a move's edit of an outdated file.

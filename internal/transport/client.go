@@ -47,7 +47,7 @@ type Client struct {
 	counters
 	options  ClientOptions
 	network  string
-	handle   func(wire.Envelope)
+	handle   func(Source, wire.Envelope)
 	servers  []remoteServer
 	shards   []*clientShard
 	resolver resolver
@@ -83,6 +83,21 @@ type remoteServer struct {
 // handle for each received envelope, from several goroutines; handle must not
 // retain the Frame or call Close.
 func NewClient(addresses []string, options ClientOptions, handle func(wire.Envelope)) (*Client, error) {
+	return NewClientWithSources(addresses, options, func(_ Source, envelope wire.Envelope) { handle(envelope) })
+}
+
+// Source is the path on which an envelope arrived.
+type Source struct {
+	// Server sent the packet, and differs from wire.Envelope.Server if it has relayed the envelope.
+	// It is 0 for a datagram from an unknown address.
+	Server   coin.ServerIndex
+	IsStream bool
+}
+
+// NewClientWithSources is [NewClient] for a handler that also takes the Source of each envelope.
+func NewClientWithSources(
+	addresses []string, options ClientOptions, handle func(Source, wire.Envelope),
+) (*Client, error) {
 	c := &Client{options: options, network: "udp4", handle: handle, servers: make([]remoteServer, len(addresses))}
 	c.aborted, c.abort = context.WithCancel(context.Background())
 	c.draining, c.startDraining = context.WithCancel(c.aborted)
@@ -158,7 +173,11 @@ func (c *Client) handleDatagrams(socket *clientSocket, packets []wire.Packet) {
 		defer c.backloggedCount.Add(-1)
 	}
 	for _, packet := range packets {
-		c.handlePacket(packet.Data)
+		var source Source
+		if server := serversByAddress[packet.Endpoint.Address]; server != nil {
+			source.Server = server.index
+		}
+		c.handlePacket(source, packet.Data)
 	}
 	if c.options.IsBatched && !isBacklogged {
 		time.Sleep(batchDelay)
@@ -168,9 +187,9 @@ func (c *Client) handleDatagrams(socket *clientSocket, packets []wire.Packet) {
 // IsBacklogged reports whether the handler is working through a queue of received datagrams.
 func (c *Client) IsBacklogged() bool { return c.backloggedCount.Load() > 0 }
 
-func (c *Client) handlePacket(packet []byte) {
+func (c *Client) handlePacket(source Source, packet []byte) {
 	for envelope := range wire.ParseEnvelopes(packet) {
-		c.handle(envelope)
+		c.handle(source, envelope)
 	}
 }
 

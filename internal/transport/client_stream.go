@@ -201,7 +201,7 @@ func (s *clientStream) useConnection(connection net.Conn) (hasReply bool, err er
 				if !isControlPacket(message, kindReceipt) {
 					s.server.path.recordStreamReply()
 					s.server.version.recordPacket(message)
-					c.handlePacket(message)
+					c.handlePacket(Source{s.server.index, true}, message)
 				}
 			}
 		})

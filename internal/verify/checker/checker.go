@@ -106,6 +106,8 @@ func (c *Checker) Apply(e *Event) error {
 		c.lostServers.Or(1 << e.Server)
 	case "save":
 		c.forEachCoin(e, func(index int, state *coinState) { c.checkSave(e, e.Coins[index][1], state) })
+	case "reported_save":
+		c.forEachCoin(e, func(index int, state *coinState) { c.checkReportedSave(e, e.Coins[index][1], state) })
 	case "late_rival":
 		c.checkLateRival(e)
 	case "repair":
@@ -217,6 +219,7 @@ func (c *Checker) applyReply(e *Event) {
 	c.forEachCoin(e, func(index int, state *coinState) {
 		if len(e.Reports) > 0 {
 			c.checkReport(e, &e.Reports[index], state)
+			c.checkRepeatedReport(e, &e.Reports[index], state)
 		} else {
 			c.checkResult(e, index, state)
 		}

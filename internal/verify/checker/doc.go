@@ -33,6 +33,7 @@
 //
 //   - saves_on_19_votes, contested_saves, repeated_saves: Saves in one round trip, against a rival, and again after a
 //     wallet's crash.
+//   - reported_saves: Saves whose votes the record lacks; see Hosts.
 //   - refused_fixes: Fixes that a target refused.
 //   - fixes_of_unproven_age: Fixes that were sent in time, but acknowledged more than 30 s after their tickets were
 //     requested. The record cannot show when a paused server applied them.
@@ -40,6 +41,13 @@
 //     replies.
 //   - replies_during_outage: Replies to requests made while fewer than 13 servers were reachable.
 //   - unaudited_servers: Lost servers that the final audit left out, summed over the shards.
+//
+// # Hosts
+//
+// A host's traffic is sealed, so the record has only its HTTP responses: each saved coin, and every account's coins at
+// the end. The benchmark reads each saved coin from all servers. The two rules on the evidence before a save, and
+// those on honest fixes, therefore do not see a host. progress_during_outage and the probes cover that ground, and all
+// other rules apply. The same holds for the prelude of simulated wallets, whose ballots the benchmark casts itself.
 //
 // # Probes
 //
@@ -68,24 +76,26 @@
 // that is zero or empty may be absent. Each has t, the microseconds on the shard's monotonic clock, and one of these
 // types:
 //
-//   - "header": "details": "version" (3), "workload", "shard", "shard_count", and "unix_microseconds" at "t" 0.
+//   - "header": "details": "version" (4), "workload", "shard", "shard_count", and "unix_microseconds" at "t" 0.
 //   - "initial": "wallet" starts with "coins", each "[coin, generation]".
 //   - "phase": "details": "name", "repetition", and for "load" the "start_t" from which "at_s" counts.
 //   - "request": One transmission, before any loss: "wallet", "server", "op", "coins". A "vote" has "ballots"
 //     ("round", new "tag") for the versions being spent, a "ticket" has "target", and a "fix" has "tickets" ("issuer",
-//     "id"). "copy" marks a late rival's copy of "wallet", or the gateway.
+//     "id"). "copy" marks a late rival's copy of "wallet".
 //   - "reply": The request's fields, with "sent_t" of its first transmission, "status" ("ok", "recovering", "busy"),
 //     "epoch" and "incarnations". Per coin, "check" and "vote" have "reports" ("generation", "tag", "round", "vote",
 //     "has_number", "fenced"), and "ticket" and "fix" have "results". "ticket" has the issued one in "tickets".
 //   - "tickets": "wallet" received "tickets" of "epoch" for "coins" and "target" through a relay, which it had asked
 //     at "sent_t".
 //   - "save": "wallet" decided that "coins" is saved. It may repeat this after a crash.
+//   - "reported_save": "wallet" has saved "coins", which it was given at "sent_t".
 //   - "late_rival": "wallet" tried to receive spent offers, and reported "coins" as saved.
 //   - "repair": "wallet" saw a fix make "coins" pass on "server".
-//   - "inspection": A "reply" to the benchmark's own check of fractured coins.
+//   - "inspection": A "reply" to the benchmark's own check of fractured or newly saved coins.
 //   - "probe": "op" names the probe. "results" has the answer of "server" to the fix, and "reports" its state
 //     afterwards.
 //   - "audit": A "reply" to the final audit. A "check" of written coins has the "roots" that their owners' seeds give.
+//     One of other coins has the mask "other_servers" of those that gave the same "reports".
 //   - "lost_server": The final audit leaves out "server".
 //   - "holdings": At the end, "wallet" has "coins", each "spendable" or "held" in "results".
 package checker

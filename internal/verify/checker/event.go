@@ -20,7 +20,7 @@ const (
 
 const (
 	// RecordVersion is the version of the events that this package defines. It also reads the earlier ones.
-	RecordVersion = 3
+	RecordVersion = 4
 	// AllServers has a bit for every server.
 	AllServers = ServerSet(1<<ServerCount - 1)
 
@@ -44,10 +44,12 @@ type ServerSet uint32
 
 func (s ServerSet) countMembers() int { return bits.OnesCount32(uint32(s)) }
 
-func (s *ServerSet) setMember(server int, isMember bool) {
-	*s &^= 1 << server
+func (s *ServerSet) setMember(server int, isMember bool) { s.setMembers(1<<server, isMember) }
+
+func (s *ServerSet) setMembers(servers ServerSet, isMember bool) {
+	*s &^= servers
 	if isMember {
-		*s |= 1 << server
+		*s |= servers
 	}
 }
 
@@ -97,6 +99,8 @@ type Event struct {
 	Wallet int          `json:"wallet,omitempty"`
 	Copy   int          `json:"copy,omitempty"`
 	Server int          `json:"server,omitempty"`
+	// OtherServers gave the same Reports as Server in a final audit.
+	OtherServers ServerSet `json:"other_servers,omitempty"`
 
 	Op           string       `json:"op,omitempty"`
 	Coins        []Version    `json:"coins,omitempty"`
@@ -162,6 +166,10 @@ func isInvalidServer(server int) bool { return server < 0 || server >= ServerCou
 func (e *Event) validate() error {
 	if isInvalidServer(e.Server) || isInvalidServer(e.Target) || slices.ContainsFunc(e.Tickets, func(t TicketName) bool { return isInvalidServer(t.Issuer) }) {
 		return fmt.Errorf("server is %d, target is %d and tickets are %v, expected 0 to %d for each server", e.Server, e.Target, e.Tickets, ServerCount-1)
+	}
+	if e.OtherServers != 0 && (e.OtherServers > AllServers || e.Type != "audit" || e.Op != "check") {
+		return fmt.Errorf("other_servers is %#x, expected it only for an audit's check, and at most %#x",
+			uint32(e.OtherServers), uint32(AllServers))
 	}
 	ballotCount, reportCount, resultCount := 0, 0, 0
 	switch {

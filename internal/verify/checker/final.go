@@ -18,8 +18,9 @@ func (s *coinState) addFinalAnswer(e *Event, index int) {
 		report := &e.Reports[index]
 		isHolder := report.Generation == s.generation && report.Tag == s.tag &&
 			(index >= len(e.Roots) || [rootSize]byte(report.Tag[:]) == [rootSize]byte(e.Roots[index][:]))
-		s.final.holders.setMember(e.Server, isHolder)
-		s.final.passing.setMember(e.Server, isHolder && report.HasNumber && !report.IsFenced && report.Vote == Tag{})
+		servers := e.OtherServers | 1<<e.Server
+		s.final.holders.setMembers(servers, isHolder)
+		s.final.passing.setMembers(servers, isHolder && report.HasNumber && !report.IsFenced && report.Vote == Tag{})
 	case e.Coins[index][1] != s.generation:
 	case e.Op == "ticket":
 		s.final.authenticating.setMember(e.Server, e.Results[index] == "pass")

@@ -49,6 +49,7 @@ const (
 	statisticFastSaves statistic = iota
 	statisticContestedSaves
 	statisticRepeatedSaves
+	statisticReportedSaves
 	statisticRefusedFixes
 	statisticUnprovenFixes
 	statisticChecksAcrossRecovery
@@ -63,7 +64,7 @@ const (
 )
 
 var statisticNames = [statisticCount]string{
-	"saves_on_19_votes", "contested_saves", "repeated_saves", "refused_fixes",
+	"saves_on_19_votes", "contested_saves", "repeated_saves", "reported_saves", "refused_fixes",
 	"fixes_of_unproven_age", "rollback_checks_across_recovery", "replies_during_outage",
 	"probes_with_12_issuers", "probes_with_a_withdrawn_ticket", "probes_with_an_earlier_owner", "probes_with_expired_tickets", "probes_with_valid_tickets",
 	"unaudited_servers",

@@ -15,6 +15,7 @@ type fault struct {
 	Servers         []int
 	AtSeconds       float64 `json:"at_s"`
 	DurationSeconds float64 `json:"duration_s"`
+	DownSeconds     float64 `json:"down_s"`
 }
 
 func parseFaults(workload json.RawMessage) ([]fault, error) {
@@ -37,9 +38,10 @@ func findOutages(faults []fault, loadStart Microseconds) (outages []interval) {
 	intervals := make([]interval, len(faults))
 	var boundaries []Microseconds
 	for index, f := range faults {
-		if slices.Contains([]string{"kill", "reboot", "wipe", "pause", "partition"}, f.Kind) {
+		if slices.Contains([]string{"kill", "reboot", "wipe", "restore_snapshot", "pause", "partition"}, f.Kind) {
 			start := loadStart + Microseconds(f.AtSeconds*float64(second))
-			intervals[index] = interval{start + faultStartMargin, start + Microseconds(f.DurationSeconds*float64(second))}
+			end := start + Microseconds((f.DurationSeconds+f.DownSeconds)*float64(second))
+			intervals[index] = interval{start + faultStartMargin, end}
 			boundaries = append(boundaries, intervals[index].start, intervals[index].end)
 		}
 	}

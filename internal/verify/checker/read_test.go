@@ -36,7 +36,7 @@ func TestCheckRecord(t *testing.T) {
 		{"load after the audit", appendLine(`{"type":"phase","details":{"name":"load"}}`), 0, "expected a final audit"},
 		{"empty", compressText(nil), 0, "expected a final audit"},
 		{"not compressed", text, 0, "invalid header"},
-		{"another version", compressText([]byte(`{"type":"header","details":{"version":4}}`)), 0, "version is 4"},
+		{"another version", compressText([]byte(`{"type":"header","details":{"version":5}}`)), 0, "version is 5"},
 		{"unknown type", appendLine(`{"type":"refund"}`), 0, "unknown event type"},
 		{"unknown coin", appendLine(`{"type":"save","coins":[[6,2]]}`), 0, "coin 6"},
 		{"repeated coin", appendLine(`{"type":"initial","coins":[[5,1]]}`), 0, "second initial event"},

@@ -55,6 +55,19 @@ func (c *Checker) checkReport(e *Event, report *Report, state *coinState) {
 	}
 }
 
+// checkRepeatedReport checks report for e.OtherServers. Without a history, the rules expect the same of every server.
+func (c *Checker) checkRepeatedReport(e *Event, report *Report, state *coinState) {
+	if state.history == nil || e.OtherServers == 0 {
+		return
+	}
+	repeated := Event{Time: e.Time, SentAt: e.SentAt, Op: e.Op}
+	for repeated.Server = range ServerCount {
+		if e.OtherServers&(1<<repeated.Server) != 0 {
+			c.checkReport(&repeated, report, state)
+		}
+	}
+}
+
 // checkResult derives the server's generation from a result that compares it with the request's.
 func (c *Checker) checkResult(e *Event, index int, state *coinState) {
 	generation := e.Coins[index][1]

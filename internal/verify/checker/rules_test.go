@@ -318,3 +318,61 @@ func TestProbeRules(t *testing.T) {
 		}},
 	)
 }
+
+func TestReportedSaveRules(t *testing.T) {
+	reportSave := func(b *recordBuilder, wallet int) {
+		b.addEvent(fields{"type": "reported_save", "wallet": wallet, "coins": listCoins(2), "sent_t": b.now})
+	}
+	buildCase := func(name string, build func(b *recordBuilder), expected ...string) ruleCase {
+		return ruleCase{name: name, expected: expected, build: func(b *recordBuilder) {
+			reportSave(b, payee)
+			build(b)
+		}}
+	}
+	inspect := func(b *recordBuilder, server, generation int, tag string) {
+		b.addReply(server, "check", 0, fields{"type": "inspection"}, buildReport(generation, tag))
+	}
+	pause := fields{"kind": "pause", "servers": []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, "duration_s": 9}
+	restore := fields{"kind": "restore_snapshot", "servers": []int{12}, "down_s": 9}
+	runRuleCases(t,
+		buildCase("passing audit", func(b *recordBuilder) { b.addAudit(ServerCount, 2, payeeTag) }),
+		buildCase("12 holders", func(b *recordBuilder) { b.addAudit(12, 2, payeeTag) }, "coin_lost"),
+		buildCase("second wallet", func(b *recordBuilder) { reportSave(b, rival) }, "generation_saved_twice"),
+		buildCase("two tags", func(b *recordBuilder) {
+			inspect(b, 0, 2, payeeTag)
+			inspect(b, 1, 2, rivalTag)
+		}, "server_showed_other_tag"),
+		buildCase("earlier owner", func(b *recordBuilder) {
+			inspect(b, 0, 2, payeeTag)
+			inspect(b, 0, 1, initialTag)
+		}, "server_returned_to_earlier_owner"),
+		ruleCase{
+			name: "12 reachable", faults: []fields{pause, restore}, expected: []string{"progress_during_outage"},
+			build: func(b *recordBuilder) {
+				b.now = 5 * second
+				reportSave(b, payee)
+			},
+		},
+	)
+}
+
+func TestAuditEventOfSeveralServers(t *testing.T) {
+	buildCase := func(name string, otherServers ServerSet, before func(*recordBuilder), expected ...string) ruleCase {
+		return ruleCase{name: name, expected: expected, build: func(b *recordBuilder) {
+			before(b)
+			b.addPhase("audit")
+			b.addHolding(payer, 1, "spendable")
+			b.addReply(0, "check", 1, fields{"type": "audit", "other_servers": otherServers}, buildReport(1, initialTag))
+		}}
+	}
+	showLaterRecord := func(b *recordBuilder) {
+		b.addEvent(fields{"type": "reported_save", "wallet": payee, "coins": listCoins(2)})
+		b.addReply(targetServer, "check", 0, fields{"type": "inspection"}, buildReport(2, payeeTag))
+	}
+	runRuleCases(t,
+		buildCase("all", AllServers&^1, func(*recordBuilder) {}),
+		buildCase("24", AllServers&^3, func(*recordBuilder) {}, "coin_unhealed"),
+		buildCase("one has regressed", AllServers&^1, showLaterRecord,
+			"holding_without_save", "coin_lost", "server_returned_to_earlier_owner"),
+	)
+}

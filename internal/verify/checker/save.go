@@ -83,9 +83,10 @@ func (h *coinHistory) findProof(wallet int, generation uint32) (*claim, *attesta
 	return nil, nil
 }
 
-func (c *Checker) checkSave(e *Event, generation uint32, state *coinState) {
-	isRepeated := generation == state.generation && e.Wallet == int(state.owner) &&
-		slices.ContainsFunc(c.faults, func(f fault) bool { return f.Kind == "kill_wallets" })
+// applySave makes e the latest save of the coin, and returns false if generation is not new.
+// mayRepeat means that a crash may explain a second save by the same wallet.
+func (c *Checker) applySave(e *Event, generation uint32, state *coinState, mayRepeat bool) bool {
+	isRepeated := mayRepeat && generation == state.generation && e.Wallet == int(state.owner)
 	if c.isViolated(RuleDoubleSave, isRepeated || generation == state.generation+1) {
 		c.addViolation(RuleDoubleSave, e.Time, "wallet %d saved generation %d of coin %d after wallet %d saved generation %d",
 			e.Wallet, generation, state.id, state.owner, state.generation)
@@ -94,11 +95,28 @@ func (c *Checker) checkSave(e *Event, generation uint32, state *coinState) {
 		c.count(statisticRepeatedSaves)
 	}
 	if generation <= state.generation {
-		return
+		return false
 	}
 	history := state.getOrCreateHistory()
 	state.generation, state.owner, state.tag, state.isWritten, state.final = generation, int32(e.Wallet), Tag{}, true, finalAnswers{}
 	history.previousSavedAt, history.savedAt = history.savedAt, e.Time
+	return true
+}
+
+// checkReportedSave takes a save whose votes the record lacks. The servers' later reports give its tag.
+func (c *Checker) checkReportedSave(e *Event, generation uint32, state *coinState) {
+	if c.applySave(e, generation, state, false) {
+		c.count(statisticReportedSaves)
+		c.checkOutage(e, state.id, e.SentAt)
+	}
+}
+
+func (c *Checker) checkSave(e *Event, generation uint32, state *coinState) {
+	killsWallets := slices.ContainsFunc(c.faults, func(f fault) bool { return f.Kind == "kill_wallets" })
+	if !c.applySave(e, generation, state, killsWallets) {
+		return
+	}
+	history := state.history
 	winner, proof := history.findProof(e.Wallet, generation)
 	if len(history.claims) > 1 {
 		c.count(statisticContestedSaves)

@@ -105,7 +105,7 @@ func (a *Auditor) exchange(ctx context.Context, server coin.ServerIndex, request
 	if err != nil {
 		return nil, err
 	}
-	id, frames := a.lastID.Add(1), make(chan []byte, 1)
+	id, frames := a.lastID.Add(1)|control.AuditorClientBit, make(chan []byte, 1)
 	a.waiting.Store(id, frames)
 	defer a.waiting.Delete(id)
 	a.transport.Send(server, wire.AppendEnvelope(nil, wire.Envelope{Client: id, Server: server, Frame: frame}), true)

@@ -35,7 +35,10 @@ type finalAudit struct {
 
 // AuditCoins asks every server about every coin, and again about the failing ones until none has healed for timeout.
 // It leaves out a server once progress shows it as lost, and then returns false.
-func (a *Auditor) AuditCoins(ctx context.Context, timeout time.Duration, progress *control.Progress) (isComplete bool) {
+// It calls wakeOwner before it asks about a coin again.
+func (a *Auditor) AuditCoins(
+	ctx context.Context, timeout time.Duration, progress *control.Progress, wakeOwner func(wallet int),
+) (isComplete bool) {
 	audit := &finalAudit{Auditor: a, progress: progress}
 	members := a.recorder.Members
 	pending := make([]coin.ID, members.GetCoinCount())
@@ -45,6 +48,9 @@ func (a *Auditor) AuditCoins(ctx context.Context, timeout time.Duration, progres
 	slices.Sort(pending)
 	pending = audit.auditOnce(ctx, pending)
 	for deadline := time.Now().Add(timeout); len(pending) > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
+		for _, id := range pending {
+			wakeOwner(a.recorder.Checker.GetCoin(uint32(id)).Owner)
+		}
 		time.Sleep(auditRetryInterval)
 		previousCount := len(pending)
 		if pending = audit.auditOnce(ctx, pending); len(pending) < previousCount {
@@ -109,17 +115,23 @@ func (a *finalAudit) auditBatch(ctx context.Context, versions []coin.Version, is
 }
 
 // askAllServers records the replies on one goroutine, which keeps the state of their coins in one core's cache.
+// Equal reports on unwritten coins, which have no roots, share one event.
 func (a *finalAudit) askAllServers(ctx context.Context, roots []checker.Tag, buildRequest func(coin.ServerIndex) *wire.Request) {
 	sentAt := a.recorder.GetTime()
 	replies := askConcurrently(coin.MaxServers, func(index int) *wire.Reply {
 		return a.askWithRetries(ctx, coin.ServerIndex(index), buildRequest(coin.ServerIndex(index)))
 	})
 	for server, reply := range replies {
-		if reply != nil {
-			a.recorder.Observe(checker.Event{Type: "audit", Server: server, Roots: roots}, func(e *record.Event) {
-				e.SetReply(buildRequest(coin.ServerIndex(server)), reply, sentAt)
-			})
+		if reply == nil {
+			continue
 		}
+		event := checker.Event{Type: "audit", Server: server, Roots: roots}
+		for other := server + 1; other < len(replies) && roots == nil && reply.Op == wire.OpCheck; other++ {
+			if replies[other] != nil && slices.Equal(replies[other].Reports, reply.Reports) {
+				event.OtherServers, replies[other] = event.OtherServers|1<<other, nil
+			}
+		}
+		a.recorder.Observe(event, func(e *record.Event) { e.SetReply(buildRequest(coin.ServerIndex(server)), reply, sentAt) })
 	}
 }
 

@@ -2,10 +2,13 @@ package audit
 
 import (
 	"context"
-	"sync"
+	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/verify/bench/control"
 	"example.com/lodestone/internal/verify/bench/record"
 	"example.com/lodestone/internal/verify/checker"
@@ -19,29 +22,98 @@ const (
 	minInspectedCoinCount      = 64
 )
 
-// InspectFractures reads the state of fractured coins from the servers until ctx ends, since
-// a coin can pass without a reply that shows it: the acknowledgement of its vote or fix was lost.
-// It spares the target while the wallets see more coins fixed than it could read.
+const (
+	// After a full request of which at least one coin in maxCoinsPerHealing has healed, two more follow at once.
+	// The inspection so keeps up with any rate of repair, and reads at most that many coins for each.
+	maxCoinsPerHealing = 8
+	// maxOpenInspections bounds the requests of one shard to one server.
+	maxOpenInspections = 16
+	inspectionTimeout  = 5 * time.Second
+)
+
+// InspectFractures reads the state of fractured coins from the servers until ctx ends, since a coin can pass
+// without a reply that shows it: the acknowledgement of its vote or fix was lost, or went to a host.
+// It spares a target while the wallets see more coins fixed than it could read.
 func (a *Auditor) InspectFractures(ctx context.Context) {
 	shardCount := a.recorder.Plan.ShardCount
 	interval := max(control.SampleInterval, time.Duration(shardCount)*inspectionIntervalPerShard)
 	coinCount := min(max(int(inspectedCoinsPerSecond*interval.Seconds())/shardCount, minInspectedCoinCount), wire.MaxRequestCoins)
-	for control.SleepUntil(ctx, time.Now().Add(interval)) == nil {
-		if a.recorder.Tracker.TakeFixedCount() >= coinCount {
-			continue
-		}
-		var group sync.WaitGroup
-		for server, ids := range a.recorder.Tracker.ListNextFractures(coinCount) {
-			if len(ids) == 0 {
-				continue
-			}
-			group.Go(func() {
-				request, sentAt := newReadRequest(ids...), a.recorder.GetTime()
-				if reply := a.ask(ctx, coin.ServerIndex(server), request, shortTimeout); reply != nil {
-					a.recorder.Observe(checker.Event{Type: "inspection", Server: server}, func(e *record.Event) { e.SetReply(request, reply, sentAt) })
-				}
-			})
-		}
-		group.Wait()
+	var inspectors [coin.MaxServers]inspector
+	for server := range coin.ServerIndex(coin.MaxServers) {
+		inspectors[server] = inspector{a, server, semaphore.NewWeighted(maxOpenInspections)}
 	}
+	for control.SleepUntil(ctx, time.Now().Add(interval)) == nil {
+		for _, i := range inspectors {
+			if a.recorder.Tracker.TakeFixedCount(i.server) < coinCount {
+				i.startRequest(ctx, coinCount)
+			}
+		}
+	}
+}
+
+// inspector asks one server, so that a slow one delays no other.
+type inspector struct {
+	*Auditor
+	server coin.ServerIndex
+	slots  *semaphore.Weighted
+}
+
+// startRequest asks about up to maxCount coins in the background, unless maxOpenInspections requests are open.
+func (i inspector) startRequest(ctx context.Context, maxCount int) {
+	if !i.slots.TryAcquire(1) {
+		return
+	}
+	tracker := i.recorder.Tracker
+	ids := tracker.ListNextCoins(i.server, maxCount)
+	if len(ids) == 0 {
+		i.slots.Release(1)
+		return
+	}
+	go func() {
+		reply := i.inspectCoins(ctx, i.server, ids, inspectionTimeout)
+		i.slots.Release(1)
+		if reply != nil && len(ids) == maxCount && tracker.CountPassing(i.server, ids)*maxCoinsPerHealing >= len(ids) {
+			i.startRequest(ctx, wire.MaxRequestCoins)
+			i.startRequest(ctx, wire.MaxRequestCoins)
+		}
+	}()
+}
+
+// inspectCoins records and returns the reply of server to a read of ids, which are ascending, or nil after timeout.
+func (a *Auditor) inspectCoins(
+	ctx context.Context, server coin.ServerIndex, ids []coin.ID, timeout time.Duration,
+) *wire.Reply {
+	request, sentAt := newReadRequest(ids...), a.recorder.GetTime()
+	reply := a.ask(ctx, server, request, timeout)
+	if reply != nil {
+		a.recorder.Observe(checker.Event{Type: "inspection", Server: int(server)}, func(e *record.Event) {
+			e.SetReply(request, reply, sentAt)
+		})
+	}
+	return reply
+}
+
+// HasVoted reports whether server shows, within timeout, that it has stored a new AN for each of spent,
+// which is ascending.
+func (a *Auditor) HasVoted(
+	ctx context.Context, server coin.ServerIndex, spent []coin.Version, timeout time.Duration,
+) bool {
+	for versions := range slices.Chunk(spent, wire.MaxRequestCoins) {
+		var ids []coin.ID
+		for _, version := range versions {
+			ids = append(ids, version.Coin)
+		}
+		reply := a.inspectCoins(ctx, server, ids, timeout)
+		if reply == nil || !slices.EqualFunc(reply.Reports, versions, showsTransfer) {
+			return false
+		}
+	}
+	return true
+}
+
+func showsTransfer(report quorum.Report, spent coin.Version) bool {
+	if report.Record.Generation == spent.Generation {
+		return report.HasVote
+	}
+	return report.Record.Generation > spent.Generation && report.HasNumber
 }

@@ -178,9 +178,9 @@ func (c *coordinator) dropSilentRoles() {
 	}
 }
 
-// dropRole ends the session of role and leaves it out of the barriers.
+// dropRole ends the session of role and leaves it out of the barriers. Every shard needs every host.
 func (c *coordinator) dropRole(role Role, reason string) {
-	if c.plan.RoleTimeout == 0 {
+	if c.plan.RoleTimeout == 0 || role.Kind == KindHost {
 		c.fail(fmt.Errorf("%s: %s", role, reason))
 		return
 	}
@@ -202,7 +202,7 @@ func (c *coordinator) admitRole(role Role, s *session) (Assignment, error) {
 	switch {
 	case m == nil:
 		return Assignment{}, fmt.Errorf("the plan has no role %s", role)
-	case m.session != nil && (role.Kind == KindWallets || c.plan.RoleTimeout == 0):
+	case m.session != nil && (role.Kind != KindServer || c.plan.RoleTimeout == 0):
 		return Assignment{}, fmt.Errorf("role %s has joined already", role)
 	case role.Kind == KindWallets && c.phaseIndex > 0:
 		return Assignment{}, fmt.Errorf("role %s cannot join in phase %s", role, c.phases[c.phaseIndex].Name)

@@ -4,15 +4,18 @@
 //
 // # Phases
 //
-//   - seed, serve: Each data directory gets every coin at generation 1. The servers start through normal recovery. The
-//     wallets open, and subscribe over up to 25 s.
-//   - snapshot, prelude: History that the timed load is too short for is made by real payments of the same mix, as
-//     fast as the fleet takes them. Their votes share datagrams. A shard reduces its part of --prelude-window while
-//     its payments are slow, and takes over the parts of the shards that have finished.
-//   - ready: Waits until the wallets are subscribed, every coin has reached all servers, and 10 s have passed since
-//     the prelude.
+//   - seed, serve, start-hosts: Each data directory gets every coin at generation 1, and each host its accounts. The
+//     servers start through normal recovery, and then the hosts.
+//   - snapshot, prelude: History that the timed load is too short for is made by payments of the same mix, as fast as
+//     the fleet takes them. Simulated wallets are closed meanwhile: their shard casts the ballots of many payments in
+//     one request, without rivals, and stores the outcomes in them. Hosts are paid through HTTP. Their shard reduces
+//     its part of --prelude-window while its payments are slow, and takes over the parts of finished shards.
+//   - idle: With hosts, the servers wait for 10 s, and then count the hosts' packets for up to 25 s.
+//   - ready: Simulated wallets start over up to 25 s. It ends when they are subscribed and every coin has reached all
+//     servers.
 //   - load: The timed payments and the faults.
-//   - heal: Waits for payments, rivals and repairs; then wakes the offline wallets and waits for theirs.
+//   - heal: Waits for payments, rivals and repairs; then wakes the offline wallets, and the suspended ones that have
+//     fractured coins, and waits for theirs.
 //   - audit, report: Asks every server about every coin, and merges the results.
 //
 // # Lost machines
@@ -22,6 +25,7 @@
 // that has not joined gets that long after the latest join. The run is aborted if no wallet shard or no server role is
 // left. With --role-timeout 0, and in run, any failed role aborts it.
 //
+//   - A host: The run is aborted.
 //   - A wallet shard: Its coins are neither checked nor measured, and the verdict is at best INCOMPLETE. Shard 0 takes
 //     the probes with it. It can be started again only during seed.
 //   - A server role: Start the same command on the replacement, at the same address; it takes over even if the old

@@ -2,11 +2,20 @@ package control
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/verify/bench/workload"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// SettleDuration lets the prelude's payers see their coins claimed, and new hosts subscribe.
+	SettleDuration = 10 * time.Second
+	// AuditorClientBit is set in the wire.Envelope.Client of the benchmark's own requests, which no network delays.
+	AuditorClientBit = 1 << 31
 )
 
 // Plan is the configuration that all roles of a run share.
@@ -19,10 +28,13 @@ type Plan struct {
 	BasePort    int
 	// PlainServers run without a server role, and so without the workload's faults.
 	PlainServers []int
-	ShardCount   int
-	RepeatCount  int
+	// HostAddresses has the host:port of each of the workload's hosts. They use TLS if HostsUseTLS.
+	HostAddresses []string
+	HostsUseTLS   bool
+	ShardCount    int
+	RepeatCount   int
 
-	IsGateway, DisablePollSpread bool
+	DisablePollSpread bool
 	// IsRestoreWarm leaves a restored data directory in the page cache.
 	IsRestoreWarm bool
 	// SkipAudit omits PhaseAudit, so that the run cannot pass.
@@ -51,6 +63,13 @@ func (p *Plan) GetProfileWindow() (start, end time.Duration) {
 	return firstFault.Duration(), min(firstFault.Duration()+p.ProfileDuration, p.Workload.Duration.Duration())
 }
 
+// GetStartDuration returns the time over which the wallets start. From 10,000 wallets it is one period
+// of their polls, so that the idle traffic is steady.
+func (p *Plan) GetStartDuration() time.Duration {
+	const startInterval = 2500 * time.Microsecond
+	return min(time.Duration(p.Workload.Wallets)*startInterval, wire.PollInterval)
+}
+
 // GetRoles returns the roles that must join.
 func (p *Plan) GetRoles() []Role {
 	var roles []Role
@@ -61,6 +80,9 @@ func (p *Plan) GetRoles() []Role {
 	}
 	for index := range p.ShardCount {
 		roles = append(roles, Role{KindWallets, index})
+	}
+	for index := range p.Workload.Hosts {
+		roles = append(roles, Role{KindHost, index})
 	}
 	return roles
 }
@@ -75,6 +97,15 @@ func (p *Plan) Validate() error {
 	}
 	if p.RepeatCount < 1 || p.PreludeWindow < 1 {
 		return fmt.Errorf("repeat count %d and prelude window %d, expected at least 1 each", p.RepeatCount, p.PreludeWindow)
+	}
+	if len(p.HostAddresses) != p.Workload.Hosts {
+		return fmt.Errorf("%d host addresses, expected %d, one for each of the workload's hosts",
+			len(p.HostAddresses), p.Workload.Hosts)
+	}
+	for _, address := range p.HostAddresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("host address: %w", err)
+		}
 	}
 	if p.RoleTimeout != 0 && p.RoleTimeout < 2*pingInterval {
 		return fmt.Errorf("role timeout is %v, expected 0 or at least %v", p.RoleTimeout, 2*pingInterval)
@@ -97,9 +128,10 @@ type Kind string
 const (
 	KindServer  Kind = "server"
 	KindWallets Kind = "wallets"
+	KindHost    Kind = "host"
 )
 
-// Role names one supervised server or one wallet shard.
+// Role names one supervised server, one wallet shard or one host.
 type Role struct {
 	Kind  Kind
 	Index int
@@ -126,9 +158,13 @@ const (
 	// PhaseSeed writes the data directories.
 	PhaseSeed PhaseName = "seed"
 	// PhaseServe starts the servers and opens the wallets.
-	PhaseServe    PhaseName = "serve"
-	PhaseSnapshot PhaseName = "snapshot"
-	PhasePrelude  PhaseName = "prelude"
+	PhaseServe PhaseName = "serve"
+	// PhaseStartHosts starts the hosts, if the workload has any.
+	PhaseStartHosts PhaseName = "start-hosts"
+	PhaseSnapshot   PhaseName = "snapshot"
+	PhasePrelude    PhaseName = "prelude"
+	// PhaseIdle measures the traffic of hosts without payments, if the workload has hosts.
+	PhaseIdle PhaseName = "idle"
 	// PhaseReady waits until every wallet is subscribed.
 	PhaseReady PhaseName = "ready"
 	// PhaseLoad is the timed load and the faults. All roles start it at the same time.
@@ -145,14 +181,17 @@ const (
 
 // GetPhases returns the phases of p in order.
 func (p *Plan) GetPhases() []Phase {
-	phases := []Phase{{Name: PhaseSeed}, {Name: PhaseServe}}
+	phases := []Phase{{Name: PhaseSeed}, {Name: PhaseServe}, {Name: PhaseStartHosts, Repetition: 1}}
 	for repetition := 1; repetition <= p.RepeatCount; repetition++ {
 		for _, segment := range p.Workload.GetPrelude() {
 			phases = append(phases, Phase{Name: PhaseSnapshot, Repetition: repetition, Segment: segment}, Phase{Name: PhasePrelude, Repetition: repetition, Segment: segment})
 		}
-		for _, name := range []PhaseName{PhaseReady, PhaseLoad, PhaseHeal, PhaseAudit, PhaseReport} {
+		for _, name := range []PhaseName{PhaseIdle, PhaseReady, PhaseLoad, PhaseHeal, PhaseAudit, PhaseReport} {
 			phases = append(phases, Phase{Name: name, Repetition: repetition})
 		}
 	}
-	return slices.DeleteFunc(phases, func(phase Phase) bool { return p.SkipAudit && phase.Name == PhaseAudit })
+	return slices.DeleteFunc(phases, func(phase Phase) bool {
+		needsHosts := phase.Name == PhaseStartHosts || phase.Name == PhaseIdle
+		return p.SkipAudit && phase.Name == PhaseAudit || needsHosts && p.Workload.Hosts == 0
+	})
 }

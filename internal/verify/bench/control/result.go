@@ -22,6 +22,14 @@ type Result struct {
 	StealShare float64
 	Server     *ServerResult
 	Shard      *ShardResult
+	Host       *HostResult
+}
+
+// HostResult is the part of a Result that only a host has.
+type HostResult struct {
+	// StartDurations has, for each process of the run so far, the time until it answered through HTTP.
+	StartDurations []time.Duration
+	KillCount      int
 }
 
 // ServerResult is the part of a Result that only a server has.
@@ -30,12 +38,16 @@ type ServerResult struct {
 	DiskBytes int64
 	// Counters is the sum over the server's processes since the start of the load. No check uses it.
 	Counters server.Counters
+	// HostCounts is the traffic of the hosts with this server. Only a workload with hosts sets it.
+	HostCounts Counts
 }
 
 // ProcessStart is one restart of a server.
 type ProcessStart struct {
 	// ServingAt is 0 if the process never served.
 	At, ServingAt time.Duration
+	// LoadedAt is when the whole coin table was in memory, or 0.
+	LoadedAt time.Duration
 	// IsAfterDataLoss marks the first start after a restore or a wipe.
 	IsAfterDataLoss bool
 }
@@ -43,10 +55,13 @@ type ProcessStart struct {
 // Payment is one payment of the timed load.
 type Payment struct {
 	// PresentedAt is when the payee got the offers, and SavedAt when it had saved all. Each is 0 if that never happened.
+	// With hosts, only a sample of the payments has PresentedAt and AnsweredBy.
 	Arrival, PresentedAt, SavedAt time.Duration
 	CoinCount                     int
 	// IsContested marks a payment with a simultaneous rival, which may fail.
 	IsContested bool
+	// IsRetried marks a payment whose request had to be repeated after a host's error.
+	IsRetried bool
 	// AnsweredBy holds the restored or wiped servers that answered for every coin in time.
 	AnsweredBy checker.ServerSet
 }
@@ -61,6 +76,13 @@ type Counts struct {
 	Connections                   int64
 	TicketsIssued, TicketsExpired int64
 	SkippedPayments, LateRivals   int64
+	// NATDrops counts the datagrams that came after nat_timeout_s.
+	NATDrops int64
+	// Suspensions counts the wallets that were suspended after a wake, and FaultWakes those that faults woke.
+	Suspensions, FaultWakes int64
+	// IdlePackets were sent and received in IdleWalletHours of running without payments or faults.
+	IdlePackets     int64
+	IdleWalletHours float64
 }
 
 // ShardResult is the part of a Result that only a wallet shard has.
@@ -76,6 +98,10 @@ type ShardResult struct {
 	NoticeTimes []time.Duration
 	// FinalWakeAt is when the final checks woke the offline wallets, or 0.
 	FinalWakeAt time.Duration
+	// FaultWakeEnd is when a fault last woke a wallet, or 0.
+	FaultWakeEnd time.Duration
+	// HostErrors counts the hosts' failed responses to payments, by route and error code.
+	HostErrors map[string]int64
 	// Samples has one element per SampleInterval.
 	Samples []Sample
 	Counts  Counts

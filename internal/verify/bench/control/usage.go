@@ -5,9 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Usage is what a process has consumed since it started.
@@ -17,13 +20,24 @@ type Usage struct {
 }
 
 // GetUsage returns the usage of the calling process.
-func GetUsage() Usage {
-	// Rusage.Maxrss would include the parent's memory at the time of the fork.
-	status, _ := os.ReadFile("/proc/self/status")
+func GetUsage() Usage { return Usage{GetCPUTime(), readPeakRSS("self")} }
+
+// ReadProcessUsage returns the usage of another process, or zeros if it has ended.
+func ReadProcessUsage(processID int) Usage {
+	// This is the clock ID that clock_getcpuclockid computes.
+	const schedulerClock = 2
+	var cpuTime unix.Timespec
+	_ = unix.ClockGettime(int32(^processID<<3|schedulerClock), &cpuTime)
+	return Usage{time.Duration(cpuTime.Nano()), readPeakRSS(strconv.Itoa(processID))}
+}
+
+// readPeakRSS avoids Rusage.Maxrss, which would include the parent's memory at the time of the fork.
+func readPeakRSS(process string) int64 {
+	status, _ := os.ReadFile(filepath.Join("/proc", process, "status"))
 	_, peak, _ := strings.Cut(string(status), "VmHWM:")
 	var peakKibibytes int64
 	_, _ = fmt.Sscan(peak, &peakKibibytes)
-	return Usage{GetCPUTime(), peakKibibytes << 10}
+	return peakKibibytes << 10
 }
 
 // GetCPUTime returns the user and system time of the calling process.

@@ -27,17 +27,26 @@ type Line[T any] struct {
 
 // NewLine returns a Line that calls deliver, from one goroutine, until ctx ends.
 func NewLine[T any](ctx context.Context, deliver func(T)) *Line[T] {
+	return NewBatchLine(ctx, func(items []T) {
+		for _, item := range items {
+			deliver(item)
+		}
+	})
+}
+
+// NewBatchLine is [NewLine] with one call of deliver for all items of a millisecond.
+func NewBatchLine[T any](ctx context.Context, deliver func([]T)) *Line[T] {
 	return newLine(ctx, lineResolution, deliver)
 }
 
-func newLine[T any](ctx context.Context, resolution time.Duration, deliver func(T)) *Line[T] {
+func newLine[T any](ctx context.Context, resolution time.Duration, deliver func([]T)) *Line[T] {
 	line := &Line[T]{resolution: resolution, origin: time.Now(), timer: time.NewTimer(0), buckets: map[int64][]T{}, firstTick: math.MaxInt64}
 	go func() {
 		for {
 			select {
 			case <-line.timer.C:
-				for _, item := range line.takeFirstBucket() {
-					deliver(item)
+				if items := line.takeFirstBucket(); len(items) > 0 {
+					deliver(items)
 				}
 			case <-ctx.Done():
 				return

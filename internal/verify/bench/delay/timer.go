@@ -21,9 +21,11 @@ type Timer struct {
 
 // NewTimers returns Timers that fire until ctx ends.
 func NewTimers(ctx context.Context) *Timers {
-	return &Timers{newLine(ctx, timerResolution, func(t *Timer) {
-		if callback := t.takeCallback(); callback != nil {
-			callback()
+	return &Timers{newLine(ctx, timerResolution, func(timers []*Timer) {
+		for _, t := range timers {
+			if callback := t.takeCallback(); callback != nil {
+				callback()
+			}
 		}
 	})}
 }

@@ -41,6 +41,10 @@ type coinState struct {
 	// isPresumed means that only the time of a snapshot shows the fracture, and no reply yet.
 	isPresumed bool
 	isFixSent  bool
+	// isInspected means that an inspection, which the owner does not see, has shown a part of the healing.
+	isInspected bool
+	// queuedServers holds the servers whose inspectionQueue has the coin.
+	queuedServers checker.ServerSet
 	// wokenAt is when an earlier owner of the fractured coin came back online, or 0.
 	wokenAt time.Duration
 	// fracturedAt is when isFractured was last set.
@@ -63,6 +67,8 @@ type presence struct {
 	wokenAt   atomic.Int64
 	// fracturedCount is the number of the wallet's coins that are fractured.
 	fracturedCount atomic.Int32
+	// fracturedWakeAt is the first wake since fracturedCount was last 0, or 0.
+	fracturedWakeAt atomic.Int64
 }
 
 type delivery struct {
@@ -72,19 +78,48 @@ type delivery struct {
 
 // SetOnline records that wallet goes silent or comes back.
 func (t *Tracker) SetOnline(wallet int, isOnline bool) {
-	if t.presence[wallet].isOffline.Swap(!isOnline) && isOnline {
-		t.presence[wallet].wokenAt.Store(int64(t.config.Now()))
+	p, now := &t.presence[wallet], int64(t.config.Now())
+	if wasOffline := p.isOffline.Swap(!isOnline); !wasOffline || !isOnline {
+		return
+	}
+	p.wokenAt.Store(now)
+	t.listsMutex.Lock()
+	defer t.listsMutex.Unlock()
+	if p.fracturedCount.Load() > 0 {
+		p.fracturedWakeAt.CompareAndSwap(0, now)
+	}
+}
+
+// HasFractures reports whether wallet owns a fractured coin.
+func (t *Tracker) HasFractures(wallet int) bool { return t.presence[wallet].fracturedCount.Load() > 0 }
+
+// Wake is the return of a wallet that had fractured coins.
+type Wake struct {
+	// HealedAt is when the wallet next had none, or 0.
+	At, HealedAt time.Duration
+}
+
+// removeFracture records that wallet has one fractured coin fewer.
+func (t *Tracker) removeFracture(wallet uint32, at time.Duration) {
+	p := &t.presence[wallet]
+	if p.fracturedCount.Add(-1) > 0 {
+		return
+	}
+	t.listsMutex.Lock()
+	defer t.listsMutex.Unlock()
+	if wokenAt := time.Duration(p.fracturedWakeAt.Swap(0)); wokenAt != 0 {
+		t.wakes = append(t.wakes, Wake{wokenAt, max(at, wokenAt)})
 	}
 }
 
 func (t *Tracker) openFracture(index int, state *coinState, isByFault, isPresumed bool) {
 	if !state.isFractured {
 		state.isFractured, state.isByFault, state.isPresumed, state.isFixSent, state.wokenAt = true, false, isPresumed, false, 0
-		state.fracturedAt = t.config.Now()
+		state.fracturedAt, state.isInspected = t.config.Now(), false
 		t.presence[state.owner].fracturedCount.Add(1)
-		t.fracturedBits[index/64].Or(1 << (index % 64))
 	}
 	state.isByFault = state.isByFault || isByFault
+	state.isFixSent = state.isFixSent || t.config.HasHiddenWallets
 }
 
 // closeFracture ends the fracture, if any. cause is 0 if the coin was not fractured after all.
@@ -93,24 +128,29 @@ func (t *Tracker) closeFracture(index int, state *coinState, at time.Duration, c
 		return
 	}
 	state.isFractured = false
-	t.fracturedBits[index/64].And(^(1 << (index % 64)))
-	t.presence[state.owner].fracturedCount.Add(-1)
+	t.removeFracture(state.owner, at)
 	switch {
 	case cause == 0:
 	case state.isByFault:
 		t.addHealing(index, state, at, cause)
 	default:
-		t.otherMutex.Lock()
-		defer t.otherMutex.Unlock()
+		t.listsMutex.Lock()
+		defer t.listsMutex.Unlock()
 		t.otherDurations = append(t.otherDurations, at-max(state.missingSince, t.getWokenAt(state, state.owner)))
 	}
 }
 
 func (t *Tracker) addHealing(index int, state *coinState, at time.Duration, cause Cause) {
 	stripe := &t.stripes[index%stripeCount]
-	stripe.healings = append(stripe.healings, Healing{
+	healing := Healing{
 		FracturedAt: state.fracturedAt, At: at, WokenAt: t.getWokenAt(state, state.owner), Cause: cause, coinIndex: uint32(index),
-	})
+	}
+	stripe.healings = append(stripe.healings, healing)
+	if cause != NotHealed && (state.isInspected || t.config.HasHiddenWallets) && t.lossCount.Load() > 0 {
+		t.listsMutex.Lock()
+		defer t.listsMutex.Unlock()
+		t.unasked = append(t.unasked, healing)
+	}
 }
 
 func (t *Tracker) getWokenAt(state *coinState, owner uint32) time.Duration {
@@ -128,7 +168,7 @@ func (t *Tracker) markTransferred(index int, state *coinState, previousOwner uin
 	t.markStored(index, checker.AllServers)
 	if state.isFractured {
 		state.wokenAt = t.getWokenAt(state, previousOwner)
-		t.presence[previousOwner].fracturedCount.Add(-1)
+		t.removeFracture(previousOwner, now)
 		t.presence[state.owner].fracturedCount.Add(1)
 	}
 	state.missing, state.missingSince = checker.AllServers&^acknowledged, now
@@ -150,10 +190,11 @@ func (t *Tracker) markPassing(e reply, index int, state *coinState) {
 	}
 	t.markStored(index, server)
 	state.acknowledgedAt = e.Time.Duration()
+	state.isInspected = state.isInspected || e.Type == "inspection"
 	if e.Op == "fix" {
 		t.openFracture(index, state, t.isOutageSince(server, state.missingSince-t.config.DeliveryTimeout), false)
 		state.isFixSent = true
-		t.fixedCount.Add(1)
+		t.servers[e.Server].fixedCount.Add(1)
 	}
 	if state.missing &^= server; state.missing != 0 {
 		return
@@ -229,14 +270,18 @@ type Fractures struct {
 	// OtherDurations has, for each fracture that no fault explains, the time from the
 	// last save, or the owner's waking, to its end. Lost or slow messages cause them.
 	OtherDurations []time.Duration
+	// Confirmations repeats the Healings that their owners did not see, with At as the time of the owner's
+	// confirmation, or with the Cause NotHealed if that is outstanding.
+	Confirmations []Healing
+	Wakes         []Wake
 }
 
 // TakeFractures returns the fractures since its last call, and forgets when wallets were woken.
 func (t *Tracker) TakeFractures() Fractures {
-	t.otherMutex.Lock()
-	fractures := Fractures{OtherDurations: t.otherDurations}
-	t.otherDurations = nil
-	t.otherMutex.Unlock()
+	t.listsMutex.Lock()
+	fractures := Fractures{OtherDurations: t.otherDurations, Confirmations: t.takeConfirmations(), Wakes: t.wakes}
+	t.otherDurations, t.wakes = nil, nil
+	t.listsMutex.Unlock()
 	for index := range t.coins {
 		t.updateCoin(index, func(state *coinState) {
 			if state.isFractured && state.isByFault {
@@ -257,6 +302,9 @@ func (t *Tracker) TakeFractures() Fractures {
 	}
 	for wallet := range t.presence {
 		t.presence[wallet].wokenAt.Store(0)
+		if wokenAt := t.presence[wallet].fracturedWakeAt.Swap(0); wokenAt != 0 {
+			fractures.Wakes = append(fractures.Wakes, Wake{At: time.Duration(wokenAt)})
+		}
 	}
 	return fractures
 }

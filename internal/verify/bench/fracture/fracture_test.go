@@ -198,7 +198,7 @@ func TestFixWithALostReplyHealsOnceTheServerShowsTheCoinPassing(t *testing.T) {
 	f.transfer(24)
 	f.now += 2 * time.Second
 	f.expectFractured(1, 0)
-	if ids := f.ListNextFractures(64)[target]; len(ids) > 0 {
+	if ids := f.ListNextCoins(target, 64); len(ids) > 0 {
 		t.Errorf("a server in an outage is asked about %v", ids)
 	}
 	f.EndOutage(1 << target)
@@ -207,7 +207,7 @@ func TestFixWithALostReplyHealsOnceTheServerShowsTheCoinPassing(t *testing.T) {
 		{Generation: 2, Tag: payeeTag}, {Generation: 2, Tag: payeeTag, HasNumber: true, IsFenced: true},
 		{Generation: 2, Tag: rivalTag, HasNumber: true}, {Generation: 2, Tag: payeeTag, HasNumber: true},
 	} {
-		if ids := f.ListNextFractures(64); !slices.Equal(slices.Concat(ids[:]...), []coin.ID{0}) || ids[target] == nil {
+		if ids := f.ListNextCoins(target, 64); !slices.Equal(ids, []coin.ID{0}) || f.ListNextCoins(0, 64) != nil {
 			t.Fatalf("before the report %+v the list is %v, expected coin 0 for server %d", report, ids, target)
 		}
 		f.showReport(target, checker.Version{}, report)
@@ -215,12 +215,12 @@ func TestFixWithALostReplyHealsOnceTheServerShowsTheCoinPassing(t *testing.T) {
 	f.expectCauses(HealedByFix)
 }
 
-func TestListNextFracturesRotatesThroughAllCoins(t *testing.T) {
+func TestListNextCoinsRotatesThroughAllCoins(t *testing.T) {
 	f := newFixture(t, 1000)
 	f.LoseData(1<<target, nil)
 	isListed := map[coin.ID]bool{}
 	for range 8 {
-		ids := f.ListNextFractures(128)[target]
+		ids := f.ListNextCoins(target, 128)
 		if len(ids) > 128 {
 			t.Fatalf("the list has %d coins, expected at most 128", len(ids))
 		}
@@ -230,5 +230,67 @@ func TestListNextFracturesRotatesThroughAllCoins(t *testing.T) {
 	}
 	if len(isListed) != 1000 {
 		t.Errorf("8 lists have %d distinct coins, expected 1000", len(isListed))
+	}
+}
+
+func (f *fixture) inspectCoin(server int, report checker.Report) {
+	e := f.newReply(server, "check", checker.Version{})
+	e.Type, e.Reports = "inspection", []checker.Report{report}
+	f.ObserveReply(e)
+}
+
+func TestHiddenWalletsAreFollowedByInspectionAlone(t *testing.T) {
+	f := newFixture(t, 2)
+	f.config.HasHiddenWallets = true
+	snapshot, passing := f.BeginSnapshot(), checker.Report{Generation: 2, Tag: payeeTag, HasNumber: true}
+	f.transfer(0)
+	for server := range coin.ServerIndex(checker.ServerCount) {
+		listed := f.ListNextCoins(server, 64)
+		f.inspectCoin(int(server), passing)
+		if relisted := f.ListNextCoins(server, 64); len(listed) != 1 || len(relisted) != 0 {
+			t.Fatalf("server %d is asked about %v and then %v, expected the saved coin once", server, listed, relisted)
+		}
+	}
+	f.LoseData(1<<target, snapshot)
+	f.expectFractured(1, 0)
+	f.incarnations++
+	f.inspectCoin(target, passing)
+	f.expectCauses(HealedByFix)
+}
+
+func TestInspectedHealingIsConfirmedWhenItsOwnerKnows(t *testing.T) {
+	f := newFixture(t, 1)
+	f.LoseData(1<<target, nil)
+	f.incarnations++
+	f.ObserveFixRequest(&checker.Event{Coins: []checker.Version{firstVersion}})
+	f.inspectCoin(target, checker.Report{Generation: 1, HasNumber: true})
+	for _, isConfirmed := range []bool{false, true} {
+		if count := f.CountUnconfirmed(); count != 1 {
+			t.Fatalf("%d coins are unconfirmed, expected 1", count)
+		}
+		f.now += time.Second
+		f.AskOwners(1, func(int, coin.ID) bool { return isConfirmed })
+	}
+	fractures := f.expectCauses(HealedByFix)
+	if len(fractures.Confirmations) != 1 || fractures.Confirmations[0].At < fractures.Healings[0].At+2*time.Second {
+		t.Errorf("the fractures are %+v, expected one confirmation 2 s after the healing", fractures)
+	}
+}
+
+func TestWakeCountsFromTheFirstWakeWithFracturedCoins(t *testing.T) {
+	f := newFixture(t, 2)
+	for _, isOnline := range []bool{false, true, false} {
+		f.SetOnline(0, isOnline)
+	}
+	f.LoseData(1<<target, nil)
+	f.incarnations++
+	for _, isOnline := range []bool{true, false, true} {
+		f.SetOnline(0, isOnline)
+		f.now += time.Second
+	}
+	f.showResult("fix", firstVersion, "pass")
+	wakes := f.TakeFractures().Wakes
+	if len(wakes) != 1 || (wakes[0].HealedAt-wakes[0].At).Round(time.Second) != 3*time.Second {
+		t.Errorf("the wakes are %+v, expected one of 3 s", wakes)
 	}
 }

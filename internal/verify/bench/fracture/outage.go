@@ -27,6 +27,9 @@ type serverHistory struct {
 	outageEnd   atomic.Int64
 	// resumedAt is when the first answered request after outageEnd was sent.
 	resumedAt atomic.Int64
+	// fixedCount counts the coins that fix replies have shown passing.
+	fixedCount  atomic.Uint32
+	inspections inspectionQueue
 }
 
 // observeReply reports whether the reply is from after the server's last loss of data.

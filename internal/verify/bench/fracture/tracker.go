@@ -33,6 +33,9 @@ type Config struct {
 	// DeliveryTimeout is how long after a save a server may take to acknowledge
 	// the new AN before the coin counts as fractured.
 	DeliveryTimeout time.Duration
+	// HasHiddenWallets means that the record has saves, but none of the wallets' traffic. Every save is then
+	// listed for inspection, and a fractured coin that passes without a later save counts as fixed.
+	HasHiddenWallets bool
 }
 
 // Tracker follows which coins are fractured. Its methods are safe for concurrent use.
@@ -41,16 +44,17 @@ type Tracker struct {
 	coins   []coinState
 	stripes [stripeCount]stripe
 
-	servers               [checker.ServerCount]serverHistory
-	presence              []presence
-	snapshots             atomic.Pointer[[]*Snapshot]
-	lossCount, fixedCount atomic.Uint32
-	// fracturedBits has a bit for each fractured coin. ListNextFractures continues at the word cursor.
-	fracturedBits []atomic.Uint64
-	cursor        int
+	servers   [checker.ServerCount]serverHistory
+	presence  []presence
+	snapshots atomic.Pointer[[]*Snapshot]
+	lossCount atomic.Uint32
 
-	otherMutex     sync.Mutex
+	// listsMutex is acquired after the lock of a stripe.
+	listsMutex     sync.Mutex
 	otherDurations []time.Duration
+	wakes          []Wake
+	// A healing that its owner did not see moves from unasked through unconfirmed to confirmations.
+	unasked, unconfirmed, confirmations []Healing
 
 	deliveriesMutex sync.Mutex
 	deliveries      []delivery
@@ -67,7 +71,6 @@ type stripe struct {
 // New returns a Tracker for coins that pass on every server at generation 1.
 func New(config Config) *Tracker {
 	t := &Tracker{config: config, coins: make([]coinState, config.Coins.GetFirstCoinIndex(config.WalletCount)), presence: make([]presence, config.WalletCount)}
-	t.fracturedBits = make([]atomic.Uint64, (len(t.coins)+63)/64)
 	for index := range t.stripes {
 		t.stripes[index].unsaved = map[uint64]acknowledgements{}
 	}
@@ -84,6 +87,7 @@ func (t *Tracker) updateCoin(index int, update func(*coinState)) {
 	lock := &t.stripes[index%stripeCount].mutex
 	lock.Lock()
 	update(&t.coins[index])
+	t.queueInspections(index, &t.coins[index])
 	lock.Unlock()
 }
 

@@ -51,7 +51,8 @@ func New(options Options) (*Recorder, error) {
 	r.Checker = checker.New(func(id uint32) int { return members.GetCoinIndex(coin.ID(id)) })
 	r.Tracker = fracture.New(fracture.Config{
 		Coins: members, WalletCount: members.WalletCount, Now: r.GetTime,
-		DeliveryTimeout: deliveryTimeout + r.Plan.Workload.Network.GetMaxRoundTrip(),
+		DeliveryTimeout:  deliveryTimeout + r.Plan.Workload.GetSlowestNetwork().GetMaxRoundTrip(),
+		HasHiddenWallets: r.Plan.Workload.Hosts > 0,
 	})
 	text, err := json.Marshal(&r.Plan.Workload)
 	if err == nil && r.Directory != "" {
@@ -101,11 +102,22 @@ func (r *Recorder) apply(e *checker.Event) {
 	switch {
 	case e.Type == "save":
 		r.Tracker.ObserveSave(e.Wallet-r.Members.FirstWallet, e.Coins[0], r.Checker.GetCoin(e.Coins[0][0]).Tag, e.Time.Duration())
+	case e.Type == "reported_save":
+		root := r.deriveRoot(e.Wallet, e.Coins[0])
+		r.Tracker.ObserveSave(e.Wallet-r.Members.FirstWallet, e.Coins[0], root, e.Time.Duration())
 	case e.Type == "request" && e.Op == "fix":
 		r.Tracker.ObserveFixRequest(e)
 	case e.Status == "ok" && (e.Type == "reply" || e.Type == "inspection"):
 		r.Tracker.ObserveReply(e)
 	}
+}
+
+// deriveRoot returns the tag of saved in wallet, without its memo.
+func (r *Recorder) deriveRoot(wallet int, saved checker.Version) checker.Tag {
+	seed := r.Plan.Workload.DeriveWalletSeed(wallet)
+	version := coin.Version{Coin: coin.ID(saved[0]), Generation: coin.Generation(saved[1])}
+	root := coin.ComputeRoot(version, seed.DeriveTokens(version, coin.MaxServers))
+	return checker.Tag(coin.BuildTag(root, coin.Memo{}))
 }
 
 // IsRequestRecorded reports whether a rule or the file takes the transmissions of op.

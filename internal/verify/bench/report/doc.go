@@ -15,17 +15,25 @@
 //   - healed_by_fix, healed_by_transfer, healed_unobserved: How each last healed: a fix was accepted, the server
 //     acknowledged a new owner's AN, or only the audit showed it passing. The last kind counts as healed at the time
 //     of the audit. Lost replies can hide that a coin passes, so every 100 ms the shards also read the state of up to
-//     4,000 fractured coins from the servers, in rotation, unless more than that were just fixed.
+//     4,000 fractured coins from each server, in rotation, unless more than that were just fixed. While an eighth of
+//     them pass, they read more at once. With hosts these reads are the only source, and a fractured coin that passes
+//     without a new owner counts as fixed.
 //   - other_fractures, other_fracture_seconds, other_fracture_p99_seconds: Saves that a server had not acknowledged
 //     after 1 s plus the network's delay, or that needed a fix, with no outage to explain it. The times are the
 //     longest and the p99 from the save until the coin passes. They are in the plot and not in the heal times.
 //   - heal_seconds, heal_p99_seconds: From the last restored or wiped server's process start until all, or 99%, of the
 //     online wallets' fractured coins pass on all 25.
+//   - online_fractured_coins: The coins that those two cover: their owners did not wake after that process start.
+//   - confirmed_seconds: As heal_seconds, until the owners have the target's confirmation too. An owner that had no
+//     reply is asked every 100 ms. Hosts are asked about the 32 coins that healed last in each such interval.
+//   - wake_to_heal_p99_seconds, wakes_with_fractured_coins: From the wake of a wallet with fractured coins until it has
+//     none, even if it sleeps in between, and the number of such wakes. They omit the wakes of the final checks.
 //   - settle_seconds: From the end of the last fault until every coin that a fault fractured, and whose owner is
 //     online, passes on all 25. A fault ends at the server's process start, at the end of a pause or partition, or
-//     when wallets wake or restart. slow_disk and clock_skew do not count.
-//   - settle_target_seconds, settle_target_met: 4 s plus 20 times (rtt_ms + jitter_ms), plus what remains of the 8 s
-//     after wallets woke or restarted. It applies up to 250,000 fractured coins. A miss does not fail the run.
+//     when wallets wake or restart. slow_disk and clock_skew do not count, nor does an owner that wakes later.
+//   - settle_target_seconds, settle_target_met: 4 s plus 20 times the longest (rtt_ms + jitter_ms), plus what
+//     remains of the 8 s after wallets woke or restarted. It applies up to 250,000 fractured coins. A miss does not
+//     fail the run.
 //   - stalled_payment_seconds: From the end of the last fault until every uncontested payment that arrived before it
 //     is saved.
 //   - settle_p99_ms: The worst payment p99 of the 10 s windows that start every second from 2 s after the end of the
@@ -33,7 +41,8 @@
 //   - repair_requests: Transmissions to one server, from the first fault until the coins have settled, other than
 //     votes, polls and checks of sent coins. Both ends are rounded outwards to 100 ms.
 //   - woken_heal_seconds, woken_heal_p99_seconds: The heal times of offline wallets, from when each was woken.
-//   - serving_seconds: From that process start until the server serves.
+//   - table_load_seconds, serving_seconds: From that process start until the server has its whole coin table in
+//     memory, and until it serves.
 //   - restores: One element for each restore or wipe: servers, the process start at_s, and the figures of the same
 //     names for the coins that fractured, and the payments that arrived, before the next one. heal_seconds is the sum
 //     of startup_seconds (until it serves), ramp_seconds (until coins heal at half the peak rate), bulk_seconds (until
@@ -47,20 +56,25 @@
 //   - transfers_per_s: Changes saved within the timed load, a second. A contested coin counts once.
 //   - payments, failed_transfers, skipped_payments, contested_payments, late_rivals: Counts. A failed transfer is an
 //     uncontested payment that was never saved.
+//   - retried_payments, host_errors: Payments that got an error from a host at least once, and those errors by route
+//     and code. A client that does not repeat its requests would have failed them.
 //   - quiet_p50_ms, quiet_p99_ms: Latency of uncontested payments before the first fault, from the scheduled arrival
 //     until the payee's save is synced.
 //   - storm_p99_ms: The worst p99 of the 10 s windows that start every second from the first fault.
 //   - restored_server_share, restored_server_share_during_heal: Share of payments for which a restored or wiped
 //     server, once serving, answered within 100 ms plus the longest network delay: until the end of the load, and
-//     until the heal ends.
-//   - tickets_issued: Tickets that wallets received.
+//     until the heal ends. With hosts, the server is asked at that time about up to 200 payments a second.
+//   - tickets_issued: Tickets that wallets received, or with hosts, that the servers counted.
 //   - tickets_expired, tickets_expired_at_servers: Tickets that wallets discarded plus those that servers found
 //     expired, and the second part alone. A ticket may be in both parts.
 //   - discovery_requests_per_s_per_server: Polls before the first fault. It is steady only in a run whose wallets
-//     started over a full 25 s, which takes 100,000 wallets.
+//     started over a full 25 s, which takes 10,000 wallets.
+//   - idle_packets_per_wallet_hour: Packets sent and received, before the first fault, by the running wallets that had
+//     no payment until then. The same limit applies. With hosts, it is their packets in the idle phase, per account.
+//   - nat_dropped_datagrams, suspensions, wallets_woken_by_faults: Counts that show those features at work.
 //   - server_cpu_seconds, wallet_cpu_seconds, datagrams, stream_replies, requests, wallet_connections: Totals over the
 //     timed load. Datagrams are those that wallets sent and received. Connections count the pairs of a wallet and a
-//     server that began to use TCP. Wallet CPU includes the checker.
+//     server that began to use TCP. Wallet CPU includes the checker and the hosts.
 //   - server_peak_rss_bytes, server_disk_bytes, wallet_peak_rss_bytes: The largest of any process.
 //   - wallet_saturated_seconds, wallets_were_limit: The longest that one shard used 90% of its threads, or delivered a
 //     message or timer 50 ms late, in samples of 100 ms. The flag needs 0.5 s that are a tenth of settle_seconds, or
@@ -72,6 +86,8 @@
 //   - server_machines, wallet_machines: The median and highest share of CPU time that hypervisors withheld during the
 //     load.
 //   - wallet_transport, hardware, shards, warm_restore, workload: How and where it ran.
+//   - hosts: Each host's CPU time, peak memory, kills, and the time that each of its processes took to answer. A host's
+//     traffic is sealed, so repair_requests, requests, and the figures on notices, polls and fixes are null or 0.
 //   - series, servers: Per second: transfers, fractured coins, and the latency and last save of the payments that
 //     arrived in it. Each server's restarts and its own counters.
 package report

@@ -30,7 +30,12 @@ type timeline struct {
 	bottlenecks    [][]bottleneck
 	quietPolls     int64
 	otherFractures []time.Duration
-	// settledAt is when the last fractured coin healed that did not wait for the final checks to wake its owner.
+	confirmations  []fracture.Healing
+	// wakeToHealTimes has one element for each wallet that woke with fractured coins before the final checks.
+	wakeToHealTimes []time.Duration
+	// faultWakeEnd is when a fault last woke a wallet.
+	faultWakeEnd time.Duration
+	// settledAt is when the last fractured coin healed whose owner did not wake after the last fault.
 	settledAt time.Duration
 	// healedAt is when the last fractured coin of an online wallet healed.
 	healedAt time.Duration
@@ -42,15 +47,25 @@ func (t *timeline) addShard(shard *control.ShardResult) {
 	t.noticeTimes = append(t.noticeTimes, shard.NoticeTimes...)
 	t.quietPolls += shard.Counts.QuietPolls
 	t.otherFractures = append(t.otherFractures, shard.Fractures.OtherDurations...)
-	for _, healing := range shard.Fractures.Healings {
+	t.faultWakeEnd = max(t.faultWakeEnd, shard.FaultWakeEnd)
+	t.healings = appendHealings(t.healings, shard.Fractures.Healings)
+	t.confirmations = appendHealings(t.confirmations, shard.Fractures.Confirmations)
+	for _, wake := range shard.Fractures.Wakes {
+		if shard.FinalWakeAt == 0 || wake.At < shard.FinalWakeAt {
+			t.wakeToHealTimes = append(t.wakeToHealTimes, subtract(cmp.Or(wake.HealedAt, never), wake.At))
+		}
+	}
+}
+
+// appendHealings gives those of added that are unfinished the time never.
+func appendHealings(healings, added []fracture.Healing) []fracture.Healing {
+	for _, healing := range added {
 		if healing.Cause == fracture.NotHealed {
 			healing.At = never
 		}
-		t.healings = append(t.healings, healing)
-		if shard.FinalWakeAt == 0 || healing.WokenAt < shard.FinalWakeAt {
-			t.settledAt = max(t.settledAt, healing.At)
-		}
+		healings = append(healings, healing)
 	}
+	return healings
 }
 
 // getQuantile sorts durations and returns the nearest-rank quantile in unit, or nil if there are none.
@@ -80,7 +95,7 @@ func (t *timeline) findLastRestore() (last control.ProcessStart, isFound bool) {
 		for index, start := range starts {
 			if start.IsAfterDataLoss && (!isFound || start.At > last.At) {
 				last, isFound = start, true
-				last.ServingAt = getServingTime(starts[index:])
+				last.ServingAt, last.LoadedAt = getServingTime(starts[index:]), getLoadedTime(starts[index:])
 			}
 		}
 	}
@@ -92,6 +107,13 @@ func getServingTime(starts []control.ProcessStart) time.Duration {
 		if start.ServingAt != 0 {
 			return start.ServingAt
 		}
+	}
+	return never
+}
+
+func getLoadedTime(starts []control.ProcessStart) time.Duration {
+	if index := slices.IndexFunc(starts, func(start control.ProcessStart) bool { return start.LoadedAt != 0 }); index >= 0 {
+		return starts[index].LoadedAt
 	}
 	return never
 }
@@ -130,9 +152,18 @@ func (r *Report) measureHealing(t *timeline) {
 		}
 	}
 	r.WokenHealSeconds, r.WokenHealP99Seconds = getQuantile(woken, 1, time.Second), getQuantile(woken, 0.99, time.Second)
+	r.FracturedWakes, r.WakeToHealP99Seconds = len(t.wakeToHealTimes), getQuantile(t.wakeToHealTimes, 0.99, time.Second)
 	if !hasRestore {
 		return
 	}
+	confirmedAt := max(t.healedAt, restore.At)
+	for _, confirmation := range t.confirmations {
+		if confirmation.WokenAt <= restore.At {
+			confirmedAt = max(confirmedAt, confirmation.At)
+		}
+	}
+	r.OnlineFracturedCoins, r.ConfirmedSeconds = len(online), toFigure(subtract(confirmedAt, restore.At), time.Second)
+	r.TableLoadSeconds = toFigure(subtract(restore.LoadedAt, restore.At), time.Second)
 	if len(online) == 0 {
 		online = []time.Duration{0}
 	}
@@ -156,6 +187,9 @@ func (r *Report) measurePayments(t *timeline) {
 		if second := int(payment.SavedAt / time.Second); payment.SavedAt != 0 && second < len(r.Series) {
 			r.Series[second].Transfers += payment.CoinCount
 		}
+		if payment.IsRetried {
+			r.RetriedPayments++
+		}
 		if payment.IsContested {
 			r.ContestedPayments++
 		} else if payment.SavedAt == 0 {
@@ -175,13 +209,10 @@ func (r *Report) measurePayments(t *timeline) {
 			second.FracturedOnline, second.FracturedOffline = r.samples[sample].FracturedOnline, r.samples[sample].FracturedOffline
 		}
 	}
-	quietEnd := duration
-	if firstFault, hasFault := r.Workload.GetFirstFaultTime(); hasFault {
-		quietEnd = min(firstFault.Duration(), duration)
-	}
+	quietEnd := r.Workload.GetQuietDuration()
 	quiet := t.getLatencies(0, quietEnd)
 	r.QuietP50, r.QuietP99 = getQuantile(quiet, 0.5, time.Millisecond), getQuantile(quiet, 0.99, time.Millisecond)
-	if quietEnd > 0 {
+	if quietEnd > 0 && r.Workload.Hosts == 0 {
 		r.DiscoveryRate = new(float64(t.quietPolls) / quietEnd.Seconds() / coin.MaxServers)
 	}
 	r.StormP99 = t.findWorstP99(quietEnd, duration)

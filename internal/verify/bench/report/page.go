@@ -79,7 +79,7 @@ func (r *Report) newChart(title string) chart {
 			label += fmt.Sprint(" ", fault.Servers)
 		}
 		x := r.getX(float64(fault.At))
-		c.Faults = append(c.Faults, faultMark{x, r.getX(float64(fault.At+fault.Duration)) - x, float64(12 + index%6*13), label})
+		c.Faults = append(c.Faults, faultMark{x, r.getX(float64(fault.GetEndTime())) - x, float64(12 + index%6*13), label})
 	}
 	return c
 }
@@ -104,7 +104,7 @@ func (r *Report) buildFractureChart() chart {
 		c.Lines = append(c.Lines, line{label, color, points.String()})
 	}
 	addLine("online wallets", "#0b62a4", online)
-	if r.Workload.OfflineWalletFraction > 0 {
+	if r.Workload.OfflineWalletFraction > 0 || r.Workload.Sleep.SuspendedFraction > 0 {
 		addLine("offline wallets", "#888888", offline)
 	}
 	return c

@@ -29,6 +29,11 @@ type Report struct {
 	FracturedCoins          int      `json:"fractured_coins"`
 	HealSeconds             *float64 `json:"heal_seconds"`
 	HealP99Seconds          *float64 `json:"heal_p99_seconds"`
+	ConfirmedSeconds        *float64 `json:"confirmed_seconds"`
+	OnlineFracturedCoins    int      `json:"online_fractured_coins"`
+	WakeToHealP99Seconds    *float64 `json:"wake_to_heal_p99_seconds"`
+	FracturedWakes          int      `json:"wakes_with_fractured_coins"`
+	TableLoadSeconds        *float64 `json:"table_load_seconds"`
 	SettleSeconds           *float64 `json:"settle_seconds"`
 	SettleTargetSeconds     *float64 `json:"settle_target_seconds"`
 	IsSettleTargetMet       *bool    `json:"settle_target_met"`
@@ -46,6 +51,7 @@ type Report struct {
 
 	TransfersPerSecond          float64  `json:"transfers_per_s"`
 	FailedTransfers             int      `json:"failed_transfers"`
+	RetriedPayments             int      `json:"retried_payments"`
 	Payments                    int      `json:"payments"`
 	SkippedPayments             int64    `json:"skipped_payments"`
 	ContestedPayments           int      `json:"contested_payments"`
@@ -63,6 +69,7 @@ type Report struct {
 	TicketsExpired          int64    `json:"tickets_expired"`
 	TicketsExpiredAtServers int64    `json:"tickets_expired_at_servers"`
 	DiscoveryRate           *float64 `json:"discovery_requests_per_s_per_server"`
+	IdlePacketRate          *float64 `json:"idle_packets_per_wallet_hour"`
 
 	ServerCPUSeconds   float64 `json:"server_cpu_seconds"`
 	WalletCPUSeconds   float64 `json:"wallet_cpu_seconds"`
@@ -73,6 +80,9 @@ type Report struct {
 	StreamReplies      int64   `json:"stream_replies"`
 	WalletConnections  int64   `json:"wallet_connections"`
 	Requests           int64   `json:"requests"`
+	NATDrops           int64   `json:"nat_dropped_datagrams"`
+	Suspensions        int64   `json:"suspensions"`
+	FaultWakes         int64   `json:"wallets_woken_by_faults"`
 
 	ServerMachines MachineLoad `json:"server_machines"`
 	WalletMachines MachineLoad `json:"wallet_machines"`
@@ -94,10 +104,25 @@ type Report struct {
 
 	Restores []Restore `json:"restores,omitempty"`
 	Servers  []Server  `json:"servers"`
-	Series   []Second  `json:"series"`
+	Hosts    []Host    `json:"hosts,omitempty"`
+	// HostErrors counts the failed responses to uncontested payments, by route and code.
+	HostErrors map[string]int64 `json:"host_errors,omitempty"`
+	Series     []Second         `json:"series"`
 
 	// samples holds the shards' sums of counts, and their maxima of CPUShare and Lag.
 	samples []control.Sample
+	// idleCounts holds the sums of IdlePackets and IdleWalletHours.
+	idleCounts control.Counts
+}
+
+// Host holds the figures of one host.
+type Host struct {
+	Index        int     `json:"index"`
+	CPUSeconds   float64 `json:"cpu_seconds"`
+	PeakRSSBytes int64   `json:"peak_rss_bytes"`
+	Kills        int     `json:"kills"`
+	// StartSeconds has, for each process, the time until it answered through HTTP.
+	StartSeconds []float64 `json:"start_seconds"`
 }
 
 // Server holds the figures of one supervised server.
@@ -135,8 +160,8 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 		IsRestoreWarm: plan.IsRestoreWarm, Shards: plan.ShardCount, PlainServers: plan.PlainServers,
 		Overrides: plan.Overrides, Workload: plan.Workload,
 	}
-	if plan.IsGateway {
-		r.WalletTransport = "gateway"
+	if plan.Workload.Hosts > 0 {
+		r.WalletTransport, r.HostErrors = "hosted", map[string]int64{}
 	}
 	results := slices.SortedFunc(slices.Values(repetition.Results), func(a, b *control.Result) int { return a.Role.Index - b.Role.Index })
 	r.Hardware = describeHardware(results)
@@ -144,10 +169,13 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 	merged := timeline{starts: map[int][]control.ProcessStart{}}
 	findings := checker.NewFindings()
 	for _, result := range results {
-		if result.Server != nil {
+		switch {
+		case result.Server != nil:
 			r.addServer(result)
 			merged.starts[result.Role.Index] = result.Server.Starts
-		} else {
+		case result.Host != nil:
+			r.addHost(result)
+		default:
 			r.addShard(result)
 			merged.addShard(result.Shard)
 			hasServer := slices.ContainsFunc(results, func(other *control.Result) bool { return other.Server != nil && other.Machine == result.Machine })
@@ -166,6 +194,9 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 		verdict = VerdictIncomplete
 	}
 	r.Outcome = newOutcome(plan.Workload.Name, verdict)
+	if r.idleCounts.IdleWalletHours > 0 {
+		r.IdlePacketRate = new(float64(r.idleCounts.IdlePackets) / r.idleCounts.IdleWalletHours)
+	}
 	r.measureHealing(&merged)
 	r.measurePayments(&merged)
 	r.measureSettling(&merged)
@@ -189,6 +220,27 @@ func (r *Report) addServer(result *control.Result) {
 		figures.Starts = append(figures.Starts, start)
 	}
 	r.Servers = append(r.Servers, figures)
+	if r.Workload.Hosts > 0 {
+		r.addTraffic(result.Server.HostCounts)
+		r.TicketsIssued += int64(result.Server.Counters.TicketsIssued)
+	}
+}
+
+func (r *Report) addHost(result *control.Result) {
+	r.WalletCPUSeconds += result.CPUTime.Seconds()
+	figures := Host{result.Role.Index, result.CPUTime.Seconds(), result.PeakRSSBytes, result.Host.KillCount, nil}
+	for _, duration := range result.Host.StartDurations {
+		figures.StartSeconds = append(figures.StartSeconds, duration.Seconds())
+	}
+	r.Hosts = append(r.Hosts, figures)
+}
+
+func (r *Report) addTraffic(counts control.Counts) {
+	r.Datagrams += counts.Datagrams
+	r.StreamReplies += counts.StreamMessages
+	r.NATDrops += counts.NATDrops
+	r.idleCounts.IdlePackets += counts.IdlePackets
+	r.idleCounts.IdleWalletHours += counts.IdleWalletHours
 }
 
 func (r *Report) addShard(result *control.Result) {
@@ -197,13 +249,20 @@ func (r *Report) addShard(result *control.Result) {
 	r.WalletPeakRSSBytes = max(r.WalletPeakRSSBytes, result.PeakRSSBytes)
 	r.SkippedPayments += counts.SkippedPayments
 	r.LateRivals += counts.LateRivals
+	r.Suspensions += counts.Suspensions
+	r.FaultWakes += counts.FaultWakes
+	r.addSamples(result.Shard.Samples)
+	if r.Workload.Hosts > 0 {
+		for code, count := range result.Shard.HostErrors {
+			r.HostErrors[code] += count
+		}
+		return // The servers have counted the traffic.
+	}
 	r.TicketsIssued += counts.TicketsIssued
 	r.TicketsExpired += counts.TicketsExpired
-	r.Datagrams += counts.Datagrams
-	r.StreamReplies += counts.StreamMessages
 	r.WalletConnections += counts.Connections
 	r.Requests += counts.Requests
-	r.addSamples(result.Shard.Samples)
+	r.addTraffic(counts)
 }
 
 // addSamples merges the samples of one shard, whose cumulative counts stay at their last values.

@@ -17,7 +17,7 @@ import (
 // payment arrives every 100 ms and takes 5 ms, or 50 ms after the restore.
 func buildExample(change func(*control.ShardResult)) *Report {
 	plan := &control.Plan{Workload: workload.Workload{Duration: 30, Faults: []workload.Fault{{At: 10, Kind: workload.RestoreSnapshot, Servers: []int{7}}}}}
-	shard := &control.ShardResult{}
+	shard := &control.ShardResult{FaultWakeEnd: 25 * time.Second}
 	for arrival := time.Millisecond; arrival < 30*time.Second; arrival += 100 * time.Millisecond {
 		payment := control.Payment{Arrival: arrival, PresentedAt: arrival, SavedAt: arrival + 5*time.Millisecond, CoinCount: 2}
 		if arrival > 10*time.Second {
@@ -36,7 +36,9 @@ func buildExample(change func(*control.ShardResult)) *Report {
 		shard.Samples = append(shard.Samples, control.Sample{RepairRequests: int64(10 * index)})
 	}
 	change(shard)
-	server := &control.ServerResult{Starts: []control.ProcessStart{{At: 10 * time.Second, ServingAt: 12 * time.Second, IsAfterDataLoss: true}}}
+	server := &control.ServerResult{Starts: []control.ProcessStart{
+		{At: 10 * time.Second, LoadedAt: 11 * time.Second, ServingAt: 12 * time.Second, IsAfterDataLoss: true},
+	}}
 	return Build(plan, control.Repetition{Number: 1, Results: []*control.Result{{Role: control.Role{Kind: control.KindServer, Index: 7}, Server: server}, {Shard: shard}}})
 }
 
@@ -54,6 +56,29 @@ func TestFigures(t *testing.T) {
 	}
 	if !r.Passed {
 		t.Error("a report without findings did not pass")
+	}
+}
+
+func TestFiguresOfConfirmationsAndSleepingWallets(t *testing.T) {
+	r := buildExample(func(shard *control.ShardResult) {
+		shard.FinalWakeAt, shard.Counts = 31*time.Second, control.Counts{IdlePackets: 1000, IdleWalletHours: 2}
+		shard.FaultWakeEnd = 0
+		shard.Fractures.Confirmations = []fracture.Healing{
+			{At: 16 * time.Second, Cause: fracture.HealedByFix},
+			{At: 29 * time.Second, WokenAt: 25 * time.Second, Cause: fracture.HealedByFix},
+		}
+		shard.Fractures.Wakes = []fracture.Wake{
+			{At: 25 * time.Second, HealedAt: 27 * time.Second}, {At: 32 * time.Second, HealedAt: 50 * time.Second},
+		}
+	})
+	for name, values := range map[string][2]float64{
+		"confirmed_seconds": {*r.ConfirmedSeconds, 6}, "online_fractured_coins": {float64(r.OnlineFracturedCoins), 100},
+		"wake_to_heal_p99_seconds": {*r.WakeToHealP99Seconds, 2}, "table_load_seconds": {*r.TableLoadSeconds, 1},
+		"idle_packets_per_wallet_hour": {*r.IdlePacketRate, 500}, "settle_seconds": {*r.SettleSeconds, 4},
+	} {
+		if values[0] != values[1] {
+			t.Errorf("%s is %v, expected %v", name, values[0], values[1])
+		}
 	}
 }
 
@@ -84,7 +109,7 @@ func TestFailuresAreInfinitelySlow(t *testing.T) {
 
 func TestSettlingFigures(t *testing.T) {
 	r := buildExample(func(shard *control.ShardResult) {
-		shard.FinalWakeAt = 25 * time.Second
+		shard.FinalWakeAt, shard.FaultWakeEnd = 25*time.Second, 0
 		shard.Payments[99].SavedAt = 11500 * time.Millisecond
 		for index := 100; index < 120; index++ { // These arrive within 2 s of the restore.
 			shard.Payments[index].SavedAt += 3 * time.Second
@@ -103,7 +128,7 @@ func TestSettlingFigures(t *testing.T) {
 		t.Errorf("expected a met target and no saturation:\n%s", r.Summarize())
 	}
 	if r = buildExample(func(*control.ShardResult) {}); *r.SettleSeconds != 17 || *r.IsSettleTargetMet {
-		t.Errorf("expected the coin of a wallet that woke during the load to settle after 17 s:\n%s", r.Summarize())
+		t.Errorf("expected the coin of a wallet that a fault woke to settle after 17 s:\n%s", r.Summarize())
 	}
 }
 

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"slices"
 	"time"
 
 	"example.com/lodestone/internal/verify/bench/control"
@@ -18,6 +19,9 @@ func (t *timeline) findFaultEnd(w *workload.Workload) (end time.Duration, isFoun
 			end = max(end, start.At)
 		}
 	}
+	if slices.ContainsFunc(w.Faults, func(fault workload.Fault) bool { return fault.WakeRate > 0 }) {
+		end = max(end, t.faultWakeEnd)
+	}
 	return end, isFound
 }
 
@@ -26,6 +30,11 @@ func (r *Report) measureSettling(t *timeline) {
 	end, hasFault := t.findFaultEnd(&r.Workload)
 	if !hasFault {
 		return
+	}
+	for _, healing := range t.healings {
+		if healing.WokenAt <= max(end, t.faultWakeEnd) {
+			t.settledAt = max(t.settledAt, healing.At)
+		}
 	}
 	settledAt, lastSavedAt := max(t.settledAt, end), end
 	for _, payment := range t.payments {
@@ -41,7 +50,7 @@ func (r *Report) measureSettling(t *timeline) {
 		r.SettleTargetSeconds = toFigure(r.Workload.GetSettleTarget(), time.Second)
 		r.IsSettleTargetMet = new(*r.SettleSeconds <= *r.SettleTargetSeconds)
 	}
-	if len(r.samples) > 0 {
+	if len(r.samples) > 0 && r.Workload.Hosts == 0 {
 		firstFault, _ := r.Workload.GetFirstFaultTime()
 		r.RepairRequests = new(countRepairRequests(selectSamples(r.samples, firstFault.Duration(), settledAt)))
 	}

@@ -51,13 +51,24 @@ func (r *Report) Summarize() string {
 		r.FracturedCoins, r.HealedByFix, r.HealedByTransfer, r.HealedUnobserved, r.OtherFractures, formatFigure(r.OtherFractureSeconds, 2))
 	addLine("heal", "all %s s, 99%% %s s; woken wallets all %s s, 99%% %s s",
 		formatFigure(r.HealSeconds, 2), formatFigure(r.HealP99Seconds, 2), formatFigure(r.WokenHealSeconds, 2), formatFigure(r.WokenHealP99Seconds, 2))
-	addLine("recovery", "serving after %s s; wallets knew after %s s (median), %s s (p99)",
-		formatFigure(r.ServingSeconds, 2), formatFigure(r.NoticeP50Seconds, 2), formatFigure(r.NoticeP99Seconds, 2))
+	addLine("online", "%d fractured coins, confirmed after %s s; %d wakes with fractured coins, p99 %s s to heal",
+		r.OnlineFracturedCoins, formatFigure(r.ConfirmedSeconds, 2), r.FracturedWakes, formatFigure(r.WakeToHealP99Seconds, 2))
+	addLine("recovery", "table loaded after %s s, serving after %s s; wallets knew after %s s (median), %s s (p99)",
+		formatFigure(r.TableLoadSeconds, 2), formatFigure(r.ServingSeconds, 2), formatFigure(r.NoticeP50Seconds, 2), formatFigure(r.NoticeP99Seconds, 2))
 	for _, restore := range r.Restores {
 		addLine("restore", "%s", restore.describe())
 	}
 	addLine("payments", "%.0f changes/s of %.0f; %d payments, %d failed, %d skipped, %d contested, %d late rivals",
 		r.TransfersPerSecond, r.Workload.TransfersPerSecond, r.Payments, r.FailedTransfers, r.SkippedPayments, r.ContestedPayments, r.LateRivals)
+	if len(r.Hosts) > 0 {
+		addLine("errors", "%d payments got an error from a host at least once: %v", r.RetriedPayments, r.HostErrors)
+	}
+	for _, host := range r.Hosts {
+		addLine("host", "%d: CPU %.0f s, memory %d MB, started in %.1f s",
+			host.Index, host.CPUSeconds, host.PeakRSSBytes/1e6, host.StartSeconds)
+	}
+	addLine("traffic", "%s idle packets an hour per wallet; NAT dropped %d; %d suspensions, %d wakes by faults",
+		formatFigure(r.IdlePacketRate, 0), r.NATDrops, r.Suspensions, r.FaultWakes)
 	addLine("latency", "quiet p50 %s ms, p99 %s ms; storm p99 %s ms; restored server's share %s (%s during the heal)",
 		formatFigure(r.QuietP50, 1), formatFigure(r.QuietP99, 1), formatFigure(r.StormP99, 1), formatFigure(r.RestoredServerShare, 4), formatFigure(r.RestoredServerShareInRepair, 4))
 	addLine("repair", "%d tickets issued, %d expired; discovery %s requests/s per server", r.TicketsIssued, r.TicketsExpired, formatFigure(r.DiscoveryRate, 0))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/daemon"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/verify/bench/control"
@@ -40,6 +41,8 @@ type conditions struct {
 	UnreachablePeers quorum.Set
 	SyncDelay        time.Duration
 	ClockSkew        time.Duration
+	// ReadRate is in MiB a second, or 0 for no limit.
+	ReadRate float64
 	// ProfilePath is the file for a CPU profile, or empty.
 	ProfilePath string
 }
@@ -49,6 +52,9 @@ type childStatus struct {
 	IsServing bool
 	Usage     control.Usage
 	Counters  server.Counters
+	// LoadedAt is zero until the whole coin table is in memory.
+	LoadedAt    time.Time
+	HostTraffic hostTraffic
 }
 
 // RunChild runs the server that a supervisor describes on input, and writes its
@@ -71,17 +77,29 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 		defer cancel()
 		followConditions(decoder, &current, logger)
 	}()
+	w, self := &config.Plan.Workload, coin.ServerIndex(config.Index)
+	link := newHostLink(ctx, w, self)
+	var loadedAt atomic.Pointer[time.Time]
+	loadedAt.Store(new(time.Time))
 	return runWhenPortsAreFree(ctx, daemon.Options{
 		Fleet: description, Identity: config.Plan.Workload.DeriveIdentity(config.Index),
 		DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory, ListenHost: config.ListenHost, Logger: logger,
-		FS:        faultyFS{vfs.OS, func() time.Duration { return current.Load().SyncDelay }},
-		WallClock: func() time.Time { return time.Now().Add(current.Load().ClockSkew) },
+		FS: faultyFS{
+			FS: vfs.OS, getSyncDelay: func() time.Duration { return current.Load().SyncDelay },
+			pacer: &readPacer{getRate: func() float64 { return current.Load().ReadRate }},
+		},
+		WallClock:     func() time.Time { return time.Now().Add(current.Load().ClockSkew) },
+		OnTableLoaded: func() { loadedAt.Store(new(time.Now())) },
 		WrapHost: func(host server.Host) server.Host {
-			return newFaultyHost(ctx, host, current.Load, config.Plan.Workload.Network.RoundTrip.Duration()/2)
+			return newFaultyHost(ctx, link.wrapHost(host), current.Load, w, self)
 		},
 		WrapHandler: func(handler daemon.Handler) daemon.Handler {
-			go writeStatus(ctx, handler.(*server.Node), output)
-			return faultyHandler{handler, current.Load}
+			go writeStatus(ctx, output, func() childStatus {
+				status := handler.(*server.Node).GetStatus()
+				isServing := status.Phase == server.PhaseServing
+				return childStatus{isServing, control.GetUsage(), status.Counters, *loadedAt.Load(), link.getTraffic()}
+			})
+			return link.wrapHandler(faultyHandler{handler, current.Load})
 		},
 	})
 }
@@ -117,15 +135,14 @@ func followConditions(decoder *gob.Decoder, current *atomic.Pointer[conditions],
 	}
 }
 
-func writeStatus(ctx context.Context, node *server.Node, output io.Writer) {
+func writeStatus(ctx context.Context, output io.Writer, getStatus func() childStatus) {
 	encoder := gob.NewEncoder(output)
 	for ctx.Err() == nil {
-		status := node.GetStatus()
-		isServing := status.Phase == server.PhaseServing
-		if encoder.Encode(childStatus{isServing, control.GetUsage(), status.Counters}) != nil {
+		status := getStatus()
+		if encoder.Encode(status) != nil {
 			return
 		}
-		if isServing {
+		if status.IsServing {
 			time.Sleep(servingStatusInterval)
 		} else {
 			time.Sleep(startupStatusInterval)

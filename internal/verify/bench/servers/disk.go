@@ -13,11 +13,14 @@ import (
 const maxUnsyncedBytes = 8 << 20
 
 // faultyFS holds writes in memory until their sync, so that SIGKILL drops them,
-// and delays each sync. Changes to directories take effect at once.
+// delays each sync, and paces the reads. Changes to directories take effect at once.
 type faultyFS struct {
 	vfs.FS
 	getSyncDelay func() time.Duration
+	pacer        *readPacer
 }
+
+func (f faultyFS) Open(path string) (vfs.File, error) { return f.wrapFile(f.FS.Open(path)) }
 
 func (f faultyFS) Create(path string) (vfs.File, error) { return f.wrapFile(f.FS.Create(path)) }
 
@@ -34,7 +37,7 @@ func (f faultyFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &faultyFile{File: file, getSyncDelay: f.getSyncDelay}, nil
+	return &faultyFile{File: file, getSyncDelay: f.getSyncDelay, pacer: f.pacer}, nil
 }
 
 type unsyncedWrite struct {
@@ -46,6 +49,7 @@ type unsyncedWrite struct {
 type faultyFile struct {
 	vfs.File
 	getSyncDelay func() time.Duration
+	pacer        *readPacer
 
 	mutex  sync.Mutex
 	writes []unsyncedWrite
@@ -93,7 +97,20 @@ func (f *faultyFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err := f.writeOut(); err != nil {
 		return 0, err
 	}
-	return f.File.ReadAt(buffer, offset)
+	startedAt := time.Now()
+	size, err := f.File.ReadAt(buffer, offset)
+	f.pacer.waitForRead(startedAt, size)
+	return size, err
+}
+
+func (f *faultyFile) ReadOnce(buffer []byte) ([]byte, error) {
+	if err := f.writeOut(); err != nil {
+		return nil, err
+	}
+	startedAt := time.Now()
+	content, err := f.File.ReadOnce(buffer)
+	f.pacer.waitForRead(startedAt, len(content))
+	return content, err
 }
 
 func (f *faultyFile) Size() (int64, error) {
@@ -108,3 +125,29 @@ func (f *faultyFile) Truncate(size int64) error {
 }
 
 func (f *faultyFile) Close() error { return errors.Join(f.writeOut(), f.File.Close()) }
+
+// readPacer makes concurrent reads share one rate. It is safe for concurrent use.
+type readPacer struct {
+	// getRate returns MiB a second, or 0 for no limit.
+	getRate func() float64
+
+	mutex sync.Mutex
+	// busyUntil is when the volume has finished all reads so far.
+	busyUntil time.Time
+}
+
+// waitForRead returns when the volume would have finished a read of size bytes that began at startedAt.
+func (p *readPacer) waitForRead(startedAt time.Time, size int) {
+	rate := p.getRate()
+	if rate == 0 {
+		return
+	}
+	p.mutex.Lock()
+	if startedAt.After(p.busyUntil) {
+		p.busyUntil = startedAt
+	}
+	p.busyUntil = p.busyUntil.Add(time.Duration(float64(size) / (rate * (1 << 20)) * float64(time.Second)))
+	finishedAt := p.busyUntil
+	p.mutex.Unlock()
+	time.Sleep(time.Until(finishedAt))
+}

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/lodestone/internal/vfs"
@@ -13,7 +15,7 @@ import (
 func TestWritesReachTheFileAtTheirSync(t *testing.T) {
 	const syncDelay = 20 * time.Millisecond
 	path := filepath.Join(t.TempDir(), "log")
-	file, err := faultyFS{vfs.OS, func() time.Duration { return syncDelay }}.Create(path)
+	file, err := faultyFS{FS: vfs.OS, getSyncDelay: func() time.Duration { return syncDelay }}.Create(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -32,4 +34,28 @@ func TestWritesReachTheFileAtTheirSync(t *testing.T) {
 		t.Fatalf("sync took %v with error %v, expected at least %v", time.Since(startedAt), err, syncDelay)
 	}
 	expectContent("abXYZ")
+}
+
+func TestConcurrentReadsShareTheReadRate(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "segment")
+	if err := os.WriteFile(path, make([]byte, 1<<20), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem, startedAt := faultyFS{FS: vfs.OS, pacer: &readPacer{getRate: func() float64 { return 2 }}}, time.Now()
+		var readers sync.WaitGroup
+		for _, open := range []func(string) (vfs.File, error){fileSystem.Open, fileSystem.OpenReadWrite} {
+			file, err := open(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer file.Close()
+			readers.Go(func() { _, _ = file.ReadOnce(nil) })
+			readers.Go(func() { _, _ = vfs.ReadAll(file, nil) })
+		}
+		readers.Wait()
+		if elapsed := time.Since(startedAt); elapsed != 2*time.Second {
+			t.Errorf("reading 4 MiB at 2 MiB/s took %v, expected 2s", elapsed)
+		}
+	})
 }

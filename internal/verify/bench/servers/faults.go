@@ -25,7 +25,9 @@ func (s *supervisor) runEvent(event workload.Event) error {
 		return nil
 	}
 	s.killProcess()
-	s.hasLostData = s.hasLostData || fault.LosesData()
+	if fault.LosesData() {
+		s.hasLostData, s.readRate = true, fault.ReadRate
+	}
 	switch fault.Kind {
 	case workload.Reboot:
 		return os.RemoveAll(s.runtimeDirectory)
@@ -43,7 +45,7 @@ func (s *supervisor) runEvent(event workload.Event) error {
 
 // applyFaults brings the process to the state that the active faults prescribe.
 func (s *supervisor) applyFaults() (err error) {
-	next, isPaused := conditions{ProfilePath: s.profilePath}, false
+	next, isPaused := conditions{ProfilePath: s.profilePath, ReadRate: s.readRate}, false
 	for index, fault := range s.plan.Workload.Faults {
 		if !s.isActive[index] {
 			continue

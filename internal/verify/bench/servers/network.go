@@ -8,6 +8,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/verify/bench/delay"
+	"example.com/lodestone/internal/verify/bench/workload"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -15,7 +16,7 @@ import (
 type faultyHost struct {
 	server.Host
 	getConditions func() *conditions
-	peerDelay     time.Duration
+	peerDelays    [coin.MaxServers]time.Duration
 	line          *delay.Line[peerMessage]
 }
 
@@ -25,11 +26,14 @@ type peerMessage struct {
 	isUrgent bool
 }
 
-func newFaultyHost(ctx context.Context, host server.Host, getConditions func() *conditions, peerDelay time.Duration) server.Host {
-	h := &faultyHost{Host: host, getConditions: getConditions, peerDelay: peerDelay}
-	if peerDelay > 0 {
-		h.line = delay.NewLine(ctx, func(message peerMessage) { host.SendPeer(message.peer, message.data, message.isUrgent) })
+func newFaultyHost(
+	ctx context.Context, host server.Host, getConditions func() *conditions, w *workload.Workload, self coin.ServerIndex,
+) server.Host {
+	h := &faultyHost{Host: host, getConditions: getConditions}
+	for peer := range coin.ServerIndex(coin.MaxServers) {
+		h.peerDelays[peer] = w.GetPeerDelay(self, peer)
 	}
+	h.line = delay.NewLine(ctx, func(message peerMessage) { host.SendPeer(message.peer, message.data, message.isUrgent) })
 	return h
 }
 
@@ -42,8 +46,8 @@ func (h *faultyHost) SendPackets(packets []wire.Packet) {
 func (h *faultyHost) SendPeer(peer coin.ServerIndex, message []byte, urgent bool) {
 	switch {
 	case h.getConditions().UnreachablePeers.Has(peer):
-	case h.line != nil:
-		h.line.Add(h.peerDelay, peerMessage{peer, append([]byte(nil), message...), urgent})
+	case h.peerDelays[peer] > 0:
+		h.line.Add(h.peerDelays[peer], peerMessage{peer, append([]byte(nil), message...), urgent})
 	default:
 		h.Host.SendPeer(peer, message, urgent)
 	}

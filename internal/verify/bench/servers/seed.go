@@ -40,18 +40,23 @@ func (s *seeder) deriveOwnerSeed(id coin.ID) coin.Seed {
 	return s.workload.DeriveWalletSeed(s.population.GetInitialOwner(id))
 }
 
-// computeTag returns the tag of id at generation 1, which takes about 80 hashes.
-func (s *seeder) computeTag(id coin.ID) coin.Tag {
+// numberSet is a coin's AN for each server.
+type numberSet [coin.MaxServers]coin.AuthenticityNumber
+
+// computeRoot returns the root of id at generation 1, which takes about 100 hashes, and the ANs from which it derives.
+func (s *seeder) computeRoot(id coin.ID) (_ coin.Root, numbers numberSet) {
 	seed, version := s.deriveOwnerSeed(id), coin.Version{Coin: id, Generation: 1}
 	var tokens [coin.MaxServers]coin.SpendToken
 	for server := range coin.ServerIndex(coin.MaxServers) {
-		tokens[server] = seed.DeriveNumber(version, server).DeriveToken()
+		numbers[server] = seed.DeriveNumber(version, server)
+		tokens[server] = numbers[server].DeriveToken()
 	}
-	return coin.BuildTag(coin.ComputeRoot(version, tokens[:]), coin.Memo{})
+	return coin.ComputeRoot(version, tokens[:]), numbers
 }
 
-// writeStores is [Seed] with the tags from getTag, which is called concurrently.
-func (s *seeder) writeStores(dataDirectories map[int]string, getTag func(coin.ID) coin.Tag) error {
+// writeStores is [Seed] with the roots from getCoin, which is called concurrently.
+// Its numberSet needs only the ANs of the directories' servers.
+func (s *seeder) writeStores(dataDirectories map[int]string, getCoin func(coin.ID) (coin.Root, numberSet)) error {
 	var options []store.Options
 	for index, directory := range dataDirectories {
 		options = append(options, store.Options{
@@ -59,10 +64,10 @@ func (s *seeder) writeStores(dataDirectories map[int]string, getTag func(coin.ID
 		})
 	}
 	return store.BuildMany(options, s.workload.Coins, func(id coin.ID, states []replica.State) {
-		seed, version := s.deriveOwnerSeed(id), coin.Version{Coin: id, Generation: 1}
-		report := quorum.Report{Record: quorum.Record{Generation: 1, Tag: getTag(id)}, HasNumber: true}
+		root, numbers := getCoin(id)
+		report := quorum.Report{Record: quorum.Record{Generation: 1, Tag: coin.BuildTag(root, coin.Memo{})}, HasNumber: true}
 		for index := range states {
-			states[index] = replica.State{Report: report, Number: seed.DeriveNumber(version, options[index].Server)}
+			states[index] = replica.State{Report: report, Number: numbers[options[index].Server]}
 		}
 	})
 }
@@ -71,7 +76,7 @@ func (s *seeder) writeStores(dataDirectories map[int]string, getTag func(coin.ID
 // keyed by server index and must be missing or empty. It uses all cores.
 func Seed(w *workload.Workload, fleetID coin.FleetID, dataDirectories map[int]string) error {
 	s := newSeeder(w, fleetID)
-	return s.writeStores(dataDirectories, s.computeTag)
+	return s.writeStores(dataDirectories, s.computeRoot)
 }
 
 // copyFromCache copies the data directory cached to destination. If cached is

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/verify/bench/control"
 )
@@ -71,9 +72,14 @@ type supervisor struct {
 	isActive    []bool
 	hasLostData bool
 	profilePath string
+	// readRate is that of the repetition's latest loss of data.
+	readRate float64
 
 	baseline childStatus
-	cpuTime  time.Duration
+	// atLoadEnd is the result of sumStatus at the end of the timed load.
+	atLoadEnd childStatus
+	// idleCounts is the result of control.PhaseIdle.
+	idleCounts control.Counts
 }
 
 // RunRole runs one server role for the coordinator at address.
@@ -100,12 +106,15 @@ func (s *supervisor) RunPhase(ctx context.Context, phase control.Phase, start ti
 		return nil, s.applyFaults()
 	case control.PhaseSnapshot:
 		return nil, s.takeSnapshot(phase.Segment.FaultIndex)
+	case control.PhaseIdle:
+		return nil, s.measureIdleTraffic(ctx)
 	case control.PhaseReady:
 		return nil, s.syncing.Wait()
 	case control.PhaseLoad:
 		return nil, s.runLoad(ctx, phase.Repetition, start)
 	case control.PhaseReport:
 		clear(s.isActive)
+		s.readRate = 0
 		return s.buildResult(start), s.applyFaults()
 	default:
 		return nil, nil
@@ -179,6 +188,24 @@ func (s *supervisor) waitUntilServing(ctx context.Context) error {
 	return fmt.Errorf("the server does not serve after %v; see %s", servingTimeout, s.logFile.Name())
 }
 
+// measureIdleTraffic counts the hosts' packets for one period of their polls, or for less in a small run.
+func (s *supervisor) measureIdleTraffic(ctx context.Context) error {
+	countPackets := func() int64 {
+		status, _ := s.current.getStatus()
+		return int64(status.HostTraffic.Datagrams + status.HostTraffic.StreamRequests + status.HostTraffic.StreamReplies)
+	}
+	if err := control.SleepUntil(ctx, time.Now().Add(control.SettleDuration)); err != nil {
+		return err
+	}
+	w := &s.plan.Workload
+	startCount, duration := countPackets(), max(s.plan.GetStartDuration(), time.Second)
+	err := control.SleepUntil(ctx, time.Now().Add(duration))
+	// Each server stands for its share of the wallets' time, so that the sums over the servers give the right ratio.
+	walletHours := float64(w.Wallets) * duration.Hours() / fleet.ServerCount
+	s.idleCounts = control.Counts{IdlePackets: countPackets() - startCount, IdleWalletHours: walletHours}
+	return err
+}
+
 // runLoad runs the schedule of one repetition.
 func (s *supervisor) runLoad(ctx context.Context, repetition int, start time.Time) error {
 	type action struct {
@@ -192,7 +219,7 @@ func (s *supervisor) runLoad(ctx context.Context, repetition int, start time.Tim
 			return nil
 		}},
 		{s.plan.Workload.Duration.Duration(), func() error {
-			s.cpuTime = s.sumStatus().Usage.CPUTime
+			s.atLoadEnd = s.sumStatus()
 			return nil
 		}},
 	}
@@ -229,14 +256,16 @@ func (s *supervisor) sumStatus() (total childStatus) {
 		total.Usage.CPUTime += status.Usage.CPUTime
 		total.Usage.PeakRSSBytes = max(total.Usage.PeakRSSBytes, status.Usage.PeakRSSBytes)
 		addCounters(&total.Counters, status.Counters, 1)
+		addCounters(&total.HostTraffic, status.HostTraffic, 1)
 	}
 	total.Usage.CPUTime -= s.baseline.Usage.CPUTime
 	addCounters(&total.Counters, s.baseline.Counters, -1)
+	addCounters(&total.HostTraffic, s.baseline.HostTraffic, -1)
 	return total
 }
 
 // addCounters adds sign times each counter of term to total.
-func addCounters(total *server.Counters, term server.Counters, sign int64) {
+func addCounters[T server.Counters | hostTraffic](total *T, term T, sign int64) {
 	var add func(total, term reflect.Value)
 	add = func(total, term reflect.Value) {
 		switch total.Kind() {
@@ -259,12 +288,20 @@ func addCounters(total *server.Counters, term server.Counters, sign int64) {
 func (s *supervisor) buildResult(start time.Time) *control.Result {
 	total := s.sumStatus()
 	result := &control.ServerResult{DiskBytes: measureDirectory(s.GetDataDirectory()), Counters: total.Counters}
+	traffic, counts := s.atLoadEnd.HostTraffic, s.idleCounts
+	counts.Datagrams, counts.StreamMessages = int64(traffic.Datagrams), int64(traffic.StreamReplies)
+	counts.NATDrops = int64(traffic.NATDrops)
+	result.HostCounts = counts
 	for _, p := range s.processes[1:] {
 		processStart := control.ProcessStart{At: p.startedAt.Sub(start), IsAfterDataLoss: p.isAfterDataLoss}
-		if _, servingAt := p.getStatus(); !servingAt.IsZero() {
+		status, servingAt := p.getStatus()
+		if !servingAt.IsZero() {
 			processStart.ServingAt = servingAt.Sub(start)
+		}
+		if !status.LoadedAt.IsZero() {
+			processStart.LoadedAt = processStart.At + status.LoadedAt.Sub(p.startedAt)
 		}
 		result.Starts = append(result.Starts, processStart)
 	}
-	return &control.Result{CPUTime: s.cpuTime, PeakRSSBytes: total.Usage.PeakRSSBytes, Server: result}
+	return &control.Result{CPUTime: s.atLoadEnd.Usage.CPUTime, PeakRSSBytes: total.Usage.PeakRSSBytes, Server: result}
 }

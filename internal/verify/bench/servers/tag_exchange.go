@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	tagSize = len(coin.Tag{})
+	// tagSize omits the memo, which is zero.
+	tagSize = len(coin.Root{})
 	// exchangeTimeout bounds the wait for the other roles, which may start in any order.
 	exchangeTimeout    = 10 * time.Minute
 	exchangeRetryDelay = 200 * time.Millisecond
@@ -93,8 +94,8 @@ func (e *tagExchange) computeOwnShare() []byte {
 	for worker := range workerCount {
 		workers.Go(func() {
 			for offset := coinCount * worker / workerCount; offset < coinCount*(worker+1)/workerCount; offset++ {
-				tag := e.computeTag(coin.ID(first + offset))
-				copy(share[offset*tagSize:], tag[:])
+				root, _ := e.computeRoot(coin.ID(first + offset))
+				copy(share[offset*tagSize:], root[:])
 			}
 		})
 	}
@@ -131,7 +132,11 @@ func (e *tagExchange) writeStore(ctx context.Context, directory string) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return e.writeStores(map[int]string{e.self: directory}, func(id coin.ID) coin.Tag { return coin.Tag(tags[int(id)*tagSize:]) })
+	return e.writeStores(map[int]string{e.self: directory}, func(id coin.ID) (_ coin.Root, numbers numberSet) {
+		seed := e.deriveOwnerSeed(id)
+		numbers[e.self] = seed.DeriveNumber(coin.Version{Coin: id, Generation: 1}, coin.ServerIndex(e.self))
+		return coin.Root(tags[int(id)*tagSize:]), numbers
+	})
 }
 
 func (e *tagExchange) fetchShare(ctx context.Context, httpClient *http.Client, member int, share []byte) error {

@@ -24,7 +24,7 @@ type connectionKey struct {
 // separate phones have. It is safe for concurrent use.
 type connectionTable struct {
 	addresses                  []string
-	receive                    func(wire.Envelope)
+	receive                    func(reply)
 	createdCount, messageCount atomic.Int64
 
 	mutex   sync.Mutex
@@ -39,12 +39,8 @@ func getConnectionLimit() (int, error) {
 }
 
 // newConnectionTable returns a table that closes the least recently used connection beyond capacity.
-func newConnectionTable(addresses []string, capacity int, receive func(wire.Envelope)) (t *connectionTable, err error) {
-	t = &connectionTable{addresses: addresses}
-	t.receive = func(envelope wire.Envelope) {
-		t.messageCount.Add(1)
-		receive(envelope)
-	}
+func newConnectionTable(addresses []string, capacity int, receive func(reply)) (t *connectionTable, err error) {
+	t = &connectionTable{addresses: addresses, receive: receive}
 	t.clients, err = simplelru.NewLRU(capacity, func(_ connectionKey, evicted *transport.Client) { go evicted.Close() })
 	return t, err
 }
@@ -54,7 +50,12 @@ func (t *connectionTable) send(key connectionKey, packet []byte) (err error) {
 	defer t.mutex.Unlock()
 	connection, isFound := t.clients.Get(key)
 	if !isFound {
-		if connection, err = transport.NewClient(t.addresses[key.server:][:1], transport.ClientOptions{IsStreamOnly: true}, t.receive); err != nil {
+		options := transport.ClientOptions{IsStreamOnly: true}
+		connection, err = transport.NewClient(t.addresses[key.server:][:1], options, func(envelope wire.Envelope) {
+			t.messageCount.Add(1)
+			t.receive(reply{transport.Source{Server: key.server, IsStream: true}, envelope})
+		})
+		if err != nil {
 			return err
 		}
 		t.createdCount.Add(1)
@@ -62,6 +63,14 @@ func (t *connectionTable) send(key connectionKey, packet []byte) (err error) {
 	}
 	connection.Send(0, packet, true)
 	return nil
+}
+
+func (t *connectionTable) closeWallet(clientID uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for server := range coin.ServerIndex(coin.MaxServers) {
+		t.clients.Remove(connectionKey{clientID, server})
+	}
 }
 
 func (t *connectionTable) close() {

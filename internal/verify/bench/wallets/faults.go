@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/verify/bench/control"
@@ -15,7 +17,8 @@ import (
 
 // runFaults applies the wallet faults. It reports the server faults to the
 // tracker, which needs them to tell what fractured, and to no wallet.
-func (s *shard) runFaults(ctx context.Context, repetition int, start time.Time) error {
+// A wake continues in group.
+func (s *shard) runFaults(ctx context.Context, group *errgroup.Group, repetition int, start time.Time) error {
 	random := s.workload.NewRandom(fmt.Sprint("faults ", repetition), s.Index)
 	selectWallets := func(fraction float64, isSilent bool) (selected []*wallet) {
 		for index := range s.wallets {
@@ -36,6 +39,8 @@ func (s *shard) runFaults(ctx context.Context, repetition int, start time.Time) 
 		switch fault := s.workload.Faults[index]; {
 		case event.Step == workload.StepSnapshot:
 			s.snapshots[index] = s.tracker.BeginSnapshot()
+		case fault.Kind == workload.KillWallets && s.hosts != nil:
+			s.markKilledAccounts(index, isBegin)
 		case fault.Kind == workload.KillWallets && isBegin:
 			affected[index] = selectWallets(fault.Fraction, false)
 			s.crashWallets(affected[index])
@@ -44,11 +49,8 @@ func (s *shard) runFaults(ctx context.Context, repetition int, start time.Time) 
 				return err
 			}
 		case fault.Kind == workload.WalletsOnline && isBegin:
-			affected[index] = selectWallets(fault.Fraction, true)
-			changeWakeCounts(affected[index], 1)
-		case fault.Kind == workload.WalletsOnline:
-			changeWakeCounts(affected[index], -1)
-		case fault.Kind == workload.ClockSkew, fault.Kind == workload.SlowDisk:
+			s.wakeWallets(ctx, group, fault, selectWallets(fault.Fraction, true), start.Add(event.At))
+		case fault.Kind == workload.WalletsOnline, fault.Kind == workload.ClockSkew, fault.Kind == workload.SlowDisk:
 		case isBegin:
 			s.beginServerFault(index, fault)
 		default:
@@ -75,10 +77,43 @@ func (s *shard) beginServerFault(index int, fault workload.Fault) {
 	}
 }
 
-func changeWakeCounts(wallets []*wallet, change int32) {
-	for _, w := range wallets {
-		w.update(func() { w.wakeCount += change })
+// wakeWallets wakes wallets from start, at the shard's share of the rate of fault, each for the fault's duration.
+func (s *shard) wakeWallets(
+	ctx context.Context, group *errgroup.Group, fault workload.Fault, wallets []*wallet, start time.Time,
+) {
+	if len(wallets) == 0 {
+		return
 	}
+	var duration time.Duration
+	if fault.WakeRate > 0 {
+		duration = workload.Seconds(float64(len(wallets)) / (fault.WakeRate * s.members.ComputeSilentShare())).Duration()
+	}
+	changeWakeCounts := func(from time.Time, change int32) error {
+		return runOnSchedule(ctx, len(wallets), from, duration, func(index int) {
+			wallets[index].update(func() { wallets[index].wakeCount += change })
+		})
+	}
+	group.Go(func() error {
+		err := changeWakeCounts(start, 1)
+		s.measurement.Load().addFaultWakes(len(wallets), s.getTime())
+		return err
+	})
+	if !fault.IsPermanent() {
+		group.Go(func() error { return changeWakeCounts(start.Add(fault.Duration.Duration()), -1) })
+	}
+}
+
+// markKilledAccounts keeps new payments from the accounts of the hosts that the fault at faultIndex kills.
+func (s *shard) markKilledAccounts(faultIndex int, isBegin bool) {
+	killedHosts, change := s.workload.ListKilledHosts(faultIndex), int32(-1)
+	if isBegin {
+		change = 1
+	}
+	s.forEachWallet(func(_ int, w *wallet) {
+		if slices.Contains(killedHosts, s.workload.GetHost(w.getGlobalIndex())) {
+			w.update(func() { w.crashCount += change })
+		}
+	})
 }
 
 func (s *shard) crashWallets(wallets []*wallet) {

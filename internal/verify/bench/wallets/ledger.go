@@ -113,6 +113,17 @@ func (l *ledger) credit(w *wallet, versions []coin.Version) {
 	}
 }
 
+// getVersions returns the last credited version of each of ids.
+func (l *ledger) getVersions(ids []coin.ID) []coin.Version {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	versions := make([]coin.Version, len(ids))
+	for position, id := range ids {
+		versions[position] = coin.Version{Coin: id, Generation: l.coins[l.shard.members.GetCoinIndex(id)].generation}
+	}
+	return versions
+}
+
 // ownsAny reports whether w may spend one of versions.
 func (l *ledger) ownsAny(w *wallet, versions []coin.Version) bool {
 	l.mutex.Lock()

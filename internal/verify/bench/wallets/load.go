@@ -10,76 +10,69 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/verify/bench/control"
 )
 
 const (
-	// The first starts are spread over startInterval per wallet of the whole
-	// workload, but over no more than one period of the wallets' polls.
-	startInterval    = 250 * time.Microsecond
-	maxStartDuration = 25 * time.Second
-	// settleDuration lets the prelude's payers see their coins claimed, which they do at the prelude's rate.
-	settleDuration = 10 * time.Second
 	// timerResolution is how late a Go timer may fire in an idle process.
 	timerResolution = 1500 * time.Microsecond
 )
 
-// openWallets opens every wallet once all servers serve, and starts them in the background.
-func (s *shard) openWallets(ctx context.Context) (err error) {
-	if s.initialIncarnations, err = s.auditor.WaitUntilServing(ctx); err != nil {
+// initializeWallets waits until all servers serve. It leaves every simulated wallet suspended.
+func (s *shard) initializeWallets(ctx context.Context) error {
+	incarnationCounts, err := s.auditor.WaitUntilServing(ctx)
+	if err != nil {
 		return err
 	}
-	for server, incarnations := range s.initialIncarnations {
-		s.tracker.SetIncarnations(coin.ServerIndex(server), incarnations)
+	for index, count := range incarnationCounts {
+		entry := client.Entry{Kind: client.EntryChecked, Server: coin.ServerIndex(index), Incarnations: count}
+		s.incarnationEntries = append(s.incarnationEntries, entry)
+		s.tracker.SetIncarnations(entry.Server, count)
 	}
 	s.forEachWallet(func(index int, w *wallet) {
 		w.initialize(s, index, uint32(index))
-		w.update(func() { w.openClient(w.getEntries(nil)) })
+		w.update(func() { w.isSleeper = s.members.Sleeps[s.members.FirstWallet+index] })
 	})
 	go s.auditor.InspectFractures(s.ctx)
+	go s.pollConfirmations()
 	if s.Index == 0 {
 		go s.auditor.ProbeServers(s.ctx)
 	}
-	go func() {
-		start, duration := time.Now(), min(maxStartDuration, time.Duration(s.workload.Wallets)*startInterval)
-		for index := range s.wallets {
-			time.Sleep(time.Until(start.Add(duration * time.Duration(index) / time.Duration(len(s.wallets)))))
-			w := &s.wallets[index]
-			w.update(func() { w.isEnabled = true })
-			s.startedCount.Add(1)
-		}
-	}()
 	return nil
 }
 
-// prepareLoad waits until the wallets are subscribed and their coins have reached all servers.
+// prepareLoad starts the wallets, and waits until they are subscribed and their coins have reached all servers.
 func (s *shard) prepareLoad(ctx context.Context) error {
+	duration := s.plan.GetStartDuration()
+	if s.hosts != nil {
+		duration = 0
+	}
+	err := runOnSchedule(ctx, len(s.wallets), time.Now(), duration, func(index int) {
+		w := &s.wallets[index]
+		w.hasTraded.Store(false)
+		w.update(func() { w.isEnabled, w.isOffline, w.wakeCount = true, false, 0 })
+	})
+	if err != nil {
+		return err
+	}
+	prepareHeap() // The last wallets meanwhile wait for their first polls.
 	if count, err := waitUntilZero(ctx, s.plan.HealTimeout, s.countUnsubscribed); err != nil {
 		return err
 	} else if count > 0 {
 		return fmt.Errorf("%d wallets are not subscribed after %v", count, s.plan.HealTimeout)
 	}
-	if err := s.waitForRepairs(ctx, "before the load"); err != nil {
-		return err
-	}
-	prepareHeap()
-	if err := control.SleepUntil(ctx, s.preludeEnd.Add(settleDuration)); err != nil {
-		return err
-	}
+	err = s.waitForRepairs(ctx, "before the load")
 	s.tracker.TakeFractures()
-	return nil
+	return err
 }
 
-// countUnsubscribed skips wallets without coins, which do not subscribe.
+// countUnsubscribed skips suspended wallets and those without coins, which do not subscribe.
 func (s *shard) countUnsubscribed() (count int) {
-	if count = len(s.wallets) - int(s.startedCount.Load()); count > 0 {
-		return count
-	}
 	for index := range s.wallets {
 		w := &s.wallets[index]
-		isSubscribed := w.isSubscribed.Load()
-		if !isSubscribed && w.client.Load().GetBalance().Owned > 0 {
+		if running := w.client.Load(); running != nil && !w.isSubscribed.Load() && running.GetBalance().Owned > 0 {
 			count++
 		}
 	}
@@ -93,11 +86,12 @@ func (s *shard) runLoad(ctx context.Context, repetition int, start time.Time) er
 	}
 	m := s.beginMeasurement(start)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.runFaults(ctx, repetition, start) })
+	group.Go(func() error { return s.runFaults(ctx, group, repetition, start) })
 	group.Go(func() error {
 		defer s.endTimedLoad(m)
 		return s.runArrivals(ctx, m, repetition, start)
 	})
+	group.Go(func() error { return s.measureIdleTraffic(ctx, m, start) })
 	if slices.Contains(s.plan.ProfiledShards, s.Index) {
 		group.Go(func() error { return s.writeProfile(ctx, repetition, start) })
 	}

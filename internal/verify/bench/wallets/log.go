@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -16,27 +15,6 @@ import (
 
 // maxHintBytes is how many bytes of hints wait for a sync before they cause one.
 const maxHintBytes = 1 << 20
-
-// entryStorage keeps the entries of a shard's wallets.
-type entryStorage interface {
-	// addWallet precedes the first append of w.
-	addWallet(w *wallet)
-	// append is client.Host.Append for w.
-	append(w *wallet, entries []client.Entry, done func(error))
-	// dropUnsynced voids the entries of a closed wallet that are not synced yet.
-	dropUnsynced(clientID uint32)
-	// readEntries returns all entries of closed wallets, by client ID. It must not run during dropUnsynced.
-	readEntries(wallets []*wallet) (map[uint32][]client.Entry, error)
-	remove()
-}
-
-func createEntryStorage(s *shard) (entryStorage, error) {
-	path := filepath.Join(s.Directory, fmt.Sprint("wallets-", s.Index))
-	if s.plan.IsGateway {
-		return createGatewayStorage(s, path)
-	}
-	return createEntryLog(s, path+".log")
-}
 
 // entryLog stands in for the disks of independent wallets, with one group-committed log. A record is a
 // wallet's client ID and the entries of one client.Host.Append.
@@ -78,17 +56,13 @@ func createEntryLog(s *shard, path string) (*entryLog, error) {
 	return l, nil
 }
 
-func (*entryLog) addWallet(*wallet) {}
-
 func (l *entryLog) remove() { _ = os.Remove(l.path) }
 
+// append is client.Host.Append for w.
 func (l *entryLog) append(w *wallet, entries []client.Entry, done func(error)) {
 	l.mutex.Lock()
 	b := &l.pending
-	b.data = binary.LittleEndian.AppendUint32(b.data, w.clientID)
-	for index := range entries {
-		b.data = walletstore.AppendEntry(b.data, &entries[index])
-	}
+	b.data = appendEntries(binary.LittleEndian.AppendUint32(b.data, w.clientID), entries)
 	b.recordEnds = append(b.recordEnds, len(b.data))
 	l.appendedCount++
 	if done != nil {
@@ -133,12 +107,14 @@ func (l *entryLog) commitBatches() {
 	}
 }
 
+// dropUnsynced voids the entries of a closed wallet that are not synced yet.
 func (l *entryLog) dropUnsynced(clientID uint32) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.dropped[clientID] = append(l.dropped[clientID], [2]int{l.syncedCount, l.appendedCount})
 }
 
+// readEntries returns all entries of closed wallets, by client ID. It must not run during dropUnsynced.
 func (l *entryLog) readEntries(wallets []*wallet) (map[uint32][]client.Entry, error) {
 	entries := make(map[uint32][]client.Entry, len(wallets))
 	for _, w := range wallets {
@@ -155,18 +131,30 @@ func (l *entryLog) readEntries(wallets []*wallet) (map[uint32][]client.Entry, er
 		if !isRequested || slices.ContainsFunc(l.dropped[clientID], func(r [2]int) bool { return number >= r[0] && number < r[1] }) {
 			return nil
 		}
-		for rest := record[4:]; len(rest) > 0 && err == nil; {
-			var entry client.Entry
-			entry, rest, err = walletstore.ParseEntry(rest)
-			replayed = append(replayed, entry)
-		}
-		entries[clientID] = replayed
+		entries[clientID], err = parseEntries(replayed, record[4:])
 		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("reopen crashed wallets: %w", err)
 	}
 	return entries, nil
+}
+
+func appendEntries(data []byte, entries []client.Entry) []byte {
+	for index := range entries {
+		data = walletstore.AppendEntry(data, &entries[index])
+	}
+	return data
+}
+
+// parseEntries appends the entries in data to entries.
+func parseEntries(entries []client.Entry, data []byte) (_ []client.Entry, err error) {
+	for len(data) > 0 && err == nil {
+		var entry client.Entry
+		entry, data, err = walletstore.ParseEntry(data)
+		entries = append(entries, entry)
+	}
+	return entries, err
 }
 
 // prefixFS shows the first size bytes of a file, so that a log can be read while it grows.

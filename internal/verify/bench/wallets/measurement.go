@@ -9,6 +9,8 @@ import (
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/verify/bench/control"
+	"example.com/lodestone/internal/verify/bench/fracture"
+	"example.com/lodestone/internal/verify/bench/hosts"
 	"example.com/lodestone/internal/verify/checker"
 	"example.com/lodestone/internal/wire"
 )
@@ -32,7 +34,7 @@ type measurement struct {
 
 	requestCount, quietPollCount                    atomic.Int64
 	ticketCount, expiredTicketCount, lateRivalCount atomic.Int64
-	repairRequestCount, fixCount                    atomic.Int64
+	repairRequestCount, fixCount, suspensionCount   atomic.Int64
 
 	// Only the arrivals write these.
 	payments     []*payment
@@ -43,11 +45,17 @@ type measurement struct {
 	stopSampling func()
 	samples      []control.Sample
 	finalWakeAt  time.Duration
+	// idleCounts has the result of measureIdleTraffic.
+	idleCounts control.Counts
 
 	mutex    sync.Mutex
 	expected map[coin.Version]expectedVote
 	// ticketRequests and fixes are in run time.
 	ticketRequests, fixes []control.RequestTime
+	// hostErrors is nil outside a timed load and its checks.
+	hostErrors     map[string]int64
+	faultWakeCount int64
+	faultWakeEnd   time.Duration
 }
 
 // expectedVote is one coin of a payment, for which the restored servers should vote.
@@ -57,13 +65,10 @@ type expectedVote struct {
 }
 
 func (s *shard) beginMeasurement(start time.Time) *measurement {
-	quietDuration, hasFault := s.workload.GetFirstFaultTime()
-	if !hasFault {
-		quietDuration = s.workload.Duration
-	}
 	m := &measurement{
-		start: start.Sub(s.origin), quietEnd: start.Sub(s.origin) + quietDuration.Duration(),
+		start: start.Sub(s.origin), quietEnd: start.Sub(s.origin) + s.workload.GetQuietDuration(),
 		cpuTime: control.GetCPUTime(), counts: s.network.getCounts(), expected: map[coin.Version]expectedVote{},
+		hostErrors: map[string]int64{},
 	}
 	for _, fault := range s.workload.Faults {
 		if fault.LosesData() {
@@ -114,6 +119,47 @@ func (s *shard) endTimedLoad(m *measurement) {
 		Datagrams:      total.Datagrams - m.counts.Datagrams,
 		StreamMessages: total.StreamMessages - m.counts.StreamMessages,
 		Connections:    total.Connections - m.counts.Connections,
+		NATDrops:       total.NATDrops - m.counts.NATDrops,
+		Suspensions:    m.suspensionCount.Load(),
+	}
+}
+
+// measureIdleTraffic counts the packets of the wallets that run, and have no payment, until the first fault.
+// The servers count those of hosts.
+func (s *shard) measureIdleTraffic(ctx context.Context, m *measurement, start time.Time) error {
+	if s.hosts != nil {
+		return nil
+	}
+	for index := range s.wallets {
+		s.wallets[index].packetCount.Store(0)
+	}
+	duration := s.workload.GetQuietDuration()
+	err := control.SleepUntil(ctx, start.Add(duration))
+	for index := range s.wallets {
+		if w := &s.wallets[index]; !w.isSleeper && !w.hasTraded.Load() {
+			m.idleCounts.IdlePackets += int64(w.packetCount.Load())
+			m.idleCounts.IdleWalletHours += duration.Hours()
+		}
+	}
+	return err
+}
+
+func (m *measurement) addFaultWakes(count int, end time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.faultWakeCount, m.faultWakeEnd = m.faultWakeCount+int64(count), max(m.faultWakeEnd, end)
+}
+
+// countHostError counts err, unless it is nil, for a request of p to route.
+func (m *measurement) countHostError(p *payment, route string, err *hosts.Error) {
+	if err == nil {
+		return
+	}
+	p.isRetried.Store(true)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.hostErrors != nil {
+		m.hostErrors[route+":"+err.Code]++
 	}
 }
 
@@ -133,7 +179,7 @@ func (m *measurement) observeVoteReply(w *wallet, server coin.ServerIndex, reque
 	if m.restoredServers&(1<<server) == 0 {
 		return
 	}
-	earliest := w.Now() - answerTimeout - w.shard.workload.Network.GetMaxRoundTrip()
+	earliest := w.Now() - answerTimeout - w.shard.workload.GetWalletNetwork(server).GetMaxRoundTrip()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, version := range request.Coins {
@@ -171,9 +217,15 @@ func (s *shard) buildResult() *control.Result {
 	counts := &result.Counts
 	counts.QuietPolls, counts.SkippedPayments = m.quietPollCount.Load(), m.skippedCount
 	counts.TicketsIssued, counts.TicketsExpired, counts.LateRivals = m.ticketCount.Load(), m.expiredTicketCount.Load(), m.lateRivalCount.Load()
-	for index := range result.Fractures.Healings {
-		healing := &result.Fractures.Healings[index]
-		healing.FracturedAt, healing.At, healing.WokenAt = m.toRunTime(healing.FracturedAt), m.toRunTime(healing.At), m.toRunTime(healing.WokenAt)
+	counts.IdlePackets, counts.IdleWalletHours = m.idleCounts.IdlePackets, m.idleCounts.IdleWalletHours
+	for _, healings := range [][]fracture.Healing{result.Fractures.Healings, result.Fractures.Confirmations} {
+		for index := range healings {
+			h := &healings[index]
+			h.FracturedAt, h.At, h.WokenAt = m.toRunTime(h.FracturedAt), m.toRunTime(h.At), m.toRunTime(h.WokenAt)
+		}
+	}
+	for index, wake := range result.Fractures.Wakes {
+		result.Fractures.Wakes[index] = fracture.Wake{At: m.toRunTime(wake.At), HealedAt: m.toRunTime(wake.HealedAt)}
 	}
 	if awaited := m.awaitedRecovery.Load(); awaited != nil {
 		for index := range s.wallets {
@@ -185,10 +237,13 @@ func (s *shard) buildResult() *control.Result {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	result.LoadStart, result.TicketRequests, result.Fixes = s.origin.Add(m.start), m.ticketRequests, m.fixes
+	counts.FaultWakes, result.FaultWakeEnd = m.faultWakeCount, m.toRunTime(m.faultWakeEnd)
+	result.HostErrors, m.hostErrors = m.hostErrors, nil
 	for _, p := range m.payments {
 		sample := control.Payment{
 			Arrival: m.toRunTime(p.arrival), PresentedAt: m.toRunTime(time.Duration(p.presentedAt.Load())),
 			SavedAt: m.toRunTime(time.Duration(p.savedAt.Load())), CoinCount: len(p.coins), IsContested: p.rival != nil, AnsweredBy: m.restoredServers,
+			IsRetried: p.isRetried.Load(),
 		}
 		for _, servers := range p.answeredBy {
 			sample.AnsweredBy &= servers

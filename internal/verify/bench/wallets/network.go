@@ -2,8 +2,8 @@ package wallets
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/fleet"
@@ -12,44 +12,48 @@ import (
 	"example.com/lodestone/internal/verify/bench/control"
 	"example.com/lodestone/internal/verify/bench/delay"
 	"example.com/lodestone/internal/verify/bench/workload"
-	"example.com/lodestone/internal/walletnet"
 	"example.com/lodestone/internal/wire"
 )
 
 type request struct {
-	clientID  uint32
+	sender    *wallet
 	server    coin.ServerIndex
 	packet    []byte
 	useStream bool
 	isPayment bool
 }
 
-// sharedSockets carries packets for all wallets of a shard.
-type sharedSockets interface {
-	send(request)
-	// runTimer runs the callback of a wallet's expired timer.
-	runTimer(callback func())
-	getStats() transport.Stats
-	// takeMaxLag returns the longest that a received envelope waited since its last call.
-	takeMaxLag() time.Duration
-	close()
+func (r *request) isDatagram() bool { return !r.useStream && len(r.packet) <= wire.MaxDatagramSize }
+
+type reply struct {
+	source   transport.Source
+	envelope wire.Envelope
 }
 
-// network is the shard's transport behind the workload's loss, delay and
-// duplication. Those depend on the timing of a run, so they are not seeded.
+// network is the shard's transport behind the workload's loss, delay, duplication and NAT.
+// With hosts it applies none of them, since the servers then do.
 type network struct {
-	workload.Network
 	shard       *shard
-	sockets     sharedSockets
+	links       [coin.MaxServers]workload.Network
+	natTimeout  time.Duration
+	sockets     *sockets
 	connections *connectionTable
 	// The lines are empty without a delay. A wallet's ID selects its line.
 	requestLines []*delay.Line[request]
-	replyLines   []*delay.Line[wire.Envelope]
+	replyLines   []*delay.Line[reply]
+	natDropCount atomic.Int64
 }
 
-func newNetwork(s *shard, servers *fleet.Fleet) (n *network, err error) {
-	n = &network{Network: s.workload.Network, shard: s}
-	if n.GetMaxRoundTrip() > 0 {
+func newNetwork(s *shard, servers *fleet.Fleet) (*network, error) {
+	n, conditions := &network{shard: s}, s.workload
+	if conditions.Hosts > 0 {
+		conditions = &workload.Workload{}
+	}
+	n.natTimeout = conditions.NATTimeout.Duration()
+	for server := range coin.ServerIndex(coin.MaxServers) {
+		n.links[server] = conditions.GetWalletNetwork(server)
+	}
+	if conditions.GetSlowestNetwork().GetMaxRoundTrip() > 0 {
 		for range runtime.GOMAXPROCS(0) {
 			n.requestLines = append(n.requestLines, delay.NewLine(s.ctx, n.transmit))
 			n.replyLines = append(n.replyLines, delay.NewLine(s.ctx, n.deliver))
@@ -59,11 +63,7 @@ func newNetwork(s *shard, servers *fleet.Fleet) (n *network, err error) {
 	if err == nil {
 		n.connections, err = newConnectionTable(servers.GetAddresses(), capacity, n.receive)
 	}
-	if err == nil && s.plan.IsGateway {
-		var gateway gatewaySockets
-		gateway.connection, err = walletnet.Open(servers, true, n.receive)
-		n.sockets = gateway
-	} else if err == nil {
+	if err == nil {
 		n.sockets, err = openSockets(s, servers.GetAddresses(), n.receive)
 	}
 	return n, err
@@ -78,23 +78,12 @@ func (n *network) takeMaxLag() time.Duration {
 	return lag
 }
 
-// drawCopyCount returns how often one message arrives.
-func (n *network) drawCopyCount(loss float64) int {
-	switch {
-	case loss > 0 && rand.Float64() < loss:
-		return 0
-	case n.Duplicate > 0 && rand.Float64() < n.Duplicate:
-		return 2
-	}
-	return 1
-}
-
-func (n *network) drawDelay() time.Duration {
-	return (n.RoundTrip/2 + n.Jitter*workload.Milliseconds(rand.Float64())).Duration()
-}
-
 func (n *network) send(r request) {
-	for remaining := n.drawCopyCount(n.RequestLoss); remaining > 0; remaining-- {
+	if n.natTimeout > 0 && r.isDatagram() {
+		r.sender.nat.extend(r.server, n.shard.getTime()+n.natTimeout)
+	}
+	link := &n.links[r.server]
+	for remaining := link.DrawCopyCount(link.RequestLoss); remaining > 0; remaining-- {
 		message := r
 		if remaining > 1 {
 			message.packet = bytes.Clone(r.packet)
@@ -102,15 +91,15 @@ func (n *network) send(r request) {
 		if len(n.requestLines) == 0 {
 			n.transmit(message)
 		} else {
-			n.requestLines[int(r.clientID)%len(n.requestLines)].Add(n.drawDelay(), message)
+			n.requestLines[int(r.sender.clientID)%len(n.requestLines)].Add(link.DrawDelay(), message)
 		}
 	}
 }
 
 func (n *network) transmit(r request) {
-	if n.shard.plan.IsGateway || !r.useStream && len(r.packet) <= wire.MaxDatagramSize {
+	if r.isDatagram() {
 		n.sockets.send(r)
-	} else if err := n.connections.send(connectionKey{r.clientID, r.server}, r.packet); err != nil {
+	} else if err := n.connections.send(connectionKey{r.sender.clientID, r.server}, r.packet); err != nil {
 		n.shard.fail(err)
 	}
 }
@@ -121,22 +110,28 @@ func (n *network) getCounts() control.Counts {
 	return control.Counts{
 		Datagrams: int64(stats.DatagramsSent + stats.DatagramsReceived), Connections: n.connections.createdCount.Load(),
 		StreamMessages: int64(stats.MessagesReceived) + n.connections.messageCount.Load(),
+		NATDrops:       n.natDropCount.Load(),
 	}
 }
 
-func (n *network) receive(envelope wire.Envelope) {
-	for range n.drawCopyCount(n.ReplyLoss) {
+func (n *network) receive(r reply) {
+	link := &n.links[r.source.Server]
+	for range link.DrawCopyCount(link.ReplyLoss) {
 		if len(n.replyLines) == 0 {
-			n.deliver(envelope)
+			n.deliver(r)
 			continue
 		}
-		envelope.Frame = bytes.Clone(envelope.Frame)
-		n.replyLines[int(envelope.Client)%len(n.replyLines)].Add(n.drawDelay(), envelope)
+		r.envelope.Frame = bytes.Clone(r.envelope.Frame)
+		n.replyLines[int(r.envelope.Client)%len(n.replyLines)].Add(link.DrawDelay(), r)
 	}
 }
 
-func (n *network) deliver(envelope wire.Envelope) {
-	if w := n.shard.findWallet(envelope.Client); w != nil {
-		w.receive(envelope)
+func (n *network) deliver(r reply) {
+	switch w := n.shard.findWallet(r.envelope.Client); {
+	case w == nil || w.isSilent.Load():
+	case n.natTimeout > 0 && !r.source.IsStream && !w.nat.isOpen(r.source.Server, n.shard.getTime()):
+		n.natDropCount.Add(1)
+	default:
+		w.receive(r.envelope)
 	}
 }

@@ -37,18 +37,33 @@ type payment struct {
 
 	arrival              time.Duration
 	presentedAt, savedAt atomic.Int64
+	isRetried            atomic.Bool
 	// answeredBy holds, per coin, the checker.ServerSet that answered in time. measurement.mutex guards it.
 	answeredBy []checker.ServerSet
 }
 
-// beginActivity keeps the shard busy, and w from going silent, until endActivity.
+// receiveFunc presents one payment to payee until no coin is pending. Then it calls
+// finish with the versions that payee has saved and the time of that, and ends the activity of payee.
+type receiveFunc func(payee *wallet, finish func(saved []coin.Version, at time.Duration))
+
+// beginActivity wakes w, and keeps the shard busy and w from going silent until endActivity.
 func (w *wallet) beginActivity() {
 	w.shard.activeCount.Add(1)
-	w.update(func() { w.paymentCount++ })
+	w.hasTraded.Store(true)
+	w.update(func() {
+		w.paymentCount++
+		if w.isSleeper {
+			w.awakeCount++
+			w.awakeUntil.Store(int64(w.Now() + w.shard.workload.Sleep.AwakeDuration.Duration()))
+		}
+	})
 }
 
 func (w *wallet) endActivity() {
 	w.update(func() { w.paymentCount-- })
+	if w.isSleeper {
+		w.scheduleSuspension()
+	}
 	w.shard.activeCount.Add(-1)
 }
 
@@ -59,7 +74,11 @@ func (s *shard) startPayment(p *payment) {
 			party.beginActivity()
 		}
 	}
-	p.payer.submit(func() { s.sendCoins(p) })
+	if s.hosts != nil {
+		go s.payThroughHosts(p)
+	} else {
+		p.payer.submit(func() { s.sendCoins(p) })
+	}
 }
 
 func (s *shard) sendCoins(p *payment) {
@@ -103,20 +122,28 @@ func (s *shard) recoverOffers(p *payment, payer *client.Client) (offers []client
 func (s *shard) presentOffers(p *payment, offers []client.Offer) {
 	p.presentedAt.Store(int64(s.getTime()))
 	s.measurement.Load().expectVotes(p, offers)
+	s.presentPayment(p, func(payee *wallet, finish func([]coin.Version, time.Duration)) {
+		s.receiveOffers(payee, offers, nil, finish)
+	})
+}
+
+// presentPayment gives p, which is sent, to its payee and its rivals.
+func (s *shard) presentPayment(p *payment, receive receiveFunc) {
 	if p.rival != nil {
 		p.rival.submit(func() {
-			s.receiveOffers(p.rival, offers, nil, func(saved []coin.Version, _ time.Duration) { s.ledger.credit(p.rival, saved) })
+			receive(p.rival, func(saved []coin.Version, _ time.Duration) { s.ledger.credit(p.rival, saved) })
 		})
 	}
-	s.receiveOffers(p.payee, offers, nil, func(saved []coin.Version, at time.Duration) {
+	receive(p.payee, func(saved []coin.Version, at time.Duration) {
 		s.ledger.credit(p.payee, saved)
-		if len(saved) == len(offers) {
+		if len(saved) == len(p.coins) {
 			p.savedAt.Store(int64(at))
 			if p.lateRivalDelay > 0 {
-				s.scheduleLateRival(p, offers)
+				s.scheduleLateRival(p, receive)
 			}
 		} else if p.rival == nil {
-			s.Logger.Printf("wallet %d saved %d of the %d coins of an honest payment, the first of which is %+v", p.payee.index, len(saved), len(offers), offers[0].Version)
+			s.Logger.Printf("wallet %d saved %d of the %d coins of an honest payment, the first of which is coin %d",
+				p.payee.index, len(saved), len(p.coins), p.coins[0])
 		}
 		if p.finish != nil {
 			p.finish()
@@ -163,7 +190,7 @@ func (s *shard) receiveOffers(payee *wallet, offers []client.Offer, saved []coin
 
 // scheduleLateRival has a copy of the payer from before p repair the coins and
 // pay them to another wallet.
-func (s *shard) scheduleLateRival(p *payment, offers []client.Offer) {
+func (s *shard) scheduleLateRival(p *payment, receive receiveFunc) {
 	s.lateRivalCount.Add(1)
 	time.AfterFunc(p.lateRivalDelay, func() {
 		payerCopy := s.newExtraWallet(int(p.payer.index))
@@ -174,7 +201,7 @@ func (s *shard) scheduleLateRival(p *payment, offers []client.Offer) {
 				defer s.lateRivalCount.Add(-1)
 				running.Close()
 				s.extraWallets.Delete(payerCopy.clientID)
-				s.presentSpentOffers(p, offers)
+				s.presentSpentOffers(p, receive)
 			})
 		})
 	})
@@ -182,14 +209,14 @@ func (s *shard) scheduleLateRival(p *payment, offers []client.Offer) {
 
 // presentSpentOffers uses the first offers again, since the copy would derive the
 // same ones, and refuses to once its repair has shown the coins to be spent.
-func (s *shard) presentSpentOffers(p *payment, offers []client.Offer) {
+func (s *shard) presentSpentOffers(p *payment, receive receiveFunc) {
 	rival := s.ledger.drawRival(p)
 	if rival == nil {
 		return
 	}
 	s.measurement.Load().lateRivalCount.Add(1)
 	rival.beginActivity()
-	s.receiveOffers(rival, offers, nil, func(saved []coin.Version, _ time.Duration) {
+	receive(rival, func(saved []coin.Version, _ time.Duration) {
 		rival.queueEvent("late_rival", 0, func(e *record.Event) { e.AddCoins(saved...) })
 	})
 }

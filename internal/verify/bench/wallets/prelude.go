@@ -1,99 +1,103 @@
 package wallets
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/bench/audit"
 	"example.com/lodestone/internal/verify/bench/control"
+	"example.com/lodestone/internal/wire"
 )
 
 const (
-	// preludeStagger is the time between the first prelude payments of two shards.
-	preludeStagger = 5 * time.Millisecond
-	// burstSize is the number of prelude payments that start together, so that their votes share datagrams.
-	burstSize = 32
-	// maxPreludeLatency is the latency, without the network's delay, above which a payment reduces the window. It is well below the first retransmission timeout.
-	maxPreludeLatency = 200 * time.Millisecond
-	maxSlotIdleTime   = 10 * time.Second
+	// coinsPerWindowUnit converts Plan.PreludeWindow to the coins that all shards transfer at one time.
+	coinsPerWindowUnit = 16
+	// maxPreludeCoinShare is the most of a shard's coins that are in transfer, so that payers are rarely short.
+	maxPreludeCoinShare = 0.05
 )
 
-// preludeWindow bounds the prelude payments that a shard has in progress.
-type preludeWindow struct {
-	// limit follows the latency, between minSize and maxSize.
-	limit, minSize, maxSize float64
-	maxLatency              time.Duration
-}
-
-func newPreludeWindow(walletCount int, roundTrip time.Duration) *preludeWindow {
-	maxSize := float64(max(walletCount/4, 1))
-	minSize := min(burstSize, maxSize)
-	return &preludeWindow{limit: minSize, minSize: minSize, maxSize: maxSize, maxLatency: maxPreludeLatency + 2*roundTrip}
-}
-
-// addLatency adapts w to a finished payment. share is the shard's part of Plan.PreludeWindow.
-func (w *preludeWindow) addLatency(latency time.Duration, share float64) {
-	change := 0.25
-	if latency > w.maxLatency {
-		change = -0.5
-	}
-	w.limit = max(min(w.limit+change, share, w.maxSize), w.minSize)
-}
-
-// countFreeSlots returns how many payments may start beside usedCount others. It is 0 until a whole burst fits.
-func (w *preludeWindow) countFreeSlots(usedCount int) int {
-	if freeCount := int(w.limit) - usedCount; freeCount >= int(w.minSize) {
-		return freeCount
-	}
-	return 0
-}
-
-// computeIdleTime returns how long a slot stays unused after a payment, so that on average at most share payments are in progress.
-func (w *preludeWindow) computeIdleTime(latency time.Duration, share float64) time.Duration {
-	return min(time.Duration(max(w.minSize/share-1, 0)*float64(latency)), maxSlotIdleTime)
-}
-
-// runPrelude makes the shard's share of changes as fast as the fleet takes them.
+// runPrelude makes the shard's share of changes while its wallets are suspended. It draws the payments of the
+// workload's mix, casts the ballots of many in one request, and stores in each wallet what its part would have left.
 func (s *shard) runPrelude(ctx context.Context, changes int, progress *control.Progress) error {
-	if err := control.SleepUntil(ctx, time.Now().Add(time.Duration(min(s.Index, changes))*preludeStagger)); err != nil {
+	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	s.isInPrelude.Store(true)
-	defer s.isInPrelude.Store(false)
-	getShare := func() float64 { return progress.ScaleWindow(float64(s.plan.PreludeWindow) * s.members.RateShare) }
-	window := newPreludeWindow(len(s.wallets), s.workload.Network.GetMaxRoundTrip())
-	latencies := make(chan time.Duration, int(window.maxSize))
-	stall := time.NewTimer(s.plan.HealTimeout)
-	defer stall.Stop()
-	for remainingCount, usedCount := int(math.Round(float64(changes)*s.members.RateShare)), 0; remainingCount > 0 || usedCount > 0; {
-		var redraw <-chan time.Time
-		for freeCount := window.countFreeSlots(usedCount); freeCount > 0 && remainingCount > 0; freeCount-- {
-			p, startedAt := s.ledger.drawPayment(), time.Now()
-			if p == nil {
-				redraw = time.After(time.Millisecond)
-				break
-			}
-			remainingCount, usedCount = remainingCount-len(p.coins), usedCount+1
-			p.finish = func() {
-				latency := time.Since(startedAt)
-				time.AfterFunc(window.computeIdleTime(latency, getShare()), func() { latencies <- latency })
-			}
-			s.startPayment(p)
-		}
-		progress.SetRemainingCount(max(remainingCount, 0) + usedCount)
-		select {
-		case latency := <-latencies:
-			usedCount--
-			window.addLatency(latency, getShare())
-			stall.Reset(s.plan.HealTimeout)
-		case <-redraw:
-		case <-stall.C:
-			return fmt.Errorf("no payment has finished for %v, with %d in progress and %d changes to go", s.plan.HealTimeout, usedCount, remainingCount)
-		case <-ctx.Done():
-			return context.Cause(ctx)
+	s.forEachWallet(func(_ int, w *wallet) { w.update(func() { w.isEnabled, w.isOffline = false, false }) })
+	window := float64(s.plan.PreludeWindow*coinsPerWindowUnit) * s.members.RateShare
+	window = max(min(window, maxPreludeCoinShare*float64(s.members.GetCoinCount())), 1)
+	batchCount := max(int(math.Ceil(window/wire.MaxRequestCoins)), 2)
+	batchSize := int(math.Ceil(window / float64(batchCount)))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(batchCount)
+	remainingCount, drawnAt := int(math.Round(float64(changes)*s.members.RateShare)), time.Now()
+	for remainingCount > 0 && ctx.Err() == nil {
+		progress.SetRemainingCount(remainingCount)
+		transfers := s.drawTransfers(min(batchSize, remainingCount))
+		switch {
+		case len(transfers) > 0:
+			group.Go(func() error { return s.makeTransfers(ctx, transfers) })
+			remainingCount, drawnAt = remainingCount-len(transfers), time.Now()
+		case time.Since(drawnAt) > s.plan.HealTimeout:
+			return cmp.Or(group.Wait(), fmt.Errorf("no wallet can pay, with %d changes to go", remainingCount))
+		default:
+			time.Sleep(pollInterval)
 		}
 	}
-	s.preludeEnd = time.Now()
+	return cmp.Or(group.Wait(), context.Cause(s.ctx))
+}
+
+// drawTransfers returns the coins of new payments, ascending, until they are at least count or no wallet can pay.
+func (s *shard) drawTransfers(count int) (transfers []audit.Transfer) {
+	for len(transfers) < count {
+		p := s.ledger.drawPayment()
+		if p == nil {
+			break
+		}
+		for _, spent := range s.ledger.getVersions(p.coins) {
+			transfer := audit.Transfer{Spent: spent, Payer: p.payer.getGlobalIndex(), Payee: p.payee.getGlobalIndex()}
+			transfers = append(transfers, transfer)
+		}
+	}
+	slices.SortFunc(transfers, func(a, b audit.Transfer) int { return cmp.Compare(a.Spent.Coin, b.Spent.Coin) })
+	return transfers
+}
+
+func (s *shard) makeTransfers(ctx context.Context, transfers []audit.Transfer) error {
+	received := map[*wallet][]coin.Version{}
+	for part := range slices.Chunk(transfers, wire.MaxRequestCoins) {
+		saves, err := s.auditor.TransferCoins(ctx, part, s.plan.HealTimeout)
+		if err != nil {
+			return err
+		}
+		for index, transfer := range part {
+			payer, payee := &s.wallets[transfer.Payer-s.members.FirstWallet], &s.wallets[transfer.Payee-s.members.FirstWallet]
+			spent := client.Entry{Kind: client.EntrySpent, Version: transfer.Spent}
+			if err := cmp.Or(payer.storeEntry(spent), payee.storeEntry(saves[index])); err != nil {
+				return err
+			}
+			received[payee] = append(received[payee], transfer.Spent.Next())
+		}
+	}
+	for payee, versions := range received {
+		s.ledger.credit(payee, versions)
+	}
 	return nil
+}
+
+// storeEntry adds entry to the state of w, which is suspended.
+func (w *wallet) storeEntry(entry client.Entry) (err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	entries := []client.Entry{entry}
+	w.shard.log.append(w, entries, func(error) {})
+	w.stored, err = w.shard.states.writeChange(w.stored, entries)
+	return err
 }

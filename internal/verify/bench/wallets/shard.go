@@ -3,7 +3,9 @@ package wallets
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -16,6 +18,7 @@ import (
 	"example.com/lodestone/internal/verify/bench/control"
 	"example.com/lodestone/internal/verify/bench/delay"
 	"example.com/lodestone/internal/verify/bench/fracture"
+	"example.com/lodestone/internal/verify/bench/hosts"
 	"example.com/lodestone/internal/verify/bench/record"
 	"example.com/lodestone/internal/verify/bench/workload"
 	"example.com/lodestone/internal/walletnet"
@@ -38,19 +41,21 @@ type Options struct {
 // shard is the control.Worker of a wallet role.
 type shard struct {
 	Options
-	ctx                context.Context
-	fail               func(error)
-	plan               *control.Plan
-	workload           *workload.Workload
-	members            workload.Shard
-	fleet              *client.Fleet
-	origin, preludeEnd time.Time
-	isInPrelude        atomic.Bool
+	ctx      context.Context
+	fail     func(error)
+	plan     *control.Plan
+	workload *workload.Workload
+	members  workload.Shard
+	fleet    *client.Fleet
+	origin   time.Time
+	// hosts is nil unless the wallets are accounts of hosts.
+	hosts *hosts.Client
 
 	// follower learns new keys. The network keeps the first addresses.
 	follower *walletnet.Follower
 	network  *network
-	log      entryStorage
+	log      *entryLog
+	states   *stateFile
 	recorder *record.Recorder
 	tracker  *fracture.Tracker
 	auditor  *audit.Auditor
@@ -60,15 +65,15 @@ type shard struct {
 	timers []*delay.Timers
 
 	wallets []wallet
-	// initialIncarnations is each server's count when the wallets were first opened.
-	initialIncarnations [coin.MaxServers]uint32
+	// incarnationEntries gives a wallet each server's count of incarnations at its first start.
+	incarnationEntries []client.Entry
 	// extraWallets maps the client IDs above the wallets' to copies.
 	extraWallets sync.Map
 	lastClientID atomic.Uint32
 
-	startedCount, activeCount, lateRivalCount atomic.Int64
-	lastReference                             atomic.Uint64
-	snapshots                                 map[int]*fracture.Snapshot
+	activeCount, lateRivalCount atomic.Int64
+	lastReference               atomic.Uint64
+	snapshots                   map[int]*fracture.Snapshot
 	// measurement is replaced at the start of each timed load.
 	measurement atomic.Pointer[measurement]
 }
@@ -110,7 +115,13 @@ func (s *shard) open() error {
 	}
 	s.tracker = s.recorder.Tracker
 	go s.recorder.Queue.Run(s.ctx)
-	if s.log, err = createEntryStorage(s); err != nil {
+	if s.log, err = createEntryLog(s, filepath.Join(s.Directory, fmt.Sprintf("wallets-%d.log", s.Index))); err != nil {
+		return err
+	}
+	if s.states, err = createStateFile(s.Directory); err != nil {
+		return err
+	}
+	if err := s.connectToHosts(); err != nil {
 		return err
 	}
 	if s.auditor, err = audit.New(s.recorder, description); err != nil {
@@ -132,10 +143,13 @@ func (s *shard) RunPhase(ctx context.Context, phase control.Phase, start time.Ti
 func (s *shard) runPhase(ctx context.Context, phase control.Phase, start time.Time) (*control.Result, error) {
 	switch phase.Name {
 	case control.PhaseServe:
-		return nil, s.openWallets(ctx)
+		return nil, s.initializeWallets(ctx)
 	case control.PhaseSnapshot:
 		s.snapshots[phase.Segment.FaultIndex] = s.tracker.BeginSnapshot()
 	case control.PhasePrelude:
+		if s.hosts != nil {
+			return nil, s.runHostPrelude(ctx, phase.Segment.Changes, phase.Progress)
+		}
 		return nil, s.runPrelude(ctx, phase.Segment.Changes, phase.Progress)
 	case control.PhaseReady:
 		return nil, s.prepareLoad(ctx)

@@ -24,9 +24,6 @@ const (
 type sockets struct {
 	// background carries all but the votes. A relay honors a grant only from the address of its subscription.
 	payments, background *transport.Client
-	// prelude carries the votes while isInPrelude is set, in shared datagrams.
-	prelude     *transport.Client
-	isInPrelude *atomic.Bool
 	// repairs holds the envelopes of repairing wallets, replies those of others that await one, and notices the rest. They are handled in that order.
 	repairs, replies, notices chan queuedEnvelope
 	timers                    walletnet.TimerQueue
@@ -35,7 +32,7 @@ type sockets struct {
 }
 
 type queuedEnvelope struct {
-	envelope wire.Envelope
+	reply
 	queuedAt time.Time
 }
 
@@ -47,14 +44,11 @@ func newSockets(capacity int) *sockets {
 }
 
 // openSockets returns sockets that call receive with each envelope, from several goroutines.
-func openSockets(s *shard, addresses []string, receive func(wire.Envelope)) (opened *sockets, err error) {
-	capacity := max(queuedEnvelopesPerWallet*len(s.wallets), taskQueueSize)
-	opened = newSockets(capacity)
-	opened.isInPrelude = &s.isInPrelude
-	if opened.payments, err = transport.NewClient(addresses, transport.ClientOptions{SocketCount: getCoreCount(), KeepsPorts: true}, receive); err != nil {
-		return nil, err
-	}
-	if opened.prelude, err = transport.NewClient(addresses, transport.ClientOptions{SocketCount: max(getCoreCount()/2, 1), MergePackets: true, KeepsPorts: true}, receive); err != nil {
+func openSockets(s *shard, addresses []string, receive func(reply)) (opened *sockets, err error) {
+	opened = newSockets(max(queuedEnvelopesPerWallet*len(s.wallets), taskQueueSize))
+	options := transport.ClientOptions{SocketCount: getCoreCount(), KeepsPorts: true}
+	handle := func(source transport.Source, envelope wire.Envelope) { receive(reply{source, envelope}) }
+	if opened.payments, err = transport.NewClientWithSources(addresses, options, handle); err != nil {
 		return nil, err
 	}
 	// One core stays free for payments.
@@ -62,25 +56,24 @@ func openSockets(s *shard, addresses []string, receive func(wire.Envelope)) (ope
 	for range workerCount {
 		go opened.deliverEnvelopes(s.ctx, receive)
 	}
-	opened.background, err = transport.NewClient(addresses, transport.ClientOptions{SocketCount: workerCount, IsBatched: true, KeepsPorts: true}, func(envelope wire.Envelope) {
-		opened.queueEnvelope(s.findWallet(envelope.Client), envelope)
-	})
+	options = transport.ClientOptions{SocketCount: workerCount, IsBatched: true, KeepsPorts: true}
+	handle = func(source transport.Source, envelope wire.Envelope) {
+		opened.queueEnvelope(s.findWallet(envelope.Client), reply{source, envelope})
+	}
+	opened.background, err = transport.NewClientWithSources(addresses, options, handle)
 	return opened, err
 }
 
 func (s *sockets) send(r request) {
-	switch {
-	case r.isPayment && s.isInPrelude.Load():
-		s.prelude.Send(r.server, r.packet, r.useStream)
-	case r.isPayment:
+	if r.isPayment {
 		s.payments.Send(r.server, r.packet, r.useStream)
-	default:
+	} else {
 		s.background.Send(r.server, r.packet, r.useStream)
 	}
 }
 
-// queueEnvelope queues a copy of envelope for w, which may be nil. It drops the envelope if that queue is full.
-func (s *sockets) queueEnvelope(w *wallet, envelope wire.Envelope) {
+// queueEnvelope queues a copy of r for w, which may be nil. It drops the envelope if that queue is full.
+func (s *sockets) queueEnvelope(w *wallet, r reply) {
 	queue := s.notices
 	switch {
 	case w == nil:
@@ -89,9 +82,9 @@ func (s *sockets) queueEnvelope(w *wallet, envelope wire.Envelope) {
 	case w.isAwaitingReply.Load():
 		queue = s.replies
 	}
-	envelope.Frame = bytes.Clone(envelope.Frame)
+	r.envelope.Frame = bytes.Clone(r.envelope.Frame)
 	select {
-	case queue <- queuedEnvelope{envelope, time.Now()}:
+	case queue <- queuedEnvelope{r, time.Now()}:
 	default:
 	}
 }
@@ -115,10 +108,10 @@ func (s *sockets) takeEnvelope(ctx context.Context) (next queuedEnvelope, ok boo
 	return next, true
 }
 
-func (s *sockets) deliverEnvelopes(ctx context.Context, receive func(wire.Envelope)) {
+func (s *sockets) deliverEnvelopes(ctx context.Context, receive func(reply)) {
 	for next, ok := s.takeEnvelope(ctx); ok; next, ok = s.takeEnvelope(ctx) {
 		s.maxLag.Store(max(s.maxLag.Load(), int64(time.Since(next.queuedAt))))
-		receive(next.envelope)
+		receive(next.reply)
 	}
 }
 
@@ -135,9 +128,10 @@ func (s *sockets) runTimer(callback func()) {
 	}
 }
 
+// takeMaxLag returns the longest that a received envelope waited since its last call.
 func (s *sockets) takeMaxLag() time.Duration { return time.Duration(s.maxLag.Swap(0)) }
 
-func (s *sockets) close() { _, _, _ = s.payments.Close(), s.prelude.Close(), s.background.Close() }
+func (s *sockets) close() { _, _ = s.payments.Close(), s.background.Close() }
 
 // getStats returns the total counts of datagrams and of received stream messages.
 func (s *sockets) getStats() (total transport.Stats) {

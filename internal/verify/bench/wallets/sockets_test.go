@@ -18,7 +18,7 @@ func TestTicketsOvertakeTheAnswersToPolls(t *testing.T) {
 	polling.ObserveRequest(0, &wire.Request{Op: wire.OpPoll})
 	repairing.ObserveRequest(0, &wire.Request{Op: wire.OpCollect})
 	for clientID, w := range []*wallet{idle, polling, repairing} {
-		queues.queueEnvelope(w, wire.Envelope{Client: uint32(clientID)})
+		queues.queueEnvelope(w, reply{envelope: wire.Envelope{Client: uint32(clientID)}})
 	}
 	var clientIDs []uint32
 	for range 3 {

@@ -1,8 +1,12 @@
 package wallets
 
 import (
+	"context"
 	"runtime"
 	"sync"
+	"time"
+
+	"example.com/lodestone/internal/verify/bench/control"
 )
 
 const (
@@ -25,6 +29,21 @@ func runInParallel(count int, task func(index int)) {
 		})
 	}
 	group.Wait()
+}
+
+// runOnSchedule calls task for each index below count, on all threads, at even intervals over duration from start.
+// Its only error is the cause of ctx.
+func runOnSchedule(ctx context.Context, count int, start time.Time, duration time.Duration, task func(index int)) error {
+	workerCount := runtime.GOMAXPROCS(0)
+	runInParallel(workerCount, func(worker int) {
+		for index := worker; index < count && ctx.Err() == nil; index += workerCount {
+			due := start.Add(time.Duration(float64(duration) * float64(index) / float64(count)))
+			if time.Until(due) <= 0 || control.SleepUntil(ctx, due) == nil {
+				task(index)
+			}
+		}
+	})
+	return context.Cause(ctx)
 }
 
 // workerPool runs short tasks on goroutines whose stacks have already grown.

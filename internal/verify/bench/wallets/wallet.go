@@ -29,7 +29,7 @@ type wallet struct {
 	shard *shard
 	// index selects the seed. clientID differs from it for a copy.
 	index, clientID uint32
-	// client is nil while the wallet is crashed.
+	// client is nil while the wallet is crashed or suspended, and for the account of a host.
 	client   atomic.Pointer[client.Client]
 	isSilent atomic.Bool
 	// isAvailable means that the wallet may be drawn for a payment.
@@ -49,23 +49,38 @@ type wallet struct {
 	// The Client's lock guards isSendingVote, which describes the last observed request.
 	isSendingVote bool
 
+	nat natMappings
+	// packetCount and hasTraded cover the time since the start of the load.
+	packetCount atomic.Uint32
+	hasTraded   atomic.Bool
+	// isSleeper means that the wallet is suspended between its payments. It never changes.
+	isSleeper bool
+	// awakeUntil is the time.Duration at which awake_s has passed since a sleeper's latest payment arrived.
+	awakeUntil atomic.Int64
+
 	mutex sync.Mutex
-	// isEnabled is set by the staggered first start.
+	// isEnabled is set by the staggered start after the prelude. Until then the wallet is suspended.
 	isEnabled, isStarted, isOffline bool
 	// An offline wallet goes silent once paymentCount is 0.
 	paymentCount, crashCount, wakeCount int32
+	// awakeCount counts the payments that keep a sleeper awake.
+	awakeCount int32
+	// stored is the state of a suspended wallet.
+	stored stateLocation
 	// waiting holds the calls that wait for a restart.
 	waiting []func(*client.Client)
 }
 
 func (w *wallet) initialize(s *shard, index int, clientID uint32) {
 	w.shard, w.index, w.clientID = s, uint32(index), clientID
-	s.log.addWallet(w)
 }
+
+// getGlobalIndex returns the index of w among the wallets of all shards.
+func (w *wallet) getGlobalIndex() int { return w.shard.members.FirstWallet + int(w.index) }
 
 // newEvent returns an event of w.
 func (w *wallet) newEvent(eventType string, server coin.ServerIndex) checker.Event {
-	e := checker.Event{Type: eventType, Wallet: w.shard.members.FirstWallet + int(w.index), Server: int(server)}
+	e := checker.Event{Type: eventType, Wallet: w.getGlobalIndex(), Server: int(server)}
 	if w.clientID != w.index {
 		e.Copy = int(w.clientID)
 	}
@@ -80,7 +95,7 @@ func (w *wallet) queueEvent(eventType string, server coin.ServerIndex, fill func
 func (w *wallet) isLastSaver(version coin.Version) bool {
 	w.shard.recorder.Queue.Drain()
 	saved := w.shard.recorder.Checker.GetCoin(uint32(version.Coin))
-	return saved.Owner == w.shard.members.FirstWallet+int(w.index) && saved.Generation == uint32(version.Generation)
+	return saved.Owner == w.getGlobalIndex() && saved.Generation == uint32(version.Generation)
 }
 
 // newExtraWallet returns a wallet with the seed of wallet index and an ID of its own.
@@ -102,15 +117,20 @@ func (s *shard) findWallet(clientID uint32) *wallet {
 
 // openClient gives w a Client that has replayed entries.
 func (w *wallet) openClient(entries iter.Seq[client.Entry]) *client.Client {
+	opened := w.newClient(entries)
+	w.client.Store(opened)
+	return opened
+}
+
+func (w *wallet) newClient(entries iter.Seq[client.Entry]) *client.Client {
 	s := w.shard
 	config := client.Config{
 		Fleet: s.fleet, Seed: s.getSeed(int(w.index)), Host: w, ID: w.clientID,
-		DisablePollSpread: s.plan.DisablePollSpread,
+		// A phone polls as soon as it resumes.
+		DisablePollSpread: s.plan.DisablePollSpread || w.isSleeper,
 		Observer:          w, ForEach: runInParallel,
 	}
-	opened := client.New(config, entries)
-	w.client.Store(opened)
-	return opened
+	return client.New(config, entries)
 }
 
 // getEntries yields the state in which w was seeded, and then logged.
@@ -122,33 +142,43 @@ func (w *wallet) getEntries(logged []client.Entry) iter.Seq[client.Entry] {
 				return
 			}
 		}
-		for server, incarnations := range s.initialIncarnations {
-			if !yield(client.Entry{Kind: client.EntryChecked, Server: coin.ServerIndex(server), Incarnations: incarnations}) {
-				return
-			}
-		}
-		for _, entry := range logged {
-			if !yield(entry) {
-				return
+		for _, entries := range [][]client.Entry{s.incarnationEntries, logged} {
+			for _, entry := range entries {
+				if !yield(entry) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// update calls change under the wallet's lock, and then starts or stops its background work to match.
+// update calls change under the wallet's lock, and then opens, starts, stops or suspends its Client to match.
 func (w *wallet) update(change func()) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	change()
 	s, running := w.shard, w.client.Load()
-	isAsleep := w.isOffline && w.wakeCount == 0
-	isSilent := isAsleep && w.paymentCount == 0
-	w.isAvailable.Store(!isAsleep && running != nil)
+	isAway := w.isOffline && w.wakeCount <= 0
+	w.isAvailable.Store(!isAway && w.crashCount == 0)
+	if s.hosts != nil {
+		// An offline account only stops trading. Its host still repairs its coins.
+		w.isSilent.Store(isAway)
+		return
+	}
+	isSuspended := !w.isEnabled || w.isSleeper && w.wakeCount <= 0 && w.awakeCount == 0
+	isSilent := isSuspended || isAway && w.paymentCount == 0
 	if w.isSilent.Swap(isSilent) != isSilent {
 		s.tracker.SetOnline(int(w.index), !isSilent)
 	}
+	switch {
+	case isSuspended && running != nil:
+		w.suspend(running)
+		running = nil
+	case !isSuspended && running == nil && w.crashCount == 0:
+		running = w.openClient(w.readStoredEntries())
+	}
 	wasStarted := w.isStarted
-	w.isStarted = running != nil && w.isEnabled && !isSilent
+	w.isStarted = running != nil && !isSilent
 	switch {
 	case w.isStarted && !wasStarted:
 		running.Start()
@@ -181,6 +211,7 @@ func (w *wallet) submit(task func()) {
 
 // receive passes envelope to the wallet's Client, unless that is crashed or offline. It does not retain envelope.Frame.
 func (w *wallet) receive(envelope wire.Envelope) {
+	w.packetCount.Add(1)
 	switch running := w.client.Load(); {
 	case running == nil || w.isSilent.Load():
 	case w.isLarge.Load():
@@ -203,7 +234,8 @@ func (w *wallet) AfterFunc(delay time.Duration, callback func()) client.Timer {
 
 func (w *wallet) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	if !w.isSilent.Load() {
-		w.shard.network.send(request{w.clientID, server, packet, useStream, w.isSendingVote && len(packet) > maxDeclineSize})
+		w.packetCount.Add(1)
+		w.shard.network.send(request{w, server, packet, useStream, w.isSendingVote && len(packet) > maxDeclineSize})
 	}
 }
 

@@ -24,12 +24,22 @@
 //     The top 1% of payees stay online.
 //   - network: Each wallet message takes half of rtt_ms plus up to jitter_ms, and is subject to request_loss or
 //     reply_loss, and to duplicate. Peer messages take half of rtt_ms.
+//   - hosts: The wallets are accounts of this many processes of `lodestone wallet serve`; wallet i is on host i modulo
+//     hosts. Every payment is a send and a receive through HTTP. A host is always running, so sleep has no effect, and
+//     an offline account only stops trading. Only its datagrams are lost or duplicated.
+//   - regions: server_counts deals the servers, in order, to regions. wallet_rtt_ms has a round trip for each region,
+//     and peer_rtt_ms a row for each. Both add to network.
+//   - sleep: suspended_fraction of the wallets are closed from the start, but never the top 1% of payees. A suspended
+//     party reopens for its payment and polls at once. It closes awake_s later, or after the payment if that is later.
+//   - nat_timeout_s: A datagram reaches a wallet only if that wallet sent one to its source within this time.
+//   - relays: It must be 0, since each server is its own relay.
 //   - faults: Each has at_s and kind. Faults may overlap. Servers are numbered 0 to 24.
 //
 // # Fault kinds
 //
 //   - restore_snapshot: Kills servers and restarts them on a copy of their data directories from stale_changes changes
-//     ago, which is synced and evicted from the page cache.
+//     ago, which is synced and evicted from the page cache. down_s delays the restart, and read_mib_s caps the
+//     server's reads from then on.
 //   - kill: SIGKILL, which drops unsynced writes, and a restart after duration_s.
 //   - reboot: As kill, and the runtime directory is lost.
 //   - wipe: As kill, and the data directory is lost.
@@ -38,8 +48,9 @@
 //   - slow_disk: Each sync takes delay_ms longer, for duration_s or for good.
 //   - clock_skew: The wall clock is off by skew_s, across restarts, for duration_s or for good.
 //   - kill_wallets: Crashes fraction of the online wallets, and reopens them from their synced entries after
-//     duration_s.
-//   - wallets_online: Wakes fraction of the offline wallets at once, for duration_s or for good.
+//     duration_s. With hosts, it kills that fraction of the hosts, rounded up.
+//   - wallets_online: Wakes fraction of the offline or suspended wallets, at once or at rate_per_s. Each stays awake
+//     for duration_s, or for good.
 //
 // A server holds its writes in memory until their sync, up to 8 MiB a file, so that SIGKILL drops them. Creating,
 // renaming and removing files take effect at once; the simulator and the store's own tests cover the loss of those.

@@ -38,6 +38,10 @@ type Fault struct {
 	Delay        Milliseconds `json:"delay_ms,omitempty"`
 	Skew         Seconds      `json:"skew_s,omitempty"`
 	Fraction     float64      `json:"fraction,omitempty"`
+	// ReadRate is in MiB a second, and WakeRate in wallets a second. 0 is unlimited.
+	ReadRate   float64 `json:"read_mib_s,omitempty"`
+	WakeRate   float64 `json:"rate_per_s,omitempty"`
+	StartDelay Seconds `json:"down_s,omitempty"`
 }
 
 func (f Fault) validate() error {
@@ -53,6 +57,12 @@ func (f Fault) validate() error {
 		checkRange("delay_ms", f.Delay, 0, maxSeconds),
 		checkRange("skew_s", f.Skew, -1e9, 1e9),
 		checkRange("fraction", f.Fraction, 0, 1),
+		checkRange("read_mib_s", f.ReadRate, 0, maxRate),
+		checkRange("rate_per_s", f.WakeRate, 0, maxRate),
+		checkRange("down_s", f.StartDelay, 0, maxSeconds),
+		f.checkApplicable("read_mib_s", f.ReadRate != 0, f.Kind == RestoreSnapshot),
+		f.checkApplicable("down_s", f.StartDelay != 0, f.Kind == RestoreSnapshot),
+		f.checkApplicable("rate_per_s", f.WakeRate != 0, f.Kind == WalletsOnline),
 		f.checkApplicable("servers", len(f.Servers) > 0, !isWalletFault),
 		f.checkApplicable("fraction", f.Fraction != 0, isWalletFault),
 		f.checkApplicable("stale_changes", f.StaleChanges != 0, f.Kind == RestoreSnapshot),
@@ -90,6 +100,9 @@ func (f Fault) LosesData() bool { return f.Kind == RestoreSnapshot || f.Kind == 
 // KillsServers reports whether f ends server processes.
 func (f Fault) KillsServers() bool { return f.LosesData() || f.Kind == Kill || f.Kind == Reboot }
 
+// GetEndTime returns the scheduled end of f, which is its start if it is permanent.
+func (f Fault) GetEndTime() Seconds { return f.At + f.Duration + f.StartDelay }
+
 // IsPermanent reports whether f lasts until the end of the final checks.
 func (f Fault) IsPermanent() bool {
 	return f.Duration == 0 && (f.Kind == ClockSkew || f.Kind == WalletsOnline || f.Kind == SlowDisk)
@@ -101,6 +114,14 @@ func (w *Workload) GetFirstFaultTime() (Seconds, bool) {
 		return 0, false
 	}
 	return slices.MinFunc(w.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) }).At, true
+}
+
+// GetQuietDuration returns the part of the timed load that precedes the first fault.
+func (w *Workload) GetQuietDuration() time.Duration {
+	if firstFault, hasFault := w.GetFirstFaultTime(); hasFault {
+		return min(firstFault, w.Duration).Duration()
+	}
+	return w.Duration.Duration()
 }
 
 // Step is the part of a fault that an Event carries out.
@@ -130,7 +151,7 @@ func (w *Workload) GetEvents() []Event {
 		}
 		events = append(events, Event{fault.At.Duration(), StepBegin, index})
 		if !fault.IsPermanent() {
-			events = append(events, Event{(fault.At + fault.Duration).Duration(), StepEnd, index})
+			events = append(events, Event{fault.GetEndTime().Duration(), StepEnd, index})
 		}
 	}
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Step, b.Step)) })

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -38,6 +39,8 @@ type Population struct {
 	PayerWeights, PayeeWeights []float64
 	// GoesOffline marks the wallets that go silent at the first restore or wipe.
 	GoesOffline []bool
+	// Sleeps marks the wallets that are suspended between their payments. No account of a host is.
+	Sleeps []bool
 	// FirstOrdinals[i] is the first ordinal of wallet i. The last element is the coin count.
 	FirstOrdinals []uint32
 
@@ -55,16 +58,16 @@ func NewPopulation(w *Workload, shardCount int) *Population {
 		PayerWeights:  assignWeights(w.NewRandom("payer ranking", 0).Perm(w.Wallets), computeZipfWeights(w.Wallets, w.PayerZipf)),
 		PayeeWeights:  assignWeights(payeeRanking, rankedWeights),
 		shardBounds:   shardBounds,
-		GoesOffline:   make([]bool, w.Wallets),
+		Sleeps:        make([]bool, w.Wallets),
 		FirstOrdinals: make([]uint32, w.Wallets+1),
 		coinCount:     uint64(w.Coins),
 	}
 
 	// The top 1% of payees stay online.
 	candidates := payeeRanking[(w.Wallets+99)/100:]
-	w.NewRandom("offline", 0).Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	for _, wallet := range candidates[:min(len(candidates), int(w.OfflineWalletFraction*float64(w.Wallets)))] {
-		p.GoesOffline[wallet] = true
+	p.GoesOffline = w.markWallets("offline", candidates, w.OfflineWalletFraction)
+	if w.Hosts == 0 && w.Sleep.SuspendedFraction > 0 {
+		p.Sleeps = w.markWallets("sleep", candidates, w.Sleep.SuspendedFraction)
 	}
 
 	fundedCount := int(w.PayerFunding * float64(w.Coins))
@@ -84,6 +87,16 @@ func NewPopulation(w *Workload, shardCount int) *Population {
 	}
 	p.inverse = inverse.Uint64()
 	return p
+}
+
+// markWallets marks fraction of all wallets, as far as candidates has that many. It shuffles candidates.
+func (w *Workload) markWallets(label string, candidates []int, fraction float64) []bool {
+	isMarked := make([]bool, w.Wallets)
+	w.NewRandom(label, 0).Shuffle(len(candidates), reflect.Swapper(candidates))
+	for _, wallet := range candidates[:min(len(candidates), int(fraction*float64(w.Wallets)))] {
+		isMarked[wallet] = true
+	}
+	return isMarked
 }
 
 // computeZipfWeights returns count descending weights that sum to 1.
@@ -140,6 +153,19 @@ func (p *Population) GetShard(index int) Shard {
 		shard.RateShare += weight
 	}
 	return shard
+}
+
+// ComputeSilentShare returns the shard's share of the wallets that go offline or sleep, of which there must be some.
+func (s *Shard) ComputeSilentShare() float64 {
+	countSilent := func(first, end int) (count float64) {
+		for wallet := first; wallet < end; wallet++ {
+			if s.GoesOffline[wallet] || s.Sleeps[wallet] {
+				count++
+			}
+		}
+		return count
+	}
+	return countSilent(s.FirstWallet, s.FirstWallet+s.WalletCount) / countSilent(0, len(s.Sleeps))
 }
 
 // GetFirstCoinIndex returns the index of the first initial coin of the shard's

@@ -17,7 +17,7 @@ func (f Fault) getEnd() (time.Duration, bool) {
 	if f.Kind == WalletsOnline {
 		return f.At.Duration(), true
 	}
-	return (f.At + f.Duration).Duration(), f.Kind != SlowDisk && f.Kind != ClockSkew
+	return f.GetEndTime().Duration(), f.Kind != SlowDisk && f.Kind != ClockSkew
 }
 
 // GetLastFaultEnd returns the scheduled end of the last fault other than a slow disk or a clock skew, if there is one.
@@ -40,5 +40,6 @@ func (w *Workload) GetSettleTarget() time.Duration {
 			allowance = max(allowance, end+wakeAllowance-last)
 		}
 	}
-	return baseSettleTarget + settleRoundTripCount*(w.Network.RoundTrip+w.Network.Jitter).Duration() + allowance
+	network := w.GetSlowestNetwork()
+	return baseSettleTarget + settleRoundTripCount*(network.RoundTrip+network.Jitter).Duration() + allowance
 }

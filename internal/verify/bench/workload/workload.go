@@ -21,6 +21,7 @@ import (
 const (
 	maxFileSize = 1 << 20
 	maxWallets  = 100_000_000
+	maxHosts    = 1000
 	maxSeconds  = 1e6
 	maxRate     = 1e8
 )
@@ -53,20 +54,19 @@ type Workload struct {
 	DoubleSpendFraction   float64         `json:"double_spend_fraction"`
 	OfflineWalletFraction float64         `json:"offline_wallet_fraction"`
 	Network               Network         `json:"network"`
+	Hosts                 int             `json:"hosts,omitempty"`
+	Regions               Regions         `json:"regions,omitzero"`
+	Sleep                 Sleep           `json:"sleep,omitzero"`
+	NATTimeout            Seconds         `json:"nat_timeout_s,omitempty"`
+	Relays                int             `json:"relays,omitempty"`
 	Faults                []Fault         `json:"faults"`
 }
 
-// Network describes what happens to each wallet message.
-type Network struct {
-	RoundTrip   Milliseconds `json:"rtt_ms"`
-	Jitter      Milliseconds `json:"jitter_ms"`
-	RequestLoss float64      `json:"request_loss"`
-	ReplyLoss   float64      `json:"reply_loss"`
-	Duplicate   float64      `json:"duplicate"`
+// Sleep describes the wallets that are suspended between their payments.
+type Sleep struct {
+	SuspendedFraction float64 `json:"suspended_fraction"`
+	AwakeDuration     Seconds `json:"awake_s"`
 }
-
-// GetMaxRoundTrip returns the longest delay that n adds to a request and its reply.
-func (n Network) GetMaxRoundTrip() time.Duration { return (n.RoundTrip + 2*n.Jitter).Duration() }
 
 // Load reads and validates the workload file at path.
 func Load(path string) (*Workload, error) {
@@ -115,11 +115,20 @@ func (w *Workload) Validate() error {
 		checkRange("respend_fraction", w.RespendFraction, 0, 1),
 		checkRange("double_spend_fraction", w.DoubleSpendFraction, 0, 1),
 		checkRange("offline_wallet_fraction", w.OfflineWalletFraction, 0, 1),
-		checkRange("network.rtt_ms", w.Network.RoundTrip, 0, 60000),
-		checkRange("network.jitter_ms", w.Network.Jitter, 0, 60000),
+		checkRange("network.rtt_ms", w.Network.RoundTrip, 0, maxRoundTrip),
+		checkRange("network.jitter_ms", w.Network.Jitter, 0, maxRoundTrip),
 		checkRange("network.request_loss", w.Network.RequestLoss, 0, 1),
 		checkRange("network.reply_loss", w.Network.ReplyLoss, 0, 1),
 		checkRange("network.duplicate", w.Network.Duplicate, 0, 1),
+		checkRange("hosts", w.Hosts, 0, min(w.Wallets, maxHosts)),
+		checkRange("sleep.suspended_fraction", w.Sleep.SuspendedFraction, 0, 1),
+		checkRange("sleep.awake_s", w.Sleep.AwakeDuration, 0, maxSeconds),
+		checkRange("nat_timeout_s", w.NATTimeout, 0, maxSeconds),
+		w.Regions.validate(),
+	}
+	if w.Relays != 0 {
+		problems = append(problems, fmt.Errorf(
+			"relays is %d, expected 0: each server is its own relay, and no separate relay program exists", w.Relays))
 	}
 	total := 0.0
 	for _, size := range w.GetPaymentSizes() {

@@ -50,6 +50,14 @@ func TestParseNamesTheProblem(t *testing.T) {
 		{`[4]`, `[]`, "needs servers"},
 		{`"3": 0.5`, `"3": 0.2`, "the sum of coins_per_payment is 0.7"},
 		{`"wallets": 300`, `"wallets": 1`, "wallets is 1"},
+		{`"seed"`, `"relays"`, "relays is 1, expected 0"},
+		{`"seed": 1`, `"hosts": 301`, "hosts is 301"},
+		{`"skew_s": -60`, `"down_s": 1`, "kind clock_skew has no field down_s"},
+		{`"skew_s": -60`, `"read_mib_s": 1`, "kind clock_skew has no field read_mib_s"},
+		{`"skew_s": -60`, `"rate_per_s": 1`, "kind clock_skew has no field rate_per_s"},
+		{`"seed": 1`, `"sleep": {"suspended_fraction": 2}`, "sleep.suspended_fraction is 2"},
+		{`"seed": 1`, `"regions": {"server_counts": [24]}`, "the sum of regions.server_counts is 24"},
+		{`"seed": 1`, `"regions": {"server_counts": [25], "peer_rtt_ms": [[1, 2]]}`, "peer_rtt_ms[0] has 2 elements"},
 		{`-60}]}`, `-60}]}{}`, "unexpected text"},
 		{`-60}]}`, ``, "unexpected EOF"},
 	} {
@@ -67,6 +75,31 @@ func TestSnapshotsPrecedeTheirFaultsByStaleChanges(t *testing.T) {
 	events := w.GetEvents()
 	if len(events) != 8 || events[4] != (Event{2500 * time.Millisecond, StepSnapshot, 0}) {
 		t.Errorf("events are %v, expected 8 with the snapshot of fault 0 at 2.5 s", events)
+	}
+}
+
+func TestRegionsTakeTheServersInOrder(t *testing.T) {
+	w := &Workload{Network: Network{RoundTrip: 2}, Regions: Regions{
+		ServerCounts: []int{7, 0, 18}, WalletRoundTrips: []Milliseconds{30, 0, 100},
+		PeerRoundTrips: [][]Milliseconds{{10, 0, 80}, {0, 0, 0}, {90, 0, 20}},
+	}}
+	near, far := w.GetWalletNetwork(6).RoundTrip, w.GetWalletNetwork(7).RoundTrip
+	delays := []time.Duration{w.GetPeerDelay(0, 6), w.GetPeerDelay(6, 7), w.GetPeerDelay(24, 0)}
+	expected := []time.Duration{6 * time.Millisecond, 41 * time.Millisecond, 46 * time.Millisecond}
+	if near != 32 || far != 102 || !slices.Equal(delays, expected) {
+		t.Errorf("round trips are %v and %v, and peer delays %v, expected 32, 102 and %v", near, far, delays, expected)
+	}
+}
+
+func TestTopPayeesNeverSleep(t *testing.T) {
+	w := parseValidText(t)
+	w.Sleep.SuspendedFraction = 1
+	p := NewPopulation(w, 3)
+	thirdWeight := slices.Sorted(slices.Values(p.PayeeWeights))[w.Wallets-3]
+	for wallet, sleeps := range p.Sleeps {
+		if isTop := p.PayeeWeights[wallet] >= thirdWeight; sleeps == isTop {
+			t.Errorf("wallet %d sleeps: %t, and is among the top 1%% of payees: %t", wallet, sleeps, isTop)
+		}
 	}
 }
 

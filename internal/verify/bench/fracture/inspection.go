@@ -1,0 +1,118 @@
+package fracture
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/verify/checker"
+)
+
+// maxSkippedPerCoin bounds the coins of offline wallets that one call of ListNextCoins passes, for each that it may list.
+const maxSkippedPerCoin = 64
+
+// inspectionQueue holds the indexes of the coins that one server may lack. Its mutex is acquired after a stripe's.
+type inspectionQueue struct {
+	mutex sync.Mutex
+	// recent holds the coins that were added since the last list, and rotating the others.
+	recent, rotating []uint32
+}
+
+// getUnverifiedServers returns the servers that should be asked about the coin.
+func (t *Tracker) getUnverifiedServers(state *coinState) checker.ServerSet {
+	if state.isFractured || t.config.HasHiddenWallets {
+		return state.missing
+	}
+	return 0
+}
+
+func (t *Tracker) queueInspections(index int, state *coinState) {
+	added := t.getUnverifiedServers(state) &^ state.queuedServers
+	if added == 0 {
+		return
+	}
+	state.queuedServers |= added
+	t.forEachServer(added, func(s *serverHistory) {
+		s.inspections.mutex.Lock()
+		defer s.inspections.mutex.Unlock()
+		s.inspections.recent = append(s.inspections.recent, uint32(index))
+	})
+}
+
+// startList moves the newest maxCount recent coins out of q, and returns them and the length of the rotation.
+// The other recent ones join the rotation in random order, so that each list is a sample of them.
+func (q *inspectionQueue) startList(maxCount int) (newest []uint32, rotatingCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	older := q.recent[:max(len(q.recent)-maxCount, 0)]
+	rand.Shuffle(len(older), reflect.Swapper(older))
+	newest, q.recent, q.rotating = q.recent[len(older):], nil, append(q.rotating, older...)
+	return newest, len(q.rotating)
+}
+
+func (q *inspectionQueue) takeRotating(maxCount int) (indexes []uint32) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := min(maxCount, len(q.rotating))
+	indexes, q.rotating = q.rotating[:count:count], q.rotating[count:]
+	return indexes
+}
+
+func (q *inspectionQueue) addRotating(indexes []uint32) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.rotating = append(q.rotating, indexes...)
+}
+
+// TakeFixedCount returns how many coins a fix reply of server has shown passing since its last call.
+func (t *Tracker) TakeFixedCount(server coin.ServerIndex) int {
+	return int(t.servers[server].fixedCount.Swap(0))
+}
+
+// ListNextCoins returns, ascending, up to maxCount coins of online wallets that may not pass on server, or none
+// during its outage. Successive calls go through all of them, and new ones come first.
+func (t *Tracker) ListNextCoins(server coin.ServerIndex, maxCount int) (ids []coin.ID) {
+	if t.servers[server].outageCount.Load() > 0 {
+		return nil
+	}
+	queue, bit := &t.servers[server].inspections, checker.ServerSet(1)<<server
+	var retained []uint32
+	indexes, remainingCount := queue.startList(maxCount / 2)
+	for {
+		for _, index := range indexes {
+			t.updateCoin(int(index), func(state *coinState) {
+				if t.getUnverifiedServers(state)&bit == 0 {
+					state.queuedServers &^= bit
+					return
+				}
+				retained = append(retained, index)
+				if !t.presence[state.owner].isOffline.Load() {
+					ids = append(ids, t.config.Coins.GetCoinID(int(index)))
+				}
+			})
+		}
+		if len(retained) >= maxSkippedPerCoin*maxCount {
+			break
+		}
+		indexes = queue.takeRotating(min(maxCount-len(ids), remainingCount))
+		remainingCount -= len(indexes)
+		if len(indexes) == 0 {
+			break
+		}
+	}
+	queue.addRotating(retained)
+	slices.Sort(ids)
+	return ids
+}
+
+// CountPassing returns how many of ids are known to pass on server.
+func (t *Tracker) CountPassing(server coin.ServerIndex, ids []coin.ID) (count int) {
+	for _, id := range ids {
+		if t.getCoin(t.config.Coins.GetCoinIndex(id)).missing&(1<<server) == 0 {
+			count++
+		}
+	}
+	return count
+}
