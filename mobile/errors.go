@@ -30,6 +30,9 @@ var errorCodes = []struct {
 	{wallet.ErrOutcomeUnknown, "outcome_unknown"},
 	{wallet.ErrKeyReused, "idempotency_key_reused"},
 	{wallet.ErrInsufficientCoins, "insufficient_coins"},
+	{wallet.ErrRestoredCoins, "restored_coins"},
+	{wallet.ErrOtherGap, "other_gap"},
+	{wallet.ErrNotMoved, "not_moved"},
 	{wallet.ErrWrongAmount, "wrong_amount"},
 	{wallet.ErrPending, "transfer_pending"},
 	{wallet.ErrSpent, "spent"},
@@ -42,7 +45,7 @@ var errorCodes = []struct {
 }
 
 // GetErrorCode returns the stable name of an error of this package: one of the HTTP
-// API's codes, or "suspended", "no_wallet", "locked", "wrong_passphrase" or "malformed_input".
+// API's codes, or "suspended", "no_wallet", "locked", "wrong_passphrase", "not_moved" or "malformed_input".
 func GetErrorCode(cause error) string {
 	for _, item := range errorCodes {
 		if errors.Is(cause, item.cause) {

@@ -3,6 +3,9 @@
 // Start with [CreateWallet], [OpenWallet] or [RestoreWallet]. An open wallet repairs its coins in
 // the background. Call [Wallet.Suspend] when the application leaves the foreground, and [Wallet.Resume]
 // when it returns. Calls may block, so keep them off the main thread. Branch on [GetErrorCode].
+//
+// Android and iOS back up and restore an application's files. The wallet then has a [Gap], and finds its coins by
+// itself. While [Balance.Restored] is above 0, offer the user [Wallet.RotateRestoredCoins].
 package mobile
 
 import (

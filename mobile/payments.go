@@ -17,6 +17,8 @@ type Balance struct {
 	Owned, Sent, Incoming int
 	// Suspect counts the coins in any of these states that are not known to pass on every server.
 	Suspect int
+	// Restored counts the owned coins that a forgotten payment may contain. They can be sent after [Wallet.RotateRestoredCoins].
+	Restored int
 	// RestoreUnfinished means that the wallet is still searching for coins.
 	RestoreUnfinished bool
 }
@@ -24,7 +26,10 @@ type Balance struct {
 // GetBalance asks no server, and also works while the wallet is suspended.
 func (w *Wallet) GetBalance() *Balance {
 	balance := w.getOpened().Balance()
-	return &Balance{balance.Owned, balance.Sent, balance.Incoming + balance.Rotating, balance.Suspect, balance.RestoreUnfinished}
+	return &Balance{
+		balance.Owned, balance.Sent, balance.Incoming + balance.Rotating,
+		balance.Suspect, balance.Restored, balance.RestoreUnfinished,
+	}
 }
 
 // SendCoins returns the text of a payment of count coins. Whoever has it can take them. Store
@@ -51,7 +56,7 @@ func (w *Wallet) SendCoinsWithRestoreID(count int, idempotencyKey, restoreID str
 	request := wallet.SendRequest{Count: count, IdempotencyKey: idempotencyKey, RestoreID: id}
 	sent, err := w.getOpened().Send(context.Background(), request)
 	if err != nil {
-		return "", err
+		return "", addRestoredCoinsAdvice(err)
 	}
 	return string(sent.Payment.Encode()), nil
 }

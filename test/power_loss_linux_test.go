@@ -140,7 +140,7 @@ func (w *testWallet) readImage(image *diskImage, key string) (balance wallet.Bal
 	requireNoError(t, os.CopyFS(directory, os.DirFS(w.directory)))
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "wallet.db"), image.database, 0o600))
 	requireNoError(t, os.WriteFile(filepath.Join(directory, commitLogName), image.commitLog, 0o600))
-	opened, err := wallet.Open(t.Context(), directory, wallet.Options{})
+	opened, err := wallet.Open(t.Context(), directory, wallet.Options{IsMoved: true})
 	requireNoError(t, err)
 	balance = opened.Balance()
 	balance.Suspect = 0 // It depends on which servers answered first.

@@ -48,7 +48,7 @@ func TestClosedAccountStaysClosedAndKeepsItsCoinsForAnExport(t *testing.T) {
 		requireError(t, h.ExportWallet(t.Context(), "moved", &export, wallet.BackupOptions{}), nil)
 		phone := restoreBackup(t, export.Bytes())
 		requireHistoryAddsUp(t, phone.Wallet, 3)
-		sendCoins(t, phone.Wallet, 3)
+		sendCoins(t, rotateRestoredCoins(t, phone.Wallet), 3)
 	}
 	must(restored.CreateWallet(t.Context(), "unsearched"))
 	requireError(t, restored.CloseAccount("unsearched", wallet.CloseAccountOptions{}), wallet.ErrNotEmpty)

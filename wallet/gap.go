@@ -15,7 +15,7 @@ var (
 	ErrRestoredCoins = client.ErrRestoredCoins
 	// ErrOtherGap means that a [RestoreID] is not the current one.
 	ErrOtherGap = ledger.ErrOtherGap
-	// ErrNotMoved means that a moved directory is not the newest copy, or has a gap with another cause.
+	// ErrNotMoved means that a directory is known not to be the newest copy.
 	ErrNotMoved = ledger.ErrNotMoved
 )
 
@@ -72,5 +72,16 @@ func (w *Wallet) Gap() Gap { return convertGap(w.client.GetGap()) }
 // before the gap, so that an unknown idempotency key is a new one. The restored coins stay so. A repeat succeeds.
 // The error to expect is [ErrOtherGap].
 func (w *Wallet) AcknowledgeGap(id RestoreID) error {
+	if w.ID() == "" && id == w.host.database.GetGap().RestoreID {
+		return w.host.AcknowledgeGap(id)
+	}
 	return w.syncAfter(convertError(w.client.AcknowledgeGap(id)))
 }
+
+// ConfirmMove states that the wallet's directory was moved on purpose: it is the newest copy, and no other will be used.
+// That durably takes back a gap with [GapCopy], except for its RestoreID. Any other gap stays.
+// The error to expect is [ErrNotMoved]. For a wallet of a [Host], it returns [ErrInvalidRequest].
+func (w *Wallet) ConfirmMove() error { return w.runOnOwnHost("ConfirmMove", w.host.ConfirmMove) }
+
+// ObserveGap implements engine.GapObserver.
+func (o walletObserver) ObserveGap() { o.repairs.wallet.host.scheduleGapSpread() }

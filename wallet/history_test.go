@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -27,11 +26,10 @@ func openTestWallet(t *testing.T, directory string) *testWallet {
 	return w
 }
 
-// copyDirectory opens a copy of the directory of w.
+// copyDirectory opens a copy of the directory of w that does not know that it is one, as on a cloned disk.
 func (w *testWallet) copyDirectory(t *testing.T) *testWallet {
-	w.reopen(t)
-	directory := createDirectory()
-	requireError(t, os.CopyFS(directory, os.DirFS(w.directory)), nil)
+	directory := w.takeSnapshot(t)
+	requireError(t, must(wallet.Open(t.Context(), directory, wallet.Options{IsMoved: true})).Close(), nil)
 	return openTestWallet(t, directory)
 }
 
@@ -59,6 +57,8 @@ func TestPaymentIDsDoNotRepeatAfterARestoreOrRollback(t *testing.T) {
 		staleIDs = append(staleIDs, sendCoins(t, original.Wallet, 1).ID)
 	}
 	for _, w := range []*testWallet{rolledBack, restoreBackup(t, backup), restoreBackup(t, must(original.Backup(wallet.BackupOptions{SeedOnly: true})))} {
+		must(w.Check(t.Context(), wallet.CheckRequest{})) // The previous copy has rotated the coins.
+		rotateRestoredCoins(t, w.Wallet)
 		for range 5 {
 			requireEqual(t, "ID below 2^53", sendCoins(t, w.Wallet, 1).ID < 1<<53, true)
 		}
@@ -75,17 +75,6 @@ func TestPaymentIDsDoNotRepeatAfterARestoreOrRollback(t *testing.T) {
 		requireEqual(t, "sent count", w.Balance().Sent, 5)
 		_, err := w.History(wallet.HistoryQuery{After: wallet.OperationID(time.Now().Add(time.Hour).UnixMicro())})
 		requireError(t, err, wallet.ErrNotFound)
-	}
-}
-
-func TestSendAfterARestoreAvoidsTheCoinsOfUnclaimedPayments(t *testing.T) {
-	for _, options := range []wallet.BackupOptions{{}, {SeedOnly: true}} {
-		original, payee := createTestWallet(t, 6), createTestWallet(t, 0)
-		backup := must(original.Backup(options))
-		unclaimed := sendCoins(t, original.Wallet, 3).Payment
-		next := sendCoins(t, restoreBackup(t, backup).Wallet, 3).Payment
-		requireError(t, receivePayment(t, payee.Wallet, unclaimed).Err(), nil)
-		requireError(t, receivePayment(t, payee.Wallet, next).Err(), nil)
 	}
 }
 

@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
@@ -38,10 +39,14 @@ type Host struct {
 	// wallets is indexed by wire.Envelope.Client. Its elements never change.
 	wallets atomic.Pointer[[]*Wallet]
 	closed  chan struct{}
-	// isRestored means that a new wallet may have existed before, and own coins.
-	isRestored bool
 	// restoreSignal has an element if a restore was begun since Run last looked.
 	restoreSignal chan struct{}
+
+	// isGapSpreadDue means that a call of spreadGap is scheduled. gapSpreadMutex admits one such call.
+	isGapSpreadDue atomic.Bool
+	gapSpreadMutex sync.Mutex
+	// searchLock admits one search for the coins of all wallets.
+	searchLock *semaphore.Weighted
 
 	// replacementMutex admits one replacement of a damaged wallet.
 	replacementMutex sync.Mutex
@@ -87,12 +92,14 @@ func openHost(ctx context.Context, config walletstore.Config) (h *Host, err erro
 	if h.database, err = walletstore.Open(ctx, config); err != nil {
 		return nil, err
 	}
-	_, err = os.Stat(filepath.Join(config.Directory, walletstore.RestoredFileName))
-	h.isRestored, h.restoreSignal = !errors.Is(err, os.ErrNotExist), make(chan struct{}, 1)
+	h.searchLock, h.restoreSignal = semaphore.NewWeighted(1), make(chan struct{}, 1)
 	if err := h.connect(); err != nil {
 		return nil, errors.Join(err, h.database.Close())
 	}
 	if err := h.loadWallets(); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	if err := h.completeGaps(); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
 	return h, nil
@@ -186,10 +193,7 @@ func (h *Host) addWallet(id string, isRecovery bool) (*Wallet, error) {
 	default:
 		return nil, ErrExists
 	}
-	var entries []client.Entry
-	if isRecovery || h.isRestored || h.getUnidentifiedDamage() != nil {
-		entries = []client.Entry{{Kind: client.EntryRecreated}}
-	}
+	entries := h.buildInitialEntries(isRecovery || h.getUnidentifiedDamage() != nil)
 	store := h.database.NewStore(h.database.DeriveIdentity(id))
 	// The commit calls the wallet from another goroutine, so the wallet must exist first.
 	w := h.buildWallet(store, slices.Values(entries))

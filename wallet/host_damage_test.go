@@ -31,7 +31,7 @@ func TestRecoverWalletReplacesADamagedOne(t *testing.T) {
 	defer host.Close()
 	requireEqual(t, "damaged wallet count", len(host.ListDamagedWallets()), 0)
 	requireEqual(t, "wallet count", host.WalletCount(), 2)
-	receivePayment(t, must(host.Wallet("alice")), sendCoins(t, must(host.Wallet("bob")), 5).Payment)
+	receivePayment(t, must(host.Wallet("alice")), sendCoins(t, rotateRestoredCoins(t, must(host.Wallet("bob"))), 5).Payment)
 }
 
 func TestRecoveredWalletRepeatsItsKeyedSend(t *testing.T) {

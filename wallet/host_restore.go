@@ -57,8 +57,7 @@ func (h *Host) continueRestores(ctx context.Context) {
 	minSharedCount := 2
 	for {
 		var retry <-chan time.Time
-		restoring := slices.DeleteFunc(h.listOpenAccounts(), func(w *Wallet) bool { return !w.client.IsRestoring() || w.store.DamageErr() != nil })
-		if err := h.resumeRestores(ctx, restoring, minSharedCount); err != nil {
+		if err := h.resumeRestores(ctx, minSharedCount); err != nil {
 			retry = time.After(restoreRetryInterval)
 		} else {
 			minSharedCount = minSharedScanWallets
@@ -72,8 +71,16 @@ func (h *Host) continueRestores(ctx context.Context) {
 	}
 }
 
-// resumeRestores makes one attempt for each of wallets, in one scan if they are at least minSharedCount, and returns the first error.
-func (h *Host) resumeRestores(ctx context.Context, wallets []*Wallet, minSharedCount int) error {
+// resumeRestores makes one attempt for each wallet with an unfinished restore,
+// in one scan if they are at least minSharedCount, and returns the first error.
+func (h *Host) resumeRestores(ctx context.Context, minSharedCount int) error {
+	if err := h.searchLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer h.searchLock.Release(1)
+	wallets := slices.DeleteFunc(h.listOpenAccounts(), func(w *Wallet) bool {
+		return !w.client.IsRestoring() || w.store.DamageErr() != nil
+	})
 	if len(wallets) >= minSharedCount && h.database.HasLabels {
 		return h.restoreBySharedScan(ctx, wallets)
 	}

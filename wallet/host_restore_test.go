@@ -34,8 +34,12 @@ func TestSendDuringARestoreNeverPaysWithSpentCoins(t *testing.T) {
 		requireError(t, err, wallet.ErrNoQuorum)
 		requireEqual(t, "sent count", restored.Balance().Sent, 0)
 	})
-	requireOutcomes(t, receivePayment(t, shop.Wallet, sendCoins(t, restored, 2).Payment), "[saved saved]")
+	_, err := restored.Send(t.Context(), wallet.SendRequest{Count: 2})
+	requireError(t, err, wallet.ErrRestoredCoins)
+	receivePayment(t, restored, sendCoins(t, shop.Wallet, 1).Payment)
+	requireOutcomes(t, receivePayment(t, shop.Wallet, sendCoins(t, restored, 1).Payment), "[saved]")
 	requireError(t, restored.RestoreErr(), wallet.ErrRestoreUnfinished)
+	requireOutcomes(t, receivePayment(t, shop.Wallet, sendCoins(t, rotateRestoredCoins(t, restored), 2).Payment), "[saved saved]")
 }
 
 func TestRunningHostFindsTheCoinsOfRecreatedWallets(t *testing.T) {

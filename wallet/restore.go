@@ -37,8 +37,8 @@ type RestoreReport struct {
 // Restore creates a wallet in directory from the text of a backup or of a
 // wallet.key file, finds on the servers the coins received since, and removes the
 // coins spent since. It starts no transfer, so it never takes back a payment.
-// A coin sent after the backup and still unclaimed appears as owned, though, and
-// spending it voids that payment. It succeeds only once 13 servers have shown of each coin that it is unspent, or that it is spent.
+// The wallet has a [Gap], and its coins are restored, since a payment after the backup may contain any of them.
+// It succeeds only once 13 servers have shown of each coin that it is unspent, or that it is spent.
 //
 // After [ErrNoQuorum] or a crash the wallet exists, and reports [ErrRestoreUnfinished]. Call
 // Restore again: if directory holds the same wallet, it keeps that wallet's state and continues
@@ -172,7 +172,7 @@ func buildDamagedDataError(damageErr error) error {
 func (h *Host) checkIncludes(config walletstore.Config, backup *walletstore.Backup) (head walletstore.BackupHead, damageErr, err error) {
 	if h.database.Seed != backup.Seed || h.Fleet().ID != backup.FleetID {
 		return head, nil, buildExistsError(config, "it is not the wallet of the backup")
-	} else if config.IsHost && !h.isRestored {
+	} else if config.IsHost && !h.database.MayLackWallets() {
 		return head, nil, buildExistsError(config, "it is not a host that is being restored")
 	}
 	head, err = backup.ReadHead()

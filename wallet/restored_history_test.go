@@ -93,7 +93,7 @@ func TestHistoryTellsAReaderThatItsCursorIsMissing(t *testing.T) {
 	older := must(original.Backup(wallet.BackupOptions{}))
 	unread := sendCoins(t, original.Wallet, 1).ID
 	newer := must(original.Backup(wallet.BackupOptions{}))
-	cursor := sendCoins(t, restoreBackup(t, older).Wallet, 1).ID
+	cursor := sendCoins(t, rotateRestoredCoins(t, restoreBackup(t, older).Wallet), 1).ID
 	restored := restoreBackup(t, newer)
 	must(restored.History(wallet.HistoryQuery{After: unread}))
 	_, err := restored.History(wallet.HistoryQuery{After: cursor})

@@ -51,6 +51,8 @@ func TestOlderDatabaseFindsItsCoinsAndPaysNoKeyAgain(t *testing.T) {
 	requireError(t, w.RestoreErr(), nil)
 	_, err := w.Send(t.Context(), request)
 	requireError(t, err, wallet.ErrKeyReused)
+	requireGap(t, w.Wallet, wallet.GapOlderCopy, true, 12)
+	requireError(t, rotateRestoredCoins(t, w.Wallet).AcknowledgeGap(w.Gap().RestoreID), nil)
 	receivePayment(t, payee.Wallet, must(w.Send(t.Context(), wallet.SendRequest{Count: 12, IdempotencyKey: "invoice-2"})).Payment)
 }
 

@@ -41,6 +41,9 @@ const (
 type Options struct {
 	// Passphrase encrypts a new wallet, unless it is empty, and opens an encrypted one. Line ends around it do not count.
 	Passphrase string
+	// IsMoved states that the directory is the newest and only copy of its wallet, so that opening it begins no [Gap].
+	// Set it for one call after a deliberate move, never permanently. See [Wallet.ConfirmMove].
+	IsMoved bool
 }
 
 // Wallet is an open wallet directory, or a wallet of a [Host]. It is safe for concurrent
@@ -102,13 +105,16 @@ func generateSecret() (secret [32]byte) {
 }
 
 func buildStoreConfig(directory string, options Options) walletstore.Config {
-	return walletstore.Config{FS: fileowner.Find(directory).NewFS(directory), Directory: directory, Passphrase: options.Passphrase}
+	return walletstore.Config{
+		FS: fileowner.Find(directory).NewFS(directory), Directory: directory,
+		Passphrase: options.Passphrase, IsMoved: options.IsMoved,
+	}
 }
 
 // Open opens the wallet in directory, with the server addresses in its
 // fleet.toml. It sends nothing. The errors to expect are [ErrNotExist],
 // [ErrLocked], [ErrPassphraseRequired], [ErrWrongPassphrase] and [ErrCorrupt].
-// If wallet.db is an older copy, it logs a warning, and the wallet reports [ErrRestoreUnfinished].
+// If wallet.db is a copy, it logs a warning, and the wallet has a [Gap] and reports [ErrRestoreUnfinished].
 func Open(ctx context.Context, directory string, options Options) (*Wallet, error) {
 	h, err := openHost(ctx, buildStoreConfig(directory, options))
 	if err != nil {

@@ -37,6 +37,8 @@ const (
 	ExitWrongAmount ExitCode = 12
 	// ExitRestoreUnfinished means that the result may lack coins, because a restore was interrupted.
 	ExitRestoreUnfinished ExitCode = 13
+	// ExitRestoredCoins means that the request needs coins that a forgotten payment may contain.
+	ExitRestoredCoins ExitCode = 14
 	// ExitOutcomeUnknown means that the wallet may have forgotten a send or mint with the idempotency key.
 	ExitOutcomeUnknown ExitCode = 15
 	// ExitUnknownCursor means that the history lacks the operation after which it should be read.

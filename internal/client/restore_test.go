@@ -139,8 +139,8 @@ func TestRestoreAdoptsNoUndecidedCoinAndEveryOther(t *testing.T) {
 func TestUndecidedHeldCoinKeepsTheRestoreUnfinishedAndIsNotSent(t *testing.T) {
 	for name, script := range laterOwnerScripts {
 		t.Run(name, func(t *testing.T) {
-			f := startFakeFleet(t, 6)
-			script.listed = []coin.ID{6}
+			f := startFakeFleet(t, 7)
+			script.listed = []coin.ID{6} // A coin that the scan finds would begin a gap, and no send would take any.
 			f.setRestoreScript(script)
 			f.requireRestoreError(ErrNoQuorum)
 			var errs []error

@@ -53,6 +53,8 @@ type FS interface {
 	CopyOwner(source, path string) error
 	// CountHardLinks returns the number of names of the file path, or 1 on a system that does not report it.
 	CountHardLinks(path string) (int, error)
+	// GetFileID returns the identity of the file path, or of its target if it is a symbolic link.
+	GetFileID(path string) (FileID, error)
 	// SyncDirectory makes the entries of directory durable.
 	SyncDirectory(directory string) error
 	// GetSpace describes the file system that holds directory.

@@ -48,6 +48,8 @@ var errorKinds = []errorKind{
 	{wallet.ErrOutcomeUnknown, http.StatusConflict, "outcome_unknown"},
 	{wallet.ErrKeyReused, http.StatusConflict, "idempotency_key_reused"},
 	{wallet.ErrInsufficientCoins, http.StatusConflict, "insufficient_coins"},
+	{wallet.ErrRestoredCoins, http.StatusConflict, "restored_coins"},
+	{wallet.ErrOtherGap, http.StatusConflict, "other_gap"},
 	{wallet.ErrNotOwned, http.StatusConflict, "not_owned"},
 	{wallet.ErrPending, http.StatusConflict, "transfer_pending"},
 	{wallet.ErrSpent, http.StatusConflict, "spent"},
@@ -103,7 +105,7 @@ func (s *service) explainCancellation(err error) error {
 
 func writeError(response http.ResponseWriter, err error) errorKind {
 	kind := classifyError(err)
-	body := errorResponse{Message: err.Error(), Code: kind.code}
+	body := errorResponse{Message: addRestoredCoinsAdvice(err).Error(), Code: kind.code}
 	if incomplete, ok := errors.AsType[incompleteTransferError](err); ok {
 		body.Result = &incomplete.result
 	}

@@ -42,9 +42,16 @@ func (c *call) repairCoins() (wallet.RepairReport, error) {
 }
 
 func (c *call) rotateCoins() (wallet.TransferResult, error) {
-	ids, err := c.readAndReserveCoins()
-	if err != nil {
+	var body struct {
+		Coins    coinList `json:"coins"`
+		Restored bool     `json:"restored"`
+	}
+	if err := c.readCoinRequest(&body); err != nil {
 		return wallet.TransferResult{}, err
 	}
-	return callWithTimeout(c, c.wallet.Rotate, wallet.RotateRequest{Coins: ids, IdempotencyKey: c.getKey()})
+	if err := c.reserveWork(body.Coins, countCoins(c.wallet.Balance())); err != nil {
+		return wallet.TransferResult{}, err
+	}
+	request := wallet.RotateRequest{Coins: body.Coins, Restored: body.Restored, IdempotencyKey: c.getKey()}
+	return callWithTimeout(c, c.wallet.Rotate, request)
 }

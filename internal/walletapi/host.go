@@ -51,6 +51,9 @@ func listAdministrationRoutes() []route {
 		{http.MethodPost, "/v1" + walletPrefix + "/token", accessDaemon, nil, false, serveJSON((*call).replaceToken)},
 		{http.MethodPost, "/v1" + walletPrefix + "/close", accessDaemon, nil, false, serveJSON((*call).closeAccount)},
 		{http.MethodGet, "/v1/host/balance", accessDaemon, nil, false, serveJSON((*call).getHostBalance)},
+		{http.MethodGet, "/v1/host/gap", accessDaemon, nil, false, serveJSON((*call).getHostGap)},
+		{http.MethodPost, "/v1/host/gap/acknowledge", accessDaemon, nil, false, serveJSON((*call).acknowledgeHostGap)},
+		{http.MethodPost, "/v1/host/rotate", accessDaemon, []string{timeoutParameter}, false, serveJSON((*call).rotateHostCoins)},
 	}
 }
 

@@ -26,6 +26,27 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Balance"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/gap:
+    get:
+      operationId: getGap
+      summary: Get the restore ID, and whether the wallet may have forgotten operations
+      responses:
+        "200":
+          description: The latest gap.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Gap"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/gap/acknowledge:
+    post:
+      operationId: acknowledgeGap
+      summary: Close the gap, once no caller will repeat a send from before it
+      requestBody: {$ref: "#/components/requestBodies/Acknowledgement"}
+      responses:
+        "200":
+          description: The closed gap. A repeat succeeds.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Gap"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/coins:
     get:
       operationId: listCoins
@@ -153,7 +174,15 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/Timeout"
-      requestBody: {$ref: "#/components/requestBodies/CoinSelection"}
+      requestBody:
+        description: Without `coins` it selects the coins that are not restored or, with `restored`, those that are.
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                coins: {$ref: "#/components/schemas/CoinList"}
+                restored: {type: boolean, description: "The user's consent to void the payments that the wallet has forgotten in a gap."}
       responses:
         "200": {$ref: "#/components/responses/Transfer"}
         default: {$ref: "#/components/responses/Error"}
@@ -302,10 +331,56 @@ paths:
                   incoming: {$ref: "#/components/schemas/Count"}
                   rotating: {$ref: "#/components/schemas/Count"}
                   suspect: {$ref: "#/components/schemas/Count"}
+                  restored: {$ref: "#/components/schemas/Count"}
                   wallet_count: {$ref: "#/components/schemas/Count"}
                   restoring_count: {$ref: "#/components/schemas/Count"}
                   damaged_count: {$ref: "#/components/schemas/Count"}
                   restore_unfinished: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/host/gap:
+    description: Only on a host, for the administrator.
+    servers: [{url: "http://127.0.0.1:7480"}]
+    get:
+      operationId: getHostGap
+      summary: Get the latest gap of the whole host
+      responses:
+        "200":
+          description: The gap, whose restore ID the wallets share.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HostGap"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/host/gap/acknowledge:
+    description: Only on a host, for the administrator.
+    servers: [{url: "http://127.0.0.1:7480"}]
+    post:
+      operationId: acknowledgeHostGap
+      summary: Close the host's gap in each wallet that has it, and in those created later
+      requestBody: {$ref: "#/components/requestBodies/Acknowledgement"}
+      responses:
+        "200":
+          description: The closed gap. A repeat succeeds.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HostGap"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/host/rotate:
+    description: Only on a host, for the administrator.
+    servers: [{url: "http://127.0.0.1:7480"}]
+    post:
+      operationId: rotateHostCoins
+      summary: Rotate the restored coins of every open account
+      description: It first finishes the restores, and voids the forgotten payments that are unclaimed. A repeat rotates no coin twice.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [restored], properties: {restored: {type: boolean, enum: [true]}}}
+      responses:
+        "200":
+          description: No restored coin is left.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HostRotation"}}}
         default: {$ref: "#/components/responses/Error"}
 
   /healthz:
@@ -366,6 +441,11 @@ components:
       {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/OperationID"}}
 
   requestBodies:
+    Acknowledgement:
+      required: true
+      content:
+        application/json:
+          schema: {type: object, required: [restore_id], properties: {restore_id: {$ref: "#/components/schemas/RestoreID"}}}
     Backup:
       content:
         application/json:
@@ -455,6 +535,34 @@ components:
         coins: {$ref: "#/components/schemas/CoinList"}
         all: {type: boolean}
 
+    RestoreID: {type: string, pattern: "^[0-9a-f]{16}$", description: It changes with each gap. Before the first it is all zeros.}
+    GapCause: {type: string, enum: [restore, older_copy, copy, unexplained_transfer, move]}
+    Gap:
+      type: object
+      description: The latest return of the wallet to an earlier state. `cause` is absent before the first.
+      required: [restore_id, is_open]
+      properties:
+        restore_id: {$ref: "#/components/schemas/RestoreID"}
+        is_open: {type: boolean, description: The gap is not acknowledged.}
+        cause: {$ref: "#/components/schemas/GapCause"}
+    HostGap:
+      type: object
+      description: "`open_count` counts the wallets with an open gap, also one of their own."
+      required: [restore_id, is_open, open_count]
+      properties:
+        restore_id: {$ref: "#/components/schemas/RestoreID"}
+        is_open: {type: boolean}
+        cause: {$ref: "#/components/schemas/GapCause"}
+        open_count: {$ref: "#/components/schemas/Count"}
+    HostRotation:
+      type: object
+      description: "`saved` counts the coins that are spendable now, and `taken` those that a payee claimed first."
+      required: [wallet_count, saved, taken, pending]
+      properties:
+        wallet_count: {$ref: "#/components/schemas/Count"}
+        saved: {$ref: "#/components/schemas/Count"}
+        taken: {$ref: "#/components/schemas/Count"}
+        pending: {$ref: "#/components/schemas/Count"}
     RestoreUnfinished:
       type: boolean
       description: Present while a restore is unfinished, so that the result may lack coins or list spent ones. The daemon continues it.
@@ -468,6 +576,7 @@ components:
         incoming: {$ref: "#/components/schemas/Count"}
         rotating: {$ref: "#/components/schemas/Count"}
         suspect: {$ref: "#/components/schemas/Count"}
+        restored: {type: integer, minimum: 1, description: The owned coins that a forgotten payment may contain. No send takes them.}
         restore_unfinished: {$ref: "#/components/schemas/RestoreUnfinished"}
     Coin:
       type: object
@@ -477,6 +586,7 @@ components:
         generation: {$ref: "#/components/schemas/Generation"}
         state: {$ref: "#/components/schemas/CoinState"}
         suspect_servers: {$ref: "#/components/schemas/ServerList"}
+        is_restored: {type: boolean, description: A forgotten payment may contain the coin.}
     CoinPage:
       type: object
       description: The last page has no `next`.
@@ -644,6 +754,8 @@ components:
             - idempotency_key_reused
             - outcome_unknown
             - insufficient_coins
+            - restored_coins
+            - other_gap
             - not_owned
             - transfer_pending
             - spent

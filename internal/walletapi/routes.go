@@ -29,6 +29,8 @@ func listWalletRoutes() []route {
 	timeout := []string{timeoutParameter}
 	return []route{
 		{http.MethodGet, "/v1/balance", accessWallet, nil, false, serveJSON((*call).getBalance)},
+		{http.MethodGet, "/v1/gap", accessWallet, nil, false, serveJSON((*call).getGap)},
+		{http.MethodPost, "/v1/gap/acknowledge", accessWallet, nil, false, serveJSON((*call).acknowledgeGap)},
 		{http.MethodGet, "/v1/coins", accessWallet, []string{"from", "limit", "state"}, false, serveJSON((*call).listCoins)},
 		{http.MethodGet, "/v1/history", accessWallet, []string{"before", "after", "limit"}, false, serveJSON((*call).listHistory)},
 		{http.MethodGet, "/v1/history/{id}", accessWallet, nil, false, serveJSON((*call).getOperation)},

@@ -34,6 +34,9 @@ type Database struct {
 	file   *file
 	// lostKeys holds the tags of the idempotency keys that a rollback or damage removed. Its map is replaced, never changed.
 	lostKeys atomic.Pointer[map[treefile.Tag]bool]
+	// gap and mayLackWallets change under keyFileMutex.
+	gap            atomic.Pointer[Gap]
+	mayLackWallets atomic.Bool
 	// salvagedStores holds the named wallets that loaded as damaged, until the first creation. It then belongs to the writer.
 	salvagedStores []*Store
 	// workers counts the goroutines that commit or run callbacks. An idle Database has none.
@@ -46,6 +49,8 @@ type Database struct {
 	mutex sync.Mutex
 	// awaited lists the stores with a queued callback, and hinted those with other queued changes.
 	awaited, hinted []*Store
+	// committing lists the stores of the running commit.
+	committing []*Store
 	// dueHintCount is the number of stores at the start of hinted that have waited for hintDelay.
 	dueHintCount        int
 	hintTimer           *time.Timer
@@ -107,6 +112,20 @@ func (d *Database) SetPassphrase(passphrase string) error {
 		return err
 	}
 	return writeKeyFile(&d.config, d.Key, passphrase)
+}
+
+// Sync returns once everything queued earlier in any Store is synced.
+func (d *Database) Sync() error {
+	d.mutex.Lock()
+	stores := slices.Concat(d.awaited, d.hinted, d.committing)
+	d.mutex.Unlock()
+	var synced sync.WaitGroup
+	for _, store := range stores {
+		synced.Add(1)
+		store.enqueue(func(error) { synced.Done() }, func() {}) // The error is that of d, or the damage of one wallet.
+	}
+	synced.Wait()
+	return d.Err()
 }
 
 // Failed returns a channel that is closed when a commit has failed. Err then returns the error.
@@ -191,6 +210,7 @@ func (d *Database) runWriter() {
 		for _, batch := range batches {
 			batch.store.complete(batch.queue, cmp.Or(d.err, batch.store.DamageErr()))
 		}
+		d.committing = d.committing[:0]
 	}
 	d.isWriting = false
 }
@@ -214,7 +234,7 @@ func (d *Database) takeBatches() (batches []batch) {
 	for _, store := range append(d.awaited, d.hinted[:hintCount]...) {
 		if store.queue.isAwaited || store.queue.isHinted {
 			batches, store.queue = append(batches, batch{store, store.queue}), queue{}
-			store.isCommitting = true
+			store.isCommitting, d.committing = true, append(d.committing, store)
 		}
 	}
 	d.awaited, d.hinted, d.dueHintCount = nil, d.hinted[hintCount:], d.dueHintCount-hintCount

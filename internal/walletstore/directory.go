@@ -56,6 +56,8 @@ type Config struct {
 	Passphrase string
 	// IsHost selects a directory of many named wallets.
 	IsHost bool
+	// IsMoved makes Open take a copied database for the newest and only one, unless the commit log refutes that.
+	IsMoved bool
 	// Key, unless it is nil, replaces the key file in Open. [Database.SetPassphrase] then creates that file.
 	Key *Key
 }
@@ -156,7 +158,7 @@ func replaceDatabase(ctx context.Context, config *Config, backup *Backup) error 
 		if err != nil {
 			return err
 		}
-		return config.addLostKeys(append(i.lostKeys, loggedKeys...))
+		return config.resetRollbackRecord(i.gap, append(i.lostKeys, loggedKeys...))
 	})
 	if err == nil {
 		err = vfs.WriteFile(config.FS, config.getPath(importedFleetFileName), backup.FleetFile)
@@ -241,7 +243,7 @@ func readKeyFile(config *Config) (Key, error) {
 // Open locks the directory, migrates one of an earlier release, and returns its Database. The
 // errors to expect are [ErrNotExist], [vfs.ErrLocked], [ErrPassphraseRequired],
 // [ErrWrongPassphrase] and [ErrCorrupt]; none of them changes a file.
-// If the database is an older copy, each wallet gets an unfinished restore, and the keys of the lost payments are refused.
+// If the database is a copy, each wallet gets a gap, and the keys of the payments that are known to be lost are refused.
 func Open(ctx context.Context, config Config) (*Database, error) {
 	key, err := readKeyFile(&config)
 	if err != nil {

@@ -28,6 +28,9 @@ func importBackup(ctx context.Context, config *Config, fileName string, backup *
 func buildImport(ctx context.Context, backup *Backup, finish func(*importer) error) func(*treefile.File) error {
 	return func(tree *treefile.File) error {
 		i := &importer{file: &file{tree, deriveFileKeys(&backup.Seed)}, backup: backup, names: map[string]bool{}}
+		if backup.IsRestore {
+			i.gap = buildReplacementGap()
+		}
 		if err := i.run(ctx); err != nil {
 			return err
 		}
@@ -47,6 +50,8 @@ type importer struct {
 	entries      []client.Entry
 	indexKeys    [][indexKeySize]byte
 	lostKeys     []treefile.Tag
+	// gap is that of every wallet, in a restore.
+	gap Gap
 }
 
 func (i *importer) getNumber() walletNumber { return i.walletCount - 1 }
@@ -125,6 +130,7 @@ func (i *importer) finishWallet(t transaction) error {
 	entries := i.entries
 	if i.backup.IsRestore {
 		entries = append(entries, replayEntries(&i.header.Seed, slices.Values(entries)).BuildRecreationEntries()...)
+		entries = append(entries, i.gap.buildEntry())
 	}
 	i.header.baseSize = computeBaseSize(entries)
 	return errors.Join(t.appendEntries(i.getNumber(), &i.header, entries), t.putHeader(i.getNumber(), &i.header))

@@ -8,30 +8,47 @@ import (
 	"log/slog"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
 )
 
 const (
 	rollbackFileName    = "wallet.rollback"
-	rollbackFileVersion = 1
+	rollbackFileVersion = 2
 )
 
 // rollbackRecord is the content of the file rollbackFileName.
 type rollbackRecord struct {
 	Version int `json:"version"`
-	// IsRestoreDue means that some wallet may not have its unfinished restore yet.
+	// IsRestoreDue means that some wallet may not have Gap yet.
 	IsRestoreDue bool `json:"restore_due"`
 	// LostKeys is the concatenated tags of the keys of the lost sends and mints.
 	LostKeys []byte `json:"lost_keys"`
+	Gap      Gap    `json:"gap"`
+	// HadRestoredFile means that the file RestoredFileName is older than Gap.
+	HadRestoredFile bool `json:"had_restored_file"`
+	// DatabaseID is that of the database when it was last opened.
+	DatabaseID vfs.FileID `json:"database_id"`
 }
 
-// handleRollback starts the commit log and sets d.lostKeys. If the database is an older copy, it begins a restore in every wallet.
+// beginGap makes a new gap due. If one is still due, the new one replaces it, and is not one that a move explains.
+func (r *rollbackRecord) beginGap(cause client.GapCause, hasRestoredFile bool) {
+	if r.IsRestoreDue {
+		cause = ledger.CauseOlderCopy
+	}
+	r.Gap, r.HadRestoredFile, r.IsRestoreDue = r.Gap.BuildNext(GenerateRestoreID(), cause), hasRestoredFile, true
+}
+
+// handleRollback starts the commit log, and reads the rollback record into d. If the
+// database is an older copy, or a copy of the file that was last opened, it begins a gap in every wallet.
 func (d *Database) handleRollback() error {
 	record, err := d.config.readRollbackRecord()
 	if err != nil {
 		return err
 	}
+	_, err = d.config.FS.CountHardLinks(d.config.getPath(RestoredFileName))
+	d.mayLackWallets.Store(d.IsHost && !errors.Is(err, fs.ErrNotExist))
 	err = d.file.tree.OpenCommitLog(d.config.FS, func(rows *treefile.Transaction, lostTags treefile.TagCounts) error {
 		// A backfill gives a key the count of a later commit than its own.
 		storedTags, err := d.listStoredKeyTags(rows, 0)
@@ -44,7 +61,7 @@ func (d *Database) handleRollback() error {
 		slog.Warn("the database is an older copy: later history is lost, its idempotency keys are refused, and a restore will find the coins",
 			"path", d.config.getPath(databaseFileName), "lost_keys", len(lostTags))
 		record.LostKeys = append(record.LostKeys, joinTags(listUnreleasedTags(lostTags))...)
-		record.IsRestoreDue = true
+		record.beginGap(ledger.CauseOlderCopy, true)
 		return d.config.writeRollbackRecord(record)
 	})
 	if err != nil {
@@ -54,14 +71,40 @@ func (d *Database) handleRollback() error {
 	if err := d.backfillCommitLog(); err != nil {
 		return err
 	}
+	if err := d.detectCopy(&record); err != nil {
+		return err
+	}
+	d.gap.Store(new(record.Gap))
 	if !record.IsRestoreDue {
 		return nil
 	}
-	if err := d.beginRestores(); err != nil {
+	if err := d.beginRestores(record.Gap); err != nil {
 		return err
 	}
 	record.IsRestoreDue = false
 	return d.config.writeRollbackRecord(record)
+}
+
+// detectCopy stores the FileID of the database in record. If that had another one, it also makes a gap due.
+func (d *Database) detectCopy(record *rollbackRecord) error {
+	path := d.config.getPath(databaseFileName)
+	id, err := d.config.FS.GetFileID(path)
+	if err != nil || id == record.DatabaseID {
+		return err
+	}
+	isCopy := id.Differs(record.DatabaseID) && !d.config.IsMoved
+	if isCopy && !record.IsRestoreDue {
+		slog.Warn("the database is a copy, which may lack later operations, so a restore will find the coins; "+
+			"if it is the newest and only copy, confirm the move", "path", path)
+		record.beginGap(ledger.CauseCopy, d.MayLackWallets())
+	}
+	record.DatabaseID = id
+	err = d.config.writeRollbackRecord(*record)
+	if err != nil && !isCopy && !d.config.IsMoved { // The first start after an upgrade must also work on a full disk.
+		slog.Warn("the identity of the database is not stored, so a copy may go unnoticed", "path", path, "error", err)
+		return nil
+	}
+	return err
 }
 
 func (c *Config) readRollbackRecord() (record rollbackRecord, err error) {
@@ -70,10 +113,19 @@ func (c *Config) readRollbackRecord() (record rollbackRecord, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return rollbackRecord{Version: rollbackFileVersion}, nil
 	}
-	if err == nil && (json.Unmarshal(text, &record) != nil || record.Version != rollbackFileVersion || len(record.LostKeys)%len(treefile.Tag{}) != 0) {
-		err = fmt.Errorf("%s is not a rollback record of version %d; removing it frees the idempotency keys that an older %s has lost", path, rollbackFileVersion, databaseFileName)
+	if err != nil {
+		return record, err
 	}
-	return record, err
+	err = json.Unmarshal(text, &record)
+	if err != nil || record.Version < 1 || record.Version > rollbackFileVersion || len(record.LostKeys)%tagSize != 0 {
+		return record, fmt.Errorf("%s is not a rollback record of version 1 to %d; removing it frees the idempotency keys "+
+			"that an older %s has lost", path, rollbackFileVersion, databaseFileName)
+	}
+	if record.IsRestoreDue && record.Gap.RestoreID == 0 { // Version 1 has no gap.
+		record.beginGap(ledger.CauseOlderCopy, true)
+	}
+	record.Version = rollbackFileVersion
+	return record, nil
 }
 
 func (c *Config) writeRollbackRecord(record rollbackRecord) error {
@@ -94,18 +146,27 @@ func (c *Config) addLostKeys(tags []treefile.Tag) error {
 	return c.writeRollbackRecord(record)
 }
 
-// beginRestores gives each wallet an unfinished restore, as [Create] does for a backup. A damaged one gets it with its replacement.
-func (d *Database) beginRestores() error {
-	if d.IsHost {
-		if err := vfs.WriteFile(d.config.FS, d.config.getPath(RestoredFileName), nil); err != nil {
-			return err
-		}
+// resetRollbackRecord durably prepares the record for a new database with gap. It keeps the lost keys, and adds tags.
+func (c *Config) resetRollbackRecord(gap Gap, tags []treefile.Tag) error {
+	record, err := c.readRollbackRecord()
+	if err != nil {
+		return err
+	}
+	lostKeys := append(record.LostKeys, joinTags(tags)...)
+	return c.writeRollbackRecord(rollbackRecord{Version: rollbackFileVersion, LostKeys: lostKeys, Gap: gap})
+}
+
+// beginRestores begins gap in each wallet, as [Create] does for a backup. A damaged one gets a gap with its replacement.
+func (d *Database) beginRestores(gap Gap) error {
+	if err := d.setMayLackWallets(true); err != nil {
+		return err
 	}
 	for number, isDone := walletNumber(0), false; !isDone; {
 		err := d.file.update(func(t transaction) error {
 			walletCount := walletNumber(t.rows.Sequence())
 			for end := min(number+importBatchSize, walletCount); number < end; number++ {
-				if err := convertTreeError(t.rows.RunAtomically(func() error { return t.beginRestore(number) })); err != nil && !errors.Is(err, ErrCorrupt) {
+				err := convertTreeError(t.rows.RunAtomically(func() error { return t.beginRestore(number, gap) }))
+				if err != nil && !errors.Is(err, ErrCorrupt) {
 					return err
 				}
 			}
@@ -119,7 +180,7 @@ func (d *Database) beginRestores() error {
 	return nil
 }
 
-func (t transaction) beginRestore(number walletNumber) error {
+func (t transaction) beginRestore(number walletNumber, gap Gap) error {
 	h, err := t.readHeader(number)
 	if err != nil {
 		return err
@@ -128,10 +189,10 @@ func (t transaction) beginRestore(number walletNumber) error {
 	if err != nil {
 		return err
 	}
-	return t.appendRestoreStart(number, &h, entries)
+	return t.appendRestoreStart(number, &h, entries, gap)
 }
 
-// appendRestoreStart appends entries and then the entry that starts a restore, and writes h.
-func (t transaction) appendRestoreStart(number walletNumber, h *header, entries []client.Entry) error {
-	return errors.Join(t.appendEntries(number, h, append(entries, client.Entry{Kind: client.EntryRecreated})), t.putHeader(number, h))
+// appendRestoreStart appends entries and then the entry that begins gap, and writes h.
+func (t transaction) appendRestoreStart(number walletNumber, h *header, entries []client.Entry, gap Gap) error {
+	return errors.Join(t.appendEntries(number, h, append(entries, gap.buildEntry())), t.putHeader(number, h))
 }

@@ -65,7 +65,7 @@ func (s *Store) Replace() (*Store, iter.Seq[client.Entry], error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	salvaged.entries = append(salvaged.entries, client.Entry{Kind: client.EntryRecreated})
+	salvaged.entries = append(salvaged.entries, buildReplacementGap().buildEntry())
 	salvaged.replaced = s
 	replacement := s.database.NewStore(s.GetCurrentIdentity())
 	replacement.create(salvaged)
@@ -75,14 +75,15 @@ func (s *Store) Replace() (*Store, iter.Seq[client.Entry], error) {
 // markReplaced gives the wallet number an unfinished restore, since it returns to service if its replacement loses its name.
 // It ignores damage of the header or the ledger, since a load of that wallet meets it too.
 func (t transaction) markReplaced(number walletNumber) error {
-	err := convertTreeError(t.rows.RunAtomically(func() error { return t.beginRestore(number) }))
+	gap := buildReplacementGap()
+	err := convertTreeError(t.rows.RunAtomically(func() error { return t.beginRestore(number, gap) }))
 	if errors.Is(err, ErrCorrupt) {
 		err = convertTreeError(t.rows.RunAtomically(func() error {
 			h, err := t.readHeader(number)
 			if err != nil {
 				return err
 			}
-			return t.appendRestoreStart(number, &h, nil)
+			return t.appendRestoreStart(number, &h, nil, gap)
 		}))
 	}
 	if errors.Is(err, ErrCorrupt) {

@@ -8,10 +8,12 @@ run_setup wallet receive first --dir shop
 is_control || cp earlier.db payer/wallet.db
 run_setup wallet resume --dir payer
 repeat_send() { "$lodestone" wallet send 3 --dir "$1" --out "$1.payment" --yes --idempotency-key invoice-1 && "$lodestone" wallet receive "$1.payment" --dir shop; }
+close_gap payer
 repeat_send payer
 [ "$(get_owned_count shop)" = 3 ] || abort_case "the original wallet paid the key again"
 run_setup wallet backup payer.backup --dir payer
 run_setup wallet restore payer.backup --dir restored
+close_gap restored
 repeat_send restored
 owned_count=$(get_owned_count shop)
 [ "$owned_count" = 3 ] || fail "the payee got $owned_count coins under one idempotency key for 3 coins, although the backup is newer than the payment"

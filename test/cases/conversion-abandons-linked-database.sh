@@ -19,6 +19,7 @@ ls -l payer
 link_directory
 run_setup wallet resume --dir payer; "$lodestone" wallet check --dir payer | tail -n 1
 payer_count=$(get_owned_count payer)
+close_gap payer
 "$lodestone" wallet send 3 --dir payer --out second --yes --idempotency-key invoice-1 && "$lodestone" wallet receive second --dir shop
 shop_count=$(get_owned_count shop)
 [ "$payer_count" = 12 ] && [ "$shop_count" = 3 ] || fail "the link's target has $payer_count of the 12 saved coins, and one idempotency key for 3 coins paid $shop_count"

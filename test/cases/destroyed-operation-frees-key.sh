@@ -28,6 +28,7 @@ start_daemon host
 is_control || [ "$(call_api /wallets/alice/v1/history | jq -r .code)" = data_damaged ] || abort_case "the history is not damaged"
 call_api /v1/wallets --fail -d '{"id":"alice","recover":true}' >/dev/null || abort_case "recover failed"
 echo "sends in the history: $(call_api '/wallets/alice/v1/history?limit=1000' | jq '.operations | map(select(.kind == "send")) | length')"
+close_hosted_gap alice
 send_invoice 5 >second || { echo "PASS: the repeated send is refused"; exit 0; }
 "$lodestone" wallet receive second --dir shop
 owned_count=$(get_owned_count shop)

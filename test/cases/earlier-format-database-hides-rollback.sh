@@ -17,6 +17,7 @@ cp earlier.db payer/wallet.db
 run_setup wallet resume --dir payer; cat setup.log
 "$lodestone" wallet check --dir payer | tail -n 1
 payer_count=$(get_owned_count payer)
+close_gap payer
 "$lodestone" wallet send 3 --dir payer --out second --yes --idempotency-key invoice-1 && "$lodestone" wallet receive second --dir shop
 shop_count=$(get_owned_count shop)
 [ "$payer_count" = 12 ] && [ "$shop_count" = 3 ] || fail "the wallet lists $payer_count of its 12 coins, and one idempotency key for 3 coins paid $shop_count"

@@ -8,6 +8,7 @@ run_setup wallet send 3 --dir payer --out first --yes --idempotency-key invoice-
 run_setup wallet receive first --dir shop
 is_control || { rm -r payer; mv earlier payer; }
 "$lodestone" wallet check --dir payer | tail -n 1
+rotate_restored_coins payer
 "$lodestone" wallet send 3 --dir payer --out second --yes --idempotency-key invoice-1 || { echo "PASS: the repeated send is refused"; exit 0; }
 "$lodestone" wallet receive second --dir shop
 owned_count=$(get_owned_count shop)

@@ -15,6 +15,7 @@ for page in pages: data[page:page + 4096] = bytes(4096)"
 start_daemon host || { cat serve.log; echo "ERROR: the host does not start"; exit 2; }
 call_api /wallets/alice/v1/balance
 call_api /v1/wallets --fail -d '{"id":"alice","recover":true}' >/dev/null || { echo "ERROR: recover failed"; exit 2; }
+close_hosted_gap alice
 send_order >second || { echo "PASS: the repeated send is refused: $(jq -r .code response.json)"; exit 0; }
 "$lodestone" wallet receive second --dir shop
 owned_count=$("$lodestone" wallet balance --dir shop --json | jq .owned)

@@ -23,6 +23,7 @@ start_daemon host
 stop_daemon
 run_setup wallet restore --hosted host.backup --dir restored; cp -p host/*.token host/tokens.db restored/
 start_daemon restored
+close_hosted_gap alice
 call_api /wallets/alice/v1/send -H 'Idempotency-Key: withdrawal' -d '{"count":5}' >response.json
 if jq -er .payment response.json >withdrawal && "$lodestone" wallet receive withdrawal --dir payee; then
 	fail "the restored host reopened the closed account, and spent the 5 coins of the exported wallet"

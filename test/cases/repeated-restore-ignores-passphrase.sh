@@ -16,5 +16,6 @@ if ! is_control; then
 	[ $exit_code = 3 ] || abort_case "the first restore exits $exit_code, expected 3"
 fi
 "$lodestone" wallet restore payer.backup --dir restored --passphrase-file passphrase.txt || { echo "PASS: restore refused the passphrase with exit code $?"; exit 0; }
+rotate_restored_coins restored --passphrase-file passphrase.txt
 "$lodestone" wallet send 5 --dir restored --out payment.txt --yes </dev/null && fail "restore --passphrase-file exited 0, but the wallet sends without a passphrase"
 echo "PASS: the wallet requires the passphrase"

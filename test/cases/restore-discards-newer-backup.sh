@@ -17,6 +17,7 @@ rm -r payer
 "$lodestone" wallet restore friday.backup --dir standby || { echo "PASS: restore refused the directory with exit code $?"; exit 0; }
 echo "balance: $("$lodestone" wallet balance --dir standby --json)"
 "$lodestone" wallet history --dir standby
+close_gap standby
 "$lodestone" wallet send 3 --dir standby --out repeat.txt --yes --idempotency-key order-17 || { echo "PASS: the repeated send was refused"; exit 0; }
 "$lodestone" wallet receive repeat.txt --dir payee
 owned_count=$(get_owned_count payee)

@@ -9,6 +9,7 @@ run_setup wallet receive first.txt --dir payee
 rm payer/wallet.key payer/wallet.db
 [ "${CONTROL:-0}" != 1 ] || cp older.db payer/wallet.db
 "$lodestone" wallet restore payer.backup --dir payer || { echo "PASS: the restore refuses the directory"; exit 0; }
+close_gap payer
 "$lodestone" wallet send 3 --dir payer --out second.txt --yes --idempotency-key order-17 && "$lodestone" wallet receive second.txt --dir payee
 payee_count=$("$lodestone" wallet balance --dir payee --json | jq .owned)
 [ "$payee_count" = 3 ] || fail "the payee got $payee_count coins under one idempotency key for 3, although the directory's commit log had that key"

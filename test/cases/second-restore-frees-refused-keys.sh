@@ -8,7 +8,7 @@ damage_and_restore() {
 	dd if=/dev/zero of="$1/wallet.db" bs=4096 count=2 conv=notrunc status=none
 	mkdir "$2"; cp "$1/wallet.db.commits" "$2"
 	[ "${CONTROL:-0}" != 1 ] || [ ! -e "$1/wallet.rollback" ] || cp "$1/wallet.rollback" "$2"
-	run_setup wallet restore payer.backup --dir "$2"
+	run_setup wallet restore payer.backup --dir "$2"; close_gap "$2"
 }
 send_order first || exit 2
 damage_and_restore first second; send_order second && fail "the first restore freed the key"

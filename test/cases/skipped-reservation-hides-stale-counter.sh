@@ -3,7 +3,7 @@
 # from between the mints. That wallet then mints 10 coins, once. Expected: the votes at next_id refuse it, and the key signs no second owner.
 # CONTROL=1 keeps the current counter. Needs root and nft.
 case_directory=$(realpath "$(dirname "$0")"); . "$case_directory/common.bash"; . "$case_directory/daemon.bash"; . "$case_directory/faults.bash"
-create_wallets first second; mint_coins second 5; cp -a first first-copy
+create_wallets first second; mint_coins second 5; cp -a first first-copy; confirm_move first-copy
 counter=fleet/mint-key.toml.counter
 ports=$(sed -n "s/^address = '.*:\(.*\)'/\1/p" fleet/fleet.toml | tail -n +9 | paste -sd,)
 has_reserved() { ! cmp -s previous.counter $counter; }

@@ -17,11 +17,13 @@ data[pages[len(pages) // 2] + 100] ^= 1 # One bit of a leaf of the index."
 	call_api /wallets/alice/v1/receive -H 'Idempotency-Key: again' -H 'Content-Type: text/plain' --data-binary @payment-alice | grep -q data_damaged || { echo "ERROR: the damage went unnoticed"; exit 2; }
 	recover_wallet
 fi
+close_hosted_gap alice
 send_order >first || exit 2
 run_setup wallet receive first --dir shop; stop_daemon
 edit_database host/wallet.db "
 for page in {page for page, _, key, _ in rows if key[:4] in (struct.pack('>I', $wallet_number), b'\xff' * 4)}: data[page:page + 4096] = bytes(4096)"
 start_daemon host || exit 2; call_api /wallets/alice/v1/balance; recover_wallet
+close_hosted_gap alice
 send_order >second || { echo "PASS: the repeated send is refused: $(jq -r .code response.json)"; exit 0; }
 "$lodestone" wallet receive second --dir shop
 owned_count=$("$lodestone" wallet balance --dir shop --json | jq .owned)

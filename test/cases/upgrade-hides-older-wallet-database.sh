@@ -14,6 +14,7 @@ run_setup wallet receive first --dir shop; mint_coins payer 4
 cp earlier.db payer/wallet.db
 "$lodestone" wallet resume --dir payer; "$lodestone" wallet check --dir payer | tail -n 2
 payer_count=$(get_owned_count payer)
+close_gap payer
 "$lodestone" wallet send 3 --dir payer --out second --yes --idempotency-key invoice-1 && run_setup wallet receive second --dir shop
 shop_count=$(get_owned_count shop)
 [ "$shop_count" = 3 ] && [ "$payer_count" = 11 ] ||

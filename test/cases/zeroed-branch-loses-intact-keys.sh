@@ -17,6 +17,7 @@ else: data[page:page + 4096] = bytes(4096)"
 start_daemon host || { cat serve.log; echo "ERROR: the host does not start"; exit 2; }
 call_api /metrics | grep '^lodestone_wallet_damaged'
 call_api /v1/wallets --fail -d '{"id":"alice","recover":true}' >/dev/null || { echo "ERROR: recover failed"; exit 2; }
+close_hosted_gap alice
 second_id=$(send_order); stop_daemon
 [[ $second_id == "$first_id" || $second_id == idempotency_key_reused ]] || fail "the key made payment $first_id and then $second_id, although its row is intact"
 echo "PASS: the key pays once"

@@ -253,6 +253,10 @@ func (s *scenario) checkRestoredCopy() {
 	if _, err := wallet.Restore(s.t.Context(), directory, s.backup, wallet.RestoreOptions{}); !errors.Is(err, wallet.ErrNoQuorum) {
 		must(0, err)
 	}
+	if s.request.kind == wallet.KindSend {
+		w := must(wallet.Open(s.t.Context(), directory, wallet.Options{}))
+		must(0, errors.Join(must(w.Rotate(s.t.Context(), wallet.RotateRequest{Restored: true})).Err(), w.Close()))
+	}
 	restored := s.newDriver(directory)
 	defer restored.releaseDirectory()
 	result := must(restored.makeCall(s.request))

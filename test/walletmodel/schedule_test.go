@@ -114,6 +114,7 @@ func (s *schedule) sendPayment() *paymentModel {
 		m.payerIndex = (m.payerIndex + 1) % walletCount
 	}
 	s.useWallet(m.payerIndex, func(w *wallet.Wallet) {
+		s.requireSuccess("rotate", must(w.Rotate(s.t.Context(), wallet.RotateRequest{Restored: true})).Err())
 		sent := must(w.Send(s.t.Context(), wallet.SendRequest{Count: count}))
 		m.id, m.text = sent.ID, sent.Payment.Encode()
 		for _, item := range must(w.Coins(wallet.CoinQuery{State: wallet.StateSent})).Coins {

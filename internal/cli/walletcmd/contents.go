@@ -37,6 +37,7 @@ func printBalance(command *cobra.Command, _ []string, w *wallet.Wallet) error {
 
 func writeBalance(text *bytes.Buffer, balance wallet.Balance) {
 	fmt.Fprintf(text, "%s owned\n", formatCoinCount(balance.Owned))
+	writeNonzero(text, balance.Restored, "of these restored, and not spendable ('rotate --restored' changes this)")
 	writeNonzero(text, balance.Sent, "sent and not seen claimed ('check' updates this)")
 	writeNonzero(text, balance.Incoming, "incoming ('resume' finishes this)")
 	writeNonzero(text, balance.Rotating, "being rotated or taken back ('resume' finishes this)")
@@ -65,7 +66,11 @@ func newListCommand() *cobra.Command {
 			return cli.PrintResult(command, page, func(text *bytes.Buffer) {
 				rows := []string{"COIN\tGENERATION\tSTATE\tSUSPECT SERVERS"}
 				for _, item := range page.Coins {
-					rows = append(rows, fmt.Sprintf("%d\t%d\t%s\t%s", item.ID, item.Generation, item.State, formatServers(item.SuspectServers)))
+					state := item.State
+					if item.IsRestored {
+						state += ", restored"
+					}
+					rows = append(rows, fmt.Sprintf("%d\t%d\t%s\t%s", item.ID, item.Generation, state, formatServers(item.SuspectServers)))
 				}
 				writeTable(text, rows)
 				if page.Next != 0 {

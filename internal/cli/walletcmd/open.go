@@ -32,6 +32,8 @@ var exitCodes = []struct {
 	{wallet.ErrStorage, cli.ExitFailure},
 	{wallet.ErrInvalidRequest, cli.ExitUsage},
 	{wallet.ErrNotEmpty, cli.ExitUsage},
+	{wallet.ErrOtherGap, cli.ExitUsage},
+	{wallet.ErrRestoredCoins, cli.ExitRestoredCoins},
 	{wallet.ErrKeyReused, cli.ExitUsage},
 	{wallet.ErrNoQuorum, cli.ExitNoQuorum},
 	{context.DeadlineExceeded, cli.ExitNoQuorum},
@@ -62,7 +64,7 @@ type runFunc = func(command *cobra.Command, arguments []string) error
 // mapErrors returns run with an exit code on each error of package wallet.
 func mapErrors(run runFunc) runFunc {
 	return func(command *cobra.Command, arguments []string) error {
-		err := convertLogsToWarnings(command, func() error { return run(command, arguments) })
+		err := convertLogsToWarnings(command, func() error { return addRestoredCoinsAdvice(run(command, arguments)) })
 		if errors.Is(err, context.Canceled) {
 			return fmt.Errorf("interrupted (%w); nothing is lost, run the command again to finish", err)
 		}

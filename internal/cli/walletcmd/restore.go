@@ -19,7 +19,8 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore {FILE | -}",
 		Short: "Recreate a wallet from a backup",
 		Long: `Create a wallet from a backup or a wallet.key file, find the coins received since, and
-remove those spent since. It takes back no payment. If it is interrupted, run it again.`,
+remove those spent since. It takes back no payment. If it is interrupted, run it again.
+The coins can be sent after 'rotate --restored'.`,
 		Example: "  lodestone wallet restore payer.backup --dir payer\n  lodestone wallet restore seed.txt --fleet fleet.toml --dir payer",
 		Args:    cobra.ExactArgs(1),
 		RunE:    mapErrors(runRestore),
@@ -76,7 +77,7 @@ func runRestore(command *cobra.Command, arguments []string) (err error) {
 		fmt.Fprintf(text, "Restored the wallet in %s: %s added from the servers, %d removed as spent.\n",
 			directory, formatCoinCount(report.Found), report.Removed)
 		writeBalance(text, report.Balance)
-		text.WriteString("A payment made after the backup and not yet claimed counts as owned; spending its coins voids it.\n")
+		text.WriteString("A payment made after the backup stays claimable until you run " + rotateRestoredCommand + ".\n")
 	})
 }
 

@@ -72,28 +72,46 @@ func describeCancel(request wallet.CancelRequest) string {
 }
 
 func newRotateCommand() *cobra.Command {
+	var request wallet.RotateRequest
 	command := &cobra.Command{
 		Use:   "rotate",
 		Short: "Replace the secrets of owned coins",
 		Long: `Transfer owned coins to this wallet, which replaces their secrets and clears an
-abandoned transfer. Sent coins are left alone. The new secrets derive from the same
-seed: if the seed or a backup has leaked, send the coins to a new wallet instead.`,
-		Example: "  lodestone wallet rotate\n  lodestone wallet rotate --coins 17",
+abandoned transfer. Sent and restored coins are left alone. The new secrets derive from the
+same seed: if the seed or a backup has leaked, send the coins to a new wallet instead.
+
+--restored rotates the restored coins instead, also those of a whole host. That makes them
+spendable, and voids each unclaimed payment that the wallet has forgotten.`,
+		Example: "  lodestone wallet rotate\n  lodestone wallet rotate --coins 17\n  lodestone wallet rotate --restored",
 		Args:    cobra.NoArgs,
-		RunE: runWithWallet(func(command *cobra.Command, _ []string, w *wallet.Wallet) error {
-			ids, err := getCoins(command)
-			if err != nil {
-				return err
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if request.Restored && isHost(command) {
+				return runWithHost(rotateHostCoins)(command, arguments)
 			}
-			return runTransfer(command, w, "Rotated", w.Rotate, wallet.RotateRequest{
-				Coins: ids, IdempotencyKey: getString(command, idempotencyKeyFlag), Deferral: &wallet.Deferral{},
-			})
-		}),
+			return runWithWallet(func(command *cobra.Command, _ []string, w *wallet.Wallet) error {
+				return runRotate(command, w, request)
+			})(command, arguments)
+		},
 	}
+	command.Flags().BoolVar(&request.Restored, restoredFlag, false, "rotate the restored coins, which voids forgotten payments")
 	addCoinsFlag(command, "rotate only the coins with these `IDs`")
 	addIdempotencyKeyFlag(command)
 	addTimeoutFlag(command)
+	cli.AddConfirmationFlag(command)
 	return command
+}
+
+func runRotate(command *cobra.Command, w *wallet.Wallet, request wallet.RotateRequest) (err error) {
+	if request.Coins, err = getCoins(command); err != nil {
+		return err
+	}
+	if request.Restored {
+		if err := cli.Confirm(command, rotateRestoredPrompt); err != nil {
+			return err
+		}
+	}
+	request.IdempotencyKey, request.Deferral = getString(command, idempotencyKeyFlag), &wallet.Deferral{}
+	return runTransfer(command, w, "Rotated", w.Rotate, request)
 }
 
 func newResumeCommand() *cobra.Command {

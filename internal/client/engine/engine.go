@@ -7,6 +7,7 @@ import (
 	cryptorand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -108,15 +109,22 @@ func (e *Engine) Now() time.Duration { return e.Config.Host.Now() }
 
 // Commit applies entries and stores them. If then is not nil, it runs under the
 // lock once they are synced. A storage failure closes the Engine.
+// An entry that the wallet cannot explain begins a gap, in the same write.
 func (e *Engine) Commit(entries []ledger.Entry, then func()) {
+	evidence := ledger.EvidenceNone
 	for index := range entries {
 		entry := &entries[index]
 		if entry.Kind == ledger.EntrySaved || entry.Kind == ledger.EntryAdopted || entry.Kind == ledger.EntrySpent {
 			held, _ := e.Ledger.GetHolding(entry.Version.Coin)
 			entry.HeldGeneration = held.Generation
 		}
+		evidence = max(evidence, e.Ledger.FindEvidence(entry))
+		if entry.Kind == ledger.EntrySaved || entry.Kind == ledger.EntryAdopted {
+			entry.Mark = e.Ledger.FindMark(entry)
+		}
 		e.Ledger.Apply(entry)
 	}
+	entries = append(slices.Clip(entries), e.applyEvidence(evidence)...)
 	e.owner.HandleChange()
 	switch {
 	case len(entries) == 0 && then != nil:

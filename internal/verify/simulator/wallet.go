@@ -165,6 +165,7 @@ func (r *walletRun) Append(entries []client.Entry, done func(error)) {
 	}
 	w.checker.observeEntries(a.index, entries)
 	w.checker.checkSingleSaver(a, entries)
+	w.checker.checkGapIsReal(a, entries)
 	r.checkNumbersAreConfirmed(entries)
 	r.noteHandledIncarnations(entries)
 	// The client is locked until this call returns.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/protocol/coin"
 )
 
@@ -29,7 +30,9 @@ func (a *wallet) startCopy() *wallet {
 	if a.copy == nil {
 		a.copy = &wallet{world: a.world, fleet: a.fleet, index: a.index, isCopy: true, credited: a.credited, savers: a.savers}
 		source := a.openClient(a.backup)
-		a.copy.batches, a.copy.syncedCount = [][]client.Entry{append(source.GetEntries(), source.BuildRecreationEntries()...)}, 1
+		entries := append(source.GetEntries(), source.BuildRecreationEntries()...)
+		entries = append(entries, ledger.BuildGapEntry(1, ledger.CauseRestore))
+		a.copy.batches, a.copy.syncedCount = [][]client.Entry{entries}, 1
 		a.world.requireManualRepair()
 	}
 	a.copy.start()
@@ -79,6 +82,14 @@ func (c *checker) checkSingleSaver(a *wallet, entries []client.Entry) {
 			c.world.fail(ErrSafety, "both %v and its copy saved %v", a.index, entry.Version)
 		}
 		a.savers[entry.Version] = a
+	}
+}
+
+// checkGapIsReal requires that a begins a gap only after it has returned to a backup, a copy has run, or an AN has leaked.
+func (c *checker) checkGapIsReal(a *wallet, entries []client.Entry) {
+	hasGap := slices.ContainsFunc(entries, func(entry client.Entry) bool { return entry.Kind == ledger.EntryGap })
+	if hasGap && !slices.Contains(c.world.needsManualRepair[:], true) {
+		c.world.fail(ErrSafety, "%v begins a gap, but has forgotten nothing", a.index)
 	}
 }
 

@@ -210,6 +210,9 @@ func (m *FS) ResolveLink(path string) (string, error) { return path, nil }
 // CopyOwner implements [vfs.FS].
 func (m *FS) CopyOwner(_, _ string) error { return nil }
 
+// GetFileID implements [vfs.FS]. It reports no field, since a Clone stands for a snapshot of a whole disk.
+func (m *FS) GetFileID(string) (vfs.FileID, error) { return vfs.FileID{}, nil }
+
 // CountHardLinks implements [vfs.FS].
 func (m *FS) CountHardLinks(path string) (count int, err error) {
 	m.mutex.Lock()

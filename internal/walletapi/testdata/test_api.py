@@ -366,6 +366,23 @@ class ApiTest(unittest.TestCase):
         self.assertEqual(self.get_balance(carol)["owned"], 0)
         self.assertEqual([self.get_balance(wallet)["owned"] for wallet in (alice, bob)], [1, 2])
 
+        restore_id = self.require_success(host.get("/v1/host/gap"))["restore_id"]
+        gap = {"restore_id": restore_id, "is_open": True, "cause": "restore"}
+        self.assertEqual(self.require_success(bob.get("/v1/gap")), gap)
+        self.require_error(alice.post("/v1/gap/acknowledge", {"restore_id": "0" * 16}), 409, "other_gap")
+        self.require_error(alice.post("/v1/gap/acknowledge", {"restore_id": "17"}), 400, "invalid_request")
+        self.assertFalse(self.require_success(alice.post("/v1/gap/acknowledge", {"restore_id": restore_id}))["is_open"])
+        self.assertEqual(self.require_success(host.get("/v1/host/gap"))["open_count"], 2)
+        closed = self.require_success(host.post("/v1/host/gap/acknowledge", {"restore_id": restore_id}))
+        self.assertEqual(closed, gap | {"is_open": False, "open_count": 0})
+        self.require_error(alice.post("/v1/send", {"count": 1}), 409, "restored_coins", "POST /v1/rotate")
+        self.assertEqual(self.require_success(alice.post("/v1/rotate", {}))["saved"], 0)
+        self.assertEqual(self.require_success(alice.post("/v1/rotate", {"restored": True}))["saved"], 1)
+        self.require_error(host.post("/v1/host/rotate", {}), 400, "invalid_request")
+        rotation = self.require_success(host.post("/v1/host/rotate", {"restored": True}))
+        self.assertEqual(rotation, {"wallet_count": 1, "saved": 2, "taken": 0, "pending": 0})
+        self.require_success(alice.post("/v1/receive", self.send_coins(bob, 2)))
+
     def test_wallet_token_opens_only_its_own_routes(self):
         host, alice, bob = self.start_host("alice", "alice2")
         description = self.require_success(alice.get("/openapi.yaml"))

@@ -1,0 +1,74 @@
+package wallet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// maxConcurrentRotations bounds the wallets that rotate their restored coins at once, which leaves room for payments.
+const maxConcurrentRotations = 256
+
+// HostRotation is a result of [Host.RotateRestoredCoins].
+type HostRotation struct {
+	// WalletCount counts the wallets that had restored coins.
+	WalletCount int `json:"wallet_count"`
+	// Saved counts the coins that are spendable now, and Taken those that a payee has claimed first.
+	Saved int `json:"saved"`
+	Taken int `json:"taken"`
+	// Pending counts the coins whose rotate is stored and undecided. [Host.Run] or a repeat finishes it.
+	Pending int `json:"pending"`
+}
+
+// RotateRestoredCoins is [Wallet.Rotate] with [RotateRequest.Restored] for every open account that is not damaged. It
+// voids each payment that the host has forgotten, unless its payee has claimed it. It first finishes the restores,
+// which may take 5 minutes if ctx has no deadline. After the first error, usually [ErrNoQuorum], it starts no more
+// wallets. A repeat rotates no coin twice.
+func (h *Host) RotateRestoredCoins(ctx context.Context) (total HostRotation, err error) {
+	searchCtx, cancel := context.WithTimeout(ctx, computeTimeout(ctx, scanCoinCount))
+	defer cancel()
+	if err := convertRestoreError(h.resumeRestores(searchCtx, 2)); err != nil {
+		return total, fmt.Errorf("rotate restored coins: nothing was rotated: %w", err)
+	}
+	var mutex sync.Mutex
+	rotations, failed := errgroup.WithContext(ctx)
+	rotations.SetLimit(maxConcurrentRotations)
+	isComplete := true
+	for _, w := range h.listOpenAccounts() {
+		if balance := w.Balance(); balance.Restored+balance.Rotating == 0 || w.store.DamageErr() != nil {
+			continue
+		} else if failed.Err() != nil {
+			isComplete = false
+			break
+		}
+		rotations.Go(func() error {
+			result, err := w.Rotate(ctx, RotateRequest{Restored: true})
+			mutex.Lock()
+			defer mutex.Unlock()
+			total.add(result)
+			if err == nil && result.Saved+result.Taken < len(result.Coins) {
+				err = result.Err()
+			}
+			if err == nil || errors.Is(err, ErrAccountClosed) {
+				return nil
+			}
+			return fmt.Errorf("rotate the restored coins of wallet %q: %w", w.ID(), err)
+		})
+	}
+	err = rotations.Wait()
+	if !isComplete {
+		err = cmp.Or(err, ctx.Err())
+	}
+	return total, err
+}
+
+func (r *HostRotation) add(result TransferResult) {
+	r.WalletCount += min(len(result.Coins), 1)
+	r.Saved += result.Saved
+	r.Taken += result.Taken
+	r.Pending += result.Pending
+}
