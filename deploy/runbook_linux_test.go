@@ -434,12 +434,12 @@ func TestRunbookSyncsEveryInstalledFile(t *testing.T) {
 	}
 }
 
-// Without a sync, a power loss can bring back the snapshots of a leaked key, or empty the copy of the mint counter.
+// Without a sync, a power loss can bring back the snapshots of a leaked key, or empty the new mint key.
 func TestRunbookSyncsKeyReplacements(t *testing.T) {
 	runbook := readFile(t, "../docs/runbook.md")
 	for _, pattern := range []string{
 		"rm -rf .*/var/backups/lodestone/\\*\nsync .*/var/backups/lodestone",
-		"test -s .*cp .*\\.counter new-mint/[^`]*\nsync new-mint new-mint/\\*",
+		"fleet mint-key new-mint\nsync new-mint new-mint/\\*",
 	} {
 		if !regexp.MustCompile(pattern).MatchString(runbook) {
 			t.Errorf("no command block of the runbook matches %q", pattern)

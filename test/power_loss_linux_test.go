@@ -169,7 +169,7 @@ func TestWalletSyncsBeforeItSendsOrReports(t *testing.T) {
 		{"send", []string{"2", "--yes", "--out", paymentPath + "-2"}, wallet.Balance{}, wallet.Balance{Owned: 1, Sent: 2}, "payment-2"},
 		{"cancel", []string{"--all", "--yes", timeout}, wallet.Balance{Owned: 1, Rotating: 2}, wallet.Balance{Owned: 3}, ""},
 		{"rotate", []string{timeout}, wallet.Balance{Rotating: 3}, wallet.Balance{Owned: 3}, ""},
-		{"mint", []string{"2", "--yes", "--key", f.GetMintKeyPath(), timeout}, wallet.Balance{Owned: 3, Incoming: 2}, wallet.Balance{Owned: 5}, filepath.Base(f.GetMintKeyPath()) + ".counter"},
+		{"mint", []string{"2", "--yes", "--key", f.GetMintKeyPath(), timeout}, wallet.Balance{Owned: 3, Incoming: 2}, wallet.Balance{Owned: 5}, ""},
 	} {
 		name, command := step.name, []string{"wallet", step.name}
 		if name == "mint" {

@@ -19,6 +19,9 @@ type call struct {
 	coinCount int
 	// approve, unless it is nil, runs before a new request is stored. Its error ends the call.
 	approve func(context.Context, *operation.Call) error
+	// replaceIDs supplies the coins that a mint needs again. Its error, which replacementErr keeps, leaves them pending.
+	replaceIDs     func(context.Context, *operation.Call) error
+	replacementErr error
 	// asksServers means that the call may leave coins pending. cause then says why.
 	asksServers bool
 	cause       string
@@ -62,6 +65,7 @@ func (c *call) run(ctx context.Context, start func(wake func()) *operation.Call)
 	if err := ctx.Err(); errors.Is(err, context.Canceled) {
 		return operation.Result{}, err
 	}
+	startTime := time.Now()
 	c.woken = make(chan struct{}, 1)
 	started := start(func() { c.woken <- struct{}{} })
 	for state := c.step(ctx, started); state != operation.StateFinished; state = c.step(ctx, started) {
@@ -70,6 +74,9 @@ func (c *call) run(ctx context.Context, start func(wake func()) *operation.Call)
 			c.awaitKey(ctx, started)
 		case operation.StateNeedsApproval:
 			c.runApproval(ctx, started)
+		case operation.StateNeedsIDs:
+			c.keyWait = time.Since(startTime) // All rounds of a mint share one timeout.
+			c.runReplacement(ctx, started)
 		case operation.StateAwaitsServers:
 			c.awaitServers(ctx, started)
 		case operation.StateAwaitsRepeat:
@@ -143,6 +150,17 @@ func (c *call) runApproval(ctx context.Context, started *operation.Call) {
 	}
 	if err != nil {
 		started.Abort(err)
+	}
+}
+
+func (c *call) runReplacement(ctx context.Context, started *operation.Call) {
+	c.endDiagnosis(false)
+	c.replacementErr = c.wallet.checkAccount()
+	if c.replacementErr == nil {
+		c.replacementErr = c.replaceIDs(withLockWait(ctx, c.keyWait), started)
+	}
+	if errors.Is(ctx.Err(), context.Canceled) {
+		started.Abort(ctx.Err())
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"example.com/lodestone/internal/client"
@@ -12,12 +13,6 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/walletstore"
 )
-
-// ReserveIDs does the part of Mint that precedes its intents.
-func (w *Wallet) ReserveIDs(ctx context.Context, request MintRequest) (CoinID, error) {
-	firstID, err := w.reserveIDs(ctx, request.KeyPath, request.Count)
-	return CoinID(firstID), err
-}
 
 // CountStoredTokens returns the number of spend tokens in the stored entries.
 func (w *Wallet) CountStoredTokens() (count int) {
@@ -68,11 +63,23 @@ func (w *Wallet) StoreReceiveWithoutDigest(payment *Payment, firstOpenIndex int)
 	return w.store.Sync()
 }
 
-// MintReservedID does the part of Mint that follows ReserveIDs, for one coin.
-func (w *Wallet) MintReservedID(ctx context.Context, key ed25519.PrivateKey, id CoinID) error {
-	request := operation.Request{Kind: operation.KindMint, Key: fmt.Sprint(id), Offers: w.signMints(key, coin.ID(id), 1)}
-	_, err := (&call{wallet: w, coinCount: 1}).runTransfer(ctx, request, nil)
-	return err
+// StoreMint stores a mint with idempotencyKey that has chosen the lowest count free IDs, and has sent no ballot.
+// The wallet must be reopened.
+func (w *Wallet) StoreMint(ctx context.Context, key ed25519.PrivateKey, count int, idempotencyKey string) error {
+	ids, err := w.findMintIDs(ctx, count)
+	digest := sha256.Sum256(fmt.Append(nil, count))
+	record := &operation.Record{Kind: operation.KindMint, Key: idempotencyKey, RequestDigest: digest[:operation.DigestSize]}
+	if idempotencyKey == "" {
+		record.ReportState = operation.ReportDue
+	}
+	change := operation.Change{Started: record}
+	for _, offer := range w.signMints(key, ids) {
+		record.AddCoin(operation.Coin{Version: offer.Version})
+		intent := client.Entry{Kind: client.EntryIntent, Version: offer.Version, MintSignature: offer.MintSignature}
+		change.Entries = append(change.Entries, intent)
+	}
+	w.store.Commit([]operation.Change{change}, nil)
+	return errors.Join(err, w.store.Sync())
 }
 
 // HoldKey makes a new send with key wait for its approval until release is called, which refuses it.
@@ -80,13 +87,4 @@ func (w *Wallet) HoldKey(key string) (release func()) {
 	started := w.operations.Start(operation.Request{Kind: operation.KindSend, Key: key}, nil)
 	started.Step(0)
 	return func() { started.Abort(ErrClosed) }
-}
-
-// CountMintVotes returns the number of servers that show a vote for a mint of id.
-func (w *Wallet) CountMintVotes(ctx context.Context, id CoinID) (int, error) {
-	statuses, err := watchClaims(ctx, w.client, []client.Claim{{Version: coin.Version{Coin: coin.ID(id)}}})
-	if err != nil {
-		return 0, err
-	}
-	return statuses[0].FindServers(client.ServerVoted).Len(), nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/mint"
 	"example.com/lodestone/internal/fleetwatch"
 	"example.com/lodestone/internal/walletnet"
 	"example.com/lodestone/internal/walletstore"
@@ -36,6 +37,8 @@ type Host struct {
 	database   *walletstore.Database
 	connection *walletnet.Connection
 	answers    answerLog
+	// mintReservations holds the IDs of the running mints.
+	mintReservations mint.Reservations
 	// wallets is indexed by wire.Envelope.Client. Its elements never change.
 	wallets atomic.Pointer[[]*Wallet]
 	closed  chan struct{}

@@ -23,6 +23,7 @@ const (
 	OutcomePending Outcome = "pending"
 	// OutcomeTaken means that the coin has another owner. The servers keep only its newest record, so the wallet
 	// cannot tell a rival's claim from a transfer that won and that a copy of the wallet has spent since.
+	// A mint has this outcome only if it cannot tell whether another ID would be one coin too many.
 	OutcomeTaken Outcome = "taken"
 	// OutcomeInvalid means that the spend tokens do not match the fleet's record.
 	OutcomeInvalid Outcome = "invalid"
@@ -52,11 +53,15 @@ type TransferResult struct {
 	Pending         int `json:"pending"`
 	Taken           int `json:"taken"`
 	Invalid         int `json:"invalid"`
+	// LostIDs counts the pending coins whose IDs another mint has won. Only a repeat of their mint gives them new ones.
+	LostIDs int `json:"lost_ids,omitempty"`
 	// Coins is ascending by ID.
 	Coins []CoinOutcome `json:"coins"`
 	// Unreported is the argument of [Wallet.MarkReported] after a call with a [Deferral].
 	Unreported []OperationID `json:"-"`
 	cause      string
+	// replacementErr is why the call did not replace LostIDs, or nil.
+	replacementErr error
 	// isAccountClosed means that nothing will finish the pending coins.
 	isAccountClosed bool
 }
@@ -64,7 +69,7 @@ type TransferResult struct {
 func (c *call) buildTransferResult(stored operation.Result) TransferResult {
 	result := TransferResult{
 		ID: OperationID(stored.ID), IsRepeat: stored.IsRepeat, Coins: make([]CoinOutcome, len(stored.Coins)),
-		cause: c.cause, isAccountClosed: c.wallet.store.IsAccountClosed(),
+		cause: c.cause, replacementErr: c.replacementErr, isAccountClosed: c.wallet.store.IsAccountClosed(),
 	}
 	for _, id := range stored.Unreported {
 		result.Unreported = append(result.Unreported, OperationID(id))
@@ -76,6 +81,9 @@ func (c *call) buildTransferResult(stored operation.Result) TransferResult {
 	for index, item := range stored.Coins {
 		result.Coins[index] = CoinOutcome{CoinID(item.Coin), outcomes[item.Status]}
 		*counts[item.Status]++
+		if item.NeedsID() {
+			result.LostIDs++
+		}
 	}
 	slices.SortFunc(result.Coins, func(a, b CoinOutcome) int { return cmp.Compare(a.ID, b.ID) })
 	return result
@@ -87,6 +95,13 @@ func (r TransferResult) Err() error {
 	switch total := len(r.Coins); {
 	case r.Pending > 0 && r.isAccountClosed:
 		return fmt.Errorf("%w: %d of %d coins were pending then, and may have been transferred; restore the account's export and resume it to find out", ErrAccountClosed, r.Pending, total)
+	case r.Pending > 0 && r.Pending == r.LostIDs:
+		reason := ""
+		if r.replacementErr != nil {
+			reason = " (" + r.replacementErr.Error() + ")"
+		}
+		return fmt.Errorf("%w: %d of %d coins are pending because another mint won their IDs, and have no new ones yet%s; "+
+			"repeat their mint with the same count and idempotency key", ErrNoQuorum, r.Pending, total, reason)
 	case r.Pending > 0:
 		return buildQuorumError(fmt.Sprintf("%d of %d coins are pending", r.Pending, total), r.cause, "the transfer is stored")
 	case r.Taken > 0:

@@ -18,7 +18,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"iter"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,10 +55,8 @@ type Wallet struct {
 	operations operation.Machine
 	events     eventBroadcaster
 	repairs    repairRecorder
-	// runningMints holds the first ID of each reservation whose Mint has not returned.
-	runningMints sync.Map
-	taskLocks    taskLocks
-	sends        sendLog
+	taskLocks  taskLocks
+	sends      sendLog
 
 	lastTransferSize atomic.Int64
 	// closingCount counts the running calls of Host.CloseAccount that wait for the transfers.

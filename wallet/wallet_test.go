@@ -146,19 +146,6 @@ func TestCancelOfOldPaymentLeavesLaterPaymentOfSameCoin(t *testing.T) {
 	requireError(t, must(payee.Receive(t.Context(), wallet.ReceiveRequest{Payment: later.Payment})).Err(), nil)
 }
 
-func TestMintKilledBeforeItsIntentsLeavesNoGap(t *testing.T) {
-	w := createTestWallet(t, 1)
-	request := wallet.MintRequest{KeyPath: localFleet.GetMintKeyPath(), Count: 3}
-	firstID := must(w.Coins(wallet.CoinQuery{})).Coins[0].ID
-	requireEqual(t, "reserved ID", must(w.ReserveIDs(t.Context(), request)), firstID+1)
-	w.reopen(t)
-	requireEqual(t, "first ID of the second attempt", must(w.Mint(t.Context(), request)).Coins[0].ID, firstID+1)
-
-	// Another wallet never gets reserved IDs, because the key may have signed them.
-	requireEqual(t, "reserved ID", must(w.ReserveIDs(t.Context(), request)), firstID+4)
-	requireEqual(t, "first ID of another wallet", must(createTestWallet(t, 0).Mint(t.Context(), request)).Coins[0].ID, firstID+7)
-}
-
 func TestPagesCoverCoinsAndHistoryOnce(t *testing.T) {
 	w := createTestWallet(t, 7)
 	for range 4 {

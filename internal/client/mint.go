@@ -7,6 +7,9 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 )
 
+// GetRestoreID returns that of the latest gap.
+func (l Locked) GetRestoreID() RestoreID { return l.client.engine.Ledger.GetGap().RestoreID }
+
 // FindMintIDs is [mint.FindIDs].
 func (c *Client) FindMintIDs(reservations *mint.Reservations, count int, timeout time.Duration,
 	done func([]coin.ID, error),

@@ -33,7 +33,7 @@
 //
 // The index terms of an operation are "k" and its idempotency key; "t" if that key starts with "unfinished-"; "o"
 // while it has an open coin; "u" while its report state is not 0; "r", the kind byte and the request digest while it
-// has "u" or is an open transfer without a key; for a send or mint, "c", the kind byte and the ID and generation varints
+// has "u" or is an open transfer without a key; for a send, "c", the kind byte and the ID and generation varints
 // of its first coin; and for each coin of a receive, cancel or restore, "v" and the varints of ID / 64 and the spent generation.
 //
 // An operation is in the same commit as its first entries, which makes an idempotency key atomic with its change.
@@ -48,7 +48,7 @@
 //     ID varint, Unix time in ms varint, idempotency key bytes, request digest bytes, server
 //     set varint, coin count varint; for each coin: ID varint, generation varint, status byte; claim time in ms or 0,
 //     varint; balance change as a varint of its 64-bit two's complement; if 64 is added to the kind byte, the count of
-//     uncertain coins as a varint
+//     uncertain coins as a varint; if 16 is added, the restore ID at the start of a mint as a varint
 //
 //   - 5 (Wallet): ID bytes, empty outside a host; seed, 32 bytes; flags byte: 1 its coins have labels, 2 its account
 //     is closed
@@ -72,6 +72,7 @@
 //
 //   - Coin status: 0 open, 1 saved by this wallet, 2 gone to another, 3 saved by another operation or a copy of this
 //     wallet, 4 invalid. If 128 is added to it, the 8-byte memo under which a copy saved the coin follows.
+//     If 64 is added, another mint has won the coin's ID.
 //
 // A server set has bit *i* for server *i*. An operation ID is the Unix time of its commit in microseconds, or the next
 // free number. If the clock is behind the history, IDs skip ahead by a random part of a second.

@@ -127,7 +127,7 @@ func (s *Store) ListOperationsByKey(key string) ([]*Operation, error) {
 func (s *Store) ListOpenOperations() ([]*Operation, error) { return s.findOperations(termOpen) }
 
 // FindOperationsByFirstCoin returns, oldest first, the synced operations of kind that
-// start with version. kind is KindSend or KindMint.
+// start with version. kind is KindSend.
 func (s *Store) FindOperationsByFirstCoin(kind OperationKind, version coin.Version) ([]*Operation, error) {
 	return s.findOperations(buildFirstCoinTerm(kind, version))
 }

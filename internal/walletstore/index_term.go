@@ -67,7 +67,7 @@ func listHeadTerms(o *Operation) (terms []string) {
 	if strings.HasPrefix(o.Key, TemporaryKeyPrefix) {
 		terms = append(terms, termTemporaryKey)
 	}
-	if len(o.Coins) > 0 && o.IsSendOrMint() {
+	if len(o.Coins) > 0 && o.Kind == KindSend {
 		terms = append(terms, buildFirstCoinTerm(o.Kind, o.Coins[0].Version))
 	}
 	return terms

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
@@ -56,11 +57,17 @@ const TemporaryKeyPrefix = "unfinished-"
 // hasUncertainCountFlag in the kind byte of an operation means that its UncertainCount ends the record.
 const hasUncertainCountFlag = 0x40
 
+// hasRestoreIDFlag in the kind byte means that the operation's RestoreID ends the record, after any UncertainCount.
+const hasRestoreIDFlag = 0x10
+
 // hasMemoFlag in the status byte of a coin means that its Memo follows.
 const hasMemoFlag = 0x80
 
+// hasLostRaceFlag in the status byte of a coin is its HasLostRace.
+const hasLostRaceFlag = 0x40
+
 func appendOperation(buffer []byte, operation *Operation) []byte {
-	kindByte := byte(operation.Kind)
+	kindByte := byte(operation.Kind) | encodeFlag(operation.RestoreID != 0, hasRestoreIDFlag)
 	if operation.UncertainCount > 0 {
 		kindByte |= hasUncertainCountFlag
 	}
@@ -75,15 +82,19 @@ func appendOperation(buffer []byte, operation *Operation) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(operation.Servers))
 	buffer = binary.AppendUvarint(buffer, uint64(len(operation.Coins)))
 	for _, item := range operation.Coins {
+		status := byte(item.Status) | encodeFlag(item.HasLostRace, hasLostRaceFlag)
 		if item.Memo == (coin.Memo{}) {
-			buffer = append(appendVersion(buffer, item.Version), byte(item.Status))
+			buffer = append(appendVersion(buffer, item.Version), status)
 		} else {
-			buffer = append(append(appendVersion(buffer, item.Version), byte(item.Status)|hasMemoFlag), item.Memo[:]...)
+			buffer = append(append(appendVersion(buffer, item.Version), status|hasMemoFlag), item.Memo[:]...)
 		}
 	}
 	buffer = binary.AppendUvarint(appendTime(buffer, operation.ClaimTime), uint64(operation.BalanceChange))
 	if operation.UncertainCount > 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(operation.UncertainCount))
+	}
+	if operation.RestoreID != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(operation.RestoreID))
 	}
 	return buffer
 }
@@ -101,6 +112,7 @@ func (d *decoder) readOperationHead(kind OperationKind) *Operation {
 	d.require(operation.Kind >= KindSend && operation.Kind < kindLimit && operation.ID != 0)
 	for range d.readCount() {
 		item := OperationCoin{Version: d.readVersion(), Status: CoinStatus(d.readByte())}
+		item.HasLostRace, item.Status = item.Status&hasLostRaceFlag != 0, item.Status&^hasLostRaceFlag
 		if item.Status&hasMemoFlag != 0 {
 			item.Status &^= hasMemoFlag
 			d.readFull(item.Memo[:])
@@ -119,10 +131,13 @@ func (d *decoder) readOperation() *Operation {
 		state = ReportState(d.readByte())
 		d.require(state < reportStateLimit)
 	}
-	operation := d.readOperationHead(OperationKind(kindByte &^ (hasReportStateFlag | hasUncertainCountFlag)))
+	operation := d.readOperationHead(OperationKind(kindByte &^ (hasReportStateFlag | hasUncertainCountFlag | hasRestoreIDFlag)))
 	operation.ReportState, operation.ClaimTime, operation.BalanceChange = state, d.readTime(), int(d.readUint64())
 	if kindByte&hasUncertainCountFlag != 0 {
 		operation.UncertainCount = int(d.readUint32())
+	}
+	if kindByte&hasRestoreIDFlag != 0 {
+		operation.RestoreID = client.RestoreID(d.readUint64())
 	}
 	return operation
 }

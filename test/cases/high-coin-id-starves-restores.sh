@@ -1,13 +1,14 @@
 #!/usr/bin/env bash
 # The fleet has 25 coins, of which one has an ID near 2^32. RESTORE_COUNT wallets of 3 coins are then restored at once, with the default timeout.
 # Expected: each restore succeeds. CONTROL=1 gives that coin the next ID. It takes up to 5 minutes.
-source "$(dirname "$0")/common.bash"
+case_directory=$(realpath "$(dirname "$0")") project_directory=$PWD
+. "$case_directory/common.bash"; . "$case_directory/faults.bash"
 restore_count=${RESTORE_COUNT:-8}
 for index in $(seq "$restore_count"); do
 	create_wallets "owner-$index"; run_setup wallet backup "owner-$index.backup" --dir "owner-$index"; mint_coins "owner-$index" 3
 done
-[ "${CONTROL:-0}" = 1 ] || echo '{"version":1,"next_id":4294000000,"last_id":0,"last_tag":""}' >fleet/mint-key.toml.counter
-create_wallets stranger; mint_coins stranger 1
+create_wallets stranger
+if is_control; then mint_coins stranger 1; else mint_coins_from stranger 1 4294000000; fi
 started_at=$SECONDS restore_pids=() failure_count=0
 for index in $(seq "$restore_count"); do
 	"$lodestone" wallet restore "owner-$index.backup" --dir "restored-$index" >"restore-$index.log" 2>&1 & restore_pids+=($!)

@@ -7,7 +7,7 @@ mint_with_key() { "$lodestone" mint 5 --dir issuer --key fleet/mint-key.toml --y
 create_wallets issuer
 mint_with_key || { echo "ERROR: the first mint failed"; exit 2; }
 if [ "${CONTROL:-0}" != 1 ]; then
-	run_setup fleet mint-key new-mint; cp fleet/mint-key.toml.counter new-mint/
+	run_setup fleet mint-key new-mint
 	write_proposal work --mint-public new-mint/mint-public.toml; enact_proposal work $(seq 0 18)
 	for index in $(seq 0 24); do wait_until 20 has_sequence "$index" 1 || { echo "ERROR: server $index has not adopted the succession"; exit 2; }; done
 	run_setup wallet check --dir issuer

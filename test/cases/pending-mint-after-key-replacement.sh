@@ -24,7 +24,6 @@ create_wallets issuer; mint_coins issuer 1
 if is_control; then leave_mint_pending fleet/mint-key.toml 0; else leave_mint_pending fleet/mint-key.toml 5; fi
 
 run_setup fleet mint-key new-mint
-cp fleet/mint-key.toml.counter new-mint/
 run_setup fleet propose --json --fleet fleet/fleet.toml --mint-public new-mint/mint-public.toml --output proposal.toml
 fingerprint=$(jq -r .fingerprint setup.log)
 for index in $(seq 0 18); do sign_as_operator "$index" "$fingerprint" proposal.toml "signature-$index.toml"; done

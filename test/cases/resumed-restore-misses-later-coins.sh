@@ -1,11 +1,10 @@
 #!/usr/bin/env bash
 # A restore fails, so its user keeps the old wallet, which receives a payment. The old wallet then stops, and the restore is repeated.
 # If that exits 0, the new wallet must have those coins.
-case_directory=$(realpath "$(dirname "$0")"); . "$(dirname "$0")/common.bash"; . "$case_directory/daemon.bash"; . "$case_directory/faults.bash"
+case_directory=$(realpath "$(dirname "$0")") project_directory=$PWD; . "$(dirname "$0")/common.bash"; . "$case_directory/daemon.bash"; . "$case_directory/faults.bash"
 create_wallets customer old shop; mint_coins customer 5
 # A fleet of production size has several scan ranges.
-jq -c '.next_id = 20000000' fleet/mint-key.toml.counter >counter && mv counter fleet/mint-key.toml.counter
-mint_coins old 3; run_setup wallet backup old.backup --dir old
+mint_coins_from old 3 20000000; run_setup wallet backup old.backup --dir old
 # One coin is in mid-transfer while only 13 servers run, which makes the first restore fail.
 send_payment old 1 outgoing
 stop_servers {12..24}; queue_ballots shop outgoing {0..11}; start_servers 12

@@ -18,8 +18,8 @@ func NewMintCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "mint COUNT --key FILE",
 		Short: "Create coins in a wallet with the fleet's mint key",
-		Long: `Create COUNT coins, at most 100000, in a wallet. The next coin ID is kept in
-FILE.counter, which must stay beside the key.
+		Long: `Create COUNT coins, at most 100000, in a wallet. They get the lowest IDs that the servers
+show as free. Several wallets may mint at once, each with a copy of the key.
 
 If the command is killed or lacks a quorum, the same command line finishes that mint.`,
 		Example:           "  lodestone mint 100 --key fleet/mint-key.toml --dir payer",

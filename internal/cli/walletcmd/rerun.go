@@ -34,7 +34,7 @@ func runTransfer[Request any](command *cobra.Command, w *wallet.Wallet, verb str
 	if err := w.MarkReported(result.Unreported...); err != nil {
 		return err
 	}
-	if result.Pending > 0 {
+	if result.Pending > result.LostIDs {
 		return fmt.Errorf("%w with 'lodestone wallet resume'", result.Err())
 	}
 	return result.Err()

@@ -4,22 +4,25 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // Change is one atomic update of a wallet. Its parts apply in the order of the fields, and each may be absent.
 type Change struct {
 	// Started is a new operation, which belongs to the Storage afterwards. Its ID may be read once it is synced.
 	Started *Record
-	// ID selects the stored operation for the fields up to AddedCoins, or is 0.
+	// ID selects the stored operation for the fields up to EndsLostCoins, or is 0.
 	ID uint64
 	// NewKey replaces the key. The empty key releases the caller's key, or the automatic one.
 	NewKey *string
 	// IsDeferred gives an operation with ReportDue the state DeliveryDue.
 	IsDeferred bool
 	// IsResumed gives an unreported operation the state ResumeDue.
-	IsResumed  bool
-	AddedCoins []Coin
-	Entries    []client.Entry
+	IsResumed bool
+	// Replacements take the places of the first coins with [Coin.NeedsID]. EndsLostCoins makes the others gone.
+	Replacements  []coin.Version
+	EndsLostCoins bool
+	Entries       []client.Entry
 }
 
 // Write is the new state of one operation.
@@ -75,10 +78,7 @@ func (t *Tracker) updateRecord(record *Record, change *Change) {
 	if change.IsResumed && record.IsUnreported() {
 		record.ReportState = ResumeDue
 	}
-	for _, item := range change.AddedCoins {
-		record.AddCoin(item)
-	}
-	t.TrackCoins(record, len(record.Coins)-len(change.AddedCoins))
+	t.updateLostCoins(record, change)
 }
 
 // reportCoinsOfKey gives record, which has just got its key, the coins that a copy of the wallet saved under that key.

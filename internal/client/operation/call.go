@@ -21,6 +21,9 @@ const (
 	StateAwaitsKey
 	// StateNeedsApproval means that the request is new. The host may Abort, and must Supply the coins of a mint.
 	StateNeedsApproval
+	// StateNeedsIDs means that other mints have won IDs of this one. The host may Supply
+	// replacements, or Abort. If it does neither, those coins stay pending.
+	StateNeedsIDs
 	// StateAwaitsStorage means that a sync is running. It cannot be abandoned.
 	StateAwaitsStorage
 	// StateAwaitsServers means that the operation's transfers are running. The host may Interrupt the wait.
@@ -115,10 +118,10 @@ func (c *Call) Step(timeout time.Duration) State {
 	return StateFinished
 }
 
-// Supply gives a new mint its coins.
+// Supply gives a mint [Call.CountNeededIDs] coins, for which the wallet has no intent.
 func (c *Call) Supply(offers []client.Offer) { c.request.Offers = offers }
 
-// Abort finishes c with err. It is valid in StateAwaitsKey and StateNeedsApproval.
+// Abort finishes c with err. It is valid in StateAwaitsKey, StateNeedsApproval and StateNeedsIDs.
 func (c *Call) Abort(err error) { c.finish(err) }
 
 // Interrupt ends a wait for the servers early. The host still awaits the call of wake. With a

@@ -43,6 +43,8 @@ type Machine struct {
 	selectionMutex sync.Mutex
 	// starting is the operation that the next intents or sent coins belong to. The client's lock guards it.
 	starting *Record
+	// replacedID is starting for the stored mint whose lost coins the next intents replace, or 0.
+	replacedID uint64
 }
 
 // Init prepares m. The Host of c must pass its entries to [Machine.Append].
@@ -58,6 +60,10 @@ func (m *Machine) Append(entries []client.Entry, done func(error)) {
 				change.Started.AddCoin(Coin{Version: entries[index].Version})
 			}
 		}
+	}
+	if m.replacedID != 0 && slices.ContainsFunc(entries, isStartEntry) {
+		change.addReplacements(m.replacedID)
+		m.replacedID = 0
 	}
 	m.storage.Commit([]Change{change}, done)
 }

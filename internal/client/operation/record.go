@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 )
@@ -76,6 +77,8 @@ type Coin struct {
 	Status Status
 	// Memo is that of the record which a copy of the wallet saved for this coin, or zero. It shows the copy's key.
 	Memo coin.Memo
+	// HasLostRace means that another mint has created the coin. It has no intent, and is open until it is replaced.
+	HasLostRace bool
 }
 
 // isSavedByCopy reports whether a copy of the wallet transferred c, of a receive, under the same key.
@@ -101,6 +104,8 @@ type Record struct {
 	BalanceChange int
 	// UncertainCount counts the coins of a KindSend whose status says only whether the wallet has them.
 	UncertainCount int
+	// RestoreID is the one that was current when a KindMint was stored.
+	RestoreID client.RestoreID
 	// isChanged means that the record is in the next batch of a Tracker.
 	isChanged bool
 }

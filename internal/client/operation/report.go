@@ -21,6 +21,8 @@ func (c *Call) readOutcomes() State {
 	switch {
 	case err != nil:
 		return c.finish(err)
+	case c.mayReplaceIDs():
+		return c.continueWith((*Call).requestIDs)
 	case len(c.credited) > 0 && !c.result.HasPendingCoins():
 		return c.continueWith((*Call).repeatBallots)
 	default:

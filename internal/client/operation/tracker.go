@@ -58,17 +58,20 @@ func (t *Tracker) takeWrites() []Write {
 // TrackCoins follows the open coins of operation, from startIndex on.
 func (t *Tracker) TrackCoins(operation *Record, startIndex int) {
 	for index := startIndex; index < len(operation.Coins); index++ {
-		item := operation.Coins[index]
-		if item.Status != StatusOpen {
-			continue
+		if item := operation.Coins[index]; item.Status == StatusOpen && !item.HasLostRace {
+			t.trackCoin(operation, index)
 		}
-		if t.openCoins == nil {
-			t.openCoins = map[coin.ID][]coinPosition{}
-		}
-		t.openCoins[item.Coin] = append(t.openCoins[item.Coin], coinPosition{operation, index})
-		if operation.Kind != KindSend {
-			t.intentCount++
-		}
+	}
+}
+
+func (t *Tracker) trackCoin(operation *Record, index int) {
+	if t.openCoins == nil {
+		t.openCoins = map[coin.ID][]coinPosition{}
+	}
+	id := operation.Coins[index].Coin
+	t.openCoins[id] = append(t.openCoins[id], coinPosition{operation, index})
+	if operation.Kind != KindSend {
+		t.intentCount++
 	}
 }
 
@@ -99,7 +102,7 @@ func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
 	case client.EntrySaved, client.EntryAdopted:
 		if held == version || isRetained(entry) || entry.Fate == client.FateUncertain && payer == nil && payee == nil {
 			if payee == nil && held != version { // A copy has cancelled or rotated the coin.
-				t.addToImplicitOperation(&t.found, KindRestore, Coin{version, StatusSaved, entry.Memo}, now)
+				t.addToImplicitOperation(&t.found, KindRestore, Coin{Version: version, Status: StatusSaved, Memo: entry.Memo}, now)
 			} else if payer != nil && payee != nil { // The wallet has received its own payment.
 				payer.BalanceChange--
 				payee.BalanceChange++
@@ -107,7 +110,7 @@ func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
 			return
 		}
 		if payee == nil {
-			payee = t.addToImplicitOperation(&t.found, KindRestore, Coin{version, StatusSaved, entry.Memo}, now)
+			payee = t.addToImplicitOperation(&t.found, KindRestore, Coin{Version: version, Status: StatusSaved, Memo: entry.Memo}, now)
 		}
 		payee.BalanceChange++
 		if held.Generation > version.Generation {
@@ -143,6 +146,12 @@ func (t *Tracker) SettleCoins(entry *client.Entry, now time.Time) (payer, payee 
 	positions := slices.DeleteFunc(t.openCoins[id], func(position coinPosition) bool {
 		operation := position.operation
 		item := &operation.Coins[position.index]
+		if entry.IsLostRace && item.Version == entry.Version {
+			t.markChanged(operation)
+			item.HasLostRace = true
+			t.intentCount--
+			return true
+		}
 		item.Status = decideStatus(entry, operation, payee, item.Version)
 		if item.Status == StatusOpen {
 			return false

@@ -75,6 +75,9 @@ func (c *Call) startTransfer(locked client.Locked, coins []Coin) error {
 	if err != nil {
 		return err
 	}
+	if c.request.Kind == KindMint {
+		c.record.RestoreID = locked.GetRestoreID()
+	}
 	c.record.Coins = coins
 	c.record.RecountStatuses()
 	start := func() {

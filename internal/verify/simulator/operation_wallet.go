@@ -170,6 +170,8 @@ func (d *callDriver) step() {
 		d.done(result, err)
 	case state == operation.StateNeedsApproval:
 		d.approve()
+	case state == operation.StateNeedsIDs:
+		d.scheduleStep() // No other coin is unminted, so the lost one stays pending.
 	case state == operation.StateAwaitsKey:
 		a.application.counts[countKeyWait]++
 		d.timer = d.run.AfterFunc(d.timeout, func() {

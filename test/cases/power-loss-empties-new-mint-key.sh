@@ -9,7 +9,7 @@ lodestone() { "$lodestone" "$@"; }
 trap 'jobs -p | xargs -r kill; wait; cd /; umount -l "$directory/work"; rm -rf "$directory"' EXIT
 create_wallets issuer; mint_coins issuer 5; mkdir work
 truncate -s 64M disk.img && mkfs.ext4 -q disk.img && mount -o loop disk.img work || { echo "ERROR: cannot mount an ext4 image"; exit 2; }
-mkdir work/mint; cp -p fleet/mint-key.toml fleet/mint-key.toml.counter work/mint/; cp fleet/fleet.toml work/; sync -f work
+mkdir work/mint; cp -p fleet/mint-key.toml work/mint/; cp fleet/fleet.toml work/; sync -f work
 run_procedure() { (cd work; set -e; eval "$leak_block") >procedure.log 2>&1 || { cat procedure.log; echo "ERROR: the runbook's commands failed"; exit 2; }; }
 run_procedure
 [ "${CONTROL:-0}" != 1 ] || sync -f work
@@ -20,5 +20,5 @@ run_procedure
 write_proposal succession --mint-public work/new-mint/mint-public.toml; enact_proposal succession $(seq 0 18)
 for index in $(seq 0 24); do wait_until 20 has_sequence "$index" 1 || { echo "ERROR: server $index has not adopted the succession"; exit 2; }; done
 cp fleet/fleet.toml issuer/fleet.toml
-"$lodestone" mint 1 --dir issuer --key work/new-mint/mint-key.toml --yes || fail "mint exits $? with a counter of $(wc -c <work/new-mint/mint-key.toml.counter) bytes"
+"$lodestone" mint 1 --dir issuer --key work/new-mint/mint-key.toml --yes || fail "mint exits $? with a key of $(wc -c <work/new-mint/mint-key.toml) bytes"
 echo "PASS: the new key mints"
