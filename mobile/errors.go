@@ -1,6 +1,7 @@
 package mobile
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 
@@ -26,20 +27,25 @@ var errorCodes = []struct {
 	{fleet.ErrInvalid, "malformed_input"},
 	{wallet.ErrTooLarge, "too_large"},
 	{wallet.ErrOtherFleet, "other_fleet"},
+	{wallet.ErrOutcomeUnknown, "outcome_unknown"},
 	{wallet.ErrKeyReused, "idempotency_key_reused"},
 	{wallet.ErrInsufficientCoins, "insufficient_coins"},
+	{wallet.ErrRestoredCoins, "restored_coins"},
+	{wallet.ErrOtherGap, "other_gap"},
+	{wallet.ErrNotMoved, "not_moved"},
 	{wallet.ErrWrongAmount, "wrong_amount"},
 	{wallet.ErrPending, "transfer_pending"},
 	{wallet.ErrSpent, "spent"},
 	{wallet.ErrUnknownCoin, "unknown_coin"},
 	{wallet.ErrAlreadyReceived, "already_received"},
 	{wallet.ErrNoQuorum, "no_quorum"},
+	{context.DeadlineExceeded, "timeout"},
 	{wallet.ErrBusy, "busy"},
 	{wallet.ErrRestoreUnfinished, "restore_unfinished"},
 }
 
 // GetErrorCode returns the stable name of an error of this package: one of the HTTP
-// API's codes, or "suspended", "no_wallet", "locked", "wrong_passphrase" or "malformed_input".
+// API's codes, or "suspended", "no_wallet", "locked", "wrong_passphrase", "not_moved" or "malformed_input".
 func GetErrorCode(cause error) string {
 	for _, item := range errorCodes {
 		if errors.Is(cause, item.cause) {

@@ -17,6 +17,8 @@ type Balance struct {
 	Owned, Sent, Incoming int
 	// Suspect counts the coins in any of these states that are not known to pass on every server.
 	Suspect int
+	// Restored counts the owned coins that a forgotten payment may contain. They can be sent after [Wallet.RotateRestoredCoins].
+	Restored int
 	// RestoreUnfinished means that the wallet is still searching for coins.
 	RestoreUnfinished bool
 }
@@ -24,24 +26,44 @@ type Balance struct {
 // GetBalance asks no server, and also works while the wallet is suspended.
 func (w *Wallet) GetBalance() *Balance {
 	balance := w.getOpened().Balance()
-	return &Balance{balance.Owned, balance.Sent, balance.Incoming + balance.Rotating, balance.Suspect, balance.RestoreUnfinished}
+	return &Balance{
+		balance.Owned, balance.Sent, balance.Incoming + balance.Rotating,
+		balance.Suspect, balance.Restored, balance.RestoreUnfinished,
+	}
 }
 
 // SendCoins returns the text of a payment of count coins. Whoever has it can take them. Store
 // idempotencyKey first: after a suspension or a kill, a call with the same key returns the same payment.
+// The code "outcome_unknown" means that the wallet's files have returned to an earlier state, and that the
+// key may have paid since: ask the payee. A key from a later [Wallet.GenerateIdempotencyKey] never gets it.
 func (w *Wallet) SendCoins(count int, idempotencyKey string) (string, error) {
+	return w.SendCoinsWithRestoreID(count, idempotencyKey, "")
+}
+
+// GenerateIdempotencyKey returns a key for a new payment. It contains the current restore ID.
+func (w *Wallet) GenerateIdempotencyKey() string { return w.getOpened().GenerateIdempotencyKey() }
+
+// SendCoinsWithRestoreID is [Wallet.SendCoins] for an app that makes its own keys.
+// restoreID is the one that was current when it made idempotencyKey, or empty.
+func (w *Wallet) SendCoinsWithRestoreID(count int, idempotencyKey, restoreID string) (string, error) {
 	if idempotencyKey == "" {
 		return "", errKeyRequired
 	}
-	sent, err := w.getOpened().Send(context.Background(), wallet.SendRequest{Count: count, IdempotencyKey: idempotencyKey})
+	id, err := wallet.ParseRestoreID(restoreID)
 	if err != nil {
 		return "", err
+	}
+	request := wallet.SendRequest{Count: count, IdempotencyKey: idempotencyKey, RestoreID: id}
+	sent, err := w.getOpened().Send(context.Background(), request)
+	if err != nil {
+		return "", addRestoredCoinsAdvice(err)
 	}
 	return string(sent.Payment.Encode()), nil
 }
 
 // ReceivePayment takes the coins of payment and returns their number. It fails unless all are saved, or if requiredCount
-// is neither 0 nor their number. After the code "no_quorum", "transfer_pending", "busy" or "suspended", repeat it with the same idempotencyKey.
+// is neither 0 nor their number. After the code "no_quorum", "transfer_pending", "busy", "timeout" or "suspended",
+// repeat it with the same idempotencyKey. Each repeat returns the number again, so credit once for each key.
 func (w *Wallet) ReceivePayment(payment string, requiredCount int, idempotencyKey string) (int, error) {
 	if idempotencyKey == "" {
 		return 0, errKeyRequired

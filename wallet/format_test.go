@@ -2,7 +2,6 @@ package wallet
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -46,7 +45,7 @@ func TestPaymentMatchesGoldenVector(t *testing.T) {
 	if payment.FleetID() != (fleet.ID{1}) || len(offers) != 1 || offers[0].Version != offer.Version || !slices.Equal(offers[0].Tokens, offer.Tokens) {
 		t.Errorf("fleet %x with offers %v, expected fleet 01 with coin 258", payment.FleetID(), offers)
 	}
-	if printed := fmt.Sprintf("%v %x %+v", payment, *payment, SendResult{Payment: payment}); printed != "[payment] [payment] {ID:0 Payment:[payment] IsRepeat:false}" {
+	if printed := fmt.Sprintf("%v %x %+v", payment, *payment, SendResult{Payment: payment}); printed != "[payment] [payment] {ID:0 Payment:[payment] IsRepeat:false State:0}" {
 		t.Errorf("payment prints as %q", printed)
 	}
 }
@@ -88,17 +87,6 @@ func TestWatchOnlyExportMatchesGoldenVector(t *testing.T) {
 	}
 	if _, _, err := parseWatchOnly(readGoldenFile(t, "watch-only.txt"), &fleet.Fleet{}); !errors.Is(err, ErrOtherFleet) {
 		t.Errorf("other fleet: error %v, expected ErrOtherFleet", err)
-	}
-}
-
-func TestMintCounterMatchesGoldenVector(t *testing.T) {
-	expected := mintCounter{Version: mintCounterVersion, NextID: 200, LastID: 100, LastTag: "000102030405060708090a0b0c0d0e0f"}
-	if counter, err := readMintCounter("testdata/mint.counter"); err != nil || counter != expected {
-		t.Errorf("counter %+v with error %v, expected %+v", counter, err, expected)
-	}
-	golden := readGoldenFile(t, "mint.counter")
-	if text, err := json.Marshal(expected); err != nil || !bytes.Equal(text, golden) {
-		t.Errorf("text %s with error %v, expected %s", text, err, golden)
 	}
 }
 

@@ -67,14 +67,14 @@ func TestPageInBrowser(t *testing.T) {
 		}, []string{`"fractured">2,000<`, `"at-risk">40<`, `"warning">Fractured coins, which stay spendable.*the fewest ANs are 15`,
 			`!<li class="bad"`, `"rate">–`, `"time-left">–`}},
 		{"no_spare_server", func(_ *testing.T, p *pageTest) {
-			p.servers[13].update(func() {
-				p.servers[13].report.State, p.servers[13].report.Node.ComparedBlocks, p.servers[13].report.Node.TotalBlocks = StateCatchUp, 1, 4
+			p.servers[14].update(func() {
+				p.servers[14].report.State, p.servers[14].report.Node.ComparedBlocks, p.servers[14].report.Node.TotalBlocks = StateCatchUp, 1, 4
 			})
-			p.servers[14].update(func() { p.servers[14].report.Fleet = "<i>markup</i>" })
-			for _, stopped := range p.servers[15:] {
+			p.servers[15].update(func() { p.servers[15].report.Fleet = "<i>markup</i>" })
+			for _, stopped := range p.servers[16:] {
 				stopped.Close()
 			}
-		}, []string{`"bad">No spare server`, "13 of 25", "25% compared", "<small>[^<]*&lt;i&gt;markup"}},
+		}, []string{`"bad">No spare server`, "14 of 25", "25% compared", "<small>[^<]*&lt;i&gt;markup"}},
 		{"holder_stopped", func(t *testing.T, p *pageTest) {
 			putCoins(p.servers[7:8], 0, 2000, fractured)
 			p.addSamples(t, 20, 10)

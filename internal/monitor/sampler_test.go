@@ -218,9 +218,9 @@ func TestProblemsNameTheirCause(t *testing.T) {
 		expected     string
 		isCritical   bool
 	}{
-		{12, ServerSummary{}, "No quorum", true},
-		{13, ServerSummary{}, "No spare server", true},
-		{18, ServerSummary{}, "if 6 more fail", true},
+		{13, ServerSummary{}, "No quorum", true},
+		{14, ServerSummary{}, "No spare server", true},
+		{18, ServerSummary{}, "if 5 more fail", true},
 		{19, ServerSummary{}, "6 not serving", false},
 		{25, ServerSummary{State: StateServing, LivePeers: 24}, "[0] do not use this program's wire version", true},
 		{25, ServerSummary{State: StateServing, LivePeers: 12, WireVersion: wire.Version}, "hears only 12 of the 24", false},
@@ -228,7 +228,7 @@ func TestProblemsNameTheirCause(t *testing.T) {
 		{25, ServerSummary{RollbackConflicts: 1, HasConflict: true}, "Servers disagree", true},
 		{25, ServerSummary{AddressError: "\x1b[2J"}, `address: "\x1b[2J"`, true},
 	} {
-		report := &FleetReport{ServingCount: test.servingCount, Quorum: 13, SafeANCount: 19, IsComplete: true, Servers: make([]ServerSummary, fleet.ServerCount)}
+		report := &FleetReport{ServingCount: test.servingCount, Quorum: 14, SafeANCount: 19, IsComplete: true, Servers: make([]ServerSummary, fleet.ServerCount)}
 		report.Servers[0] = test.server
 		if actual := listProblems(report); len(actual) != 1 || !strings.Contains(actual[0].Text, test.expected) || actual[0].IsCritical != test.isCritical {
 			t.Errorf("%+v: problems %+v", test, actual)

@@ -134,6 +134,9 @@ func (r *Request) code(c *codec) {
 			r.Scan = new(ScanRequest)
 		}
 		r.Scan.code(c)
+	case OpFreeIDs:
+		r.FreeIDs.code(c)
+		c.codePadding(start, minFreeIDsSize)
 	default:
 	}
 }
@@ -241,7 +244,7 @@ func (r *Reply) code(c *codec) {
 	codeVarint(c, &r.Incarnations)
 	codeVarint(c, &r.Stamp)
 	hasFleetSequence := r.FleetSequence != 0
-	if c.codeFlags(&r.Load.NeedsAdmission, &r.Load.PrefersRelay, &hasFleetSequence); hasFleetSequence {
+	if c.codeFlags(&r.Load.NeedsAdmission, &r.Load.PrefersRelay, &hasFleetSequence, &r.WasSpent); hasFleetSequence {
 		codeFixed(c, &r.FleetSequence, 1)
 	}
 	switch r.Op {
@@ -274,6 +277,8 @@ func (r *Reply) code(c *codec) {
 			r.Scan = new(ScanReply)
 		}
 		r.Scan.code(c)
+	case OpFreeIDs:
+		c.codeIDRuns(&r.IDRuns)
 	default:
 	}
 }

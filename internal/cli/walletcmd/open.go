@@ -32,6 +32,8 @@ var exitCodes = []struct {
 	{wallet.ErrStorage, cli.ExitFailure},
 	{wallet.ErrInvalidRequest, cli.ExitUsage},
 	{wallet.ErrNotEmpty, cli.ExitUsage},
+	{wallet.ErrOtherGap, cli.ExitUsage},
+	{wallet.ErrRestoredCoins, cli.ExitRestoredCoins},
 	{wallet.ErrKeyReused, cli.ExitUsage},
 	{wallet.ErrNoQuorum, cli.ExitNoQuorum},
 	{context.DeadlineExceeded, cli.ExitNoQuorum},
@@ -50,6 +52,8 @@ var exitCodes = []struct {
 	{wallet.ErrInsufficientCoins, cli.ExitInsufficientCoins},
 	{wallet.ErrNotOwned, cli.ExitInsufficientCoins},
 	{wallet.ErrAlreadyReceived, cli.ExitAlreadyReceived},
+	{wallet.ErrOutcomeUnknown, cli.ExitOutcomeUnknown},
+	{wallet.ErrUnknownCursor, cli.ExitUnknownCursor},
 	{wallet.ErrWrongAmount, cli.ExitWrongAmount},
 	{wallet.ErrRestoreUnfinished, cli.ExitRestoreUnfinished},
 }
@@ -60,7 +64,7 @@ type runFunc = func(command *cobra.Command, arguments []string) error
 // mapErrors returns run with an exit code on each error of package wallet.
 func mapErrors(run runFunc) runFunc {
 	return func(command *cobra.Command, arguments []string) error {
-		err := convertLogsToWarnings(command, func() error { return run(command, arguments) })
+		err := convertLogsToWarnings(command, func() error { return addRestoredCoinsAdvice(run(command, arguments)) })
 		if errors.Is(err, context.Canceled) {
 			return fmt.Errorf("interrupted (%w); nothing is lost, run the command again to finish", err)
 		}
@@ -153,7 +157,7 @@ func printWarning(command *cobra.Command, warning error) {
 }
 
 func addWalletFlags(command *cobra.Command) {
-	command.PersistentFlags().String(directoryFlag, "", "wallet `directory` (default $"+directoryVariable+", or lodestone/wallet in the user's configuration directory)")
+	command.PersistentFlags().String(directoryFlag, "", "wallet `directory` (default $"+directoryVariable+", or lodestone/wallet in the user's local configuration directory)")
 	command.PersistentFlags().String(passphraseFileFlag, "", "`file` that holds the passphrase (default $"+passphraseVariable+", or a prompt)")
 	_ = command.MarkPersistentFlagDirname(directoryFlag) // It fails only for an unknown flag.
 }
@@ -165,11 +169,14 @@ func getDirectory(command *cobra.Command) (string, error) {
 	if directory := cmp.Or(getString(command, directoryFlag), os.Getenv(directoryVariable)); directory != "" {
 		return directory, nil
 	}
-	base, err := os.UserConfigDir()
+	directory, warning, err := findDefaultDirectory()
 	if err != nil {
 		return "", buildUsageError("no default wallet directory (%w); pass --%s", err, directoryFlag)
 	}
-	return filepath.Join(base, "lodestone", "wallet"), nil
+	if warning != nil {
+		printWarning(command, warning)
+	}
+	return directory, command.Flags().Set(directoryFlag, directory) // A later call then repeats no warning.
 }
 
 // callWithTimeout calls call with request under the command's context and its --timeout.

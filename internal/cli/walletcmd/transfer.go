@@ -57,8 +57,8 @@ func runCancel(command *cobra.Command, w *wallet.Wallet, request wallet.CancelRe
 	if err := cli.Confirm(command, describeCancel(request)); err != nil {
 		return err
 	}
-	request.Delivery = buildTransferDelivery(command, w, "Took back")
-	return runTransfer(command, w.Cancel, request)
+	request.Deferral = &wallet.Deferral{}
+	return runTransfer(command, w, "Took back", w.Cancel, request)
 }
 
 func describeCancel(request wallet.CancelRequest) string {
@@ -72,28 +72,46 @@ func describeCancel(request wallet.CancelRequest) string {
 }
 
 func newRotateCommand() *cobra.Command {
+	var request wallet.RotateRequest
 	command := &cobra.Command{
 		Use:   "rotate",
 		Short: "Replace the secrets of owned coins",
 		Long: `Transfer owned coins to this wallet, which replaces their secrets and clears an
-abandoned transfer. Sent coins are left alone. The new secrets derive from the same
-seed: if the seed or a backup has leaked, send the coins to a new wallet instead.`,
-		Example: "  lodestone wallet rotate\n  lodestone wallet rotate --coins 17",
+abandoned transfer. Sent and restored coins are left alone. The new secrets derive from the
+same seed: if the seed or a backup has leaked, send the coins to a new wallet instead.
+
+--restored rotates the restored coins instead, also those of a whole host. That makes them
+spendable, and voids each unclaimed payment that the wallet has forgotten.`,
+		Example: "  lodestone wallet rotate\n  lodestone wallet rotate --coins 17\n  lodestone wallet rotate --restored",
 		Args:    cobra.NoArgs,
-		RunE: runWithWallet(func(command *cobra.Command, _ []string, w *wallet.Wallet) error {
-			ids, err := getCoins(command)
-			if err != nil {
-				return err
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if request.Restored && isHost(command) {
+				return runWithHost(rotateHostCoins)(command, arguments)
 			}
-			return runTransfer(command, w.Rotate, wallet.RotateRequest{
-				Coins: ids, IdempotencyKey: getString(command, idempotencyKeyFlag), Delivery: buildTransferDelivery(command, w, "Rotated"),
-			})
-		}),
+			return runWithWallet(func(command *cobra.Command, _ []string, w *wallet.Wallet) error {
+				return runRotate(command, w, request)
+			})(command, arguments)
+		},
 	}
+	command.Flags().BoolVar(&request.Restored, restoredFlag, false, "rotate the restored coins, which voids forgotten payments")
 	addCoinsFlag(command, "rotate only the coins with these `IDs`")
 	addIdempotencyKeyFlag(command)
 	addTimeoutFlag(command)
+	cli.AddConfirmationFlag(command)
 	return command
+}
+
+func runRotate(command *cobra.Command, w *wallet.Wallet, request wallet.RotateRequest) (err error) {
+	if request.Coins, err = getCoins(command); err != nil {
+		return err
+	}
+	if request.Restored {
+		if err := cli.Confirm(command, rotateRestoredPrompt); err != nil {
+			return err
+		}
+	}
+	request.IdempotencyKey, request.Deferral = getString(command, idempotencyKeyFlag), &wallet.Deferral{}
+	return runTransfer(command, w, "Rotated", w.Rotate, request)
 }
 
 func newResumeCommand() *cobra.Command {
@@ -104,33 +122,14 @@ func newResumeCommand() *cobra.Command {
 		Example: "  lodestone wallet resume",
 		Args:    cobra.NoArgs,
 		RunE: runWithWallet(func(command *cobra.Command, _ []string, w *wallet.Wallet) error {
-			err := runTransfer(command, w.ResumeWithDelivery, buildTransferDelivery(command, w, "Saved"))
+			err := runTransfer(command, w, "Saved", func(ctx context.Context, w *wallet.Wallet) (wallet.TransferResult, error) {
+				return w.ResumeDeferred(ctx)
+			}, w)
 			return cmp.Or(resumeRestore(command, w), err)
 		}),
 	}
 	addTimeoutFlag(command)
 	return command
-}
-
-// buildTransferDelivery returns the Delivery that prints a result under the past-tense verb.
-func buildTransferDelivery(command *cobra.Command, w *wallet.Wallet, verb string) *wallet.Delivery[wallet.TransferResult] {
-	return &wallet.Delivery[wallet.TransferResult]{Deliver: func(result wallet.TransferResult) error {
-		// A rerun after the report is a new request, so no wait may follow the report.
-		w.WaitIdle()
-		return cli.PrintResult(command, result, func(text *bytes.Buffer) { writeTransfer(text, verb, result) })
-	}}
-}
-
-// runTransfer calls transfer, whose Delivery prints the result, and returns the result's error.
-func runTransfer[Request any](command *cobra.Command, transfer func(context.Context, Request) (wallet.TransferResult, error), request Request) error {
-	result, err := callWithTimeout(command, transfer, request)
-	if err != nil {
-		return err
-	}
-	if result.Pending > 0 {
-		return fmt.Errorf("%w with 'lodestone wallet resume'", result.Err())
-	}
-	return result.Err()
 }
 
 func writeTransfer(text *bytes.Buffer, verb string, result wallet.TransferResult) {

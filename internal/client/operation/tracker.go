@@ -16,6 +16,8 @@ type coinPosition struct {
 // Tracker derives the history from a wallet's entries. It holds only the
 // operations with open coins, and those that have changed since the last batch.
 type Tracker struct {
+	// Seed is the wallet's. It must be set before the first batch.
+	Seed *coin.Seed
 	// openCoins is nil while it is empty, as in most wallets of a host.
 	openCoins map[coin.ID][]coinPosition
 	// intentCount counts the open coins that are not sent.
@@ -56,17 +58,20 @@ func (t *Tracker) takeWrites() []Write {
 // TrackCoins follows the open coins of operation, from startIndex on.
 func (t *Tracker) TrackCoins(operation *Record, startIndex int) {
 	for index := startIndex; index < len(operation.Coins); index++ {
-		item := operation.Coins[index]
-		if item.Status != StatusOpen {
-			continue
+		if item := operation.Coins[index]; item.Status == StatusOpen && !item.HasLostRace {
+			t.trackCoin(operation, index)
 		}
-		if t.openCoins == nil {
-			t.openCoins = map[coin.ID][]coinPosition{}
-		}
-		t.openCoins[item.Coin] = append(t.openCoins[item.Coin], coinPosition{operation, index})
-		if operation.Kind != KindSend {
-			t.intentCount++
-		}
+	}
+}
+
+func (t *Tracker) trackCoin(operation *Record, index int) {
+	if t.openCoins == nil {
+		t.openCoins = map[coin.ID][]coinPosition{}
+	}
+	id := operation.Coins[index].Coin
+	t.openCoins[id] = append(t.openCoins[id], coinPosition{operation, index})
+	if operation.Kind != KindSend {
+		t.intentCount++
 	}
 }
 
@@ -97,7 +102,7 @@ func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
 	case client.EntrySaved, client.EntryAdopted:
 		if held == version || isRetained(entry) || entry.Fate == client.FateUncertain && payer == nil && payee == nil {
 			if payee == nil && held != version { // A copy has cancelled or rotated the coin.
-				t.addToImplicitOperation(&t.found, KindRestore, Coin{version, StatusSaved}, now)
+				t.addToImplicitOperation(&t.found, KindRestore, Coin{Version: version, Status: StatusSaved, Memo: entry.Memo}, now)
 			} else if payer != nil && payee != nil { // The wallet has received its own payment.
 				payer.BalanceChange--
 				payee.BalanceChange++
@@ -105,7 +110,7 @@ func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
 			return
 		}
 		if payee == nil {
-			payee = t.addToImplicitOperation(&t.found, KindRestore, Coin{version, StatusSaved}, now)
+			payee = t.addToImplicitOperation(&t.found, KindRestore, Coin{Version: version, Status: StatusSaved, Memo: entry.Memo}, now)
 		}
 		payee.BalanceChange++
 		if held.Generation > version.Generation {
@@ -120,7 +125,7 @@ func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
 // recordDeparture charges version to payer, or to another copy of the wallet if payer is nil.
 func (t *Tracker) recordDeparture(payer *Record, version coin.Version, now time.Time) {
 	if payer == nil {
-		payer = t.addToImplicitOperation(&t.spent, KindSpent, Coin{version, StatusGone}, now)
+		payer = t.addToImplicitOperation(&t.spent, KindSpent, Coin{Version: version, Status: StatusGone}, now)
 	}
 	payer.BalanceChange--
 }
@@ -141,11 +146,24 @@ func (t *Tracker) SettleCoins(entry *client.Entry, now time.Time) (payer, payee 
 	positions := slices.DeleteFunc(t.openCoins[id], func(position coinPosition) bool {
 		operation := position.operation
 		item := &operation.Coins[position.index]
+		if entry.IsLostRace && item.Version == entry.Version {
+			t.markChanged(operation)
+			item.HasLostRace = true
+			t.intentCount--
+			return true
+		}
 		item.Status = decideStatus(entry, operation, payee, item.Version)
 		if item.Status == StatusOpen {
 			return false
 		}
 		t.markChanged(operation)
+		if entry.Kind == client.EntryAdopted && item.Status == StatusAdopted {
+			item.Memo = entry.Memo
+			//safeguard:false waiting-key-reports-transfer-of-lost-copy
+			if t.isKeyOfMemo(operation, item) {
+				item.Status = StatusSaved
+			}
+		}
 		operation.StatusCounts[StatusOpen]--
 		operation.StatusCounts[item.Status]++
 		if entry.Fate == client.FateUncertain && operation.Kind == KindSend {
@@ -167,6 +185,13 @@ func (t *Tracker) SettleCoins(entry *client.Entry, now time.Time) (payer, payee 
 		t.openCoins[id] = positions
 	}
 	return payer, payee
+}
+
+// isKeyOfMemo reports whether operation is a receive under whose key a copy of the wallet saved the coin of item.
+// The transfer here may have started under another key, or none.
+func (t *Tracker) isKeyOfMemo(operation *Record, item *Coin) bool {
+	return operation.Kind == KindReceive && operation.HasCallerKey() &&
+		t.Seed.DeriveMemoKey(operation.Key).IsMemoOf(item.Next(), item.Memo)
 }
 
 func isCredit(entry *client.Entry) bool {

@@ -179,10 +179,11 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 			item.noteMintReply(k.Server, &k.Request.Ballots[index], isFirstMint)
 			isFirstMint = false
 		}
+		t.noteEarlierRecord(item, k, reply, &reply.Reports[index])
 		if item.outcome != OutcomePending {
 			continue
 		}
-		item.outcome = outcomesByVerdict[item.Decide(m.engine.Size.Thresholds())]
+		item.outcome = item.deferUndecidedRace(m.engine.Size, outcomesByVerdict[item.Decide(m.engine.Size.Thresholds())])
 		if item.outcome != OutcomePending {
 			entries, item.decidingPass = t.appendOutcome(entries, item), t.passCount
 			m.setUndecided(item.intent, false)
@@ -230,10 +231,15 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 		t.manager.repairs.ExcludeCoin(spent.Coin)
 		if item.isAdopted() {
 			saved.Kind = ledger.EntryAdopted
+		} else if item.intent.wasSaved {
+			saved.Mark = ledger.MarkRestored // The copy that saved the coin may have sent it.
 		}
 		return append(entries, saved)
 	}
-	entries = append(entries, ledger.Entry{Kind: ledger.EntryRejected, Version: spent, Reference: reference, IsInvalid: item.outcome == OutcomeInvalid})
+	entries = append(entries, ledger.Entry{
+		Kind: ledger.EntryRejected, Version: spent, Reference: reference,
+		IsInvalid: item.outcome == OutcomeInvalid, IsLostRace: item.hasLostRace(t.manager.engine.Size),
+	})
 	if held, ok := t.manager.engine.Ledger.GetHolding(spent.Coin); ok && held.Version == spent && item.outcome == OutcomeTaken {
 		entries = append(entries, check.BuildRemoval(&t.manager.engine.Ledger, spent, &item.ReportSet))
 	}

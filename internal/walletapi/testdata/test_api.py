@@ -203,8 +203,11 @@ class ApiTest(unittest.TestCase):
             self.require_error(daemon.post("/v1/send", body), 400, "invalid_request", message)
         for path in "coins?limit=0", "coins?limit=10001", "coins?from=-1", "coins?state=lost", "coins?page=2", "coins?limit=1&limit=2", "coins?from=%zz", "history/x":
             self.require_error(daemon.get(f"/v1/{path}"), 400, "invalid_request")
-        for path in "/v1/history/999", f"/v1/history?after={2**53}", "/v1/payments/999", "/v1/mint":
+        for path in "/v1/history/999", "/v1/payments/999", "/v1/mint":
             self.require_error(daemon.get(path), 404, "not_found")
+        unknown = daemon.get(f"/v1/history?after={2**53 - 1}")
+        self.require_error(unknown, 404, "unknown_cursor")
+        self.assertEqual(unknown[1]["cursor"]["resume_after"], 0)
         self.require_error(daemon.post("/v1/rotate", {"coins": []}), 400, "invalid_request")
         self.require_error(daemon.post("/v1/cancel", {}), 400, "invalid_request")
         self.require_error(daemon.post("/v1/rotate?timeout_ms=0"), 400, "invalid_request")
@@ -362,6 +365,23 @@ class ApiTest(unittest.TestCase):
         carol = host.select_wallet("carol", self.require_success(host.post("/v1/wallets", {"id": "carol", "recover": True}))["token"])
         self.assertEqual(self.get_balance(carol)["owned"], 0)
         self.assertEqual([self.get_balance(wallet)["owned"] for wallet in (alice, bob)], [1, 2])
+
+        restore_id = self.require_success(host.get("/v1/host/gap"))["restore_id"]
+        gap = {"restore_id": restore_id, "is_open": True, "cause": "restore"}
+        self.assertEqual(self.require_success(bob.get("/v1/gap")), gap)
+        self.require_error(alice.post("/v1/gap/acknowledge", {"restore_id": "0" * 16}), 409, "other_gap")
+        self.require_error(alice.post("/v1/gap/acknowledge", {"restore_id": "17"}), 400, "invalid_request")
+        self.assertFalse(self.require_success(alice.post("/v1/gap/acknowledge", {"restore_id": restore_id}))["is_open"])
+        self.assertEqual(self.require_success(host.get("/v1/host/gap"))["open_count"], 2)
+        closed = self.require_success(host.post("/v1/host/gap/acknowledge", {"restore_id": restore_id}))
+        self.assertEqual(closed, gap | {"is_open": False, "open_count": 0})
+        self.require_error(alice.post("/v1/send", {"count": 1}), 409, "restored_coins", "POST /v1/rotate")
+        self.assertEqual(self.require_success(alice.post("/v1/rotate", {}))["saved"], 0)
+        self.assertEqual(self.require_success(alice.post("/v1/rotate", {"restored": True}))["saved"], 1)
+        self.require_error(host.post("/v1/host/rotate", {}), 400, "invalid_request")
+        rotation = self.require_success(host.post("/v1/host/rotate", {"restored": True}))
+        self.assertEqual(rotation, {"wallet_count": 1, "saved": 2, "taken": 0, "pending": 0})
+        self.require_success(alice.post("/v1/receive", self.send_coins(bob, 2)))
 
     def test_wallet_token_opens_only_its_own_routes(self):
         host, alice, bob = self.start_host("alice", "alice2")
