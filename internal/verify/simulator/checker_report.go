@@ -189,13 +189,22 @@ func (app *application) hasUnsafeReceive(spent coin.Version, payee *operationWal
 }
 
 // checkHistory requires that the balance changes of a, whose log is synced, add up, and that no transfer is left open.
+// A mint that has lost its coin stays open, because the fleet has no second unminted one.
 func (c *reportChecker) checkHistory(a *operationWallet) {
 	sum, balance := 0, a.run.client.GetBalance()
+	hasLostMint, hasMinted := false, false
 	for _, record := range a.records.listRecords() {
 		sum += record.BalanceChange
-		if record.IsPendingTransfer() {
+		if record.IsPendingTransfer() && !slices.ContainsFunc(record.Coins, operation.Coin.NeedsID) {
 			c.failf("operation %d of %v is open after every transfer has ended", record.ID, a.index)
 		}
+		if record.Kind == operation.KindMint {
+			hasLostMint = hasLostMint || record.Coins[0].HasLostRace
+			hasMinted = hasMinted || record.Coins[0].Status.IsCredit()
+		}
+	}
+	if hasLostMint && hasMinted {
+		c.failf("%v has minted the only unminted coin, and also calls it lost to another wallet", a.index)
 	}
 	if sum != balance.Owned+balance.Sent+balance.Rotating {
 		c.failf("the history of %v adds up to %d, but the balance is %+v", a.index, sum, balance)
