@@ -109,7 +109,8 @@ func TestCommandsRunAsRootLeaveTheServiceUsersFiles(t *testing.T) {
 		}
 	}
 	m.runScript(nil, 0, "install -d -o 65534 -g 65534 -m 700 new backups; chown -R 65534:65534 server-03")
-	m.runScript(nil, 0, "lodestone server init --dir new --host localhost --operator-public operators/03/operator-public.toml")
+	m.runScript(nil, 0,
+		"lodestone server init --dir new --host localhost --operator-public operators/03/operator-public.toml")
 	checkOwners("new")
 
 	// The identity is a link to root's file, which only the service user's group can read.
@@ -152,7 +153,8 @@ func TestMountedVolumesAndSecrets(t *testing.T) {
 	runInNamespace(t, func(m machine) {
 		// A server signs only in a fleet without operator keys.
 		m.runScript(nil, 0, "rm fleet.toml; lodestone fleet mint-key .; "+removeOperatorKeys+` server-*/server.toml
-			lodestone fleet assemble --mint-public mint-public.toml server-*/server.toml; tee server-*/fleet.toml <fleet.toml`)
+			lodestone fleet assemble --mint-public mint-public.toml server-*/server.toml
+			tee server-*/fleet.toml <fleet.toml`)
 		var err error
 		m.Description, err = fleet.Load(m.GetFleetPath())
 		requireNoError(m.t, err)
@@ -180,7 +182,8 @@ func TestMountedVolumesAndSecrets(t *testing.T) {
 		m.runScript(nil, 0, `for name in first second; do
 				lodestone fleet operator-key $name
 				keys="$(ls operators/*/operator-public.toml | head -n 24) $name/operator-public.toml"
-				lodestone fleet register --output $name/proposal.toml $keys | sed -n 's/^Fingerprint: //p' >$name/fingerprint
+				lodestone fleet register --output $name/proposal.toml $keys |
+					sed -n 's/^Fingerprint: //p' >$name/fingerprint
 			done
 			sign() {
 				lodestone server sign --operator-public operators/$2/operator-public.toml \

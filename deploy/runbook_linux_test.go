@@ -72,7 +72,8 @@ func (f *testFleet) getCommands(headings ...string) (script string) {
 }
 
 func (f *testFleet) getCommandsOfNewOperator() string {
-	return f.getCommands("Install", "Generate an operator key") + copyOperatorKey + f.getCommands("Generate an identity")
+	return f.getCommands("Install", "Generate an operator key") + copyOperatorKey +
+		f.getCommands("Generate an identity")
 }
 
 // runScript runs script on the machine of server, with its paths and ports, and returns the standard output.
@@ -90,7 +91,8 @@ func (f *testFleet) runScript(server int, script string) string {
 	var stderr strings.Builder
 	command.Dir, command.Stderr, command.WaitDelay = f.root, &stderr, time.Second
 	command.Env = append(os.Environ(), "PATH="+machine+"/bin:"+f.root+":"+os.Getenv("PATH"), "GOMAXPROCS=2", "no_proxy=*",
-		"server="+strconv.Itoa(server), "host="+f.hosts[server], fmt.Sprintf("operator_directory=operator-%02d", server))
+		"server="+strconv.Itoa(server), "host="+f.hosts[server],
+		fmt.Sprintf("operator_directory=operator-%02d", server))
 	if f.Fleet != nil {
 		command.Env = append(command.Env, "runtime_directory="+f.GetRuntimeDirectory(server))
 	}
@@ -153,7 +155,8 @@ func setUpFleetWithKeys(t *testing.T, installed release, hasOperatorKeys bool) *
 	}
 	f.unpackRelease(getCurrentRelease())
 	f.runOnAllServers("mkdir -p public /usr/local/bin /etc/systemd/system /etc/sysctl.d\n" +
-		strings.Repeat(f.getCommandsOfNewOperator(), 2) + `cp /var/lib/lodestone/server.toml public/$(printf %02d $server).toml`)
+		strings.Repeat(f.getCommandsOfNewOperator(), 2) +
+		`cp /var/lib/lodestone/server.toml public/$(printf %02d $server).toml`)
 	if !hasOperatorKeys {
 		f.runScript(0, removeOperatorKeys+" public/*.toml")
 	}
@@ -214,7 +217,8 @@ func TestRunbook(t *testing.T) {
 	f := setUpFleet(t, getCurrentRelease())
 	for _, procedure := range []func(*testFleet){
 		testSnapshotAndRestore, testDiskReplacement, testRestartAfterPanic, testRollingUpgrade, testPowerLoss, testFencedCoins, testMove,
-		testDeparture, testLeakedServerKey, testLeakedMintKey, testRestoreFromBeforeSuccessions, testOutdatedFleetFiles, testLostOperatorKey,
+		testDeparture, testLeakedServerKey, testLeakedMintKey, testRestoreFromBeforeSuccessions,
+		testOutdatedFleetFiles, testLostOperatorKey,
 		testSecondProposal, testMoveOfSuccessor, testMoveWithOutdatedFleetFile,
 	} {
 		procedure(f)
@@ -240,13 +244,16 @@ func testSnapshotAndRestore(f *testFleet) {
 	}
 	// A fleet file with other status ports hides the peers, so the mark has only the incarnation in the arguments.
 	for flags, isDiscarded := range map[string]bool{"": true, "--incarnation $latest": false} {
-		f.runScript(3, `systemctl stop lodestone; latest=$(grep -o '"incarnation":"[0-9a-f]*' unit-3.log | tail -n 1 | cut -d'"' -f4)
+		f.runScript(3, `systemctl stop lodestone
+			latest=$(grep -o '"incarnation":"[0-9a-f]*' unit-3.log | tail -n 1 | cut -d'"' -f4)
 			lodestone server restore --dir /var/lib/lodestone --yes /var/backups/lodestone
 			sed '/^status_address/s/:7402/:7401/' fleet.toml >hidden.toml
-			lodestone server trust --dir /var/lib/lodestone --fleet hidden.toml --yes `+flags+` | grep ' 0 peers answered'
+			lodestone server trust --dir /var/lib/lodestone --fleet hidden.toml --yes `+flags+` |
+				grep ' 0 peers answered'
 			systemctl start lodestone`+"\n"+f.getCommands(waitSection))
 		if cause := f.fetchReport(3).Node.DiscardCause; (cause != "") != isDiscarded {
-			f.t.Fatalf("after trust with the flags %q the discard cause is %q, expected a discard: %t", flags, cause, isDiscarded)
+			f.t.Fatalf("after trust with the flags %q the discard cause is %q, expected a discard: %t", flags, cause,
+				isDiscarded)
 		}
 	}
 }

@@ -17,7 +17,8 @@ var fingerprintPattern = regexp.MustCompile(`Fingerprint: (\w+)`)
 // runSuccession follows the section heading on the machine of server, and then signs and enacts its proposal.
 func (f *testFleet) runSuccession(server int, heading string) {
 	f.t.Helper()
-	output := f.runScript(server, "rm -f proposal.toml successor.toml signature-*.toml; index=$server\n"+copyOperatorKey+f.getCommands(heading, heading))
+	output := f.runScript(server, "rm -f proposal.toml successor.toml signature-*.toml; index=$server\n"+
+		copyOperatorKey+f.getCommands(heading, heading))
 	sign := formatFingerprint(output) + f.getCommands("Sign a proposal", "Sign a proposal")
 	f.runScript(0, "fingerprint=00; set +e; (set -e; "+f.getCommands("Sign a proposal")+"); status=$?; set -e; test $status = 7; test ! -e signature-$host.toml")
 	for signer := range fleet.SignatureThreshold {
@@ -69,7 +70,8 @@ func testDeparture(f *testFleet) {
 		return report.ServingCount == departed && report.FencedCoins == 20
 	})
 	f.hosts[departed] = "127.0.0.124"
-	f.runScript(departed, "rm -r /var/lib/lodestone /var/backups/lodestone; mv $operator_directory departed\n"+f.getCommandsOfNewOperator())
+	f.runScript(departed, "rm -r /var/lib/lodestone /var/backups/lodestone; mv $operator_directory departed\n"+
+		f.getCommandsOfNewOperator())
 	f.runSuccession(departed, "An operator leaves")
 	f.requireRefusal(0, "operator_directory=departed\n"+f.proposeMintKey("after-departure"), "belongs to no operator")
 	f.runTwice(departed, "Start", waitSection)
@@ -83,7 +85,8 @@ func testLeakedServerKey(f *testFleet) {
 	f.runSuccession(server, "A server key has leaked")
 	f.startSuccessor(server)
 	f.runScript(server, f.getCommands("Take a snapshot"))
-	f.runScript(server, "index=$server; cp earlier-fleet.toml fleet.toml\n"+copyOperatorKey+f.getCommands("A server key has leaked")+
+	f.runScript(server, "index=$server; cp earlier-fleet.toml fleet.toml\n"+copyOperatorKey+
+		f.getCommands("A server key has leaked")+
 		"\ncp successor.toml fleet.toml; ls /var/lib/lodestone/data /var/backups/lodestone/*/manifest")
 	f.runTwice(server, "Start", waitSection)
 	f.runScript(server, "lodestone server run --dir leaked --fleet fleet.toml 2>&1 | grep 'belongs to no server.*at sequence 2'")
@@ -138,15 +141,19 @@ func testSecondProposal(f *testFleet) {
 func TestRegistrationOfOperatorKeys(t *testing.T) {
 	f := setUpFleetWithKeys(t, getCurrentRelease(), false)
 	blocks := f.getBlocks("Register operator keys")
-	f.requireRefusal(0, "lodestone fleet propose --mint-public mint/mint-public.toml --output proposal.toml", "fleet register")
-	f.runOnAllServers("mkdir -p operators; cp $operator_directory/operator-public.toml operators/$(printf %02d $server).toml")
+	f.requireRefusal(0, "lodestone fleet propose --mint-public mint/mint-public.toml --output proposal.toml",
+		"fleet register")
+	f.runOnAllServers(`mkdir -p operators
+		cp $operator_directory/operator-public.toml operators/$(printf %02d $server).toml`)
 	sign := formatFingerprint(f.runScript(0, blocks[0]+blocks[0])) + copyOperatorKey + blocks[1]
 	// This proposal gives server 0 a key that is not its operator's.
 	output := f.runScript(0, `mkdir rival; cp -r fleet.toml operators rival; cd rival
 		lodestone fleet operator-key key; cp key/operator-public.toml operators/00.toml`+"\n"+blocks[0])
-	signRival := formatFingerprint(output) + "cd rival; operator_directory=../$operator_directory\n" + copyOperatorKey + blocks[1]
+	signRival := formatFingerprint(output) + "cd rival; operator_directory=../$operator_directory\n" +
+		copyOperatorKey + blocks[1]
 	f.requireRefusal(0, signRival, "does not give server 0 the key")
-	f.requireRefusal(0, strings.Replace(signRival, "--operator-public operator-public.toml", "", 1), "does not give server 0 the key")
+	f.requireRefusal(0, strings.Replace(signRival, "--operator-public operator-public.toml", "", 1),
+		"does not give server 0 the key")
 	f.checkSecondRegistration(sign, signRival)
 	for signer := range fleet.SignatureThreshold - 1 {
 		f.runScript(signer, sign)

@@ -143,8 +143,9 @@ func (f *Fleet) verifySignatures(change *successionFields) error {
 	message, signers := change.buildMessage(), map[byte]bool{}
 	for signature := range slices.Chunk(change.Signatures, signatureSize) {
 		signer := signature[0]
-		//safeguard:replace succession-signatures-verified !ed25519.Verify(f.getSignerKey(int(signer)), message, signature[1:]) => len(message) < ed25519.SeedSize
-		if signer >= ServerCount || signers[signer] || !ed25519.Verify(f.getSignerKey(int(signer)), message, signature[1:]) {
+		//safeguard:true succession-signatures-verified Verify
+		isValid := signer < ServerCount && ed25519.Verify(f.getSignerKey(int(signer)), message, signature[1:])
+		if !isValid || signers[signer] {
 			return fmt.Errorf("%w: succession %d has an invalid or repeated signature of server %d", ErrInvalid, change.Sequence, signer)
 		}
 		signers[signer] = true
@@ -162,7 +163,8 @@ func (f *Fleet) verifyChain(chain []chainEntry) (err error) {
 	for _, entry := range slices.Backward(chain) {
 		retiredSize := len(entry.joinKeys()) - len(entry.OperatorKeys)
 		if entry.validateFields() != nil || len(entry.RetiredKeys) != retiredSize {
-			return fmt.Errorf("%w: succession %d has an invalid field; the file is truncated or altered", ErrInvalid, entry.Sequence)
+			return fmt.Errorf("%w: succession %d has an invalid field; the file is truncated or altered", ErrInvalid,
+				entry.Sequence)
 		}
 		replayed.swapKeys(&entry.successionFields, entry.RetiredKeys)
 	}

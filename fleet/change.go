@@ -138,7 +138,8 @@ func (f *Fleet) checkNewKeys(change *successionFields) error {
 				ErrInvalid, change.Sequence)
 		}
 		if change.setsOperatorKey() && bytes.Count(keys, key) > 1 {
-			return fmt.Errorf("%w: succession %d has one key twice, expected distinct keys", ErrInvalid, change.Sequence)
+			return fmt.Errorf("%w: succession %d has one key twice, expected distinct keys", ErrInvalid,
+				change.Sequence)
 		}
 	}
 	return nil

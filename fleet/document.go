@@ -124,7 +124,8 @@ func decodeDocument(text []byte, format string, document any) error {
 	case actual.Format != format:
 		return fmt.Errorf("%w: format is %.40q, expected %q", ErrInvalid, fmt.Sprint(actual.Format), format)
 	case version < formatVersion || version > latestVersion:
-		return fmt.Errorf("%w: version is %.40s, expected a number from 1 to %d; a later version needs a later lodestone",
+		return fmt.Errorf("%w: version is %.40s, expected a number from 1 to %d; "+
+			"a later version needs a later lodestone",
 			ErrInvalid, fmt.Sprintf("%#v", actual.Version), latestVersion)
 	}
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(document)

@@ -62,7 +62,8 @@ func New(mintKey ed25519.PublicKey, servers []Server) (*Fleet, error) {
 		}
 		for _, field := range [][2]string{
 			{"identity_key", string(server.IdentityKey)}, {"channel_key", string(server.ChannelKey)},
-			{"operator_key", string(server.OperatorKey)}, {"address", server.Address}, {"peer_address", server.PeerAddress},
+			{"operator_key", string(server.OperatorKey)}, {"address", server.Address},
+			{"peer_address", server.PeerAddress},
 		} {
 			if owner, exists := owners[field[1]]; exists && field[1] != "" {
 				return nil, fmt.Errorf("%w: the %s of server %d is already used by server %d", ErrInvalid, field[0], index, owner)

@@ -39,7 +39,8 @@ func checkOperatorKeyCount(servers []Server) error {
 	hasKey := func(server Server) bool { return len(server.OperatorKey) > 0 }
 	index := slices.IndexFunc(servers, func(server Server) bool { return !hasKey(server) })
 	if index >= 0 && slices.ContainsFunc(servers, hasKey) {
-		return fmt.Errorf("%w: server %d has no operator_key, expected one for every server or for none", ErrInvalid, index)
+		return fmt.Errorf("%w: server %d has no operator_key, expected one for every server or for none", ErrInvalid,
+			index)
 	}
 	return nil
 }

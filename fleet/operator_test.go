@@ -38,7 +38,8 @@ func registerOperators(current *fleet.Fleet) *fleet.Fleet {
 
 func applyAsOperators(current *fleet.Fleet, proposal *fleet.Succession, signerCount int) (*fleet.Fleet, error) {
 	for signer := range signerCount {
-		requireValue(0, proposal.AddSignatures(requireValue(current.SignAsOperator(proposal, buildOperatorKey(signer)))))
+		requireValue(0,
+			proposal.AddSignatures(requireValue(current.SignAsOperator(proposal, buildOperatorKey(signer)))))
 	}
 	return current.Apply(proposal)
 }
@@ -89,7 +90,8 @@ func TestSuccessionsChangeOnlyTheKeysThatTheyName(t *testing.T) {
 	}
 	for _, retired := range []int{22, 23} {
 		proposal := requireValue(registered.ProposeMintKey(buildSuccessor(101).IdentityKey))
-		if _, err := registered.SignAsOperator(proposal, buildOperatorKey(retired)); !errors.Is(err, fleet.ErrInvalid) {
+		_, err := registered.SignAsOperator(proposal, buildOperatorKey(retired))
+		if !errors.Is(err, fleet.ErrInvalid) {
 			t.Errorf("retired operator key %d: error %v, expected ErrInvalid", retired, err)
 		}
 	}
@@ -111,7 +113,8 @@ func TestServerIdentitiesSignNothingOnceOperatorKeysExist(t *testing.T) {
 		if _, err := current.Apply(requireValue(fleet.ParseSuccession(text))); !errors.Is(err, fleet.ErrInvalid) {
 			t.Errorf("sequence %d: 25 identities gave error %v, expected ErrInvalid", current.GetSequence(), err)
 		}
-		if _, err := applyAsOperators(current, proposal, fleet.SignatureThreshold-1); !errors.Is(err, fleet.ErrInvalid) {
+		_, err := applyAsOperators(current, proposal, fleet.SignatureThreshold-1)
+		if !errors.Is(err, fleet.ErrInvalid) {
 			t.Errorf("sequence %d: 18 operators gave error %v, expected ErrInvalid", current.GetSequence(), err)
 		}
 		requireValue(applyAsOperators(current, proposal, fleet.SignatureThreshold))

@@ -66,7 +66,8 @@ func (f *Fleet) proposeChange(fields successionFields) (*Succession, error) {
 func (f *Fleet) SignAsOperator(proposal *Succession, key ed25519.PrivateKey) (*Succession, error) {
 	signer := slices.IndexFunc(f.Servers, func(server Server) bool { return server.OperatorKey.Equal(key.Public()) })
 	if signer < 0 {
-		return nil, fmt.Errorf("%w: the key belongs to no operator of fleet %x at sequence %d", ErrInvalid, f.ID, f.GetSequence())
+		return nil, fmt.Errorf("%w: the key belongs to no operator of fleet %x at sequence %d", ErrInvalid, f.ID,
+			f.GetSequence())
 	}
 	return f.signProposal(proposal, signer, key)
 }
@@ -75,7 +76,8 @@ func (f *Fleet) SignAsOperator(proposal *Succession, key ed25519.PrivateKey) (*S
 // For a registration, the caller first checks [Succession.GetRegisteredKey].
 func (f *Fleet) Sign(proposal *Succession, identity *Identity) (*Succession, error) {
 	if f.HasOperatorKeys() {
-		return nil, fmt.Errorf("%w: fleet %x has operator keys, so no server's identity signs; use 'fleet sign'", ErrInvalid, f.ID)
+		return nil, fmt.Errorf("%w: fleet %x has operator keys, so no server's identity signs; use 'fleet sign'",
+			ErrInvalid, f.ID)
 	}
 	signer, err := f.FindServer(identity)
 	if err != nil {

@@ -49,7 +49,8 @@ func (f *testFleet) replaceOperator(index int) {
 		}
 		return nil
 	})
-	requireNoError(t, errors.Join(os.RemoveAll(f.GetServerDirectory(index)), serverdir.Create(f.GetServerDirectory(index), identity, addresses, nil)))
+	requireNoError(t, errors.Join(os.RemoveAll(f.GetServerDirectory(index)),
+		serverdir.Create(f.GetServerDirectory(index), identity, addresses, nil)))
 	f.startServers(index)
 }
 

@@ -85,7 +85,8 @@ func CreateAt(directory string, addresses []fleet.Addresses, options Options) (*
 		operatorKey := secrets.OperatorKeys[server]
 		err := cmp.Or(
 			serverdir.CreateOperatorKey(created.GetOperatorDirectory(server), operatorKey),
-			serverdir.Create(serverDirectory, secrets.Identities[server], addresses[server], fleet.GetPublicKey(operatorKey)),
+			serverdir.Create(serverDirectory, secrets.Identities[server], addresses[server],
+				fleet.GetPublicKey(operatorKey)),
 		)
 		if err != nil {
 			return err

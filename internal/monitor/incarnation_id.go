@@ -41,12 +41,15 @@ func (r *Report) SetLatestIncarnations(set replica.IncarnationSet) {
 
 // FetchLatestIncarnations returns the latest IDs of server that any of its peers reports, and the number of peers
 // that answered before ctx ended. One peer's word suffices, because none can name an ID that is not yet drawn.
-func FetchLatestIncarnations(ctx context.Context, description *fleet.Fleet, server int) (ids []IncarnationID, peerCount int) {
+func FetchLatestIncarnations(
+	ctx context.Context, description *fleet.Fleet, server int,
+) (ids []IncarnationID, peerCount int) {
 	reports := make([]*Report, len(description.Servers))
 	var requests sync.WaitGroup
 	for index, peer := range description.Servers {
 		if index != server {
-			requests.Go(func() { reports[index], _ = FetchReport(ctx, peer.StatusAddress) }) // peerCount shows a failure.
+			// peerCount shows a failure.
+			requests.Go(func() { reports[index], _ = FetchReport(ctx, peer.StatusAddress) })
 		}
 	}
 	requests.Wait()

@@ -78,7 +78,8 @@ func TestForecastNeedsACountThatKeepsFalling(t *testing.T) {
 		var report *FleetReport
 		for index, sample := range samples {
 			report = &FleetReport{Time: time.UnixMilli(int64(500 * index)), Servers: []ServerSummary{
-				{State: StateServing, FracturedCoins: sample[0], acceptedFixes: uint64(sample[1]), waitingWallets: sample[0] / 10},
+				{State: StateServing, FracturedCoins: sample[0], acceptedFixes: uint64(sample[1]),
+					waitingWallets: sample[0] / 10},
 			}}
 			history.add(report)
 		}

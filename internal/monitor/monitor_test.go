@@ -155,7 +155,8 @@ func TestHistoryEstimatesTimeLeftOnlyDuringRepairs(t *testing.T) {
 		{101, 350, 550, StateServing, 0, 0}, {102, 300, 600, StateServing, 50, 6}, {103, 0, 900, StateServing, 0, 0}, {1000, 0, 900, StateServing, 0, 0},
 	} {
 		report := &FleetReport{Time: time.Unix(int64(step.second), 0), Servers: []ServerSummary{
-			{State: step.state, FracturedCoins: step.fracturedCoins, acceptedFixes: uint64(step.acceptedFixes), waitingWallets: step.fracturedCoins / 10},
+			{State: step.state, FracturedCoins: step.fracturedCoins, acceptedFixes: uint64(step.acceptedFixes),
+				waitingWallets: step.fracturedCoins / 10},
 		}}
 		history.add(report)
 		if report.HealRate != step.expectedRate || report.SecondsLeft != step.expectedSecondsLeft || history[len(history)-1].FollowsGap != (step.second == 100) {
@@ -173,7 +174,8 @@ func TestTimeLeftIgnoresTheWaitAndTheRampBeforeARepair(t *testing.T) {
 	estimateCount := 0
 	for index, healedCount := range healedCounts {
 		report := &FleetReport{Time: time.UnixMilli(int64(500 * index)), Servers: []ServerSummary{
-			{State: StateServing, FracturedCoins: 240_000 - healedCount, acceptedFixes: uint64(healedCount), waitingWallets: (240_000 - healedCount) / 10},
+			{State: StateServing, FracturedCoins: 240_000 - healedCount, acceptedFixes: uint64(healedCount),
+				waitingWallets: (240_000 - healedCount) / 10},
 		}}
 		history.add(report)
 		if actual := float64(len(healedCounts)-1-index) / 2; report.SecondsLeft > 2*actual {

@@ -64,7 +64,8 @@ func TestPageInBrowser(t *testing.T) {
 		{"at_risk", func(_ *testing.T, p *pageTest) {
 			putCoins(p.servers[1:3], 0, 2000, fractured)
 			putCoins(p.servers[1:11], 0, 40, fractured)
-		}, []string{`"fractured">2,000<`, `"at-risk">40<`, `"warning">Fractured coins, which stay spendable.*the fewest ANs are 15`,
+		}, []string{`"fractured">2,000<`, `"at-risk">40<`,
+			`"warning">Fractured coins, which stay spendable.*the fewest ANs are 15`,
 			`!<li class="bad"`, `"rate">–`, `"time-left">–`}},
 		{"no_spare_server", func(_ *testing.T, p *pageTest) {
 			p.servers[14].update(func() {

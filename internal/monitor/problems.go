@@ -88,8 +88,8 @@ func listProblems(report *FleetReport) []Problem {
 		addWarning("Fenced coins, which recovery has not cleared: %d; 'fleet fenced' lists them", report.FencedCoins)
 	}
 	if report.FracturedCoins > 0 {
-		addWarning("Fractured coins, which stay spendable and heal when their wallets are online: %d; the fewest ANs are %d",
-			report.FracturedCoins, report.FewestANs)
+		addWarning("Fractured coins, which stay spendable and heal when their wallets are online: %d; "+
+			"the fewest ANs are %d", report.FracturedCoins, report.FewestANs)
 	}
 	if behind := report.ListServersBehind(); len(behind) > 0 {
 		addWarning("Servers %v are still learning which transfers they missed, so the counts of coins are lower bounds", behind)

@@ -84,7 +84,8 @@ func TestUnknownKeyOfTwoPeersHidesNoRecovery(t *testing.T) {
 	node := startNodeAfterSuccession(t)
 	unknown := replica.Signer{Server: successor, KeyNumber: 3, Key: identityKeys[0]}
 	offerFromTwoPeers(t, node, unknown.Sign(replica.Incarnation{ID: 1, Number: 1}))
-	epoch, current := node.writer.members.GetEpoch(), replica.Signer{Server: successor, KeyNumber: 2, Key: identityKeys[2]}
+	epoch := node.writer.members.GetEpoch()
+	current := replica.Signer{Server: successor, KeyNumber: 2, Key: identityKeys[2]}
 	offerIncarnation(node, successor, current.Sign(replica.Incarnation{ID: 2, Number: 2}))
 	if node.writer.members.GetEpoch() == epoch {
 		t.Error("a recovery under the current key left the epoch unchanged")

@@ -27,7 +27,9 @@ const (
 
 // Create creates directory, if it is missing, with the files of identity, for its owner. It never replaces an
 // identity: if an interrupted call left one without its public file, it writes that file.
-func Create(directory string, identity *fleet.Identity, addresses fleet.Addresses, operatorKey ed25519.PublicKey) error {
+func Create(
+	directory string, identity *fleet.Identity, addresses fleet.Addresses, operatorKey ed25519.PublicKey,
+) error {
 	if err := identity.DescribeServer(addresses).Validate(); err != nil {
 		return err
 	}

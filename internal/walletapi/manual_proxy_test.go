@@ -49,7 +49,7 @@ func TestManualExamplesSendNoTokenToAProxy(t *testing.T) {
 		command.Env = []string{"PATH=" + os.Getenv("PATH"), "http_proxy=" + proxyURL, "ALL_PROXY=" + proxyURL}
 		runCommand(t, command)
 		if proxiedCount.Load() != 0 || directCount.Load() == 0 {
-			t.Errorf("the %s example sent its token %d times to the proxy and %d times to the daemon, expected only the latter",
+			t.Errorf("the %s example sent %d tokens to the proxy and %d to the daemon, expected only the latter",
 				example.language, proxiedCount.Load(), directCount.Load())
 		}
 	}

@@ -29,7 +29,8 @@ Exit codes: 0 created; 1 operator-public.toml exists, or a file cannot be writte
 				return err
 			}
 			return servercmd.PrintKeyFiles(command,
-				filepath.Join(directory, serverdir.OperatorKeyFileName), filepath.Join(directory, serverdir.OperatorPublicFileName))
+				filepath.Join(directory, serverdir.OperatorKeyFileName),
+				filepath.Join(directory, serverdir.OperatorPublicFileName))
 		},
 	}
 }

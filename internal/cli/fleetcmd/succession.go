@@ -69,7 +69,8 @@ func (f *proposeFlags) buildProposal() (*fleet.Succession, error) {
 		return nil, err
 	}
 	if !current.HasOperatorKeys() {
-		return nil, fmt.Errorf("%w: %s has no operator keys; run 'fleet register' first", fleet.ErrInvalid, f.fleetPath)
+		return nil, fmt.Errorf("%w: %s has no operator keys; run 'fleet register' first", fleet.ErrInvalid,
+			f.fleetPath)
 	}
 	if f.operatorPublicPath != "" {
 		key, err := fleet.LoadOperatorPublicKey(f.operatorPublicPath)
@@ -91,7 +92,8 @@ func (f *proposeFlags) buildProposal() (*fleet.Succession, error) {
 	}
 	// A departing operator would otherwise keep its vote.
 	if len(server.OperatorKey) == 0 {
-		return nil, fmt.Errorf("%w: %s has no operator_key; delete it and repeat 'server init'", fleet.ErrInvalid, f.serverPath)
+		return nil, fmt.Errorf("%w: %s has no operator_key; delete it and repeat 'server init'", fleet.ErrInvalid,
+			f.serverPath)
 	}
 	return current.ProposeServer(f.server, server)
 }

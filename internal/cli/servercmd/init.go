@@ -29,8 +29,9 @@ If only identity.toml exists, keep it and write its public half.
 
 Exit codes: 0 created; 1 server.toml exists, or a file cannot be read or written;
 2 usage; 7 the operator's file is invalid or private.`,
-		Example: "  lodestone server init --dir /var/lib/lodestone --host server7.example.net --operator-public operator-public.toml",
-		Args:    cobra.NoArgs,
+		Example: "  lodestone server init --dir /var/lib/lodestone --host server7.example.net " +
+			"--operator-public operator-public.toml",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			addresses := fleet.BuildAddresses(host, int(port))
 			addresses.StatusAddress = cmp.Or(overrides.StatusAddress, addresses.StatusAddress)

@@ -18,7 +18,8 @@ type SignatureFlags struct{ outputPath, fingerprint string }
 
 // AddFlags registers f with command.
 func (f *SignatureFlags) AddFlags(command *cobra.Command) {
-	command.Flags().StringVar(&f.fingerprint, "fingerprint", "", "the proposal's fingerprint in `hex`, as its proposer printed it")
+	command.Flags().StringVar(&f.fingerprint, "fingerprint", "",
+		"the proposal's fingerprint in `hex`, as its proposer printed it")
 	command.Flags().StringVarP(&f.outputPath, "output", "o", "", "new `file` for the signature")
 	_ = command.MarkFlagRequired("fingerprint")
 	_ = command.MarkFlagRequired("output")
@@ -83,7 +84,8 @@ key, or conflicts with one that this server has signed.`,
 	}
 	paths.addDataFlags(command)
 	flags.AddFlags(command)
-	command.Flags().StringVar(&operatorPublicPath, "operator-public", "", "`file` with your operator key's public half")
+	command.Flags().StringVar(&operatorPublicPath, "operator-public", "",
+		"`file` with your operator key's public half")
 	return command
 }
 

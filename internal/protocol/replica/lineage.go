@@ -38,7 +38,8 @@ type Lineage struct {
 	NeedsArchive bool `json:"needs_archive,omitempty"`
 	// IsTrusted is an operator's order not to discard this disk before it serves.
 	IsTrusted bool `json:"is_trusted,omitempty"`
-	// Overridden holds the own IDs that the order covers, with their predecessors. A mark without the field covers none.
+	// Overridden holds the own IDs that the order covers, with their predecessors.
+	// A mark without the field covers none.
 	Overridden []uint64 `json:"overridden,omitempty"`
 }
 
