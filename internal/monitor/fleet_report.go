@@ -57,7 +57,6 @@ type ServerSummary struct {
 	IsBehind bool `json:"is_behind,omitempty"`
 
 	acceptedFixes            uint64
-	waitingWallets           int
 	generationSum, voteCount int64
 	hasJustReturned          bool
 	// isConnecting means that any lack of LivePeers is too recent to report.
@@ -85,11 +84,8 @@ type FleetReport struct {
 	// FewestANs is the lowest number of servers that are not known to lack a coin's AN.
 	FewestANs int `json:"fewest_ans"`
 	// HealRate, in ANs a second, covers the serving servers. It is 0 unless wallets are repairing.
+	// It gives no finish time, because no server knows which fractured coins have an online owner.
 	HealRate float64 `json:"heal_rate,omitempty"`
-	// SecondsLeft is the time until the online wallets that await a grant have one, or 0 if there is no estimate.
-	// ForecastCoins is FracturedCoins at that time, which still includes the coins of offline owners.
-	SecondsLeft   float64 `json:"seconds_left,omitempty"`
-	ForecastCoins int     `json:"forecast_fractured_coins,omitempty"`
 	// Problems is empty in a healthy fleet. The critical ones come first.
 	Problems []Problem       `json:"problems"`
 	Servers  []ServerSummary `json:"servers"`
@@ -152,7 +148,6 @@ func (s *ServerSummary) fetch(ctx context.Context, fleetID string) map[int][]str
 		s.Epoch, s.LivePeers = fmt.Sprintf("%016x", node.Epoch), node.LivePeers.Len()
 		s.Coins, s.FracturedCoins, s.FencedCoins = node.Coins.Coins, node.Coins.WithoutNumber, node.Coins.Fenced
 		s.CatchUpProgress, s.acceptedFixes = report.getCatchUpProgress(), node.Counters.FixResults[replica.ResultPass]
-		s.waitingWallets = node.Grants.WaitingWallets
 		s.RollbackConflicts, s.HasConflict = node.Counters.RollbackConflicts, node.HasConflict
 		s.HadForeignDisk = node.DiscardCause == membership.DiscardForeign
 		s.MigrationWait = node.Migration.Wait

@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -13,8 +12,6 @@ const (
 	historyDuration = 10 * time.Minute
 	// rateWindow is the span over which the heal rate is averaged.
 	rateWindow = 5 * time.Second
-	// maxRateGrowth is how many times the earlier rate the latest may be before no estimate is given.
-	maxRateGrowth = 3
 	// stallTimeout is how long after the last accepted fix a rate is still shown.
 	stallTimeout = time.Second
 	// maxSampleInterval is the longest time between two samples that is not a gap.
@@ -29,24 +26,22 @@ type Sample struct {
 	// FollowsGap means that nothing is known about the time since the previous sample.
 	FollowsGap bool `json:"follows_gap,omitempty"`
 
-	// missingANs, waitingWallets and acceptedFixes are sums over the servers in serving.
-	serving        quorum.Set
-	missingANs     int
-	waitingWallets int
-	acceptedFixes  uint64
+	// missingANs and acceptedFixes are sums over the servers in serving.
+	serving       quorum.Set
+	missingANs    int
+	acceptedFixes uint64
 }
 
 // History holds the samples of the last ten minutes, oldest first.
 type History []Sample
 
-// add appends a sample of report, and sets its HealRate and forecast if wallets are repairing.
+// add appends a sample of report, and sets its HealRate if wallets are repairing.
 func (h *History) add(report *FleetReport) {
 	latest := Sample{Time: report.Time, FracturedCoins: report.FracturedCoins, IsLowerBound: !report.IsComplete}
 	for _, server := range report.Servers {
 		if server.State == StateServing {
 			latest.serving = latest.serving.With(coin.ServerIndex(server.Server))
 			latest.missingANs += server.FracturedCoins
-			latest.waitingWallets += server.waitingWallets
 			latest.acceptedFixes += server.acceptedFixes
 		}
 	}
@@ -58,27 +53,10 @@ func (h *History) add(report *FleetReport) {
 	if len(samples) < 3 || latest.missingANs == 0 {
 		return
 	}
-	// While repairs ramp up, their past rate would overstate the time left by orders of magnitude.
 	first, previous := samples[0], samples[len(samples)-2]
-	rate, latestRate := computeHealRate(first, latest), computeHealRate(previous, latest)
-	if latestRate > 0 && latestRate <= maxRateGrowth*computeHealRate(first, previous) {
-		report.HealRate = rate
-		setForecast(report, first, latest)
+	if computeHealRate(first, previous) > 0 && computeHealRate(previous, latest) > 0 {
+		report.HealRate = computeHealRate(first, latest)
 	}
-}
-
-// setForecast extrapolates the relays' queues from first to latest, if they shrink. A server cannot tell whether a
-// coin's owner is online, but only online wallets are in those queues.
-func setForecast(report *FleetReport, first, latest Sample) {
-	servedCount := first.waitingWallets - latest.waitingWallets
-	if latest.waitingWallets == 0 || servedCount <= 0 {
-		return
-	}
-	queueSeconds := latest.Time.Sub(first.Time).Seconds() * float64(latest.waitingWallets) / float64(servedCount)
-	// Large wallets go first, so the queues shrink slowly at the start. The time for all coins bounds that error.
-	totalSeconds := float64(latest.missingANs) / report.HealRate
-	report.SecondsLeft = min(queueSeconds, totalSeconds)
-	report.ForecastCoins = int(math.Round(float64(report.FracturedCoins) * (1 - report.SecondsLeft/totalSeconds)))
 }
 
 // computeHealRate returns the ANs a second that were healed from first to last.

@@ -69,7 +69,7 @@ func TestGrowthSinceTheListsIsCountedOnce(t *testing.T) {
 	}
 }
 
-func TestForecastNeedsACountThatKeepsFalling(t *testing.T) {
+func TestRateNeedsACountThatKeepsFalling(t *testing.T) {
 	for name, samples := range map[string][][2]int{
 		"one burst":      {{2000, 0}, {1990, 10}, {1990, 10}},
 		"repeated fixes": {{3000, 0}, {2000, 1000}, {1000, 2000}, {1000, 2500}},
@@ -78,13 +78,12 @@ func TestForecastNeedsACountThatKeepsFalling(t *testing.T) {
 		var report *FleetReport
 		for index, sample := range samples {
 			report = &FleetReport{Time: time.UnixMilli(int64(500 * index)), Servers: []ServerSummary{
-				{State: StateServing, FracturedCoins: sample[0], acceptedFixes: uint64(sample[1]),
-					waitingWallets: sample[0] / 10},
+				{State: StateServing, FracturedCoins: sample[0], acceptedFixes: uint64(sample[1])},
 			}}
 			history.add(report)
 		}
-		if report.SecondsLeft != 0 {
-			t.Errorf("after %s the forecast is %v s, expected none", name, report.SecondsLeft)
+		if report.HealRate != 0 {
+			t.Errorf("after %s the rate is %v, expected none", name, report.HealRate)
 		}
 	}
 }

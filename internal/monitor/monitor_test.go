@@ -139,28 +139,28 @@ func TestPagesShareFleetSamples(t *testing.T) {
 	}
 }
 
-func TestHistoryEstimatesTimeLeftOnlyDuringRepairs(t *testing.T) {
+func TestHistoryGivesARateOnlyDuringRepairs(t *testing.T) {
 	var history History
 	for _, step := range []struct {
 		second, fracturedCoins, acceptedFixes int
 		state                                 State
-		expectedRate, expectedSecondsLeft     float64
+		expectedRate                          float64
 	}{
-		{0, 1000, 0, StateServing, 0, 0}, {1, 900, 100, StateServing, 0, 0}, {2, 600, 400, StateServing, 200, 3},
-		{3, 600, 400, StateServing, 0, 0},   // The wallets have stopped repairing.
-		{4, 500, 400, StateServing, 0, 0},   // Transfers lowered the count.
-		{5, 500, 0, StateUnreachable, 0, 0}, // The server went down with its fractured coins.
-		{6, 450, 450, StateServing, 0, 0},
-		{100, 400, 500, StateServing, 0, 0}, // Nothing was sampled meanwhile.
-		{101, 350, 550, StateServing, 0, 0}, {102, 300, 600, StateServing, 50, 6}, {103, 0, 900, StateServing, 0, 0}, {1000, 0, 900, StateServing, 0, 0},
+		{0, 1000, 0, StateServing, 0}, {1, 900, 100, StateServing, 0}, {2, 600, 400, StateServing, 200},
+		{3, 600, 400, StateServing, 0},   // The wallets have stopped repairing.
+		{4, 500, 400, StateServing, 0},   // Transfers lowered the count.
+		{5, 500, 0, StateUnreachable, 0}, // The server went down with its fractured coins.
+		{6, 450, 450, StateServing, 0},
+		{100, 400, 500, StateServing, 0}, // Nothing was sampled meanwhile.
+		{101, 350, 550, StateServing, 0}, {102, 300, 600, StateServing, 50},
+		{103, 0, 900, StateServing, 0}, {1000, 0, 900, StateServing, 0},
 	} {
 		report := &FleetReport{Time: time.Unix(int64(step.second), 0), Servers: []ServerSummary{
-			{State: step.state, FracturedCoins: step.fracturedCoins, acceptedFixes: uint64(step.acceptedFixes),
-				waitingWallets: step.fracturedCoins / 10},
+			{State: step.state, FracturedCoins: step.fracturedCoins, acceptedFixes: uint64(step.acceptedFixes)},
 		}}
 		history.add(report)
-		if report.HealRate != step.expectedRate || report.SecondsLeft != step.expectedSecondsLeft || history[len(history)-1].FollowsGap != (step.second == 100) {
-			t.Errorf("%+v: rate %v with %v s left, and sample %+v", step, report.HealRate, report.SecondsLeft, history[len(history)-1])
+		if report.HealRate != step.expectedRate || history[len(history)-1].FollowsGap != (step.second == 100) {
+			t.Errorf("%+v: rate %v, and sample %+v", step, report.HealRate, history[len(history)-1])
 		}
 	}
 	if len(history) != 1 {
@@ -168,46 +168,25 @@ func TestHistoryEstimatesTimeLeftOnlyDuringRepairs(t *testing.T) {
 	}
 }
 
-func TestTimeLeftIgnoresTheWaitAndTheRampBeforeARepair(t *testing.T) {
+func TestRateIgnoresTheWaitBeforeARepair(t *testing.T) {
 	healedCounts := []int{0, 0, 0, 0, 0, 0, 0, 0, 0, 100, 5_000, 55_000, 105_000, 155_000, 205_000, 240_000}
 	var history History
 	estimateCount := 0
 	for index, healedCount := range healedCounts {
 		report := &FleetReport{Time: time.UnixMilli(int64(500 * index)), Servers: []ServerSummary{
-			{State: StateServing, FracturedCoins: 240_000 - healedCount, acceptedFixes: uint64(healedCount),
-				waitingWallets: (240_000 - healedCount) / 10},
+			{State: StateServing, FracturedCoins: 240_000 - healedCount, acceptedFixes: uint64(healedCount)},
 		}}
 		history.add(report)
-		if actual := float64(len(healedCounts)-1-index) / 2; report.SecondsLeft > 2*actual {
-			t.Errorf("sample %d estimates %v s, expected at most twice the actual %v s", index, report.SecondsLeft, actual)
+		// The repair starts after sample 8, and samples are half a second apart.
+		if expected := float64(2*healedCount) / float64(index-8); report.HealRate != 0 && report.HealRate != expected {
+			t.Errorf("sample %d has rate %v, expected %v", index, report.HealRate, expected)
 		}
-		if report.SecondsLeft > 0 {
+		if report.HealRate > 0 {
 			estimateCount++
 		}
 	}
 	if estimateCount < 3 {
 		t.Errorf("%d samples have an estimate, expected at least 3", estimateCount)
-	}
-}
-
-// Of 100,000 fractured coins, 10,000 belong to 1,000 online wallets, which heal 1,000 a second.
-func TestTimeLeftOmitsTheCoinsOfOfflineOwners(t *testing.T) {
-	var history History
-	for second := range 11 {
-		server := ServerSummary{
-			State: StateServing, FracturedCoins: 100_000 - 1000*second,
-			acceptedFixes: uint64(1000 * second), waitingWallets: 1000 - 100*second,
-		}
-		report := &FleetReport{
-			Time: time.Unix(int64(second), 0), FracturedCoins: server.FracturedCoins, Servers: []ServerSummary{server},
-		}
-		history.add(report)
-		if second >= 2 && report.SecondsLeft != float64(10-second) {
-			t.Errorf("second %d: %v s left, expected %d", second, report.SecondsLeft, 10-second)
-		}
-		if report.SecondsLeft > 0 && report.ForecastCoins != 90_000 {
-			t.Errorf("second %d: the forecast ends at %d coins, expected 90,000", second, report.ForecastCoins)
-		}
 	}
 }
 

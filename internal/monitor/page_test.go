@@ -66,7 +66,7 @@ func TestPageInBrowser(t *testing.T) {
 			putCoins(p.servers[1:11], 0, 40, fractured)
 		}, []string{`"fractured">2,000<`, `"at-risk">40<`,
 			`"warning">Fractured coins, which stay spendable.*the fewest ANs are 15`,
-			`!<li class="bad"`, `"rate">–`, `"time-left">–`}},
+			`!<li class="bad"`, `"rate">–`, "!Time left"}},
 		{"no_spare_server", func(_ *testing.T, p *pageTest) {
 			p.servers[14].update(func() {
 				p.servers[14].report.State, p.servers[14].report.Node.ComparedBlocks, p.servers[14].report.Node.TotalBlocks = StateCatchUp, 1, 4
@@ -88,7 +88,7 @@ func TestPageInBrowser(t *testing.T) {
 			p.addSamples(t, 90, 60)
 			putCoins(p.servers[7:8], 0, 1500, passing)
 			p.servers[7].update(func() { p.servers[7].report.Node.Counters.FixResults[replica.ResultPass] = 1500 })
-		}, []string{`class="line".*class="line"`, `"rate">–`, `!class="forecast"`}},
+		}, []string{`class="line".*class="line"`, `"rate">–`}},
 		{"stale", func(t *testing.T, p *pageTest) {
 			putCoins(p.servers[7:8], 0, 2000, fractured)
 			p.addSamples(t, 20, 1)

@@ -50,8 +50,8 @@ func newStatusCommand() *cobra.Command {
 		Long: `Ask the status address of each server in the fleet file. The totals count a coin
 once, on however many servers it is fractured. A fractured coin stays spendable,
 and heals when its wallet is online. With --watch, repeat every second until
-interrupted, and estimate the time until the online wallets are served. Without
-it, wait up to 16 s while servers learn which transfers they missed.
+interrupted, and show the rate of repairs. Without it, wait up to 16 s while
+servers learn which transfers they missed.
 
 Exit codes: 0 all 25 serve, or --watch was interrupted; 5 from 13 to 24 serve, or
 one is behind, duplicated or unreachable at its address; 3 fewer than 13 serve;
@@ -164,9 +164,6 @@ func writeReport(text *bytes.Buffer, report *monitor.FleetReport) {
 	fmt.Fprintf(text, "%d of %d serving; %s%d fractured, %d fenced", report.ServingCount, len(report.Servers), bound, report.FracturedCoins, report.FencedCoins)
 	if report.HealRate > 0 {
 		fmt.Fprintf(text, "; healing %.0f/s", report.HealRate)
-	}
-	if report.SecondsLeft > 0 {
-		fmt.Fprintf(text, ", %v left for online wallets", roundSeconds(report.SecondsLeft))
 	}
 	text.WriteString("\n")
 }

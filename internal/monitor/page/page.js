@@ -65,7 +65,6 @@ function drawReport(report) {
   setText("at-risk", formatCoins(report.at_risk_coins));
   setText("fenced", formatCoins(report.fenced_coins));
   setText("rate", report.heal_rate ? formatCount(report.heal_rate) : "–");
-  setText("time-left", report.seconds_left ? formatDuration(report.seconds_left) : "–");
   report.servers.forEach((server) => drawServer(server, ""));
   drawPlot(document.getElementById("plot"), report, "now");
 }
@@ -77,8 +76,7 @@ function drawStaleView({ report, receivedAt }) {
   setChildren("other-pages", others.map((server) => createElement("a", { textContent: `Open server ${server.server}`, href: getPageURL(server) })));
   report.servers.forEach((server) => drawServer(server, "was "));
   setText("rate", "–");
-  setText("time-left", "–");
-  drawPlot(document.getElementById("plot"), { ...report, seconds_left: 0 }, "last");
+  drawPlot(document.getElementById("plot"), report, "last");
 }
 
 async function pollFleet(latest) {

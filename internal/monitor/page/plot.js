@@ -1,4 +1,4 @@
-// Draws the history of fractured coins, and its forecast, into an SVG element.
+// Draws the history of fractured coins into an SVG element.
 const MARGIN = { left: 68, right: 28, top: 10, bottom: 22 };
 const MIN_SPAN_SECONDS = 20;
 
@@ -32,13 +32,12 @@ export function drawPlot(svg, report, presentLabel) {
   const runs = splitHistory(report);
   const samples = runs.flatMap((run) => run.points);
   const pastSeconds = Math.max(MIN_SPAN_SECONDS, -samples[0][0]);
-  const futureSeconds = report.is_complete ? Math.min(report.seconds_left ?? 0, pastSeconds) : 0;
   const maxCount = Math.max(4, ...samples.map(([, count]) => count));
   const countStep = getTickStep(maxCount / 4);
   const topCount = Math.ceil(maxCount / countStep) * countStep;
   const right = svg.clientWidth - MARGIN.right;
   const bottom = svg.clientHeight - MARGIN.bottom;
-  const getX = (seconds) => MARGIN.left + (right - MARGIN.left) * (seconds + pastSeconds) / (pastSeconds + futureSeconds);
+  const getX = (seconds) => MARGIN.left + (right - MARGIN.left) * (seconds + pastSeconds) / pastSeconds;
   const getY = (count) => bottom - (bottom - MARGIN.top) * count / topCount;
   const addElement = (name, attributes, text = "") => {
     const element = svg.appendChild(document.createElementNS(svg.namespaceURI, name));
@@ -50,21 +49,17 @@ export function drawPlot(svg, report, presentLabel) {
 
   svg.replaceChildren();
   for (let count = 0; count <= topCount; count += countStep) {
-    addPolyline("grid", [[-pastSeconds, count], [futureSeconds, count]]);
+    addPolyline("grid", [[-pastSeconds, count], [0, count]]);
     addElement("text", { x: MARGIN.left - 6, y: getY(count) + 4, "text-anchor": "end" }, formatCount(count));
   }
-  const timeStep = getTickStep((pastSeconds + futureSeconds) * 70 / (right - MARGIN.left));
-  for (let seconds = -Math.floor(pastSeconds / timeStep) * timeStep; seconds <= futureSeconds; seconds += timeStep) {
-    const label = seconds === 0 ? presentLabel : `${seconds > 0 ? "+" : "−"}${Math.abs(seconds)} s`;
+  const timeStep = getTickStep(pastSeconds * 70 / (right - MARGIN.left));
+  for (let seconds = -Math.floor(pastSeconds / timeStep) * timeStep; seconds <= 0; seconds += timeStep) {
+    const label = seconds === 0 ? presentLabel : `−${-seconds} s`;
     addElement("text", { x: getX(seconds), y: bottom + 16, "text-anchor": "middle" }, label);
   }
   for (const { isLowerBound, points } of runs) {
     if (!isLowerBound) addPolyline("area", [[points[0][0], 0], ...points, [points.at(-1)[0], 0]]);
     // The repeated first point makes a run of one sample visible.
     addPolyline(isLowerBound ? "lower-bound" : "line", [points[0], ...points]);
-  }
-  if (futureSeconds > 0) {
-    const healedCount = (report.fractured_coins - (report.forecast_fractured_coins ?? 0)) * futureSeconds / report.seconds_left;
-    addPolyline("forecast", [[0, report.fractured_coins], [futureSeconds, report.fractured_coins - healedCount]]);
   }
 }
