@@ -6,6 +6,8 @@ Cases: `caller-key-with-reserved-prefix-pays-twice`, `k11-mint-repeats-after-res
 `k11-killed-send-returns-claimed-payment`, `send-rerun-delivers-cancelling-payment`, `free-key-skips-confirmation`, `upgrade-refuses-pending-rotate`.
 Independent testers, all models, found them at 23ae138.
 
+The code has since [moved into one state machine](operation-state-machine.md), where a read is no report and `Delivery` is gone.
+
 ## How it showed
 
 A repeat paid or minted again, two calls reported one payment as `saved`, no call reported a paid one, or a rerun exited 0 with a void payment, a hidden claim or an unfinished rotation.

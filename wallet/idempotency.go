@@ -47,7 +47,7 @@ func (w *Wallet) GenerateIdempotencyKey() string {
 func findRestoreID(key string, named RestoreID) RestoreID {
 	suffix, isGenerated := strings.CutPrefix(key, generatedKeyPrefix)
 	text, _, _ := strings.Cut(suffix, "-")
-	if id, err := ParseRestoreID(text); isGenerated && err == nil {
+	if id, err := ParseRestoreID(text); isGenerated && text != "" && err == nil {
 		return id
 	}
 	return named

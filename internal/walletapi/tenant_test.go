@@ -49,6 +49,23 @@ func TestConnectionsOfOneTenantLockOutNoOther(t *testing.T) {
 	h.requireResponse(h.tokens["bob"], "GET /wallets/bob/v1/balance", http.StatusOK, `"owned":8`)
 }
 
+func TestRepeatOfAStoredRequestIsNeverBusy(t *testing.T) {
+	const request = `POST /wallets/alice/v1/send {"count":1}`
+	h := createTestHost(t)
+	h.idempotencyKey = "stored"
+	h.start()
+	h.requireResponse(h.tokens["alice"], request, http.StatusOK, `"coin_count":1`)
+	for range 256 {
+		stream := h.openConnection()
+		h.startRequest(stream, "alice", "GET /v1/events", "\r\n")
+		_, err := stream.Read(make([]byte, 1))
+		requireNoError(t, err)
+	}
+	h.requireResponse(h.tokens["alice"], request, http.StatusServiceUnavailable, `"code":"result_unavailable"`)
+	h.idempotencyKey = "unused"
+	h.requireResponse(h.tokens["alice"], request, http.StatusServiceUnavailable, `"code":"busy"`)
+}
+
 func TestRequestsFollowAChangedMemoryLimit(t *testing.T) {
 	h := createTestHost(t)
 	var limit atomic.Int64
