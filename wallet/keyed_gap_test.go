@@ -4,8 +4,50 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/lodestone/mobile"
 	"example.com/lodestone/wallet"
 )
+
+func TestGapRefusesAnUnknownKeyUnlessItIsNewer(t *testing.T) {
+	original := createTestWallet(t, 10)
+	must(original.Send(t.Context(), wallet.SendRequest{Count: 1, IdempotencyKey: "stored"}))
+	backup, earlierKey := must(original.Backup(wallet.BackupOptions{})), original.GenerateIdempotencyKey()
+	w := restoreBackup(t, backup)
+	requireError(t, must(w.Rotate(t.Context(), wallet.RotateRequest{Restored: true, IdempotencyKey: "rotate"})).Err(), nil)
+	send := func(key string, id wallet.RestoreID) error {
+		_, err := w.Send(t.Context(), wallet.SendRequest{Count: 1, IdempotencyKey: key, RestoreID: id})
+		return err
+	}
+	mint := func(id wallet.RestoreID) error {
+		_, err := w.Mint(t.Context(), wallet.MintRequest{KeyPath: localFleet.GetMintKeyPath(), Count: 1, IdempotencyKey: "mint", RestoreID: id})
+		return err
+	}
+	w.reopen(t)
+	current, balance := w.Gap().RestoreID, w.Balance()
+	for _, err := range []error{send("lost", 0), send("lost", current+1), send(earlierKey, current), mint(0)} {
+		requireError(t, err, wallet.ErrOutcomeUnknown)
+	}
+	requireEqual(t, "balance after the refusals", w.Balance(), balance)
+	for _, err := range []error{send("stored", 0), send("", 0), send("new", current), send(w.GenerateIdempotencyKey(), 0), mint(current)} {
+		requireError(t, err, nil)
+	}
+	requireError(t, w.AcknowledgeGap(current), nil)
+	requireError(t, send("lost", 0), nil)
+	requireEqual(t, "sent count", w.Balance().Sent, 5)
+}
+
+func TestMobileWalletAcceptsOnlyNewKeysAfterAGap(t *testing.T) {
+	original := createTestWallet(t, 2)
+	phone := must(mobile.RestoreWallet(createDirectory(), string(must(original.Backup(wallet.BackupOptions{}))), "", ""))
+	defer func() { requireError(t, phone.Suspend(), nil) }()
+	requireEqual(t, "rotated count", must(phone.RotateRestoredCoins()), 2)
+	requireErrorCode[string](t, "outcome_unknown")(phone.SendCoins(1, original.GenerateIdempotencyKey()))
+	requireErrorCode[string](t, "outcome_unknown")(phone.SendCoinsWithRestoreID(1, "order", original.Gap().RestoreID.String()))
+	requireErrorCode[string](t, "invalid_request")(phone.SendCoinsWithRestoreID(1, "order", "17"))
+	must(phone.SendCoins(1, phone.GenerateIdempotencyKey()))
+	must(phone.SendCoinsWithRestoreID(1, "order", phone.GetGap().RestoreID))
+	requireEqual(t, "sent count", phone.GetBalance().Sent, 2)
+}
 
 func TestEveryCopyReportsAReceiveUnderItsKeyAndNoOther(t *testing.T) {
 	payer, original := createTestWallet(t, 2), createTestWallet(t, 0)

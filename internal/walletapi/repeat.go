@@ -18,10 +18,7 @@ type keyTable struct {
 	counts map[walletKey]int
 }
 
-type walletKey struct {
-	wallet *wallet.Wallet
-	key    string
-}
+type walletKey struct{ walletID, key string }
 
 // addCount changes the count of key by difference, and returns the new count.
 func (t *keyTable) addCount(key walletKey, difference int) int {
@@ -40,7 +37,7 @@ func (t *keyTable) addCount(key walletKey, difference int) int {
 
 // serveChange is serveWithinLimits for a route that requires a key. It never answers a repeat with wallet.ErrBusy.
 func (c *call) serveChange(route route) error {
-	key := walletKey{c.wallet, c.getKey()}
+	key := walletKey{c.request.PathValue(walletParameter), c.getKey()}
 	c.runningKeys.addCount(key, 1)
 	defer c.runningKeys.addCount(key, -1)
 	err := c.serveWithinLimits(route)
@@ -58,10 +55,14 @@ func (c *call) serveChange(route route) error {
 // mayBeStored reports whether an operation holds c's idempotency key, or the history cannot tell.
 // A receive without a saved or pending coin holds none.
 func (c *call) mayBeStored() bool {
-	if c.wallet == nil || c.getKey() == "" {
+	w := c.wallet
+	if w == nil && c.host != nil { // A request can be refused before its route has selected the wallet.
+		w, _ = c.host.WalletForRepeat(c.request.PathValue(walletParameter), c.getKey()) // A missing one has no key.
+	}
+	if w == nil || c.getKey() == "" {
 		return false
 	}
-	operation, err := c.wallet.OperationByKey(c.getKey())
+	operation, err := w.OperationByKey(c.getKey())
 	if err != nil {
 		return !errors.Is(err, wallet.ErrNotFound)
 	}

@@ -31,6 +31,11 @@ func (r *request) String() string {
 func (r *request) isCancel() bool { return r.text == nil }
 func (r *request) isFinal() bool  { return len(r.outcomes) == len(r.coins) }
 
+// sharesKey reports whether other is r, or the request that r repeats under its key after a restore.
+func (r *request) sharesKey(other *request) bool {
+	return other == r || other != nil && r.key != "" && other.key == r.key
+}
+
 // paymentModel is the reference model of one payment: each coin goes to exactly one
 // request, and every answer follows from which one that is.
 type paymentModel struct {
@@ -70,7 +75,7 @@ func (m *paymentModel) recordAnswer(r *request, result wallet.TransferResult) er
 		switch winner := m.winners[item.ID]; {
 		case winner == nil:
 			m.winners[item.ID] = r
-		case winner == r, r.isCancel() && m.isTakenBack(item.ID, winner.walletIndex):
+		case r.sharesKey(winner), r.isCancel() && m.isTakenBack(item.ID, winner.walletIndex):
 		default:
 			return fmt.Errorf("coin %d is saved, also by %v", item.ID, winner)
 		}
@@ -101,7 +106,7 @@ func (m *paymentModel) listAllowedOutcomes(r *request, id wallet.CoinID) []walle
 			return []wallet.Outcome{wallet.OutcomeSaved, wallet.OutcomeAlreadyReceived, wallet.OutcomeTaken}
 		}
 		return []wallet.Outcome{wallet.OutcomeSaved, wallet.OutcomeAlreadyReceived}
-	case winner == r, r.isCancel() && winner.isCancel():
+	case r.sharesKey(winner), r.isCancel() && winner.isCancel():
 		return []wallet.Outcome{wallet.OutcomeSaved}
 	case r.isCancel():
 		return []wallet.Outcome{wallet.OutcomeTaken}

@@ -369,6 +369,11 @@ class ApiTest(unittest.TestCase):
         restore_id = self.require_success(host.get("/v1/host/gap"))["restore_id"]
         gap = {"restore_id": restore_id, "is_open": True, "cause": "restore"}
         self.assertEqual(self.require_success(bob.get("/v1/gap")), gap)
+        self.require_error(bob.post("/v1/send", {"count": 1}), 409, "outcome_unknown")
+        # The current ID passes the check of the key, and the restored coins then refuse the send.
+        for named, status, code in ("0" * 16, 409, "outcome_unknown"), ("17", 400, "invalid_request"), (restore_id, 409, "restored_coins"):
+            headers = {"Idempotency-Key": "new", "Restore-Id": named}
+            self.require_error(bob.request("POST", "/v1/send", {"count": 1}, headers), status, code)
         self.require_error(alice.post("/v1/gap/acknowledge", {"restore_id": "0" * 16}), 409, "other_gap")
         self.require_error(alice.post("/v1/gap/acknowledge", {"restore_id": "17"}), 400, "invalid_request")
         self.assertFalse(self.require_success(alice.post("/v1/gap/acknowledge", {"restore_id": restore_id}))["is_open"])
