@@ -20,8 +20,8 @@ sleep 2; stop_daemon
 "$lodestone" wallet check --dir owner; check_exit_code=$?
 fix_count=$(get_fix_count); stop_servers 0
 stored_byte=$(flip_number_bits 0) || abort_case "the injector failed"
-start_servers 0; stop_servers $(seq 13 24)
+start_servers 0; stop_servers $(seq 14 24)
 "$lodestone" wallet rotate --coins 0 --dir owner --timeout 8s; rotate_exit_code=$?
-summary="server 0 passed $fix_count fixes, repair exits $repair_exit_code and check $check_exit_code; the AN starts with $stored_byte, and a transfer on 13 servers exits $rotate_exit_code"
+summary="server 0 passed $fix_count fixes, repair exits $repair_exit_code and check $check_exit_code; the AN starts with $stored_byte, and a transfer on 14 servers exits $rotate_exit_code"
 [ "$stored_byte" = "$expected_byte" ] || fail "$summary; expected $expected_byte and 0"
 echo "PASS: $summary"

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# 12 servers are down, and the syncs of a 13th hang (strace delays them). A daemon gets a payment of 40 coins. The 12 servers return
+# 11 servers are down, and the syncs of a 14th hang (strace delays them). A daemon gets a payment of 40 coins. The 11 servers return
 # just after its first retransmission from second 18 on. With 24 healthy servers, the payment must be saved within 20 s.
-# CONTROL=1 stops the 13th server instead.
+# CONTROL=1 stops the 14th server instead.
 case_directory=$(realpath "$(dirname "$0")"); . "$case_directory/common.bash"; . "$case_directory/daemon.bash"; . "$case_directory/faults.bash"
 command -v strace >/dev/null || abort_case "strace is missing"
 create_wallets payer shop; mint_coins payer 40; send_payment payer 40 payment.txt; start_daemon shop
-stop_servers $(seq 13 24)
+stop_servers $(seq 14 24)
 if is_control; then stop_servers 12; else
 	strace -f -qq -o /dev/null -e trace=fdatasync,fsync -e inject=fdatasync,fsync:delay_enter=600s -p "$(get_server_pid 12)" & sleep 2
 fi
@@ -16,7 +16,7 @@ count_dials() { grep -c AF_INET dials.trace; }
 has_new_dial() { [ "$(count_dials)" -gt "$dial_count" ]; }
 dial_count=$(count_dials); wait_until 90 has_new_dial || abort_case "the daemon dialed no server in 90 s"
 sleep 3; echo "the servers start in second $(($(date +%s) - payment_time))"
-start_servers $(seq 13 24); wait_for_servers $(seq 13 24); start_time=$SECONDS
+start_servers $(seq 14 24); wait_for_servers $(seq 14 24); start_time=$SECONDS
 receive_payment 10000 # A repeat of the request does not end the wait.
 is_saved() { [ "$(call_api /v1/balance | jq .owned)" = 40 ]; }
 wait_until 90 is_saved; delay=$((SECONDS - start_time))

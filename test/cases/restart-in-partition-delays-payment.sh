@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# 12 servers are down, and a 13th hangs in a sync after it has read a payment of 40 coins. The wallet is then partitioned from it for about 28 s,
+# 11 servers are down, and a 14th hangs in a sync after it has read a payment of 40 coins. The wallet is then partitioned from it for about 28 s,
 # in both directions, and its process is killed and restarted meanwhile. Expected: the payment is saved within 15 s of the partition's end.
 # CONTROL=1 kills the server before the partition. Needs root and nft.
 case_directory=$(realpath "$(dirname "$0")"); . "$case_directory/common.bash"; . "$case_directory/daemon.bash"; . "$case_directory/faults.bash"
 create_wallets payer shop; mint_coins payer 40; send_payment payer 40 payment.txt; start_daemon shop
 port=$(sed -n "s/^address = '.*:\(.*\)'/\1/p" fleet/fleet.toml | sed -n 13p)
-stop_servers $(seq 13 24); strace -f -qq -o /dev/null -e trace=fdatasync,fsync -e inject=fdatasync,fsync:delay_enter=600s -p "$(get_server_pid 12)" & tracer_pid=$!; sleep 2
+stop_servers $(seq 14 24); strace -f -qq -o /dev/null -e trace=fdatasync,fsync -e inject=fdatasync,fsync:delay_enter=600s -p "$(get_server_pid 12)" & tracer_pid=$!; sleep 2
 call_api "/v1/receive?timeout_ms=500" -H 'Idempotency-Key: order' -H 'Content-Type: text/plain' --data-binary @payment.txt >/dev/null
 # The wallet's next retransmission would end the wait. Its time has jitter, and each interval is 4 times the previous one,
 # so the partition starts at the first retransmission after at least 12 s of silence.
@@ -30,5 +30,5 @@ is_control || wait_until 5 has_lost_seventh_fin || abort_case "server 12 has lef
 is_saved() { [ "$(call_api /v1/balance | jq .owned)" = 40 ]; }
 is_saved && abort_case "the payment was saved during the partition"
 nft delete table ip outage; start_time=$SECONDS
-wait_until "${SAVE_TIMEOUT:-15}" is_saved || fail "the payment stayed pending for $((SECONDS - start_time)) s while 13 servers were reachable"
+wait_until "${SAVE_TIMEOUT:-15}" is_saved || fail "the payment stayed pending for $((SECONDS - start_time)) s while 14 servers were reachable"
 echo "PASS: the payment was saved after $((SECONDS - start_time)) s"

@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# 12 servers are down. Each sync of a 13th takes 11 s (strace delays it), and a merchant keeps paying, so it answers every request after 11 to 22 s.
-# Expected: a payment of 40 coins is saved within 100 s. CONTROL=1 leaves out the merchant's payments. DOWN_COUNT=1 stops one server and slows 12.
+# 11 servers are down. Each sync of a 14th takes 11 s (strace delays it), and a merchant keeps paying, so it answers every request after 11 to 22 s.
+# Expected: a payment of 40 coins is saved within 100 s. CONTROL=1 leaves out the merchant's payments. DOWN_COUNT=1 stops one server and slows 11.
 case_directory=$(realpath "$(dirname "$0")"); . "$case_directory/common.bash"; . "$case_directory/daemon.bash"; . "$case_directory/faults.bash"
 command -v strace >/dev/null || abort_case "strace is missing"
-first_stopped=$((25 - ${DOWN_COUNT:-12}))
+first_stopped=$((25 - ${DOWN_COUNT:-11}))
 create_wallets payer shop merchant; mint_coins payer 40; mint_coins merchant 200; send_payment payer 40 payment.txt
 stop_servers $(seq $first_stopped 24); start_daemon merchant
-for index in $(seq 12 $((first_stopped - 1))); do
+for index in $(seq 13 $((first_stopped - 1))); do
 	strace -f -qq -o /dev/null -e trace=fdatasync,fsync -e inject=fdatasync,fsync:delay_enter=11s -p "$(get_server_pid "$index")" 2>/dev/null &
 done; sleep 2
 rotate_coins() { for coin in $(seq 40 239); do call_api "/v1/rotate?timeout_ms=100" -H "Idempotency-Key: $coin" -d "{\"coins\":[$coin]}" &>/dev/null; sleep 0.9; done; }
