@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/operation"
 )
 
 var (
@@ -20,14 +20,14 @@ var (
 
 // CloseAccountOptions configures [Host.CloseAccount].
 type CloseAccountOptions struct {
-	// AllowCoins also closes a wallet that has coins, which only an export can then spend or repair.
+	// AllowCoins also closes a wallet that has coins, which only [Host.ClosedAccount] can then spend or repair.
 	AllowCoins bool
 	// AllowPending, with AllowCoins, does not wait for pending transfers. Nothing then reports their outcomes, so it is for an account that was closed before a restore.
 	AllowPending bool
 }
 
 // CloseAccount durably and permanently ends all calls and background work of the wallet id. The host keeps its
-// history and seed for [Host.ExportWallet], and never reuses id, from which that seed derives. A repeat
+// history and coins for [Host.ClosedAccount], and never reuses id, from which its seed derives. A repeat
 // succeeds. With AllowCoins it first finishes the pending transfers, for up to [DefaultTimeout] plus 1 ms for each coin, and meanwhile
 // refuses new changes with [ErrBusy]. The errors to expect are [ErrNotEmpty], [ErrNoQuorum] and those of [Host.Wallet].
 func (h *Host) CloseAccount(id string, options CloseAccountOptions) error {
@@ -95,6 +95,7 @@ func (w *Wallet) markClosed(ctx context.Context, options CloseAccountOptions) (e
 				ErrNotEmpty, w.ID(), balance.Owned, balance.Incoming+balance.Rotating, balance.Sent)
 		}
 		if err == nil {
+			w.storeHostGap(locked)
 			w.store.CloseAccount()
 			locked.Close(ErrAccountClosed)
 			w.events.close()
@@ -103,11 +104,11 @@ func (w *Wallet) markClosed(ctx context.Context, options CloseAccountOptions) (e
 	return err
 }
 
-// checkAccount returns the error with which a closed or closing account refuses a new request, or nil.
+// checkAccount returns the error with which a closed or closing account refuses a new request of kind, or nil.
 // It still answers the repeat of a transfer, whose caller must learn whether the coins were taken.
-func (w *Wallet) checkAccount() error {
-	switch {
-	case w.store.IsAccountClosed():
+func (w *Wallet) checkAccount(kind operation.Kind) error {
+	switch isIncoming := kind == operation.KindReceive || kind == operation.KindMint; {
+	case w.isClosedAccount() || w.isPayout && isIncoming:
 		return ErrAccountClosed
 	case w.closingCount.Load() > 0:
 		return fmt.Errorf("%w: an account that is being closed admits none; nothing was changed", ErrBusy)
@@ -125,16 +126,6 @@ func (h *Host) WalletForRepeat(id, key string) (*Wallet, error) {
 		}
 	}
 	return h.Wallet(id)
-}
-
-// ExportWallet is [Wallet.WriteBackup] for the wallet id, also if its account is closed.
-// options.Passphrase is independent of the host's, and the export reveals no other wallet's seed.
-func (h *Host) ExportWallet(ctx context.Context, id string, output io.Writer, options BackupOptions) error {
-	w, err := h.findAccount(id)
-	if err != nil {
-		return err
-	}
-	return w.WriteBackup(ctx, output, options)
 }
 
 // listOpenAccounts returns, ascending by ID, the wallets whose accounts are not closed.

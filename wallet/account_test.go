@@ -1,7 +1,6 @@
 package wallet_test
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,7 +11,7 @@ import (
 	"example.com/lodestone/wallet"
 )
 
-func TestClosedAccountStaysClosedAndKeepsItsCoinsForAnExport(t *testing.T) {
+func TestClosedAccountStaysClosedAndPaysOutItsCoins(t *testing.T) {
 	payer, directory := createTestWallet(t, 6), createDirectory()
 	host := createTestHost(t, directory)
 	for index, id := range []string{"alice", "bob", "moved"} {
@@ -34,7 +33,7 @@ func TestClosedAccountStaysClosedAndKeepsItsCoinsForAnExport(t *testing.T) {
 	requireError(t, host.Close(), nil)
 	reopened := must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
 	defer reopened.Close()
-	for _, h := range []*wallet.Host{reopened, restored} {
+	for _, h := range []*wallet.Host{restored, reopened} {
 		balance := h.Balance()
 		requireEqual(t, "wallets and coins", fmt.Sprint(h.ListWallets("", 0), h.WalletCount(), balance.WalletCount, balance.Owned, balance.Sent), "[alice bob] 2 2 2 1")
 		_, findErr := h.Wallet("moved")
@@ -44,12 +43,13 @@ func TestClosedAccountStaysClosedAndKeepsItsCoinsForAnExport(t *testing.T) {
 			requireError(t, err, wallet.ErrAccountClosed)
 		}
 		requireError(t, h.CloseAccount("moved", wallet.CloseAccountOptions{}), nil)
-		var export bytes.Buffer
-		requireError(t, h.ExportWallet(t.Context(), "moved", &export, wallet.BackupOptions{}), nil)
-		phone := restoreBackup(t, export.Bytes())
-		requireHistoryAddsUp(t, phone.Wallet, 3)
-		sendCoins(t, rotateRestoredCoins(t, phone.Wallet), 3)
+		requireHistoryAddsUp(t, must(h.ClosedAccount("moved")), 3)
 	}
+	// The restored host cannot know whether the original has paid the coins out since.
+	_, err = must(restored.ClosedAccount("moved")).Send(t.Context(), wallet.SendRequest{Count: 3})
+	requireError(t, err, wallet.ErrRestoredCoins)
+	receivePayment(t, payer.Wallet, sendCoins(t, must(reopened.ClosedAccount("moved")), 3).Payment)
+	requireEqual(t, "coins paid out", payer.Balance().Owned, 3)
 	must(restored.CreateWallet(t.Context(), "unsearched"))
 	requireError(t, restored.CloseAccount("unsearched", wallet.CloseAccountOptions{}), wallet.ErrNotEmpty)
 }

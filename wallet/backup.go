@@ -27,8 +27,11 @@ type BackupOptions struct {
 // coins that the wallet receives later, because their secrets derive from the seed. It shows one
 // instant, takes little memory whatever the history's size, and delays no other call, even if
 // output is slow. After an error, discard what it wrote.
+// For a wallet of a [Host], whose seed the host can always derive, it returns [ErrInvalidRequest].
 func (w *Wallet) WriteBackup(ctx context.Context, output io.Writer, options BackupOptions) error {
-	return writeBackup(w.store.Export(ctx, options.SkipDamaged), w.Fleet(), output, options)
+	return w.runOnOwnHost("WriteBackup", func() error {
+		return writeBackup(w.store.Export(ctx, options.SkipDamaged), w.Fleet(), output, options)
+	})
 }
 
 // Backup returns what [Wallet.WriteBackup] writes.

@@ -46,7 +46,7 @@ func (c *call) runRequest(ctx context.Context, request operation.Request, deferr
 	}
 	prepare := c.approve
 	c.approve = func(ctx context.Context, started *operation.Call) error {
-		if err := c.wallet.checkAccount(); err != nil {
+		if err := c.wallet.checkAccount(request.Kind); err != nil {
 			return err
 		}
 		if deferral != nil && deferral.RepeatsOnly {
@@ -155,7 +155,7 @@ func (c *call) runApproval(ctx context.Context, started *operation.Call) {
 
 func (c *call) runReplacement(ctx context.Context, started *operation.Call) {
 	c.endDiagnosis(false)
-	c.replacementErr = c.wallet.checkAccount()
+	c.replacementErr = c.wallet.checkAccount(operation.KindMint)
 	if c.replacementErr == nil {
 		c.replacementErr = c.replaceIDs(withLockWait(ctx, c.keyWait), started)
 	}

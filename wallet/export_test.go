@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -87,4 +88,11 @@ func (w *Wallet) HoldKey(key string) (release func()) {
 	started := w.operations.Start(operation.Request{Kind: operation.KindSend, Key: key}, nil)
 	started.Step(0)
 	return func() { started.Abort(ErrClosed) }
+}
+
+// ExportAccount returns the backup of a hosted wallet, as earlier releases did.
+func (w *Wallet) ExportAccount() ([]byte, error) {
+	var text bytes.Buffer
+	err := writeBackup(w.store.Export(context.Background(), false), w.Fleet(), &text, BackupOptions{})
+	return text.Bytes(), err
 }

@@ -175,7 +175,7 @@ func (h *Host) createWallet(ctx context.Context, id string, isRecovery bool) (w 
 		}
 	}
 	if err == nil {
-		err = cmp.Or(w.store.Sync(), w.Err()) // The replacement of a closed account is closed, and serves only for an export.
+		err = cmp.Or(w.store.Sync(), w.Err()) // The replacement of a closed account is closed, and serves only ClosedAccount.
 	}
 	if err != nil {
 		return nil, fmt.Errorf("create wallet %.64q: %w", id, err)
@@ -211,12 +211,17 @@ func (h *Host) buildWallet(store *walletstore.Store, entries iter.Seq[client.Ent
 
 // insertWallet adds w at index of walletsByID. The caller holds mutex.
 func (h *Host) insertWallet(index int, w *Wallet) *Wallet {
-	h.wallets.Store(new(append(*h.wallets.Load(), w)))
 	h.walletsByID = slices.Insert(h.walletsByID, index, w)
+	h.registerWallet(w)
+	return w
+}
+
+// registerWallet gives w, whose client has the next ID, its replies and background work. The caller holds mutex.
+func (h *Host) registerWallet(w *Wallet) {
+	h.wallets.Store(new(append(*h.wallets.Load(), w)))
 	if h.isRunning {
 		w.client.Start()
 	}
-	return w
 }
 
 // Wallet returns the wallet with id. The errors are [ErrNotExist], [ErrAccountClosed], and [ErrCorrupt] for a damaged wallet.

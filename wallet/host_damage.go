@@ -57,6 +57,9 @@ func (h *Host) replaceIfDamaged(id string) (*Wallet, error) {
 	}
 	damaged.client.Close()
 	damaged.events.close()
+	if payout := damaged.payout.Load(); payout != nil {
+		payout.client.Close()
+	}
 	index, _ = slices.BinarySearchFunc(h.walletsByID, id, compareID)
 	h.walletsByID = slices.Delete(h.walletsByID, index, index+1)
 	return h.insertWallet(index, h.buildWallet(store, entries)), nil

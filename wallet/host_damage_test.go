@@ -97,7 +97,7 @@ func TestRestoreCreatesTheKeyFileOfADamagedWallet(t *testing.T) {
 	requireError(t, err, wallet.ErrKeyReused)
 }
 
-func TestClosedAccountStaysClosedAndExportableAfterDamage(t *testing.T) {
+func TestClosedAccountStaysClosedAndKeepsItsCoinsAfterDamage(t *testing.T) {
 	directory := createDirectory()
 	host := createTestHost(t, directory)
 	must(host.CreateWallet(t.Context(), "alice"))
@@ -112,15 +112,10 @@ func TestClosedAccountStaysClosedAndExportableAfterDamage(t *testing.T) {
 		_, err := host.RecoverWallet(t.Context(), "bob")
 		requireError(t, err, wallet.ErrAccountClosed)
 		requireEqual(t, "open account count", host.WalletCount(), 1)
-		var export bytes.Buffer
-		requireError(t, host.ExportWallet(t.Context(), "bob", &export, wallet.BackupOptions{}), nil)
+		closed := must(host.ClosedAccount("bob"))
+		must(closed.ResumeRestore(t.Context(), nil))
+		requireHistoryAddsUp(t, closed, 5)
 		requireError(t, host.Close(), nil)
-
-		restoredDirectory := createDirectory()
-		must(wallet.Restore(t.Context(), restoredDirectory, export.Bytes(), wallet.RestoreOptions{}))
-		restored := must(wallet.Open(t.Context(), restoredDirectory, wallet.Options{}))
-		requireEqual(t, "owned coins of the export", restored.Balance().Owned, 5)
-		requireError(t, restored.Close(), nil)
 	}
 }
 

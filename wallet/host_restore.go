@@ -78,7 +78,7 @@ func (h *Host) resumeRestores(ctx context.Context, minSharedCount int) error {
 		return err
 	}
 	defer h.searchLock.Release(1)
-	wallets := slices.DeleteFunc(h.listOpenAccounts(), func(w *Wallet) bool {
+	wallets := slices.DeleteFunc(h.listActiveWallets(), func(w *Wallet) bool {
 		return !w.client.IsRestoring() || w.store.DamageErr() != nil
 	})
 	if len(wallets) >= minSharedCount && h.database.HasLabels {

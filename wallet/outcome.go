@@ -69,7 +69,7 @@ type TransferResult struct {
 func (c *call) buildTransferResult(stored operation.Result) TransferResult {
 	result := TransferResult{
 		ID: OperationID(stored.ID), IsRepeat: stored.IsRepeat, Coins: make([]CoinOutcome, len(stored.Coins)),
-		cause: c.cause, replacementErr: c.replacementErr, isAccountClosed: c.wallet.store.IsAccountClosed(),
+		cause: c.cause, replacementErr: c.replacementErr, isAccountClosed: c.wallet.isClosedAccount(),
 	}
 	for _, id := range stored.Unreported {
 		result.Unreported = append(result.Unreported, OperationID(id))
@@ -94,7 +94,7 @@ func (c *call) buildTransferResult(stored operation.Result) TransferResult {
 func (r TransferResult) Err() error {
 	switch total := len(r.Coins); {
 	case r.Pending > 0 && r.isAccountClosed:
-		return fmt.Errorf("%w: %d of %d coins were pending then, and may have been transferred; restore the account's export and resume it to find out", ErrAccountClosed, r.Pending, total)
+		return fmt.Errorf("%w: %d of %d coins were pending then, and may have been transferred; the host's administrator can resume the closed account to find out", ErrAccountClosed, r.Pending, total)
 	case r.Pending > 0 && r.Pending == r.LostIDs:
 		reason := ""
 		if r.replacementErr != nil {

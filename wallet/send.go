@@ -92,6 +92,9 @@ func (w *Wallet) runSend(ctx context.Context, request SendRequest) (operation.Re
 			return err
 		}
 		admittedCost = admission.ComputeCost(count)
+		if err := w.checkPayoutCoins(ctx); err != nil {
+			return err
+		}
 		if w.client.IsRestoring() && !w.hasRemovedSpentCoins.Load() {
 			if _, err := w.removeSpentCoins(ctx); err != nil {
 				return fmt.Errorf("nothing was sent: %w", err)

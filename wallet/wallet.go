@@ -61,6 +61,11 @@ type Wallet struct {
 	lastTransferSize atomic.Int64
 	// closingCount counts the running calls of Host.CloseAccount that wait for the transfers.
 	closingCount atomic.Int32
+	// payout is the result of Host.ClosedAccount for this wallet, or nil. The next two fields belong to such a result.
+	payout atomic.Pointer[Wallet]
+	// hasCheckedPayout means that checkPayoutCoins has succeeded.
+	hasCheckedPayout atomic.Bool
+	isPayout         bool
 	// hasRemovedSpentCoins means that a quorum has answered for every held coin since the wallet was opened.
 	hasRemovedSpentCoins atomic.Bool
 	// restoreFailure is the latest one, or nil. The task lock "restore" guards it.
@@ -75,15 +80,23 @@ type clientHost struct {
 
 func newWallet(h *Host, clientID uint32, store *walletstore.Store, entries iter.Seq[client.Entry]) *Wallet {
 	w := &Wallet{host: h, store: store}
-	w.repairs.wallet, store.OnCommit = w, w.publishChange
-	config := h.connection.BuildConfig(clientID, store.Seed)
-	config.Host, config.Observer, config.ForEach = clientHost{h.connection, &w.operations}, walletObserver{&h.answers, &w.repairs}, runInParallel
-	w.client = client.New(config, entries)
-	w.operations.Init(w.client, store)
+	store.OnCommit = w.publishChange
+	w.connectClient(clientID, entries)
 	if store.IsAccountClosed() {
 		w.client.RunLocked(func(locked client.Locked) { locked.Close(ErrAccountClosed) })
 	}
 	return w
+}
+
+// connectClient gives w its client, in the state that entries describe.
+func (w *Wallet) connectClient(clientID uint32, entries iter.Seq[client.Entry]) {
+	h := w.host
+	w.repairs.wallet = w
+	config := h.connection.BuildConfig(clientID, w.store.Seed)
+	config.Host, config.Observer = clientHost{h.connection, &w.operations}, walletObserver{&h.answers, &w.repairs}
+	config.ForEach = runInParallel
+	w.client = client.New(config, entries)
+	w.operations.Init(w.client, w.store)
 }
 
 // Create makes an empty wallet for servers in directory, which it creates if
@@ -164,7 +177,7 @@ func (w *Wallet) Fleet() *fleet.Fleet { return w.host.Fleet() }
 
 // Err returns [ErrClosed] after Close, [ErrStorage] after a failed commit, [ErrAccountClosed], or nil. It does no I/O.
 func (w *Wallet) Err() error {
-	if w.store.IsAccountClosed() {
+	if w.isClosedAccount() {
 		return ErrAccountClosed
 	}
 	return w.host.Err()

@@ -1,20 +1,14 @@
 package walletapi_test
 
 import (
-	"encoding/binary"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
-	"example.com/lodestone/fleet"
-	"example.com/lodestone/internal/armor"
-	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/wallet"
 )
 
@@ -94,86 +88,24 @@ func TestClosedAccountGivesARepeatAFinalAnswerWithItsResult(t *testing.T) {
 	h.requireResponse(h.tokens["alice"], `POST /wallets/alice/v1/send {"count":1}`, http.StatusGone, "account_closed")
 }
 
-// Each export waits for wallet.DefaultTimeout.
-func TestFailedExportLeavesTheAccountOpenForAnother(t *testing.T) {
-	h := createTestHost(t)
-	h.options.Passphrase, h.idempotencyKey = "host passphrase", "rotation"
-	h.start()
-	h.requireResponse(administratorToken, pendingRotateRequest, http.StatusServiceUnavailable, `"pending":8`)
-	for _, passphrase := range []string{"first", "second"} {
-		h.requireResponse(administratorToken, `POST /wallets/alice/v1/backup {"passphrase":"`+passphrase+`"}`, http.StatusServiceUnavailable, "the account is still open")
-	}
-}
-
-func TestDisconnectedExportLeavesThePassphraseOfARunningOne(t *testing.T) {
-	h := createTestHost(t)
-	h.options.Passphrase, h.idempotencyKey, h.tokens["alice"] = "host passphrase", "rotation", administratorToken
-	h.start()
-	h.requireResponse(administratorToken, pendingRotateRequest, http.StatusServiceUnavailable, `"pending":8`)
-	const export = "Content-Length: 22\r\n\r\n" + `{"passphrase":"first"}`
-	running, disconnected := h.openConnection(), h.openConnection()
-	defer running.Close()
-	h.startRequest(running, "alice", "POST /v1/backup", export)
-	h.idempotencyKey = "payment"
-	h.waitForResponse(administratorToken, `POST /wallets/alice/v1/send {"count":1}`, "being closed")
-	h.startRequest(disconnected, "alice", "POST /v1/backup", export)
-	time.Sleep(200 * time.Millisecond) // An earlier disconnect could end the request before it registers its passphrase.
-	requireNoError(t, disconnected.(*net.TCPConn).CloseWrite())
-	if response, err := io.ReadAll(disconnected); !strings.Contains(string(response), "the client closed its side") || !strings.Contains(string(response), `"code":"timeout"`) {
-		t.Fatalf("the disconnected export got %q and error %v, expected its cancellation", response, err)
-	}
-	h.requireResponse(administratorToken, `POST /wallets/alice/v1/backup {"passphrase":"second"}`, http.StatusServiceUnavailable, "under another passphrase is running")
-}
-
-// buildUnspendablePayment returns a payment of the fleet of h with coinCount coins and zero tokens.
-func buildUnspendablePayment(t *testing.T, h *testHost, coinCount uint32) string {
-	servers, err := fleet.Load(filepath.Join(h.directory, "fleet.toml"))
-	requireNoError(t, err)
-	body := servers.ID[:]
-	for index := range coinCount {
-		body = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(body, 1000+index), 1)
-		body = append(body, make([]byte, fleet.ServerCount*len(coin.SpendToken{}))...)
-	}
-	return string(armor.Encode("payment", body))
-}
-
-func TestDamageDuringAnExportFreesItsPassphrase(t *testing.T) {
-	h := createTestHost(t)
-	h.options.Passphrase, h.idempotencyKey, h.tokens["alice"] = "host passphrase", "receipt", administratorToken
-	h.start()
-	// The ledger row of this payment has several pages, so it is not cached.
-	h.requireResponse(administratorToken, `POST /wallets/alice/v1/receive?timeout_ms=50 {"payment":"`+buildUnspendablePayment(t, h, 100)+`"}`, http.StatusServiceUnavailable, `"pending":100`)
-	h.idempotencyKey = "payment"
-	export := h.openConnection()
-	h.startRequest(export, "alice", "POST /v1/backup", "Content-Length: 22\r\n\r\n"+`{"passphrase":"first"}`)
-	h.waitForResponse(administratorToken, `POST /wallets/alice/v1/send {"count":9}`, "being closed") // alice has 8 coins.
-
-	path := filepath.Join(h.directory, "wallet.db")
-	intact := readFile(t, path)
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	requireNoError(t, err)
-	defer file.Close()
-	_, err = file.WriteAt(make([]byte, len(intact)), 0)
-	requireNoError(t, err)
-	h.requireResponse(administratorToken, "POST /wallets/alice/v1/backup", http.StatusInternalServerError, "data_damaged")
-	_, err = file.WriteAt(intact, 0)
-	requireNoError(t, err)
-	requireNoError(t, export.(*net.TCPConn).CloseWrite())
-	_, err = io.ReadAll(export)
-	requireNoError(t, err)
-
-	h.requireResponse(administratorToken, `POST /v1/wallets {"id":"alice","recover":true}`, http.StatusServiceUnavailable, "no_quorum")
-	h.requireResponse(administratorToken, `POST /wallets/alice/v1/backup {"passphrase":"second"}`, http.StatusServiceUnavailable, "the account is still open")
-}
-
-func TestBackupOfAnUnknownWalletLogsNoID(t *testing.T) {
+func TestOnlyTheAdministratorReachesAClosedAccountAndNobodyAnAccountsSeed(t *testing.T) {
 	h := createTestHost(t)
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	requireNoError(t, err)
 	defer logFile.Close()
 	h.options.Logger = slog.New(slog.NewTextHandler(logFile, nil))
 	h.start()
-	h.requireResponse(backupToken, "POST /wallets/misplaced-token/v1/backup {}", http.StatusNotFound, "not_found")
+	h.requireResponse(administratorToken, "GET /closed-accounts/alice/v1/balance", http.StatusBadRequest, "is open")
+	h.requireResponse(administratorToken, `POST /v1/wallets/alice/close {"allow_coins":true}`, http.StatusOK, "alice")
+	h.requireResponse(administratorToken, "GET /closed-accounts/alice/v1/balance", http.StatusOK, `"owned":8`)
+	for _, token := range []string{h.tokens["alice"], backupToken} {
+		h.requireResponse(token, "GET /closed-accounts/alice/v1/history", http.StatusUnauthorized, "unauthorized")
+	}
+	h.requireResponse(h.tokens["alice"], "GET /wallets/alice/v1/balance", http.StatusGone, "account_closed")
+	for _, path := range []string{"/wallets/bob/v1/backup", "/closed-accounts/alice/v1/backup", "/closed-accounts/alice/v1/receive"} {
+		h.requireResponse(administratorToken, "POST "+path+" {}", http.StatusNotFound, "no such route")
+	}
+	h.requireResponse(administratorToken, "GET /closed-accounts/misplaced-token/v1/balance", http.StatusNotFound, "not_found")
 	if log := string(readFile(t, logFile.Name())); strings.Contains(log, "misplaced-token") {
 		t.Errorf("the log has the unknown wallet ID: %s", log)
 	}

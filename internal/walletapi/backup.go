@@ -3,7 +3,6 @@ package walletapi
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -47,15 +46,13 @@ func (c *call) serveBackup() error {
 	if err != nil {
 		return err
 	}
-	return c.streamRequestedBackup(c.backend, body)
-}
-
-// streamRequestedBackup never lets a token alone decrypt a wallet, or test guesses of its passphrase.
-func (c *call) streamRequestedBackup(source backupSource, body backupRequest) error {
+	// A token alone must never decrypt a wallet, or test guesses of its passphrase.
 	if c.options.Passphrase != "" && body.Passphrase != "" {
 		return buildRequestError("passphrase is set, but the daemon encrypts every backup under its own")
 	}
-	return c.streamBackup(source, wallet.BackupOptions{Passphrase: cmp.Or(c.options.Passphrase, body.Passphrase), SeedOnly: body.SeedOnly, SkipDamaged: body.SkipDamaged})
+	return c.streamBackup(c.backend, wallet.BackupOptions{
+		Passphrase: cmp.Or(c.options.Passphrase, body.Passphrase), SeedOnly: body.SeedOnly, SkipDamaged: body.SkipDamaged,
+	})
 }
 
 // reserveBackup reserves the memory of a download, and that of its key's derivation.
@@ -66,7 +63,7 @@ func (c *call) reserveBackup(options wallet.BackupOptions) error {
 	return c.reserveMemory(backupMemorySize)
 }
 
-// computeDownloadSize returns maxBudgetSize if the size is unknown: for a closed account, or with SkipDamaged, which holds a whole history.
+// computeDownloadSize returns maxBudgetSize if the size is unknown: with SkipDamaged, which holds a whole history.
 func (c *call) computeDownloadSize(options wallet.BackupOptions) int64 {
 	if options.SeedOnly {
 		return 0
@@ -74,13 +71,7 @@ func (c *call) computeDownloadSize(options wallet.BackupOptions) int64 {
 		return maxBudgetSize
 	}
 	var balance wallet.Balance
-	if id := c.request.PathValue(walletParameter); id != "" {
-		source, err := c.host.Wallet(id)
-		if err != nil {
-			return maxBudgetSize
-		}
-		balance = source.Balance()
-	} else if c.host != nil {
+	if c.host != nil {
 		balance = c.host.Balance().Balance
 	} else if c.wallet != nil {
 		balance = c.wallet.Balance()
@@ -92,11 +83,6 @@ func (c *call) streamBackup(source backupSource, options wallet.BackupOptions) e
 	if err := c.reserveBackup(options); err != nil {
 		return err
 	}
-	return c.streamReservedBackup(source, options)
-}
-
-// streamReservedBackup is streamBackup for a caller that has called reserveBackup with options.
-func (c *call) streamReservedBackup(source backupSource, options wallet.BackupOptions) error {
 	c.response.Header().Set("Content-Type", "text/plain")
 	c.response.Header().Set(encryptedHeader, strconv.FormatBool(options.Passphrase != ""))
 	if !c.request.ProtoAtLeast(1, 1) {
@@ -104,8 +90,7 @@ func (c *call) streamReservedBackup(source backupSource, options wallet.BackupOp
 	}
 	output := &streamWriter{call: c}
 	err := source.WriteBackup(c.request.Context(), output, options)
-	// The error for an unknown wallet quotes the request's ID, which could be a misplaced token.
-	if err != nil && !errors.Is(err, wallet.ErrNotFound) {
+	if err != nil {
 		c.options.Logger.Warn("backup aborted", "error", err)
 	}
 	if err != nil && output.hasWritten {

@@ -33,9 +33,7 @@ type service struct {
 	tenants     tenantTable
 	connections *connectionTable
 	metrics     *metrics
-	// exportDigests lets only the export that has closed a wallet be repeated.
-	exportDigests exportDigestTable
-	runningKeys   keyTable
+	runningKeys keyTable
 	// runningCalls maps each running *call to a function that ends it if its token was replaced.
 	runningCalls sync.Map
 	// stopping is closed when the shutdown begins.

@@ -36,12 +36,11 @@ func ServeHost(ctx context.Context, listener net.Listener, host *wallet.Host, to
 func listHostRoutes() []route {
 	routes := append(listDaemonRoutes(), listAdministrationRoutes()...)
 	routes = append(routes, route{http.MethodGet, descriptionPath, accessDaemon, nil, false, (*call).serveDescription})
-	routes = append(routes, route{http.MethodPost, walletPrefix + backupPath, accessBackup, nil, false, (*call).serveWalletBackup})
 	for _, item := range listWalletRoutes() {
 		item.path, item.serve = walletPrefix+item.path, selectWallet(item.requiresKey, item.serve)
 		routes = append(routes, item)
 	}
-	return routes
+	return append(routes, listClosedAccountRoutes()...)
 }
 
 func listAdministrationRoutes() []route {

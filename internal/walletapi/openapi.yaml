@@ -12,6 +12,9 @@ servers:
   - url: http://127.0.0.1:7480/wallets/{wallet}
     description: One wallet of a host.
     variables: {wallet: {default: alice}}
+  - url: http://127.0.0.1:7480/closed-accounts/{wallet}
+    description: One closed account of a host, for the administrator. It lacks /v1/receive, /v1/preview and /v1/events.
+    variables: {wallet: {default: alice}}
 security:
   - bearerToken: []
 
@@ -238,9 +241,10 @@ paths:
 
   /v1/backup:
     description: Requires the token in backup.token. A daemon with a passphrase also accepts the one in api.token.
+    servers: [{url: "http://127.0.0.1:7480"}]
     post:
       operationId: writeBackup
-      summary: Get a backup, from which `lodestone wallet restore` recreates the wallet
+      summary: Get a backup, from which `lodestone wallet restore` recreates the wallet, or the whole host
       requestBody: {$ref: "#/components/requestBodies/Backup"}
       responses:
         "200": {$ref: "#/components/responses/Backup"}
@@ -295,7 +299,7 @@ paths:
     post:
       operationId: closeAccount
       summary: Close a wallet permanently
-      description: With allow_coins it first finishes the pending transfers, or answers no_quorum. Afterwards only its backup route and the repeat of a stored transfer work, and its ID cannot be used again. A repeat succeeds.
+      description: With allow_coins it first finishes the pending transfers, or answers no_quorum. Afterwards its token only repeats stored transfers, the administrator pays out its coins under /closed-accounts/{wallet}, and its ID cannot be used again. A repeat succeeds.
       parameters:
         - {name: wallet, in: path, required: true, schema: {$ref: "#/components/schemas/WalletID"}}
       requestBody:
@@ -304,7 +308,7 @@ paths:
             schema:
               type: object
               properties:
-                allow_coins: {type: boolean, description: "Also close a wallet with coins, which only an export can then spend."}
+                allow_coins: {type: boolean, description: "Also close a wallet with coins, which only the administrator can then pay out."}
       responses:
         "200":
           description: The account is closed.
@@ -476,7 +480,6 @@ components:
     Backup:
       description: The content of a backup file. After an error, the connection closes before the end of the chunked body, or for HTTP/1.0 before its Content-Length.
       headers:
-        Lodestone-Account-Closed: {schema: {type: boolean}, description: A passphrase for a wallet of an encrypted host has closed its account.}
         Lodestone-Encrypted: {schema: {type: boolean}}
       content: {text/plain: {schema: {type: string, pattern: "^lodestone-"}}}
     Payment:

@@ -19,7 +19,7 @@ import (
 	"example.com/lodestone/internal/localfleet"
 )
 
-var walletPrefixPattern = regexp.MustCompile(`^/wallets/[^/]+`)
+var walletPrefixPattern = regexp.MustCompile(`^/(wallets|closed-accounts)/[^/]+`)
 
 // exchange is one request and response that testdata/client.py recorded.
 type exchange struct {

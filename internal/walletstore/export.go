@@ -8,7 +8,7 @@ import (
 	"example.com/lodestone/internal/client"
 )
 
-// Export returns the backup of s as a wallet of its own, also if it is in a host. The
+// Export returns the backup of s, which is not in a host. The
 // backup reads s when it is written, and ends with the error of ctx if that ends first.
 // Damage ends it with [ErrCorrupt], or with skipsDamage costs the rows that it hit.
 func (s *Store) Export(ctx context.Context, skipsDamage bool) *Backup {

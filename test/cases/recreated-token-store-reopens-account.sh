@@ -10,9 +10,8 @@ call_api /v1/wallets --fail -d '{"id":"alice"}' >/dev/null || abort_case "no wal
 call_api /wallets/alice/v1/receive --fail -H 'Idempotency-Key: deposit' -H 'Content-Type: text/plain' --data-binary @payment >/dev/null || abort_case "the deposit failed"
 run_setup wallet backup host.backup --dir host
 call_api /v1/wallets/alice/close --fail -d '{"allow_coins":true}' >/dev/null || abort_case "the account was not closed"
-stop_daemon; echo 'export passphrase' >passphrase
-run_setup wallet export-account alice alice.backup --dir host --new-passphrase-file passphrase
-run_setup wallet restore alice.backup --dir alice --passphrase-file passphrase
+stop_daemon
+run_setup wallet send 5 --closed-account alice --dir host --out payout --yes
 if ! is_control; then
 	truncate -s 4096 host/tokens.db
 	timeout 10 "$lodestone" wallet serve --dir host --listen 127.0.0.1:0 2>&1 | grep 'remove tokens.db' || abort_case "the daemon does not advise removing tokens.db"
@@ -26,6 +25,6 @@ start_daemon restored
 close_hosted_gap alice
 call_api /wallets/alice/v1/send -H 'Idempotency-Key: withdrawal' -d '{"count":5}' >response.json
 if jq -er .payment response.json >withdrawal && "$lodestone" wallet receive withdrawal --dir payee; then
-	fail "the restored host reopened the closed account, and spent the 5 coins of the exported wallet"
+	fail "the restored host reopened the closed account, and spent the 5 coins of its payout"
 fi
 echo "PASS: the closed account spends nothing: $(jq -c .code response.json)"

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
@@ -37,9 +36,10 @@ func printHostBalance(command *cobra.Command, _ []string, host *wallet.Host) err
 func newCloseAccountCommand() *cobra.Command {
 	var options wallet.CloseAccountOptions
 	command := &cobra.Command{
-		Use:               "close-account ID",
-		Short:             "Close a hosted wallet permanently",
-		Long:              "Close an empty wallet of a host. Its ID cannot be used again; 'export-account' still works.",
+		Use:   "close-account ID",
+		Short: "Close a hosted wallet permanently",
+		Long: `Close a wallet of a host. Its ID cannot be used again. To move its user out, pay the coins
+with 'send --closed-account ID', and hand over 'history --closed-account ID'.`,
 		Example:           "  lodestone wallet close-account alice --dir host",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -54,7 +54,7 @@ func newCloseAccountCommand() *cobra.Command {
 			return cli.PrintResult(command, walletapi.ClosedAccount{ID: id}, func(text *bytes.Buffer) { fmt.Fprintf(text, "Account %s is closed.\n", id) })
 		}),
 	}
-	command.Flags().BoolVar(&options.AllowCoins, "allow-coins", false, "also close a wallet with coins, which only an export can then spend")
+	command.Flags().BoolVar(&options.AllowCoins, "allow-coins", false, "also close a wallet with coins, which only --closed-account can then pay out")
 	cli.AddConfirmationFlag(command)
 	return command
 }
@@ -69,30 +69,4 @@ func closeAccount(command *cobra.Command, host *wallet.Host, id string, options 
 		return err
 	}
 	return cmp.Or(tokens.CloseAccount(command.Context(), host, id, options), tokens.Close())
-}
-
-func newExportAccountCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "export-account ID FILE",
-		Short: "Write one hosted wallet's backup under its user's passphrase",
-		Long: `Write a backup of one wallet of a host, open or closed, which 'restore' reads without the
-host's passphrase. Close the account before its user spends from that copy.`,
-		Example: "  lodestone wallet export-account alice alice.backup --dir host --new-passphrase-file alice.txt",
-		Args:    cobra.ExactArgs(2),
-		RunE: runWithHost(func(command *cobra.Command, arguments []string, host *wallet.Host) error {
-			passphrase, err := readNewPassphrase(command)
-			if err != nil {
-				return err
-			}
-			return backupFile{
-				path: arguments[1], parameters: []any{arguments[0]},
-				getPassphrase: func() (string, error) { return passphrase, nil },
-				write: func(output io.Writer) (bool, error) {
-					return true, host.ExportWallet(command.Context(), arguments[0], output, wallet.BackupOptions{Passphrase: passphrase})
-				},
-			}.publish(command)
-		}),
-	}
-	command.Flags().String(newPassphraseFileFlag, "", "`file` that holds the passphrase of the export (default a prompt)")
-	return command
 }

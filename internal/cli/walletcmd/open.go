@@ -86,6 +86,9 @@ func runWithWallet(run func(command *cobra.Command, arguments []string, w *walle
 
 // useWallet calls use with the open wallet and the passphrase that the user supplied, if any.
 func useWallet(command *cobra.Command, use func(w *wallet.Wallet, passphrase string) error) error {
+	if command.Flags().Changed(closedAccountFlag) {
+		return useClosedAccount(command, use)
+	}
 	if isHost(command) {
 		return buildUsageError("the directory holds a host of many wallets, expected one wallet; use the routes of 'wallet serve'")
 	}
@@ -108,13 +111,13 @@ func useWalletOrHost(command *cobra.Command, use func(opened walletOrHost, passp
 	return useWallet(command, func(w *wallet.Wallet, passphrase string) error { return use(w, passphrase) })
 }
 
-// isHost leaves any error to the call that opens the directory.
+// isHost reports whether command acts on a whole host. It leaves any error to the call that opens the directory.
 func isHost(command *cobra.Command) bool {
 	directory, err := getDirectory(command)
 	if err == nil {
 		_, err = os.Stat(filepath.Join(directory, walletstore.HostKeyFileName))
 	}
-	return err == nil
+	return err == nil && !command.Flags().Changed(closedAccountFlag)
 }
 
 func useOpened[Opened io.Closer](command *cobra.Command, open func(context.Context, string, wallet.Options) (Opened, error),

@@ -341,10 +341,8 @@ class ApiTest(unittest.TestCase):
         events = bob.read_events()
         wipe_server(7)
         self.assertTrue(any(event["kind"] == "repair" and 7 in event["servers"] for event in events))
-        for path in "/v1/backup", "/wallets/bob/v1/backup":
-            self.require_error(host.post(path), 401, "unauthorized")
-        backup = self.require_success(bob.select_backup_token().post("/v1/backup"))
-        self.assertEqual(self.restore_backup(backup)["balance"]["owned"], 2)
+        self.require_error(host.post("/v1/backup"), 401, "unauthorized")
+        self.require_error(host.post("/wallets/bob/v1/backup"), 404, "not_found")
 
     def test_host_is_restored_from_a_backup_of_the_running_daemon(self):
         (host, alice), payer, directory = self.start_host("alice"), self.start_daemon(3), self.create_directory()
@@ -453,27 +451,22 @@ class ApiTest(unittest.TestCase):
         balance = self.require_success(host.get("/v1/host/balance"))
         self.assertEqual((balance["owned"], balance["wallet_count"]), (2, 1))
         self.require_success(host.post("/v1/wallets/alice/close", {"allow_coins": True}))
-        self.assertEqual(self.restore_backup(self.require_success(alice.select_backup_token().post("/v1/backup")))["balance"]["owned"], 2)
 
-    def test_export_from_an_encrypted_host_closes_the_account(self) -> None:
-        directory = pathlib.Path(self.create_directory())
-        for name in "operator", "user":
-            (directory / name).write_text(name)
-        passphrase = "--passphrase-file", directory / "operator"
-        run_lodestone("wallet", "init", "--hosted", "--dir", directory / "host", "--fleet", f"{FLEET}/fleet.toml", *passphrase)
-        host = Daemon(directory / "host", *passphrase)
-        self.addCleanup(host.kill)
-        alice = host.select_wallet("alice", self.require_success(host.post("/v1/wallets", {"id": "alice"}))["token"])
-        path, body = "/wallets/alice/v1/backup", {"passphrase": "user"}
-        self.require_error(alice.post("/v1/backup", body), 401, "unauthorized")
-        self.require_error(host.select_backup_token().post(path, body), 401, "unauthorized")
-        self.require_error(host.post("/v1/backup", body), 400, "invalid_request")
-        self.require_success(alice.post("/v1/receive", self.send_coins(self.start_daemon(2), 2)))
-        self.require_success(host.post(path, body))
-        self.require_error(alice.get("/v1/balance"), 410, "account_closed")
-        self.require_error(host.post(path, {"passphrase": "other"}), 410, "account_closed")
-        export = self.require_success(host.post(path, body))
-        self.assertEqual(self.restore_backup(export, "--passphrase-file", directory / "user")["balance"]["owned"], 2)
+    def test_closed_account_leaves_as_payments_and_a_history(self) -> None:
+        (host, alice), phone = self.start_host("alice"), self.start_daemon(3)
+        self.require_success(alice.post("/v1/receive", self.send_coins(phone, 3)))
+        self.require_success(host.post("/v1/wallets/alice/close", {"allow_coins": True}))
+        closed = host.select_wallet("alice", host.token)
+        closed.prefix = "/closed-accounts/alice"
+        first = self.require_success(closed.post("/v1/send", {"count": 2}, "payout-1"))
+        self.require_error(alice.post("/v1/send", {"count": 2}, "payout-1"), 410, "account_closed")
+        self.assertEqual(self.require_success(closed.post("/v1/send", {"count": 2}, "payout-1")), {**first, "is_repeat": True})
+        second = self.require_success(closed.post("/v1/send", {"count": 1}, "payout-2"))
+        for sent in first, second:
+            self.require_success(phone.post("/v1/receive", {"payment": sent["payment"]}))
+        self.assertEqual(self.get_balance(phone)["owned"], 3)
+        operations = self.require_success(closed.get("/v1/history"))["operations"]
+        self.assertEqual([item["kind"] for item in operations if item["kind"] != "repair"], ["send", "send", "receive"])
 
     def test_host_administration(self):
         host, *_ = self.start_host("c", "a", "b")
