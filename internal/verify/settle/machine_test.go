@@ -123,7 +123,8 @@ func (m *machine) SendPackets(packets []wire.Packet) {
 	for _, packet := range packets {
 		w.carryPacket(m, packet.Endpoint.Stream != 0, w.workload.Network.ReplyLoss, func() {
 			for envelope := range wire.ParseEnvelopes(packet.Data) {
-				if receiver := w.wallets[envelope.Client]; receiver.client != nil {
+				receiver := w.wallets[envelope.Client]
+				if receiver.client != nil && (packet.Endpoint.Stream != 0 || receiver.passesNAT(m.index)) {
 					receiver.client.HandleEnvelope(envelope)
 				}
 			}
@@ -137,7 +138,7 @@ func (m *machine) SendPeer(peer coin.ServerIndex, message []byte, _ bool) {
 		w.disruptionCount++
 		return
 	}
-	w.startTimer(w.workload.Network.RoundTrip.Duration()/2, func() {
+	w.startTimer(w.workload.GetPeerDelay(m.index, peer), func() {
 		receiver.callNode(func() { receiver.node.HandlePeerMessages(m.index, [][]byte{message}) })
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/verify/bench/workload"
 	"example.com/lodestone/internal/vfs/memfs"
+	"example.com/lodestone/internal/wire"
 )
 
 var (
@@ -92,9 +93,10 @@ func (w *world) runPayments() {
 }
 
 // findUnsettledCoin describes a coin that was last offered before faultEnd and is unsaved or fractured, or returns "".
+// It skips the coins of wallets that were suspended at or after faultEnd.
 func (w *world) findUnsettledCoin(faultEnd time.Duration) string {
 	for id, state := range w.coins {
-		if state.offeredAt > faultEnd {
+		if state.offeredAt > faultEnd || !state.owner.isAwakeSince(faultEnd) {
 			continue
 		}
 		if state.isOffered {
@@ -110,9 +112,13 @@ func (w *world) findUnsettledCoin(faultEnd time.Duration) string {
 }
 
 // checkSettleTime runs the network and the faults of load.
-func checkSettleTime(t *testing.T, load *workload.Workload) {
-	// No wallet sleeps here.
+func checkSettleTime(t *testing.T, load *workload.Workload) *world {
+	// Only its payments wake a wallet here.
 	load.Faults = slices.DeleteFunc(load.Faults, func(fault workload.Fault) bool { return fault.Kind == workload.WalletsOnline })
+	return checkSettleTimeWithin(t, load, load.GetSettleTarget())
+}
+
+func checkSettleTimeWithin(t *testing.T, load *workload.Workload, target time.Duration) *world {
 	w := newWorld(t, load)
 	w.runUntil(warmUpTime)
 	for index := range load.Faults {
@@ -123,7 +129,6 @@ func checkSettleTime(t *testing.T, load *workload.Workload) {
 		w.merchant.schedulePayments()
 	}
 	faultEnd, _ := load.GetLastFaultEnd()
-	target := load.GetSettleTarget()
 	faultEnd += warmUpTime
 	w.runUntil(faultEnd)
 	if w.disruptionCount == 0 {
@@ -142,6 +147,7 @@ func checkSettleTime(t *testing.T, load *workload.Workload) {
 		report = t.Errorf
 	}
 	report("%s: settled in %v, expected at most %v; the last was %s", load.Name, w.now-faultEnd, target, last)
+	return w
 }
 
 func TestGeneratedWorkloadsSettleWithinTheTarget(t *testing.T) {
@@ -185,11 +191,46 @@ func TestContestedMerchantSettlesWithinTheTarget(t *testing.T) {
 
 func TestRacesSettlesWithinTheTarget(t *testing.T) {
 	t.Parallel()
-	load, err := workload.Load("../../../workloads/races.json")
+	checkSettleTime(t, loadWorkload(t, "races"))
+}
+
+func loadWorkload(t *testing.T, name string) *workload.Workload {
+	load, err := workload.Load("../../../workloads/" + name + ".json")
 	if err != nil {
 		t.Fatal(err)
 	}
-	checkSettleTime(t, load)
+	return load
+}
+
+func TestContinentsSettleWithinTheTarget(t *testing.T) {
+	t.Parallel()
+	w := checkSettleTime(t, loadWorkload(t, "continents-tenth"))
+	if latency := slices.Min(w.paymentLatencies); latency < 100*time.Millisecond {
+		t.Errorf("a payment took %v, expected at least the 100ms to the second region", latency)
+	}
+	if w.natDropCount > 0 {
+		t.Errorf("a NAT with a timeout of 30 s dropped %d datagrams, expected none", w.natDropCount)
+	}
+}
+
+// The NAT drops the grants for most wallets, whose coins then wait for their next polls.
+func TestShortNATTimeoutDelaysRepairsByAtMostOnePoll(t *testing.T) {
+	t.Parallel()
+	load := loadWorkload(t, "storm-tenth")
+	load.NATTimeout = 2
+	if w := checkSettleTimeWithin(t, load, load.GetSettleTarget()+wire.PollInterval); w.natDropCount == 0 {
+		t.Error("the NAT dropped no datagram")
+	}
+}
+
+func TestPhonesSettleWithinTheTarget(t *testing.T) {
+	t.Parallel()
+	load := loadWorkload(t, "phones-tenth")
+	load.Sleep.AwakeDuration = 5
+	w := checkSettleTime(t, load)
+	if !slices.ContainsFunc(w.wallets, func(o *wallet) bool { return o.wokenAt > 0 && o.client == nil }) {
+		t.Error("no wallet woke and was suspended again")
+	}
 }
 
 // The second reboot loses the subscriptions that the wallets made after the first, before the journals have them.

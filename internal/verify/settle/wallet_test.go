@@ -18,6 +18,43 @@ type wallet struct {
 	entries []client.Entry
 	// client is nil while the wallet is closed.
 	client *client.Client
+	// A sleeper is open from wokenAt until awakeUntil.
+	isSleeper           bool
+	wokenAt, awakeUntil time.Duration
+	// natExpiries holds when the NAT stops admitting each server's datagrams.
+	natExpiries [fleetSize]time.Duration
+}
+
+// wake opens o, if it is a sleeper, until the workload's awake_s has passed.
+func (o *wallet) wake() {
+	if !o.isSleeper {
+		return
+	}
+	if o.client == nil {
+		o.wokenAt = o.Now()
+		o.open()
+	}
+	duration := o.world.workload.Sleep.AwakeDuration.Duration()
+	o.awakeUntil = o.Now() + duration
+	o.AfterFunc(duration, func() {
+		if o.Now() >= o.awakeUntil {
+			o.close()
+		}
+	})
+}
+
+// isAwakeSince reports whether o has not been suspended since at.
+func (o *wallet) isAwakeSince(at time.Duration) bool {
+	return !o.isSleeper || o.client != nil && o.wokenAt <= at
+}
+
+// passesNAT reports whether a datagram from server reaches o now, and counts one that does not.
+func (o *wallet) passesNAT(server coin.ServerIndex) bool {
+	if o.world.workload.NATTimeout > 0 && o.Now() > o.natExpiries[server] {
+		o.world.natDropCount++
+		return false
+	}
+	return true
 }
 
 func (o *wallet) open() {
@@ -25,7 +62,11 @@ func (o *wallet) open() {
 		return
 	}
 	keys := slices.Repeat([]hpke.PublicKey{o.world.channelKey.PublicKey()}, int(fleetSize))
-	o.client = client.New(client.Config{Fleet: &client.Fleet{Size: fleetSize, ChannelKeys: keys}, Seed: o.seed, Host: o, ID: o.id, Random: o.world.secrets, Observer: newTracer(o)}, slices.Values(o.entries))
+	o.client = client.New(client.Config{
+		Fleet: &client.Fleet{Size: fleetSize, ChannelKeys: keys}, Seed: o.seed, Host: o, ID: o.id,
+		Random: o.world.secrets, Observer: newTracer(o),
+		DisablePollSpread: o.isSleeper,
+	}, slices.Values(o.entries))
 	o.client.Start()
 }
 
@@ -36,9 +77,11 @@ func (o *wallet) close() {
 	}
 }
 
-// pay offers coin id to payee, if both wallets are open.
+// pay offers coin id to payee, if both wallets are open or suspended.
 func (o *wallet) pay(id coin.ID, payee *wallet) {
 	state := &o.world.coins[id]
+	o.wake()
+	payee.wake()
 	if o == payee || state.isOffered || o.client == nil || payee.client == nil {
 		return
 	}
@@ -60,6 +103,7 @@ func (o *wallet) Append(entries []client.Entry, done func(error)) {
 	for index := range entries {
 		if entry := &entries[index]; entry.Kind == client.EntrySaved || entry.Kind == client.EntryAdopted {
 			state := &o.world.coins[entry.Version.Coin]
+			o.world.paymentLatencies = append(o.world.paymentLatencies, o.Now()-state.offeredAt)
 			state.owner, state.generation, state.isOffered = o, entry.Version.Generation, false
 		}
 	}
@@ -72,6 +116,8 @@ func (o *wallet) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	m, endpoint := o.world.machines[server], wire.Endpoint{}
 	if useStream {
 		endpoint.Stream = 1
+	} else {
+		o.natExpiries[server] = o.Now() + o.world.workload.NATTimeout.Duration()
 	}
 	o.world.carryPacket(m, useStream, o.world.workload.Network.RequestLoss, func() {
 		m.callNode(func() { m.node.HandlePackets([]wire.Packet{{Endpoint: endpoint, Data: packet}}) })

@@ -44,6 +44,9 @@ type world struct {
 	activeFaults []bool
 	// disruptionCount counts the killed processes and the peer messages that a partition dropped.
 	disruptionCount int
+	natDropCount    int
+	// paymentLatencies has the time from the offer to the save of each coin.
+	paymentLatencies []time.Duration
 }
 
 // coinState is the last save of a coin.
@@ -73,6 +76,7 @@ func newWorld(t *testing.T, load *workload.Workload) *world {
 	}
 	for index := range walletCount {
 		owner := &wallet{world: w, id: uint32(index), seed: load.DeriveWalletSeed(index)}
+		owner.isSleeper = walletCount-index <= int(load.Sleep.SuspendedFraction*walletCount)
 		for server := range fleetSize.All().Members() {
 			owner.entries = append(owner.entries, client.Entry{Kind: client.EntryChecked, Server: server, Incarnations: 1})
 		}
@@ -91,7 +95,9 @@ func newWorld(t *testing.T, load *workload.Workload) *world {
 	w.runUntil(3 * time.Second)
 	// The renewals are spread over the poll interval only if the starts are.
 	for _, owner := range w.wallets {
-		w.startTimer(w.drawDuration(warmUpTime-12*time.Second), owner.open)
+		if !owner.isSleeper {
+			w.startTimer(w.drawDuration(warmUpTime-12*time.Second), owner.open)
+		}
 	}
 	return w
 }
@@ -135,7 +141,7 @@ func (w *world) runUntil(end time.Duration) {
 
 // carryPacket calls deliver for each copy of a packet between a wallet and m that arrives.
 func (w *world) carryPacket(m *machine, isStream bool, loss float64, deliver func()) {
-	network, copyCount := &w.workload.Network, 1
+	network, copyCount := w.workload.GetWalletNetwork(m.index), 1
 	if !isStream && w.random.Float64() < network.Duplicate {
 		copyCount++
 	}
