@@ -24,8 +24,8 @@ const (
 
 const (
 	// After a full request of which at least one coin in maxCoinsPerHealing has healed, two more follow at once.
-	// The inspection so keeps up with any rate of repair, and reads at most that many coins for each.
-	maxCoinsPerHealing = 8
+	// The inspection so keeps up with any rate of repair, and reads about that many coins for each.
+	maxCoinsPerHealing = 4
 	// maxOpenInspections bounds the requests of one shard to one server.
 	maxOpenInspections = 16
 	inspectionTimeout  = 5 * time.Second
@@ -37,15 +37,16 @@ const (
 func (a *Auditor) InspectFractures(ctx context.Context) {
 	shardCount := a.recorder.Plan.ShardCount
 	interval := max(control.SampleInterval, time.Duration(shardCount)*inspectionIntervalPerShard)
-	coinCount := min(max(int(inspectedCoinsPerSecond*interval.Seconds())/shardCount, minInspectedCoinCount), wire.MaxRequestCoins)
+	coinCount := max(int(inspectedCoinsPerSecond*interval.Seconds())/shardCount, minInspectedCoinCount)
 	var inspectors [coin.MaxServers]inspector
 	for server := range coin.ServerIndex(coin.MaxServers) {
 		inspectors[server] = inspector{a, server, semaphore.NewWeighted(maxOpenInspections)}
 	}
 	for control.SleepUntil(ctx, time.Now().Add(interval)) == nil {
 		for _, i := range inspectors {
-			if a.recorder.Tracker.TakeFixedCount(i.server) < coinCount {
-				i.startRequest(ctx, coinCount)
+			hasMore := a.recorder.Tracker.TakeFixedCount(i.server) < coinCount
+			for remainingCount := coinCount; hasMore && remainingCount > 0; remainingCount -= wire.MaxRequestCoins {
+				hasMore = i.startRequest(ctx, min(remainingCount, wire.MaxRequestCoins))
 			}
 		}
 	}
@@ -59,15 +60,16 @@ type inspector struct {
 }
 
 // startRequest asks about up to maxCount coins in the background, unless maxOpenInspections requests are open.
-func (i inspector) startRequest(ctx context.Context, maxCount int) {
+// It reports whether the request is full.
+func (i inspector) startRequest(ctx context.Context, maxCount int) bool {
 	if !i.slots.TryAcquire(1) {
-		return
+		return false
 	}
 	tracker := i.recorder.Tracker
 	ids := tracker.ListNextCoins(i.server, maxCount)
 	if len(ids) == 0 {
 		i.slots.Release(1)
-		return
+		return false
 	}
 	go func() {
 		reply := i.inspectCoins(ctx, i.server, ids, inspectionTimeout)
@@ -77,6 +79,7 @@ func (i inspector) startRequest(ctx context.Context, maxCount int) {
 			i.startRequest(ctx, wire.MaxRequestCoins)
 		}
 	}()
+	return len(ids) == maxCount
 }
 
 // inspectCoins records and returns the reply of server to a read of ids, which are ascending, or nil after timeout.

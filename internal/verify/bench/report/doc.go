@@ -15,9 +15,9 @@
 //   - healed_by_fix, healed_by_transfer, healed_unobserved: How each last healed: a fix was accepted, the server
 //     acknowledged a new owner's AN, or only the audit showed it passing. The last kind counts as healed at the time
 //     of the audit. Lost replies can hide that a coin passes, so every 100 ms the shards also read the state of up to
-//     4,000 fractured coins from each server, in rotation, unless more than that were just fixed. While an eighth of
+//     4,000 fractured coins from each server, in rotation, unless more than that were just fixed. While a quarter of
 //     them pass, they read more at once. With hosts these reads are the only source, and a fractured coin that passes
-//     without a new owner counts as fixed.
+//     without a new owner counts as fixed. They lag most in the first third of a heal, which lengthens ramp_seconds.
 //   - other_fractures, other_fracture_seconds, other_fracture_p99_seconds: Saves that a server had not acknowledged
 //     after 1 s plus the network's delay, or that needed a fix, with no outage to explain it. The times are the
 //     longest and the p99 from the save until the coin passes. They are in the plot and not in the heal times.
