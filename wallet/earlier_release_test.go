@@ -74,6 +74,7 @@ func TestWalletAndBackupOfEarlierReleasesOpenWhole(t *testing.T) {
 			requireEqual(t, "repeated payment", string(sent.Payment.Encode()), string(unclaimed))
 			requirePendingRepeat(t, w.Wallet, fixture.readFile("pending.txt"), "")
 			requireEqual(t, "balance", w.Balance(), balance)
+			requireEqual(t, "gap", w.Gap(), wallet.Gap{})
 			requireError(t, w.Close(), nil)
 		}
 	}

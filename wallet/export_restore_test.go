@@ -25,3 +25,9 @@ func (w *Wallet) FailSearchAfterAnswers(ctx context.Context, searchErr error) er
 	})
 	return convertRestoreError(err)
 }
+
+// StoreEntry stores entry behind the back of w and its host, as a process that was then killed did.
+func (w *Wallet) StoreEntry(entry client.Entry) error {
+	w.operations.Append([]client.Entry{entry}, nil)
+	return w.store.Sync()
+}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/mobile"
 	"example.com/lodestone/wallet"
 )
@@ -119,6 +120,10 @@ func TestOnlyACopyOfTheDatabaseBeginsAGap(t *testing.T) {
 	requireGap(t, copied.Wallet, wallet.GapMove, false, 0)
 	requireError(t, copied.RestoreErr(), nil)
 	requireGap(t, w.copyDirectory(t).Wallet, "", false, 0)
+
+	partial := w.takeSnapshot(t)
+	requireError(t, os.Remove(filepath.Join(partial, "wallet.rollback")), nil)
+	requireGap(t, openTestWallet(t, partial).Wallet, wallet.GapCopy, true, 2)
 }
 
 func TestConfirmedMoveKeepsAnEarlierGap(t *testing.T) {
@@ -206,6 +211,37 @@ func TestUnexplainedSpendOfOneWalletIsAGapOfItsHost(t *testing.T) {
 	requireError(t, must(host.CreateWallet(t.Context(), "newest")).RestoreErr(), wallet.ErrRestoreUnfinished)
 	requireEqual(t, "gap", host.Gap(), wallet.HostGap{Gap: wallet.Gap{RestoreID: id, Cause: wallet.GapUnexplainedTransfer}})
 	requireError(t, receivePayment(t, shop.Wallet, sendCoins(t, must(host.Wallet("payee")), 1).Payment).Err(), nil)
+}
+
+func TestOpeningCompletesTheGapsOfAnEarlierProcess(t *testing.T) {
+	for _, test := range []struct {
+		entry     ledger.Entry
+		cause     wallet.GapCause
+		openCount int
+	}{
+		{ledger.BuildGapEntry(7, ledger.CauseUnexplainedTransfer), wallet.GapUnexplainedTransfer, 2},
+		{ledger.Entry{Kind: ledger.EntryRecreated}, wallet.GapRestore, 1}, // An earlier release's unfinished restore.
+	} {
+		directory := createDirectory()
+		host := createTestHost(t, directory)
+		must(host.CreateWallet(t.Context(), "bob"))
+		requireError(t, errors.Join(must(host.CreateWallet(t.Context(), "alice")).StoreEntry(test.entry), host.Close()), nil)
+		host = must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
+		requireGap(t, must(host.Wallet("alice")), test.cause, true, 0)
+		requireEqual(t, "gap", host.Gap(), wallet.HostGap{Gap: must(host.Wallet("alice")).Gap(), OpenCount: test.openCount})
+		requireError(t, host.Close(), nil)
+	}
+}
+
+func TestWrongKeyFileHidesNoCopy(t *testing.T) {
+	copied := createTestWallet(t, 1).takeSnapshot(t)
+	path := filepath.Join(copied, "wallet.key")
+	key, otherKey := must(os.ReadFile(path)), must(createTestWallet(t, 0).Backup(wallet.BackupOptions{SeedOnly: true}))
+	requireError(t, os.WriteFile(path, otherKey, 0o600), nil)
+	_, err := wallet.Open(t.Context(), copied, wallet.Options{})
+	requireError(t, err, wallet.ErrCorrupt)
+	requireError(t, os.WriteFile(path, key, 0o600), nil)
+	requireGap(t, openTestWallet(t, copied).Wallet, wallet.GapCopy, true, 1)
 }
 
 func TestMovedHostSearchesForNoWallet(t *testing.T) {

@@ -93,5 +93,11 @@ func BenchmarkHostRestore(b *testing.B) {
 	}
 	reportDuration(b, "search-s", func() { waitUntilRestored(host.ListWallets("", 1)) })
 	reportDuration(b, "adopt-s", func() { waitUntilRestored(host.ListWallets("", 0)) })
+	reportDuration(b, "acknowledge-s", func() { must(0, host.AcknowledgeGap(host.Gap().RestoreID)) })
+	reportDuration(b, "rotate-s", func() {
+		if rotation := must(host.RotateRestoredCoins(b.Context())); rotation.Saved != len(seeds)**hostCoinCount {
+			b.Fatalf("the rotation is %+v, expected every coin", rotation)
+		}
+	})
 	b.ReportMetric(takePeakMegabytes(), "peak-MB")
 }

@@ -30,6 +30,7 @@ func TestVersion1DirectoryAndBackupOpenWhole(t *testing.T) {
 	for _, directory := range []string{copied, restored} {
 		w := must(wallet.Open(t.Context(), directory, wallet.Options{Passphrase: passphrase}))
 		requireHistoryAddsUp(t, w, 6)
+		requireEqual(t, "gap", w.Gap(), wallet.Gap{})
 		requireEqual(t, "stored token count", w.CountStoredTokens(), 2*25)
 		operations := must(w.History(wallet.HistoryQuery{})).Operations
 		requireEqual(t, "kind of the newest operation", operations[0].Kind, wallet.KindSpent)

@@ -40,6 +40,7 @@ func TestVersion2WalletAndBackupOpenWhole(t *testing.T) {
 		sent := must(w.Send(t.Context(), wallet.SendRequest{Count: 1, IdempotencyKey: "order-17"}))
 		requireEqual(t, "repeated payment", string(sent.Payment.Encode()), string(bytes.TrimSpace(readVersion2Fixture("unclaimed.txt"))))
 		requireEqual(t, "balance", w.Balance(), balance)
+		requireEqual(t, "gap", w.Gap(), wallet.Gap{})
 		requireError(t, w.Close(), nil)
 	}
 }

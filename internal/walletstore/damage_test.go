@@ -28,7 +28,7 @@ var flipCount = flag.Int("flip-count", 10, "flipped bits for each page in the te
 func buildMemoryConfig(t *testing.T, source Config, database []byte) Config {
 	config := Config{FS: memfs.New(), Directory: "/", IsHost: source.IsHost}
 	requireSuccess(t, vfs.WriteFile(config.FS, config.getKeyPath(), readFile(t, source.getKeyPath())),
-		vfs.WriteFile(config.FS, config.getPath(databaseFileName), database))
+		vfs.WriteFile(config.FS, config.getPath(databaseFileName), database), config.createRollbackRecord())
 	return config
 }
 

@@ -57,12 +57,15 @@
 //
 //   - Entry kind: 1 intent, 2 saved, 3 rejected, 4 sent, 5 spent, 6 unconfirmed servers, 7 checked, 8 adopted from a
 //     copy or a scan, 9 recreated from a backup, 10 restore progress, 11 restored, 12 server recovery with its horizon
-//     as the stamp, 13 audit due at the stamp. In kind 7, a stamp is an incarnation number that only the server itself
+//     as the stamp, 13 audit due at the stamp, 14 gap with its restore ID as the reference and its cause as the stamp,
+//     15 gap state, whose stamp also has the flags 256 open, 512 open before, 1024 restoring before; 16 move confirmed.
+//     The causes are 1 restore, 2 older copy, 3 copy, 4 unexplained transfer, 5 move. In kind 7, a stamp is an incarnation number that only the server itself
 //     has stated, and the reference is the epoch of that reply.
 //
 //   - Entry flags: 1 unconfirmed server set varint; 2 reference varint; 4 token count byte and 16 bytes each; 8 mint
 //     signature, 64 bytes; 16 server byte and incarnation count varint; 32 memo, 8 bytes; 64 stamp varint; 128 repair
-//     stamp and repaired server set, varints; 1024, without a field: the memo derives from an idempotency key
+//     stamp and repaired server set, varints. These have no field: 256 the coin is restored; 512 it is restored until a
+//     move is confirmed; 1024 the memo derives from an idempotency key
 //
 //   - Operation kind: 1 send, 2 receive, 3 mint, 4 cancel, 5 rotate, 6 repair, 7 restore, 8 spent by a copy
 //
@@ -83,10 +86,15 @@
 // tag, then the first 8 of the key tag. With the lowest bit of its last byte inverted, it records the key's release.
 // Opening adds the stored and the lost keys that the log lacks: it reads the whole history if the log is new or cut short, and
 // otherwise, if the log missed commits, the operations since its last write.
-// When the log shows wallet.db to be an older copy, the lost tags go into wallet.rollback, a JSON object: version 1;
-// lost_keys, the tags in base64; restore_due, true until every wallet has an unfinished restore. So do those of the
+// When the log shows wallet.db to be an older copy, the lost tags go into wallet.rollback, as lost_keys
+// in base64. So do those of the
 // operations that a replacement of a damaged wallet lacks, those in a restored backup, and those that it lacks of the log in its directory. A converted database has file
 // ID 0 and commit count 1, so the return of its source is a rollback of every commit since the first.
+//
+// wallet.rollback is a JSON object of version 2. gap is the latest one of the whole directory, and restore_due is true
+// until every wallet has it. had_restored_file says whether host.restored is older than that gap. database_id is the
+// inode and birth time of wallet.db. Another identity, or a missing wallet.rollback, shows the database to be a copy.
+// Version 1 has only restore_due and lost_keys.
 //
 // # Earlier formats
 //

@@ -34,17 +34,24 @@ func migrateAndOpenFile(ctx context.Context, config *Config, key Key) (*file, er
 	directory := config.newEarlierDirectory(key)
 	directory.Import = func(tree *treefile.File, earlier walletformat.Records) error {
 		content := &Backup{Key: key, records: convertRecords(earlier, convertTreeError)}
-		return buildImport(ctx, content, func(*importer) error { return nil })(tree)
+		return buildImport(ctx, content, func(*importer) error { return config.createRollbackRecord() })(tree)
 	}
 	opened, err := wrapTree(config, &key.Seed, directory.OpenDatabase)
 	if err != nil {
 		return nil, err
 	}
 	err = opened.tree.Upgrade(func(rows *treefile.Transaction) error {
-		return transaction{rows, opened.keys}.upgradeWallets(directory.Reader)
+		err := transaction{rows, opened.keys}.upgradeWallets(directory.Reader)
+		if err != nil {
+			return err
+		}
+		return config.createRollbackRecord()
 	})
 	// The file may be another key's, so it keeps its format. Loading or salvaging it reports the damage.
-	if err != nil && !errors.Is(err, errNoReadableWallet) {
+	if errors.Is(err, errNoReadableWallet) {
+		err = config.createRollbackRecord()
+	}
+	if err != nil {
 		return nil, errors.Join(convertTreeError(err), opened.tree.Close())
 	}
 	return opened, nil

@@ -30,6 +30,8 @@ type rollbackRecord struct {
 	HadRestoredFile bool `json:"had_restored_file"`
 	// DatabaseID is that of the database when it was last opened.
 	DatabaseID vfs.FileID `json:"database_id"`
+	// isMissing means that the file does not exist. Every directory of the current format has it.
+	isMissing bool
 }
 
 // beginGap makes a new gap due. If one is still due, the new one replaces it, and is not one that a move explains.
@@ -78,48 +80,58 @@ func (d *Database) handleRollback() error {
 	if !record.IsRestoreDue {
 		return nil
 	}
-	if err := d.beginRestores(record.Gap); err != nil {
+	// Under a wrong key file no wallet is readable, and the gap stays due for the right one.
+	if isBegun, err := d.beginRestores(record.Gap); !isBegun || err != nil {
 		return err
 	}
 	record.IsRestoreDue = false
 	return d.config.writeRollbackRecord(record)
 }
 
-// detectCopy stores the FileID of the database in record. If that had another one, it also makes a gap due.
+// detectCopy stores the FileID of the database in record. If the database is a copy, it also makes a gap due.
 func (d *Database) detectCopy(record *rollbackRecord) error {
 	path := d.config.getPath(databaseFileName)
 	id, err := d.config.FS.GetFileID(path)
-	if err != nil || id == record.DatabaseID {
+	if err != nil || id == record.DatabaseID && !record.isMissing {
 		return err
 	}
-	isCopy := id.Differs(record.DatabaseID) && !d.config.IsMoved
-	if isCopy && !record.IsRestoreDue {
+	isCopy := id.Differs(record.DatabaseID)
+	if record.isMissing {
+		// A directory of links may be recreated for each start. Any other has been copied without its record.
+		target, _ := d.config.FS.ResolveLink(path) // It fails only for a link, since the database is open.
+		isCopy = target == path
+	}
+	if isCopy && !d.config.IsMoved && !record.IsRestoreDue {
 		slog.Warn("the database is a copy, which may lack later operations, so a restore will find the coins; "+
 			"if it is the newest and only copy, confirm the move", "path", path)
 		record.beginGap(ledger.CauseCopy, d.MayLackWallets())
 	}
 	record.DatabaseID = id
-	err = d.config.writeRollbackRecord(*record)
-	if err != nil && !isCopy && !d.config.IsMoved { // The first start after an upgrade must also work on a full disk.
-		slog.Warn("the identity of the database is not stored, so a copy may go unnoticed", "path", path, "error", err)
-		return nil
+	return d.config.writeRollbackRecord(*record)
+}
+
+// createRollbackRecord durably writes an empty record, unless there is one. It precedes the commit of an upgrade.
+func (c *Config) createRollbackRecord() error {
+	record, err := c.readRollbackRecord()
+	if err != nil || !record.isMissing {
+		return err
 	}
-	return err
+	return c.writeRollbackRecord(record)
 }
 
 func (c *Config) readRollbackRecord() (record rollbackRecord, err error) {
 	path := c.getPath(rollbackFileName)
 	text, err := vfs.ReadFile(c.FS, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return rollbackRecord{Version: rollbackFileVersion}, nil
+		return rollbackRecord{Version: rollbackFileVersion, isMissing: true}, nil
 	}
 	if err != nil {
 		return record, err
 	}
 	err = json.Unmarshal(text, &record)
 	if err != nil || record.Version < 1 || record.Version > rollbackFileVersion || len(record.LostKeys)%tagSize != 0 {
-		return record, fmt.Errorf("%s is not a rollback record of version 1 to %d; removing it frees the idempotency keys "+
-			"that an older %s has lost", path, rollbackFileVersion, databaseFileName)
+		return record, fmt.Errorf("%s is not a rollback record of version 1 to %d; removing it begins a gap, "+
+			"and frees the idempotency keys that an older %s has lost", path, rollbackFileVersion, databaseFileName)
 	}
 	if record.IsRestoreDue && record.Gap.RestoreID == 0 { // Version 1 has no gap.
 		record.beginGap(ledger.CauseOlderCopy, true)
@@ -156,28 +168,25 @@ func (c *Config) resetRollbackRecord(gap Gap, tags []treefile.Tag) error {
 	return c.writeRollbackRecord(rollbackRecord{Version: rollbackFileVersion, LostKeys: lostKeys, Gap: gap})
 }
 
-// beginRestores begins gap in each wallet, as [Create] does for a backup. A damaged one gets a gap with its replacement.
-func (d *Database) beginRestores(gap Gap) error {
-	if err := d.setMayLackWallets(true); err != nil {
-		return err
-	}
-	for number, isDone := walletNumber(0), false; !isDone; {
-		err := d.file.update(func(t transaction) error {
+// beginRestores begins gap in each wallet, as [Create] does for a backup. A damaged one
+// gets a gap with its replacement. isBegun is false if there are wallets, and all are damaged.
+func (d *Database) beginRestores(gap Gap) (isBegun bool, err error) {
+	err = d.setMayLackWallets(true)
+	for number, isDone := walletNumber(0), false; !isDone && err == nil; {
+		err = d.file.update(func(t transaction) error {
 			walletCount := walletNumber(t.rows.Sequence())
 			for end := min(number+importBatchSize, walletCount); number < end; number++ {
 				err := convertTreeError(t.rows.RunAtomically(func() error { return t.beginRestore(number, gap) }))
 				if err != nil && !errors.Is(err, ErrCorrupt) {
 					return err
 				}
+				isBegun = isBegun || err == nil
 			}
-			isDone = number == walletCount
+			isBegun, isDone = isBegun || walletCount == 0, number == walletCount
 			return nil
 		})
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return isBegun, err
 }
 
 func (t transaction) beginRestore(number walletNumber, gap Gap) error {

@@ -21,7 +21,11 @@ func drawEntry(random *rand.Rand, l *Ledger) Entry {
 		}
 		return Entry{Kind: EntrySaved, Version: spent.Next(), UnconfirmedServers: quorum.Set(random.IntN(4))}
 	}
-	switch random.IntN(6) {
+	switch random.IntN(8) {
+	case 6:
+		return BuildGapEntry(RestoreID(1+random.IntN(3)), CauseCopy-GapCause(random.IntN(2)))
+	case 7:
+		return append(l.BuildMoveConfirmation(), Entry{Kind: EntryRestored})[0]
 	case 0:
 		return Entry{Kind: EntrySent, Version: version}
 	case 1:
@@ -48,11 +52,17 @@ func TestGetEntriesRestoresStateAndBalanceMatchesHoldings(t *testing.T) {
 			if !reflect.DeepEqual(restored.GetEntries(5), original.GetEntries(5)) || !slices.Equal(restored.GetHoldings(), original.GetHoldings()) {
 				t.Fatalf("seed %d, step %d: restored holdings %v, expected %v", seed, step, restored.GetHoldings(), original.GetHoldings())
 			}
-			counts := map[HoldingState]int{}
+			if restored.GetGap() != original.GetGap() {
+				t.Fatalf("seed %d, step %d: restored gap %+v, expected %+v", seed, step, restored.GetGap(), original.GetGap())
+			}
+			counts, restoredCount := map[HoldingState]int{}, 0
 			for _, held := range original.GetHoldings() {
 				counts[held.State]++
+				if held.IsRestored && held.State == StateOwned {
+					restoredCount++
+				}
 			}
-			expected := Balance{counts[StateOwned], counts[StateSent], counts[StateIncoming], counts[StateRotating], len(original.unconfirmedServers), 0}
+			expected := Balance{counts[StateOwned], counts[StateSent], counts[StateIncoming], counts[StateRotating], len(original.unconfirmedServers), restoredCount}
 			if balance := original.GetBalance(); balance != expected || len(original.listOwnedByAge()) != expected.Owned {
 				t.Fatalf("seed %d, step %d: balance %+v with order %v, expected %+v", seed, step, balance, original.order, expected)
 			}
