@@ -20,7 +20,7 @@ func newFencedCommand() *cobra.Command {
 		Long: `List each coin that is fenced on a serving server, with those servers, in order
 of ID. 'fleet coin' explains one of them.
 
-Exit codes: 0 all 25 servers answered; 5 from 13 to 24 did; 3 fewer did;
+Exit codes: 0 all 25 servers answered; 5 from 14 to 24 did; 3 fewer did;
 1 no fleet file; 2 usage; 7 invalid fleet file.`,
 		Example: "  lodestone fleet fenced --fleet /var/lib/lodestone/fleet.toml",
 		Args:    cobra.NoArgs,

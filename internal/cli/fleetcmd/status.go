@@ -53,8 +53,8 @@ and heals when its wallet is online. With --watch, repeat every second until
 interrupted, and show the rate of repairs. Without it, wait up to 16 s while
 servers learn which transfers they missed.
 
-Exit codes: 0 all 25 serve, or --watch was interrupted; 5 from 13 to 24 serve, or
-one is behind, duplicated or unreachable at its address; 3 fewer than 13 serve;
+Exit codes: 0 all 25 serve, or --watch was interrupted; 5 from 14 to 24 serve, or
+one is behind, duplicated or unreachable at its address; 3 fewer than 14 serve;
 1 no fleet file; 2 usage; 7 invalid fleet file.`,
 		Example: "  lodestone fleet status\n  lodestone fleet status --fleet /var/lib/lodestone/fleet.toml --watch",
 		Args:    cobra.NoArgs,
