@@ -11,9 +11,7 @@ In each row the deciding party sees the same state after both histories, and the
 |---|---|---|---|
 | `k1-corrupt-server-double-spend` | Servers 0 to 12 save a payment, and server 0 forgets it with a matching witness. 1 to 12 are down. | No payment was made, and 1 to 12 are down. The rival must win. | A quorum of 14 removes it, but then 13 servers no longer suffice. |
 | `last-holder-reverts-coin` | 24 servers lose a payment. | One corrupt server invents it. Nothing irreversible may follow from its word. | [The coin reverts](last-holder-reverts-coin.md) with an alert. If the payer has not spent it, the payee's repeated `receive` gets it back. |
-| `k10-restored-wallet-repeats-keyed-send`, `older-wallet-directory-pays-twice` | The lost send had this key. | It had another, so this is a new payment. | Refusing every unknown key would stop the wallet for good ([details](older-wallet-directory-pays-twice.md)). |
 | `history-reader-misses-newer-backup` | The reader had the newer backup's operations before it followed the older one. | It had not, and holds the same cursor. | [No choice of IDs helps](k10-restored-history-misreports-payments.md#no-choice-of-ids-fixes-the-rest). The page has `after_not_found`. |
-| `k10-restored-rotate-voids-payment` | An offline `send` followed the backup. | None did, and every coin must be spendable. | A mark on the servers would cover online sends only, at a write for each. |
 | `k11-kill-after-release-repeats-mint` | The command was killed after its last write. | It exited, and the user mints again. | Keeping the operation for one more run only moves the window. |
 | `mint-retry-accepts-stale-counter` | A pending mint's votes were dropped, and the counter is an old copy. | One server's false vote was dropped, and the counter is current. | [Refusing an ID with a higher round](mint-retry-accepts-stale-counter.md) lets one server stop minting. The script depends on timing, so CI leaves it out. |
 | `k8-copy-while-pending-saves-twice` | The directory was copied, and the original reports the payment. | It was moved, and nobody else will. | New memos after a change of inode would leave a moved wallet's order unpaid. [So does a new memo only while no server shows the old one](k8-copy-while-pending-saves-twice.md), if the original is lost. |
