@@ -19,7 +19,8 @@ type call struct {
 	coinCount int
 	// approve, unless it is nil, runs before a new request is stored. Its error ends the call.
 	approve func(context.Context, *operation.Call) error
-	// replaceIDs supplies the coins that a mint needs again. Its error, which replacementErr keeps, leaves them pending.
+	// replaceIDs supplies the coins that a mint needs again.
+	// Its error, which replacementErr keeps, leaves them pending.
 	replaceIDs     func(context.Context, *operation.Call) error
 	replacementErr error
 	// asksServers means that the call may leave coins pending. cause then says why.
@@ -34,7 +35,8 @@ type call struct {
 }
 
 // runRequest runs request under the rules of [MaxIdempotencyKeySize]. deferral may be nil.
-func (c *call) runRequest(ctx context.Context, request operation.Request, deferral *Deferral) (operation.Result, error) {
+func (c *call) runRequest(ctx context.Context, request operation.Request, deferral *Deferral,
+) (operation.Result, error) {
 	if len(request.Key) > MaxIdempotencyKeySize {
 		return operation.Result{}, fmt.Errorf("%w: the idempotency key has %d bytes, expected at most %d",
 			ErrInvalidRequest, len(request.Key), MaxIdempotencyKeySize)
@@ -179,7 +181,8 @@ func (c *call) awaitServers(ctx context.Context, started *operation.Call) {
 }
 
 // runTransfer runs a receive, mint, cancel or rotate.
-func (c *call) runTransfer(ctx context.Context, request operation.Request, deferral *Deferral) (TransferResult, error) {
+func (c *call) runTransfer(ctx context.Context, request operation.Request, deferral *Deferral,
+) (TransferResult, error) {
 	result, err := c.runRequest(ctx, request, deferral)
 	if err != nil {
 		return TransferResult{}, fmt.Errorf("%s: %w", request.Kind, err)

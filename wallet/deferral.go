@@ -21,7 +21,8 @@ type Deferral struct {
 }
 
 // MarkReported durably ends the operations ids, whose final results the program has written: the ID of a send, or
-// [TransferResult.Unreported]. The same request is new afterwards. A program that takes a final outcome from the history
+// [TransferResult.Unreported]. The same request is new afterwards.
+// A program that takes a final outcome from the history
 // calls it too. Other IDs are ignored. It asks no server.
 func (w *Wallet) MarkReported(ids ...OperationID) error {
 	if len(ids) == 0 {

@@ -21,7 +21,8 @@ type CursorError struct {
 
 func (e *CursorError) Error() string {
 	return fmt.Sprintf("%v: the history has no operation %d, as after a restore; resume after %d and skip the IDs "+
-		"that you have, or, if you have operation %d, resume after that", ErrNotFound, e.After, e.ResumeAfter, e.Preceding)
+		"that you have, or, if you have operation %d, resume after that",
+		ErrNotFound, e.After, e.ResumeAfter, e.Preceding)
 }
 
 func (*CursorError) Unwrap() error { return ErrUnknownCursor }

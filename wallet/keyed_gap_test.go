@@ -13,13 +13,15 @@ func TestGapRefusesAnUnknownKeyUnlessItIsNewer(t *testing.T) {
 	must(original.Send(t.Context(), wallet.SendRequest{Count: 1, IdempotencyKey: "stored"}))
 	backup, earlierKey := must(original.Backup(wallet.BackupOptions{})), original.GenerateIdempotencyKey()
 	w := restoreBackup(t, backup)
-	requireError(t, must(w.Rotate(t.Context(), wallet.RotateRequest{Restored: true, IdempotencyKey: "rotate"})).Err(), nil)
+	requireError(t, must(w.Rotate(t.Context(), wallet.RotateRequest{Restored: true, IdempotencyKey: "rotate"})).Err(),
+		nil)
 	send := func(key string, id wallet.RestoreID) error {
 		_, err := w.Send(t.Context(), wallet.SendRequest{Count: 1, IdempotencyKey: key, RestoreID: id})
 		return err
 	}
 	mint := func(id wallet.RestoreID) error {
-		_, err := w.Mint(t.Context(), wallet.MintRequest{KeyPath: localFleet.GetMintKeyPath(), Count: 1, IdempotencyKey: "mint", RestoreID: id})
+		_, err := w.Mint(t.Context(), wallet.MintRequest{KeyPath: localFleet.GetMintKeyPath(),
+			Count: 1, IdempotencyKey: "mint", RestoreID: id})
 		return err
 	}
 	w.reopen(t)
@@ -28,7 +30,8 @@ func TestGapRefusesAnUnknownKeyUnlessItIsNewer(t *testing.T) {
 		requireError(t, err, wallet.ErrOutcomeUnknown)
 	}
 	requireEqual(t, "balance after the refusals", w.Balance(), balance)
-	for _, err := range []error{send("stored", 0), send("", 0), send("new", current), send(w.GenerateIdempotencyKey(), 0), mint(current)} {
+	for _, err := range []error{send("stored", 0), send("", 0), send("new", current),
+		send(w.GenerateIdempotencyKey(), 0), mint(current)} {
 		requireError(t, err, nil)
 	}
 	requireError(t, w.AcknowledgeGap(current), nil)
@@ -38,11 +41,13 @@ func TestGapRefusesAnUnknownKeyUnlessItIsNewer(t *testing.T) {
 
 func TestMobileWalletAcceptsOnlyNewKeysAfterAGap(t *testing.T) {
 	original := createTestWallet(t, 2)
-	phone := must(mobile.RestoreWallet(createDirectory(), string(must(original.Backup(wallet.BackupOptions{}))), "", ""))
+	phone := must(mobile.RestoreWallet(createDirectory(),
+		string(must(original.Backup(wallet.BackupOptions{}))), "", ""))
 	defer func() { requireError(t, phone.Suspend(), nil) }()
 	requireEqual(t, "rotated count", must(phone.RotateRestoredCoins()), 2)
 	requireErrorCode[string](t, "outcome_unknown")(phone.SendCoins(1, original.GenerateIdempotencyKey()))
-	requireErrorCode[string](t, "outcome_unknown")(phone.SendCoinsWithRestoreID(1, "order", original.Gap().RestoreID.String()))
+	requireErrorCode[string](t,
+		"outcome_unknown")(phone.SendCoinsWithRestoreID(1, "order", original.Gap().RestoreID.String()))
 	requireErrorCode[string](t, "invalid_request")(phone.SendCoinsWithRestoreID(1, "order", "17"))
 	must(phone.SendCoins(1, phone.GenerateIdempotencyKey()))
 	must(phone.SendCoinsWithRestoreID(1, "order", phone.GetGap().RestoreID))
@@ -51,14 +56,17 @@ func TestMobileWalletAcceptsOnlyNewKeysAfterAGap(t *testing.T) {
 
 func TestEveryCopyReportsAReceiveUnderItsKeyAndNoOther(t *testing.T) {
 	payer, original := createTestWallet(t, 2), createTestWallet(t, 0)
-	backup, twin, payment := must(original.Backup(wallet.BackupOptions{})), original.copyDirectory(t), sendCoins(t, payer.Wallet, 2).Payment
+	backup, twin, payment := must(original.Backup(wallet.BackupOptions{})),
+		original.copyDirectory(t), sendCoins(t, payer.Wallet, 2).Payment
 	requireResult := func(w *testWallet, key, expected string) {
 		t.Helper()
 		result := must(w.Receive(t.Context(), wallet.ReceiveRequest{Payment: payment, IdempotencyKey: key}))
-		requireEqual(t, "saved count, already received count and IsRepeat", fmt.Sprint(result.Saved, result.AlreadyReceived, result.IsRepeat), expected)
+		requireEqual(t, "saved count, already received count and IsRepeat",
+			fmt.Sprint(result.Saved, result.AlreadyReceived, result.IsRepeat), expected)
 	}
 	requireResult(twin, "order", "2 0 false")
-	waitUntil(t, "all servers hold the record", func() bool { return must(twin.Repair(t.Context(), wallet.RepairRequest{})).Healthy == 2 })
+	waitUntil(t, "all servers hold the record",
+		func() bool { return must(twin.Repair(t.Context(), wallet.RepairRequest{})).Healthy == 2 })
 	// The original learns from the servers that the record was there, and the restored wallet from its history.
 	requireResult(original, "order", "2 0 true")
 	requireEqual(t, "restored count of the original", original.Balance().Restored, 2)
@@ -83,5 +91,6 @@ func TestFirstKeyedReceiveIsNoRepeatWithoutAFastQuorum(t *testing.T) {
 		requireError(t, localFleet.Kill(server), nil)
 	}
 	result := must(shop.Receive(t.Context(), wallet.ReceiveRequest{Payment: payment, IdempotencyKey: "order"}))
-	requireEqual(t, "saved count and IsRepeat", fmt.Sprint(result.Saved, result.IsRepeat, shop.Balance().Restored), "1 false 0")
+	requireEqual(t, "saved count and IsRepeat",
+		fmt.Sprint(result.Saved, result.IsRepeat, shop.Balance().Restored), "1 false 0")
 }

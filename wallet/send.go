@@ -73,7 +73,8 @@ func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, err
 
 func (w *Wallet) runSend(ctx context.Context, request SendRequest) (operation.Result, error) {
 	if request.Count != 0 && len(request.Coins) > 0 {
-		return operation.Result{}, fmt.Errorf("%w: both count and coins are set, expected one of them", ErrInvalidRequest)
+		return operation.Result{}, fmt.Errorf("%w: both count and coins are set, expected one of them",
+			ErrInvalidRequest)
 	}
 	count := request.Count + len(convertIDs(request.Coins))
 	if err := cmp.Or(checkCoinCount(count), w.Err()); err != nil {

@@ -43,7 +43,7 @@ func formatStore(store *Store) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		found, findErr := store.FindOperationByKey(operation.Key)
+		found, findErr := findNewestByKey(store, operation.Key)
 		summary, summaryErr := store.FindSummary(operation.ID)
 		if err := errors.Join(findErr, summaryErr); err != nil {
 			return "", err

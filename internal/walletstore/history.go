@@ -98,18 +98,6 @@ func (s *Store) findOperations(term string) (operations []*Operation, err error)
 	return slices.DeleteFunc(operations, func(operation *Operation) bool { return operation.ID > s.syncedID.Load() }), err
 }
 
-// FindOperationByKey returns the newest synced operation with the idempotency key, or nil.
-func (s *Store) FindOperationByKey(key string) (*Operation, error) {
-	return getNewest(s.ListOperationsByKey(key))
-}
-
-func getNewest(operations []*Operation, err error) (*Operation, error) {
-	if len(operations) == 0 {
-		return nil, err
-	}
-	return operations[len(operations)-1], nil
-}
-
 // ListOperationsByKey returns, oldest first, the synced operations with the idempotency key.
 // If a rollback or damage has removed its send or mint, the error wraps [ErrKeyReused].
 func (s *Store) ListOperationsByKey(key string) ([]*Operation, error) {

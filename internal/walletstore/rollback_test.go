@@ -23,7 +23,7 @@ func requireRollbackState(t *testing.T, store *Store, isRestoring bool, lostKeys
 		t.Fatalf("IsRestoring is %t, expected %t", actual, isRestoring)
 	}
 	for _, key := range []string{"a", "b", "c"} {
-		if _, err := store.FindOperationByKey(key); errors.Is(err, ErrKeyReused) != slices.Contains(lostKeys, key) {
+		if _, err := findNewestByKey(store, key); errors.Is(err, ErrKeyReused) != slices.Contains(lostKeys, key) {
 			t.Fatalf("key %s has error %v, expected a refusal of %q only", key, err, lostKeys)
 		}
 	}

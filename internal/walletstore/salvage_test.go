@@ -90,7 +90,7 @@ func requireSalvagedSends(t *testing.T, store *Store, sendCount, maxLostCount in
 	t.Helper()
 	replayed := replayEntries(&store.Seed, slices.Values(readEntries(t, store)))
 	for id := range coin.ID(sendCount) {
-		operation, err := store.FindOperationByKey(fmt.Sprint("order-", id))
+		operation, err := findNewestByKey(store, fmt.Sprint("order-", id))
 		requireSuccess(t, err)
 		holding, isHeld := replayed.GetHolding(id)
 		if operation == nil {
@@ -209,7 +209,7 @@ func TestLostIntentsFreeTheKeyOfAReceiveButNotOfAMint(t *testing.T) {
 	_, stores = openStores(t, buildMemoryConfig(t, source, content))
 	replacement, _, err := stores[1].Replace()
 	requireSuccess(t, err)
-	mint, mintErr := replacement.FindOperationByKey("mint")
+	mint, mintErr := findNewestByKey(replacement, "mint")
 	receive, receiveErr := replacement.FindOperation(receiveID)
 	open, openErr := replacement.ListOpenOperations()
 	requireSuccess(t, mintErr, receiveErr, openErr)

@@ -73,7 +73,7 @@ func (s *Store) load(t transaction) (err error) {
 	s.isAccountClosed.Store(s.header.isClosed)
 	operations, err := t.findOperations(s.number, termOpen)
 	for _, operation := range operations {
-		s.tracker.TrackCoins(operation, 0)
+		s.tracker.TrackCoins(operation)
 	}
 	return err
 }
@@ -236,7 +236,7 @@ func (s *Store) writeContent(t transaction, initial *content) error {
 		if err := t.putOperation(s.number, operation, nil); err != nil {
 			return err
 		}
-		s.tracker.TrackCoins(operation, 0)
+		s.tracker.TrackCoins(operation)
 	}
 	s.header.lastID, s.header.baseSize = initial.lastID, computeBaseSize(initial.entries)
 	return errors.Join(t.registerWallet(s.number, &s.header.Identity), t.appendEntries(s.number, &s.header, initial.entries))

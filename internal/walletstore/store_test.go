@@ -131,7 +131,7 @@ func listOperations(t testing.TB, store *Store) (operations []Operation) {
 
 func findByKey(t testing.TB, store *Store, key string) *Operation {
 	t.Helper()
-	operation, err := store.FindOperationByKey(key)
+	operation, err := findNewestByKey(store, key)
 	requireSuccess(t, err)
 	return operation
 }
@@ -449,4 +449,13 @@ func TestListingsCoverALongHistoryInBothDirections(t *testing.T) {
 			t.Errorf("%+v: %d operations", test, count)
 		}
 	}
+}
+
+// findNewestByKey returns the newest operation of store with key, or nil.
+func findNewestByKey(store *Store, key string) (*Operation, error) {
+	operations, err := store.ListOperationsByKey(key)
+	if len(operations) == 0 {
+		return nil, err
+	}
+	return operations[len(operations)-1], nil
 }

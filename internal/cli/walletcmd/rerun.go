@@ -28,7 +28,8 @@ func runTransfer[Request any](command *cobra.Command, w *wallet.Wallet, verb str
 	}
 	// A rerun after the report is a new request, so no wait may follow the report.
 	w.WaitIdle()
-	if err := cli.PrintResult(command, result, func(text *bytes.Buffer) { writeTransfer(text, verb, result) }); err != nil {
+	writeText := func(text *bytes.Buffer) { writeTransfer(text, verb, result) }
+	if err := cli.PrintResult(command, result, writeText); err != nil {
 		return err
 	}
 	if err := w.MarkReported(result.Unreported...); err != nil {
@@ -58,13 +59,14 @@ func findEarlierPayment(command *cobra.Command, w *wallet.Wallet, request wallet
 		// The send stays unreported, or a loop that repeats every failure would pay again.
 		return sent, true, cmp.Or(printClaimedPayment(command, sent), fmt.Errorf(
 			"send: %w: %s has been claimed, so its payee is paid; nothing was sent; "+
-				"for a new payment, add an idempotency key, or first end that one with resend", wallet.ErrSpent, subject))
+				"for a new payment, add an idempotency key, or first end that one with resend",
+			wallet.ErrSpent, subject))
 	case wallet.PaymentCancelling:
 		return sent, true, fmt.Errorf("send: %w: %s is being cancelled; nothing was sent, resume the cancel first",
 			wallet.ErrPending, subject)
 	case wallet.PaymentPartlyCancelled:
-		return sent, true, fmt.Errorf("send: %w: %s is cancelled only in part; nothing was sent, cancel the rest first",
-			wallet.ErrPending, subject)
+		return sent, true, fmt.Errorf("send: %w: %s is cancelled only in part; "+
+			"nothing was sent, cancel the rest first", wallet.ErrPending, subject)
 	case wallet.PaymentCancelled:
 		return sent, false, w.MarkReported(sent.ID)
 	default:
@@ -77,6 +79,7 @@ func findEarlierPayment(command *cobra.Command, w *wallet.Wallet, request wallet
 func printClaimedPayment(command *cobra.Command, sent wallet.SendResult) error {
 	output := paymentOutput{PaymentResult: walletapi.DescribePayment(sent), IsClaimed: true}
 	return cli.PrintResult(command, output, func(*bytes.Buffer) {
-		command.PrintErrf("Payment %d of %s was made earlier and has been claimed.\n", sent.ID, formatCoinCount(output.CoinCount))
+		command.PrintErrf("Payment %d of %s was made earlier and has been claimed.\n",
+			sent.ID, formatCoinCount(output.CoinCount))
 	})
 }

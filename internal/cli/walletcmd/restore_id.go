@@ -9,7 +9,8 @@ import (
 const restoreIDFlag = "restore-id"
 
 func addRestoreIDFlag(command *cobra.Command) {
-	command.Flags().String(restoreIDFlag, "", "the wallet's restore `ID` at the time when --idempotency-key was created")
+	command.Flags().String(restoreIDFlag, "",
+		"the wallet's restore `ID` at the time when --idempotency-key was created")
 }
 
 func getRestoreID(command *cobra.Command) (wallet.RestoreID, error) {

@@ -42,13 +42,14 @@ type Batch struct {
 
 // BuildBatch applies changes at the time now, and returns their effect. The caller must store it before the next
 // call. readRecord returns a stored operation; after its error t must not be used again.
-func (t *Tracker) BuildBatch(changes []Change, now time.Time, readRecord func(id uint64) (*Record, error)) (Batch, error) {
+func (t *Tracker) BuildBatch(changes []Change, now time.Time, readRecord func(id uint64) (*Record, error),
+) (Batch, error) {
 	var batch Batch
 	for index := range changes {
 		change := &changes[index]
 		if change.Started != nil {
 			t.markChanged(change.Started)
-			t.TrackCoins(change.Started, 0)
+			t.TrackCoins(change.Started)
 		}
 		if change.ID != 0 {
 			stored, err := readRecord(change.ID)

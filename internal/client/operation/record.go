@@ -183,21 +183,3 @@ func (r *Record) setKey(key string) {
 		r.ReportState = ReportDue
 	}
 }
-
-// LeaveReportToOriginal changes r, which comes from a backup or an older copy, so that this wallet does not report
-// what the original may have reported since. The open coins get new memos, and so go to only one of the two.
-func (r *Record) LeaveReportToOriginal() {
-	if !r.IsUnreported() {
-		return
-	}
-	if !r.IsPendingTransfer() {
-		r.setKey("")
-		return
-	}
-	for index, item := range r.Coins {
-		if r.Kind == KindReceive && item.Status == StatusSaved {
-			r.Coins[index].Status = StatusAdopted
-		}
-	}
-	r.RecountStatuses()
-}

@@ -39,7 +39,8 @@ func (c *Call) findResumable() State {
 
 // listResumableRecords returns, oldest first, the pending transfers and the unreported operations that a resume
 // reports: those with ResumeDue, the receives that no repeat can find, and the mints. Only its count identifies
-// a mint, so one that stayed unreported would pass for the result of a later one. isDeferred adds those with ReportDue.
+// a mint, so one that stayed unreported would pass for the result of a later one.
+// isDeferred adds those with ReportDue.
 func (m *Machine) listResumableRecords(isDeferred bool) ([]*Record, error) {
 	open, err := m.storage.ListOpenOperations()
 	if err != nil {
@@ -47,7 +48,8 @@ func (m *Machine) listResumableRecords(isDeferred bool) ([]*Record, error) {
 	}
 	unreported, err := m.storage.ListUnreportedOperations()
 	records := slices.DeleteFunc(append(open, unreported...), func(record *Record) bool {
-		lacksRepeat := record.Kind == KindReceive && len(record.RequestDigest) == 0 && record.StatusCounts[StatusSaved] > 0
+		lacksRepeat := record.Kind == KindReceive && len(record.RequestDigest) == 0 &&
+			record.StatusCounts[StatusSaved] > 0
 		isDue := record.ReportState == ResumeDue || isDeferred && record.ReportState == ReportDue
 		return !record.IsPendingTransfer() && record.Kind != KindMint && !isDue && !lacksRepeat
 	})

@@ -55,10 +55,10 @@ func (t *Tracker) takeWrites() []Write {
 	return writes
 }
 
-// TrackCoins follows the open coins of operation, from startIndex on.
-func (t *Tracker) TrackCoins(operation *Record, startIndex int) {
-	for index := startIndex; index < len(operation.Coins); index++ {
-		if item := operation.Coins[index]; item.Status == StatusOpen && !item.HasLostRace {
+// TrackCoins follows the open coins of operation. A Storage calls it for each stored one that has any.
+func (t *Tracker) TrackCoins(operation *Record) {
+	for index, item := range operation.Coins {
+		if item.Status == StatusOpen && !item.HasLostRace {
 			t.trackCoin(operation, index)
 		}
 	}
@@ -77,7 +77,8 @@ func (t *Tracker) trackCoin(operation *Record, index int) {
 
 // findTracked returns the instance in memory of stored, or else stored.
 func (t *Tracker) findTracked(stored *Record) *Record {
-	if index := slices.IndexFunc(t.writes, func(write Write) bool { return write.Record.ID == stored.ID }); index >= 0 {
+	index := slices.IndexFunc(t.writes, func(write Write) bool { return write.Record.ID == stored.ID })
+	if index >= 0 {
 		return t.writes[index].Record
 	}
 	for _, item := range stored.Coins {
@@ -93,7 +94,8 @@ func (t *Tracker) findTracked(stored *Record) *Record {
 // applyEntry settles the open coins that entry decides, and accounts for its change of the balance.
 func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
 	version, held := entry.Version, coin.Version{Coin: entry.Version.Coin, Generation: entry.HeldGeneration}
-	payer, payee := t.SettleCoins(entry, now)
+	payer, payee := t.settleCoins(entry, now)
+	found := Coin{Version: version, Status: StatusSaved, Memo: entry.Memo}
 	switch entry.Kind {
 	case client.EntrySpent:
 		if held == version {
@@ -102,7 +104,7 @@ func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
 	case client.EntrySaved, client.EntryAdopted:
 		if held == version || isRetained(entry) || entry.Fate == client.FateUncertain && payer == nil && payee == nil {
 			if payee == nil && held != version { // A copy has cancelled or rotated the coin.
-				t.addToImplicitOperation(&t.found, KindRestore, Coin{Version: version, Status: StatusSaved, Memo: entry.Memo}, now)
+				t.addToImplicitOperation(&t.found, KindRestore, found, now)
 			} else if payer != nil && payee != nil { // The wallet has received its own payment.
 				payer.BalanceChange--
 				payee.BalanceChange++
@@ -110,7 +112,7 @@ func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
 			return
 		}
 		if payee == nil {
-			payee = t.addToImplicitOperation(&t.found, KindRestore, Coin{Version: version, Status: StatusSaved, Memo: entry.Memo}, now)
+			payee = t.addToImplicitOperation(&t.found, KindRestore, found, now)
 		}
 		payee.BalanceChange++
 		if held.Generation > version.Generation {
@@ -139,9 +141,9 @@ func (t *Tracker) addToImplicitOperation(operation **Record, kind Kind, item Coi
 	return *operation
 }
 
-// SettleCoins gives the open coins that entry decides their status. It returns the send that
+// settleCoins gives the open coins that entry decides their status. It returns the send that
 // lost the coin and the transfer that got it, either of which may be nil.
-func (t *Tracker) SettleCoins(entry *client.Entry, now time.Time) (payer, payee *Record) {
+func (t *Tracker) settleCoins(entry *client.Entry, now time.Time) (payer, payee *Record) {
 	id, payee := entry.Version.Coin, t.selectPayee(entry)
 	positions := slices.DeleteFunc(t.openCoins[id], func(position coinPosition) bool {
 		operation := position.operation
@@ -200,7 +202,8 @@ func isCredit(entry *client.Entry) bool {
 
 // isRetained reports whether the credit entry replaces the held version with no other owner in between.
 func isRetained(entry *client.Entry) bool {
-	return entry.Fate == client.FateRetained || entry.Fate != client.FateClaimed && entry.HeldGeneration > 0 && entry.HeldGeneration+1 == entry.Version.Generation
+	return entry.Fate == client.FateRetained || entry.Fate != client.FateClaimed &&
+		entry.HeldGeneration > 0 && entry.HeldGeneration+1 == entry.Version.Generation
 }
 
 // selectPayee returns the one operation that gets the coin of entry, or nil. That is the operation that started the
@@ -218,7 +221,8 @@ func (t *Tracker) selectPayee(entry *client.Entry) (payee *Record) {
 	return payee
 }
 
-// decideStatus returns the status after entry of the open coin of operation that spends spent. payee is the result of selectPayee.
+// decideStatus returns the status after entry of the open coin of operation that spends spent.
+// payee is the result of selectPayee.
 func decideStatus(entry *client.Entry, operation, payee *Record, spent coin.Version) Status {
 	isRejected := entry.Kind == client.EntryRejected && operation.Kind != KindSend && spent == entry.Version
 	isSentAndHeld := operation.Kind == KindSend && spent.Generation == entry.HeldGeneration
@@ -234,7 +238,8 @@ func decideStatus(entry *client.Entry, operation, payee *Record, spent coin.Vers
 	case isRejected:
 		return StatusGone
 	case operation.Kind != KindSend:
-		return StatusOpen // The ledger keeps the intent until the servers decide it, also after a credit of a later generation.
+		// The ledger keeps the intent until the servers decide it, also after a credit of a later generation.
+		return StatusOpen
 	case isCredit(entry) && spent.Generation < entry.Version.Generation,
 		entry.Kind == client.EntrySpent && spent.Generation <= entry.Version.Generation:
 		return StatusGone
@@ -249,7 +254,8 @@ func decideCreditStatus(entry *client.Entry, operation, payee *Record) Status {
 	switch {
 	case isOutgoing && payee != nil && payee.Kind == KindReceive:
 		return StatusGone
-	case operation.Kind == KindReceive && operation != payee, operation.Kind != KindSend && entry.Kind == client.EntryAdopted:
+	case operation.Kind == KindReceive && operation != payee, operation.Kind != KindSend &&
+		entry.Kind == client.EntryAdopted:
 		return StatusAdopted
 	default:
 		return StatusSaved

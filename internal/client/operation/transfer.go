@@ -101,7 +101,8 @@ func (c *Call) startTransfer(locked client.Locked, coins []Coin) error {
 
 // selectOpenOffers returns the offers of the open coins, after it has settled those that the ledger has credited.
 // That of a held coin has only its version.
-func (c *Call) selectOpenOffers(locked client.Locked, coins []Coin) (offers []client.Offer, hasNewIntent bool, err error) {
+func (c *Call) selectOpenOffers(locked client.Locked, coins []Coin,
+) (offers []client.Offer, hasNewIntent bool, err error) {
 	for index := range coins {
 		item := &coins[index]
 		offer := client.Offer{Version: item.Version}

@@ -24,7 +24,8 @@ func (m *Manager) assignMemos(intents []ledger.Entry, key string) {
 		if len(entry.Tokens) == 0 && entry.Version.Generation > 0 {
 			tenure = seed.GetTenure(m.engine.Ledger.GetMemo(entry.Version.Coin), entry.Version).Next()
 		}
-		entry.Memo, entry.IsMemoDerived = labeler.BuildMemo(entry.Version.Coin, getNonce(entry.Version.Next())), key != ""
+		entry.Memo = labeler.BuildMemo(entry.Version.Coin, getNonce(entry.Version.Next()))
+		entry.IsMemoDerived = key != ""
 		seed.SetTenure(&entry.Memo, entry.Version.Next(), tenure)
 	}
 }
@@ -32,7 +33,7 @@ func (m *Manager) assignMemos(intents []ledger.Entry, key string) {
 // BuildRecreationEntries returns each intent whose memo is random with a new one, followed by an EntryRecreated.
 func (m *Manager) BuildRecreationEntries() []ledger.Entry {
 	var entries []ledger.Entry
-	//safeguard:replace restored-intent-gets-new-memo m.engine.Ledger.ListIntents() => m.engine.Ledger.ListIntents()[:0]
+	//safeguard:replace restored-intent-gets-new-memo ListIntents() => ListIntents()[:0]
 	for _, pending := range m.engine.Ledger.ListIntents() {
 		//safeguard:true restored-intent-keeps-derived-memo
 		if !pending.IsMemoDerived {
@@ -51,7 +52,8 @@ func (m *Manager) BuildRecreationEntries() []ledger.Entry {
 func (t *transfer) noteEarlierRecord(item *transferItem, k *rpc.Call, reply *wire.Reply, report *quorum.Report) {
 	pending := item.intent
 	isFirstBallot := pending.isNew && t.passCount == 1 && !k.IsRetransmitted()
-	if isFirstBallot && pending.entry.IsMemoDerived && reply.WasSpent && report.Record == item.Record && report.HasNumber {
+	if isFirstBallot && pending.entry.IsMemoDerived && reply.WasSpent &&
+		report.Record == item.Record && report.HasNumber {
 		pending.earlierHolders = pending.earlierHolders.With(k.Server)
 		//safeguard:replace found-record-is-repeat = pending => = false && pending
 		pending.wasSaved = pending.earlierHolders.Len() > 1 && !item.isAdopted()

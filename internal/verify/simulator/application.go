@@ -99,7 +99,8 @@ func deriveOffers(a *operationWallet, result operation.Result) []client.Offer {
 
 // drawReceiveMode gives half of the orders only keys, and those have the stronger promise.
 func (app *application) drawReceiveMode(o *order) receiveMode {
-	modes := []receiveMode{{key: "a-" + o.name}, {key: "a-" + o.name}, {key: "b-" + o.name}, {}, {}, {isDeferred: true}}
+	modes := []receiveMode{{key: "a-" + o.name}, {key: "a-" + o.name},
+		{key: "b-" + o.name}, {}, {}, {isDeferred: true}}
 	if o.id%2 == 0 {
 		modes = modes[:3]
 	}
@@ -119,7 +120,8 @@ func (app *application) presentPayment(o *order, a *operationWallet, mode receiv
 		app.world.checker.authorize(offer.Version, o.payer.index, a.index)
 		payment = fmt.Append(payment, offer.Version)
 	}
-	request := operation.Request{Kind: operation.KindReceive, Key: mode.key, IsDeferred: mode.isDeferred, Offers: o.offers, Payment: payment}
+	request := operation.Request{Kind: operation.KindReceive, Key: mode.key,
+		IsDeferred: mode.isDeferred, Offers: o.offers, Payment: payment}
 	a.runRequest(request, func(result operation.Result, err error) {
 		if app.checker.checkError(err) && !result.HasPendingCoins() {
 			app.checker.creditReceive(a, mode, result)
@@ -142,11 +144,12 @@ func (app *application) cancelPayment(o *order, a *operationWallet, key string) 
 	if o.offers == nil {
 		return
 	}
-	a.runRequest(operation.Request{Kind: operation.KindCancel, PaymentID: o.id, Key: key}, func(result operation.Result, err error) {
-		if !errors.Is(err, operation.ErrNotFound) && app.checker.checkError(err) {
-			app.checker.creditCancel(a, o, result)
-		}
-	})
+	a.runRequest(operation.Request{Kind: operation.KindCancel, PaymentID: o.id, Key: key},
+		func(result operation.Result, err error) {
+			if !errors.Is(err, operation.ErrNotFound) && app.checker.checkError(err) {
+				app.checker.creditCancel(a, o, result)
+			}
+		})
 }
 
 // transferToSelf runs a rotate or a cancel of all coins. Its result credits nothing.

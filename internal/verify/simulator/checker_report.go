@@ -59,7 +59,8 @@ func (c *reportChecker) checkError(err error) bool {
 // which denies any effect is true.
 func (c *reportChecker) checkOrderAnswer(o *order, result operation.Result, err error) {
 	counts, storedID := &c.application.counts, c.operationIDs[o.request.Key]
-	isRefusal := errors.Is(err, client.ErrInsufficientCoins) || errors.Is(err, client.ErrRestoredCoins) || errors.Is(err, client.ErrUndecided)
+	isRefusal := errors.Is(err, client.ErrInsufficientCoins) ||
+		errors.Is(err, client.ErrRestoredCoins) || errors.Is(err, client.ErrUndecided)
 	switch {
 	case errors.Is(err, operation.ErrOutcomeUnknown):
 		if storedID != 0 {
@@ -133,7 +134,8 @@ func (c *reportChecker) creditReceive(a *operationWallet, mode receiveMode, resu
 	}
 }
 
-// creditResume judges the receives without a key in the result of a resume. It also lists those that their keys report.
+// creditResume judges the receives without a key in the result of a resume.
+// It also lists those that their keys report.
 func (c *reportChecker) creditResume(a *operationWallet, result operation.Result) {
 	for _, spent := range listSavedCoins(result) {
 		for _, record := range a.listSynced() {
@@ -165,7 +167,8 @@ func (c *reportChecker) checkPaymentIsReported(o *order) {
 		saved, _ := checker.coins[getCoinIndex(offer.Coin)].findSaved(created.Generation)
 		_, hasMoved := checker.findSavedSuccessor(created)
 		switch {
-		case o.payee == o.payer || !deriveOwnership(checker.world.layout.Size, o.payee.index, created).owns(saved.record):
+		case o.payee == o.payer ||
+			!deriveOwnership(checker.world.layout.Size, o.payee.index, created).owns(saved.record):
 		case c.creditors[offer.Version] != "":
 			c.application.counts[countRequiredReport]++
 		// A crash between the last sync of a call without a key and its return loses the report.

@@ -70,7 +70,8 @@ func RunOperations(seed uint64, log io.Writer) (result Result, counts OperationC
 	forgets := g.random.IntN(3) > 0
 	for range 10 + g.random.IntN(50) {
 		app.runRandomMove(g, forgets)
-		w.runFor(g.drawDuration(choose(g, 0, time.Millisecond, 5*time.Millisecond, 20*time.Millisecond, 100*time.Millisecond)))
+		w.runFor(g.drawDuration(choose(g, 0, time.Millisecond, 5*time.Millisecond,
+			20*time.Millisecond, 100*time.Millisecond)))
 	}
 	app.settle()
 	return result, counts
@@ -93,7 +94,8 @@ func (app *application) runRandomMove(g *generator, forgets bool) {
 		app.resume(drawCopy(g, a), isDeferred)
 	case draw < 68:
 		request := operation.Request{Kind: choose(g, operation.KindRotate, operation.KindRotate, operation.KindCancel)}
-		request.TakesRestored, request.IsDeferred = request.Kind == operation.KindRotate && a.hasForgotten, g.random.IntN(2) == 0
+		request.TakesRestored = request.Kind == operation.KindRotate && a.hasForgotten
+		request.IsDeferred = g.random.IntN(2) == 0
 		app.transferToSelf(drawCopy(g, a), request)
 	case draw < 78:
 		app.crashOrOpen(g, drawCopy(g, a))
@@ -172,8 +174,14 @@ func (app *application) settle() {
 		a.run.client.Start()
 	}
 	w.converge()
-	// The first round may return a payment, and each other repeats one way to present it.
-	for round := 0; round < 5 && w.err == nil; round++ {
+	// The first round may return a payment, and each of the next four repeats one way to present it.
+	const resumeRound = 5
+	for round := 0; round <= resumeRound && w.err == nil; round++ {
+		for _, a := range app.wallets {
+			if round == resumeRound {
+				app.resume(a, true)
+			}
+		}
 		for _, o := range app.orders {
 			if round == 0 {
 				app.submitOrder(o, o.payer)

@@ -63,7 +63,8 @@ func (r *operationRun) Append(entries []client.Entry, done func(error)) {
 func (r *operationRun) ObserveRequest(server coin.ServerIndex, request *wire.Request) {
 	a := r.wallet
 	isRepeat := request.Op == wire.OpVote && !slices.ContainsFunc(request.Coins, func(spent coin.Version) bool {
-		return !a.hasSyncedEntry(client.EntrySaved, spent.Next()) && !a.hasSyncedEntry(client.EntryAdopted, spent.Next())
+		return !a.hasSyncedEntry(client.EntrySaved, spent.Next()) &&
+			!a.hasSyncedEntry(client.EntryAdopted, spent.Next())
 	})
 	if !isRepeat {
 		r.walletRun.ObserveRequest(server, request)
@@ -98,7 +99,8 @@ func (r *operationRun) Commit(changes []operation.Change, done func(error)) {
 func (*operationRun) Err() error { return nil }
 
 func (r *operationRun) selectSynced(isSelected func(*operation.Record) bool) ([]*operation.Record, error) {
-	return slices.DeleteFunc(r.owner.listSynced(), func(record *operation.Record) bool { return !isSelected(record) }), nil
+	return slices.DeleteFunc(r.owner.listSynced(),
+		func(record *operation.Record) bool { return !isSelected(record) }), nil
 }
 
 // FindOperation implements operation.Storage.
@@ -142,7 +144,8 @@ func (r *operationRun) ListOperations(cursor uint64, _ bool) iter.Seq2[*operatio
 // VisitCredits implements operation.Storage.
 func (r *operationRun) VisitCredits(_ []coin.Version, visit func(*operation.Record)) error {
 	for _, record := range r.owner.listSynced() {
-		if kind := record.Kind; kind == operation.KindReceive || kind == operation.KindCancel || kind == operation.KindRestore {
+		if kind := record.Kind; kind == operation.KindReceive ||
+			kind == operation.KindCancel || kind == operation.KindRestore {
 			visit(record)
 		}
 	}

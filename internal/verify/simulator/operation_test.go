@@ -10,7 +10,8 @@ import (
 
 var (
 	operationSeedCount = flag.Uint64("operation-seeds", 1000, "number of seeds of the wallets' operations")
-	logsOperations     = flag.Bool("log-operations", false, "print the log of the first seed of the wallets' operations")
+	logsOperations     = flag.Bool("log-operations", false,
+		"print the log of the first seed of the wallets' operations")
 )
 
 func TestEachOrderTakesEffectOnceAndIsReportedOnce(t *testing.T) {
@@ -50,7 +51,8 @@ func TestEachOrderTakesEffectOnceAndIsReportedOnce(t *testing.T) {
 func TestSeedOfTheOperationsReplaysExactly(t *testing.T) {
 	for seed := range uint64(20) {
 		first, firstCounts := RunOperations(seed, nil)
-		if second, secondCounts := RunOperations(seed, nil); first.Digest != second.Digest || firstCounts != secondCounts {
+		if second, secondCounts := RunOperations(seed, nil); first.Digest != second.Digest ||
+			firstCounts != secondCounts {
 			t.Fatalf("seed %d: two runs differ, with digests %x and %x", seed, first.Digest, second.Digest)
 		}
 	}

@@ -65,11 +65,12 @@ func (a *operationWallet) open() {
 	a.run = &walletRun{wallet: a.wallet, confirmations: confirmations{}}
 	a.process = &operationRun{walletRun: a.run, owner: a, tracker: operation.Tracker{Seed: new(a.index.getSeed())}}
 	for _, record := range a.records.listRecords() {
-		a.process.tracker.TrackCoins(record, 0)
+		a.process.tracker.TrackCoins(record)
 	}
 	entries := slices.Concat(a.batches...)
 	a.run.client = client.New(client.Config{
-		Fleet: a.fleet, Seed: a.index.getSeed(), Host: a.process, Observer: a.process, Random: rand.NewChaCha8(a.world.drawSeed()),
+		Fleet: a.fleet, Seed: a.index.getSeed(), Host: a.process, Observer: a.process,
+		Random: rand.NewChaCha8(a.world.drawSeed()),
 	}, slices.Values(entries))
 	a.process.machine.Init(a.run.client, a.process)
 	a.run.noteHandledIncarnations(entries)
@@ -86,12 +87,18 @@ func (a *operationWallet) restoreFrom(image walletImage) {
 	}
 	a.application.checker.observeRecords(a)
 	source, records := a.openClient(image.batches), image.records.listRecords()
+	recreation, cause := source.BuildRecreationEntries(), ledger.CauseRestore
+	if a.world.drawPercent(50) {
+		unreported := slices.DeleteFunc(slices.Clone(records),
+			func(r *operation.Record) bool { return !r.IsUnreported() })
+		recreation, cause = operation.SelectRedrawnIntents(unreported, recreation), ledger.CauseCopy
+	}
 	for _, record := range records {
 		record.LeaveReportToOriginal()
 	}
 	a.application.lastID++
-	entries := append(source.GetEntries(), source.BuildRecreationEntries()...)
-	entries = append(entries, ledger.BuildGapEntry(client.RestoreID(a.application.lastID), ledger.CauseRestore))
+	entries := append(source.GetEntries(), recreation...)
+	entries = append(entries, ledger.BuildGapEntry(client.RestoreID(a.application.lastID), cause))
 	a.batches, a.records, a.syncedCount, a.hasForgotten = [][]client.Entry{entries}, recordLog{records}, 1, true
 	a.world.requireManualRepair()
 	a.open()
@@ -101,7 +108,8 @@ func (a *operationWallet) restoreFrom(image walletImage) {
 func (a *operationWallet) startTwin(image walletImage) {
 	if a.twin == nil {
 		// Under one key both may store a transfer as their own. The reports are what must agree.
-		a.copy = &wallet{world: a.world, fleet: a.fleet, index: a.index, isCopy: true, savers: map[coin.Version]*wallet{}}
+		a.copy = &wallet{world: a.world, fleet: a.fleet, index: a.index,
+			isCopy: true, savers: map[coin.Version]*wallet{}}
 		a.twin = &operationWallet{wallet: a.copy, application: a.application}
 	}
 	a.hasForgotten = true
@@ -110,7 +118,8 @@ func (a *operationWallet) startTwin(image walletImage) {
 
 // runCall steps the result of start at random times, with a random timeout, and passes its answer
 // to done. A call that crashes with its process, or finds the wallet down, has no answer.
-func (a *operationWallet) runCall(start func(*operation.Machine, func()) *operation.Call, done func(operation.Result, error),
+func (a *operationWallet) runCall(start func(*operation.Machine, func()) *operation.Call,
+	done func(operation.Result, error),
 ) *callDriver {
 	if a.run == nil {
 		return nil
@@ -126,7 +135,8 @@ func (a *operationWallet) runCall(start func(*operation.Machine, func()) *operat
 }
 
 func (a *operationWallet) runRequest(request operation.Request, done func(operation.Result, error)) {
-	a.world.logf("%v (copy: %t) requests %v with key %q, deferred: %t", a.index, a.isCopy, request.Kind, request.Key, request.IsDeferred)
+	a.world.logf("%v (copy: %t) requests %v with key %q, deferred: %t", a.index,
+		a.isCopy, request.Kind, request.Key, request.IsDeferred)
 	start := func(m *operation.Machine, wake func()) *operation.Call { return m.Start(request, wake) }
 	if driver := a.runCall(start, done); driver != nil {
 		driver.isMint = request.Kind == operation.KindMint
@@ -165,7 +175,8 @@ func (d *callDriver) step() {
 		d.isFinished = true
 		d.run.callCount--
 		result, err := d.call.GetResult()
-		a.world.logf("%v (copy: %t) answers %d %v, repeat: %t, error: %v", a.index, a.isCopy, result.ID, result.Coins, result.IsRepeat, err)
+		a.world.logf("%v (copy: %t) answers %d %v, repeat: %t, error: %v", a.index,
+			a.isCopy, result.ID, result.Coins, result.IsRepeat, err)
 		a.application.checker.observeRecords(a)
 		d.done(result, err)
 	case state == operation.StateNeedsApproval:
@@ -179,7 +190,8 @@ func (d *callDriver) step() {
 			d.step()
 		})
 	case state == operation.StateAwaitsServers && !a.application.isSettling && a.world.drawPercent(10):
-		d.timer = d.run.AfterFunc(a.world.drawDuration(5*time.Millisecond), func() { d.call.Interrupt(context.Canceled) })
+		d.timer = d.run.AfterFunc(a.world.drawDuration(5*time.Millisecond),
+			func() { d.call.Interrupt(context.Canceled) })
 	}
 }
 
