@@ -116,7 +116,7 @@ func (a *Auditor) HasVoted(
 
 func showsTransfer(report quorum.Report, spent coin.Version) bool {
 	if report.Record.Generation == spent.Generation {
-		return report.HasVote
+		return report.HasVoteNumber
 	}
 	return report.Record.Generation > spent.Generation && report.HasNumber
 }

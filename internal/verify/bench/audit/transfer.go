@@ -88,9 +88,11 @@ func (a *Auditor) buildBallots(transfers []Transfer) (requests [coin.MaxServers]
 		payee.SetTenure(&memo, created, coin.Tenure{IsExact: true})
 		spent[index] = transfer.Spent
 		saves = append(saves, client.Entry{Kind: client.EntrySaved, Version: created, Memo: memo})
+		spentTokens := payer.DeriveTokens(transfer.Spent, coin.MaxServers)
+		spentRoot := coin.ComputeRoot(transfer.Spent, spentTokens)
 		for server := range coin.ServerIndex(coin.MaxServers) {
 			ballot := &requests[server].Ballots[index]
-			ballot.Token, ballot.Memo = payer.DeriveNumber(transfer.Spent, server).DeriveToken(), memo
+			ballot.Token, ballot.Memo = spentTokens[server].BindToRoot(spentRoot), memo
 			ballot.Number = payee.DeriveNumber(created, server)
 			tokens[server] = ballot.Number.DeriveToken()
 		}
