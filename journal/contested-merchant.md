@@ -1,7 +1,7 @@
 # One contested coin slowed a merchant's whole repair
 
 `merchant-contested` restores one server among 50,000 wallets, with a few large payees and a rival for one payment in 200.
-Its 60,000 coins took 61 s to heal, against a target of 6.2 s. No test had a merchant and rivals together.
+In the run that revealed it, its 60,000 coins took 61 s to heal, against a target of 6.2 s. No test had a merchant and rivals together.
 
 ## Cause
 
@@ -29,11 +29,22 @@ their owner had won them in a race, and spent them again after the run had liste
 - If a part of that queue needs no proofs, the forecast was wrong or is outdated, and the whole queue joins the first. No coin can thus stay
   behind a window that nothing grows. At worst each of those coins costs one more collection and a refused fix.
 
+## Result
+
+The defect needs a race, so it shows in some runs only. On one idle 32-core machine, with the two commits in turn:
+
+| Commit | Settled, s | 99% healed, s |
+|---|---|---|
+| 4fc1787 | **19.1**, 3.1, 3.5 | 2.5, 2.3, 2.1 |
+| fb49450 | 3.0, 2.8, 4.1 | 2.3, 2.0, 2.0 |
+
+Three runs cannot show that an intermittent defect is gone; the test in virtual time does, since it repeats exactly.
+
 ## Tests
 
 A quarter of the generated workloads now get a merchant with rivals. In virtual time it holds 3,000 coins, and during its repair it races for 200 and spends others.
 Races alone did not reproduce the defect there, because an idle relay repairs a contested coin before it is spent. With two lost servers any spent coin does.
-Seed 32 took 29.4 s before and takes 5.7 s, against a target of 14.6 s. `TestRepairWithProofsEndsOnASlowLink` is unchanged.
+Seed 32 took 29.4 s before and takes 5.7 s, against a target of 14.6 s. Seeds 1 to 200 meet their targets. `TestRepairWithProofsEndsOnASlowLink` is unchanged, and passes, as does its case.
 
 The changed timing exposed an older defect in seed 420. A backup's grant announced a wait of 5.3 s, the wallet's request was lost, and the backup
 never repeated the grant, because it heard the primary again. Only the primary's grant may now announce more than 1 s.

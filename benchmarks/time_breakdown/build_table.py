@@ -14,13 +14,14 @@ from typing import Any
 
 TICKS_PER_SECOND = 100
 CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
-SHARE_NAMES = ["Computing", "Kernel", "Other processes", "Disk wait", "Withheld", "Idle"]
+SHARE_NAMES = ["Computing", "System calls", "Other programs", "Disk wait", "Withheld", "Idle"]
 WAITING_WALLETS, HELD_FIXES = 'queue_depth{queue="waiting_wallets"}', 'queue_depth{queue="held_fixes"}'
 PENDING_FIXES = 'queue_depth{queue="pending_fixes"}'
 QUIET_WINDOW = (-12.0, -2.0)
 LAST_MACHINE_COUNT = 3
 
 Window = tuple[float, float]
+Row = Sequence[str | float]
 Json = dict[str, Any]
 
 
@@ -45,15 +46,15 @@ class Machine:
         return self.get_increase(key, window) / (window[1] - window[0])
 
     def get_mean(self, key: str, window: Window) -> float:
-        return statistics.fmean(self.get_value(key, window[0] + (window[1] - window[0]) * step / 50) for step in range(51))
+        start, end = window
+        return statistics.fmean(self.get_value(key, start + (end - start) * step / 50) for step in range(51))
 
     def get_core_seconds(self, window: Window) -> dict[str, float]:
         """Divides the time of all cores among SHARE_NAMES."""
         ticks = {state: self.get_increase(f"cpu_{state}", window) for state in CPU_STATES}
-        user = ticks["user"] + ticks["nice"]
-        computing = min(self.get_increase("bench_user", window), user)
-        kernel = ticks["system"] + ticks["irq"] + ticks["softirq"]
-        values = [computing, kernel, user - computing, ticks["iowait"], ticks["steal"], ticks["idle"]]
+        busy = sum(ticks[state] for state in ("user", "nice", "system", "irq", "softirq"))
+        user, system = self.get_increase("bench_user", window), self.get_increase("bench_system", window)
+        values = [user, system, busy - user - system, ticks["iowait"], ticks["steal"], ticks["idle"]]
         return {name: value / TICKS_PER_SECOND for name, value in zip(SHARE_NAMES, values)}
 
     def get_shares(self, window: Window) -> dict[str, float]:
@@ -80,7 +81,7 @@ def get_quantile(values: Iterable[float], quantile: float) -> float:
     return ordered[max(math.ceil(quantile * len(ordered)) - 1, 0)]
 
 
-def print_table(title: str, header: Sequence[str], rows: Iterable[Sequence[str | float]]) -> None:
+def print_table(title: str, header: Sequence[str], rows: Iterable[Row]) -> None:
     print(f"\n### {title}\n\n| {' | '.join(header)} |\n{'|---' * len(header)}|")
     for row in rows:
         cells = (cell if isinstance(cell, str) else f"{cell:,.{0 if abs(cell) >= 100 else 1}f}" for cell in row)
@@ -116,7 +117,7 @@ class Storm:
             ("has healed all", "healed_s", "max"),
         ]:
             phases[f"Wallet machine {name}"] = [shard[stage][quantile] for shard in self.shards]
-        rows = ([name, *(get_quantile(times, q) for q in (0.5, 0.9, 1))] for name, times in phases.items())
+        rows: list[Row] = [[name, *(get_quantile(times, q) for q in (0.5, 0.9, 1))] for name, times in phases.items()]
         print_table("Phases, s", ["Phase", "50% of machines", "90%", "Last"], rows)
 
     def print_requests(self) -> None:
@@ -130,7 +131,7 @@ class Storm:
         windows = {"Quiet": QUIET_WINDOW, "Start-up": (0, self.serving_time), "Bulk": self.bulk}
         if self.tail_start > self.bulk_end:
             windows["Last coins"] = (self.bulk_end, self.tail_start)
-        rows = []
+        rows: list[Row] = []
         for window_name, window in windows.items():
             for group_name, machines in self.groups.items():
                 means = [statistics.fmean(m.get_shares(window)[name] for m in machines) for name in SHARE_NAMES]
@@ -157,7 +158,7 @@ class Storm:
 
     def print_work(self) -> None:
         """Prints the least time of each group if its work above the quiet load had used every core that was idle."""
-        rows = []
+        rows: list[Row] = []
         for name, machines in self.groups.items():
             spare_cores = work = 0.0
             for machine in machines:

@@ -39,9 +39,8 @@ def read_disk_counters() -> dict[str, float]:
     counters: Counter[str] = Counter()
     for device in Path("/sys/block").glob("*/device"):
         fields = [int(field) for field in (device.parent / "stat").read_text().split()]
-        counters.update(
-            disk_read_bytes=fields[2] * SECTOR_BYTES, disk_written_bytes=fields[6] * SECTOR_BYTES, disk_busy_ms=fields[9]
-        )
+        counters.update(disk_read_bytes=fields[2] * SECTOR_BYTES, disk_written_bytes=fields[6] * SECTOR_BYTES)
+        counters.update(disk_busy_ms=fields[9])
     return dict(counters)
 
 

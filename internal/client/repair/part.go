@@ -37,7 +37,7 @@ type part struct {
 	request, fix *rpc.Call
 	// binding is the target's when the request was made.
 	binding *channel.Binding
-	// deferredCoins holds, ascending, the coins whose proofs a later part sends. The fix of this one is refused for them.
+	// deferredCoins holds, ascending, the coins whose proofs a later part sends. The target refuses them in this fix.
 	deferredCoins []coin.ID
 	// proofs asks the issuers that lack an AN.
 	proofs *rpc.Exchange

@@ -155,7 +155,9 @@ func (r *run) startPart(grant uint32) bool {
 			return !r.target.scheduler.needsRepair(version.Coin, r.target.server)
 		})
 		if len(coins) > 0 {
-			p := &part{run: r, coins: coins, relay: relay, expectsProofs: expectsProofs, usesStream: r.isLarge, isOpen: true}
+			p := &part{
+				run: r, coins: coins, relay: relay, expectsProofs: expectsProofs, usesStream: r.isLarge, isOpen: true,
+			}
 			r.parts, r.openCount, r.startedCount = append(r.parts, p), r.openCount+1, r.startedCount+1
 			if expectsProofs {
 				r.target.proofWindow.setState(p, proofsReserved)

@@ -18,7 +18,7 @@ const (
 	maxRespendDelay = 500 * time.Millisecond
 )
 
-// merchant is a wallet whose repairs have many parts. While they run, it races rivals for coins, and spends those it wins.
+// merchant is a wallet whose repairs have many parts. While they run, it races rivals for coins, and spends some.
 type merchant struct {
 	*wallet
 	payer *wallet

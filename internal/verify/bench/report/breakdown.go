@@ -46,7 +46,9 @@ func measureDistribution(durations []time.Duration) *Distribution {
 		return nil
 	}
 	getSeconds := func(quantile float64) float64 { return *getQuantile(durations, quantile, time.Second) }
-	return &Distribution{len(durations), getSeconds(0.5), getSeconds(0.9), getSeconds(0.99), getSeconds(0.999), getSeconds(1)}
+	return &Distribution{
+		len(durations), getSeconds(0.5), getSeconds(0.9), getSeconds(0.99), getSeconds(0.999), getSeconds(1),
+	}
 }
 
 // measureBreakdown describes the heal from the process start until end.
@@ -59,7 +61,8 @@ func (t *timeline) measureBreakdown(start, end time.Duration) Breakdown {
 		}
 		var requestTimes, ticketTimes []time.Duration
 		for _, request := range selectRequests(shard.TicketRequests, start, end) {
-			requestTimes, ticketTimes = append(requestTimes, request.SentAt-start), append(ticketTimes, request.AnsweredAt-start)
+			requestTimes = append(requestTimes, request.SentAt-start)
+			ticketTimes = append(ticketTimes, request.AnsweredAt-start)
 			ticketLatencies = append(ticketLatencies, request.AnsweredAt-request.SentAt)
 		}
 		for _, fix := range selectRequests(shard.Fixes, start, end) {

@@ -13,9 +13,13 @@ func TestBreakdownCountsOnlyTheHealAndSeparatesShards(t *testing.T) {
 	const start, end = 10 * time.Second, 20 * time.Second
 	var merged timeline
 	merged.addShard(&control.ShardResult{
-		LoadStart:      time.Unix(1000, 0),
-		TicketRequests: []control.RequestTime{{AnsweredAt: start}, {SentAt: start + time.Second, AnsweredAt: start + 3*time.Second}},
-		Fixes:          []control.RequestTime{{SentAt: start + 3*time.Second, AnsweredAt: start + 7*time.Second}, {SentAt: 2 * end}},
+		LoadStart: time.Unix(1000, 0),
+		TicketRequests: []control.RequestTime{
+			{AnsweredAt: start}, {SentAt: start + time.Second, AnsweredAt: start + 3*time.Second},
+		},
+		Fixes: []control.RequestTime{
+			{SentAt: start + 3*time.Second, AnsweredAt: start + 7*time.Second}, {SentAt: 2 * end},
+		},
 		Fractures: fracture.Fractures{Healings: []fracture.Healing{
 			{At: start + 7*time.Second, Cause: fracture.HealedByFix}, {At: 2 * end, Cause: fracture.HealedByFix},
 		}},

@@ -156,7 +156,7 @@ func (g *generator) drawContestedMerchant() {
 	}
 }
 
-// HasContestedMerchant reports whether one payee receives a large share of the payments, and some payments have a rival.
+// HasContestedMerchant reports whether one payee receives a large share of the payments, and some have a rival.
 func (w *Workload) HasContestedMerchant() bool {
 	return w.PayeeZipf >= minMerchantZipf && w.DoubleSpendFraction > 0
 }
