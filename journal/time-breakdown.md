@@ -9,14 +9,14 @@ it is the job's own: 25 four-core servers and 28 four-core wallet machines, with
 ## Answer
 
 **The restored server's cores are the limit, and everything else waits for it.** The heal took 17.9 to 21.0 s, about three times the limit of 6.4 s.
-The tail from 90% of the machines to the last was at most 0.5 s.
+The tail from 90% of the wallet machines to the last was at most 0.5 s.
 
 Commit fb49450 ran three restores on one fleet of AMD EPYC VMs ([commands](../docs/benchmark.md#where-the-time-goes),
 [reports](../benchmarks/reports)). Each healed 2.4 million coins with 1.4 million fixes, passed every check, and failed no payment.
 Cells list runs 1, 2 and 3. Times count from the start of the restored server, the **target**. The other 24 are **relays**.
 
 A user-space tunnel carries every packet on the VM's own cores, and processors differ by up to a factor of 2. The target's host withheld a quarter of its
-CPU time in the storm, against a median of 8 to 10% for the other servers. No other commit ran on these VMs, so these runs show neither a gain nor a regression
+CPU time in the storm, against a median of 7 to 10% for the other servers. No other commit ran on these VMs, so these runs show neither a gain nor a regression
 against the 8.4 to 16.8 s of earlier ones. The sampler's and the profiler's own cost is included, and was not measured.
 
 ## The table
@@ -60,7 +60,7 @@ the VM's agent, kernel threads and the sampler. The target's disk was busy for 3
 
 | What was waited for | Measured |
 |---|---|
-| Wallets waited for a grant | About a million at once. From the moment the target served, that number hardly fell for 4 to 6 s. |
+| Wallets waited for a grant | About a million at once. From the moment the target served, that number hardly fell for 3 to 6 s. |
 | Relays waited for the target | They held fixes of 830,000 to 860,000 coins when it began to serve, and mostly 250,000 to 600,000 later. That is the 3 s of a fix. |
 | The target waited for a core | It had about 100,000 coins queued throughout the bulk, and healed 80,000 to 250,000 a second. |
 
@@ -89,8 +89,8 @@ With less computation only the disk's 2.1 s remains. The measured rows subtract 
 
 The machine was busy, so give it less to do. A shorter tail would gain 1.5 s at most.
 
-1. **Take other work off the target.** It has 1.4 to 2 spare cores of 4. Four fifths of a server's quiet load is packets, and of its 21,000 datagrams a second
-   6,600 are polls. Separate relays, fewer idle packets, and a target that takes no subscriptions while it heals each free cores where they count.
+1. **Take other work off the target.** It has 1.4 to 2 spare cores of 4. Four fifths of a server's quiet load is system calls and other programs, and it gets
+   6,600 polls a second. Separate relays, fewer idle packets, and a target that takes no subscriptions while it heals each free cores where they count.
 2. **Cut the cost of a fix there.** At 3 µs in place of 8, the limit falls from 6.4 to 3.4 s. In run 1's profile system calls have 17%, copying and clearing memory 16%, and SHA-256 8%.
    Verifying and installing have only 10 and 9%, so the path around them matters as much.
 3. **Overlapping the load with the installs gains little by itself on four cores.** The target is only 9 to 13% idle during its start-up.
