@@ -17,7 +17,7 @@ func buildMintRequest(count int, key string) wallet.MintRequest {
 	return wallet.MintRequest{KeyPath: localFleet.GetMintKeyPath(), Count: count, IdempotencyKey: key}
 }
 
-// createLosingMint returns a wallet with a pending mint of 3 coins under key, and a rival that has the first 2 of them.
+// createLosingMint returns a wallet with a pending mint of 3 coins under key, and a rival with the first 2.
 func createLosingMint(t *testing.T, key string) (loser, rival *testWallet) {
 	loser = createTestWallet(t, 0)
 	requireError(t, loser.StoreMint(t.Context(), must(fleet.LoadMintKey(localFleet.GetMintKeyPath())), 3, key), nil)

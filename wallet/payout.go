@@ -38,7 +38,8 @@ func (h *Host) ClosedAccount(id string) (*Wallet, error) {
 
 // addPayoutWallet gives the store of closed, whose client has ended, a second client.
 func (h *Host) addPayoutWallet(closed *Wallet) error {
-	closed.client.RunLocked(func(client.Locked) {}) // A closure ends the client under the lock with which it marks the store.
+	// A closure ends the client under the lock with which it marks the store.
+	closed.client.RunLocked(func(client.Locked) {})
 	if err := closed.store.Sync(); err != nil {
 		return err
 	}

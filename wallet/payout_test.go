@@ -2,13 +2,16 @@ package wallet_test
 
 import (
 	"context"
+	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"example.com/lodestone/wallet"
 )
 
-// closeFundedAccount adds to host the closed account id with coinCount coins. It returns the wallet from before the closure.
+// closeFundedAccount adds the closed account id with coinCount coins. It returns the wallet from before the closure.
 func closeFundedAccount(t *testing.T, host *wallet.Host, id string, coinCount int) *wallet.Wallet {
 	w := must(host.CreateWallet(t.Context(), id))
 	receivePayment(t, w, sendCoins(t, createTestWallet(t, coinCount).Wallet, coinCount).Payment)
@@ -38,7 +41,8 @@ func TestClosedAccountOnlyPaysOut(t *testing.T) {
 	})
 
 	leaked := sendCoins(t, closed, 3)
-	requireOutcomes(t, must(closed.Cancel(t.Context(), wallet.CancelRequest{PaymentID: leaked.ID})), "[saved saved saved]")
+	cancel := wallet.CancelRequest{PaymentID: leaked.ID}
+	requireOutcomes(t, must(closed.Cancel(t.Context(), cancel)), "[saved saved saved]")
 	requireOutcomes(t, receivePayment(t, phone.Wallet, sendCoins(t, closed, 3).Payment), "[saved saved saved]")
 	must(closed.Check(t.Context(), wallet.CheckRequest{}))
 	requireHistoryAddsUp(t, closed, 0)
@@ -67,4 +71,29 @@ func TestRestoredHostPaysOutAfterTheRestoredCoinsAreRotated(t *testing.T) {
 	rotateRestoredCoins(t, closed)
 	sent := sendCoins(t, must(host.ClosedAccount("alice")), 2)
 	requireOutcomes(t, receivePayment(t, phone.Wallet, sent.Payment), "[saved saved]")
+}
+
+func TestClosedAccountGetsOnlyTheGapsThatFollowItsClosure(t *testing.T) {
+	directory := createDirectory()
+	host := createTestHost(t, directory)
+	closeFundedAccount(t, host, "alice", 1)
+	// A transfer that an open account cannot explain gives the whole host a gap.
+	carol := must(host.CreateWallet(t.Context(), "carol"))
+	must(carol.Mint(t.Context(), buildMintRequest(1, "")))
+	twin := rotateRestoredCoins(t, restoreBackup(t, must(carol.ExportAccount())).Wallet)
+	receivePayment(t, createTestWallet(t, 0).Wallet, sendCoins(t, twin, 1).Payment)
+	waitUntil(t, "the host has a gap", func() bool {
+		must(carol.Check(t.Context(), wallet.CheckRequest{}))
+		return host.Gap().IsOpen
+	})
+	requireError(t, host.AcknowledgeGap(host.Gap().RestoreID), nil)
+	requireError(t, errors.Join(host.Close(), os.Remove(filepath.Join(directory, "host.restored"))), nil)
+	host = must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
+	defer host.Close()
+
+	_, err := must(host.ClosedAccount("alice")).Send(t.Context(), wallet.SendRequest{Count: 1})
+	requireError(t, err, wallet.ErrRestoredCoins)
+	closeFundedAccount(t, host, "bob", 1)
+	_, err = must(host.ClosedAccount("bob")).Send(t.Context(), wallet.SendRequest{Count: 1})
+	requireError(t, err, nil)
 }

@@ -14,7 +14,9 @@ import (
 func (f *fakeFleet) findMintIDs(reservations *mint.Reservations, count int, timeout time.Duration) (ids []coin.ID) {
 	f.t.Helper()
 	hasEnded := false
-	f.client.FindMintIDs(reservations, count, timeout, func(found []coin.ID, err error) { ids, hasEnded = found, err == nil })
+	f.client.FindMintIDs(reservations, count, timeout, func(found []coin.ID, err error) {
+		ids, hasEnded = found, err == nil
+	})
 	f.runFor(timeout)
 	if !hasEnded {
 		f.t.Fatalf("the search has failed, or is running after %v", timeout)
@@ -32,7 +34,8 @@ func TestServerThatCoversOneIDDoesNotSlowASearch(t *testing.T) {
 		return server < 14
 	}
 	// Coin 0 is the wallet's own.
-	if ids := f.findMintIDs(new(mint.Reservations), 999, 3*fakeRoundTrip); len(ids) != 999 || ids[0] != 1 || ids[998] != 999 {
+	ids := f.findMintIDs(new(mint.Reservations), 999, 3*fakeRoundTrip)
+	if len(ids) != 999 || ids[0] != 1 || ids[998] != 999 {
 		t.Errorf("the search found %d IDs, expected 1 to 999 in two round trips", len(ids))
 	}
 }

@@ -1,6 +1,7 @@
 //go:build ignore
 
-// It stores the intents of a mint of chosen IDs, which `wallet resume` then finishes. Usage: client WALLET_DIRECTORY COUNT FIRST_ID
+// It stores the intents of a mint of chosen IDs, which `wallet resume` then finishes.
+// Usage: client WALLET_DIRECTORY COUNT FIRST_ID
 package main
 
 import (
@@ -33,7 +34,8 @@ func main() {
 	database := must(walletstore.Open(context.Background(), walletstore.Config{FS: vfs.OS, Directory: os.Args[1]}))
 	store, digest := must(database.LoadStores())[0], sha256.Sum256([]byte(os.Args[2]))
 	change := operation.Change{Started: &operation.Record{
-		Kind: operation.KindMint, Time: time.Now(), RequestDigest: digest[:operation.DigestSize], ReportState: operation.ReportDue,
+		Kind: operation.KindMint, Time: time.Now(), RequestDigest: digest[:operation.DigestSize],
+		ReportState: operation.ReportDue,
 	}}
 	labeler := coin.NewLabeler(store.Seed.DeriveFindKey())
 	for id := firstID; id < firstID+count; id++ {

@@ -12,7 +12,8 @@ const closedAccountFlag = "closed-account"
 
 // closedAccountCommands pay out a closed account, or show it.
 var closedAccountCommands = []string{
-	"send", "resend", "cancel", "resume", "balance", "list", "history", "check", "repair", "rotate", "gap", "acknowledge-gap",
+	"send", "resend", "cancel", "resume",
+	"balance", "list", "history", "check", "repair", "rotate", "gap", "acknowledge-gap",
 }
 
 func addClosedAccountFlags(group *cobra.Command) {

@@ -13,7 +13,7 @@ type Reservations struct {
 	ids   map[coin.ID]struct{}
 }
 
-// reserveSpan reserves the IDs of free that are neither reserved nor excluded, and appends them to ids until that is full.
+// reserveSpan reserves the IDs of free that are neither reserved nor excluded, and fills ids with them.
 func (r *Reservations) reserveSpan(ids []coin.ID, free span, isExcluded func(coin.ID) bool) []coin.ID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

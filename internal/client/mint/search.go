@@ -57,7 +57,8 @@ func FindIDs(c *rpc.Caller, reservations *Reservations, count int, timeout time.
 func (s *search) requestPage() {
 	e, start := s.caller.Engine, s.next
 	count := min(cap(s.ids)-len(s.ids)+s.reservations.countIDs(), wire.MaxFreeIDs)
-	request := &wire.Request{Op: wire.OpFreeIDs, FreeIDs: wire.FreeIDsRequest{Start: coin.ID(start), Count: uint32(count)}}
+	request := &wire.Request{Op: wire.OpFreeIDs}
+	request.FreeIDs = wire.FreeIDsRequest{Start: coin.ID(start), Count: uint32(count)}
 	var replies coverage
 	page := &rpc.Exchange{Caller: s.caller}
 	page.OnReply = func(_ *rpc.Call, reply *wire.Reply) {

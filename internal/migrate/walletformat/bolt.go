@@ -44,7 +44,7 @@ type boltItem struct {
 	childPage  uint64
 }
 
-// boltReader reads a bbolt file, whose pages have no checksums. It trusts no offset, size or link, unlike bbolt itself.
+// boltReader reads a bbolt file, whose pages have no checksums. Unlike bbolt, it trusts no offset, size or link.
 type boltReader struct {
 	file    vfs.File
 	path    string

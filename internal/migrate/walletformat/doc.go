@@ -6,7 +6,7 @@
 //
 // # Version 1, of 5d13407
 //
-// The directory has wallet.log instead of wallet.db: the checksummed log of package wal, each entry of which is a nonce
+// The directory has wallet.log instead of wallet.db: the checksummed log of package wal, whose entries are a nonce
 // and records, sealed under the key with the info "lodestone wallet log v1". The records are entries (type 1),
 // operations (type 2, which ends after the coins) and key releases (type 3, an ID varint). An intent or sent entry
 // adds its coin to the operation whose ID is its reference. The content of a backup is those records, uncompressed.
@@ -18,7 +18,7 @@
 //
 // # Version 2, of 3ef1663
 //
-// wallet.db is a bbolt file with tables 1 to 5 in the bucket wallets-2. Opening it builds a tree file with a new index,
+// wallet.db is a bbolt file with tables 1 to 5 in the bucket wallets-2. Opening it builds a tree file and its index,
 // and keeps the original as wallet.db.v2. If wallet.db is a symbolic link, its target is converted in place. So is
 // tokens.db, a bbolt file with the bucket token-digests-1. A backup has a gzip stream of records.
 //

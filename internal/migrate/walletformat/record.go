@@ -13,7 +13,7 @@ import (
 	"example.com/lodestone/internal/treefile"
 )
 
-// errMalformed reports bytes that no release wrote. Every error of this package about damage wraps treefile.ErrDamaged.
+// errMalformed reports bytes that no release wrote. All damage that this package finds is treefile.ErrDamaged.
 var errMalformed = fmt.Errorf("%w: a record is malformed", treefile.ErrDamaged)
 
 var errIterationStopped = errors.New("the consumer of the records has stopped")

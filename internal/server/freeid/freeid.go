@@ -49,7 +49,7 @@ func (f *Finder) ListRuns(coins *store.Store, request wire.FreeIDsRequest) []uin
 		for _, id := range unminted {
 			_, isActive := slices.BinarySearch(active, id)
 			isFree := !isActive || isUnclaimed(coins, id)
-			if isFree && !(runs.extend(uint64(id), false) && runs.extend(uint64(id)+1, true)) {
+			if isFree && (!runs.extend(uint64(id), false) || !runs.extend(uint64(id)+1, true)) {
 				return runs.runs
 			}
 		}

@@ -58,7 +58,10 @@ func TestRunsEndAtTheirLimit(t *testing.T) {
 // BenchmarkListRuns reads as many full blocks as one request may.
 func BenchmarkListRuns(b *testing.B) {
 	coins, warm := openMinted(b, readBudget*store.BlockSize), new(Finder)
-	finders := map[string]func() *Finder{"first": func() *Finder { return new(Finder) }, "later": func() *Finder { return warm }}
+	finders := map[string]func() *Finder{
+		"first": func() *Finder { return new(Finder) },
+		"later": func() *Finder { return warm },
+	}
 	for name, getFinder := range finders {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
