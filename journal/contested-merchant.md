@@ -48,3 +48,6 @@ Seed 32 took 29.4 s before and takes 5.7 s, against a target of 14.6 s. Seeds 1 
 
 The changed timing exposed an older defect in seed 420. A backup's grant announced a wait of 5.3 s, the wallet's request was lost, and the backup
 never repeated the grant, because it heard the primary again. Only the primary's grant may now announce more than 1 s.
+
+Seed 680 exposed another. A coin was spent while its proofs were under way, and the wallet asked the remaining issuers one at a time for 7 s, which
+delayed the run's other coins. After a refusal it now asks all of them at once.

@@ -40,16 +40,19 @@ func (p *part) completeTickets(tickets *ticketSet, progress *wire.CollectReply) 
 	var requests [coin.MaxServers]*wire.Request
 	p.run.derive(p, func() { requests = tickets.buildProofRequests(issuers) }, func() {
 		if p.header == header {
-			p.sendProofs(tickets, progress, issuers, &requests)
+			p.sendProofs(tickets, progress, issuers, tickets.countMissing(), &requests)
 		}
 	})
 }
 
-// sendProofs asks as many of issuers as the tickets lack, and the others after a refusal or a timeout.
-func (p *part) sendProofs(tickets *ticketSet, progress *wire.CollectReply, issuers quorum.Set, requests *[coin.MaxServers]*wire.Request) {
+// sendProofs asks firstCount of issuers, and all others after a refusal or a timeout.
+func (p *part) sendProofs(
+	tickets *ticketSet, progress *wire.CollectReply, issuers quorum.Set, firstCount int,
+	requests *[coin.MaxServers]*wire.Request,
+) {
 	caller, window := p.run.rpc, p.run.target.proofWindow
 	e := &rpc.Exchange{Caller: caller, MaxSendCount: maxProofSendCount, Timeout: 2 * window.firstReplyDelay}
-	asked := caller.ChooseServers(issuers, tickets.countMissing())
+	asked := caller.ChooseServers(issuers, firstCount)
 	addCalls := func(servers quorum.Set) {
 		for issuer := range servers.Members() {
 			e.Add(issuer, requests[issuer])
@@ -80,7 +83,9 @@ func (p *part) sendProofs(tickets *ticketSet, progress *wire.CollectReply, issue
 	}
 	e.OnEnd = func() {
 		if e.Close(); tickets.countMissing() > 0 && asked != issuers {
-			p.sendProofs(tickets, progress, issuers&^asked, requests)
+			// Every issuer refuses a coin that was spent meanwhile, so asking them in turn would take a round trip each.
+			remaining := issuers &^ asked
+			p.sendProofs(tickets, progress, remaining, remaining.Len(), requests)
 			return
 		}
 		window.resize(len(p.coins), e.GetElapsed())
