@@ -11,12 +11,10 @@ In each row the deciding party sees the same state after both histories, and the
 |---|---|---|---|
 | `k1-corrupt-server-double-spend` | Servers 0 to 12 save a payment, and server 0 forgets it with a matching witness. 1 to 12 are down. | No payment was made, and 1 to 12 are down. The rival must win. | A quorum of 14 removes it, but then 13 servers no longer suffice. |
 | `last-holder-reverts-coin` | 24 servers lose a payment. | One corrupt server invents it. Nothing irreversible may follow from its word. | [The coin reverts](last-holder-reverts-coin.md) with an alert. If the payer has not spent it, the payee's repeated `receive` gets it back. |
-| `history-reader-misses-newer-backup` | The reader had the newer backup's operations before it followed the older one. | It had not, and holds the same cursor. | [No choice of IDs helps](k10-restored-history-misreports-payments.md#no-choice-of-ids-fixes-the-rest). The page has `after_not_found`. |
-| `k11-kill-after-release-repeats-mint` | The command was killed after its last write. | It exited, and the user mints again. | Keeping the operation for one more run only moves the window. |
+| `traceless-rollback-pays-twice` | An offline `send` with this key followed the snapshot. | None did, and the key is new. | [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
+| `k11-kill-after-release-repeats-mint` | The command was killed after its last write. | It exited, and the user mints again. | [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
 | `mint-retry-accepts-stale-counter` | A pending mint's votes were dropped, and the counter is an old copy. | One server's false vote was dropped, and the counter is current. | [Refusing an ID with a higher round](mint-retry-accepts-stale-counter.md) lets one server stop minting. The script depends on timing, so CI leaves it out. |
-| `k8-copy-while-pending-saves-twice` | The directory was copied, and the original reports the payment. | It was moved, and nobody else will. | New memos after a change of inode would leave a moved wallet's order unpaid. [So does a new memo only while no server shows the old one](k8-copy-while-pending-saves-twice.md), if the original is lost. |
-| `k8-winner-reports-taken` | This wallet's ballots won, and a copy spent the coin. | A rival won and spent it. | Servers keep only the newest record. The message now says "another owner", not that someone else took the payment. |
-| `k8-lost-winner-never-reports` | The winner was lost before it reported. | It reported first. | A memo derived from the key would let two running copies both report. |
+| `k8-winner-reports-taken` | This wallet's ballots won, and a copy spent the coin. | A rival won and spent it. | Servers keep only the newest record. [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
 | `preview-calls-receivable-payment-invalid` | One spend token was altered, so `receive` saves the coin. | 13 were. `preview` reveals none, and sees only another root. | [A check before every `receive`](invalid-receive-moves-coin.md) costs each payment a round trip. |
 
 The first script used to replace the data directory, which the witness now notices. It replaces the content instead.

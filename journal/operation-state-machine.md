@@ -32,7 +32,10 @@ Its application repeats requests concurrently, under two keys or none, in a rest
    The tracker now gives an adopted coin to the waiting key whose memo it has.
 
 Two other failures were the model's: it repeated one command concurrently with itself, and took a repeat of ballots for a vote without an intent.
-Twelve removals of a rule each fail by seed 534. Keeping a derived memo across a restore was not noticed in 1,000 seeds, so it has a unit test.
+A third, twice in 12,000 seeds, was the model's too: a cancel that had lost its coin was still in its backoff at the end, so the schedules now end with a resume.
+
+Twelve removals of a rule each fail within the first 170 seeds. The two bugs above need about 500 seeds or more, and each change of the schedules moved them past the 1,000 of the test, so they have tests of their own.
+So has keeping a derived memo across a restore, which 1,000 seeds did not notice. The fleet has one unminted coin, so the replacement of a mint's lost IDs is not simulated.
 
 ## Memos from keys
 

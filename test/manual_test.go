@@ -12,7 +12,6 @@ import (
 
 var (
 	repositoryFiles  = os.DirFS("..")
-	manualGlobs      = []string{"README.md", "ARCHITECTURE.md", "docs/*.md"}
 	linkPattern      = regexp.MustCompile(`\]\(([^):#\s]*)(?:#([^)]+))?\)`)
 	headingPattern   = regexp.MustCompile(`(?m)^#+ (.+)$`)
 	nonAnchorPattern = regexp.MustCompile(`[^\pL\pN _-]`)

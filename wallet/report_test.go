@@ -242,3 +242,12 @@ func TestDeferredSendIsRepeatedWithItsStateUntilItIsReported(t *testing.T) {
 		requireError(t, err, wallet.ErrNoRepeat)
 	}
 }
+
+func TestKeyDoesNotTakeOverAReceiveThatADeferredCallHasReturned(t *testing.T) {
+	shops, payments := createPendingReceives(t, 1, func([]*testWallet, []*wallet.Payment) {})
+	shop, request := shops[0], wallet.ReceiveRequest{Payment: payments[0], Deferral: &wallet.Deferral{}}
+	requireOutcomes(t, must(shop.Receive(t.Context(), request)), "[saved]")
+	shop.reopen(t)
+	request.IdempotencyKey = "order"
+	requireOutcomes(t, must(shop.Receive(t.Context(), request)), "[already_received]")
+}

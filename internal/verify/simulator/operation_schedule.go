@@ -148,7 +148,7 @@ func (app *application) crashOrOpen(g *generator, a *operationWallet) {
 }
 
 func (app *application) runRandomRestore(g *generator, a *operationWallet) {
-	switch draw := g.random.IntN(12); {
+	switch draw := g.random.IntN(15); {
 	case draw < 3:
 		a.image = a.takeImage()
 	case draw < 6:
@@ -159,8 +159,32 @@ func (app *application) runRandomRestore(g *generator, a *operationWallet) {
 		app.counts[countTwin]++
 	case draw < 11:
 		drawCopy(g, a).scan()
-	default:
+	case draw < 12:
 		app.acknowledgeGap(a)
+	default:
+		app.forgetReceive(g, a)
+	}
+}
+
+// forgetReceive pays a, and takes an image of it before or during the receive. Once that has had time to finish,
+// a or its twin returns to the image and gets the payment in several ways at once. Other moves rarely line up so.
+func (app *application) forgetReceive(g *generator, a *operationWallet) {
+	orderCount, request := len(app.orders), operation.Request{Kind: operation.KindSend, Count: 1}
+	app.addOrder(app.wallets[1-a.index], a, request, true)
+	app.world.runFor(g.drawDuration(8 * time.Millisecond))
+	image := a.takeImage()
+	app.world.runFor(20 * time.Millisecond)
+	if g.random.IntN(2) == 0 {
+		a.image = image
+		app.restoreWallet(a)
+	} else {
+		a.startTwin(image)
+		a = a.twin
+	}
+	for _, o := range app.orders[orderCount:] {
+		for range 3 {
+			app.presentPayment(o, a, app.drawReceiveMode(o))
+		}
 	}
 }
 
