@@ -47,7 +47,8 @@ func BenchmarkMigration(b *testing.B) {
 			f.startProcess(Config{Self: host.self, Store: coins})
 		}
 		for slices.ContainsFunc(f.hosts, func(host *testHost) bool { return !isServing(host.node) }) {
-			if f.runSteps(1); f.now > time.Minute {
+			f.runSteps(1)
+			if f.now > time.Minute {
 				b.Fatalf("server 0 has status %+v after a minute, expected all to serve", f.hosts[0].node.GetStatus())
 			}
 		}

@@ -68,6 +68,12 @@ func (b *segmentBuilder) fillSegments(storeCount, index, coinCount int, fill fun
 	if b.segments == nil || coinCount < segmentSize {
 		b.segments = make([]segment, storeCount)
 	}
+	for storeIndex := range b.segments {
+		// The votings are keyed by the coin IDs of the previous index.
+		if b.segments[storeIndex].votings.count > 0 {
+			b.segments[storeIndex].clear()
+		}
+	}
 	states := make([]replica.State, storeCount)
 	for offset := range coinCount {
 		id := coin.ID(index*segmentSize + offset)

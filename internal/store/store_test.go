@@ -256,3 +256,17 @@ func TestAdoptRecordsEqualsPut(t *testing.T) {
 		adopting = mustOpen(t, adoptingOptions)
 	}
 }
+
+func TestBuildStoresVotesInEverySegment(t *testing.T) {
+	const coinCount, voteInterval = 6 * segmentSize, 100
+	options := newOptions(memfs.New())
+	requireNoError(t, Build(options, coinCount, func(id coin.ID) replica.State {
+		if id%voteInterval == 0 {
+			return computeWrittenState(coin.Generation(id))
+		}
+		return computeMintedState(id)
+	}))
+	if voteCount := mustOpen(t, options).GetCounts().Votes; voteCount != coinCount/voteInterval+1 {
+		t.Errorf("%d votes, expected %d", voteCount, coinCount/voteInterval+1)
+	}
+}
