@@ -8,8 +8,15 @@ An independent tester, a model, cut a snapshot's log in half, as an interrupted 
 
 **Cost.** A copy of a crashed server's directory without its `lock` file can be refused, and nothing is changed.
 
-**Open** (`restore-accepts-log-cut-between-batches`). A log that ends exactly after its header or a batch, or whose rest is zeros, is that of a valid older snapshot.
-A second tester showed that the runbook's copy before an upgrade has a `lock` file, so that any cut of its log passes (`restore-accepts-truncated-upgrade-copy`). It may hold a crashed server's torn tail, like a plain copy of a data directory.
-Storing the log's end in the snapshot would show it. That extends the format for a fault that loses no coin, and was not built.
+**Second fix** (`restore-accepts-log-cut-between-batches`, `restore-accepts-truncated-upgrade-copy`). A log that ends exactly after its header or a batch is that of a valid older snapshot.
+The runbook's copy before an upgrade has a `lock` file, so that any cut of its log passed. Every snapshot, restored copy, archive and cleanly stopped directory now records its log's end.
 
-**Tests.** `TestRefusedRestoreChangesNothing`, `TestRestoreAcceptsTheTornTailOfACrashedServer`, and the scripts.
+| Where | Why or why not |
+|---|---|
+| A field of the manifest | The upgrade's copy must stay in the earlier release's format, which has no such field. |
+| A last batch in the log | The same, and the cut removes it. |
+| A file `log-end` | Chosen. Earlier releases ignore it. It names the manifest's start, so that it lapses with their next checkpoint. |
+
+A current snapshot without the file is refused. A crashed server's directory and an earlier release's snapshot cannot have one; a cut there is a rollback, which fractures coins and loses none.
+
+**Tests.** `TestRefusedRestoreChangesNothing`, `TestRestoreAcceptsTheTornTailOfACrashedServer`, `TestRestoreRefusesEveryTruncationOfACopy`, and the scripts.

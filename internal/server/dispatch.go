@@ -104,6 +104,7 @@ func (w *writer) handleMessage(s *step.Step, from coin.ServerIndex, message wire
 		w.migration.HandleStatus(s, from, message)
 	default:
 		// These messages would show or change the votes of an earlier release.
+		//safeguard:true migrating-server-answers-no-query
 		if !w.migration.IsRunning() {
 			w.handleCoinMessage(s, from, message)
 		}

@@ -69,6 +69,9 @@ func TestMigrationKeepsARecordWhoseHoldersStartLast(t *testing.T) {
 	}
 	f.startServers(selectRange(14, 24))
 	f.requireWait(votes.WaitAbsent, selectRange(24, 25), "servers=[24]")
+	if state := f.hosts[0].node.store.Get(0); state != states[0] {
+		t.Fatalf("server 0 has %+v without the report of server 24, expected its vote", state)
+	}
 	f.startServers(selectRange(24, 25))
 	f.requireServing(f.size.All())
 	f.requireRecord(0, payeeRecord, selectRange(12, 25))
@@ -272,6 +275,22 @@ func TestEarlierSnapshotLosesItsVotesAndRecovers(t *testing.T) {
 	if horizon := f.getHorizon(restored); state.Record != payeeRecord || state.HasNumber || horizon != 0 {
 		t.Errorf("state %+v and horizon %d, expected the payee's record, no AN and horizon 0", state, horizon)
 	}
+}
+
+// The operator of a late server has first supplied an empty disk. Its own disk has the 13th vote.
+func TestLateServerDoesNotReviveItsVote(t *testing.T) {
+	f, late := newMigrationFleet(t), selectRange(12, 13)
+	f.putEarlierCoin(buildVotes(selectRange(0, 13), 0))
+	ownDisk := f.disks[late.First()]
+	f.replaceDisks(late)
+	f.startServers(f.size.All())
+	f.requireServing(f.size.All())
+	f.stopServers(late)
+	f.disks[late.First()] = ownDisk
+	f.startServers(late)
+	f.requireServing(late)
+	f.requireRecord(0, spentRecord, f.size.All())
+	f.requireLogged(late.First(), "migration: finished", "discarded_votes=1")
 }
 
 // earlierHistory is one coin as the earlier rules can leave it.

@@ -105,7 +105,7 @@ var peerFormat = format{
 	examples: []any{
 		&Heartbeat{Process: 1, Epoch: 2, HasIncarnation: true, Serving: true, MACKey: [32]byte{3}, Own: LogPosition{4, 5}, Seen: LogPosition{6, 7},
 			Incarnations: 8, Clock: 9 * time.Second, BlockCount: 10, EmptyRanges: []byte{6}, Live: 12, IsDiscarded: true, MergedRevision: 13, Set: exampleSet},
-		&Heartbeat{Process: 1, Sequence: 300, Echo: 2, GenerationCeiling: 3},
+		&Heartbeat{Process: 1, IsMigrating: true, Sequence: 300, Echo: 2, GenerationCeiling: 3},
 		&SetRead{Exchange: exchange},
 		&SetReply{Exchange: exchange, Process: 1, Serving: true, Set: exampleSet},
 		&Query{Exchange: exchange, Coins: []coin.ID{0, 1, math.MaxUint32}},
@@ -116,7 +116,7 @@ var peerFormat = format{
 		&Endorse{Exchange: exchange, Omitted: []uint16{1}, MACs: [25][8]byte{24: {1}}},
 		&Certify{IsLock: true, Proposals: proposals, Endorsements: []Endorsement{{Issuer: 24, Omitted: []uint16{1}, MAC: [8]byte{2}}}},
 		&Compare{Exchange: exchange, Key: &[16]byte{9}, Mode: CompareSketch, Blocks: []BlockSketch{{Block: 3, Sketch: []byte{0x21, 0, 0, 0}}, {Block: 5}}},
-		&CompareReply{Exchange: exchange, Mode: CompareFull, Serving: true, Blocks: []BlockReport{{
+		&CompareReply{Exchange: exchange, Mode: CompareFull, Serving: true, IsMigrating: true, Blocks: []BlockReport{{
 			Block: 3, Digest: [16]byte{1}, Idle: []BlockRecord{{Offset: 1}, {Offset: 7, Record: exampleReports[2].Record}},
 			Active: []BlockEntry{{Offset: BlockSize - 1, Report: exampleReports[2]}},
 		}}},
@@ -125,6 +125,8 @@ var peerFormat = format{
 		&Close{Exchange: exchange, HasLeft: true, IsChecked: true, Rounds: proposals},
 		&IssueRequest{Exchange: exchange, Target: 24, Coins: []coin.Version{exampleCoins[2], exampleCoins[0], exampleCoins[1]}, Lengths: []uint16{1, 2}},
 		&IssueReply{Exchange: exchange, Process: 1, Expiry: 70000, Boxes: []ticket.Box{{}, {2, 27: 3}}, Refused: []uint16{0}},
+		&MigrationStatus{Epoch: 1, Stage: MigrationSettled, Digest: [32]byte{2, 31: 3}},
+		&MigrationStatus{Epoch: 1, Stage: MigrationFinished, IsAnswer: true},
 		&Ping{SentAt: 1, Echo: 2, Queueing: 3, Overload: OverloadStatus{IsLimiting: true}, Repair: RepairStatus{Process: 4, Epoch: 5, Issuers: 6, ServingDelay: 7 * time.Second, Allowance: 8, Targets: 9, HeldCoins: 10, IsBacklogged: true}},
 	},
 	encode: func(message any) []byte { return EncodePeerMessage(message.(PeerMessage)) },

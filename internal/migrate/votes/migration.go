@@ -97,11 +97,13 @@ func (m *Migration) Reset() { m.attempt = attempt{} }
 // Tick advances a running migration in membership.PhaseCatchUp. After recovery.OutcomeFinished the caller must start
 // a catch-up, and after recovery.OutcomeHorizonTooHigh a recovery.
 func (m *Migration) Tick(s *step.Step) recovery.Outcome {
+	//safeguard:replace migration-ends-on-more-finishers-than-faults m.members.Size.RollbackBound() => 1
 	if m.findPeers(wire.MigrationFinished).Len() > m.members.Size.RollbackBound() {
 		return m.finish()
 	}
 	m.advanceAttempt(s)
 	m.sendStatus(s)
+	//safeguard:true migration-needs-equal-digests GetStatus
 	if m.getOwnStatus().Stage == wire.MigrationSettled && m.GetStatus().Wait == "" {
 		return m.finish()
 	}
@@ -110,6 +112,7 @@ func (m *Migration) Tick(s *step.Step) recovery.Outcome {
 
 // ChoosePeers implements recovery.Migration.
 func (m *Migration) ChoosePeers() quorum.Set {
+	//safeguard:false migration-needs-every-server findAbsentPeers
 	if m.findAbsentPeers() != 0 || m.findServersWithoutData().Len() > m.members.Size.RollbackBound() {
 		return 0
 	}
@@ -157,6 +160,7 @@ func (m *Migration) SettleCoin(id coin.ID, state *replica.State, peerReports []q
 				"generation", state.Record.Generation, "final_generation", final.record.Generation)
 		}
 	// If a correct peer has finished, every final record has many holders. A liar must not add one afterwards.
+	//safeguard:false migration-settles-no-vote-after-a-finisher
 	case final.holderCount < minHolderCount && m.findPeers(wire.MigrationFinished) != 0:
 		m.attempt.hasUnsettledVotes = true
 	default:
@@ -188,6 +192,7 @@ func (m *Migration) finish() recovery.Outcome {
 	}
 	outcome, voteCount := recovery.OutcomeFinished, m.store.GetCounts().Votes
 	// A vote that was not settled here may have won, and its AN may be older than the horizon.
+	//safeguard:false unsettled-vote-resets-horizon
 	if !m.hasSettled && voteCount > 0 && m.members.ResetHorizon() {
 		outcome = recovery.OutcomeHorizonTooHigh
 	}
@@ -195,6 +200,7 @@ func (m *Migration) finish() recovery.Outcome {
 	for block := m.store.FindNextBlock(0); block < wire.BlockLimit; block = m.store.FindNextBlock(block + 1) {
 		ids = m.store.AppendActive(block, ids[:0])
 		for _, id := range ids {
+			//safeguard:drop migration-discards-votes
 			m.store.Put(id, discardVote(new(m.store.Get(id))))
 		}
 	}
