@@ -54,7 +54,7 @@ type Checker struct {
 	fixes        fixTable
 	// lostServers is the ServerSet that the current final audit cannot ask.
 	lostServers atomic.Uint32
-	outages     atomic.Pointer[[]interval]
+	outages     atomic.Pointer[outageLists]
 
 	version int
 	faults  []fault
@@ -71,7 +71,7 @@ func New(getCoinIndex func(id uint32) int) *Checker {
 		c.indexes = map[uint32]int{}
 		c.getCoinIndex = func(id uint32) int { return c.indexes[id] - 1 }
 	}
-	c.outages.Store(new([]interval))
+	c.outages.Store(new(outageLists))
 	return c
 }
 
@@ -128,6 +128,8 @@ func (c *Checker) applyHeader(e *Event) (err error) {
 	c.faults, err = parseFaults(e.Details.Workload)
 	return err
 }
+
+func (c *Checker) hasLocks() bool { return c.version >= firstLockVersion }
 
 func (c *Checker) addCoins(e *Event) error {
 	for _, version := range e.Coins {
@@ -187,7 +189,12 @@ func (c *Checker) beginPhase(e *Event) {
 	c.endPhase(e.Time)
 	switch c.phase = e.Details.Name; c.phase {
 	case "load":
-		c.outages.Store(new(findOutages(c.faults, e.Details.StartAt)))
+		requiredCount := quorumSize
+		if c.hasLocks() {
+			requiredCount = lockQuorumSize
+		}
+		start := e.Details.StartAt
+		c.outages.Store(&outageLists{findOutages(c.faults, start, requiredCount), findOutages(c.faults, start, quorumSize)})
 		c.hasUnauditedLoad = true
 	case "audit":
 		for index := range c.coins {
@@ -210,7 +217,7 @@ func (c *Checker) applyReply(e *Event) {
 	if e.Status != "ok" {
 		return
 	}
-	if c.isWithinOutage(e.SentAt, e.Time) {
+	if isWithinOutage(c.outages.Load().ofProgress, e.SentAt, e.Time) {
 		c.count(statisticOutageReplies)
 	}
 	if len(e.Reports)+len(e.Results) == 0 {

@@ -5,9 +5,10 @@
 //
 // # Rules
 //
-//   - saved_without_quorum: Before a save, that wallet received 13 unfenced records of its tag, or 19 votes of one
-//     round, in one epoch.
-//   - saves_with_fewer_than_13_numbers: Before a save, 13 servers had shown that wallet the new AN.
+//   - saved_without_quorum: Before a save, that wallet received, unfenced and in one epoch, 13 records of its tag, or
+//     19 votes or 14 locks of one round. A record counts as a vote and a lock.
+//   - saves_with_fewer_than_13_numbers: Before a save, 13 servers of one epoch had shown that wallet the new AN. A
+//     vote's AN counts only if 19 votes had decided its round or a lower one.
 //   - generation_saved_twice: Each save is of the generation after the last one. Only a workload that kills wallets
 //     may repeat one, by the same wallet.
 //   - late_rival_succeeded: No wallet reports as saved an offer that the honest payee had saved.
@@ -24,10 +25,13 @@
 //   - expired_ticket_sent: No wallet sends a ticket that it received more than 30 s before.
 //   - repair_without_acknowledgement: A wallet reports a repair only after the target's passing reply.
 //   - server_returned_to_earlier_owner: No unfenced reply shows an earlier generation than that server showed before
-//     the request. Across a recovery, this applies to saved generations.
-//   - progress_during_outage: No save or fix starts and ends while the workload's faults leave fewer than 13 servers
-//     reachable, from 1 s after their scheduled start.
+//     the request. Across a recovery, this applies to reported records and to saved generations.
+//   - progress_during_outage: No save or fix starts and ends while the workload's faults leave fewer than 14 servers
+//     reachable, from 1 s after their scheduled start. If it kills wallets, a simulated wallet may save with 13, since
+//     it can find a transfer that finished before its crash.
 //   - valid_fix_refused, sync_without_system_call: See Probes.
+//
+// A record before version 4 is judged by the rules of its servers: no locks, every AN counts, and 13 servers suffice.
 //
 // The other entries of check_counts are no violations. They count coins, except the last two.
 //
@@ -39,7 +43,7 @@
 //     requested. The record cannot show when a paused server applied them.
 //   - rollback_checks_across_recovery: Checks of server_returned_to_earlier_owner with a recovery between the two
 //     replies.
-//   - replies_during_outage: Replies to requests made while fewer than 13 servers were reachable.
+//   - replies_during_outage: Replies to requests made while fewer than 14 servers were reachable.
 //   - unaudited_servers: Lost servers that the final audit left out, summed over the shards.
 //
 // # Hosts
@@ -83,8 +87,9 @@
 //     ("round", new "tag") for the versions being spent, a "ticket" has "target", and a "fix" has "tickets" ("issuer",
 //     "id"). "copy" marks a late rival's copy of "wallet".
 //   - "reply": The request's fields, with "sent_t" of its first transmission, "status" ("ok", "recovering", "busy"),
-//     "epoch" and "incarnations". Per coin, "check" and "vote" have "reports" ("generation", "tag", "round", "vote",
-//     "has_number", "fenced"), and "ticket" and "fix" have "results". "ticket" has the issued one in "tickets".
+//     "epoch" and "incarnations". Per coin, "check" and "vote" have "reports" ("generation", "tag", "has_number",
+//     "fenced", and "vote" with its "round", "vote_lacks_number", "locked" and "lock_round"), and
+//     "ticket" and "fix" have "results". "ticket" has the issued one in "tickets".
 //   - "tickets": "wallet" received "tickets" of "epoch" for "coins" and "target" through a relay, which it had asked
 //     at "sent_t".
 //   - "save": "wallet" decided that "coins" is saved. It may repeat this after a crash.

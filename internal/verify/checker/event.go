@@ -15,6 +15,8 @@ const (
 	ServerCount    = 25
 	quorumSize     = 13
 	fastQuorumSize = 19
+	// lockQuorumSize is also the fewest servers with which a transfer or a fix can finish.
+	lockQuorumSize = 14
 	ticketLifetime = 30 * second
 )
 
@@ -23,6 +25,9 @@ const (
 	RecordVersion = 4
 	// AllServers has a bit for every server.
 	AllServers = ServerSet(1<<ServerCount - 1)
+
+	// firstLockVersion is the first record of servers that lock. Before it, 13 votes decided a transfer.
+	firstLockVersion = 4
 
 	second   = Microseconds(1_000_000)
 	rootSize = 16
@@ -137,10 +142,14 @@ type TicketName struct {
 type Report struct {
 	Generation uint32 `json:"generation"`
 	Tag        Tag    `json:"tag"`
-	Round      uint32 `json:"round,omitempty"`
-	Vote       Tag    `json:"vote,omitzero"`
-	HasNumber  bool   `json:"has_number,omitempty"`
-	IsFenced   bool   `json:"fenced,omitempty"`
+	// Round is that of Vote. VoteLacksNumber, HasLock and LockRound describe Vote too.
+	Round           uint32 `json:"round,omitempty"`
+	Vote            Tag    `json:"vote,omitzero"`
+	VoteLacksNumber bool   `json:"vote_lacks_number,omitempty"`
+	HasLock         bool   `json:"locked,omitempty"`
+	LockRound       uint32 `json:"lock_round,omitempty"`
+	HasNumber       bool   `json:"has_number,omitempty"`
+	IsFenced        bool   `json:"fenced,omitempty"`
 }
 
 // Details holds the fields of a header or a phase.

@@ -51,14 +51,14 @@ func (c *Checker) checkFix(e *Event) {
 		}
 		state.isWritten = true
 		c.checkFixTickets(e, e.Coins[index], tickets)
-		c.checkOutage(e, state.id, e.SentAt)
+		c.checkOutage(e, state.id, e.SentAt, false)
 		// A transfer that was saved after the first transmission may be ordered after the fix.
 		generation := e.Coins[index][1]
 		isOwner := generation == state.generation && e.Wallet == int(state.owner) ||
 			generation < state.generation && generation >= state.getGenerationSavedBefore(e.SentAt)
 		if generation == state.generation+1 && state.history != nil {
 			// A payee that has won the vote repairs the coin until it may save it.
-			_, proof := state.history.findProof(e.Wallet, generation)
+			_, proof := state.history.findProof(e.Wallet, generation, c.hasLocks())
 			isOwner = proof != nil
 		}
 		if c.isViolated(RuleFixForEarlierOwner, isOwner) {

@@ -33,8 +33,12 @@ func parseFaults(workload json.RawMessage) ([]fault, error) {
 
 type interval struct{ start, end Microseconds }
 
-// findOutages returns the maximal intervals in which faults leave fewer than quorumSize servers reachable.
-func findOutages(faults []fault, loadStart Microseconds) (outages []interval) {
+// outageLists holds the intervals in which no transfer or fix can finish, and those in which no wallet can read a
+// finished transfer from quorumSize records.
+type outageLists struct{ ofProgress, ofRecords []interval }
+
+// findOutages returns the maximal intervals in which faults leave fewer than requiredCount servers reachable.
+func findOutages(faults []fault, loadStart Microseconds, requiredCount int) (outages []interval) {
 	intervals := make([]interval, len(faults))
 	var boundaries []Microseconds
 	for index, f := range faults {
@@ -57,7 +61,7 @@ func findOutages(faults []fault, loadStart Microseconds) (outages []interval) {
 			}
 		}
 		switch last := len(outages) - 1; {
-		case ServerCount-unreachable.countMembers() >= quorumSize:
+		case ServerCount-unreachable.countMembers() >= requiredCount:
 		case last >= 0 && outages[last].end == start:
 			outages[last].end = end
 		default:
@@ -67,13 +71,19 @@ func findOutages(faults []fault, loadStart Microseconds) (outages []interval) {
 	return outages
 }
 
-func (c *Checker) isWithinOutage(start, end Microseconds) bool {
-	return slices.ContainsFunc(*c.outages.Load(), func(outage interval) bool { return outage.start <= start && end < outage.end })
+func isWithinOutage(outages []interval, start, end Microseconds) bool {
+	return slices.ContainsFunc(outages, func(outage interval) bool { return outage.start <= start && end < outage.end })
 }
 
 // checkOutage checks that the save or accepted fix e, first sent at sentAt, did not happen entirely within an outage.
-func (c *Checker) checkOutage(e *Event, id uint32, sentAt Microseconds) {
-	if len(*c.outages.Load()) > 0 && c.isViolated(RuleProgressDuringOutage, !c.isWithinOutage(sentAt, e.Time)) {
-		c.addViolation(RuleProgressDuringOutage, e.Time, "wallet %d saved or fixed coin %d, first sent at t=%d, with fewer than %d servers reachable", e.Wallet, id, sentAt, quorumSize)
+// mayBeEarlier means that the transfer may have finished before sentAt.
+func (c *Checker) checkOutage(e *Event, id uint32, sentAt Microseconds, mayBeEarlier bool) {
+	outages := c.outages.Load().ofProgress
+	if mayBeEarlier {
+		outages = c.outages.Load().ofRecords
+	}
+	if len(outages) > 0 && c.isViolated(RuleProgressDuringOutage, !isWithinOutage(outages, sentAt, e.Time)) {
+		c.addViolation(RuleProgressDuringOutage, e.Time,
+			"wallet %d saved or fixed coin %d, first sent at t=%d, with too few servers reachable", e.Wallet, id, sentAt)
 	}
 }

@@ -11,9 +11,10 @@ type mark struct {
 
 // serverMarks holds the lower bounds of one server's record of one coin.
 type serverMarks struct {
-	// latest binds the server until its next recovery, which may drop a record that nobody had saved.
+	// latest binds the server until its next recovery.
 	latest mark
-	// floor is a generation that the server showed when it was already saved. It binds the server permanently.
+	// floor is a generation that the server showed as its record, or in any way once it was saved. It binds the server
+	// permanently. Before firstLockVersion, a recovery could drop a record that nobody had saved.
 	floor mark
 }
 
@@ -111,7 +112,11 @@ func (c *Checker) checkGeneration(e *Event, state *coinState, lowest, highest ui
 	if e.Incarnations > marks.latest.incarnations || e.Incarnations == marks.latest.incarnations && lowest > marks.latest.generation {
 		marks.latest = mark{lowest, e.Incarnations, e.Time}
 	}
-	if saved := min(lowest, state.getGenerationSavedBefore(e.SentAt)); saved > max(marks.floor.generation, state.initialGeneration) {
-		marks.floor = mark{saved, e.Incarnations, e.Time}
+	final := lowest
+	if !c.hasLocks() || len(e.Reports) == 0 {
+		final = min(lowest, state.getGenerationSavedBefore(e.SentAt))
+	}
+	if final > max(marks.floor.generation, state.initialGeneration) {
+		marks.floor = mark{final, e.Incarnations, e.Time}
 	}
 }

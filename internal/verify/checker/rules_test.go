@@ -57,11 +57,32 @@ func TestSaveRules(t *testing.T) {
 			b.addVoteReplies(18, 19, last...)
 		}
 	}
+	addLocks := func(lastRound int) func(*recordBuilder) {
+		return func(b *recordBuilder) {
+			b.addVoteReplies(0, 13, buildVote(fields{"locked": true}))
+			b.addVoteReplies(13, 14, buildVote(fields{"locked": true, "lock_round": lastRound}))
+		}
+	}
 	repeated := buildPaidCase("save repeated after a wallet crash", func(b *recordBuilder) { b.addSave(payee, 2) })
 	repeated.faults = []fields{{"kind": "kill_wallets"}}
 	runRuleCases(t,
 		buildSaveCase("19 votes", splitVotes(buildVote())),
-		buildSaveCase("18 votes and a record", splitVotes(record), "saved_without_quorum"),
+		buildSaveCase("18 votes and a record", splitVotes(record), "saves_with_fewer_than_13_numbers"),
+		buildSaveCase("19 votes and 12 ANs", func(b *recordBuilder) {
+			b.addVoteReplies(0, 12, buildVote())
+			b.addVoteReplies(12, 19, buildVote(fields{"vote_lacks_number": true}))
+		}, "saves_with_fewer_than_13_numbers"),
+		buildSaveCase("13 ANs in two epochs", func(b *recordBuilder) {
+			b.addVoteReplies(0, 12, record)
+			b.addVoteReplies(12, 13, buildReport(2, payeeTag, fields{"has_number": false}))
+			b.addVoteReplies(13, 14, record, fields{"epoch": formatDigest(2)})
+		}, "saves_with_fewer_than_13_numbers"),
+		buildSaveCase("ANs of a round before the 19 votes", func(b *recordBuilder) {
+			b.addVoteReplies(0, 13, buildVote())
+			b.addVoteReplies(0, 19, buildVote(fields{"round": 1, "vote_lacks_number": true}))
+		}, "saves_with_fewer_than_13_numbers"),
+		buildSaveCase("14 locks", addLocks(0), "saves_with_fewer_than_13_numbers"),
+		buildSaveCase("14 locks of two rounds", addLocks(1), "saved_without_quorum"),
 		buildSaveCase("13 records", func(b *recordBuilder) { b.addVoteReplies(0, 13, record) }),
 		buildSaveCase("25 records and 12 ANs", func(b *recordBuilder) {
 			b.addVoteReplies(0, 12, record)
@@ -197,7 +218,10 @@ func TestRollbackRule(t *testing.T) {
 			b.addReply(3, "ticket", 1, buildResult("pass"))
 		}, "server_returned_to_earlier_owner"),
 		buildPaidCase("unminted coin", func(b *recordBuilder) { b.addReply(24, "ticket", 1, buildResult("older")) }, "server_returned_to_earlier_owner"),
-		ruleCase{name: "unsaved record dropped by a recovery", build: showLaterThen("check", earlier, recovered)},
+		ruleCase{
+			name: "unsaved record dropped by a recovery", build: showLaterThen("check", earlier, recovered),
+			expected: []string{"server_returned_to_earlier_owner"},
+		},
 		ruleCase{name: "unsaved record dropped without a recovery", build: showLaterThen("check", earlier), expected: []string{"server_returned_to_earlier_owner"}},
 		ruleCase{name: "record that proved the save", expected: []string{"server_returned_to_earlier_owner"}, build: func(b *recordBuilder) {
 			b.addVoteReplies(0, 13, later)
@@ -277,6 +301,8 @@ func TestOutageRule(t *testing.T) {
 			{"kind": "pause", "servers": pausedServers, "at_s": 3, "duration_s": 3},
 		}
 	}
+	elevenKilled := fields{"kind": "kill", "servers": []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, "duration_s": 10}
+	crash := fields{"kind": "kill_wallets"}
 	payAt := func(at Microseconds) func(*recordBuilder) {
 		return func(b *recordBuilder) {
 			b.now = at
@@ -284,9 +310,18 @@ func TestOutageRule(t *testing.T) {
 		}
 	}
 	runRuleCases(t,
-		ruleCase{name: "13 reachable", faults: buildFaults(12), build: payAt(5 * second)},
+		ruleCase{name: "14 reachable", faults: []fields{elevenKilled}, build: payAt(5 * second)},
+		ruleCase{
+			name: "13 reachable", faults: buildFaults(12), build: payAt(5 * second),
+			expected: []string{"progress_during_outage"},
+		},
+		ruleCase{name: "13 reachable after a crash", faults: append(buildFaults(12), crash), build: payAt(5 * second)},
+		ruleCase{
+			name: "12 reachable after a crash", faults: append(buildFaults(13), crash), build: payAt(5 * second),
+			expected: []string{"progress_during_outage"},
+		},
 		ruleCase{name: "save with 12 reachable", faults: buildFaults(13), build: payAt(5 * second), expected: []string{"progress_during_outage"}},
-		ruleCase{name: "save after the outage", faults: buildFaults(13), build: payAt(7 * second)},
+		ruleCase{name: "save after the outage", faults: buildFaults(13), build: payAt(12 * second)},
 		ruleCase{name: "fix with 12 reachable", faults: buildFaults(13), expected: []string{"progress_during_outage"}, build: func(b *recordBuilder) {
 			b.addPayment()
 			tickets := b.addTickets(0, 13, 2)

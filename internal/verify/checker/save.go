@@ -10,20 +10,65 @@ type claim struct {
 	// firstSentAt is the earliest transmission of a request that was answered.
 	firstSentAt  Microseconds
 	attestations []attestationSet
-	// numberHolders holds the servers that showed the new AN, in a vote or a record.
-	numberHolders ServerSet
 }
 
-// attestationSet holds the servers that attested a claim in one epoch: as their record, or as their vote in one round.
+// attestationKind is what a server has shown for a claim.
+type attestationKind uint8
+
+const (
+	kindVote attestationKind = iota
+	kindLock
+	kindRecord
+)
+
+// attestationSet holds the servers that attested a claim in one epoch: by their record, or by a vote or lock of one round.
 type attestationSet struct {
-	epoch    Digest
-	isRecord bool
-	round    uint32
-	servers  ServerSet
+	epoch Digest
+	kind  attestationKind
+	round uint32
+	// numberHolders are those of servers that showed the new AN with their vote or record.
+	servers, numberHolders ServerSet
 }
 
-func (a attestationSet) isSufficient() bool {
-	return a.servers.countMembers() >= fastQuorumSize || a.isRecord && a.servers.countMembers() >= quorumSize
+// isFinal reports whether set shows that c has won. If hasLocks, a record counts as a vote and a lock of every round.
+func (c *claim) isFinal(set *attestationSet, hasLocks bool) bool {
+	servers := set.servers
+	for _, other := range c.attestations {
+		if hasLocks && other.kind == kindRecord && other.epoch == set.epoch {
+			servers |= other.servers
+		}
+	}
+	thresholds := [...]int{kindVote: fastQuorumSize, kindLock: lockQuorumSize, kindRecord: quorumSize}
+	return servers.countMembers() >= thresholds[set.kind]
+}
+
+// countNumberHolders returns the most servers of one epoch that showed the new AN and cannot drop it.
+// A voter can, unless fastQuorumSize votes have decided its round or a lower one.
+func (c *claim) countNumberHolders() (count int) {
+	isKept := func(set *attestationSet) bool {
+		return set.kind == kindRecord || slices.ContainsFunc(c.attestations, func(votes attestationSet) bool {
+			return votes.kind == kindVote && votes.round <= set.round && votes.servers.countMembers() >= fastQuorumSize
+		})
+	}
+	for _, first := range c.attestations {
+		var holders ServerSet
+		for index := range c.attestations {
+			if set := &c.attestations[index]; set.epoch == first.epoch && isKept(set) {
+				holders |= set.numberHolders
+			}
+		}
+		count = max(count, holders.countMembers())
+	}
+	return count
+}
+
+// countShownNumbers is countNumberHolders for a record before firstLockVersion, in which every shown AN counts.
+func (c *claim) countShownNumbers() int {
+	var holders ServerSet
+	for _, set := range c.attestations {
+		holders |= set.numberHolders
+	}
+	return holders.countMembers()
 }
 
 // addEvidence adds the report at index of e to the claims of its wallet. A reply to a vote starts a claim.
@@ -41,9 +86,12 @@ func (s *coinState) addEvidence(e *Event, index int) {
 		switch {
 		case c.wallet != e.Wallet:
 		case report.Generation == c.generation && report.Tag == c.tag:
-			c.addAttestation(e.Server, attestationSet{epoch: e.Epoch, isRecord: true}, report.HasNumber)
+			c.addAttestation(e.Server, attestationSet{epoch: e.Epoch, kind: kindRecord}, report.HasNumber)
 		case report.Generation+1 == c.generation && report.Vote == c.tag:
-			c.addAttestation(e.Server, attestationSet{epoch: e.Epoch, round: report.Round}, true)
+			c.addAttestation(e.Server, attestationSet{epoch: e.Epoch, round: report.Round}, !report.VoteLacksNumber)
+			if report.HasLock {
+				c.addAttestation(e.Server, attestationSet{epoch: e.Epoch, kind: kindLock, round: report.LockRound}, false)
+			}
 		}
 	}
 }
@@ -62,22 +110,24 @@ func (h *coinHistory) getOrCreateClaim(e *Event, generation uint32, tag Tag) *cl
 // addAttestation adds server to the set with the epoch, kind and round of key.
 func (c *claim) addAttestation(server int, key attestationSet, hasNumber bool) {
 	index := slices.IndexFunc(c.attestations, func(a attestationSet) bool {
-		return a.epoch == key.epoch && a.isRecord == key.isRecord && a.round == key.round
+		return a.epoch == key.epoch && a.kind == key.kind && a.round == key.round
 	})
 	if index < 0 {
 		index, c.attestations = len(c.attestations), append(c.attestations, key)
 	}
 	c.attestations[index].servers.setMember(server, true)
 	if hasNumber {
-		c.numberHolders.setMember(server, true)
+		c.attestations[index].numberHolders.setMember(server, true)
 	}
 }
 
 // findProof returns the claim and the attestations that entitle wallet to save generation, or nil for both.
-func (h *coinHistory) findProof(wallet int, generation uint32) (*claim, *attestationSet) {
+func (h *coinHistory) findProof(wallet int, generation uint32, hasLocks bool) (*claim, *attestationSet) {
 	for _, c := range h.claims {
-		if index := slices.IndexFunc(c.attestations, attestationSet.isSufficient); index >= 0 && c.wallet == wallet && c.generation == generation {
-			return c, &c.attestations[index]
+		for index := range c.attestations {
+			if set := &c.attestations[index]; c.wallet == wallet && c.generation == generation && c.isFinal(set, hasLocks) {
+				return c, set
+			}
 		}
 	}
 	return nil, nil
@@ -107,7 +157,7 @@ func (c *Checker) applySave(e *Event, generation uint32, state *coinState, mayRe
 func (c *Checker) checkReportedSave(e *Event, generation uint32, state *coinState) {
 	if c.applySave(e, generation, state, false) {
 		c.count(statisticReportedSaves)
-		c.checkOutage(e, state.id, e.SentAt)
+		c.checkOutage(e, state.id, e.SentAt, false)
 	}
 }
 
@@ -117,24 +167,31 @@ func (c *Checker) checkSave(e *Event, generation uint32, state *coinState) {
 		return
 	}
 	history := state.history
-	winner, proof := history.findProof(e.Wallet, generation)
+	winner, proof := history.findProof(e.Wallet, generation, c.hasLocks())
 	if len(history.claims) > 1 {
 		c.count(statisticContestedSaves)
 	}
 	history.claims = nil
 	if c.isViolated(RuleSaveWithoutQuorum, proof != nil) {
-		c.addViolation(RuleSaveWithoutQuorum, e.Time, "wallet %d saved generation %d of coin %d without %d records or %d votes of one round in one epoch",
-			e.Wallet, generation, state.id, quorumSize, fastQuorumSize)
+		c.addViolation(RuleSaveWithoutQuorum, e.Time, "wallet %d saved generation %d of coin %d without %d records, %d votes or %d locks",
+			e.Wallet, generation, state.id, quorumSize, fastQuorumSize, lockQuorumSize)
 		return
 	}
 	state.tag = winner.tag
-	c.checkOutage(e, state.id, winner.firstSentAt)
-	if proof.isRecord {
+	// After a crash, a wallet's first answered request may find the records of a transfer that finished before.
+	c.checkOutage(e, state.id, winner.firstSentAt, killsWallets)
+	switch proof.kind {
+	case kindRecord:
 		state.raiseFloors(proof.servers, e.Time)
-	} else {
+	case kindVote:
 		c.count(statisticFastSaves)
+	case kindLock:
 	}
-	if holderCount := winner.numberHolders.countMembers(); c.isViolated(RuleSaveWithFewNumbers, holderCount >= quorumSize) {
+	holderCount := winner.countNumberHolders()
+	if !c.hasLocks() {
+		holderCount = winner.countShownNumbers()
+	}
+	if c.isViolated(RuleSaveWithFewNumbers, holderCount >= quorumSize) {
 		c.addViolation(RuleSaveWithFewNumbers, e.Time, "wallet %d saved generation %d of coin %d when %d servers had confirmed its AN, expected at least %d",
 			e.Wallet, generation, state.id, holderCount, quorumSize)
 	}

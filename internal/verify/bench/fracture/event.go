@@ -55,13 +55,13 @@ func (t *Tracker) observeReport(e reply, index int, state *coinState, report *ch
 	switch {
 	case report.IsFenced:
 		return
-	case hasVote && report.Generation+1 == state.generation && getTagPrefix(report.Vote) == state.tagPrefix,
+	case hasVote && !report.VoteLacksNumber && report.Generation+1 == state.generation && getTagPrefix(report.Vote) == state.tagPrefix,
 		holdsRecord && report.HasNumber:
 		t.markPassing(e, index, state)
 	case holdsRecord && !hasVote:
 		t.markFailing(e, index, state)
 	}
-	if hasVote && report.Generation == state.generation {
+	if hasVote && !report.VoteLacksNumber && report.Generation == state.generation {
 		t.addAcknowledgement(e, index, report.Vote)
 	} else if report.HasNumber && report.Generation == state.generation+1 {
 		t.addAcknowledgement(e, index, report.Tag)

@@ -98,7 +98,8 @@ func DescribeReport(report quorum.Report) checker.Report {
 		Round: uint32(report.VoteRound), HasNumber: report.HasNumber, IsFenced: report.Fenced,
 	}
 	if report.HasVote {
-		described.Vote = checker.Tag(report.Vote)
+		described.Vote, described.VoteLacksNumber = checker.Tag(report.Vote), !report.HasVoteNumber
+		described.HasLock, described.LockRound = report.HasLock, uint32(report.LockRound)
 	}
 	return described
 }
