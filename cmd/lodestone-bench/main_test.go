@@ -124,7 +124,7 @@ func TestRunWithHosts(t *testing.T) {
 	if saveCount < int64(110+r.Payments) || r.CheckCounts["saved_without_quorum"] != 0 {
 		t.Errorf("hosts reported %d saves, expected all, and those of %d payments and the prelude", saveCount, r.Payments)
 	}
-	if *r.QuietP50 < 40 || r.Datagrams == 0 || r.IdlePacketRate == nil {
+	if *r.QuietP50 < 40 || r.Datagrams == 0 {
 		t.Errorf("quiet_p50_ms is %v with %d datagrams, expected at least the region's 40", *r.QuietP50, r.Datagrams)
 	}
 }

@@ -63,11 +63,19 @@ func (p *Plan) GetProfileWindow() (start, end time.Duration) {
 	return firstFault.Duration(), min(firstFault.Duration()+p.ProfileDuration, p.Workload.Duration.Duration())
 }
 
-// GetStartDuration returns the time over which the wallets start. From 10,000 wallets it is one period
-// of their polls, so that the idle traffic is steady.
-func (p *Plan) GetStartDuration() time.Duration {
-	const startInterval = 2500 * time.Microsecond
-	return min(time.Duration(p.Workload.Wallets)*startInterval, wire.PollInterval)
+// HasSteadyPolls reports whether the run spends a whole period of polls on spreading the wallets' starts, or on
+// counting the hosts' idle packets. A small run saves that time, and its polls come in a burst.
+func (p *Plan) HasSteadyPolls() bool {
+	const minWalletCount = 2000
+	return p.Workload.Wallets >= minWalletCount
+}
+
+// GetPollSpread returns one period of polls if HasSteadyPolls, and otherwise 0.
+func (p *Plan) GetPollSpread() time.Duration {
+	if p.HasSteadyPolls() {
+		return wire.PollInterval
+	}
+	return 0
 }
 
 // GetRoles returns the roles that must join.

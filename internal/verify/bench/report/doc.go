@@ -68,9 +68,10 @@
 //   - tickets_expired, tickets_expired_at_servers: Tickets that wallets discarded plus those that servers found
 //     expired, and the second part alone. A ticket may be in both parts.
 //   - discovery_requests_per_s_per_server: Polls before the first fault. It is steady only in a run whose wallets
-//     started over a full 25 s, which takes 10,000 wallets.
+//     started over a full 25 s, which takes 2,000 wallets.
 //   - idle_packets_per_wallet_hour: Packets sent and received, before the first fault, by the running wallets that had
-//     no payment until then. The same limit applies. With hosts, it is their packets in the idle phase, per account.
+//     no payment until then. With hosts, it is their packets in the idle phase, per account. It is null for fewer than
+//     2,000 wallets, unless they are simulated and have 25 s before the first fault.
 //   - nat_dropped_datagrams, suspensions, wallets_woken_by_faults: Counts that show those features at work.
 //   - server_cpu_seconds, wallet_cpu_seconds, datagrams, stream_replies, requests, wallet_connections: Totals over the
 //     timed load. Datagrams are those that wallets sent and received. Connections count the pairs of a wallet and a

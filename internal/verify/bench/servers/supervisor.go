@@ -188,7 +188,7 @@ func (s *supervisor) waitUntilServing(ctx context.Context) error {
 	return fmt.Errorf("the server does not serve after %v; see %s", servingTimeout, s.logFile.Name())
 }
 
-// measureIdleTraffic counts the hosts' packets for one period of their polls, or for less in a small run.
+// measureIdleTraffic counts the hosts' packets for Plan.GetPollSpread.
 func (s *supervisor) measureIdleTraffic(ctx context.Context) error {
 	countPackets := func() int64 {
 		status, _ := s.current.getStatus()
@@ -198,7 +198,7 @@ func (s *supervisor) measureIdleTraffic(ctx context.Context) error {
 		return err
 	}
 	w := &s.plan.Workload
-	startCount, duration := countPackets(), max(s.plan.GetStartDuration(), time.Second)
+	startCount, duration := countPackets(), s.plan.GetPollSpread()
 	err := control.SleepUntil(ctx, time.Now().Add(duration))
 	// Each server stands for its share of the wallets' time, so that the sums over the servers give the right ratio.
 	walletHours := float64(w.Wallets) * duration.Hours() / fleet.ServerCount

@@ -45,7 +45,7 @@ func (s *shard) initializeWallets(ctx context.Context) error {
 
 // prepareLoad starts the wallets, and waits until they are subscribed and their coins have reached all servers.
 func (s *shard) prepareLoad(ctx context.Context) error {
-	duration := s.plan.GetStartDuration()
+	duration := s.plan.GetPollSpread()
 	if s.hosts != nil {
 		duration = 0
 	}

@@ -127,13 +127,13 @@ func (s *shard) endTimedLoad(m *measurement) {
 // measureIdleTraffic counts the packets of the wallets that run, and have no payment, until the first fault.
 // The servers count those of hosts.
 func (s *shard) measureIdleTraffic(ctx context.Context, m *measurement, start time.Time) error {
-	if s.hosts != nil {
+	duration := s.workload.GetQuietDuration()
+	if s.hosts != nil || !s.plan.HasSteadyPolls() && duration < wire.PollInterval {
 		return nil
 	}
 	for index := range s.wallets {
 		s.wallets[index].packetCount.Store(0)
 	}
-	duration := s.workload.GetQuietDuration()
 	err := control.SleepUntil(ctx, start.Add(duration))
 	for index := range s.wallets {
 		if w := &s.wallets[index]; !w.isSleeper && !w.hasTraded.Load() {

@@ -15,6 +15,7 @@ import (
 	"example.com/lodestone/internal/verify/bench/fracture"
 	"example.com/lodestone/internal/verify/bench/record"
 	"example.com/lodestone/internal/verify/bench/workload"
+	"example.com/lodestone/internal/wire"
 )
 
 // newSleepingShard returns ten suspended wallets with two coins each, whose requests are all lost.
@@ -85,6 +86,29 @@ func TestSleeperRunsFromItsPaymentForItsAwakeTime(t *testing.T) {
 		}
 		if stored := w.getHoldings(); !slices.Equal(stored, holdings) {
 			t.Errorf("the wallet holds %v after its suspension, expected %v", stored, holdings)
+		}
+	})
+}
+
+func TestIdleTrafficOmitsSleepersAndPartiesOfPayments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m := newSleepingShard(t), &measurement{}
+		s.workload.Duration = 36
+		idle, party, sleeper := &s.wallets[0], &s.wallets[1], &s.wallets[2]
+		idle.isSleeper, party.isSleeper = false, false
+		idle.packetCount.Store(100)
+		var group errgroup.Group
+		group.Go(func() error { return s.measureIdleTraffic(t.Context(), m, time.Now()) })
+		time.Sleep(time.Second)
+		party.hasTraded.Store(true)
+		for _, w := range []*wallet{idle, party, sleeper} {
+			w.isSilent.Store(false)
+			w.Send(0, nil, false)
+			w.receive(wire.Envelope{})
+		}
+		expected := control.Counts{IdlePackets: 2, IdleWalletHours: 0.01}
+		if err := group.Wait(); err != nil || m.idleCounts != expected {
+			t.Errorf("the counts are %+v with the error %v, expected %+v", m.idleCounts, err, expected)
 		}
 	})
 }
