@@ -27,6 +27,8 @@ const (
 	forgeryDuplicateTickets
 	// forgeryOtherCoin sends a fix with the tickets of the other one of coins 0 and 1.
 	forgeryOtherCoin
+	// forgeryOtherGeneration sends a vote with valid tokens that names the generation after theirs.
+	forgeryOtherGeneration
 	forgeryCount
 )
 
@@ -85,6 +87,9 @@ func (a *attacker) vote(step *Step) {
 	if payer != nil {
 		spent, spentRoot = payer.version, payer.tree.Root()
 	}
+	if step.Forgery == forgeryOtherGeneration && payer != nil {
+		spent = spent.Next()
+	}
 	payee := deriveOwnership(w.layout.Size, step.Wallet, spent.Next())
 	var signature *[64]byte
 	switch {
@@ -93,7 +98,7 @@ func (a *attacker) vote(step *Step) {
 	case payer == nil:
 		signature = payee.signMint()
 		w.checker.authorize(spent, walletP, step.Wallet)
-	case step.Forgery != forgeryOtherServer:
+	case step.Forgery != forgeryOtherServer && step.Forgery != forgeryOtherGeneration:
 		w.checker.authorize(spent, payer.wallet, step.Wallet)
 	}
 	for server := range step.Servers.Members() {

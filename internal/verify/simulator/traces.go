@@ -99,6 +99,7 @@ func buildTransferTraces() []Schedule {
 
 		newTrace("vote_without_spend_token", 5,
 			wipe(s4), start(s4), awaitStates("P1 P1 P1 P1 P1?"),
+			vote(walletC, 0, allOf5).forged(forgeryOtherGeneration).withoutTokenPaths(),
 			vote(walletC, 0, allOf5).forged(forgeryCredentials).withoutTokenPaths(),
 			vote(walletA, 0, allOf5).forged(forgeryCredentials), vote(walletB, 0, allOf5).forged(forgeryOtherServer),
 			expectStatesAfter(settleTime, "P1 P1 P1 P1 P1?"),

@@ -66,6 +66,8 @@ func buildPermitTraces() []Schedule {
 		newTrace("forgotten_votes_exclude_decision", 9,
 			// Seven voters have decided, and two of them are wiped.
 			vote(walletA, 0, firstSix|s6), wait(settleTime), wipe(s5|s6), start(s5|s6), wait(recoveryTime), closeRound(allOf9&^(s5|s6)),
+			// Six reports, two of them fenced, may omit a tag with five locks.
+			query(s7, s0|s1|s5|s6|s8), expectStates("P1/1>A0- P1/1>A0- P1/1>A0- P1/1>A0- P1/1>A0- P1?/1-+ P1?/1-+ P1/1- P1/1-"),
 			query(s7, s0|s1|s2|s5|s6|s8), vote(walletB, 1, s7),
 			expectStates("P1/1>A0- P1/1>A0- P1/1>A0- P1/1>A0- P1/1>A0- P1?/1-+ P1?/1-+ P1/1=A P1/1-")),
 
@@ -79,6 +81,12 @@ func buildPermitTraces() []Schedule {
 			vote(walletA, 0, firstSix), vote(walletB, 0, s7), tellLie(s8, lieSupersede, allOf9), wait(settleTime), closeRound(allOf9),
 			query(s6, s0|s1|s2|s7|s8),
 			expectStates("P1/1>A0- P1/1>A0- P1/1>A0- P1/1>A0- P1/1>A0- P1/1>A0- P1/1=A P1/1>B0- P1/1-")),
+
+		newTrace("superseded_votes_block_permit", 9,
+			// Three votes against three would wait for the absent servers, if B's were not from a later round.
+			vote(walletA, 0, s0|s1|s2), wait(settleTime), closeRound(allOf9), query(s3|s4|s5, allOf9),
+			vote(walletB, 1, s3|s4|s5), wait(settleTime), crash(crashProcess, s6|s7|s8), closeRound(s3|s4|s5),
+			query(s0|s1|s2, allOf9), query(s0|s1|s2, allOf9), expectStates("P1/2=B P1/2=B P1/2=B P1/2>B1- P1/2>B1- P1/2>B1- down down down")),
 
 		newTrace("permit_before_round_quorum", 9,
 			closeRound(firstFive), query(s0, allOf9), expectStates("P1/1- P1/1- P1/1- P1/1- P1/1- P1 P1 P1 P1")),

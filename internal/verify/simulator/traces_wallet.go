@@ -68,6 +68,11 @@ func buildWalletTraces() []Schedule {
 			closeRound(allOf5).onCoin(unmintedCoin), operate(actionStartWallet, walletA), operate(actionMint, walletA),
 			awaitOutcome(walletA, "pending"), healNetwork(), awaitStates("A1 A1 A1 A1 A1").onCoin(unmintedCoin)),
 
+		newTrace("ballot_of_closed_round_refuses_mint", 5,
+			closeRound(allOf5).onCoin(unmintedCoin), query(allOf5, allOf5).onCoin(unmintedCoin),
+			expectStates("0/1 0/1 0/1 0/1 0/1").onCoin(unmintedCoin),
+			operate(actionStartWallet, walletA), operate(actionMint, walletA), awaitOutcome(walletA, "saved")),
+
 		newTrace("invalid_payment_gets_votes", 9,
 			// Five tokens are valid. Their votes would let the servers complete the transfer after A has given it up.
 			healNetwork(), operate(actionStartWallet, walletA), leakTokens(walletA).alteredOn(s5|s6|s7|s8),
