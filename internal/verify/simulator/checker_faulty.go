@@ -28,7 +28,7 @@ func (w *world) checkCoinMoves(id coin.ID) {
 	history := &w.checker.coins[getCoinIndex(id)]
 	initialCount, blockedFor := len(history.saved), time.Duration(0)
 	for elapsed := time.Duration(0); history.latest != nil && w.err == nil; elapsed += convergenceInterval {
-		if blockedFor += convergenceInterval; !w.needsFaultyServer(id) {
+		if blockedFor += convergenceInterval; !w.needsFaultyServer(id) && !w.isRejoinBlocked(id) {
 			blockedFor = 0
 		}
 		switch {
@@ -59,7 +59,7 @@ func (m *machine) canVote(id coin.ID) bool {
 }
 
 // needsFaultyServer reports whether a transfer of id is in a state that waits for the last server, whichever that is.
-// Either the fenced servers are too many for a tag to be excluded, or two tags may each have a fast quorum.
+// Either two tags may each have a fast quorum, or one may and has too few votes for the servers to complete it.
 func (w *world) needsFaultyServer(id coin.ID) bool {
 	size := w.layout.Size
 	var votes []tally
@@ -77,14 +77,32 @@ func (w *world) needsFaultyServer(id coin.ID) bool {
 			addToTally(&votes, tallyKey{record: getVotedRecord(&state.Report)}, m.index)
 		}
 	}
-	possibleCount := 0
+	possibleCount, needsPayee := 0, false
 	for _, t := range votes {
 		// Of the servers without that vote, one may lie, and the fenced ones may have forgotten it.
 		others := correct &^ t.servers
 		hiddenCount := min(1+countServers(others&fenced), getRollbackBound(size))
 		if int(size)-countServers(others)+hiddenCount >= getFastQuorum(size) {
 			possibleCount++
+			needsPayee = needsPayee || countServers(t.servers) < getQuorum(size)
 		}
 	}
-	return possibleCount > 0
+	return possibleCount > 1 || needsPayee
+}
+
+// isRejoinBlocked reports whether a fenced server lacks a recovery quorum without the faulty server and the one
+// holder of a newer record, whose word alone proves nothing. That takes the smallest fleet, of 5 servers.
+func (w *world) isRejoinBlocked(id coin.ID) bool {
+	size := w.layout.Size
+	return slices.ContainsFunc(w.machines, func(fenced *machine) bool {
+		state, holderCount := fenced.getState(id), 0
+		for _, m := range w.machines {
+			if !m.isFaulty() && m.getState(id).Record.Generation > state.Record.Generation {
+				holderCount++
+			}
+		}
+		otherPeerCount := int(size) - 2 - holderCount
+		return !fenced.isFaulty() && state.Fenced && !state.Rejoined && holderCount == 1 &&
+			otherPeerCount < int(size)-getQuorum(size)+getRollbackBound(size)
+	})
 }

@@ -130,6 +130,13 @@ func (f *faultyServer) lieToPeer(lie Lie, peer coin.ServerIndex, message wire.Pe
 	}
 }
 
+// noteSigningKey keeps the key in a heartbeat for receiver, before any change to that.
+func (f *faultyServer) noteSigningKey(receiver coin.ServerIndex, data []byte) {
+	if message, err := wire.ParsePeerMessage(data); err == nil {
+		f.world.machines[receiver].peerKeys[f.servers.First()] = message.(*wire.Heartbeat).MACKey
+	}
+}
+
 // buildEndorsement endorses every proposal of request, with valid MACs.
 func (f *faultyServer) buildEndorsement(exchange wire.Exchange, request *wire.Propose) *wire.Endorse {
 	endorsement := &wire.Endorse{Exchange: exchange}

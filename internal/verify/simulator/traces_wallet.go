@@ -64,14 +64,12 @@ func buildWalletTraces() []Schedule {
 			dropRequests(s0|s1|s2|s3), operate(actionStartWallet, walletA), operate(actionScan, walletA), awaitOutcome(walletA, "no quorum")),
 
 		newTrace("permit_refuses_mint", 5,
-			// The servers have no permit, so they ignore a valid signature.
+			// The servers ignore a valid signature: first without a permit, and then because its ballots are a round late.
 			closeRound(allOf5).onCoin(unmintedCoin), operate(actionStartWallet, walletA), operate(actionMint, walletA),
-			awaitOutcome(walletA, "pending"), healNetwork(), awaitStates("A1 A1 A1 A1 A1").onCoin(unmintedCoin)),
-
-		newTrace("ballot_of_closed_round_refuses_mint", 5,
-			closeRound(allOf5).onCoin(unmintedCoin), query(allOf5, allOf5).onCoin(unmintedCoin),
-			expectStates("0/1 0/1 0/1 0/1 0/1").onCoin(unmintedCoin),
-			operate(actionStartWallet, walletA), operate(actionMint, walletA), awaitOutcome(walletA, "saved")),
+			awaitOutcome(walletA, "pending"), hold(kindWalletRequest, allOf5, allOf5), allowQueries(allOf5),
+			awaitStates("0/1 0/1 0/1 0/1 0/1").onCoin(unmintedCoin), closeRound(allOf5).onCoin(unmintedCoin),
+			awaitStates("0/2 0/2 0/2 0/2 0/2").onCoin(unmintedCoin), healNetwork(), release(kindWalletRequest, allOf5),
+			awaitStates("A1 A1 A1 A1 A1").onCoin(unmintedCoin)),
 
 		newTrace("invalid_payment_gets_votes", 9,
 			// Five tokens are valid. Their votes would let the servers complete the transfer after A has given it up.
