@@ -13,7 +13,6 @@ In each row the deciding party sees the same state after both histories, and the
 | `last-holder-reverts-coin` | 24 servers lose a payment. | One corrupt server invents it. Nothing irreversible may follow from its word. | [The coin reverts](last-holder-reverts-coin.md) with an alert. If the payer has not spent it, the payee's repeated `receive` gets it back. |
 | `traceless-rollback-pays-twice` | An offline `send` with this key followed the snapshot. | None did, and the key is new. | [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
 | `k11-kill-after-release-repeats-mint` | The command was killed after its last write. | It exited, and the user mints again. | [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
-| `mint-retry-accepts-stale-counter` | A pending mint's votes were dropped, and the counter is an old copy. | One server's false vote was dropped, and the counter is current. | [Refusing an ID with a higher round](mint-retry-accepts-stale-counter.md) lets one server stop minting. The script depends on timing, so CI leaves it out. |
 | `k8-winner-reports-taken` | This wallet's ballots won, and a copy spent the coin. | A rival won and spent it. | Servers keep only the newest record. [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
 | `preview-calls-receivable-payment-invalid` | One spend token was altered, so `receive` saves the coin. | 13 were. `preview` reveals none, and sees only another root. | [A check before every `receive`](invalid-receive-moves-coin.md) costs each payment a round trip. |
 
@@ -21,8 +20,6 @@ The first script used to replace the data directory, which the witness now notic
 
 ## Fixes that do more harm
 
-- `k12-host-keeps-exported-seed`: the seed derives from the host's key. Moving the coins to a new seed during the restore would leave them without a backup, and a trial restore would drain an open account.
-- `mint-counter-needs-root`: the user [can neither open root's counter nor create its lock](root-mint-locks-out-linked-key.md). A counter or lock elsewhere would let root and the user sign one ID twice.
 - `k20-repair-with-13-servers`, `k20-payment-pending-with-13-servers`: a fix needs 13 tickets, and the coin passes on only 12 reachable servers.
 
 ## Waits whose fix changes the voting or recovery rules

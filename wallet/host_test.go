@@ -72,8 +72,8 @@ func TestHostKeepsItsWalletsApart(t *testing.T) {
 	_, err = bob.Payment(sent.ID)
 	requireError(t, err, wallet.ErrNotFound)
 
-	// A hosted wallet's backup is that of an ordinary wallet, and holds no other's coins.
-	requireHistoryAddsUp(t, restoreBackup(t, must(bob.Backup(wallet.BackupOptions{}))).Wallet, 2)
+	// An earlier release's export of a hosted wallet is an ordinary backup, and holds no other's coins.
+	requireHistoryAddsUp(t, restoreBackup(t, must(bob.ExportAccount())).Wallet, 2)
 }
 
 func countDescriptors() int {
