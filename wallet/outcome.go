@@ -79,6 +79,7 @@ func (c *call) buildTransferResult(stored operation.Result) TransferResult {
 		operation.StatusOpen: &result.Pending, operation.StatusGone: &result.Taken, operation.StatusInvalid: &result.Invalid,
 	}
 	for index, item := range stored.Coins {
+		//safeguard:replace bench-taken-coin-is-not-saved outcomes[item.Status] => outcomes[min(item.Status, operation.StatusSaved)]
 		result.Coins[index] = CoinOutcome{CoinID(item.Coin), outcomes[item.Status]}
 		*counts[item.Status]++
 		if item.NeedsID() {
