@@ -8,7 +8,7 @@ import (
 	"example.com/lodestone/wallet"
 )
 
-// Gap describes the latest return of a wallet to an earlier state, as by the system's restore of the application's files.
+// Gap describes the latest return of a wallet to an earlier state, as by the system's restore of its files.
 type Gap struct {
 	// RestoreID changes with each gap.
 	RestoreID string

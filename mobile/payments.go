@@ -17,7 +17,8 @@ type Balance struct {
 	Owned, Sent, Incoming int
 	// Suspect counts the coins in any of these states that are not known to pass on every server.
 	Suspect int
-	// Restored counts the owned coins that a forgotten payment may contain. They can be sent after [Wallet.RotateRestoredCoins].
+	// Restored counts the owned coins that a forgotten payment may contain.
+	// They can be sent after [Wallet.RotateRestoredCoins].
 	Restored int
 	// RestoreUnfinished means that the wallet is still searching for coins.
 	RestoreUnfinished bool

@@ -41,7 +41,8 @@ type Balance struct {
 	// Suspect counts the coins, in any state, that are not known to pass on every server.
 	Suspect int `json:"suspect"`
 	// Restored counts the owned coins that a payment may contain which the wallet has forgotten in a [Gap].
-	// No send takes them. A running wallet watches them for a claim, and [RotateRequest.Restored] makes them spendable.
+	// No send takes them. A running wallet watches them for a claim,
+	// and [RotateRequest.Restored] makes them spendable.
 	Restored int `json:"restored,omitempty"`
 	// RestoreUnfinished means that the counts may be wrong; see [ErrRestoreUnfinished].
 	RestoreUnfinished bool `json:"restore_unfinished,omitempty"`
@@ -51,7 +52,9 @@ type Balance struct {
 func (w *Wallet) Balance() Balance {
 	isRestoring := w.client.IsRestoring() // Read first, so that counts without the flag are complete.
 	counts := w.client.GetBalance()
-	return Balance{counts.Owned, counts.Sent, counts.Incoming, counts.Rotating, counts.Suspect, counts.Restored, isRestoring}
+	return Balance{
+		counts.Owned, counts.Sent, counts.Incoming, counts.Rotating, counts.Suspect, counts.Restored, isRestoring,
+	}
 }
 
 // Coin is one coin as the wallet last knew it.

@@ -78,7 +78,7 @@ func (w *Wallet) AcknowledgeGap(id RestoreID) error {
 	return w.syncAfter(convertError(w.client.AcknowledgeGap(id)))
 }
 
-// ConfirmMove states that the wallet's directory was moved on purpose: it is the newest copy, and no other will be used.
+// ConfirmMove states that the directory was moved on purpose: it is the newest copy, and no other will be used.
 // That durably takes back a gap with [GapCopy], except for its RestoreID. Any other gap stays.
 // The error to expect is [ErrNotMoved]. For a wallet of a [Host], it returns [ErrInvalidRequest].
 func (w *Wallet) ConfirmMove() error { return w.runOnOwnHost("ConfirmMove", w.host.ConfirmMove) }

@@ -25,7 +25,7 @@ func copyFiles(source string) string {
 	return directory
 }
 
-// revertFiles gives the files of directory the content of those in snapshot, within their inodes, as a snapshot of a disk does.
+// revertFiles writes the files in snapshot over those of directory, which keep their inodes.
 func revertFiles(directory, snapshot string) {
 	for _, entry := range must(os.ReadDir(snapshot)) {
 		content := must(os.ReadFile(filepath.Join(snapshot, entry.Name())))
@@ -105,7 +105,8 @@ func TestOnlyACopyOfTheDatabaseBeginsAGap(t *testing.T) {
 	w := createTestWallet(t, 2)
 	path, renamed := filepath.Join(w.directory, "wallet.db"), w.directory+"-renamed"
 	requireError(t, errors.Join(w.SetPassphrase("correct horse"), w.SetPassphrase(""), w.Close()), nil)
-	requireError(t, errors.Join(os.Chmod(path, 0o700), os.Link(path, path+".link"), os.Rename(w.directory, renamed)), nil)
+	requireError(t, errors.Join(os.Chmod(path, 0o700), os.Link(path, path+".link")), nil)
+	requireError(t, os.Rename(w.directory, renamed), nil)
 	w = openTestWallet(t, renamed)
 	requireGap(t, w.Wallet, "", false, 0)
 
@@ -140,7 +141,8 @@ func TestOlderCopyOnAPhoneFindsItsCoinsAndIsNoMove(t *testing.T) {
 	w, other := createTestWallet(t, 3), createTestWallet(t, 5)
 	older := w.takeSnapshot(t)
 	receivePayment(t, w.Wallet, sendCoins(t, other.Wallet, 5).Payment)
-	receivePayment(t, other.Wallet, must(w.Send(t.Context(), wallet.SendRequest{Coins: []wallet.CoinID{getFirstCoin(w.Wallet)}})).Payment)
+	request := wallet.SendRequest{Coins: []wallet.CoinID{getFirstCoin(w.Wallet)}}
+	receivePayment(t, other.Wallet, must(w.Send(t.Context(), request)).Payment)
 	phone := must(mobile.OpenWallet(older, ""))
 	defer func() { requireError(t, phone.Suspend(), nil) }()
 	waitUntil(t, "the restore has finished", func() bool { return !phone.GetBalance().RestoreUnfinished })
@@ -209,7 +211,8 @@ func TestUnexplainedSpendOfOneWalletIsAGapOfItsHost(t *testing.T) {
 	requireError(t, errors.Join(host.AcknowledgeGap(id), host.Close()), nil)
 	host = must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
 	requireError(t, must(host.CreateWallet(t.Context(), "newest")).RestoreErr(), wallet.ErrRestoreUnfinished)
-	requireEqual(t, "gap", host.Gap(), wallet.HostGap{Gap: wallet.Gap{RestoreID: id, Cause: wallet.GapUnexplainedTransfer}})
+	closed := wallet.Gap{RestoreID: id, Cause: wallet.GapUnexplainedTransfer}
+	requireEqual(t, "gap", host.Gap(), wallet.HostGap{Gap: closed})
 	requireError(t, receivePayment(t, shop.Wallet, sendCoins(t, must(host.Wallet("payee")), 1).Payment).Err(), nil)
 }
 
@@ -225,10 +228,12 @@ func TestOpeningCompletesTheGapsOfAnEarlierProcess(t *testing.T) {
 		directory := createDirectory()
 		host := createTestHost(t, directory)
 		must(host.CreateWallet(t.Context(), "bob"))
-		requireError(t, errors.Join(must(host.CreateWallet(t.Context(), "alice")).StoreEntry(test.entry), host.Close()), nil)
+		requireError(t, must(host.CreateWallet(t.Context(), "alice")).StoreEntry(test.entry), nil)
+		requireError(t, host.Close(), nil)
 		host = must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
 		requireGap(t, must(host.Wallet("alice")), test.cause, true, 0)
-		requireEqual(t, "gap", host.Gap(), wallet.HostGap{Gap: must(host.Wallet("alice")).Gap(), OpenCount: test.openCount})
+		expected := wallet.HostGap{Gap: must(host.Wallet("alice")).Gap(), OpenCount: test.openCount}
+		requireEqual(t, "gap", host.Gap(), expected)
 		requireError(t, host.Close(), nil)
 	}
 }
@@ -247,7 +252,8 @@ func TestWrongKeyFileHidesNoCopy(t *testing.T) {
 func TestMovedHostSearchesForNoWallet(t *testing.T) {
 	directory := createDirectory()
 	host := createTestHost(t, directory)
-	receivePayment(t, must(host.CreateWallet(t.Context(), "alice")), sendCoins(t, createTestWallet(t, 2).Wallet, 2).Payment)
+	payment := sendCoins(t, createTestWallet(t, 2).Wallet, 2).Payment
+	receivePayment(t, must(host.CreateWallet(t.Context(), "alice")), payment)
 	requireError(t, host.Close(), nil)
 	moved := must(wallet.OpenHost(t.Context(), copyFiles(directory), wallet.Options{}))
 	defer moved.Close()
@@ -255,8 +261,9 @@ func TestMovedHostSearchesForNoWallet(t *testing.T) {
 	requireEqual(t, "restored count", moved.Balance().Restored, 2)
 	requireError(t, moved.ConfirmMove(), nil)
 	requireGap(t, must(moved.CreateWallet(t.Context(), "carol")), "", false, 0)
-	balance := moved.Balance()
-	requireEqual(t, "sum of the restored, restoring and open counts", balance.Restored+balance.RestoringCount+moved.Gap().OpenCount, 0)
+	requireEqual(t, "restored count after the confirmation", moved.Balance().Restored, 0)
+	requireEqual(t, "restoring count", moved.Balance().RestoringCount, 0)
+	requireEqual(t, "open count", moved.Gap().OpenCount, 0)
 }
 
 func TestRunningWalletNoticesTheClaimOfARestoredCoin(t *testing.T) {

@@ -31,7 +31,8 @@ func TestRecoverWalletReplacesADamagedOne(t *testing.T) {
 	defer host.Close()
 	requireEqual(t, "damaged wallet count", len(host.ListDamagedWallets()), 0)
 	requireEqual(t, "wallet count", host.WalletCount(), 2)
-	receivePayment(t, must(host.Wallet("alice")), sendCoins(t, rotateRestoredCoins(t, must(host.Wallet("bob"))), 5).Payment)
+	bob := rotateRestoredCoins(t, must(host.Wallet("bob")))
+	receivePayment(t, must(host.Wallet("alice")), sendCoins(t, bob, 5).Payment)
 }
 
 func TestRecoveredWalletRepeatsItsKeyedSend(t *testing.T) {

@@ -98,8 +98,9 @@ func (h *Host) spreadGap() error {
 			return nil
 		}
 		*gap = gap.BuildNext(wallets[index].client.GetGap().RestoreID, ledger.CauseUnexplainedTransfer)
-		slog.Warn("the servers show a transfer that the wallet has no record of: it has returned to an earlier state, "+
-			"or a copy is in use; a restore will find the coins", "wallet", wallets[index].ID(), "restore_id", gap.RestoreID)
+		slog.Warn("the servers show a transfer that the wallet has no record of: "+
+			"it has returned to an earlier state, or a copy is in use; a restore will find the coins",
+			"wallet", wallets[index].ID(), "restore_id", gap.RestoreID)
 		for _, w := range wallets {
 			w.client.BeginGap(gap.RestoreID, gap.Cause)
 		}
@@ -157,7 +158,8 @@ func (h *Host) buildInitialEntries(isLost bool) []client.Entry {
 	case isLost:
 		return []client.Entry{ledger.BuildGapEntry(walletstore.GenerateRestoreID(), ledger.CauseRestore)}
 	default:
-		closed := client.Gap{RestoreID: cmp.Or(gap.RestoreID, walletstore.GenerateRestoreID()), Cause: ledger.CauseRestore}
+		id := cmp.Or(gap.RestoreID, walletstore.GenerateRestoreID())
+		closed := client.Gap{RestoreID: id, Cause: ledger.CauseRestore}
 		return []client.Entry{closed.BuildStateEntry(), {Kind: client.EntryRecreated}}
 	}
 }

@@ -39,7 +39,8 @@ func TestSendDuringARestoreNeverPaysWithSpentCoins(t *testing.T) {
 	receivePayment(t, restored, sendCoins(t, shop.Wallet, 1).Payment)
 	requireOutcomes(t, receivePayment(t, shop.Wallet, sendCoins(t, restored, 1).Payment), "[saved]")
 	requireError(t, restored.RestoreErr(), wallet.ErrRestoreUnfinished)
-	requireOutcomes(t, receivePayment(t, shop.Wallet, sendCoins(t, rotateRestoredCoins(t, restored), 2).Payment), "[saved saved]")
+	rotateRestoredCoins(t, restored)
+	requireOutcomes(t, receivePayment(t, shop.Wallet, sendCoins(t, restored, 2).Payment), "[saved saved]")
 }
 
 func TestRunningHostFindsTheCoinsOfRecreatedWallets(t *testing.T) {

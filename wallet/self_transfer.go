@@ -39,9 +39,9 @@ func (w *Wallet) Cancel(ctx context.Context, request CancelRequest) (TransferRes
 type RotateRequest struct {
 	// Coins must be owned, or have a pending rotate. If it is empty, every such coin that is not restored is rotated.
 	Coins []CoinID
-	// Restored is the user's consent to void the payments that the wallet has forgotten in a [Gap]. Coins may then name
-	// restored coins. Without Coins, the call first finishes an unfinished restore, and rotates exactly the restored coins.
-	// One that its payee has claimed first has [OutcomeTaken].
+	// Restored is the user's consent to void the payments that the wallet has forgotten in a [Gap].
+	// Coins may then name restored coins. Without Coins, the call first finishes an unfinished restore,
+	// and rotates exactly the restored coins. One that its payee has claimed first has [OutcomeTaken].
 	Restored bool
 	// IdempotencyKey is optional; see [MaxIdempotencyKeySize].
 	IdempotencyKey string

@@ -10,7 +10,8 @@ import (
 )
 
 func TestOnlyAQuorumOfLaterRecordsBeginsAGap(t *testing.T) {
-	for serverCount, expected := range map[coin.ServerIndex]GapCause{1: 0, 12: 0, 25: ledger.CauseUnexplainedTransfer} {
+	causes := map[coin.ServerIndex]GapCause{1: 0, 12: 0, 25: ledger.CauseUnexplainedTransfer}
+	for serverCount, expected := range causes {
 		f := startFakeFleet(t, 3)
 		editReport := func(server coin.ServerIndex, id coin.ID, report *quorum.Report) {
 			if id == 2 && server < serverCount {

@@ -1,19 +1,11 @@
 package vfs
 
-import (
-	"os"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 func (osFS) GetFileID(path string) (id FileID, err error) {
-	var status unix.Stat_t
-	if err := unix.Stat(path, &status); err != nil {
-		return id, &os.PathError{Op: "stat", Path: path, Err: err}
-	}
-	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(path, &fileSystem); err != nil {
-		return id, &os.PathError{Op: "statfs", Path: path, Err: err}
+	status, fileSystem, err := readFileStatus(path)
+	if err != nil {
+		return id, err
 	}
 	id.BirthTime = max(status.Btim.Nano(), 0)
 	// Other file systems may number their files anew at each mount.

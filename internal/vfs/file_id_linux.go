@@ -1,7 +1,6 @@
 package vfs
 
 import (
-	"os"
 	"runtime"
 	"time"
 
@@ -9,13 +8,9 @@ import (
 )
 
 func (osFS) GetFileID(path string) (id FileID, err error) {
-	var status unix.Stat_t
-	if err := unix.Stat(path, &status); err != nil {
-		return id, &os.PathError{Op: "stat", Path: path, Err: err}
-	}
-	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(path, &fileSystem); err != nil {
-		return id, &os.PathError{Op: "statfs", Path: path, Err: err}
+	status, fileSystem, err := readFileStatus(path)
+	if err != nil {
+		return id, err
 	}
 	switch uint32(fileSystem.Type) {
 	case unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC:

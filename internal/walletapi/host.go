@@ -30,6 +30,7 @@ func ServeHost(ctx context.Context, listener net.Listener, host *wallet.Host, to
 	s.metrics.addGauge("hosted_wallets", "Wallets of the host.", nil, host.WalletCount)
 	s.metrics.addGauge("damaged_wallets", "Hosted wallets that are refused because their stored data is damaged.", nil,
 		func() int { return len(host.ListDamagedWallets()) })
+	s.metrics.addOpenGapsGauge(func() int { return host.Gap().OpenCount })
 	return s.run(ctx, listener, listHostRoutes())
 }
 
@@ -52,7 +53,8 @@ func listAdministrationRoutes() []route {
 		{http.MethodGet, "/v1/host/balance", accessDaemon, nil, false, serveJSON((*call).getHostBalance)},
 		{http.MethodGet, "/v1/host/gap", accessDaemon, nil, false, serveJSON((*call).getHostGap)},
 		{http.MethodPost, "/v1/host/gap/acknowledge", accessDaemon, nil, false, serveJSON((*call).acknowledgeHostGap)},
-		{http.MethodPost, "/v1/host/rotate", accessDaemon, []string{timeoutParameter}, false, serveJSON((*call).rotateHostCoins)},
+		{http.MethodPost, "/v1/host/rotate", accessDaemon, []string{timeoutParameter}, false,
+			serveJSON((*call).rotateHostCoins)},
 	}
 }
 

@@ -64,6 +64,16 @@ func (m *metrics) addBalance(w *wallet.Wallet) {
 		m.addGauge("coins", "Coins in each state.", prometheus.Labels{"state": string(state)}, getCount)
 	}
 	m.addGauge("suspect_coins", "Coins that are not known to pass on all 25 servers.", nil, func() int { return w.Balance().Suspect })
+	m.addOpenGapsGauge(func() int {
+		if w.Gap().IsOpen {
+			return 1
+		}
+		return 0
+	})
+}
+
+func (m *metrics) addOpenGapsGauge(getCount func() int) {
+	m.addGauge("open_gaps", "Wallets that may have forgotten operations, and refuse unknown keys.", nil, getCount)
 }
 
 func (c *call) serveMetrics() error {

@@ -243,7 +243,7 @@ func readKeyFile(config *Config) (Key, error) {
 // Open locks the directory, migrates one of an earlier release, and returns its Database. The
 // errors to expect are [ErrNotExist], [vfs.ErrLocked], [ErrPassphraseRequired],
 // [ErrWrongPassphrase] and [ErrCorrupt]; none of them changes a file.
-// If the database is a copy, each wallet gets a gap, and the keys of the payments that are known to be lost are refused.
+// If the database is a copy, each wallet gets a gap, and the keys that are known to be lost are refused.
 func Open(ctx context.Context, config Config) (*Database, error) {
 	key, err := readKeyFile(&config)
 	if err != nil {

@@ -58,14 +58,15 @@
 //   - Entry kind: 1 intent, 2 saved, 3 rejected, 4 sent, 5 spent, 6 unconfirmed servers, 7 checked, 8 adopted from a
 //     copy or a scan, 9 recreated from a backup, 10 restore progress, 11 restored, 12 server recovery with its horizon
 //     as the stamp, 13 audit due at the stamp, 14 gap with its restore ID as the reference and its cause as the stamp,
-//     15 gap state, whose stamp also has the flags 256 open, 512 open before, 1024 restoring before; 16 move confirmed.
-//     The causes are 1 restore, 2 older copy, 3 copy, 4 unexplained transfer, 5 move. In kind 7, a stamp is an incarnation number that only the server itself
+//     15 gap state, whose stamp also has the flags 256 open, 512 open before, 1024 restoring before;
+//     16 move confirmed. The causes are 1 restore, 2 older copy, 3 copy, 4 unexplained transfer, 5 move.
+//     In kind 7, a stamp is an incarnation number that only the server itself
 //     has stated, and the reference is the epoch of that reply.
 //
 //   - Entry flags: 1 unconfirmed server set varint; 2 reference varint; 4 token count byte and 16 bytes each; 8 mint
 //     signature, 64 bytes; 16 server byte and incarnation count varint; 32 memo, 8 bytes; 64 stamp varint; 128 repair
-//     stamp and repaired server set, varints. These have no field: 256 the coin is restored; 512 it is restored until a
-//     move is confirmed; 1024 the memo derives from an idempotency key
+//     stamp and repaired server set, varints. These have no field: 256 the coin is restored; 512 it is restored until
+//     a move is confirmed; 1024 the memo derives from an idempotency key
 //
 //   - Operation kind: 1 send, 2 receive, 3 mint, 4 cancel, 5 rotate, 6 repair, 7 restore, 8 spent by a copy
 //

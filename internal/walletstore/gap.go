@@ -11,7 +11,8 @@ import (
 	"example.com/lodestone/internal/vfs"
 )
 
-// Gap is the latest gap of a whole directory. Each wallet's ledger has its own copy, and a new wallet of a host gets this one.
+// Gap is the latest gap of a whole directory.
+// Each wallet's ledger has its own copy, and a new wallet of a host gets this one.
 type Gap struct {
 	RestoreID client.RestoreID `json:"restore_id"`
 	Cause     client.GapCause  `json:"cause"`

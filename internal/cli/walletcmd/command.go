@@ -29,7 +29,8 @@ func NewCommand() *cobra.Command {
 	addSection(group, "Contents:", newBalanceCommand(), newListCommand(), newHistoryCommand())
 	addSection(group, "Health:", newCheckCommand(), newRepairCommand(), newRotateCommand())
 	addSection(group, "Setup and backup:", newInitCommand(), newPassphraseCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand())
-	addSection(group, "After a restore or a move:", newGapCommand(), newAcknowledgeGapCommand(), newConfirmMoveCommand())
+	addSection(group, "After a restore or a move:",
+		newGapCommand(), newAcknowledgeGapCommand(), newConfirmMoveCommand())
 	addSection(group, "Applications:", newServeCommand(), newCloseAccountCommand())
 	addClosedAccountFlags(group)
 	return group

@@ -66,11 +66,11 @@ func newListCommand() *cobra.Command {
 			return cli.PrintResult(command, page, func(text *bytes.Buffer) {
 				rows := []string{"COIN\tGENERATION\tSTATE\tSUSPECT SERVERS"}
 				for _, item := range page.Coins {
-					state := item.State
+					state, servers := item.State, formatServers(item.SuspectServers)
 					if item.IsRestored {
 						state += ", restored"
 					}
-					rows = append(rows, fmt.Sprintf("%d\t%d\t%s\t%s", item.ID, item.Generation, state, formatServers(item.SuspectServers)))
+					rows = append(rows, fmt.Sprintf("%d\t%d\t%s\t%s", item.ID, item.Generation, state, servers))
 				}
 				writeTable(text, rows)
 				if page.Next != 0 {

@@ -23,7 +23,7 @@ const (
 var gapCauseTexts = map[wallet.GapCause]string{
 	wallet.GapRestore:             "the wallet was restored",
 	wallet.GapOlderCopy:           "the wallet is an older copy",
-	wallet.GapCopy:                "the directory is a copy; if it is the newest and only one, run 'lodestone wallet confirm-move'",
+	wallet.GapCopy:                "the directory is a copy; if it is the newest and only one, run 'confirm-move'",
 	wallet.GapUnexplainedTransfer: "the servers showed a transfer that the wallet has no record of",
 	wallet.GapMove:                "the directory was moved",
 }
@@ -82,7 +82,9 @@ func newGapCommand() *cobra.Command {
 have forgotten by returning to an earlier state. It asks no server.`,
 		Example: "  lodestone wallet gap --json",
 		Args:    cobra.NoArgs,
-		RunE:    mapErrors(func(command *cobra.Command, _ []string) error { return changeAndPrintGap(command, false, nil) }),
+		RunE: mapErrors(func(command *cobra.Command, _ []string) error {
+			return changeAndPrintGap(command, false, nil)
+		}),
 	}
 }
 
@@ -100,7 +102,8 @@ program will repeat a send or mint from before the gap, since such a repeat woul
 			if err := id.UnmarshalText([]byte(arguments[0])); err != nil {
 				return buildUsageError("%w", err)
 			}
-			if err := cli.Confirm(command, "Close the gap? A repeat of a forgotten send or mint then pays again."); err != nil {
+			err := cli.Confirm(command, "Close the gap? A repeat of a forgotten send or mint then pays again.")
+			if err != nil {
 				return err
 			}
 			return changeAndPrintGap(command, false, func(opened gapOwner) error { return opened.AcknowledgeGap(id) })
@@ -119,7 +122,7 @@ used. Otherwise a copy has a gap, and its coins must be rotated before they can 
 		Example: "  lodestone wallet confirm-move --dir /mnt/new/payer",
 		Args:    cobra.NoArgs,
 		RunE: mapErrors(func(command *cobra.Command, _ []string) error {
-			err := cli.Confirm(command, "Is this the newest and only copy? An older one would void payments or pay twice.")
+			err := cli.Confirm(command, "Is this the newest and only copy? An older one can void or repeat payments.")
 			if err != nil {
 				return err
 			}
@@ -141,7 +144,7 @@ func addRestoredCoinsAdvice(err error) error {
 // rotateHostCoins is 'rotate --restored' for a host.
 func rotateHostCoins(command *cobra.Command, _ []string, host *wallet.Host) error {
 	if command.Flags().Changed(coinsFlag) || command.Flags().Changed(idempotencyKeyFlag) {
-		return buildUsageError("the directory holds a host, which takes neither --%s nor --%s", coinsFlag, idempotencyKeyFlag)
+		return buildUsageError("a host takes neither --%s nor --%s", coinsFlag, idempotencyKeyFlag)
 	}
 	if err := cli.Confirm(command, rotateRestoredPrompt); err != nil {
 		return err

@@ -77,7 +77,7 @@ func runRestore(command *cobra.Command, arguments []string) (err error) {
 		fmt.Fprintf(text, "Restored the wallet in %s: %s added from the servers, %d removed as spent.\n",
 			directory, formatCoinCount(report.Found), report.Removed)
 		writeBalance(text, report.Balance)
-		text.WriteString("A payment made after the backup stays claimable until you run " + rotateRestoredCommand + ".\n")
+		fmt.Fprintf(text, "A payment made after the backup stays claimable until you run %s.\n", rotateRestoredCommand)
 	})
 }
 

@@ -82,8 +82,9 @@ same seed: if the seed or a backup has leaked, send the coins to a new wallet in
 
 --restored rotates the restored coins instead, also those of a whole host. That makes them
 spendable, and voids each unclaimed payment that the wallet has forgotten.`,
-		Example: "  lodestone wallet rotate\n  lodestone wallet rotate --coins 17\n  lodestone wallet rotate --restored",
-		Args:    cobra.NoArgs,
+		Example: "  lodestone wallet rotate\n  lodestone wallet rotate --coins 17\n" +
+			"  lodestone wallet rotate --restored",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if request.Restored && isHost(command) {
 				return runWithHost(rotateHostCoins)(command, arguments)
@@ -93,7 +94,8 @@ spendable, and voids each unclaimed payment that the wallet has forgotten.`,
 			})(command, arguments)
 		},
 	}
-	command.Flags().BoolVar(&request.Restored, restoredFlag, false, "rotate the restored coins, which voids forgotten payments")
+	command.Flags().BoolVar(&request.Restored, restoredFlag, false,
+		"rotate the restored coins, which voids forgotten payments")
 	addCoinsFlag(command, "rotate only the coins with these `IDs`")
 	addIdempotencyKeyFlag(command)
 	addTimeoutFlag(command)

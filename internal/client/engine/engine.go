@@ -118,6 +118,7 @@ func (e *Engine) Commit(entries []ledger.Entry, then func()) {
 			held, _ := e.Ledger.GetHolding(entry.Version.Coin)
 			entry.HeldGeneration = held.Generation
 		}
+		//safeguard:drop unexplained-transfer-begins-gap
 		evidence = max(evidence, e.Ledger.FindEvidence(entry))
 		if entry.Kind == ledger.EntrySaved || entry.Kind == ledger.EntryAdopted {
 			entry.Mark = e.Ledger.FindMark(entry)

@@ -140,7 +140,7 @@ func (g Gap) CheckMove() error {
 	if g.Cause != CauseOlderCopy && !g.IsUnexplained() {
 		return nil
 	}
-	return fmt.Errorf("%w: the wallet is known to have forgotten operations, so gap %s stays", ErrNotMoved, g.RestoreID)
+	return fmt.Errorf("%w: the wallet has forgotten operations, so gap %s stays", ErrNotMoved, g.RestoreID)
 }
 
 // BuildMoveConfirmation returns the entry, if any, that takes back a gap with CauseCopy.

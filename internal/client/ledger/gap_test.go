@@ -50,7 +50,8 @@ func TestEvidenceAndMarkOfEachChangeOfOwner(t *testing.T) {
 		"rotate after the gap's search": {[]Entry{held, gap, finish}, adopted, EvidenceNewGap, MarkRestored},
 	} {
 		l := buildLedger(test.earlier...)
-		if evidence, mark := l.FindEvidence(&test.entry), l.FindMark(&test.entry); evidence != test.evidence || mark != test.mark {
+		evidence, mark := l.FindEvidence(&test.entry), l.FindMark(&test.entry)
+		if evidence != test.evidence || mark != test.mark {
 			t.Errorf("%s: evidence %d and mark %d, expected %d and %d", name, evidence, mark, test.evidence, test.mark)
 		}
 	}
@@ -72,7 +73,8 @@ func TestConfirmedMoveTakesBackOnlyTheLatestCopy(t *testing.T) {
 	for index, entries := range [][]Entry{{held, first, first}, {held, first, second}} {
 		l := buildLedger(entries...)
 		l.Apply(&l.BuildMoveConfirmation()[0])
-		if hasGap := index == 1; l.GetGap().IsOpen != hasGap || l.IsRestoring() != hasGap || l.IsRestored(1) != hasGap {
+		hasGap := index == 1
+		if l.GetGap().IsOpen != hasGap || l.IsRestoring() != hasGap || l.IsRestored(1) != hasGap {
 			t.Errorf("sequence %d ends with gap %+v and %d restored coins", index, l.GetGap(), l.CountRestored())
 		}
 	}

@@ -53,7 +53,7 @@ func TestGetEntriesRestoresStateAndBalanceMatchesHoldings(t *testing.T) {
 				t.Fatalf("seed %d, step %d: restored holdings %v, expected %v", seed, step, restored.GetHoldings(), original.GetHoldings())
 			}
 			if restored.GetGap() != original.GetGap() {
-				t.Fatalf("seed %d, step %d: restored gap %+v, expected %+v", seed, step, restored.GetGap(), original.GetGap())
+				t.Fatalf("seed %d, step %d: gap %+v, expected %+v", seed, step, restored.GetGap(), original.GetGap())
 			}
 			counts, restoredCount := map[HoldingState]int{}, 0
 			for _, held := range original.GetHoldings() {
@@ -62,7 +62,10 @@ func TestGetEntriesRestoresStateAndBalanceMatchesHoldings(t *testing.T) {
 					restoredCount++
 				}
 			}
-			expected := Balance{counts[StateOwned], counts[StateSent], counts[StateIncoming], counts[StateRotating], len(original.unconfirmedServers), restoredCount}
+			expected := Balance{
+				counts[StateOwned], counts[StateSent], counts[StateIncoming], counts[StateRotating],
+				len(original.unconfirmedServers), restoredCount,
+			}
 			if balance := original.GetBalance(); balance != expected || len(original.listOwnedByAge()) != expected.Owned {
 				t.Fatalf("seed %d, step %d: balance %+v with order %v, expected %+v", seed, step, balance, original.order, expected)
 			}

@@ -68,7 +68,8 @@ func (l *Ledger) FindMark(entry *Entry) Mark {
 	if entry.Kind == EntryAdopted || entry.Mark != MarkNone {
 		return MarkRestored
 	}
-	if intent := l.intents[coin.Version{Coin: entry.Version.Coin, Generation: entry.Version.Generation - 1}]; intent != nil {
+	spent := coin.Version{Coin: entry.Version.Coin, Generation: entry.Version.Generation - 1}
+	if intent := l.intents[spent]; intent != nil {
 		return intent.Mark
 	}
 	return MarkNone

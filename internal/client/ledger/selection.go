@@ -34,6 +34,7 @@ func (l *Ledger) SelectHeldCoins(ids []coin.ID) ([]coin.Version, error) {
 // SelectOwnedCoins returns a copy of ids or, if ids is nil, the count newest owned coins
 // that are neither restored nor undecided. The caller must mark the coins as sent.
 func (l *Ledger) SelectOwnedCoins(ids []coin.ID, count int) ([]coin.ID, error) {
+	//safeguard:drop send-takes-no-restored-coin
 	if err := l.checkNotRestored(ids, count); err != nil {
 		return nil, err
 	}

@@ -86,7 +86,7 @@ func (c *checker) checkSingleSaver(a *wallet, entries []client.Entry) {
 	}
 }
 
-// checkGapIsReal requires that a begins a gap only after it has returned to a backup, a copy has run, or an AN has leaked.
+// checkGapIsReal requires that a begins a gap only after a return to a backup, the run of a copy, or a leak.
 func (c *checker) checkGapIsReal(a *wallet, entries []client.Entry) {
 	hasGap := slices.ContainsFunc(entries, func(entry client.Entry) bool { return entry.Kind == ledger.EntryGap })
 	if hasGap && !slices.Contains(c.world.needsManualRepair[:], true) {

@@ -247,7 +247,7 @@ class ApiTest(unittest.TestCase):
             self.assertEqual(response.status, 200)
         metrics = self.get_metrics(daemon)
         expected = {'coins{state="owned"}': 2, 'coins{state="sent"}': 1, 'requests_total{code="ok",route="/v1/send"}': 1,
-                    'requests_total{code="insufficient_coins",route="/v1/send"}': 1}
+                    'requests_total{code="insufficient_coins",route="/v1/send"}': 1, "open_gaps": 0}
         self.assertEqual({name: metrics[name] for name in expected}, expected)
         self.require_error(daemon.request("GET", "/metrics", headers={"Authorization": None}), 401, "unauthorized")
         self.require_error(daemon.request("GET", "/v1/balance", headers={"Authorization": f"Bearer {daemon.metrics_token}"}), 401, "unauthorized")
@@ -376,6 +376,7 @@ class ApiTest(unittest.TestCase):
         self.require_error(alice.post("/v1/gap/acknowledge", {"restore_id": "17"}), 400, "invalid_request")
         self.assertFalse(self.require_success(alice.post("/v1/gap/acknowledge", {"restore_id": restore_id}))["is_open"])
         self.assertEqual(self.require_success(host.get("/v1/host/gap"))["open_count"], 2)
+        self.assertEqual(self.get_metrics(host)["open_gaps"], 2)
         closed = self.require_success(host.post("/v1/host/gap/acknowledge", {"restore_id": restore_id}))
         self.assertEqual(closed, gap | {"is_open": False, "open_count": 0})
         self.require_error(alice.post("/v1/send", {"count": 1}), 409, "restored_coins", "POST /v1/rotate")
