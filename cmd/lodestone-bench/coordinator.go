@@ -47,7 +47,7 @@ func (f *planFlags) register(command *cobra.Command) {
 	flags.BoolVar(&f.plan.SkipAudit, "skip-audit", false, "omit the final audit; the verdict is then at best INCOMPLETE")
 	flags.IntVar(&f.plan.RepeatCount, "repeat", 1, "run prelude, load and checks this many times on the same fleet, with one numbered report each")
 	flags.IntVar(&f.plan.PreludeWindow, "prelude-window", 0,
-		"prelude payments of hosts in progress, or groups of 16 coins (default 1024, plus 40 per millisecond of rtt_ms)")
+		"prelude payments of hosts, or groups of 16 coins, in progress (default 1024, plus 40 per ms of rtt_ms)")
 	flags.DurationVar(&f.plan.HealTimeout, "heal-timeout", time.Minute, "how long the final checks wait without progress")
 	flags.IntSliceVar(&f.plan.ProfiledServers, "profile-servers", nil, "servers that write a CPU profile")
 	flags.IntSliceVar(&f.plan.ProfiledShards, "profile-shards", nil, "wallet shards that write a CPU profile")

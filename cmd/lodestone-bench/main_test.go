@@ -39,7 +39,8 @@ func runCommand(t *testing.T, arguments ...string) (string, error) {
 	return string(output), err
 }
 
-// runWorkload runs testdata/every-fault.json after change, on two shards, and expects it to pass, also from its record.
+// runWorkload runs testdata/every-fault.json after change, on two shards, and expects it to pass, also from
+// its record.
 func runWorkload(t *testing.T, change func(*workload.Workload)) (r *report.Report, page string) {
 	directory := t.TempDir()
 	w, err := workload.Load("testdata/every-fault.json")
@@ -102,7 +103,8 @@ func TestRunWithSleepingWalletsAndAColdVolume(t *testing.T) {
 			*r.QuietP50, r.CheckCounts["reported_saves"])
 	}
 	if startedAt := r.Servers[7].Starts[0].At; startedAt < 4 || *r.TableLoadSeconds < 1.5 {
-		t.Errorf("server 7 started at %v s and loaded for %v s, expected at least 4 and 1.5", startedAt, *r.TableLoadSeconds)
+		t.Errorf("server 7 started at %v s and loaded for %v s, expected at least 4 and 1.5", startedAt,
+			*r.TableLoadSeconds)
 	}
 }
 
@@ -122,7 +124,8 @@ func TestRunWithHosts(t *testing.T) {
 	}
 	saveCount := r.CheckCounts["reported_saves"]
 	if saveCount < int64(110+r.Payments) || r.CheckCounts["saved_without_quorum"] != 0 {
-		t.Errorf("hosts reported %d saves, expected all, and those of %d payments and the prelude", saveCount, r.Payments)
+		t.Errorf("hosts reported %d saves, expected all, and those of %d payments and the prelude", saveCount,
+			r.Payments)
 	}
 	if *r.QuietP50 < 40 || r.Datagrams == 0 {
 		t.Errorf("quiet_p50_ms is %v with %d datagrams, expected at least the region's 40", *r.QuietP50, r.Datagrams)
@@ -131,7 +134,8 @@ func TestRunWithHosts(t *testing.T) {
 
 func checkReport(t *testing.T, r *report.Report) {
 	// The wipe fractures every coin, and each fix takes at least 13 tickets.
-	if !r.Passed || r.FracturedCoins != r.Workload.Coins || r.HealedByFix == 0 || r.TicketsIssued < 13 || r.HealSeconds == nil || r.Payments == 0 || r.FailedTransfers != 0 {
+	if !r.Passed || r.FracturedCoins != r.Workload.Coins || r.HealedByFix == 0 || r.TicketsIssued < 13 ||
+		r.HealSeconds == nil || r.Payments == 0 || r.FailedTransfers != 0 {
 		t.Fatal("unexpected report")
 	}
 	if *r.ConfirmedSeconds < *r.HealSeconds || *r.ConfirmedSeconds == math.MaxFloat64 {

@@ -34,7 +34,8 @@ const (
 	defaultServerNiceness = 10
 )
 
-// localRun runs the coordinator and the server and host roles in this process, and each wallet shard in a process of its own.
+// localRun runs the coordinator and the server and host roles in this process, and each wallet shard in a
+// process of its own.
 type localRun struct {
 	planFlags
 	directory, outputDirectory, recordDirectory string

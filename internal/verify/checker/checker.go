@@ -194,7 +194,8 @@ func (c *Checker) beginPhase(e *Event) {
 			requiredCount = lockQuorumSize
 		}
 		start := e.Details.StartAt
-		c.outages.Store(&outageLists{findOutages(c.faults, start, requiredCount), findOutages(c.faults, start, quorumSize)})
+		c.outages.Store(&outageLists{findOutages(c.faults, start, requiredCount),
+			findOutages(c.faults, start, quorumSize)})
 		c.hasUnauditedLoad = true
 	case "audit":
 		for index := range c.coins {

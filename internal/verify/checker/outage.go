@@ -72,7 +72,9 @@ func findOutages(faults []fault, loadStart Microseconds, requiredCount int) (out
 }
 
 func isWithinOutage(outages []interval, start, end Microseconds) bool {
-	return slices.ContainsFunc(outages, func(outage interval) bool { return outage.start <= start && end < outage.end })
+	return slices.ContainsFunc(outages, func(outage interval) bool {
+		return outage.start <= start && end < outage.end
+	})
 }
 
 // checkOutage checks that the save or accepted fix e, first sent at sentAt, did not happen entirely within an outage.
@@ -84,6 +86,7 @@ func (c *Checker) checkOutage(e *Event, id uint32, sentAt Microseconds, mayBeEar
 	}
 	if len(outages) > 0 && c.isViolated(RuleProgressDuringOutage, !isWithinOutage(outages, sentAt, e.Time)) {
 		c.addViolation(RuleProgressDuringOutage, e.Time,
-			"wallet %d saved or fixed coin %d, first sent at t=%d, with too few servers reachable", e.Wallet, id, sentAt)
+			"wallet %d saved or fixed coin %d, first sent at t=%d, with too few servers reachable",
+			e.Wallet, id, sentAt)
 	}
 }

@@ -397,7 +397,8 @@ func TestAuditEventOfSeveralServers(t *testing.T) {
 			before(b)
 			b.addPhase("audit")
 			b.addHolding(payer, 1, "spendable")
-			b.addReply(0, "check", 1, fields{"type": "audit", "other_servers": otherServers}, buildReport(1, initialTag))
+			b.addReply(0, "check", 1, fields{"type": "audit", "other_servers": otherServers},
+				buildReport(1, initialTag))
 		}}
 	}
 	showLaterRecord := func(b *recordBuilder) {

@@ -21,7 +21,8 @@ const (
 	kindRecord
 )
 
-// attestationSet holds the servers that attested a claim in one epoch: by their record, or by a vote or lock of one round.
+// attestationSet holds the servers that attested a claim in one epoch: by their record, or by a vote or lock
+// of one round.
 type attestationSet struct {
 	epoch Digest
 	kind  attestationKind
@@ -90,7 +91,8 @@ func (s *coinState) addEvidence(e *Event, index int) {
 		case report.Generation+1 == c.generation && report.Vote == c.tag:
 			c.addAttestation(e.Server, attestationSet{epoch: e.Epoch, round: report.Round}, !report.VoteLacksNumber)
 			if report.HasLock {
-				c.addAttestation(e.Server, attestationSet{epoch: e.Epoch, kind: kindLock, round: report.LockRound}, false)
+				c.addAttestation(e.Server, attestationSet{epoch: e.Epoch, kind: kindLock, round: report.LockRound},
+					false)
 			}
 		}
 	}
@@ -125,7 +127,8 @@ func (c *claim) addAttestation(server int, key attestationSet, hasNumber bool) {
 func (h *coinHistory) findProof(wallet int, generation uint32, hasLocks bool) (*claim, *attestationSet) {
 	for _, c := range h.claims {
 		for index := range c.attestations {
-			if set := &c.attestations[index]; c.wallet == wallet && c.generation == generation && c.isFinal(set, hasLocks) {
+			set := &c.attestations[index]
+			if c.wallet == wallet && c.generation == generation && c.isFinal(set, hasLocks) {
 				return c, set
 			}
 		}
@@ -173,7 +176,8 @@ func (c *Checker) checkSave(e *Event, generation uint32, state *coinState) {
 	}
 	history.claims = nil
 	if c.isViolated(RuleSaveWithoutQuorum, proof != nil) {
-		c.addViolation(RuleSaveWithoutQuorum, e.Time, "wallet %d saved generation %d of coin %d without %d records, %d votes or %d locks",
+		c.addViolation(RuleSaveWithoutQuorum, e.Time,
+			"wallet %d saved generation %d of coin %d without %d records, %d votes or %d locks",
 			e.Wallet, generation, state.id, quorumSize, fastQuorumSize, lockQuorumSize)
 		return
 	}

@@ -131,7 +131,9 @@ func (a *finalAudit) askAllServers(ctx context.Context, roots []checker.Tag, bui
 				event.OtherServers, replies[other] = event.OtherServers|1<<other, nil
 			}
 		}
-		a.recorder.Observe(event, func(e *record.Event) { e.SetReply(buildRequest(coin.ServerIndex(server)), reply, sentAt) })
+		a.recorder.Observe(event, func(e *record.Event) {
+			e.SetReply(buildRequest(coin.ServerIndex(server)), reply, sentAt)
+		})
 	}
 }
 

@@ -34,7 +34,9 @@ type Transfer struct {
 
 // TransferCoins casts the ballots of transfers, which are ascending, uncontested and at most wire.MaxRequestCoins.
 // It records the saves, and returns each payee's entry for its coin. It fails without 19 votes after timeout.
-func (a *Auditor) TransferCoins(ctx context.Context, transfers []Transfer, timeout time.Duration) ([]client.Entry, error) {
+func (a *Auditor) TransferCoins(
+	ctx context.Context, transfers []Transfer, timeout time.Duration,
+) ([]client.Entry, error) {
 	requests, saves := a.buildBallots(transfers)
 	sentAt, deadline := a.recorder.GetTime(), time.Now().Add(timeout)
 	var voters quorum.Set
@@ -83,7 +85,8 @@ func (a *Auditor) buildBallots(transfers []Transfer) (requests [coin.MaxServers]
 	var tree coin.Tree
 	var tokens [coin.MaxServers]coin.SpendToken
 	for index, transfer := range transfers {
-		payer, payee, created := w.DeriveWalletSeed(transfer.Payer), w.DeriveWalletSeed(transfer.Payee), transfer.Spent.Next()
+		payer, payee := w.DeriveWalletSeed(transfer.Payer), w.DeriveWalletSeed(transfer.Payee)
+		created := transfer.Spent.Next()
 		memo := coin.NewLabeler(payee.DeriveFindKey()).BuildMemo(created.Coin, rand.Uint64())
 		payee.SetTenure(&memo, created, coin.Tenure{IsExact: true})
 		spent[index] = transfer.Spent
@@ -119,7 +122,8 @@ func (a *Auditor) inspectRecords(ctx context.Context, ids []coin.ID, servers quo
 			return a.inspectCoins(ctx, coin.ServerIndex(server), ids, transferTimeout)
 		})
 		for server, reply := range replies {
-			if reply != nil && !slices.ContainsFunc(reply.Reports, func(report quorum.Report) bool { return report.HasVote }) {
+			if reply != nil &&
+				!slices.ContainsFunc(reply.Reports, func(report quorum.Report) bool { return report.HasVote }) {
 				servers = servers.Without(coin.ServerIndex(server))
 			}
 		}

@@ -10,7 +10,8 @@ import (
 // confirmationWorkerCount is the number of concurrent calls of the isConfirmed of AskOwners.
 const confirmationWorkerCount = 4
 
-// AskOwners calls isConfirmed, concurrently, for the healed coins whose online owners have not shown that they know it.
+// AskOwners calls isConfirmed, concurrently, for the healed coins whose online owners have not shown that
+// they know it.
 // It forgets all but the latest maxCount coins that it has not asked about before, and all but the earliest
 // maxCount of the others. Its calls must not be concurrent.
 func (t *Tracker) AskOwners(maxCount int, isConfirmed func(wallet int, id coin.ID) bool) {

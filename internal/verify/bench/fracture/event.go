@@ -55,7 +55,8 @@ func (t *Tracker) observeReport(e reply, index int, state *coinState, report *ch
 	switch {
 	case report.IsFenced:
 		return
-	case hasVote && !report.VoteLacksNumber && report.Generation+1 == state.generation && getTagPrefix(report.Vote) == state.tagPrefix,
+	case hasVote && !report.VoteLacksNumber && report.Generation+1 == state.generation &&
+		getTagPrefix(report.Vote) == state.tagPrefix,
 		holdsRecord && report.HasNumber:
 		t.markPassing(e, index, state)
 	case holdsRecord && !hasVote:

@@ -10,7 +10,8 @@ import (
 	"example.com/lodestone/internal/verify/checker"
 )
 
-// maxSkippedPerCoin bounds the coins of offline wallets that one call of ListNextCoins passes, for each that it may list.
+// maxSkippedPerCoin bounds the coins of offline wallets that one call of ListNextCoins passes, for each that
+// it may list.
 const maxSkippedPerCoin = 64
 
 // inspectionQueue holds the indexes of the coins that one server may lack. Its mutex is acquired after a stripe's.

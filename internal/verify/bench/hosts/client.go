@@ -111,7 +111,8 @@ func (c *Client) Send(ctx context.Context, wallet int, key string, ids []coin.ID
 // Receive presents payment to wallet. An Error may come with outcomes.
 func (c *Client) Receive(ctx context.Context, wallet int, key, payment string) ([]CoinOutcome, *Error) {
 	var response transferResult
-	err := c.call(ctx, http.MethodPost, c.buildURL(wallet, "receive"), key, map[string]any{"payment": payment}, &response)
+	body := map[string]any{"payment": payment}
+	err := c.call(ctx, http.MethodPost, c.buildURL(wallet, "receive"), key, body, &response)
 	if err != nil {
 		return err.Result.Coins, err
 	}
@@ -152,7 +153,9 @@ func (c *Client) call(ctx context.Context, method, url, key string, body, result
 	return nil
 }
 
-func (c *Client) exchange(ctx context.Context, method, url, key string, body any) (status int, text []byte, err error) {
+func (c *Client) exchange(
+	ctx context.Context, method, url, key string, body any,
+) (status int, text []byte, err error) {
 	if body != nil {
 		text, err = json.Marshal(body)
 	}

@@ -64,7 +64,8 @@ func (s *supervisor) startProcess() error {
 		defer cancel()
 		_ = command.Wait()
 		if !p.isKilled.Load() {
-			s.fail(fmt.Errorf("the host process ended by itself with %v; see %s", command.ProcessState, s.logFile.Name()))
+			s.fail(fmt.Errorf("the host process ended by itself with %v; see %s", command.ProcessState,
+				s.logFile.Name()))
 		}
 	}()
 	go func() {

@@ -4,7 +4,8 @@
 // command, and runs it when its name is [ProgramName], so that a run needs one file and tests one build.
 // The servers apply the workload's network to a host's packets.
 //
-// kill_wallets sends SIGKILL to its fraction of the hosts, rounded up. Their unsynced writes survive in the page cache.
+// kill_wallets sends SIGKILL to its fraction of the hosts, rounded up. Their unsynced writes survive in the
+// page cache.
 package hosts
 
 import (
@@ -67,7 +68,8 @@ func RunRole(ctx context.Context, address string, options Options) error {
 func (s *supervisor) RunPhase(ctx context.Context, phase control.Phase, start time.Time) (*control.Result, error) {
 	switch phase.Name {
 	case control.PhaseSeed:
-		if err := errors.Join(os.RemoveAll(s.directory), seedDirectory(ctx, s.plan, s.Index, s.directory)); err != nil {
+		err := errors.Join(os.RemoveAll(s.directory), seedDirectory(ctx, s.plan, s.Index, s.directory))
+		if err != nil {
 			return nil, fmt.Errorf("seed %s: %w", s.directory, err)
 		}
 		return nil, writeCredentials(&s.plan.Workload, s.directory)

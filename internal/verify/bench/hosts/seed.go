@@ -44,7 +44,8 @@ func seedDirectory(ctx context.Context, plan *control.Plan, index int, directory
 	defer func() { err = errors.Join(err, database.Close()) }()
 	population := workload.NewPopulation(w, 1)
 	for wallet := index; wallet < w.Wallets && err == nil; wallet += w.Hosts {
-		store := database.NewStore(walletstore.Identity{Name: formatAccountID(wallet), Seed: w.DeriveWalletSeed(wallet)})
+		identity := walletstore.Identity{Name: formatAccountID(wallet), Seed: w.DeriveWalletSeed(wallet)}
+		store := database.NewStore(identity)
 		store.Create(buildInitialEntries(population, wallet))
 		if wallet/w.Hosts%accountsPerCommit == 0 || wallet+w.Hosts >= w.Wallets {
 			err = errors.Join(store.Sync(), context.Cause(ctx))

@@ -112,8 +112,10 @@ func getServingTime(starts []control.ProcessStart) time.Duration {
 }
 
 func getLoadedTime(starts []control.ProcessStart) time.Duration {
-	if index := slices.IndexFunc(starts, func(start control.ProcessStart) bool { return start.LoadedAt != 0 }); index >= 0 {
-		return starts[index].LoadedAt
+	for _, start := range starts {
+		if start.LoadedAt != 0 {
+			return start.LoadedAt
+		}
 	}
 	return never
 }
@@ -152,7 +154,8 @@ func (r *Report) measureHealing(t *timeline) {
 		}
 	}
 	r.WokenHealSeconds, r.WokenHealP99Seconds = getQuantile(woken, 1, time.Second), getQuantile(woken, 0.99, time.Second)
-	r.FracturedWakes, r.WakeToHealP99Seconds = len(t.wakeToHealTimes), getQuantile(t.wakeToHealTimes, 0.99, time.Second)
+	r.FracturedWakes = len(t.wakeToHealTimes)
+	r.WakeToHealP99Seconds = getQuantile(t.wakeToHealTimes, 0.99, time.Second)
 	if !hasRestore {
 		return
 	}

@@ -79,7 +79,8 @@ func (r *Report) newChart(title string) chart {
 			label += fmt.Sprint(" ", fault.Servers)
 		}
 		x := r.getX(float64(fault.At))
-		c.Faults = append(c.Faults, faultMark{x, r.getX(float64(fault.GetEndTime())) - x, float64(12 + index%6*13), label})
+		c.Faults = append(c.Faults,
+			faultMark{x, r.getX(float64(fault.GetEndTime())) - x, float64(12 + index%6*13), label})
 	}
 	return c
 }

@@ -72,7 +72,8 @@ func TestFiguresOfConfirmationsAndSleepingWallets(t *testing.T) {
 		}
 	})
 	for name, values := range map[string][2]float64{
-		"confirmed_seconds": {*r.ConfirmedSeconds, 6}, "online_fractured_coins": {float64(r.OnlineFracturedCoins), 100},
+		"confirmed_seconds":        {*r.ConfirmedSeconds, 6},
+		"online_fractured_coins":   {float64(r.OnlineFracturedCoins), 100},
 		"wake_to_heal_p99_seconds": {*r.WakeToHealP99Seconds, 2}, "table_load_seconds": {*r.TableLoadSeconds, 1},
 		"idle_packets_per_wallet_hour": {*r.IdlePacketRate, 500}, "settle_seconds": {*r.SettleSeconds, 4},
 	} {

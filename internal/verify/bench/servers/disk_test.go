@@ -42,7 +42,8 @@ func TestConcurrentReadsShareTheReadRate(t *testing.T) {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		fileSystem, startedAt := faultyFS{FS: vfs.OS, pacer: &readPacer{getRate: func() float64 { return 2 }}}, time.Now()
+		pacer := &readPacer{getRate: func() float64 { return 2 }}
+		fileSystem, startedAt := faultyFS{FS: vfs.OS, pacer: pacer}, time.Now()
 		var readers sync.WaitGroup
 		for _, open := range []func(string) (vfs.File, error){fileSystem.Open, fileSystem.OpenReadWrite} {
 			file, err := open(path)

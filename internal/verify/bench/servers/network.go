@@ -27,13 +27,16 @@ type peerMessage struct {
 }
 
 func newFaultyHost(
-	ctx context.Context, host server.Host, getConditions func() *conditions, w *workload.Workload, self coin.ServerIndex,
+	ctx context.Context, host server.Host, getConditions func() *conditions,
+	w *workload.Workload, self coin.ServerIndex,
 ) server.Host {
 	h := &faultyHost{Host: host, getConditions: getConditions}
 	for peer := range coin.ServerIndex(coin.MaxServers) {
 		h.peerDelays[peer] = w.GetPeerDelay(self, peer)
 	}
-	h.line = delay.NewLine(ctx, func(message peerMessage) { host.SendPeer(message.peer, message.data, message.isUrgent) })
+	h.line = delay.NewLine(ctx, func(message peerMessage) {
+		host.SendPeer(message.peer, message.data, message.isUrgent)
+	})
 	return h
 }
 

@@ -65,7 +65,8 @@ func (s *seeder) writeStores(dataDirectories map[int]string, getCoin func(coin.I
 	}
 	return store.BuildMany(options, s.workload.Coins, func(id coin.ID, states []replica.State) {
 		root, numbers := getCoin(id)
-		report := quorum.Report{Record: quorum.Record{Generation: 1, Tag: coin.BuildTag(root, coin.Memo{})}, HasNumber: true}
+		record := quorum.Record{Generation: 1, Tag: coin.BuildTag(root, coin.Memo{})}
+		report := quorum.Report{Record: record, HasNumber: true}
 		for index := range states {
 			states[index] = replica.State{Report: report, Number: numbers[options[index].Server]}
 		}

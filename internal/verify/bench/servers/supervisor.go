@@ -192,7 +192,8 @@ func (s *supervisor) waitUntilServing(ctx context.Context) error {
 func (s *supervisor) measureIdleTraffic(ctx context.Context) error {
 	countPackets := func() int64 {
 		status, _ := s.current.getStatus()
-		return int64(status.HostTraffic.Datagrams + status.HostTraffic.StreamRequests + status.HostTraffic.StreamReplies)
+		traffic := status.HostTraffic
+		return int64(traffic.Datagrams + traffic.StreamRequests + traffic.StreamReplies)
 	}
 	if err := control.SleepUntil(ctx, time.Now().Add(control.SettleDuration)); err != nil {
 		return err

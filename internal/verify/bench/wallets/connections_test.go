@@ -17,7 +17,9 @@ func TestEachWalletHasItsOwnConnectionUpToTheCapacity(t *testing.T) {
 	defer listener.Close()
 	listener.Start(listener.SendPackets)
 	replies := make(chan uint32, 1)
-	table, err := newConnectionTable([]string{"", listener.GetAddress()}, capacity, func(r reply) { replies <- r.envelope.Client })
+	table, err := newConnectionTable([]string{"", listener.GetAddress()}, capacity, func(r reply) {
+		replies <- r.envelope.Client
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -86,7 +86,8 @@ func (s *shard) wakeWallets(
 	}
 	var duration time.Duration
 	if fault.WakeRate > 0 {
-		duration = workload.Seconds(float64(len(wallets)) / (fault.WakeRate * s.members.ComputeSilentShare())).Duration()
+		rate := fault.WakeRate * s.members.ComputeSilentShare()
+		duration = workload.Seconds(float64(len(wallets)) / rate).Duration()
 	}
 	changeWakeCounts := func(from time.Time, change int32) error {
 		return runOnSchedule(ctx, len(wallets), from, duration, func(index int) {

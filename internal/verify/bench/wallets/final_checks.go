@@ -50,7 +50,8 @@ func (s *shard) healSleepers(ctx context.Context) error {
 	}
 	for group := range slices.Chunk(owners, maxFinalWakeCount) {
 		setWakeCounts := func(count int32) {
-			runInParallel(len(group), func(index int) { group[index].update(func() { group[index].wakeCount = count }) })
+			runInParallel(len(group),
+				func(index int) { group[index].update(func() { group[index].wakeCount = count }) })
 		}
 		setWakeCounts(1)
 		if err := s.waitForRepairs(ctx, "after waking suspended wallets"); err != nil {
@@ -70,14 +71,16 @@ func (s *shard) waitForRepairs(ctx context.Context, when string) error {
 		return online + deliveryCount + s.tracker.CountUnconfirmed()
 	})
 	if count > 0 {
-		s.Logger.Printf("the record shows %d fractured or unconfirmed coins %s, and no progress for %v: %s", count, when, s.plan.HealTimeout, s.tracker.DescribeFractures())
+		s.Logger.Printf("the record shows %d fractured or unconfirmed coins %s, and no progress for %v: %s", count,
+			when, s.plan.HealTimeout, s.tracker.DescribeFractures())
 	}
 	return err
 }
 
 func (s *shard) runAudit(ctx context.Context, progress *control.Progress) error {
 	s.measurement.Load().stopSampling()
-	// Polls would compete with the audit. A silent wallet whose fracture the record does not show is woken to repair it.
+	// Polls would compete with the audit. A silent wallet whose fracture the record does not show is woken to
+	// repair it.
 	s.forEachWallet(func(index int, w *wallet) {
 		w.update(func() { w.isOffline = s.hosts == nil && !s.tracker.HasFractures(index) })
 	})

@@ -12,9 +12,10 @@ import (
 const (
 	// preludeStagger is the time between the first prelude payments of two shards.
 	preludeStagger = 5 * time.Millisecond
-	// burstSize is the number of prelude payments that start together, so that their votes share datagrams.
+	// burstSize is the number of prelude payments that start together, so that they share a host's commits.
 	burstSize = 32
-	// maxPreludeLatency is the latency, without the network's delay, above which a payment reduces the window. It is well below the first retransmission timeout.
+	// maxPreludeLatency is the latency, without the network's delay, above which a payment reduces the
+	// window. It is well below the first retransmission timeout.
 	maxPreludeLatency = 200 * time.Millisecond
 	maxSlotIdleTime   = 10 * time.Second
 )
@@ -29,7 +30,8 @@ type preludeWindow struct {
 func newPreludeWindow(walletCount int, roundTrip time.Duration) *preludeWindow {
 	maxSize := float64(max(walletCount/4, 1))
 	minSize := min(burstSize, maxSize)
-	return &preludeWindow{limit: minSize, minSize: minSize, maxSize: maxSize, maxLatency: maxPreludeLatency + 2*roundTrip}
+	return &preludeWindow{limit: minSize, minSize: minSize, maxSize: maxSize,
+		maxLatency: maxPreludeLatency + 2*roundTrip}
 }
 
 // addLatency adapts w to a finished payment. share is the shard's part of Plan.PreludeWindow.
@@ -49,7 +51,8 @@ func (w *preludeWindow) countFreeSlots(usedCount int) int {
 	return 0
 }
 
-// computeIdleTime returns how long a slot stays unused after a payment, so that on average at most share payments are in progress.
+// computeIdleTime returns how long a slot stays unused after a payment, so that on average at most share
+// payments are in progress.
 func (w *preludeWindow) computeIdleTime(latency time.Duration, share float64) time.Duration {
 	return min(time.Duration(max(w.minSize/share-1, 0)*float64(latency)), maxSlotIdleTime)
 }
@@ -87,7 +90,8 @@ func (s *shard) runHostPrelude(ctx context.Context, changes int, progress *contr
 			stall.Reset(s.plan.HealTimeout)
 		case <-redraw:
 		case <-stall.C:
-			return fmt.Errorf("no payment has finished for %v, with %d in progress and %d changes to go", s.plan.HealTimeout, usedCount, remainingCount)
+			return fmt.Errorf("no payment has finished for %v, with %d in progress and %d changes to go",
+				s.plan.HealTimeout, usedCount, remainingCount)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

@@ -43,7 +43,8 @@ func (s *shard) connectToHosts() error {
 func repeatRequest(ctx context.Context, attempt func() *hosts.Error) *hosts.Error {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := attempt()
-		if err == nil || !err.IsTemporary() || control.SleepUntil(ctx, time.Now().Add(delay/2+rand.N(delay/2))) != nil {
+		if err == nil || !err.IsTemporary() ||
+			control.SleepUntil(ctx, time.Now().Add(delay/2+rand.N(delay/2))) != nil {
 			return err
 		}
 	}
@@ -110,7 +111,8 @@ func (s *shard) receiveThroughHost(
 		for _, outcome := range outcomes {
 			position, isOffered := slices.BinarySearch(p.coins, outcome.ID)
 			if !isOffered {
-				s.fail(fmt.Errorf("wallet %d has an outcome for coin %d, which it was not offered", payee.index, outcome.ID))
+				s.fail(fmt.Errorf("wallet %d has an outcome for coin %d, which it was not offered", payee.index,
+					outcome.ID))
 			} else if outcome.Outcome == hosts.OutcomeSaved && !isSaved[position] {
 				isSaved[position], saved = true, append(saved, spent[position].Next())
 				s.recorder.Queue.Add(save, func(e *record.Event) { e.AddCoins(spent[position].Next()) })

@@ -78,7 +78,8 @@ func (s *shard) makeTransfers(ctx context.Context, transfers []audit.Transfer) e
 			return err
 		}
 		for index, transfer := range part {
-			payer, payee := &s.wallets[transfer.Payer-s.members.FirstWallet], &s.wallets[transfer.Payee-s.members.FirstWallet]
+			payer := &s.wallets[transfer.Payer-s.members.FirstWallet]
+			payee := &s.wallets[transfer.Payee-s.members.FirstWallet]
 			spent := client.Entry{Kind: client.EntrySpent, Version: transfer.Spent}
 			if err := cmp.Or(payer.storeEntry(spent), payee.storeEntry(saves[index])); err != nil {
 				return err

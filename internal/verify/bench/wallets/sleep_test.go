@@ -82,7 +82,8 @@ func TestSleeperRunsFromItsPaymentForItsAwakeTime(t *testing.T) {
 		openCount := s.countOpenWallets()
 		time.Sleep(2 * time.Second)
 		if openCount != 1 || s.countOpenWallets() != 0 {
-			t.Errorf("%d wallets were open after 29 s and %d after 31 s, expected 1 and 0", openCount, s.countOpenWallets())
+			t.Errorf("%d wallets were open after 29 s and %d after 31 s, expected 1 and 0", openCount,
+				s.countOpenWallets())
 		}
 		if stored := w.getHoldings(); !slices.Equal(stored, holdings) {
 			t.Errorf("the wallet holds %v after its suspension, expected %v", stored, holdings)

@@ -45,7 +45,9 @@ func newSockets(capacity int) *sockets {
 
 // openSockets returns sockets that call receive with each envelope, from several goroutines.
 func openSockets(s *shard, addresses []string, receive func(reply)) (opened *sockets, err error) {
-	opened = newSockets(max(queuedEnvelopesPerWallet*len(s.wallets), taskQueueSize))
+	awakeCount := int(s.workload.EstimateAwakeShare() * float64(len(s.wallets)))
+	awakeCount = max(awakeCount, min(len(s.wallets), maxFinalWakeCount))
+	opened = newSockets(max(queuedEnvelopesPerWallet*awakeCount, taskQueueSize))
 	options := transport.ClientOptions{SocketCount: getCoreCount(), KeepsPorts: true}
 	handle := func(source transport.Source, envelope wire.Envelope) { receive(reply{source, envelope}) }
 	if opened.payments, err = transport.NewClientWithSources(addresses, options, handle); err != nil {

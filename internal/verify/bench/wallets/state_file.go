@@ -44,7 +44,9 @@ func (f *stateFile) writeChange(previous stateLocation, entries []client.Entry) 
 	return f.writeRecord(0, previous, entries)
 }
 
-func (f *stateFile) writeRecord(wholeFlag byte, previous stateLocation, entries []client.Entry) (stateLocation, error) {
+func (f *stateFile) writeRecord(
+	wholeFlag byte, previous stateLocation, entries []client.Entry,
+) (stateLocation, error) {
 	record := binary.LittleEndian.AppendUint64([]byte{wholeFlag}, uint64(previous.offset))
 	record = appendEntries(binary.LittleEndian.AppendUint32(record, previous.size), entries)
 	location := stateLocation{f.size.Add(int64(len(record))) - int64(len(record)), uint32(len(record))}

@@ -33,7 +33,9 @@ func runInParallel(count int, task func(index int)) {
 
 // runOnSchedule calls task for each index below count, on all threads, at even intervals over duration from start.
 // Its only error is the cause of ctx.
-func runOnSchedule(ctx context.Context, count int, start time.Time, duration time.Duration, task func(index int)) error {
+func runOnSchedule(
+	ctx context.Context, count int, start time.Time, duration time.Duration, task func(index int),
+) error {
 	workerCount := runtime.GOMAXPROCS(0)
 	runInParallel(workerCount, func(worker int) {
 		for index := worker; index < count && ctx.Err() == nil; index += workerCount {

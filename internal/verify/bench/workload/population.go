@@ -99,6 +99,18 @@ func (w *Workload) markWallets(label string, candidates []int, fraction float64)
 	return isMarked
 }
 
+// EstimateAwakeShare returns the share of the wallets that may run at one time during the load.
+func (w *Workload) EstimateAwakeShare() float64 {
+	share := 1 - w.Sleep.SuspendedFraction
+	share += 2 * w.GetPaymentsPerSecond() * float64(min(w.Sleep.AwakeDuration, w.Duration)) / float64(w.Wallets)
+	for _, fault := range w.Faults {
+		if fault.Kind == WalletsOnline {
+			share += fault.Fraction
+		}
+	}
+	return min(share, 1)
+}
+
 // computeZipfWeights returns count descending weights that sum to 1.
 func computeZipfWeights(count int, exponent float64) []float64 {
 	weights := make([]float64, count)
