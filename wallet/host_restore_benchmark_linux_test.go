@@ -78,7 +78,10 @@ func BenchmarkHostRestore(b *testing.B) {
 	startFilledFleet(b, seeds, servers)
 	takePeakMegabytes()
 
-	reportDuration(b, "import-s", func() { host = restoreHost(b, backup) })
+	directory := createDirectory()
+	reportDuration(b, "import-s", func() {
+		host = must(wallet.RestoreHost(b.Context(), directory, backup, wallet.RestoreOptions{}))
+	})
 	go func() { _ = host.Run(b.Context()) }()
 	waitUntilRestored := func(ids []string) {
 		for _, id := range ids {
@@ -100,4 +103,14 @@ func BenchmarkHostRestore(b *testing.B) {
 		}
 	})
 	b.ReportMetric(takePeakMegabytes(), "peak-MB")
+
+	must(0, host.Close())
+	copied := copyFiles(directory)
+	for unit, path := range map[string]string{"open-s": directory, "open-copy-s": copied} {
+		reportDuration(b, unit, func() { host = must(wallet.OpenHost(b.Context(), path, wallet.Options{})) })
+		if path == copied {
+			reportDuration(b, "confirm-move-s", func() { must(0, host.ConfirmMove()) })
+		}
+		must(0, host.Close())
+	}
 }

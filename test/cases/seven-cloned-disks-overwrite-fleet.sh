@@ -21,7 +21,7 @@ LODESTONE=$(build_release 23ae138) || { echo "ERROR: 23ae138 does not build"; ex
 . "$(dirname "$0")/common.bash"; . "$case_directory/daemon.bash"; . "$case_directory/faults.bash"
 create_wallets owner payee; mint_coins owner 3; sleep 1
 run_setup fleet down --dir fleet
-cp -a fleet rehearsal; cp -a owner rehearsal-owner; confirm_move rehearsal-owner; mkdir -m 700 rehearsal-runtime
+cp -a fleet rehearsal; cp -a owner rehearsal-owner; mkdir -m 700 rehearsal-runtime
 for index in $(seq -w 0 24); do
 	cp -a "$(sed -n 's/.* runtime_directory=\([^ ]*\).*/\1/p' "fleet/server-$index/server.log" | tail -n 1)" "rehearsal-runtime/$index" || exit 2
 done

@@ -25,7 +25,7 @@ var gapCauseTexts = map[wallet.GapCause]string{
 	wallet.GapOlderCopy:           "the wallet is an older copy",
 	wallet.GapCopy:                "the directory is a copy; if it is the newest and only one, run 'confirm-move'",
 	wallet.GapUnexplainedTransfer: "the servers showed a transfer that the wallet has no record of",
-	wallet.GapMove:                "the directory was moved",
+	wallet.GapMove:                "the wallet had it before its directory was moved",
 }
 
 // gapOwner is a *wallet.Wallet or a *wallet.Host.
@@ -64,12 +64,9 @@ func changeAndPrintGap(command *cobra.Command, isMoved bool, change func(gapOwne
 
 func writeGap(text *bytes.Buffer, gap wallet.Gap) {
 	fmt.Fprintf(text, "Restore ID: %s\n", gap.RestoreID)
-	switch {
-	case gap.IsOpen:
+	if gap.IsOpen {
 		fmt.Fprintf(text, "A gap is open: %s.\n", gapCauseTexts[gap.Cause])
-	case gap.Cause != "":
-		fmt.Fprintf(text, "No gap is open. The cause of the last one: %s.\n", gapCauseTexts[gap.Cause])
-	default:
+	} else {
 		text.WriteString("No gap is open.\n")
 	}
 }
