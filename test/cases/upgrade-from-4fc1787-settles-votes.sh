@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A fleet of release 4fc1787 stops with three payments in flight, and is upgraded. RELEASE may name another release.
+# A fleet of release 4fc1787 stops with three payments in flight, and is upgraded. RELEASE=23ae138 starts from that release.
 #   held:     saved by its payee. Servers 14 to 24 hold the record, 12 and 13 their votes, and the others a rival's votes.
 #   won:      13 votes for its payee, 10 for a rival, and no record.
 #   pending:  10 votes for its payee.

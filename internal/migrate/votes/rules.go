@@ -3,6 +3,7 @@ package votes
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
@@ -79,10 +80,12 @@ func compareSupport(a, b *support) int {
 // findFinalRecord returns the newest final record of one coin, which is the zero Record if there is none.
 // reports has the report of every server that has data. The result does not depend on their order.
 func findFinalRecord(size quorum.Size, reports []quorum.Report) (newest support) {
+	considered := make([]quorum.Record, 0, 8)
 	consider := func(record quorum.Record) {
-		if record.Generation < newest.record.Generation || record == newest.record {
+		if record.Generation < newest.record.Generation || slices.Contains(considered, record) {
 			return
 		}
+		considered = append(considered, record)
 		if counts := countSupport(record, reports); compareSupport(&counts, &newest) > 0 && counts.isFinal(size, reports) {
 			newest = counts
 		}

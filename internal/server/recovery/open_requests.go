@@ -13,12 +13,13 @@ import (
 type openRequests struct {
 	// requests is indexed by peer and mode.
 	requests [coin.MaxServers][wire.CompareFull + 1]*wire.Compare
-	sentAt   time.Duration
+	// timeout counts from sentAt. It doubles with each retransmission, up to maxRetryTimeout.
+	sentAt, timeout time.Duration
 }
 
 func (o *openRequests) add(peer coin.ServerIndex, request *wire.Compare, now time.Duration) {
 	if o != nil {
-		o.requests[peer][request.Mode], o.sentAt = request, now
+		o.requests[peer][request.Mode], o.sentAt, o.timeout = request, now, minRetryTimeout
 	}
 }
 
@@ -28,15 +29,14 @@ func (o *openRequests) remove(peer coin.ServerIndex, mode wire.CompareMode) {
 	}
 }
 
-func (o *openRequests) isEmpty() bool { return o == nil || *o == openRequests{sentAt: o.sentAt} }
+func (o *openRequests) isEmpty() bool { return o == nil || o.requests == openRequests{}.requests }
 
-// retransmit sends every request again, if the last was sent more than minRetryTimeout ago. It needs
-// no backoff: a link that is full delays its heartbeats too, and a peer without heartbeats suspends the catch-up.
+// retransmit sends every request again, once the timeout has passed.
 func (o *openRequests) retransmit(s *step.Step) {
-	if s.Now-o.sentAt <= minRetryTimeout {
+	if s.Now-o.sentAt <= o.timeout {
 		return
 	}
-	o.sentAt = s.Now
+	o.sentAt, o.timeout = s.Now, min(2*o.timeout, maxRetryTimeout)
 	for peer := range coin.ServerIndex(len(o.requests)) {
 		for _, request := range o.requests[peer] {
 			if request != nil {
