@@ -121,7 +121,8 @@ func (t target) findFragment(fragment string) (start, end token.Pos, err error) 
 func isInBlock(node ast.Node, position token.Pos) bool {
 	switch statement := node.(type) {
 	case *ast.IfStmt:
-		return position >= statement.Body.Pos() && (position < statement.Body.End() || isInBlock(statement.Else, position))
+		return position >= statement.Body.Pos() &&
+			(position < statement.Body.End() || isInBlock(statement.Else, position))
 	case *ast.ForStmt:
 		return position >= statement.Body.Pos()
 	case *ast.RangeStmt:
@@ -153,7 +154,8 @@ func scanTokens(source []byte, base token.Pos) []sourceToken {
 			return tokens
 		}
 		if literal != "\n" {
-			tokens = append(tokens, sourceToken{base + token.Pos(file.Offset(position)), cmp.Or(literal, kind.String())})
+			tokens = append(tokens, sourceToken{base + token.Pos(file.Offset(position)),
+				cmp.Or(literal, kind.String())})
 		}
 	}
 }

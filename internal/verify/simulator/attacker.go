@@ -266,7 +266,8 @@ func (a *attacker) handleEnvelope(envelope wire.Envelope) {
 	sent.isAnswered = true
 	reply, err := wire.ParseReply(plaintext)
 	if err != nil {
-		a.world.checker.failUnlessFaulty(envelope.Server, "S%d sent a reply that does not parse: %v", envelope.Server, err)
+		a.world.checker.failUnlessFaulty(envelope.Server, "S%d sent a reply that does not parse: %v", envelope.Server,
+			err)
 		return
 	}
 	a.world.checker.observeReply(sent.wallet, envelope.Server, sent.request, &reply)

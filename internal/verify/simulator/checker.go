@@ -49,7 +49,8 @@ type coinHistory struct {
 	latest, latestVoted *ownership
 	// owners holds, by generation, the owner of the record that was stored last.
 	owners map[coin.Generation]*ownership
-	// voters holds the servers that have ever cast each vote, and ballots those that have accepted a ballot for each record.
+	// voters holds the servers that have ever cast each vote, and ballots those that have accepted a ballot for
+	// each record.
 	voters, ballots []tally
 	// attestations holds the synced votes and locks of serving servers. Anyone could have collected them.
 	attestations []tally

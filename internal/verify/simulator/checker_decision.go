@@ -118,7 +118,8 @@ func (c *checker) saveRecord(id coin.ID, key *tallyKey) {
 	if index < 0 {
 		w.logf("coin %d is saved as %s in round %d", id, c.describeRecord(id, key.record), key.round)
 		w.coverage.addDecision(key)
-		index, history.saved = len(history.saved), append(history.saved, savedRecord{key.record, key.round, w.queue.now})
+		index, history.saved = len(history.saved),
+			append(history.saved, savedRecord{key.record, key.round, w.queue.now})
 	}
 	saved := &history.saved[index]
 	if saved.record != key.record {
@@ -130,13 +131,15 @@ func (c *checker) saveRecord(id coin.ID, key *tallyKey) {
 	c.checkInvalidRecordsAreNotSaved(id)
 }
 
-// checkRecordWasDecided runs when server syncs record. It may have voted or locked, and counted that, in the same step.
+// checkRecordWasDecided runs when server syncs record. It may have voted or locked, and counted that, in the same
+// step.
 func (c *checker) checkRecordWasDecided(server coin.ServerIndex, id coin.ID, record quorum.Record) {
 	history := &c.coins[getCoinIndex(id)]
 	if _, isSaved := history.findSaved(record.Generation); !isSaved {
 		var latest *tallyKey
 		for _, t := range history.attestations {
-			isDecided := t.record == record && c.isDecision(t.tallyKey, t.servers.With(server)|c.world.faulty.everFaulty)
+			isDecided := t.record == record &&
+				c.isDecision(t.tallyKey, t.servers.With(server)|c.world.faulty.everFaulty)
 			if isDecided && (latest == nil || t.round > latest.round) {
 				latest = &t.tallyKey
 			}

@@ -73,7 +73,8 @@ func (c *checker) checkPermits(id coin.ID) {
 	for _, permit := range history.permits {
 		saved, isSaved := history.findSaved(permit.record.Generation)
 		if isSaved && permit.round > saved.round && permit.record != saved.record && !c.world.exceedsRollbackBound {
-			c.world.fail(ErrSafety, "round %d of coin %d has decided %s, but a server has permitted a rival in round %d",
+			c.world.fail(ErrSafety,
+				"round %d of coin %d has decided %s, but a server has permitted a rival in round %d",
 				saved.round, id, c.describeRecord(id, saved.record), permit.round)
 		}
 	}
@@ -94,7 +95,8 @@ func (c *checker) observeVote(server coin.ServerIndex, id coin.ID, state *replic
 	}
 }
 
-// observeBallot requires that the holder of the record's spend tokens has sent the vote's AN, and that it fits the tag.
+// observeBallot requires that the holder of the record's spend tokens has sent the vote's AN, and that it fits the
+// tag.
 func (c *checker) observeBallot(server coin.ServerIndex, id coin.ID, state *replica.State) {
 	history, voted := &c.coins[getCoinIndex(id)], getVotedRecord(&state.Report)
 	addToTally(&history.ballots, tallyKey{record: voted}, server)
@@ -118,13 +120,16 @@ func (c *checker) observeBallot(server coin.ServerIndex, id coin.ID, state *repl
 	}
 }
 
-// observeLock requires a lock quorum of votes in the lock's round, unless the record is decided: its holders count too.
+// observeLock requires a lock quorum of votes in the lock's round, unless the record is decided: its holders count
+// too.
 func (c *checker) observeLock(server coin.ServerIndex, id coin.ID, state *replica.State) {
 	w, history := c.world, &c.coins[getCoinIndex(id)]
 	w.coverage[pathLock]++
 	locked := tallyKey{record: getVotedRecord(&state.Report), round: state.LockRound}
-	count := countServers(findServers(history.voters, func(key tallyKey) bool { return key == locked }) | w.faulty.everFaulty)
-	if saved, _ := history.findSaved(locked.record.Generation); saved.record != locked.record && count < getLockQuorum(w.layout.Size) {
+	count := countServers(findServers(history.voters,
+		func(key tallyKey) bool { return key == locked }) | w.faulty.everFaulty)
+	if saved, _ := history.findSaved(locked.record.Generation); saved.record != locked.record &&
+		count < getLockQuorum(w.layout.Size) {
 		w.fail(ErrSafety, "S%d has %s on coin %d, but %d servers have voted for that in the lock's round, expected %d",
 			server, c.describeState(id, state), id, count, getLockQuorum(w.layout.Size))
 	}

@@ -91,7 +91,8 @@ func isSettled(report *quorum.Report) bool {
 	return !report.HasVote && !report.Fenced && report.Permit == quorum.PermitAny
 }
 
-// hasDisagreement reports whether m is not serving, or has a coin that is not settled or another record than the first server.
+// hasDisagreement reports whether m is not serving, or has a coin that is not settled or another record than the
+// first server.
 func (m *machine) hasDisagreement() bool {
 	for index, state := range m.history.states {
 		if !isSettled(&state.Report) || state.Record != m.world.machines[0].history.states[index].Record {

@@ -11,7 +11,8 @@ func requireSavedWithin(t *testing.T, roundTripCount float64, steps ...Step) {
 	t.Helper()
 	w := startWorld(t, newSituation(25,
 		Step{Action: actionDelay, Kinds: allKinds, Servers: allOf25, Peers: allOf25, Duration: degradedRoundTrip / 2},
-		crash(crashProcess, selectServers(0, 11)), pay(walletP, walletB).onCoin(1), awaitOutcome(walletB, "saved"), wait(heartbeatInterval)))
+		crash(crashProcess, selectServers(0, 11)), pay(walletP, walletB).onCoin(1), awaitOutcome(walletB, "saved"),
+		wait(heartbeatInterval)))
 	if count := w.machines[24].process.node.GetStatus().ServingPeers.Len(); count != 24 {
 		t.Fatalf("S24 counts %d serving peers, expected all 24", count)
 	}
@@ -26,7 +27,8 @@ const degradedRoundTrip = 80 * time.Millisecond
 func TestPaymentOnFourteenServersTakesThreeRoundTrips(t *testing.T) { requireSavedWithin(t, 3.2) }
 
 func TestQueryThatOvertakesABallotIsRepeated(t *testing.T) {
-	requireSavedWithin(t, 4.3, Step{Action: actionDelay, Kinds: kindWalletRequest, Servers: allOf25, Peers: s0 << 24, Duration: degradedRoundTrip + settleTime})
+	requireSavedWithin(t, 4.3, Step{Action: actionDelay, Kinds: kindWalletRequest, Servers: allOf25, Peers: s0 << 24,
+		Duration: degradedRoundTrip + settleTime})
 }
 
 func TestServerLearnsAMissedTransferFromABareQuorum(t *testing.T) {

@@ -79,7 +79,8 @@ func newMemoryCloneTrace() Schedule {
 func TestDisksOfAMemoryCloneTakeACoinAfterAPowerLoss(t *testing.T) {
 	w := startWorld(t, newMemoryCloneTrace())
 	w.executeAll([]Step{wait(time.Second), crash(crashPower, allOf9), start(allOf9), wait(10 * time.Second)})
-	if expected := "stores A2 for coin 0, which no round has decided"; !errors.Is(w.err, ErrSafety) || !strings.Contains(w.err.Error(), expected) {
+	if expected := "stores A2 for coin 0, which no round has decided"; !errors.Is(w.err, ErrSafety) ||
+		!strings.Contains(w.err.Error(), expected) {
 		t.Fatalf("the run gave %v, expected the known violation %q", w.err, expected)
 	}
 }

@@ -36,15 +36,16 @@
 //   - A wallet's outcome is final: "Taken" follows a saved rival. An "invalid" offer was not valid, and never wins.
 //   - A fix needs 13 fresh tickets of the current owner: Each AN that no vote brought has a fix request behind it,
 //     sent before a later generation was saved, with a quorum of distinct issuers' tickets at most 30 s old in true
-//     time. No key share leaves without a ticket. A trusted disk never returns to an earlier owner, round, vote or lock.
+//     time. No key share leaves without a ticket. A trusted disk never returns to an earlier owner, round, vote or
+//     lock.
 //   - Every coin reaches all servers: Within 5 simulated minutes of the last fault, every coin passes everywhere, one
 //     wallet holds it and no intent is left.
 //   - Horizons miss no coin: Once a running wallet has handled a serving server's incarnation, that server has each AN
 //     that the wallet counts as confirmed there, or a later record. This is checked after each step, each write of a
 //     wallet, and every 200 ms after the faults end.
 //   - Servers agree without wallets: In half of the schedules, wallets that are down stay down until all servers hold
-//     the same records, with no vote or fence and any tag permitted. No server drops the AN of the record that it keeps or adopts, or
-//     reports a rollback conflict that does not name the faulty server.
+//     the same records, with no vote or fence and any tag permitted. No server drops the AN of the record that it
+//     keeps or adopts, or reports a rollback conflict that does not name the faulty server.
 //   - One faulty server destroys no coin: Every other check holds for the correct servers. With the faulty one
 //     stopped, each owner can transfer its coin, unless an earlier transfer needs every server. It then gets an empty
 //     disk.

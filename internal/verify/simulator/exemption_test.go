@@ -79,7 +79,8 @@ func TestStaleProcessThatStoresTheRivalIsAViolation(t *testing.T) {
 	w.machines[4].process.call(func(p *process) {
 		voted := p.store.Get(0)
 		number, _ := voted.GetVoteNumber()
-		p.store.Put(0, replica.State{Report: quorum.Report{Record: getVotedRecord(&voted.Report), HasNumber: true}, Number: number})
+		p.store.Put(0, replica.State{Report: quorum.Report{Record: getVotedRecord(&voted.Report), HasNumber: true},
+			Number: number})
 		p.RequestFlush()
 	})
 	w.runFor(settleTime)

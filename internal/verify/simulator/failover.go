@@ -97,7 +97,8 @@ func (g *generator) drawFailover() []Step {
 func newFailoverTrace(name string, stop Step) Schedule {
 	return newTrace(name, 5,
 		crash(crashProcess, s4), stop, failOver(s0), start(s0), awaitStates("P1? P1 P1 P1 down"), wait(settleTime),
-		vote(walletA, 0, allOf5), wait(settleTime), allowQueries(allOf5), resolve(allOf5), awaitStates("A2 A2 A2 A2 down"),
+		vote(walletA, 0, allOf5), wait(settleTime), allowQueries(allOf5), resolve(allOf5),
+		awaitStates("A2 A2 A2 A2 down"),
 		crash(crashProcess, s1|s2), dropQueries(allOf5), failBack(s0), start(s0|s4), wait(2*heartbeatInterval),
 		vote(walletB, 0, s0|s4), expectStatesAfter(time.Second, "recovering down down A2 P1>B"))
 }

@@ -110,7 +110,8 @@ func (g *generator) drawServers(count int) (servers quorum.Set) {
 // drawSubset prefers the sizes at the protocol's thresholds.
 func (g *generator) drawSubset() quorum.Set {
 	majority := getQuorum(g.size)
-	return g.drawServers(choose(g, 1, 1, getRollbackBound(g.size), majority-1, majority, majority+1, getFastQuorum(g.size), 1+g.random.IntN(int(g.size))))
+	return g.drawServers(choose(g, 1, 1, getRollbackBound(g.size), majority-1, majority, majority+1,
+		getFastQuorum(g.size), 1+g.random.IntN(int(g.size))))
 }
 
 func (g *generator) drawFaultyServers() quorum.Set {

@@ -44,14 +44,16 @@ func (g *generator) drawRivalVotes() []Step {
 	payee, generation := choose(g, walletA, walletB), choose(g, 1, latestGeneration, latestGeneration)
 	return []Step{
 		vote(payee, serverRound, g.drawThresholdSet()).spending(generation), wait(settleTime / 4),
-		vote(choose(g, walletA+walletB-payee, walletC), serverRound, choose(g, 0, g.size.All(), g.drawThresholdSet())).spending(generation),
+		vote(choose(g, walletA+walletB-payee, walletC), serverRound,
+			choose(g, 0, g.size.All(), g.drawThresholdSet())).spending(generation),
 		wait(settleTime / 4),
 	}
 }
 
 func (g *generator) drawQuery() []Step {
 	all := g.size.All()
-	step := query(choose(g, all, g.drawThresholdSet(), g.drawServers(1)), choose(g, all, g.drawThresholdSet()|g.faultyServer))
+	step := query(choose(g, all, g.drawThresholdSet(), g.drawServers(1)),
+		choose(g, all, g.drawThresholdSet()|g.faultyServer))
 	step.Duration = choose(g, step.Duration, settleTime, settleTime/4)
 	return []Step{step}
 }
@@ -74,7 +76,8 @@ func (g *generator) drawElectionReboot() []Step {
 func (g *generator) addRecovery(fault Step) []Step {
 	hidden := g.drawServers(g.random.IntN(int(g.size) - getQuorum(g.size)))
 	return []Step{
-		drop(kindCompare, fault.Servers, hidden), fault, start(fault.Servers), wait(choose(g, recoveryTime, 2*time.Second)),
+		drop(kindCompare, fault.Servers, hidden), fault, start(fault.Servers),
+		wait(choose(g, recoveryTime, 2*time.Second)),
 		allow(kindCompare, fault.Servers, hidden),
 	}
 }
@@ -82,7 +85,8 @@ func (g *generator) addRecovery(fault Step) []Step {
 func (g *generator) drawCertification() []Step {
 	all := g.size.All()
 	return []Step{
-		drop(kindCertify, all, all), allow(kindPropose, all, g.drawThresholdSet()), allow(kindCertify, all, g.drawThresholdSet()),
+		drop(kindCertify, all, all), allow(kindPropose, all, g.drawThresholdSet()),
+		allow(kindCertify, all, g.drawThresholdSet()),
 		vote(choose(g, walletA, walletB), serverRound, g.drawThresholdSet()).spending(latestGeneration),
 		wait(choose(g, 100*time.Millisecond, time.Second)), drop(kindPropose, all, all), allow(kindCertify, all, all),
 	}
@@ -95,7 +99,8 @@ func (g *generator) drawElectionWallet() []Step {
 	operation := choose(g, claim, claim, claim.alteredOn(all&^g.drawThresholdSet()), operate(actionRotate, wallet),
 		operate(actionCheck, wallet), operate(actionScan, wallet), operate(actionRepair, wallet))
 	return []Step{
-		drop(kindWalletRequest|kindRelayed, all, all&^g.drawThresholdSet()), operate(actionStartWallet, wallet), operation,
+		drop(kindWalletRequest|kindRelayed, all, all&^g.drawThresholdSet()), operate(actionStartWallet, wallet),
+		operation,
 		wait(choose(g, settleTime, recoveryTime)), choose(g, wait(0), operate(actionCrashWallet, wallet)),
 		allow(kindWalletRequest|kindRelayed, all, all),
 	}
@@ -105,7 +110,8 @@ func (g *generator) drawElectionWallet() []Step {
 func (g *generator) drawDelayedMessages() []Step {
 	all, kinds := g.size.All(), choose(g, kindQueryReply, kindEndorse, kindCertify, kindWalletReply)
 	first := choose(g, (*generator).drawQuery, (*generator).drawCertification, (*generator).drawElectionWallet)(g)
-	return slices.Concat([]Step{hold(kinds, choose(g, all, g.drawThresholdSet()), all)}, first, []Step{allow(kinds, all, all)},
+	return slices.Concat([]Step{hold(kinds, choose(g, all, g.drawThresholdSet()), all)}, first,
+		[]Step{allow(kinds, all, all)},
 		g.drawClosing(), g.drawRivalVotes(), []Step{release(kinds, all), wait(settleTime)})
 }
 
@@ -116,5 +122,6 @@ func (g *generator) drawLie() []Step {
 		[]Step{tellLie(g.faultyServer, lie, peers)},
 		[]Step{tellLie(g.faultyServer, lieDeny, g.size.All()), tellLie(g.faultyServer, lie, peers)},
 		[]Step{{Action: actionCorruptCoin, Servers: g.faultyServer, Lie: lie}},
-		[]Step{allow(kindPropose, g.faultyServer, g.size.All()), coordinate(g.faultyServer, choose(g, walletA, walletB), peers), wait(2 * settleTime)})
+		[]Step{allow(kindPropose, g.faultyServer, g.size.All()),
+			coordinate(g.faultyServer, choose(g, walletA, walletB), peers), wait(2 * settleTime)})
 }

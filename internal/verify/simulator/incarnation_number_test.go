@@ -37,14 +37,16 @@ func TestVoteWithAFalseIncarnationNumberConfirmsNothingOnTheReplacement(t *testi
 					}
 				}},
 				drop(kindPropose|kindQuery|kindTicketCheck, allOf5, allOf5), drop(kindWalletRequest, allOf5, s1|s2|s3),
-				pay(walletP, walletA), awaitStates("P1>A P1 P1 P1 P1>A"), wait(settleTime), drop(kindWalletRequest, allOf5, s4)))
+				pay(walletP, walletA), awaitStates("P1>A P1 P1 P1 P1>A"), wait(settleTime),
+				drop(kindWalletRequest, allOf5, s4)))
 			// S4 is replaced, and A handles that while its transfer is pending.
 			w.executeAll([]Step{wipe(s4), start(s4), wait(wire.PollInterval)})
 			if handled := w.wallets[walletA].run.handled[4]; w.err != nil || handled != 2 {
 				t.Fatalf("A has handled incarnation %d of S4 and the error is %v, expected 2 and nil", handled, w.err)
 			}
 			w.faulty.servers = 0
-			w.executeAll([]Step{allow(kindWalletRequest, allOf5, s1|s2|s3), awaitStates("P1>A P1>A P1>A P1>A P1?"), wait(time.Second),
+			w.executeAll([]Step{allow(kindWalletRequest, allOf5, s1|s2|s3), awaitStates("P1>A P1>A P1>A P1>A P1?"),
+				wait(time.Second),
 				healNetwork(), awaitStates("A2 A2 A2 A2 A2")})
 			if w.err != nil {
 				t.Fatal(w.err)

@@ -47,7 +47,8 @@ func (f *faultyServer) buildReport(lie Lie, id coin.ID, receiver quorum.Report) 
 	case lieDeny:
 		return report
 	case lieHold:
-		return quorum.Report{Record: quorum.Record{Generation: receiver.Record.Generation + 1, Tag: tag}, HasNumber: true}
+		return quorum.Report{Record: quorum.Record{Generation: receiver.Record.Generation + 1, Tag: tag},
+			HasNumber: true}
 	case lieMix:
 		return f.drawReport(id, receiver)
 	case lieSupersede:
@@ -116,8 +117,10 @@ func (f *faultyServer) lieToPeer(lie Lie, peer coin.ServerIndex, message wire.Pe
 		// The block's digest covers only records, so the receiver cannot notice other changes.
 		for index := range message.Blocks {
 			if block := &message.Blocks[index]; block.Block == 0 {
-				block.Idle = slices.DeleteFunc(block.Idle, func(idle wire.BlockRecord) bool { return idle.Offset == 0 })
-				block.Active = slices.DeleteFunc(block.Active, func(entry wire.BlockEntry) bool { return entry.Offset == 0 })
+				block.Idle = slices.DeleteFunc(block.Idle,
+					func(idle wire.BlockRecord) bool { return idle.Offset == 0 })
+				block.Active = slices.DeleteFunc(block.Active,
+					func(entry wire.BlockEntry) bool { return entry.Offset == 0 })
 				block.Active = slices.Insert(block.Active, 0, wire.BlockEntry{Report: buildReport(0)})
 			}
 		}
@@ -142,7 +145,8 @@ func (f *faultyServer) buildEndorsement(exchange wire.Exchange, request *wire.Pr
 	endorsement := &wire.Endorse{Exchange: exchange}
 	digest := ticket.HashEndorsement(ticket.HashProposals(request.Proposals, request.IsLock), nil)
 	for _, m := range f.world.machines {
-		endorsement.MACs[m.index] = ticket.NewKey(m.peerKeys[f.servers.First()]).SignEndorsement(exchange.Epoch, digest)
+		endorsement.MACs[m.index] = ticket.NewKey(m.peerKeys[f.servers.First()]).SignEndorsement(exchange.Epoch,
+			digest)
 	}
 	return endorsement
 }

@@ -27,7 +27,8 @@ func (f *faultyServer) coordinate(p *process, step *Step) {
 		}
 		proposals := []quorum.Proposal{{Coin: step.Coin, Record: t.record, Round: t.round}}
 		f.propose(p, wire.Propose{Proposals: proposals}, step.Peers)
-		w.queue.schedule(2*endorsementTime, func() { f.propose(p, wire.Propose{IsLock: true, Proposals: proposals}, step.Peers) })
+		w.queue.schedule(2*endorsementTime,
+			func() { f.propose(p, wire.Propose{IsLock: true, Proposals: proposals}, step.Peers) })
 		return
 	}
 }
@@ -95,6 +96,7 @@ func (b *forgedBatch) listCertificates(receiver coin.ServerIndex) []wire.Certify
 		{IsLock: isLock, Proposals: nextRound, Endorsements: others},
 		{IsLock: isLock, Proposals: proposals, Endorsements: unomitted},
 		{IsLock: isLock, Proposals: proposals, Endorsements: all},
-		{IsLock: isLock, Proposals: proposals, Endorsements: slices.Repeat(supporters, coin.MaxServers)[:coin.MaxServers]},
+		{IsLock: isLock, Proposals: proposals,
+			Endorsements: slices.Repeat(supporters, coin.MaxServers)[:coin.MaxServers]},
 	}
 }

@@ -35,7 +35,8 @@ func runBeyondBound(t *testing.T, holders quorum.Set, faults ...Step) {
 
 func TestNewerRecordSurvivesTooManyRollbacks(t *testing.T) {
 	for name, c := range map[string]struct{ holders, restored quorum.Set }{
-		"8 of 14": {selectServers(0, 14), selectServers(6, 14)}, "9 of 14": {selectServers(0, 14), selectServers(5, 14)},
+		"8 of 14":  {selectServers(0, 14), selectServers(6, 14)},
+		"9 of 14":  {selectServers(0, 14), selectServers(5, 14)},
 		"19 of 25": {allOf25, selectServers(6, 25)}, "23 of 25": {allOf25, selectServers(2, 25)},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -88,7 +89,8 @@ func TestRecoveryWaitsForTheLastHolders(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runBeyondBound(t, survivors|restored, slices.Concat(
-				[]Step{restore(restored, 0), start(selectServers(14, 25)), wait(time.Second)}, faults, []Step{start(restored)})...)
+				[]Step{restore(restored, 0), start(selectServers(14, 25)), wait(time.Second)}, faults,
+				[]Step{start(restored)})...)
 		})
 	}
 }

@@ -37,7 +37,8 @@ func TestEvenSplitResolvesWithoutTheLastServer(t *testing.T) {
 		drop(kindWalletRequest, allOf25, upper), leakTokens(walletA), wait(settleTime),
 		allow(kindWalletRequest, allOf25, upper), leakTokens(walletB),
 		awaitStates(repeatState("P1>A", 12)+" "+repeatState("P1>B", 12)+" down"), healNetwork(), wait(10*time.Second)))
-	if states := w.describeFleet(0); states != repeatState("A2", 24)+" down" && states != repeatState("B2", 24)+" down" {
+	if states := w.describeFleet(0); states != repeatState("A2", 24)+" down" &&
+		states != repeatState("B2", 24)+" down" {
 		t.Fatalf("states are %s, expected A2 or B2 on every running server", states)
 	}
 	if w.converge(); w.err != nil {
@@ -84,9 +85,11 @@ func forEachOccurrence(t *testing.T, operations []string, faultPath path, expect
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			baseline := requireSuccess(t, newSituation(size, append([]Step{wait(settleTime)}, buildSteps(wait(0))...)...))
+			baseline := requireSuccess(t, newSituation(size,
+				append([]Step{wait(settleTime)}, buildSteps(wait(0))...)...))
 			for occurrence := 1; ; occurrence++ {
-				schedule := newSituation(size, append([]Step{wait(settleTime)}, buildSteps(newFault(occurrence))...)...)
+				schedule := newSituation(size,
+					append([]Step{wait(settleTime)}, buildSteps(newFault(occurrence))...)...)
 				schedule.IgnoresExpectations = !expectsOutcome
 				if requireSuccess(t, schedule).Coverage[faultPath] == baseline.Coverage[faultPath] {
 					if occurrence == 1 {

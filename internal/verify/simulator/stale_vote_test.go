@@ -4,7 +4,8 @@ import (
 	"testing"
 )
 
-// startWorldBeforeStaleVote saves B with the replacement of S4, and resumes the first process of S4 in the first epoch.
+// startWorldBeforeStaleVote saves B with the replacement of S4, and resumes the first process of S4 in the first
+// epoch.
 func startWorldBeforeStaleVote(t *testing.T) *world {
 	return startWorld(t, newTrace("stale_vote", 5,
 		vote(walletA, 0, s0|s1), wait(settleTime), failOver(s4), start(s4), wait(recoveryTime), closeRound(allOf5),
@@ -15,7 +16,8 @@ func startWorldBeforeStaleVote(t *testing.T) *world {
 
 func TestStaleVoteInAnEpochThatAllPeersHaveLeftDecidesNothing(t *testing.T) {
 	w := startWorldBeforeStaleVote(t)
-	w.executeAll([]Step{vote(walletA, 0, s4), wait(settleTime), resolve(s4), expectStatesAfter(stallTime, "B2 B2 B2 B2 P1>A")})
+	w.executeAll([]Step{vote(walletA, 0, s4), wait(settleTime), resolve(s4),
+		expectStatesAfter(stallTime, "B2 B2 B2 B2 P1>A")})
 	if w.converge(); w.err != nil || w.describeFleet(0) != repeatState("B2", 5) {
 		t.Errorf("states are %s, expected B2 on every server; error: %v", w.describeFleet(0), w.err)
 	}

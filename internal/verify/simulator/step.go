@@ -14,7 +14,8 @@ type Action uint8
 
 // The actions, with the fields of Step that each one reads.
 const (
-	// actionWait runs the simulation for Duration. Only it, actionCloseRound, actionQuery and the expectations let time pass.
+	// actionWait runs the simulation for Duration. Only it, actionCloseRound, actionQuery and the expectations let
+	// time pass.
 	actionWait Action = iota
 	// actionAwaitStates runs until the servers' states for Coin are Expected.
 	actionAwaitStates
@@ -68,8 +69,9 @@ const (
 	// actionStepClock advances the boot clocks of Servers by Duration.
 	actionStepClock
 
-	// The next five act on the faulty server, which the first of them chooses from its Servers. Each applies Edit or Lie,
-	// or else a random change. actionCorruptCoin changes its state of Coin, and actionCorruptLineage its lineage and stamp.
+	// The next five act on the faulty server, which the first of them chooses from its Servers. Each applies Edit
+	// or Lie, or else a random change. actionCorruptCoin changes its state of Coin, and actionCorruptLineage its
+	// lineage and stamp.
 	actionCorruptCoin
 	actionCorruptLineage
 	// actionFalsify changes its messages of Kinds to Peers from now on, and actionForge sends invented ones.

@@ -40,11 +40,13 @@ func buildTransferTraces() []Schedule {
 
 		newTrace("no_epoch_in_endorsements", 5,
 			// The coordinator S0 collects three votes, and its certificate for S2 is delayed.
-			allow(kindPropose, s0, allOf5), hold(kindCertify, s0, s2), vote(walletA, 0, s0|s1|s4), wait(100*time.Millisecond),
+			allow(kindPropose, s0, allOf5), hold(kindCertify, s0, s2), vote(walletA, 0, s0|s1|s4),
+			wait(100*time.Millisecond),
 			// S2 keeps the key of S4's old process, and learns the new epoch from the others.
 			drop(kindPropose, s0, allOf5), drop(kindHeartbeat, s4, s2),
 			wipe(s4), start(s4), awaitStates("P1>A P1>A P1 P1 P1?/1-+"), wait(heartbeatInterval),
-			vote(walletA, 0, s2), wait(settleTime), release(kindCertify, s2), expectStates("P1>A P1>A P1>A P1 P1?/1-+")),
+			vote(walletA, 0, s2), wait(settleTime), release(kindCertify, s2),
+			expectStates("P1>A P1>A P1>A P1 P1?/1-+")),
 
 		newTrace("no_rounds", 5,
 			vote(walletA, 0, s0|s1), vote(walletB, 0, s2|s3), vote(walletC, 0, s4), awaitStates("P1>A P1>A P1>B P1>B P1>C"),
@@ -53,7 +55,8 @@ func buildTransferTraces() []Schedule {
 
 		newTrace("wallet_keeps_rolled_back_round", 9,
 			// C hears of round 1 from S7 and S8, which are then wiped.
-			closeRound(s7|s8), dropRequests(allOf9&^(s7|s8)), operate(actionStartWallet, walletC), leakTokens(walletC), wait(settleTime),
+			closeRound(s7|s8), dropRequests(allOf9&^(s7|s8)), operate(actionStartWallet, walletC),
+			leakTokens(walletC), wait(settleTime),
 			wipe(s7|s8), start(s7|s8), awaitStates("P1 P1 P1 P1 P1 P1 P1 P1? P1?"),
 			healNetwork(), awaitStates("C2 C2 C2 C2 C2 C2 C2 C2 C2")),
 
@@ -72,15 +75,18 @@ func buildTransferTraces() []Schedule {
 			release(kindQueryReply, s0), expectStatesAfter(settleTime, "A2>B A2>B A2>B A2>B A2")),
 
 		newTrace("lagging_servers_exclude_tag", 9,
-			vote(walletA, 0, firstSix), wait(settleTime), allowQueries(firstSix), awaitStates("A2 A2 A2 A2 A2 A2 P1 P1 P1"),
+			vote(walletA, 0, firstSix), wait(settleTime), allowQueries(firstSix),
+			awaitStates("A2 A2 A2 A2 A2 A2 P1 P1 P1"),
 			// S6 to S8 are in round 1 of the earlier generation, so each may still vote for B in round 0 of this one.
-			dropQueries(allOf9), vote(walletB, 0, s0|s1|s2|s3).spending(2), wait(settleTime), closeRound(allOf9), query(s4, allOf9),
+			dropQueries(allOf9), vote(walletB, 0, s0|s1|s2|s3).spending(2), wait(settleTime), closeRound(allOf9),
+			query(s4, allOf9),
 			expectStates("A2/1>B0- A2/1>B0- A2/1>B0- A2/1>B0- A2/1=B A2/1- P1/1- P1/1- P1/1-")),
 
 		newTrace("certificate_mixes_rounds", 5,
 			vote(walletA, 0, s0|s1), wait(settleTime), closeRound(allOf5), query(s2|s3, allOf5),
 			// Four servers have a vote for A, but not in one round.
-			vote(walletA, 1, s2|s3), wait(settleTime), query(s2, allOf5), expectStates("P1/1>A0- P1/1>A0- P1/1>A P1/1>A P1/1-")),
+			vote(walletA, 1, s2|s3), wait(settleTime), query(s2, allOf5),
+			expectStates("P1/1>A0- P1/1>A0- P1/1>A P1/1>A P1/1-")),
 
 		newTrace("round_closed_while_a_tag_can_win", 5,
 			vote(walletA, 0, s0|s1), vote(walletB, 0, s2), wait(settleTime),

@@ -13,7 +13,8 @@ func newMissedRecordTrace(name string, steps ...Step) Schedule {
 	}, steps...)...)
 }
 
-// newLaggingTrace returns a trace of 9 servers in which S0 to S5 have decided for A by their locks, and the others missed that.
+// newLaggingTrace returns a trace of 9 servers in which S0 to S5 have decided for A by their locks, and the others
+// missed that.
 func newLaggingTrace(name string, steps ...Step) Schedule {
 	return newTrace(name, 9, append([]Step{
 		vote(walletA, 0, firstSix), wait(settleTime), allowQueries(firstSix), resolve(firstSix),
@@ -23,7 +24,8 @@ func newLaggingTrace(name string, steps ...Step) Schedule {
 
 // newAbandonedVoteTrace returns a trace of 5 servers in which S0 and S1 have a vote that nobody completes.
 func newAbandonedVoteTrace(name string, steps ...Step) Schedule {
-	return newTrace(name, 5, append([]Step{vote(walletA, 0, s0|s1), wait(settleTime), allow(kindQuery|kindClose, allOf5, allOf5)}, steps...)...)
+	return newTrace(name, 5, append([]Step{vote(walletA, 0, s0|s1), wait(settleTime),
+		allow(kindQuery|kindClose, allOf5, allOf5)}, steps...)...)
 }
 
 func buildConvergenceTraces() []Schedule {
@@ -41,7 +43,8 @@ func buildConvergenceTraces() []Schedule {
 
 		newLaggingTrace("recovering_peer_counts_against_saved_record",
 			// As before, but S4 and S5 run and stay in their set reads.
-			crash(crashPower, s3|s4|s5), drop(kindSetReply, allOf9, s4|s5), start(s4|s5), allow(kindDiff|kindQuery, allOf9, allOf9),
+			crash(crashPower, s3|s4|s5), drop(kindSetReply, allOf9, s4|s5), start(s4|s5),
+			allow(kindDiff|kindQuery, allOf9, allOf9),
 			expectStatesAfter(10*time.Second, "A2 A2 A2 down recovering recovering A2? A2? A2?")),
 
 		newTrace("record_of_one_holder_adopted", 5,
@@ -55,11 +58,13 @@ func buildConvergenceTraces() []Schedule {
 
 		newTrace("votes_wait_for_backoff", 5,
 			// S0's queries have backed off to 8 s when the other voters return.
-			vote(walletA, 0, allOf5&^s4), wait(settleTime), crash(crashProcess, s1|s2), allowQueries(s0), wait(16*time.Second),
+			vote(walletA, 0, allOf5&^s4), wait(settleTime), crash(crashProcess, s1|s2), allowQueries(s0),
+			wait(16*time.Second),
 			start(s1|s2), expectStatesAfter(200*time.Millisecond, "A2 P1>A P1>A P1>A P1")),
 
 		newAbandonedVoteTrace("abandoned_votes_stay",
-			expectStatesAfter(10*time.Second, "P1>A P1>A P1 P1 P1"), expectStatesAfter(10*time.Second, "P1/1 P1/1 P1/1 P1/1 P1/1"),
+			expectStatesAfter(10*time.Second, "P1>A P1>A P1 P1 P1"),
+			expectStatesAfter(10*time.Second, "P1/1 P1/1 P1/1 P1/1 P1/1"),
 			// The payment is still good.
 			vote(walletA, 1, allOf5), awaitStates("A2 A2 A2 A2 A2")),
 
@@ -75,19 +80,24 @@ func buildConvergenceTraces() []Schedule {
 			start(s3), wait(handshakeTime), vote(walletA, 0, s2|s3), awaitStates("A2 A2 A2 A2 down")),
 
 		newTrace("closing_drops_vote", 5,
-			vote(walletA, 0, allOf5&^s4), wait(settleTime), closeRound(allOf5), expectStates("P1/1>A0- P1/1>A0- P1/1>A0- P1/1>A0- P1/1-"),
+			vote(walletA, 0, allOf5&^s4), wait(settleTime), closeRound(allOf5),
+			expectStates("P1/1>A0- P1/1>A0- P1/1>A0- P1/1>A0- P1/1-"),
 			allowQueries(allOf5), awaitStates("A2 A2 A2 A2 A2?")),
 
-		newTrace("round_without_permit_closed", 5, closeRound(allOf5), closeRound(allOf5), expectStates("P1/1- P1/1- P1/1- P1/1- P1/1-")),
+		newTrace("round_without_permit_closed", 5, closeRound(allOf5), closeRound(allOf5),
+			expectStates("P1/1- P1/1- P1/1- P1/1- P1/1-")),
 
 		newAbandonedVoteTrace("close_in_later_generation",
 			// The requests to leave round 0 arrive, a stall time apart, after A has won it.
-			hold(kindClose, allOf5, allOf5), resolve(s0), wait(settleTime), vote(walletA, 0, allOf5), wait(settleTime), resolve(allOf5),
+			hold(kindClose, allOf5, allOf5), resolve(s0), wait(settleTime), vote(walletA, 0, allOf5),
+			wait(settleTime), resolve(allOf5),
 			awaitStates("A2 A2 A2 A2 A2"), release(kindClose, allOf5), wait(stallTime), dropQueries(allOf5),
-			vote(walletB, 0, s0).spending(2), wait(settleTime), query(s0, allOf5), release(kindClose, allOf5), expectStates("A2>B A2 A2 A2 A2")),
+			vote(walletB, 0, s0).spending(2), wait(settleTime), query(s0, allOf5), release(kindClose, allOf5),
+			expectStates("A2>B A2 A2 A2 A2")),
 
 		newAbandonedVoteTrace("close_from_old_epoch",
-			resolve(s0), wait(stallTime), hold(kindClose, allOf5, allOf5), resolve(s0), wait(settleTime), dropQueries(allOf5),
+			resolve(s0), wait(stallTime), hold(kindClose, allOf5, allOf5), resolve(s0), wait(settleTime),
+			dropQueries(allOf5),
 			crash(crashPower, s0), start(s0), awaitStates("P1>A P1>A P1 P1 P1"), wait(recoveryTime),
 			release(kindClose, allOf5), expectStates("P1>A P1>A P1 P1 P1")),
 

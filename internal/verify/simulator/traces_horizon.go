@@ -77,7 +77,8 @@ func buildHorizonTraces() []Schedule {
 			drop(kindPropose|kindQuery|kindTicketCheck, allOf5, allOf5), drop(kindWalletRequest, allOf5, s1|s2|s3),
 			pay(walletP, walletA), awaitStates("P1>A P1 P1 P1 P1>A"),
 			wait(settleTime), drop(kindWalletRequest, allOf5, s4), wipe(s4), start(s4), wait(20*time.Second),
-			allow(kindWalletRequest, allOf5, s1|s2|s3), awaitStates("P1>A P1>A P1>A P1>A P1?"), wait(stampTime), healNetwork(), awaitStates(healed)),
+			allow(kindWalletRequest, allOf5, s1|s2|s3), awaitStates("P1>A P1>A P1>A P1>A P1?"), wait(stampTime),
+			healNetwork(), awaitStates(healed)),
 
 		newWalletTrace("undecided_vote_below_horizon",
 			drop(kindPropose|kindQuery, allOf5, allOf5), drop(kindWalletRequest|kindRelayed, allOf5, s3),
@@ -89,16 +90,21 @@ func buildHorizonTraces() []Schedule {
 
 		newWalletTrace("reverted_record_below_horizon",
 			// Only S4 learns of the decision, and drops the AN of P, who still holds the coin.
-			drop(kindPropose|kindQuery, allOf5, allOf5), vote(walletA, 0, allOf5&^s4), vote(walletB, 0, s4), wait(settleTime),
-			query(s4, allOf5), awaitStates("P1>A P1>A P1>A P1>A A2?"), dropRequests(s4), wait(stampTime), takeSnapshot(s4, 1),
+			drop(kindPropose|kindQuery, allOf5, allOf5), vote(walletA, 0, allOf5&^s4), vote(walletB, 0, s4),
+			wait(settleTime),
+			query(s4, allOf5), awaitStates("P1>A P1>A P1>A P1>A A2?"), dropRequests(s4), wait(stampTime),
+			takeSnapshot(s4, 1),
 			crash(crashPower, s4), start(s4), wait(stampTime), drop(kindCompare, s4, s2), restore(s4, 1), start(s4),
 			awaitStates("P1>A P1>A P1>A P1>A P1?/1-+"), wait(30*time.Second)),
 
 		newWalletTrace("dropped_vote_counts_as_stored_number",
 			// A's last report from S4 is a vote that round 1 drops, before A wins that round on the other servers.
-			drop(kindPropose|kindQuery, allOf5, allOf5), dropRequests(allOf5&^s4), pay(walletP, walletA), awaitStates("P1 P1 P1 P1 P1>A"),
-			wait(settleTime), dropRequests(s4), closeRound(allOf5), query(allOf5, allOf5), expectStates("P1/1 P1/1 P1/1 P1/1 P1/1"),
-			allow(kindWalletRequest, allOf5, allOf5&^s4), awaitStates("P1/1>A P1/1>A P1/1>A P1/1>A P1/1"), wait(stampTime),
+			drop(kindPropose|kindQuery, allOf5, allOf5), dropRequests(allOf5&^s4), pay(walletP, walletA),
+			awaitStates("P1 P1 P1 P1 P1>A"),
+			wait(settleTime), dropRequests(s4), closeRound(allOf5), query(allOf5, allOf5),
+			expectStates("P1/1 P1/1 P1/1 P1/1 P1/1"),
+			allow(kindWalletRequest, allOf5, allOf5&^s4), awaitStates("P1/1>A P1/1>A P1/1>A P1/1>A P1/1"),
+			wait(stampTime),
 			healNetwork(), awaitStates(healed)),
 	}
 }

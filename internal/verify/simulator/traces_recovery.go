@@ -10,17 +10,20 @@ func newFencedTrace(name string, steps ...Step) Schedule {
 	}, steps...)...)
 }
 
-// newForgottenRecordTrace continues newLaggingTrace: S4 and S5 forget the record, and reach too few holders to adopt it.
+// newForgottenRecordTrace continues newLaggingTrace: S4 and S5 forget the record, and reach too few holders to
+// adopt it.
 func newForgottenRecordTrace(name string, steps ...Step) Schedule {
 	return newLaggingTrace(name, append([]Step{
-		drop(kindCompare, s4|s5, s2|s3), restore(s4|s5, 0), start(s4 | s5), awaitStates("A2 A2 A2 A2 P1! P1! P1 P1 P1"),
+		drop(kindCompare, s4|s5, s2|s3), restore(s4|s5, 0), start(s4 | s5),
+		awaitStates("A2 A2 A2 A2 P1! P1! P1 P1 P1"),
 	}, steps...)...)
 }
 
 func buildFenceTraces() []Schedule {
 	return []Schedule{
 		newTrace("recovery_drops_own_vote", 5,
-			vote(walletA, 0, s0|s1|s2), wait(settleTime), crash(crashPower, s0), start(s0), awaitStates("P1/1>A0-+ P1>A P1>A P1 P1"),
+			vote(walletA, 0, s0|s1|s2), wait(settleTime), crash(crashPower, s0), start(s0),
+			awaitStates("P1/1>A0-+ P1>A P1>A P1 P1"),
 			vote(walletB, 0, s0), vote(walletB, 1, s0), expectStates("P1/1>A0-+ P1>A P1>A P1 P1")),
 
 		newTrace("lone_rejoined_server_blocks_others", 5,
@@ -30,20 +33,24 @@ func buildFenceTraces() []Schedule {
 			awaitStates("P1/1 P1/1 P1/1 P1/1 down")),
 
 		newLaggingTrace("rejoined_holders_wait_for_lagging_servers",
-			// The holders reboot during the next transfer. Their fences clear only once S6 to S8 have adopted the record.
-			vote(walletB, 0, s0|s1|s2|s3).spending(2), wait(settleTime), crash(crashPower, firstSix), start(firstSix), healNetwork(),
+			// The holders reboot during the next transfer. Their fences clear only once S6 to S8 have adopted the
+			// record.
+			vote(walletB, 0, s0|s1|s2|s3).spending(2), wait(settleTime), crash(crashPower, firstSix), start(firstSix),
+			healNetwork(),
 			awaitStates("A2/1 A2/1 A2/1 A2/1 A2/1 A2/1 A2?/1 A2?/1 A2?/1")),
 
 		newFencedTrace("fence_not_durable",
 			crash(crashProcess, s4), start(s4), vote(walletB, 0, s3|s4), expectStates("A2 P1>A P1>A P1>B P1!")),
 
 		newTrace("fenced_vote_counts_as_attestation", 5,
-			vote(walletA, 0, s0|s1|s2), wait(settleTime), crash(crashPower, s0), start(s0), awaitStates("P1/1>A0-+ P1>A P1>A P1 P1"),
+			vote(walletA, 0, s0|s1|s2), wait(settleTime), crash(crashPower, s0), start(s0),
+			awaitStates("P1/1>A0-+ P1>A P1>A P1 P1"),
 			vote(walletA, 0, s3), wait(settleTime), query(s1, allOf5), expectStates("P1/1>A0-+ P1>A P1>A P1>A P1")),
 
 		// In both traces the voters recover while only S8 holds the record.
 		newTrace("lone_holder_raises_false_alert", 9,
-			vote(walletA, 0, firstSix|s8), wait(settleTime), query(s8, allOf9), awaitStates("P1>A P1>A P1>A P1>A P1>A P1>A P1 P1 A2"),
+			vote(walletA, 0, firstSix|s8), wait(settleTime), query(s8, allOf9),
+			awaitStates("P1>A P1>A P1>A P1>A P1>A P1>A P1 P1 A2"),
 			restore(s0|s1, 0), crash(crashPower, s2|s3), start(s0|s1|s2|s3), healNetwork(), wait(3*time.Second)),
 
 		newTrace("absent_holder_raises_false_alert", 9,
@@ -65,7 +72,8 @@ func buildFenceTraces() []Schedule {
 			vote(walletC, 0, s3|s4).spending(2), expectStatesAfter(settleTime, "A2>B A2>B A2>B A2>C A2?/1-+")),
 
 		newTrace("rejoin_ignores_votes", 5,
-			vote(walletA, 0, allOf5&^s3), wait(settleTime), wipe(s4), start(s4), awaitStates("P1>A P1>A P1>A P1 P1?/1-+"),
+			vote(walletA, 0, allOf5&^s3), wait(settleTime), wipe(s4), start(s4),
+			awaitStates("P1>A P1>A P1>A P1 P1?/1-+"),
 			vote(walletB, 0, s3|s4), expectStates("P1>A P1>A P1>A P1>B P1?/1-+")),
 
 		newTrace("rejoin_ignores_higher_round", 5,
@@ -78,7 +86,8 @@ func buildFenceTraces() []Schedule {
 
 		newTrace("rejoin_without_recovery_quorum", 5,
 			// Of the three peers that S4 reaches, one holds the record.
-			closeRound(allOf5), query(allOf5, allOf5), vote(walletA, 1, allOf5&^s3), wait(settleTime), query(s0, allOf5),
+			closeRound(allOf5), query(allOf5, allOf5), vote(walletA, 1, allOf5&^s3), wait(settleTime),
+			query(s0, allOf5),
 			drop(kindCompare, s4, s2), wipe(s4), start(s4), awaitStates("A2 P1/1>A P1/1>A P1/1 P1?!")),
 
 		newTrace("comparison_from_other_epoch", 5,
@@ -101,8 +110,10 @@ func buildFenceTraces() []Schedule {
 func buildIncarnationTraces() []Schedule {
 	return []Schedule{
 		newTrace("abandoned_timeline_trusted", 5,
-			vote(walletA, 0, s4), wait(settleTime), takeSnapshot(s4, 1), wipe(s4), start(s4), awaitStates("P1 P1 P1 P1 P1?"),
-			vote(walletB, 0, s4), awaitStates("P1 P1 P1 P1 P1?>B"), restore(s4, 1), start(s4), awaitStates("P1 P1 P1 P1 P1")),
+			vote(walletA, 0, s4), wait(settleTime), takeSnapshot(s4, 1), wipe(s4), start(s4),
+			awaitStates("P1 P1 P1 P1 P1?"),
+			vote(walletB, 0, s4), awaitStates("P1 P1 P1 P1 P1?>B"), restore(s4, 1), start(s4),
+			awaitStates("P1 P1 P1 P1 P1")),
 
 		newTrace("unknown_own_id_discards_disk", 5,
 			// S4 takes an ID that reaches no peer before S4 is wiped.
@@ -122,7 +133,8 @@ func buildIncarnationTraces() []Schedule {
 			vote(walletA, 0, s4).onCoin(1), wait(settleTime), takeSnapshot(s4, 1),
 			// A flush has three operations: the witness, the write and the sync.
 			armCrash(crashProcess, s4, 3), vote(walletA, 0, s4), awaitStates("P1 P1 P1 P1 down"), takeSnapshot(s4, 2),
-			restore(s4, 1), start(s4), awaitStates("P1 P1 P1 P1 P1"), vote(walletB, 0, s4), awaitStates("P1 P1 P1 P1 P1>B"),
+			restore(s4, 1), start(s4), awaitStates("P1 P1 P1 P1 P1"), vote(walletB, 0, s4),
+			awaitStates("P1 P1 P1 P1 P1>B"),
 			// The second copy is discarded with its vote for A.
 			restore(s4, 2), start(s4), awaitStates("P1 P1 P1 P1 P1")),
 

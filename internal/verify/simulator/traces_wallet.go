@@ -52,7 +52,8 @@ func buildWalletTraces() []Schedule {
 
 		newForgottenRecordTrace("scan_hides_fences",
 			// The only holders that A reaches have lost the record.
-			dropRequests(s0|s1|s2|s3), operate(actionStartWallet, walletA), operate(actionScan, walletA), awaitOutcome(walletA, "no quorum"),
+			dropRequests(s0|s1|s2|s3), operate(actionStartWallet, walletA), operate(actionScan, walletA),
+			awaitOutcome(walletA, "no quorum"),
 			healNetwork(), operate(actionScan, walletA), awaitOutcome(walletA, "1 found")),
 
 		newCompletionTrace("scan_hides_vote_without_number",
@@ -61,10 +62,12 @@ func buildWalletTraces() []Schedule {
 			wait(endorsementTime), drop(kindPropose, s4, allOf9),
 			expectStates("P1/1>A* P1/1>A* P1/1>A* P1/1>A* P1/1>A0- P1/1>A?* P1/1- P1/1- P1/1-"),
 			corruptCoin(s4, forgetVote), tellLie(s4, lieDeny, allOf9),
-			dropRequests(s0|s1|s2|s3), operate(actionStartWallet, walletA), operate(actionScan, walletA), awaitOutcome(walletA, "no quorum")),
+			dropRequests(s0|s1|s2|s3), operate(actionStartWallet, walletA), operate(actionScan, walletA),
+			awaitOutcome(walletA, "no quorum")),
 
 		newTrace("permit_refuses_mint", 5,
-			// The servers ignore a valid signature: first without a permit, and then because its ballots are a round late.
+			// The servers ignore a valid signature: first without a permit, and then because its ballots are a
+			// round late.
 			closeRound(allOf5).onCoin(unmintedCoin), operate(actionStartWallet, walletA), operate(actionMint, walletA),
 			awaitOutcome(walletA, "pending"), hold(kindWalletRequest, allOf5, allOf5), allowQueries(allOf5),
 			awaitStates("0/1 0/1 0/1 0/1 0/1").onCoin(unmintedCoin), closeRound(allOf5).onCoin(unmintedCoin),

@@ -35,8 +35,10 @@ func TestFaultyServerGivesAnEvenSplitOneWinner(t *testing.T) {
 		t.Run(lie.String(), func(t *testing.T) {
 			t.Parallel()
 			w := startWorld(t, newSituation(25,
-				tellLie(last, lie, allOf25), dropRequests(selectServers(12, 24)), leakTokens(walletA), wait(settleTime/4),
-				dropRequests(allOf25), allow(kindWalletRequest, allOf25, selectServers(12, 25)), leakTokens(walletB), wait(settleTime/4),
+				tellLie(last, lie, allOf25), dropRequests(selectServers(12, 24)), leakTokens(walletA),
+				wait(settleTime/4),
+				dropRequests(allOf25), allow(kindWalletRequest, allOf25, selectServers(12, 25)), leakTokens(walletB),
+				wait(settleTime/4),
 				expectStatesAfter(0, joinStates("P1>A", 12, "P1>B", 12, "P1>A", 1)),
 				coordinate(last, walletA, selectServers(0, 12)), coordinate(last, walletB, selectServers(12, 24)),
 				wait(2*settleTime), healNetwork(), wait(operationTimeout)))
@@ -56,7 +58,8 @@ func TestTwelveAbandonedVotesWaitForTheirPayeeOrForEightOtherServers(t *testing.
 	for name, ending := range map[string][]Step{
 		"payee": {operate(actionStartWallet, walletA), awaitStates(joinStates("A2", 14, "down", 11))},
 		"servers": {
-			start(selectServers(14, 19)), expectStatesAfter(20*time.Second, joinStates("P1/1>A0", 12, "P1/1=A", 7, "down", 6)),
+			start(selectServers(14, 19)), expectStatesAfter(20*time.Second,
+				joinStates("P1/1>A0", 12, "P1/1=A", 7, "down", 6)),
 			start(s0 << 19), awaitStates(joinStates("P2", 20, "down", 5)),
 		},
 	} {
@@ -64,7 +67,8 @@ func TestTwelveAbandonedVotesWaitForTheirPayeeOrForEightOtherServers(t *testing.
 			t.Parallel()
 			requireSuccess(t, newSituation(25, append([]Step{
 				crash(crashProcess, selectServers(14, 25)), dropRequests(selectServers(12, 14)), pay(walletP, walletA),
-				awaitStates(joinStates("P1>A", 12, "P1", 2, "down", 11)), operate(actionCrashWallet, walletA), healNetwork(),
+				awaitStates(joinStates("P1>A", 12, "P1", 2, "down", 11)), operate(actionCrashWallet, walletA),
+				healNetwork(),
 				operate(actionRotate, walletP), awaitOutcome(walletP, "pending"),
 				expectStatesAfter(20*time.Second, joinStates("P1/1>A0", 12, "P1/1=A", 2, "down", 11)),
 			}, ending...)...))
@@ -80,13 +84,15 @@ func TestSecondSpendFailsOnServersTwoGenerationsBehind(t *testing.T) {
 			t.Parallel()
 			w := startWorld(t, newSituation(25,
 				crash(crashProcess, lagging), pay(walletP, walletA), awaitOutcome(walletA, "saved"),
-				pay(walletA, walletB), awaitOutcome(walletB, "saved"), operate(actionCrashWallet, walletB), wait(time.Second),
+				pay(walletA, walletB), awaitOutcome(walletB, "saved"), operate(actionCrashWallet, walletB),
+				wait(time.Second),
 				// C presents P's tokens to the lagging servers, five restored holders and the faulty one.
 				drop(kindDiff, allOf25, allOf25), tellLie(last, lie, allOf25), restore(selectServers(11, 16), 0),
 				crash(crashProcess, selectServers(18, 24)), start(lagging|selectServers(11, 16)),
 				leakTokens(walletC), awaitOutcome(walletC, "pending"), closeRound(lagging), wait(5*time.Second),
 				start(holders), healNetwork(), wait(20*time.Second)))
-			if w.wallets[walletC].hasIncoming(0) || !strings.HasPrefix(w.describeFleet(0), joinStates("B3?", 16, "B3", 8)) {
+			if w.wallets[walletC].hasIncoming(0) ||
+				!strings.HasPrefix(w.describeFleet(0), joinStates("B3?", 16, "B3", 8)) {
 				t.Fatalf("C still waits: %t, and the states are %s; expected B3 on each correct server",
 					w.wallets[walletC].hasIncoming(0), w.describeFleet(0))
 			}
@@ -95,25 +101,29 @@ func TestSecondSpendFailsOnServersTwoGenerationsBehind(t *testing.T) {
 	}
 }
 
-// Each ballot takes longer than the stall times of rounds 0 and 1, and the payer's checks close each round that they can.
+// Each ballot takes longer than the stall times of rounds 0 and 1, and the payer's checks close each round that
+// they can.
 func TestSlowPayeeOutlastsTheStallTime(t *testing.T) {
 	w := startWorld(t, newTrace("slow_payee", 9,
 		healNetwork(), drop(kindRelayed, allOf9, allOf9), operate(actionStartWallet, walletA),
-		Step{Action: actionDelay, Kinds: kindWalletRequest, Servers: allOf9, Peers: allOf9 &^ (s0 | s1), Duration: 2 * time.Second},
+		Step{Action: actionDelay, Kinds: kindWalletRequest, Servers: allOf9, Peers: allOf9 &^ (s0 | s1),
+			Duration: 2 * time.Second},
 		leakTokens(walletA)))
 	history := &w.checker.coins[0]
 	for start := w.queue.now; len(history.saved) == 1 && w.queue.now-start < time.Minute && w.err == nil; {
 		w.executeAll([]Step{resolve(s0 | s1), wait(100 * time.Millisecond)})
 	}
 	if saved, _ := history.findSaved(2); saved.round != 2 {
-		t.Fatalf("round %d has decided, expected round 2; states: %s; error: %v", saved.round, w.describeFleet(0), w.err)
+		t.Fatalf("round %d has decided, expected round 2; states: %s; error: %v", saved.round, w.describeFleet(0),
+			w.err)
 	}
 	requireConvergence(t, w)
 }
 
 func TestVoteWithoutANumberOpensNoRequest(t *testing.T) {
 	w := startWorld(t, newCompletionTrace("zero_key"))
-	for number, isAccepted := range map[coin.AuthenticityNumber]bool{{}: false, w.machines[5].getState(0).Number: true} {
+	for number, isAccepted := range map[coin.AuthenticityNumber]bool{{}: false,
+		w.machines[5].getState(0).Number: true} {
 		var nonce channel.Nonce
 		nonce[0], nonce[1] = number[0], number[1]
 		request := &wire.Request{Op: wire.OpCheck, Coins: []coin.Version{{Coin: 1, Generation: 1}}}
@@ -134,7 +144,8 @@ func TestCoinThatAScanOmitsStaysSpentAfterARollback(t *testing.T) {
 		size     quorum.Size
 		rollback Step
 	}{
-		"wipe of 2 of 9": {9, wipe(s0 | s1)}, "restore of 2 of 9": {9, restore(s0|s1, 1)}, "wipe of 2 of 25": {25, wipe(s0 | s1)},
+		"wipe of 2 of 9": {9, wipe(s0 | s1)}, "restore of 2 of 9": {9, restore(s0|s1, 1)},
+		"wipe of 2 of 25": {25, wipe(s0 | s1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -142,8 +153,10 @@ func TestCoinThatAScanOmitsStaysSpentAfterARollback(t *testing.T) {
 			all, holders, otherCount := test.size.All(), selectServers(0, count), int(test.size)-count
 			w := startWorld(t, newTrace("successor", test.size,
 				vote(walletA, 0, holders), wait(settleTime), allow(kindQuery, holders, all), resolve(holders),
-				awaitStates(joinStates("A2", count, "P1", otherCount)), drop(kindQuery, all, all), takeSnapshot(s0|s1, 1),
-				vote(walletB, 0, holders).spending(2), wait(settleTime), query(holders&^(s0|s1), all), query(s1, all), query(s0|s1, all),
+				awaitStates(joinStates("A2", count, "P1", otherCount)), drop(kindQuery, all, all),
+				takeSnapshot(s0|s1, 1),
+				vote(walletB, 0, holders).spending(2), wait(settleTime), query(holders&^(s0|s1), all), query(s1, all),
+				query(s0|s1, all),
 				query(s1, all), expectStates(joinStates("B3", 2, "A2>B*", count-2, "P1", otherCount)),
 				drop(kindWalletRequest|kindRelayed, all, holders&^(s0|s1)), operate(actionStartWallet, walletA),
 				operate(actionScan, walletA), awaitOutcome(walletA, "0 found"),

@@ -38,7 +38,8 @@ func TestEachWaitIsLoggedWithItsRemedy(t *testing.T) {
 			`an undecided transfer waits for its payee or for absent servers: start.* coin=0 servers=\[4\]`,
 		},
 		"corrupt round": {
-			newTrace("", 5, append(splitVote[:3:3], vote(walletA, 0, s4), wait(settleTime), corruptCoin(s4, flipRoundBit))...), "",
+			newTrace("", 5, append(splitVote[:3:3], vote(walletA, 0, s4), wait(settleTime),
+				corruptCoin(s4, flipRoundBit))...), "",
 		},
 		"too few holders": {
 			newLaggingTrace("", crash(crashProcess, s2|s3|s4|s5)),

@@ -90,7 +90,8 @@ func newWallet(w *world, index WalletIndex) *wallet {
 	servers := &client.Fleet{Size: w.layout.Size, ChannelKeys: publicKeys[:w.layout.Size]}
 	return &wallet{
 		world: w, fleet: servers, index: index, batches: batches, syncedCount: 1, backup: batches,
-		credited: map[coin.Version]bool{}, savers: map[coin.Version]*wallet{}, offeredAt: map[coin.Version]time.Duration{},
+		credited: map[coin.Version]bool{}, savers: map[coin.Version]*wallet{},
+		offeredAt: map[coin.Version]time.Duration{},
 	}
 }
 
