@@ -56,6 +56,8 @@ type coinHistory struct {
 	attestations []tally
 	saved        []savedRecord
 	permits      []grantedPermit
+	// earlierWinner is the record that a majority had voted for before an upgrade.
+	earlierWinner quorum.Record
 	// invalid holds the records whose wallets have given them up as invalid.
 	invalid []quorum.Record
 }

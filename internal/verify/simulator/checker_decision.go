@@ -54,6 +54,7 @@ func findServers(tallies []tally, predicate func(tallyKey) bool) (servers quorum
 
 // observeAttestation records that server can show report during epoch.
 func (c *checker) observeAttestation(server coin.ServerIndex, id coin.ID, epoch quorum.Epoch, report *quorum.Report) {
+	c.observeMigratedRecord(id, report.Record)
 	saved, isSaved := c.coins[getCoinIndex(id)].findSaved(report.Record.Generation)
 	if isSaved && saved.record != report.Record && !report.Fenced {
 		c.world.fail(ErrSafety, "S%d attests %s for coin %d, but %s was saved",
@@ -135,6 +136,9 @@ func (c *checker) saveRecord(id coin.ID, key *tallyKey) {
 // step.
 func (c *checker) checkRecordWasDecided(server coin.ServerIndex, id coin.ID, record quorum.Record) {
 	history := &c.coins[getCoinIndex(id)]
+	if record == history.earlierWinner {
+		return
+	}
 	if _, isSaved := history.findSaved(record.Generation); !isSaved {
 		var latest *tallyKey
 		for _, t := range history.attestations {

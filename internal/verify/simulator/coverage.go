@@ -21,6 +21,7 @@ const (
 	pathVoteDropped
 	pathRejoined
 	pathInvalidPayment
+	pathEarlierVoteDiscarded
 	pathRoundAdvance
 	pathRollback
 	pathStaleProcessServed
@@ -61,6 +62,7 @@ const (
 var pathNames = [pathCount]string{
 	"transfer saved", "transfer saved by locks", "transfer saved after round 0", "vote locked", "one tag permitted",
 	"vote cast without a ballot", "vote dropped", "fenced server rejoined", "payment found invalid",
+	"vote or round of an earlier release discarded",
 	"round advanced", "disk restored or wiped", "stale process served after a failback",
 	"operator replaced", "request bound to a successor's key",
 	"incarnation taken", "disk that had served discarded",

@@ -82,6 +82,8 @@ func (w *world) executeWait(step *Step) {
 		actual = a.outcome
 	case actionCloseRound:
 		w.closeRounds(step.Servers&w.layout.Size.All(), step.Coin)
+	case actionUpgrade:
+		w.upgrade(step.Servers, step.Peers, step.Count, step.Round)
 	case actionQuery:
 		w.network.rules = append(w.network.rules, linkRule{step.Servers, step.Peers, kindQuery, actionDelay, 0})
 		w.attacker.resolve(step)

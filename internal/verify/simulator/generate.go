@@ -10,7 +10,8 @@ import (
 )
 
 // GenerateSchedule returns the schedule of seed. Of each 200 consecutive seeds, 50 mutate a trace, 50 are elections,
-// and the others are random. A fifth of the random ones, and two thirds of the elections, have a faulty server.
+// 10 begin with an upgrade, and the others are random. A fifth of the random ones, and two thirds of the elections,
+// have a faulty server.
 // Most elections have 9 servers, since a fast quorum of 5 is also their lock quorum.
 func GenerateSchedule(seed uint64) *Schedule {
 	g := generator{random: rand.New(rand.NewPCG(seed, 2)), size: 5}
@@ -20,8 +21,11 @@ func GenerateSchedule(seed uint64) *Schedule {
 		return g.mutateTrace(seed)
 	case remainder%100 == 0 || remainder == 3:
 		g.size = 25
-	case remainder > 160 || remainder%4 == 3 && remainder > 32:
+	case remainder > 160 || remainder%40 == 1 || remainder%4 == 3 && remainder > 32:
 		g.size = 9
+	}
+	if remainder%20 == 1 {
+		return g.generateUpgrade(seed)
 	}
 	if remainder%4 == 3 {
 		return g.generateElection(seed)

@@ -30,6 +30,9 @@ const (
 	actionCloseRound
 	// actionQuery asks Servers to query their peers about Coin, and lets their queries reach Peers for Duration.
 	actionQuery
+	// actionUpgrade stops all servers on disks of an earlier release: Servers have voted for A in Round, Count of
+	// them hold that record, and the other Peers have voted for B.
+	actionUpgrade
 
 	// actionDrop, actionDelay (by Duration) and actionHold affect the messages of Kinds from Servers to Peers.
 	actionDrop
@@ -116,7 +119,7 @@ const (
 )
 
 var actionNames = [actionCount]string{
-	"wait", "await_states", "expect_states", "await_outcome", "await_fix_result", "close_round", "query",
+	"wait", "await_states", "expect_states", "await_outcome", "await_fix_result", "close_round", "query", "upgrade",
 	"drop", "delay", "hold", "release", "degrade_network", "drop_reply", "heal_network",
 	"crash", "arm_crash", "start", "pause", "snapshot", "restore", "wipe", "restore_foreign",
 	"fail_over", "fail_back", "replace", "slow_disk", "step_clock",
