@@ -132,3 +132,31 @@ func TestDoubleSpendIsReportedAfterTheCoinHasMovedOn(t *testing.T) {
 		})
 	}
 }
+
+// S4 alone replaces P's AN, and logs a later stamp. All voters then lose their votes, so its discarded disk
+// returns to P's record without a fence.
+func TestRecordThatRevertsBeyondTheBoundHidesNoLostNumber(t *testing.T) {
+	const voters = allOf5 &^ s4
+	w := startWorld(t, newTrace("reverted", 5,
+		wait(stampTime), vote(walletA, 0, voters), vote(walletB, 0, s4), wait(settleTime), query(s4, allOf5),
+		awaitStates("P1>A P1>A P1>A P1>A A2?"), wait(stampTime), takeSnapshot(s4, 1),
+		crash(crashPower, s4), start(s4), wait(time.Second), crash(crashProcess, s4)))
+	w.exceedsRollbackBound = true
+	w.checker.coins[0].saved = w.checker.coins[0].saved[:1] // The checks would end the run when A's record is lost.
+	for server := range voters.Members() {
+		w.machines[server].process.call(func(p *process) {
+			state := p.store.Get(0)
+			forgetVote(&state)
+			p.store.Put(0, state)
+			p.view.states[0] = state
+			p.RequestFlush()
+		})
+	}
+	w.executeAll([]Step{
+		wait(settleTime), restore(s4, 1), start(s4), awaitStates("P1 P1 P1 P1 P1?"),
+		operate(actionStartWallet, walletP), awaitStates("P1 P1 P1 P1 P1"),
+	})
+	if w.err != nil {
+		t.Fatal(w.err)
+	}
+}

@@ -2,6 +2,9 @@ package main
 
 import (
 	"maps"
+	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -30,4 +33,37 @@ func TestEveryMarkerAppliesAndIsListed(t *testing.T) {
 			t.Errorf("marker %s is not in removals.txt", name)
 		}
 	}
+}
+
+// A renamed test or trace would make its removal look unnoticed.
+func TestEveryListedTestExists(t *testing.T) {
+	t.Chdir("../../../..")
+	sources := map[string]string{}
+	for _, r := range listRemovals() {
+		if sources[r.testPackage] == "" {
+			sources[r.testPackage] = readPackageSource(t, r.testPackage)
+		}
+		function, subtest, _ := strings.Cut(r.test, "/")
+		expected := "func " + function + "("
+		if function == "TestTraces" {
+			expected = strconv.Quote(subtest)
+		}
+		if r.test != "" && !strings.Contains(sources[r.testPackage], expected) {
+			t.Errorf("removals.txt: %s: package %s has no test %s", r.name, r.testPackage, r.test)
+		}
+	}
+}
+
+func readPackageSource(t *testing.T, directory string) string {
+	t.Helper()
+	paths, _ := filepath.Glob(filepath.Join(directory, "*.go")) // The pattern is well formed.
+	var source strings.Builder
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		source.Write(content)
+	}
+	return source.String()
 }
