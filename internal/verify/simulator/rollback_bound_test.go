@@ -154,7 +154,9 @@ func TestRecordThatRevertsBeyondTheBoundHidesNoLostNumber(t *testing.T) {
 	}
 	w.executeAll([]Step{
 		wait(settleTime), restore(s4, 1), start(s4), awaitStates("P1 P1 P1 P1 P1?"),
-		operate(actionStartWallet, walletP), awaitStates("P1 P1 P1 P1 P1"),
+		// An unknown-key hint from S4 would reveal the missing AN too.
+		dropRequests(s4), operate(actionStartWallet, walletP), wait(30 * time.Second),
+		healNetwork(), awaitStates("P1 P1 P1 P1 P1"),
 	})
 	if w.err != nil {
 		t.Fatal(w.err)
