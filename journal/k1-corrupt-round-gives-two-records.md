@@ -45,3 +45,8 @@ Seed 1944 reached that state beside the stopped faulty server. It equals the scr
 
 The traces `corrupt_round_ends_certified_round` (the seed's scenario) and `corrupt_round_ends_round_of_absent_holder` (the script's) each fail without their half of the rule.
 The reference of `TestIsRoundDeadMatchesReference` has the new rule, and `TestBoundariesWith25Servers` three more cases.
+
+## Fixed
+
+[Voting with locks](voting-with-locks.md) removed these rules, the expected failure and both traces above.
+The traces `raised_round_hides_deciding_vote` and `raised_round_hides_vote_of_absent_holder` run the same histories, and pass without an exemption.

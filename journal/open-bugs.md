@@ -47,9 +47,8 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | `short-timeout-checks-only-128-coins`, `short-timeout-checks-only-128-coins-with-latency` | The first batch [waits for the silent server](short-timeout-checks-only-128-coins.md), and the others for it. The scripts depend on measured times, so CI leaves them out. |
 | `slow-uploads-delay-other-tenant` | An upload [reserves its announced size](slow-uploads-delay-other-tenant.md) before it arrives. |
 
-[Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix), [a round that is raised by 1](k1-corrupt-round-gives-two-records.md),
-[a flood of ticket requests](keyless-repairs-hold-all-slots.md)
-and [a restore that misses a coin behind an unsaved record](restore-misses-coin-behind-unsaved-record.md) have expected failures in Go instead of scripts.
+[Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix)
+and [a flood of ticket requests](keyless-repairs-hold-all-slots.md) have expected failures in Go instead of scripts.
 
 ## Delays and leads without a test
 

@@ -1,6 +1,8 @@
 # A restore misses a coin behind an unsaved record
 
-**Open.** Simulator seed 20542126 failed at 83a9947: "the scan of B succeeded without its saved coin". There the later record was saved 32 ms afterwards, so the omission did no harm.
+**Fixed** by [voting with locks](voting-with-locks.md): no rollback within the bound undoes a record. The rest describes the earlier rules.
+
+Simulator seed 20542126 failed at 83a9947: "the scan of B succeeded without its saved coin". There the later record was saved 32 ms afterwards, so the omission did no harm.
 A model then built the history in which it does, within the rollback bound and without a faulty server.
 
 ## History
@@ -51,5 +53,5 @@ None of these was built; they are arguments.
 
 ## Test
 
-`TestScanMissesACoinWhoseUnsavedSuccessorIsRolledBack` is an expected failure. It runs the history with 5 servers, wiped and restored, and with 25, wiped.
-It asserts the violation, the coin's return to A2, its absence from the running wallet, and that a second scan finds it.
+An expected failure asserted the violation and the coin's return to A2. `TestCoinThatAScanOmitsStaysSpentAfterARollback` replaces it:
+with 9 and 25 servers, the scan reaches only the holders of the successor, those lose it, and the successor must still reach every server.

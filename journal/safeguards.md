@@ -224,3 +224,21 @@ reasoned; no schedule covers it.
 The sweep safeguard is still needed: without it the wallet marks the server as checked at the later incarnation, and the coin
 that was saved during the sweep stays without its AN. At e7e4623 the trace passes with seeds 0 to 399, and without the safeguard
 it fails with each of the 50 seeds tried (0, 8, ..., 392). The table entry now names the trace, which must fail.
+
+## Markers and voting with locks
+
+A script converted the table. It tried each operator on each statement, and kept the one whose tokens equalled the old edit's result; 13 edits were rewritten one by one.
+All variants compiled, and a sample of 18 was noticed.
+
+The new voting rules got 61 markers, 14 of which lower one threshold. Four went unnoticed at first, and each now has a trace:
+
+| Marker | Why no test noticed |
+|---|---|
+| `later-votes-supersede` | With all servers running, enough of them lack the older vote anyway. It takes 3 against 3 of 9, with the rest down. |
+| `unreported-tags-are-excluded` | Of 9 servers, any 6 include a supporter, so only the expected state shows the difference. |
+| `vote-needs-record-that-it-spends` | No ballot had valid tokens and another generation. |
+| `permit-is-no-refusal` | A wallet ignores the refusals of its first pass, and counts a later round only with every server settled. The ballots must be a round late. |
+
+Of the 115 earlier removals that name the simulator's tests, three went unnoticed. One named a renamed test, so a quick test now checks the names.
+Two can matter only beyond the rollback bound, since a decided record now keeps its forgetful holder fenced, and have such tests.
+For the same reason, two markers of the generation ceiling, on an unfenced vote for a record, were deleted.

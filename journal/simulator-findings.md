@@ -157,4 +157,6 @@ The two removed safeguards that "has not moved" had noticed are still noticed. T
 ## A million seeds, and a restore that misses a coin
 
 Seeds 20,000,000 to 20,999,999 ran at 83a9947. Two failed: 20125510, above, and 20542126, "the scan of B succeeded without its saved coin {0 2}", which fails at 221f25c too.
-The second is [an open bug](restore-misses-coin-behind-unsaved-record.md): the coin's holders that answered had a later, unsaved record, which one rollback can undo. The checker is unchanged, so the seed still fails.
+The second was [a bug, since fixed](restore-misses-coin-behind-unsaved-record.md): the coin's holders that answered had a later, unsaved record, which one rollback can undo.
+
+[The checks of voting with locks](simulator-lying-server.md) have their own file.
