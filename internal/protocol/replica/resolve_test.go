@@ -30,8 +30,12 @@ func TestResolveChangesRounds(t *testing.T) {
 	voted, rival, other := idle.withVote(thirdRecord), idle.withVote(rivalRecord), idle.withVote(otherRival)
 	departed := voted.withPendingRound(1)
 	checkResolveCases(t, map[string]resolveCase{
-		"one peer in a higher round":      {voted, groups{idle.withRound(3).repeatReport(1)}, voted},
-		"two peers in higher rounds":      {voted, groups{idle.withRound(3).repeatReport(1), idle.withRound(9).repeatReport(1)}, voted.withPendingRound(3)},
+		"one peer in a higher round": {voted, groups{idle.withRound(3).repeatReport(1)}, voted},
+		"two peers in higher rounds": {voted, groups{idle.withRound(3).repeatReport(1), idle.withRound(9).repeatReport(1)}, voted.withPendingRound(3)},
+		"two fenced peers in a higher round": {voted,
+			groups{idle.withRound(3).withFence().repeatReport(2)}, voted.withPendingRound(3)},
+		"a split of an earlier round closes no round": {idle.withRound(1).withVote(thirdRecord),
+			groups{voted.repeatReport(8), rival.repeatReport(8), other.repeatReport(8)}, idle.withRound(1).withVote(thirdRecord)},
 		"higher round of an older record": {voted, groups{makePassing(firstRecord).withRound(3).repeatReport(2)}, voted},
 		"higher round of a newer record":  {voted, groups{makePassing(thirdRecord).withRound(3).repeatReport(2)}, voted},
 		"12/12/1 is closed":               {voted, groups{voted.repeatReport(11), rival.repeatReport(12), other.repeatReport(1)}, departed},

@@ -64,7 +64,8 @@ func TestConfirm(t *testing.T) {
 		"same tag of another generation": {makePassing(firstRecord).withVote(thirdRecord), makeAdopted(thirdRecord)},
 		"repeated":                       {makePassing(thirdRecord).withRound(1), makePassing(thirdRecord).withRound(1)},
 		"other final record":             {makePassing(rivalRecord), makePassing(rivalRecord)},
-		"fenced":                         {passing.withRejoinedFence(), makeAdopted(thirdRecord).withFence()},
+		"fenced":                         {passing.withFence(), makeAdopted(thirdRecord).withFence()},
+		"rejoined":                       {passing.withRejoinedFence(), makeAdopted(thirdRecord).withFence()},
 		"completed vote leaves no AN":    {passing.withCompletion(thirdRecord), makeAdopted(thirdRecord)},
 	} {
 		state := test.before

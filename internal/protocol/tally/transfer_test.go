@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -28,6 +29,7 @@ func TestTransferVerdicts(t *testing.T) {
 	holder, fractured := quorum.Report{Record: ownRecord, HasNumber: true}, quorum.Report{Record: ownRecord}
 	completed, fenced, rivalLock := vote, vote, rival
 	completed.HasVoteNumber, fenced.Fenced, rivalLock.HasLock = false, true, true
+	fencedHolder := quorum.Report{Record: ownRecord, HasNumber: true, Fenced: true}
 	otherRoot := quorum.Report{Record: quorum.Record{Generation: 2, Tag: rivalRecord.Tag}}
 	older := quorum.Report{Record: quorum.Record{Generation: 1}}
 	creating := quorum.Report{Record: older.Record, HasVote: true, Vote: spentRecord.Tag}
@@ -44,6 +46,7 @@ func TestTransferVerdicts(t *testing.T) {
 		"19 votes with 12 ANs":           {groups{repeatReport(completed, 7), repeatReport(vote, 12)}, VerdictPending},
 		"12 holders and 13 older votes":  {groups{repeatReport(holder, 12), repeatReport(vote, 13)}, VerdictPending},
 		"13 holders":                     {groups{repeatReport(holder, 13)}, VerdictSaved},
+		"13 holders, one fenced":         {groups{repeatReport(holder, 12), {fencedHolder}}, VerdictPending},
 		"25 holders with 12 ANs":         {groups{repeatReport(holder, 12), repeatReport(fractured, 13)}, VerdictPending},
 		"18 rival votes":                 {groups{repeatReport(rival, 18), repeatReport(vote, 7)}, VerdictPending},
 		"19 rival votes":                 {groups{repeatReport(rival, 19)}, VerdictTaken},
@@ -84,6 +87,85 @@ func TestVoteBelowTheDecidingRoundDeliversNoNumber(t *testing.T) {
 	}
 	if verdict := transfer.Decide(thresholds); verdict != VerdictSaved || transfer.HasDelivered(0) || !transfer.HasDelivered(1) {
 		t.Errorf("verdict = %d and holders = %b, expected saved on servers 1 to 20", verdict, transfer.FindNumberHolders())
+	}
+}
+
+func TestVoteCountsAsDeliveredOnlyAfterAFastQuorumOfItsRound(t *testing.T) {
+	for voterCount, expected := range map[coin.ServerIndex]bool{18: false, 19: true} {
+		transfer := Transfer{Record: ownRecord}
+		for server := range voterCount {
+			transfer.AddReport(server, 1, buildVote(ownRecord, 0))
+			transfer.Decide(thresholds)
+		}
+		// The wallet does not see in which round the other servers decided the record.
+		for server := coin.ServerIndex(1); server < 25; server++ {
+			transfer.AddReport(server, 1, quorum.Report{Record: ownRecord, HasNumber: true})
+		}
+		verdict := transfer.Decide(thresholds)
+		if isDelivered := transfer.HasDelivered(0); verdict != VerdictSaved || isDelivered != expected {
+			t.Errorf("%d voters: verdict = %d and HasDelivered = %t, expected saved and %t",
+				voterCount, verdict, isDelivered, expected)
+		}
+	}
+}
+
+// drawReports returns 13 to 25 reports on ownRecord's transfer, most of which repeat one template.
+func drawReports(random *rand.Rand) []quorum.Report {
+	templates := []quorum.Report{
+		{Record: ownRecord, HasNumber: true}, buildVote(ownRecord, 0), buildVote(ownRecord, 1),
+		buildVote(rivalRecord, 0), {Record: spentRecord},
+	}
+	reports, variation := repeatReport(templates[random.IntN(3)], 13+random.IntN(13)), random.Float64()/2
+	for index := range reports {
+		report := &reports[index]
+		if random.Float64() < variation {
+			*report = templates[random.IntN(len(templates))]
+		}
+		if random.Float64() < variation/2 {
+			report.HasNumber, report.HasVoteNumber = false, false
+		}
+		report.Fenced = random.Float64() < variation/4
+	}
+	return reports
+}
+
+// isSavedByReference states the rule for reports without locks, and shares no logic with the package:
+// 13 holders have the AN, or 19 have voted in one round and 13 keep the AN since that round.
+func isSavedByReference(reports []quorum.Report) bool {
+	var holderCount int
+	var voteCounts, numberCounts [2]int
+	for _, report := range reports {
+		switch {
+		case report.Fenced:
+		case report.Record == ownRecord && report.HasNumber:
+			holderCount++
+		case report.HasVote && report.Vote == ownRecord.Tag:
+			voteCounts[report.VoteRound]++
+			if report.HasVoteNumber {
+				numberCounts[report.VoteRound]++
+			}
+		}
+	}
+	return holderCount >= 13 ||
+		voteCounts[0] >= 19 && holderCount+numberCounts[0]+numberCounts[1] >= 13 ||
+		voteCounts[1] >= 19 && holderCount+numberCounts[1] >= 13
+}
+
+func TestSavedVerdictMatchesReference(t *testing.T) {
+	random, outcomeCounts := rand.New(rand.NewPCG(1, 2)), map[bool]int{}
+	for range 12000 {
+		reports, transfer := drawReports(random), Transfer{Record: ownRecord, SpentRoot: spentRecord.Tag.GetRoot()}
+		for server, report := range reports {
+			transfer.AddReport(coin.ServerIndex(server), 1, report)
+		}
+		expected := isSavedByReference(reports)
+		if verdict := transfer.Decide(thresholds); (verdict == VerdictSaved) != expected {
+			t.Fatalf("verdict = %d for %+v, expected saved to be %t", verdict, reports, expected)
+		}
+		outcomeCounts[expected]++
+	}
+	if min(outcomeCounts[true], outcomeCounts[false]) < 1000 {
+		t.Errorf("outcomes = %v, expected at least 1000 of each", outcomeCounts)
 	}
 }
 
