@@ -8,10 +8,15 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 )
 
-// maxConcurrentRotations bounds the wallets that rotate their restored coins at once, which leaves room for payments.
-const maxConcurrentRotations = 256
+// The wallets that rotate at once have at most maxRotatingCoins coins, unless one has more. Each counts as
+// walletOverheadCoins more. That leaves room for payments, and lets each wallet finish within its default timeout.
+const (
+	maxRotatingCoins    = 2048
+	walletOverheadCoins = 16
+)
 
 // HostRotation is a result of [Host.RotateRestoredCoins].
 type HostRotation struct {
@@ -36,16 +41,21 @@ func (h *Host) RotateRestoredCoins(ctx context.Context) (total HostRotation, err
 	}
 	var mutex sync.Mutex
 	rotations, failed := errgroup.WithContext(ctx)
-	rotations.SetLimit(maxConcurrentRotations)
-	isComplete := true
+	window := semaphore.NewWeighted(maxRotatingCoins)
+	var windowErr error
 	for _, w := range h.listOpenAccounts() {
-		if balance := w.Balance(); balance.Restored+balance.Rotating == 0 || w.store.DamageErr() != nil {
+		balance := w.Balance()
+		coinCount := balance.Restored + balance.Rotating
+		if coinCount == 0 || w.store.DamageErr() != nil {
 			continue
-		} else if failed.Err() != nil {
-			isComplete = false
+		}
+		weight := int64(min(coinCount+walletOverheadCoins, maxRotatingCoins))
+		windowErr = window.Acquire(failed, weight)
+		if windowErr != nil {
 			break
 		}
 		rotations.Go(func() error {
+			defer window.Release(weight)
 			result, err := w.Rotate(ctx, RotateRequest{Restored: true})
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -59,10 +69,7 @@ func (h *Host) RotateRestoredCoins(ctx context.Context) (total HostRotation, err
 			return fmt.Errorf("rotate the restored coins of wallet %q: %w", w.ID(), err)
 		})
 	}
-	err = rotations.Wait()
-	if !isComplete {
-		err = cmp.Or(err, ctx.Err())
-	}
+	err = cmp.Or(rotations.Wait(), windowErr)
 	return total, err
 }
 

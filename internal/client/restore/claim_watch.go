@@ -53,9 +53,14 @@ func (w *ClaimWatch) Stop() {
 
 func (w *ClaimWatch) scheduleCheck() {
 	if e := w.caller.Engine; !w.isStopped {
-		w.timer = e.StartTimer(e.ComputeBackoff(minClaimDelay, maxClaimDelay, 2*w.checkCount), w.checkCoins)
+		w.timer = e.StartTimer(e.ComputeBackoff(minClaimDelay, maxClaimDelay, 2*w.checkCount), w.reserveCheck)
 		w.checkCount = min(w.checkCount+1, maxClaimCheckCount)
 	}
+}
+
+func (w *ClaimWatch) reserveCheck() {
+	e := w.caller.Engine
+	w.timer = e.StartTimer(e.Config.Limiter.ReserveClaimCheck(e.Now(), e.Ledger.CountRestored()), w.checkCoins)
 }
 
 func (w *ClaimWatch) checkCoins() {
