@@ -46,3 +46,30 @@ The watch for claims has its own timer. That of the sent coins restarts at each 
 
 A wrong guess: the cases of lost idempotency keys all still passed, which looked like no regression. About 20 passed only because the send was now refused for its restored coins.
 They now rotate and acknowledge first.
+
+## Cost
+
+One run each, on 3 cores of an AMD EPYC that also ran all 25 servers, on a busy machine. A command's time includes its start.
+
+| One wallet | 10 coins | 50,000 coins |
+|---|---|---|
+| `balance`, for comparison | 20 ms | 45 ms |
+| First opening of a copy | 23 ms | 74 ms |
+| `confirm-move`, as the first command or later | 19 or 22 ms | 59 or 64 ms |
+| `acknowledge-gap` | 24 ms | 56 ms |
+| `resume` of a copy | 35 ms | 1.2 s |
+| `rotate --restored` | 36 ms | 7.3 s |
+| Plain `rotate`, for comparison | 44 ms | 8.3 s |
+
+`go test ./wallet -run '^$' -bench 'HostRestore$' -benchtime 1x -host-wallets N -host-coins M`, among 200,000 coins:
+
+| Host | 10 wallets of 2 coins | 200 of 400 | 20,000 of 2 |
+|---|---|---|---|
+| Opening, and that of a copy | 7 and 30 ms | 51 and 91 ms | 1.0 and 1.9 s |
+| Confirming the move | 17 ms | 16 ms | 1.1 s |
+| Acknowledging the gap | 23 ms | 15 ms | 1.4 s |
+| Search | 0.8 s | 3.6 s | 72 s |
+| Rotating the restored coins | 0.2 s | 14 s | 113 s |
+
+The first version's rotation of 20,000 wallets ended with an error, whose text was not kept. It ran 256 wallets at once whatever their size, while every wallet checked its coins for claims 5 s after the search.
+The host now spaces those checks, and bounds the coins in rotation. The two changes were not measured apart. The first column predates them.
