@@ -59,7 +59,8 @@ func BenchmarkMigration(b *testing.B) {
 			counts, state := host.node.store.GetCounts(), host.node.store.Get(0)
 			if counts.GenerationSum != f.hosts[0].node.store.GetCounts().GenerationSum || counts.Votes != 0 ||
 				state.Record.Generation != computeCurrentState(0).Record.Generation+1 {
-				b.Fatalf("server %d has %+v and coin 0 at %+v, expected the settled table", host.self, counts, state.Record)
+				b.Fatalf("server %d has %+v and coin 0 at %+v, expected the settled table",
+					host.self, counts, state.Record)
 			}
 		}
 		b.ReportMetric(busyTime.Seconds(), "busy-s")

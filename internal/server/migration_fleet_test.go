@@ -71,8 +71,10 @@ func (f *migrationFleet) openStore(server coin.ServerIndex) *store.Store {
 	return coins
 }
 
+type coinStates = map[coin.ID]replica.State
+
 // putEarlierStates stores getStates(server) on each of the stopped servers, as the data of an earlier release.
-func (f *migrationFleet) putEarlierStates(servers quorum.Set, getStates func(coin.ServerIndex) map[coin.ID]replica.State) {
+func (f *migrationFleet) putEarlierStates(servers quorum.Set, getStates func(coin.ServerIndex) coinStates) {
 	for server := range servers.Members() {
 		coins := f.openStore(server)
 		coins.SetWitness(coins.GetIntactIncarnation())
@@ -87,15 +89,16 @@ func (f *migrationFleet) putEarlierStates(servers quorum.Set, getStates func(coi
 
 // putEarlierCoin is putEarlierStates for coin 0 on all servers.
 func (f *migrationFleet) putEarlierCoin(states [coin.MaxServers]replica.State) {
-	f.putEarlierStates(f.size.All(), func(server coin.ServerIndex) map[coin.ID]replica.State {
-		return map[coin.ID]replica.State{0: states[server]}
+	f.putEarlierStates(f.size.All(), func(server coin.ServerIndex) coinStates {
+		return coinStates{0: states[server]}
 	})
 }
 
 func (f *migrationFleet) startServers(servers quorum.Set) {
 	f.now += TickInterval // It seeds each process.
 	for server := range servers.Members() {
-		f.startProcess(Config{Self: server, Store: f.openStore(server), Logger: slog.New(slog.NewTextHandler(&f.logs[server], nil))})
+		logger := slog.New(slog.NewTextHandler(&f.logs[server], nil))
+		f.startProcess(Config{Self: server, Store: f.openStore(server), Logger: logger})
 	}
 }
 

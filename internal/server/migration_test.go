@@ -31,7 +31,8 @@ func (f *migrationFleet) requireWait(wait votes.Wait, servers quorum.Set, logged
 	f.runSteps(int(7 * time.Second / TickInterval))
 	expected := votes.Status{Wait: wait, Servers: servers}
 	if status := f.hosts[0].node.GetStatus().Migration; status != expected || f.findServers(isServing) != 0 {
-		f.tb.Fatalf("status %+v while servers %b serve, expected %+v and none", status, f.findServers(isServing), expected)
+		f.tb.Fatalf("status %+v while servers %b serve, expected %+v and none",
+			status, f.findServers(isServing), expected)
 	}
 	f.requireLogged(0, wait.Describe(), loggedServers)
 }
@@ -143,8 +144,8 @@ func TestMigrationNamesAServerThatAnswersNoComparison(t *testing.T) {
 
 func TestServersThatClaimToHaveFinishedDiscardNoVote(t *testing.T) {
 	f, claimants := newMigrationFleet(t), selectRange(19, 25)
-	f.putEarlierStates(selectRange(0, 19), func(coin.ServerIndex) map[coin.ID]replica.State {
-		return map[coin.ID]replica.State{0: buildVoter(spentRecord, payeeRecord, 0)}
+	f.putEarlierStates(selectRange(0, 19), func(coin.ServerIndex) coinStates {
+		return coinStates{0: buildVoter(spentRecord, payeeRecord, 0)}
 	})
 	f.startServers(f.size.All())
 	f.runSteps(int(7 * time.Second / TickInterval))
@@ -175,7 +176,8 @@ func TestMigratingServerAnswersNoQuery(t *testing.T) {
 	}
 	countReplies := func() int {
 		exchange := wire.Exchange{ID: 1, Epoch: f.hosts[0].node.GetStatus().Epoch}
-		f.hosts[0].node.HandlePeerMessages(1, [][]byte{wire.EncodePeerMessage(&wire.Query{Exchange: exchange, Coins: []coin.ID{0}})})
+		query := wire.EncodePeerMessage(&wire.Query{Exchange: exchange, Coins: []coin.ID{0}})
+		f.hosts[0].node.HandlePeerMessages(1, [][]byte{query})
 		f.runSteps(2)
 		return replyCount
 	}
@@ -192,20 +194,25 @@ func TestMigratingServerAnswersNoQuery(t *testing.T) {
 // Each run cuts the power one step later, until the migration has ended before that.
 func TestMigrationSurvivesACrashAtEveryStep(t *testing.T) {
 	base := newMigrationFleet(t)
-	base.putEarlierStates(base.size.All(), func(server coin.ServerIndex) map[coin.ID]replica.State {
-		won, split := buildVotes(selectRange(0, 13), selectRange(13, 25)), buildVotes(selectRange(0, 12), selectRange(13, 25))
-		return map[coin.ID]replica.State{0: won[server], store.BlockSize: split[server]}
+	base.putEarlierStates(base.size.All(), func(server coin.ServerIndex) coinStates {
+		won := buildVotes(selectRange(0, 13), selectRange(13, 25))
+		split := buildVotes(selectRange(0, 12), selectRange(13, 25))
+		return coinStates{0: won[server], store.BlockSize: split[server]}
 	})
-	for name, crashed := range map[string]quorum.Set{"all": selectRange(0, 25), "all but 3": selectRange(3, 25), "a voter": 1} {
+	crashedSets := map[string]quorum.Set{"all": selectRange(0, 25), "all but 3": selectRange(3, 25), "a voter": 1}
+	for name, crashed := range crashedSets {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var hasCrashedIn [2]bool
 			for stepCount, isFinished := 0, false; !isFinished; stepCount++ {
 				f := base.clone(t)
 				f.startServers(f.size.All())
-				f.runUntil("server 0 has an incarnation", func() bool { return f.hosts[0].node.GetStatus().Phase == PhaseCatchUp })
+				f.runUntil("server 0 has an incarnation", func() bool {
+					return f.hosts[0].node.GetStatus().Phase == PhaseCatchUp
+				})
 				f.runSteps(stepCount)
-				if isFinished = f.findServers(isMigrating) == 0; !isFinished {
+				isFinished = f.findServers(isMigrating) == 0
+				if !isFinished {
 					hasCrashedIn[f.hosts[0].node.store.Get(0).Record.Generation-1] = true
 				}
 				f.crashServers(crashed)
@@ -221,7 +228,8 @@ func TestMigrationSurvivesACrashAtEveryStep(t *testing.T) {
 	}
 }
 
-// Only the finishers learn that every digest is equal. The others then crash, and 6 of them return to their earlier data.
+// Only the finishers learn that every digest is equal.
+// The others then crash, and 6 of them return to their earlier data.
 func TestMigrationEndsAfterSomeServersHaveFinished(t *testing.T) {
 	base := newMigrationFleet(t)
 	base.putEarlierCoin(buildVotes(selectRange(12, 25), selectRange(0, 12)))
@@ -233,7 +241,9 @@ func TestMigrationEndsAfterSomeServersHaveFinished(t *testing.T) {
 				return !finishers.Has(to) && status != nil && status.Stage != wire.MigrationSettling
 			}
 			f.startServers(f.size.All())
-			f.runUntil("only the finishers have finished", func() bool { return f.findServers(isMigrating) == f.size.All()&^finishers })
+			f.runUntil("only the finishers have finished", func() bool {
+				return f.findServers(isMigrating) == f.size.All()&^finishers
+			})
 			f.crashServers(f.size.All() &^ finishers)
 			for server := range rolledBack.Members() {
 				f.restoreDisk(server, base.disks[server])
@@ -250,8 +260,8 @@ func TestMigrationEndsAfterSomeServersHaveFinished(t *testing.T) {
 func TestEarlierSnapshotLosesItsVotesAndRecovers(t *testing.T) {
 	const restored = 24
 	f := newMigrationFleet(t)
-	f.putEarlierStates(f.size.All(), func(server coin.ServerIndex) map[coin.ID]replica.State {
-		return map[coin.ID]replica.State{0: buildVotes(selectRange(0, 25), 0)[server], 1: buildVotes(0, selectRange(20, 25))[server]}
+	f.putEarlierStates(f.size.All(), func(server coin.ServerIndex) coinStates {
+		return coinStates{0: buildVotes(f.size.All(), 0)[server], 1: buildVotes(0, selectRange(20, 25))[server]}
 	})
 	snapshot := f.disks[restored].Clone(true)
 	f.startServers(f.size.All())
@@ -264,7 +274,7 @@ func TestEarlierSnapshotLosesItsVotesAndRecovers(t *testing.T) {
 	f.restoreDisk(restored, snapshot)
 	f.isLost = func(from, _ coin.ServerIndex, _ []byte) bool {
 		node := f.hosts[from].node
-		if from == restored && node != nil && !node.store.NeedsMigration() && node.store.Get(1).Vote == rivalRecord.Tag {
+		if from == restored && node != nil && !isMigrating(node) && node.store.Get(1).Vote == rivalRecord.Tag {
 			t.Error("the restored server keeps its earlier vote under the current rules")
 		}
 		return false
@@ -309,11 +319,13 @@ func generateEarlierHistory(random *rand.Rand) (h earlierHistory) {
 		h.spent = buildRecord(generation, 'o')
 	}
 	h.next = buildRecord(generation+1, 'p')
-	if h.snapshot = buildHolder(h.spent); generation > 1 {
+	h.snapshot = buildHolder(h.spent)
+	if generation > 1 {
 		h.snapshot = buildVoter(buildRecord(generation-1, 'o'), h.spent, 0)
 	}
 	voteCount, holderCount := []int{0, 7, 12, 13, 14, 19, 25}[random.IntN(7)], 0
-	if h.isPossible = voteCount >= 13; h.isPossible {
+	h.isPossible = voteCount >= 13
+	if h.isPossible {
 		holderCount = []int{0, 0, 1, 2, 7, 13}[random.IntN(6)]
 	}
 	h.isSaved = voteCount >= 19 || holderCount >= 13
@@ -345,8 +357,8 @@ func TestMigrationKeepsEverySavedRecordUnderRandomFaults(t *testing.T) {
 				histories[index*1000] = generateEarlierHistory(random)
 			}
 			putStates := func(getState func(earlierHistory, coin.ServerIndex) replica.State) {
-				f.putEarlierStates(f.size.All(), func(server coin.ServerIndex) map[coin.ID]replica.State {
-					states := map[coin.ID]replica.State{}
+				f.putEarlierStates(f.size.All(), func(server coin.ServerIndex) coinStates {
+					states := coinStates{}
 					for id, h := range histories {
 						states[id] = getState(h, server)
 					}

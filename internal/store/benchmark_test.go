@@ -47,9 +47,10 @@ func buildBenchmarkStore(b *testing.B) Options {
 // transferCoin makes the two Puts of an ownership change: the vote and the confirmation.
 func transferCoin(s *Store, id coin.ID) {
 	state := s.Get(id)
-	state.HasVote = true
-	s.Put(id, state)
-	state.HasVote = false
+	voted := state
+	voted.HasVote = true
+	voted.SetVoteNumber(state.Number)
+	s.Put(id, voted)
 	state.Record.Generation++
 	state.Number[15]++
 	s.Put(id, state)

@@ -1,7 +1,5 @@
 package store
 
-import "encoding/binary"
-
 // NeedsMigration reports whether the rounds and votes of the table are of the earlier voting rules,
 // so that only package migrate/votes may use them. It is true for the data of an earlier format version.
 func (s *Store) NeedsMigration() bool {
@@ -15,8 +13,7 @@ func (s *Store) PutNeedsMigration(needsMigration bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.needsMigration = needsMigration
-	entry := binary.LittleEndian.AppendUint32(append(s.buffer, entryIsMigrationMark), uint32(encodeBool(needsMigration)))
-	s.extendBuffer(entry)
+	s.extendBuffer(append(s.buffer, entryIsMigrationMark, encodeBool(needsMigration), 0, 0, 0))
 }
 
 func encodeBool(value bool) byte {

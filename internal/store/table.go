@@ -213,7 +213,7 @@ func (s *segment) set(id coin.ID, state *replica.State, allocator *arena) {
 	flags, mask := target.flags, getFlagMask(id)
 	isVoting := hasVoting(state)
 	if isVoting {
-		s.setVoting(id, state)
+		s.votings.findOrAdd(id).copyFrom(state)
 	} else if flags.isVoting&mask != 0 {
 		s.votings.remove(id)
 	}
@@ -221,12 +221,6 @@ func (s *segment) set(id coin.ID, state *replica.State, allocator *arena) {
 	setBit(&flags.isFenced, mask, state.Fenced)
 	setBit(&flags.isVoting, mask, isVoting)
 	s.isDirty = true
-}
-
-func (s *segment) setVoting(id coin.ID, state *replica.State) {
-	value := voting{id: id}
-	value.copyFrom(state)
-	s.votings.put(value)
 }
 
 func (s *segment) computeCounts() (counts Counts) {

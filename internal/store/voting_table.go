@@ -81,16 +81,17 @@ func (t *votingTable) get(id coin.ID) *voting {
 	return &slots[findSlotIndex(slots, id)]
 }
 
-// put adds or replaces the entry of value.id.
-func (t *votingTable) put(value voting) {
+// findOrAdd returns the entry of id, which is valid until the next change.
+func (t *votingTable) findOrAdd(id coin.ID) *voting {
 	if slotCount := len(t.getSlots()); 2*t.count >= slotCount {
 		t.resize(max(2*slotCount, minVotingSlotCount))
 	}
-	slot := t.get(value.id)
+	slot := t.get(id)
 	if !slot.isUsed {
+		slot.id, slot.isUsed = id, true
 		t.count++
 	}
-	*slot, slot.isUsed = value, true
+	return slot
 }
 
 // remove deletes the entry of id, which t must have, and moves back the entries that were probed past it.

@@ -32,7 +32,8 @@ func TestVotingTableMatchesAMap(t *testing.T) {
 				delete(expected, id)
 			} else {
 				expected[id] = 1 + quorum.Round(random.IntN(1000))
-				table.put(voting{id: id, round: expected[id], hasVote: true})
+				slot := table.findOrAdd(id)
+				slot.round, slot.hasVote = expected[id], true
 			}
 		}
 		if table.count != len(expected) || table.countVotes() != len(expected) {

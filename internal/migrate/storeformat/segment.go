@@ -18,7 +18,8 @@ func ConvertSegment(version uint32, body []byte) (converted []byte, isValid bool
 	}
 	source := reader{rest: body}
 	// The segment's index precedes the block count, and its mark follows the blocks.
-	converted, blockCount := source.appendCount(source.appendField(make([]byte, 0, len(body)*5/4), 4), segmentBlockCount)
+	converted = source.appendField(make([]byte, 0, len(body)*5/4), 4)
+	converted, blockCount := source.appendCount(converted, segmentBlockCount)
 	for range blockCount {
 		converted = source.appendVersion1Block(converted)
 	}

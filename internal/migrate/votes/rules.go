@@ -73,8 +73,8 @@ func countVotesOfLeadingRound(record quorum.Record, reports []quorum.Report) (le
 
 // compareSupport orders records by generation, and rivals by their supporters. Every server gets the same order.
 func compareSupport(a, b *support) int {
-	return cmp.Or(cmp.Compare(a.record.Generation, b.record.Generation), cmp.Compare(a.supporterCount, b.supporterCount),
-		bytes.Compare(a.record.Tag[:], b.record.Tag[:]))
+	return cmp.Or(cmp.Compare(a.record.Generation, b.record.Generation),
+		cmp.Compare(a.supporterCount, b.supporterCount), bytes.Compare(a.record.Tag[:], b.record.Tag[:]))
 }
 
 // findFinalRecord returns the newest final record of one coin, which is the zero Record if there is none.
@@ -86,7 +86,8 @@ func findFinalRecord(size quorum.Size, reports []quorum.Report) (newest support)
 			return
 		}
 		considered = append(considered, record)
-		if counts := countSupport(record, reports); compareSupport(&counts, &newest) > 0 && counts.isFinal(size, reports) {
+		counts := countSupport(record, reports)
+		if compareSupport(&counts, &newest) > 0 && counts.isFinal(size, reports) {
 			newest = counts
 		}
 	}

@@ -16,7 +16,8 @@ func TestFindFinalRecord(t *testing.T) {
 		return slices.Repeat([]quorum.Report{{Record: record}}, count)
 	}
 	listVoters := func(count int, round quorum.Round) []quorum.Report {
-		return slices.Repeat([]quorum.Report{{Record: spent, Round: round, VoteRound: round, HasVote: true, Vote: next.Tag}}, count)
+		voter := quorum.Report{Record: spent, Round: round, VoteRound: round, HasVote: true, Vote: next.Tag}
+		return slices.Repeat([]quorum.Report{voter}, count)
 	}
 	listFenced := func(count int) []quorum.Report {
 		return slices.Repeat([]quorum.Report{{Record: spent, Fenced: true}}, count)
@@ -26,17 +27,23 @@ func TestFindFinalRecord(t *testing.T) {
 		groups   groups
 		expected quorum.Record
 	}{
-		"13 votes":                     {groups{listVoters(13, 1), listHolders(12, spent)}, next},
-		"12 votes":                     {groups{listVoters(12, 1), listFenced(13)}, spent},
-		"13 votes of two rounds":       {groups{listVoters(12, 1), listVoters(1, 0), listFenced(12)}, spent},
-		"1 holder and 6 voters":        {groups{listHolders(1, next), listVoters(6, 0), listHolders(12, spent), listFenced(6)}, next},
-		"1 holder and 5 voters":        {groups{listHolders(1, next), listVoters(5, 0), listFenced(19)}, spent},
-		"1 holder that 13 refute":      {groups{listHolders(1, next), listVoters(11, 0), listHolders(13, spent)}, spent},
+		"13 votes":               {groups{listVoters(13, 1), listHolders(12, spent)}, next},
+		"12 votes":               {groups{listVoters(12, 1), listFenced(13)}, spent},
+		"13 votes of two rounds": {groups{listVoters(12, 1), listVoters(1, 0), listFenced(12)}, spent},
+		"1 holder and 6 voters": {
+			groups{listHolders(1, next), listVoters(6, 0), listHolders(12, spent), listFenced(6)}, next,
+		},
+		"1 holder and 5 voters": {groups{listHolders(1, next), listVoters(5, 0), listFenced(19)}, spent},
+		"1 holder that 13 refute": {
+			groups{listHolders(1, next), listVoters(11, 0), listHolders(13, spent)}, spent,
+		},
 		"7 holders that 18 refute":     {groups{listHolders(7, next), listHolders(18, spent)}, next},
 		"6 holders that 13 refute":     {groups{listHolders(6, next), listHolders(13, spent), listFenced(6)}, spent},
 		"2 holders after 11 rollbacks": {groups{listHolders(2, next), listHolders(12, spent), listFenced(11)}, next},
 		"13 holders against 12":        {groups{listHolders(13, next), listHolders(12, rival)}, next},
-		"1 holder of an unminted coin": {groups{listHolders(1, spent), listHolders(24, quorum.Record{})}, quorum.Record{}},
+		"1 holder of an unminted coin": {
+			groups{listHolders(1, spent), listHolders(24, quorum.Record{})}, quorum.Record{},
+		},
 	} {
 		reports, random := slices.Concat(test.groups...), rand.New(rand.NewPCG(1, 0))
 		for range 20 {

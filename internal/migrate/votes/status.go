@@ -46,7 +46,8 @@ var waitDescriptions = map[Wait]string{
 	WaitDigests:       "these servers have not settled their votes yet: their logs say what they wait for",
 	WaitDiffering: "these servers hold other records than the rest: replace their disks, " +
 		"or revert the upgrade if more than 6 servers would then have lost data",
-	WaitPeers: "this server has nothing to settle, and these servers have not finished: their logs say what they wait for",
+	WaitPeers: "this server has nothing to settle, and these servers have not finished: " +
+		"their logs say what they wait for",
 }
 
 // Describe returns the cause of w and its remedy, or "" for an unknown w.
