@@ -46,7 +46,9 @@ func buildBenchmarkStore(b *testing.B) Options {
 
 // transferCoin makes the two Puts of an ownership change: the vote and the confirmation.
 func transferCoin(s *Store, id coin.ID) {
-	state := s.Get(id)
+	stored := s.Get(id)
+	state := replica.State{Number: stored.Number}
+	state.Record, state.HasNumber = stored.Record, stored.HasNumber
 	voted := state
 	voted.HasVote = true
 	voted.SetVoteNumber(state.Number)
