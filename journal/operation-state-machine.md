@@ -22,6 +22,22 @@ A request without a key has an **automatic key**: its kind and digest, held unti
 - A read of the history used to be a report. It no longer writes. A program without keys that credits from the history calls `MarkReported`.
 - A resume no longer ends cancelled sends. That only served a return to earlier formats; the rerun ends them as before.
 
+## Cost
+
+Payments of one coin, with 25 servers on the same four cores of a busy machine, in ms. Commands and HTTP alternated call by call between 0d9d77a and d382b12 on one fleet; each figure is one run's median of 60 or 400 calls.
+The Go row is `BenchmarkKeyedPayment`, a send and a receive, in alternating runs of 500 at 68c348d and just after the move.
+
+| Call | Before | After |
+|---|---|---|
+| `wallet send` | 18.3, 17.6, 19.7 | 18.5, 18.4, 19.1 |
+| `wallet receive` | 20.2, 20.6, 20.9 | 21.7, 20.0, 21.3 |
+| `POST /v1/send` | 1.80, 1.78, 2.01 | 1.88, 1.82, 2.03 |
+| `POST /v1/receive` | 5.78, 5.59, 6.31 | 5.77, 5.68, 6.34 |
+| Go, one at a time | 6.0, 5.1, 7.7, 7.1, 6.9, 5.8 | 5.3, 5.3, 7.7, 8.5, 9.4, 4.8 |
+| Go, 32 at a time | 0.74, 1.39, 0.87, 1.16, 0.82, 0.62 | 1.02, 0.63, 1.04, 0.89, 0.93, 0.59 |
+
+The Go figures differ by less than their noise; a payment allocates 1,218 times instead of 1,194. Under a higher load, the pair of the Go row, which also differs by the first work on gaps, was 0.1 to 0.4 ms slower over HTTP and up to 3.4 ms in a command. That was not traced.
+
 ## What the simulator found
 
 Its application repeats requests concurrently, under two keys or none, in a restored wallet and in a running copy. The first 2,300 seeds, 15 s on four cores, showed two bugs.
