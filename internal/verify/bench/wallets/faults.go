@@ -120,7 +120,7 @@ func (s *shard) markKilledAccounts(faultIndex int, isBegin bool) {
 func (s *shard) crashWallets(wallets []*wallet) {
 	for _, w := range wallets {
 		w.update(func() {
-			w.crashCount++
+			w.crashCount, w.hasCrashed = w.crashCount+1, true
 			if running := w.client.Swap(nil); running != nil {
 				running.Close()
 				s.log.dropUnsynced(w.clientID)

@@ -57,7 +57,7 @@ func (s *shard) prepareLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	prepareHeap() // The last wallets meanwhile wait for their first polls.
+	prepareHeap()
 	if count, err := waitUntilZero(ctx, s.plan.HealTimeout, s.countUnsubscribed); err != nil {
 		return err
 	} else if count > 0 {

@@ -60,7 +60,7 @@ type wallet struct {
 
 	mutex sync.Mutex
 	// isEnabled is set by the staggered start after the prelude. Until then the wallet is suspended.
-	isEnabled, isStarted, isOffline bool
+	isEnabled, isStarted, isOffline, hasCrashed bool
 	// An offline wallet goes silent once paymentCount is 0.
 	paymentCount, crashCount, wakeCount int32
 	// awakeCount counts the payments that keep a sleeper awake.
@@ -124,10 +124,11 @@ func (w *wallet) openClient(entries iter.Seq[client.Entry]) *client.Client {
 
 func (w *wallet) newClient(entries iter.Seq[client.Entry]) *client.Client {
 	s := w.shard
+	// A phone polls as soon as it resumes. So does a wallet whose only start is the one that the shard spreads.
+	pollsAtOnce := w.isSleeper || !w.hasCrashed && !s.members.GoesOffline[w.getGlobalIndex()]
 	config := client.Config{
 		Fleet: s.fleet, Seed: s.getSeed(int(w.index)), Host: w, ID: w.clientID,
-		// A phone polls as soon as it resumes.
-		DisablePollSpread: s.plan.DisablePollSpread || w.isSleeper,
+		DisablePollSpread: s.plan.DisablePollSpread || pollsAtOnce,
 		Observer:          w, ForEach: runInParallel,
 	}
 	return client.New(config, entries)
