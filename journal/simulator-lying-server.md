@@ -33,9 +33,12 @@ In the first 2,000 seeds, 65 saved a record by locks, 588 had a vote without a b
 | 8 of 8,000 | A proposal of locks showed an unsynced lock. | A false alarm. A coordinator proposes locks that it need not have. |
 | 3 of 8,000 | A rival was permitted after round 0 had decided. | A false alarm. The checker had added the installing server to the tally of a round in which it had not voted. |
 | 1 of 8,000 | An `invalid` payment won later. | Its payer handed over a version before it existed. [That case stays](voting-with-locks.md#invalid-must-be-final), so the check skips such offers. |
-| 11 of 25,000 | A coin waited for the stopped faulty server. | All had 5 servers, one holder and a fenced server, which leaves no recovery quorum. Only that state is now allowed. |
+| 11 of 25,000 | A coin waited for the stopped faulty server. | All had 5 servers, one holder and a fenced server, which leaves no recovery quorum. |
+| 31014007, 31043104 | The same wait. | Of 4 running servers, one was alone ahead: a fenced holder, and one that the liar had made rejoin two rounds higher. |
+| 31028821, 31048661 | A server lost its vote in a crash. | A false alarm. The migration had discarded it, and that write had reached the disk without a sync. |
 
-The last row appeared when the allowed waits were narrowed. The first version allowed any tag that might have a fast quorum, also one that the servers can complete.
+Those waits are now allowed if exactly a lock quorum runs, a fence remains, and one server is alone ahead.
+They end when one more server starts, and appeared when the allowed waits were narrowed. The first version allowed any tag that might have a fast quorum, also one that the servers can complete.
 
 A wrong guess: with all servers running, 13 abandoned votes would always be completed. A server selects its permit on the first sufficient replies,
 which may exclude the tag before they show all 13 votes. Both results are safe, and the payment stays valid.

@@ -6,6 +6,7 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
 )
 
 // blockedTime is how long a coin must wait for the stopped faulty server before the check of that coin ends.
@@ -28,7 +29,7 @@ func (w *world) checkCoinMoves(id coin.ID) {
 	history := &w.checker.coins[getCoinIndex(id)]
 	initialCount, blockedFor := len(history.saved), time.Duration(0)
 	for elapsed := time.Duration(0); history.latest != nil && w.err == nil; elapsed += convergenceInterval {
-		if blockedFor += convergenceInterval; !w.needsFaultyServer(id) && !w.isRejoinBlocked(id) {
+		if blockedFor += convergenceInterval; !w.needsFaultyServer(id) && !w.needsLeadingServer(id) {
 			blockedFor = 0
 		}
 		switch {
@@ -90,19 +91,17 @@ func (w *world) needsFaultyServer(id coin.ID) bool {
 	return possibleCount > 1 || needsPayee
 }
 
-// isRejoinBlocked reports whether a fenced server lacks a recovery quorum without the faulty server and the one
-// holder of a newer record, whose word alone proves nothing. That takes the smallest fleet, of 5 servers.
-func (w *world) isRejoinBlocked(id coin.ID) bool {
-	size := w.layout.Size
-	return slices.ContainsFunc(w.machines, func(fenced *machine) bool {
-		state, holderCount := fenced.getState(id), 0
-		for _, m := range w.machines {
-			if !m.isFaulty() && m.getState(id).Record.Generation > state.Record.Generation {
-				holderCount++
-			}
+// needsLeadingServer reports whether every correct server is needed, as in a fleet of 5, while a fence remains and one
+// server is alone a generation or two rounds ahead. Its word proves nothing, and the others are one too few.
+func (w *world) needsLeadingServer(id coin.ID) bool {
+	var states []*replica.State
+	for _, m := range w.machines {
+		if !m.isFaulty() {
+			states = append(states, m.getState(id))
 		}
-		otherPeerCount := int(size) - 2 - holderCount
-		return !fenced.isFaulty() && state.Fenced && !state.Rejoined && holderCount == 1 &&
-			otherPeerCount < int(size)-getQuorum(size)+getRollbackBound(size)
-	})
+	}
+	slices.SortFunc(states, func(a, b *replica.State) int { return compareProgress(&b.Report, &a.Report) })
+	isAhead := states[0].Record.Generation > states[1].Record.Generation || states[0].Round-states[1].Round >= 2
+	hasFence := slices.ContainsFunc(states, func(state *replica.State) bool { return state.Fenced })
+	return len(states) == getLockQuorum(w.layout.Size) && hasFence && isAhead
 }

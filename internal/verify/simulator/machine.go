@@ -42,6 +42,8 @@ type diskHistory struct {
 	// lineage and states are the last synced values.
 	lineage replica.Lineage
 	states  [maxCoinCount]replica.State
+	// needsMigration is as in serverView.
+	needsMigration bool
 	// coveredIDs holds the incarnations that this disk has lived through, or because of which it was discarded.
 	coveredIDs []uint64
 }

@@ -70,7 +70,7 @@ func (m *machine) storeEarlierState(state replica.State) error {
 	coins.Put(0, state)
 	coins.PutNeedsMigration(true)
 	err = errors.Join(coins.Checkpoint(context.Background()), coins.Close())
-	m.history.states[0] = state
+	m.history.states[0], m.history.needsMigration = state, true
 	for slot := range m.snapshots {
 		m.snapshots[slot] = m.takeSnapshot()
 	}
