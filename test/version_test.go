@@ -64,7 +64,7 @@ func TestWalletNamesAnotherWireVersion(t *testing.T) {
 		expected    string
 	}{
 		{25, 0, []byte{0, 2}, "25 of 25 servers use wire version 2 and this wallet uses version 4, so those servers"},
-		{25, 3, []byte{0, 2, 3}, "25 of 25 servers use wire version 3 and this wallet uses version 4, so those servers"},
+		{25, wire.Version, []byte{0, 2, 3}, "25 of 25 servers use wire version 3 and this wallet uses version 4, so those servers"},
 		{13, wire.Version, []byte{0, 2, 5}, "13 of 25 servers use wire version 5 and this wallet uses version 4, so this wallet's"},
 		{1, wire.Version, []byte{0, 2, 5}, "fewer than 13 servers were reachable"},
 	} {
