@@ -47,8 +47,11 @@ Its application repeats requests concurrently, under two keys or none, in a rest
 2. **Never reported,** in the new rule below. After a restore, key B starts the transfer, and key A joins it. The servers have A's memo, from the lost wallet, and both keys got `already_received`.
    The tracker now gives an adopted coin to the waiting key whose memo it has.
 
+Seed 113,702 later showed a third. A wallet receives its own payment and is restored. Its cancel then finds the lost transfer, and the history called the payment taken back, while the receive's key reported it as saved.
+The memo's count of self-transfers tells the two apart, as it already did for a check.
+
 Two other failures were the model's: it repeated one command concurrently with itself, and took a repeat of ballots for a vote without an intent.
-A third, twice in 12,000 seeds, was the model's too: a cancel that had lost its coin was still in its backoff at the end, so the schedules now end with a resume.
+Another, twice in 12,000 seeds, was the model's too: a cancel that had lost its coin was still in its backoff at the end, so the schedules now end with a resume.
 
 Twelve removals of a rule each fail within the first 170 seeds. The two bugs above need about 500 seeds or more, and each change of the schedules moved them past the 1,000 of the test, so they have tests of their own.
 So has keeping a derived memo across a restore, which 1,000 seeds did not notice. The fleet has one unminted coin, so the replacement of a mint's lost IDs is not simulated.

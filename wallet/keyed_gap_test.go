@@ -94,3 +94,13 @@ func TestFirstKeyedReceiveIsNoRepeatWithoutAFastQuorum(t *testing.T) {
 	requireEqual(t, "saved count and IsRepeat",
 		fmt.Sprint(result.Saved, result.IsRepeat, shop.Balance().Restored), "1 false 0")
 }
+
+func TestOwnPaymentThatACopyReceivedIsNotTakenBack(t *testing.T) {
+	original := createTestWallet(t, 1)
+	sent := sendCoins(t, original.Wallet, 1)
+	requireOutcomes(t, receivePayment(t, original.copyDirectory(t).Wallet, sent.Payment), "[saved]")
+	request := wallet.CancelRequest{PaymentID: sent.ID}
+	requireOutcomes(t, must(original.Cancel(t.Context(), request)), "[already_received]")
+	requireOutcomes(t, must(original.Cancel(t.Context(), request)), "[taken]")
+	requireHistoryAddsUp(t, original.Wallet, 1)
+}

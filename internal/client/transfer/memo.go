@@ -59,3 +59,15 @@ func (t *transfer) noteEarlierRecord(item *transferItem, k *rpc.Call, reply *wir
 		pending.wasSaved = pending.earlierHolders.Len() > 1 && !item.isAdopted()
 	}
 }
+
+// findSentFate returns what a copy of the wallet, which has won the transfer of spent with memo, did to
+// this wallet's payment of spent: it has received or cancelled it. It returns 0 without that knowledge or payment.
+func (m *Manager) findSentFate(spent coin.Version, memo coin.Memo) ledger.Fate {
+	held, _ := m.engine.Ledger.GetHolding(spent.Coin)
+	tenure := m.engine.Config.Seed.GetTenure(memo, spent.Next())
+	fate := ledger.DeriveFate(spent.Generation, spent.Generation+1, tenure)
+	if held.Version != spent || !held.IsCancelling || fate == ledger.FateUncertain {
+		return 0
+	}
+	return fate
+}

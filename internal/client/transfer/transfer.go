@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -230,7 +231,7 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 		t.setConfirmation(&saved, item)
 		t.manager.repairs.ExcludeCoin(spent.Coin)
 		if item.isAdopted() {
-			saved.Kind = ledger.EntryAdopted
+			saved.Kind, saved.Fate = ledger.EntryAdopted, cmp.Or(t.manager.findSentFate(spent, saved.Memo), saved.Fate)
 		} else if item.intent.wasSaved {
 			saved.Mark = ledger.MarkRestored // The copy that saved the coin may have sent it.
 		}
