@@ -65,6 +65,8 @@ every copy reports `saved` under that key, and the caller, whose own state was n
 - The history keeps the memo of each coin that a restore finds, 8 bytes. Comparing with the held coin would fail once the restored wallet has spent it.
 - `is_repeat` needs to know that the record was there before the ballot. A reply that shows the record does not prove that: below 19 servers a query precedes each reply, and so does a lost reply.
   Every first receive in an outage would have been a repeat. A check before the vote costs a round trip. So the reply has one flag, and only a first transmission counts. On a lossy link the hint can be missing, which is why callers must not depend on it.
+- A wrong guess: the first version trusted two servers' flags, and marked such a coin as restored. A ballot can arrive twice without a retransmission, so in the hosted benchmark, with 19 servers or fewer, honest receives could not be sent on.
+  The hint now needs a quorum, and marks the coin only during a gap.
 
 ## Unknown keys after a gap
 

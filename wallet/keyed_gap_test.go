@@ -2,6 +2,7 @@ package wallet_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"example.com/lodestone/mobile"
@@ -58,6 +59,10 @@ func TestEveryCopyReportsAReceiveUnderItsKeyAndNoOther(t *testing.T) {
 	payer, original := createTestWallet(t, 2), createTestWallet(t, 0)
 	backup, twin, payment := must(original.Backup(wallet.BackupOptions{})),
 		original.copyDirectory(t), sendCoins(t, payer.Wallet, 2).Payment
+	directory := createDirectory()
+	requireError(t, os.CopyFS(directory, os.DirFS(original.directory)), nil)
+	older := openTestWallet(t, directory)
+	requireEqual(t, "whether the copy has a gap", older.Gap().IsOpen, true)
 	requireResult := func(w *testWallet, key, expected string) {
 		t.Helper()
 		result := must(w.Receive(t.Context(), wallet.ReceiveRequest{Payment: payment, IdempotencyKey: key}))
@@ -69,7 +74,9 @@ func TestEveryCopyReportsAReceiveUnderItsKeyAndNoOther(t *testing.T) {
 		func() bool { return must(twin.Repair(t.Context(), wallet.RepairRequest{})).Healthy == 2 })
 	// The original learns from the servers that the record was there, and the restored wallet from its history.
 	requireResult(original, "order", "2 0 true")
-	requireEqual(t, "restored count of the original", original.Balance().Restored, 2)
+	requireEqual(t, "restored count of the original, which has no gap", original.Balance().Restored, 0)
+	requireResult(older, "order", "2 0 true")
+	requireEqual(t, "restored count of the older copy", older.Balance().Restored, 2)
 	restored := restoreBackup(t, backup)
 	requireResult(restored, "other", "0 2 false")
 	requireResult(restored, "", "0 2 false")

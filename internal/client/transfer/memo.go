@@ -48,7 +48,8 @@ func (m *Manager) BuildRecreationEntries() []ledger.Entry {
 }
 
 // noteEarlierRecord follows report, of the reply to k, for item. A server that had the item's record and AN before the
-// intent's first ballot got them from a copy of the wallet, under the same key. One server's word does not suffice.
+// intent's first ballot got them from a copy of the wallet, under the same key.
+// A ballot that the network or the transport has duplicated looks the same, so the result is only a hint.
 func (t *transfer) noteEarlierRecord(item *transferItem, k *rpc.Call, reply *wire.Reply, report *quorum.Report) {
 	pending := item.intent
 	isFirstBallot := pending.isNew && t.passCount == 1 && !k.IsRetransmitted()
@@ -56,8 +57,14 @@ func (t *transfer) noteEarlierRecord(item *transferItem, k *rpc.Call, reply *wir
 		report.Record == item.Record && report.HasNumber {
 		pending.earlierHolders = pending.earlierHolders.With(k.Server)
 		//safeguard:replace found-record-is-repeat = pending => = false && pending
-		pending.wasSaved = pending.earlierHolders.Len() > 1 && !item.isAdopted()
+		pending.wasSaved = pending.earlierHolders.Len() >= t.manager.engine.Size.Quorum() && !item.isAdopted()
 	}
+}
+
+// mayBeSent reports whether a forgotten payment may contain the coin that pending has saved.
+// Outside a gap the hint wasSaved must not keep a coin from being sent.
+func (m *Manager) mayBeSent(pending *intent) bool {
+	return pending.wasSaved && (m.engine.Ledger.GetGap().IsOpen || m.engine.Ledger.IsRestoring())
 }
 
 // findSentFate returns what a copy of the wallet, which has won the transfer of spent with memo, did to

@@ -232,8 +232,8 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 		t.manager.repairs.ExcludeCoin(spent.Coin)
 		if item.isAdopted() {
 			saved.Kind, saved.Fate = ledger.EntryAdopted, cmp.Or(t.manager.findSentFate(spent, saved.Memo), saved.Fate)
-		} else if item.intent.wasSaved {
-			saved.Mark = ledger.MarkRestored // The copy that saved the coin may have sent it.
+		} else if t.manager.mayBeSent(item.intent) {
+			saved.Mark = ledger.MarkRestored
 		}
 		return append(entries, saved)
 	}
