@@ -60,7 +60,7 @@ func (s *search) resolveGroups(groups []runningGroup) (hasChanged bool) {
 		}
 		reports := make([]quorum.Report, 0, coin.MaxServers)
 		for peer, group := range groups {
-			for count := 0; count < group.size; count++ {
+			for count := range group.size {
 				if peer != index || count > 0 {
 					reports = append(reports, group.Report)
 				}

@@ -60,7 +60,7 @@ func (t *Tracker) observeReport(e reply, index int, state *coinState, report *ch
 		holdsRecord && report.HasNumber:
 		t.markPassing(e, index, state)
 	case holdsRecord && !hasVote:
-		t.markFailing(e, index, state)
+		t.markFailing(e, state)
 	}
 	if hasVote && !report.VoteLacksNumber && report.Generation == state.generation {
 		t.addAcknowledgement(e, index, report.Vote)
@@ -73,7 +73,7 @@ func (t *Tracker) observeReport(e reply, index int, state *coinState, report *ch
 // the AN in an unconfirmed vote, and its "pass" may rest on a Merkle path alone.
 func (t *Tracker) observeResult(e reply, index int, state *coinState, result string) {
 	if result == "no_number" {
-		t.markFailing(e, index, state)
+		t.markFailing(e, state)
 	} else if result == "pass" && e.Op == "fix" {
 		t.markPassing(e, index, state)
 	}

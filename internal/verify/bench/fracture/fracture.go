@@ -112,7 +112,7 @@ func (t *Tracker) removeFracture(wallet uint32, at time.Duration) {
 	}
 }
 
-func (t *Tracker) openFracture(index int, state *coinState, isByFault, isPresumed bool) {
+func (t *Tracker) openFracture(state *coinState, isByFault, isPresumed bool) {
 	if !state.isFractured {
 		state.isFractured, state.isByFault, state.isPresumed, state.isFixSent, state.wokenAt = true, false, isPresumed, false, 0
 		state.fracturedAt, state.isInspected = t.config.Now(), false
@@ -192,7 +192,7 @@ func (t *Tracker) markPassing(e reply, index int, state *coinState) {
 	state.acknowledgedAt = e.Time.Duration()
 	state.isInspected = state.isInspected || e.Type == "inspection"
 	if e.Op == "fix" {
-		t.openFracture(index, state, t.isOutageSince(server, state.missingSince-t.config.DeliveryTimeout), false)
+		t.openFracture(state, t.isOutageSince(server, state.missingSince-t.config.DeliveryTimeout), false)
 		state.isFixSent = true
 		t.servers[e.Server].fixedCount.Add(1)
 	}
@@ -210,7 +210,7 @@ func (t *Tracker) markPassing(e reply, index int, state *coinState) {
 }
 
 // markFailing takes a reply showing that the server lacks the current AN.
-func (t *Tracker) markFailing(e reply, index int, state *coinState) {
+func (t *Tracker) markFailing(e reply, state *coinState) {
 	server := checker.ServerSet(1) << e.Server
 	switch {
 	case state.missing&server != 0:
@@ -218,7 +218,7 @@ func (t *Tracker) markFailing(e reply, index int, state *coinState) {
 	case e.isCurrent && e.SentAt.Duration() > max(state.missingSince, state.acknowledgedAt):
 		// The server had the AN and lost it, which only a fault explains.
 		state.missing |= server
-		t.openFracture(index, state, true, false)
+		t.openFracture(state, true, false)
 	}
 }
 
@@ -249,7 +249,7 @@ func (t *Tracker) CountFractured() (online, offline, deliveryCount int) {
 	for _, d := range due {
 		t.updateCoin(d.index, func(state *coinState) {
 			if state.missing != 0 && state.missingSince <= d.savedAt {
-				t.openFracture(d.index, state, t.isOutageSince(state.missing, d.savedAt-t.config.DeliveryTimeout), false)
+				t.openFracture(state, t.isOutageSince(state.missing, d.savedAt-t.config.DeliveryTimeout), false)
 			}
 		})
 	}

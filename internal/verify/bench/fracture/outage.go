@@ -114,7 +114,7 @@ func (t *Tracker) LoseData(servers checker.ServerSet, snapshot *Snapshot) {
 			t.updateCoin(index, func(state *coinState) {
 				state.missing |= lost
 				state.missingSince = now
-				t.openFracture(index, state, true, true)
+				t.openFracture(state, true, true)
 			})
 		}
 	}
