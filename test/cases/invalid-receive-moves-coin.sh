@@ -15,6 +15,7 @@ done
 # The servers drop 12 abandoned votes by moving to round 1.
 sleep 1; stop_servers $(seq 12 24)
 for id in "${coin_ids[@]}"; do "$lodestone" wallet receive "payment-$id.txt" --dir rival --timeout 1s >/dev/null 2>&1; done
+for id in "${coin_ids[@]}"; do require_coin_votes "$id" $(seq 0 11); done
 start_servers $(seq 12 24)
 has_first_round() { local id; for id in "${coin_ids[@]}"; do [ "$(get_coin_state 0 "$id" | jq .round)" = 1 ] || return 1; done; }
 wait_until 60 has_first_round || abort_case "the abandoned votes were not cleared in 60 s"
@@ -25,6 +26,8 @@ for id in "${coin_ids[@]}"; do
 	(sleep "${pause_seconds[id]}"; kill -CONT $server_pids) &
 	"$lodestone" wallet receive "presented-$id.txt" --dir payee --json 2>/dev/null | tee -a results.json
 	wait; sleep 1
+	# Thirteen votes can be completed at any later time.
+	is_control || for index in $(seq 12 24); do has_vote "$index" "$id" && fail "server $index has voted for the altered coin $id"; done
 done
 invalid_count=$(jq -s 'map(.invalid) | add' results.json)
 "$lodestone" wallet cancel --all --dir payer --yes 2>/dev/null
@@ -32,4 +35,5 @@ invalid_count=$(jq -s 'map(.invalid) | add' results.json)
 payer_count=$(get_owned_count payer) payee_count=$(get_owned_count payee)
 [ $((payer_count + payee_count)) = 4 ] ||
 	fail "receive called $invalid_count of 4 coins invalid, but its ballots moved some: after cancel and resume the payer owns $payer_count and the payee $payee_count"
+is_control || [ "$invalid_count $payer_count" = "4 4" ] || fail "receive called $invalid_count coins invalid and the payer owns $payer_count, expected 4 and 4"
 echo "PASS: the payer owns $payer_count coins and the payee $payee_count"

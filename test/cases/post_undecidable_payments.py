@@ -1,7 +1,7 @@
 """Usage: PORT COIN_FILE PAYMENT_COUNT UNDECIDABLE_COUNT WALLET_ID:TOKEN...
 
 Posts up to PAYMENT_COUNT payments of 248 coins to each hosted wallet, until it refuses one. UNDECIDABLE_COUNT coins of each are from
-the payment in COIN_FILE, with wrong tokens for servers 0 to 11, so that they stay pending while server 24 is down. The others are invented.
+the payment in COIN_FILE, which the caller has made undecidable. The others are invented.
 """
 import base64
 import collections
@@ -12,7 +12,7 @@ import pathlib
 import struct
 import sys
 
-COIN_SIZE, TOKEN_SIZE = 408, 16
+COIN_SIZE = 408
 port, payment_count, undecidable_count = int(sys.argv[1]), int(sys.argv[3]), int(sys.argv[4])
 prefix, encoded = pathlib.Path(sys.argv[2]).read_text().strip().split(":")
 body = base64.urlsafe_b64decode(encoded + "=" * (-len(encoded) % 4))[4:-8]
@@ -22,7 +22,7 @@ for wallet_id, token in (argument.split(":") for argument in sys.argv[5:]):
     for index in range(payment_count):
         coins = b"".join(struct.pack(">II", id, 1000 + index) + bytes(COIN_SIZE - 8) for id in range(248 - undecidable_count))
         for _, coin in zip(range(undecidable_count), unused_coins):
-            coins += coin[:8] + bytes(12 * TOKEN_SIZE) + coin[8 + 12 * TOKEN_SIZE:]
+            coins += coin
         data = struct.pack(">I", 16 + len(coins)) + body[:16] + coins
         text = f"{prefix}:" + base64.urlsafe_b64encode(data + hashlib.sha256(f"{prefix}:".encode() + data).digest()[:8]).decode().rstrip("=")
         connection = http.client.HTTPConnection("127.0.0.1", port)

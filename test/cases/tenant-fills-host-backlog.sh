@@ -1,19 +1,20 @@
 #!/usr/bin/env bash
-# One server of 25 is down. One hosted wallet posts 192 payments, one after the other, whose last coin has 12 valid tokens on the running servers, and then stops.
-# Another wallet of the host must still send and receive. CONTROL=1 leaves all servers running.
-case_directory=$(dirname "$(realpath "$0")"); . "$case_directory/common.bash"; . "$case_directory/faults.bash"; . "$case_directory/database.bash"
+# Six servers are down. One hosted wallet posts 192 payments, one after the other, whose last coin the other 19 cannot decide, and then stops.
+# Another wallet of the host must still send and receive. CONTROL=1 leaves the coins decidable.
+case_directory=$(dirname "$(realpath "$0")"); . "$case_directory/undecidable.bash"
+. "$case_directory/common.bash"; . "$case_directory/faults.bash"; . "$case_directory/database.bash"
 create_wallets payer; mint_coins payer 500; create_host host
 start_daemon host && mallory_token=$(create_hosted_wallet mallory) && create_hosted_wallet shop >/dev/null || abort_case "the wallets were not created"
 fund_hosted_wallet shop 5; send_payment payer 1 order.txt; send_payment payer 192 coins.txt
-is_control || stop_servers 24
+stop_servers $(seq 19 24); is_control || make_undecidable coins.txt
 python3 - "${daemon_url##*:}" "$mallory_token" <<'PYTHON' || abort_case "the client failed"
 import base64, collections, hashlib, http.client, json, struct, sys
 prefix, encoded = open("coins.txt").read().strip().split(":")
 body, codes = base64.urlsafe_b64decode(encoded + "=" * (-len(encoded) % 4))[4:-8], collections.Counter()
 for index in range(192):
     coin = body[16 + 408 * index:][:408]
-    # 247 invented coins raise the payment's cost to 32. The real one has wrong tokens for servers 0 to 11.
-    coins = b"".join(struct.pack(">II", id, 1000 + index) + bytes(400) for id in range(247)) + coin[:8] + bytes(12 * 16) + coin[8 + 12 * 16:]
+    # 247 invented coins raise the payment's cost to 32.
+    coins = b"".join(struct.pack(">II", id, 1000 + index) + bytes(400) for id in range(247)) + coin
     data = struct.pack(">I", 16 + len(coins)) + body[:16] + coins
     text = f"{prefix}:" + base64.urlsafe_b64encode(data + hashlib.sha256(f"{prefix}:".encode() + data).digest()[:8]).decode().rstrip("=")
     connection = http.client.HTTPConnection("127.0.0.1", int(sys.argv[1]))
@@ -21,6 +22,7 @@ for index in range(192):
     codes[json.load(connection.getresponse()).get("code")] += 1
 print(dict(codes))
 PYTHON
+is_control || [ "$(call_api /wallets/mallory/v1/balance | jq '.owned == 0 and .incoming > 0')" = true ] || abort_case "the coins are not pending"
 for _ in $(seq 6); do
 	sleep 5
 	send_code=$(call_api /wallets/shop/v1/send -H 'Idempotency-Key: payout' -d '{"count":1}' | jq -r '.code // "ok"')
