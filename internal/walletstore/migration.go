@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/migrate/walletformat"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/treefile"
@@ -128,6 +129,19 @@ func (t transaction) hasRow(key []byte) bool {
 		return true
 	}
 	return false
+}
+
+// convertRollbackRecord returns text in the current format if it is the rollback record of an earlier release.
+func convertRollbackRecord(text []byte) (record rollbackRecord, isEarlier bool) {
+	earlier, isEarlier := walletformat.ParseRollbackRecord(text)
+	if !isEarlier {
+		return record, false
+	}
+	record = rollbackRecord{Version: rollbackFileVersion, LostKeys: earlier.LostKeys}
+	if earlier.IsRestoreDue {
+		record.beginGap(ledger.CauseOlderCopy, true)
+	}
+	return record, true
 }
 
 // convertRecords returns the records of an earlier format in the current one. It passes their error to convertError.

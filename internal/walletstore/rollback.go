@@ -128,15 +128,14 @@ func (c *Config) readRollbackRecord() (record rollbackRecord, err error) {
 	if err != nil {
 		return record, err
 	}
-	err = json.Unmarshal(text, &record)
-	if err != nil || record.Version < 1 || record.Version > rollbackFileVersion || len(record.LostKeys)%tagSize != 0 {
+	record, isEarlier := convertRollbackRecord(text)
+	if !isEarlier {
+		err = json.Unmarshal(text, &record)
+	}
+	if err != nil || record.Version != rollbackFileVersion || len(record.LostKeys)%tagSize != 0 {
 		return record, fmt.Errorf("%s is not a rollback record of version 1 to %d; removing it begins a gap, "+
 			"and frees the idempotency keys that an older %s has lost", path, rollbackFileVersion, databaseFileName)
 	}
-	if record.IsRestoreDue && record.Gap.RestoreID == 0 { // Version 1 has no gap.
-		record.beginGap(ledger.CauseOlderCopy, true)
-	}
-	record.Version = rollbackFileVersion
 	return record, nil
 }
 

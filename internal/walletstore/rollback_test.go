@@ -80,6 +80,18 @@ func TestRollbackFilesMatchGoldenVectors(t *testing.T) {
 	}
 }
 
+func TestDueRestoreInARollbackRecordOfVersion1BeginsAGap(t *testing.T) {
+	const directory = "testdata/rollback/"
+	config := buildMemoryConfig(t, Config{Directory: directory}, readFile(t, directory+databaseFileName))
+	text := bytes.Replace(readFile(t, directory+rollbackFileName), []byte("false"), []byte("true"), 1)
+	requireSuccess(t, vfs.WriteFile(config.FS, config.getPath(rollbackFileName), text))
+	store := openStore(t, config)
+	requireRollbackState(t, store, true, "b")
+	if gap := store.database.GetGap(); gap.RestoreID == 0 || !gap.IsOpen {
+		t.Errorf("gap = %+v, expected an open one with a restore ID", gap)
+	}
+}
+
 func TestUnusableCommitLogLeavesAnIntactWalletAlone(t *testing.T) {
 	other := createStore(t, buildConfig(t))
 	storeKeyedSends(t, 10, other)

@@ -34,4 +34,6 @@
 // commands gave themselves ("unfinished-", then "send-" and the request digest, "mint-" and the count, or
 // "payment-sha256-" and a hash), but 3 for such a receive that is open; 1 for an open receive, mint or cancel without
 // a key; and otherwise 0. The index may lack the terms that follow from that state.
+//
+// 4fc1787 may also have written a [RollbackRecord]. A restore that is due in it becomes a gap.
 package walletformat
