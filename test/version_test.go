@@ -16,11 +16,8 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// otherRelease answers the datagrams that start with prefix with reply.
-type otherRelease struct {
-	prefix byte
-	reply  []byte
-}
+// otherRelease answers the datagrams of this wire version with reply.
+type otherRelease struct{ reply []byte }
 
 // startOtherRelease runs the current value of release at the address of a stopped server.
 func (f *testFleet) startOtherRelease(server int, release *atomic.Pointer[otherRelease]) (stop func() error) {
@@ -29,8 +26,8 @@ func (f *testFleet) startOtherRelease(server int, release *atomic.Pointer[otherR
 	go func() {
 		packet := make([]byte, wire.MaxDatagramSize)
 		for _, source, err := socket.ReadFrom(packet); err == nil; _, source, err = socket.ReadFrom(packet) {
-			if current := release.Load(); packet[0] == current.prefix {
-				_, _ = socket.WriteTo(current.reply, source)
+			if packet[0] == wire.Version {
+				_, _ = socket.WriteTo(release.Load().reply, source)
 			}
 		}
 	}()
@@ -59,17 +56,15 @@ func TestWalletNamesAnotherWireVersion(t *testing.T) {
 	defer keepServers(0)
 	for _, test := range []struct {
 		serverCount int
-		prefix      byte
 		reply       []byte
 		expected    string
 	}{
-		{25, 0, []byte{0, 2}, "25 of 25 servers use wire version 2 and this wallet uses version 4, so those servers"},
-		{25, wire.Version, []byte{0, 2, 3}, "25 of 25 servers use wire version 3 and this wallet uses version 4, so those servers"},
-		{13, wire.Version, []byte{0, 2, 5}, "13 of 25 servers use wire version 5 and this wallet uses version 4, so this wallet's"},
-		{1, wire.Version, []byte{0, 2, 5}, "fewer than 13 servers were reachable"},
+		{25, []byte{0, 2, 3}, "25 of 25 servers use wire version 3 and this wallet uses version 4, so those servers"},
+		{13, []byte{0, 2, 5}, "13 of 25 servers use wire version 5 and this wallet uses version 4, so this wallet's"},
+		{1, []byte{0, 2, 5}, "fewer than 13 servers were reachable"},
 	} {
 		keepServers(test.serverCount)
-		release.Store(&otherRelease{test.prefix, test.reply})
+		release.Store(&otherRelease{test.reply})
 		if output := f.runCommand(cli.ExitNoQuorum, w.buildArguments("check", "--timeout", refusalTimeout.String())...); !strings.Contains(output, test.expected) {
 			t.Errorf("output = %q, expected %q", output, test.expected)
 		}

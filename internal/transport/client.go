@@ -244,7 +244,7 @@ func (c *Client) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	if selected.useDatagram {
 		shard.enqueueDatagram(server, packet)
 	}
-	if selected.usePing || !c.options.IsStreamOnly && c.servers[server].version.needsPing() {
+	if selected.usePing {
 		shard.enqueueDatagram(server, buildPing(min(len(packet), wire.MaxDatagramSize)))
 	}
 }

@@ -177,8 +177,6 @@ func TestClientBoundsItsQueues(t *testing.T) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}
-			// Otherwise a version ping joins the queue if this loop outlasts retransmissionAge.
-			client.servers[0].version.version.Store(wire.Version)
 			for clientID := range uint32(test.queuedCount + 10) {
 				client.Send(0, buildPacket(clientID, test.frameSize), false)
 			}

@@ -37,12 +37,12 @@ func buildPing(size int) []byte {
 	return append([]byte{controlMarker, kindPing}, make([]byte, max(size, len(pongPacket))-controlHeaderSize)...)
 }
 
-// parsePong returns the wire version of a pong's sender. Only version 2 omits it.
+// parsePong returns the wire version of a pong's sender.
 func parsePong(packet []byte) (version byte, ok bool) {
-	if len(packet) > controlHeaderSize {
-		return packet[controlHeaderSize], isControlPacket(packet, kindPong)
+	if len(packet) < len(pongPacket) {
+		return 0, false
 	}
-	return 2, isControlPacket(packet, kindPong)
+	return packet[controlHeaderSize], isControlPacket(packet, kindPong)
 }
 
 func buildReceipt(largePacketCount uint64) []byte {

@@ -9,7 +9,7 @@
 // version:
 //
 //   - 00 01, padding: Ping, by UDP.
-//   - 00 02, version: The server's answer to a ping, or to another version. Version 2 omits the last byte.
+//   - 00 02, version: The server's answer to a ping, or to another version.
 //   - 00 03, uvarint: Receipt, by TCP: the number of packets above 1,232 bytes that the server has read from this
 //     connection. It follows each such packet, and is repeated every 250 ms while bytes of the next one arrive.
 //   - 00 04, sequence; 00 05, text: By TCP: the request for a succession; the answer, without text if there is none.
