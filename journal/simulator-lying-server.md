@@ -36,6 +36,7 @@ In the first 2,000 seeds, 65 saved a record by locks, 588 had a vote without a b
 | 11 of 25,000 | A coin waited for the stopped faulty server. | All had 5 servers, one holder and a fenced server, which leaves no recovery quorum. |
 | 31014007, 31043104 | The same wait. | Of 4 running servers, one was alone ahead: a fenced holder, and one that the liar had made rejoin two rounds higher. |
 | 31028821, 31048661 | A server lost its vote in a crash. | A false alarm. The migration had discarded it, and that write had reached the disk without a sync. |
+| 31057297 | A server stored a record that no round had decided. | A false alarm. Another had decided it with its own unsynced vote, crashed, and loaded it. Loaded records are now judged too. |
 
 Those waits are now allowed if exactly a lock quorum runs, a fence remains, and one server is alone ahead.
 They end when one more server starts, and appeared when the allowed waits were narrowed. The first version allowed any tag that might have a fast quorum, also one that the servers can complete.
