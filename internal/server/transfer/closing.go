@@ -19,6 +19,8 @@ func (r *resolver) requestClosing(s *step.Step, q *query) {
 		return
 	}
 	stalled, left := wire.Close{IsChecked: q.isForCheck}, wire.Close{IsChecked: q.isForCheck, HasLeft: true}
+	// A locked round has its votes, and may only await the other locks. A check does not shorten its stall time.
+	var locked wire.Close
 	for _, index := range q.open {
 		id := q.request.Coins[index]
 		state := r.store.Get(id)
@@ -26,11 +28,14 @@ func (r *resolver) requestClosing(s *step.Step, q *query) {
 			request := &stalled
 			if round < state.Round {
 				request = &left
+			} else if state.HasLock && state.LockRound == round {
+				request = &locked
 			}
 			request.Rounds = append(request.Rounds, quorum.Proposal{Coin: id, Record: state.Record, Round: round})
 		}
 	}
 	r.sendClose(s, stalled)
+	r.sendClose(s, locked)
 	r.sendClose(s, left)
 }
 

@@ -45,7 +45,9 @@ type query struct {
 	isScheduled bool
 	// isInWindow means that it counts toward the queryWindow, and isLate that it has left that without a quorum.
 	isInWindow, isLate bool
-	// quorumDelay is the time until a quorum had answered, or 0 before.
+	// quorumSize is how many servers must answer, this one included. A lock or a new round needs more than an adoption.
+	quorumSize int
+	// quorumDelay is the time until they had answered, or 0 before.
 	quorumDelay time.Duration
 }
 
@@ -104,6 +106,10 @@ func (r *resolver) startQuery(s *step.Step, q *query) {
 	for index, id := range q.request.Coins {
 		q.open, q.before = append(q.open, index), append(q.before, r.store.Get(id).Report)
 	}
+	q.quorumSize = r.members.Size.Quorum()
+	if slices.ContainsFunc(q.before, func(own quorum.Report) bool { return own.CanVote() && !own.IsSettled() }) {
+		q.quorumSize = r.thresholds.LockQuorum
+	}
 	r.sent = append(r.sent, q)
 	r.replies.noteRequest(r.members.Others, s.Now)
 	r.counters.Queries++
@@ -137,7 +143,7 @@ func (r *resolver) handleQueryReply(s *step.Step, from coin.ServerIndex, reply *
 		r.observeLatency(from, s.Now-q.sentAt)
 	}
 	q.answered, q.current, q.reports[from] = q.answered.With(from), q.current.Without(from), reply.Reports
-	if q.quorumDelay == 0 && q.answered.Len()+1 >= r.members.Size.Quorum() {
+	if q.quorumDelay == 0 && q.answered.Len()+1 >= q.quorumSize {
 		q.quorumDelay = max(s.Now-q.sentAt, 1)
 		r.releaseWindow(q, s.Now)
 	}
