@@ -7,7 +7,7 @@ Applied to stored votes, they lose money. Let 13 servers have voted for a payee,
 If the other 14 start first, they see 2 votes for the payee, exclude its tag, and give the coin to a rival.
 
 Draining the fleet by hand avoids that, but 25 operators cannot verify that no vote is left, and an abandoned vote never drains.
-A model reviewed the drained form. **The automatic form below is argued here and tested, and has had no independent review.**
+A model reviewed the drained form. Another model [checked the automatic form](voting-check.md) below.
 
 ## The design
 
@@ -34,6 +34,7 @@ At most 6 servers are faulty, one of which may lie.
 **Every saved record survives phase 1.** A wallet saved it on 19 votes of one round or on 13 holders. The faults leave 13 such votes or holders, or 7 holders.
 With no holder, 13 votes are final. With one, 12 voters are left, so at most 12 refute it. With two or more, 7 supporters suffice. Each comparison has the report of every server with data.
 Nobody votes or changes a round meanwhile, and installing a record only turns a voter into a holder, so a later comparison sees no less.
+A liar can make a rival final too. Against 13 votes that rival has at most 12 supporters, but against 7 holders it may have 13, so 7 holders rank first.
 
 **Nothing else is installed without a certificate.** A record needs 13 votes, a correct holder, or one holder with 6 voters while fewer than 13 intact servers refute it.
 The last is the earlier recovery rule, with its limit: after a reboot of all servers, a liar with 6 spend tokens meets it. The migration adds no case that the earlier release lacked.

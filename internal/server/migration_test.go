@@ -106,6 +106,22 @@ func TestMigrationSettlesVotesByTheEarlierRules(t *testing.T) {
 	}
 }
 
+// The payee saved its record on servers 12 to 24. Server 12 is faulty, and shows a 13th vote for the rival.
+func TestMigrationKeepsASavedRecordAgainstAFalseVote(t *testing.T) {
+	base := newMigrationFleet(t)
+	for name, emptyDisks := range map[string]quorum.Set{"12 holders": 0, "7 holders": selectRange(13, 18)} {
+		t.Run(name, func(t *testing.T) {
+			f, states := base.clone(t), buildVotes(0, selectRange(0, 13))
+			assignStates(&states, selectRange(13, 25), buildHolder(payeeRecord))
+			f.putEarlierCoin(states)
+			f.replaceDisks(emptyDisks)
+			f.startServers(f.size.All())
+			f.requireServing(f.size.All())
+			f.requireRecord(0, payeeRecord, selectRange(13, 25)&^emptyDisks)
+		})
+	}
+}
+
 func TestMigrationWaitsWithMoreEmptyDisksThanTheRollbackBound(t *testing.T) {
 	f := newMigrationFleet(t)
 	f.putEarlierCoin(buildVotes(selectRange(6, 25), 0))

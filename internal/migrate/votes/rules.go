@@ -71,10 +71,19 @@ func countVotesOfLeadingRound(record quorum.Record, reports []quorum.Report) (le
 	return leadingCount
 }
 
-// compareSupport orders records by generation, and rivals by their supporters. Every server gets the same order.
-func compareSupport(a, b *support) int {
+// computeRank returns supporterCount, plus size if holderCount is that of a saved record after the most rollbacks.
+// One false vote can give the unsaved rival of such a record more supporters.
+func (s *support) computeRank(size quorum.Size) int {
+	if s.holderCount >= getMajority(size)-size.RollbackBound() {
+		return s.supporterCount + int(size)
+	}
+	return s.supporterCount
+}
+
+// compareSupport orders records by generation, and rivals by their rank. Every server gets the same order.
+func compareSupport(size quorum.Size, a, b *support) int {
 	return cmp.Or(cmp.Compare(a.record.Generation, b.record.Generation),
-		cmp.Compare(a.supporterCount, b.supporterCount), bytes.Compare(a.record.Tag[:], b.record.Tag[:]))
+		cmp.Compare(a.computeRank(size), b.computeRank(size)), bytes.Compare(a.record.Tag[:], b.record.Tag[:]))
 }
 
 // findFinalRecord returns the newest final record of one coin, which is the zero Record if there is none.
@@ -87,7 +96,7 @@ func findFinalRecord(size quorum.Size, reports []quorum.Report) (newest support)
 		}
 		considered = append(considered, record)
 		counts := countSupport(record, reports)
-		if compareSupport(&counts, &newest) > 0 && counts.isFinal(size, reports) {
+		if compareSupport(size, &counts, &newest) > 0 && counts.isFinal(size, reports) {
 			newest = counts
 		}
 	}

@@ -41,6 +41,8 @@ func TestFindFinalRecord(t *testing.T) {
 		"6 holders that 13 refute":     {groups{listHolders(6, next), listHolders(13, spent), listFenced(6)}, spent},
 		"2 holders after 11 rollbacks": {groups{listHolders(2, next), listHolders(12, spent), listFenced(11)}, next},
 		"13 holders against 12":        {groups{listHolders(13, next), listHolders(12, rival)}, next},
+		"7 holders against 13 votes":   {groups{listHolders(7, rival), listVoters(13, 0), listFenced(5)}, rival},
+		"6 holders against 13 votes":   {groups{listHolders(6, rival), listVoters(13, 0), listFenced(6)}, next},
 		"1 holder of an unminted coin": {
 			groups{listHolders(1, spent), listHolders(24, quorum.Record{})}, quorum.Record{},
 		},
