@@ -71,7 +71,8 @@
 //     started over a full 25 s, which takes 2,000 wallets.
 //   - idle_packets_per_wallet_hour: Packets sent and received, before the first fault, by the running wallets that had
 //     no payment until then. With hosts, it is their packets in the idle phase, per account. It is null for fewer than
-//     2,000 wallets, unless they are simulated and have 25 s before the first fault.
+//     2,000 wallets, unless they are simulated and have 25 s before the first fault. A window under 72 s misses the
+//     backup's reply to every third poll, and reads 432 where the long-run rate is 500.
 //   - nat_dropped_datagrams, suspensions, wallets_woken_by_faults: Counts that show those features at work.
 //   - server_cpu_seconds, wallet_cpu_seconds, datagrams, stream_replies, requests, wallet_connections: Totals over the
 //     timed load. Datagrams are those that wallets sent and received. Connections count the pairs of a wallet and a
