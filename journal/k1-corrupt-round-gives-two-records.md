@@ -1,5 +1,7 @@
 # One corrupt round gave two records
 
+[Voting with locks](voting-with-locks.md) has since replaced the rules below, and ends the round raised by 1 too.
+
 Case: `k1-corrupt-round-gives-two-records`. The simulator found it as seed 5037985, and an independent tester, a model, repeated it on real processes at 23ae138.
 
 ## How it showed

@@ -9,27 +9,17 @@ In each row the deciding party sees the same state after both histories, and the
 
 | Case | One history | The other | Considered |
 |---|---|---|---|
-| `k1-corrupt-server-double-spend` | Servers 0 to 12 save a payment, and server 0 forgets it with a matching witness. 1 to 12 are down. | No payment was made, and 1 to 12 are down. The rival must win. | A quorum of 14 removes it, but then 13 servers no longer suffice. |
 | `last-holder-reverts-coin` | 24 servers lose a payment. | One corrupt server invents it. Nothing irreversible may follow from its word. | [The coin reverts](last-holder-reverts-coin.md) with an alert. If the payer has not spent it, the payee's repeated `receive` gets it back. |
 | `traceless-rollback-pays-twice` | An offline `send` with this key followed the snapshot. | None did, and the key is new. | [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
 | `k11-kill-after-release-repeats-mint` | The command was killed after its last write. | It exited, and the user mints again. | [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
 | `k8-winner-reports-taken` | This wallet's ballots won, and a copy spent the coin. | A rival won and spent it. | Servers keep only the newest record. [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
-| `preview-calls-receivable-payment-invalid` | One spend token was altered, so `receive` saves the coin. | 13 were. `preview` reveals none, and sees only another root. | [A check before every `receive`](invalid-receive-moves-coin.md) costs each payment a round trip. |
 
-The first script used to replace the data directory, which the witness now notices. It replaces the content instead.
-
-## Fixes that do more harm
-
-- `k20-repair-with-13-servers`, `k20-payment-pending-with-13-servers`: a fix needs 13 tickets, and the coin passes on only 12 reachable servers.
-
-## Waits whose fix changes the voting or recovery rules
+## Waits whose fix changes the recovery rules
 
 These lose nothing, and each wait is logged with its way out. [The attempts](waits-for-absent-servers.md) have the history that refutes each candidate.
 
 | Case | Cause | Candidate |
 |---|---|---|
-| `k15-absent-server-freezes-coins` | A fence clears only with 18 peers that have not voted, or all 24. | Accept a ballot for the only tag that can have won. [A review](fenced-vote-review.md) found no loss, but two new waits, and a remedy for one. |
-| `k16-split-vote-with-one-possible-winner` | The round is not dead while the absent server could complete it. | A second, binding vote, in a new coin format. |
 | `power-loss-waits-within-bound` | Six vouchers of seven IDs look like foreign disks. | None: a higher threshold admits cloned disks. |
 | `k3-recognized-disks-halt-fleet` | Two foreign disks look like the last holders after 23 rollbacks. | A stored mark for the coins on which they differ. |
 

@@ -66,3 +66,27 @@ The coin then goes to the payee's seed, and only that payer loses.
 A vote without a ballot has no AN. As a zero value it would have keyed frames and authorized spends with a token that anyone knows.
 The field is unexported, and its getter returns whether it exists. That had a side effect, which a failing test printed: package `fmt` does not call
 the redacting `Format` of an unexported field, so `%+v` of a `State` showed the AN. `State` now formats only its public part.
+
+## Cost
+
+4fc1787 and 4e137765 ran alternately on an otherwise idle machine of 32 cores, three times each. The later commit has other wallet changes too. No run had a violation or a failed payment.
+
+| Workload | Measure | 4fc1787 | With locks |
+|---|---|---|---|
+| `peak` | p99, ms | 19.5, 22.5, 13.2 | 11.5, 12.9, 11.7 |
+| `peak` | Servers' CPU time, s | 349, 328, 327 | 315, 329, 321 |
+| `storm-tenth` | Healed, s | 2.29, 2.21, 2.44 | 2.04, 2.21, 2.14 |
+| `storm-tenth` | Storm p99, ms, against a quiet 8 | 35, 43, 52 | 59, 55, 51 |
+| `settle-partition`, which leaves 14 servers | Storm p99, ms, against a quiet 78 | 244, 266, 241 | 470, 498, 475 |
+| `settle-partition` | Last stalled payment, s | 0.12, 0.29, 0.13 | 0.85, 0.54, 0.95 |
+
+The host withheld more CPU time in most runs of 4fc1787, so the first three rows show no gain, only no loss. The storm's p99 in `storm-tenth` may be higher; three runs do not tell.
+
+With exactly 14 servers the p99 doubles. A lock adds one round trip of 50 ms. The rest is probably loss, which was not traced: a payment now needs the ballots and replies of all 14, where it could miss one before.
+
+## What the cases found
+
+Two places still waited for 13 replies or assumed one round trip. A model that ported the cases found both.
+
+- A query dropped replies that came 2 s after the 13th, so a slow 14th server never completed a lock. A query on an unsettled coin now waits for 14.
+- A large payment's second pass is a check, which shortens the stall time to 250 ms. On a link of 1.1 s the servers left each round before its locks arrived. A locked round now keeps the long stall time.

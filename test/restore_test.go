@@ -11,6 +11,7 @@ import (
 	"flag"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -193,14 +194,16 @@ func TestConcurrentSendsDuringARestoreShareOneCheck(t *testing.T) {
 		return len(frames)
 	}
 	earlierCount := countChecks()
-	var sends errgroup.Group
+	var sends sync.WaitGroup
 	for range coinCount {
-		sends.Go(func() error {
-			_, err := restored.Send(t.Context(), wallet.SendRequest{Count: 1})
-			return err
+		sends.Go(func() {
+			// The refusal follows the check, which decides how many coins are owned.
+			if _, err := restored.Send(t.Context(), wallet.SendRequest{Count: 1}); !errors.Is(err, wallet.ErrRestoredCoins) {
+				t.Errorf("a send ended with %v, expected ErrRestoredCoins", err)
+			}
 		})
 	}
-	requireNoError(t, sends.Wait())
+	sends.Wait()
 	if checkCount := countChecks() - earlierCount; checkCount != 1 {
 		t.Errorf("%d sends made %d checks, expected 1", coinCount, checkCount)
 	}

@@ -3,6 +3,7 @@ package explorer
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -40,6 +41,9 @@ func describeScenario(s *Scenario) string {
 	return fmt.Sprintf("groups=%s,rounds=%d,restarts=%t,losses=%d", strings.Join(sizes, "+"), s.LastRound+1, s.HasRestarts, s.LossBound)
 }
 
+// isSlow reports whether a complete search of scenario takes more than a few seconds.
+func isSlow(scenario *Scenario) bool { return scenario.HasRestarts && scenario.Thresholds.Size == 25 }
+
 // weakenings each lower one threshold, in a scenario that the real thresholds pass.
 var weakenings = []struct {
 	name     string
@@ -65,9 +69,15 @@ var weakenings = []struct {
 	{"7 faults", func(s *Scenario) { s.LossBound++ }, buildScenario(true, 12, 6, 6)},
 }
 
+// slowWeakenings have their first counterexample after more than 100,000 states.
+var slowWeakenings = []string{"RoundQuorum 13", "VoteCover 12 of any kind"}
+
 func TestEachLoweredThresholdBreaksAnInvariant(t *testing.T) {
 	for _, weakening := range weakenings {
 		t.Run(weakening.name, func(t *testing.T) {
+			if slices.Contains(slowWeakenings, weakening.name) && !*isLong {
+				t.Skip("this search needs -long")
+			}
 			t.Parallel()
 			scenario := weakening.scenario
 			weakening.apply(&scenario)
@@ -89,7 +99,7 @@ func TestNoHistoryBreaksAnInvariant(t *testing.T) {
 			buildSmallScenario(5, 2, 5, 1, true), buildScenario(true, 5, 6, 13), buildScenario(true, 11, 6, 7))
 	}
 	for _, weakening := range weakenings {
-		if *isLong || len(weakening.scenario.Groups) < MaxGroups {
+		if *isLong || !isSlow(&weakening.scenario) {
 			scenarios = append(scenarios, weakening.scenario)
 		}
 	}
