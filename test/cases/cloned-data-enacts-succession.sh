@@ -52,4 +52,5 @@ echo "server 3: $(fetch_route 3 /metrics | grep '^lodestone_discarded_disk' | tr
 changed_count=$(grep -l '^sequence = 1' fleet/server-*/fleet.toml | wc -l)
 is_serving 24 || { tail -n 1 server-24.log; fail "one foreign data directory retired production's server 24, and rewrote $changed_count fleet files"; }
 [ "$changed_count" = 0 ] || fail "one foreign data directory rewrote $changed_count fleet files"
+fetch_route 3 /metrics | grep -q '^lodestone_discarded_disk{.*} 1' || fail "server 3 has not discarded the foreign data"
 echo "PASS: production kept its fleet"

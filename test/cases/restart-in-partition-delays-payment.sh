@@ -28,7 +28,8 @@ run_server 12; wait_for_servers 12; wait $partition_pid
 has_lost_seventh_fin() { ss -Htno state fin-wait-1 "sport = :$port" | grep -q 'timer:(on,[^,]*,7)'; }
 is_control || wait_until 5 has_lost_seventh_fin || abort_case "server 12 has left no socket that retransmitted its FIN 7 times"
 is_saved() { [ "$(call_api /v1/balance | jq .owned)" = 40 ]; }
-is_saved && abort_case "the payment was saved during the partition"
+# In the control the servers complete the 13 votes, and the wallet, which awaits no reply, can learn that in the partition.
+! is_control && is_saved && abort_case "the payment was saved during the partition"
 nft delete table ip outage; start_time=$SECONDS
 wait_until "${SAVE_TIMEOUT:-15}" is_saved || fail "the payment stayed pending for $((SECONDS - start_time)) s while 14 servers were reachable"
 echo "PASS: the payment was saved after $((SECONDS - start_time)) s"
