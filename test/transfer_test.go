@@ -95,6 +95,25 @@ func TestPaymentNeeds14Servers(t *testing.T) {
 	}
 }
 
+// Without a fast quorum, a server decides the transfer before it answers the first ballot.
+func TestFirstKeyedReceiveWith18ServersIsNoRepeat(t *testing.T) {
+	const paymentCount = 5
+	f := acquireFleet(t)
+	payer, payee := f.newWallet(), f.newWallet()
+	payer.mintCoins(paymentCount)
+
+	f.killServers(listServers(18, 25)...)
+	for index := range paymentCount {
+		request := wallet.ReceiveRequest{Payment: payer.sendCoins(1), IdempotencyKey: fmt.Sprint("order-", index)}
+		result, err := payee.Receive(f.newContext(longTimeout), request)
+		payee.checkTransfer(result, err, 1, wallet.OutcomeSaved)
+		if result.IsRepeat {
+			t.Errorf("the first result of %s has IsRepeat", request.IdempotencyKey)
+		}
+	}
+	f.startServers()
+}
+
 // The servers save the cancel, and no reply reaches the payer.
 func TestCheckDoesNotReportAPendingCancelAsClaimed(t *testing.T) {
 	f := acquireFleet(t)

@@ -39,7 +39,10 @@ func (v *Service) EvaluateBallots(c *step.Call) {
 // before the reply, after a certificate or a query of the peers.
 func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 	c.Reply.Reports = make([]quorum.Report, len(c.Request.Coins))
-	c.Reply.WasSpent = c.Request.Op == wire.OpVote && v.areAllSpent(c.Request.Coins)
+	// After a wait, the record may come from the ballots of c.
+	if c.QueryCount == 0 && c.CertificateDeadline == 0 {
+		c.Reply.WasSpent = c.Request.Op == wire.OpVote && v.areAllSpent(c.Request.Coins)
+	}
 	// Without a fast quorum the votes alone cannot save a coin, so waiting for the wallet to ask would waste a round trip.
 	hasFastQuorum := v.findAnsweringPeers().Len()+1 >= v.thresholds.FastQuorum
 	resolvesVotes := c.Request.Resolve || c.Request.Op == wire.OpVote && !hasFastQuorum
