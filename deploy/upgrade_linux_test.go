@@ -112,11 +112,17 @@ func TestRevertedUpgradeKeepsEveryPayment(t *testing.T) {
 func TestRevertBeforeTheFirstStartKeepsEveryPayment(t *testing.T) {
 	old := buildRelease(t, "23ae138")
 	f := setUpFleet(t, old)
+	f.runScript(3, "lodestone server snapshot --dir /var/lib/lodestone /var/backups/lodestone/early")
 	// The new release fails to start, so the restore undoes nothing.
 	f.runUpgradeCommands(strings.Replace(f.getCommands(upgradeSection), "systemctl start lodestone\n", "", 1), func() { f.savePayment("first") })
 	f.revertAllServers(old, f.getCommands(revertSection))
 	f.requirePayments("first")
 
+	// The old release replaces the log, which a remaining file log-end would then call truncated.
+	f.runScript(3, `systemctl stop lodestone
+		lodestone server restore --dir /var/lib/lodestone --yes /var/backups/lodestone/early
+		systemctl start lodestone
+		`+f.getCommands(waitSection))
 	f.upgradeAllServers(func() { f.savePayment("second") })
 	f.requirePayments("first", "second")
 }
