@@ -91,7 +91,7 @@ func (f *Fleet) CheckDescent(ancestor *Fleet) error {
 		return fmt.Errorf("%w: the fleet file has sequence %d, expected at least %d; it holds retired keys", ErrInvalid, f.GetSequence(), ancestor.GetSequence())
 	}
 	for index := range ancestor.chain {
-		if _, err := f.Apply(ancestor.GetSuccession(index + 1)); err != nil {
+		if _, err := ancestor.Apply(f.GetSuccession(index + 1)); err != nil {
 			return err
 		}
 	}

@@ -114,6 +114,10 @@ func TestSecondSuccessorOfOneFileIsAFork(t *testing.T) {
 	if descentErr := rival.CheckDescent(adopted); !errors.Is(err, fleet.ErrFork) || !errors.Is(descentErr, fleet.ErrFork) {
 		t.Errorf("errors %v and %v, expected ErrFork", err, descentErr)
 	}
+	expected := "the adopted " + adopted.GetSuccession(1).String()
+	if err := rival.CheckDescent(adopted); !strings.Contains(fmt.Sprint(err), expected) {
+		t.Errorf("error %v, expected it to name %s", err, expected)
+	}
 	if same, err := adopted.Apply(adopted.GetSuccession(1)); same != adopted || err != nil {
 		t.Errorf("a repeated succession changed the fleet, or failed with %v", err)
 	}
