@@ -6,8 +6,9 @@ import (
 	"slices"
 )
 
-// secretPattern matches the start of a payment, a backup or a private key file.
-var secretPattern = regexp.MustCompile(`lodestone-[a-z-]+-\d+:[\w-]{24}|format = .lodestone-private-`)
+// secretPattern matches the start of a payment, a backup or a private key file, and the base64 value of a key.
+var secretPattern = regexp.MustCompile(
+	`lodestone-[a-z-]+-\d+:[\w-]{24}|format = .lodestone-private-|(?:^|[\s="'])[A-Za-z0-9+/]{43}=`)
 
 // redactError replaces the message of err if it quotes one of arguments that holds a secret. It keeps the exit code.
 func redactError(err error, arguments []string) error {

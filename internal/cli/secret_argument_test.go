@@ -21,7 +21,9 @@ func TestErrorQuotesNoSecretArgument(t *testing.T) {
 		root.SetErr(&output)
 		return Execute(t.Context(), root, append([]string{"open"}, arguments...)), output.String()
 	}
-	for _, text := range []string{"lodestone-payment-1:" + secret, "format = 'lodestone-private-mint-key'\nkey = '" + secret + "'"} {
+	for _, text := range []string{
+		"lodestone-payment-1:" + secret, "format = 'lodestone-private-mint-key'\nkey = '" + secret + "'", secret + "+/A=",
+	} {
 		for _, arguments := range [][]string{{text}, {"--id", text}, {"--json", "--path=" + text}} {
 			if code, output := execute(arguments...); code == ExitOK || strings.Contains(output, secret) || !strings.Contains(output, "pass a file") {
 				t.Errorf("%q: exit code %d and error %q, expected a failure without the secret", arguments, code, output)
