@@ -31,7 +31,8 @@ type MintRequest struct {
 // Mint creates coins with the lowest free IDs in this wallet. Any number of wallets may mint at once: the servers give
 // an ID that two have chosen to one, and the other takes a new ID. If the timeout ends first, [TransferResult.LostIDs]
 // counts those coins, and only a repeat of the mint finishes them. A mint thus never creates more than Count coins,
-// and fewer only if it reports the others as [OutcomeTaken] or [OutcomeInvalid].
+// and fewer only if it reports the others as [OutcomeTaken] or [OutcomeInvalid], or as [OutcomeAlreadyReceived]
+// because a copy of this wallet has minted their IDs.
 // The errors to expect are [ErrOtherFleet] and [ErrNoQuorum], after which nothing was minted.
 func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult, error) {
 	if err := checkCoinCount(request.Count); err != nil {

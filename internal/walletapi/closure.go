@@ -24,7 +24,7 @@ func (s *TokenStore) mergeClosures(ctx context.Context, host *wallet.Host) error
 	for _, id := range closedIDs {
 		_, err := host.Wallet(id)
 		if errors.Is(err, wallet.ErrNotExist) {
-			_, err = host.CreateWallet(ctx, id) // The closed wallet reserves its ID, and can be exported.
+			_, err = host.CreateWallet(ctx, id) // The closed wallet reserves its ID, and can be paid out.
 		}
 		if err == nil {
 			err = host.CloseAccount(id, wallet.CloseAccountOptions{AllowCoins: true, AllowPending: true})
