@@ -94,6 +94,8 @@ type Entry struct {
 	IsLostRace bool
 	// IsMemoDerived means that the Memo of an EntryIntent derives from an idempotency key, so a restore keeps it.
 	IsMemoDerived bool
+	// IsNewRecord means that no forgotten transfer has created the version of an EntrySaved. It is not stored.
+	IsNewRecord bool
 	// Mark is that of the coin which an EntrySaved or EntryAdopted credits, or which an EntryIntent will.
 	Mark Mark
 	// UnconfirmedServers holds the servers on which the coin is not known to pass.

@@ -49,6 +49,8 @@ type intent struct {
 	isNew, wasSaved bool
 	// earlierHolders holds the servers that had the new record and its AN before the first ballot of a new intent.
 	earlierHolders quorum.Set
+	// serversWithoutRecord holds the servers that have shown this run that they lacked the new record.
+	serversWithoutRecord quorum.Set
 }
 
 // Init prepares m.
@@ -161,6 +163,7 @@ func (m *Manager) storeIntents(entries []ledger.Entry, key string, then func()) 
 	}
 	last := entries[len(entries)-1].Version
 	m.assignMemos(entries, key)
+	m.markRepeatableIntents(entries)
 	m.engine.Commit(entries, then)
 	m.trackIntent(m.engine.Ledger.FindIntent(last)).cost = cost
 	for index := range entries {

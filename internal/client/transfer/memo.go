@@ -61,10 +61,29 @@ func (t *transfer) noteEarlierRecord(item *transferItem, k *rpc.Call, reply *wir
 	}
 }
 
-// mayBeSent reports whether a forgotten payment may contain the coin that pending has saved.
-// Outside a gap the hint wasSaved must not keep a coin from being sent.
-func (m *Manager) mayBeSent(pending *intent) bool {
-	return pending.wasSaved && (m.engine.Ledger.GetGap().IsOpen || m.engine.Ledger.IsRestoring())
+// markRepeatableIntents marks the intents, with their memos, that may repeat a forgotten transfer under the same key.
+// A forgotten payment may contain such a coin, and the unfinished search skips it.
+func (m *Manager) markRepeatableIntents(intents []ledger.Entry) {
+	for index := range intents {
+		//safeguard:false keyed-transfer-in-search-is-marked
+		if entry := &intents[index]; entry.IsMemoDerived && entry.Version.Generation > 0 {
+			entry.Mark = m.engine.Ledger.GetSearchMark()
+		}
+	}
+}
+
+// noteMissingRecord follows report, of the reply to k, for item. WasSpent covers
+// a whole request, so it shows a single coin's state only in a request of one.
+func (item *transferItem) noteMissingRecord(k *rpc.Call, reply *wire.Reply, report *quorum.Report) {
+	wasUnspent := k.Request.Op == wire.OpVote && len(k.Request.Coins) == 1 && !reply.WasSpent
+	if !report.Fenced && (wasUnspent || report.Record.Generation < item.Record.Generation) {
+		item.intent.serversWithoutRecord = item.intent.serversWithoutRecord.With(k.Server)
+	}
+}
+
+// hasNewRecord reports whether a quorum lacked the record of pending after this run had stored the intent.
+func (m *Manager) hasNewRecord(pending *intent) bool {
+	return pending.isNew && pending.serversWithoutRecord.Len() >= m.engine.Size.Quorum()
 }
 
 // findSentFate returns what a copy of the wallet, which has won the transfer of spent with memo, did to

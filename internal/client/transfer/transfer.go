@@ -181,6 +181,7 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 			isFirstMint = false
 		}
 		t.noteEarlierRecord(item, k, reply, &reply.Reports[index])
+		item.noteMissingRecord(k, reply, &reply.Reports[index])
 		if item.outcome != OutcomePending {
 			continue
 		}
@@ -232,9 +233,8 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 		t.manager.repairs.ExcludeCoin(spent.Coin)
 		if item.isAdopted() {
 			saved.Kind, saved.Fate = ledger.EntryAdopted, cmp.Or(t.manager.findSentFate(spent, saved.Memo), saved.Fate)
-		} else if t.manager.mayBeSent(item.intent) {
-			saved.Mark = ledger.MarkRestored
 		}
+		saved.IsNewRecord = t.manager.hasNewRecord(item.intent)
 		return append(entries, saved)
 	}
 	entries = append(entries, ledger.Entry{
