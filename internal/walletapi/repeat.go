@@ -45,7 +45,7 @@ func (c *call) serveChange(route route) error {
 		return err
 	}
 	// A request is stored before it stops running, so this order misses none.
-	if c.runningKeys.addCount(key, 0) == 1 && !c.mayBeStored() {
+	if c.runningKeys.addCount(key, 0) == 1 && !c.mayBeStored() && !c.mayBeForgotten() {
 		return err
 	}
 	return fmt.Errorf("%w: an earlier request with this idempotency key may have taken effect, but %s",
@@ -55,10 +55,7 @@ func (c *call) serveChange(route route) error {
 // mayBeStored reports whether an operation holds c's idempotency key, or the history cannot tell.
 // A receive without a saved or pending coin holds none.
 func (c *call) mayBeStored() bool {
-	w := c.wallet
-	if w == nil && c.host != nil { // A request can be refused before its route has selected the wallet.
-		w, _ = c.host.WalletForRepeat(c.request.PathValue(walletParameter), c.getKey()) // A missing one has no key.
-	}
+	w := c.findKeyWallet()
 	if w == nil || c.getKey() == "" {
 		return false
 	}
@@ -67,4 +64,20 @@ func (c *call) mayBeStored() bool {
 		return !errors.Is(err, wallet.ErrNotFound)
 	}
 	return operation.Kind != wallet.KindReceive || operation.Saved+operation.Pending > 0
+}
+
+// mayBeForgotten reports whether an open gap may hide an operation with c's idempotency key.
+func (c *call) mayBeForgotten() bool {
+	w := c.findKeyWallet()
+	return w != nil && w.Gap().IsOpen
+}
+
+// findKeyWallet returns the wallet of c's idempotency key, or nil.
+// A request can be refused before its route has selected the wallet.
+func (c *call) findKeyWallet() *wallet.Wallet {
+	if c.wallet != nil || c.host == nil {
+		return c.wallet
+	}
+	w, _ := c.host.WalletForRepeat(c.request.PathValue(walletParameter), c.getKey()) // A missing one has no key.
+	return w
 }

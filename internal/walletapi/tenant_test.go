@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -55,15 +57,32 @@ func TestRepeatOfAStoredRequestIsNeverBusy(t *testing.T) {
 	h.idempotencyKey = "stored"
 	h.start()
 	h.requireResponse(h.tokens["alice"], request, http.StatusOK, `"coin_count":1`)
-	for range 256 {
-		stream := h.openConnection()
-		h.startRequest(stream, "alice", "GET /v1/events", "\r\n")
-		_, err := stream.Read(make([]byte, 1))
-		requireNoError(t, err)
-	}
+	h.exhaustRequestLimit("alice")
 	h.requireResponse(h.tokens["alice"], request, http.StatusServiceUnavailable, `"code":"result_unavailable"`)
 	h.idempotencyKey = "unused"
 	h.requireResponse(h.tokens["alice"], request, http.StatusServiceUnavailable, `"code":"busy"`)
+}
+
+func TestKeyThatAGapMayHideIsNeverBusy(t *testing.T) {
+	const request = `POST /wallets/alice/v1/send {"count":1}`
+	h := startTestHost(t)
+	h.stop()
+	requireNoError(t, os.Remove(filepath.Join(h.directory, "wallet.rollback")))
+	h.idempotencyKey = "forgotten"
+	h.start()
+	h.requireResponse(h.tokens["alice"], request, http.StatusConflict, `"code":"outcome_unknown"`)
+	h.exhaustRequestLimit("alice")
+	h.requireResponse(h.tokens["alice"], request, http.StatusServiceUnavailable, `"code":"result_unavailable"`)
+}
+
+// exhaustRequestLimit opens as many event streams as walletID may have open requests.
+func (h *testHost) exhaustRequestLimit(walletID string) {
+	for range 256 {
+		stream := h.openConnection()
+		h.startRequest(stream, walletID, "GET /v1/events", "\r\n")
+		_, err := stream.Read(make([]byte, 1))
+		requireNoError(h.t, err)
+	}
 }
 
 func TestRequestsFollowAChangedMemoryLimit(t *testing.T) {
