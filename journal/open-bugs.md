@@ -12,6 +12,7 @@ In each row the deciding party sees the same state after both histories, and the
 | `last-holder-reverts-coin` | 24 servers lose a payment. | One corrupt server invents it. Nothing irreversible may follow from its word. | [The coin reverts](last-holder-reverts-coin.md) with an alert. If the payer has not spent it, the payee's repeated `receive` gets it back. |
 | `traceless-rollback-pays-twice` | An offline `send` with this key followed the snapshot. | None did, and the key is new. | [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
 | `k11-kill-after-release-repeats-mint` | The command was killed after its last write. | It exited, and the user mints again. | [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
+| `upgrade-revokes-tokens-reissued-by-23ae138` | An earlier release issued the token after a return from 4fc1787. | It issued and replaced the token before the first upgrade, and an older file is back. | [Logging the replaced digests](second-upgrade-revokes-current-tokens.md) revives that token. No return from a later release is possible, so no new directory gets into this state. |
 | `k8-winner-reports-taken` | This wallet's ballots won, and a copy spent the coin. | A rival won and spent it. | Servers keep only the newest record. [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
 
 ## Waits whose fix changes the recovery rules

@@ -18,4 +18,4 @@ That is a regression of [the fix for a revived token](revert-hides-older-wallet-
 
 **Way out.** Issue those tokens again, or remove `tokens.db.commits` together with `tokens.db`, with which the script passes.
 
-**Tests.** The script is an expected failure. `TestVersion1TokenStoreRevivesNoTokenThatWasReplacedBeforeAndAfterTheUpgrade` fails with the tried change.
+**Tests.** The second script is an expected failure, for a host that went back from 4fc1787. Later releases have no way back. `TestVersion1TokenStoreRevivesNoTokenThatWasReplacedBeforeAndAfterTheUpgrade` fails with the tried change.
