@@ -53,11 +53,11 @@ func (item *transferItem) getSpentTree() *coin.Tree {
 	return item.spentTree
 }
 
-// buildBallot returns the ballot for server, with the token's path if the server may lack the AN.
+// buildBallot returns the ballot of round for server, with the token's path if the server may lack the AN.
 // Its last report decides that, or mayLackNumber before the first.
-func (item *transferItem) buildBallot(size quorum.Size, server coin.ServerIndex, mayLackNumber bool) wire.Ballot {
+func (item *transferItem) buildBallot(round quorum.Round, server coin.ServerIndex, mayLackNumber bool) wire.Ballot {
 	ballot := wire.Ballot{
-		Round: item.FindBallotRound(size.Thresholds()), Number: item.numbers[server],
+		Round: round, Number: item.numbers[server],
 		Path: item.tree.Path(server), Memo: item.Record.Tag.GetMemo(),
 	}
 	spent := item.intent.entry.Version

@@ -42,6 +42,9 @@ type pass struct {
 	// updatedServers are the transfer's before this pass. Any other server may have verified a mint
 	// with an earlier key, and still vote for a copy of that ballot, so its refusal does not count.
 	updatedServers quorum.Set
+	// roundServers are those whose reports set the ballots' round: the previous pass's, if it had a quorum.
+	// Two servers that stop in a round which no peer has seen would otherwise make every ballot void.
+	roundServers quorum.Set
 	// expectedLatency is that of the slowest server, by the replies before this pass.
 	expectedLatency time.Duration
 }
@@ -71,6 +74,10 @@ func (t *transfer) runPass() {
 	resolve := !t.isFinalPass && previous != nil && (previous.hasQuorum() || previous.assumesLoss)
 	p := &pass{Exchange: rpc.Exchange{Caller: m.rpc, OnEnd: t.endPass, MaxTimeout: MaxRetryInterval}, expectedLatency: m.rpc.GetTimeout(), isAdmitted: t.isAdmitted()}
 	p.includesSilent, p.updatedServers = t.isFinalPass && !previous.isAdmitted, t.updatedServers
+	p.roundServers = m.engine.Size.All()
+	if previous != nil && previous.hasQuorum() {
+		p.roundServers = previous.answered
+	}
 	if keyed := m.rpc.FindKeyedServers(); keyed != 0 && !t.usesStream() {
 		p.wipedServers = m.engine.Size.All() &^ keyed
 	}

@@ -120,7 +120,8 @@ func (t *transfer) addRequests(p *pass, server coin.ServerIndex, resolve bool) {
 		if versions == nil {
 			versions, ballots = make([]coin.Version, 0, len(t.items)-index), make([]wire.Ballot, 0, len(t.items)-index)
 		}
-		ballot := item.buildBallot(t.manager.engine.Size, server, p.wipedServers.Has(server))
+		round := item.FindBallotRound(t.manager.engine.Size.Thresholds(), p.roundServers)
+		ballot := item.buildBallot(round, server, p.wipedServers.Has(server))
 		needsNoBallot = needsNoBallot && item.hasTakenBallot(server)
 		if ballot.TokenPath != nil || ballot.MintSignature != nil {
 			requestSize = datagramLargeBallots

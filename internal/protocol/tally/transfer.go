@@ -49,13 +49,17 @@ func (t *Transfer) AddReport(server coin.ServerIndex, epoch quorum.Epoch, report
 	t.hasLaterRound = t.hasLaterRound || report.Round > 0
 }
 
-// FindBallotRound returns the round of the next ballots: the shared one in the latest reports.
+// FindBallotRound returns the round of the next ballots: the shared one in the latest reports of servers.
 // It falls after a rollback of the only servers that were in a round.
-func (t *Transfer) FindBallotRound(thresholds *quorum.Thresholds) quorum.Round {
+func (t *Transfer) FindBallotRound(thresholds *quorum.Thresholds, servers quorum.Set) quorum.Round {
 	if !t.hasLaterRound {
 		return 0
 	}
-	return thresholds.FindSharedRound(t.Reports[:], t.Record.Generation-1)
+	reports := make([]quorum.Report, 0, coin.MaxServers)
+	for server := range servers.Members() {
+		reports = append(reports, t.Reports[server])
+	}
+	return thresholds.FindSharedRound(reports, t.Record.Generation-1)
 }
 
 // HasIgnoredMint reports whether the latest report of server, the reply to a mint's ballot of round,
