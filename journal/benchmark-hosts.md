@@ -17,6 +17,7 @@ Commit 787d72b6, one 32-core AMD EPYC machine that ran nothing else. Each run pa
 
 - **Wrong guess: that the host would fail payments here too.** With 32 cores it answered every request without an error. It used 148 s of CPU time in the 45 s load and 3.6 GB,
   and answered 5.8 s after its start. Its storm p99 is six times its quiet one.
+- 120,000 accounts on four cores never reached the load: no payment of the prelude finished for a minute. Other jobs kept that machine's load average far above its cores, so the run shows little.
 - In `phones-tenth`, 55% of the fractured coins belong to online wallets although 90% of the wallets sleep, because the top payees never do. `wake_to_heal_p99_seconds` was 0.79 and 0.80, over 14,700 wakes.
 - A NAT timeout of 30 s dropped no datagram. In virtual time, a timeout of 2 s delayed the last repair to 17.9 s.
 

@@ -42,3 +42,24 @@ On 32 cores a tenth-size run now takes 42 to 47 s beside its load, 26 s of them 
 - Hosts still make their prelude through HTTP, at 3,700 changes a second: 63 s for `hosted-tenth`. Writing their history into the store would tie the benchmark to the operations' format.
 - SHA-256 is 64% of the seeding, and each server still sends 27 bytes for each coin in the audit. An audit by digests would be the product judging itself.
 - On four cores most of `ready` maps the heap that the load grows into. Without that, page faults and collections would count in the latencies.
+
+## The same workloads before and after
+
+Generated seeds 77101 to 77110 ran once each on 16 cores, and `merchant-contested` three times on 32, at 4fc1787 and at a1d6baf9. Every run passed its checks, and no payment failed.
+The counts of fractured coins agree within 9%, so the bulk prelude leaves the same storm. The builds also differ in their voting.
+
+| Workload | Target, s | Settled at 4fc1787, s | At a1d6baf9, s |
+|---|---|---|---|
+| 77101 | 4.2 | **7.69** | **7.16** |
+| 77102 | 10.2 | 7.84 | 7.86 |
+| 77103 | 4.3 | 2.35 | 2.35 |
+| 77104 | 4.2 | 0.85 | 2.05 |
+| 77105, which overloads the 16 cores | 5.4 | **34.79** | **17.91** |
+| 77106 | 5.2 | **6.20** | **6.88** |
+| 77107 | 12.4 | 2.06 | 3.62 |
+| 77108 | 11.2 | 6.90 | 6.87 |
+| 77109 | 4.0 | 0.87 | 0.80 |
+| 77110 | 4.1 | 2.51 | 2.04 |
+| `merchant-contested` | 6.2 | 5.35, 3.48, 3.60 | 3.27, 6.19, 3.83 |
+
+These small runs took a fifth longer in all than before, because their wallets now start over a full 25 s.
