@@ -28,6 +28,7 @@ func (s *State) CastVote(ballot *Ballot) bool {
 	if s.Record.Generation != ballot.Generation {
 		return false
 	}
+	//safeguard:replace request-round-not-obeyed s.AdmitsBallot => s.Round = max(s.Round, ballot.Round); s.AdmitsBallot
 	//safeguard:false late-number-needs-same-tag s.Vote != ballot.Tag
 	if s.AdmitsBallot(ballot.Tag, ballot.Round) && s.isAuthorized(ballot) {
 		s.HasVote, s.Vote, s.VoteRound = true, ballot.Tag, s.Round
