@@ -66,7 +66,7 @@ every copy reports `saved` under that key, and the caller, whose own state was n
 - `is_repeat` needs to know that the record was there before the ballot. A reply that shows the record does not prove that: below 19 servers a query precedes each reply, and so does a lost reply.
   Every first receive in an outage would have been a repeat. A check before the vote costs a round trip. So the reply has one flag, and only a first transmission counts. On a lossy link the hint can be missing, which is why callers must not depend on it.
 - A wrong guess: the first version trusted two servers' flags, and marked such a coin as restored. A ballot can arrive twice without a retransmission, so in the hosted benchmark, with 19 servers or fewer, honest receives could not be sent on.
-  The hint now needs a quorum, and marks the coin only during a gap.
+  The hint now needs a quorum, and marks the coin only during a gap. That [left coins unmarked](operations-check.md), so the mark no longer depends on the hint.
 
 ## Unknown keys after a gap
 
@@ -85,5 +85,5 @@ A tag of the history in each ID would need bits that 2^53 microseconds do not le
 | Case | Why |
 |---|---|
 | `k11-kill-after-release-repeats-mint` | The command is killed after its last write. Every file and every server is then as after a success, and the next identical command line is a retry in one history and a second mint in the other. A helper process that awaits the exit status only moves that write, and the status can still be lost on its way to the script. The difference exists only in the caller, and `--idempotency-key` is the interface that states it. Requiring that flag would break every released script, and one that generates the key on its command line would pay twice as before. |
-| `k8-winner-reports-taken` | This wallet won and a copy spent the coin, or a rival won and spent it. Only the coin's earlier records tell those apart. The previous tag on each server, 24 more bytes a coin, covers one onward transfer; any number needs a public ledger of all transfers. `taken` is true in both histories. With a key, the copy that spent the coin reports the payment. |
+| `k8-winner-reports-taken` | This wallet won and a copy spent the coin, or a rival won and spent it. Only the coin's earlier records tell those apart. The previous tag on each server, 24 more bytes a coin, covers one onward transfer; any number needs a public ledger of all transfers. `taken` is true in both histories. With a key, the copy that spent the coin reports the payment, unless it is lost. [A check](operations-check.md#the-two-known-issues) found that this shows a cost, not an impossibility. |
 | `traceless-rollback-pays-twice` | The volume returns to an earlier state, with its inodes, and the forgotten payment is unclaimed. A `send` needs no server, so neither the files nor the fleet differ from a history without it. A write on the servers for each send would end offline payments. |
