@@ -15,11 +15,16 @@ import (
 	"strings"
 	"time"
 
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/fileowner"
+	"example.com/lodestone/internal/monitor"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/vfs"
 )
 
 // The control socket is a Unix socket in the runtime directory, so only the
 // server's own user and root, on its own machine, can request a snapshot.
+// It also serves the status routes, for a machine that cannot reach its published address.
 const (
 	controlSocketName = "control"
 	processLockName   = "process.lock"
@@ -67,6 +72,7 @@ func (p *process) startControlServer() (err error) {
 	}
 	routes := http.NewServeMux()
 	routes.HandleFunc("POST /snapshot", p.handleSnapshot)
+	routes.Handle("GET /", p.statusHandler)
 	p.control.service = serveHTTP(&http.Server{Handler: routes}, listener)
 	return nil
 }
@@ -102,6 +108,22 @@ func (p *process) handleSnapshot(response http.ResponseWriter, httpRequest *http
 	}
 	p.Logger.Info("snapshot written", "destination", path)
 	_, _ = io.WriteString(response, path)
+}
+
+// WithLocalServer returns ctx for the requests of package monitor. If a server of description uses
+// dataDirectory and the default runtime directory, they reach it through its control socket.
+func WithLocalServer(ctx context.Context, description *fleet.Fleet, dataDirectory string) context.Context {
+	user := fileowner.Find(filepath.Dir(dataDirectory)) // A stat of dataDirectory would hang on a stalled volume.
+	for index, server := range description.Servers {
+		runtimeDirectory := getUserRuntimeDirectory(user, description.ID, coin.ServerIndex(index), dataDirectory)
+		socketPath := filepath.Join(runtimeDirectory, controlSocketName)
+		_, err := os.Lstat(socketPath)
+		// Any user can create a directory of that name.
+		if err == nil && fileowner.Find(runtimeDirectory).UserID == user.UserID {
+			return monitor.WithLocalServer(ctx, server.StatusAddress, socketPath)
+		}
+	}
+	return ctx
 }
 
 // dialControlSocket waits for a server that is starting, or is about to recreate its socket.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -78,6 +79,9 @@ type process struct {
 	stop      context.CancelCauseFunc
 	selfCheck atomic.Pointer[monitor.Probe]
 	health    health
+	// statusHandler serves the status address and the control socket.
+	statusHandler   http.Handler
+	listenAddresses listenAddresses
 
 	hasDefaultRuntimeDirectory bool
 	control                    controlServer
@@ -105,6 +109,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	p.tracker = fleetwatch.NewTracker(p.FleetPath, p.Fleet, p.Logger, p.applyFleet)
 	p.selfCheck.Store(new(monitor.Probe))
+	p.statusHandler = monitor.NewHandler(p.buildMonitorSource())
 	tuneGarbageCollector()
 	ctx, p.stop = context.WithCancelCause(ctx)
 	defer p.stop(nil)
@@ -127,11 +132,15 @@ func (p *process) run(ctx context.Context) error {
 	}
 	defer releaseProcessFile() // Last, because FindProcess reports the process until then.
 	defer p.control.Close()
-	statusListeners, err := transport.ListenTCP(p.getListenAddress(ctx, p.Fleet.Servers[p.self].StatusAddress))
+	p.listenAddresses, err = p.resolveListenAddresses(context.WithoutCancel(ctx))
+	if err != nil {
+		return fmt.Errorf("resolve this server's addresses: %w", err)
+	}
+	statusListeners, err := transport.ListenTCP(p.listenAddresses.status.text, p.listenAddresses.status.ips)
 	if err != nil {
 		return fmt.Errorf("status address: %w", err)
 	}
-	defer serveStatus(statusListeners, monitor.NewHandler(p.buildMonitorSource())).Close()
+	defer serveStatus(statusListeners, p.statusHandler).Close()
 
 	coins, err := p.openStore()
 	if err != nil {
@@ -193,11 +202,19 @@ func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 	addresses, current := p.Fleet.Servers[p.self].Addresses, p.tracker.GetFleet()
 	peerConfig := p.buildPeerConfig(current)
 	running.successions.Store(&peerConfig.Successions)
-	if running.wallets, err = transport.Listen(p.getListenAddress(ctx, addresses.Address), transport.ListenerOptions{GetSuccession: running.getSuccession}); err != nil {
+	running.wallets, err = transport.Listen(p.listenAddresses.wallet.text, transport.ListenerOptions{
+		KnownIPs: p.listenAddresses.wallet.ips, GetSuccession: running.getSuccession,
+	})
+	if err != nil {
 		return fmt.Errorf("wallet address: %w", err)
 	}
 	defer func() { err = errors.Join(err, running.wallets.Close()) }()
-	if running.peers, err = transport.ListenPeers(p.getListenAddress(ctx, addresses.PeerAddress), peerConfig); err != nil {
+	for _, bindError := range running.wallets.GetBindErrors() {
+		p.Logger.Warn("this machine lacks an address of its host name; check DNS and its interfaces", "error", bindError)
+	}
+	peerConfig.KnownIPs = p.listenAddresses.peer.ips
+	running.peers, err = transport.ListenPeers(p.listenAddresses.peer.text, peerConfig)
+	if err != nil {
 		return fmt.Errorf("peer address: %w", err)
 	}
 	defer func() { err = errors.Join(err, running.peers.Close()) }()

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,29 +12,47 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"example.com/lodestone/internal/transport"
 )
 
-// getListenAddress returns the local address to bind for address, which is one of the server's own in the fleet file.
-func (p *process) getListenAddress(ctx context.Context, address string) string {
-	host, port, _ := net.SplitHostPort(address) // fleet.New has validated it.
-	if p.ListenHost != "" {
-		host = p.ListenHost
-	} else if isLoopbackAlias(ctx, host) {
-		p.Logger.Info("the host name resolves to loopback on this machine; binding all interfaces", "address", address)
-		host = ""
-	}
-	return net.JoinHostPort(host, port)
+// listenAddress is a local host:port to bind, with the IP addresses of its host if that is a name.
+type listenAddress struct {
+	text string
+	ips  []netip.Addr
 }
 
-// isLoopbackAlias reports whether host is a name other than localhost that resolves to
-// loopback. Debian's /etc/hosts maps the machine's own name to 127.0.1.1, for example.
-func isLoopbackAlias(ctx context.Context, host string) bool {
-	labels := strings.Split(strings.ToLower(host), ".")
-	if _, err := netip.ParseAddr(host); err == nil || slices.Contains(labels, "localhost") || strings.HasPrefix(labels[0], "ip6-lo") {
-		return false
+// listenAddresses is what a server binds for its three addresses.
+type listenAddresses struct{ wallet, peer, status listenAddress }
+
+// resolveListenAddresses looks each host name up once, because one lookup can take many seconds.
+func (p *process) resolveListenAddresses(ctx context.Context) (resolved listenAddresses, err error) {
+	ipsByHost := map[string][]netip.Addr{}
+	resolveAddress := func(address string) listenAddress {
+		host, port, _ := net.SplitHostPort(address) // fleet.New has validated it.
+		host = cmp.Or(p.ListenHost, host)
+		_, parseError := netip.ParseAddr(host)
+		if parseError != nil && ipsByHost[host] == nil && err == nil {
+			ipsByHost[host], err = transport.LookUpHost(ctx, "ip", host)
+		}
+		if p.ListenHost == "" && isLoopbackAlias(host, ipsByHost[host]) {
+			p.Logger.Info("the host name resolves to loopback on this machine; binding all interfaces", "address", address)
+			host = ""
+		}
+		return listenAddress{net.JoinHostPort(host, port), ipsByHost[host]}
 	}
-	addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host) // Binding host reports the error.
-	return slices.ContainsFunc(addresses, netip.Addr.IsLoopback)
+	own := p.Fleet.Servers[p.self]
+	resolved.status = resolveAddress(own.StatusAddress)
+	resolved.wallet, resolved.peer = resolveAddress(own.Address), resolveAddress(own.PeerAddress)
+	return resolved, err
+}
+
+// isLoopbackAlias reports whether host is a name other than localhost whose ips include
+// loopback. Debian's /etc/hosts maps the machine's own name to 127.0.1.1, for example.
+func isLoopbackAlias(host string, ips []netip.Addr) bool {
+	labels := strings.Split(strings.ToLower(host), ".")
+	isLocalhost := slices.Contains(labels, "localhost") || strings.HasPrefix(labels[0], "ip6-lo")
+	return !isLocalhost && slices.ContainsFunc(ips, netip.Addr.IsLoopback)
 }
 
 // ExplainStartError adds the operator's next step to the errors that a machine's configuration causes.

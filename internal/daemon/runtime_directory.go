@@ -21,6 +21,13 @@ func getRuntimePrefix(fleetID coin.FleetID, self coin.ServerIndex) string {
 // the user, the server and dataDirectory. For root, the user is the owner of
 // dataDirectory. It depends on no environment variable, so a service and a shell agree on it.
 func GetDefaultRuntimeDirectory(fleetID coin.FleetID, self coin.ServerIndex, dataDirectory string) string {
+	return getUserRuntimeDirectory(fileowner.Find(dataDirectory), fleetID, self, dataDirectory)
+}
+
+// getUserRuntimeDirectory does not access dataDirectory itself, whose volume may be stalled.
+func getUserRuntimeDirectory(
+	user fileowner.Owner, fleetID coin.FleetID, self coin.ServerIndex, dataDirectory string,
+) string {
 	if absolute, err := filepath.Abs(dataDirectory); err == nil {
 		dataDirectory = absolute
 	}
@@ -28,7 +35,7 @@ func GetDefaultRuntimeDirectory(fleetID coin.FleetID, self coin.ServerIndex, dat
 		dataDirectory = filepath.Join(parent, filepath.Base(dataDirectory))
 	}
 	digest := sha256.Sum256([]byte(dataDirectory))
-	root := filepath.Join(getVolatileDirectory(), fmt.Sprintf("lodestone-%d", fileowner.Find(dataDirectory).UserID))
+	root := filepath.Join(getVolatileDirectory(), fmt.Sprintf("lodestone-%d", user.UserID))
 	return filepath.Join(root, fmt.Sprintf("%s%x", getRuntimePrefix(fleetID, self), digest[:4]))
 }
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -58,7 +59,10 @@ func (s *httpService) Close() error {
 }
 
 func (p *process) buildMonitorSource() monitor.Source {
-	return monitor.Source{Metrics: p.metrics, GetFleet: p.tracker.GetFleet, GetReport: p.buildReport, GetCoinScanner: p.getCoinScanner}
+	return monitor.Source{
+		Metrics: p.metrics, GetFleet: p.tracker.GetFleet, GetReport: p.buildReport, GetCoinScanner: p.getCoinScanner,
+		SocketPath: filepath.Join(p.RuntimeDirectory, controlSocketName),
+	}
 }
 
 func (p *process) getCoinScanner() monitor.CoinScanner {

@@ -16,7 +16,7 @@ import (
 
 const (
 	successionPollInterval = time.Second
-	// successionDownloadTimeout bounds the downloads from one peer, so that a silent one does not keep the others from being asked.
+	// successionDownloadTimeout bounds one download, so that a silent peer does not keep the others from being asked.
 	successionDownloadTimeout = 5 * time.Second
 )
 
@@ -63,10 +63,9 @@ func (p *process) pollSuccessions(ctx context.Context, peers *transport.Peers) {
 
 // downloadSuccessions adopts the successions that peer has and this server lacks.
 func (p *process) downloadSuccessions(ctx context.Context, peer coin.ServerIndex) {
-	ctx, cancel := context.WithTimeout(ctx, successionDownloadTimeout)
-	defer cancel()
 	for sequence := p.tracker.GetFleet().GetSequence() + 1; sequence <= math.MaxUint8; sequence++ {
-		text, err := transport.FetchSuccession(ctx, p.tracker.GetFleet().Servers[peer].Address, uint8(sequence))
+		address := p.tracker.GetFleet().Servers[peer].Address
+		text, err := transport.FetchSuccession(ctx, address, uint8(sequence), successionDownloadTimeout)
 		if err != nil || len(text) == 0 {
 			return
 		}

@@ -12,7 +12,7 @@ import (
 const (
 	// fetchStagger is the head start of one server over the next, so that one download usually suffices and no server can stall it.
 	fetchStagger = 250 * time.Millisecond
-	// fetchTimeout bounds the downloads from one server, and retryInterval is how long one that failed is ignored.
+	// fetchTimeout bounds one download, and retryInterval is how long one that failed is ignored.
 	fetchTimeout  = 15 * time.Second
 	retryInterval = 30 * time.Second
 )
@@ -62,7 +62,7 @@ func (f *Fetcher) NoteSequence(server coin.ServerIndex, sequence int) {
 		f.idle = make(chan struct{})
 	}
 	delay := time.Duration(len(f.pending)) * fetchStagger
-	ctx, cancel := context.WithTimeout(f.ctx, delay+fetchTimeout)
+	ctx, cancel := context.WithCancel(f.ctx)
 	f.pending[server] = download{sequence, cancel}
 	f.downloads.Go(func() {
 		defer cancel()
@@ -78,7 +78,7 @@ func (f *Fetcher) NoteSequence(server coin.ServerIndex, sequence int) {
 func (f *Fetcher) fetchSuccessions(ctx context.Context, server coin.ServerIndex, sequence int) {
 	current := f.tracker.GetFleet()
 	for next := current.GetSequence() + 1; next <= sequence; next = max(next, f.tracker.GetFleet().GetSequence()) + 1 {
-		text, err := transport.FetchSuccession(ctx, current.Servers[server].Address, uint8(next))
+		text, err := transport.FetchSuccession(ctx, current.Servers[server].Address, uint8(next), fetchTimeout)
 		if err == nil {
 			err = f.tracker.AdoptSuccession(text)
 		}

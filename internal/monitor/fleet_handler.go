@@ -32,12 +32,16 @@ type fleetSample struct {
 
 func (h *fleetHandler) getSample() fleetSample {
 	return h.latest.get(func() (fleetSample, time.Duration) {
-		report := h.sampler.Sample(context.Background(), h.source.GetFleet(), h.timeout)
+		ctx, description, self := context.Background(), h.source.GetFleet(), h.source.GetReport().Server
+		if h.source.SocketPath != "" {
+			ctx = WithLocalServer(ctx, description.Servers[self].StatusAddress, h.source.SocketPath)
+		}
+		report := h.sampler.Sample(ctx, description, h.timeout)
 		return fleetSample{report, encodeJSON(struct {
 			*FleetReport
 			Observer int     `json:"observer"`
 			History  History `json:"history"`
-		}{report, h.source.GetReport().Server, h.sampler.History})}, h.sampler.getInterval()
+		}{report, self, h.sampler.History})}, h.sampler.getInterval()
 	})
 }
 

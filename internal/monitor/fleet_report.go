@@ -92,15 +92,17 @@ type FleetReport struct {
 }
 
 // FetchSummaries asks every server of description at once. A server that has
-// not answered within timeout is StateUnreachable.
+// not answered within timeout of the lookup of its name is StateUnreachable.
 func FetchSummaries(ctx context.Context, description *fleet.Fleet, timeout time.Duration) []ServerSummary {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	summaries, duplicates := make([]ServerSummary, len(description.Servers)), make([]map[int][]string, len(description.Servers))
 	var requests sync.WaitGroup
 	for index, server := range description.Servers {
 		summaries[index] = ServerSummary{Server: index, Address: server.Address, StatusAddress: server.StatusAddress, State: StateUnreachable}
-		requests.Go(func() { duplicates[index] = summaries[index].fetch(ctx, formatFleetID(description)) })
+		requests.Go(func() {
+			ctx, cancel := startTimeout(ctx, server.StatusAddress, timeout)
+			defer cancel()
+			duplicates[index] = summaries[index].fetch(ctx, formatFleetID(description))
+		})
 	}
 	requests.Wait()
 	for _, observed := range duplicates {

@@ -23,6 +23,8 @@ type Source struct {
 	GetReport func() *Report
 	// GetCoinScanner returns nil except in StateServing.
 	GetCoinScanner func() CoinScanner
+	// SocketPath, if not empty, is a Unix socket that also serves the handler.
+	SocketPath string
 }
 
 // NewHandler returns the routes of a server's status listener. All are GET;

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/protocol/replica"
@@ -40,16 +41,19 @@ func (r *Report) SetLatestIncarnations(set replica.IncarnationSet) {
 }
 
 // FetchLatestIncarnations returns the latest IDs of server that any of its peers reports, and the number of peers
-// that answered before ctx ended. One peer's word suffices, because none can name an ID that is not yet drawn.
+// that answered within timeout. One peer's word suffices, because none can name an ID that is not yet drawn.
 func FetchLatestIncarnations(
-	ctx context.Context, description *fleet.Fleet, server int,
+	ctx context.Context, description *fleet.Fleet, server int, timeout time.Duration,
 ) (ids []IncarnationID, peerCount int) {
 	reports := make([]*Report, len(description.Servers))
 	var requests sync.WaitGroup
 	for index, peer := range description.Servers {
 		if index != server {
-			// peerCount shows a failure.
-			requests.Go(func() { reports[index], _ = FetchReport(ctx, peer.StatusAddress) })
+			requests.Go(func() {
+				ctx, cancel := startTimeout(ctx, peer.StatusAddress, timeout)
+				defer cancel()
+				reports[index], _ = FetchReport(ctx, peer.StatusAddress) // peerCount shows a failure.
+			})
 		}
 	}
 	requests.Wait()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/transport"
 )
 
 const (
@@ -52,42 +53,58 @@ func (h *probeHandler) ServeHTTP(response http.ResponseWriter, request *http.Req
 	writeJSON(response, h.results[index].get(func() ([]byte, time.Duration) {
 		report := h.source.GetReport()
 		probe := Probe{Fleet: report.Fleet, Observer: report.Server, DuplicateHosts: report.DuplicateHosts[index]}
-		sendProbeDatagrams(servers[index].Address)
+		var dialer transport.Dialer // A probe also tests the name, so it uses no earlier lookup.
+		sendProbeDatagrams(&dialer, servers[index].Address)
 		for _, address := range []string{servers[index].Address, servers[index].PeerAddress} {
-			connection, err := net.DialTimeout("tcp", address, probeTimeout)
+			err := probeStream(&dialer, address)
 			if err != nil {
 				probe.AddressError = fmt.Sprintf("server %d cannot connect to %s: %s", report.Server, address, describeNetworkError(err))
 				break
 			}
-			_ = connection.Close()
 		}
 		return encodeJSON(probe), probeLifetime
 	}))
 }
 
-// sendProbeDatagrams sends datagrams that get no reply. The probed server checks that it receives any.
-func sendProbeDatagrams(address string) {
-	socket, err := net.DialTimeout("udp", address, probeTimeout)
-	if err != nil {
-		return // The TCP connection fails for the same cause.
+// probeStream connects to address and disconnects. probeTimeout starts after the lookup.
+func probeStream(dialer *transport.Dialer, address string) error {
+	_, _ = dialer.Resolve(context.Background(), address) // DialContext reports the error.
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err == nil {
+		_ = connection.Close()
 	}
-	defer socket.Close()
-	for range probeDatagramCount {
-		_, _ = socket.Write([]byte{0})
+	return err
+}
+
+// sendProbeDatagrams sends datagrams that get no reply to each IP address of address.
+// The probed server checks that it receives any.
+func sendProbeDatagrams(dialer *transport.Dialer, address string) {
+	destinations, _ := dialer.Resolve(context.Background(), address) // probeStream reports the error.
+	for _, destination := range destinations {
+		socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(destination))
+		if err != nil {
+			continue // This machine may lack the address family.
+		}
+		for range probeDatagramCount {
+			_, _ = socket.Write([]byte{0})
+		}
+		_ = socket.Close()
 	}
 }
 
 // RequestProbes asks random peers to probe server self, and combines their answers.
 // AddressError is set only if none of those that answered could connect. The result is zero if none answered.
 func RequestProbes(ctx context.Context, description *fleet.Fleet, self int) *Probe {
-	ctx, cancel := context.WithTimeout(ctx, 3*probeTimeout)
-	defer cancel()
 	peers := slices.DeleteFunc(rand.Perm(len(description.Servers)), func(peer int) bool { return peer == self })
 	for group := range slices.Chunk(peers, probingPeerCount) {
 		probes := make([]*Probe, len(group))
 		var requests sync.WaitGroup
 		for index, peer := range group {
 			requests.Go(func() {
+				ctx, cancel := startTimeout(ctx, description.Servers[peer].StatusAddress, 3*probeTimeout)
+				defer cancel()
 				probe := new(Probe)
 				err := fetchJSON(ctx, description.Servers[peer].StatusAddress, fmt.Sprintf("%s?server=%d", probePath, self), probe)
 				if err == nil && probe.Observer == peer && probe.Fleet == formatFleetID(description) {

@@ -79,12 +79,6 @@ type Report struct {
 	Node server.Status `json:"node"`
 }
 
-// statusClient uses no proxy and follows no redirect, so it reaches only the addresses that it is given.
-var statusClient = &http.Client{
-	Transport:     &http.Transport{IdleConnTimeout: 10 * time.Second},
-	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-}
-
 // FetchReport returns the report of the server whose status listener is at address.
 func FetchReport(ctx context.Context, address string) (*Report, error) {
 	report := new(Report)
@@ -109,7 +103,7 @@ func fetchResource(ctx context.Context, address, path, knownETag string, decode 
 	if knownETag != "" {
 		request.Header.Set("If-None-Match", knownETag)
 	}
-	response, err := statusClient.Do(request)
+	response, err := sendStatusRequest(request)
 	if err != nil {
 		return err
 	}
@@ -126,8 +120,11 @@ func fetchResource(ctx context.Context, address, path, knownETag string, decode 
 	return nil
 }
 
-// describeNetworkError returns the cause of err without the address.
+// describeNetworkError returns the cause of err without the address. A failed lookup is named as such.
 func describeNetworkError(err error) string {
+	if lookup, isLookupError := errors.AsType[*net.DNSError](err); isLookupError {
+		return lookup.Error()
+	}
 	if timeout, isNetworkError := errors.AsType[net.Error](err); isNetworkError && timeout.Timeout() {
 		return "timeout"
 	}

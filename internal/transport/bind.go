@@ -1,9 +1,9 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -14,43 +14,62 @@ import (
 // listenConfig has no TCP keepalive: idle timeouts and link keepalives find dead connections.
 var listenConfig = net.ListenConfig{KeepAlive: -1}
 
-// ListenTCP binds address for another protocol, on the same IP addresses as [Listen].
-func ListenTCP(address string) ([]net.Listener, error) { return listenStreams(address) }
+// nonlocalListenConfig also binds an address that this machine lacks, where the system allows that.
+var nonlocalListenConfig = net.ListenConfig{KeepAlive: -1, Control: allowNonlocalBind}
 
-// listenStreams binds address, a host:port, for TCP. For a host name it binds
-// each of the name's addresses that this machine has, and requires one of its
-// IPv4 addresses if it has any.
-func listenStreams(address string) ([]net.Listener, error) {
+// ListenTCP binds address for another protocol, on the same IP addresses as [Listen].
+// knownIPs is as in ListenerOptions.
+func ListenTCP(address string, knownIPs []netip.Addr) ([]net.Listener, error) {
+	listeners, _, err := listenStreams(address, knownIPs)
+	return listeners, err
+}
+
+// listenStreams binds address, a host:port, for TCP. For a host name it binds each of the name's addresses. This
+// machine must have one of them, and one of the IPv4 addresses if there are any. bindErrors describes the others.
+// On Linux those are bound too, and start to work when the machine gets them, as after duplicate address detection.
+func listenStreams(address string, knownIPs []netip.Addr) (listeners []net.Listener, bindErrors []error, err error) {
 	host, port, err := net.SplitHostPort(address)
 	if _, parseError := netip.ParseAddr(host); err != nil || host == "" || parseError == nil {
 		listener, err := listenConfig.Listen(context.Background(), "tcp", address)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		return []net.Listener{listener}, nil
+		return []net.Listener{listener}, nil, nil
 	}
-	ips, err := lookUpHost(context.Background(), host)
+	ips := slices.Clone(knownIPs)
+	if len(ips) == 0 {
+		ips, err = LookUpHost(context.Background(), "ip", host)
+	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	slices.SortFunc(ips, netip.Addr.Compare) // IPv4 comes first.
-	var listeners []net.Listener
-	var firstError error
+	var missingIPs []netip.Addr
 	for _, ip := range slices.Compact(ips) {
-		if ip.Is6() && firstError != nil && len(listeners) == 0 && ips[0].Is4() {
+		if ip.Is6() && len(listeners) == 0 && ips[0].Is4() {
 			break
 		}
 		listener, err := listenConfig.Listen(context.Background(), "tcp", net.JoinHostPort(ip.String(), port))
-		if err == nil {
+		switch {
+		case err == nil:
 			listeners, port = append(listeners, listener), strconv.Itoa(int(getAddrPort(listener.Addr()).Port()))
-		} else if firstError = cmp.Or(firstError, err); errors.Is(err, syscall.EADDRINUSE) {
-			return nil, errors.Join(err, closeListeners(listeners))
+		case errors.Is(err, syscall.EADDRINUSE):
+			return nil, nil, errors.Join(err, closeListeners(listeners))
+		default:
+			missingIPs, bindErrors = append(missingIPs, ip), append(bindErrors, err)
 		}
 	}
 	if len(listeners) == 0 {
-		return nil, firstError
+		return nil, nil, bindErrors[0]
 	}
-	return listeners, nil
+	for index, ip := range missingIPs {
+		listener, err := nonlocalListenConfig.Listen(context.Background(), "tcp", net.JoinHostPort(ip.String(), port))
+		if err == nil {
+			listeners = append(listeners, listener)
+			bindErrors[index] = fmt.Errorf("%w; it will be served once this machine has it", bindErrors[index])
+		}
+	}
+	return listeners, bindErrors, nil
 }
 
 func closeListeners(listeners []net.Listener) (err error) {

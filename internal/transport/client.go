@@ -101,7 +101,8 @@ func NewClientWithSources(
 	c := &Client{options: options, network: "udp4", handle: handle, servers: make([]remoteServer, len(addresses))}
 	c.aborted, c.abort = context.WithCancel(context.Background())
 	c.draining, c.startDraining = context.WithCancel(c.aborted)
-	c.resolver.ctx, c.resolver.lookUp, c.resolver.onLookup = c.draining, lookUpHost, c.indexAddresses
+	c.resolver.ctx, c.resolver.lookUp, c.resolver.onLookup = c.draining, LookUpHost, c.handleLookup
+	c.resolver.usesCanary = true
 	for index, address := range addresses {
 		server := &c.servers[index]
 		server.index, server.host, server.path.evidence = coin.ServerIndex(index), c.resolver.newHostAddress(address), &c.evidence
@@ -124,6 +125,17 @@ func NewClientWithSources(
 		c.senders.Go(shard.sendDatagrams)
 	}
 	return c, nil
+}
+
+// handleLookup applies the result of a lookup. If that has moved a server, the silent ones are looked up at once.
+func (c *Client) handleLookup(hasMoved bool) {
+	c.indexAddresses()
+	for index := range c.servers {
+		server := &c.servers[index]
+		if hasMoved && (server.path.getSilence() >= refreshSilence || server.failure.Load() != nil) {
+			server.host.reportSilence()
+		}
+	}
 }
 
 // indexAddresses rebuilds serversByAddress, and releases the datagrams that wait for a lookup.
@@ -165,6 +177,9 @@ func (c *Client) handleDatagrams(socket *clientSocket, packets []wire.Packet) {
 			server.version.recordPacket(packets[index].Data)
 			senders = senders.With(server.index)
 		}
+	}
+	if senders != 0 {
+		c.resolver.recordReply()
 	}
 	socket.recordReplies(senders)
 	isBacklogged := len(packets) >= minBacklog
@@ -210,7 +225,7 @@ func (c *Client) GetSlowStreams() quorum.Set {
 }
 
 // GetLiveStreams returns the servers with an open TCP connection on which they have sent a reply or a receipt.
-// A connection closes within streamReplyTimeout of a packet that its server does not read.
+// A connection closes within its reply timeout of a packet that its server does not read.
 // A caller that waits for these servers writes nothing, so its calls keep TCP keepalive enabled. An idle Client sends none.
 func (c *Client) GetLiveStreams() quorum.Set { return c.findStreams((*clientStream).startKeepalive) }
 

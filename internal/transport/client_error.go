@@ -37,15 +37,16 @@ func (s *remoteServer) clearError(isDatagram bool) {
 
 // GetServerError returns the latest error of a lookup, dial or send for server.
 // It returns nil if there was none after since, or if a later answer of the server has disproved it.
+// A slow lookup is an error for as long as it leaves the server without an address.
 func (c *Client) GetServerError(server coin.ServerIndex, since time.Time) error {
 	if failure := c.servers[server].failure.Load(); failure != nil && !failure.time.Before(since) {
 		return failure.err
 	}
-	return nil
+	return c.servers[server].host.getSlowLookupError()
 }
 
 // GetLocalError returns a GetServerError that no server caused, and the number
-// of servers that have one: a failed DNS lookup, a missing route, a firewall's
+// of servers that have one: a failed or slow DNS lookup, a missing route, a firewall's
 // refusal, or exhausted file descriptors.
 func (c *Client) GetLocalError(since time.Time) (serverCount int, localError error) {
 	for server := range c.servers {

@@ -17,11 +17,12 @@ import (
 const (
 	// clientQueueLimit bounds the queued bytes of one of a Client's TCP connections.
 	clientQueueLimit = 16 << 20
-	// streamDialTimeout ends a dial soon after a SYN, whether the system sends them every second or after 1 and 3 s.
+	// streamDialTimeout ends the wait for a dial soon after a SYN, whether those are sent every second or after 1 and 3 s.
 	// The caller's retransmission then starts the next, so that a returning server gets a SYN within 2 s.
 	streamDialTimeout = 3500 * time.Millisecond
 	// streamReplyTimeout closes a connection that has carried a request
 	// and no byte back, so that a partition does not leave it in TCP's long backoff.
+	// It is the minimum: see getReplyTimeout.
 	streamReplyTimeout = 5 * time.Second
 	// maxTimeoutExtensions is how often that timeout restarts while other connections
 	// fill the network link, which can starve one of them for many seconds.
@@ -48,7 +49,8 @@ type clientStream struct {
 	client *Client
 	server *remoteServer
 	queue  *writeQueue
-	// dialDelay belongs to maintainConnection.
+	// dialer and dialDelay belong to maintainConnection.
+	dialer    redialer
 	dialDelay backoff
 
 	mutex     sync.Mutex
@@ -152,12 +154,15 @@ func (s *clientStream) maintainConnection() {
 	c := s.client
 	for !s.stopIfIdle() {
 		attemptedAt := readClock()
-		connection, err := s.server.host.dialStream(c.aborted, streamDialTimeout)
-		hasReply := false
+		dialed := s.dialer.dialHost(c.aborted, s.server.host, streamDialTimeout)
+		hasReply, err := false, dialed.err
 		if err != nil {
 			s.server.recordError(err)
 		} else {
-			hasReply, err = s.useConnection(connection)
+			hasReply, err = s.useConnection(dialed.connection, getReplyTimeout(dialed.handshakeDuration))
+		}
+		if !hasReply && dialed.err == nil {
+			s.server.host.reportSilence() // A captive portal may accept any connection.
 		}
 		if !hasReply || errors.Is(err, errStaleConnection) {
 			s.server.path.recordStreamFailure()
@@ -176,8 +181,13 @@ func (s *clientStream) maintainConnection() {
 	}
 }
 
+// getReplyTimeout returns the multiple of streamReplyTimeout that exceeds two round trips of handshakeDuration.
+func getReplyTimeout(handshakeDuration time.Duration) time.Duration {
+	return (2 * handshakeDuration).Truncate(streamReplyTimeout) + streamReplyTimeout
+}
+
 // useConnection carries the queue until connection closes. It returns whether the server sent anything, and the read error.
-func (s *clientStream) useConnection(connection net.Conn) (hasReply bool, err error) {
+func (s *clientStream) useConnection(connection net.Conn, replyTimeout time.Duration) (hasReply bool, err error) {
 	c, connectedAt := s.client, readClock()
 	selectCongestionControl(connection)
 	s.mutex.Lock()
@@ -190,7 +200,9 @@ func (s *clientStream) useConnection(connection net.Conn) (hasReply bool, err er
 		s.awaitOverduePacket(reading)
 		return s.writeBatch(connection, batch)
 	})
-	read := readerFunc(func(buffer []byte) (int, error) { return s.readBytes(connection, buffer, hasReply, connectedAt) })
+	read := readerFunc(func(buffer []byte) (int, error) {
+		return s.readBytes(connection, buffer, hasReply, connectedAt, replyTimeout)
+	})
 	c.runStream(c.draining, connection, s.queue, write, func() {
 		defer endReading()
 		err = c.readMessages(read, idleReadSize, wire.MaxPacketSize, func(messages [][]byte, heldSize int) {
@@ -199,6 +211,7 @@ func (s *clientStream) useConnection(connection net.Conn) (hasReply bool, err er
 			s.recordProgress(connection, messages, heldSize > 0)
 			for _, message := range messages {
 				if !isControlPacket(message, kindReceipt) {
+					c.resolver.recordReply()
 					s.server.path.recordStreamReply()
 					s.server.version.recordPacket(message)
 					c.handlePacket(Source{s.server.index, true}, message)
@@ -254,12 +267,14 @@ func (s *clientStream) writeBatch(connection net.Conn, batch []byte) error {
 	return nil
 }
 
-func (s *clientStream) readBytes(connection net.Conn, buffer []byte, hasReply bool, connectedAt monotonicTime) (int, error) {
+func (s *clientStream) readBytes(
+	connection net.Conn, buffer []byte, hasReply bool, connectedAt monotonicTime, replyTimeout time.Duration,
+) (int, error) {
 	isStalled := func() bool { return !s.client.hasSlowProgress(staleStreamSilence) && isRetransmitting(connection) }
 	for silence := staleStreamSilence; ; silence += staleCheckInterval {
 		size, err := connection.Read(buffer)
 		switch {
-		case !errors.Is(err, os.ErrDeadlineExceeded) || silence == (1+maxTimeoutExtensions)*streamReplyTimeout:
+		case !errors.Is(err, os.ErrDeadlineExceeded) || silence == (1+maxTimeoutExtensions)*replyTimeout:
 			return size, err
 		// A connection that the others have starved stays in TCP's backoff after they have finished, and the link would be idle.
 		case hasReply && isStalled():
@@ -268,7 +283,7 @@ func (s *clientStream) readBytes(connection net.Conn, buffer []byte, hasReply bo
 		// A new connection may only be slow, unless another has been found dead during its life.
 		case int64(connectedAt) < s.client.staleStreamAt.Load() && isStalled():
 			return size, errStaleConnection
-		case silence%streamReplyTimeout == 0 && !s.client.hasSlowProgress(saturationMemory):
+		case silence%replyTimeout == 0 && !s.client.hasSlowProgress(saturationMemory):
 			return size, err
 		}
 		_ = connection.SetReadDeadline(time.Now().Add(staleCheckInterval))

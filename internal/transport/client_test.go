@@ -173,7 +173,7 @@ func TestClientBoundsItsQueues(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			client, _ := startClient(t, "server.test:1", ClientOptions{})
-			client.resolver.lookUp = func(ctx context.Context, _ string) ([]netip.Addr, error) {
+			client.resolver.lookUp = func(ctx context.Context, _, _ string) ([]netip.Addr, error) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}

@@ -24,7 +24,7 @@
 //   - Connections being served at once: The others wait in order, and are served about 8 KiB at a time.
 //   - Time without a received byte: The server closes the connection.
 //   - Time in which no byte of a reply can be written: The server closes the connection.
-//   - Time without a receipt or reply: The wallet closes the connection.
+//   - Time without a receipt or reply: The wallet closes the connection, after at least two round trips.
 //   - Time for which a packet is incomplete: The wallet sends nothing more until it is complete, so a corrupt length times out.
 //
 // A wallet uses TCP keepalive only while a payment is overdue, and for at most 15 s afterwards.
@@ -32,9 +32,11 @@
 //
 // # Addresses
 //
-// A server binds every address of its host name that the machine has. On a wildcard address it answers each datagram
-// from the address that was asked (Linux only). A wallet uses the address that answered last, and sends to up to two
-// IPv4 and two IPv6 addresses when the server is silent.
+// A server binds every address of its host name. On Linux that includes those that the machine gets only later, and on
+// a wildcard address it answers each datagram from the address that was asked. A wallet uses the address that answered
+// last, and sends to up to two IPv4 and two IPv6 addresses when the server is silent.
 //
-// A name is looked up only while it is in use, and its last addresses are kept through any DNS failure.
+// A name is looked up only while it is in use, and its last addresses are kept through any DNS failure. The first
+// address family that is known is used at once. While no server answers, a wallet that sends looks up one name a
+// second, and all of them once an answer has changed. No timeout of a dial includes a lookup.
 package transport

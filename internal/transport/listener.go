@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -32,6 +33,8 @@ type ListenerOptions struct {
 	MaxStreams int
 	// IdleTimeout closes a TCP connection that delivers no byte: 90 s by default.
 	IdleTimeout time.Duration
+	// KnownIPs, if not empty, is a result of LookUpHost for the host name to bind, and saves its lookup.
+	KnownIPs []netip.Addr
 	// GetSuccession, if not nil, answers FetchSuccession. It returns nil for an unknown sequence.
 	GetSuccession func(sequence int) []byte
 }
@@ -43,12 +46,13 @@ type Listener struct {
 	// sockets and listeners have one element for each bound address.
 	sockets    []*udpSocket
 	listeners  []net.Listener
+	bindErrors []error
 	streams    streamTable
 	goroutines sync.WaitGroup
 }
 
-// Listen binds address for UDP and TCP: for a host name, each of its addresses
-// that this machine has. Packets wait in the kernel until Start.
+// Listen binds address for UDP and TCP: for a host name, each of its addresses.
+// Packets wait in the kernel until Start.
 func Listen(address string, options ListenerOptions) (*Listener, error) {
 	descriptorLimit := GetDescriptorLimit()
 	options.ReaderCount = cmp.Or(options.ReaderCount, min(runtime.GOMAXPROCS(0), maxReaders))
@@ -57,7 +61,8 @@ func Listen(address string, options ListenerOptions) (*Listener, error) {
 	l := &Listener{options: options}
 	l.streams.initialize(options.MaxStreams, &l.counters)
 	var err error
-	if l.listeners, err = listenStreams(address); err != nil {
+	l.listeners, l.bindErrors, err = listenStreams(address, options.KnownIPs)
+	if err != nil {
 		return nil, err
 	}
 	for _, listener := range l.listeners {
@@ -80,6 +85,9 @@ func Listen(address string, options ListenerOptions) (*Listener, error) {
 
 // GetAddress returns the first bound address.
 func (l *Listener) GetAddress() string { return l.listeners[0].Addr().String() }
+
+// GetBindErrors returns an error for each address of the host name that this machine lacked at Listen.
+func (l *Listener) GetBindErrors() []error { return l.bindErrors }
 
 // Start calls handle with each batch of packets, from several goroutines, until
 // Close. handle must not retain the slice or any Data.

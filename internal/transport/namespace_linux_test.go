@@ -74,6 +74,28 @@ func TestWalletWithOneAddressFamilyReachesDualStackServer(t *testing.T) {
 	})
 }
 
+func TestListenerServesAnAddressThatArrivesLater(t *testing.T) {
+	testenv.RunInNamespace(t, func() {
+		replaceFile(t, "/etc/hosts", "192.0.2.1 server.test\n192.0.2.2 server.test\n2001:db8::1 server.test\n")
+		testenv.RunShell(t, "ip address add 192.0.2.2/32 dev lo")
+		listener := startListener(t, "server.test:7000", ListenerOptions{}, (*Listener).SendPackets)
+		if actual := fmt.Sprint(listener.GetBindErrors()); strings.Count(actual, "once this machine has it") != 2 {
+			t.Errorf("bind errors %s, expected one for each missing address", actual)
+		}
+		testenv.RunShell(t, "ip address add 192.0.2.1/32 dev lo; ip address add 2001:db8::1/128 dev lo nodad")
+		for _, address := range []string{"192.0.2.1:7000", "192.0.2.2:7000", "[2001:db8::1]:7000"} {
+			requireEcho(t, dialTestStream(t, address))
+			socket, err := net.Dial("udp", address)
+			if err != nil {
+				t.Fatal(err)
+			}
+			_ = socket.SetDeadline(time.Now().Add(testTimeout))
+			requireEcho(t, socket)
+			_ = socket.Close()
+		}
+	})
+}
+
 // A connected socket, like a NAT, accepts a reply only from the address that it asked.
 func TestWildcardListenerRepliesFromTheRequestedAddress(t *testing.T) {
 	testenv.RunInNamespace(t, func() {

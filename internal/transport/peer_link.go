@@ -188,11 +188,13 @@ func (l *peerLink) serveConnection(connection *peerConnection) (readError error)
 // dialConnections dials whenever the link has no connection.
 func (l *peerLink) dialConnections() {
 	p := l.peers
+	var dialer redialer
 	for delay := (backoff{}); ; {
 		attemptedAt := readClock()
 		if l.current.Load() == nil {
-			if connection, err := l.address.Load().dialStream(p.ctx, dialTimeout); err == nil {
-				p.establishLink(connection, tls.Client)
+			dialed := dialer.dialHost(p.ctx, l.address.Load(), dialTimeout)
+			if dialed.err == nil {
+				p.establishLink(dialed.connection, tls.Client)
 			}
 		}
 		if !l.markUnreachable(nil) {

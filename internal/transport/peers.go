@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,8 @@ type PeerConfig struct {
 	// KeepaliveInterval is how long a link is unused before it carries an empty
 	// message: 1 s if zero. A link that receives nothing for four intervals is reconnected.
 	KeepaliveInterval time.Duration
+	// KnownIPs is as in ListenerOptions.
+	KnownIPs []netip.Addr
 	// Logger receives link events. It may be nil.
 	Logger *slog.Logger
 }
@@ -83,14 +86,15 @@ func ListenPeers(address string, config PeerConfig) (*Peers, error) {
 	if p.tlsConfig, err = p.buildTLSConfig(); err != nil {
 		return nil, err
 	}
-	if p.listeners, err = listenStreams(address); err != nil {
+	p.listeners, _, err = listenStreams(address, config.KnownIPs)
+	if err != nil {
 		return nil, err
 	}
 	for peer := range config.Addresses {
 		p.links = append(p.links, newPeerLink(p, coin.ServerIndex(peer)))
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.resolver.ctx, p.resolver.lookUp = p.ctx, lookUpHost
+	p.resolver.ctx, p.resolver.lookUp = p.ctx, LookUpHost
 	p.SetAddresses(config.Addresses)
 	p.lingerTimer = time.AfterFunc(time.Hour, p.wakeLingeringLinks)
 	p.lingerTimer.Stop()

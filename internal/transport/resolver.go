@@ -21,6 +21,12 @@ const (
 	// Lookups of a host that does not answer at its addresses back off from minRefreshDelay to maxRefreshDelay.
 	minRefreshDelay = 15 * time.Second
 	maxRefreshDelay = 5 * time.Minute
+	// While no host answers, one of them is looked up every canaryInterval despite its backoff.
+	// That host's own last lookup must be minCanaryAge old, so that several take turns.
+	canaryInterval = time.Second
+	minCanaryAge   = 3 * canaryInterval
+	// slowLookupAge is the age from which a host's first lookup is reported as an error while it runs.
+	slowLookupAge = time.Second
 	// maxAddressesPerFamily bounds the IPv4 addresses, and the IPv6 addresses, that are kept for one host.
 	maxAddressesPerFamily = 2
 )
@@ -29,21 +35,27 @@ const (
 type resolver struct {
 	// ctx ends the lookups.
 	ctx    context.Context
-	lookUp func(ctx context.Context, host string) ([]netip.Addr, error)
-	// onLookup, if not nil, runs after each lookup.
-	onLookup func()
-	// successCount counts the lookups that gave a host its first address. One shows
-	// that DNS works again, and ends the backoff of the hosts that have none.
-	successCount atomic.Int64
+	lookUp lookupFunc
+	// onLookup, if not nil, runs after each result of a lookup. hasMoved means that it replaced all of a host's addresses.
+	onLookup func(hasMoved bool)
+	// changeCount counts the lookups that gave a host its first address or moved it. One
+	// shows that DNS may answer differently now, and ends the backoff of the silent hosts.
+	changeCount atomic.Int64
+	// usesCanary means that the owner calls recordReply, so that the silence of all hosts is known.
+	usesCanary bool
+	// repliedAt and canaryStartedAt are monotonicTime values, or 0.
+	repliedAt, canaryStartedAt atomic.Int64
 }
 
-// lookUpHost returns at least one address, in the system's order of preference, or an error.
-func lookUpHost(ctx context.Context, host string) ([]netip.Addr, error) {
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	for index, ip := range ips {
-		ips[index] = ip.Unmap()
-	}
-	return ips, err
+// recordReply notes that some host has answered.
+func (r *resolver) recordReply() { r.repliedAt.Store(int64(readClock())) }
+
+// claimCanary reports whether a lookup may ignore its backoff. When no host answers, the likely cause is
+// this machine's network, such as a captive portal, and one lookup suffices to notice its end.
+func (r *resolver) claimCanary() bool {
+	startedAt := r.canaryStartedAt.Load()
+	return r.usesCanary && !isRecent(monotonicTime(r.repliedAt.Load()), refreshSilence) &&
+		!isRecent(monotonicTime(startedAt), canaryInterval) && r.canaryStartedAt.CompareAndSwap(startedAt, int64(readClock()))
 }
 
 // hostAddress is a host:port with its IP addresses. It looks a name up only
@@ -60,11 +72,13 @@ type hostAddress struct {
 	addresses []netip.AddrPort
 	// err is the error of the last lookup.
 	err error
-	// lookupDone is not nil during a lookup, and is closed after it.
-	lookupDone        chan struct{}
-	lookedUpAt        monotonicTime
-	delay             time.Duration
-	knownSuccessCount int64
+	// lookupStartedAt is 0 unless a lookup is running.
+	lookupStartedAt monotonicTime
+	// lookupDone is not nil during a lookup for a host without an address, and is closed at its first result.
+	lookupDone       chan struct{}
+	lookedUpAt       monotonicTime
+	delay            time.Duration
+	knownChangeCount int64
 }
 
 func (r *resolver) newHostAddress(text string) *hostAddress {
@@ -74,6 +88,9 @@ func (r *resolver) newHostAddress(text string) *hostAddress {
 		return h
 	}
 	name, portText, err := net.SplitHostPort(text)
+	if err == nil && name == "" {
+		err = &net.AddrError{Err: "missing host", Addr: text}
+	}
 	if h.err = err; err == nil {
 		var port uint64
 		if port, h.err = strconv.ParseUint(portText, 10, 16); h.err == nil {
@@ -89,10 +106,7 @@ func (r *resolver) newHostAddress(text string) *hostAddress {
 func (h *hostAddress) getAddresses(isSilent bool) (addresses []netip.AddrPort, lookupDone <-chan struct{}, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.name != "" && h.lookupDone == nil && h.isLookupDue(isSilent) {
-		h.lookupDone, h.knownSuccessCount = make(chan struct{}), h.resolver.successCount.Load()
-		go h.runLookup()
-	}
+	h.startLookupIfDue(isSilent)
 	switch {
 	case len(h.addresses) > 0:
 		return h.addresses, nil, nil
@@ -103,23 +117,81 @@ func (h *hostAddress) getAddresses(isSilent bool) (addresses []netip.AddrPort, l
 	}
 }
 
-func (h *hostAddress) isLookupDue(isSilent bool) bool {
-	age := readClock() - h.lookedUpAt
-	if len(h.addresses) == 0 {
-		return age >= h.delay || h.resolver.successCount.Load() != h.knownSuccessCount
+// awaitAddresses is getAddresses that waits for the lookup of a host without an address.
+func (h *hostAddress) awaitAddresses(ctx context.Context) ([]netip.AddrPort, error) {
+	for {
+		addresses, lookupDone, err := h.getAddresses(false)
+		if lookupDone == nil {
+			return addresses, err
+		}
+		select {
+		case <-lookupDone:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
-	return age >= refreshInterval || isSilent && age >= h.delay
 }
 
-func (h *hostAddress) runLookup() {
-	ips, err := h.resolver.lookUp(h.resolver.ctx, h.name)
+// reportSilence starts a lookup if one is due for a host that does not answer.
+func (h *hostAddress) reportSilence() { _, _, _ = h.getAddresses(true) }
+
+// getSlowLookupError returns an error if the host has had to wait for an address for slowLookupAge, and still does.
+func (h *hostAddress) getSlowLookupError() error {
 	h.mutex.Lock()
-	if h.err = err; err == nil {
-		if len(h.addresses) == 0 {
-			h.resolver.successCount.Add(1)
-			h.delay = 0
+	defer h.mutex.Unlock()
+	if h.lookupDone == nil || isRecent(h.lookupStartedAt, slowLookupAge) {
+		return nil
+	}
+	return &net.DNSError{Err: "the name server has not answered yet", Name: h.name, IsTimeout: true}
+}
+
+func (h *hostAddress) startLookupIfDue(isSilent bool) {
+	if h.name == "" || h.lookupStartedAt != 0 {
+		return
+	}
+	switch age := readClock() - h.lookedUpAt; {
+	case !isSilent && len(h.addresses) > 0:
+		if age >= refreshInterval {
+			h.startLookup(false)
 		}
-		h.setAddresses(ips)
+	case h.resolver.changeCount.Load() != h.knownChangeCount:
+		h.startLookup(age < minRefreshDelay)
+	case age >= h.delay || age >= minCanaryAge && h.resolver.claimCanary():
+		h.startLookup(false)
+	}
+}
+
+// startLookup requires h.mutex. followsChange means that another host's change has made it due early.
+func (h *hostAddress) startLookup(followsChange bool) {
+	h.lookupStartedAt, h.knownChangeCount = readClock(), h.resolver.changeCount.Load()
+	var onPartialResult func([]netip.Addr)
+	if len(h.addresses) == 0 {
+		h.lookupDone, onPartialResult = make(chan struct{}), h.applyPartialResult
+	}
+	go func() {
+		ips, err := lookUpFamilies(h.resolver.ctx, h.resolver.lookUp, h.name, onPartialResult)
+		h.applyResult(ips, err, followsChange)
+	}()
+}
+
+// applyPartialResult adds the addresses of one family while the lookup continues.
+func (h *hostAddress) applyPartialResult(ips []netip.Addr) {
+	h.mutex.Lock()
+	for _, address := range h.addresses {
+		ips = append(ips, address.Addr())
+	}
+	h.storeAddresses(ips, false)
+	h.publishResult(false)
+}
+
+func (h *hostAddress) applyResult(ips []netip.Addr, err error, followsChange bool) {
+	h.mutex.Lock()
+	h.err = err
+	// A move that follows a change is not counted, or names with rotating answers would trigger each other for ever.
+	hasMoved := err == nil && !followsChange && len(h.addresses) > 0 &&
+		!slices.ContainsFunc(h.addresses, func(address netip.AddrPort) bool { return slices.Contains(ips, address.Addr()) })
+	if err == nil {
+		h.storeAddresses(ips, hasMoved)
 	}
 	minDelay, maxDelay := minRefreshDelay, maxRefreshDelay
 	if len(h.addresses) == 0 {
@@ -131,13 +203,31 @@ func (h *hostAddress) runLookup() {
 	}
 	h.delay = min(max(2*h.delay, minDelay), maxDelay)
 	h.delay -= rand.N(h.delay / 4)
+	h.lookedUpAt, h.lookupStartedAt = now, 0
+	h.publishResult(hasMoved)
+}
+
+func (h *hostAddress) storeAddresses(ips []netip.Addr, hasMoved bool) {
+	if len(h.addresses) == 0 {
+		h.delay = 0
+	}
+	if len(h.addresses) == 0 || hasMoved {
+		h.knownChangeCount = h.resolver.changeCount.Add(1)
+	}
+	h.setAddresses(ips)
+}
+
+// publishResult releases h.mutex, and wakes those that wait for the lookup.
+func (h *hostAddress) publishResult(hasMoved bool) {
 	lookupDone := h.lookupDone
-	h.lookedUpAt, h.lookupDone = now, nil
+	h.lookupDone = nil
 	h.mutex.Unlock()
 	if h.resolver.onLookup != nil {
-		h.resolver.onLookup()
+		h.resolver.onLookup(hasMoved)
 	}
-	close(lookupDone)
+	if lookupDone != nil {
+		close(lookupDone)
+	}
 }
 
 // setAddresses keeps the preferred address first if ips still has it.

@@ -21,7 +21,7 @@ func runWithMockResolver(t *testing.T, test func(*testing.T, *mockResolver)) {
 	synctest.Test(t, func(t *testing.T) {
 		advanceToClockOrigin()
 		r := &mockResolver{ips: []netip.Addr{netip.MustParseAddr("192.0.2.1")}}
-		r.ctx, r.lookUp = t.Context(), func(_ context.Context, name string) ([]netip.Addr, error) {
+		r.ctx, r.lookUp = t.Context(), func(_ context.Context, _, name string) ([]netip.Addr, error) {
 			if r.lookupCount++; len(r.ips) == 0 {
 				return nil, &net.DNSError{Err: "server misbehaving", Name: name}
 			}

@@ -5,8 +5,8 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"net"
 	"slices"
+	"time"
 )
 
 // maxSuccessionSize is twice the size of the largest valid succession.
@@ -57,10 +57,17 @@ func (l *peerLink) takeSuccessions(messages [][]byte) [][]byte {
 }
 
 // FetchSuccession returns the unverified text of the succession with sequence from the wallet address of a server.
-func FetchSuccession(ctx context.Context, address string, sequence uint8) (text []byte, err error) {
-	ctx, cancel := context.WithCancel(ctx)
+// timeout starts after the lookup of address.
+func FetchSuccession(
+	ctx context.Context, address string, sequence uint8, timeout time.Duration,
+) (text []byte, err error) {
+	addresses, err := new(Dialer).Resolve(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := dialAddresses(ctx, addresses)
 	if err != nil {
 		return nil, err
 	}

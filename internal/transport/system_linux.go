@@ -50,3 +50,10 @@ func selectCongestionControl(connection net.Conn) {
 		})
 	}
 }
+
+// allowNonlocalBind lets socket bind an IPv4 or IPv6 address that no interface has, or that is still tentative.
+func allowNonlocalBind(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_FREEBIND, 1) // Otherwise the bind reports the error.
+	})
+}

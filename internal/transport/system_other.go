@@ -2,7 +2,10 @@
 
 package transport
 
-import "net"
+import (
+	"net"
+	"syscall"
+)
 
 // GetDescriptorLimit returns the lowest limit that a Go process has on the other supported systems.
 func GetDescriptorLimit() int { return 10240 }
@@ -13,3 +16,5 @@ func limitUnsentBytes(net.Conn) {}
 func isRetransmitting(net.Conn) bool { return true }
 
 func selectCongestionControl(net.Conn) {}
+
+func allowNonlocalBind(_, _ string, _ syscall.RawConn) error { return nil }

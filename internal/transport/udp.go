@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"net"
 	"net/netip"
 	"time"
@@ -58,10 +59,16 @@ func (s *udpSocket) recordSendError(destination netip.AddrPort, err error) {
 }
 
 func listenUDP(network string, address *net.UDPAddr, counters *counters) (*udpSocket, error) {
-	connection, err := net.ListenUDP(network, address)
+	config, addressText := listenConfig, ""
+	if address != nil {
+		// The TCP listener of the same address has decided whether this machine must have it.
+		config, addressText = nonlocalListenConfig, address.String()
+	}
+	opened, err := config.ListenPacket(context.Background(), network, addressText)
 	if err != nil {
 		return nil, err
 	}
+	connection, _ := opened.(*net.UDPConn)
 	// Smaller buffers only drop bursts earlier.
 	_ = connection.SetReadBuffer(socketBufferSize)
 	_ = connection.SetWriteBuffer(socketBufferSize)

@@ -33,7 +33,7 @@ to tell; 1 no fleet file; 2 usage; 7 invalid fleet file.`,
 			if err != nil {
 				return cli.WithExitCode(cli.ExitUsage, fmt.Errorf("ID is %.32q, expected 0 to %d", arguments[0], uint32(math.MaxUint32)))
 			}
-			description, err := flags.loadFleet()
+			description, err := flags.loadFleet(command)
 			if err != nil {
 				return err
 			}

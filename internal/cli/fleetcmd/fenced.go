@@ -25,7 +25,7 @@ Exit codes: 0 all 25 servers answered; 5 from 14 to 24 did; 3 fewer did;
 		Example: "  lodestone fleet fenced --fleet /var/lib/lodestone/fleet.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			description, err := flags.loadFleet()
+			description, err := flags.loadFleet(command)
 			if err != nil {
 				return err
 			}

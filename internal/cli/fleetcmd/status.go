@@ -14,6 +14,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/daemon"
 	"example.com/lodestone/internal/monitor"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/serverdir"
@@ -36,9 +37,16 @@ func (f *statusFlags) addFlags(command *cobra.Command) {
 	command.Flags().DurationVar(&f.timeout, "timeout", 2*time.Second, "how long to wait for each server")
 }
 
-func (f *statusFlags) loadFleet() (*fleet.Fleet, error) {
-	description, err := fleet.Load(cmp.Or(f.fleetPath, filepath.Join(f.directory, serverdir.FleetFileName)))
-	return description, explainLoadError(err)
+// loadFleet also makes the context of command reach a server that runs beside the fleet file without the network.
+func (f *statusFlags) loadFleet(command *cobra.Command) (*fleet.Fleet, error) {
+	path := cmp.Or(f.fleetPath, filepath.Join(f.directory, serverdir.FleetFileName))
+	description, err := fleet.Load(path)
+	if err != nil {
+		return nil, explainLoadError(err)
+	}
+	dataDirectory := filepath.Join(filepath.Dir(path), serverdir.DataDirectoryName)
+	command.SetContext(daemon.WithLocalServer(command.Context(), description, dataDirectory))
+	return description, nil
 }
 
 func newStatusCommand() *cobra.Command {
@@ -59,7 +67,7 @@ one is behind, duplicated or unreachable at its address; 3 fewer than 14 serve;
 		Example: "  lodestone fleet status\n  lodestone fleet status --fleet /var/lib/lodestone/fleet.toml --watch",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			description, err := flags.loadFleet()
+			description, err := flags.loadFleet(command)
 			if err != nil {
 				return err
 			}

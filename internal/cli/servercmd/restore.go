@@ -104,6 +104,8 @@ func checkRollbackBound(ctx context.Context, description *fleet.Fleet, self coin
 	for _, server := range monitor.FetchSummaries(ctx, description, statusTimeout) {
 		switch {
 		case server.Server == int(self):
+		case strings.HasPrefix(server.Error, "lookup "):
+			causes = append(causes, fmt.Sprintf("%d: DNS lookup failed", server.Server))
 		case server.State != monitor.StateServing:
 			causes = append(causes, fmt.Sprintf("%d: %s", server.Server, server.State))
 		case server.FencedCoins > 0:

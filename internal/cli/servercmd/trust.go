@@ -2,7 +2,6 @@ package servercmd
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 
@@ -69,9 +68,7 @@ func trustData(command *cobra.Command, paths *pathFlags, named []monitor.Incarna
 	if err := cli.Confirm(command, question); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(command.Context(), statusTimeout)
-	defer cancel()
-	reported, peerCount := monitor.FetchLatestIncarnations(ctx, options.Fleet, int(self))
+	reported, peerCount := monitor.FetchLatestIncarnations(command.Context(), options.Fleet, int(self), statusTimeout)
 	if err := command.Context().Err(); err != nil {
 		return nil, err
 	}

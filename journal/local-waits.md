@@ -1,0 +1,60 @@
+# A local wait is no outage
+
+Five cases showed a healthy fleet being blamed for the network of the machine that asked. Each failed before the change
+and passes after it. The times are single runs of whole cases on a heavily loaded machine. Options without a number were
+rejected by reasoning and not built.
+
+| Case | Before | After |
+|---|---|---|
+| `round-trip-above-dial-timeout-blocks-payment` | 40 coins pending after 45 s | Saved; the case takes 17 s |
+| `dead-name-server-fakes-outage` | "0 servers serve" while a payment succeeds | Passes |
+| `captive-portal-addresses-outlast-login` | Receives 37 s after the login | The first `receive` succeeds |
+| `tentative-ipv6-address-never-bound` | Never bound, no log line | Passes |
+| `server-without-hairpin-nat-calls-itself-unreachable` | "24 servers serve" | 25 |
+
+## A round trip above the dial timeout
+
+A dial ended after 3.5 s, so that a returning server gets a SYN soon. No handshake of 3.8 s could then complete.
+
+| Option | Verdict |
+|---|---|
+| Double the timeout after each failure | A long outage then ends with the kernel's backoff, which the short timeout exists to avoid. |
+| Derive it from the round trip of datagrams | There is none where UDP is blocked. |
+| Keep every attempt for 20 s | Six descriptors for each silent server and socket. |
+| **Keep one overdue attempt beside the new ones** | Chosen, for wallets and peers. Two descriptors, and the caller still sees a failure at the old time. |
+
+The reply timeout of 5 s was the next limit, and now exceeds two handshakes. A handshake that repeated its SYN overstates
+the round trip, which only makes that connection wait longer. Peer links keep their limits of 5 s for TLS and 4 s of
+silence, which by calculation allow a round trip of about 2.5 s.
+
+## A slow name server
+
+Every status request had one deadline for the lookup and the server. Pausing that deadline during a lookup would be the
+smallest change, but one name whose DNS hangs would then delay every sample of the status page. So `transport.Dialer`
+awaits only a name's first lookup, keeps its addresses or its error, and refreshes them in the background. A peer's probe
+uses a new `Dialer`, because it tests the name too. A starting server made six lookups of its own name, and now makes one.
+
+The system's lookup waits for both A and AAAA. Always asking for each alone would lose the system's order of preference,
+so that happens only after 250 ms without an answer, and the first family is used at once. A server's own start still
+waits for both, since it has to know every address to bind.
+
+## A captive portal
+
+A silent server's name is looked up at intervals that grow to 5 minutes. That suits one server that is down. When none
+answers, the cause is more likely local, and common to all names. A shorter backoff would cost 25 lookups each time;
+instead one name a second is looked up, only while the wallet sends, and a changed answer ends the backoff of the others.
+Names with rotating answers would trigger each other without end, so a change that such an early lookup finds does not count.
+
+## An address that arrives late
+
+Retrying the bind would make the socket lists of three listeners dynamic, on the path of every send. `IP_FREEBIND` binds
+the address at once, and the kernel delivers to it when it becomes usable. A plain bind comes first, so a machine with
+none of its addresses still fails to start. The missing address is a warning and no problem in `fleet status`, because a
+name may rightly have another machine's record.
+
+## No hairpinning
+
+Taking a peer's word for a server that does not answer would hide a closed status port, and would let one server's word
+permit a restore. The control socket now serves the status routes, and the server's own machine asks there first. Whether
+others reach the published address remains the job of the [self-check](self-check.md). The first version found the socket
+through the owner of the data directory; that `stat` would hang on a stalled volume, just when the status is needed.
