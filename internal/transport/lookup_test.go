@@ -94,7 +94,14 @@ func retransmitToSilentServers(client *Client, duration time.Duration, isAnyAnsw
 	}
 }
 
+// One login in seven happens just before some name's backoff ends, which alone would pass. So the test has ten.
 func TestAddressesOfACaptivePortalEndWithTheLogin(t *testing.T) {
+	for range 10 {
+		requireAddressesAfterLogin(t)
+	}
+}
+
+func requireAddressesAfterLogin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		advanceToClockOrigin()
 		var isLoggedIn atomic.Bool
@@ -104,7 +111,7 @@ func TestAddressesOfACaptivePortalEndWithTheLogin(t *testing.T) {
 			}
 			return []netip.Addr{netip.MustParseAddr("198.51.100.1")}, nil
 		})
-		retransmitToSilentServers(client, time.Hour, false)
+		retransmitToSilentServers(client, 20*time.Minute, false)
 		isLoggedIn.Store(true)
 		retransmitToSilentServers(client, time.Second, false)
 		for index := range client.servers {
