@@ -146,6 +146,20 @@ func TestMigrationNamesACorruptServerAndEndsWithItsReplacement(t *testing.T) {
 	f.requireRecord(0, spentRecord, f.size.All()&^corrupt)
 }
 
+// This is a known issue of the README, and the test fails once it is fixed. The states are those of the test above,
+// but 6 servers restart while they wait for the last, and so no longer refute the thief's record.
+func TestKnownIssueRestartsInAMigrationAdmitACorruptRecord(t *testing.T) {
+	f, states, restarted := newMigrationFleet(t), buildVotes(0, selectRange(0, 6)), selectRange(18, 24)
+	states[9] = buildHolder(rivalRecord)
+	f.putEarlierCoin(states)
+	f.startServers(selectRange(0, 24))
+	f.runSteps(int(2 * time.Second / TickInterval))
+	f.stopServers(restarted)
+	f.startServers(restarted.With(24))
+	f.requireServing(f.size.All())
+	f.requireRecord(0, rivalRecord, selectRange(0, 6).With(9))
+}
+
 func TestMigrationNamesAServerThatAnswersNoComparison(t *testing.T) {
 	f := newMigrationFleet(t)
 	f.putEarlierCoin(buildVotes(selectRange(0, 13), 0))
