@@ -37,7 +37,7 @@ Nobody votes or changes a round meanwhile, and installing a record only turns a 
 A liar can make a rival final too. Against 13 votes that rival has at most 12 supporters, but against 7 holders it may have 13, so 7 holders rank first.
 
 **Nothing else is installed without a certificate.** A record needs 13 votes, a correct holder, or one holder with 6 voters while fewer than 13 intact servers refute it.
-The last is the earlier recovery rule, with its limit: after a reboot of all servers, a liar with 6 spend tokens meets it. The migration adds one case: a server that restarts during it no longer counts as intact, so [6 restarts suffice](voting-check.md#findings).
+The last is the earlier recovery rule, with its limit: after a reboot of all servers, a liar with 6 spend tokens meets it. Six reboots suffice for that. A restart does not count, because a migrating server [keeps its witness](voting-check.md#findings).
 
 **Discarding loses no winner.** The first correct server discards only after every server with data has synced the same records, in the epoch of its comparison.
 From then on each of them holds every final record, and at most 6 lose it. The remaining votes are for no final record, so no wallet has saved them, and the current rules start from an idle coin.

@@ -146,16 +146,34 @@ func TestMigrationNamesACorruptServerAndEndsWithItsReplacement(t *testing.T) {
 	f.requireRecord(0, spentRecord, f.size.All()&^corrupt)
 }
 
-// This is a known issue of the README, and the test fails once it is fixed. The states are those of the test above,
-// but 6 servers restart while they wait for the last, and so no longer refute the thief's record.
-func TestKnownIssueRestartsInAMigrationAdmitACorruptRecord(t *testing.T) {
+// restartBesideCorruptRecord has the states of the test above. Servers 18 to 23 restart twice while they wait for the last.
+func restartBesideCorruptRecord(t *testing.T, isReboot bool) *migrationFleet {
+	t.Helper()
 	f, states, restarted := newMigrationFleet(t), buildVotes(0, selectRange(0, 6)), selectRange(18, 24)
 	states[9] = buildHolder(rivalRecord)
 	f.putEarlierCoin(states)
 	f.startServers(selectRange(0, 24))
-	f.runSteps(int(2 * time.Second / TickInterval))
-	f.stopServers(restarted)
-	f.startServers(restarted.With(24))
+	for range 2 {
+		f.runSteps(int(2 * time.Second / TickInterval))
+		f.stopServers(restarted)
+		for server := range restarted.Members() {
+			if isReboot {
+				_ = f.disks[server].Remove("/run/witness") // After the first reboot there is none.
+			}
+		}
+		f.startServers(restarted)
+	}
+	f.startServers(selectRange(24, 25))
+	return f
+}
+
+func TestRestartedServersRefuteACorruptRecordInAMigration(t *testing.T) {
+	restartBesideCorruptRecord(t, false).requireWait(votes.WaitDiffering, selectRange(9, 10), "servers=[9]")
+}
+
+// This is a known issue of the README, and the test fails once it is fixed.
+func TestKnownIssueRebootsInAMigrationAdmitACorruptRecord(t *testing.T) {
+	f := restartBesideCorruptRecord(t, true)
 	f.requireServing(f.size.All())
 	f.requireRecord(0, rivalRecord, selectRange(0, 6).With(9))
 }

@@ -102,6 +102,7 @@ func (w *writer) start() {
 	defer w.endStep(s)
 	if w.migration.IsRunning() {
 		w.beginRecovery(s, "the data is of an earlier release")
+		w.migration.KeepWitness()
 	} else if w.members.IsDiskIntact() {
 		w.beginServing(s)
 	} else {
@@ -184,6 +185,7 @@ func (w *writer) resetComponents() {
 
 func (w *writer) beginCatchUp(s *step.Step) {
 	w.members.TakeIncarnation(s.Now)
+	w.migration.KeepWitness()
 	if !w.migration.IsRunning() {
 		w.startCatchUp(s)
 	}

@@ -41,6 +41,8 @@ type Migration struct {
 	isRunning bool
 	// wasDiskIntact means that the witness passed when the process started.
 	wasDiskIntact bool
+	// initialUnservedCount is the lineage's UnservedCount at that time.
+	initialUnservedCount int
 	// hasSettled means that the process has completed phase 1, and hasFinished that it has discarded its votes.
 	hasSettled, hasFinished bool
 	attempt                 attempt
@@ -77,7 +79,8 @@ type attempt struct {
 func New(members *membership.Table, coins *store.Store, catchUp *recovery.CatchUp, logger *slog.Logger) *Migration {
 	m := &Migration{
 		members: members, store: coins, catchUp: catchUp, logger: logger,
-		isRunning: coins.NeedsMigration(), wasDiskIntact: members.IsDiskIntact(),
+		isRunning: coins.NeedsMigration(), wasDiskIntact: members.HasCurrentWitness(),
+		initialUnservedCount: members.GetLineage().UnservedCount,
 	}
 	catchUp.SetMigration(m)
 	return m
@@ -86,9 +89,18 @@ func New(members *membership.Table, coins *store.Store, catchUp *recovery.CatchU
 // IsRunning reports whether the store has votes of the earlier rules, which no other component may read.
 func (m *Migration) IsRunning() bool { return m.isRunning }
 
-// IsAttesting implements recovery.Migration. A second incarnation follows a sign that the disk is outdated.
+// IsAttesting implements recovery.Migration. A process's second incarnation follows a sign that the disk is outdated.
 func (m *Migration) IsAttesting() bool {
-	return m.isRunning && m.wasDiskIntact && m.members.GetLineage().UnservedCount == 1
+	return m.isRunning && m.wasDiskIntact && m.members.GetLineage().UnservedCount == m.initialUnservedCount+1
+}
+
+// KeepWitness follows the start of the process's first recovery, and each new incarnation. A recovery removes the
+// witness, so without it a restarted server would no longer refute a faulty holder's record.
+func (m *Migration) KeepWitness() {
+	lineage := m.members.GetLineage()
+	if m.isRunning && m.wasDiskIntact && !lineage.Discarded && lineage.UnservedCount <= m.initialUnservedCount+1 {
+		m.store.SetWitness(lineage.Current)
+	}
 }
 
 // Reset follows the start of a recovery, which has reset the catch-up.

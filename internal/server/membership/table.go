@@ -151,11 +151,16 @@ func (t *Table) GetLineage() *replica.Lineage { return &t.lineage }
 // CountIncarnations returns the number of the own incarnation.
 func (t *Table) CountIncarnations() uint32 { return t.lineage.Number }
 
-// IsDiskIntact reports whether the store's witness shows that nothing was lost.
+// IsDiskIntact reports whether the store's witness shows that nothing was lost since the server last served.
 func (t *Table) IsDiskIntact() bool {
+	return t.HasCurrentWitness() && t.lineage.Current == t.lineage.LastServed
+}
+
+// HasCurrentWitness reports whether the store's witness matches the disk and the latest own incarnation.
+func (t *Table) HasCurrentWitness() bool {
 	//safeguard:replace witness-checked t.store.GetIntactIncarnation() => t.lineage.Current
 	intact := t.store.GetIntactIncarnation()
-	return intact != 0 && intact == t.lineage.Current && intact == t.lineage.LastServed && !t.lineage.IsSuperseded(t.signer)
+	return intact != 0 && intact == t.lineage.Current && !t.lineage.IsSuperseded(t.signer)
 }
 
 // BeginServing ends recovery, or starts a process whose disk is intact.

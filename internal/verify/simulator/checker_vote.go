@@ -126,6 +126,10 @@ func (c *checker) observeLock(server coin.ServerIndex, id coin.ID, state *replic
 	w, history := c.world, &c.coins[getCoinIndex(id)]
 	w.coverage[pathLock]++
 	locked := tallyKey{record: getVotedRecord(&state.Report), round: state.LockRound}
+	if state.VoteRound > state.LockRound {
+		// One step has completed a vote, locked it, left the round and voted again, so no stored state shows the first vote.
+		addToTally(&history.voters, locked, server)
+	}
 	count := countServers(findServers(history.voters,
 		func(key tallyKey) bool { return key == locked }) | w.faulty.everFaulty)
 	if saved, _ := history.findSaved(locked.record.Generation); saved.record != locked.record &&
