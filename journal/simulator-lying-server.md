@@ -44,6 +44,15 @@ They end when one more server starts, and appeared when the allowed waits were n
 A wrong guess: with all servers running, 13 abandoned votes would always be completed. A server selects its permit on the first sufficient replies,
 which may exclude the tag before they show all 13 votes. Both results are safe, and the payment stays valid.
 
+## A million new seeds
+
+Seeds 41,000,000 to 41,999,999 ran at 9f34b0d1, and three failed. None showed two owners or a lost coin.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 41154372, 41629593 | A lock had one vote too few. | A false alarm, now corrected. One step had completed the server's own vote, locked it, left the round and voted again, so the checker never saw that vote. |
+| 41191255 | A coin waited for the stopped faulty server. | Of 8 running servers among 9, one held the record and one was two rounds ahead, so the 6 fenced ones had no recovery quorum. It is the documented wait after many reboots, and the seed still fails. Rejoining in the highest round would end it, but would let one server raise the others' rounds. |
+
 ## Upgrades
 
 A twentieth of the seeds start on disks with the earlier rules' votes and records. A record that a wallet could count as saved must survive.

@@ -27,4 +27,3 @@ Each had 25 real processes on 4 or 8 cores of an overloaded machine, so none mea
 ## Left open
 
 - Those benchmark runs missed their settling target, with 21 to 230 s against 5 to 13. The wallet process lagged by up to 53 s, and a run of 4fc1787 had not settled after 40 s either. They were not repeated on an idle machine.
-- `lodestone-bench` cannot snapshot a server that has discarded a disk, because it copies the archive directory as a file.

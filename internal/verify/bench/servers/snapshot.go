@@ -31,6 +31,8 @@ func copyDataDirectory(source, destination string) error {
 		duplicate := copyFile
 		if strings.HasPrefix(name, immutableFilePrefix) && !strings.HasSuffix(name, vfs.TemporarySuffix) {
 			duplicate = os.Link
+		} else if info, err := os.Stat(filepath.Join(source, name)); err == nil && info.IsDir() {
+			duplicate = copyDataDirectory
 		}
 		if err := duplicate(filepath.Join(source, name), filepath.Join(destination, name)); err != nil {
 			return err

@@ -52,3 +52,15 @@ func TestSyncedSnapshotHasAColdOrWarmCache(t *testing.T) {
 		}
 	}
 }
+
+func TestSnapshotIncludesTheArchiveOfADiscardedDisk(t *testing.T) {
+	source, snapshot := t.TempDir(), filepath.Join(t.TempDir(), "snapshot")
+	archive := filepath.Join(source, "discarded")
+	err := errors.Join(os.Mkdir(archive, 0o700), os.WriteFile(filepath.Join(archive, "manifest"), []byte{7}, 0o600))
+	if err := errors.Join(err, copyDataDirectory(source, snapshot), syncSnapshot(snapshot, true)); err != nil {
+		t.Fatal(err)
+	}
+	if copied, err := os.ReadFile(filepath.Join(snapshot, "discarded", "manifest")); !bytes.Equal(copied, []byte{7}) {
+		t.Errorf("the copy is %v with error %v, expected [7]", copied, err)
+	}
+}
