@@ -83,10 +83,13 @@ func TestWalletChangesItsPortAfterTheNATLosesItsFlows(t *testing.T) {
 		r.runShell(`nft 'add chain filter block { type filter hook forward priority filter; }
 			add rule filter block meta l4proto tcp drop'`)
 		payer, w := r.newWallet(), r.createWallet(r.description)
-		payer.mintCoins(1)
+		payer.mintCoins(2)
+		// A preview travels by UDP only under a key coin. Its replies prove the flows.
+		w.receivePayment(payer.sendCoins(1), wallet.OutcomeSaved)
 		payment := payer.sendCoins(1)
-		_, err := w.PreviewPayment(r.newContext(longTimeout), payment)
+		preview, err := w.PreviewPayment(r.newContext(longTimeout), payment)
 		requireNoError(t, err)
+		requireNoError(t, preview.Err())
 		r.dropEstablishedFlows(1)
 		w.receivePayment(payment, wallet.OutcomeSaved)
 		if r.countFilteredPackets() == 0 {
