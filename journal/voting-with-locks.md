@@ -43,6 +43,15 @@ Both were deadlocks with every server correct. Neither was a safety violation.
   and the other 18 of 19 never reached a recovery quorum. Rejoining is safe in any round that a recovery quorum has not left, so they now try the next too.
 - Unfenced servers a generation behind ignored holders that were fenced and rejoined. Those holders needed them to reach their round. Rejoined servers now count toward adoption.
 
+## What the explorer found
+
+No lowered threshold went unnoticed, and the real ones broke no invariant in up to 2 million states a search. The search of four groups with restarts did not end within 9 minutes, so it has no result.
+
+Two artificial fleets, of 4 and 5 servers whose fast quorum is all of them, failed the check of progress: with so little slack, a fenced server can wait for ever for its recovery quorum.
+The product has no such thresholds, so those searches were removed. They stopped there, and say nothing about safety.
+
+A test on real processes showed once that a payer's cancel can beat 13 abandoned votes, since a server may select its permit before it has seen all 13. Nobody has saved such a transfer. Fourteen votes lock and win.
+
 ## `invalid` must be final
 
 A transfer with 12 votes and a liar's can complete without its wallet. The earlier rule, 13 refusals, would then have dropped an intent whose coin arrived later.

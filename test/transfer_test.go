@@ -3,6 +3,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -29,6 +30,8 @@ func TestPaymentIsCreditedOnce(t *testing.T) {
 
 // The payee's ballots reach only some servers, and no reply reaches the payee.
 func TestHalfFinishedTransfer(t *testing.T) {
+	// 13 votes decide nothing, so the next round may go to either wallet, but to exactly one.
+	const eitherOutcome wallet.Outcome = "either"
 	for name, test := range map[string]struct {
 		voterCount int
 		// cancelOutcome is empty if the payer does not cancel.
@@ -36,7 +39,8 @@ func TestHalfFinishedTransfer(t *testing.T) {
 	}{
 		"payee resumes after 8 votes":  {8, "", wallet.OutcomeSaved},
 		"payer cancels after 12 votes": {12, wallet.OutcomeSaved, wallet.OutcomeTaken},
-		"payer cancels after 13 votes": {13, wallet.OutcomeTaken, wallet.OutcomeSaved},
+		"payer cancels after 13 votes": {13, eitherOutcome, eitherOutcome},
+		"payer cancels after 14 votes": {14, wallet.OutcomeTaken, wallet.OutcomeSaved},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := acquireFleet(t)
@@ -56,6 +60,18 @@ func TestHalfFinishedTransfer(t *testing.T) {
 			payee.reopenWallet()
 			p.setFilter(nil)
 
+			if test.cancelOutcome == eitherOutcome {
+				cancelled, cancelErr := payer.Cancel(f.newContext(longTimeout), wallet.CancelRequest{All: true})
+				resumed, resumeErr := payee.Resume(f.newContext(longTimeout))
+				requireNoError(t, errors.Join(cancelErr, resumeErr))
+				if cancelled.Saved+cancelled.Taken != 2 || resumed.Saved != cancelled.Taken || resumed.Taken != cancelled.Saved {
+					t.Fatalf("the cancel gave %+v and the resume %+v, expected one winner of each coin", cancelled, resumed)
+				}
+				if owned := [2]int{payer.Balance().Owned, payee.Balance().Owned}; owned != [2]int{cancelled.Saved, resumed.Saved} {
+					t.Errorf("payer and payee own %v coins, expected those that they saved", owned)
+				}
+				return
+			}
 			if test.cancelOutcome != "" {
 				payer.cancelPayments(2, test.cancelOutcome)
 			}

@@ -21,12 +21,10 @@ func buildScenario(hasRestarts bool, sizes ...int) Scenario {
 	return scenario
 }
 
-// buildSmallScenario returns serverCount single servers, of which rollbackBound may lose state, the lying one included.
-func buildSmallScenario(serverCount, rollbackBound, fastQuorum int, lastRound quorum.Round, hasRestarts bool) Scenario {
-	scenario := Scenario{
-		Thresholds: quorum.ComputeThresholds(serverCount, rollbackBound, fastQuorum),
-		LastRound:  lastRound, HasRestarts: hasRestarts, LossBound: rollbackBound - 1,
-	}
+// buildSmallScenario returns 5 single servers. The lying one is the only fault that their rollback bound allows.
+func buildSmallScenario(lastRound quorum.Round, hasRestarts bool) Scenario {
+	const serverCount = 5
+	scenario := Scenario{Thresholds: *quorum.Size(serverCount).Thresholds(), LastRound: lastRound, HasRestarts: hasRestarts}
 	for range serverCount - 1 {
 		scenario.Groups = append(scenario.Groups, Group{Size: 1})
 	}
@@ -91,12 +89,12 @@ func TestEachLoweredThresholdBreaksAnInvariant(t *testing.T) {
 }
 
 func TestNoHistoryBreaksAnInvariant(t *testing.T) {
-	scenarios := []Scenario{buildSmallScenario(5, 1, 4, 1, true), buildScenario(true, 11, -2, -11)}
+	scenarios := []Scenario{buildSmallScenario(1, true), buildScenario(true, 11, -2, -11)}
 	if *isLong {
 		threeRounds := buildScenario(false, 11, 2, 11)
 		threeRounds.LastRound = 2
-		scenarios = append(scenarios, threeRounds, buildSmallScenario(4, 1, 4, 2, true), buildSmallScenario(5, 1, 4, 2, false),
-			buildSmallScenario(5, 2, 5, 1, true), buildScenario(true, 5, 6, 13), buildScenario(true, 11, 6, 7))
+		scenarios = append(scenarios, threeRounds, buildSmallScenario(2, false),
+			buildScenario(true, 5, 6, 13), buildScenario(true, 11, 6, 7))
 	}
 	for _, weakening := range weakenings {
 		if *isLong || !isSlow(&weakening.scenario) {
