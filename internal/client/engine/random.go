@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/flow"
 )
 
 // nonceBuffer holds random bytes for the calls of one hold of an Engine's lock. It is not
@@ -47,10 +48,10 @@ func (e *Engine) DrawDuration(limit time.Duration) time.Duration {
 
 // AddJitter returns a random duration from delay to 1.5 times delay.
 func (e *Engine) AddJitter(delay time.Duration) time.Duration {
-	return delay + e.DrawDuration(delay/2)
+	return flow.AddJitter(delay, e.Jitter.Uint64())
 }
 
 // ComputeBackoff returns the jittered delay before retry number retryCount, which starts at 0.
 func (e *Engine) ComputeBackoff(minDelay, maxDelay time.Duration, retryCount int) time.Duration {
-	return e.AddJitter(min(minDelay<<min(retryCount, 16), maxDelay))
+	return e.AddJitter(flow.Backoff{Min: minDelay, Max: maxDelay}.ComputeDelay(retryCount))
 }

@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
+	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/rtt"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -28,7 +28,7 @@ type Path struct {
 
 // roundTrip estimates the time to a direct reply.
 type roundTrip struct {
-	estimator rtt.Estimator
+	estimator flow.Estimator
 	// minimum is the lowest latency of any reply, or 0 before the first.
 	minimum time.Duration
 }
@@ -38,7 +38,7 @@ type roundTrip struct {
 func (c *Caller) AddRoundTrip(sample time.Duration) {
 	r := &c.roundTrip
 	if sample < r.estimator.GetSmoothed()/4 {
-		r.estimator = rtt.Estimator{}
+		r.estimator = flow.Estimator{}
 	}
 	r.estimator.AddSample(sample)
 	r.minimum = min(cmp.Or(r.minimum, math.MaxInt64), max(sample, 1))

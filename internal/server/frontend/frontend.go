@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
@@ -79,14 +80,14 @@ type Frontend struct {
 	gate       overload.Gate
 
 	mutex           sync.Mutex
-	publicKeyBudget tokenBucket
+	publicKeyBudget flow.TokenBucket
 	counters        Counters
 }
 
 // New returns the Frontend for config.
 func New(config Config) *Frontend {
 	return &Frontend{
-		config: config, others: config.Size.All().Without(config.Self), publicKeyBudget: tokenBucket{tokens: PublicKeyBurst},
+		config: config, others: config.Size.All().Without(config.Self),
 		flow: repairFlow{allowance: flowcontrol.NewAllowance()},
 		fixes: fixPipeline{
 			verifiers: requestQueue{workers: workqueue.New(config.StartWorker, max(runtime.GOMAXPROCS(0)/2, 1)), maxBytes: maxSealedFixBytes},

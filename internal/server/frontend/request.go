@@ -175,8 +175,8 @@ func (b *requestBatch) rejectUnknownKey(request *route.Request, header *channel.
 // queuePublicKeyRequests has a worker serve those of b that publicKeyRate allows.
 func (f *Frontend) queuePublicKeyRequests(b *requestBatch) {
 	f.mutex.Lock()
-	f.publicKeyBudget.refill(f.config.Network.Now(), publicKeyRate, PublicKeyBurst)
-	allowedCount := f.publicKeyBudget.take(len(b.publicKeyRequests))
+	f.publicKeyBudget.Refill(f.config.Network.Now(), publicKeyRate, PublicKeyBurst)
+	allowedCount := f.publicKeyBudget.Take(len(b.publicKeyRequests))
 	f.mutex.Unlock()
 	if b.counters.RateLimitedFrames += uint64(len(b.publicKeyRequests) - allowedCount); allowedCount == 0 {
 		return

@@ -94,7 +94,7 @@ type entry struct {
 	changeCount uint32
 }
 
-// IsObsolete implements retry.Message.
+// IsObsolete implements flow.Message.
 func (e entry) IsObsolete() bool { return e.changeCount != e.repair.changeCount }
 
 // queue holds repairs of one state, oldest first. A change of state removes a repair.

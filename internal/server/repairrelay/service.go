@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/ticket"
-	"example.com/lodestone/internal/retry"
 	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/route"
@@ -78,7 +78,7 @@ type Service struct {
 	targets    [coin.MaxServers]target
 	collector  collector
 	// ticketed holds the repairs that await their fix, until they have timed out for the last time and move to silent.
-	ticketed         retry.Queue[entry]
+	ticketed         flow.RetryQueue[entry]
 	silent, answered queue
 	// keyless holds the repairs without a key coin that await their fix, and keylessWeight is the sum of their weights.
 	keyless       queue
@@ -203,10 +203,10 @@ func (s *Service) repeatTickets(out *Output, now time.Duration) {
 	s.removeAbandoned(&s.silent, now)
 	s.repeatCount = max(s.repeatCount-1, 0)
 	for timeout := s.load.GetWalletTimeout(); s.pacer.HasCredit(); {
-		switch due, sendCount := s.ticketed.PopDue(retry.MaxSendCount, timeout, now); {
+		switch due, sendCount := s.ticketed.PopDue(flow.MaxSendCount, timeout, now); {
 		case sendCount == 0:
 			return
-		case sendCount == retry.MaxSendCount || due.repair.path.Endpoint.Stream != 0 || s.repeatCount == maxRepeatBudget:
+		case sendCount == flow.MaxSendCount || due.repair.path.Endpoint.Stream != 0 || s.repeatCount == maxRepeatBudget:
 			s.silent.Push(due)
 		default:
 			s.pacer.Spend(1, 0)

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/ticket"
-	"example.com/lodestone/internal/retry"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -60,7 +60,7 @@ func TestTicketsAreRepeatedWithinTheLimitOfTheirPath(t *testing.T) {
 		endpoint      wire.Endpoint
 		isGranted     bool
 		expectedCount int
-	}{"a proven address": {buildUDPEndpoint(1), true, retry.MaxSendCount}, "an unproven address": {buildUDPEndpoint(1), false, 1}, "TCP": {wire.Endpoint{Stream: 1}, true, 1}} {
+	}{"a proven address": {buildUDPEndpoint(1), true, flow.MaxSendCount}, "an unproven address": {buildUDPEndpoint(1), false, 1}, "TCP": {wire.Endpoint{Stream: 1}, true, 1}} {
 		r := newTestRelay(t)
 		w := r.addWallet(1)
 		w.origin.Route.Endpoint, w.request.Collect.AsksAll = test.endpoint, true

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/ticket"
-	"example.com/lodestone/internal/rtt"
 	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/wire"
@@ -58,7 +58,7 @@ type target struct {
 	held, forwarded      queue
 	coinCounts           [stateCount]int
 	// replyDelay runs from forwarding a fix to its reply.
-	replyDelay rtt.Estimator
+	replyDelay flow.Estimator
 	// rate is the number of coins a second that the target answers while fixes wait. It has answered answeredCount since measuredAt.
 	rate          float64
 	answeredCount int
@@ -101,7 +101,7 @@ func (s *Service) updateReach(links *flowcontrol.Links, now time.Duration) {
 		}
 		fill := min(float64(t.estimateDrainTime())/float64(maxDrainTime), 1)
 		if t.countActiveCoins()+t.coinCounts[stateAnswered] == 0 {
-			t.replyDelay = rtt.Estimator{}
+			t.replyDelay = flow.Estimator{}
 		} else if t.isReady && (isFirst || fill < s.reach.Fill) {
 			s.reach.Fill, isFirst = fill, false
 		}

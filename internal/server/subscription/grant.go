@@ -3,9 +3,9 @@ package subscription
 import (
 	"time"
 
+	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/retry"
 	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
 )
@@ -28,7 +28,7 @@ type grant struct {
 	isInAnswer, isRemoved bool
 }
 
-// IsObsolete implements retry.Message.
+// IsObsolete implements flow.Message.
 func (g *grant) IsObsolete() bool { return g.isRemoved }
 
 // isBackingOff reports whether g has been pushed more than once without an answer.
@@ -93,7 +93,7 @@ func (v *Service) addGrants(notice *wire.Notice, s *subscription, now time.Durat
 		if isOpen && queue.peek() == g && v.pacer.HasCredit() {
 			// The wallet repeats its poll until it has the answer, and then its request, so no push follows.
 			g.isInAnswer = true
-			v.noteTransmission(g, retry.MaxSendCount, now)
+			v.noteTransmission(g, flow.MaxSendCount, now)
 		}
 		if isOpen && g.sendCount > 0 {
 			notice.Grants = append(notice.Grants, v.describeGrant(g))
@@ -119,7 +119,7 @@ func (v *Service) pushGrants(pushes []route.Push, timeout, now time.Duration) []
 			targets = targets.Without(target)
 		}
 	}
-	return v.repeatGrants(pushes, retry.MaxSendCount, timeout, now)
+	return v.repeatGrants(pushes, flow.MaxSendCount, timeout, now)
 }
 
 // repeatGrants handles the grants that have timed out after at most maxSendCount transmissions.
@@ -146,7 +146,7 @@ func (v *Service) pushGrant(pushes []route.Push, g *grant, now time.Duration) []
 		return pushes
 	}
 	// A repetition leaves room for one more first transmission.
-	if !s.path.Allows(maxNoticeSize*min(int(g.sendCount)+1, 2)) || g.sendCount == retry.MaxSendCount {
+	if !s.path.Allows(maxNoticeSize*min(int(g.sendCount)+1, 2)) || g.sendCount == flow.MaxSendCount {
 		v.removeGrant(g)
 		v.counts.GrantsLapsed++
 		return pushes

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/retry"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -111,12 +111,12 @@ func TestUnansweredGrantIsRepeatedAndThenQueuedLast(t *testing.T) {
 	sleeping.isAsleep = true
 	s.recoverTarget(0)
 	s.runFor(wire.SubscriptionTTL)
-	s.requireGrantCount("the sleeping wallet", sleeping, retry.MaxSendCount)
+	s.requireGrantCount("the sleeping wallet", sleeping, flow.MaxSendCount)
 	lastOtherAt := wallets[len(wallets)-1].grantTimes[0]
 	if sleeping.grantTimes[promptSendCount-1] >= lastOtherAt || sleeping.grantTimes[promptSendCount] < lastOtherAt {
 		t.Errorf("grants were sent at %v, expected %d of them before the last other wallet's at %v", sleeping.grantTimes, promptSendCount, lastOtherAt)
 	}
-	if counts := s.GetCounts(); counts.GrantsLapsed != 1 || len(s.sent) != 0 || sleeping.grants[0].ID != sleeping.grants[retry.MaxSendCount-1].ID {
+	if counts := s.GetCounts(); counts.GrantsLapsed != 1 || len(s.sent) != 0 || sleeping.grants[0].ID != sleeping.grants[flow.MaxSendCount-1].ID {
 		t.Errorf("counts = %+v with %d open grants, expected one lapsed grant with one ID", counts, len(s.sent))
 	}
 }

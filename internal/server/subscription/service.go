@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
-	"example.com/lodestone/internal/retry"
 	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/repairrelay"
@@ -51,7 +51,7 @@ type Service struct {
 	// unsent holds the grants of each target until their first transmission, and sent and unanswered hold them afterwards.
 	unsent     [coin.MaxServers]grantQueue
 	sent       map[uint32]*grant
-	unanswered retry.Queue[*grant]
+	unanswered flow.RetryQueue[*grant]
 	// assisted holds the lagging peers whose subscribers this server has taken over. It could have helped a further one since assistedAt.
 	assisted   quorum.Set
 	assistedAt time.Duration

@@ -1,4 +1,4 @@
-package retry
+package flow
 
 import (
 	"slices"
@@ -11,7 +11,7 @@ type testMessage struct{ isObsolete bool }
 func (m *testMessage) IsObsolete() bool { return m.isObsolete }
 
 func TestTimeoutDoublesAfterEveryThirdTransmission(t *testing.T) {
-	var queue Queue[*testMessage]
+	var queue RetryQueue[*testMessage]
 	var dueTimes []time.Duration
 	queue.Push(&testMessage{}, 1, 0)
 	for now := range time.Duration(1000) {
@@ -27,7 +27,7 @@ func TestTimeoutDoublesAfterEveryThirdTransmission(t *testing.T) {
 }
 
 func TestPopDuePrefersFewTransmissionsAndSkipsObsoleteMessages(t *testing.T) {
-	var queue Queue[*testMessage]
+	var queue RetryQueue[*testMessage]
 	messages := []testMessage{{}, {isObsolete: true}, {}, {}}
 	for index, sendCount := range []int{2, 1, 1, 1} {
 		queue.Push(&messages[index], sendCount, time.Duration(index))
@@ -43,7 +43,7 @@ func TestPopDuePrefersFewTransmissionsAndSkipsObsoleteMessages(t *testing.T) {
 }
 
 func TestAnsweredMessagesDoNotAccumulateWithoutPopDue(t *testing.T) {
-	var queue Queue[*testMessage]
+	var queue RetryQueue[*testMessage]
 	awaited := &testMessage{}
 	queue.Push(awaited, 1, 0)
 	for range 10_000 {

@@ -1,9 +1,8 @@
-// Package rtt estimates a round-trip time and its retransmission timeout, as in RFC 9002, section 5.
-package rtt
+package flow
 
 import "time"
 
-// Estimator averages round-trip samples. The zero Estimator has none. It is not safe for concurrent use.
+// Estimator averages the round trips to one peer, as in RFC 9002, section 5. The zero Estimator has no sample.
 type Estimator struct {
 	smoothed, variation time.Duration
 }
