@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestone/internal/client/repair"
+	"example.com/lodestone/internal/client/subscription"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
 )
@@ -44,8 +44,8 @@ func TestWalletBehindALongQueueDoesNotRepeatItsPolls(t *testing.T) {
 		}
 		return true
 	}
-	if f.runFor(intervalCount * wire.PollInterval); pollCount < repair.SubscriptionCount*intervalCount || pollCount > repair.SubscriptionCount*(intervalCount+2) {
-		t.Errorf("pollCount = %d in %d intervals, expected %d in each", pollCount, intervalCount, repair.SubscriptionCount)
+	if f.runFor(intervalCount * wire.PollInterval); pollCount < subscription.Count*intervalCount || pollCount > subscription.Count*(intervalCount+2) {
+		t.Errorf("pollCount = %d in %d intervals, expected %d in each", pollCount, intervalCount, subscription.Count)
 	}
 }
 

@@ -8,14 +8,19 @@ import (
 
 	"example.com/lodestone/internal/client/check"
 	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/client/subscription"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 )
 
+// maxFirstPollDelay spreads the first polls of wallets that start at once.
+const maxFirstPollDelay = 8 * time.Second
+
 // Manager keeps a wallet's coins passing on every server. Its methods run under the Engine's lock.
 type Manager struct {
-	subscriber subscriber
+	subscriber subscription.Subscriber
+	monitor    monitor
 	scheduler  scheduler
 	verifier   verifier
 	operations []*repairOperation
@@ -25,7 +30,8 @@ type Manager struct {
 func (m *Manager) Init(caller *rpc.Caller) {
 	m.verifier = verifier{rpc: caller}
 	m.scheduler = scheduler{rpc: caller, verifier: &m.verifier, requester: m}
-	m.subscriber = subscriber{rpc: caller, scheduler: &m.scheduler, monitor: monitor{verifier: &m.verifier}}
+	m.monitor = monitor{verifier: &m.verifier}
+	m.subscriber.Init(caller, (*noticeHandler)(m))
 }
 
 // updateRunning runs the components while Start or a Repair needs them.
@@ -33,7 +39,7 @@ func (m *Manager) updateRunning(firstPollDelay time.Duration) {
 	e, wasRunning := m.scheduler.rpc.Engine, m.verifier.isRunning
 	if m.verifier.isRunning = e.GetCloseError() == nil && (e.IsStarted || len(m.operations) > 0); !m.verifier.isRunning {
 		m.scheduler.shutDown()
-		m.subscriber.shutDown()
+		m.subscriber.Stop()
 		return
 	}
 	if !wasRunning {
@@ -43,7 +49,7 @@ func (m *Manager) updateRunning(firstPollDelay time.Duration) {
 		}
 		m.scheduler.schedule(targets)
 	}
-	m.subscriber.start(firstPollDelay)
+	m.subscriber.Start(firstPollDelay)
 }
 
 // isRequested holds for every coin of a started wallet, and otherwise for those that a running Repair has selected.
@@ -55,7 +61,7 @@ func (m *Manager) isRequested(id coin.ID) bool {
 }
 
 func (m *Manager) handleProgress(target coin.ServerIndex, fixed []coin.Version) {
-	m.subscriber.update()
+	m.subscriber.Update()
 	for _, operation := range m.operations {
 		operation.handleProgress(target, fixed)
 	}
@@ -67,7 +73,7 @@ func (m *Manager) handleRunEnd(target coin.ServerIndex) {
 	}
 }
 
-func (m *Manager) handleRelayTimeout(relay coin.ServerIndex) { m.subscriber.renewAfterSilence(relay) }
+func (m *Manager) handleRelayTimeout(relay coin.ServerIndex) { m.subscriber.RenewAfterSilence(relay) }
 
 // Start marks the Engine as started, subscribes to grants, and repairs the unconfirmed coins.
 func (m *Manager) Start() {
@@ -82,7 +88,7 @@ func (m *Manager) Start() {
 // Stop undoes Start. The subscriber and the scheduler keep running for a Repair.
 func (m *Manager) Stop() {
 	m.scheduler.rpc.Engine.IsStarted = false
-	m.subscriber.monitor.claimTimer.Stop()
+	m.monitor.claimTimer.Stop()
 	m.updateRunning(0)
 }
 
@@ -106,16 +112,14 @@ func (m *Manager) StoreStatuses(statuses []check.CoinStatus, then func()) {
 }
 
 // ScheduleClaimCheck checks soon whether the sent coins were claimed.
-func (m *Manager) ScheduleClaimCheck() { m.subscriber.monitor.scheduleClaimCheck(0) }
+func (m *Manager) ScheduleClaimCheck() { m.monitor.scheduleClaimCheck(0) }
 
 // HasSubscription reports whether a ballot to server can extend a subscription.
 func (m *Manager) HasSubscription(server coin.ServerIndex) bool {
-	return m.subscriber.findSubscription(server) != nil
+	return m.subscriber.HasSubscription(server)
 }
 
 // ExtendSubscription records that a ballot has made the subscription at server cover votes up to stamp.
 func (m *Manager) ExtendSubscription(server coin.ServerIndex, stamp replica.Stamp) {
-	if sub := m.subscriber.findSubscription(server); sub != nil {
-		sub.coveredStamp = max(sub.coveredStamp, stamp)
-	}
+	m.subscriber.ExtendSubscription(server, stamp)
 }

@@ -148,9 +148,9 @@ func (r *repairOperation) mergeInterruptedCheck(statuses []check.CoinStatus) {
 
 // isQueued reports whether a serving server of targets awaits the result of one of its first minRunCount runs.
 func (r *repairOperation) isQueued(targets quorum.Set) bool {
-	targets &= r.manager.scheduler.findTargets(stateAwaitingGrant, stateRunning) & r.manager.subscriber.findRepairable()
+	targets &= r.manager.scheduler.findTargets(stateAwaitingGrant, stateRunning) & r.manager.subscriber.FindRepairable()
 	for server := range targets.Members() {
-		if r.manager.subscriber.hasPrimaryAnswered && r.runCounts[server] < minRunCount {
+		if r.manager.subscriber.HasPrimaryAnswered() && r.runCounts[server] < minRunCount {
 			return true
 		}
 	}

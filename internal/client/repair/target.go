@@ -18,8 +18,6 @@ const (
 	failuresBeforeOtherRelay                         = 2
 	// While too few servers serve for a repair, a target whose runs fail waits quorumlessRunDelay before each run without a grant.
 	quorumlessRunDelay = 2 * wire.PollInterval
-	// maxGrantWait ends the wait for a target's grant, however many grants for other targets arrive.
-	maxGrantWait = 2 * maxGrantTimeouts * wire.PollInterval
 )
 
 // targetState is the stage of the repairs on one server.

@@ -1,4 +1,6 @@
-package repair
+// Package subscription keeps a wallet's standing polls at two servers, through which it learns when to repair.
+// It passes what they say to a [Scheduler]. Start with [Subscriber.Init].
+package subscription
 
 import (
 	"cmp"
@@ -14,12 +16,10 @@ import (
 )
 
 const (
-	// SubscriptionCount is the number of servers that a wallet polls: a primary and a backup.
-	SubscriptionCount = 2
+	// Count is the number of servers that a wallet polls: a primary and a backup.
+	Count = 2
 	// maxPollJitter shortens each interval at random, so that wallets that started together drift apart.
 	maxPollJitter = 2 * time.Second
-	// maxFirstPollDelay spreads the first polls of wallets that start at once.
-	maxFirstPollDelay = 8 * time.Second
 	// pollSlack is added to the round trip for the timeout of a poll.
 	pollSlack = 100 * time.Millisecond
 	// pollsPerServer is how many polls a server may leave unanswered before the subscription moves.
@@ -40,6 +40,12 @@ const (
 	minIsolationDelay = time.Second
 	// maxSupersededPolls bounds the earlier polls of one subscription that stay open.
 	maxSupersededPolls = 8
+	// maxGrantWait ends the wait for a target's grant, however many grants for other targets arrive.
+	maxGrantWait = 2 * maxGrantTimeouts * wire.PollInterval
+	// maxBackupWait bounds the wait that a backup announces.
+	maxBackupWait = time.Second
+	// maxIsolationCount is well beyond the longest backoff.
+	maxIsolationCount = 16
 )
 
 // pollCause is the event that renews the subscriptions.
@@ -54,10 +60,9 @@ const (
 
 // subscription is the wallet's standing poll at one server.
 type subscription struct {
-	// current is the latest poll. A server may push under one of superseded until it receives
-	// current, and after a restart if it had not stored current. They are in the order of sending.
-	current      *rpc.Call
-	superseded   []*rpc.Call
+	// polls holds the open ones, in the order of sending. A server may push under an earlier one until it
+	// receives the latest, and after a restart if it had not stored the latest.
+	polls        []*rpc.Call
 	retryTimer   *engine.Timer
 	server       coin.ServerIndex
 	failureCount uint8
@@ -71,19 +76,26 @@ type subscription struct {
 	serving quorum.Set
 }
 
+// getLatestPoll returns nil before the first.
+func (sub *subscription) getLatestPoll() *rpc.Call {
+	if len(sub.polls) == 0 {
+		return nil
+	}
+	return sub.polls[len(sub.polls)-1]
+}
+
 // isIsolated reports whether the server of sub hears fewer than a quorum, so that it learns of no recovery and sends no grant.
 func (sub *subscription) isIsolated(size quorum.Size) bool {
 	return sub.serving != 0 && sub.serving.Len() < size.Quorum()
 }
 
-// subscriber keeps a primary and a backup subscription, through which the servers tell the wallet when to repair.
-type subscriber struct {
+// Subscriber keeps a primary and a backup subscription, through which the servers tell the wallet when to repair.
+type Subscriber struct {
 	rpc       *rpc.Caller
-	scheduler *scheduler
-	monitor   monitor
+	scheduler Scheduler
 
 	id, sequence  uint32
-	subscriptions [SubscriptionCount]subscription
+	subscriptions [Count]subscription
 	// pollTimer is pending whenever the subscriber runs.
 	pollTimer *engine.Timer
 	pollAt    time.Duration
@@ -99,25 +111,30 @@ type subscriber struct {
 	isolationCount uint8
 	// isPollRequested means that a restarted server asked for the latest poll.
 	isPollRequested bool
-	// hasPrimaryAnswered refers to the latest poll. A wait for a target of findRepairable then ends in a run, with or without a grant.
+	// hasPrimaryAnswered refers to the latest poll.
 	hasPrimaryAnswered bool
 }
 
-// start sends the first poll after delay, unless the subscriber runs.
-func (s *subscriber) start(delay time.Duration) {
+// Init prepares s, which sends nothing before Start.
+func (s *Subscriber) Init(caller *rpc.Caller, scheduler Scheduler) {
+	s.rpc, s.scheduler = caller, scheduler
+}
+
+// Start sends the first poll after delay, unless the subscriber runs.
+func (s *Subscriber) Start(delay time.Duration) {
 	if !s.pollTimer.IsPending() {
-		*s = subscriber{rpc: s.rpc, scheduler: s.scheduler, monitor: s.monitor, id: uint32(s.rpc.Engine.Jitter.Uint64())}
+		*s = Subscriber{rpc: s.rpc, scheduler: s.scheduler, id: uint32(s.rpc.Engine.Jitter.Uint64())}
 		s.schedulePoll(delay)
 	}
 }
 
-func (s *subscriber) shutDown() {
+// Stop closes both subscriptions.
+func (s *Subscriber) Stop() {
 	s.pollTimer.Stop()
 	for index := range s.subscriptions {
 		sub := &s.subscriptions[index]
 		sub.retryTimer.Stop()
-		s.rpc.CloseCall(sub.current)
-		for _, k := range sub.superseded {
+		for _, k := range sub.polls {
 			s.rpc.CloseCall(k)
 		}
 		*sub = subscription{}
@@ -125,32 +142,32 @@ func (s *subscriber) shutDown() {
 }
 
 // schedulePoll polls after delay, unless a poll is due sooner.
-func (s *subscriber) schedulePoll(delay time.Duration) {
+func (s *Subscriber) schedulePoll(delay time.Duration) {
 	if !s.pollTimer.IsPending() || s.rpc.Engine.Now()+delay < s.pollAt {
 		s.pollTimer.Stop()
 		s.pollTimer, s.pollAt = s.rpc.Engine.StartTimer(delay, func() { s.poll(causeTimer) }), s.rpc.Engine.Now()+delay
 	}
 }
 
-// renewAfterSilence polls if server is the primary, and no poll of it is in flight. While
+// RenewAfterSilence polls if server is the primary, and no poll of it is in flight. While
 // the wallet did not hear it, its pushes may have used up the amplification limit.
-func (s *subscriber) renewAfterSilence(server coin.ServerIndex) {
+func (s *Subscriber) RenewAfterSilence(server coin.ServerIndex) {
 	if primary := &s.subscriptions[0]; s.pollTimer.IsPending() && primary.isConfirmed && primary.server == server {
 		s.schedulePoll(0)
 	}
 }
 
 // getAwaited returns the targets for which the wallet needs a grant.
-func (s *subscriber) getAwaited() quorum.Set { return s.scheduler.findTargets(stateAwaitingGrant) }
+func (s *Subscriber) getAwaited() quorum.Set { return s.scheduler.GetAwaitedTargets() }
 
 // isOutdated reports whether a server lacks something that decides the wallet's grants.
-func (s *subscriber) isOutdated() bool {
+func (s *Subscriber) isOutdated() bool {
 	return s.getAwaited()&^s.reportedPending != 0 ||
 		s.rpc.Engine.Ledger.GetNewestStamps().Vote > min(s.subscriptions[0].coveredStamp, s.subscriptions[1].coveredStamp)
 }
 
-// update polls if the subscriptions are outdated. While a poll is in flight, its answer does so, unless that poll is backing off.
-func (s *subscriber) update() {
+// Update polls if the subscriptions are outdated. While a poll is in flight, its answer does so, unless that poll is backing off.
+func (s *Subscriber) Update() {
 	primary := &s.subscriptions[0]
 	if s.pollTimer.IsPending() && (!primary.retryTimer.IsPending() || primary.failureCount >= pollsPerServer) && s.isOutdated() {
 		s.poll(causeNews)
@@ -158,7 +175,7 @@ func (s *subscriber) update() {
 }
 
 // poll renews both subscriptions. A periodic poll that has no news needs no reply from the backup.
-func (s *subscriber) poll(cause pollCause) {
+func (s *Subscriber) poll(cause pollCause) {
 	s.isPollRequested, s.hasPrimaryAnswered = false, false
 	s.pollTimer.Stop()
 	s.schedulePoll(wire.PollInterval - s.rpc.Engine.DrawDuration(maxPollJitter))
@@ -168,7 +185,7 @@ func (s *subscriber) poll(cause pollCause) {
 	primary, backup := &s.subscriptions[0], &s.subscriptions[1]
 	if size := s.rpc.Engine.Size; primary.isIsolated(size) || backup.isIsolated(size) {
 		if cause != causeTimeout {
-			s.isolationCount = min(s.isolationCount+1, maxFailureCount)
+			s.isolationCount = min(s.isolationCount+1, maxIsolationCount)
 		}
 	} else if primary.serving != 0 && backup.serving != 0 {
 		s.isolationCount = 0
@@ -180,7 +197,7 @@ func (s *subscriber) poll(cause pollCause) {
 	s.reportedPending = s.getAwaited()
 	poll := wire.Poll{
 		Subscriber: s.id, Sequence: s.sequence, Partner: backup.server,
-		IsLarge: s.rpc.Engine.Ledger.CountHoldings() > wire.MaxSmallRepairCoins, Pending: s.reportedPending, Busy: s.scheduler.findTargets(stateRunning),
+		IsLarge: s.rpc.Engine.Ledger.CountHoldings() > wire.MaxSmallRepairCoins, Pending: s.reportedPending, Busy: s.scheduler.GetBusyTargets(),
 		Handled: s.rpc.Engine.Ledger.ListHandledFor(primary.server), Stamps: s.rpc.Engine.Ledger.GetNewestStamps(),
 	}
 	s.sendPoll(primary, poll)
@@ -192,13 +209,13 @@ func (s *subscriber) poll(cause pollCause) {
 
 // choosePollServer moves sub to another server than that of other if its own does not serve or is isolated, and reports
 // whether it did. It prefers a server that has a key coin, since only that proves a coin.
-func (s *subscriber) choosePollServer(sub, other *subscription, cause pollCause) bool {
+func (s *Subscriber) choosePollServer(sub, other *subscription, cause pollCause) bool {
 	hasKey := func(server coin.ServerIndex) bool {
 		_, ok := s.rpc.ChooseKeyCoin(server)
 		return ok
 	}
 	isIsolated := cause != causeTimeout && sub.isIsolated(s.rpc.Engine.Size)
-	if sub.current != nil && !sub.isHealing && !isIsolated && s.rpc.Serving.Has(sub.server) && sub.server != other.server && hasKey(sub.server) {
+	if sub.getLatestPoll() != nil && !sub.isHealing && !isIsolated && s.rpc.Serving.Has(sub.server) && sub.server != other.server && hasKey(sub.server) {
 		return false
 	}
 	candidates := s.rpc.Serving
@@ -212,7 +229,7 @@ func (s *subscriber) choosePollServer(sub, other *subscription, cause pollCause)
 	if candidates.Len() < len(s.subscriptions) {
 		candidates = s.rpc.Engine.Size.All()
 	}
-	if other.current != nil || other.isConfirmed || sub != &s.subscriptions[0] {
+	if other.getLatestPoll() != nil || other.isConfirmed || sub != &s.subscriptions[0] {
 		candidates = candidates.Without(other.server)
 	}
 	if sub.failureCount >= preferredServerAttempts*pollsPerServer {
@@ -228,37 +245,36 @@ func (s *subscriber) choosePollServer(sub, other *subscription, cause pollCause)
 	return true
 }
 
-func (s *subscriber) sendPoll(sub *subscription, poll wire.Poll) {
+func (s *Subscriber) sendPoll(sub *subscription, poll wire.Poll) {
 	sub.retryTimer.Stop()
-	s.supersedePoll(sub)
+	s.closeOldPolls(sub)
 	sub.coveredStamp, sub.isConfirmed = poll.Stamps.Vote, poll.IsKeepalive
-	sub.current = s.rpc.NewCall(sub.server, &wire.Request{Op: wire.OpPoll, Poll: &poll}, new(s.rpc.ChooseKey(sub.server)), func(k *rpc.Call, reply *wire.Reply) { s.handlePollReply(sub, k, reply) })
+	onReply := func(k *rpc.Call, reply *wire.Reply) { s.handlePollReply(sub, k, reply) }
+	request := &wire.Request{Op: wire.OpPoll, Poll: &poll}
+	sub.polls = append(sub.polls, s.rpc.NewCall(sub.server, request, new(s.rpc.ChooseKey(sub.server)), onReply))
 	s.transmitPoll(sub)
 }
 
-// supersedePoll keeps the current poll of sub open, and closes those whose successor a server has received and had time to store.
-func (s *subscriber) supersedePoll(sub *subscription) {
-	if sub.current == nil {
-		return
-	}
-	sub.superseded = append(sub.superseded, sub.current)
+// closeOldPolls closes the polls of sub whose successor a server has received and had time to store.
+func (s *Subscriber) closeOldPolls(sub *subscription) {
 	closePoll := func(index int) {
-		s.rpc.CloseCall(sub.superseded[index])
-		sub.superseded = slices.Delete(sub.superseded, index, index+1)
+		s.rpc.CloseCall(sub.polls[index])
+		sub.polls = slices.Delete(sub.polls, index, index+1)
 	}
-	for len(sub.superseded) > 1 && sub.superseded[1].IsReleased() && s.rpc.Engine.Now()-max(sub.superseded[1].SentAt, s.disruptedAt) > wire.MaxJournalLag {
+	for len(sub.polls) > 1 && sub.polls[1].IsReleased() &&
+		s.rpc.Engine.Now()-max(sub.polls[1].SentAt, s.disruptedAt) > wire.MaxJournalLag {
 		closePoll(0)
 	}
 	// During an outage, only the oldest poll has reached a server.
-	if len(sub.superseded) > maxSupersededPolls {
+	if len(sub.polls) > maxSupersededPolls {
 		closePoll(1)
 	}
 }
 
-func (s *subscriber) transmitPoll(sub *subscription) {
-	s.rpc.Transmit([]*rpc.Call{sub.current}, rpc.Path{})
+func (s *Subscriber) transmitPoll(sub *subscription) {
+	s.rpc.Transmit([]*rpc.Call{sub.getLatestPoll()}, rpc.Path{})
 	if sub.isConfirmed {
-		sub.current.ReleaseRequest()
+		sub.getLatestPoll().ReleaseRequest()
 		return
 	}
 	doublingCount := int(sub.failureCount) / pollsPerServer
@@ -280,32 +296,31 @@ func (s *subscriber) transmitPoll(sub *subscription) {
 	})
 }
 
-func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire.Reply) {
+func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire.Reply) {
 	if reply.Status != wire.StatusOK {
 		return
 	}
-	notice, isAnswer := reply.Notice, k == sub.current && !sub.isConfirmed
+	notice, isAnswer := reply.Notice, k == sub.getLatestPoll() && !sub.isConfirmed
 	if notice.NeedsPoll {
 		s.handlePollRequest(k.Server, notice)
 		return
 	}
 	delay := s.rpc.Engine.Now() - k.SentAt
-	if k != sub.current && !k.IsReleased() && len(notice.Grants) == 0 {
+	if k != sub.getLatestPoll() && !k.IsReleased() && len(notice.Grants) == 0 {
 		s.lateReplyDelay = delay
 	}
 	if isAnswer {
 		sub.isConfirmed, sub.failureCount, s.lateReplyDelay = true, 0, min(s.lateReplyDelay, 2*delay)
 		sub.retryTimer.Stop()
-		for _, superseded := range sub.superseded {
-			superseded.ReleaseRequest()
+		for _, poll := range sub.polls {
+			poll.ReleaseRequest()
 		}
-		k.ReleaseRequest()
 	}
 	s.noteServing(sub, k.Server, notice)
 	if !isAnswer {
 		s.noteHealingServers(notice.Recoveries)
 	}
-	isComplete := s.scheduler.applyRecoveries(k.Server, reply)
+	isComplete := s.scheduler.ApplyRecoveries(k.Server, reply)
 	if notice.IsSubscribed && notice.Sequence == s.sequence {
 		// The server has queued the wallet for the recoveries that it reported.
 		for _, recovery := range notice.Recoveries {
@@ -326,22 +341,22 @@ func (s *subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		}
 		// A backup stops repeating its grant once it hears the primary again, so only a timeout reveals a lost request.
 		if k.Server != s.subscriptions[0].server {
-			grant.Wait = min(grant.Wait, maxUnmonitoredWait)
+			grant.Wait = min(grant.Wait, maxBackupWait)
 		}
-		s.scheduler.handleGrant(grant, k.Server)
+		s.scheduler.StartRepairs(grant, k.Server)
 	}
 	if isAnswer {
 		s.handlePollAnswer(sub, notice)
-		s.monitor.auditIfDue(k.Server, reply.Stamp)
+		s.scheduler.HandleStamp(k.Server, reply.Stamp)
 	} else if len(notice.Grants) > 0 && s.pollTimer.IsPending() && s.getAwaited() != 0 {
 		// The amplification limit may have ended the grants for the other targets.
 		s.schedulePoll(absentTargetTimeout)
 	}
-	s.update()
+	s.Update()
 }
 
 // noteServing applies the serving servers in a notice of server. Fewer than a quorum do not replace a quorum that a subscription's server hears.
-func (s *subscriber) noteServing(sub *subscription, server coin.ServerIndex, notice *wire.Notice) {
+func (s *Subscriber) noteServing(sub *subscription, server coin.ServerIndex, notice *wire.Notice) {
 	size := s.rpc.Engine.Size
 	if server == sub.server {
 		sub.serving = notice.Serving.With(server) & size.All()
@@ -352,26 +367,26 @@ func (s *subscriber) noteServing(sub *subscription, server coin.ServerIndex, not
 }
 
 // findServing returns the servers that serve by the word of either subscription's server.
-func (s *subscriber) findServing() quorum.Set {
+func (s *Subscriber) findServing() quorum.Set {
 	return s.subscriptions[0].serving | s.subscriptions[1].serving
 }
 
-// findRepairable returns the servers of findServing that a run without a grant may have as its target. While they are
-// too few for a repair, it omits those whose runs have recently failed. The wallet's view may be wrong, so it omits none for good.
-func (s *subscriber) findRepairable() quorum.Set {
+// FindRepairable returns the servers of findServing that a run without a grant may have as its target. While they
+// are too few for a repair, it omits those whose runs have recently failed.
+func (s *Subscriber) FindRepairable() quorum.Set {
 	servers := s.findServing()
 	if servers.Len() <= s.rpc.Engine.Size.Quorum() {
-		for _, t := range s.scheduler.targets {
-			if t.state == stateAwaitingGrant && t.failureCount >= minRunCount && s.rpc.Engine.Now()-t.awaitedAt < quorumlessRunDelay {
-				servers = servers.Without(t.server)
-			}
-		}
+		servers &^= s.scheduler.GetFailingTargets()
 	}
 	return servers
 }
 
+// HasPrimaryAnswered reports whether the latest poll has its answer. The wait for a target of FindRepairable
+// then ends in a run.
+func (s *Subscriber) HasPrimaryAnswered() bool { return s.hasPrimaryAnswered }
+
 // noteHealingServers makes the next poll leave the servers of pushed recoveries that the wallet has not handled yet.
-func (s *subscriber) noteHealingServers(recoveries []wire.Recovery) {
+func (s *Subscriber) noteHealingServers(recoveries []wire.Recovery) {
 	for _, recovery := range recoveries {
 		for index := range s.subscriptions {
 			if sub := &s.subscriptions[index]; sub.server == recovery.Server && recovery.To > s.rpc.Engine.Ledger.GetHandled(sub.server) {
@@ -382,21 +397,21 @@ func (s *subscriber) noteHealingServers(recoveries []wire.Recovery) {
 }
 
 // handlePollRequest polls for a restarted server, unless the wallet's other server has just caused that.
-func (s *subscriber) handlePollRequest(server coin.ServerIndex, notice *wire.Notice) {
+func (s *Subscriber) handlePollRequest(server coin.ServerIndex, notice *wire.Notice) {
 	s.disruptedAt = s.rpc.Engine.Now()
 	for _, grant := range notice.Grants {
 		s.rpc.DeclineGrant(grant.ID, server)
 	}
-	if latest := s.subscriptions[0].current; !s.isPollRequested || s.rpc.Engine.Now()-latest.SentAt > s.rpc.GetTimeout() {
+	if latest := s.subscriptions[0].getLatestPoll(); !s.isPollRequested || s.rpc.Engine.Now()-latest.SentAt > s.rpc.GetTimeout() {
 		s.rpc.Serving = notice.Serving & s.rpc.Engine.Size.All()
-		s.scheduler.probeRelays()
+		s.scheduler.ProbeRelays()
 		s.poll(causeNews)
 		s.isPollRequested = true
 	}
 }
 
 // handlePollAnswer moves a subscription whose server is lost, and bounds the wait for the awaited grants.
-func (s *subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
+func (s *Subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 	primary, backup := &s.subscriptions[0], &s.subscriptions[1]
 	if sub.isIsolated(s.rpc.Engine.Size) {
 		s.schedulePoll(s.rpc.Engine.ComputeBackoff(minIsolationDelay, wire.PollInterval, 2*int(s.isolationCount)))
@@ -418,17 +433,17 @@ func (s *subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 	_, hasKey := s.rpc.ChooseKeyCoin(sub.server)
 	expectsNoGrant := !notice.IsSubscribed && (!hasKey || s.grantTimeoutCount > 0) ||
 		s.grantTimeoutCount >= maxGrantTimeouts && (notice.QueueDelay < time.Second || s.grantTimeoutCount >= 2*maxGrantTimeouts)
-	for target := range (s.getAwaited() & s.findRepairable()).Members() {
-		if expectsNoGrant || s.rpc.Engine.Now()-s.scheduler.findOrAddTarget(target).awaitedAt > maxGrantWait {
+	for target := range (s.getAwaited() & s.FindRepairable()).Members() {
+		if expectsNoGrant || s.scheduler.GetWaitTime(target) > maxGrantWait {
 			s.reportedPending = s.reportedPending.Without(target)
-			s.scheduler.handleGrant(wire.Grant{Target: target}, backup.server)
+			s.scheduler.StartRepairs(wire.Grant{Target: target}, backup.server)
 		}
 	}
 	s.awaitGrants(notice.QueueDelay)
 }
 
 // awaitGrants schedules another poll if the wallet awaits a grant, which the server expects to send within queueDelay.
-func (s *subscriber) awaitGrants(queueDelay time.Duration) {
+func (s *Subscriber) awaitGrants(queueDelay time.Duration) {
 	if s.pollTimer.IsPending() && s.getAwaited() != 0 {
 		timeout := minGrantTimeout + grantRoundTrips*s.rpc.GetTimeout() + 2*queueDelay
 		if s.getAwaited()&s.findServing() == 0 {
@@ -440,13 +455,25 @@ func (s *subscriber) awaitGrants(queueDelay time.Duration) {
 }
 
 // findSubscription returns the subscription that a ballot to server can extend, or nil.
-func (s *subscriber) findSubscription(server coin.ServerIndex) *subscription {
+func (s *Subscriber) findSubscription(server coin.ServerIndex) *subscription {
 	for index := range s.subscriptions {
-		if sub := &s.subscriptions[index]; sub.current != nil && sub.server == server {
-			if keyCoin, ok := s.rpc.ChooseKeyCoin(server); ok && keyCoin == sub.current.GetKeyCoin() {
+		if sub := &s.subscriptions[index]; sub.getLatestPoll() != nil && sub.server == server {
+			if keyCoin, ok := s.rpc.ChooseKeyCoin(server); ok && keyCoin == sub.getLatestPoll().GetKeyCoin() {
 				return sub
 			}
 		}
 	}
 	return nil
+}
+
+// HasSubscription reports whether a ballot to server can extend a subscription.
+func (s *Subscriber) HasSubscription(server coin.ServerIndex) bool {
+	return s.findSubscription(server) != nil
+}
+
+// ExtendSubscription records that a ballot has made the subscription at server cover votes up to stamp.
+func (s *Subscriber) ExtendSubscription(server coin.ServerIndex, stamp replica.Stamp) {
+	if sub := s.findSubscription(server); sub != nil {
+		sub.coveredStamp = max(sub.coveredStamp, stamp)
+	}
 }

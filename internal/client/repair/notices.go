@@ -1,0 +1,48 @@
+package repair
+
+import (
+	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/wire"
+)
+
+// noticeHandler implements subscription.Scheduler.
+type noticeHandler Manager
+
+func (h *noticeHandler) GetAwaitedTargets() quorum.Set {
+	return h.scheduler.findTargets(stateAwaitingGrant)
+}
+
+func (h *noticeHandler) GetBusyTargets() quorum.Set { return h.scheduler.findTargets(stateRunning) }
+
+// GetFailingTargets returns no target for good, since the wallet's view of the fleet may be wrong.
+func (h *noticeHandler) GetFailingTargets() (servers quorum.Set) {
+	for _, t := range h.scheduler.targets {
+		isRecent := h.scheduler.rpc.Engine.Now()-t.awaitedAt < quorumlessRunDelay
+		if t.state == stateAwaitingGrant && t.failureCount >= minRunCount && isRecent {
+			servers = servers.With(t.server)
+		}
+	}
+	return servers
+}
+
+func (h *noticeHandler) GetWaitTime(target coin.ServerIndex) time.Duration {
+	return h.scheduler.rpc.Engine.Now() - h.scheduler.findOrAddTarget(target).awaitedAt
+}
+
+func (h *noticeHandler) ApplyRecoveries(reporter coin.ServerIndex, reply *wire.Reply) bool {
+	return h.scheduler.applyRecoveries(reporter, reply)
+}
+
+func (h *noticeHandler) StartRepairs(grant wire.Grant, from coin.ServerIndex) {
+	h.scheduler.handleGrant(grant, from)
+}
+
+func (h *noticeHandler) ProbeRelays() { h.scheduler.probeRelays() }
+
+func (h *noticeHandler) HandleStamp(server coin.ServerIndex, stamp replica.Stamp) {
+	h.monitor.auditIfDue(server, stamp)
+}
