@@ -12,3 +12,6 @@ But a clean quorum rules out only a certificate that needs a forgotten vote, and
 **Cost.** Each such vote hides one lost transfer from the alert, as each fenced coin does. No voting rule, format or message changes.
 
 **Tests.** The traces `lone_holder_raises_false_alert` and `absent_holder_raises_false_alert` fail without the fix.
+
+**Removed with the [locks](voting-with-locks.md).** Thirteen votes no longer make a record, and a fence clears only if any tag is permitted, which rules out every record
+of that generation. A catch-up still keeps such votes, but they cannot raise the sum, so counting them only hid lost transfers from the alert. Both traces pass without the fix.

@@ -9,7 +9,7 @@ import (
 
 // generationTally relates the store's sum of generations after a catch-up to the membership.CatchUpSums.
 type generationTally struct {
-	// adopted is what the catch-up has added to the sum, and undecided what its fenced coins and kept votes may still add.
+	// adopted is what the catch-up has added to the sum, and undecided what its fenced coins may still add.
 	adopted, undecided int64
 	// isUnbounded means that a fenced coin lacked the reports of a recovery quorum.
 	isUnbounded bool
@@ -27,11 +27,9 @@ func (t *generationTally) addAdopted(own, baseline *store.Records, offsets []uin
 // addDecided counts a coin that peerReports have changed from stored to state.
 // A recovery quorum includes a voter for each final record, and that voter holds at least the generation before.
 func (t *generationTally) addDecided(size quorum.Size, stored, state *replica.State, peerReports []quorum.Report) {
-	if t.adopted += int64(state.Record.Generation) - int64(stored.Record.Generation); !state.Fenced {
-		// A clean quorum does not rule out a record for the own vote, which a single or a missing peer may hold.
-		if state.HasVote && (len(peerReports) < int(size)-1 || state.CountNewerRecords(peerReports) > 0) {
-			t.undecided++
-		}
+	t.adopted += int64(state.Record.Generation) - int64(stored.Record.Generation)
+	// A fence clears only once the reports rule out a next record, also one for a kept vote.
+	if !state.Fenced {
 		return
 	}
 	highest := state.Record.Generation
