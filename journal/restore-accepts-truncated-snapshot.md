@@ -19,4 +19,12 @@ The runbook's copy before an upgrade has a `lock` file, so that any cut of its l
 
 A current snapshot without the file is refused. A crashed server's directory and an earlier release's snapshot cannot have one; a cut there is a rollback, which fractures coins and loses none.
 
-**Tests.** `TestRefusedRestoreChangesNothing`, `TestRestoreAcceptsTheTornTailOfACrashedServer`, `TestRestoreRefusesEveryTruncationOfACopy`, and the scripts.
+**Third fix.** A stopped earlier release's directory has a `lock` file and no `log-end`, so any cut passed for a crash. Since 3ef1663 a server keeps a file `process-N.lock`
+there, which is durable before its first append and which only a stop removes. Without it, the log must now end with a complete batch.
+A torn batch of 5d13407, which has no such file, is refused too; the error says to start and stop that release once, which cuts it.
+
+**What no reader can detect.** A log cut exactly after a batch is, byte for byte, that of a server that stopped there, and no other file of those releases changes with a commit.
+The zeros after the last batch prove nothing: a start removes them, and a large batch or a small log gets none. The witness has the true end, but is in no copy.
+A cut within a crashed server's batch is likewise that of a power loss during the append. Both count as a rollback of one server.
+
+**Tests.** `TestRestoreRefusesATruncatedLogOfAStoppedEarlierRelease`, which fails without the third fix, `TestRefusedRestoreChangesNothing`, `TestRestoreAcceptsTheTornTailOfACrashedServer`, `TestRestoreRefusesEveryTruncationOfACopy`, and the scripts.

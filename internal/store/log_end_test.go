@@ -95,3 +95,36 @@ func TestRestoreIgnoresALogEndFromBeforeACheckpoint(t *testing.T) {
 	requireNoError(t, Restore(f.options, "/data"))
 	f.batches.getLast().requireEqual(t, f.restart(t))
 }
+
+// loadTruncatedVersion1Directory returns options for a restore to /target, and has cut the last batch of /data.
+func loadTruncatedVersion1Directory(t *testing.T, extraNames ...string) Options {
+	t.Helper()
+	options := newOptions(loadVersion1Files(t))
+	options.DataDirectory = "/target"
+	for _, name := range extraNames {
+		requireNoError(t, vfs.WriteFile(options.FS, path.Join("/data", name), nil))
+	}
+	requireNoError(t, Restore(options, "/data"))
+	names, err := options.FS.List("/data")
+	requireNoError(t, err)
+	truncateLastBatch(t, options.FS, path.Join("/data", formatFileName(logPrefix, findLastLogSequence(names))))
+	return options
+}
+
+func TestRestoreRefusesATruncatedLogOfAStoppedEarlierRelease(t *testing.T) {
+	options := loadTruncatedVersion1Directory(t, lockName)
+	before := dumpDirectory(t, options.FS, "/target")
+	if err := Restore(options, "/data"); !errors.Is(err, ErrDamaged) || !errors.Is(err, wal.ErrIncomplete) {
+		t.Errorf("error %v, expected ErrDamaged and wal.ErrIncomplete", err)
+	}
+	if !bytes.Equal(dumpDirectory(t, options.FS, "/target"), before) {
+		t.Error("the refused Restore changed the data directory")
+	}
+}
+
+func TestRestoreAcceptsTheTornTailOfACrashedEarlierReleaseAndItsCopy(t *testing.T) {
+	options := loadTruncatedVersion1Directory(t, lockName, "process-42.lock")
+	requireNoError(t, Restore(options, "/data"))
+	options.DataDirectory = "/second"
+	requireNoError(t, Restore(options, "/target"))
+}

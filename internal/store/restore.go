@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"example.com/lodestone/internal/migrate/storeformat"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/wal"
 )
@@ -111,20 +112,31 @@ func planRestore(options *Options, snapshotDirectory string) (*copyPlan, error) 
 	return plan, plan.checkSpace(options.DataDirectory, sumSizes(plan.sizes)-sumSizes(replacedSizes))
 }
 
+// mayEndInCrash reports whether an incomplete last batch is normal in the directory with current and the files names.
+func mayEndInCrash(current *manifest, names []string) bool {
+	// A copy of a crashed server's directory has no process file, but keeps the torn batch after its recorded end.
+	isStoppedEarlierRelease := current.version < formatVersion &&
+		!storeformat.HasProcessFile(names) && !slices.Contains(names, logEndName)
+	return slices.Contains(names, lockName) && !isStoppedEarlierRelease
+}
+
 // verifySnapshot loads the source of plan, which has the files names, without changing it.
 func verifySnapshot(plan *copyPlan, parallelism int, names []string) (*Store, error) {
 	options := Options{FS: plan.fileSystem, DataDirectory: plan.source, Parallelism: parallelism}
 	loaded := &Store{options: options, logSequence: findLastLogSequence(names)}
 	l := newLoader(loaded, plan.manifest)
 	l.isReadOnly = true
-	// Only the log of a directory with a lock file can end in a crash.
-	readLog, mayHaveCrashed := wal.ReadComplete, slices.Contains(names, lockName)
+	readLog, mayHaveCrashed := wal.ReadComplete, mayEndInCrash(plan.manifest, names)
 	if mayHaveCrashed {
 		readLog = wal.Read
 	}
 	err := l.readLogs(func(path string, visit func([]byte) error) error { return readLog(plan.fileSystem, path, visit) })
 	if err != nil {
 		return nil, err
+	}
+	if errors.Is(l.logDamage, wal.ErrIncomplete) && slices.Contains(names, lockName) {
+		return nil, fmt.Errorf("nothing restored: %w; copy the directory again, or, if its server crashed, "+
+			"start and stop that release on it once", l.logDamage)
 	}
 	if _, err := l.loadSegments(); err != nil {
 		return nil, fmt.Errorf("nothing restored, because loading the snapshot would give: %w", err)

@@ -22,7 +22,7 @@ func Read(fs vfs.FS, path string, visit func(record []byte) error) error {
 	return readLog(fs, path, visit, true)
 }
 
-// ReadComplete is [Read] for a log whose last append was not interrupted. A torn tail gives [ErrCorrupt].
+// ReadComplete is [Read] for a log whose last append was not interrupted. A torn tail gives [ErrIncomplete].
 func ReadComplete(fs vfs.FS, path string, visit func(record []byte) error) error {
 	return readLog(fs, path, visit, false)
 }
@@ -42,11 +42,11 @@ func readLog(fs vfs.FS, path string, visit func(record []byte) error, isTornTail
 	return nil
 }
 
-// checkPadding returns ErrCorrupt unless file has only zeros from offset on.
+// checkPadding returns ErrIncomplete unless file has only zeros from offset on.
 func checkPadding(file vfs.File, offset int64) error {
 	tail, err := io.ReadAll(io.NewSectionReader(file, offset, math.MaxInt64-offset))
 	if err == nil && len(bytes.TrimRight(tail, "\x00")) > 0 {
-		return fmt.Errorf("%w: the batch at byte %d is incomplete", ErrCorrupt, offset)
+		return fmt.Errorf("%w at byte %d", ErrIncomplete, offset)
 	}
 	return err
 }

@@ -13,6 +13,8 @@ import (
 var (
 	// ErrCorrupt means that a log is damaged in a way that no interrupted append explains.
 	ErrCorrupt = errors.New("corrupt log")
+	// ErrIncomplete is the ErrCorrupt of a log that must be complete, and ends within a batch.
+	ErrIncomplete = fmt.Errorf("%w: incomplete batch", ErrCorrupt)
 	// ErrUnsupportedVersion means that a newer program wrote the log.
 	ErrUnsupportedVersion = errors.New("unsupported log format version")
 )
