@@ -49,7 +49,7 @@ func (c *checker) observeVoting(server coin.ServerIndex, id coin.ID, before, aft
 		c.observeBallot(server, id, after)
 	}
 	if after.HasLock && (!isSameTag || !before.HasLock || after.LockRound != before.LockRound) {
-		c.observeLock(server, id, after)
+		c.observeLock(server, id, before, after)
 	}
 }
 
@@ -122,12 +122,19 @@ func (c *checker) observeBallot(server coin.ServerIndex, id coin.ID, state *repl
 
 // observeLock requires a lock quorum of votes in the lock's round, unless the record is decided: its holders count
 // too.
-func (c *checker) observeLock(server coin.ServerIndex, id coin.ID, state *replica.State) {
+func (c *checker) observeLock(server coin.ServerIndex, id coin.ID, before, state *replica.State) {
 	w, history := c.world, &c.coins[getCoinIndex(id)]
 	w.coverage[pathLock]++
 	locked := tallyKey{record: getVotedRecord(&state.Report), round: state.LockRound}
 	if state.VoteRound > state.LockRound {
-		// One step has completed a vote, locked it, left the round and voted again, so no stored state shows the first vote.
+		// One step has completed a vote, locked it, left the round and voted again, so no stored state shows the first
+		// vote. That vote counts only if before allowed it.
+		hasRivalVote := before.HasVote && before.VoteRound == locked.round && !isVoteFor(&before.Report, locked.record)
+		if before.Round > locked.round || hasRivalVote {
+			w.fail(ErrSafety, "S%d has %s on coin %d, but its previous state %s allowed no such vote in the lock's round",
+				server, c.describeState(id, state), id, c.describeState(id, before))
+			return
+		}
 		addToTally(&history.voters, locked, server)
 	}
 	count := countServers(findServers(history.voters,
