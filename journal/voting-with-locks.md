@@ -48,9 +48,9 @@ Both were deadlocks with every server correct. Neither was a safety violation.
 No lowered threshold went unnoticed, and the real ones broke no invariant in up to 2 million states a search. The search of four groups with restarts did not end within 9 minutes, so it has no result.
 
 Two artificial fleets, of 4 and 5 servers whose fast quorum is all of them, failed the check of progress: with so little slack, a fenced server can wait for ever for its recovery quorum.
-The product has no such thresholds, so those searches were removed. They stopped there, and say nothing about safety.
+The product has no such thresholds, so those two searches allow a stalled transfer, and check every other invariant.
 
-A test on real processes showed once that a payer's cancel can beat 13 abandoned votes, since a server may select its permit before it has seen all 13. Nobody has saved such a transfer. Fourteen votes lock and win.
+A test on real processes showed once that a payer's cancel can beat 13 abandoned votes, since a server may select its permit before it has seen all 13. Nobody has saved such a transfer. Fourteen votes decide nothing either: they allow locks, and the record is final with 14 of those. The test therefore waits for the record before it expects the payee to win.
 
 ## `invalid` must be final
 

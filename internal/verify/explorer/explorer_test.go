@@ -21,10 +21,14 @@ func buildScenario(hasRestarts bool, sizes ...int) Scenario {
 	return scenario
 }
 
-// buildSmallScenario returns 5 single servers. The lying one is the only fault that their rollback bound allows.
-func buildSmallScenario(lastRound quorum.Round, hasRestarts bool) Scenario {
-	const serverCount = 5
-	scenario := Scenario{Thresholds: *quorum.Size(serverCount).Thresholds(), LastRound: lastRound, HasRestarts: hasRestarts}
+// buildSmallScenario returns serverCount single servers, of which rollbackBound may lose state, the lying one included.
+func buildSmallScenario(serverCount, rollbackBound, fastQuorum int, lastRound quorum.Round, hasRestarts bool) Scenario {
+	scenario := Scenario{
+		Thresholds: quorum.ComputeThresholds(serverCount, rollbackBound, fastQuorum),
+		LastRound:  lastRound, HasRestarts: hasRestarts, LossBound: rollbackBound - 1,
+		// If the fast quorum is the whole fleet, a fenced server can wait indefinitely for its recovery quorum.
+		AllowsStall: fastQuorum == serverCount,
+	}
 	for range serverCount - 1 {
 		scenario.Groups = append(scenario.Groups, Group{Size: 1})
 	}
@@ -89,11 +93,12 @@ func TestEachLoweredThresholdBreaksAnInvariant(t *testing.T) {
 }
 
 func TestNoHistoryBreaksAnInvariant(t *testing.T) {
-	scenarios := []Scenario{buildSmallScenario(1, true), buildScenario(true, 11, -2, -11)}
+	scenarios := []Scenario{buildSmallScenario(5, 1, 4, 1, true), buildScenario(true, 11, -2, -11)}
 	if *isLong {
 		threeRounds := buildScenario(false, 11, 2, 11)
 		threeRounds.LastRound = 2
-		scenarios = append(scenarios, threeRounds, buildSmallScenario(2, false),
+		scenarios = append(scenarios, threeRounds, buildSmallScenario(5, 1, 4, 2, false),
+			buildSmallScenario(4, 1, 4, 2, true), buildSmallScenario(5, 2, 5, 1, true),
 			buildScenario(true, 5, 6, 13), buildScenario(true, 11, 6, 7))
 	}
 	for _, weakening := range weakenings {

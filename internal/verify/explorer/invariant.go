@@ -119,9 +119,9 @@ func (s *search) checkWorld(w *world) Violation {
 		return StaleOwner
 	case w.winners&o.missed != 0:
 		return MissedByScan
-	case o.isStuck:
+	case o.isStuck && !s.AllowsStall:
 		return NoProgress
-	case w.winners != 0 && o.finalHolders != w.winners:
+	case !o.isStuck && w.winners != 0 && o.finalHolders != w.winners:
 		return WinnerReverted
 	default:
 		return ""

@@ -31,6 +31,8 @@ type Scenario struct {
 	// HasRestarts allows restarts. LossBound is how many correct servers may have lost state that they have not recovered.
 	HasRestarts bool
 	LossBound   int
+	// AllowsStall turns off the check for NoProgress, and no other.
+	AllowsStall bool
 }
 
 var (
