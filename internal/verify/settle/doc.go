@@ -1,6 +1,14 @@
-// Package settle tests the general settle target in virtual time. It runs the network and the faults of
-// generated workloads on 25 Nodes and a few hundred Clients that need no CPU time, so a miss is caused by a timer
-// or a lost signal, and repeats exactly.
+// Package settle runs the network and the faults of workloads on 25 Nodes and their Clients in virtual time, so every
+// run repeats exactly.
 //
-//	go test ./internal/verify/settle -first-seed 1 -seed-count 200
+// The tests of the settle target have a few hundred Clients and need no CPU time, so a miss is caused by a timer or a
+// lost signal.
+//
+//	go test ./internal/verify/settle -run GeneratedWorkloads -first-seed 1 -seed-count 200
+//
+// The tests of overload give each server one slow core, a sync time and bounded input queues, and offer up to twice
+// the payments that it can serve. A miss is then caused by work that sustains itself, such as retransmissions.
+// -log-progress prints each second's backlog, requests and uses of the cores.
+//
+//	go test ./internal/verify/settle -run GeneratedOverloads -first-seed 1 -overload-seeds 10 -v
 package settle

@@ -29,6 +29,10 @@ type machine struct {
 	store     *store.Store
 	// node is nil while the server is down.
 	node *server.Node
+	// processor is nil while the server is down, and in a world without service times.
+	processor *processor
+	// flushedPosition is the store's position at the last flush.
+	flushedPosition uint64
 	// postponed holds the calls that wait for the end of a pause.
 	postponed        []func()
 	isFlushScheduled bool
@@ -51,6 +55,9 @@ func (m *machine) runNode() {
 	var seed [32]byte
 	_, _ = w.secrets.Read(seed[:])
 	m.isFlushScheduled = false
+	if w.capacity != nil {
+		m.processor = newProcessor(m)
+	}
 	identityKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	node, err := server.NewNode(server.Config{
 		Self: m.index, Size: fleetSize, ChannelKey: w.channelKey, Store: m.store, Host: m, Random: rand.NewChaCha8(seed), Logger: newServerLogger(m),
@@ -61,12 +68,15 @@ func (m *machine) runNode() {
 	w.requireNoError(err)
 	m.node = node
 	node.RestoreSubscriptions(m.journal)
-	m.repeatCall(server.TickInterval, node.Tick)
+	m.repeatCall(server.TickInterval, func() {
+		m.processor.chargeTime("ticks", tickCost)
+		node.Tick()
+	})
 	m.repeatCall(journalInterval, func() { m.journal = node.TakeSubscriptionRecords(m.journal) })
 }
 
 func (m *machine) kill() {
-	m.node, m.postponed = nil, nil
+	m.node, m.processor, m.postponed = nil, nil, nil
 	m.world.disruptionCount++
 	m.fs.Crash(m.world.random)
 }
@@ -88,14 +98,40 @@ func (m *machine) repeatCall(interval time.Duration, callback func()) {
 func (m *machine) callNode(callback func()) {
 	switch {
 	case m.node == nil:
-	case m.world.findFaults(workload.Pause, m) != 0:
+	case m.processor != nil:
+		m.processor.submitTask(callback)
+	case m.isPaused():
 		m.postponed = append(m.postponed, callback)
 	default:
 		callback()
 	}
 }
 
+func (m *machine) isPaused() bool { return m.world.findFaults(workload.Pause, m) != 0 }
+
+func (m *machine) receivePacket(packet wire.Packet) {
+	switch {
+	case m.processor == nil:
+		m.callNode(func() { m.node.HandlePackets([]wire.Packet{packet}) })
+	case packet.Endpoint.Stream == 0:
+		m.processor.socket.push(packet)
+	default:
+		m.processor.streams.push(packet)
+	}
+}
+
+func (m *machine) receivePeerMessage(peer coin.ServerIndex, message []byte) {
+	if m.processor == nil {
+		m.callNode(func() { m.node.HandlePeerMessages(peer, [][]byte{message}) })
+		return
+	}
+	m.processor.links[peer].push(message)
+}
+
 func (m *machine) resume() {
+	if m.processor != nil {
+		m.processor.resumeTasks()
+	}
 	postponed := m.postponed
 	m.postponed = nil
 	for _, callback := range postponed {
@@ -105,14 +141,30 @@ func (m *machine) resume() {
 
 func (m *machine) Now() time.Duration { return m.world.now }
 
+// getSyncTime returns the delay of the next flush. Unlike a real sync, that flush also covers the changes in between.
+func (m *machine) getSyncTime() time.Duration {
+	w := m.world
+	if w.capacity == nil || m.store.Position() == m.flushedPosition {
+		return 0
+	}
+	syncTime, slowDisks := w.capacity.syncTime, w.findFaults(workload.SlowDisk, m)
+	for index, fault := range w.workload.Faults {
+		if slowDisks&(1<<index) != 0 {
+			syncTime += fault.Delay.Duration()
+		}
+	}
+	return syncTime
+}
+
 func (m *machine) RequestFlush() {
 	if m.isFlushScheduled {
 		return
 	}
 	m.isFlushScheduled = true
-	m.world.startTimer(0, func() {
+	m.world.startTimer(m.getSyncTime(), func() {
 		m.callNode(func() {
-			m.isFlushScheduled = false
+			m.isFlushScheduled, m.flushedPosition = false, m.store.Position()
+			m.processor.chargeTime("flushes", flushCost)
 			m.world.requireNoError(m.node.Flush())
 		})
 	})
@@ -121,7 +173,8 @@ func (m *machine) RequestFlush() {
 func (m *machine) SendPackets(packets []wire.Packet) {
 	w := m.world
 	for _, packet := range packets {
-		w.carryPacket(m, packet.Endpoint.Stream != 0, w.workload.Network.ReplyLoss, func() {
+		delay := m.processor.chargePacket("replies", packet.Data)
+		w.carryPacket(m, delay, packet.Endpoint.Stream != 0, w.workload.Network.ReplyLoss, func() {
 			for envelope := range wire.ParseEnvelopes(packet.Data) {
 				receiver := w.wallets[envelope.Client]
 				if receiver.client != nil && (packet.Endpoint.Stream != 0 || receiver.passesNAT(m.index)) {
@@ -138,7 +191,6 @@ func (m *machine) SendPeer(peer coin.ServerIndex, message []byte, _ bool) {
 		w.disruptionCount++
 		return
 	}
-	w.startTimer(w.workload.GetPeerDelay(m.index, peer), func() {
-		receiver.callNode(func() { receiver.node.HandlePeerMessages(m.index, [][]byte{message}) })
-	})
+	delay := m.processor.chargeMessage(message) + w.workload.GetPeerDelay(m.index, peer)
+	w.startTimer(delay, func() { receiver.receivePeerMessage(m.index, message) })
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 )
 
@@ -70,20 +69,5 @@ func (m *merchant) spendCoin(id coin.ID) {
 
 // drawOtherWallet returns a wallet other than m and its payer.
 func (m *merchant) drawOtherWallet() *wallet {
-	return m.world.wallets[2+m.world.random.IntN(walletCount-2)]
-}
-
-// payAll offers ids to every one of payees, which must be open, and calls done once the first has its results.
-func (o *wallet) payAll(ids []coin.ID, done func(), payees ...*wallet) {
-	w := o.world
-	o.client.Send(ids, 0, 0, func(offers []client.Offer, err error) {
-		w.requireNoError(err)
-		for _, id := range ids {
-			w.coins[id].isOffered, w.coins[id].offeredAt = true, w.now
-		}
-		payees[0].client.Receive(offers, 0, 0, func([]client.TransferResult, error) { done() })
-		for _, rival := range payees[1:] {
-			rival.client.Receive(offers, 0, 0, func([]client.TransferResult, error) {})
-		}
-	})
+	return m.world.wallets[2+m.world.random.IntN(len(m.world.wallets)-2)]
 }

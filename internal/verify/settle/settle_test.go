@@ -99,13 +99,22 @@ func (w *world) findUnsettledCoin(faultEnd time.Duration) string {
 		if state.offeredAt > faultEnd || !state.owner.isAwakeSince(faultEnd) {
 			continue
 		}
-		if state.isOffered {
-			return fmt.Sprintf("the payment of coin %d", id)
+		if description := w.describeUnsettledCoin(coin.ID(id)); description != "" {
+			return description
 		}
-		for _, m := range w.machines {
-			if stored := m.store.Get(coin.ID(id)); stored.Record.Generation != state.generation || !stored.HasNumber {
-				return fmt.Sprintf("coin %d of wallet %d on server %d", id, state.owner.id, m.index)
-			}
+	}
+	return ""
+}
+
+// describeUnsettledCoin returns "" if coin id is saved and has its AN on every server.
+func (w *world) describeUnsettledCoin(id coin.ID) string {
+	state := &w.coins[id]
+	if state.isOffered {
+		return fmt.Sprintf("the payment of coin %d", id)
+	}
+	for _, m := range w.machines {
+		if stored := m.store.Get(id); stored.Record.Generation != state.generation || !stored.HasNumber {
+			return fmt.Sprintf("coin %d of wallet %d on server %d", id, state.owner.id, m.index)
 		}
 	}
 	return ""
@@ -119,7 +128,7 @@ func checkSettleTime(t *testing.T, load *workload.Workload) *world {
 }
 
 func checkSettleTimeWithin(t *testing.T, load *workload.Workload, target time.Duration) *world {
-	w := newWorld(t, load)
+	w := newWorld(t, load, scale{walletCount, min(load.Coins/load.Wallets, maxCoinsPerWallet)}, nil)
 	w.runUntil(warmUpTime)
 	for index := range load.Faults {
 		w.scheduleFault(index)

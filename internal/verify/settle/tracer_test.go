@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"time"
 
-	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/verify/bench/workload"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -30,21 +30,25 @@ func newServerLogger(m *machine) *slog.Logger {
 	return slog.New(slog.NewTextHandler(m.world.t.Output(), &slog.HandlerOptions{ReplaceAttr: replaceTime})).With("server", m.index)
 }
 
-// tracer logs the traffic of one wallet.
-type tracer struct{ world *world }
-
-func newTracer(o *wallet) client.Observer {
-	if int(o.id) != *tracedWallet {
-		return nil
-	}
-	return tracer{o.world}
-}
+// tracer counts a wallet's requests, and logs the traffic of tracedWallet.
+type tracer struct{ *wallet }
 
 func (t tracer) ObserveRequest(server coin.ServerIndex, request *wire.Request) {
+	w, m := t.world, t.world.machines[server]
+	w.requestCounts[request.Op]++
+	if request.Op == wire.OpVote && m.node != nil && !m.isPaused() && w.findFaults(workload.Partition, m) == 0 {
+		w.ballotCount += len(request.Coins)
+	}
+	if int(t.id) != *tracedWallet {
+		return
+	}
 	t.world.t.Logf("%v %v to %d: %v %+v", t.world.now-warmUpTime, request.Op, server, request.Coins, request.Poll)
 }
 
 func (t tracer) ObserveReply(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply, _ time.Duration) {
+	if int(t.id) != *tracedWallet {
+		return
+	}
 	t.world.t.Logf("%v %v from %d: %v %v %+v", t.world.now-warmUpTime, reply.Op, server, reply.Status, reply.Results, reply.Notice)
 	if progress := reply.Collect; progress != nil {
 		t.world.t.Logf("  state %d, wait %v, collection %d, %d tickets", progress.State, progress.Wait, progress.Collection, len(progress.Tickets))

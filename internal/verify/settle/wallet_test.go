@@ -2,6 +2,7 @@ package settle
 
 import (
 	"crypto/hpke"
+	"errors"
 	"slices"
 	"time"
 
@@ -64,7 +65,7 @@ func (o *wallet) open() {
 	keys := slices.Repeat([]hpke.PublicKey{o.world.channelKey.PublicKey()}, int(fleetSize))
 	o.client = client.New(client.Config{
 		Fleet: &client.Fleet{Size: fleetSize, ChannelKeys: keys}, Seed: o.seed, Host: o, ID: o.id,
-		Random: o.world.secrets, Observer: newTracer(o),
+		Random: o.world.secrets, Observer: tracer{o},
 		DisablePollSpread: o.isSleeper,
 	}, slices.Values(o.entries))
 	o.client.Start()
@@ -88,9 +89,35 @@ func (o *wallet) pay(id coin.ID, payee *wallet) {
 	o.client.Send([]coin.ID{id}, 0, 0, func(offers []client.Offer, err error) {
 		if err == nil && payee.client != nil {
 			state.isOffered, state.offeredAt = true, o.Now()
-			payee.client.Receive(offers, 0, 0, func([]client.TransferResult, error) {})
+			payee.receiveOffers(offers, func() {})
 		}
 	})
+}
+
+// payAll offers ids to each of payees that is still open, and calls done once the first of those has its results.
+func (o *wallet) payAll(ids []coin.ID, done func(), payees ...*wallet) {
+	w := o.world
+	o.client.Send(ids, 0, 0, func(offers []client.Offer, err error) {
+		if errors.Is(err, client.ErrClosed) {
+			return
+		}
+		w.requireNoError(err)
+		for _, payee := range payees {
+			if payee.client == nil {
+				continue
+			}
+			for _, id := range ids {
+				w.coins[id].isOffered, w.coins[id].offeredAt = true, w.now
+			}
+			payee.receiveOffers(offers, done)
+			done = func() {}
+		}
+	})
+}
+
+func (o *wallet) receiveOffers(offers []client.Offer, done func()) {
+	o.world.receiveCount += len(offers)
+	o.client.Receive(offers, 0, 0, func([]client.TransferResult, error) { done() })
 }
 
 func (o *wallet) Now() time.Duration { return o.world.now }
@@ -119,7 +146,7 @@ func (o *wallet) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	} else {
 		o.natExpiries[server] = o.Now() + o.world.workload.NATTimeout.Duration()
 	}
-	o.world.carryPacket(m, useStream, o.world.workload.Network.RequestLoss, func() {
-		m.callNode(func() { m.node.HandlePackets([]wire.Packet{{Endpoint: endpoint, Data: packet}}) })
+	o.world.carryPacket(m, 0, useStream, o.world.workload.Network.RequestLoss, func() {
+		m.receivePacket(wire.Packet{Endpoint: endpoint, Data: packet})
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/verify/bench/workload"
+	"example.com/lodestone/internal/wire"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 type world struct {
 	t        *testing.T
 	workload *workload.Workload
+	// capacity is nil if the servers need no time.
+	capacity *capacity
 	secrets  *rand.ChaCha8
 	random   *rand.Rand
 	now      time.Duration
@@ -47,7 +50,18 @@ type world struct {
 	natDropCount    int
 	// paymentLatencies has the time from the offer to the save of each coin.
 	paymentLatencies []time.Duration
+	// serviceTimes has the service time of all servers by category, if logsProgress is set.
+	serviceTimes map[string]time.Duration
+	// overflowCount counts what the servers' full queues have dropped.
+	overflowCount int
+	// requestCounts counts the wallets' requests by operation.
+	requestCounts [wire.OpCount]int
+	// receiveCount counts the coins that payees have tried to receive, and ballotCount their ballots to running servers.
+	receiveCount, ballotCount int
 }
+
+// scale is the population that stands for a workload's.
+type scale struct{ walletCount, coinsPerWallet int }
 
 // coinState is the last save of a coin.
 type coinState struct {
@@ -65,28 +79,32 @@ func (t *timer) Stop() bool {
 	return true
 }
 
-func newWorld(t *testing.T, load *workload.Workload) *world {
+func newWorld(t *testing.T, load *workload.Workload, size scale, limits *capacity) *world {
 	secrets := rand.NewChaCha8(load.DeriveSecret("settle", 0))
-	w := &world{t: t, workload: load, secrets: secrets, random: rand.New(secrets), timers: map[time.Duration][]*timer{}, activeFaults: make([]bool, len(load.Faults))}
+	w := &world{
+		t: t, workload: load, capacity: limits, secrets: secrets, random: rand.New(secrets),
+		timers: map[time.Duration][]*timer{}, activeFaults: make([]bool, len(load.Faults)),
+		serviceTimes: map[string]time.Duration{},
+	}
 	var err error
 	w.channelKey, err = channel.NewPrivateKey([32]byte{1})
 	w.requireNoError(err)
 	for index := range fleetSize.All().Members() {
 		w.machines = append(w.machines, newMachine(w, index))
 	}
-	for index := range walletCount {
+	for index := range size.walletCount {
 		owner := &wallet{world: w, id: uint32(index), seed: load.DeriveWalletSeed(index)}
-		owner.isSleeper = walletCount-index <= int(load.Sleep.SuspendedFraction*walletCount)
+		owner.isSleeper = size.walletCount-index <= int(load.Sleep.SuspendedFraction*float64(size.walletCount))
 		for server := range fleetSize.All().Members() {
 			owner.entries = append(owner.entries, client.Entry{Kind: client.EntryChecked, Server: server, Incarnations: 1})
 		}
-		for range min(load.Coins/load.Wallets, maxCoinsPerWallet) {
+		for range size.coinsPerWallet {
 			w.addCoin(owner)
 		}
 		w.wallets = append(w.wallets, owner)
 	}
 	w.tradedCoinCount = len(w.coins)
-	if load.HasContestedMerchant() {
+	if load.HasContestedMerchant() && limits == nil {
 		w.merchant = newMerchant(w)
 	}
 	for _, m := range w.machines {
@@ -139,15 +157,15 @@ func (w *world) runUntil(end time.Duration) {
 	}
 }
 
-// carryPacket calls deliver for each copy of a packet between a wallet and m that arrives.
-func (w *world) carryPacket(m *machine, isStream bool, loss float64, deliver func()) {
+// carryPacket calls deliver for each copy of a packet between a wallet and m that arrives. It leaves after delay.
+func (w *world) carryPacket(m *machine, delay time.Duration, isStream bool, loss float64, deliver func()) {
 	network, copyCount := w.workload.GetWalletNetwork(m.index), 1
 	if !isStream && w.random.Float64() < network.Duplicate {
 		copyCount++
 	}
 	for range copyCount {
 		if w.findFaults(workload.Partition, m) == 0 && (isStream || w.random.Float64() >= loss) {
-			w.startTimer(network.RoundTrip.Duration()/2+w.drawDuration(network.Jitter.Duration()), deliver)
+			w.startTimer(delay+network.RoundTrip.Duration()/2+w.drawDuration(network.Jitter.Duration()), deliver)
 		}
 	}
 }
