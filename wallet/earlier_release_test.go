@@ -7,9 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"sync"
 	"testing"
 	"time"
 
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/localfleet"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/wallet"
@@ -26,12 +29,27 @@ func (f releaseFixture) readFile(name string) []byte {
 	return must(os.ReadFile(filepath.Join(string(f), name)))
 }
 
+// unusedAddresses are reserved for the test process, and no server listens on them.
+var unusedAddresses = sync.OnceValue(func() []fleet.Addresses { return must(localfleet.FindFreeAddresses()) })
+
+// useUnusedAddresses puts unusedAddresses into the fleet file of directory, and returns directory.
+// Another test's fleet may listen on the ports of a fixture, and its replies would make coins suspect.
+func useUnusedAddresses(t *testing.T, directory string) string {
+	path := filepath.Join(directory, walletstore.FleetFileName)
+	description := must(fleet.Load(path))
+	for index, addresses := range unusedAddresses() {
+		description.Servers[index].Addresses = addresses
+	}
+	requireError(t, os.WriteFile(path, description.Encode(), 0o600), nil)
+	return directory
+}
+
 // importBackup returns a directory with the content of the backup name.
 func (f releaseFixture) importBackup(t *testing.T, name, passphrase string) string {
 	backup := must(walletstore.ParseBackup(f.readFile(name), passphrase))
 	config := walletstore.Config{FS: vfs.OS, Directory: createDirectory(), IsHost: backup.IsHost}
 	requireError(t, walletstore.Create(t.Context(), config, backup), nil)
-	return config.Directory
+	return useUnusedAddresses(t, config.Directory)
 }
 
 // copyDirectory returns a copy of the directory name, and a directory from its backup.
@@ -39,7 +57,7 @@ func (f releaseFixture) copyDirectory(t *testing.T, name string) []string {
 	copied := createDirectory()
 	requireError(t, os.CopyFS(copied, os.DirFS(filepath.Join(string(f), name))), nil)
 	requireError(t, os.WriteFile(filepath.Join(copied, walletstore.FleetFileName), f.readFile("fleet.toml"), 0o600), nil)
-	return []string{copied, f.importBackup(t, name+".backup", "")}
+	return []string{useUnusedAddresses(t, copied), f.importBackup(t, name+".backup", "")}
 }
 
 // requirePendingRepeat expects that a receive of the payment in text repeats a stored one, which has two open coins.

@@ -27,7 +27,7 @@ func TestVersion1DirectoryAndBackupOpenWhole(t *testing.T) {
 	requireError(t, walletstore.Create(t.Context(), walletstore.Config{FS: vfs.OS, Directory: restored}, backup), nil)
 
 	// Nothing here asks a server: the fleet of the fixture does not exist.
-	for _, directory := range []string{copied, restored} {
+	for _, directory := range []string{useUnusedAddresses(t, copied), useUnusedAddresses(t, restored)} {
 		w := must(wallet.Open(t.Context(), directory, wallet.Options{Passphrase: passphrase}))
 		requireHistoryAddsUp(t, w, 6)
 		requireEqual(t, "gap", w.Gap(), wallet.Gap{})

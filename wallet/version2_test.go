@@ -24,7 +24,7 @@ func copyVersion2Fixture(t *testing.T, name string) []string {
 	requireError(t, os.WriteFile(filepath.Join(copied, walletstore.FleetFileName), readVersion2Fixture("fleet.toml"), 0o600), nil)
 	backup := must(walletstore.ParseBackup(readVersion2Fixture(name+".backup"), ""))
 	requireError(t, walletstore.Create(t.Context(), walletstore.Config{FS: vfs.OS, Directory: restored, IsHost: backup.IsHost}, backup), nil)
-	return []string{copied, restored}
+	return []string{useUnusedAddresses(t, copied), useUnusedAddresses(t, restored)}
 }
 
 func TestVersion2WalletAndBackupOpenWhole(t *testing.T) {
