@@ -28,7 +28,6 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 
 | Case | Cause |
 |---|---|
-| `TestKnownIssueRebootsInAMigrationAdmitACorruptRecord`, a Go test | A server that reboots in a migration [stops refuting](voting-check.md#findings) a lone holder. |
 | `high-latency-peer-throttles-large-payment` | A lock and a decision take two round trips of 1.1 s to the 14th server. The wallet takes replies after 1.3 s for a queue, and then runs one transfer at a time: about 4,500 of 10,000 coins in 60 s, where one round trip saved all in 25 s. A threshold of 3 s saved 5,000 to 9,300, but the votes then outran the queries, and rounds stalled. |
 | `early-payment-begins-gap` | A ballot [stays valid after the verdict `invalid`](operations-check.md#a-payer-can-begin-a-gap), once its generation exists. |
 | `catch-up-fills-tiny-disk` | A checkpoint writes a segment's copy before it frees the log, and [6.7 MB hold no such copy](catch-up-fills-data-disk.md#a-disk-below-10-mb-of-spare-space) beside 100,000 coins. Overwriting a segment in place would not survive a crash. |

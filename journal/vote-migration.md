@@ -32,12 +32,23 @@ The only stored progress is one mark in the store, which the conversion of an ea
 At most 6 servers are faulty, one of which may lie.
 
 **Every saved record survives phase 1.** A wallet saved it on 19 votes of one round or on 13 holders. The faults leave 13 such votes or holders, or 7 holders.
-With no holder, 13 votes are final. With one, 12 voters are left, so at most 12 refute it. With two or more, 7 supporters suffice. Each comparison has the report of every server with data.
+With no holder, 13 votes are final. With one, 12 voters are left. With two or more, 7 supporters suffice. Each comparison has the report of every server with data.
 Nobody votes or changes a round meanwhile, and installing a record only turns a voter into a holder, so a later comparison sees no less.
 A liar can make a rival final too. Against 13 votes that rival has at most 12 supporters, but against 7 holders it may have 13, so 7 holders rank first.
 
-**Nothing else is installed without a certificate.** A record needs 13 votes, a correct holder, or one holder with 6 voters while fewer than 13 intact servers refute it.
-The last is the earlier recovery rule, with its limit: after a reboot of all servers, a liar with 6 spend tokens meets it. Six reboots suffice for that. A restart does not count, because a migrating server [keeps its witness](voting-check.md#findings).
+**Nothing else is installed without a certificate.** A record needs 13 supporters or a correct holder.
+
+**A sole holder withdraws what it cannot prove.** The first version kept the earlier recovery rule: one holder with 6 voters, unless 13 intact servers refute it.
+After six reboots a liar with 6 spend tokens met it, because that looks like a correct holder whose other 6 voters were rolled back. Neither history has a saved record, which keeps 13 supporters or 7 holders.
+
+| Option for that state | Result |
+|---|---|
+| Install the record | The theft. |
+| Install nothing | The correct holder's digest differs, and the fleet waits until it replaces its disk: 7 of 8 seeded fault runs stalled. |
+| The holder returns to the earlier record | It then refutes a record that a peer may have installed on its earlier report, like a seventh fault. Rejected by reasoning. |
+| **The holder turns its record into a vote** | Built. Supporters never become fewer, and 30 of 30 seeded fault runs end. The holder has lost the earlier AN, so it takes horizon 0. |
+
+A record that 13 servers refute, or that has fewer than 7 supporters, is not withdrawn: within the bound only a corrupt disk or a running liar causes it, and the wait names the server.
 
 **Discarding loses no winner.** The first correct server discards only after every server with data has synced the same records, in the epoch of its comparison.
 From then on each of them holds every final record, and at most 6 lose it. The remaining votes are for no final record, so no wallet has saved them, and the current rules start from an idle coin.
@@ -64,6 +75,7 @@ Keeping such ANs through the catch-up would spare wallets that check, but would 
 - **Message loss stalled the first version.** The catch-up repeats a range as a new attempt, which suits a quorum. With all 24 peers required and 2% of the messages lost, none of 8 seeded runs ended in 20 s.
   An attempt now retransmits its own unanswered requests.
 - **Its first timeout followed the measured delay,** which includes the retransmissions. The slowest of 150 seeds then took 40 s. With 2 s, the slowest of 60 took 18 s.
+- **Two seconds left a tail of 22 s** among 30 seeds, after three losses of one request. The first timeout is now four times the delay of the other peers' first replies, and the slowest seed takes 7.8 s.
 - **Under the race detector,** 25 processes on 3 cores once did not serve within 60 s, and took 26 s in a rerun with links timing out; without the detector the same upgrade took 3.6 s.
   The cause was not proved. Retransmissions to a peer that is short of CPU time add to its load, so their timeout now doubles.
 - **`store.Build` looped for ever** on the benchmark's votes, because a reused segment kept those of the previous one.
@@ -86,4 +98,4 @@ They served 3.6 s after their start. Every coin then had one owner, and no walle
 
 ## Tests
 
-`internal/server/migration_test.go`, `TestFindFinalRecord`, and the case `upgrade-from-4fc1787-settles-votes`. Seven safeguard markers each make a test fail when their rule is removed.
+`internal/server/migration_test.go`, `TestFindFinalRecord`, and the case `upgrade-from-4fc1787-settles-votes`. Ten safeguard markers each make a test fail when their rule is removed.

@@ -9,7 +9,7 @@ A model that wrote none of the code read the [voting rules](../docs/voting.md) a
 | The migration ranked rival records by their supporters alone. Against a record that was saved on 13 holders, 12 rival votes and one false vote won. The upgrade then stopped, and its log told the operators to replace the disks of the saved record's holders. | A record with 7 holders ranks first. Ranking by 2 holders would be unsafe: a liar and one stale snapshot would outrank 13 votes. | `TestMigrationKeepsASavedRecordAgainstAFalseVote` |
 | A running wallet took its ballots' round from every server's latest report. Two servers that stopped in a round which no peer had seen made the other 23 ignore each ballot, still after 600 s. The window is narrow, and only scripted servers showed it. | After a pass with a quorum, only that pass's servers set the round. | `TestRoundOfTwoStoppedServersDoesNotBlockAPayment` |
 | With 14 to 18 servers, the first answer of a keyed `receive` had `is_repeat`: 27 of 36 times on real processes. A server's own query had decided the coin, and it then reported the coin as spent before the ballot. | The server sets that flag before it waits: 0 of 36. | `TestFirstKeyedReceiveWith18ServersIsNoRepeat` |
-| In the migration, 13 intact servers refute a record with one holder and 6 voters. A server that restarts there no longer counts as intact, so after 6 restarts a liar and 6 spend tokens take a coin. The earlier release needed reboots for that. | A migrating server now keeps its witness, which no second model has checked. **Reboots still admit the record.** Requiring 13 supporters would end that and keep every saved record, but costs a correct lone holder its disk whenever one of its 12 voters has lost data. Tried: 7 of the 8 seeded fault runs then did not finish, and neither did two simulator seeds. | `TestRestartedServersRefuteACorruptRecordInAMigration`, `TestKnownIssueRebootsInAMigrationAdmitACorruptRecord` |
+| In the migration, 13 intact servers refute a record with one holder and 6 voters. A server that restarts there no longer counts as intact, so after 6 restarts a liar and 6 spend tokens take a coin. The earlier release needed reboots for that. | A migrating server now keeps its witness, which no second model has checked. **Reboots still admit the record.** Requiring 13 supporters would end that and keep every saved record, but costs a correct lone holder its disk whenever one of its 12 voters has lost data. Tried: 7 of the 8 seeded fault runs then did not finish, and neither did two simulator seeds. | `TestRestartedServersRefuteACorruptRecordInAMigration`, `TestRebootsInAMigrationAdmitNoCorruptRecord` (since [fixed](vote-migration.md#why-it-is-safe)) |
 
 The reading found no history with two owners, a wrong `taken` or `invalid`, or a dropped confirmed AN under the current rules. That is an argument, not a proof.
 

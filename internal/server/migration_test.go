@@ -171,11 +171,16 @@ func TestRestartedServersRefuteACorruptRecordInAMigration(t *testing.T) {
 	restartBesideCorruptRecord(t, false).requireWait(votes.WaitDiffering, selectRange(9, 10), "servers=[9]")
 }
 
-// This is a known issue of the README, and the test fails once it is fixed.
-func TestKnownIssueRebootsInAMigrationAdmitACorruptRecord(t *testing.T) {
+// Rebooted servers refute nothing, so the corrupt record looks like one whose other 6 voters were rolled back.
+func TestRebootsInAMigrationAdmitNoCorruptRecord(t *testing.T) {
 	f := restartBesideCorruptRecord(t, true)
 	f.requireServing(f.size.All())
-	f.requireRecord(0, rivalRecord, selectRange(0, 6).With(9))
+	f.requireRecord(0, spentRecord, f.size.All().Without(9))
+	f.requireLogged(9, "withdrew", "coin=0")
+	if holderHorizon, voterHorizon := f.getHorizon(9), f.getHorizon(0); holderHorizon != 0 || voterHorizon == 0 {
+		t.Fatalf("horizons are %d for the holder and %d for a voter, expected 0 for the holder alone",
+			holderHorizon, voterHorizon)
+	}
 }
 
 func TestMigrationNamesAServerThatAnswersNoComparison(t *testing.T) {

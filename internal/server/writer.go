@@ -148,7 +148,7 @@ func (w *writer) tickMigration(s *step.Step) {
 	case recovery.OutcomeFinished:
 		w.startCatchUp(s)
 	case recovery.OutcomeHorizonTooHigh:
-		w.beginRecovery(s, "the migration discarded the ANs of votes that it did not settle")
+		w.beginRecovery(s, "the migration discarded an AN that may be older than the horizon")
 	}
 }
 

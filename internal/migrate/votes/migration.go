@@ -45,9 +45,12 @@ type Migration struct {
 	initialUnservedCount int
 	// hasSettled means that the process has completed phase 1, and hasFinished that it has discarded its votes.
 	hasSettled, hasFinished bool
-	attempt                 attempt
-	peers                   peerStatuses
-	waitLog                 waitLog
+	// needsLowerHorizon means that the process has lost an AN below the horizon of an incarnation.
+	needsLowerHorizon bool
+	withdrawnCount    int
+	attempt           attempt
+	peers             peerStatuses
+	waitLog           waitLog
 }
 
 // attemptStage is the progress of an attempt.
@@ -162,9 +165,13 @@ func (m *Migration) advanceAttempt(s *step.Step) {
 func (m *Migration) SettleCoin(id coin.ID, state *replica.State, peerReports []quorum.Report) {
 	own := state.Report
 	own.Fenced = own.Fenced || !m.IsAttesting()
-	final := findFinalRecord(m.members.Size, append(peerReports, own))
+	reports := append(peerReports, own) //nolint:gocritic // The spare capacity is scratch space.
+	final := findFinalRecord(m.members.Size, reports)
 	switch {
 	case final.record == state.Record:
+	case final.record.Generation+1 == state.Record.Generation &&
+		new(countSupport(state.Record, reports)).isUnproven(m.members.Size):
+		m.withdrawRecord(id, state, final.record)
 	case final.record.Generation <= state.Record.Generation:
 		m.attempt.contradictedCount++
 		if m.attempt.contradictedCount <= maxLoggedCoins {
@@ -178,6 +185,21 @@ func (m *Migration) SettleCoin(id coin.ID, state *replica.State, peerReports []q
 	default:
 		state.Confirm(final.record)
 	}
+}
+
+// withdrawRecord turns the record of state, which no other server can accept, into a vote. The AN of previous is lost.
+func (m *Migration) withdrawRecord(id coin.ID, state *replica.State, previous quorum.Record) {
+	// The horizon is logged before the coin, so it also holds after a crash.
+	//safeguard:false withdrawn-record-resets-horizon
+	if m.members.ResetHorizon() {
+		m.needsLowerHorizon = true
+	}
+	m.withdrawnCount++
+	if m.withdrawnCount <= maxLoggedCoins {
+		m.logger.Warn("migration: withdrew a record that only this server holds and no wallet has saved",
+			"coin", id, "generation", state.Record.Generation)
+	}
+	*state = convertRecordToVote(state, previous)
 }
 
 // hashBlocks adds the next blocks to the digest of the attempt, and settles it after the last one.
@@ -202,11 +224,11 @@ func (m *Migration) finish() recovery.Outcome {
 	if m.store.IsLoading() || m.store.IsArchiveRequested() {
 		return recovery.OutcomePending
 	}
-	outcome, voteCount := recovery.OutcomeFinished, m.store.GetCounts().Votes
+	voteCount := m.store.GetCounts().Votes
 	// A vote that was not settled here may have won, and its AN may be older than the horizon.
 	//safeguard:false unsettled-vote-resets-horizon
 	if !m.hasSettled && voteCount > 0 && m.members.ResetHorizon() {
-		outcome = recovery.OutcomeHorizonTooHigh
+		m.needsLowerHorizon = true
 	}
 	var ids []coin.ID
 	for block := m.store.FindNextBlock(0); block < wire.BlockLimit; block = m.store.FindNextBlock(block + 1) {
@@ -220,5 +242,8 @@ func (m *Migration) finish() recovery.Outcome {
 	m.isRunning, m.hasFinished = false, true
 	m.members.RequestHeartbeats()
 	m.logger.Info("migration: finished", "discarded_votes", voteCount, "has_settled", m.hasSettled)
-	return outcome
+	if m.needsLowerHorizon {
+		return recovery.OutcomeHorizonTooHigh
+	}
+	return recovery.OutcomeFinished
 }

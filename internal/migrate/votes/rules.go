@@ -43,17 +43,30 @@ func countSupport(record quorum.Record, reports []quorum.Report) support {
 	return counts
 }
 
-// isFinal reports whether the earlier rules make s.record final, given the reports that s counts.
+// isAdopted reports whether s has as many supporters as a decided record keeps after the most rollbacks.
+func (s *support) isAdopted(size quorum.Size) bool {
+	return s.supporterCount >= getMajority(size)-size.RollbackBound()
+}
+
+func (s *support) isRefuted(size quorum.Size) bool { return s.refuterCount >= getMajority(size) }
+
+// isUnproven reports whether s.record has one holder that may be correct, and too few voters to show that it is.
+// One faulty holder and a few voters look the same. No wallet has saved such a record.
+func (s *support) isUnproven(size quorum.Size) bool {
+	//safeguard:true migration-keeps-a-refuted-record !s.isRefuted(size)
+	return s.holderCount == 1 && s.supporterCount < getMajority(size) && s.isAdopted(size) && !s.isRefuted(size)
+}
+
+// isFinal reports whether s.record is final, given the reports that s counts.
 func (s *support) isFinal(size quorum.Size, reports []quorum.Report) bool {
 	majority := getMajority(size)
-	isAdopted, isRefuted := s.supporterCount >= majority-size.RollbackBound(), s.refuterCount >= majority
 	switch {
 	case s.holderCount >= minHolderCount:
 		// A record that is not adopted and not refuted has survived more rollbacks than the bound.
-		return isAdopted || !isRefuted
+		return s.isAdopted(size) || !s.isRefuted(size)
 	case s.holderCount > 0:
-		// One faulty holder and a few voters would otherwise imitate a certificate.
-		return isAdopted && !isRefuted
+		//safeguard:replace migration-needs-a-majority-for-one-holder majority => 1
+		return s.supporterCount >= majority
 	default:
 		return s.supporterCount >= majority && countVotesOfLeadingRound(s.record, reports) >= majority
 	}
@@ -107,6 +120,17 @@ func findFinalRecord(size quorum.Size, reports []quorum.Report) (newest support)
 		}
 	}
 	return newest
+}
+
+// convertRecordToVote returns state at previous, with a vote for its record. Without that vote
+// the server would refute the record, which a peer may have installed on its earlier report.
+func convertRecordToVote(state *replica.State, previous quorum.Record) replica.State {
+	report := quorum.Report{Record: previous, HasVote: true, Vote: state.Record.Tag, Fenced: state.Fenced}
+	voter := replica.State{Report: report}
+	if state.HasNumber {
+		voter.SetVoteNumber(state.Number)
+	}
+	return voter
 }
 
 // discardVote returns state in round 0, without a vote.

@@ -30,10 +30,10 @@ func TestFindFinalRecord(t *testing.T) {
 		"13 votes":               {groups{listVoters(13, 1), listHolders(12, spent)}, next},
 		"12 votes":               {groups{listVoters(12, 1), listFenced(13)}, spent},
 		"13 votes of two rounds": {groups{listVoters(12, 1), listVoters(1, 0), listFenced(12)}, spent},
-		"1 holder and 6 voters": {
-			groups{listHolders(1, next), listVoters(6, 0), listHolders(12, spent), listFenced(6)}, next,
+		"1 holder and 12 voters": {
+			groups{listHolders(1, next), listVoters(6, 0), listVoters(6, 1), listHolders(12, spent)}, next,
 		},
-		"1 holder and 5 voters": {groups{listHolders(1, next), listVoters(5, 0), listFenced(19)}, spent},
+		"1 holder and 11 voters": {groups{listHolders(1, next), listVoters(11, 0), listFenced(13)}, spent},
 		"1 holder that 13 refute": {
 			groups{listHolders(1, next), listVoters(11, 0), listHolders(13, spent)}, spent,
 		},

@@ -85,6 +85,14 @@ func (c *checker) observeMigratedRecord(id coin.ID, record quorum.Record) {
 	}
 }
 
+// isWithdrawal reports whether a change from before to after takes back the winner of the earlier rules,
+// which no wallet has saved and no server has served.
+func (c *checker) isWithdrawal(before, after quorum.Record) bool {
+	history := &c.coins[0]
+	_, isSaved := history.findSaved(before.Generation)
+	return !isSaved && before == history.earlierWinner && after.Generation+1 == before.Generation
+}
+
 // upgradeMoves omits the faults after which a migration waits for an operator.
 var upgradeMoves = []move{
 	{3, (*generator).drawHeal}, {3, (*generator).drawPayment}, {3, (*generator).drawDoubleSpend}, {2, (*generator).drawVote},
