@@ -156,10 +156,18 @@ func (e *Engine) GetSlowStreams() quorum.Set {
 
 // DeriveTree sets numbers to the ANs of version, and tree to its Merkle tree.
 func (e *Engine) DeriveTree(version coin.Version, numbers *[coin.MaxServers]coin.AuthenticityNumber, tree *coin.Tree) {
+	DeriveTree(&e.Config.Seed, e.Size, version, numbers, tree)
+}
+
+// DeriveTree is Engine.DeriveTree for seed, in a fleet of size servers.
+func DeriveTree(
+	seed *coin.Seed, size quorum.Size, version coin.Version,
+	numbers *[coin.MaxServers]coin.AuthenticityNumber, tree *coin.Tree,
+) {
 	var tokens [coin.MaxServers]coin.SpendToken
-	for server := range e.Size.All().Members() {
-		numbers[server] = e.Config.Seed.DeriveNumber(version, server)
+	for server := range size.All().Members() {
+		numbers[server] = seed.DeriveNumber(version, server)
 		tokens[server] = numbers[server].DeriveToken()
 	}
-	tree.Build(version, tokens[:e.Size])
+	tree.Build(version, tokens[:size])
 }

@@ -21,7 +21,7 @@ const maxFirstPollDelay = 8 * time.Second
 type Manager struct {
 	subscriber subscription.Subscriber
 	monitor    monitor
-	scheduler  scheduler
+	scheduler  Scheduler
 	verifier   verifier
 	operations []*repairOperation
 }
@@ -29,7 +29,7 @@ type Manager struct {
 // Init prepares m, which sends nothing before Start or Repair.
 func (m *Manager) Init(caller *rpc.Caller) {
 	m.verifier = verifier{rpc: caller}
-	m.scheduler = scheduler{rpc: caller, verifier: &m.verifier, requester: m}
+	m.scheduler = Scheduler{rpc: caller, holdings: (*walletHoldings)(m)}
 	m.monitor = monitor{verifier: &m.verifier}
 	m.subscriber.Init(caller, (*noticeHandler)(m))
 }
@@ -38,7 +38,7 @@ func (m *Manager) Init(caller *rpc.Caller) {
 func (m *Manager) updateRunning(firstPollDelay time.Duration) {
 	e, wasRunning := m.scheduler.rpc.Engine, m.verifier.isRunning
 	if m.verifier.isRunning = e.GetCloseError() == nil && (e.IsStarted || len(m.operations) > 0); !m.verifier.isRunning {
-		m.scheduler.shutDown()
+		m.scheduler.Stop()
 		m.subscriber.Stop()
 		return
 	}
@@ -66,14 +66,6 @@ func (m *Manager) handleProgress(target coin.ServerIndex, fixed []coin.Version) 
 		operation.handleProgress(target, fixed)
 	}
 }
-
-func (m *Manager) handleRunEnd(target coin.ServerIndex) {
-	for _, operation := range m.operations {
-		operation.runCounts[target]++
-	}
-}
-
-func (m *Manager) handleRelayTimeout(relay coin.ServerIndex) { m.subscriber.RenewAfterSilence(relay) }
 
 // Start marks the Engine as started, subscribes to grants, and repairs the unconfirmed coins.
 func (m *Manager) Start() {

@@ -34,14 +34,14 @@ func (h *noticeHandler) GetWaitTime(target coin.ServerIndex) time.Duration {
 }
 
 func (h *noticeHandler) ApplyRecoveries(reporter coin.ServerIndex, reply *wire.Reply) bool {
-	return h.scheduler.applyRecoveries(reporter, reply)
+	return (*Manager)(h).applyRecoveries(reporter, reply)
 }
 
 func (h *noticeHandler) StartRepairs(grant wire.Grant, from coin.ServerIndex) {
 	h.scheduler.handleGrant(grant, from)
 }
 
-func (h *noticeHandler) ProbeRelays() { h.scheduler.probeRelays() }
+func (h *noticeHandler) ProbeRelays() { h.scheduler.ProbeRelays() }
 
 func (h *noticeHandler) HandleStamp(server coin.ServerIndex, stamp replica.Stamp) {
 	h.monitor.auditIfDue(server, stamp)

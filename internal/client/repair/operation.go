@@ -165,7 +165,7 @@ func (r *repairOperation) scheduleCheck() {
 	}
 	r.roundTimer.Stop()
 	r.roundTimer = r.manager.scheduler.rpc.Engine.StartTimer(delay, func() {
-		if slices.ContainsFunc(r.manager.scheduler.targets, func(t *target) bool { return r.targets.Has(t.server) && t.state == stateRunning && t.failureCount == 0 }) {
+		if r.manager.scheduler.FindProgressingTargets()&r.targets != 0 {
 			r.scheduleCheck()
 		} else {
 			r.checkOpenCoins()

@@ -31,8 +31,9 @@ const (
 // losses: it repeats the tickets until it has the fix, and answers a repeated request with its last message.
 type part struct {
 	run *run
-	// coins is ascending.
+	// coins is ascending, and has the versions of details.
 	coins        []coin.Version
+	details      []Coin
 	relay        coin.ServerIndex
 	request, fix *rpc.Call
 	// binding is the target's when the request was made.
@@ -61,10 +62,10 @@ type part struct {
 func (p *part) start(grant uint32) {
 	caller, t := p.run.rpc, p.run.target
 	collect := wire.Collect{Grant: grant, Holders: caller.Engine.Size.All(), AsksAll: t.failureCount >= failuresBeforeAllIssuers, RoundTrip: caller.GetRoundTrip()}
-	for _, version := range p.coins {
-		//safeguard:false relay-refused-coin-asks-every-issuer version
-		collect.AsksAll = collect.AsksAll || t.scheduler.verifier.isChecked(version.Coin)
-		collect.Holders &^= caller.Engine.Ledger.GetUnconfirmedServers(version.Coin)
+	for _, detail := range p.details {
+		//safeguard:false relay-refused-coin-asks-every-issuer detail
+		collect.AsksAll = collect.AsksAll || detail.RefusalCount > 0
+		collect.Holders &^= detail.UnconfirmedServers
 	}
 	p.binding = caller.Engine.Config.Fleet.GetBinding(t.server)
 	request := &wire.Request{Op: wire.OpCollect, Target: t.server, Coins: p.coins, Collect: collect}
@@ -80,6 +81,16 @@ func (p *part) hasCoin(id coin.ID) bool {
 func (p *part) isDeferred(id coin.ID) bool {
 	_, isFound := slices.BinarySearch(p.deferredCoins, id)
 	return isFound
+}
+
+// listQueuedCoins returns the backlog's elements for the coins of p for which isSelected is true.
+func (p *part) listQueuedCoins(isSelected func(coin.ID) bool) (queued []queuedCoin) {
+	for index := range p.details {
+		if detail := &p.details[index]; isSelected(detail.Coin) {
+			queued = append(queued, queuedCoin{detail.Coin, p.run.target.scheduler.getPartKey(detail)})
+		}
+	}
+	return queued
 }
 
 func (p *part) sendRequest() {
@@ -112,7 +123,7 @@ func (p *part) handleTimeout() {
 	p.cancelReservation()
 	if p.timeoutCount++; p.timeoutCount > maxTimeoutCount {
 		p.run.target.timeoutDoublings = min(p.run.target.timeoutDoublings+1, maxTimeoutDoublings)
-		p.run.target.scheduler.requester.handleRelayTimeout(p.relay)
+		p.run.target.scheduler.holdings.HandleRelayTimeout(p.relay)
 		if p.run.target.timeoutDoublings >= timeoutsBeforeProbe {
 			p.run.startProbe(p.coins[0])
 		}
@@ -151,8 +162,8 @@ func (p *part) handleRelayReply(_ *rpc.Call, reply *wire.Reply) {
 
 func (p *part) openTickets(progress *wire.CollectReply) {
 	e, header := p.run.rpc.Engine, p.header
-	tickets := newTicketSet(e, p.run.target.server, p.coins)
-	p.run.derive(p, func() { tickets.openBoxes(progress) }, func() {
+	tickets := newTicketSet(p.run.target.scheduler, p.run.target.server, p.details)
+	p.run.workers.derive(p, func() { tickets.openBoxes(progress) }, func() {
 		if p.header == header {
 			if e.Config.Observer != nil {
 				e.Config.Observer.ObserveTickets(p.run.target.server, p.coins, progress.Epoch, tickets.tickets, p.request.SentAt)
@@ -167,7 +178,7 @@ func (p *part) presentTickets(tickets *ticketSet) {
 	t.proofWindow.setState(p, proofsNone)
 	if uncovered := tickets.findUncovered(); len(uncovered) == len(p.coins) {
 		p.ticketCount = 0
-		t.scheduler.verifier.checkRefusedCoins(slices.DeleteFunc(uncovered, p.isDeferred), rpc.Path{})
+		t.scheduler.holdings.CheckRefusedCoins(slices.DeleteFunc(uncovered, p.isDeferred))
 		p.run.endPart(p, false)
 		return
 	}
@@ -200,10 +211,14 @@ func (p *part) handleFixReply(k *rpc.Call, reply *wire.Reply) {
 		return
 	}
 	// A lost issuer fails many wallets' fixes at once. Their next runs are paced, which checks on every server are not.
-	isRetried := t.failureCount == 0 && p.hasTicketFailure(reply)
+	// A host checks its refused coins together, and its run goes on.
+	isRetried := t.scheduler.host == nil && t.failureCount == 0 && p.hasTicketFailure(reply)
+	if t.scheduler.host != nil {
+		t.failureCount = 0
+	}
 	refused := slices.DeleteFunc(t.scheduler.storeResults(t.server, p.coins, reply), p.isDeferred)
 	if !isRetried {
-		t.scheduler.verifier.checkRefusedCoins(refused, rpc.Path{})
+		t.scheduler.holdings.CheckRefusedCoins(refused)
 	}
 	p.run.endPart(p, isRetried)
 }

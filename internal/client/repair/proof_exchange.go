@@ -15,6 +15,7 @@ const maxProofSendCount = 6
 func (p *part) completeTickets(tickets *ticketSet, progress *wire.CollectReply) {
 	e, window, header := p.run.rpc.Engine, p.run.target.proofWindow, p.header
 	answered := progress.Answered & e.Size.All().Without(p.run.target.server)
+	holdings := p.run.target.scheduler.holdings
 	var issuers quorum.Set
 	var provableCoins []coin.ID
 	for index, version := range p.coins {
@@ -23,7 +24,8 @@ func (p *part) completeTickets(tickets *ticketSet, progress *wire.CollectReply) 
 			continue
 		}
 		// With fewer such issuers, the coin is spent or has votes, and only a check helps.
-		if unconfirmed := e.Ledger.GetUnconfirmedServers(version.Coin) & answered; unconfirmed.Len() >= missingCount {
+		unconfirmed := holdings.FindCoin(version.Coin).UnconfirmedServers & answered
+		if unconfirmed.Len() >= missingCount {
 			issuers, provableCoins = issuers|unconfirmed, append(provableCoins, version.Coin)
 		}
 	}
@@ -38,7 +40,7 @@ func (p *part) completeTickets(tickets *ticketSet, progress *wire.CollectReply) 
 	p.deferredCoins = nil
 	window.setState(p, proofsSending)
 	var requests [coin.MaxServers]*wire.Request
-	p.run.derive(p, func() { requests = tickets.buildProofRequests(issuers) }, func() {
+	p.run.workers.derive(p, func() { requests = tickets.buildProofRequests(issuers) }, func() {
 		if p.header == header {
 			p.sendProofs(tickets, progress, issuers, tickets.countMissing(), &requests)
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client/engine"
-	"example.com/lodestone/internal/protocol/coin"
 )
 
 // The proofs of one coin take about 1.3 kB, so those of initialProofWindow coins fit the queue of a slow link.
@@ -25,7 +24,7 @@ const (
 // proofWindow bounds the coins whose proofs a wallet sends at once, for all targets together. A run waits
 // for it without tickets. The run that frees it goes first, so the later ones need fewer proofs, or none.
 type proofWindow struct {
-	scheduler  *scheduler
+	scheduler  *Scheduler
 	size       int
 	coinCounts [proofStateCount]int
 	wakeTimer  *engine.Timer
@@ -74,10 +73,9 @@ func (w *proofWindow) resize(coinCount int, delay time.Duration) {
 	}
 }
 
-// expectsProofs reports whether fewer than a quorum of the serving issuers have confirmed coin id.
-func (r *run) expectsProofs(id coin.ID) bool {
-	e, issuers := r.rpc.Engine, r.rpc.Serving.Without(r.target.server)
-	return (issuers &^ e.Ledger.GetUnconfirmedServers(id)).Len() < e.Size.Quorum()
+// expectsProofs reports whether fewer than a quorum of the serving issuers have confirmed c.
+func (r *run) expectsProofs(c *Coin) bool {
+	return (r.rpc.Serving.Without(r.target.server) &^ c.UnconfirmedServers).Len() < r.rpc.Engine.Size.Quorum()
 }
 
 // cancelReservation follows a delay at the relay of p, which must not stop the runs for other targets.

@@ -4,9 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/rpc"
-	"example.com/lodestone/internal/fifo"
+	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
@@ -17,11 +16,12 @@ const (
 	datagramPartCoins, streamPartCoins = 8, 256
 	// relayCount is how many relays one run uses or tries, before and after its probe.
 	relayCount = 4
-	// The window grows with each part whose fix leaves within maxPartDelay, and shrinks otherwise, so that tickets do not expire on a slow link.
+	// The window counts parts. It grows with each whose fix leaves within maxPartDelay, and shrinks
+	// otherwise, so that tickets do not expire on a slow link.
 	minWindow, initialWindow, maxWindow = 2, wire.MaxSmallRepairCoins / datagramPartCoins, 256
 	maxPartDelay                        = time.Second
-	// maxDerivationCount is how many parts derive their secrets at once, which leaves the other cores to payments.
-	maxDerivationCount = 2
+	// walletWorkerCount parts of a wallet's run derive their secrets at once, which leaves the other cores to payments.
+	walletWorkerCount = 2
 )
 
 // run repairs all unconfirmed coins of one target, as a stream of parts. A part
@@ -48,30 +48,37 @@ type run struct {
 	grant uint32
 	// firstWait is what the first grant has announced.
 	firstWait time.Duration
-	// openCount of parts have not sent a fix.
-	window, openCount, startedCount int
-	// derivations holds the work of the parts that wait for one of the derivationCount running ones.
-	derivations     fifo.Queue[func()]
-	derivationCount int
+	// window holds the parts that have not sent a fix.
+	window       flow.Window
+	startedCount int
+	// maxRelayCount bounds relays.
+	maxRelayCount int
+	workers       *workerPool
 }
 
 // newRun returns a run through some of relays, starting at first or its successor. If they are too few, any serving server may do.
 func newRun(t *target, relays quorum.Set, first coin.ServerIndex) *run {
 	caller := t.scheduler.rpc
 	r := &run{
-		target: t, rpc: caller, isOutdated: true, window: initialWindow,
+		target: t, rpc: caller, isOutdated: true, maxRelayCount: relayCount,
+		window: flow.NewWindow(minWindow, initialWindow, maxWindow),
 		relays: make([]coin.ServerIndex, 0, relayCount), usableRelays: (relays | caller.Serving) & caller.Engine.Size.All().Without(t.server), preferredRelays: relays,
+	}
+	if host := t.scheduler.host; host != nil {
+		r.maxRelayCount, r.workers = coin.MaxServers, &host.workers
+	} else {
+		r.workers = &workerPool{limit: walletWorkerCount}
 	}
 	r.addRelays(first)
 	return r
 }
 
-// addRelays adds usable relays up to relayCount, starting at first or its successor.
+// addRelays adds usable relays up to maxRelayCount, starting at first or its successor.
 func (r *run) addRelays(first coin.ServerIndex) {
 	size := int(r.rpc.Engine.Size)
 	for _, candidates := range [...]quorum.Set{r.usableRelays & r.preferredRelays, r.usableRelays} {
 		for offset := range size {
-			if relay := coin.ServerIndex((int(first) + offset) % size); candidates.Has(relay) && len(r.relays) < relayCount && !slices.Contains(r.relays, relay) {
+			if relay := coin.ServerIndex((int(first) + offset) % size); candidates.Has(relay) && len(r.relays) < r.maxRelayCount && !slices.Contains(r.relays, relay) {
 				r.relays = append(r.relays, relay)
 			}
 		}
@@ -90,7 +97,7 @@ func (r *run) start(grant wire.Grant, from coin.ServerIndex) bool {
 }
 
 func (r *run) fillWindow() {
-	for hasStarted := true; hasStarted && r.openCount < r.window; {
+	for hasStarted := true; hasStarted && r.window.GetRoom() > 0; {
 		hasStarted = r.startPart(0)
 	}
 }
@@ -115,23 +122,40 @@ func (r *run) advance() {
 
 // refillBacklog lists the coins again once few parts remain, so that new coins do not wait for a lost result.
 func (r *run) refillBacklog() {
-	if !r.backlog.isEmpty() || r.openCount > 0 || len(r.parts) >= initialWindow || !r.isOutdated || r.hasFailed {
+	if !r.backlog.isEmpty() || r.window.GetInFlight() > 0 || len(r.parts) >= initialWindow || !r.isOutdated || r.hasFailed {
 		return
 	}
 	r.isOutdated = false
-	ids := slices.DeleteFunc(r.target.scheduler.selectCoins(r.target.server), func(id coin.ID) bool {
+	ids := slices.DeleteFunc(r.target.scheduler.holdings.SelectCoins(r.target.server), func(id coin.ID) bool {
 		isInPart := slices.ContainsFunc(r.parts, func(p *part) bool { return p.hasCoin(id) })
 		// The coin may have changed since its part began.
 		r.hasSkipped = r.hasSkipped || isInPart
 		return isInPart
 	})
+	r.addToBacklog(ids)
+	windowSize := initialWindow
+	r.isLarge = len(ids) > wire.MaxSmallRepairCoins
+	if r.target.scheduler.host != nil {
+		r.isLarge, windowSize = true, initialHostWindow
+	} else if r.isLarge {
+		windowSize = minWindow
+	}
+	r.window = flow.NewWindow(minWindow, windowSize, maxWindow)
+}
+
+func (r *run) addToBacklog(ids []coin.ID) {
+	var plainCoins, proofCoins []queuedCoin
 	for _, id := range ids {
-		r.backlog.addCoins(r.expectsProofs(id), id)
+		found := r.target.scheduler.holdings.FindCoin(id)
+		queued := queuedCoin{id, r.target.scheduler.getPartKey(&found)}
+		if r.expectsProofs(&found) {
+			proofCoins = append(proofCoins, queued)
+		} else {
+			plainCoins = append(plainCoins, queued)
+		}
 	}
-	r.isLarge, r.window = len(ids) > wire.MaxSmallRepairCoins, initialWindow
-	if r.isLarge {
-		r.window = minWindow
-	}
+	r.backlog.addCoins(false, plainCoins)
+	r.backlog.addCoins(true, proofCoins)
 }
 
 // startPart reports whether there were a relay and coins for another part.
@@ -146,19 +170,27 @@ func (r *run) startPart(grant uint32) bool {
 		if r.isLarge {
 			size, relay = streamPartCoins, r.relays[r.startedCount%len(r.relays)]
 		}
+		if r.target.scheduler.host != nil {
+			size = wire.MaxRequestCoins
+		}
 		ids, expectsProofs := r.backlog.takeCoins(size, r.target.proofWindow)
 		if len(ids) == 0 {
 			r.awaitsProofWindow = true
 			return false
 		}
-		coins := slices.DeleteFunc(r.rpc.Engine.Ledger.ListVersions(ids), func(version coin.Version) bool {
-			return !r.target.scheduler.needsRepair(version.Coin, r.target.server)
-		})
-		if len(coins) > 0 {
-			p := &part{
-				run: r, coins: coins, relay: relay, expectsProofs: expectsProofs, usesStream: r.isLarge, isOpen: true,
+		details := make([]Coin, 0, len(ids))
+		for _, id := range ids {
+			if found := r.target.scheduler.holdings.FindCoin(id); found.Targets.Has(r.target.server) {
+				details = append(details, found)
 			}
-			r.parts, r.openCount, r.startedCount = append(r.parts, p), r.openCount+1, r.startedCount+1
+		}
+		if len(details) > 0 {
+			p := &part{
+				run: r, coins: listVersions(details), details: details, relay: relay,
+				expectsProofs: expectsProofs, usesStream: r.isLarge, isOpen: true,
+			}
+			r.parts, r.startedCount = append(r.parts, p), r.startedCount+1
+			r.window.Acquire(1)
 			if expectsProofs {
 				r.target.proofWindow.setState(p, proofsReserved)
 			}
@@ -173,17 +205,17 @@ func (r *run) leaveWindow(p *part) {
 	if !p.isOpen {
 		return
 	}
-	if p.isOpen, r.openCount = false, r.openCount-1; r.rpc.Engine.Now()-p.request.SentAt < maxPartDelay+2*r.rpc.GetMinRoundTrip() {
-		r.window = min(r.window+1, maxWindow)
-	} else {
-		r.window = max(r.window-1, minWindow)
-	}
+	p.isOpen = false
+	now, host := r.rpc.Engine.Now(), r.target.scheduler.host
+	isLate := now-p.request.SentAt >= maxPartDelay+2*r.rpc.GetMinRoundTrip()
+	r.window.Release(1, isLate || host != nil && host.isPaymentDelayed(), p.request.SentAt, now)
 	r.advance()
 }
 
 func (r *run) removePart(p *part) {
-	if p.close(); p.isOpen {
-		r.openCount--
+	p.close()
+	if p.isOpen {
+		r.window.Cancel(1)
 	}
 	index := slices.Index(r.parts, p)
 	r.parts = slices.Delete(r.parts, index, index+1)
@@ -192,7 +224,7 @@ func (r *run) removePart(p *part) {
 // endPart removes p, and returns its deferredCoins to the backlog. If it hasFailed, the next run takes the others.
 func (r *run) endPart(p *part, hasFailed bool) {
 	r.removePart(p)
-	r.backlog.addCoins(true, p.deferredCoins...)
+	r.backlog.addCoins(true, p.listQueuedCoins(p.isDeferred))
 	r.hasFailed = r.hasFailed || hasFailed
 	r.advance()
 }
@@ -216,9 +248,7 @@ func (r *run) removeRelays(failed quorum.Set) {
 // returnCoins removes p, and puts its coins back into the backlog.
 func (r *run) returnCoins(p *part) {
 	r.removePart(p)
-	for _, version := range p.coins {
-		r.backlog.addCoins(p.expectsProofs, version.Coin)
-	}
+	r.backlog.addCoins(p.expectsProofs, p.listQueuedCoins(func(coin.ID) bool { return true }))
 }
 
 // handleGrant reports whether a part answers grant. A copy of the latest grant shows only that its answer may be lost.
@@ -246,28 +276,6 @@ func (r *run) probeRelays(reachable quorum.Set) {
 	}
 	if reachable != 0 {
 		r.keepRelays(reachable)
-	}
-}
-
-// derive calls work, and then done unless p has ended. The secrets of many coins are derived outside the lock, where they delay no payment.
-func (r *run) derive(p *part, work, done func()) {
-	switch {
-	case p.isClosed:
-	case len(p.coins) < engine.MinParallelCount:
-		work()
-		done()
-	case r.derivationCount == maxDerivationCount:
-		r.derivations.Push(func() { r.derive(p, work, done) })
-	default:
-		r.derivationCount++
-		r.rpc.Engine.RunUnlocked(work, func() {
-			for r.derivationCount--; r.derivationCount < maxDerivationCount && r.derivations.Len() > 0; {
-				r.derivations.Pop()()
-			}
-			if !p.isClosed {
-				done()
-			}
-		})
 	}
 }
 

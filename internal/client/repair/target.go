@@ -36,7 +36,7 @@ const (
 
 // target is the state machine of the repairs on one server.
 type target struct {
-	scheduler *scheduler
+	scheduler *Scheduler
 	// proofWindow is shared by all targets of scheduler.
 	proofWindow *proofWindow
 	server      coin.ServerIndex
@@ -86,7 +86,7 @@ func (t *target) handleGrant(grant wire.Grant, from coin.ServerIndex) {
 func (t *target) chooseRelays(grant wire.Grant, from coin.ServerIndex) (relays quorum.Set, first coin.ServerIndex) {
 	caller := t.scheduler.rpc
 	//safeguard:replace relay-wallet-leaves-one-that-fails >= failuresBeforeOtherRelay => > maxFailureCount
-	if max(t.failureCount, t.scheduler.verifier.findMaxRefusalCount()) >= failuresBeforeOtherRelay {
+	if max(t.failureCount, t.scheduler.holdings.FindMaxRefusalCount()) >= failuresBeforeOtherRelay {
 		return 0, caller.ChooseServers(caller.Engine.Size.All(), 1).First()
 	}
 	// Otherwise the target's successor would relay for all of its subscribers.
@@ -98,13 +98,17 @@ func (t *target) chooseRelays(grant wire.Grant, from coin.ServerIndex) (relays q
 
 // endRun leaves stateRunning.
 func (t *target) endRun(hasFailed bool) {
-	t.scheduler.requester.handleRunEnd(t.server)
+	t.scheduler.holdings.HandleRunEnd(t.server)
 	if t.run = nil; !hasFailed {
 		t.setState(stateIdle)
 		return
 	}
 	e := t.scheduler.rpc.Engine
 	t.backoffTimer = e.StartTimer(computeBackoff(e, t.failureCount, maxTargetBackoff), func() {
+		if t.scheduler.host != nil {
+			t.startHostRun()
+			return
+		}
 		t.awaitedAt = e.Now()
 		t.setState(stateAwaitingGrant)
 	})

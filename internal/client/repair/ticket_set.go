@@ -2,6 +2,7 @@ package repair
 
 import (
 	"slices"
+	"sync"
 
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/client/engine"
@@ -12,22 +13,32 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// ticketSet holds the tickets over the coins of one part, and the proofs for their target. Only newTicketSet needs the Engine's lock.
+// ticketSet holds the tickets over the coins of one part, and the proofs for their target. It needs no lock.
 type ticketSet struct {
-	engine *engine.Engine
-	coins  []coin.Version
-	proofs []wire.Proof
+	scheduler *Scheduler
+	size      quorum.Size
+	// coins has the versions of details.
+	coins   []coin.Version
+	details []Coin
+	proofs  []wire.Proof
 	// tickets has at most one element for each issuer. An Observer may retain it.
 	tickets []wire.Ticket
 	shares  channel.Shares
 }
 
-func newTicketSet(e *engine.Engine, target coin.ServerIndex, coins []coin.Version) *ticketSet {
-	t := &ticketSet{engine: e, coins: coins, proofs: make([]wire.Proof, len(coins)), shares: channel.Shares{Target: target}}
-	for index, version := range coins {
-		t.proofs[index].Memo = e.Ledger.GetMemo(version.Coin)
+func newTicketSet(scheduler *Scheduler, target coin.ServerIndex, details []Coin) *ticketSet {
+	return &ticketSet{
+		scheduler: scheduler, size: scheduler.rpc.Engine.Size, coins: listVersions(details), details: details,
+		shares: channel.Shares{Target: target},
 	}
-	return t
+}
+
+func listVersions(details []Coin) []coin.Version {
+	versions := make([]coin.Version, len(details))
+	for index := range details {
+		versions[index] = details[index].Version
+	}
+	return versions
 }
 
 // coinSecrets is what opens the boxes over one coin.
@@ -36,31 +47,64 @@ type coinSecrets struct {
 	record  quorum.Record
 }
 
+// boxScratch is the memory of one call of openBoxes: about 500 bytes for each coin.
+type boxScratch struct {
+	secrets []coinSecrets
+	claims  ticket.Claims
+	numbers ticket.Numbers
+}
+
+var boxScratchPool = sync.Pool{New: func() any { return new(boxScratch) }}
+
+// deriveTrees calls visit with the ANs and the Merkle tree of each coin.
+func (t *ticketSet) deriveTrees(
+	visit func(index int, numbers *[coin.MaxServers]coin.AuthenticityNumber, tree *coin.Tree),
+) {
+	var numbers [coin.MaxServers]coin.AuthenticityNumber
+	var tree coin.Tree
+	var seed coin.Seed
+	for index := range t.details {
+		if index == 0 || t.details[index].Account != t.details[index-1].Account {
+			seed = t.scheduler.holdings.GetSeed(t.details[index].Account)
+		}
+		engine.DeriveTree(&seed, t.size, t.coins[index], &numbers, &tree)
+		visit(index, &numbers, &tree)
+	}
+}
+
 // openBoxes derives the proofs, and adds the tickets of reply.
 func (t *ticketSet) openBoxes(reply *wire.CollectReply) {
-	target, secrets := t.shares.Target, make([]coinSecrets, 0, 4)
-	for index, version := range t.coins {
-		var tree coin.Tree
-		secrets = append(secrets, coinSecrets{})
-		proof, secret := &t.proofs[index], &secrets[index]
-		t.engine.DeriveTree(version, &secret.numbers, &tree)
-		proof.Number, proof.Path = secret.numbers[target], new(tree.Path(target))
-		secret.record = quorum.Record{Generation: version.Generation, Tag: coin.BuildTag(tree.Root(), proof.Memo)}
-	}
+	scratch, _ := boxScratchPool.Get().(*boxScratch)
+	defer boxScratchPool.Put(scratch)
+	scratch.secrets = slices.Grow(scratch.secrets[:0], len(t.coins))
+	target, secrets, paths := t.shares.Target, scratch.secrets[:len(t.coins)], make([]coin.Path, len(t.coins))
+	t.proofs = make([]wire.Proof, len(t.coins))
+	t.deriveTrees(func(index int, numbers *[coin.MaxServers]coin.AuthenticityNumber, tree *coin.Tree) {
+		detail := &t.details[index]
+		paths[index] = tree.Path(target)
+		t.proofs[index] = wire.Proof{Number: numbers[target], Path: &paths[index], Memo: detail.Memo}
+		secrets[index].numbers = *numbers
+		secrets[index].record = quorum.Record{Generation: detail.Generation, Tag: coin.BuildTag(tree.Root(), detail.Memo)}
+	})
 	t.tickets = make([]wire.Ticket, 0, len(reply.Tickets))
-	claims, numbers, unused := make(ticket.Claims, 0, 256), make(ticket.Numbers, 0, 128), t.engine.Size.All().Without(target)
+	unused := t.size.All().Without(target)
 	context := ticket.BoxContext{Target: target, Epoch: reply.Epoch}
 	for index, boxed := range reply.Tickets {
-		claims, numbers = claims[:0], numbers[:0]
-		for coinIndex := range wire.ListCovered(len(t.coins), boxed.Omitted) {
-			claims, numbers = claims.Add(t.coins[coinIndex].Coin, secrets[coinIndex].record), numbers.Add(secrets[coinIndex].numbers[boxed.Issuer])
-		}
 		if index == 0 || !slices.Equal(boxed.Omitted, reply.Tickets[index-1].Omitted) {
-			context.Claims = claims.Sum()
+			scratch.claims = scratch.claims[:0]
+			for coinIndex := range wire.ListCovered(len(t.coins), boxed.Omitted) {
+				scratch.claims = scratch.claims.Add(t.coins[coinIndex].Coin, secrets[coinIndex].record)
+			}
+			context.Claims = scratch.claims.Sum()
+		}
+		scratch.numbers = scratch.numbers[:0]
+		for coinIndex := range wire.ListCovered(len(t.coins), boxed.Omitted) {
+			scratch.numbers = scratch.numbers.Add(secrets[coinIndex].numbers[boxed.Issuer])
 		}
 		context.Issuer, context.Process, context.Expiry = boxed.Issuer, boxed.Process, boxed.Expiry
-		mac, share, isValid := context.OpenBox(numbers, boxed.Box)
-		if !isValid || !unused.Has(boxed.Issuer) || len(claims) == 0 || len(boxed.Omitted) > 0 && int(slices.Max(boxed.Omitted)) >= len(t.coins) {
+		mac, share, isValid := context.OpenBox(scratch.numbers, boxed.Box)
+		if !isValid || !unused.Has(boxed.Issuer) || len(scratch.claims) == 0 ||
+			len(boxed.Omitted) > 0 && int(slices.Max(boxed.Omitted)) >= len(t.coins) {
 			continue
 		}
 		t.tickets = append(t.tickets, wire.Ticket{Issuer: boxed.Issuer, Expiry: boxed.Expiry, MAC: mac, Omitted: boxed.Omitted})
@@ -73,14 +117,12 @@ func (t *ticketSet) buildProofRequests(issuers quorum.Set) (requests [coin.MaxSe
 	for issuer := range issuers.Members() {
 		requests[issuer] = &wire.Request{Op: wire.OpTicket, Target: t.shares.Target, Coins: t.coins}
 	}
-	for _, version := range t.coins {
-		var numbers [coin.MaxServers]coin.AuthenticityNumber
-		var tree coin.Tree
-		t.engine.DeriveTree(version, &numbers, &tree)
+	t.deriveTrees(func(_ int, numbers *[coin.MaxServers]coin.AuthenticityNumber, tree *coin.Tree) {
 		for issuer := range issuers.Members() {
-			requests[issuer].Proofs = append(requests[issuer].Proofs, wire.Proof{Number: numbers[issuer], Path: new(tree.Path(issuer))})
+			proof := wire.Proof{Number: numbers[issuer], Path: new(tree.Path(issuer))}
+			requests[issuer].Proofs = append(requests[issuer].Proofs, proof)
 		}
-	}
+	})
 	return requests
 }
 
@@ -106,7 +148,7 @@ func (t *ticketSet) countTickets(index int) (ticketCount int) {
 // findUncovered returns the coins that fewer than a quorum of tickets cover.
 func (t *ticketSet) findUncovered() (uncovered []coin.ID) {
 	for index, version := range t.coins {
-		if t.countTickets(index) < t.engine.Size.Quorum() {
+		if t.countTickets(index) < t.size.Quorum() {
 			uncovered = append(uncovered, version.Coin)
 		}
 	}
@@ -116,13 +158,17 @@ func (t *ticketSet) findUncovered() (uncovered []coin.ID) {
 // countMissing returns the most tickets that any coin lacks for a quorum.
 func (t *ticketSet) countMissing() (missingCount int) {
 	for index := range t.coins {
-		missingCount = max(missingCount, t.engine.Size.Quorum()-t.countTickets(index))
+		missingCount = max(missingCount, t.size.Quorum()-t.countTickets(index))
 	}
 	return missingCount
 }
 
 // findShares returns the shares that a quorum gave for the same coin, or nil. Each share is for its ticket's first coin.
 func (t *ticketSet) findShares() *channel.Shares {
+	// The tenant who owns that coin can get the same shares, and would read the ANs of the other accounts.
+	if t.scheduler.host != nil {
+		return nil
+	}
 	var earlier quorum.Set
 	for index, version := range t.coins {
 		t.shares.Version, t.shares.Issuers = version, 0
@@ -131,7 +177,7 @@ func (t *ticketSet) findShares() *channel.Shares {
 				t.shares.Issuers = t.shares.Issuers.With(held.Issuer)
 			}
 		}
-		if earlier |= t.shares.Issuers; t.shares.Issuers.Len() >= t.engine.Size.Quorum() {
+		if earlier |= t.shares.Issuers; t.shares.Issuers.Len() >= t.size.Quorum() {
 			return &t.shares
 		}
 	}
@@ -141,7 +187,7 @@ func (t *ticketSet) findShares() *channel.Shares {
 // buildFix aggregates the MACs if the target needs every ticket anyway. With spare tickets, one wrong MAC must not void the others.
 func (t *ticketSet) buildFix() *wire.Request {
 	fix := &wire.Request{Op: wire.OpFix, Coins: t.coins, Proofs: t.proofs, Tickets: t.tickets}
-	if len(t.tickets) == t.engine.Size.Quorum() {
+	if len(t.tickets) == t.size.Quorum() {
 		fix.AggregateTickets()
 	}
 	return fix

@@ -32,13 +32,6 @@ func (v *verifier) isExcluded(id coin.ID) bool {
 
 func (v *verifier) isChecked(id coin.ID) bool { return v.refusalCounts[id] > 0 }
 
-func (v *verifier) findMaxRefusalCount() (maxCount uint8) {
-	for _, count := range v.refusalCounts {
-		maxCount = max(maxCount, count)
-	}
-	return maxCount
-}
-
 func (v *verifier) forgetRefusals(id coin.ID) { lazymap.Delete(&v.refusalCounts, id) }
 
 // excludeCoin keeps id out of repairs until includeCoins.

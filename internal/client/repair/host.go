@@ -1,0 +1,78 @@
+package repair
+
+import (
+	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// initialHostWindow is the number of parts with which a host's run starts.
+	initialHostWindow = 8
+	// MaxSharedRefusalCount is the highest Coin.RefusalCount at which a coin shares a part with other accounts.
+	// A coin with a wrong tag voids the tickets of its whole part.
+	MaxSharedRefusalCount = 2
+)
+
+// HostOptions configures the Scheduler of a host.
+type HostOptions struct {
+	// WorkerCount is how many parts derive their proofs at once.
+	WorkerCount int
+	// IsPaymentDelayed reports whether the host's payments are slower than without repairs, which shrinks the window.
+	IsPaymentDelayed func() bool
+}
+
+// hostState is what the runs of a host share.
+type hostState struct {
+	workers          workerPool
+	isPaymentDelayed func() bool
+}
+
+// NewHostScheduler returns the Scheduler for the coins of many accounts. It awaits no notice, uses every relay over
+// TCP, and seals nothing under key shares. The ledger of caller must hold no coin, so that it has no key coin.
+func NewHostScheduler(caller *rpc.Caller, holdings Holdings, options HostOptions) *Scheduler {
+	host := &hostState{workerPool{limit: options.WorkerCount}, options.IsPaymentDelayed}
+	return &Scheduler{rpc: caller, holdings: holdings, host: host}
+}
+
+// AddCoins starts the repair of ids on server in a host. Unlike a wallet's, its run lists the Holdings only once.
+func (r *Scheduler) AddCoins(server coin.ServerIndex, ids []coin.ID) {
+	switch t := r.findOrAddTarget(server); {
+	case t.state == stateIdle:
+		t.startHostRun()
+	// A failed run must end, so that the next one takes the coins of its failed parts.
+	case t.state == stateRunning && !t.run.hasFailed:
+		t.run.addToBacklog(ids)
+		t.run.advance()
+	}
+}
+
+// RetryTargets ends the backoff of servers, which may have become reachable.
+func (r *Scheduler) RetryTargets(servers quorum.Set) {
+	for server := range (servers & r.findTargets(stateBackingOff)).Members() {
+		t := r.findOrAddTarget(server)
+		t.backoffTimer.Stop()
+		t.failureCount = 0
+		t.startHostRun()
+	}
+}
+
+func (t *target) startHostRun() {
+	caller := t.scheduler.rpc
+	t.state = stateAwaitingGrant
+	t.handleGrant(wire.Grant{Target: t.server}, caller.ChooseServers(caller.Engine.Size.All(), 1).First())
+	t.scheduler.holdings.HandleTransition()
+}
+
+// getPartKey returns a value that is equal for the coins that may share a part.
+func (r *Scheduler) getPartKey(c *Coin) uint32 {
+	switch {
+	case r.host == nil || c.RefusalCount == 0:
+		return 0
+	case c.RefusalCount <= MaxSharedRefusalCount:
+		return 1
+	default:
+		return 2 + c.Account
+	}
+}
