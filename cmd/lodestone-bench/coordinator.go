@@ -45,12 +45,14 @@ func (f *planFlags) register(command *cobra.Command) {
 	flags.BoolVar(&f.plan.DisablePollSpread, "disable-poll-spread", false, "let a wallet poll as soon as it wakes")
 	flags.BoolVar(&f.plan.IsRestoreWarm, "warm-restore", false, "leave a restored data directory in the page cache")
 	flags.BoolVar(&f.plan.SkipAudit, "skip-audit", false, "omit the final audit; the verdict is then at best INCOMPLETE")
+	flags.BoolVar(&f.plan.SkipIdle, "skip-idle", false, "omit the measurement of the hosts' idle packets")
 	flags.IntVar(&f.plan.RepeatCount, "repeat", 1, "run prelude, load and checks this many times on the same fleet, with one numbered report each")
 	flags.IntVar(&f.plan.PreludeWindow, "prelude-window", 0,
 		"prelude payments of hosts, or groups of 16 coins, in progress (default 1024, plus 40 per ms of rtt_ms)")
 	flags.DurationVar(&f.plan.HealTimeout, "heal-timeout", time.Minute, "how long the final checks wait without progress")
 	flags.IntSliceVar(&f.plan.ProfiledServers, "profile-servers", nil, "servers that write a CPU profile")
 	flags.IntSliceVar(&f.plan.ProfiledShards, "profile-shards", nil, "wallet shards that write a CPU profile")
+	flags.IntSliceVar(&f.plan.ProfiledHosts, "profile-hosts", nil, "hosts that write a CPU profile")
 	flags.DurationVar(&f.plan.ProfileDuration, "profile-duration", 10*time.Second, "length of the CPU profiles, which start at the first fault")
 	requireFlags(command, "workload", "report")
 }

@@ -21,6 +21,7 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	root := newRootCommand()
 	if os.Args[0] == hosts.ProgramName {
+		hosts.ServeProfileSignals()
 		root = cli.NewRootCommand(walletcmd.NewCommand())
 	}
 	os.Exit(int(cli.Execute(ctx, root, os.Args[1:])))

@@ -88,7 +88,8 @@ func (r *localRun) seedAndRun(command *cobra.Command) (err error) {
 	isOutputSeparate := r.outputDirectory != ""
 	r.outputDirectory = cmp.Or(r.outputDirectory, r.directory)
 	defer func() {
-		if isOutputSeparate || err == nil && len(r.plan.ProfiledServers)+len(r.plan.ProfiledShards) == 0 {
+		profileCount := len(r.plan.ProfiledServers) + len(r.plan.ProfiledShards) + len(r.plan.ProfiledHosts)
+		if isOutputSeparate || err == nil && profileCount == 0 {
 			err = errors.Join(err, os.RemoveAll(r.directory))
 		} else {
 			logger.Printf("logs and profiles are in %s", r.directory)

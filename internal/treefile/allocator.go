@@ -8,8 +8,14 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// maxConcurrentBranchReads hides the latency of a disk whose pages are not cached.
-const maxConcurrentBranchReads = 16
+const (
+	// maxConcurrentBranchReads hides the latency of a disk whose pages are not cached.
+	maxConcurrentBranchReads = 16
+	// A disk writes a run of preferredRunLength pages about as fast as one page. A checkpoint
+	// enlarges the file for such runs until one page in maxUnusedShare is unused.
+	preferredRunLength = 16
+	maxUnusedShare     = 4
+)
 
 // allocator knows the pages that a commit may overwrite. It is derived from
 // the verified branches and never stored, so no damage can make it name a live page.
@@ -21,6 +27,11 @@ type allocator struct {
 	searchStarts map[uint32]uint
 	// retired is in commit order.
 	retired []retiredPages
+	// Single pages come from unused runs of at least minRunLength. The current one is from runStart up to runEnd.
+	minRunLength     uint32
+	runStart, runEnd uint
+	// maxPageCount is the size up to which a run is appended to the file, instead of lowering minRunLength.
+	maxPageCount uint
 }
 
 // retiredPages are nodes of lastSnapshot that the next commit replaced.
@@ -46,7 +57,9 @@ func (f *File) findUsedPages(commit *snapshot) *allocator {
 	a := newAllocator(metaPageCount)
 	a.live = linked
 	a.used.InPlaceUnion(linked)
-	markPages(&a.used, commit.pageMap.getOverflow(), true)
+	for _, stored := range []reference{commit.pageMap.getOverflow(), commit.log.getRing(), commit.log.getRemainder()} {
+		markPages(&a.used, stored, true)
+	}
 	return a
 }
 
@@ -94,24 +107,51 @@ func markPages(pages *bitset.BitSet, stored reference, value bool) {
 	}
 }
 
-// allocatePages takes the first unused run of pageCount pages.
+// startCommit sets the length of the runs that the pages of the next commit prefer.
+func (a *allocator) startCommit(prefersRuns bool) {
+	a.minRunLength, a.runStart, a.runEnd = 1, 0, 0
+	if prefersRuns {
+		a.minRunLength, a.maxPageCount = preferredRunLength, a.used.Count()*maxUnusedShare/(maxUnusedShare-1)
+	}
+}
+
+// allocatePages takes pageCount adjacent unused pages.
 func (a *allocator) allocatePages(pageCount uint32) uint64 {
-	start := a.searchStarts[pageCount]
-	for {
+	if pageCount > 1 {
+		a.runStart, a.runEnd = a.findRun(pageCount)
+	}
+	for a.runStart == a.runEnd {
+		a.runStart, a.runEnd = a.findRun(a.minRunLength)
+		if a.minRunLength > 1 && a.runEnd > max(a.used.Len(), a.maxPageCount) {
+			a.minRunLength, a.runEnd = a.minRunLength/2, a.runStart
+		}
+	}
+	start := a.runStart
+	markPages(&a.used, reference{page: uint64(start), pageCount: pageCount}, true)
+	a.runStart += uint(pageCount)
+	if pageCount > 1 {
+		a.runEnd = a.runStart
+	}
+	return uint64(start)
+}
+
+// findRun returns the first unused run of at least pageCount pages. One that ends the file has exactly that many.
+func (a *allocator) findRun(pageCount uint32) (start, end uint) {
+	for start = a.searchStarts[pageCount]; ; start = end {
 		if unused, exists := a.used.NextClear(start); exists {
 			start = unused
 		} else {
 			start = max(start, a.used.Len())
 		}
-		end, exists := a.used.NextSet(start)
-		if !exists || end-start >= uint(pageCount) {
-			break
+		end = start + uint(pageCount)
+		if nextUsed, exists := a.used.NextSet(start); exists {
+			end = nextUsed
 		}
-		start = end
+		if end-start >= uint(pageCount) {
+			a.searchStarts[pageCount] = start
+			return start, end
+		}
 	}
-	a.searchStarts[pageCount] = start
-	markPages(&a.used, reference{page: uint64(start), pageCount: pageCount}, true)
-	return uint64(start)
 }
 
 func (a *allocator) retirePages(lastSnapshot *snapshot, nodes []reference) {

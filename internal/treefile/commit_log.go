@@ -64,8 +64,9 @@ func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transactio
 		return nil
 	}
 	f.log = log
-	lastCount, lostTags, err := log.readAfter(f.current.CommitCount)
-	if err != nil && lastCount <= f.current.CommitCount {
+	_, head := f.getState()
+	lastCount, lostTags, err := log.readAfter(head.commitCount)
+	if err != nil && lastCount <= head.commitCount {
 		log.isUnread = true
 		log.reportFailure(err)
 		return nil
@@ -77,8 +78,8 @@ func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transactio
 	if err != nil {
 		return err
 	}
-	if lastCount <= f.current.CommitCount {
-		log.readCompleteness(f.current.CommitCount)
+	if lastCount <= head.commitCount {
+		log.readCompleteness(head.commitCount)
 		return nil
 	}
 	return f.Update(func(rows *Transaction) error {

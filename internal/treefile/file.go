@@ -1,6 +1,7 @@
 package treefile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,8 +15,11 @@ import (
 	"example.com/lodestone/internal/vfs"
 )
 
-// maxCachedNodes bounds the decoded pages of one file, each of which takes at most 20 KiB.
-const maxCachedNodes = 512
+// These bound the decoded pages of one file, each of which takes at most 20 KiB.
+const (
+	maxCachedNodes        = 512
+	maxCachedNodesWithLog = 4096
+)
 
 var (
 	// ErrDamaged means that a page is missing, altered or of another commit. A read that fails is not damage, since a later one may succeed.
@@ -40,22 +44,42 @@ type File struct {
 
 	// writerMutex admits one Update, and guards the fields of this group.
 	writerMutex sync.Mutex
-	allocator   *allocator
 	commitErr   error
+	// hasCommitted means that an Update has changed the file since it was opened.
+	hasCommitted bool
+	// minLogSlotCount is 0 before UseWriteAheadLog.
+	minLogSlotCount          uint32
+	recordBuffer, slotBuffer []byte
+	// checkpointResult gets the error of the background checkpoint. It is nil once that is collected.
+	checkpointResult chan error
 	// log is nil before OpenCommitLog. Its file, path and fileID do not change, and need no mutex.
 	log *commitLog
 	// logOpenErr is why OpenCommitLog could not open an existing log.
 	logOpenErr error
 
-	// mutex guards current and isClosed.
+	// These fields belong to the background checkpoint while one runs, and otherwise to the writer.
+	allocator *allocator
+	// pendingWrite is the content of the pages from pendingPage on.
+	pendingWrite []byte
+	pendingPage  uint64
+	// writeErr is the first failure of a write that followed a durable commit.
+	writeErr atomic.Pointer[error]
+
+	// syncMutex admits one sync, and guards syncErr.
+	syncMutex sync.Mutex
+	syncErr   error
+
+	// mutex guards current, head and isClosed.
 	mutex    sync.Mutex
 	current  *snapshot
+	head     logHead
 	isClosed bool
 }
 
-// snapshot is a commit, and the number of running transactions that started from it.
+// snapshot is a commit of the tree, and the number of running transactions that started from it.
 type snapshot struct {
 	meta
+	log     logExtent
 	pageMap pageMap
 	// root is kept in memory, because the next commit erases its page.
 	root        *node
@@ -87,10 +111,11 @@ func Create(fileSystem vfs.FS, path string, partitionSize int, fill func(*File) 
 // buildTree commits an empty tree whose nodes start at firstPage, and then calls fill.
 func (f *File) buildTree(firstPage uint64, partitionSize int, fill func(*File) error) error {
 	f.allocator = newAllocator(firstPage)
-	first := &Transaction{file: f, meta: meta{Magic: formatMagic, Version: formatVersion, PageSize: PageSize, PartitionSize: uint32(partitionSize)}}
+	first := &Transaction{file: f, base: f.current}
+	first.meta = meta{Magic: formatMagic, Version: formatVersion, PageSize: PageSize, PartitionSize: uint32(partitionSize)}
 	first.meta.FileID = rand.Uint64()
 	first.setRoot(nil)
-	if err := f.commit(first); err != nil {
+	if err := f.commitToTree(first); err != nil {
 		return err
 	}
 	return fill(f)
@@ -128,7 +153,7 @@ func (f *File) loadLastCommit() error {
 	if err != nil {
 		return err
 	}
-	if f.current.meta, err = selectMeta(pages); err != nil {
+	if f.current.meta, f.current.log, err = selectMeta(pages); err != nil {
 		return fmt.Errorf("%s: %w", f.path, err)
 	}
 	f.current.pageMap = selectPageMap(pages, &f.current.meta)
@@ -141,7 +166,14 @@ func (f *File) loadLastCommit() error {
 	if f.current.root, err = f.readNode(f.current.getRoot()); err != nil {
 		return err
 	}
-	return f.repairMetaPages(pages)
+	repairs, err := f.replayLog()
+	if err == nil {
+		err = f.repairMetaPages(pages)
+	}
+	for index := 0; index < len(repairs) && err == nil; index++ {
+		err = f.writeAndSync(repairs[index].data, repairs[index].offset)
+	}
+	return err
 }
 
 func describeDamage(path, format string, arguments ...any) error {
@@ -198,7 +230,7 @@ func (f *File) Close() error {
 	f.isClosed = true
 	f.mutex.Unlock()
 	f.transactions.Wait()
-	err := f.file.Close()
+	err := errors.Join(f.finishCheckpoints(), f.file.Close())
 	if f.log != nil {
 		f.log.reportFailure(f.log.file.Close())
 	}
@@ -208,17 +240,18 @@ func (f *File) Close() error {
 // View runs read on the last durable commit. It neither waits for a writer nor delays one.
 // It returns [ErrDamaged] if read met a damaged page, the error of a failed file read, or else that of read.
 func (f *File) View(read func(*Transaction) error) error {
-	base, err := f.acquireSnapshot()
+	t, err := f.beginTransaction()
 	if err != nil {
 		return err
 	}
 	defer f.transactions.Done()
-	defer base.readerCount.Add(-1)
-	t := &Transaction{file: f, base: base, meta: base.meta, root: entry{storedChild: base.getRoot()}}
-	return t.RunAtomically(func() error { return read(t) })
+	defer t.base.readerCount.Add(-1)
+	err = read(t)
+	return cmp.Or(t.damageErr, err)
 }
 
-func (f *File) acquireSnapshot() (*snapshot, error) {
+func (f *File) beginTransaction() (*Transaction, error) {
+	t := &Transaction{file: f}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isClosed {
@@ -226,7 +259,16 @@ func (f *File) acquireSnapshot() (*snapshot, error) {
 	}
 	f.transactions.Add(1)
 	f.current.readerCount.Add(1)
-	return f.current, nil
+	t.base, t.meta, t.root.storedChild = f.current, f.current.meta, f.current.getRoot()
+	t.layers, t.committedLayers = f.head.layers, f.head.layers
+	t.meta.CommitCount, t.meta.Sequence = f.head.commitCount, f.head.sequence
+	return t, nil
+}
+
+func (f *File) getState() (*snapshot, logHead) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.current, f.head
 }
 
 // Update is View that durably and atomically commits the changes of write, unless there is an error.
@@ -234,26 +276,28 @@ func (f *File) acquireSnapshot() (*snapshot, error) {
 func (f *File) Update(write func(*Transaction) error) error {
 	f.writerMutex.Lock()
 	defer f.writerMutex.Unlock()
+	if err := f.writeErr.Load(); err != nil && f.commitErr == nil {
+		f.commitErr = *err
+	}
 	if f.commitErr != nil {
 		return f.commitErr
 	}
 	return f.View(func(t *Transaction) error {
-		if f.allocator == nil {
-			f.allocator = f.findUsedPages(t.base)
-		}
-		if err := t.RunAtomically(func() error { return write(t) }); err != nil || len(t.replaced) == 0 && t.meta == t.base.meta {
+		t.isLogged = f.computeLogSlotCount(t.base) > 0
+		original := t.meta
+		err := t.RunAtomically(func() error { return write(t) })
+		if err != nil || len(t.replaced)+len(t.changes) == 0 && t.meta == original {
 			return err
 		}
-		if f.commitErr = f.commit(t); f.commitErr != nil {
-			return f.commitErr
+		if t.isLogged {
+			f.commitErr = f.commitToLog(t)
+		} else {
+			f.commitErr = f.commitToTree(t)
 		}
-		if f.log != nil {
-			f.log.recordCommit(t.meta.CommitCount+1, t.tags)
+		f.hasCommitted = true
+		if f.commitErr == nil && f.log != nil {
+			f.log.recordCommit(t.meta.CommitCount, t.tags)
 		}
-		// The commit is durable, and its caller must not take it for undone, so a failed erasure fails only the later ones.
-		if len(t.replaced) > 0 {
-			f.commitErr = f.eraseRoot(t.base)
-		}
-		return nil
+		return f.commitErr
 	})
 }

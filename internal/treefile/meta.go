@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	formatMagic   = 0x4C6F6465
 	// formatVersion covers the layout of the pages and the meaning of the rows.
 	formatVersion = 2
+	// firstVersionWithLog is the lowest version whose meta pages have a logExtent.
+	firstVersionWithLog = 2
 )
 
 // meta describes one commit. Its fields are in stored order, and their checksum follows them.
@@ -27,40 +30,70 @@ type meta struct {
 
 var (
 	metaChecksumOffset = pageHeaderSize + binary.Size(meta{})
-	pageMapOffset      = metaChecksumOffset + 4
+	logExtentOffset    = metaChecksumOffset + 4
 )
 
 func (m *meta) getRoot() reference { return reference{m.RootPage, 1, m.RootChecksum} }
 
+func (m *meta) hasLogExtent() bool { return m.Version >= firstVersionWithLog }
+
+func (m *meta) getPageMapOffset() int {
+	if m.hasLogExtent() {
+		return logExtentOffset + binary.Size(logExtent{}) + 4
+	}
+	return logExtentOffset
+}
+
+// appendBoundChecksum appends to fields the checksum of m followed by fields.
+func (m *meta) appendBoundChecksum(fields []byte) []byte {
+	encoded, _ := binary.Append(nil, byteOrder, m) // A meta has a fixed size.
+	return byteOrder.AppendUint32(fields, crc32.Update(computeChecksum(encoded), checksumTable, fields))
+}
+
+// encodeLogExtent returns log and its checksum, or nil if the version of m has none.
+func (m *meta) encodeLogExtent(log *logExtent) []byte {
+	if !m.hasLogExtent() {
+		return nil
+	}
+	fields, _ := binary.Append(nil, byteOrder, log) // A logExtent has a fixed size.
+	return m.appendBoundChecksum(fields)
+}
+
 // encodePages returns all meta pages.
 func (s *snapshot) encodePages() []byte {
-	pages, encodedMap := make([]byte, metaPageCount*PageSize), s.pageMap.encode(&s.meta)
+	pages := make([]byte, metaPageCount*PageSize)
+	extensions := append(s.encodeLogExtent(&s.log), s.pageMap.encode(&s.meta)...)
 	for page := range uint64(metaPageCount) {
 		record := appendPageHeader(pages[page*PageSize:][:0], pageHeader{page: page, kind: kindMeta})
 		record, _ = binary.Append(record, byteOrder, &s.meta) // A meta has a fixed size.
 		byteOrder.AppendUint32(record, computeChecksum(record))
-		copy(pages[page*PageSize:][pageMapOffset:], encodedMap)
+		copy(pages[page*PageSize:][logExtentOffset:], extensions)
 	}
 	return pages
 }
 
 // selectMeta returns the newest intact record of pages. Every commit writes all copies before it
 // returns, so they differ only if one is damaged, or if the newer commit was never acknowledged.
-func selectMeta(pages []byte) (newest meta, err error) {
+func selectMeta(pages []byte) (newest meta, log logExtent, err error) {
 	err = ErrNoMetaPage
 	for page := range metaPageCount {
 		data := pages[page*PageSize:]
 		var candidate meta
-		_, _ = binary.Decode(data[pageHeaderSize:], byteOrder, &candidate) // A page holds a meta.
+		var candidateLog logExtent
+		_, _ = binary.Decode(data[pageHeaderSize:], byteOrder, &candidate) // A page holds a meta and a logExtent.
 		isIntact := computeChecksum(data[:metaChecksumOffset]) == byteOrder.Uint32(data[metaChecksumOffset:])
+		if candidate.hasLogExtent() && candidate.Version <= formatVersion {
+			_, _ = binary.Decode(data[logExtentOffset:], byteOrder, &candidateLog)
+			isIntact = isIntact && bytes.HasPrefix(data[logExtentOffset:], candidate.encodeLogExtent(&candidateLog))
+		}
 		if isIntact && candidate.CommitCount >= newest.CommitCount {
-			newest, err = candidate, nil
+			newest, log, err = candidate, candidateLog, nil
 		}
 	}
 	if err == nil && newest.Version > formatVersion {
 		err = fmt.Errorf("the format has version %d, expected %d; use the newer program that wrote it", newest.Version, formatVersion)
 	}
-	return newest, err
+	return newest, log, err
 }
 
 // Upgrade does nothing if f has the current format. Otherwise it commits the changes of convertRows together with the
@@ -80,7 +113,7 @@ func (f *File) Upgrade(convertRows func(*Transaction) error) error {
 // repairMetaPages makes the current commit durable in every meta page. stored is their content.
 func (f *File) repairMetaPages(stored []byte) error {
 	// The last process may have died between the write of its meta pages and the sync.
-	err := f.file.Sync()
+	err := f.syncFile()
 	expected := f.current.encodePages()
 	for offset := 0; offset < len(expected) && err == nil; offset += PageSize {
 		if page := expected[offset:][:PageSize]; !bytes.Equal(page, stored[offset:][:PageSize]) {
@@ -94,5 +127,5 @@ func (f *File) writeAndSync(data []byte, offset int64) error {
 	if _, err := f.file.WriteAt(data, offset); err != nil {
 		return err
 	}
-	return f.file.Sync()
+	return f.syncFile()
 }

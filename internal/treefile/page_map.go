@@ -11,18 +11,29 @@ import (
 const pageMapVersion = 1
 
 // pageMap tells a salvage which pages hold the nodes of a commit, also under a destroyed branch. No
-// allocation relies on it. Its fields are in stored order, and it fills the rest of each meta page.
+// allocation relies on it. It fills the rest of each meta page.
 type pageMap struct {
+	pageMapHeader
+	inlineRuns []byte
+}
+
+// pageMapHeader has its fields in stored order.
+type pageMapHeader struct {
 	// Version is 0 if the commit has no page map.
 	Version uint32
-	// These locate the runs if InlineRuns is too small for them. OverflowPageCount is otherwise 0.
+	// These locate the runs if the meta page is too small for them. OverflowPageCount is otherwise 0.
 	OverflowPage                        uint64
 	OverflowPageCount, OverflowChecksum uint32
-	InlineRuns                          [3988]byte
 }
+
+var pageMapHeaderSize = binary.Size(pageMapHeader{})
 
 func (m *pageMap) getOverflow() reference {
 	return reference{m.OverflowPage, m.OverflowPageCount, m.OverflowChecksum}
+}
+
+func (m *meta) getInlineRunsSize() int {
+	return PageSize - m.getPageMapOffset() - pageMapHeaderSize - 4
 }
 
 // encode returns m and its checksum, which binds it to commit. It returns nil for a missing map.
@@ -30,20 +41,17 @@ func (m *pageMap) encode(commit *meta) []byte {
 	if m.Version == 0 {
 		return nil
 	}
-	data, _ := binary.Append(make([]byte, 0, PageSize), byteOrder, commit) // A meta has a fixed size.
-	metaSize := len(data)
-	data = byteOrder.AppendUint64(byteOrder.AppendUint32(data, m.Version), m.OverflowPage)
-	data = byteOrder.AppendUint32(byteOrder.AppendUint32(data, m.OverflowPageCount), m.OverflowChecksum)
-	data = append(data, m.InlineRuns[:]...)
-	return byteOrder.AppendUint32(data, computeChecksum(data))[metaSize:]
+	fields, _ := binary.Append(make([]byte, 0, PageSize), byteOrder, &m.pageMapHeader) // The header has a fixed size.
+	fields = append(fields, m.inlineRuns...)
+	return commit.appendBoundChecksum(fields[:pageMapHeaderSize+commit.getInlineRunsSize()])
 }
 
 // selectPageMap returns the intact page map of commit in the meta pages, or else the zero value.
 func selectPageMap(pages []byte, commit *meta) pageMap {
 	for page := range slices.Chunk(pages, PageSize) {
-		var candidate pageMap
-		stored := page[pageMapOffset:]
-		_, _ = binary.Decode(stored, byteOrder, &candidate) // The rest of a page holds a pageMap.
+		stored := page[commit.getPageMapOffset():]
+		candidate := pageMap{inlineRuns: stored[pageMapHeaderSize:][:commit.getInlineRunsSize()]}
+		_, _ = binary.Decode(stored, byteOrder, &candidate.pageMapHeader) // The rest of a page holds a header.
 		if candidate.Version == pageMapVersion && slices.Equal(stored, candidate.encode(commit)) {
 			return candidate
 		}
@@ -51,22 +59,17 @@ func selectPageMap(pages []byte, commit *meta) pageMap {
 	return pageMap{}
 }
 
-// storePageMap sets the page map of next, whose nodes are stored, and writes its overflow pages.
-func (f *File) storePageMap(next *snapshot) error {
-	if f.allocator.live == nil {
-		return nil
+// storePageMap returns the page map of t, whose nodes are stored, and writes its overflow pages.
+func (t *Transaction) storePageMap() (pageMap, error) {
+	if t.file.allocator.live == nil {
+		return pageMap{}, nil
 	}
-	m, runs := &next.pageMap, encodeRuns(f.allocator.live)
-	if m.Version = pageMapVersion; len(runs) <= len(m.InlineRuns) {
-		copy(m.InlineRuns[:], runs)
-		return nil
+	runs := encodeRuns(t.file.allocator.live)
+	if len(runs) <= t.meta.getInlineRunsSize() {
+		return pageMap{pageMapHeader{Version: pageMapVersion}, runs}, nil
 	}
-	m.OverflowPageCount = uint32((len(runs) + PageSize - 1) / PageSize)
-	m.OverflowPage = f.allocator.allocatePages(m.OverflowPageCount)
-	runs = append(runs, make([]byte, int(m.OverflowPageCount)*PageSize-len(runs))...)
-	m.OverflowChecksum, next.PageCount = computeChecksum(runs), max(next.PageCount, m.OverflowPage+uint64(m.OverflowPageCount))
-	_, err := f.file.WriteAt(runs, int64(m.OverflowPage)*PageSize)
-	return err
+	stored, err := t.storePages(runs)
+	return pageMap{pageMapHeader: pageMapHeader{pageMapVersion, stored.page, stored.pageCount, stored.checksum}}, err
 }
 
 // encodeRuns returns the lengths of the alternating runs of clear and set bits of pages, as varints.
@@ -86,7 +89,7 @@ func encodeRuns(pages *bitset.BitSet) (runs []byte) {
 
 // readLivePages returns the pages of the nodes of commit, or nil if its page map is missing or damaged.
 func (f *File) readLivePages(commit *snapshot) (live *bitset.BitSet, err error) {
-	runs := commit.pageMap.InlineRuns[:]
+	runs := commit.pageMap.inlineRuns
 	if commit.pageMap.Version == 0 {
 		return nil, nil
 	} else if overflow := commit.pageMap.getOverflow(); overflow.pageCount > 0 {

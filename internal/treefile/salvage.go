@@ -3,6 +3,7 @@ package treefile
 import (
 	"bytes"
 	"errors"
+	"slices"
 )
 
 // SalvageVisitor receives a row. Unless isVerified, the row is from a damaged page or from under one, and
@@ -13,8 +14,27 @@ type SalvageVisitor func(key, value []byte, isVerified bool)
 // remain. Under a damaged branch it reads the pages that the page map lists, and so no free page. If the commit has no
 // map, it follows that branch's remaining links. It reports whether it met damage. Its only errors are those of reading the file.
 func (t *Transaction) Salvage(start, end []byte, visit SalvageVisitor) (isDamaged bool, err error) {
-	s := salvager{transaction: t, visit: visit}
-	err = s.visitEntries(t.base.root.entries, t.base.Height, keyRange{start, end}, true, true)
+	changes, visitedCount := t.committedLayers.listChanges(start, end), 0
+	visitChanges := func(count int) {
+		for ; visitedCount < count; visitedCount++ {
+			if c := changes[visitedCount]; c.kind != changeDelete {
+				visit(c.getKey(), c.getValue(), true)
+			}
+		}
+	}
+	s := salvager{transaction: t, visit: func(key, value []byte, isVerified bool) {
+		index, isReplaced := slices.BinarySearchFunc(changes, key, compareChangeKey)
+		if isVerified {
+			visitChanges(index)
+		}
+		if !isReplaced {
+			visit(key, value, isVerified)
+		}
+	}}
+	if !t.committedLayers.startsPartition(start[:t.meta.PartitionSize]) {
+		err = s.visitEntries(t.base.root.entries, t.base.Height, keyRange{start, end}, true, true)
+	}
+	visitChanges(len(changes))
 	return s.isDamaged, err
 }
 

@@ -18,6 +18,11 @@ type Transaction struct {
 	base *snapshot
 	meta meta
 	root entry
+	// layers are the changes above the tree. committedLayers lack those of this transaction.
+	layers, committedLayers layers
+	// isLogged means that the changes of this transaction go into changes and the active layer, and not into the tree.
+	isLogged bool
+	changes  []change
 	// replaced lists the stored nodes that have a changed copy.
 	replaced []reference
 	// tags go into the commit log.
@@ -32,6 +37,9 @@ type Transaction struct {
 func (t *Transaction) RunAtomically(access func() error) error {
 	t.savepoint++
 	saved := *t
+	if t.isLogged {
+		t.layers[layerActive] = cloneMemtable(t.layers[layerActive])
+	}
 	err := access()
 	if err = cmp.Or(t.damageErr, err); err != nil {
 		*t = saved
@@ -65,14 +73,25 @@ func (t *Transaction) readChild(link *entry) []entry {
 
 // readInPartition is readChild for a child at height, except that it skips a leaf outside the partition of key.
 func (t *Transaction) readInPartition(link *entry, height uint32, key []byte) []entry {
-	if height == 0 && !t.isSamePartition(link.key, key) {
+	if t.damageErr != nil || height == 0 && !t.isSamePartition(link.key, key) {
 		return nil
 	}
-	return t.readChild(link)
+	entries := t.readChild(link)
+	if t.damageErr != nil && t.layers.startsPartition(key[:t.meta.PartitionSize]) {
+		t.damageErr = nil
+	}
+	return entries
 }
 
 // Get returns the value of key, or nil if there is none. Every key must have at least the file's partition size.
 func (t *Transaction) Get(key []byte) []byte {
+	if c, exists := t.layers.findChange(key); exists && t.damageErr == nil {
+		return c.getValue()
+	}
+	return t.getFromTree(key)
+}
+
+func (t *Transaction) getFromTree(key []byte) []byte {
 	for link, height := &t.root, t.meta.Height; ; height-- {
 		entries := t.readInPartition(link, height, key)
 		index := findFloor(entries, key)
@@ -87,15 +106,48 @@ func (t *Transaction) Get(key []byte) []byte {
 
 // Ascend yields the rows with keys from start up to, but excluding, end. Both must be in one partition.
 func (t *Transaction) Ascend(start, end []byte) iter.Seq2[[]byte, []byte] {
-	return t.listRows(start, end, slices.All)
+	return t.listRows(start, end, slices.All, 1)
 }
 
 // Descend is Ascend in reverse order.
 func (t *Transaction) Descend(start, end []byte) iter.Seq2[[]byte, []byte] {
-	return t.listRows(start, end, slices.Backward)
+	return t.listRows(start, end, slices.Backward, -1)
 }
 
-func (t *Transaction) listRows(start, end []byte, order func([]entry) iter.Seq2[int, entry]) iter.Seq2[[]byte, []byte] {
+// entryOrder is slices.All or slices.Backward.
+type entryOrder func([]entry) iter.Seq2[int, entry]
+
+// listRows merges the rows of the tree with the changes of the layers. direction is -1 if order descends, and else 1.
+func (t *Transaction) listRows(start, end []byte, order entryOrder, direction int) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		changes := t.layers.listChanges(start, end)
+		if direction < 0 {
+			slices.Reverse(changes)
+		}
+		yieldChange := func() bool {
+			c := changes[0]
+			changes = changes[1:]
+			return t.damageErr == nil && (c.kind == changeDelete || yield(c.getKey(), c.getValue()))
+		}
+		for key, value := range t.listTreeRows(start, end, order) {
+			isReplaced := false
+			for len(changes) > 0 && direction*compareChangeKey(changes[0], key) <= 0 {
+				isReplaced = compareChangeKey(changes[0], key) == 0
+				if !yieldChange() {
+					return
+				}
+			}
+			if !isReplaced && !yield(key, value) {
+				return
+			}
+		}
+		for hasConsumer := true; hasConsumer && len(changes) > 0; {
+			hasConsumer = yieldChange()
+		}
+	}
+}
+
+func (t *Transaction) listTreeRows(start, end []byte, order entryOrder) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		var visit func(link entry, height uint32) bool
 		visit = func(link entry, height uint32) bool {
@@ -124,8 +176,36 @@ func (t *Transaction) Put(key, value []byte) error {
 	if value == nil {
 		value = []byte{}
 	}
-	t.setRoot(t.replaceRow(t.root, t.meta.Height, key, []entry{{key: key, value: value}}))
+	if t.isLogged && t.isStartingPartition {
+		return t.logChange(changeStartPartition, key, value)
+	} else if t.isLogged {
+		return t.logChange(changePut, key, value)
+	}
+	return t.changeTree(key, []entry{{key: key, value: value}})
+}
+
+// logChange reads no page, unless a checkpoint has met an unreadable one, whose changes must not grow without bound.
+func (t *Transaction) logChange(kind changeKind, key, value []byte) error {
+	if t.layers[layerRemainder] != nil && kind != changeStartPartition {
+		t.getFromTree(key)
+	}
+	if t.damageErr == nil {
+		t.changes = append(t.changes, buildChange(kind, key, value))
+		addChange(t.layers[layerActive], t.changes[len(t.changes)-1])
+	}
 	return t.damageErr
+}
+
+// changeTree puts rows, of which there is at most one, at key. It changes nothing if a page on that path is unreadable.
+func (t *Transaction) changeTree(key []byte, rows []entry) error {
+	replacedCount := len(t.replaced)
+	links := t.replaceRow(t.root, t.meta.Height, key, rows)
+	if t.damageErr != nil {
+		t.replaced = t.replaced[:replacedCount]
+		return t.damageErr
+	}
+	t.setRoot(links)
+	return nil
 }
 
 // StartPartition is Put for the lowest key of a new partition, and also succeeds if a damaged branch would take key.
@@ -138,8 +218,12 @@ func (t *Transaction) StartPartition(key, value []byte) error {
 
 // Delete removes key, if it exists.
 func (t *Transaction) Delete(key []byte) error {
-	t.setRoot(t.replaceRow(t.root, t.meta.Height, key, nil))
-	return t.damageErr
+	if t.isLogged && len(key) <= MaxKeySize {
+		return t.logChange(changeDelete, key, nil)
+	} else if t.isLogged {
+		return t.damageErr
+	}
+	return t.changeTree(key, nil)
 }
 
 // setRoot makes the tree consist of links, which replace the root.
@@ -153,7 +237,13 @@ func (t *Transaction) setRoot(links []entry) {
 		t.root, t.meta.Height = entry{changedChild: &node{entries: links, isBranch: true}}, t.meta.Height+1
 	}
 	if children := t.root.changedChild.entries; len(children) == 1 && t.meta.Height > 1 {
-		t.root, t.meta.Height = entry{changedChild: t.makeWritable(children[0], t.meta.Height-1)}, t.meta.Height-1
+		replacedCount := len(t.replaced)
+		child := t.makeWritable(children[0], t.meta.Height-1)
+		if t.damageErr == nil {
+			t.root, t.meta.Height = entry{changedChild: child}, t.meta.Height-1
+		} else {
+			t.replaced, t.damageErr = t.replaced[:replacedCount], nil // An unreadable child stays below the root.
+		}
 	}
 }
 
@@ -161,7 +251,7 @@ func (t *Transaction) setRoot(links []entry) {
 func (t *Transaction) replaceRow(link entry, height uint32, key []byte, rows []entry) []entry {
 	child := t.makeWritable(link, height)
 	if t.damageErr != nil {
-		return nil // RunAtomically undoes the loss of the subtree.
+		return nil
 	}
 	index, exists := findKey(child.entries, key)
 	if height > 0 {
@@ -171,9 +261,17 @@ func (t *Transaction) replaceRow(link entry, height uint32, key []byte, rows []e
 		}
 		rows = t.replaceRow(next, height-1, key, rows)
 	}
+	if t.damageErr != nil {
+		return nil
+	}
 	if height > 1 && exists && index+1 < len(child.entries) {
 		// A branch that StartPartition has cut off may be readable again, and must not split into the range of its successor.
 		rows = slices.DeleteFunc(rows, func(row entry) bool { return bytes.Compare(row.key, child.entries[index+1].key) >= 0 })
+	}
+	if exists && height > 0 && len(rows) == 1 && len(rows[0].key) <= len(child.entries[index].key) {
+		child.entries[index] = rows[0] // The branch has not grown, so it needs no split.
+		rows[0] = entry{key: child.entries[0].key, changedChild: child}
+		return rows
 	}
 	if exists {
 		child.entries = slices.Replace(child.entries, index, index+1, rows...)

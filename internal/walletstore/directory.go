@@ -257,6 +257,9 @@ func Open(ctx context.Context, config Config) (*Database, error) {
 	if d.file, err = migrateAndOpenFile(ctx, &config, key); err != nil {
 		return nil, errors.Join(config.addRecoveryAdvice(err), lock.Close())
 	}
+	if d.IsHost {
+		d.file.tree.UseWriteAheadLog()
+	}
 	if err := d.handleRollback(); err != nil {
 		return nil, errors.Join(config.addRecoveryAdvice(err), d.Close())
 	}

@@ -39,6 +39,8 @@ type Plan struct {
 	IsRestoreWarm bool
 	// SkipAudit omits PhaseAudit, so that the run cannot pass.
 	SkipAudit bool
+	// SkipIdle omits PhaseIdle.
+	SkipIdle bool
 	// PreludeWindow is the highest number of prelude payments in progress, over all shards.
 	PreludeWindow int
 	// HealTimeout bounds each wait of the final checks.
@@ -47,9 +49,9 @@ type Plan struct {
 	// RoleTimeout is the silence after which the run continues without a role. If it is 0, a failed role ends the run.
 	RoleTimeout time.Duration
 
-	// ProfiledServers and ProfiledShards write a CPU profile from the first fault for ProfileDuration.
-	ProfiledServers, ProfiledShards []int
-	ProfileDuration                 time.Duration
+	// These roles write a CPU profile from the first fault for ProfileDuration.
+	ProfiledServers, ProfiledShards, ProfiledHosts []int
+	ProfileDuration                                time.Duration
 }
 
 // GetFleet returns the fleet of p.
@@ -200,6 +202,7 @@ func (p *Plan) GetPhases() []Phase {
 	}
 	return slices.DeleteFunc(phases, func(phase Phase) bool {
 		needsHosts := phase.Name == PhaseStartHosts || phase.Name == PhaseIdle
-		return p.SkipAudit && phase.Name == PhaseAudit || needsHosts && p.Workload.Hosts == 0
+		isSkipped := p.SkipAudit && phase.Name == PhaseAudit || p.SkipIdle && phase.Name == PhaseIdle
+		return isSkipped || needsHosts && p.Workload.Hosts == 0
 	})
 }

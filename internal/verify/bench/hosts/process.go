@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -51,6 +52,9 @@ func (s *supervisor) startProcess() error {
 	if s.plan.HostsUseTLS {
 		path := filepath.Join(s.directory, certificateFileName)
 		command.Args = append(command.Args, "--tls-cert", path, "--tls-key", path)
+	}
+	if slices.Contains(s.plan.ProfiledHosts, s.Index) {
+		command.Env = append(os.Environ(), s.buildProfileVariable())
 	}
 	startedAt := time.Now()
 	if err := command.Start(); err != nil {

@@ -100,6 +100,9 @@ func (s *supervisor) runLoad(ctx context.Context, start time.Time) error {
 	if err := control.SleepUntil(ctx, start); err != nil {
 		return err
 	}
+	if slices.Contains(s.plan.ProfiledHosts, s.Index) {
+		go s.requestProfile(s.ctx, s.current, start)
+	}
 	w := &s.plan.Workload
 	events := slices.DeleteFunc(w.GetEvents(), func(event workload.Event) bool {
 		isKill := w.Faults[event.FaultIndex].Kind == workload.KillWallets

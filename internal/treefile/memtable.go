@@ -1,0 +1,165 @@
+package treefile
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/google/btree"
+)
+
+// memtableDegree keeps the nodes small, since each savepoint copies those on the paths that it changes.
+const memtableDegree = 8
+
+// changeKind is the method of a Transaction that made a change. The values are part of the stored format.
+type changeKind uint8
+
+const (
+	changePut changeKind = iota
+	changeDelete
+	changeStartPartition
+	changeKindLimit
+)
+
+// change is the newest state of a row that the tree does not have yet.
+type change struct {
+	// prefix is the start of the key. It decides most comparisons without a cache miss.
+	prefix uint64
+	// data is the key followed by the value.
+	data    []byte
+	keySize int32
+	kind    changeKind
+}
+
+// memtable holds changes by key. A published one is immutable, and nil is empty.
+type memtable = btree.BTreeG[change]
+
+func newMemtable() *memtable { return btree.NewG(memtableDegree, isChangeBefore) }
+
+func isChangeBefore(a, b change) bool {
+	return a.prefix < b.prefix || a.prefix == b.prefix && bytes.Compare(a.getKey(), b.getKey()) < 0
+}
+
+// buildPivot returns a change that sorts as key, which it aliases.
+func buildPivot(key []byte) change {
+	var prefix [8]byte
+	copy(prefix[:], key)
+	return change{prefix: binary.BigEndian.Uint64(prefix[:]), data: key, keySize: int32(len(key))}
+}
+
+// buildChange returns a change that has copies of key and value.
+func buildChange(kind changeKind, key, value []byte) change {
+	c := buildPivot(key)
+	c.data, c.kind = slices.Concat(key, value), kind
+	return c
+}
+
+func (c change) getKey() []byte { return c.data[:c.keySize:c.keySize] }
+
+// getValue returns nil for a deletion.
+func (c change) getValue() []byte {
+	if c.kind == changeDelete {
+		return nil
+	}
+	return slices.Clip(c.data[c.keySize:])
+}
+
+func compareChangeKey(c change, key []byte) int { return bytes.Compare(c.getKey(), key) }
+
+// cloneMemtable returns a lazy copy of table. Only one goroutine at a time may clone a table.
+func cloneMemtable(table *memtable) *memtable {
+	if table == nil {
+		return newMemtable()
+	}
+	return table.Clone()
+}
+
+// addChange adds c to table. The first row of a new partition keeps its kind.
+func addChange(table *memtable, c change) {
+	previous, exists := table.ReplaceOrInsert(c)
+	if exists && previous.kind == changeStartPartition && c.kind == changePut {
+		c.kind = changeStartPartition
+		table.ReplaceOrInsert(c)
+	}
+}
+
+// layers are the memtables above a tree, newest first.
+type layers [layerCount]*memtable
+
+const (
+	// layerActive has the commits since the start of the latest checkpoint.
+	layerActive = iota
+	// layerFrozen has the commits that a running checkpoint writes to the tree.
+	layerFrozen
+	// layerRemainder has the changes that an earlier checkpoint could not apply, because their pages were unreadable.
+	layerRemainder
+	layerCount
+)
+
+// findChange returns the newest change of key.
+func (l *layers) findChange(key []byte) (c change, exists bool) {
+	for index := 0; index < len(l) && !exists; index++ {
+		if l[index] != nil {
+			c, exists = l[index].Get(buildPivot(key))
+		}
+	}
+	return c, exists
+}
+
+// listChanges returns, ascending, the newest change of each key from start up to, but excluding, end.
+func (l *layers) listChanges(start, end []byte) (changes []change) {
+	for _, table := range l {
+		if table == nil {
+			continue
+		}
+		newerCount := len(changes)
+		table.AscendRange(buildPivot(start), buildPivot(end), func(c change) bool {
+			changes = append(changes, c)
+			return true
+		})
+		if newerCount > 0 && len(changes) > newerCount {
+			slices.SortStableFunc(changes, func(a, b change) int { return compareChangeKey(a, b.getKey()) })
+			changes = slices.CompactFunc(changes, func(a, b change) bool { return compareChangeKey(a, b.getKey()) == 0 })
+		}
+	}
+	return changes
+}
+
+// startsPartition reports whether l has the first row of partition, of which the tree then has no row.
+func (l *layers) startsPartition(partition []byte) (isStarted bool) {
+	for _, table := range l {
+		if table != nil && !isStarted {
+			table.AscendGreaterOrEqual(buildPivot(partition), func(c change) bool {
+				isStarted = c.kind == changeStartPartition && bytes.HasPrefix(c.getKey(), partition)
+				return false
+			})
+		}
+	}
+	return isStarted
+}
+
+// appendChanges appends the stored form of changes to buffer.
+func appendChanges(buffer []byte, changes []change) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(changes)))
+	for _, c := range changes {
+		buffer = binary.AppendUvarint(append(buffer, byte(c.kind), byte(c.keySize)), uint64(len(c.data)))
+		buffer = append(buffer, c.data...)
+	}
+	return buffer
+}
+
+// decodeChanges adds to table the changes at the start of data, and reports whether they are well-formed.
+func decodeChanges(table *memtable, data []byte) bool {
+	count, size := binary.Uvarint(data)
+	for ; size > 0 && count > 0 && len(data) > size+2; count-- {
+		kind, keySize := changeKind(data[size]), uint64(data[size+1])
+		data = data[size+2:]
+		dataSize, prefixSize := binary.Uvarint(data)
+		if kind >= changeKindLimit || prefixSize <= 0 || dataSize < keySize || dataSize > uint64(len(data)-prefixSize) {
+			return false
+		}
+		data, size = data[prefixSize:], int(dataSize)
+		addChange(table, buildChange(kind, data[:keySize], data[keySize:dataSize]))
+	}
+	return size > 0 && count == 0
+}
