@@ -39,7 +39,7 @@ func (w *world) scheduleFault(index int) {
 			m.beginFault(fault, snapshots[machineIndex])
 		}
 		for _, o := range w.wallets {
-			if fault.Kind == workload.KillWallets && w.random.Float64() < fault.Fraction {
+			if fault.Kind == workload.KillWallets && w.random.Float64() < fault.Fraction && o.client != nil {
 				o.close()
 				closed = append(closed, o)
 			}
@@ -52,6 +52,7 @@ func (w *world) scheduleFault(index int) {
 		}
 		for _, o := range closed {
 			o.open()
+			o.wake()
 		}
 	}
 	w.startTimer(fault.At.Duration(), begin)
@@ -180,7 +181,7 @@ func TestKnownCausesOfLateRepairs(t *testing.T) {
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
-			load := workload.Generate(seed)
+			load := workload.GenerateBasic(seed)
 			// A merchant's traffic would change the timing that exposes cause.
 			load.PayeeZipf = 0
 			checkSettleTime(t, load)
@@ -191,7 +192,7 @@ func TestKnownCausesOfLateRepairs(t *testing.T) {
 // One coin without enough tickets once limited its owner's whole run to 16 coins a round trip.
 func TestContestedMerchantSettlesWithinTheTarget(t *testing.T) {
 	t.Parallel()
-	load := workload.Generate(32)
+	load := workload.GenerateBasic(32)
 	if !load.HasContestedMerchant() {
 		t.Fatalf("%s has no contested merchant", load.Name)
 	}
@@ -245,7 +246,7 @@ func TestPhonesSettleWithinTheTarget(t *testing.T) {
 // The second reboot loses the subscriptions that the wallets made after the first, before the journals have them.
 func TestWipeAfterTwoRebootsOfAllServersSettlesWithinTheTarget(t *testing.T) {
 	t.Parallel()
-	load := workload.Generate(1)
+	load := workload.GenerateBasic(1)
 	load.Duration, load.Network = 7, workload.Network{RoundTrip: 4}
 	var servers []int
 	for server := range int(fleetSize) {

@@ -22,6 +22,8 @@ type wallet struct {
 	// A sleeper is open from wokenAt until awakeUntil.
 	isSleeper           bool
 	wokenAt, awakeUntil time.Duration
+	// receiveCount counts the running calls of Receive, which postpone a suspension.
+	receiveCount int
 	// natExpiries holds when the NAT stops admitting each server's datagrams.
 	natExpiries [fleetSize]time.Duration
 }
@@ -37,11 +39,13 @@ func (o *wallet) wake() {
 	}
 	duration := o.world.workload.Sleep.AwakeDuration.Duration()
 	o.awakeUntil = o.Now() + duration
-	o.AfterFunc(duration, func() {
-		if o.Now() >= o.awakeUntil {
-			o.close()
-		}
-	})
+	o.AfterFunc(duration, o.suspendIfDue)
+}
+
+func (o *wallet) suspendIfDue() {
+	if o.isSleeper && o.Now() >= o.awakeUntil && o.receiveCount == 0 {
+		o.close()
+	}
 }
 
 // isAwakeSince reports whether o has not been suspended since at.
@@ -97,6 +101,9 @@ func (o *wallet) pay(id coin.ID, payee *wallet) {
 // payAll offers ids to each of payees that is still open, and calls done once the first of those has its results.
 func (o *wallet) payAll(ids []coin.ID, done func(), payees ...*wallet) {
 	w := o.world
+	for _, payee := range payees {
+		payee.wake()
+	}
 	o.client.Send(ids, 0, 0, func(offers []client.Offer, err error) {
 		if errors.Is(err, client.ErrClosed) {
 			return
@@ -117,7 +124,14 @@ func (o *wallet) payAll(ids []coin.ID, done func(), payees ...*wallet) {
 
 func (o *wallet) receiveOffers(offers []client.Offer, done func()) {
 	o.world.receiveCount += len(offers)
-	o.client.Receive(offers, 0, 0, func([]client.TransferResult, error) { done() })
+	o.receiveCount++
+	o.client.Receive(offers, 0, 0, func([]client.TransferResult, error) {
+		o.receiveCount--
+		if o.isSleeper {
+			o.AfterFunc(0, o.suspendIfDue)
+		}
+		done()
+	})
 }
 
 func (o *wallet) Now() time.Duration { return o.world.now }

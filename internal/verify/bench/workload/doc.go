@@ -63,6 +63,10 @@
 //     restore or wipe, up to 70% may sleep, and some may wake.
 //   - Faults: One to four of any kind, which begin between 3 and 7 s and may overlap. At most 6 servers are restored
 //     or wiped. Other faults name up to 14 servers, and a reboot up to 25.
+//   - Regions: A third have two to five, up to 311 ms apart, and then a network with at most 30 ms of round trip.
+//   - Flapping links: A quarter partition up to 11 servers, of one region if there are any, up to six times for 0.2 to
+//     1.2 s.
+//   - Hosts and phones: One in seven has one or two hosts. One in five suspends 30 to 90% of the wallets, behind NATs.
 //   - Size: Four of five workloads lose up to 40,000 coins, at up to 600 changes a second. The others fracture up to
 //     250,000, at up to 2,000.
 package workload

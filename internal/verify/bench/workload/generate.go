@@ -34,11 +34,26 @@ type generator struct {
 // Generate returns the random workload of seed. Its faults fracture at most
 // MaxTargetFractures coins, and restore or wipe at most maxLostServers servers.
 func Generate(seed int64) *Workload {
+	return generateWorkload(seed, func(g *generator) {
+		g.drawRegions()
+		g.drawFlappingLinks()
+		g.drawWalletKind()
+	})
+}
+
+// GenerateBasic is Generate without regions, flapping links, hosts and phones.
+func GenerateBasic(seed int64) *Workload { return generateWorkload(seed, func(*generator) {}) }
+
+// generateWorkload gives drawDeployment a random stream of its own, so that it changes no other draw.
+func generateWorkload(seed int64, drawDeployment func(*generator)) *Workload {
 	w := &Workload{Name: fmt.Sprint("generated-", seed), Seed: seed}
 	g := &generator{Workload: w, random: w.NewRandom("generator", 0)}
 	g.intactServers = g.random.Perm(coin.MaxServers)[:maxLostServers]
 	g.drawNetwork()
 	g.drawFaults()
+	drawDeployment(&generator{Workload: w, random: w.NewRandom("deployment", 0)})
+	end, _ := g.GetLastFaultEnd()
+	g.Duration = Seconds(math.Ceil(end.Seconds()) + finalLoadSeconds)
 	g.drawPopulation()
 	g.drawContestedMerchant()
 	return w
@@ -82,8 +97,6 @@ func (g *generator) drawFaults() {
 			g.Faults = append(g.Faults, Fault{At: Seconds(g.drawUniform(at+1, at+5)), Kind: WalletsOnline, Fraction: g.drawUniform(0.3, 1)})
 		}
 	}
-	end, _ := g.GetLastFaultEnd()
-	g.Duration = Seconds(math.Ceil(end.Seconds()) + finalLoadSeconds)
 }
 
 // addFault adds a fault of one of kinds, unless that would exceed maxLostServers. drawPopulation sets StaleChanges.

@@ -36,14 +36,16 @@ func TestGeneratedWorkloadsAreValidVariedAndWithinBounds(t *testing.T) {
 		for name, isPresent := range map[string]bool{
 			"2 coins a wallet": w.Coins/w.Wallets == 2, "over 200,000 fractures": fractureBound > 200000, "overlap": isOverlapping,
 			"3% loss": w.Network.ReplyLoss >= 0.03, "150 ms": w.Network.RoundTrip >= 150, "merchant": w.PayeeZipf >= 1.2, "small": w.TransfersPerSecond <= 600,
-			"contested merchant": w.HasContestedMerchant(),
+			"contested merchant": w.HasContestedMerchant(), "regions": len(w.Regions.ServerCounts) > 0,
+			"flapping links": len(w.Faults) >= len(GenerateBasic(seed).Faults)+3,
+			"hosts":          w.Hosts > 0, "phones": w.Sleep.SuspendedFraction > 0,
 		} {
 			if isPresent {
 				counts[name]++
 			}
 		}
 	}
-	if len(counts) != 10+8 || counts["small"] < seedCount*3/4 {
-		t.Errorf("counts are %v, expected 10 fault kinds and 8 properties, with three quarters small", counts)
+	if len(counts) != 10+12 || counts["small"] < seedCount*3/4 {
+		t.Errorf("counts are %v, expected 10 fault kinds and 12 properties, with three quarters small", counts)
 	}
 }
