@@ -13,7 +13,6 @@ In each row the deciding party sees the same state after both histories, and the
 | `traceless-rollback-pays-twice` | An offline `send` with this key followed the snapshot. | None did, and the key is new. | [A fix would cost storage for each coin](operation-state-machine.md#what-no-design-fixes). |
 | `k11-kill-after-release-repeats-mint` | The command was killed after its last write. | It exited, and the user mints again. | [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
 | `upgrade-revokes-tokens-reissued-by-23ae138` | An earlier release issued the token after a return from 4fc1787. | It issued and replaced the token before the first upgrade, and an older file is back. | [Logging the replaced digests](second-upgrade-revokes-current-tokens.md) revives that token. No return from a later release is possible, so no new directory gets into this state. |
-| `k8-winner-reports-taken` | This wallet's ballots won, and a copy spent the coin. | A rival won and spent it. | Servers keep only the newest record. [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
 
 ## Waits whose fix changes the recovery rules
 
@@ -29,7 +28,6 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | Case | Cause |
 |---|---|
 | `high-latency-peer-throttles-large-payment` | A lock and a decision take two round trips of 1.1 s to the 14th server. The wallet takes replies after 1.3 s for a queue, and then runs one transfer at a time: about 4,500 of 10,000 coins in 60 s, where one round trip saved all in 25 s. A threshold of 3 s saved 5,000 to 9,300, but the votes then outran the queries, and rounds stalled. |
-| `early-payment-begins-gap` | A ballot [stays valid after the verdict `invalid`](operations-check.md#a-payer-can-begin-a-gap), once its generation exists. |
 | `catch-up-fills-tiny-disk` | A checkpoint writes a segment's copy before it frees the log, and [6.7 MB hold no such copy](catch-up-fills-data-disk.md#a-disk-below-10-mb-of-spare-space) beside 100,000 coins. Overwriting a segment in place would not survive a crash. |
 | `repeated-restore-makes-no-progress` | An attempt [must read every ID](repeated-restore-makes-no-progress.md), so an explicit timeout shorter than that never suffices. The default one is fixed. The script depends on a measured time, so CI leaves it out. |
 | `restart-in-partition-delays-payment` | The killed server's socket [answers keepalives](power-cycled-server-delays-payment.md), for up to a minute. The script takes 90 s and depends on the kernel's timers, so CI leaves it out. |

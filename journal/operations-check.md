@@ -43,6 +43,11 @@ A payer derives the tokens of its coin's next generation, and gets `invalid`. It
 
 It fails safe, and was not fixed. A pending verdict would let a payer hold a key for ever, and ignoring such records would hide real returns. A ballot that expires, or is bound to a state that the servers had at its first transmission, would end it, and needs a new wire version.
 
+**Fixed later, in the wallet.** An expiry needs the fleet's time before the first ballot, which costs a waking phone a round trip, and the servers store no time for a coin.
+The verdict was true when it was given, and only the dishonest payer loses a coin, so the harm was the false gap alone.
+A wallet now stores one bit once it has refused a generation that two servers do not hold. Its own record in a later `receive` then begins no gap, as after an earlier gap.
+A list of those coins would be exact, but a payer could grow it without limit. The cost is one of the signs of a traceless rollback, in that wallet only.
+
 ## The two known issues
 
 - **`k11-kill-after-release-repeats-mint`:** the argument holds for an unchanged command line, since only the caller can tell the two histories apart. An interface does fix it, a mandatory key, and was rejected for compatibility.

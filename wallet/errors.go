@@ -59,6 +59,7 @@ var (
 	// ErrOutcomeUnknown means that the wallet has an open [Gap] and lacks the key of a send or mint, so a forgotten
 	// request with that key may have paid. Do not pay under another key without asking the payee. The wallet accepts
 	// the key if the request names the current restore ID, or after [Wallet.AcknowledgeGap].
+	// For a receive it means that a coin has [OutcomeUncertain].
 	ErrOutcomeUnknown = operation.ErrOutcomeUnknown
 )
 

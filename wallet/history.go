@@ -50,6 +50,7 @@ type Operation struct {
 	Invalid int `json:"invalid,omitempty"`
 	// Uncertain counts those of Saved and Taken of a KindSend that a restore or [Host.RecoverWallet] found decided, also in an intact wallet, or that a copy of the wallet
 	// decided, and of which the servers no longer show whether they were claimed or taken back. Ask the payee before paying again.
+	// For a KindReceive it counts those of Taken that have [OutcomeUncertain].
 	Uncertain int `json:"uncertain,omitempty"`
 	// AlreadyReceived counts the coins that another operation, or another copy of this wallet, got.
 	AlreadyReceived int `json:"already_received,omitempty"`

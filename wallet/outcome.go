@@ -21,10 +21,12 @@ const (
 	// OutcomePending means that too few servers answered in time. The transfer is stored;
 	// [Wallet.Run], [Wallet.Resume] or the same request finishes it.
 	OutcomePending Outcome = "pending"
-	// OutcomeTaken means that the coin has another owner. The servers keep only its newest record, so the wallet
-	// cannot tell a rival's claim from a transfer that won and that a copy of the wallet has spent since.
+	// OutcomeTaken means that the coin has another owner, and that this receive has not got it.
 	// A mint has this outcome only if it cannot tell whether another ID would be one coin too many.
 	OutcomeTaken Outcome = "taken"
+	// OutcomeUncertain means that the coin has changed owners again since a receive that may have got it. That receive
+	// has lost unless a copy of the wallet, or its forgotten state before a [Gap], has spent the coin.
+	OutcomeUncertain Outcome = "uncertain"
 	// OutcomeInvalid means that the spend tokens do not match the fleet's record.
 	OutcomeInvalid Outcome = "invalid"
 )
@@ -53,6 +55,7 @@ type TransferResult struct {
 	Pending         int `json:"pending"`
 	Taken           int `json:"taken"`
 	Invalid         int `json:"invalid"`
+	Uncertain       int `json:"uncertain,omitempty"`
 	// LostIDs counts the pending coins whose IDs another mint has won. Only a repeat of their mint gives them new ones.
 	LostIDs int `json:"lost_ids,omitempty"`
 	// Coins is ascending by ID.
@@ -81,6 +84,11 @@ func (c *call) buildTransferResult(stored operation.Result) TransferResult {
 	for index, item := range stored.Coins {
 		//safeguard:replace bench-taken-coin-is-not-saved outcomes[item.Status] => outcomes[min(item.Status, operation.StatusSaved)]
 		result.Coins[index] = CoinOutcome{CoinID(item.Coin), outcomes[item.Status]}
+		if item.IsUncertain {
+			result.Coins[index].Outcome = OutcomeUncertain
+			result.Uncertain++
+			continue
+		}
 		*counts[item.Status]++
 		if item.NeedsID() {
 			result.LostIDs++
@@ -91,7 +99,8 @@ func (c *call) buildTransferResult(stored operation.Result) TransferResult {
 }
 
 // Err returns nil if every coin was saved. Otherwise it wraps the first that
-// applies of [ErrAccountClosed] or [ErrNoQuorum] for pending coins, [ErrSpent], [ErrUnknownCoin] and [ErrAlreadyReceived].
+// applies of [ErrAccountClosed] or [ErrNoQuorum] for pending coins, [ErrOutcomeUnknown], [ErrSpent],
+// [ErrUnknownCoin] and [ErrAlreadyReceived].
 func (r TransferResult) Err() error {
 	switch total := len(r.Coins); {
 	case r.Pending > 0 && r.isAccountClosed:
@@ -105,6 +114,10 @@ func (r TransferResult) Err() error {
 			"repeat their mint with the same count and idempotency key", ErrNoQuorum, r.Pending, total, reason)
 	case r.Pending > 0:
 		return buildQuorumError(fmt.Sprintf("%d of %d coins are pending", r.Pending, total), r.cause, "the transfer is stored")
+	case r.Uncertain > 0:
+		return fmt.Errorf("%w: %d of %d coins have another owner, and the servers no longer show whether this "+
+			"receive got them first; it did only if a copy or an earlier state of this wallet has spent them",
+			ErrOutcomeUnknown, r.Uncertain, total)
 	case r.Taken > 0:
 		return fmt.Errorf("%w: %d of %d coins have another owner", ErrSpent, r.Taken, total)
 	case r.Invalid > 0:

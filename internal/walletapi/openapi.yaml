@@ -621,7 +621,7 @@ components:
         taken: {$ref: "#/components/schemas/Count"}
         already_received: {$ref: "#/components/schemas/Count"}
         invalid: {$ref: "#/components/schemas/Count"}
-        uncertain: {type: integer, minimum: 0, description: "Of a send's `saved` and `taken`, the coins of which a restored wallet cannot tell whether they were claimed or taken back."}
+        uncertain: {type: integer, minimum: 0, description: "Of a send's `saved` and `taken`, the coins of which a restored wallet cannot tell whether they were claimed or taken back. Of a receive's `taken`, those with the outcome `uncertain`."}
         balance_change: {type: integer}
         claim_time: {type: string, format: date-time}
         coins: {type: array, maxItems: 100, description: The first 100 coins., items: {$ref: "#/components/schemas/CoinID"}}
@@ -660,7 +660,7 @@ components:
       required: [id, outcome]
       properties:
         id: {$ref: "#/components/schemas/CoinID"}
-        outcome: {type: string, enum: [saved, already_received, pending, taken, invalid]}
+        outcome: {type: string, enum: [saved, already_received, pending, taken, invalid, uncertain]}
     TransferResult:
       type: object
       description: Only saved coins are new money. `id` is absent if the request stored no operation.
@@ -673,6 +673,7 @@ components:
         pending: {$ref: "#/components/schemas/Count"}
         taken: {$ref: "#/components/schemas/Count"}
         invalid: {$ref: "#/components/schemas/Count"}
+        uncertain: {type: integer, minimum: 0, description: "The coins that this receive may have got, and that a copy or an earlier state of the wallet has then spent."}
         coins: {type: array, items: {$ref: "#/components/schemas/CoinOutcome"}}
 
     CoinStatus:

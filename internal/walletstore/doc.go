@@ -59,7 +59,8 @@
 //     copy or a scan, 9 recreated from a backup, 10 restore progress, 11 restored, 12 server recovery with its horizon
 //     as the stamp, 13 audit due at the stamp, 14 gap with its restore ID as the reference and its cause as the stamp,
 //     15 gap state, whose stamp also has the flags 256 open, 512 open before, 1024 restoring before;
-//     16 move confirmed. The causes are 1 restore, 2 older copy, 3 copy, 4 unexplained transfer, 5 move.
+//     16 move confirmed, 17 a payment of a future generation was refused.
+//     The causes are 1 restore, 2 older copy, 3 copy, 4 unexplained transfer, 5 move.
 //     In kind 7, a stamp is an incarnation number that only the server itself
 //     has stated, and the reference is the epoch of that reply.
 //
@@ -76,7 +77,7 @@
 //
 //   - Coin status: 0 open, 1 saved by this wallet, 2 gone to another, 3 saved by another operation or a copy of this
 //     wallet, 4 invalid. If 128 is added to it, the 8-byte memo under which a copy saved the coin follows.
-//     If 64 is added, another mint has won the coin's ID.
+//     If 64 is added, another mint has won the coin's ID. If 32 is added, the receive may have got the coin.
 //
 // A server set has bit *i* for server *i*. An operation ID is the Unix time of its commit in microseconds, or the next
 // free number. If the clock is behind the history, IDs skip ahead by a random part of a second.

@@ -66,6 +66,9 @@ const hasMemoFlag = 0x80
 // hasLostRaceFlag in the status byte of a coin is its HasLostRace.
 const hasLostRaceFlag = 0x40
 
+// isUncertainFlag in the status byte of a coin is its IsUncertain.
+const isUncertainFlag = 0x20
+
 func appendOperation(buffer []byte, operation *Operation) []byte {
 	kindByte := byte(operation.Kind) | encodeFlag(operation.RestoreID != 0, hasRestoreIDFlag)
 	if operation.UncertainCount > 0 {
@@ -82,7 +85,8 @@ func appendOperation(buffer []byte, operation *Operation) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(operation.Servers))
 	buffer = binary.AppendUvarint(buffer, uint64(len(operation.Coins)))
 	for _, item := range operation.Coins {
-		status := byte(item.Status) | encodeFlag(item.HasLostRace, hasLostRaceFlag)
+		status := byte(item.Status) | encodeFlag(item.HasLostRace, hasLostRaceFlag) |
+			encodeFlag(item.IsUncertain, isUncertainFlag)
 		if item.Memo == (coin.Memo{}) {
 			buffer = append(appendVersion(buffer, item.Version), status)
 		} else {
@@ -113,6 +117,7 @@ func (d *decoder) readOperationHead(kind OperationKind) *Operation {
 	for range d.readCount() {
 		item := OperationCoin{Version: d.readVersion(), Status: CoinStatus(d.readByte())}
 		item.HasLostRace, item.Status = item.Status&hasLostRaceFlag != 0, item.Status&^hasLostRaceFlag
+		item.IsUncertain, item.Status = item.Status&isUncertainFlag != 0, item.Status&^isUncertainFlag
 		if item.Status&hasMemoFlag != 0 {
 			item.Status &^= hasMemoFlag
 			d.readFull(item.Memo[:])

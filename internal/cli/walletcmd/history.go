@@ -132,7 +132,9 @@ func describeOperation(operation wallet.Operation) string {
 	if operation.AlreadyReceived > 0 {
 		parts = append(parts, fmt.Sprintf("%d already received", operation.AlreadyReceived))
 	}
-	if operation.Uncertain > 0 {
+	if operation.Uncertain > 0 && operation.Kind == wallet.KindReceive {
+		parts = append(parts, fmt.Sprintf("%d of these may have been spent by a copy of this wallet", operation.Uncertain))
+	} else if operation.Uncertain > 0 {
 		parts = append(parts, fmt.Sprintf("%d of these may have been either claimed or taken back", operation.Uncertain))
 	}
 	if !operation.ClaimTime.IsZero() {

@@ -150,6 +150,7 @@ func writeTransfer(text *bytes.Buffer, verb string, result wallet.TransferResult
 	}{
 		{wallet.OutcomeSaved, "saved"}, {wallet.OutcomeAlreadyReceived, "already received"}, {wallet.OutcomePending, "pending"},
 		{wallet.OutcomeTaken, "with another owner"}, {wallet.OutcomeInvalid, "invalid"},
+		{wallet.OutcomeUncertain, "with another owner, perhaps through a copy of this wallet"},
 	} {
 		if len(ids[row.outcome]) > 0 {
 			fmt.Fprintf(text, "  %s: %s\n", row.label, formatRanges(ids[row.outcome]))

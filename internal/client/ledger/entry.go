@@ -46,6 +46,8 @@ const (
 	EntryGapState
 	// EntryMoveConfirmed takes back the latest EntryGap, which has CauseCopy, except for its RestoreID.
 	EntryMoveConfirmed
+	// EntryEarlyOffer records that the wallet has given up a payment of a generation that did not exist yet.
+	EntryEarlyOffer
 	// EntryKindLimit is one more than the highest kind.
 	EntryKindLimit
 )
@@ -86,7 +88,8 @@ type Entry struct {
 	// HeldGeneration is the generation of the coin that the wallet held before an EntrySaved,
 	// EntryAdopted or EntrySpent, or 0. The Host derives the history's balance changes from it. It is not stored.
 	HeldGeneration coin.Generation
-	// Fate is what became of the held generation, for an EntrySaved, EntryAdopted or EntrySpent. It is not stored.
+	// Fate is what became of the held generation, for an EntrySaved, EntryAdopted or EntrySpent.
+	// FateUncertain in an EntryRejected means that the transfer may have won. It is not stored.
 	Fate Fate
 	// IsInvalid means that the offer of an EntryRejected was invalid, not taken. The Host derives the history from it. It is not stored.
 	IsInvalid bool

@@ -193,6 +193,10 @@ func (l *Ledger) FindEvidence(entry *Entry) Evidence {
 	// A forgotten transfer may be undecided during the search, and win when its payment is received again.
 	case l.getRestore().isForGap, intent != nil && l.GetGap() != Gap{} && (!isRotation || intent.Mark != MarkNone):
 		return max(evidence, EvidenceKnownGap)
+	// The wallet's own ballots for an early offer may have won since, and it has not kept their memo.
+	//safeguard:false early-offer-explains-own-record hasEarlyOffer
+	case intent != nil && len(intent.Tokens) > 0 && l.getRestore().hasEarlyOffer:
+		return evidence
 	default:
 		return EvidenceNewGap
 	}

@@ -24,6 +24,7 @@ func TestEvidenceAndMarkOfEachChangeOfOwner(t *testing.T) {
 	spent, saved, adopted := buildEntry(EntrySpent, 1), buildEntry(EntrySaved, 2), buildEntry(EntryAdopted, 2)
 	gap, finish := BuildGapEntry(7, CauseRestore), Entry{Kind: EntryRestored}
 	receive := Entry{Kind: EntryIntent, Version: held.Version, Tokens: make([]coin.SpendToken, 1)}
+	early := Entry{Kind: EntryEarlyOffer}
 	for name, test := range map[string]struct {
 		earlier  []Entry
 		entry    Entry
@@ -47,6 +48,8 @@ func TestEvidenceAndMarkOfEachChangeOfOwner(t *testing.T) {
 		"forgotten own payment":         {[]Entry{held, receive}, saved, EvidenceNewGap, MarkNone},
 		"return of an unsent coin":      {[]Entry{held}, buildEntry(EntrySaved, 3), EvidenceNewGap, MarkNone},
 		"forgotten receive":             {[]Entry{receive}, adopted, EvidenceNewGap, MarkRestored},
+		"receive after an early offer":  {[]Entry{early, receive}, adopted, EvidenceNone, MarkRestored},
+		"rotate after an early offer":   {[]Entry{early, held, rotation}, adopted, EvidenceNewGap, MarkRestored},
 		"rotate after the gap's search": {[]Entry{held, gap, finish}, adopted, EvidenceNewGap, MarkRestored},
 	} {
 		l := buildLedger(test.earlier...)
@@ -54,6 +57,13 @@ func TestEvidenceAndMarkOfEachChangeOfOwner(t *testing.T) {
 		if evidence != test.evidence || mark != test.mark {
 			t.Errorf("%s: evidence %d and mark %d, expected %d and %d", name, evidence, mark, test.evidence, test.mark)
 		}
+	}
+}
+
+func TestCompactionKeepsAnEarlyOffer(t *testing.T) {
+	entries := buildLedger(Entry{Kind: EntryEarlyOffer}).GetEntries(25)
+	if len(entries) != 1 || entries[0].Kind != EntryEarlyOffer {
+		t.Fatalf("the entries are %+v, expected one EntryEarlyOffer", entries)
 	}
 }
 

@@ -158,7 +158,7 @@ func (l *Ledger) applyEntry(entry *Entry) {
 		held.isRotating = false
 	case EntrySent:
 		held.isSent = true
-	case EntryRecreated, EntryRestoring, EntryRestored:
+	case EntryRecreated, EntryRestoring, EntryRestored, EntryEarlyOffer:
 		l.applyRestoreEntry(entry)
 		return
 	case EntryGap, EntryGapState, EntryMoveConfirmed:

@@ -2,12 +2,14 @@ package ledger
 
 import "example.com/lodestone/internal/protocol/coin"
 
-// restoreState is the state of a wallet that has had a restore or a gap.
+// restoreState is the state of a wallet that has had a restore, a gap or an early offer.
 type restoreState struct {
 	restoreProgress
 	gap Gap
 	// restoredCount counts the holdings that isRestored.
 	restoredCount int
+	// hasEarlyOffer means that an EntryEarlyOffer was applied.
+	hasEarlyOffer bool
 }
 
 // getRestore returns a copy of the restoreState, or the zero value.
@@ -47,6 +49,9 @@ func (s restoreState) appendEntries(entries []Entry) []Entry {
 	if s.gap != (Gap{}) {
 		entries = append(entries, s.gap.BuildStateEntry())
 	}
+	if s.hasEarlyOffer {
+		entries = append(entries, Entry{Kind: EntryEarlyOffer})
+	}
 	if s.isForGap {
 		entries = append(entries, Entry{Kind: EntryRecreated})
 	}
@@ -60,6 +65,8 @@ func (l *Ledger) applyRestoreEntry(entry *Entry) {
 	switch state := l.editRestore(); entry.Kind {
 	case EntryRecreated:
 		state.restoreProgress = restoreProgress{isUnfinished: true, isForGap: true}
+	case EntryEarlyOffer:
+		state.hasEarlyOffer = true
 	case EntryRestoring:
 		state.isUnfinished, state.nextID = true, entry.Version.Coin
 	default:

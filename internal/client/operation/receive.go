@@ -17,14 +17,23 @@ type Credit struct {
 
 // FindCredits returns the Credit of each of offers that the history shows as transferred to this wallet.
 func (m *Machine) FindCredits(offers []client.Offer) (map[coin.Version]Credit, error) {
+	credits, _, err := m.findEarlierOutcomes(offers)
+	return credits, err
+}
+
+// findEarlierOutcomes returns the result of FindCredits, and the offered versions that a receive has left uncertain.
+func (m *Machine) findEarlierOutcomes(offers []client.Offer) (map[coin.Version]Credit, map[coin.Version]bool, error) {
 	versions, isOffered := make([]coin.Version, len(offers)), make(map[coin.Version]bool, len(offers))
 	for index := range offers {
 		versions[index], isOffered[offers[index].Version] = offers[index].Version, true
 	}
-	credits := map[coin.Version]Credit{}
+	credits, isUncertain := map[coin.Version]Credit{}, map[coin.Version]bool{}
 	err := m.storage.VisitCredits(versions, func(record *Record) {
 		for index, item := range record.Coins {
 			version := record.GetSpentVersion(index)
+			if item.IsUncertain && isOffered[version] {
+				isUncertain[version] = true
+			}
 			if !isOffered[version] || !item.Status.IsCredit() {
 				continue
 			}
@@ -36,15 +45,15 @@ func (m *Machine) FindCredits(offers []client.Offer) (map[coin.Version]Credit, e
 			credits[version] = credit
 		}
 	})
-	return credits, err
+	return credits, isUncertain, err
 }
 
 // planReceive returns the coins of the payment. One that is credited already is not new money, unless a
 // forgotten or lost copy of the wallet saved it under the same key, perhaps without reporting it.
 func (c *Call) planReceive() ([]Coin, error) {
-	credits, err := c.machine.FindCredits(c.request.Offers)
+	credits, isUncertain, err := c.machine.findEarlierOutcomes(c.request.Offers)
 	coins := listOfferedCoins(c.request.Offers)
-	if len(credits) == 0 {
+	if len(credits)+len(isUncertain) == 0 {
 		return coins, err
 	}
 	isOwnMemo := c.machine.client.BuildMemoMatcher(c.request.Key)
@@ -52,6 +61,10 @@ func (c *Call) planReceive() ([]Coin, error) {
 		item := &coins[index]
 		credit, isCredited := credits[item.Version]
 		if !isCredited {
+			// New ballots would lose at once, and so hide that the earlier ones may have won.
+			if isUncertain[item.Version] {
+				item.Status, item.IsUncertain = StatusGone, true
+			}
 			continue
 		}
 		//safeguard:replace credited-coin-is-not-saved-again StatusAdopted => StatusSaved

@@ -79,6 +79,8 @@ type Coin struct {
 	Memo coin.Memo
 	// HasLostRace means that another mint has created the coin. It has no intent, and is open until it is replaced.
 	HasLostRace bool
+	// IsUncertain means that a receive with StatusGone may have got the coin, and another copy have spent it.
+	IsUncertain bool
 }
 
 // isSavedByCopy reports whether a copy of the wallet transferred c, of a receive, under the same key.
@@ -102,7 +104,8 @@ type Record struct {
 	StatusCounts [StatusLimit]int
 	// BalanceChange is the operation's share of the number of held coins. The Tracker computes it.
 	BalanceChange int
-	// UncertainCount counts the coins of a KindSend whose status says only whether the wallet has them.
+	// UncertainCount counts the coins of a KindSend or KindReceive whose status says only
+	// whether the wallet has them.
 	UncertainCount int
 	// RestoreID is the one that was current when a KindMint was stored.
 	RestoreID client.RestoreID
@@ -116,11 +119,17 @@ func (r *Record) AddCoin(item Coin) {
 	r.StatusCounts[item.Status]++
 }
 
-// RecountStatuses gives r a copy of its coins, and computes StatusCounts.
+// RecountStatuses gives r a copy of its coins, and computes StatusCounts, and the UncertainCount of a receive.
 func (r *Record) RecountStatuses() {
 	r.Coins, r.StatusCounts = slices.Clone(r.Coins), [StatusLimit]int{}
+	if r.Kind == KindReceive {
+		r.UncertainCount = 0
+	}
 	for _, item := range r.Coins {
 		r.StatusCounts[item.Status]++
+		if item.IsUncertain {
+			r.UncertainCount++
+		}
 	}
 }
 

@@ -168,7 +168,8 @@ func (t *Tracker) settleCoins(entry *client.Entry, now time.Time) (payer, payee 
 		}
 		operation.StatusCounts[StatusOpen]--
 		operation.StatusCounts[item.Status]++
-		if entry.Fate == client.FateUncertain && operation.Kind == KindSend {
+		item.IsUncertain = entry.Fate == client.FateUncertain && operation.Kind == KindReceive && item.Status == StatusGone
+		if item.IsUncertain || entry.Fate == client.FateUncertain && operation.Kind == KindSend {
 			operation.UncertainCount++
 		}
 		switch {

@@ -47,6 +47,8 @@ type intent struct {
 	isUndecided bool
 	// isNew means that this run stored the intent. wasSaved is Result.WasSaved.
 	isNew, wasSaved bool
+	// storedAt is when this run stored the intent.
+	storedAt time.Duration
 	// earlierHolders holds the servers that had the new record and its AN before the first ballot of a new intent.
 	earlierHolders quorum.Set
 	// serversWithoutRecord holds the servers that have shown this run that they lacked the new record.
@@ -167,7 +169,8 @@ func (m *Manager) storeIntents(entries []ledger.Entry, key string, then func()) 
 	m.engine.Commit(entries, then)
 	m.trackIntent(m.engine.Ledger.FindIntent(last)).cost = cost
 	for index := range entries {
-		m.trackIntent(m.engine.Ledger.FindIntent(entries[index].Version)).isNew = true
+		pending := m.trackIntent(m.engine.Ledger.FindIntent(entries[index].Version))
+		pending.isNew, pending.storedAt = true, m.engine.Now()
 	}
 	return nil
 }

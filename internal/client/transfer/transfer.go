@@ -238,10 +238,7 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 		saved.IsNewRecord = t.manager.hasNewRecord(item.intent)
 		return append(entries, saved)
 	}
-	entries = append(entries, ledger.Entry{
-		Kind: ledger.EntryRejected, Version: spent, Reference: reference,
-		IsInvalid: item.outcome == OutcomeInvalid, IsLostRace: item.hasLostRace(t.manager.engine.Size),
-	})
+	entries = t.manager.appendRejection(entries, item)
 	if held, ok := t.manager.engine.Ledger.GetHolding(spent.Coin); ok && held.Version == spent && item.outcome == OutcomeTaken {
 		entries = append(entries, check.BuildRemoval(&t.manager.engine.Ledger, spent, &item.ReportSet))
 	}

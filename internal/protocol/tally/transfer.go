@@ -130,6 +130,29 @@ func (t *Transfer) Decide(thresholds *quorum.Thresholds) Verdict {
 	}
 }
 
+// HasKnownWinner reports, after VerdictTaken, whether the reports still show the rival that won this generation.
+// Otherwise the coin has moved on, and the winner may have been Record.
+func (t *Transfer) HasKnownWinner(thresholds *quorum.Thresholds) bool {
+	var buffer [coin.MaxServers]quorum.Report
+	attestations := t.AppendAttestations(buffer[:0])
+	isRival := func(record quorum.Record) bool {
+		return record.Generation == t.Record.Generation && record.Tag.GetRoot() != t.Record.Tag.GetRoot()
+	}
+	decided, exists := thresholds.FindDecidedRecord(attestations, t.Record.Generation-1)
+	holderCount := quorum.Count(attestations, func(r *quorum.Report) bool { return isRival(r.Record) })
+	//safeguard:replace one-holder-shows-no-winner thresholds.HolderCount => 1
+	return exists && isRival(decided) || holderCount >= thresholds.HolderCount
+}
+
+// IsEarly reports, after VerdictInvalid, whether the spent generation may not exist yet.
+// Its owner can then create it with SpentRoot, and a delayed ballot can win.
+func (t *Transfer) IsEarly(thresholds *quorum.Thresholds) bool {
+	var buffer [coin.MaxServers]quorum.Report
+	spent := t.Record.Generation - 1
+	hasSpent := func(r *quorum.Report) bool { return r.Record.Generation >= spent }
+	return quorum.Count(t.AppendAttestations(buffer[:0]), hasSpent) < thresholds.HolderCount
+}
+
 // noteFastQuorum looks for FastQuorum votes of one round. Holders do not count: a later round may have decided.
 func (t *Transfer) noteFastQuorum(thresholds *quorum.Thresholds, attestations []quorum.Report) {
 	for index := 0; index+thresholds.FastQuorum <= len(attestations) && !t.hasFastQuorum; index++ {

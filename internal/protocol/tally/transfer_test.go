@@ -199,3 +199,41 @@ func TestMintIsInvalidOnlyIfNoServerCanCompleteIt(t *testing.T) {
 		}
 	}
 }
+
+func buildTransfer(reports ...[]quorum.Report) *Transfer {
+	transfer := &Transfer{Record: ownRecord, SpentRoot: spentRecord.Tag.GetRoot()}
+	for server, report := range slices.Concat(reports...) {
+		transfer.AddReport(coin.ServerIndex(server), 1, report)
+	}
+	return transfer
+}
+
+func TestWinnerIsKnownOnlyFromTwoHoldersOrADecision(t *testing.T) {
+	later, rival := quorum.Report{Record: quorum.Record{Generation: 4}}, quorum.Report{Record: rivalRecord}
+	for name, test := range map[string]struct {
+		transfer *Transfer
+		expected bool
+	}{
+		"no holder": {buildTransfer(repeatReport(later, 25)), false},
+		"1 holder":  {buildTransfer(repeatReport(later, 24), repeatReport(rival, 1)), false},
+		"2 holders": {buildTransfer(repeatReport(later, 23), repeatReport(rival, 2)), true},
+		"19 votes":  {buildTransfer(repeatReport(buildVote(rivalRecord, 0), 19)), true},
+	} {
+		verdict := test.transfer.Decide(thresholds)
+		if actual := test.transfer.HasKnownWinner(thresholds); verdict != VerdictTaken || actual != test.expected {
+			t.Errorf("%s: verdict %d and HasKnownWinner %t, expected taken and %t", name, verdict, actual, test.expected)
+		}
+	}
+}
+
+func TestOfferIsEarlyUnlessTwoServersHoldItsGeneration(t *testing.T) {
+	older := quorum.Report{Record: quorum.Record{Generation: 1}}
+	otherRoot := quorum.Report{Record: quorum.Record{Generation: 2, Tag: rivalRecord.Tag}}
+	for holderCount, expected := range []bool{true, true, false} {
+		transfer := buildTransfer(repeatReport(older, 20), repeatReport(otherRoot, holderCount))
+		verdict := transfer.Decide(thresholds)
+		if actual := transfer.IsEarly(thresholds); verdict != VerdictInvalid || actual != expected {
+			t.Errorf("%d holders: verdict %d and IsEarly %t, expected invalid and %t", holderCount, verdict, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package client
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
+)
+
+// rejectionRecorder is a fakeFleet that keeps each EntryRejected.
+type rejectionRecorder struct {
+	*fakeFleet
+	rejections []Entry
+}
+
+func (r *rejectionRecorder) Append(entries []Entry, done func(error)) {
+	for _, entry := range entries {
+		if entry.Kind == EntryRejected {
+			r.rejections = append(r.rejections, entry)
+		}
+	}
+	r.fakeFleet.Append(entries, done)
+}
+
+func TestReceiveOfACoinThatMovedOnIsUncertainOnlyIfItCanHaveWon(t *testing.T) {
+	for name, test := range map[string]struct {
+		key                 string
+		hasGap, isRestarted bool
+		outage              time.Duration
+		generation          coin.Generation
+		expected            ledger.Fate
+	}{
+		"old payment":                 {key: "order", generation: 3},
+		"old payment in a gap":        {hasGap: true, generation: 3},
+		"key in a gap":                {key: "order", hasGap: true, generation: 3, expected: FateUncertain},
+		"short outage":                {outage: time.Second, generation: 3},
+		"long outage":                 {outage: time.Minute, generation: 3, expected: FateUncertain},
+		"restart":                     {isRestarted: true, generation: 3, expected: FateUncertain},
+		"long outage and known rival": {outage: time.Minute, generation: 2},
+	} {
+		f := &rejectionRecorder{fakeFleet: startFakeFleet(t, 1)}
+		restart := func() {
+			entries, config := f.client.GetEntries(), f.client.engine.Config
+			f.client.Close()
+			config.Host, config.Random = f, rand.NewChaCha8([32]byte{1})
+			f.client = New(config, slices.Values(entries))
+			f.client.Start()
+		}
+		restart()
+		outageEnd := f.now + test.outage
+		f.editReply = func(_ coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+			if request.Op == wire.OpVote {
+				reply.Reports[0] = quorum.Report{Record: quorum.Record{Generation: test.generation, Tag: otherTag}}
+			}
+			return f.now >= outageEnd
+		}
+		if test.hasGap {
+			f.client.BeginGap(1, ledger.CauseRestore)
+		}
+		f.client.RunLocked(func(locked Locked) {
+			locked.Receive(buildOffers(7, 1), test.key, 0, func([]TransferResult, error) {})
+		})
+		if test.isRestarted {
+			restart()
+		}
+		f.runFor(5 * time.Minute)
+		if len(f.rejections) != 1 || f.rejections[0].Fate != test.expected {
+			t.Errorf("%s: the rejections are %+v, expected one with fate %d", name, f.rejections, test.expected)
+		}
+	}
+}
