@@ -96,7 +96,7 @@ func (f *File) commitToLog(t *Transaction) error {
 	base, head := f.getState()
 	end := head.position + uint64(countLogPages(record))
 	fits := func() bool {
-		return end-base.log.Start <= uint64(base.log.SlotCount) && f.computeLogSlotCount(base) == base.log.SlotCount &&
+		return end-base.log.Start < uint64(base.log.SlotCount) && f.computeLogSlotCount(base) == base.log.SlotCount &&
 			t.meta.Version == base.Version && t.meta.FileID == base.FileID
 	}
 	needsCheckpoint := !fits()
@@ -135,15 +135,11 @@ func countLogPages(record []byte) int { return (len(record) + logPayloadSize - 1
 
 // writeRecord writes record at position of the ring of log, and syncs it.
 func (f *File) writeRecord(log *logExtent, position uint64, record []byte) error {
-	slots, checksum, pageIndex := f.slotBuffer[:0], computeChecksum(record), uint32(0)
+	slots, header := f.slotBuffer[:0], logPageHeader{position, computeChecksum(record), 0, uint32(countLogPages(record))}
 	for payload := range slices.Chunk(record, logPayloadSize) {
-		start := len(slots)
-		slots = byteOrder.AppendUint64(byteOrder.AppendUint64(append(slots, 0, 0, 0, 0), log.ID), position)
-		slots = byteOrder.AppendUint32(byteOrder.AppendUint32(slots, checksum), pageIndex)
-		slots = append(byteOrder.AppendUint32(slots, uint32(countLogPages(record))), payload...)
-		slots = append(slots, make([]byte, logPayloadSize-len(payload))...)
-		byteOrder.PutUint32(slots[start:], computeChecksum(slots[start+4:]))
-		slots, pageIndex = append(slots, slots[start:]...), pageIndex+1
+		slots = log.appendPage(slots, header, payload)
+		slots = append(slots, slots[len(slots)-PageSize:]...)
+		header.pageIndex++
 	}
 	f.slotBuffer = retainBuffer(slots)
 	offset, ringOffset := log.getSlotOffset(position), log.getSlotOffset(0)
@@ -160,7 +156,25 @@ func (f *File) writeRecord(log *logExtent, position uint64, record []byte) error
 		_, revertErr := f.file.WriteAt(make([]byte, logSlotSize), offset)
 		return errors.Join(err, revertErr)
 	}
+	// This empty record makes Open refuse a file that has lost both copies of the last one. It has
+	// the second copy, so that it hides no first one. As in eraseRoot, a failure fails only later commits.
+	end := position + uint64(header.pageCount)
+	marker := log.appendPage(slots[:0], logPageHeader{recordPosition: end}, nil)
+	if _, err := f.file.WriteAt(marker, log.getSlotOffset(end)+PageSize); err != nil {
+		f.writeErr.CompareAndSwap(nil, &err)
+	}
 	return nil
+}
+
+// appendPage appends a page of the ring of e to buffer.
+func (e *logExtent) appendPage(buffer []byte, header logPageHeader, payload []byte) []byte {
+	start := len(buffer)
+	buffer = byteOrder.AppendUint64(byteOrder.AppendUint64(append(buffer, 0, 0, 0, 0), e.ID), header.recordPosition)
+	buffer = byteOrder.AppendUint32(byteOrder.AppendUint32(buffer, header.recordChecksum), header.pageIndex)
+	buffer = append(byteOrder.AppendUint32(buffer, header.pageCount), payload...)
+	buffer = append(buffer, make([]byte, logPayloadSize-len(payload))...)
+	byteOrder.PutUint32(buffer[start:], computeChecksum(buffer[start+4:]))
+	return buffer
 }
 
 // pageRepair is the content that the file must get at offset.
@@ -202,7 +216,7 @@ func (f *File) readRecord(log *logExtent, position uint64) (record []byte, repai
 			expected.recordChecksum, expected.pageCount = header.recordChecksum, header.pageCount
 		}
 		// An interrupted append may have left pages of another record for this position.
-		if page == nil || header != expected {
+		if page == nil || header != expected || header.pageCount == 0 {
 			return nil, nil, err
 		}
 		record, repairs = append(record, page[logHeaderSize:]...), append(repairs, slotRepairs...)
@@ -249,7 +263,7 @@ func (f *File) checkLogEnd(log *logExtent, end uint64) (erasures []pageRepair, e
 			return nil, err
 		case page != nil && header.recordPosition > end:
 			return nil, describeDamage(f.path, "both copies of a page of record %d of the write-ahead log are lost", end)
-		case page != nil && position == end:
+		case page != nil && position == end && header.pageCount > 0:
 			erasures = []pageRepair{{log.getSlotOffset(end), make([]byte, logSlotSize)}}
 		}
 	}

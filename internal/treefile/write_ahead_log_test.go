@@ -151,8 +151,8 @@ func TestLoggedCommitHasOneSyncAndWritesNoNode(t *testing.T) {
 		return nil
 	})
 	commitRow(t, file, expected, "a", "value")
-	if !slices.Equal(operations, []memfs.Operation{memfs.OperationWrite, memfs.OperationSync}) {
-		t.Errorf("operations are %v, expected one write and one sync", operations)
+	if !slices.Equal(operations, []memfs.Operation{memfs.OperationWrite, memfs.OperationSync, memfs.OperationWrite}) {
+		t.Errorf("operations are %v, expected the record, one sync and the end marker", operations)
 	}
 }
 
@@ -185,7 +185,7 @@ func TestLogSurvivesOneCopyOfEachPageAndReportsTheLossOfBoth(t *testing.T) {
 			}
 		}
 		_, err := Open(zeroPages(t, original, offset, offset+PageSize), testPath)
-		if isLast := position == log.Start+2; !isLast && !errors.Is(err, ErrDamaged) {
+		if !errors.Is(err, ErrDamaged) {
 			t.Errorf("error is %v without position %d, expected ErrDamaged", err, position)
 		}
 	}

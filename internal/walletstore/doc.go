@@ -30,6 +30,8 @@
 //     then the number of all its coins with each status, as varints. History pages read it instead.
 //   - 6 name (wallet number, 8 bytes): Only under wallet number 2^32 − 1: a hosted wallet's ID as bytes, for when its
 //     header is damaged. A flags byte follows: 2 its account is closed.
+//   - 16 progress (operation ID, 8 bytes): Only for an open operation of over 100 coins, whose own row is then older:
+//     the operation without coins; then for each run of its coins a length varint and a coin status, as below.
 //
 // The index terms of an operation are "k" and its idempotency key; "t" if that key starts with "unfinished-"; "o"
 // while it has an open coin; "u" while its report state is not 0; "r", the kind byte and the request digest while it

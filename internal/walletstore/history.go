@@ -65,7 +65,10 @@ func (t transaction) putOperation(number walletNumber, operation, previous *Oper
 			return err
 		}
 	}
-	return t.putOperationRow(number, operation)
+	if previous == nil {
+		return t.putOperationRow(number, operation)
+	}
+	return t.updateOperationRows(number, operation, previous)
 }
 
 // FindOperation returns the synced operation id, or nil. Like every read of the

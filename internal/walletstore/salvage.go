@@ -106,7 +106,7 @@ func (s *Store) salvage() (*content, error) {
 		var ledgerErr, historyErr error
 		headers, _, headerErr := salvageTable(t, s.number, tableHeader, (*decoder).readHeader)
 		ledgerRows, isLedgerDamaged, ledgerErr = salvageTable(t, s.number, tableLedger, (*decoder).readLedgerRow)
-		salvaged.operations, isHistoryDamaged, historyErr = salvageTable(t, s.number, tableOperation, (*decoder).readOperation)
+		salvaged.operations, isHistoryDamaged, historyErr = salvageOperations(t, s.number)
 		if len(headers) > 0 {
 			salvaged.lastID = headers[0].lastID
 		}

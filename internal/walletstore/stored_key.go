@@ -35,7 +35,7 @@ func (d *Database) listStoredKeyTags(rows *treefile.Transaction, minID uint64) (
 		isListed[store.Seed] = true
 		start, end := buildRowKey(store.number, tableOperation, minID), buildTablePrefix(store.number, tableOperation+1)
 		_, err = rows.Salvage(start, end, func(key, value []byte, _ bool) {
-			if operation, err := t.decodeOperation(key, value); err == nil && operation.IsSendOrMint() && operation.HasCallerKey() {
+			if operation, err := t.decodeOperationRow(key, value); err == nil && operation.IsSendOrMint() && operation.HasCallerKey() {
 				tags = append(tags, store.computeKeyTag(operation.Key))
 			}
 		})

@@ -24,7 +24,16 @@ func (t transaction) putSummaryRow(number walletNumber, operation *Operation) er
 // operationDecoder reads the operation whose row has key and value.
 type operationDecoder func(t transaction, key, value []byte) (*Operation, error)
 
-func (t transaction) decodeOperation(key, value []byte) (operation *Operation, err error) {
+func (t transaction) decodeOperation(key, value []byte) (*Operation, error) {
+	operation, err := t.decodeOperationRow(key, value)
+	if err != nil {
+		return nil, err
+	}
+	return operation, t.addProgress(key, operation)
+}
+
+// decodeOperationRow is decodeOperation that reads no other row, so the statuses of a large operation may be old.
+func (t transaction) decodeOperationRow(key, value []byte) (operation *Operation, err error) {
 	err = t.keys.decodeRow(key, value, func(input *decoder) { operation = input.readOperation() })
 	return operation, err
 }
