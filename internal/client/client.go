@@ -195,7 +195,16 @@ func (c *Client) IsRestoring() bool {
 func (c *Client) GetBalance() Balance {
 	c.engine.Lock()
 	defer c.engine.Unlock()
-	return c.engine.Ledger.GetBalance()
+	balance := c.engine.Ledger.GetBalance()
+	balance.Suspect = c.engine.Ledger.CountSuspect()
+	return balance
+}
+
+// CountOwned returns Balance.Owned, in constant time.
+func (c *Client) CountOwned() int {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.engine.Ledger.GetBalance().Owned
 }
 
 // GetHolding returns the held version of coin id. An incoming coin is not held.

@@ -20,6 +20,8 @@ type Check struct {
 	statuses []CoinStatus
 	// getRoot returns the expected root of statuses[index].
 	getRoot func(index int) coin.Root
+	// hasMemo reports whether memo is the stored one of statuses[index].
+	hasMemo func(index int, memo coin.Memo) bool
 	// Servers shrinks as servers fail to answer, so that each costs one timeout.
 	Servers quorum.Set
 	Via     rpc.Path
@@ -48,6 +50,9 @@ func New(c *rpc.Caller, versions []coin.Version, isStopped func() bool, onDone f
 	}
 	k.getRoot = func(index int) coin.Root {
 		return coin.ComputeRoot(versions[index], c.Engine.Config.Seed.DeriveTokens(versions[index], int(c.Engine.Size)))
+	}
+	k.hasMemo = func(index int, memo coin.Memo) bool {
+		return c.Engine.Ledger.IsHeld(versions[index]) && memo == c.Engine.Ledger.GetMemo(versions[index].Coin)
 	}
 	return k
 }
@@ -143,7 +148,7 @@ func (k *Check) reportLaterOwners(statuses []CoinStatus, reports []quorum.Report
 
 // findRoot returns the root with which to classify k.statuses[index] from set. It avoids getRoot, which costs 100 hashes, where it can.
 func (k *Check) findRoot(index int, set *tally.ReportSet) coin.Root {
-	version, l := k.statuses[index].Version, &k.caller.Engine.Ledger
+	version := k.statuses[index].Version
 	isSuperseded, isUnanimous := true, set.Answered.Len() >= k.caller.Engine.Size.Quorum()
 	var record quorum.Record
 	for server := range set.Answered.Members() {
@@ -156,7 +161,7 @@ func (k *Check) findRoot(index int, set *tally.ReportSet) coin.Root {
 	// A saved version has one record, so the root of a unanimous one is the wallet's. A coin from wire version 1 has no memo.
 	memo := record.Tag.GetMemo()
 	isHeldRecord := k.TrustsMemos && isUnanimous && record.Generation == version.Generation &&
-		memo != coin.Memo{} && l.IsHeld(version) && memo == l.GetMemo(version.Coin)
+		memo != coin.Memo{} && k.hasMemo(index, memo)
 	switch {
 	case isSuperseded:
 		return coin.Root{}

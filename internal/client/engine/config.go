@@ -42,6 +42,8 @@ type Config struct {
 	DisablePollSpread bool
 	// SharesDatagrams means that the Host merges the packets of many wallets, so that a relay would only add work to their checks.
 	SharesDatagrams bool
+	// IsHost means that the Engine is that of a group.Group, which has no key coin and uses TCP.
+	IsHost bool
 	// Random supplies nonces and memos. If nil, it is crypto/rand.Reader, which
 	// unlike a seeded generator does not repeat in a resumed memory image.
 	Random io.Reader

@@ -67,8 +67,12 @@ func (l *Ledger) applyRecovery(server coin.ServerIndex, horizon replica.Stamp) {
 // IsCurrent reports whether ack is not from before a recovery of server that the ledger has applied. A faulty server may state any
 // number, but cannot know its replacement's epoch. So if the ledger has learned of a recovery since the request, ack needs the epoch of that message.
 func (l *Ledger) IsCurrent(server coin.ServerIndex, ack Acknowledgement) bool {
-	current, epoch := l.GetBaseline(server), uint32(ack.Epoch)
-	hasKnownEpoch := epoch != 0 && (epoch == current.claimEpoch || epoch == l.noticeEpoch)
+	current, epoch, noticeEpoch := l.GetBaseline(server), uint32(ack.Epoch), l.noticeEpoch
+	if l.hostView != nil {
+		view := l.hostView.Load()
+		current, noticeEpoch = view.baselines[server], view.noticeEpoch
+	}
+	hasKnownEpoch := epoch != 0 && (epoch == current.claimEpoch || epoch == noticeEpoch)
 	//safeguard:replace acknowledgement-from-before-recovery-confirms-nothing return ack.Incarnation >= current.handled && => return true ||
 	//safeguard:true acknowledgement-number-alone-does-not-date-it ack.baseline == current
 	return ack.Incarnation >= current.handled && (ack.baseline == current || current.handled <= 1 || hasKnownEpoch)
@@ -76,7 +80,7 @@ func (l *Ledger) IsCurrent(server coin.ServerIndex, ack Acknowledgement) bool {
 
 // HasConfirmedCoin reports whether the wallet relies on server for any AN.
 func (l *Ledger) HasConfirmedCoin(server coin.ServerIndex) bool {
-	if len(l.holdings) > len(l.unconfirmedServers) {
+	if l.isHost() || len(l.holdings) > len(l.unconfirmedServers) {
 		return true
 	}
 	for _, servers := range l.unconfirmedServers {

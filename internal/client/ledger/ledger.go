@@ -5,6 +5,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"example.com/lodestone/internal/client/lazymap"
 	"example.com/lodestone/internal/protocol/coin"
@@ -94,6 +95,8 @@ type Ledger struct {
 	rotatingCount int32
 	// lostCount counts the intents that isLost.
 	lostCount int32
+	// hostView is nil except in an account of a host.
+	hostView *atomic.Pointer[HostView]
 	// restore is nil in most wallets.
 	restore *restoreState
 }

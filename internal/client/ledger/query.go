@@ -136,7 +136,7 @@ func (l *Ledger) describe(version coin.Version) Holding {
 	held := l.holdings[version.Coin]
 	return Holding{
 		Version: version, State: held.getState(), IsCancelling: held.isRotating && held.isSent,
-		IsRestored: held.mark != MarkNone, UnconfirmedServers: l.unconfirmedServers[version.Coin],
+		IsRestored: held.mark != MarkNone, UnconfirmedServers: l.findSuspectServers(version.Coin, held),
 	}
 }
 

@@ -30,6 +30,9 @@ type Baseline struct {
 
 // GetBaseline returns the Baseline of a new request to server.
 func (l *Ledger) GetBaseline(server coin.ServerIndex) Baseline {
+	if l.hostView != nil {
+		return l.hostView.Load().baselines[server]
+	}
 	baseline := Baseline{handled: l.GetHandled(server)}
 	if tentative := l.tentative[server]; tentative.reporter == server {
 		baseline.claimEpoch = uint32(tentative.epoch)
@@ -116,6 +119,7 @@ func (l *Ledger) AcceptRecovery(recovery wire.Recovery, reporter coin.ServerInde
 // as handled if the wallet has nothing to lose on server, unless the reply may be from before a recovery that it has applied.
 func (l *Ledger) AcceptIncarnation(server coin.ServerIndex, baseline Baseline, reply *wire.Reply) []Entry {
 	switch handled := l.GetHandled(server); {
+	case l.hostView != nil:
 	//safeguard:false wallet-lowers-false-incarnation-number reply
 	case reply.Incarnations < baseline.handled && handled == baseline.handled:
 		lazymap.Delete(&l.tentative, server)

@@ -106,7 +106,7 @@ func (l *Ledger) listKeyCandidates(yield func(coin.Version, quorum.Set) bool) {
 		switch isOwned := isHeld && held.getState() == StateOwned; {
 		case !isOwned && index == 0:
 			l.order = l.order[1:]
-		case isOwned && !yield(coin.Version{Coin: id, Generation: held.generation}, l.unconfirmedServers[id]):
+		case isOwned && !yield(coin.Version{Coin: id, Generation: held.generation}, l.findSuspectServers(id, held)):
 			return
 		default:
 			index++

@@ -19,7 +19,7 @@ func (m *Machine) checkSendable(ids []coin.ID, count int) error {
 		_, err := m.selectCoins(ids, client.StateOwned, false)
 		return err
 	}
-	if ownedCount := m.client.GetBalance().Owned; count > ownedCount {
+	if ownedCount := m.client.CountOwned(); count > ownedCount {
 		return fmt.Errorf("%w: %d requested, %d owned", client.ErrInsufficientCoins, count, ownedCount)
 	}
 	return nil

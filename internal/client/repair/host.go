@@ -23,8 +23,9 @@ type HostOptions struct {
 	IsPaymentDelayed func() bool
 }
 
-// hostState is what the runs of a host share.
+// hostState is the Holdings of a host, and what its runs share.
 type hostState struct {
+	Holdings
 	workers          workerPool
 	isPaymentDelayed func() bool
 }
@@ -32,8 +33,14 @@ type hostState struct {
 // NewHostScheduler returns the Scheduler for the coins of many accounts. It awaits no notice, uses every relay over
 // TCP, and seals nothing under key shares. The ledger of caller must hold no coin, so that it has no key coin.
 func NewHostScheduler(caller *rpc.Caller, holdings Holdings, options HostOptions) *Scheduler {
-	host := &hostState{workerPool{limit: options.WorkerCount}, options.IsPaymentDelayed}
-	return &Scheduler{rpc: caller, holdings: holdings, host: host}
+	host := &hostState{holdings, workerPool{limit: options.WorkerCount}, options.IsPaymentDelayed}
+	return &Scheduler{rpc: caller, holdings: host}
+}
+
+// getHost returns nil in a single wallet.
+func (r *Scheduler) getHost() *hostState {
+	host, _ := r.holdings.(*hostState)
+	return host
 }
 
 // AddCoins starts the repair of ids on server in a host. Unlike a wallet's, its run lists the Holdings only once.
@@ -68,7 +75,7 @@ func (t *target) startHostRun() {
 // getPartKey returns a value that is equal for the coins that may share a part.
 func (r *Scheduler) getPartKey(c *Coin) uint32 {
 	switch {
-	case r.host == nil || c.RefusalCount == 0:
+	case r.getHost() == nil || c.RefusalCount == 0:
 		return 0
 	case c.RefusalCount <= MaxSharedRefusalCount:
 		return 1

@@ -24,6 +24,8 @@ type Manager struct {
 	scheduler  Scheduler
 	verifier   verifier
 	operations []*repairOperation
+	// membership is nil unless the wallet is an account of a host.
+	membership *membership
 }
 
 // Init prepares m, which sends nothing before Start or Repair.
@@ -37,7 +39,12 @@ func (m *Manager) Init(caller *rpc.Caller) {
 // updateRunning runs the components while Start or a Repair needs them.
 func (m *Manager) updateRunning(firstPollDelay time.Duration) {
 	e, wasRunning := m.scheduler.rpc.Engine, m.verifier.isRunning
-	if m.verifier.isRunning = e.GetCloseError() == nil && (e.IsStarted || len(m.operations) > 0); !m.verifier.isRunning {
+	m.verifier.isRunning = e.GetCloseError() == nil && (e.IsStarted || len(m.operations) > 0)
+	if m.membership != nil {
+		m.updateDemand()
+		return
+	}
+	if !m.verifier.isRunning {
 		m.scheduler.Stop()
 		m.subscriber.Stop()
 		return
@@ -54,7 +61,12 @@ func (m *Manager) updateRunning(firstPollDelay time.Duration) {
 
 // isRequested holds for every coin of a started wallet, and otherwise for those that a running Repair has selected.
 func (m *Manager) isRequested(id coin.ID) bool {
-	return m.scheduler.rpc.Engine.IsStarted || slices.ContainsFunc(m.operations, func(o *repairOperation) bool {
+	return m.scheduler.rpc.Engine.IsStarted || m.isAwaited(id)
+}
+
+// isAwaited reports whether a running Repair has selected coin id.
+func (m *Manager) isAwaited(id coin.ID) bool {
+	return slices.ContainsFunc(m.operations, func(o *repairOperation) bool {
 		_, isSelected := o.fixedServers[id]
 		return isSelected
 	})
@@ -75,6 +87,9 @@ func (m *Manager) Start() {
 		firstPollDelay = 0
 	}
 	m.updateRunning(firstPollDelay)
+	if m.membership != nil {
+		m.submitUnconfirmed(m.scheduler.rpc.Engine.Size.All())
+	}
 }
 
 // Stop undoes Start. The subscriber and the scheduler keep running for a Repair.
@@ -85,11 +100,20 @@ func (m *Manager) Stop() {
 }
 
 // ScheduleRepair asks for grants to repair the unconfirmed coins on targets.
-func (m *Manager) ScheduleRepair(targets quorum.Set) {
-	if m.verifier.isRunning {
+// If ids has any coins, no other has become unconfirmed or been included.
+func (m *Manager) ScheduleRepair(targets quorum.Set, ids ...coin.ID) {
+	switch {
+	case !m.verifier.isRunning:
+		return
+	case m.membership == nil:
 		m.scheduler.schedule(targets)
-		m.handleProgress(0, nil)
+	case targets == 0:
+	case len(ids) == 0:
+		m.submitUnconfirmed(targets)
+	default:
+		m.submitCoins(ids)
 	}
+	m.handleProgress(0, nil)
 }
 
 // ExcludeCoin keeps id out of repairs until IncludeCoins.

@@ -3,12 +3,9 @@ package repair
 import (
 	"time"
 
+	"example.com/lodestone/internal/client/audit"
 	"example.com/lodestone/internal/client/check"
 	"example.com/lodestone/internal/client/engine"
-	"example.com/lodestone/internal/client/ledger"
-	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/protocol/replica"
 )
 
 const (
@@ -18,17 +15,13 @@ const (
 	maxClaimDelay = 6 * time.Minute
 	// maxClaimPostponementSeconds ends the postponement of a check in an overload, which may be the word of one server.
 	maxClaimPostponementSeconds = 120
-	// auditInterval is the shortest time between checks of every coin on every server.
-	auditInterval = 6 * time.Hour
 )
 
 // monitor runs the periodic checks of a started wallet: for claims of sent coins, and the audit.
 type monitor struct {
-	verifier   *verifier
-	claimTimer *engine.Timer
-	// dueServers holds the servers whose latest stamp makes the audit due.
-	dueServers      quorum.Set
-	isAuditing      bool
+	verifier        *verifier
+	claimTimer      *engine.Timer
+	audits          audit.Schedule
 	claimCheckCount uint8
 	// claimWaitSeconds is the sum of the delays that have started since the last check for claims, also those that a send has cut short.
 	claimWaitSeconds uint16
@@ -58,34 +51,15 @@ func (m *monitor) scheduleClaimCheck(checkCount uint8) {
 	})
 }
 
-// auditIfDue checks every coin on every server once the stamps of two servers have reached the stored
-// due stamp. A horizon is only a hint, and the audit finds whatever a wrong one has hidden.
-func (m *monitor) auditIfDue(server coin.ServerIndex, stamp replica.Stamp) {
+// HasCoins implements audit.Auditor.
+func (m *monitor) HasCoins() bool { return m.verifier.rpc.Engine.Ledger.CountHoldings() > 0 }
+
+// AuditCoins implements audit.Auditor.
+func (m *monitor) AuditCoins(done func(isComplete bool)) {
 	caller, e := m.verifier.rpc, m.verifier.rpc.Engine
-	if !e.IsStarted || m.isAuditing || stamp < e.Ledger.GetAuditStamp() && e.Ledger.GetAuditStamp()-stamp < replica.Stamp(2*auditInterval/replica.StampUnit) {
-		m.dueServers = m.dueServers.Without(server)
-		return
-	}
-	scheduleAudit := func() {
-		if m.dueServers = 0; e.IsStarted {
-			e.Commit([]ledger.Entry{{Kind: ledger.EntryAuditDue, Stamp: uint32(stamp) + uint32(e.AddJitter(auditInterval)/replica.StampUnit)}}, nil)
-		}
-	}
-	if e.Ledger.GetAuditStamp() == 0 || e.Ledger.CountHoldings() == 0 {
-		scheduleAudit()
-		return
-	}
-	//safeguard:replace one-peer-stamp-starts-no-audit m.dueServers.Len() < 2 => m.dueServers.Len() < 1
-	if m.dueServers = m.dueServers.With(server); m.dueServers.Len() < 2 {
-		return
-	}
-	m.isAuditing = true
-	// An audit that fewer than a quorum answered stays due, and is repeated after the next poll.
-	var audit *check.Check
-	audit = m.verifier.newCheck(e.Ledger.ListHeldIDs(), e.Size.All(), caller.ChooseRelay(0), func() {
-		if m.isAuditing = false; audit.Servers.Len() >= e.Size.Quorum() {
-			scheduleAudit()
-		}
+	var k *check.Check
+	k = m.verifier.newCheck(e.Ledger.ListHeldIDs(), e.Size.All(), caller.ChooseRelay(0), func() {
+		done(k.Servers.Len() >= e.Size.Quorum())
 	})
-	audit.Advance()
+	k.Advance()
 }

@@ -44,5 +44,5 @@ func (h *noticeHandler) StartRepairs(grant wire.Grant, from coin.ServerIndex) {
 func (h *noticeHandler) ProbeRelays() { h.scheduler.ProbeRelays() }
 
 func (h *noticeHandler) HandleStamp(server coin.ServerIndex, stamp replica.Stamp) {
-	h.monitor.auditIfDue(server, stamp)
+	h.monitor.audits.HandleStamp(h.verifier.rpc.Engine, &h.monitor, server, stamp)
 }

@@ -48,6 +48,8 @@ type repairOperation struct {
 	targets                          quorum.Set
 	roundTimer                       *engine.Timer
 	idleRoundCount, queuedRoundCount int
+	// The first unsubmittedCount coins of open no longer wait for a Group.
+	unsubmittedCount int
 	// earlierTargets holds the targets of all rounds. One that becomes silent may be syncing a fix, so it stays a target.
 	earlierTargets quorum.Set
 	// runCounts counts the runs that have ended on each server.
@@ -129,7 +131,7 @@ func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 			r.End(nil)
 		}
 		if !r.IsEnded {
-			r.targets = targets
+			r.targets, r.unsubmittedCount = targets, 0
 			r.scheduleCheck()
 		}
 	})
@@ -165,7 +167,7 @@ func (r *repairOperation) scheduleCheck() {
 	}
 	r.roundTimer.Stop()
 	r.roundTimer = r.manager.scheduler.rpc.Engine.StartTimer(delay, func() {
-		if r.manager.scheduler.FindProgressingTargets()&r.targets != 0 {
+		if r.manager.findProgressingTargets()&r.targets != 0 {
 			r.scheduleCheck()
 		} else {
 			r.checkOpenCoins()
@@ -180,6 +182,12 @@ func (r *repairOperation) reportProgress(doneCount int) {
 }
 
 func (r *repairOperation) isSchedulerIdle() bool {
+	if r.manager.membership != nil {
+		for r.unsubmittedCount < len(r.open) && !r.manager.isSubmitted(r.open[r.unsubmittedCount].Coin, r.targets) {
+			r.unsubmittedCount++
+		}
+		return r.unsubmittedCount == len(r.open)
+	}
 	return r.manager.scheduler.findTargets(stateAwaitingGrant, stateRunning, stateBackingOff)&r.targets == 0
 }
 

@@ -61,7 +61,8 @@ type part struct {
 
 func (p *part) start(grant uint32) {
 	caller, t := p.run.rpc, p.run.target
-	collect := wire.Collect{Grant: grant, Holders: caller.Engine.Size.All(), AsksAll: t.failureCount >= failuresBeforeAllIssuers, RoundTrip: caller.GetRoundTrip()}
+	collect := wire.Collect{Grant: grant, Holders: caller.Engine.Size.All(), RoundTrip: caller.GetRoundTrip()}
+	collect.AsksAll = t.failureCount >= failuresBeforeAllIssuers && t.scheduler.getHost() == nil
 	for _, detail := range p.details {
 		//safeguard:false relay-refused-coin-asks-every-issuer detail
 		collect.AsksAll = collect.AsksAll || detail.RefusalCount > 0
@@ -212,8 +213,8 @@ func (p *part) handleFixReply(k *rpc.Call, reply *wire.Reply) {
 	}
 	// A lost issuer fails many wallets' fixes at once. Their next runs are paced, which checks on every server are not.
 	// A host checks its refused coins together, and its run goes on.
-	isRetried := t.scheduler.host == nil && t.failureCount == 0 && p.hasTicketFailure(reply)
-	if t.scheduler.host != nil {
+	isRetried := t.scheduler.getHost() == nil && t.failureCount == 0 && p.hasTicketFailure(reply)
+	if t.scheduler.getHost() != nil {
 		t.failureCount = 0
 	}
 	refused := slices.DeleteFunc(t.scheduler.storeResults(t.server, p.coins, reply), p.isDeferred)

@@ -32,6 +32,7 @@ type run struct {
 	backlog backlog
 	// isOutdated means that there may be coins beyond the backlog, and hasSkipped that there may be once the parts end.
 	isOutdated, hasSkipped, isLarge, hasFailed bool
+	hasSentHostFix                             bool
 	// awaitsProofWindow means that the backlog waits for the proofWindow.
 	awaitsProofWindow bool
 	// relays holds those that have not failed. A small run uses only the first.
@@ -64,7 +65,7 @@ func newRun(t *target, relays quorum.Set, first coin.ServerIndex) *run {
 		window: flow.NewWindow(minWindow, initialWindow, maxWindow),
 		relays: make([]coin.ServerIndex, 0, relayCount), usableRelays: (relays | caller.Serving) & caller.Engine.Size.All().Without(t.server), preferredRelays: relays,
 	}
-	if host := t.scheduler.host; host != nil {
+	if host := t.scheduler.getHost(); host != nil {
 		r.maxRelayCount, r.workers = coin.MaxServers, &host.workers
 	} else {
 		r.workers = &workerPool{limit: walletWorkerCount}
@@ -135,7 +136,7 @@ func (r *run) refillBacklog() {
 	r.addToBacklog(ids)
 	windowSize := initialWindow
 	r.isLarge = len(ids) > wire.MaxSmallRepairCoins
-	if r.target.scheduler.host != nil {
+	if r.target.scheduler.getHost() != nil {
 		r.isLarge, windowSize = true, initialHostWindow
 	} else if r.isLarge {
 		windowSize = minWindow
@@ -170,7 +171,7 @@ func (r *run) startPart(grant uint32) bool {
 		if r.isLarge {
 			size, relay = streamPartCoins, r.relays[r.startedCount%len(r.relays)]
 		}
-		if r.target.scheduler.host != nil {
+		if r.target.scheduler.getHost() != nil {
 			size = wire.MaxRequestCoins
 		}
 		ids, expectsProofs := r.backlog.takeCoins(size, r.target.proofWindow)
@@ -206,9 +207,13 @@ func (r *run) leaveWindow(p *part) {
 		return
 	}
 	p.isOpen = false
-	now, host := r.rpc.Engine.Now(), r.target.scheduler.host
+	now, host := r.rpc.Engine.Now(), r.target.scheduler.getHost()
 	isLate := now-p.request.SentAt >= maxPartDelay+2*r.rpc.GetMinRoundTrip()
 	r.window.Release(1, isLate || host != nil && host.isPaymentDelayed(), p.request.SentAt, now)
+	if host != nil && !r.hasSentHostFix {
+		r.hasSentHostFix = true
+		r.target.scheduler.holdings.HandleTransition()
+	}
 	r.advance()
 }
 

@@ -15,8 +15,6 @@ import (
 type Scheduler struct {
 	rpc      *rpc.Caller
 	holdings Holdings
-	// host is nil in a single wallet.
-	host *hostState
 	// targets holds those that are not idle.
 	targets []*target
 }
@@ -45,10 +43,11 @@ func (r *Scheduler) findTargets(states ...targetState) (servers quorum.Set) {
 	return servers
 }
 
-// FindProgressingTargets returns the servers with a run in progress that does not follow a failed one.
+// FindProgressingTargets returns the servers with a run in progress that does not follow
+// a failed one, or in a host has sent a fix.
 func (r *Scheduler) FindProgressingTargets() (servers quorum.Set) {
 	for _, t := range r.targets {
-		if t.state == stateRunning && t.failureCount == 0 {
+		if t.state == stateRunning && (t.failureCount == 0 || t.run.hasSentHostFix) {
 			servers = servers.With(t.server)
 		}
 	}

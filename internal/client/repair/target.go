@@ -105,7 +105,7 @@ func (t *target) endRun(hasFailed bool) {
 	}
 	e := t.scheduler.rpc.Engine
 	t.backoffTimer = e.StartTimer(computeBackoff(e, t.failureCount, maxTargetBackoff), func() {
-		if t.scheduler.host != nil {
+		if t.scheduler.getHost() != nil {
 			t.startHostRun()
 			return
 		}

@@ -47,28 +47,31 @@ type coinSecrets struct {
 	record  quorum.Record
 }
 
+// derivedCoin is the ANs and the Merkle tree of one coin.
+type derivedCoin struct {
+	numbers [coin.MaxServers]coin.AuthenticityNumber
+	tree    coin.Tree
+}
+
 // boxScratch is the memory of one call of openBoxes: about 500 bytes for each coin.
 type boxScratch struct {
 	secrets []coinSecrets
+	derived derivedCoin
 	claims  ticket.Claims
 	numbers ticket.Numbers
 }
 
 var boxScratchPool = sync.Pool{New: func() any { return new(boxScratch) }}
 
-// deriveTrees calls visit with the ANs and the Merkle tree of each coin.
-func (t *ticketSet) deriveTrees(
-	visit func(index int, numbers *[coin.MaxServers]coin.AuthenticityNumber, tree *coin.Tree),
-) {
-	var numbers [coin.MaxServers]coin.AuthenticityNumber
-	var tree coin.Tree
+// deriveCoins sets derived for each coin in turn, and calls visit with its index.
+func (t *ticketSet) deriveCoins(derived *derivedCoin, visit func(index int)) {
 	var seed coin.Seed
 	for index := range t.details {
 		if index == 0 || t.details[index].Account != t.details[index-1].Account {
 			seed = t.scheduler.holdings.GetSeed(t.details[index].Account)
 		}
-		engine.DeriveTree(&seed, t.size, t.coins[index], &numbers, &tree)
-		visit(index, &numbers, &tree)
+		engine.DeriveTree(&seed, t.size, t.coins[index], &derived.numbers, &derived.tree)
+		visit(index)
 	}
 }
 
@@ -79,7 +82,8 @@ func (t *ticketSet) openBoxes(reply *wire.CollectReply) {
 	scratch.secrets = slices.Grow(scratch.secrets[:0], len(t.coins))
 	target, secrets, paths := t.shares.Target, scratch.secrets[:len(t.coins)], make([]coin.Path, len(t.coins))
 	t.proofs = make([]wire.Proof, len(t.coins))
-	t.deriveTrees(func(index int, numbers *[coin.MaxServers]coin.AuthenticityNumber, tree *coin.Tree) {
+	numbers, tree := &scratch.derived.numbers, &scratch.derived.tree
+	t.deriveCoins(&scratch.derived, func(index int) {
 		detail := &t.details[index]
 		paths[index] = tree.Path(target)
 		t.proofs[index] = wire.Proof{Number: numbers[target], Path: &paths[index], Memo: detail.Memo}
@@ -117,9 +121,10 @@ func (t *ticketSet) buildProofRequests(issuers quorum.Set) (requests [coin.MaxSe
 	for issuer := range issuers.Members() {
 		requests[issuer] = &wire.Request{Op: wire.OpTicket, Target: t.shares.Target, Coins: t.coins}
 	}
-	t.deriveTrees(func(_ int, numbers *[coin.MaxServers]coin.AuthenticityNumber, tree *coin.Tree) {
+	var derived derivedCoin
+	t.deriveCoins(&derived, func(int) {
 		for issuer := range issuers.Members() {
-			proof := wire.Proof{Number: numbers[issuer], Path: new(tree.Path(issuer))}
+			proof := wire.Proof{Number: derived.numbers[issuer], Path: new(derived.tree.Path(issuer))}
 			requests[issuer].Proofs = append(requests[issuer].Proofs, proof)
 		}
 	})
@@ -166,7 +171,7 @@ func (t *ticketSet) countMissing() (missingCount int) {
 // findShares returns the shares that a quorum gave for the same coin, or nil. Each share is for its ticket's first coin.
 func (t *ticketSet) findShares() *channel.Shares {
 	// The tenant who owns that coin can get the same shares, and would read the ANs of the other accounts.
-	if t.scheduler.host != nil {
+	if t.scheduler.getHost() != nil {
 		return nil
 	}
 	var earlier quorum.Set

@@ -46,7 +46,7 @@ func (v *verifier) includeCoins(ids []coin.ID) {
 			v.forgetRefusals(id)
 		}
 	}
-	v.rpc.Repairs.ScheduleRepair(targets)
+	v.rpc.Repairs.ScheduleRepair(targets, ids...)
 }
 
 // checkRefusedCoins asks every server about ids, which tells which are spent and where
@@ -88,6 +88,7 @@ func (v *verifier) newCheck(ids []coin.ID, servers quorum.Set, via rpc.Path, the
 func (v *verifier) storeStatuses(statuses []check.CoinStatus, then func()) {
 	var entries []ledger.Entry
 	var targets quorum.Set
+	var failingIDs []coin.ID
 	for index := range statuses {
 		status := &statuses[index]
 		if !v.rpc.Engine.Ledger.IsHeld(status.Version) {
@@ -108,12 +109,16 @@ func (v *verifier) storeStatuses(statuses []check.CoinStatus, then func()) {
 			v.rpc.NotePassingCoin(server, status.Coin)
 		}
 		entries, targets = v.rpc.Engine.Ledger.AppendConfirmation(entries, status.Version, confirmed, stamp, failing), targets|failing
+		if failing != 0 {
+			failingIDs = append(failingIDs, status.Coin)
+		}
 	}
 	if len(entries) > 0 {
 		v.rpc.Engine.Commit(entries, then)
 		then = nil
 	}
-	if v.rpc.Repairs.ScheduleRepair(targets); then != nil {
+	v.rpc.Repairs.ScheduleRepair(targets, failingIDs...)
+	if then != nil {
 		then()
 	}
 }

@@ -16,7 +16,7 @@ func (w *workerPool) derive(p *part, work, done func()) {
 	switch {
 	case p.isClosed:
 	// A host's seeds may have to be read from its disk.
-	case len(p.coins) < engine.MinParallelCount && p.run.target.scheduler.host == nil:
+	case len(p.coins) < engine.MinParallelCount && p.run.target.scheduler.getHost() == nil:
 		work()
 		done()
 	case w.activeCount == w.limit:

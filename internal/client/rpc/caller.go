@@ -11,7 +11,9 @@ import (
 )
 
 // RepairScheduler is told of the servers that could not open a request under a key coin, or have refuted a handled incarnation number.
-type RepairScheduler interface{ ScheduleRepair(targets quorum.Set) }
+type RepairScheduler interface {
+	ScheduleRepair(targets quorum.Set, ids ...coin.ID)
+}
 
 // Caller holds a wallet's open calls, and what their replies have shown. Its methods run under the Engine's lock.
 type Caller struct {

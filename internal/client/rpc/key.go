@@ -51,7 +51,7 @@ func (c *Caller) noteKeyMiss(server coin.ServerIndex, keyCoin coin.Version) {
 	if entries := c.Engine.Ledger.AppendConfirmation(nil, keyCoin, 0, 0, quorum.Set(0).With(server)); entries != nil {
 		c.keyMisses[server] = min(c.keyMisses[server]+1, maxKeyMisses)
 		c.Engine.Commit(entries, nil)
-		c.Repairs.ScheduleRepair(quorum.Set(0).With(server))
+		c.Repairs.ScheduleRepair(quorum.Set(0).With(server), keyCoin.Coin)
 	}
 }
 

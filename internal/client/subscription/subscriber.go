@@ -4,6 +4,7 @@ package subscription
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	Count = 2
 	// maxPollJitter shortens each interval at random, so that wallets that started together drift apart.
 	maxPollJitter = 2 * time.Second
+	// hostPollInterval is short, because a host's subscription ends with its TCP connection or its server's process.
+	hostPollInterval = time.Second
 	// pollSlack is added to the round trip for the timeout of a poll.
 	pollSlack = 100 * time.Millisecond
 	// pollsPerServer is how many polls a server may leave unanswered before the subscription moves.
@@ -179,7 +182,7 @@ func (s *Subscriber) poll(cause pollCause) {
 	s.isPollRequested, s.hasPrimaryAnswered = false, false
 	s.pollTimer.Stop()
 	s.schedulePoll(wire.PollInterval - s.rpc.Engine.DrawDuration(maxPollJitter))
-	if s.rpc.Engine.Ledger.CountHoldings() == 0 {
+	if s.rpc.Engine.Ledger.CountHoldings() == 0 && !s.rpc.Engine.Config.IsHost {
 		return
 	}
 	primary, backup := &s.subscriptions[0], &s.subscriptions[1]
@@ -200,10 +203,14 @@ func (s *Subscriber) poll(cause pollCause) {
 		IsLarge: s.rpc.Engine.Ledger.CountHoldings() > wire.MaxSmallRepairCoins, Pending: s.reportedPending, Busy: s.scheduler.GetBusyTargets(),
 		Handled: s.rpc.Engine.Ledger.ListHandledFor(primary.server), Stamps: s.rpc.Engine.Ledger.GetNewestStamps(),
 	}
+	if s.rpc.Engine.Config.IsHost {
+		poll.IsLarge, poll.Stamps.Vote = true, math.MaxUint32
+	}
 	s.sendPoll(primary, poll)
 	poll.Partner, poll.Handled = primary.server, s.rpc.Engine.Ledger.ListHandledFor(backup.server)
 	hasNews = hasNews || poll.Handled != s.rpc.Engine.Ledger.ListHandled()
 	poll.IsBackup, poll.IsKeepalive = true, cause == causeTimer && !hasNews && backup.isConfirmed && s.reportedPending == 0 && s.sequence%keepalivePeriod != 0
+	poll.IsKeepalive = poll.IsKeepalive && !s.rpc.Engine.Config.IsHost
 	s.sendPoll(backup, poll)
 }
 
@@ -212,7 +219,7 @@ func (s *Subscriber) poll(cause pollCause) {
 func (s *Subscriber) choosePollServer(sub, other *subscription, cause pollCause) bool {
 	hasKey := func(server coin.ServerIndex) bool {
 		_, ok := s.rpc.ChooseKeyCoin(server)
-		return ok
+		return ok || s.rpc.Engine.Config.IsHost
 	}
 	isIsolated := cause != causeTimeout && sub.isIsolated(s.rpc.Engine.Size)
 	if sub.getLatestPoll() != nil && !sub.isHealing && !isIsolated && s.rpc.Serving.Has(sub.server) && sub.server != other.server && hasKey(sub.server) {
@@ -272,7 +279,7 @@ func (s *Subscriber) closeOldPolls(sub *subscription) {
 }
 
 func (s *Subscriber) transmitPoll(sub *subscription) {
-	s.rpc.Transmit([]*rpc.Call{sub.getLatestPoll()}, rpc.Path{})
+	s.rpc.Transmit([]*rpc.Call{sub.getLatestPoll()}, rpc.Path{UseStream: s.rpc.Engine.Config.IsHost})
 	if sub.isConfirmed {
 		sub.getLatestPoll().ReleaseRequest()
 		return
@@ -420,6 +427,9 @@ func (s *Subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 	}
 	if sub != primary {
 		return
+	}
+	if s.rpc.Engine.Config.IsHost {
+		s.schedulePoll(hostPollInterval)
 	}
 	s.hasPrimaryAnswered = true
 	// A target that has a queue grants only after all other relays have finished, since their fixes load it.

@@ -67,8 +67,8 @@ type transfer struct {
 	// updatedServers have shown all successions that the wallet knew.
 	updatedServers quorum.Set
 	// decidedAt is the time of the latest outcome.
-	decidedAt    time.Duration
-	backoffTimer *engine.Timer
+	startedAt, decidedAt time.Duration
+	backoffTimer         *engine.Timer
 	// cancelRepair is nil unless a repair of provisional coins is running.
 	cancelRepair engine.Cancel
 }
@@ -76,7 +76,7 @@ type transfer struct {
 // resume starts the first pass, or the next one of a transfer that is stalled or has dropped its items, once the fleet admits it.
 func (t *transfer) resume() {
 	if !t.hasStarted {
-		t.hasStarted, t.undecidedCount = true, len(t.intents)
+		t.hasStarted, t.undecidedCount, t.startedAt = true, len(t.intents), t.manager.engine.Now()
 		t.manager.deliveringCount++
 	}
 	switch {
@@ -195,7 +195,11 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 	}
 	if len(decided) > 0 {
 		t.undecidedCount, t.decidedAt = t.undecidedCount-len(decided), m.engine.Now()
+		isSample, startedAt := t.undecidedCount == 0 && t.passCount == 1 && !t.usesStream(), t.startedAt
 		m.engine.Commit(entries, func() {
+			if isSample {
+				m.repairs.ObservePayment(m.engine.Now() - startedAt)
+			}
 			for _, d := range decided {
 				m.completeIntent(d.intent)
 				reportOutcome(d.intent, d.outcome)
