@@ -82,6 +82,7 @@ func (t *ticketSet) openBoxes(reply *wire.CollectReply) {
 	scratch.secrets = slices.Grow(scratch.secrets[:0], len(t.coins))
 	target, secrets, paths := t.shares.Target, scratch.secrets[:len(t.coins)], make([]coin.Path, len(t.coins))
 	t.proofs = make([]wire.Proof, len(t.coins))
+	scratch.derived = derivedCoin{} // A Tree from a larger fleet has nodes that this one leaves zero.
 	numbers, tree := &scratch.derived.numbers, &scratch.derived.tree
 	t.deriveCoins(&scratch.derived, func(index int) {
 		detail := &t.details[index]
