@@ -21,6 +21,7 @@ import (
 var (
 	overloadSeedCount = flag.Int64("overload-seeds", 0, "number of generated overloads, from -first-seed")
 	overtime          = flag.Duration("overtime", time.Second, "virtual time for which an overload runs on after it has missed its limit")
+	maxLoadFactor     = flag.Float64("max-load-factor", 2, "highest rate of a generated overload, as a multiple of the capacity")
 	burstFactor       = flag.Float64("burst-factor", 1.5, "rate of the burst, as a multiple of the capacity")
 	burstTime         = flag.Duration("burst-time", 2*time.Second, "duration of the burst")
 	logsProgress      = flag.Bool("log-progress", false, "print the backlog and the traffic of each second of an overload")
@@ -63,7 +64,7 @@ func generateOverload(seed int64) overload {
 			slowdown: 20 + random.IntN(21), syncTime: time.Duration(1+random.IntN(10)) * time.Millisecond,
 			socketLimit: []int{250, 1000, 6000}[random.IntN(3)],
 		},
-		loadFactor: 0.5 + float64(random.IntN(16))/10,
+		loadFactor: *maxLoadFactor * float64(5+random.IntN(16)) / 20,
 		loadTime:   faultEnd + time.Duration(random.IntN(2000))*time.Millisecond,
 	}
 }

@@ -19,8 +19,10 @@ const (
 	publicKeyCost   = 90 * time.Microsecond
 	peerMessageCost = 1 * time.Microsecond
 	byteCost        = 15 * time.Nanosecond
-	tickCost        = 5 * time.Microsecond
-	flushCost       = 20 * time.Microsecond
+	// Anti-entropy only copies and compares the bytes of a DiffReply.
+	diffByteCost = 2 * time.Nanosecond
+	tickCost     = 5 * time.Microsecond
+	flushCost    = 20 * time.Microsecond
 )
 
 // Sizes of the input queues, in bytes, as in the server.
@@ -29,6 +31,8 @@ const (
 	linkReadSize, linkQueueLimit           = 64 << 10, 3 * wire.MaxPeerMessageSize
 	publicKeyReadSize, publicKeyQueueLimit = 512, 8 << 20
 )
+
+var diffReplyKind = wire.EncodePeerMessage(new(wire.DiffReply))[0]
 
 // capacity describes the hardware of every server.
 type capacity struct {
@@ -49,7 +53,8 @@ type processor struct {
 	isActive bool
 
 	socket, streams inputQueue[wire.Packet]
-	// publicKeyPackets stands for the worker that opens requests under the public key.
+	// publicKeyPackets stands for the worker that opens requests under the public key. Its limit holds as many
+	// seconds of work as on a real core.
 	publicKeyPackets inputQueue[wire.Packet]
 	links            [fleetSize]inputQueue[[]byte]
 }
@@ -76,7 +81,7 @@ func newProcessor(m *machine) *processor {
 		getSize: getPacketSize, handle: p.handlePackets,
 	}
 	p.publicKeyPackets = inputQueue[wire.Packet]{
-		processor: p, limit: publicKeyQueueLimit, readSize: publicKeyReadSize,
+		processor: p, limit: publicKeyQueueLimit / m.world.capacity.slowdown, readSize: publicKeyReadSize,
 		getSize: getPacketSize, handle: p.handlePublicKeyPackets,
 	}
 	for peer := range fleetSize.All().Members() {
@@ -179,7 +184,11 @@ func (p *processor) chargeMessage(message []byte) time.Duration {
 			category = strings.TrimPrefix(fmt.Sprintf("%T", parsed), "*wire.")
 		}
 	}
-	return p.chargeTime(category, peerMessageCost+time.Duration(len(message))*byteCost)
+	costPerByte := byteCost
+	if message[0] == diffReplyKind {
+		costPerByte = diffByteCost
+	}
+	return p.chargeTime(category, peerMessageCost+time.Duration(len(message))*costPerByte)
 }
 
 // countPublicKeyFrames counts the frames of packet that this server opens with its private key.
