@@ -38,7 +38,7 @@ func (r *runningNode) SendPackets(packets []wire.Packet) {
 }
 
 func (r *runningNode) SendPeer(peer coin.ServerIndex, message []byte, urgent bool) {
-	r.peers.Send(peer, message, urgent)
+	r.peers.Send(peer, wire.GetPeerClass(message), message, urgent)
 	if !urgent {
 		signal(r.activity)
 	}

@@ -32,7 +32,8 @@ type Host interface {
 	SendPackets(packets []wire.Packet)
 	// SendPeer sends message to peer over an authenticated, encrypted link. The
 	// host must not modify message. Unless urgent, it may wait some
-	// milliseconds for more messages to share a write.
+	// milliseconds for more messages to share a write. It keeps the order of each
+	// wire.GetPeerClass, and lets no message wait for those of another class.
 	SendPeer(peer coin.ServerIndex, message []byte, urgent bool)
 	// RequestFlush asks for a call of Node.Flush that starts after this call.
 	RequestFlush()

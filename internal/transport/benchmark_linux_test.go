@@ -90,12 +90,12 @@ func BenchmarkPeerThroughput(b *testing.B) {
 				})
 			}
 			waitForLinks(b, peers)
-			time.Sleep(settleTime)
+			time.Sleep(minSettleTime)
 			message, start := make([]byte, size), readCPUTime()
 			b.ReportAllocs()
 			for b.Loop() {
 				window <- struct{}{}
-				peers[0].Send(1, message, true)
+				peers[0].Send(1, wire.ClassControl, message, true)
 			}
 			b.ReportMetric(float64(readCPUTime()-start)/float64(b.N*size>>10), "cpu-ns/KiB")
 		})
@@ -113,12 +113,12 @@ func BenchmarkPeerLinger(b *testing.B) {
 				peer.Start(func(_ coin.ServerIndex, messages [][]byte) { receivedCount.Add(int64(len(messages))) })
 			}
 			waitForLinks(b, peers)
-			time.Sleep(settleTime)
+			time.Sleep(minSettleTime)
 			message, start, startCPUTime := make([]byte, 100), time.Now(), readCPUTime()
 			for offset := time.Duration(0); b.Loop(); offset += 500 * time.Microsecond {
 				time.Sleep(time.Until(start.Add(offset)))
 				for peer := range coin.ServerIndex(coin.MaxServers - 1) {
-					peers[0].Send(peer+1, message, linger == 0)
+					peers[0].Send(peer+1, wire.ClassControl, message, linger == 0)
 				}
 			}
 			messageCount := int64(b.N) * (coin.MaxServers - 1)

@@ -1,11 +1,8 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
-	"io"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,12 +13,10 @@ import (
 )
 
 const (
-	dialTimeout      = 2 * time.Second
-	handshakeTimeout = 5 * time.Second
-	// settleTime is how long a new connection cannot be replaced, so that both
-	// ends keep the same one when they dial at once.
-	settleTime = 500 * time.Millisecond
-	// maxSilentIntervals is how many keepalive intervals a link may receive nothing.
+	// minSettleTime is the least time for which a new control connection cannot be
+	// replaced, so that both ends keep the same one when they dial at once.
+	minSettleTime = 500 * time.Millisecond
+	// maxSilentIntervals is how many keepalive intervals a connection may receive nothing, beyond two round trips.
 	maxSilentIntervals = 4
 )
 
@@ -37,79 +32,72 @@ type peerConnection struct {
 	hasWritten atomic.Bool
 }
 
-// peerLink is the queue and the current connection for one peer.
+// getProcess returns the serial number of the peer's certificate, which each process generates at random.
+func (c *peerConnection) getProcess() string {
+	return c.state.PeerCertificates[0].SerialNumber.String()
+}
+
+// getRoundTripBound returns an upper bound of the round trip.
+func (c *peerConnection) getRoundTripBound() time.Duration {
+	return c.establishedAt.Sub(c.handshakeStartedAt)
+}
+
+// getSettleTime returns how long the handshake of a simultaneous dial can end after that of c.
+func (c *peerConnection) getSettleTime() time.Duration {
+	return max(minSettleTime, 3*c.getRoundTripBound())
+}
+
+// classLink is the queue and the current connection for one class of one peer.
+type classLink struct {
+	queue   *writeQueue
+	current atomic.Pointer[peerConnection]
+	// connected wakes serveConnections.
+	connected chan struct{}
+}
+
+// peerLink is the link to one peer. Its control connection decides whether the peer is
+// reachable, and which of its processes the link reaches. The other classes' connections end with it.
 type peerLink struct {
 	peers   *Peers
 	peer    coin.ServerIndex
-	queue   *writeQueue
 	address atomic.Pointer[hostAddress]
 	// protocol is the ALPN name, a string, of the last handshake.
 	protocol atomic.Value
-	// isUnreachable is set from a failed dial or a lost connection until the
-	// next connection, so that a returning peer receives no stale backlog.
+	// isUnreachable is set from a failed dial or a lost control connection until the
+	// next one, so that a returning peer receives no stale backlog.
 	isUnreachable atomic.Bool
-	// connected wakes serveConnections, and disconnected wakes dialConnections.
-	connected, disconnected chan struct{}
+	// disconnected wakes dialControl.
+	disconnected chan struct{}
 
-	// mutex orders the changes of current and isUnreachable, and guards processes.
+	// mutex orders the changes of each current connection and of isUnreachable, and guards processes.
 	// isUnreachable changes first, so that Send agrees with an earlier GetConnectedPeers.
 	mutex     sync.Mutex
-	current   atomic.Pointer[peerConnection]
+	classes   [wire.PeerClassCount]classLink
 	processes processHistory
 }
 
 func newPeerLink(peers *Peers, peer coin.ServerIndex) *peerLink {
-	link := &peerLink{
-		peers: peers, peer: peer, queue: newWriteQueue(peerQueueLimit, &peers.queuedBytes),
-		connected: make(chan struct{}, 1), disconnected: make(chan struct{}, 1),
+	link := &peerLink{peers: peers, peer: peer, disconnected: make(chan struct{}, 1)}
+	for class := range link.classes {
+		link.classes[class].queue = newWriteQueue(peerQueueLimit, &peers.queuedBytes)
+		link.classes[class].connected = make(chan struct{}, 1)
 	}
 	link.isUnreachable.Store(peer == peers.config.Self)
 	return link
 }
 
-// establishLink authenticates connection and makes it current for the peer that
-// it proves to be, or closes it. The end with the lower index decides: it sends
-// an empty message on each connection that it keeps, and the other end waits for that.
-func (p *Peers) establishLink(connection net.Conn, startTLS func(net.Conn, *tls.Config) *tls.Conn) {
-	startedAt := time.Now()
-	ctx, cancel := context.WithTimeout(p.ctx, handshakeTimeout)
-	defer cancel()
-	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	selectCongestionControl(connection)
-	raw := newBufferedConnection(connection)
-	secure := startTLS(raw, p.tlsConfig)
-	if err := secure.HandshakeContext(ctx); err != nil {
-		p.config.Logger.Debug("peer handshake failed", "address", connection.RemoteAddr().String(), "error", err)
-		return
-	}
-	peer := p.findPeer(secure.ConnectionState())
-	if peer < 0 { // SetKeys ran during the handshake.
-		return
-	}
-	link := p.links[peer]
-	if !link.checkProtocol(cmp.Or(secure.ConnectionState().NegotiatedProtocol, raw.refusedProtocol)) {
-		return
-	}
-	if link.peer < p.config.Self {
-		if _, err := io.ReadFull(secure, make([]byte, prefixSize)); err != nil {
-			return
-		}
-	}
-	if stopClosing() && !link.replaceConnection(&peerConnection{raw: raw, secure: secure, state: secure.ConnectionState(), establishedAt: time.Now(), handshakeStartedAt: startedAt}) {
-		_ = connection.Close()
-	}
-}
+// getControl returns the control connection, or nil.
+func (l *peerLink) getControl() *peerConnection { return l.classes[wire.ClassControl].current.Load() }
 
-// replaceConnection makes connection current and reports whether it did.
-func (l *peerLink) replaceConnection(connection *peerConnection) bool {
+// adoptControl makes connection the control connection and reports whether it did.
+func (l *peerLink) adoptControl(connection *peerConnection) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	previous := l.current.Load()
 	if l.peers.ctx.Err() != nil || !l.isPinned(connection) {
 		return false
 	}
-	if l.peer > l.peers.config.Self {
-		if previous != nil && time.Since(previous.establishedAt) < settleTime {
+	if previous := l.getControl(); l.peer > l.peers.config.Self {
+		if previous != nil && time.Since(previous.establishedAt) < previous.getSettleTime() {
 			return false
 		}
 		// The socket's send buffer is empty, so this write does not block.
@@ -117,53 +105,87 @@ func (l *peerLink) replaceConnection(connection *peerConnection) bool {
 			return false
 		}
 	}
-	if previous != nil {
-		_ = previous.raw.Close()
-	}
+	l.closeConnections()
 	l.isUnreachable.Store(false)
-	l.current.Store(connection)
+	l.classes[wire.ClassControl].replaceConnection(connection)
 	l.processes.addConnection(connection)
-	signal(l.connected)
 	return true
 }
 
-// markUnreachable empties the link, unless expected has been replaced as its current connection.
-func (l *peerLink) markUnreachable(expected *peerConnection) bool {
+// adoptClass makes connection that of class, and reports whether it did. It must reach the control connection's process.
+func (l *peerLink) adoptClass(class wire.PeerClass, connection *peerConnection) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.current.Load() != expected {
+	control := l.getControl()
+	if l.peers.ctx.Err() != nil || !l.isPinned(connection) || control == nil || control.raw.ctx.Err() != nil ||
+		control.getProcess() != connection.getProcess() {
 		return false
 	}
-	l.isUnreachable.Store(true)
-	l.current.Store(nil)
-	l.queue.discard()
+	l.classes[class].replaceConnection(connection)
 	return true
 }
 
-// serveConnections carries messages on each current connection in turn.
-func (l *peerLink) serveConnections() {
+func (c *classLink) replaceConnection(connection *peerConnection) {
+	if previous := c.current.Swap(connection); previous != nil {
+		_ = previous.raw.Close()
+	}
+	signal(c.connected)
+}
+
+// closeConnections closes the connection of every class. The caller holds the mutex.
+func (l *peerLink) closeConnections() {
+	for class := range l.classes {
+		if connection := l.classes[class].current.Load(); connection != nil {
+			_ = connection.raw.Close()
+		}
+	}
+}
+
+// removeConnection reports whether expected, which is closed or nil, was the connection of class.
+// Without a control connection the peer is unreachable, and the whole link is emptied.
+func (l *peerLink) removeConnection(class wire.PeerClass, expected *peerConnection) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.classes[class].current.Load() != expected {
+		return false
+	}
+	if class == wire.ClassControl {
+		l.isUnreachable.Store(true)
+		l.closeConnections()
+		for class := range l.classes {
+			l.classes[class].queue.discard()
+		}
+	}
+	l.classes[class].current.Store(nil)
+	return true
+}
+
+// serveConnections carries the messages of class on each of its connections in turn.
+func (l *peerLink) serveConnections(class wire.PeerClass) {
+	logger := l.peers.config.Logger
 	for isActive := true; isActive; {
 		select {
-		case <-l.connected:
+		case <-l.classes[class].connected:
 		case <-l.peers.ctx.Done():
 			isActive = false
 		}
-		l.mutex.Lock() // After Close, this waits for a replaceConnection that saw an active ctx.
-		connection := l.current.Load()
+		l.mutex.Lock() // After Close, this waits for an adoption that saw an active ctx.
+		connection := l.classes[class].current.Load()
 		l.mutex.Unlock()
 		if connection == nil {
 			continue
 		}
-		l.peers.config.Logger.Debug("peer connected", "peer", l.peer)
-		err := l.serveConnection(connection)
-		if l.markUnreachable(connection) && l.peers.ctx.Err() == nil {
-			l.peers.config.Logger.Info("peer disconnected", "peer", l.peer, "error", err)
+		logger.Debug("peer connected", "peer", l.peer, "class", class)
+		err := l.serveConnection(connection, l.classes[class].queue)
+		wasCurrent := l.removeConnection(class, connection)
+		if wasCurrent && class == wire.ClassControl && l.peers.ctx.Err() == nil {
+			logger.Info("peer disconnected", "peer", l.peer, "error", err)
 			signal(l.disconnected)
 		}
 	}
 }
 
-func (l *peerLink) serveConnection(connection *peerConnection) (readError error) {
+func (l *peerLink) serveConnection(connection *peerConnection, queue *writeQueue) (readError error) {
 	p := l.peers
 	defer context.AfterFunc(p.ctx, func() { _ = connection.raw.Close() })()
 	var announced *pinnedKeys
@@ -175,54 +197,31 @@ func (l *peerLink) serveConnection(connection *peerConnection) (readError error)
 		connection.hasWritten.Store(true)
 		return connection.raw.writeBatch(connection.secure, batch)
 	})
-	p.runStream(p.ctx, connection.raw, l.queue, write, func() {
-		readError = p.readMessages(connection.secure, retainedBufferSize, wire.MaxPeerMessageSize, func(messages [][]byte, _ int) {
-			if messages = l.takeSuccessions(messages); len(messages) > 0 {
-				p.handle(l.peer, messages)
-			}
-		})
-	})
-	return readError
-}
-
-// dialConnections dials whenever the link has no connection.
-func (l *peerLink) dialConnections() {
-	p := l.peers
-	var dialer redialer
-	for delay := (backoff{}); ; {
-		attemptedAt := readClock()
-		if l.current.Load() == nil {
-			dialed := dialer.dialHost(p.ctx, l.address.Load(), dialTimeout)
-			if dialed.err == nil {
-				p.establishLink(dialed.connection, tls.Client)
-			}
-		}
-		if !l.markUnreachable(nil) {
-			connectedAt := time.Now()
-			select {
-			case <-l.disconnected:
-			case <-p.ctx.Done():
-			}
-			if time.Since(connectedAt) > settleTime {
-				delay = backoff{}
-			}
-			attemptedAt = readClock()
-		}
-		if !delay.wait(p.ctx, attemptedAt) {
-			return
+	handle := func(messages [][]byte, _ int) {
+		if others := l.takeSuccessions(messages); len(others) > 0 {
+			p.handle(l.peer, others)
 		}
 	}
+	p.runStream(p.ctx, connection.raw, queue, write, func() {
+		readError = p.readMessages(connection.secure, retainedBufferSize, wire.MaxPeerMessageSize, handle)
+	})
+	return readError
 }
 
 // checkLiveness runs once per keepalive interval. It counts intervals, not
 // time, so that a pause of this process does not close its links.
 func (l *peerLink) checkLiveness() {
-	connection := l.current.Load()
-	switch {
-	case connection == nil:
-	case connection.raw.silentIntervals.Add(1) > maxSilentIntervals:
-		_ = connection.raw.Close()
-	case !connection.hasWritten.Swap(false):
-		l.peers.Send(l.peer, nil, false)
+	for class := range wire.PeerClassCount {
+		connection := l.classes[class].current.Load()
+		if connection == nil {
+			continue
+		}
+		limit := maxSilentIntervals + int32(2*connection.getRoundTripBound()/l.peers.config.KeepaliveInterval)
+		silentCount, hasWritten := connection.raw.silentIntervals.Add(1), connection.hasWritten.Swap(false)
+		if silentCount > limit {
+			_ = connection.raw.Close()
+		} else if !hasWritten {
+			l.peers.Send(l.peer, class, nil, false)
+		}
 	}
 }

@@ -15,7 +15,7 @@ const (
 
 // peerProcess is a process that has authenticated as one peer.
 type peerProcess struct {
-	// serialNumber is that of its certificate, which each process generates at random.
+	// serialNumber is peerConnection.getProcess.
 	serialNumber string
 	host         string
 	// connectedAt is when it became the last of its processHistory.
@@ -34,7 +34,7 @@ func (h *processHistory) addConnection(connection *peerConnection) {
 	if len(*h) > 0 && connection.handshakeStartedAt.Before((*h)[len(*h)-1].connectedAt) {
 		return
 	}
-	process := peerProcess{serialNumber: connection.state.PeerCertificates[0].SerialNumber.String(), connectedAt: connection.establishedAt}
+	process := peerProcess{serialNumber: connection.getProcess(), connectedAt: connection.establishedAt}
 	process.host, _, _ = net.SplitHostPort(connection.secure.RemoteAddr().String())
 	if index := slices.IndexFunc(*h, func(known peerProcess) bool { return known.serialNumber == process.serialNumber }); index >= 0 {
 		if index == len(*h)-1 {

@@ -73,7 +73,7 @@ func TestDelayedHandshakeOfAnExitedProcessIsNoDuplicate(t *testing.T) {
 	peers[1] = listenTestCopy(t, peers[1])
 	peers[1].start()
 	waitForLinks(t, peers)
-	time.Sleep(settleTime)
+	time.Sleep(link.getControl().getSettleTime())
 	if _, err := raw.Write(connection.delayed); err != nil {
 		t.Fatal(err)
 	}
@@ -84,7 +84,7 @@ func TestDelayedHandshakeOfAnExitedProcessIsNoDuplicate(t *testing.T) {
 	waitUntil(t, "the new process has reconnected", func() bool {
 		link.mutex.Lock()
 		defer link.mutex.Unlock()
-		current := link.current.Load()
+		current := link.getControl()
 		return current != nil && current.raw.RemoteAddr().String() != raw.LocalAddr().String()
 	})
 	if actual := peers[0].GetDuplicateHosts(); len(actual) != 0 {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -88,6 +89,9 @@ const systemCallSize = 256 << 10
 // bufferedConnection lies under a tls.Conn, so that several TLS records share one system call.
 type bufferedConnection struct {
 	net.Conn
+	// ctx ends when the connection is closed, or must be.
+	ctx    context.Context
+	cancel context.CancelFunc
 	reader *bufio.Reader
 	// silentIntervals counts the keepalive intervals since the last byte. A whole TLS record can take longer on a slow link.
 	silentIntervals atomic.Int32
@@ -100,12 +104,18 @@ type bufferedConnection struct {
 	isBatching bool
 }
 
-func newBufferedConnection(connection net.Conn) *bufferedConnection {
+func newBufferedConnection(ctx context.Context, connection net.Conn) *bufferedConnection {
+	ctx, cancel := context.WithCancel(ctx)
 	return &bufferedConnection{
-		Conn:   connection,
+		Conn: connection, ctx: ctx, cancel: cancel,
 		reader: bufio.NewReaderSize(connection, systemCallSize),
 		writer: bufio.NewWriterSize(connection, systemCallSize),
 	}
+}
+
+func (c *bufferedConnection) Close() error {
+	c.cancel()
+	return c.Conn.Close()
 }
 
 func (c *bufferedConnection) Read(buffer []byte) (int, error) {

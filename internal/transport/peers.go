@@ -20,7 +20,7 @@ import (
 const (
 	// DefaultLinger is the default of PeerConfig.Linger.
 	DefaultLinger = 15 * time.Millisecond
-	// peerQueueLimit bounds the queued bytes of one link.
+	// peerQueueLimit bounds the queued bytes of one class of one link.
 	peerQueueLimit = 3 * wire.MaxPeerMessageSize
 	// maxHandshakes bounds the accepted connections that are not yet authenticated.
 	maxHandshakes = 256
@@ -43,8 +43,8 @@ type PeerConfig struct {
 	// Linger is the longest that a message which is not urgent waits for others
 	// to share its write. It is DefaultLinger if zero.
 	Linger time.Duration
-	// KeepaliveInterval is how long a link is unused before it carries an empty
-	// message: 1 s if zero. A link that receives nothing for four intervals is reconnected.
+	// KeepaliveInterval is how long a connection is unused before it carries an empty message: 1 s if zero.
+	// One that receives nothing for four intervals and two round trips is replaced.
 	KeepaliveInterval time.Duration
 	// KnownIPs is as in ListenerOptions.
 	KnownIPs []netip.Addr
@@ -52,9 +52,9 @@ type PeerConfig struct {
 	Logger *slog.Logger
 }
 
-// Peers keeps one mutual-TLS connection to each other server. Either end dials
-// when there is none. Messages to one peer arrive in order, with gaps where a
-// queue overflowed or a connection was lost.
+// Peers keeps a link to each other server: one mutual-TLS connection for each wire.PeerClass, all to one
+// process. Either end dials when there is none. Messages of one class arrive in order, with gaps where a
+// queue overflowed or a connection was lost. Classes share no queue, socket buffer, TCP window or reader.
 type Peers struct {
 	counters
 	config    PeerConfig
@@ -69,9 +69,10 @@ type Peers struct {
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
 	queuedBytes atomic.Int64
-	// lingering is the quorum.Set of links that wait for lingerTimer. All links
+	// lingering holds, for each class, the quorum.Set of links that wait for lingerTimer. All links
 	// share the timer, so that their writes share one wake-up.
-	lingering   atomic.Uint32
+	lingering   [wire.PeerClassCount]atomic.Uint32
+	isLingering atomic.Bool
 	lingerTimer *time.Timer
 }
 
@@ -102,13 +103,15 @@ func ListenPeers(address string, config PeerConfig) (*Peers, error) {
 }
 
 // Start connects the links and calls handle with each batch of messages until
-// Close. Calls for one peer never overlap. handle must not retain messages.
+// Close. Calls for one class of one peer never overlap. handle must not retain messages.
 func (p *Peers) Start(handle func(from coin.ServerIndex, messages [][]byte)) {
 	p.handle = handle
 	for _, link := range p.links {
 		if link.peer != p.config.Self {
-			p.goroutines.Go(link.serveConnections)
-			p.goroutines.Go(link.dialConnections)
+			for class := range wire.PeerClassCount {
+				p.goroutines.Go(func() { link.serveConnections(class) })
+			}
+			p.goroutines.Go(link.dialControl)
 		}
 	}
 	handshakes := make(chan struct{}, maxHandshakes)
@@ -118,7 +121,7 @@ func (p *Peers) Start(handle func(from coin.ServerIndex, messages [][]byte)) {
 				select {
 				case handshakes <- struct{}{}:
 					p.goroutines.Go(func() {
-						p.establishLink(connection, tls.Server)
+						p.establishAccepted(connection)
 						<-handshakes
 					})
 				default:
@@ -145,33 +148,41 @@ func (p *Peers) SetAddresses(addresses []string) {
 	}
 }
 
-// Send copies message into the queue for peer and never blocks. It drops the
-// message if the queue is full or the peer is unreachable.
-func (p *Peers) Send(peer coin.ServerIndex, message []byte, urgent bool) {
+// Send copies message into the queue of class for peer and never blocks. It drops the
+// message if that queue is full or the peer is unreachable.
+func (p *Peers) Send(peer coin.ServerIndex, class wire.PeerClass, message []byte, urgent bool) {
 	link, queuedSize := p.links[peer], 0
+	queue := link.classes[class].queue
 	if len(message) <= wire.MaxPeerMessageSize && !link.isUnreachable.Load() {
-		queuedSize = link.queue.push(message)
+		queuedSize = queue.push(message)
 	}
 	switch {
 	case queuedSize == 0:
 		p.dropped.Add(1)
 	case urgent || queuedSize >= retainedBufferSize:
-		signal(link.queue.wakeup)
-	case p.lingering.Or(uint32(quorum.Set(0).With(peer))) == 0:
-		p.lingerTimer.Reset(p.config.Linger)
+		signal(queue.wakeup)
+	default:
+		p.lingering[class].Or(uint32(quorum.Set(0).With(peer)))
+		wasLingering := p.isLingering.Swap(true)
+		if !wasLingering {
+			p.lingerTimer.Reset(p.config.Linger)
+		}
 	}
 }
 
 func (p *Peers) wakeLingeringLinks() {
-	for peer := range quorum.Set(p.lingering.Swap(0)).Members() {
-		signal(p.links[peer].queue.wakeup)
+	p.isLingering.Store(false)
+	for class := range p.lingering {
+		for peer := range quorum.Set(p.lingering[class].Swap(0)).Members() {
+			signal(p.links[peer].classes[class].queue.wakeup)
+		}
 	}
 }
 
-// GetConnectedPeers returns the peers with an authenticated connection.
+// GetConnectedPeers returns the peers with an authenticated control connection.
 func (p *Peers) GetConnectedPeers() (connected quorum.Set) {
 	for _, link := range p.links {
-		if link.current.Load() != nil {
+		if link.getControl() != nil {
 			connected = connected.With(link.peer)
 		}
 	}

@@ -64,10 +64,23 @@ func (p testPeer) start() {
 	})
 }
 
+func (p testPeer) countConnections() (count int) {
+	for _, link := range p.links {
+		for class := range link.classes {
+			if connection := link.classes[class].current.Load(); connection != nil && connection.raw.ctx.Err() == nil {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 func waitForLinks(t testing.TB, peers []testPeer) {
 	t.Helper()
 	for _, peer := range peers {
-		waitUntil(t, "every link is connected", func() bool { return peer.GetConnectedPeers().Len() == len(peers)-1 })
+		waitUntil(t, "every link is connected", func() bool {
+			return peer.countConnections() == (len(peers)-1)*int(wire.PeerClassCount)
+		})
 	}
 }
 
@@ -78,7 +91,7 @@ func startTestPeers(t testing.TB, count int, config PeerConfig) []testPeer {
 		peer.start()
 	}
 	waitForLinks(t, peers)
-	time.Sleep(settleTime / 2) // Lets the redundant handshake of each pair end.
+	time.Sleep(minSettleTime / 2) // Lets the redundant handshake of each pair end.
 	return peers
 }
 
@@ -88,7 +101,7 @@ func TestPeersDeliverInOrder(t *testing.T) {
 	for sequence := range uint32(messageCount) {
 		for _, sender := range peers {
 			for receiver := range coin.ServerIndex(peerCount) {
-				sender.Send(receiver, binary.LittleEndian.AppendUint32(nil, sequence), sequence%300 == 0)
+				sender.Send(receiver, wire.ClassControl, binary.LittleEndian.AppendUint32(nil, sequence), sequence%300 == 0)
 			}
 		}
 	}
@@ -107,8 +120,8 @@ func TestPeersDeliverInOrder(t *testing.T) {
 func TestPeersCarryLargestMessage(t *testing.T) {
 	peers := startTestPeers(t, 2, PeerConfig{})
 	largest := bytes.Repeat([]byte("12345678"), wire.MaxPeerMessageSize/8)
-	peers[1].Send(0, append(largest, 0), true)
-	peers[1].Send(0, largest, true)
+	peers[1].Send(0, wire.ClassControl, append(largest, 0), true)
+	peers[1].Send(0, wire.ClassControl, largest, true)
 	if actual := receiveValue(t, peers[0].messages).data; !bytes.Equal(actual, largest) {
 		t.Errorf("received %d bytes, expected the message of %d", len(actual), len(largest))
 	}
@@ -116,9 +129,9 @@ func TestPeersCarryLargestMessage(t *testing.T) {
 
 func TestUrgentMessageEndsLinger(t *testing.T) {
 	peers := startTestPeers(t, 2, PeerConfig{Linger: time.Hour, KeepaliveInterval: time.Hour})
-	peers[0].Send(1, []byte("first"), false)
+	peers[0].Send(1, wire.ClassControl, []byte("first"), false)
 	time.Sleep(50 * time.Millisecond)
-	peers[0].Send(1, []byte("second"), true)
+	peers[0].Send(1, wire.ClassControl, []byte("second"), true)
 	receiveValue(t, peers[1].messages)
 	receiveValue(t, peers[1].messages)
 	waitUntil(t, "both messages are counted as one write", func() bool { return peers[0].GetStats().StreamWrites == 1 })
@@ -131,12 +144,12 @@ func TestRestartedPeerDialsFromNewAddress(t *testing.T) {
 		survivor, config := peers[1-restarted], peers[restarted].config
 		_ = peers[restarted].Close()
 		waitUntil(t, "the link is down", func() bool { return survivor.GetConnectedPeers() == 0 })
-		survivor.Send(config.Self, []byte("stale"), true)
+		survivor.Send(config.Self, wire.ClassControl, []byte("stale"), true)
 		config.Addresses = append([]string(nil), config.Addresses...)
 		peers[restarted] = listenTestPeer(t, config)
 		peers[restarted].start()
 		waitForLinks(t, peers)
-		survivor.Send(config.Self, []byte("new"), true)
+		survivor.Send(config.Self, wire.ClassControl, []byte("new"), true)
 		if actual := receiveValue(t, peers[restarted].messages).data; string(actual) != "new" {
 			t.Errorf("received %q, expected only the message sent after the restart", actual)
 		}
@@ -154,13 +167,13 @@ func TestStalledPeerBlocksNothingAndIsDisconnected(t *testing.T) {
 	waitUntil(t, "both links are connected", func() bool { return peers[0].GetConnectedPeers().Len() == 2 })
 	message := make([]byte, 1<<20)
 	for range 100 {
-		peers[0].Send(2, message, true)
+		peers[0].Send(2, wire.ClassControl, message, true)
 	}
 	if dropped, queued := peers[0].GetStats().Dropped, peers[0].GetQueuedBytes(); dropped == 0 || queued > 48<<20 {
 		t.Errorf("%d messages dropped and %d bytes queued, expected drops and at most 48 MiB", dropped, queued)
 	}
 	waitUntil(t, "server 1 receives a message", func() bool {
-		peers[0].Send(1, []byte("message"), true)
+		peers[0].Send(1, wire.ClassControl, []byte("message"), true)
 		return len(peers[1].messages) > 0
 	})
 	waitUntil(t, "the silent link closes", func() bool { return !peers[0].GetConnectedPeers().Has(2) })
@@ -190,7 +203,7 @@ func TestLinkStaysOpenWhileATLSRecordArrives(t *testing.T) {
 	peers[0].start()
 	near, far := net.Pipe()
 	defer func() { _ = far.Close() }()
-	go peers[0].establishLink(near, tls.Server)
+	go peers[0].establishAccepted(near)
 	chunked := &chunkedConnection{Conn: far}
 	secure := tls.Client(chunked, peers[1].tlsConfig)
 	go func() { _, _ = io.Copy(io.Discard, secure) }()

@@ -23,7 +23,7 @@ func buildSuccessionPacket(text []byte) []byte {
 }
 
 // SetKeys replaces PeerConfig.Keys and PeerConfig.Successions, and closes the connection of every
-// key that is no longer pinned. Each other link carries successions before its next message.
+// key that is no longer pinned. Each other connection carries successions before its next message.
 func (p *Peers) SetKeys(keys []ed25519.PublicKey, successions [][]byte) {
 	pinned := &pinnedKeys{keys: keys}
 	for _, text := range successions {
@@ -33,8 +33,8 @@ func (p *Peers) SetKeys(keys []ed25519.PublicKey, successions [][]byte) {
 	for _, link := range p.links {
 		link.mutex.Lock()
 		//safeguard:false succession-retired-key-link-closed
-		if connection := link.current.Load(); connection != nil && !link.isPinned(connection) {
-			_ = connection.raw.Close()
+		if connection := link.getControl(); connection != nil && !link.isPinned(connection) {
+			link.closeConnections()
 		}
 		link.mutex.Unlock()
 	}

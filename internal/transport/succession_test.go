@@ -4,14 +4,19 @@ import (
 	"crypto/ed25519"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/wire"
 )
 
 func TestSetKeysDropsTheRetiredKeyAndAnnouncesFirst(t *testing.T) {
 	announcements := make(chan string, 16)
-	peers := startTestPeers(t, 3, PeerConfig{HandleSuccession: func(_ coin.ServerIndex, text []byte) { announcements <- string(text) }})
-	retired, config := peers[0].links[2].current.Load(), peers[2].config
+	peers := startTestPeers(t, 3, PeerConfig{
+		KeepaliveInterval: time.Hour, // A keepalive would announce the succession early.
+		HandleSuccession:  func(_ coin.ServerIndex, text []byte) { announcements <- string(text) },
+	})
+	retired, config := peers[0].links[2].classes[wire.ClassBulk].current.Load(), peers[2].config
 	config.SigningKey, config.Keys, config.Addresses = buildSigningKey(9), slices.Clone(config.Keys), slices.Clone(config.Addresses)
 	config.Keys[2] = ed25519.PublicKey(config.SigningKey[ed25519.SeedSize:])
 	peers[0].SetKeys(config.Keys, [][]byte{[]byte("succession")})
@@ -23,10 +28,13 @@ func TestSetKeysDropsTheRetiredKeyAndAnnouncesFirst(t *testing.T) {
 	successor.start()
 	waitUntil(t, "the successor has a link", func() bool { return peers[0].GetConnectedPeers().Has(2) })
 	for _, receiver := range []testPeer{peers[1], successor} {
-		peers[0].Send(receiver.config.Self, []byte("message"), true)
-		waitUntil(t, "the message arrives", func() bool { return len(receiver.messages) > 0 })
-		if len(announcements) != 1 || <-announcements != "succession" || len(peers[2].messages) > 0 {
-			t.Fatalf("peer %d got a message without one succession before it, or the retired key got one", receiver.config.Self)
+		for class := range wire.PeerClassCount {
+			peers[0].Send(receiver.config.Self, class, []byte("message"), true)
+			receiveValue(t, receiver.messages)
+			if len(announcements) != 1 || <-announcements != "succession" || len(peers[2].messages) > 0 {
+				t.Fatalf("peer %d got a %v message without one succession before it, or the retired key got one",
+					receiver.config.Self, class)
+			}
 		}
 	}
 }

@@ -69,6 +69,8 @@ type Heartbeat struct {
 // Ping measures the round trip of a peer link. Times are in microseconds on the
 // clock of the server that first sent them.
 type Ping struct {
+	// IsBulk means that it measures ClassBulk, and otherwise ClassPayment. Only a Ping of the same class echoes it.
+	IsBulk bool
 	SentAt uint64
 	// Echo is the receiver's latest SentAt plus the time since that arrived, or 0 if that was echoed before.
 	Echo uint64

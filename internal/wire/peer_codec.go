@@ -148,6 +148,7 @@ func (m *Heartbeat) code(c *codec) {
 }
 
 func (m *Ping) code(c *codec) {
+	c.codeFlags(&m.IsBulk) // GetPeerClass reads it here.
 	codeVarint(c, &m.SentAt)
 	codeVarint(c, &m.Echo)
 	codeVarint(c, &m.Queueing)

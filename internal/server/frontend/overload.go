@@ -21,7 +21,7 @@ func (f *Frontend) tickOverload(b *requestBatch) {
 	}
 	linkQueueing := make([]time.Duration, 0, coin.MaxServers)
 	for peer := range (b.view.Serving & f.others).Members() {
-		linkQueueing = append(linkQueueing, links[peer].Queueing)
+		linkQueueing = append(linkQueueing, links[peer].PaymentQueueing)
 		sample.AddServer(links[peer].Overload)
 	}
 	own := wire.OverloadStatus{IsCongested: f.congestion.IsCongested(linkQueueing, b.now) || f.config.Outbox.IsFull(), IsLimiting: f.gate.IsLimiting(b.now)}

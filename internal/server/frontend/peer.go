@@ -14,8 +14,12 @@ func (f *Frontend) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) 
 	}
 	b := f.newRequestBatch()
 	var parsed []wire.PeerMessage
-	var ping *wire.Ping
+	var pings []*wire.Ping
+	bulkCount := 0
 	for _, data := range messages {
+		if wire.GetPeerClass(data) == wire.ClassBulk {
+			bulkCount++
+		}
 		if wire.IsRelayed(data) {
 			f.config.Relay.RouteBatch(&b.inbound, from, data)
 			continue
@@ -27,7 +31,7 @@ func (f *Frontend) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) 
 		}
 		switch message := message.(type) {
 		case *wire.Ping:
-			ping = message
+			pings = append(pings, message)
 		case *wire.TicketCheck:
 			f.answerTicketCheck(from, message)
 		case *wire.TicketCheckReply:
@@ -50,8 +54,11 @@ func (f *Frontend) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) 
 	}
 	f.config.Writer.HandleStateMessages(from, parsed)
 	f.finishRequestBatch(b)
-	// The ping is handled last, so that its round trip includes the work that preceded it.
-	if ping != nil {
+	if bulkCount > len(pings) {
+		f.config.Relay.NoteBulk(from)
+	}
+	// Pings are handled last, so that their round trips include the work that preceded them.
+	for _, ping := range pings {
 		f.config.Relay.HandlePing(from, ping)
 	}
 }

@@ -4,189 +4,172 @@ import (
 	"sync"
 	"time"
 
+	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
 )
 
 const (
-	// idleInterval is the time without a batch after which a frame leaves at once. Otherwise it waits for Tick.
-	idleInterval = 50 * time.Millisecond
 	// backlogPingInterval is the least time between the pings that only measure a link while repairs wait.
 	backlogPingInterval = 50 * time.Millisecond
-	// maxBatchSize is the size from which a batch leaves before the next Tick.
-	maxBatchSize = 128 << 10
+	// bulkIdleTime is how long wire.ClassBulk is measured after its last message.
+	bulkIdleTime = time.Second
 	// droppingDelay is the queueing delay above which requests are dropped, so that
-	// the link stays short for heartbeats, and no frame waits until its wallet retransmits.
+	// the link stays short for certificates, and no frame waits until its wallet retransmits.
 	droppingDelay = 500 * time.Millisecond
 	// maxUnacknowledgedBytes bounds the requests that the peer is not known to have handled.
 	maxUnacknowledgedBytes = 8 << 20
-	// maxEchoDelay is how long a peer may keep the echo of a ping that followed requests: a flush interval, a Tick, and some slack.
+	// maxEchoDelay is how long a peer may keep the echo of a ping that followed requests:
+	// a flush interval, a Tick, and some slack.
 	maxEchoDelay = 50 * time.Millisecond
-	// minRoundTripWindow is how long a minimum round trip is remembered.
-	minRoundTripWindow = time.Minute
 )
 
 // LinkDelay is the latest measurement of one peer link.
 type LinkDelay struct {
-	// RoundTrip is the recent minimum. Queueing is the excess over it, which includes
-	// both sockets and the time until the peer has handled all earlier messages.
-	RoundTrip, Queueing time.Duration
+	// RoundTrip is the link's flow.Baseline. PaymentQueueing is the excess over it in wire.ClassPayment, which
+	// includes both sockets and the time until the peer has handled the earlier messages of that class.
+	// Queueing is the higher of that and the excess in wire.ClassBulk.
+	RoundTrip, PaymentQueueing, Queueing time.Duration
 	// PeerQueueing, Repair and Overload are from the peer's latest Ping.
 	PeerQueueing time.Duration
 	Repair       wire.RepairStatus
 	Overload     wire.OverloadStatus
 }
 
-// link batches the frames for one peer, and measures its delay with a ping behind each batch.
+// link batches the frames for one peer, measures the delay of their classes, and exchanges the servers' status.
 type link struct {
-	mutex sync.Mutex
-	// fullBatches precede batch. Splitting keeps each message below wire.MaxPeerMessageSize.
-	fullBatches         [][]byte
-	batch               []byte
-	flushedAt, pingedAt time.Duration
-	// hasRequests means that the peer has sent requests since its latest ping, and isPingDue that it waits for the echo of the ping behind them.
-	hasRequests, isPingDue bool
-	// echoOffset is the peer's latest Ping.SentAt minus the own clock when it was handled.
-	echoOffset time.Duration
-	// hasEcho is cleared by the echo, so that a peer sees none while its messages are not handled.
-	hasEcho bool
+	mutex          sync.Mutex
+	payments, bulk classBatcher
+	// bulkUsedAt is when a message of wire.ClassBulk other than a ping last arrived or a batch left, or 0.
+	bulkUsedAt time.Duration
 	// sentBytes counts the requests since the latest echo. The first of them left at firstSentAt, or that is 0.
-	sentBytes    int
-	firstSentAt  time.Duration
-	minRoundTrip windowedMinimum
-	delay        LinkDelay
-	// ownQueueing, ownRepair and ownOverload go into each Ping.
-	ownQueueing time.Duration
-	ownRepair   wire.RepairStatus
-	ownOverload wire.OverloadStatus
+	sentBytes   int
+	firstSentAt time.Duration
+	// baseline has only samples of wire.ClassPayment, since a steady queue of repairs would look like a route.
+	baseline flow.Baseline
+	// own is the status in each Ping, which isStatusDue if none has carried it. peer is the peer's latest.
+	own, peer   wire.Ping
+	isStatusDue bool
+}
+
+func (l *link) getBatcher(class wire.PeerClass) *classBatcher {
+	if class == wire.ClassBulk {
+		return &l.bulk
+	}
+	return &l.payments
 }
 
 // addRequest adds frame to the batch, unless the link is overloaded.
 func (l *link) addRequest(frame wire.RelayedFrame) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.delay.Queueing > droppingDelay || l.sentBytes > maxUnacknowledgedBytes {
+	if l.payments.queueing > droppingDelay || l.sentBytes > maxUnacknowledgedBytes {
 		return false
 	}
-	l.appendFrame(frame)
+	l.payments.appendFrame(frame)
 	l.sentBytes += len(frame.Frame)
 	return true
 }
 
-func (l *link) addFrame(frame wire.RelayedFrame) {
+func (l *link) addFrames(frames ...wire.RelayedFrame) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.appendFrame(frame)
-}
-
-func (l *link) appendFrame(frame wire.RelayedFrame) {
-	if len(l.batch) >= maxBatchSize {
-		l.fullBatches, l.batch = append(l.fullBatches, l.batch), nil
+	for _, frame := range frames {
+		l.getBatcher(frame.Kind.GetClass()).appendFrame(frame)
 	}
-	l.batch = wire.AppendRelayed(l.batch, frame)
 }
 
-// flushMode says what makes flush send.
-type flushMode uint8
-
-const (
-	// flushIfIdleOrFull sends a batch that gains nothing by waiting.
-	flushIfIdleOrFull flushMode = iota
-	// flushIfPending sends any batch or due ping.
-	flushIfPending
-	// flushAlways sends at least a ping.
-	flushAlways
-)
-
-// flush sends the batch and a ping in one write. The lock keeps them in order.
+// flush sends each due batch and a ping in one write. The lock keeps them in order.
 func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, now time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// An overdue echo shows a queue before the ping has passed it.
-	if l.firstSentAt != 0 && l.delay.RoundTrip != 0 {
-		l.delay.Queueing = max(l.delay.Queueing, now-l.firstSentAt-l.delay.RoundTrip-maxEchoDelay)
+	if roundTrip := l.baseline.Get(); l.firstSentAt != 0 && roundTrip != 0 {
+		l.payments.queueing = max(l.payments.queueing, now-l.firstSentAt-roundTrip-maxEchoDelay)
 	}
-	size := len(l.fullBatches)*maxBatchSize + len(l.batch)
-	if mode == flushIfIdleOrFull && (size == 0 || size < maxBatchSize && now-l.flushedAt < idleInterval) ||
-		mode == flushIfPending && size == 0 && !l.isPingDue && (!l.ownRepair.IsBacklogged || now-l.pingedAt < backlogPingInterval) {
-		return
+	if l.bulk.getSize() > 0 {
+		l.bulkUsedAt = now
 	}
-	now = network.Now()
-	if size > 0 {
-		for _, batch := range l.fullBatches {
-			network.SendPeer(peer, batch, false)
+	isBulkIdle := l.bulkUsedAt == 0 || now-l.bulkUsedAt > bulkIdleTime
+	if isBulkIdle {
+		l.bulk.queueing = 0
+	}
+	if l.bulk.isDue(mode, now) || mode == flushAlways && !isBulkIdle {
+		l.sendBatch(network, peer, wire.ClassBulk)
+	}
+	isPingDue := l.isStatusDue || l.own.Repair.IsBacklogged && now-l.payments.pingedAt >= backlogPingInterval
+	if l.payments.isDue(mode, now) || mode == flushAlways || mode == flushIfPending && isPingDue {
+		hasFrames := l.payments.getSize() > 0
+		l.sendBatch(network, peer, wire.ClassPayment)
+		if l.firstSentAt == 0 && l.sentBytes > 0 && hasFrames {
+			l.firstSentAt = l.payments.pingedAt
 		}
-		network.SendPeer(peer, l.batch, false)
-		l.fullBatches, l.batch, l.flushedAt = nil, make([]byte, 0, min(size+size/2, maxBatchSize)), now
 	}
-	if l.firstSentAt == 0 && l.sentBytes > 0 && size > 0 {
-		l.firstSentAt = now
-	}
-	ping := &wire.Ping{SentAt: uint64(now.Microseconds()), Queueing: uint32(l.ownQueueing.Microseconds()), Repair: l.ownRepair, Overload: l.ownOverload}
-	if l.isPingDue, l.pingedAt = false, now; l.hasEcho {
-		ping.Echo, l.hasEcho = uint64((now + l.echoOffset).Microseconds()), false
-	}
-	network.SendPeer(peer, wire.EncodePeerMessage(ping), true)
+}
+
+func (l *link) sendBatch(network Network, peer coin.ServerIndex, class wire.PeerClass) {
+	ping := l.own
+	ping.IsBulk, l.isStatusDue = class == wire.ClassBulk, false
+	l.getBatcher(class).send(network, peer, &ping)
 }
 
 // announce sets the content of the pings. A change makes one due.
 func (l *link) announce(queueing time.Duration, status wire.RepairStatus) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isPingDue = l.isPingDue || status != l.ownRepair
-	l.ownQueueing, l.ownRepair = queueing, status
+	l.isStatusDue = l.isStatusDue || status != l.own.Repair
+	l.own.Queueing, l.own.Repair = uint32(queueing.Microseconds()), status
 }
 
 func (l *link) announceOverload(status wire.OverloadStatus) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isPingDue, l.ownOverload = l.isPingDue || status != l.ownOverload, status
+	l.payments.isPingDue = l.payments.isPingDue || status != l.own.Overload
+	l.own.Overload = status
 }
 
-func (l *link) noteRequests() {
+func (l *link) noteRequests(class wire.PeerClass) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.hasRequests = true
+	l.getBatcher(class).hasRequests = true
+}
+
+func (l *link) noteBulk(now time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.bulkUsedAt = now
 }
 
 // handlePing measures the round trip. An echo from before startedAt may be of another boot clock.
 func (l *link) handlePing(ping *wire.Ping, startedAt, now time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.echoOffset, l.hasEcho = time.Duration(ping.SentAt)*time.Microsecond-now, true
-	l.isPingDue, l.hasRequests = l.isPingDue || l.hasRequests, false
-	l.delay.PeerQueueing, l.delay.Repair = time.Duration(ping.Queueing)*time.Microsecond, ping.Repair
-	l.delay.Overload = ping.Overload
+	// A later ping of wire.ClassPayment may have overtaken one of wire.ClassBulk.
+	if !ping.IsBulk || ping.SentAt >= l.peer.SentAt {
+		l.peer = *ping
+	}
+	batcher := &l.payments
+	if ping.IsBulk {
+		batcher = &l.bulk
+	}
+	batcher.notePing(ping, now)
 	sentAt := time.Duration(ping.Echo) * time.Microsecond
-	if ping.Echo == 0 || sentAt < startedAt || sentAt > now {
-		return
-	}
-	roundTrip := max(now-sentAt, 1)
-	l.sentBytes, l.firstSentAt, l.delay.RoundTrip = 0, 0, l.minRoundTrip.add(roundTrip, minRoundTripWindow, now)
-	l.delay.Queueing = roundTrip - l.delay.RoundTrip
-}
-
-// windowedMinimum is the lowest sample of the current window and of the one before.
-type windowedMinimum struct {
-	current, previous time.Duration
-	endsAt            time.Duration
-}
-
-// add returns the minimum with sample.
-func (m *windowedMinimum) add(sample, window, now time.Duration) time.Duration {
 	switch {
-	case m.endsAt == 0 || now >= m.endsAt+window:
-		m.current, m.previous, m.endsAt = sample, sample, now+window
-	case now >= m.endsAt:
-		m.current, m.previous, m.endsAt = sample, m.current, now+window
-	default:
-		m.current = min(m.current, sample)
+	case ping.Echo == 0 || sentAt < startedAt || sentAt > now:
+	case !ping.IsBulk:
+		l.sentBytes, l.firstSentAt, l.payments.queueing = 0, 0, l.baseline.AddSample(now-sentAt, now)
+	case l.baseline.Get() != 0:
+		l.bulk.queueing = now - sentAt - l.baseline.Get()
 	}
-	return min(m.current, m.previous)
 }
 
 func (l *link) getDelay() LinkDelay {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.delay
+	return LinkDelay{
+		RoundTrip: l.baseline.Get(), PaymentQueueing: l.payments.queueing,
+		Queueing:     max(l.payments.queueing, l.bulk.queueing),
+		PeerQueueing: time.Duration(l.peer.Queueing) * time.Microsecond,
+		Repair:       l.peer.Repair, Overload: l.peer.Overload,
+	}
 }

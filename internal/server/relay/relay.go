@@ -176,16 +176,14 @@ func (r *Relay) RouteBatch(in *Inbound, from coin.ServerIndex, batch []byte) {
 		}
 	}
 	if len(in.Requests) > previousCount {
-		r.links[from].noteRequests()
+		r.links[from].noteRequests(wire.GetPeerClass(batch))
 	}
 	r.send(&out)
 }
 
 // ForwardFixes sends fixes to target, whose allowance bounds them.
 func (r *Relay) ForwardFixes(target coin.ServerIndex, fixes []wire.RelayedFrame) {
-	for _, fix := range fixes {
-		r.links[target].addFrame(fix)
-	}
+	r.links[target].addFrames(fixes...)
 	r.links[target].flush(r.network, target, flushIfPending, r.network.Now())
 }
 
@@ -216,7 +214,7 @@ func (r *Relay) SendReplies(replies []route.Reply) {
 			if path.Kind == route.PeerRepair {
 				relayed.Kind = wire.RelayedPulledFixReply
 			}
-			r.links[path.Peer].addFrame(relayed)
+			r.links[path.Peer].addFrames(relayed)
 			out.changedLinks = out.changedLinks.With(path.Peer)
 		case route.OwnGroup:
 			if len(reply.Frame) > int(path.MaxFrameSize) {
@@ -232,6 +230,9 @@ func (r *Relay) SendReplies(replies []route.Reply) {
 	}
 	r.send(&out)
 }
+
+// NoteBulk keeps wire.ClassBulk measured on the link of peer from, which has sent a message of it other than a ping.
+func (r *Relay) NoteBulk(from coin.ServerIndex) { r.links[from].noteBulk(r.network.Now()) }
 
 // HandlePing measures the link of peer from. The caller has handled the messages that preceded ping.
 func (r *Relay) HandlePing(from coin.ServerIndex, ping *wire.Ping) {

@@ -213,7 +213,7 @@ func TestRequestsAreDroppedWhileTheLinkIsQueued(t *testing.T) {
 	f := newTestFleet(t)
 	for _, queueing := range []time.Duration{0, droppingDelay, droppingDelay + time.Millisecond, 0} {
 		f.measureLink(1, roundTrip+queueing)
-		if delay, expected := f.servers[0].GetDelay(1), (LinkDelay{RoundTrip: roundTrip, Queueing: queueing}); delay != expected {
+		if delay, expected := f.servers[0].GetDelay(1), (LinkDelay{RoundTrip: roundTrip, PaymentQueueing: queueing, Queueing: queueing}); delay != expected {
 			t.Fatalf("delay = %+v, expected %+v", delay, expected)
 		}
 		f.servers[0].packets = nil
@@ -235,7 +235,7 @@ func TestLongerRouteStopsCountingAsQueueing(t *testing.T) {
 	f := newTestFleet(t)
 	f.measureLink(1, time.Millisecond)
 	for range 2 {
-		f.now += minRoundTripWindow
+		f.now += time.Minute
 		f.measureLink(1, time.Second)
 	}
 	if delay, expected := f.servers[0].GetDelay(1), (LinkDelay{RoundTrip: time.Second}); delay != expected {
@@ -421,5 +421,51 @@ func TestPingBehindRequestsIsEchoedAtTheNextTick(t *testing.T) {
 	f.deliverMessages(1, 0)
 	if delay := f.servers[0].GetDelay(1); delay.RoundTrip != roundTrip {
 		t.Errorf("delay = %+v, expected a round trip of %v", delay, roundTrip)
+	}
+}
+
+// takeMessages removes and returns the messages of class that server 0 has sent to server 1.
+func (f *testFleet) takeMessages(class wire.PeerClass) (taken [][]byte) {
+	f.servers[0].messages[1] = slices.DeleteFunc(f.servers[0].messages[1], func(message []byte) bool {
+		if wire.GetPeerClass(message) == class {
+			taken = append(taken, message)
+		}
+		return wire.GetPeerClass(message) == class
+	})
+	return taken
+}
+
+func TestQueuedFixesDelayNeitherRequestsNorTheStatus(t *testing.T) {
+	const roundTrip, queueing = 10 * time.Millisecond, droppingDelay + time.Millisecond
+	f, status := newTestFleet(t), wire.RepairStatus{Allowance: 5}
+	f.measureLink(1, roundTrip)
+	f.servers[0].ForwardFixes(1, []wire.RelayedFrame{{Kind: wire.RelayedPulledFix, Frame: make([]byte, frameSize)}})
+	delayed := f.takeMessages(wire.ClassBulk)
+	f.now += roundTrip + queueing
+	f.servers[0].Announce(1, 0, status)
+	f.deliverMessages(0, 1)
+	f.servers[0].messages[1] = delayed
+	f.answerRequests(1, frameSize)
+	if actual := f.servers[1].GetDelay(0).Repair; actual != status {
+		t.Errorf("status = %+v after an overtaken ping, expected %+v", actual, status)
+	}
+	if delay := f.servers[0].GetDelay(1); delay.Queueing < queueing || delay.PaymentQueueing != 0 {
+		t.Errorf("delay = %+v, expected a queueing of %v in the bulk class only", delay, queueing)
+	}
+	f.routePacket(udpEndpoint, buildPacket(nil, frameSize, 1))
+	if requestCount := len(f.deliverMessages(0, 1)); requestCount != 1 {
+		t.Errorf("%d requests were relayed beside queued fixes, expected 1", requestCount)
+	}
+}
+
+func TestBulkClassIsPingedOnlyWhileInUse(t *testing.T) {
+	f := newTestFleet(t)
+	f.servers[0].NoteBulk(1)
+	for _, expected := range []int{1, 1, 0} {
+		f.servers[0].Tick(true)
+		if pingCount := len(f.takeMessages(wire.ClassBulk)); pingCount != expected {
+			t.Errorf("%d bulk pings at %v, expected %d", pingCount, f.now, expected)
+		}
+		f.now += bulkIdleTime
 	}
 }

@@ -65,7 +65,7 @@ func (t *replyTracker) computeTimeout(peers quorum.Set) time.Duration {
 	var longest time.Duration
 	for peer := range peers.Members() {
 		delay := t.relay.GetDelay(peer)
-		longest = max(longest, delay.RoundTrip+delay.Queueing)
+		longest = max(longest, delay.RoundTrip+delay.PaymentQueueing)
 	}
 	return minReplyTimeout + replyRoundTrips*longest
 }
