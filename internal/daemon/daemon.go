@@ -209,8 +209,8 @@ func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 		return fmt.Errorf("wallet address: %w", err)
 	}
 	defer func() { err = errors.Join(err, running.wallets.Close()) }()
-	for _, bindError := range running.wallets.GetBindErrors() {
-		p.Logger.Warn("this machine lacks an address of its host name; check DNS and its interfaces", "error", bindError)
+	for _, ip := range running.wallets.FindUnservedIPs() {
+		p.Logger.Warn("this machine lacks an address of its host name; check DNS and its interfaces", "address", ip)
 	}
 	peerConfig.KnownIPs = p.listenAddresses.peer.ips
 	running.peers, err = transport.ListenPeers(p.listenAddresses.peer.text, peerConfig)

@@ -90,6 +90,7 @@ func (p *process) buildReport() *monitor.Report {
 		report.WalletTraffic, report.WalletStreams = running.wallets.GetStats(), running.wallets.GetStreamCount()
 		report.PeerTraffic, report.PeerQueueBytes = running.peers.GetStats(), running.peers.GetQueuedBytes()
 		report.ConnectedPeers = running.peers.GetConnectedPeers().Len()
+		report.UnservedIPs = running.wallets.FindUnservedIPs()
 		probe := p.selfCheck.Load()
 		report.AddressError, report.DuplicateHosts = probe.AddressError, running.peers.GetDuplicateHosts()
 		if len(probe.DuplicateHosts) > 0 {

@@ -3,6 +3,7 @@ package monitor
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -51,6 +52,8 @@ type ServerSummary struct {
 	MigrationServers []int      `json:"migration_servers,omitempty"`
 	// AddressError says why peers cannot connect to the server's published addresses.
 	AddressError string `json:"address_error,omitempty"`
+	// UnservedIPs holds the addresses of the server's host name that its machine lacks.
+	UnservedIPs []netip.Addr `json:"unserved_ips,omitempty"`
 	// DuplicateHosts holds the IP addresses of the processes with the server's identity, if any server sees several.
 	DuplicateHosts []string `json:"duplicate_hosts,omitempty"`
 	// IsBehind means that the server has yet to learn of transfers that it missed.
@@ -145,6 +148,7 @@ func (s *ServerSummary) fetch(ctx context.Context, fleetID string) map[int][]str
 		node := &report.Node
 		s.WireVersion, s.FleetSequence = report.WireVersion, report.FleetSequence
 		s.generationSum, s.voteCount = node.Coins.GenerationSum, int64(node.Coins.Votes)
+		s.UnservedIPs = report.UnservedIPs
 		s.hasJustReturned = report.ContactSeconds < ReturnDuration.Seconds()
 		s.State, s.Version, s.UptimeSeconds, s.AddressError = report.State, report.Version, report.UptimeSeconds, report.AddressError
 		s.Epoch, s.LivePeers = fmt.Sprintf("%016x", node.Epoch), node.LivePeers.Len()

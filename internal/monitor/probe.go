@@ -105,9 +105,11 @@ func RequestProbes(ctx context.Context, description *fleet.Fleet, self int) *Pro
 			requests.Go(func() {
 				ctx, cancel := startTimeout(ctx, description.Servers[peer].StatusAddress, 3*probeTimeout)
 				defer cancel()
-				probe := new(Probe)
+				probe, startedAt := new(Probe), time.Now()
 				err := fetchJSON(ctx, description.Servers[peer].StatusAddress, fmt.Sprintf("%s?server=%d", probePath, self), probe)
-				if err == nil && probe.Observer == peer && probe.Fleet == formatFleetID(description) {
+				// The answer's own round trip may then exceed probeTimeout, so a failed connection proves nothing.
+				isInconclusive := probe.AddressError != "" && time.Since(startedAt) >= 2*probeTimeout
+				if err == nil && !isInconclusive && probe.Observer == peer && probe.Fleet == formatFleetID(description) {
 					probes[index] = probe
 				}
 			})

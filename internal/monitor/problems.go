@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -74,6 +75,10 @@ func listProblems(report *FleetReport) []Problem {
 		}
 		if server.HadForeignDisk {
 			addWarning("Server %d started on data from another copy of the fleet, such as a rehearsal, and discarded it: check its snapshots, then restart it", server.Server)
+		}
+		if len(server.UnservedIPs) > 0 {
+			addWarning("Server %d does not answer at %.200q, which its host name has and its machine lacks: "+
+				"check DNS and its interfaces", server.Server, fmt.Sprint(server.UnservedIPs))
 		}
 		if server.AddressError != "" {
 			addCritical("Server %d is unreachable at its published address: %.400q", server.Server, server.AddressError)

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"time"
 
@@ -68,6 +69,8 @@ type Report struct {
 	SnapshotAgeSeconds *float64 `json:"snapshot_age_seconds,omitempty"`
 	// AddressError says why peers cannot connect to the server's published addresses.
 	AddressError string `json:"address_error,omitempty"`
+	// UnservedIPs holds the addresses of the server's host name that its machine lacks.
+	UnservedIPs []netip.Addr `json:"unserved_ips,omitempty"`
 	// DuplicateHosts maps each server whose identity several processes use, this one included, to their IP addresses.
 	DuplicateHosts map[int][]string `json:"duplicate_hosts,omitempty"`
 	// LatestIncarnations holds the latest IDs of each server for which this one vouches. It is nil in StateLoading.

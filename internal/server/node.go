@@ -46,15 +46,17 @@ type Node struct {
 func NewNode(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	startedAt, random := config.Host.Now(), entropy.Source{Reader: cmp.Or(config.Random, rand.Reader)}
+	n := &Node{self: config.Self, host: config.Host, store: config.Store}
 	members, err := membership.NewTable(membership.Config{
 		Fleet: config.Fleet, IdentityKey: config.IdentityKey, ListIdentityKeys: config.ListIdentityKeys,
 		Self: config.Self, Size: config.Size, Store: config.Store, Random: random, Logger: config.Logger,
 		HeartbeatInterval: cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval),
+		GetRoundTrip:      func(peer coin.ServerIndex) time.Duration { return n.relay.GetDelay(peer).RoundTrip },
 	}, startedAt)
 	if err != nil {
 		return nil, fmt.Errorf("start server %d: %w", config.Self, err)
 	}
-	n, shared := &Node{self: config.Self, host: config.Host, store: config.Store}, members.GetShared()
+	shared := members.GetShared()
 	var secret [32]byte
 	random.Fill(secret[:])
 	pacer := flowcontrol.NewPacer()

@@ -65,3 +65,32 @@ func TestLateSetRepliesCauseNoRequestForOperators(t *testing.T) {
 		t.Errorf("the target recovered by itself, but logged:\n%s", log)
 	}
 }
+
+// Without a serving peer, the set read takes two passes.
+func TestFleetStartsWithARoundTripAboveThePassTimeout(t *testing.T) {
+	t.Parallel()
+	const delay = 2 * time.Second
+	type delayedMessage struct {
+		from, to coin.ServerIndex
+		data     []byte
+		dueAt    time.Duration
+	}
+	var delayed []delayedMessage
+	f := newTestFleet(t, 5)
+	f.isDropped = func(from, to coin.ServerIndex, data []byte) bool {
+		delayed = append(delayed, delayedMessage{from, to, data, f.now + delay})
+		return true
+	}
+	for server := range f.size.All().Members() {
+		f.startNode(server, f.openEmptyStore(server))
+	}
+	for ; f.hosts[0].node.GetStatus().Phase != PhaseServing; f.runSteps(1) {
+		if f.now > 2*time.Minute {
+			t.Fatalf("server 0 is in phase %v after %v, expected it to serve", f.hosts[0].node.GetStatus().Phase, f.now)
+		}
+		for ; len(delayed) > 0 && delayed[0].dueAt <= f.now; delayed = delayed[1:] {
+			queue := &f.hosts[delayed[0].to].queues[delayed[0].from]
+			*queue = append(*queue, delayed[0].data)
+		}
+	}
+}

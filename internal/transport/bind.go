@@ -1,9 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -25,9 +25,9 @@ func ListenTCP(address string, knownIPs []netip.Addr) ([]net.Listener, error) {
 }
 
 // listenStreams binds address, a host:port, for TCP. For a host name it binds each of the name's addresses. This
-// machine must have one of them, and one of the IPv4 addresses if there are any. bindErrors describes the others.
+// machine must have one of them, and one of the IPv4 addresses if there are any. missingIPs lists the others.
 // On Linux those are bound too, and start to work when the machine gets them, as after duplicate address detection.
-func listenStreams(address string, knownIPs []netip.Addr) (listeners []net.Listener, bindErrors []error, err error) {
+func listenStreams(address string, knownIPs []netip.Addr) (listeners []net.Listener, missingIPs []netip.Addr, err error) {
 	host, port, err := net.SplitHostPort(address)
 	if _, parseError := netip.ParseAddr(host); err != nil || host == "" || parseError == nil {
 		listener, err := listenConfig.Listen(context.Background(), "tcp", address)
@@ -44,7 +44,7 @@ func listenStreams(address string, knownIPs []netip.Addr) (listeners []net.Liste
 		return nil, nil, err
 	}
 	slices.SortFunc(ips, netip.Addr.Compare) // IPv4 comes first.
-	var missingIPs []netip.Addr
+	var bindError error
 	for _, ip := range slices.Compact(ips) {
 		if ip.Is6() && len(listeners) == 0 && ips[0].Is4() {
 			break
@@ -56,20 +56,28 @@ func listenStreams(address string, knownIPs []netip.Addr) (listeners []net.Liste
 		case errors.Is(err, syscall.EADDRINUSE):
 			return nil, nil, errors.Join(err, closeListeners(listeners))
 		default:
-			missingIPs, bindErrors = append(missingIPs, ip), append(bindErrors, err)
+			missingIPs, bindError = append(missingIPs, ip), cmp.Or(bindError, err)
 		}
 	}
 	if len(listeners) == 0 {
-		return nil, nil, bindErrors[0]
+		return nil, nil, bindError
 	}
-	for index, ip := range missingIPs {
+	for _, ip := range missingIPs {
 		listener, err := nonlocalListenConfig.Listen(context.Background(), "tcp", net.JoinHostPort(ip.String(), port))
 		if err == nil {
 			listeners = append(listeners, listener)
-			bindErrors[index] = fmt.Errorf("%w; it will be served once this machine has it", bindErrors[index])
 		}
 	}
-	return listeners, bindErrors, nil
+	return listeners, missingIPs, nil
+}
+
+// hasLocalAddress reports whether ip is usable on this machine.
+func hasLocalAddress(ip netip.Addr) bool {
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, 0)))
+	if err == nil {
+		_ = socket.Close()
+	}
+	return err == nil
 }
 
 func closeListeners(listeners []net.Listener) (err error) {

@@ -277,7 +277,7 @@ func (c *Client) Close() error {
 	c.abort()
 	var err error
 	for _, shard := range c.shards {
-		err = errors.Join(err, shard.sockets.closeSockets())
+		err = errors.Join(err, shard.closeSockets())
 	}
 	c.receivers.Wait()
 	return err

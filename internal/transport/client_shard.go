@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -22,9 +23,12 @@ const (
 // clientShard is one UDP socket of a Client with its TCP connections.
 type clientShard struct {
 	client *Client
-	// sockets belongs to sendDatagrams while that runs.
-	sockets socketSet
-	wakeup  chan struct{}
+	// sockets serves all servers until its send buffer overflows, and then serverSockets has one set for each.
+	// The kernel charges a socket for the datagrams that await an ARP reply, so a few stopped machines on the
+	// local network would block those for all others. Both belong to sendDatagrams while that runs.
+	sockets       socketSet
+	serverSockets []socketSet
+	wakeup        chan struct{}
 
 	mutex sync.Mutex
 	// datagrams and streams are indexed by server. A stream is nil until its first packet.
@@ -62,14 +66,14 @@ func (s *clientShard) enqueueDatagram(server coin.ServerIndex, packet []byte) {
 	}
 }
 
-// takeDatagrams moves the queued datagrams to batch, grouped by server so that
+// takeDatagrams moves the queued datagrams for servers to batch, grouped by server so that
 // each server is woken once. Those for a host name in its first lookup stay queued.
 // A silent server gets each datagram at all its addresses.
-func (s *clientShard) takeDatagrams(batch []wire.Packet) []wire.Packet {
+func (s *clientShard) takeDatagrams(batch []wire.Packet, servers quorum.Set) []wire.Packet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for server, queue := range s.datagrams {
-		if len(queue) == 0 {
+		if len(queue) == 0 || !servers.Has(coin.ServerIndex(server)) {
 			continue
 		}
 		remote := &s.client.servers[server]
@@ -106,10 +110,45 @@ func (s *clientShard) sendDatagrams() {
 		case <-s.client.draining.Done():
 			isActive = false
 		}
-		batch = s.takeDatagrams(batch[:0])
-		s.sockets.sendBatch(s.client, batch, readClock())
-		clear(batch)
+		shared := quorum.Size(len(s.client.servers)).All()
+		for index := range s.serverSockets {
+			server := coin.ServerIndex(index)
+			shared, batch = shared.Without(server), s.sendQueued(&s.serverSockets[server], quorum.Set(0).With(server), batch)
+		}
+		batch = s.sendQueued(&s.sockets, shared, batch)
+		if s.sockets.current.hasOverflowed {
+			s.openServerSockets()
+		}
 	}
+}
+
+// sendQueued sends the datagrams for servers through sockets. batch is scratch space, which it returns.
+func (s *clientShard) sendQueued(sockets *socketSet, servers quorum.Set, batch []wire.Packet) []wire.Packet {
+	batch = s.takeDatagrams(batch[:0], servers)
+	sockets.sendBatch(s.client, batch, readClock())
+	clear(batch)
+	return batch
+}
+
+// openServerSockets opens the missing sockets of serverSockets. After an error, the next overflow continues.
+// The shared socket stays open for late replies and pushes.
+func (s *clientShard) openServerSockets() {
+	s.sockets.current.hasOverflowed = false
+	for len(s.serverSockets) < len(s.client.servers) {
+		socket, err := s.client.openSocket()
+		if err != nil {
+			return
+		}
+		s.serverSockets = append(s.serverSockets, socketSet{current: socket})
+	}
+}
+
+func (s *clientShard) closeSockets() error {
+	err := s.sockets.closeSockets()
+	for index := range s.serverSockets {
+		err = errors.Join(err, s.serverSockets[index].closeSockets())
+	}
+	return err
 }
 
 func (s *clientShard) enqueueStreamPacket(server coin.ServerIndex, packet []byte) {

@@ -2,8 +2,10 @@ package transport
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"example.com/lodestone/internal/protocol/quorum"
@@ -20,6 +22,8 @@ const (
 // forgotten a flow, or has kept it for an address that it no longer has, may never deliver its replies.
 type clientSocket struct {
 	*udpSocket
+	// hasOverflowed is set once the send buffer has refused a datagram. Only the sending goroutine uses it.
+	hasOverflowed bool
 
 	mutex sync.Mutex
 	// answered holds the servers that have answered on this socket, and established those that had before silentSince.
@@ -35,8 +39,11 @@ func (c *Client) openSocket() (*clientSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened.onSendError = c.recordDatagramError
 	socket := &clientSocket{udpSocket: opened}
+	opened.onSendError = func(destination netip.AddrPort, err error) {
+		socket.hasOverflowed = socket.hasOverflowed || errors.Is(err, syscall.EAGAIN)
+		c.recordDatagramError(destination, err)
+	}
 	c.receivers.Go(func() { socket.receive(1, func(packets []wire.Packet) { c.handleDatagrams(socket, packets) }) })
 	return socket, nil
 }

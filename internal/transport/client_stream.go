@@ -33,11 +33,6 @@ const (
 	// A connection that awaits a reply is checked for a dead path after staleStreamSilence, and then every staleCheckInterval.
 	staleStreamSilence = time.Second
 	staleCheckInterval = 250 * time.Millisecond
-	// keepaliveInterval is the silence before each TCP keepalive. With less than streamReplyTimeout,
-	// isRetransmitting could take a probe in flight for a dead path while a slow server owes a reply.
-	keepaliveInterval = streamReplyTimeout
-	// keepaliveDuration is how long one call of startKeepalive lasts.
-	keepaliveDuration = 3 * keepaliveInterval
 )
 
 var packetHashSeed = maphash.MakeSeed()
@@ -55,9 +50,9 @@ type clientStream struct {
 
 	mutex     sync.Mutex
 	isRunning bool
-	// connection is nil unless one is open. hasKeepalive is set while TCP keepalive is enabled on it.
-	connection   *net.TCPConn
-	hasKeepalive bool
+	// connection is nil unless one is open. keepaliveEndsAt is 0 unless TCP keepalive is enabled on it.
+	connection      *net.TCPConn
+	keepaliveEndsAt monotonicTime
 	// unacknowledged holds the hashes of the large packets that no receipt has counted, oldest first.
 	unacknowledged []uint64
 	// acknowledgedCount is the count of the connection's last receipt.
@@ -100,7 +95,7 @@ func (s *clientStream) resetConnection() (packets []byte) {
 	defer s.mutex.Unlock()
 	packets, s.unanswered, s.repliedAt = append(s.unanswered, s.queue.discard()...), nil, 0
 	s.unacknowledged, s.acknowledgedCount, s.isAwaitingReply, s.slowProgressAt = nil, 0, false, 0
-	s.incompleteSince, s.incompleteRequestSince, s.connection, s.hasKeepalive = 0, 0, nil, false
+	s.incompleteSince, s.incompleteRequestSince, s.connection, s.keepaliveEndsAt = 0, 0, nil, 0
 	return packets
 }
 
@@ -109,26 +104,6 @@ func (s *clientStream) isTransferring() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return len(s.unacknowledged) > 0 || s.incompleteSince != 0 || isRecent(s.slowProgressAt, saturationMemory)
-}
-
-// startKeepalive enables TCP keepalive for keepaliveDuration, unless it is enabled, and reports whether the connection is live.
-// The kernel of a slow server answers the probes, and that of a restarted machine resets the connection.
-func (s *clientStream) startKeepalive() (isLive bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if connection := s.connection; connection != nil && s.repliedAt != 0 && !s.hasKeepalive {
-		s.hasKeepalive = true
-		_ = connection.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepaliveInterval, Interval: keepaliveInterval})
-		time.AfterFunc(keepaliveDuration, func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			if s.connection == connection {
-				s.hasKeepalive = false
-				_ = connection.SetKeepAlive(false)
-			}
-		})
-	}
-	return s.repliedAt != 0
 }
 
 // startIfIdle makes a goroutine run maintainConnection, unless one does.

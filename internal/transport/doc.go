@@ -27,7 +27,8 @@
 //   - Time without a receipt or reply: The wallet closes the connection, after at least two round trips.
 //   - Time for which a packet is incomplete: The wallet sends nothing more until it is complete, so a corrupt length times out.
 //
-// A wallet uses TCP keepalive only while a payment is overdue, and for at most 15 s afterwards.
+// A wallet uses TCP keepalive only while a payment is overdue, and for at most 16 s afterwards.
+// On Linux it sends an empty message when keepalives are answered again after an outage.
 // A packet above 1,232 bytes is never repeated on its connection before its receipt.
 //
 // # Addresses
@@ -35,6 +36,9 @@
 // A server binds every address of its host name. On Linux that includes those that the machine gets only later, and on
 // a wildcard address it answers each datagram from the address that was asked. A wallet uses the address that answered
 // last, and sends to up to two IPv4 and two IPv6 addresses when the server is silent.
+//
+// A wallet sends all datagrams from one socket. Once its send buffer overflows, as with servers on the local
+// network that send no ARP reply, it opens one for each server.
 //
 // A name is looked up only while it is in use, and its last addresses are kept through any DNS failure. The first
 // address family that is known is used at once. While no server answers, a wallet that sends looks up one name a

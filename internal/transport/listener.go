@@ -44,9 +44,10 @@ type Listener struct {
 	counters
 	options ListenerOptions
 	// sockets and listeners have one element for each bound address.
-	sockets    []*udpSocket
-	listeners  []net.Listener
-	bindErrors []error
+	sockets   []*udpSocket
+	listeners []net.Listener
+	// missingIPs holds the addresses that the machine lacked at Listen.
+	missingIPs []netip.Addr
 	streams    streamTable
 	goroutines sync.WaitGroup
 }
@@ -61,7 +62,7 @@ func Listen(address string, options ListenerOptions) (*Listener, error) {
 	l := &Listener{options: options}
 	l.streams.initialize(options.MaxStreams, &l.counters)
 	var err error
-	l.listeners, l.bindErrors, err = listenStreams(address, options.KnownIPs)
+	l.listeners, l.missingIPs, err = listenStreams(address, options.KnownIPs)
 	if err != nil {
 		return nil, err
 	}
@@ -86,8 +87,14 @@ func Listen(address string, options ListenerOptions) (*Listener, error) {
 // GetAddress returns the first bound address.
 func (l *Listener) GetAddress() string { return l.listeners[0].Addr().String() }
 
-// GetBindErrors returns an error for each address of the host name that this machine lacked at Listen.
-func (l *Listener) GetBindErrors() []error { return l.bindErrors }
+// FindUnservedIPs returns the addresses of the host name at which l receives nothing, because
+// this machine lacks them, or got them too late on a system that cannot bind them in advance.
+func (l *Listener) FindUnservedIPs() []netip.Addr {
+	return slices.DeleteFunc(slices.Clone(l.missingIPs), func(ip netip.Addr) bool {
+		isBoundTo := func(listener net.Listener) bool { return getAddrPort(listener.Addr()).Addr() == ip }
+		return slices.ContainsFunc(l.listeners, isBoundTo) && hasLocalAddress(ip)
+	})
+}
 
 // Start calls handle with each batch of packets, from several goroutines, until
 // Close. handle must not retain the slice or any Data.

@@ -79,10 +79,11 @@ func TestListenerServesAnAddressThatArrivesLater(t *testing.T) {
 		replaceFile(t, "/etc/hosts", "192.0.2.1 server.test\n192.0.2.2 server.test\n2001:db8::1 server.test\n")
 		testenv.RunShell(t, "ip address add 192.0.2.2/32 dev lo")
 		listener := startListener(t, "server.test:7000", ListenerOptions{}, (*Listener).SendPackets)
-		if actual := fmt.Sprint(listener.GetBindErrors()); strings.Count(actual, "once this machine has it") != 2 {
-			t.Errorf("bind errors %s, expected one for each missing address", actual)
+		if actual := fmt.Sprint(listener.FindUnservedIPs()); actual != "[192.0.2.1 2001:db8::1]" {
+			t.Errorf("unserved addresses are %s, expected the two missing ones", actual)
 		}
 		testenv.RunShell(t, "ip address add 192.0.2.1/32 dev lo; ip address add 2001:db8::1/128 dev lo nodad")
+		waitUntil(t, "every address is served", func() bool { return len(listener.FindUnservedIPs()) == 0 })
 		for _, address := range []string{"192.0.2.1:7000", "192.0.2.2:7000", "[2001:db8::1]:7000"} {
 			requireEcho(t, dialTestStream(t, address))
 			socket, err := net.Dial("udp", address)

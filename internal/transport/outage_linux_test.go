@@ -1,12 +1,15 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"example.com/lodestone/internal/testenv"
+	"example.com/lodestone/internal/wire"
 )
 
 // setFirewall replaces the nft rules for the packets of the namespace.
@@ -80,25 +83,31 @@ func TestDeadConnectionEndsThePreferenceForTCP(t *testing.T) {
 	})
 }
 
+// openAnsweredStream returns a Client and the server's end of a connection on which it has had one reply.
+func openAnsweredStream(t *testing.T) (*Client, *net.TCPConn) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	client, replies := startClient(t, listener.Addr().String(), ClientOptions{})
+	client.Send(0, buildPacket(1, 10), true)
+	connection, err := listener.AcceptTCP()
+	if err != nil {
+		t.Fatal(err)
+	}
+	buffer := make([]byte, 100)
+	size, _ := connection.Read(buffer)
+	_, _ = connection.Write(buffer[:size])
+	receiveValue(t, replies)
+	return client, connection
+}
+
 func TestWaitForALiveStreamEndsAfterItsServerLosesPower(t *testing.T) {
 	testenv.RunInNamespace(t, func() {
 		testenv.RequireProgram(t, "ss")
-		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer listener.Close()
-		client, replies := startClient(t, listener.Addr().String(), ClientOptions{})
-		client.Send(0, buildPacket(1, 10), true)
-		connection, err := listener.AcceptTCP()
-		if err != nil {
-			t.Fatal(err)
-		}
-		buffer := make([]byte, 100)
-		size, _ := connection.Read(buffer)
-		_, _ = connection.Write(buffer[:size])
-		receiveValue(t, replies)
-		if socket := testenv.RunShell(t, "ss --tcp --options dst "+listener.Addr().String()); !strings.Contains(socket, "ESTAB") || strings.Contains(socket, "keepalive") {
+		client, connection := openAnsweredStream(t)
+		if socket := testenv.RunShell(t, "ss --tcp --options dst "+connection.LocalAddr().String()); !strings.Contains(socket, "ESTAB") || strings.Contains(socket, "keepalive") {
 			t.Errorf("the idle connection is %s, expected it open without keepalive", socket)
 		}
 		setFirewall(t, "meta l4proto tcp drop")
@@ -129,5 +138,51 @@ func TestKeepaliveAheadOfARequestIsNoRetransmission(t *testing.T) {
 		if isRetransmitting(connection) {
 			t.Error("isRetransmitting is true before the request's retransmission timeout, expected false")
 		}
+	})
+}
+
+// The server's FIN stays lost, and its orphaned socket answers keepalives.
+func TestWaitForALiveStreamEndsAfterItsServerExitsInAPartition(t *testing.T) {
+	testenv.RunInNamespace(t, func() {
+		client, connection := openAnsweredStream(t)
+		setFirewall(t, "meta l4proto tcp drop")
+		_ = connection.Close()
+		stream := client.shards[0].streams[0]
+		waitUntil(t, "a keepalive is unanswered", func() bool {
+			client.GetLiveStreams()
+			stream.mutex.Lock()
+			defer stream.mutex.Unlock()
+			return hasUnansweredKeepalive(stream.connection)
+		})
+		time.Sleep(2 * probeCheckInterval)
+		setFirewall(t, "tcp flags & fin != 0 drop")
+		waitUntil(t, "the stream is not live", func() bool { return client.GetLiveStreams() == 0 })
+	})
+}
+
+func TestServersWithoutAnARPReplyBlockNoDatagramToAnother(t *testing.T) {
+	testenv.RunInNamespace(t, func() {
+		// One neighbor then holds a whole send buffer, of any size, for a minute.
+		testenv.RunShell(t, `ip link add uplink type veth peer name switch; ip link set uplink up; ip link set switch up
+			ip address add 192.0.2.1/24 dev uplink; ip ntable change name arp_cache dev uplink queue 100000 retrans 20000`)
+		setFirewall(t, "meta l4proto tcp drop")
+		replies, addresses := make(chan wire.Envelope, 4096), []string{"", "192.0.2.2:7000"}
+		addresses[0] = startEchoListener(t, ListenerOptions{}).GetAddress()
+		client, err := NewClient(addresses, ClientOptions{}, func(envelope wire.Envelope) { replies <- envelope })
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		waitUntil(t, "the send buffer overflows", func() bool {
+			for range 100 {
+				client.Send(1, buildPacket(1, 1000), false)
+			}
+			failure := client.servers[1].failure.Load()
+			return failure != nil && errors.Is(failure.err, syscall.EAGAIN)
+		})
+		for range 100 {
+			client.Send(1, buildPacket(1, 1000), false)
+		}
+		exchangePacket(t, client, replies, 2, false)
 	})
 }

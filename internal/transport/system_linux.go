@@ -29,12 +29,27 @@ func limitUnsentBytes(connection net.Conn) {
 // isRetransmitting reports whether the kernel's retransmission timer has expired since the peer last acknowledged data.
 // The kernel of a busy or paused server still acknowledges. Beside data in flight, a probe is an earlier keepalive, which may be in flight too.
 func isRetransmitting(connection net.Conn) bool {
-	var info *unix.TCPInfo
-	socket, ok := connection.(syscall.Conn)
-	return ok && controlSocket(socket, func(descriptor int) (err error) {
-		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		return err
-	}) == nil && (info.Retransmits > 0 || info.Probes > 0 && info.Unacked == 0)
+	return readTCPInfo(connection).Retransmits > 0 || hasUnansweredKeepalive(connection)
+}
+
+// hasUnansweredKeepalive reports whether the kernel has sent a keepalive since the peer's last segment.
+func hasUnansweredKeepalive(connection net.Conn) bool {
+	info := readTCPInfo(connection)
+	return info.Probes > 0 && info.Unacked == 0
+}
+
+// readTCPInfo returns zeros for a connection that is closed or no socket.
+func readTCPInfo(connection net.Conn) (info unix.TCPInfo) {
+	if socket, ok := connection.(syscall.Conn); ok {
+		_ = controlSocket(socket, func(descriptor int) error {
+			current, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+			if err == nil {
+				info = *current
+			}
+			return err
+		})
+	}
+	return info
 }
 
 // selectCongestionControl makes connection use a loss-based algorithm. BBR sizes its window by the lowest round trip,

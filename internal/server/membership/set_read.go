@@ -15,6 +15,8 @@ const (
 	// passTimeout restarts a read whose second pass lacks a peer of the first, or whose replies include too many unconfirmed sets.
 	// It counts from the last new answer, so that a slow link restarts none.
 	passTimeout = 3 * time.Second
+	// The round trip of the live peers that have not answered is added, up to maxAwaitedRoundTrip.
+	maxAwaitedRoundTrip = 20 * time.Second
 	// minIncarnationDelay doubles, up to maxIncarnationDelay, with each ID that never served.
 	// A server in a crash loop thus takes IDs no faster than its peers admit them.
 	minIncarnationDelay = 100 * time.Millisecond
@@ -75,7 +77,12 @@ func (t *Table) startPass(s *step.Step) {
 // TickSetRead repeats the unanswered requests of the set read, and those that a serving peer answered before it served.
 func (t *Table) TickSetRead(s *step.Step) {
 	read := &t.setRead
-	if (read.firstAnswered != 0 || t.Size.IsRecoveryQuorum(0, read.answered.Len())) && s.Now-read.progressAt > passTimeout {
+	var roundTrip time.Duration
+	for peer := range (t.peers.live &^ read.answered).Members() {
+		roundTrip = max(roundTrip, min(t.getRoundTrip(peer), maxAwaitedRoundTrip))
+	}
+	isOverdue := s.Now-read.progressAt > passTimeout+roundTrip
+	if (read.firstAnswered != 0 || t.Size.IsRecoveryQuorum(0, read.answered.Len())) && isOverdue {
 		read.firstAnswered, read.hasTimedOut = 0, true
 		t.startPass(s)
 	}

@@ -29,6 +29,8 @@ type Config struct {
 	Random            entropy.Source
 	Logger            *slog.Logger
 	HeartbeatInterval time.Duration
+	// GetRoundTrip returns the round trip of the link to peer, or 0 if that is unknown.
+	GetRoundTrip func(peer coin.ServerIndex) time.Duration
 }
 
 // Table is a server's own phase, lineage and epoch, and what heartbeats have shown of its peers.
@@ -41,6 +43,7 @@ type Table struct {
 
 	signer                       replica.Signer
 	listIdentityKeys             func(server coin.ServerIndex) []ed25519.PublicKey
+	getRoundTrip                 func(peer coin.ServerIndex) time.Duration
 	store                        *store.Store
 	random                       entropy.Source
 	logger                       *slog.Logger
@@ -96,7 +99,8 @@ func NewTable(config Config, now time.Duration) (*Table, error) {
 		Self: config.Self, Size: config.Size, Others: config.Size.All().Without(config.Self),
 		store: config.Store, random: config.Random, logger: config.Logger, heartbeatInterval: config.HeartbeatInterval, startedAt: now,
 		lineage: lineage, storedStamp: replica.Stamp(config.Store.GetStamp()), listIdentityKeys: config.ListIdentityKeys,
-		signer: replica.Signer{Fleet: config.Fleet, Server: config.Self, KeyNumber: uint16(keyIndex + 1), Key: config.IdentityKey},
+		getRoundTrip: config.GetRoundTrip,
+		signer:       replica.Signer{Fleet: config.Fleet, Server: config.Self, KeyNumber: uint16(keyIndex + 1), Key: config.IdentityKey},
 	}
 	// A process of 0 stands for a server that does not serve.
 	t.process, t.nextID = max(t.random.Uint64(), 1), t.random.Uint64()
