@@ -24,8 +24,11 @@ A dial ended after 3.5 s, so that a returning server gets a SYN soon. No handsha
 | **Keep one overdue attempt beside the new ones** | Chosen, for wallets and peers. Two descriptors, and the caller still sees a failure at the old time. |
 
 The reply timeout of 5 s was the next limit, and now exceeds two handshakes. A handshake that repeated its SYN overstates
-the round trip, which only makes that connection wait longer. Peer links keep their limits of 5 s for TLS and 4 s of
-silence, which by calculation allow a round trip of about 2.5 s.
+the round trip, which only makes that connection wait longer.
+
+Peer links had three more fixed limits, which allowed about 2.5 s: 5 s for TLS, 4 s of silence, and 0.5 s in which a
+simultaneous dial cannot replace a connection. Each now grows with the handshake. The set read restarted its second pass
+every 3 s, and the self-check called a server unreachable whose probe could not finish in 3 s; both now allow for the round trip.
 
 ## A slow name server
 
@@ -49,8 +52,21 @@ Names with rotating answers would trigger each other without end, so a change th
 
 Retrying the bind would make the socket lists of three listeners dynamic, on the path of every send. `IP_FREEBIND` binds
 the address at once, and the kernel delivers to it when it becomes usable. A plain bind comes first, so a machine with
-none of its addresses still fails to start. The missing address is a warning and no problem in `fleet status`, because a
-name may rightly have another machine's record.
+none of its addresses still fails to start. The missing address is a warning in `fleet status` for as long as the machine lacks it. It
+changes no exit code, because a name may rightly have another machine's record.
+
+## Servers without an ARP reply
+
+Linux charges a socket for the datagrams that await a neighbor's address, up to 208 KiB for each, so a few stopped machines
+on the local network fill a default send buffer. The replacement of a stale port hid that as a stall of half a second. In
+`stopped-neighbors-fill-send-buffer`, 184 of 640 payments took over 0.5 s before the change, and 7 after it.
+
+| Option | Verdict |
+|---|---|
+| Limit the datagrams to silent servers | A burst fills the buffer before any server is known to be silent, and a distant one looks the same. |
+| A second socket for silent servers | A server that is only slow then shares the full buffer, and never gets to answer. |
+| Always one socket for each server | 50 descriptors and 25 readers for every wallet, and no batched sends. |
+| **One for each server after the first overflow** | Chosen. The overflow loses one batch, which is retransmitted. |
 
 ## No hairpinning
 

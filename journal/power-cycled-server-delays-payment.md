@@ -18,10 +18,14 @@ It now waits until the socket is gone, with the same limit of 15 s. It then fail
 
 **Limit.** A path that drops a killed server's FIN, and passes its other packets, still delays the payment by up to a minute.
 
-**Open in a partition** (`restart-in-partition-delays-payment`). A second tester killed the server during a partition of 27 s. Its socket then answered the probes, and the payment waited 20 s more.
+**In a partition** (`restart-in-partition-delays-payment`). A second tester killed the server during a partition of 27 s. Its socket then answered the probes, and the payment waited 20 s more.
 Commit b0f8a80 closed the connection after three unanswered probes, and passed that script. But with a slow 13th server whose link failed for 12 s of every 20, a third tester's payment starved in 1 of 8 runs, against 0 of 7 without it.
 A closed connection loses that server's reply. The commit was undone, since the delay that it removed is bounded.
 Without it the first script then passed 17 of 17 runs. A fourth tester traced that to the jitter of the wallet's retransmissions, and replaced its fixed sleep by a wait for a retransmission.
 The new script failed 3 of 3 runs, with a delay of 26 s in two more, and passed 2 of 2 at b0f8a80.
 
-**Test.** `TestWaitForALiveStreamEndsAfterItsServerLosesPower`, and the script.
+**Fix for the partition.** An orphaned socket answers keepalives, but answers data with a reset. The wallet therefore writes an empty message when the kernel's count of unanswered keepalives returns to 0.
+It has no reply deadline, so a slow server keeps its connection. Written during the outage, it would wait in TCP's backoff as the FIN does. The unchanged script then saved the payment after 4 s.
+Only Linux shows that count. `SO_LINGER` of 0 on the server would serve every system, but discards the unsent replies of each closed connection; it was not built.
+
+**Test.** `TestWaitForALiveStreamEndsAfterItsServerExitsInAPartition`, `TestWaitForALiveStreamEndsAfterItsServerLosesPower`, and the script.

@@ -4,7 +4,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
@@ -68,4 +71,34 @@ func TestClassConnectionMustReachTheProcessOfTheControlConnection(t *testing.T) 
 			t.Errorf("class %q: read error %v, expected EOF and an unchanged bulk connection", name, err)
 		}
 	}
+}
+
+// The handshake and the silence after it each exceed their limits for a short round trip.
+func TestLinkLimitsFollowALongRoundTrip(t *testing.T) {
+	const roundTrip = 6 * time.Second
+	peers := listenTestPeers(t, 2, PeerConfig{})
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		dialer := &Peers{config: peers[0].config, tlsConfig: peers[0].tlsConfig, ctx: t.Context()}
+		dialer.SetKeys(dialer.config.Keys, nil)
+		dialer.links = []*peerLink{newPeerLink(dialer, 0), newPeerLink(dialer, 1)}
+		go func() {
+			time.Sleep(roundTrip)
+			_, _ = io.Copy(io.Discard, tls.Server(far, peers[1].tlsConfig))
+		}()
+		raw, link := newBufferedConnection(t.Context(), near), dialer.links[1]
+		defer func() { _ = raw.Close() }()
+		dialer.establishDialed(raw, wire.ClassControl, roundTrip)
+		if link.getControl() == nil || link.getControl().getSettleTime() < 2*roundTrip {
+			t.Fatal("expected a control connection that a simultaneous dial cannot replace for two round trips")
+		}
+		link.isUnreachable.Store(true) // No keepalive is queued.
+		silence := time.Duration(0)
+		for ; raw.ctx.Err() == nil; silence += defaultKeepaliveInterval {
+			link.checkLiveness()
+		}
+		if silence <= 2*roundTrip || silence > 3*roundTrip {
+			t.Errorf("the connection closed after a silence of %v, expected from two to three round trips", silence)
+		}
+	})
 }
