@@ -128,13 +128,6 @@ func (h *Host) WalletForRepeat(id, key string) (*Wallet, error) {
 	return h.Wallet(id)
 }
 
-// listOpenAccounts returns, ascending by ID, the wallets whose accounts are not closed.
-func (h *Host) listOpenAccounts() []*Wallet {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Clone(h.walletsByID), func(w *Wallet) bool { return w.store.IsAccountClosed() })
-}
-
 // HostBalance is a result of [Host.Balance].
 type HostBalance struct {
 	// Balance is the sum over the wallets. RestoreUnfinished is set if any has it.
@@ -145,25 +138,12 @@ type HostBalance struct {
 	DamagedCount   int `json:"damaged_count"`
 }
 
-// Balance adds up the balances of the open accounts, each at an instant of its own. It asks no server.
+// Balance adds up the stored balances of the open accounts. It asks no server, and loads no wallet.
 // A coin that one hosted wallet has paid to another also counts as sent until the payer sees the claim.
-func (h *Host) Balance() (total HostBalance) {
-	for _, w := range h.listOpenAccounts() {
-		if total.WalletCount++; w.store.DamageErr() != nil {
-			total.DamagedCount++
-			continue
-		}
-		balance := w.Balance()
-		total.Owned += balance.Owned
-		total.Sent += balance.Sent
-		total.Incoming += balance.Incoming
-		total.Rotating += balance.Rotating
-		total.Suspect += balance.Suspect
-		total.Restored += balance.Restored
-		if balance.RestoreUnfinished {
-			total.RestoreUnfinished = true
-			total.RestoringCount++
-		}
+func (h *Host) Balance() HostBalance {
+	totals := h.database.Catalog.GetTotals()
+	return HostBalance{
+		Balance:     convertBalance(totals.Balance, totals.RestoringCount > 0),
+		WalletCount: totals.AccountCount, RestoringCount: totals.RestoringCount, DamagedCount: totals.DamagedCount,
 	}
-	return total
 }

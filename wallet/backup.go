@@ -46,13 +46,7 @@ func (w *Wallet) Backup(options BackupOptions) ([]byte, error) {
 // WriteBackup is [Wallet.WriteBackup] for the host and all its wallets, each at an instant of its own.
 // [RestoreHost] reads it. While [Host.ListDamagedWallets] has a wallet, it needs SkipDamaged or SeedOnly.
 func (h *Host) WriteBackup(ctx context.Context, output io.Writer, options BackupOptions) error {
-	var stores []*walletstore.Store
-	h.mutex.RLock()
-	for _, w := range h.walletsByID {
-		stores = append(stores, w.store)
-	}
-	h.mutex.RUnlock()
-	return writeBackup(h.database.Export(ctx, stores, options.SkipDamaged), h.Fleet(), output, options)
+	return writeBackup(h.database.Export(ctx, options.SkipDamaged), h.Fleet(), output, options)
 }
 
 // DamagedWallet is a wallet directory that is open only for a backup.

@@ -51,7 +51,10 @@ type Balance struct {
 // Balance returns the wallet's own count. It asks no server.
 func (w *Wallet) Balance() Balance {
 	isRestoring := w.client.IsRestoring() // Read first, so that counts without the flag are complete.
-	counts := w.client.GetBalance()
+	return convertBalance(w.client.GetBalance(), isRestoring)
+}
+
+func convertBalance(counts client.Balance, isRestoring bool) Balance {
 	return Balance{
 		counts.Owned, counts.Sent, counts.Incoming, counts.Rotating, counts.Suspect, counts.Restored, isRestoring,
 	}

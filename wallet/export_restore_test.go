@@ -7,15 +7,16 @@ import (
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/walletstore"
 )
 
 // RestoreBySharedScan makes one attempt for all wallets of h, and calls afterDownload between the download of the labels and the checks.
 func (h *Host) RestoreBySharedScan(ctx context.Context, afterDownload func()) error {
-	searches := buildSearches(h.listOpenAccounts())
+	searches := h.buildSearches(h.selectAccounts(func(*walletstore.Account) bool { return true }))
 	err := h.matchLabels(ctx, searches)
 	afterDownload()
-	checkMatches(ctx, searches)
-	return cmp.Or(err, finishSearches(ctx, searches))
+	h.checkMatches(ctx, searches)
+	return cmp.Or(err, h.finishSearches(ctx, searches))
 }
 
 // FailSearchAfterAnswers runs a search that the servers answer at first, and that then ends with searchErr.

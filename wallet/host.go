@@ -5,22 +5,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
+	"log/slog"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"example.com/lodestone/fleet"
-	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/claim"
 	"example.com/lodestone/internal/client/mint"
 	"example.com/lodestone/internal/fleetwatch"
 	"example.com/lodestone/internal/walletnet"
 	"example.com/lodestone/internal/walletstore"
+	"example.com/lodestone/internal/weakmap"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -29,6 +29,9 @@ var walletIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 // Host is an open directory of many wallets, which share sockets, datagrams and
 // disk commits. Each has its own seed, coins and history. It is safe for concurrent
 // use, and only one Host at a time, in any process, can have a directory open.
+//
+// It loads a wallet when a call needs it, and evicts an idle one. A *Wallet stays
+// valid, and in memory, for as long as the caller keeps it.
 //
 // A [Wallet] from [Open] runs on a Host of its own.
 type Host struct {
@@ -39,9 +42,13 @@ type Host struct {
 	answers    answerLog
 	// mintReservations holds the IDs of the running mints.
 	mintReservations mint.Reservations
-	// wallets is indexed by wire.Envelope.Client. Its elements never change.
-	wallets atomic.Pointer[[]*Wallet]
-	closed  chan struct{}
+	// wallets holds those that are in memory, by wire.Envelope.Client; see loadWallet.
+	wallets weakmap.Map[Wallet]
+	recent  recentWallets
+	// ownWallet is the only wallet of a directory that is not a host's.
+	ownWallet     *Wallet
+	claimWatchers [claim.KindLimit]claimWatcher
+	closed        chan struct{}
 	// restoreSignal has an element if a restore was begun since Run last looked.
 	restoreSignal chan struct{}
 
@@ -51,12 +58,15 @@ type Host struct {
 	// searchLock admits one search for the coins of all wallets.
 	searchLock *semaphore.Weighted
 
-	// replacementMutex admits one replacement of a damaged wallet.
+	// replacementMutex admits one replacement of a damaged wallet, or one addition to payouts.
 	replacementMutex sync.Mutex
+	// payouts keeps the results of ClosedAccount in memory. replacementMutex guards it.
+	payouts []*Wallet
 
-	// mutex guards the fields below, and additions to wallets.
-	mutex               sync.RWMutex
-	walletsByID         []*Wallet
+	// mutex excludes lookups by ID during a creation or a change of the host's gap.
+	mutex sync.RWMutex
+	// lifecycleMutex guards the fields below, and a load holds it for reading. isClosed changes under mutex too.
+	lifecycleMutex      sync.RWMutex
 	isRunning, isClosed bool
 }
 
@@ -80,7 +90,7 @@ func createDirectory(ctx context.Context, config walletstore.Config, servers *fl
 	return walletstore.Create(ctx, config, &walletstore.Backup{Key: key, FleetFile: servers.Encode()})
 }
 
-// OpenHost opens the host in directory with all its wallets. It sends nothing. The errors are those of [Open].
+// OpenHost opens the host in directory. It sends nothing. The errors are those of [Open].
 func OpenHost(ctx context.Context, directory string, options Options) (*Host, error) {
 	h, err := openHost(ctx, buildHostConfig(directory, options))
 	if err != nil {
@@ -91,7 +101,9 @@ func OpenHost(ctx context.Context, directory string, options Options) (*Host, er
 
 func openHost(ctx context.Context, config walletstore.Config) (h *Host, err error) {
 	h = &Host{fleetPath: filepath.Join(config.Directory, walletstore.FleetFileName), closed: make(chan struct{})}
-	h.wallets.Store(new([]*Wallet))
+	for kind := range claim.KindLimit {
+		h.claimWatchers[kind].host, h.claimWatchers[kind].kind = h, kind
+	}
 	if h.database, err = walletstore.Open(ctx, config); err != nil {
 		return nil, err
 	}
@@ -99,7 +111,7 @@ func openHost(ctx context.Context, config walletstore.Config) (h *Host, err erro
 	if err := h.connect(); err != nil {
 		return nil, errors.Join(err, h.database.Close())
 	}
-	if err := h.loadWallets(); err != nil {
+	if err := h.loadCatalog(); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
 	if err := h.completeGaps(); err != nil {
@@ -123,8 +135,8 @@ func (h *Host) connect() error {
 		return err
 	}
 	h.connection, err = walletnet.Open(servers, h.database.IsHost, func(envelope wire.Envelope) {
-		if wallets := *h.wallets.Load(); int(envelope.Client) < len(wallets) {
-			wallets[envelope.Client].client.HandleEnvelope(envelope)
+		if w := h.wallets.Find(envelope.Client); w != nil {
+			w.client.HandleEnvelope(envelope)
 		}
 	})
 	h.follower = walletnet.NewFollower(h.fleetPath, servers, h.connection.SetFleet)
@@ -133,22 +145,16 @@ func (h *Host) connect() error {
 	return err
 }
 
-func (h *Host) loadWallets() error {
-	stores, err := h.database.LoadStores()
-	if err != nil {
+func (h *Host) loadCatalog() (err error) {
+	if err := h.database.LoadCatalog(); err != nil {
 		return err
 	}
-	wallets, errs := make([]*Wallet, len(stores)), make([]error, len(stores))
-	runInParallel(len(stores), func(index int) {
-		entries, err := readUndamagedEntries(stores[index])
-		wallets[index], errs[index] = newWallet(h, uint32(index), stores[index], entries), err
-	})
-	h.wallets.Store(&wallets)
-	h.walletsByID = slices.SortedFunc(slices.Values(wallets), func(a, b *Wallet) int { return compareID(a, b.ID()) })
-	return cmp.Or(errs...)
+	if h.database.IsHost {
+		return h.scrubFirstWallets()
+	}
+	h.ownWallet, err = h.loadWallet(0)
+	return err
 }
-
-func compareID(w *Wallet, id string) int { return strings.Compare(w.ID(), id) }
 
 // CreateWallet durably adds an empty wallet. id has 1 to 64 ASCII letters, digits, dots,
 // underscores and hyphens, and starts with a letter or digit. The wallet's seed derives from
@@ -164,18 +170,22 @@ func (h *Host) CreateWallet(ctx context.Context, id string) (*Wallet, error) {
 }
 
 func (h *Host) createWallet(ctx context.Context, id string, isRecovery bool) (w *Wallet, err error) {
+	var number uint32
 	if !walletIDPattern.MatchString(id) {
 		err = fmt.Errorf("%w: the ID must match %s", ErrInvalidRequest, walletIDPattern)
 	} else if err = ctx.Err(); err == nil {
-		w, err = h.addWallet(id, isRecovery)
+		number, err = h.addAccount(id, isRecovery)
 	}
 	if isRecovery && (errors.Is(err, ErrExists) || errors.Is(err, ErrAccountClosed)) {
-		if replacement, replacementErr := h.replaceIfDamaged(id); replacement != nil || replacementErr != nil {
-			w, err = replacement, replacementErr
+		if replacement, isReplaced, replacementErr := h.replaceIfDamaged(id); isReplaced || replacementErr != nil {
+			number, err = replacement, replacementErr
 		}
 	}
 	if err == nil {
-		err = cmp.Or(w.store.Sync(), w.Err()) // The replacement of a closed account is closed, and serves only ClosedAccount.
+		w, err = h.loadRequestedWallet(number) // It waits until the wallet is durable.
+	}
+	if err == nil {
+		err = w.Err() // The replacement of a closed account is closed, and serves only ClosedAccount.
 	}
 	if err != nil {
 		return nil, fmt.Errorf("create wallet %.64q: %w", id, err)
@@ -183,45 +193,21 @@ func (h *Host) createWallet(ctx context.Context, id string, isRecovery bool) (w 
 	return w, nil
 }
 
-func (h *Host) addWallet(id string, isRecovery bool) (*Wallet, error) {
+// addAccount queues the creation of the wallet id, and returns its number.
+func (h *Host) addAccount(id string, isRecovery bool) (uint32, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	index, exists := slices.BinarySearchFunc(h.walletsByID, id, compareID)
-	switch {
+	switch account, exists := h.database.Catalog.FindAccount(id); {
 	case h.isClosed:
-		return nil, ErrClosed
-	case !exists:
-	case h.walletsByID[index].store.IsAccountClosed():
-		return nil, ErrAccountClosed
-	default:
-		return nil, ErrExists
+		return 0, ErrClosed
+	case account.IsClosed:
+		return 0, ErrAccountClosed
+	case exists:
+		return 0, ErrExists
 	}
-	entries := h.buildInitialEntries(isRecovery || h.getUnidentifiedDamage() != nil)
 	store := h.database.NewStore(h.database.DeriveIdentity(id))
-	// The commit calls the wallet from another goroutine, so the wallet must exist first.
-	w := h.buildWallet(store, slices.Values(entries))
-	store.Create(entries)
-	return h.insertWallet(index, w), nil
-}
-
-// buildWallet returns the wallet of store, which has entries, for the next call of insertWallet. The caller holds mutex.
-func (h *Host) buildWallet(store *walletstore.Store, entries iter.Seq[client.Entry]) *Wallet {
-	return newWallet(h, uint32(len(*h.wallets.Load())), store, entries)
-}
-
-// insertWallet adds w at index of walletsByID. The caller holds mutex.
-func (h *Host) insertWallet(index int, w *Wallet) *Wallet {
-	h.walletsByID = slices.Insert(h.walletsByID, index, w)
-	h.registerWallet(w)
-	return w
-}
-
-// registerWallet gives w, whose client has the next ID, its replies and background work. The caller holds mutex.
-func (h *Host) registerWallet(w *Wallet) {
-	h.wallets.Store(new(append(*h.wallets.Load(), w)))
-	if h.isRunning {
-		w.client.Start()
-	}
+	store.Create(h.buildInitialEntries(isRecovery || h.database.Catalog.GetUnnamedDamage() != nil))
+	return store.GetNumber(), nil
 }
 
 // Wallet returns the wallet with id. The errors are [ErrNotExist], [ErrAccountClosed], and [ErrCorrupt] for a damaged wallet.
@@ -236,48 +222,36 @@ func (h *Host) Wallet(id string) (*Wallet, error) {
 // findAccount is Wallet that also returns a closed account.
 func (h *Host) findAccount(id string) (*Wallet, error) {
 	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	index, exists := slices.BinarySearchFunc(h.walletsByID, id, compareID)
-	if !exists {
-		return nil, cmp.Or(h.getUnidentifiedDamage(), fmt.Errorf("%w with ID %.64q in this host", ErrNotExist, id))
+	account, exists := h.database.Catalog.FindAccount(id)
+	h.mutex.RUnlock()
+	switch {
+	case id == "" && h.ownWallet != nil:
+		return h.ownWallet, nil
+	case exists:
+		return h.loadRequestedWallet(account.Number)
+	default:
+		missingErr := fmt.Errorf("%w with ID %.64q in this host", ErrNotExist, id)
+		return nil, cmp.Or(h.database.Catalog.GetUnnamedDamage(), missingErr)
 	}
-	if err := h.walletsByID[index].store.DamageErr(); err != nil {
-		return nil, err
-	}
-	return h.walletsByID[index], nil
 }
 
 // ListWallets returns, ascending, the IDs of the open accounts that sort after after: at most limit of them, unless limit is 0.
 func (h *Host) ListWallets(after string, limit int) []string {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	ids := []string{}
-	start, _ := slices.BinarySearchFunc(h.walletsByID, after+"\x00", compareID)
-	for _, w := range h.walletsByID[start:] {
-		if w.store.IsAccountClosed() {
-			continue
-		}
-		if ids = append(ids, w.ID()); len(ids) == limit {
-			break
-		}
-	}
-	return ids
+	return h.database.Catalog.ListOpenNames(after, limit)
 }
 
 // ListClosedAccounts returns, ascending, the IDs that [Host.CloseAccount] has closed.
 func (h *Host) ListClosedAccounts() (ids []string) {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	for _, w := range h.walletsByID {
-		if w.store.IsAccountClosed() {
-			ids = append(ids, w.ID())
-		}
+	catalog := &h.database.Catalog
+	for _, number := range catalog.SelectAccounts(func(a *walletstore.Account) bool { return a.IsClosed }) {
+		ids = append(ids, catalog.GetAccount(number).Name)
 	}
+	slices.Sort(ids)
 	return ids
 }
 
 // WalletCount returns the number of open accounts.
-func (h *Host) WalletCount() int { return len(h.listOpenAccounts()) }
+func (h *Host) WalletCount() int { return h.database.Catalog.GetTotals().AccountCount }
 
 // Fleet returns the host's fleet, with the successions learned so far. The caller must not modify it.
 func (h *Host) Fleet() *fleet.Fleet { return h.follower.GetFleet() }
@@ -300,6 +274,13 @@ func (h *Host) Run(ctx context.Context) error {
 	defer cancel()
 	workers.Go(func() { h.follower.WatchFile(ctx) })
 	workers.Go(func() { h.continueRestores(ctx) })
+	if h.database.IsHost {
+		workers.Go(func() { h.resumeTransfers(ctx) })
+		workers.Go(func() { h.scrubLaterWallets(ctx) })
+		for kind := range claim.KindLimit {
+			workers.Go(func() { h.claimWatchers[kind].runChecks(ctx) })
+		}
+	}
 	select {
 	case <-ctx.Done():
 		return nil
@@ -310,15 +291,37 @@ func (h *Host) Run(ctx context.Context) error {
 	}
 }
 
-// setRunning starts or stops the background work of every wallet, and reports whether that was a change.
+// resumeTransfers loads the wallets with pending transfers, which then stay in memory until those end.
+func (h *Host) resumeTransfers(ctx context.Context) {
+	// Each wallet has a subscription of its own, so all are loaded.
+	for numbers := h.selectAccounts(func(a *walletstore.Account) bool { return true }); ; {
+		var firstErr error
+		numbers = slices.DeleteFunc(numbers, func(number uint32) bool {
+			if ctx.Err() != nil {
+				return true
+			}
+			_, err := h.loadWalletInService(number)
+			firstErr = cmp.Or(firstErr, err)
+			return err == nil
+		})
+		if len(numbers) == 0 || h.Err() != nil {
+			return
+		}
+		slog.Warn("wallets with pending transfers did not load, and will be read again",
+			"wallet_count", len(numbers), "error", firstErr)
+		waitFor(ctx, restoreRetryInterval)
+	}
+}
+
+// setRunning starts or stops the background work of the wallets, and reports whether that was a change.
 func (h *Host) setRunning(isRunning bool) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
 	if h.isRunning == isRunning {
 		return false
 	}
 	h.isRunning = isRunning
-	h.forEachWallet(func(w *Wallet) {
+	h.visitLoadedWallets(func(w *Wallet) {
 		if isRunning {
 			w.client.Start()
 		} else {
@@ -328,31 +331,29 @@ func (h *Host) setRunning(isRunning bool) bool {
 	return true
 }
 
-func (h *Host) forEachWallet(visit func(*Wallet)) {
-	wallets := *h.wallets.Load()
-	runInParallel(len(wallets), func(index int) { visit(wallets[index]) })
-}
-
 // Close is [Wallet.Close] for all wallets of the host.
 func (h *Host) Close() error {
 	h.mutex.Lock()
+	h.lifecycleMutex.Lock()
 	wasClosed := h.isClosed
 	h.isClosed = true
+	h.lifecycleMutex.Unlock()
 	h.mutex.Unlock()
 	if wasClosed {
 		return ErrClosed
 	}
 	var idle sync.WaitGroup
-	for _, w := range *h.wallets.Load() {
+	for w := range h.wallets.ListValues() {
 		idle.Add(1)
 		w.notifyIdle(idle.Done)
 	}
 	idle.Wait()
 	close(h.closed)
-	h.forEachWallet(func(w *Wallet) {
+	h.visitLoadedWallets(func(w *Wallet) {
 		w.client.Close()
 		w.repairs.flush()
 	})
+	h.recent.releaseWallets()
 	h.follower.Close()
 	return errors.Join(h.connection.Close(), h.database.Close())
 }

@@ -1,75 +1,85 @@
 package wallet
 
 import (
-	"iter"
+	"context"
+	"log/slog"
 	"slices"
+	"time"
 
-	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/walletstore"
 )
 
-// readUndamagedEntries returns the entries of store, or none if it is a damaged wallet of a host.
-func readUndamagedEntries(store *walletstore.Store) (iter.Seq[client.Entry], error) {
-	entries, err := store.ReadEntries()
-	if store.DamageErr() != nil {
-		return slices.Values([]client.Entry{}), nil
-	}
-	return entries, err
-}
+const (
+	// Opening a host reads the first scrubBatchSize wallets for damage. Run reads as many more each scrubInterval.
+	scrubBatchSize = 1000
+	scrubInterval  = time.Second
+)
 
 // ListDamagedWallets returns, ascending, the IDs of the wallets in whose stored data the host has met damage
-// since it was opened. An ID that is itself unreadable is empty. [Host.RecoverWallet] replaces such a wallet
+// since it was opened. [OpenHost] looks for it in the first 1,000 wallets, and [Host.Run] in 1,000 more each second.
+// An ID that is itself unreadable is empty. [Host.RecoverWallet] replaces such a wallet
 // with one that has every intact row, except under a destroyed branch of a database that an earlier release wrote last.
 // It refuses the idempotency keys of the other sends and mints, unless wallet.db.commits was lost too.
 // A wallet with an unreadable ID is created again without its history, and all such keys are refused.
-func (h *Host) ListDamagedWallets() []string {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	ids := []string{}
-	for _, w := range h.walletsByID {
-		if w.store.DamageErr() != nil {
-			ids = append(ids, w.ID())
+func (h *Host) ListDamagedWallets() []string { return h.database.Catalog.ListDamagedNames() }
+
+// scrubWallets reads what a load of each of the wallets numbers would, so that the catalog shows their damage.
+func (h *Host) scrubWallets(numbers []uint32) error {
+	for _, number := range numbers {
+		store, err := h.database.OpenStore(number)
+		if err != nil {
+			return err
+		}
+		if _, err := store.ReadEntries(); err != nil && store.DamageErr() == nil {
+			return err
 		}
 	}
-	return ids
+	return nil
 }
 
-// replaceIfDamaged returns the durable replacement of the existing wallet id, or nil if that wallet is intact.
+func (h *Host) scrubFirstWallets() error {
+	return h.scrubWallets(h.database.Catalog.SelectAccounts(isScrubbedAtOpen))
+}
+
+func isScrubbedAtOpen(a *walletstore.Account) bool { return a.Number < scrubBatchSize }
+
+// scrubLaterWallets scrubs the wallets that opening has not, unless ctx ends first.
+func (h *Host) scrubLaterWallets(ctx context.Context) {
+	numbers := h.database.Catalog.SelectAccounts(func(a *walletstore.Account) bool { return !isScrubbedAtOpen(a) })
+	for batch := range slices.Chunk(numbers, scrubBatchSize) {
+		waitFor(ctx, scrubInterval)
+		if ctx.Err() != nil {
+			return
+		}
+		if err := h.scrubWallets(batch); err != nil && h.Err() == nil {
+			slog.Warn("some hosted wallets were not checked for damage", "error", err)
+		}
+	}
+}
+
+// replaceIfDamaged durably replaces the existing wallet id if it is damaged, and returns the number of the replacement.
 // No call reaches the replacement before its history is stored, so none misses an idempotency key.
-func (h *Host) replaceIfDamaged(id string) (*Wallet, error) {
+func (h *Host) replaceIfDamaged(id string) (number uint32, isReplaced bool, err error) {
 	h.replacementMutex.Lock()
 	defer h.replacementMutex.Unlock()
-	h.mutex.RLock()
-	index, _ := slices.BinarySearchFunc(h.walletsByID, id, compareID)
-	damaged := h.walletsByID[index]
-	h.mutex.RUnlock()
-	if damaged.store.DamageErr() == nil {
-		return nil, nil //nolint:nilnil // An intact wallet is no error.
-	}
-	store, entries, err := damaged.store.Replace()
+	account, _ := h.database.Catalog.FindAccount(id)
+	// A wallet that is not in memory may have damage that nothing has met yet.
+	_, loadErr := h.loadWallet(account.Number)
+	damaged, err := h.database.OpenStore(account.Number)
 	if err != nil {
-		return nil, err
+		return 0, false, err
+	} else if damaged.DamageErr() == nil {
+		return 0, false, loadErr
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.isClosed {
-		return nil, ErrClosed
+	replacement, err := damaged.Replace()
+	if err != nil {
+		return 0, false, err
 	}
-	damaged.client.Close()
-	damaged.events.close()
-	if payout := damaged.payout.Load(); payout != nil {
-		payout.client.Close()
+	for _, key := range []uint32{account.Number, account.Number | payoutBit} {
+		if w := h.wallets.Find(key); w != nil {
+			w.client.Close()
+			w.events.close()
+		}
 	}
-	index, _ = slices.BinarySearchFunc(h.walletsByID, id, compareID)
-	h.walletsByID = slices.Delete(h.walletsByID, index, index+1)
-	return h.insertWallet(index, h.buildWallet(store, entries)), nil
-}
-
-// getUnidentifiedDamage returns the error of a wallet whose ID is unreadable, or nil.
-// Any ID that the host does not know may be that wallet's. The caller holds mutex.
-func (h *Host) getUnidentifiedDamage() error {
-	if len(h.walletsByID) > 0 && h.walletsByID[0].ID() == "" {
-		return h.walletsByID[0].store.DamageErr()
-	}
-	return nil
+	return replacement.GetNumber(), true, nil
 }

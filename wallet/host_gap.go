@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/ledger"
@@ -23,88 +24,99 @@ type HostGap struct {
 // Gap returns the latest gap of the whole host. It asks no server.
 func (h *Host) Gap() HostGap {
 	stored := h.database.GetGap()
-	gap := HostGap{Gap: Gap{stored.RestoreID, stored.IsOpen, gapCauses[stored.Cause]}}
-	for _, w := range h.listOpenAccounts() {
-		if w.client.GetGap().IsOpen {
-			gap.OpenCount++
-		}
-	}
-	return gap
+	gap := Gap{stored.RestoreID, stored.IsOpen, gapCauses[stored.Cause]}
+	return HostGap{Gap: gap, OpenCount: h.database.Catalog.GetTotals().OpenGapCount}
 }
 
 // AcknowledgeGap is [Wallet.AcknowledgeGap] for the gap id of the host: in each wallet
 // that has that gap, and in those that are created later. The error to expect is [ErrOtherGap].
 func (h *Host) AcknowledgeGap(id RestoreID) error {
-	return h.changeGap(func(gap *walletstore.Gap, wallets []*Wallet) error {
+	return h.changeGap(func(gap *walletstore.Gap) error {
 		if id != gap.RestoreID {
 			return fmt.Errorf("%w: it is %s, expected %s", ErrOtherGap, id, gap.RestoreID)
 		}
-		for _, w := range wallets {
-			_ = w.client.AcknowledgeGap(id) // A wallet with another gap keeps it.
-		}
 		gap.IsOpen = false
-		return nil
+		numbers := h.selectAccounts(func(a *walletstore.Account) bool { return a.RestoreID == id && a.IsGapOpen })
+		return h.visitWallets(numbers, func(w *Wallet) error {
+			_ = w.client.AcknowledgeGap(id) // A wallet with another gap keeps it.
+			return nil
+		})
 	})
 }
 
 // ConfirmMove is [Wallet.ConfirmMove] for all wallets of the host. After [ErrNotMoved] it has changed none.
 func (h *Host) ConfirmMove() error {
-	return h.changeGap(func(gap *walletstore.Gap, wallets []*Wallet) error {
+	return h.changeGap(func(gap *walletstore.Gap) error {
 		isCopy := gap.Cause == ledger.CauseCopy
-		for _, w := range wallets {
-			own := w.client.GetGap()
-			if err := own.CheckMove(); err != nil && (own.IsOpen || isCopy) {
-				return err
-			}
-		}
-		for _, w := range wallets {
-			w.client.ConfirmMove()
+		refutesMove := func(own client.Gap) bool { return (own.IsOpen || isCopy) && own.CheckMove() != nil }
+		_, refuting, err := h.findGap(refutesMove)
+		if err = cmp.Or(err, refuting.CheckMove()); err != nil {
+			return err
 		}
 		if isCopy {
 			gap.Cause, gap.IsOpen = ledger.CauseMove, gap.IsOpen && gap.WasOpen
 		}
-		return nil
+		numbers := h.selectAccounts(func(a *walletstore.Account) bool { return a.GapCause == ledger.CauseCopy })
+		return h.visitWallets(numbers, func(w *Wallet) error {
+			w.client.ConfirmMove()
+			return nil
+		})
 	})
 }
 
-// changeGap calls change with the host's gap and its wallets in service, while no call reaches them.
+// findGap returns the ID and the gap of a wallet in service for whose gap isMatch is true, or the zero values.
+func (h *Host) findGap(isMatch func(client.Gap) bool) (id string, gap client.Gap, err error) {
+	for _, number := range h.selectAccounts(func(a *walletstore.Account) bool { return isMatch(a.GetGap()) }) {
+		w, err := h.loadWalletInService(number)
+		if err != nil {
+			return "", gap, err
+		}
+		if w != nil && isMatch(w.client.GetGap()) {
+			return w.ID(), w.client.GetGap(), nil
+		}
+	}
+	return "", gap, nil
+}
+
+// changeGap calls change with the host's gap and a current catalog, while no new call reaches a wallet.
 // It stores the gap once the wallets are synced, so that after a crash the repeat still has work to do.
-func (h *Host) changeGap(change func(gap *walletstore.Gap, wallets []*Wallet) error) error {
+func (h *Host) changeGap(change func(gap *walletstore.Gap) error) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.isClosed {
 		return ErrClosed
 	}
-	gap, wallets := h.database.GetGap(), slices.DeleteFunc(slices.Clone(h.walletsByID), isOutOfService)
-	if err := change(&gap, wallets); err != nil {
+	if err := h.syncCatalog(); err != nil {
 		return err
 	}
-	if err := h.database.Sync(); err != nil {
+	gap := h.database.GetGap()
+	if err := change(&gap); err != nil {
 		return err
 	}
 	return h.database.SetGap(gap)
 }
 
-func isOutOfService(w *Wallet) bool { return w.store.IsAccountClosed() || w.store.DamageErr() != nil }
-
 // spreadGap gives every wallet the gap that one has noticed by itself, since all share one database.
 func (h *Host) spreadGap() error {
-	return h.changeGap(func(gap *walletstore.Gap, wallets []*Wallet) error {
-		index := slices.IndexFunc(wallets, func(w *Wallet) bool {
-			own := w.client.GetGap()
+	return h.changeGap(func(gap *walletstore.Gap) error {
+		id, noticed, err := h.findGap(func(own client.Gap) bool {
 			return own.IsUnexplained() && own.RestoreID != gap.RestoreID
 		})
-		if index < 0 {
-			return nil
+		if !noticed.IsUnexplained() {
+			return err
 		}
-		*gap = gap.BuildNext(wallets[index].client.GetGap().RestoreID, ledger.CauseUnexplainedTransfer)
+		*gap = gap.BuildNext(noticed.RestoreID, ledger.CauseUnexplainedTransfer)
 		slog.Warn("the servers show a transfer that the wallet has no record of: "+
 			"it has returned to an earlier state, or a copy is in use; a restore will find the coins",
-			"wallet", wallets[index].ID(), "restore_id", gap.RestoreID)
-		for _, w := range wallets {
+			"wallet", id, "restore_id", gap.RestoreID)
+		// A caller may hold a wallet that is in memory, so those get the gap first.
+		beginGap := func(w *Wallet) error {
 			w.client.BeginGap(gap.RestoreID, gap.Cause)
+			return nil
 		}
-		return nil
+		numbers := h.selectAccounts(func(*walletstore.Account) bool { return true })
+		loaded := slices.DeleteFunc(slices.Clone(numbers), func(number uint32) bool { return h.wallets.Find(number) == nil })
+		return h.visitWallets(append(loaded, numbers...), beginGap)
 	})
 }
 
@@ -126,17 +138,24 @@ func (h *Host) scheduleGapSpread() {
 
 // completeGaps finishes what an earlier process has left: a restore without a gap, or a gap of only some wallets.
 func (h *Host) completeGaps() error {
-	err := h.changeGap(func(gap *walletstore.Gap, wallets []*Wallet) error {
-		for _, w := range wallets {
-			if !w.client.IsGapMissing() {
-				continue
-			}
-			if gap.RestoreID == 0 {
-				*gap = gap.BuildNext(walletstore.GenerateRestoreID(), ledger.CauseRestore)
-			}
-			w.client.BeginGap(gap.RestoreID, ledger.CauseRestore)
+	err := h.changeGap(func(gap *walletstore.Gap) error {
+		next := *gap
+		if next.RestoreID == 0 {
+			next = gap.BuildNext(walletstore.GenerateRestoreID(), ledger.CauseRestore)
 		}
-		return nil
+		var isBegun atomic.Bool
+		numbers := h.selectAccounts(func(a *walletstore.Account) bool { return a.IsGapMissing })
+		err := h.visitWallets(numbers, func(w *Wallet) error {
+			if w.client.IsGapMissing() {
+				w.client.BeginGap(next.RestoreID, ledger.CauseRestore)
+				isBegun.Store(true)
+			}
+			return nil
+		})
+		if isBegun.Load() {
+			*gap = next
+		}
+		return err
 	})
 	if err != nil {
 		return err

@@ -5,10 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"example.com/lodestone/internal/walletstore"
 )
 
 // maxConcurrentRestores bounds the scans of one host, each of which reads every coin on 13 servers.
@@ -78,17 +79,26 @@ func (h *Host) resumeRestores(ctx context.Context, minSharedCount int) error {
 		return err
 	}
 	defer h.searchLock.Release(1)
-	wallets := slices.DeleteFunc(h.listActiveWallets(), func(w *Wallet) bool {
-		return !w.client.IsRestoring() || w.store.DamageErr() != nil
-	})
-	if len(wallets) >= minSharedCount && h.database.HasLabels {
-		return h.restoreBySharedScan(ctx, wallets)
+	if err := h.syncCatalog(); err != nil {
+		return err
+	}
+	numbers := h.selectAccounts(func(a *walletstore.Account) bool { return a.IsRestoring })
+	for _, payout := range h.listPayouts() {
+		if payout.client.IsRestoring() && payout.store.DamageErr() == nil {
+			numbers = append(numbers, payout.store.GetNumber()|payoutBit)
+		}
+	}
+	if len(numbers) >= minSharedCount && h.database.HasLabels {
+		return h.restoreBySharedScan(ctx, numbers)
 	}
 	var restores errgroup.Group
 	restores.SetLimit(maxConcurrentRestores)
-	for _, w := range wallets {
+	for _, number := range numbers {
 		restores.Go(func() error {
-			_, err := w.ResumeRestore(ctx, nil)
+			w, err := h.loadWalletInService(number)
+			if w != nil {
+				_, err = w.ResumeRestore(ctx, nil)
+			}
 			return err
 		})
 	}

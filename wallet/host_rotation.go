@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"example.com/lodestone/internal/walletstore"
 )
 
 // The wallets that rotate at once have at most maxRotatingCoins coins, unless one has more. Each counts as
@@ -43,12 +45,9 @@ func (h *Host) RotateRestoredCoins(ctx context.Context) (total HostRotation, err
 	rotations, failed := errgroup.WithContext(ctx)
 	window := semaphore.NewWeighted(maxRotatingCoins)
 	var windowErr error
-	for _, w := range h.listOpenAccounts() {
-		balance := w.Balance()
-		coinCount := balance.Restored + balance.Rotating
-		if coinCount == 0 || w.store.DamageErr() != nil {
-			continue
-		}
+	for _, number := range h.selectAccounts(func(a *walletstore.Account) bool { return a.Restored+a.Rotating > 0 }) {
+		account := h.database.Catalog.GetAccount(number)
+		coinCount := int(account.Restored + account.Rotating)
 		weight := int64(min(coinCount+walletOverheadCoins, maxRotatingCoins))
 		windowErr = window.Acquire(failed, weight)
 		if windowErr != nil {
@@ -56,6 +55,10 @@ func (h *Host) RotateRestoredCoins(ctx context.Context) (total HostRotation, err
 		}
 		rotations.Go(func() error {
 			defer window.Release(weight)
+			w, err := h.loadWalletInService(number)
+			if w == nil {
+				return err
+			}
 			result, err := w.Rotate(ctx, RotateRequest{Restored: true})
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,40 +33,46 @@ const (
 
 // searchingWallet is the state of one wallet in a shared scan.
 type searchingWallet struct {
-	*Wallet
-	key coin.FindKey
+	number uint32
+	// undecided is the wallet while it has undecided coins, since an eviction would lose that state.
+	undecided *Wallet
+	key       coin.FindKey
 	// matches holds the versions with the wallet's label that it has yet to check.
 	matches []coin.Version
 	// err keeps the restore unfinished.
 	err error
 }
 
-// restoreBySharedScan makes one attempt to finish the restores of wallets from one download of the fleet's labels.
-func (h *Host) restoreBySharedScan(ctx context.Context, wallets []*Wallet) error {
+// restoreBySharedScan makes one attempt to finish the restores of the wallets numbers from one download of the fleet's labels.
+func (h *Host) restoreBySharedScan(ctx context.Context, numbers []uint32) error {
 	for {
-		sequence, searches := h.Fleet().GetSequence(), buildSearches(wallets)
+		sequence, searches := h.Fleet().GetSequence(), h.buildSearches(numbers)
 		scanErr := h.matchLabels(ctx, searches)
-		if checkMatches(ctx, searches); h.hasFleetSequence(sequence) { // See findCoins.
+		h.checkMatches(ctx, searches)
+		if h.hasFleetSequence(sequence) { // See findCoins.
 			if err := cmp.Or(scanErr, ctx.Err()); err != nil {
 				return err
 			}
-			return finishSearches(ctx, searches)
+			return h.finishSearches(ctx, searches)
 		}
 	}
 }
 
-func buildSearches(wallets []*Wallet) []*searchingWallet {
-	return buildInParallel(len(wallets), func(index int) *searchingWallet {
-		return &searchingWallet{Wallet: wallets[index], key: wallets[index].store.Seed.DeriveFindKey()}
+func (h *Host) buildSearches(numbers []uint32) []*searchingWallet {
+	return buildInParallel(len(numbers), func(index int) *searchingWallet {
+		seed := h.database.Catalog.GetSeed(numbers[index] &^ payoutBit)
+		return &searchingWallet{number: numbers[index], key: seed.DeriveFindKey()}
 	})
 }
 
 // checkMatches makes searches check their held coins and their matches. A coin that one of them has
 // lost since the download may be another's by now, so all then match the labels of its later owners.
-func checkMatches(ctx context.Context, searches []*searchingWallet) {
-	runSearches(searches, func(s *searchingWallet) error { return s.runRestoreCheck(ctx, true, new(RestoreReport)) })
+func (h *Host) checkMatches(ctx context.Context, searches []*searchingWallet) {
+	h.runSearches(searches, func(w *Wallet, _ *searchingWallet) error {
+		return w.runRestoreCheck(ctx, true, new(RestoreReport))
+	})
 	for round := 0; round < maxAdoptionRounds && ctx.Err() == nil; round++ {
-		laterOwners := adoptMatches(ctx, searches)
+		laterOwners := h.adoptMatches(ctx, searches)
 		if len(laterOwners) == 0 {
 			break
 		}
@@ -74,24 +81,32 @@ func checkMatches(ctx context.Context, searches []*searchingWallet) {
 }
 
 // finishSearches ends the restore of each of searches that is complete, and returns the first error of any.
-func finishSearches(ctx context.Context, searches []*searchingWallet) error {
-	runSearches(searches, func(s *searchingWallet) error {
+func (h *Host) finishSearches(ctx context.Context, searches []*searchingWallet) error {
+	h.runSearches(searches, func(w *Wallet, s *searchingWallet) error {
 		if len(s.matches) > 0 {
 			return client.ScanError("its coins kept moving")
 		}
-		return s.finishRestore(ctx, new(RestoreReport))
+		return w.finishRestore(ctx, new(RestoreReport))
 	})
 	return cmp.Or(buildInParallel(len(searches), func(index int) error { return searches[index].err })...)
 }
 
 // runSearches calls step for each of searches that has no error, and stores its result there.
-func runSearches(searches []*searchingWallet, step func(*searchingWallet) error) {
+func (h *Host) runSearches(searches []*searchingWallet, step func(*Wallet, *searchingWallet) error) {
 	var steps errgroup.Group
 	steps.SetLimit(maxConcurrentAdoptions)
 	for _, s := range searches {
 		steps.Go(func() error {
-			if s.err == nil {
-				s.err = step(s)
+			if s.err != nil {
+				return nil
+			}
+			w, err := h.loadWalletInService(s.number)
+			if w != nil {
+				err = step(w, s)
+			}
+			s.err, s.undecided = err, nil
+			if w != nil && err == nil && w.client.HasUndecidedCoins() {
+				s.undecided = w
 			}
 			return nil
 		})
@@ -100,15 +115,13 @@ func runSearches(searches []*searchingWallet, step func(*searchingWallet) error)
 }
 
 // adoptMatches makes searches check and store their matches, and returns the later owners of those that they did not get.
-func adoptMatches(ctx context.Context, searches []*searchingWallet) map[restore.LabeledVersion]struct{} {
+func (h *Host) adoptMatches(ctx context.Context, searches []*searchingWallet) map[restore.LabeledVersion]struct{} {
 	var mutex sync.Mutex
 	laterOwners := map[restore.LabeledVersion]struct{}{}
-	runSearches(searches, func(s *searchingWallet) error {
-		if len(s.matches) == 0 {
-			return nil
-		}
-		adoption, err := runSearch(ctx, s.Wallet, func(timeout time.Duration, done func(client.Adoption, error)) client.Cancel {
-			return s.client.AdoptMatches(s.matches, timeout, done)
+	matched := slices.DeleteFunc(slices.Clone(searches), func(s *searchingWallet) bool { return len(s.matches) == 0 })
+	h.runSearches(matched, func(w *Wallet, s *searchingWallet) error {
+		adoption, err := runSearch(ctx, w, func(timeout time.Duration, done func(client.Adoption, error)) client.Cancel {
+			return w.client.AdoptMatches(s.matches, timeout, done)
 		})
 		mutex.Lock()
 		defer mutex.Unlock()

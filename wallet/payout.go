@@ -3,6 +3,7 @@ package wallet
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/ledger"
@@ -26,38 +27,42 @@ func (h *Host) ClosedAccount(id string) (*Wallet, error) {
 	if !closed.store.IsAccountClosed() {
 		return nil, fmt.Errorf("%w: the account of wallet %q is open, expected a closed one", ErrInvalidRequest, id)
 	}
-	if closed.payout.Load() == nil {
-		if err := h.addPayoutWallet(closed); err != nil {
-			return nil, err
-		}
+	payout := h.wallets.Find(closed.store.GetNumber() | payoutBit)
+	if payout == nil {
+		payout, err = h.addPayoutWallet(closed)
 	}
-	payout := closed.payout.Load()
+	if err != nil {
+		return nil, err
+	}
 	h.copyGap(payout)
 	return payout, nil
 }
 
 // addPayoutWallet gives the store of closed, whose client has ended, a second client.
-func (h *Host) addPayoutWallet(closed *Wallet) error {
+func (h *Host) addPayoutWallet(closed *Wallet) (*Wallet, error) {
 	// A closure ends the client under the lock with which it marks the store.
 	closed.client.RunLocked(func(client.Locked) {})
 	if err := closed.store.Sync(); err != nil {
-		return err
+		return nil, err
 	}
 	entries, err := closed.store.ReadEntries()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	h.lifecycleMutex.RLock()
+	defer h.lifecycleMutex.RUnlock()
 	if h.isClosed {
-		return ErrClosed
+		return nil, ErrClosed
 	}
-	payout := &Wallet{host: h, store: closed.store, isPayout: true}
+	payout, key := &Wallet{host: h, store: closed.store, isPayout: true}, closed.store.GetNumber()|payoutBit
 	payout.events.close()
-	payout.connectClient(uint32(len(*h.wallets.Load())), entries)
-	h.registerWallet(payout)
-	closed.payout.Store(payout)
-	return nil
+	payout.connectClient(key, entries)
+	h.payouts = append(h.payouts, payout)
+	h.wallets.Add(key, payout)
+	if h.isRunning {
+		payout.client.Start()
+	}
+	return payout, nil
 }
 
 // copyGap gives payout the latest gap of the host, in which its closed account has taken no part.
@@ -83,18 +88,11 @@ func (w *Wallet) storeHostGap(locked client.Locked) {
 	}
 }
 
-// listActiveWallets is listOpenAccounts with the results of ClosedAccount.
-func (h *Host) listActiveWallets() (wallets []*Wallet) {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	for _, w := range h.walletsByID {
-		if !w.store.IsAccountClosed() {
-			wallets = append(wallets, w)
-		} else if payout := w.payout.Load(); payout != nil {
-			wallets = append(wallets, payout)
-		}
-	}
-	return wallets
+// listPayouts returns the results of ClosedAccount.
+func (h *Host) listPayouts() []*Wallet {
+	h.replacementMutex.Lock()
+	defer h.replacementMutex.Unlock()
+	return slices.Clone(h.payouts)
 }
 
 // isClosedAccount reports whether w refuses every change because of [Host.CloseAccount].

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/vfs"
@@ -60,7 +59,7 @@ func RestoreFrom(ctx context.Context, directory string, input io.Reader, options
 		return report, err
 	}
 	defer func() { err = errors.Join(err, h.Close()) }()
-	return h.walletsByID[0].ResumeRestore(ctx, options.OnProgress)
+	return h.ownWallet.ResumeRestore(ctx, options.OnProgress)
 }
 
 // createRestored creates and opens the directory of config from the backup in input, or
@@ -85,27 +84,19 @@ func createRestored(ctx context.Context, config walletstore.Config, input io.Rea
 	if err != nil {
 		return nil, err
 	}
-	h.beginRestores()
+	if err := h.beginRestores(); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
 	return h, nil
 }
 
-// beginRestores gives each open and intact wallet of h an unfinished restore, and returns those wallets.
-func (h *Host) beginRestores() []*Wallet {
-	wallets := slices.DeleteFunc(h.listOpenAccounts(), func(w *Wallet) bool { return w.store.DamageErr() != nil })
-	for _, w := range wallets {
+// beginRestores durably gives each open and intact wallet of h an unfinished restore.
+func (h *Host) beginRestores() error {
+	numbers := h.selectAccounts(func(a *walletstore.Account) bool { return !a.IsRestoring })
+	return h.visitWallets(numbers, func(w *Wallet) error {
 		w.beginRestore()
-	}
-	return wallets
-}
-
-// syncRestores is beginRestores that waits until the restores are durable.
-func (h *Host) syncRestores() error {
-	for _, w := range h.beginRestores() {
-		if err := w.store.Sync(); err != nil && w.store.DamageErr() == nil {
-			return err
-		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // prepareExisting returns ErrExists unless the directory of config has everything that backup has. Otherwise it adds the
@@ -134,7 +125,7 @@ func prepareExisting(ctx context.Context, config walletstore.Config, backup *wal
 	defer func() { err = errors.Join(err, h.Close()) }()
 	// The coins of a database without a key file may be outdated. The comparison can mark a wallet as damaged, which then accepts no write.
 	if config.Key != nil {
-		if err := h.syncRestores(); err != nil {
+		if err := h.beginRestores(); err != nil {
 			return err
 		}
 	}

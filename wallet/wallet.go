@@ -59,11 +59,11 @@ type Wallet struct {
 	sends      sendLog
 
 	lastTransferSize atomic.Int64
+	// retainedUntil is one more than the latest generation of host.recent that has w.
+	retainedUntil atomic.Uint64
 	// closingCount counts the running calls of Host.CloseAccount that wait for the transfers.
 	closingCount atomic.Int32
-	// payout is the result of Host.ClosedAccount for this wallet, or nil. The next two fields belong to such a result.
-	payout atomic.Pointer[Wallet]
-	// hasCheckedPayout means that checkPayoutCoins has succeeded.
+	// hasCheckedPayout means that checkPayoutCoins has succeeded. isPayout marks a result of Host.ClosedAccount.
 	hasCheckedPayout atomic.Bool
 	isPayout         bool
 	// hasRemovedSpentCoins means that a quorum has answered for every held coin since the wallet was opened.
@@ -78,10 +78,10 @@ type clientHost struct {
 	*operation.Machine
 }
 
-func newWallet(h *Host, clientID uint32, store *walletstore.Store, entries iter.Seq[client.Entry]) *Wallet {
+func newWallet(h *Host, store *walletstore.Store, entries iter.Seq[client.Entry]) *Wallet {
 	w := &Wallet{host: h, store: store}
 	store.OnCommit = w.publishChange
-	w.connectClient(clientID, entries)
+	w.connectClient(store.GetNumber(), entries)
 	if store.IsAccountClosed() {
 		w.client.RunLocked(func(locked client.Locked) { locked.Close(ErrAccountClosed) })
 	}
@@ -94,6 +94,9 @@ func (w *Wallet) connectClient(clientID uint32, entries iter.Seq[client.Entry]) 
 	w.repairs.wallet = w
 	config := h.connection.BuildConfig(clientID, w.store.Seed)
 	config.Host, config.Observer = clientHost{h.connection, &w.operations}, walletObserver{&h.answers, &w.repairs}
+	if h.database.IsHost && !w.isPayout {
+		config.Observer = hostedObserver{walletObserver{&h.answers, &w.repairs}}
+	}
 	config.ForEach = runInParallel
 	w.client = client.New(config, entries)
 	w.operations.Init(w.client, w.store)
@@ -130,7 +133,7 @@ func Open(ctx context.Context, directory string, options Options) (*Wallet, erro
 	if err != nil {
 		return nil, fmt.Errorf("open wallet: %w", err)
 	}
-	return h.walletsByID[0], nil
+	return h.ownWallet, nil
 }
 
 // ID returns the ID of a wallet of a [Host], and otherwise "".

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client/check"
+	"example.com/lodestone/internal/client/claim"
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/repair"
 	"example.com/lodestone/internal/client/restore"
@@ -26,8 +27,8 @@ type Client struct {
 	rpc       rpc.Caller
 	repairs   repair.Manager
 	transfers transfer.Manager
-	// claimWatch is nil unless restore.NeedsClaimWatch.
-	claimWatch *restore.ClaimWatch
+	// claimWatch is nil unless it has coins to check.
+	claimWatch *claim.RestoredWatch
 }
 
 // owner implements engine.Owner.
@@ -39,14 +40,7 @@ func (o *owner) Stop() {
 	o.HandleChange()
 }
 
-func (o *owner) HandleChange() {
-	if !restore.NeedsClaimWatch(&o.engine) {
-		o.claimWatch.Stop()
-		o.claimWatch = nil
-	} else if o.claimWatch == nil {
-		o.claimWatch = restore.StartClaimWatch(&o.rpc, &o.repairs)
-	}
-}
+func (o *owner) HandleChange() { (*Client)(o).watchRestoredCoins() }
 
 // New returns a Client in the state that entries describe. It sends nothing.
 func New(config Config, entries iter.Seq[Entry]) *Client {
@@ -75,7 +69,10 @@ func (c *Client) Start() {
 	}
 	c.repairs.Start()
 	c.transfers.StartIntents()
-	c.repairs.ScheduleClaimCheck()
+	// A claim.Observer has kept its schedule while the wallet was not in memory.
+	if _, isScheduled := c.engine.Config.Observer.(claim.Observer); !isScheduled {
+		c.repairs.ScheduleClaimCheck()
+	}
 	(*owner)(c).HandleChange()
 }
 

@@ -4,14 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
-
-	"example.com/lodestone/internal/treefile"
 )
-
-// catalogNumber is the partition that holds a second copy of each hosted
-// wallet's name and closure, so that both are still known after the loss of its header.
-const catalogNumber walletNumber = math.MaxUint32
 
 var errNoReadableWallet = fmt.Errorf("%w: no wallet of %s is readable, so it is damaged or from another key file", ErrCorrupt, databaseFileName)
 
@@ -26,24 +19,6 @@ func (c *Config) addRecoveryAdvice(err error) error {
 		err, c.getKeyPath(), c.getPath(FleetFileName))
 }
 
-func buildNameKey(number walletNumber) []byte {
-	return buildRowKey(catalogNumber, tableName, uint64(number))
-}
-
-// registerWallet includes number in the wallet count and, if identity has a name, writes its row of the catalog.
-func (t transaction) registerWallet(number walletNumber, identity *Identity) error {
-	t.rows.SetSequence(max(t.rows.Sequence(), uint64(number)+1))
-	if identity.Name == "" {
-		return nil
-	}
-	row := append(appendBytes(nil, []byte(identity.Name)), encodeFlag(identity.isClosed, walletFlagClosed))
-	// The header has the name too, so a damaged page of the catalog need not prevent new wallets.
-	if err := t.rows.RunAtomically(func() error { return t.putRow(buildNameKey(number), row) }); !errors.Is(err, treefile.ErrDamaged) {
-		return err
-	}
-	return nil
-}
-
 // registerSalvagedStores writes the catalog rows of d.salvagedStores again. A new partition after a damaged
 // last branch removes the catalog under that branch, which may have had the only readable copy of their names.
 func (d *Database) registerSalvagedStores(t transaction) error {
@@ -54,25 +29,6 @@ func (d *Database) registerSalvagedStores(t transaction) error {
 	}
 	d.salvagedStores = nil
 	return nil
-}
-
-// loadStore returns the Store of a wallet. One of a host may be damaged, and then has only its
-// Identity, which is empty if the rows of its header and of the catalog are both lost.
-func (d *Database) loadStore(number walletNumber) (*Store, error) {
-	store := &Store{database: d, number: number}
-	err := d.file.view(store.load)
-	if !d.isIsolatedDamage(err) {
-		return store, d.config.addRecoveryAdvice(err)
-	}
-	store = &Store{database: d, number: number}
-	if err := d.file.view(store.salvageIdentity); err != nil {
-		return store, err
-	}
-	store.damageErr.Store(new(store.describeDamage(err)))
-	if store.Name != "" {
-		d.salvagedStores = append(d.salvagedStores, store)
-	}
-	return store, nil
 }
 
 // isIsolatedDamage reports whether err, from the rows of one wallet, leaves the other wallets in service.
@@ -88,8 +44,10 @@ func (s *Store) DamageErr() error {
 }
 
 func (s *Store) markDamaged(cause error) {
-	if s.damageErr.CompareAndSwap(nil, new(s.describeDamage(cause))) {
-		s.logDamage()
+	err := s.describeDamage(cause)
+	if s.damageErr.CompareAndSwap(nil, &err) {
+		s.database.Catalog.markDamaged(s.GetNumber(), err)
+		logDamage(s.Name, err)
 	}
 }
 
@@ -99,10 +57,8 @@ func (s *Store) describeDamage(cause error) error {
 		"Until then the host's backup needs the option \"skip_damaged\"", s.Name, cause)
 }
 
-func (s *Store) logDamage() {
-	if err := s.DamageErr(); err != nil {
-		slog.Error("hosted wallet is damaged", "wallet", s.Name, "error", err)
-	}
+func logDamage(name string, err error) {
+	slog.Error("hosted wallet is damaged", "wallet", name, "error", err)
 }
 
 // view runs read, which reads only rows of s, on the last commit.

@@ -60,7 +60,7 @@ func formatDirectory(t *testing.T, config Config) (map[string]string, error) {
 		return nil, err
 	}
 	defer database.Close()
-	stores, err := database.LoadStores()
+	stores, err := loadStores(database)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
+	"example.com/lodestone/internal/weakmap"
 )
 
 const (
@@ -28,6 +29,12 @@ const (
 type Database struct {
 	// Key comes from the key file and does not change.
 	Key
+	// Catalog describes the wallets of a host after [Database.LoadCatalog].
+	Catalog Catalog
+
+	// stores holds, by number, those that are in use. Queued changes keep a Store in use until they are committed.
+	stores    weakmap.Map[Store]
+	coinIndex coinIndex
 
 	config Config
 	lock   io.Closer
@@ -59,32 +66,26 @@ type Database struct {
 	err                 error
 }
 
-// LoadStores returns the Store of each wallet. It must be called once, before [Store.Create].
-// Those of a host may have a [Store.DamageErr]. A wallet replaces an older one of its name.
-func (d *Database) LoadStores() (stores []*Store, err error) {
-	err = d.file.view(func(t transaction) error {
-		d.storeCount = walletNumber(t.rows.Sequence())
-		return nil
-	})
-	newestByName := map[string]*Store{}
-	for number := walletNumber(0); number < d.storeCount && err == nil; number++ {
-		var store *Store
-		store, err = d.loadStore(number)
-		if stores = append(stores, store); store.Name != "" {
-			newestByName[store.Name] = store
+// OpenStore returns the Store of the wallet number, which is 0 outside a host. It reads the wallet unless its Store is
+// still in use, so a wallet never has two. One of a host may have a [Store.DamageErr], and then only its Identity.
+func (d *Database) OpenStore(number uint32) (*Store, error) {
+	return d.stores.FindOrLoad(number, func() (*Store, error) {
+		store := &Store{database: d, number: walletNumber(number)}
+		if !d.IsHost {
+			return store, store.view(store.load)
 		}
-	}
-	if err == nil && d.IsHost && len(stores) > 0 && len(newestByName) == 0 {
-		err = d.config.addRecoveryAdvice(errNoReadableWallet)
-	}
-	stores = slices.DeleteFunc(stores, func(store *Store) bool { return store.Name != "" && newestByName[store.Name] != store })
-	for _, store := range stores {
-		store.logDamage()
-	}
-	if err == nil && d.IsHost {
-		err = d.refuseKeysOfUnnamedWallets(stores)
-	}
-	return stores, err
+		account := d.Catalog.GetAccount(number)
+		store.Identity = account.getIdentity()
+		store.isAccountClosed.Store(account.IsClosed)
+		if account.IsDamaged {
+			store.damageErr.Store(new(d.Catalog.getDamageErr(number)))
+			return store, nil
+		}
+		if err := store.view(store.load); store.DamageErr() == nil {
+			return store, err
+		}
+		return store, nil
+	})
 }
 
 // NewStore returns the Store of a new wallet of a host. The caller
@@ -242,12 +243,20 @@ func (d *Database) takeBatches() (batches []batch) {
 }
 
 func (d *Database) commit(batches []batch) error {
-	return d.file.update(func(t transaction) error {
+	var updates []accountUpdate
+	err := d.file.update(func(t transaction) error {
 		for _, batch := range batches {
 			if err := batch.store.writeIsolated(t, batch.changes); err != nil {
 				return err
 			}
+			if d.IsHost && batch.store.DamageErr() == nil {
+				updates = append(updates, batch.store.takeUpdate())
+			}
 		}
-		return nil
+		return d.writeUpdates(t, updates)
 	})
+	if err == nil {
+		d.Catalog.applyUpdates(updates)
+	}
+	return err
 }

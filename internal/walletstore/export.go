@@ -23,14 +23,18 @@ func (s *Store) Export(ctx context.Context, skipsDamage bool) *Backup {
 	}
 }
 
-// Export is [Store.Export] for a host with the wallets of stores. Each wallet is read at another instant.
-func (d *Database) Export(ctx context.Context, stores []*Store, skipsDamage bool) *Backup {
+// Export is [Store.Export] for all wallets of a host. Each wallet is read at another instant.
+func (d *Database) Export(ctx context.Context, skipsDamage bool) *Backup {
 	return &Backup{Key: d.Key, records: func(yield func(record, error) bool) {
 		if !yieldLostKeys(yield, d.listLostKeys()) {
 			return
 		}
-		for _, store := range stores {
-			if err := store.DamageErr(); err != nil && !skipsDamage {
+		for _, number := range d.Catalog.SelectAccounts(func(*Account) bool { return true }) {
+			store, err := d.OpenStore(number)
+			if err == nil && !skipsDamage {
+				err = store.DamageErr()
+			}
+			if err != nil {
 				yield(record{}, err)
 				return
 			}

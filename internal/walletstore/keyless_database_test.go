@@ -49,7 +49,7 @@ func TestRestoreRefusesTheKeysInTheCommitLogOfALostDatabase(t *testing.T) {
 		id := storeOperation(t, stores[0], KindSend, "a", buildVersion(1, 1))
 		source := stores[0].Export(t.Context(), false)
 		if isHost {
-			source = database.Export(t.Context(), stores, false)
+			source = database.Export(t.Context(), false)
 		}
 		text, err := source.Encode("")
 		requireSuccess(t, err)

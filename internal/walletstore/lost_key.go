@@ -78,10 +78,10 @@ func (s *Store) selectMissingTags(loggedTags treefile.TagCounts, operations []*O
 	return s.selectOwnTags(listUnreleasedTags(loggedTags))
 }
 
-// refuseKeysOfUnnamedWallets refuses the logged keys that no named wallet has stored, if one of stores has lost its name.
+// refuseKeysOfUnnamedWallets refuses the logged keys that no named wallet has stored, if a wallet has lost its name.
 // The ID of that wallet is then free, or names an older wallet that it had replaced. Neither has its keys.
-func (d *Database) refuseKeysOfUnnamedWallets(stores []*Store) error {
-	if !slices.ContainsFunc(stores, func(store *Store) bool { return store.Name == "" }) {
+func (d *Database) refuseKeysOfUnnamedWallets() error {
+	if d.Catalog.GetUnnamedDamage() == nil {
 		return nil
 	}
 	loggedTags, err := d.file.tree.ListTags()

@@ -58,7 +58,7 @@ func TestBackupsAndExportsKeepLostKeys(t *testing.T) {
 	storeOperation(t, stores[1], KindMint, "b", buildVersion(2, 0))
 	requireSuccess(t, stores[0].database.Close(), os.WriteFile(config.getPath(databaseFileName), older, 0o600))
 	database, stores := openStores(t, config)
-	_, stores = restoreBackup(t, database.Export(t.Context(), stores, false))
+	_, stores = restoreBackup(t, database.Export(t.Context(), false))
 	for index, lostKey := range []string{"a", "b"} {
 		requireRollbackState(t, stores[index], true, lostKey)
 		exported, single := restoreBackup(t, stores[index].Export(t.Context(), false))
@@ -85,10 +85,10 @@ func TestDestroyedSendKeepsItsKeyUnlessItWasReleased(t *testing.T) {
 	requireSuccess(t, os.WriteFile(path, bytes.ReplaceAll(readFile(t, path), row, make([]byte, len(row))), 0o600))
 
 	database, stores := openStores(t, config)
-	_, restored := restoreBackup(t, database.Export(t.Context(), stores, true))
+	_, restored := restoreBackup(t, database.Export(t.Context(), true))
 	requireRollbackState(t, restored[0], true, "a")
 	requireRollbackState(t, restored[1], true)
-	replacement, _, err := stores[0].Replace()
+	replacement, err := stores[0].Replace()
 	requireSuccess(t, err)
 	requireRollbackState(t, replacement, true, "a")
 	requireSuccess(t, database.Close())

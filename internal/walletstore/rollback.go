@@ -202,5 +202,9 @@ func (t transaction) beginRestore(number walletNumber, gap Gap) error {
 
 // appendRestoreStart appends entries and then the entry that begins gap, and writes h.
 func (t transaction) appendRestoreStart(number walletNumber, h *header, entries []client.Entry, gap Gap) error {
-	return errors.Join(t.appendEntries(number, h, append(entries, gap.buildEntry())), t.putHeader(number, h))
+	err := errors.Join(t.appendEntries(number, h, append(entries, gap.buildEntry())), t.putHeader(number, h))
+	if err != nil {
+		return err
+	}
+	return t.registerWallet(number, &h.Identity)
 }

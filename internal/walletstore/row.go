@@ -27,6 +27,9 @@ const (
 	tableIndex
 	tableSummary
 	tableName
+	tableInitialIncarnations
+	tableRepairState
+	tableCoinIndex
 )
 
 const (

@@ -2,7 +2,6 @@ package walletstore
 
 import (
 	"errors"
-	"iter"
 	"maps"
 	"slices"
 
@@ -42,8 +41,12 @@ func salvageTable[Row any](t transaction, number walletNumber, table byte, decod
 func (s *Store) salvageIdentity(t transaction) error {
 	headers, _, headerErr := salvageTable(t, s.number, tableHeader, (*decoder).readHeader)
 	names, _, catalogErr := salvageRows(t, buildNameKey(s.number), buildNameKey(s.number+1), func(input *decoder) Identity {
-		identity := s.database.DeriveIdentity(string(input.readBytes()))
-		identity.isClosed = input.readByte()&walletFlagClosed != 0
+		var account Account
+		if input.readAccount(&account) {
+			return account.getIdentity()
+		}
+		identity := s.database.DeriveIdentity(account.Name)
+		identity.isClosed = account.IsClosed
 		return identity
 	})
 	s.Identity = names[uint64(s.number)]
@@ -56,20 +59,20 @@ func (s *Store) salvageIdentity(t transaction) error {
 }
 
 // Replace durably creates a wallet with what remains of the damaged hosted wallet s, and with an unfinished restore.
-// It returns that wallet's Store and entries. It holds the history in memory, and writes it in one commit.
-func (s *Store) Replace() (*Store, iter.Seq[client.Entry], error) {
+// It returns that wallet's Store. It holds the history in memory, and writes it in one commit.
+func (s *Store) Replace() (*Store, error) {
 	salvaged, err := s.salvage()
 	if err == nil {
 		err = s.database.RefuseKeys(salvaged.lostKeys)
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	salvaged.entries = append(salvaged.entries, buildReplacementGap().buildEntry())
 	salvaged.replaced = s
 	replacement := s.database.NewStore(s.GetCurrentIdentity())
 	replacement.create(salvaged)
-	return replacement, slices.Values(salvaged.entries), replacement.Sync()
+	return replacement, replacement.Sync()
 }
 
 // markReplaced gives the wallet number an unfinished restore, since it returns to service if its replacement loses its name.

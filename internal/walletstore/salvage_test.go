@@ -56,7 +56,7 @@ func createHost(t *testing.T, names ...string) (Config, []*Store) {
 func TestFailedReadIsNotDamageAndShortensNoBackup(t *testing.T) {
 	source, stores := createHost(t, "alice", "bob")
 	storeKeyedSends(t, 40, stores...)
-	expected, err := stores[0].database.Export(t.Context(), stores, false).Encode("")
+	expected, err := stores[0].database.Export(t.Context(), false).Encode("")
 	requireSuccess(t, err)
 	for _, skipsDamage := range []bool{false, true} {
 		for readNumber := int64(1); ; readNumber++ {
@@ -67,9 +67,9 @@ func TestFailedReadIsNotDamageAndShortensNoBackup(t *testing.T) {
 			database, err := Open(t.Context(), config)
 			var text []byte
 			if err == nil {
-				if stores, err = database.LoadStores(); err == nil {
-					_, err = database.Export(t.Context(), stores, skipsDamage).Encode("")
-					text, _ = database.Export(t.Context(), stores, skipsDamage).Encode("")
+				if stores, err = loadStores(database); err == nil {
+					_, err = database.Export(t.Context(), skipsDamage).Encode("")
+					text, _ = database.Export(t.Context(), skipsDamage).Encode("")
 				}
 			}
 			if err == nil && readNumber > 8 && fileSystem.countdown.Load() > 0 {
@@ -130,17 +130,17 @@ func TestFlippedBitCostsAReplacementAtMostOneOperation(t *testing.T) {
 		if damage.Kind != filedamage.FlippedBit || err != nil {
 			continue
 		}
-		stores, err := database.LoadStores()
+		stores, err := loadStores(database)
 		requireSuccess(t, err)
 		if _, err := formatStore(stores[1]); err == nil {
 			continue
 		}
-		if _, err := database.Export(t.Context(), stores, false).Encode(""); !errors.Is(err, ErrCorrupt) {
+		if _, err := database.Export(t.Context(), false).Encode(""); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("%v: the backup has error %v, expected ErrCorrupt", damage, err)
 		}
-		text, err := database.Export(t.Context(), stores, true).Encode("")
+		text, err := database.Export(t.Context(), true).Encode("")
 		requireSuccess(t, err)
-		_, _, err = stores[1].Replace()
+		_, err = stores[1].Replace()
 		requireSuccess(t, err, database.Close())
 		_, stores = openStores(t, config)
 		requireSalvagedSends(t, stores[1], sendCount, 1)
@@ -182,7 +182,7 @@ func TestDamagedBranchBlocksNeitherReplacementNorCreation(t *testing.T) {
 	}
 	for _, store := range stores {
 		if store.DamageErr() != nil {
-			_, _, err := store.Replace()
+			_, err := store.Replace()
 			requireSuccess(t, err)
 		}
 	}
@@ -191,7 +191,7 @@ func TestDamagedBranchBlocksNeitherReplacementNorCreation(t *testing.T) {
 	requireSuccess(t, created.Sync(), database.Close())
 
 	database, stores = openStores(t, config)
-	_, err := database.Export(t.Context(), stores, false).Encode("")
+	_, err := database.Export(t.Context(), false).Encode("")
 	if requireSuccess(t, err); len(stores) != walletCount+1 {
 		t.Fatalf("the host has %d wallets, expected %d", len(stores), walletCount+1)
 	}
@@ -207,7 +207,7 @@ func TestLostIntentsFreeTheKeyOfAReceiveButNotOfAMint(t *testing.T) {
 	ledgerPrefix := append(buildTablePrefix(1, tableLedger), make([]byte, 7)...)
 	content := bytes.ReplaceAll(readFile(t, source.getPath(databaseFileName)), ledgerPrefix, make([]byte, len(ledgerPrefix)))
 	_, stores = openStores(t, buildMemoryConfig(t, source, content))
-	replacement, _, err := stores[1].Replace()
+	replacement, err := stores[1].Replace()
 	requireSuccess(t, err)
 	mint, mintErr := findNewestByKey(replacement, "mint")
 	receive, receiveErr := replacement.FindOperation(receiveID)
@@ -244,11 +244,11 @@ func TestNewWalletKeepsTheNameOfOneUnderABrokenLink(t *testing.T) {
 		t.Fatalf("%d wallets are damaged, expected at least 1 and each with its name", len(stores))
 	}
 	for _, store := range stores {
-		_, _, err := store.Replace()
+		_, err := store.Replace()
 		requireSuccess(t, err)
 	}
 	requireSuccess(t, database.Close())
 	database, stores = openStores(t, config)
-	_, err := database.Export(t.Context(), stores, false).Encode("")
+	_, err := database.Export(t.Context(), false).Encode("")
 	requireSuccess(t, err)
 }

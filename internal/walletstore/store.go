@@ -2,7 +2,6 @@ package walletstore
 
 import (
 	"cmp"
-	"errors"
 	"iter"
 	"sync/atomic"
 	"time"
@@ -46,6 +45,7 @@ type Store struct {
 	// These fields belong to the writer.
 	header  header
 	tracker operation.Tracker
+	account accountTracker
 	ids     idGenerator
 }
 
@@ -86,7 +86,26 @@ func (s *Store) create(initial *content) {
 	s.enqueue(func(error) {}, func() {
 		s.number, s.queue.changes = s.database.storeCount, []change{{creation: initial}}
 		s.database.storeCount++
+		s.database.stores.Add(s.GetNumber(), s)
+		s.database.Catalog.addAccount(s.Identity, initial.replaced != nil)
 	})
+}
+
+// GetNumber returns the argument of [Database.OpenStore] for s.
+func (s *Store) GetNumber() uint32 { return uint32(s.number) }
+
+// LoadEntries is ReadEntries for the first user of s, before its first change. It waits for the creation of s.
+// In a host it also replays the entries, which the next commit would otherwise do while the other wallets wait.
+func (s *Store) LoadEntries() (iter.Seq[client.Entry], error) {
+	if err := s.Sync(); err != nil {
+		return nil, err
+	}
+	entries, err := s.ReadEntries()
+	if err == nil && s.database.IsHost {
+		replayed := replayLedger(entries)
+		s.account.ledger.CompareAndSwap(nil, replayed)
+	}
+	return entries, err
 }
 
 // ReadEntries returns the committed entries, in order. The error to expect is [ErrCorrupt].
@@ -184,7 +203,6 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 			err = s.writeContent(t, item.creation)
 		} else if item.isClosure {
 			s.header.isClosed = true
-			err = t.registerWallet(s.number, &s.header.Identity)
 		}
 		if err != nil {
 			return err
@@ -208,7 +226,7 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 			return err
 		}
 	}
-	err = t.appendEntries(s.number, &s.header, batch.Entries)
+	err = s.appendEntries(t, batch.Entries)
 	if err == nil && s.header.needsCompaction(s.tracker.CountIntents()) {
 		err = t.compactLedger(s.number, &s.header)
 	}
@@ -227,6 +245,7 @@ func (s *Store) writeContent(t transaction, initial *content) error {
 		return err
 	}
 	if initial.replaced != nil {
+		s.account.update.isReplacement = true
 		if err := t.markReplaced(initial.replaced.number); err != nil {
 			return err
 		}
@@ -239,7 +258,8 @@ func (s *Store) writeContent(t transaction, initial *content) error {
 		s.tracker.TrackCoins(operation)
 	}
 	s.header.lastID, s.header.baseSize = initial.lastID, computeBaseSize(initial.entries)
-	return errors.Join(t.registerWallet(s.number, &s.header.Identity), t.appendEntries(s.number, &s.header, initial.entries))
+	t.countWallet(s.number)
+	return s.appendEntries(t, initial.entries)
 }
 
 // complete publishes the commit of committed, which failed with err unless that is nil. It

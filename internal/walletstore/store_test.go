@@ -52,7 +52,7 @@ func openStores(t testing.TB, config Config) (*Database, []*Store) {
 	database, err := Open(t.Context(), config)
 	requireSuccess(t, err)
 	t.Cleanup(func() { _ = database.Close() })
-	stores, err := database.LoadStores()
+	stores, err := loadStores(database)
 	requireSuccess(t, err)
 	return database, stores
 }
@@ -369,7 +369,7 @@ func readAll(t *testing.T, config Config) (entries []client.Entry, operationCoun
 		return nil, 0, err
 	}
 	defer database.Close()
-	stores, err := database.LoadStores()
+	stores, err := loadStores(database)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -458,4 +458,19 @@ func findNewestByKey(store *Store, key string) (*Operation, error) {
 		return nil, err
 	}
 	return operations[len(operations)-1], nil
+}
+
+// loadStores loads the catalog of database, and returns the Store of each wallet that is not replaced.
+func loadStores(database *Database) (stores []*Store, err error) {
+	err = database.LoadCatalog()
+	numbers := []uint32{0}
+	if database.IsHost {
+		numbers = database.Catalog.SelectAccounts(func(*Account) bool { return true })
+	}
+	for index := 0; index < len(numbers) && err == nil; index++ {
+		var store *Store
+		store, err = database.OpenStore(numbers[index])
+		stores = append(stores, store)
+	}
+	return stores, err
 }

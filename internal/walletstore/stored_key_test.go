@@ -39,7 +39,7 @@ func TestSalvageRefusesKeysThatTheCommitLogHadMissed(t *testing.T) {
 			earlierLog := readFile(t, logPath)
 			storeOperation(t, stores[1], KindSend, "b", buildVersion(2, 1))
 			if database := stores[1].database; cause == "restore" {
-				database, stores = restoreBackup(t, database.Export(t.Context(), stores, false))
+				database, stores = restoreBackup(t, database.Export(t.Context(), false))
 				config = database.config
 			} else {
 				log := map[string][]byte{"upgrade": nil, "kill": earlierLog, "power loss": readFile(t, logPath)[:24]}[cause]
@@ -48,7 +48,7 @@ func TestSalvageRefusesKeysThatTheCommitLogHadMissed(t *testing.T) {
 			}
 			destroyOperations(t, stores[1])
 			_, stores = openStores(t, config)
-			replacement, _, err := stores[1].Replace()
+			replacement, err := stores[1].Replace()
 			requireSuccess(t, err)
 			requireRollbackState(t, replacement, true, "a", "b")
 		})
@@ -94,7 +94,7 @@ func TestKeysOfAWalletWithoutANameStayRefused(t *testing.T) {
 	if stores[0].Name != "" {
 		t.Fatalf("the damaged wallet has the name %q, expected none", stores[0].Name)
 	}
-	restored, _ := restoreBackup(t, database.Export(t.Context(), stores, true))
+	restored, _ := restoreBackup(t, database.Export(t.Context(), true))
 	for _, host := range []*Database{database, restored} {
 		alice := host.NewStore(host.DeriveIdentity("alice"))
 		alice.Create(nil)
@@ -129,7 +129,7 @@ func TestSalvageFailsIfAnExistingCommitLogCannotBeOpened(t *testing.T) {
 		}
 		config.FS = unopenableLogFS{config.FS}
 		_, stores = openStores(t, config)
-		if _, _, err := stores[1].Replace(); !errors.Is(err, expected) {
+		if _, err := stores[1].Replace(); !errors.Is(err, expected) {
 			t.Errorf("Replace returns %v, expected %v", err, expected)
 		}
 	}
@@ -139,7 +139,7 @@ func TestKeysOfAReplacementWithoutANameStayRefused(t *testing.T) {
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
 	config, stores := createHost(t, "alice", "bob")
 	storeOperation(t, stores[0], KindSend, "a", buildVersion(1, 1))
-	replacement, _, err := stores[0].Replace()
+	replacement, err := stores[0].Replace()
 	requireSuccess(t, err)
 	storeOperation(t, replacement, KindSend, "b", buildVersion(2, 1))
 	releaseKey(replacement, storeOperation(t, replacement, KindSend, "c", buildVersion(3, 1)))
@@ -167,7 +167,7 @@ func TestBackfillOfALostReleaseFreesNoLaterUseOfItsKey(t *testing.T) {
 	_, stores = openStores(t, config)
 	destroyOperations(t, stores[1])
 	_, stores = openStores(t, config)
-	replacement, _, err := stores[1].Replace()
+	replacement, err := stores[1].Replace()
 	requireSuccess(t, err)
 	requireRollbackState(t, replacement, true, "a", "b")
 }
@@ -189,7 +189,7 @@ func TestReplacedWalletWithADamagedUnreportedOperationGetsARestore(t *testing.T)
 	if _, err := stores[0].ListUnreportedOperations(); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("error %v, expected ErrCorrupt", err)
 	}
-	_, _, err := stores[0].Replace()
+	_, err := stores[0].Replace()
 	requireSuccess(t, err, damageRows(buildTablePrefix(2, tableHeader), buildNameKey(2)), database.Close())
 	requireRollbackState(t, openStore(t, config), true)
 }

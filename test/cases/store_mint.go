@@ -32,7 +32,8 @@ func main() {
 	count, firstID := must(strconv.ParseUint(os.Args[2], 10, 32)), must(strconv.ParseUint(os.Args[3], 10, 32))
 	key := must(fleet.LoadMintKey("fleet/mint-key.toml"))
 	database := must(walletstore.Open(context.Background(), walletstore.Config{FS: vfs.OS, Directory: os.Args[1]}))
-	store, digest := must(database.LoadStores())[0], sha256.Sum256([]byte(os.Args[2]))
+	must(database, database.LoadCatalog())
+	store, digest := must(database.OpenStore(0)), sha256.Sum256([]byte(os.Args[2]))
 	change := operation.Change{Started: &operation.Record{
 		Kind: operation.KindMint, Time: time.Now(), RequestDigest: digest[:operation.DigestSize],
 		ReportState: operation.ReportDue,

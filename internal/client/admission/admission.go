@@ -70,7 +70,6 @@ type Limiter struct {
 	waiters fifo.Queue[func()]
 
 	coinWindows [WindowKindCount]coinWindow
-	claimChecks claimCheckSchedule
 }
 
 // Admit adds cost to the backlog, or returns an error that wraps ErrBusy if the sum without the undecided cost would exceed limit.

@@ -124,7 +124,7 @@ func (m *Manager) IncludeCoins(ids []coin.ID) { m.verifier.includeCoins(ids) }
 
 // StoreStatuses stores what the check of statuses has shown, schedules its repairs, and runs then once that is synced.
 func (m *Manager) StoreStatuses(statuses []check.CoinStatus, then func()) {
-	m.verifier.storeStatuses(statuses, then)
+	m.verifier.StoreStatuses(statuses, then)
 }
 
 // ScheduleClaimCheck checks soon whether the sent coins were claimed.

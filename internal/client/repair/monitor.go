@@ -5,16 +5,8 @@ import (
 
 	"example.com/lodestone/internal/client/audit"
 	"example.com/lodestone/internal/client/check"
+	"example.com/lodestone/internal/client/claim"
 	"example.com/lodestone/internal/client/engine"
-)
-
-const (
-	// A sent coin is checked for its claim after minClaimDelay, then at four times the last delay.
-	minClaimDelay = 5 * time.Second
-	// With its jitter and the duration of a check, maxClaimDelay stays within the documented 10 minutes.
-	maxClaimDelay = 6 * time.Minute
-	// maxClaimPostponementSeconds ends the postponement of a check in an overload, which may be the word of one server.
-	maxClaimPostponementSeconds = 120
 )
 
 // monitor runs the periodic checks of a started wallet: for claims of sent coins, and the audit.
@@ -30,24 +22,27 @@ type monitor struct {
 // scheduleClaimCheck checks the sent coins after the delay for the given number of earlier checks, or later in an overload.
 func (m *monitor) scheduleClaimCheck(checkCount uint8) {
 	caller, e := m.verifier.rpc, m.verifier.rpc.Engine
+	if observer, isScheduled := e.Config.Observer.(claim.Observer); isScheduled {
+		observer.ObserveClaimableCoins(claim.KindSent)
+		return
+	}
 	if !e.IsStarted || e.Ledger.CountSent() == 0 || m.claimTimer.IsPending() && m.claimCheckCount <= checkCount {
 		return
 	}
 	m.claimTimer.Stop()
 	m.claimCheckCount = checkCount
-	delay := e.ComputeBackoff(minClaimDelay, maxClaimDelay, 2*int(checkCount))
+	delay := e.ComputeBackoff(claim.MinDelay, claim.MaxDelay, 2*int(checkCount))
 	m.claimWaitSeconds += uint16(delay / time.Second)
 	m.claimTimer = e.StartTimer(delay, func() {
-		if caller.Load.NeedsAdmission && m.claimWaitSeconds < maxClaimPostponementSeconds {
+		if caller.Load.NeedsAdmission && (claim.Task{WaitSeconds: m.claimWaitSeconds}).MayPostpone() {
 			m.scheduleClaimCheck(checkCount)
 			return
 		}
 		m.claimWaitSeconds = 0
-		servers := e.Size.All()
-		if checkCount == 0 && caller.Serving.Len() > e.Size.Quorum() {
-			servers = caller.ChooseKeyedServers(e.Size.Quorum() + 1)
+		if e.Ledger.CountSent() > 0 {
+			claim.CheckCoins(caller, m.verifier, claim.KindSent, checkCount == 0, func() bool { return !e.IsStarted },
+				func() { m.scheduleClaimCheck(min(checkCount+1, claim.MaxCheckCount)) })
 		}
-		m.verifier.checkCoins(e.Ledger.ListSentIDs(), servers, caller.ChooseRelay(0), func() { m.scheduleClaimCheck(min(checkCount+1, maxFailureCount)) })
 	})
 }
 

@@ -121,7 +121,7 @@ func (r *repairOperation) startRound(statuses []check.CoinStatus) {
 	}
 	r.earlierTargets |= targets
 	r.reportProgress(r.coinCount - len(r.open))
-	r.manager.verifier.storeStatuses(statuses, func() {
+	r.manager.verifier.StoreStatuses(statuses, func() {
 		if r.isQueued(targets) {
 			r.queuedRoundCount++
 		} else {
@@ -145,7 +145,7 @@ func (r *repairOperation) mergeInterruptedCheck(statuses []check.CoinStatus) {
 		}
 	}
 	r.open = slices.DeleteFunc(r.open, func(status check.CoinStatus) bool { return status.Health == check.HealthHealthy })
-	r.manager.verifier.storeStatuses(statuses, func() {})
+	r.manager.verifier.StoreStatuses(statuses, func() {})
 }
 
 // isQueued reports whether a serving server of targets awaits the result of one of its first minRunCount runs.

@@ -75,7 +75,7 @@ func (v *verifier) checkCoins(ids []coin.ID, servers quorum.Set, via rpc.Path, t
 // newCheck returns a check that stores its result and then calls then, which may be nil.
 func (v *verifier) newCheck(ids []coin.ID, servers quorum.Set, via rpc.Path, then func()) *check.Check {
 	k := check.New(v.rpc, v.rpc.Engine.Ledger.ListVersions(ids), func() bool { return !v.isRunning }, func(statuses []check.CoinStatus) {
-		v.storeStatuses(statuses, nil)
+		v.StoreStatuses(statuses, nil)
 		if then != nil {
 			then()
 		}
@@ -84,8 +84,8 @@ func (v *verifier) newCheck(ids []coin.ID, servers quorum.Set, via rpc.Path, the
 	return k
 }
 
-// storeStatuses stores the spent coins that statuses show, and the servers on which the others pass or fail. It then runs then.
-func (v *verifier) storeStatuses(statuses []check.CoinStatus, then func()) {
+// StoreStatuses stores the spent coins that statuses show, and the servers on which the others pass or fail. It then runs then.
+func (v *verifier) StoreStatuses(statuses []check.CoinStatus, then func()) {
 	var entries []ledger.Entry
 	var targets quorum.Set
 	var failingIDs []coin.ID

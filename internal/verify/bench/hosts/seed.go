@@ -42,6 +42,7 @@ func seedDirectory(ctx context.Context, plan *control.Plan, index int, directory
 		return err
 	}
 	defer func() { err = errors.Join(err, database.Close()) }()
+	err = database.LoadCatalog()
 	population := workload.NewPopulation(w, 1)
 	for wallet := index; wallet < w.Wallets && err == nil; wallet += w.Hosts {
 		identity := walletstore.Identity{Name: formatAccountID(wallet), Seed: w.DeriveWalletSeed(wallet)}

@@ -1,0 +1,43 @@
+package client
+
+import "example.com/lodestone/internal/client/claim"
+
+// watchRestoredCoins starts or stops the checks of the restored coins, as the Engine's state requires.
+func (c *Client) watchRestoredCoins() {
+	observer, isScheduled := c.engine.Config.Observer.(claim.Observer)
+	switch {
+	case !c.engine.IsStarted || claim.CountCoins(&c.engine, claim.KindRestored) == 0:
+		c.claimWatch.Stop()
+		c.claimWatch = nil
+	case isScheduled:
+		observer.ObserveClaimableCoins(claim.KindRestored)
+	case c.claimWatch == nil:
+		c.claimWatch = claim.StartRestoredWatch(&c.rpc, &c.repairs)
+	}
+}
+
+// CountClaimableCoins returns the number of coins that CheckClaims would check.
+func (c *Client) CountClaimableCoins(kind claim.Kind) int {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	if c.engine.GetCloseError() != nil {
+		return 0
+	}
+	return claim.CountCoins(&c.engine, kind)
+}
+
+// CheckClaims runs task for the coins of kind, for a wallet with a claim.Observer.
+// done learns whether an overload of the servers has postponed the check.
+func (c *Client) CheckClaims(kind claim.Kind, task claim.Task, done func(isPostponed bool)) Cancel {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	isPostponed := kind == claim.KindSent && c.rpc.Load.NeedsAdmission && task.MayPostpone()
+	operation := c.engine.StartOperation(0, func(error) { c.engine.QueueCallback(func() { done(isPostponed) }) })
+	if isPostponed || operation.IsEnded || claim.CountCoins(&c.engine, kind) == 0 {
+		operation.End(nil)
+		return operation.Cancel
+	}
+	isStopped := func() bool { return operation.IsEnded }
+	claim.CheckCoins(&c.rpc, &c.repairs, kind, task.CheckCount == 0, isStopped, func() { operation.End(nil) })
+	return operation.Cancel
+}

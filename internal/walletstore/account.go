@@ -1,0 +1,145 @@
+package walletstore
+
+import (
+	"encoding/binary"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
+)
+
+// Account is what a host knows of a wallet without loading it, as of the wallet's last commit.
+type Account struct {
+	// Name is empty if damage has destroyed it.
+	Name string
+	Seed coin.Seed
+	AccountSummary
+	// Number is that of [Store.GetNumber].
+	Number uint32
+	// IsDamaged means that the wallet has a [Store.DamageErr].
+	IsDamaged bool
+	hasLabels bool
+	// isReplaced means that a newer wallet has the name, or will have it after its first commit.
+	isReplaced bool
+}
+
+// IsInService reports whether a is neither closed nor damaged.
+func (a *Account) IsInService() bool { return !a.IsClosed && !a.IsDamaged }
+
+func (a *Account) getIdentity() Identity {
+	return Identity{Name: a.Name, Seed: a.Seed, HasLabels: a.hasLabels, isClosed: a.IsClosed}
+}
+
+func (a *Account) setIdentity(identity Identity) {
+	a.Name, a.Seed, a.hasLabels, a.IsClosed = identity.Name, identity.Seed, identity.HasLabels, identity.isClosed
+}
+
+// AccountSummary is the part of an [Account] that changes.
+type AccountSummary struct {
+	// RestoreID, GapCause and IsGapOpen are those of the wallet's client.Gap.
+	RestoreID client.RestoreID
+	// The counts are those of a client.Balance.
+	Owned, Sent, Incoming, Rotating, Suspect, Restored uint32
+	IntentCount                                        uint32
+	// newestStamp is at least the stamps of each held coin.
+	newestStamp replica.Stamp
+	GapCause    client.GapCause
+	IsGapOpen   bool
+	// IsRestoring and IsGapMissing are the results of the client's methods.
+	IsRestoring, IsGapMissing bool
+	IsClosed                  bool
+}
+
+// GetGap returns the exported fields of the wallet's gap.
+func (s *AccountSummary) GetGap() client.Gap {
+	return client.Gap{RestoreID: s.RestoreID, Cause: s.GapCause, IsOpen: s.IsGapOpen}
+}
+
+func (s *AccountSummary) countHeldCoins() int { return int(s.Owned) + int(s.Sent) + int(s.Rotating) }
+
+func summarizeLedger(l *ledger.Ledger, isClosed bool) AccountSummary {
+	balance, gap, stamps := l.GetBalance(), l.GetGap(), l.GetNewestStamps()
+	return AccountSummary{
+		Owned: uint32(balance.Owned), Sent: uint32(balance.Sent), Incoming: uint32(balance.Incoming),
+		Rotating: uint32(balance.Rotating), Suspect: uint32(balance.Suspect), Restored: uint32(balance.Restored),
+		IntentCount: uint32(l.CountIntents()), newestStamp: max(stamps.Vote, stamps.Repair),
+		RestoreID: gap.RestoreID, GapCause: gap.Cause, IsGapOpen: gap.IsOpen,
+		IsRestoring: l.IsRestoring(), IsGapMissing: l.IsGapMissing(), IsClosed: isClosed,
+	}
+}
+
+// The flags of a row of the catalog, above those of a wallet record.
+const (
+	accountFlagSummary = walletFlagClosed << (1 + iota)
+	accountFlagGapOpen
+	accountFlagRestoring
+	accountFlagGapMissing
+)
+
+func (s *AccountSummary) listCounts() [8]*uint32 {
+	return [...]*uint32{
+		&s.Owned, &s.Sent, &s.Incoming, &s.Rotating, &s.Suspect, &s.Restored, &s.IntentCount, (*uint32)(&s.newestStamp),
+	}
+}
+
+// encodeAccount returns the row of a in the catalog. Without hasSummary it has only the name and the closure.
+func encodeAccount(a *Account, hasSummary bool) []byte {
+	row, flags := appendBytes(make([]byte, 0, 128), []byte(a.Name)), encodeFlag(a.IsClosed, walletFlagClosed)
+	if !hasSummary {
+		return append(row, flags)
+	}
+	flags |= accountFlagSummary | encodeFlag(a.hasLabels, walletFlagLabels) |
+		encodeFlag(a.IsGapOpen, accountFlagGapOpen) | encodeFlag(a.IsRestoring, accountFlagRestoring) |
+		encodeFlag(a.IsGapMissing, accountFlagGapMissing)
+	row = append(append(row, flags), a.Seed[:]...)
+	for _, count := range a.listCounts() {
+		row = binary.AppendUvarint(row, uint64(*count))
+	}
+	return append(binary.AppendUvarint(row, uint64(a.RestoreID)), byte(a.GapCause))
+}
+
+// readAccount reverses encodeAccount into a.
+func (d *decoder) readAccount(a *Account) (hasSummary bool) {
+	a.Name = string(d.readBytes())
+	flags := d.readByte()
+	a.IsClosed = flags&walletFlagClosed != 0
+	if flags&accountFlagSummary == 0 {
+		return false
+	}
+	a.hasLabels, a.IsGapOpen = flags&walletFlagLabels != 0, flags&accountFlagGapOpen != 0
+	a.IsRestoring, a.IsGapMissing = flags&accountFlagRestoring != 0, flags&accountFlagGapMissing != 0
+	d.readFull(a.Seed[:])
+	for _, count := range a.listCounts() {
+		*count = d.readUint32()
+	}
+	a.RestoreID, a.GapCause = client.RestoreID(d.readUint64()), client.GapCause(d.readByte())
+	return true
+}
+
+// Totals are the sums over the accounts of a host that are not closed.
+type Totals struct {
+	// Balance, RestoringCount and OpenGapCount omit the damaged accounts.
+	client.Balance
+	AccountCount, DamagedCount, RestoringCount, OpenGapCount int
+}
+
+// addAccount adds a to t if sign is 1, and subtracts it if sign is -1.
+func (t *Totals) addAccount(a *Account, sign int) {
+	if a.isReplaced || a.IsClosed {
+		return
+	}
+	t.AccountCount += sign
+	if a.IsDamaged {
+		t.DamagedCount += sign
+		return
+	}
+	t.Owned += sign * int(a.Owned)
+	t.Sent += sign * int(a.Sent)
+	t.Incoming += sign * int(a.Incoming)
+	t.Rotating += sign * int(a.Rotating)
+	t.Suspect += sign * int(a.Suspect)
+	t.Restored += sign * int(a.Restored)
+	t.RestoringCount += sign * int(encodeFlag(a.IsRestoring, 1))
+	t.OpenGapCount += sign * int(encodeFlag(a.IsGapOpen, 1))
+}

@@ -1,0 +1,106 @@
+package wallet
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/walletstore"
+)
+
+const (
+	// payoutBit is added to the number of a closed account for the result of Host.ClosedAccount.
+	payoutBit = 1 << 31
+	// visitBatchSize is the number of wallets that visitWallets has in memory at once.
+	visitBatchSize = 4096
+)
+
+// loadWallet returns the wallet number, which it reads from the disk unless it is in memory.
+//
+// A wallet stays in memory while anything reaches it: a caller's handle, a running call, a timer, a queued commit, or
+// h.recent. The garbage collector evicts it afterwards. No wallet therefore has two instances, or an evicted one in use.
+func (h *Host) loadWallet(number uint32) (*Wallet, error) {
+	if w := h.wallets.Find(number); w != nil {
+		return w, w.store.DamageErr()
+	}
+	h.lifecycleMutex.RLock()
+	defer h.lifecycleMutex.RUnlock()
+	if h.isClosed {
+		return nil, ErrClosed
+	}
+	w, err := h.wallets.FindOrLoad(number, func() (*Wallet, error) {
+		store, err := h.database.OpenStore(number)
+		if err != nil {
+			return nil, err
+		}
+		entries, err := store.LoadEntries()
+		if err != nil {
+			return nil, err
+		}
+		return newWallet(h, store, entries), nil
+	})
+	if err == nil && h.isRunning {
+		w.client.Start()
+	}
+	return w, err
+}
+
+// loadRequestedWallet is loadWallet for a request, which others are likely to follow.
+func (h *Host) loadRequestedWallet(number uint32) (*Wallet, error) {
+	w, err := h.loadWallet(number)
+	if err != nil {
+		return nil, err
+	}
+	h.recent.retainWallet(w)
+	return w, nil
+}
+
+// selectAccounts returns the numbers of the accounts in service for which isSelected is true as of their
+// last commit. It loads none. Outside a host it returns the only wallet, so the caller tests each wallet again.
+func (h *Host) selectAccounts(isSelected func(*walletstore.Account) bool) []uint32 {
+	if !h.database.IsHost {
+		return []uint32{0}
+	}
+	return h.database.Catalog.SelectAccounts(func(a *walletstore.Account) bool { return a.IsInService() && isSelected(a) })
+}
+
+// syncCatalog makes every change that a wallet has made so far durable, and visible in the catalog and the coin index.
+func (h *Host) syncCatalog() error {
+	// A client queues a change under the lock with which it makes it.
+	h.visitLoadedWallets(func(w *Wallet) { w.client.RunLocked(func(client.Locked) {}) })
+	return h.database.Sync()
+}
+
+// visitLoadedWallets calls visit, from several goroutines, with each wallet that is in memory.
+func (h *Host) visitLoadedWallets(visit func(*Wallet)) {
+	wallets := slices.Collect(h.wallets.ListValues())
+	runInParallel(len(wallets), func(index int) { visit(wallets[index]) })
+}
+
+// visitWallets calls visit, from several goroutines, with each of the wallets numbers that is
+// neither closed nor damaged, and syncs what it has changed. It stops soon after the first error.
+func (h *Host) visitWallets(numbers []uint32, visit func(*Wallet) error) error {
+	for batch := range slices.Chunk(numbers, visitBatchSize) {
+		errs := buildInParallel(len(batch), func(index int) error {
+			w, err := h.loadWalletInService(batch[index])
+			if w == nil {
+				return err
+			}
+			return visit(w)
+		})
+		if err := cmp.Or(cmp.Or(errs...), h.database.Sync()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadWalletInService is loadWallet that returns neither a wallet nor an error for a closed or damaged one.
+func (h *Host) loadWalletInService(number uint32) (*Wallet, error) {
+	w, err := h.loadWallet(number)
+	isDamaged := err != nil && h.database.IsHost && h.database.Catalog.GetAccount(number&^payoutBit).IsDamaged
+	if isDamaged || err == nil && w.isClosedAccount() {
+		return nil, nil //nolint:nilnil // Background work skips such a wallet.
+	}
+	return w, err
+}
