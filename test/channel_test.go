@@ -201,7 +201,7 @@ func TestKeyedDatagramGetsAtMostThreeTimesItsSize(t *testing.T) {
 	handled := [fleet.ServerCount]uint32(slices.Repeat([]uint32{100}, fleet.ServerCount))
 	packets := map[string][]byte{}
 	for name, request := range map[string]wire.Request{
-		"poll that asks for grants":  {Op: wire.OpPoll, Poll: &wire.Poll{Subscriber: 1, Sequence: 1, Pending: allServers, Handled: handled}},
+		"poll that asks for notices": {Op: wire.OpPoll, Poll: &wire.Poll{Subscriber: 1, Sequence: 1, Pending: allServers, Handled: handled}},
 		"poll that lists recoveries": {Op: wire.OpPoll, Poll: &wire.Poll{Subscriber: 2, Sequence: 1, Pending: allServers}},
 		"check of 1 coin":            buildCheck(owned.Coin),
 		"check of 18 coins":          check,
@@ -215,20 +215,20 @@ func TestKeyedDatagramGetsAtMostThreeTimesItsSize(t *testing.T) {
 		_, frame := owned.sealRequest(destination, check)
 		packets["checks relayed to 3 servers"] = wire.AppendEnvelope(packets["checks relayed to 3 servers"], wire.Envelope{Server: coin.ServerIndex(destination), Frame: frame})
 	}
-	// A grant is pushed only if no answer to a poll carries it, so a recovery follows this poll.
+	// A notice is pushed only if no answer to a poll carries it, so a recovery follows this poll.
 	_, frame := coins[1].sealRequest(relay, wire.Request{Op: wire.OpPoll, Poll: &wire.Poll{Subscriber: 3, Sequence: 1, Handled: handled}})
 	packets["poll that awaits a push"] = buildPacket(relay, frame)
-	pushCount := f.getStatus(relay).Grants.NoticesPushed
+	pushCount := f.getStatus(relay).Gateway.NoticesPushed
 	byteCounts := f.countReplyBytes(relay, packets, func() {
 		f.restartServer(target, prepareWipe(f, target))
-		f.waitForStatus(relay, "a pushed grant", func(status server.Status) bool { return status.Grants.NoticesPushed > pushCount })
+		f.waitForStatus(relay, "a pushed notice", func(status server.Status) bool { return status.Gateway.NoticesPushed > pushCount })
 	})
 	for name, packet := range packets {
 		if len(packet) > wire.MaxDatagramSize || byteCounts[name] > 3*len(packet) {
 			t.Errorf("%s: %d bytes were answered with %d", name, len(packet), byteCounts[name])
 		}
 	}
-	if byteCounts["poll that asks for grants"] == 0 {
+	if byteCounts["poll that asks for notices"] == 0 {
 		t.Errorf("reply sizes are %v, expected an answer to the poll", byteCounts)
 	}
 }

@@ -41,11 +41,11 @@ func countRequests(op wire.Op) func(server.Status) uint64 {
 }
 
 var misbehaviors = map[string]misbehavior{
-	"grant requests without a coin": {0, (*load).requestGrantsWithoutCoins, countRequests(wire.OpPoll), 50},
-	"unused grants for 1100 coins":  {1100, (*load).acceptGrantsWithoutFixes, countRequests(wire.OpCollect), 200},
-	"10000 datagrams a second":      {1, (*load).floodDatagrams, func(s server.Status) uint64 { return s.Counters.RelayedFrames }, 2000},
-	"60 unread connections":         {1024, (*load).requestWithoutReading, countRequests(wire.OpCheck), 600},
-	"checks of future generations":  {1024, (*load).checkFutureGenerations, countRequests(wire.OpCheck), 50},
+	"notice requests without a coin": {0, (*load).requestNoticesWithoutCoins, countRequests(wire.OpPoll), 50},
+	"unused notices for 1100 coins":  {1100, (*load).acceptNoticesWithoutFixes, countRequests(wire.OpCollect), 200},
+	"10000 datagrams a second":       {1, (*load).floodDatagrams, func(s server.Status) uint64 { return s.Counters.RelayedFrames }, 2000},
+	"60 unread connections":          {1024, (*load).requestWithoutReading, countRequests(wire.OpCheck), 600},
+	"checks of future generations":   {1024, (*load).checkFutureGenerations, countRequests(wire.OpCheck), 50},
 }
 
 // load is one run of a misbehavior.
@@ -102,15 +102,15 @@ func (l *load) openClient(handle func(wire.Envelope)) *transport.Client {
 	return client
 }
 
-func buildGrantRequest(sequence int) wire.Request {
+func buildNoticeRequest(sequence int) wire.Request {
 	return wire.Request{Op: wire.OpPoll, Poll: &wire.Poll{Sequence: uint32(sequence + 1), Pending: 1 << wipedServer, IsLarge: true}}
 }
 
-func (l *load) requestGrantsWithoutCoins() {
+func (l *load) requestNoticesWithoutCoins() {
 	client := l.openClient(func(wire.Envelope) {})
 	var packets [fleet.ServerCount][]byte
 	for index := range packets {
-		_, frame := l.sealRequest(index, buildGrantRequest(0))
+		_, frame := l.sealRequest(index, buildNoticeRequest(0))
 		packets[index] = buildPacket(index, frame)
 	}
 	l.repeatAtRate(1000, client.Close, func(index int) {
@@ -118,9 +118,9 @@ func (l *load) requestGrantsWithoutCoins() {
 	})
 }
 
-// acceptGrantsWithoutFixes subscribes to every server under each coin, again
-// and again, and uses each grant to request tickets over wire.MaxSmallRepairCoins coins.
-func (l *load) acceptGrantsWithoutFixes() {
+// acceptNoticesWithoutFixes subscribes to every server under each coin, again
+// and again, and uses each notice to request tickets over wire.MaxSmallRepairCoins coins.
+func (l *load) acceptNoticesWithoutFixes() {
 	var sessions sync.Map
 	var client *transport.Client
 	var versions []coin.Version
@@ -133,9 +133,9 @@ func (l *load) acceptGrantsWithoutFixes() {
 		session, _ := stored.(channel.Session)
 		plaintext, _ := session.OpenReply(nil, envelope.Frame)
 		if reply, err := wire.ParseReply(plaintext); err == nil && reply.Notice != nil {
-			for _, grant := range reply.Notice.Grants {
-				request := wire.Request{Op: wire.OpCollect, Target: grant.Target, Coins: versions, Collect: wire.Collect{Grant: grant.ID, Holders: allServers}}
-				_, frame := l.coins[int(grant.ID)%len(l.coins)].sealRequest(int(envelope.Server), request)
+			for _, notice := range reply.Notice.Repairs {
+				request := wire.Request{Op: wire.OpCollect, Target: notice.Target, Coins: versions, Collect: wire.Collect{Notice: notice.ID, Holders: allServers}}
+				_, frame := l.coins[int(notice.ID)%len(l.coins)].sealRequest(int(envelope.Server), request)
 				client.Send(envelope.Server, buildPacket(int(envelope.Server), frame), false)
 			}
 		}
@@ -143,7 +143,7 @@ func (l *load) acceptGrantsWithoutFixes() {
 	firstSequence := int(time.Since(processStartTime) / time.Microsecond / 100)
 	l.repeatAtRate(5000, client.Close, func(index int) {
 		server, keyCoin := index%fleet.ServerCount, l.coins[index/fleet.ServerCount%len(l.coins)]
-		session, frame := keyCoin.sealRequest(server, buildGrantRequest(firstSequence+index))
+		session, frame := keyCoin.sealRequest(server, buildNoticeRequest(firstSequence+index))
 		header, _ := channel.ParseHeader(frame)
 		sessions.Store(header.Nonce.GetRequestID(), session)
 		client.Send(coin.ServerIndex(server), buildPacket(server, frame), false)
@@ -155,7 +155,7 @@ var processStartTime = time.Now()
 
 // floodDatagrams alternates polls with frames for loadedServer to relay to wipedServer.
 func (l *load) floodDatagrams() {
-	_, pollFrame := l.coins[0].sealRequest(loadedServer, buildGrantRequest(0))
+	_, pollFrame := l.coins[0].sealRequest(loadedServer, buildNoticeRequest(0))
 	_, checkFrame := l.coins[0].sealRequest(wipedServer, buildCheck(l.coins[0].Coin))
 	packets := [2][]byte{buildPacket(loadedServer, pollFrame), buildPacket(wipedServer, checkFrame)}
 	connection := l.dialServer(loadedServer)

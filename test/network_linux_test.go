@@ -62,7 +62,7 @@ func (r *router) restoreUnderRunningWallet(whileIdle func()) *testWallet {
 	waitUntil(r.t, func() error {
 		subscriptionCount := 0
 		for index := range fleet.ServerCount {
-			subscriptionCount += r.getStatus(index).Grants.Subscribers
+			subscriptionCount += r.getStatus(index).Gateway.Subscribers
 		}
 		if subscriptionCount < 2 {
 			return errors.New("the wallet has fewer than 2 subscriptions")

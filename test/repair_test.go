@@ -132,7 +132,7 @@ func TestPausedIssuersDoNotDelayAFix(t *testing.T) {
 	f.checkFix("1 of 13 issuers paused", target, coins[0], insufficientTickets, replica.ResultIssuerTimeout)
 }
 
-// The wallet has no channel key on the target, and needs several grants, the later ones over TCP.
+// The wallet has no channel key on the target, and needs several notices, the later ones over TCP.
 func TestRunRepairsALargeWalletAfterAWipe(t *testing.T) {
 	const target = 6
 	f := acquireFleet(t)

@@ -37,6 +37,6 @@ func TestSubscriptionsSurviveAWipeAndAReboot(t *testing.T) {
 	requireNoError(t, errors.Join(os.RemoveAll(f.GetDataDirectory(wiped)), os.RemoveAll(f.GetRuntimeDirectory(rebooted))))
 	f.startServers(wiped, rebooted)
 	for _, index := range []int{wiped, rebooted} {
-		f.waitForStatus(index, "a subscriber", func(status server.Status) bool { return status.Grants.Subscribers > 0 })
+		f.waitForStatus(index, "a subscriber", func(status server.Status) bool { return status.Gateway.Subscribers > 0 })
 	}
 }

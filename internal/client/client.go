@@ -59,7 +59,7 @@ func New(config Config, entries iter.Seq[Entry]) *Client {
 	return c
 }
 
-// Start begins background work: finishing stored intents, subscribing to grants,
+// Start begins background work: finishing stored intents, subscribing to notices,
 // repairing unconfirmed coins, noticing claims of sent and restored coins, and auditing.
 func (c *Client) Start() {
 	c.engine.Lock()

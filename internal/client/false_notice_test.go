@@ -26,8 +26,8 @@ func TestFalseNoticeOfOneServerHidesNoRecovery(t *testing.T) {
 		"absent target": func(_ *wire.Request, reply *wire.Reply) {
 			reply.Notice.Serving = reply.Notice.Serving.Without(fakeTarget)
 		},
-		"grants for another target": func(request *wire.Request, reply *wire.Reply) {
-			reply.Notice.Grants = []wire.Grant{{ID: request.Poll.Sequence, Target: fakeTarget + 1}}
+		"notices for another target": func(request *wire.Request, reply *wire.Reply) {
+			reply.Notice.Repairs = []wire.RepairNotice{{ID: request.Poll.Sequence, Target: fakeTarget + 1}}
 		},
 	} {
 		for _, restarts := range []bool{false, true} {

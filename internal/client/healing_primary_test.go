@@ -10,7 +10,7 @@ import (
 )
 
 // The answer to a poll tells the wallet that its primary has recovered, and so is the target of its repair.
-func TestWalletLeavesAHealingPrimaryThatHasAQueueOfGrants(t *testing.T) {
+func TestWalletLeavesAHealingPrimaryThatHasAQueueOfNotices(t *testing.T) {
 	for _, queueDelay := range []time.Duration{0, time.Second} {
 		f := startFakeFleet(t, 2)
 		// primaries holds the receiver of each poll of the primary subscription, and backup that of the other's latest.
@@ -48,7 +48,7 @@ func TestWalletLeavesAHealingPrimaryThatHasAQueueOfGrants(t *testing.T) {
 	}
 }
 
-func TestWalletSubscribesToNoServerWhoseGrantItAwaits(t *testing.T) {
+func TestWalletSubscribesToNoServerWhoseNoticeItAwaits(t *testing.T) {
 	const healthyServers quorum.Set = 1<<3 | 1<<11
 	f := startFakeFleet(t, 2)
 	var polledServers quorum.Set

@@ -10,7 +10,7 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// fakeTarget is wiped and serves, but too few other servers do for a repair. No grant arrives.
+// fakeTarget is wiped and serves, but too few other servers do for a repair. No notice arrives.
 func TestFracturedWalletBacksOffWithoutEnoughIssuers(t *testing.T) {
 	const intervalCount, maxRequestCount = 10, 70
 	for _, runningCount := range []int{10, 13} {
@@ -68,12 +68,12 @@ func (f *fakeFleet) runRepair(targets quorum.Set, editReply func(*wire.Request, 
 	return duration
 }
 
-func TestGrantsForAFailingTargetDoNotStarveAnother(t *testing.T) {
+func TestNoticesForAFailingTargetDoNotStarveAnother(t *testing.T) {
 	const failingTarget = fakeTarget + 1
 	f, hasAttempted := startFakeFleet(t, 2), false
 	f.runRepair(quorum.Set(0).With(fakeTarget).With(failingTarget), func(request *wire.Request, reply *wire.Reply) {
 		if request.Op == wire.OpPoll && request.Poll.Pending.Has(failingTarget) {
-			reply.Notice.Grants = []wire.Grant{{ID: request.Poll.Sequence, Target: failingTarget}}
+			reply.Notice.Repairs = []wire.RepairNotice{{ID: request.Poll.Sequence, Target: failingTarget}}
 		}
 		if request.Op == wire.OpCollect {
 			hasAttempted, reply.Collect = hasAttempted || request.Target == fakeTarget, &wire.CollectReply{State: wire.CollectUnreachable}
@@ -113,7 +113,7 @@ func TestCoinsUnderAnUnverifiedIncarnationAreCheckedBeforeTheirRepair(t *testing
 			}
 			if request.Op == wire.OpPoll {
 				addRecovery(request, reply, 2, 0)
-				reply.Notice.Grants = []wire.Grant{{ID: request.Poll.Sequence, Target: fakeTarget}}
+				reply.Notice.Repairs = []wire.RepairNotice{{ID: request.Poll.Sequence, Target: fakeTarget}}
 			}
 			if request.Op == wire.OpVote {
 				tag = reply.Reports[0].Vote
@@ -147,7 +147,7 @@ func TestWalletPollsWhenItsPrimaryTimesOutAsARelay(t *testing.T) {
 			polledAt = cmp.Or(polledAt, f.now)
 		case !request.Poll.IsBackup:
 			addRecovery(request, reply, 2, 0)
-			reply.Notice.Grants, silent, silentAt = []wire.Grant{{ID: 1, Target: fakeTarget}}, silent.With(server), f.now
+			reply.Notice.Repairs, silent, silentAt = []wire.RepairNotice{{ID: 1, Target: fakeTarget}}, silent.With(server), f.now
 		}
 		return true
 	}

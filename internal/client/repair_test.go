@@ -9,7 +9,7 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// No grant for fakeTarget ever arrives, and every relay refuses. Repair has no timeout, so it must end by itself.
+// No notice for fakeTarget ever arrives, and every relay refuses. Repair has no timeout, so it must end by itself.
 func TestRepairGivesUpOnAServingTargetOnlyAfterAnAttempt(t *testing.T) {
 	const failingTarget = fakeTarget + 1
 	for name, test := range map[string]struct{ isTargetAbsent, losesFleet, losesPolls, hasFailingTarget, expectsAttempt bool }{
@@ -29,7 +29,7 @@ func TestRepairGivesUpOnAServingTargetOnlyAfterAnAttempt(t *testing.T) {
 				reply.Reports[index].HasNumber = server != fakeTarget && (server != failingTarget || !test.hasFailingTarget)
 			}
 			if request.Op == wire.OpPoll && request.Poll.Pending.Has(failingTarget) && f.now-startTime < time.Minute {
-				reply.Notice.Grants = []wire.Grant{{ID: request.Poll.Sequence, Target: failingTarget}}
+				reply.Notice.Repairs = []wire.RepairNotice{{ID: request.Poll.Sequence, Target: failingTarget}}
 			}
 			if request.Op == wire.OpCollect {
 				hasAttempted, reply.Collect = hasAttempted || request.Target == fakeTarget, &wire.CollectReply{State: wire.CollectUnreachable}
@@ -57,7 +57,7 @@ func TestRepairWaitsForATargetThatBecomesSilent(t *testing.T) {
 		var silentUntil time.Duration
 		f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
 			if request.Op == wire.OpPoll && request.Poll.Pending.Has(fakeTarget) && silentUntil == 0 {
-				reply.Notice.Grants = []wire.Grant{{ID: request.Poll.Sequence, Target: fakeTarget}}
+				reply.Notice.Repairs = []wire.RepairNotice{{ID: request.Poll.Sequence, Target: fakeTarget}}
 			}
 			if request.Op == wire.OpCollect {
 				silentUntil, reply.Collect = cmp.Or(silentUntil, f.now+silence), &wire.CollectReply{State: wire.CollectUnreachable}

@@ -13,7 +13,8 @@ func TestPushUnderAnUnansweredPollIsNoRoundTripSample(t *testing.T) {
 	f := startFakeFleet(t, 1)
 	expected, hasPolled := f.client.rpc.GetRoundTrip(), false
 	f.editReply = func(_ coin.ServerIndex, _ *wire.Request, reply *wire.Reply) bool {
-		reply.Notice.Grants, hasPolled = []wire.Grant{{ID: 1, Target: fakeTarget}}, true
+		reply.Notice.IsPushed = true
+		reply.Notice.Repairs, hasPolled = []wire.RepairNotice{{ID: 1, Target: fakeTarget}}, true
 		return true
 	}
 	for !hasPolled {

@@ -23,9 +23,9 @@ func drawServers(random *rand.Rand, candidates quorum.Set, count int) (servers q
 func TestWalletFindsItsOnlyReachableRelay(t *testing.T) {
 	const maxDelay = 15 * time.Second
 	for name, test := range map[string]struct {
-		coinCount int
-		hasGrants bool
-	}{"small": {2, true}, "large": {1000, true}, "without a grant": {2, false}} {
+		coinCount  int
+		hasNotices bool
+	}{"small": {2, true}, "large": {1000, true}, "without a notice": {2, false}} {
 		silentRequestCount := 0
 		for seed := range uint64(20) {
 			f, random := startFakeFleet(t, test.coinCount), rand.New(rand.NewPCG(seed, 0))
@@ -41,8 +41,8 @@ func TestWalletFindsItsOnlyReachableRelay(t *testing.T) {
 			f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
 				if request.Op == wire.OpPoll {
 					addRecovery(request, reply, 2, 0)
-					if reply.Notice.IsSubscribed = test.hasGrants; test.hasGrants && request.Poll.Busy == 0 && !request.Poll.IsBackup {
-						reply.Notice.Grants = []wire.Grant{{ID: request.Poll.Sequence, Target: fakeTarget, Relays: relays}}
+					if reply.Notice.IsSubscribed = test.hasNotices; test.hasNotices && request.Poll.Busy == 0 && !request.Poll.IsBackup {
+						reply.Notice.Repairs = []wire.RepairNotice{{ID: request.Poll.Sequence, Target: fakeTarget, Relays: relays}}
 					}
 				}
 				if request.Op == wire.OpCollect {
@@ -68,7 +68,7 @@ func TestWalletFindsItsOnlyReachableRelay(t *testing.T) {
 	}
 }
 
-// Every reply after the grant waits in a queue at the wallet, which requests would only lengthen.
+// Every reply after the notice waits in a queue at the wallet, which requests would only lengthen.
 func TestRelayTimeoutsStillDoubleBehindAQueue(t *testing.T) {
 	const duration, maxCollectCount = 2 * time.Minute, 30
 	f, collectCount, checkCount := startFakeFleet(t, 2), 0, 0
@@ -76,7 +76,7 @@ func TestRelayTimeoutsStillDoubleBehindAQueue(t *testing.T) {
 		switch f.queueDelay = time.Minute; request.Op {
 		case wire.OpPoll:
 			addRecovery(request, reply, 2, 0)
-			f.queueDelay, reply.Notice.Grants = 0, []wire.Grant{{ID: 1, Target: fakeTarget}}
+			f.queueDelay, reply.Notice.Repairs = 0, []wire.RepairNotice{{ID: 1, Target: fakeTarget}}
 		case wire.OpCollect:
 			collectCount, reply.Collect = collectCount+1, &wire.CollectReply{}
 		default:

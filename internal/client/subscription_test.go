@@ -11,7 +11,7 @@ import (
 )
 
 // A wallet without a subscription needs a second poll to tell. One with a subscription first lets three polls time out.
-func TestWalletRepairsWithoutAGrantOnlyAfterRepeatedPolls(t *testing.T) {
+func TestWalletRepairsWithoutANoticeOnlyAfterRepeatedPolls(t *testing.T) {
 	for isSubscribed, expectedPollCount := range map[bool]int{true: 4, false: 2} {
 		f := startFakeFleet(t, 2)
 		entries := append(f.client.GetEntries(), Entry{Kind: EntrySaved, Version: coin.Version{Coin: 5, Generation: 1}, UnconfirmedServers: 1 << fakeTarget})
@@ -80,7 +80,7 @@ func (f *fakeFleet) restartWith(entries []Entry) {
 	f.client.Start()
 }
 
-// No subscription reports the loss of a relay that has sent no grant.
+// No subscription reports the loss of a relay that has sent no notice.
 func TestWalletLeavesADeadRelayBeforeItsAnnouncedWait(t *testing.T) {
 	const maxDelay = 5 * time.Second
 	f := startFakeFleet(t, 2)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/server"
-	"example.com/lodestone/internal/server/subscription"
+	"example.com/lodestone/internal/server/gateway"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/wire"
 )
@@ -114,7 +114,7 @@ func (j *subscriptionJournal) appendRecords(records []byte, now time.Duration) e
 	size, err := file.Size()
 	if err == nil {
 		// This overwrites a torn last record.
-		_, err = file.WriteAt(records, size-size%int64(subscription.RecordSize))
+		_, err = file.WriteAt(records, size-size%int64(gateway.RecordSize))
 	}
 	if err == nil && j.isDurable {
 		if err = file.Sync(); err == nil && size == 0 {

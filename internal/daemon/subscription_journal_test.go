@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestone/internal/server/subscription"
+	"example.com/lodestone/internal/server/gateway"
 	"example.com/lodestone/internal/vfs/memfs"
 )
 
@@ -24,7 +24,7 @@ func newTestJournal(t *testing.T, capacity int64) (*subscriptionJournal, *memfs.
 // buildRecords returns one record for each byte of labels, filled with that byte.
 func buildRecords(labels string) (records []byte) {
 	for _, label := range []byte(labels) {
-		records = append(records, bytes.Repeat([]byte{label}, subscription.RecordSize)...)
+		records = append(records, bytes.Repeat([]byte{label}, gateway.RecordSize)...)
 	}
 	return records
 }
@@ -52,14 +52,14 @@ func TestJournalKeepsTwoPeriodsAcrossAPowerLoss(t *testing.T) {
 
 func TestJournalOverwritesATornRecord(t *testing.T) {
 	journal, _ := newTestJournal(t, 1<<30)
-	if err := errors.Join(journal.appendRecords(buildRecords("ab")[:subscription.RecordSize+9], 0), journal.appendRecords(buildRecords("c"), 0)); err != nil {
+	if err := errors.Join(journal.appendRecords(buildRecords("ab")[:gateway.RecordSize+9], 0), journal.appendRecords(buildRecords("c"), 0)); err != nil {
 		t.Fatal(err)
 	}
 	requireFiles(t, journal, "ac")
 }
 
 func TestJournalLeavesTheLastFreeSpace(t *testing.T) {
-	journal, _ := newTestJournal(t, minJournalFreeBytes+int64(subscription.RecordSize))
+	journal, _ := newTestJournal(t, minJournalFreeBytes+int64(gateway.RecordSize))
 	firstErr, secondErr := journal.appendRecords(buildRecords("a"), 0), journal.appendRecords(buildRecords("b"), 0)
 	if firstErr != nil || secondErr == nil {
 		t.Errorf("appends returned %v and %v, expected only the second to fail", firstErr, secondErr)

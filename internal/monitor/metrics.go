@@ -119,8 +119,8 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 	collect("fractured_coins", "Coins held without an authenticity number, which their wallets must repair.", float64(node.Coins.WithoutNumber))
 	collect("fenced_coins", "Coins that recovery has not cleared.", float64(node.Coins.Fenced))
 	collect("open_votes", "Coins with a vote for their next owner.", float64(node.Coins.Votes))
-	collect("repair_credits", "Coins in the repairs that this server relays.", float64(node.Repairs.ActiveCoins))
-	collect("subscribers", "Wallets subscribed to notices.", float64(node.Grants.Subscribers))
+	collect("repair_credits", "Coins in the repairs that this server relays.", float64(node.Gateway.ActiveCoins))
+	collect("subscribers", "Wallets subscribed to notices.", float64(node.Gateway.Subscribers))
 	collect("wallet_streams", "Open TCP connections of wallets.", float64(report.WalletStreams))
 	collect("peer_queue_bytes", "Bytes that the peer links have yet to write.", float64(report.PeerQueueBytes))
 	collect("address_unreachable", "1 if peers cannot connect to this server's published addresses.", float64(min(len(report.AddressError), 1)))
@@ -146,13 +146,13 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 		"connected": report.ConnectedPeers, "live": node.LivePeers.Len(), "serving": node.ServingPeers.Len(),
 	})
 	collectMetric(output, prometheus.GaugeValue, "queue_depth", "Items waiting in each queue.", "queue", map[string]int{
-		"unsynced_messages": node.UnsyncedMessages, "pending_fixes": node.PendingFixCoins, "held_fixes": node.Repairs.HeldCoins,
-		"waiting_wallets": node.Grants.WaitingWallets, "query_coins": node.PendingQueryCoins,
+		"unsynced_messages": node.UnsyncedMessages, "pending_fixes": node.PendingFixCoins, "held_fixes": node.Gateway.HeldCoins,
+		"waiting_wallets": node.Gateway.WaitingWallets, "query_coins": node.PendingQueryCoins,
 	})
 }
 
 func collectCounters(output chan<- prometheus.Metric, report *Report) {
-	totals, grants := &report.Node.Counters, &report.Node.Grants
+	totals, notices := &report.Node.Counters, &report.Node.Gateway
 	type values = map[string]uint64
 	collect := func(name, help, label string, values values) {
 		collectMetric(output, prometheus.CounterValue, name+"_total", help, label, values)
@@ -175,8 +175,8 @@ func collectCounters(output chan<- prometheus.Metric, report *Report) {
 	})
 	collect("events", "Protocol steps.", "event", values{
 		"vote": totals.Votes, "confirm": totals.Confirms, "query": totals.Queries, "round_advance": totals.RoundAdvances,
-		"grant_issued": grants.GrantsIssued, "grant_completed": grants.GrantsCompleted, "grant_lapsed": grants.GrantsLapsed,
-		"frame_relayed": totals.RelayedFrames, "notice_pushed": grants.NoticesPushed,
+		"grant_issued": notices.NoticesIssued, "grant_completed": notices.NoticesAnswered, "grant_lapsed": notices.NoticesLapsed,
+		"frame_relayed": totals.RelayedFrames, "notice_pushed": notices.NoticesPushed,
 		"coin_adopted": totals.CoinsAdopted, "missed_record": totals.MissedRecords, "lock": totals.Locks,
 		"completion": totals.Completions,
 	})

@@ -11,15 +11,13 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/server/entropy"
-	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/server/frontend"
+	"example.com/lodestone/internal/server/gateway"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/outbox"
 	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/server/repair"
-	"example.com/lodestone/internal/server/repairrelay"
 	"example.com/lodestone/internal/server/step"
-	"example.com/lodestone/internal/server/subscription"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )
@@ -35,8 +33,7 @@ type Node struct {
 	writer   *writer
 	outbox   *outbox.Outbox
 	relay    *relay.Relay
-	grants   *subscription.Service
-	repairs  *repairrelay.Service
+	gateway  *gateway.Gateway
 	issuer   *repair.Issuer
 	target   *repair.Target
 }
@@ -59,17 +56,17 @@ func NewNode(config Config) (*Node, error) {
 	shared := members.GetShared()
 	var secret [32]byte
 	random.Fill(secret[:])
-	pacer := flowcontrol.NewPacer()
-	n.grants = subscription.New(config.Self, config.Size, shared.Clock, pacer, secret)
 	n.relay = relay.New(config.Self, config.Size, config.Host, uint32(random.Uint64()))
-	n.repairs = repairrelay.New(config.Self, config.Size, pacer, n.relay, random.Uint64())
+	n.gateway = gateway.New(gateway.Config{
+		Self: config.Self, Size: config.Size, Clock: shared.Clock, Forwarder: n.relay, Seed: secret,
+	})
 	n.issuer = &repair.Issuer{Self: config.Self, Store: config.Store, Keys: &shared.SigningKeys, Clock: shared.Clock}
 	n.target = repair.NewTarget(config.Self, config.Size, config.Host, random.Uint64())
 	n.outbox = outbox.New(config.Host, n.relay, config.Store.Position())
 	n.writer = newWriter(config, members, n.relay, n.outbox, random)
 	n.frontend = frontend.New(frontend.Config{
 		Self: config.Self, Size: config.Size, ChannelKey: config.ChannelKey, Network: config.Host, Random: random, Store: config.Store,
-		Members: shared, Relay: n.relay, Outbox: n.outbox, Pacer: pacer, Subscriptions: n.grants, Repairs: n.repairs,
+		Members: shared, Relay: n.relay, Outbox: n.outbox, Gateway: n.gateway,
 		Issuer: n.issuer, Target: n.target, Writer: n.writer,
 		StartWorker: config.StartWorker, ObserveLatency: config.Observer.PeerLatency,
 	})

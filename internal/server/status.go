@@ -6,9 +6,8 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/frontend"
+	"example.com/lodestone/internal/server/gateway"
 	"example.com/lodestone/internal/server/membership"
-	"example.com/lodestone/internal/server/repairrelay"
-	"example.com/lodestone/internal/server/subscription"
 	"example.com/lodestone/internal/server/transfer"
 	"example.com/lodestone/internal/store"
 )
@@ -67,14 +66,13 @@ type Status struct {
 	HasConflict bool
 	// Queue depths.
 	UnsyncedMessages, PendingFixCoins, PendingQueryCoins int
-	Grants                                               subscription.Counts
-	Repairs                                              repairrelay.Counts
+	Gateway                                              gateway.Counts
 	Counters                                             Counters
 }
 
 // GetStatus returns the current Status.
 func (n *Node) GetStatus() Status {
-	status := Status{Server: n.self, Grants: n.grants.GetCounts(), Repairs: n.repairs.GetCounts(), UnsyncedMessages: n.outbox.GetHeldCount()}
+	status := Status{Server: n.self, Gateway: n.gateway.GetCounts(), UnsyncedMessages: n.outbox.GetHeldCount()}
 	counters := &status.Counters
 	counters.FrontendCounters, counters.TicketsChecked = n.frontend.GetCounters(), n.issuer.GetCheckedCount()
 	status.PendingFixCoins, counters.TicketsInvalid = n.target.GetCounts()

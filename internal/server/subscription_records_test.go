@@ -7,7 +7,7 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/server/subscription"
+	"example.com/lodestone/internal/server/gateway"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -69,8 +69,8 @@ func TestWipeAfterFleetRestartHealsBeforeTheNextPoll(t *testing.T) {
 func TestRestartReachesWalletsWhoseLastPollWasNotStored(t *testing.T) {
 	t.Parallel()
 	f, stored := newSubscribedFleet(t)
-	if f.runFor(wire.PollInterval); f.countWalletPolls() != 4*restartWalletCount {
-		t.Fatalf("%d polls, expected one renewal of each subscription", f.countWalletPolls())
+	if f.runFor(wire.PollInterval); f.countWalletPolls() != 6*restartWalletCount {
+		t.Fatalf("%d polls, expected the echo of its cookie and one renewal of each subscription", f.countWalletPolls())
 	}
 	f.restartServers(f.size.All().Without(repairTarget), stored)
 	f.wipeTarget()
@@ -89,8 +89,8 @@ func TestRestoredSubscriptionIsSilentUntilItsPartnerRestarts(t *testing.T) {
 		t.Fatalf("%d restored subscriptions caused %d polls, expected some and 0", restoredCount, f.countWalletPolls()-pollCount)
 	}
 	f.restartServers(f.size.All().Without(restarted), new(journals))
-	if f.runFor(time.Second); f.countWalletPolls()-pollCount != 2*restoredCount {
-		t.Errorf("%d restored subscriptions caused %d polls, expected 2 each", restoredCount, f.countWalletPolls()-pollCount)
+	if f.runFor(time.Second); f.countWalletPolls()-pollCount != 4*restoredCount {
+		t.Errorf("%d restored subscriptions caused %d polls, expected 2 and their echoes each", restoredCount, f.countWalletPolls()-pollCount)
 	}
 }
 
@@ -113,10 +113,10 @@ func TestDamageCostsOnlyItsSubscriptionRecord(t *testing.T) {
 	t.Parallel()
 	f, stored := newSubscribedFleet(t)
 	records := stored[0]
-	recordCount := len(records) / subscription.RecordSize
-	for offset := range subscription.RecordSize {
+	recordCount := len(records) / gateway.RecordSize
+	for offset := range gateway.RecordSize {
 		stored[0] = append(slices.Clone(records), records[:offset]...)
-		stored[0][subscription.RecordSize+offset] ^= 1
+		stored[0][gateway.RecordSize+offset] ^= 1
 		if restoredCount := f.restartServers(quorum.Set(0).With(0), stored); restoredCount != recordCount-1 {
 			t.Fatalf("damage at byte %d: restored %d of %d records, expected all but one", offset, restoredCount, recordCount)
 		}

@@ -55,10 +55,10 @@ func (f *walletFleet) awaitRepair(w *testWallet, timeout time.Duration) {
 	}
 }
 
-// A repair has two polls and their answers, the request, the tickets, the fix and the result.
+// A repair has two polls, their answers and echoes, the request, the tickets, the fix and the result.
 func TestRepairSurvivesTheLossOrDuplicationOfEachPacket(t *testing.T) {
 	t.Parallel()
-	const packetCount = 8
+	const packetCount = 10
 	f := newWalletFleet(t, 2, time.Millisecond)
 	for _, copyCount := range []int{0, 2} {
 		for faultyIndex := range packetCount {
@@ -100,7 +100,7 @@ func TestWalletLeavesARelayThatBecomesSilent(t *testing.T) {
 	}
 }
 
-// The first grants leave before the relays have told each other that they reach the target.
+// The first notices leave before the relays have told each other that they reach the target.
 func TestLargeWalletStreamsThroughSeveralRelays(t *testing.T) {
 	t.Parallel()
 	const coinCount = 5000

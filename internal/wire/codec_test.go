@@ -53,6 +53,7 @@ var requestFormat = format{
 			Subscriber: 1, Sequence: 2, IsBackup: true, Partner: 24, IsLarge: true, Pending: 6, Handled: [25]uint32{24: 3}, Stamps: Stamps{Vote: 4, Repair: 500, Repaired: 8},
 		}},
 		Request{Op: OpCheck, Resolve: true, Coins: exampleCoins},
+		Request{Op: OpPoll, Poll: &Poll{Cookie: 7, Recent: []RecentCoin{{exampleCoins[1], 700}, {exampleCoins[0], 3}}}},
 		Request{Op: OpAdmit},
 		Request{Op: OpFreeIDs, FreeIDs: FreeIDsRequest{Start: 300, Count: MaxFreeIDs}},
 		Request{Op: OpVote, IsAdmitted: true, HandledSum: 25, Coins: []coin.Version{{Coin: 3}, {Coin: 4, Generation: 1}, {Coin: 9, Generation: 2}}, Ballots: []Ballot{
@@ -64,7 +65,7 @@ var requestFormat = format{
 		Request{Op: OpFix, Coins: exampleCoins[:1], Proofs: []Proof{exampleProof}, Tickets: []Ticket{{Issuer: 3, Expiry: 700}, {Issuer: 4, Expiry: 701}}, IsAggregated: true, AggregateMAC: ticket.MAC{1, 7: 2}},
 		Request{Op: OpFix, Coins: exampleCoins[:2], Proofs: []Proof{exampleProof, {Path: &examplePath, Memo: coin.Memo{8}}}, Tickets: []Ticket{exampleTicket, {Issuer: 1, Omitted: []uint16{1}}}},
 		Request{Op: OpScan, Scan: &ScanRequest{Start: 16384, Count: MaxScanCoins, Key: coin.FindKey{7}, IncludesUnlabeled: true, KnownRecords: &ScanDigest{8}}},
-		Request{Op: OpCollect, Target: 24, Coins: exampleCoins, Collect: Collect{Grant: 5, Holders: 1<<25 - 2, AsksAll: true}},
+		Request{Op: OpCollect, Target: 24, Coins: exampleCoins, Collect: Collect{Notice: 5, Holders: 1<<25 - 2, AsksAll: true}},
 	},
 	encode: func(message any) []byte { return new(message.(Request)).Append(nil) },
 	parse:  func(data []byte) (any, error) { return new(RequestParser).Parse(data) },
@@ -80,8 +81,12 @@ var replyFormat = format{
 		Reply{Op: OpCheck, FleetSequence: 255},
 		Reply{Op: OpPoll, Epoch: 9, Incarnations: 2, Stamp: 700, Notice: &Notice{
 			Serving: 1<<25 - 2, IsSubscribed: true, Sequence: 2, Recoveries: []Recovery{{Server: 24, From: 1, To: 3, Horizon: 400}},
-			Grants: []Grant{{ID: 5, Target: 24, Relays: 6}}, QueueDelay: 1500 * time.Millisecond,
+			Repairs: []RepairNotice{{ID: 5, Target: 24, Relays: 6}}, QueueDelay: 1500 * time.Millisecond,
 		}},
+		Reply{Op: OpPoll, Notice: &Notice{Cookie: 7, Held: 2, Results: []FixResult{{Target: 24, Frame: []byte{1, 2}}}}},
+		Reply{Op: OpPoll, Notice: &Notice{IsPushed: true, Repairs: []RepairNotice{{
+			ID: 5, Coins: exampleCoins, Tickets: &CollectReply{State: CollectTicketed, Tickets: []BoxedTicket{{Issuer: 1}}},
+		}}}},
 		Reply{Op: OpCheck, Epoch: math.MaxUint64, Reports: exampleReports},
 		Reply{Op: OpVote, Reports: exampleReports[1:], CoveredStamp: 708},
 		Reply{Op: OpTicket, Results: exampleResults, Ticket: exampleTicket, Share: ticket.Share{1, 15: 2}},

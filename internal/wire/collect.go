@@ -17,8 +17,8 @@ const (
 
 // Collect is the part of an OpCollect besides its target and coins.
 type Collect struct {
-	// Grant is the Grant.ID that the request uses, or 0.
-	Grant uint32
+	// Notice is the RepairNotice.ID that the request answers, or 0.
+	Notice uint32
 	// Holders holds the servers that have the AN of every coin, as far as the wallet knows.
 	Holders quorum.Set
 	// AsksAll asks for every issuer's ticket, because a fix with a bare quorum has failed.
@@ -106,12 +106,12 @@ type RepairStatus struct {
 	HeldCoins uint32
 	// IsBacklogged means that repairs wait for the sender's pacer or allowance.
 	IsBacklogged bool
-	// IsLagging asks idle peers to grant the repairs of the sender's subscribers.
+	// IsLagging asks idle peers to start the repairs of the sender's subscribers.
 	IsLagging bool
 }
 
 func (m *Collect) code(c *codec) {
-	codeFixed(c, &m.Grant, 4)
+	codeFixed(c, &m.Notice, 4)
 	codeVarint(c, &m.Holders)
 	c.codeFlags(&m.AsksAll)
 	c.codeMilliseconds(&m.RoundTrip)
@@ -140,8 +140,13 @@ func (m *CollectReply) code(c *codec) {
 
 // ComputeMaxPacketSize bounds the packet that carries m, in bytes.
 func (m *CollectReply) ComputeMaxPacketSize() int {
-	const emptySize, ticketSize = 95, 39
-	size := emptySize + ticketSize*len(m.Tickets)
+	const emptySize = 95
+	return emptySize + m.computeMaxTicketsSize()
+}
+
+func (m *CollectReply) computeMaxTicketsSize() int {
+	const ticketSize = 39
+	size := ticketSize * len(m.Tickets)
 	for index := range m.Tickets {
 		if omitted := m.Tickets[index].Omitted; len(omitted) > 0 {
 			size += len(omitted) + int(omitted[len(omitted)-1])/64

@@ -23,7 +23,7 @@ type Op uint8
 
 // The operations.
 const (
-	// OpPoll subscribes to grants and returns a Notice.
+	// OpPoll subscribes to notices and returns a Notice.
 	OpPoll Op = iota + 1
 	// OpCheck returns a Report for each coin.
 	OpCheck

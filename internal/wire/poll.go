@@ -18,6 +18,11 @@ const (
 	MaxJournalLag = 3 * time.Second
 	// MinPollSize is the size to which a poll is padded, so that MaxAmplification leaves room for pushes.
 	MinPollSize = 256
+	// MaxRecentCoins is the most coins that a poll lists.
+	MaxRecentCoins = 8
+	// EmptyNoticeSize bounds the packet of a Notice without lists, and NoticeItemSize an element without its
+	// tickets or frame, in bytes.
+	EmptyNoticeSize, NoticeItemSize = 92, 18
 	// MaxSmallRepairCoins is the most coins that a wallet repairs by datagrams and through one relay.
 	MaxSmallRepairCoins = 64
 )
@@ -26,18 +31,28 @@ const (
 type Poll struct {
 	// Subscriber tells apart the running copies of a wallet. Sequence grows with each poll of one.
 	Subscriber, Sequence uint32
-	// Partner is the wallet's other server. A backup subscription gets grants only once that has lost its own.
+	// Partner is the wallet's other server. A backup subscription gets notices only once that has lost its own.
 	IsBackup bool
 	Partner  coin.ServerIndex
 	// IsKeepalive asks for no reply.
 	IsKeepalive bool
 	// IsLarge means that the wallet has more than MaxSmallRepairCoins coins.
 	IsLarge bool
-	// Pending holds the targets for which the wallet awaits a grant, and Busy those on which it repairs.
+	// Pending holds the targets for which the wallet awaits a RepairNotice, and Busy those on which it repairs.
 	Pending, Busy quorum.Set
 	// Handled holds each server's highest incarnation number whose horizon the wallet has applied.
 	Handled [coin.MaxServers]uint32
 	Stamps  Stamps
+	// Cookie is that of the server's latest answer, or 0. It proves the wallet's address.
+	Cookie uint32
+	// Recent holds the coins that the wallet has received last, newest first. It is a standing request for their tickets.
+	Recent []RecentCoin
+}
+
+// RecentCoin is a held coin, and the stamp of its votes.
+type RecentCoin struct {
+	coin.Version
+	Stamp replica.Stamp
 }
 
 // Stamps bounds when servers stored the ANs of one coin, or of a whole wallet.
@@ -62,16 +77,45 @@ func (s Stamps) Merge(other Stamps) Stamps {
 type Notice struct {
 	// Serving holds the servers that serve.
 	Serving quorum.Set
-	// IsSubscribed is false if the poll proved no coin, or the server has no room. No grant follows then.
+	// IsSubscribed is false if the poll proved no coin, or the server has no room. Nothing is pushed then.
 	IsSubscribed bool
-	// NeedsPoll means that the server has restarted and does not know what the wallet needs. The wallet declines Grants and polls.
+	// NeedsPoll means that the server has restarted and does not know what the wallet needs. The wallet declines Repairs and polls.
 	NeedsPoll bool
+	// IsPushed means that the notice is not the answer to a poll.
+	IsPushed bool
 	// Sequence is that of the latest poll.
 	Sequence   uint32
 	Recoveries []Recovery
-	Grants     []Grant
-	// QueueDelay estimates how long the wallet waits for a grant that it did not get.
+	Repairs    []RepairNotice
+	// QueueDelay estimates how long the wallet waits for a RepairNotice that it did not get.
 	QueueDelay time.Duration
+	// Cookie, if not 0, is for the next poll.
+	Cookie uint32
+	// Results holds the targets' replies to the fixes for pushed tickets, and Held the targets whose replies are
+	// still to come. A pushed notice has neither.
+	Results []FixResult
+	Held    quorum.Set
+}
+
+// FixResult is the sealed reply of Target to a fix.
+type FixResult struct {
+	Target coin.ServerIndex
+	Frame  []byte
+}
+
+// ComputeMaxPacketSize bounds the packet that carries n, in bytes.
+func (n *Notice) ComputeMaxPacketSize() int {
+	const maxVersionSize, ticketsOverhead = 10, 40
+	size := EmptyNoticeSize + NoticeItemSize*(len(n.Recoveries)+len(n.Repairs)+len(n.Results))
+	for index := range n.Repairs {
+		if repair := &n.Repairs[index]; repair.Tickets != nil {
+			size += ticketsOverhead + maxVersionSize*len(repair.Coins) + repair.Tickets.computeMaxTicketsSize()
+		}
+	}
+	for index := range n.Results {
+		size += len(n.Results[index].Frame)
+	}
+	return size
 }
 
 // Recovery says that Server has lost no AN with a stamp below Horizon in its incarnations above From and up to To.
@@ -81,15 +125,19 @@ type Recovery struct {
 	Horizon  replica.Stamp
 }
 
-// Grant tells a wallet to begin its repairs on Target. The granting server admits one OpCollect under it without delay.
-type Grant struct {
+// RepairNotice tells a wallet to begin its repairs on Target. It is repeated until the wallet
+// answers with a fix or an OpCollect, or declines it.
+type RepairNotice struct {
 	// ID is random and not 0. A wallet proves its address by repeating it.
 	ID     uint32
 	Target coin.ServerIndex
 	// Relays holds the servers that can reach Target.
 	Relays quorum.Set
-	// Wait is how long the answer to that OpCollect may take beyond the wallet's round trips.
+	// Wait is how long the answer to an OpCollect may take beyond the wallet's round trips.
 	Wait time.Duration
+	// Tickets is nil, or covers each of Coins with a quorum. Those are ascending, and from Poll.Recent or from ballots.
+	Coins   []coin.Version
+	Tickets *CollectReply
 }
 
 func (p *Poll) code(c *codec) {
@@ -105,11 +153,19 @@ func (p *Poll) code(c *codec) {
 	codeVarint(c, &p.Stamps.Vote)
 	codeVarint(c, &p.Stamps.Repair)
 	codeVarint(c, &p.Stamps.Repaired)
+	codeFixed(c, &p.Cookie, 4)
+	codeLength(c, &p.Recent, MaxRecentCoins)
+	for index := range p.Recent {
+		recent := &p.Recent[index]
+		codeVarint(c, &recent.Coin)
+		codeVarint(c, &recent.Generation)
+		codeVarint(c, &recent.Stamp)
+	}
 }
 
 func (n *Notice) code(c *codec) {
 	codeVarint(c, &n.Serving)
-	c.codeFlags(&n.IsSubscribed, &n.NeedsPoll)
+	c.codeFlags(&n.IsSubscribed, &n.NeedsPoll, &n.IsPushed)
 	codeVarint(c, &n.Sequence)
 	codeLength(c, &n.Recoveries, coin.MaxServers)
 	for index := range n.Recoveries {
@@ -119,15 +175,40 @@ func (n *Notice) code(c *codec) {
 		codeVarint(c, &recovery.To)
 		codeVarint(c, &recovery.Horizon)
 	}
-	codeLength(c, &n.Grants, coin.MaxServers)
-	for index := range n.Grants {
-		grant := &n.Grants[index]
-		codeFixed(c, &grant.ID, 4)
-		c.codeServer(&grant.Target)
-		codeVarint(c, &grant.Relays)
-		c.codeMilliseconds(&grant.Wait)
+	codeLength(c, &n.Repairs, coin.MaxServers)
+	for index := range n.Repairs {
+		n.Repairs[index].code(c)
 	}
 	c.codeMilliseconds(&n.QueueDelay)
+	codeFixed(c, &n.Cookie, 4)
+	codeVarint(c, &n.Held)
+	codeLength(c, &n.Results, coin.MaxServers)
+	for index := range n.Results {
+		result := &n.Results[index]
+		c.codeServer(&result.Target)
+		codeLength(c, &result.Frame, MaxDatagramSize)
+		c.codeBytes(result.Frame)
+	}
+}
+
+func (n *RepairNotice) code(c *codec) {
+	codeFixed(c, &n.ID, 4)
+	c.codeServer(&n.Target)
+	codeVarint(c, &n.Relays)
+	c.codeMilliseconds(&n.Wait)
+	codeLength(c, &n.Coins, MaxRecentCoins)
+	for index := range n.Coins {
+		version := &n.Coins[index]
+		codeVarint(c, &version.Coin)
+		codeVarint(c, &version.Generation)
+		c.require(index == 0 || n.Coins[index-1].Coin < version.Coin)
+	}
+	if len(n.Coins) > 0 {
+		if c.decoding {
+			n.Tickets = new(CollectReply)
+		}
+		n.Tickets.code(c)
+	}
 }
 
 // codeMilliseconds codes a duration of up to 285 years, rounded down to milliseconds.

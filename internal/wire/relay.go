@@ -15,6 +15,8 @@ const (
 	// RelayedPulledFix is a fix within the target's allowance. Its Group and Client are the halves of CollectReply.Repair.
 	RelayedPulledFix
 	RelayedPulledFixReply
+	// RelayedPassedFixReply is such a reply that refuses no coin, so the relay need not hurry.
+	RelayedPassedFixReply
 )
 
 // RelayedFrame is a wallet's frame on a peer link.
@@ -71,7 +73,7 @@ func cutFrame(data []byte, headerSize int) (header, frame, rest []byte, ok bool)
 // BundleHeader is an unencrypted frame for a relay. It starts a bundle: the
 // following envelopes of the same client, whose replies the relay merges.
 type BundleHeader struct {
-	// Declined is a Grant.ID that the wallet does not use, or 0.
+	// Declined is a RepairNotice.ID that the wallet does not use, or 0.
 	Declined uint32
 	// Repair, if not 0, Collection and SentAt are those of the CollectReply whose fix is the bundle's one frame.
 	Repair     uint64

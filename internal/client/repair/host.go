@@ -67,8 +67,8 @@ func (r *Scheduler) RetryTargets(servers quorum.Set) {
 
 func (t *target) startHostRun() {
 	caller := t.scheduler.rpc
-	t.state = stateAwaitingGrant
-	t.handleGrant(wire.Grant{Target: t.server}, caller.ChooseServers(caller.Engine.Size.All(), 1).First())
+	t.state = stateAwaitingNotice
+	t.handleNotice(wire.RepairNotice{Target: t.server}, caller.ChooseServers(caller.Engine.Size.All(), 1).First())
 	t.scheduler.holdings.HandleTransition()
 }
 

@@ -1,5 +1,5 @@
 // Package repair is a wallet's part in majority-ticket repair. The subscriber polls two servers for recoveries
-// and grants, the scheduler keeps a state machine for each target, the verifier checks coins, and the monitor starts periodic checks.
+// and notices, the scheduler keeps a state machine for each target, the verifier checks coins, and the monitor starts periodic checks.
 package repair
 
 import (
@@ -79,7 +79,7 @@ func (m *Manager) handleProgress(target coin.ServerIndex, fixed []coin.Version) 
 	}
 }
 
-// Start marks the Engine as started, subscribes to grants, and repairs the unconfirmed coins.
+// Start marks the Engine as started, subscribes to notices, and repairs the unconfirmed coins.
 func (m *Manager) Start() {
 	m.scheduler.rpc.Engine.IsStarted = true
 	firstPollDelay := m.scheduler.rpc.Engine.DrawDuration(maxFirstPollDelay)
@@ -99,7 +99,7 @@ func (m *Manager) Stop() {
 	m.updateRunning(0)
 }
 
-// ScheduleRepair asks for grants to repair the unconfirmed coins on targets.
+// ScheduleRepair asks for notices to repair the unconfirmed coins on targets.
 // If ids has any coins, no other has become unconfirmed or been included.
 func (m *Manager) ScheduleRepair(targets quorum.Set, ids ...coin.ID) {
 	switch {

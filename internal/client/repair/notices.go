@@ -13,7 +13,7 @@ import (
 type noticeHandler Manager
 
 func (h *noticeHandler) GetAwaitedTargets() quorum.Set {
-	return h.scheduler.findTargets(stateAwaitingGrant)
+	return h.scheduler.findTargets(stateAwaitingNotice)
 }
 
 func (h *noticeHandler) GetBusyTargets() quorum.Set { return h.scheduler.findTargets(stateRunning) }
@@ -22,7 +22,7 @@ func (h *noticeHandler) GetBusyTargets() quorum.Set { return h.scheduler.findTar
 func (h *noticeHandler) GetFailingTargets() (servers quorum.Set) {
 	for _, t := range h.scheduler.targets {
 		isRecent := h.scheduler.rpc.Engine.Now()-t.awaitedAt < quorumlessRunDelay
-		if t.state == stateAwaitingGrant && t.failureCount >= minRunCount && isRecent {
+		if t.state == stateAwaitingNotice && t.failureCount >= minRunCount && isRecent {
 			servers = servers.With(t.server)
 		}
 	}
@@ -37,8 +37,8 @@ func (h *noticeHandler) ApplyRecoveries(reporter coin.ServerIndex, reply *wire.R
 	return (*Manager)(h).applyRecoveries(reporter, reply)
 }
 
-func (h *noticeHandler) StartRepairs(grant wire.Grant, from coin.ServerIndex) {
-	h.scheduler.handleGrant(grant, from)
+func (h *noticeHandler) StartRepairs(notice wire.RepairNotice, from coin.ServerIndex) {
+	h.scheduler.handleNotice(notice, from)
 }
 
 func (h *noticeHandler) ProbeRelays() { h.scheduler.ProbeRelays() }

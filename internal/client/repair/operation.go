@@ -17,7 +17,7 @@ const (
 	// minRunCount includes the first run through another relay.
 	minRunCount   = failuresBeforeOtherRelay + 1
 	minRoundDelay = 100 * time.Millisecond
-	// roundTimeout ends a round in which no run is in progress, because no grant has come.
+	// roundTimeout ends a round in which no run is in progress, because no notice has come.
 	// It doubles, up to maxRoundDoublings times, with each round in a row that only waits in a queue.
 	roundTimeout, maxRoundDoublings = 3 * time.Second, 3
 )
@@ -150,7 +150,7 @@ func (r *repairOperation) mergeInterruptedCheck(statuses []check.CoinStatus) {
 
 // isQueued reports whether a serving server of targets awaits the result of one of its first minRunCount runs.
 func (r *repairOperation) isQueued(targets quorum.Set) bool {
-	targets &= r.manager.scheduler.findTargets(stateAwaitingGrant, stateRunning) & r.manager.subscriber.FindRepairable()
+	targets &= r.manager.scheduler.findTargets(stateAwaitingNotice, stateRunning) & r.manager.subscriber.FindRepairable()
 	for server := range targets.Members() {
 		if r.manager.subscriber.HasPrimaryAnswered() && r.runCounts[server] < minRunCount {
 			return true
@@ -188,7 +188,7 @@ func (r *repairOperation) isSchedulerIdle() bool {
 		}
 		return r.unsubmittedCount == len(r.open)
 	}
-	return r.manager.scheduler.findTargets(stateAwaitingGrant, stateRunning, stateBackingOff)&r.targets == 0
+	return r.manager.scheduler.findTargets(stateAwaitingNotice, stateRunning, stateBackingOff)&r.targets == 0
 }
 
 // handleProgress follows a fix on target, or a change of the scheduler's work.

@@ -59,9 +59,9 @@ type part struct {
 	usesStream, isOpen, isClosed bool
 }
 
-func (p *part) start(grant uint32) {
+func (p *part) start(notice uint32) {
 	caller, t := p.run.rpc, p.run.target
-	collect := wire.Collect{Grant: grant, Holders: caller.Engine.Size.All(), RoundTrip: caller.GetRoundTrip()}
+	collect := wire.Collect{Notice: notice, Holders: caller.Engine.Size.All(), RoundTrip: caller.GetRoundTrip()}
 	collect.AsksAll = t.failureCount >= failuresBeforeAllIssuers && t.scheduler.getHost() == nil
 	for _, detail := range p.details {
 		//safeguard:false relay-refused-coin-asks-every-issuer detail

@@ -43,11 +43,11 @@ type run struct {
 	probe     *rpc.Exchange
 	hasProbed bool
 	parts     []*part
-	// monitoredRelays holds the sender of the first grant, if any. Should it fail, the wallet's other subscription sends another grant.
+	// monitoredRelays holds the sender of the first notice, if any. Should it fail, the wallet's other subscription sends another notice.
 	monitoredRelays quorum.Set
-	// grant is the ID of the latest one.
-	grant uint32
-	// firstWait is what the first grant has announced.
+	// notice is the ID of the latest one.
+	notice uint32
+	// firstWait is what the first notice has announced.
 	firstWait time.Duration
 	// window holds the parts that have not sent a fix.
 	window       flow.Window
@@ -86,13 +86,13 @@ func (r *run) addRelays(first coin.ServerIndex) {
 	}
 }
 
-// start begins r under a grant of server from, and reports whether a part uses that.
-func (r *run) start(grant wire.Grant, from coin.ServerIndex) bool {
-	r.grant, r.firstWait = grant.ID, min(grant.Wait, wire.MaxRepairWait)
-	if grant.ID != 0 {
+// start begins r under a notice of server from, and reports whether a part uses that.
+func (r *run) start(notice wire.RepairNotice, from coin.ServerIndex) bool {
+	r.notice, r.firstWait = notice.ID, min(notice.Wait, wire.MaxRepairWait)
+	if notice.ID != 0 {
 		r.monitoredRelays = r.monitoredRelays.With(from)
 	}
-	isUsed := len(r.relays) > 0 && r.relays[0] == from && r.startPart(grant.ID)
+	isUsed := len(r.relays) > 0 && r.relays[0] == from && r.startPart(notice.ID)
 	r.advance()
 	return isUsed
 }
@@ -160,7 +160,7 @@ func (r *run) addToBacklog(ids []coin.ID) {
 }
 
 // startPart reports whether there were a relay and coins for another part.
-func (r *run) startPart(grant uint32) bool {
+func (r *run) startPart(notice uint32) bool {
 	r.awaitsProofWindow = false
 	for {
 		r.refillBacklog()
@@ -195,7 +195,7 @@ func (r *run) startPart(grant uint32) bool {
 			if expectsProofs {
 				r.target.proofWindow.setState(p, proofsReserved)
 			}
-			p.start(grant)
+			p.start(notice)
 			return true
 		}
 	}
@@ -256,18 +256,18 @@ func (r *run) returnCoins(p *part) {
 	r.backlog.addCoins(p.expectsProofs, p.listQueuedCoins(func(coin.ID) bool { return true }))
 }
 
-// handleGrant reports whether a part answers grant. A copy of the latest grant shows only that its answer may be lost.
-func (r *run) handleGrant(grant wire.Grant) bool {
-	if grant.ID != r.grant {
-		r.grant = grant.ID
-		r.probeRelays(grant.Relays)
+// handleNotice reports whether a part answers notice. A copy of the latest notice shows only that its answer may be lost.
+func (r *run) handleNotice(notice wire.RepairNotice) bool {
+	if notice.ID != r.notice {
+		r.notice = notice.ID
+		r.probeRelays(notice.Relays)
 		return false
 	}
 	if len(r.parts) == 0 {
 		return false
 	}
 	first := r.parts[0]
-	isUsed := first.request.Request.Collect.Grant == grant.ID
+	isUsed := first.request.Request.Collect.Notice == notice.ID
 	if isUsed && first.firstReplyDelay == 0 && r.rpc.Engine.Now()-first.request.SentAt > r.rpc.GetRoundTrip() {
 		first.sendRequest()
 	}

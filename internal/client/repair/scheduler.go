@@ -61,9 +61,9 @@ func (r *Scheduler) schedule(servers quorum.Set) {
 	}
 }
 
-func (r *Scheduler) handleGrant(grant wire.Grant, from coin.ServerIndex) {
-	if r.rpc.Engine.Size.All().Has(grant.Target) {
-		r.findOrAddTarget(grant.Target).handleGrant(grant, from)
+func (r *Scheduler) handleNotice(notice wire.RepairNotice, from coin.ServerIndex) {
+	if r.rpc.Engine.Size.All().Has(notice.Target) {
+		r.findOrAddTarget(notice.Target).handleNotice(notice, from)
 	}
 }
 

@@ -16,20 +16,20 @@ const (
 	// After one failed run, a fix carries every issuer's ticket. After two, it is no longer sealed under key shares, of which one may be wrong.
 	failuresBeforeAllIssuers, failuresBeforeOtherKey = 1, 2
 	failuresBeforeOtherRelay                         = 2
-	// While too few servers serve for a repair, a target whose runs fail waits quorumlessRunDelay before each run without a grant.
+	// While too few servers serve for a repair, a target whose runs fail waits quorumlessRunDelay before each run without a notice.
 	quorumlessRunDelay = 2 * wire.PollInterval
 )
 
 // targetState is the stage of the repairs on one server.
 //
-//	stateIdle ──schedule──▶ stateAwaitingGrant ──grant──▶ stateRunning ──success──▶ stateIdle
+//	stateIdle ──schedule──▶ stateAwaitingNotice ──notice──▶ stateRunning ──success──▶ stateIdle
 //	                               ▲                          │ failure
 //	                               └──────stateBackingOff ◀───┘
 type targetState uint8
 
 const (
 	stateIdle targetState = iota
-	stateAwaitingGrant
+	stateAwaitingNotice
 	stateRunning
 	stateBackingOff
 )
@@ -47,7 +47,7 @@ type target struct {
 	timeoutDoublings uint8
 	// referredRelays is what a relay of the latest run named when it could not reach server.
 	referredRelays quorum.Set
-	// awaitedAt is when the target last entered stateAwaitingGrant.
+	// awaitedAt is when the target last entered stateAwaitingNotice.
 	awaitedAt time.Duration
 	// run is set in stateRunning, and backoffTimer in stateBackingOff.
 	run          *run
@@ -58,32 +58,32 @@ type target struct {
 func (t *target) schedule() {
 	switch t.state {
 	case stateIdle:
-		t.state, t.awaitedAt = stateAwaitingGrant, t.scheduler.rpc.Engine.Now()
+		t.state, t.awaitedAt = stateAwaitingNotice, t.scheduler.rpc.Engine.Now()
 	case stateRunning:
 		t.run.addCoins()
 	default:
 	}
 }
 
-// handleGrant starts a run under a grant of server from. A run in progress asks its relays again instead, since one may be lost.
-func (t *target) handleGrant(grant wire.Grant, from coin.ServerIndex) {
+// handleNotice starts a run under a notice of server from. A run in progress asks its relays again instead, since one may be lost.
+func (t *target) handleNotice(notice wire.RepairNotice, from coin.ServerIndex) {
 	isUsed := false
 	switch t.state {
-	case stateIdle, stateAwaitingGrant:
-		relays, first := t.chooseRelays(grant, from)
+	case stateIdle, stateAwaitingNotice:
+		relays, first := t.chooseRelays(notice, from)
 		t.state, t.run, t.referredRelays = stateRunning, newRun(t, cmp.Or(relays, t.referredRelays), first), 0
-		isUsed = t.run.start(grant, from)
+		isUsed = t.run.start(notice, from)
 	case stateRunning:
-		isUsed = t.run.handleGrant(grant)
+		isUsed = t.run.handleNotice(notice)
 	default:
 	}
-	if !isUsed && grant.ID != 0 {
-		t.scheduler.rpc.DeclineGrant(grant.ID, from)
+	if !isUsed && notice.ID != 0 {
+		t.scheduler.rpc.DeclineNotice(notice.ID, from)
 	}
 }
 
-// chooseRelays returns the arguments of newRun. It ignores grant and its sender after repeated failures, which that server may have caused.
-func (t *target) chooseRelays(grant wire.Grant, from coin.ServerIndex) (relays quorum.Set, first coin.ServerIndex) {
+// chooseRelays returns the arguments of newRun. It ignores notice and its sender after repeated failures, which that server may have caused.
+func (t *target) chooseRelays(notice wire.RepairNotice, from coin.ServerIndex) (relays quorum.Set, first coin.ServerIndex) {
 	caller := t.scheduler.rpc
 	//safeguard:replace relay-wallet-leaves-one-that-fails >= failuresBeforeOtherRelay => > maxFailureCount
 	if max(t.failureCount, t.scheduler.holdings.FindMaxRefusalCount()) >= failuresBeforeOtherRelay {
@@ -93,7 +93,7 @@ func (t *target) chooseRelays(grant wire.Grant, from coin.ServerIndex) (relays q
 	if from == t.server {
 		from = caller.ChooseServers(caller.Engine.Size.All(), 1).First()
 	}
-	return grant.Relays, from
+	return notice.Relays, from
 }
 
 // endRun leaves stateRunning.
@@ -110,7 +110,7 @@ func (t *target) endRun(hasFailed bool) {
 			return
 		}
 		t.awaitedAt = e.Now()
-		t.setState(stateAwaitingGrant)
+		t.setState(stateAwaitingNotice)
 	})
 	t.failureCount = min(t.failureCount+1, maxFailureCount)
 	t.setState(stateBackingOff)

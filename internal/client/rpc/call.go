@@ -176,9 +176,10 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 	}
 	c.Load = reply.Load
 	original := k.original
-	// An OpCollect stays open and may be repeated. A notice with a grant may have been pushed long after a poll whose answer was lost.
+	// An OpCollect stays open and may be repeated. A notice of a repair may have been pushed long after
+	// a poll whose answer was lost, and says nothing of the link under the load that it starts.
 	if k.Request.Op != wire.OpCollect {
-		if !original.isAnswered && (reply.Notice == nil || len(reply.Notice.Grants) == 0) {
+		if !original.isAnswered && (reply.Notice == nil || len(reply.Notice.Repairs) == 0) {
 			c.measureRoundTrip(k)
 		}
 		if original.isAnswered = true; k.Request.Op != wire.OpPoll {

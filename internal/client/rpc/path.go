@@ -143,9 +143,9 @@ func (c *Caller) sendBundles(calls []*Call, frameBytes int, via Path) {
 	}
 }
 
-// DeclineGrant tells relay that grant needs no repetition.
-func (c *Caller) DeclineGrant(grant uint32, relay coin.ServerIndex) {
-	c.sendBundles(nil, 0, Path{Relay: relay, Header: wire.BundleHeader{Declined: grant}})
+// DeclineNotice tells relay that notice needs no repetition.
+func (c *Caller) DeclineNotice(notice uint32, relay coin.ServerIndex) {
+	c.sendBundles(nil, 0, Path{Relay: relay, Header: wire.BundleHeader{Declined: notice}})
 }
 
 // ChooseRelay returns the path through a random serving server outside excluded, or the direct one if there is none.

@@ -23,8 +23,8 @@ type Scheduler interface {
 	// ApplyRecoveries marks the coins that the recoveries in the notice of reporter put at risk. It returns false
 	// if one starts from another incarnation than the ledger's, so that the wallet must poll.
 	ApplyRecoveries(reporter coin.ServerIndex, reply *wire.Reply) (isComplete bool)
-	// StartRepairs starts the repairs on grant.Target, preferably through server from.
-	StartRepairs(grant wire.Grant, from coin.ServerIndex)
+	// StartRepairs starts the repairs on notice.Target, preferably through server from.
+	StartRepairs(notice wire.RepairNotice, from coin.ServerIndex)
 	// ProbeRelays repeats the open requests, because their relays may have restarted.
 	ProbeRelays()
 	// HandleStamp receives the stamp of each answer to a poll.

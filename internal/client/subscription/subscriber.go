@@ -33,18 +33,18 @@ const (
 	promptMoveCount = 2
 	// One in keepalivePeriod polls of the backup asks for a reply, so that the Host does not take UDP to be blocked.
 	keepalivePeriod = 3
-	// A wallet that awaits a grant polls again in case the subscription or every push was lost: after minGrantTimeout
-	// plus grantRoundTrips, or absentTargetTimeout if no target serves. The time doubles with each such poll.
-	minGrantTimeout, absentTargetTimeout = 300 * time.Millisecond, 2 * time.Second
-	grantRoundTrips                      = 3
-	// After maxGrantTimeouts such polls, or twice as many behind a queue, the wallet asks a relay without a grant.
-	maxGrantTimeouts = 3
+	// A wallet that awaits a notice polls again in case the subscription or every push was lost: after minNoticeTimeout
+	// plus noticeRoundTrips, or absentTargetTimeout if no target serves. The time doubles with each such poll.
+	minNoticeTimeout, absentTargetTimeout = 300 * time.Millisecond, 2 * time.Second
+	noticeRoundTrips                      = 3
+	// After maxNoticeTimeouts such polls, or twice as many behind a queue, the wallet asks a relay without a notice.
+	maxNoticeTimeouts = 3
 	// A subscription leaves a server that hears no quorum after minIsolationDelay, then at four times the last delay, since all may be in that state.
 	minIsolationDelay = time.Second
 	// maxSupersededPolls bounds the earlier polls of one subscription that stay open.
 	maxSupersededPolls = 8
-	// maxGrantWait ends the wait for a target's grant, however many grants for other targets arrive.
-	maxGrantWait = 2 * maxGrantTimeouts * wire.PollInterval
+	// maxNoticeWait ends the wait for a target's notice, however many notices for other targets arrive.
+	maxNoticeWait = 2 * maxNoticeTimeouts * wire.PollInterval
 	// maxBackupWait bounds the wait that a backup announces.
 	maxBackupWait = time.Second
 	// maxIsolationCount is well beyond the longest backoff.
@@ -73,6 +73,8 @@ type subscription struct {
 	isConfirmed bool
 	// isHealing means that the server has just recovered, and needs its time for fixes.
 	isHealing bool
+	// cookie is that of the latest answer of server, or 0.
+	cookie uint32
 	// coveredStamp is the newest vote stamp that the server knows the wallet may have.
 	coveredStamp replica.Stamp
 	// serving is that of the server's latest notice. It is empty before the first.
@@ -87,7 +89,7 @@ func (sub *subscription) getLatestPoll() *rpc.Call {
 	return sub.polls[len(sub.polls)-1]
 }
 
-// isIsolated reports whether the server of sub hears fewer than a quorum, so that it learns of no recovery and sends no grant.
+// isIsolated reports whether the server of sub hears fewer than a quorum, so that it learns of no recovery and sends no notice.
 func (sub *subscription) isIsolated(size quorum.Size) bool {
 	return sub.serving != 0 && sub.serving.Len() < size.Quorum()
 }
@@ -108,8 +110,8 @@ type Subscriber struct {
 	disruptedAt time.Duration
 	// reportedPending is what the servers take the wallet to await.
 	reportedPending quorum.Set
-	// grantTimeoutCount counts the polls since the last grant.
-	grantTimeoutCount uint8
+	// noticeTimeoutCount counts the polls since the last notice.
+	noticeTimeoutCount uint8
 	// isolationCount counts the polls in a row that have left an isolated server.
 	isolationCount uint8
 	// isPollRequested means that a restarted server asked for the latest poll.
@@ -160,10 +162,10 @@ func (s *Subscriber) RenewAfterSilence(server coin.ServerIndex) {
 	}
 }
 
-// getAwaited returns the targets for which the wallet needs a grant.
+// getAwaited returns the targets for which the wallet needs a notice.
 func (s *Subscriber) getAwaited() quorum.Set { return s.scheduler.GetAwaitedTargets() }
 
-// isOutdated reports whether a server lacks something that decides the wallet's grants.
+// isOutdated reports whether a server lacks something that decides the wallet's notices.
 func (s *Subscriber) isOutdated() bool {
 	return s.getAwaited()&^s.reportedPending != 0 ||
 		s.rpc.Engine.Ledger.GetNewestStamps().Vote > min(s.subscriptions[0].coveredStamp, s.subscriptions[1].coveredStamp)
@@ -210,7 +212,10 @@ func (s *Subscriber) poll(cause pollCause) {
 	poll.Partner, poll.Handled = primary.server, s.rpc.Engine.Ledger.ListHandledFor(backup.server)
 	hasNews = hasNews || poll.Handled != s.rpc.Engine.Ledger.ListHandled()
 	poll.IsBackup, poll.IsKeepalive = true, cause == causeTimer && !hasNews && backup.isConfirmed && s.reportedPending == 0 && s.sequence%keepalivePeriod != 0
-	poll.IsKeepalive = poll.IsKeepalive && !s.rpc.Engine.Config.IsHost
+	if s.rpc.Engine.Config.IsHost {
+		// Both servers push every recovery to a host.
+		poll.IsBackup, poll.IsKeepalive = false, false
+	}
 	s.sendPoll(backup, poll)
 }
 
@@ -232,7 +237,7 @@ func (s *Subscriber) choosePollServer(sub, other *subscription, cause pollCause)
 			candidates = s.rpc.Engine.Size.All() &^ sub.serving
 		}
 	}
-	sub.isHealing, sub.serving = false, 0
+	sub.isHealing, sub.serving, sub.cookie = false, 0, 0
 	if candidates.Len() < len(s.subscriptions) {
 		candidates = s.rpc.Engine.Size.All()
 	}
@@ -255,7 +260,7 @@ func (s *Subscriber) choosePollServer(sub, other *subscription, cause pollCause)
 func (s *Subscriber) sendPoll(sub *subscription, poll wire.Poll) {
 	sub.retryTimer.Stop()
 	s.closeOldPolls(sub)
-	sub.coveredStamp, sub.isConfirmed = poll.Stamps.Vote, poll.IsKeepalive
+	sub.coveredStamp, sub.isConfirmed, poll.Cookie = poll.Stamps.Vote, poll.IsKeepalive, sub.cookie
 	onReply := func(k *rpc.Call, reply *wire.Reply) { s.handlePollReply(sub, k, reply) }
 	request := &wire.Request{Op: wire.OpPoll, Poll: &poll}
 	sub.polls = append(sub.polls, s.rpc.NewCall(sub.server, request, new(s.rpc.ChooseKey(sub.server)), onReply))
@@ -309,14 +314,16 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 	}
 	notice, isAnswer := reply.Notice, k == sub.getLatestPoll() && !sub.isConfirmed
 	if notice.NeedsPoll {
+		sub.cookie = 0
 		s.handlePollRequest(k.Server, notice)
 		return
 	}
 	delay := s.rpc.Engine.Now() - k.SentAt
-	if k != sub.getLatestPoll() && !k.IsReleased() && len(notice.Grants) == 0 {
+	if k != sub.getLatestPoll() && !k.IsReleased() && !notice.IsPushed {
 		s.lateReplyDelay = delay
 	}
 	if isAnswer {
+		s.echoCookie(sub, notice.Cookie)
 		sub.isConfirmed, sub.failureCount, s.lateReplyDelay = true, 0, min(s.lateReplyDelay, 2*delay)
 		sub.retryTimer.Stop()
 		for _, poll := range sub.polls {
@@ -335,31 +342,43 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		}
 	}
 	if !isComplete {
-		// A primary whose every answer is incomplete must not prevent a repair without a grant.
+		// A primary whose every answer is incomplete must not prevent a repair without a notice.
 		if isAnswer {
 			s.handlePollAnswer(sub, notice)
 		}
 		s.poll(causeNews)
 		return
 	}
-	for _, grant := range notice.Grants {
-		if s.reportedPending = s.reportedPending.Without(grant.Target); s.getAwaited().Has(grant.Target) || s.getAwaited() == 0 {
-			s.grantTimeoutCount = 0
+	for _, repair := range notice.Repairs {
+		if s.reportedPending = s.reportedPending.Without(repair.Target); s.getAwaited().Has(repair.Target) || s.getAwaited() == 0 {
+			s.noticeTimeoutCount = 0
 		}
-		// A backup stops repeating its grant once it hears the primary again, so only a timeout reveals a lost request.
+		// A backup stops repeating its notice once it hears the primary again, so only a timeout reveals a lost request.
 		if k.Server != s.subscriptions[0].server {
-			grant.Wait = min(grant.Wait, maxBackupWait)
+			repair.Wait = min(repair.Wait, maxBackupWait)
 		}
-		s.scheduler.StartRepairs(grant, k.Server)
+		s.scheduler.StartRepairs(repair, k.Server)
 	}
 	if isAnswer {
 		s.handlePollAnswer(sub, notice)
 		s.scheduler.HandleStamp(k.Server, reply.Stamp)
-	} else if len(notice.Grants) > 0 && s.pollTimer.IsPending() && s.getAwaited() != 0 {
-		// The amplification limit may have ended the grants for the other targets.
+	} else if len(notice.Repairs) > 0 && s.pollTimer.IsPending() && s.getAwaited() != 0 {
+		// The amplification limit may have ended the notices for the other targets.
 		s.schedulePoll(absentTargetTimeout)
 	}
 	s.Update()
+}
+
+// echoCookie repeats the latest poll of sub with cookie, if that is new. Until then the server may push only a few notices.
+func (s *Subscriber) echoCookie(sub *subscription, cookie uint32) {
+	if cookie == 0 || cookie == sub.cookie {
+		return
+	}
+	poll := *sub.getLatestPoll().Request.Poll
+	sub.cookie, poll.Cookie, poll.IsKeepalive = cookie, cookie, true
+	echo := s.rpc.NewCall(sub.server, &wire.Request{Op: wire.OpPoll, Poll: &poll}, new(s.rpc.ChooseKey(sub.server)), nil)
+	s.rpc.Transmit([]*rpc.Call{echo}, rpc.Path{})
+	s.rpc.CloseCall(echo)
 }
 
 // noteServing applies the serving servers in a notice of server. Fewer than a quorum do not replace a quorum that a subscription's server hears.
@@ -378,7 +397,7 @@ func (s *Subscriber) findServing() quorum.Set {
 	return s.subscriptions[0].serving | s.subscriptions[1].serving
 }
 
-// FindRepairable returns the servers of findServing that a run without a grant may have as its target. While they
+// FindRepairable returns the servers of findServing that a run without a notice may have as its target. While they
 // are too few for a repair, it omits those whose runs have recently failed.
 func (s *Subscriber) FindRepairable() quorum.Set {
 	servers := s.findServing()
@@ -406,8 +425,8 @@ func (s *Subscriber) noteHealingServers(recoveries []wire.Recovery) {
 // handlePollRequest polls for a restarted server, unless the wallet's other server has just caused that.
 func (s *Subscriber) handlePollRequest(server coin.ServerIndex, notice *wire.Notice) {
 	s.disruptedAt = s.rpc.Engine.Now()
-	for _, grant := range notice.Grants {
-		s.rpc.DeclineGrant(grant.ID, server)
+	for _, repair := range notice.Repairs {
+		s.rpc.DeclineNotice(repair.ID, server)
 	}
 	if latest := s.subscriptions[0].getLatestPoll(); !s.isPollRequested || s.rpc.Engine.Now()-latest.SentAt > s.rpc.GetTimeout() {
 		s.rpc.Serving = notice.Serving & s.rpc.Engine.Size.All()
@@ -417,7 +436,7 @@ func (s *Subscriber) handlePollRequest(server coin.ServerIndex, notice *wire.Not
 	}
 }
 
-// handlePollAnswer moves a subscription whose server is lost, and bounds the wait for the awaited grants.
+// handlePollAnswer moves a subscription whose server is lost, and bounds the wait for the awaited notices.
 func (s *Subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 	primary, backup := &s.subscriptions[0], &s.subscriptions[1]
 	if sub.isIsolated(s.rpc.Engine.Size) {
@@ -432,35 +451,35 @@ func (s *Subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 		s.schedulePoll(hostPollInterval)
 	}
 	s.hasPrimaryAnswered = true
-	// A target that has a queue grants only after all other relays have finished, since their fixes load it.
+	// A target that has a queue sends its notices only after all other relays have finished, since their fixes load it.
 	if awaited := s.getAwaited(); awaited.Has(primary.server) && notice.QueueDelay > 0 && s.rpc.Serving.Without(backup.server)&^awaited != 0 {
 		//safeguard:drop load-wallet-leaves-healing-primary
 		primary.isHealing = true
 		s.schedulePoll(0)
 	}
-	// A wallet without a key coin on any server gets no grant, and must repair to have one again. So must one
-	// that a second poll does not subscribe either, because the server has no room, and one whose primary withholds grants.
+	// A wallet without a key coin on any server gets no notice, and must repair to have one again. So must one
+	// that a second poll does not subscribe either, because the server has no room, and one whose primary withholds notices.
 	_, hasKey := s.rpc.ChooseKeyCoin(sub.server)
-	expectsNoGrant := !notice.IsSubscribed && (!hasKey || s.grantTimeoutCount > 0) ||
-		s.grantTimeoutCount >= maxGrantTimeouts && (notice.QueueDelay < time.Second || s.grantTimeoutCount >= 2*maxGrantTimeouts)
+	expectsNoNotice := !notice.IsSubscribed && (!hasKey || s.noticeTimeoutCount > 0) ||
+		s.noticeTimeoutCount >= maxNoticeTimeouts && (notice.QueueDelay < time.Second || s.noticeTimeoutCount >= 2*maxNoticeTimeouts)
 	for target := range (s.getAwaited() & s.FindRepairable()).Members() {
-		if expectsNoGrant || s.scheduler.GetWaitTime(target) > maxGrantWait {
+		if expectsNoNotice || s.scheduler.GetWaitTime(target) > maxNoticeWait {
 			s.reportedPending = s.reportedPending.Without(target)
-			s.scheduler.StartRepairs(wire.Grant{Target: target}, backup.server)
+			s.scheduler.StartRepairs(wire.RepairNotice{Target: target}, backup.server)
 		}
 	}
-	s.awaitGrants(notice.QueueDelay)
+	s.awaitNotices(notice.QueueDelay)
 }
 
-// awaitGrants schedules another poll if the wallet awaits a grant, which the server expects to send within queueDelay.
-func (s *Subscriber) awaitGrants(queueDelay time.Duration) {
+// awaitNotices schedules another poll if the wallet awaits a notice, which the server expects to send within queueDelay.
+func (s *Subscriber) awaitNotices(queueDelay time.Duration) {
 	if s.pollTimer.IsPending() && s.getAwaited() != 0 {
-		timeout := minGrantTimeout + grantRoundTrips*s.rpc.GetTimeout() + 2*queueDelay
+		timeout := minNoticeTimeout + noticeRoundTrips*s.rpc.GetTimeout() + 2*queueDelay
 		if s.getAwaited()&s.findServing() == 0 {
 			timeout = absentTargetTimeout
 		}
-		s.schedulePoll(s.rpc.Engine.ComputeBackoff(timeout, wire.PollInterval, int(s.grantTimeoutCount)))
-		s.grantTimeoutCount = min(s.grantTimeoutCount+1, 8)
+		s.schedulePoll(s.rpc.Engine.ComputeBackoff(timeout, wire.PollInterval, int(s.noticeTimeoutCount)))
+		s.noticeTimeoutCount = min(s.noticeTimeoutCount+1, 8)
 	}
 }
 

@@ -41,7 +41,7 @@ func (q *pacedQueue) runFor(duration time.Duration) (utilization float64, maxDel
 		measured := q.delays[max(len(q.delays)-1-int(q.roundTrip/tickInterval), 0)]
 		links := buildLinks(relay.LinkDelay{RoundTrip: q.roundTrip, Queueing: measured, PeerQueueing: measured, Repair: wire.RepairStatus{IsBacklogged: true}})
 		for q.pacer.Update(q.signal.Measure(&links, peers, WalletDelay{}, q.now), q.now); q.pacer.HasCredit(); q.length++ {
-			q.pacer.Spend(1, 0)
+			q.pacer.Spend(1)
 		}
 		servedCount := min(q.length, q.capacity*tickInterval.Seconds())
 		q.length, utilization = q.length-servedCount, utilization+servedCount/q.capacity/duration.Seconds()
@@ -168,7 +168,7 @@ func TestRatesOfTwoPacersConverge(t *testing.T) {
 		}
 		for _, pacer := range []*Pacer{slow, fast} {
 			for pacer.HasCredit() {
-				pacer.Spend(1, 0)
+				pacer.Spend(1)
 			}
 			pacer.Update(load, now)
 		}

@@ -1,7 +1,6 @@
 package flowcontrol
 
 import (
-	"sync"
 	"time"
 )
 
@@ -16,9 +15,8 @@ const (
 	maxBurstTime = 25 * time.Millisecond
 )
 
-// Pacer spaces the grants, repairs and repetitions of one relay. It is safe for concurrent use.
+// Pacer spaces the repairs and repetitions of one relay. It is not safe for concurrent use.
 type Pacer struct {
-	mutex     sync.Mutex
 	regulator regulator
 	// credits is negative after a repair that cost more than there was, by at most one second's worth.
 	credits   float64
@@ -30,8 +28,6 @@ func NewPacer() *Pacer { return &Pacer{regulator: regulator{factor: 1}, credits:
 
 // Update adjusts the rate to load, and adds the credits of the time since the last call. It reports whether repairs load the fleet.
 func (p *Pacer) Update(load Load, now time.Duration) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	elapsed := now - p.updatedAt
 	p.updatedAt = now
 	// A repair loads the servers for about two cycles.
@@ -51,22 +47,17 @@ func (p *Pacer) Update(load Load, now time.Duration) bool {
 func (p *Pacer) getRate() float64 { return initialRate * p.regulator.factor }
 
 // HasCredit reports whether further work may start.
-func (p *Pacer) HasCredit() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.credits > 0
+func (p *Pacer) HasCredit() bool { return p.credits > 0 }
+
+// ComputeCost returns the credits for repairCount repairs or repetitions, and for coinCount coins.
+func ComputeCost(repairCount, coinCount int) float64 {
+	return float64(repairCount) + float64(coinCount)/coinsPerCredit
 }
 
-// Spend pays for repairCount grants, repairs or repetitions, and for coinCount coins.
-func (p *Pacer) Spend(repairCount, coinCount int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.credits = max(p.credits-float64(repairCount)-float64(coinCount)/coinsPerCredit, -p.getRate())
-}
+// Spend takes cost credits.
+func (p *Pacer) Spend(cost float64) { p.credits = max(p.credits-cost, -p.getRate()) }
 
-// EstimateDelay returns how long repairCount repairs take to start at the current rate.
-func (p *Pacer) EstimateDelay(repairCount int) time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return time.Duration(float64(repairCount) / p.getRate() * float64(time.Second))
+// EstimateDelay returns how long the current rate takes for cost credits.
+func (p *Pacer) EstimateDelay(cost float64) time.Duration {
+	return time.Duration(cost / p.getRate() * float64(time.Second))
 }

@@ -1,8 +1,11 @@
 package frontend
 
 import (
+	"slices"
+
 	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/repair"
 	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
@@ -90,6 +93,9 @@ func (f *Frontend) applyRequests(b *requestBatch, fix *repair.Fix, senders []rep
 	for index := range senders {
 		sender := &senders[index]
 		reply.Results, results = results[:sender.CoinCount], results[sender.CoinCount:]
+		sender.Route.HasPassed = !slices.ContainsFunc(reply.Results, isRefusal)
 		b.sealer.AddReply(&sender.Route, &sender.Session, &reply)
 	}
 }
+
+func isRefusal(result replica.Result) bool { return result != replica.ResultPass }

@@ -16,14 +16,13 @@ import (
 	"example.com/lodestone/internal/server/entropy"
 	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/server/freeid"
+	"example.com/lodestone/internal/server/gateway"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/outbox"
 	"example.com/lodestone/internal/server/overload"
 	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/server/repair"
-	"example.com/lodestone/internal/server/repairrelay"
 	"example.com/lodestone/internal/server/step"
-	"example.com/lodestone/internal/server/subscription"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 	"example.com/lodestone/internal/workqueue"
@@ -44,21 +43,19 @@ type Writer interface {
 
 // Config holds the dependencies of a Frontend. All are safe for concurrent use.
 type Config struct {
-	Self          coin.ServerIndex
-	Size          quorum.Size
-	ChannelKey    hpke.PrivateKey
-	Network       relay.Network
-	Random        entropy.Source
-	Store         *store.Store
-	Members       *membership.Shared
-	Relay         *relay.Relay
-	Outbox        *outbox.Outbox
-	Pacer         *flowcontrol.Pacer
-	Subscriptions *subscription.Service
-	Repairs       *repairrelay.Service
-	Issuer        *repair.Issuer
-	Target        *repair.Target
-	Writer        Writer
+	Self       coin.ServerIndex
+	Size       quorum.Size
+	ChannelKey hpke.PrivateKey
+	Network    relay.Network
+	Random     entropy.Source
+	Store      *store.Store
+	Members    *membership.Shared
+	Relay      *relay.Relay
+	Outbox     *outbox.Outbox
+	Gateway    *gateway.Gateway
+	Issuer     *repair.Issuer
+	Target     *repair.Target
+	Writer     Writer
 	// StartWorker is that of server.Config.
 	StartWorker func(run func())
 	// ObserveLatency receives the round-trip time of each ticket check. It may be nil.

@@ -39,7 +39,7 @@ func (f *Frontend) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) 
 		case *wire.IssueRequest:
 			f.answerIssueRequest(b, from, message)
 		case *wire.IssueReply:
-			f.config.Repairs.HandleIssueReply(&b.repairs, from, message, b.now)
+			f.config.Gateway.HandleIssueReply(&b.repairs, from, message, b.now)
 		default:
 			parsed = append(parsed, message)
 		}
@@ -49,7 +49,7 @@ func (f *Frontend) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) 
 		b.inbound.Requests = fifo.Truncate(b.inbound.Requests)
 	}
 	if len(b.inbound.FixReplies) > 0 {
-		f.config.Repairs.HandleFixReplies(&b.repairs, from, b.inbound.FixReplies, b.now)
+		f.config.Gateway.HandleFixReplies(&b.repairs, from, b.inbound.FixReplies, b.now)
 		b.inbound.FixReplies = fifo.Truncate(b.inbound.FixReplies)
 	}
 	f.config.Writer.HandleStateMessages(from, parsed)

@@ -3,12 +3,15 @@ package frontend
 import (
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server/flowcontrol"
+	"example.com/lodestone/internal/server/gateway"
+	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/outbox"
 	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
@@ -16,50 +19,51 @@ import (
 
 // repairFlow is the state with which Tick regulates repairs.
 type repairFlow struct {
-	signal    flowcontrol.Signal
 	allowance *flowcontrol.Allowance
-	holdFill  float64
+	isPulling bool
+	// gatewayView caches the result of getGatewayView.
+	gatewayView atomic.Pointer[gateway.View]
 }
 
-// tickRepairs measures the load, advances the repairs and grants of this relay, and tells each peer what it may send.
+// getGatewayView returns view without its ticket keys.
+func (f *Frontend) getGatewayView(view *membership.View) *gateway.View {
+	cached := f.flow.gatewayView.Load()
+	if cached == nil || cached.Version < view.Version {
+		cached = &gateway.View{
+			Version: view.Version, Epoch: view.Epoch, Live: view.Live, Serving: view.Serving,
+			Processes: view.Processes, Incarnations: view.Incarnations, Set: view.Set,
+		}
+		f.flow.gatewayView.Store(cached)
+	}
+	return cached
+}
+
+// tickRepairs advances the gateway, and tells each peer what it may send.
 func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 	links, peers := f.config.Relay.GetDelays(), b.view.Serving&f.others
-	load := f.flow.signal.Measure(&links, peers, f.config.Repairs.GetWalletDelay(), b.now)
-	// The rate follows the target's at this share of the hold. A full hold would admit repairs in bursts.
-	const steadyFill = 2.0 / 3
-	load.Ratio = max(load.Ratio, f.flow.holdFill/steadyFill)
-	isPaced := f.config.Pacer.Update(load, b.now)
-	allowances, isPulling := f.flow.allowance.Update(load, &links, peers, b.now)
-	reach, heldCounts := f.config.Repairs.Tick(&b.repairs, b.view, &links, load, b.now)
-	b.repairs.Pushes = f.config.Subscriptions.Tick(b.repairs.Pushes, b.view, &reach, load, b.now)
-	f.flow.holdFill, f.flow.signal.IsBacklogged = reach.Fill, isPaced || isPulling
-	isLagging := f.config.Subscriptions.IsLagging()
+	report := f.config.Gateway.Tick(&b.repairs, f.getGatewayView(b.view), &links, f.flow.isPulling, b.now)
+	allowances, isPulling := f.flow.allowance.Update(report.Load, &links, peers, b.now)
+	f.flow.isPulling = isPulling
+	status := wire.RepairStatus{
+		Process: b.view.Processes[f.config.Self], Epoch: b.view.Epoch, Issuers: peers, ServingDelay: servingDelay,
+		Targets: report.Targets, IsBacklogged: report.IsBacklogged, IsLagging: report.IsLagging,
+	}
 	for peer := range f.others.Members() {
-		f.config.Relay.Announce(peer, load.Queueing, wire.RepairStatus{
-			Process: b.view.Processes[f.config.Self], Epoch: b.view.Epoch, Issuers: peers, ServingDelay: servingDelay, Allowance: allowances[peer],
-			Targets: reach.Own, HeldCoins: heldCounts[peer], IsBacklogged: f.flow.signal.IsBacklogged, IsLagging: isLagging,
-		})
+		status.Allowance, status.HeldCoins = allowances[peer], report.HeldCoins[peer]
+		f.config.Relay.Announce(peer, report.Load.Queueing, status)
 	}
 }
 
 func (f *Frontend) serveCollect(b *requestBatch, origin *route.Origin, nonce channel.Nonce) {
-	isGranted := b.request.Collect.Grant != 0 && f.config.Subscriptions.AnswerGrant(b.request.Collect.Grant, origin.Route.Endpoint, b.now)
-	origin.IsProven = !isGranted && origin.IsKeyed && f.config.Subscriptions.IsProven(origin.KeyCoin, origin.Route.Endpoint)
-	f.config.Repairs.HandleRequest(&b.repairs, max(binary.LittleEndian.Uint64(nonce[:]), 1), &b.request, origin, isGranted, b.now)
+	f.config.Gateway.HandleRequest(&b.repairs, binary.LittleEndian.Uint64(nonce[:]), &b.request, origin, b.now)
 }
 
-// handleRepairBundles passes on the declined grants and the fixes of b.
+// handleRepairBundles passes on the declined notices and the fixes of b.
 func (f *Frontend) handleRepairBundles(b *requestBatch) {
-	if len(b.inbound.Bundles) == 0 {
-		return
+	if len(b.inbound.Bundles) > 0 {
+		f.config.Gateway.HandleBundles(b.inbound.Bundles, b.now)
+		b.inbound.Bundles = fifo.Truncate(b.inbound.Bundles)
 	}
-	for index := range b.inbound.Bundles {
-		if bundle := &b.inbound.Bundles[index]; bundle.Header.Declined != 0 {
-			f.config.Subscriptions.AnswerGrant(bundle.Header.Declined, bundle.Endpoint, b.now)
-		}
-	}
-	f.config.Repairs.HandleFixes(b.inbound.Bundles, b.now)
-	b.inbound.Bundles = fifo.Truncate(b.inbound.Bundles)
 }
 
 // answerIssueRequest issues tickets only while this server serves in the epoch of request, and answers once their records are synced.
@@ -77,7 +81,7 @@ func (f *Frontend) answerIssueRequest(b *requestBatch, from coin.ServerIndex, re
 	if from == self {
 		message.Deliver = func() {
 			own := f.newRequestBatch()
-			f.config.Repairs.HandleIssueReply(&own.repairs, self, reply, own.now)
+			f.config.Gateway.HandleIssueReply(&own.repairs, self, reply, own.now)
 			f.finishRequestBatch(own)
 		}
 	} else {

@@ -11,11 +11,11 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/protocol/ticket"
+	"example.com/lodestone/internal/server/gateway"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/outbox"
 	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/server/repair"
-	"example.com/lodestone/internal/server/repairrelay"
 	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/wire"
@@ -54,7 +54,7 @@ type requestBatch struct {
 
 	calls          []*step.Call
 	fixes, decided []*repair.Fix
-	repairs        repairrelay.Output
+	repairs        gateway.Output
 	counters       Counters
 }
 
@@ -253,8 +253,7 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 	case request.Op == wire.OpFreeIDs:
 		reply.IDRuns = f.freeIDs.ListRuns(f.config.Store, request.FreeIDs)
 	case request.Op == wire.OpPoll:
-		sender.HasOpenRepair = request.Poll.Pending != 0 && f.config.Repairs.HasOpenRepair(sender.KeyCoin)
-		reply.Notice = f.config.Subscriptions.HandlePoll(request.Poll, &sender, b.view, b.now)
+		reply.Notice = f.config.Gateway.HandlePoll(request.Poll, &sender, f.getGatewayView(b.view), b.now)
 	case request.Op == wire.OpCollect:
 		f.serveCollect(b, &sender, header.Nonce)
 		b.counters.Requests[request.Op]++
@@ -289,7 +288,7 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 		b.counters.BusyReplies++
 	default:
 	}
-	if request.Op != wire.OpPoll || !request.Poll.IsKeepalive {
+	if request.Op != wire.OpPoll || !request.Poll.IsKeepalive || reply.Notice != nil {
 		b.sealer.AddReply(&origin.Route, session, &reply)
 	}
 }
@@ -310,7 +309,7 @@ func (f *Frontend) prepareCall(b *requestBatch, path route.Route, header *channe
 	c.Reply.Load = f.gate.GetLoad()
 	f.config.Writer.PrepareCall(c)
 	if c.Request.HandledSum != 0 && header.Kind == channel.KindKeyed {
-		c.Reply.CoveredStamp = f.config.Subscriptions.CoverBallot(header.KeyCoin, c.Request.HandledSum, b.now)
+		c.Reply.CoveredStamp = f.config.Gateway.CoverBallot(header.KeyCoin, c.Request.Coins, c.Request.HandledSum, b.now)
 	}
 	return c
 }

@@ -17,7 +17,7 @@ const maxPacketFrames = 64
 // FlushInterval is the time between two writes of a busy link. Wake-ups are most of a link's cost.
 const FlushInterval = 20 * time.Millisecond
 
-// RepairBundle is a bundle that declines a grant, or holds the fix of a repair. Envelope.Frame aliases the host's buffer.
+// RepairBundle is a bundle that declines a notice, or holds the fix of a repair. Envelope.Frame aliases the host's buffer.
 type RepairBundle struct {
 	Header   wire.BundleHeader
 	Endpoint wire.Endpoint
@@ -171,7 +171,7 @@ func (r *Relay) RouteBatch(in *Inbound, from coin.ServerIndex, batch []byte) {
 			in.Requests = append(in.Requests, route.Request{Route: path, Frame: relayed.Frame})
 		case wire.RelayedReply:
 			r.groups.addReply(&out, relayed.Group, wire.Envelope{Client: relayed.Client, Server: from, Frame: relayed.Frame})
-		case wire.RelayedPulledFixReply:
+		case wire.RelayedPulledFixReply, wire.RelayedPassedFixReply:
 			in.FixReplies = append(in.FixReplies, relayed)
 		}
 	}
@@ -213,6 +213,9 @@ func (r *Relay) SendReplies(replies []route.Reply) {
 			relayed := wire.RelayedFrame{Kind: wire.RelayedReply, Group: path.Group, Client: path.Client, Frame: reply.Frame}
 			if path.Kind == route.PeerRepair {
 				relayed.Kind = wire.RelayedPulledFixReply
+			}
+			if path.Kind == route.PeerRepair && path.HasPassed {
+				relayed.Kind = wire.RelayedPassedFixReply
 			}
 			r.links[path.Peer].addFrames(relayed)
 			out.changedLinks = out.changedLinks.With(path.Peer)

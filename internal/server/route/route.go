@@ -32,6 +32,8 @@ type Route struct {
 	MaxFrameSize int32
 	Kind         Kind
 	Peer         coin.ServerIndex
+	// HasPassed means that the reply on a PeerRepair route refuses no coin.
+	HasPassed bool
 }
 
 // NewDirect returns the route of a frame of up to maxFrameSize bytes to client at endpoint.
@@ -94,10 +96,6 @@ type Origin struct {
 	// KeyCoin is the coin whose AN sealed the request, if IsKeyed.
 	KeyCoin coin.ID
 	IsKeyed bool
-	// HasOpenRepair is set for a poll that asks for a grant while this server awaits a fix under KeyCoin.
-	HasOpenRepair bool
-	// IsProven means that the wallet is known to receive at the Route's endpoint.
-	IsProven bool
 	// Size is that of the request's frame, in bytes.
 	Size int
 }

@@ -172,12 +172,12 @@ func TestGeneratedWorkloadsSettleWithinTheTarget(t *testing.T) {
 // Each of these seeds once missed the target for the cause that names it.
 func TestKnownCausesOfLateRepairs(t *testing.T) {
 	for cause, seed := range map[string]int64{
-		"target lost during a job": 6, "grants beyond the amplification limit": 18, "timeout not reported": 116,
+		"target lost during a job": 6, "notices beyond the amplification limit": 18, "timeout not reported": 116,
 		"return of a quorum missed": 142, "refusal counted for each target": 226, "relay lost during a job": 318,
 		"issuers lost during a job": 420, "fix lost with its target": 712, "poll request ignored": 766,
-		"backoff of an unanswered fix": 2129, "grants lost while the primary was cut off": 35, "wait announced for an absent target": 156,
-		"grants replaced before their answers": 59, "poll backoff kept after a grant": 460, "backoff for one silent issuer": 680,
-		"grant in backoff when its server returned": 20062, "peer restarted between the passes of a set read": 584,
+		"backoff of an unanswered fix": 2129, "notices lost while the primary was cut off": 35, "wait announced for an absent target": 156,
+		"notices replaced before their answers": 59, "poll backoff kept after a notice": 460, "backoff for one silent issuer": 680,
+		"notice in backoff when its server returned": 20062, "peer restarted between the passes of a set read": 584,
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
@@ -223,7 +223,7 @@ func TestContinentsSettleWithinTheTarget(t *testing.T) {
 	}
 }
 
-// The NAT drops the grants for most wallets, whose coins then wait for their next polls.
+// The NAT drops the notices for most wallets, whose coins then wait for their next polls.
 func TestShortNATTimeoutDelaysRepairsByAtMostOnePoll(t *testing.T) {
 	t.Parallel()
 	load := loadWorkload(t, "storm-tenth")

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
@@ -27,6 +28,8 @@ type relayHistory struct {
 	issueTimes map[ticketID]time.Duration
 	// currentBoxes holds each issuer's encrypted MAC in the reply that is being delivered.
 	currentBoxes [coin.MaxServers]ticket.MAC
+	// currentResults holds the frame of each target within the current reply.
+	currentResults [coin.MaxServers][]byte
 	// vouchedNumbers holds each server's highest incarnation number for which another server has durably vouched.
 	vouchedNumbers [coin.MaxServers]uint32
 }
@@ -71,19 +74,34 @@ func (c *checker) observeIssueMessage(p *process, receiver coin.ServerIndex, mes
 	}
 }
 
-// observeCollectReply also checks the relay's own box, which no peer message shows, and which it issued when it asked its peers.
-func (c *checker) observeCollectReply(relay coin.ServerIndex, request *wire.Request, reply *wire.Reply) {
-	for _, boxed := range reply.Collect.Tickets {
+// observeBoxes also checks the relay's own box, which no peer message shows, and which it issued when it asked its peers.
+func (c *checker) observeBoxes(
+	relay coin.ServerIndex, coins []coin.Version, collected *wire.CollectReply, epoch quorum.Epoch,
+) {
+	for _, boxed := range collected.Tickets {
 		if c.relayed.currentBoxes[boxed.Issuer] = ticket.MAC(boxed.Box[:]); boxed.Issuer != relay {
 			continue
 		}
-		c.relayed.noteBox(relay, boxed.Box, c.relayed.requests[collectionID{relay, reply.Collect.Collection}].sentAt)
-		for index := range wire.ListCovered(len(request.Coins), boxed.Omitted) {
+		c.relayed.noteBox(relay, boxed.Box, c.relayed.requests[collectionID{relay, collected.Collection}].sentAt)
+		for index := range wire.ListCovered(len(coins), boxed.Omitted) {
 			// A repetition in a later epoch may follow the relay's own recovery.
-			if reply.Epoch == reply.Collect.Epoch && c.currentReply.syncedView.isServing {
-				c.checkPassIsSynced(relay, c.currentReply.syncedView, wire.OpCollect, request.Coins[index])
+			if epoch == collected.Epoch && c.currentReply.syncedView.isServing {
+				c.checkPassIsSynced(relay, c.currentReply.syncedView, wire.OpCollect, coins[index])
 			}
 		}
+	}
+}
+
+// observeNotice checks the recoveries and the pushed boxes of reply, and notes the targets' frames within it.
+func (c *checker) observeNotice(relay coin.ServerIndex, reply *wire.Reply) {
+	c.checkNotice(relay, reply.Notice)
+	for _, repair := range reply.Notice.Repairs {
+		if repair.Tickets != nil {
+			c.observeBoxes(relay, repair.Coins, repair.Tickets, reply.Epoch)
+		}
+	}
+	for _, result := range reply.Notice.Results {
+		c.relayed.currentResults[result.Target] = result.Frame
 	}
 }
 

@@ -33,9 +33,9 @@ const (
 	pathFenceClearedWhileServing
 	pathMissedRecord
 	pathHorizonReported
-	pathGrant
-	pathGrantFromBackup
-	pathGrantDeclined
+	pathNotice
+	pathNoticeFromBackup
+	pathNoticeDeclined
 	pathBoxOpened
 	pathRepairWaited
 	pathTargetUnreachable
@@ -67,7 +67,7 @@ var pathNames = [pathCount]string{
 	"operator replaced", "request bound to a successor's key",
 	"incarnation taken", "disk that had served discarded",
 	"record adopted", "fence cleared while serving", "missed record learned",
-	"recovery with a horizon above 0 reported", "grant received", "grant received from a backup", "grant declined",
+	"recovery with a horizon above 0 reported", "notice received", "notice received from a backup", "notice declined",
 	"box opened", "repair waited at its relay", "target unreachable from a relay", "ticket requested with a Merkle path", "fix keyed by tickets",
 	"fix applied", "fix refused", "tickets expired in a wallet",
 	"reply relayed", "chosen reply dropped", "checkpoint", "crash in a disk operation", "wallet crashed", "transfer saved by a copy of the wallet",
@@ -100,7 +100,7 @@ func (c *Coverage) addDecision(key *tallyKey) {
 func (c *Coverage) addPacket(packet []byte) {
 	for envelope := range wire.ParseEnvelopes(packet) {
 		if bundle, ok := wire.ParseBundleHeader(envelope.Frame); ok && bundle.Declined != 0 {
-			c[pathGrantDeclined]++
+			c[pathNoticeDeclined]++
 		}
 		if header, ok := channel.ParseHeader(envelope.Frame); ok && header.Kind == channel.KindTicketKeyed {
 			c[pathTicketKeyedFix]++
@@ -121,9 +121,9 @@ func (c *Coverage) addReply(request *wire.Request, reply *wire.Reply) {
 	if reply.Notice == nil {
 		return
 	}
-	c[pathGrant] += len(reply.Notice.Grants)
+	c[pathNotice] += len(reply.Notice.Repairs)
 	if request.Poll != nil && request.Poll.IsBackup {
-		c[pathGrantFromBackup] += len(reply.Notice.Grants)
+		c[pathNoticeFromBackup] += len(reply.Notice.Repairs)
 	}
 	for _, recovery := range reply.Notice.Recoveries {
 		if recovery.Horizon > 0 {

@@ -146,7 +146,7 @@ func buildSuccessionTraces() []Schedule {
 			start(s4), awaitStates("P1 P1 P1 P1 P1")),
 
 		newWalletTrace("key_shares_outlive_operator",
-			hold(kindIssueReply, allOf5, allOf5), wipe(s4), start(s4), expectStatesAfter(grantTime, "P1 P1 P1 P1 P1?"),
+			hold(kindIssueReply, allOf5, allOf5), wipe(s4), start(s4), expectStatesAfter(noticeTime, "P1 P1 P1 P1 P1?"),
 			hold(kindWalletReply, allOf5, allOf5), release(kindIssueReply, allOf5), wait(settleTime), replace(s4, 0), wait(settleTime),
 			release(kindWalletReply, allOf5), healNetwork(), start(s4), awaitStates("P1 P1 P1 P1 P1")),
 

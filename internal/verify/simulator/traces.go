@@ -12,7 +12,7 @@ func GetTraces() []Schedule { return getTraces() }
 var getTraces = sync.OnceValue(func() []Schedule {
 	return slices.Concat(buildTransferTraces(), buildLockTraces(), buildPermitTraces(),
 		buildRepairTraces(), buildFenceTraces(), buildIncarnationTraces(), buildVouchingTraces(),
-		buildConvergenceTraces(), buildHorizonTraces(), buildGrantTraces(), buildWalletTraces(),
+		buildConvergenceTraces(), buildHorizonTraces(), buildNoticeTraces(), buildWalletTraces(),
 		buildFaultyServerTraces(), buildRelayTraces(), buildSuccessionTraces(), buildFailoverTraces())
 })
 

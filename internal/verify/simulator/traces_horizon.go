@@ -13,8 +13,8 @@ const (
 	stampTime = time.Second
 	// subscriptionTime is enough for a wallet's first poll.
 	subscriptionTime = 9 * time.Second
-	// grantTime is enough for a recovery and the repair that it prompts, and much less than a poll interval.
-	grantTime = 1500 * time.Millisecond
+	// noticeTime is enough for a recovery and the repair that it prompts, and much less than a poll interval.
+	noticeTime = 1500 * time.Millisecond
 )
 
 // newWalletTrace returns a trace of 5 servers without faults, in which only P and A run and have subscribed.
@@ -56,7 +56,7 @@ func buildHorizonTraces() []Schedule {
 			crash(crashPower, s4), start(s4), awaitStates(fractured), startA, awaitStates(healed)),
 
 		newPaidTrace("pushed_recovery_skips_earlier_one",
-			// The grant for the first recovery is lost, and the next one names only the second.
+			// The notice for the first recovery is lost, and the next one names only the second.
 			drop(kindWalletReply, allOf5, allOf5), restore(s4, 1), start(s4), awaitStates(fractured), wait(recoveryTime),
 			crash(crashPower, s4), hold(kindWalletReply, allOf5, allOf5), start(s4), wait(stampTime),
 			release(kindWalletReply, allOf5), healNetwork(), awaitStates(healed)),
@@ -69,7 +69,7 @@ func buildHorizonTraces() []Schedule {
 		newWalletTrace("horizon_of_abandoned_timeline",
 			// S4 logs a stamp an hour ahead, which no peer hears of.
 			drop(kindHeartbeat, s4, allOf5), stepClock(s4, time.Hour), operate(actionRotate, walletP).onCoin(1), wait(stampTime), takeSnapshot(s4, 1),
-			wipe(s4), healNetwork(), start(s4), wait(grantTime), pay(walletP, walletA), awaitStates(healed), wait(stampTime),
+			wipe(s4), healNetwork(), start(s4), wait(noticeTime), pay(walletP, walletA), awaitStates(healed), wait(stampTime),
 			restore(s4, 1), start(s4), awaitStates(fractured), awaitStates(healed)),
 
 		newWalletTrace("old_acknowledgement_confirms",
@@ -109,19 +109,19 @@ func buildHorizonTraces() []Schedule {
 	}
 }
 
-func buildGrantTraces() []Schedule {
+func buildNoticeTraces() []Schedule {
 	var wipes []Step
 	for server := range allOf5.Members() {
-		wipes = append(wipes, wipe(newSet(server)), start(newSet(server)), expectStatesAfter(grantTime, "P1 P1 P1 P1 P1"), wait(wire.PollInterval))
+		wipes = append(wipes, wipe(newSet(server)), start(newSet(server)), expectStatesAfter(noticeTime, "P1 P1 P1 P1 P1"), wait(wire.PollInterval))
 	}
 	return []Schedule{
 		// One of the wiped servers holds P's primary subscription. P renews both before the next wipe.
 		newWalletTrace("repair_waits_for_poll", wipes...),
 
-		newPaidTrace("received_coin_waits_for_poll", restore(s4, 1), start(s4), expectStatesAfter(grantTime, "A2 A2 A2 A2 A2")),
+		newPaidTrace("received_coin_waits_for_poll", restore(s4, 1), start(s4), expectStatesAfter(noticeTime, "A2 A2 A2 A2 A2")),
 
-		newWalletTrace("lost_grant_waits_for_poll",
+		newWalletTrace("lost_notice_waits_for_poll",
 			drop(kindWalletReply, allOf5, allOf5), wipe(s4), start(s4), awaitStates("P1 P1 P1 P1 P1?"), wait(tickInterval+settleTime),
-			healNetwork(), expectStatesAfter(grantTime, "P1 P1 P1 P1 P1")),
+			healNetwork(), expectStatesAfter(noticeTime, "P1 P1 P1 P1 P1")),
 	}
 }

@@ -22,7 +22,7 @@ const (
 // behind other wallets' repairs. If the shard's cores cannot keep up with a storm, envelopes wait
 // in memory instead of overflowing a socket, and started repairs go before new ones.
 type sockets struct {
-	// background carries all but the votes. A relay honors a grant only from the address of its subscription.
+	// background carries all but the votes. A relay honors a notice only from the address of its subscription.
 	payments, background *transport.Client
 	// repairs holds the envelopes of repairing wallets, replies those of others that await one, and notices the rest. They are handled in that order.
 	repairs, replies, notices chan queuedEnvelope

@@ -19,7 +19,7 @@ const (
 	minCoarseDelay = 100 * time.Millisecond
 	// minLargeCoinCount is the number of coins at which a wallet becomes large.
 	minLargeCoinCount = 256
-	// maxDeclineSize bounds the packet that declines a grant, which has no request to observe.
+	// maxDeclineSize bounds the packet that declines a notice, which has no request to observe.
 	maxDeclineSize = wire.PacketHeaderSize + wire.MaxEnvelopeOverhead + wire.BundleHeaderSize
 )
 

@@ -1,4 +1,4 @@
-package repairrelay
+package gateway
 
 import (
 	"math/rand/v2"
@@ -9,6 +9,7 @@ import (
 	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/ticket"
+	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -58,13 +59,13 @@ func TestRequestOfAnotherSessionCannotRedirectARepair(t *testing.T) {
 func TestTicketsAreRepeatedWithinTheLimitOfTheirPath(t *testing.T) {
 	for name, test := range map[string]struct {
 		endpoint      wire.Endpoint
-		isGranted     bool
+		isNotified    bool
 		expectedCount int
 	}{"a proven address": {buildUDPEndpoint(1), true, flow.MaxSendCount}, "an unproven address": {buildUDPEndpoint(1), false, 1}, "TCP": {wire.Endpoint{Stream: 1}, true, 1}} {
 		r := newTestRelay(t)
 		w := r.addWallet(1)
 		w.origin.Route.Endpoint, w.request.Collect.AsksAll = test.endpoint, true
-		r.sendRequest(w, test.isGranted)
+		r.sendRequest(w, test.isNotified)
 		r.requireNoState()
 		requireEqual(t, "the number of transmissions to "+name, len(w.replies), test.expectedCount)
 		requireEqual(t, "the number of abandoned repairs", r.GetCounts().AbandonedRepairs, 1)
@@ -84,15 +85,19 @@ func TestNewAddressGetsTheMessagesButIsNotProven(t *testing.T) {
 	requireEqual(t, "the endpoint of the result", w.lastEndpoint, buildUDPEndpoint(3))
 }
 
-func TestGrantedRepairDoesNotWaitForThePacer(t *testing.T) {
+func TestRequestThatAnswersANoticePaysOnlyForItsCoins(t *testing.T) {
 	r := newTestRelay(t)
-	r.pacer.Spend(1<<30, 0)
-	ungranted := r.addWallet(1)
-	r.sendRequest(ungranted, false)
-	r.finishRepair(r.startRepair(1))
-	requireEqual(t, "the tickets of the request without a grant", ungranted.tickets, nil)
+	r.pacer.Spend(1 << 30)
+	unprompted, notified := r.addWallet(1), r.addWallet(1)
+	r.sendRequest(unprompted, false)
+	r.sendRequest(notified, true)
+	r.runFor(stepTime)
+	requireEqual(t, "the number of orders without credit", len(r.orders), 0)
+	costs := [...]float64{r.repairs[unprompted.id|requestedBit].cost, r.repairs[notified.id|requestedBit].cost}
+	requireEqual(t, "the costs", costs, [...]float64{flowcontrol.ComputeCost(1, 1), flowcontrol.ComputeCost(0, 1)})
 	r.runFor(2 * time.Second) // The Pacer's debt ends.
-	r.finishRepair(ungranted)
+	r.finishRepair(notified)
+	r.finishRepair(unprompted)
 	r.requireNoState()
 }
 
@@ -155,7 +160,7 @@ func TestRepairsFinishAfterRandomEvents(t *testing.T) {
 					r.sendFixes(w.buildFix(1))
 				}
 				if r.answerFixes(); r.now > deadline {
-					t.Fatalf("seed %d: a repair is in state %d after 10s without faults", seed, r.repairs[w.id].state)
+					t.Fatalf("seed %d: a repair is in state %d after 10s without faults", seed, r.repairs[w.id|requestedBit].state)
 				}
 			}
 		}
@@ -163,7 +168,7 @@ func TestRepairsFinishAfterRandomEvents(t *testing.T) {
 	}
 }
 
-func TestRequestsWithoutAKeyCoinShareOneBoundOfTheirOwn(t *testing.T) {
+func TestRequestsWithoutAKeyCoinAreBoundedForEachConnection(t *testing.T) {
 	for _, keyCoinCount := range []int{1, maxOpenCount} {
 		r := newTestRelay(t)
 		owner := r.addWallet(1)

@@ -1,4 +1,4 @@
-package subscription
+package gateway
 
 import (
 	"testing"
@@ -8,13 +8,13 @@ import (
 )
 
 // restoreWallets returns count sleeping wallets with restored subscriptions, whose partner had partnerProcess.
-func (s *testServer) restoreWallets(count int, partnerProcess uint64) []*testWallet {
+func (s *testServer) restoreWallets(count int, partnerProcess uint64) []*testSubscriber {
 	var records []byte
 	for range count {
 		w := s.addWallet()
 		w.isAsleep = true
 		records = appendRecord(records, &subscription{
-			keyCoin: w.origin.KeyCoin, path: route.PushPath{Client: w.origin.Route.Client}, subscriber: w.poll.Subscriber, partner: testPartner, partnerProcess: partnerProcess,
+			sender: sender(w.origin.KeyCoin), path: route.PushPath{Client: w.origin.Route.Client}, subscriber: w.poll.Subscriber, partner: testPartner, partnerProcess: partnerProcess,
 		})
 	}
 	s.RestoreRecords(records, s.now)
@@ -25,19 +25,19 @@ func TestRestoredSubscriptionIsAskedForAPollOnceItsPartnerRestarts(t *testing.T)
 	s := newTestServer(t)
 	w := s.restoreWallets(1, s.view.Processes[testPartner])[0]
 	s.runFor(time.Second)
-	s.requireGrantCount("the wallet with another subscription", w, 0)
+	s.requireNoticeCount("the wallet with another subscription", w, 0)
 	s.view.Processes[testPartner]++
 	s.view.Version++
 	s.runFor(tickInterval)
-	s.requireGrantCount("the wallet without one", w, 1)
+	s.requireNoticeCount("the wallet without one", w, 1)
 }
 
 func TestRestoredSubscriptionsDoNotDelayAWalletThatHasPolled(t *testing.T) {
 	s := newTestServer(t)
-	last := s.restoreWallets(10*grantRate, 0)[0]
+	last := s.restoreWallets(10*noticeRate, 0)[0]
 	s.runFor(tickInterval)
-	s.requireGrantCount("the last restored wallet", last, 0)
-	for _, w := range []*testWallet{last, s.addWallet()} {
+	s.requireNoticeCount("the last restored wallet", last, 0)
+	for _, w := range []*testSubscriber{last, s.addWallet()} {
 		w.isAsleep, w.poll.Pending = false, 1<<self
 		s.sendPoll(w)
 		s.awaitAnswers(200*time.Millisecond, w)

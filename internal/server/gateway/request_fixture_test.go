@@ -1,7 +1,8 @@
-package repairrelay
+package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"net/netip"
 	"testing"
 	"time"
@@ -36,18 +37,28 @@ type testWallet struct {
 	// tickets is the latest of replies that has tickets.
 	tickets      *wire.CollectReply
 	results      [][]byte
+	poll         wire.Poll
+	notices      []wire.RepairNotice
 	lastEndpoint wire.Endpoint
 }
 
-// testRelay runs one Service on a manual clock, with scripted issuers and target.
+func (w *testWallet) addNotice(notice *wire.Notice) {
+	for _, repair := range notice.Repairs {
+		w.notices, w.tickets = append(w.notices, repair), cmp.Or(repair.Tickets, w.tickets)
+	}
+}
+
+// testRelay runs one Gateway on a manual clock, with scripted issuers and target.
 type testRelay struct {
-	*Service
+	*Gateway
 	t       *testing.T
 	now     time.Duration
-	view    membership.View
+	view    View
 	links   flowcontrol.Links
 	wallets []*testWallet
 	orders  []Order
+	// extraCredits are added to the Pacer in each tick until the queue is empty.
+	extraCredits float64
 	// forwarded holds the fixes that testTarget has not answered.
 	forwarded []wire.RelayedFrame
 	// editReply, which may be nil, may change an issuer's reply, and drops it by returning false.
@@ -56,7 +67,7 @@ type testRelay struct {
 
 func newTestRelay(t *testing.T) *testRelay {
 	r := &testRelay{t: t, now: time.Hour}
-	r.Service = New(self, fleetSize, flowcontrol.NewPacer(), r, 0)
+	r.Gateway = New(Config{Self: self, Size: fleetSize, Clock: membership.NewClock(0, r.now), Forwarder: r})
 	r.view.Live, r.view.Serving = fleetSize.All(), fleetSize.All()
 	r.links[testTarget].Repair = wire.RepairStatus{Issuers: fleetSize.All(), Allowance: 1000}
 	r.runFor(tickInterval)
@@ -100,6 +111,10 @@ func (r *testRelay) deliverOutput(produce func(out *Output)) {
 	produce(&out)
 	for _, push := range out.Pushes {
 		w := r.wallets[push.Route.Client]
+		if push.Notice != nil {
+			w.addNotice(push.Notice)
+			continue
+		}
 		if w.replies, w.lastEndpoint = append(w.replies, push.Collect), push.Route.Endpoint; push.Collect.State == wire.CollectTicketed {
 			w.tickets = push.Collect
 		}
@@ -132,15 +147,34 @@ func (r *testRelay) runFor(duration time.Duration) {
 	for range duration / tickInterval {
 		r.now += tickInterval
 		r.pacer.Update(flowcontrol.Load{}, r.now)
-		r.deliverOutput(func(out *Output) { r.Tick(out, new(r.view), &r.links, flowcontrol.Load{}, r.now) })
+		if r.targets[testTarget].coinCounts[stateQueued] == 0 {
+			r.extraCredits = 0
+		}
+		r.pacer.Spend(-r.extraCredits)
+		r.view.Version++
+		r.deliverOutput(func(out *Output) { r.advance(out, new(r.view), &r.links, r.now) })
 	}
 }
 
-func (r *testRelay) sendRequest(w *testWallet, isGranted bool) {
-	r.deliverOutput(func(out *Output) { r.HandleRequest(out, w.id, &w.request, &w.origin, isGranted, r.now) })
+// sendRequest sends the request of w. If isNotified, it answers a notice, and the Pacer has credit for it.
+func (r *testRelay) sendRequest(w *testWallet, isNotified bool) {
+	request := w.request
+	if isNotified {
+		request.Collect.Notice = r.addNotice(w)
+		r.extraCredits += flowcontrol.ComputeCost(0, len(request.Coins))
+	}
+	r.deliverOutput(func(out *Output) { r.HandleRequest(out, w.id, &request, &w.origin, r.now) })
 }
 
-// startRepair returns a wallet that has sent a granted request one stepTime ago.
+// addNotice returns the ID of a notice that the relay has sent to w.
+func (r *testRelay) addNotice(w *testWallet) uint32 {
+	s := &subscription{path: route.PushPath{Endpoint: w.origin.Route.Endpoint}}
+	s.repairs = &repair{id: 1, subscription: s, target: testTarget}
+	r.setState(s.repairs, stateNotified, r.now)
+	return uint32(s.repairs.id)
+}
+
+// startRepair returns a wallet that has sent a notified request one stepTime ago.
 func (r *testRelay) startRepair(coinCount int) *testWallet {
 	w := r.addWallet(coinCount)
 	r.sendRequest(w, true)
@@ -159,7 +193,7 @@ func (w *testWallet) buildFix(fixID byte) relay.RepairBundle {
 }
 
 func (r *testRelay) sendFixes(fixes ...relay.RepairBundle) {
-	r.HandleFixes(fixes, r.now)
+	r.HandleBundles(fixes, r.now)
 	r.runFor(stepTime)
 }
 
@@ -193,6 +227,6 @@ func (r *testRelay) finishRepair(w *testWallet) {
 func (r *testRelay) requireNoState() {
 	r.t.Helper()
 	r.runFor(3 * ticket.TTL)
-	requireEqual(r.t, "the number of repairs, open counts and collections", len(r.repairs)+len(r.openCounts)+len(r.collector.sent), 0)
+	requireEqual(r.t, "the number of repairs, open counts and collections", len(r.repairs)+len(r.senders)+len(r.collector.sent), 0)
 	requireEqual(r.t, "the numbers of stored and active coins", [...]int{r.coinCount, r.GetCounts().ActiveCoins}, [...]int{0, 0})
 }

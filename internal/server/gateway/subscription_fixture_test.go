@@ -1,7 +1,6 @@
-package subscription
+package gateway
 
 import (
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -11,45 +10,42 @@ import (
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/server/membership"
-	"example.com/lodestone/internal/server/repairrelay"
 	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
 )
 
 const (
-	fleetSize                     quorum.Size      = coin.MaxServers
-	self, testTarget, testPartner coin.ServerIndex = 0, 1, 2
-	tickInterval                                   = 10 * time.Millisecond
-	// grantRate is the number of credits a second of a testServer's Pacer.
-	grantRate = 1000
+	testPartner coin.ServerIndex = 2
+	// noticeRate is the number of credits a second of a testServer's Pacer.
+	noticeRate = 1000
 )
 
-type testWallet struct {
-	// isAsleep makes the wallet ignore its grants. Otherwise it answers each in the next tick.
+type testSubscriber struct {
+	// isAsleep makes the wallet ignore its notices. Otherwise it answers each in the next tick.
 	isAsleep bool
 	poll     wire.Poll
 	origin   route.Origin
-	grants   []wire.Grant
-	// grantTimes holds when each of grants was sent.
-	grantTimes   []time.Duration
+	notices  []wire.RepairNotice
+	// noticeTimes holds when each of notices was sent.
+	noticeTimes  []time.Duration
 	hasAnswered  bool
 	lastEndpoint wire.Endpoint
 }
 
-// testServer runs one Service and its wallets on a manual clock.
+// testServer runs one Gateway and its wallets on a manual clock.
 type testServer struct {
-	*Service
+	*Gateway
 	t       *testing.T
 	now     time.Duration
-	view    membership.View
-	wallets []*testWallet
+	view    View
+	wallets []*testSubscriber
 	lagging quorum.Set
 	answers []func()
 }
 
 func newTestServer(t *testing.T) *testServer {
 	s := &testServer{t: t, now: time.Hour}
-	s.Service = New(self, fleetSize, membership.NewClock(0, s.now), flowcontrol.NewPacer(), [32]byte{})
+	s.Gateway = New(Config{Self: self, Size: fleetSize, Clock: membership.NewClock(0, s.now)})
 	s.view.Version, s.view.Live, s.view.Serving = 1, fleetSize.All(), fleetSize.All()
 	for server := range fleetSize.All().Members() {
 		s.view.Processes[server] = 1
@@ -60,7 +56,7 @@ func newTestServer(t *testing.T) *testServer {
 
 func (s *testServer) setServing(serving quorum.Set) {
 	s.view.Version++
-	s.view.Serving = serving
+	s.view.Live, s.view.Serving = serving.With(self), serving
 }
 
 // recoverTarget makes testTarget serve under a new incarnation with horizon.
@@ -71,9 +67,9 @@ func (s *testServer) recoverTarget(horizon replica.Stamp) {
 }
 
 // addWallet returns a wallet on TCP with a key coin of its own. It has not polled.
-func (s *testServer) addWallet() *testWallet {
+func (s *testServer) addWallet() *testSubscriber {
 	index := uint32(len(s.wallets))
-	w := &testWallet{
+	w := &testSubscriber{
 		poll:   wire.Poll{Subscriber: 1, Partner: testPartner},
 		origin: route.Origin{Route: route.NewDirect(wire.Endpoint{Stream: 1}, index, 0), KeyCoin: coin.ID(index), IsKeyed: true, Size: wire.MinPollSize},
 	}
@@ -82,47 +78,45 @@ func (s *testServer) addWallet() *testWallet {
 }
 
 // subscribeWallets adds count wallets that have polled.
-func (s *testServer) subscribeWallets(count int) []*testWallet {
+func (s *testServer) subscribeWallets(count int) []*testSubscriber {
 	for range count {
 		s.sendPoll(s.addWallet())
 	}
 	return slices.Clone(s.wallets[len(s.wallets)-count:])
 }
 
-func (s *testServer) sendPoll(w *testWallet) *wire.Notice {
+func (s *testServer) sendPoll(w *testSubscriber) *wire.Notice {
 	w.poll.Sequence++
 	return s.repeatPoll(w)
 }
 
-func (s *testServer) repeatPoll(w *testWallet) *wire.Notice {
+func (s *testServer) repeatPoll(w *testSubscriber) *wire.Notice {
 	notice := s.HandlePoll(&w.poll, &w.origin, new(s.view), s.now)
 	s.deliverNotice(w, notice)
 	return notice
 }
 
-// requestGrant polls with testTarget pending.
-func (s *testServer) requestGrant(w *testWallet) *wire.Notice {
+// requestNotice polls with testTarget pending.
+func (s *testServer) requestNotice(w *testSubscriber) *wire.Notice {
 	w.poll.Pending = w.poll.Pending.With(testTarget)
 	return s.sendPoll(w)
 }
 
-func (s *testServer) deliverNotice(w *testWallet, notice *wire.Notice) {
-	for _, granted := range notice.Grants {
-		if w.grants, w.grantTimes = append(w.grants, granted), append(w.grantTimes, s.now); !w.isAsleep {
+func (s *testServer) deliverNotice(w *testSubscriber, notice *wire.Notice) {
+	for _, notified := range notice.Repairs {
+		if w.notices, w.noticeTimes = append(w.notices, notified), append(w.noticeTimes, s.now); !w.isAsleep {
 			s.answers = append(s.answers, func() {
-				s.AnswerGrant(granted.ID, w.origin.Route.Endpoint, s.now)
+				s.endNotice(notified.ID, w.origin.Route.Endpoint, s.now)
 				w.hasAnswered = true
 			})
 		}
 	}
 }
 
-// refillPacer sets the credits to those of one tick at grantRate, so that no test depends on the Pacer's regulation.
+// refillPacer sets the credits to those of one tick at noticeRate, so that no test depends on the Pacer's regulation.
 func (s *testServer) refillPacer() {
-	for s.pacer.HasCredit() {
-		s.pacer.Spend(1, 0)
-	}
-	s.pacer.Spend(-int(grantRate*tickInterval/time.Second), 0)
+	s.pacer = flowcontrol.NewPacer()
+	s.pacer.Spend(1 - noticeRate*tickInterval.Seconds())
 }
 
 func (s *testServer) runFor(duration time.Duration) {
@@ -133,7 +127,15 @@ func (s *testServer) runFor(duration time.Duration) {
 		}
 		s.answers = nil
 		s.refillPacer()
-		for _, push := range s.Tick(nil, new(s.view), &repairrelay.Reach{Open: s.view.Serving, Own: s.view.Serving, Lagging: s.lagging}, flowcontrol.Load{}, s.now) {
+		var links flowcontrol.Links
+		for server := range fleetSize.All().Members() {
+			links[server].Repair = wire.RepairStatus{
+				Process: s.view.Processes[server], Issuers: fleetSize.All(), IsLagging: s.lagging.Has(server),
+			}
+		}
+		var out Output
+		s.advance(&out, new(s.view), &links, s.now)
+		for _, push := range out.Pushes {
 			w := s.wallets[push.Route.Client]
 			w.lastEndpoint = push.Route.Endpoint
 			s.deliverNotice(w, push.Notice)
@@ -151,20 +153,21 @@ func (s *testServer) waitUntil(condition string, timeout time.Duration, isDone f
 	}
 }
 
-func (s *testServer) awaitAnswers(timeout time.Duration, wallets ...*testWallet) {
+func (s *testServer) awaitAnswers(timeout time.Duration, wallets ...*testSubscriber) {
 	s.t.Helper()
-	s.waitUntil("the wallets answer a grant", timeout, func() bool {
-		return !slices.ContainsFunc(wallets, func(w *testWallet) bool { return !w.hasAnswered })
+	s.waitUntil("the wallets answer a notice", timeout, func() bool {
+		return !slices.ContainsFunc(wallets, func(w *testSubscriber) bool { return !w.hasAnswered })
 	})
 }
 
-func (s *testServer) requireGrantCount(name string, w *testWallet, expected int) {
-	s.t.Helper()
-	if len(w.grants) != expected {
-		s.t.Fatalf("%s got %d grants, expected %d", name, len(w.grants), expected)
-	}
+// addOpenRepair makes the relay await a fix under the key coin of w.
+func (s *testServer) addOpenRepair(w *testSubscriber) {
+	s.senders[sender(w.origin.KeyCoin)] = senderState{openCount: 1}
 }
 
-func buildUDPEndpoint(port uint16) wire.Endpoint {
-	return wire.Endpoint{Address: netip.AddrPortFrom(netip.IPv6Loopback(), port)}
+func (s *testServer) requireNoticeCount(name string, w *testSubscriber, expected int) {
+	s.t.Helper()
+	if len(w.notices) != expected {
+		s.t.Fatalf("%s got %d notices, expected %d", name, len(w.notices), expected)
+	}
 }

@@ -1,4 +1,4 @@
-package subscription
+package gateway
 
 import (
 	"slices"
@@ -9,19 +9,23 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-func TestGrantNeedsAProvedCoin(t *testing.T) {
-	for _, isKeyed := range []bool{true, false} {
+func TestNoticeNeedsAProvedCoinOrAConnection(t *testing.T) {
+	for _, test := range []struct{ isKeyed, hasStream, expected bool }{{true, false, true}, {false, true, true}, {}} {
 		s := newTestServer(t)
 		w := s.addWallet()
-		w.origin.IsKeyed = isKeyed
-		notice := s.requestGrant(w)
-		if s.runFor(time.Second); notice.IsSubscribed != isKeyed || len(notice.Grants) > 0 != isKeyed || w.hasAnswered != isKeyed {
-			t.Errorf("keyed poll %t: notice = %+v, and the wallet got %d grants", isKeyed, notice, len(w.grants))
+		w.origin.IsKeyed = test.isKeyed
+		if !test.hasStream {
+			w.origin.Route.Endpoint = buildUDPEndpoint(1)
+		}
+		notice := s.requestNotice(w)
+		s.runFor(time.Second)
+		if notice.IsSubscribed != test.expected || len(notice.Repairs) > 0 != test.expected || w.hasAnswered != test.expected {
+			t.Errorf("%+v: notice = %+v, and the wallet got %d notices", test, notice, len(w.notices))
 		}
 	}
 }
 
-func TestOnlyWalletsAtRiskGetAGrant(t *testing.T) {
+func TestOnlyWalletsAtRiskGetANotice(t *testing.T) {
 	const horizon = 100
 	for stamps, expected := range map[wire.Stamps]int{
 		{Vote: horizon - 1}: 0,
@@ -37,8 +41,8 @@ func TestOnlyWalletsAtRiskGetAGrant(t *testing.T) {
 		s.recoverTarget(horizon)
 		s.runFor(time.Second)
 		notice := s.sendPoll(waking)
-		if len(subscribed.grants) != expected || len(waking.grants) != expected || !slices.Equal(notice.Recoveries, []wire.Recovery{{Server: testTarget, To: 1, Horizon: horizon}}) {
-			t.Errorf("%+v: %d grants were pushed and a poll got %+v, expected %d grants each and the recovery", stamps, len(subscribed.grants), notice, expected)
+		if len(subscribed.notices) != expected || len(waking.notices) != expected || !slices.Equal(notice.Recoveries, []wire.Recovery{{Server: testTarget, To: 1, Horizon: horizon}}) {
+			t.Errorf("%+v: %d notices were pushed and a poll got %+v, expected %d notices each and the recovery", stamps, len(subscribed.notices), notice, expected)
 		}
 	}
 }
@@ -46,17 +50,17 @@ func TestOnlyWalletsAtRiskGetAGrant(t *testing.T) {
 func TestBallotPutsASubscriptionAtRisk(t *testing.T) {
 	s := newTestServer(t)
 	wallets := s.subscribeWallets(2)
-	stamp := s.CoverBallot(wallets[0].origin.KeyCoin, 0, s.now)
+	stamp := s.CoverBallot(wallets[0].origin.KeyCoin, nil, 0, s.now)
 	s.recoverTarget(stamp)
 	s.runFor(time.Second)
-	s.requireGrantCount("the payee", wallets[0], 1)
-	s.requireGrantCount("the other wallet", wallets[1], 0)
-	if stamp := s.CoverBallot(wallets[1].origin.KeyCoin, 0, s.now); stamp != 0 {
+	s.requireNoticeCount("the payee", wallets[0], 1)
+	s.requireNoticeCount("the other wallet", wallets[1], 0)
+	if stamp := s.CoverBallot(wallets[1].origin.KeyCoin, nil, 0, s.now); stamp != 0 {
 		t.Errorf("a wallet that has not heard of the recovery is covered up to %d, expected 0", stamp)
 	}
 }
 
-func TestBackupGetsGrantsOnceItsPrimaryIsLost(t *testing.T) {
+func TestBackupGetsNoticesOnceItsPrimaryIsLost(t *testing.T) {
 	for name, losePrimary := range map[string]func(s *testServer){
 		"a stopped primary": func(s *testServer) { s.setServing(fleetSize.All().Without(testPartner)) },
 		"a restarted primary": func(s *testServer) {
@@ -67,12 +71,12 @@ func TestBackupGetsGrantsOnceItsPrimaryIsLost(t *testing.T) {
 		s := newTestServer(t)
 		w := s.addWallet()
 		w.poll.IsBackup, w.poll.Partner = true, testPartner
-		s.requestGrant(w)
+		s.requestNotice(w)
 		s.runFor(time.Second)
-		s.requireGrantCount("the backup of a serving primary", w, 0)
+		s.requireNoticeCount("the backup of a serving primary", w, 0)
 		losePrimary(s)
 		s.runFor(time.Second)
-		s.requireGrantCount("the backup of "+name, w, 1)
+		s.requireNoticeCount("the backup of "+name, w, 1)
 	}
 }
 
@@ -108,7 +112,7 @@ func TestExpiredSubscriptionsLeaveTheQueueOfASilentTarget(t *testing.T) {
 	s.setServing(fleetSize.All().Without(testTarget))
 	for range 5 {
 		for range walletCount {
-			s.requestGrant(s.addWallet())
+			s.requestNotice(s.addWallet())
 		}
 		s.runFor(2 * wire.SubscriptionTTL)
 	}
@@ -128,19 +132,19 @@ func TestReplayedPollNeitherRedirectsNorStopsPushes(t *testing.T) {
 			s.repeatPoll(w)
 		}
 		s.recoverTarget(0)
-		if s.runFor(time.Second); len(w.grants) != 1 || w.lastEndpoint != buildUDPEndpoint(0) {
-			t.Errorf("after replays from port %d, %d grants were pushed to %v, expected one to port 0", replayPort, len(w.grants), w.lastEndpoint)
+		if s.runFor(time.Second); len(w.notices) != 1 || w.lastEndpoint != buildUDPEndpoint(0) {
+			t.Errorf("after replays from port %d, %d notices were pushed to %v, expected one to port 0", replayPort, len(w.notices), w.lastEndpoint)
 		}
 	}
 }
 
-func TestAnsweredGrantPutsASubscriptionAtRisk(t *testing.T) {
+func TestAnsweredNoticePutsASubscriptionAtRisk(t *testing.T) {
 	s := newTestServer(t)
 	wallets := s.subscribeWallets(2)
-	s.requestGrant(wallets[0])
+	s.requestNotice(wallets[0])
 	s.runFor(time.Second)
 	s.recoverTarget(s.clock.GetStamp(s.now))
 	s.runFor(time.Second)
-	s.requireGrantCount("the wallet that has repaired", wallets[0], 2)
-	s.requireGrantCount("the other wallet", wallets[1], 0)
+	s.requireNoticeCount("the wallet that has repaired", wallets[0], 2)
+	s.requireNoticeCount("the other wallet", wallets[1], 0)
 }

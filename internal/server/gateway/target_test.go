@@ -1,10 +1,11 @@
-package repairrelay
+package gateway
 
 import (
 	"slices"
 	"testing"
 	"time"
 
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/wire"
@@ -77,7 +78,7 @@ func TestUnreachableTargetIsReportedWithItsRelays(t *testing.T) {
 			for peer := 5; peer <= 6; peer++ {
 				r.links[peer].Repair.Targets = 1 << testTarget
 				r.runFor(tickInterval)
-				requireEqual(t, "whether the target is open", r.reach.Open.Has(testTarget), peer == 6)
+				requireEqual(t, "whether the target is open", r.reach.open.Has(testTarget), peer == 6)
 			}
 			r.sendRequest(w, false)
 			if reply := w.replies[1]; reply.State != wire.CollectUnreachable || reply.Relays != 1<<5|1<<6 || len(r.repairs) != 0 {
@@ -117,7 +118,7 @@ func TestInvalidFixesAndRepliesAreDropped(t *testing.T) {
 	w, queued := r.startRepair(1), r.addWallet(1)
 	r.sendRequest(queued, false)
 	fixes := []relay.RepairBundle{w.buildFix(1), w.buildFix(1), w.buildFix(1), w.buildFix(1), w.buildFix(1)}
-	fixes[0].Header.Repair, fixes[1].Header.Repair, fixes[2].Header.Collection = 7, queued.id, 7
+	fixes[0].Header.Repair, fixes[1].Header.Repair, fixes[2].Header.Collection = 7, queued.id|requestedBit, 7
 	fixes[3].Envelope.Frame, fixes[4].Envelope.Frame = make([]byte, fixSize), slices.Repeat(fixes[4].Envelope.Frame, 3)
 	r.sendFixes(fixes...)
 	requireEqual(t, "the number of forwarded fixes", len(r.forwarded), 0)
@@ -152,7 +153,7 @@ func TestUnansweredFixesStayWithinTheAllowance(t *testing.T) {
 
 func TestTargetThatPullsNothingBoundsTheHeldFixes(t *testing.T) {
 	r := newTestRelay(t)
-	for r.links[testTarget].Repair.Allowance = 0; r.reach.Open.Has(testTarget); {
+	for r.links[testTarget].Repair.Allowance = 0; r.reach.open.Has(testTarget); {
 		if heldCoins := r.GetCounts().HeldCoins; heldCoins > maxActiveCoins || r.GetCounts().VoidedRepairs > 0 {
 			t.Fatalf("the target is open with %d held coins after %d repairs", heldCoins, len(r.wallets))
 		}
@@ -164,10 +165,11 @@ func TestTargetThatPullsNothingBoundsTheHeldFixes(t *testing.T) {
 
 func TestTicketsForAnUnreachableTargetAnnounceNoWait(t *testing.T) {
 	r := newTestRelay(t)
-	w := r.addWallet(1)
-	r.sendRequest(w, true)
+	r.editReply = func(issuer coin.ServerIndex, _ *wire.IssueReply) bool { return issuer != testIssuer }
+	w := r.startRepair(1)
 	r.links[testTarget].Repair.ServingDelay = wire.MaxRepairWait
-	r.runFor(stepTime)
+	r.runFor(tickInterval)
+	r.sendIssueReply(testIssuer, buildIssueReply(r.orders[0].Request))
 	requireEqual(t, "the wait", w.tickets.Wait, 0)
 }
 

@@ -1,4 +1,4 @@
-package subscription
+package gateway
 
 import (
 	"encoding/binary"
@@ -29,7 +29,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func appendRecord(buffer []byte, s *subscription) []byte {
 	start := len(buffer)
 	buffer = binary.LittleEndian.AppendUint16(append(buffer, recordVersion, byte(s.partner)), s.path.Endpoint.Address.Port())
-	for _, field := range [...]uint32{uint32(s.keyCoin), s.subscriber, s.sequence, s.path.Client} {
+	for _, field := range [...]uint32{uint32(s.sender), s.subscriber, s.sequence, s.path.Client} {
 		buffer = binary.LittleEndian.AppendUint32(buffer, field)
 	}
 	buffer = binary.LittleEndian.AppendUint64(buffer, s.partnerProcess)
@@ -44,7 +44,7 @@ func parseRecord(record []byte) (subscription, bool) {
 		return subscription{}, false
 	}
 	s := subscription{
-		partner: coin.ServerIndex(record[1]), keyCoin: coin.ID(readUint32(4)), subscriber: readUint32(8), sequence: readUint32(12), path: route.PushPath{Client: readUint32(16)},
+		partner: coin.ServerIndex(record[1]), sender: sender(readUint32(4)), subscriber: readUint32(8), sequence: readUint32(12), path: route.PushPath{Client: readUint32(16)},
 		partnerProcess: binary.LittleEndian.Uint64(record[20:]), session: channel.ParseSession([channel.SessionSize]byte(record[sessionOffset:])),
 	}
 	s.path.Endpoint.Address = netip.AddrPortFrom(parseAddress(record[addressOffset:]), binary.LittleEndian.Uint16(record[2:]))

@@ -1,4 +1,4 @@
-package repairrelay
+package gateway
 
 import (
 	"slices"
@@ -135,4 +135,31 @@ func TestIssuerWithAQueuedLinkIsAskedOnlyIfNeeded(t *testing.T) {
 	r.sendRequest(w, true)
 	r.runFor(stepTime)
 	requireEqual(t, "whether each order has the slow issuer", [...]bool{r.orders[0].Issuers.Has(testIssuer), r.orders[1].Issuers.Has(testIssuer)}, [...]bool{false, true})
+}
+
+func TestLateReplyOfANeededIssuerCounts(t *testing.T) {
+	r := newTestRelay(t)
+	r.view.Serving = fleetSize.All().Select(fleetSize.Quorum()+1, 0)
+	r.editReply = func(issuer coin.ServerIndex, _ *wire.IssueReply) bool { return issuer != testIssuer }
+	w := r.startRepair(1)
+	r.runFor(2 * finalTimeout)
+	requireEqual(t, "whether the relay has asked again", len(r.orders) > 1, true)
+	r.sendIssueReply(testIssuer, buildIssueReply(r.orders[0].Request))
+	r.finishRepair(w)
+}
+
+func TestFewRefusedCoinsOfALargeRepairCauseNoSecondCollection(t *testing.T) {
+	const coinCount = 2 * wire.MaxSmallRepairCoins
+	for refusedCount, expected := range map[uint16]int{coinCount / maxUncoveredShare: 1, coinCount/maxUncoveredShare + 1: 2} {
+		r := newTestRelay(t)
+		r.editReply = func(_ coin.ServerIndex, reply *wire.IssueReply) bool {
+			for index := range refusedCount {
+				reply.Refused = append(reply.Refused, index)
+			}
+			return true
+		}
+		w := r.startRepair(coinCount)
+		requireEqual(t, "the number of orders", len(r.orders), expected)
+		requireEqual(t, "the number of omitted coins", len(w.tickets.Tickets[0].Omitted), int(refusedCount))
+	}
 }

@@ -1,0 +1,189 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/dchest/siphash"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/route"
+	"example.com/lodestone/internal/wire"
+)
+
+const (
+	// stampSlack is how far ahead a ballot raises a subscription's stamp, to cover the other servers' votes.
+	stampSlack = replica.Stamp(2 * time.Second / replica.StampUnit)
+	// pollSkew is the most that a wallet's poll of its primary precedes that of its backup.
+	pollSkew = 2 * time.Second
+)
+
+// HandlePoll renews the subscription of origin if it has proved a coin or has a TCP connection.
+// It returns the answer to poll, or nil if that is a keepalive. It does not retain poll.
+func (g *Gateway) HandlePoll(poll *wire.Poll, origin *route.Origin, view *View, now time.Duration) *wire.Notice {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.applyView(view, now)
+	notice := &wire.Notice{Serving: g.view.Serving, Sequence: poll.Sequence}
+	for server := range g.size.All().Members() {
+		if from := poll.Handled[server]; from < g.view.Incarnations[server] {
+			notice.Recoveries = append(notice.Recoveries, g.view.describeRecovery(server, from))
+		}
+	}
+	if !origin.Route.IsRelayed() && (origin.IsKeyed || origin.Route.Endpoint.Stream != 0) {
+		g.subscribe(notice, poll, origin, now)
+	}
+	if poll.IsKeepalive {
+		return nil
+	}
+	return notice
+}
+
+// subscribe renews the subscription of origin, and completes notice.
+func (g *Gateway) subscribe(notice *wire.Notice, poll *wire.Poll, origin *route.Origin, now time.Duration) {
+	s := g.subscriptions.findOrAdd(identifySender(origin), poll.Subscriber)
+	if s == nil {
+		return
+	}
+	notice.IsSubscribed = true
+	if origin.Route.Endpoint.Stream == 0 {
+		notice.Cookie = g.computeCookie(origin.Route.Endpoint)
+	}
+	// A retransmission or a replay changes nothing, and only repeats the answer.
+	isRenewal := s.isRestored || s.subscriber != poll.Subscriber || s.sequence < poll.Sequence
+	if isRenewal {
+		g.renewSubscription(s, poll, origin, now)
+		g.renewTargets(s, poll, notice.Recoveries, now)
+	}
+	//safeguard:true poll-cookie-proves-only-its-address poll.Cookie == notice.Cookie
+	if poll.Cookie == notice.Cookie && s.path.Endpoint == origin.Route.Endpoint {
+		s.path.IsProven = true
+	}
+	g.queueSubscription(s, priorityNormal)
+	if poll.IsKeepalive || s.path.Endpoint != origin.Route.Endpoint || s.sequence != poll.Sequence {
+		return
+	}
+	g.addRepairNotices(notice, s, now)
+	s.addResults(notice, min(wire.MaxAmplification*origin.Size, wire.MaxDatagramSize))
+	if isRenewal {
+		// The answer has used this part of the poll's size.
+		s.path.Renew(s.path.Endpoint, s.path.Client, origin.Size-1-notice.ComputeMaxPacketSize()/wire.MaxAmplification)
+	}
+}
+
+// computeCookie returns a value other than 0 that only a receiver at endpoint can learn.
+func (g *Gateway) computeCookie(endpoint wire.Endpoint) uint32 {
+	address := endpoint.Address.Addr().As16()
+	port := endpoint.Address.Port()
+	input := append(append(make([]byte, 0, len(address)+2), address[:]...), byte(port), byte(port>>8))
+	return max(uint32(siphash.Hash(g.cookieKey[0], g.cookieKey[1], input)), 1)
+}
+
+func (g *Gateway) renewSubscription(s *subscription, poll *wire.Poll, origin *route.Origin, now time.Duration) {
+	// An answer to a notice that went to the old address must not prove the new one.
+	if s.isRestored || s.subscriber != poll.Subscriber || s.path.Endpoint != origin.Route.Endpoint {
+		g.removeRepairs(s, now)
+	}
+	hasOpenRepair := poll.Pending != 0 && g.senders[s.sender].openCount > 0
+	if s.isRestored || s.hasOpenRepair && !hasOpenRepair {
+		// Its priority has risen.
+		s.leaveQueues()
+	}
+	s.path.Renew(origin.Route.Endpoint, origin.Route.Client, origin.Size)
+	// A poll may be overtaken by a ballot, and must not undo what that has covered.
+	stamps := poll.Stamps
+	if s.subscriber == poll.Subscriber {
+		stamps.Vote = max(stamps.Vote, s.stamps.Vote)
+	}
+	s.subscriber, s.sequence, s.polledAt, s.session = poll.Subscriber, poll.Sequence, now, origin.Session
+	s.isBackup, s.partner, s.isLarge, s.stamps = poll.IsBackup, poll.Partner, poll.IsLarge, stamps
+	s.isRestored, s.hasOpenRepair = false, hasOpenRepair
+	clear(s.recent[copy(s.recent[:], poll.Recent):])
+	g.noteRenewal(s)
+}
+
+// renewTargets sets the targets for which s needs a notice, given the recoveries that its wallet has not handled.
+func (g *Gateway) renewTargets(s *subscription, poll *wire.Poll, recoveries []wire.Recovery, now time.Duration) {
+	busy := poll.Busy & g.size.All()
+	s.pending, s.viewVersion = poll.Pending&g.size.All(), g.view.Version
+	for _, recovery := range recoveries {
+		if !poll.Stamps.IsAtRisk(recovery.Server, recovery.Horizon) {
+			continue
+		}
+		s.pending = s.pending.With(recovery.Server)
+		if recovery == g.targets[recovery.Server].recovery && s.findNotice(recovery.Server) == nil {
+			s.pushable = s.pushable.With(recovery.Server)
+		}
+	}
+	s.pushable, s.unconfirmed = s.pushable&s.pending, s.pending|busy
+	if busy != 0 {
+		g.coverRepairs(s, busy, now)
+	}
+	if s.isBackup {
+		// If the primary is lost, the backup's notice moves the running repairs to another relay.
+		s.pending |= busy
+	}
+	for r := s.repairs; r != nil; r = r.next {
+		isUnneeded := r.state < stateHeld && !s.unconfirmed.Has(r.target) || r.state == stateAnswered && !busy.Has(r.target)
+		// A wallet that has just woken must not wait for a notice's backoff.
+		if isUnneeded || r.isBackingOff() {
+			g.setState(r, stateRemoved, now)
+		}
+	}
+}
+
+// removeRepairs forgets the standing repairs of s.
+func (g *Gateway) removeRepairs(s *subscription, now time.Duration) {
+	for s.repairs != nil {
+		g.setState(s.repairs, stateRemoved, now)
+	}
+}
+
+// resetSubscription forgets the standing repairs and the queue entries of s.
+func (g *Gateway) resetSubscription(s *subscription, now time.Duration) {
+	g.removeRepairs(s, now)
+	s.leaveQueues()
+}
+
+// coverRepairs makes s cover the ANs that its wallet is about to give targets.
+func (g *Gateway) coverRepairs(s *subscription, targets quorum.Set, now time.Duration) {
+	s.stamps = s.stamps.Merge(wire.Stamps{Repair: g.clock.GetStamp(now + wire.SubscriptionTTL), Repaired: targets})
+}
+
+// CoverBallot makes the subscriptions under keyCoin cover the successors of spent, which their wallet is
+// receiving, and returns the stamp up to which they do. It returns 0 if there is none, or if handledSum
+// shows that the wallet has not heard of every recovery.
+func (g *Gateway) CoverBallot(
+	keyCoin coin.ID, spent []coin.Version, handledSum uint32, now time.Duration,
+) replica.Stamp {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	first := g.subscriptions.bySender[sender(keyCoin)]
+	if first == nil || first.isRestored || handledSum < g.view.sumIncarnations() {
+		return 0
+	}
+	covered := g.clock.GetStamp(now) + stampSlack
+	for _, s := range [...]*subscription{first, first.twin} {
+		if s == nil {
+			continue
+		}
+		//safeguard:drop ballot-extends-subscription
+		s.stamps.Vote = max(s.stamps.Vote, covered)
+		for _, version := range spent[:min(len(spent), wire.MaxRecentCoins)] {
+			s.addRecentCoin(wire.RecentCoin{Version: version.Next(), Stamp: covered})
+		}
+	}
+	return covered
+}
+
+// isInCharge reports whether s is a primary subscription of this process, or its partner is lost.
+func (g *Gateway) isInCharge(s *subscription) bool {
+	//safeguard:replace backup-subscription-takes-over || !g.view.Serving.Has(s.partner) || g.hasPartnerRestarted(s) =>
+	return !s.isBackup && !s.isRestored || !g.view.Serving.Has(s.partner) || g.hasPartnerRestarted(s)
+}
+
+// isActive reports whether s may get notices.
+func (g *Gateway) isActive(s *subscription) bool {
+	return g.isInCharge(s) || g.assisted.Has(s.partner) && !s.isRestored
+}

@@ -1,0 +1,190 @@
+package gateway
+
+import (
+	"container/heap"
+
+	"example.com/lodestone/internal/fifo"
+	"example.com/lodestone/internal/wire"
+)
+
+// priority orders the standing repairs.
+type priority uint8
+
+const (
+	// priorityLarge is for wallets whose repairs take longest, and so must start first.
+	// Only a change of view gives it, or wallets that keep asking could starve the others.
+	priorityLarge priority = iota
+	priorityNormal
+	// priorityRepeated is for wallets that ask again, so that one with many key coins does not delay the others.
+	priorityRepeated
+	// priorityCostly is for wallets that ask again before they have sent a fix,
+	// or for more than maxUsualTargetCount targets.
+	priorityCostly
+	// priorityUncertain is for the subscriptions of an earlier process and those of a lagging peer,
+	// many of which need no repair.
+	priorityUncertain
+	priorityCount
+)
+
+const maxUsualTargetCount = 6
+
+// getPriority returns the priority of s, up to highest.
+func (s *subscription) getPriority(highest priority) priority {
+	switch {
+	case s.isRestored:
+		return priorityUncertain
+	case highest == priorityNormal && (s.hasOpenRepair || s.pending.Len() > maxUsualTargetCount):
+		return priorityCostly
+	case highest == priorityNormal && s.notifiedAt != 0 && s.polledAt-s.notifiedAt < wire.PollInterval:
+		return priorityRepeated
+	case s.isLarge:
+		return highest
+	default:
+		return max(highest, priorityNormal)
+	}
+}
+
+// standingEntry is a standing repair that has not left the queue.
+type standingEntry struct {
+	subscription *subscription
+	generation   uint32
+}
+
+// IsObsolete implements fifo.Element.
+func (e standingEntry) IsObsolete() bool { return e.generation != e.subscription.queueGeneration }
+
+// requestHeap orders requested repairs by their finish tags.
+type requestHeap []*repair
+
+func (h *requestHeap) Len() int           { return len(*h) }
+func (h *requestHeap) Less(i, j int) bool { return (*h)[i].finishTag < (*h)[j].finishTag }
+
+func (h *requestHeap) Swap(i, j int) {
+	repairs := *h
+	repairs[i], repairs[j] = repairs[j], repairs[i]
+	repairs[i].heapIndex, repairs[j].heapIndex = i, j
+}
+
+func (h *requestHeap) Push(element any) {
+	r, _ := element.(*repair)
+	r.heapIndex, *h = len(*h), append(*h, r)
+}
+
+func (h *requestHeap) Pop() any {
+	last := len(*h) - 1
+	r := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return r
+}
+
+// requestClass shares its credits equally among the senders of its requests, by weighted fair queueing.
+type requestClass struct {
+	requests requestHeap
+	// virtualTime is about how many credits a sender that always had a request would have got.
+	virtualTime float64
+	// cost is the sum for requests.
+	cost float64
+}
+
+// class is a kind of repairs. Anyone can send requests without a key coin, so they are a class of their own.
+type class uint8
+
+const (
+	classKeyed class = iota
+	classKeyless
+	classStanding
+	classCount
+)
+
+func (s sender) getClass() class {
+	if s.isKeyed() {
+		return classKeyed
+	}
+	return classKeyless
+}
+
+// repairQueue holds the repairs of one target that have no tickets yet. Its classes get equal shares of the credits.
+type repairQueue struct {
+	requested [classStanding]requestClass
+	standing  [priorityCount]fifo.CompactingQueue[standingEntry]
+	// leads holds the credits that each class has had beyond its share.
+	leads [classCount]float64
+}
+
+// pushRequest adds r, whose sender's previous request has previousTag, and returns the finish tag of r.
+func (q *repairQueue) pushRequest(r *repair, previousTag float64) float64 {
+	c := &q.requested[r.sender.getClass()]
+	r.finishTag, c.cost = max(c.virtualTime, previousTag)+r.cost, c.cost+r.cost
+	heap.Push(&c.requests, r)
+	return r.finishTag
+}
+
+func (q *repairQueue) removeRequest(r *repair) {
+	c := &q.requested[r.sender.getClass()]
+	heap.Remove(&c.requests, r.heapIndex)
+	c.cost -= r.cost
+}
+
+// findStandingLevel returns the level of the next standing repair, or nil.
+func (q *repairQueue) findStandingLevel() *fifo.CompactingQueue[standingEntry] {
+	for index := range q.standing {
+		for level := &q.standing[index]; level.Len() > 0; level.Pop() {
+			if !level.At(0).IsObsolete() {
+				return level
+			}
+		}
+	}
+	return nil
+}
+
+// peek returns the requested repair or the subscription whose turn it is, among the allowed kinds, or neither.
+func (q *repairQueue) peek(allowsRequested, allowsStanding bool) (r *repair, s *subscription) {
+	for index := range classStanding {
+		requests := q.requested[index].requests
+		if allowsRequested && len(requests) > 0 && (r == nil || q.leads[index] < q.leads[classKeyed]) {
+			r = requests[0]
+		}
+	}
+	level := q.findStandingLevel()
+	if allowsStanding && level != nil && (r == nil || q.leads[classStanding] < q.leads[r.sender.getClass()]) {
+		return nil, level.At(0).subscription
+	}
+	return r, nil
+}
+
+// charge gives cost to served. A class that was empty gains nothing for later.
+func (q *repairQueue) charge(served class, cost float64) {
+	elapsed := q.leads[served]
+	for index := range q.leads {
+		q.leads[index] = max(q.leads[index]-elapsed, 0)
+	}
+	q.leads[served] = cost
+}
+
+// chargeRequest precedes the admission of r, which peek has returned.
+func (q *repairQueue) chargeRequest(r *repair, senderCount int) {
+	c := &q.requested[r.sender.getClass()]
+	c.virtualTime = max(c.virtualTime+r.cost/float64(senderCount), r.finishTag-r.cost)
+	q.charge(r.sender.getClass(), r.cost)
+}
+
+func (q *repairQueue) chargeStanding(cost float64) { q.charge(classStanding, cost) }
+
+// countStanding returns about how many standing repairs wait at lowest or a higher priority.
+func (q *repairQueue) countStanding(lowest priority) (count int) {
+	for level := range lowest + 1 {
+		count += q.standing[level].Len()
+	}
+	return count
+}
+
+// estimateCostAhead returns about how many credits are spent before r leaves.
+func (q *repairQueue) estimateCostAhead(r *repair, senderCount int) float64 {
+	if r.state != stateQueued {
+		return 0
+	}
+	own := &q.requested[r.sender.getClass()]
+	ownCost := min(own.cost, max(r.finishTag-own.virtualTime, 0)*float64(senderCount))
+	otherCost := q.requested[classKeyed].cost + q.requested[classKeyless].cost - own.cost
+	return ownCost + min(ownCost, otherCost) + min(ownCost, float64(q.countStanding(priorityCount-1)))
+}
