@@ -164,25 +164,46 @@ func TestCatchUpSurvivesLostMessagesAndANewEpoch(t *testing.T) {
 	requireRecoveryRules(t, f, limitCoins(catchUpTestCoins, computeStaleState), 0, false)
 }
 
-func TestTransferDuringAComparisonCostsOneMoreSketch(t *testing.T) {
+// countSketchesAroundATransfer lets a coin change on every peer but the source of its block, before they report.
+// They then advance their stamps by stampStep.
+func countSketchesAroundATransfer(t *testing.T, stampStep uint32) (sketchCount int) {
+	t.Helper()
 	const id = 7
-	f, sketchCount := startCatchUp(t, catchUpTestCoins, computeStaleState, getCurrentPeerState), 0
+	f := startCatchUp(t, catchUpTestCoins, computeStaleState, getCurrentPeerState)
 	transferred := computeIdleState(id, computeCurrentState(id).Record.Generation+1)
 	f.isDropped = func(_, to coin.ServerIndex, data []byte) bool {
-		if request := parseAs[*wire.Compare](data); request != nil && request.Mode != wire.CompareDigest && request.Blocks[0].Block == 0 {
-			if sketchCount++; sketchCount == 1 {
-				for peer := range f.size.All().Without(0).Without(to).Members() {
-					f.hosts[peer].node.store.Put(id, transferred)
-				}
-			} else {
-				f.hosts[to].node.store.Put(id, transferred)
-			}
+		request := parseAs[*wire.Compare](data)
+		if request == nil || request.Mode == wire.CompareDigest || request.Blocks[0].Block != 0 {
+			return false
+		}
+		sketchCount++
+		changedPeers := quorum.Set(0).With(to)
+		if sketchCount == 1 {
+			changedPeers = f.size.All().Without(0).Without(to)
+		}
+		for peer := range changedPeers.Members() {
+			coins := f.hosts[peer].node.store
+			coins.Put(id, transferred)
+			coins.PutStamp(coins.GetStamp() + stampStep)
 		}
 		return false
 	}
 	f.runUntilServing(time.Second)
-	if actual := f.hosts[0].node.store.Get(id); actual.Record != transferred.Record || actual.Fenced || sketchCount != 2 {
-		t.Errorf("coin %d is %+v after %d sketches, expected %+v after 2", id, actual.Report, sketchCount, transferred.Record)
+	if actual := f.hosts[0].node.store.Get(id); actual.Record != transferred.Record || actual.Fenced {
+		t.Errorf("coin %d is %+v, expected %+v", id, actual.Report, transferred.Record)
+	}
+	return sketchCount
+}
+
+func TestRecentTransferCostsAComparisonNoRoundTrip(t *testing.T) {
+	if sketchCount := countSketchesAroundATransfer(t, 0); sketchCount != 1 {
+		t.Errorf("%d sketches, expected 1", sketchCount)
+	}
+}
+
+func TestUnlistedTransferCostsAComparisonOneMoreSketch(t *testing.T) {
+	if sketchCount := countSketchesAroundATransfer(t, 100); sketchCount != 2 {
+		t.Errorf("%d sketches, expected 2", sketchCount)
 	}
 }
 

@@ -50,6 +50,9 @@ type BlockContent struct {
 	Revision uint64
 	// Active holds, ascending, the coins that are not idle.
 	Active []ActiveCoin
+	// RecentOffsets holds, ascending, coins that a Put has given another generation
+	// in about the last second. It is incomplete if their segment had many such changes.
+	RecentOffsets []uint16
 }
 
 // ActiveCoin is the report of the coin at Offset in its block.
@@ -62,12 +65,14 @@ type ActiveCoin struct {
 // read must not use the store, and must not modify or retain the content.
 func (s *Store) ReadBlock(index int, read func(*BlockContent)) {
 	var content BlockContent
-	isWritten := false
+	isWritten, stamp := false, s.GetStamp()
 	s.table.visitBlock(index, func(source *block) {
 		content.Records, content.Revision, isWritten = (&Records{source.generations, source.tags}).Trim(), source.revision, true
+		owner := s.table.findSegment(coin.ID(index * BlockSize))
+		content.RecentOffsets = owner.recent.listOffsets(index, stamp)
 		for _, id := range source.appendActive(index, nil) {
 			var state replica.State
-			s.table.findSegment(id).get(id, &state)
+			owner.get(id, &state)
 			content.Active = append(content.Active, ActiveCoin{uint16(id % BlockSize), state.Report})
 		}
 		read(&content)

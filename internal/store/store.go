@@ -123,6 +123,9 @@ func (s *Store) Put(id coin.ID, state replica.State) {
 	s.mutex.Lock()
 	s.counts.addState(&previous, -1)
 	s.counts.addState(&state, 1)
+	if state.Record.Generation != previous.Record.Generation {
+		owner.recent.addChange(id, s.stamp)
+	}
 	s.extendBuffer(appendCoinEntry(s.buffer, id, &previous, &state))
 	s.mutex.Unlock()
 	owner.mutex.Unlock()

@@ -40,13 +40,14 @@ type segment struct {
 	arrays [segmentBlockCount]atomic.Pointer[blockArrays]
 	// load is nil once the segment is loaded. Until then it owns the fields below.
 	load atomic.Pointer[segmentLoad]
-	// mutex guards the coins and the next three fields. lock acquires it.
+	// mutex guards the coins and the next four fields. lock acquires it.
 	mutex  sync.Mutex
 	blocks []block
 	// votings has the coins whose isVoting flag is set.
 	votings votingTable
 	// isDirty means that the segment changed after its file was encoded.
 	isDirty bool
+	recent  recentChanges
 	// fileChecksum identifies the file. A segment without a file is dirty. Store.checkpointMutex guards it.
 	fileChecksum uint32
 }

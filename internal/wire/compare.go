@@ -20,7 +20,7 @@ type CompareMode uint8
 
 // The compare modes, from cheapest to most expensive.
 const (
-	// CompareDigest lists none.
+	// CompareDigest lists some that have just changed, or none.
 	CompareDigest CompareMode = iota
 	// CompareSketch lists the coins whose generation does not match the sketch, and the minted coins past its end.
 	CompareSketch

@@ -29,6 +29,9 @@ type blockComparison struct {
 	awaited quorum.Set
 	// variants holds the contents of the block that the source has listed, the baseline first.
 	variants []blockVariant
+	// peerVariants holds the contents that other peers have listed. Those know the
+	// key, so such a digest stands for its differences only in a report that lists them too.
+	peerVariants []blockVariant
 	// relisting holds the source while the unverified reports wait for its second list, which then is secondList.
 	relisting              quorum.Set
 	secondList             *wire.BlockReport
@@ -79,7 +82,7 @@ func (b *blockComparison) verifyReports(r *rangeComparison, retries *compareRequ
 		retries.requestDetail(b, mismatched)
 		return
 	}
-	// The usual cause is a transfer between the reports, which one more list explains for all peers.
+	// The usual cause is a transfer between the reports that the peers have not listed, which one more list explains for all peers.
 	b.relisting, b.hasRetried = quorum.Set(0).With(r.source), true
 	retries.requestListAndDigests(b, r.source, mismatched)
 }
@@ -106,11 +109,26 @@ func (b *blockComparison) verifyPeer(hasher blockHasher, peer coin.ServerIndex) 
 	switch index := slices.IndexFunc(b.variants, func(v blockVariant) bool { return v.digest == report.Digest }); {
 	case index >= 0:
 		report.Idle, b.verified = b.variants[index].differences, b.verified.With(peer)
-	case len(listDifferences(b.baseline, report)) > 0 && b.computeDigest(hasher, report) == report.Digest:
+	case b.verifyList(hasher, report):
 		b.verified = b.verified.With(peer)
 	case report.Digest == hasher.computeDigest(&store.Records{}):
 		b.awaited = b.awaited.Without(peer) // It holds no record, so it holds no newer one.
 	}
+}
+
+// verifyList reports whether report lists differences from the baseline that give its digest.
+func (b *blockComparison) verifyList(hasher blockHasher, report *wire.BlockReport) bool {
+	listed := blockVariant{report.Digest, listDifferences(b.baseline, report)}
+	if slices.ContainsFunc(b.peerVariants, func(known blockVariant) bool {
+		return known.digest == listed.digest && slices.Equal(known.differences, listed.differences)
+	}) {
+		return true
+	}
+	if len(listed.differences) == 0 || b.computeDigest(hasher, report) != report.Digest {
+		return false
+	}
+	b.peerVariants = append(b.peerVariants, listed)
+	return true
 }
 
 // computeDigest returns the digest of the baseline with the records that report lists.

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/server/membership"
@@ -94,6 +96,13 @@ func buildReport(mode wire.CompareMode, asked wire.BlockSketch, content *store.B
 	}
 	if mode != wire.CompareDigest {
 		report.Idle = listIdleRecords(&content.Records, mode, asked.Sketch, report.Active)
+		return report
+	}
+	// The source may have answered before these transfers. Without them, the asker needs another round trip.
+	for _, offset := range content.RecentOffsets {
+		if !slices.ContainsFunc(report.Active, func(entry wire.BlockEntry) bool { return entry.Offset == offset }) {
+			report.Idle = append(report.Idle, wire.BlockRecord{Offset: offset, Record: content.GetRecord(offset)})
+		}
 	}
 	return report
 }
