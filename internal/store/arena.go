@@ -50,6 +50,14 @@ func (a *arena) allocate() *blockArrays {
 	return arrays
 }
 
+// allocateMapped is allocate with the page faults of huge pages already taken.
+func (a *arena) allocateMapped() *blockArrays {
+	arrays := a.allocate()
+	// A first read would map a shared page of zeros, and the next write would fault again.
+	arrays.generations[0], arrays.flags[len(arrays.flags)-1].hasNumber = 0, 0
+	return arrays
+}
+
 // allocateBytes returns the memory of one allocation, for another use than a block.
 func (a *arena) allocateBytes() []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(a.allocate())), unsafe.Sizeof(blockArrays{}))

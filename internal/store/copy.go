@@ -55,16 +55,21 @@ func listFileSizes(fileSystem vfs.FS, directory string, isSelected func(name str
 		if !isSelected(name) {
 			continue
 		}
-		file, err := fileSystem.Open(filepath.Join(directory, name))
+		sizes[name], err = readFileSize(fileSystem, filepath.Join(directory, name))
 		if err != nil {
-			return nil, err
-		}
-		sizes[name], err = file.Size()
-		if err = errors.Join(err, file.Close()); err != nil {
 			return nil, err
 		}
 	}
 	return sizes, nil
+}
+
+func readFileSize(fileSystem vfs.FS, path string) (int64, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	size, err := file.Size()
+	return size, errors.Join(err, file.Close())
 }
 
 func sumSizes(sizes map[string]int64) (sum int64) {

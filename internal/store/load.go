@@ -77,8 +77,8 @@ func (l *loader) readLogs(readLog logReader) error {
 	// A worker waits for the disk half of the time. Parallelism 1 still starts no goroutine.
 	s.table.loaderArenas = make([]arena, max(2*s.options.Parallelism-1, 1))
 	s.logSequence = max(s.logSequence, current.firstLogSequence)
-	replay := replayer{loader: l, stopReadAhead: l.startReadAhead()}
-	defer replay.stopReadAhead()
+	replay := replayer{loader: l, stopReserving: l.startReserving()}
+	defer replay.stopReserving()
 	for sequence := current.firstLogSequence; sequence <= s.logSequence && l.logDamage == nil; sequence++ {
 		if err := readLog(s.options.getLogPath(sequence), replay.visitRecord); isDamage(err) {
 			l.logDamage = fmt.Errorf("%w; dropped the log after position %d", markDamaged(err), s.durable.position)
@@ -100,10 +100,10 @@ func (l *loader) readLogs(readLog logReader) error {
 	return nil
 }
 
-// startReadAhead reads segment files on all workers but one, so that the disk is not idle while
-// the log is parsed. The result stops them and waits; it may be called more than once.
-func (l *loader) startReadAhead() (stop func()) {
-	arenas, loads := l.store.table.loaderArenas[1:], slices.Clone(l.loads)
+// startReserving takes the segments' page faults on all cores but one while the log is parsed. Reading their files
+// would take the disk from the log, for which the recovery waits. The result stops that and waits; it is idempotent.
+func (l *loader) startReserving() (stop func()) {
+	arenas, loads := l.store.table.loaderArenas[1:max(l.store.options.Parallelism, 1)], slices.Clone(l.loads)
 	if len(arenas) == 0 {
 		return func() {}
 	}
@@ -112,7 +112,7 @@ func (l *loader) startReadAhead() (stop func()) {
 	group.Go(func() {
 		_ = runParallel(len(arenas), len(loads), func(worker, index int) error {
 			if load := loads[index]; load != nil {
-				load.readFileOnce(&arenas[worker])
+				load.reserveBlocks(&arenas[worker])
 			}
 			return ctx.Err()
 		})
@@ -184,6 +184,15 @@ func (s *segmentLoad) finish(allocator *arena) {
 		l.store.mutex.Unlock()
 		s.target.load.Store(nil)
 	})
+}
+
+// reserveBlocks allocates as many blocks as the segment's file can fill. The file's read reports any error.
+func (s *segmentLoad) reserveBlocks(allocator *arena) {
+	options := &s.loader.store.options
+	size, _ := readFileSize(options.FS, options.getSegmentPath(s.index))
+	for index := range min(size/(BlockSize*bytesPerCoin), segmentBlockCount) {
+		s.target.arrays[index].Store(allocator.allocateMapped())
+	}
 }
 
 func (s *segmentLoad) readFileOnce(allocator *arena) {

@@ -16,7 +16,7 @@ const maxPendingBytes = 2 * maxDefaultCheckpointLogBytes
 // records: the mark at which it starts with its format version, and its entries.
 type replayer struct {
 	*loader
-	stopReadAhead func()
+	stopReserving func()
 	hasStartMark  bool // the next record holds entries
 	batchVersion  uint32
 	converted     []byte
@@ -77,7 +77,7 @@ func (r *replayer) addBatch(record []byte) error {
 	s.durable = s.durable.advance(record)
 	r.batchEnds = append(r.batchEnds, s.durable)
 	if r.pendingBytes += len(entries); r.pendingBytes >= cmp.Or(s.options.pendingBytesLimit, maxPendingBytes) {
-		r.stopReadAhead()
+		r.stopReserving()
 		r.forEachLoad((*segmentLoad).applyEntries)
 		r.entryMemory.reset()
 		r.pendingBytes = 0

@@ -35,8 +35,8 @@ type table struct {
 
 // segment is the unit of checkpoints: one file.
 type segment struct {
-	// arrays holds the memory of each block that has outgrown smallBlockLimit. It lets a lookup skip
-	// the block's header, which would be one more dependent cache miss, and a prefetch skip the mutex.
+	// arrays holds the memory of each block that is reserved or has outgrown smallBlockLimit. It lets a lookup
+	// skip the block's header, which would be one more dependent cache miss, and a prefetch skip the mutex.
 	arrays [segmentBlockCount]atomic.Pointer[blockArrays]
 	// load is nil once the segment is loaded. Until then it owns the fields below.
 	load atomic.Pointer[segmentLoad]
@@ -227,14 +227,19 @@ func (s *segment) set(id coin.ID, state *replica.State, allocator *arena) {
 func (s *segment) computeCounts() (counts Counts) {
 	for blockIndex := range s.blocks {
 		source := &s.blocks[blockIndex]
+		hasUnminted := false
+		for _, generation := range source.generations {
+			counts.GenerationSum += int64(generation)
+			hasUnminted = hasUnminted || generation == 0
+		}
 		for wordIndex, flags := range source.flags {
-			isMinted := source.computeMintedMask(wordIndex)
+			isMinted := ^uint64(0)
+			if hasUnminted || (wordIndex+1)*wordBits > len(source.generations) {
+				isMinted = source.computeMintedMask(wordIndex)
+			}
 			counts.Coins += bits.OnesCount64(isMinted)
 			counts.WithoutNumber += bits.OnesCount64(isMinted &^ flags.hasNumber)
 			counts.Fenced += bits.OnesCount64(flags.isFenced)
-		}
-		for _, generation := range source.generations {
-			counts.GenerationSum += int64(generation)
 		}
 	}
 	counts.Votes = s.votings.countVotes()
@@ -244,16 +249,14 @@ func (s *segment) computeCounts() (counts Counts) {
 // growBlock extends block index to length coins, which is more than it has.
 func (s *segment) growBlock(index, length int, allocator *arena) {
 	b, wordCount := &s.blocks[index], (length+wordBits-1)/wordBits
-	if length <= smallBlockLimit {
+	arrays := s.arrays[index].Load()
+	if arrays == nil && length <= smallBlockLimit {
 		b.generations, b.tags, b.numbers = extendTo(b.generations, length), extendTo(b.tags, length), extendTo(b.numbers, length)
 		b.flags = extendTo(b.flags, wordCount)
 		return
 	}
-	arrays := s.arrays[index].Load()
 	if arrays == nil {
-		arrays = allocator.allocate()
-		// These writes map the pages. A first read would map a shared page of zeros, and fault again.
-		arrays.generations[0], arrays.flags[len(arrays.flags)-1].hasNumber = 0, 0
+		arrays = allocator.allocateMapped()
 		s.arrays[index].Store(arrays)
 		copy(arrays.generations[:], b.generations)
 		copy(arrays.tags[:], b.tags)
