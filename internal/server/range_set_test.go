@@ -25,10 +25,12 @@ func TestCatchUpSkipsRangesThatNobodyStores(t *testing.T) {
 		}
 		return coins
 	})
-	comparedCount := 0
+	comparedRanges := map[uint32]bool{}
 	f.isDropped = func(_, to coin.ServerIndex, data []byte) bool {
-		if to == 1 && parseAs[*wire.Compare](data) != nil {
-			comparedCount++
+		if request := parseAs[*wire.Compare](data); to == 1 && request != nil {
+			for _, asked := range request.Blocks {
+				comparedRanges[asked.Block/wire.MaxComparedBlocks] = true
+			}
 		}
 		return parseAs[*wire.Query](data) != nil
 	}
@@ -36,8 +38,8 @@ func TestCatchUpSkipsRangesThatNobodyStores(t *testing.T) {
 	own.Put(ownCoin, computeIdleState(ownCoin, 1))
 	f.startNode(0, own).writer.members.GetLineage().Discarded = true
 	f.runUntilServing(time.Second)
-	if comparedCount != 4 {
-		t.Errorf("the target compared %d ranges, expected the 4 that hold a coin or a vote", comparedCount)
+	if len(comparedRanges) != 4 {
+		t.Errorf("the target compared %d ranges, expected the 4 that hold a coin or a vote", len(comparedRanges))
 	}
 	if own.Get(lastCoin).Record.Generation != 1 || own.Get(ownCoin).Record.Generation != 0 {
 		t.Errorf("the last coin is %+v and the discarded one %+v, expected generations 1 and 0", own.Get(lastCoin).Report, own.Get(ownCoin).Report)

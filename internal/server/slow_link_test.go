@@ -171,6 +171,17 @@ func TestCatchUpEndsOnASlowLinkWhileEpochsChange(t *testing.T) {
 	}
 }
 
+// The table is one segment, which takes 7 s to cross the link.
+func TestCatchUpEndsWhileEpochsAreShorterThanASegment(t *testing.T) {
+	t.Parallel()
+	const coinCount, recordSize, epochDuration = wire.MaxComparedBlocks * wire.BlockSize, 28, 3 * time.Second
+	f := newSharedStoreFleet(t, 9, coinCount, computeCurrentState)
+	link := f.limitLink(250_000, false)
+	target := f.startNode(0, f.openEmptyStore(0))
+	link.runWhileEpochsChange(2*coinCount*recordSize, epochDuration, epochDuration, 3)
+	requireCurrentRecords(t, target, coinCount)
+}
+
 // Each range takes 4.6 s, however few are in flight. The epochs discard half a table, and runUntil requires an average of 4 busy connections.
 func TestCatchUpUsesSeveralPeersOnALossyLinkWhileEpochsChange(t *testing.T) {
 	t.Parallel()

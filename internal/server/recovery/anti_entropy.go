@@ -111,7 +111,7 @@ func (a *AntiEntropy) Tick(s *step.Step) {
 	// A new pass would find again whatever is still queued.
 	if a.nextBlock != 0 || s.Now >= a.nextPassAt && a.missed.Len() == 0 {
 		if len(a.attempts) > 0 {
-			a.retries.noteRetry(s.Now, a.isPeerBlocked(a.attempts[len(a.attempts)-1].peer))
+			a.retries.noteRetry(s.Now)
 		}
 		a.sendDiff(s)
 	}
@@ -129,7 +129,9 @@ func (a *AntiEntropy) isAwaitingReply(now time.Duration) bool {
 	}
 	latest := a.attempts[len(a.attempts)-1]
 	isBlocked := a.isPeerBlocked(latest.peer)
-	return (isBlocked || a.members.GetServingPeers().Has(latest.peer)) && !a.retries.isDue(latest.sentAt, now, isBlocked)
+	// A reply has about a byte for each coin of its blocks.
+	isDue := a.retries.isDue(latest.sentAt, now, min(len(latest.request.Checksums), wire.MaxDiffBlocks)*wire.BlockSize)
+	return (isBlocked || a.members.GetServingPeers().Has(latest.peer)) && !isDue
 }
 
 // endPass schedules the next pass by the rate of changes since the previous one ended.
@@ -211,7 +213,7 @@ func (a *AntiEntropy) HandleDiffReply(s *step.Step, from coin.ServerIndex, reply
 		return
 	}
 	request := a.attempts[position].request
-	a.retries.noteReply(s.Now - a.attempts[position].sentAt)
+	a.retries.noteReply(a.attempts[position].sentAt, s.Now)
 	a.attempts = nil
 	for index := range reply.Blocks {
 		//safeguard:replace catching-up-waits-for-late-ballots s.Now+LateBallotDelay => s.Now

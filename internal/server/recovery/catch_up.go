@@ -7,12 +7,14 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/server/entropy"
 	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
@@ -22,23 +24,9 @@ const (
 	// StragglerTimeout is how long catch-up waits at least, once it has a recovery quorum, for a
 	// reachable peer to learn the epoch or to answer. That peer may alone hold a newer record.
 	StragglerTimeout = time.Second
-	// The window of ranges in flight grows by windowIncrement with each one that has a quorum
-	// within targetComparisonTime, and shrinks by one with each slower one. Only a
-	// timeout, or a range that takes longer than minRetryTimeout, takes it below minWindow.
-	minWindow, initialWindow, maxWindow = 32, 128, 256
-	windowIncrement                     = 4
-	targetComparisonTime                = minRetryTimeout / 4
-	// Packet loss limits each connection, not the link, so a smaller window may shorten no range. Up to maxRangeFloor
-	// ranges thus stay in flight while each takes at most maxParallelRangeTime.
-	maxRangeFloor        = 8
-	maxParallelRangeTime = 45 * time.Second
-	// After a new epoch, the floor rises again once that has lasted stableEpochFactor times a range's delay.
-	stableEpochFactor = 4
-	// A range in which more than listedCoinsPerRange coins differ counts as several.
-	listedCoinsPerRange = 4096
-	rangeCoinCount      = wire.MaxComparedBlocks * wire.BlockSize
 	// maxBufferedBytes stops new comparisons while the log lags.
 	maxBufferedBytes = 32 << 20
+	rangeMutexCount  = 256
 )
 
 // CatchUp is the second and third step of recovery: comparing every block with
@@ -47,6 +35,7 @@ const (
 type CatchUp struct {
 	members   *membership.Table
 	store     *store.Store
+	router    *relay.Relay
 	runner    step.Runner
 	random    entropy.Source
 	logger    *slog.Logger
@@ -54,6 +43,8 @@ type CatchUp struct {
 	migration Migration
 	// adoptedCount and receivedBytes are totals of the process.
 	adoptedCount, receivedBytes uint64
+	// rangeMutexes is indexed by a hash of the segment, so that all ranges that ever cover a block share one.
+	rangeMutexes [rangeMutexCount]sync.Mutex
 	progress
 }
 
@@ -75,27 +66,19 @@ type progress struct {
 	// finished has an element for each block of this server or a peer.
 	finished      []bool
 	finishedCount int
-	nextBlock     int
-	// comparisons holds the latest attempt at each range in flight.
+	// Each block below nextBlock is finished or in flight.
+	nextBlock int
+	// comparisons holds the latest attempt at each range in flight. All are of one epoch.
 	comparisons []*rangeComparison
 	// exchanges holds the exchange of each element of comparisons, so that a search reads contiguous memory.
 	exchanges []wire.Exchange
 	// superseded holds the earlier attempts at those ranges, and resumable the attempts that wait for ResumeComparisons.
 	superseded, resumable []*rangeComparison
-	// interrupted holds the last attempt at each range that a new epoch took out of flight. It accepts no
-	// replies. The next attempt shares its blockRange, whose mutex a handler of the old epoch may still hold.
-	interrupted []*rangeComparison
-	// interruptedAt is 0, or when interrupted last grew. endedCount ranges have finished since then.
-	interruptedAt time.Duration
-	endedCount    int
-	retries       retryTimer
+	retries               retryTimer
 	// retryAllowance is how many retries the next tick may start without a backoff, because earlier ones have succeeded.
 	retryAllowance int
-	window         int
-	// rangeFloor is how many ranges may be in flight, whatever window is.
-	rangeFloor int
-	// meanListedCount is a moving average of the differing coins in a range.
-	meanListedCount float64
+	// window is nil until the first range starts.
+	window *comparisonWindow
 	// stragglers holds the peers that exceeded StragglerTimeout. Nothing waits for one until it answers in time.
 	stragglers quorum.Set
 	backlogs   backlogs
@@ -107,15 +90,15 @@ type progress struct {
 }
 
 // NewCatchUp returns an idle CatchUp.
-func NewCatchUp(members *membership.Table, coins *store.Store, runner step.Runner, random entropy.Source, logger *slog.Logger) *CatchUp {
-	return &CatchUp{members: members, store: coins, runner: runner, random: random, logger: logger}
+func NewCatchUp(
+	members *membership.Table, coins *store.Store, router *relay.Relay, runner step.Runner,
+	random entropy.Source, logger *slog.Logger,
+) *CatchUp {
+	return &CatchUp{members: members, store: coins, router: router, runner: runner, random: random, logger: logger}
 }
 
 // Start begins a catch-up under a new incarnation.
-func (c *CatchUp) Start(now time.Duration) {
-	// Until the first replies, a quarter of the coins count as differing, so that an old snapshot cannot flood a slow link.
-	c.progress = progress{startedAt: now, window: initialWindow, meanListedCount: rangeCoinCount / 4}
-}
+func (c *CatchUp) Start(now time.Duration) { c.progress = progress{startedAt: now} }
 
 // Reset forgets the latest catch-up.
 func (c *CatchUp) Reset() { c.progress = progress{} }
@@ -198,53 +181,63 @@ func (c *progress) isRangeFinished(blocks *blockRange) bool {
 	return !slices.Contains(c.finished[blocks.firstBlock:blocks.endBlock], false)
 }
 
-// startNewComparisons fills the window, first with the interrupted ranges.
+// startNewComparisons fills the window. It follows interruptComparisons.
 func (c *CatchUp) startNewComparisons(s *step.Step, peers quorum.Set) {
-	for len(c.interrupted) > 0 {
-		old := c.interrupted[0]
-		if !c.hasWindowSpace() || !c.admitRange(old.firstBlock) {
-			return
-		}
-		c.interrupted = slices.Delete(c.interrupted, 0, 1)
-		c.addComparison(c.startComparison(s, old.blockRange, old.attempt, peers))
+	if c.window == nil {
+		c.window = newComparisonWindow(c.findLongestRoundTrip(peers))
 	}
-	for c.nextBlock < len(c.finished) && c.hasWindowSpace() {
-		endBlock := min((c.nextBlock/wire.MaxComparedBlocks+1)*wire.MaxComparedBlocks, len(c.finished))
-		if c.isRangeEmpty(c.nextBlock/wire.MaxComparedBlocks, peers) {
+	for c.nextBlock < len(c.finished) && c.store.BufferedBytes() < maxBufferedBytes {
+		segment := c.nextBlock / wire.MaxComparedBlocks
+		endBlock := min((segment+1)*wire.MaxComparedBlocks, len(c.finished))
+		switch {
+		case c.finished[c.nextBlock]:
+			c.nextBlock++
+		case c.isRangeEmpty(segment, peers):
 			for ; c.nextBlock < endBlock; c.nextBlock++ {
-				c.finished[c.nextBlock] = true
-				c.finishedCount++
+				c.markFinished(c.nextBlock)
 			}
-			continue
+		default:
+			blocks := c.admitRange(c.nextBlock, endBlock, s.Now)
+			if blocks == nil {
+				return
+			}
+			c.addComparison(c.startComparison(s, blocks, 0, peers))
+			c.nextBlock = blocks.endBlock
 		}
-		if !c.admitRange(c.nextBlock) {
-			return
-		}
-		blocks := &blockRange{firstBlock: c.nextBlock, endBlock: endBlock}
-		c.addComparison(c.startComparison(s, blocks, 0, peers))
-		c.nextBlock = blocks.endBlock
 	}
 }
 
-func (c *CatchUp) hasWindowSpace() bool {
-	return len(c.comparisons) < max(c.window, c.rangeFloor) && c.store.BufferedBytes() < maxBufferedBytes
+func (c *CatchUp) findLongestRoundTrip(peers quorum.Set) (roundTrip time.Duration) {
+	delays := c.router.GetDelays()
+	for peer := range peers.Members() {
+		roundTrip = max(roundTrip, delays[peer].RoundTrip)
+	}
+	return roundTrip
 }
 
-// admitRange reports whether the window and the store have capacity for the coins that the range at firstBlock may list.
-func (c *CatchUp) admitRange(firstBlock int) bool {
+func (c *progress) markFinished(block int) {
+	if !c.finished[block] {
+		c.finished[block] = true
+		c.finishedCount++
+	}
+}
+
+// admitRange returns a range from firstBlock to at most endBlock, or nil unless the window and the store have capacity.
+func (c *CatchUp) admitRange(firstBlock, endBlock int, now time.Duration) *blockRange {
 	// Reading the range now would hold the writer lock during disk I/O.
 	if c.store.IsBlockLoading(firstBlock) {
-		return false
+		return nil
 	}
-	listedCount := c.meanListedCount
-	if c.store.GetBlockRevision(firstBlock) == 0 {
-		listedCount = rangeCoinCount
-	}
-	if len(c.comparisons) >= c.rangeFloor && float64(len(c.comparisons))*listedCount >= float64(c.window*listedCoinsPerRange) {
-		return false
-	}
+	share, isFitting := c.window.planShare(endBlock-firstBlock, c.store.GetBlockRevision(firstBlock) != 0)
 	// Any coin may differ, whatever the earlier ranges showed.
-	return c.store.AdmitAdoptions(len(c.comparisons)*rangeCoinCount, rangeCoinCount)
+	if !isFitting || !c.store.AdmitAdoptions(c.window.openBlockCount*wire.BlockSize, share.blockCount*wire.BlockSize) {
+		return nil
+	}
+	c.window.acquireShare(&share)
+	return &blockRange{
+		firstBlock: firstBlock, endBlock: firstBlock + share.blockCount, share: share, admittedAt: now,
+		mutex: &c.rangeMutexes[firstBlock/wire.MaxComparedBlocks%rangeMutexCount],
+	}
 }
 
 func (c *progress) addComparison(r *rangeComparison) {
@@ -265,36 +258,30 @@ func (c *CatchUp) isRangeEmpty(index int, peers quorum.Set) bool {
 	return !c.store.HasBlocks(index*wire.MaxComparedBlocks, (index+1)*wire.MaxComparedBlocks)
 }
 
-// endComparisonIfFinished replaces ended with new ranges if all its blocks are finished.
-func (c *CatchUp) endComparisonIfFinished(s *step.Step, ended *rangeComparison) {
-	isSameRange := func(r *rangeComparison) bool { return r.blockRange == ended.blockRange }
+// noteQuorum follows each reply to r from its quorum on. It ends the range if all its blocks are finished, and starts new ones.
+func (c *CatchUp) noteQuorum(s *step.Step, r *rangeComparison) {
+	isSameRange := func(other *rangeComparison) bool { return other.blockRange == r.blockRange }
 	index := slices.IndexFunc(c.comparisons, isSameRange)
-	if index < 0 || !c.isRangeFinished(ended.blockRange) {
+	if index < 0 {
 		return
 	}
-	c.removeComparison(index)
-	c.endedCount++
-	c.superseded = slices.DeleteFunc(c.superseded, isSameRange)
-	c.meanListedCount += (float64(ended.listedCount) - c.meanListedCount) / 4
+	wasReleased, isFinished := r.share.isReleased, c.isRangeFinished(r.blockRange)
 	// The wait for the last peers is no sign of queueing here, and a smaller window would multiply it.
-	delay := cmp.Or(ended.quorumAt, s.Now) - ended.startedAt
-	switch {
-	case delay <= targetComparisonTime:
-		c.window = min(c.window+windowIncrement, maxWindow)
-	case delay > minRetryTimeout || c.window > minWindow:
-		c.window = max(c.window-1, 1)
-	default:
-		c.window = min(c.window+1, minWindow)
-	}
-	if delay > maxParallelRangeTime {
-		c.rangeFloor /= 2
-	} else if c.interruptedAt == 0 || s.Now-c.interruptedAt >= stableEpochFactor*delay {
-		c.rangeFloor = min(c.rangeFloor+1, maxRangeFloor)
-	}
-	if c.retries.noteReply(delay); ended.attempt > 0 && delay <= minRetryTimeout {
-		c.retryAllowance++
+	c.window.releaseShare(&r.share, r.listedCount, r.startedAt, s.Now)
+	if isFinished {
+		c.removeComparison(index)
+		c.superseded = slices.DeleteFunc(c.superseded, isSameRange)
+		c.window.endShare(&r.share)
+		quorumAt := cmp.Or(r.quorumAt, s.Now)
+		c.retries.noteReply(r.startedAt, quorumAt)
+		if r.attempt > 0 && quorumAt-r.startedAt <= minRetryTimeout {
+			c.retryAllowance++
+		}
+	} else if wasReleased {
+		return
 	}
 	if peers := c.choosePeers(s.Now); peers != 0 {
+		c.interruptComparisons(s.Now)
 		c.startNewComparisons(s, peers)
 	}
 }

@@ -17,12 +17,15 @@ import (
 // blockRecordSize is the typical encoded size of a listed coin.
 const blockRecordSize = 18
 
-// blockRange is up to wire.MaxComparedBlocks consecutive blocks, which share their messages.
+// blockRange is consecutive blocks of one segment of wire.MaxComparedBlocks, which share their messages.
 type blockRange struct {
 	firstBlock, endBlock int
 	// mutex is held while any attempt at the range handles a reply, and is acquired
 	// before the writer lock. Its holder alone finishes blocks of the range.
-	mutex sync.Mutex
+	mutex *sync.Mutex
+	// The writer lock guards share, which the range has had since admittedAt.
+	share      windowShare
+	admittedAt time.Duration
 }
 
 // rangeComparison is one attempt at the unfinished blocks of a range.
@@ -186,7 +189,7 @@ func (c *CatchUp) advanceComparison(r *rangeComparison) {
 			r.quorumAt = s.Now
 		}
 		r.missing, r.quorumDelay = missing, cmp.Or(r.quorumDelay, s.Now-r.startedAt)
-		c.endComparisonIfFinished(s, r)
+		c.noteQuorum(s, r)
 	})
 }
 
@@ -260,8 +263,7 @@ func (c *CatchUp) applyBlock(b *blockComparison, newer []uint16, irregular *offs
 			c.adoptedCount++
 		}
 	}
-	c.finished[b.block] = true
-	c.finishedCount++
+	c.markFinished(b.block)
 	recordsPool.Put(b.baseline)
 	*b = blockComparison{block: b.block, isFinished: true}
 }

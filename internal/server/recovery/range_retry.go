@@ -61,22 +61,11 @@ func (c *CatchUp) ResumeComparisons() {
 	}
 }
 
-// interruptComparisons takes the unfinished ranges of other epochs out of flight. If they outnumber the ranges that finished, it halves
-// the window and its floor: ranges that share a slow link finish together, so restarting all of them in each epoch could finish none.
+// interruptComparisons ends the attempts of an earlier epoch, so that their unfinished blocks start again in new ranges.
 func (c *CatchUp) interruptComparisons(now time.Duration) {
-	epoch, previousCount := c.members.GetEpoch(), len(c.interrupted)
-	c.superseded = slices.DeleteFunc(c.superseded, func(r *rangeComparison) bool { return r.exchange.Epoch != epoch })
-	for _, old := range slices.Clone(c.comparisons) {
-		if old.exchange.Epoch != epoch && !c.isRangeFinished(old.blockRange) {
-			c.removeComparison(slices.Index(c.comparisons, old))
-			c.interrupted = append(c.interrupted, old)
-		}
-	}
-	if interruptedCount := len(c.interrupted) - previousCount; interruptedCount > 0 {
-		if interruptedCount > c.endedCount {
-			c.window, c.rangeFloor = max(c.window/2, 1), c.rangeFloor/2
-		}
-		c.interruptedAt, c.endedCount = now, 0
+	if len(c.exchanges) > 0 && c.exchanges[0].Epoch != c.members.GetEpoch() {
+		c.window.interruptShares(c.comparisons[0].admittedAt, now)
+		c.comparisons, c.exchanges, c.superseded, c.nextBlock = nil, nil, nil, 0
 	}
 }
 
@@ -84,7 +73,7 @@ func (c *CatchUp) interruptComparisons(now time.Duration) {
 func (c *CatchUp) retryComparisons(s *step.Step, peers quorum.Set) {
 	live, reachable, blocked := c.members.GetLivePeers(), c.members.FindReachablePeers(), c.findBlockedPeers()
 	for _, old := range slices.Clone(c.comparisons) {
-		isBlocked := old.unanswered&blocked != 0
+		isDue := c.retries.isDue(old.startedAt, s.Now, c.window.bytes.GetInFlight())
 		switch {
 		case c.isRangeFinished(old.blockRange): // The handler that finished it is about to end it.
 		case old.rule.Required == peers && !old.openRequests.isEmpty():
@@ -92,12 +81,12 @@ func (c *CatchUp) retryComparisons(s *step.Step, peers quorum.Set) {
 		case old.unanswered.Has(old.source) && (!reachable.Has(old.source) || old.attempt == 0 && (live&c.stragglers).Has(old.source)):
 			c.replaceComparison(s, old, old.attempt+1, peers)
 		case old.isAwaitingPeers(s.Now, blocked) || slices.Contains(c.resumable, old):
-		case c.retryAllowance > 0 && c.retries.isDue(old.startedAt, s.Now, isBlocked):
+		case c.retryAllowance > 0 && isDue:
 			c.retryAllowance--
 			c.replaceComparison(s, old, old.attempt+1, peers)
-		case c.retries.isDue(old.startedAt, s.Now, isBlocked):
-			c.retries.noteRetry(s.Now, isBlocked)
-			c.window = max(c.window/2, 1)
+		case isDue:
+			c.retries.noteRetry(s.Now)
+			c.window.noteTimeout()
 			c.replaceComparison(s, old, old.attempt+1, peers)
 		}
 	}
