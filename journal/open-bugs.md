@@ -31,7 +31,6 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | `catch-up-fills-tiny-disk` | A checkpoint writes a segment's copy before it frees the log, and [6.7 MB hold no such copy](catch-up-fills-data-disk.md#a-disk-below-10-mb-of-spare-space) beside 100,000 coins. Overwriting a segment in place would not survive a crash. |
 | `repeated-restore-makes-no-progress` | An attempt [must read every ID](repeated-restore-makes-no-progress.md), so an explicit timeout shorter than that never suffices. The default one is fixed. The script depends on a measured time, so CI leaves it out. |
 | `paste-discards-typed-ahead-passphrase` | The [paste prompt](terminal-truncates-pasted-payment.md) discards what arrives with its Ctrl-D. It is a regression of that fix, which was kept. |
-| `short-epochs-stop-catch-up` | Replies count only in their epoch, and [a range has a fixed size](peer-reboots-stop-catch-up.md#what-stays-open), 1.8 MB on an empty disk. The script takes a minute, so CI leaves it out. |
 | `short-timeout-checks-only-128-coins`, `short-timeout-checks-only-128-coins-with-latency` | The first batch [waits for the silent server](short-timeout-checks-only-128-coins.md), and the others for it. The scripts depend on measured times, so CI leaves them out. |
 | `slow-uploads-delay-other-tenant` | An upload [reserves its announced size](slow-uploads-delay-other-tenant.md) before it arrives. |
 

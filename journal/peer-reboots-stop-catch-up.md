@@ -23,10 +23,7 @@ The tester measured 71 s without reboots, and 111 s and 193 s for the first and 
 
 **Test.** `TestCatchUpEndsOnASlowLinkWhileEpochsChange` fails without the fix.
 
-## What stays open
+## Epochs shorter than a range
 
-`short-epochs-stop-catch-up`: if every epoch is shorter than one range takes, no range finishes until the reboots pause.
-On an empty disk a range has 1.8 MB, which takes 7 s at 2 Mbit/s, and 26 s at 3% loss and a round trip of 150 ms.
-The case's control needed 22 s and 5 MB for one range at 2 Mbit/s, so the limit can be higher.
-Smaller ranges would lower that limit, and were not tried: an interrupted range cannot simply be split, because its next attempt must share its mutex with the old epoch's handlers.
+`short-epochs-stop-catch-up` stayed open, because a range had a fixed size of up to 1.8 MB. [Smaller ranges](catch-up-window.md) have since replaced the floor, and fixed it.
 Counting a reply of an earlier epoch would be unsafe.
