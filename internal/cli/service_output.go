@@ -51,6 +51,9 @@ func drainServiceOutput(root *cobra.Command) {
 	}
 }
 
+// maxBatchSize keeps a batch of ordinary lines within the 4 KiB that a pipe writes atomically.
+const maxBatchSize = 3 << 10
+
 // queuedWriter drops the writes that do not fit its queue.
 type queuedWriter struct {
 	// writes ends with nil.
@@ -77,13 +80,32 @@ func (w *queuedWriter) Write(data []byte) (int, error) {
 // copyTo writes the queue to output until drain. It calls reportLoss once output has caught up after lost writes.
 func (w *queuedWriter) copyTo(output io.Writer, reportLoss func(writeCount int64)) {
 	defer close(w.drained)
-	for data := <-w.writes; data != nil; data = <-w.writes {
-		if _, err := output.Write(data); err != nil {
-			w.lostCount.Add(1)
+	var batch []byte
+	for isDrained := false; !isDrained; {
+		var writeCount int64
+		batch, writeCount, isDrained = w.takeBatch(batch[:0])
+		if writeCount == 0 {
+			return
+		}
+		if _, err := output.Write(batch); err != nil {
+			w.lostCount.Add(writeCount)
 		} else if len(w.writes) == 0 && w.lostCount.Load() > 0 {
 			reportLoss(w.lostCount.Swap(0))
 		}
 	}
+}
+
+// takeBatch waits for a write, and appends it to batch with others that are queued, so that they share a system call.
+// isDrained means that the queue has ended.
+func (w *queuedWriter) takeBatch(batch []byte) (_ []byte, writeCount int64, isDrained bool) {
+	for writeCount == 0 || len(w.writes) > 0 && len(batch) < maxBatchSize {
+		data := <-w.writes
+		if data == nil {
+			return batch, writeCount, true
+		}
+		batch, writeCount = append(batch, data...), writeCount+1
+	}
+	return batch, writeCount, false
 }
 
 // drain waits up to drainTimeout until the queue is written.

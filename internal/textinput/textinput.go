@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -19,6 +20,10 @@ func NewReader(input io.Reader) io.Reader {
 
 // Decode returns a decoded copy of data.
 func Decode(data []byte) []byte {
+	// Each byte order mark starts with a byte outside ASCII. A reader would allocate 8 KiB.
+	if len(data) > 0 && data[0] < utf8.RuneSelf {
+		return bytes.Clone(data)
+	}
 	text := bytes.NewBuffer(make([]byte, 0, len(data)+bytes.MinRead))
 	_, _ = text.ReadFrom(NewReader(bytes.NewReader(data))) // Invalid UTF-16 becomes U+FFFD, not an error.
 	return text.Bytes()

@@ -30,7 +30,7 @@ func (f *File) prepareAllocator(base *snapshot) {
 	if f.allocator == nil {
 		f.allocator = f.findUsedPages(base)
 	}
-	f.allocator.releasePages(func(released reference) { f.cache.Remove(released) })
+	f.allocator.releasePages(f.cache.Load().removePage)
 	f.allocator.startCommit(base.log.SlotCount > 0)
 }
 
@@ -135,7 +135,8 @@ func (t *Transaction) storeChild(link *entry) error {
 	}
 	pageCount := child.countPages()
 	page := t.allocatePages(pageCount)
-	data := child.encode(page)
+	data := child.encode(t.file.nodeBuffer, page)
+	t.file.nodeBuffer = retainBuffer(data)
 	link.changedChild, link.storedChild = nil, reference{page, pageCount, computeChecksum(data)}
 	markPages(t.file.allocator.live, link.storedChild, true)
 	return t.file.writePages(page, data)

@@ -10,15 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"example.com/lodestone/internal/vfs"
-)
-
-// These bound the decoded pages of one file, each of which takes at most 20 KiB.
-const (
-	maxCachedNodes        = 512
-	maxCachedNodesWithLog = 4096
 )
 
 var (
@@ -36,7 +28,7 @@ type File struct {
 	// lock excludes a process that reaches the file through a link in another directory.
 	lock  io.Closer
 	path  string
-	cache *lru.Cache[reference, *node]
+	cache atomic.Pointer[pageCache]
 	// orphansByBranch maps the reference of a damaged branch to its orphanIndex.
 	orphansByBranch sync.Map
 	// transactions counts those that are running.
@@ -50,6 +42,7 @@ type File struct {
 	// minLogSlotCount is 0 before UseWriteAheadLog.
 	minLogSlotCount          uint32
 	recordBuffer, slotBuffer []byte
+	changeBuffers            [2][]change
 	// checkpointResult gets the error of the background checkpoint. It is nil once that is collected.
 	checkpointResult chan error
 	// log is nil before OpenCommitLog. Its file, path and fileID do not change, and need no mutex.
@@ -62,6 +55,7 @@ type File struct {
 	// pendingWrite is the content of the pages from pendingPage on.
 	pendingWrite []byte
 	pendingPage  uint64
+	nodeBuffer   []byte
 	// writeErr is the first failure of a write that followed a durable commit.
 	writeErr atomic.Pointer[error]
 
@@ -87,8 +81,9 @@ type snapshot struct {
 }
 
 func newFile(file vfs.File, path string) *File {
-	cache, _ := lru.New[reference, *node](maxCachedNodes) // The size is positive.
-	return &File{file: file, path: path, cache: cache, current: &snapshot{}}
+	f := &File{file: file, path: path, current: &snapshot{}}
+	f.cache.Store(newPageCache(cachedPageCount, cachedPageCount))
+	return f
 }
 
 // unsyncedFile is a file that is synced once, when it is complete.
@@ -206,22 +201,31 @@ func (f *File) readVerifiedPages(stored reference) ([]byte, error) {
 	return data, err
 }
 
-func (f *File) readNode(stored reference) (*node, error) {
-	if cached, exists := f.cache.Get(stored); exists {
+func (f *File) readStoredNode(stored reference) (storedNode, error) {
+	if cached := f.cache.Load().findPage(stored); cached != nil {
 		return cached, nil
 	}
 	data, err := f.readVerifiedPages(stored)
 	if err != nil {
 		return nil, err
 	}
-	decoded := decodeNode(data)
-	if decoded == nil {
+	if !isWellFormed(data) {
 		return nil, describeDamage(f.path, "page %d is malformed", stored.page)
 	}
 	if stored.pageCount == 1 {
-		f.cache.Add(stored, decoded)
+		f.cache.Load().addPage(stored, data)
 	}
-	return decoded, nil
+	return data, nil
+}
+
+// readNode is readStoredNode that decodes all entries.
+func (f *File) readNode(stored reference) (*node, error) {
+	data, err := f.readStoredNode(stored)
+	if err != nil {
+		return nil, err
+	}
+	view := nodeView{stored: data}
+	return &node{entries: view.copyEntries(), isBranch: data.isBranch()}, nil
 }
 
 // Close waits for running transactions, and closes the file.
@@ -284,6 +288,11 @@ func (f *File) Update(write func(*Transaction) error) error {
 	}
 	return f.View(func(t *Transaction) error {
 		t.isLogged = f.computeLogSlotCount(t.base) > 0
+		if t.isLogged {
+			t.layers[layerActive] = cloneMemtable(t.layers[layerActive])
+			t.changes, t.previousChanges = f.changeBuffers[0], f.changeBuffers[1]
+			defer f.recycleChangeBuffers(t)
+		}
 		original := t.meta
 		err := t.RunAtomically(func() error { return write(t) })
 		if err != nil || len(t.replaced)+len(t.changes) == 0 && t.meta == original {

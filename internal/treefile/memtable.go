@@ -8,7 +8,7 @@ import (
 	"github.com/google/btree"
 )
 
-// memtableDegree keeps the nodes small, since each savepoint copies those on the paths that it changes.
+// memtableDegree keeps the nodes small, since each commit copies those on the paths that it changes.
 const memtableDegree = 8
 
 // changeKind is the method of a Transaction that made a change. The values are part of the stored format.
@@ -50,7 +50,7 @@ func buildPivot(key []byte) change {
 // buildChange returns a change that has copies of key and value.
 func buildChange(kind changeKind, key, value []byte) change {
 	c := buildPivot(key)
-	c.data, c.kind = slices.Concat(key, value), kind
+	c.data, c.kind = append(append(make([]byte, 0, len(key)+len(value)), key...), value...), kind
 	return c
 }
 
@@ -74,13 +74,14 @@ func cloneMemtable(table *memtable) *memtable {
 	return table.Clone()
 }
 
-// addChange adds c to table. The first row of a new partition keeps its kind.
-func addChange(table *memtable, c change) {
+// addChange adds c to table, and returns the change that it replaces. The first row of a new partition keeps its kind.
+func addChange(table *memtable, c change) (previous change) {
 	previous, exists := table.ReplaceOrInsert(c)
 	if exists && previous.kind == changeStartPartition && c.kind == changePut {
 		c.kind = changeStartPartition
 		table.ReplaceOrInsert(c)
 	}
+	return previous
 }
 
 // layers are the memtables above a tree, newest first.

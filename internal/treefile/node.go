@@ -121,13 +121,13 @@ func decodePageHeader(data []byte) pageHeader {
 	return pageHeader{byteOrder.Uint64(data), byteOrder.Uint16(data[8:]), byteOrder.Uint16(data[10:]), byteOrder.Uint32(data[12:])}
 }
 
-// encode returns the pages of n, whose children must be stored, for the position page.
-func (n *node) encode(page uint64) []byte {
+// encode returns the pages of n, whose children must be stored, for the position page. It may overwrite buffer.
+func (n *node) encode(buffer []byte, page uint64) []byte {
 	header := pageHeader{page, kindLeaf, uint16(len(n.entries)), n.countPages() - 1}
 	if n.isBranch {
 		header.kind = kindBranch
 	}
-	data := make([]byte, int(header.additionalPageCount+1)*PageSize)
+	data := append(buffer[:0], make([]byte, int(header.additionalPageCount+1)*PageSize)...)
 	appendPageHeader(data[:0], header)
 	body := data[:pageHeaderSize+slotSize*len(n.entries)]
 	for index, item := range n.entries {
@@ -146,33 +146,6 @@ func (n *node) encode(page uint64) []byte {
 		}
 	}
 	return data
-}
-
-// decodeNode returns the node in data, which it aliases, or nil if data is malformed.
-func decodeNode(data []byte) *node {
-	if len(data) < pageHeaderSize {
-		return nil
-	}
-	header := decodePageHeader(data)
-	bodyOffset := pageHeaderSize + slotSize*uint64(header.entryCount)
-	if header.kind != kindBranch && header.kind != kindLeaf || bodyOffset > uint64(len(data)) {
-		return nil
-	}
-	n := &node{entries: make([]entry, header.entryCount), isBranch: header.kind == kindBranch}
-	for index := range n.entries {
-		slotOffset := pageHeaderSize + slotSize*uint64(index)
-		item := &n.entries[index]
-		key, value, page := decodeSlot(data, slotOffset, n.isBranch)
-		if key == nil || slotOffset+decodeDistance(data[slotOffset:], n.isBranch) != bodyOffset {
-			return nil
-		}
-		if item.key, bodyOffset = key, bodyOffset+uint64(len(key)+len(value)); n.isBranch {
-			item.storedChild = decodeReference(page, value)
-		} else {
-			item.value = value
-		}
-	}
-	return n
 }
 
 // decodeDistance returns the offset of the key of slot from that slot.

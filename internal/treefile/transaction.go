@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 )
 
@@ -22,7 +21,8 @@ type Transaction struct {
 	layers, committedLayers layers
 	// isLogged means that the changes of this transaction go into changes and the active layer, and not into the tree.
 	isLogged bool
-	changes  []change
+	// previousChanges has the change of the active layer that each of changes has replaced, or the zero value.
+	changes, previousChanges []change
 	// replaced lists the stored nodes that have a changed copy.
 	replaced []reference
 	// tags go into the commit log.
@@ -37,14 +37,23 @@ type Transaction struct {
 func (t *Transaction) RunAtomically(access func() error) error {
 	t.savepoint++
 	saved := *t
-	if t.isLogged {
-		t.layers[layerActive] = cloneMemtable(t.layers[layerActive])
-	}
 	err := access()
 	if err = cmp.Or(t.damageErr, err); err != nil {
+		t.undoChanges(len(saved.changes))
 		*t = saved
 	}
 	return err
+}
+
+// undoChanges removes from the active layer the changes after the first count.
+func (t *Transaction) undoChanges(count int) {
+	for index, previous := range slices.Backward(t.previousChanges[count:]) {
+		if previous.data == nil {
+			t.layers[layerActive].Delete(t.changes[count+index])
+		} else {
+			t.layers[layerActive].ReplaceOrInsert(previous)
+		}
+	}
 }
 
 // Sequence returns a number that is stored in the meta pages, and so is readable whenever the file opens.
@@ -57,30 +66,30 @@ func (t *Transaction) isSamePartition(a, b []byte) bool {
 	return bytes.Equal(a[:t.meta.PartitionSize], b[:t.meta.PartitionSize])
 }
 
-// readChild returns the entries of the child of link, or none after damage.
-func (t *Transaction) readChild(link *entry) []entry {
-	child := link.changedChild
-	if child == nil && link.storedChild == t.base.getRoot() {
-		child = t.base.root
-	} else if child == nil && t.damageErr == nil {
-		child, t.damageErr = t.file.readNode(link.storedChild)
+// readChild returns the child of link, which is empty after damage.
+func (t *Transaction) readChild(link *entry) (view nodeView) {
+	switch {
+	case t.damageErr != nil:
+	case link.changedChild != nil:
+		view.entries = link.changedChild.entries
+	case link.storedChild == t.base.getRoot():
+		view.entries = t.base.root.entries
+	default:
+		view.stored, t.damageErr = t.file.readStoredNode(link.storedChild)
 	}
-	if t.damageErr != nil {
-		return nil
-	}
-	return child.entries
+	return view
 }
 
 // readInPartition is readChild for a child at height, except that it skips a leaf outside the partition of key.
-func (t *Transaction) readInPartition(link *entry, height uint32, key []byte) []entry {
+func (t *Transaction) readInPartition(link *entry, height uint32, key []byte) nodeView {
 	if t.damageErr != nil || height == 0 && !t.isSamePartition(link.key, key) {
-		return nil
+		return nodeView{}
 	}
-	entries := t.readChild(link)
+	view := t.readChild(link)
 	if t.damageErr != nil && t.layers.startsPartition(key[:t.meta.PartitionSize]) {
 		t.damageErr = nil
 	}
-	return entries
+	return view
 }
 
 // Get returns the value of key, or nil if there is none. Every key must have at least the file's partition size.
@@ -92,79 +101,16 @@ func (t *Transaction) Get(key []byte) []byte {
 }
 
 func (t *Transaction) getFromTree(key []byte) []byte {
-	for link, height := &t.root, t.meta.Height; ; height-- {
-		entries := t.readInPartition(link, height, key)
-		index := findFloor(entries, key)
-		if index < 0 || height == 0 && !bytes.Equal(entries[index].key, key) {
+	for link, height := t.root, t.meta.Height; ; height-- {
+		view := t.readInPartition(&link, height, key)
+		index := view.findFloor(key)
+		if index < 0 || height == 0 && !bytes.Equal(view.getKey(index), key) {
 			return nil
 		}
-		if link = &entries[index]; height == 0 {
+		link = view.getEntry(index)
+		if height == 0 {
 			return link.value
 		}
-	}
-}
-
-// Ascend yields the rows with keys from start up to, but excluding, end. Both must be in one partition.
-func (t *Transaction) Ascend(start, end []byte) iter.Seq2[[]byte, []byte] {
-	return t.listRows(start, end, slices.All, 1)
-}
-
-// Descend is Ascend in reverse order.
-func (t *Transaction) Descend(start, end []byte) iter.Seq2[[]byte, []byte] {
-	return t.listRows(start, end, slices.Backward, -1)
-}
-
-// entryOrder is slices.All or slices.Backward.
-type entryOrder func([]entry) iter.Seq2[int, entry]
-
-// listRows merges the rows of the tree with the changes of the layers. direction is -1 if order descends, and else 1.
-func (t *Transaction) listRows(start, end []byte, order entryOrder, direction int) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		changes := t.layers.listChanges(start, end)
-		if direction < 0 {
-			slices.Reverse(changes)
-		}
-		yieldChange := func() bool {
-			c := changes[0]
-			changes = changes[1:]
-			return t.damageErr == nil && (c.kind == changeDelete || yield(c.getKey(), c.getValue()))
-		}
-		for key, value := range t.listTreeRows(start, end, order) {
-			isReplaced := false
-			for len(changes) > 0 && direction*compareChangeKey(changes[0], key) <= 0 {
-				isReplaced = compareChangeKey(changes[0], key) == 0
-				if !yieldChange() {
-					return
-				}
-			}
-			if !isReplaced && !yield(key, value) {
-				return
-			}
-		}
-		for hasConsumer := true; hasConsumer && len(changes) > 0; {
-			hasConsumer = yieldChange()
-		}
-	}
-}
-
-func (t *Transaction) listTreeRows(start, end []byte, order entryOrder) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		var visit func(link entry, height uint32) bool
-		visit = func(link entry, height uint32) bool {
-			entries := t.readInPartition(&link, height, start)
-			startIndex, _ := findKey(entries, start)
-			if height > 0 {
-				startIndex = max(findFloor(entries, start), 0)
-			}
-			endIndex, _ := findKey(entries, end)
-			for _, item := range order(entries[startIndex:max(startIndex, endIndex)]) {
-				if height == 0 && !yield(item.key, item.value) || height > 0 && !visit(item, height-1) {
-					return false
-				}
-			}
-			return true
-		}
-		visit(t.root, t.meta.Height)
 	}
 }
 
@@ -190,8 +136,8 @@ func (t *Transaction) logChange(kind changeKind, key, value []byte) error {
 		t.getFromTree(key)
 	}
 	if t.damageErr == nil {
-		t.changes = append(t.changes, buildChange(kind, key, value))
-		addChange(t.layers[layerActive], t.changes[len(t.changes)-1])
+		c := buildChange(kind, key, value)
+		t.changes, t.previousChanges = append(t.changes, c), append(t.previousChanges, addChange(t.layers[layerActive], c))
 	}
 	return t.damageErr
 }
@@ -297,7 +243,7 @@ func (t *Transaction) isDamaged(link *entry) bool {
 	if link.changedChild != nil {
 		return false
 	}
-	_, err := t.file.readNode(link.storedChild)
+	_, err := t.file.readStoredNode(link.storedChild)
 	return errors.Is(err, ErrDamaged)
 }
 
@@ -308,5 +254,6 @@ func (t *Transaction) makeWritable(link entry, height uint32) *node {
 	} else if link.changedChild.savepoint == t.savepoint {
 		return link.changedChild
 	}
-	return &node{slices.Clone(t.readChild(&link)), height > 0, t.savepoint}
+	view := t.readChild(&link)
+	return &node{view.copyEntries(), height > 0, t.savepoint}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/bits"
 	"slices"
+	"unsafe"
 )
 
 const (
@@ -74,7 +75,7 @@ func (f *File) UseWriteAheadLog() {
 	f.writerMutex.Lock()
 	defer f.writerMutex.Unlock()
 	f.minLogSlotCount = minLogSlotCount
-	f.cache.Resize(maxCachedNodesWithLog)
+	f.cache.Store(newPageCache(cachedLeafCountWithLog, cachedBranchCountWithLog))
 }
 
 // computeLogSlotCount returns the size of the ring that the commit after base needs. It is 0 for no log.
@@ -123,12 +124,19 @@ func (f *File) commitToLog(t *Transaction) error {
 }
 
 // retainBuffer returns buffer if it is small enough to keep for the next commit, and otherwise nil.
-func retainBuffer(buffer []byte) []byte {
+func retainBuffer[Element any](buffer []Element) []Element {
 	const maxRetainedSize = 4 << 20
-	if cap(buffer) > maxRetainedSize {
+	if uintptr(cap(buffer))*unsafe.Sizeof(buffer[0]) > maxRetainedSize {
 		return nil
 	}
 	return buffer
+}
+
+func (f *File) recycleChangeBuffers(t *Transaction) {
+	for index, buffer := range [...][]change{t.changes, t.previousChanges} {
+		clear(buffer)
+		f.changeBuffers[index] = retainBuffer(buffer[:0])
+	}
 }
 
 func countLogPages(record []byte) int { return (len(record) + logPayloadSize - 1) / logPayloadSize }

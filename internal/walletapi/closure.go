@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/lodestone/wallet"
 )
@@ -21,7 +22,11 @@ func (s *TokenStore) CloseAccount(ctx context.Context, host *wallet.Host, wallet
 // If s is damaged, it merges the rows before the damage and returns wallet.ErrCorrupt.
 func (s *TokenStore) mergeClosures(ctx context.Context, host *wallet.Host) error {
 	closedIDs, listErr := s.listClosures()
+	closedInHost := host.ListClosedAccounts()
 	for _, id := range closedIDs {
+		if _, isClosed := slices.BinarySearch(closedInHost, id); isClosed {
+			continue
+		}
 		_, err := host.Wallet(id)
 		if errors.Is(err, wallet.ErrNotExist) {
 			_, err = host.CreateWallet(ctx, id) // The closed wallet reserves its ID, and can be paid out.
@@ -33,7 +38,7 @@ func (s *TokenStore) mergeClosures(ctx context.Context, host *wallet.Host) error
 			return fmt.Errorf("close account %q, as %s records: %w", id, tokenStoreFileName, err)
 		}
 	}
-	return cmp.Or(listErr, s.addClosures(host.ListClosedAccounts()...))
+	return cmp.Or(listErr, s.addClosures(closedInHost...))
 }
 
 // closeAgain closes the wallet walletID of host, which was just created or replaced, if s records its closure.

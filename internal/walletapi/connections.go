@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -24,6 +25,8 @@ type connectionTable struct {
 	mutex sync.Mutex
 	idle  *simplelru.LRU[net.Conn, struct{}]
 	limit int
+	// descriptorLimit is that of the process at the last updateDescriptorLimit.
+	descriptorLimit atomic.Int64
 }
 
 type connectionKey struct{}
@@ -31,11 +34,20 @@ type connectionKey struct{}
 func newConnectionTable(memoryLimit int64) *connectionTable {
 	limit := int(max(min(maxIdleConnections, memoryLimit/memoryPerIdleConnection), 1))
 	idle, _ := simplelru.NewLRU[net.Conn, struct{}](limit+1, nil) // The size is positive.
-	return &connectionTable{idle: idle, limit: limit}
+	t := &connectionTable{idle: idle, limit: limit}
+	t.updateDescriptorLimit()
+	return t
 }
+
+func (t *connectionTable) updateDescriptorLimit() {
+	t.descriptorLimit.Store(int64(transport.GetDescriptorLimit()))
+}
+
+func (t *connectionTable) getDescriptorLimit() int { return int(t.descriptorLimit.Load()) }
 
 // trackConnection implements http.Server.ConnContext.
 func (t *connectionTable) trackConnection(ctx context.Context, connection net.Conn) context.Context {
+	t.updateDescriptorLimit()
 	t.addIdleConnection(connection)
 	return context.WithValue(ctx, connectionKey{}, connection)
 }
@@ -58,7 +70,7 @@ func (t *connectionTable) addIdleConnection(connection net.Conn) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.idle.Add(connection, struct{}{})
-	for limit := max(min(t.limit, transport.GetDescriptorLimit()/4), 1); t.idle.Len() > limit; {
+	for limit := max(min(t.limit, t.getDescriptorLimit()/4), 1); t.idle.Len() > limit; {
 		oldest, _, _ := t.idle.RemoveOldest()
 		if encrypted, isTLS := oldest.(*tls.Conn); isTLS {
 			oldest = encrypted.NetConn() // Closing the TLS layer could wait for the peer.

@@ -1,11 +1,13 @@
 package walletapi
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"mime"
+	"slices"
 
 	"example.com/lodestone/wallet"
 )
@@ -43,8 +45,8 @@ func (f *paymentField) UnmarshalText(text []byte) error {
 
 // parsePayment parses a text/plain body, or else the field payment of a JSON body.
 func (c *call) parsePayment() (*wallet.Payment, error) {
+	text, err := c.readBody(wallet.MaxTextSize)
 	if mediaType, _, _ := mime.ParseMediaType(c.request.Header.Get("Content-Type")); mediaType == "text/plain" {
-		text, err := c.readBody(wallet.MaxTextSize)
 		if err != nil {
 			return nil, err
 		}
@@ -53,7 +55,13 @@ func (c *call) parsePayment() (*wallet.Payment, error) {
 	var body struct {
 		Payment *paymentField `json:"payment"`
 	}
-	if err := c.readJSON(wallet.MaxTextSize, &body); errors.Is(err, wallet.ErrInvalidRequest) {
+	if err == nil {
+		if payment, isPlain := cutPlainPayment(text); isPlain {
+			return wallet.ParsePayment(payment)
+		}
+		err = decodeJSON(text, &body)
+	}
+	if errors.Is(err, wallet.ErrInvalidRequest) {
 		return nil, fmt.Errorf(`%w; send {"payment": TEXT}, or the text alone with Content-Type: text/plain`, err)
 	} else if err != nil {
 		return nil, err
@@ -61,4 +69,15 @@ func (c *call) parsePayment() (*wallet.Payment, error) {
 		return wallet.ParsePayment(nil)
 	}
 	return body.Payment.payment, body.Payment.err
+}
+
+// cutPlainPayment returns TEXT if body is {"payment": "TEXT"} without an escape, as JSON encoders write a payment.
+// The JSON decoder takes ten times as long.
+func cutPlainPayment(body []byte) (text []byte, isPlain bool) {
+	text, hasName := bytes.CutPrefix(body, []byte(`{"payment":`))
+	text, hasQuote := bytes.CutPrefix(bytes.TrimLeft(text, " "), []byte(`"`))
+	text, hasEnd := bytes.CutSuffix(bytes.TrimRight(text, "\n"), []byte(`"}`))
+	return text, hasName && hasQuote && hasEnd && !slices.ContainsFunc(text, func(character byte) bool {
+		return isUnprintable(rune(character)) || character == '"' || character == '\\'
+	})
 }

@@ -13,9 +13,9 @@ import (
 	"net/url"
 	"os"
 	"reflect"
-	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -43,8 +43,6 @@ const (
 	maxUploadReadSize = 8 << 10
 )
 
-var keyPattern = regexp.MustCompile(fmt.Sprintf(`^[[:print:]]{1,%d}$`, wallet.MaxIdempotencyKeySize))
-
 func buildRequestError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", wallet.ErrInvalidRequest, fmt.Sprintf(format, arguments...))
 }
@@ -53,11 +51,13 @@ func checkIdempotencyKey(keys []string) error {
 	if len(keys) == 0 || keys[0] == "" {
 		return fmt.Errorf("%w: send a new %s header for each change, and the same one with each retry", errKeyRequired, keyHeader)
 	}
-	if len(keys) > 1 || !keyPattern.MatchString(keys[0]) {
+	if len(keys) > 1 || len(keys[0]) > wallet.MaxIdempotencyKeySize || strings.ContainsFunc(keys[0], isUnprintable) {
 		return buildRequestError("expected one %s header of at most %d printable ASCII characters", keyHeader, wallet.MaxIdempotencyKeySize)
 	}
 	return nil
 }
+
+func isUnprintable(character rune) bool { return character < ' ' || character > '~' }
 
 func (c *call) getKey() string { return c.request.Header.Get(keyHeader) }
 
@@ -121,6 +121,7 @@ func (c *call) readBody(maxSize int64) ([]byte, error) {
 		size = maxSize
 	}
 	var body bytes.Buffer
+	body.Grow(int(min(size, maxUnpooledSize)) + bytes.MinRead)
 	_, err := body.ReadFrom(io.LimitReader(c.request.Body, maxUnpooledSize+1))
 	isLarge := c.request.ContentLength > maxUnreservedSize
 	if err == nil && body.Len() > maxUnpooledSize && !isLarge {
@@ -188,6 +189,10 @@ func (c *call) readJSON(maxSize int64, target any) error {
 	if err != nil {
 		return err
 	}
+	return decodeJSON(body, target)
+}
+
+func decodeJSON(body []byte, target any) error {
 	text := bytes.Trim(textinput.Decode(body), " \t\r\n")
 	if len(text) == 0 {
 		return nil

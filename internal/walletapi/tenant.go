@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"example.com/lodestone/internal/transport"
 	"example.com/lodestone/wallet"
 )
 
@@ -99,7 +98,7 @@ func (c *call) serveWithinLimits(route route) (err error) {
 	if route.access == accessWallet {
 		c.tenantKey.walletID, c.tenantKey.route = c.request.PathValue(walletParameter), ""
 	}
-	requestLimit := computeRequestLimit(transport.GetDescriptorLimit(), c.memoryLimit.Load())
+	requestLimit := computeRequestLimit(c.connections.getDescriptorLimit(), c.memoryLimit.Load())
 	if c.tenant, err = c.tenants.admitRequest(c.tenantKey, requestLimit); err != nil {
 		return err
 	}

@@ -159,10 +159,8 @@ func (s *TokenStore) hasRow(key []byte) (exists bool, err error) {
 // listClosures returns the IDs that have a closure.
 func (s *TokenStore) listClosures() (closedIDs []string, err error) {
 	err = s.database.View(func(rows *treefile.Transaction) error {
-		for key := range rows.Ascend([]byte{0}, []byte{0xff}) {
-			if id, isClosure := strings.CutPrefix(string(key), closureKeyPrefix); isClosure {
-				closedIDs = append(closedIDs, id)
-			}
+		for key := range rows.Ascend(buildClosureKey(""), buildClosureKey("\xff")) {
+			closedIDs = append(closedIDs, string(key[len(closureKeyPrefix):]))
 		}
 		return nil
 	})

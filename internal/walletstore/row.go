@@ -8,7 +8,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"hash"
 	"math"
+	"slices"
+	"sync"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -52,8 +55,9 @@ func parseRowID(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)
 
 // fileKeys are the secrets of one database.
 type fileKeys struct {
-	aead     cipher.AEAD
-	indexKey []byte
+	aead cipher.AEAD
+	// indexHashes holds instances of hash.Hash, each an HMAC under the index key.
+	indexHashes sync.Pool
 }
 
 func deriveKey(seed *coin.Seed, info string) []byte {
@@ -73,16 +77,20 @@ func deriveAEAD(seed *coin.Seed, info string) cipher.AEAD {
 }
 
 func deriveFileKeys(seed *coin.Seed) *fileKeys {
-	return &fileKeys{deriveAEAD(seed, "lodestone wallet rows v2"), deriveKey(seed, "lodestone wallet index v2")}
+	keys := &fileKeys{aead: deriveAEAD(seed, "lodestone wallet rows v2")}
+	indexKey := deriveKey(seed, "lodestone wallet index v2")
+	keys.indexHashes.New = func() any { return hmac.New(sha256.New, indexKey) }
+	return keys
 }
 
 // buildIndexPrefix returns the start of the keys of the index rows of term. An operation's ID completes it.
 func (k *fileKeys) buildIndexPrefix(number walletNumber, term string) []byte {
-	prefix := buildTablePrefix(number, tableIndex)
-	mac := hmac.New(sha256.New, k.indexKey)
-	mac.Write(prefix)
-	mac.Write([]byte(term))
-	return append(prefix, mac.Sum(nil)[:termHashSize]...)
+	mac, _ := k.indexHashes.Get().(hash.Hash)
+	defer k.indexHashes.Put(mac)
+	mac.Reset()
+	prefix := slices.Grow(buildTablePrefix(number, tableIndex), max(len(term), sha256.Size))
+	mac.Write(append(prefix, term...))
+	return mac.Sum(prefix)[:tablePrefixSize+termHashSize]
 }
 
 func (k *fileKeys) buildIndexKey(number walletNumber, term string, id uint64) []byte {

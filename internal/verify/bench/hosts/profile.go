@@ -1,12 +1,14 @@
 package hosts
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/pprof"
 	"syscall"
 	"time"
 
@@ -27,15 +29,26 @@ func ServeProfileSignals() {
 	go func() {
 		for number := 1; ; number++ {
 			<-signals
-			stop, err := control.StartProfile(fmt.Sprintf("%s-%d.pprof", prefix, number))
-			if err != nil {
-				slog.Error("no CPU profile", "error", err)
-				return
+			if err := writeProfiles(fmt.Sprintf("%s-%d", prefix, number), signals); err != nil {
+				slog.Error("the profiles were not written", "error", err)
 			}
-			<-signals
-			stop()
 		}
 	}()
+}
+
+// writeProfiles writes a CPU profile until end has a signal, and then the heap profile of the whole process.
+func writeProfiles(prefix string, end <-chan os.Signal) error {
+	stop, err := control.StartProfile(prefix + ".pprof")
+	<-end
+	if err != nil {
+		return err
+	}
+	stop()
+	var heap bytes.Buffer
+	if err := pprof.WriteHeapProfile(&heap); err != nil {
+		return err
+	}
+	return os.WriteFile(prefix+"-heap.pprof", heap.Bytes(), 0o600)
 }
 
 func (s *supervisor) buildProfileVariable() string {
