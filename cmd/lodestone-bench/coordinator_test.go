@@ -60,45 +60,66 @@ func (r *roleProcesses) stopServerProcess(name string) {
 	r.t.Errorf("the server process of %s was not stopped", name)
 }
 
-// runRoles runs 200 coins on two shards, with each role in a process, and calls handleLine with each line of the coordinator's log.
-// It expects the verdict INCOMPLETE with expectedFailures.
-func runRoles(t *testing.T, transfersPerSecond int, handleLine func(roles *roleProcesses, line string), expectedFailures ...control.RoleFailure) *report.Report {
+// coordinateRoles runs workloadText with each role in a process, and calls handleLine with each line of the
+// coordinator's log. It returns the report, and the coordinator's log and exit error.
+func coordinateRoles(t *testing.T, workloadText string, hostCount int, handleLine func(*roleProcesses, string),
+	flags ...string,
+) (r *report.Report, output string, exitErr error) {
 	directory := t.TempDir()
 	basePort, portErr := localfleet.ReservePorts()
+	hostAddresses, hostErr := reserveHostAddresses(hostCount)
 	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
 	workloadPath, reportPath := filepath.Join(directory, "workload.json"), filepath.Join(directory, "report.json")
-	workloadErr := os.WriteFile(workloadPath, []byte(`{"wallets": 20, "coins": 200, "duration_s": 3, "coins_per_payment": {"1": 1}}`), 0o600)
-	if err := errors.Join(portErr, listenErr, workloadErr); err != nil {
+	workloadErr := os.WriteFile(workloadPath, []byte(workloadText), 0o600)
+	if err := errors.Join(portErr, hostErr, listenErr, workloadErr); err != nil {
 		t.Fatal(err)
 	}
 	address := listener.Addr().String()
 	_ = listener.Close()
-	coordinator := newMainCommand(t, "coordinator", "--workload", workloadPath, "--report", reportPath, "--listen", address,
-		"--server-hosts", "127.0.0.1", "--base-port", fmt.Sprint(basePort), "--shards", "2", "--role-timeout", "15s", "--transfers-per-s", fmt.Sprint(transfersPerSecond))
+	coordinator := newMainCommand(t, append([]string{"coordinator", "--workload", workloadPath, "--report", reportPath,
+		"--listen", address, "--server-hosts", "127.0.0.1", "--base-port", fmt.Sprint(basePort), "--shards", "2",
+		"--host-addresses", strings.Join(hostAddresses, ",")}, flags...)...)
 	progress, err := coordinator.StderrPipe()
 	if err := errors.Join(err, coordinator.Start()); err != nil {
 		t.Fatal(err)
 	}
 	roles := &roleProcesses{t, address, map[string]*os.Process{}}
-	for index := range fleet.ServerCount {
-		roles.start("server", index)
+	for kind, count := range map[string]int{"server": fleet.ServerCount, "wallets": 2, "host": hostCount} {
+		for index := range count {
+			roles.start(kind, index)
+		}
 	}
-	roles.start("wallets", 0)
-	roles.start("wallets", 1)
-	var output strings.Builder
-	for lines := bufio.NewScanner(progress); lines.Scan(); fmt.Fprintln(&output, lines.Text()) {
+	for lines := bufio.NewScanner(progress); lines.Scan(); output += lines.Text() + "\n" {
 		handleLine(roles, lines.Text())
 	}
-	exitErr := coordinator.Wait()
+	exitErr = coordinator.Wait()
 	text, readErr := os.ReadFile(reportPath)
-	var r report.Report
 	if err := errors.Join(readErr, json.Unmarshal(text, &r)); err != nil {
 		t.Fatal(err)
 	}
+	return r, output, exitErr
+}
+
+// runRoles is coordinateRoles for 200 coins of simulated wallets. It expects the verdict INCOMPLETE with expectedFailures.
+func runRoles(t *testing.T, transfersPerSecond int, handleLine func(roles *roleProcesses, line string), expectedFailures ...control.RoleFailure) *report.Report {
+	r, output, exitErr := coordinateRoles(t, `{"wallets": 20, "coins": 200, "duration_s": 3, "coins_per_payment": {"1": 1}}`,
+		0, handleLine, "--role-timeout", "15s", "--transfers-per-s", fmt.Sprint(transfersPerSecond))
 	if exitErr == nil || r.Verdict != report.VerdictIncomplete || !slices.Equal(r.RoleFailures, expectedFailures) {
-		t.Errorf("exit error is %v, expected an incomplete report with the failures %v:\n%s%s", exitErr, expectedFailures, &output, r.Summarize())
+		t.Errorf("exit error is %v, expected an incomplete report with the failures %v:\n%s%s", exitErr, expectedFailures, output, r.Summarize())
 	}
-	return &r
+	return r
+}
+
+// The shards reach the hosts over TLS, as between machines.
+func TestHostRolesServeTheShards(t *testing.T) {
+	const workloadText = `{"wallets": 20, "coins": 200, "duration_s": 3, "transfers_per_s": 20, "hosts": 2,
+		"coins_per_payment": {"1": 1}}`
+	r, output, exitErr := coordinateRoles(t, workloadText, 2, func(*roleProcesses, string) {}, "--skip-idle")
+	hasServed := func(host report.Host) bool { return len(host.StartSeconds) == 1 && host.CPUSeconds > 0 }
+	if exitErr != nil || !r.Passed || r.Payments == 0 || r.FailedTransfers > 0 || len(r.Hosts) != 2 ||
+		!hasServed(r.Hosts[0]) || !hasServed(r.Hosts[1]) {
+		t.Errorf("exit error is %v, expected payments between two hosts:\n%s%s", exitErr, output, r.Summarize())
+	}
 }
 
 // The shard stops without closing its connection, as a lost machine does. The server role is killed and starts again with an empty disk.

@@ -30,6 +30,8 @@ const (
 	// defaultThreadCount is the GOMAXPROCS of each process. With one thread per core in
 	// each of 25 processes, the schedulers would spend much of the machine spinning.
 	defaultThreadCount = 4
+	// defaultHostThreadCount stands for a host's machine of eight cores.
+	defaultHostThreadCount = 8
 	// defaultServerNiceness keeps the threads of 25 servers from starving the wallets, whose retransmissions would then overload them.
 	defaultServerNiceness = 10
 )
@@ -40,6 +42,7 @@ type localRun struct {
 	planFlags
 	directory, outputDirectory, recordDirectory string
 	serverThreadCount, shardThreadCount         int
+	hostThreadCount                             int
 	serverNiceness                              uint8
 }
 
@@ -62,6 +65,8 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&run.serverThreadCount, "server-threads", min(defaultThreadCount, runtime.NumCPU()), "GOMAXPROCS of each server process")
 	flags.Uint8Var(&run.serverNiceness, "server-niceness", defaultServerNiceness, "added to the nice value of each server process, so that wallets get a core first")
 	flags.IntVar(&run.shardThreadCount, "shard-threads", min(defaultThreadCount, runtime.NumCPU()), "GOMAXPROCS of each wallet process")
+	flags.IntVar(&run.hostThreadCount, "host-threads", min(defaultHostThreadCount, runtime.NumCPU()),
+		"GOMAXPROCS of each host")
 	registerRecordDirectory(command, &run.recordDirectory)
 	return command
 }
@@ -169,7 +174,9 @@ func (r *localRun) runRoles(command *cobra.Command) error {
 		startRole(func() error { return r.runShardProcess(ctx, command, address, index) })
 	}
 	for index := range r.plan.Workload.Hosts {
-		options := hosts.Options{Index: index, Directory: r.directory, OutputDirectory: r.outputDirectory}
+		options := hosts.Options{
+			Index: index, Directory: r.directory, OutputDirectory: r.outputDirectory, ThreadCount: r.hostThreadCount,
+		}
 		startRole(func() error { return hosts.RunRole(ctx, address, options) })
 	}
 	return r.coordinate(ctx, command, listener)

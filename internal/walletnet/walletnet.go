@@ -2,12 +2,15 @@
 package walletnet
 
 import (
+	"errors"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
@@ -19,7 +22,7 @@ import (
 )
 
 // maxSocketCount bounds the UDP sockets of a shared Connection. With one TCP
-// connection from each to each server, they take 104 file descriptors.
+// connection from each to each server, they and the BulkNetwork take 130 file descriptors.
 const maxSocketCount = 4
 
 // Connection implements client.Host, except for Append, for any number of wallets.
@@ -32,6 +35,8 @@ type Connection struct {
 	handle    func(wire.Envelope)
 	startTime time.Time
 	transport atomic.Pointer[transport.Client]
+	// bulkTransport is nil unless isShared.
+	bulkTransport atomic.Pointer[transport.Client]
 
 	timers TimerQueue
 
@@ -73,11 +78,27 @@ func (c *Connection) SetFleet(servers *fleet.Fleet) error {
 	if err != nil {
 		return err
 	}
-	c.addresses = addresses
-	if previous := c.transport.Swap(opened); previous != nil {
-		_ = previous.Close() // The protocol retransmits whatever it held.
+	var bulk *transport.Client
+	if c.isShared {
+		bulk, err = transport.NewClient(addresses, transport.ClientOptions{}, c.handle)
 	}
+	if err != nil {
+		return errors.Join(err, opened.Close())
+	}
+	c.addresses = addresses
+	_ = closeTransports(c.transport.Swap(opened), c.bulkTransport.Swap(bulk)) // The protocol retransmits what they held.
 	return nil
+}
+
+// closeTransports closes those of transports that are not nil, at the same time.
+func closeTransports(transports ...*transport.Client) error {
+	var group errgroup.Group
+	for _, opened := range transports {
+		if opened != nil {
+			group.Go(opened.Close)
+		}
+	}
+	return group.Wait()
 }
 
 // BuildConfig returns the configuration, without Host and Observer, of a new run of the wallet with id and seed.
@@ -111,5 +132,5 @@ func (c *Connection) Close() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isClosed = true
-	return c.GetTransport().Close()
+	return closeTransports(c.GetTransport(), c.bulkTransport.Load())
 }

@@ -139,6 +139,7 @@ func (f *serveFlags) serveDirectory(command *cobra.Command, opened walletOrHost)
 		return err
 	}
 	if isHost {
+		tuneHostCollector()
 		return walletapi.ServeHost(command.Context(), listener, host, tokens, f.options)
 	}
 	return walletapi.Serve(command.Context(), listener, opened.(*wallet.Wallet), f.options)

@@ -46,15 +46,18 @@ func (s *supervisor) startProcess() error {
 	address := net.JoinHostPort(cmp.Or(s.ListenHost, host), port)
 	command := &exec.Cmd{
 		Path: executable, Args: []string{ProgramName, "wallet", "serve", "--dir", s.directory, "--listen", address},
-		Stdout: s.logFile, Stderr: s.logFile,
+		Env: os.Environ(), Stdout: s.logFile, Stderr: s.logFile,
 		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
 	}
 	if s.plan.HostsUseTLS {
 		path := filepath.Join(s.directory, certificateFileName)
 		command.Args = append(command.Args, "--tls-cert", path, "--tls-key", path)
 	}
+	if s.ThreadCount > 0 {
+		command.Env = append(command.Env, fmt.Sprint("GOMAXPROCS=", s.ThreadCount))
+	}
 	if slices.Contains(s.plan.ProfiledHosts, s.Index) {
-		command.Env = append(os.Environ(), s.buildProfileVariable())
+		command.Env = append(command.Env, s.buildProfileVariable())
 	}
 	startedAt := time.Now()
 	if err := command.Start(); err != nil {

@@ -30,6 +30,8 @@ type Options struct {
 	OutputDirectory string
 	// ListenHost, if not empty, replaces the host of the plan's address for binding.
 	ListenHost string
+	// ThreadCount, unless it is 0, is the GOMAXPROCS of the host.
+	ThreadCount int
 }
 
 // supervisor is the control.Worker of a host role.

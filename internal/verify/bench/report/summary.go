@@ -66,8 +66,9 @@ func (r *Report) Summarize() string {
 		addLine("errors", "%d payments got an error from a host at least once: %v", r.RetriedPayments, r.HostErrors)
 	}
 	for _, host := range r.Hosts {
-		addLine("host", "%d: CPU %.0f s, memory %d MB, started in %.1f s",
-			host.Index, host.CPUSeconds, host.PeakRSSBytes/1e6, host.StartSeconds)
+		addLine("host", "%d: CPU %.0f s, or %.2f ms a payment; memory %d MB, started in %.1f s", host.Index,
+			host.CPUSeconds, 1000*host.CPUSeconds*float64(len(r.Hosts))/float64(max(r.Payments, 1)),
+			host.PeakRSSBytes/1e6, host.StartSeconds)
 	}
 	addLine("traffic", "%s idle packets an hour per wallet; NAT dropped %d; %d suspensions, %d wakes by faults",
 		formatFigure(r.IdlePacketRate, 0), r.NATDrops, r.Suspensions, r.FaultWakes)
