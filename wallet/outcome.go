@@ -27,7 +27,7 @@ const (
 	// OutcomeUncertain means that the coin has changed owners again since a receive that may have got it. That receive
 	// has lost unless a copy of the wallet, or its forgotten state before a [Gap], has spent the coin.
 	OutcomeUncertain Outcome = "uncertain"
-	// OutcomeInvalid means that the spend tokens do not match the fleet's record.
+	// OutcomeInvalid means that the spend tokens do not match the fleet's record, or that a mint's key was replaced.
 	OutcomeInvalid Outcome = "invalid"
 )
 
@@ -67,6 +67,8 @@ type TransferResult struct {
 	replacementErr error
 	// isAccountClosed means that nothing will finish the pending coins.
 	isAccountClosed bool
+	// invalidMintCount counts the invalid coins that were to be minted.
+	invalidMintCount int
 }
 
 func (c *call) buildTransferResult(stored operation.Result) TransferResult {
@@ -90,6 +92,9 @@ func (c *call) buildTransferResult(stored operation.Result) TransferResult {
 			continue
 		}
 		*counts[item.Status]++
+		if item.Status == operation.StatusInvalid && item.Generation == 0 {
+			result.invalidMintCount++
+		}
 		if item.NeedsID() {
 			result.LostIDs++
 		}
@@ -120,6 +125,10 @@ func (r TransferResult) Err() error {
 			ErrOutcomeUnknown, r.Uncertain, total)
 	case r.Taken > 0:
 		return fmt.Errorf("%w: %d of %d coins have another owner", ErrSpent, r.Taken, total)
+	case r.invalidMintCount > 0:
+		return fmt.Errorf("%w: the servers refused the signatures of %d of %d coins, "+
+			"because the mint key was replaced first; mint them with the current key",
+			ErrUnknownCoin, r.invalidMintCount, total)
 	case r.Invalid > 0:
 		return fmt.Errorf("%w: %d of %d coins have spend tokens that match no record", ErrUnknownCoin, r.Invalid, total)
 	case r.AlreadyReceived > 0:

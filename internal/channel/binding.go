@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	boundHeaderSize = keyedHeaderSize + 32
-	bindingInfo     = "lodestone binding v1"
+	encapsulatedKeySize = 32
+	boundHeaderSize     = keyedHeaderSize + encapsulatedKeySize
+	bindingInfo         = "lodestone binding v1"
 	// bindingGenerationSize bounds each of a BindingCache's two maps.
 	bindingGenerationSize = 1 << 20
 )
@@ -20,6 +21,7 @@ type bindingSecret = [16]byte
 
 // Binding is a secret that one wallet process shares with the holder of a channel key. Requests to a
 // server that has replaced another are keyed by it as well as by an AN, which the former operator knows.
+// A host's requests without a key coin are keyed by it alone, so that they share one public-key operation.
 type Binding struct {
 	PublicKey       hpke.PublicKey
 	encapsulatedKey []byte
@@ -51,6 +53,27 @@ func (b *Binding) NewSession(keyCoin coin.ID, number coin.AuthenticityNumber, no
 	return Session{nonce, replyKey}, sealRequest(frame, requestKey, plaintext)
 }
 
+// NewCoinlessSession is NewPublicKeySession under b. Each request has keys of its own.
+func (b *Binding) NewCoinlessSession(nonce Nonce, plaintext []byte) (Session, []byte) {
+	frame := make([]byte, 0, publicKeyHeaderSize+len(plaintext)+tagSize)
+	frame = append(append(append(frame, kindCoinless), nonce[:]...), b.encapsulatedKey...)
+	requestKey, replyKey := padNonce(nonce).DeriveBoundKeys(&b.secret)
+	return Session{nonce, replyKey}, sealRequest(frame, requestKey, plaintext)
+}
+
+// padNonce returns what stands for the AN in the keys of a request without a key coin.
+func padNonce(nonce Nonce) (number coin.AuthenticityNumber) {
+	copy(number[:], nonce[:])
+	return number
+}
+
+// getEncapsulatedKey returns the end of the header of frame, whose Header.IsBound is true.
+// The clipped capacity keeps the library from appending into the ciphertext.
+func getEncapsulatedKey(frame []byte) []byte {
+	end := headerSizes[frame[0]]
+	return frame[end-encapsulatedKeySize : end : end]
+}
+
 // bindingID is the first half of an encapsulated key.
 type bindingID [16]byte
 
@@ -61,9 +84,9 @@ type BindingCache struct {
 	current, previous map[bindingID]bindingSecret
 }
 
-// Contains reports whether OpenRequest needs no public-key work for frame, whose Header.IsBound is true.
+// Contains reports whether c needs no public-key work to open frame, whose Header.IsBound is true.
 func (c *BindingCache) Contains(frame []byte) bool {
-	_, exists := c.findSecret(bindingID(frame[keyedHeaderSize:]))
+	_, exists := c.findSecret(bindingID(getEncapsulatedKey(frame)))
 	return exists
 }
 
@@ -92,7 +115,20 @@ func (c *BindingCache) OpenRequest(buffer, frame []byte, number coin.Authenticit
 	if !IsRequest(frame) || frame[0] != kindBound {
 		return OpenKeyedRequest(buffer, frame, number)
 	}
-	encapsulatedKey := frame[keyedHeaderSize:boundHeaderSize:boundHeaderSize]
+	return c.openBoundRequest(buffer, frame, number, key)
+}
+
+// OpenCoinlessRequest opens a result of Binding.NewCoinlessSession for key, or returns ErrUnauthenticated.
+func (c *BindingCache) OpenCoinlessRequest(buffer, frame []byte, key hpke.PrivateKey) (Session, []byte, error) {
+	if !IsRequest(frame) || frame[0] != kindCoinless {
+		return Session{}, nil, ErrUnauthenticated
+	}
+	return c.openBoundRequest(buffer, frame, padNonce(Nonce(frame[1:nonceEnd])), key)
+}
+
+func (c *BindingCache) openBoundRequest(buffer, frame []byte, number coin.AuthenticityNumber, key hpke.PrivateKey,
+) (Session, []byte, error) {
+	encapsulatedKey := getEncapsulatedKey(frame)
 	secret, isCached := c.findSecret(bindingID(encapsulatedKey))
 	if !isCached {
 		recipient, err := hpke.NewRecipient(encapsulatedKey, key, hpke.HKDFSHA256(), hpke.ExportOnly(), []byte(bindingInfo))
@@ -104,7 +140,7 @@ func (c *BindingCache) OpenRequest(buffer, frame []byte, number coin.Authenticit
 		}
 	}
 	requestKey, replyKey := number.DeriveBoundKeys(&secret)
-	plaintext, err := openRequest(buffer, frame, boundHeaderSize, requestKey)
+	plaintext, err := openRequest(buffer, frame, headerSizes[frame[0]], requestKey)
 	if err != nil {
 		return Session{}, nil, err
 	}

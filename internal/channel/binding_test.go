@@ -3,6 +3,7 @@ package channel
 import (
 	"crypto/hpke"
 	"errors"
+	"slices"
 	"testing"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -36,6 +37,34 @@ func TestBoundRequestNeedsTheNumberAndTheChannelKey(t *testing.T) {
 	for _, key := range []hpke.PrivateKey{key, nil} {
 		if _, plaintext, err := cache.OpenRequest(nil, frame, number, key); err != nil || string(plaintext) != "request" {
 			t.Fatalf("plaintext is %q with error %v, expected the request", plaintext, err)
+		}
+	}
+}
+
+func TestCoinlessRequestsShareOnePublicKeyOperationAndNoKey(t *testing.T) {
+	binding, key := newTestBinding(t, 1)
+	_, otherKey := newTestBinding(t, 2)
+	first, firstFrame := binding.NewCoinlessSession(Nonce{1}, []byte("first"))
+	second, secondFrame := binding.NewCoinlessSession(Nonce{2}, []byte("second"))
+	if header, _ := ParseHeader(firstFrame); header.Kind != KindPublicKey || first.replyKey == second.replyKey {
+		t.Fatalf("the kind is %d, expected KindPublicKey and a reply key for each request", header.Kind)
+	}
+	var cache BindingCache
+	if _, _, err := cache.OpenCoinlessRequest(nil, firstFrame, otherKey); err == nil || cache.Contains(firstFrame) {
+		t.Fatalf("another key gives error %v, expected ErrUnauthenticated and an empty cache", err)
+	}
+	if _, plaintext, err := cache.OpenCoinlessRequest(nil, firstFrame, key); string(plaintext) != "first" {
+		t.Fatalf("plaintext is %q with error %v, expected the first request", plaintext, err)
+	}
+	// Without a key the cache can do no public-key work.
+	if opened, plaintext, err := cache.OpenCoinlessRequest(nil, secondFrame, nil); opened != second {
+		t.Fatalf("plaintext is %q with error %v, expected the session of the second request", plaintext, err)
+	}
+	for index := range secondFrame {
+		altered := slices.Clone(secondFrame)
+		altered[index] ^= 1
+		if _, _, err := cache.OpenCoinlessRequest(nil, altered, key); !errors.Is(err, ErrUnauthenticated) {
+			t.Errorf("a flipped bit in byte %d gives error %v, expected ErrUnauthenticated", index, err)
 		}
 	}
 }

@@ -8,6 +8,7 @@
 //	unknown key         4 | request ID (4)
 //	ticket-keyed fix    5 | nonce (12) | coin (4) | generation (4) | issuers (4) | ChaCha20-Poly1305 ciphertext
 //	bound request       6 | nonce (12) | key coin (4) | encapsulated key (32) | ChaCha20-Poly1305 ciphertext
+//	bound, without coin 7 | nonce (12) | encapsulated key (32) | ChaCha20-Poly1305 ciphertext
 //
 // The request ID is the start of the request's nonce. A request's associated
 // data is its header; a reply's is the request's nonce.
@@ -38,6 +39,7 @@ const (
 	kindReply      = 3
 	kindUnknownKey = 4
 	kindBound      = 6
+	kindCoinless   = 7
 )
 
 const (
@@ -79,7 +81,7 @@ type Session struct {
 type Header struct {
 	Nonce Nonce
 	Kind  Kind
-	// IsBound means that a request of KindKeyed is also under a Binding.
+	// IsBound means that a request of KindKeyed is also under a Binding, or one of KindPublicKey under that alone.
 	IsBound bool
 	// KeyCoin is the coin of the AN or of the key shares. A public-key request has none.
 	KeyCoin coin.ID
@@ -88,7 +90,10 @@ type Header struct {
 	Issuers    quorum.Set
 }
 
-var headerSizes = [...]int{KindKeyed: keyedHeaderSize, KindPublicKey: publicKeyHeaderSize, KindTicketKeyed: ticketKeyedHeaderSize, kindBound: boundHeaderSize}
+var headerSizes = [...]int{
+	KindKeyed: keyedHeaderSize, KindPublicKey: publicKeyHeaderSize, KindTicketKeyed: ticketKeyedHeaderSize,
+	kindBound: boundHeaderSize, kindCoinless: publicKeyHeaderSize,
+}
 
 // IsRequest reports whether frame has the kind and at least the size of a request.
 func IsRequest(frame []byte) bool {
@@ -103,6 +108,8 @@ func ParseHeader(frame []byte) (Header, bool) {
 	header := Header{Nonce: Nonce(frame[1:nonceEnd]), Kind: Kind(frame[0])}
 	if header.Kind == kindBound {
 		header.Kind, header.IsBound = KindKeyed, true
+	} else if header.Kind == kindCoinless {
+		header.Kind, header.IsBound = KindPublicKey, true
 	}
 	if header.Kind != KindPublicKey {
 		header.KeyCoin = coin.ID(binary.LittleEndian.Uint32(frame[nonceEnd:]))

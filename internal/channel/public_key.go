@@ -41,7 +41,7 @@ func NewPublicKeySession(key hpke.PublicKey, nonce Nonce, plaintext []byte) (Ses
 // OpenPublicKeyRequest opens frame with key, or returns ErrUnauthenticated.
 func OpenPublicKeyRequest(frame []byte, key hpke.PrivateKey) (Session, []byte, error) {
 	header, ok := ParseHeader(frame)
-	if !ok || header.Kind != KindPublicKey {
+	if !ok || header.Kind != KindPublicKey || header.IsBound {
 		return Session{}, nil, ErrUnauthenticated
 	}
 	// The clipped capacity keeps the library from appending into the ciphertext.

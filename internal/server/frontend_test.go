@@ -26,6 +26,14 @@ func TestPublicKeyRateLimitSparesKeyedFrames(t *testing.T) {
 		return node.GetStatus().Counters
 	}
 
+	binding, err := channel.NewBinding(key.PublicKey())
+	f.requireNoError(err)
+	_, coinlessFrame := binding.NewCoinlessSession(channel.Nonce{}, plaintext)
+	counters := sendFrames(coinlessFrame, 2*frontend.PublicKeyBurst)
+	if refusedCount := counters.RateLimitedFrames + counters.MalformedRequests; refusedCount > 0 {
+		t.Errorf("%d frames of one binding were refused, expected 0", refusedCount)
+	}
+	f.now += time.Second
 	if refusedCount := sendFrames(publicKeyFrame, frontend.PublicKeyBurst+10).RateLimitedFrames; refusedCount != 10 {
 		t.Errorf("%d frames were refused, expected the 10 beyond the burst", refusedCount)
 	}

@@ -41,6 +41,7 @@ type Config struct {
 	// DisablePollSpread sends the first poll at once, which suits a wallet that does not start together with others.
 	DisablePollSpread bool
 	// SharesDatagrams means that the Host merges the packets of many wallets, so that a relay would only add work to their checks.
+	// Their requests without a key coin also share Fleet.GetSharedBinding.
 	SharesDatagrams bool
 	// IsHost means that the Engine is that of a group.Group, which has no key coin and uses TCP.
 	IsHost bool

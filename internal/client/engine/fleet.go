@@ -21,6 +21,27 @@ type Fleet struct {
 	Sequence atomic.Uint32
 
 	bindings [coin.MaxServers]atomic.Pointer[channel.Binding]
+	// sharedBindings holds the results of GetSharedBinding, and sharedUseCounts counts its calls.
+	sharedBindings  [coin.MaxServers]atomic.Pointer[channel.Binding]
+	sharedUseCounts [coin.MaxServers]atomic.Uint32
+}
+
+// maxSharedBindingUses keeps the chance that two random nonces under one binding are equal below 2^-48.
+const maxSharedBindingUses = 1 << 24
+
+// GetSharedBinding returns a binding to the current key of server, for one request without a key coin.
+// Only wallets that trust one process with their seeds may share it.
+func (f *Fleet) GetSharedBinding(server coin.ServerIndex) (*channel.Binding, error) {
+	binding, key := f.sharedBindings[server].Load(), f.GetChannelKey(server)
+	isUsedUp := f.sharedUseCounts[server].Add(1)%maxSharedBindingUses == 0
+	if binding != nil && binding.PublicKey == key && !isUsedUp {
+		return binding, nil
+	}
+	binding, err := channel.NewBinding(key)
+	if err == nil {
+		f.sharedBindings[server].Store(binding)
+	}
+	return binding, err
 }
 
 // ReplaceServer records that server has had another key than key, so that an AN alone no longer authenticates it.

@@ -94,6 +94,12 @@ func (c *Caller) sealCall(k *Call, key *Key) {
 		k.session, k.frame = k.binding.NewSession(k.keyCoin.Coin, key.Number, nonce, plaintext)
 	case k.keyCoin.Generation != 0:
 		k.session, k.frame = channel.NewKeyedSession(k.keyCoin.Coin, key.Number, nonce, plaintext)
+	case c.Engine.Config.SharesDatagrams:
+		var shared *channel.Binding
+		shared, err = c.Engine.Config.Fleet.GetSharedBinding(k.Server)
+		if err == nil {
+			k.session, k.frame = shared.NewCoinlessSession(nonce, plaintext)
+		}
 	default:
 		k.session, k.frame, err = channel.NewPublicKeySession(c.Engine.Config.Fleet.GetChannelKey(k.Server), nonce, plaintext)
 	}

@@ -139,8 +139,15 @@ func (f *Frontend) serveKeyedRequests(b *requestBatch, requests []route.Request)
 				session, plaintext, err = channel.OpenTicketKeyedRequest(b.plaintext[:0], request.Frame, &b.shares)
 			}
 		case channel.KindPublicKey:
-			b.publicKeyRequests = append(b.publicKeyRequests, *request)
-			continue
+			if !header.IsBound || !f.bindings.Contains(request.Frame) {
+				b.publicKeyRequests = append(b.publicKeyRequests, *request)
+				continue
+			}
+			session, plaintext, err = f.bindings.OpenCoinlessRequest(b.plaintext[:0], request.Frame, f.config.ChannelKey)
+			if err != nil {
+				b.rejectMalformed(request, header)
+				continue
+			}
 		default:
 			b.counters.MalformedRequests++
 			continue
@@ -194,7 +201,7 @@ func (f *Frontend) queuePublicKeyRequests(b *requestBatch) {
 func (f *Frontend) servePublicKeyRequest(b *requestBatch, request *route.Request) {
 	b.view, b.now = f.config.Members.GetView(), f.config.Network.Now()
 	header, _ := channel.ParseHeader(request.Frame)
-	if header.IsBound {
+	if header.Kind == channel.KindKeyed {
 		if session, plaintext, err := f.openKeyedRequest(b, request, &header); err == nil {
 			f.serveRequest(b, request, &header, &session, plaintext)
 		} else {
@@ -203,6 +210,9 @@ func (f *Frontend) servePublicKeyRequest(b *requestBatch, request *route.Request
 		return
 	}
 	session, plaintext, err := channel.OpenPublicKeyRequest(request.Frame, f.config.ChannelKey)
+	if header.IsBound {
+		session, plaintext, err = f.bindings.OpenCoinlessRequest(nil, request.Frame, f.config.ChannelKey)
+	}
 	if err != nil {
 		b.rejectMalformed(request, &header)
 		return

@@ -109,6 +109,7 @@ func (m *machine) canFormerOperatorOpen(header *channel.Header, frame []byte) bo
 		voteNumber, _ := state.GetVoteNumber()
 		var bindings channel.BindingCache
 		return isOpen(channel.OpenPublicKeyRequest(frame, former.formerChannelKey)) ||
+			isOpen(bindings.OpenCoinlessRequest(nil, frame, former.formerChannelKey)) ||
 			isOpen(bindings.OpenRequest(nil, frame, state.Number, former.formerChannelKey)) ||
 			isOpen(bindings.OpenRequest(nil, frame, voteNumber, former.formerChannelKey))
 	}
