@@ -91,7 +91,7 @@ the redacting `Format` of an unexported field, so `%+v` of a `State` showed the 
 
 The host withheld more CPU time in most runs of 4fc1787, so the first three rows show no gain, only no loss. The storm's p99 in `storm-tenth` seemed higher, but [a later series](../docs/performance.md#voting-with-locks) showed no difference.
 
-With exactly 14 servers the p99 doubles. A lock adds one round trip of 50 ms. The rest is probably loss, which was not traced: a payment now needs the ballots and replies of all 14, where it could miss one before.
+With exactly 14 servers the p99 doubles. A lock adds one round trip of 50 ms. The rest is [loss](lost-ballot-on-14-servers.md): a payment now needs the ballots and replies of all 14, where it could miss one before.
 
 ## What the cases found
 

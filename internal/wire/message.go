@@ -159,6 +159,9 @@ type Reply struct {
 	AdmissionDelay time.Duration
 	// WasSpent answers OpVote: the server had a later record of every coin before it read the ballots.
 	WasSpent bool
+	// LacksVotes answers OpVote without a fast quorum: the server has queried its peers
+	// in vain, so some have not received the ballots, and waiting for their replies is useless.
+	LacksVotes bool
 	// Reports has one element per coin for OpCheck and OpVote.
 	Reports []quorum.Report
 	// Results has one element per coin for OpTicket and OpFix.

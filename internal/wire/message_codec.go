@@ -244,7 +244,8 @@ func (r *Reply) code(c *codec) {
 	codeVarint(c, &r.Incarnations)
 	codeVarint(c, &r.Stamp)
 	hasFleetSequence := r.FleetSequence != 0
-	if c.codeFlags(&r.Load.NeedsAdmission, &r.Load.PrefersRelay, &hasFleetSequence, &r.WasSpent); hasFleetSequence {
+	c.codeFlags(&r.Load.NeedsAdmission, &r.Load.PrefersRelay, &hasFleetSequence, &r.WasSpent, &r.LacksVotes)
+	if hasFleetSequence {
 		codeFixed(c, &r.FleetSequence, 1)
 	}
 	switch r.Op {

@@ -138,7 +138,7 @@ func (t *transfer) isStalled() bool { return !t.pass.hasQuorum() && !t.pass.assu
 
 // countAnswer adds the reply to k to the current pass. Once a third of the servers have answered
 // without queueing, or a quorum has answered, the pass no longer waits for its timeout.
-func (t *transfer) countAnswer(k *rpc.Call) {
+func (t *transfer) countAnswer(k *rpc.Call, reply *wire.Reply) {
 	p, size := t.pass, t.manager.engine.Size
 	if p.answered.Has(k.Server) {
 		return
@@ -157,6 +157,8 @@ func (t *transfer) countAnswer(k *rpc.Call) {
 		wait = max(wait, minFirstTimeout)
 	}
 	switch {
+	case !p.hasQuorum() && p.assumesLoss && reply.LacksVotes:
+		p.EndAfter(0)
 	case !p.hasQuorum() && p.assumesLoss:
 		p.EndAfter(max(wait, 2*minReplyWait, p.expectedLatency-elapsed))
 	// After an outage, late replies show servers that are starting or connections that are new, not a queue.

@@ -218,7 +218,7 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 	}
 	t.sequence.startWaiting()
 	if p == t.pass && t.undecidedCount > 0 {
-		t.countAnswer(k)
+		t.countAnswer(k, reply)
 	}
 }
 

@@ -83,6 +83,7 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 		return
 	}
 	if !v.resolver.queryBeforeReply(s, c, unresolved) {
+		c.Reply.LacksVotes = c.Request.Op == wire.OpVote && !hasFastQuorum && len(unresolved) > 0 && c.WasQueryIneffective
 		v.members.AnswerCall(s, c)
 	}
 }
