@@ -313,7 +313,8 @@ func testPowerLoss(f *testFleet) {
 
 // testFencedCoins rolls back 19 servers, and lets them recover while the other 6 are down.
 func testFencedCoins(f *testFleet) {
-	const rolledBackCount, section = 19, "Clear coins that stay fenced"
+	const rolledBackCount = 19
+	sections := []string{"If the order clears nothing", waitSection, "Clear coins that stay fenced"}
 	f.runOnAllServers(f.getCommands("Take a snapshot"))
 	f.runScript(0, "lodestone wallet rotate --dir payer")
 	f.repairCoins()
@@ -332,7 +333,7 @@ func testFencedCoins(f *testFleet) {
 		f.runScript(server, "systemctl start lodestone")
 	}
 	f.runOnAllServers(f.getCommands(waitSection))
-	f.runTwice(0, section, waitSection)
+	f.runTwice(0, sections...)
 	f.waitForReport("server 0 reports its fenced coins as conflicts", func(report *monitor.FleetReport) bool {
 		return report.FencedCoins == 20 && report.Servers[0].RollbackConflicts == 20
 	})
@@ -341,7 +342,7 @@ func testFencedCoins(f *testFleet) {
 	requireSubstring(f.t, diagnosis, "Servers [0] have fenced the coin")
 	requireSubstring(f.t, diagnosis, "19 on servers [0]\nListed 20 of 20")
 	for server := 1; server < fleet.ServerCount; server++ {
-		f.runScript(server, f.getCommands(section, waitSection))
+		f.runScript(server, f.getCommands(sections...))
 		if server == 5 {
 			f.runScript(10, `systemctl stop lodestone
 				lodestone server restore --dir /var/lib/lodestone --yes /var/backups/lodestone 2>&1 | grep 'nothing restored.*5: 20 fenced coins'

@@ -44,13 +44,13 @@ New messages and formats do not change this, since a memory image copies them to
 What is left is to wait instead of choosing:
 
 - **With 7 or more cloned disks, waiting breaks a promise.** If production was idle, they look like the 7 holders that a record keeps within the rollback bound, and that record must be adopted.
-- **With 2 to 6, waiting would be sound.** Only the rule for more than 6 rollbacks adopts their records. If it needed an operator's order, the coin would stay fenced in both histories,
-  and every such rollback would need operators. That is not built.
+- **With 2 to 6, the servers wait.** Only the rule for more than 6 rollbacks adopted their records, and it now needs `server adopt`. The coin stays fenced in both histories, which the operators can tell apart.
+  The cost is that a rollback which leaves 2 to 6 holders no longer heals by itself. A stored mark for each conflict that a server has seen would keep that, but misses disks that arrive during the outage.
 
 Operators can break the symmetry: rebooting the clone's servers before the rehearsal gives them incarnations that production lacks, so its disks are foreign.
 
 Such disks raise the conflict alert while the fleet serves, and wiping them keeps the coins (`TestDisksOfAMemoryCloneAreReportedAndCanBeWiped`).
-`TestDisksOfAMemoryCloneTakeACoinAfterAPowerLoss` shows the loss as an expected failure.
+`TestDisksOfAMemoryCloneTakeNoCoinAfterAPowerLoss` shows the wait, and `TestKnownIssueManyMemoryClonesTakeACoinAfterAPowerLoss` the loss.
 
 ## Cost
 

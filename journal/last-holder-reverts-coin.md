@@ -22,4 +22,8 @@ Its word looks like that of one corrupt server, from which nothing irreversible 
 | Store a transferable certificate with each record: signatures instead of MACs | One holder proves the record. | 14 signatures for each batch and a Merkle path for each coin, beside a record of 44 bytes. Every server verifies them on the payment path. |
 | Keep a coin fenced while one unfenced peer shows a newer record, unless 13 unfenced peers deny it | The coin waits instead of reverting. | One faulty server can freeze any coin after a power loss until it is stopped. Operators need a command to adopt its record, and nothing tells them whether to use it. |
 
+Neither removes the known issue, since the holder may be silent, and the second cannot end well either. No further evidence can arrive, so its wait has two exits:
+adopting on one server's word, which the brief forbids and which lets a liar take any coin during a disaster, or the same revert, later.
+With two holders one is correct, so there the coin [does wait](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix).
+
 Today the coin reverts with an alert, and the payee's repeated `receive` [gets it back](k4-saved-coin-reverts.md) unless the payer has spent it.

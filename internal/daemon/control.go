@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,11 +20,12 @@ import (
 	"example.com/lodestone/internal/fileowner"
 	"example.com/lodestone/internal/monitor"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/vfs"
 )
 
 // The control socket is a Unix socket in the runtime directory, so only the
-// server's own user and root, on its own machine, can request a snapshot.
+// server's own user and root, on its own machine, can request a snapshot or order an adoption.
 // It also serves the status routes, for a machine that cannot reach its published address.
 const (
 	controlSocketName = "control"
@@ -72,6 +74,7 @@ func (p *process) startControlServer() (err error) {
 	}
 	routes := http.NewServeMux()
 	routes.HandleFunc("POST /snapshot", p.handleSnapshot)
+	routes.HandleFunc("POST /adopt", p.handleAdoptionOrder)
 	routes.Handle("GET /", p.statusHandler)
 	p.control.service = serveHTTP(&http.Server{Handler: routes}, listener)
 	return nil
@@ -110,17 +113,30 @@ func (p *process) handleSnapshot(response http.ResponseWriter, httpRequest *http
 	_, _ = io.WriteString(response, path)
 }
 
+func (p *process) handleAdoptionOrder(response http.ResponseWriter, _ *http.Request) {
+	fencedCount, err := 0, server.ErrNotServing
+	if running := p.running.Load(); running != nil {
+		fencedCount, err = running.node.OrderAdoption()
+	}
+	if err != nil {
+		http.Error(response, err.Error(), http.StatusConflict)
+		return
+	}
+	p.Logger.Warn("the operator has ordered the adoption of newer records", "fenced_coins", fencedCount)
+	_, _ = fmt.Fprint(response, fencedCount)
+}
+
 // WithLocalServer returns ctx for the requests of package monitor. If a server of description uses
 // dataDirectory and the default runtime directory, they reach it through its control socket.
 func WithLocalServer(ctx context.Context, description *fleet.Fleet, dataDirectory string) context.Context {
 	user := fileowner.Find(filepath.Dir(dataDirectory)) // A stat of dataDirectory would hang on a stalled volume.
-	for index, server := range description.Servers {
+	for index, listed := range description.Servers {
 		runtimeDirectory := getUserRuntimeDirectory(user, description.ID, coin.ServerIndex(index), dataDirectory)
 		socketPath := filepath.Join(runtimeDirectory, controlSocketName)
 		_, err := os.Lstat(socketPath)
 		// Any user can create a directory of that name.
 		if err == nil && fileowner.Find(runtimeDirectory).UserID == user.UserID {
-			return monitor.WithLocalServer(ctx, server.StatusAddress, socketPath)
+			return monitor.WithLocalServer(ctx, listed.StatusAddress, socketPath)
 		}
 	}
 	return ctx
@@ -146,7 +162,20 @@ func RequestSnapshot(ctx context.Context, runtimeDirectory string, request Snaps
 		return "", err
 	}
 	body, _ := json.Marshal(request) // It holds a string and an integer.
-	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://control/snapshot", bytes.NewReader(body))
+	return postControlRequest(ctx, runtimeDirectory, "snapshot", body)
+}
+
+// OrderAdoption calls [server.Node.OrderAdoption] in the server that uses runtimeDirectory.
+func OrderAdoption(ctx context.Context, runtimeDirectory string) (fencedCount int, err error) {
+	reply, err := postControlRequest(ctx, runtimeDirectory, "adopt", nil)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(reply)
+}
+
+func postControlRequest(ctx context.Context, runtimeDirectory, route string, body []byte) (reply string, err error) {
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://control/"+route, bytes.NewReader(body))
 	if err != nil {
 		return "", err
 	}

@@ -25,7 +25,8 @@ const defaultDirectory = "/var/lib/lodestone"
 // NewCommand returns the server command group.
 func NewCommand() *cobra.Command {
 	group := cli.NewGroupCommand("server", "Run one authenticity server",
-		newInitCommand(), newRunCommand(), newSnapshotCommand(), newRestoreCommand(), newTrustCommand(), newSignCommand())
+		newInitCommand(), newRunCommand(), newSnapshotCommand(), newRestoreCommand(), newTrustCommand(),
+		newAdoptCommand(), newSignCommand())
 	group.Example = "  lodestone server run --dir /var/lib/lodestone"
 	return group
 }

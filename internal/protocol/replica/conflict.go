@@ -29,8 +29,8 @@ func hasAllReports(t *quorum.Thresholds, peerReports []quorum.Report) bool {
 	return len(peerReports) == t.Size-1
 }
 
-// AdoptSurvivingRecord ends the conflict of a fenced coin once all peers have reported. It installs the newest record
-// that HolderCount peers hold and that may have been saved before more than RollbackBound servers lost it: its
+// AdoptSurvivingRecord ends the conflict of a fenced coin, on an operator's order and once all peers have reported.
+// It installs the newest record that HolderCount peers hold and that may have been saved before more than RollbackBound servers lost it: its
 // supporters and the fenced servers are a majority. Of two rivals it takes the one with more supporters.
 func (s *State) AdoptSurvivingRecord(t *quorum.Thresholds, e *Evidence) {
 	peerReports := e.PeerReports

@@ -58,6 +58,8 @@ type resolver struct {
 	resume func(*step.Step, *step.Call)
 	// onCompletion runs after a vote without a ballot.
 	onCompletion func(*step.Step, coin.ID)
+	// hasAdoptionOrder is set by Service.OrderAdoption.
+	hasAdoptionOrder bool
 	// reports is scratch space.
 	reports [coin.MaxServers]quorum.Report
 

@@ -57,7 +57,9 @@ func (r *resolver) resolveCoin(s *step.Step, q *query, index int) bool {
 		evidence.OtherGenerations = append(evidence.OtherGenerations, q.reports[peer][index].Record.Generation)
 	}
 	state.Resolve(r.thresholds, &evidence)
-	if r.isConflictRepeated(s, q, index, &state, evidence.PeerReports) {
+	isConflict := r.isConflictRepeated(s, q, index, &state, evidence.PeerReports)
+	//safeguard:true surviving-record-needs-order hasAdoptionOrder
+	if isConflict && r.hasAdoptionOrder {
 		state.AdoptSurvivingRecord(r.thresholds, &evidence)
 	}
 	if state.Report != previous.Report {
@@ -67,6 +69,10 @@ func (r *resolver) resolveCoin(s *step.Step, q *query, index int) bool {
 	hasOpened := state.IsSettled() && (state.Round != before.Round || before.Permit != quorum.PermitAny || before.Fenced)
 	return !state.Fenced && state.Record != before.Record || hasOpened
 }
+
+// OrderAdoption lets the coins that are fenced now adopt a record which has survived more than RollbackBound
+// rollbacks. Disks from a copy of the fleet look the same, so only an operator can tell. The order ends with Reset.
+func (v *Service) OrderAdoption() { v.resolver.hasAdoptionOrder = true }
 
 // countChangedCoins returns the number of open coins of q that have changed since it was sent.
 func (r *resolver) countChangedCoins(q *query) (count int) {

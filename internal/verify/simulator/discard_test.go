@@ -75,10 +75,28 @@ func newMemoryCloneTrace() Schedule {
 		Step{Action: actionRestoreForeign, Servers: s7 | s8, Count: int(copyOfMemory)}, healNetwork(), start(s7|s8))
 }
 
-// This is an expected failure. The same states arise if S0 to S6 are the clones, and S7 and S8 the last holders of a saved record.
-func TestDisksOfAMemoryCloneTakeACoinAfterAPowerLoss(t *testing.T) {
+// The same states arise if S0 to S6 are the clones, and S7 and S8 the last holders of a saved record.
+func TestDisksOfAMemoryCloneTakeNoCoinAfterAPowerLoss(t *testing.T) {
 	w := startWorld(t, newMemoryCloneTrace())
 	w.executeAll([]Step{wait(time.Second), crash(crashPower, allOf9), start(allOf9), wait(10 * time.Second)})
+	if state := w.machines[0].getState(0); w.err != nil || !state.Fenced || state.Record.Generation != 1 {
+		t.Fatalf("the states are %s, expected a fenced P1 on S0; error: %v", w.describeFleet(0), w.err)
+	}
+	w.executeAll([]Step{wipe(s7 | s8), start(allOf9)})
+	w.exceedsRollbackBound = true // The alert about the clones is expected.
+	if w.converge(); w.err != nil || w.describeFleet(0) != repeatState("P1", 9) {
+		t.Fatalf("the states are %s, expected P1 on every server; error: %v", w.describeFleet(0), w.err)
+	}
+}
+
+// This is a known issue of the README. Three of nine disks look like the holders that a record keeps within the bound.
+func TestKnownIssueManyMemoryClonesTakeACoinAfterAPowerLoss(t *testing.T) {
+	w := startWorld(t, newTrace("memory_clones", 9))
+	w.exceedsRollbackBound = true
+	for server := range (s6 | s7 | s8).Members() {
+		w.executeAll([]Step{{Action: actionRestoreForeign, Servers: 1 << server, Count: int(copyOfMemory)}})
+	}
+	w.executeAll([]Step{healNetwork(), crash(crashPower, allOf9), start(allOf9), wait(10 * time.Second)})
 	if expected := "stores A2 for coin 0, which no round has decided"; !errors.Is(w.err, ErrSafety) ||
 		!strings.Contains(w.err.Error(), expected) {
 		t.Fatalf("the run gave %v, expected the known violation %q", w.err, expected)

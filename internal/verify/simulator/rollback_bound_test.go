@@ -3,6 +3,7 @@ package simulator
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +15,8 @@ import (
 func selectServers(first, end int) quorum.Set { return 1<<end - 1<<first }
 
 // runBeyondBound saves coin 0 for A on holders, whose peers are down meanwhile. It then runs faults without
-// the rollback bound, and offers the same payment to B before it starts all servers. A's record must prevail.
+// the rollback bound, and offers the same payment to B before it starts all servers. Nobody may get the coin
+// before the operators' order, and A's record must prevail after it.
 func runBeyondBound(t *testing.T, holders quorum.Set, faults ...Step) {
 	t.Helper()
 	w := startWorld(t, newSituation(25,
@@ -22,6 +24,11 @@ func runBeyondBound(t *testing.T, holders quorum.Set, faults ...Step) {
 		operate(actionCrashWallet, walletA)))
 	w.exceedsRollbackBound = true
 	w.executeAll(append(faults, wait(5*time.Second), leakTokens(walletB), wait(5*time.Second)))
+	w.executeAll([]Step{healNetwork(), start(allOf25), wait(10 * time.Second)})
+	if states := w.describeFleet(0); strings.Count(states, "A2") > 6 {
+		t.Errorf("states are %s before the order, expected A2 on the last holders alone", states)
+	}
+	orderAdoption(t, w)
 	if w.converge(); w.err != nil {
 		t.Fatal(w.err)
 	}
@@ -30,6 +37,15 @@ func runBeyondBound(t *testing.T, holders quorum.Set, faults ...Step) {
 	}
 	if !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.process.node.GetStatus().Counters.RollbackConflicts == 1 }) {
 		t.Error("no server counted one rollback conflict")
+	}
+}
+
+func orderAdoption(t *testing.T, w *world) {
+	t.Helper()
+	for _, m := range w.machines {
+		if _, err := m.process.node.OrderAdoption(); err != nil {
+			t.Fatalf("S%d: %v; the run's error: %v", m.index, err, w.err)
+		}
 	}
 }
 
@@ -69,6 +85,7 @@ func TestRollbackAcrossAFleetRebootWaitsForTrustedDisks(t *testing.T) {
 			w.runFor(5 * time.Second)
 		}
 	}
+	orderAdoption(t, w)
 	if w.converge(); w.err != nil || w.describeFleet(0) != repeatState("A2", 9) {
 		t.Errorf("states are %s, expected A2 on every server; error: %v", w.describeFleet(0), w.err)
 	}
