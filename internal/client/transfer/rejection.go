@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // minCopyDelay is the least time in which another copy of the wallet is assumed to find a coin and spend it.
@@ -20,10 +21,22 @@ func (m *Manager) appendRejection(entries []ledger.Entry, item *transferItem) []
 	case len(intent.Tokens) == 0:
 	case rejection.IsInvalid && item.IsEarly(thresholds):
 		entries = append(entries, ledger.Entry{Kind: ledger.EntryEarlyOffer})
-	case !rejection.IsInvalid && m.mayHaveWonUnseen(item.intent) && !item.HasKnownWinner(thresholds):
+	case !rejection.IsInvalid && m.mayHaveWonUnseen(item.intent) && !item.HasKnownWinner(thresholds) &&
+		!m.hasReceived(intent.Version.Next()):
 		rejection.Fate = ledger.FateUncertain
 	}
 	return append(entries, rejection)
+}
+
+// hasReceived reports whether the wallet holds a coin that it has received in a payment of spent.
+// A copy that had merely found spent would have rotated it first, so another wallet owned it.
+func (m *Manager) hasReceived(spent coin.Version) bool {
+	held, isHeld := m.engine.Ledger.GetHolding(spent.Coin)
+	if !isHeld {
+		return false
+	}
+	tenure := m.engine.Config.Seed.GetTenure(m.engine.Ledger.GetMemo(spent.Coin), held.Version)
+	return ledger.DeriveFate(spent.Generation, held.Generation, tenure) == ledger.FateClaimed
 }
 
 // mayHaveWonUnseen reports whether a record with the memo of pending can have won and been spent before this run
