@@ -3,7 +3,8 @@ package flow
 import "time"
 
 // Window bounds the work in flight, in any unit, such as coins or bytes. While it is in use, it doubles with each
-// round trip until the first congestion. Congestion halves it once for each round trip, and it then grows by an eighth.
+// round trip until the first congestion. Congestion halves it once for each round trip, and it then
+// grows by an eighth, or by one request if that is more.
 type Window struct {
 	minSize, maxSize int
 	size             float64
@@ -60,7 +61,7 @@ func (w *Window) Release(amount int, isCongested bool, sentAt, now time.Duration
 	case !w.wasCongested:
 		w.size = min(w.size+float64(amount), float64(w.maxSize))
 	default:
-		w.size = min(w.size+float64(amount)/slowGrowthDivisor, float64(w.maxSize))
+		w.size = min(w.size+float64(amount)*min(max(1.0/slowGrowthDivisor, float64(amount)/w.size), 1), float64(w.maxSize))
 	}
 	w.Cancel(amount)
 }

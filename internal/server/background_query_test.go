@@ -21,8 +21,8 @@ func (f *repairFleet) noteOverload(server coin.ServerIndex) {
 func TestBackgroundQueriesAreLimitedOnlyDuringAnOverload(t *testing.T) {
 	t.Parallel()
 	const voter, voteCount, phaseDuration = 3, 5 * wire.MaxRequestCoins, 3500 * time.Millisecond
-	// The votes are due after 1 s. The limit of 500 coins a second then allows a second full query.
-	const expectedDuringOverload = 2 * wire.MaxRequestCoins
+	// The votes are due after 1 s. A burst of 64 coins then precedes 32 a second, in queries of 16.
+	const expectedDuringOverload = 64 + 4*16
 	f := newRepairFleet(t, 1)
 	queriedCoins := map[coin.ID]bool{}
 	f.isDropped = func(from, to coin.ServerIndex, data []byte) bool {
@@ -48,5 +48,27 @@ func TestBackgroundQueriesAreLimitedOnlyDuringAnOverload(t *testing.T) {
 		if expected := map[bool]int{true: expectedDuringOverload, false: voteCount}[isOverloaded]; len(queriedCoins) != expected {
 			t.Errorf("isOverloaded = %t: %d of %d votes have been queried, expected %d", isOverloaded, len(queriedCoins), voteCount, expected)
 		}
+	}
+}
+
+func TestNoRoundIsClosedDuringAnOverload(t *testing.T) {
+	t.Parallel()
+	const voter = 3
+	f, closeCount := newRepairFleet(t, 1), 0
+	f.isDropped = func(_, _ coin.ServerIndex, data []byte) bool {
+		if parseAs[*wire.Close](data) != nil {
+			closeCount++
+		}
+		return false
+	}
+	f.castVote(voter, 0)
+	for deadline := f.now + 2*time.Second; f.now < deadline; f.runSteps(1) {
+		f.noteOverload(voter)
+	}
+	if queryCount := f.hosts[voter].node.GetStatus().Counters.Queries; queryCount == 0 || closeCount > 0 {
+		t.Errorf("%d queries led to %d requests to close a round, expected some and 0", queryCount, closeCount)
+	}
+	if f.runFor(2 * time.Second); closeCount == 0 {
+		t.Error("the stalled round got no request to close it after the overload")
 	}
 }

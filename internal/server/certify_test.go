@@ -141,3 +141,27 @@ func TestCoordinatorRepeatsOnlyBatchesThatAQuorumAnswered(t *testing.T) {
 		}
 	}
 }
+
+func TestLateEndorsementsConfirmAVote(t *testing.T) {
+	f := newRepairFleet(t, 1)
+	var endorsements [coin.MaxServers][][]byte
+	f.isDropped = func(from, to coin.ServerIndex, data []byte) bool {
+		isEndorsement := parseAs[*wire.Endorse](data) != nil
+		if isEndorsement && to == 0 {
+			endorsements[from] = append(endorsements[from], data)
+		}
+		return isEndorsement || parseAs[*wire.QueryReply](data) != nil
+	}
+	for server := range f.size.All().Members() {
+		f.castVote(server, 0)
+	}
+	for expected := range uint64(2) {
+		f.runFor(3 * time.Second)
+		if count := f.hosts[9].node.GetStatus().Counters.Confirms; count != expected {
+			t.Fatalf("at %v a server has confirmed %d votes, expected %d", f.now, count, expected)
+		}
+		for from, messages := range endorsements {
+			f.hosts[0].queues[from] = append(f.hosts[0].queues[from], messages...)
+		}
+	}
+}

@@ -116,6 +116,8 @@ func (r *Request) code(c *codec) {
 		codeVarint(c, &r.HandledSum)
 		r.codeCoins(c)
 		r.codeBallots(c)
+	case OpAdmit:
+		c.codeFlags(&r.IsAdmitted)
 	case OpTicket:
 		c.codeServer(&r.Target)
 		r.codeCoins(c)

@@ -38,8 +38,6 @@ type Check struct {
 	onDone    func([]CoinStatus)
 
 	batches batchWindow
-	// exchanges holds those of the active batches.
-	exchanges []*rpc.Exchange
 }
 
 // New returns a check of versions against the roots that the seed derives.
@@ -59,20 +57,31 @@ func New(c *rpc.Caller, versions []coin.Version, isStopped func() bool, onDone f
 
 // Advance starts batches up to the window, or reports if none is left.
 func (k *Check) Advance() {
+	k.startBatches()
+	if len(k.batches.open) == 0 {
+		k.onDone(k.statuses)
+		return
+	}
+	// An earlier batch has given up on the servers that these await.
+	for _, b := range slices.Clone(k.batches.open) {
+		if k.batches.awaitsOnlySilentServers(b) && b.FindUnanswered()&k.Servers == 0 {
+			b.End()
+		}
+	}
+}
+
+func (k *Check) startBatches() {
 	for k.batches.canStart(len(k.statuses)) && k.Servers != 0 && !k.isStopped() {
 		start, end := k.batches.start(len(k.statuses))
 		k.runBatch(start, k.statuses[start:end], true)
-	}
-	if k.batches.activeCount == 0 {
-		k.onDone(k.statuses)
 	}
 }
 
 // EndBatches classifies the active batches from the replies that they have, as the end of their grace periods would.
 // isStopped must already return true. If a batch was active, onDone runs.
 func (k *Check) EndBatches() {
-	for _, e := range slices.Clone(k.exchanges) {
-		e.End()
+	for _, b := range slices.Clone(k.batches.open) {
+		b.End()
 	}
 }
 
@@ -83,28 +92,37 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 	for index := range statuses {
 		request.Coins[index] = statuses[index].Version
 	}
-	var set tally.ReportSet
 	var replies [coin.MaxServers]*wire.Reply
 	acknowledgements := new([coin.MaxServers]ledger.Acknowledgement)
-	e := &rpc.Exchange{Caller: c}
-	k.exchanges = append(k.exchanges, e)
-	wait := lateWait{batch: e, asked: k.Servers, set: &set, budget: k.LateBudget}
+	b := &batch{Exchange: rpc.Exchange{Caller: c}}
+	e, set := &b.Exchange, &b.set
+	k.batches.open = append(k.batches.open, b)
+	wait := lateWait{batch: e, asked: k.Servers, set: set, budget: k.LateBudget}
 	e.OnReply = func(answered *rpc.Call, reply *wire.Reply) {
 		replies[answered.Server], acknowledgements[answered.Server] = reply, answered.Baseline.GetAcknowledgement(reply)
 		if set.Add(answered.Server, reply.Epoch, quorum.Report{}); set.Answered.Len() == c.Engine.Size.Quorum() {
 			wait.start(2*e.Timeout + 2*e.GetElapsed())
 		}
+		k.batches.noteReply(answered)
+		if !k.batches.awaitsOnlySilentServers(b) {
+			return
+		}
+		if b.FindUnanswered()&k.Servers == 0 {
+			e.End()
+		} else {
+			k.startBatches()
+		}
 	}
 	e.OnEnd = func() {
 		e.Close()
 		wait.stop()
-		k.exchanges = slices.DeleteFunc(k.exchanges, func(other *rpc.Exchange) bool { return other == e })
+		k.batches.open = slices.DeleteFunc(k.batches.open, func(other *batch) bool { return other == b })
 		if mayRepeat && k.Servers != 0 && quorum.FindLargestEpoch(set.Answered, &set.Epochs) != set.Answered && !k.isStopped() {
 			k.runBatch(start, statuses, false)
 			return
 		}
 		c.Engine.ForEach(len(statuses), func(index int) {
-			coinSet, status := set, &statuses[index]
+			coinSet, status := *set, &statuses[index]
 			for server := range set.Answered.Members() {
 				coinSet.Reports[server] = replies[server].Reports[index]
 			}
@@ -122,7 +140,6 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 			k.reportLaterOwners(statuses, replies[server].Reports)
 		}
 		k.Servers &= set.Answered
-		k.batches.finish()
 		k.Advance()
 	}
 	for server := range k.Servers.Members() {

@@ -37,6 +37,8 @@ type Exchange struct {
 	EndsAtTimeout func() bool
 	// PostponesTimeout, if not nil, runs before that, and returns true to wait for another Timeout.
 	PostponesTimeout func() bool
+	// DefersRetransmission, if not nil, runs after both. If it returns true, the exchange waits for Retransmit.
+	DefersRetransmission func() bool
 	// MaxSendCount is DefaultSendCount if zero.
 	MaxSendCount int
 	// MaxTimeout ends the doubling of the timeout, but never lowers it. It is defaultMaxTimeout if zero.
@@ -116,7 +118,14 @@ func (e *Exchange) retry() {
 		e.End()
 		return
 	}
-	if e.via.UseRelay {
+	if e.DefersRetransmission == nil || !e.DefersRetransmission() {
+		e.Retransmit()
+	}
+}
+
+// Retransmit sends the unanswered requests again, after a timeout for which DefersRetransmission returned true.
+func (e *Exchange) Retransmit() {
+	if c := e.Caller; e.via.UseRelay {
 		e.via = cmp.Or(c.ChooseRelay(quorum.Set(0).With(e.via.Relay)), e.via)
 		// The last transmission of a large bundle goes by TCP, unless an overload or servers that do not serve explain the timeout.
 		missing := slices.DeleteFunc(slices.Clone(e.calls), func(k *Call) bool { return k.isAnswered || !c.Serving.Has(k.Server) })

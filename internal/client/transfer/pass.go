@@ -66,7 +66,7 @@ func computeThird(size quorum.Size) int { return max(int(size)/3, 1) }
 func (t *transfer) runPass() {
 	m, previous := t.manager, t.pass
 	if t.items == nil {
-		t.items = make([]transferItem, len(t.intents))
+		t.items, t.startedAt = make([]transferItem, len(t.intents)), m.engine.Now()
 		m.engine.ForEach(len(t.items), func(index int) { m.initializeItem(&t.items[index], t.intents[index]) })
 	}
 	t.previousPass.close()
@@ -103,12 +103,15 @@ func (t *transfer) runPass() {
 		hasOthersToAsk := servers != m.engine.Size.All() || p.Replied.Len() >= m.engine.Size.PaymentQuorum() || m.rpc.Load.NeedsAdmission && !p.isAdmitted
 		return !p.hasQuorum() && hasOthersToAsk || t.isAbandoned()
 	}
+	p.DefersRetransmission = func() bool { return t.awaitAdmission(p.Retransmit) }
 	if t.usesStream() && m.engine.Config.Fleet.GetLiveStreams != nil {
 		p.PostponesTimeout = t.awaitSlowServers
 	}
 	switch {
 	case t.isFinalPass:
 		p.MaxSendCount = 1
+	case previous == nil && m.rpc.Load.NeedsAdmission:
+		p.Timeout = max(p.Timeout, MaxRetryInterval)
 	case previous == nil:
 		p.Timeout = max(p.Timeout, minFirstTimeout)
 	case t.isStalled():
@@ -171,6 +174,7 @@ func (t *transfer) countAnswer(k *rpc.Call, reply *wire.Reply) {
 
 func (t *transfer) endPass() {
 	m := t.manager
+	t.cancelAdmission()
 	m.queue.release(t)
 	if t.passCount >= 2 && t.pass.hasQuorum() {
 		// Coins that a quorum leaves undecided may wait for one server, and must not stop other payments.
@@ -197,7 +201,7 @@ func (t *transfer) endPass() {
 		t.hasAdmission = false
 		t.backOff(max(delay, 0))
 	case t.passCount == 1 || !t.pass.hasQuorum():
-		t.runPass()
+		t.runPassIfAdmitted()
 	default:
 		if t.repairProvisionalCoins(); !t.yieldCoins() {
 			// Each run has minPassCount passes in quick succession, so the delay between runs grows to as many intervals.
@@ -220,7 +224,7 @@ func (t *transfer) endBackoff() {
 	case t.undecidedCount > 0 && t.isStalled():
 		t.manager.queue.resubmit(t)
 	default:
-		t.runPass()
+		t.runPassIfAdmitted()
 	}
 }
 

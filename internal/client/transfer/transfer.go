@@ -57,8 +57,9 @@ type transfer struct {
 	lossCount int
 	// slowReplyWait is how long the latest transmission waits for servers that have read it.
 	slowReplyWait time.Duration
-	// refusedUntil is when the latest refusal of admission allows the next request.
-	refusedUntil time.Duration
+	// admission is nil unless a transmission waits for one. priorityCount counts those granted after the first votes.
+	admission     *admissionWait
+	priorityCount int
 	// pass is the current one; previousPass still accepts late replies.
 	pass, previousPass *pass
 	// answered holds the servers that have answered any pass.
@@ -66,7 +67,7 @@ type transfer struct {
 	isFinalPass bool
 	// updatedServers have shown all successions that the wallet knew.
 	updatedServers quorum.Set
-	// decidedAt is the time of the latest outcome.
+	// startedAt is the time of the first pass, and decidedAt that of the latest outcome.
 	startedAt, decidedAt time.Duration
 	backoffTimer         *engine.Timer
 	// cancelRepair is nil unless a repair of provisional coins is running.
@@ -83,10 +84,8 @@ func (t *transfer) resume() {
 	case t.isAbandoned():
 		t.finish()
 	case !t.acquireCoins():
-	case t.needsAdmission():
-		t.requestAdmission()
 	default:
-		t.runPass()
+		t.runPassIfAdmitted()
 	}
 }
 
@@ -208,7 +207,10 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 		if t.undecidedCount == 0 {
 			t.pass.LimitRetransmissions()
 			t.skipBackoff()
-			t.sequence.adjustWindow(m.engine.GetSlowStreams() != 0 || t.hasSlowServers)
+			if send := t.cancelAdmission(); send != nil {
+				send()
+			}
+			t.sequence.adjustWindow(t)
 			t.releaseCoins()
 			m.queue.release(t)
 		}
@@ -264,6 +266,7 @@ func (t *transfer) findHeldFate(spent coin.Version) ledger.Fate {
 
 func (t *transfer) finish() {
 	m := t.manager
+	t.cancelAdmission()
 	t.pass.close()
 	t.previousPass.close()
 	for index, pending := range t.intents {

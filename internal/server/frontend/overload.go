@@ -19,6 +19,7 @@ func (f *Frontend) tickOverload(b *requestBatch) {
 		BallotCount: counters.Requests[wire.OpVote], RefusalCount: counters.BusyReplies,
 		RepairCount: counters.Requests[wire.OpPoll] + counters.Requests[wire.OpCollect] + counters.Requests[wire.OpTicket],
 	}
+	sample.LacksQuorum = b.view.Serving.Len() < f.config.Size.PaymentQuorum()
 	linkQueueing := make([]time.Duration, 0, coin.MaxServers)
 	for peer := range (b.view.Serving & f.others).Members() {
 		linkQueueing = append(linkQueueing, links[peer].PaymentQueueing)

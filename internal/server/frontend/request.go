@@ -259,7 +259,7 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 			return
 		}
 	case request.Op == wire.OpAdmit:
-		reply.AdmissionDelay = f.gate.Admit(b.now)
+		reply.AdmissionDelay = f.gate.Admit(request.IsAdmitted, b.now)
 	case request.Op == wire.OpFreeIDs:
 		reply.IDRuns = f.freeIDs.ListRuns(f.config.Store, request.FreeIDs)
 	case request.Op == wire.OpPoll:

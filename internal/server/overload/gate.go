@@ -18,8 +18,16 @@ const (
 	// The rate stays above minPeakShare of the recent peak of served ballots, which each interval multiplies by peakDecay.
 	// A queue outlasts its cause by seconds, in which the decreases would otherwise take the rate to a fraction of the capacity.
 	minPeakShare, peakDecay = 0.6, 0.97
-	// minRate is the fewest payments that a gate admits in a second.
-	minRate = 20
+	// minRate is the fewest payments that a gate admits in a second, and minBurst the fewest that it admits at once.
+	minRate, minBurst = 4, 4
+	// Without a payment quorum a gate admits outageRate, with delays of at most maxOutageDelay.
+	// That rate then doubles in each interval with a refusal, until the first congestion.
+	outageRate     = 20
+	maxOutageDelay = 3 * interval
+	// A payment with votes may take an admission that is due within priorityLead, and thus before any new one.
+	priorityLead = 100 * time.Millisecond
+	// Refused payments ask again at retryFactor times the rate of admissions.
+	retryFactor = 4
 	// relayRate is the number of ballot requests a second from which their datagrams cost more than a relay's delay.
 	relayRate = 15000
 )
@@ -30,6 +38,9 @@ type Sample struct {
 	BallotCount, RepairCount uint64
 	// RefusalCount is the total of those that it has refused.
 	RefusalCount uint64
+
+	// LacksQuorum means that too few servers serve to save a payment.
+	LacksQuorum bool
 
 	servingCount, congestedCount, limitingCount int
 }
@@ -61,9 +72,15 @@ type Gate struct {
 	// peakRate is a decaying maximum of ballotRate, which may have fallen before a congestion is known.
 	peakRate float64
 	// rate is the number of admissions a second, from limitsSince until limitsUntil.
-	rate                                                              float64
-	calmIntervalCount                                                 int
-	limitsSince, limitsUntil, refusedAt, nextAdmissionAt, nextRetryAt time.Duration
+	rate                     float64
+	limitsSince, limitsUntil time.Duration
+	calmIntervalCount        int
+	// isDoubling means that no congestion has followed the latest outage, and isInOutage that it has not ended.
+	isDoubling, isInOutage bool
+	// announcesUntil is holdTime after the last congestion or refusal.
+	announcesUntil, refusedAt, nextAdmissionAt time.Duration
+	// nextRetryAt is the latest time that a refusal has named, without and with priority.
+	nextRetryAt [2]time.Duration
 }
 
 // Update adapts g to sample.
@@ -76,14 +93,21 @@ func (g *Gate) Update(sample Sample, now time.Duration) {
 	// With a quarter of the servers congested, no fast quorum is prompt.
 	// Repairs have their own flow control, and fewer payments would not end a congestion that they cause.
 	isOverloaded := sample.congestedCount > max(sample.servingCount/4, 1) && sample.hasPaymentLoad(&g.beforePrevious)
-	if isOverloaded {
-		if now >= g.limitsUntil {
+	g.isInOutage = sample.LacksQuorum
+	switch {
+	case g.isInOutage:
+		g.rate, g.isDoubling, g.limitsSince, g.limitsUntil = outageRate, true, now, now+holdTime
+	case isOverloaded:
+		if now >= g.limitsUntil || g.isDoubling {
 			// A sudden load may have begun in the current interval.
 			servedRate := max(g.peakRate, float64(sample.BallotCount-g.previous.BallotCount)/interval.Seconds())
-			g.rate, g.limitsSince = max(decrease*servedRate/float64(sample.servingCount), minRate), now
+			g.rate, g.isDoubling = max(decrease*servedRate/float64(sample.servingCount), minRate), false
 		}
-		g.limitsUntil, g.calmIntervalCount = now+holdTime, 0
-	} else if sample.congestedCount > 1 {
+		if now >= g.limitsUntil {
+			g.limitsSince = now
+		}
+		g.limitsUntil, g.announcesUntil, g.calmIntervalCount = now+holdTime, now+holdTime, 0
+	case sample.congestedCount > 1:
 		g.calmIntervalCount = min(g.calmIntervalCount, 1)
 	}
 	g.needsAdmission.Store(isOverloaded || 2*sample.limitingCount > sample.servingCount)
@@ -91,9 +115,13 @@ func (g *Gate) Update(sample Sample, now time.Duration) {
 }
 
 func (g *Gate) endInterval(sample Sample, now time.Duration) {
-	if g.calmIntervalCount == 0 {
+	switch hasRefused := g.refusedAt > g.sampledAt; {
+	case g.isDoubling && hasRefused:
+		g.rate *= 2
+	case g.isDoubling:
+	case g.calmIntervalCount == 0:
 		g.rate = max(g.rate*decrease, min(g.rate, minPeakShare*g.peakRate/float64(sample.servingCount)), minRate)
-	} else if g.refusedAt > g.sampledAt {
+	case hasRefused:
 		g.rate *= 1 + increase*float64(g.calmIntervalCount)
 	}
 	g.calmIntervalCount++
@@ -102,11 +130,11 @@ func (g *Gate) endInterval(sample Sample, now time.Duration) {
 	g.beforePrevious, g.previous, g.sampledAt = g.previous, sample, now
 }
 
-// IsLimiting reports whether Admit may refuse.
+// IsLimiting reports whether g has lately seen an overload, or refused a payment.
 func (g *Gate) IsLimiting(now time.Duration) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return now < g.limitsUntil
+	return now < g.announcesUntil
 }
 
 // GetLoad returns what replies tell the wallets.
@@ -114,21 +142,28 @@ func (g *Gate) GetLoad() wire.Load {
 	return wire.Load{NeedsAdmission: g.needsAdmission.Load(), PrefersRelay: g.prefersRelay.Load()}
 }
 
-// Admit returns 0 if a payment may start, and otherwise the time after which it should ask again.
-// The repeated requests come at twice the rate of admissions, however many payments wait, up to the longest delay.
-// That grows with the duration of the limit, since the first rate may be far too low: a server that has just started has served no ballot.
-func (g *Gate) Admit(now time.Duration) time.Duration {
+// Admit returns 0 if a payment may send its ballots, and otherwise the time after which it should ask again.
+// The repeated requests come at a multiple of the rate of admissions, however many payments wait, up to the longest
+// delay. That grows with the duration of the limit, since the first rate may be far too low.
+func (g *Gate) Admit(hasPriority bool, now time.Duration) time.Duration {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if now >= g.limitsUntil {
 		return 0
 	}
-	spacing := time.Duration(float64(time.Second) / g.rate)
-	if now >= g.nextAdmissionAt {
-		g.nextAdmissionAt = max(g.nextAdmissionAt, now-maxQueueing/2) + spacing
+	spacing, lead, nextRetryAt := time.Duration(float64(time.Second)/g.rate), time.Duration(0), &g.nextRetryAt[0]
+	if hasPriority {
+		lead, nextRetryAt = max(priorityLead, spacing), &g.nextRetryAt[1]
+	}
+	if now+lead >= g.nextAdmissionAt {
+		g.nextAdmissionAt = max(g.nextAdmissionAt, now-max(maxQueueing/2, (minBurst-1)*spacing)) + spacing
 		return 0
 	}
-	g.refusedAt, g.limitsUntil = now, now+holdTime
-	g.nextRetryAt = min(max(g.nextRetryAt+spacing/2, now+interval), now+min(interval+(now-g.limitsSince)/2, wire.MaxAdmissionDelay))
-	return g.nextRetryAt - now
+	g.refusedAt, g.limitsUntil, g.announcesUntil = now, now+holdTime, now+holdTime
+	maxDelay := min(interval+(now-g.limitsSince)/2, wire.MaxAdmissionDelay)
+	if g.isInOutage {
+		maxDelay = maxOutageDelay
+	}
+	*nextRetryAt = min(max(*nextRetryAt+spacing/retryFactor, now+interval), now+maxDelay)
+	return *nextRetryAt - now
 }

@@ -56,7 +56,7 @@ func TestGateAdmitsItsShareUntilTheRefusalsEnd(t *testing.T) {
 	g.Update(Sample{BallotCount: 25 * share, servingCount: 25, congestedCount: 25}, time.Second)
 	admittedCount := 0
 	for now := time.Second; now < 2*time.Second; now += time.Second / requestCount {
-		if g.Admit(now) == 0 {
+		if g.Admit(false, now) == 0 {
 			admittedCount++
 		}
 	}
@@ -87,7 +87,7 @@ func TestDelaysFollowTheDurationOfTheLimit(t *testing.T) {
 	now := start
 	findMaxDelay := func(duration time.Duration) (maxDelay time.Duration) {
 		for end := now + duration; now < end; now += requestInterval {
-			maxDelay = max(maxDelay, g.Admit(now))
+			maxDelay = max(maxDelay, g.Admit(false, now))
 		}
 		return maxDelay
 	}

@@ -37,22 +37,29 @@ func canAwaitCertificate(state *replica.State, ballot *replica.Ballot) bool {
 
 // awaitCertificate defers c until the votes on versions are confirmed or its deadline has passed, then dispatches it again.
 // It returns false if c must not wait.
-func (v *Service) awaitCertificate(s *step.Step, c *step.Call, versions []coin.Version) bool {
-	w := &v.certificateWait
-	if c.CertificateDeadline == 0 && s.Now < w.expectedUntil {
-		c.CertificateDeadline = s.Now + min(v.replies.computeTimeout(v.findAnsweringPeers()), proposalTimeout)
+func (v *Service) awaitCertificate(s *step.Step, c *step.Call, versions []coin.Version, hasFastQuorum bool) bool {
+	w, isOverloaded := &v.certificateWait, v.load.isOverloaded(s.Now)
+	if c.CertificateDeadline == 0 && (s.Now < w.expectedUntil || isOverloaded) {
+		timeout := min(v.replies.computeTimeout(v.findAnsweringPeers()), proposalTimeout+v.replies.quorumRoundTrip)
+		// Locks take a second batch, and no query follows in an overload.
+		if !hasFastQuorum || isOverloaded {
+			timeout *= 2
+		}
+		c.CertificateDeadline = s.Now + timeout
 	}
 	if s.Now >= c.CertificateDeadline || c.QueryCount > 0 || w.coinCount > maxQueryCoins {
 		return false
 	}
 	w.waiters, w.coinCount = append(w.waiters, certificateWaiter{c, versions}), w.coinCount+len(c.Request.Coins)
-	v.certifier.expedite(versions)
+	if !isOverloaded {
+		v.certifier.expedite(versions)
+	}
 	return true
 }
 
 // handleCertificate follows the use of a certificate.
 func (v *Service) handleCertificate(s *step.Step) {
-	v.certificateWait.expectedUntil = s.Now + maxCertificateAge
+	v.certificateWait.expectedUntil = s.Now + maxCertificateAge + certificateRoundTrips*v.replies.quorumDelay
 	v.releaseCertificateWaiters(s, func(waiter certificateWaiter) bool {
 		return !slices.ContainsFunc(waiter.versions, func(version coin.Version) bool {
 			generation, _, _ := v.store.GetSummary(version.Coin)

@@ -18,8 +18,13 @@ const (
 	ProposalInterval = 50 * time.Millisecond
 	// minProposalAge gives the same ballot time to reach the other servers.
 	minProposalAge = 10 * time.Millisecond
-	// proposalTimeout is how long a batch waits for a quorum of replies.
+	// proposalTimeout, beyond the round trip, is how long a batch with a quorum of replies waits for more.
 	proposalTimeout = time.Second
+	// Without a quorum it accepts them for lateProposalTimeout, while at most maxOpenBatches do.
+	lateProposalTimeout = 30 * time.Second
+	maxOpenBatches      = 128
+	// The votes and then the locks of a batch take certificateRoundTrips round trips to a quorum, in all.
+	certificateRoundTrips = 3
 	// CoordinatorCount servers propose. Each waits BackupDelay longer than the one ranked before it.
 	CoordinatorCount = 3
 	BackupDelay      = 250 * time.Millisecond
@@ -61,12 +66,13 @@ type repeatedBatch struct {
 }
 
 type proposalBatch struct {
-	request      wire.Propose
-	sentAt       time.Duration
-	answered     quorum.Set
-	endorsements [coin.MaxServers]*wire.Endorse
-	coverage     coverage
-	repeat       repeatedBatch
+	request wire.Propose
+	// quorumAt is when the endorsements first sufficed for a lock.
+	sentAt, quorumAt time.Duration
+	answered         quorum.Set
+	endorsements     [coin.MaxServers]*wire.Endorse
+	coverage         coverage
+	repeat           repeatedBatch
 }
 
 func (c *certifier) proposeIfCoordinator(s *step.Step, id coin.ID) {
@@ -110,7 +116,7 @@ func (c *certifier) tick(s *step.Step) {
 	if s.Now < c.nextBatchAt && c.votes.Len() < wire.MaxRequestCoins && len(c.expedited) == 0 {
 		return
 	}
-	minAge := minProposalAge + time.Duration(min(c.rank, CoordinatorCount-1))*BackupDelay
+	minAge := minProposalAge + time.Duration(min(c.rank, CoordinatorCount-1))*c.computeBackupDelay()
 	ids := c.expedited
 	c.expedited = nil
 	for c.votes.Len() > 0 && s.Now-c.votes.At(0).votedAt >= minAge {
@@ -119,6 +125,11 @@ func (c *certifier) tick(s *step.Step) {
 	for batchIDs := range slices.Chunk(ids, wire.MaxRequestCoins) {
 		c.proposeVotes(s, batchIDs, 0)
 	}
+}
+
+// computeBackupDelay returns the time in which the coordinator of the previous rank probably confirms a vote.
+func (c *certifier) computeBackupDelay() time.Duration {
+	return BackupDelay + certificateRoundTrips*c.replies.quorumDelay
 }
 
 // proposeVotes starts a batch for those of ids that still have a vote.
@@ -138,7 +149,7 @@ func (c *certifier) proposeVotes(s *step.Step, ids []coin.ID, repeatCount int) {
 	if repeatCount == 0 {
 		c.nextBatchAt = s.Now + ProposalInterval
 	}
-	c.startBatch(s, proposals, false).repeat = repeatedBatch{ids, repeatCount, s.Now + repeatDelay}
+	c.startBatch(s, proposals, false).repeat = repeatedBatch{ids, repeatCount, s.Now + repeatDelay + certificateRoundTrips*c.replies.quorumDelay}
 }
 
 func (c *certifier) startBatch(s *step.Step, proposals []quorum.Proposal, isLock bool) *proposalBatch {
@@ -189,6 +200,9 @@ func (c *certifier) handleEndorse(s *step.Step, from coin.ServerIndex, endorseme
 	if endorsement.Epoch == batch.request.Epoch {
 		batch.addEndorsement(from, endorsement)
 	}
+	if batch.coverage.issuers.Len() <= c.thresholds.LockQuorum {
+		batch.quorumAt = s.Now
+	}
 	if c.isFinished(batch, s.Now) {
 		c.sendCertify(s, batch)
 	}
@@ -197,11 +211,18 @@ func (c *certifier) handleEndorse(s *step.Step, from coin.ServerIndex, endorseme
 // isFinished reports whether batch decides each proposal, or can expect no further endorsement.
 func (c *certifier) isFinished(batch *proposalBatch, now time.Duration) bool {
 	missing, elapsed := c.findAnsweringPeers()&^batch.answered, now-batch.sentAt
+	timeout := proposalTimeout + c.replies.quorumRoundTrip
 	if batch.coverage.issuers.Len() < c.thresholds.LockQuorum {
-		return elapsed > proposalTimeout
+		// Discarding late endorsements would leave the votes to queries, which cost 25 times as much.
+		//safeguard:replace load-late-endorsements-count elapsed <= lateProposalTimeout => false
+		isAwaited := elapsed <= lateProposalTimeout && batch.request.Epoch == c.members.GetEpoch() &&
+			batch.answered.Len()+1 < c.thresholds.LockQuorum && len(c.inFlight) <= maxOpenBatches
+		return elapsed > timeout && !isAwaited
 	}
 	isDecided := batch.coverage.countFewestIssuers() >= replica.GetDecidingCount(c.thresholds, batch.request.IsLock)
-	return isDecided || missing == 0 || elapsed > min(c.replies.computeTimeout(missing), proposalTimeout)
+	// Behind a queue, the endorsements that save the batch of locks closely follow the quorum's.
+	isOverdue := elapsed > min(c.replies.computeTimeout(missing), timeout) && now-batch.quorumAt > ProposalInterval
+	return isDecided || missing == 0 || isOverdue
 }
 
 // sendCertify ends batch and gives each server the endorsements that it can verify.

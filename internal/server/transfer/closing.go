@@ -34,8 +34,12 @@ func (r *resolver) requestClosing(s *step.Step, q *query) {
 			request.Rounds = append(request.Rounds, quorum.Proposal{Coin: id, Record: state.Record, Round: round})
 		}
 	}
-	r.sendClose(s, stalled)
-	r.sendClose(s, locked)
+	// In an overload, the missing ballots of a stalled round probably wait for admission. Leaving it would void them.
+	//safeguard:true load-overload-closes-no-round
+	if !r.load.isOverloaded(s.Now) {
+		r.sendClose(s, stalled)
+		r.sendClose(s, locked)
+	}
 	r.sendClose(s, left)
 }
 

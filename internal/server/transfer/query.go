@@ -12,17 +12,14 @@ import (
 )
 
 const (
-	// queryTimeout is how long a query accepts late replies, unless isAwaitingLateReplies. Nothing but a fence waits for them.
+	// queryTimeout, beyond the round trip, is how long a query accepts late replies, unless isAwaitingLateReplies.
+	// Nothing but a fence waits for them.
 	queryTimeout = 2 * time.Second
 	// maxEagerQueries is the largest burst of queries that start without waiting for a tick. Each tick without a
 	// query allows one more. A query costs two messages for each peer, so under load the calls of a tick share one.
 	maxEagerQueries = 4
 	// maxScheduledQueries is the most queries in flight that no wallet waits for.
 	maxScheduledQueries = 2
-	// In an overload, those queries take one coin for each overloadQuerySpacing. Every voter queries each waiting
-	// payment, which would otherwise take most of the fleet's time. The limit outlasts the last sign of one by overloadHoldTime.
-	overloadQuerySpacing = 2 * time.Millisecond
-	overloadHoldTime     = time.Second
 )
 
 // query collects all peers' reports on some coins and applies what they prove.
@@ -78,8 +75,6 @@ type resolver struct {
 	createdBlockCounts         [coin.MaxServers]int
 	// servingPeers is the set of serving peers at the last tick.
 	servingPeers quorum.Set
-	// Until overloadEndsAt, no scheduled query starts before nextScheduledAt.
-	overloadEndsAt, nextScheduledAt time.Duration
 }
 
 func (r *resolver) hasLiveQuorum() bool {
@@ -177,7 +172,7 @@ func (r *resolver) finishQuery(s *step.Step, q *query) {
 func (r *resolver) releaseWindow(q *query, now time.Duration) {
 	if q.isInWindow {
 		q.isInWindow = false
-		r.window.release(len(q.request.Coins), q.sentAt, now)
+		r.window.release(len(q.request.Coins), q.sentAt, now, r.replies.quorumRoundTrip)
 	}
 }
 
@@ -190,7 +185,7 @@ func (q *query) isAwaitingLateReplies(elapsed time.Duration) bool {
 // Only a fence needs the peers that do not serve or are silent.
 func (r *resolver) advanceQuery(s *step.Step, q *query) {
 	missing, elapsed := r.findAnsweringPeers()&^q.answered, s.Now-q.sentAt
-	isOverdue := elapsed > queryTimeout
+	isOverdue := elapsed > queryTimeout+r.replies.quorumRoundTrip
 	if isOverdue && q.isInWindow && r.lateCount < maxLateQueries {
 		r.releaseWindow(q, s.Now)
 		q.isLate = true
@@ -222,18 +217,26 @@ func (r *resolver) tick(s *step.Step) {
 		r.schedule.resetAt = s.Now
 	}
 	r.servingPeers = r.members.GetServingPeers()
-	//safeguard:true load-overload-limits-background-queries s.Now
-	//safeguard:replace load-limit-on-background-queries-ends min(r.overloadEndsAt, r.nextScheduledAt) => r.nextScheduledAt
-	for r.scheduledCount < maxScheduledQueries && r.hasLiveQuorum() && s.Now >= min(r.overloadEndsAt, r.nextScheduledAt) {
-		limit := r.window.getQueryLimit()
-		ids := r.antiEntropy.AppendMissedCoins(r.schedule.takeDueCoins(r.store, limit, s.Now), limit, s.Now)
+	for r.scheduledCount < maxScheduledQueries && r.hasLiveQuorum() {
+		limit := r.load.limitQuery(r.window.getQueryLimit(), s.Now)
+		ids := r.schedule.takeDueCoins(r.store, limit, certificateRoundTrips*r.replies.quorumDelay, s.Now)
+		ids = r.antiEntropy.AppendMissedCoins(ids, limit, s.Now)
 		if len(ids) == 0 {
 			return
 		}
 		r.scheduledCount++
-		r.nextScheduledAt = s.Now + time.Duration(len(ids))*overloadQuerySpacing
 		q := &query{request: wire.Query{Coins: ids}, isScheduled: true, isInWindow: true}
 		r.startQuery(s, q)
-		r.window.inFlightCount += len(q.request.Coins)
+		r.window.acquire(len(q.request.Coins))
+		r.load.chargeQuery(len(q.before), q.countFencedCoins())
 	}
+}
+
+func (q *query) countFencedCoins() (count int) {
+	for index := range q.before {
+		if q.before[index].Fenced {
+			count++
+		}
+	}
+	return count
 }

@@ -1,6 +1,10 @@
 package transfer
 
-import "time"
+import (
+	"time"
+
+	"example.com/lodestone/internal/flow"
+)
 
 const (
 	// Wallets may cause queries of queryBudgetRate coins a second that change nothing, after
@@ -14,9 +18,8 @@ const (
 // queryBudget limits the useless queries that wallets can cause. Small calls, such as
 // payments, have their own budget, which large ones cannot exhaust. Its zero value is full.
 type queryBudget struct {
-	// usedCoins is indexed by getBudgetClass.
-	usedCoins  [2]float64
-	refilledAt time.Duration
+	// coins is indexed by getBudgetClass.
+	coins [2]flow.TokenBucket
 }
 
 // queryCharge is the number of coins that a query has drawn from each budget.
@@ -31,25 +34,22 @@ func getBudgetClass(coinCount int) int {
 
 // hasRoom reports whether a call may query coinCount coins at now.
 func (b *queryBudget) hasRoom(coinCount int, now time.Duration) bool {
-	for class, used := range b.usedCoins {
-		b.usedCoins[class] = max(used-(now-b.refilledAt).Seconds()*queryBudgetRate, 0)
-	}
-	b.refilledAt = now
-	return b.usedCoins[getBudgetClass(coinCount)]+float64(coinCount) <= QueryBudgetBurst
+	bucket := &b.coins[getBudgetClass(coinCount)]
+	bucket.Refill(now, queryBudgetRate, QueryBudgetBurst)
+	return bucket.CountTokens() >= coinCount
 }
 
 // draw takes the coins of one call from the budget and adds them to charge.
 func (b *queryBudget) draw(charge *queryCharge, coinCount int) {
 	class := getBudgetClass(coinCount)
-	b.usedCoins[class] += float64(coinCount)
-	charge[class] += coinCount
+	charge[class] += b.coins[class].Take(coinCount)
 }
 
 // refund returns up to changedCount coins of charge, those of small calls first.
 func (b *queryBudget) refund(charge *queryCharge, changedCount int) {
 	for class, chargedCount := range charge {
 		refundedCount := min(chargedCount, changedCount)
-		b.usedCoins[class] -= float64(refundedCount)
+		b.coins[class].Refund(refundedCount)
 		charge[class] -= refundedCount
 		changedCount -= refundedCount
 	}

@@ -64,16 +64,20 @@ func (s *querySchedule) addOnce(id coin.ID, state *replica.State, now time.Durat
 }
 
 // takeDueCoins returns up to limit due coins that still need their query, and schedules them again.
-func (s *querySchedule) takeDueCoins(coins *store.Store, limit int, now time.Duration) []coin.ID {
+// The level of new votes waits certificateDelay longer, in which a certificate probably confirms them.
+func (s *querySchedule) takeDueCoins(coins *store.Store, limit int, certificateDelay, now time.Duration) []coin.ID {
 	var ids []coin.ID
 	for level := range s.levels {
-		queue := &s.levels[level]
-		prefetchAddedBefore(coins, queue, now-minQueryDelay<<level)
+		queue, delay := &s.levels[level], minQueryDelay<<level
+		if level == voteQueryLevel {
+			delay += certificateDelay
+		}
+		prefetchAddedBefore(coins, queue, limit, now-delay)
 		for len(ids) < limit && queue.Len() > 0 {
 			nextLevel := level + 1
 			if addedAt := queue.At(0).addedAt; addedAt < s.resetAt {
 				nextLevel = 0
-			} else if now < addedAt+minQueryDelay<<level {
+			} else if now < addedAt+delay {
 				break
 			}
 			due := queue.Pop()
@@ -90,10 +94,10 @@ func (s *querySchedule) takeDueCoins(coins *store.Store, limit int, now time.Dur
 	return ids
 }
 
-// prefetchAddedBefore prefetches up to one query's worth of the coins that were added to queue by addedAt.
-func prefetchAddedBefore(coins *store.Store, queue *fifo.Queue[scheduledQuery], addedAt time.Duration) {
+// prefetchAddedBefore prefetches up to limit of the coins that were added to queue by addedAt.
+func prefetchAddedBefore(coins *store.Store, queue *fifo.Queue[scheduledQuery], limit int, addedAt time.Duration) {
 	versions := make([]coin.Version, 0, 64)
-	for index := 0; index < min(queue.Len(), wire.MaxRequestCoins) && queue.At(index).addedAt <= addedAt; index++ {
+	for index := 0; index < min(queue.Len(), limit) && queue.At(index).addedAt <= addedAt; index++ {
 		versions = append(versions, queue.At(index).version)
 	}
 	coins.PrefetchSummaries(versions)

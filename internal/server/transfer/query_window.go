@@ -3,13 +3,14 @@ package transfer
 import (
 	"time"
 
+	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/wire"
 )
 
 const (
 	// The window of a fast link holds maxScheduledQueries full queries. The replies to the smallest have about 40 kB.
 	minWindowCoins, maxWindowCoins = 64, maxScheduledQueries * wire.MaxRequestCoins
-	// targetQuorumDelay is the time to a quorum of replies above which the window shrinks.
+	// targetQuorumDelay is the time to a quorum of replies, beyond the round trip, above which the window shrinks.
 	targetQuorumDelay = queryTimeout / 2
 	// A scheduled query without a quorum accepts replies for lateQueryTimeout, while at most maxLateQueries do.
 	lateQueryTimeout = time.Minute
@@ -19,17 +20,19 @@ const (
 )
 
 // queryWindow limits the coins of the scheduled queries that have neither a quorum
-// of replies nor timed out, since each coin costs a report of every peer. Its zero value is fully open.
+// of replies nor timed out, since each coin costs a report of every peer.
 type queryWindow struct {
-	// reduction is how far the window is below maxWindowCoins.
-	reduction, inFlightCount int
-	congestedUntil           time.Duration
+	coins          flow.Window
+	congestedUntil time.Duration
+}
+
+func newQueryWindow() queryWindow {
+	return queryWindow{coins: flow.NewWindow(minWindowCoins, maxWindowCoins, maxWindowCoins)}
 }
 
 // getQueryLimit returns the most coins of the next query, which is 0 if it must wait.
 func (w *queryWindow) getQueryLimit() int {
-	size := maxWindowCoins - w.reduction
-	return max(min(size/maxScheduledQueries, size-w.inFlightCount), 0)
+	return min(w.coins.GetSize()/maxScheduledQueries, w.coins.GetRoom())
 }
 
 // admitCall reports whether a call may query coinCount coins outside the window. On congested links, the
@@ -38,15 +41,13 @@ func (w *queryWindow) admitCall(coinCount int, now time.Duration) bool {
 	return coinCount <= MaxSmallQueryCoins || now >= w.congestedUntil
 }
 
-// release removes a query of coinCount coins that was in flight from sentAt to now. A window of such queries doubles or halves its size.
-func (w *queryWindow) release(coinCount int, sentAt, now time.Duration) {
-	w.inFlightCount -= coinCount
-	if now-sentAt <= targetQuorumDelay {
-		w.reduction = max(w.reduction-coinCount, 0)
-	} else {
-		w.reduction = min(w.reduction+coinCount/2, maxWindowCoins-minWindowCoins)
-	}
-	if now-sentAt >= queryTimeout {
+func (w *queryWindow) acquire(coinCount int) { w.coins.Acquire(coinCount) }
+
+// release removes a query of coinCount coins that was in flight from sentAt to now, on a path of roundTrip.
+func (w *queryWindow) release(coinCount int, sentAt, now, roundTrip time.Duration) {
+	queueing := now - sentAt - roundTrip
+	w.coins.Release(coinCount, queueing > targetQuorumDelay, sentAt, now)
+	if queueing >= queryTimeout {
 		w.congestedUntil = now + congestionHoldTime
 	}
 }

@@ -6,10 +6,14 @@ import (
 )
 
 func TestOnlyADelayThatEndsACallsQuerySuspendsLargeCalls(t *testing.T) {
-	for delay, isAdmitted := range map[time.Duration]bool{queryTimeout - time.Millisecond: true, queryTimeout: false} {
-		window := queryWindow{inFlightCount: minWindowCoins}
-		if window.release(minWindowCoins, 0, delay); window.admitCall(MaxSmallQueryCoins+1, delay) != isAdmitted {
-			t.Errorf("a large call after a query of %v: expected admission: %t", delay, isAdmitted)
+	for _, roundTrip := range []time.Duration{0, 3 * time.Second} {
+		for queueing, isAdmitted := range map[time.Duration]bool{queryTimeout - time.Millisecond: true, queryTimeout: false} {
+			window, now := newQueryWindow(), roundTrip+queueing
+			window.acquire(minWindowCoins)
+			window.release(minWindowCoins, 0, now, roundTrip)
+			if window.admitCall(MaxSmallQueryCoins+1, now) != isAdmitted {
+				t.Errorf("after %v of queueing on a round trip of %v, expected admission: %t", queueing, roundTrip, isAdmitted)
+			}
 		}
 	}
 }

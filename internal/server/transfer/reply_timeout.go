@@ -15,6 +15,8 @@ const (
 	replyRoundTrips = 2
 	// A peer is silent once its reply is overdue by quorumDelayFactor times the delay of a quorum's replies.
 	quorumDelayFactor = 4
+	// maxQuorumQueueing bounds what a queue adds to a timer, since that toward a failed peer grows without limit.
+	maxQuorumQueueing = 2 * time.Second
 )
 
 // replyTracker finds the peers that have stopped answering, well before their heartbeats are missed.
@@ -26,6 +28,22 @@ type replyTracker struct {
 	askedAt       [coin.MaxServers]time.Duration
 	// delays holds how long each peer's latest request has waited, beyond the round trip.
 	delays [coin.MaxServers]time.Duration
+	// quorumRoundTrip is the round trip to the farthest peer that a quorum needs. quorumDelay includes the queueing.
+	quorumRoundTrip, quorumDelay time.Duration
+}
+
+// measureQuorumPath updates quorumRoundTrip and quorumDelay for quorumSize servers: this one and the nearest of peers.
+func (t *replyTracker) measureQuorumPath(peers quorum.Set, quorumSize int) {
+	roundTrips, delays := make([]time.Duration, 1, coin.MaxServers), make([]time.Duration, 1, coin.MaxServers)
+	for peer := range peers.Members() {
+		link := t.relay.GetDelay(peer)
+		roundTrips = append(roundTrips, link.RoundTrip)
+		delays = append(delays, link.RoundTrip+min(link.Queueing, maxQuorumQueueing))
+	}
+	slices.Sort(roundTrips)
+	slices.Sort(delays)
+	index := min(quorumSize, len(delays)) - 1
+	t.quorumRoundTrip, t.quorumDelay = roundTrips[index], delays[index]
 }
 
 func (t *replyTracker) noteRequest(peers quorum.Set, now time.Duration) {

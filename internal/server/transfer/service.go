@@ -51,6 +51,7 @@ type environment struct {
 	store          *store.Store
 	thresholds     *quorum.Thresholds
 	replies        replyTracker
+	load           loadMeter
 	reporter       *recovery.Reporter
 	antiEntropy    *recovery.AntiEntropy
 	conflicts      *recovery.Conflicts
@@ -90,7 +91,7 @@ func (v *Service) Reset() {
 	v.certificateWait = certificateWait{}
 	v.resolver = resolver{
 		environment: &v.environment, resume: v.ServeVote, onCompletion: v.certifier.proposeIfCoordinator,
-		stalls: stallTable{stalls: map[votingRound]*stall{}},
+		window: newQueryWindow(), stalls: stallTable{stalls: map[votingRound]*stall{}},
 	}
 }
 
@@ -100,6 +101,7 @@ func (v *Service) BeginServing(s *step.Step) { v.resolver.scheduleActiveCoins(s)
 // Tick runs the timeouts of a serving server, and starts the due proposals and queries.
 func (v *Service) Tick(s *step.Step) {
 	v.replies.markSilentPeers(v.members.Others, v.members.Size, s.Now)
+	v.replies.measureQuorumPath(v.members.GetServingPeers(), v.thresholds.LockQuorum)
 	v.certifier.tick(s)
 	v.releaseCertificateWaiters(s, func(w certificateWaiter) bool { return s.Now >= w.call.CertificateDeadline })
 	v.resolver.tick(s)

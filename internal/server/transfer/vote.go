@@ -42,20 +42,19 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 	// After a wait, the record may come from the ballots of c.
 	if c.QueryCount == 0 && c.CertificateDeadline == 0 {
 		c.Reply.WasSpent = c.Request.Op == wire.OpVote && v.areAllSpent(c.Request.Coins)
+		v.load.addBallots(len(c.Ballots), c.Reply.Load.NeedsAdmission, s.Now)
 	}
 	// Without a fast quorum the votes alone cannot save a coin, so waiting for the wallet to ask would waste a round trip.
 	hasFastQuorum := v.findAnsweringPeers().Len()+1 >= v.thresholds.FastQuorum
 	resolvesVotes := c.Request.Resolve || c.Request.Op == wire.OpVote && !hasFastQuorum
-	// A query costs several ballots. In an overload, the coordinator's batches and the background queries decide the votes.
-	if c.Reply.Load.NeedsAdmission && c.Request.Op == wire.OpVote {
-		resolvesVotes, c.Request.Resolve, v.resolver.overloadEndsAt = false, false, s.Now+overloadHoldTime
-	}
-	var unresolved []coin.ID
+	// needed holds those of unresolved that no certificate will probably resolve.
+	var unresolved, needed []coin.ID
 	var awaited []coin.Version
 	for index, version := range c.Request.Coins {
 		state := v.store.Get(version.Coin)
 		//safeguard:false lagging-servers-confirmed state.Record.Generation < version.Generation
 		isBehind := state.Fenced || state.Record.Generation < version.Generation
+		isPlain := !isBehind
 		if c.Request.Op == wire.OpVote {
 			ballot := &c.Ballots[index]
 			if state.CastVote(ballot) {
@@ -68,19 +67,27 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 				// The others may have refused this ballot until now.
 				v.certifier.proposeIfCoordinator(s, version.Coin)
 			}
+			isPlain = isPlain && canAwaitCertificate(&state, ballot)
 			isCurrent := state.Record.Generation == version.Generation
 			isBehind = isBehind || isCurrent && (c.Request.Resolve || state.Round < ballot.Round || state.Permit == quorum.PermitNone)
 		}
 		if isBehind || resolvesVotes && !state.IsSettled() {
 			unresolved = append(unresolved, version.Coin)
-			if c.Request.Op == wire.OpVote && hasFastQuorum && canAwaitCertificate(&state, &c.Ballots[index]) {
+			if !isPlain {
+				needed = append(needed, version.Coin)
+			}
+			if c.Request.Op == wire.OpVote && (hasFastQuorum || v.load.isBusy(s.Now)) && canAwaitCertificate(&state, &c.Ballots[index]) {
 				awaited = append(awaited, coin.Version{Coin: version.Coin, Generation: state.Record.Generation})
 			}
 		}
 		c.Reply.Reports[index] = state.Report
 	}
-	if len(awaited) > 0 && len(awaited) == len(unresolved) && v.awaitCertificate(s, c, awaited) {
+	if len(awaited) > 0 && len(awaited) == len(unresolved) && v.awaitCertificate(s, c, awaited, hasFastQuorum) {
 		return
+	}
+	// A query costs several ballots. In an overload, the coordinator's batches decide the uncontested votes.
+	if v.load.isOverloaded(s.Now) {
+		unresolved = needed
 	}
 	if !v.resolver.queryBeforeReply(s, c, unresolved) {
 		c.Reply.LacksVotes = c.Request.Op == wire.OpVote && !hasFastQuorum && len(unresolved) > 0 && c.WasQueryIneffective
