@@ -88,8 +88,10 @@ func addChange(table *memtable, c change) (previous change) {
 type layers [layerCount]*memtable
 
 const (
+	// layerForked has the changes of one goroutine of RunInParallel.
+	layerForked = iota
 	// layerActive has the commits since the start of the latest checkpoint.
-	layerActive = iota
+	layerActive
 	// layerFrozen has the commits that a running checkpoint writes to the tree.
 	layerFrozen
 	// layerRemainder has the changes that an earlier checkpoint could not apply, because their pages were unreadable.

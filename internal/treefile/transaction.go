@@ -21,7 +21,7 @@ type Transaction struct {
 	layers, committedLayers layers
 	// isLogged means that the changes of this transaction go into changes and the active layer, and not into the tree.
 	isLogged bool
-	// previousChanges has the change of the active layer that each of changes has replaced, or the zero value.
+	// previousChanges has the change in that layer which each of changes has replaced, or the zero value.
 	changes, previousChanges []change
 	// replaced lists the stored nodes that have a changed copy.
 	replaced []reference
@@ -45,13 +45,13 @@ func (t *Transaction) RunAtomically(access func() error) error {
 	return err
 }
 
-// undoChanges removes from the active layer the changes after the first count.
+// undoChanges removes from the layer of t the changes after the first count.
 func (t *Transaction) undoChanges(count int) {
 	for index, previous := range slices.Backward(t.previousChanges[count:]) {
 		if previous.data == nil {
-			t.layers[layerActive].Delete(t.changes[count+index])
+			t.getOwnLayer().Delete(t.changes[count+index])
 		} else {
-			t.layers[layerActive].ReplaceOrInsert(previous)
+			t.getOwnLayer().ReplaceOrInsert(previous)
 		}
 	}
 }
@@ -136,8 +136,7 @@ func (t *Transaction) logChange(kind changeKind, key, value []byte) error {
 		t.getFromTree(key)
 	}
 	if t.damageErr == nil {
-		c := buildChange(kind, key, value)
-		t.changes, t.previousChanges = append(t.changes, c), append(t.previousChanges, addChange(t.layers[layerActive], c))
+		t.addChange(buildChange(kind, key, value))
 	}
 	return t.damageErr
 }

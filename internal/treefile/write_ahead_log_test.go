@@ -1,6 +1,7 @@
 package treefile
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -294,5 +295,29 @@ func TestCommitLogCountsTheLoggedCommits(t *testing.T) {
 		if rollbackCount != expectedCount {
 			t.Errorf("%d rollbacks, expected %d", rollbackCount, expectedCount)
 		}
+	}
+}
+
+func TestParallelWritersReadTheirOwnChangesAndUndoOnlyThose(t *testing.T) {
+	fileSystem, file, expected := createWithLog(t, rand.New(rand.NewPCG(9, 0)))
+	requireSuccess(t, file.OpenCommitLog(fileSystem, nil))
+	expected["a"], expected["b"], expected["d"] = "ab", "bb", "db"
+	requireSuccess(t, file.Update(func(rows *Transaction) error {
+		return rows.RunInParallel(len(partitions), 3, func(fork *Transaction, index int) error {
+			key := []byte{partitions[index]}
+			_ = fork.RunAtomically(func() error {
+				fork.AddTag(ComputeTag(key))
+				err := errors.Join(fork.Put(key, key), fork.Put(key, append(fork.Get(key), 'b')))
+				return cmp.Or(err, map[byte]error{'c': errAborted}[key[0]])
+			})
+			return nil
+		})
+	}))
+	fileSystem.Kill()
+	file = openFile(t, fileSystem)
+	requireRows(t, file, expected)
+	requireSuccess(t, file.OpenCommitLog(fileSystem, nil))
+	if tags, err := file.ListTags(); err != nil || len(tags) != 3 || tags[ComputeTag([]byte("c"))] != 0 {
+		t.Errorf("%d tags with error %v, expected those of the 3 writers that succeeded", len(tags), err)
 	}
 }

@@ -16,13 +16,8 @@ import (
 	"example.com/lodestone/internal/weakmap"
 )
 
-const (
-	// hintDelay is how long changes that nobody waits for may stay in memory.
-	hintDelay = 50 * time.Millisecond
-	// maxHintStores is the most wallets whose hints join one commit. Each adds a
-	// page to it, so this bounds how long a repair storm delays a payment.
-	maxHintStores = 128
-)
+// hintDelay is how long changes that nobody waits for may stay in memory.
+const hintDelay = 50 * time.Millisecond
 
 // Database is an open directory. The changes of all its wallets that wait
 // together share one commit. It is safe for concurrent use.
@@ -221,42 +216,4 @@ func describeFailure(err error) error {
 		return fmt.Errorf("%w: %w", ErrStorage, err)
 	}
 	return fmt.Errorf("%w: %w; free disk space or repair the disk, then open the wallet again", ErrStorage, err)
-}
-
-// batch is the part of one wallet in a commit.
-type batch struct {
-	store *Store
-	queue
-}
-
-// takeBatches empties the queues of the awaited stores, and of some whose hints are due.
-func (d *Database) takeBatches() (batches []batch) {
-	hintCount := min(d.dueHintCount, maxHintStores)
-	for _, store := range append(d.awaited, d.hinted[:hintCount]...) {
-		if store.queue.isAwaited || store.queue.isHinted {
-			batches, store.queue = append(batches, batch{store, store.queue}), queue{}
-			store.isCommitting, d.committing = true, append(d.committing, store)
-		}
-	}
-	d.awaited, d.hinted, d.dueHintCount = nil, d.hinted[hintCount:], d.dueHintCount-hintCount
-	return batches
-}
-
-func (d *Database) commit(batches []batch) error {
-	var updates []accountUpdate
-	err := d.file.update(func(t transaction) error {
-		for _, batch := range batches {
-			if err := batch.store.writeIsolated(t, batch.changes); err != nil {
-				return err
-			}
-			if d.IsHost && batch.store.DamageErr() == nil {
-				updates = append(updates, batch.store.takeUpdate())
-			}
-		}
-		return d.writeUpdates(t, updates)
-	})
-	if err == nil {
-		d.Catalog.applyUpdates(updates)
-	}
-	return err
 }

@@ -1,0 +1,67 @@
+package walletstore
+
+import (
+	"runtime"
+	"slices"
+
+	"example.com/lodestone/internal/treefile"
+)
+
+const (
+	// A commit takes the due hints of minHintStores wallets, or of hintStoresPerAwaited for each wallet that waits
+	// for it. Hints then at most triple a payment's commit, and keep up with the payments that cause them.
+	minHintStores        = 32
+	hintStoresPerAwaited = 2
+	// storesPerWorker is the number of wallets whose rows repay the start of a goroutine.
+	storesPerWorker = 8
+)
+
+// batch is the part of one wallet in a commit.
+type batch struct {
+	store *Store
+	queue
+}
+
+// hasCreation reports whether b creates its wallet, which also changes rows of others.
+func (b batch) hasCreation() bool { return len(b.changes) > 0 && b.changes[0].creation != nil }
+
+// takeBatches empties the queues of the awaited stores, and of some whose hints are due.
+func (d *Database) takeBatches() (batches []batch) {
+	hintCount := min(d.dueHintCount, max(minHintStores, hintStoresPerAwaited*len(d.awaited)))
+	batches = make([]batch, 0, len(d.awaited)+hintCount)
+	for _, store := range append(d.awaited, d.hinted[:hintCount]...) {
+		if store.queue.isAwaited || store.queue.isHinted {
+			batches, store.queue = append(batches, batch{store, store.queue}), queue{}
+			store.isCommitting, d.committing = true, append(d.committing, store)
+		}
+	}
+	d.awaited, d.hinted, d.dueHintCount = nil, d.hinted[hintCount:], d.dueHintCount-hintCount
+	return batches
+}
+
+func (d *Database) commit(batches []batch) error {
+	workerCount := min(len(batches)/storesPerWorker, runtime.GOMAXPROCS(0))
+	if slices.ContainsFunc(batches, batch.hasCreation) {
+		workerCount = 1
+	}
+	var updates []accountUpdate
+	err := d.file.update(func(t transaction) error {
+		err := t.rows.RunInParallel(len(batches), workerCount, func(rows *treefile.Transaction, index int) error {
+			return batches[index].store.writeIsolated(transaction{rows, t.keys}, batches[index].changes)
+		})
+		if err != nil || !d.IsHost {
+			return err
+		}
+		updates = make([]accountUpdate, 0, len(batches))
+		for _, batch := range batches {
+			if batch.store.DamageErr() == nil {
+				updates = append(updates, batch.store.takeUpdate())
+			}
+		}
+		return d.writeUpdates(t, updates)
+	})
+	if err == nil {
+		d.Catalog.applyUpdates(updates)
+	}
+	return err
+}
