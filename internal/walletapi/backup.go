@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"os"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -109,15 +108,11 @@ type spooledBackup struct {
 
 // WriteBackup implements backupSource.
 func (b spooledBackup) WriteBackup(ctx context.Context, output io.Writer, options wallet.BackupOptions) error {
-	file, err := os.CreateTemp(b.directory, "backup-*.tmp")
+	file, removeFile, err := createTemporaryFile(b.directory, "backup-*.tmp")
 	if err != nil {
 		return err
 	}
-	// A killed daemon leaves no unlinked file. Windows removes a file only after it is closed.
-	if os.Remove(file.Name()) != nil {
-		defer os.Remove(file.Name())
-	}
-	defer file.Close()
+	defer removeFile()
 	if err := b.source.WriteBackup(ctx, file, options); err != nil {
 		return err
 	}

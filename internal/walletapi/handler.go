@@ -25,15 +25,17 @@ type service struct {
 	options Options
 	backend backend
 	// host and tokens are nil if backend is one wallet.
-	host        *wallet.Host
-	tokens      *TokenStore
-	memory      memoryBudget
-	pool        *memoryPool
-	memoryLimit atomic.Int64
-	tenants     tenantTable
-	connections *connectionTable
-	metrics     *metrics
-	runningKeys keyTable
+	host   *wallet.Host
+	tokens *TokenStore
+	memory memoryBudget
+	// budgetWaiterCount counts the calls that wait for memory, and that their tenant's share admits.
+	budgetWaiterCount atomic.Int64
+	pool              *memoryPool
+	memoryLimit       atomic.Int64
+	tenants           tenantTable
+	connections       *connectionTable
+	metrics           *metrics
+	runningKeys       keyTable
 	// runningCalls maps each running *call to a function that ends it if its token was replaced.
 	runningCalls sync.Map
 	// stopping is closed when the shutdown begins.

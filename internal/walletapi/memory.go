@@ -95,23 +95,44 @@ func (c *call) reserveMemory(size int64) error {
 		return nil
 	}
 	c.releaseMemory()
-	ctx, cancel := context.WithTimeout(c.request.Context(), c.memory.maxQueueTime)
-	defer cancel()
-	c.metrics.queuedRequests.Inc()
-	defer c.metrics.queuedRequests.Dec()
 	// The memory of the open and the small requests is not available, so fewer large ones run beside them.
 	availableMemory := c.memoryLimit.Load() - int64(c.tenants.countRequests())*memoryPerRequest - c.pool.getUsedBytes()
 	c.reserved.weight = min(size*totalWeight/computeBudgetSize(availableMemory), share.weight)
-	for _, queue := range share.queues {
-		if err := queue.Acquire(ctx, c.reserved.weight); err != nil {
-			return convertQueueError(err, c.memory.maxQueueTime)
-		}
-		c.reserved.queues = append(c.reserved.queues, queue)
+	if err := c.acquireQueues(share.queues...); err != nil {
+		return err
 	}
 	c.reserved.size = size
 	c.metrics.reservedBytes.Add(float64(size))
 	return nil
 }
+
+// acquireQueues waits until c has its weight of each of queues.
+func (c *call) acquireQueues(queues ...*semaphore.Weighted) error {
+	ctx, cancel := context.WithTimeout(c.request.Context(), c.memory.maxQueueTime)
+	defer cancel()
+	c.metrics.queuedRequests.Inc()
+	defer c.metrics.queuedRequests.Dec()
+	for _, queue := range queues {
+		if queue == c.memory.Weighted {
+			c.budgetWaiterCount.Add(1)
+			defer c.budgetWaiterCount.Add(-1)
+		}
+		if err := queue.Acquire(ctx, c.reserved.weight); err != nil {
+			return convertQueueError(err, c.memory.maxQueueTime)
+		}
+		c.reserved.queues = append(c.reserved.queues, queue)
+	}
+	return nil
+}
+
+// releaseBudget returns c's weight to the daemon's budget, which is the last of its queues, but not to its tenant's.
+func (c *call) releaseBudget() {
+	c.reserved.queues = c.reserved.queues[:len(c.reserved.queues)-1]
+	c.memory.Release(c.reserved.weight)
+}
+
+// reacquireBudget reverses releaseBudget.
+func (c *call) reacquireBudget() error { return c.acquireQueues(c.memory.Weighted) }
 
 // reservePooledMemory is reserveMemory for the memoryPool, which has a quarter of the memory limit. Each
 // route of a tenant is a holder of its own, so that checks during an outage do not delay its payments. It waits no longer than timeout_ms.

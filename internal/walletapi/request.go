@@ -135,10 +135,11 @@ func (c *call) readBody(maxSize int64) ([]byte, error) {
 			return nil, err
 		}
 		size = min(size, c.reserved.size)
-		body.Grow(int(size) + bytes.MinRead)
-		_, err = body.ReadFrom(io.LimitReader(uploadReader{c, time.Now().Add(transferTimeout)}, size+1-int64(body.Len())))
+		err = c.readLargeBody(&body, size+1)
 	}
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	if errors.Is(err, wallet.ErrBusy) || errors.Is(err, context.Canceled) {
+		return nil, err
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
 		return nil, fmt.Errorf("read the body: %w after %d bytes", context.DeadlineExceeded, body.Len())
 	} else if err != nil {
 		return nil, buildRequestError("read the body: %v", err)

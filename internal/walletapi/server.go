@@ -35,7 +35,8 @@ type Options struct {
 	UpdateMemoryLimit func() int64
 	// Passphrase encrypts every backup, unless it is empty.
 	Passphrase string
-	// Directory holds the temporary file of a backup for an HTTP/1.0 client. It should be the wallet's, which holds the same secrets.
+	// Directory holds the temporary files of slow uploads, and of a backup for an HTTP/1.0 client.
+	// It should be the wallet's, which holds the same secrets.
 	Directory string
 	// Control is nil, or a result of [ListenOnControlSocket].
 	Control net.Listener

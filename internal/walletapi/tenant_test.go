@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // largeRequest needs a reservation, and then fails as a malformed payment.
@@ -25,6 +27,43 @@ func TestStalledUploadsOfOneTenantDelayNoOther(t *testing.T) {
 	h.requireResponse(h.tokens["bob"], largeRequest, http.StatusBadRequest, "malformed_payment")
 	h.requireResponse(backupToken, "POST /v1/backup", http.StatusOK, "lodestone-backup")
 	h.requireResponse(administratorToken, "GET /metrics", http.StatusOK, "lodestone_wallet_queued_requests 2\n")
+}
+
+func TestSlowUploadsOfTwoTenantsYieldTheirMemoryAndArriveWhole(t *testing.T) {
+	h := startTestHost(t)
+	var uploads []net.Conn
+	for _, id := range []string{"alice", "carol"} {
+		uploads = append(uploads, h.openConnection())
+		start := `{"payment":"x",` + strings.Repeat(" ", 0x20000)
+		h.startRequest(uploads[len(uploads)-1], id, "POST /v1/preview",
+			fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n", len(start), start))
+	}
+	h.waitForResponse(administratorToken, "GET /metrics", "lodestone_wallet_reserved_bytes 1.34217728e+08\n")
+	answered := make(chan string, 1)
+	go func() {
+		_, body, _ := h.sendRequest(h.tokens["bob"], largeRequest)
+		answered <- body
+	}()
+	for len(answered) == 0 {
+		for _, upload := range uploads {
+			_, err := io.WriteString(upload, "1\r\n \r\n")
+			requireNoError(t, err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	if body := <-answered; !strings.Contains(body, "malformed_payment") {
+		t.Fatalf("the response beside the uploads is %q, expected malformed_payment", body)
+	}
+	for _, upload := range uploads {
+		_, writeErr := io.WriteString(upload, "9\r\n\"last\":1}\r\n0\r\n\r\n")
+		response, err := http.ReadResponse(bufio.NewReader(upload), nil)
+		requireNoError(t, errors.Join(writeErr, err))
+		body, err := io.ReadAll(response.Body)
+		requireNoError(t, errors.Join(err, response.Body.Close()))
+		if !strings.Contains(string(body), `unknown field \"last\"`) {
+			t.Errorf("the response to an upload is %s, expected the refusal of its last field", body)
+		}
+	}
 }
 
 func TestConnectionsOfOneTenantLockOutNoOther(t *testing.T) {
