@@ -45,9 +45,10 @@ type progress struct {
 
 // statusRun is the state of length consecutive coins of an operation.
 type statusRun struct {
-	length uint64
-	status CoinStatus
-	memo   coin.Memo
+	length      uint64
+	status      CoinStatus
+	memo        coin.Memo
+	isUncertain bool
 }
 
 func appendProgress(buffer []byte, operation *Operation) []byte {
@@ -56,14 +57,16 @@ func appendProgress(buffer []byte, operation *Operation) []byte {
 	buffer = appendOperation(buffer, &totals)
 	for coins := operation.Coins; len(coins) > 0; {
 		first, length := coins[0], 1
-		for length < len(coins) && coins[length].Status == first.Status && coins[length].Memo == first.Memo {
+		for length < len(coins) && coins[length].Status == first.Status && coins[length].Memo == first.Memo &&
+			coins[length].IsUncertain == first.IsUncertain {
 			length++
 		}
 		buffer, coins = binary.AppendUvarint(buffer, uint64(length)), coins[length:]
+		status := byte(first.Status) | encodeFlag(first.IsUncertain, isUncertainFlag)
 		if first.Memo == (coin.Memo{}) {
-			buffer = append(buffer, byte(first.Status))
+			buffer = append(buffer, status)
 		} else {
-			buffer = append(append(buffer, byte(first.Status)|hasMemoFlag), first.Memo[:]...)
+			buffer = append(append(buffer, status|hasMemoFlag), first.Memo[:]...)
 		}
 	}
 	return buffer
@@ -73,6 +76,7 @@ func (d *decoder) readProgress() progress {
 	p := progress{totals: d.readOperation()}
 	for len(d.data) > 0 {
 		run := statusRun{length: d.readUint64(), status: CoinStatus(d.readByte())}
+		run.isUncertain, run.status = run.status&isUncertainFlag != 0, run.status&^isUncertainFlag
 		if run.status&hasMemoFlag != 0 {
 			run.status &^= hasMemoFlag
 			d.readFull(run.memo[:])
@@ -91,7 +95,7 @@ func (p *progress) applyTo(operation *Operation) {
 	for _, run := range p.runs {
 		length := min(run.length, uint64(len(coins)))
 		for index := range length {
-			coins[index].Status, coins[index].Memo = run.status, run.memo
+			coins[index].Status, coins[index].Memo, coins[index].IsUncertain = run.status, run.memo, run.isUncertain
 		}
 		coins = coins[length:]
 	}

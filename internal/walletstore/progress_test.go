@@ -34,6 +34,9 @@ func TestLargeOperationIsRewrittenOnlyWhenItEnds(t *testing.T) {
 			switch index % 100 {
 			case 7:
 				entry.Kind, entry.Version, item.Status = client.EntryRejected, versions[index], StatusGone
+			case 6:
+				entry.Kind, entry.Version, entry.Fate = client.EntryRejected, versions[index], client.FateUncertain
+				item.Status, item.IsUncertain = StatusGone, true
 			case 8:
 				entry.Kind, entry.Memo, item.Status, item.Memo = client.EntryAdopted, coin.Memo{1}, StatusAdopted, coin.Memo{1}
 				expected.BalanceChange++
