@@ -102,6 +102,12 @@ func TestHostAndBackupOfEarlierReleasesOpenWhole(t *testing.T) {
 	for _, fixture := range releaseFixtures {
 		for _, directory := range fixture.copyDirectory(t, "host") {
 			host := must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
+			expected := wallet.HostBalance{Balance: wallet.Balance{Owned: 16, Sent: 4, Incoming: 2}, WalletCount: 2}
+			requireEqual(t, "balance after the upgrade", host.Balance(), expected)
+			requireError(t, host.Close(), nil)
+			host = must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
+			requireEqual(t, "stored balance", host.Balance(), expected)
+			requireEqual(t, "selected coin count", must(host.CountSelectedCoins(1)), 20)
 			for id, incomingCount := range map[string]int{"alice": 2, "bob": 0} {
 				w := must(host.Wallet(id))
 				must(w.Send(t.Context(), wallet.SendRequest{Count: 2, IdempotencyKey: "order-1"}))

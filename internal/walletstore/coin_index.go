@@ -88,19 +88,20 @@ func (x *coinIndex) runUnlessDamaged(t transaction, access func() error) error {
 }
 
 // appendChange appends the change from before to after, unless the index does not need it.
-// A coin that is not held has generation 0.
+// A coin that is not held is the zero value, whose stamps are below any floor.
 func (x *coinIndex) appendChange(changes []coinChange, before, after ledger.HeldCoin) []coinChange {
 	before.UnconfirmedServers, after.UnconfirmedServers = 0, 0
-	switch {
-	case before == after:
-		return changes
-	case after.Generation != 0 && uint64(after.GetNewestStamp()) >= x.floor:
-		return append(changes, coinChange{HeldCoin: after})
-	case before.Generation != 0 && uint64(before.GetNewestStamp()) >= x.floor:
-		return append(changes, coinChange{HeldCoin: before, hasLeft: true})
-	default:
+	if before == after || !x.isUsable.Load() {
 		return changes
 	}
+	// A selection that skips after for its stamp must not take before for the latest change.
+	if after.GetNewestStamp() < before.GetNewestStamp() && uint64(before.GetNewestStamp()) >= x.floor {
+		changes = append(changes, coinChange{HeldCoin: before, hasLeft: true})
+	}
+	if uint64(after.GetNewestStamp()) >= x.floor {
+		changes = append(changes, coinChange{HeldCoin: after})
+	}
+	return changes
 }
 
 // raiseFloor makes the floor at least floor.

@@ -1,0 +1,28 @@
+package wallet
+
+import (
+	"runtime"
+	"slices"
+
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/walletstore"
+)
+
+// EvictIdleWallets evicts each wallet that nothing uses, and returns the number of those that stay in memory.
+func (h *Host) EvictIdleWallets() int {
+	h.recent.releaseWallets()
+	runtime.GC()
+	return len(slices.Collect(h.wallets.ListValues()))
+}
+
+// CountSelectedCoins returns the number of coins that a horizon of minStamp selects in the open accounts.
+func (h *Host) CountSelectedCoins(minStamp uint32) (coinCount int, err error) {
+	selection := h.database.SelectCoins(replica.Stamp(minStamp), (*walletstore.Account).IsInService)
+	for {
+		coins, err := selection.Next(16 << 10)
+		if len(coins) == 0 || err != nil {
+			return coinCount, err
+		}
+		coinCount += len(coins)
+	}
+}
