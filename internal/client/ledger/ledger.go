@@ -111,6 +111,10 @@ func CompareVersions(a, b coin.Version) int {
 
 // Apply makes the change that entry describes.
 func (l *Ledger) Apply(entry *Entry) {
+	if len(l.intents) == 0 && entry.Kind != EntryIntent {
+		l.applyEntry(entry)
+		return
+	}
 	heldGeneration := l.holdings[entry.Version.Coin].generation
 	l.lostCount -= l.countLostIntents(entry.Version, heldGeneration)
 	l.applyEntry(entry)
