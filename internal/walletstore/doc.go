@@ -28,8 +28,18 @@
 //   - 4 index (8 bytes of HMAC-SHA256(wallet number, table byte, term), then the operation ID): Empty and not sealed.
 //   - 5 summary (operation ID, 8 bytes): Only for an operation of over 100 coins: the operation with its first 100,
 //     then the number of all its coins with each status, as varints. History pages read it instead.
-//   - 6 name (wallet number, 8 bytes): Only under wallet number 2^32 − 1: a hosted wallet's ID as bytes, for when its
-//     header is damaged. A flags byte follows: 2 its account is closed.
+//   - 6 catalog (wallet number, 8 bytes): Only under wallet number 2^32 − 1: a hosted wallet's ID as bytes, and a flags
+//     byte: 1 its coins have labels, 2 its account is closed, 4 a summary follows, 8 its gap is open, 16 its restore is
+//     unfinished, 32 that restore lacks its gap. The summary is the seed, 32 bytes; varints of the owned, sent,
+//     incoming, rotating, suspect and restored coins, the intents, the newest stamp and the restore ID; and the gap's
+//     cause byte. A row without a summary has only flag 2.
+//   - 7 incarnations (none): This and the next two are under wallet number 2^32 − 2. A varint for each server; see
+//     [Database.ReadInitialIncarnations].
+//   - 8 repair state (none): The bytes of package group.
+//   - 9 coin index (row number, 8 bytes): Version byte 1; varints of the first row's number, the bytes of all changes,
+//     the floor and the newest stamp; then changes. A change has a flags byte (1 the coin has left, 2 it is sent, 4 it
+//     has a repair stamp); varints of the wallet number, coin ID, generation and vote stamp; with flag 4, varints of
+//     the repair stamp and repaired server set; and without flag 1 the memo, 8 bytes.
 //   - 16 progress (operation ID, 8 bytes): Only for an open operation of over 100 coins, whose own row is then older:
 //     the operation without coins; then for each run of its coins a length varint and a coin status, as below.
 //
@@ -39,6 +49,14 @@
 // of its first coin; and for each coin of a receive, cancel or restore, "v" and the varints of ID / 64 and the spent generation.
 //
 // An operation is in the same commit as its first entries, which makes an idempotency key atomic with its change.
+//
+// # Hosts
+//
+// The catalog's summaries and the coin index derive from the ledgers, and change in the same commits. They let a host
+// start, and select coins by stamp, without reading a ledger. The index has the latest change of each held coin whose
+// stamp is at or above its floor. [Database.LoadCatalog] replays each ledger that has no summary, as in the database of
+// an earlier release, and raises the floor above its stamps. A selection below the floor, or one that meets damage,
+// reads the ledgers. Both use only ordered keys and atomic commits.
 //
 // # Records
 //
