@@ -39,6 +39,8 @@ func (a *Account) setIdentity(identity Identity) {
 type AccountSummary struct {
 	// RestoreID, GapCause and IsGapOpen are those of the wallet's client.Gap.
 	RestoreID client.RestoreID
+	// lastID is the highest ID in the history.
+	lastID uint64
 	// The counts are those of a client.Balance.
 	Owned, Sent, Incoming, Rotating, Suspect, Restored uint32
 	IntentCount                                        uint32
@@ -58,14 +60,14 @@ func (s *AccountSummary) GetGap() client.Gap {
 
 func (s *AccountSummary) countHeldCoins() int { return int(s.Owned) + int(s.Sent) + int(s.Rotating) }
 
-func summarizeLedger(l *ledger.Ledger, isClosed bool) AccountSummary {
+func summarizeWallet(h *header, l *ledger.Ledger) AccountSummary {
 	balance, gap, stamps := l.GetBalance(), l.GetGap(), l.GetNewestStamps()
 	return AccountSummary{
 		Owned: uint32(balance.Owned), Sent: uint32(balance.Sent), Incoming: uint32(balance.Incoming),
 		Rotating: uint32(balance.Rotating), Suspect: uint32(balance.Suspect), Restored: uint32(balance.Restored),
 		IntentCount: uint32(l.CountIntents()), newestStamp: max(stamps.Vote, stamps.Repair),
 		RestoreID: gap.RestoreID, GapCause: gap.Cause, IsGapOpen: gap.IsOpen,
-		IsRestoring: l.IsRestoring(), IsGapMissing: l.IsGapMissing(), IsClosed: isClosed,
+		IsRestoring: l.IsRestoring(), IsGapMissing: l.IsGapMissing(), IsClosed: h.isClosed, lastID: h.lastID,
 	}
 }
 
@@ -96,6 +98,7 @@ func encodeAccount(a *Account, hasSummary bool) []byte {
 	for _, count := range a.listCounts() {
 		row = binary.AppendUvarint(row, uint64(*count))
 	}
+	row = binary.AppendUvarint(row, a.lastID)
 	return append(binary.AppendUvarint(row, uint64(a.RestoreID)), byte(a.GapCause))
 }
 
@@ -113,7 +116,7 @@ func (d *decoder) readAccount(a *Account) (hasSummary bool) {
 	for _, count := range a.listCounts() {
 		*count = d.readUint32()
 	}
-	a.RestoreID, a.GapCause = client.RestoreID(d.readUint64()), client.GapCause(d.readByte())
+	a.lastID, a.RestoreID, a.GapCause = d.readUint64(), client.RestoreID(d.readUint64()), client.GapCause(d.readByte())
 	return true
 }
 

@@ -102,7 +102,7 @@ func (s *Store) appendEntries(t transaction, entries []client.Entry) (err error)
 // takeUpdate returns the update for the entries that s has appended since the last call.
 func (s *Store) takeUpdate() accountUpdate {
 	tracker := &s.account
-	update, summary := tracker.update, summarizeLedger(tracker.ledger.Load(), s.header.isClosed)
+	update, summary := tracker.update, summarizeWallet(&s.header, tracker.ledger.Load())
 	update.Number, update.isChanged = uint32(s.number), !tracker.hasSummary || summary != update.AccountSummary
 	update.setIdentity(s.header.Identity)
 	update.AccountSummary = summary

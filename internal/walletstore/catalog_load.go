@@ -74,15 +74,26 @@ type catalogLoader struct {
 	incarnations [coin.MaxServers]uint32
 }
 
+// visitCatalog calls visit with each account from start up to end whose row is authentic and has a summary.
+func (t transaction) visitCatalog(start, end walletNumber, visit func(*Account)) {
+	var account Account
+	hasSummary := false
+	decode := func(input *decoder) { hasSummary = input.readAccount(&account) }
+	for key, value := range t.rows.Ascend(buildNameKey(start), buildNameKey(end)) {
+		account.Number = uint32(parseRowID(key))
+		if t.keys.decodeRow(key, value, decode) == nil && hasSummary {
+			visit(&account)
+		}
+	}
+}
+
 // loadChunk fills the accounts from start up to end.
 func (l *catalogLoader) loadChunk(start, end walletNumber) error {
 	hasSummary := make([]bool, end-start)
 	err := l.database.file.view(func(t transaction) error {
-		for key, value := range t.rows.Ascend(buildNameKey(start), buildNameKey(end)) {
-			number, isComplete := walletNumber(parseRowID(key)), false
-			err := t.keys.decodeRow(key, value, func(input *decoder) { isComplete = input.readAccount(&l.accounts[number]) })
-			hasSummary[number-start] = err == nil && isComplete && l.hasIndex
-		}
+		t.visitCatalog(start, end, func(account *Account) {
+			l.accounts[account.Number], hasSummary[walletNumber(account.Number)-start] = *account, l.hasIndex
+		})
 		return nil
 	})
 	if errors.Is(err, ErrCorrupt) {
@@ -116,7 +127,7 @@ func (l *catalogLoader) replayAccount(number walletNumber) error {
 		return err
 	}
 	account.setIdentity(h.Identity)
-	account.AccountSummary = summarizeLedger(replayed, h.isClosed)
+	account.AccountSummary = summarizeWallet(&h, replayed)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.replayed = append(l.replayed, uint32(number))

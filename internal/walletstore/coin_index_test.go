@@ -47,7 +47,7 @@ func collectSelection(t *testing.T, selection *Selection, betweenPages func()) (
 func readLedgers(t *testing.T, stores []*Store) (coins []ledger.HeldCoin, totals Totals) {
 	for _, store := range stores {
 		replayed := replayLedger(slices.Values(readEntries(t, store)))
-		totals.addAccount(&Account{AccountSummary: summarizeLedger(replayed, store.IsAccountClosed())}, 1)
+		totals.addAccount(&Account{AccountSummary: summarizeWallet(&header{Identity: store.GetCurrentIdentity()}, replayed)}, 1)
 		for held := range replayed.ListHeldCoins() {
 			if held.Account = store.GetNumber(); !store.IsAccountClosed() {
 				coins = append(coins, held)
@@ -260,7 +260,7 @@ func TestCoinsThatTheIndexHasMissedRaiseItsFloor(t *testing.T) {
 	}
 }
 
-func TestRestoredHostStartsFromTheLowestHandledIncarnations(t *testing.T) {
+func TestRestoredHostHasTheRepairStateAndTheLowestHandledIncarnations(t *testing.T) {
 	config, stores := createMemoryHost(t, 3)
 	saveStampedCoins(t, stores[:2], 1, 3)
 	for index, store := range stores {
@@ -282,17 +282,18 @@ func TestRestoredHostStartsFromTheLowestHandledIncarnations(t *testing.T) {
 	requireSelections(t, stores, 2)
 	incarnations, err := database.ReadInitialIncarnations()
 	state, stateErr := database.ReadRepairState()
-	if requireSuccess(t, err, stateErr); incarnations != [coin.MaxServers]uint32{7: 4} || state != nil {
-		t.Errorf("incarnations %v and state %q, expected 4 for server 7, and no state", incarnations, state)
+	requireSuccess(t, err, stateErr)
+	if incarnations != [coin.MaxServers]uint32{7: 4} || string(state) != "state" {
+		t.Errorf("incarnations %v and state %q, expected 4 for server 7, and the stored state", incarnations, state)
 	}
 }
 
 func TestAccountRowMatchesItsVector(t *testing.T) {
 	const expected = "03626f62" + "1d" + "0100000000000000000000000000000000000000000000000000000000000000" +
-		"01020304050607" + "ac02" + "09" + "03"
+		"01020304050607" + "ac02" + "08" + "09" + "03"
 	account := Account{Name: "bob", Seed: coin.Seed{1}, hasLabels: true, AccountSummary: AccountSummary{
 		Owned: 1, Sent: 2, Incoming: 3, Rotating: 4, Suspect: 5, Restored: 6, IntentCount: 7, newestStamp: 300,
-		RestoreID: 9, GapCause: ledger.CauseCopy, IsGapOpen: true, IsRestoring: true,
+		lastID: 8, RestoreID: 9, GapCause: ledger.CauseCopy, IsGapOpen: true, IsRestoring: true,
 	}}
 	var decoded Account
 	row := encodeAccount(&account, true)

@@ -31,8 +31,8 @@
 //   - 6 catalog (wallet number, 8 bytes): Only under wallet number 2^32 − 1: a hosted wallet's ID as bytes, and a flags
 //     byte: 1 its coins have labels, 2 its account is closed, 4 a summary follows, 8 its gap is open, 16 its restore is
 //     unfinished, 32 that restore lacks its gap. The summary is the seed, 32 bytes; varints of the owned, sent,
-//     incoming, rotating, suspect and restored coins, the intents, the newest stamp and the restore ID; and the gap's
-//     cause byte. A row without a summary has only flag 2.
+//     incoming, rotating, suspect and restored coins, the intents, the newest stamp, the last operation ID and the
+//     restore ID; and the gap's cause byte. A row without a summary has only flag 2.
 //   - 7 incarnations (none): This and the next two are under wallet number 2^32 − 2. A varint for each server; see
 //     [Database.ReadInitialIncarnations].
 //   - 8 repair state (none): The bytes of package group.
@@ -74,6 +74,8 @@
 //     is closed
 //
 //   - 6 (Lost keys): their tags as bytes; only in a backup, and only if there are any
+//
+//   - 7 (Repair state): the row of table 8 as bytes; only in the backup of a host
 //
 //   - Entry kind: 1 intent, 2 saved, 3 rejected, 4 sent, 5 spent, 6 unconfirmed servers, 7 checked, 8 adopted from a
 //     copy or a scan, 9 recreated from a backup, 10 restore progress, 11 restored, 12 server recovery with its horizon

@@ -26,7 +26,13 @@ func (s *Store) Export(ctx context.Context, skipsDamage bool) *Backup {
 // Export is [Store.Export] for all wallets of a host. Each wallet is read at another instant.
 func (d *Database) Export(ctx context.Context, skipsDamage bool) *Backup {
 	return &Backup{Key: d.Key, records: func(yield func(record, error) bool) {
-		if !yieldLostKeys(yield, d.listLostKeys()) {
+		// A state that is older than the ledgers only repeats repairs. Without one, all since the first start would be.
+		state, err := d.ReadRepairState()
+		if err != nil {
+			yield(record{}, err)
+			return
+		}
+		if !yieldLostKeys(yield, d.listLostKeys()) || len(state) > 0 && !yield(record{repairState: state}, nil) {
 			return
 		}
 		for _, number := range d.Catalog.SelectAccounts(func(*Account) bool { return true }) {

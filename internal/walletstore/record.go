@@ -1,6 +1,7 @@
 package walletstore
 
 import (
+	"bytes"
 	"iter"
 
 	"example.com/lodestone/internal/client"
@@ -9,10 +10,11 @@ import (
 
 // The record types of a backup. The values are part of the stored format.
 const (
-	recordEntry     = 1
-	recordOperation = 4
-	recordWallet    = 5
-	recordLostKeys  = 6
+	recordEntry       = 1
+	recordOperation   = 4
+	recordWallet      = 5
+	recordLostKeys    = 6
+	recordRepairState = 7
 )
 
 // record is one item of the content of a backup. One field is set. The entries
@@ -23,6 +25,8 @@ type record struct {
 	operation *Operation
 	// lostKeys may be anywhere in the content, and may belong to a wallet that it lacks.
 	lostKeys []treefile.Tag
+	// repairState is that of a host, and is older than the wallets of the backup.
+	repairState []byte
 	// revision, which only an earlier format has, corrects the preceding operation with its ID.
 	revision *Operation
 	// Only the migration of a host has these: isDamaged ends a wallet whose rows
@@ -39,6 +43,8 @@ func appendRecord(buffer []byte, item record) []byte {
 		return appendIdentity(append(buffer, recordWallet), item.identity)
 	case item.lostKeys != nil:
 		return appendBytes(append(buffer, recordLostKeys), joinTags(item.lostKeys))
+	case item.repairState != nil:
+		return appendBytes(append(buffer, recordRepairState), item.repairState)
 	case item.entry != nil:
 		return AppendEntry(append(buffer, recordEntry), item.entry)
 	default:
@@ -57,6 +63,9 @@ func (d *decoder) readRecord() (item record) {
 	case recordLostKeys:
 		item.lostKeys = splitTags(d.readBytes())
 		d.require(item.lostKeys != nil)
+	case recordRepairState:
+		item.repairState = bytes.Clone(d.readBytes())
+		d.require(len(item.repairState) > 0)
 	default:
 		d.require(false)
 	}

@@ -24,7 +24,12 @@ func (d *Database) backfillCommitLog() error {
 // It omits the wallets that have a replacement.
 func (d *Database) listStoredKeyTags(rows *treefile.Transaction, minID uint64) (tags []treefile.Tag, err error) {
 	t, isListed := transaction{rows, d.file.keys}, map[coin.Seed]bool{}
+	isIdle, err := t.findIdleWallets(minID)
 	for count := walletNumber(rows.Sequence()); count > 0 && err == nil; count-- {
+		// The replacement of a wallet has its last ID, so the wallet is idle if the replacement is.
+		if isIdle[count-1] {
+			continue
+		}
 		store := &Store{Identity: Identity{Seed: d.Seed}, database: d, number: count - 1}
 		if d.IsHost {
 			err = store.salvageIdentity(t)
@@ -41,6 +46,19 @@ func (d *Database) listStoredKeyTags(rows *treefile.Transaction, minID uint64) (
 		})
 	}
 	return tags, err
+}
+
+// findIdleWallets returns, by number, whether the catalog shows that a wallet has no operation from minID on.
+func (t transaction) findIdleWallets(minID uint64) (isIdle []bool, err error) {
+	walletCount := walletNumber(t.rows.Sequence())
+	isIdle = make([]bool, walletCount)
+	if minID == 0 {
+		return isIdle, nil
+	}
+	return isIdle, t.runUnlessDamaged(func() error {
+		t.visitCatalog(0, walletCount, func(account *Account) { isIdle[account.Number] = account.lastID < minID })
+		return nil
+	})
 }
 
 // listUnstoredTags returns the unreleased tags in logged that [Database.listStoredKeyTags] does not find.

@@ -193,3 +193,17 @@ func TestReplacedWalletWithADamagedUnreportedOperationGetsARestore(t *testing.T)
 	requireSuccess(t, err, damageRows(buildTablePrefix(2, tableHeader), buildNameKey(2)), database.Close())
 	requireRollbackState(t, openStore(t, config), true)
 }
+
+func TestBackfillAfterAKillSkipsIdleWallets(t *testing.T) {
+	_, stores := createHost(t, "idle", "active", "empty")
+	storeOperation(t, stores[0], KindSend, "a", buildVersion(1, 1))
+	time.Sleep(time.Millisecond) // An operation ID is a time in microseconds.
+	minID := storeOperation(t, stores[1], KindSend, "b", buildVersion(2, 1))
+	requireSuccess(t, stores[0].view(func(rows transaction) error {
+		isIdle, err := rows.findIdleWallets(minID)
+		if expected := []bool{true, false, true}; !slices.Equal(isIdle, expected) {
+			t.Errorf("the idle wallets are %v, expected %v", isIdle, expected)
+		}
+		return err
+	}))
+}
