@@ -176,10 +176,7 @@ func (m *machine) SendPackets(packets []wire.Packet) {
 		delay := m.processor.chargePacket("replies", packet.Data)
 		w.carryPacket(m, delay, packet.Endpoint.Stream != 0, w.workload.Network.ReplyLoss, func() {
 			for envelope := range wire.ParseEnvelopes(packet.Data) {
-				receiver := w.wallets[envelope.Client]
-				if receiver.client != nil && (packet.Endpoint.Stream != 0 || receiver.passesNAT(m.index)) {
-					receiver.client.HandleEnvelope(envelope)
-				}
+				w.deliverEnvelope(m, envelope, packet.Endpoint.Stream != 0)
 			}
 		})
 	}

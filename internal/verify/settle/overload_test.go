@@ -53,7 +53,7 @@ type overload struct {
 
 // generateOverload adds to the generated workload of seed a capacity, and a load that outlasts its faults.
 func generateOverload(seed int64) overload {
-	load := workload.Generate(seed)
+	load := generateWorkload(seed)
 	load.Faults = slices.DeleteFunc(load.Faults, func(f workload.Fault) bool { return f.Kind == workload.WalletsOnline })
 	load.Sleep = workload.Sleep{}
 	random := load.NewRandom("overload", 0)
@@ -121,8 +121,10 @@ func (r *overloadRun) schedulePayments() {
 				payees = append(payees, r.drawPayee())
 			}
 			payer := r.coins[id].owner
-			payees = slices.DeleteFunc(slices.Compact(payees), func(o *wallet) bool { return o == payer || o.client == nil })
-			if payer.client != nil && len(payees) > 0 {
+			payees = slices.DeleteFunc(slices.Compact(payees), func(o *wallet) bool {
+				return o == payer || o.client == nil && o.host == nil
+			})
+			if len(payees) > 0 {
 				payer.payAll([]coin.ID{coin.ID(id)}, func() {}, payees...)
 			}
 		})

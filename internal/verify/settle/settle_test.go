@@ -14,8 +14,9 @@ import (
 )
 
 var (
-	firstSeed = flag.Int64("first-seed", 1, "seed of the first generated workload")
-	seedCount = flag.Int64("seed-count", 8, "number of generated workloads")
+	firstSeed    = flag.Int64("first-seed", 1, "seed of the first generated workload")
+	minHostCount = flag.Int("hosts", 0, "least number of hosts in each generated workload")
+	seedCount    = flag.Int64("seed-count", 8, "number of generated workloads")
 )
 
 const (
@@ -38,17 +39,19 @@ func (w *world) scheduleFault(index int) {
 		for machineIndex, m := range machines {
 			m.beginFault(fault, snapshots[machineIndex])
 		}
-		for _, o := range w.wallets {
-			if fault.Kind == workload.KillWallets && w.random.Float64() < fault.Fraction && o.client != nil {
-				o.close()
-				closed = append(closed, o)
-			}
+		if fault.Kind == workload.KillWallets {
+			closed = w.killWallets(index)
 		}
 	}
 	end := func() {
 		w.activeFaults[index] = false
 		for _, m := range machines {
 			m.endFault()
+		}
+		if fault.Kind == workload.KillWallets {
+			for _, hostIndex := range w.workload.ListKilledHosts(index) {
+				w.hosts[hostIndex].start()
+			}
 		}
 		for _, o := range closed {
 			o.open()
@@ -57,6 +60,20 @@ func (w *world) scheduleFault(index int) {
 	}
 	w.startTimer(fault.At.Duration(), begin)
 	w.startTimer(fault.At.Duration()+fault.Duration.Duration(), end)
+}
+
+// killWallets kills the wallets or hosts of the fault at faultIndex, and returns the wallets that were open.
+func (w *world) killWallets(faultIndex int) (closed []*wallet) {
+	for _, hostIndex := range w.workload.ListKilledHosts(faultIndex) {
+		closed = append(closed, w.hosts[hostIndex].kill()...)
+	}
+	for _, o := range w.wallets {
+		if o.host == nil && w.random.Float64() < w.workload.Faults[faultIndex].Fraction && o.client != nil {
+			o.close()
+			closed = append(closed, o)
+		}
+	}
+	return closed
 }
 
 func (m *machine) beginFault(fault *workload.Fault, snapshot *memfs.FS) {
@@ -160,11 +177,17 @@ func checkSettleTimeWithin(t *testing.T, load *workload.Workload, target time.Du
 	return w
 }
 
+func generateWorkload(seed int64) *workload.Workload {
+	load := workload.Generate(seed)
+	load.Hosts = max(load.Hosts, *minHostCount)
+	return load
+}
+
 func TestGeneratedWorkloadsSettleWithinTheTarget(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			checkSettleTime(t, workload.Generate(seed))
+			checkSettleTime(t, generateWorkload(seed))
 		})
 	}
 }
@@ -240,6 +263,14 @@ func TestPhonesSettleWithinTheTarget(t *testing.T) {
 	w := checkSettleTime(t, load)
 	if !slices.ContainsFunc(w.wallets, func(o *wallet) bool { return o.wokenAt > 0 && o.client == nil }) {
 		t.Error("no wallet woke and was suspended again")
+	}
+}
+
+func TestHostsSettleWithinTheTarget(t *testing.T) {
+	t.Parallel()
+	w := checkSettleTime(t, loadWorkload(t, "hosted-tenth"))
+	if len(w.hosts) == 0 || w.requestCounts[wire.OpFix] == 0 {
+		t.Errorf("%d hosts sent %d fixes, expected some", len(w.hosts), w.requestCounts[wire.OpFix])
 	}
 }
 

@@ -19,6 +19,8 @@ type wallet struct {
 	entries []client.Entry
 	// client is nil while the wallet is closed.
 	client *client.Client
+	// host is nil unless the wallet is an account.
+	host *host
 	// A sleeper is open from wokenAt until awakeUntil.
 	isSleeper           bool
 	wokenAt, awakeUntil time.Duration
@@ -28,8 +30,11 @@ type wallet struct {
 	natExpiries [fleetSize]time.Duration
 }
 
-// wake opens o, if it is a sleeper, until the workload's awake_s has passed.
+// wake loads an account, and opens a sleeper until the workload's awake_s has passed.
 func (o *wallet) wake() {
+	if o.host != nil {
+		o.open()
+	}
 	if !o.isSleeper {
 		return
 	}
@@ -62,16 +67,25 @@ func (o *wallet) passesNAT(server coin.ServerIndex) bool {
 	return true
 }
 
-func (o *wallet) open() {
-	if o.client != nil {
-		return
-	}
+func (o *wallet) buildConfig() client.Config {
 	keys := slices.Repeat([]hpke.PublicKey{o.world.channelKey.PublicKey()}, int(fleetSize))
-	o.client = client.New(client.Config{
+	return client.Config{
 		Fleet: &client.Fleet{Size: fleetSize, ChannelKeys: keys}, Seed: o.seed, Host: o, ID: o.id,
 		Random: o.world.secrets, Observer: tracer{o},
 		DisablePollSpread: o.isSleeper,
-	}, slices.Values(o.entries))
+	}
+}
+
+// open starts the Client of o, unless its host is down.
+func (o *wallet) open() {
+	switch {
+	case o.client != nil || o.host != nil && o.host.process == nil:
+		return
+	case o.host != nil:
+		o.client = o.host.process.newAccount(o)
+	default:
+		o.client = client.New(o.buildConfig(), slices.Values(o.entries))
+	}
 	o.client.Start()
 }
 
@@ -101,8 +115,12 @@ func (o *wallet) pay(id coin.ID, payee *wallet) {
 // payAll offers ids to each of payees that is still open, and calls done once the first of those has its results.
 func (o *wallet) payAll(ids []coin.ID, done func(), payees ...*wallet) {
 	w := o.world
+	o.wake()
 	for _, payee := range payees {
 		payee.wake()
+	}
+	if o.client == nil {
+		return
 	}
 	o.client.Send(ids, 0, 0, func(offers []client.Offer, err error) {
 		if errors.Is(err, client.ErrClosed) {

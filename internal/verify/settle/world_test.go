@@ -38,6 +38,7 @@ type world struct {
 	channelKey hpke.PrivateKey
 	machines   []*machine
 	wallets    []*wallet
+	hosts      []*host
 	coins      []coinState
 	// tradedCoinCount is the number of coins, from 0, that runPayments moves.
 	tradedCoinCount int
@@ -103,6 +104,9 @@ func newWorld(t *testing.T, load *workload.Workload, size scale, limits *capacit
 		}
 		w.wallets = append(w.wallets, owner)
 	}
+	if load.Hosts > 0 {
+		w.addHosts()
+	}
 	w.tradedCoinCount = len(w.coins)
 	if load.HasContestedMerchant() && limits == nil {
 		w.merchant = newMerchant(w)
@@ -111,9 +115,12 @@ func newWorld(t *testing.T, load *workload.Workload, size scale, limits *capacit
 		m.runNode()
 	}
 	w.runUntil(3 * time.Second)
+	for _, h := range w.hosts {
+		h.start()
+	}
 	// The renewals are spread over the poll interval only if the starts are.
 	for _, owner := range w.wallets {
-		if !owner.isSleeper {
+		if !owner.isSleeper && owner.host == nil {
 			w.startTimer(w.drawDuration(warmUpTime-12*time.Second), owner.open)
 		}
 	}
@@ -167,6 +174,17 @@ func (w *world) carryPacket(m *machine, delay time.Duration, isStream bool, loss
 		if w.findFaults(workload.Partition, m) == 0 && (isStream || w.random.Float64() >= loss) {
 			w.startTimer(delay+network.RoundTrip.Duration()/2+w.drawDuration(network.Jitter.Duration()), deliver)
 		}
+	}
+}
+
+// deliverEnvelope passes a frame from m to its wallet or host, if that is running.
+func (w *world) deliverEnvelope(m *machine, envelope wire.Envelope, isStream bool) {
+	if index := int(envelope.Client) - len(w.wallets); index >= 0 {
+		if h := w.hosts[index]; h.process != nil && (isStream || h.passesNAT(m.index)) {
+			h.process.group.HandleEnvelope(envelope)
+		}
+	} else if o := w.wallets[envelope.Client]; o.client != nil && (isStream || o.passesNAT(m.index)) {
+		o.client.HandleEnvelope(envelope)
 	}
 }
 
