@@ -67,6 +67,7 @@
 //   - Flapping links: A quarter partition up to 11 servers, of one region if there are any, up to six times for 0.2 to
 //     1.2 s.
 //   - Hosts and phones: One in seven has one or two hosts. One in five suspends 30 to 90% of the wallets, behind NATs.
+//   - Second rollback: A quarter of those with a restore or wipe repeat the first, 0.2 to 1.5 s after its end.
 //   - Size: Four of five workloads lose up to 40,000 coins, at up to 600 changes a second. The others fracture up to
 //     250,000, at up to 2,000.
 package workload

@@ -38,10 +38,11 @@ func Generate(seed int64) *Workload {
 		g.drawRegions()
 		g.drawFlappingLinks()
 		g.drawWalletKind()
+		g.drawSecondRollback()
 	})
 }
 
-// GenerateBasic is Generate without regions, flapping links, hosts and phones.
+// GenerateBasic is Generate without regions, flapping links, hosts, phones and second rollbacks.
 func GenerateBasic(seed int64) *Workload { return generateWorkload(seed, func(*generator) {}) }
 
 // generateWorkload gives drawDeployment a random stream of its own, so that it changes no other draw.

@@ -81,3 +81,15 @@ func (g *generator) drawWalletKind() {
 		g.NATTimeout = 30
 	}
 }
+
+// drawSecondRollback repeats the first restore or wipe of some workloads, during the recovery or repair that follows it.
+func (g *generator) drawSecondRollback() {
+	index := slices.IndexFunc(g.Faults, Fault.LosesData)
+	if index < 0 || !g.drawBool(0.25) {
+		return
+	}
+	repeated := g.Faults[index]
+	end := float64(repeated.GetEndTime())
+	repeated.At, repeated.Duration = Seconds(g.drawUniform(end+0.2, end+1.5)), 0
+	g.Faults = append(g.Faults, repeated)
+}
