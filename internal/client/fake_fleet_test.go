@@ -46,6 +46,8 @@ type fakeFleet struct {
 
 	// editReply, which may be nil, may change a reply, and drops it by returning false.
 	editReply func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool
+	// onTicketKeyed, which may be nil, receives each fix under key shares.
+	onTicketKeyed func(header channel.Header, frame []byte)
 	// wipedServers know no key coin.
 	wipedServers quorum.Set
 	// syncDelay is how long Append takes.
@@ -102,6 +104,10 @@ func (f *fakeFleet) Send(_ coin.ServerIndex, packet []byte, _ bool) {
 	for envelope := range wire.ParseEnvelopes(packet) {
 		header, isRequest := channel.ParseHeader(envelope.Frame)
 		if !isRequest {
+			continue
+		}
+		if header.Kind == channel.KindTicketKeyed && f.onTicketKeyed != nil {
+			f.onTicketKeyed(header, envelope.Frame)
 			continue
 		}
 		if header.Kind == channel.KindKeyed && f.wipedServers.Has(envelope.Server) {

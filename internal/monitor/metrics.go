@@ -177,6 +177,7 @@ func collectCounters(output chan<- prometheus.Metric, report *Report) {
 		"vote": totals.Votes, "confirm": totals.Confirms, "query": totals.Queries, "round_advance": totals.RoundAdvances,
 		"grant_issued": notices.NoticesIssued, "grant_completed": notices.NoticesAnswered, "grant_lapsed": notices.NoticesLapsed,
 		"frame_relayed": totals.RelayedFrames, "notice_pushed": notices.NoticesPushed,
+		"tickets_pushed": notices.TicketsPushed, "result_deferred": notices.DeferredResults,
 		"coin_adopted": totals.CoinsAdopted, "missed_record": totals.MissedRecords, "lock": totals.Locks,
 		"completion": totals.Completions,
 	})

@@ -6,13 +6,15 @@ import (
 
 // Timer is a Host timer whose callback runs under the lock, and never after Stop or Close.
 type Timer struct {
+	// DueAt is the time of the callback.
+	DueAt     time.Duration
 	handle    HostTimer
 	isStopped bool
 }
 
 // StartTimer calls callback after delay.
 func (e *Engine) StartTimer(delay time.Duration, callback func()) *Timer {
-	t := &Timer{}
+	t := &Timer{DueAt: e.Now() + delay}
 	t.handle = e.Config.Host.AfterFunc(delay, func() {
 		e.Lock()
 		defer e.Unlock()

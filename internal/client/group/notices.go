@@ -21,7 +21,9 @@ func (*noticeHandler) GetFailingTargets() quorum.Set { return 0 }
 
 func (*noticeHandler) GetWaitTime(coin.ServerIndex) time.Duration { return 0 }
 
-func (*noticeHandler) StartRepairs(wire.RepairNotice, coin.ServerIndex) {}
+func (*noticeHandler) StartRepairs(wire.RepairNotice, coin.ServerIndex, time.Duration) {}
+
+func (*noticeHandler) HandleAnswer(coin.ServerIndex, quorum.Set, quorum.Set, time.Duration) {}
 
 // ApplyRecoveries also ends the backoff of the targets that have returned.
 func (h *noticeHandler) ApplyRecoveries(reporter coin.ServerIndex, reply *wire.Reply) (isComplete bool) {

@@ -24,6 +24,8 @@ type Manager struct {
 	scheduler  Scheduler
 	verifier   verifier
 	operations []*repairOperation
+	// pushes is a list with at most one element for each target.
+	pushes *pushedRepair
 	// membership is nil unless the wallet is an account of a host.
 	membership *membership
 }
@@ -45,6 +47,7 @@ func (m *Manager) updateRunning(firstPollDelay time.Duration) {
 		return
 	}
 	if !m.verifier.isRunning {
+		m.cancelPushes(e.Size.All())
 		m.scheduler.Stop()
 		m.subscriber.Stop()
 		return

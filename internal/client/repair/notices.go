@@ -16,7 +16,9 @@ func (h *noticeHandler) GetAwaitedTargets() quorum.Set {
 	return h.scheduler.findTargets(stateAwaitingNotice)
 }
 
-func (h *noticeHandler) GetBusyTargets() quorum.Set { return h.scheduler.findTargets(stateRunning) }
+func (h *noticeHandler) GetBusyTargets() quorum.Set {
+	return h.scheduler.findTargets(stateRunning) | (*Manager)(h).findPushTargets(nil)
+}
 
 // GetFailingTargets returns no target for good, since the wallet's view of the fleet may be wrong.
 func (h *noticeHandler) GetFailingTargets() (servers quorum.Set) {
@@ -37,8 +39,14 @@ func (h *noticeHandler) ApplyRecoveries(reporter coin.ServerIndex, reply *wire.R
 	return (*Manager)(h).applyRecoveries(reporter, reply)
 }
 
-func (h *noticeHandler) StartRepairs(notice wire.RepairNotice, from coin.ServerIndex) {
-	h.scheduler.handleNotice(notice, from)
+func (h *noticeHandler) StartRepairs(notice wire.RepairNotice, from coin.ServerIndex, polledAt time.Duration) {
+	if h.scheduler.rpc.Engine.Size.All().Has(notice.Target) {
+		(*Manager)(h).handleRepairNotice(notice, from, polledAt)
+	}
+}
+
+func (h *noticeHandler) HandleAnswer(server coin.ServerIndex, held, subscribed quorum.Set, polledAt time.Duration) {
+	(*Manager)(h).handlePollAnswer(server, held, subscribed, polledAt)
 }
 
 func (h *noticeHandler) ProbeRelays() { h.scheduler.ProbeRelays() }

@@ -83,6 +83,7 @@ func (m *Manager) Repair(ids []coin.ID, timeout time.Duration, progress func(don
 			r.open[index].Version, r.fixedServers[version.Coin] = version, 0
 		}
 		m.operations = append(m.operations, r)
+		m.cancelPushes(m.scheduler.rpc.Engine.Size.All())
 		// The first poll applies past recoveries while the check runs, so that the check confirms what they left.
 		m.updateRunning(0)
 		r.checkOpenCoins()

@@ -29,6 +29,7 @@ func (m *Manager) applyRecoveries(reporter coin.ServerIndex, reply *wire.Reply) 
 		}
 		e.Commit(entries, nil)
 		if isAtRisk {
+			m.cancelPushes(quorum.Set(0).With(recovery.Server))
 			m.scheduler.schedule(quorum.Set(0).With(recovery.Server))
 		}
 		isComplete = isComplete && isAccepted

@@ -45,6 +45,8 @@ type target struct {
 	failureCount uint8
 	// timeoutDoublings counts the relays that have timed out since the last result or answered probe.
 	timeoutDoublings uint8
+	// hasFailedPush means that the next repair must be a run.
+	hasFailedPush bool
 	// referredRelays is what a relay of the latest run named when it could not reach server.
 	referredRelays quorum.Set
 	// awaitedAt is when the target last entered stateAwaitingNotice.

@@ -21,6 +21,7 @@ func (h *walletHoldings) SelectCoins(server coin.ServerIndex) []coin.ID {
 	for id, servers := range e.Ledger.ListUnconfirmed() {
 		switch {
 		case !servers.Has(server) || v.isExcluded(id) || !(*Manager)(h).isRequested(id):
+		case h.pushes != nil && !h.FindCoin(id).Targets.Has(server):
 		case e.Ledger.IsSent(id) && !v.isChecked(id):
 			sent = append(sent, id)
 		case (e.Size.All()&^servers).Len() < e.Size.Quorum() && !v.isChecked(id):
@@ -45,7 +46,7 @@ func (h *walletHoldings) FindCoin(id coin.ID) Coin {
 		UnconfirmedServers: l.GetUnconfirmedServers(id), RefusalCount: h.verifier.refusalCounts[id],
 	}
 	if isHeld && !h.verifier.isExcluded(id) {
-		found.Targets = found.UnconfirmedServers
+		found.Targets = found.UnconfirmedServers &^ (*Manager)(h).findPushTargets(&version)
 	}
 	return found
 }

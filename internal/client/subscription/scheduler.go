@@ -14,7 +14,7 @@ import (
 type Scheduler interface {
 	// GetAwaitedTargets returns the targets whose repairs wait for StartRepairs.
 	GetAwaitedTargets() quorum.Set
-	// GetBusyTargets returns the targets on which repairs are in progress.
+	// GetBusyTargets returns the targets on which repairs are in progress, or await their result.
 	GetBusyTargets() quorum.Set
 	// GetFailingTargets returns the awaited targets whose latest runs have all failed, a short time ago.
 	GetFailingTargets() quorum.Set
@@ -23,8 +23,11 @@ type Scheduler interface {
 	// ApplyRecoveries marks the coins that the recoveries in the notice of reporter put at risk. It returns false
 	// if one starts from another incarnation than the ledger's, so that the wallet must poll.
 	ApplyRecoveries(reporter coin.ServerIndex, reply *wire.Reply) (isComplete bool)
-	// StartRepairs starts the repairs on notice.Target, preferably through server from.
-	StartRepairs(notice wire.RepairNotice, from coin.ServerIndex)
+	// StartRepairs starts the repairs on notice.Target, preferably through server from, which got a poll at polledAt.
+	StartRepairs(notice wire.RepairNotice, from coin.ServerIndex, polledAt time.Duration)
+	// HandleAnswer follows the results in the answer of server to a poll of polledAt. held is its Notice.Held,
+	// and subscribed holds the servers of both subscriptions.
+	HandleAnswer(server coin.ServerIndex, held, subscribed quorum.Set, polledAt time.Duration)
 	// ProbeRelays repeats the open requests, because their relays may have restarted.
 	ProbeRelays()
 	// HandleStamp receives the stamp of each answer to a poll.

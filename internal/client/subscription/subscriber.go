@@ -103,7 +103,6 @@ type Subscriber struct {
 	subscriptions [Count]subscription
 	// pollTimer is pending whenever the subscriber runs.
 	pollTimer *engine.Timer
-	pollAt    time.Duration
 	// lateReplyDelay is how long a reply took that arrived after its poll was superseded. It shows a queue, which retries would only lengthen.
 	lateReplyDelay time.Duration
 	// disruptedAt is when a poll last timed out or a restarted server asked for one. Earlier polls may not have been stored.
@@ -148,11 +147,14 @@ func (s *Subscriber) Stop() {
 
 // schedulePoll polls after delay, unless a poll is due sooner.
 func (s *Subscriber) schedulePoll(delay time.Duration) {
-	if !s.pollTimer.IsPending() || s.rpc.Engine.Now()+delay < s.pollAt {
+	if !s.pollTimer.IsPending() || s.rpc.Engine.Now()+delay < s.pollTimer.DueAt {
 		s.pollTimer.Stop()
-		s.pollTimer, s.pollAt = s.rpc.Engine.StartTimer(delay, func() { s.poll(causeTimer) }), s.rpc.Engine.Now()+delay
+		s.pollTimer = s.rpc.Engine.StartTimer(delay, func() { s.poll(causeTimer) })
 	}
 }
+
+// RequestPoll polls soon.
+func (s *Subscriber) RequestPoll() { s.schedulePoll(0) }
 
 // RenewAfterSilence polls if server is the primary, and no poll of it is in flight. While
 // the wallet did not hear it, its pushes may have used up the amplification limit.
@@ -208,10 +210,11 @@ func (s *Subscriber) poll(cause pollCause) {
 	if s.rpc.Engine.Config.IsHost {
 		poll.IsLarge, poll.Stamps.Vote = true, math.MaxUint32
 	}
+	poll.Recent = s.rpc.Engine.Ledger.ListRecentCoins()
 	s.sendPoll(primary, poll)
 	poll.Partner, poll.Handled = primary.server, s.rpc.Engine.Ledger.ListHandledFor(backup.server)
 	hasNews = hasNews || poll.Handled != s.rpc.Engine.Ledger.ListHandled()
-	poll.IsBackup, poll.IsKeepalive = true, cause == causeTimer && !hasNews && backup.isConfirmed && s.reportedPending == 0 && s.sequence%keepalivePeriod != 0
+	poll.IsBackup, poll.IsKeepalive = true, cause == causeTimer && !hasNews && backup.isConfirmed && poll.Pending|poll.Busy == 0 && s.sequence%keepalivePeriod != 0
 	if s.rpc.Engine.Config.IsHost {
 		// Both servers push every recovery to a host.
 		poll.IsBackup, poll.IsKeepalive = false, false
@@ -312,6 +315,7 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 	if reply.Status != wire.StatusOK {
 		return
 	}
+	s.deliverResults(k, reply.Notice)
 	notice, isAnswer := reply.Notice, k == sub.getLatestPoll() && !sub.isConfirmed
 	if notice.NeedsPoll {
 		sub.cookie = 0
@@ -357,7 +361,7 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		if k.Server != s.subscriptions[0].server {
 			repair.Wait = min(repair.Wait, maxBackupWait)
 		}
-		s.scheduler.StartRepairs(repair, k.Server)
+		s.scheduler.StartRepairs(repair, k.Server, k.SentAt)
 	}
 	if isAnswer {
 		s.handlePollAnswer(sub, notice)
@@ -367,6 +371,23 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		s.schedulePoll(absentTargetTimeout)
 	}
 	s.Update()
+}
+
+// deliverResults passes on the targets' replies in notice, which poll k has drawn.
+func (s *Subscriber) deliverResults(k *rpc.Call, notice *wire.Notice) {
+	if notice.IsPushed {
+		return
+	}
+	// The load that a result states is older than that of notice.
+	load, busy := s.rpc.Load, s.scheduler.GetBusyTargets()
+	for _, result := range notice.Results {
+		if busy.Has(result.Target) {
+			s.rpc.HandleEnvelope(wire.Envelope{Server: result.Target, Frame: result.Frame})
+		}
+	}
+	s.rpc.Load = load
+	subscribed := quorum.Set(0).With(s.subscriptions[0].server).With(s.subscriptions[1].server)
+	s.scheduler.HandleAnswer(k.Server, notice.Held, subscribed, k.SentAt)
 }
 
 // echoCookie repeats the latest poll of sub with cookie, if that is new. Until then the server may push only a few notices.
@@ -465,7 +486,7 @@ func (s *Subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 	for target := range (s.getAwaited() & s.FindRepairable()).Members() {
 		if expectsNoNotice || s.scheduler.GetWaitTime(target) > maxNoticeWait {
 			s.reportedPending = s.reportedPending.Without(target)
-			s.scheduler.StartRepairs(wire.RepairNotice{Target: target}, backup.server)
+			s.scheduler.StartRepairs(wire.RepairNotice{Target: target}, backup.server, 0)
 		}
 	}
 	s.awaitNotices(notice.QueueDelay)

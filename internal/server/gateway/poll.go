@@ -122,7 +122,7 @@ func (g *Gateway) renewTargets(s *subscription, poll *wire.Poll, recoveries []wi
 	}
 	if s.isBackup {
 		// If the primary is lost, the backup's notice moves the running repairs to another relay.
-		s.pending |= busy
+		s.pending |= busy &^ s.findFixedTargets()
 	}
 	for r := s.repairs; r != nil; r = r.next {
 		isUnneeded := r.state < stateHeld && !s.unconfirmed.Has(r.target) || r.state == stateAnswered && !busy.Has(r.target)

@@ -69,6 +69,16 @@ func (s *subscription) findNotice(target coin.ServerIndex) *repair {
 	return r
 }
 
+// findFixedTargets returns the targets of the standing repairs that have had their fix.
+func (s *subscription) findFixedTargets() (targets quorum.Set) {
+	for r := s.repairs; r != nil; r = r.next {
+		if r.state >= stateHeld {
+			targets = targets.With(r.target)
+		}
+	}
+	return targets
+}
+
 // unlinkRepair leaves r.next, so that a caller may continue along the list.
 func (s *subscription) unlinkRepair(r *repair) {
 	link := &s.repairs

@@ -36,6 +36,7 @@ const (
 	pathNotice
 	pathNoticeFromBackup
 	pathNoticeDeclined
+	pathTicketsPushed
 	pathBoxOpened
 	pathRepairWaited
 	pathTargetUnreachable
@@ -68,6 +69,7 @@ var pathNames = [pathCount]string{
 	"incarnation taken", "disk that had served discarded",
 	"record adopted", "fence cleared while serving", "missed record learned",
 	"recovery with a horizon above 0 reported", "notice received", "notice received from a backup", "notice declined",
+	"tickets pushed",
 	"box opened", "repair waited at its relay", "target unreachable from a relay", "ticket requested with a Merkle path", "fix keyed by tickets",
 	"fix applied", "fix refused", "tickets expired in a wallet",
 	"reply relayed", "chosen reply dropped", "checkpoint", "crash in a disk operation", "wallet crashed", "transfer saved by a copy of the wallet",
@@ -120,6 +122,11 @@ func (c *Coverage) addReply(request *wire.Request, reply *wire.Reply) {
 	}
 	if reply.Notice == nil {
 		return
+	}
+	for _, repair := range reply.Notice.Repairs {
+		if repair.Tickets != nil {
+			c[pathTicketsPushed]++
+		}
 	}
 	c[pathNotice] += len(reply.Notice.Repairs)
 	if request.Poll != nil && request.Poll.IsBackup {

@@ -65,7 +65,10 @@ func (w *wallet) ObserveReply(server coin.ServerIndex, request *wire.Request, re
 func (w *wallet) ObserveTickets(target coin.ServerIndex, coins []coin.Version, epoch quorum.Epoch, tickets []wire.Ticket, requestedAt time.Duration) {
 	m := w.shard.measurement.Load()
 	m.ticketCount.Add(int64(len(tickets)))
-	m.addRequestTime(&m.ticketRequests, requestedAt, w.Now())
+	// Pushed tickets follow no request but a poll.
+	if time.Duration(w.repairingUntil.Load()) > w.Now() {
+		m.addRequestTime(&m.ticketRequests, requestedAt, w.Now())
+	}
 	for first, end := 0, 1; end <= len(tickets); end++ {
 		if end == len(tickets) || !slices.Equal(tickets[end].Omitted, tickets[first].Omitted) {
 			w.queueEvent("tickets", 0, func(e *record.Event) { e.SetTickets(target, coins, epoch, tickets[first:end], requestedAt) })
