@@ -25,7 +25,11 @@ func getTagPrefix(tag checker.Tag) uint64 { return binary.LittleEndian.Uint64(ta
 // ObserveFixRequest takes one transmission of a fix.
 func (t *Tracker) ObserveFixRequest(e *checker.Event) {
 	for _, version := range e.Coins {
-		t.updateCoin(t.config.Coins.GetCoinIndex(coin.ID(version[0])), func(state *coinState) {
+		index := t.config.Coins.GetCoinIndex(coin.ID(version[0]))
+		t.updateCoin(index, func(state *coinState) {
+			if version[1] == state.generation && !state.isFixSent {
+				t.servers[e.Server].inspections.addFixed(uint32(index))
+			}
 			state.isFixSent = state.isFixSent || version[1] == state.generation
 		})
 	}

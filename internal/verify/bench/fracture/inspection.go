@@ -19,6 +19,8 @@ type inspectionQueue struct {
 	mutex sync.Mutex
 	// recent holds the coins that were added since the last list, and rotating the others.
 	recent, rotating []uint32
+	// fixed repeats those for which a fix was sent, oldest first. Its result may wait for the wallet's next poll.
+	fixed []uint32
 }
 
 // getUnverifiedServers returns the servers that should be asked about the coin.
@@ -67,20 +69,52 @@ func (q *inspectionQueue) addRotating(indexes []uint32) {
 	q.rotating = append(q.rotating, indexes...)
 }
 
+func (q *inspectionQueue) addFixed(indexes ...uint32) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.fixed = append(q.fixed, indexes...)
+}
+
+func (q *inspectionQueue) takeFixed(maxCount int) (indexes []uint32) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := min(maxCount, len(q.fixed))
+	indexes, q.fixed = q.fixed[:count:count], q.fixed[count:]
+	return indexes
+}
+
+// listFixedCoins returns up to maxCount coins of online wallets whose fix server may have installed.
+func (t *Tracker) listFixedCoins(server coin.ServerIndex, maxCount int) (ids []coin.ID) {
+	queue := &t.servers[server].inspections
+	var retained []uint32
+	for indexes := queue.takeFixed(maxCount); len(indexes) > 0; indexes = queue.takeFixed(maxCount - len(ids)) {
+		for _, index := range indexes {
+			state := t.getCoin(int(index))
+			if state.isFixSent && t.getUnverifiedServers(&state)&(1<<server) != 0 && !t.presence[state.owner].isOffline.Load() {
+				retained, ids = append(retained, index), append(ids, t.config.Coins.GetCoinID(int(index)))
+			}
+		}
+	}
+	queue.addFixed(retained...)
+	return ids
+}
+
 // TakeFixedCount returns how many coins a fix reply of server has shown passing since its last call.
 func (t *Tracker) TakeFixedCount(server coin.ServerIndex) int {
 	return int(t.servers[server].fixedCount.Swap(0))
 }
 
 // ListNextCoins returns, ascending, up to maxCount coins of online wallets that may not pass on server, or none
-// during its outage. Successive calls go through all of them, and new ones come first.
+// during its outage. Successive calls go through all of them. Those with a fix come first, then new ones.
 func (t *Tracker) ListNextCoins(server coin.ServerIndex, maxCount int) (ids []coin.ID) {
 	if t.servers[server].outageCount.Load() > 0 {
 		return nil
 	}
 	queue, bit := &t.servers[server].inspections, checker.ServerSet(1)<<server
 	var retained []uint32
-	indexes, remainingCount := queue.startList(maxCount / 2)
+	ids = t.listFixedCoins(server, maxCount-max(maxCount/8, 1))
+	fixedIDs := slices.Sorted(slices.Values(ids))
+	indexes, remainingCount := queue.startList((maxCount - len(ids)) / 2)
 	for {
 		for _, index := range indexes {
 			t.updateCoin(int(index), func(state *coinState) {
@@ -89,8 +123,9 @@ func (t *Tracker) ListNextCoins(server coin.ServerIndex, maxCount int) (ids []co
 					return
 				}
 				retained = append(retained, index)
-				if !t.presence[state.owner].isOffline.Load() {
-					ids = append(ids, t.config.Coins.GetCoinID(int(index)))
+				id := t.config.Coins.GetCoinID(int(index))
+				if _, isListed := slices.BinarySearch(fixedIDs, id); !isListed && !t.presence[state.owner].isOffline.Load() {
+					ids = append(ids, id)
 				}
 			})
 		}
@@ -105,7 +140,7 @@ func (t *Tracker) ListNextCoins(server coin.ServerIndex, maxCount int) (ids []co
 	}
 	queue.addRotating(retained)
 	slices.Sort(ids)
-	return ids
+	return slices.Compact(ids)
 }
 
 // CountPassing returns how many of ids are known to pass on server.

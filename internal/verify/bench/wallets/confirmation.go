@@ -14,14 +14,22 @@ import (
 // control.SampleInterval. A request for every coin would be a larger load than the repair.
 const hostSampleSize = 32
 
+// After a storm, most simulated wallets await their results until their next polls. A pass over
+// them is followed by a pause of idleFactor times its length, so that it delays no payment.
+const idleFactor, maxConfirmationInterval = 50, time.Second
+
 // pollConfirmations asks the owners of coins that only an inspection has shown healed, until the run ends.
 func (s *shard) pollConfirmations() {
 	maxCount, isConfirmed := math.MaxInt, s.isConfirmedByWallet
 	if s.hosts != nil {
 		maxCount, isConfirmed = max(hostSampleSize/s.plan.ShardCount, 1), s.isConfirmedByHost
 	}
-	for control.SleepUntil(s.ctx, time.Now().Add(control.SampleInterval)) == nil {
+	for interval := control.SampleInterval; control.SleepUntil(s.ctx, time.Now().Add(interval)) == nil; {
+		start := time.Now()
 		s.tracker.AskOwners(maxCount, isConfirmed)
+		if s.hosts == nil {
+			interval = min(max(control.SampleInterval, idleFactor*time.Since(start)), maxConfirmationInterval)
+		}
 	}
 }
 
