@@ -13,6 +13,8 @@ const (
 	MinCollectSize = 384
 	// MaxRepairWait is the longest expected wait of a fix at which a relay still collects tickets.
 	MaxRepairWait = ticket.TTL / 3
+	// RoundTripUnit is coarse, since each change of a RepairStatus is sent to every peer.
+	RoundTripUnit = 8 * time.Millisecond
 )
 
 // Collect is the part of an OpCollect besides its target and coins.
@@ -98,6 +100,8 @@ type RepairStatus struct {
 	Issuers quorum.Set
 	// ServingDelay estimates the time until the sender serves.
 	ServingDelay time.Duration
+	// RoundTrips holds the sender's round trip to each issuer, in RoundTripUnit.
+	RoundTrips [coin.MaxServers]uint8
 	// Allowance is how many coins the receiver may have in unanswered fixes at the sender.
 	Allowance uint32
 
@@ -194,5 +198,9 @@ func (m *RepairStatus) code(c *codec) {
 	codeVarint(c, &m.Allowance)
 	codeVarint(c, &m.Targets)
 	codeVarint(c, &m.HeldCoins)
-	c.codeFlags(&m.IsBacklogged, &m.IsLagging)
+	hasRoundTrips := m.RoundTrips != [coin.MaxServers]uint8{}
+	c.codeFlags(&m.IsBacklogged, &m.IsLagging, &hasRoundTrips)
+	if hasRoundTrips {
+		c.codeBytes(m.RoundTrips[:])
+	}
 }

@@ -11,8 +11,8 @@ import (
 const (
 	// ExpectedInstallRate, in coins a second, stands for a target's speed until it has answered a fix.
 	ExpectedInstallRate = 300_000
-	// initialInstallRate times a cycle is the first allowance.
-	initialInstallRate = ExpectedInstallRate / 20
+	// initialInstallRate times a cycle is the first allowance, and minInstallRate times a cycle the least.
+	initialInstallRate, minInstallRate = ExpectedInstallRate / 2, 500.0
 	// maxAllowance bounds the coins of all relays' unanswered fixes, apart from the least share of each. So does
 	// maxInstallRate times a cycle, since on a short path more would only lengthen the target's queue.
 	maxAllowance, maxInstallRate = 1 << 18, 5 * ExpectedInstallRate
@@ -26,7 +26,9 @@ type Allowance struct {
 }
 
 // NewAllowance returns the initial Allowance.
-func NewAllowance() *Allowance { return &Allowance{regulator: regulator{factor: 1}} }
+func NewAllowance() *Allowance {
+	return &Allowance{regulator: regulator{factor: 1, minFactor: minInstallRate / initialInstallRate}}
+}
 
 // AddInstalled counts coinCount coins as installed or refused. It is safe for concurrent use.
 func (a *Allowance) AddInstalled(coinCount int) { a.installedCount.Add(int64(coinCount)) }

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -47,6 +48,9 @@ func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 	status := wire.RepairStatus{
 		Process: b.view.Processes[f.config.Self], Epoch: b.view.Epoch, Issuers: peers, ServingDelay: servingDelay,
 		Targets: report.Targets, IsBacklogged: report.IsBacklogged, IsLagging: report.IsLagging,
+	}
+	for peer := range peers.Members() {
+		status.RoundTrips[peer] = uint8(min(links[peer].RoundTrip/wire.RoundTripUnit, math.MaxUint8))
 	}
 	for peer := range f.others.Members() {
 		status.Allowance, status.HeldCoins = allowances[peer], report.HeldCoins[peer]

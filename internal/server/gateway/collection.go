@@ -15,8 +15,6 @@ import (
 const (
 	// An issuer is late after lateDelay, which allows for a sync, plus twice its link's delay.
 	lateDelay = 150 * time.Millisecond
-	// An issuer is avoided if its delay is over twice that of the fastest quorum, plus minSlowDelay.
-	minSlowDelay = 2 * time.Millisecond
 	// finalTimeout ends the wait for a collection that has no further issuer to ask.
 	finalTimeout = 3 * time.Second
 	// maxReplyDelay is how long a late reply still counts.
@@ -64,34 +62,7 @@ type collector struct {
 	delays     [coin.MaxServers]time.Duration
 	measuredAt time.Duration
 	slow       quorum.Set
-}
-
-// findSlowIssuers updates slow. A repair waits for its slowest issuer twice: for the ticket, and for the check.
-func (c *collector) findSlowIssuers(links *flowcontrol.Links, serving quorum.Set, now time.Duration) {
-	weight, sorted := min(float64(now-c.measuredAt)/float64(timeConstant), 1), make([]time.Duration, 0, coin.MaxServers)
-	for issuer := range serving.Members() {
-		c.delays[issuer] += time.Duration(weight * float64(links[issuer].Queueing-c.delays[issuer]))
-		sorted = append(sorted, c.delays[issuer])
-	}
-	slices.Sort(sorted)
-	c.slow, c.measuredAt = 0, now
-	for issuer := range serving.Members() {
-		if c.delays[issuer] > 2*sorted[len(sorted)/2]+minSlowDelay {
-			c.slow = c.slow.With(issuer)
-		}
-	}
-}
-
-// chooseIssuers returns a quorum of the holders of r that starts at this server, so that all issuers have the same
-// load and most repairs share a collection. It returns every available issuer if the holders are too few, or if asksAll.
-func (g *Gateway) chooseIssuers(r *repair, asksAll bool) quorum.Set {
-	available := g.targets[r.target].issuers
-	for _, candidates := range [...]quorum.Set{available & r.holders &^ g.collector.slow, available & r.holders} {
-		if !asksAll && candidates.Len() >= g.size.Quorum() {
-			return candidates.Select(g.size.Quorum(), (candidates & (1<<g.self - 1)).Len())
-		}
-	}
-	return available
+	roundTrips [coin.MaxServers]time.Duration
 }
 
 // collect adds r to the next collection from its issuers.

@@ -60,7 +60,7 @@ func (g *Gateway) popStanding(s *subscription, target coin.ServerIndex, now time
 	if !s.pending.Has(target) || !g.isActive(s) || s.findNotice(target) != nil {
 		return nil
 	}
-	r := &repair{subscription: s, next: s.repairs, sender: s.sender, target: target}
+	r := &repair{subscription: s, next: s.repairs, sender: s.sender, target: target, roundTrip: s.roundTrip}
 	for r.id == 0 || g.repairs[r.id] != nil {
 		r.id = uint64(g.random.Uint32())
 	}

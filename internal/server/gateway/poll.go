@@ -57,8 +57,8 @@ func (g *Gateway) subscribe(notice *wire.Notice, poll *wire.Poll, origin *route.
 		g.renewTargets(s, poll, notice.Recoveries, now)
 	}
 	//safeguard:true poll-cookie-proves-only-its-address poll.Cookie == notice.Cookie
-	if poll.Cookie == notice.Cookie && s.path.Endpoint == origin.Route.Endpoint {
-		s.path.IsProven = true
+	if poll.Cookie == notice.Cookie && s.path.Endpoint == origin.Route.Endpoint && !s.path.IsProven {
+		s.path.IsProven, s.roundTrip = true, now-s.polledAt
 	}
 	g.queueSubscription(s, priorityNormal)
 	if poll.IsKeepalive || s.path.Endpoint != origin.Route.Endpoint || s.sequence != poll.Sequence {

@@ -63,6 +63,8 @@ type repair struct {
 	holders quorum.Set
 	target  coin.ServerIndex
 	asksAll bool
+	// roundTrip is the wallet's without queueing, or 0 if that is unknown.
+	roundTrip time.Duration
 
 	// subscription is nil unless the repair is standing. next is then its next repair.
 	subscription *subscription
@@ -71,10 +73,9 @@ type repair struct {
 	sendCount  uint8
 	isInAnswer bool
 
-	// The fields up to heapIndex belong to a requested repair. roundTrip is what the wallet has stated.
-	path      route.PushPath
-	session   channel.Session
-	roundTrip time.Duration
+	// The fields up to heapIndex belong to a requested repair.
+	path    route.PushPath
+	session channel.Session
 	// cost, finishTag and heapIndex are set in stateQueued.
 	cost, finishTag float64
 	heapIndex       int

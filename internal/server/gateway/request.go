@@ -49,7 +49,11 @@ func (g *Gateway) HandleRequest(out *Output, id uint64, request *wire.Request, o
 	}
 	isNotified := g.endNotice(request.Collect.Notice, origin.Route.Endpoint, now)
 	r.path.Renew(origin.Route.Endpoint, origin.Route.Client, origin.Size)
-	r.path.IsProven, r.heardAt = r.path.IsProven || isNotified || g.isProven(origin), now
+	r.path.IsProven, r.heardAt = r.path.IsProven || isNotified, now
+	if s := g.subscriptions.bySender[r.sender]; s != nil && s.path.Endpoint == origin.Route.Endpoint {
+		// The wallet states one round trip for all servers, which is too short for a distant relay.
+		r.path.IsProven, r.roundTrip = r.path.IsProven || s.path.IsProven, max(r.roundTrip, s.roundTrip)
+	}
 	switch t := &g.targets[r.target]; {
 	case r.state == stateAnswered:
 		out.addResult(r)
@@ -77,12 +81,6 @@ func newRequestedRepair(id uint64, request *wire.Request, origin *route.Origin) 
 		coins: slices.Clone(request.Coins), holders: request.Collect.Holders, asksAll: request.Collect.AsksAll,
 		roundTrip: request.Collect.RoundTrip,
 	}
-}
-
-// isProven reports whether origin has a subscription that is known to receive at its endpoint.
-func (g *Gateway) isProven(origin *route.Origin) bool {
-	s := g.subscriptions.bySender[identifySender(origin)]
-	return s != nil && s.path.IsProven && s.path.Endpoint == origin.Route.Endpoint
 }
 
 // canAccept reports whether the bounds leave room for r.

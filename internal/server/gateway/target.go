@@ -46,6 +46,8 @@ type target struct {
 	status wire.RepairStatus
 	// issuers holds the serving servers that both this server and the target hear.
 	issuers quorum.Set
+	// nearest caches findNearest of candidates until the next Tick.
+	candidates, nearest quorum.Set
 	// issuerLostAt is when issuers last lost a member.
 	issuerLostAt time.Duration
 	// isReachable means that the target will soon accept fixes from here, and isReady that it also shares the epoch.
@@ -92,7 +94,7 @@ func (g *Gateway) updateReach(links *flowcontrol.Links, now time.Duration) {
 		if t.issuers&^issuers != 0 {
 			t.issuerLostAt = now
 		}
-		t.status, t.issuers = links[server].Repair, issuers
+		t.status, t.issuers, t.candidates = links[server].Repair, issuers, 0
 		t.isReachable = g.view.Live.Has(server) && t.status.Process == g.view.Processes[server] &&
 			t.issuers.Has(g.self) && t.issuers.Len() >= g.size.Quorum() && t.status.ServingDelay < wire.MaxRepairWait
 		t.isReady = t.isReachable && t.status.Epoch == g.view.Epoch
