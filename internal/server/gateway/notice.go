@@ -15,8 +15,8 @@ const (
 	// maxTicketPushCount is how often a notice is sent with its tickets, and before the first notices of other
 	// wallets. Its wallet is then probably asleep.
 	maxTicketPushCount = 3
-	// plainNoticeSize bounds a pushed packet without tickets, and minTicketPushSize is about the least one with them.
-	plainNoticeSize, minTicketPushSize = wire.EmptyNoticeSize + 2*wire.NoticeItemSize, 700
+	// plainNoticeSize bounds a pushed packet without tickets.
+	plainNoticeSize = wire.EmptyNoticeSize + 2*wire.NoticeItemSize
 )
 
 // queueSubscription gives s a standing repair on each pending target.
@@ -80,7 +80,7 @@ func (g *Gateway) startStanding(out *Output, s *subscription, target coin.Server
 	// After a wipe the recent coins are a small part, and most wallets of a lagging peer have repaired already.
 	isPushable := s.pushable.Has(target) && t.recovery.Horizon > 0 && g.isInCharge(s)
 	s.pushable = s.pushable.Without(target)
-	if isPushable && t.isReady && s.path.Allows(minTicketPushSize) {
+	if isPushable && t.isReady && s.path.IsProven {
 		g.setCoins(r, s.selectCoins(t.recovery.Horizon))
 	}
 	if len(r.coins) == 0 {
@@ -177,10 +177,13 @@ func (g *Gateway) pushNotice(out *Output, r *repair, now time.Duration) bool {
 		Serving: g.view.Serving, IsSubscribed: true, NeedsPoll: s.isRestored, IsPushed: true, Sequence: s.sequence,
 		Recoveries: []wire.Recovery{g.targets[r.target].recovery}, Repairs: []wire.RepairNotice{g.describeRepair(r)},
 	}
-	// A repetition leaves room for one more first transmission.
-	spareSize := plainNoticeSize * min(int(r.sendCount), 1)
+	// The amplification limit keeps room for one first transmission after a partition, which may cut off the wallet.
+	spareSize := 0
+	if r.sendCount > 0 || g.view.Serving.Len() < g.size.FastQuorum() {
+		spareSize = plainNoticeSize
+	}
 	if r.state == stateTicketed {
-		g.attachTickets(notice, r, spareSize, now)
+		g.attachTickets(notice, r, now)
 	}
 	size := notice.ComputeMaxPacketSize()
 	if !s.path.Allows(size+spareSize) || r.sendCount == flow.MaxSendCount {
@@ -196,13 +199,12 @@ func (g *Gateway) pushNotice(out *Output, r *repair, now time.Duration) bool {
 }
 
 // attachTickets adds the tickets of r to notice. If they may not be sent again, it moves r to stateNotified.
-func (g *Gateway) attachTickets(notice *wire.Notice, r *repair, spareSize int, now time.Duration) {
+func (g *Gateway) attachTickets(notice *wire.Notice, r *repair, now time.Duration) {
 	pushed := &notice.Repairs[0]
 	pushed.Coins, pushed.Tickets = r.coins, new(*r.tickets)
 	pushed.Tickets.SentAt = uint16(now.Milliseconds())
-	size := notice.ComputeMaxPacketSize()
 	//safeguard:true pushed-tickets-are-bounded r.sendCount < maxTicketPushCount
-	if r.sendCount < maxTicketPushCount && size <= wire.MaxDatagramSize && r.subscription.path.Allows(size+spareSize) {
+	if r.sendCount < maxTicketPushCount && notice.ComputeMaxPacketSize() <= wire.MaxDatagramSize {
 		g.counts.TicketsPushed++
 		return
 	}
