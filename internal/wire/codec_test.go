@@ -79,6 +79,7 @@ var replyFormat = format{
 		Reply{Op: OpFix, Status: StatusBusy},
 		Reply{Op: OpFreeIDs, IDRuns: []uint32{0, 3, math.MaxUint32}},
 		Reply{Op: OpCheck, FleetSequence: 255},
+		Reply{Op: OpVote, Delays: Delays{SlowSyncDelay: 5, FleetRoundTrip: 50}},
 		Reply{Op: OpPoll, Epoch: 9, Incarnations: 2, Stamp: 700, Notice: &Notice{
 			Serving: 1<<25 - 2, IsSubscribed: true, Sequence: 2, Recoveries: []Recovery{{Server: 24, From: 1, To: 3, Horizon: 400}},
 			Repairs: []RepairNotice{{ID: 5, Target: 24, Relays: 6}}, QueueDelay: 1500 * time.Millisecond,
@@ -132,7 +133,7 @@ var peerFormat = format{
 		&IssueReply{Exchange: exchange, Process: 1, Expiry: 70000, Boxes: []ticket.Box{{}, {2, 27: 3}}, Refused: []uint16{0}},
 		&MigrationStatus{Epoch: 1, Stage: MigrationSettled, Digest: [32]byte{2, 31: 3}},
 		&MigrationStatus{Epoch: 1, Stage: MigrationFinished, IsAnswer: true},
-		&Ping{SentAt: 1, Echo: 2, Queueing: 3, Overload: OverloadStatus{IsLimiting: true}, Repair: RepairStatus{Process: 4, Epoch: 5, Issuers: 6, ServingDelay: 7 * time.Second, Allowance: 8, Targets: 9, HeldCoins: 10, IsBacklogged: true}},
+		&Ping{SentAt: 1, Echo: 2, Queueing: 3, Overload: OverloadStatus{IsLimiting: true, SyncDelay: 3}, Repair: RepairStatus{Process: 4, Epoch: 5, Issuers: 6, ServingDelay: 7 * time.Second, Allowance: 8, Targets: 9, HeldCoins: 10, IsBacklogged: true}},
 	},
 	encode: func(message any) []byte { return EncodePeerMessage(message.(PeerMessage)) },
 	parse:  func(data []byte) (any, error) { return ParsePeerMessage(data) },

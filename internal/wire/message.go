@@ -180,6 +180,8 @@ type Reply struct {
 	Collect *CollectReply
 	// IDRuns answers OpFreeIDs with the numbers of consecutive IDs that are alternately used and free, from its Start on.
 	IDRuns []uint32
+	// Delays answers OpVote.
+	Delays Delays
 	// FleetSequence is the sequence number of the server's fleet file. A pushed notice and a reply to OpCollect omit it.
 	FleetSequence uint8
 }

@@ -263,6 +263,8 @@ func (r *Reply) code(c *codec) {
 	case OpVote:
 		c.codeReports(&r.Reports)
 		codeVarint(c, &r.CoveredStamp)
+		codeFixed(c, &r.Delays.SlowSyncDelay, 1)
+		codeFixed(c, &r.Delays.FleetRoundTrip, 1)
 	case OpTicket:
 		c.codeResults(&r.Results)
 		c.codeTicketHeader(&r.Ticket.Issuer, &r.Ticket.Expiry, new(uint32), &r.Ticket.Omitted, len(r.Results))

@@ -154,6 +154,7 @@ func (m *Ping) code(c *codec) {
 	codeVarint(c, &m.Queueing)
 	m.Repair.code(c)
 	c.codeFlags(&m.Overload.IsCongested, &m.Overload.IsLimiting)
+	codeFixed(c, &m.Overload.SyncDelay, 1)
 }
 
 func (m *SetReply) code(c *codec) {

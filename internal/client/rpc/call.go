@@ -181,6 +181,9 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 		return
 	}
 	c.Load = reply.Load
+	if reply.Op == wire.OpVote && reply.Status == wire.StatusOK {
+		c.Delays = reply.Delays
+	}
 	original := k.original
 	// An OpCollect stays open and may be repeated. A notice of a repair may have been pushed long after
 	// a poll whose answer was lost, and says nothing of the link under the load that it starts.

@@ -21,7 +21,8 @@ const (
 	DefaultSendCount = 4
 	// One in streamSendPeriod transmissions of a large request goes by TCP. The Host does not notice a path that drops only large datagrams.
 	streamSendPeriod = 3
-	// No timeout is shorter than latencyFactor times the latency of a reply of its exchange, so a longer queue gets fewer retransmissions.
+	// A timeout allows for latencyFactor times the queueing of its exchange's latest reply, up to about a second more
+	// than that reply took, so a longer queue gets fewer retransmissions.
 	latencyFactor = 4
 )
 
@@ -30,6 +31,8 @@ type Exchange struct {
 	Caller *Caller
 	// OnReply receives each reply with StatusOK.
 	OnReply func(k *Call, reply *wire.Reply)
+	// OnUnavailable, if not nil, runs for each other reply.
+	OnUnavailable func(server coin.ServerIndex)
 	// OnEnd runs once, when every call is answered, the last timeout or a grace
 	// period has passed, or End is called. It does not run after Close.
 	OnEnd func()
@@ -136,10 +139,13 @@ func (e *Exchange) Retransmit() {
 
 func (e *Exchange) handleReply(k *Call, reply *wire.Reply) {
 	e.missingCount--
-	e.earliestRetryAt = e.sentAt + latencyFactor*min(e.GetSendAge(), maxQueueing)
+	roundTrip := min(e.Caller.GetMinRoundTrip(), e.GetSendAge())
+	e.earliestRetryAt = e.sentAt + roundTrip + min(latencyFactor*(e.GetSendAge()-roundTrip), 2*maxQueueing+e.GetSendAge())
 	e.Replied = e.Replied.With(k.Server)
 	if reply != nil && reply.Status == wire.StatusOK {
 		e.OnReply(k, reply)
+	} else if e.OnUnavailable != nil {
+		e.OnUnavailable(k.Server)
 	}
 	if e.missingCount == 0 {
 		e.End()

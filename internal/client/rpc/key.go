@@ -9,9 +9,18 @@ import (
 // maxKeyMisses is the number of unknown-key hints after which requests to a server use its public key.
 const maxKeyMisses = 3
 
+// keyMissCounts has two bits for each server.
+type keyMissCounts uint64
+
+func (m *keyMissCounts) get(server coin.ServerIndex) int { return int(*m >> (2 * server) & 3) }
+
+func (m *keyMissCounts) set(server coin.ServerIndex, count int) {
+	*m = *m&^(3<<(2*server)) | keyMissCounts(count)<<(2*server)
+}
+
 // ChooseKeyCoin returns a coin that probably passes on server, or false if there is none.
 func (c *Caller) ChooseKeyCoin(server coin.ServerIndex) (coin.Version, bool) {
-	if c.keyMisses[server] >= maxKeyMisses {
+	if c.keyMisses.get(server) >= maxKeyMisses {
 		return coin.Version{}, false
 	}
 	preferred, hasPreferred := c.preferredKeys[server]
@@ -27,7 +36,7 @@ func (c *Caller) FindKeyedServers() quorum.Set {
 		}
 	}
 	for server := range servers.Members() {
-		if c.keyMisses[server] >= maxKeyMisses {
+		if c.keyMisses.get(server) >= maxKeyMisses {
 			servers = servers.Without(server)
 		}
 	}
@@ -49,7 +58,7 @@ func (c *Caller) noteKeyMiss(server coin.ServerIndex, keyCoin coin.Version) {
 		delete(c.preferredKeys, server)
 	}
 	if entries := c.Engine.Ledger.AppendConfirmation(nil, keyCoin, 0, 0, quorum.Set(0).With(server)); entries != nil {
-		c.keyMisses[server] = min(c.keyMisses[server]+1, maxKeyMisses)
+		c.keyMisses.set(server, min(c.keyMisses.get(server)+1, maxKeyMisses))
 		c.Engine.Commit(entries, nil)
 		c.Repairs.ScheduleRepair(quorum.Set(0).With(server), keyCoin.Coin)
 	}
@@ -57,8 +66,8 @@ func (c *Caller) noteKeyMiss(server coin.ServerIndex, keyCoin coin.Version) {
 
 // NotePassingCoin makes id the key coin for a server that has missed keys.
 func (c *Caller) NotePassingCoin(server coin.ServerIndex, id coin.ID) {
-	if c.keyMisses[server] > 0 && c.Engine.Ledger.IsOwned(id) {
-		c.keyMisses[server] = 0
+	if c.keyMisses.get(server) > 0 && c.Engine.Ledger.IsOwned(id) {
+		c.keyMisses.set(server, 0)
 		lazymap.Put(&c.preferredKeys, server, id)
 	}
 }

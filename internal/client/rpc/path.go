@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"example.com/lodestone/internal/flow"
@@ -16,6 +15,8 @@ const (
 	initialTimeout = 200 * time.Millisecond
 	// maxQueueing limits what late replies, as from paused servers, add to a timeout. The doubling of timeouts covers longer queues.
 	maxQueueing = 500 * time.Millisecond
+	// After minimumLifetime without a sample near it, the minimum round trip doubles and gains minimumStep, at most.
+	minimumLifetime, minimumStep = 10 * time.Second, 100 * time.Millisecond
 )
 
 // Path says how calls travel. The zero path is one datagram to each server. The Host falls back to TCP where UDP is blocked.
@@ -29,8 +30,9 @@ type Path struct {
 // roundTrip estimates the time to a direct reply.
 type roundTrip struct {
 	estimator flow.Estimator
-	// minimum is the lowest latency of any reply, or 0 before the first.
-	minimum time.Duration
+	// minimum is the latency of the nearest server without a queue, or 0 before the first reply. It was
+	// last seen at minimumAt. A flow.Baseline needs several samples a second, which few wallets have.
+	minimum, minimumAt time.Duration
 }
 
 // AddRoundTrip adds the latency of a direct reply to the estimates. A much shorter one replaces
@@ -41,18 +43,29 @@ func (c *Caller) AddRoundTrip(sample time.Duration) {
 		r.estimator = flow.Estimator{}
 	}
 	r.estimator.AddSample(sample)
-	r.minimum = min(cmp.Or(r.minimum, math.MaxInt64), max(sample, 1))
+	switch now := c.Engine.Now(); {
+	case r.minimum == 0 || sample <= 2*r.minimum:
+		r.minimum, r.minimumAt = max(min(cmp.Or(r.minimum, sample), sample), 1), now
+	case now-r.minimumAt > minimumLifetime && !c.Load.NeedsAdmission:
+		r.minimum, r.minimumAt = min(sample, 2*r.minimum+minimumStep), now
+	}
 }
 
 // GetTimeout returns the time after which a direct reply is late, without the server's work.
 func (c *Caller) GetTimeout() time.Duration {
-	return min(c.roundTrip.estimator.GetTimeout(initialTimeout), 2*c.roundTrip.minimum+maxQueueing)
+	timeout := max(c.roundTrip.estimator.GetTimeout(initialTimeout), c.GetFarthestRoundTrip())
+	return min(timeout, 2*c.roundTrip.minimum+maxQueueing)
+}
+
+// GetFarthestRoundTrip estimates the latency of the distant servers, which the wallet may never have asked.
+func (c *Caller) GetFarthestRoundTrip() time.Duration {
+	return c.roundTrip.minimum + min(c.Delays.FleetRoundTrip.GetDuration(), maxQueueing)
 }
 
 // GetRoundTrip returns the smoothed time to a direct reply.
 func (c *Caller) GetRoundTrip() time.Duration { return c.roundTrip.estimator.GetSmoothed() }
 
-// GetMinRoundTrip returns the lowest latency of any reply, or 0 before the first.
+// GetMinRoundTrip returns the latency of the nearest server without a queue, or 0 before the first.
 func (c *Caller) GetMinRoundTrip() time.Duration { return c.roundTrip.minimum }
 
 // measureRoundTrip learns from the first reply to k, unless that may answer a retransmission or has waited in a relay or a slow stream.

@@ -96,9 +96,10 @@ func (w *admissionWait) sendRequest() {
 		gates = gates.Without(gate)
 		e.Add(gate, &wire.Request{Op: wire.OpAdmit, IsAdmitted: hasPriority})
 	}
-	e.Timeout = max(e.Timeout, minFirstTimeout)
 	e.Start(rpc.Path{})
-	w.timer, w.isRefused = m.engine.StartTimer(m.engine.AddJitter(e.Timeout), w.sendRequest), false
+	// The replies to ballots, which may wait for a server's peers, would overstate this timeout.
+	timeout := max(minFirstTimeout, m.rpc.GetFarthestRoundTrip()*3/2)
+	w.timer, w.isRefused = m.engine.StartTimer(m.engine.AddJitter(timeout), w.sendRequest), false
 	w.count++
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
@@ -29,6 +30,8 @@ type pass struct {
 	rpc.Exchange
 	// answered holds the servers that have answered with StatusOK before the transfer's last outcome.
 	answered quorum.Set
+	// unavailable holds those that have answered with another status.
+	unavailable quorum.Set
 	// assumesLoss means that the replies came without queueing, so that the missing ones are probably lost.
 	assumesLoss bool
 	// isQueued means that they came as datagrams, and late.
@@ -85,6 +88,13 @@ func (t *transfer) runPass() {
 		t.handleReply(p, k, reply)
 		k.ReleaseRequest() // The ballots of two passes are larger than the items.
 	}
+	p.OnUnavailable = func(server coin.ServerIndex) {
+		p.unavailable = p.unavailable.With(server)
+		// The silent servers cannot complete a quorum, so their timeout would only delay the next pass.
+		if t.undecidedCount > 0 && int(m.engine.Size)-p.unavailable.Len() == m.engine.Size.PaymentQuorum()-1 {
+			p.EndAfter(p.GetSendAge())
+		}
+	}
 	// The second pass adds no load to the servers that were too slow for the first. Behind a queue it
 	// asks for no query either, since the coordinator's batch has probably confirmed the votes by now.
 	servers := m.engine.Size.All()
@@ -109,7 +119,8 @@ func (t *transfer) runPass() {
 	}
 	switch {
 	case t.isFinalPass:
-		p.MaxSendCount = 1
+		// Giving up on a server with a slow disk would repair each coin there, which only adds to its load.
+		p.MaxSendCount, p.Timeout = 1, p.Timeout+m.rpc.Delays.SlowSyncDelay.GetDuration()
 	case previous == nil && m.rpc.Load.NeedsAdmission:
 		p.Timeout = max(p.Timeout, MaxRetryInterval)
 	case previous == nil:
@@ -155,6 +166,7 @@ func (t *transfer) countAnswer(k *rpc.Call, reply *wire.Reply) {
 	queueing := elapsed - unqueuedRoundTrips*minRoundTrip
 	p.assumesLoss = queueing < minReplyWait && k.IsFirstDatagram() && !isOverloaded
 	p.isQueued = queueing >= minReplyWait && !t.usesStream()
+	p.expectedLatency = max(p.expectedLatency, t.manager.rpc.GetFarthestRoundTrip())
 	wait := max(minReplyWait<<min(t.quorumPassCount, 7), min(elapsed/2, minRoundTrip))
 	if isOverloaded {
 		wait = max(wait, minFirstTimeout)

@@ -74,6 +74,7 @@ type Frontend struct {
 	freeIDs        freeid.Finder
 
 	congestion overload.Detector
+	syncMeter  overload.SyncMeter
 	gate       overload.Gate
 
 	mutex           sync.Mutex

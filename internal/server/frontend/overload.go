@@ -26,6 +26,7 @@ func (f *Frontend) tickOverload(b *requestBatch) {
 		sample.AddServer(links[peer].Overload)
 	}
 	own := wire.OverloadStatus{IsCongested: f.congestion.IsCongested(linkQueueing, b.now) || f.config.Outbox.IsFull(), IsLimiting: f.gate.IsLimiting(b.now)}
+	own.SyncDelay = f.syncMeter.Update(f.config.Store.Position(), f.config.Outbox.GetDurablePosition(), b.now)
 	sample.AddServer(own)
 	f.config.Relay.AnnounceOverload(own)
 	f.gate.Update(sample, b.now)

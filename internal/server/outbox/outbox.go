@@ -76,6 +76,13 @@ func New(network relay.Network, router *relay.Relay, durablePosition uint64) *Ou
 // GetHeldCount returns the number of replies and messages that wait for a sync.
 func (b *Outbox) GetHeldCount() int { return int(b.heldCount.Load()) }
 
+// GetDurablePosition returns the log position of the latest Release.
+func (b *Outbox) GetDurablePosition() uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.durablePosition
+}
+
 // IsFull reports whether new requests must be refused.
 func (b *Outbox) IsFull() bool {
 	return b.heldCount.Load() > maxHeldCount || b.heldBytes.Load() > maxHeldBytes

@@ -34,12 +34,13 @@ type Inbound struct {
 
 // Relay routes the wallet frames of one server. It is safe for concurrent use.
 type Relay struct {
-	self      coin.ServerIndex
-	others    quorum.Set
-	network   Network
-	startedAt time.Duration
-	links     [coin.MaxServers]link
-	groups    groupTable
+	ownSyncDelay atomic.Uint32
+	self         coin.ServerIndex
+	others       quorum.Set
+	network      Network
+	startedAt    time.Duration
+	links        [coin.MaxServers]link
+	groups       groupTable
 	// nextRank is the rank among others of the link that Tick flushes next. Only Tick uses it and tickedAt.
 	nextRank int
 	tickedAt time.Duration
@@ -194,9 +195,18 @@ func (r *Relay) Announce(peer coin.ServerIndex, queueing time.Duration, status w
 
 // AnnounceOverload sets wire.Ping.Overload for all peers.
 func (r *Relay) AnnounceOverload(status wire.OverloadStatus) {
+	r.ownSyncDelay.Store(uint32(status.SyncDelay))
 	for peer := range r.others.Members() {
 		r.links[peer].announceOverload(status)
 	}
+}
+
+// GetSyncDelay returns the latest delay that server, which may be this one, has announced.
+func (r *Relay) GetSyncDelay(server coin.ServerIndex) wire.SyncDelay {
+	if server == r.self {
+		return wire.SyncDelay(r.ownSyncDelay.Load())
+	}
+	return r.GetDelay(server).Overload.SyncDelay
 }
 
 // SendReplies sends replies along their routes. It drops one that exceeds its packet or the amplification limit.

@@ -90,11 +90,17 @@ func (c *certifier) expedite(versions []coin.Version) {
 	}
 }
 
-// computeCoordinatorRank returns the number of serving peers that rank before this
-// server. Fewer recoveries rank first, so that a restored server spends its time on repairs.
+// computeCoordinatorRank returns the number of serving peers that rank before this server. A slow disk ranks last, since
+// a batch waits for two of its syncs. Fewer recoveries rank first, so that a restored server spends its time on repairs.
 func (c *certifier) computeCoordinatorRank() (rank int) {
+	getSlowness := func(server coin.ServerIndex) wire.SyncDelay { return min(c.replies.relay.GetSyncDelay(server), 1) }
 	for peer := range c.members.GetServingPeers().Members() {
-		if cmp.Or(cmp.Compare(c.members.GetHeartbeat(peer).Incarnations, c.members.CountIncarnations()), cmp.Compare(peer, c.members.Self)) < 0 {
+		order := cmp.Or(
+			cmp.Compare(getSlowness(peer), getSlowness(c.members.Self)),
+			cmp.Compare(c.members.GetHeartbeat(peer).Incarnations, c.members.CountIncarnations()),
+			cmp.Compare(peer, c.members.Self),
+		)
+		if order < 0 {
 			rank++
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/wire"
 )
 
 const (
@@ -30,13 +31,19 @@ type replyTracker struct {
 	delays [coin.MaxServers]time.Duration
 	// quorumRoundTrip is the round trip to the farthest peer that a quorum needs. quorumDelay includes the queueing.
 	quorumRoundTrip, quorumDelay time.Duration
+	// walletHints goes into each reply to a ballot.
+	walletHints wire.Delays
 }
 
-// measureQuorumPath updates quorumRoundTrip and quorumDelay for quorumSize servers: this one and the nearest of peers.
-func (t *replyTracker) measureQuorumPath(peers quorum.Set, quorumSize int) {
+// measurePaths updates the delays of the links to peers. A quorum is this server and the nearest, quorumSize in all.
+func (t *replyTracker) measurePaths(peers quorum.Set, quorumSize int) {
 	roundTrips, delays := make([]time.Duration, 1, coin.MaxServers), make([]time.Duration, 1, coin.MaxServers)
+	t.walletHints = wire.Delays{}
 	for peer := range peers.Members() {
 		link := t.relay.GetDelay(peer)
+		if link.Overload.SyncDelay < wire.MaxSyncDelay {
+			t.walletHints.SlowSyncDelay = max(t.walletHints.SlowSyncDelay, link.Overload.SyncDelay)
+		}
 		roundTrips = append(roundTrips, link.RoundTrip)
 		delays = append(delays, link.RoundTrip+min(link.Queueing, maxQuorumQueueing))
 	}
@@ -44,6 +51,8 @@ func (t *replyTracker) measureQuorumPath(peers quorum.Set, quorumSize int) {
 	slices.Sort(delays)
 	index := min(quorumSize, len(delays)) - 1
 	t.quorumRoundTrip, t.quorumDelay = roundTrips[index], delays[index]
+	// One peer alone, which may lie about its distance, lengthens no wallet's timeout.
+	t.walletHints.FleetRoundTrip = wire.ConvertRoundTrip(roundTrips[max(len(roundTrips)-2, 0)])
 }
 
 func (t *replyTracker) noteRequest(peers quorum.Set, now time.Duration) {

@@ -38,7 +38,7 @@ func (v *Service) EvaluateBallots(c *step.Call) {
 // request is ahead of this server or asks for it, the ballots are cast again
 // before the reply, after a certificate or a query of the peers.
 func (v *Service) ServeVote(s *step.Step, c *step.Call) {
-	c.Reply.Reports = make([]quorum.Report, len(c.Request.Coins))
+	c.Reply.Reports, c.Reply.Delays = make([]quorum.Report, len(c.Request.Coins)), v.replies.walletHints
 	// After a wait, the record may come from the ballots of c.
 	if c.QueryCount == 0 && c.CertificateDeadline == 0 {
 		c.Reply.WasSpent = c.Request.Op == wire.OpVote && v.areAllSpent(c.Request.Coins)
