@@ -36,7 +36,8 @@ func TestFalseNoticeOfOneServerHidesNoRecovery(t *testing.T) {
 			falsifiedCount, isWiped, hasRequestedTickets := 0, false, false
 			f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
 				hasRequestedTickets = hasRequestedTickets || request.Op == wire.OpCollect && request.Target == fakeTarget
-				if request.Op != wire.OpPoll || request.Poll.IsKeepalive || server == fakeTarget {
+				// A correct server answers a keepalive only with news.
+				if request.Op != wire.OpPoll || request.Poll.IsKeepalive && request.Poll.IsBackup && !isWiped || server == fakeTarget {
 					return false
 				}
 				if faulty == 0 && !request.Poll.IsBackup {

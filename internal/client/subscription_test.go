@@ -36,7 +36,8 @@ func TestWalletBehindALongQueueDoesNotRepeatItsPolls(t *testing.T) {
 	f.client.Start()
 	f.runFor(wire.PollInterval)
 	f.queueDelay = 5 * time.Second
-	f.runFor(3 * wire.PollInterval)
+	// Each server is asked for a reply in this time.
+	f.runFor(intervalCount * wire.PollInterval)
 	pollCount := 0
 	f.editReply = func(_ coin.ServerIndex, request *wire.Request, _ *wire.Reply) bool {
 		if request.Op == wire.OpPoll {
@@ -58,12 +59,12 @@ func TestSilentPrimaryMovesWithoutBackoffOnlyWhileTheBackupAnswers(t *testing.T)
 		f.runFor(wire.PollInterval)
 		var sendTimes []time.Duration
 		f.editReply = func(_ coin.ServerIndex, request *wire.Request, _ *wire.Reply) bool {
-			if !request.Poll.IsBackup {
+			if !request.Poll.IsBackup && !request.Poll.IsKeepalive {
 				sendTimes = append(sendTimes, f.now)
 			}
 			return request.Poll.IsBackup && isBackupAnswered
 		}
-		if f.runFor(2 * wire.PollInterval); len(sendTimes) <= pollCount {
+		if f.runFor(11 * wire.PollInterval); len(sendTimes) <= pollCount {
 			t.Fatalf("the primary got %d polls, expected over %d", len(sendTimes), pollCount)
 		}
 		return float64(sendTimes[pollCount]-sendTimes[0]) / float64(sendTimes[2]-sendTimes[0])

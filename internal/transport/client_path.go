@@ -12,6 +12,8 @@ const (
 	// Once UDP has worked, TCP is tried after fallbackDatagramCount unanswered datagrams and fallbackSilence.
 	fallbackDatagramCount = 3
 	fallbackSilence       = time.Second
+	// After keepaliveGap without a datagram, an earlier silence is no evidence: it may follow a keepalive.
+	keepaliveGap = 20 * time.Second
 	// refreshSilence is how long a server must have been silent before its name is looked up again.
 	refreshSilence = 3 * time.Second
 	// maxStreamTrials bounds the packets for a silent server that are copied to TCP in one trialInterval.
@@ -48,6 +50,7 @@ type pathSelector struct {
 
 	mutex           sync.Mutex
 	unansweredCount int
+	sentAt          monotonicTime
 	// trialCount counts the packets copied to TCP since trialsStartedAt. It is 0 if none was since silentSince.
 	trialCount      int
 	trialsStartedAt monotonicTime
@@ -68,6 +71,11 @@ func (p *pathSelector) selectRoute() route {
 		}
 		return route{useStream: true, usePing: usePing}
 	}
+	if p.sentAt != 0 && now-p.sentAt > keepaliveGap && p.trialCount == 0 && p.evidence.Load() == datagramsWork {
+		p.silentSince.Store(0)
+		p.unansweredCount = 0
+	}
+	p.sentAt = now
 	p.silentSince.CompareAndSwap(0, int64(now))
 	silence := now - monotonicTime(p.silentSince.Load())
 	p.unansweredCount++

@@ -33,6 +33,9 @@ func TestPathSelectorFallsBackPerServer(t *testing.T) {
 		second.recordStreamReply()
 		requireRoute("a server that answered on both", second, 0, datagram)
 		requireRoute("the first server keeps its path", first, 0, stream)
+		for range 10 {
+			requireRoute("keepalive", second, 24*time.Second, datagram)
+		}
 		for range 3 {
 			requireRoute("loss after UDP has worked", third, time.Second, datagram)
 		}

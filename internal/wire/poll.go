@@ -34,7 +34,7 @@ type Poll struct {
 	// Partner is the wallet's other server. A backup subscription gets notices only once that has lost its own.
 	IsBackup bool
 	Partner  coin.ServerIndex
-	// IsKeepalive asks for no reply.
+	// IsKeepalive asks for no reply, unless the server has news.
 	IsKeepalive bool
 	// IsLarge means that the wallet has more than MaxSmallRepairCoins coins.
 	IsLarge bool

@@ -20,7 +20,7 @@ const (
 	// Count is the number of servers that a wallet polls: a primary and a backup.
 	Count = 2
 	// maxPollJitter shortens each interval at random, so that wallets that started together drift apart.
-	maxPollJitter = 2 * time.Second
+	maxPollJitter = time.Second
 	// hostPollInterval is short, because a host's subscription ends with its TCP connection or its server's process.
 	hostPollInterval = time.Second
 	// pollSlack is added to the round trip for the timeout of a poll.
@@ -31,8 +31,9 @@ const (
 	preferredServerAttempts = 2
 	// Each move doubles the timeout, except for the first promptMoveCount while the other subscription's answers rule out an outage.
 	promptMoveCount = 2
-	// One in keepalivePeriod polls of the backup asks for a reply, so that the Host does not take UDP to be blocked.
-	keepalivePeriod = 3
+	// One in keepalivePeriod polls of each server asks for a reply. Either server reports the loss of the other,
+	// so this only reveals the loss of both, or of the wallet's own path.
+	keepalivePeriod = 10
 	// A wallet that awaits a notice polls again in case the subscription or every push was lost: after minNoticeTimeout
 	// plus noticeRoundTrips, or absentTargetTimeout if no target serves. The time doubles with each such poll.
 	minNoticeTimeout, absentTargetTimeout = 300 * time.Millisecond, 2 * time.Second
@@ -61,6 +62,18 @@ const (
 	causeTimeout
 )
 
+// pollState is that of a subscription's latest poll.
+type pollState uint8
+
+const (
+	pollUnanswered pollState = iota
+	// pollKeepalive has asked for no reply, and has had none.
+	pollKeepalive
+	pollAnswered
+	// pollAuditDue is answered with a stamp that makes the audit due, which the next answers must confirm.
+	pollAuditDue
+)
+
 // subscription is the wallet's standing poll at one server.
 type subscription struct {
 	// polls holds the open ones, in the order of sending. A server may push under an earlier one until it
@@ -69,8 +82,7 @@ type subscription struct {
 	retryTimer   *engine.Timer
 	server       coin.ServerIndex
 	failureCount uint8
-	// isConfirmed means that the server has answered the latest poll that asked for a reply.
-	isConfirmed bool
+	state        pollState
 	// isHealing means that the server has just recovered, and needs its time for fixes.
 	isHealing bool
 	// cookie is that of the latest answer of server, or 0.
@@ -80,6 +92,9 @@ type subscription struct {
 	// serving is that of the server's latest notice. It is empty before the first.
 	serving quorum.Set
 }
+
+// isConfirmed reports whether the server has answered the latest poll that asked for a reply.
+func (sub *subscription) isConfirmed() bool { return sub.state != pollUnanswered }
 
 // getLatestPoll returns nil before the first.
 func (sub *subscription) getLatestPoll() *rpc.Call {
@@ -159,7 +174,7 @@ func (s *Subscriber) RequestPoll() { s.schedulePoll(0) }
 // RenewAfterSilence polls if server is the primary, and no poll of it is in flight. While
 // the wallet did not hear it, its pushes may have used up the amplification limit.
 func (s *Subscriber) RenewAfterSilence(server coin.ServerIndex) {
-	if primary := &s.subscriptions[0]; s.pollTimer.IsPending() && primary.isConfirmed && primary.server == server {
+	if primary := &s.subscriptions[0]; s.pollTimer.IsPending() && primary.isConfirmed() && primary.server == server {
 		s.schedulePoll(0)
 	}
 }
@@ -181,7 +196,7 @@ func (s *Subscriber) Update() {
 	}
 }
 
-// poll renews both subscriptions. A periodic poll that has no news needs no reply from the backup.
+// poll renews both subscriptions. A periodic poll without news is a keepalive, which a server answers only with news.
 func (s *Subscriber) poll(cause pollCause) {
 	s.isPollRequested, s.hasPrimaryAnswered = false, false
 	s.pollTimer.Stop()
@@ -211,14 +226,17 @@ func (s *Subscriber) poll(cause pollCause) {
 		poll.IsLarge, poll.Stamps.Vote = true, math.MaxUint32
 	}
 	poll.Recent = s.rpc.Engine.Ledger.ListRecentCoins()
+	isIdle := cause == causeTimer && !hasNews && poll.Pending|poll.Busy == 0 && !s.rpc.Engine.Config.IsHost &&
+		primary.state != pollAuditDue && backup.state != pollAuditDue
+	// The ID spreads the replies of wallets that started together.
+	phase, handled := (s.sequence+s.id)%keepalivePeriod, s.rpc.Engine.Ledger.ListHandled()
+	poll.IsKeepalive = isIdle && primary.isConfirmed() && poll.Handled == handled && phase != 0
+	s.hasPrimaryAnswered = poll.IsKeepalive
 	s.sendPoll(primary, poll)
 	poll.Partner, poll.Handled = primary.server, s.rpc.Engine.Ledger.ListHandledFor(backup.server)
-	hasNews = hasNews || poll.Handled != s.rpc.Engine.Ledger.ListHandled()
-	poll.IsBackup, poll.IsKeepalive = true, cause == causeTimer && !hasNews && backup.isConfirmed && poll.Pending|poll.Busy == 0 && s.sequence%keepalivePeriod != 0
-	if s.rpc.Engine.Config.IsHost {
-		// Both servers push every recovery to a host.
-		poll.IsBackup, poll.IsKeepalive = false, false
-	}
+	poll.IsKeepalive = isIdle && backup.isConfirmed() && poll.Handled == handled && phase != keepalivePeriod/2
+	// Both servers push every recovery to a host.
+	poll.IsBackup = !s.rpc.Engine.Config.IsHost
 	s.sendPoll(backup, poll)
 }
 
@@ -244,7 +262,7 @@ func (s *Subscriber) choosePollServer(sub, other *subscription, cause pollCause)
 	if candidates.Len() < len(s.subscriptions) {
 		candidates = s.rpc.Engine.Size.All()
 	}
-	if other.getLatestPoll() != nil || other.isConfirmed || sub != &s.subscriptions[0] {
+	if other.getLatestPoll() != nil || other.isConfirmed() || sub != &s.subscriptions[0] {
 		candidates = candidates.Without(other.server)
 	}
 	if sub.failureCount >= preferredServerAttempts*pollsPerServer {
@@ -263,7 +281,10 @@ func (s *Subscriber) choosePollServer(sub, other *subscription, cause pollCause)
 func (s *Subscriber) sendPoll(sub *subscription, poll wire.Poll) {
 	sub.retryTimer.Stop()
 	s.closeOldPolls(sub)
-	sub.coveredStamp, sub.isConfirmed, poll.Cookie = poll.Stamps.Vote, poll.IsKeepalive, sub.cookie
+	sub.coveredStamp, sub.state, poll.Cookie = poll.Stamps.Vote, pollUnanswered, sub.cookie
+	if poll.IsKeepalive {
+		sub.state = pollKeepalive
+	}
 	onReply := func(k *rpc.Call, reply *wire.Reply) { s.handlePollReply(sub, k, reply) }
 	request := &wire.Request{Op: wire.OpPoll, Poll: &poll}
 	sub.polls = append(sub.polls, s.rpc.NewCall(sub.server, request, new(s.rpc.ChooseKey(sub.server)), onReply))
@@ -288,7 +309,7 @@ func (s *Subscriber) closeOldPolls(sub *subscription) {
 
 func (s *Subscriber) transmitPoll(sub *subscription) {
 	s.rpc.Transmit([]*rpc.Call{sub.getLatestPoll()}, rpc.Path{UseStream: s.rpc.Engine.Config.IsHost})
-	if sub.isConfirmed {
+	if sub.isConfirmed() {
 		sub.getLatestPoll().ReleaseRequest()
 		return
 	}
@@ -316,7 +337,7 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		return
 	}
 	s.deliverResults(k, reply.Notice)
-	notice, isAnswer := reply.Notice, k == sub.getLatestPoll() && !sub.isConfirmed
+	notice, isAnswer := reply.Notice, k == sub.getLatestPoll() && (sub.state == pollUnanswered || sub.state == pollKeepalive && !reply.Notice.IsPushed)
 	if notice.NeedsPoll {
 		sub.cookie = 0
 		s.handlePollRequest(k.Server, notice)
@@ -328,7 +349,10 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 	}
 	if isAnswer {
 		s.echoCookie(sub, notice.Cookie)
-		sub.isConfirmed, sub.failureCount, s.lateReplyDelay = true, 0, min(s.lateReplyDelay, 2*delay)
+		sub.state, sub.failureCount, s.lateReplyDelay = pollAnswered, 0, min(s.lateReplyDelay, 2*delay)
+		if dueStamp := s.rpc.Engine.Ledger.GetAuditStamp(); dueStamp != 0 && reply.Stamp >= dueStamp {
+			sub.state = pollAuditDue
+		}
 		sub.retryTimer.Stop()
 		for _, poll := range sub.polls {
 			poll.ReleaseRequest()
@@ -393,6 +417,12 @@ func (s *Subscriber) deliverResults(k *rpc.Call, notice *wire.Notice) {
 // echoCookie repeats the latest poll of sub with cookie, if that is new. Until then the server may push only a few notices.
 func (s *Subscriber) echoCookie(sub *subscription, cookie uint32) {
 	if cookie == 0 || cookie == sub.cookie {
+		return
+	}
+	if sub.state == pollKeepalive {
+		// That poll is released. The next one is as small as an echo.
+		sub.cookie = cookie
+		s.schedulePoll(0)
 		return
 	}
 	poll := *sub.getLatestPoll().Request.Poll

@@ -15,6 +15,9 @@ import (
 const (
 	// An issuer is late after lateDelay, which allows for a sync, plus twice its link's delay.
 	lateDelay = 150 * time.Millisecond
+	// While repairs wait for the pacer, a collection leaves after pacedInterval or with fullCoinCount coins. Its 26
+	// messages cost more than a few hundred tickets, so smaller ones would load the fleet whatever the rate.
+	pacedInterval, fullCoinCount = 75 * time.Millisecond, 512
 	// finalTimeout ends the wait for a collection that has no further issuer to ask.
 	finalTimeout = 3 * time.Second
 	// maxReplyDelay is how long a late reply still counts.
@@ -53,6 +56,8 @@ type collection struct {
 	refusals []quorum.Set
 }
 
+func (c *collection) isFull() bool { return len(c.request.Coins) >= fullCoinCount }
+
 // collector holds the collections of a Service.
 type collector struct {
 	lastID       uint64
@@ -82,7 +87,14 @@ func (g *Gateway) collect(r *repair, asksAll bool, now time.Duration) {
 
 func (g *Gateway) sendCollections(out *Output, now time.Duration) {
 	collector := &g.collector
-	if len(collector.unsent) == 0 || now-collector.sentAt < relay.FlushInterval*3/4 {
+	if len(collector.unsent) == 0 {
+		return
+	}
+	interval := relay.FlushInterval * 3 / 4
+	if g.isPaced && !slices.ContainsFunc(collector.unsent, (*collection).isFull) {
+		interval = pacedInterval
+	}
+	if now-collector.sentAt < interval {
 		return
 	}
 	for _, c := range collector.unsent {

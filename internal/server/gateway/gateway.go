@@ -98,6 +98,8 @@ type Gateway struct {
 	unswept []*subscription
 	// hasGainedPeers means that a server has begun to serve since the last complete sweep.
 	hasGainedPeers bool
+	// disruptedAt is when the relay last heard so few peers that its wallets may be cut off too.
+	disruptedAt time.Duration
 	// restartedAt holds when each server was last seen to have a new process.
 	restartedAt [coin.MaxServers]time.Duration
 	// assisted holds the lagging peers whose subscribers this relay has taken over.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dchest/siphash"
@@ -20,7 +21,7 @@ const (
 )
 
 // HandlePoll renews the subscription of origin if it has proved a coin or has a TCP connection.
-// It returns the answer to poll, or nil if that is a keepalive. It does not retain poll.
+// It returns the answer to poll, or nil if a keepalive needs none. It does not retain poll.
 func (g *Gateway) HandlePoll(poll *wire.Poll, origin *route.Origin, view *View, now time.Duration) *wire.Notice {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -34,10 +35,23 @@ func (g *Gateway) HandlePoll(poll *wire.Poll, origin *route.Origin, view *View, 
 	if !origin.Route.IsRelayed() && (origin.IsKeyed || origin.Route.Endpoint.Stream != 0) {
 		g.subscribe(notice, poll, origin, now)
 	}
-	if poll.IsKeepalive {
+	if poll.IsKeepalive && !g.hasNews(notice, poll) {
 		return nil
 	}
 	return notice
+}
+
+// hasNews reports whether the wallet needs notice, which answers its keepalive poll, to keep two subscriptions.
+// The backup reports only a recovery that puts the wallet at risk, since the wallet asks it to confirm the others.
+func (g *Gateway) hasNews(notice *wire.Notice, poll *wire.Poll) bool {
+	//safeguard:false keepalive-reveals-lost-partner !notice.Serving.Has(poll.Partner)
+	if !notice.IsSubscribed || !notice.Serving.Has(poll.Partner) || notice.Serving.Len() < g.size.Quorum() {
+		return true
+	}
+	isNews := func(recovery wire.Recovery) bool {
+		return !poll.IsBackup || poll.Stamps.IsAtRisk(recovery.Server, recovery.Horizon)
+	}
+	return notice.Cookie != 0 && notice.Cookie != poll.Cookie || slices.ContainsFunc(notice.Recoveries, isNews)
 }
 
 // subscribe renews the subscription of origin, and completes notice.

@@ -15,6 +15,8 @@ import (
 
 const (
 	maxSubscriptions = 1 << 19
+	// maxSubscriptionAge outlasts the time in which a wallet notices that it has lost both of its servers.
+	maxSubscriptionAge = 4 * time.Minute
 	// expiryBatchSize is how many subscriptions one Tick examines for expiry.
 	expiryBatchSize = 256
 )
@@ -144,11 +146,12 @@ func (t *subscriptionTable) findOrAdd(from sender, subscriber uint32) *subscript
 }
 
 // expire removes some of the subscriptions that have expired, and passes each to onRemove.
-func (t *subscriptionTable) expire(now time.Duration, onRemove func(*subscription)) {
+// Their time starts again at disruptedAt, up to maxSubscriptionAge.
+func (t *subscriptionTable) expire(disruptedAt, now time.Duration, onRemove func(*subscription)) {
 	for range min(expiryBatchSize, len(t.all)) {
 		t.expiryIndex = (t.expiryIndex + 1) % len(t.all)
 		s := t.all[t.expiryIndex]
-		if now-s.polledAt <= wire.SubscriptionTTL {
+		if now-max(s.polledAt, disruptedAt) <= wire.SubscriptionTTL && now-s.polledAt <= maxSubscriptionAge {
 			continue
 		}
 		if s.twin != nil {

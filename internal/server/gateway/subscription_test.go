@@ -148,3 +148,37 @@ func TestAnsweredNoticePutsASubscriptionAtRisk(t *testing.T) {
 	s.requireNoticeCount("the wallet that has repaired", wallets[0], 2)
 	s.requireNoticeCount("the other wallet", wallets[1], 0)
 }
+
+func TestKeepaliveIsAnsweredOnlyWithNews(t *testing.T) {
+	for name, change := range map[string]func(r *testRelay, w *testWallet){
+		"":               func(*testRelay, *testWallet) {},
+		"a lost partner": func(r *testRelay, _ *testWallet) { r.view.Serving = r.view.Serving.Without(testPartner) },
+		"no quorum":      func(r *testRelay, _ *testWallet) { r.view.Serving = 1<<self | 1<<testPartner },
+		"a recovery":     func(r *testRelay, _ *testWallet) { r.recoverTarget() },
+		"a recovery that a backup's wallet must know": func(r *testRelay, w *testWallet) {
+			w.poll.IsBackup = true
+			r.recoverTarget()
+		},
+		"a new address": func(_ *testRelay, w *testWallet) { w.origin.Route.Endpoint = buildUDPEndpoint(2) },
+		"no key coin":   func(_ *testRelay, w *testWallet) { w.origin.IsKeyed = false },
+	} {
+		r := newTestRelay(t)
+		w := r.subscribeWallet()
+		w.poll.IsKeepalive = true
+		change(r, w)
+		r.runFor(tickInterval)
+		if answer := r.sendPoll(w); (answer != nil) != (name != "") {
+			t.Errorf("after the change %q the answer is %+v, expected one only after a change", name, answer)
+		}
+	}
+}
+
+func TestSubscriptionOutlastsAPartitionOfItsRelay(t *testing.T) {
+	s := newTestServer(t)
+	w := s.subscribeWallets(1)[0]
+	s.setServing(1 << self)
+	s.runFor(2 * wire.SubscriptionTTL)
+	s.setServing(fleetSize.All())
+	s.recoverTarget(0)
+	s.awaitAnswers(time.Second, w)
+}

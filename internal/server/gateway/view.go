@@ -86,7 +86,10 @@ func (g *Gateway) sweepSubscriptions(now time.Duration) {
 		g.targets[server].isRecoveryUnswept = false
 	}
 	g.unswept, g.hasGainedPeers = nil, false
-	g.subscriptions.expire(now, func(s *subscription) { g.resetSubscription(s, now) })
+	if g.view.Serving.Len() < g.size.FastQuorum() {
+		g.disruptedAt = now
+	}
+	g.subscriptions.expire(g.disruptedAt, now, func(s *subscription) { g.resetSubscription(s, now) })
 }
 
 // sweepSubscription queues s for the recoveries that put it at risk, and for its pending targets if its primary is

@@ -28,7 +28,7 @@ func (t *Tracker) ObserveFixRequest(e *checker.Event) {
 		index := t.config.Coins.GetCoinIndex(coin.ID(version[0]))
 		t.updateCoin(index, func(state *coinState) {
 			if version[1] == state.generation && !state.isFixSent {
-				t.servers[e.Server].inspections.addFixed(uint32(index))
+				t.servers[e.Server].inspections.addFixed(t.config.Now(), uint32(index))
 			}
 			state.isFixSent = state.isFixSent || version[1] == state.generation
 		})

@@ -5,7 +5,9 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"time"
 
+	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/verify/checker"
 )
@@ -20,7 +22,15 @@ type inspectionQueue struct {
 	// recent holds the coins that were added since the last list, and rotating the others.
 	recent, rotating []uint32
 	// fixed repeats those for which a fix was sent, oldest first. Its result may wait for the wallet's next poll.
-	fixed []uint32
+	fixed fifo.Queue[fixedCoin]
+}
+
+// fixReadDelay is the least time from a fix to a read of its coin, and between two such reads.
+const fixReadDelay = 80 * time.Millisecond
+
+type fixedCoin struct {
+	index uint32
+	dueAt time.Duration
 }
 
 // getUnverifiedServers returns the servers that should be asked about the coin.
@@ -69,33 +79,39 @@ func (q *inspectionQueue) addRotating(indexes []uint32) {
 	q.rotating = append(q.rotating, indexes...)
 }
 
-func (q *inspectionQueue) addFixed(indexes ...uint32) {
+// addFixed adds the coins at indexes, which are not read before fixReadDelay after now.
+func (q *inspectionQueue) addFixed(now time.Duration, indexes ...uint32) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.fixed = append(q.fixed, indexes...)
+	for _, index := range indexes {
+		q.fixed.Push(fixedCoin{index, now + fixReadDelay})
+	}
 }
 
-func (q *inspectionQueue) takeFixed(maxCount int) (indexes []uint32) {
+func (q *inspectionQueue) takeFixed(maxCount int, now time.Duration) (indexes []uint32) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	count := min(maxCount, len(q.fixed))
-	indexes, q.fixed = q.fixed[:count:count], q.fixed[count:]
+	for len(indexes) < maxCount && q.fixed.Len() > 0 && q.fixed.At(0).dueAt <= now {
+		indexes = append(indexes, q.fixed.Pop().index)
+	}
 	return indexes
 }
 
-// listFixedCoins returns up to maxCount coins of online wallets whose fix server may have installed.
+// listFixedCoins returns, ascending, up to maxCount coins of online wallets whose fix server may have installed.
 func (t *Tracker) listFixedCoins(server coin.ServerIndex, maxCount int) (ids []coin.ID) {
-	queue := &t.servers[server].inspections
+	queue, now := &t.servers[server].inspections, t.config.Now()
 	var retained []uint32
-	for indexes := queue.takeFixed(maxCount); len(indexes) > 0; indexes = queue.takeFixed(maxCount - len(ids)) {
+	for indexes := queue.takeFixed(maxCount, now); len(indexes) > 0; indexes = queue.takeFixed(maxCount-len(ids), now) {
 		for _, index := range indexes {
 			state := t.getCoin(int(index))
-			if state.isFixSent && t.getUnverifiedServers(&state)&(1<<server) != 0 && !t.presence[state.owner].isOffline.Load() {
+			isUnverified := state.isFixSent && t.getUnverifiedServers(&state)&(1<<server) != 0
+			if isUnverified && !t.presence[state.owner].isOffline.Load() {
 				retained, ids = append(retained, index), append(ids, t.config.Coins.GetCoinID(int(index)))
 			}
 		}
 	}
-	queue.addFixed(retained...)
+	queue.addFixed(now, retained...)
+	slices.Sort(ids)
 	return ids
 }
 
@@ -112,8 +128,11 @@ func (t *Tracker) ListNextCoins(server coin.ServerIndex, maxCount int) (ids []co
 	}
 	queue, bit := &t.servers[server].inspections, checker.ServerSet(1)<<server
 	var retained []uint32
-	ids = t.listFixedCoins(server, maxCount-max(maxCount/8, 1))
-	fixedIDs := slices.Sorted(slices.Values(ids))
+	otherCount := max(maxCount/8, 1)
+	fixedIDs := t.listFixedCoins(server, maxCount-otherCount)
+	if len(fixedIDs) > 0 {
+		ids, maxCount = slices.Clone(fixedIDs), len(fixedIDs)+otherCount
+	}
 	indexes, remainingCount := queue.startList((maxCount - len(ids)) / 2)
 	for {
 		for _, index := range indexes {
