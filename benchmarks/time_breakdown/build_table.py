@@ -107,7 +107,7 @@ class Storm:
     def print_phases(self) -> None:
         phases = {
             "Target serves": [self.serving_time],
-            "Relay has granted 99%": [m.find_queue_end(WAITING_WALLETS, (0, self.heal_time)) for m in self.relays],
+            "Relay has notified 99%": [m.find_queue_end(WAITING_WALLETS, (0, self.heal_time)) for m in self.relays],
         }
         for name, stage, quantile in [
             ("has 99% of its tickets", "ticketed_s", "p99"),
@@ -152,7 +152,7 @@ class Storm:
                 *(statistics.fmean(m.get_shares(window)["Idle"] for m in group) for group in self.groups.values()),
                 sum(m.get_increase("Udp:RcvbufErrors", window) for group in self.groups.values() for m in group),
             ])
-        header = ["Second", "Coins healed", "Wallets awaiting a grant", "Coins held at relays", "Coins at the target"]
+        header = ["Second", "Coins healed", "Wallets awaiting a notice", "Coins held at relays", "Coins at the target"]
         header += ["Target reads, MB/s", *(f"{name} idle, %" for name in self.groups), "Dropped datagrams"]
         print_table("What was waited for", header, rows)
 
@@ -188,7 +188,7 @@ class Storm:
         wallet_header = ["All healed, s", "99%, s", "Last request, s", "Coins", "Longest lag, ms"]
         for title, header, rows in [
             ("Last wallet machines", wallet_header, wallet_rows),
-            ("Last servers", ["99% granted, s", "Most waiting wallets"], relay_rows),
+            ("Last servers", ["99% notified, s", "Most waiting wallets"], relay_rows),
         ]:
             median = ["Median", *map(statistics.median, list(zip(*rows))[1:])]
             last_rows = sorted(rows, key=lambda row: row[1], reverse=True)[:LAST_MACHINE_COUNT]

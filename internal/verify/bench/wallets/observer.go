@@ -65,6 +65,8 @@ func (w *wallet) ObserveReply(server coin.ServerIndex, request *wire.Request, re
 func (w *wallet) ObserveTickets(target coin.ServerIndex, coins []coin.Version, epoch quorum.Epoch, tickets []wire.Ticket, requestedAt time.Duration) {
 	m := w.shard.measurement.Load()
 	m.ticketCount.Add(int64(len(tickets)))
+	// A fix follows at once, whereas its result may wait for a poll.
+	m.fixCount.Add(1)
 	// Pushed tickets follow no request but a poll.
 	if time.Duration(w.repairingUntil.Load()) > w.Now() {
 		m.addRequestTime(&m.ticketRequests, requestedAt, w.Now())
@@ -78,7 +80,6 @@ func (w *wallet) ObserveTickets(target coin.ServerIndex, coins []coin.Version, e
 }
 
 func (w *wallet) ObserveRepair(server coin.ServerIndex, coins []coin.Version) {
-	w.shard.measurement.Load().fixCount.Add(1)
 	w.queueEvent("repair", server, func(e *record.Event) { e.AddCoins(coins...) })
 }
 
