@@ -50,10 +50,9 @@ The last row above, as a script. On three idle cores, `wallet repair` of 300 coi
 
 **Cost.** Beside such a flood, each request with a key coin still waits for one of the flood's.
 
-**Open.** A flood still delays requests of its own kind: one without a key coin fills the shared 256 slots, and one with key coins the other queue.
-Turns for each key coin would not help against a wallet with many coins, and senders without one cannot be told apart.
+**The rest.** A flood still delayed requests of its own kind. [One fair queue](gateway.md#one-queue) ended that.
 
-**Tests.** `TestRequestsWithAndWithoutAKeyCoinTakeTurns` and the script fail without the fix. `TestFloodDelaysRequestsOfItsOwnKind` is the expected failure.
+**Tests.** `TestFloodDoesNotDelayTheRequestOfAnotherWallet` and the script fail without the fix.
 
 ## Unverified admissions: no stop
 

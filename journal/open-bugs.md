@@ -33,8 +33,7 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | `paste-discards-typed-ahead-passphrase` | The [paste prompt](terminal-truncates-pasted-payment.md) discards what arrives with its Ctrl-D. It is a regression of that fix, which was kept. |
 | `short-timeout-checks-only-128-coins`, `short-timeout-checks-only-128-coins-with-latency` | The first batch [waits for the silent server](short-timeout-checks-only-128-coins.md), and the others for it. The scripts depend on measured times, so CI leaves them out. |
 
-[Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix)
-and [a flood of ticket requests](keyless-repairs-hold-all-slots.md) have expected failures in Go instead of scripts.
+[Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix) have an expected failure in Go instead of a script.
 
 ## Delays and leads without a test
 

@@ -113,7 +113,7 @@ type Sample struct {
 	FracturedOnline, FracturedOffline int
 	// RepairRequests counts the requests since the start of the load, other than votes, polls and checks of sent coins.
 	RepairRequests int64
-	// Fixes counts the accepted fixes since the start of the load.
+	// Fixes counts the fixes that wallets have sealed since the start of the load.
 	Fixes int64
 	// Collections counts the garbage collections that ended since the previous Sample.
 	Collections int
