@@ -2,7 +2,6 @@ package transport
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +19,11 @@ const (
 	minBacklog = 32
 )
 
+// mergeBuffer holds a queued datagram under ClientOptions.MergePackets.
+type mergeBuffer [wire.MaxDatagramSize]byte
+
+var mergeBufferPool = sync.Pool{New: func() any { return new(mergeBuffer) }}
+
 // clientShard is one UDP socket of a Client with its TCP connections.
 type clientShard struct {
 	client *Client
@@ -29,6 +33,8 @@ type clientShard struct {
 	sockets       socketSet
 	serverSockets []socketSet
 	wakeup        chan struct{}
+	// takenBuffers has the datagrams of the batch that sendDatagrams is sending, if they are in a mergeBuffer.
+	takenBuffers [][]byte
 
 	mutex sync.Mutex
 	// datagrams and streams are indexed by server. A stream is nil until its first packet.
@@ -59,9 +65,13 @@ func (s *clientShard) enqueueDatagram(server coin.ServerIndex, packet []byte) {
 		s.client.dropped.Add(1)
 	case s.client.options.MergePackets && last >= 0 && packet[0] == wire.Version && queue[last][0] == wire.Version &&
 		len(queue[last])+len(packet)-wire.PacketHeaderSize <= wire.MaxDatagramSize:
-		queue[last] = append(slices.Grow(queue[last], wire.MaxDatagramSize-len(queue[last])), packet[wire.PacketHeaderSize:]...)
+		queue[last] = append(queue[last], packet[wire.PacketHeaderSize:]...)
+	case s.client.options.MergePackets:
+		buffer, _ := mergeBufferPool.Get().(*mergeBuffer)
+		s.datagrams[server] = append(queue, append(buffer[:0], packet...))
+		signal(s.wakeup)
 	default:
-		s.datagrams[server] = append(queue, slices.Clip(packet))
+		s.datagrams[server] = append(queue, packet)
 		signal(s.wakeup)
 	}
 }
@@ -92,6 +102,9 @@ func (s *clientShard) takeDatagrams(batch []wire.Packet, servers quorum.Set) []w
 			for _, packet := range queue {
 				batch = append(batch, wire.Packet{Endpoint: wire.Endpoint{Address: address}, Data: packet})
 			}
+		}
+		if s.client.options.MergePackets {
+			s.takenBuffers = append(s.takenBuffers, queue...)
 		}
 		clear(queue)
 		s.datagrams[server] = queue[:0]
@@ -127,6 +140,11 @@ func (s *clientShard) sendQueued(sockets *socketSet, servers quorum.Set, batch [
 	batch = s.takeDatagrams(batch[:0], servers)
 	sockets.sendBatch(s.client, batch, readClock())
 	clear(batch)
+	for _, data := range s.takenBuffers {
+		mergeBufferPool.Put((*mergeBuffer)(data[:cap(data)]))
+	}
+	clear(s.takenBuffers)
+	s.takenBuffers = s.takenBuffers[:0]
 	return batch
 }
 
