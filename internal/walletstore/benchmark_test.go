@@ -7,11 +7,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/vfs"
 )
 
 var (
@@ -62,4 +65,55 @@ func BenchmarkLongHistory(b *testing.B) {
 			requireSuccess(b, Create(b.Context(), buildConfig(b), backup), input.Close())
 		}
 	})
+}
+
+// countingFS counts the bytes that are written to the files of OpenReadWrite.
+type countingFS struct {
+	vfs.FS
+	writtenBytes *atomic.Int64
+}
+
+type countingFile struct {
+	vfs.File
+	writtenBytes *atomic.Int64
+}
+
+func (c countingFS) OpenReadWrite(path string) (vfs.File, error) {
+	file, err := c.FS.OpenReadWrite(path)
+	return countingFile{file, c.writtenBytes}, err
+}
+
+func (c countingFile) WriteAt(data []byte, offset int64) (int, error) {
+	c.writtenBytes.Add(int64(len(data)))
+	return c.File.WriteAt(data, offset)
+}
+
+// BenchmarkLargeRotation stores a rotate of a million coins, whose outcomes come in commits of 1,024.
+func BenchmarkLargeRotation(b *testing.B) {
+	const coinCount, coinsPerCommit = 1_000_000, 1024
+	var writtenBytes atomic.Int64
+	config := buildConfig(b)
+	config.FS = countingFS{config.FS, &writtenBytes}
+	store := createStore(b, config)
+	versions, entries := make([]coin.Version, coinCount), make([]client.Entry, coinCount)
+	for index := range entries {
+		entries[index] = buildSaved(coin.ID(index))
+	}
+	requireSuccess(b, appendEntries(store, entries...))
+	writtenBytes.Store(0)
+	for b.Loop() {
+		for index := range entries {
+			entry := &entries[index]
+			versions[index], entry.HeldGeneration = entry.Version, entry.Version.Generation
+			entry.Version, entry.Memo, entry.Stamp = entry.Version.Next(), coin.Memo{1}, 1<<20
+		}
+		storeOperation(b, store, KindRotate, "", versions...)
+		for part := range slices.Chunk(entries, coinsPerCommit) {
+			requireSuccess(b, appendEntries(store, part...))
+		}
+	}
+	info, err := os.Stat(config.getPath(databaseFileName))
+	requireSuccess(b, err)
+	b.ReportMetric(float64(writtenBytes.Load())/1e6/float64(b.N), "written-MB/op")
+	b.ReportMetric(float64(info.Size())/1e6, "file-MB")
 }
