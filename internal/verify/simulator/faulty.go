@@ -199,10 +199,23 @@ func (f *faultyServer) falsifyReply(request *wire.Request, reply *wire.Reply) {
 	if changed.Op != reply.Op || changed.Status != reply.Status {
 		return
 	}
+	if changed.Notice != nil {
+		f.inventPushedTickets(changed.Notice)
+	}
 	changed, err := wire.ParseReply(changed.Append(nil))
 	if err == nil && len(changed.Reports) == len(reply.Reports) && len(changed.Results) == len(reply.Results) {
 		f.world.logf("S%d falsifies that reply: incarnation %d stamp %d %+v %+v %+v",
 			f.servers.First(), changed.Incarnations, changed.Stamp, changed.Reports, changed.Notice, changed.Scan)
 		*reply = changed
+	}
+}
+
+// inventPushedTickets adds the tickets without which the invented coins of notice have no encoding.
+func (f *faultyServer) inventPushedTickets(notice *wire.Notice) {
+	for index := range notice.Repairs {
+		if repair := &notice.Repairs[index]; len(repair.Coins) > 0 && repair.Tickets == nil {
+			repair.Tickets = new(wire.CollectReply)
+			f.falsifier.invent(reflect.ValueOf(repair.Tickets).Elem())
+		}
 	}
 }
