@@ -49,6 +49,7 @@ func (g *Group) readPage(
 	var coins []ledger.HeldCoin
 	g.useStorage(func() (err error) {
 		if selection == nil {
+			//safeguard:false host-selects-after-sync
 			if err := g.accounts.Sync(); err != nil {
 				return err
 			}
@@ -79,6 +80,7 @@ func (g *Group) listSweepPage(target coin.ServerIndex) {
 	g.engine.RunUnlocked(awaitAccounts, func() {
 		g.readPage(sweep, selectCoins, pageSize, func(selection Selection, coins []ledger.HeldCoin) {
 			g.isListing = false
+			//safeguard:true host-recovery-restarts-listing
 			if recoveryCount == s.recoveryCount {
 				s.sweep, s.isSweepListed = selection, selection != nil && len(coins) == 0
 				if s.isSweepListed {

@@ -135,6 +135,7 @@ func (g *Group) confirmCoin(version coin.Version, target coin.ServerIndex, stamp
 	s := &g.servers[target]
 	if pending.swept.Has(target) {
 		s.sweptCount--
+		//safeguard:drop host-sweep-records-repair-stamp
 		s.sweepEnd = max(s.sweepEnd, stamp+1)
 	}
 	if pending.submitted.Has(target) {

@@ -26,10 +26,12 @@ type sweepState struct {
 func (s *sweepState) beginSweep(horizon replica.Stamp) {
 	lowest := horizon
 	for _, finished := range s.Finished {
+		//safeguard:false host-second-rollback-repeats-finished-sweep
 		if finished.End > horizon {
 			lowest = min(lowest, finished.Horizon)
 		}
 	}
+	//safeguard:false host-second-rollback-repeats-open-sweep
 	if s.IsSweeping {
 		lowest = min(lowest, s.Horizon)
 	}
@@ -102,6 +104,7 @@ func (g *Group) publishView() {
 // advanceSweep ends the sweep on target if it has no coin left.
 func (g *Group) advanceSweep(target coin.ServerIndex) {
 	s := &g.servers[target]
+	//safeguard:true host-sweep-awaits-every-coin s.sweptCount == 0
 	if s.IsSweeping && s.isSweepListed && s.sweptCount == 0 {
 		s.finishSweep(s.sweepEnd)
 		s.sweepEnd = 0

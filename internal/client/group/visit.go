@@ -91,6 +91,7 @@ func (g *Group) visitAccounts(visits []visit) error {
 			}
 		})
 	}
+	//safeguard:true host-sweep-ends-after-sync
 	if !needsSync {
 		return nil
 	}

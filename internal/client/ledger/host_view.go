@@ -21,6 +21,9 @@ type HostView struct {
 	Horizons     [coin.MaxServers]replica.Stamp
 }
 
+// GetHandled is Ledger.GetHandled of the host.
+func (v *HostView) GetHandled(server coin.ServerIndex) uint32 { return v.baselines[server].handled }
+
 // FindServersAtRisk returns those of SweptServers that may lack the AN of a coin with stamps.
 func (v *HostView) FindServersAtRisk(stamps wire.Stamps) (servers quorum.Set) {
 	for server := range v.SweptServers.Members() {

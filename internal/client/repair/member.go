@@ -105,6 +105,7 @@ type Confirmation struct {
 
 // ConfirmRepairs stores what the Group has confirmed. If it has applied a horizon since, the coins are submitted again.
 func (m *Manager) ConfirmRepairs(c Confirmation) {
+	//safeguard:true host-confirmation-from-before-recovery-confirms-nothing
 	if c.RecoveryCount == m.membership.group.GetView().RecoveryCounts[c.Server] {
 		(*walletHoldings)(m).ConfirmCoins(c.Server, c.Versions, c.Stamp)
 	} else {
@@ -123,6 +124,7 @@ func (m *Manager) RecheckCoins(versions []coin.Version, servers quorum.Set) {
 			entries, ids = e.Ledger.AppendConfirmation(entries, version, 0, 0, servers), append(ids, version.Coin)
 		}
 	}
+	//safeguard:drop host-stores-refused-coin-in-its-account
 	e.Commit(entries, nil)
 	if m.verifier.isRunning {
 		m.verifier.checkRefusedCoins(ids, rpc.Path{})

@@ -172,6 +172,7 @@ func (t *ticketSet) countMissing() (missingCount int) {
 // findShares returns the shares that a quorum gave for the same coin, or nil. Each share is for its ticket's first coin.
 func (t *ticketSet) findShares() *channel.Shares {
 	// The tenant who owns that coin can get the same shares, and would read the ANs of the other accounts.
+	//safeguard:false host-fix-is-never-under-key-shares
 	if t.scheduler.getHost() != nil {
 		return nil
 	}

@@ -17,6 +17,9 @@ func (r *walletRun) noteHandledIncarnations(entries []client.Entry) {
 
 // checkHorizons runs checkHorizon for each running wallet.
 func (w *world) checkHorizons() {
+	if w.host != nil {
+		w.host.checkHorizons()
+	}
 	for _, a := range w.wallets {
 		if a.run != nil {
 			a.run.checkHorizon()
@@ -27,21 +30,23 @@ func (w *world) checkHorizons() {
 // checkHorizon requires that the wallet relies on no AN that a serving server
 // lacks, once it has handled that server's incarnation. Only the audit would find such a coin.
 func (r *walletRun) checkHorizon() {
-	a, w := r.wallet, r.wallet.world
-	for _, id := range w.layout.getCoins() {
-		holding, isHeld := r.client.GetHolding(id)
-		if !isHeld {
+	for _, id := range r.wallet.world.layout.getCoins() {
+		if holding, isHeld := r.client.GetHolding(id); isHeld && r.wallet.getHost() == nil {
+			r.wallet.checkHolding(holding, func(server coin.ServerIndex) uint32 { return r.handled[server] })
+		}
+	}
+}
+
+func (a *wallet) checkHolding(holding client.Holding, getHandled func(coin.ServerIndex) uint32) {
+	w, owner := a.world, deriveOwnership(a.world.layout.Size, a.index, holding.Version)
+	for _, m := range w.machines {
+		if !m.isServing() || m.isStale(m.process.view) || m.isFaulty() || holding.UnconfirmedServers.Has(m.index) ||
+			getHandled(m.index) < m.process.view.lineage.Number {
 			continue
 		}
-		owner := deriveOwnership(w.layout.Size, a.index, holding.Version)
-		for _, m := range w.machines {
-			if !m.isServing() || m.isStale(m.process.view) || m.isFaulty() || holding.UnconfirmedServers.Has(m.index) || r.handled[m.index] < m.process.view.lineage.Number {
-				continue
-			}
-			if state := &m.process.view.states[getCoinIndex(id)]; !owner.isStoredOrSpent(m.index, state) {
-				w.fail(ErrSafety, "%v has handled incarnation %d of S%d and relies on it for %v, but its state is %s",
-					a.index, r.handled[m.index], m.index, holding.Version, w.checker.describeState(id, state))
-			}
+		if state := &m.process.view.states[getCoinIndex(holding.Coin)]; !owner.isStoredOrSpent(m.index, state) {
+			w.fail(ErrSafety, "%v has handled incarnation %d of S%d and relies on it for %v, but its state is %s",
+				a.index, getHandled(m.index), m.index, holding.Version, w.checker.describeState(holding.Coin, state))
 		}
 	}
 }

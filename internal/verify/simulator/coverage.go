@@ -57,6 +57,8 @@ const (
 	pathWaitedForFaultyServer
 	pathFaultyServerDecided
 	pathCertificateForged
+	pathSharedFix
+	pathAccountLoaded
 	pathCount
 )
 
@@ -75,6 +77,7 @@ var pathNames = [pathCount]string{
 	"reply relayed", "chosen reply dropped", "checkpoint", "crash in a disk operation", "wallet crashed", "transfer saved by a copy of the wallet",
 	"disk corrupted", "peer message falsified", "coin moved after the faulty server stopped", "transfer waited for its replacement",
 	"record stored that needed its vote or lock", "certificate forged",
+	"fix covered several accounts", "account loaded for a repair",
 }
 
 // Coverage counts how often one schedule reached each rare path, or how many schedules of a search did.

@@ -12,6 +12,7 @@ import (
 // GenerateSchedule returns the schedule of seed. Of each 200 consecutive seeds, 50 mutate a trace, 50 are elections,
 // 10 begin with an upgrade, and the others are random. A fifth of the random ones, and two thirds of the elections,
 // have a faulty server.
+// A quarter of the random ones have a host.
 // Most elections have 9 servers, since a fast quorum of 5 is also their lock quorum.
 func GenerateSchedule(seed uint64) *Schedule {
 	g := generator{random: rand.New(rand.NewPCG(seed, 2)), size: 5}
@@ -35,6 +36,10 @@ func GenerateSchedule(seed uint64) *Schedule {
 		Layout: Layout{Size: g.size, WalletCount: 2 + g.random.IntN(3), HasKeyCoins: g.random.IntN(10) > 0},
 	}
 	g.chooseWeights(moves)
+	if remainder%8 == 4 {
+		schedule.IsHosted = true
+		g.addMove(move{len(g.weightedMoves) / 6, (*generator).drawSecondRollback})
+	}
 	if g.random.IntN(5) == 0 {
 		g.faultyServer = g.drawServers(1)
 		g.addMove(move{len(g.weightedMoves) / 3, (*generator).drawFaultyServerStep})
@@ -289,4 +294,13 @@ func (g *generator) drawRollback() []Step {
 	}
 	action := choose(g, actionWipe, actionRestore, actionRestore)
 	return g.addStart(Step{Action: action, Servers: g.drawFaultyServers(), Count: g.random.IntN(snapshotSlotCount)})
+}
+
+// drawSecondRollback restores servers to a snapshot from around the repairs of their first rollback.
+func (g *generator) drawSecondRollback() []Step {
+	servers := g.drawFaultyServers()
+	first := Step{Action: choose(g, actionWipe, actionRestore), Servers: servers, Count: g.random.IntN(snapshotSlotCount)}
+	return slices.Concat(
+		[]Step{first, start(servers), wait(g.drawDuration(2 * time.Second)), takeSnapshot(servers, 1)},
+		g.drawSteps(), []Step{wait(g.drawDuration(2 * time.Second)), restore(servers, 1), start(servers)})
 }

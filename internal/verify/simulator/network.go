@@ -131,6 +131,8 @@ func (n *network) sendReply(from coin.ServerIndex, packet wire.Packet) {
 			w.checker.beginReply(envelope.Frame)
 			if port == attackerPort {
 				w.attacker.handleEnvelope(envelope)
+			} else if port == hostPort {
+				w.host.handleEnvelope(envelope)
 			} else {
 				w.findWallet(port).handleEnvelope(envelope)
 			}

@@ -36,6 +36,8 @@ type Schedule struct {
 	Seed   uint64
 	Layout Layout
 	Steps  []Step
+	// IsHosted makes the wallets accounts of one host.
+	IsHosted bool
 	// IgnoresExpectations leaves only the invariants and convergence to fail the run.
 	IgnoresExpectations bool
 }
@@ -65,6 +67,9 @@ func Run(schedule *Schedule, log io.Writer) (result Result) {
 		result = Result{Err: w.err, Digest: w.digest, Duration: w.queue.now, Coverage: w.coverage}
 	}()
 	w.ignoresExpectations = schedule.IgnoresExpectations
+	if schedule.IsHosted {
+		w.host = &host{world: w}
+	}
 	w.startFrom(image)
 	w.executeAll(schedule.Steps)
 	w.converge()

@@ -13,7 +13,8 @@ var getTraces = sync.OnceValue(func() []Schedule {
 	return slices.Concat(buildTransferTraces(), buildLockTraces(), buildPermitTraces(),
 		buildRepairTraces(), buildFenceTraces(), buildIncarnationTraces(), buildVouchingTraces(),
 		buildConvergenceTraces(), buildHorizonTraces(), buildNoticeTraces(), buildWalletTraces(),
-		buildFaultyServerTraces(), buildRelayTraces(), buildSuccessionTraces(), buildFailoverTraces())
+		buildFaultyServerTraces(), buildRelayTraces(), buildSuccessionTraces(), buildFailoverTraces(),
+		buildHostTraces())
 })
 
 // Each trace is named after the mistake that it exposes, and its expectations

@@ -23,6 +23,8 @@ const (
 	maxWalletCount = iota
 	// currentOwner stands for the wallet that owns the newest record of a step's coin.
 	currentOwner WalletIndex = maxWalletCount
+	// hostWallet stands for the host, which repairs the coins of all wallets.
+	hostWallet = currentOwner + 1
 )
 
 const (
@@ -31,7 +33,7 @@ const (
 )
 
 // String returns the name of i.
-func (i WalletIndex) String() string { return [...]string{"P", "A", "B", "C", "owner"}[i] }
+func (i WalletIndex) String() string { return [...]string{"P", "A", "B", "C", "owner", "host"}[i] }
 
 func (i WalletIndex) getSeed() coin.Seed { return coin.Seed{byte(i) + 1} }
 
@@ -102,10 +104,10 @@ func (a *wallet) start() {
 	}
 	w := a.world
 	a.run = &walletRun{wallet: a, confirmations: confirmations{}}
-	a.run.client = client.New(client.Config{
+	a.run.client = a.newClient(client.Config{
 		Fleet: a.fleet,
 		Seed:  a.index.getSeed(), Host: a.run, Observer: a.run, Random: rand.NewChaCha8(w.drawSeed()),
-	}, slices.Values(slices.Concat(a.batches...)))
+	})
 	a.run.noteHandledIncarnations(slices.Concat(a.batches...))
 	if shouldCompact := w.drawPercent(30); shouldCompact {
 		a.batches, a.syncedCount = [][]client.Entry{a.run.client.GetEntries()}, 1
@@ -119,12 +121,18 @@ func (a *wallet) crash() {
 	a.world.coverage[pathWalletCrash]++
 	a.syncedCount += a.world.random.IntN(len(a.batches) - a.syncedCount + 1)
 	a.run, a.batches, a.appendsUntilCrash = nil, slices.Clip(a.batches[:a.syncedCount]), 0
+	if h := a.getHost(); h != nil {
+		h.crash()
+	}
 }
 
 // openBackup restarts the wallet from its backup.
 func (a *wallet) openBackup() {
 	a.crash()
 	a.batches, a.syncedCount = slices.Clip(a.backup), len(a.backup)
+	if h := a.getHost(); h != nil {
+		h.state = nil // A host's backup does not have it.
+	}
 	a.forgetPendingCredits()
 	a.world.requireManualRepair()
 	a.start()
@@ -188,7 +196,7 @@ func (r *walletRun) Append(entries []client.Entry, done func(error)) {
 	batchCount := len(a.batches)
 	r.lastSyncAt = max(r.lastSyncAt, w.queue.now+w.drawDuration(2*time.Millisecond))
 	r.AfterFunc(r.lastSyncAt-w.queue.now, func() {
-		a.syncedCount = batchCount
+		a.syncedCount = max(a.syncedCount, batchCount)
 		done(nil)
 	})
 }

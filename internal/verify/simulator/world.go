@@ -21,6 +21,8 @@ type world struct {
 	network  network
 	machines []*machine
 	wallets  []*wallet
+	// host is nil unless the wallets are its accounts.
+	host     *host
 	attacker attacker
 	faulty   faultyServer
 	checker  checker
@@ -72,7 +74,9 @@ func (w *world) startFrom(image fleetImage) {
 	w.runFor(handshakeTime)
 	for index := range WalletIndex(w.layout.WalletCount) {
 		w.wallets = append(w.wallets, newWallet(w, index))
-		w.wallets[index].start()
+	}
+	for _, a := range w.wallets {
+		a.start()
 	}
 }
 
