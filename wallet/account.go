@@ -142,6 +142,7 @@ type HostBalance struct {
 // A coin that one hosted wallet has paid to another also counts as sent until the payer sees the claim.
 func (h *Host) Balance() HostBalance {
 	totals := h.database.Catalog.GetTotals()
+	totals.Suspect += h.group.Load().CountSuspect()
 	return HostBalance{
 		Balance:     convertBalance(totals.Balance, totals.RestoringCount > 0),
 		WalletCount: totals.AccountCount, RestoringCount: totals.RestoringCount, DamagedCount: totals.DamagedCount,

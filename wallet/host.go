@@ -16,6 +16,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client/claim"
+	"example.com/lodestone/internal/client/group"
 	"example.com/lodestone/internal/client/mint"
 	"example.com/lodestone/internal/fleetwatch"
 	"example.com/lodestone/internal/walletnet"
@@ -45,6 +46,8 @@ type Host struct {
 	// wallets holds those that are in memory, by wire.Envelope.Client; see loadWallet.
 	wallets weakmap.Map[Wallet]
 	recent  recentWallets
+	// group is nil in a directory that is not a host's.
+	group atomic.Pointer[group.Group]
 	// ownWallet is the only wallet of a directory that is not a host's.
 	ownWallet     *Wallet
 	claimWatchers [claim.KindLimit]claimWatcher
@@ -137,6 +140,8 @@ func (h *Host) connect() error {
 	h.connection, err = walletnet.Open(servers, h.database.IsHost, func(envelope wire.Envelope) {
 		if w := h.wallets.Find(envelope.Client); w != nil {
 			w.client.HandleEnvelope(envelope)
+		} else if g := h.group.Load(); g != nil && envelope.Client == groupClientID {
+			g.HandleEnvelope(envelope)
 		}
 	})
 	h.follower = walletnet.NewFollower(h.fleetPath, servers, h.connection.SetFleet)
@@ -150,6 +155,9 @@ func (h *Host) loadCatalog() (err error) {
 		return err
 	}
 	if h.database.IsHost {
+		if err := h.openGroup(); err != nil {
+			return err
+		}
 		return h.scrubFirstWallets()
 	}
 	h.ownWallet, err = h.loadWallet(0)
@@ -275,6 +283,8 @@ func (h *Host) Run(ctx context.Context) error {
 	workers.Go(func() { h.follower.WatchFile(ctx) })
 	workers.Go(func() { h.continueRestores(ctx) })
 	if h.database.IsHost {
+		h.group.Load().Start()
+		defer h.group.Load().Stop()
 		workers.Go(func() { h.resumeTransfers(ctx) })
 		workers.Go(func() { h.scrubLaterWallets(ctx) })
 		for kind := range claim.KindLimit {
@@ -293,8 +303,7 @@ func (h *Host) Run(ctx context.Context) error {
 
 // resumeTransfers loads the wallets with pending transfers, which then stay in memory until those end.
 func (h *Host) resumeTransfers(ctx context.Context) {
-	// Each wallet has a subscription of its own, so all are loaded.
-	for numbers := h.selectAccounts(func(a *walletstore.Account) bool { return true }); ; {
+	for numbers := h.selectAccounts(func(a *walletstore.Account) bool { return a.IntentCount > 0 }); ; {
 		var firstErr error
 		numbers = slices.DeleteFunc(numbers, func(number uint32) bool {
 			if ctx.Err() != nil {
@@ -349,6 +358,9 @@ func (h *Host) Close() error {
 	}
 	idle.Wait()
 	close(h.closed)
+	if g := h.group.Load(); g != nil {
+		g.Close()
+	}
 	h.visitLoadedWallets(func(w *Wallet) {
 		w.client.Close()
 		w.repairs.flush()

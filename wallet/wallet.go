@@ -94,11 +94,13 @@ func (w *Wallet) connectClient(clientID uint32, entries iter.Seq[client.Entry]) 
 	w.repairs.wallet = w
 	config := h.connection.BuildConfig(clientID, w.store.Seed)
 	config.Host, config.Observer = clientHost{h.connection, &w.operations}, walletObserver{&h.answers, &w.repairs}
+	config.ForEach = runInParallel
 	if h.database.IsHost && !w.isPayout {
 		config.Observer = hostedObserver{walletObserver{&h.answers, &w.repairs}}
+		w.client = client.NewAccount(config, h.group.Load(), clientID, entries)
+	} else {
+		w.client = client.New(config, entries)
 	}
-	config.ForEach = runInParallel
-	w.client = client.New(config, entries)
 	w.operations.Init(w.client, w.store)
 }
 

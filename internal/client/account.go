@@ -31,8 +31,6 @@ func (a *account) runIfOpen(run func()) {
 	}
 }
 
-func (a *account) AwaitUnlock() { a.runIfOpen(func() {}) }
-
 func (a *account) ConfirmRepairs(confirmation repair.Confirmation) {
 	a.runIfOpen(func() { a.repairs.ConfirmRepairs(confirmation) })
 }

@@ -18,10 +18,9 @@ type Accounts interface {
 	// GetSeed returns the seed of account without loading it, or the zero seed if it cannot be read.
 	GetSeed(account uint32) coin.Seed
 	// Visit loads account and calls visit with it, unless it is closed or damaged.
-	Visit(account uint32, visit func(Account))
-	// VisitLoaded calls visit with every account that may be running.
-	VisitLoaded(visit func(Account))
-	// Sync returns once every entry that an account has appended is durable, and visible to selections.
+	Visit(account uint32, visit func(Account)) error
+	// Sync acquires and releases the lock of each loaded account. It returns
+	// once every entry that they have appended is durable, and visible to selections.
 	Sync() error
 	// StoreState durably replaces the state that the next process passes to New.
 	StoreState(state []byte) error
@@ -35,8 +34,6 @@ type Selection interface {
 
 // Account is one loaded account. Each method takes its lock.
 type Account interface {
-	// AwaitUnlock returns once whatever held the account's lock at the call has released it.
-	AwaitUnlock()
 	// ConfirmRepairs is repair.Manager.ConfirmRepairs.
 	ConfirmRepairs(confirmation repair.Confirmation)
 	// RecheckCoins is repair.Manager.RecheckCoins.

@@ -49,8 +49,11 @@ func (g *Group) readPage(
 	var coins []ledger.HeldCoin
 	g.useStorage(func() (err error) {
 		if selection == nil {
-			//safeguard:false host-selects-after-sync
-			if err := g.accounts.Sync(); err != nil {
+			// An account may be saving a coin on a reply from before a recovery. Once it
+			// has released its lock, that coin is in its store, and it takes no further such reply.
+			//safeguard:drop host-selects-after-sync
+			err = g.accounts.Sync()
+			if err != nil {
 				return err
 			}
 			selection = selectCoins()
@@ -67,34 +70,24 @@ func (g *Group) readPage(
 
 func (g *Group) listSweepPage(target coin.ServerIndex) {
 	s := &g.servers[target]
-	horizon, recoveryCount, sweep := s.Horizon, s.recoveryCount, s.sweep
+	horizon, recoveryCount := s.Horizon, s.recoveryCount
 	g.isListing = true
-	// An account may be saving a coin on a reply from before the recovery. Once it has
-	// released its lock, that coin is in its store, and it takes no further such reply.
-	awaitAccounts := func() {
-		if sweep == nil {
-			g.accounts.VisitLoaded(Account.AwaitUnlock)
-		}
-	}
 	selectCoins := func() Selection { return g.accounts.SelectCoins(horizon) }
-	g.engine.RunUnlocked(awaitAccounts, func() {
-		g.readPage(sweep, selectCoins, pageSize, func(selection Selection, coins []ledger.HeldCoin) {
-			g.isListing = false
-			//safeguard:true host-recovery-restarts-listing
-			if recoveryCount == s.recoveryCount {
-				s.sweep, s.isSweepListed = selection, selection != nil && len(coins) == 0
-				if s.isSweepListed {
-					s.sweep = nil
-				}
-				g.addListedCoins(coins, func(held *ledger.HeldCoin, listed *pendingCoin) {
-					if held.Stamps.IsAtRisk(target, horizon) {
-						listed.swept = listed.swept.With(target)
-					}
-				})
-				g.advanceSweep(target)
+	g.readPage(s.sweep, selectCoins, pageSize, func(selection Selection, coins []ledger.HeldCoin) {
+		g.isListing = false
+		//safeguard:true host-recovery-restarts-listing
+		if recoveryCount == s.recoveryCount {
+			s.sweep, s.isSweepListed = selection, selection != nil && len(coins) == 0
+			if s.isSweepListed {
+				s.sweep = nil
 			}
-			g.listNextPage()
-		})
+			g.addListedCoins(coins, func(held *ledger.HeldCoin, listed *pendingCoin) {
+				if held.Stamps.IsAtRisk(target, horizon) {
+					listed.swept = listed.swept.With(target)
+				}
+			})
+		}
+		g.listNextPage()
 	})
 }
 

@@ -81,7 +81,7 @@ func (g *Group) visitAccounts(visits []visit) error {
 			versions = append(versions, visits[0].version)
 		}
 		needsSync = needsSync || key.swept != 0
-		g.accounts.Visit(key.account, func(account Account) {
+		err := g.accounts.Visit(key.account, func(account Account) {
 			if key.isConfirmed {
 				account.ConfirmRepairs(repair.Confirmation{
 					Versions: versions, Server: key.submitted.First(), Stamp: key.stamp, RecoveryCount: key.recoveryCount,
@@ -90,6 +90,9 @@ func (g *Group) visitAccounts(visits []visit) error {
 				account.RecheckCoins(versions, key.swept)
 			}
 		})
+		if err != nil {
+			return err
+		}
 	}
 	//safeguard:true host-sweep-ends-after-sync
 	if !needsSync {

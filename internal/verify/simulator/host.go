@@ -173,26 +173,16 @@ func (r *hostRun) SelectUnconfirmed() group.Selection {
 
 func (*hostRun) GetSeed(account uint32) coin.Seed { return WalletIndex(account).getSeed() }
 
-func (r *hostRun) Visit(account uint32, visit func(group.Account)) {
+func (r *hostRun) Visit(account uint32, visit func(group.Account)) error {
 	a := r.host.world.wallets[account]
-	if !r.isRunning() {
-		return
-	}
-	if a.run == nil {
+	if a.run == nil && r.isRunning() {
 		a.world.coverage[pathAccountLoaded]++
 		a.start()
 	}
 	if a.run != nil {
 		visit(a.run.client.AsAccount())
 	}
-}
-
-func (r *hostRun) VisitLoaded(visit func(group.Account)) {
-	for _, a := range r.host.world.wallets {
-		if a.run != nil {
-			visit(a.run.client.AsAccount())
-		}
-	}
+	return nil
 }
 
 func (r *hostRun) Sync() error {

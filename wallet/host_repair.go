@@ -1,0 +1,65 @@
+package wallet
+
+import (
+	"fmt"
+	"runtime"
+
+	"example.com/lodestone/internal/client/group"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/walletstore"
+)
+
+// groupClientID is the wire.Envelope.Client of a host's repairs. No account has that number.
+const groupClientID = payoutBit - 1
+
+// openGroup gives a host the client that polls, repairs and audits for all its open accounts.
+func (h *Host) openGroup() error {
+	state, err := h.database.ReadRepairState()
+	if err != nil {
+		return err
+	}
+	handled, err := h.database.ReadInitialIncarnations()
+	if err != nil {
+		return err
+	}
+	network := h.connection.GetBulkNetwork()
+	config := network.BuildConfig(groupClientID, coin.Seed{})
+	config.Observer = &h.answers
+	opened, err := group.New(group.Config{
+		Client: config, Network: network, Accounts: (*hostAccounts)(h), State: state, Handled: handled,
+		WorkerCount: runtime.GOMAXPROCS(0) / 2,
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	h.group.Store(opened)
+	return nil
+}
+
+// hostAccounts implements group.Accounts. A result of Host.ClosedAccount repairs its coins by itself.
+type hostAccounts Host
+
+func isOpenAccount(a *walletstore.Account) bool { return !a.IsClosed }
+
+func (h *hostAccounts) SelectCoins(minStamp replica.Stamp) group.Selection {
+	return h.database.SelectCoins(minStamp, isOpenAccount)
+}
+
+func (h *hostAccounts) SelectUnconfirmed() group.Selection {
+	return h.database.SelectUnconfirmedCoins(isOpenAccount)
+}
+
+func (h *hostAccounts) GetSeed(account uint32) coin.Seed { return h.database.Catalog.GetSeed(account) }
+
+func (h *hostAccounts) Visit(account uint32, visit func(group.Account)) error {
+	w, err := (*Host)(h).loadWalletInService(account)
+	if w != nil && err == nil {
+		visit(w.client.AsAccount())
+	}
+	return err
+}
+
+func (h *hostAccounts) Sync() error { return (*Host)(h).syncCatalog() }
+
+func (h *hostAccounts) StoreState(state []byte) error { return h.database.StoreRepairState(state) }
