@@ -2,6 +2,7 @@ package server
 
 import (
 	"crypto/hpke"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -23,8 +24,9 @@ const (
 // repairFleet is a testFleet of 25 serving Nodes, and one wallet that owns all their coins.
 type repairFleet struct {
 	*testFleet
-	seed    coin.Seed
-	records []quorum.Record
+	seed         coin.Seed
+	accountCount int
+	records      []quorum.Record
 	// channelKey is the key of every server.
 	channelKey hpke.PrivateKey
 	// replies maps each unanswered request to where its reply goes.
@@ -46,8 +48,13 @@ func newRepairFleet(tb testing.TB, coinCount int) *repairFleet {
 
 // startRepairFleet returns a fleet whose Nodes have exchanged no message yet.
 func startRepairFleet(tb testing.TB, coinCount int) *repairFleet {
+	return startAccountFleet(tb, coinCount, 1)
+}
+
+// startAccountFleet is startRepairFleet in which the coins belong to accountCount seeds in turn.
+func startAccountFleet(tb testing.TB, coinCount, accountCount int) *repairFleet {
 	f := &repairFleet{testFleet: newTestFleet(tb, coin.MaxServers), seed: coin.Seed{1}, replies: map[uint32]*expectedReply{}}
-	f.now = time.Second
+	f.now, f.accountCount = time.Second, accountCount
 	var err error
 	f.channelKey, err = channel.NewPrivateKey([32]byte{1})
 	f.requireNoError(err)
@@ -86,13 +93,20 @@ func (f *repairFleet) castVote(server coin.ServerIndex, id coin.ID) {
 	n.writer.RunStep(func(s *step.Step) { n.writer.transfers.StoreVote(s, id, &state) })
 }
 
+// getSeed returns the seed that owns coin id.
+func (f *repairFleet) getSeed(id coin.ID) coin.Seed {
+	seed := f.seed
+	binary.LittleEndian.PutUint32(seed[1:], uint32(id)%uint32(f.accountCount))
+	return seed
+}
+
 func (f *repairFleet) deriveNumber(id coin.ID, server coin.ServerIndex) coin.AuthenticityNumber {
-	return f.seed.DeriveNumber(coin.Version{Coin: id, Generation: 1}, server)
+	return new(f.getSeed(id)).DeriveNumber(coin.Version{Coin: id, Generation: 1}, server)
 }
 
 func (f *repairFleet) buildTree(id coin.ID) *coin.Tree {
 	tree, version := new(coin.Tree), coin.Version{Coin: id, Generation: 1}
-	tree.Build(version, f.seed.DeriveTokens(version, coin.MaxServers))
+	tree.Build(version, new(f.getSeed(id)).DeriveTokens(version, coin.MaxServers))
 	return tree
 }
 

@@ -77,7 +77,8 @@ type testWallet struct {
 	// carryPacket calls deliver for each copy of a packet to or from server that arrives.
 	carryPacket func(server coin.ServerIndex, size int, deliver func())
 	// linkIdleAt is the time until which every stream counts as slow.
-	linkIdleAt time.Duration
+	linkIdleAt     time.Duration
+	handleEnvelope func(wire.Envelope)
 	// onSend and onReply may be nil.
 	onSend  func(packet []byte)
 	onReply func(reply *wire.Reply)
@@ -85,8 +86,12 @@ type testWallet struct {
 
 // newWalletFleet returns a fleet in which coinCount coins pass on every server.
 func newWalletFleet(t *testing.T, coinCount int, delay time.Duration) *walletFleet {
-	f := &walletFleet{repairFleet: startRepairFleet(t, coinCount), delay: delay, timers: map[time.Duration][]*testTimer{}, random: rand.NewChaCha8([32]byte{})}
-	for id := range coin.ID(coinCount) {
+	return wrapRepairFleet(startRepairFleet(t, coinCount), delay)
+}
+
+func wrapRepairFleet(servers *repairFleet, delay time.Duration) *walletFleet {
+	f := &walletFleet{repairFleet: servers, delay: delay, timers: map[time.Duration][]*testTimer{}, random: rand.NewChaCha8([32]byte{})}
+	for id := range coin.ID(len(f.records)) {
 		f.setTargetNumber(id, true)
 	}
 	f.waitUntil("all servers serve", time.Minute, f.isServing)
@@ -116,14 +121,26 @@ func (f *walletFleet) listSavedEntries(ids ...coin.ID) (entries []client.Entry) 
 
 // openWallet returns a wallet with the log entries. It is not started.
 func (f *walletFleet) openWallet(entries []client.Entry) *testWallet {
+	w := f.addWallet(entries)
+	w.Client = client.New(w.buildConfig(), slices.Values(entries))
+	w.handleEnvelope = w.HandleEnvelope
+	return w
+}
+
+// addWallet is openWallet without a Client.
+func (f *walletFleet) addWallet(entries []client.Entry) *testWallet {
 	w := &testWallet{fleet: f, id: uint32(len(f.wallets)), entries: slices.Clone(entries)}
 	w.carryPacket = func(_ coin.ServerIndex, _ int, deliver func()) { deliver() }
-	w.Client = client.New(client.Config{
-		Fleet: &client.Fleet{Size: f.size, ChannelKeys: slices.Repeat([]hpke.PublicKey{f.channelKey.PublicKey()}, int(f.size))},
-		Seed:  f.seed, Host: w, ID: w.id, Random: f.random, Observer: w, DisablePollSpread: true, GetSlowStreams: w.getSlowStreams,
-	}, slices.Values(entries))
 	f.wallets = append(f.wallets, w)
 	return w
+}
+
+func (w *testWallet) buildConfig() client.Config {
+	f := w.fleet
+	return client.Config{
+		Fleet: &client.Fleet{Size: f.size, ChannelKeys: slices.Repeat([]hpke.PublicKey{f.channelKey.PublicKey()}, int(f.size))},
+		Seed:  f.seed, Host: w, ID: w.id, Random: f.random, Observer: w, DisablePollSpread: true, GetSlowStreams: w.getSlowStreams,
+	}
 }
 
 // startWallets gives coinsPerWallet coins to each of as many wallets as there are coins for, and lets them subscribe.
@@ -278,7 +295,7 @@ func (f *walletFleet) carryOutput(host *testHost) {
 		f.startTimer(f.delay, func() {
 			for envelope := range wire.ParseEnvelopes(packet.Data) {
 				if w := f.wallets[envelope.Client]; packet.Endpoint.Stream != 0 || !w.dropOversized(packet.Data) {
-					w.carryPacket(host.self, len(envelope.Frame), func() { w.HandleEnvelope(envelope) })
+					w.carryPacket(host.self, len(envelope.Frame), func() { w.handleEnvelope(envelope) })
 				}
 			}
 		})

@@ -77,6 +77,7 @@ func (r *Scheduler) getPartKey(c *Coin) uint32 {
 	switch {
 	case r.getHost() == nil || c.RefusalCount == 0:
 		return 0
+	//safeguard:true host-isolates-coin-that-voids-tickets
 	case c.RefusalCount <= MaxSharedRefusalCount:
 		return 1
 	default:

@@ -1,11 +1,14 @@
 package frontend
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/repair"
 	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
@@ -15,6 +18,10 @@ import (
 const (
 	// maxCoinsPerLock is the number of coins after which fixes release the writer lock, so that payments run in between.
 	maxCoinsPerLock = 64
+	// A request with more coins is installed in steps of maxCoinsPerStep.
+	maxCoinsPerStep = 2 * maxCoinsPerLock
+	// A pulled fix of minLargeFixSize bytes costs more than its HPKE, so only the allowance limits its rate.
+	minLargeFixSize = 16 << 10
 	// fixesPerTask is how many sealed fixes a verifier takes at once.
 	fixesPerTask = 4 * sliceSize
 	// maxSealedFixBytes bounds the fixes that wait for a verifier. Only those that were not pulled can reach it.
@@ -79,14 +86,24 @@ func (f *Frontend) applyFixes(b *requestBatch) {
 	f.sendOutput(b)
 }
 
-// applyRequests installs the coins of fix from index start up to end, which are those of senders, in one hold of the writer lock.
+// applyRequests installs the coins of fix from index start up to end, which are those of senders.
 func (f *Frontend) applyRequests(b *requestBatch, fix *repair.Fix, senders []repair.Sender, start, end int) {
-	b.ids = fix.AppendCoins(b.ids[:0], start, end)
-	f.config.Store.Prefetch(b.ids)
-	results, view, now := f.config.Writer.InstallFix(b.results[:0], fix, start, end, len(senders))
-	if b.results = results; view == nil {
-		return
+	// The reply has the incarnation of the first step and the stamp of the last, so that it hides no recovery.
+	var view *membership.View
+	var now time.Duration
+	b.results = b.results[:0]
+	for requestCount := len(senders); start < end; requestCount = 0 {
+		stepEnd := min(start+maxCoinsPerStep, end)
+		b.ids = fix.AppendCoins(b.ids[:0], start, stepEnd)
+		f.config.Store.Prefetch(b.ids)
+		var stepView *membership.View
+		b.results, stepView, now = f.config.Writer.InstallFix(b.results, fix, start, stepEnd, requestCount)
+		if stepView == nil {
+			return
+		}
+		view, start = cmp.Or(view, stepView), stepEnd
 	}
+	results := b.results
 	f.flow.allowance.AddInstalled(len(results))
 	reply := f.buildReply(wire.OpFix, view, now)
 	b.sealer.Expect(f.config.Random, len(senders))

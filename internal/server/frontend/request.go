@@ -69,7 +69,7 @@ func (f *Frontend) newRequestBatch() *requestBatch {
 // finishRequestBatch serves the requests of b, then recycles it.
 func (f *Frontend) finishRequestBatch(b *requestBatch) {
 	b.inbound.Requests = slices.DeleteFunc(b.inbound.Requests, func(request route.Request) bool {
-		isFix := channel.IsTicketKeyed(request.Frame)
+		isFix := request.Route.Kind == route.PeerRepair || channel.IsTicketKeyed(request.Frame)
 		if isFix {
 			b.sealedFixes = append(b.sealedFixes, request)
 		}
@@ -140,6 +140,10 @@ func (f *Frontend) serveKeyedRequests(b *requestBatch, requests []route.Request)
 			}
 		case channel.KindPublicKey:
 			if !header.IsBound || !f.bindings.Contains(request.Frame) {
+				if request.Route.Kind == route.PeerRepair && len(request.Frame) >= minLargeFixSize {
+					f.servePublicKeyRequest(b, request)
+					continue
+				}
 				b.publicKeyRequests = append(b.publicKeyRequests, *request)
 				continue
 			}

@@ -1,0 +1,208 @@
+package server
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/lodestone/internal/channel"
+	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/protocol/ticket"
+	"example.com/lodestone/internal/wire"
+)
+
+func (f *walletFleet) countFixes() (passCount int) {
+	return int(f.hosts[repairTarget].node.GetStatus().Counters.FixResults[replica.ResultPass])
+}
+
+// requestShare returns the key share that issuer gives the owner of coin id for repairTarget.
+func (f *walletFleet) requestShare(id coin.ID, issuer coin.ServerIndex) (share ticket.Share) {
+	request := f.buildRequest(wire.OpTicket, []coin.ID{id}, issuer)
+	session, frame := channel.NewKeyedSession(id, f.deriveNumber(id, issuer), channel.Nonce{}, request.Append(nil))
+	w := f.addWallet(nil)
+	w.handleEnvelope = func(envelope wire.Envelope) {
+		plaintext, err := session.OpenReply(nil, envelope.Frame)
+		f.requireNoError(err)
+		reply, err := wire.ParseReply(plaintext)
+		f.requireNoError(err)
+		share = reply.Share
+	}
+	w.Send(issuer, wire.AppendEnvelope(nil, wire.Envelope{Client: w.id, Server: issuer, Frame: frame}), true)
+	f.waitUntil("the issuer gives a share", time.Second, func() bool { return share != ticket.Share{} })
+	return share
+}
+
+func TestHostRepairsAllAccountsInFullPartsWithoutLoadingAny(t *testing.T) {
+	t.Parallel()
+	const partCount, accountCount = 3, 500
+	f, h := newHostFleet(t, partCount*wire.MaxRequestCoins, accountCount)
+	h.start()
+	f.wipeTarget()
+	f.awaitHeal(time.Second)
+	h.awaitSweep()
+	if fixCount := h.network.requestCounts[wire.OpFix]; fixCount != partCount {
+		t.Errorf("the host sent %d fixes, expected %d", fixCount, partCount)
+	}
+	if loaded := h.listLoadedAccounts(); len(loaded) > 0 {
+		t.Errorf("the host loaded the accounts %v, expected none", loaded)
+	}
+	// A second process has nothing to repeat.
+	h.group.Close()
+	h.start()
+	f.runFor(time.Second)
+	if passCount := f.countFixes(); passCount != len(f.records) {
+		t.Errorf("the target passed %d coins, expected %d", passCount, len(f.records))
+	}
+}
+
+// The tenant knows its own seed, sees every packet of the host, and may ask the servers whatever it likes.
+func TestTenantReadsNothingOfOtherAccounts(t *testing.T) {
+	t.Parallel()
+	const coinCount, accountCount = 64, 8
+	f, h := newHostFleet(t, coinCount, accountCount)
+	var frames []wire.Envelope
+	h.network.onSend = func(packet []byte) { frames = slices.AppendSeq(frames, wire.ParseEnvelopes(packet)) }
+	h.start()
+	f.wipeTarget()
+	f.awaitHeal(time.Second)
+	if h.network.requestCounts[wire.OpFix] == 0 {
+		t.Fatal("the host sent no fix")
+	}
+	// The tenant has the first coin of the part.
+	const tenantCoin = repairKeyCoin
+	shares := channel.Shares{Target: repairTarget, Version: coin.Version{Coin: tenantCoin, Generation: 1}}
+	for issuer := range f.size.All().Without(repairTarget).Members() {
+		shares.Values[issuer] = f.requestShare(tenantCoin, issuer)
+	}
+	for _, envelope := range frames {
+		header, _ := channel.ParseHeader(envelope.Frame)
+		shares.Issuers = header.Issuers
+		_, _, sharesErr := channel.OpenTicketKeyedRequest(nil, envelope.Frame, &shares)
+		_, _, keyCoinErr := channel.OpenKeyedRequest(nil, envelope.Frame, f.deriveNumber(header.KeyCoin, envelope.Server))
+		if sharesErr == nil || keyCoinErr == nil {
+			t.Fatalf("a tenant can open a frame of kind %d for server %d", header.Kind, envelope.Server)
+		}
+		for id := range coin.ID(coinCount) {
+			if number := f.deriveNumber(id, envelope.Server); bytes.Contains(envelope.Frame, number[:]) {
+				t.Fatalf("a frame for server %d shows the AN of coin %d", envelope.Server, id)
+			}
+		}
+	}
+}
+
+func TestMovingCoinLeavesItsPartAndTheSweepToItsAccount(t *testing.T) {
+	t.Parallel()
+	const coinCount, accountCount, movingCoin = 256, 16, 37
+	f, h := newHostFleet(t, coinCount, accountCount)
+	f.wipeTarget()
+	// Without a stall, the issuers keep these votes for some time.
+	for issuer := range f.size.All().Without(repairTarget).Members() {
+		f.castVote(issuer, movingCoin)
+	}
+	hasEnded := false
+	h.onStore = func() {
+		if h.group.CountSuspect() > 0 || f.countFixes() == 0 || hasEnded {
+			return
+		}
+		hasEnded = true
+		if coins := h.listSyncedCoins(hasUnconfirmedServer); len(coins) != 1 || coins[0].Coin != movingCoin {
+			t.Errorf("when the sweep ends, the durably unconfirmed coins are %v, expected coin %d", coins, movingCoin)
+		}
+	}
+	h.start()
+	f.waitUntil("the sweep's end is stored", time.Minute, func() bool { return hasEnded })
+	if passCount, fixCount := f.countFixes(), h.network.requestCounts[wire.OpFix]; passCount != coinCount-1 || fixCount != 1 {
+		t.Errorf("%d fixes repaired %d coins, expected 1 and %d", fixCount, passCount, coinCount-1)
+	}
+	if loaded := h.listLoadedAccounts(); !slices.Equal(loaded, []int{movingCoin % accountCount}) {
+		t.Errorf("the host loaded the accounts %v, expected only that of coin %d", loaded, movingCoin)
+	}
+}
+
+// The host opens a box only with the issuer's tag of every coin in it.
+func TestCoinWithWrongTagGetsAPartOfItsOwn(t *testing.T) {
+	t.Parallel()
+	const coinCount, accountCount, wrongCoin = 64, 8, 3
+	f, h := newHostFleet(t, coinCount, accountCount)
+	entries := h.accounts[wrongCoin].entries
+	entries[slices.IndexFunc(entries, func(e client.Entry) bool { return e.Version.Coin == wrongCoin })].Memo = coin.Memo{1}
+	h.start()
+	f.wipeTarget()
+	f.waitUntil("only the coins of that account lack an AN", 10*time.Second, func() bool {
+		return f.countMissingNumbers(f.size.All()) <= coinCount/accountCount
+	})
+}
+
+func TestRecoveryDuringListingRestartsTheSweep(t *testing.T) {
+	t.Parallel()
+	f, h := newHostFleet(t, 16, 4)
+	h.start()
+	hasWipedAgain := false
+	h.onPage = func() {
+		f.awaitHeal(time.Second)
+		f.wipeTarget()
+		f.runFor(time.Second)
+		hasWipedAgain = true
+	}
+	f.wipeTarget()
+	f.waitUntil("the target is wiped again", time.Minute, func() bool { return hasWipedAgain })
+	f.awaitHeal(5 * time.Second)
+}
+
+func TestConfirmationFromBeforeRecoveryLeavesCoinUnconfirmed(t *testing.T) {
+	t.Parallel()
+	f, h := newHostFleet(t, 2, 2)
+	const missedCoin = 1
+	f.setTargetNumber(missedCoin, false)
+	owner := h.accounts[missedCoin]
+	owner.entries[len(owner.entries)-1].UnconfirmedServers = quorum.Set(0).With(repairTarget)
+	hasVisited := false
+	h.onVisit = func() {
+		// The host hears of the recovery, and then loses its network.
+		h.network.onReply = func(reply *wire.Reply) {
+			h.network.isOffline = h.network.isOffline || reply.Notice != nil && len(reply.Notice.Recoveries) > 0
+		}
+		f.wipeTarget()
+		f.waitUntil("the host hears of the recovery", time.Minute, func() bool { return h.network.isOffline })
+		hasVisited = true
+	}
+	h.start()
+	f.waitUntil("the account has the confirmation", time.Minute, func() bool { return hasVisited })
+	f.requireNoError(h.Sync())
+	if coins := h.listSyncedCoins(hasUnconfirmedServer); len(coins) != 1 {
+		t.Errorf("the unconfirmed coins are %v, expected coin %d", coins, missedCoin)
+	}
+}
+
+func TestSweepCoversACoinThatIsNotSyncedYet(t *testing.T) {
+	t.Parallel()
+	f, h := newHostFleet(t, 4, 4)
+	h.start()
+	h.syncedCounts[1] = 0
+	f.wipeTarget()
+	f.awaitHeal(time.Second)
+}
+
+func TestHostAuditFindsALossThatNoHorizonShows(t *testing.T) {
+	t.Parallel()
+	const coinCount, accountCount, lostCoin = 64, 8, 21
+	f, h := newHostFleet(t, coinCount, accountCount)
+	h.start()
+	f.setTargetNumber(lostCoin, false)
+	f.runFor(2 * time.Second)
+	if missingCount := f.countMissingNumbers(f.size.All()); missingCount != 1 {
+		t.Fatalf("before the audit, %d ANs are missing, expected 1", missingCount)
+	}
+	h.group.Close()
+	const auditStampOffset = 1
+	copy(h.state[auditStampOffset:], []byte{1, 0, 0, 0})
+	h.start()
+	f.awaitHeal(5 * time.Second)
+	if loaded := h.listLoadedAccounts(); !slices.Equal(loaded, []int{lostCoin % accountCount}) {
+		t.Errorf("the audit loaded the accounts %v, expected only that of coin %d", loaded, lostCoin)
+	}
+}
