@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/repair"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
@@ -130,11 +131,22 @@ func TestCoinWithWrongTagGetsAPartOfItsOwn(t *testing.T) {
 	f, h := newHostFleet(t, coinCount, accountCount)
 	entries := h.accounts[wrongCoin].entries
 	entries[slices.IndexFunc(entries, func(e client.Entry) bool { return e.Version.Coin == wrongCoin })].Memo = coin.Memo{1}
-	h.start()
+	spoiledParts := map[*wire.Request]bool{}
+	h.network.onRequest = func(request *wire.Request) {
+		hasWrongCoin := slices.Contains(request.Coins, coin.Version{Coin: wrongCoin, Generation: 1})
+		if request.Op == wire.OpCollect && hasWrongCoin && len(request.Coins) > coinCount/accountCount {
+			spoiledParts[request] = true
+		}
+	}
 	f.wipeTarget()
+	f.runFor(time.Second)
+	h.start()
 	f.waitUntil("only the coins of that account lack an AN", 10*time.Second, func() bool {
 		return f.countMissingNumbers(f.size.All()) <= coinCount/accountCount
 	})
+	if expected := 1 + repair.MaxSharedRefusalCount; len(spoiledParts) != expected {
+		t.Errorf("coin %d was in %d parts with other accounts, expected %d", wrongCoin, len(spoiledParts), expected)
+	}
 }
 
 func TestRecoveryDuringListingRestartsTheSweep(t *testing.T) {

@@ -79,9 +79,10 @@ type testWallet struct {
 	// linkIdleAt is the time until which every stream counts as slow.
 	linkIdleAt     time.Duration
 	handleEnvelope func(wire.Envelope)
-	// onSend and onReply may be nil.
-	onSend  func(packet []byte)
-	onReply func(reply *wire.Reply)
+	// onSend, onRequest and onReply may be nil.
+	onRequest func(request *wire.Request)
+	onSend    func(packet []byte)
+	onReply   func(reply *wire.Reply)
 }
 
 // newWalletFleet returns a fleet in which coinCount coins pass on every server.
@@ -220,6 +221,9 @@ func (w *testWallet) deliverPacket(server coin.ServerIndex, packet []byte, useSt
 }
 
 func (w *testWallet) ObserveRequest(server coin.ServerIndex, request *wire.Request) {
+	if w.onRequest != nil {
+		w.onRequest(request)
+	}
 	if w.requestCounts[request.Op]++; request.Op == wire.OpPoll {
 		w.polledServers = w.polledServers.With(server)
 	}

@@ -61,6 +61,10 @@ func (g *Group) drainInbox() {
 				g.servers[target].isScanDue = true
 			}
 		}
+		// A coin that has failed in its account no longer shares a part with other accounts.
+		if submission.RefusalCount > 0 {
+			submission.RefusalCount += repair.MaxSharedRefusalCount
+		}
 		g.addCoin(&added, submission.Coin.Coin, pendingCoin{
 			generation: submission.Generation, memo: submission.Memo, account: submission.Account,
 			submitted: targets, unconfirmed: submission.UnconfirmedServers,
