@@ -168,7 +168,7 @@ func (r *repairOperation) scheduleCheck() {
 	}
 	r.roundTimer.Stop()
 	r.roundTimer = r.manager.scheduler.rpc.Engine.StartTimer(delay, func() {
-		if r.manager.findProgressingTargets()&r.targets != 0 {
+		if !r.isSchedulerIdle() && r.manager.findProgressingTargets()&r.targets != 0 {
 			r.scheduleCheck()
 		} else {
 			r.checkOpenCoins()
