@@ -66,9 +66,13 @@ func (h *Host) selectAccounts(isSelected func(*walletstore.Account) bool) []uint
 
 // syncCatalog makes every change that a wallet has made so far durable, and visible in the catalog and the coin index.
 func (h *Host) syncCatalog() error {
-	// A client queues a change under the lock with which it makes it.
-	h.visitLoadedWallets(func(w *Wallet) { w.client.RunLocked(func(client.Locked) {}) })
+	h.awaitUnlocks()
 	return h.database.Sync()
+}
+
+// awaitUnlocks returns once every change that a wallet has begun is queued. A client does both under its lock.
+func (h *Host) awaitUnlocks() {
+	h.visitLoadedWallets(func(w *Wallet) { w.client.RunLocked(func(client.Locked) {}) })
 }
 
 // visitLoadedWallets calls visit, from several goroutines, with each wallet that is in memory.

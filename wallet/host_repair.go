@@ -60,6 +60,8 @@ func (h *hostAccounts) Visit(account uint32, visit func(group.Account)) error {
 	return err
 }
 
-func (h *hostAccounts) Sync() error { return (*Host)(h).syncCatalog() }
+func (h *hostAccounts) AwaitUnlocks() { (*Host)(h).awaitUnlocks() }
+
+func (h *hostAccounts) Sync() error { return h.database.Sync() }
 
 func (h *hostAccounts) StoreState(state []byte) error { return h.database.StoreRepairState(state) }

@@ -135,6 +135,8 @@ func (h *testAccounts) Visit(account uint32, visit func(group.Account)) error {
 	return nil
 }
 
+func (*testAccounts) AwaitUnlocks() {}
+
 func (h *testAccounts) Sync() error {
 	for account, w := range h.accounts {
 		h.syncedCounts[account] = len(w.entries)

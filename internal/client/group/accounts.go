@@ -19,8 +19,9 @@ type Accounts interface {
 	GetSeed(account uint32) coin.Seed
 	// Visit loads account and calls visit with it, unless it is closed or damaged.
 	Visit(account uint32, visit func(Account)) error
-	// Sync acquires and releases the lock of each loaded account. It returns
-	// once every entry that they have appended is durable, and visible to selections.
+	// AwaitUnlocks acquires and releases the lock of each loaded account.
+	AwaitUnlocks()
+	// Sync returns once every entry that an account has appended is durable, and visible to selections.
 	Sync() error
 	// StoreState durably replaces the state that the next process passes to New.
 	StoreState(state []byte) error

@@ -19,7 +19,7 @@ func (a *auditor) AuditCoins(done func(isComplete bool)) { (*Group)(a).auditPage
 
 // auditPage checks the next page of selection, and gives each coin that fails somewhere to its account.
 func (g *Group) auditPage(selection Selection, done func(isComplete bool)) {
-	selectAll := func() Selection { return g.accounts.SelectCoins(0) }
+	selectAll := func() (Selection, error) { return g.accounts.SelectCoins(0), nil }
 	g.readPage(selection, selectAll, auditPageSize, func(selection Selection, coins []ledger.HeldCoin) {
 		if len(coins) == 0 || !g.engine.IsStarted {
 			done(selection != nil && len(coins) == 0)

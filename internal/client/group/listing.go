@@ -44,19 +44,15 @@ func (g *Group) listNextPage() {
 // readPage reads a page of selection or, if that is nil, of a new one from selectCoins. It calls then with
 // the selection, which is nil after an error, and with the coins, of which there are none at its end.
 func (g *Group) readPage(
-	selection Selection, selectCoins func() Selection, size int, then func(Selection, []ledger.HeldCoin),
+	selection Selection, selectCoins func() (Selection, error), size int, then func(Selection, []ledger.HeldCoin),
 ) {
 	var coins []ledger.HeldCoin
 	g.useStorage(func() (err error) {
 		if selection == nil {
-			// An account may be saving a coin on a reply from before a recovery. Once it
-			// has released its lock, that coin is in its store, and it takes no further such reply.
-			//safeguard:drop host-selects-after-sync
-			err = g.accounts.Sync()
+			selection, err = selectCoins()
 			if err != nil {
 				return err
 			}
-			selection = selectCoins()
 		}
 		coins, err = selection.Next(size)
 		return err
@@ -72,7 +68,14 @@ func (g *Group) listSweepPage(target coin.ServerIndex) {
 	s := &g.servers[target]
 	horizon, recoveryCount := s.Horizon, s.recoveryCount
 	g.isListing = true
-	selectCoins := func() Selection { return g.accounts.SelectCoins(horizon) }
+	selectCoins := func() (_ Selection, err error) {
+		// An account may be saving a coin on a reply from before the recovery. Once it
+		// has released its lock, that coin is in its store, and it takes no further such reply.
+		g.accounts.AwaitUnlocks()
+		//safeguard:drop host-selects-after-sync
+		err = g.accounts.Sync()
+		return g.accounts.SelectCoins(horizon), err
+	}
 	g.readPage(s.sweep, selectCoins, pageSize, func(selection Selection, coins []ledger.HeldCoin) {
 		g.isListing = false
 		//safeguard:true host-recovery-restarts-listing
@@ -94,7 +97,11 @@ func (g *Group) listSweepPage(target coin.ServerIndex) {
 func (g *Group) listScanPage(target coin.ServerIndex) {
 	s := &g.servers[target]
 	g.isListing, s.isScanDue = true, s.isScanDue && s.scan != nil
-	g.readPage(s.scan, g.accounts.SelectUnconfirmed, pageSize, func(selection Selection, coins []ledger.HeldCoin) {
+	selectCoins := func() (Selection, error) {
+		err := g.accounts.Sync()
+		return g.accounts.SelectUnconfirmed(), err
+	}
+	g.readPage(s.scan, selectCoins, pageSize, func(selection Selection, coins []ledger.HeldCoin) {
 		g.isListing, s.scan, s.isScanDue = false, selection, s.isScanDue || selection == nil
 		if len(coins) == 0 {
 			s.scan = nil

@@ -185,6 +185,8 @@ func (r *hostRun) Visit(account uint32, visit func(group.Account)) error {
 	return nil
 }
 
+func (*hostRun) AwaitUnlocks() {}
+
 func (r *hostRun) Sync() error {
 	for _, a := range r.host.world.wallets {
 		if r.isRunning() {
