@@ -107,20 +107,15 @@ func (p *hostProcess) SelectUnconfirmed() group.Selection {
 
 func (p *hostProcess) GetSeed(account uint32) coin.Seed { return p.host.world.wallets[account].seed }
 
-func (p *hostProcess) Visit(account uint32, visit func(group.Account)) {
+func (p *hostProcess) Visit(account uint32, visit func(group.Account)) error {
 	if o := p.host.world.wallets[account]; p.host.process == p {
 		o.open()
 		visit(o.client.AsAccount())
 	}
+	return nil
 }
 
-func (p *hostProcess) VisitLoaded(visit func(group.Account)) {
-	for _, o := range p.host.accounts {
-		if o.client != nil && p.host.process == p {
-			visit(o.client.AsAccount())
-		}
-	}
-}
+func (*hostProcess) AwaitUnlocks() {}
 
 func (*hostProcess) Sync() error { return nil }
 
