@@ -1,8 +1,6 @@
 package recovery
 
 import (
-	"slices"
-
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 )
@@ -15,20 +13,7 @@ type backlogs [coin.MaxServers]int
 
 // selectShortest returns those of peers whose backlog exceeds that of the first count of them by at most excess.
 func (b *backlogs) selectShortest(peers quorum.Set, count, excess int) quorum.Set {
-	if peers.Len() <= count {
-		return peers
-	}
-	lengths := make([]int, 0, coin.MaxServers)
-	for peer := range peers.Members() {
-		lengths = append(lengths, b[peer])
-	}
-	slices.Sort(lengths)
-	for peer := range peers.Members() {
-		if b[peer] > lengths[count-1]+excess {
-			peers = peers.Without(peer)
-		}
-	}
-	return peers
+	return selectLowest((*[coin.MaxServers]int)(b), peers, count, excess)
 }
 
 // findOverloaded returns the peers of serving that would slow catch-up down to their own rate. More than a recovery quorum remains.

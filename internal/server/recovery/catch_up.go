@@ -77,8 +77,9 @@ type progress struct {
 	retries               retryTimer
 	// retryAllowance is how many retries the next tick may start without a backoff, because earlier ones have succeeded.
 	retryAllowance int
-	// window is nil until the first range starts.
-	window *comparisonWindow
+	// window and roundTrips are zero until the first range starts.
+	window     *comparisonWindow
+	roundTrips roundTrips
 	// stragglers holds the peers that exceeded StragglerTimeout. Nothing waits for one until it answers in time.
 	stragglers quorum.Set
 	backlogs   backlogs
@@ -184,7 +185,8 @@ func (c *progress) isRangeFinished(blocks *blockRange) bool {
 // startNewComparisons fills the window. It follows interruptComparisons.
 func (c *CatchUp) startNewComparisons(s *step.Step, peers quorum.Set) {
 	if c.window == nil {
-		c.window = newComparisonWindow(c.findLongestRoundTrip(peers))
+		c.roundTrips = readRoundTrips(c.router, peers)
+		c.window = newComparisonWindow(slices.Max(c.roundTrips[:]))
 	}
 	for c.nextBlock < len(c.finished) && c.store.BufferedBytes() < maxBufferedBytes {
 		segment := c.nextBlock / wire.MaxComparedBlocks
@@ -205,14 +207,6 @@ func (c *CatchUp) startNewComparisons(s *step.Step, peers quorum.Set) {
 			c.nextBlock = blocks.endBlock
 		}
 	}
-}
-
-func (c *CatchUp) findLongestRoundTrip(peers quorum.Set) (roundTrip time.Duration) {
-	delays := c.router.GetDelays()
-	for peer := range peers.Members() {
-		roundTrip = max(roundTrip, delays[peer].RoundTrip)
-	}
-	return roundTrip
 }
 
 func (c *progress) markFinished(block int) {

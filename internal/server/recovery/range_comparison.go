@@ -71,6 +71,9 @@ func (c *CatchUp) startComparison(s *step.Step, blocks *blockRange, attempt int,
 	//safeguard:replace catch-up-waits-for-every-reachable-peer peers &^ c.stragglers => quorum.Set(0)
 	awaited := peers &^ c.stragglers
 	sources := c.backlogs.selectShortest(cmp.Or(serving&awaited, serving, peers), c.members.Size.Quorum(), 0)
+	if attempt == 0 {
+		sources = c.roundTrips.selectNearest(sources, c.members.Size.Quorum()/2+1)
+	}
 	r := &rangeComparison{
 		blockRange: blocks, attempt: attempt, exchange: c.members.NewExchange(), hasher: epochHasher(c.members.GetEpoch()),
 		startedAt: s.Now, awaited: awaited, source: sources.Select(1, int(c.random.Uint64()>>33)).First(),
