@@ -35,7 +35,7 @@
 //     restore ID; and the gap's cause byte. A row without a summary has only flag 2.
 //   - 7 incarnations (none): This and the next two are under wallet number 2^32 − 2. A varint for each server; see
 //     [Database.ReadInitialIncarnations].
-//   - 8 repair state (none): The bytes of package group.
+//   - 8 repair state (none): The storedState of package group, which starts with its version.
 //   - 9 coin index (row number, 8 bytes): Version byte 1; varints of the first row's number, the bytes of all changes,
 //     the floor and the newest stamp; then changes. A change has a flags byte (1 the coin has left, 2 it is sent, 4 it
 //     has a repair stamp); varints of the wallet number, coin ID, generation and vote stamp; with flag 4, varints of
