@@ -218,3 +218,26 @@ func TestHostAuditFindsALossThatNoHorizonShows(t *testing.T) {
 		t.Errorf("the audit loaded the accounts %v, expected only that of coin %d", loaded, lostCoin)
 	}
 }
+
+func TestHostRepairsDespiteARelayThatCallsTheTargetUnreachable(t *testing.T) {
+	t.Parallel()
+	f, h := newHostFleet(t, 4*wire.MaxRequestCoins, 8)
+	f.wipeTarget()
+	f.runFor(100 * time.Millisecond)
+	requests, hasLied := map[*wire.Request]bool{}, false
+	h.network.onRequest = func(request *wire.Request) {
+		if request.Op == wire.OpCollect {
+			requests[request] = true
+		}
+	}
+	h.network.onReply = func(reply *wire.Reply) {
+		if reply.Collect != nil && !hasLied {
+			*reply.Collect, hasLied = wire.CollectReply{State: wire.CollectUnreachable}, true
+		}
+	}
+	h.start()
+	f.awaitHeal(time.Second)
+	if !hasLied || len(requests) != 5 {
+		t.Errorf("a relay has lied: %t; the host asked for %d parts, expected 4 and one repetition", hasLied, len(requests))
+	}
+}

@@ -28,6 +28,7 @@ func ServeHost(ctx context.Context, listener net.Listener, host *wallet.Host, to
 	s := newService(options)
 	s.backend, s.host, s.tokens = host, host, tokens
 	s.metrics.addGauge("hosted_wallets", "Wallets of the host.", nil, host.WalletCount)
+	s.metrics.addBalance(func() wallet.Balance { return host.Balance().Balance })
 	s.metrics.addGauge("damaged_wallets", "Hosted wallets that are refused because their stored data is damaged.", nil,
 		func() int { return len(host.ListDamagedWallets()) })
 	s.metrics.addOpenGapsGauge(func() int { return host.Gap().OpenCount })

@@ -56,14 +56,18 @@ func (m *metrics) addGauge(name, help string, labels prometheus.Labels, getValue
 	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help, ConstLabels: labels}, func() float64 { return float64(getValue()) })
 }
 
-func (m *metrics) addBalance(w *wallet.Wallet) {
+func (m *metrics) addBalance(getBalance func() wallet.Balance) {
 	for state, getCount := range map[wallet.CoinState]func() int{
-		wallet.StateOwned: func() int { return w.Balance().Owned }, wallet.StateSent: func() int { return w.Balance().Sent },
-		wallet.StateIncoming: func() int { return w.Balance().Incoming }, wallet.StateRotating: func() int { return w.Balance().Rotating },
+		wallet.StateOwned: func() int { return getBalance().Owned }, wallet.StateSent: func() int { return getBalance().Sent },
+		wallet.StateIncoming: func() int { return getBalance().Incoming }, wallet.StateRotating: func() int { return getBalance().Rotating },
 	} {
 		m.addGauge("coins", "Coins in each state.", prometheus.Labels{"state": string(state)}, getCount)
 	}
-	m.addGauge("suspect_coins", "Coins that are not known to pass on all 25 servers.", nil, func() int { return w.Balance().Suspect })
+	m.addGauge("suspect_coins", "Coins that are not known to pass on all 25 servers.", nil, func() int { return getBalance().Suspect })
+}
+
+func (m *metrics) addWallet(w *wallet.Wallet) {
+	m.addBalance(w.Balance)
 	m.addOpenGapsGauge(func() int {
 		if w.Gap().IsOpen {
 			return 1

@@ -61,7 +61,7 @@ type backend interface {
 func Serve(ctx context.Context, listener net.Listener, w *wallet.Wallet, options Options) error {
 	s := newService(options)
 	s.backend = w
-	s.metrics.addBalance(w)
+	s.metrics.addWallet(w)
 	return s.run(ctx, listener, append(listWalletRoutes(), listDaemonRoutes()...))
 }
 

@@ -10,6 +10,8 @@ import (
 const (
 	// initialHostWindow is the number of parts with which a host's run starts.
 	initialHostWindow = 8
+	// minHostReferralCount relays must call the target unreachable before a host leaves the others too.
+	minHostReferralCount = 3
 	// MaxSharedRefusalCount is the highest Coin.RefusalCount at which a coin shares a part with other accounts.
 	// A coin with a wrong tag voids the tickets of its whole part.
 	MaxSharedRefusalCount = 2

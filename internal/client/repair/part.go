@@ -147,8 +147,7 @@ func (p *part) handleRelayReply(_ *rpc.Call, reply *wire.Reply) {
 	p.startTimer(min(progress.Wait, 2*wire.MaxRepairWait))
 	switch header := (wire.BundleHeader{Repair: progress.Repair, Collection: progress.Collection}); {
 	case progress.State == wire.CollectUnreachable:
-		p.run.target.referredRelays = progress.Relays.Without(p.relay)
-		p.run.keepRelays(p.run.target.referredRelays)
+		p.run.followReferral(p.relay, progress.Relays.Without(p.relay))
 	case progress.State != wire.CollectTicketed:
 		p.cancelReservation()
 	case header != p.header:

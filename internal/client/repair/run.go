@@ -32,7 +32,9 @@ type run struct {
 	backlog backlog
 	// isOutdated means that there may be coins beyond the backlog, and hasSkipped that there may be once the parts end.
 	isOutdated, hasSkipped, isLarge, hasFailed bool
-	hasSentHostFix                             bool
+	// hasSentHostFix means that a relay has given a host tickets for the target.
+	hasSentHostFix bool
+	referralCount  uint8
 	// awaitsProofWindow means that the backlog waits for the proofWindow.
 	awaitsProofWindow bool
 	// relays holds those that have not failed. A small run uses only the first.
@@ -232,6 +234,19 @@ func (r *run) endPart(p *part, hasFailed bool) {
 	r.backlog.addCoins(true, p.listQueuedCoins(p.isDeferred))
 	r.hasFailed = r.hasFailed || hasFailed
 	r.advance()
+}
+
+// followReferral follows the word of relay that only referred can reach the target.
+func (r *run) followReferral(relay coin.ServerIndex, referred quorum.Set) {
+	r.referralCount++
+	// A host's run meets every relay, so one that is cut off or lies would end each run.
+	//safeguard:false host-run-outlasts-one-referral
+	if r.target.scheduler.getHost() != nil && (r.hasSentHostFix || r.referralCount < minHostReferralCount) {
+		r.keepRelays(r.rpc.Engine.Size.All().Without(relay))
+		return
+	}
+	r.target.referredRelays = referred
+	r.keepRelays(referred)
 }
 
 // keepRelays moves the coins of every relay outside usable to the others.

@@ -332,6 +332,7 @@ class ApiTest(unittest.TestCase):
         received = self.require_success(bob.post("/v1/receive", payment, "order-1"))
         self.require_error(bob.get(f"/v1/history/{alice.get('/v1/lookup?idempotency_key=order-1')[1]['id']}"), 404, "not_found")
         self.assertEqual(self.get_metrics(host)["hosted_wallets"], 2)
+        self.assertIn("suspect_coins", self.get_metrics(host))
         host.kill()
         host.start()
         alice, bob = host.select_wallet("alice", alice.token), host.select_wallet("bob", bob.token)
