@@ -329,6 +329,7 @@ func TestClearedRuntimeDirectory(t *testing.T) {
 }
 
 func TestTwoProcessesWithOneIdentityAreNamed(t *testing.T) {
+	runInParallel(t)
 	const cause = "several processes run with one server's identity"
 	m := createMachine(t)
 	m.runScript(nil, 0, "lodestone fleet up --dir .; cp -r server-03 copy")

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 )
@@ -32,6 +33,16 @@ func TestMain(m *testing.M) {
 		}
 	}
 	m.Run()
+}
+
+// fleetSlots gives each parallel test four cores, since its servers would otherwise starve those of the others.
+var fleetSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))
+
+// runInParallel is t.Parallel for a test that runs a fleet or a compiler.
+func runInParallel(t *testing.T) {
+	t.Parallel()
+	fleetSlots <- struct{}{}
+	t.Cleanup(func() { <-fleetSlots })
 }
 
 func requireNoError(t *testing.T, err error) {

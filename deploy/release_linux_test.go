@@ -15,6 +15,7 @@ var relativeLinkPattern = regexp.MustCompile(`\]\(([^):#]+)[)#]`)
 
 // The archive holds the files of HEAD, not those of the working tree.
 func TestReleaseArchiveHasTheTargetOfEveryLink(t *testing.T) {
+	runInParallel(t)
 	testenv.RequireProgram(t, "git")
 	if _, err := os.Stat("../.git"); err != nil {
 		t.Skip("the test needs a Git checkout")

@@ -2,6 +2,7 @@ package deploy_test
 
 import (
 	"context"
+	_ "embed"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/localfleet"
 	"example.com/lodestone/internal/monitor"
@@ -25,12 +28,17 @@ import (
 
 const (
 	scriptTimeout = time.Minute
-	waitSection   = "Wait until the server serves"
+	// concurrentMachineCount is small, so that the fleet passes through the mixed states of a procedure.
+	concurrentMachineCount = 5
+	waitSection            = "Wait until the server serves"
 	// removeOperatorKeys turns the server files that follow it into those of a release without operator keys.
 	removeOperatorKeys = "sed -i '/^operator_key/d; s/^version = 2/version = 1/'"
 	// copyOperatorKey brings the public half of the operator's key to the working directory, which all machines share.
 	copyOperatorKey = "cp $operator_directory/operator-public.toml .\n"
 )
+
+//go:embed testdata/stand-ins.sh
+var standIns string
 
 // testFleet is 25 machines, each a server directory and a loopback host of its own.
 type testFleet struct {
@@ -79,6 +87,12 @@ func (f *testFleet) getCommandsOfNewOperator() string {
 // runScript runs script on the machine of server, with its paths and ports, and returns the standard output.
 func (f *testFleet) runScript(server int, script string) string {
 	f.t.Helper()
+	output, err := f.executeScript(server, script)
+	requireNoError(f.t, err)
+	return output
+}
+
+func (f *testFleet) executeScript(server int, script string) (string, error) {
 	machine := filepath.Join(f.root, fmt.Sprintf("machine-%02d", server))
 	script = strings.NewReplacer(
 		"/var/lib/lodestone", filepath.Join(f.root, fmt.Sprintf("server-%02d", server)), "/var/backups/", machine+"/backups/",
@@ -87,7 +101,7 @@ func (f *testFleet) runScript(server int, script string) string {
 	).Replace("units=/etc/systemd/system data=/var/lib/lodestone backups=/var/backups/ bin=/usr/local/bin\n" + script)
 	ctx, cancel := context.WithTimeout(context.Background(), scriptTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, "bash", "-euc", readFile(f.t, "testdata/stand-ins.sh")+script)
+	command := exec.CommandContext(ctx, "bash", "-euc", standIns+script)
 	var stderr strings.Builder
 	command.Dir, command.Stderr, command.WaitDelay = f.root, &stderr, time.Second
 	command.Env = append(os.Environ(), "PATH="+machine+"/bin:"+f.root+":"+os.Getenv("PATH"), "GOMAXPROCS=2", "no_proxy=*",
@@ -98,16 +112,23 @@ func (f *testFleet) runScript(server int, script string) string {
 	}
 	output, err := command.Output()
 	if err != nil {
-		f.t.Fatalf("server %d: %v\n%s\n%s%s", server, err, script, output, stderr.String())
+		return "", fmt.Errorf("server %d: %w\n%s\n%s%s", server, err, script, output, stderr.String())
 	}
-	return string(output)
+	return string(output), nil
 }
 
+// runOnAllServers runs script on concurrentMachineCount machines at a time, in the order of their indexes.
 func (f *testFleet) runOnAllServers(script string) {
 	f.t.Helper()
+	var scripts errgroup.Group
+	scripts.SetLimit(concurrentMachineCount)
 	for server := range fleet.ServerCount {
-		f.runScript(server, script)
+		scripts.Go(func() error {
+			_, err := f.executeScript(server, script)
+			return err
+		})
 	}
+	requireNoError(f.t, scripts.Wait())
 }
 
 // runTwice runs the commands under headings twice in a row.
@@ -155,8 +176,11 @@ func setUpFleetWithKeys(t *testing.T, installed release, hasOperatorKeys bool) *
 	}
 	f.unpackRelease(getCurrentRelease())
 	f.runOnAllServers("mkdir -p public /usr/local/bin /etc/systemd/system /etc/sysctl.d\n" +
-		strings.Repeat(f.getCommandsOfNewOperator(), 2) +
-		`cp /var/lib/lodestone/server.toml public/$(printf %02d $server).toml`)
+		f.getCommands("Install", "Generate an operator key", "Install", "Generate an operator key"))
+	for server := range fleet.ServerCount { // All machines share the copy of the operator key.
+		f.runScript(server, copyOperatorKey+f.getCommands("Generate an identity", "Generate an identity")+
+			`cp /var/lib/lodestone/server.toml public/$(printf %02d $server).toml`)
+	}
 	if !hasOperatorKeys {
 		f.runScript(0, removeOperatorKeys+" public/*.toml")
 	}
@@ -213,18 +237,34 @@ func (f *testFleet) cutPower() {
 	f.runOnAllServers("flock unit-$server.lock true")
 }
 
+// The procedures of one fleet run in order, each on the state that the earlier ones have left.
 func TestRunbook(t *testing.T) {
-	f := setUpFleet(t, getCurrentRelease())
-	for _, procedure := range []func(*testFleet){
-		testSnapshotAndRestore, testDiskReplacement, testRestartAfterPanic, testRollingUpgrade, testPowerLoss, testFencedCoins, testMove,
-		testDeparture, testLeakedServerKey, testLeakedMintKey, testRestoreFromBeforeSuccessions,
-		testOutdatedFleetFiles, testLostOperatorKey,
-		testSecondProposal, testMoveOfSuccessor, testMoveWithOutdatedFleetFile,
+	t.Parallel()
+	for name, procedures := range map[string][]func(*testFleet){
+		"single servers": {testSnapshotAndRestore, testDiskReplacement, testRestartAfterPanic, testRollingUpgrade},
+		"all servers":    {testPowerLoss, testFencedCoins},
+		"fleet file": {
+			testSnapshotOnAllServers, testMove, testDeparture, testLeakedServerKey, testLeakedMintKey,
+			testRestoreFromBeforeSuccessions, testOutdatedFleetFiles, testLostOperatorKey,
+			testSecondProposal, testMoveOfSuccessor, testMoveWithOutdatedFleetFile,
+		},
 	} {
-		procedure(f)
-		f.repairCoins()
-		f.waitForFracturedCoins(0)
+		t.Run(name, func(t *testing.T) {
+			runInParallel(t)
+			f := setUpFleet(t, getCurrentRelease())
+			for _, procedure := range procedures {
+				procedure(f)
+				f.repairCoins()
+				f.waitForFracturedCoins(0)
+			}
+		})
 	}
+}
+
+// testSnapshotOnAllServers leaves each server a snapshot that lacks a transfer of every coin.
+func testSnapshotOnAllServers(f *testFleet) {
+	f.runOnAllServers(f.getCommands("Take a snapshot"))
+	f.runScript(0, "lodestone wallet rotate --dir payer")
 }
 
 func testSnapshotAndRestore(f *testFleet) {
@@ -315,8 +355,7 @@ func testPowerLoss(f *testFleet) {
 func testFencedCoins(f *testFleet) {
 	const rolledBackCount = 19
 	sections := []string{"If the order clears nothing", waitSection, "Clear coins that stay fenced"}
-	f.runOnAllServers(f.getCommands("Take a snapshot"))
-	f.runScript(0, "lodestone wallet rotate --dir payer")
+	testSnapshotOnAllServers(f)
 	f.repairCoins()
 	f.cutPower()
 	for server := range rolledBackCount {

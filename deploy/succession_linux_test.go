@@ -139,6 +139,7 @@ func testSecondProposal(f *testFleet) {
 }
 
 func TestRegistrationOfOperatorKeys(t *testing.T) {
+	runInParallel(t)
 	f := setUpFleetWithKeys(t, getCurrentRelease(), false)
 	blocks := f.getBlocks("Register operator keys")
 	f.requireRefusal(0, "lodestone fleet propose --mint-public mint/mint-public.toml --output proposal.toml",

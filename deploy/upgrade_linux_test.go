@@ -86,8 +86,10 @@ func TestInterruptedInstallKeepsTheInstalledBinary(t *testing.T) {
 }
 
 func TestRevertedUpgradeKeepsEveryPayment(t *testing.T) {
+	t.Parallel()
 	for _, commit := range []string{"5d13407", "3ef1663"} {
 		t.Run(commit, func(t *testing.T) {
+			runInParallel(t)
 			old := buildRelease(t, commit)
 			f := setUpFleet(t, old)
 			f.upgradeAllServers(func() { f.savePayment("first") })
@@ -110,6 +112,7 @@ func TestRevertedUpgradeKeepsEveryPayment(t *testing.T) {
 }
 
 func TestRevertBeforeTheFirstStartKeepsEveryPayment(t *testing.T) {
+	runInParallel(t)
 	old := buildRelease(t, "23ae138")
 	f := setUpFleet(t, old)
 	f.runScript(3, "lodestone server snapshot --dir /var/lib/lodestone /var/backups/lodestone/early")
