@@ -9,16 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readBootClock returns CLOCK_BOOTTIME. Go's monotonic clock stops during
-// suspend, which would extend the life of tickets.
-func readBootClock() time.Duration {
-	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(err) // Every kernel that Go supports has this clock.
-	}
-	return time.Duration(now.Nano())
-}
-
 func readBootID() (string, error) {
 	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return strings.TrimSpace(string(id)), err
