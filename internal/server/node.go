@@ -61,7 +61,7 @@ func NewNode(config Config) (*Node, error) {
 		Self: config.Self, Size: config.Size, Clock: shared.Clock, Forwarder: n.relay, Seed: secret,
 	})
 	n.issuer = &repair.Issuer{Self: config.Self, Store: config.Store, Keys: &shared.SigningKeys, Clock: shared.Clock}
-	n.target = repair.NewTarget(config.Self, config.Size, config.Host, random.Uint64())
+	n.target = repair.NewTarget(config.Self, config.Size, n.relay, random.Uint64())
 	n.outbox = outbox.New(config.Host, n.relay, config.Store.Position())
 	n.writer = newWriter(config, members, n.relay, n.outbox, random)
 	n.frontend = frontend.New(frontend.Config{

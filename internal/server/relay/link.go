@@ -14,6 +14,9 @@ const (
 	backlogPingInterval = 50 * time.Millisecond
 	// bulkIdleTime is how long wire.ClassBulk is measured after its last message.
 	bulkIdleTime = time.Second
+	// maxSharedWriteGap is how long after one periodic bulk write a link waits to share the next. It exceeds
+	// the interval of a target's ticket checks.
+	maxSharedWriteGap = 35 * time.Millisecond
 	// droppingDelay is the queueing delay above which requests are dropped, so that
 	// the link stays short for certificates, and no frame waits until its wallet retransmits.
 	droppingDelay = 500 * time.Millisecond
@@ -42,6 +45,8 @@ type link struct {
 	payments, bulk classBatcher
 	// bulkUsedAt is when a message of wire.ClassBulk other than a ping last arrived or a batch left, or 0.
 	bulkUsedAt time.Duration
+	// bulkWriteExpectedUntil is maxSharedWriteGap after the latest call of sendBulk.
+	bulkWriteExpectedUntil time.Duration
 	// sentBytes counts the requests since the latest echo. The first of them left at firstSentAt, or that is 0.
 	sentBytes   int
 	firstSentAt time.Duration
@@ -94,10 +99,14 @@ func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, now
 	if isBulkIdle {
 		l.bulk.queueing = 0
 	}
-	if l.bulk.isDue(mode, now) || mode == flushAlways && !isBulkIdle {
+	// While the server sends other bulk messages, the batch waits to share the write of the next.
+	awaitsWrite := now < l.bulkWriteExpectedUntil && l.bulk.getSize() < maxBatchSize
+	if l.bulk.isDue(mode, now) && !awaitsWrite || mode == flushAlways && !isBulkIdle {
 		l.sendBatch(network, peer, wire.ClassBulk)
 	}
-	isPingDue := l.isStatusDue || l.own.Repair.IsBacklogged && now-l.payments.pingedAt >= backlogPingInterval
+	// While batches leave, the status waits for the ping of the next.
+	isStatusDue := l.isStatusDue && (l.bulk.flushedAt == 0 || now-l.bulk.flushedAt >= maxSharedWriteGap)
+	isPingDue := isStatusDue || l.own.Repair.IsBacklogged && now-l.payments.pingedAt >= backlogPingInterval
 	if l.payments.isDue(mode, now) || mode == flushAlways || mode == flushIfPending && isPingDue {
 		hasFrames := l.payments.getSize() > 0
 		l.sendBatch(network, peer, wire.ClassPayment)
@@ -105,6 +114,19 @@ func (l *link) flush(network Network, peer coin.ServerIndex, mode flushMode, now
 			l.firstSentAt = l.payments.pingedAt
 		}
 	}
+}
+
+// sendBulk sends message, and any bulk batch in the same write.
+func (l *link) sendBulk(network Network, peer coin.ServerIndex, message []byte, urgent bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	hasFrames := l.bulk.getSize() > 0
+	network.SendPeer(peer, message, urgent && !hasFrames)
+	if hasFrames {
+		l.sendBatch(network, peer, wire.ClassBulk)
+	}
+	l.bulkUsedAt = network.Now()
+	l.bulkWriteExpectedUntil = l.bulkUsedAt + maxSharedWriteGap
 }
 
 func (l *link) sendBatch(network Network, peer coin.ServerIndex, class wire.PeerClass) {
@@ -128,10 +150,11 @@ func (l *link) announceOverload(status wire.OverloadStatus) {
 	l.own.Overload = status
 }
 
-func (l *link) noteRequests(class wire.PeerClass) {
+// noteRequests has the next ping echoed at once. The echo behind fixes can wait for their replies.
+func (l *link) noteRequests() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.getBatcher(class).hasRequests = true
+	l.payments.hasRequests = true
 }
 
 func (l *link) noteBulk(now time.Duration) {

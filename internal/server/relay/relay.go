@@ -176,8 +176,8 @@ func (r *Relay) RouteBatch(in *Inbound, from coin.ServerIndex, batch []byte) {
 			in.FixReplies = append(in.FixReplies, relayed)
 		}
 	}
-	if len(in.Requests) > previousCount {
-		r.links[from].noteRequests(wire.GetPeerClass(batch))
+	if len(in.Requests) > previousCount && wire.GetPeerClass(batch) == wire.ClassPayment {
+		r.links[from].noteRequests()
 	}
 	r.send(&out)
 }
@@ -185,7 +185,12 @@ func (r *Relay) RouteBatch(in *Inbound, from coin.ServerIndex, batch []byte) {
 // ForwardFixes sends fixes to target, whose allowance bounds them.
 func (r *Relay) ForwardFixes(target coin.ServerIndex, fixes []wire.RelayedFrame) {
 	r.links[target].addFrames(fixes...)
-	r.links[target].flush(r.network, target, flushIfPending, r.network.Now())
+	r.links[target].flush(r.network, target, flushIfIdleOrFull, r.network.Now())
+}
+
+// SendPeer is Network.SendPeer for a periodic message of wire.ClassBulk, whose write the replies to fixes then share.
+func (r *Relay) SendPeer(peer coin.ServerIndex, message []byte, urgent bool) {
+	r.links[peer].sendBulk(r.network, peer, message, urgent)
 }
 
 // Announce sets what the pings to peer say about this server.

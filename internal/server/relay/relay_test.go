@@ -28,13 +28,18 @@ type testServer struct {
 	packets    []wire.Packet
 	messages   [fleetSize][][]byte
 	fixReplies []wire.RelayedFrame
+	// urgentCount counts the messages that cause a write.
+	urgentCount int
 }
 
 func (s *testServer) Now() time.Duration { return *s.now }
 
 func (s *testServer) SendPackets(packets []wire.Packet) { s.packets = append(s.packets, packets...) }
 
-func (s *testServer) SendPeer(peer coin.ServerIndex, message []byte, _ bool) {
+func (s *testServer) SendPeer(peer coin.ServerIndex, message []byte, urgent bool) {
+	if urgent {
+		s.urgentCount++
+	}
 	s.messages[peer] = append(s.messages[peer], message)
 }
 
@@ -468,4 +473,29 @@ func TestBulkClassIsPingedOnlyWhileInUse(t *testing.T) {
 		}
 		f.now += bulkIdleTime
 	}
+}
+
+func TestRepliesToFixesShareTheWriteOfTheNextTicketCheck(t *testing.T) {
+	f, check := newTestFleet(t), wire.EncodePeerMessage(&wire.TicketCheck{})
+	target, reply := f.servers[0], route.Reply{Route: route.Route{Kind: route.PeerRepair, Peer: 1}, Frame: []byte{1}}
+	requireWriteCount := func(expected int) {
+		t.Helper()
+		target.flush(target.others, false)
+		if target.urgentCount != expected {
+			t.Fatalf("%d writes at %v, expected %d", target.urgentCount, f.now, expected)
+		}
+	}
+	target.Relay.SendPeer(1, check, true)
+	target.SendReplies([]route.Reply{reply})
+	requireWriteCount(1)
+	f.now += maxSharedWriteGap - time.Millisecond
+	target.Announce(1, 0, wire.RepairStatus{Allowance: 5})
+	target.Relay.SendPeer(1, check, true)
+	target.SendReplies([]route.Reply{reply})
+	requireWriteCount(2)
+	if !slices.ContainsFunc(f.takeMessages(wire.ClassBulk), wire.IsRelayed) {
+		t.Fatal("the second write has no reply")
+	}
+	f.now += maxSharedWriteGap // No further check comes.
+	requireWriteCount(3)
 }
