@@ -93,6 +93,13 @@ func TestReplaysChangeNothing(t *testing.T) {
 		if m.isReply {
 			continue
 		}
+		if m.request.Op == wire.OpPoll && m.request.Poll.IsKeepalive {
+			// It gets no reply.
+			connection := f.dialServer(m.server)
+			_, err := connection.Write(buildPacket(m.server, m.frame))
+			requireNoError(t, errors.Join(err, connection.Close()))
+			continue
+		}
 		if _, err := f.exchangeFrame(m.server, m.session, m.frame); err != nil && !errors.Is(err, channel.ErrUnknownKey) {
 			t.Fatalf("replay of %s to server %d: %v", m.request.Op, m.server, err)
 		}

@@ -11,8 +11,9 @@ import (
 const (
 	// ExpectedInstallRate, in coins a second, stands for a target's speed until it has answered a fix.
 	ExpectedInstallRate = 300_000
-	// initialInstallRate times a cycle is the first allowance, and minInstallRate times a cycle the least.
-	initialInstallRate, minInstallRate = ExpectedInstallRate / 2, 500.0
+	// The first allowance is initialQueuedCoins, plus what initialInstallRate needs on the way. A slow target
+	// must work all of it off before its first answers can shrink the allowance.
+	initialQueuedCoins, initialInstallRate = 1200, ExpectedInstallRate / 4
 	// maxAllowance bounds the coins of all relays' unanswered fixes, apart from the least share of each. So does
 	// maxInstallRate times a cycle, since on a short path more would only lengthen the target's queue.
 	maxAllowance, maxInstallRate = 1 << 18, 5 * ExpectedInstallRate
@@ -26,9 +27,7 @@ type Allowance struct {
 }
 
 // NewAllowance returns the initial Allowance.
-func NewAllowance() *Allowance {
-	return &Allowance{regulator: regulator{factor: 1, minFactor: minInstallRate / initialInstallRate}}
-}
+func NewAllowance() *Allowance { return &Allowance{regulator: regulator{factor: 1}} }
 
 // AddInstalled counts coinCount coins as installed or refused. It is safe for concurrent use.
 func (a *Allowance) AddInstalled(coinCount int) { a.installedCount.Add(int64(coinCount)) }
@@ -37,7 +36,8 @@ func (a *Allowance) AddInstalled(coinCount int) { a.installedCount.Add(int64(coi
 // It also reports whether they have recently held more. Calls must not overlap.
 func (a *Allowance) Update(load Load, links *Links, relays quorum.Set, now time.Duration) (shares [coin.MaxServers]uint32, isActive bool) {
 	limit := min(maxInstallRate*load.GetCycle().Seconds(), maxAllowance)
-	total, heldCount := min(a.regulator.factor*initialInstallRate*load.GetCycle().Seconds(), limit), 0.0
+	initial := initialQueuedCoins + initialInstallRate*2*load.RoundTrip.Seconds()
+	total, heldCount := min(a.regulator.factor*initial, limit), 0.0
 	for relay := range relays.Members() {
 		heldCount += float64(links[relay].Repair.HeldCoins)
 	}

@@ -7,8 +7,6 @@ import (
 const (
 	// initialRate is the number of credits a second before any queueing was measured.
 	initialRate = 2500
-	// minFactor times initialRate is the lowest rate.
-	minFactor = 1.0 / 32
 	// A credit pays for one repair or repetition, or for coinsPerCredit further coins.
 	coinsPerCredit = 16
 	// queueBuildTime is how long a rate just above the capacity takes to show as a queue.
@@ -27,7 +25,7 @@ type Pacer struct {
 
 // NewPacer returns a Pacer at its initial rate.
 func NewPacer() *Pacer {
-	return &Pacer{regulator: regulator{factor: 1, minFactor: minFactor}, credits: 1}
+	return &Pacer{regulator: regulator{factor: 1}, credits: 1}
 }
 
 // Update adjusts the rate to load, and adds the credits of the time since the last call. It reports whether repairs load the fleet.

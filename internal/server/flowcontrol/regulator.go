@@ -6,14 +6,14 @@ import (
 )
 
 const (
-	// A limit stays below maxFactor times its initial value, to which it returns after idleTimeout without a backlog.
-	maxFactor   = 256
-	idleTimeout = 2 * time.Second
+	// A limit stays between these multiples of its initial value, to which it returns after idleTimeout without a backlog.
+	minFactor, maxFactor = 1.0 / 32, 256
+	idleTimeout          = 2 * time.Second
 )
 
 // regulator scales a limit until the queueing reaches its own limit.
 type regulator struct {
-	factor, minFactor float64
+	factor float64
 	// idleAt is idleTimeout after the limit last held work back.
 	idleAt time.Duration
 }
@@ -23,7 +23,7 @@ type regulator struct {
 func (r *regulator) update(ratio, cycles float64, isLimiting bool, now time.Duration) {
 	switch cycles = min(cycles, 1); {
 	case isLimiting:
-		r.factor, r.idleAt = min(max(r.factor*math.Exp(max(1-ratio, -1)*cycles), r.minFactor), maxFactor), now+idleTimeout
+		r.factor, r.idleAt = min(max(r.factor*math.Exp(max(1-ratio, -1)*cycles), minFactor), maxFactor), now+idleTimeout
 	case !r.isActive(now):
 		r.factor = 1
 	case r.factor > 1:
