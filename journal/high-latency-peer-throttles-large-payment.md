@@ -9,3 +9,12 @@ An independent tester, a model, ran 13 servers, one of them with a round trip of
 **Cost.** Congestion is noticed a second later. With a needed server beyond 2 s, only the background queries confirm votes, as before either change.
 
 **Test.** `TestOnlyADelayThatEndsACallsQuerySuspendsLargeCalls`, and the case.
+
+## The second regression
+
+With locks, 14 servers need two round trips. About 4,500 of the 10,000 coins were then saved in 60 s, for two reasons.
+
+- The wallet took any reply after its timeout of 1.3 s for a queue, and ran one transfer at a time. Its window now grows while transfers take at most 1.5 times the shortest one's time.
+- The servers' timeouts ignored the round trip: no batch of endorsements came within 1 s, and the window of background queries fell to its minimum.
+
+With both changes the payment took 24 s on two cores. They were not measured apart. `TestLargePaymentOpensItsWindowForDistantServers` covers the first.

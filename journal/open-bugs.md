@@ -27,11 +27,8 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 
 | Case | Cause |
 |---|---|
-| `high-latency-peer-throttles-large-payment` | A lock and a decision take two round trips of 1.1 s to the 14th server. The wallet takes replies after 1.3 s for a queue, and then runs one transfer at a time: about 4,500 of 10,000 coins in 60 s, where one round trip saved all in 25 s. A threshold of 3 s saved 5,000 to 9,300, but the votes then outran the queries, and rounds stalled. |
 | `catch-up-fills-tiny-disk` | A checkpoint writes a segment's copy before it frees the log, and [6.7 MB hold no such copy](catch-up-fills-data-disk.md#a-disk-below-10-mb-of-spare-space) beside 100,000 coins. Overwriting a segment in place would not survive a crash. |
-| `repeated-restore-makes-no-progress` | An attempt [must read every ID](repeated-restore-makes-no-progress.md), so an explicit timeout shorter than that never suffices. The default one is fixed. The script depends on a measured time, so CI leaves it out. |
 | `paste-discards-typed-ahead-passphrase` | The [paste prompt](terminal-truncates-pasted-payment.md) discards what arrives with its Ctrl-D. It is a regression of that fix, which was kept. |
-| `short-timeout-checks-only-128-coins`, `short-timeout-checks-only-128-coins-with-latency` | The first batch [waits for the silent server](short-timeout-checks-only-128-coins.md), and the others for it. The scripts depend on measured times, so CI leaves them out. |
 
 [Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix) have an expected failure in Go instead of a script.
 

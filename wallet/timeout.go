@@ -17,7 +17,18 @@ func computeTimeout(ctx context.Context, coinCount int) time.Duration {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		return max(time.Until(deadline), time.Nanosecond) // The client takes 0 as no timeout.
 	}
+	if timeout, exists := ctx.Value(searchTimeoutKey{}).(time.Duration); exists {
+		return max(timeout, time.Nanosecond)
+	}
 	return max(DefaultTimeout+time.Duration(coinCount)*time.Millisecond-getLockWait(ctx), time.Nanosecond)
+}
+
+type searchTimeoutKey struct{}
+
+// WithSearchTimeout returns a context for [Restore] and [Wallet.ResumeRestore] under which they give up once a step has
+// not advanced for timeout, instead of 5 minutes. Unlike a deadline, which overrides it, that lets a slow search finish.
+func WithSearchTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, searchTimeoutKey{}, timeout)
 }
 
 type lockWaitKey struct{}

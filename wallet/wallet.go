@@ -142,7 +142,8 @@ func Open(ctx context.Context, directory string, options Options) (*Wallet, erro
 func (w *Wallet) ID() string { return w.store.Name }
 
 // WaitIdle waits for slow servers to get transfers that are already saved: up to 250 ms,
-// or 2.25 s after one of 100,000 coins. Until the next transfer, another call returns at once.
+// or 2.25 s after one of 100,000 coins, and 3 s more for distant servers that serve.
+// Until the next transfer, another call returns at once.
 func (w *Wallet) WaitIdle() {
 	idle := make(chan struct{})
 	w.notifyIdle(func() { close(idle) })

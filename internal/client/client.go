@@ -131,7 +131,7 @@ func (c *Client) Resume(timeout time.Duration, done func([]TransferResult, error
 	return c.transfers.Resume(timeout, done)
 }
 
-// WaitIdle calls done once no transfer is delivering to servers, or after timeout.
+// WaitIdle calls done once no transfer is delivering to servers, or after timeout, which distant servers extend.
 func (c *Client) WaitIdle(timeout time.Duration, done func()) {
 	c.engine.Lock()
 	defer c.engine.Unlock()

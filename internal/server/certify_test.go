@@ -165,3 +165,19 @@ func TestLateEndorsementsConfirmAVote(t *testing.T) {
 		}
 	}
 }
+
+func TestServerWithASlowDiskIsNotACoordinator(t *testing.T) {
+	f := newRepairFleet(t, 1)
+	f.castVote(0, 0)
+	for deadline := f.now + 400*time.Millisecond; f.now < deadline; f.now += TickInterval {
+		f.hosts[0].node.Tick() // It does not flush.
+		for server := range f.size.All().Without(0).Members() {
+			f.runServer(server, nil)
+		}
+	}
+	for server, expected := range map[coin.ServerIndex]int{0: coin.MaxServers - 1, 1: 0} {
+		if rank := f.hosts[server].node.writer.transfers.ComputeCoordinatorRank(); rank != expected {
+			t.Errorf("server %d has rank %d, expected %d", server, rank, expected)
+		}
+	}
+}

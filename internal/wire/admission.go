@@ -27,6 +27,8 @@ type Delays struct {
 	SlowSyncDelay SyncDelay
 	// FleetRoundTrip is the server's round trip to its second most distant peer.
 	FleetRoundTrip CoarseRoundTrip
+	// AbsentCount is the number of its peers that do not serve, or have MaxSyncDelay.
+	AbsentCount uint8
 }
 
 // CoarseRoundTrip is a round trip in roundTripUnit, rounded down.

@@ -79,7 +79,7 @@ var replyFormat = format{
 		Reply{Op: OpFix, Status: StatusBusy},
 		Reply{Op: OpFreeIDs, IDRuns: []uint32{0, 3, math.MaxUint32}},
 		Reply{Op: OpCheck, FleetSequence: 255},
-		Reply{Op: OpVote, Delays: Delays{SlowSyncDelay: 5, FleetRoundTrip: 50}},
+		Reply{Op: OpVote, Delays: Delays{SlowSyncDelay: 5, FleetRoundTrip: 50, AbsentCount: 2}},
 		Reply{Op: OpPoll, Epoch: 9, Incarnations: 2, Stamp: 700, Notice: &Notice{
 			Serving: 1<<25 - 2, IsSubscribed: true, Sequence: 2, Recoveries: []Recovery{{Server: 24, From: 1, To: 3, Horizon: 400}},
 			Repairs: []RepairNotice{{ID: 5, Target: 24, Relays: 6}}, QueueDelay: 1500 * time.Millisecond,

@@ -265,6 +265,7 @@ func (r *Reply) code(c *codec) {
 		codeVarint(c, &r.CoveredStamp)
 		codeFixed(c, &r.Delays.SlowSyncDelay, 1)
 		codeFixed(c, &r.Delays.FleetRoundTrip, 1)
+		codeFixed(c, &r.Delays.AbsentCount, 1)
 	case OpTicket:
 		c.codeResults(&r.Results)
 		c.codeTicketHeader(&r.Ticket.Issuer, &r.Ticket.Expiry, new(uint32), &r.Ticket.Omitted, len(r.Results))

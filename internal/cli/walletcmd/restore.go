@@ -28,7 +28,7 @@ The coins can be sent after 'rotate --restored'.`,
 	command.Flags().String(fleetFlag, "", "fleet `file` to use instead of the one in the backup")
 	command.Flags().Bool(hostedFlag, false, "restore the backup of a host; 'wallet serve' then searches for its wallets' coins")
 	addTimeoutFlag(command)
-	command.Flag(timeoutFlag).Usage = "longest wait for the servers, such as 30s (default: until the search has not advanced for 5m)"
+	command.Flag(timeoutFlag).Usage = "longest wait for the search to advance, such as 30s (default 5m)"
 	return command
 }
 
@@ -67,7 +67,7 @@ func runRestore(command *cobra.Command, arguments []string) (err error) {
 	_, err = runWithPassphrase(command, func(passphrase string) (err error) {
 		bar := newProgressBar(command, "Searching")
 		defer bar.close()
-		report, err = callWithTimeout(command, restore, wallet.RestoreOptions{Passphrase: passphrase, Fleet: servers, OnProgress: bar.update})
+		report, err = callWithSearchTimeout(command, restore, wallet.RestoreOptions{Passphrase: passphrase, Fleet: servers, OnProgress: bar.update})
 		return err
 	})
 	if err != nil {

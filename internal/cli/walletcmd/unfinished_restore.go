@@ -32,13 +32,24 @@ func reportUnfinishedRestore(command *cobra.Command, w *wallet.Wallet, err error
 	return err
 }
 
+// callWithSearchTimeout is callWithTimeout for a restore, whose --timeout restarts whenever the search advances.
+// Each attempt must read every coin ID, so no repeat would finish under a deadline that one attempt misses.
+func callWithSearchTimeout[Request any](
+	command *cobra.Command, call func(context.Context, Request) (wallet.RestoreReport, error), request Request,
+) (wallet.RestoreReport, error) {
+	if timeout := getTimeout(command); timeout > 0 {
+		return call(wallet.WithSearchTimeout(command.Context(), timeout), request)
+	}
+	return callWithTimeout(command, call, request)
+}
+
 // resumeRestore finishes w's restore, if it has an unfinished one.
 func resumeRestore(command *cobra.Command, w *wallet.Wallet) error {
 	if w.RestoreErr() == nil {
 		return nil
 	}
 	bar := newProgressBar(command, "Searching")
-	report, err := callWithTimeout(command, func(ctx context.Context, w *wallet.Wallet) (wallet.RestoreReport, error) {
+	report, err := callWithSearchTimeout(command, func(ctx context.Context, w *wallet.Wallet) (wallet.RestoreReport, error) {
 		return w.ResumeRestore(ctx, bar.update)
 	}, w)
 	bar.close()

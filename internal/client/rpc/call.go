@@ -182,7 +182,7 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 	}
 	c.Load = reply.Load
 	if reply.Op == wire.OpVote && reply.Status == wire.StatusOK {
-		c.Delays = reply.Delays
+		c.FleetRoundTrip = reply.Delays.FleetRoundTrip
 	}
 	original := k.original
 	// An OpCollect stays open and may be repeated. A notice of a repair may have been pushed long after

@@ -22,8 +22,8 @@ type Caller struct {
 	Serving quorum.Set
 	// Load is that of the latest reply.
 	Load wire.Load
-	// Delays is that of the latest reply to a ballot.
-	Delays wire.Delays
+	// FleetRoundTrip is that of the latest reply to a ballot.
+	FleetRoundTrip wire.CoarseRoundTrip
 	// keyMisses counts each server's unknown-key hints.
 	keyMisses keyMissCounts
 	// preferredKeys holds, for each server that has missed a key, a coin seen to pass there since.

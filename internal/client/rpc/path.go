@@ -44,7 +44,7 @@ func (c *Caller) AddRoundTrip(sample time.Duration) {
 	}
 	r.estimator.AddSample(sample)
 	switch now := c.Engine.Now(); {
-	case r.minimum == 0 || sample <= 2*r.minimum:
+	case r.minimum == 0 || sample <= r.minimum*5/4+time.Millisecond:
 		r.minimum, r.minimumAt = max(min(cmp.Or(r.minimum, sample), sample), 1), now
 	case now-r.minimumAt > minimumLifetime && !c.Load.NeedsAdmission:
 		r.minimum, r.minimumAt = min(sample, 2*r.minimum+minimumStep), now
@@ -59,7 +59,7 @@ func (c *Caller) GetTimeout() time.Duration {
 
 // GetFarthestRoundTrip estimates the latency of the distant servers, which the wallet may never have asked.
 func (c *Caller) GetFarthestRoundTrip() time.Duration {
-	return c.roundTrip.minimum + min(c.Delays.FleetRoundTrip.GetDuration(), maxQueueing)
+	return c.roundTrip.minimum + min(c.FleetRoundTrip.GetDuration(), maxQueueing)
 }
 
 // GetRoundTrip returns the smoothed time to a direct reply.

@@ -211,11 +211,31 @@ func reportOutcome(pending *intent, outcome Outcome) {
 }
 
 // WaitIdle calls done once no transfer is delivering to servers, or after timeout.
+// That restarts while a large transfer awaits distant servers, for at most maxDeliveryTime.
 func (m *Manager) WaitIdle(timeout time.Duration, done func()) {
-	o := m.engine.StartOperation(timeout, func(error) { m.engine.QueueCallback(done) })
+	m.waitIdleUntil(timeout, m.engine.Now()+maxDeliveryTime, done)
+}
+
+func (m *Manager) waitIdleUntil(timeout, lastRestartAt time.Duration, done func()) {
+	o := m.engine.StartOperation(timeout, func(err error) {
+		if err == nil && m.deliveringCount > 0 && m.engine.Now() < lastRestartAt && m.awaitsDistantServers() {
+			m.waitIdleUntil(timeout, lastRestartAt, done)
+		} else {
+			m.engine.QueueCallback(done)
+		}
+	})
 	o.ForbidExtension()
 	m.idleWaiters = append(m.idleWaiters, o)
 	m.notifyIdleWaiters()
+}
+
+func (m *Manager) awaitsDistantServers() bool {
+	for _, pending := range m.intents {
+		if pending.transfer != nil && pending.transfer.awaitsDistantServers() {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *Manager) notifyIdleWaiters() {

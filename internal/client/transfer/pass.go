@@ -120,7 +120,7 @@ func (t *transfer) runPass() {
 	switch {
 	case t.isFinalPass:
 		// Giving up on a server with a slow disk would repair each coin there, which only adds to its load.
-		p.MaxSendCount, p.Timeout = 1, p.Timeout+m.rpc.Delays.SlowSyncDelay.GetDuration()
+		p.MaxSendCount, p.Timeout = 1, p.Timeout+t.delays.SlowSyncDelay.GetDuration()
 	case previous == nil && m.rpc.Load.NeedsAdmission:
 		p.Timeout = max(p.Timeout, MaxRetryInterval)
 	case previous == nil:

@@ -17,6 +17,9 @@ const stalledSendCount = 64
 // needs silent servers that have read their requests. A retransmission would only lengthen their queues, and
 // a later pass would close the calls before their replies come. An outage ends the connections, and with them the wait.
 func (t *transfer) awaitSlowServers() bool {
+	if t.awaitsDistantServers() {
+		return true
+	}
 	p, e := t.pass, t.manager.engine
 	slowServers := p.FindUnansweredStreams(e.Config.Fleet.GetLiveStreams())
 	// Fewer than 13 may hang for good while the others return. Those must then all be in this pass, and still get their requests.
@@ -34,4 +37,15 @@ func (t *transfer) awaitSlowServers() bool {
 		p.RetransmitOutside(slowServers)
 	}
 	return true
+}
+
+// maxDeliveryTime is how long after its outcomes a transfer by TCP waits for servers that serve.
+// A new connection needs about six round trips to carry a window of transfers.
+const maxDeliveryTime = 3 * time.Second
+
+// awaitsDistantServers reports whether t has its outcomes, and its ballots are probably still on their way to a server.
+func (t *transfer) awaitsDistantServers() bool {
+	e := t.manager.engine
+	return t.pass != nil && t.undecidedCount == 0 && t.usesStream() && e.Now() < t.decidedAt+maxDeliveryTime &&
+		(e.Size.All()&^t.answered&^t.pass.unavailable).Len() > int(t.delays.AbsentCount)
 }

@@ -65,6 +65,8 @@ type transfer struct {
 	// answered holds the servers that have answered any pass.
 	answered    quorum.Set
 	isFinalPass bool
+	// delays is that of the latest reply to a ballot.
+	delays wire.Delays
 	// updatedServers have shown all successions that the wallet knew.
 	updatedServers quorum.Set
 	// startedAt is the time of the first pass, and decidedAt that of the latest outcome.
@@ -163,6 +165,9 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 	var entries []ledger.Entry
 	var decided []decision
 	t.answered = t.answered.With(k.Server)
+	if reply.Op == wire.OpVote {
+		t.delays = reply.Delays
+	}
 	if reply.CoveredStamp != 0 {
 		m.repairs.ExtendSubscription(k.Server, reply.CoveredStamp)
 	}
@@ -222,6 +227,21 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 	if p == t.pass && t.undecidedCount > 0 {
 		t.countAnswer(k, reply)
 	}
+	if t.pass != nil && p != t.pass && t.isFinalPass && !t.needsBallots(t.pass.FindUnanswered()) {
+		t.pass.End()
+	}
+}
+
+// needsBallots reports whether a ballot to one of servers can change or confirm anything.
+func (t *transfer) needsBallots(servers quorum.Set) bool {
+	for server := range servers.Members() {
+		for index := range t.items {
+			if t.items[index].needsBallot(server, true) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []ledger.Entry {

@@ -98,3 +98,56 @@ func TestDelaysFollowTheDurationOfTheLimit(t *testing.T) {
 		t.Errorf("the longest delay of the next minute is %v, expected %v", delay, wire.MaxAdmissionDelay)
 	}
 }
+
+func TestPaymentsWithVotesTakeTheAdmissionsOfNewOnes(t *testing.T) {
+	var g Gate
+	g.Update(Sample{BallotCount: 2500, servingCount: 25, congestedCount: 25}, time.Second)
+	counts := map[bool]int{}
+	for now := time.Second; now < 2*time.Second; now += time.Millisecond {
+		for _, hasPriority := range []bool{false, true} {
+			if g.Admit(hasPriority, now) == 0 && now > time.Second+interval {
+				counts[hasPriority]++
+			}
+		}
+	}
+	if counts[false] != 0 || counts[true] == 0 || float64(counts[true]) > g.rate {
+		t.Errorf("the admissions by priority are %v, expected only some with priority, at most %.0f", counts, g.rate)
+	}
+}
+
+func TestRateDoublesAfterAnOutage(t *testing.T) {
+	const outageEnd = 10 * time.Second
+	var g Gate
+	counts := map[time.Duration]int{}
+	for now := time.Duration(0); now < outageEnd+5*interval; now += time.Millisecond {
+		g.Update(Sample{LacksQuorum: now < outageEnd, servingCount: 25}, now)
+		delay := g.Admit(false, now)
+		if delay == 0 {
+			counts[now.Truncate(interval)]++
+		} else if now < outageEnd && delay > maxOutageDelay {
+			t.Fatalf("at %v the delay is %v, expected at most %v", now, delay, maxOutageDelay)
+		}
+	}
+	for index, expected := range []int{5, 10, 20, 40, 80, 160} {
+		if count := counts[outageEnd+time.Duration(index-1)*interval]; count < expected-1 || count > expected+1 {
+			t.Errorf("interval %d after the outage admitted %d payments, expected %d", index, count, expected)
+		}
+	}
+}
+
+func TestSyncMeterReportsTheLongestRecentWait(t *testing.T) {
+	const syncEnd = 800 * time.Millisecond
+	var m SyncMeter
+	for _, step := range []struct {
+		now      time.Duration
+		expected wire.SyncDelay
+	}{{0, 0}, {100 * time.Millisecond, 0}, {syncEnd, 3}, {syncEnd + syncDelayLifetime, 3}, {2 * syncDelayLifetime, 0}} {
+		durablePosition := uint64(0)
+		if step.now > syncEnd {
+			durablePosition = 1
+		}
+		if actual := m.Update(1, durablePosition, step.now); actual != step.expected {
+			t.Errorf("at %v the delay is %d, expected %d", step.now, actual, step.expected)
+		}
+	}
+}

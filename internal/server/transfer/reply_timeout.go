@@ -35,21 +35,22 @@ type replyTracker struct {
 	walletHints wire.Delays
 }
 
-// measurePaths updates the delays of the links to peers. A quorum is this server and the nearest, quorumSize in all.
-func (t *replyTracker) measurePaths(peers quorum.Set, quorumSize int) {
+// measurePaths updates the delays of the links to peers. The quorum is that of a payment in a fleet of size.
+func (t *replyTracker) measurePaths(peers quorum.Set, size quorum.Size) {
 	roundTrips, delays := make([]time.Duration, 1, coin.MaxServers), make([]time.Duration, 1, coin.MaxServers)
-	t.walletHints = wire.Delays{}
+	t.walletHints = wire.Delays{AbsentCount: uint8(size - 1)}
 	for peer := range peers.Members() {
 		link := t.relay.GetDelay(peer)
 		if link.Overload.SyncDelay < wire.MaxSyncDelay {
 			t.walletHints.SlowSyncDelay = max(t.walletHints.SlowSyncDelay, link.Overload.SyncDelay)
+			t.walletHints.AbsentCount--
 		}
 		roundTrips = append(roundTrips, link.RoundTrip)
 		delays = append(delays, link.RoundTrip+min(link.Queueing, maxQuorumQueueing))
 	}
 	slices.Sort(roundTrips)
 	slices.Sort(delays)
-	index := min(quorumSize, len(delays)) - 1
+	index := min(size.PaymentQuorum(), len(delays)) - 1
 	t.quorumRoundTrip, t.quorumDelay = roundTrips[index], delays[index]
 	// One peer alone, which may lie about its distance, lengthens no wallet's timeout.
 	t.walletHints.FleetRoundTrip = wire.ConvertRoundTrip(roundTrips[max(len(roundTrips)-2, 0)])

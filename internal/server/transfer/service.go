@@ -101,7 +101,7 @@ func (v *Service) BeginServing(s *step.Step) { v.resolver.scheduleActiveCoins(s)
 // Tick runs the timeouts of a serving server, and starts the due proposals and queries.
 func (v *Service) Tick(s *step.Step) {
 	v.replies.markSilentPeers(v.members.Others, v.members.Size, s.Now)
-	v.replies.measurePaths(v.members.GetServingPeers(), v.thresholds.LockQuorum)
+	v.replies.measurePaths(v.members.GetServingPeers(), v.members.Size)
 	v.certifier.tick(s)
 	v.releaseCertificateWaiters(s, func(w certificateWaiter) bool { return s.Now >= w.call.CertificateDeadline })
 	v.resolver.tick(s)
