@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -45,28 +44,41 @@ func buildBatch(fixes []*Fix, now time.Duration) *batch {
 		}
 		b.entries, b.waiting, coinCount = append(b.entries, batchEntry{fix, fix.issuers}), b.waiting|fix.issuers, coinCount+len(fix.coins)
 	}
-	b.coins = make([]checkedCoin, 0, coinCount)
+	unsorted, keys := make([]checkedCoin, 0, coinCount), make([]uint64, 0, coinCount)
 	for entryIndex, entry := range b.entries {
 		for coinIndex := range entry.fix.coins {
 			claimed := &entry.fix.coins[coinIndex]
 			version := coin.Version{Coin: claimed.id, Generation: claimed.record.Generation}
-			b.coins = append(b.coins, checkedCoin{version, claimed.ticketed, uint16(entryIndex), uint16(coinIndex)})
+			keys = append(keys, buildSortKey(version, len(unsorted)))
+			unsorted = append(unsorted, checkedCoin{version, claimed.ticketed, uint16(entryIndex), uint16(coinIndex)})
 		}
 	}
-	slices.SortFunc(b.coins, func(first, second checkedCoin) int {
-		return cmp.Compare(wire.GetCheckOrder(first.version), wire.GetCheckOrder(second.version))
-	})
+	slices.Sort(keys)
+	b.coins = make([]checkedCoin, coinCount)
+	for index, key := range keys {
+		b.coins[index] = unsorted[key%wire.MaxCheckedCoins]
+	}
 	return b
 }
 
-// appendCheck appends the coins about which issuer is asked to check.
-func (b *batch) appendCheck(check []coin.Version, issuer coin.ServerIndex) []coin.Version {
+// buildSortKey returns an integer that ends with index, and sorts like wire.GetCheckOrder up to
+// maxSortedGeneration. Later generations are out of order, which only lengthens their encoding.
+func buildSortKey(version coin.Version, index int) uint64 {
+	const maxSortedGeneration = 1<<32/wire.MaxCheckedCoins - 1
+	version.Generation = min(version.Generation, maxSortedGeneration)
+	return wire.GetCheckOrder(version)*wire.MaxCheckedCoins + uint64(index)
+}
+
+// listChecks sets each element of checks to the coins about which that issuer is asked.
+func (b *batch) listChecks(checks *[coin.MaxServers][]coin.Version) {
+	for issuer := range checks {
+		checks[issuer] = checks[issuer][:0]
+	}
 	for _, checked := range b.coins {
-		if checked.ticketed.Has(issuer) {
-			check = append(check, checked.version)
+		for issuer := range checked.ticketed.Members() {
+			checks[issuer] = append(checks[issuer], checked.version)
 		}
 	}
-	return check
 }
 
 // markRefusals marks the coins at the ascending indexes refused of the check that issuer received.

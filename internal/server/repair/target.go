@@ -41,8 +41,8 @@ type Target struct {
 	queued []*Fix
 	// batches holds those that wait for an issuer, oldest first.
 	batches []*batch
-	// check is scratch space.
-	check []coin.Version
+	// checks is scratch space.
+	checks [coin.MaxServers][]coin.Version
 }
 
 // NewTarget returns the Target of server self. firstID is random, so that replies to an earlier process match no batch.
@@ -106,9 +106,9 @@ func (t *Target) sendQueued(now time.Duration) {
 		issuers := b.waiting
 		t.nextID++
 		b.id, t.batches = t.nextID, append(t.batches, b)
+		b.listChecks(&t.checks)
 		for issuer := range issuers.Members() {
-			t.check = b.appendCheck(t.check[:0], issuer)
-			t.peers.SendPeer(issuer, wire.EncodePeerMessage(&wire.TicketCheck{ID: b.id, Coins: t.check}), true)
+			t.peers.SendPeer(issuer, wire.EncodePeerMessage(&wire.TicketCheck{ID: b.id, Coins: t.checks[issuer]}), true)
 		}
 	}
 }
