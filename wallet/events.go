@@ -96,6 +96,12 @@ func (b *eventBroadcaster) close() {
 	b.subscribers, b.isClosed = nil, true
 }
 
+func (b *eventBroadcaster) hasSubscribers() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.subscribers) > 0
+}
+
 func (b *eventBroadcaster) publish(event Event) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -28,13 +28,20 @@ func (h *Host) openGroup() error {
 	config.Observer = &h.answers
 	opened, err := group.New(group.Config{
 		Client: config, Network: network, Accounts: (*hostAccounts)(h), State: state, Handled: handled,
-		WorkerCount: runtime.GOMAXPROCS(0) / 2,
+		WorkerCount: runtime.GOMAXPROCS(0) / 2, OnSwept: h.recordSweptCoin,
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	h.group.Store(opened)
 	return nil
+}
+
+// recordSweptCoin tells only a wallet with subscribers of the fix, since a history item for each would outweigh it.
+func (h *Host) recordSweptCoin(account uint32, target coin.ServerIndex, version coin.Version) {
+	if w := h.wallets.Find(account); w != nil && w.events.hasSubscribers() {
+		w.repairs.add(target, []coin.Version{version})
+	}
 }
 
 // hostAccounts implements group.Accounts. A result of Host.ClosedAccount repairs its coins by itself.

@@ -48,11 +48,14 @@ type Config struct {
 	Handled [coin.MaxServers]uint32
 	// WorkerCount is how many parts derive their proofs at once. It is at least 1.
 	WorkerCount int
+	// OnSwept, which may be nil, receives outside the lock each coin that is fixed without its account's knowledge.
+	OnSwept func(account uint32, target coin.ServerIndex, version coin.Version)
 }
 
 // Group is safe for concurrent use. It implements repair.Group.
 type Group struct {
 	accounts Accounts
+	onSwept  func(account uint32, target coin.ServerIndex, version coin.Version)
 	view     atomic.Pointer[ledger.HostView]
 	// progressing is the result of GetProgressingTargets.
 	progressing atomic.Uint32
@@ -97,7 +100,7 @@ func (engineHost) HandleChange() {}
 
 // New returns a Group that sends nothing. It fails if config.State is of a later release or damaged.
 func New(config Config) (*Group, error) {
-	g := &Group{accounts: config.Accounts}
+	g := &Group{accounts: config.Accounts, onSwept: config.OnSwept}
 	g.engine.Lock()
 	defer g.engine.Unlock()
 	host := engineHost{config.Network, g}

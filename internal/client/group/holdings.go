@@ -30,8 +30,18 @@ func (h *holdings) GetSeed(account uint32) coin.Seed { return h.accounts.GetSeed
 
 func (h *holdings) ConfirmCoins(target coin.ServerIndex, fixed []coin.Version, stamp replica.Stamp) {
 	g := (*Group)(h)
+	swept, accounts := make([]coin.Version, 0, len(fixed)), make([]uint32, 0, len(fixed))
 	for _, version := range fixed {
-		g.confirmCoin(version, target, stamp)
+		if previous := g.confirmCoin(version, target, stamp); (previous.swept &^ previous.submitted).Has(target) {
+			swept, accounts = append(swept, version), append(accounts, previous.account)
+		}
+	}
+	if g.onSwept != nil {
+		g.engine.QueueCallback(func() {
+			for index, version := range swept {
+				g.onSwept(accounts[index], target, version)
+			}
+		})
 	}
 	if observer := g.engine.Config.Observer; observer != nil && len(fixed) > 0 {
 		observer.ObserveRepair(target, fixed)

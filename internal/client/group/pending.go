@@ -127,12 +127,13 @@ func (g *Group) findCoin(version coin.Version) (pendingCoin, bool) {
 func (g *Group) removeCoin(id coin.ID) { lazymap.Delete((*map[coin.ID]pendingCoin)(&g.pending), id) }
 
 // confirmCoin records that version passed on target at stamp, after the latest handled recovery of target.
-func (g *Group) confirmCoin(version coin.Version, target coin.ServerIndex, stamp replica.Stamp) {
-	pending, exists := g.findCoin(version)
+// It returns the pending coin as it was, or the zero value.
+func (g *Group) confirmCoin(version coin.Version, target coin.ServerIndex, stamp replica.Stamp) pendingCoin {
+	previous, exists := g.findCoin(version)
 	if !exists {
-		return
+		return pendingCoin{}
 	}
-	s := &g.servers[target]
+	s, pending := &g.servers[target], previous
 	if pending.swept.Has(target) {
 		s.sweptCount--
 		//safeguard:drop host-sweep-records-repair-stamp
@@ -148,4 +149,5 @@ func (g *Group) confirmCoin(version coin.Version, target coin.ServerIndex, stamp
 	} else {
 		g.pending[version.Coin] = pending
 	}
+	return previous
 }
