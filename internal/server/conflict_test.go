@@ -57,6 +57,15 @@ func TestRecoveringMoreServersBringsTheNewerRecordBack(t *testing.T) {
 		f.runFor(time.Second)
 	}
 	f.runFor(10 * time.Second)
+	if state := f.hosts[1].node.store.Get(0); !state.Fenced || state.Record.Generation != 1 {
+		t.Fatalf("server 1 has %+v before the order, expected a fenced generation 1", state)
+	}
+	for _, host := range f.hosts {
+		if _, err := host.node.OrderAdoption(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.runFor(10 * time.Second)
 	f.requireGeneration(2)
 }
 
