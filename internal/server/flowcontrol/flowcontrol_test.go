@@ -16,7 +16,9 @@ const (
 	tickInterval            = 10 * time.Millisecond
 )
 
+// buildLinks returns links whose Queueing is that of both classes.
 func buildLinks(link relay.LinkDelay) (links Links) {
+	link.PaymentQueueing = link.Queueing
 	for peer := range peers.Members() {
 		links[peer] = link
 	}
@@ -80,7 +82,7 @@ func TestOnePeerCannotChangeTheLoad(t *testing.T) {
 	links := buildLinks(relay.LinkDelay{RoundTrip: time.Millisecond, Queueing: time.Millisecond, PeerQueueing: time.Millisecond})
 	expected := new(Signal).Measure(&links, peers, WalletDelay{}, 0)
 	for _, delay := range []time.Duration{0, time.Hour} {
-		links[1] = relay.LinkDelay{RoundTrip: delay, Queueing: delay, PeerQueueing: delay}
+		links[1] = relay.LinkDelay{RoundTrip: delay, PaymentQueueing: delay, Queueing: delay, PeerQueueing: delay}
 		if load := new(Signal).Measure(&links, peers, WalletDelay{}, 0); load != expected {
 			t.Errorf("with one delay of %v, load = %+v, expected %+v", delay, load, expected)
 		}
@@ -193,6 +195,20 @@ func TestLoadedAndIdleServersMeasureTheSameRatio(t *testing.T) {
 		// A payment needs 19 of the 25 servers.
 		if isLimited := loadedCount > 6; loadedRatio > 1 != isLimited || idleRatio > 1 != isLimited {
 			t.Errorf("with %d loaded servers, they measure %.2f and the others %.2f, expected both above 1: %t", loadedCount, loadedRatio, idleRatio, isLimited)
+		}
+	}
+}
+
+func TestQueueOfTheBulkClassHasOnlyTheLimitOfOneServer(t *testing.T) {
+	for queueing, isExcessive := range map[time.Duration]bool{maxOwnQueueing / 2: false, 2 * maxOwnQueueing: true} {
+		var links Links
+		for peer := range peers.Members() {
+			links[peer].Queueing = queueing
+		}
+		load := new(Signal).Measure(&links, peers, WalletDelay{}, time.Second)
+		if load.Queueing != 0 || load.Ratio > 1 != isExcessive || load.OwnRatio > 1 != isExcessive {
+			t.Errorf("load = %+v with a bulk queueing of %v, expected none for payments, and ratios above 1: %t",
+				load, queueing, isExcessive)
 		}
 	}
 }

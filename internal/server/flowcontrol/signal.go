@@ -33,7 +33,8 @@ type Links = [coin.MaxServers]relay.LinkDelay
 type Load struct {
 	// Ratio is the queueing that payments see over its limit, and OwnRatio that of this server's links alone.
 	Ratio, OwnRatio float64
-	// RoundTrip and Queueing are the medians of this server's links. Queueing is that on the way to its wallets if that is higher.
+	// RoundTrip and Queueing are the medians of this server's links, in the payment class.
+	// Queueing is that on the way to its wallets if that is higher.
 	RoundTrip, Queueing time.Duration
 	// WalletDelay is the time within which nearly all wallets answer, or 0 if that is unknown.
 	WalletDelay time.Duration
@@ -59,20 +60,23 @@ type Signal struct {
 // three quarters of the servers. All relays thus follow the same delay and keep the same rate, and a few slow or lying servers do not matter.
 func (s *Signal) Measure(links *Links, peers quorum.Set, wallets WalletDelay, now time.Duration) Load {
 	wallets = wallets.age(now)
-	var roundTrips, linkQueueings, serverQueueings [coin.MaxServers]time.Duration
+	var roundTrips, linkQueueings, paymentQueueings, serverQueueings [coin.MaxServers]time.Duration
 	peerCount := 0
 	for peer := range peers.Members() {
 		link := &links[peer]
 		roundTrips[peerCount], linkQueueings[peerCount], serverQueueings[peerCount] = link.RoundTrip, link.Queueing, link.PeerQueueing
+		paymentQueueings[peerCount] = link.PaymentQueueing
 		peerCount++
 	}
 	load := Load{WalletDelay: wallets.slow, RoundTrip: findQuartile(2, roundTrips[:peerCount]), Queueing: findQuartile(2, linkQueueings[:peerCount])}
 	limit := baseQueueing + quietFactor*s.quietQueueing + load.RoundTrip/roundTripShare
 	load.OwnRatio = float64(load.Queueing) / float64(maxOwnQueueing+load.RoundTrip/roundTripShare)
-	load.Queueing = max(load.Queueing, wallets.queueing)
+	// Payments do not wait behind the bulk class, whose queue thus has only the limit of a single server.
+	ownQueueing := max(load.Queueing, wallets.queueing)
+	load.Queueing = max(findQuartile(2, paymentQueueings[:peerCount]), wallets.queueing)
 	// This server counts too. Otherwise each of seven loaded servers would see only six, and they alone would not slow down.
 	fleetQueueing := findQuartile(3, append(serverQueueings[:peerCount], load.Queueing))
-	load.Ratio = max(float64(fleetQueueing)/float64(limit), float64(load.Queueing)/float64(limit+maxOwnQueueing))
+	load.Ratio = max(float64(fleetQueueing)/float64(limit), float64(ownQueueing)/float64(limit+maxOwnQueueing))
 
 	// Every server must reach the same count. Otherwise a few would take their own load for quiet queueing, and starve the others.
 	backloggedCount := 0
