@@ -45,17 +45,22 @@ func (t tracer) ObserveRequest(server coin.ServerIndex, request *wire.Request) {
 	t.world.t.Logf("%v %v to %d: %v %+v", t.world.now-warmUpTime, request.Op, server, request.Coins, request.Poll)
 }
 
-func (t tracer) ObserveReply(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply, _ time.Duration) {
+func (t tracer) ObserveReply(server coin.ServerIndex, request *wire.Request, reply *wire.Reply, _ time.Duration) {
 	if int(t.id) != *tracedWallet {
 		return
 	}
-	t.world.t.Logf("%v %v from %d: %v %v %+v", t.world.now-warmUpTime, reply.Op, server, reply.Status, reply.Results, reply.Notice)
+	t.world.t.Logf("%v %v from %d: %v %v %v %+v",
+		t.world.now-warmUpTime, reply.Op, server, request.Coins, reply.Status, reply.Results, reply.Notice)
 	if progress := reply.Collect; progress != nil {
 		t.world.t.Logf("  state %d, wait %v, collection %d, %d tickets", progress.State, progress.Wait, progress.Collection, len(progress.Tickets))
 	}
 }
 
-func (tracer) ObserveRepair(coin.ServerIndex, []coin.Version) {}
+func (t tracer) ObserveRepair(server coin.ServerIndex, coins []coin.Version) {
+	if int(t.id) == *tracedWallet {
+		t.world.t.Logf("%v repaired to %d: %v", t.world.now-warmUpTime, server, coins)
+	}
+}
 
 func (tracer) ObserveExpiredTickets(int) {}
 
