@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,16 +63,21 @@ func startPushingRelay(t *testing.T) *pushingRelay {
 }
 
 func (r *pushingRelay) buildPush() wire.RepairNotice {
-	tickets := &wire.CollectReply{State: wire.CollectTicketed}
-	claims := ticket.Claims{}.Add(pushedVersion.Coin, quorum.Record{Generation: 1, Tag: r.getTag(pushedVersion)})
+	tickets := r.buildTickets(pushedVersion)
+	return wire.RepairNotice{ID: 1, Target: fakeTarget, Coins: []coin.Version{pushedVersion}, Tickets: tickets}
+}
+
+func (r *pushingRelay) buildTickets(version coin.Version) *wire.CollectReply {
+	tickets := &wire.CollectReply{State: wire.CollectTicketed, Collection: 1}
+	claims := ticket.Claims{}.Add(version.Coin, quorum.Record{Generation: 1, Tag: r.getTag(version)})
 	size := r.client.engine.Size
 	for issuer := range size.All().Without(fakeTarget).Select(size.Quorum(), 0).Members() {
 		context := ticket.BoxContext{Issuer: issuer, Target: fakeTarget, Claims: claims.Sum()}
-		numbers := ticket.Numbers{}.Add(r.client.engine.Config.Seed.DeriveNumber(pushedVersion, issuer))
+		numbers := ticket.Numbers{}.Add(r.client.engine.Config.Seed.DeriveNumber(version, issuer))
 		box := context.SealBox(numbers, ticket.MAC{}, ticket.Share{})
 		tickets.Tickets = append(tickets.Tickets, wire.BoxedTicket{Issuer: issuer, Box: box})
 	}
-	return wire.RepairNotice{ID: 1, Target: fakeTarget, Coins: []coin.Version{pushedVersion}, Tickets: tickets}
+	return tickets
 }
 
 func TestResultFromBeforeARecoveryConfirmsNoPushedCoin(t *testing.T) {
@@ -96,5 +103,34 @@ func TestWalletAsksOnceItsRelayHasHeldAPushedFixForTooLong(t *testing.T) {
 	r.runFor(2 * wire.PollInterval)
 	if delay := r.collectedAt - fixedAt; delay < wire.MaxRepairWait {
 		t.Errorf("the wallet asked for tickets %v after its fix, expected after %v and within two polls", delay, wire.MaxRepairWait)
+	}
+}
+
+// The run for the wallet's other coin has listed its coins when the second tickets arrive, and prevents their use.
+func TestRunTakesACoinWhosePushedTicketsAreReplaced(t *testing.T) {
+	r := &pushingRelay{fakeFleet: startFakeFleet(t, 2)}
+	var pushedAt time.Duration
+	r.onTicketKeyed = func(channel.Header, []byte) { pushedAt = cmp.Or(pushedAt, r.now) }
+	r.editReply = func(_ coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+		switch {
+		case request.Op == wire.OpCollect:
+			if slices.Contains(request.Coins, pushedVersion) {
+				r.collectedAt = cmp.Or(r.collectedAt, r.now)
+			}
+			reply.Collect = r.buildTickets(request.Coins[0])
+		case request.Op == wire.OpPoll && !request.Poll.IsBackup && pushedAt == 0:
+			reply.Notice.Repairs = []wire.RepairNotice{r.buildPush(), r.buildPush()}
+			reply.Notice.Repairs[1].ID++
+		}
+		return request.Op == wire.OpPoll || request.Op == wire.OpCollect
+	}
+	entries := r.client.GetEntries()
+	for _, version := range []coin.Version{pushedVersion, {Coin: pushedVersion.Coin + 1, Generation: 1}} {
+		entries = append(entries, Entry{Kind: EntrySaved, Version: version, Stamp: 100, UnconfirmedServers: 1 << fakeTarget})
+	}
+	r.restartWith(entries)
+	r.runFor(wire.PollInterval)
+	if pushedAt == 0 || r.collectedAt == 0 || r.collectedAt > pushedAt+time.Second {
+		t.Errorf("the wallet asked for tickets at %v, expected within 1s of its fix at %v", r.collectedAt, pushedAt)
 	}
 }

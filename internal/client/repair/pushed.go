@@ -57,7 +57,8 @@ func (m *Manager) handleRepairNotice(notice wire.RepairNotice, relay coin.Server
 		return
 	case p.relay == relay && notice.Tickets != nil:
 		acceptedAt = p.acceptedAt
-		m.removePush(p)
+		// The new tickets may be unusable, or for other coins.
+		m.cancelPushes(quorum.Set(0).With(p.target))
 	case isRepeated || p.isDoubted:
 		m.abandonPush(p)
 	default:
