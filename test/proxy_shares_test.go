@@ -46,23 +46,35 @@ func (t shareTable) addReply(seed coin.Seed, m *message) {
 	}
 	if m.reply.Collect != nil {
 		for _, boxed := range m.reply.Collect.Tickets {
-			t.addBox(seed, m, boxed)
+			t.addBox(seed, m.request.Target, m.request.Coins, m.reply.Collect.Epoch, boxed)
+		}
+	}
+	if m.reply.Notice == nil {
+		return
+	}
+	for _, repair := range m.reply.Notice.Repairs {
+		if repair.Tickets != nil {
+			for _, boxed := range repair.Tickets.Tickets {
+				t.addBox(seed, repair.Target, repair.Coins, repair.Tickets.Epoch, boxed)
+			}
 		}
 	}
 }
 
-func (t shareTable) addBox(seed coin.Seed, m *message, boxed wire.BoxedTicket) {
+func (t shareTable) addBox(
+	seed coin.Seed, target coin.ServerIndex, coins []coin.Version, epoch quorum.Epoch, boxed wire.BoxedTicket,
+) {
 	var covered []coin.Version
 	var claims ticket.Claims
 	var numbers ticket.Numbers
-	for index := range wire.ListCovered(len(m.request.Coins), boxed.Omitted) {
-		version := m.request.Coins[index]
+	for index := range wire.ListCovered(len(coins), boxed.Omitted) {
+		version := coins[index]
 		tag := coin.BuildTag(coin.ComputeRoot(version, seed.DeriveTokens(version, coin.MaxServers)), t.memos[version])
 		covered, numbers = append(covered, version), numbers.Add(seed.DeriveNumber(version, boxed.Issuer))
 		claims = claims.Add(version.Coin, quorum.Record{Generation: version.Generation, Tag: tag})
 	}
-	context := ticket.BoxContext{Issuer: boxed.Issuer, Target: m.request.Target, Epoch: m.reply.Collect.Epoch, Process: boxed.Process, Expiry: boxed.Expiry, Claims: claims.Sum()}
+	context := ticket.BoxContext{Issuer: boxed.Issuer, Target: target, Epoch: epoch, Process: boxed.Process, Expiry: boxed.Expiry, Claims: claims.Sum()}
 	if _, share, isValid := context.OpenBox(numbers, boxed.Box); isValid {
-		t.addShare(shareScope{m.request.Target, covered[0]}, boxed.Issuer, share)
+		t.addShare(shareScope{target, covered[0]}, boxed.Issuer, share)
 	}
 }

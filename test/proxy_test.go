@@ -167,20 +167,33 @@ func (p *proxy) openRequest(header channel.Header, envelope wire.Envelope) (chan
 	return session, request
 }
 
+// openReply returns false if frame answers no recorded request.
+func (p *proxy) openReply(frame []byte) (request proxiedRequest, reply message, exists bool) {
+	id, _ := channel.ParseRequestID(frame)
+	request, exists = p.requests[id]
+	reply = request.message
+	reply.isReply, reply.frame = true, slices.Clone(frame)
+	if plaintext, err := request.session.OpenReply(nil, frame); err == nil {
+		reply.reply, _ = wire.ParseReply(plaintext)
+	}
+	return request, reply, exists
+}
+
 func (p *proxy) handleReply(envelope wire.Envelope) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	id, _ := channel.ParseRequestID(envelope.Frame)
-	request, exists := p.requests[id]
+	request, reply, exists := p.openReply(envelope.Frame)
 	if !exists {
 		return
 	}
-	reply := request.message
-	reply.isReply, reply.frame = true, slices.Clone(envelope.Frame)
-	if plaintext, err := request.session.OpenReply(nil, envelope.Frame); err == nil {
-		reply.reply, _ = wire.ParseReply(plaintext)
-	}
 	p.shares.addReply(p.seed, &reply)
+	if notice := reply.reply.Notice; notice != nil {
+		for _, result := range notice.Results {
+			if _, nested, exists := p.openReply(result.Frame); exists {
+				p.messages = append(p.messages, nested)
+			}
+		}
+	}
 	if p.recordAndFilter(reply) {
 		request.listener.SendPackets([]wire.Packet{{Endpoint: request.endpoint, Data: wire.AppendEnvelope(nil, envelope)}})
 	}
