@@ -207,6 +207,26 @@ func TestUnlistedTransferCostsAComparisonOneMoreSketch(t *testing.T) {
 	}
 }
 
+func TestFalseSourceCostsNoTimeout(t *testing.T) {
+	const liar = 1
+	f, falseCount := startCatchUp(t, 0, nil, getCurrentPeerState), 0
+	f.isDropped = func(from, _ coin.ServerIndex, data []byte) bool {
+		reply := parseAs[*wire.CompareReply](data)
+		if from != liar || reply == nil || reply.Mode == wire.CompareDigest {
+			return false
+		}
+		reply.Blocks[0].Idle[0].Record.Generation++
+		f.hosts[0].queues[liar] = append(f.hosts[0].queues[liar], wire.EncodePeerMessage(reply))
+		falseCount++
+		return true
+	}
+	f.runUntilServing(time.Second)
+	requireCurrentRecords(t, f.hosts[0].node, catchUpTestCoins)
+	if falseCount == 0 {
+		t.Error("no list was falsified")
+	}
+}
+
 // With the key of the other peers' digests, the source could list forged records that match them.
 func TestSourceOfARangeNeverLearnsItsDigestKey(t *testing.T) {
 	f := startCatchUp(t, catchUpTestCoins, computeStaleState, drawIrregularState)

@@ -82,7 +82,9 @@ type progress struct {
 	roundTrips roundTrips
 	// stragglers holds the peers that exceeded StragglerTimeout. Nothing waits for one until it answers in time.
 	stragglers quorum.Set
-	backlogs   backlogs
+	// falseSources holds the peers that have listed records without their digest. A correct peer never does.
+	falseSources quorum.Set
+	backlogs     backlogs
 	// epochWaitEndsAt is 0 unless catch-up is waiting for a reachable peer to learn the epoch.
 	epochWaitEndsAt time.Duration
 	// isHorizonTooHigh means that the incarnation must not serve, because it has lost an AN below its horizon.
@@ -203,7 +205,7 @@ func (c *CatchUp) startNewComparisons(s *step.Step, peers quorum.Set) {
 			if blocks == nil {
 				return
 			}
-			c.addComparison(c.startComparison(s, blocks, 0, peers))
+			c.addComparison(c.startComparison(s, blocks, 0, peers, c.falseSources))
 			c.nextBlock = blocks.endBlock
 		}
 	}

@@ -63,6 +63,7 @@ func (b *blockComparison) addReport(from coin.ServerIndex, reply *wire.CompareRe
 func (b *blockComparison) verifyReports(r *rangeComparison, retries *compareRequests) {
 	if b.unverified.Has(r.source) && !b.verifySource(r) {
 		retries.requestDetail(b, quorum.Set(0).With(r.source))
+		r.hasFalseSource = r.hasFalseSource || b.modes[r.source] == wire.CompareFull
 	}
 	if b.baseline == nil {
 		return

@@ -59,18 +59,23 @@ type rangeComparison struct {
 	answered, reliable quorum.Set
 	// listedCount is the number of idle coins that the source has listed.
 	listedCount int
+	// hasFalseSource means that even the source's full list of a block does not have its digest.
+	hasFalseSource bool
 }
 
 // startComparison asks one of peers, the source, for its differences from the
-// own blocks, and the others only for their digests.
-func (c *CatchUp) startComparison(s *step.Step, blocks *blockRange, attempt int, peers quorum.Set) *rangeComparison {
+// own blocks, and the others only for their digests. The source is one of avoided only if it must be.
+func (c *CatchUp) startComparison(
+	s *step.Step, blocks *blockRange, attempt int, peers, avoided quorum.Set,
+) *rangeComparison {
 	if attempt == 0 {
 		peers &^= c.backlogs.findOverloaded(c.members.Size, peers&c.members.GetServingPeers())
 	}
 	serving := peers & c.members.GetServingPeers()
 	//safeguard:replace catch-up-waits-for-every-reachable-peer peers &^ c.stragglers => quorum.Set(0)
 	awaited := peers &^ c.stragglers
-	sources := c.backlogs.selectShortest(cmp.Or(serving&awaited, serving, peers), c.members.Size.Quorum(), 0)
+	sources := cmp.Or(serving&awaited&^avoided, serving&^avoided, peers&^avoided, peers)
+	sources = c.backlogs.selectShortest(sources, c.members.Size.Quorum(), 0)
 	if attempt == 0 {
 		sources = c.roundTrips.selectNearest(sources, c.members.Size.Quorum()/2+1)
 	}
@@ -190,6 +195,9 @@ func (c *CatchUp) advanceComparison(r *rangeComparison) {
 	c.runner.RunStep(func(s *step.Step) {
 		if hasAsked := retries.send(s, r, &c.backlogs); hasAsked || missing&^r.missing != 0 {
 			r.quorumAt = s.Now
+		}
+		if r.hasFalseSource {
+			c.falseSources = c.falseSources.With(r.source)
 		}
 		r.missing, r.quorumDelay = missing, cmp.Or(r.quorumDelay, s.Now-r.startedAt)
 		c.noteQuorum(s, r)

@@ -69,7 +69,7 @@ func (c *CatchUp) interruptComparisons(now time.Duration) {
 	}
 }
 
-// retryComparisons starts another attempt at each range whose latest one has lost its source or has timed out.
+// retryComparisons starts another attempt at each range whose latest one has a lost or false source, or has timed out.
 func (c *CatchUp) retryComparisons(s *step.Step, peers quorum.Set) {
 	live, reachable, blocked := c.members.GetLivePeers(), c.members.FindReachablePeers(), c.findBlockedPeers()
 	for _, old := range slices.Clone(c.comparisons) {
@@ -79,6 +79,8 @@ func (c *CatchUp) retryComparisons(s *step.Step, peers quorum.Set) {
 		case old.rule.Required == peers && !old.openRequests.isEmpty():
 			old.openRequests.retransmit(s)
 		case old.unanswered.Has(old.source) && (!reachable.Has(old.source) || old.attempt == 0 && (live&c.stragglers).Has(old.source)):
+			c.replaceComparison(s, old, old.attempt+1, peers)
+		case c.falseSources.Has(old.source) && peers&^c.falseSources != 0:
 			c.replaceComparison(s, old, old.attempt+1, peers)
 		case old.isAwaitingPeers(s.Now, blocked) || slices.Contains(c.resumable, old):
 		case c.retryAllowance > 0 && isDue:
@@ -99,5 +101,5 @@ func (c *CatchUp) replaceComparison(s *step.Step, old *rangeComparison, attempt 
 	c.superseded = slices.DeleteFunc(append(c.superseded, old), func(r *rangeComparison) bool {
 		return r.blockRange == old.blockRange && r.attempt <= attempt-maxOpenAttempts
 	})
-	c.addComparison(c.startComparison(s, old.blockRange, attempt, peers))
+	c.addComparison(c.startComparison(s, old.blockRange, attempt, peers, c.falseSources.With(old.source)))
 }
