@@ -112,7 +112,7 @@ load is 1.4 s of user time on 4 cores, plus 0.7 s of kernel time if the virtual 
 | The same runs, whole load, s | 5.0 (3.8 to 10.1) | 4.3 (3.6 to 6.4) |
 | One byte for a generation below 255. Bytes of segments | 2.648 GB | 2.468 GB |
 
-Reading ahead is within the noise; it stays because the disk is otherwise idle for the half second of the parse. `O_DIRECT` had
+Reading ahead is within the noise, and was [later removed](start-up-round-trips.md#the-log-comes-first). `O_DIRECT` had
 shown no gain above, when only wall time was compared. Its kernel time matters now that catch-up shares the cores. Its cost is that a
 second start before any checkpoint may be cold again.
 
