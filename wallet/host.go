@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/claim"
 	"example.com/lodestone/internal/client/group"
 	"example.com/lodestone/internal/client/mint"
@@ -51,7 +52,9 @@ type Host struct {
 	// ownWallet is the only wallet of a directory that is not a host's.
 	ownWallet     *Wallet
 	claimWatchers [claim.KindLimit]claimWatcher
-	closed        chan struct{}
+	// reportSource is nil outside a host.
+	reportSource atomic.Pointer[client.ReportSource]
+	closed       chan struct{}
 	// restoreSignal has an element if a restore was begun since Run last looked.
 	restoreSignal chan struct{}
 
@@ -142,6 +145,8 @@ func (h *Host) connect() error {
 			w.client.HandleEnvelope(envelope)
 		} else if g := h.group.Load(); g != nil && envelope.Client == groupClientID {
 			g.HandleEnvelope(envelope)
+		} else if source := h.reportSource.Load(); source != nil && envelope.Client == reportClientID {
+			source.HandleEnvelope(envelope)
 		}
 	})
 	h.follower = walletnet.NewFollower(h.fleetPath, servers, h.connection.SetFleet)
@@ -155,6 +160,7 @@ func (h *Host) loadCatalog() (err error) {
 		return err
 	}
 	if h.database.IsHost {
+		h.openReportSource()
 		if err := h.openGroup(); err != nil {
 			return err
 		}
@@ -365,6 +371,9 @@ func (h *Host) Close() error {
 		w.client.Close()
 		w.repairs.flush()
 	})
+	if source := h.reportSource.Load(); source != nil {
+		source.Close()
+	}
 	h.recent.releaseWallets()
 	h.follower.Close()
 	return errors.Join(h.connection.Close(), h.database.Close())

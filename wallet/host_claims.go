@@ -13,7 +13,7 @@ import (
 )
 
 // maxConcurrentClaimChecks bounds the wallets that are loaded at once to check their coins of one kind.
-const maxConcurrentClaimChecks = 512
+const maxConcurrentClaimChecks = 4096
 
 // claimWatcher loads each hosted wallet when its coins of one claim.Kind are due for a check.
 type claimWatcher struct {
@@ -94,7 +94,8 @@ func (c *claimWatcher) runTask(ctx context.Context, task claim.Task) {
 	next := claim.Task{Account: task.Account, CheckCount: task.CheckCount + 1}
 	if w != nil {
 		isPostponed := make(chan bool, 1)
-		cancel := w.client.CheckClaims(c.kind, task, func(result bool) { isPostponed <- result })
+		source := c.host.reportSource.Load()
+		cancel := w.client.CheckClaims(c.kind, task, source, func(result bool) { isPostponed <- result })
 		defer context.AfterFunc(ctx, cancel)()
 		if <-isPostponed || ctx.Err() != nil {
 			next = task

@@ -172,3 +172,21 @@ func TestRunFollowsAReplacedFleetFile(t *testing.T) {
 	requireError(t, os.WriteFile(path, localFleet.Description.Encode(), 0o600), nil)
 	waitUntil(t, "the coin is healthy", func() bool { return countHealthy() == 1 })
 }
+
+func TestRunningHostNoticesExactlyTheClaimedCoinsOfEachAccount(t *testing.T) {
+	const walletCount = 40
+	payer, host := createTestWallet(t, 2*walletCount), createTestHost(t, createDirectory())
+	var wallets []*wallet.Wallet
+	for index := range walletCount {
+		w := must(host.CreateWallet(t.Context(), fmt.Sprint("account-", index)))
+		receivePayment(t, w, sendCoins(t, payer.Wallet, 2).Payment)
+		receivePayment(t, payer.Wallet, sendCoins(t, w, 1).Payment)
+		sendCoins(t, w, 1)
+		wallets = append(wallets, w)
+	}
+	startRun(t, host.Run)
+	waitUntil(t, "every claim is noticed", func() bool { return host.Balance().Sent == walletCount })
+	for _, w := range wallets {
+		requireEqual(t, "unclaimed coins of "+w.ID(), w.Balance().Sent, 1)
+	}
+}

@@ -23,6 +23,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/group"
 	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/fileowner"
 	"example.com/lodestone/internal/walletnet"
@@ -74,7 +75,7 @@ type Wallet struct {
 
 // clientHost implements client.Host.
 type clientHost struct {
-	*walletnet.Connection
+	group.Network
 	*operation.Machine
 }
 
@@ -96,6 +97,7 @@ func (w *Wallet) connectClient(clientID uint32, entries iter.Seq[client.Entry]) 
 	config.Host, config.Observer = clientHost{h.connection, &w.operations}, walletObserver{&h.answers, &w.repairs}
 	config.ForEach = runInParallel
 	if h.database.IsHost && !w.isPayout {
+		config.Host = clientHost{walletnet.AccountNetwork{Connection: h.connection}, &w.operations}
 		config.Observer = hostedObserver{walletObserver{&h.answers, &w.repairs}}
 		w.client = client.NewAccount(config, h.group.Load(), clientID, entries)
 	} else {

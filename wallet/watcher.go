@@ -5,6 +5,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/group"
 	"example.com/lodestone/internal/walletnet"
 	"example.com/lodestone/internal/wire"
 )
@@ -41,7 +42,7 @@ func (w *watcher) close() error {
 }
 
 // storelessHost implements client.Host for a Client without coins.
-type storelessHost struct{ *walletnet.Connection }
+type storelessHost struct{ group.Network }
 
 func (storelessHost) Append(_ []client.Entry, done func(error)) {
 	if done != nil {

@@ -1,6 +1,9 @@
 package client
 
-import "example.com/lodestone/internal/client/claim"
+import (
+	"example.com/lodestone/internal/client/check"
+	"example.com/lodestone/internal/client/claim"
+)
 
 // watchRestoredCoins starts or stops the checks of the restored coins, as the Engine's state requires.
 func (c *Client) watchRestoredCoins() {
@@ -27,8 +30,10 @@ func (c *Client) CountClaimableCoins(kind claim.Kind) int {
 }
 
 // CheckClaims runs task for the coins of kind, for a wallet with a claim.Observer.
-// done learns whether an overload of the servers has postponed the check.
-func (c *Client) CheckClaims(kind claim.Kind, task claim.Task, done func(isPostponed bool)) Cancel {
+// done learns whether an overload of the servers has postponed the check. The first check of sent coins asks source.
+func (c *Client) CheckClaims(kind claim.Kind, task claim.Task, source check.ReportSource,
+	done func(isPostponed bool),
+) Cancel {
 	c.engine.Lock()
 	defer c.engine.Unlock()
 	isPostponed := kind == claim.KindSent && c.rpc.Load.NeedsAdmission && task.MayPostpone()
@@ -37,7 +42,11 @@ func (c *Client) CheckClaims(kind claim.Kind, task claim.Task, done func(isPostp
 		operation.End(nil)
 		return operation.Cancel
 	}
-	isStopped := func() bool { return operation.IsEnded }
-	claim.CheckCoins(&c.rpc, &c.repairs, kind, task.CheckCount == 0, isStopped, func() { operation.End(nil) })
+	isStopped, then := func() bool { return operation.IsEnded }, func() { operation.End(nil) }
+	if kind == claim.KindSent && task.CheckCount == 0 && claim.CountCoins(&c.engine, kind) <= check.MaxSharedCoins {
+		claim.CheckSentCoinsThrough(source, &c.rpc, &c.repairs, isStopped, then)
+	} else {
+		claim.CheckCoins(&c.rpc, &c.repairs, kind, task.CheckCount == 0, isStopped, then)
+	}
 	return operation.Cancel
 }

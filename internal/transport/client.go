@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -45,13 +46,15 @@ type ClientOptions struct {
 // Client carries the packets of any number of wallets to and from one fleet.
 type Client struct {
 	counters
-	options  ClientOptions
-	network  string
-	handle   func(Source, wire.Envelope)
-	servers  []remoteServer
-	shards   []*clientShard
-	resolver resolver
-	evidence datagramEvidence
+	options ClientOptions
+	network string
+	handle  func(Source, wire.Envelope)
+	servers []remoteServer
+	shards  []*clientShard
+	// fillingShard is the index of the shard that gets the datagrams of SendOnAnySocket.
+	fillingShard atomic.Uint32
+	resolver     resolver
+	evidence     datagramEvidence
 	// serversByAddress maps the source of a datagram to its server. indexMutex orders its replacements.
 	serversByAddress atomic.Pointer[map[netip.AddrPort]*remoteServer]
 	indexMutex       sync.Mutex
@@ -121,6 +124,7 @@ func NewClientWithSources(
 			return nil, errors.Join(err, c.Close())
 		}
 		shard := newClientShard(c, socket)
+		shard.index, shard.nextIndex = uint32(len(c.shards)), uint32((len(c.shards)+1)%max(options.SocketCount, 1))
 		c.shards = append(c.shards, shard)
 		c.senders.Go(shard.sendDatagrams)
 	}
@@ -240,6 +244,17 @@ func (c *Client) findStreams(isSelected func(*clientStream) bool) (servers quoru
 // afterwards. It uses TCP if useStream is set, if packet exceeds
 // wire.MaxDatagramSize, or while server does not answer datagrams.
 func (c *Client) Send(server coin.ServerIndex, packet []byte, useStream bool) {
+	c.send(server, packet, useStream, nil)
+}
+
+// SendOnAnySocket is Send for a wallet that expects only replies, and so needs no constant address. The datagrams of
+// all such wallets share one socket until it sends them, and then the next, so that they merge and the readers alternate.
+func (c *Client) SendOnAnySocket(server coin.ServerIndex, packet []byte, useStream bool) {
+	c.send(server, packet, useStream, c.shards[c.fillingShard.Load()])
+}
+
+// send uses datagramShard for datagrams, unless it is nil.
+func (c *Client) send(server coin.ServerIndex, packet []byte, useStream bool, datagramShard *clientShard) {
 	if len(packet) <= wire.PacketHeaderSize || len(packet) > wire.MaxPacketSize {
 		c.dropped.Add(1)
 		return
@@ -256,6 +271,7 @@ func (c *Client) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	if selected.useStream {
 		shard.enqueueStreamPacket(server, packet)
 	}
+	shard = cmp.Or(datagramShard, shard)
 	if selected.useDatagram {
 		shard.enqueueDatagram(server, packet)
 	}

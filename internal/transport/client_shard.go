@@ -27,6 +27,8 @@ var mergeBufferPool = sync.Pool{New: func() any { return new(mergeBuffer) }}
 // clientShard is one UDP socket of a Client with its TCP connections.
 type clientShard struct {
 	client *Client
+	// index is that of the shard in its Client, and nextIndex that of the one that it yields Client.fillingShard to.
+	index, nextIndex uint32
 	// sockets serves all servers until its send buffer overflows, and then serverSockets has one set for each.
 	// The kernel charges a socket for the datagrams that await an ARP reply, so a few stopped machines on the
 	// local network would block those for all others. Both belong to sendDatagrams while that runs.
@@ -123,6 +125,7 @@ func (s *clientShard) sendDatagrams() {
 		case <-s.client.draining.Done():
 			isActive = false
 		}
+		s.client.fillingShard.CompareAndSwap(s.index, s.nextIndex)
 		shared := quorum.Size(len(s.client.servers)).All()
 		for index := range s.serverSockets {
 			server := coin.ServerIndex(index)

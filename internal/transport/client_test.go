@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -118,6 +119,42 @@ func TestMergePacketsSharesDatagrams(t *testing.T) {
 	}
 	if actual := listener.GetStats().DatagramsReceived; actual > packetCount/2 {
 		t.Errorf("%d datagrams for %d packets, expected at most half as many", actual, packetCount)
+	}
+}
+
+func TestSendOnAnySocketMergesAllWalletsAndUsesEverySocket(t *testing.T) {
+	const socketCount, roundCount, walletCount = 4, 20, 8
+	var mutex sync.Mutex
+	var envelopeCount, mixedCount int
+	ports := map[uint16]bool{}
+	listener := startListener(t, "127.0.0.1:0", ListenerOptions{}, func(_ *Listener, packets []wire.Packet) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, packet := range packets {
+			pinnedSockets := map[uint32]bool{}
+			for envelope := range wire.ParseEnvelopes(packet.Data) {
+				envelopeCount, pinnedSockets[envelope.Client%socketCount] = envelopeCount+1, true
+				ports[packet.Endpoint.Address.Port()] = true
+			}
+			mixedCount += max(len(pinnedSockets)-1, 0)
+		}
+	})
+	client, _ := startClient(t, listener.GetAddress(), ClientOptions{SocketCount: socketCount, MergePackets: true})
+	for round := range roundCount {
+		client.servers[0].path.recordDatagramReply() // The listener is silent, which would move the packets to TCP.
+		for clientID := range uint32(walletCount) {
+			client.SendOnAnySocket(0, buildPacket(clientID, 20), false)
+		}
+		waitUntil(t, "the packets arrive", func() bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			return envelopeCount >= (round+1)*walletCount
+		})
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	if len(ports) < socketCount || mixedCount == 0 {
+		t.Errorf("%d ports and %d merges across sockets, expected %d and some", len(ports), mixedCount, socketCount)
 	}
 }
 

@@ -127,6 +127,14 @@ func (c *Connection) Send(server coin.ServerIndex, packet []byte, useStream bool
 	c.GetTransport().Send(server, packet, useStream)
 }
 
+// AccountNetwork is a shared Connection for a wallet that has no subscription of its own, and so no constant address.
+type AccountNetwork struct{ *Connection }
+
+// Send implements client.Host.
+func (n AccountNetwork) Send(server coin.ServerIndex, packet []byte, useStream bool) {
+	n.GetTransport().SendOnAnySocket(server, packet, useStream)
+}
+
 // Close closes the sockets. No call of the handler runs after it returns.
 func (c *Connection) Close() error {
 	c.mutex.Lock()

@@ -121,21 +121,9 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 			k.runBatch(start, statuses, false)
 			return
 		}
-		c.Engine.ForEach(len(statuses), func(index int) {
-			coinSet, status := *set, &statuses[index]
-			for server := range set.Answered.Members() {
-				coinSet.Reports[server] = replies[server].Reports[index]
-			}
-			status.acknowledgements = acknowledgements
-			status.classify(c.Engine.Size, &coinSet, k.findRoot(start+index, &coinSet), findOwnSuccessor(c, status.Version))
-			if !k.isWatching {
-				status.followOwnSuccessor(c.Engine, &coinSet)
-			}
+		k.classifyCoins(start, statuses, set, acknowledgements, func(server coin.ServerIndex, index int) quorum.Report {
+			return replies[server].Reports[index]
 		})
-		if !k.isWatching {
-			adoptSuccessors(c.Engine, statuses)
-			updateUndecided(&c.Engine.Ledger, statuses)
-		}
 		for server := range set.Answered.Members() {
 			k.reportLaterOwners(statuses, replies[server].Reports)
 		}
@@ -149,6 +137,28 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 		e.Start(rpc.Path{})
 	} else {
 		e.Start(k.Via)
+	}
+}
+
+// classifyCoins sets statuses, which start at index start of k.statuses, from the reports of the servers in set.
+func (k *Check) classifyCoins(start int, statuses []CoinStatus, set *tally.ReportSet,
+	acknowledgements *[coin.MaxServers]ledger.Acknowledgement, getReport func(coin.ServerIndex, int) quorum.Report,
+) {
+	c := k.caller
+	c.Engine.ForEach(len(statuses), func(index int) {
+		coinSet, status := *set, &statuses[index]
+		for server := range set.Answered.Members() {
+			coinSet.Reports[server] = getReport(server, index)
+		}
+		status.acknowledgements = acknowledgements
+		status.classify(c.Engine.Size, &coinSet, k.findRoot(start+index, &coinSet), findOwnSuccessor(c, status.Version))
+		if !k.isWatching {
+			status.followOwnSuccessor(c.Engine, &coinSet)
+		}
+	})
+	if !k.isWatching {
+		adoptSuccessors(c.Engine, statuses)
+		updateUndecided(&c.Engine.Ledger, statuses)
 	}
 }
 

@@ -72,3 +72,22 @@ func CheckCoins(c *rpc.Caller, store StatusStore, kind Kind, isFirst bool, isSto
 	k.Servers, k.Via, k.TrustsMemos = servers, c.ChooseRelay(0), kind == KindRestored
 	k.Advance()
 }
+
+// CheckSentCoinsThrough is CheckCoins for the first check of sent coins, in a request that source shares between
+// wallets. The wallet has at most check.MaxSharedCoins of them.
+func CheckSentCoinsThrough(source check.ReportSource, c *rpc.Caller, store StatusStore, isStopped func() bool,
+	then func(),
+) {
+	e := c.Engine
+	versions := e.Ledger.ListVersions(e.Ledger.ListSentIDs())
+	k := check.New(c, versions, isStopped, func(statuses []check.CoinStatus) { store.StoreStatuses(statuses, then) })
+	e.QueueCallback(func() {
+		source.FetchReports(versions, func(reports *check.SharedReports) {
+			e.Lock()
+			defer e.Unlock()
+			if !isStopped() {
+				k.UseReports(reports)
+			}
+		})
+	})
+}
