@@ -35,6 +35,7 @@ func (d *Database) takeBatches() (batches []batch) {
 			store.isCommitting, d.committing = true, append(d.committing, store)
 		}
 	}
+	clear(d.hinted[:hintCount]) // A stale pointer would keep its wallet in memory.
 	d.awaited, d.hinted, d.dueHintCount = nil, d.hinted[hintCount:], d.dueHintCount-hintCount
 	return batches
 }

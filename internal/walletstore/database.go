@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
@@ -206,7 +207,7 @@ func (d *Database) runWriter() {
 		for _, batch := range batches {
 			batch.store.complete(batch.queue, cmp.Or(d.err, batch.store.DamageErr()))
 		}
-		d.committing = d.committing[:0]
+		d.committing = fifo.Truncate(d.committing)
 	}
 	d.isWriting = false
 }
