@@ -1,8 +1,10 @@
 package wallet
 
 import (
+	"context"
 	"runtime"
 	"slices"
+	"sync"
 
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/walletstore"
@@ -13,6 +15,16 @@ func (h *Host) EvictIdleWallets() int {
 	h.recent.releaseWallets()
 	runtime.GC()
 	return len(slices.Collect(h.wallets.ListValues()))
+}
+
+// RunClaimChecks is the part of Run that checks for claims. A repair can notice a claim too.
+func (h *Host) RunClaimChecks(ctx context.Context) error {
+	var watchers sync.WaitGroup
+	for index := range h.claimWatchers {
+		watchers.Go(func() { h.claimWatchers[index].runChecks(ctx) })
+	}
+	watchers.Wait()
+	return nil
 }
 
 // CountSelectedCoins returns the number of coins that a horizon of minStamp selects in the open accounts.

@@ -58,7 +58,8 @@ func (c *claimWatcher) runChecks(ctx context.Context) {
 		c.mutex.Unlock()
 		if delay == 0 {
 			checks.Go(func() error { c.runTask(ctx, task); return nil })
-			delay = c.computePause(task)
+			account := c.host.database.Catalog.GetAccount(task.Account)
+			delay = claim.ComputePause(c.kind, c.countCoins(&account))
 		}
 		waitFor(ctx, delay)
 	}
@@ -74,18 +75,6 @@ func (c *claimWatcher) countCoins(a *walletstore.Account) int {
 	default:
 		return int(a.Restored)
 	}
-}
-
-// computePause returns the time between task and the next one. It spaces
-// the checks of restored coins, which all wallets of a restored host have at once.
-func (c *claimWatcher) computePause(task claim.Task) time.Duration {
-	const checkDuration, coinsPerCheck = 20 * time.Millisecond, 128
-	if c.kind == claim.KindSent {
-		return 0
-	}
-	account := c.host.database.Catalog.GetAccount(task.Account)
-	coinCount := c.countCoins(&account)
-	return checkDuration * time.Duration((coinCount+coinsPerCheck-1)/coinsPerCheck)
 }
 
 // runTask checks the coins of a wallet, and schedules the next check if any remain.

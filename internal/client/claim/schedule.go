@@ -20,6 +20,16 @@ type Task struct {
 // MayPostpone reports whether an overload may still delay t.
 func (t Task) MayPostpone() bool { return time.Duration(t.WaitSeconds)*time.Second < MaxPostponement }
 
+// ComputePause returns the time from a host's check of coinCount coins of kind to its next one.
+// It spaces the checks of restored coins, which all wallets of a restored host have at once.
+func ComputePause(kind Kind, coinCount int) time.Duration {
+	const checkDuration, coinsPerCheck = 20 * time.Millisecond, 128
+	if kind == KindSent {
+		return 0
+	}
+	return checkDuration * time.Duration((coinCount+coinsPerCheck-1)/coinsPerCheck)
+}
+
 // Schedule holds at most one Task for each wallet of a host. The zero Schedule is empty. It has no lock.
 type Schedule struct {
 	// queues is indexed by CheckCount. All tasks of a queue have one delay, so they ascend by dueTime.

@@ -70,3 +70,11 @@ func TestPostponementEnds(t *testing.T) {
 		t.Errorf("the check may be postponed until %v, expected %v", now, MaxPostponement)
 	}
 }
+
+func TestHostChecksAtMost50WalletsOr6400RestoredCoinsASecond(t *testing.T) {
+	for coinCount, expected := range map[int]time.Duration{1: time.Second / 50, 6400: time.Second} {
+		if pause := ComputePause(KindRestored, coinCount); pause != expected {
+			t.Errorf("the pause after %d coins is %v, expected %v", coinCount, pause, expected)
+		}
+	}
+}
