@@ -82,3 +82,12 @@ and derives each request's keys from it and the nonce. Servers already cached su
 
 Only a secret's first request now counts against a server's limit of 4,000 public-key operations a second. So someone without a coin can send as many cheap
 requests as the owner of one coin could. The rules against amplification still treat them as requests without a key coin.
+
+That was also most of a restored host's time. `-bench 'HostRestore$' -host-wallets 20000`, one run each on 14 cores that the servers share:
+
+| | Search and adoption | `rotate --restored` |
+|---|---|---|
+| a994f12 | 15.0 s | 25.8 s |
+| Loading on demand, the shared secret, and the write-ahead log | 4.1 s | 4.9 s |
+
+The three changes were not measured apart here.

@@ -1,13 +1,11 @@
 package wallet_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"example.com/lodestone/wallet"
 )
@@ -64,7 +62,7 @@ func TestConcurrentCreationAndLookupsGetOneWallet(t *testing.T) {
 	}
 }
 
-// Each payment and its repeat load the wallets anew whenever the collector has evicted them.
+// Each request is followed by an eviction, during the requests and commits of the other payers and the repairs.
 func TestEvictionDuringPaymentsAndRepairsLosesNothing(t *testing.T) {
 	const coinCount, paymentCount = 6, 5
 	ids := []string{"a", "b", "c", "d", "e", "f", "idle"}
@@ -72,13 +70,6 @@ func TestEvictionDuringPaymentsAndRepairsLosesNothing(t *testing.T) {
 	host := createFundedHost(t, createDirectory(), coinCount, ids...)
 	startRun(t, host.Run)
 	waitUntilEvicted(t, host, 0)
-	ctx, stopEviction := context.WithCancel(t.Context())
-	defer stopEviction()
-	go func() {
-		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-			host.EvictIdleWallets()
-		}
-	}()
 	var payers sync.WaitGroup
 	for index, payer := range ids[:6] {
 		payers.Go(func() {
@@ -90,7 +81,6 @@ func TestEvictionDuringPaymentsAndRepairsLosesNothing(t *testing.T) {
 	restoreServer()
 	payers.Wait()
 	waitUntil(t, "every claim is noticed", func() bool { return host.Balance().Sent == 0 })
-	stopEviction()
 	requireEqual(t, "owned count", host.Balance().Owned, coinCount*len(ids))
 	for _, id := range ids {
 		requireHistoryAddsUp(t, must(host.Wallet(id)), coinCount)
@@ -111,14 +101,14 @@ func payRepeatedly(t *testing.T, host *wallet.Host, payer, payee, key string) {
 		if sent.IsRepeat != isRepeat {
 			t.Errorf("send %s has IsRepeat %t, expected %t", key, sent.IsRepeat, isRepeat)
 		}
-		time.Sleep(10 * time.Millisecond)
+		host.EvictIdleWallets()
 	}
 	for _, isRepeat := range []bool{false, true} {
 		request := wallet.ReceiveRequest{Payment: sent.Payment, IdempotencyKey: key}
 		if result := must(must(host.Wallet(payee)).Receive(t.Context(), request)); result.Saved != 1 || result.IsRepeat != isRepeat {
 			t.Errorf("receive %s is %+v, expected 1 saved coin and IsRepeat %t", key, result, isRepeat)
 		}
-		time.Sleep(10 * time.Millisecond)
+		host.EvictIdleWallets()
 	}
 }
 
