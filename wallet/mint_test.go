@@ -139,3 +139,12 @@ func TestMintWritesNothingBesideItsKeyAndARepeatNeedsNone(t *testing.T) {
 	requireEqual(t, "coins of the repeat", repeat.Saved, 2)
 	requireEqual(t, "IsRepeat", repeat.IsRepeat, true)
 }
+
+func TestInvalidMintNamesTheMintKey(t *testing.T) {
+	w := createTestWallet(t, 0)
+	requireError(t, w.StoreMint(t.Context(), fleet.GenerateMintKey(), 1, ""), nil)
+	w.reopen(t)
+	err := must(w.Resume(t.Context())).Err()
+	requireError(t, err, wallet.ErrUnknownCoin)
+	requireEqual(t, "mention of the mint key", strings.Contains(err.Error(), "the mint key was replaced"), true)
+}
