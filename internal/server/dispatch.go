@@ -50,10 +50,13 @@ func (w *writer) ServeCalls(calls []*step.Call) {
 func (w *writer) InstallFix(results []replica.Result, fix *repair.Fix, start, end, requestCount int) ([]replica.Result, *membership.View, time.Duration) {
 	s := w.beginStep()
 	defer w.endStep(s)
-	if !w.members.IsServing() {
+	progress := w.getProgress()
+	if !progress.AcceptsFixes || fix.FindApprovedEnd(start, end, w.members.Size) > progress.ComparedEnd {
 		return results, nil, 0
 	}
 	results, outcome := fix.Apply(results, start, end, w.store, w.members.Size, w.members.GetEpoch(), s.Now)
+	//safeguard:drop early-fix-raises-no-rollback-alert
+	w.catchUp.CountFixedGenerations(outcome.GenerationIncrease)
 	w.expiredTicketCount += uint64(requestCount * outcome.ExpiredTicketCount)
 	if w.observeTicketAge != nil && outcome.TicketAge != 0 {
 		w.observeTicketAge(outcome.TicketAge)

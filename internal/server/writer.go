@@ -7,6 +7,7 @@ import (
 	"example.com/lodestone/internal/migrate/votes"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/entropy"
+	"example.com/lodestone/internal/server/frontend"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/outbox"
 	"example.com/lodestone/internal/server/recovery"
@@ -110,8 +111,8 @@ func (w *writer) start() {
 	}
 }
 
-// tick runs the timeouts of the current phase, and returns whether it sent the periodic heartbeats, and the estimated time until serving.
-func (w *writer) tick() (bool, time.Duration) {
+// tick runs the timeouts of the current phase, and returns whether it sent the periodic heartbeats.
+func (w *writer) tick() (bool, frontend.Progress) {
 	s := w.beginStep()
 	defer w.endStep(s)
 	w.members.UpdateLiveness(s.Now)
@@ -139,7 +140,22 @@ func (w *writer) tick() (bool, time.Duration) {
 		w.antiEntropy.Tick(s)
 		w.members.StoreStamp(s.Now)
 	}
-	return w.members.TickHeartbeats(s.Now), w.estimateServingDelay(s.Now)
+	progress := w.getProgress()
+	progress.ServingDelay = w.estimateServingDelay(s.Now)
+	return w.members.TickHeartbeats(s.Now), progress
+}
+
+// getProgress returns which fixes the server may install, without Progress.ServingDelay.
+func (w *writer) getProgress() frontend.Progress {
+	if w.members.IsServing() {
+		return frontend.Progress{AcceptsFixes: true, ComparedEnd: frontend.EveryCoin}
+	}
+	// A reply carries the number of the latest established incarnation, which must be this one.
+	if !w.members.IsEstablished() || w.migration.IsRunning() {
+		return frontend.Progress{}
+	}
+	//safeguard:replace fix-waits-for-comparison w.catchUp.GetComparedEnd() => frontend.EveryCoin
+	return frontend.Progress{AcceptsFixes: true, ComparedEnd: w.catchUp.GetComparedEnd()}
 }
 
 func (w *writer) tickMigration(s *step.Step) {

@@ -18,6 +18,10 @@ type loadResult struct {
 // loadAsync finishes l on another goroutine. Checkpoint, Snapshot and Close wait for it.
 func (s *Store) loadAsync(l *loader) {
 	l.isAsync = true
+	if s.options.StartLoad != nil {
+		s.options.StartLoad(func() { s.finishLoad(l) })
+		return
+	}
 	go s.finishLoad(l)
 }
 

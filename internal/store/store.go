@@ -38,6 +38,8 @@ type Options struct {
 	// to a segment that is not loaded yet loads it first. Until WaitLoaded returns nil, GetCounts
 	// is partial, and GetStamp and GetDamage do not account for damaged segments.
 	LoadsAsync bool
+	// StartLoad, if not nil, replaces the goroutine of such a load. It must arrange for one later call of finish.
+	StartLoad func(finish func())
 	// RequiresIntact makes Open return [ErrDamaged] for a missing or damaged store, which it then neither creates nor changes.
 	RequiresIntact bool
 

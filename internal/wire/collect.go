@@ -102,7 +102,7 @@ type RepairStatus struct {
 	ServingDelay time.Duration
 	// RoundTrips holds the sender's round trip to each issuer, in RoundTripUnit.
 	RoundTrips [coin.MaxServers]uint8
-	// Allowance is how many coins the receiver may have in unanswered fixes at the sender.
+	// Allowance is how many coins the receiver may have in unanswered fixes at the sender, which may be in catch-up.
 	Allowance uint32
 
 	// Targets holds the servers for which the sender relays repairs, and HeldCoins counts the coins of its unanswered fixes for the receiver.

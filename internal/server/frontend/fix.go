@@ -3,6 +3,7 @@ package frontend
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/internal/fifo"
@@ -33,6 +34,9 @@ const (
 type fixPipeline struct {
 	verifiers requestQueue
 	installer *workqueue.Queue
+	// progress is that of the latest Tick. The installer owns deferred.
+	progress atomic.Pointer[Progress]
+	deferred repair.DeferredQueue
 }
 
 // queueSealedFixes has the verifiers serve requests.
@@ -45,6 +49,7 @@ func (f *Frontend) runInstaller(decide func(b *requestBatch)) {
 	f.fixes.installer.Push(func() {
 		b := f.newRequestBatch()
 		decide(b)
+		f.deferFixes(b)
 		f.applyFixes(b)
 		f.finishRequestBatch(b)
 	})

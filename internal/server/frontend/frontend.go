@@ -35,7 +35,7 @@ type Writer interface {
 	// ServeCalls takes ownership of each of calls, and answers it now or after a query.
 	ServeCalls(calls []*step.Call)
 	// InstallFix applies the coins of fix from index start up to end, which are those of requestCount requests, and appends their results to results.
-	// It also returns the View and the time of that step. The View is nil if the server does not serve.
+	// It also returns the View and the time of that step. The View is nil if Progress does not allow the fix.
 	InstallFix(results []replica.Result, fix *repair.Fix, start, end, requestCount int) ([]replica.Result, *membership.View, time.Duration)
 	// HandleStateMessages handles the peer messages that are not repair traffic.
 	HandleStateMessages(from coin.ServerIndex, messages []wire.PeerMessage)
@@ -107,11 +107,13 @@ func (f *Frontend) HandlePackets(packets []wire.Packet) {
 }
 
 // Tick advances the repairs, and runs the timeouts of fixes and of the relay. If isPingDue, the relay
-// pings its peers. servingDelay estimates the time until this server serves. Calls must not overlap.
-func (f *Frontend) Tick(isPingDue bool, servingDelay time.Duration) {
+// pings its peers. Calls must not overlap.
+func (f *Frontend) Tick(isPingDue bool, progress Progress) {
+	f.fixes.progress.Store(&progress)
 	f.tickTarget()
+	f.tickDeferredFixes()
 	b := f.newRequestBatch()
-	f.tickRepairs(b, servingDelay)
+	f.tickRepairs(b, progress.ServingDelay)
 	f.tickOverload(b)
 	f.config.Relay.Tick(isPingDue)
 	f.finishRequestBatch(b)

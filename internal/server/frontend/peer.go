@@ -1,8 +1,11 @@
 package frontend
 
 import (
+	"slices"
+
 	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -45,8 +48,10 @@ func (f *Frontend) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) 
 		}
 	}
 	if f.config.Store.IsLoading() {
-		// Their key coins would be read from the disk, while the catch-up waits for this link.
-		b.inbound.Requests = fifo.Truncate(b.inbound.Requests)
+		// Their key coins would be read from the disk, while the catch-up waits for this link. A fix rarely has one.
+		b.inbound.Requests = slices.DeleteFunc(b.inbound.Requests, func(request route.Request) bool {
+			return request.Route.Kind != route.PeerRepair
+		})
 	}
 	if len(b.inbound.FixReplies) > 0 {
 		f.config.Gateway.HandleFixReplies(&b.repairs, from, b.inbound.FixReplies, b.now)

@@ -43,8 +43,7 @@ func (f *Frontend) getGatewayView(view *membership.View) *gateway.View {
 func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 	links, peers := f.config.Relay.GetDelays(), b.view.Serving&f.others
 	report := f.config.Gateway.Tick(&b.repairs, f.getGatewayView(b.view), &links, f.flow.isPulling, b.now)
-	allowances, isPulling := f.flow.allowance.Update(report.Load, &links, peers, b.now)
-	f.flow.isPulling = isPulling
+	allowances := f.updateAllowances(b, report.Load, &links)
 	status := wire.RepairStatus{
 		Process: b.view.Processes[f.config.Self], Epoch: b.view.Epoch, Issuers: peers, ServingDelay: servingDelay,
 		Targets: report.Targets, IsBacklogged: report.IsBacklogged, IsLagging: report.IsLagging,

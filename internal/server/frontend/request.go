@@ -253,7 +253,7 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 	reply := f.buildReply(request.Op, b.view, b.now)
 	sender := route.Origin{Route: origin.Route, Session: *session, KeyCoin: header.KeyCoin, IsKeyed: header.Kind == channel.KindKeyed, Size: len(origin.Frame)}
 	switch {
-	case !b.view.Serving.Has(f.config.Self):
+	case !b.view.Serving.Has(f.config.Self) && !f.acceptsEarlyFix(b, &origin.Route):
 		reply.Status = wire.StatusRecovering
 	case f.config.Outbox.IsFull():
 		reply.Status = wire.StatusBusy

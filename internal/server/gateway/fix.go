@@ -60,8 +60,15 @@ func (r *repair) getMaxFrameSize() int { return maxFixOverhead + maxFixCoinSize*
 func (g *Gateway) forwardFixes(server coin.ServerIndex, linkQueueing, now time.Duration) {
 	t := &g.targets[server]
 	timeout := minReplyTimeout + linkQueueing + t.replyDelay.GetTimeout(g.load.GetCycle())
-	//safeguard:replace relay-unanswered-fix-repeated timeout => 100*timeout
-	for r := t.forwarded.peek(); r != nil && (!t.isReady || now-r.changedAt > timeout); r = t.forwarded.peek() {
+	// A target in catch-up defers its answers, and drops the fixes of an earlier epoch.
+	if !g.view.Serving.Has(server) {
+		t.recoveringAt = now
+	}
+	isLost := func(r *repair) bool {
+		//safeguard:replace relay-unanswered-fix-repeated timeout => 100*timeout
+		return !t.isReady || r.source.view.Epoch != g.view.Epoch || now-max(r.changedAt, t.recoveringAt) > timeout
+	}
+	for r := t.forwarded.peek(); r != nil && isLost(r); r = t.forwarded.peek() {
 		t.held.Push(g.setState(r, stateHeld, now))
 	}
 	if t.referredAt != 0 && now-t.referredAt > absenceGrace {
@@ -69,7 +76,7 @@ func (g *Gateway) forwardFixes(server coin.ServerIndex, linkQueueing, now time.D
 		g.referStandingRepairs(t, now)
 	}
 	room := 0
-	if allowance := int(t.status.Allowance); t.isReady && g.view.Serving.Has(server) {
+	if allowance := int(t.status.Allowance); t.isReady {
 		// The allowance leaves over half a cycle, so that the target's payments wait behind no burst.
 		//safeguard:replace relay-fixes-stay-within-allowance allowance-t.coinCounts[stateForwarded] => allowance
 		room = min(allowance-t.coinCounts[stateForwarded], 1+int(int64(allowance)*int64(relay.FlushInterval)/int64(max(g.load.GetCycle()/2, min(t.replyDelay.GetSmoothed(), 4*g.load.GetCycle())))))
@@ -147,7 +154,9 @@ func (g *Gateway) HandleFixReplies(out *Output, from coin.ServerIndex, replies [
 		if r.state == stateHeld {
 			delay += minReplyTimeout
 		}
-		t.replyDelay.AddSample(delay)
+		if r.changedAt > t.recoveringAt {
+			t.replyDelay.AddSample(delay)
+		}
 		t.answeredCount, t.answeredAt = t.answeredCount+len(r.coins), now
 		answered := g.setState(r, stateAnswered, now)
 		r.frame = bytes.Clone(reply.Frame)

@@ -65,6 +65,8 @@ type target struct {
 	// replyDelay runs from forwarding a fix to its reply.
 	replyDelay flow.Estimator
 	answeredAt time.Duration
+	// recoveringAt is the latest time at which the target did not serve.
+	recoveringAt time.Duration
 	// rate is the number of coins a second that the target answers while fixes wait. It has answered answeredCount since measuredAt.
 	rate          float64
 	answeredCount int

@@ -14,6 +14,7 @@ import (
 // holdFix returns a wallet whose fix waits for testTarget to serve.
 func (r *testRelay) holdFix() *testWallet {
 	r.view.Serving, r.links[testTarget].Repair.ServingDelay = r.view.Serving.Without(testTarget), time.Second
+	r.links[testTarget].Repair.Allowance = 0
 	w := r.startRepair(1)
 	r.sendFixes(w.buildFix(1))
 	r.runFor(time.Second)
@@ -23,10 +24,38 @@ func (r *testRelay) holdFix() *testWallet {
 
 func (r *testRelay) startServing() {
 	r.view.Serving, r.links[testTarget].Repair.ServingDelay = r.view.Serving.With(testTarget), 0
+	r.links[testTarget].Repair.Allowance = wire.MaxRequestCoins
 	r.runFor(stepTime)
 }
 
-func TestFixIsHeldUntilTheTargetServes(t *testing.T) {
+// forwardEarlyFix returns a wallet whose fix testTarget has pulled in its catch-up, and not answered for a long time.
+func (r *testRelay) forwardEarlyFix() *testWallet {
+	w := r.holdFix()
+	r.links[testTarget].Repair.Allowance = wire.MaxRequestCoins
+	r.runFor(5 * minReplyTimeout)
+	requireEqual(r.t, "the number of forwarded fixes", len(r.forwarded), 1)
+	return w
+}
+
+func TestDeferredFixIsRepeatedOnlyATimeoutAfterTheTargetServes(t *testing.T) {
+	r := newTestRelay(t)
+	r.forwardEarlyFix()
+	r.startServing()
+	r.runFor(minReplyTimeout / 2)
+	requireEqual(t, "the number of forwarded fixes within the timeout", len(r.forwarded), 1)
+	r.runFor(minReplyTimeout)
+	requireEqual(t, "the number of forwarded fixes after it", len(r.forwarded), 2)
+}
+
+func TestDeferredFixGetsNewTicketsInANewEpoch(t *testing.T) {
+	r := newTestRelay(t)
+	r.forwardEarlyFix()
+	r.view.Epoch, r.links[testTarget].Repair.Epoch = 1, 1
+	r.runFor(stepTime)
+	requireEqual(t, "the number of voided repairs", r.GetCounts().VoidedRepairs, 1)
+}
+
+func TestFixIsHeldUntilTheTargetGivesAnAllowance(t *testing.T) {
 	r := newTestRelay(t)
 	w := r.holdFix()
 	requireEqual(t, "whether the announced wait covers the serving delay", w.tickets.Wait >= time.Second, true)

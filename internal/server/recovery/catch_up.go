@@ -31,7 +31,7 @@ const (
 
 // CatchUp is the second and third step of recovery: comparing every block with
 // a recovery quorum and applying the recovery rules to each coin. Nothing else
-// changes a coin meanwhile.
+// changes a coin until that has happened, and then only a fix.
 type CatchUp struct {
 	members   *membership.Table
 	store     *store.Store
@@ -66,8 +66,8 @@ type progress struct {
 	// finished has an element for each block of this server or a peer.
 	finished      []bool
 	finishedCount int
-	// Each block below nextBlock is finished or in flight.
-	nextBlock int
+	// Each block below firstUnfinished is finished, and each below nextBlock is finished or in flight.
+	firstUnfinished, nextBlock int
 	// comparisons holds the latest attempt at each range in flight. All are of one epoch.
 	comparisons []*rangeComparison
 	// exchanges holds the exchange of each element of comparisons, so that a search reads contiguous memory.
@@ -118,6 +118,9 @@ func (c *CatchUp) GetCounts() (adoptedCount, receivedBytes uint64) {
 
 // IsCompared reports whether the latest catch-up has applied the recovery rules to coin id.
 func (c *CatchUp) IsCompared(id coin.ID) bool { return c.isFinished(int(id / wire.BlockSize)) }
+
+// GetComparedEnd returns the ID below which the latest catch-up has applied its rules to every coin.
+func (c *CatchUp) GetComparedEnd() uint64 { return uint64(c.firstUnfinished) * wire.BlockSize }
 
 // isDiscarded reports whether the stored state of block is untrusted and not yet replaced.
 func (c *CatchUp) isDiscarded(block int) bool {
@@ -215,6 +218,9 @@ func (c *progress) markFinished(block int) {
 	if !c.finished[block] {
 		c.finished[block] = true
 		c.finishedCount++
+	}
+	for c.isFinished(c.firstUnfinished) {
+		c.firstUnfinished++
 	}
 }
 

@@ -42,6 +42,9 @@ func (t *generationTally) addDecided(size quorum.Size, stored, state *replica.St
 	t.isUnbounded = t.isUnbounded || !size.IsRecoveryQuorum(unfencedCount, len(peerReports))
 }
 
+// CountFixedGenerations follows fixes that have raised the store's sum of generations by increase during the catch-up.
+func (c *CatchUp) CountFixedGenerations(increase int64) { c.generations.adopted += increase }
+
 // GetSums returns the sums of a catch-up whose outcome is OutcomeFinished.
 func (c *CatchUp) GetSums() (sums membership.CatchUpSums) {
 	if c.store.IsLoading() {

@@ -65,7 +65,7 @@ func (c *CatchUp) ResumeComparisons() {
 func (c *CatchUp) interruptComparisons(now time.Duration) {
 	if len(c.exchanges) > 0 && c.exchanges[0].Epoch != c.members.GetEpoch() {
 		c.window.interruptShares(c.comparisons[0].admittedAt, now)
-		c.comparisons, c.exchanges, c.superseded, c.nextBlock = nil, nil, nil, 0
+		c.comparisons, c.exchanges, c.superseded, c.nextBlock = nil, nil, nil, c.firstUnfinished
 	}
 }
 

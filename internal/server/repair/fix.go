@@ -183,12 +183,24 @@ func (f *Fix) AppendCoins(ids []coin.ID, start, end int) []coin.ID {
 	return ids
 }
 
+// FindApprovedEnd returns the lowest ID above every coin of the decided f, from index start up to end, that Apply may install.
+func (f *Fix) FindApprovedEnd(start, end int, size quorum.Size) (endID uint64) {
+	for index := start; index < end; index++ {
+		if claimed := &f.coins[index]; claimed.approved.Len() >= size.Quorum() {
+			endID = max(endID, uint64(claimed.id)+1)
+		}
+	}
+	return endID
+}
+
 // Outcome is what Fix.Apply did, besides its results.
 type Outcome struct {
 	// ExpiredTicketCount is that of each request.
 	ExpiredTicketCount int
 	// TicketAge is that of the oldest approved ticket. It is 0 unless a coin had a quorum.
 	TicketAge time.Duration
+	// GenerationIncrease is what the newer records have added to the store's sum of generations.
+	GenerationIncrease int64
 }
 
 // Apply installs each coin of the decided f from index start up to end that a quorum has approved, and appends their results to results.
@@ -220,6 +232,7 @@ func (f *Fix) Apply(results []replica.Result, start, end int, coins *store.Store
 			state := previous
 			if result = state.ApplyFix(claimed.record, claimed.number); state != previous {
 				coins.Put(claimed.id, state)
+				outcome.GenerationIncrease += int64(state.Record.Generation - previous.Record.Generation)
 			}
 			outcome.TicketAge = max(ticket.TTL-(f.deadline-now), 1)
 		}

@@ -43,6 +43,9 @@ const (
 	pathMerklePathTicket
 	pathTicketKeyedFix
 	pathFix
+	pathEarlyFix
+	pathCrashAfterEarlyFix
+	pathDamageDuringRecovery
 	pathFixRefused
 	pathTicketExpired
 	pathRelayedReply
@@ -73,7 +76,8 @@ var pathNames = [pathCount]string{
 	"recovery with a horizon above 0 reported", "notice received", "notice received from a backup", "notice declined",
 	"tickets pushed",
 	"box opened", "repair waited at its relay", "target unreachable from a relay", "ticket requested with a Merkle path", "fix keyed by tickets",
-	"fix applied", "fix refused", "tickets expired in a wallet",
+	"fix applied", "fix applied during a catch-up", "crash between such a fix and serving", "damage found during a recovery",
+	"fix refused", "tickets expired in a wallet",
 	"reply relayed", "chosen reply dropped", "checkpoint", "crash in a disk operation", "wallet crashed", "transfer saved by a copy of the wallet",
 	"disk corrupted", "peer message falsified", "coin moved after the faulty server stopped", "transfer waited for its replacement",
 	"record stored that needed its vote or lock", "certificate forged",

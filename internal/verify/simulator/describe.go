@@ -76,6 +76,8 @@ func (w *world) describeFleet(id coin.ID) string {
 		switch {
 		case m.process == nil:
 			return "down"
+		case !m.process.syncedView.isServing && m.loadDelay > 0:
+			return "(" + w.checker.describeState(id, &m.process.syncedView.states[getCoinIndex(id)]) + ")"
 		case !m.process.syncedView.isServing:
 			return "recovering"
 		default:

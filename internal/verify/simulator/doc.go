@@ -13,7 +13,8 @@
 //   - Server: Pause; slow syncs, during which messages keep arriving; forward steps of the boot clock; a crash at any
 //     disk operation that loses memory, also tears unsynced writes, or also loses the witness; a reboot of the whole
 //     fleet.
-//   - Disk: Restore of any earlier snapshot, a wipe, a foreign disk or a new operator, within the rollback bound. A foreign
+//   - Disk: Restore of any earlier snapshot, a wipe, a foreign disk or a new operator, within the rollback bound.
+//     So is a damaged segment. A start may load its segments slowly, and find damage in mid-recovery. A foreign
 //     disk comes from a copy of the fleet that was rebooted, or cloned with its witnesses.
 //   - Failover: A second machine takes a server's identity. The first may return, with its paused process or its witness.
 //   - One faulty server: Any change to its coins, lineage and stamp; changed or invented peer messages of every kind;
@@ -72,4 +73,5 @@
 //   - P1/1>A: With a vote for wallet A. P1/1>A0 has that vote from round 0, and P1/1>A? has it without an AN.
 //   - P1>A*: With a lock. A number after the asterisk is the lock's round, if it is not the vote's.
 //   - P1!: Fenced. P1+ is fenced and has rejoined.
+//   - (P1): The server is recovering, and loads slowly.
 package simulator

@@ -148,6 +148,10 @@ func (m *machine) execute(step *Step) {
 		m.failBack()
 	case actionSlowDisk:
 		m.flushDelay = step.Duration
+	case actionSlowLoad:
+		m.loadDelay = step.Duration
+	case actionDamageSegment:
+		m.damageSegment(step.Coin)
 	default:
 		m.clockOffset += step.Duration
 	}

@@ -78,7 +78,7 @@ var moves = []move{
 	{3, (*generator).drawLinkRule}, {2, (*generator).drawPartition}, {1, (*generator).drawDegradation}, {3, (*generator).drawHeal},
 	{3, (*generator).drawCrash}, {2, (*generator).drawArmedCrash}, {1, (*generator).drawFleetReboot}, {1, (*generator).drawTimingFault},
 	{2, (*generator).drawSnapshot}, {4, (*generator).drawRollback}, {2, (*generator).drawCopyOperation}, {1, (*generator).drawReplacement},
-	{2, (*generator).drawFailover}, {1, (*generator).drawClosing},
+	{2, (*generator).drawFailover}, {1, (*generator).drawClosing}, {2, (*generator).drawSlowRecovery},
 }
 
 func (g *generator) chooseWeights(candidates []move) {
@@ -282,6 +282,18 @@ func (g *generator) drawFaultyServerStep() []Step {
 	}
 	rebooted := g.drawSubset()
 	return choose(g, []Step{step}, []Step{step, wait(stallTime), step}, []Step{step, g.drawWait(), crash(crashPower, rebooted), start(rebooted)})
+}
+
+// drawSlowRecovery rolls servers back behind a payment, and adds a fault while they load their tables and take fixes.
+func (g *generator) drawSlowRecovery() []Step {
+	servers, slot := g.drawFaultyServers(), g.random.IntN(snapshotSlotCount)
+	damage := damageSegment(servers, choose(g, coinIDs[:]...))
+	steps := slices.Concat([]Step{slowLoad(servers, choose(g, 100*time.Millisecond, 700*time.Millisecond))}, g.drawPayment(),
+		[]Step{wait(settleTime), restore(servers, slot)}, choose(g, nil, nil, []Step{damage}),
+		[]Step{start(servers), wait(g.drawDuration(2 * time.Second))})
+	return append(steps, choose(g, g.drawSteps(), g.drawPayment(), []Step{takeSnapshot(servers, 1)},
+		[]Step{crash(g.drawCrashKind(), servers), start(servers)}, []Step{restore(servers, slot), start(servers)},
+		[]Step{damage, start(servers)})...)
 }
 
 func (g *generator) drawSnapshot() []Step {

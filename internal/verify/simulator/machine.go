@@ -65,6 +65,8 @@ type machine struct {
 	clockOffset time.Duration
 	// flushDelay is the longest wait between RequestFlush and Flush.
 	flushDelay time.Duration
+	// loadDelay is 0, or the longest time that a start without a valid witness takes to load each segment.
+	loadDelay time.Duration
 	// armedCrash is the kind of the crash that fs.CrashAt has scheduled.
 	armedCrash CrashKind
 	snapshots  [snapshotSlotCount]*snapshot
@@ -113,7 +115,7 @@ func (m *machine) start() {
 	}
 	w := m.world
 	w.logf("S%d starts", m.index)
-	opened, err := store.Open(m.getStoreOptions())
+	opened, load, err := m.openStore()
 	if err != nil {
 		m.handleDiskError(err)
 		return
@@ -121,7 +123,7 @@ func (m *machine) start() {
 	if damage := opened.GetDamage(); damage != nil && !m.isFaulty() && !m.wasRolledBack {
 		w.fail(ErrSafety, "S%d found damage on a disk that only crashed: %v", m.index, damage)
 	}
-	p := &process{machine: m, store: opened}
+	p := &process{machine: m, store: opened, load: load}
 	m.process = p
 	w.checker.observeLoad(p)
 	m.fs.SetHook(p.observeDiskOperation)
@@ -143,6 +145,9 @@ func (m *machine) start() {
 	}
 	p.resume()
 	w.queue.schedule(w.drawDuration(time.Millisecond), p.tick)
+	if load != nil {
+		p.scheduleLoad(0)
+	}
 }
 
 // crash ends the process, if there is one, and applies kind to the machine.
@@ -150,6 +155,9 @@ func (m *machine) crash(kind CrashKind) {
 	w := m.world
 	w.logf("S%d crashes (kind %d)", m.index, kind)
 	w.syncCount++
+	if m.process != nil && m.process.hasEarlyFix && !m.isServing() {
+		w.coverage[pathCrashAfterEarlyFix]++
+	}
 	m.process = nil
 	m.fs.SetHook(nil)
 	if kind == crashProcess {
@@ -165,6 +173,10 @@ func (m *machine) crash(kind CrashKind) {
 
 // handleDiskError ends a process that reached an armed crash. The server stays down.
 func (m *machine) handleDiskError(err error) {
+	err = m.restartAfterDamage(err)
+	if err == nil {
+		return
+	}
 	if !m.fs.IsCrashed() {
 		m.world.fail(ErrSafety, "S%d failed without an injected fault: %v", m.index, err)
 	}

@@ -96,6 +96,14 @@ func restore(servers quorum.Set, slot int) Step {
 	return Step{Action: actionRestore, Servers: servers, Count: slot}
 }
 
+func slowLoad(servers quorum.Set, duration time.Duration) Step {
+	return Step{Action: actionSlowLoad, Servers: servers, Duration: duration}
+}
+
+func damageSegment(servers quorum.Set, id coin.ID) Step {
+	return Step{Action: actionDamageSegment, Servers: servers, Coin: id}
+}
+
 func restoreForeign(servers quorum.Set) Step {
 	return Step{Action: actionRestoreForeign, Servers: servers}
 }

@@ -69,6 +69,10 @@ const (
 	actionReplace
 	// actionSlowDisk delays the flushes of Servers by up to Duration.
 	actionSlowDisk
+	// actionSlowLoad makes the later starts of Servers load each segment in the background, after up to Duration.
+	actionSlowLoad
+	// actionDamageSegment crashes Servers and corrupts the segment of Coin.
+	actionDamageSegment
 	// actionStepClock advances the boot clocks of Servers by Duration.
 	actionStepClock
 
@@ -122,7 +126,7 @@ var actionNames = [actionCount]string{
 	"wait", "await_states", "expect_states", "await_outcome", "await_fix_result", "close_round", "query", "upgrade",
 	"drop", "delay", "hold", "release", "degrade_network", "drop_reply", "heal_network",
 	"crash", "arm_crash", "start", "pause", "snapshot", "restore", "wipe", "restore_foreign",
-	"fail_over", "fail_back", "replace", "slow_disk", "step_clock",
+	"fail_over", "fail_back", "replace", "slow_disk", "slow_load", "damage_segment", "step_clock",
 	"corrupt_coin", "corrupt_lineage", "falsify", "forge", "coordinate",
 	"pay", "leak_tokens", "receive_again", "mint", "rotate", "check", "repair", "scan", "receive_in_copy", "rotate_in_copy",
 	"crash_wallet", "start_wallet", "back_up_wallet", "open_backup",

@@ -127,7 +127,32 @@ func subtract(end, start time.Duration) time.Duration {
 	return end - start
 }
 
+// postponeEarlyHealings moves each healing during a recovery from a loss of data to its end.
+// A server installs fixes during its catch-up, but no coin passes on it before it serves.
+func (t *timeline) postponeEarlyHealings() {
+	var recoveries []control.ProcessStart
+	for _, starts := range t.starts {
+		for index, start := range starts {
+			if start.IsAfterDataLoss {
+				start.ServingAt = getServingTime(starts[index:])
+				recoveries = append(recoveries, start)
+			}
+		}
+	}
+	slices.SortFunc(recoveries, func(a, b control.ProcessStart) int { return cmp.Compare(a.At, b.At) })
+	for _, healings := range [][]fracture.Healing{t.healings, t.confirmations} {
+		for index := range healings {
+			for _, recovery := range recoveries {
+				if healing := &healings[index]; healing.At > recovery.At {
+					healing.At = max(healing.At, recovery.ServingAt)
+				}
+			}
+		}
+	}
+}
+
 func (r *Report) measureHealing(t *timeline) {
+	t.postponeEarlyHealings()
 	restore, hasRestore := t.findLastRestore()
 	var online, woken []time.Duration
 	r.OtherFractures = len(t.otherFractures)
