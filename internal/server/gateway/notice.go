@@ -21,10 +21,10 @@ const (
 
 // queueSubscription gives s a standing repair on each pending target.
 func (g *Gateway) queueSubscription(s *subscription, highest priority) {
-	if s.pending&^s.queued == 0 || !g.isActive(s) {
+	if s.pending&^s.queued == 0 {
 		return
 	}
-	for target := range (s.pending &^ s.queued).Members() {
+	for target := range (s.pending &^ s.queued & g.findActiveTargets(s)).Members() {
 		if s.findNotice(target) == nil {
 			s.queued = s.queued.With(target)
 			g.targets[target].queue.standing[s.getPriority(highest)].Push(standingEntry{s, s.queueGeneration})
@@ -57,7 +57,7 @@ func (g *Gateway) getOpenTargets() quorum.Set {
 func (g *Gateway) popStanding(s *subscription, target coin.ServerIndex, now time.Duration) *repair {
 	g.targets[target].queue.findStandingLevel().Pop()
 	s.queued = s.queued.Without(target)
-	if !s.pending.Has(target) || !g.isActive(s) || s.findNotice(target) != nil {
+	if !(s.pending & g.findActiveTargets(s)).Has(target) || s.findNotice(target) != nil {
 		return nil
 	}
 	r := &repair{subscription: s, next: s.repairs, sender: s.sender, target: target, roundTrip: s.roundTrip}
@@ -78,7 +78,7 @@ func (g *Gateway) startStanding(out *Output, s *subscription, target coin.Server
 		return 0
 	}
 	// After a wipe the recent coins are a small part, and most wallets of a lagging peer have repaired already.
-	isPushable := s.pushable.Has(target) && t.recovery.Horizon > 0 && g.isInCharge(s)
+	isPushable := s.pushable.Has(target) && t.recovery.Horizon > 0 && (g.isInCharge(s) || s.pushed.Has(target))
 	s.pushable = s.pushable.Without(target)
 	if isPushable && t.isReady && s.path.IsProven {
 		g.setCoins(r, s.selectCoins(t.recovery.Horizon))
@@ -107,11 +107,8 @@ func (g *Gateway) describeRepair(r *repair) wire.RepairNotice {
 // addRepairNotices adds to notice, which answers a poll, the plain notices that s has not answered,
 // and those for which nobody else waits.
 func (g *Gateway) addRepairNotices(notice *wire.Notice, s *subscription, now time.Duration) {
-	if s.pending == 0 || !g.isActive(s) {
-		return
-	}
 	open := g.getOpenTargets()
-	for target := range s.pending.Members() {
+	for target := range (s.pending & g.findActiveTargets(s)).Members() {
 		queue := &g.targets[target].queue
 		_, next := queue.peek(false, open.Has(target))
 		if next == s && g.pacer.HasCredit() {
@@ -169,7 +166,7 @@ func (g *Gateway) repeatNotices(out *Output, maxSendCount int, now time.Duration
 // or at the amplification limit, it leaves the repair to the wallet's next poll.
 func (g *Gateway) pushNotice(out *Output, r *repair, now time.Duration) bool {
 	s := r.subscription
-	if !g.isActive(s) {
+	if !g.findActiveTargets(s).Has(r.target) {
 		g.setState(r, stateRemoved, now)
 		return false
 	}
@@ -206,6 +203,7 @@ func (g *Gateway) attachTickets(notice *wire.Notice, r *repair, now time.Duratio
 	//safeguard:true pushed-tickets-are-bounded r.sendCount < maxTicketPushCount
 	if r.sendCount < maxTicketPushCount && notice.ComputeMaxPacketSize() <= wire.MaxDatagramSize {
 		g.counts.TicketsPushed++
+		r.subscription.pushed = r.subscription.pushed.With(r.target)
 		return
 	}
 	pushed.Coins, pushed.Tickets = nil, nil

@@ -136,15 +136,22 @@ func (g *Gateway) renewTargets(s *subscription, poll *wire.Poll, recoveries []wi
 	}
 	if s.isBackup {
 		// If the primary is lost, the backup's notice moves the running repairs to another relay.
-		s.pending |= busy &^ s.findFixedTargets()
+		s.pending |= busy &^ s.findTargetsFrom(stateHeld)
 	}
 	for r := s.repairs; r != nil; r = r.next {
 		isUnneeded := r.state < stateHeld && !s.unconfirmed.Has(r.target) || r.state == stateAnswered && !busy.Has(r.target)
+		if r.state < stateHeld && !isUnneeded {
+			// A wallet whose fix is lost takes itself to be busy.
+			//safeguard:drop unanswered-push-stays-pending
+			s.pending = s.pending.With(r.target)
+		}
 		// A wallet that has just woken must not wait for a notice's backoff.
 		if isUnneeded || r.isBackingOff() {
 			g.setState(r, stateRemoved, now)
 		}
 	}
+	// The answer tells the wallet that the other repairs are lost.
+	s.pushed &= s.findTargetsFrom(stateTicketed)
 }
 
 // removeRepairs forgets the standing repairs of s.
@@ -197,7 +204,11 @@ func (g *Gateway) isInCharge(s *subscription) bool {
 	return !s.isBackup && !s.isRestored || !g.view.Serving.Has(s.partner) || g.hasPartnerRestarted(s)
 }
 
-// isActive reports whether s may get notices.
-func (g *Gateway) isActive(s *subscription) bool {
-	return g.isInCharge(s) || g.assisted.Has(s.partner) && !s.isRestored
+// findActiveTargets returns the targets for which s may get notices.
+func (g *Gateway) findActiveTargets(s *subscription) quorum.Set {
+	if g.isInCharge(s) || g.assisted.Has(s.partner) && !s.isRestored {
+		return g.size.All()
+	}
+	//safeguard:replace backup-finishes-its-pushed-repair s.pushed => 0
+	return s.pushed
 }

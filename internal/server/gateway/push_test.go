@@ -207,3 +207,32 @@ func TestWalletHearsThatItsHeldFixCannotReachTheTarget(t *testing.T) {
 		t.Errorf("the latest notice is %+v, expected relays 5 and 6", latest)
 	}
 }
+
+func TestBackupThatDropsAHeldFixTellsTheWalletAfterThePrimaryHasReturned(t *testing.T) {
+	r := newTestRelay(t)
+	r.links[testTarget].Repair.Allowance, r.view.Serving = 0, r.view.Serving.Without(testPartner)
+	w := r.subscribeWallet()
+	w.poll.IsBackup = true
+	r.sendPoll(w)
+	r.pushTickets(w, 5, 9)
+	r.sendPushedFix(w)
+	r.view.Serving = fleetSize.All()
+	requireEqual(t, "the held targets", r.sendPoll(w).Held, 1<<testTarget)
+	r.view.Epoch, r.links[testTarget].Repair.Epoch = 1, 1
+	r.runFor(stepTime)
+	requireEqual(t, "the epoch of the latest tickets", w.tickets.Epoch, 1)
+}
+
+func TestPollOfAWalletWhoseFixIsLostDoesNotEndItsNotices(t *testing.T) {
+	r := newTestRelay(t)
+	r.view.Serving = r.view.Serving.Without(testIssuer)
+	w := r.subscribeWallet()
+	r.pushTickets(w, 5, 9)
+	w.poll.Handled, w.poll.Busy = r.view.Incarnations, 1<<testTarget
+	r.sendPoll(w)
+	r.runFor(wire.PollInterval / 2)
+	lapsedCount := len(w.notices)
+	r.view.Serving = fleetSize.All()
+	r.runFor(stepTime)
+	requireEqual(t, "the number of notices after a peer has returned", len(w.notices), lapsedCount+1)
+}

@@ -51,6 +51,8 @@ type subscription struct {
 	// pending holds the targets for which the wallet may await a notice, and pushable those of them whose notice
 	// may have tickets. unconfirmed holds the servers that may lack the ANs of recent.
 	pending, pushable, unconfirmed quorum.Set
+	// pushed holds the targets whose tickets this relay has pushed. The wallet relies on it for those repairs.
+	pushed quorum.Set
 	// queued holds the targets whose queues have an entry for the subscription, of queueGeneration.
 	queued          quorum.Set
 	queueGeneration uint32
@@ -73,10 +75,10 @@ func (s *subscription) findNotice(target coin.ServerIndex) *repair {
 	return r
 }
 
-// findFixedTargets returns the targets of the standing repairs that have had their fix.
-func (s *subscription) findFixedTargets() (targets quorum.Set) {
+// findTargetsFrom returns the targets of the standing repairs that have reached first.
+func (s *subscription) findTargetsFrom(first state) (targets quorum.Set) {
 	for r := s.repairs; r != nil; r = r.next {
-		if r.state >= stateHeld {
+		if r.state >= first {
 			targets = targets.With(r.target)
 		}
 	}
