@@ -125,7 +125,7 @@ func (m *machine) receivePeerMessage(peer coin.ServerIndex, message []byte) {
 		m.callNode(func() { m.node.HandlePeerMessages(peer, [][]byte{message}) })
 		return
 	}
-	m.processor.links[peer].push(message)
+	m.processor.links[peer][wire.GetPeerClass(message)].push(message)
 }
 
 func (m *machine) resume() {
@@ -189,5 +189,8 @@ func (m *machine) SendPeer(peer coin.ServerIndex, message []byte, _ bool) {
 		return
 	}
 	delay := m.processor.chargeMessage(message) + w.workload.GetPeerDelay(m.index, peer)
+	if w.classDelays != nil {
+		delay += w.classDelays[m.index][peer][wire.GetPeerClass(message)]
+	}
 	w.startTimer(delay, func() { receiver.receivePeerMessage(m.index, message) })
 }

@@ -56,7 +56,7 @@ type processor struct {
 	// publicKeyPackets stands for the worker that opens requests under the public key. Its limit holds as many
 	// seconds of work as on a real core.
 	publicKeyPackets inputQueue[wire.Packet]
-	links            [fleetSize]inputQueue[[]byte]
+	links            [fleetSize][wire.PeerClassCount]inputQueue[[]byte]
 }
 
 // inputQueue is a bounded queue whose reader takes one batch at a time, and then yields the processor.
@@ -85,10 +85,12 @@ func newProcessor(m *machine) *processor {
 		getSize: getPacketSize, handle: p.handlePublicKeyPackets,
 	}
 	for peer := range fleetSize.All().Members() {
-		p.links[peer] = inputQueue[[]byte]{
-			processor: p, limit: linkQueueLimit, readSize: linkReadSize,
-			getSize: func(message []byte) int { return len(message) },
-			handle:  func(messages [][]byte) { p.handlePeerMessages(peer, messages) },
+		for class := range wire.PeerClassCount {
+			p.links[peer][class] = inputQueue[[]byte]{
+				processor: p, limit: linkQueueLimit, readSize: linkReadSize,
+				getSize: func(message []byte) int { return len(message) },
+				handle:  func(messages [][]byte) { p.handlePeerMessages(peer, messages) },
+			}
 		}
 	}
 	return p

@@ -14,9 +14,10 @@ import (
 )
 
 var (
-	firstSeed    = flag.Int64("first-seed", 1, "seed of the first generated workload")
-	minHostCount = flag.Int("hosts", 0, "least number of hosts in each generated workload")
-	seedCount    = flag.Int64("seed-count", 8, "number of generated workloads")
+	firstSeed     = flag.Int64("first-seed", 1, "seed of the first generated workload")
+	maxClassDelay = flag.Duration("class-delay", 0, "longest extra delay of one class of a peer link")
+	minHostCount  = flag.Int("hosts", 0, "least number of hosts in each generated workload")
+	seedCount     = flag.Int64("seed-count", 8, "number of generated workloads")
 )
 
 const (

@@ -40,6 +40,8 @@ type world struct {
 	wallets    []*wallet
 	hosts      []*host
 	coins      []coinState
+	// classDelays, unless nil, has the delay that each class adds from one server to another.
+	classDelays *[fleetSize][fleetSize][wire.PeerClassCount]time.Duration
 	// tradedCoinCount is the number of coins, from 0, that runPayments moves.
 	tradedCoinCount int
 	// merchant is nil unless the workload has a contested merchant.
@@ -104,6 +106,9 @@ func newWorld(t *testing.T, load *workload.Workload, size scale, limits *capacit
 		}
 		w.wallets = append(w.wallets, owner)
 	}
+	if *maxClassDelay > 0 {
+		w.drawClassDelays(*maxClassDelay)
+	}
 	if load.Hosts > 0 {
 		w.addHosts()
 	}
@@ -125,6 +130,18 @@ func newWorld(t *testing.T, load *workload.Workload, size scale, limits *capacit
 		}
 	}
 	return w
+}
+
+// drawClassDelays lets the classes of each link overtake each other by up to limit.
+func (w *world) drawClassDelays(limit time.Duration) {
+	w.classDelays = new([fleetSize][fleetSize][wire.PeerClassCount]time.Duration)
+	for sender := range w.classDelays {
+		for receiver := range w.classDelays[sender] {
+			for class := range wire.PeerClassCount {
+				w.classDelays[sender][receiver][class] = w.drawDuration(limit)
+			}
+		}
+	}
 }
 
 func (w *world) addCoin(owner *wallet) {
