@@ -6,9 +6,23 @@ import (
 	"slices"
 )
 
-// maxUnstoredNodes bounds the changed nodes that a checkpoint holds in memory.
-// It also bounds the pages that a sync of the log has to wait for.
-const maxUnstoredNodes = 128
+// A checkpoint writes and syncs its nodes in steps. A sync of the log waits for at most one, so they are small
+// while the ring has room. The largest bounds the changed nodes in memory.
+const (
+	minCheckpointStep = 16
+	maxCheckpointStep = 1024
+)
+
+// computeCheckpointStep returns the number of nodes in the next step. It quadruples with each eighth of the ring
+// beyond half. It is the largest while the writer waits for the checkpoint, or runs it.
+func (f *File) computeCheckpointStep() int {
+	base, head := f.getState()
+	if head.layers[layerFrozen] == nil || f.isCheckpointAwaited.Load() {
+		return maxCheckpointStep
+	}
+	usedEighths := int(8 * (head.position - base.log.Start) / uint64(base.log.SlotCount))
+	return minCheckpointStep << (2 * max(usedEighths-4, 0))
+}
 
 // startCheckpointLocked freezes the active memtable, and writes it to the tree on another goroutine.
 // The caller holds both mutexes, and no checkpoint is running.
@@ -28,6 +42,8 @@ func (f *File) collectCheckpoint(shouldWait bool) error {
 		return nil
 	}
 	f.checkpointResult = nil
+	f.isCheckpointAwaited.Store(true)
+	defer f.isCheckpointAwaited.Store(false)
 	return <-result
 }
 
@@ -111,7 +127,7 @@ func buildMemtable(changes []change) *memtable {
 func (t *Transaction) applyChanges(changes *memtable) (remainder []change, err error) {
 	// unstartedPartition is that of the last StartPartition that failed. The tree must get no row of it.
 	var unstartedPartition []byte
-	storedCount := len(t.replaced)
+	stepEnd := len(t.replaced) + t.file.computeCheckpointStep()
 	changes.Ascend(func(c change) bool {
 		key := c.getKey()
 		if unstartedPartition != nil && bytes.HasPrefix(key, unstartedPartition) || t.applyChange(c) != nil {
@@ -120,8 +136,9 @@ func (t *Transaction) applyChanges(changes *memtable) (remainder []change, err e
 				unstartedPartition = key[:t.meta.PartitionSize]
 			}
 		}
-		if len(t.replaced)-storedCount >= maxUnstoredNodes {
-			storedCount, err = len(t.replaced), t.storeCompletedNodes(key)
+		if len(t.replaced) >= stepEnd {
+			err = t.storeCompletedNodes(key)
+			stepEnd = len(t.replaced) + t.file.computeCheckpointStep()
 		}
 		return err == nil
 	})

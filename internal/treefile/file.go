@@ -56,6 +56,9 @@ type File struct {
 	pendingWrite []byte
 	pendingPage  uint64
 	nodeBuffer   []byte
+
+	// isCheckpointAwaited means that the writer waits for the background checkpoint.
+	isCheckpointAwaited atomic.Bool
 	// writeErr is the first failure of a write that followed a durable commit.
 	writeErr atomic.Pointer[error]
 

@@ -9,7 +9,7 @@ import (
 )
 
 // memtableDegree keeps the nodes small, since each commit copies those on the paths that it changes.
-const memtableDegree = 8
+const memtableDegree = 4
 
 // changeKind is the method of a Transaction that made a change. The values are part of the stored format.
 type changeKind uint8
@@ -24,7 +24,7 @@ const (
 // change is the newest state of a row that the tree does not have yet.
 type change struct {
 	// prefix is the start of the key. It decides most comparisons without a cache miss.
-	prefix uint64
+	prefix [2]uint64
 	// data is the key followed by the value.
 	data    []byte
 	keySize int32
@@ -37,14 +37,22 @@ type memtable = btree.BTreeG[change]
 func newMemtable() *memtable { return btree.NewG(memtableDegree, isChangeBefore) }
 
 func isChangeBefore(a, b change) bool {
-	return a.prefix < b.prefix || a.prefix == b.prefix && bytes.Compare(a.getKey(), b.getKey()) < 0
+	switch {
+	case a.prefix[0] != b.prefix[0]:
+		return a.prefix[0] < b.prefix[0]
+	case a.prefix[1] != b.prefix[1]:
+		return a.prefix[1] < b.prefix[1]
+	default:
+		return bytes.Compare(a.getKey(), b.getKey()) < 0
+	}
 }
 
 // buildPivot returns a change that sorts as key, which it aliases.
 func buildPivot(key []byte) change {
-	var prefix [8]byte
-	copy(prefix[:], key)
-	return change{prefix: binary.BigEndian.Uint64(prefix[:]), data: key, keySize: int32(len(key))}
+	var start [16]byte
+	copy(start[:], key)
+	prefix := [2]uint64{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:])}
+	return change{prefix: prefix, data: key, keySize: int32(len(key))}
 }
 
 // buildChange returns a change that has copies of key and value.
