@@ -164,7 +164,8 @@ func (t *transfer) countAnswer(k *rpc.Call, reply *wire.Reply) {
 	elapsed, isOverloaded := p.GetSendAge(), t.manager.rpc.Load.NeedsAdmission
 	minRoundTrip := t.manager.rpc.GetMinRoundTrip()
 	queueing := elapsed - unqueuedRoundTrips*minRoundTrip
-	p.assumesLoss = queueing < minReplyWait && k.IsFirstDatagram() && !isOverloaded
+	isOutage := int(size)-int(t.delays.AbsentCount) < size.PaymentQuorum()
+	p.assumesLoss = queueing < minReplyWait && k.IsFirstDatagram() && !isOverloaded && (p.hasQuorum() || !isOutage)
 	p.isQueued = queueing >= minReplyWait && !t.usesStream()
 	p.expectedLatency = max(p.expectedLatency, t.manager.rpc.GetFarthestRoundTrip())
 	wait := max(minReplyWait<<min(t.quorumPassCount, 7), min(elapsed/2, minRoundTrip))

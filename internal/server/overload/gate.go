@@ -20,9 +20,9 @@ const (
 	minPeakShare, peakDecay = 0.6, 0.97
 	// minRate is the fewest payments that a gate admits in a second, and minBurst the fewest that it admits at once.
 	minRate, minBurst = 4, 4
-	// Without a payment quorum a gate admits outageRate, with delays of at most maxOutageDelay.
-	// That rate then doubles in each interval with a refusal, until the first congestion.
-	outageRate     = 20
+	// Without a payment quorum a gate admits minRate, with delays of at most maxOutageDelay, since each vote that is
+	// cast then may need a new round. It continues with resumeRate, which doubles in each interval with a refusal.
+	resumeRate     = 20
 	maxOutageDelay = 3 * interval
 	// A payment with votes may take an admission that is due within priorityLead, and thus before any new one.
 	priorityLead = 100 * time.Millisecond
@@ -93,10 +93,16 @@ func (g *Gate) Update(sample Sample, now time.Duration) {
 	// With a quarter of the servers congested, no fast quorum is prompt.
 	// Repairs have their own flow control, and fewer payments would not end a congestion that they cause.
 	isOverloaded := sample.congestedCount > max(sample.servingCount/4, 1) && sample.hasPaymentLoad(&g.beforePrevious)
+	if g.isInOutage && !sample.LacksQuorum {
+		g.rate = resumeRate
+	}
 	g.isInOutage = sample.LacksQuorum
 	switch {
 	case g.isInOutage:
-		g.rate, g.isDoubling, g.limitsSince, g.limitsUntil = outageRate, true, now, now+holdTime
+		g.rate, g.isDoubling, g.limitsSince, g.limitsUntil = minRate, true, now, now+holdTime
+		if g.ballotRate > resumeRate*float64(sample.servingCount)/2 {
+			g.announcesUntil = now + holdTime
+		}
 	case isOverloaded:
 		if now >= g.limitsUntil || g.isDoubling {
 			// A sudden load may have begun in the current interval.

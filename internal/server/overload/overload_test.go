@@ -128,7 +128,7 @@ func TestRateDoublesAfterAnOutage(t *testing.T) {
 			t.Fatalf("at %v the delay is %v, expected at most %v", now, delay, maxOutageDelay)
 		}
 	}
-	for index, expected := range []int{5, 10, 20, 40, 80, 160} {
+	for index, expected := range []int{1, 5, 10, 20, 40, 80} {
 		if count := counts[outageEnd+time.Duration(index-1)*interval]; count < expected-1 || count > expected+1 {
 			t.Errorf("interval %d after the outage admitted %d payments, expected %d", index, count, expected)
 		}

@@ -17,8 +17,8 @@ const (
 	ballotsPerQueriedCoin = 16
 	// They have at least minOverloadQueryCoins coins.
 	minOverloadQueryCoins = 16
-	// Only this server queries a fenced coin, so fencedCoinsPerToken of them count as one.
-	fencedCoinsPerToken = 16
+	// Few servers query a fenced coin, so fencedCoinsPerToken of them count as one.
+	fencedCoinsPerToken = 4
 )
 
 // loadMeter follows the ballots, and decides how much work may go into queries, which cost 24 reports for each coin.

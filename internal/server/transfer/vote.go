@@ -47,14 +47,14 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 	// Without a fast quorum the votes alone cannot save a coin, so waiting for the wallet to ask would waste a round trip.
 	hasFastQuorum := v.findAnsweringPeers().Len()+1 >= v.thresholds.FastQuorum
 	resolvesVotes := c.Request.Resolve || c.Request.Op == wire.OpVote && !hasFastQuorum
-	// needed holds those of unresolved that no certificate will probably resolve.
+	// needed holds those of unresolved that get a query even in an overload.
 	var unresolved, needed []coin.ID
 	var awaited []coin.Version
 	for index, version := range c.Request.Coins {
 		state := v.store.Get(version.Coin)
 		//safeguard:false lagging-servers-confirmed state.Record.Generation < version.Generation
 		isBehind := state.Fenced || state.Record.Generation < version.Generation
-		isPlain := !isBehind
+		isPlain := !isBehind || c.Request.Op == wire.OpCheck && !c.Request.Resolve
 		if c.Request.Op == wire.OpVote {
 			ballot := &c.Ballots[index]
 			if state.CastVote(ballot) {
