@@ -255,3 +255,19 @@ func TestClosedWalletReleasesCoinsWhoseOutcomeIsNotSynced(t *testing.T) {
 		t.Error("the count of pending coins is negative, expected 0")
 	}
 }
+
+func TestOnlyALastingOverloadOutlivesItsReply(t *testing.T) {
+	for isLasting, expectedCount := range map[bool]int{false: 0, true: 1} {
+		f := startFakeFleet(t, 1)
+		f.editReply = func(_ coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+			reply.Load = wire.Load{NeedsAdmission: true, IsLasting: isLasting}
+			return request.Op != wire.OpPoll
+		}
+		for id := range coin.ID(2) {
+			f.receiveCoin(firstReceivedCoin + id)
+			f.runFor(3 * time.Second)
+		}
+		f.requireOwnedCount(3)
+		f.requireRequestCount(wire.OpAdmit, expectedCount)
+	}
+}

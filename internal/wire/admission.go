@@ -16,6 +16,8 @@ const (
 type Load struct {
 	// NeedsAdmission means that the fleet is overloaded, so that a payment should start with an OpAdmit.
 	NeedsAdmission bool
+	// IsLasting means that this has been so for long, and will probably still be at the wallet's next payment.
+	IsLasting bool
 	// PrefersRelay means that the server gets so many ballots that they should share datagrams to a relay.
 	PrefersRelay bool
 }

@@ -177,10 +177,12 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 		return
 	}
 	if reply.Status == wire.StatusBusy {
-		c.Load.NeedsAdmission = c.Load.NeedsAdmission || k.Request.Op == wire.OpVote
+		if k.Request.Op == wire.OpVote {
+			c.Load.NeedsAdmission, c.loadAt = true, c.Engine.Now()
+		}
 		return
 	}
-	c.Load = reply.Load
+	c.Load, c.loadAt = reply.Load, c.Engine.Now()
 	if reply.Op == wire.OpVote && reply.Status == wire.StatusOK {
 		c.FleetRoundTrip = reply.Delays.FleetRoundTrip
 	}

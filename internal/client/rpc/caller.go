@@ -3,6 +3,8 @@
 package rpc
 
 import (
+	"time"
+
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/protocol/coin"
@@ -24,6 +26,8 @@ type Caller struct {
 	Load wire.Load
 	// FleetRoundTrip is that of the latest reply to a ballot.
 	FleetRoundTrip wire.CoarseRoundTrip
+	// loadAt is when Load was set.
+	loadAt time.Duration
 	// keyMisses counts each server's unknown-key hints.
 	keyMisses keyMissCounts
 	// preferredKeys holds, for each server that has missed a key, a coin seen to pass there since.
@@ -37,4 +41,14 @@ type Caller struct {
 // Init prepares c, which takes every server to serve.
 func (c *Caller) Init(e *engine.Engine, repairs RepairScheduler) {
 	c.Engine, c.Repairs, c.Serving, c.calls = e, repairs, e.Size.All(), map[channel.RequestID]*Call{}
+}
+
+// A reply's sign of an overload counts for loadLifetime, or for lastingLoadLifetime if wire.Load.IsLasting.
+// An outdated one would cost each wallet's next payment a round trip.
+const loadLifetime, lastingLoadLifetime = 2 * time.Second, 30 * time.Second
+
+// IsOverloaded reports whether a recent reply has said that payments need admission.
+func (c *Caller) IsOverloaded() bool {
+	age := c.Engine.Now() - c.loadAt
+	return c.Load.NeedsAdmission && (age < loadLifetime || c.Load.IsLasting && age < lastingLoadLifetime)
 }

@@ -41,7 +41,7 @@ func (t *transfer) isPartlyAnswered() bool { return t.answered.Len() > int(t.man
 func (t *transfer) needsAdmission() bool {
 	//safeguard:replace load-retransmissions-need-admission t.pass != nil && t.isStalled() => false
 	isStalled := t.pass != nil && t.isStalled()
-	return t.undecidedCount > 0 && !t.usesStream() && (t.manager.rpc.Load.NeedsAdmission || isStalled)
+	return t.undecidedCount > 0 && !t.usesStream() && (t.manager.rpc.IsOverloaded() || isStalled)
 }
 
 // runPassIfAdmitted starts the next pass, after an admission if it needs one.

@@ -121,7 +121,7 @@ func (t *transfer) runPass() {
 	case t.isFinalPass:
 		// Giving up on a server with a slow disk would repair each coin there, which only adds to its load.
 		p.MaxSendCount, p.Timeout = 1, p.Timeout+t.delays.SlowSyncDelay.GetDuration()
-	case previous == nil && m.rpc.Load.NeedsAdmission:
+	case previous == nil && m.rpc.IsOverloaded():
 		p.Timeout = max(p.Timeout, MaxRetryInterval)
 	case previous == nil:
 		p.Timeout = max(p.Timeout, minFirstTimeout)

@@ -13,6 +13,8 @@ const (
 	interval = 250 * time.Millisecond
 	// holdTime is how long the limit outlasts the last congestion or refusal.
 	holdTime = 2 * time.Second
+	// lastingTime is the duration of an overload from which wallets remember it between their payments.
+	lastingTime = 15 * time.Second
 	// A congested interval multiplies the rate by decrease. The n-th interval without congestion adds n times increase.
 	decrease, increase = 0.9, 0.03
 	// The rate stays above minPeakShare of the recent peak of served ballots, which each interval multiplies by peakDecay.
@@ -62,7 +64,7 @@ func (s *Sample) hasPaymentLoad(earlier *Sample) bool {
 
 // Gate admits one server's share of the fleet's payments. The zero value admits all. It is safe for concurrent use.
 type Gate struct {
-	needsAdmission, prefersRelay atomic.Bool
+	needsAdmission, isLasting, prefersRelay atomic.Bool
 
 	mutex sync.Mutex
 	// previous is from sampledAt, and beforePrevious one interval older. ballotRate ballot requests a second were served between them.
@@ -79,6 +81,8 @@ type Gate struct {
 	isDoubling, isInOutage bool
 	// announcesUntil is holdTime after the last congestion or refusal.
 	announcesUntil, refusedAt, nextAdmissionAt time.Duration
+	// unlimitedAt is when payments last needed no admission.
+	unlimitedAt time.Duration
 	// nextRetryAt is the latest time that a refusal has named, without and with priority.
 	nextRetryAt [2]time.Duration
 }
@@ -117,6 +121,10 @@ func (g *Gate) Update(sample Sample, now time.Duration) {
 		g.calmIntervalCount = min(g.calmIntervalCount, 1)
 	}
 	g.needsAdmission.Store(isOverloaded || 2*sample.limitingCount > sample.servingCount)
+	if !g.needsAdmission.Load() {
+		g.unlimitedAt = now
+	}
+	g.isLasting.Store(now-g.unlimitedAt > lastingTime)
 	g.prefersRelay.Store(g.ballotRate > relayRate)
 }
 
@@ -145,7 +153,9 @@ func (g *Gate) IsLimiting(now time.Duration) bool {
 
 // GetLoad returns what replies tell the wallets.
 func (g *Gate) GetLoad() wire.Load {
-	return wire.Load{NeedsAdmission: g.needsAdmission.Load(), PrefersRelay: g.prefersRelay.Load()}
+	return wire.Load{
+		NeedsAdmission: g.needsAdmission.Load(), IsLasting: g.isLasting.Load(), PrefersRelay: g.prefersRelay.Load(),
+	}
 }
 
 // Admit returns 0 if a payment may send its ballots, and otherwise the time after which it should ask again.

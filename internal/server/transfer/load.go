@@ -8,7 +8,7 @@ import (
 
 const (
 	// From busyBallotRate ballots a second, after a burst of busyBallotBurst, only certificates confirm plain votes.
-	busyBallotRate, busyBallotBurst = 1000, 500
+	busyBallotRate, busyBallotBurst = 300, 300
 	// loadHoldTime is how long the rules for a busy or overloaded fleet outlast its last sign.
 	loadHoldTime = time.Second
 	// In an overload, scheduled queries take minOverloadQueryRate coins a second, and one for each ballotsPerQueriedCoin

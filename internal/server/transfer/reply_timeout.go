@@ -31,6 +31,8 @@ type replyTracker struct {
 	delays [coin.MaxServers]time.Duration
 	// quorumRoundTrip is the round trip to the farthest peer that a quorum needs. quorumDelay includes the queueing.
 	quorumRoundTrip, quorumDelay time.Duration
+	// slowPeers have announced slow disks, and a quorum does not need them.
+	slowPeers quorum.Set
 	// walletHints goes into each reply to a ballot.
 	walletHints wire.Delays
 }
@@ -38,15 +40,21 @@ type replyTracker struct {
 // measurePaths updates the delays of the links to peers. The quorum is that of a payment in a fleet of size.
 func (t *replyTracker) measurePaths(peers quorum.Set, size quorum.Size) {
 	roundTrips, delays := make([]time.Duration, 1, coin.MaxServers), make([]time.Duration, 1, coin.MaxServers)
-	t.walletHints = wire.Delays{AbsentCount: uint8(size - 1)}
+	t.slowPeers, t.walletHints = 0, wire.Delays{AbsentCount: uint8(size - 1)}
 	for peer := range peers.Members() {
 		link := t.relay.GetDelay(peer)
+		if link.Overload.SyncDelay > 0 {
+			t.slowPeers = t.slowPeers.With(peer)
+		}
 		if link.Overload.SyncDelay < wire.MaxSyncDelay {
 			t.walletHints.SlowSyncDelay = max(t.walletHints.SlowSyncDelay, link.Overload.SyncDelay)
 			t.walletHints.AbsentCount--
 		}
 		roundTrips = append(roundTrips, link.RoundTrip)
 		delays = append(delays, link.RoundTrip+min(link.Queueing, maxQuorumQueueing))
+	}
+	if (peers&^t.silent&^t.slowPeers).Len()+1 < size.PaymentQuorum() {
+		t.slowPeers = 0
 	}
 	slices.Sort(roundTrips)
 	slices.Sort(delays)
@@ -98,8 +106,8 @@ func (t *replyTracker) computeTimeout(peers quorum.Set) time.Duration {
 	return minReplyTimeout + replyRoundTrips*longest
 }
 
-// findAnsweringPeers returns the serving peers that are not silent.
+// findAnsweringPeers returns the serving peers that are neither silent nor slow.
 func (e *environment) findAnsweringPeers() quorum.Set {
 	//safeguard:replace silent-peer-counts-as-down &^ e.replies.silent =>
-	return e.members.GetServingPeers() &^ e.replies.silent
+	return e.members.GetServingPeers() &^ e.replies.slowPeers &^ e.replies.silent
 }
