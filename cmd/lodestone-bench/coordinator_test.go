@@ -100,12 +100,17 @@ func coordinateRoles(t *testing.T, workloadText string, hostCount int, handleLin
 	return r, output, exitErr
 }
 
-// runRoles is coordinateRoles for 200 coins of simulated wallets. It expects the verdict INCOMPLETE with expectedFailures.
-func runRoles(t *testing.T, transfersPerSecond int, handleLine func(roles *roleProcesses, line string), expectedFailures ...control.RoleFailure) *report.Report {
-	r, output, exitErr := coordinateRoles(t, `{"wallets": 20, "coins": 200, "duration_s": 3, "coins_per_payment": {"1": 1}}`,
-		0, handleLine, "--role-timeout", "15s", "--transfers-per-s", fmt.Sprint(transfersPerSecond))
+// runRoles is coordinateRoles for 200 coins of simulated wallets.
+// It expects the verdict INCOMPLETE with expectedFailures.
+func runRoles(t *testing.T, transfersPerSecond int, handleLine func(roles *roleProcesses, line string),
+	expectedFailures ...control.RoleFailure,
+) *report.Report {
+	const workloadText = `{"wallets": 20, "coins": 200, "duration_s": 3, "coins_per_payment": {"1": 1}}`
+	r, output, exitErr := coordinateRoles(t, workloadText, 0, handleLine,
+		"--role-timeout", "15s", "--transfers-per-s", fmt.Sprint(transfersPerSecond))
 	if exitErr == nil || r.Verdict != report.VerdictIncomplete || !slices.Equal(r.RoleFailures, expectedFailures) {
-		t.Errorf("exit error is %v, expected an incomplete report with the failures %v:\n%s%s", exitErr, expectedFailures, output, r.Summarize())
+		t.Errorf("exit error is %v, expected an incomplete report with the failures %v:\n%s%s",
+			exitErr, expectedFailures, output, r.Summarize())
 	}
 	return r
 }

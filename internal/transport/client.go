@@ -248,7 +248,8 @@ func (c *Client) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 }
 
 // SendOnAnySocket is Send for a wallet that expects only replies, and so needs no constant address. The datagrams of
-// all such wallets share one socket until it sends them, and then the next, so that they merge and the readers alternate.
+// all such wallets share one socket until it sends them, and then the next.
+// They so merge with each other, and the readers alternate.
 func (c *Client) SendOnAnySocket(server coin.ServerIndex, packet []byte, useStream bool) {
 	c.send(server, packet, useStream, c.shards[c.fillingShard.Load()])
 }

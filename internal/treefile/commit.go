@@ -88,7 +88,8 @@ func (f *File) syncFile() error {
 
 // writePages writes data from page on, at the latest in the next flushPages.
 func (f *File) writePages(page uint64, data []byte) (err error) {
-	if page != f.pendingPage+uint64(len(f.pendingWrite)/PageSize) || len(f.pendingWrite)+len(data) > maxPendingWriteSize {
+	isAdjacent := page == f.pendingPage+uint64(len(f.pendingWrite)/PageSize)
+	if !isAdjacent || len(f.pendingWrite)+len(data) > maxPendingWriteSize {
 		err = f.flushPages()
 	}
 	if len(f.pendingWrite) == 0 {

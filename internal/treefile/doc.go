@@ -16,9 +16,9 @@
 //     of the first record that the tree lacks 8, remainder page 8, page count 4 and checksum 4, checksum of the meta's
 //     fields and of these 4. A file without a write-ahead log has zeros and the checksum.
 //   - Page map, the rest of each meta page: version (1) 4, overflow page 8, overflow page count 4, overflow checksum 4,
-//     runs 3,936 (3,988 in version 1), checksum of the meta's fields from magic to branch levels and of these 4. The runs are varints, padded
-//     with zeros: from page 0, the numbers of pages alternately without and with nodes. If they do not fit, they are in
-//     the overflow pages. Zeros mean no map. Only [Transaction.Salvage] relies on it.
+//     runs 3,936 (3,988 in version 1), checksum of the meta's fields from magic to branch levels and of these 4.
+//     The runs are varints, padded with zeros: from page 0, the numbers of pages alternately without and with nodes.
+//     If they do not fit, they are in the overflow pages. Zeros mean no map. Only [Transaction.Salvage] relies on it.
 //   - Branch: For each link: offset of its key from this slot 4, key size 4, page 8. Then for each: the child's first
 //     key, page count 4, checksum 4.
 //   - Leaf: For each row: zero 4, offset 4, key size 4, value size 4. Then each key and value.

@@ -110,8 +110,8 @@ func Create(fileSystem vfs.FS, path string, partitionSize int, fill func(*File) 
 func (f *File) buildTree(firstPage uint64, partitionSize int, fill func(*File) error) error {
 	f.allocator = newAllocator(firstPage)
 	first := &Transaction{file: f, base: f.current}
-	first.meta = meta{Magic: formatMagic, Version: formatVersion, PageSize: PageSize, PartitionSize: uint32(partitionSize)}
-	first.meta.FileID = rand.Uint64()
+	first.meta = meta{Magic: formatMagic, Version: formatVersion, PageSize: PageSize}
+	first.meta.PartitionSize, first.meta.FileID = uint32(partitionSize), rand.Uint64()
 	first.setRoot(nil)
 	if err := f.commitToTree(first); err != nil {
 		return err

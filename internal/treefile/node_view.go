@@ -31,7 +31,8 @@ func isWellFormed(data []byte) bool {
 
 func (s storedNode) isBranch() bool { return decodePageHeader(s).kind == kindBranch }
 
-// nodeView reads the entries of a changed or a stored node, without decoding all of the latter. The zero value is empty.
+// nodeView reads the entries of a changed or a stored node, without decoding all of the latter.
+// The zero value is empty.
 type nodeView struct {
 	entries []entry
 	stored  storedNode

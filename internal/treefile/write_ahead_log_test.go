@@ -131,7 +131,8 @@ func TestCrashKeepsEveryLoggedCommitAndNoPartOfAnother(t *testing.T) {
 		file = openWithLog(t, fileSystem)
 		actual, err := viewRows(file, partitions)
 		if err != nil || !maps.Equal(actual, attempted) && (updateErr == nil || !maps.Equal(actual, acknowledged)) {
-			t.Fatalf("step %d: %d rows with error %v after %v, expected a whole commit", step, len(actual), err, updateErr)
+			t.Fatalf("step %d: %d rows with error %v after %v, expected a whole commit",
+				step, len(actual), err, updateErr)
 		}
 		if updateErr != nil && !maps.Equal(attempted, acknowledged) {
 			outcomeCounts[maps.Equal(actual, attempted)]++
@@ -162,7 +163,8 @@ func TestRecordOfAFailedSyncIsNotReadFromThePageCache(t *testing.T) {
 	fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
 		return map[memfs.Operation]error{memfs.OperationSync: errAborted}[operation]
 	})
-	if err := file.Update(func(rows *Transaction) error { return rows.Put([]byte("a"), nil) }); !errors.Is(err, errAborted) {
+	err := file.Update(func(rows *Transaction) error { return rows.Put([]byte("a"), nil) })
+	if !errors.Is(err, errAborted) {
 		t.Fatalf("error %v, expected that of the sync", err)
 	}
 	fileSystem.SetHook(nil)
@@ -216,10 +218,11 @@ func TestChangesOfADamagedLeafAreKeptUntilItIsReadable(t *testing.T) {
 	if _, err := viewRows(file, "a"); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("error of the read is %v, expected ErrDamaged", err)
 	}
-	if err := file.Update(func(rows *Transaction) error { return rows.Put(leaf.key, nil) }); !errors.Is(err, ErrDamaged) {
+	err := file.Update(func(rows *Transaction) error { return rows.Put(leaf.key, nil) })
+	if !errors.Is(err, ErrDamaged) {
 		t.Fatalf("error of a further Put is %v, expected ErrDamaged", err)
 	}
-	_, err := file.file.WriteAt(original[offset:][:PageSize], offset)
+	_, err = file.file.WriteAt(original[offset:][:PageSize], offset)
 	requireSuccess(t, err)
 	commitRow(t, file, expected, "d", "again")
 	requireSuccess(t, file.Close())

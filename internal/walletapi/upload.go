@@ -56,7 +56,7 @@ func (r contendedReader) Read(buffer []byte) (int, error) {
 // It then reads all of it into body. A payment is a secret, so the file is encrypted under a key that is never stored.
 // The call keeps its tenant's share, which so bounds the tenant's files too.
 func (c *call) spoolUpload(file *os.File, body *bytes.Buffer, upload io.Reader) error {
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	if err != nil {
 		return describeSpoolError(err)
 	}

@@ -38,7 +38,8 @@ func TestLargeOperationIsRewrittenOnlyWhenItEnds(t *testing.T) {
 				entry.Kind, entry.Version, entry.Fate = client.EntryRejected, versions[index], client.FateUncertain
 				item.Status, item.IsUncertain = StatusGone, true
 			case 8:
-				entry.Kind, entry.Memo, item.Status, item.Memo = client.EntryAdopted, coin.Memo{1}, StatusAdopted, coin.Memo{1}
+				entry.Kind, entry.Memo = client.EntryAdopted, coin.Memo{1}
+				item.Status, item.Memo = StatusAdopted, coin.Memo{1}
 				expected.BalanceChange++
 			default:
 				item.Status = StatusSaved
