@@ -159,6 +159,16 @@ func appendChanges(buffer []byte, changes []change) []byte {
 	return buffer
 }
 
+// computeChangesSize returns the number of bytes that appendChanges appends.
+func computeChangesSize(changes []change) int {
+	var varint [binary.MaxVarintLen64]byte
+	size := binary.PutUvarint(varint[:], uint64(len(changes)))
+	for _, c := range changes {
+		size += 2 + binary.PutUvarint(varint[:], uint64(len(c.data))) + len(c.data)
+	}
+	return size
+}
+
 // decodeChanges adds to table the changes at the start of data, and reports whether they are well-formed.
 func decodeChanges(table *memtable, data []byte) bool {
 	count, size := binary.Uvarint(data)

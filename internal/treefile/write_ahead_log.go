@@ -91,11 +91,9 @@ func (f *File) computeLogSlotCount(base *snapshot) uint32 {
 // t has changed a field of the meta pages that no record has, it commits t by a checkpoint instead.
 func (f *File) commitToLog(t *Transaction) error {
 	t.meta.CommitCount++
-	record := byteOrder.AppendUint64(byteOrder.AppendUint64(f.recordBuffer[:0], t.meta.CommitCount), t.meta.Sequence)
-	record = appendChanges(record, t.changes)
-	f.recordBuffer = retainBuffer(record)
+	pageCount := countLogPages(recordHeaderSize + computeChangesSize(t.changes))
 	base, head := f.getState()
-	end := head.position + uint64(countLogPages(record))
+	end := head.position + uint64(pageCount)
 	fits := func() bool {
 		return end-base.log.Start < uint64(base.log.SlotCount) && f.computeLogSlotCount(base) == base.log.SlotCount &&
 			t.meta.Version == base.Version && t.meta.FileID == base.FileID
@@ -110,6 +108,9 @@ func (f *File) commitToLog(t *Transaction) error {
 	if !fits() {
 		return f.runCheckpoint(t.layers[layerActive], t.meta, head.position, f.computeLogSlotCount(base))
 	}
+	record := byteOrder.AppendUint64(byteOrder.AppendUint64(f.recordBuffer[:0], t.meta.CommitCount), t.meta.Sequence)
+	record = appendChanges(record, t.changes)
+	f.recordBuffer = retainBuffer(record)
 	if err := f.writeRecord(&base.log, head.position, record); err != nil {
 		return err
 	}
@@ -139,11 +140,12 @@ func (f *File) recycleChangeBuffers(t *Transaction) {
 	}
 }
 
-func countLogPages(record []byte) int { return (len(record) + logPayloadSize - 1) / logPayloadSize }
+func countLogPages(recordSize int) int { return (recordSize + logPayloadSize - 1) / logPayloadSize }
 
 // writeRecord writes record at position of the ring of log, and syncs it.
 func (f *File) writeRecord(log *logExtent, position uint64, record []byte) error {
-	slots, header := f.slotBuffer[:0], logPageHeader{position, computeChecksum(record), 0, uint32(countLogPages(record))}
+	slots := f.slotBuffer[:0]
+	header := logPageHeader{position, computeChecksum(record), 0, uint32(countLogPages(len(record)))}
 	for payload := range slices.Chunk(record, logPayloadSize) {
 		slots = log.appendPage(slots, header, payload)
 		slots = append(slots, slots[len(slots)-PageSize:]...)
@@ -257,7 +259,8 @@ func (f *File) replayLog() (repairs []pageRepair, err error) {
 			return nil, describeDamage(f.path, "record %d of the write-ahead log is malformed", head.position)
 		}
 		head.commitCount, head.sequence = byteOrder.Uint64(record), byteOrder.Uint64(record[8:])
-		head.position, repairs = head.position+uint64(countLogPages(record)), append(repairs, recordRepairs...)
+		head.position += uint64(countLogPages(len(record)))
+		repairs = append(repairs, recordRepairs...)
 	}
 }
 
