@@ -55,6 +55,7 @@ type proxy struct {
 	isDropExpected bool
 	requests       map[channel.RequestID]proxiedRequest
 	messages       []message
+	reassembly     wire.Reassembly
 	shares         shareTable
 }
 
@@ -131,6 +132,10 @@ func (p *proxy) handlePacket(receiver int, listener *transport.Listener, packet 
 	defer p.mutex.Unlock()
 	var forwarded []byte
 	for envelope := range wire.ParseEnvelopes(packet.Data) {
+		isFragment := wire.IsFragment(envelope.Frame)
+		if isFragment {
+			envelope.Frame = p.reassembly.AddFragment(envelope.Frame, wire.MaxFragmentedSize)
+		}
 		if _, isHeader := wire.ParseBundleHeader(envelope.Frame); isHeader {
 			forwarded = wire.AppendEnvelope(forwarded, envelope)
 			continue
@@ -146,11 +151,23 @@ func (p *proxy) handlePacket(receiver int, listener *transport.Listener, packet 
 		request.session, request.request = p.openRequest(header, envelope)
 		if p.recordAndFilter(request.message) {
 			p.requests[header.Nonce.GetRequestID()] = request
+			if isFragment {
+				p.forwardFragments(coin.ServerIndex(receiver), forwarded, envelope)
+				return
+			}
 			forwarded = wire.AppendEnvelope(forwarded, envelope)
 		}
 	}
 	if forwarded != nil {
 		p.upstream.Send(coin.ServerIndex(receiver), forwarded, packet.Endpoint.Stream != 0)
+	}
+}
+
+// forwardFragments splits the fix in envelope again. bundle is a packet with its header.
+func (p *proxy) forwardFragments(relay coin.ServerIndex, bundle []byte, envelope wire.Envelope) {
+	id, _ := channel.ParseRequestID(envelope.Frame)
+	for _, envelope.Frame = range wire.SplitFrame(uint32(id), envelope.Frame) {
+		p.upstream.Send(relay, wire.AppendEnvelope(slices.Clone(bundle), envelope), false)
 	}
 }
 

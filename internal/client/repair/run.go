@@ -161,6 +161,14 @@ func (r *run) addToBacklog(ids []coin.ID) {
 	r.backlog.addCoins(true, proofCoins)
 }
 
+// allowsFragments reports whether a small run may put all its coins into one part, whose fix takes several datagrams.
+// That saves collections. After a failure or a refusal, the tickets of so many coins may not fit a datagram.
+func (r *run) allowsFragments() bool {
+	t := r.target
+	return t.failureCount == 0 && t.timeoutDoublings == 0 && len(r.backlog.proofCoins) == 0 &&
+		t.scheduler.holdings.FindMaxRefusalCount() == 0
+}
+
 // startPart reports whether there were a relay and coins for another part.
 func (r *run) startPart(notice uint32) bool {
 	r.awaitsProofWindow = false
@@ -172,6 +180,8 @@ func (r *run) startPart(notice uint32) bool {
 		size, relay := datagramPartCoins, r.relays[0]
 		if r.isLarge {
 			size, relay = streamPartCoins, r.relays[r.startedCount%len(r.relays)]
+		} else if r.allowsFragments() {
+			size = wire.MaxSmallRepairCoins
 		}
 		if r.target.scheduler.getHost() != nil {
 			size = wire.MaxRequestCoins

@@ -124,6 +124,10 @@ func (c *Caller) Transmit(calls []*Call, via Path) {
 		}
 		k.via = via
 		size := wire.MaxEnvelopeOverhead + len(k.frame)
+		if k.needsFragments(via) {
+			c.sendFragments(k, via)
+			continue
+		}
 		if via.UseRelay {
 			frames, frameBytes = append(frames, k), frameBytes+size
 			via.UseStream = via.UseStream || k.needsStream()
@@ -136,6 +140,20 @@ func (c *Caller) Transmit(calls []*Call, via Path) {
 	}
 	if len(frames) > 0 {
 		c.sendBundles(frames, frameBytes, via)
+	}
+}
+
+// needsFragments reports whether k is a fix that takes several datagrams on via.
+func (k *Call) needsFragments(via Path) bool {
+	return via.Header.Repair != 0 && !via.UseStream && k.needsStream() && len(k.frame) <= wire.MaxFragmentedSize
+}
+
+func (c *Caller) sendFragments(k *Call, via Path) {
+	header := wire.Envelope{Client: c.Engine.Config.ID, Server: via.Relay, Frame: via.Header.Encode()}
+	for _, fragment := range wire.SplitFrame(uint32(k.id), k.frame) {
+		packet := wire.AppendEnvelope(make([]byte, 0, bundleOverhead+wire.MaxEnvelopeOverhead+len(fragment)), header)
+		packet = wire.AppendEnvelope(packet, wire.Envelope{Client: c.Engine.Config.ID, Server: k.Server, Frame: fragment})
+		c.Engine.Config.Host.Send(via.Relay, packet, false)
 	}
 }
 

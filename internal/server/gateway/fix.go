@@ -30,8 +30,16 @@ func (g *Gateway) HandleBundles(bundles []relay.RepairBundle, now time.Duration)
 // holdFix drops a fix for unknown or replaced tickets.
 func (g *Gateway) holdFix(bundle *relay.RepairBundle, now time.Duration) {
 	r, frame := g.repairs[bundle.Header.Repair], bundle.Envelope.Frame
-	if !channel.IsRequest(frame) || r == nil || r.state < stateNotified || r.source == nil ||
-		uint32(r.source.id) != bundle.Header.Collection || len(frame) > r.getMaxFrameSize() {
+	if r == nil || r.state < stateNotified || r.source == nil || uint32(r.source.id) != bundle.Header.Collection {
+		return
+	}
+	if wire.IsFragment(frame) {
+		if r.fragments == nil {
+			r.fragments = new(wire.Reassembly)
+		}
+		frame = r.fragments.AddFragment(frame, r.getMaxFrameSize())
+	}
+	if !channel.IsRequest(frame) || len(frame) > r.getMaxFrameSize() {
 		return
 	}
 	fixID, _ := channel.ParseRequestID(frame)

@@ -92,6 +92,8 @@ type repair struct {
 	fixID channel.RequestID
 	// tickets is set in stateTicketed.
 	tickets *wire.CollectReply
+	// fragments is nil before the first fragment of a fix.
+	fragments *wire.Reassembly
 	// frame is the fix, or in stateAnswered the target's reply.
 	frame []byte
 }

@@ -99,6 +99,8 @@ func (r *Relay) RoutePackets(in *Inbound, packets []wire.Packet, live quorum.Set
 			isBundled := isInBundle && envelope.Client == bundleClient
 			isInBundle = isInBundle && (!isBundled || header.Repair == 0)
 			switch {
+			case isBundled && header.Repair != 0 && wire.IsFragment(envelope.Frame):
+				bundle = append(bundle, envelope)
 			case !channel.IsRequest(envelope.Frame) || !live.With(r.self).Has(envelope.Server):
 			case isBundled:
 				bundle = append(bundle, envelope)
