@@ -62,7 +62,11 @@ type repairOperation struct {
 // Repair starts an operation that brings ids, or all held coins if ids is nil, to every reachable server.
 func (m *Manager) Repair(ids []coin.ID, timeout time.Duration, progress func(done, total int), done func(Report, error)) engine.Cancel {
 	versions, err := m.scheduler.rpc.Engine.Ledger.SelectHeldCoins(ids)
-	r := &repairOperation{manager: m, progress: progress, coinCount: len(versions), fixedServers: map[coin.ID]quorum.Set{}, lateBudget: check.NewLateBudget(m.scheduler.rpc.Engine.Now(), timeout)}
+	r := &repairOperation{manager: m, progress: progress, coinCount: len(versions), fixedServers: map[coin.ID]quorum.Set{}}
+	// A transfer that repairs its provisional coins has no timeout, and must not wait for one late server.
+	if timeout > 0 {
+		r.lateBudget = check.NewLateBudget(m.scheduler.rpc.Engine.Now(), timeout)
+	}
 	r.Operation = m.scheduler.rpc.Engine.StartOperation(timeout, func(err error) {
 		if err == nil && r.latestCheck != nil {
 			r.latestCheck.EndBatches()
