@@ -221,7 +221,7 @@ func (r *run) leaveWindow(p *part) {
 	p.isOpen = false
 	now, host := r.rpc.Engine.Now(), r.target.scheduler.getHost()
 	isLate := now-p.request.SentAt >= maxPartDelay+2*r.rpc.GetMinRoundTrip()
-	r.window.Release(1, isLate || host != nil && host.isPaymentDelayed(), p.request.SentAt, now)
+	r.window.Release(1, isLate || host != nil && host.isCongested(), p.request.SentAt, now)
 	if host != nil && !r.hasSentHostFix {
 		r.hasSentHostFix = true
 		r.target.scheduler.holdings.HandleTransition()
