@@ -14,9 +14,11 @@ The background queries, whose window follows the links, decide those coins. A co
 **Cost.** On congested links a large payment or check waits for the background queries and the wallet's next attempt. So do the votes of a batch that timed out, unless a backup coordinator confirms them.
 Throughput in an overload was not measured again. Neither was the tester's second trigger run: two rival payees on links with 5% loss.
 
-**Still open at 30 Mbit/s** (`large-payment-floods-30-mbit-peer-links`). For a second tester, the other wallet's payment timed out in 2 of 4 runs on shared cores, and the large one saved under 1,900 coins in 60 s. Three later runs on idle cores all failed.
+**At 30 Mbit/s** (`large-payment-floods-30-mbit-peer-links`). For a second tester, the other wallet's payment timed out in 2 of 4 runs on shared cores, and the large one saved under 1,900 coins in 60 s. Three later runs on idle cores all failed.
 With the threshold of 1 s, 2 of 2 runs passed, with queues as long. By reading, large calls query until a background query has timed out, and nothing withdraws the replies that are queued by then.
 One attempt failed: each reply to a background query that was overdue and lacked a quorum renewed the suspension, which otherwise ends while no such query starts.
 It failed 2 of 6 runs, against 2 of 4 without it, on shared cores. Server 0 still queued about 15 MB, and the large payment saved under 1,600 coins, so it was not kept.
+
+[Link classes](link-classes.md) then let small payments overtake those replies.
 
 **Tests.** `TestLargeCallsCauseNoQueryWhilePeerLinksAreCongested` and `TestCoordinatorRepeatsOnlyBatchesThatAQuorumAnswered` fail without the fix.

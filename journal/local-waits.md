@@ -68,6 +68,20 @@ on the local network fill a default send buffer. The replacement of a stale port
 | Always one socket for each server | 50 descriptors and 25 readers for every wallet, and no batched sends. |
 | **One for each server after the first overflow** | Chosen. The overflow loses one batch, which is retransmitted. |
 
+## A firewall's table
+
+An online wallet keeps a flow to 2 of 25 servers, so 65,536 entries last for 820,000 wallets. `deploy/notrack.nft` exempts
+the wallet port's datagrams in both directions. With `nft` in a network namespace, 100 wallets left no entry with it, and 100 without.
+TCP stays tracked, since a server bounds those connections. The rule is not installed by default: it breaks a forwarded port, and a firewall that admits replies only by their state.
+
+## Fixed waits that remain
+
+| Wait | Effect |
+|---|---|
+| The status page gives a server 1 s. | Above that round trip it shows the server as unreachable. `fleet status` has `--timeout`. |
+| A command waits 2 s for a succession's download, and 2 s more at its exit. | Above a round trip of about 2 s only a long-running wallet learns a succession. A command needs the published fleet file. |
+| A ticket check and a collection end after 3 s. | A server with such a round trip to a quorum votes, but is not repaired. |
+
 ## No hairpinning
 
 Taking a peer's word for a server that does not answer would hide a closed status port, and would let one server's word
