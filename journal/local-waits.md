@@ -29,6 +29,7 @@ the round trip, which only makes that connection wait longer.
 Peer links had three more fixed limits, which allowed about 2.5 s: 5 s for TLS, 4 s of silence, and 0.5 s in which a
 simultaneous dial cannot replace a connection. Each now grows with the handshake. The set read restarted its second pass
 every 3 s, and the self-check called a server unreachable whose probe could not finish in 3 s; both now allow for the round trip.
+So do the 3 s of a ticket check and of a collection, with which no repair ended at a round trip of 3.5 s.
 
 ## A slow name server
 
@@ -80,7 +81,6 @@ TCP stays tracked, since a server bounds those connections. The rule is not inst
 |---|---|
 | The status page gives a server 1 s. | Above that round trip it shows the server as unreachable. `fleet status` has `--timeout`. |
 | A command waits 2 s for a succession's download, and 2 s more at its exit. | Above a round trip of about 2 s only a long-running wallet learns a succession. A command needs the published fleet file. |
-| A ticket check and a collection end after 3 s. | A server with such a round trip to a quorum votes, but is not repaired. |
 
 ## No hairpinning
 

@@ -111,3 +111,8 @@ func TestDroppedVotesDoNotKeepSlowServersSaturated(t *testing.T) {
 		t.Errorf("a slow server got %d requests in the second after the heal, expected under a tenth of its capacity", countRequests()-requestCount)
 	}
 }
+
+func TestRepairsEndWithARoundTripAboveTheirTimeouts(t *testing.T) {
+	t.Parallel()
+	measureHeal(t, 20, 0, 1750*time.Millisecond)
+}

@@ -18,7 +18,7 @@ const (
 	// While repairs wait for the pacer, a collection leaves after pacedInterval or with fullCoinCount coins. Its 26
 	// messages cost more than a few hundred tickets, so smaller ones would load the fleet whatever the rate.
 	pacedInterval, fullCoinCount = 75 * time.Millisecond, 512
-	// finalTimeout ends the wait for a collection that has no further issuer to ask.
+	// finalTimeout, beyond the round trip, ends the wait for a collection that has no further issuer to ask.
 	finalTimeout = 3 * time.Second
 	// maxReplyDelay is how long a late reply still counts.
 	maxReplyDelay = wire.MaxRepairWait
@@ -145,7 +145,7 @@ func (g *Gateway) endLateCollections(out *Output, links *flowcontrol.Links, now 
 		}
 		c.isOver = waiting == 0
 		//safeguard:false relay-late-issuer-replaced
-		if c.isLate && (!c.isFinal || elapsed > finalTimeout) {
+		if c.isLate && (!c.isFinal || elapsed > finalTimeout+g.load.RoundTrip) {
 			c.isOver = true
 		}
 		if c.isOver || c.isLate != wasLate {

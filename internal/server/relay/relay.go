@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -296,6 +297,19 @@ func (r *Relay) GetDelays() (delays [coin.MaxServers]LinkDelay) {
 		delays[peer] = r.links[peer].getDelay()
 	}
 	return delays
+}
+
+// GetMedianRoundTrip returns the upper median of the round trips to peers, or 0 if there are none.
+func (r *Relay) GetMedianRoundTrip(peers quorum.Set) time.Duration {
+	roundTrips := make([]time.Duration, 0, coin.MaxServers)
+	for peer := range (peers & r.others).Members() {
+		roundTrips = append(roundTrips, r.links[peer].getDelay().RoundTrip)
+	}
+	if len(roundTrips) == 0 {
+		return 0
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[len(roundTrips)/2]
 }
 
 // GetCounts returns how many requests were forwarded, and how many were dropped for an overloaded link.

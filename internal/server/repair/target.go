@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// checkTimeout ends a batch whose issuer is live but does not answer.
+	// checkTimeout, beyond the round trip, ends a batch whose issuer is live but does not answer.
 	checkTimeout = 3 * time.Second
 	// batchInterval is the least time between two batches, since each costs a message each way on every link.
 	batchInterval = 25 * time.Millisecond
@@ -149,10 +149,11 @@ func (t *Target) decide(decided []*Fix, entry *batchEntry) []*Fix {
 
 // Tick sends the queued fixes. It ends the batches that
 // wait for no live issuer or have timed out, and appends their undecided fixes to decided.
-func (t *Target) Tick(decided []*Fix, live quorum.Set, now time.Duration) []*Fix {
+// roundTrip is the median of the peers, so that no faulty one extends the wait.
+func (t *Target) Tick(decided []*Fix, live quorum.Set, roundTrip, now time.Duration) []*Fix {
 	t.sendQueued(now)
 	t.batches = slices.DeleteFunc(t.batches, func(b *batch) bool {
-		if b.waiting&live != 0 && now-b.sentAt < checkTimeout {
+		if b.waiting&live != 0 && now-b.sentAt < checkTimeout+roundTrip {
 			return false
 		}
 		b.waiting = 0

@@ -50,7 +50,7 @@ func TestPendingFixesAreBoundedAndTimeOut(t *testing.T) {
 		t.Fatalf("a fix beyond %d pending coins was accepted", maxPendingCoins)
 	}
 
-	decided := target.Tick(nil, size.All(), now+batchInterval)
+	decided := target.Tick(nil, size.All(), 0, now+batchInterval)
 	checkedCount := 0
 	for _, message := range peers.messages {
 		parsed, err := wire.ParsePeerMessage(message)
@@ -60,10 +60,10 @@ func TestPendingFixesAreBoundedAndTimeOut(t *testing.T) {
 		}
 		checkedCount += len(check.Coins)
 	}
-	if decided = target.Tick(decided, size.All(), now+checkTimeout-1); len(decided) != 0 || checkedCount != maxPendingCoins {
+	if decided = target.Tick(decided, size.All(), 0, now+checkTimeout-1); len(decided) != 0 || checkedCount != maxPendingCoins {
 		t.Fatalf("%d fixes were decided before the timeout and %d coins checked, expected 0 and %d", len(decided), checkedCount, maxPendingCoins)
 	}
-	decided = target.Tick(nil, size.All(), now+batchInterval+checkTimeout)
+	decided = target.Tick(nil, size.All(), 0, now+batchInterval+checkTimeout)
 	if pendingCount, _ := target.GetCounts(); len(decided) != fixCount || pendingCount != 0 || target.VerifyFix(request, view, claims) == nil {
 		t.Fatalf("%d fixes timed out and %d coins are pending, expected %d and room for new ones", len(decided), pendingCount, fixCount)
 	}
