@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -101,5 +102,29 @@ func TestWalletLeavesADeadRelayBeforeItsAnnouncedWait(t *testing.T) {
 	f.restartWith(append(f.client.GetEntries(), Entry{Kind: EntrySaved, Version: coin.Version{Coin: 5, Generation: 1}, UnconfirmedServers: 1 << fakeTarget}))
 	if f.runFor(time.Minute); movedAt == 0 || movedAt-failedAt > maxDelay {
 		t.Errorf("the relay failed at %v and the wallet moved at %v, expected within %v", failedAt, movedAt, maxDelay)
+	}
+}
+
+func TestWalletPollsAgainOnceOnlyItsBackupHasAnsweredAKeepalive(t *testing.T) {
+	f := startFakeFleet(t, 2)
+	var answeredAt, polledAt time.Duration
+	isPrimaryKeepalive := false
+	f.editReply = func(_ coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+		switch poll := request.Poll; {
+		case poll == nil:
+		case answeredAt != 0:
+			polledAt = cmp.Or(polledAt, f.now)
+		case !poll.IsBackup:
+			isPrimaryKeepalive = poll.IsKeepalive
+			return !poll.IsKeepalive
+		case isPrimaryKeepalive:
+			answeredAt, reply.Notice.Sequence = f.now, poll.Sequence
+			reply.Notice.Recoveries = []wire.Recovery{{Server: fakeTarget, From: 1, To: 2}}
+		}
+		return request.Op == wire.OpPoll
+	}
+	f.runFor(4 * wire.PollInterval)
+	if answeredAt == 0 || polledAt-answeredAt > 2*time.Second {
+		t.Errorf("the backup answered at %v and the wallet polled at %v, expected within 2s", answeredAt, polledAt)
 	}
 }

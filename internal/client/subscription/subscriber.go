@@ -496,6 +496,11 @@ func (s *Subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 		s.schedulePoll(0)
 	}
 	if sub != primary {
+		// Nothing repeats a keepalive, so the primary may not know that the wallet awaits a notice.
+		//safeguard:false backup-answer-starts-polls-of-primary
+		if primary.state == pollKeepalive {
+			s.awaitNotices(0)
+		}
 		return
 	}
 	if s.rpc.Engine.Config.IsHost {

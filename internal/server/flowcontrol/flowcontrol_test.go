@@ -212,3 +212,16 @@ func TestQueueOfTheBulkClassHasOnlyTheLimitOfOneServer(t *testing.T) {
 		}
 	}
 }
+
+func TestPacerReachesAHighCapacityInAFewCycles(t *testing.T) {
+	for roundTrip, timeout := range map[time.Duration]time.Duration{
+		time.Millisecond: time.Second, 200 * time.Millisecond: 3 * time.Second,
+	} {
+		q := pacedQueue{pacer: NewPacer(), capacity: 10 * initialRate, roundTrip: roundTrip}
+		_, startDelay := q.runFor(timeout)
+		utilization, maxDelay := q.runFor(time.Second)
+		if maxDelay = max(maxDelay, startDelay); utilization < 0.8 || maxDelay > 100*time.Millisecond+roundTrip {
+			t.Errorf("round trip %v: utilization %.2f after %v, with a delay of up to %v", roundTrip, utilization, timeout, maxDelay)
+		}
+	}
+}

@@ -11,6 +11,8 @@ const (
 	coinsPerCredit = 16
 	// queueBuildTime is how long a rate just above the capacity takes to show as a queue.
 	queueBuildTime = 150 * time.Millisecond
+	// The rate grows exponentially until the queueing exceeds slowStartRatio of its limit.
+	slowStartRatio = 0.5
 	// maxBurstTime is the time for which unused credits are kept.
 	maxBurstTime = 25 * time.Millisecond
 )
@@ -21,6 +23,8 @@ type Pacer struct {
 	// credits is negative after a repair that cost more than there was, by at most one second's worth.
 	credits   float64
 	updatedAt time.Duration
+	// hasMetLimit means that the queueing has come near its limit since the Pacer was last idle.
+	hasMetLimit bool
 }
 
 // NewPacer returns a Pacer at its initial rate.
@@ -34,8 +38,9 @@ func (p *Pacer) Update(load Load, now time.Duration) bool {
 	p.updatedAt = now
 	// A repair loads the servers for about two cycles.
 	cycles := float64(elapsed) / float64(2*load.GetCycle()+queueBuildTime)
-	if load.Ratio < 1 {
-		// The rate grows additively and shrinks multiplicatively, so that the relays' rates converge.
+	p.hasMetLimit = p.regulator.isActive(now) && (p.hasMetLimit || load.Ratio > slowStartRatio && p.regulator.factor > 1)
+	if load.Ratio < 1 && (p.hasMetLimit || p.regulator.factor < 1) {
+		// After its slow start the rate grows additively and shrinks multiplicatively, so that the relays' rates converge.
 		cycles /= p.regulator.factor
 	}
 	p.regulator.update(load.Ratio, cycles, p.credits <= 0, now)

@@ -67,6 +67,8 @@ type collector struct {
 	delays     [coin.MaxServers]time.Duration
 	measuredAt time.Duration
 	slow       quorum.Set
+	// syncDelay is the median that the issuers announce. If most are slow, asking the others would only add work.
+	syncDelay  time.Duration
 	roundTrips [coin.MaxServers]time.Duration
 }
 
@@ -139,7 +141,8 @@ func (g *Gateway) endLateCollections(out *Output, links *flowcontrol.Links, now 
 		}
 		waiting, wasLate := c.waiting&g.view.Serving, c.isLate
 		for issuer := range waiting.Members() {
-			if elapsed > lateDelay+2*(max(links[issuer].RoundTrip, g.load.RoundTrip)+g.load.Queueing) {
+			roundTrip := max(links[issuer].RoundTrip, g.load.RoundTrip)
+			if elapsed > lateDelay+2*(roundTrip+g.load.Queueing+collector.syncDelay) {
 				c.isLate, collector.delays[issuer] = true, max(collector.delays[issuer], elapsed)
 			}
 		}

@@ -163,3 +163,14 @@ func TestFewRefusedCoinsOfALargeRepairCauseNoSecondCollection(t *testing.T) {
 		requireEqual(t, "the number of omitted coins", len(w.tickets.Tickets[0].Omitted), int(refusedCount))
 	}
 }
+
+func TestSlowDisksOnMostIssuersCauseNoSecondCollection(t *testing.T) {
+	r := newTestRelay(t)
+	for issuer := range fleetSize.All().Members() {
+		r.links[issuer].Overload.SyncDelay = wire.ConvertSyncDelay(time.Second)
+	}
+	r.editReply = func(coin.ServerIndex, *wire.IssueReply) bool { return false }
+	r.startRepair(1)
+	r.runFor(time.Second)
+	requireEqual(t, "the number of orders", len(r.orders), 1)
+}

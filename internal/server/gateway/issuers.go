@@ -18,16 +18,23 @@ const (
 	distanceSlack = 2 * wire.RoundTripUnit
 )
 
-// findSlowIssuers updates slow. A repair waits for its slowest issuer twice: for the ticket, and for the check.
+// findSlowIssuers updates slow and syncDelay.
+// A repair waits for its slowest issuer twice: for the ticket, and for the check.
 func (c *collector) findSlowIssuers(links *flowcontrol.Links, serving quorum.Set, now time.Duration) {
 	weight := min(float64(now-c.measuredAt)/float64(timeConstant), 1)
 	sorted := make([]time.Duration, 0, coin.MaxServers)
+	syncDelays := make([]time.Duration, 0, coin.MaxServers)
 	for issuer := range serving.Members() {
+		syncDelays = append(syncDelays, links[issuer].Overload.SyncDelay.GetDuration())
 		c.delays[issuer] += time.Duration(weight * float64(links[issuer].Queueing-c.delays[issuer]))
 		c.roundTrips[issuer] = links[issuer].RoundTrip
 		sorted = append(sorted, c.delays[issuer])
 	}
 	slices.Sort(sorted)
+	slices.Sort(syncDelays)
+	if len(syncDelays) > 0 {
+		c.syncDelay = syncDelays[len(syncDelays)/2]
+	}
 	c.slow, c.measuredAt = 0, now
 	for issuer := range serving.Members() {
 		if c.delays[issuer] > 2*sorted[len(sorted)/2]+minSlowDelay {

@@ -23,7 +23,7 @@ const (
 )
 
 const (
-	// After a full request of which at least one coin in maxCoinsPerHealing has healed, two more follow at once.
+	// After a request that shows one healed coin for each maxCoinsPerHealing that it could hold, two more follow at once.
 	// The inspection so keeps up with any rate of repair, and reads about that many coins for each.
 	maxCoinsPerHealing = 4
 	// maxOpenInspections bounds the requests of one shard to one server.
@@ -74,7 +74,7 @@ func (i inspector) startRequest(ctx context.Context, maxCount int) bool {
 	go func() {
 		reply := i.inspectCoins(ctx, i.server, ids, inspectionTimeout)
 		i.slots.Release(1)
-		if reply != nil && len(ids) == maxCount && tracker.CountPassing(i.server, ids)*maxCoinsPerHealing >= len(ids) {
+		if reply != nil && tracker.CountPassing(i.server, ids)*maxCoinsPerHealing >= maxCount {
 			i.startRequest(ctx, wire.MaxRequestCoins)
 			i.startRequest(ctx, wire.MaxRequestCoins)
 		}
