@@ -22,7 +22,7 @@ var (
 	overloadSeedCount = flag.Int64("overload-seeds", 0, "number of generated overloads, from -first-seed")
 	overtime          = flag.Duration("overtime", time.Second, "virtual time for which an overload runs on after it has missed its limit")
 	maxLoadFactor     = flag.Float64("max-load-factor", 2, "highest rate of a generated overload, as a multiple of the capacity")
-	burstFactor       = flag.Float64("burst-factor", 1.5, "rate of the burst, as a multiple of the capacity")
+	burstFactor       = flag.Float64("burst-factor", 2, "rate of the burst, as a multiple of the capacity")
 	burstTime         = flag.Duration("burst-time", 2*time.Second, "duration of the burst")
 	logsProgress      = flag.Bool("log-progress", false, "print the backlog and the traffic of each second of an overload")
 )
@@ -52,7 +52,7 @@ type overload struct {
 }
 
 // generateOverload adds to the generated workload of seed a capacity, and a load that outlasts its faults.
-func generateOverload(seed int64) overload {
+func generateOverload(seed int64, maxLoadFactor float64) overload {
 	load := generateWorkload(seed)
 	load.Faults = slices.DeleteFunc(load.Faults, func(f workload.Fault) bool { return f.Kind == workload.WalletsOnline })
 	load.Sleep = workload.Sleep{}
@@ -64,7 +64,7 @@ func generateOverload(seed int64) overload {
 			slowdown: 20 + random.IntN(21), syncTime: time.Duration(1+random.IntN(10)) * time.Millisecond,
 			socketLimit: []int{250, 1000, 6000}[random.IntN(3)],
 		},
-		loadFactor: *maxLoadFactor * float64(5+random.IntN(16)) / 20,
+		loadFactor: maxLoadFactor * float64(5+random.IntN(16)) / 20,
 		loadTime:   faultEnd + time.Duration(random.IntN(2000))*time.Millisecond,
 	}
 }
@@ -245,8 +245,16 @@ func TestGeneratedOverloadsEndByThemselves(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*overloadSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			checkOverload(t, generateOverload(seed))
+			checkOverload(t, generateOverload(seed, *maxLoadFactor))
 		})
+	}
+}
+
+// At half the capacity, the retries after these outages once saturated every server, and some coins awaited a poll.
+func TestBacklogAfterFlappingLinksEndsByItself(t *testing.T) {
+	t.Parallel()
+	if r := checkOverload(t, generateOverload(11, 0.5)); r.disruptionCount == 0 {
+		t.Error("no fault took effect")
 	}
 }
 
