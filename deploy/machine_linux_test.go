@@ -295,7 +295,8 @@ func TestHostNameWithAnotherMachinesAddress(t *testing.T) {
 		m.runScript(nil, 0, "curl --silent --fail --noproxy '*' http://"+strings.Replace(m.Description.Servers[3].StatusAddress, "127.0.0.1", "192.0.2.3", 1)+"/healthz")
 		const status, warning = "lodestone fleet status --dir server-03", `Server 3 does not answer at "[192.0.2.2]"`
 		requireSubstring(t, m.runScript(nil, 3, status), warning)
-		if output := m.runScript(nil, 3, "ip address add 192.0.2.2/32 dev lo; "+status); strings.Contains(output, warning) {
+		output := m.runScript(nil, 3, "ip address add 192.0.2.2/32 dev lo; "+status)
+		if strings.Contains(output, warning) {
 			t.Errorf("the warning outlasts the arrival of the address:\n%s", output)
 		}
 	})

@@ -27,7 +27,9 @@ func ListenTCP(address string, knownIPs []netip.Addr) ([]net.Listener, error) {
 // listenStreams binds address, a host:port, for TCP. For a host name it binds each of the name's addresses. This
 // machine must have one of them, and one of the IPv4 addresses if there are any. missingIPs lists the others.
 // On Linux those are bound too, and start to work when the machine gets them, as after duplicate address detection.
-func listenStreams(address string, knownIPs []netip.Addr) (listeners []net.Listener, missingIPs []netip.Addr, err error) {
+func listenStreams(
+	address string, knownIPs []netip.Addr,
+) (listeners []net.Listener, missingIPs []netip.Addr, err error) {
 	host, port, err := net.SplitHostPort(address)
 	if _, parseError := netip.ParseAddr(host); err != nil || host == "" || parseError == nil {
 		listener, err := listenConfig.Listen(context.Background(), "tcp", address)

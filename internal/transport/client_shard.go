@@ -129,7 +129,8 @@ func (s *clientShard) sendDatagrams() {
 		shared := quorum.Size(len(s.client.servers)).All()
 		for index := range s.serverSockets {
 			server := coin.ServerIndex(index)
-			shared, batch = shared.Without(server), s.sendQueued(&s.serverSockets[server], quorum.Set(0).With(server), batch)
+			shared = shared.Without(server)
+			batch = s.sendQueued(&s.serverSockets[server], quorum.Set(0).With(server), batch)
 		}
 		batch = s.sendQueued(&s.sockets, shared, batch)
 		if s.sockets.current.hasOverflowed {

@@ -107,7 +107,8 @@ func TestWaitForALiveStreamEndsAfterItsServerLosesPower(t *testing.T) {
 	testenv.RunInNamespace(t, func() {
 		testenv.RequireProgram(t, "ss")
 		client, connection := openAnsweredStream(t)
-		if socket := testenv.RunShell(t, "ss --tcp --options dst "+connection.LocalAddr().String()); !strings.Contains(socket, "ESTAB") || strings.Contains(socket, "keepalive") {
+		socket := testenv.RunShell(t, "ss --tcp --options dst "+connection.LocalAddr().String())
+		if !strings.Contains(socket, "ESTAB") || strings.Contains(socket, "keepalive") {
 			t.Errorf("the idle connection is %s, expected it open without keepalive", socket)
 		}
 		setFirewall(t, "meta l4proto tcp drop")
@@ -164,7 +165,8 @@ func TestServersWithoutAnARPReplyBlockNoDatagramToAnother(t *testing.T) {
 	testenv.RunInNamespace(t, func() {
 		// One neighbor then holds a whole send buffer, of any size, for a minute.
 		testenv.RunShell(t, `ip link add uplink type veth peer name switch; ip link set uplink up; ip link set switch up
-			ip address add 192.0.2.1/24 dev uplink; ip ntable change name arp_cache dev uplink queue 100000 retrans 20000`)
+			ip address add 192.0.2.1/24 dev uplink
+			ip ntable change name arp_cache dev uplink queue 100000 retrans 20000`)
 		setFirewall(t, "meta l4proto tcp drop")
 		replies, addresses := make(chan wire.Envelope, 4096), []string{"", "192.0.2.2:7000"}
 		addresses[0] = startEchoListener(t, ListenerOptions{}).GetAddress()

@@ -112,7 +112,8 @@ func (l *peerLink) adoptControl(connection *peerConnection) bool {
 	return true
 }
 
-// adoptClass makes connection that of class, and reports whether it did. It must reach the control connection's process.
+// adoptClass makes connection that of class, and reports whether it did.
+// It must reach the control connection's process.
 func (l *peerLink) adoptClass(class wire.PeerClass, connection *peerConnection) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -101,7 +101,8 @@ func TestPeersDeliverInOrder(t *testing.T) {
 	for sequence := range uint32(messageCount) {
 		for _, sender := range peers {
 			for receiver := range coin.ServerIndex(peerCount) {
-				sender.Send(receiver, wire.ClassControl, binary.LittleEndian.AppendUint32(nil, sequence), sequence%300 == 0)
+				message := binary.LittleEndian.AppendUint32(nil, sequence)
+				sender.Send(receiver, wire.ClassControl, message, sequence%300 == 0)
 			}
 		}
 	}

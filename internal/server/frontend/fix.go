@@ -71,7 +71,8 @@ func (f *Frontend) handleVerdicts(from coin.ServerIndex, reply *wire.TicketCheck
 func (f *Frontend) tickTarget() {
 	if pendingCoinCount, _ := f.config.Target.GetCounts(); pendingCoinCount > 0 {
 		f.runInstaller(func(b *requestBatch) {
-			b.decided = f.config.Target.Tick(b.decided, b.view.Live, f.config.Relay.GetMedianRoundTrip(b.view.Live), b.now)
+			roundTrip := f.config.Relay.GetMedianRoundTrip(b.view.Live)
+			b.decided = f.config.Target.Tick(b.decided, b.view.Live, roundTrip, b.now)
 		})
 	}
 }

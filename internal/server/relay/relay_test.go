@@ -218,7 +218,8 @@ func TestRequestsAreDroppedWhileTheLinkIsQueued(t *testing.T) {
 	f := newTestFleet(t)
 	for _, queueing := range []time.Duration{0, droppingDelay, droppingDelay + time.Millisecond, 0} {
 		f.measureLink(1, roundTrip+queueing)
-		if delay, expected := f.servers[0].GetDelay(1), (LinkDelay{RoundTrip: roundTrip, PaymentQueueing: queueing, Queueing: queueing}); delay != expected {
+		expected := LinkDelay{RoundTrip: roundTrip, PaymentQueueing: queueing, Queueing: queueing}
+		if delay := f.servers[0].GetDelay(1); delay != expected {
 			t.Fatalf("delay = %+v, expected %+v", delay, expected)
 		}
 		f.servers[0].packets = nil

@@ -60,7 +60,8 @@ func TestPendingFixesAreBoundedAndTimeOut(t *testing.T) {
 		}
 		checkedCount += len(check.Coins)
 	}
-	if decided = target.Tick(decided, size.All(), 0, now+checkTimeout-1); len(decided) != 0 || checkedCount != maxPendingCoins {
+	decided = target.Tick(decided, size.All(), 0, now+checkTimeout-1)
+	if len(decided) != 0 || checkedCount != maxPendingCoins {
 		t.Fatalf("%d fixes were decided before the timeout and %d coins checked, expected 0 and %d", len(decided), checkedCount, maxPendingCoins)
 	}
 	decided = target.Tick(nil, size.All(), 0, now+batchInterval+checkTimeout)

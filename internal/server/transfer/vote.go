@@ -90,7 +90,8 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 		unresolved = needed
 	}
 	if !v.resolver.queryBeforeReply(s, c, unresolved) {
-		c.Reply.LacksVotes = c.Request.Op == wire.OpVote && !hasFastQuorum && len(unresolved) > 0 && c.WasQueryIneffective
+		c.Reply.LacksVotes = c.Request.Op == wire.OpVote && !hasFastQuorum &&
+			len(unresolved) > 0 && c.WasQueryIneffective
 		v.members.AnswerCall(s, c)
 	}
 }
